@@ -1,0 +1,36 @@
+find_package(GTest REQUIRED)
+find_library(LIB_rapidcheck rapidcheck REQUIRED)
+
+# MODULE_test is built from unit/MODULE/, with the helpers of support/ that it includes.
+get_property(modules GLOBAL PROPERTY MODULES)
+foreach(name ${modules})
+  file(GLOB sources CONFIGURE_DEPENDS unit/${name}/*.cc)
+  if(sources)
+    add_executable(${name}_test ${sources})
+    target_include_directories(${name}_test PRIVATE .)
+    target_link_libraries(${name}_test support uw_${name} GTest::gtest_main GTest::gmock
+                          ${LIB_rapidcheck})
+    add_test(NAME ${name} COMMAND ${name}_test)
+  endif()
+endforeach()
+
+# A test that spans modules names the highest of them in unit/MODULE/uses.txt.
+file(GLOB uses CONFIGURE_DEPENDS unit/*/uses.txt)
+foreach(path ${uses})
+  cmake_path(GET path PARENT_PATH folder)
+  cmake_path(GET folder FILENAME name)
+  file(STRINGS ${path} extra)
+  list(TRANSFORM extra PREPEND uw_)
+  target_link_libraries(${name}_test ${extra})
+endforeach()
+
+file(GLOB support_sources CONFIGURE_DEPENDS support/*.cc)
+add_library(support STATIC ${support_sources})
+target_include_directories(support PUBLIC .)
+target_link_libraries(support PUBLIC uw_bson)
+
+file(GLOB programs CONFIGURE_DEPENDS */CMakeLists.txt)
+foreach(path ${programs})
+  cmake_path(GET path PARENT_PATH folder)
+  add_subdirectory(${folder})
+endforeach()
