@@ -1,0 +1,15 @@
+// The subcommands of `underway`. Each adds its options and a callback that does its work.
+//
+// Exit codes: 0 if the callback returns, 1 if it throws (main prints the message), 2 for a wrong
+// command line. A callback that has already said what failed throws CLI::RuntimeError(1).
+#pragma once
+
+namespace CLI {
+class App;
+}
+
+namespace underway::cli {
+
+void AddServe(CLI::App& app);
+
+}  // namespace underway::cli

@@ -1,0 +1,60 @@
+"""Fixtures that start sets. A failed test prints the end of every member's log."""
+
+import uuid
+
+import pytest
+from harness import ReplicaSet
+
+OPEN_SETS = []
+
+
+def set_factory(tmp_path_factory):
+    made = []
+
+    def make(size=3, flags=(), start=True, **options):
+        made.append(ReplicaSet(tmp_path_factory.mktemp("set"), size, flags, **options))
+        OPEN_SETS.append(made[-1])
+        return made[-1].start() if start else made[-1]
+
+    yield make
+    problems = []
+    for replica_set in made:
+        OPEN_SETS.remove(replica_set)
+        try:
+            replica_set.close()
+        except AssertionError as problem:
+            problems.append(str(problem))
+    assert not problems, "\n".join(problems)
+
+
+@pytest.fixture
+def make_set(tmp_path_factory):
+    """make_set(size=3, flags=(), start=True, name=, client_options=): a set for this test."""
+    yield from set_factory(tmp_path_factory)
+
+
+@pytest.fixture(scope="module")
+def make_module_set(tmp_path_factory):
+    """Like make_set, for fixtures that the tests of one file share."""
+    yield from set_factory(tmp_path_factory)
+
+
+@pytest.fixture(scope="module")
+def shared_set(make_module_set):
+    """Three members, shared by the tests of one file that cause no faults."""
+    return make_module_set(3)
+
+
+@pytest.fixture
+def db(shared_set):
+    """An empty database on the shared set."""
+    return shared_set.client[f"db_{uuid.uuid4().hex[:12]}"]
+
+
+@pytest.hookimpl(wrapper=True)
+def pytest_runtest_makereport():
+    report = yield
+    if report.failed:
+        for replica_set in OPEN_SETS:
+            report.sections.append((f"logs in {replica_set.root}", replica_set.log_tails()))
+    return report
