@@ -1,0 +1,74 @@
+// One member, assembled: its directory, store, replica, writer and job engine. It opens no
+// listening socket: the wire server hands it the other members' connections through
+// replica().AdoptPeer.
+//
+// Invariant: one process at a time uses a directory, and only its user can read it.
+//
+// A fault that it cannot serve through, such as a failed sync, is logged and ends the process with
+// exit status 1. The same command line recovers once the cause is gone.
+#pragma once
+
+#include <filesystem>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "base/types.h"
+#include "replica/replica.h"
+#include "tls/context.h"
+
+namespace underway::store {
+class Store;
+}
+namespace underway::apply {
+class Applier;
+}
+namespace underway::write {
+class Writer;
+}
+namespace underway::job {
+class Engine;
+}
+
+namespace underway::member {
+
+struct Options {
+  std::filesystem::path directory;  // Created if missing.
+  MemberId self;                    // As the other members and clients reach it.
+  std::string set_name;
+  std::vector<MemberId> members;  // Includes `self`.
+
+  int threads = 0;  // For each pool. 0 means one for each core that the process may use.
+  uint64_t cache_bytes = uint64_t{1} << 30;
+  uint64_t job_memory_bytes = uint64_t{512} << 20;
+  uint64_t log_retention_bytes = replica::Options{}.log_retention_bytes;
+  uint64_t copy_bytes_per_second = replica::Options{}.copy_bytes_per_second;
+
+  std::filesystem::path key_file;  // Holds the secret that members share. Empty for none.
+  tls::Options tls;
+};
+
+class Member {
+ public:
+  // Recovers and starts. Throws if the options are wrong or the directory is in use, belongs to
+  // another set, or is newer than this binary; the directory is then untouched.
+  explicit Member(Options options);
+  ~Member();
+
+  // Hands leadership over if it can, fails every wait and ends every thread. Call it while the wire
+  // server still runs, so that the successor can reach this member. The accessors stay valid.
+  void Stop();
+
+  const Options& options() const;
+  store::Store& store();
+  apply::Applier& applier();
+  replica::Replica& replica();
+  write::Writer& writer();
+  job::Engine& jobs();
+
+ private:
+  struct Parts;
+  std::unique_ptr<Parts> parts_;
+};
+
+}  // namespace underway::member

@@ -1,0 +1,31 @@
+#pragma once
+
+#include <filesystem>
+#include <string>
+#include <vector>
+
+#include "base/types.h"
+#include "tls/context.h"
+
+namespace underway::replica {
+
+struct Options {
+  std::filesystem::path directory;
+  MemberId self;
+  std::string set_name;
+  std::vector<MemberId> members;  // Founds a set. A stored configuration overrides it.
+
+  // How much applied log is kept for members that fall behind. One further behind copies a store.
+  uint64_t log_retention_bytes = uint64_t{1} << 30;
+  // The most that this member sends to one that copies its store.
+  uint64_t copy_bytes_per_second = uint64_t{256} << 20;
+
+  // If set, members prove to one another that they hold this secret, which is never sent.
+  std::string shared_key;
+  // If enabled, all traffic between members is under TLS.
+  tls::Options tls;
+
+  int newest_format = 0;  // Reported to the other members; see MemberStatus.
+};
+
+}  // namespace underway::replica

@@ -1,0 +1,104 @@
+// One member's part in replication: consensus, the log, the other members and the apply thread.
+//
+// Invariant: the state machine sees each committed entry in order, and nothing else.
+//
+// Thread-safe. No call waits for the disk or the network. Every Done runs exactly once, with no
+// lock held: on a replica thread, where it must not block, or on the caller's own before the call
+// returns if the outcome is already known. Propose runs no callback.
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "base/error.h"
+#include "base/types.h"
+#include "replica/options.h"
+#include "replica/state_machine.h"
+#include "replica/status.h"
+
+namespace underway::replica {
+
+// The first bytes that a member sends on a connection, before any TLS. As a MongoDB message length
+// they would be past the limit.
+inline constexpr std::string_view kPeerMagic = "UWPR";
+
+inline constexpr size_t kMaxPayloadBytes = size_t{64} << 20;
+
+class Replica {
+ public:
+  // Recovers the log. Nothing runs until Start.
+  Replica(Options options, StateMachine& machine);
+  ~Replica();
+
+  // Call these before Start.
+  void OnNote(std::function<void(const MemberId& from, std::string_view note)> handler);
+
+  void Start();
+  // Fails every wait with kInterruptedAtShutdown, as it does later ones, and ends every thread.
+  void Stop();
+
+  // --- Writes ---
+
+  // Nonzero while this member leads and its term's first entry is applied. One atomic load.
+  Term WritableTerm() const;
+  // Appends an entry: call order is log order. Empty if this member does not lead `term`, or is
+  // handing it over; nothing was logged then. `payload` holds 1 to kMaxPayloadBytes bytes.
+  std::optional<Position> Propose(Term term, std::string payload);
+  // Whether too much is proposed and not yet applied, because apply or a majority lags. Propose
+  // still works, so the caller must hold back or refuse new writes. One atomic load.
+  bool Congested() const;
+  // Succeeds once the log that `term` led is applied up to `position` and readers see it. Fails
+  // with kInterruptedDueToReplStateChange if leadership ends first; the outcome is then unknown.
+  void AwaitCommitted(Term term, Position position, Done done);
+
+  // --- Reads ---
+
+  // Whether this member is verified, in the set and past replay. One atomic load.
+  bool CanRead() const;
+  // Readers see every entry up to here. One atomic load.
+  Position applied() const;
+  // Succeeds once readers see every write acknowledged before this call. A follower asks the
+  // leader. Without a quorum it fails, retryably, within seconds.
+  void LeaderRead(Done done);
+  // Succeeds once applied() reaches `position`. Fails with kExceededTimeLimit soon after
+  // `deadline`.
+  void AwaitApplied(Position position, Deadline deadline, Done done);
+
+  // A position plus the set's base. Founding or forcing a set puts the base above any time known.
+  uint64_t ClusterTime(Position position) const;
+  // The inverse. 0 for a time from before the base.
+  Position PositionAt(uint64_t cluster_time) const;
+
+  // --- The set ---
+
+  // Best effort. The leader's OnNote handler gets it, also if this member leads.
+  void SendToLeader(std::string note);
+
+  Status status() const;
+  // Calls `listener` after each change of state, term, leader, WritableTerm or membership, on a
+  // replica thread. It may be added at any time, and must stay callable until Stop returns.
+  void OnStatusChange(std::function<void()> listener);
+
+  // Hands leadership to `target`, or to the member that is furthest on. Succeeds once this member
+  // no longer leads, and fails within seconds if nobody can take over.
+  void StepDown(std::optional<MemberId> target, Done done);
+  // On the leader: makes `members` the voters, one change at a time. New members first catch up as
+  // learners. Succeeds once the last change has committed. Asking again continues the work.
+  void ChangeMembership(std::vector<MemberId> members, Done done);
+  // On a survivor of a set that has lost its majority: makes `members`, which include this one, the
+  // whole set. Acknowledged writes that this member's log lacks are lost.
+  void Force(std::vector<MemberId> members, Done done);
+
+  // Takes over an accepted connection whose first bytes are kPeerMagic, still unread (MSG_PEEK).
+  void AdoptPeer(int fd);
+
+ private:
+  class Parts;
+  std::unique_ptr<Parts> parts_;
+};
+
+}  // namespace underway::replica

@@ -1,0 +1,44 @@
+// What the replicated log drives. A method that throws stops the member.
+#pragma once
+
+#include <filesystem>
+#include <span>
+#include <string_view>
+
+#include "base/types.h"
+
+namespace underway::replica {
+
+// At most one of `payload` and `verified` is set. With neither, only the position advances.
+struct Committed {
+  Position position = 0;
+  std::string_view payload;
+  std::string_view verified;  // The member that this entry verifies.
+};
+
+class StateMachine {
+ public:
+  virtual ~StateMachine() = default;
+
+  // The last entry applied. After a restart, replay begins with the next.
+  virtual Position AppliedPosition() = 0;
+  // Reads are wrong until replay has reached this position.
+  virtual Position ReadableFrom() = 0;
+  // No crash takes the state back before this position. Any thread.
+  virtual Position DurablePosition() = 0;
+  // Makes all that has been applied durable. Any thread.
+  virtual void Sync() = 0;
+
+  // Applies consecutive entries, and returns once readers see them all. The apply thread.
+  virtual void Apply(std::span<const Committed> entries) = 0;
+
+  // Creates `directory`, a consistent copy made of hard links, and returns its position. Any
+  // thread.
+  virtual Position Checkpoint(const std::filesystem::path& directory) = 0;
+  // Atomically and durably becomes the copy in `directory`, which it consumes. The apply thread.
+  virtual void Install(const std::filesystem::path& directory) = 0;
+  // Whether every committed index is complete here, which makes this member a better donor.
+  virtual bool Complete() = 0;
+};
+
+}  // namespace underway::replica

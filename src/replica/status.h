@@ -1,0 +1,49 @@
+// What one member knows of its set. For display and routing: no promise depends on it.
+#pragma once
+
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "base/types.h"
+
+namespace underway::replica {
+
+enum class State : uint8_t {
+  kUnknown,     // Another member that has not been heard from lately.
+  kPrimary,     // Leads, and its term's first entry is applied.
+  kSecondary,   // Verified and answering reads.
+  kRecovering,  // Unverified, or replaying its log. It answers no reads.
+  kCopying,     // Copying another member's store. It answers no reads.
+  kRemoved,     // Not in the configuration.
+};
+
+// "PRIMARY", "SECONDARY" and so on, as replSetGetStatus spells them.
+std::string_view StateName(State state);
+
+struct MemberStatus {
+  MemberId id;
+  bool voter = true;       // False while a new member catches up.
+  bool reachable = false;  // Heard from within the last two seconds. Always true of this member.
+  State state = State::kUnknown;
+  Position durable = 0;  // The end of its synced log, as last reported.
+  Position applied = 0;
+  int newest_format = 0;  // The newest storage format that its binary knows; 0 if never heard from.
+};
+
+struct Status {
+  std::string set_name;
+  std::string set_id;  // Hex. Empty until the set is founded.
+  MemberId self;
+  State state = State::kRecovering;
+  Term term = 0;
+  MemberId leader;              // Empty if unknown.
+  uint64_t config_version = 0;  // Rises with each change of membership.
+  Position committed = 0;
+  Position applied = 0;
+  std::vector<MemberStatus> members;  // The configuration, this member included if it belongs.
+  std::vector<MemberId> waiting_for;  // Without a quorum: the members whose return would give one.
+  std::string note;                   // For an operator: why this member does not serve, or empty.
+};
+
+}  // namespace underway::replica

@@ -1,0 +1,57 @@
+// A TCP connection, plain or under TLS. One thread uses it at a time; any may call Interrupt.
+// Failures throw Code::kSocketException, kHostNotFound, kHostUnreachable or kNetworkTimeout.
+#pragma once
+
+#include <memory>
+#include <span>
+#include <string>
+#include <string_view>
+
+#include "base/types.h"
+#include "tls/context.h"
+
+namespace underway::tls {
+
+class Socket {
+ public:
+  // Owns `fd`, makes it non-blocking and turns Nagle's algorithm off.
+  explicit Socket(int fd);
+  ~Socket();
+  Socket(const Socket&) = delete;
+  Socket& operator=(const Socket&) = delete;
+
+  // `address` is "host:port" or "[v6 address]:port".
+  static std::unique_ptr<Socket> Connect(std::string_view address, Deadline deadline);
+
+  void ConnectTls(const Context& context, std::string_view address, Deadline deadline);
+  void AcceptTls(const Context& context, Deadline deadline);
+  // A secret that only the two ends of this TLS session share. Empty without TLS.
+  std::string ChannelBinding() const;
+
+  // These never block. They return the bytes moved, 0 if none can be now, and throw at the end of
+  // the stream. After a 0, WriteSome must be offered the same bytes again, at any address.
+  size_t ReadSome(std::span<char> into);
+  size_t WriteSome(std::string_view bytes);
+  // Whether ReadSome has bytes that polling the descriptor would not show.
+  bool HasBuffered() const;
+
+  void ReadAll(std::span<char> into, Deadline deadline);
+  void WriteAll(std::string_view bytes, Deadline deadline);
+
+  // Fails the calls in progress and all later ones.
+  void Interrupt() const;
+
+  int fd() const { return fd_; }
+
+ private:
+  void StartTls(const Context& context);
+  void Handshake(Deadline deadline);
+  size_t TlsResult(int result);
+  void Wait(Deadline deadline) const;
+
+  int fd_;
+  ssl_st* session_ = nullptr;
+  bool wants_write_ = false;  // What the last call that moved nothing waits for.
+};
+
+}  // namespace underway::tls
