@@ -1,0 +1,65 @@
+// One member's index builds and migrations. It is never told what to do: it derives its work from
+// the replicated catalog and this member's layout, votes when a copy is complete and durable, and
+// on the leader logs the markers that the coordinator asks for.
+//
+// To start, pause, limit or abort a job, log a catalog change. Thread-safe.
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <string_view>
+#include <vector>
+
+#include "base/error.h"
+#include "base/operation.h"
+#include "bson/builder.h"
+#include "catalog/catalog.h"
+#include "job/options.h"
+
+namespace underway::store {
+class Store;
+}
+namespace underway::apply {
+class Applier;
+}
+namespace underway::replica {
+class Replica;
+}
+namespace underway::write {
+class Writer;
+}
+
+namespace underway::job {
+
+class Engine {
+ public:
+  // Registers listeners, so construct it before Replica::Start and destroy it after Replica::Stop.
+  Engine(store::Store& store, apply::Applier& applier, replica::Replica& replica,
+         write::Writer& writer, const Options& options);
+  ~Engine();
+
+  // Resumes from the checkpoints in the store. Stop and Start again around a snapshot install.
+  void Start();
+  // Returns once no job touches the store. Waits survive it. It may be called on the apply thread,
+  // between batches, and more than once.
+  void Stop();
+
+  // The `jobs` of listJobs: this member's unfinished jobs, and with `all` the ended ones too.
+  std::vector<bson::Document> List(bool all) const;
+
+  // Succeeds once the job is committed and its result is ready on this member. Fails with the
+  // job's own error if it aborts (kDuplicateKey lists the offenders), and with
+  // kInterruptedDueToReplStateChange if this member stops leading first. Call it once the job's
+  // start marker is applied here. `done` must not block.
+  void AwaitLive(catalog::JobId id, Done done);
+
+  // The dry run of a unique index, over one snapshot, in bounded memory. Blocks. Returns
+  // {duplicateKeys: N, duplicates: [{key: {...}, ids: [...]}]}, listing the first hundred keys.
+  bson::Document FindDuplicates(std::string_view ns, const catalog::IndexSpec& spec, Operation& op);
+
+ private:
+  class Parts;
+  std::unique_ptr<Parts> parts_;
+};
+
+}  // namespace underway::job

@@ -1,0 +1,22 @@
+#pragma once
+
+#include <chrono>
+#include <cstddef>
+#include <cstdint>
+
+namespace underway::job {
+
+struct Options {
+  // For sorting and merging, shared by all of this member's jobs.
+  uint64_t memory_bytes = uint64_t{512} << 20;
+  // 0 means one for each core that the process may use.
+  int threads = 0;
+  // A crash redoes about two of these: the work since the last checkpoint, and one being written.
+  std::chrono::milliseconds checkpoint_interval{2000};
+  // A job waits rather than leave less than this free on the disk.
+  uint64_t reserve_disk_bytes = uint64_t{256} << 20;
+  // The most runs that one merge reads, which bounds open files.
+  size_t max_fan_in = 128;
+};
+
+}  // namespace underway::job
