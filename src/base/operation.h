@@ -1,0 +1,58 @@
+// The limits of one request. Used by one thread at a time; Kill may come from any.
+#pragma once
+
+#include <atomic>
+#include <cstdint>
+
+#include "base/types.h"
+
+namespace underway {
+
+// The request has outgrown its network thread. It has changed nothing: run it again in a pool.
+// Deliberately not an Error, so that handlers of faults let it pass.
+struct TooLongForInline {};
+
+// What one sort, group or lookup may hold in memory.
+inline constexpr size_t kQueryMemoryBytes = 100 << 20;
+
+class Operation {
+ public:
+  // Documents and keys that a request may examine on a network thread: about half a millisecond.
+  static constexpr int64_t kInlineTicks = 256;
+
+  Operation() = default;
+  explicit Operation(Deadline deadline) : deadline_(deadline) {}
+
+  // Call once for each document or key examined. Throws TooLongForInline, kInterrupted or
+  // kMaxTimeMSExpired.
+  void Tick(int64_t work = 1) {
+    if ((ticks_left_ -= work) < 0) Refill();
+  }
+  // Throws if killed or past the deadline.
+  void Check() const;
+  // For work that is long by its nature.
+  void RequirePool() const {
+    if (inline_) throw TooLongForInline{};
+  }
+
+  void SetInline(bool on_network_thread) {
+    inline_ = on_network_thread;
+    ticks_left_ = kInlineTicks;
+  }
+  bool is_inline() const { return inline_; }
+
+  Deadline deadline() const { return deadline_; }
+  void set_deadline(Deadline deadline) { deadline_ = deadline; }
+  void Kill() { killed_.store(true, std::memory_order_relaxed); }
+  bool killed() const { return killed_.load(std::memory_order_relaxed); }
+
+ private:
+  void Refill();
+
+  Deadline deadline_ = kNoDeadline;
+  int64_t ticks_left_ = kInlineTicks;
+  bool inline_ = false;
+  std::atomic<bool> killed_ = false;
+};
+
+}  // namespace underway

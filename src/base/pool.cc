@@ -1,0 +1,68 @@
+#include "base/pool.h"
+
+#include <pthread.h>
+#include <sched.h>
+
+#include "base/check.h"
+
+namespace underway {
+
+void NameThread(const std::string& name) {
+  pthread_setname_np(pthread_self(), name.substr(0, 15).c_str());
+}
+
+int AvailableCores() {
+  cpu_set_t cores;
+  CHECK(sched_getaffinity(0, sizeof cores, &cores) == 0);
+  return CPU_COUNT(&cores);
+}
+
+Pool::Pool(const std::string& name, int threads) {
+  for (int i = 0; i < threads; ++i) {
+    threads_.emplace_back([this, name] {
+      NameThread(name);
+      Work();
+    });
+  }
+}
+
+void Pool::Post(std::function<void()> task) {
+  std::unique_lock lock(mutex_);
+  if (stopping_) {
+    lock.unlock();
+    task();
+    return;
+  }
+  tasks_.push_back(std::move(task));
+  lock.unlock();
+  wake_.notify_one();
+}
+
+size_t Pool::queued() const {
+  const std::lock_guard lock(mutex_);
+  return tasks_.size();
+}
+
+void Pool::Stop() {
+  {
+    const std::lock_guard lock(mutex_);
+    stopping_ = true;
+  }
+  wake_.notify_all();
+  for (std::thread& thread : threads_) thread.join();
+  threads_.clear();
+}
+
+void Pool::Work() {
+  for (;;) {
+    std::unique_lock lock(mutex_);
+    wake_.wait(lock, [this] { return stopping_ || !tasks_.empty(); });
+    if (tasks_.empty()) return;
+    const std::function<void()> task = std::move(tasks_.front());
+    tasks_.pop_front();
+    lock.unlock();
+    task();
+  }
+}
+
+}  // namespace underway

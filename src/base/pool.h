@@ -1,0 +1,43 @@
+// A fixed number of threads that run tasks in the order posted.
+#pragma once
+
+#include <condition_variable>
+#include <deque>
+#include <functional>
+#include <mutex>
+#include <string>
+#include <thread>
+#include <vector>
+
+namespace underway {
+
+// Names the calling thread, for profiles and logs. At most 15 characters are kept.
+void NameThread(const std::string& name);
+
+// The cores that this process may run on.
+int AvailableCores();
+
+class Pool {
+ public:
+  Pool(const std::string& name, int threads);
+  ~Pool() { Stop(); }
+
+  // The caller bounds the queue, by its own limit on work in flight. A task must not throw. After
+  // Stop, the task runs on the caller's thread.
+  void Post(std::function<void()> task);
+  size_t queued() const;
+
+  // Runs what is queued, then joins the threads.
+  void Stop();
+
+ private:
+  void Work();
+
+  mutable std::mutex mutex_;
+  std::condition_variable wake_;
+  std::deque<std::function<void()>> tasks_;
+  bool stopping_ = false;
+  std::vector<std::thread> threads_;
+};
+
+}  // namespace underway

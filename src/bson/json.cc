@@ -1,0 +1,47 @@
+#include "bson/json.h"
+
+#include <bson/bson.h>
+
+#include <memory>
+
+#include "base/error.h"
+#include "bson/builder.h"
+
+namespace underway::bson {
+namespace {
+
+std::string Render(View document, char* (*render)(const bson_t*, size_t*)) {
+  bson_t wrapped;
+  CHECK(bson_init_static(&wrapped, reinterpret_cast<const uint8_t*>(document.bytes().data()),
+                         document.bytes().size()));
+  const std::unique_ptr<char, decltype(&bson_free)> json(render(&wrapped, nullptr), bson_free);
+  return json ? json.get() : R"({ "" : "(text that is not UTF-8)"
+})";
+}
+
+}  // namespace
+
+Document FromJson(std::string_view json) {
+  bson_error_t error;
+  const std::unique_ptr<bson_t, decltype(&bson_destroy)> parsed(
+      bson_new_from_json(reinterpret_cast<const uint8_t*>(json.data()), std::ssize(json), &error),
+      bson_destroy);
+  if (!parsed) Fail(Code::kFailedToParse, "bad JSON: {}", error.message);
+  return Document(
+      std::string(reinterpret_cast<const char*>(bson_get_data(parsed.get())), parsed->len));
+}
+
+std::string ToJson(View document) { return Render(document, bson_as_relaxed_extended_json); }
+
+std::string ToJson(Value value) {
+  if (value.missing()) return "missing";
+  static constexpr std::string_view kBefore = R"({ "" : )", kAfter = " }";
+  const std::string json = ToJson(Builder().Add("", value).Finish());
+  return json.substr(kBefore.size(), json.size() - kBefore.size() - kAfter.size());
+}
+
+std::string ToCanonicalJson(View document) {
+  return Render(document, bson_as_canonical_extended_json);
+}
+
+}  // namespace underway::bson
