@@ -6,11 +6,15 @@
 #include <span>
 #include <string>
 #include <string_view>
+#include <utility>
 
 #include "base/types.h"
 #include "tls/context.h"
 
 namespace underway::tls {
+
+// "host:port" or "[v6 address]:port" as host and port. Throws Code::kInvalidOptions.
+std::pair<std::string, uint16_t> SplitAddress(std::string_view address);
 
 class Socket {
  public:
@@ -20,11 +24,12 @@ class Socket {
   Socket(const Socket&) = delete;
   Socket& operator=(const Socket&) = delete;
 
-  // `address` is "host:port" or "[v6 address]:port".
   static std::unique_ptr<Socket> Connect(std::string_view address, Deadline deadline);
 
   void ConnectTls(const Context& context, std::string_view address, Deadline deadline);
   void AcceptTls(const Context& context, Deadline deadline);
+  // Never blocks: the handshake runs inside later reads and writes.
+  void BeginAcceptTls(const Context& context);
   // A secret that only the two ends of this TLS session share. Empty without TLS.
   std::string ChannelBinding() const;
 

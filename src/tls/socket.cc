@@ -1,0 +1,196 @@
+#include "tls/socket.h"
+
+#include <fcntl.h>
+#include <netdb.h>
+#include <netinet/in.h>
+#include <netinet/tcp.h>
+#include <openssl/err.h>
+#include <openssl/ssl.h>
+#include <poll.h>
+#include <sys/socket.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <charconv>
+#include <csignal>
+#include <system_error>
+
+#include "base/check.h"
+#include "base/error.h"
+
+namespace underway::tls {
+namespace {
+
+std::string Describe(int error) { return std::generic_category().message(error); }
+
+[[noreturn]] void Closed() { Fail(Code::kSocketException, "the connection was closed"); }
+
+size_t PlainResult(ssize_t result) {
+  if (result > 0) return result;
+  if (result == 0) Closed();
+  if (errno == EAGAIN || errno == EINTR) return 0;
+  Fail(Code::kSocketException, "the connection failed: {}", Describe(errno));
+}
+
+}  // namespace
+
+std::pair<std::string, uint16_t> SplitAddress(std::string_view address) {
+  const size_t colon = address.rfind(':');
+  std::string_view host = address.substr(0, colon);
+  if (host.starts_with('[') && host.ends_with(']')) host = host.substr(1, host.size() - 2);
+  const std::string_view digits = colon == std::string_view::npos ? "" : address.substr(colon + 1);
+  uint16_t port = 0;
+  const auto [end, error] = std::from_chars(digits.begin(), digits.end(), port);
+  if (host.empty() || error != std::errc{} || end != digits.end()) {
+    Fail(Code::kInvalidOptions, "'{}' is not of the form HOST:PORT", address);
+  }
+  return {std::string(host), port};
+}
+
+Socket::Socket(int fd) : fd_(fd) {
+  fcntl(fd_, F_SETFL, fcntl(fd_, F_GETFL) | O_NONBLOCK);
+  const int on = 1;
+  setsockopt(fd_, IPPROTO_TCP, TCP_NODELAY, &on, sizeof on);
+}
+
+Socket::~Socket() {
+  SSL_free(session_);
+  close(fd_);
+}
+
+std::unique_ptr<Socket> Socket::Connect(std::string_view address, Deadline deadline) {
+  const auto [host, port] = SplitAddress(address);
+  const std::string service = std::to_string(port);
+  const addrinfo hints{.ai_flags = AI_NUMERICSERV, .ai_socktype = SOCK_STREAM};
+  addrinfo* found = nullptr;
+  if (const int result = getaddrinfo(host.c_str(), service.c_str(), &hints, &found); result != 0) {
+    Fail(Code::kHostNotFound, "cannot resolve {}: {}", address, gai_strerror(result));
+  }
+  const std::unique_ptr<addrinfo, decltype(&freeaddrinfo)> owner(found, freeaddrinfo);
+  int error = 0;
+  for (const addrinfo* each = found; each != nullptr; each = each->ai_next) {
+    const int fd = socket(each->ai_family, SOCK_STREAM | SOCK_CLOEXEC, 0);
+    if (fd < 0) {
+      error = errno;
+      continue;
+    }
+    auto connection = std::make_unique<Socket>(fd);
+    // The kernel may pick a stopped member's port as this end's. That member must still bind it.
+    const int on = 1;
+    setsockopt(fd, SOL_SOCKET, SO_REUSEADDR, &on, sizeof on);
+    error = connect(fd, each->ai_addr, each->ai_addrlen) == 0 ? 0 : errno;
+    if (error == EINPROGRESS) {
+      connection->wants_write_ = true;
+      connection->Wait(deadline);
+      socklen_t size = sizeof error;
+      getsockopt(fd, SOL_SOCKET, SO_ERROR, &error, &size);
+    }
+    if (error == 0) return connection;
+  }
+  Fail(Code::kHostUnreachable, "cannot connect to {}: {}", address, Describe(error));
+}
+
+void Socket::StartTls(const Context& context) {
+  // OpenSSL writes without MSG_NOSIGNAL.
+  [[maybe_unused]] static const auto kPrevious = std::signal(SIGPIPE, SIG_IGN);
+  session_ = SSL_new(context.native());
+  CHECK(session_ != nullptr && SSL_set_fd(session_, fd_) == 1);
+  SSL_set_read_ahead(session_, 1);
+}
+
+void Socket::ConnectTls(const Context& context, std::string_view address, Deadline deadline) {
+  StartTls(context);
+  ExpectHost(session_, SplitAddress(address).first);
+  SSL_set_connect_state(session_);
+  Handshake(deadline);
+}
+
+void Socket::BeginAcceptTls(const Context& context) {
+  StartTls(context);
+  SSL_set_accept_state(session_);
+}
+
+void Socket::AcceptTls(const Context& context, Deadline deadline) {
+  BeginAcceptTls(context);
+  Handshake(deadline);
+}
+
+void Socket::Handshake(Deadline deadline) {
+  ERR_clear_error();
+  while (TlsResult(SSL_do_handshake(session_)) == 0) Wait(deadline);
+}
+
+std::string Socket::ChannelBinding() const {
+  if (session_ == nullptr) return {};
+  constexpr std::string_view kLabel = "EXPORTER-Channel-Binding";  // RFC 9266.
+  std::string secret(32, '\0');
+  CHECK(SSL_export_keying_material(session_, reinterpret_cast<unsigned char*>(secret.data()),
+                                   secret.size(), kLabel.data(), kLabel.size(), nullptr, 0,
+                                   0) == 1);
+  return secret;
+}
+
+size_t Socket::TlsResult(int result) {
+  if (result > 0) return result;
+  const int error = SSL_get_error(session_, result);
+  if (error == SSL_ERROR_WANT_READ || error == SSL_ERROR_WANT_WRITE) {
+    wants_write_ = error == SSL_ERROR_WANT_WRITE;
+    return 0;
+  }
+  if (const long verdict = SSL_get_verify_result(session_); verdict != X509_V_OK) {
+    Fail(Code::kSocketException, "TLS certificate refused: {}",
+         X509_verify_cert_error_string(verdict));
+  }
+  if (error == SSL_ERROR_SSL) Fail(Code::kSocketException, "TLS failed: {}", LastError());
+  Closed();
+}
+
+size_t Socket::ReadSome(std::span<char> into) {
+  if (session_ == nullptr) {
+    wants_write_ = false;
+    return PlainResult(recv(fd_, into.data(), into.size(), 0));
+  }
+  ERR_clear_error();
+  return TlsResult(SSL_read(session_, into.data(), std::min<size_t>(into.size(), INT_MAX)));
+}
+
+size_t Socket::WriteSome(std::string_view bytes) {
+  if (session_ == nullptr) {
+    wants_write_ = true;
+    return PlainResult(send(fd_, bytes.data(), bytes.size(), MSG_NOSIGNAL));
+  }
+  ERR_clear_error();
+  return TlsResult(SSL_write(session_, bytes.data(), std::min<size_t>(bytes.size(), INT_MAX)));
+}
+
+bool Socket::HasBuffered() const { return session_ != nullptr && SSL_has_pending(session_) == 1; }
+
+void Socket::ReadAll(std::span<char> into, Deadline deadline) {
+  while (!into.empty()) {
+    const size_t moved = ReadSome(into);
+    if (moved == 0) Wait(deadline);
+    into = into.subspan(moved);
+  }
+}
+
+void Socket::WriteAll(std::string_view bytes, Deadline deadline) {
+  while (!bytes.empty()) {
+    const size_t moved = WriteSome(bytes);
+    if (moved == 0) Wait(deadline);
+    bytes.remove_prefix(moved);
+  }
+}
+
+void Socket::Wait(Deadline deadline) const {
+  pollfd waiting{.fd = fd_, .events = static_cast<short>(wants_write_ ? POLLOUT : POLLIN)};
+  while (true) {
+    const auto left = std::chrono::ceil<std::chrono::milliseconds>(deadline - Clock::now());
+    const int wait_ms = std::clamp<int64_t>(left.count(), 0, INT_MAX);
+    if (poll(&waiting, 1, wait_ms) > 0) return;
+    if (wait_ms == 0) Fail(Code::kNetworkTimeout, "the other end did not answer in time");
+  }
+}
+
+void Socket::Interrupt() const { shutdown(fd_, SHUT_RDWR); }
+
+}  // namespace underway::tls
