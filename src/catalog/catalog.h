@@ -1,0 +1,114 @@
+// The replicated catalog: collections, indexes, jobs and users.
+//
+// Invariant: it is a pure function of the log, so every member holds the same catalog at the same
+// position. What a member has built so far is not here but in its own store::Layout.
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <memory>
+#include <optional>
+#include <set>
+#include <string>
+#include <vector>
+
+#include "base/error.h"
+#include "base/types.h"
+#include "bson/value.h"
+
+namespace underway::catalog {
+
+// All three come from one counter that starts at 1, so none is ever reused.
+using CollectionId = uint64_t;
+using IndexId = uint64_t;
+using JobId = uint64_t;
+
+inline constexpr int kNewestFormat = 2;
+inline constexpr size_t kMaxIndexesPerCollection = 63;  // Besides _id.
+inline constexpr size_t kMaxCollections = 10'000;
+inline constexpr size_t kFinishedJobsKept = 100;
+
+struct Format {
+  int version = 1;
+  std::string cluster_by;  // A field path in format 2, else empty.
+
+  bool operator==(const Format&) const = default;
+};
+
+struct IndexSpec {
+  std::string name;
+  bson::Document key;
+  bool unique = false;
+  bool sparse = false;
+  bool hidden = false;
+  std::optional<bson::Document> partial_filter;
+};
+
+enum class IndexState {
+  kBuilding,   // Writes that add an unindexable document are refused.
+  kEnforced,   // Unique and awaiting its verdict: writes that add a duplicate are refused too.
+  kCommitted,  // Usable wherever the local copy is complete.
+};
+
+struct Index {
+  IndexId id = 0;
+  IndexSpec spec;
+  IndexState state = IndexState::kBuilding;
+  JobId job = 0;
+
+  bool RefusesDuplicates() const { return spec.unique && state != IndexState::kBuilding; }
+};
+
+struct Collection {
+  CollectionId id = 0;
+  std::string ns;              // "database.collection"
+  Format format;               // Desired. A member's own may differ until it has migrated.
+  std::vector<Index> indexes;  // In order of id. The _id index is implied, and not listed.
+  JobId migration = 0;         // The latest job that set `format`, if any.
+
+  const Index* FindIndex(std::string_view name) const;
+  const Index* FindIndex(IndexId index) const;
+};
+
+enum class JobKind { kIndex, kMigration };
+enum class JobState { kRunning, kCommitted, kAborted };
+
+// A job's record outlives its commit, since slower members are still at work and obey its controls.
+struct Job {
+  JobId id = 0;
+  JobKind kind = JobKind::kIndex;
+  JobState state = JobState::kRunning;
+  CollectionId collection = 0;
+  std::string ns;
+  std::vector<std::string> index_names;  // For display. Each Index names its job.
+  Format from, to;                       // Of a migration.
+  bool enforced = false;                 // Its unique indexes await their verdict.
+  bool paused = false;
+  int64_t docs_per_second = 0;  // For each member, in every phase. 0 is unlimited.
+  std::set<MemberId> votes;     // Complete and durable, or switched to the new format.
+  std::set<MemberId> slots;     // Whose turn it is to migrate.
+  int64_t started_ms = 0;
+  int64_t finished_ms = 0;
+  std::optional<Error> error;  // Why it was aborted.
+
+  bool running() const { return state == JobState::kRunning; }
+};
+
+// Copying one shares its collections, which are immutable: an unchanged collection keeps its
+// address.
+struct Catalog {
+  std::map<std::string, std::shared_ptr<const Collection>, std::less<>> collections;  // By ns.
+  std::map<JobId, Job> jobs;
+  std::map<std::string, bson::Document, std::less<>> users;  // By "database.name". Opaque here.
+  Format default_format;                                     // Of new collections.
+  uint64_t next_id = 1;
+
+  const Collection* Find(std::string_view ns) const;
+  const Job* FindJob(JobId id) const;
+};
+
+// The stored form: versioned BSON.
+std::string Encode(const Catalog& catalog);
+Catalog Decode(std::string_view bytes);
+
+}  // namespace underway::catalog

@@ -1,0 +1,111 @@
+// Every way in which the catalog changes, as a pure state machine.
+//
+// A change carries its own preconditions: Apply judges it against the catalog at its place in the
+// log, so one decided by a deposed leader, or from stale votes, cannot do harm.
+#pragma once
+
+#include <variant>
+
+#include "catalog/catalog.h"
+
+namespace underway::catalog {
+
+// Repeating it succeeds, unless it names another format.
+struct CreateCollection {
+  std::string ns;
+  std::optional<Format> format;  // Else the catalog's default.
+};
+struct DropCollection {
+  std::string ns;
+};
+struct DropDatabase {
+  std::string name;
+};
+// The start marker. Creates the collection if need be. Indexes that exist are skipped, and those
+// being built are joined.
+struct StartBuild {
+  std::string ns;
+  std::vector<IndexSpec> specs;
+  int64_t docs_per_second = 0;
+};
+// Dropping an unfinished index takes it out of its job, which is aborted once it has none.
+struct DropIndexes {
+  std::string ns;
+  std::vector<std::string> names;
+};
+struct HideIndex {
+  std::string ns;
+  std::string name;
+  bool hidden = true;
+};
+// Joins a running migration to the same format, and does nothing if there is nothing to do.
+struct StartMigration {
+  std::string ns;
+  Format to;
+  int64_t docs_per_second = 0;
+};
+struct Vote {
+  JobId job = 0;
+  MemberId member;
+  bool complete = true;  // False takes the vote back.
+};
+// Applied for each Verify entry: the member's disk may be older than its votes.
+struct LapseVotes {
+  MemberId member;
+};
+struct AssignSlots {
+  JobId job = 0;
+  std::set<MemberId> members;
+};
+struct Enforce {
+  JobId job = 0;
+};
+struct CommitJob {
+  JobId job = 0;
+};
+// Aborting a build removes its indexes. Aborting a migration starts one back to the former format,
+// for the members that have switched.
+struct AbortJob {
+  JobId job = 0;
+  Error reason{Code::kIndexBuildAborted, "the job was aborted by an operator"};
+};
+struct ControlJob {
+  JobId job = 0;
+  std::optional<bool> paused;
+  std::optional<int64_t> docs_per_second;
+};
+struct SetDefaultFormat {
+  Format format;
+};
+// Succeeds only if the user's record is `expected`. No record means no such user.
+struct SetUser {
+  std::string id;
+  std::optional<bson::Document> expected;
+  std::optional<bson::Document> record;
+  bool only_if_first = false;  // Refused once any user exists.
+};
+
+// The order is stored in logs: add only at the end.
+using Change = std::variant<CreateCollection, DropCollection, DropDatabase, StartBuild, DropIndexes,
+                            HideIndex, StartMigration, Vote, LapseVotes, AssignSlots, Enforce,
+                            CommitJob, AbortJob, ControlJob, SetDefaultFormat, SetUser>;
+
+struct Applied {
+  bool changed = false;
+  bool created_collection = false;
+  std::vector<JobId> jobs;  // Started or joined. A job that this change started comes last.
+};
+
+// Throws an Error, leaving `catalog` as it was, if the change is refused. At apply that makes its
+// entry a no-op, on every member alike. `wall_ms` comes from the entry.
+Applied Apply(Catalog& catalog, const Change& change, int64_t wall_ms);
+
+// BSON. Decoding throws kUnsupportedFormat for a kind of change from a newer release.
+bson::Document EncodeChange(const Change& change);
+Change DecodeChange(bson::View bytes);
+
+// Throw kInvalidNamespace and kInvalidOptions.
+void CheckNamespace(std::string_view ns);
+void CheckFormat(const Format& format);
+
+}  // namespace underway::catalog

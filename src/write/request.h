@@ -1,0 +1,67 @@
+// A client's write command, and what came of it. Every view borrows from the command's message.
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "base/error.h"
+#include "base/operation.h"
+#include "base/types.h"
+#include "bson/value.h"
+
+namespace underway::write {
+
+enum class Verb { kInsert, kUpdate, kDelete };
+
+// Which image of the document findAndModify wants back.
+enum class Image { kNone, kBefore, kAfter };
+
+struct Statement {
+  bson::View document;  // Of an insert. A missing _id is generated.
+
+  bson::View filter;
+  bson::Value update;  // Operators, a replacement or a pipeline.
+  bson::View array_filters;
+  bson::View sort;
+  bson::Value hint;
+  bool multi = false;
+  bool upsert = false;
+  Image image = Image::kNone;
+};
+
+// Makes a request run once, however often it is sent.
+struct Retry {
+  std::string session;  // Any bytes that name the session and its user.
+  int64_t txn_number = 0;
+};
+
+struct Request {
+  std::string ns;
+  Verb verb = Verb::kInsert;
+  std::vector<Statement> statements;
+  bool ordered = true;
+  bson::View let;
+  std::optional<Retry> retry;
+};
+
+struct StatementResult {
+  int64_t matched = 0;  // Or inserted, or deleted. An upsert that inserts has matched none.
+  int64_t modified = 0;
+  bson::OwnedValue upserted_id;         // Missing unless it inserted.
+  std::optional<bson::Document> image;  // Whole: the caller projects it.
+  std::optional<Error> error;           // A write error, such as a duplicate key.
+};
+
+struct Outcome {
+  // One for each statement that ran. An ordered request stops after its first error.
+  std::vector<StatementResult> results;
+  // All that the request wrote or saw is committed and applied at this position.
+  Position position = 0;
+  // The request failed as a whole, and any of its statements may or may not have run. With a
+  // retryable code and a Retry, sending it again is safe.
+  std::optional<Error> error;
+};
+
+}  // namespace underway::write

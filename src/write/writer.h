@@ -1,0 +1,53 @@
+// The leader's write path: turns requests into log entries.
+//
+// Invariant: each statement takes effect as if it ran alone at its place in the log, and no outcome
+// is reported until everything that it wrote or saw has committed. Thread-safe. A callback runs
+// once, on any thread, possibly before the call returns, and must not block.
+#pragma once
+
+#include <functional>
+#include <memory>
+
+#include "base/pool.h"
+#include "catalog/change.h"
+#include "write/request.h"
+
+namespace underway::store {
+class Store;
+}
+namespace underway::replica {
+class Replica;
+}
+
+namespace underway::write {
+
+struct Context;
+
+struct ChangeOutcome {
+  catalog::Applied applied;
+  Position position = 0;  // The change is applied here, in the store's current snapshot.
+  std::optional<Error> error;
+};
+
+class Writer {
+ public:
+  // Long statements, and those that had to wait, continue in `pool`.
+  Writer(store::Store& store, replica::Replica& replica, Pool& pool);
+  // Stop the replica and the pool first.
+  ~Writer();
+
+  // `operation`, and the bytes that `request` borrows, must live until `done` is called. Work
+  // begins on the calling thread and moves to the pool by itself: TooLongForInline never escapes.
+  void Write(Request request, Operation& operation, std::function<void(Outcome)> done);
+
+  // Logs one catalog change. Changes run one at a time, in the order asked.
+  void Change(catalog::Change change, std::function<void(ChangeOutcome)> done);
+
+  // Logs effect::Pin.
+  void Pin(std::function<void(ChangeOutcome)> done);
+
+ private:
+  std::unique_ptr<Context> context_;
+};
+
+}  // namespace underway::write
