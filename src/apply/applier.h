@@ -1,0 +1,52 @@
+// Applies committed log entries to the store.
+//
+// Invariant: readers and the disk see only entry boundaries, so after a restart the store's
+// position is exact and replay begins with the next entry.
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <span>
+#include <string_view>
+
+#include "base/types.h"
+#include "store/store.h"
+
+namespace underway::apply {
+
+using store::Step;
+
+// At most one of `payload` and `verified` is set. With neither, only the position advances.
+struct Committed {
+  Position position = 0;
+  std::string_view payload;   // An encoded effect::Entry.
+  std::string_view verified;  // The member that this entry verifies.
+};
+
+class Applier {
+ public:
+  // A large batch is spread over `threads`, the caller included. 0: by the number of cores.
+  explicit Applier(store::Store& store, int threads = 0);
+  ~Applier();
+
+  // Applies consecutive entries, and returns once readers see them all. One thread at a time.
+  // Throws if the disk fails or an entry is newer than this binary: the member must then stop.
+  void Apply(std::span<const Committed> entries);
+
+  // One atomic change between batches, on the calling thread. See Store::Run.
+  void RunOrdered(const std::function<void(Step&)>& edit);
+
+  // Called on the apply thread, with the snapshot just published, after each entry that changes
+  // the catalog. It must not block. Listeners stay until the applier ends.
+  using Listener = std::function<void(const std::shared_ptr<const store::Snapshot>&)>;
+  void OnCatalogChange(Listener listener);
+
+  // The snapshot at an effect::Pin entry, or null if it is not applied yet or no longer kept.
+  std::shared_ptr<const store::Snapshot> Pinned(Position position) const;
+
+ private:
+  struct State;
+  std::unique_ptr<State> state_;
+};
+
+}  // namespace underway::apply

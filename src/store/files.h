@@ -1,0 +1,87 @@
+// Files kept beside the store, such as sorted runs. They go through the store's own file system
+// layer, and are copied with a checkpoint of it. Names are flat, and never end in ".tmp".
+//
+// Invariant: a file that has its name is complete, synced and immutable. One that was not finished
+// vanishes with its writer, or at the next start. Failures throw: Code::kOutOfDiskSpace,
+// kFileStreamFailed, or kDataCorruptionDetected for a file that is missing or short.
+#pragma once
+
+#include <cstdint>
+#include <filesystem>
+#include <memory>
+#include <shared_mutex>
+#include <string>
+#include <string_view>
+#include <vector>
+
+namespace rocksdb {
+class Env;
+class FSRandomAccessFile;
+class FSWritableFile;
+}  // namespace rocksdb
+
+namespace underway::store {
+
+class Files;
+
+// Unbuffered: append large pieces.
+class FileWriter {
+ public:
+  FileWriter(const Files& files, std::string_view name);
+  ~FileWriter();
+
+  void Append(std::string_view bytes);
+  // Syncs the file, gives it its name, replacing any other, and syncs the directory.
+  void Finish();
+  uint64_t size() const { return size_; }
+
+ private:
+  const Files& files_;
+  std::string path_;
+  std::unique_ptr<rocksdb::FSWritableFile> file_;
+  uint64_t size_ = 0;
+  bool finished_ = false;
+};
+
+// Thread-safe.
+class FileReader {
+ public:
+  FileReader(const Files& files, std::string_view name);
+  ~FileReader();
+
+  // Exactly `size` bytes.
+  void Read(uint64_t offset, size_t size, char* out) const;
+  uint64_t size() const { return size_; }
+
+ private:
+  std::string path_;
+  std::unique_ptr<rocksdb::FSRandomAccessFile> file_;
+  uint64_t size_ = 0;
+};
+
+// Thread-safe.
+class Files {
+ public:
+  // Creates the directory if it is missing.
+  Files(rocksdb::Env& env, std::filesystem::path directory);
+
+  std::vector<std::string> List() const;
+  bool Exists(std::string_view name) const;
+  std::string ReadAll(std::string_view name) const;
+  // Does nothing if the file is missing.
+  void Remove(std::string_view name);
+  void RemoveUnfinished();
+  uint64_t FreeBytes() const;
+  std::filesystem::path Path(std::string_view name) const { return directory_ / name; }
+
+ private:
+  friend class FileReader;
+  friend class FileWriter;
+  friend class Store;
+
+  rocksdb::Env& env_;
+  std::filesystem::path directory_;
+  std::shared_mutex removals_;  // A checkpoint holds it, to link all that its records name.
+};
+
+}  // namespace underway::store

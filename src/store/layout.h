@@ -1,0 +1,78 @@
+// The layout: where this member keeps each collection. It is local, stored with the data, and
+// part of every snapshot. The catalog says what should exist; the layout says what does.
+//
+// Invariants:
+// - A prefix is never reused. One that leaves the layout is garbage, and is freed once a barrier
+//   covers its leaving and every older snapshot has closed.
+// - A target in direct mode holds exactly the entries of the documents.
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "catalog/catalog.h"
+
+namespace underway::store {
+
+// The column families. The set is fixed, so that one flush covers all of them.
+enum class Family : uint8_t {
+  kMeta,
+  kSessions,
+  kDocuments,  // Format 1.
+  kClustered,  // Format 2.
+  kIds,
+  kIndexes,
+  kSide,
+};
+inline constexpr int kFamilyCount = 7;
+
+// A key space: all keys of `family` that begin with the four big-endian bytes of `id`.
+struct Prefix {
+  Family family = Family::kMeta;
+  uint32_t id = 0;
+
+  explicit operator bool() const { return id != 0; }
+  auto operator<=>(const Prefix&) const = default;
+};
+
+// Where apply sends the changes of a target's entries. A target only moves down this list.
+enum class Mode : uint8_t {
+  kBuffer,  // To `side`. Only in this mode may files be ingested.
+  kDrain,   // To `prefix`, deleting the entry's record in `side`.
+  kDirect,  // To `prefix`. The target is complete.
+};
+
+enum class TargetKind : uint8_t { kDocuments, kIds, kIndex };
+
+struct Target {
+  TargetKind kind = TargetKind::kDocuments;
+  catalog::IndexId index = 0;  // Of a kIndex.
+  Prefix prefix;               // Also the target's identity.
+  Mode mode = Mode::kDirect;
+  Prefix side;    // The open generation of the side buffer, unless direct.
+  Prefix frozen;  // The first generation, from Step::Freeze until the drain begins.
+
+  bool operator==(const Target&) const = default;
+};
+
+// A collection in one format: its documents first, then in format 2 its ids, then its indexes.
+struct Copy {
+  catalog::Format format;
+  std::vector<Target> targets;
+
+  const Target& documents() const { return targets.front(); }
+  const Target* Find(Prefix prefix) const;
+  const Target* FindIndex(catalog::IndexId index) const;
+};
+
+struct Layout {
+  Copy live;                 // Serves reads.
+  std::optional<Copy> next;  // Being built by a migration.
+
+  // In either copy.
+  const Target* Find(Prefix prefix) const;
+};
+
+}  // namespace underway::store

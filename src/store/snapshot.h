@@ -1,0 +1,155 @@
+// The whole store at one log position: documents, indexes, catalog, layouts and counts.
+//
+// Invariant: a snapshot never changes and never shows part of an entry. It keeps its data readable
+// through drops, migrations and Store::Install. All of it is thread-safe, and whatever it hands out
+// lasts as long as it does.
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <optional>
+#include <span>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "base/types.h"
+#include "catalog/catalog.h"
+#include "store/cursor.h"
+#include "store/layout.h"
+#include "store/target.h"
+
+namespace rocksdb {
+class Snapshot;
+}
+
+namespace underway::store {
+
+class Database;
+struct Schema;
+struct CollectionSchema;
+
+// An index that is complete on this member.
+struct IndexView {
+  const catalog::Index* definition = nullptr;
+  Prefix prefix;
+  uint32_t multikey = 0;  // Bit i: field i has held an array.
+};
+
+// A target with what it takes to generate its entries.
+struct BoundTarget {
+  Target target;
+  bool live = true;  // Else it belongs to the layout's next copy.
+  std::shared_ptr<const TargetFunction> function;
+  uint32_t multikey = 0;  // The multikey entries known to be stored, or buffered.
+};
+
+struct Totals {
+  int64_t count = 0;
+  int64_t bytes = 0;  // Of BSON.
+
+  bool operator==(const Totals&) const = default;
+};
+
+class CollectionView {
+ public:
+  const catalog::Collection& definition() const;
+  // This member's, which differs from the catalog's until a migration switches.
+  const catalog::Format& format() const { return layout().live.format; }
+  int64_t count() const { return totals_.count; }
+  int64_t bytes() const { return totals_.bytes; }
+
+  // `id_key` is bson::Key of the `_id`.
+  bool FindById(std::string_view id_key, Record& record) const;
+  bool Fetch(std::string_view doc_key, Record& record, Access access = Access::kCached) const;
+  // By document key: see DocumentKey.
+  Cursor ScanDocuments(const KeyRange& range = {}, Direction direction = Direction::kForward,
+                       Access access = Access::kCached) const;
+  // Format 2 only. key() is the `_id` key and value() the cluster key, so that value() + key() is
+  // the document key.
+  Cursor ScanIds(const KeyRange& range = {}, Direction direction = Direction::kForward) const;
+  // Format 2 only. False if no document lies under ArrayClusterKey().
+  bool cluster_multikey() const;
+
+  // The only indexes that a query may use: committed, and complete on this member.
+  std::span<const IndexView> ReadyIndexes() const;
+  // Complete here but perhaps not committed: for unique enforcement and the verdict only.
+  const IndexView* CompleteIndex(catalog::IndexId id) const;
+  Cursor ScanIndex(const IndexView& index, const KeyRange& range = {},
+                   Direction direction = Direction::kForward,
+                   Access access = Access::kCached) const;
+  // The documents that the index cannot hold. key() is the document key, value() the reason.
+  Cursor ScanUnindexable(const IndexView& index) const;
+
+  const Layout& layout() const;
+  // The live copy's targets, then the next copy's.
+  std::span<const BoundTarget> targets() const;
+  const BoundTarget* FindTarget(Prefix prefix) const;
+  // Document keys, ascending, that cut `range` into about `parts` pieces of like size on disk.
+  // Fewer if there is little data. Its cost grows with `parts`, not with the collection.
+  std::vector<std::string> SplitPoints(const KeyRange& range, size_t parts) const;
+
+  const Snapshot& snapshot() const { return *snapshot_; }
+
+ private:
+  friend class Snapshot;
+  friend class Step;
+
+  const Snapshot* snapshot_ = nullptr;
+  const CollectionSchema* schema_ = nullptr;
+  Totals totals_;
+};
+
+class Snapshot {
+ public:
+  // Made by the store. `totals` follow the order of the schema's collections.
+  Snapshot(std::shared_ptr<Database> database, std::shared_ptr<const Schema> schema,
+           Position position, std::span<const Totals> totals);
+  ~Snapshot();
+  Snapshot(const Snapshot&) = delete;
+  Snapshot& operator=(const Snapshot&) = delete;
+
+  Position position() const { return position_; }
+  const catalog::Catalog& catalog() const;
+
+  // Null if there is no such collection.
+  const CollectionView* Find(std::string_view ns) const;
+  const CollectionView* FindCollection(catalog::CollectionId id) const;
+  std::span<const CollectionView> collections() const { return collections_; }
+
+  std::optional<std::string> SessionRecord(std::string_view key) const;
+  Cursor ScanSessionRecords(const KeyRange& range = {}) const;
+
+  // Local records, such as checkpoints. They travel with a copy of the store.
+  std::optional<std::string> JobRecord(std::string_view key) const;
+  Cursor ScanJobRecords(const KeyRange& range = {}) const;
+
+  // A target's entries, or a side buffer's records, by entry key.
+  bool Get(Prefix prefix, std::string_view key, Record& record,
+           Access access = Access::kCached) const;
+  Cursor Scan(Prefix prefix, const KeyRange& range = {}, Access access = Access::kBulk) const;
+  // Estimates, of the present rather than of this snapshot. Memtables count.
+  uint64_t StoredBytes(Prefix prefix, const KeyRange& range = {}) const;
+  // Entry keys, as CollectionView::SplitPoints.
+  std::vector<std::string> SplitPoints(Prefix prefix, const KeyRange& range, size_t parts) const;
+
+  // Prefixes that have left the layouts and are not yet freed.
+  std::span<const Prefix> garbage() const;
+
+ private:
+  friend class CollectionView;
+  friend class Cursor;
+  friend class Step;
+  friend class Store;
+
+  bool Read(Family family, std::string_view base, std::string_view key, Record& record,
+            Access access) const;
+
+  std::shared_ptr<Database> database_;
+  const rocksdb::Snapshot* version_;
+  std::shared_ptr<const Schema> schema_;
+  Position position_;
+  std::vector<CollectionView> collections_;
+};
+
+}  // namespace underway::store

@@ -1,0 +1,96 @@
+// One atomic change of the store. Steps run one at a time; see Store::Run.
+//
+// Invariant: a snapshot, a flush and a crash each see all of a step or none of it.
+//
+// An edit that names a collection or target which is gone, as after a drop, throws
+// Code::kIndexBuildAborted. A step that throws changes nothing.
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "base/types.h"
+#include "catalog/catalog.h"
+#include "store/layout.h"
+#include "store/snapshot.h"
+
+namespace underway::store {
+
+class Batch;
+
+class Step {
+ public:
+  explicit Step(std::shared_ptr<const Snapshot> before);
+  ~Step();
+
+  // The store as this step found it. It shows none of the step's own edits.
+  const Snapshot& before() const { return *before_; }
+  // With the edits so far.
+  const Layout& layout(catalog::CollectionId collection) const;
+
+  // The life of a target, in order. Each returns or takes the target's prefix.
+
+  // Adds a target in buffer mode to the live copy. It must not have one for that index yet.
+  Prefix BeginIndex(catalog::CollectionId collection, catalog::IndexId index);
+  // Adds the next copy, in buffer mode: documents, ids, and each index that the live copy has
+  // complete. Until it ends, BeginIndex is not allowed.
+  void BeginCopy(catalog::CollectionId collection, const catalog::Format& format);
+  // Makes the open side generation the frozen one, and opens another.
+  void Freeze(Prefix target);
+  // Enters drain mode and drops the frozen generation. Every ingest must have returned.
+  void BeginDrain(Prefix target);
+
+  struct Drained {
+    uint64_t records = 0;
+    std::optional<std::string> next;  // The next call's `from`. None at the end.
+  };
+  // Carries out the side records from entry key `from` on, up to either limit. One pass over the
+  // buffer completes the target, whatever is written meanwhile, and any part may be repeated.
+  Drained Drain(Prefix target, std::string_view from, uint64_t max_records, uint64_t max_bytes);
+  // Enters direct mode and drops the side buffer. Drain must have reached the end.
+  void Complete(Prefix target);
+  // Makes the next copy live and drops the old one. All of its targets must be complete.
+  void Switch(catalog::CollectionId collection);
+
+  // Replaces an unfinished target with an empty one in buffer mode, and returns its prefix.
+  Prefix Restart(Prefix target);
+  // Drops an index's target from the live copy, as if it had never begun.
+  void AbandonIndex(Prefix target);
+  void AbandonCopy(catalog::CollectionId collection);
+
+  void PutJobRecord(std::string_view key, std::string_view value);
+  void DeleteJobRecord(std::string_view key);
+
+  // The rest is for apply.
+
+  // Layouts follow the catalog. A new collection gets its targets, and whatever was dropped loses
+  // them. An empty collection that is not migrating gets each missing index complete at once.
+  void SetCatalog(std::shared_ptr<const catalog::Catalog> catalog);
+  void SetPosition(Position position) { position_ = position; }
+  // Takes over the totals and multikey entries of a batch that is part of this step.
+  void Absorb(const Batch& batch);
+  Batch& batch() { return *batch_; }
+  // Writes a batch ahead of the step's own, from any thread. If the step then throws, the store
+  // stops, with its disk at an earlier step.
+  void WriteAhead(Batch& batch);
+  // Forgets garbage that has been freed.
+  void Forget(Prefix garbage);
+
+ private:
+  friend class Store;
+  struct Edits;
+
+  // Writes the step and returns the snapshot after it.
+  std::shared_ptr<const Snapshot> Commit();
+
+  std::shared_ptr<const Snapshot> before_;
+  Position position_;
+  std::unique_ptr<Batch> batch_;
+  std::unique_ptr<Edits> edits_;
+};
+
+}  // namespace underway::store

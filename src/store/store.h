@@ -1,0 +1,97 @@
+// A member's committed state, on RocksDB with its write-ahead log off. Thread-safe.
+//
+// Invariant: memtables are flushed only between steps, all families at once. After any crash the
+// store is therefore exactly as some step left it, no earlier than the last barrier, and replay
+// from its position repeats nothing. Only ingests and freeing outlive a later step's loss.
+//
+// After a failed write or flush the store stops: reads go on, and every change throws that error
+// until it is reopened.
+#pragma once
+
+#include <cstdint>
+#include <filesystem>
+#include <functional>
+#include <memory>
+#include <span>
+
+#include "base/types.h"
+#include "store/files.h"
+#include "store/snapshot.h"
+#include "store/step.h"
+#include "store/table_writer.h"
+
+namespace underway::store {
+
+// The newest collection format that this binary knows.
+inline constexpr int kNewestFormat = 2;
+
+struct Options {
+  std::filesystem::path directory;  // The store's alone. Created if missing.
+  uint64_t cache_bytes = 0;         // 0: a share of the machine's memory. Memtables follow it.
+  int threads = 0;                  // For flushes and compactions. 0: by the number of cores.
+  rocksdb::Env* env = nullptr;      // Tests put their faults here.
+};
+
+struct Statistics {
+  uint64_t cache_bytes = 0;
+  uint64_t cache_capacity_bytes = 0;
+  uint64_t memtable_bytes = 0;
+  uint64_t table_bytes = 0;
+  uint64_t pending_compaction_bytes = 0;
+  bool writes_slowed = false;  // Compaction is behind.
+};
+
+class Store {
+ public:
+  // Throws Code::kUnsupportedFormat if the directory is newer than this binary, and leaves it
+  // untouched. Throws Code::kDataCorruptionDetected if it is damaged.
+  explicit Store(Options options);
+  // Flushes if it can.
+  ~Store();
+
+  // Throws as the constructor would for a newer directory. Writes nothing.
+  static void CheckVersion(const std::filesystem::path& directory);
+
+  // The state after the last step. Cheap.
+  std::shared_ptr<const Snapshot> Current() const;
+
+  // Runs `edit` on the calling thread with no other step running, writes it and publishes it.
+  // Apply waits meanwhile, so keep it under a millisecond or so. Not durable before a barrier.
+  void Run(const std::function<void(Step&)>& edit);
+
+  // Returns once every step that has returned is durable. Steps go on meanwhile.
+  void Barrier();
+  Position DurablePosition() const;
+
+  // Durably adds finished tables to targets in buffer mode, after a barrier if their layout needs
+  // one. It never waits for a memtable; steps pause for one manifest write, so pass many at once.
+  // A repeat with the same entries is harmless. Snapshots show them from the next step on.
+  // Throws Code::kIndexBuildAborted if a target is gone.
+  void Ingest(std::span<TableWriter> tables);
+
+  // Valid until Install.
+  Files& files();
+
+  // Creates `directory`, on the same file system: hard links to the state after a barrier, and to
+  // files(). It has one subdirectory, and no file in it changes. Returns its position.
+  Position Checkpoint(const std::filesystem::path& directory);
+  // Atomically and durably becomes the checkpoint in `directory`, which it consumes. Its files
+  // must be synced. Older snapshots stay readable. Jobs must be stopped.
+  void Install(const std::filesystem::path& directory);
+
+  // Frees the garbage that no open snapshot can see, and returns whether none is left. A thread of
+  // the store's own calls it when there is work, and after a restart.
+  bool FreeGarbage();
+
+  Statistics statistics() const;
+
+ private:
+  friend class TableWriter;
+  struct State;
+
+  std::shared_ptr<Database> database() const;
+
+  std::unique_ptr<State> state_;
+};
+
+}  // namespace underway::store

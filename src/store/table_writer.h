@@ -1,0 +1,43 @@
+// Writes a table file of one target's entries, for Store::Ingest. The file is temporary: it goes
+// with this object unless it was ingested, and no crash or checkpoint keeps it.
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <string>
+#include <string_view>
+
+#include "store/layout.h"
+
+namespace underway::store {
+
+class Store;
+
+class TableWriter {
+ public:
+  TableWriter(Store& store, Prefix target);
+  ~TableWriter();
+  TableWriter(TableWriter&&) noexcept;
+  TableWriter& operator=(TableWriter&&) noexcept;
+
+  // Entry keys, strictly ascending.
+  void Add(std::string_view key, std::string_view value);
+  // Syncs the file. An empty table is allowed.
+  void Finish();
+
+  Prefix target() const { return target_; }
+  uint64_t entries() const { return entries_; }
+  uint64_t file_bytes() const;
+
+ private:
+  friend class Store;
+  struct State;
+
+  const std::string& path() const;
+
+  Prefix target_;
+  uint64_t entries_ = 0;
+  std::unique_ptr<State> state_;
+};
+
+}  // namespace underway::store
