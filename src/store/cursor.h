@@ -47,7 +47,7 @@ class Record {
   Record& operator=(Record&&) noexcept;
 
   std::string_view bytes() const;
-  bson::View document() const { return bson::View(bytes().data()); }
+  bson::View document() const { return bson::View(bytes()); }
 
  private:
   friend class Snapshot;
@@ -79,7 +79,7 @@ class Cursor {
   std::string_view value() const { return value_; }
 
   // Over documents, whose key() is the document key.
-  bson::View document() const { return bson::View(value_.data()); }
+  bson::View document() const { return bson::View(value_); }
 
   // Over an index, whose key() is index_key() followed by doc_key().
   std::string_view index_key() const { return key_.substr(0, key_.size() - doc_key().size()); }

@@ -22,9 +22,6 @@
 
 namespace underway::store {
 
-// The newest collection format that this binary knows.
-inline constexpr int kNewestFormat = 2;
-
 struct Options {
   std::filesystem::path directory;  // The store's alone. Created if missing.
   uint64_t cache_bytes = 0;         // 0: a share of the machine's memory. Memtables follow it.
