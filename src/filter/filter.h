@@ -1,0 +1,52 @@
+// A query filter, with MongoDB's rules for types, null and missing, dotted paths and arrays.
+//
+// A filter is immutable and may be shared between threads. It borrows the bytes that it was
+// parsed from, which must outlive it and every copy of it.
+#pragma once
+
+#include <cstddef>
+#include <optional>
+
+#include "bson/value.h"
+#include "expr/field_set.h"
+#include "expr/variables.h"
+#include "filter/node.h"
+
+namespace underway::filter {
+
+struct MatchDetails {
+  // Where in its array the element that satisfied the filter is: the meaning of `$` in an update.
+  std::optional<size_t> array_position;
+};
+
+class Filter {
+ public:
+  Filter() = default;  // matches every document
+
+  // Throws on a malformed filter, and names any operator that is not supported.
+  static Filter Parse(bson::View spec, const expr::Variables& variables = {});
+
+  // Throws only if a $expr fails or a regular expression exceeds its bound on work.
+  bool Matches(bson::View document, MatchDetails* details = nullptr) const;
+
+  // The equalities that an upsert copies are the kEq nodes among root().conjuncts().
+  const Node& root() const { return root_; }
+  bson::View spec() const { return spec_; }
+  bool matches_all() const { return root_.op == Op::kAnd && root_.children.empty(); }
+
+  void AddFields(expr::FieldSet& fields) const;
+
+ private:
+  bson::View spec_;
+  Node root_;
+};
+
+bool Matches(const Node& node, bson::View document, MatchDetails* details = nullptr);
+
+// Whether `node`, which has a path, would accept `value` there. An array is not looked into.
+bool Accepts(const Node& node, bson::Value value);
+
+// Whether a field's condition is made of operators, like {$gt: 1}, and not a literal.
+bool IsOperatorDocument(bson::Value condition);
+
+}  // namespace underway::filter

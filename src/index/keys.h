@@ -1,0 +1,111 @@
+// The keys of a document in one index. A key is the bson keys of the indexed fields, joined.
+//
+// Invariants, on which the planner relies. Every value that a filter can reach at an indexed path
+// appears in some key, except that an array at the end of the path appears as its elements, or as
+// undefined if it has none. A missing field appears as null. A field that is not marked multikey
+// met no array, so it has the same value in every key.
+//
+// The output depends only on the definition and the document, and is stored on disk.
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <memory>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "base/error.h"
+#include "bson/value.h"
+#include "catalog/catalog.h"
+#include "filter/filter.h"
+
+namespace underway::index {
+
+// A document past either limit cannot be indexed.
+inline constexpr size_t kMaxKeysPerDocument = 100'000;
+inline constexpr size_t kMaxKeyBytesPerDocument = size_t{64} << 20;
+
+enum class Unindexable : uint8_t { kNo, kParallelArrays, kTooManyKeys, kAmbiguousPosition };
+
+// The error for a write or a build that meets such a document.
+Error UnindexableError(Unindexable why, std::string_view index_name);
+
+// Reuse one object: it allocates only to grow.
+class Keys {
+ public:
+  // Sorted and distinct. There are none for a document that a sparse or partial index leaves
+  // out, or that is unindexable.
+  size_t size() const { return spans_.size(); }
+  bool empty() const { return spans_.empty(); }
+  std::string_view operator[](size_t i) const { return At(spans_[i]); }
+
+  // To be stored as the value of each of the document's entries (see index/hint.h). It is usually
+  // empty, and can change while the keys stay the same.
+  std::string_view hint() const { return hint_; }
+
+  // Bit i is set if the path of field i met an array.
+  uint32_t multikey() const { return multikey_; }
+  Unindexable unindexable() const { return unindexable_; }
+
+ private:
+  friend class KeyGenerator;
+  friend class ArrayExpansion;
+
+  struct Span {
+    uint32_t offset;
+    uint32_t size;
+  };
+
+  std::string_view At(Span span) const { return {bytes_.data() + span.offset, span.size}; }
+
+  std::string bytes_;
+  std::vector<Span> spans_;
+  std::string hint_;
+  uint32_t multikey_ = 0;
+  Unindexable unindexable_ = Unindexable::kNo;
+};
+
+struct KeyField {
+  std::string_view path;
+  std::string_view head;  // the path up to its first dot
+  bool descending = false;
+  bool positional = false;  // a later part of the path could name an array position
+
+  bool dotted() const { return head.size() != path.size(); }
+};
+
+// Immutable, owns a copy of its definition, and may be copied and shared between threads.
+class KeyGenerator {
+ public:
+  explicit KeyGenerator(const catalog::IndexSpec& spec);
+  // For a sort order, such as {a: 1, b: -1}.
+  explicit KeyGenerator(bson::View pattern);
+
+  // Replaces the contents of `out`. Never throws.
+  void Generate(bson::View document, Keys& out) const;
+
+  // The values behind one of the document's keys, such as {a: 1, "b.c": null}, for messages.
+  bson::Document KeyValues(bson::View document, std::string_view key) const;
+  // The same from a key alone, so that numbers may come back in another type.
+  bson::Document KeyValues(std::string_view key) const;
+
+  // The size of the key at the start of `bytes`, such as an entry that goes on with a document key.
+  size_t KeySize(std::string_view bytes) const;
+
+  bson::View pattern() const { return *pattern_; }
+  const std::vector<KeyField>& fields() const { return fields_; }
+  bool sparse() const { return sparse_; }
+  // Null unless the index is partial.
+  const filter::Filter* partial() const { return partial_spec_ ? &partial_ : nullptr; }
+
+ private:
+  std::shared_ptr<const bson::Document> pattern_;
+  std::shared_ptr<const bson::Document> partial_spec_;
+  std::vector<KeyField> fields_;
+  filter::Filter partial_;
+  bool sparse_ = false;
+  bool dotted_ = false;
+};
+
+}  // namespace underway::index

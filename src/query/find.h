@@ -1,0 +1,77 @@
+// Plans and runs queries over one snapshot.
+//
+// Invariant: a plan returns exactly the documents of its snapshot that match the filter, each
+// once, whatever indexes exist and whatever the hint. It reads only indexes that are ready in
+// that snapshot. Without a sort, and among documents that tie in it, the order is the plan's own.
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <optional>
+#include <string>
+#include <string_view>
+
+#include "base/operation.h"
+#include "bson/value.h"
+#include "expr/field_set.h"
+#include "filter/filter.h"
+#include "query/sort.h"
+#include "query/stream.h"
+
+namespace underway::store {
+class Snapshot;
+}
+
+namespace underway::query {
+
+// Open copies the struct. What it points to must outlive the plan.
+struct Query {
+  const filter::Filter* filter = nullptr;  // null matches everything
+  bson::View sort;                         // also {$natural: 1} or {$natural: -1}
+  bson::Value hint;                        // missing, an index's name or key, or {$natural: ±1}
+  int64_t skip = 0;
+  int64_t limit = 0;  // 0 for none
+  // What the caller reads of each result; null for everything. A plan may leave out other fields,
+  // and so answer from an index alone. The caller applies its projection either way.
+  const expr::FieldSet* fields = nullptr;
+  SortOptions sort_options;
+};
+
+struct Stats {
+  int64_t returned = 0;
+  int64_t keys_examined = 0;
+  int64_t documents_examined = 0;
+};
+
+enum class Verbosity { kQueryPlanner, kExecutionStats };
+
+class Plan : public Stream {
+ public:
+  // {queryPlanner: {namespace, parsedQuery, winningPlan, rejectedPlans}}. For kExecutionStats it
+  // first runs the plan to its end, and adds {executionStats: {...}}.
+  virtual bson::Document Explain(Operation& op, Verbosity verbosity) = 0;
+
+  // Runs the plan to its end and counts what is left, reading no more than that takes.
+  virtual int64_t Count(Operation& op) = 0;
+
+  virtual const Stats& stats() const = 0;
+  // One line for logs and $currentOp, such as "IXSCAN firm_1". Empty before the first Next.
+  virtual std::string Summary() const = 0;
+};
+
+// A collection that does not exist has no documents. Throws for a bad sort or hint.
+std::unique_ptr<Plan> Open(std::shared_ptr<const store::Snapshot> snapshot, std::string_view ns,
+                           const Query& query);
+
+// These ignore the query's `fields` and `sort`.
+int64_t Count(std::shared_ptr<const store::Snapshot> snapshot, std::string_view ns, Query query,
+              Operation& op);
+// The distinct values at the dotted `path`, in order, as the bytes of a BSON array.
+bson::Document Distinct(std::shared_ptr<const store::Snapshot> snapshot, std::string_view ns,
+                        std::string_view path, Query query, Operation& op);
+
+// The key of the only _id that the filter can match, if it has an equality on _id. The rest of
+// the filter still applies.
+std::optional<std::string> IdKeyOf(const filter::Filter& filter);
+
+}  // namespace underway::query

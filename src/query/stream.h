@@ -1,0 +1,20 @@
+// A source of documents. One thread uses it at a time, but it may move between threads.
+#pragma once
+
+#include <optional>
+
+#include "base/operation.h"
+#include "bson/value.h"
+
+namespace underway::query {
+
+class Stream {
+ public:
+  virtual ~Stream() = default;
+
+  // The view is valid until the next call. After the end it stays ended. After a throw, such as
+  // Operation::Tick's, it must not be called again.
+  virtual std::optional<bson::View> Next(Operation& op) = 0;
+};
+
+}  // namespace underway::query
