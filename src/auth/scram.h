@@ -1,0 +1,69 @@
+// SCRAM-SHA-256 (RFC 5802, RFC 7677), both halves, without channel binding.
+//
+// A server stores only a Credential, from which the password cannot be recovered or replayed.
+// No I/O. Every failure throws Code::kAuthenticationFailed and ends the conversation.
+#pragma once
+
+#include <functional>
+#include <optional>
+#include <string>
+#include <string_view>
+
+namespace underway::auth {
+
+inline constexpr std::string_view kMechanism = "SCRAM-SHA-256";
+inline constexpr int kIterations = 15000;
+
+struct Credential {
+  // Throws Code::kBadValue unless the password is printable ASCII, for which the normalization
+  // that clients apply (SASLprep) changes nothing.
+  static Credential FromPassword(std::string_view password);
+  static Credential Derive(std::string_view password, std::string salt, int iterations);
+
+  int iterations = 0;
+  std::string salt;
+  std::string stored_key;
+  std::string server_key;
+};
+
+// Send First() in `saslStart`, Final(its reply) in `saslContinue`, then Verify(that reply).
+class ScramClient {
+ public:
+  ScramClient(std::string_view user, std::string password);
+  ScramClient(std::string_view user, std::string password, std::string nonce);
+
+  std::string First() const;
+  std::string Final(std::string_view server_first);
+  void Verify(std::string_view server_final) const;
+
+ private:
+  std::string password_;
+  std::string nonce_;
+  std::string first_bare_;
+  std::string server_signature_;
+};
+
+class ScramServer {
+ public:
+  using Lookup = std::function<std::optional<Credential>(const std::string& user)>;
+
+  ScramServer();
+  explicit ScramServer(std::string nonce) : nonce_(std::move(nonce)) {}
+
+  // An unknown user gets a plausible challenge, and fails in Final like a wrong password.
+  std::string First(std::string_view client_first, const Lookup& lookup);
+  // Returns only if the client knows the password of user().
+  std::string Final(std::string_view client_final);
+
+  const std::string& user() const { return user_; }
+  const Credential& credential() const { return credential_; }
+
+ private:
+  std::string nonce_;
+  std::string user_;
+  std::string binding_;
+  std::string transcript_;
+  Credential credential_;
+};
+
+}  // namespace underway::auth
