@@ -1,0 +1,49 @@
+// An aggregation expression, such as {$multiply: ["$price", "$quantity"]}.
+//
+// A parsed expression is immutable, owns its constants and may be shared between threads.
+// Copies are cheap.
+#pragma once
+
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "bson/value.h"
+#include "expr/field_set.h"
+#include "expr/variables.h"
+
+namespace underway::expr {
+
+class Arena;
+class Node;
+
+class Expression {
+ public:
+  // The value at the dotted `path` equals `value`, which lives as long as the expression.
+  struct Equality {
+    std::string path;
+    bson::Value value;
+  };
+
+  static Expression Parse(bson::Value spec, const Variables& variables = {});
+
+  // The result may be missing. It points into `root`, `arena` or this expression.
+  bson::Value Evaluate(bson::View root, Arena& arena) const;
+
+  // Whether the result counts as true, as for $expr.
+  bool Test(bson::View root) const;
+
+  void AddFields(FieldSet& fields) const;
+
+  // Equalities that hold in every document for which Test is true.
+  std::vector<Equality> Equalities() const;
+
+ private:
+  Expression(std::shared_ptr<const Node> root, size_t slots)
+      : root_(std::move(root)), slots_(slots) {}
+
+  std::shared_ptr<const Node> root_;
+  size_t slots_;  // how many variables the expression binds at once
+};
+
+}  // namespace underway::expr

@@ -1,0 +1,46 @@
+// An update statement: operators, a replacement or a pipeline.
+//
+// Every result has a valid `_id` as its first field, equal to the old one, and is within the
+// limits on size and nesting. An update changed nothing exactly if it returns the same bytes.
+//
+// A parsed update is immutable and may be shared between threads. It borrows the bytes that it
+// was parsed from. Copies are cheap.
+#pragma once
+
+#include <memory>
+
+#include "bson/value.h"
+#include "expr/variables.h"
+
+namespace underway::filter {
+class Filter;
+struct MatchDetails;
+}  // namespace underway::filter
+
+namespace underway::update {
+
+class Program;
+
+class Update {
+ public:
+  // `spec` is a document, or an array of stages. `array_filters` is an array, possibly empty.
+  static Update Parse(bson::Value spec, bson::View array_filters = {},
+                      const expr::Variables& variables = {});
+
+  bool IsReplacement() const;
+
+  // Whether it uses the positional operator, for which Apply needs the filter's details.
+  bool NeedsMatchDetails() const;
+
+  bson::Document Apply(bson::View old, const filter::MatchDetails& details) const;
+
+  // The document to insert when `filter` matched nothing. Generates an `_id` if none is given.
+  bson::Document Upsert(const filter::Filter& filter) const;
+
+ private:
+  explicit Update(std::shared_ptr<const Program> program) : program_(std::move(program)) {}
+
+  std::shared_ptr<const Program> program_;
+};
+
+}  // namespace underway::update
