@@ -1,0 +1,58 @@
+// Who belongs to a set. A member acts on the newest configuration in its log, committed or not.
+#pragma once
+
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "base/types.h"
+
+namespace underway::raft {
+
+inline constexpr size_t kMaxVoters = 7;
+inline constexpr size_t kMaxMembers = 15;
+
+// The numbers are stored and sent.
+enum class Seat : uint8_t {
+  kVoter = 0,
+  kLearner = 1,  // Receives the log and counts in no quorum.
+  kJoining = 2,  // A learner that the leader makes a voter once it is verified and caught up.
+};
+
+struct ConfigMember {
+  MemberId id;
+  Seat seat = Seat::kVoter;
+  std::vector<MemberId> seeds;  // Its `--members`, as last known when this was logged.
+
+  bool operator==(const ConfigMember&) const = default;
+};
+
+struct Config {
+  uint64_t set_id = 0;     // Random, chosen at founding. Zero until then.
+  uint64_t version = 0;    // 1 at founding, then one more for each change.
+  uint64_t time_base = 0;  // Cluster time is this plus a position. Forcing a set raises it.
+  bool forced = false;     // This version came from an operator's Force.
+  std::vector<ConfigMember> members;
+
+  bool founded() const { return set_id != 0; }
+  const ConfigMember* Find(std::string_view id) const;
+  bool IsVoter(std::string_view id) const;
+  std::vector<MemberId> Voters() const;
+
+  bool operator==(const Config&) const = default;
+};
+
+std::string EncodeConfig(const Config& config);
+Config DecodeConfig(std::string_view bytes);
+
+struct MembershipChange {
+  enum class Kind : uint8_t {
+    kAddVoter,    // Seats a new member or a learner as kJoining.
+    kAddLearner,  // Seats a new member, or demotes a voter.
+    kRemove,
+  };
+  Kind kind = Kind::kAddVoter;
+  MemberId member;
+};
+
+}  // namespace underway::raft

@@ -1,0 +1,62 @@
+// What consensus keeps in memory about a whole log: the term and the configuration at every
+// position from its base to its end. Its size grows with terms and changes, not with entries.
+#pragma once
+
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "raft/config.h"
+#include "raft/entry.h"
+
+namespace underway::raft {
+
+// Stands for everything that a log no longer holds: its entries follow `point`.
+// A new member has the default. A store without a log, as from a backup, has term 0, the store's
+// position and no configuration.
+struct LogBase {
+  LogPoint point;
+  Config config;
+};
+
+std::string EncodeLogBase(const LogBase& base);
+LogBase DecodeLogBase(std::string_view bytes);
+
+class LogIndex {
+ public:
+  explicit LogIndex(LogBase base = {});
+
+  // Replaces whatever is at or after the entry's position, which is in (base, last + 1].
+  // Reads the payload of kConfig entries only.
+  void Append(const Entry& entry);
+  // Moves the base up to `position`, which is at most last.
+  void Compact(Position position);
+
+  LogPoint base() const { return terms_.front(); }
+  LogPoint last() const { return {terms_.back().term, last_}; }
+  // Nothing outside [base, last].
+  std::optional<Term> TermAt(Position position) const;
+  bool Has(LogPoint point) const { return TermAt(point.position) == point.term; }
+  // The last point at or before `limit.position` whose term is at most `limit.term`: the furthest
+  // that a log holding `limit` can agree with this one. Nothing if that is before the base.
+  std::optional<LogPoint> LastPossibleMatch(LogPoint limit) const;
+
+  const Config& config() const { return configs_.back().config; }
+  Position config_position() const { return configs_.back().position; }
+  // `position` is in [base, last].
+  const Config& ConfigAt(Position position) const;
+  LogBase BaseAt(Position position) const;
+
+ private:
+  struct PlacedConfig {
+    Position position;
+    Config config;
+  };
+
+  std::vector<LogPoint> terms_;        // The base, then where each later term starts.
+  std::vector<PlacedConfig> configs_;  // The base's, then each later one.
+  Position last_;
+};
+
+}  // namespace underway::raft

@@ -1,0 +1,129 @@
+// Messages between members. Any may be lost, repeated, delayed or reordered at no cost to safety.
+#pragma once
+
+#include <optional>
+#include <string>
+#include <variant>
+#include <vector>
+
+#include "raft/entry.h"
+
+namespace underway::raft {
+
+inline constexpr uint8_t kProtocolVersion = 1;
+
+// The sender, as it was when it sent the message.
+struct Sender {
+  Term term = 0;
+  uint64_t set_id = 0;  // Zero until it knows that its set's founding has committed.
+  uint64_t nonce = 0;
+  bool verified = false;
+  bool empty_log = false;
+  bool knows_commit = false;
+};
+
+// What a member's binary and command line say.
+struct Profile {
+  uint32_t protocol_version = 0;
+  uint32_t storage_format = 0;  // The newest that it knows.
+  std::vector<MemberId> seeds;  // `--members`.
+};
+
+struct VoteRequest {
+  bool pre_vote = false;  // Asks whether a vote would be granted, and changes nothing.
+  Term term = 0;          // The term that the sender stands for.
+  LogPoint last;
+  bool forced = false;
+  std::vector<MemberId> voters;  // Only when founding or forcing a set: its members, sorted.
+};
+
+struct VoteReply {
+  bool pre_vote = false;
+  Term term = 0;  // Of the request.
+  uint64_t candidate_nonce = 0;
+  bool granted = false;
+  bool other_seeds = false;  // Refused because the two would found different sets.
+};
+
+struct Append {
+  uint64_t stream = 0;  // Changes when the leader rewinds, so that it can ignore older replies.
+  bool probe = false;   // Wants a reply even if that says nothing new.
+  LogPoint previous;
+  Position commit = 0;
+  std::vector<Entry> entries;
+};
+
+struct AppendReply {
+  uint64_t stream = 0;
+  Position received = 0;  // The sender's log equals the leader's up to here,
+  Position durable = 0;   // and is synced up to here.
+};
+
+struct AppendRefusal {
+  uint64_t stream = 0;
+  LogPoint hint;       // The logs cannot agree past this.
+  LogPoint committed;  // The sender cannot rewind past this.
+};
+
+struct Heartbeat {
+  uint64_t round = 0;
+  Position last = 0;
+  LogPoint commit;
+  // If nonzero, Verify(receiver, verify_nonce) is committed at this position.
+  Position verify_position = 0;
+  uint64_t verify_nonce = 0;
+  bool wants_profile = false;
+};
+
+struct HeartbeatReply {
+  uint64_t round = 0;        // Echoed.
+  Position leader_last = 0;  // Echoed: the term is confirmed after this entry was appended.
+  Position durable = 0;      // As in AppendReply.
+  Position applied = 0;
+  bool installing = false;
+  std::optional<Profile> profile;
+};
+
+// Tells a member that the leader's log cannot bring it up to date.
+struct SnapshotOrder {
+  LogPoint base;                     // The leader's.
+  std::optional<LogPoint> diverged;  // The receiver committed this, and the set did not.
+  std::vector<MemberId> donors;
+};
+
+// Hands leadership over: the receiver stands for election at once.
+struct TimeoutNow {};
+
+struct ReadRequest {
+  uint64_t id = 0;
+};
+
+struct ReadReply {
+  uint64_t id = 0;
+  Position position = 0;
+};
+
+// The application's own word to the leader.
+struct Note {
+  std::string text;
+};
+
+struct Message {
+  // An alternative's index is its number on the wire: add new ones at the end.
+  using Body =
+      std::variant<VoteRequest, VoteReply, Append, AppendReply, AppendRefusal, Heartbeat,
+                   HeartbeatReply, SnapshotOrder, TimeoutNow, ReadRequest, ReadReply, Note>;
+  Sender sender;
+  Body body;
+};
+
+// Appends go in order on one connection. Everything else goes on another, and may overtake them.
+inline bool IsBulk(const Message& message) { return std::holds_alternative<Append>(message.body); }
+
+// Appends the message to `out`, version first. The transport frames it and names its sender.
+void EncodeMessage(const Message& message, std::string& out);
+
+// Entries share `frame`. Throws Error if it is malformed or of an unknown version.
+Message DecodeMessage(const Payload& frame);
+
+}  // namespace underway::raft

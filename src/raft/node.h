@@ -1,0 +1,90 @@
+// One member's share of Raft, as a pure state machine: events in, Effects out.
+//
+// Invariant: a committed entry is in the log of every later leader, provided that at most a
+// minority of disks are stale at once. A disk is stale from when it loses synced data until its
+// member is verified again. docs/replication.md gives the argument.
+//
+// No I/O, clock or thread; not thread-safe. Feed it any number of events, then call TakeEffects:
+// whatever arrives between two calls shares one write, one Append per follower and one read round.
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "raft/effects.h"
+#include "raft/options.h"
+#include "raft/status.h"
+
+namespace underway::raft {
+
+class Node {
+ public:
+  Node(Options options, Recovered recovered);
+  ~Node();
+
+  // Replaces the contents of `effects`, reusing its memory.
+  void TakeEffects(Effects& effects);
+
+  // Every kTickInterval. The wall clock only sets the time base of a founded or forced set.
+  void Tick(uint64_t wall_seconds);
+  void Step(const MemberId& from, Message message);
+  // Optional: appends to `peer` were dropped, so resend without waiting for a timeout.
+  void OnAppendsLost(const MemberId& peer);
+
+  // Every Write up to `write_id` is synced. If verified(), the crash mark must cover it first.
+  void OnPersisted(uint64_t write_id);
+  // `entries` may be short, or empty if they have been trimmed or replaced meanwhile.
+  void OnLoaded(uint64_t load_id, std::vector<Entry> entries);
+  void OnApplied(Position position);
+  // Forgets the log up to `position`, which is applied. Take log().BaseAt(position) to the disk.
+  void Compact(Position position);
+  // The store is now at `applied` and the durable log is `log`, which holds committed entries only.
+  // Before switching, the driver finishes the writes and the applying that it was given.
+  void OnSnapshotInstalled(LogIndex log, Position applied);
+  void OnSnapshotAbandoned();
+
+  // Nothing unless accepts_proposals(). The caller bounds what it leaves uncommitted.
+  std::optional<Position> Propose(Payload payload);
+  // Starts a linearizable read, on the leader or through it. Returns a ticket for Effects::reads;
+  // tickets never fall, and reads that share a round share one.
+  uint64_t RequestRead();
+  // Best effort, also from the leader to itself. Only a verified member's notes are delivered.
+  void SendNote(std::string text);
+
+  // These three throw Error, with the reason, when they refuse.
+
+  // Returns the position of the new configuration.
+  Position ChangeMembership(const MembershipChange& change);
+  // Pauses proposals and hands leadership to `target`, or to the best follower if that is empty.
+  // If that has not happened within two election timeouts, this leader carries on.
+  void TransferLeadership(const MemberId& target);
+  // Makes `voters`, this member among them, the whole set. All of them must be running; the one
+  // with the best log becomes leader. Entries that none of them holds are lost. It has worked once
+  // the committed configuration has a greater time base, and lapses after 30 seconds otherwise.
+  void Force(std::vector<MemberId> voters);
+
+  // Does not stand for election for this long, unless leadership is handed to it.
+  void Abstain(uint64_t ticks);
+
+  Role role() const;
+  Term term() const;
+  const MemberId& leader() const;  // Empty if unknown.
+  bool accepts_proposals() const;  // Leads, and is not handing over.
+  // On the leader, the position of its term's first entry; otherwise 0.
+  Position term_start() const;
+  // Never reverts. The driver creates the crash mark on seeing it.
+  bool verified() const;
+  // Verified, and applied up to the entry that verified it.
+  bool readable() const;
+  Position commit() const;
+  const LogIndex& log() const;
+  Status status() const;
+
+ private:
+  class Machine;
+  std::unique_ptr<Machine> machine_;
+};
+
+}  // namespace underway::raft

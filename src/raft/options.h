@@ -1,0 +1,48 @@
+// What a Node starts from.
+#pragma once
+
+#include <chrono>
+#include <vector>
+
+#include "raft/effects.h"
+#include "raft/log_index.h"
+
+namespace underway::raft {
+
+// Time is counted in ticks. A driver that runs late ticks once and does not make up the rest, so
+// a member starved of CPU does not blame its peers.
+inline constexpr std::chrono::milliseconds kTickInterval{50};
+
+struct Limits {
+  uint32_t heartbeat_ticks = 2;
+  uint32_t election_ticks = 16;  // A follower stands after 1 to 1.5 times this much silence.
+  uint32_t quorum_ticks = 30;    // A leader steps down after this long without a quorum.
+  // A leader steps down when a sync takes this long while the others commit without it, or five
+  // times as long in any case.
+  uint32_t stall_ticks = 40;
+  size_t append_bytes = 1 << 20;      // One Append; a larger entry travels alone.
+  size_t in_flight_bytes = 32 << 20;  // Sent to one follower and not yet durable there.
+  size_t apply_bytes = 32 << 20;      // Handed out and not yet applied.
+  size_t cache_bytes = 64 << 20;      // Durable entries kept in memory.
+};
+
+struct Options {
+  MemberId self;
+  std::vector<MemberId> seeds;  // `--members`. A stored configuration overrides it.
+  uint32_t storage_format = 1;  // The newest that this binary knows.
+  // Fresh at every start, whatever the nonce. Gives timeouts, read ids and a founder's set id.
+  uint64_t random_seed = 0;
+  Limits limits;
+};
+
+// What the disk held at start, all of it synced.
+struct Recovered {
+  HardState state;
+  LogIndex log;
+  Position applied = 0;  // The store's position, in [log.base, log.last].
+  // With a valid crash mark: the mark's nonce, and true. Otherwise a fresh nonzero one, and false.
+  uint64_t nonce = 0;
+  bool verified = false;
+};
+
+}  // namespace underway::raft

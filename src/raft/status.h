@@ -1,0 +1,61 @@
+// A member's view of its set, for operators and for the layers above.
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "raft/config.h"
+#include "raft/message.h"
+
+namespace underway::raft {
+
+enum class Role : uint8_t { kFollower, kPreCandidate, kCandidate, kLeader };
+
+// The leader knows all of this. Others know `live` and `verified` for members that talk to them.
+struct MemberStatus {
+  MemberId id;
+  Seat seat = Seat::kVoter;
+  bool live = false;  // Heard from within an election timeout.
+  bool verified = false;
+  bool installing = false;
+  Position match = 0;
+  Position applied = 0;
+  uint64_t silent_ticks = 0;
+  Profile profile;  // Zeros until it has reported to this leader.
+};
+
+// Why a member has no leader.
+struct Wait {
+  enum class Reason : uint8_t {
+    kNone,
+    kElection,    // A quorum is in touch.
+    kMembers,     // No verified majority is in touch; `members` are the silent ones.
+    kOperator,    // `members`, a majority, have lost their logs. Only Force goes on from here.
+    kOtherSeeds,  // `members` were started with another `--members`, so the set is not founded.
+    kOtherSet,    // `members` belong to another set.
+    kNotAMember,  // The configuration gives this member no vote, and no leader is in touch.
+  };
+  Reason reason = Reason::kNone;
+  std::vector<MemberId> members;
+};
+
+// One sentence for an operator. Empty for kNone.
+std::string Describe(const Wait& wait);
+
+struct Status {
+  Role role = Role::kFollower;
+  Term term = 0;
+  MemberId leader;  // Empty if unknown.
+  bool verified = false;
+  bool installing = false;
+  LogPoint last;
+  Position durable = 0;
+  Position commit = 0;
+  Position applied = 0;
+  Config config;  // The newest. Before founding, the seeds as voters, with no set id.
+  bool config_committed = false;
+  std::vector<MemberStatus> members;  // In the configuration's order, this member included.
+  Wait wait;
+};
+
+}  // namespace underway::raft
