@@ -15,8 +15,7 @@ std::string Render(View document, char* (*render)(const bson_t*, size_t*)) {
   CHECK(bson_init_static(&wrapped, reinterpret_cast<const uint8_t*>(document.bytes().data()),
                          document.bytes().size()));
   const std::unique_ptr<char, decltype(&bson_free)> json(render(&wrapped, nullptr), bson_free);
-  return json ? json.get() : R"({ "" : "(text that is not UTF-8)"
-})";
+  return json ? json.get() : R"({ "" : "<text that is not UTF-8>" })";
 }
 
 }  // namespace

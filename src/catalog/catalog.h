@@ -101,10 +101,12 @@ struct Catalog {
   std::map<JobId, Job> jobs;
   std::map<std::string, bson::Document, std::less<>> users;  // By "database.name". Opaque here.
   Format default_format;                                     // Of new collections.
+  std::map<MemberId, uint64_t> verifications;  // How often each member has been verified.
   uint64_t next_id = 1;
 
   const Collection* Find(std::string_view ns) const;
-  const Job* FindJob(JobId id) const;
+  const Job* FindJob(JobId id) const;  // Null for one that finished long ago.
+  uint64_t Verifications(const MemberId& member) const;
 };
 
 // The stored form: versioned BSON.

@@ -47,7 +47,8 @@ struct StartMigration {
 struct Vote {
   JobId job = 0;
   MemberId member;
-  bool complete = true;  // False takes the vote back.
+  bool complete = true;        // False takes the vote back.
+  uint64_t verifications = 0;  // As the member knew them: a vote from before the last is refused.
 };
 // Applied for each Verify entry: the member's disk may be older than its votes.
 struct LapseVotes {

@@ -23,6 +23,8 @@ struct Progress {
   std::optional<Error> objection;
   // A scan of the job's unique indexes that began after Enforce was applied found no duplicate.
   bool verdict_clean = false;
+  // It cannot migrate for now, as for lack of space: its turn goes to another member.
+  bool stalled = false;
 };
 
 // What a member sees, at one snapshot.
@@ -32,6 +34,7 @@ struct View {
   std::map<catalog::JobId, Progress> progress;  // An absent job has made none.
   // Whether every index that refuses duplicates, in any collection, is complete here.
   bool has_all_enforced = true;
+  bool has_all_committed = true;  // Likewise for every committed index.
 
   // The rest matters only on a leader whose term's first entry is applied.
   bool leading = false;
@@ -44,8 +47,9 @@ struct Report {
   MemberId member;
   std::map<catalog::JobId, Progress> progress;
   bool has_all_enforced = true;
-  // The catalog's set of enforced indexes that `has_all_enforced` speaks of, as a digest.
-  uint64_t enforced_digest = 0;
+  bool has_all_committed = true;
+  uint64_t indexes_digest = 0;  // Of the indexes that those two speak of.
+  uint64_t verifications = 0;   // Of this member, in its catalog.
 };
 
 std::string Encode(const Report& report);
@@ -71,7 +75,7 @@ struct Decisions {
 class Coordinator {
  public:
   // A leader without a copy of a committed index hands over after this long.
-  static constexpr int64_t kHandOverAfterMs = 3000;
+  static constexpr int64_t kHandOverAfterMs = 10'000;
   // A report this old says nothing, and its member's slot expires.
   static constexpr int64_t kReportLifeMs = 10'000;
 
@@ -86,14 +90,6 @@ class Coordinator {
     Report report;
     int64_t at_ms = 0;
   };
-
-  const Report* Fresh(const MemberId& member, int64_t now_ms) const;
-  bool RecordReports(const View& view, const catalog::Job& job, int64_t now_ms,
-                     Decisions& out) const;
-  void DecideBuild(const View& view, const catalog::Job& job, int64_t now_ms, Decisions& out) const;
-  void DecideMigrations(const View& view, int64_t now_ms, Decisions& out) const;
-  void DecideHandOver(const View& view, int64_t now_ms, Decisions& out);
-  std::set<MemberId> Fit(const View& view, const std::set<MemberId>& among, int64_t now_ms) const;
 
   std::map<MemberId, Heard> heard_;
   std::optional<int64_t> leading_since_ms_;
