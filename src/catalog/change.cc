@@ -1,0 +1,336 @@
+#include "catalog/change.h"
+
+#include <algorithm>
+
+#include "bson/compare.h"
+#include "bson/json.h"
+
+namespace underway::catalog {
+namespace {
+
+bool Equal(bson::View a, bson::View b) {
+  return bson::Compare(a.AsDocument(), b.AsDocument()) == 0;
+}
+
+// Whether the two would hold the same entries and refuse the same writes.
+bool SameDefinition(const IndexSpec& a, const IndexSpec& b) {
+  return Equal(a.key, b.key) && a.unique == b.unique && a.sparse == b.sparse &&
+         a.partial_filter.has_value() == b.partial_filter.has_value() &&
+         (!a.partial_filter || Equal(*a.partial_filter, *b.partial_filter));
+}
+
+bool IsIdIndex(const IndexSpec& spec) {
+  static const bson::Document kKey = bson::FromJson(R"({"_id": 1})");
+  return Equal(spec.key, kKey);
+}
+
+// The index that already serves `spec`, if any. Throws if one conflicts with it.
+const Index* Existing(const Collection& collection, const IndexSpec& spec) {
+  const Index* named = collection.FindIndex(spec.name);
+  if (named != nullptr && SameDefinition(named->spec, spec)) return named;
+  if (named != nullptr || spec.name == "_id_") {
+    Fail(Code::kIndexKeySpecsConflict, "an index named '{}' exists with another definition",
+         spec.name);
+  }
+  for (const Index& index : collection.indexes) {
+    if (SameDefinition(index.spec, spec)) {
+      Fail(Code::kIndexOptionsConflict, "Index already exists with a different name: {}",
+           index.spec.name);
+    }
+  }
+  return nullptr;
+}
+
+int64_t CheckRate(int64_t docs_per_second) {
+  if (docs_per_second < 0) Fail(Code::kBadValue, "docsPerSecond cannot be negative");
+  return docs_per_second;
+}
+
+// Applies one change to a scratch copy of the catalog.
+class Editor {
+ public:
+  Editor(Catalog& catalog, int64_t wall_ms) : catalog_(catalog), wall_ms_(wall_ms) {}
+
+  Applied result;
+
+  void operator()(const CreateCollection& change) {
+    const Collection* existing = catalog_.Find(change.ns);
+    if (existing == nullptr) {
+      Create(change.ns, change.format.value_or(catalog_.default_format));
+    } else if (change.format && *change.format != existing->format) {
+      Fail(Code::kNamespaceExists, "{} exists in another storage format", change.ns);
+    }
+  }
+
+  void operator()(const DropCollection& change) {
+    if (catalog_.collections.erase(change.ns) == 0) return;
+    result.changed = true;
+    for (auto& [id, job] : catalog_.jobs) {
+      if (job.running() && job.ns == change.ns) Abort(job, "the collection was dropped");
+    }
+  }
+
+  void operator()(const DropDatabase& change) {
+    const std::string prefix = change.name + ".";
+    for (;;) {
+      const auto next = catalog_.collections.lower_bound(prefix);
+      if (next == catalog_.collections.end() || !next->first.starts_with(prefix)) return;
+      (*this)(DropCollection{next->first});
+    }
+  }
+
+  void operator()(const StartBuild& change) {
+    (*this)(CreateCollection{change.ns});
+    Collection collection = Get(change.ns);
+    Job* started = nullptr;
+    std::set<JobId> jobs;
+    for (const IndexSpec& spec : change.specs) {
+      if (IsIdIndex(spec)) continue;
+      if (const Index* index = Existing(collection, spec)) {
+        if (index->state != IndexState::kCommitted) jobs.insert(index->job);
+        continue;
+      }
+      if (collection.indexes.size() == kMaxIndexesPerCollection) {
+        Fail(Code::kCannotCreateIndex, "a collection has at most {} indexes besides _id",
+             kMaxIndexesPerCollection);
+      }
+      if (started == nullptr) started = &Start(JobKind::kIndex, collection, change.docs_per_second);
+      started->index_names.push_back(spec.name);
+      collection.indexes.push_back({.id = catalog_.next_id++, .spec = spec, .job = started->id});
+      jobs.insert(started->id);
+    }
+    if (started != nullptr) Put(std::move(collection));
+    result.jobs.assign(jobs.begin(), jobs.end());
+  }
+
+  void operator()(const DropIndexes& change) {
+    Collection collection = Get(change.ns);
+    for (const std::string& name : change.names) {
+      const Index dropped = GetIndex(collection, name);
+      std::erase_if(collection.indexes, [&](const Index& index) { return index.id == dropped.id; });
+      if (dropped.state == IndexState::kCommitted) continue;
+      Job& job = Running(dropped.job);
+      if (job.index_names.size() == 1) {
+        Abort(job, "the index was dropped");
+      } else {
+        std::erase(job.index_names, name);
+      }
+    }
+    if (!change.names.empty()) Put(std::move(collection));
+  }
+
+  void operator()(const HideIndex& change) {
+    Collection collection = Get(change.ns);
+    if (std::exchange(GetIndex(collection, change.name).spec.hidden, change.hidden) !=
+        change.hidden) {
+      Put(std::move(collection));
+    }
+  }
+
+  void operator()(const StartMigration& change) {
+    CheckFormat(change.to);
+    Collection collection = Get(change.ns);
+    if (const Job* last = catalog_.FindJob(collection.migration); last && last->running()) {
+      if (last->to != change.to) {
+        Fail(Code::kConflictingOperationInProgress,
+             "job {} is migrating {} to another format: wait for it or abort it", last->id,
+             change.ns);
+      }
+      result.jobs = {last->id};
+    } else if (collection.format != change.to) {
+      Job& job = Start(JobKind::kMigration, collection, change.docs_per_second);
+      job.from = std::exchange(collection.format, change.to);
+      job.to = change.to;
+      collection.migration = job.id;
+      Put(std::move(collection));
+      result.jobs = {job.id};
+    }
+  }
+
+  void operator()(const Vote& change) {
+    Job& job = Running(change.job);
+    if (change.verifications != catalog_.Verifications(change.member)) {
+      Fail(Code::kOperationFailed, "{} has restarted since it voted", change.member);
+    }
+    result.changed = change.complete ? job.votes.insert(change.member).second
+                                     : job.votes.erase(change.member) > 0;
+    if (result.changed) job.slots.erase(change.member);
+  }
+
+  void operator()(const LapseVotes& change) {
+    ++catalog_.verifications[change.member];
+    for (auto& [id, job] : catalog_.jobs) {
+      if (job.running()) job.votes.erase(change.member);
+    }
+    result.changed = true;
+  }
+
+  void operator()(const AssignSlots& change) {
+    result.changed = std::exchange(Running(change.job).slots, change.members) != change.members;
+  }
+
+  void operator()(const Enforce& change) {
+    Job& job = Running(change.job);
+    if (std::exchange(job.enforced, true)) return;
+    Collection collection = Get(job.ns);
+    for (Index& index : collection.indexes) {
+      if (index.job == job.id && index.spec.unique) index.state = IndexState::kEnforced;
+    }
+    Put(std::move(collection));
+  }
+
+  void operator()(const CommitJob& change) {
+    Job& job = Running(change.job);
+    Collection collection = Get(job.ns);
+    for (Index& index : collection.indexes) {
+      if (index.job != job.id) continue;
+      if (index.spec.unique && index.state != IndexState::kEnforced) {
+        Fail(Code::kIllegalOperation, "unique index {} has had no verdict", index.spec.name);
+      }
+      index.state = IndexState::kCommitted;
+    }
+    Put(std::move(collection));
+    Finish(job, JobState::kCommitted);
+  }
+
+  void operator()(const AbortJob& change) {
+    Job& job = Running(change.job);
+    Finish(job, JobState::kAborted);
+    job.error = change.reason;
+    if (job.kind == JobKind::kMigration) {
+      (*this)(StartMigration{job.ns, job.from, job.docs_per_second});
+      return;
+    }
+    Collection collection = Get(job.ns);
+    std::erase_if(collection.indexes, [&](const Index& index) { return index.job == job.id; });
+    Put(std::move(collection));
+  }
+
+  void operator()(const ControlJob& change) {
+    Job& job = GetJob(change.job);
+    if (job.state == JobState::kAborted)
+      Fail(Code::kIllegalOperation, "job {} was aborted", job.id);
+    job.paused = change.paused.value_or(job.paused);
+    job.docs_per_second = CheckRate(change.docs_per_second.value_or(job.docs_per_second));
+    result.changed = true;
+  }
+
+  void operator()(const SetDefaultFormat& change) {
+    CheckFormat(change.format);
+    result.changed = std::exchange(catalog_.default_format, change.format) != change.format;
+  }
+
+  void operator()(const SetUser& change) {
+    if (change.only_if_first && !catalog_.users.empty()) {
+      Fail(Code::kUnauthorized, "the first user exists already: authenticate to add another");
+    }
+    const auto found = catalog_.users.find(change.id);
+    if (found == catalog_.users.end()) {
+      if (change.expected) Fail(Code::kUserNotFound, "user '{}' does not exist", change.id);
+    } else if (!change.expected) {
+      Fail(Code{51003}, "user '{}' already exists", change.id);
+    } else if (found->second != *change.expected) {
+      Fail(Code::kConflictingOperationInProgress, "user '{}' has just been changed", change.id);
+    }
+    if (change.record) {
+      catalog_.users.insert_or_assign(change.id, *change.record);
+    } else {
+      catalog_.users.erase(change.id);
+    }
+    result.changed = true;
+  }
+
+ private:
+  const Collection& Get(const std::string& ns) const {
+    const Collection* collection = catalog_.Find(ns);
+    if (collection == nullptr) Fail(Code::kNamespaceNotFound, "ns not found: {}", ns);
+    return *collection;
+  }
+
+  static Index& GetIndex(Collection& collection, const std::string& name) {
+    if (name == "_id_") Fail(Code::kInvalidOptions, "the _id index cannot be dropped or hidden");
+    const Index* index = collection.FindIndex(name);
+    if (index == nullptr) Fail(Code::kIndexNotFound, "index not found with name [{}]", name);
+    return collection.indexes[index - collection.indexes.data()];
+  }
+
+  Job& GetJob(JobId id) {
+    const auto found = catalog_.jobs.find(id);
+    if (found == catalog_.jobs.end()) Fail(Code::kNoSuchKey, "there is no job {}", id);
+    return found->second;
+  }
+
+  Job& Running(JobId id) {
+    Job& job = GetJob(id);
+    if (!job.running()) Fail(Code::kIllegalOperation, "job {} has already ended", id);
+    return job;
+  }
+
+  void Put(Collection collection) {
+    auto stored = std::make_shared<const Collection>(std::move(collection));
+    catalog_.collections.insert_or_assign(stored->ns, stored);
+    result.changed = true;
+  }
+
+  void Create(const std::string& ns, const Format& format) {
+    CheckNamespace(ns);
+    CheckFormat(format);
+    if (catalog_.collections.size() == kMaxCollections) {
+      Fail(Code::kIllegalOperation, "a set holds at most {} collections", kMaxCollections);
+    }
+    Put({.id = catalog_.next_id++, .ns = ns, .format = format});
+    result.created_collection = true;
+  }
+
+  Job& Start(JobKind kind, const Collection& collection, int64_t docs_per_second) {
+    const JobId id = catalog_.next_id++;
+    return catalog_.jobs[id] = {.id = id,
+                                .kind = kind,
+                                .collection = collection.id,
+                                .ns = collection.ns,
+                                .docs_per_second = CheckRate(docs_per_second),
+                                .started_ms = wall_ms_};
+  }
+
+  void Finish(Job& job, JobState state) {
+    job.state = state;
+    job.finished_ms = wall_ms_;
+    job.slots.clear();
+    result.changed = true;
+  }
+
+  void Abort(Job& job, const char* why) {
+    Finish(job, JobState::kAborted);
+    job.error = Error(Code::kIndexBuildAborted, why);
+  }
+
+  Catalog& catalog_;
+  int64_t wall_ms_;
+};
+
+// Those that ended first go first, so a long job's outcome is not lost to short ones begun after
+// it.
+void ForgetOldJobs(Catalog& catalog) {
+  std::vector<std::pair<int64_t, JobId>> finished;
+  for (const auto& [id, job] : catalog.jobs) {
+    if (!job.running()) finished.emplace_back(job.finished_ms, id);
+  }
+  std::ranges::sort(finished, std::greater());
+  for (size_t i = kFinishedJobsKept; i < finished.size(); ++i)
+    catalog.jobs.erase(finished[i].second);
+}
+
+}  // namespace
+
+Applied Apply(Catalog& catalog, const Change& change, int64_t wall_ms) {
+  Catalog scratch = catalog;
+  Editor editor(scratch, wall_ms);
+  std::visit(editor, change);
+  if (editor.result.changed) {
+    ForgetOldJobs(scratch);
+    catalog = std::move(scratch);
+  }
+  return editor.result;
+}
+
+}  // namespace underway::catalog

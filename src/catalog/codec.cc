@@ -1,0 +1,170 @@
+// The stored form of the catalog and of its changes. These names are on disk: never change one.
+#include "bson/record.h"
+#include "catalog/change.h"
+
+namespace underway::catalog {
+
+void Fields(Format& format, auto&& field) {
+  field("version", format.version);
+  field("clusterBy", format.cluster_by);
+}
+
+void Fields(IndexSpec& spec, auto&& field) {
+  field("name", spec.name);
+  field("key", spec.key);
+  field("unique", spec.unique);
+  field("sparse", spec.sparse);
+  field("hidden", spec.hidden);
+  field("partialFilter", spec.partial_filter);
+}
+
+void Fields(Index& index, auto&& field) {
+  field("id", index.id);
+  field("spec", index.spec);
+  field("state", index.state);
+  field("job", index.job);
+}
+
+void Fields(Collection& collection, auto&& field) {
+  field("id", collection.id);
+  field("ns", collection.ns);
+  field("format", collection.format);
+  field("indexes", collection.indexes);
+  field("migration", collection.migration);
+}
+
+void Fields(Job& job, auto&& field) {
+  field("id", job.id);
+  field("kind", job.kind);
+  field("state", job.state);
+  field("collection", job.collection);
+  field("ns", job.ns);
+  field("indexNames", job.index_names);
+  field("from", job.from);
+  field("to", job.to);
+  field("enforced", job.enforced);
+  field("paused", job.paused);
+  field("docsPerSecond", job.docs_per_second);
+  field("votes", job.votes);
+  field("slots", job.slots);
+  field("started", job.started_ms);
+  field("finished", job.finished_ms);
+  field("error", job.error);
+}
+
+void Fields(Catalog& catalog, auto&& field) {
+  field("collections", catalog.collections);
+  field("jobs", catalog.jobs);
+  field("users", catalog.users);
+  field("defaultFormat", catalog.default_format);
+  field("verifications", catalog.verifications);
+  field("nextId", catalog.next_id);
+}
+
+void Fields(CreateCollection& change, auto&& field) {
+  field("ns", change.ns);
+  field("format", change.format);
+}
+
+void Fields(DropCollection& change, auto&& field) { field("ns", change.ns); }
+
+void Fields(DropDatabase& change, auto&& field) { field("name", change.name); }
+
+void Fields(StartBuild& change, auto&& field) {
+  field("ns", change.ns);
+  field("specs", change.specs);
+  field("docsPerSecond", change.docs_per_second);
+}
+
+void Fields(DropIndexes& change, auto&& field) {
+  field("ns", change.ns);
+  field("names", change.names);
+}
+
+void Fields(HideIndex& change, auto&& field) {
+  field("ns", change.ns);
+  field("name", change.name);
+  field("hidden", change.hidden);
+}
+
+void Fields(StartMigration& change, auto&& field) {
+  field("ns", change.ns);
+  field("to", change.to);
+  field("docsPerSecond", change.docs_per_second);
+}
+
+void Fields(Vote& change, auto&& field) {
+  field("job", change.job);
+  field("member", change.member);
+  field("complete", change.complete);
+  field("verifications", change.verifications);
+}
+
+void Fields(LapseVotes& change, auto&& field) { field("member", change.member); }
+
+void Fields(AssignSlots& change, auto&& field) {
+  field("job", change.job);
+  field("members", change.members);
+}
+
+void Fields(Enforce& change, auto&& field) { field("job", change.job); }
+
+void Fields(CommitJob& change, auto&& field) { field("job", change.job); }
+
+void Fields(AbortJob& change, auto&& field) {
+  field("job", change.job);
+  field("reason", change.reason);
+}
+
+void Fields(ControlJob& change, auto&& field) {
+  field("job", change.job);
+  field("paused", change.paused);
+  field("docsPerSecond", change.docs_per_second);
+}
+
+void Fields(SetDefaultFormat& change, auto&& field) { field("format", change.format); }
+
+void Fields(SetUser& change, auto&& field) {
+  field("id", change.id);
+  field("expected", change.expected);
+  field("record", change.record);
+  field("onlyIfFirst", change.only_if_first);
+}
+
+namespace {
+
+constexpr int32_t kVersion = 1;
+
+template <size_t kKind = 0>
+Change DecodeKind(int64_t kind, bson::View body) {
+  if constexpr (kKind == std::variant_size_v<Change>) {
+    Fail(Code::kUnsupportedFormat, "catalog change {} is from a newer release", kind);
+  } else {
+    if (kind != kKind) return DecodeKind<kKind + 1>(kind, body);
+    return bson::DecodeRecord<std::variant_alternative_t<kKind, Change>>(body.bytes(), kVersion,
+                                                                         "a catalog change");
+  }
+}
+
+}  // namespace
+
+std::string Encode(const Catalog& catalog) {
+  return bson::EncodeRecord(catalog, kVersion).Release();
+}
+
+Catalog Decode(std::string_view bytes) {
+  return bson::DecodeRecord<Catalog>(bytes, kVersion, "the catalog");
+}
+
+bson::Document EncodeChange(const Change& change) {
+  const bson::Document body =
+      std::visit([](const auto& kind) { return bson::EncodeRecord(kind, kVersion); }, change);
+  return bson::Builder().Add("kind", uint64_t{change.index()}).Add("body", body).Finish();
+}
+
+Change DecodeChange(bson::View bytes) {
+  return DecodeKind(bson::ToInteger(bson::Field(bytes, "kind")),
+                    bson::ToDocument(bson::Field(bytes, "body")));
+}
+
+}  // namespace underway::catalog

@@ -1,0 +1,212 @@
+#include "coordinator/coordinator.h"
+
+#include <algorithm>
+
+namespace underway::coordinator {
+namespace {
+
+using catalog::Job;
+using catalog::JobKind;
+
+// A new leader waits this long to learn who is reachable before it leaves anyone out.
+constexpr int64_t kSettleMs = 3000;
+
+// One look at the catalog and at the reports that still count.
+class Round {
+ public:
+  Round(const View& view, std::map<MemberId, const Report*> reports)
+      : view_(view), reports_(std::move(reports)), own_(*reports_.at(view.self)) {}
+
+  Decisions out;
+
+  // Brings the job's votes in line with the reports. Returns whether they already were.
+  bool Tally(const Job& job) {
+    const size_t before = out.changes.size();
+    for (const auto& [member, report] : reports_) {
+      if (const auto& objection = Of(member, job).objection) {
+        out.changes.emplace_back(catalog::AbortJob{job.id, *objection});
+        return false;
+      }
+    }
+    for (const auto& [member, report] : reports_) {
+      const bool complete = Of(member, job).complete;
+      if (complete != job.votes.contains(member)) {
+        out.changes.emplace_back(catalog::Vote{job.id, member, complete, report->verifications});
+      }
+    }
+    return out.changes.size() == before;
+  }
+
+  void DecideBuild(const Job& job) {
+    if (!IsMajority(job.votes)) return;
+    const Progress& own = Of(view_.self, job);
+    if (!IsUnique(job) || (job.enforced && own.verdict_clean)) {
+      out.changes.emplace_back(catalog::CommitJob{job.id});
+    } else if (!own.complete) {
+      awaited_ = &job;
+    } else if (!job.enforced && !enforcing_ && own_.has_all_enforced && IsMajority(Fit(&job))) {
+      // One at a time: the next needs a majority that holds this one too.
+      enforcing_ = true;
+      out.changes.emplace_back(catalog::Enforce{job.id});
+    }
+  }
+
+  void DecideMigration(const Job& job, bool settled) {
+    const auto& awaited = settled ? view_.reachable : view_.voters;
+    if (IsMajority(job.votes) && std::ranges::includes(job.votes, awaited)) {
+      out.changes.emplace_back(catalog::CommitJob{job.id});
+    }
+  }
+
+  // Turns belong to members, across all migrations, so that a majority is never migrating.
+  void AssignTurns(const std::vector<const Job*>& migrations, bool settled) {
+    const std::set<MemberId> turns = Turns(migrations, settled);
+    std::vector<catalog::Change> grants;
+    bool revoking = false;
+    for (const Job* job : migrations) {
+      std::set<MemberId> slots, kept;
+      for (const MemberId& member : turns) {
+        if (!Wants(member, *job)) continue;
+        slots.insert(member);
+        if (job->slots.contains(member)) kept.insert(member);
+      }
+      if (kept != job->slots) {
+        revoking = true;
+        out.changes.emplace_back(catalog::AssignSlots{job->id, kept});
+      } else if (slots != job->slots) {
+        grants.emplace_back(catalog::AssignSlots{job->id, slots});
+      }
+    }
+    if (!revoking) out.changes.insert(out.changes.end(), grants.begin(), grants.end());
+  }
+
+  // A member that can do what this leader cannot, if the leader lacks anything.
+  std::optional<MemberId> Successor() const {
+    if (own_.has_all_enforced && own_.has_all_committed && awaited_ == nullptr) return {};
+    std::optional<MemberId> second_best;
+    for (const MemberId& member : Fit(own_.has_all_enforced ? awaited_ : nullptr)) {
+      if (member == view_.self) continue;
+      if (reports_.at(member)->has_all_committed) return member;
+      if (!own_.has_all_enforced || awaited_ != nullptr) second_best = member;
+    }
+    return second_best;
+  }
+
+ private:
+  const Progress& Of(const MemberId& member, const Job& job) const {
+    static const Progress kNone;
+    const auto& progress = reports_.at(member)->progress;
+    const auto found = progress.find(job.id);
+    return found == progress.end() ? kNone : found->second;
+  }
+
+  bool IsMajority(const std::set<MemberId>& members) const {
+    const auto count =
+        std::ranges::count_if(members, [&](const MemberId& m) { return view_.voters.contains(m); });
+    return 2 * static_cast<size_t>(count) > view_.voters.size();
+  }
+
+  bool IsUnique(const Job& job) const {
+    return std::ranges::any_of(view_.catalog.Find(job.ns)->indexes, [&](const auto& index) {
+      return index.job == job.id && index.spec.unique;
+    });
+  }
+
+  // The members that hold every enforced index, and those of `job` if one is given.
+  std::set<MemberId> Fit(const Job* job) const {
+    std::set<MemberId> fit;
+    for (const auto& [member, report] : reports_) {
+      if (report->has_all_enforced && report->indexes_digest == own_.indexes_digest &&
+          (job == nullptr || job->votes.contains(member))) {
+        fit.insert(member);
+      }
+    }
+    return fit;
+  }
+
+  bool Wants(const MemberId& member, const Job& job) const {
+    return !job.paused && !job.votes.contains(member) &&
+           !(reports_.contains(member) && Of(member, job).stalled);
+  }
+
+  // Holders keep their turn while they are heard from. Followers come before the leader.
+  std::set<MemberId> Turns(const std::vector<const Job*>& migrations, bool settled) const {
+    const size_t limit = std::max<size_t>(1, (view_.voters.size() - 1) / 2);
+    std::set<MemberId> turns;
+    bool follower_waits = false;
+    for (const Job* job : migrations) {
+      for (const MemberId& member : job->slots) {
+        const bool heard = reports_.contains(member) || !settled;
+        if (heard && Wants(member, *job) && turns.size() < limit) turns.insert(member);
+      }
+    }
+    const auto wants_any = [&](const MemberId& member) {
+      return std::ranges::any_of(migrations, [&](const Job* job) { return Wants(member, *job); });
+    };
+    for (const MemberId& member : settled ? view_.reachable : view_.voters) {
+      if (member == view_.self || !wants_any(member)) continue;
+      follower_waits = true;
+      if (reports_.contains(member) && turns.size() < limit) turns.insert(member);
+    }
+    if (!follower_waits && turns.size() < limit) turns.insert(view_.self);
+    return turns;
+  }
+
+  const View& view_;
+  std::map<MemberId, const Report*> reports_;
+  const Report& own_;
+  const Job* awaited_ = nullptr;  // A unique build that waits only for this leader's copy.
+  bool enforcing_ = false;
+};
+
+}  // namespace
+
+void Coordinator::OnReport(Report report, int64_t now_ms) {
+  Heard& heard = heard_[report.member];
+  heard = {std::move(report), now_ms};
+}
+
+Decisions Coordinator::Decide(const View& view, int64_t now_ms) {
+  if (!view.leading) {
+    leading_since_ms_.reset();
+    behind_since_ms_.reset();
+    return {};
+  }
+  leading_since_ms_ = leading_since_ms_.value_or(now_ms);
+  const bool settled = now_ms - *leading_since_ms_ >= kSettleMs;
+
+  OnReport(MakeReport(view), now_ms);
+  std::erase_if(heard_,
+                [&](const auto& item) { return now_ms - item.second.at_ms > kReportLifeMs; });
+  std::map<MemberId, const Report*> reports;
+  for (const auto& [member, heard] : heard_) {
+    if ((member == view.self || view.reachable.contains(member)) &&
+        heard.report.verifications == view.catalog.Verifications(member)) {
+      reports[member] = &heard.report;
+    }
+  }
+
+  Round round(view, std::move(reports));
+  std::vector<const Job*> migrations;
+  for (const auto& [id, job] : view.catalog.jobs) {
+    if (!job.running()) continue;
+    if (job.kind == JobKind::kMigration) migrations.push_back(&job);
+    if (!round.Tally(job)) continue;
+    if (job.kind == JobKind::kIndex) {
+      round.DecideBuild(job);
+    } else {
+      round.DecideMigration(job, settled);
+    }
+  }
+  if (round.out.changes.empty()) round.AssignTurns(migrations, settled);
+
+  const std::optional<MemberId> successor = round.Successor();
+  behind_since_ms_ = successor ? behind_since_ms_.value_or(now_ms) : std::optional<int64_t>();
+  // Without an enforced index the leader holds writes, so it does not wait.
+  if (successor && (!view.has_all_enforced || now_ms - *behind_since_ms_ >= kHandOverAfterMs)) {
+    round.out.hand_over_to = successor;
+  }
+  return std::move(round.out);
+}
+
+}  // namespace underway::coordinator

@@ -1,0 +1,72 @@
+// A member's side of coordination: what it reports, and what it may do.
+#include "base/coding.h"
+#include "bson/record.h"
+#include "coordinator/coordinator.h"
+
+namespace underway::coordinator {
+
+void Fields(Progress& progress, auto&& field) {
+  field("complete", progress.complete);
+  field("objection", progress.objection);
+  field("verdictClean", progress.verdict_clean);
+  field("stalled", progress.stalled);
+}
+
+void Fields(Report& report, auto&& field) {
+  field("member", report.member);
+  field("progress", report.progress);
+  field("hasAllEnforced", report.has_all_enforced);
+  field("hasAllCommitted", report.has_all_committed);
+  field("indexesDigest", report.indexes_digest);
+  field("verifications", report.verifications);
+}
+
+namespace {
+
+constexpr int32_t kVersion = 1;
+
+uint64_t IndexesDigest(const catalog::Catalog& catalog) {
+  std::string states;
+  for (const auto& [ns, collection] : catalog.collections) {
+    for (const catalog::Index& index : collection->indexes) {
+      if (index.state == catalog::IndexState::kBuilding) continue;
+      PutFixed(states, index.id);
+      PutFixed(states, index.state);
+    }
+  }
+  return Checksum(states);
+}
+
+}  // namespace
+
+std::string Encode(const Report& report) { return bson::EncodeRecord(report, kVersion).Release(); }
+
+Report DecodeReport(std::string_view bytes) {
+  return bson::DecodeRecord<Report>(bytes, kVersion, "a member's job report");
+}
+
+Report MakeReport(const View& view) {
+  return {.member = view.self,
+          .progress = view.progress,
+          .has_all_enforced = view.has_all_enforced,
+          .has_all_committed = view.has_all_committed,
+          .indexes_digest = IndexesDigest(view.catalog),
+          .verifications = view.catalog.Verifications(view.self)};
+}
+
+bool WantsVerdict(const View& view, const catalog::Job& job) {
+  const auto found = view.progress.find(job.id);
+  if (!view.leading || !job.running() || !job.enforced || found == view.progress.end())
+    return false;
+  const Progress& progress = found->second;
+  return progress.complete && !progress.objection && !progress.verdict_clean;
+}
+
+// Once the job has committed, only members that were away are left: a minority, who need no turns.
+bool MayMigrate(const catalog::Catalog& catalog, const catalog::Collection& collection,
+                const MemberId& self) {
+  const catalog::Job* job = catalog.FindJob(collection.migration);
+  return job == nullptr || !job->running() || job->slots.contains(self);
+}
+
+}  // namespace underway::coordinator
