@@ -22,12 +22,12 @@ std::string Render(View document, char* (*render)(const bson_t*, size_t*)) {
 
 Document FromJson(std::string_view json) {
   bson_error_t error;
-  const std::unique_ptr<bson_t, decltype(&bson_destroy)> parsed(
-      bson_new_from_json(reinterpret_cast<const uint8_t*>(json.data()), std::ssize(json), &error),
-      bson_destroy);
-  if (!parsed) Fail(Code::kFailedToParse, "bad JSON: {}", error.message);
-  return Document(
-      std::string(reinterpret_cast<const char*>(bson_get_data(parsed.get())), parsed->len));
+  bson_t* parsed =
+      bson_new_from_json(reinterpret_cast<const uint8_t*>(json.data()), std::ssize(json), &error);
+  if (parsed == nullptr) Fail(Code::kFailedToParse, "bad JSON: {}", error.message);
+  Document document(std::string(reinterpret_cast<const char*>(bson_get_data(parsed)), parsed->len));
+  bson_destroy(parsed);
+  return document;
 }
 
 std::string ToJson(View document) { return Render(document, bson_as_relaxed_extended_json); }
