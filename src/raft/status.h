@@ -21,7 +21,8 @@ struct MemberStatus {
   Position match = 0;
   Position applied = 0;
   uint64_t silent_ticks = 0;
-  Profile profile;  // Zeros until it has reported to this leader.
+  Profile profile;        // Zeros until it has reported to this leader.
+  std::string held_back;  // Why a joining member cannot be given its vote, if it cannot.
 };
 
 // Why a member has no leader.

@@ -1,0 +1,33 @@
+// Hands out entries to apply.
+//
+// Invariant: each is handed out once, in order, and only when it is committed and durable here.
+#pragma once
+
+#include <vector>
+
+#include "raft/context.h"
+#include "raft/window.h"
+
+namespace underway::raft {
+
+class ApplyFeed {
+ public:
+  explicit ApplyFeed(Context& context) : context_(context), handed_(context.applied) {}
+
+  void Flush();
+  // False if the load was not this feed's.
+  bool OnLoaded(uint64_t load_id, std::vector<Entry>& entries);
+  void OnApplied(Position position);
+  // The store has been replaced by one at `applied`.
+  void Restart(Position applied);
+
+ private:
+  void Hand(size_t bytes);
+
+  Context& context_;
+  Position handed_;
+  Window window_;
+  uint64_t load_ = 0;  // In flight, if nonzero.
+};
+
+}  // namespace underway::raft

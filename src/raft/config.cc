@@ -1,0 +1,25 @@
+#include "raft/config.h"
+
+#include <algorithm>
+
+namespace underway::raft {
+
+const ConfigMember* Config::Find(std::string_view id) const {
+  const auto found = std::ranges::find(members, id, &ConfigMember::id);
+  return found == members.end() ? nullptr : &*found;
+}
+
+bool Config::IsVoter(std::string_view id) const {
+  const ConfigMember* member = Find(id);
+  return member != nullptr && member->seat == Seat::kVoter;
+}
+
+std::vector<MemberId> Config::Voters() const {
+  std::vector<MemberId> voters;
+  for (const ConfigMember& member : members) {
+    if (member.seat == Seat::kVoter) voters.push_back(member.id);
+  }
+  return voters;
+}
+
+}  // namespace underway::raft

@@ -1,0 +1,35 @@
+// Who has been heard from lately, and what that says about a member without a leader.
+// For status only: no decision depends on it.
+#pragma once
+
+#include <map>
+#include <vector>
+
+#include "raft/context.h"
+#include "raft/status.h"
+
+namespace underway::raft {
+
+class Contacts {
+ public:
+  explicit Contacts(const Context& context) : context_(context) {}
+
+  void Hear(const MemberId& from, const Message& message, bool other_set);
+  void Describe(MemberStatus& member) const;
+  Wait Explain(const std::vector<MemberId>& voters, bool forcing) const;
+
+ private:
+  struct Contact {
+    uint64_t heard = 0;
+    Sender sender;
+    bool other_set = false;
+    bool other_seeds = false;
+  };
+
+  const Contact* Recent(const MemberId& id) const;
+
+  const Context& context_;
+  std::map<MemberId, Contact> contacts_;
+};
+
+}  // namespace underway::raft

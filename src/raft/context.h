@@ -1,0 +1,84 @@
+// The state that outlives a role, shared by the parts of one Node.
+#pragma once
+
+#include <algorithm>
+#include <random>
+#include <utility>
+
+#include "raft/local_log.h"
+#include "raft/options.h"
+
+namespace underway::raft {
+
+// Forcing a set moves it to the first term of the next epoch, past any term that the members left
+// out can reach.
+inline constexpr int kEpochShift = 32;
+inline uint64_t EpochOf(Term term) { return term >> kEpochShift; }
+
+// How long an unanswered request waits before it is made again.
+inline constexpr uint64_t kRetryTicks = 4;
+
+struct Context {
+  Context(Options given, Recovered recovered)
+      : options(std::move(given)),
+        log(std::move(recovered.state), std::move(recovered.log), options.limits.cache_bytes),
+        nonce(recovered.nonce),
+        verified(recovered.verified),
+        commit(recovered.applied),
+        applied(recovered.applied),
+        random(options.random_seed) {}
+
+  const MemberId& self() const { return options.self; }
+  const Limits& limits() const { return options.limits; }
+  Term term() const { return log.state().term; }
+  const LogIndex& index() const { return log.index(); }
+  const Config& config() const { return index().config(); }
+  bool config_committed() const { return index().config_position() <= commit; }
+  LogPoint commit_point() const { return {*index().TermAt(commit), commit}; }
+  // An operator has accepted whatever a forced set lost.
+  bool being_forced() const { return config().forced && !config_committed(); }
+
+  Sender AsSender() const {
+    const bool knows_commit = log.state().knows_commit;
+    return {.term = term(),
+            .set_id = knows_commit ? config().set_id : 0,
+            .nonce = nonce,
+            .verified = verified,
+            .empty_log = index().last().term == 0,
+            .knows_commit = knows_commit};
+  }
+  Profile OwnProfile() const { return {kProtocolVersion, options.storage_format, options.seeds}; }
+
+  template <class Body>
+  void Send(const MemberId& to, Body body) {
+    out.messages.push_back({to, {AsSender(), std::move(body)}});
+  }
+  // Asks for entries from `first`, which is not cached. Returns the request's id.
+  uint64_t RequestLoad(Position first, Position last, size_t max_bytes) {
+    out.loads.push_back({++last_load, first, std::min(last, log.first_cached() - 1), max_bytes});
+    return last_load;
+  }
+  // Verify(self, nonce) is committed at `position` and durable here.
+  void BecomeVerified(Position position) {
+    verified = true;
+    verified_at = position;
+  }
+  uint64_t RandomIn(uint64_t least, uint64_t most) { return least + random() % (most - least + 1); }
+
+  Options options;  // Its seeds are sorted.
+  LocalLog log;
+  const uint64_t nonce;
+  bool verified;
+  Position verified_at = 0;
+  Position commit;
+  Position applied;
+  bool installing = false;
+
+  uint64_t now = 1;  // In ticks. Zero means never.
+  uint64_t wall_seconds = 0;
+  std::mt19937_64 random;
+  uint64_t last_load = 0;
+  Effects out;
+};
+
+}  // namespace underway::raft

@@ -1,0 +1,176 @@
+#include "raft/election.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "raft/quorum.h"
+
+namespace underway::raft {
+namespace {
+
+constexpr uint64_t kForceTicks = 600;
+constexpr uint32_t kMaxBackoffDoublings = 3;
+
+bool Contains(const std::vector<MemberId>& members, const MemberId& member) {
+  return std::ranges::find(members, member) != members.end();
+}
+
+}  // namespace
+
+std::vector<MemberId> LostLogs(const std::vector<MemberId>& voters, const Ballots& ballots) {
+  std::vector<MemberId> empty;
+  bool commit_known = false;
+  for (const auto& [member, sender] : ballots) {
+    commit_known |= sender.knows_commit;
+    if (sender.empty_log && Contains(voters, member)) empty.push_back(member);
+  }
+  if (!commit_known || empty.size() < MajorityOf(voters.size())) empty.clear();
+  return empty;
+}
+
+// A pre-vote disturbs no leader, so the first need not wait a whole timeout.
+Election::Election(Context& context)
+    : context_(context),
+      timeout_at_(context.now + (Voters().size() == 1 ? 0 : context.RandomIn(1, 2 * kRetryTicks))) {
+}
+
+Role Election::role() const {
+  if (vote_) return Role::kCandidate;
+  return pre_vote_ ? Role::kPreCandidate : Role::kFollower;
+}
+
+std::vector<MemberId> Election::Voters() const {
+  if (forcing()) return forced_voters_;
+  return context_.config().founded() ? context_.config().Voters() : context_.options.seeds;
+}
+
+bool Election::HasVote() const {
+  if (Contains(Voters(), context_.self())) return true;
+  // Until its removal commits, a member may hold the only log that can win.
+  const LogIndex& log = context_.index();
+  return !context_.config_committed() &&
+         log.ConfigAt(log.config_position() - 1).IsVoter(context_.self());
+}
+
+bool Election::MayStand() const {
+  return !context_.installing && HasVote() &&
+         context_.log.StalledTicks(context_.now) < context_.limits().stall_ticks;
+}
+
+void Election::Withdraw() {
+  pre_vote_.reset();
+  vote_.reset();
+  const uint64_t ticks = context_.limits().election_ticks;
+  timeout_at_ = context_.now + context_.RandomIn(ticks, ticks + ticks / 2);
+}
+
+void Election::OnLeaderHeard() {
+  Withdraw();
+  force_until_ = 0;
+  lost_terms_ = 0;
+}
+
+void Election::Force(std::vector<MemberId> voters) {
+  Withdraw();
+  forced_voters_ = std::move(voters);
+  force_until_ = context_.now + kForceTicks;
+  abstain_until_ = timeout_at_ = 0;
+}
+
+bool Election::Tick() {
+  if (context_.now == force_until_) Withdraw();  // Its ballots must not count for another set.
+  // The others' votes take about as long to sync as this member's own.
+  if (vote_ && !context_.log.vote_durable()) ++timeout_at_;
+  if (context_.now < timeout_at_) return false;
+  timeout_at_ = context_.now + context_.RandomIn(kRetryTicks, 2 * kRetryTicks);
+  if (context_.now >= abstain_until_ && MayStand()) {
+    const Term term = context_.term();
+    // Ballots are kept from one try to the next, for networks slower than the retries.
+    const Term next = forcing() ? (EpochOf(term) + 1) << kEpochShift : term + 1;
+    if (!pre_vote_ || pre_vote_->term != next) pre_vote_ = Poll{next};
+    Ask(true, next);
+  }
+  return true;
+}
+
+void Election::StandNow() {
+  if (context_.verified && MayStand()) Stand(context_.term() + 1);
+}
+
+void Election::Stand(Term term) {
+  context_.log.SetVote(term, context_.self());
+  pre_vote_.reset();
+  vote_ = Poll{term};
+  const uint64_t wait = kRetryTicks << std::min(lost_terms_++, kMaxBackoffDoublings);
+  timeout_at_ = context_.now + context_.RandomIn(wait, 2 * wait);
+  Ask(false, term);
+}
+
+void Election::Ask(bool pre_vote, Term term) {
+  const std::vector<MemberId> voters = Voters();
+  VoteRequest request{pre_vote, term, context_.index().last(), forcing()};
+  if (forcing() || !context_.config().founded()) request.voters = voters;
+  (pre_vote ? pre_vote_ : vote_)->granted[context_.self()] = context_.AsSender();
+  for (const MemberId& voter : voters) {
+    if (voter != context_.self()) context_.Send(voter, request);
+  }
+}
+
+void Election::On(const MemberId& from, const Sender& sender, const VoteRequest& request,
+                  bool has_leader) {
+  const bool up_to_date = request.last >= context_.index().last();
+  if (request.forced && !up_to_date && !has_leader && !forcing() &&
+      EpochOf(sender.term) == EpochOf(context_.term()) &&
+      Contains(request.voters, context_.self())) {
+    Force(request.voters);  // The best log among the survivors must lead.
+  }
+  VoteReply reply{request.pre_vote, request.term, sender.nonce};
+  reply.other_seeds = !request.forced && !request.voters.empty() && !context_.config().founded() &&
+                      request.voters != context_.options.seeds;
+  const bool free = request.pre_vote
+                        ? request.term > context_.term() && !has_leader
+                        : request.term == context_.term() && context_.log.state().vote.empty();
+  reply.granted = free && up_to_date && !reply.other_seeds;
+  if (request.pre_vote || !reply.granted) return context_.Send(from, reply);
+  context_.log.SetVote(request.term, from);
+  undurable_vote_ = {from, {context_.AsSender(), reply}};
+  Withdraw();
+}
+
+void Election::On(const MemberId& from, const Sender& sender, const VoteReply& reply) {
+  std::optional<Poll>& poll = reply.pre_vote ? pre_vote_ : vote_;
+  if (!poll || poll->term != reply.term || reply.candidate_nonce != context_.nonce) return;
+  if (reply.granted) {
+    poll->granted[from] = sender;
+  } else if (reply.pre_vote) {
+    poll->granted.erase(from);
+  }
+}
+
+bool Election::Carries(const Poll& poll) const {
+  const std::vector<MemberId> voters = Voters();
+  QuorumTally tally;
+  for (const MemberId& voter : voters) {
+    Acknowledged vote;
+    if (const auto ballot = poll.granted.find(voter); ballot != poll.granted.end()) {
+      vote.Raise(1, ballot->second.verified);
+    }
+    tally.Add(vote);
+  }
+  if (forcing()) return tally.ReachedByAll() != 0;
+  if (context_.verified && tally.ReachedByVerifiedMajority() != 0) return true;
+  return tally.ReachedByAll() != 0 &&
+         (context_.being_forced() || LostLogs(voters, poll.granted).empty());
+}
+
+bool Election::Flush() {
+  const bool durable = context_.log.vote_durable();
+  if (undurable_vote_ && durable) {
+    context_.out.messages.push_back(*std::exchange(undurable_vote_, std::nullopt));
+  }
+  if (vote_ && durable && Carries(*vote_)) return true;
+  if (pre_vote_ && Carries(*pre_vote_)) Stand(pre_vote_->term);
+  return false;
+}
+
+}  // namespace underway::raft

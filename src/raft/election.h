@@ -1,0 +1,70 @@
+// Stands for election and casts this member's votes.
+//
+// Invariants: a vote is granted once per term and leaves only when it is durable; a term is
+// entered only after a quorum of pre-votes addressed to this boot, so a member with an old disk
+// never stands twice in one term; and an unverified member wins only with every voter's vote.
+#pragma once
+
+#include <map>
+#include <optional>
+#include <vector>
+
+#include "raft/context.h"
+#include "raft/status.h"
+
+namespace underway::raft {
+
+using Ballots = std::map<MemberId, Sender>;
+
+// Those of `voters` whose logs are empty, if they are a majority and anyone knows of a commit.
+std::vector<MemberId> LostLogs(const std::vector<MemberId>& voters, const Ballots& ballots);
+
+class Election {
+ public:
+  explicit Election(Context& context);
+
+  Role role() const;  // Never kLeader.
+  // Whose votes count: a forced set, else the configuration, else the seeds.
+  std::vector<MemberId> Voters() const;
+  bool forcing() const { return context_.now < force_until_; }
+  bool HasVote() const;
+
+  // Stops standing and restarts the timeout.
+  void Withdraw();
+  void OnLeaderHeard();
+  void Abstain(uint64_t ticks) { abstain_until_ = context_.now + ticks; }
+  void Force(std::vector<MemberId> voters);
+
+  // True if the timeout has passed, so that the leader is presumed dead.
+  bool Tick();
+  // Skips the pre-vote, at the leader's request.
+  void StandNow();
+  void On(const MemberId& from, const Sender& sender, const VoteRequest& request, bool has_leader);
+  void On(const MemberId& from, const Sender& sender, const VoteReply& reply);
+  // Sends what waited for the disk. True if this member has won the current term.
+  bool Flush();
+
+ private:
+  struct Poll {
+    Term term = 0;
+    Ballots granted;
+  };
+
+  bool MayStand() const;
+  void Ask(bool pre_vote, Term term);
+  void Stand(Term term);
+  bool Carries(const Poll& poll) const;
+
+  Context& context_;
+  uint64_t timeout_at_;
+  uint64_t abstain_until_ = 0;
+  uint64_t force_until_ = 0;
+  std::vector<MemberId> forced_voters_;
+  uint32_t lost_terms_ = 0;
+  // Both are open when a candidate polls for the next term: slow votes for this one still count.
+  std::optional<Poll> pre_vote_;
+  std::optional<Poll> vote_;
+  std::optional<Outgoing> undurable_vote_;
+};
+
+}  // namespace underway::raft

@@ -1,0 +1,41 @@
+// Follows the leader of one term.
+//
+// Invariant: it acknowledges only entries that equal the leader's and are durable, and only once
+// the term is durable too. Heartbeats are answered at once, whatever the disk is doing.
+#pragma once
+
+#include "raft/context.h"
+
+namespace underway::raft {
+
+class Follower {
+ public:
+  Follower(Context& context, MemberId leader) : context_(context), leader_(std::move(leader)) {}
+
+  const MemberId& leader() const { return leader_; }
+
+  void On(Append& append);
+  void On(const Heartbeat& heartbeat);
+  void On(SnapshotOrder& order);
+  // The log has been replaced by a snapshot.
+  void Restart() { matched_ = acknowledged_ = 0; }
+  void Flush();
+
+ private:
+  // False if that would replace a committed entry.
+  bool Accept(std::vector<Entry>& entries);
+  void Refuse(const Append& append);
+  void LearnCommit(Position position);
+  Position DurableMatch() const;
+
+  Context& context_;
+  const MemberId leader_;
+  Position matched_ = 0;  // The log equals the leader's up to here.
+  Position leader_commit_ = 0;
+  Position verify_position_ = 0;
+  Position acknowledged_ = 0;
+  uint64_t stream_ = 0;
+  bool owes_reply_ = false;
+};
+
+}  // namespace underway::raft

@@ -1,0 +1,221 @@
+// Replication, commitment and reads. Membership and handover are in leader_changes.cc.
+#include "raft/leader.h"
+
+#include <algorithm>
+#include <utility>
+
+namespace underway::raft {
+
+Leader::Leader(Context& context, ReadTickets& own_reads, const std::optional<Config>& config)
+    : context_(context), own_reads_(own_reads), elected_at_(context.now) {
+  MatchPeersToConfig(config.value_or(context.config()));
+  term_start_ = config ? LogConfig(*config) : Log(EntryKind::kNoop, {});
+  if (!context.verified) {
+    own_verify_position_ =
+        Log(EntryKind::kVerify, Payload(EncodeVerify({context.self(), context.nonce})));
+  }
+}
+
+Position Leader::Log(EntryKind kind, Payload payload) {
+  const Position position = context_.log.last() + 1;
+  context_.log.Add({position, context_.term(), kind, std::move(payload)});
+  return position;
+}
+
+const Peer* Leader::Find(const MemberId& id) const {
+  const auto peer = std::ranges::find(peers_, id, &Peer::id);
+  return peer == peers_.end() ? nullptr : &*peer;
+}
+
+Peer* Leader::Find(const MemberId& id) { return const_cast<Peer*>(std::as_const(*this).Find(id)); }
+
+void Leader::Step(const MemberId& from, Message& message) {
+  Peer* peer = Find(from);
+  if (peer == nullptr) return;
+  const Sender& sender = message.sender;
+  std::visit(Overloaded{
+                 [&](AppendReply& reply) {
+                   Hear(*peer, sender);
+                   peer->On(sender, reply);
+                 },
+                 [&](HeartbeatReply& reply) {
+                   Hear(*peer, sender);
+                   peer->On(sender, reply);
+                 },
+                 [&](AppendRefusal& refusal) {
+                   Hear(*peer, sender);
+                   if (auto order = peer->On(refusal)) OrderSnapshot(*peer, std::move(*order));
+                 },
+                 [&](ReadRequest& request) { ConfirmRead(from, request.id); },
+                 [&](Note& note) {
+                   if (!sender.verified || sender.nonce != peer->standing().nonce) return;
+                   context_.out.notes.push_back({from, std::move(note.text)});
+                 },
+                 [](auto&) {},
+             },
+             message.body);
+}
+
+void Leader::Hear(Peer& peer, const Sender& sender) {
+  if (!peer.Hear(sender)) return;
+  peer.SetVerifyPosition(Log(EntryKind::kVerify, Payload(EncodeVerify({peer.id(), sender.nonce}))));
+  round_wanted_ = true;
+}
+
+void Leader::OrderSnapshot(const Peer& peer, SnapshotOrder order) {
+  if (!Admits(peer)) return;
+  std::vector<const Peer*> donors;
+  for (const Peer& donor : peers_) {
+    const Standing& standing = donor.standing();
+    if (&donor != &peer && donor.live() && standing.verified && !standing.installing &&
+        std::min(standing.applied, standing.match.any) >=
+            std::max<Position>(order.base.position, 1)) {
+      donors.push_back(&donor);
+    }
+  }
+  std::ranges::stable_sort(donors, std::greater{},
+                           [](const Peer* donor) { return donor->standing().applied; });
+  for (const Peer* donor : donors) order.donors.push_back(donor->id());
+  order.donors.push_back(context_.self());
+  context_.Send(peer.id(), std::move(order));
+}
+
+void Leader::OnLoaded(uint64_t load_id, std::vector<Entry>& entries) {
+  for (Peer& peer : peers_) {
+    if (peer.OnLoaded(load_id, entries)) return;
+  }
+}
+
+void Leader::OnAppendsLost(const MemberId& id) {
+  if (Peer* peer = Find(id)) peer->OnAppendsLost();
+}
+
+QuorumTally Leader::Count(Acknowledged Standing::* field, uint64_t own) const {
+  QuorumTally tally;
+  for (const Peer* voter : voters_) tally.Add(voter->standing().*field);
+  if (self_votes_) tally.Add({own, context_.verified ? own : 0});
+  return tally;
+}
+
+// The entry after whose append every voter has confirmed the term. It counts only if it is past
+// the Verify entry of each unverified voter: confirmations from before such a boot say nothing
+// about votes that the previous boot went on to cast and this one has forgotten.
+Position Leader::ConfirmedByAll() const {
+  Position confirmed = context_.log.last();
+  Position last_boot = 0;
+  for (const Peer* voter : voters_) {
+    const Standing& standing = voter->standing();
+    confirmed = std::min(confirmed, standing.confirmed);
+    if (!standing.verified) last_boot = std::max(last_boot, standing.verify_position);
+  }
+  return confirmed >= last_boot ? confirmed : 0;
+}
+
+bool Leader::MajorityLostLogs() const {
+  if (!context_.log.state().knows_commit || context_.being_forced()) return false;
+  const size_t empty =
+      std::ranges::count_if(voters_, [](const Peer* voter) { return voter->standing().empty_log; });
+  return empty >= MajorityOf(voters_.size() + self_votes_);
+}
+
+// An empty log is filled only once a quorum has shown that it is not one of a majority. Filling
+// them one by one would hide from the operator that a majority were lost.
+bool Leader::Admits(const Peer& peer) const {
+  const Standing& standing = peer.standing();
+  if (!standing.empty_log || !context_.log.state().knows_commit || context_.being_forced()) {
+    return true;
+  }
+  return standing.verify_position <= context_.commit ||
+         (standing.verify_position <= ConfirmedByAll() && !MajorityLostLogs());
+}
+
+void Leader::AdvanceCommit() {
+  if (context_.commit < context_.log.last()) {
+    const QuorumTally held = Count(&Standing::match, context_.log.durable());
+    const Position reached = std::max(held.ReachedByVerifiedMajority(),
+                                      std::min(held.ReachedByAnyMajority(), ConfirmedByAll()));
+    if (reached >= term_start_ && reached > context_.commit) {
+      for (const Peer& peer : peers_) {
+        const Position verify = peer.standing().verify_position;
+        round_wanted_ |= verify > context_.commit && verify <= reached;
+      }
+      context_.commit = reached;
+    }
+  }
+  if (!context_.verified &&
+      std::min(context_.commit, context_.log.durable()) >= own_verify_position_) {
+    context_.BecomeVerified(own_verify_position_);
+  }
+}
+
+void Leader::ConfirmRead(const MemberId& from, uint64_t id) {
+  reads_.push_back({from, id, round_ + 1, std::max(context_.commit, term_start_)});
+}
+
+void Leader::StartRound(bool periodic) {
+  ++round_;
+  round_wanted_ = false;
+  if (periodic) heartbeat_at_ = context_.now + context_.limits().heartbeat_ticks;
+  for (Peer& peer : peers_) {
+    if (periodic || peer.live()) peer.SendHeartbeat(round_, periodic);
+  }
+}
+
+// One round is in flight at a time, and the reads that arrive meanwhile share the next.
+void Leader::ServeReads() {
+  if (reads_.empty()) return;
+  const auto confirmed = [&] { return Count(&Standing::round, round_).ReachedByQuorum(); };
+  if (reads_.back().round > round_ && confirmed() >= round_) StartRound(false);
+  if (context_.commit < term_start_) return;
+  for (const uint64_t round = confirmed(); !reads_.empty() && reads_.front().round <= round;
+       reads_.pop_front()) {
+    const PendingRead& read = reads_.front();
+    if (read.from == context_.self()) {
+      own_reads_.OnAnswer(read.id, read.position);
+    } else {
+      context_.Send(read.from, ReadReply{read.id, read.position});
+    }
+  }
+}
+
+bool Leader::Tick() {
+  const uint64_t now = context_.now;
+  const uint64_t quorum_at = std::max(elected_at_, Count(&Standing::heard, now).ReachedByQuorum());
+  if (now - quorum_at > context_.limits().quorum_ticks || MajorityLostLogs()) return false;
+
+  if (DiskStalled() || (!self_votes_ && context_.config_committed())) {
+    if (!handover_) handover_ = {.give_up_at = now + context_.limits().election_ticks};
+    handover_->must_step_down = true;
+  }
+  if (handover_ && now >= handover_->give_up_at) {
+    if (handover_->must_step_down) return false;
+    handover_.reset();
+  }
+  ForgetRemovedPeers();
+  PromoteJoiners();
+  return true;
+}
+
+void Leader::Flush() {
+  AdvanceCommit();
+  const bool periodic = context_.now >= heartbeat_at_;
+  if (periodic || round_wanted_) StartRound(periodic);
+  ServeReads();
+  for (Peer& peer : peers_) peer.Flush(Admits(peer));
+  if (handover_) ContinueHandover();
+}
+
+void Leader::Describe(MemberStatus& member) const {
+  const Peer* peer = Find(member.id);
+  if (peer == nullptr) return;
+  const Standing& standing = peer->standing();
+  member.live = peer->live();
+  member.verified = standing.verified;
+  member.installing = standing.installing;
+  member.match = standing.match.any;
+  member.applied = standing.applied;
+  member.profile = peer->profile();
+  if (member.seat == Seat::kJoining) member.held_back = PromotionProblem(member.id);
+}
+
+}  // namespace underway::raft

@@ -1,0 +1,102 @@
+// Leads one term: replicates, commits, verifies members, confirms reads and changes membership.
+//
+// Invariants: only an entry of this term is committed by counting; a read is confirmed only by a
+// round that began after it arrived; and a configuration is logged only when the one before it and
+// an entry of this term have committed.
+#pragma once
+
+#include <deque>
+#include <list>
+#include <optional>
+#include <vector>
+
+#include "raft/context.h"
+#include "raft/peer.h"
+#include "raft/read_tickets.h"
+#include "raft/status.h"
+
+namespace underway::raft {
+
+class Leader {
+ public:
+  // Opens the term with `config` if given, and otherwise with an empty entry.
+  Leader(Context& context, ReadTickets& own_reads, const std::optional<Config>& config);
+
+  Position term_start() const { return term_start_; }
+  bool handing_over() const { return handover_.has_value(); }
+
+  Position Log(EntryKind kind, Payload payload);
+  Position ChangeMembership(const MembershipChange& change);
+  void TransferLeadership(const MemberId& target);
+  // `from` may be this member.
+  void ConfirmRead(const MemberId& from, uint64_t id);
+
+  // Takes any message of this term that is meant for a leader.
+  void Step(const MemberId& from, Message& message);
+  void OnLoaded(uint64_t load_id, std::vector<Entry>& entries);
+  void OnAppendsLost(const MemberId& id);
+  // False if it must step down.
+  bool Tick();
+  void Flush();
+
+  void Describe(MemberStatus& member) const;
+
+ private:
+  struct PendingRead {
+    MemberId from;
+    uint64_t id;
+    uint64_t round;
+    Position position;
+  };
+  struct Handover {
+    MemberId target;  // Empty for whichever follower is best.
+    uint64_t give_up_at;
+    bool must_step_down = false;
+    uint64_t ask_at = 0;
+  };
+
+  Peer* Find(const MemberId& id);
+  const Peer* Find(const MemberId& id) const;
+  void Hear(Peer& peer, const Sender& sender);
+  void OrderSnapshot(const Peer& peer, SnapshotOrder order);
+
+  // What the voters have acknowledged, this member's `own` included.
+  QuorumTally Count(Acknowledged Standing::* field, uint64_t own) const;
+  Position ConfirmedByAll() const;
+  bool MajorityLostLogs() const;
+  bool Admits(const Peer& peer) const;
+  void AdvanceCommit();
+  void StartRound(bool periodic);
+  void ServeReads();
+
+  Position LogConfig(const Config& config);
+  void MatchPeersToConfig(const Config& config);
+  void ForgetRemovedPeers();
+  bool MayChangeMembership() const;
+  Config ConfigWithReportedSeeds() const;
+  void PromoteJoiners();
+  std::string PromotionProblem(const MemberId& joiner) const;
+
+  bool DiskStalled() const;
+  bool CanLead(const Peer& peer) const;
+  void ContinueHandover();
+
+  Context& context_;
+  ReadTickets& own_reads_;
+  const uint64_t elected_at_;
+  Position term_start_ = 0;
+  Position own_verify_position_ = 0;
+
+  std::list<Peer> peers_;  // The other members, and removed ones until they have learnt of it.
+  std::vector<const Peer*> voters_;
+  bool self_votes_ = false;
+  uint64_t config_logged_at_ = 0;
+
+  uint64_t round_ = 0;
+  uint64_t heartbeat_at_ = 0;
+  bool round_wanted_ = false;
+  std::deque<PendingRead> reads_;
+  std::optional<Handover> handover_;
+};
+
+}  // namespace underway::raft

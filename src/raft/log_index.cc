@@ -1,0 +1,76 @@
+#include "raft/log_index.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "base/check.h"
+
+namespace underway::raft {
+namespace {
+
+// The last of `starts` that is at or before `position`. The first one is.
+template <class Starts>
+auto Covering(Starts& starts, Position position) {
+  return std::partition_point(starts.begin(), starts.end(),
+                              [&](const auto& start) { return start.position <= position; }) -
+         1;
+}
+
+template <class Starts>
+void DropBefore(Starts& starts, Position position) {
+  starts.erase(starts.begin(), Covering(starts, position));
+  starts.front().position = position;
+}
+
+}  // namespace
+
+LogIndex::LogIndex(LogBase base) : terms_{base.point}, last_(base.point.position) {
+  configs_.push_back({last_, std::move(base.config)});
+}
+
+void LogIndex::Append(const Entry& entry) {
+  CHECK(entry.position > base().position && entry.position <= last_ + 1);
+  while (terms_.back().position >= entry.position) terms_.pop_back();
+  while (configs_.back().position >= entry.position) configs_.pop_back();
+  CHECK(entry.term >= terms_.back().term);
+  if (entry.term != terms_.back().term) terms_.push_back({entry.term, entry.position});
+  if (entry.kind == EntryKind::kConfig) {
+    configs_.push_back({entry.position, DecodeConfig(entry.payload.bytes())});
+  }
+  last_ = entry.position;
+}
+
+void LogIndex::Compact(Position position) {
+  CHECK(position <= last_);
+  if (position <= base().position) return;
+  DropBefore(terms_, position);
+  DropBefore(configs_, position);
+}
+
+std::optional<Term> LogIndex::TermAt(Position position) const {
+  if (position < base().position || position > last_) return std::nullopt;
+  if (position >= terms_.back().position) return terms_.back().term;
+  return Covering(terms_, position)->term;
+}
+
+std::optional<LogPoint> LogIndex::LastPossibleMatch(LogPoint limit) const {
+  Position end = std::min(limit.position, last_);
+  for (auto start = terms_.rbegin(); start != terms_.rend(); ++start) {
+    if (start->position > end) continue;
+    if (start->term <= limit.term) return LogPoint{start->term, end};
+    end = start->position - 1;
+  }
+  return std::nullopt;
+}
+
+const Config& LogIndex::ConfigAt(Position position) const {
+  CHECK(position >= base().position && position <= last_);
+  return Covering(configs_, position)->config;
+}
+
+LogBase LogIndex::BaseAt(Position position) const {
+  const Config& config = ConfigAt(position);
+  return {.point = {*TermAt(position), position}, .config = config};
+}
+
+}  // namespace underway::raft

@@ -1,0 +1,140 @@
+#include "raft/membership.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <utility>
+
+#include "base/error.h"
+#include "raft/quorum.h"
+
+namespace underway::raft {
+namespace {
+
+constexpr int kSecondsShift = 32;
+
+void CheckVoterCount(size_t count) {
+  if (count == 0 || count > kMaxVoters) {
+    Fail(Code::kInvalidReplicaSetConfig, "a set has 1 to {} voting members, not {}", kMaxVoters,
+         count);
+  }
+}
+
+Config NextVersion(Config config) {
+  ++config.version;
+  config.forced = false;
+  return config;
+}
+
+void SetSeat(Config& config, const MemberId& id, Seat seat) {
+  const auto member = std::ranges::find(config.members, id, &ConfigMember::id);
+  if (member == config.members.end()) {
+    config.members.push_back({id, seat});
+  } else {
+    member->seat = seat;
+  }
+}
+
+void Edit(Config& config, const MembershipChange& change) {
+  const ConfigMember* member = config.Find(change.member);
+  const auto refuse = [&](std::string_view why) {
+    Fail(Code::kInvalidReplicaSetConfig, "{} {}", change.member, why);
+  };
+  switch (change.kind) {
+    case MembershipChange::Kind::kAddVoter:
+      if (member != nullptr && member->seat != Seat::kLearner) refuse("is already a voting member");
+      return SetSeat(config, change.member, Seat::kJoining);
+    case MembershipChange::Kind::kAddLearner:
+      if (member != nullptr && member->seat == Seat::kLearner) refuse("is already a learner");
+      return SetSeat(config, change.member, Seat::kLearner);
+    case MembershipChange::Kind::kRemove:
+      if (member == nullptr) refuse("is not a member of the set");
+      std::erase_if(config.members, [&](const ConfigMember& m) { return m.id == change.member; });
+  }
+}
+
+std::vector<MemberId> EventualVoters(const Config& config) {
+  std::vector<MemberId> voters;
+  for (const ConfigMember& member : config.members) {
+    if (member.seat != Seat::kLearner) voters.push_back(member.id);
+  }
+  return voters;
+}
+
+std::optional<std::string> SeedsProblem(const Config& config, const std::vector<MemberId>& voters) {
+  for (const ConfigMember& member : config.members) {
+    if (member.seeds.empty()) {
+      if (member.seat != Seat::kVoter) continue;  // It is checked before it gets a vote.
+      return fmt::format("{} has not reported its --members; start it or remove it", member.id);
+    }
+    const size_t named = std::ranges::count_if(
+        voters, [&](const MemberId& voter) { return std::ranges::count(member.seeds, voter) > 0; });
+    if (named < MajorityOf(voters.size())) {
+      return fmt::format(
+          "the --members of {} names only {} of the {} voting members, so after losing its disk it "
+          "could found a second set; restart it with --members {}",
+          member.id, named, voters.size(), fmt::join(voters, ","));
+    }
+  }
+  return std::nullopt;
+}
+
+}  // namespace
+
+std::vector<MemberId> CheckedVoters(std::vector<MemberId> voters) {
+  std::ranges::sort(voters);
+  voters.erase(std::unique(voters.begin(), voters.end()), voters.end());
+  CheckVoterCount(voters.size());
+  return voters;
+}
+
+Config FoundingConfig(const std::vector<MemberId>& seeds, uint64_t set_id, uint64_t wall_seconds) {
+  Config config{.set_id = set_id, .version = 1, .time_base = wall_seconds << kSecondsShift};
+  // Founders vote only for a candidate with their own seeds.
+  for (const MemberId& seed : seeds) config.members.push_back({seed, Seat::kVoter, seeds});
+  return config;
+}
+
+Config ForcedConfig(const Config& current, const std::vector<MemberId>& voters, Position last,
+                    uint64_t wall_seconds) {
+  const uint64_t known_seconds = (current.time_base + last) >> kSecondsShift;
+  Config config{.set_id = current.set_id,
+                .version = current.version + 1,
+                .time_base = std::max(wall_seconds, known_seconds + 2) << kSecondsShift,
+                .forced = true};
+  for (const MemberId& voter : voters) {
+    const ConfigMember* known = current.Find(voter);
+    config.members.push_back({voter, Seat::kVoter, known ? known->seeds : std::vector<MemberId>{}});
+  }
+  return config;
+}
+
+Config ChangedConfig(Config current, const MembershipChange& change) {
+  if (change.member.empty()) Fail(Code::kInvalidReplicaSetConfig, "a member needs a host and port");
+  const bool adds_vote = change.kind == MembershipChange::Kind::kAddVoter;
+  const bool removes_vote = current.IsVoter(change.member);
+  Config next = NextVersion(std::move(current));
+  Edit(next, change);
+  CheckVoterCount(next.Voters().size());
+  CheckVoterCount(EventualVoters(next).size());
+  if (next.members.size() > kMaxMembers) {
+    Fail(Code::kInvalidReplicaSetConfig, "a set has at most {} members", kMaxMembers);
+  }
+  std::optional<std::string> problem;
+  if (adds_vote) problem = SeedsProblem(next, EventualVoters(next));
+  if (removes_vote) problem = SeedsProblem(next);
+  if (problem) throw Error(Code::kNewReplicaSetConfigurationIncompatible, *problem);
+  return next;
+}
+
+Config PromotedConfig(Config current, const MemberId& member) {
+  Config next = NextVersion(std::move(current));
+  SetSeat(next, member, Seat::kVoter);
+  return next;
+}
+
+std::optional<std::string> SeedsProblem(const Config& config) {
+  return SeedsProblem(config, config.Voters());
+}
+
+}  // namespace underway::raft

@@ -1,0 +1,34 @@
+// The rules for making one configuration from another.
+//
+// Invariant: consecutive configurations differ by at most one voter, unless forced, and every
+// member's `--members` names a majority of the voters. A wiped member can found a set only with
+// all whom it names, so one of those always remembers this set and refuses.
+#pragma once
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "raft/config.h"
+
+namespace underway::raft {
+
+// Sorts and removes repeats. Throws unless 1 to kMaxVoters names remain.
+std::vector<MemberId> CheckedVoters(std::vector<MemberId> voters);
+
+Config FoundingConfig(const std::vector<MemberId>& seeds, uint64_t set_id, uint64_t wall_seconds);
+
+// `last` is the end of the log, so that the new time base is above every time handed out.
+Config ForcedConfig(const Config& current, const std::vector<MemberId>& voters, Position last,
+                    uint64_t wall_seconds);
+
+// Throws if the change makes no sense or breaks the invariant.
+Config ChangedConfig(Config current, const MembershipChange& change);
+
+// Gives a joining member its vote. Check the result with SeedsProblem.
+Config PromotedConfig(Config current, const MemberId& member);
+
+// Says which member's `--members` breaks the invariant, if any does.
+std::optional<std::string> SeedsProblem(const Config& config);
+
+}  // namespace underway::raft

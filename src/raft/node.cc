@@ -1,0 +1,350 @@
+// Routes events to the role that the member holds in its current term.
+#include "raft/node.h"
+
+#include <algorithm>
+#include <tuple>
+#include <utility>
+
+#include "base/check.h"
+#include "base/error.h"
+#include "raft/apply_feed.h"
+#include "raft/contacts.h"
+#include "raft/election.h"
+#include "raft/follower.h"
+#include "raft/leader.h"
+#include "raft/membership.h"
+#include "raft/read_tickets.h"
+
+namespace underway::raft {
+
+class Node::Machine {
+ public:
+  Machine(Options options, Recovered recovered)
+      : context(std::move(options), std::move(recovered)) {
+    CHECK(context.nonce != 0 && context.index().TermAt(context.applied).has_value());
+    CatchUpWithOwnLog();
+    NoteCommit();
+  }
+
+  Role role() const { return leader ? Role::kLeader : election.role(); }
+  const MemberId& LeaderId() const {
+    static const MemberId kNobody;
+    if (leader) return context.self();
+    return follower && leader_heard_at_ != 0 ? follower->leader() : kNobody;
+  }
+  // Shorter than an election timeout, so the first member to time out finds the others free.
+  bool HasLiveLeader() const {
+    return leader || (!LeaderId().empty() &&
+                      context.now - leader_heard_at_ < context.limits().election_ticks * 3 / 4);
+  }
+  bool readable() const { return context.verified && context.applied >= context.verified_at; }
+
+  Leader& AsLeader() {
+    if (!leader) Fail(Code::kNotWritablePrimary, "this member is not the leader");
+    return *leader;
+  }
+
+  void Tick() {
+    ++context.now;
+    reads.FailOverdue();
+    if (leader) {
+      if (!leader->Tick()) LeaveRole();
+    } else if (election.Tick()) {
+      leader_heard_at_ = 0;
+    }
+  }
+
+  void Step(const MemberId& from, Message& message) {
+    if (!Screen(from, message)) return;
+    const Sender& sender = message.sender;
+    const auto* request = std::get_if<VoteRequest>(&message.body);
+    if (sender.term > context.term() && !(request && request->pre_vote)) EnterTerm(sender.term);
+
+    if (request != nullptr) {
+      election.On(from, sender, *request, HasLiveLeader());
+    } else if (const auto* reply = std::get_if<VoteReply>(&message.body)) {
+      election.On(from, sender, *reply);
+    } else if (sender.term < context.term()) {
+      // The reply's term deposes the sender.
+      if (std::holds_alternative<Heartbeat>(message.body)) context.Send(from, HeartbeatReply{});
+    } else if (leader) {
+      leader->Step(from, message);
+    } else {
+      StepAsFollower(from, message);
+    }
+  }
+
+  // A snapshot may hold entries of a term that this member has not heard of.
+  void CatchUpWithOwnLog() {
+    if (context.index().last().term > context.term()) EnterTerm(context.index().last().term);
+  }
+
+  void Flush() {
+    if (!leader) FlushElection();
+    FlushReads();
+    if (leader) leader->Flush();
+    if (follower) follower->Flush();
+    NoteCommit();
+    feed.Flush();
+    context.out.write = context.log.TakeWrite(context.now);
+
+    const Summary summary{role(),
+                          context.term(),
+                          LeaderId().empty(),
+                          context.verified,
+                          readable(),
+                          context.index().config_position(),
+                          context.config_committed(),
+                          leader && leader->handing_over(),
+                          context.installing};
+    context.out.status_changed = std::exchange(summary_, summary) != summary;
+  }
+
+  Context context;
+  ApplyFeed feed{context};
+  ReadTickets reads{context};
+  Election election{context};
+  Contacts contacts{context};
+  // At most one of these, and only for the current term.
+  std::optional<Leader> leader;
+  std::optional<Follower> follower;
+
+ private:
+  using Summary = std::tuple<Role, Term, bool, bool, bool, Position, bool, bool, bool>;
+
+  // False for another set's member, and for one that was left out when this set was forced.
+  bool Screen(const MemberId& from, const Message& message) {
+    const uint64_t own_set = context.AsSender().set_id;
+    const Sender& sender = message.sender;
+    const bool other_set = own_set != 0 && sender.set_id != 0 && sender.set_id != own_set;
+    contacts.Hear(from, message, other_set);
+    if (other_set || from == context.self()) return false;
+    return EpochOf(sender.term) >= EpochOf(context.term()) ||
+           context.config().Find(from) != nullptr || !context.config().founded();
+  }
+
+  void LeaveRole() {
+    leader.reset();
+    follower.reset();
+    leader_heard_at_ = 0;
+    reads.FailAll();
+    election.Withdraw();
+  }
+
+  void EnterTerm(Term term) {
+    // A follower keeps its timeout: a candidate that cannot win must not hold back one that can.
+    if (role() != Role::kFollower) LeaveRole();
+    follower.reset();
+    context.log.SetVote(term, {});
+  }
+
+  Follower& Follow(const MemberId& from) {
+    if (!follower) follower.emplace(context, from);
+    leader_heard_at_ = context.now;
+    election.OnLeaderHeard();
+    return *follower;
+  }
+
+  void StepAsFollower(const MemberId& from, Message& message) {
+    std::visit(Overloaded{
+                   [&](Append& append) { Follow(from).On(append); },
+                   [&](Heartbeat& heartbeat) { Follow(from).On(heartbeat); },
+                   [&](SnapshotOrder& order) { Follow(from).On(order); },
+                   [&](ReadReply& reply) { reads.OnAnswer(reply.id, reply.position); },
+                   [&](TimeoutNow&) {
+                     election.StandNow();
+                     if (election.role() == Role::kCandidate) follower.reset();
+                   },
+                   [](auto&) {},
+               },
+               message.body);
+  }
+
+  void FlushElection() {
+    const bool won = election.Flush();
+    if (election.role() == Role::kCandidate) follower.reset();
+    if (!won) return;
+    std::optional<Config> opening;
+    if (election.forcing()) {
+      opening = ForcedConfig(context.config(), election.Voters(), context.log.last(),
+                             context.wall_seconds);
+      if (!opening->founded()) opening->set_id = context.random() | 1;
+    } else if (!context.config().founded()) {
+      opening = FoundingConfig(context.options.seeds, context.random() | 1, context.wall_seconds);
+    }
+    election.OnLeaderHeard();
+    leader.emplace(context, reads, opening);
+  }
+
+  void FlushReads() {
+    if (LeaderId().empty()) return reads.FailAll();
+    const std::optional<uint64_t> id = reads.TakeQuestion(!leader);
+    if (!id) return;
+    if (leader) {
+      leader->ConfirmRead(context.self(), *id);
+    } else {
+      context.Send(follower->leader(), ReadRequest{*id});
+    }
+  }
+
+  void NoteCommit() {
+    if (!context.log.state().knows_commit &&
+        context.index().ConfigAt(std::min(context.commit, context.log.durable())).founded()) {
+      context.log.SetKnowsCommit();
+    }
+  }
+
+  uint64_t leader_heard_at_ = 0;  // Zero once the leader is presumed dead.
+  std::optional<Summary> summary_;
+};
+
+Node::Node(Options options, Recovered recovered) {
+  options.seeds = CheckedVoters(std::move(options.seeds));
+  machine_ = std::make_unique<Machine>(std::move(options), std::move(recovered));
+}
+
+Node::~Node() = default;
+
+void Node::TakeEffects(Effects& effects) {
+  machine_->Flush();
+  effects.messages.clear();
+  effects.write.reset();
+  effects.loads.clear();
+  effects.apply.clear();
+  effects.reads.clear();
+  effects.notes.clear();
+  effects.snapshot.reset();
+  std::swap(effects, machine_->context.out);
+}
+
+void Node::Tick(uint64_t wall_seconds) {
+  machine_->context.wall_seconds = wall_seconds;
+  machine_->Tick();
+}
+
+void Node::Step(const MemberId& from, Message message) { machine_->Step(from, message); }
+
+void Node::OnAppendsLost(const MemberId& peer) {
+  if (machine_->leader) machine_->leader->OnAppendsLost(peer);
+}
+
+void Node::OnPersisted(uint64_t write_id) { machine_->context.log.OnPersisted(write_id); }
+
+void Node::OnLoaded(uint64_t load_id, std::vector<Entry> entries) {
+  if (!machine_->feed.OnLoaded(load_id, entries) && machine_->leader) {
+    machine_->leader->OnLoaded(load_id, entries);
+  }
+}
+
+void Node::OnApplied(Position position) { machine_->feed.OnApplied(position); }
+
+void Node::Compact(Position position) {
+  CHECK(position <= machine_->context.applied);
+  machine_->context.log.Compact(position);
+}
+
+void Node::OnSnapshotInstalled(LogIndex log, Position applied) {
+  Context& context = machine_->context;
+  CHECK(context.installing && log.TermAt(applied).has_value());
+  context.installing = false;
+  context.log.Replace(std::move(log));
+  context.commit = context.log.last();
+  machine_->feed.Restart(applied);
+  if (machine_->follower) machine_->follower->Restart();
+  machine_->CatchUpWithOwnLog();
+}
+
+void Node::OnSnapshotAbandoned() { machine_->context.installing = false; }
+
+std::optional<Position> Node::Propose(Payload payload) {
+  if (!accepts_proposals()) return std::nullopt;
+  return machine_->leader->Log(EntryKind::kData, std::move(payload));
+}
+
+uint64_t Node::RequestRead() { return machine_->reads.Request(); }
+
+void Node::SendNote(std::string text) {
+  Context& context = machine_->context;
+  if (!context.verified || leader().empty()) return;
+  if (machine_->leader) {
+    context.out.notes.push_back({context.self(), std::move(text)});
+  } else {
+    context.Send(leader(), Note{std::move(text)});
+  }
+}
+
+Position Node::ChangeMembership(const MembershipChange& change) {
+  return machine_->AsLeader().ChangeMembership(change);
+}
+
+void Node::TransferLeadership(const MemberId& target) {
+  machine_->AsLeader().TransferLeadership(target);
+}
+
+void Node::Force(std::vector<MemberId> voters) {
+  voters = CheckedVoters(std::move(voters));
+  const MemberId& self = machine_->context.self();
+  if (std::ranges::count(voters, self) == 0) {
+    Fail(Code::kInvalidReplicaSetConfig, "a forced set must include this member, {}", self);
+  }
+  if (!leader().empty()) {
+    Fail(Code::kIllegalOperation,
+         "the set has a leader, {}, so it needs no force: change its members there, one at a time",
+         leader());
+  }
+  machine_->election.Force(std::move(voters));
+}
+
+void Node::Abstain(uint64_t ticks) { machine_->election.Abstain(ticks); }
+
+Role Node::role() const { return machine_->role(); }
+Term Node::term() const { return machine_->context.term(); }
+const MemberId& Node::leader() const { return machine_->LeaderId(); }
+bool Node::accepts_proposals() const {
+  return machine_->leader && !machine_->leader->handing_over();
+}
+Position Node::term_start() const { return machine_->leader ? machine_->leader->term_start() : 0; }
+bool Node::verified() const { return machine_->context.verified; }
+bool Node::readable() const { return machine_->readable(); }
+Position Node::commit() const { return machine_->context.commit; }
+const LogIndex& Node::log() const { return machine_->context.index(); }
+
+Status Node::status() const {
+  const Context& context = machine_->context;
+  Status status{.role = role(),
+                .term = term(),
+                .leader = leader(),
+                .verified = context.verified,
+                .installing = context.installing,
+                .last = log().last(),
+                .durable = context.log.durable(),
+                .commit = context.commit,
+                .applied = context.applied,
+                .config = context.config(),
+                .config_committed = context.config().founded() && context.config_committed()};
+  if (!status.config.founded())
+    status.config.members = FoundingConfig(context.options.seeds, 0, 0).members;
+  for (const ConfigMember& seated : status.config.members) {
+    MemberStatus& member = status.members.emplace_back(MemberStatus{seated.id, seated.seat});
+    if (member.id == context.self()) {
+      member.live = true;
+      member.verified = status.verified;
+      member.installing = status.installing;
+      member.match = status.durable;
+      member.applied = status.applied;
+      member.profile = context.OwnProfile();
+      continue;
+    }
+    machine_->contacts.Describe(member);
+    if (machine_->leader) machine_->leader->Describe(member);
+  }
+  if (status.leader.empty()) {
+    const Election& election = machine_->election;
+    status.wait = election.HasVote()
+                      ? machine_->contacts.Explain(election.Voters(), election.forcing())
+                      : Wait{Wait::Reason::kNotAMember};
+  }
+  return status;
+}
+
+}  // namespace underway::raft

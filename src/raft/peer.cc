@@ -1,0 +1,153 @@
+#include "raft/peer.h"
+
+#include <algorithm>
+#include <utility>
+
+namespace underway::raft {
+
+Peer::Peer(Context& context, MemberId id)
+    : context_(context),
+      id_(std::move(id)),
+      next_(context.log.last() + 1),
+      probe_at_(context.now + kRetryTicks) {}
+
+bool Peer::live() const {
+  return standing_.heard.any != 0 &&
+         context_.now - standing_.heard.any <= context_.limits().election_ticks;
+}
+
+bool Peer::Hear(const Sender& sender) {
+  bool needs_verify = false;
+  if (sender.nonce != standing_.nonce) {
+    const bool rebooted = standing_.nonce != 0;
+    // A late message can make an earlier boot look current. Logging every change of nonce makes
+    // sure that whatever the earlier boot was credited with lapses again.
+    needs_verify = rebooted || !sender.verified;
+    standing_ = {.nonce = sender.nonce, .empty_log = true};
+    if (rebooted) Rewind(context_.log.last(), 0);
+  }
+  standing_.verified |= sender.verified;
+  standing_.empty_log &= sender.empty_log;
+  standing_.heard.Raise(context_.now, sender.verified);
+  return needs_verify;
+}
+
+void Peer::Match(const Sender& sender, Position durable) {
+  durable = std::min(durable, context_.log.last());
+  if (durable > standing_.match.any && !probing_) probe_at_ = context_.now + kRetryTicks;
+  standing_.match.Raise(durable, sender.verified);
+  standing_.confirmed = std::max(standing_.confirmed, durable);
+  window_.Acknowledge(durable);
+}
+
+void Peer::On(const Sender& sender, const AppendReply& reply) {
+  Match(sender, reply.durable);
+  if (!probing_ || reply.stream != stream_) return;
+  probing_ = false;
+  next_ = std::min(reply.received, context_.log.last()) + 1;
+}
+
+void Peer::On(const Sender& sender, HeartbeatReply& reply) {
+  Match(sender, reply.durable);
+  standing_.confirmed = std::max(standing_.confirmed, reply.leader_last);
+  if (reply.round >= standing_.round.any) {
+    standing_.applied = reply.applied;
+    standing_.installing = reply.installing;
+  }
+  standing_.round.Raise(reply.round, sender.verified);
+  if (reply.profile) profile_ = std::move(*reply.profile);
+}
+
+std::optional<SnapshotOrder> Peer::On(const AppendRefusal& refusal) {
+  if (refusal.stream != stream_) return std::nullopt;
+  const LogIndex& log = context_.index();
+  const bool shares_commit = log.Has(refusal.committed);
+  const bool diverged = !shares_commit && refusal.committed.position >= log.base().position;
+  const std::optional<LogPoint> guess = log.LastPossibleMatch(refusal.hint);
+  if (shares_commit || (guess && !diverged)) {
+    Rewind(std::max(guess ? guess->position : 0, refusal.committed.position), 0);
+    return std::nullopt;
+  }
+  Rewind(log.last().position, kRetryTicks);
+  SnapshotOrder order{.base = log.base()};
+  if (diverged) order.diverged = refusal.committed;
+  return order;
+}
+
+void Peer::OnAppendsLost() {
+  if (!probing_) Rewind(next_ - 1, 1);
+}
+
+void Peer::Rewind(Position previous, uint64_t delay_ticks) {
+  ++stream_;
+  probing_ = true;
+  next_ = previous + 1;
+  commit_sent_ = 0;
+  window_.Clear();
+  probe_at_ = context_.now + delay_ticks;
+  load_ = 0;
+}
+
+void Peer::SendHeartbeat(uint64_t round, bool wants_profile) {
+  Heartbeat heartbeat{.round = round,
+                      .last = context_.log.last(),
+                      .commit = context_.commit_point(),
+                      .wants_profile = wants_profile};
+  if (!standing_.verified && standing_.verify_position <= context_.commit) {
+    heartbeat.verify_position = standing_.verify_position;
+    heartbeat.verify_nonce = standing_.nonce;
+  }
+  context_.Send(id_, heartbeat);
+}
+
+void Peer::Flush(bool admitted) {
+  const Position base = context_.index().base().position;
+  if (next_ <= base) Rewind(base, 0);
+  if (!probing_ && admitted) SendEntries();
+  if (!probing_ && standing_.match.any + 1 >= next_) {
+    probe_at_ = context_.now + kRetryTicks;
+  } else if (context_.now >= probe_at_ && live() && !standing_.installing) {
+    // A probe follows the entries on their connection, so a refusal proves that some were lost.
+    probe_at_ = context_.now + kRetryTicks;
+    Send({}, 0, true);
+  }
+  if (!probing_ && commit_sent_ < std::min(context_.commit, next_ - 1)) Send({}, 0);
+}
+
+void Peer::SendEntries() {
+  const LocalLog& log = context_.log;
+  const Limits& limits = context_.limits();
+  while (next_ <= log.last() && load_ == 0 && window_.bytes() < limits.in_flight_bytes) {
+    if (next_ < log.first_cached()) {
+      if (live()) load_ = context_.RequestLoad(next_, log.last(), limits.append_bytes);
+      return;
+    }
+    std::vector<Entry> entries;
+    entries.reserve(std::min<size_t>(log.last() + 1 - next_, limits.append_bytes / 256));
+    const size_t bytes = log.Copy(next_, log.last(), limits.append_bytes, entries);
+    Send(std::move(entries), bytes);
+  }
+}
+
+bool Peer::OnLoaded(uint64_t load_id, std::vector<Entry>& entries) {
+  if (load_id != load_) return false;
+  load_ = 0;
+  if (next_ <= context_.index().base().position) return true;
+  const size_t bytes = context_.log.KeepCurrent(next_, entries);
+  if (entries.empty()) {
+    Rewind(next_ - 1, kRetryTicks);
+  } else {
+    Send(std::move(entries), bytes);
+  }
+  return true;
+}
+
+void Peer::Send(std::vector<Entry> entries, size_t bytes, bool probe) {
+  const LogPoint previous{*context_.index().TermAt(next_ - 1), next_ - 1};
+  next_ += entries.size();
+  if (!entries.empty()) window_.Add(next_ - 1, bytes);
+  commit_sent_ = context_.commit;
+  context_.Send(id_, Append{stream_, probe, previous, context_.commit, std::move(entries)});
+}
+
+}  // namespace underway::raft

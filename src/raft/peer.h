@@ -1,0 +1,77 @@
+// The leader's record of one other member, and the stream of entries to it.
+//
+// Invariant: everything recorded came from one boot of the member, in this term. A reply with
+// another nonce erases it, since the disk behind that boot may hold less.
+//
+// The stream is either probing, with empty appends, for a point where the logs agree, or sending
+// entries without waiting for replies, up to Limits::in_flight_bytes.
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "raft/context.h"
+#include "raft/quorum.h"
+#include "raft/window.h"
+
+namespace underway::raft {
+
+// What one boot of a member has told the leader.
+struct Standing {
+  uint64_t nonce = 0;
+  bool verified = false;
+  bool empty_log = false;
+  bool installing = false;
+  Acknowledged match;  // Its durable log equals the leader's up to here.
+  Acknowledged round;
+  Acknowledged heard;      // A tick.
+  Position confirmed = 0;  // It was still in this term after this entry was appended.
+  Position applied = 0;
+  Position verify_position = 0;  // Of the Verify entry for this boot, if this leader logged one.
+};
+
+class Peer {
+ public:
+  Peer(Context& context, MemberId id);
+
+  const MemberId& id() const { return id_; }
+  const Standing& standing() const { return standing_; }
+  const Profile& profile() const { return profile_; }
+  bool live() const;
+
+  // Call for every reply, first. True if the member needs a Verify entry.
+  bool Hear(const Sender& sender);
+  void SetVerifyPosition(Position position) { standing_.verify_position = position; }
+  void On(const Sender& sender, const AppendReply& reply);
+  void On(const Sender& sender, HeartbeatReply& reply);
+  // Returns an order, without donors, if the log cannot bring the member up to date.
+  std::optional<SnapshotOrder> On(const AppendRefusal& refusal);
+  // False if the load was not this stream's.
+  bool OnLoaded(uint64_t load_id, std::vector<Entry>& entries);
+  void OnAppendsLost();
+
+  void SendHeartbeat(uint64_t round, bool wants_profile);
+  // Sends what is due; entries only if `admitted`.
+  void Flush(bool admitted);
+
+ private:
+  void Match(const Sender& sender, Position durable);
+  void Rewind(Position previous, uint64_t delay_ticks);
+  void SendEntries();
+  void Send(std::vector<Entry> entries, size_t bytes, bool probe = false);
+
+  Context& context_;
+  const MemberId id_;
+  Standing standing_;
+  Profile profile_;
+
+  uint64_t stream_ = 1;
+  bool probing_ = false;
+  Position next_;
+  Position commit_sent_ = 0;
+  Window window_;
+  uint64_t probe_at_;  // When to probe, if the member has not caught up or moved by then.
+  uint64_t load_ = 0;  // In flight, if nonzero.
+};
+
+}  // namespace underway::raft

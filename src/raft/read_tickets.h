@@ -1,0 +1,45 @@
+// This member's own linearizable reads, from request to result.
+//
+// Invariant: a read is settled only by the answer to a question asked after the read arrived. No
+// id is ever asked twice, in this run or another, so a late answer cannot confirm a newer read.
+#pragma once
+
+#include <deque>
+#include <optional>
+
+#include "raft/context.h"
+
+namespace underway::raft {
+
+class ReadTickets {
+ public:
+  explicit ReadTickets(Context& context) : context_(context), id_base_(context.random()) {}
+
+  uint64_t Request() {
+    wanted_ = true;
+    return open_ticket_;
+  }
+  // The id to put to the leader now, if any. A `remote` leader is asked one question at a time,
+  // unless the answer is overdue.
+  std::optional<uint64_t> TakeQuestion(bool remote);
+  void OnAnswer(uint64_t id, Position position);
+  void FailOverdue();
+  void FailAll();
+
+ private:
+  struct Question {
+    uint64_t ticket;
+    uint64_t asked;
+    bool has_reads;  // Otherwise it only repeats the ones before it.
+  };
+
+  void Settle(uint64_t ticket, std::optional<Position> position);
+
+  Context& context_;
+  const uint64_t id_base_;
+  uint64_t open_ticket_ = 1;
+  bool wanted_ = false;
+  std::deque<Question> questions_;  // Consecutive tickets. The first has reads.
+};
+
+}  // namespace underway::raft

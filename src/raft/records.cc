@@ -1,0 +1,89 @@
+// The stored forms of this module's records. Each begins with a version byte.
+#include "raft/coding.h"
+#include "raft/effects.h"
+#include "raft/log_index.h"
+
+namespace underway::raft {
+namespace {
+
+constexpr uint8_t kRecordVersion = 1;
+
+std::string BeginRecord() { return {static_cast<char>(kRecordVersion)}; }
+
+Reader OpenRecord(std::string_view bytes, std::string_view what) {
+  Reader in(bytes);
+  ExpectVersion(in, kRecordVersion, what);
+  return in;
+}
+
+}  // namespace
+
+std::string EncodeVerify(const Verify& verify) {
+  std::string out = BeginRecord();
+  PutBytes(out, verify.member);
+  PutFixed(out, verify.nonce);
+  return out;
+}
+
+Verify DecodeVerify(std::string_view bytes) {
+  Reader in = OpenRecord(bytes, "a Verify entry");
+  return {.member = MemberId(in.Bytes()), .nonce = in.Fixed<uint64_t>()};
+}
+
+std::string EncodeConfig(const Config& config) {
+  std::string out = BeginRecord();
+  PutFixed(out, config.set_id);
+  PutVarint(out, config.version);
+  PutFixed(out, config.time_base);
+  PutVarint(out, config.forced);
+  PutVarint(out, config.members.size());
+  for (const ConfigMember& member : config.members) {
+    PutBytes(out, member.id);
+    PutFixed(out, member.seat);
+    PutMembers(out, member.seeds);
+  }
+  return out;
+}
+
+Config DecodeConfig(std::string_view bytes) {
+  Reader in = OpenRecord(bytes, "the set's configuration");
+  Config config{.set_id = in.Fixed<uint64_t>(),
+                .version = in.Varint(),
+                .time_base = in.Fixed<uint64_t>(),
+                .forced = in.Varint() != 0};
+  for (uint64_t left = in.Varint(); left > 0; --left) {
+    config.members.push_back({.id = MemberId(in.Bytes()),
+                              .seat = ReadEnum(in, Seat::kJoining, "member seat"),
+                              .seeds = ReadMembers(in)});
+  }
+  return config;
+}
+
+std::string EncodeLogBase(const LogBase& base) {
+  std::string out = BeginRecord();
+  PutVarint(out, base.point.term);
+  PutVarint(out, base.point.position);
+  PutBytes(out, EncodeConfig(base.config));
+  return out;
+}
+
+LogBase DecodeLogBase(std::string_view bytes) {
+  Reader in = OpenRecord(bytes, "the log's base");
+  return {.point = {.term = in.Varint(), .position = in.Varint()},
+          .config = DecodeConfig(in.Bytes())};
+}
+
+std::string EncodeHardState(const HardState& state) {
+  std::string out = BeginRecord();
+  PutVarint(out, state.term);
+  PutBytes(out, state.vote);
+  PutVarint(out, state.knows_commit);
+  return out;
+}
+
+HardState DecodeHardState(std::string_view bytes) {
+  Reader in = OpenRecord(bytes, "the term and vote");
+  return {.term = in.Varint(), .vote = MemberId(in.Bytes()), .knows_commit = in.Varint() != 0};
+}
+
+}  // namespace underway::raft

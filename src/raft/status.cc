@@ -1,0 +1,37 @@
+#include "raft/status.h"
+
+#include <fmt/format.h>
+
+#include "base/check.h"
+
+namespace underway::raft {
+
+std::string Describe(const Wait& wait) {
+  const std::string members = fmt::format("{}", fmt::join(wait.members, ", "));
+  switch (wait.reason) {
+    case Wait::Reason::kNone:
+      return "";
+    case Wait::Reason::kElection:
+      return "electing a leader";
+    case Wait::Reason::kMembers:
+      return fmt::format(
+          "waiting for {}: a quorum is a majority of verified members or else every member; start "
+          "them (an empty directory will do) or force the set",
+          members);
+    case Wait::Reason::kOperator:
+      return fmt::format(
+          "waiting for an operator: {} have lost their logs, so acknowledged writes may be lost; "
+          "restore their directories or force the set",
+          members);
+    case Wait::Reason::kOtherSeeds:
+      return fmt::format("cannot found the set: start {} with the same --members as this member",
+                         members);
+    case Wait::Reason::kOtherSet:
+      return fmt::format("the data of {} belongs to another set than this member's", members);
+    case Wait::Reason::kNotAMember:
+      return "waiting for a leader: this member has no vote in the set";
+  }
+  UNREACHABLE();
+}
+
+}  // namespace underway::raft
