@@ -1,0 +1,133 @@
+#include "job/checkpoint.h"
+
+#include <concepts>
+#include <type_traits>
+
+#include "base/coding.h"
+
+namespace underway::job {
+namespace {
+
+constexpr uint64_t kVersion = 1;
+
+template <class T, class U>
+concept Is = std::same_as<std::remove_const_t<T>, U>;
+template <class T>
+concept Number = std::integral<T> || std::is_enum_v<T>;
+
+// The stored fields of each structure, in order. Add only at the end.
+void Fields(Is<Range> auto& r, auto visit) { visit(r.begin, r.end); }
+void Fields(Is<store::Prefix> auto& p, auto visit) { visit(p.family, p.id); }
+void Fields(Is<Segment> auto& s, auto visit) {
+  visit(s.id, s.index_offset, s.entries, s.raw_bytes, s.block_bytes, s.keys);
+}
+void Fields(Is<Run> auto& r, auto visit) { visit(r.segments, r.sources, r.documents); }
+void Fields(Is<Consolidation> auto& c, auto visit) { visit(c.inputs, c.output, c.left); }
+void Fields(Is<RunSet> auto& s, auto visit) { visit(s.runs, s.consolidation); }
+void Fields(Is<Tally> auto& t, auto visit) {
+  visit(t.documents, t.scanned, t.entries, t.merged, t.side_records, t.drained, t.redone,
+        t.resumes);
+}
+void Fields(Is<Checkpoint> auto& c, auto visit) {
+  visit(c.job, c.targets, c.phase, c.scan_left, c.merge_left, c.drain_left, c.runs, c.tally);
+}
+void Fields(Is<VerdictCheckpoint> auto& c, auto visit) { visit(c.index, c.target, c.left); }
+
+struct Encoder {
+  void Put(Number auto number) { PutVarint(out, static_cast<uint64_t>(number)); }
+  void Put(const std::string& bytes) { PutBytes(out, bytes); }
+  void Put(const RangeSet& set) { Put(set.ranges()); }
+  template <class T>
+  void Put(const std::vector<T>& items) {
+    Put(items.size());
+    for (const T& item : items) Put(item);
+  }
+  template <class T>
+  void Put(const std::optional<T>& item) {
+    Put(item.has_value());
+    if (item) Put(*item);
+  }
+  template <class T>
+    requires std::is_class_v<T>
+  void Put(const T& structure) {
+    Encoder inner;
+    Fields(structure, [&](const auto&... fields) { (inner.Put(fields), ...); });
+    Put(inner.out);
+  }
+
+  std::string out;
+};
+
+struct Decoder {
+  template <Number T>
+  void Get(T& number) {
+    number = static_cast<T>(in.Varint());
+  }
+  void Get(std::string& bytes) { bytes = in.Bytes(); }
+  void Get(RangeSet& set) {
+    std::vector<Range> ranges;
+    Get(ranges);
+    for (Range& range : ranges) set.Add(std::move(range));
+  }
+  template <class T>
+  void Get(std::vector<T>& items) {
+    for (uint64_t count = in.Varint(); count > 0; --count) Get(items.emplace_back());
+  }
+  template <class T>
+  void Get(std::optional<T>& item) {
+    if (in.Varint() != 0) Get(item.emplace());
+  }
+  // Fields that an older release did not write keep their defaults.
+  template <class T>
+    requires std::is_class_v<T>
+  void Get(T& structure) {
+    Decoder inner{Reader(in.Bytes())};
+    Fields(structure,
+           [&](auto&... fields) { ((inner.in.done() ? void() : inner.Get(fields)), ...); });
+  }
+
+  Reader in;
+};
+
+template <class T>
+std::string EncodeRecord(const T& value) {
+  Encoder encoder;
+  encoder.Put(kVersion);
+  encoder.Put(value);
+  return std::move(encoder.out);
+}
+
+template <class T>
+std::optional<T> DecodeRecord(const std::optional<std::string>& record) {
+  if (!record) return std::nullopt;
+  try {
+    Decoder decoder{Reader(*record)};
+    if (decoder.in.Varint() != kVersion) return std::nullopt;
+    T value;
+    decoder.Get(value);
+    return value;
+  } catch (const Error&) {
+    return std::nullopt;
+  }
+}
+
+}  // namespace
+
+std::string RecordKey(RecordKind kind, uint64_t id) {
+  std::string key(1, static_cast<char>(kind));
+  PutBigEndian64(key, id);
+  return key;
+}
+
+std::string Encode(const Checkpoint& checkpoint) { return EncodeRecord(checkpoint); }
+std::string Encode(const VerdictCheckpoint& checkpoint) { return EncodeRecord(checkpoint); }
+
+std::optional<Checkpoint> DecodeCheckpoint(const std::optional<std::string>& record) {
+  return DecodeRecord<Checkpoint>(record);
+}
+
+std::optional<VerdictCheckpoint> DecodeVerdictCheckpoint(const std::optional<std::string>& record) {
+  return DecodeRecord<VerdictCheckpoint>(record);
+}
+
+}  // namespace underway::job

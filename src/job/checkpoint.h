@@ -1,0 +1,57 @@
+// The records from which jobs resume. They are kept in the store, so they are exactly as durable as
+// the layout and side buffers that they speak of, and they travel with a copy of it.
+//
+// Invariant: a record names only synced files, and a file is removed only after a barrier covers a
+// record without it. Ranges are of keys still to do.
+//
+// Every structure is stored with its length, and a reader ignores bytes past the fields that it
+// knows. A field that an older release may ignore is added at the end; any other change takes a new
+// version, which an older release answers by starting the job again.
+#pragma once
+
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "catalog/catalog.h"
+#include "job/progress.h"
+#include "job/run_set.h"
+#include "store/layout.h"
+
+namespace underway::job {
+
+// Of a build or a migration. A collection has at most one.
+struct Checkpoint {
+  catalog::JobId job = 0;
+  std::vector<store::Prefix> targets;  // By slot. A dropped one keeps its slot.
+  Phase phase = Phase::kScan;
+  RangeSet scan_left;   // Document keys.
+  RangeSet merge_left;  // Slots and entry keys, as in runs.
+  RangeSet drain_left;  // The same.
+  RunSet runs;
+  Tally tally;
+
+  bool operator==(const Checkpoint&) const = default;
+};
+
+// Of the search for duplicates, which takes a job's unique indexes in order of id.
+struct VerdictCheckpoint {
+  catalog::IndexId index = 0;  // Those before it are clean.
+  store::Prefix target;        // A migration gives the index another, with other keys.
+  RangeSet left;
+
+  bool operator==(const VerdictCheckpoint&) const = default;
+};
+
+// A record's key is one of these, then the id of its collection or its job.
+enum class RecordKind : char { kBuild = 'b', kVerdict = 'v' };
+std::string RecordKey(RecordKind kind, uint64_t id);
+
+std::string Encode(const Checkpoint& checkpoint);
+std::string Encode(const VerdictCheckpoint& checkpoint);
+// Empty if there is no record, or it is damaged or of an unknown version.
+std::optional<Checkpoint> DecodeCheckpoint(const std::optional<std::string>& record);
+std::optional<VerdictCheckpoint> DecodeVerdictCheckpoint(const std::optional<std::string>& record);
+
+}  // namespace underway::job

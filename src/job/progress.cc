@@ -1,0 +1,133 @@
+#include "job/progress.h"
+
+#include <algorithm>
+#include <fstream>
+#include <iterator>
+
+#include "base/coding.h"
+
+namespace underway::job {
+namespace {
+
+constexpr double kScanPercent = 60;
+constexpr double kMergePercent = 30;
+constexpr double kDrainPercent = 8;
+constexpr uint64_t kHighWaterVersion = 1;
+
+double Share(uint64_t part, uint64_t whole) {
+  return whole == 0 ? 0 : std::min(1.0, static_cast<double>(part) / static_cast<double>(whole));
+}
+
+double SecondsSince(Clock::time_point then) {
+  return std::chrono::duration<double>(Clock::now() - then).count();
+}
+
+}  // namespace
+
+double Tally::EntryWeight() const {
+  return entries == 0 ? 0 : static_cast<double>(documents) / static_cast<double>(entries);
+}
+
+// So that however much was written meanwhile, a limited drain takes no longer than the scan.
+double Tally::SideRecordWeight() const { return Share(documents, side_records); }
+
+double Tally::Work() const {
+  return static_cast<double>(scanned) + static_cast<double>(merged) * EntryWeight() +
+         static_cast<double>(drained) * SideRecordWeight();
+}
+
+double Tally::Percent() const {
+  return kScanPercent * Share(scanned, documents) + kMergePercent * Share(merged, entries) +
+         kDrainPercent * Share(drained, side_records);
+}
+
+void Progress::Rewind(Phase phase, const Tally& tally) {
+  const std::lock_guard lock(mutex_);
+  phase_ = phase;
+  tally_ = tally;
+  tally_.redone = std::max(tally.redone, high_.redone) +
+                  static_cast<uint64_t>(std::max(0.0, high_.work - tally.Work()));
+  tally_.resumes = std::max(tally.resumes, high_.resumes);
+  paced_since_ = Clock::now();
+  paced_from_percent_ = tally_.Percent();
+  Raise();
+}
+
+void Progress::CountResume() { Add(&Tally::resumes, 1); }
+
+void Progress::SetPhase(Phase phase) {
+  const std::lock_guard lock(mutex_);
+  phase_ = phase;
+}
+
+void Progress::Set(uint64_t Tally::* count, uint64_t value) {
+  const std::lock_guard lock(mutex_);
+  tally_.*count = value;
+  Raise();
+}
+
+void Progress::Add(uint64_t Tally::* count, uint64_t amount) {
+  const std::lock_guard lock(mutex_);
+  tally_.*count += amount;
+  Raise();
+}
+
+void Progress::Checkpointed() {
+  const std::lock_guard lock(mutex_);
+  checkpointed_ = Clock::now();
+}
+
+void Progress::Raise() {
+  high_ = {.scanned = std::max(high_.scanned, tally_.scanned),
+           .percent = std::max(high_.percent, tally_.Percent()),
+           .work = tally_.Work(),
+           .redone = tally_.redone,
+           .resumes = tally_.resumes};
+}
+
+Reading Progress::Read() const {
+  const std::lock_guard lock(mutex_);
+  Reading reading{.phase = phase_, .tally = tally_, .high = high_};
+  if (const double gained = tally_.Percent() - paced_from_percent_; gained > 0) {
+    reading.seconds_left = SecondsSince(paced_since_) * (100 - tally_.Percent()) / gained;
+  }
+  if (checkpointed_) reading.checkpoint_age_seconds = SecondsSince(*checkpointed_);
+  return reading;
+}
+
+HighWaters ReadHighWaters(const std::filesystem::path& path) {
+  std::ifstream file(path, std::ios::binary);
+  const std::string bytes(std::istreambuf_iterator<char>(file), {});
+  HighWaters marks;
+  try {
+    Reader framed(bytes);
+    if (framed.Varint() != kHighWaterVersion) return {};
+    Reader body(framed.Bytes());
+    if (framed.Fixed<uint64_t>() != Checksum(body.rest())) return {};
+    while (!body.done()) {
+      const catalog::JobId job = body.Varint();
+      marks[job] = body.Fixed<HighWater>();
+    }
+  } catch (const Error&) {
+    return {};
+  }
+  return marks;
+}
+
+void WriteHighWaters(const std::filesystem::path& path, const HighWaters& marks) {
+  std::string body;
+  for (const auto& [job, mark] : marks) {
+    PutVarint(body, job);
+    PutFixed(body, mark);
+  }
+  std::string bytes;
+  PutVarint(bytes, kHighWaterVersion);
+  PutBytes(bytes, body);
+  PutFixed(bytes, Checksum(body));
+  // In place: truncating first would let a crash leave nothing.
+  std::ofstream file(path, std::ios::binary | std::ios::in);
+  if (!file) file.open(path, std::ios::binary);
+  file << bytes;
+}
+
+}  // namespace underway::job

@@ -1,0 +1,92 @@
+// How far one job has come on this member. For display: no answer depends on it.
+#pragma once
+
+#include <cstdint>
+#include <filesystem>
+#include <map>
+#include <mutex>
+#include <optional>
+#include <string>
+
+#include "base/types.h"
+#include "catalog/catalog.h"
+
+namespace underway::job {
+
+// In order. A checkpoint stores the number.
+enum class Phase : uint8_t { kQueued, kScan, kMerge, kDrain, kVerdict };
+
+// The counts that a checkpoint holds. A total is 0 until its phase begins.
+struct Tally {
+  uint64_t documents = 0, scanned = 0;
+  uint64_t entries = 0, merged = 0;
+  uint64_t side_records = 0, drained = 0;
+  uint64_t redone = 0;  // In documents, or the same share of a later phase.
+  uint64_t resumes = 0;
+
+  // What one item of each phase counts for, in documents, toward the rate limit and `redone`.
+  double EntryWeight() const;
+  double SideRecordWeight() const;
+  // All phases so far, in documents.
+  double Work() const;
+  // Up to 98: the rest is for the verdict and the votes.
+  double Percent() const;
+
+  bool operator==(const Tally&) const = default;
+};
+
+// What a job has shown, which outlasts a crash of the process without being part of a checkpoint.
+struct HighWater {
+  uint64_t scanned = 0;
+  double percent = 0;
+  double work = 0;  // The latest rather than the highest.
+  uint64_t redone = 0;
+  uint64_t resumes = 0;
+
+  bool operator==(const HighWater&) const = default;
+};
+
+// Invariant: `scanned` and `percent` never fall. While work is redone, they stand still.
+struct Reading {
+  Phase phase = Phase::kQueued;
+  Tally tally;
+  HighWater high;
+  std::optional<double> seconds_left;
+  std::optional<double> checkpoint_age_seconds;
+};
+
+// Thread-safe.
+class Progress {
+ public:
+  // `earlier` is what the job had shown before this process began, if anything.
+  explicit Progress(const HighWater& earlier = {}) : high_(earlier) {}
+
+  // Goes back to a checkpoint, or to the start. The work past it counts as redone.
+  void Rewind(Phase phase, const Tally& tally);
+  void CountResume();
+  void SetPhase(Phase phase);
+  void Set(uint64_t Tally::* count, uint64_t value);
+  void Add(uint64_t Tally::* count, uint64_t amount);
+  void Checkpointed();
+
+  Reading Read() const;
+
+ private:
+  void Raise();
+
+  mutable std::mutex mutex_;
+  Phase phase_ = Phase::kQueued;
+  Tally tally_;
+  HighWater high_;
+  Clock::time_point paced_since_ = Clock::now();
+  double paced_from_percent_ = 0;
+  std::optional<Clock::time_point> checkpointed_;
+};
+
+// The file is never synced. One that is missing, damaged or of another version reads as empty, and
+// a failure to write it is ignored.
+using HighWaters = std::map<catalog::JobId, HighWater>;
+HighWaters ReadHighWaters(const std::filesystem::path& path);
+void WriteHighWaters(const std::filesystem::path& path, const HighWaters& marks);
+
+}  // namespace underway::job

@@ -1,0 +1,100 @@
+#include "job/round.h"
+
+#include <algorithm>
+#include <exception>
+#include <thread>
+#include <utility>
+
+#include "base/pool.h"
+
+namespace underway::job {
+namespace {
+
+constexpr int64_t kMaxStride = 512;
+constexpr int64_t kDocsPerSecondPerThread = 200'000;
+constexpr int kMaxThreads = 16;
+
+}  // namespace
+
+size_t Context::Threads() const {
+  const int64_t all =
+      options.threads > 0 ? options.threads : std::min(AvailableCores(), kMaxThreads);
+  const int64_t rate = throttle.rate();
+  return rate == 0 ? all : std::min(all, rate / kDocsPerSecondPerThread + 1);
+}
+
+uint64_t Context::WritableBytes() const {
+  const uint64_t free = store.files().FreeBytes();
+  if (free > options.reserve_disk_bytes) return free - options.reserve_disk_bytes;
+  Fail(Code::kOutOfDiskSpace, "waiting for disk space: only {} MiB are free", free >> 20);
+}
+
+Round::Round(const Context& context, std::vector<Range> pieces, const RoundLimits& limits)
+    : context_(context),
+      pieces_(std::move(pieces)),
+      write_limit_(limits.write_bytes),
+      workers_(
+          std::max<size_t>(1, std::min({context.Threads(), pieces_.size(), limits.most_workers}))),
+      lease_(context.memory, limits.least_worker_bytes, workers_ * limits.most_worker_bytes),
+      deadline_(Clock::now() + context.options.checkpoint_interval) {
+  if (limits.least_worker_bytes > 0) {
+    workers_ = std::clamp<size_t>(lease_.bytes() / limits.least_worker_bytes, 1, workers_);
+  }
+}
+
+void Round::Run(const std::function<void()>& work) {
+  std::exception_ptr failure;
+  const auto guarded = [&] {
+    NameThread("job-worker");
+    try {
+      work();
+    } catch (...) {
+      End();
+      const std::lock_guard lock(mutex_);
+      if (!failure) failure = std::current_exception();
+    }
+  };
+  {
+    std::vector<std::jthread> threads;
+    threads.reserve(workers_);
+    for (size_t i = 0; i < workers_; ++i) threads.emplace_back(guarded);
+  }
+  if (failure) std::rethrow_exception(failure);
+}
+
+std::optional<Range> Round::Claim() {
+  const size_t next = claimed_++;
+  if (next >= pieces_.size()) return std::nullopt;
+  if (next > 0 && (over_ || Clock::now() >= deadline_)) return std::nullopt;
+  return pieces_[next];
+}
+
+void Round::Finish(const RangeSet& keys, const std::function<void()>& collect) {
+  const std::lock_guard lock(mutex_);
+  done_.Add(keys);
+  collect();
+}
+
+void Round::Wrote(uint64_t bytes) {
+  if ((written_ += bytes) >= write_limit_) End();
+}
+
+Round::Stride::Stride(Round& round, uint64_t Tally::* count, double weight)
+    : round_(round),
+      count_(count),
+      weight_(weight),
+      left_(round.context_.throttle.Stride(weight, kMaxStride)) {}
+
+bool Round::Stride::Report() {
+  const uint64_t items = std::exchange(items_, 0);
+  if (count_ != nullptr) round_.context_.progress.Add(count_, items);
+  return round_.context_.throttle.Pass(static_cast<double>(items) * weight_, round_.deadline_);
+}
+
+bool Round::Stride::Pass() {
+  if (!Report()) round_.End();
+  left_ = round_.context_.throttle.Stride(weight_, kMaxStride);
+  return !round_.over_;
+}
+
+}  // namespace underway::job

@@ -1,0 +1,110 @@
+// A round is the work between two checkpoints. Its workers claim key ranges in order, and each
+// stops wherever it is when the round ends.
+//
+// Invariant: done() holds exactly the keys whose work is finished, however the ranges interleave.
+// A round in which any worker fails yields nothing.
+#pragma once
+
+#include <atomic>
+#include <cstdint>
+#include <functional>
+#include <limits>
+#include <mutex>
+#include <optional>
+#include <vector>
+
+#include "job/memory_pool.h"
+#include "job/options.h"
+#include "job/progress.h"
+#include "job/ranges.h"
+#include "job/throttle.h"
+#include "store/store.h"
+
+namespace underway::job {
+
+// What a job works with.
+struct Context {
+  store::Store& store;
+  const Options& options;
+  MemoryPool& memory;
+  Throttle& throttle;
+  Progress& progress;
+
+  // As many as the options and the rate limit call for.
+  size_t Threads() const;
+  // What may be written before the disk is down to its reserve. Throws kOutOfDiskSpace if nothing.
+  uint64_t WritableBytes() const;
+};
+
+struct RoundLimits {
+  uint64_t least_worker_bytes = 0;  // Memory. There are fewer workers rather than less for each.
+  uint64_t most_worker_bytes = 0;
+  size_t most_workers = std::numeric_limits<size_t>::max();
+  uint64_t write_bytes = std::numeric_limits<uint64_t>::max();
+};
+
+class Round {
+ public:
+  Round(const Context& context, std::vector<Range> pieces, const RoundLimits& limits);
+
+  // Runs `work` on each worker, and throws the first failure.
+  void Run(const std::function<void()>& work);
+  const RangeSet& done() const { return done_; }
+
+  // The rest is for workers.
+
+  uint64_t worker_bytes() const { return lease_.bytes() / workers_; }
+  // The next range, unless the round is over. The first claim succeeds, so every round advances.
+  std::optional<Range> Claim();
+  // Records finished keys, and calls `collect`, under one lock, to hand over what they yielded.
+  void Finish(const RangeSet& keys, const std::function<void()>& collect);
+  void Wrote(uint64_t bytes);
+  void End() { over_ = true; }
+
+  // One worker's contact with the throttle, the progress and the end of the round.
+  class Stride {
+   public:
+    // Each item adds one to `count`, if given, and is worth `weight` documents.
+    Stride(Round& round, uint64_t Tally::* count, double weight);
+    ~Stride() { Report(); }
+    Stride(const Stride&) = delete;
+    Stride& operator=(const Stride&) = delete;
+
+    // After each item. False once the round is over.
+    bool Step(size_t bytes) {
+      ++items_;
+      return StepUncounted(bytes);
+    }
+    bool StepUncounted(size_t bytes) {
+      left_ -= 1 + static_cast<int64_t>(bytes / kBytesPerItem);
+      return left_ > 0 || Pass();
+    }
+
+   private:
+    static constexpr size_t kBytesPerItem = 4096;
+
+    bool Pass();
+    bool Report();
+
+    Round& round_;
+    uint64_t Tally::* count_;
+    double weight_;
+    uint64_t items_ = 0;
+    int64_t left_;
+  };
+
+ private:
+  const Context& context_;
+  const std::vector<Range> pieces_;
+  const uint64_t write_limit_;
+  size_t workers_;
+  MemoryPool::Lease lease_;
+  const Deadline deadline_;
+  std::atomic<bool> over_ = false;
+  std::atomic<size_t> claimed_ = 0;
+  std::atomic<uint64_t> written_ = 0;
+  std::mutex mutex_;
+  RangeSet done_;
+};
+
+}  // namespace underway::job

@@ -1,0 +1,117 @@
+#include "job/run_set.h"
+
+#include <algorithm>
+#include <iterator>
+
+#include "base/check.h"
+
+namespace underway::job {
+namespace {
+
+void TrimRuns(std::vector<Run>& runs, const RangeSet& left) {
+  for (Run& run : runs) {
+    std::erase_if(run.segments,
+                  [&](const Segment& segment) { return !left.Overlaps(segment.keys); });
+  }
+  std::erase_if(runs, [](const Run& run) { return run.segments.empty(); });
+}
+
+}  // namespace
+
+uint64_t Run::raw_bytes() const {
+  uint64_t total = 0;
+  for (const Segment& segment : segments) total += segment.raw_bytes;
+  return total;
+}
+
+uint64_t Run::block_bytes() const {
+  uint64_t largest = 0;
+  for (const Segment& segment : segments) largest = std::max(largest, segment.block_bytes);
+  return largest;
+}
+
+uint64_t RawBytes(std::span<const Run> runs) {
+  uint64_t total = 0;
+  for (const Run& run : runs) total += run.raw_bytes();
+  return total;
+}
+
+uint64_t BlockBytes(std::span<const Run> runs) {
+  uint64_t total = 0;
+  for (const Run& run : runs) total += run.block_bytes();
+  return total;
+}
+
+uint64_t EntryCount(std::span<const Run> runs) {
+  uint64_t total = 0;
+  for (const Run& run : runs) {
+    for (const Segment& segment : run.segments) total += segment.entries;
+  }
+  return total;
+}
+
+bool RunSet::NeedsConsolidation(const FanIn& limit, bool scanning) {
+  if (consolidation) return true;
+  if (runs.size() <= 2) return false;
+  const bool too_large = !scanning && BlockBytes(runs) > limit.bytes;
+  if (!too_large && runs.size() <= (scanning ? 2 * limit.runs : limit.runs)) return false;
+
+  // The smallest go first, and before the final merge no more of them than it takes.
+  std::ranges::sort(runs, std::greater(), &Run::raw_bytes);
+  const size_t wanted = too_large ? limit.runs : std::min(limit.runs, runs.size() - limit.runs + 1);
+  Consolidation next{.left = RangeSet(AllSlots())};
+  for (uint64_t bytes = 0; !runs.empty(); runs.pop_back()) {
+    bytes += runs.back().block_bytes();
+    if (next.inputs.size() >= 2 && (next.inputs.size() >= wanted || bytes > limit.bytes)) break;
+    next.output.sources.Add(runs.back().sources);
+    next.output.documents += runs.back().documents;
+    next.inputs.push_back(std::move(runs.back()));
+  }
+  consolidation = std::move(next);
+  return true;
+}
+
+void RunSet::Consolidated(std::vector<Segment> output, const RangeSet& done) {
+  std::vector<Segment>& segments = consolidation->output.segments;
+  std::ranges::move(output, std::back_inserter(segments));
+  consolidation->left.Remove(done);
+  TrimRuns(consolidation->inputs, consolidation->left);
+  if (!consolidation->left.empty()) return;
+  std::ranges::sort(segments, {}, [](const Segment& s) -> auto& { return s.keys.begin; });
+  runs.push_back(std::move(consolidation->output));
+  consolidation.reset();
+}
+
+void RunSet::Trim(const RangeSet& left) { TrimRuns(runs, left); }
+
+Run RunSet::Lose(uint64_t segment) {
+  const auto holder = std::ranges::find_if(runs, [&](const Run& run) {
+    return std::ranges::find(run.segments, segment, &Segment::id) != run.segments.end();
+  });
+  Run lost;
+  if (holder != runs.end()) {
+    lost = std::move(*holder);
+    runs.erase(holder);
+    return lost;
+  }
+  // Part of each input is already freed, so the consolidation's runs stand or fall together.
+  CHECK(consolidation);
+  lost = std::move(consolidation->output);
+  consolidation.reset();
+  return lost;
+}
+
+std::vector<uint64_t> RunSet::SegmentIds() const {
+  std::vector<uint64_t> ids;
+  const auto add = [&](const Run& run) {
+    for (const Segment& segment : run.segments) ids.push_back(segment.id);
+  };
+  std::ranges::for_each(runs, add);
+  if (consolidation) {
+    std::ranges::for_each(consolidation->inputs, add);
+    add(consolidation->output);
+  }
+  return ids;
+}
+
+}  // namespace underway::job

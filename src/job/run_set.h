@@ -1,0 +1,71 @@
+// The sorted runs of one job. Pure bookkeeping: no I/O.
+//
+// Invariant: every scanned entry that is not yet merged is in some run, and each run knows the
+// documents that it was made from, so that it alone is redone if it is lost.
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <span>
+#include <vector>
+
+#include "job/ranges.h"
+#include "job/segment.h"
+
+namespace underway::job {
+
+// A run holds the entries of all targets: each key is a target's slot, one byte, and its entry key.
+inline Range AllSlots() { return {"", "\xff"}; }
+inline Range SlotRange(size_t slot) {
+  return {std::string(1, static_cast<char>(slot)), std::string(1, static_cast<char>(slot + 1))};
+}
+
+struct Run {
+  std::vector<Segment> segments;  // In key order.
+  RangeSet sources;               // Document keys.
+  uint64_t documents = 0;
+
+  uint64_t raw_bytes() const;
+  // What a reader holds in memory.
+  uint64_t block_bytes() const;
+  bool operator==(const Run&) const = default;
+};
+
+// A merge of some runs into one, which like any phase goes on across checkpoints.
+struct Consolidation {
+  std::vector<Run> inputs;
+  Run output;
+  RangeSet left;
+
+  bool operator==(const Consolidation&) const = default;
+};
+
+// What one merging thread may read at once. Two runs are always allowed.
+struct FanIn {
+  size_t runs = 0;
+  uint64_t bytes = 0;
+};
+
+struct RunSet {
+  std::vector<Run> runs;
+  std::optional<Consolidation> consolidation;
+
+  // Whether a consolidation must run next. Starts one if the runs are too many: for the final
+  // merge, or while `scanning`, for a checkpoint of bounded size.
+  bool NeedsConsolidation(const FanIn& limit, bool scanning);
+  // Takes a round's output, and ends the consolidation once nothing is left.
+  void Consolidated(std::vector<Segment> output, const RangeSet& done);
+  // Forgets the segments that hold nothing in `left`.
+  void Trim(const RangeSet& left);
+  // Forgets the run that holds a segment, and returns it.
+  Run Lose(uint64_t segment);
+
+  std::vector<uint64_t> SegmentIds() const;
+  bool operator==(const RunSet&) const = default;
+};
+
+uint64_t RawBytes(std::span<const Run> runs);
+uint64_t BlockBytes(std::span<const Run> runs);
+uint64_t EntryCount(std::span<const Run> runs);
+
+}  // namespace underway::job

@@ -1,0 +1,142 @@
+#include "job/scan.h"
+
+#include <algorithm>
+#include <bit>
+#include <iterator>
+#include <utility>
+
+#include "job/sort_buffer.h"
+
+namespace underway::job {
+namespace {
+
+constexpr uint64_t kLeastWorkerBytes = 4 << 20;
+constexpr uint64_t kMostWorkerBytes = 64 << 20;
+constexpr int64_t kLeastPieceBytes = 4 << 20;
+constexpr int64_t kPiecesPerThread = 32;
+// A migration's runs are as large as the collection. Cut in this many segments, at most one of
+// which is partly merged at any time, they shrink as fast as the new copy grows.
+constexpr uint64_t kSegmentsPerRun = 8;
+constexpr uint64_t kLeastSegmentBytes = 256 << 10;
+
+class Scanner {
+ public:
+  Scanner(Round& round, const ScanSource& source, const SegmentFiles& files, std::vector<Run>& out)
+      : round_(round),
+        source_(source),
+        files_(files),
+        out_(out),
+        // The rest is for the store's read-ahead and the segment being written.
+        buffer_(round.worker_bytes() * 3 / 4),
+        multikey_(source.targets.size()) {}
+
+  void Work() {
+    Round::Stride stride(round_, &Tally::scanned, 1);
+    while (const std::optional<Range> piece = round_.Claim()) Scan(*piece, stride);
+    Spill();
+  }
+
+ private:
+  void Scan(Range rest, Round::Stride& stride) {
+    const std::shared_ptr<const store::Snapshot> snapshot = source_.snapshot();
+    store::Cursor cursor = FindCollection(*snapshot, source_.collection)
+                               .ScanDocuments({rest.begin, rest.end}, store::Direction::kForward,
+                                              store::Access::kBulk);
+    for (; cursor.Valid(); cursor.Next()) {
+      Add(cursor);
+      const bool more = stride.Step(cursor.value().size());
+      if (more && !buffer_.full()) continue;
+      const std::string next = Successor(cursor.key());
+      run_.sources.Add({std::exchange(rest.begin, next), next});
+      if (!more) return;
+      Spill();
+    }
+    run_.sources.Add(std::move(rest));
+  }
+
+  void Add(const store::Cursor& cursor) {
+    if (source_.new_format) {
+      key_.Assign(*source_.new_format, cursor.document());
+    } else {
+      key_.Assign(cursor.key(), 0);
+    }
+    for (size_t slot = 0; slot < source_.targets.size(); ++slot) {
+      if (!source_.targets[slot]) continue;
+      source_.targets[slot]->Generate(cursor.document(), key_, entries_);
+      for (const store::Entry& entry : entries_) buffer_.Add(slot, entry.key, entry.value);
+      for (uint32_t bits = entries_.multikey() & ~multikey_[slot]; bits != 0; bits &= bits - 1) {
+        buffer_.Add(slot, store::MultikeyKey(std::countr_zero(bits)), {});
+      }
+      multikey_[slot] |= entries_.multikey();
+    }
+    ++run_.documents;
+  }
+
+  void Spill() {
+    const uint64_t segment_bytes =
+        source_.new_format ? std::max(kLeastSegmentBytes, buffer_.bytes() / kSegmentsPerRun)
+                           : std::numeric_limits<uint64_t>::max();
+    std::optional<SegmentWriter> writer;
+    const auto finish = [&] {
+      run_.segments.push_back(writer->Finish());
+      round_.Wrote(writer->file_bytes());
+      writer.reset();
+    };
+    buffer_.Drain([&](std::string_view key, std::string_view value) {
+      if (!writer) writer.emplace(files_);
+      writer->Add(key, value);
+      if (writer->raw_bytes() >= segment_bytes) finish();
+    });
+    if (writer) finish();
+    round_.Finish(run_.sources, [&] {
+      if (!run_.segments.empty()) out_.push_back(std::move(run_));
+    });
+    run_ = {};
+    // Each run stands alone, since any other may be lost.
+    std::ranges::fill(multikey_, 0);
+  }
+
+  Round& round_;
+  const ScanSource& source_;
+  const SegmentFiles& files_;
+  std::vector<Run>& out_;
+  SortBuffer buffer_;
+  Run run_;                         // What `buffer_` will become.
+  std::vector<uint32_t> multikey_;  // By slot: the multikey entries in `buffer_`.
+  store::DocumentKey key_;
+  store::Entries entries_;
+};
+
+}  // namespace
+
+const store::CollectionView& FindCollection(const store::Snapshot& snapshot,
+                                            catalog::CollectionId id) {
+  const store::CollectionView* collection = snapshot.FindCollection(id);
+  if (collection == nullptr) Fail(Code::kIndexBuildAborted, "the collection was dropped");
+  return *collection;
+}
+
+std::vector<std::string> PlanScan(const Context& context, const store::CollectionView& collection,
+                                  RangeSet& left) {
+  // Whatever appears past the last key is written while the job buffers, so the scan can end.
+  const store::Cursor last = collection.ScanDocuments({}, store::Direction::kBackward);
+  left.Remove({last.Valid() ? Successor(last.key()) : "", AllKeys().end});
+  const int64_t parts = std::min(collection.bytes() / kLeastPieceBytes,
+                                 kPiecesPerThread * static_cast<int64_t>(context.Threads()));
+  if (left.empty() || parts <= 1) return {};
+  return collection.SplitPoints({left.ranges().front().begin, left.ranges().back().end}, parts);
+}
+
+void ScanRound(const Context& context, const ScanSource& source, const SegmentFiles& files,
+               const std::vector<std::string>& cuts, RangeSet& left, RunSet& runs) {
+  Round round(context, left.CutAt(cuts),
+              {.least_worker_bytes = std::min(kLeastWorkerBytes, context.options.memory_bytes / 4),
+               .most_worker_bytes = kMostWorkerBytes,
+               .write_bytes = context.WritableBytes()});
+  std::vector<Run> made;
+  round.Run([&] { Scanner(round, source, files, made).Work(); });
+  left.Remove(round.done());
+  std::ranges::move(made, std::back_inserter(runs.runs));
+}
+
+}  // namespace underway::job

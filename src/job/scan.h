@@ -1,0 +1,41 @@
+// The scan: documents in, sorted runs out.
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "job/round.h"
+#include "job/run_set.h"
+
+namespace underway::job {
+
+struct ScanSource {
+  // Asked once for each range. A job passes the store's current one, so it pins none for long.
+  std::function<std::shared_ptr<const store::Snapshot>()> snapshot;
+  catalog::CollectionId collection = 0;
+  // By slot. Null for a target that was dropped.
+  std::vector<std::shared_ptr<const store::TargetFunction>> targets;
+  // The targets' format, if it is not the documents' own.
+  std::optional<catalog::Format> new_format;
+};
+
+// Above every document key and entry key.
+inline Range AllKeys() { return {"", std::string(8, '\xff')}; }
+
+// Throws kIndexBuildAborted if the collection was dropped.
+const store::CollectionView& FindCollection(const store::Snapshot& snapshot,
+                                            catalog::CollectionId id);
+
+// Takes out of `left` the keys past the collection's last, and returns where to cut the rest.
+std::vector<std::string> PlanScan(const Context& context, const store::CollectionView& collection,
+                                  RangeSet& left);
+
+// One round. Takes what it scanned out of `left`, and adds to `runs`; if it throws, it does
+// neither.
+void ScanRound(const Context& context, const ScanSource& source, const SegmentFiles& files,
+               const std::vector<std::string>& cuts, RangeSet& left, RunSet& runs);
+
+}  // namespace underway::job

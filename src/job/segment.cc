@@ -1,0 +1,199 @@
+#include "job/segment.h"
+
+#include <lz4.h>
+
+#include <algorithm>
+
+#include "base/check.h"
+#include "base/coding.h"
+#include "store/cursor.h"
+
+namespace underway::job {
+namespace {
+
+constexpr std::string_view kFileHeader("UWRN\1\0\0\0", 8);
+constexpr size_t kBlockHeaderBytes = 16;
+constexpr size_t kMaxSizesBytes = 15;  // Three varints.
+constexpr size_t kAppendBytes = 256 << 10;
+constexpr size_t kBoundBytes = 64;  // Of a key in Segment::keys, which checkpoints hold.
+
+uint64_t BlockChecksum(std::string_view stored, uint64_t id, uint64_t offset, uint64_t raw_size) {
+  return Checksum(stored, id + offset + (raw_size << 32));
+}
+
+char* WriteVarint(char* at, size_t value) {
+  for (; value >= 0x80; value >>= 7) *at++ = static_cast<char>(value | 0x80);
+  *at++ = static_cast<char>(value);
+  return at;
+}
+
+char* WriteBytes(char* at, std::string_view bytes) { return std::ranges::copy(bytes, at).out; }
+
+// Leaves `buffer` at least this long, with whatever contents.
+char* Room(std::string& buffer, size_t bytes) {
+  if (buffer.size() < bytes) buffer = std::string(bytes + bytes / 16, '\0');
+  return buffer.data();
+}
+
+}  // namespace
+
+std::string SegmentFiles::Name(uint64_t id) const {
+  return fmt::format("{}-{:016x}.run", owner, id);
+}
+
+std::vector<std::string> SegmentFiles::List() const {
+  std::vector<std::string> names = files.List();
+  std::erase_if(names, [&](const std::string& name) {
+    return !name.starts_with(owner + '-') || !name.ends_with(".run");
+  });
+  return names;
+}
+
+SegmentWriter::SegmentWriter(const SegmentFiles& files)
+    : segment_{.id = Load<uint64_t>(RandomBytes(sizeof(uint64_t)).data())},
+      compress_(files.compress),
+      file_(files.files, files.Name(segment_.id)),
+      block_(kBlockBytes, '\0'),
+      output_(kFileHeader) {}
+
+void SegmentWriter::Add(std::string_view key, std::string_view value) {
+  size_t shared = SharedPrefix(last_key_, key);
+  if (shared == key.size()) return;
+  const size_t most_bytes = kMaxSizesBytes + key.size() + value.size();
+  if (filled_ + most_bytes > kBlockBytes) EndBlock();
+  if (filled_ == 0) {
+    if (segment_.entries == 0) segment_.keys.begin = key.substr(0, kBoundBytes);
+    PutBytes(index_, key.substr(0, shared + 1));
+    PutVarint(index_, file_bytes());
+    Room(block_, most_bytes);
+    shared = 0;
+  }
+  char* at = block_.data() + filled_;
+  at = WriteVarint(at, shared);
+  at = WriteVarint(at, key.size() - shared);
+  at = WriteVarint(at, value.size());
+  at = WriteBytes(at, key.substr(shared));
+  filled_ = WriteBytes(at, value) - block_.data();
+  last_key_.assign(key);
+  ++segment_.entries;
+}
+
+void SegmentWriter::EndBlock() {
+  if (filled_ == 0) return;
+  WriteBlock({block_.data(), filled_});
+  segment_.raw_bytes += filled_;
+  segment_.block_bytes = std::max<uint64_t>(segment_.block_bytes, filled_);
+  filled_ = 0;
+}
+
+void SegmentWriter::WriteBlock(std::string_view raw) {
+  std::string_view stored = raw;
+  if (compress_) {
+    thread_local std::string packed;
+    const int limit = static_cast<int>(raw.size()) - 1;
+    const int size = LZ4_compress_default(raw.data(), Room(packed, limit), limit + 1, limit);
+    if (size > 0) stored = {packed.data(), static_cast<size_t>(size)};
+  }
+  const uint64_t checksum = BlockChecksum(stored, segment_.id, file_bytes(), raw.size());
+  PutFixed(output_, static_cast<uint32_t>(stored.size()));
+  PutFixed(output_, static_cast<uint32_t>(raw.size()));
+  PutFixed(output_, checksum);
+  output_.append(stored);
+  if (output_.size() < kAppendBytes) return;
+  file_.Append(output_);
+  output_.clear();
+}
+
+Segment SegmentWriter::Finish() {
+  CHECK(segment_.entries > 0);
+  EndBlock();
+  segment_.index_offset = file_bytes();
+  segment_.keys.end = last_key_.size() <= kBoundBytes
+                          ? Successor(last_key_)
+                          : store::PrefixEnd(last_key_.substr(0, kBoundBytes));
+  compress_ = false;
+  WriteBlock(index_);
+  file_.Append(output_);
+  output_.clear();
+  file_.Finish();
+  return segment_;
+}
+
+SegmentReader::SegmentReader(const SegmentFiles& files, const Segment& segment)
+    : segment_(segment), name_(files.Name(segment.id)) {
+  try {
+    file_ = std::make_unique<store::FileReader>(files.files, name_);
+  } catch (const Error& error) {
+    if (error.code() != Code::kDataCorruptionDetected) throw;
+    throw DamagedSegment(segment_.id, error.what());
+  }
+  char header[kFileHeader.size()];
+  Read(0, sizeof header, header);
+  if (std::string_view(header, sizeof header) != kFileHeader) {
+    throw DamagedSegment(segment_.id, name_ + " is not a run of a known version");
+  }
+  MoveTo(kFileHeader.size());
+}
+
+// A bad sector fails every read, so a failed read counts as damage too.
+void SegmentReader::Read(uint64_t offset, size_t size, char* out) const {
+  try {
+    file_->Read(offset, size, out);
+  } catch (const Error& error) {
+    throw DamagedSegment(segment_.id, error.what());
+  }
+}
+
+void SegmentReader::MoveTo(uint64_t offset) {
+  offset_ = offset;
+  Read(offset, kBlockHeaderBytes, header_);
+}
+
+// One read fetches a block and, unless it is the file's last, the next one's header.
+std::string_view SegmentReader::ReadBlock(bool last) {
+  const size_t stored_size = Load<uint32_t>(header_);
+  const size_t raw_size = Load<uint32_t>(header_ + 4);
+  const auto damaged = [&] {
+    return DamagedSegment(segment_.id, fmt::format("{} is damaged at byte {}", name_, offset_));
+  };
+  if (stored_size > (last ? file_->size() : segment_.block_bytes)) throw damaged();
+
+  thread_local std::string packed;
+  const size_t ahead = last ? 0 : kBlockHeaderBytes;
+  char* stored = Room(stored_size == raw_size ? block_ : packed, stored_size + ahead);
+  Read(offset_ + kBlockHeaderBytes, stored_size + ahead, stored);
+  const uint64_t checksum = BlockChecksum({stored, stored_size}, segment_.id, offset_, raw_size);
+  if (checksum != Load<uint64_t>(header_ + 8)) throw damaged();
+  if (stored_size != raw_size) {
+    const int size = static_cast<int>(raw_size);
+    char* raw = Room(block_, raw_size);
+    if (LZ4_decompress_safe(stored, raw, static_cast<int>(stored_size), size) != size) {
+      throw damaged();
+    }
+  }
+  std::copy_n(stored + stored_size, ahead, header_);
+  offset_ += kBlockHeaderBytes + stored_size;
+  return {block_.data(), raw_size};
+}
+
+std::vector<SegmentReader::Block> SegmentReader::ReadIndex() {
+  MoveTo(segment_.index_offset);
+  std::vector<Block> blocks;
+  for (Reader index(ReadBlock(/*last=*/true)); !index.done();) {
+    blocks.push_back({std::string(index.Bytes()), index.Varint()});
+  }
+  block_ = std::string();
+  return blocks;
+}
+
+void SegmentReader::Seek(std::string_view key) {
+  const std::vector<Block> blocks = ReadIndex();
+  const auto after = std::ranges::upper_bound(blocks, key, {}, &Block::separator);
+  MoveTo(after == blocks.begin() ? after->offset : std::prev(after)->offset);
+}
+
+std::string_view SegmentReader::Next() {
+  return offset_ < segment_.index_offset ? ReadBlock(/*last=*/false) : std::string_view();
+}
+
+}  // namespace underway::job

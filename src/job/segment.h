@@ -1,0 +1,114 @@
+// A segment is an immutable file of sorted, distinct entries:
+//
+//   "UWRN", version (4 bytes); data blocks; one index block
+//   block: stored size (4), raw size (4), checksum (8), bytes (LZ4 if the sizes differ)
+//   entry: varint sizes of the shared prefix, the rest of the key and the value; then those two
+//   index: for each data block, a key that separates it from the one before, and its offset
+//
+// Each checksum is seeded with the segment's random id and the block's offset, so a checkpoint that
+// holds the id vouches for every byte. Readers keep one block in memory, and never the index.
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "base/error.h"
+#include "job/ranges.h"
+#include "store/files.h"
+
+namespace underway::job {
+
+inline constexpr size_t kBlockBytes = 32 << 10;
+
+struct Segment {
+  uint64_t id = 0;
+  uint64_t index_offset = 0;
+  uint64_t entries = 0;
+  uint64_t raw_bytes = 0;    // Of its data blocks, uncompressed.
+  uint64_t block_bytes = 0;  // Of the largest.
+  Range keys;                // Holds all of its keys, and perhaps more.
+
+  bool operator==(const Segment&) const = default;
+};
+
+// A segment is missing, or is not what was written.
+class DamagedSegment : public Error {
+ public:
+  DamagedSegment(uint64_t id, const std::string& why)
+      : Error(Code::kDataCorruptionDetected, why), id_(id) {}
+  uint64_t id() const { return id_; }
+
+ private:
+  uint64_t id_;
+};
+
+// The segments of one owner, whose name begins each file's.
+struct SegmentFiles {
+  store::Files& files;
+  std::string owner;
+  bool compress = false;
+
+  std::string Name(uint64_t id) const;
+  // The names of all that exist.
+  std::vector<std::string> List() const;
+};
+
+class SegmentWriter {
+ public:
+  explicit SegmentWriter(const SegmentFiles& files);
+
+  // Keys ascend. One that equals the last is dropped.
+  void Add(std::string_view key, std::string_view value);
+  // Syncs the file. It needs at least one entry.
+  Segment Finish();
+
+  uint64_t raw_bytes() const { return segment_.raw_bytes + filled_; }
+  uint64_t file_bytes() const { return file_.size() + output_.size(); }
+
+ private:
+  void EndBlock();
+  void WriteBlock(std::string_view raw);
+
+  Segment segment_;
+  bool compress_;
+  store::FileWriter file_;
+  std::string block_;  // Its first `filled_` bytes count.
+  size_t filled_ = 0;
+  std::string last_key_;
+  std::string index_;
+  std::string output_;
+};
+
+// Throws DamagedSegment.
+class SegmentReader {
+ public:
+  struct Block {
+    std::string separator;
+    uint64_t offset;
+  };
+
+  SegmentReader(const SegmentFiles& files, const Segment& segment);
+
+  std::vector<Block> ReadIndex();
+  // Makes the next block the one that would hold `key`.
+  void Seek(std::string_view key);
+  // The next block's entries, valid until the next call. Empty at the end.
+  std::string_view Next();
+
+ private:
+  void Read(uint64_t offset, size_t size, char* out) const;
+  void MoveTo(uint64_t offset);
+  std::string_view ReadBlock(bool last);
+
+  const Segment& segment_;
+  std::string name_;
+  std::unique_ptr<store::FileReader> file_;
+  uint64_t offset_ = 0;
+  char header_[16];  // Of the block at `offset_`.
+  std::string block_;
+};
+
+}  // namespace underway::job
