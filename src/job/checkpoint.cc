@@ -31,7 +31,9 @@ void Fields(Is<Tally> auto& t, auto visit) {
 void Fields(Is<Checkpoint> auto& c, auto visit) {
   visit(c.job, c.targets, c.phase, c.scan_left, c.merge_left, c.drain_left, c.runs, c.tally);
 }
-void Fields(Is<VerdictCheckpoint> auto& c, auto visit) { visit(c.index, c.target, c.left); }
+void Fields(Is<VerdictCheckpoint> auto& c, auto visit) {
+  visit(c.index, c.target, c.left, c.checked);
+}
 
 struct Encoder {
   void Put(Number auto number) { PutVarint(out, static_cast<uint64_t>(number)); }

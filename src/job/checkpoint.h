@@ -40,6 +40,7 @@ struct VerdictCheckpoint {
   catalog::IndexId index = 0;  // Those before it are clean.
   store::Prefix target;        // A migration gives the index another, with other keys.
   RangeSet left;
+  uint64_t checked = 0;
 
   bool operator==(const VerdictCheckpoint&) const = default;
 };

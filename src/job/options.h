@@ -3,6 +3,7 @@
 #include <chrono>
 #include <cstddef>
 #include <cstdint>
+#include <filesystem>
 
 namespace underway::job {
 
@@ -17,6 +18,9 @@ struct Options {
   uint64_t reserve_disk_bytes = uint64_t{256} << 20;
   // The most runs that one merge reads, which bounds open files.
   size_t max_fan_in = 128;
+  // Outside the store. With it, the progress shown does not step back after a crash, and the work
+  // that was lost is counted.
+  std::filesystem::path progress_file;
 };
 
 }  // namespace underway::job

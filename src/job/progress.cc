@@ -5,13 +5,14 @@
 #include <iterator>
 
 #include "base/coding.h"
+#include "base/error.h"
 
 namespace underway::job {
 namespace {
 
 constexpr double kScanPercent = 60;
 constexpr double kMergePercent = 30;
-constexpr double kDrainPercent = 8;
+constexpr double kDrainPercent = kCompletePercent - kScanPercent - kMergePercent;
 constexpr uint64_t kHighWaterVersion = 1;
 
 double Share(uint64_t part, uint64_t whole) {
@@ -37,6 +38,7 @@ double Tally::Work() const {
 }
 
 double Tally::Percent() const {
+  if (verdict_entries > 0) return kCompletePercent + Share(checked, verdict_entries);
   return kScanPercent * Share(scanned, documents) + kMergePercent * Share(merged, entries) +
          kDrainPercent * Share(drained, side_records);
 }

@@ -16,6 +16,9 @@ namespace underway::job {
 // In order. A checkpoint stores the number.
 enum class Phase : uint8_t { kQueued, kScan, kMerge, kDrain, kVerdict };
 
+// Of a job that is complete here, and awaits its verdict or its votes.
+inline constexpr double kCompletePercent = 98;
+
 // The counts that a checkpoint holds. A total is 0 until its phase begins.
 struct Tally {
   uint64_t documents = 0, scanned = 0;
@@ -23,13 +26,14 @@ struct Tally {
   uint64_t side_records = 0, drained = 0;
   uint64_t redone = 0;  // In documents, or the same share of a later phase.
   uint64_t resumes = 0;
+  uint64_t verdict_entries = 0, checked = 0;
 
   // What one item of each phase counts for, in documents, toward the rate limit and `redone`.
   double EntryWeight() const;
   double SideRecordWeight() const;
   // All phases so far, in documents.
   double Work() const;
-  // Up to 98: the rest is for the verdict and the votes.
+  // Below 100, which is for a job that is done.
   double Percent() const;
 
   bool operator==(const Tally&) const = default;

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <iterator>
+#include <set>
 
 #include "base/check.h"
 
@@ -112,6 +113,14 @@ std::vector<uint64_t> RunSet::SegmentIds() const {
     add(consolidation->output);
   }
   return ids;
+}
+
+std::vector<std::string> RunSet::Unnamed(const SegmentFiles& files) const {
+  std::set<std::string> named;
+  for (const uint64_t id : SegmentIds()) named.insert(files.Name(id));
+  std::vector<std::string> names = files.List();
+  std::erase_if(names, [&](const std::string& name) { return named.contains(name); });
+  return names;
 }
 
 }  // namespace underway::job

@@ -1,4 +1,4 @@
-// The sorted runs of one job. Pure bookkeeping: no I/O.
+// The sorted runs of one job.
 //
 // Invariant: every scanned entry that is not yet merged is in some run, and each run knows the
 // documents that it was made from, so that it alone is redone if it is lost.
@@ -61,6 +61,8 @@ struct RunSet {
   Run Lose(uint64_t segment);
 
   std::vector<uint64_t> SegmentIds() const;
+  // Those of the files that hold none of these runs.
+  std::vector<std::string> Unnamed(const SegmentFiles& files) const;
   bool operator==(const RunSet&) const = default;
 };
 

@@ -1,0 +1,114 @@
+#include "job/dry_run.h"
+
+#include "job/merge.h"
+#include "job/merger.h"
+#include "job/offenders.h"
+#include "job/scan.h"
+
+namespace underway::job {
+namespace {
+
+constexpr uint64_t kEntriesPerCheck = 4096;
+
+class DryRun {
+ public:
+  DryRun(const Context& context, const catalog::IndexSpec& spec, Operation& op)
+      : context_(context),
+        spec_(spec),
+        op_(op),
+        snapshot_(context.store.Current()),
+        files_{context.store.files(), "dry" + Hex(RandomBytes(8))} {}
+
+  // What stays behind goes at the next start.
+  ~DryRun() {
+    try {
+      for (const std::string& name : files_.List()) files_.files.Remove(name);
+    } catch (const Error&) {  // NOLINT(bugprone-empty-catch)
+    }
+  }
+
+  bson::Document Run(std::string_view ns) {
+    const store::CollectionView* collection = snapshot_->Find(ns);
+    if (collection == nullptr) Fail(Code::kNamespaceNotFound, "{} does not exist", ns);
+    Sort(*collection);
+    Search();
+    bson::Builder out;
+    out.Add("duplicateKeys", duplicate_keys_);
+    AddOffenders(out, *collection, spec_, offenders_);
+    return out.Finish();
+  }
+
+ private:
+  void Check() const {
+    op_.Check();
+    if (context_.throttle.interrupted()) {
+      Fail(Code::kInterruptedDueToReplStateChange, "this member has stopped its jobs");
+    }
+  }
+
+  void Sort(const store::CollectionView& collection) {
+    const ScanSource source{
+        .snapshot = [this] { return snapshot_; },
+        .collection = collection.definition().id,
+        .targets = {std::make_shared<store::TargetFunction>(store::TargetKind::kIndex, &spec_)}};
+    RangeSet left(AllKeys());
+    const std::vector<std::string> cuts = PlanScan(context_, collection, left);
+    for (;; Check()) {
+      if (runs_.NeedsConsolidation(FanInOf(context_.options), !left.empty())) {
+        ConsolidateRound(context_, files_, PlanMerge(context_, files_, runs_.consolidation->inputs),
+                         runs_);
+        for (const std::string& name : runs_.Unnamed(files_)) files_.files.Remove(name);
+      } else if (!left.empty()) {
+        ScanRound(context_, source, files_, cuts, left, runs_);
+      } else {
+        return;
+      }
+    }
+  }
+
+  void Search() {
+    const MemoryPool::Lease lease(context_.memory, BlockBytes(runs_.runs), 0);
+    const std::string data{0, static_cast<char>(store::Section::kData)};
+    const Range range{data, store::PrefixEnd(data)};
+    Offender group;
+    uint64_t seen = 0;
+    for (Merger merger(files_, runs_.runs, range); merger.Valid(); merger.Next()) {
+      if (++seen % kEntriesPerCheck == 0) Check();
+      const std::string_view entry = merger.key().substr(data.size());
+      const size_t key_size = entry.size() - Reader(merger.value()).Varint();
+      if (entry.substr(0, key_size) != group.index_key) {
+        Close(group);
+        group.index_key = entry.substr(0, key_size);
+      }
+      if (group.document_keys.size() < kMaxIdsPerOffender) {
+        group.document_keys.emplace_back(entry.substr(key_size));
+      }
+    }
+    Close(group);
+  }
+
+  void Close(Offender& group) {
+    if (group.document_keys.size() > 1 && duplicate_keys_++ < kMaxOffenders) {
+      offenders_.push_back(group);
+    }
+    group.document_keys.clear();
+  }
+
+  const Context& context_;
+  const catalog::IndexSpec& spec_;
+  Operation& op_;
+  const std::shared_ptr<const store::Snapshot> snapshot_;
+  const SegmentFiles files_;
+  RunSet runs_;
+  uint64_t duplicate_keys_ = 0;
+  std::vector<Offender> offenders_;
+};
+
+}  // namespace
+
+bson::Document FindDuplicates(const Context& context, std::string_view ns,
+                              const catalog::IndexSpec& spec, Operation& op) {
+  return DryRun(context, spec, op).Run(ns);
+}
+
+}  // namespace underway::job

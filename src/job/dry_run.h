@@ -1,0 +1,15 @@
+#pragma once
+
+#include <string_view>
+
+#include "base/operation.h"
+#include "bson/value.h"
+#include "job/round.h"
+
+namespace underway::job {
+
+// See Engine::FindDuplicates. It sorts as a build does, but keeps no checkpoint and no file.
+bson::Document FindDuplicates(const Context& context, std::string_view ns,
+                              const catalog::IndexSpec& spec, Operation& op);
+
+}  // namespace underway::job

@@ -1,0 +1,313 @@
+#include "job/engine.h"
+
+#include <algorithm>
+#include <condition_variable>
+#include <mutex>
+#include <thread>
+#include <utility>
+
+#include "apply/applier.h"
+#include "base/logging.h"
+#include "base/pool.h"
+#include "coordinator/coordinator.h"
+#include "job/listing.h"
+#include "job/offenders.h"
+#include "job/runner.h"
+#include "replica/replica.h"
+#include "write/writer.h"
+
+namespace underway::job {
+namespace {
+
+constexpr std::chrono::milliseconds kReportInterval{1000};
+constexpr std::chrono::milliseconds kAfterRefusal{50};
+
+int64_t NowMillis() {
+  return std::chrono::duration_cast<std::chrono::milliseconds>(Clock::now().time_since_epoch())
+      .count();
+}
+
+// Shared with callbacks, which may outlive the engine.
+struct Inbox {
+  template <class Edit>
+  void Post(Edit edit) {
+    const std::lock_guard lock(mutex);
+    edit();
+    woken = true;
+    changed.notify_all();
+  }
+  void Wake() {
+    Post([] {});
+  }
+
+  std::mutex mutex;
+  std::condition_variable changed;
+  bool woken = false;
+  bool running = false;
+  std::map<MemberId, coordinator::Report> reports;  // The latest from each member.
+  int changes_in_flight = 0;
+  Deadline quiet_until;  // After a refused change, so that the same is not asked in a tight loop.
+  bool handing_over = false;
+};
+
+}  // namespace
+
+class Engine::Parts {
+ public:
+  Parts(store::Store& store, apply::Applier& applier, replica::Replica& replica,
+        write::Writer& writer, const Options& options)
+      : store_(store),
+        replica_(replica),
+        writer_(writer),
+        self_(replica.status().self),
+        runner_(store, options,
+                {.may_migrate =
+                     [this](const catalog::Catalog& catalog, const catalog::Collection& c) {
+                       return coordinator::MayMigrate(catalog, c, self_);
+                     },
+                 .on_change =
+                     [this] {
+                       EndWaits();
+                       inbox_->Wake();
+                     }}) {
+    applier.OnCatalogChange([this](const auto&) {
+      EndWaits();
+      runner_.Wake();
+      inbox_->Wake();
+    });
+    replica.OnStatusChange([this] {
+      EndWaits();
+      inbox_->Wake();
+    });
+    replica.OnNote([this](const MemberId& from, std::string_view note) { Receive(from, note); });
+  }
+
+  ~Parts() {
+    Stop();
+    for (Wait& wait : std::exchange(waits_, {})) {
+      wait.done(Error(Code::kInterruptedAtShutdown, "this member is shutting down"));
+    }
+  }
+
+  void Start() {
+    const std::lock_guard lifecycle(lifecycle_);
+    if (driver_.joinable()) return;
+    runner_.Start();
+    inbox_->Post([&] { inbox_->running = true; });
+    driver_ = std::thread([this] { Drive(); });
+  }
+
+  void Stop() {
+    const std::lock_guard lifecycle(lifecycle_);
+    if (!driver_.joinable()) return;
+    inbox_->Post([&] { inbox_->running = false; });
+    driver_.join();
+    runner_.Stop();
+    EndWaits();
+  }
+
+  std::vector<bson::Document> List(bool all) {
+    std::vector<MemberId> voters;
+    for (const replica::MemberStatus& member : replica_.status().members) {
+      if (member.voter) voters.push_back(member.id);
+    }
+    return ListJobs(*store_.Current(), runner_, voters, all);
+  }
+
+  void AwaitLive(catalog::JobId id, Done done) {
+    {
+      const std::lock_guard lock(waits_mutex_);
+      waits_.push_back({id, std::move(done)});
+    }
+    EndWaits();
+  }
+
+  Runner& runner() { return runner_; }
+
+ private:
+  struct Wait {
+    catalog::JobId job;
+    Done done;
+    std::optional<Error> error;
+  };
+
+  // Whether the wait is over. If so, sets its outcome.
+  static bool Judge(const store::Snapshot& snapshot, bool leading, Wait& wait) {
+    const catalog::Job* job = snapshot.catalog().FindJob(wait.job);
+    if (job == nullptr) {
+      wait.error.emplace(Code::kNoSuchKey, "the job ended, and its outcome is no longer kept");
+    } else if (job->state == catalog::JobState::kAborted) {
+      wait.error = job->error;
+    } else if (job->state == catalog::JobState::kCommitted) {
+      // A leader that is far behind hands over to a member on which the result is ready.
+      return !leading || IsComplete(snapshot, *job);
+    } else if (!leading) {
+      wait.error.emplace(Code::kInterruptedDueToReplStateChange,
+                         "this member no longer leads; the job goes on, and asking again joins it");
+    }
+    return wait.error.has_value();
+  }
+
+  void EndWaits() {
+    std::vector<Wait> ended;
+    {
+      const std::lock_guard lock(waits_mutex_);
+      if (waits_.empty()) return;
+      const bool leading = replica_.WritableTerm() != 0;
+      const std::shared_ptr<const store::Snapshot> snapshot = store_.Current();
+      for (Wait& wait : std::exchange(waits_, {})) {
+        (Judge(*snapshot, leading, wait) ? ended : waits_).push_back(std::move(wait));
+      }
+    }
+    for (Wait& wait : ended) wait.done(std::move(wait.error));
+  }
+
+  void Receive(const MemberId& from, std::string_view note) {
+    try {
+      coordinator::Report report = coordinator::DecodeReport(note);
+      inbox_->Post([&] { inbox_->reports.insert_or_assign(from, std::move(report)); });
+    } catch (const Error& error) {
+      LogWarning("cannot read the job report of {}: {}", from, error.what());
+    }
+  }
+
+  void Drive() {
+    NameThread("job-driver");
+    std::unique_lock lock(inbox_->mutex);
+    while (inbox_->running) {
+      inbox_->woken = false;
+      for (auto& [member, report] : std::exchange(inbox_->reports, {})) {
+        coordinator_.OnReport(std::move(report), NowMillis());
+      }
+      const bool quiet = Clock::now() < inbox_->quiet_until;
+      const bool may_decide = inbox_->changes_in_flight == 0 && !quiet;
+      lock.unlock();
+      try {
+        Turn(may_decide);
+      } catch (const Error& error) {
+        LogError("cannot coordinate jobs: {}", error.what());
+      }
+      lock.lock();
+      inbox_->changed.wait_for(lock, quiet ? kAfterRefusal : kReportInterval / 2,
+                               [&] { return inbox_->woken; });
+    }
+  }
+
+  void Turn(bool may_decide) {
+    // In this order: a leader's snapshot must hold its term's first entry.
+    const bool leading = replica_.WritableTerm() != 0;
+    const replica::Status status = replica_.status();
+    const std::shared_ptr<const store::Snapshot> snapshot = store_.Current();
+    coordinator::View view{.catalog = snapshot->catalog(), .self = self_, .leading = leading};
+    for (const replica::MemberStatus& member : status.members) {
+      if (!member.voter) continue;
+      view.voters.insert(member.id);
+      const bool verified =
+          member.state == replica::State::kPrimary || member.state == replica::State::kSecondary;
+      if (member.reachable && verified) view.reachable.insert(member.id);
+    }
+    AddProgress(*snapshot, view);
+
+    std::vector<catalog::JobId> verdicts;
+    for (const auto& [id, job] : view.catalog.jobs) {
+      if (job.running() && coordinator::WantsVerdict(view, job)) verdicts.push_back(id);
+    }
+    runner_.WantVerdicts(std::move(verdicts));
+    if (!leading && replica_.CanRead()) Report(view, status);
+    if (may_decide) Carry(coordinator_.Decide(view, NowMillis()));
+  }
+
+  void AddProgress(const store::Snapshot& snapshot, coordinator::View& view) const {
+    for (const auto& [id, job] : view.catalog.jobs) {
+      if (!job.running()) continue;
+      const LocalState local = runner_.State(id);
+      coordinator::Progress& progress = view.progress[id];
+      progress.stalled = local.lacks_space;
+      progress.complete = IsComplete(snapshot, job) && !local.unsettled;
+      if (!progress.complete) continue;
+      progress.objection = FindUnindexable(snapshot, job);
+      if (!local.verdict || progress.objection) continue;
+      progress.objection = local.verdict->duplicates;
+      progress.verdict_clean = !local.verdict->duplicates;
+    }
+    for (const store::CollectionView& collection : snapshot.collections()) {
+      for (const catalog::Index& index : collection.definition().indexes) {
+        if (collection.CompleteIndex(index.id) != nullptr) continue;
+        if (index.RefusesDuplicates()) view.has_all_enforced = false;
+        if (index.state == catalog::IndexState::kCommitted) view.has_all_committed = false;
+      }
+    }
+  }
+
+  void Report(const coordinator::View& view, const replica::Status& status) {
+    auto report = std::tuple(status.term, status.leader, Encode(coordinator::MakeReport(view)));
+    if (report == reported_ && Clock::now() < reported_at_ + kReportInterval) return;
+    replica_.SendToLeader(std::get<2>(report));
+    reported_ = std::move(report);
+    reported_at_ = Clock::now();
+  }
+
+  void Carry(coordinator::Decisions decisions) {
+    for (catalog::Change& change : decisions.changes) {
+      inbox_->Post([&] { ++inbox_->changes_in_flight; });
+      writer_.Change(std::move(change), [inbox = inbox_](const write::ChangeOutcome& outcome) {
+        inbox->Post([&] {
+          --inbox->changes_in_flight;
+          if (outcome.error || !outcome.applied.changed) {
+            inbox->quiet_until = Clock::now() + kAfterRefusal;
+          }
+        });
+      });
+    }
+    if (decisions.hand_over_to) HandOver(*decisions.hand_over_to);
+  }
+
+  void HandOver(const MemberId& successor) {
+    {
+      const std::lock_guard lock(inbox_->mutex);
+      if (std::exchange(inbox_->handing_over, true)) return;
+    }
+    LogInfo("handing leadership to {}, which has the indexes that this member lacks", successor);
+    replica_.StepDown(successor, [inbox = inbox_](const std::optional<Error>&) {
+      inbox->Post([&] {
+        inbox->handing_over = false;
+        inbox->quiet_until = Clock::now() + kAfterRefusal;
+      });
+    });
+  }
+
+  store::Store& store_;
+  replica::Replica& replica_;
+  write::Writer& writer_;
+  const MemberId self_;
+  const std::shared_ptr<Inbox> inbox_ = std::make_shared<Inbox>();
+  std::mutex waits_mutex_;
+  std::vector<Wait> waits_;
+  Runner runner_;
+  std::mutex lifecycle_;
+  std::thread driver_;
+
+  // The driver thread's.
+  coordinator::Coordinator coordinator_;
+  std::tuple<Term, MemberId, std::string> reported_;
+  Clock::time_point reported_at_;
+};
+
+Engine::Engine(store::Store& store, apply::Applier& applier, replica::Replica& replica,
+               write::Writer& writer, const Options& options)
+    : parts_(std::make_unique<Parts>(store, applier, replica, writer, options)) {}
+
+Engine::~Engine() = default;
+
+void Engine::Start() { parts_->Start(); }
+void Engine::Stop() { parts_->Stop(); }
+std::vector<bson::Document> Engine::List(bool all) const { return parts_->List(all); }
+void Engine::AwaitLive(catalog::JobId id, Done done) { parts_->AwaitLive(id, std::move(done)); }
+
+bson::Document Engine::FindDuplicates(std::string_view ns, const catalog::IndexSpec& spec,
+                                      Operation& op) {
+  op.RequirePool();
+  return parts_->runner().FindDuplicates(ns, spec, op);
+}
+
+}  // namespace underway::job

@@ -1,0 +1,138 @@
+#include "job/listing.h"
+
+#include <algorithm>
+#include <array>
+#include <map>
+
+#include "bson/builder.h"
+#include "job/drain.h"
+
+namespace underway::job {
+namespace {
+
+constexpr uint64_t kExactBacklog = 2000;
+constexpr std::array<std::string_view, 5> kPhaseNames = {"queued", "scan", "merge", "drain",
+                                                         "verdict"};
+
+// The catalog forgets old jobs, which a slow or new member may still have to do.
+std::map<catalog::JobId, catalog::Job> KnownJobs(const store::Snapshot& snapshot) {
+  std::map<catalog::JobId, catalog::Job> jobs = snapshot.catalog().jobs;
+  for (const store::CollectionView& collection : snapshot.collections()) {
+    const catalog::Collection& definition = collection.definition();
+    const auto recall = [&](catalog::JobId id) -> catalog::Job& {
+      const catalog::Job job{.id = id,
+                             .state = catalog::JobState::kCommitted,
+                             .collection = definition.id,
+                             .ns = definition.ns};
+      return jobs.try_emplace(id, job).first->second;
+    };
+    for (const catalog::Index& index : definition.indexes) {
+      if (collection.CompleteIndex(index.id) || snapshot.catalog().FindJob(index.job)) continue;
+      recall(index.job).index_names.push_back(index.spec.name);
+    }
+    if (collection.format() != definition.format && !jobs.contains(definition.migration)) {
+      catalog::Job& job = recall(definition.migration);
+      job.kind = catalog::JobKind::kMigration;
+      job.from = collection.format();
+      job.to = definition.format;
+    }
+  }
+  return jobs;
+}
+
+uint64_t Backlog(const store::CollectionView& collection, const Reading& reading) {
+  const Tally& tally = reading.tally;
+  if (reading.phase == Phase::kQueued) return 0;
+  if (reading.phase == Phase::kDrain) {
+    return tally.side_records - std::min(tally.side_records, tally.drained);
+  }
+  uint64_t records = 0;
+  for (const store::Target& target : UnfinishedTargets(collection.layout())) {
+    for (const store::Prefix side : {target.side, target.frozen}) {
+      if (side) records += CountSideRecords(collection.snapshot(), side, kExactBacklog);
+    }
+  }
+  return records;
+}
+
+void AddDefinition(bson::Builder& out, const catalog::Job& job) {
+  const bool migration = job.kind == catalog::JobKind::kMigration;
+  out.Add("id", job.id).Add("kind", migration ? "migration" : "index").Add("ns", job.ns);
+  out.OpenArray("indexes");
+  for (const std::string& name : job.index_names) out.Push(name);
+  out.Close();
+  if (migration) out.Add("from", job.from.version).Add("to", job.to.version);
+  if (!job.to.cluster_by.empty()) out.Add("clusterBy", job.to.cluster_by);
+  out.Add("paused", job.paused).Add("docsPerSecond", job.docs_per_second);
+  out.Add("committed", job.state == catalog::JobState::kCommitted);
+  if (job.started_ms != 0) out.Add("started", bson::Date{job.started_ms});
+  if (job.finished_ms != 0) out.Add("finished", bson::Date{job.finished_ms});
+}
+
+void AddUnfinished(bson::Builder& out, const store::CollectionView& collection,
+                   const LocalState& local) {
+  const Reading& reading = local.reading;
+  const uint64_t total =
+      reading.phase == Phase::kQueued ? collection.count() : reading.tally.documents;
+  out.Add("phase", kPhaseNames.at(static_cast<size_t>(reading.phase)));
+  out.Add("docsDone", reading.high.scanned).Add("docsTotal", std::max(total, reading.high.scanned));
+  out.Add("percent", reading.high.percent).Add("backlog", Backlog(collection, reading));
+  if (reading.seconds_left && local.note.empty()) out.Add("secondsLeft", *reading.seconds_left);
+  if (reading.checkpoint_age_seconds) {
+    out.Add("checkpointAgeSeconds", *reading.checkpoint_age_seconds);
+  }
+}
+
+// Nothing is left for this member to build.
+void AddFinished(bson::Builder& out, const catalog::Job& job, const LocalState& local) {
+  const HighWater& high = local.reading.high;
+  if (job.state == catalog::JobState::kAborted) {
+    out.Add("phase", "aborted").Add("percent", high.percent);
+  } else if (job.running()) {
+    out.Add("phase", local.judging ? "verdict" : "waiting");
+    out.Add("percent", std::max(high.percent, kCompletePercent));
+  } else {
+    out.Add("phase", "done").Add("percent", 100.0);
+  }
+  const uint64_t total = std::max(high.scanned, local.reading.tally.documents);
+  const bool aborted = job.state == catalog::JobState::kAborted;
+  out.Add("docsDone", aborted ? high.scanned : total).Add("docsTotal", total).Add("backlog", 0);
+}
+
+void AddOutcome(bson::Builder& out, const catalog::Job& job, const std::vector<MemberId>& voters) {
+  out.OpenArray("missingVotes");
+  for (const MemberId& member : voters) {
+    if (job.running() && !job.votes.contains(member)) out.Push(member);
+  }
+  out.Close();
+  if (!job.error) return;
+  out.Add("error", job.error->what()).Add("code", static_cast<int32_t>(job.error->code()));
+  if (!job.error->details().empty()) out.AddAll(bson::View(job.error->details()));
+}
+
+}  // namespace
+
+std::vector<bson::Document> ListJobs(const store::Snapshot& snapshot, Runner& runner,
+                                     const std::vector<MemberId>& voters, bool all) {
+  std::vector<bson::Document> listed;
+  for (const auto& [id, job] : KnownJobs(snapshot)) {
+    const bool complete = IsComplete(snapshot, job);
+    if (complete && !job.running() && !all) continue;
+    const LocalState local = runner.State(id);
+    bson::Builder out;
+    AddDefinition(out, job);
+    if (complete) {
+      AddFinished(out, job, local);
+    } else {
+      AddUnfinished(out, *snapshot.FindCollection(job.collection), local);
+    }
+    out.Add("docsRedone", local.reading.high.redone).Add("resumes", local.reading.high.resumes);
+    if (!local.note.empty()) out.Add("note", local.note);
+    AddOutcome(out, job, voters);
+    listed.push_back(out.Finish());
+  }
+  runner.KeepProgress();
+  return listed;
+}
+
+}  // namespace underway::job

@@ -1,0 +1,15 @@
+#pragma once
+
+#include <vector>
+
+#include "base/types.h"
+#include "bson/value.h"
+#include "job/runner.h"
+
+namespace underway::job {
+
+// See Engine::List. The fields are described in docs/jobs.md.
+std::vector<bson::Document> ListJobs(const store::Snapshot& snapshot, Runner& runner,
+                                     const std::vector<MemberId>& voters, bool all);
+
+}  // namespace underway::job

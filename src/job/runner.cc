@@ -1,0 +1,317 @@
+#include "job/runner.h"
+
+#include <absl/cleanup/cleanup.h>
+
+#include <algorithm>
+#include <utility>
+
+#include "base/logging.h"
+#include "base/pool.h"
+#include "job/build.h"
+#include "job/checkpoint.h"
+#include "job/dry_run.h"
+
+namespace underway::job {
+namespace {
+
+using std::chrono::milliseconds;
+
+constexpr size_t kMaxTasks = 32;
+// While a job is unfinished: how often to keep its progress and look at the free space.
+constexpr milliseconds kTick{100};
+constexpr int kTicksPerPlan = 5;
+constexpr milliseconds kFirstRetry{50};
+constexpr milliseconds kLastRetry{5000};
+
+bool Builds(const Work& work) {
+  return work.kind == Work::Kind::kBuild || work.kind == Work::Kind::kMigrate;
+}
+
+}  // namespace
+
+Runner::Runner(store::Store& store, Options options, Hooks hooks)
+    : store_(store),
+      options_(std::move(options)),
+      hooks_(std::move(hooks)),
+      memory_(options_.memory_bytes),
+      high_waters_(ReadHighWaters(options_.progress_file)) {}
+
+Runner::~Runner() { Stop(); }
+
+void Runner::Start() {
+  const std::lock_guard lifecycle(lifecycle_);
+  if (supervisor_.joinable()) return;
+  try {
+    RemoveStrayRuns(store_);
+  } catch (const Error& error) {
+    LogWarning("cannot remove the runs of earlier jobs: {}", error.what());
+  }
+  std::unique_lock lock(mutex_);
+  running_ = true;
+  store_failed_ = false;
+  Replan(lock);
+  supervisor_ = std::thread([this] { Supervise(); });
+}
+
+void Runner::Stop() {
+  const std::lock_guard lifecycle(lifecycle_);
+  if (!supervisor_.joinable()) return;
+  std::unique_lock lock(mutex_);
+  running_ = false;
+  changed_.notify_all();
+  lock.unlock();
+  supervisor_.join();
+
+  lock.lock();
+  for (auto& [record, task] : tasks_) task.throttle.Interrupt();
+  for (Throttle& throttle : dry_runs_) throttle.Interrupt();
+  changed_.wait(lock, [&] { return dry_runs_.empty(); });
+  lock.unlock();
+  for (auto& [record, task] : tasks_) task.thread.join();
+  KeepProgress();
+
+  lock.lock();
+  plan_ = {};
+  tasks_.clear();
+  failures_.clear();
+  verdicts_.clear();
+  progress_.clear();
+}
+
+void Runner::Wake() {
+  const std::lock_guard lock(mutex_);
+  ++wakes_;
+  changed_.notify_all();
+}
+
+void Runner::WantVerdicts(std::vector<catalog::JobId> jobs) {
+  const std::lock_guard lock(mutex_);
+  size_t changes = std::erase_if(
+      verdicts_, [&](const auto& v) { return std::ranges::count(jobs, v.first) == 0; });
+  for (const catalog::JobId job : jobs) changes += verdicts_.try_emplace(job).second ? 1 : 0;
+  if (changes == 0) return;
+  ++wakes_;
+  changed_.notify_all();
+}
+
+LocalState Runner::State(catalog::JobId job) const {
+  const std::lock_guard lock(mutex_);
+  LocalState state{.unsettled = store_failed_ || !running_};
+  if (const auto it = progress_.find(job); it != progress_.end()) {
+    state.reading = it->second->Read();
+  } else if (const auto high = high_waters_.find(job); high != high_waters_.end()) {
+    state.reading.high = high->second;
+  }
+  if (const auto it = verdicts_.find(job); it != verdicts_.end()) {
+    state.judging = true;
+    state.verdict = it->second;
+  }
+  if (const auto it = plan_.unfinished.find(job); it != plan_.unfinished.end()) {
+    state.note = it->second.note;
+    state.lacks_space = it->second.lacks_space;
+  }
+  for (const auto& [record, failure] : failures_) {
+    if (failure.work.job != job) continue;
+    state.note = failure.message;
+    state.lacks_space = failure.lacks_space;
+  }
+  for (const auto& [record, task] : tasks_) {
+    if (task.work.job == job && Builds(task.work) && !task.settled) state.unsettled = true;
+  }
+  return state;
+}
+
+void Runner::KeepProgress() {
+  const std::lock_guard file(progress_file_);
+  std::unique_lock lock(mutex_);
+  HighWaters marks = high_waters_;
+  for (const auto& [job, progress] : progress_) marks[job] = progress->Read().high;
+  if (marks == high_waters_) return;
+  high_waters_ = marks;
+  lock.unlock();
+  if (!options_.progress_file.empty()) WriteHighWaters(options_.progress_file, marks);
+}
+
+bool Runner::Idle() const {
+  const std::lock_guard lock(mutex_);
+  return planned_wakes_ == wakes_ && tasks_.empty() && plan_.work.empty();
+}
+
+bson::Document Runner::FindDuplicates(std::string_view ns, const catalog::IndexSpec& spec,
+                                      Operation& op) {
+  std::unique_lock lock(mutex_);
+  if (!running_) Fail(Code::kNotPrimaryOrSecondary, "this member is not running jobs");
+  const auto throttle = dry_runs_.emplace(dry_runs_.end());
+  lock.unlock();
+  const absl::Cleanup leave = [&] {
+    lock.lock();
+    dry_runs_.erase(throttle);
+    changed_.notify_all();
+  };
+  Progress progress;
+  return job::FindDuplicates({store_, options_, memory_, *throttle, progress}, ns, spec, op);
+}
+
+void Runner::Supervise() {
+  NameThread("job-supervisor");
+  std::unique_lock lock(mutex_);
+  const auto woken = [&] { return !running_ || wakes_ != planned_wakes_; };
+  for (int tick = 1; running_; ++tick) {
+    if (plan_.unfinished.empty() && plan_.work.empty()) {
+      changed_.wait(lock, woken);
+    } else {
+      changed_.wait_for(lock, kTick, woken);
+    }
+    if (!running_) return;
+    const bool plan = woken() || tick % kTicksPerPlan == 0 || !failures_.empty();
+    if (plan) Replan(lock);
+    lock.unlock();
+    if (plan) hooks_.on_change();
+    KeepProgress();
+    lock.lock();
+  }
+}
+
+void Runner::Replan(std::unique_lock<std::mutex>& lock) {
+  // Tasks are reaped before the snapshot is taken, so that it shows all that they did.
+  for (auto it = tasks_.begin(); it != tasks_.end();) {
+    if (it->second.ended) it->second.thread.join();
+    it = it->second.ended ? tasks_.erase(it) : std::next(it);
+  }
+  const uint64_t wakes = wakes_;
+  Circumstances circumstances{.reserve_bytes = options_.reserve_disk_bytes,
+                              .may_migrate = hooks_.may_migrate};
+  for (const auto& [job, verdict] : verdicts_) {
+    if (!verdict) circumstances.verdicts.push_back(job);
+  }
+  try {
+    lock.unlock();
+    const std::shared_ptr<const store::Snapshot> snapshot = store_.Current();
+    circumstances.free_bytes = store_.files().FreeBytes();
+    Plan plan = MakePlan(*snapshot, circumstances);
+    lock.lock();
+    plan_ = std::move(plan);
+    TrackProgress(*snapshot);
+    Follow(*snapshot);
+    planned_wakes_ = wakes;
+  } catch (const Error& error) {
+    LogError("cannot plan jobs: {}", error.what());
+    if (!lock.owns_lock()) lock.lock();
+    changed_.wait_for(lock, kLastRetry, [&] { return !running_; });
+    ++wakes_;
+  }
+}
+
+// A job that is first seen with work already done has come through a restart.
+void Runner::TrackProgress(const store::Snapshot& snapshot) {
+  const auto forgotten = [&](const auto& entry) {
+    return snapshot.catalog().FindJob(entry.first) == nullptr &&
+           !plan_.unfinished.contains(entry.first) && entry.first < snapshot.catalog().next_id;
+  };
+  std::erase_if(progress_, forgotten);
+  std::erase_if(high_waters_, forgotten);
+  for (const auto& [job, unfinished] : plan_.unfinished) {
+    if (progress_.contains(job)) continue;
+    const std::shared_ptr<Progress> progress = ProgressOf(job);
+    std::optional<Checkpoint> saved;
+    if (unfinished.begun) {
+      saved = DecodeCheckpoint(
+          snapshot.JobRecord(RecordKey(RecordKind::kBuild, unfinished.collection)));
+    }
+    const bool resumed = saved || progress->Read().high.work > 0;
+    progress->Rewind(saved ? saved->phase : Phase::kQueued, saved ? saved->tally : Tally());
+    if (resumed) progress->CountResume();
+  }
+}
+
+std::shared_ptr<Progress> Runner::ProgressOf(catalog::JobId job) {
+  if (job == 0) return std::make_shared<Progress>();
+  std::shared_ptr<Progress>& progress = progress_[job];
+  if (!progress) progress = std::make_shared<Progress>(high_waters_[job]);
+  return progress;
+}
+
+// Interrupts the tasks that the plan lacks, and starts those that it adds.
+void Runner::Follow(const store::Snapshot& snapshot) {
+  const auto planned = [&](const Work& work) { return std::ranges::count(plan_.work, work) > 0; };
+  std::erase_if(failures_, [&](const auto& entry) { return !planned(entry.second.work); });
+  for (auto& [record, task] : tasks_) {
+    if (!planned(task.work)) task.throttle.Interrupt();
+  }
+  for (const Work& work : plan_.work) {
+    const auto failure = failures_.find(work.record);
+    if (failure != failures_.end() && failure->second.retry_at > Clock::now()) continue;
+    if (tasks_.size() >= kMaxTasks && !tasks_.contains(work.record)) {
+      if (Builds(work)) plan_.unfinished[work.job].note = "waiting for other jobs to end";
+      continue;
+    }
+    const auto [it, added] = tasks_.try_emplace(work.record);
+    Task& task = it->second;
+    const catalog::Job* job = snapshot.catalog().FindJob(work.job);
+    task.throttle.SetRate(job != nullptr ? job->docs_per_second : 0);
+    if (!added) continue;
+    task.work = work;
+    task.progress = ProgressOf(work.job);
+    task.thread = std::thread([this, &task] { Execute(task); });
+  }
+}
+
+void Runner::Execute(Task& task) {
+  NameThread("job");
+  try {
+    Perform(task);
+    const std::lock_guard lock(mutex_);
+    failures_.erase(task.work.record);
+  } catch (const std::exception& failure) {
+    Failed(task.work, failure);
+  }
+  const std::lock_guard lock(mutex_);
+  task.ended = true;
+  ++wakes_;
+  changed_.notify_all();
+}
+
+void Runner::Perform(Task& task) {
+  const Context context{store_, options_, memory_, task.throttle, *task.progress};
+  if (task.work.kind == Work::Kind::kDiscard) return Discard(store_, task.work);
+  if (task.work.kind == Work::Kind::kVerdict) {
+    std::optional<Verdict> verdict = ReachVerdict(context, task.work);
+    const std::lock_guard lock(mutex_);
+    const auto wanted = verdicts_.find(task.work.job);
+    if (wanted != verdicts_.end()) wanted->second = std::move(verdict);
+    return;
+  }
+  Build(context, task.work, [&] {
+    {
+      const std::lock_guard lock(mutex_);
+      task.settled = true;
+    }
+    hooks_.on_change();
+  });
+}
+
+void Runner::Failed(const Work& work, const std::exception& failure) {
+  const auto* error = dynamic_cast<const Error*>(&failure);
+  const Code code = error != nullptr ? error->code() : Code::kInternalError;
+  // A drop is no fault: the next plan sees it.
+  if (code != Code::kIndexBuildAborted) {
+    LogWarning("job {} stops, and will resume from its checkpoint: {}", work.job, failure.what());
+  }
+  bool durable = true;
+  try {
+    store_.Barrier();
+  } catch (const Error&) {
+    durable = false;
+  }
+  const std::lock_guard lock(mutex_);
+  store_failed_ = store_failed_ || !durable;
+  Failure& record = failures_[work.record];
+  const auto delay = std::clamp<Clock::duration>(2 * record.delay, kFirstRetry, kLastRetry);
+  record = {.work = work,
+            .message = failure.what(),
+            .lacks_space = code == Code::kOutOfDiskSpace,
+            .delay = delay,
+            .retry_at = Clock::now() + delay};
+}
+
+}  // namespace underway::job

@@ -1,0 +1,116 @@
+// Carries out the plan on one store. It knows nothing of replication, so tests drive it directly.
+//
+// Invariant: each piece of work has one thread, and a checkpoint has one writer at a time. Work
+// that fails is tried again from its checkpoint, for as long as the plan asks for it. Thread-safe.
+#pragma once
+
+#include <condition_variable>
+#include <functional>
+#include <list>
+#include <map>
+#include <memory>
+#include <mutex>
+#include <optional>
+#include <string>
+#include <thread>
+#include <vector>
+
+#include "base/operation.h"
+#include "job/plan.h"
+#include "job/round.h"
+#include "job/verdict.h"
+
+namespace underway::job {
+
+struct Hooks {
+  // Whether it is this member's turn. By default it always is.
+  std::function<bool(const catalog::Catalog&, const catalog::Collection&)> may_migrate =
+      [](const catalog::Catalog&, const catalog::Collection&) { return true; };
+  // After a job's LocalState changes other than in its progress. No lock is held.
+  std::function<void()> on_change = [] {};
+};
+
+struct LocalState {
+  Reading reading;
+  std::string note;  // Why it is not advancing, if it is not.
+  bool lacks_space = false;
+  // While this is so, a copy that is complete in a snapshot taken earlier may not be durable.
+  bool unsettled = false;
+  bool judging = false;  // Its verdict is wanted.
+  std::optional<Verdict> verdict;
+};
+
+class Runner {
+ public:
+  Runner(store::Store& store, Options options, Hooks hooks = {});
+  ~Runner();
+
+  void Start();
+  // Returns once nothing touches the store, with every job at a checkpoint if the disk allows.
+  void Stop();
+
+  // Plans again. Call it after each change of the catalog. It never blocks for long.
+  void Wake();
+  // Sets the jobs whose verdict is wanted. That of any other is forgotten.
+  void WantVerdicts(std::vector<catalog::JobId> jobs);
+
+  LocalState State(catalog::JobId job) const;
+  // Writes the progress file, so that nothing shown before this call steps back after a crash.
+  void KeepProgress();
+  // Whether the last Wake has been acted on, and nothing is running or due to be tried again.
+  bool Idle() const;
+
+  // See Engine::FindDuplicates.
+  bson::Document FindDuplicates(std::string_view ns, const catalog::IndexSpec& spec, Operation& op);
+
+ private:
+  struct Task {
+    Work work;
+    Throttle throttle;
+    std::shared_ptr<Progress> progress;
+    bool settled = false;  // It has made its result durable.
+    bool ended = false;
+    std::thread thread;
+  };
+
+  struct Failure {
+    Work work;
+    std::string message;
+    bool lacks_space = false;
+    Clock::duration delay{};
+    Deadline retry_at;
+  };
+
+  void Supervise();
+  void Replan(std::unique_lock<std::mutex>& lock);
+  void TrackProgress(const store::Snapshot& snapshot);
+  void Follow(const store::Snapshot& snapshot);
+  std::shared_ptr<Progress> ProgressOf(catalog::JobId job);
+  void Execute(Task& task);
+  void Perform(Task& task);
+  void Failed(const Work& work, const std::exception& failure);
+
+  store::Store& store_;
+  const Options options_;
+  const Hooks hooks_;
+  MemoryPool memory_;
+  std::mutex lifecycle_;      // Orders Start and Stop.
+  std::mutex progress_file_;  // Taken before `mutex_`.
+  std::thread supervisor_;
+
+  mutable std::mutex mutex_;
+  std::condition_variable changed_;
+  bool running_ = false;
+  uint64_t wakes_ = 0;
+  uint64_t planned_wakes_ = 0;
+  bool store_failed_ = false;
+  Plan plan_;
+  std::map<std::string, Task> tasks_;  // By record, as are failures.
+  std::map<std::string, Failure> failures_;
+  std::list<Throttle> dry_runs_;
+  std::map<catalog::JobId, std::optional<Verdict>> verdicts_;  // The wanted ones.
+  std::map<catalog::JobId, std::shared_ptr<Progress>> progress_;
+  HighWaters high_waters_;  // As last written.
+};
+
+}  // namespace underway::job

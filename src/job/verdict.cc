@@ -1,0 +1,159 @@
+#include "job/verdict.h"
+
+#include <algorithm>
+#include <set>
+
+#include "job/checkpoint.h"
+#include "job/offenders.h"
+#include "job/saver.h"
+#include "job/scan.h"
+
+namespace underway::job {
+namespace {
+
+constexpr int64_t kLeastPieceEntries = 50'000;
+constexpr int64_t kPiecesPerThread = 8;
+
+class Judge {
+ public:
+  Judge(const Context& context, const Work& work)
+      : context_(context), work_(work), saver_(context) {}
+
+  std::optional<Verdict> Run() {
+    context_.progress.SetPhase(Phase::kVerdict);
+    Load();
+    while (!context_.throttle.interrupted()) {
+      if (!Bind()) return Verdict{};
+      SearchRound();
+      if (suspects_.empty()) {
+        // Only a clean search is saved: a successor finds the suspects again.
+        if (!state_.left.empty()) Save();
+      } else if (state_.left.empty() || suspects_.size() >= kMaxOffenders) {
+        if (std::optional<Error> error = Confirm()) return Verdict{std::move(error)};
+        Load();
+      }
+    }
+    saver_.Wait();
+    return std::nullopt;
+  }
+
+ private:
+  void Load() {
+    state_ = DecodeVerdictCheckpoint(context_.store.Current()->JobRecord(work_.record))
+                 .value_or(VerdictCheckpoint());
+    context_.progress.Set(&Tally::checked, state_.checked);
+    suspects_.clear();
+    cuts_.reset();
+  }
+
+  void Save() {
+    state_.checked = context_.progress.Read().tally.checked;
+    context_.store.Run([&](store::Step& step) { step.PutJobRecord(work_.record, Encode(state_)); });
+    saver_.Start();
+  }
+
+  // Moves on to the first index that is not yet found clean. False if there is none.
+  bool Bind() {
+    const std::shared_ptr<const store::Snapshot> snapshot = context_.store.Current();
+    const store::CollectionView& collection = FindCollection(*snapshot, work_.collection);
+    std::vector<catalog::IndexId> ids;
+    for (const catalog::Index& index : collection.definition().indexes) {
+      if (index.job == work_.job && index.spec.unique) ids.push_back(index.id);
+    }
+    context_.progress.Set(&Tally::verdict_entries, ids.size() * collection.count());
+    const auto next = std::ranges::lower_bound(ids, state_.index + (state_.left.empty() ? 1 : 0));
+    if (next == ids.end()) return false;
+    const store::Prefix target = IndexOf(collection, *next).prefix;
+    if (*next != state_.index || target != state_.target) {
+      state_ = {.index = *next, .target = target, .left = RangeSet(AllKeys())};
+      suspects_.clear();
+      cuts_.reset();
+    }
+    if (!cuts_) cuts_ = Cuts(collection);
+    return true;
+  }
+
+  static const store::IndexView& IndexOf(const store::CollectionView& collection,
+                                         catalog::IndexId id) {
+    const store::IndexView* index = collection.CompleteIndex(id);
+    if (index == nullptr) Fail(Code::kIndexBuildAborted, "the index was dropped");
+    return *index;
+  }
+
+  std::vector<std::string> Cuts(const store::CollectionView& collection) const {
+    const int64_t parts = std::min(collection.count() / kLeastPieceEntries,
+                                   kPiecesPerThread * static_cast<int64_t>(context_.Threads()));
+    if (parts <= 1) return {};
+    const std::string data(1, static_cast<char>(store::Section::kData));
+    std::vector<std::string> cuts =
+        collection.snapshot().SplitPoints(state_.target, store::KeyRange::Within(data), parts);
+    for (std::string& cut : cuts) cut.erase(0, data.size());
+    return cuts;
+  }
+
+  void SearchRound() {
+    Round round(context_, state_.left.CutAt(*cuts_), {});
+    round.Run([&] {
+      Round::Stride stride(round, &Tally::checked, 1);
+      while (const std::optional<Range> piece = round.Claim()) Search(*piece, round, stride);
+    });
+    state_.left.Remove(round.done());
+  }
+
+  // Compares each entry of the piece with the next one, even if that lies beyond the piece.
+  void Search(Range piece, Round& round, Round::Stride& stride) {
+    const std::shared_ptr<const store::Snapshot> snapshot = context_.store.Current();
+    const store::CollectionView& collection = FindCollection(*snapshot, work_.collection);
+    const store::IndexView& index = IndexOf(collection, state_.index);
+    if (index.prefix != state_.target) return round.End();
+    store::Cursor cursor = collection.ScanIndex(index, {piece.begin, ""},
+                                                store::Direction::kForward, store::Access::kBulk);
+    std::string key;
+    while (cursor.Valid() && cursor.key() < piece.end) {
+      key.assign(cursor.index_key());
+      cursor.Next();
+      if (!cursor.Valid()) break;
+      if (cursor.index_key() == key) {
+        round.Finish({}, [&] {
+          if (suspects_.size() < kMaxOffenders) suspects_.insert(key);
+          if (suspects_.size() == kMaxOffenders) round.End();
+        });
+      }
+      if (!stride.Step(key.size())) piece.end = std::min(piece.end, std::string(cursor.key()));
+    }
+    round.Finish(RangeSet(std::move(piece)), [] {});
+  }
+
+  // The suspects that are duplicates at one snapshot. Others were mended meanwhile.
+  std::optional<Error> Confirm() const {
+    const std::shared_ptr<const store::Snapshot> snapshot = context_.store.Current();
+    const store::CollectionView& collection = FindCollection(*snapshot, work_.collection);
+    const store::IndexView& index = IndexOf(collection, state_.index);
+    std::vector<Offender> offenders;
+    for (const std::string& key : suspects_) {
+      Offender offender{.index_key = key};
+      for (store::Cursor cursor = collection.ScanIndex(index, store::KeyRange::Within(key));
+           cursor.Valid() && offender.document_keys.size() < kMaxIdsPerOffender; cursor.Next()) {
+        offender.document_keys.emplace_back(cursor.doc_key());
+      }
+      if (offender.document_keys.size() > 1) offenders.push_back(std::move(offender));
+    }
+    if (offenders.empty()) return std::nullopt;
+    return DuplicateKeyError(collection, index.definition->spec, offenders);
+  }
+
+  const Context& context_;
+  const Work& work_;
+  Saver saver_;
+  VerdictCheckpoint state_;
+  std::optional<std::vector<std::string>> cuts_;
+  std::set<std::string> suspects_;  // Index keys.
+};
+
+}  // namespace
+
+std::optional<Verdict> ReachVerdict(const Context& context, const Work& work) {
+  return Judge(context, work).Run();
+}
+
+}  // namespace underway::job

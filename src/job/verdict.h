@@ -1,0 +1,21 @@
+// The search of a job's unique indexes for duplicates. It takes no lock and pins no snapshot.
+//
+// It may run only once Enforce is applied. From then on no write adds a duplicate, so a range that
+// was found clean stays clean: across checkpoints, restarts and changes of leader.
+#pragma once
+
+#include <optional>
+
+#include "job/plan.h"
+#include "job/round.h"
+
+namespace underway::job {
+
+struct Verdict {
+  std::optional<Error> duplicates;  // None means clean.
+};
+
+// The job's indexes must be complete here. Empty if it was interrupted.
+std::optional<Verdict> ReachVerdict(const Context& context, const Work& work);
+
+}  // namespace underway::job
