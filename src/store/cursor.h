@@ -9,6 +9,7 @@
 #include <string>
 #include <string_view>
 
+#include "bson/key.h"
 #include "bson/value.h"
 #include "store/layout.h"
 
@@ -30,8 +31,7 @@ struct KeyRange {
   bool operator==(const KeyRange&) const = default;
 };
 
-// The least key above all that begin with `prefix`, or empty if there is none.
-std::string PrefixEnd(std::string_view prefix);
+using bson::PrefixEnd;
 
 enum class Direction : uint8_t { kForward, kBackward };
 

@@ -28,6 +28,8 @@ enum class Family : uint8_t {
 };
 inline constexpr int kFamilyCount = 7;
 
+inline bool HasPrefixes(Family family) { return family >= Family::kDocuments; }
+
 // A key space: all keys of `family` that begin with the four big-endian bytes of `id`.
 struct Prefix {
   Family family = Family::kMeta;

@@ -34,6 +34,7 @@ struct IndexView {
   const catalog::Index* definition = nullptr;
   Prefix prefix;
   uint32_t multikey = 0;  // Bit i: field i has held an array.
+  const index::KeyGenerator* generator = nullptr;
 };
 
 // A target with what it takes to generate its entries.
@@ -78,7 +79,7 @@ class CollectionView {
   Cursor ScanIndex(const IndexView& index, const KeyRange& range = {},
                    Direction direction = Direction::kForward,
                    Access access = Access::kCached) const;
-  // The documents that the index cannot hold. key() is the document key, value() the reason.
+  // The documents that the index cannot hold. key() is the document key, value() one byte: why.
   Cursor ScanUnindexable(const IndexView& index) const;
 
   const Layout& layout() const;
@@ -93,7 +94,6 @@ class CollectionView {
 
  private:
   friend class Snapshot;
-  friend class Step;
 
   const Snapshot* snapshot_ = nullptr;
   const CollectionSchema* schema_ = nullptr;
@@ -137,13 +137,17 @@ class Snapshot {
   std::span<const Prefix> garbage() const;
 
  private:
+  friend class Batch;
   friend class CollectionView;
   friend class Cursor;
+  friend class Reclaimer;
   friend class Step;
   friend class Store;
 
   bool Read(Family family, std::string_view base, std::string_view key, Record& record,
             Access access) const;
+  std::optional<std::string> ReadCopy(Family family, std::string_view base,
+                                      std::string_view key) const;
 
   std::shared_ptr<Database> database_;
   const rocksdb::Snapshot* version_;

@@ -71,11 +71,10 @@ class Step {
   // them. An empty collection that is not migrating gets each missing index complete at once.
   void SetCatalog(std::shared_ptr<const catalog::Catalog> catalog);
   void SetPosition(Position position) { position_ = position; }
-  // Takes over the totals and multikey entries of a batch that is part of this step.
-  void Absorb(const Batch& batch);
+  void AddTotals(catalog::CollectionId collection, Totals change);
   Batch& batch() { return *batch_; }
-  // Writes a batch ahead of the step's own, from any thread. If the step then throws, the store
-  // stops, with its disk at an earlier step.
+  // Writes and clears a batch ahead of the step's own, from any thread. If the step then throws,
+  // the store stops, with its disk at an earlier step.
   void WriteAhead(Batch& batch);
   // Forgets garbage that has been freed.
   void Forget(Prefix garbage);
@@ -86,6 +85,22 @@ class Step {
 
   // Writes the step and returns the snapshot after it.
   std::shared_ptr<const Snapshot> Commit();
+  // Whether the memtables may hold some of it.
+  bool begun_writing() const;
+
+  void SetRecord(std::string_view key, std::optional<std::string_view> value);
+  void RecordLayouts();
+  std::shared_ptr<const Schema> NextSchema() const;
+  std::vector<Totals> NextTotals(const Schema& schema) const;
+
+  Layout& Edit(catalog::CollectionId collection);
+  catalog::CollectionId Owner(Prefix target) const;
+  Target& EditTarget(Prefix target);
+  Prefix NewPrefix(Family family);
+  Target NewTarget(TargetKind kind, Family family, Mode mode);
+  Copy NewCopy(const catalog::Format& format, Mode mode);
+  void AddIndex(Copy& copy, catalog::IndexId index, Mode mode);
+  void FollowDefinition(const catalog::Collection& definition, const CollectionView* before);
 
   std::shared_ptr<const Snapshot> before_;
   Position position_;

@@ -5,7 +5,7 @@
 //
 //   section        rest of the key             value
 //   kMultikey      field number                (empty)
-//   kUnindexable   document key                the reason
+//   kUnindexable   document key                one byte: index::Unindexable
 //   kData          documents: document key     the BSON
 //                  ids: _id key                cluster key
 //                  index: key, document key    varint size of the document key, hint
@@ -86,8 +86,12 @@ class TargetFunction {
 
   // `key` is the document's key in the format of the copy that the target belongs to.
   void Generate(bson::View document, const DocumentKey& key, Entries& out) const;
+  // Null unless it is an index.
+  const index::KeyGenerator* generator() const { return generator_.get(); }
 
  private:
+  void GenerateIndex(bson::View document, const DocumentKey& key, Entries& out) const;
+
   TargetKind kind_;
   std::unique_ptr<const index::KeyGenerator> generator_;
 };

@@ -1,0 +1,160 @@
+#include "apply/applier.h"
+
+#include <algorithm>
+#include <mutex>
+#include <vector>
+
+#include "apply/crew.h"
+#include "apply/net_changes.h"
+#include "apply/pins.h"
+#include "base/metrics.h"
+#include "catalog/change.h"
+#include "effect/entry.h"
+
+namespace underway::apply {
+namespace {
+
+// A step ends once its entries reach this size, so that memtables and jobs get their turn.
+constexpr size_t kStepBytes = 4 << 20;
+// Fewer changes than this cost less to make than to hand to another thread.
+constexpr size_t kChangesPerPiece = 24;
+// More pieces than threads, so that a slow thread holds up little.
+constexpr size_t kPiecesPerThread = 4;
+
+metrics::Counter applied_writes("underway_applied_writes_total", "Documents written by apply.");
+metrics::Histogram step_time("underway_apply_step_seconds", "Time to apply one run of writes.");
+
+// Null if the change is refused or changes nothing.
+std::shared_ptr<const catalog::Catalog> Changed(const catalog::Catalog& before,
+                                                const catalog::Change& change, int64_t wall_ms) {
+  auto after = std::make_shared<catalog::Catalog>(before);
+  try {
+    return catalog::Apply(*after, change, wall_ms).changed ? after : nullptr;
+  } catch (const Error&) {
+    return nullptr;
+  }
+}
+
+}  // namespace
+
+struct Applier::State {
+  State(store::Store& applied_to, int threads) : store(applied_to), crew(threads) {}
+
+  // Applies the run of writes gathered so far, which reaches up to `through`.
+  void FinishRun(Position through) {
+    if (through == applied) return;
+    const auto start = Clock::now();
+    store.Run([&](Step& step) {
+      changes.Clear();
+      for (const effect::Writes& writes : run) {
+        changes.Add(writes, step);
+        applied_writes.Add(static_cast<int64_t>(writes.writes.size()));
+      }
+      WriteChanges(step);
+      step.SetPosition(through);
+    });
+    step_time.Record(Clock::now() - start);
+    applied = through;
+    run.clear();
+    run_bytes = 0;
+  }
+
+  void WriteChanges(Step& step) {
+    const size_t pieces =
+        std::min(changes.size() / kChangesPerPiece, crew.threads() * kPiecesPerThread);
+    if (pieces < 2 || crew.threads() == 1) {
+      changes.Fill(step.batch(), 0, 1);
+      return;
+    }
+    crew.Run(pieces, [&](size_t piece) {
+      store::Batch batch(step.before());
+      changes.Fill(batch, piece, pieces);
+      step.WriteAhead(batch);
+    });
+  }
+
+  void ChangeCatalog(Position position, const catalog::Change& change, int64_t wall_ms) {
+    FinishRun(position - 1);
+    auto catalog = Changed(store.Current()->catalog(), change, wall_ms);
+    if (!catalog) return;
+    store.Run([&](Step& step) {
+      step.SetCatalog(std::move(catalog));
+      step.SetPosition(position);
+    });
+    applied = position;
+    const std::shared_ptr<const store::Snapshot> snapshot = store.Current();
+    const std::lock_guard lock(listeners_mutex);
+    for (const Listener& listener : listeners) listener(snapshot);
+  }
+
+  // Under the lock, so that whoever sees the position also finds the pin.
+  void Pin(Position position) {
+    FinishRun(position - 1);
+    const std::lock_guard lock(pinning_mutex);
+    FinishRun(position);
+    pins.Add(store.Current());
+  }
+
+  void Take(const Committed& committed) {
+    const Position position = committed.position;
+    if (!committed.verified.empty()) {
+      ChangeCatalog(position, catalog::LapseVotes{MemberId(committed.verified)}, 0);
+    }
+    if (committed.payload.empty()) return;
+    effect::Entry entry = effect::Decode(committed.payload);
+    std::visit(Overloaded{
+                   [&](effect::Writes& writes) {
+                     run.push_back(std::move(writes));
+                     run_bytes += committed.payload.size();
+                     if (run_bytes >= kStepBytes) FinishRun(position);
+                   },
+                   [&](catalog::Change& change) { ChangeCatalog(position, change, entry.wall_ms); },
+                   [&](effect::Pin&) { Pin(position); },
+               },
+               entry.body);
+  }
+
+  store::Store& store;
+  Crew crew;
+  Position applied = 0;
+  std::vector<effect::Writes> run;
+  size_t run_bytes = 0;
+  NetChanges changes;
+
+  std::mutex pinning_mutex;
+  Pins pins;
+  std::mutex listeners_mutex;
+  std::vector<Listener> listeners;
+};
+
+Applier::Applier(store::Store& store, int threads)
+    : state_(
+          std::make_unique<State>(store, std::min(threads != 0 ? threads : AvailableCores(), 8))) {}
+
+Applier::~Applier() = default;
+
+void Applier::Apply(std::span<const Committed> entries) {
+  State& s = *state_;
+  s.run.clear();
+  s.run_bytes = 0;
+  Position position = s.applied = s.store.Current()->position();
+  for (const Committed& committed : entries) {
+    CHECK(committed.position == ++position);
+    s.Take(committed);
+  }
+  s.FinishRun(position);
+}
+
+void Applier::RunOrdered(const std::function<void(Step&)>& edit) { state_->store.Run(edit); }
+
+void Applier::OnCatalogChange(Listener listener) {
+  const std::lock_guard lock(state_->listeners_mutex);
+  state_->listeners.push_back(std::move(listener));
+}
+
+std::shared_ptr<const store::Snapshot> Applier::Pinned(Position position) const {
+  const std::lock_guard lock(state_->pinning_mutex);
+  return state_->pins.Find(position);
+}
+
+}  // namespace underway::apply

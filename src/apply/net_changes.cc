@@ -1,0 +1,58 @@
+#include "apply/net_changes.h"
+
+#include "bson/key.h"
+
+namespace underway::apply {
+
+void NetChanges::Add(const effect::Writes& writes, store::Step& step) {
+  for (const effect::SessionRecord& record : writes.sessions) {
+    const auto [slot, fresh] = session_slots_.try_emplace(record.key, sessions_.size());
+    (fresh ? sessions_.emplace_back() : sessions_[slot->second]) = record;
+  }
+  if (writes.writes.empty()) return;
+
+  const store::CollectionView* collection = step.before().FindCollection(writes.collection);
+  if (collection == nullptr) {
+    Fail(Code::kDataCorruptionDetected, "the log writes to collection {}, which the store lacks",
+         writes.collection);
+  }
+  store::Totals change;
+  for (const effect::Write& write : writes.writes) {
+    AddWrite(*collection, write);
+    if (write.kind != effect::Kind::kInsert) {
+      --change.count;
+      change.bytes -= write.old_bytes;
+    }
+    if (write.kind != effect::Kind::kDelete) {
+      ++change.count;
+      change.bytes += static_cast<int64_t>(write.document.bytes().size());
+    }
+  }
+  step.AddTotals(writes.collection, change);
+}
+
+void NetChanges::AddWrite(const store::CollectionView& collection, const effect::Write& write) {
+  std::string& id_key = id_keys_.emplace_back();
+  bson::AppendKey(id_key, write.id());
+  const auto [slot, fresh] = document_slots_.try_emplace({&collection, id_key}, documents_.size());
+  if (fresh) documents_.push_back({&collection, id_key, write.kind != effect::Kind::kInsert});
+  documents_[slot->second].document =
+      write.kind == effect::Kind::kDelete ? std::nullopt : std::optional(write.document);
+}
+
+void NetChanges::Clear() {
+  documents_.clear();
+  document_slots_.clear();
+  id_keys_.clear();
+  sessions_.clear();
+  session_slots_.clear();
+}
+
+void NetChanges::Fill(store::Batch& batch, size_t first, size_t stride) const {
+  for (size_t i = first; i < documents_.size(); i += stride) batch.Change(documents_[i]);
+  for (size_t i = first; i < sessions_.size(); i += stride) {
+    batch.SetSessionRecord(sessions_[i].key, sessions_[i].value);
+  }
+}
+
+}  // namespace underway::apply

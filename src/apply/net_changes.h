@@ -1,0 +1,41 @@
+// What a run of entries comes to: one change for each document and session record that it touches.
+// No reader sees the states in between, so a hot document is read and indexed once for the run, and
+// the changes can be written in any order, by any thread.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <deque>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "effect/entry.h"
+#include "store/batch.h"
+#include "store/step.h"
+
+namespace underway::apply {
+
+// Borrows the entries' payloads.
+class NetChanges {
+ public:
+  // In log order. Also adds to the step's totals.
+  void Add(const effect::Writes& writes, store::Step& step);
+  void Clear();
+
+  size_t size() const { return documents_.size() + sessions_.size(); }
+  // Adds every `stride`th change from `first` on, which spreads both kinds evenly.
+  void Fill(store::Batch& batch, size_t first, size_t stride) const;
+
+ private:
+  void AddWrite(const store::CollectionView& collection, const effect::Write& write);
+
+  std::vector<store::DocumentChange> documents_;
+  std::deque<std::string> id_keys_;
+  absl::flat_hash_map<std::pair<const store::CollectionView*, std::string_view>, size_t>
+      document_slots_;
+  std::vector<effect::SessionRecord> sessions_;
+  absl::flat_hash_map<std::string_view, size_t> session_slots_;
+};
+
+}  // namespace underway::apply

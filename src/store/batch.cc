@@ -1,0 +1,120 @@
+#include "store/batch.h"
+
+#include <rocksdb/write_batch.h>
+
+#include <algorithm>
+#include <bit>
+
+#include "store/database.h"
+#include "store/records.h"
+#include "store/rocks.h"
+
+namespace underway::store {
+
+Batch::Batch(const Snapshot& before)
+    : database_(*before.database_), writes_(std::make_unique<rocksdb::WriteBatch>()) {}
+
+Batch::~Batch() = default;
+
+void Batch::Change(const DocumentChange& change) {
+  const CollectionView& collection = *change.collection;
+  const std::span<const BoundTarget> targets = collection.targets();
+  const auto assign_key = [](Version& version, const catalog::Format& format) {
+    if (version.document) version.key.Assign(format, *version.document);
+  };
+  new_.document = change.document;
+  assign_key(new_, collection.format());
+
+  // With nothing but documents under their _id, the old one is of no interest.
+  const bool blind = targets.size() == 1;
+  if (blind && !change.document) {
+    const std::string key = static_cast<char>(Section::kData) + std::string(change.id_key);
+    Set(targets.front().target.prefix, key, std::nullopt);
+    return;
+  }
+  old_.document.reset();
+  if (change.existed && !blind) ReadOld(change);
+  assign_key(old_, collection.format());
+
+  const bool moved = old_.document && new_.document && old_.key.bytes() != new_.key.bytes();
+  for (const BoundTarget& bound : targets) {
+    if (!bound.live && bound.target.kind == TargetKind::kDocuments) {
+      assign_key(old_, collection.layout().next->format);
+      assign_key(new_, collection.layout().next->format);
+    }
+    Diff(bound, moved);
+  }
+}
+
+void Batch::ReadOld(const DocumentChange& change) {
+  const CollectionView& collection = *change.collection;
+  // Most updates leave a document where it is, which saves format 2 the read of its _id index.
+  if (!(new_.document && collection.Fetch(new_.key.bytes(), stored_)) &&
+      !collection.FindById(change.id_key, stored_)) {
+    Fail(Code::kDataCorruptionDetected, "the log changes a document that {} lacks, with key {}",
+         collection.definition().ns, Hex(change.id_key));
+  }
+  old_.document = stored_.document();
+}
+
+void Batch::Diff(const BoundTarget& bound, bool moved) {
+  for (Version* version : {&old_, &new_}) {
+    version->entries.Clear();
+    if (!version->document) continue;
+    bound.function->Generate(*version->document, version->key, version->entries);
+  }
+  const Target& target = bound.target;
+  // A document that moves may slip behind a scan unseen, so even its unchanged entries are
+  // buffered.
+  const bool keep_unchanged = moved && target.mode == Mode::kBuffer;
+
+  const Entry* old = old_.entries.begin();
+  const Entry* const old_end = old_.entries.end();
+  for (const Entry& entry : new_.entries) {
+    for (; old != old_end && old->key < entry.key; ++old) Route(target, old->key, std::nullopt);
+    bool unchanged = false;
+    if (old != old_end && old->key == entry.key) unchanged = (old++)->value == entry.value;
+    if (!unchanged || keep_unchanged) Route(target, entry.key, entry.value);
+  }
+  for (; old != old_end; ++old) Route(target, old->key, std::nullopt);
+
+  const std::pair added(target.prefix, new_.entries.multikey() & ~bound.multikey);
+  if (added.second == 0 || std::ranges::find(multikey_, added) != multikey_.end()) return;
+  multikey_.push_back(added);
+  for (uint32_t bits = added.second; bits != 0; bits &= bits - 1) {
+    Route(target, MultikeyKey(std::countr_zero(bits)), "");
+  }
+}
+
+void Batch::Route(const Target& target, std::string_view key,
+                  std::optional<std::string_view> value) {
+  if (target.mode == Mode::kBuffer) {
+    const char tag = value ? SideRecord::kPut : SideRecord::kDelete;
+    Set(target.side.family, PrefixBytes(target.side), key, value.value_or(""), {&tag, 1});
+    return;
+  }
+  Set(target.prefix, key, value);
+  if (target.mode == Mode::kDrain) Set(target.side, key, std::nullopt);
+}
+
+void Batch::SetSessionRecord(std::string_view key, std::string_view value) {
+  Set(Family::kSessions, records::kSessionBase, key,
+      value.empty() ? std::nullopt : std::optional(value));
+}
+
+void Batch::Set(Prefix prefix, std::string_view key, std::optional<std::string_view> value) {
+  Set(prefix.family, PrefixBytes(prefix), key, value);
+}
+
+void Batch::Set(Family family, std::string_view base, std::string_view key,
+                std::optional<std::string_view> value, std::string_view value_tag) {
+  const rocksdb::Slice key_parts[] = {base, key};
+  const rocksdb::Slice value_parts[] = {value_tag, value.value_or("")};
+  rocksdb::ColumnFamilyHandle* handle = database_.handle(family);
+  const rocksdb::SliceParts whole_key(key_parts, 2);
+  Require(value ? writes_->Put(handle, whole_key, {value_parts, 2})
+                : writes_->Delete(handle, whole_key),
+          "prepare a write");
+}
+
+}  // namespace underway::store

@@ -1,0 +1,63 @@
+// Changes that are not yet written. It turns a document's change into those of every target, and
+// routes each by its target's mode: this is the one place that keeps indexes and side buffers.
+//
+// Not thread-safe. Several batches may be filled at once, for distinct documents.
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <string_view>
+#include <utility>
+#include <vector>
+
+#include "bson/value.h"
+#include "store/snapshot.h"
+
+namespace rocksdb {
+class WriteBatch;
+}
+
+namespace underway::store {
+
+struct DocumentChange {
+  const CollectionView* collection = nullptr;  // In the snapshot before the step.
+  std::string_view id_key;
+  bool existed = false;                // In that snapshot.
+  std::optional<bson::View> document;  // None if it is deleted.
+};
+
+class Batch {
+ public:
+  explicit Batch(const Snapshot& before);
+  ~Batch();
+
+  // At most once for each document in a step.
+  void Change(const DocumentChange& change);
+  // An empty value deletes.
+  void SetSessionRecord(std::string_view key, std::string_view value);
+
+ private:
+  friend class Step;
+  struct Version {
+    std::optional<bson::View> document;
+    DocumentKey key;
+    Entries entries;
+  };
+
+  void ReadOld(const DocumentChange& change);
+  void Diff(const BoundTarget& bound, bool moved);
+  // No value deletes.
+  void Route(const Target& target, std::string_view key, std::optional<std::string_view> value);
+  void Set(Prefix prefix, std::string_view key, std::optional<std::string_view> value);
+  void Set(Family family, std::string_view base, std::string_view key,
+           std::optional<std::string_view> value, std::string_view value_tag = {});
+
+  const Database& database_;
+  std::unique_ptr<rocksdb::WriteBatch> writes_;
+  std::vector<std::pair<Prefix, uint32_t>> multikey_;  // Bits that their targets did not have.
+  Record stored_;
+  Version old_;
+  Version new_;
+};
+
+}  // namespace underway::store

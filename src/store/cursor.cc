@@ -1,0 +1,137 @@
+#include "store/cursor.h"
+
+#include "store/database.h"
+#include "store/rocks.h"
+#include "store/snapshot.h"
+
+namespace underway::store {
+namespace {
+
+constexpr size_t kBulkReadaheadBytes = 512 << 10;
+
+}  // namespace
+
+KeyRange KeyRange::Within(std::string_view prefix) {
+  return {std::string(prefix), PrefixEnd(prefix)};
+}
+
+Record::Record() : slice_(std::make_unique<rocksdb::PinnableSlice>()) {}
+Record::~Record() = default;
+Record::Record(Record&&) noexcept = default;
+Record& Record::operator=(Record&&) noexcept = default;
+
+std::string_view Record::bytes() const { return slice_->ToStringView(); }
+
+struct Cursor::State {
+  rocksdb::Iterator& Iterator() {
+    if (!iterator) iterator.reset(database->db().NewIterator(options, database->handle(family)));
+    return *iterator;
+  }
+  bool Empty() const { return begin >= end; }
+
+  const Database* database;
+  Family family;
+  bool forward;
+  size_t base_size;
+  std::string begin, end;  // With the base.
+  rocksdb::Slice lower, upper;
+  rocksdb::ReadOptions options;
+  std::string parked_at;
+  std::unique_ptr<rocksdb::Iterator> iterator;  // Null while parked.
+};
+
+Cursor::Cursor(const Snapshot& snapshot, Family family, std::string_view base,
+               const KeyRange& range, Direction direction, Access access)
+    : state_(new State{.database = snapshot.database_.get(),
+                       .family = family,
+                       .forward = direction == Direction::kForward,
+                       .base_size = base.size(),
+                       .begin = std::string(base)}) {
+  rocksdb::ReadOptions& options = state_->options;
+  options.snapshot = snapshot.version_;
+  options.iterate_lower_bound = &state_->lower;
+  options.iterate_upper_bound = &state_->upper;
+  if (access == Access::kBulk) {
+    options.fill_cache = false;
+    if (state_->forward) options.readahead_size = kBulkReadaheadBytes;
+  }
+  Reset(range);
+}
+
+Cursor::~Cursor() = default;
+Cursor::Cursor(Cursor&&) noexcept = default;
+Cursor& Cursor::operator=(Cursor&&) noexcept = default;
+
+void Cursor::Reset(const KeyRange& range) {
+  State& s = *state_;
+  s.begin.resize(s.base_size);
+  if (range.end.empty()) {
+    s.end = PrefixEnd(s.begin);
+  } else {
+    s.end.assign(s.begin).append(range.end);
+  }
+  s.begin.append(range.begin);
+  s.lower = s.begin;
+  s.upper = s.end;
+  valid_ = false;
+  if (s.Empty()) return;
+  s.forward ? s.Iterator().Seek(s.lower) : s.Iterator().SeekForPrev(s.upper);
+  Load();
+}
+
+void Cursor::Seek(std::string_view key) {
+  State& s = *state_;
+  const std::string full = s.begin.substr(0, s.base_size).append(key);
+  valid_ = false;
+  if (s.Empty() || (s.forward ? full >= s.end : full <= s.begin)) return;
+  rocksdb::Iterator& iterator = s.Iterator();
+  if (s.forward) {
+    iterator.Seek(full);
+  } else {
+    iterator.SeekForPrev(full);
+    if (iterator.Valid() && iterator.key() == full) iterator.Prev();
+  }
+  Load();
+}
+
+void Cursor::Next() {
+  CHECK(valid_);
+  State& s = *state_;
+  if (!s.iterator) {
+    // Backward, Seek already excludes its key.
+    Seek(s.forward ? s.parked_at + '\0' : s.parked_at);
+    return;
+  }
+  s.forward ? s.iterator->Next() : s.iterator->Prev();
+  Load();
+}
+
+void Cursor::Park() {
+  if (!state_->iterator) return;
+  if (valid_) state_->parked_at = key_;
+  key_ = value_ = {};
+  state_->iterator.reset();
+}
+
+void Cursor::Load() {
+  const rocksdb::Iterator& iterator = *state_->iterator;
+  valid_ = iterator.Valid();
+  if (!valid_) {
+    Require(iterator.status(), "read the store");
+    return;
+  }
+  key_ = iterator.key().ToStringView().substr(state_->base_size);
+  value_ = iterator.value().ToStringView();
+}
+
+std::string_view Cursor::doc_key() const {
+  return key_.substr(key_.size() - Reader(value_).Varint());
+}
+
+std::string_view Cursor::hint() const {
+  Reader reader(value_);
+  reader.Varint();
+  return reader.rest();
+}
+
+}  // namespace underway::store

@@ -1,0 +1,199 @@
+#include "store/database.h"
+
+#include <rocksdb/compaction_filter.h>
+#include <rocksdb/convenience.h>
+#include <rocksdb/listener.h>
+
+#include "base/logging.h"
+#include "store/cursor.h"
+#include "store/directory.h"
+#include "store/rocks.h"
+
+namespace underway::store {
+namespace {
+
+constexpr uint64_t kMemtableEntryBytes = 32;  // Besides its key and value.
+
+}  // namespace
+
+class Database::Listener : public rocksdb::EventListener {
+ public:
+  explicit Listener(Database& database) : database_(database) {}
+
+  void OnFlushCompleted(rocksdb::DB* /*db*/, const rocksdb::FlushJobInfo& flush) override {
+    if (flush.cf_name == FamilyName(Family::kMeta)) database_.OnFlushed(flush.largest_seqno);
+  }
+  void OnBackgroundError(rocksdb::BackgroundErrorReason /*reason*/,
+                         rocksdb::Status* status) override {
+    database_.Stop(ToError(*status, "flush or compact the store"));
+  }
+  // Recovery would flush, and a sync that follows a failed one proves nothing.
+  void OnErrorRecoveryBegin(rocksdb::BackgroundErrorReason /*reason*/, rocksdb::Status /*status*/,
+                            bool* recover) override {
+    *recover = false;
+  }
+
+ private:
+  Database& database_;
+};
+
+// Drops the prefix that is being freed. Unlike a range tombstone it costs readers nothing.
+class Database::GarbageFilter : public rocksdb::CompactionFilter {
+ public:
+  const char* Name() const override { return "underway.garbage"; }
+
+  Decision FilterV2(int /*level*/, const rocksdb::Slice& key, ValueType /*type*/,
+                    const rocksdb::Slice& /*value*/, std::string* /*changed*/,
+                    std::string* skip_until) const override {
+    const uint32_t id = LoadBigEndian32(key.data());
+    if (id != garbage.load(std::memory_order_relaxed)) return Decision::kKeep;
+    *skip_until = PrefixEnd({key.data(), kPrefixBytes});
+    return Decision::kRemoveAndSkipUntil;
+  }
+
+  std::atomic<uint32_t> garbage = 0;
+};
+
+Database::Database(const Tuning& tuning, std::filesystem::path directory, bool create)
+    : env_(tuning.env),
+      directory_(std::move(directory)),
+      flush_bytes_(tuning.flush_bytes),
+      filter_(std::make_unique<GarbageFilter>()) {
+  rocksdb::DBOptions options = tuning.ForDatabase();
+  options.create_if_missing = options.create_missing_column_families = create;
+  options.listeners.push_back(std::make_shared<Listener>(*this));
+  std::vector<rocksdb::ColumnFamilyDescriptor> families;
+  for (int i = 0; i < kFamilyCount; ++i) {
+    const auto family = static_cast<Family>(i);
+    families.emplace_back(FamilyName(family), tuning.ForFamily(family));
+    if (HasPrefixes(family)) families.back().options.compaction_filter = filter_.get();
+  }
+  files_.emplace(env_, directory_ / kFilesDirectory);
+  files_->RemoveUnfinished();
+
+  rocksdb::DB* opened = nullptr;
+  const rocksdb::Status status =
+      rocksdb::DB::Open(options, directory_, families, &handles_, &opened);
+  db_.reset(opened);
+  // That is how RocksDB reports a missing CURRENT file or family.
+  const bool incomplete = status.IsInvalidArgument();
+  Require(incomplete ? rocksdb::Status::Corruption(status.ToString()) : status,
+          "open the store in " + directory_.string());
+}
+
+Database::~Database() {
+  for (rocksdb::ColumnFamilyHandle* handle : handles_) {
+    db_->DestroyColumnFamilyHandle(handle).PermitUncheckedError();
+  }
+  db_.reset();
+  if (!retired_) return;
+  try {
+    RemoveTree(env_, directory_);
+  } catch (const Error& error) {
+    LogWarning("the replaced store stays until the next start: {}", error.what());
+  }
+}
+
+uint64_t Database::Property(const std::string& name) const {
+  uint64_t value = 0;
+  db_->GetAggregatedIntProperty(name, &value);
+  return value;
+}
+
+void Database::Write(rocksdb::WriteBatch& batch) {
+  ThrowIfStopped();
+  rocksdb::WriteOptions options;
+  options.disableWAL = true;
+  const rocksdb::Status status = db_->Write(options, &batch);
+  if (!status.ok()) Stop(ToError(status, "write to the store"));
+  ThrowIfStopped();
+  unflushed_bytes_ += batch.GetDataSize() + batch.Count() * kMemtableEntryBytes;
+}
+
+void Database::EndStep(rocksdb::WriteBatch& batch, Position position) {
+  // Of all records in the meta family, only this batch's and later ones reach the ticket.
+  const Ticket ticket = db_->GetLatestSequenceNumber() + 1;
+  Write(batch);
+  last_ = {ticket, position};
+}
+
+void Database::StartFlush() {
+  ThrowIfStopped();
+  if (unflushed_bytes_.exchange(0) == 0) return;
+  {
+    const std::lock_guard lock(mutex_);
+    flushing_.push_back(last_);
+  }
+  rocksdb::FlushOptions options;
+  options.wait = false;
+  options.allow_write_stall = true;
+  const rocksdb::Status status = db_->Flush(options, handles_);
+  if (!status.ok()) Stop(ToError(status, "flush the store"));
+  ThrowIfStopped();
+}
+
+void Database::FlushIfFull() {
+  if (unflushed_bytes_ >= flush_bytes_) StartFlush();
+}
+
+void Database::OnFlushed(rocksdb::SequenceNumber newest) {
+  const std::lock_guard lock(mutex_);
+  for (; !flushing_.empty() && flushing_.front().ticket <= newest; flushing_.pop_front()) {
+    durable_ = flushing_.front().ticket;
+    durable_position_ = flushing_.front().position;
+  }
+  flushed_.notify_all();
+}
+
+bool Database::IsDurable(Ticket ticket) const {
+  const std::lock_guard lock(mutex_);
+  return durable_ >= ticket;
+}
+
+void Database::AwaitDurable(Ticket ticket) {
+  std::unique_lock lock(mutex_);
+  flushed_.wait(lock, [&] { return durable_ >= ticket || failure_; });
+  if (durable_ < ticket) throw Error(*failure_);
+}
+
+void Database::Free(Prefix prefix) {
+  ThrowIfStopped();
+  const std::string first = PrefixBytes(prefix);
+  // Past every section, yet short of the next prefix, whose keys may be in a memtable.
+  const std::string last = first + '\xff';
+  const rocksdb::Slice begin(first);
+  const rocksdb::Slice end(last);
+  rocksdb::ColumnFamilyHandle* family = handle(prefix.family);
+  filter_->garbage = prefix.id;
+  Require(rocksdb::DeleteFilesInRange(db_.get(), family, &begin, &end), "free dropped data");
+
+  // What is left is in level 0, or was being compacted.
+  rocksdb::CompactRangeOptions options;
+  options.exclusive_manual_compaction = false;
+  options.allow_write_stall = true;
+  options.bottommost_level_compaction = rocksdb::BottommostLevelCompaction::kForce;
+  Require(db_->CompactRange(options, family, &begin, &end), "free dropped data");
+}
+
+void Database::Stop(const Error& error) {
+  const std::lock_guard lock(mutex_);
+  if (failure_) return;
+  if (!retired_) LogError("the store takes no more changes: {}", error.what());
+  failure_ = error;
+  stopped_ = true;
+  flushed_.notify_all();
+}
+
+void Database::ThrowIfStopped() const {
+  if (!stopped_) return;
+  const std::lock_guard lock(mutex_);
+  throw Error(*failure_);
+}
+
+void Database::Retire() {
+  retired_ = true;
+  Stop({Code::kInterruptedDueToReplStateChange, "the store was replaced by a copy of another"});
+  rocksdb::CancelAllBackgroundWork(db_.get());
+}
+
+}  // namespace underway::store

@@ -1,0 +1,98 @@
+// Private to the store: one generation, which is a RocksDB instance and the files beside it.
+//
+// Invariant: it flushes only when told to, so its caller decides what a crash can leave. Its first
+// failure is final.
+#pragma once
+
+#include <rocksdb/db.h>
+
+#include <array>
+#include <atomic>
+#include <condition_variable>
+#include <deque>
+#include <filesystem>
+#include <memory>
+#include <mutex>
+#include <optional>
+
+#include "base/error.h"
+#include "base/types.h"
+#include "store/files.h"
+#include "store/layout.h"
+#include "store/tuning.h"
+
+namespace underway::store {
+
+inline constexpr const char* kFilesDirectory = "files";
+
+class Database {
+ public:
+  Database(const Tuning& tuning, std::filesystem::path directory, bool create);
+  ~Database();
+
+  rocksdb::DB& db() const { return *db_; }
+  rocksdb::ColumnFamilyHandle* handle(Family family) const {
+    return handles_[static_cast<size_t>(family)];
+  }
+  Files& files() { return *files_; }
+  // Summed over the families.
+  uint64_t Property(const std::string& name) const;
+
+  // Any thread, within a step. A failure stops the database.
+  void Write(rocksdb::WriteBatch& batch);
+  // A step's last write, which must include a record in Family::kMeta.
+  void EndStep(rocksdb::WriteBatch& batch, Position position);
+
+  // Names the state after the last step, for AwaitDurable.
+  using Ticket = rocksdb::SequenceNumber;
+  Ticket ticket() const { return last_.ticket; }
+  // Both only between steps. Neither waits for the disk.
+  void StartFlush();
+  void FlushIfFull();
+
+  bool IsDurable(Ticket ticket) const;
+  void AwaitDurable(Ticket ticket);
+  Position durable_position() const { return durable_position_.load(); }
+  void SetOpenedAt(Position position) { durable_position_ = position; }
+
+  // Gives back the disk space of a prefix that is in no memtable, and that nothing reads or writes.
+  // One call at a time.
+  void Free(Prefix prefix);
+
+  void Stop(const Error& error);
+  void ThrowIfStopped() const;
+  // Stops it, and has its directory removed when the last snapshot closes.
+  void Retire();
+
+ private:
+  class Listener;
+  class GarbageFilter;
+  struct Boundary {
+    Ticket ticket = 0;
+    Position position = 0;
+  };
+
+  void OnFlushed(rocksdb::SequenceNumber newest);
+
+  rocksdb::Env& env_;
+  const std::filesystem::path directory_;
+  const uint64_t flush_bytes_;
+  std::unique_ptr<GarbageFilter> filter_;
+  std::unique_ptr<rocksdb::DB> db_;
+  std::vector<rocksdb::ColumnFamilyHandle*> handles_;
+  std::optional<Files> files_;
+
+  Boundary last_;
+  std::atomic<uint64_t> unflushed_bytes_ = 0;
+  std::atomic<Position> durable_position_ = 0;
+  std::atomic<bool> stopped_ = false;
+  std::atomic<bool> retired_ = false;
+
+  mutable std::mutex mutex_;
+  std::condition_variable flushed_;
+  std::deque<Boundary> flushing_;  // At most one for each memtable.
+  Ticket durable_ = 0;
+  std::optional<Error> failure_;
+};
+
+}  // namespace underway::store

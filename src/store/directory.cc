@@ -1,0 +1,106 @@
+#include "store/directory.h"
+
+#include <rocksdb/env.h>
+
+#include <sstream>
+
+#include "store/files.h"
+#include "store/rocks.h"
+
+namespace underway::store {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr uint64_t kVersion = 1;
+constexpr const char* kMarker = "VERSION";
+constexpr std::string_view kMagic = "underway-store";
+constexpr std::string_view kGeneration = "generation-";
+
+}  // namespace
+
+std::optional<uint64_t> ReadMarker(rocksdb::Env& env, const fs::path& directory) {
+  const std::string path = directory / kMarker;
+  if (env.FileExists(path).IsNotFound()) return std::nullopt;
+  std::string text;
+  Require(rocksdb::ReadFileToString(&env, path, &text), "read " + path);
+
+  std::istringstream words(text);
+  std::string magic;
+  std::string label;
+  uint64_t version = 0;
+  uint64_t generation = 0;
+  if (words >> magic >> version && magic == kMagic && version > kVersion) {
+    Fail(Code::kUnsupportedFormat,
+         "{} has store version {}, and this binary knows up to {}: use a newer release",
+         directory.string(), version, kVersion);
+  }
+  if (!(words >> label >> generation) || magic != kMagic || !text.ends_with('\n')) {
+    Fail(Code::kDataCorruptionDetected, "{} is damaged", path);
+  }
+  return generation;
+}
+
+void WriteMarker(rocksdb::Env& env, const fs::path& directory, uint64_t generation) {
+  const Files files(env, directory);
+  FileWriter writer(files, kMarker);
+  writer.Append(fmt::format("{} {}\ngeneration {}\n", kMagic, kVersion, generation));
+  writer.Finish();
+}
+
+fs::path GenerationPath(const fs::path& directory, uint64_t generation) {
+  return directory / fmt::format("{}{}", kGeneration, generation);
+}
+
+uint64_t PrepareDirectory(rocksdb::Env& env, const fs::path& directory) {
+  const std::optional<uint64_t> generation = ReadMarker(env, directory);
+  MakeDirectory(env, directory);
+  for (const std::string& name : ListDirectory(env, directory)) {
+    if (!name.starts_with(kGeneration)) continue;
+    if (!generation) {
+      Fail(Code::kDataCorruptionDetected, "{} holds data but no {} file", directory.string(),
+           kMarker);
+    }
+    if (*generation != 0 && env.FileExists(GenerationPath(directory, *generation)).IsNotFound()) {
+      Fail(Code::kDataCorruptionDetected, "{} is missing",
+           GenerationPath(directory, *generation).string());
+    }
+    if (directory / name != GenerationPath(directory, *generation)) {
+      RemoveTree(env, directory / name);
+    }
+  }
+  if (!generation) WriteMarker(env, directory, 0);
+  return generation.value_or(0);
+}
+
+std::vector<std::string> ListDirectory(rocksdb::Env& env, const fs::path& directory) {
+  std::vector<std::string> names;
+  Require(env.GetChildren(directory, &names), "list " + directory.string());
+  return names;
+}
+
+void SyncDirectory(rocksdb::Env& env, const fs::path& directory) {
+  std::unique_ptr<rocksdb::Directory> handle;
+  Require(env.NewDirectory(directory, &handle), "open " + directory.string());
+  Require(handle->Fsync(), "sync " + directory.string());
+}
+
+void MakeDirectory(rocksdb::Env& env, const fs::path& directory) {
+  if (env.FileExists(directory).ok()) return;
+  const fs::path parent = fs::absolute(directory).parent_path();
+  MakeDirectory(env, parent);
+  Require(env.CreateDirIfMissing(directory), "create " + directory.string());
+  SyncDirectory(env, parent);
+}
+
+void RemoveTree(rocksdb::Env& env, const fs::path& path) {
+  if (env.FileExists(path).IsNotFound()) return;
+  bool is_directory = false;
+  Require(env.IsDirectory(path, &is_directory), "examine " + path.string());
+  if (is_directory) {
+    for (const std::string& name : ListDirectory(env, path)) RemoveTree(env, path / name);
+  }
+  Require(is_directory ? env.DeleteDir(path) : env.DeleteFile(path), "remove " + path.string());
+}
+
+}  // namespace underway::store

@@ -1,0 +1,37 @@
+// Private to the store: its directory, and the marker that gives its version and names the
+// generation in use.
+//
+// Invariant: the marker is replaced atomically, and only once the generation that it names is
+// durable. Any other generation is litter.
+#pragma once
+
+#include <cstdint>
+#include <filesystem>
+#include <optional>
+#include <string>
+#include <vector>
+
+namespace rocksdb {
+class Env;
+}
+
+namespace underway::store {
+
+// The generation that the marker names, 0 before the first is complete, or none without a marker.
+// Throws if the marker is newer than this binary, or damaged.
+std::optional<uint64_t> ReadMarker(rocksdb::Env& env, const std::filesystem::path& directory);
+void WriteMarker(rocksdb::Env& env, const std::filesystem::path& directory, uint64_t generation);
+
+std::filesystem::path GenerationPath(const std::filesystem::path& directory, uint64_t generation);
+
+// Creates the directory and its marker if need be, removes litter, and returns the generation.
+uint64_t PrepareDirectory(rocksdb::Env& env, const std::filesystem::path& directory);
+
+std::vector<std::string> ListDirectory(rocksdb::Env& env, const std::filesystem::path& directory);
+void SyncDirectory(rocksdb::Env& env, const std::filesystem::path& directory);
+// Durably, with any missing parents.
+void MakeDirectory(rocksdb::Env& env, const std::filesystem::path& directory);
+// Does nothing if `path` is missing.
+void RemoveTree(rocksdb::Env& env, const std::filesystem::path& path);
+
+}  // namespace underway::store

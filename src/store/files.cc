@@ -1,0 +1,101 @@
+#include "store/files.h"
+
+#include <rocksdb/env.h>
+#include <rocksdb/file_system.h>
+
+#include <mutex>
+
+#include "store/directory.h"
+#include "store/rocks.h"
+
+namespace underway::store {
+namespace {
+
+constexpr const char* kUnfinished = ".tmp";
+// Writing back as a file grows keeps its sync from holding up the log's.
+constexpr uint64_t kWritebackBytes = 1 << 20;
+
+}  // namespace
+
+FileWriter::FileWriter(const Files& files, std::string_view name)
+    : files_(files), path_(files.Path(name)) {
+  Require(files.env_.GetFileSystem()->NewWritableFile(path_ + kUnfinished, {}, &file_, nullptr),
+          "create " + path_);
+}
+
+FileWriter::~FileWriter() {
+  if (finished_) return;
+  file_.reset();
+  files_.env_.DeleteFile(path_ + kUnfinished).PermitUncheckedError();
+}
+
+void FileWriter::Append(std::string_view bytes) {
+  Require(file_->Append(bytes, {}, nullptr), "write " + path_);
+  const uint64_t from = size_ - size_ % kWritebackBytes;
+  size_ += bytes.size();
+  const uint64_t to = size_ - size_ % kWritebackBytes;
+  if (to > from) Require(file_->RangeSync(from, to - from, {}, nullptr), "write " + path_);
+}
+
+void FileWriter::Finish() {
+  Require(file_->Sync({}, nullptr), "sync " + path_);
+  Require(file_->Close({}, nullptr), "close " + path_);
+  Require(files_.env_.RenameFile(path_ + kUnfinished, path_), "name " + path_);
+  finished_ = true;
+  SyncDirectory(files_.env_, files_.directory_);
+}
+
+FileReader::FileReader(const Files& files, std::string_view name) : path_(files.Path(name)) {
+  Require(files.env_.GetFileSystem()->NewRandomAccessFile(path_, {}, &file_, nullptr),
+          "open " + path_);
+  Require(files.env_.GetFileSize(path_, &size_), "examine " + path_);
+}
+
+FileReader::~FileReader() = default;
+
+void FileReader::Read(uint64_t offset, size_t size, char* out) const {
+  rocksdb::Slice read;
+  Require(file_->Read(offset, size, {}, &read, out, nullptr), "read " + path_);
+  if (read.size() != size) Fail(Code::kDataCorruptionDetected, "{} is cut short", path_);
+  if (read.data() != out) std::memcpy(out, read.data(), size);
+}
+
+Files::Files(rocksdb::Env& env, std::filesystem::path directory)
+    : env_(env), directory_(std::move(directory)) {
+  MakeDirectory(env_, directory_);
+}
+
+std::vector<std::string> Files::List() const {
+  std::vector<std::string> names = ListDirectory(env_, directory_);
+  std::erase_if(names, [](const std::string& name) { return name.ends_with(kUnfinished); });
+  return names;
+}
+
+bool Files::Exists(std::string_view name) const { return env_.FileExists(Path(name)).ok(); }
+
+std::string Files::ReadAll(std::string_view name) const {
+  const FileReader reader(*this, name);
+  std::string bytes(reader.size(), '\0');
+  reader.Read(0, bytes.size(), bytes.data());
+  return bytes;
+}
+
+void Files::Remove(std::string_view name) {
+  const std::shared_lock lock(removals_);
+  const rocksdb::Status status = env_.DeleteFile(Path(name));
+  if (!status.IsPathNotFound()) Require(status, "remove " + Path(name).string());
+}
+
+void Files::RemoveUnfinished() {
+  for (const std::string& name : ListDirectory(env_, directory_)) {
+    if (name.ends_with(kUnfinished)) Remove(name);
+  }
+}
+
+uint64_t Files::FreeBytes() const {
+  uint64_t bytes = 0;
+  Require(env_.GetFreeSpace(directory_, &bytes), "measure free space");
+  return bytes;
+}
+
+}  // namespace underway::store

@@ -1,0 +1,24 @@
+#include "store/layout.h"
+
+#include <algorithm>
+
+namespace underway::store {
+
+const Target* Copy::Find(Prefix prefix) const {
+  const auto found = std::ranges::find(targets, prefix, &Target::prefix);
+  return found == targets.end() ? nullptr : &*found;
+}
+
+const Target* Copy::FindIndex(catalog::IndexId index) const {
+  const auto found = std::ranges::find_if(targets, [&](const Target& target) {
+    return target.kind == TargetKind::kIndex && target.index == index;
+  });
+  return found == targets.end() ? nullptr : &*found;
+}
+
+const Target* Layout::Find(Prefix prefix) const {
+  const Target* found = live.Find(prefix);
+  return found == nullptr && next ? next->Find(prefix) : found;
+}
+
+}  // namespace underway::store

@@ -1,0 +1,89 @@
+#include "store/reclaimer.h"
+
+#include "base/logging.h"
+#include "base/pool.h"
+#include "store/database.h"
+#include "store/store.h"
+
+namespace underway::store {
+namespace {
+
+// A round costs a barrier, so drops that come together share one.
+constexpr auto kRoundInterval = std::chrono::milliseconds(500);
+constexpr auto kRetryInterval = std::chrono::seconds(10);
+
+}  // namespace
+
+Reclaimer::Reclaimer(Store& store) : store_(store), thread_([this] { Work(); }) {}
+
+void Reclaimer::Stop() {
+  {
+    const std::lock_guard lock(mutex_);
+    stopping_ = true;
+  }
+  wake_.notify_all();
+  store_.Current()->database_->db().DisableManualCompaction();
+  thread_.join();
+}
+
+void Reclaimer::Observe(const Snapshot& published) {
+  const std::lock_guard lock(mutex_);
+  if (database_ != published.database_.get()) garbage_since_.clear();
+  database_ = published.database_.get();
+  std::map<Prefix, uint64_t> since;
+  for (const Prefix prefix : published.garbage()) {
+    const auto known = garbage_since_.find(prefix);
+    since[prefix] =
+        known != garbage_since_.end() ? known->second : published.version_->GetSequenceNumber();
+  }
+  garbage_since_ = std::move(since);
+  wake_.notify_all();
+}
+
+std::vector<Prefix> Reclaimer::Unseen(const Database& database) {
+  uint64_t oldest = 0;
+  CHECK(database.db().GetIntProperty(rocksdb::DB::Properties::kOldestSnapshotSequence, &oldest));
+  const std::lock_guard lock(mutex_);
+  std::vector<Prefix> unseen;
+  for (const auto& [prefix, since] : garbage_since_) {
+    if (database_ == &database && since <= oldest) unseen.push_back(prefix);
+  }
+  return unseen;
+}
+
+bool Reclaimer::FreeGarbage() {
+  const std::lock_guard freeing(freeing_);
+  const std::shared_ptr<Database> database = store_.Current()->database_;
+  const std::vector<Prefix> unseen = Unseen(*database);
+  if (!unseen.empty()) {
+    store_.Barrier();
+    for (const Prefix prefix : unseen) database->Free(prefix);
+    store_.Run([&](Step& step) {
+      if (step.before().database_ != database) return;
+      for (const Prefix prefix : unseen) step.Forget(prefix);
+    });
+  }
+  return store_.Current()->garbage().empty();
+}
+
+void Reclaimer::Work() {
+  NameThread("reclaim");
+  std::unique_lock lock(mutex_);
+  Clock::duration pause = kRoundInterval;
+  while (true) {
+    wake_.wait(lock, [&] { return stopping_ || !garbage_since_.empty(); });
+    if (wake_.wait_for(lock, pause, [&] { return stopping_; })) return;
+    lock.unlock();
+    try {
+      FreeGarbage();
+      pause = kRoundInterval;
+      lock.lock();
+    } catch (const Error& error) {
+      pause = kRetryInterval;
+      lock.lock();
+      if (!stopping_) LogWarning("dropped data is not freed yet: {}", error.what());
+    }
+  }
+}
+
+}  // namespace underway::store

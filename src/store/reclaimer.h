@@ -1,0 +1,46 @@
+// Private to the store: frees garbage, on a thread of its own.
+//
+// Invariant: a prefix is freed only once its leaving the layout is durable and no snapshot from
+// before then is open. It is forgotten only after that, so a crash just repeats the freeing.
+#pragma once
+
+#include <condition_variable>
+#include <cstdint>
+#include <map>
+#include <memory>
+#include <mutex>
+#include <thread>
+#include <vector>
+
+#include "store/snapshot.h"
+
+namespace underway::store {
+
+class Store;
+
+class Reclaimer {
+ public:
+  explicit Reclaimer(Store& store);
+  // Before the store closes.
+  void Stop();
+
+  // For each snapshot whose garbage or database differs from the last one's, in order.
+  void Observe(const Snapshot& published);
+  // See Store::FreeGarbage.
+  bool FreeGarbage();
+
+ private:
+  void Work();
+  std::vector<Prefix> Unseen(const Database& database);
+
+  Store& store_;
+  std::mutex freeing_;  // Held throughout FreeGarbage.
+  std::mutex mutex_;
+  std::condition_variable wake_;
+  const Database* database_ = nullptr;
+  std::map<Prefix, uint64_t> garbage_since_;  // RocksDB's sequence number.
+  bool stopping_ = false;
+  std::thread thread_;
+};
+
+}  // namespace underway::store

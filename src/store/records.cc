@@ -1,0 +1,115 @@
+#include "store/records.h"
+
+#include "base/coding.h"
+#include "base/error.h"
+#include "bson/record.h"
+
+namespace underway::store {
+
+void Fields(Prefix& prefix, auto&& field) {
+  field("family", prefix.family);
+  field("id", prefix.id);
+}
+
+void Fields(Target& target, auto&& field) {
+  field("kind", target.kind);
+  field("index", target.index);
+  field("prefix", target.prefix);
+  field("mode", target.mode);
+  field("side", target.side);
+  field("frozen", target.frozen);
+}
+
+void Fields(Copy& copy, auto&& field) {
+  field("format", copy.format.version);
+  field("clusterBy", copy.format.cluster_by);
+  field("targets", copy.targets);
+}
+
+void Fields(Layout& layout, auto&& field) {
+  field("live", layout.live);
+  field("next", layout.next);
+}
+
+namespace records {
+
+void Fields(Prefixes& prefixes, auto&& field) {
+  field("next", prefixes.next);
+  field("garbage", prefixes.garbage);
+}
+
+namespace {
+
+constexpr int32_t kVersion = 1;
+
+std::string CollectionKey(std::string key, catalog::CollectionId collection) {
+  PutBigEndian64(key, collection);
+  return key;
+}
+
+}  // namespace
+
+void RequireKnown(const catalog::Format& format) {
+  if (format.version > catalog::kNewestFormat) {
+    Fail(Code::kUnsupportedFormat, "storage format {} needs a newer release", format.version);
+  }
+}
+
+std::string LayoutKey(catalog::CollectionId collection) {
+  return CollectionKey("layout/", collection);
+}
+
+std::string TotalsKey(catalog::CollectionId collection) {
+  return CollectionKey("totals/", collection);
+}
+
+std::string EncodePosition(Position position, bool whole) {
+  std::string bytes;
+  PutFixed(bytes, position);
+  PutFixed<uint8_t>(bytes, whole);
+  return bytes;
+}
+
+Position DecodePosition(std::string_view bytes) {
+  Reader reader(bytes);
+  const auto position = reader.Fixed<Position>();
+  if (reader.Fixed<uint8_t>() == 0) {
+    Fail(Code::kDataCorruptionDetected, "the store holds part of a change after position {}",
+         position);
+  }
+  return position;
+}
+
+std::string EncodeTotals(Totals totals) {
+  std::string bytes;
+  PutVarint(bytes, totals.count);
+  PutVarint(bytes, totals.bytes);
+  return bytes;
+}
+
+Totals DecodeTotals(std::string_view bytes) {
+  Reader reader(bytes);
+  return {static_cast<int64_t>(reader.Varint()), static_cast<int64_t>(reader.Varint())};
+}
+
+std::string EncodeLayout(const Layout& layout) {
+  return bson::EncodeRecord(layout, kVersion).Release();
+}
+
+Layout DecodeLayout(std::string_view bytes) {
+  auto layout = bson::DecodeRecord<Layout>(bytes, kVersion, "a collection's layout");
+  RequireKnown(layout.live.format);
+  if (layout.next) RequireKnown(layout.next->format);
+  return layout;
+}
+
+std::string EncodePrefixes(const Prefixes& prefixes) {
+  return bson::EncodeRecord(prefixes, kVersion).Release();
+}
+
+Prefixes DecodePrefixes(std::string_view bytes) {
+  return bson::DecodeRecord<Prefixes>(bytes, kVersion, "the store's list of prefixes");
+}
+
+}  // namespace records
+}  // namespace underway::store

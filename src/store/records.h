@@ -1,0 +1,46 @@
+// Private to the store: its own records, in Family::kMeta. docs/storage-format.md lists them.
+// Readers ignore BSON fields and trailing bytes that they do not know, so records can grow.
+#pragma once
+
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "base/types.h"
+#include "store/layout.h"
+#include "store/snapshot.h"
+
+namespace underway::store::records {
+
+inline constexpr std::string_view kPositionKey = "position";
+inline constexpr std::string_view kCatalogKey = "catalog";
+inline constexpr std::string_view kPrefixesKey = "prefixes";
+inline constexpr std::string_view kJobBase = "job/";
+inline constexpr std::string_view kSessionBase = "s";  // In Family::kSessions.
+std::string LayoutKey(catalog::CollectionId collection);
+std::string TotalsKey(catalog::CollectionId collection);
+
+// `whole` is false between the first write of a step and its last. No flush should ever catch that,
+// so decoding throws if one did.
+std::string EncodePosition(Position position, bool whole);
+Position DecodePosition(std::string_view bytes);
+
+std::string EncodeTotals(Totals totals);
+Totals DecodeTotals(std::string_view bytes);
+
+// Throws Code::kUnsupportedFormat.
+void RequireKnown(const catalog::Format& format);
+
+std::string EncodeLayout(const Layout& layout);
+Layout DecodeLayout(std::string_view bytes);
+
+struct Prefixes {
+  uint32_t next = 1;
+  std::vector<Prefix> garbage;
+
+  bool operator==(const Prefixes&) const = default;
+};
+std::string EncodePrefixes(const Prefixes& prefixes);
+Prefixes DecodePrefixes(std::string_view bytes);
+
+}  // namespace underway::store::records

@@ -1,0 +1,180 @@
+#include "store/snapshot.h"
+
+#include <absl/container/inlined_vector.h>
+
+#include <algorithm>
+
+#include "store/database.h"
+#include "store/rocks.h"
+#include "store/schema.h"
+
+namespace underway::store {
+namespace {
+
+std::string SectionBase(Prefix prefix, Section section) {
+  return PrefixBytes(prefix) + static_cast<char>(section);
+}
+
+Cursor ScanData(const Snapshot& snapshot, Prefix prefix, const KeyRange& range, Direction direction,
+                Access access) {
+  return {snapshot, prefix.family, SectionBase(prefix, Section::kData), range, direction, access};
+}
+
+Prefix IdsPrefix(const Layout& layout) {
+  CHECK(layout.live.format.version == 2);
+  return layout.live.targets[1].prefix;
+}
+
+}  // namespace
+
+const catalog::Collection& CollectionView::definition() const { return *schema_->definition; }
+const Layout& CollectionView::layout() const { return schema_->layout; }
+std::span<const BoundTarget> CollectionView::targets() const { return schema_->targets; }
+std::span<const IndexView> CollectionView::ReadyIndexes() const { return schema_->ready; }
+bool CollectionView::cluster_multikey() const { return schema_->targets.front().multikey != 0; }
+
+bool CollectionView::FindById(std::string_view id_key, Record& record) const {
+  if (format().version == 1) return Fetch(id_key, record);
+  const Prefix ids = IdsPrefix(layout());
+  if (!snapshot_->Read(ids.family, SectionBase(ids, Section::kData), id_key, record,
+                       Access::kCached)) {
+    return false;
+  }
+  const Prefix documents = layout().live.documents().prefix;
+  const std::string base = SectionBase(documents, Section::kData).append(record.bytes());
+  if (!snapshot_->Read(documents.family, base, id_key, record, Access::kCached)) {
+    Fail(Code::kDataCorruptionDetected, "the _id index of {} names a missing document",
+         definition().ns);
+  }
+  return true;
+}
+
+bool CollectionView::Fetch(std::string_view doc_key, Record& record, Access access) const {
+  const Prefix prefix = layout().live.documents().prefix;
+  return snapshot_->Read(prefix.family, SectionBase(prefix, Section::kData), doc_key, record,
+                         access);
+}
+
+Cursor CollectionView::ScanDocuments(const KeyRange& range, Direction direction,
+                                     Access access) const {
+  return ScanData(*snapshot_, layout().live.documents().prefix, range, direction, access);
+}
+
+Cursor CollectionView::ScanIds(const KeyRange& range, Direction direction) const {
+  return ScanData(*snapshot_, IdsPrefix(layout()), range, direction, Access::kCached);
+}
+
+const IndexView* CollectionView::CompleteIndex(catalog::IndexId id) const {
+  const auto found = std::ranges::find(schema_->complete, id,
+                                       [](const IndexView& index) { return index.definition->id; });
+  return found == schema_->complete.end() ? nullptr : &*found;
+}
+
+Cursor CollectionView::ScanIndex(const IndexView& index, const KeyRange& range, Direction direction,
+                                 Access access) const {
+  return ScanData(*snapshot_, index.prefix, range, direction, access);
+}
+
+Cursor CollectionView::ScanUnindexable(const IndexView& index) const {
+  const std::string base = SectionBase(index.prefix, Section::kUnindexable);
+  return {*snapshot_, index.prefix.family, base, {}, Direction::kForward, Access::kCached};
+}
+
+const BoundTarget* CollectionView::FindTarget(Prefix prefix) const {
+  const auto found = std::ranges::find(
+      schema_->targets, prefix, [](const BoundTarget& bound) { return bound.target.prefix; });
+  return found == schema_->targets.end() ? nullptr : &*found;
+}
+
+Snapshot::Snapshot(std::shared_ptr<Database> database, std::shared_ptr<const Schema> schema,
+                   Position position, std::span<const Totals> totals)
+    : database_(std::move(database)),
+      version_(database_->db().GetSnapshot()),
+      schema_(std::move(schema)),
+      position_(position),
+      collections_(totals.size()) {
+  CHECK(totals.size() == schema_->collections.size());
+  for (size_t i = 0; i < totals.size(); ++i) {
+    collections_[i].snapshot_ = this;
+    collections_[i].schema_ = schema_->collections[i].get();
+    collections_[i].totals_ = totals[i];
+  }
+}
+
+Snapshot::~Snapshot() { database_->db().ReleaseSnapshot(version_); }
+
+const catalog::Catalog& Snapshot::catalog() const { return *schema_->catalog; }
+std::span<const Prefix> Snapshot::garbage() const { return schema_->prefixes.garbage; }
+
+const CollectionView* Snapshot::Find(std::string_view ns) const {
+  const auto found = schema_->by_ns.find(ns);
+  return found == schema_->by_ns.end() ? nullptr : &collections_[found->second];
+}
+
+const CollectionView* Snapshot::FindCollection(catalog::CollectionId id) const {
+  const auto found = schema_->by_id.find(id);
+  return found == schema_->by_id.end() ? nullptr : &collections_[found->second];
+}
+
+std::optional<std::string> Snapshot::ReadCopy(Family family, std::string_view base,
+                                              std::string_view key) const {
+  Record record;
+  if (!Read(family, base, key, record, Access::kCached)) return std::nullopt;
+  return std::string(record.bytes());
+}
+
+std::optional<std::string> Snapshot::SessionRecord(std::string_view key) const {
+  return ReadCopy(Family::kSessions, records::kSessionBase, key);
+}
+
+Cursor Snapshot::ScanSessionRecords(const KeyRange& range) const {
+  return {*this, Family::kSessions,   records::kSessionBase,
+          range, Direction::kForward, Access::kCached};
+}
+
+std::optional<std::string> Snapshot::JobRecord(std::string_view key) const {
+  return ReadCopy(Family::kMeta, records::kJobBase, key);
+}
+
+Cursor Snapshot::ScanJobRecords(const KeyRange& range) const {
+  return {*this, Family::kMeta, records::kJobBase, range, Direction::kForward, Access::kCached};
+}
+
+bool Snapshot::Get(Prefix prefix, std::string_view key, Record& record, Access access) const {
+  return Read(prefix.family, PrefixBytes(prefix), key, record, access);
+}
+
+Cursor Snapshot::Scan(Prefix prefix, const KeyRange& range, Access access) const {
+  return {*this, prefix.family, PrefixBytes(prefix), range, Direction::kForward, access};
+}
+
+uint64_t Snapshot::StoredBytes(Prefix prefix, const KeyRange& range) const {
+  const std::string base = PrefixBytes(prefix);
+  const std::string begin = base + range.begin;
+  const std::string end = range.end.empty() ? PrefixEnd(base) : base + range.end;
+  if (begin >= end) return 0;
+  const rocksdb::Range span(begin, end);
+  uint64_t bytes = 0;
+  Require(database_->db().GetApproximateSizes({.include_memtables = true},
+                                              database_->handle(prefix.family), &span, 1, &bytes),
+          "estimate a size");
+  return bytes;
+}
+
+bool Snapshot::Read(Family family, std::string_view base, std::string_view key, Record& record,
+                    Access access) const {
+  // Copied first: `key` may borrow from `record`.
+  absl::InlinedVector<char, 128> full(base.begin(), base.end());
+  full.insert(full.end(), key.begin(), key.end());
+  rocksdb::ReadOptions options;
+  options.snapshot = version_;
+  options.fill_cache = access == Access::kCached;
+  record.slice_->Reset();
+  const rocksdb::Status status = database_->db().Get(
+      options, database_->handle(family), {full.data(), full.size()}, record.slice_.get());
+  if (status.IsNotFound()) return false;
+  Require(status, "read the store");
+  return true;
+}
+
+}  // namespace underway::store

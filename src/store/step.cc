@@ -1,0 +1,218 @@
+// A step's edits of layouts. step_commit.cc writes them.
+#include "store/step.h"
+
+#include <algorithm>
+
+#include "store/batch.h"
+#include "store/step_edits.h"
+
+namespace underway::store {
+namespace {
+
+[[noreturn]] void Gone(std::string_view what) {
+  Fail(Code::kIndexBuildAborted, "the job's {} was dropped", what);
+}
+
+bool IsComplete(const Copy& copy) {
+  return std::ranges::all_of(copy.targets,
+                             [](const Target& target) { return target.mode == Mode::kDirect; });
+}
+
+void RequireIdle(bool idle) {
+  if (!idle) Fail(Code::kConflictingOperationInProgress, "another job has begun on the collection");
+}
+
+}  // namespace
+
+Step::Step(std::shared_ptr<const Snapshot> before)
+    : before_(std::move(before)),
+      position_(before_->position()),
+      batch_(std::make_unique<Batch>(*before_)),
+      edits_(std::make_unique<Edits>()) {}
+
+Step::~Step() = default;
+
+const Layout& Step::layout(catalog::CollectionId collection) const {
+  if (const auto edited = edits_->layouts.find(collection); edited != edits_->layouts.end()) {
+    return edited->second;
+  }
+  const CollectionView* view = before_->FindCollection(collection);
+  if (view == nullptr) Gone("collection");
+  return view->layout();
+}
+
+Layout& Step::Edit(catalog::CollectionId collection) {
+  return edits_->layouts.try_emplace(collection, layout(collection)).first->second;
+}
+
+catalog::CollectionId Step::Owner(Prefix target) const {
+  for (const CollectionView& collection : before_->collections()) {
+    const catalog::CollectionId id = collection.definition().id;
+    if (layout(id).Find(target) != nullptr) return id;
+  }
+  Gone("index or copy");
+}
+
+Target& Step::EditTarget(Prefix target) {
+  return const_cast<Target&>(*Edit(Owner(target)).Find(target));
+}
+
+Prefix Step::NewPrefix(Family family) {
+  uint32_t& next = edits_->Prefixes(*before_->schema_).next;
+  CHECK(next < UINT32_MAX);
+  return {family, next++};
+}
+
+Target Step::NewTarget(TargetKind kind, Family family, Mode mode) {
+  Target target{.kind = kind, .prefix = NewPrefix(family), .mode = mode};
+  if (mode == Mode::kBuffer) target.side = NewPrefix(Family::kSide);
+  return target;
+}
+
+Copy Step::NewCopy(const catalog::Format& format, Mode mode) {
+  records::RequireKnown(format);
+  const bool clustered = format.version == 2;
+  const Family family = clustered ? Family::kClustered : Family::kDocuments;
+  Copy copy{format, {NewTarget(TargetKind::kDocuments, family, mode)}};
+  if (clustered) copy.targets.push_back(NewTarget(TargetKind::kIds, Family::kIds, mode));
+  return copy;
+}
+
+void Step::AddIndex(Copy& copy, catalog::IndexId index, Mode mode) {
+  copy.targets.push_back(NewTarget(TargetKind::kIndex, Family::kIndexes, mode));
+  copy.targets.back().index = index;
+}
+
+Prefix Step::BeginIndex(catalog::CollectionId collection, catalog::IndexId index) {
+  Layout& edited = Edit(collection);
+  if (before_->FindCollection(collection)->definition().FindIndex(index) == nullptr) Gone("index");
+  RequireIdle(!edited.next && edited.live.FindIndex(index) == nullptr);
+  AddIndex(edited.live, index, Mode::kBuffer);
+  return edited.live.targets.back().prefix;
+}
+
+void Step::BeginCopy(catalog::CollectionId collection, const catalog::Format& format) {
+  Layout& edited = Edit(collection);
+  RequireIdle(!edited.next && IsComplete(edited.live));
+  edited.next = NewCopy(format, Mode::kBuffer);
+  for (const Target& target : edited.live.targets) {
+    if (target.kind == TargetKind::kIndex) AddIndex(*edited.next, target.index, Mode::kBuffer);
+  }
+}
+
+void Step::Freeze(Prefix target) {
+  Target& edited = EditTarget(target);
+  CHECK(edited.mode == Mode::kBuffer && !edited.frozen);
+  edited.frozen = std::exchange(edited.side, NewPrefix(Family::kSide));
+}
+
+void Step::BeginDrain(Prefix target) {
+  Target& edited = EditTarget(target);
+  CHECK(edited.mode == Mode::kBuffer);
+  edited.mode = Mode::kDrain;
+  edited.frozen = {};
+}
+
+Step::Drained Step::Drain(Prefix target, std::string_view from, uint64_t max_records,
+                          uint64_t max_bytes) {
+  const Target& draining = *layout(Owner(target)).Find(target);
+  CHECK(draining.mode == Mode::kDrain);
+  // The records stay: apply deletes any that it makes stale, and the buffer is dropped whole.
+  Drained drained;
+  uint64_t bytes = 0;
+  Cursor side = before_->Scan(draining.side, {std::string(from), ""}, Access::kCached);
+  for (; side.Valid() && drained.records < max_records && bytes < max_bytes; side.Next()) {
+    const SideRecord record = SideRecord::Decode(side.value());
+    batch_->Set(target, side.key(), record.put ? std::optional(record.value) : std::nullopt);
+    ++drained.records;
+    bytes += side.key().size() + side.value().size();
+  }
+  if (side.Valid()) drained.next = side.key();
+  return drained;
+}
+
+void Step::Complete(Prefix target) {
+  Target& edited = EditTarget(target);
+  CHECK(edited.mode == Mode::kDrain);
+  edited.mode = Mode::kDirect;
+  edited.side = {};
+}
+
+void Step::Switch(catalog::CollectionId collection) {
+  Layout& edited = Edit(collection);
+  if (!edited.next) Gone("copy");
+  CHECK(IsComplete(*edited.next));
+  edited.live = *std::exchange(edited.next, std::nullopt);
+}
+
+Prefix Step::Restart(Prefix target) {
+  const bool live = layout(Owner(target)).live.Find(target) != nullptr;
+  Target& edited = EditTarget(target);
+  CHECK(!live || edited.kind == TargetKind::kIndex);
+  const catalog::IndexId index = edited.index;
+  edited = NewTarget(edited.kind, target.family, Mode::kBuffer);
+  edited.index = index;
+  return edited.prefix;
+}
+
+void Step::AbandonIndex(Prefix target) {
+  Layout& edited = Edit(Owner(target));
+  CHECK(!edited.next && edited.live.Find(target)->kind == TargetKind::kIndex);
+  std::erase_if(edited.live.targets, [&](const Target& each) { return each.prefix == target; });
+}
+
+void Step::AbandonCopy(catalog::CollectionId collection) { Edit(collection).next.reset(); }
+
+void Step::PutJobRecord(std::string_view key, std::string_view value) {
+  batch_->Set(Family::kMeta, records::kJobBase, key, value);
+}
+
+void Step::DeleteJobRecord(std::string_view key) {
+  batch_->Set(Family::kMeta, records::kJobBase, key, std::nullopt);
+}
+
+void Step::SetCatalog(std::shared_ptr<const catalog::Catalog> catalog) {
+  CHECK(!edits_->catalog && edits_->totals.empty());
+  edits_->catalog = std::move(catalog);
+  for (const auto& [ns, definition] : edits_->catalog->collections) {
+    const CollectionView* before = before_->FindCollection(definition->id);
+    if (before == nullptr || &before->definition() != definition.get()) {
+      FollowDefinition(*definition, before);
+    }
+  }
+}
+
+void Step::FollowDefinition(const catalog::Collection& definition, const CollectionView* before) {
+  if (before == nullptr) {
+    edits_->layouts[definition.id].live = NewCopy(definition.format, Mode::kDirect);
+  }
+  Layout& edited = Edit(definition.id);
+  const auto dropped = [&](const Target& target) {
+    return target.kind == TargetKind::kIndex && definition.FindIndex(target.index) == nullptr;
+  };
+  std::erase_if(edited.live.targets, dropped);
+  if (edited.next) std::erase_if(edited.next->targets, dropped);
+
+  if (edited.next || (before != nullptr && before->count() != 0)) return;
+  for (const catalog::Index& index : definition.indexes) {
+    if (edited.live.FindIndex(index.id) == nullptr) AddIndex(edited.live, index.id, Mode::kDirect);
+  }
+}
+
+void Step::AddTotals(catalog::CollectionId collection, Totals change) {
+  auto* found = std::ranges::find(edits_->totals, collection,
+                                  &std::pair<catalog::CollectionId, Totals>::first);
+  if (found == edits_->totals.end()) {
+    const CollectionView* view = before_->FindCollection(collection);
+    CHECK(view != nullptr && !edits_->catalog);
+    found = &edits_->totals.emplace_back(collection, Totals{view->count(), view->bytes()});
+  }
+  found->second.count += change.count;
+  found->second.bytes += change.bytes;
+}
+
+void Step::Forget(Prefix garbage) {
+  std::erase(edits_->Prefixes(*before_->schema_).garbage, garbage);
+}
+
+}  // namespace underway::store

@@ -1,0 +1,30 @@
+// Private to the store: what a step has changed besides keys and values.
+#pragma once
+
+#include <absl/container/inlined_vector.h>
+
+#include <atomic>
+#include <map>
+#include <mutex>
+
+#include "store/schema.h"
+#include "store/step.h"
+
+namespace underway::store {
+
+struct Step::Edits {
+  records::Prefixes& Prefixes(const Schema& before) {
+    return prefixes ? *prefixes : prefixes.emplace(before.prefixes);
+  }
+
+  std::shared_ptr<const catalog::Catalog> catalog;
+  std::map<catalog::CollectionId, Layout> layouts;
+  std::optional<records::Prefixes> prefixes;
+  absl::InlinedVector<std::pair<catalog::CollectionId, Totals>, 4> totals;  // The new ones.
+
+  std::mutex ahead_mutex;  // Guards the next two while batches are written ahead.
+  MultikeyBits multikey;
+  bool begun_writing = false;
+};
+
+}  // namespace underway::store

@@ -1,0 +1,233 @@
+#include "store/store.h"
+
+#include <rocksdb/utilities/checkpoint.h>
+
+#include <algorithm>
+#include <map>
+#include <mutex>
+
+#include "base/logging.h"
+#include "store/database.h"
+#include "store/directory.h"
+#include "store/reclaimer.h"
+#include "store/rocks.h"
+#include "store/schema.h"
+
+namespace underway::store {
+namespace {
+
+namespace fs = std::filesystem;
+
+Position ReadPosition(const Tuning& tuning, const fs::path& checkpoint) {
+  rocksdb::Options options(tuning.ForDatabase(), tuning.ForFamily(Family::kMeta));
+  rocksdb::DB* opened = nullptr;
+  Require(rocksdb::DB::OpenForReadOnly(options, checkpoint, &opened), "open a checkpoint");
+  const std::unique_ptr<rocksdb::DB> db(opened);
+  std::string stored;
+  const rocksdb::Status status = db->Get({}, records::kPositionKey, &stored);
+  if (status.IsNotFound()) return 0;
+  Require(status, "read a checkpoint");
+  return records::DecodePosition(stored);
+}
+
+void RequireBuffering(const Snapshot& snapshot, Prefix prefix) {
+  for (const CollectionView& collection : snapshot.collections()) {
+    if (const Target* target = collection.layout().Find(prefix)) {
+      CHECK(target->mode == Mode::kBuffer);
+      return;
+    }
+  }
+  Fail(Code::kIndexBuildAborted, "the job's index or copy was dropped");
+}
+
+}  // namespace
+
+struct Store::State {
+  explicit State(const Options& options) : directory(options.directory), tuning(options) {}
+
+  // The caller holds `gate`.
+  void Publish(std::shared_ptr<const Snapshot> next) {
+    const bool news = !current || current->database_ != next->database_ ||
+                      (current->schema_ != next->schema_ &&
+                       !std::ranges::equal(current->garbage(), next->garbage()));
+    {
+      const std::lock_guard lock(current_mutex);
+      current.swap(next);
+    }
+    if (news) reclaimer->Observe(*current);
+  }
+
+  const fs::path directory;
+  const Tuning tuning;
+
+  std::mutex gate;  // Held by a step, and by whatever must fall between two.
+  uint64_t generation = 0;
+  std::atomic<Database::Ticket> prefixes_ticket = 0;  // Of the last step that made a prefix.
+
+  mutable std::mutex current_mutex;  // Changing `current` takes both locks; reading it, either.
+  std::shared_ptr<const Snapshot> current;
+
+  std::optional<Reclaimer> reclaimer;
+};
+
+Store::Store(Options options) : state_(std::make_unique<State>(options)) {
+  State& s = *state_;
+  const uint64_t found = PrepareDirectory(s.tuning.env, s.directory);
+  s.generation = std::max<uint64_t>(found, 1);
+  s.current = LoadSnapshot(std::make_shared<Database>(
+      s.tuning, GenerationPath(s.directory, s.generation), /*create=*/found == 0));
+  if (found == 0) WriteMarker(s.tuning.env, s.directory, s.generation);
+  s.reclaimer.emplace(*this).Observe(*s.current);
+}
+
+Store::~Store() {
+  state_->reclaimer->Stop();
+  try {
+    Barrier();
+  } catch (const Error& error) {
+    LogWarning("the store closes unflushed, and will replay the log: {}", error.what());
+  }
+}
+
+void Store::CheckVersion(const fs::path& directory) {
+  ReadMarker(*rocksdb::Env::Default(), directory);
+}
+
+std::shared_ptr<const Snapshot> Store::Current() const {
+  const std::lock_guard lock(state_->current_mutex);
+  return state_->current;
+}
+
+std::shared_ptr<Database> Store::database() const { return Current()->database_; }
+Files& Store::files() { return database()->files(); }
+Position Store::DurablePosition() const { return database()->durable_position(); }
+bool Store::FreeGarbage() { return state_->reclaimer->FreeGarbage(); }
+
+void Store::Run(const std::function<void(Step&)>& edit) {
+  State& s = *state_;
+  const std::lock_guard gate(s.gate);
+  Database& database = *s.current->database_;
+  database.ThrowIfStopped();
+  Step step(s.current);
+  try {
+    edit(step);
+    std::shared_ptr<const Snapshot> next = step.Commit();
+    if (next->schema_->prefixes.next != s.current->schema_->prefixes.next) {
+      s.prefixes_ticket = database.ticket();
+    }
+    s.Publish(std::move(next));
+  } catch (const std::exception& error) {
+    if (step.begun_writing()) {
+      const auto* known = dynamic_cast<const Error*>(&error);
+      database.Stop(known != nullptr ? *known : Error(Code::kInternalError, error.what()));
+    }
+    throw;
+  }
+  database.FlushIfFull();
+}
+
+void Store::Barrier() {
+  std::unique_lock gate(state_->gate);
+  const std::shared_ptr<Database> flushed = database();
+  flushed->StartFlush();
+  const Database::Ticket ticket = flushed->ticket();
+  gate.unlock();
+  try {
+    flushed->AwaitDurable(ticket);
+  } catch (const Error&) {
+    if (flushed == database()) throw;  // Else Install has put something durable in its place.
+  }
+}
+
+void Store::Ingest(std::span<TableWriter> tables) {
+  // While it is open, a target that is dropped meanwhile is not freed ahead of its ingest.
+  const std::shared_ptr<const Snapshot> snapshot = Current();
+  Database& database = *snapshot->database_;
+  std::map<Family, std::vector<std::string>> paths;
+  for (const TableWriter& table : tables) {
+    RequireBuffering(*snapshot, table.target());
+    if (table.entries() != 0) paths[table.target().family].push_back(table.path());
+  }
+  if (paths.empty()) return;
+  // Else a crash could forget the prefix, keep its files, and hand it out again.
+  if (!database.IsDurable(state_->prefixes_ticket)) Barrier();
+  database.ThrowIfStopped();
+
+  std::vector<rocksdb::IngestExternalFileArg> families;
+  for (auto& [family, files] : paths) {
+    rocksdb::IngestExternalFileArg& ingest = families.emplace_back();
+    ingest.column_family = database.handle(family);
+    ingest.external_files = std::move(files);
+    ingest.options.move_files = true;
+    ingest.options.allow_blocking_flush = false;
+    ingest.options.write_global_seqno = false;
+    // No snapshot reads a target in buffer mode, and files without sequence numbers stay put.
+    ingest.options.snapshot_consistency = false;
+  }
+  Require(database.db().IngestExternalFiles(families), "ingest table files");
+}
+
+Position Store::Checkpoint(const fs::path& directory) {
+  rocksdb::Env& env = state_->tuning.env;
+  const std::shared_ptr<Database> source = database();
+  const std::lock_guard keep_files(source->files().removals_);
+  Barrier();
+  rocksdb::Checkpoint* created = nullptr;
+  Require(rocksdb::Checkpoint::Create(&source->db(), &created), "begin a checkpoint");
+  const std::unique_ptr<rocksdb::Checkpoint> checkpoint(created);
+  // This limit on the size of RocksDB's log keeps it from flushing in the middle of a step.
+  Require(checkpoint->CreateCheckpoint(directory, UINT64_MAX), "create " + directory.string());
+
+  const Files copies(env, directory / kFilesDirectory);
+  for (const std::string& name : source->files().List()) {
+    Require(env.LinkFile(source->files().Path(name), copies.Path(name)), "link " + name);
+  }
+  SyncDirectory(env, directory / kFilesDirectory);
+  WriteMarker(env, directory, 0);
+  return ReadPosition(state_->tuning, directory);
+}
+
+void Store::Install(const fs::path& directory) {
+  State& s = *state_;
+  rocksdb::Env& env = s.tuning.env;
+  if (!ReadMarker(env, directory)) {
+    Fail(Code::kDataCorruptionDetected, "{} is not a whole checkpoint", directory.string());
+  }
+  const std::lock_guard gate(s.gate);
+  const std::shared_ptr<Database> replaced = database();
+  const fs::path path = GenerationPath(s.directory, ++s.generation);
+  Require(env.RenameFile(directory, path), "move " + directory.string());
+  SyncDirectory(env, s.directory);
+  std::shared_ptr<const Snapshot> installed;
+  try {
+    installed = LoadSnapshot(std::make_shared<Database>(s.tuning, path, /*create=*/false));
+  } catch (const Error&) {
+    RemoveTree(env, path);
+    throw;
+  }
+  try {
+    WriteMarker(env, s.directory, s.generation);
+  } catch (const Error& error) {
+    replaced->Stop(error);  // The next start may find either.
+    throw;
+  }
+  s.prefixes_ticket = 0;
+  s.Publish(std::move(installed));
+  replaced->Retire();
+}
+
+Statistics Store::statistics() const {
+  using Properties = rocksdb::DB::Properties;
+  const std::shared_ptr<Database> source = database();
+  return {
+      .cache_bytes = state_->tuning.cache->GetUsage(),
+      .cache_capacity_bytes = state_->tuning.cache->GetCapacity(),
+      .memtable_bytes = source->Property(Properties::kSizeAllMemTables),
+      .table_bytes = source->Property(Properties::kLiveSstFilesSize),
+      .pending_compaction_bytes = source->Property(Properties::kEstimatePendingCompactionBytes),
+      .writes_slowed = source->Property(Properties::kActualDelayedWriteRate) != 0 ||
+                       source->Property(Properties::kIsWriteStopped) != 0,
+  };
+}
+
+}  // namespace underway::store

@@ -1,0 +1,144 @@
+#include "store/tuning.h"
+
+#include <rocksdb/env.h>
+#include <rocksdb/filter_policy.h>
+#include <rocksdb/sst_partitioner.h>
+#include <rocksdb/table.h>
+#include <sys/resource.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <array>
+#include <cstdio>
+#include <fstream>
+
+#include "base/logging.h"
+#include "base/pool.h"
+#include "store/rocks.h"
+#include "store/store.h"
+
+namespace underway::store {
+namespace {
+
+constexpr uint64_t kMiB = 1 << 20;
+// RocksDB must never find a memtable full: it would flush in the middle of a step.
+constexpr uint64_t kNeverFullBytes = uint64_t{32} << 30;
+
+struct FamilyTraits {
+  const char* name;
+  size_t block_bytes;
+  bool point_reads;
+};
+
+constexpr std::array<FamilyTraits, kFamilyCount> kFamilies = {{
+    {"default", 4096, false},
+    {"sessions", 4096, true},
+    {"documents", 8192, true},
+    {"clustered", 16384, true},
+    {"ids", 4096, true},
+    {"indexes", 4096, false},
+    {"side", 16384, false},
+}};
+
+class WarningLogger : public rocksdb::Logger {
+ public:
+  WarningLogger() : Logger(rocksdb::WARN_LEVEL) {}
+
+  void Logv(const char* /*format*/, va_list /*arguments*/) override {}
+  void Logv(rocksdb::InfoLogLevel level, const char* format, va_list arguments) override {
+    if (level < rocksdb::WARN_LEVEL || level == rocksdb::HEADER_LEVEL) return;
+    char line[1024];
+    std::vsnprintf(line, sizeof line, format, arguments);
+    LogWarning("RocksDB: {}", line);
+  }
+};
+
+uint64_t MemoryBytes() {
+  const auto machine = static_cast<uint64_t>(sysconf(_SC_PHYS_PAGES) * sysconf(_SC_PAGESIZE));
+  uint64_t container = 0;
+  std::ifstream("/sys/fs/cgroup/memory.max") >> container;
+  return container == 0 ? machine : std::min(machine, container);
+}
+
+// Five members fit on one machine, and the kernel caches compressed blocks in what they leave.
+uint64_t CacheBytes(const Options& options) {
+  return options.cache_bytes != 0 ? options.cache_bytes : MemoryBytes() / 12;
+}
+
+// The other half is for connections.
+int TableFileLimit() {
+  rlimit limit{};
+  getrlimit(RLIMIT_NOFILE, &limit);
+  return static_cast<int>(std::clamp<rlim_t>(limit.rlim_cur / 2, 64, 1 << 18));
+}
+
+}  // namespace
+
+const char* FamilyName(Family family) { return kFamilies[static_cast<size_t>(family)].name; }
+
+Tuning::Tuning(const Options& options)
+    : env(options.env != nullptr ? *options.env : *rocksdb::Env::Default()),
+      threads(options.threads != 0 ? options.threads : std::clamp(AvailableCores() / 2, 2, 8)),
+      cache(rocksdb::NewLRUCache(CacheBytes(options))),
+      flush_bytes(std::clamp(CacheBytes(options) / 4, 4 * kMiB, 256 * kMiB)) {}
+
+rocksdb::DBOptions Tuning::ForDatabase() const {
+  rocksdb::DBOptions options;
+  options.env = &env;
+  options.info_log = std::make_shared<WarningLogger>();
+  options.atomic_flush = true;
+  // Each of these would flush at a time of RocksDB's choosing.
+  options.avoid_flush_during_shutdown = true;
+  options.max_bgerror_resume_count = 0;
+  // Safe, since snapshots are taken only while nothing writes.
+  options.unordered_write = true;
+  options.max_background_flushes = 2;
+  options.max_background_compactions = threads;
+  options.max_open_files = TableFileLimit();
+  options.max_manifest_file_size = 64 * kMiB;
+  options.bytes_per_sync = kMiB;
+  options.compaction_readahead_size = kMiB;
+  options.avoid_unnecessary_blocking_io = true;
+  options.allow_fallocate = false;
+  options.stats_dump_period_sec = 0;
+  options.stats_persist_period_sec = 0;
+  return options;
+}
+
+rocksdb::ColumnFamilyOptions Tuning::ForFamily(Family family) const {
+  const FamilyTraits& traits = kFamilies[static_cast<size_t>(family)];
+
+  // Partitioned indexes and filters live in the cache, so memory does not grow with the data.
+  rocksdb::BlockBasedTableOptions table;
+  table.block_cache = cache;
+  table.block_size = traits.block_bytes;
+  table.checksum = rocksdb::kXXH3;
+  table.index_type = rocksdb::BlockBasedTableOptions::kTwoLevelIndexSearch;
+  table.cache_index_and_filter_blocks = true;
+
+  rocksdb::ColumnFamilyOptions options;
+  if (traits.point_reads) {
+    table.filter_policy.reset(rocksdb::NewBloomFilterPolicy(10));
+    table.partition_filters = true;
+    options.memtable_whole_key_filtering = true;
+    options.memtable_prefix_bloom_size_ratio =
+        static_cast<double>(flush_bytes) / 256 / static_cast<double>(kNeverFullBytes);
+  }
+  options.table_factory.reset(rocksdb::NewBlockBasedTableFactory(table));
+  options.write_buffer_size = kNeverFullBytes;
+  options.arena_block_size = kMiB;
+  options.max_write_buffer_number = 4;
+  options.compression = rocksdb::kLZ4Compression;
+  options.level_compaction_dynamic_level_bytes = true;
+  options.max_bytes_for_level_base = 512 * kMiB;
+  options.level0_slowdown_writes_trigger = 40;
+  options.level0_stop_writes_trigger = 80;
+  options.ttl = 0;
+  if (HasPrefixes(family)) {
+    // No file below level 0 spans a prefix: ingests reach the last level, and freeing unlinks.
+    options.sst_partitioner_factory = rocksdb::NewSstPartitionerFixedPrefixFactory(kPrefixBytes);
+  }
+  return options;
+}
+
+}  // namespace underway::store

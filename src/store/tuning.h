@@ -1,0 +1,31 @@
+// Private to the store: how RocksDB is set up. Nothing here changes what is stored.
+#pragma once
+
+#include <rocksdb/cache.h>
+#include <rocksdb/options.h>
+
+#include <cstdint>
+#include <memory>
+
+#include "store/layout.h"
+
+namespace underway::store {
+
+struct Options;
+
+// Shared by a store's generations.
+struct Tuning {
+  explicit Tuning(const Options& options);
+
+  rocksdb::DBOptions ForDatabase() const;
+  rocksdb::ColumnFamilyOptions ForFamily(Family family) const;
+
+  rocksdb::Env& env;
+  int threads;
+  std::shared_ptr<rocksdb::Cache> cache;
+  uint64_t flush_bytes;  // Written to all memtables together before they are flushed.
+};
+
+const char* FamilyName(Family family);
+
+}  // namespace underway::store

@@ -1,0 +1,119 @@
+#include "unit/store/fixture.h"
+
+namespace underway::store {
+namespace {
+
+using testing::ElementsAre;
+using testing::IsEmpty;
+
+std::vector<int> Ids(Cursor& cursor) {
+  std::vector<int> ids;
+  for (; cursor.Valid(); cursor.Next()) ids.push_back(cursor.document()["_id"].AsInt32());
+  return ids;
+}
+
+class CursorTest : public StoreTest, public testing::WithParamInterface<bool> {
+ protected:
+  CursorTest() {
+    for (const char* ns : {"db.before", kNs.c_str(), "db.after"}) {
+      db_->Change(catalog::CreateCollection{ns});
+      db_->Put(ns, R"({"_id": 0})");
+    }
+    Fill(1, 5);
+    if (GetParam()) store().Barrier();
+  }
+};
+
+INSTANTIATE_TEST_SUITE_P(Flushed, CursorTest, testing::Bool());
+
+TEST_P(CursorTest, StaysWithinItsRangeInBothDirections) {
+  const CollectionView& c = collection();
+  Cursor forward = c.ScanDocuments();
+  EXPECT_THAT(Ids(forward), ElementsAre(0, 1, 2, 3, 4, 5));
+  forward.Reset({IntKey(2), IntKey(4)});
+  EXPECT_THAT(Ids(forward), ElementsAre(2, 3));
+  forward.Reset({IntKey(4), IntKey(2)});
+  EXPECT_THAT(Ids(forward), IsEmpty());
+  forward.Reset({IntKey(3), ""});
+  EXPECT_THAT(Ids(forward), ElementsAre(3, 4, 5));
+
+  Cursor backward = c.ScanDocuments({IntKey(2), IntKey(4)}, Direction::kBackward);
+  EXPECT_THAT(Ids(backward), ElementsAre(3, 2));
+  backward.Reset({});
+  EXPECT_THAT(Ids(backward), ElementsAre(5, 4, 3, 2, 1, 0));
+}
+
+TEST_P(CursorTest, SeeksWithinItsRange) {
+  const CollectionView& c = collection();
+  const KeyRange range{IntKey(1), IntKey(5)};
+  Cursor forward = c.ScanDocuments(range);
+  Cursor backward = c.ScanDocuments(range, Direction::kBackward);
+  const auto after_seek = [](Cursor& cursor, int key) {
+    cursor.Seek(IntKey(key));
+    return Ids(cursor);
+  };
+  EXPECT_THAT(after_seek(forward, 3), ElementsAre(3, 4));
+  EXPECT_THAT(after_seek(forward, -7), ElementsAre(1, 2, 3, 4));
+  EXPECT_THAT(after_seek(forward, 5), IsEmpty());
+  EXPECT_THAT(after_seek(backward, 3), ElementsAre(2, 1));
+  EXPECT_THAT(after_seek(backward, 99), ElementsAre(4, 3, 2, 1));
+  EXPECT_THAT(after_seek(backward, 1), IsEmpty());
+}
+
+TEST_P(CursorTest, ResumesAfterParkingOnItsOwnSnapshot) {
+  const CollectionView& c = collection();
+  Cursor forward = c.ScanDocuments({IntKey(2), ""});
+  Cursor backward = c.ScanDocuments({"", IntKey(4)}, Direction::kBackward);
+  for (Cursor* cursor : {&forward, &backward, &forward}) cursor->Park();
+  db_->Delete(kNs, "2");
+  db_->Delete(kNs, "3");
+  Fill(6, 2);
+  store().Barrier();
+  forward.Next();
+  backward.Next();
+  EXPECT_THAT(Ids(forward), ElementsAre(3, 4, 5));
+  EXPECT_THAT(Ids(backward), ElementsAre(2, 1, 0));
+}
+
+TEST_F(StoreTest, Format2ClustersMissingAndArrayValues) {
+  Create({2, "owner.firm"});
+  db_->Put(kNs, R"({"_id": 1, "owner": {"firm": 7}})");
+  db_->Put(kNs, R"({"_id": 2, "owner": 3})");
+  db_->Put(kNs, R"({"_id": 3, "owner": {"firm": 7.0}})");
+  db_->Put(kNs, R"({"_id": 4, "owner": {"firm": null}})");
+  EXPECT_FALSE(collection().cluster_multikey());
+  db_->Put(kNs, R"({"_id": 5, "owner": [{"firm": 7}]})");
+  db_->Put(kNs, R"({"_id": 6, "owner": {"firm": [7]}})");
+  Reopen();
+
+  const CollectionView& c = collection();
+  EXPECT_TRUE(c.cluster_multikey());
+  const auto under = [&](std::string_view cluster) {
+    Cursor cursor = c.ScanDocuments(KeyRange::Within(cluster));
+    return Ids(cursor);
+  };
+  EXPECT_THAT(under(IntKey(7)), ElementsAre(1, 3));
+  EXPECT_THAT(under(bson::Key(bson::Value::Null())), ElementsAre(2, 4));
+  EXPECT_THAT(under(ArrayClusterKey()), ElementsAre(5, 6));
+  EXPECT_THAT(db_->Errors(kNs), IsEmpty());
+}
+
+TEST_F(StoreTest, SplitPointsGivePiecesOfLikeSize) {
+  Create();
+  EXPECT_THAT(collection().SplitPoints({}, 8), IsEmpty());
+  Fill(0, 4000, 1000);
+  Fill(1'000'000'000, 4000, 1000);
+  store().Barrier();
+
+  const CollectionView& c = collection();
+  std::vector<std::string> points = c.SplitPoints({}, 8);
+  EXPECT_THAT(points.size(), testing::AllOf(testing::Ge(6), testing::Le(10)));
+  points.insert(points.begin(), "");
+  for (size_t i = 1; i < points.size(); ++i) {
+    Cursor piece = c.ScanDocuments({points[i - 1], points[i]});
+    EXPECT_THAT(Ids(piece).size(), testing::AllOf(testing::Gt(600), testing::Lt(1400)));
+  }
+}
+
+}  // namespace
+}  // namespace underway::store
