@@ -11,5 +11,8 @@ class App;
 namespace underway::cli {
 
 void AddServe(CLI::App& app);
+void AddDev(CLI::App& app);
+void AddBench(CLI::App& app);
+void AddDemo(CLI::App& app);
 
 }  // namespace underway::cli

@@ -6,11 +6,25 @@
 #include <exception>
 
 #include "cli/commands.h"
+#include "cli/terminal.h"
+#include "client/uri.h"
 
 namespace {
 
 constexpr int kExitFailure = 1;
 constexpr int kExitUsage = 2;
+
+// Returns them last first, as the parser wants, and blots any URI's password out of the original,
+// which process listings show.
+std::vector<std::string> TakeArguments(int argc, char** argv) {
+  std::vector<std::string> arguments;
+  for (int i = argc - 1; i > 0; --i) {
+    arguments.emplace_back(argv[i]);
+    const std::string_view password = underway::client::PasswordIn(argv[i]);
+    if (!password.empty()) std::fill_n(argv[i] + (password.data() - argv[i]), password.size(), 'x');
+  }
+  return arguments;
+}
 
 }  // namespace
 
@@ -23,17 +37,17 @@ int main(int argc, char** argv) {
   app.require_subcommand(1);
   app.option_defaults()->always_capture_default();
   app.footer("Exit codes: 0 done, 1 failed, 2 wrong command line.");
-  AddServe(app);
+  for (const auto add : {AddServe, AddDev, AddBench, AddDemo}) add(app);
 
   try {
-    app.parse(argc, argv);
+    app.parse(TakeArguments(argc, argv));
     return 0;
   } catch (const CLI::RuntimeError& failure) {
     return failure.get_exit_code();
   } catch (const CLI::ParseError& error) {
     return app.exit(error) == 0 ? 0 : kExitUsage;
   } catch (const std::exception& error) {
-    fmt::print(stderr, "underway: {}\n", error.what());
+    fmt::print(stderr, "underway: {}\n", Printable(error.what()));
     return kExitFailure;
   }
 }

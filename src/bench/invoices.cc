@@ -1,0 +1,151 @@
+#include "bench/invoices.h"
+
+#include <fmt/format.h>
+
+#include <array>
+
+#include "bson/fields.h"
+
+namespace underway::bench {
+namespace {
+
+// Each has its own random stream. A revision's is its number.
+enum Purpose : uint64_t { kFirm = 1 << 16, kTotal, kBody, kWords, kSeal };
+
+constexpr int64_t kFirstIssuedMillis = 1'704'067'200'000;  // 2024-01-01.
+constexpr int64_t kDayMillis = 86'400'000;
+constexpr size_t kVocabulary = 4096;
+constexpr size_t kMaxLineBytes = 140;
+constexpr size_t kEmptyNoteBytes = 12;  // With the byte that ends the document.
+constexpr std::array kStatuses = {"draft", "sent", "overdue", "disputed", "paid"};
+constexpr std::array kCurrencies = {"EUR", "USD", "GBP", "CHF", "SEK", "PLN"};
+constexpr std::array kTags = {"retail", "export", "recurring", "priority", "credit", "paper"};
+
+template <class List>
+const auto& OneOf(Random& random, const List& list) {
+  return list[random.Below(list.size())];
+}
+
+std::string Letters(Random& random, size_t length, std::string_view alphabet) {
+  std::string text(length, ' ');
+  for (char& letter : text) letter = OneOf(random, alphabet);
+  return text;
+}
+
+std::string Reference(Random& random) {
+  return Letters(random, 12, "0123456789ABCDEFGHJKMNPQRSTVWXYZ");
+}
+
+}  // namespace
+
+Invoices::Invoices(const Dataset& dataset) : dataset_(dataset), firms_(dataset.firms) {
+  CHECK(dataset.document_bytes >= Dataset::kMinDocumentBytes);
+  Random random = Stream(0, kWords);
+  while (words_.size() < kVocabulary) {
+    words_.push_back(Letters(random, 3 + random.Below(6), "aaabcdeeeefghiiklmnnooprrssttuvw"));
+  }
+}
+
+Firm Invoices::FirmOf(InvoiceId id) const {
+  Random random = Stream(id, kFirm);
+  return firms_.Pick(random);
+}
+
+std::string Invoices::Number(InvoiceId id) { return fmt::format_int(id + 10'000'000'000).str(); }
+
+bson::Date Invoices::Issued(InvoiceId id) { return {kFirstIssuedMillis + int64_t{id} * 1000}; }
+
+int64_t Invoices::Total(InvoiceId id) const { return 1000 + Stream(id, kTotal).Below(5'000'000); }
+
+Standing Invoices::StandingOf(Version version) const {
+  Random random = Stream(version.id, version.revision);
+  return {OneOf(random, kStatuses),
+          {Issued(version.id).millis + static_cast<int64_t>(random.Below(90)) * kDayMillis +
+           version.revision},
+          static_cast<int64_t>(random.Below(Total(version.id)))};
+}
+
+std::string Invoices::Words(Random& random, size_t length) const {
+  std::string text;
+  text.reserve(length + 10);
+  while (text.size() < length) text.append(OneOf(random, words_)).push_back(' ');
+  text.resize(length);
+  return text;
+}
+
+// Ends with the checksum's field, for the caller to fill in.
+void Invoices::AddHead(bson::Builder& builder, Version version) const {
+  const Standing standing = StandingOf(version);
+  builder.Add("_id", int64_t{version.id})
+      .Add("rev", int32_t{version.revision})
+      .Add("firm", FirmOf(version.id))
+      .Add("number", Number(version.id))
+      .Add("issued", Issued(version.id))
+      .Add("status", standing.status)
+      .Add("due", standing.due)
+      .Add("total", Total(version.id))
+      .Add("paid", standing.paid)
+      .Add("check", int64_t{0});
+}
+
+// Fills the builder up to about `end` bytes. The lines' amounts add up to the total.
+void Invoices::AddBody(bson::Builder& builder, InvoiceId id, size_t end) const {
+  Random random = Stream(id, kBody);
+  const std::array digest = {random.Next(), random.Next(), random.Next(), random.Next()};
+  builder.Add("pdfHash", bson::Binary{{reinterpret_cast<const char*>(&digest), sizeof digest}});
+  builder.Add("currency", OneOf(random, kCurrencies)).Open("customer");
+  builder.Add("id", static_cast<int32_t>(random.Below(100'000)));
+  builder.Add("name", Words(random, 10 + random.Below(14)));
+  builder.Add("address", Words(random, 20 + random.Below(20)));
+  if (random.Below(3) > 0) builder.Add("vat", Reference(random));
+  builder.Close().OpenArray("tags");
+  for (uint64_t tags = random.Below(4); tags > 0; --tags) builder.Push(OneOf(random, kTags));
+  builder.Close().OpenArray("lines");
+  auto unbilled = static_cast<uint64_t>(Total(id));
+  for (bool last = false; !last;) {
+    last = builder.size() + 2 * kMaxLineBytes > end;
+    const uint64_t amount = last ? unbilled : random.Below(unbilled / 2);
+    unbilled -= amount;
+    builder.PushOpen().Add("sku", Reference(random));
+    builder.Add("text", Words(random, 20 + random.Below(40)));
+    builder.Add("qty", static_cast<int32_t>(1 + random.Below(50))).Add("amount", amount).Close();
+  }
+  builder.Close();
+  const size_t used = builder.size() + kEmptyNoteBytes;
+  builder.Add("note", Words(random, end - std::min(end, used)));
+}
+
+uint64_t Invoices::Seal(InvoiceId id, std::string_view body) const {
+  return Checksum(body, Stream(id, kSeal).Next());
+}
+
+void Invoices::Append(std::string& out, Version version) const {
+  bson::Builder builder(std::move(out));
+  AddHead(builder, version);
+  const size_t body = builder.size();
+  constexpr size_t kUsualHeadBytes = 150;  // The body must not depend on the revision's head.
+  AddBody(builder, version.id, body + dataset_.document_bytes - kUsualHeadBytes);
+  out = builder.FinishBytes();
+  StoreAt(&out[body - sizeof(uint64_t)], Seal(version.id, std::string_view(out).substr(body)));
+}
+
+std::optional<Version> Invoices::Recognize(bson::View document, std::string& scratch) const {
+  const int64_t id = bson::ExactInteger(document["_id"]).value_or(0);
+  const int64_t revision = bson::ExactInteger(document["rev"]).value_or(kAbsent);
+  if (id <= 0 || id > UINT32_MAX || revision <= kAbsent || revision >= kDeleted) return {};
+  const Version version{static_cast<InvoiceId>(id), static_cast<Revision>(revision)};
+
+  scratch.clear();
+  bson::Builder builder(std::move(scratch));
+  AddHead(builder, version);
+  const size_t body = builder.size();
+  scratch = builder.FinishBytes();
+  const std::string_view bytes = document.bytes();
+  if (bytes.size() <= body) return {};
+  StoreAt(scratch.data(), static_cast<uint32_t>(bytes.size()));
+  StoreAt(&scratch[body - sizeof(uint64_t)], Seal(version.id, bytes.substr(body)));
+  if (bytes.substr(0, body) != std::string_view(scratch).substr(0, body)) return {};
+  return version;
+}
+
+}  // namespace underway::bench

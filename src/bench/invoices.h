@@ -1,0 +1,64 @@
+// The benchmark's data. An invoice is a pure function of the dataset, its id and its revision.
+//
+// Its head holds the fields that queries and updates use. Its body never changes, and the head
+// holds a keyed checksum of it, so checking an answer costs far less than making one.
+#pragma once
+
+#include <optional>
+#include <string>
+
+#include "bench/firms.h"
+#include "bench/ledger.h"
+#include "bson/builder.h"
+
+namespace underway::bench {
+
+struct Dataset {
+  static constexpr int kMinDocumentBytes = 550;
+
+  uint64_t seed = 1;
+  InvoiceId documents = 1'000'000;  // Loaded with ids from 1, before any traffic.
+  int document_bytes = 1000;
+  int firms = 9000;
+};
+
+// The fields that an update changes.
+struct Standing {
+  std::string_view status;
+  bson::Date due;
+  int64_t paid;
+};
+
+// Immutable.
+class Invoices {
+ public:
+  explicit Invoices(const Dataset& dataset);
+
+  Firm FirmOf(InvoiceId id) const;
+  static std::string Number(InvoiceId id);
+  static bson::Date Issued(InvoiceId id);
+  int64_t Total(InvoiceId id) const;
+  Standing StandingOf(Version version) const;
+
+  // Appends the whole document.
+  void Append(std::string& out, Version version) const;
+  // Which invoice this is, if every byte of it is right. `scratch` saves an allocation.
+  std::optional<Version> Recognize(bson::View document, std::string& scratch) const;
+
+  const Dataset& dataset() const { return dataset_; }
+
+ private:
+  Random Stream(InvoiceId id, uint64_t purpose) const {
+    return {dataset_.seed, (purpose << 32) | id};
+  }
+  void AddHead(bson::Builder& builder, Version version) const;
+  void AddBody(bson::Builder& builder, InvoiceId id, size_t end) const;
+  std::string Words(Random& random, size_t length) const;
+  uint64_t Seal(InvoiceId id, std::string_view body) const;
+
+  Dataset dataset_;
+  Firms firms_;
+  std::vector<std::string> words_;
+};
+
+}  // namespace underway::bench

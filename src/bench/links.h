@@ -1,0 +1,66 @@
+// One traffic thread's connections to every member, under one epoll set. Not thread-safe.
+//
+// Nothing here blocks but Wait: connections are opened on other threads, so a member that hangs
+// delays no request to another.
+#pragma once
+
+#include <sys/epoll.h>
+
+#include <future>
+#include <list>
+#include <span>
+
+#include "bench/random.h"
+#include "client/topology.h"
+
+namespace underway::bench {
+
+struct Flight;
+
+struct Link {
+  std::unique_ptr<client::Connection> connection;
+  size_t server;
+  Flight* flight = nullptr;  // The request that awaits its answer here.
+};
+
+class Links {
+ public:
+  Links(const client::Topology& topology, size_t per_member);
+  ~Links();
+
+  // Follows the topology, and opens what is missing. Call it often. With `wait`, it also waits for
+  // the new connections, and throws if they fail.
+  void Refresh(bool wait = false);
+  std::vector<Link*> Busy();
+  // Whether its member is gone, or has been replaced as leader.
+  bool IsHopeless(const Link& link, bool needs_leader) const;
+
+  // An idle link, or null. Like a driver, it takes the less busy of two random members.
+  Link* Take(bool needs_leader, Random& random);
+  void Release(Link& link);
+  void Close(Link& link);
+
+  // The links with something to read, each in `data.ptr`.
+  std::span<const epoll_event> Wait(Clock::duration timeout);
+
+ private:
+  using Batch = std::vector<std::unique_ptr<client::Connection>>;
+  struct Pool {
+    std::list<Link> links;
+    std::vector<Link*> idle;
+    std::future<Batch> opening;
+  };
+
+  void Fill(size_t server, bool wait);
+  void Adopt(size_t server, Batch batch);
+
+  const client::Topology& topology_;
+  const size_t per_member_;
+  const int epoll_fd_;
+  client::Picture picture_;
+  std::vector<std::unique_ptr<Pool>> pools_;  // By server index.
+  std::vector<Pool*> candidates_;
+  std::array<epoll_event, 64> events_;
+};
+
+}  // namespace underway::bench

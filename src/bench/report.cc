@@ -1,0 +1,168 @@
+#include "bench/report.h"
+
+#include <fmt/format.h>
+
+#include <cmath>
+
+#include "bson/fields.h"
+
+namespace underway::bench {
+namespace {
+
+using namespace std::chrono_literals;
+using client::NumberIn;
+
+constexpr std::array kDirectionNames = {"read", "write"};
+constexpr auto kWorstWindow = 10s;
+
+double Millis(uint64_t micros) { return static_cast<double>(micros) / 1000; }
+
+void AddWindow(bson::Builder& out, const Window& window) {
+  const double seconds = window.length.count();
+  const auto rate = [&](uint64_t count) {
+    return seconds == 0 ? 0 : std::round(static_cast<double>(count) / seconds);
+  };
+  out.Add("seconds", Rounded(seconds));
+  out.Add("perSecond", rate(window.answered[kRead] + window.answered[kWrite]));
+  for (const Direction direction : kDirections) {
+    const Histogram& latency = window.latency[direction];
+    out.Open(kDirectionNames[direction]).Add("perSecond", rate(window.answered[direction]));
+    out.Add("p50Ms", Millis(latency.Percentile(0.5)))
+        .Add("p99Ms", Millis(latency.Percentile(0.99)));
+    out.Add("maxMs", Millis(latency.max())).Close();
+  }
+  out.Add("longestWritePauseMs", Rounded(window.longest_write_pause / 1ms));
+  out.Add("longestApplyLagMs", Rounded(window.longest_apply_lag / 1ms));
+}
+
+void AddPeriod(bson::Builder& out, std::string_view name, const Timeline& timeline, Deadline from,
+               Deadline to) {
+  AddWindow(out.Open(name), timeline.Between(from, to));
+  out.Open("worstTenSecondsP99Ms");
+  for (const Direction direction : kDirections) {
+    out.Add(kDirectionNames[direction],
+            Millis(timeline.WorstP99(direction, from, to, kWorstWindow)));
+  }
+  out.Close().Close();
+}
+
+void AddJob(bson::Builder& out, const Timeline& timeline, const JobTimes& job) {
+  out.PushOpen().Add("name", job.name);
+  out.Add("startSecond", Rounded(Seconds(job.began - timeline.start()).count()));
+  out.Add("liveSeconds", Rounded(Seconds(job.live - job.began).count()));
+  out.Add("everywhereSeconds", Rounded(Seconds(job.everywhere - job.began).count()));
+  out.Add("peakBacklog", job.peak_backlog);
+  AddPeriod(out, "during", timeline, job.began, job.everywhere);
+  out.Close();
+}
+
+void AddAudit(bson::Builder& out, const MemberAudit& audit) {
+  out.PushOpen().Add("member", audit.address).Add("ok", audit.problem.empty());
+  out.Add("documents", audit.documents).Add("firms", audit.firms).OpenArray("validIndexes");
+  for (const std::string& index : audit.indexes) out.Push(index);
+  out.Close().Close();
+}
+
+std::string PeriodText(std::string_view name, bson::View period) {
+  std::string text = fmt::format("{:<8}{:>7.1f}{:>9.0f}", name, NumberIn(period, "seconds"),
+                                 NumberIn(period, "perSecond"));
+  for (const char* direction : kDirectionNames) {
+    const bson::View latency = period[direction].AsView();
+    text += fmt::format(" |{:>7.2f}{:>8.2f}{:>8.2f}{:>8.1f}", NumberIn(latency, "p50Ms"),
+                        NumberIn(latency, "p99Ms"),
+                        NumberIn(period["worstTenSecondsP99Ms"].AsView(), direction),
+                        NumberIn(latency, "maxMs"));
+  }
+  return text + fmt::format(" |{:>7.1f}{:>7.0f}\n", NumberIn(period, "longestWritePauseMs"),
+                            NumberIn(period, "longestApplyLagMs"));
+}
+
+std::string TrafficText(bson::View report) {
+  constexpr std::string_view kLatencies = " |    p50     p99  p99/10s    max";
+  std::string text =
+      fmt::format("{:24} | {:30} | {:30} | longest, ms\n", "", "reads, ms", "writes, ms");
+  text +=
+      fmt::format("{:>15}{:>9}{}{} |  pause    lag\n", "seconds", "ops/s", kLatencies, kLatencies);
+  text += PeriodText("before", report["before"].AsView());
+  std::string summary;
+  for (const bson::Element& element : report["jobs"].AsView()) {
+    const bson::View job = element.value.AsView();
+    const std::string_view name = job["name"].AsString();
+    text += PeriodText(name.starts_with("index") ? "build" : "migrate", job["during"].AsView());
+    summary += fmt::format("The {} was live after {:.2f} s, and on every member after {:.2f} s.\n",
+                           name, NumberIn(job, "liveSeconds"), NumberIn(job, "everywhereSeconds"));
+  }
+  return text + "\n" + summary;
+}
+
+std::string AuditText(bson::View audit) {
+  if (!audit["ok"].AsBool()) return fmt::format("{}: FAILED\n", audit["member"].AsString());
+  std::vector<std::string_view> indexes;
+  for (const auto& index : audit["validIndexes"].AsView())
+    indexes.push_back(index.value.AsString());
+  return fmt::format("{}: {} invoices, the totals of {} firms match{}{}\n",
+                     audit["member"].AsString(), audit["documents"].AsInt64(),
+                     audit["firms"].AsInt64(),
+                     indexes.empty() ? "" : "; valid indexes: ", fmt::join(indexes, ", "));
+}
+
+}  // namespace
+
+double Rounded(double value) { return std::round(value * 1000) / 1000; }
+
+bson::Document Report(const Options& options, const World& world, const Traffic& traffic,
+                      const Results& results) {
+  const Timeline& timeline = traffic.timeline();
+  const Tally& tally = world.tally;
+  std::vector<std::string> problems = tally.Examples();
+  for (const MemberAudit& audit : results.audits) {
+    if (!audit.problem.empty()) problems.push_back(audit.address + ": " + audit.problem);
+  }
+  const Window whole = timeline.Between(timeline.start(), Clock::now());
+
+  bson::Builder out;
+  out.Add("version", 1).Add("ok", problems.empty()).Add("underway", world.peer.underway);
+  out.Add("documents", int64_t{options.dataset.documents});
+  out.Add("documentBytes", options.dataset.document_bytes);
+  if (results.load) out.Add("loadSeconds", Rounded(results.load->count()));
+  out.Add("offeredPerSecond", std::round(options.traffic.rate * world.firms.share()));
+  out.Add("startedAtMs", results.started_millis);
+  out.Add("generatorCores", Rounded(results.generator_cores));
+  out.Add("checked", whole.answered[kRead] + whole.answered[kWrite]);
+  out.Add("wrong", tally.wrong.load()).Add("failed", tally.failed.load());
+  out.Add("retried", tally.retried.load()).Add("unsent", traffic.unsent());
+  out.OpenArray("problems");
+  for (const std::string& problem : problems) out.Push(problem);
+  AddPeriod(out.Close(), "before", timeline, results.warm, results.before_end);
+  out.OpenArray("jobs");
+  for (const JobTimes& job : results.jobs) AddJob(out, timeline, job);
+  out.Close().OpenArray("audit");
+  for (const MemberAudit& audit : results.audits) AddAudit(out, audit);
+  out.Close().OpenArray("series");
+  for (Deadline second = timeline.start(); second < results.ended; second += 1s) {
+    AddWindow(out.PushOpen(), timeline.Between(second, std::min(second + 1s, results.ended)));
+    out.Close();
+  }
+  return out.Close().Finish();
+}
+
+std::string ReportText(bson::View report) {
+  std::string text = "\n" + TrafficText(report);
+  if (!report["loadSeconds"].missing()) {
+    text += fmt::format("Loading took {:.1f} s. ", NumberIn(report, "loadSeconds"));
+  }
+  text += fmt::format("The generator used {:.1f} cores.\n", NumberIn(report, "generatorCores"));
+  text += fmt::format("{} answers checked: {} wrong, {} requests failed, {} attempts retried.\n",
+                      report["checked"].AsInt64(), report["wrong"].AsInt64(),
+                      report["failed"].AsInt64(), report["retried"].AsInt64());
+  if (const int64_t unsent = report["unsent"].AsInt64(); unsent > 0) {
+    text += fmt::format("The set fell behind: {} operations were due but never sent.\n", unsent);
+  }
+  for (const auto& audit : report["audit"].AsView()) text += AuditText(audit.value.AsView());
+  for (const auto& problem : report["problems"].AsView()) {
+    text += fmt::format("PROBLEM: {}\n", problem.value.AsString());
+  }
+  return text;
+}
+
+}  // namespace underway::bench

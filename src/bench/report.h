@@ -1,0 +1,42 @@
+// A benchmark's results as one document, which is printed as JSON or as text.
+// docs/benchmarks.md lists its fields.
+#pragma once
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "bench/audit.h"
+#include "bench/run.h"
+
+namespace underway::bench {
+
+struct JobTimes {
+  std::string name;
+  Deadline began;
+  Deadline live;        // The index is usable, or a majority has migrated.
+  Deadline everywhere;  // On every reachable member.
+  int64_t peak_backlog = 0;
+};
+
+struct Results {
+  std::optional<Seconds> load;
+  int64_t started_millis = 0;
+  Deadline warm;
+  Deadline before_end;
+  Deadline ended;
+  double generator_cores = 0;
+  std::vector<JobTimes> jobs;
+  std::vector<MemberAudit> audits;
+};
+
+// Its `ok` is true if no answer was wrong, no request failed and every audit passed.
+bson::Document Report(const Options& options, const World& world, const Traffic& traffic,
+                      const Results& results);
+
+std::string ReportText(bson::View report);
+
+// To a thousandth, which prints briefly.
+double Rounded(double value);
+
+}  // namespace underway::bench

@@ -1,0 +1,168 @@
+#include "bench/run.h"
+
+#include <sys/resource.h>
+
+#include <future>
+
+#include "bench/report.h"
+#include "bson/fields.h"
+#include "bson/json.h"
+
+namespace underway::bench {
+namespace {
+
+using client::Client;
+
+bson::Document IndexOf(JobKind kind) {
+  return bson::FromJson(
+      kind == JobKind::kUnique
+          ? R"({"name": "unique_due", "key": {"firm": 1, "status": 1, "due": 1, "number": 1},
+                "unique": true})"
+          : R"({"name": "due", "key": {"firm": 1, "status": 1, "due": 1}})");
+}
+
+void AllowManyConnections() {
+  rlimit files{};
+  CHECK(getrlimit(RLIMIT_NOFILE, &files) == 0);
+  files.rlim_cur = files.rlim_max;
+  setrlimit(RLIMIT_NOFILE, &files);
+}
+
+Seconds CpuTime() { return Seconds(static_cast<double>(std::clock()) / CLOCKS_PER_SEC); }
+
+// Waits until the next tick after `length`, so that no tick belongs to two periods.
+Deadline Pass(const Timeline& timeline, Deadline from, Seconds length) {
+  using Ticks = std::chrono::duration<int64_t, std::deci>;
+  static_assert(Ticks(1) == Timeline::kTick);
+  const auto elapsed = from - timeline.start() + std::chrono::round<Clock::duration>(length);
+  const Deadline end = timeline.start() + std::chrono::ceil<Ticks>(elapsed);
+  std::this_thread::sleep_until(end);
+  return end;
+}
+
+// Runs one job, and times it.
+class JobRunner {
+ public:
+  JobRunner(Client& client, const World& world, const Options& options, const Hooks& hooks)
+      : client_(client), world_(world), options_(options), hooks_(hooks) {}
+
+  JobTimes Run(JobKind kind) && {
+    times_.began = Clock::now();
+    kind == JobKind::kMigration ? Migrate() : Build(IndexOf(kind));
+    return times_;
+  }
+
+ private:
+  void Build(bson::View index) {
+    times_.name = "index " + bson::ToJson(index["key"]);
+    hooks_.say("Building " + times_.name + Limit());
+    std::optional<int64_t> id;
+    if (world_.peer.underway) {
+      id = client::StartBuild(client_, world_.ns, index, options_.docs_per_second);
+    }
+    // Timed by the calls that any application would make, whatever the server.
+    auto timer = std::async(std::launch::async, [&] {
+      Client client(client_.topology());
+      CreateIndex(client, world_.ns, index);
+      times_.live = Clock::now();
+      AwaitIndexEverywhere(client, world_, index);
+      times_.everywhere = Clock::now();
+    });
+    if (id) client::AwaitJob(client_, *id, [&](const auto& members) { Observe(*id, members); });
+    timer.get();
+  }
+
+  void Migrate() {
+    const auto stats = client::Command("collStats", world_.ns.collection).Finish();
+    const bson::Document reply = client_.Run(world_.ns.database, stats);
+    const int to = bson::ToInteger(bson::Field(reply, "storageFormat")) == 1 ? 2 : 1;
+    times_.name = fmt::format("migration to format {}", to);
+    hooks_.say("Starting the " + times_.name + Limit());
+    const auto id = client::StartMigration(client_, world_.ns, to, to == 2 ? "firm" : "",
+                                           options_.docs_per_second);
+    if (!id) Fail(Code::kOperationFailed, "the {} did not start", times_.name);
+    times_.live = kNoDeadline;
+    client::AwaitJob(client_, *id, [&](const client::SetJobs& members) {
+      times_.everywhere = Clock::now();
+      if (2 * client::CountDone(members, *id) > members.size()) {
+        times_.live = std::min(times_.live, times_.everywhere);
+      }
+      Observe(*id, members);
+    });
+  }
+
+  void Observe(int64_t id, const client::SetJobs& members) {
+    for (const client::MemberJobs& member : members) {
+      const auto backlog = static_cast<int64_t>(client::NumberIn(member.Find(id), "backlog"));
+      times_.peak_backlog = std::max(times_.peak_backlog, backlog);
+    }
+    hooks_.job(id, members);
+  }
+
+  std::string Limit() const {
+    if (options_.docs_per_second == 0) return "";
+    return fmt::format(", limited to {} documents a second", options_.docs_per_second);
+  }
+
+  Client& client_;
+  const World& world_;
+  const Options& options_;
+  const Hooks& hooks_;
+  JobTimes times_;
+};
+
+void RequireSupport(const Options& options, bool underway) {
+  if (underway) return;
+  if (options.docs_per_second > 0 || std::ranges::count(options.jobs, JobKind::kMigration) > 0) {
+    Fail(Code::kCommandNotSupported, "only Underway can migrate, or limit a job's rate");
+  }
+}
+
+}  // namespace
+
+std::optional<Seconds> SetUp(Client& client, World& world, const LoadOptions& options,
+                             const Hooks& hooks) {
+  world.peer = {.replicated = client.IsReplicated(), .underway = client.IsUnderway()};
+  const Dataset& dataset = world.invoices.dataset();
+  hooks.say(fmt::format("Preparing {} invoices of {} bytes in {}", dataset.documents,
+                        dataset.document_bytes, world.ns.Full()));
+  const Deadline began = Clock::now();
+  if (!Prepare(client, world, options, hooks.loading)) return std::nullopt;
+  return Clock::now() - began;
+}
+
+bson::Document Run(Client& client, const Options& options, const Hooks& hooks) {
+  AllowManyConnections();
+  RequireSupport(options, client.IsUnderway());
+  World world(options.ns, options.dataset, options.part);
+  Results results{.load = SetUp(client, world, options.load, hooks)};
+  const bool first = options.part.index == 0;
+  for (const JobKind kind : {JobKind::kIndex, JobKind::kUnique}) {
+    if (first) DropIndexIfPresent(client, world.ns, IndexOf(kind));
+  }
+  std::this_thread::sleep_until(std::chrono::sys_seconds(std::chrono::seconds(options.start_at)));
+
+  hooks.say(options.traffic.rate == 0
+                ? fmt::format("Starting traffic, flat out on {} sessions", options.traffic.sessions)
+                : fmt::format("Starting traffic at {} operations a second", options.traffic.rate));
+  Traffic traffic(client, world, options.traffic);
+  const Timeline& timeline = traffic.timeline();
+  results.started_millis = WallMillis();
+  const Seconds cpu_before = CpuTime();
+  results.warm = Pass(timeline, timeline.start(), options.warm_up);
+  results.ended = results.before_end = Pass(timeline, results.warm, options.before);
+  for (const JobKind kind : first ? options.jobs : std::vector<JobKind>()) {
+    results.jobs.push_back(JobRunner(client, world, options, hooks).Run(kind));
+    results.ended = Pass(timeline, Clock::now(), options.after);
+  }
+  results.generator_cores = (CpuTime() - cpu_before) / (Clock::now() - timeline.start());
+  traffic.Stop();
+
+  if (options.audit) {
+    hooks.say("Comparing each firm's totals with the generator's, and validating, on every member");
+    results.audits = Audit(client, world, first);
+  }
+  return Report(options, world, traffic, results);
+}
+
+}  // namespace underway::bench

@@ -1,0 +1,71 @@
+#include "bench/timeline.h"
+
+#include <algorithm>
+
+namespace underway::bench {
+
+void Window::Merge(const Window& other) {
+  for (const Direction direction : kDirections) {
+    latency[direction].Merge(other.latency[direction]);
+    answered[direction] += other.answered[direction];
+  }
+  longest_write_pause = std::max(longest_write_pause, other.longest_write_pause);
+  longest_apply_lag = std::max(longest_apply_lag, other.longest_apply_lag);
+}
+
+size_t Timeline::TickOf(Deadline time) const { return (std::max(time, start_) - start_) / kTick; }
+
+Window& Timeline::At(size_t tick) {
+  if (tick >= ticks_.size()) ticks_.resize(tick + 1);
+  return ticks_[tick];
+}
+
+void Timeline::Add(std::span<const Sample> samples) {
+  const std::lock_guard lock(mutex_);
+  for (const Sample& sample : samples) {
+    const auto micros = (sample.ended - sample.scheduled) / std::chrono::microseconds(1);
+    At(TickOf(sample.scheduled)).latency[sample.direction].Add(std::max<int64_t>(micros, 0));
+    if (sample.answered) ++At(TickOf(sample.ended)).answered[sample.direction];
+  }
+}
+
+void Timeline::AddWritePause(Deadline from, Deadline to) {
+  const std::lock_guard lock(mutex_);
+  for (size_t tick = TickOf(from); tick <= TickOf(to); ++tick) {
+    Seconds& longest = At(tick).longest_write_pause;
+    longest = std::max<Seconds>(longest, to - from);
+  }
+}
+
+void Timeline::AddApplyLag(Deadline when, Seconds lag) {
+  const std::lock_guard lock(mutex_);
+  Seconds& longest = At(TickOf(when)).longest_apply_lag;
+  longest = std::max(longest, lag);
+}
+
+Window Timeline::Between(Deadline from, Deadline to) const {
+  Window window;
+  if (to <= from) return window;
+  const size_t first = TickOf(from);
+  const size_t end = TickOf(to - Clock::duration(1)) + 1;
+  window.length = (end - first) * kTick;
+  const std::lock_guard lock(mutex_);
+  for (size_t tick = first; tick < std::min(end, ticks_.size()); ++tick) window.Merge(ticks_[tick]);
+  return window;
+}
+
+uint64_t Timeline::WorstP99(Direction direction, Deadline from, Deadline to,
+                            Clock::duration length) const {
+  const auto p99 = [&](Deadline begin) {
+    return Between(std::max(begin, from), std::min(begin + length, to))
+        .latency[direction]
+        .Percentile(0.99);
+  };
+  uint64_t worst = p99(to - length);
+  for (Deadline begin = from; begin + length < to; begin += 5 * kTick) {
+    worst = std::max(worst, p99(begin));
+  }
+  return worst;
+}
+
+}  // namespace underway::bench

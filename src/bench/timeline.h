@@ -1,0 +1,67 @@
+// What the traffic experienced, in ticks of 100 ms. Thread-safe.
+//
+// A latency belongs to the tick for which its operation was scheduled, so a stall is charged to
+// the time that caused it. Throughput counts an operation when it ends.
+#pragma once
+
+#include <array>
+#include <deque>
+#include <mutex>
+#include <optional>
+#include <span>
+
+#include "base/types.h"
+#include "bench/histogram.h"
+
+namespace underway::bench {
+
+using Seconds = std::chrono::duration<double>;
+
+enum Direction : uint8_t { kRead, kWrite };
+inline constexpr std::array kDirections = {kRead, kWrite};
+
+struct Sample {
+  Direction direction;
+  bool answered;  // If not, it was given up at `ended`, and its latency is a lower bound.
+  Deadline scheduled;
+  Deadline ended;
+};
+
+struct Window {
+  void Merge(const Window& other);
+
+  Seconds length{};
+  std::array<Histogram, 2> latency;  // By Direction.
+  std::array<uint64_t, 2> answered{};
+  Seconds longest_write_pause{};  // Of those that overlap the window.
+  Seconds longest_apply_lag{};
+};
+
+class Timeline {
+ public:
+  static constexpr std::chrono::milliseconds kTick{100};
+
+  explicit Timeline(Deadline start) : start_(start) {}
+
+  void Add(std::span<const Sample> samples);
+  // No write was acknowledged between the two times.
+  void AddWritePause(Deadline from, Deadline to);
+  void AddApplyLag(Deadline when, Seconds lag);
+
+  // The whole ticks that overlap [from, to).
+  Window Between(Deadline from, Deadline to) const;
+  // The highest p99, in microseconds, of any window of this length. If [from, to) is shorter, its.
+  uint64_t WorstP99(Direction direction, Deadline from, Deadline to, Clock::duration length) const;
+
+  Deadline start() const { return start_; }
+
+ private:
+  size_t TickOf(Deadline time) const;
+  Window& At(size_t tick);
+
+  const Deadline start_;
+  mutable std::mutex mutex_;
+  std::deque<Window> ticks_;
+};
+
+}  // namespace underway::bench

@@ -1,0 +1,265 @@
+#include "bench/traffic.h"
+
+#include <sys/prctl.h>
+
+#include <algorithm>
+#include <deque>
+
+#include "bench/links.h"
+
+namespace underway::bench {
+
+using namespace std::chrono_literals;
+
+struct Flight {
+  Session session;
+  Deadline scheduled;
+  Deadline begun;
+  std::string last_error;
+};
+
+namespace {
+
+constexpr auto kChoreInterval = 10ms;  // Also the pause before a retry.
+constexpr auto kShortestPause = 1ms;   // Shorter gaps between writes are not recorded.
+
+// Raises `value`, and returns what it held.
+template <class T>
+T RaiseTo(std::atomic<T>& value, T to) {
+  T seen = value.load(std::memory_order_relaxed);
+  while (seen < to && !value.compare_exchange_weak(seen, to, std::memory_order_relaxed)) {
+  }
+  return seen;
+}
+
+// The open-loop schedule of one direction on one thread.
+struct Lane {
+  Deadline Due(Deadline start) const {
+    if (rate == 0) return kNoDeadline;
+    return start + std::chrono::duration_cast<Clock::duration>(Seconds(turn / rate));
+  }
+
+  double rate = 0;
+  double turn = 0;  // Starts as a fraction, which staggers the threads.
+  size_t in_flight = 0;
+};
+
+}  // namespace
+
+class Traffic::Worker {
+ public:
+  Worker(Traffic& traffic, World& world, const TrafficOptions& options,
+         const client::ClusterClock& clock, int index)
+      : traffic_(traffic),
+        tally_(world.tally),
+        workload_(world, options.mix, clock, index),
+        flights_(std::max(2, options.sessions / options.threads)),
+        links_(*traffic.topology_, flights_.size()),
+        open_loop_(options.rate > 0),
+        patience_(traffic.topology_->uri().selection_timeout) {
+    for (Flight& flight : flights_) idle_.push_back(&flight);
+    const double rate = options.rate * world.firms.share() / options.threads;
+    const double offset = static_cast<double>(index) / options.threads;
+    lanes_[kRead] = {rate * (1 - options.mix.write_share), offset};
+    lanes_[kWrite] = {rate * options.mix.write_share, offset};
+  }
+
+  void Connect() { links_.Refresh(true); }
+
+  void Run() {
+    prctl(PR_SET_TIMERSLACK, 1000);  // By default a timer may ring 50 µs late.
+    while (!traffic_.stopping_) Turn(BeginDue());
+    const Deadline stopped = Clock::now();
+    for (const Direction direction : kDirections) RecordUnsent(direction, stopped);
+    while (idle_.size() < flights_.size()) Turn(kNoDeadline);
+    traffic_.timeline_->Add(samples_);
+  }
+
+ private:
+  Deadline Due(Direction direction) const {
+    return lanes_[direction].Due(traffic_.timeline_->start());
+  }
+  bool NeedsLeader(const Flight& flight) const {
+    return flight.session.direction() == kWrite || workload_.ReadsOnLeader();
+  }
+
+  // Returns when the next operation that has a free session is due.
+  Deadline BeginDue() {
+    if (!open_loop_) {
+      while (!idle_.empty()) Begin(workload_.PickDirection(), Clock::now());
+      return kNoDeadline;
+    }
+    const Deadline now = Clock::now();
+    Deadline next = kNoDeadline;
+    for (const Direction direction : kDirections) {
+      Lane& lane = lanes_[direction];
+      const auto has_room = [&] { return lane.in_flight < flights_.size() / 2; };
+      for (; has_room() && Due(direction) <= now; ++lane.turn) Begin(direction, Due(direction));
+      if (has_room()) next = std::min(next, Due(direction));
+    }
+    return next;
+  }
+
+  void Turn(Deadline until) {
+    for (const epoll_event& event : links_.Wait(std::min(until, next_chores_) - Clock::now())) {
+      Receive(*static_cast<Link*>(event.data.ptr));
+    }
+    if (Clock::now() >= next_chores_) DoChores();
+  }
+
+  void Begin(Direction direction, Deadline scheduled) {
+    Flight& flight = *idle_.back();
+    idle_.pop_back();
+    ++lanes_[direction].in_flight;
+    flight.scheduled = scheduled;
+    flight.begun = Clock::now();
+    flight.last_error = "no member";
+    workload_.Begin(flight.session, direction);
+    Send(flight);
+  }
+
+  void Send(Flight& flight) {
+    Link* link = links_.Take(NeedsLeader(flight), workload_.random());
+    if (link == nullptr) return waiting_.push_back(&flight);
+    link->flight = &flight;
+    try {
+      link->connection->Send(workload_.Encode(flight.session), flight.begun + patience_);
+    } catch (const Error& error) {
+      Break(*link, error.what());
+    }
+  }
+
+  void Receive(Link& link) {
+    std::optional<bson::View> reply;
+    try {
+      reply = link.connection->TryReceive();
+    } catch (const Error& error) {
+      return Break(link, error.what());
+    }
+    if (!reply) return;
+    if (link.flight == nullptr) return links_.Close(link);
+    const Deadline now = Clock::now();
+    Flight& flight = *link.flight;
+    links_.Release(link);
+    try {
+      workload_.Finish(flight.session, *reply);
+    } catch (const Error& error) {
+      return client::MayRetry(error) ? Retry(flight, error.what()) : GiveUp(flight, error.what());
+    }
+    if (flight.session.direction() == kWrite) {
+      traffic_.OnWriteAcknowledged(now, flight.session.operation_time);
+    }
+    End(flight, true, now);
+  }
+
+  void Break(Link& link, const std::string& why) {
+    if (link.flight != nullptr) Retry(*link.flight, why);
+    links_.Close(link);
+  }
+
+  void Retry(Flight& flight, const std::string& why) {
+    ++tally_.retried;
+    flight.last_error = why;
+    waiting_.push_back(&flight);
+  }
+
+  void GiveUp(Flight& flight, const std::string& why) {
+    workload_.GiveUp(flight.session, why);
+    End(flight, false, Clock::now());
+  }
+
+  void End(Flight& flight, bool answered, Deadline now) {
+    samples_.push_back({flight.session.direction(), answered, flight.scheduled, now});
+    --lanes_[flight.session.direction()].in_flight;
+    idle_.push_back(&flight);
+  }
+
+  void DoChores() {
+    const Deadline now = Clock::now();
+    next_chores_ = now + kChoreInterval;
+    FlushSamples();
+    links_.Refresh();
+    const auto overdue = [&](const Flight& flight) { return now - flight.begun > patience_; };
+    for (Link* link : links_.Busy()) {
+      if (overdue(*link->flight) || links_.IsHopeless(*link, NeedsLeader(*link->flight))) {
+        Break(*link, "no answer");
+      }
+    }
+    for (Flight* flight : std::exchange(waiting_, {})) {
+      overdue(*flight) ? GiveUp(*flight, flight->last_error) : Send(*flight);
+    }
+  }
+
+  void FlushSamples() {
+    traffic_.timeline_->Add(samples_);
+    samples_.clear();
+  }
+
+  // Leaving them out would hide the worst latencies of a set that fell behind.
+  void RecordUnsent(Direction direction, Deadline stopped) {
+    constexpr size_t kSamplesAtOnce = 4096;
+    for (; Due(direction) < stopped - kChoreInterval; ++lanes_[direction].turn) {
+      samples_.push_back({direction, false, Due(direction), stopped});
+      ++traffic_.unsent_;
+      if (samples_.size() >= kSamplesAtOnce) FlushSamples();
+    }
+  }
+
+  Traffic& traffic_;
+  Tally& tally_;
+  Workload workload_;
+  std::vector<Flight> flights_;
+  Links links_;
+  const bool open_loop_;
+  const Clock::duration patience_;
+  std::array<Lane, 2> lanes_;
+  std::vector<Flight*> idle_;
+  std::vector<Flight*> waiting_;  // For a link, or to be retried.
+  std::vector<Sample> samples_;
+  Deadline next_chores_;
+};
+
+Traffic::Traffic(client::Client& client, World& world, const TrafficOptions& options)
+    : topology_(client.topology()) {
+  for (int i = 0; i < options.threads; ++i) {
+    workers_.push_back(std::make_unique<Worker>(*this, world, options, client.clock(), i));
+  }
+  client::InParallel(topology_, workers_.size(), [&](size_t i, auto&) { workers_[i]->Connect(); });
+  timeline_ = std::make_unique<Timeline>(Clock::now());
+  last_write_ = options.mix.write_share > 0 ? timeline_->start() : kNoDeadline;
+  for (const auto& worker : workers_) threads_.emplace_back(&Worker::Run, worker.get());
+  threads_.emplace_back(&Traffic::ProbeApplyLag, this);
+}
+
+Traffic::~Traffic() { Stop(); }
+
+void Traffic::Stop() {
+  if (stopping_.exchange(true)) return;
+  const Deadline stopped = Clock::now();
+  for (std::thread& thread : threads_) thread.join();
+  if (last_write_.load() < stopped) timeline_->AddWritePause(last_write_, stopped);
+}
+
+void Traffic::OnWriteAcknowledged(Deadline now, uint64_t operation_time) {
+  RaiseTo(acknowledged_time_, operation_time);
+  const Deadline previous = RaiseTo(last_write_, now);
+  if (now - previous >= kShortestPause) timeline_->AddWritePause(previous, now);
+}
+
+// A member's lag is the age of the oldest acknowledged write that its `hello` shows it to lack.
+void Traffic::ProbeApplyLag() {
+  using Mark = std::pair<uint64_t, Deadline>;  // This cluster time was acknowledged by then.
+  std::deque<Mark> marks;
+  for (; !stopping_; std::this_thread::sleep_for(kChoreInterval)) {
+    const uint64_t acknowledged = acknowledged_time_;
+    marks.emplace_back(acknowledged, Clock::now());
+    for (const client::Server& server : topology_->Current().servers) {
+      if (!server.serves() || server.applied_time == 0) continue;
+      const auto lacked = std::ranges::upper_bound(marks, server.applied_time, {}, &Mark::first);
+      if (lacked != marks.end())
+        timeline_->AddApplyLag(server.asked, server.asked - lacked->second);
+    }
+  }
+}
+
+}  // namespace underway::bench

@@ -1,0 +1,55 @@
+// Sends a workload to a set, from a few threads that each drive many connections.
+//
+// Open loop: operations are due at fixed times whatever the set does, and latency counts from the
+// time due. Closed loop: each session sends its next operation when the last is answered.
+// A retryable failure is retried, with the same transaction number, and the time counts.
+#pragma once
+
+#include <atomic>
+#include <memory>
+#include <thread>
+#include <vector>
+
+#include "bench/workload.h"
+
+namespace underway::bench {
+
+struct TrafficOptions {
+  Mix mix;
+  double rate = 0;  // Operations a second, from all parts together. Zero means closed loop.
+  int threads = 2;
+  // Operations in flight at most. In an open loop, reads and writes get half each, so that a stall
+  // of one does not hold up the other.
+  int sessions = 256;
+};
+
+class Traffic {
+ public:
+  // Connects to every member that serves, and begins.
+  Traffic(client::Client& client, World& world, const TrafficOptions& options);
+  ~Traffic();
+
+  // Begins no more operations, and returns once those in flight have ended.
+  void Stop();
+
+  const Timeline& timeline() const { return *timeline_; }
+  // After Stop: the operations that were due but never sent, because the set had fallen behind.
+  uint64_t unsent() const { return unsent_; }
+
+ private:
+  class Worker;
+
+  void OnWriteAcknowledged(Deadline now, uint64_t operation_time);
+  void ProbeApplyLag();
+
+  const std::shared_ptr<const client::Topology> topology_;
+  std::unique_ptr<Timeline> timeline_;
+  std::atomic<bool> stopping_ = false;
+  std::atomic<Deadline> last_write_;
+  std::atomic<uint64_t> acknowledged_time_ = 0;
+  std::atomic<uint64_t> unsent_ = 0;
+  std::vector<std::unique_ptr<Worker>> workers_;
+  std::vector<std::thread> threads_;
+};
+
+}  // namespace underway::bench

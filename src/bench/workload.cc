@@ -1,0 +1,208 @@
+#include "bench/workload.h"
+
+#include "bson/fields.h"
+#include "bson/json.h"
+#include "wire/message.h"
+
+namespace underway::bench {
+namespace {
+
+constexpr int32_t kLatestLimit = 10;
+constexpr double kByIdShare = 0.8;
+// A picked invoice may be busy, or its firm have none.
+constexpr int kMaxPicks = 8;
+
+std::string Excerpt(bson::View document) { return bson::ToJson(document).substr(0, 400); }
+
+Objection CheckWrite(const Session& session, bson::View reply) {
+  const bool updated = session.kind != Kind::kUpdate || bson::ExactInteger(reply["nModified"]) == 1;
+  if (updated && bson::ExactInteger(reply["n"]) == 1) return std::nullopt;
+  return fmt::format("a write to invoice {} got {}", session.target.version.id, Excerpt(reply));
+}
+
+}  // namespace
+
+void Tally::Note(std::atomic<uint64_t>& counter, const std::string& example) {
+  if (counter++ >= kMaxExamples) return;
+  const std::lock_guard lock(mutex_);
+  examples_.push_back(example);
+}
+
+std::vector<std::string> Tally::Examples() const {
+  const std::lock_guard lock(mutex_);
+  return examples_;
+}
+
+World::World(client::Namespace name, const Dataset& dataset, Part part)
+    : ns(std::move(name)),
+      invoices(dataset),
+      firms(dataset.firms, part),
+      ledger(dataset.firms),
+      last_id_(dataset.documents) {}
+
+void World::AddExisting(Version version) {
+  const Firm firm = invoices.FirmOf(version.id);
+  if (!firms.Has(firm)) return;
+  ledger.AddExisting(firm, version);
+  last_id_ = std::max(last_id_, version.id);
+}
+
+Handle World::BeginInsert() {
+  const std::lock_guard lock(mutex_);
+  for (;;) {
+    CHECK(++last_id_ != 0);
+    const Firm firm = invoices.FirmOf(last_id_);
+    if (firms.Has(firm)) return ledger.BeginInsert(firm, last_id_);
+  }
+}
+
+void World::AddDoubt(const Handle& write) {
+  const std::lock_guard lock(mutex_);
+  doubts_.push_back(write);
+}
+
+std::vector<Handle> World::Doubts() const {
+  const std::lock_guard lock(mutex_);
+  return doubts_;
+}
+
+Workload::Workload(World& world, const Mix& mix, client::ClusterClock clock, uint64_t stream)
+    : world_(world),
+      mix_(mix),
+      clock_(std::move(clock)),
+      random_(~world.invoices.dataset().seed, stream) {}
+
+void Workload::Begin(Session& session, Direction direction) {
+  const double dice = random_.Fraction();
+  if (direction == kRead) {
+    session.kind = dice < kByIdShare ? Kind::kFindOne : Kind::kFindLatest;
+  } else {
+    ++session.transactions;
+    const bool deletes = mix_.balanced && dice >= 0.75;
+    session.kind = dice < 0.5 ? Kind::kUpdate : deletes ? Kind::kDelete : Kind::kInsert;
+  }
+  std::optional<Handle> target;
+  const bool needs_invoice = session.kind != Kind::kFindLatest && session.kind != Kind::kInsert;
+  for (int picks = 0; needs_invoice && !target && picks < kMaxPicks; ++picks) {
+    const Firm firm = world_.firms.Pick(random_);
+    if (session.kind == Kind::kFindOne) target = world_.ledger.Pick(firm, random_);
+    if (session.kind == Kind::kUpdate) target = world_.ledger.BeginUpdate(firm, random_);
+    if (session.kind == Kind::kDelete) target = world_.ledger.BeginDeleteOldest(firm);
+  }
+  if (target) {
+    session.target = *target;
+  } else if (direction == kRead) {
+    session.kind = Kind::kFindLatest;
+    session.target = {.firm = world_.firms.Pick(random_)};
+  } else {
+    session.kind = Kind::kInsert;
+    session.target = world_.BeginInsert();
+  }
+}
+
+void Workload::AddRead(bson::Builder& command, Session& session) const {
+  command.Add("find", world_.ns.collection).Open("filter");
+  if (session.kind == Kind::kFindOne) {
+    command.Add("_id", int64_t{session.target.version.id}).Close();
+    command.Add("limit", 1).Add("singleBatch", true);
+  } else {
+    command.Add("firm", session.target.firm).Close();
+    command.Open("sort").Add("issued", -1).Close().Add("limit", kLatestLimit);
+  }
+  const bool causal = mix_.reads == Reads::kCausal && session.operation_time != 0;
+  command.Open("readConcern").Add("level", "majority");
+  if (causal) command.Add("afterClusterTime", bson::Timestamp{session.operation_time});
+  command.Close();
+  if (ReadsOnLeader()) {
+    session.floor = world_.local_time;
+    return;
+  }
+  command.Open("$readPreference").Add("mode", "nearest").Close();
+  session.floor = world_.peer.underway ? clock_.time() : causal ? session.operation_time : 0;
+}
+
+void Workload::AddWrite(bson::Builder& command, const Session& session) {
+  const Version version = session.target.version;
+  const auto open_statement = [&](const char* name, const char* list) {
+    command.Add(name, world_.ns.collection).OpenArray(list).PushOpen();
+    command.Open("q").Add("_id", int64_t{version.id}).Close();
+  };
+  if (session.kind == Kind::kInsert) {
+    scratch_.clear();
+    world_.invoices.Append(scratch_, version);
+    command.Add("insert", world_.ns.collection).OpenArray("documents").Push(bson::View(scratch_));
+  } else if (session.kind == Kind::kUpdate) {
+    const Standing standing = world_.invoices.StandingOf(version);
+    open_statement("update", "updates");
+    command.Open("u").Open("$set").Add("status", standing.status).Add("due", standing.due);
+    // An increment, so that a write that runs twice shows.
+    command.Add("paid", standing.paid).Close().Open("$inc").Add("rev", 1).Close().Close().Close();
+  } else {
+    open_statement("delete", "deletes");
+    command.Add("limit", 1).Close();
+  }
+  command.Close().Add("ordered", true);
+  command.Open("writeConcern").Add("w", "majority").Add("j", true).Close();
+  if (world_.peer.replicated) command.Add("txnNumber", session.transactions);
+}
+
+std::string_view Workload::Encode(Session& session) {
+  message_.clear();
+  wire::BeginMessage(message_, 1);
+  bson::Builder command(std::move(message_));
+  if (session.direction() == kRead) {
+    AddRead(command, session);
+  } else {
+    AddWrite(command, session);
+  }
+  command.Add("lsid", session.id.view()).Add("$clusterTime", clock_.gossip());
+  message_ = command.Add("$db", world_.ns.database).FinishBytes();
+  wire::End(message_, 0);
+  return message_;
+}
+
+Objection Workload::CheckRead(const Session& session, bson::View reply, uint64_t time) {
+  Moment moment{session.floor, time};
+  if (world_.peer.underway && !ReadsOnLeader()) {
+    if (time < session.floor) {
+      return fmt::format("a read after cluster time {} was answered at {}", session.floor, time);
+    }
+    moment.floor = time;
+  }
+  found_.clear();
+  const bson::View cursor = bson::ToDocument(bson::Field(reply, "cursor"));
+  for (const bson::Element& row : bson::ToArray(bson::Field(cursor, "firstBatch"))) {
+    const auto version = world_.invoices.Recognize(bson::ToDocument(row), scratch_);
+    if (!version) return "we never wrote " + Excerpt(row.value.AsView());
+    found_.push_back(*version);
+  }
+  const Handle& asked = session.target;
+  if (session.kind == Kind::kFindLatest) {
+    return world_.ledger.CheckLatest(asked.firm, found_, kLatestLimit, moment);
+  }
+  if (found_.empty()) return world_.ledger.CheckOne(asked, kAbsent, moment);
+  if (found_.size() > 1 || found_[0].id != asked.version.id) {
+    return fmt::format("asking for invoice {} got invoice {}", asked.version.id, found_.back().id);
+  }
+  return world_.ledger.CheckOne(asked, found_[0].revision, moment);
+}
+
+void Workload::Finish(Session& session, bson::View reply) {
+  clock_.Observe(reply);
+  client::ThrowIfFailed(reply);
+  const uint64_t operation_time = client::OperationTime(reply);
+  session.operation_time = std::max(session.operation_time, operation_time);
+  const uint64_t time = ReadsOnLeader() ? ++world_.local_time : operation_time;
+  const bool reads = session.direction() == kRead;
+  if (const auto objection = reads ? CheckRead(session, reply, time) : CheckWrite(session, reply)) {
+    world_.tally.Wrong(*objection);
+  }
+  if (!reads) world_.ledger.Acknowledge(session.target, time);
+}
+
+void Workload::GiveUp(const Session& session, const std::string& why) {
+  world_.tally.Failed(why);
+  if (session.direction() == kWrite) world_.AddDoubt(session.target);
+}
+
+}  // namespace underway::bench

@@ -1,0 +1,147 @@
+// `underway bench`: the load generator's command line.
+#include "cli/bench.h"
+
+#include <CLI/CLI.hpp>
+
+#include "bench/queries.h"
+#include "bench/report.h"
+#include "cli/commands.h"
+#include "cli/options.h"
+
+namespace underway::cli {
+namespace {
+
+using bench::JobKind;
+using bench::Reads;
+
+const std::map<std::string, std::vector<JobKind>> kJobs = {{"none", {}},
+                                                           {"index", {JobKind::kIndex}},
+                                                           {"unique", {JobKind::kUnique}},
+                                                           {"migrate", {JobKind::kMigration}}};
+const std::map<std::string, Reads> kReads = {
+    {"spread", Reads::kSpread}, {"causal", Reads::kCausal}, {"leader", Reads::kLeader}};
+
+void AddSeconds(CLI::App& group, const std::string& name, bench::Seconds& value,
+                const std::string& help) {
+  const auto set = [&value](double seconds) { value = bench::Seconds(seconds); };
+  group.add_option_function<double>(name, set, help)
+      ->check(CLI::Range(0.0, 86400.0))
+      ->default_str(fmt::to_string(value.count()));
+}
+
+class Bench : public SetOptions {
+ public:
+  void AddTo(CLI::App& command) {
+    SetOptions::AddTo(command);
+    AddData(*command.add_option_group("Data"));
+    AddTraffic(*command.add_option_group("Traffic"));
+    AddSchedule(*command.add_option_group("Schedule"));
+    auto* load_only = command.add_flag("--load-only", load_only_, "Load the data, and stop");
+    command
+        .add_flag("--queries", queries_, "Instead of traffic, time each kind of query and update")
+        ->excludes(load_only);
+  }
+
+  bool Run() {
+    options_.ns = client::Namespace::Parse(ns_);
+    options_.jobs = kJobs.at(job_);
+    options_.traffic.mix.reads = kReads.at(reads_);
+    if (options_.part.index >= options_.part.count ||
+        options_.part.count > options_.dataset.firms) {
+      throw CLI::ValidationError("--part must be below --parts, which must not exceed --firms");
+    }
+    client::Client client(Uri());
+    Board board;
+    const bench::Hooks hooks = ProgressOn(board, options_.dataset);
+    if (load_only_) {
+      bench::World world(options_.ns, options_.dataset, {});
+      const double seconds =
+          bench::SetUp(client, world, options_.load, hooks).value_or(bench::Seconds()).count();
+      json ? PrintJson(client::Command("ok", true).Add("loadSeconds", seconds).Finish())
+           : PrintText(fmt::format("Loading took {:.1f} s.\n", seconds));
+      return true;
+    }
+    const bson::Document report =
+        (queries_ ? bench::TimeQueries : bench::Run)(client, options_, hooks);
+    json ? PrintJson(report)
+         : PrintText((queries_ ? bench::QueriesText : bench::ReportText)(report));
+    return report["ok"].AsBool();
+  }
+
+ private:
+  void AddData(CLI::App& group) {
+    bench::Dataset& dataset = options_.dataset;
+    group.add_option("--collection", ns_, "DATABASE.COLLECTION; an earlier run's is replaced");
+    group.add_option("--documents", dataset.documents, "Invoices to load")
+        ->check(CLI::Range(1, 2'000'000'000));
+    group.add_option("--document-bytes", dataset.document_bytes, "The size of each")
+        ->check(CLI::Range(bench::Dataset::kMinDocumentBytes, 1'000'000));
+    group.add_option("--firms", dataset.firms, "Firms, with Zipf skew")
+        ->check(CLI::Range(1, 1'000'000));
+    group.add_option("--seed", dataset.seed, "Decides the data and the requests");
+    group.add_flag("--reuse", options_.load.reuse, "Keep the data of an earlier run, if any");
+    group.add_option("--format", options_.load.format, "The storage format to load into")
+        ->check(CLI::Range(1, 2));
+    group.add_option("--load-threads", options_.load.threads, "Connections that load")
+        ->check(CLI::Range(1, 256));
+  }
+
+  void AddTraffic(CLI::App& group) {
+    bench::TrafficOptions& traffic = options_.traffic;
+    group.add_option("--rate", traffic.rate, "Operations a second, open loop; 0 is closed loop")
+        ->check(CLI::Range(0.0, 1e7));
+    group.add_option("--sessions", traffic.sessions, "Operations in flight, at most")
+        ->check(CLI::Range(2, 100'000));
+    group.add_option("--threads", traffic.threads, "Threads that drive them")
+        ->check(CLI::Range(1, 256));
+    group.add_option("--write-share", traffic.mix.write_share, "The fraction that are writes")
+        ->check(CLI::Range(0.0, 1.0));
+    group.add_flag("--balance", traffic.mix.balanced, "Delete as many invoices as are inserted");
+    group
+        .add_option("--reads", reads_, "On any member, likewise in causal sessions, or the leader")
+        ->check(CLI::IsMember(kReads));
+    group.add_option("--parts", options_.part.count, "Generators that share --rate and the firms")
+        ->check(CLI::Range(1, 64));
+    group.add_option("--part", options_.part.index, "Which of them this is; part 0 runs the job")
+        ->check(CLI::NonNegativeNumber);
+  }
+
+  void AddSchedule(CLI::App& group) {
+    group.add_option("--start-at", options_.start_at, "When traffic begins, in seconds since 1970");
+    AddSeconds(group, "--warm-up", options_.warm_up, "Seconds of traffic that are not measured");
+    AddSeconds(group, "--seconds", options_.before, "Seconds of normal traffic, before the job");
+    group.add_option("--job", job_, "What to do under traffic")->check(CLI::IsMember(kJobs));
+    AddRateLimit(group, options_.docs_per_second);
+    AddSeconds(group, "--after", options_.after, "Seconds of traffic after the job");
+    group.add_flag_callback(
+        "--no-audit", [this] { options_.audit = false; }, "Skip the final totals and validation");
+  }
+
+  bench::Options options_;
+  std::string ns_ = options_.ns.Full();
+  std::string job_ = "index";
+  std::string reads_ = "spread";
+  bool load_only_ = false;
+  bool queries_ = false;
+};
+
+}  // namespace
+
+bench::Hooks ProgressOn(Board& board, const bench::Dataset& dataset) {
+  return {
+      .say = [&board](const std::string& text) { board.Say(text); },
+      .loading =
+          [&board, total = dataset.documents](uint64_t stored) {
+            const double percent = 100.0 * static_cast<double>(stored) / total;
+            board.Show({{{"loading", Bar(percent)}, Milestone("load", percent)}});
+          },
+      .job = [&board](int64_t id, const client::SetJobs& members) { board.ShowJob(id, members); },
+  };
+}
+
+void AddBench(CLI::App& app) {
+  Add<Bench>(app, "bench",
+             "Measure any MongoDB-protocol set through an index build, checking every answer");
+}
+
+}  // namespace underway::cli

@@ -1,0 +1,43 @@
+// `underway dev`: a local set that runs until it is interrupted.
+#include <csignal>
+
+#include "cli/commands.h"
+#include "cli/local_set.h"
+#include "cli/options.h"
+#include "cli/terminal.h"
+
+namespace underway::cli {
+namespace {
+
+struct Dev : LocalSet::Options {
+  bool Run() const {
+    sigset_t stop_signals;
+    sigemptyset(&stop_signals);
+    sigaddset(&stop_signals, SIGINT);
+    sigaddset(&stop_signals, SIGTERM);
+    pthread_sigmask(SIG_BLOCK, &stop_signals, nullptr);
+    const auto interrupted = [&] {
+      const timespec wait{.tv_nsec = 100'000'000};
+      return sigtimedwait(&stop_signals, nullptr, &wait) > 0;
+    };
+
+    Board board;
+    LocalSet set(*this);
+    if (!set.AwaitHealthy(interrupted)) return set.Stop();
+    PrintText(set.uri() + "\n");
+    board.Say(fmt::format("The members' logs are in {}. Ctrl-C stops them.", dir.string()));
+    while (!interrupted()) {
+      for (const std::string& ending : set.Reap()) board.Say(ending);
+      if (!set.AnyRunning()) return false;
+    }
+    return set.Stop();
+  }
+};
+
+}  // namespace
+
+void AddDev(CLI::App& app) {
+  Add<Dev>(app, "dev", "Run a set on this machine, and print its URI once it takes writes");
+}
+
+}  // namespace underway::cli

@@ -1,0 +1,59 @@
+#include "cli/options.h"
+
+#include <CLI/CLI.hpp>
+#include <cstdlib>
+#include <fstream>
+
+#include "base/error.h"
+
+namespace underway::cli {
+
+void CommonOptions::AddTo(CLI::App& command) {
+  command
+      .add_option("--password-file", password_file,
+                  "Holds the password of the URI's user; $UNDERWAY_PASSWORD also works")
+      ->check(CLI::ExistingPath);
+  command.add_flag("--json", json, "Print the result as JSON");
+}
+
+client::Uri CommonOptions::WithPassword(client::Uri uri) const {
+  if (uri.user.empty() || !uri.password.empty()) return uri;
+  if (!password_file.empty()) {
+    std::ifstream file(password_file);
+    std::getline(file, uri.password);
+    if (uri.password.ends_with('\r')) uri.password.pop_back();
+  } else if (const char* password = std::getenv("UNDERWAY_PASSWORD")) {
+    uri.password = password;
+  }
+  if (uri.password.empty()) {
+    Fail(Code::kInvalidOptions, "no password for {}: use --password-file or $UNDERWAY_PASSWORD",
+         uri.user);
+  }
+  return uri;
+}
+
+void SetOptions::AddTo(CLI::App& command) {
+  command.add_option("--uri", uri, "The set, as mongodb://[USER@]HOST:PORT,...[/?OPTIONS]")
+      ->envname("UNDERWAY_URI");
+  CommonOptions::AddTo(command);
+}
+
+void AddRateLimit(CLI::App& command, int64_t& docs_per_second) {
+  command
+      .add_option("--docs-per-second", docs_per_second,
+                  "The most documents that each member works through in a second; 0 is unlimited")
+      ->check(CLI::NonNegativeNumber);
+}
+
+void OnRun(CLI::App& command, std::function<bool()> work) {
+  command.callback([work = std::move(work)] {
+    if (!work()) throw CLI::RuntimeError(1);
+  });
+}
+
+CLI::App& AddSubcommand(CLI::App& parent, const std::string& name, const std::string& summary) {
+  // A subcommand inherits the parent's greatest number of subcommands, but not the least.
+  return *parent.require_subcommand(1)->add_subcommand(name, summary);
+}
+
+}  // namespace underway::cli

@@ -1,0 +1,51 @@
+// Command-line options that several commands share.
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <string>
+
+#include "client/uri.h"
+
+namespace CLI {
+class App;
+}
+
+namespace underway::cli {
+
+// How to log in and how to print.
+struct CommonOptions {
+  void AddTo(CLI::App& command);
+  // Fills in a password that the URI lacks, from the file or else $UNDERWAY_PASSWORD.
+  client::Uri WithPassword(client::Uri uri) const;
+
+  std::string password_file;
+  bool json = false;
+};
+
+// The same, for a command that talks to one set.
+struct SetOptions : CommonOptions {
+  void AddTo(CLI::App& command);
+  client::Uri Uri() const { return WithPassword(client::Uri::Parse(uri)); }
+
+  std::string uri = "mongodb://127.0.0.1:27017";
+};
+
+void AddRateLimit(CLI::App& command, int64_t& docs_per_second);
+
+// Runs `work` when the command is chosen. If it returns false, having said why, the exit code is 1.
+void OnRun(CLI::App& command, std::function<bool()> work);
+
+CLI::App& AddSubcommand(CLI::App& parent, const std::string& name, const std::string& summary);
+
+// Adds a command whose options and work are those of a struct with AddTo(App&) and bool Run().
+template <class Command>
+void Add(CLI::App& parent, const std::string& name, const std::string& summary,
+         Command initial = {}) {
+  const auto command = std::make_shared<Command>(std::move(initial));
+  CLI::App& app = AddSubcommand(parent, name, summary);
+  command->AddTo(app);
+  OnRun(app, [command] { return command->Run(); });
+}
+
+}  // namespace underway::cli

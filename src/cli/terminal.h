@@ -1,0 +1,58 @@
+// What commands print. Results go to standard output, progress to standard error.
+//
+// Text that came from a server passes through Printable, so no name can drive the terminal.
+#pragma once
+
+#include <map>
+#include <mutex>
+#include <string>
+#include <vector>
+
+#include "base/types.h"
+#include "client/jobs.h"
+
+namespace underway::cli {
+
+// Control characters become escapes. With `keep_newlines`, all but that one.
+std::string Printable(std::string_view text, bool keep_newlines = false);
+void PrintText(std::string_view text);
+void PrintJson(bson::View document);
+
+using Row = std::vector<std::string>;
+// One line for each row, in aligned columns.
+std::string Table(const std::vector<Row>& rows);
+
+std::string Bar(double percent);
+// "42s", "3m05s", "6h10m".
+std::string Duration(double seconds);
+
+// One member's part in a job: phase, bar, time left, backlog, checkpoint age, and what holds it up.
+Row JobRow(const client::MemberJobs& member, int64_t id);
+
+// Lines of progress. A terminal redraws them in place; a file or pipe gets a line again only when
+// its `milestone` changes. Thread-safe.
+class Board {
+ public:
+  struct Line {
+    Row cells;  // The first one names it.
+    std::string milestone;
+  };
+
+  Board();
+
+  void Show(const std::vector<Line>& lines);
+  void ShowJob(int64_t id, const client::SetJobs& members);
+  // Prints below the lines shown so far, which stay as they are.
+  void Say(std::string_view text);
+
+ private:
+  const bool terminal_;
+  std::mutex mutex_;
+  size_t drawn_ = 0;
+  std::map<std::string, std::string> milestones_;
+};
+
+// Changes every tenth of the way.
+std::string Milestone(std::string_view phase, double percent);
+
+}  // namespace underway::cli

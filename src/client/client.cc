@@ -1,0 +1,157 @@
+#include "client/client.h"
+
+#include <algorithm>
+#include <future>
+
+#include "base/error.h"
+#include "bson/fields.h"
+#include "wire/message.h"
+
+namespace underway::client {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr auto kRetryPause = 25ms;
+
+// Throws once waiting for this member has become pointless.
+void RequireUsable(const Picture& picture, const std::string& address, bool needs_leader) {
+  const auto server = std::ranges::find(picture.servers, address, &Server::address);
+  if (server != picture.servers.end() && !server->error.empty()) {
+    Fail(Code::kHostUnreachable, "{}: {}", address, server->error);
+  }
+  if (needs_leader && picture.leader && picture.servers[*picture.leader].address != address) {
+    Fail(Code::kPrimarySteppedDown, "{} no longer leads", address);
+  }
+}
+
+}  // namespace
+
+Namespace Namespace::Parse(std::string_view text) {
+  const size_t dot = text.find('.');
+  if (dot == std::string_view::npos || dot == 0 || dot + 1 == text.size()) {
+    Fail(Code::kInvalidNamespace, "\"{}\" must be DATABASE.COLLECTION", text);
+  }
+  return {std::string(text.substr(0, dot)), std::string(text.substr(dot + 1))};
+}
+
+bson::Document Client::Exchange(const std::string& address, std::string_view database,
+                                bson::View command, bool needs_leader) {
+  std::string header;
+  wire::BeginMessage(header, 1);
+  bson::Builder body(std::move(header));
+  body.AddAll(command).Add("lsid", session_.view()).Add("$clusterTime", clock_.gossip());
+  if (!needs_leader) body.Open("$readPreference").Add("mode", "secondaryPreferred").Close();
+  std::string message = body.Add("$db", database).FinishBytes();
+  wire::End(message, 0);
+
+  // Out of the map while in use, so that a failure closes it.
+  std::unique_ptr<Connection> connection = std::move(connections_[address]);
+  if (!connection) connection = topology_->dialer().Dial(address);
+  connection->Send(message, Clock::now() + topology_->uri().selection_timeout);
+  bson::Document reply(
+      connection->Receive([&] { RequireUsable(topology_->Current(), address, needs_leader); }));
+  connections_[address] = std::move(connection);
+  clock_.Observe(reply);
+  ThrowIfFailed(reply);
+  return reply;
+}
+
+void Client::Retry(const std::function<void()>& attempt) const {
+  for (Clock::duration spent{};;) {
+    const Deadline began = Clock::now();
+    try {
+      return attempt();
+    } catch (const Error& error) {
+      // An attempt that worked for long before it failed was not time spent looking for a member.
+      spent += kRetryPause + std::min<Clock::duration>(Clock::now() - began, 1s);
+      if (!MayRetry(error) || spent > topology_->uri().selection_timeout) throw;
+    }
+    std::this_thread::sleep_for(kRetryPause);
+  }
+}
+
+std::string Client::LeaderNow() const {
+  const Picture picture = topology_->Current();
+  if (!picture.leader) Fail(Code::kNotWritablePrimary, "no leader ({})", picture.Describe());
+  return picture.servers[*picture.leader].address;
+}
+
+std::string Client::Leader() {
+  std::string leader;
+  Retry([&] { leader = LeaderNow(); });
+  return leader;
+}
+
+bson::Document Client::Run(std::string_view database, bson::View command) {
+  bson::Document reply;
+  Retry([&] { reply = Exchange(LeaderNow(), database, command, true); });
+  return reply;
+}
+
+bson::Document Client::Write(std::string_view database, bson::View command) {
+  bson::Builder write;
+  write.AddAll(command).Open("writeConcern").Add("w", "majority").Close();
+  if (IsReplicated()) write.Add("txnNumber", ++transactions_);
+  return Run(database, write.Finish());
+}
+
+bson::Document Client::RunOn(const std::string& address, std::string_view database,
+                             bson::View command) {
+  return Exchange(address, database, command, false);
+}
+
+void Client::ForEach(std::string_view database, bson::View command, const Visit& visit) {
+  std::string leader;
+  bson::Document reply;
+  Retry([&] { reply = Exchange(leader = LeaderNow(), database, command, true); });
+  Drain(leader, std::move(reply), visit);
+}
+
+void Client::ForEachOn(const std::string& address, std::string_view database, bson::View command,
+                       const Visit& visit) {
+  Drain(address, RunOn(address, database, command), visit);
+}
+
+void Client::Drain(const std::string& address, bson::Document reply, const Visit& visit) {
+  for (std::string_view batch = "firstBatch";; batch = "nextBatch") {
+    const bson::View cursor = bson::ToDocument(bson::Field(reply, "cursor"));
+    for (const auto& row : bson::ToArray(bson::Field(cursor, batch))) visit(bson::ToDocument(row));
+    const int64_t id = bson::ToInteger(bson::Field(cursor, "id"));
+    if (id == 0) return;
+    const Namespace ns = Namespace::Parse(bson::ToString(bson::Field(cursor, "ns")));
+    reply = RunOn(address, ns.database,
+                  Command("getMore", id).Add("collection", ns.collection).Finish());
+  }
+}
+
+bool Client::IsReplicated() {
+  Leader();
+  return std::ranges::any_of(topology_->Current().servers,
+                             [](const Server& server) { return !server.set_name.empty(); });
+}
+
+bool Client::IsUnderway() {
+  try {
+    Run("admin", Command("listJobs", 1).Finish());
+  } catch (const Error& error) {
+    if (error.code() == Code::kCommandNotFound) return false;
+    if (error.code() != Code::kUnauthorized) throw;
+  }
+  return true;
+}
+
+void InParallel(const std::shared_ptr<const Topology>& topology, size_t count,
+                const std::function<void(size_t, Client&)>& work) {
+  std::vector<std::future<void>> tasks;
+  tasks.reserve(count);
+  for (size_t i = 0; i < count; ++i) {
+    tasks.push_back(std::async(std::launch::async, [&, i] {
+      Client client(topology);
+      work(i, client);
+    }));
+  }
+  for (auto& task : tasks) task.get();
+}
+
+}  // namespace underway::client

@@ -1,0 +1,128 @@
+#include "client/connection.h"
+
+#include <poll.h>
+
+#include "auth/scram.h"
+#include "base/error.h"
+#include "bson/builder.h"
+#include "bson/fields.h"
+#include "wire/message.h"
+
+namespace underway::client {
+namespace {
+
+constexpr size_t kFirstBufferBytes = 16 << 10;
+constexpr int kPatienceMillis = 50;
+constexpr uint8_t kUuidSubtype = 4;
+
+[[noreturn]] void Throw(bson::View failure) {
+  const auto code = bson::ExactInteger(failure["code"]);
+  Fail(code ? static_cast<Code>(*code) : Code::kOperationFailed, "{}",
+       bson::Optional(failure, "errmsg", bson::ToString).value_or("the server gave no reason"));
+}
+
+uint64_t TimestampOrZero(bson::Value value) {
+  return value.is(bson::Type::kTimestamp) ? value.AsTimestamp() : 0;
+}
+
+}  // namespace
+
+std::optional<bson::View> Connection::TryReceive() {
+  for (size_t needed = kFirstBufferBytes;;) {
+    if (filled_ >= wire::kHeaderBytes) {
+      needed = wire::ParseHeader({buffer_.data(), filled_}).length;
+      if (filled_ > needed) Fail(Code::kProtocolError, "the server sent more than one reply");
+      if (filled_ == needed) break;
+    }
+    if (buffer_.size() < needed) buffer_.resize(needed);
+    const size_t got = socket_->ReadSome(std::span(buffer_).subspan(filled_));
+    if (got == 0) return std::nullopt;
+    filled_ += got;
+  }
+  return wire::ParseMessage({buffer_.data(), std::exchange(filled_, 0)}).body;
+}
+
+bson::View Connection::Receive(const Patience& patience) {
+  for (;;) {
+    pollfd readable{.fd = fd(), .events = POLLIN};
+    poll(&readable, 1, kPatienceMillis);
+    if (const auto reply = TryReceive()) return *reply;
+    patience();
+  }
+}
+
+bson::View Connection::Exchange(bson::View command, Deadline deadline, const Patience& patience) {
+  std::string message;
+  wire::BeginMessage(message, 1);
+  wire::End(message.append(command.bytes()), 0);
+  Send(message, deadline);
+  return Receive([&] {
+    if (Clock::now() > deadline) Fail(Code::kNetworkTimeout, "no answer in time");
+    patience();
+  });
+}
+
+Dialer::Dialer(Uri uri) : uri_(std::move(uri)) {
+  if (uri_.tls) tls_ = tls::Context::ForClient({.ca_file = uri_.ca_file});
+}
+
+std::unique_ptr<Connection> Dialer::DialAnonymously(const std::string& address) const {
+  const Deadline deadline = Clock::now() + uri_.connect_timeout;
+  auto socket = tls::Socket::Connect(address, deadline);
+  if (tls_) socket->ConnectTls(*tls_, address, deadline);
+  return std::make_unique<Connection>(std::move(socket));
+}
+
+std::unique_ptr<Connection> Dialer::Dial(const std::string& address) const {
+  auto connection = DialAnonymously(address);
+  const auto hello = bson::Builder().Add("hello", 1).Add("$db", "admin").Finish();
+  ThrowIfFailed(connection->Exchange(hello, Clock::now() + uri_.connect_timeout));
+  if (!uri_.user.empty()) Authenticate(*connection);
+  return connection;
+}
+
+void Dialer::Authenticate(Connection& connection) const {
+  const auto step = [&](bson::Builder& command, std::string_view payload) {
+    command.Add("payload", bson::Binary{payload}).Add("$db", uri_.auth_database);
+    bson::Document reply(
+        connection.Exchange(command.Finish(), Clock::now() + uri_.connect_timeout));
+    ThrowIfFailed(reply);
+    return reply;
+  };
+  auth::ScramClient scram(uri_.user, uri_.password);
+  bson::Builder start;
+  start.Add("saslStart", 1).Add("mechanism", auth::kMechanism);
+  start.Open("options").Add("skipEmptyExchange", true).Close();
+  const bson::Document challenge = step(start, scram.First());
+
+  bson::Builder proof;
+  proof.Add("saslContinue", 1).Add("conversationId", challenge["conversationId"]);
+  const bson::Document verdict =
+      step(proof, scram.Final(bson::ToBinary(bson::Field(challenge, "payload"))));
+  scram.Verify(bson::ToBinary(bson::Field(verdict, "payload")));
+}
+
+void ThrowIfFailed(bson::View reply) {
+  if (!bson::IsTruthy(reply["ok"])) Throw(reply);
+  const bson::View errors =
+      bson::Optional(reply, "writeErrors", bson::ToArray).value_or(bson::View());
+  if (!errors.empty()) Throw(bson::ToDocument(errors.front()));
+  if (const auto error = bson::Optional(reply, "writeConcernError", bson::ToDocument))
+    Throw(*error);
+}
+
+uint64_t OperationTime(bson::View reply) { return TimestampOrZero(reply["operationTime"]); }
+
+void ClusterClock::Observe(bson::View reply) {
+  const auto seen = bson::Optional(reply, "$clusterTime", bson::ToDocument);
+  const uint64_t time = seen ? TimestampOrZero((*seen)["clusterTime"]) : 0;
+  if (time <= time_) return;
+  time_ = time;
+  signed_ = seen->bytes();
+}
+
+bson::Document NewSessionId() {
+  return bson::Builder().Add("id", bson::Binary{RandomBytes(16), kUuidSubtype}).Finish();
+}
+
+}  // namespace underway::client

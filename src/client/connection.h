@@ -1,0 +1,90 @@
+// One connection to one server, with one request in flight. Not thread-safe.
+//
+// After a call throws a network error the connection is useless.
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <optional>
+#include <string>
+
+#include "base/error.h"
+#include "bson/value.h"
+#include "client/uri.h"
+#include "tls/socket.h"
+
+namespace underway::client {
+
+class Connection {
+ public:
+  // Called several times a second while a reply is awaited. It throws to give up.
+  using Patience = std::function<void()>;
+
+  explicit Connection(std::unique_ptr<tls::Socket> socket) : socket_(std::move(socket)) {}
+
+  void Send(std::string_view message, Deadline deadline) { socket_->WriteAll(message, deadline); }
+  // The reply's body is valid until the next call. TryReceive never blocks.
+  std::optional<bson::View> TryReceive();
+  bson::View Receive(const Patience& patience);
+
+  // `command` holds its own $db. The reply may be an error.
+  bson::View Exchange(bson::View command, Deadline deadline, const Patience& patience = [] {});
+
+  int fd() const { return socket_->fd(); }
+
+ private:
+  std::unique_ptr<tls::Socket> socket_;
+  std::string buffer_;
+  size_t filled_ = 0;
+};
+
+// Opens connections as a URI asks. Thread-safe.
+class Dialer {
+ public:
+  explicit Dialer(Uri uri);
+
+  // Ready for commands: greeted and authenticated.
+  std::unique_ptr<Connection> Dial(const std::string& address) const;
+  // Good only for `hello`.
+  std::unique_ptr<Connection> DialAnonymously(const std::string& address) const;
+
+  const Uri& uri() const { return uri_; }
+
+ private:
+  void Authenticate(Connection& connection) const;
+
+  Uri uri_;
+  std::shared_ptr<const tls::Context> tls_;
+};
+
+// Throws the failure that a reply reports: its own, a statement's or its write concern's.
+void ThrowIfFailed(bson::View reply);
+
+// Whether a driver would send the request again.
+inline bool MayRetry(const Error& error) {
+  return IsRetryable(error.code()) || error.code() == Code::kReadConcernMajorityNotAvailableYet;
+}
+
+// Zero if the server keeps no cluster time.
+uint64_t OperationTime(bson::View reply);
+
+// The latest $clusterTime seen, which drivers pass on with every command.
+class ClusterClock {
+ public:
+  void Observe(bson::View reply);
+
+  uint64_t time() const { return time_; }
+  // Missing until a reply has carried one.
+  bson::Value gossip() const {
+    return time_ == 0 ? bson::Value() : bson::View(signed_).AsDocument();
+  }
+
+ private:
+  uint64_t time_ = 0;
+  std::string signed_;
+};
+
+// A fresh `lsid`.
+bson::Document NewSessionId();
+
+}  // namespace underway::client

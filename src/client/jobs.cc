@@ -1,0 +1,124 @@
+#include "client/jobs.h"
+
+#include <algorithm>
+
+#include "bson/fields.h"
+
+namespace underway::client {
+namespace {
+
+constexpr std::chrono::milliseconds kPollInterval{100};
+
+bool Lists(bson::View job, std::string_view index_name) {
+  for (const auto& name : bson::Optional(job, "indexes", bson::ToArray).value_or(bson::View())) {
+    if (bson::ToString(name) == index_name) return true;
+  }
+  return false;
+}
+
+// The leader may have nothing left to do while a slower member is still at work.
+std::optional<int64_t> JobToAwait(Client& client, bson::View reply, const Namespace& ns,
+                                  const std::function<bool(bson::View)>& matches) {
+  if (const auto id = bson::Optional(reply, "jobId", bson::ToInteger)) return id;
+  for (const MemberJobs& member : ListJobs(client, false)) {
+    for (const bson::Document& job : member.jobs) {
+      if (bson::ToString(bson::Field(job, "ns")) == ns.Full() && matches(job)) {
+        return bson::ToInteger(bson::Field(job, "id"));
+      }
+    }
+  }
+  return std::nullopt;
+}
+
+void ThrowIfAborted(const SetJobs& members, int64_t id) {
+  for (const MemberJobs& member : members) {
+    const bson::View job = member.Find(id);
+    if (PhaseOf(job) != "aborted") continue;
+    Fail(Code::kIndexBuildAborted, "job {} was aborted: {}", id,
+         bson::Optional(job, "error", bson::ToString).value_or("no reason given"));
+  }
+}
+
+}  // namespace
+
+bson::View MemberJobs::Find(int64_t id) const {
+  for (const bson::Document& job : jobs) {
+    if (bson::ExactInteger(job["id"]) == id) return job;
+  }
+  return {};
+}
+
+SetJobs ListJobs(Client& client, bool with_finished) {
+  const auto command = Command("listJobs", 1).Add("all", with_finished).Finish();
+  SetJobs members;
+  for (const Server& server : client.topology()->Settled().Members()) {
+    MemberJobs& member = members.emplace_back(MemberJobs{server, server.error});
+    if (server.role == Role::kUnreachable) continue;
+    try {
+      const bson::Document reply = client.RunOn(server.address, "admin", command);
+      for (const auto& job : bson::ToArray(bson::Field(reply, "jobs"))) {
+        member.jobs.emplace_back(bson::ToDocument(job));
+      }
+    } catch (const Error& error) {
+      if (!MayRetry(error)) throw;
+      member.error = error.what();
+    }
+  }
+  return members;
+}
+
+std::string_view PhaseOf(bson::View job) {
+  return bson::Optional(job, "phase", bson::ToString).value_or("");
+}
+
+double NumberIn(bson::View job, std::string_view field) {
+  const bson::Value value = job[field];
+  if (value.is(bson::Type::kDouble)) return value.AsDouble();
+  return static_cast<double>(bson::ExactInteger(value).value_or(0));
+}
+
+size_t CountDone(const SetJobs& members, int64_t id) {
+  return std::ranges::count_if(
+      members, [id](const MemberJobs& member) { return PhaseOf(member.Find(id)) == "done"; });
+}
+
+std::optional<int64_t> StartBuild(Client& client, const Namespace& ns, bson::View index,
+                                  int64_t docs_per_second) {
+  bson::Builder command = Command("createIndexes", ns.collection);
+  command.OpenArray("indexes").Push(index).Close().Add("wait", false);
+  if (docs_per_second > 0) command.Add("docsPerSecond", docs_per_second);
+  const std::string_view name = bson::ToString(bson::Field(index, "name"));
+  return JobToAwait(client, client.Run(ns.database, command.Finish()), ns,
+                    [&](bson::View job) { return Lists(job, name); });
+}
+
+std::optional<int64_t> StartMigration(Client& client, const Namespace& ns, int format,
+                                      const std::string& cluster_by, int64_t docs_per_second) {
+  bson::Builder command = Command("migrate", ns.collection);
+  command.Add("to", format);
+  if (!cluster_by.empty()) command.Add("clusterBy", cluster_by);
+  if (docs_per_second > 0) command.Add("docsPerSecond", docs_per_second);
+  return JobToAwait(client, client.Run(ns.database, command.Finish()), ns, [](bson::View job) {
+    return bson::ToString(bson::Field(job, "kind")) == "migration";
+  });
+}
+
+void AwaitJob(Client& client, int64_t id, const std::function<void(const SetJobs&)>& show) {
+  const auto patience = client.topology()->uri().selection_timeout;
+  for (Deadline give_up = Clock::now() + patience;; std::this_thread::sleep_for(kPollInterval)) {
+    const SetJobs members = ListJobs(client, true);
+    show(members);
+    ThrowIfAborted(members, id);
+    const size_t reachable = std::ranges::count_if(
+        members, [](const MemberJobs& member) { return member.server.role != Role::kUnreachable; });
+    if (2 * reachable > members.size()) {
+      if (CountDone(members, id) == reachable) return;
+      give_up = Clock::now() + patience;
+    } else if (Clock::now() > give_up) {
+      Fail(Code::kHostUnreachable, "lost sight of job {}: a majority is unreachable ({})", id,
+           client.topology()->Current().Describe());
+    }
+  }
+}
+
+}  // namespace underway::client

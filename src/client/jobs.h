@@ -1,0 +1,46 @@
+// Starts and follows Underway's index builds and migrations.
+//
+// Nothing here keeps state: asking for a job that exists joins it, so any call bears repeating.
+#pragma once
+
+#include <functional>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "client/client.h"
+
+namespace underway::client {
+
+// One member's answer to listJobs.
+struct MemberJobs {
+  // Empty if the member does not list it.
+  bson::View Find(int64_t id) const;
+
+  Server server;
+  std::string error;  // Why there is no answer.
+  std::vector<bson::Document> jobs;
+};
+using SetJobs = std::vector<MemberJobs>;
+
+SetJobs ListJobs(Client& client, bool with_finished);
+
+// Empty for an empty job.
+std::string_view PhaseOf(bson::View job);
+// Zero if the job lacks the field.
+double NumberIn(bson::View job, std::string_view field);
+size_t CountDone(const SetJobs& members, int64_t id);
+
+// Each returns the job to wait for, or nothing if every member has the result already.
+// A rate of 0 is unlimited.
+std::optional<int64_t> StartBuild(Client& client, const Namespace& ns, bson::View index,
+                                  int64_t docs_per_second);
+std::optional<int64_t> StartMigration(Client& client, const Namespace& ns, int format,
+                                      const std::string& cluster_by, int64_t docs_per_second);
+
+// Returns once a majority of the members, and all that are reachable, have finished the job.
+// Throws if it aborts, and Code::kHostUnreachable if a majority stays out of reach.
+// `show` is called on this thread, several times a second and with the last state.
+void AwaitJob(Client& client, int64_t id, const std::function<void(const SetJobs&)>& show);
+
+}  // namespace underway::client

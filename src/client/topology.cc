@@ -1,0 +1,175 @@
+#include "client/topology.h"
+
+#include <algorithm>
+
+#include "base/error.h"
+#include "bson/builder.h"
+#include "bson/fields.h"
+
+namespace underway::client {
+namespace {
+
+constexpr std::chrono::milliseconds kPollInterval{100};
+
+bool AllChecked(const Picture& picture) {
+  return std::ranges::count(picture.servers, Role::kUnchecked, &Server::role) == 0;
+}
+
+bool AnyAnswers(const Picture& picture) {
+  return std::ranges::any_of(picture.servers, &Server::answers);
+}
+
+std::vector<std::string> HostsIn(bson::View hello) {
+  std::vector<std::string> hosts;
+  for (const char* list : {"hosts", "passives"}) {
+    for (const auto& host : bson::Optional(hello, list, bson::ToArray).value_or(bson::View())) {
+      hosts.emplace_back(bson::ToString(host));
+    }
+  }
+  return hosts;
+}
+
+Role RoleIn(bson::View hello) {
+  if (bson::IsTruthy(hello["isWritablePrimary"])) return Role::kLeader;
+  return bson::IsTruthy(hello["secondary"]) ? Role::kFollower : Role::kRecovering;
+}
+
+}  // namespace
+
+std::string_view RoleName(Role role) {
+  constexpr std::string_view kNames[] = {"unchecked", "unreachable", "recovering",
+                                         "follower",  "leader",      "outside the set"};
+  return kNames[static_cast<size_t>(role)];
+}
+
+std::vector<Server> Picture::Members() const {
+  std::vector<Server> members = servers;
+  std::erase_if(members, [](const Server& server) { return server.role == Role::kOutsider; });
+  std::ranges::sort(members, {}, &Server::address);
+  return members;
+}
+
+bool Picture::Reaches(const std::string& address) const {
+  const auto server = std::ranges::find(servers, address, &Server::address);
+  return server != servers.end() && server->answers();
+}
+
+std::string Picture::Describe() const {
+  std::string text;
+  for (const Server& server : servers) {
+    text += fmt::format("{}{}: {}", text.empty() ? "" : "; ", server.address,
+                        server.error.empty() ? RoleName(server.role) : server.error);
+  }
+  return text;
+}
+
+Topology::Topology(const Uri& uri) : dialer_(uri) {
+  std::unique_lock lock(mutex_);
+  for (const std::string& host : uri.hosts) Watch(host);
+  changed_.wait(lock, [&] { return AnyAnswers(picture_) || AllChecked(picture_); });
+  if (AnyAnswers(picture_)) return;
+  const std::string reasons = picture_.Describe();
+  lock.unlock();
+  Stop();
+  Fail(Code::kHostUnreachable, "no member answers ({})", reasons);
+}
+
+Topology::~Topology() { Stop(); }
+
+void Topology::Stop() {
+  {
+    const std::lock_guard lock(mutex_);
+    stopping_ = true;
+  }
+  stop_requested_.notify_all();
+  for (std::thread& monitor : monitors_) monitor.join();
+}
+
+Picture Topology::Current() const {
+  const std::lock_guard lock(mutex_);
+  return picture_;
+}
+
+Picture Topology::Settled() const {
+  std::unique_lock lock(mutex_);
+  changed_.wait(lock, [&] { return AllChecked(picture_); });
+  return picture_;
+}
+
+void Topology::Watch(const std::string& address) {
+  std::vector<Server>& servers = picture_.servers;
+  if (stopping_ || servers.size() == kMaxServers) return;
+  if (std::ranges::count(servers, address, &Server::address) > 0) return;
+  monitors_.emplace_back(&Topology::Monitor, this, servers.size(), address);
+  servers.push_back({.address = address});
+}
+
+void Topology::Monitor(size_t index, const std::string& address) {
+  const auto question = bson::Builder().Add("hello", 1).Add("$db", "admin").Finish();
+  const auto unless_stopping = [this] {
+    const std::lock_guard lock(mutex_);
+    if (stopping_) Fail(Code::kInterrupted, "stopped");
+  };
+  std::unique_ptr<Connection> connection;
+  for (;;) {
+    std::unique_lock lock(mutex_, std::defer_lock);
+    try {
+      if (!connection) connection = dialer_.DialAnonymously(address);
+      const Deadline asked = Clock::now();
+      const bson::View hello =
+          connection->Exchange(question, asked + uri().connect_timeout, unless_stopping);
+      ThrowIfFailed(hello);
+      lock.lock();
+      picture_.servers[index].asked = asked;
+      Learn(index, hello);
+    } catch (const Error& error) {
+      connection.reset();
+      if (!lock) lock.lock();
+      picture_.servers[index] = {address, Role::kUnreachable, error.what()};
+    }
+    Elect();
+    changed_.notify_all();
+    if (stop_requested_.wait_for(lock, kPollInterval, [this] { return stopping_; })) return;
+  }
+}
+
+void Topology::Learn(size_t index, bson::View hello) {
+  Server& server = picture_.servers[index];
+  server.set_name = bson::Optional(hello, "setName", bson::ToString).value_or("");
+  if (!uri().set_name.empty() && server.set_name != uri().set_name) {
+    Fail(Code::kInvalidOptions, "its set is \"{}\", not \"{}\"", server.set_name, uri().set_name);
+  }
+  server.role = RoleIn(hello);
+  server.error.clear();
+  server.election = hello["electionId"].bytes();
+  server.applied_time = OperationTime(hello);
+  if (uri().direct) return;
+
+  const std::vector<std::string> hosts = HostsIn(hello);
+  if (bson::Optional(hello, "me", bson::ToString).value_or(server.address) != server.address) {
+    server.role = Role::kOutsider;
+  }
+  Elect();
+  if (picture_.leader == index) roster_ = hosts;
+  for (const std::string& host : hosts) Watch(host);
+}
+
+void Topology::Elect() {
+  std::vector<Server>& servers = picture_.servers;
+  picture_.leader.reset();
+  for (size_t i = 0; i < servers.size(); ++i) {
+    if (servers[i].role != Role::kLeader) continue;
+    if (!picture_.leader || servers[i].election > servers[*picture_.leader].election) {
+      picture_.leader = i;
+    }
+  }
+  for (size_t i = 0; i < servers.size(); ++i) {
+    if (i == picture_.leader) continue;
+    if (servers[i].role == Role::kLeader) servers[i].role = Role::kRecovering;
+    if (!roster_.empty() && std::ranges::count(roster_, servers[i].address) == 0) {
+      servers[i].role = Role::kOutsider;
+    }
+  }
+}
+
+}  // namespace underway::client

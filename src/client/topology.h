@@ -1,0 +1,84 @@
+// Discovers a set's members and follows their roles, with one polling thread each. Thread-safe.
+//
+// Invariant: of two members that claim to lead, the one with the later election is the leader.
+#pragma once
+
+#include <condition_variable>
+#include <memory>
+#include <mutex>
+#include <optional>
+#include <string>
+#include <thread>
+#include <vector>
+
+#include "client/connection.h"
+
+namespace underway::client {
+
+enum class Role : uint8_t {
+  kUnchecked,
+  kUnreachable,
+  kRecovering,  // Answers, but serves no reads.
+  kFollower,
+  kLeader,
+  kOutsider,  // Removed from the set, or another name for one of its members.
+};
+
+std::string_view RoleName(Role role);
+
+struct Server {
+  bool serves() const { return role == Role::kFollower || role == Role::kLeader; }
+  bool answers() const { return serves() || role == Role::kRecovering; }
+
+  std::string address;
+  Role role = Role::kUnchecked;
+  std::string error;  // Why it is unreachable.
+  std::string set_name;
+  std::string election;
+  uint64_t applied_time = 0;  // Its cluster time, no earlier than `asked`.
+  Deadline asked;
+};
+
+struct Picture {
+  std::vector<Server> Members() const;
+  bool Reaches(const std::string& address) const;
+  // Each server, with its role or why it is unreachable.
+  std::string Describe() const;
+
+  std::vector<Server> servers;  // Only ever appended to, so an index names a server for good.
+  std::optional<size_t> leader;
+};
+
+class Topology {
+ public:
+  // Returns once any member has answered. Throws Code::kHostUnreachable if none does.
+  explicit Topology(const Uri& uri);
+  ~Topology();
+
+  Picture Current() const;
+  // Waits until every known member has been asked once.
+  Picture Settled() const;
+
+  const Dialer& dialer() const { return dialer_; }
+  const Uri& uri() const { return dialer_.uri(); }
+
+ private:
+  static constexpr size_t kMaxServers = 100;
+
+  void Stop();
+  void Watch(const std::string& address);
+  void Monitor(size_t index, const std::string& address);
+  void Learn(size_t index, bson::View hello);
+  void Elect();
+
+  const Dialer dialer_;
+  mutable std::mutex mutex_;
+  mutable std::condition_variable changed_;
+  std::condition_variable stop_requested_;
+  Picture picture_;
+  std::vector<std::string> roster_;  // The members, by the latest leader's word. Empty until then.
+  bool stopping_ = false;
+  std::vector<std::thread> monitors_;
+};
+
+}  // namespace underway::client
