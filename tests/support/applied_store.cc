@@ -75,6 +75,15 @@ std::vector<std::string> AppliedStore::Documents(std::string_view ns) const {
   return documents;
 }
 
+std::map<std::string, std::string> AppliedStore::Sessions() const {
+  const auto snapshot = Current();
+  std::map<std::string, std::string> sessions;
+  for (auto cursor = snapshot->ScanSessionRecords(); cursor.Valid(); cursor.Next()) {
+    sessions.emplace(cursor.key(), cursor.value());
+  }
+  return sessions;
+}
+
 std::vector<std::string> AppliedStore::Errors(std::string_view ns) const {
   const auto snapshot = Current();
   return store::Validate(*snapshot->Find(ns), [] {}).errors;

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <filesystem>
+#include <map>
 #include <memory>
 #include <optional>
 #include <string>
@@ -38,6 +39,7 @@ class AppliedStore {
 
   // The bytes of every document, sorted.
   std::vector<std::string> Documents(std::string_view ns) const;
+  std::map<std::string, std::string> Sessions() const;
   // What store::Validate finds wrong.
   std::vector<std::string> Errors(std::string_view ns) const;
 

@@ -1,0 +1,143 @@
+#include "apply/applier.h"
+
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include <atomic>
+#include <thread>
+
+#include "apply/crew.h"
+#include "apply/pins.h"
+#include "store/validate.h"
+#include "support/applied_store.h"
+#include "support/random_log.h"
+#include "support/temp_dir.h"
+
+namespace underway::apply {
+namespace {
+
+using testing::IsEmpty;
+
+const std::string kNs = "db.invoices";
+
+class ApplierTest : public testing::TestWithParam<catalog::Format> {
+ protected:
+  ApplierTest() {
+    db_.Change(catalog::CreateCollection{kNs, GetParam()});
+    log_.emplace(1, db_.Current()->Find(kNs)->definition().id, 500);
+  }
+
+  void AddIndexes() {
+    db_.CommitIndex(kNs, test::Spec("firm", R"({"firm": 1, "status": -1})"));
+    db_.CommitIndex(kNs, test::Spec("tags", R"({"tags": 1})"));
+    db_.CommitIndex(kNs, test::Spec("any", R"({"any": 1})"));
+  }
+
+  void ExpectModelAtEveryBatchSize() {
+    std::vector<std::string> all;
+    for (const size_t entries : {1, 1, 2, 5, 30, 3000, 1, 200, 20}) {
+      const std::vector<std::string> batch = log_->Next(entries);
+      db_.Apply(batch);
+      all.insert(all.end(), batch.begin(), batch.end());
+      const test::Model model(all);
+      ASSERT_EQ(db_.Documents(kNs), model.documents);
+      ASSERT_EQ(db_.Sessions(), model.sessions);
+      ASSERT_THAT(db_.Errors(kNs), IsEmpty());
+    }
+  }
+
+  test::TempDir dir_;
+  test::AppliedStore db_{dir_.path()};
+  std::optional<test::RandomLog> log_;
+};
+
+INSTANTIATE_TEST_SUITE_P(Formats, ApplierTest,
+                         testing::Values(catalog::Format(), catalog::Format{2, "firm"}));
+
+TEST_P(ApplierTest, MatchesTheModelWithoutIndexes) { ExpectModelAtEveryBatchSize(); }
+
+TEST_P(ApplierTest, MatchesTheModelWithIndexes) {
+  AddIndexes();
+  ExpectModelAtEveryBatchSize();
+}
+
+TEST_P(ApplierTest, ReadersSeeOnlyEntryBoundaries) {
+  AddIndexes();
+  const Position start = db_.Current()->position();
+  const std::vector<std::string> all = log_->Next(4000);
+  std::jthread writer([&] {
+    for (auto batch = all.begin(); batch != all.end(); batch += 100) {
+      db_.Apply({batch, batch + 100});
+    }
+  });
+  for (size_t applied = 0; applied < all.size();) {
+    const auto snapshot = db_.Current();
+    applied = snapshot->position() - start;
+    const store::Validation found = store::Validate(*snapshot->Find(kNs), [] {});
+    ASSERT_THAT(found.errors, IsEmpty());
+    ASSERT_EQ(found.documents, test::Model({all.data(), applied}).documents.size());
+  }
+}
+
+TEST_P(ApplierTest, PinsTheExactPositionWithinABatch) {
+  std::vector<std::string> batch = log_->Next(20);
+  batch.insert(batch.begin() + 10, effect::Encode({.body = effect::Pin()}));
+  db_.Apply(batch);
+  const auto pinned = db_.applier().Pinned(12);
+  ASSERT_NE(pinned, nullptr);
+  EXPECT_EQ(pinned->Find(kNs)->count(), test::Model({batch.data(), 10}).documents.size());
+  EXPECT_EQ(db_.applier().Pinned(13), nullptr);
+
+  db_.Apply(std::vector(Pins::kMaxPins, batch[10]));
+  EXPECT_EQ(db_.applier().Pinned(12), nullptr);
+}
+
+TEST_P(ApplierTest, RefusedChangesAndEmptyEntriesOnlyAdvanceThePosition) {
+  std::vector<Position> heard;
+  db_.applier().OnCatalogChange([&](const auto& now) { heard.push_back(now->position()); });
+  const auto change = [](catalog::Change body) { return effect::Encode({.body = body}); };
+  db_.Apply({"", change(catalog::DropIndexes{kNs, {"absent"}}),
+             change(catalog::CreateCollection{"db.other"}), ""});
+  EXPECT_EQ(db_.Current()->position(), 5);
+  EXPECT_THAT(heard, testing::ElementsAre(4));
+}
+
+TEST_P(ApplierTest, VerifyLapsesTheMembersVotes) {
+  db_.Change(catalog::StartBuild{kNs, {test::Spec("firm", R"({"firm": 1})")}});
+  const catalog::JobId job = db_.Current()->catalog().jobs.begin()->first;
+  db_.Change(catalog::Vote{job, "a:1"});
+  db_.Change(catalog::Vote{job, "b:1"});
+  const Committed verify{.position = db_.Current()->position() + 1, .verified = "a:1"};
+  db_.applier().Apply({&verify, 1});
+  EXPECT_THAT(db_.Current()->catalog().FindJob(job)->votes, testing::ElementsAre("b:1"));
+}
+
+TEST_P(ApplierTest, ABatchThatFailsHalfwayIsNeverSeenOrFlushed) {
+  AddIndexes();
+  const Position before = db_.Current()->position();
+  log_->Next(20);  // Left out, so that later entries change documents that the store lacks.
+  EXPECT_THROW(db_.Apply(log_->Next(2000)), Error);
+  EXPECT_EQ(db_.Current()->position(), before);
+  EXPECT_THAT(db_.Documents(kNs), IsEmpty());
+  EXPECT_THROW(db_.store().Barrier(), Error);
+}
+
+TEST(CrewTest, RunsEveryPieceOnceEvenIfOneThrows) {
+  Crew crew(4);
+  for (int round = 0; round < 200; ++round) {
+    std::vector<int> runs(round % 20);
+    const auto work = [&](size_t piece) {
+      ++runs[piece];
+      if (piece == 10) Fail(Code::kInternalError, "piece 10");
+    };
+    if (runs.size() > 10) {
+      EXPECT_THROW(crew.Run(runs.size(), work), Error);
+    } else {
+      crew.Run(runs.size(), work);
+    }
+    ASSERT_THAT(runs, testing::Each(1));
+  }
+}
+
+}  // namespace
+}  // namespace underway::apply
