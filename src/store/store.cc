@@ -9,6 +9,7 @@
 #include "base/logging.h"
 #include "store/database.h"
 #include "store/directory.h"
+#include "store/gate.h"
 #include "store/reclaimer.h"
 #include "store/rocks.h"
 #include "store/schema.h"
@@ -60,7 +61,7 @@ struct Store::State {
   const fs::path directory;
   const Tuning tuning;
 
-  std::mutex gate;  // Held by a step, and by whatever must fall between two.
+  Gate gate;  // Held by a step, and by whatever must fall between two.
   uint64_t generation = 0;
   std::atomic<Database::Ticket> prefixes_ticket = 0;  // Of the last step that made a prefix.
 
