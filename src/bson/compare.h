@@ -5,6 +5,7 @@
 #pragma once
 
 #include <cstdint>
+#include <string_view>
 
 #include "bson/value.h"
 
@@ -41,6 +42,14 @@ bool IsNaN(Value value);
 
 struct ValueLess {
   bool operator()(Value a, Value b) const { return Compare(a, b) < 0; }
+};
+
+// The two parts by which a value of that type orders.
+struct CodeWithScope {
+  explicit CodeWithScope(Value value);
+
+  std::string_view code;
+  View scope;
 };
 
 }  // namespace underway::bson

@@ -40,6 +40,7 @@ class Decimal {
   static Decimal NaN();
   static Decimal Infinity(bool negative = false);
 
+  OwnedValue ToValue() const;
   uint64_t low() const { return low_; }
   uint64_t high() const { return high_; }
 

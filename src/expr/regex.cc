@@ -1,0 +1,115 @@
+#include "expr/regex.h"
+
+#include <pcre2.h>
+
+#include <cstdint>
+
+#include "base/error.h"
+
+namespace underway::expr {
+namespace {
+
+// What one search may use. The steps take some tens of milliseconds.
+constexpr uint32_t kMaxSteps = 10'000'000;
+constexpr uint32_t kMaxHeapKiB = 64 << 10;
+
+template <class T>
+using Owned = std::unique_ptr<T, void (*)(T*)>;
+
+PCRE2_SPTR Units(std::string_view text) {
+  return reinterpret_cast<PCRE2_SPTR>(text.empty() ? "" : text.data());
+}
+
+std::string Message(int code) {
+  PCRE2_UCHAR text[256] = {};
+  pcre2_get_error_message(code, text, sizeof text);
+  return reinterpret_cast<const char*>(text);
+}
+
+uint32_t ParseOptions(std::string_view options) {
+  // Stored strings need not be valid UTF-8: a bad sequence matches nothing.
+  uint32_t flags = PCRE2_UTF | PCRE2_MATCH_INVALID_UTF | PCRE2_NEVER_BACKSLASH_C;
+  for (const char option : options) {
+    switch (option) {
+      case 'i':
+        flags |= PCRE2_CASELESS;
+        break;
+      case 'm':
+        flags |= PCRE2_MULTILINE;
+        break;
+      case 's':
+        flags |= PCRE2_DOTALL;
+        break;
+      case 'x':
+        flags |= PCRE2_EXTENDED;
+        break;
+      case 'u':
+        break;
+      default:
+        Fail(Code{51108}, "invalid flag in regex options: {}", option);
+    }
+  }
+  return flags;
+}
+
+// Only read once made, so threads may share it.
+pcre2_match_context* Limits() {
+  static const Owned<pcre2_match_context> limits = [] {
+    Owned<pcre2_match_context> context(pcre2_match_context_create(nullptr),
+                                       pcre2_match_context_free);
+    pcre2_set_match_limit(context.get(), kMaxSteps);
+    pcre2_set_heap_limit(context.get(), kMaxHeapKiB);
+    return context;
+  }();
+  return limits.get();
+}
+
+bool Search(const pcre2_code* code, std::string_view subject, size_t offset,
+            pcre2_match_data* data) {
+  const int result = pcre2_match(code, Units(subject), subject.size(), offset, 0, data, Limits());
+  if (result < 0 && result != PCRE2_ERROR_NOMATCH) {
+    Fail(Code{51156}, "the regular expression needs too much work on a string of {} bytes: {}",
+         subject.size(), Message(result));
+  }
+  return result >= 0;
+}
+
+}  // namespace
+
+struct Regex::Program {
+  Owned<pcre2_code> code;
+};
+
+Regex::Regex(std::string_view pattern, std::string_view options, Code invalid) {
+  if (pattern.size() > kMaxPatternBytes) {
+    Fail(invalid, "Regular expression is invalid: it is longer than {} bytes", kMaxPatternBytes);
+  }
+  int error = 0;
+  PCRE2_SIZE offset = 0;
+  Owned<pcre2_code> code(pcre2_compile(Units(pattern), pattern.size(), ParseOptions(options),
+                                       &error, &offset, nullptr),
+                         pcre2_code_free);
+  if (code == nullptr) Fail(invalid, "Regular expression is invalid: {}", Message(error));
+  program_ = std::make_shared<const Program>(Program{std::move(code)});
+}
+
+bool Regex::Matches(std::string_view subject) const {
+  thread_local const Owned<pcre2_match_data> data(pcre2_match_data_create(1, nullptr),
+                                                  pcre2_match_data_free);
+  return Search(program_->code.get(), subject, 0, data.get());
+}
+
+std::optional<Regex::Captures> Regex::Find(std::string_view subject, size_t offset) const {
+  const Owned<pcre2_match_data> data(
+      pcre2_match_data_create_from_pattern(program_->code.get(), nullptr), pcre2_match_data_free);
+  if (!Search(program_->code.get(), subject, offset, data.get())) return std::nullopt;
+  const PCRE2_SIZE* bounds = pcre2_get_ovector_pointer(data.get());
+  Captures captures(pcre2_get_ovector_count(data.get()));
+  for (auto& capture : captures) {
+    if (bounds[0] != PCRE2_UNSET) capture = subject.substr(bounds[0], bounds[1] - bounds[0]);
+    bounds += 2;
+  }
+  return captures;
+}
+
+}  // namespace underway::expr
