@@ -25,6 +25,8 @@ size_t KeySize(std::string_view bytes, bool descending = false);
 // A value that has the ascending key `key`. Whole numbers come back in the smallest integer type
 // that holds them, others as doubles where that is exact, and symbols as strings.
 OwnedValue DecodeKey(std::string_view key);
+// The same for the key at the start of `bytes`, which it removes.
+OwnedValue TakeKey(std::string_view& bytes, bool descending);
 
 // Flips every bit of `bytes` from offset `from` on.
 void Invert(std::string& bytes, size_t from = 0);

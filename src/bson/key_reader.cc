@@ -281,4 +281,11 @@ size_t KeySize(std::string_view bytes, bool descending) {
 
 OwnedValue DecodeKey(std::string_view key) { return KeyReader(key, false).Read(); }
 
+OwnedValue TakeKey(std::string_view& bytes, bool descending) {
+  std::string key(bytes.substr(0, KeySize(bytes, descending)));
+  bytes.remove_prefix(key.size());
+  if (descending) Invert(key);
+  return DecodeKey(key);
+}
+
 }  // namespace underway::bson

@@ -3,14 +3,20 @@
 #include <pcre2.h>
 
 #include <cstdint>
+#include <cstdlib>
+#include <utility>
 
 #include "base/error.h"
 
 namespace underway::expr {
 namespace {
 
-// What one search may use. The steps take some tens of milliseconds.
-constexpr uint32_t kMaxSteps = 10'000'000;
+// What one search may use. PCRE2's own limit starts afresh at each position of the subject and
+// leaves out the bytes that a repeat runs over, so work is counted here instead: kStepWork for each
+// item of the pattern tried, and 1 for each byte moved. The base takes a fraction of a second.
+constexpr int64_t kStepWork = 16;
+constexpr int64_t kBaseWork = 200'000'000;
+constexpr int64_t kWorkPerSubjectByte = 128;
 constexpr uint32_t kMaxHeapKiB = 64 << 10;
 
 template <class T>
@@ -28,7 +34,8 @@ std::string Message(int code) {
 
 uint32_t ParseOptions(std::string_view options) {
   // Stored strings need not be valid UTF-8: a bad sequence matches nothing.
-  uint32_t flags = PCRE2_UTF | PCRE2_MATCH_INVALID_UTF | PCRE2_NEVER_BACKSLASH_C;
+  uint32_t flags =
+      PCRE2_UTF | PCRE2_MATCH_INVALID_UTF | PCRE2_NEVER_BACKSLASH_C | PCRE2_AUTO_CALLOUT;
   for (const char option : options) {
     switch (option) {
       case 'i':
@@ -52,21 +59,27 @@ uint32_t ParseOptions(std::string_view options) {
   return flags;
 }
 
-// Only read once made, so threads may share it.
-pcre2_match_context* Limits() {
-  static const Owned<pcre2_match_context> limits = [] {
-    Owned<pcre2_match_context> context(pcre2_match_context_create(nullptr),
-                                       pcre2_match_context_free);
-    pcre2_set_match_limit(context.get(), kMaxSteps);
-    pcre2_set_heap_limit(context.get(), kMaxHeapKiB);
-    return context;
-  }();
-  return limits.get();
+struct Budget {
+  int64_t work_left;
+  int64_t position;
+};
+
+int Charge(pcre2_callout_block* step, void* argument) {
+  Budget& budget = *static_cast<Budget*>(argument);
+  const auto position = static_cast<int64_t>(step->current_position);
+  budget.work_left -= kStepWork + std::abs(position - std::exchange(budget.position, position));
+  return budget.work_left < 0 ? PCRE2_ERROR_MATCHLIMIT : 0;
 }
 
 bool Search(const pcre2_code* code, std::string_view subject, size_t offset,
             pcre2_match_data* data) {
-  const int result = pcre2_match(code, Units(subject), subject.size(), offset, 0, data, Limits());
+  thread_local const Owned<pcre2_match_context> context(pcre2_match_context_create(nullptr),
+                                                        pcre2_match_context_free);
+  Budget budget{kBaseWork + kWorkPerSubjectByte * std::ssize(subject), 0};
+  pcre2_set_callout(context.get(), Charge, &budget);
+  pcre2_set_heap_limit(context.get(), kMaxHeapKiB);
+  const int result =
+      pcre2_match(code, Units(subject), subject.size(), offset, 0, data, context.get());
   if (result < 0 && result != PCRE2_ERROR_NOMATCH) {
     Fail(Code{51156}, "the regular expression needs too much work on a string of {} bytes: {}",
          subject.size(), Message(result));

@@ -43,7 +43,7 @@ class Filter {
 
 bool Matches(const Node& node, bson::View document, MatchDetails* details = nullptr);
 
-// Whether `node`, which has a path, would accept `value` there. An array is not looked into.
+// Whether `node` would accept `value` at its path. An array's elements are not tried in its place.
 bool Accepts(const Node& node, bson::Value value);
 
 // Whether a field's condition is made of operators, like {$gt: 1}, and not a literal.

@@ -11,6 +11,7 @@
 #include <cstddef>
 #include <cstdint>
 #include <memory>
+#include <optional>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -30,6 +31,14 @@ enum class Unindexable : uint8_t { kNo, kParallelArrays, kTooManyKeys, kAmbiguou
 
 // The error for a write or a build that meets such a document.
 Error UnindexableError(Unindexable why, std::string_view index_name);
+
+// How far the path of one field has been followed into a document.
+struct Slot {
+  bson::Value value;
+  std::optional<std::string_view> rest;  // of the path
+  bool settled = false;                  // `value` goes into the key, even if it is an array
+  uint8_t order = 0;                     // among the indexed fields that the document has
+};
 
 // Reuse one object: it allocates only to grow.
 class Keys {
@@ -62,6 +71,7 @@ class Keys {
   std::string bytes_;
   std::vector<Span> spans_;
   std::string hint_;
+  std::vector<Slot> slots_;  // scratch
   uint32_t multikey_ = 0;
   Unindexable unindexable_ = Unindexable::kNo;
 };
@@ -79,7 +89,7 @@ struct KeyField {
 class KeyGenerator {
  public:
   explicit KeyGenerator(const catalog::IndexSpec& spec);
-  // For a sort order, such as {a: 1, b: -1}.
+  // For a sort order, such as {a: 1, b: -1}: keeps only the least key, so that no limit applies.
   explicit KeyGenerator(bson::View pattern);
 
   // Replaces the contents of `out`. Never throws.
@@ -95,17 +105,24 @@ class KeyGenerator {
 
   bson::View pattern() const { return *pattern_; }
   const std::vector<KeyField>& fields() const { return fields_; }
+  bool dotted() const { return dotted_; }
   bool sparse() const { return sparse_; }
   // Null unless the index is partial.
   const filter::Filter* partial() const { return partial_spec_ ? &partial_ : nullptr; }
 
  private:
+  friend class ArrayExpansion;
+
+  bool FindHeads(bson::View document, std::vector<Slot>& slots) const;
+  void Emit(const Slot* slots, Keys& out) const;
+
   std::shared_ptr<const bson::Document> pattern_;
   std::shared_ptr<const bson::Document> partial_spec_;
   std::vector<KeyField> fields_;
   filter::Filter partial_;
   bool sparse_ = false;
   bool dotted_ = false;
+  bool least_only_ = true;
 };
 
 }  // namespace underway::index

@@ -17,6 +17,9 @@ catalog::IndexSpec ParseSpec(bson::View definition);
 // The definition as listIndexes shows it.
 bson::Document Describe(const catalog::IndexSpec& spec);
 
+// Of the number that a key pattern or a sort order gives a field.
+bool IsDescending(bson::Value direction);
+
 // Whether two key patterns have the same fields and directions, in the same order.
 bool SameKeyPattern(bson::View a, bson::View b);
 

@@ -1,0 +1,165 @@
+// Evaluates parsed filters.
+#include <algorithm>
+#include <utility>
+
+#include "bson/compare.h"
+#include "bson/fields.h"
+#include "filter/filter.h"
+#include "filter/operands.h"
+#include "filter/path.h"
+
+namespace underway::filter {
+namespace {
+
+using bson::Type;
+using bson::Value;
+
+Value NullIfMissing(Value value) { return value.missing() ? Value::Null() : value; }
+
+// Values of different ranks never compare, and NaN compares only with itself. MinKey and MaxKey
+// are the exceptions: they compare with everything.
+bool Compares(Op op, Value value, Value operand) {
+  if (!operand.is(Type::kMinKey) && !operand.is(Type::kMaxKey)) {
+    if (value.type() != operand.type() && RankOf(value.type()) != RankOf(operand.type())) {
+      return false;
+    }
+    if (op != Op::kEq && IsNaN(value) != IsNaN(operand)) return false;
+  }
+  const int order = Compare(value, operand);
+  if (order == 0) return op == Op::kEq || op == Op::kLte || op == Op::kGte;
+  return order < 0 ? op == Op::kLt || op == Op::kLte : op == Op::kGt || op == Op::kGte;
+}
+
+bool MatchesAnyPattern(const Compiled& compiled, Value value) {
+  return std::ranges::any_of(compiled.patterns, [&](const Pattern& pattern) {
+    if (value.is(Type::kRegex)) {
+      return value.RegexPattern() == pattern.text && value.RegexOptions() == pattern.options;
+    }
+    return RankOf(value.type()) == bson::Rank::kString && pattern.regex.Matches(value.AsString());
+  });
+}
+
+bool HasRemainder(const Compiled& compiled, Value value) {
+  const std::optional<int64_t> whole = Truncate(value);
+  if (!whole) return false;
+  // The least integer divided by -1 would overflow.
+  return (compiled.number == -1 ? 0 : *whole % compiled.number) == compiled.remainder;
+}
+
+bool HasBits(const Node& node, Value value) {
+  const std::optional<int64_t> number = bson::ExactInteger(value);
+  if (!number && !value.is(Type::kBinary)) return false;
+  const bool wanted = node.op == Op::kBitsAllSet || node.op == Op::kBitsAnySet;
+  const auto is_wanted = [&](uint32_t bit) {
+    if (number) return (*number >> std::min(bit, 63U) & 1) == wanted;
+    const std::string_view bytes = value.AsBinary();
+    return (bit / 8 < bytes.size() && (bytes[bit / 8] >> bit % 8 & 1) != 0) == wanted;
+  };
+  return node.op == Op::kBitsAllSet || node.op == Op::kBitsAllClear
+             ? std::ranges::all_of(node.compiled->bits, is_wanted)
+             : std::ranges::any_of(node.compiled->bits, is_wanted);
+}
+
+std::optional<size_t> FindElement(const Node& node, Value array) {
+  if (!array.is(Type::kArray)) return std::nullopt;
+  const Node& child = node.children.front();
+  size_t index = 0;
+  for (const auto& [name, value] : array.AsView()) {
+    if (node.op == Op::kElemMatchValue) {
+      if (Accepts(child, value)) return index;
+    } else if (value.is(Type::kDocument) || value.is(Type::kArray)) {
+      if (Matches(child, value.AsView())) return index;
+    }
+    ++index;
+  }
+  return std::nullopt;
+}
+
+bool MatchesPath(const Node& node, bson::View document, MatchDetails* details) {
+  const bool element_match = node.op == Op::kElemMatchObject || node.op == Op::kElemMatchValue;
+  std::optional<size_t> element;
+  PathWalk walk(element_match || node.op == Op::kSize ? Leaf::kWhole : Leaf::kElementsAndWhole,
+                [&](Value value) {
+                  if (!element_match) return Accepts(node, value);
+                  element = FindElement(node, value);
+                  return element.has_value();
+                });
+  if (!walk.Any(document, node.path)) return false;
+  if (details != nullptr && (walk.position() || element)) {
+    details->array_position = walk.position() ? walk.position() : element;
+  }
+  return true;
+}
+
+template <class Test>
+bool Combine(const Node& node, Test test) {
+  if (node.op == Op::kAnd) return std::ranges::all_of(node.children, test);
+  return std::ranges::any_of(node.children, test) == (node.op == Op::kOr);
+}
+
+}  // namespace
+
+bool Accepts(const Node& node, Value value) {
+  switch (node.op) {
+    case Op::kAnd:
+    case Op::kOr:
+    case Op::kNor:
+      return Combine(node, [&](const Node& child) { return Accepts(child, value); });
+    case Op::kEq:
+    case Op::kLt:
+    case Op::kLte:
+    case Op::kGt:
+    case Op::kGte:
+      return Compares(node.op, NullIfMissing(value), node.operand);
+    case Op::kIn:
+      if (std::ranges::binary_search(node.compiled->values, NullIfMissing(value),
+                                     bson::ValueLess())) {
+        return true;
+      }
+      [[fallthrough]];
+    case Op::kRegex:
+      return MatchesAnyPattern(*node.compiled, value);
+    case Op::kExists:
+      return !value.missing();
+    case Op::kType:
+      return node.compiled->types[static_cast<size_t>(value.type())];
+    case Op::kMod:
+      return HasRemainder(*node.compiled, value);
+    case Op::kBitsAllSet:
+    case Op::kBitsAllClear:
+    case Op::kBitsAnySet:
+    case Op::kBitsAnyClear:
+      return HasBits(node, value);
+    case Op::kSize:
+      return value.is(Type::kArray) &&
+             std::cmp_equal(value.AsView().Count(), node.compiled->number);
+    case Op::kElemMatchObject:
+    case Op::kElemMatchValue:
+      return FindElement(node, value).has_value();
+    case Op::kExpr:
+      break;
+  }
+  UNREACHABLE();
+}
+
+bool Matches(const Node& node, bson::View document, MatchDetails* details) {
+  if (node.has_path()) return MatchesPath(node, document, details);
+  if (node.op == Op::kExpr) return node.compiled->expression->Test(document);
+  if (details == nullptr) {
+    return Combine(node, [&](const Node& child) { return Matches(child, document); });
+  }
+  // A node that fails leaves the details as they were.
+  MatchDetails found = *details;
+  if (!Combine(node, [&](const Node& child) { return Matches(child, document, &found); })) {
+    return false;
+  }
+  *details = found;
+  return true;
+}
+
+bool Filter::Matches(bson::View document, MatchDetails* details) const {
+  if (details != nullptr) *details = {};
+  return filter::Matches(root_, document, details);
+}
+
+}  // namespace underway::filter

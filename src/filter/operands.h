@@ -1,0 +1,27 @@
+// Checks and compiles the operands of filter operators. Each function throws for a bad operand.
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <string_view>
+
+#include "bson/value.h"
+#include "filter/node.h"
+
+namespace underway::filter {
+
+// The whole part of a number, if it is finite and fits.
+std::optional<int64_t> Truncate(bson::Value value);
+
+Compiled CompileRegex(std::string_view text, std::string_view options);
+// From the $regex and $options among a field's operators.
+Compiled CompileRegexOperator(bson::View operators);
+
+// `operand` is named after its operator.
+Compiled CompileIn(const bson::Element& operand);
+Compiled CompileType(const bson::Element& operand);
+Compiled CompileSize(const bson::Element& operand);
+Compiled CompileMod(const bson::Element& operand);
+Compiled CompileBits(const bson::Element& operand);
+
+}  // namespace underway::filter

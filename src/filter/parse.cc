@@ -1,0 +1,270 @@
+// Turns a filter document into nodes.
+#include <algorithm>
+#include <array>
+#include <iterator>
+#include <utility>
+
+#include "base/error.h"
+#include "bson/fields.h"
+#include "filter/filter.h"
+#include "filter/operands.h"
+
+namespace underway::filter {
+namespace {
+
+using bson::Element;
+using bson::Type;
+using bson::Value;
+using bson::View;
+
+struct Operator {
+  std::string_view name;
+  Op op;
+  Compiled (*compile)(const Element&) = nullptr;  // null for a comparison
+  bool negated = false;
+};
+
+constexpr std::array<Operator, 15> kOperators = {{
+    {"$eq", Op::kEq},
+    {"$gte", Op::kGte},
+    {"$gt", Op::kGt},
+    {"$lte", Op::kLte},
+    {"$lt", Op::kLt},
+    {"$ne", Op::kEq, nullptr, true},
+    {"$in", Op::kIn, CompileIn},
+    {"$nin", Op::kIn, CompileIn, true},
+    {"$type", Op::kType, CompileType},
+    {"$size", Op::kSize, CompileSize},
+    {"$mod", Op::kMod, CompileMod},
+    {"$bitsAllSet", Op::kBitsAllSet, CompileBits},
+    {"$bitsAllClear", Op::kBitsAllClear, CompileBits},
+    {"$bitsAnySet", Op::kBitsAnySet, CompileBits},
+    {"$bitsAnyClear", Op::kBitsAnyClear, CompileBits},
+}};
+
+constexpr std::array<std::string_view, 12> kUnsupported = {
+    "$where",     "$text",          "$jsonSchema", "$sampleRate",  "$near",        "$nearSphere",
+    "$geoWithin", "$geoIntersects", "$within",     "$maxDistance", "$minDistance", "$geoNear"};
+
+// Operators that stand where a path would.
+constexpr std::array<std::string_view, 10> kPathless = {
+    "$and",        "$or",          "$nor",   "$expr", "$comment",
+    "$alwaysTrue", "$alwaysFalse", "$where", "$text", "$jsonSchema"};
+
+template <class Names>
+bool IsAmong(std::string_view name, const Names& names) {
+  return std::ranges::find(names, name) != names.end();
+}
+
+bool IsReferenceField(std::string_view name) {
+  return name == "$ref" || name == "$id" || name == "$db";
+}
+
+[[noreturn]] void Refuse(std::string_view name, std::string_view kind) {
+  if (IsAmong(name, kUnsupported)) Fail(Code::kNotImplemented, "{} is not supported", name);
+  Fail(Code::kBadValue, "unknown {}: {}", kind, name);
+}
+
+// Joins nodes by kAnd or kOr, keeping the shapes that node.h promises. One node needs no vector.
+class Junction {
+ public:
+  explicit Junction(Op op) : op_(op), node_{.op = op} {}
+
+  void Add(Node child) {
+    if (node_.op == op_ && node_.children.empty()) {
+      node_ = std::move(child);
+      return;
+    }
+    if (node_.op != op_) {
+      Node first = std::exchange(node_, Node{.op = op_});
+      if (child.op == op_ && child.children.empty()) return void(node_ = std::move(first));
+      node_.children.reserve(4);
+      node_.children.push_back(std::move(first));
+    }
+    if (child.op == op_) {
+      std::ranges::move(child.children, std::back_inserter(node_.children));
+    } else {
+      node_.children.push_back(std::move(child));
+    }
+  }
+
+  Node Finish() { return std::move(node_); }
+
+ private:
+  Op op_;
+  Node node_;
+};
+
+Node Parent(Op op, std::string_view path, Node child) {
+  Node parent{.op = op, .path = path};
+  parent.children.push_back(std::move(child));
+  return parent;
+}
+
+Node Not(Node child) { return Parent(Op::kNor, {}, std::move(child)); }
+
+Node Comparison(Op op, std::string_view path, Value operand) {
+  if (operand.is(Type::kUndefined)) Fail(Code::kBadValue, "cannot compare to undefined");
+  return {.op = op, .path = path, .operand = operand};
+}
+
+Node CompiledNode(Op op, std::string_view path, Compiled compiled) {
+  if (op == Op::kIn && compiled.values.size() == 1 && compiled.patterns.empty()) {
+    return Comparison(Op::kEq, path, compiled.values.front());
+  }
+  return {.op = op, .path = path, .compiled = std::make_shared<Compiled>(std::move(compiled))};
+}
+
+Node Literal(std::string_view path, Value value) {
+  if (!value.is(Type::kRegex)) return Comparison(Op::kEq, path, value);
+  return CompiledNode(Op::kRegex, path, CompileRegex(value.RegexPattern(), value.RegexOptions()));
+}
+
+Node SimpleOperator(std::string_view path, const Element& element) {
+  const auto* known = std::ranges::find(kOperators, element.name, &Operator::name);
+  if (known == kOperators.end()) Refuse(element.name, "operator");
+  if (known->compile == nullptr && element.value.is(Type::kRegex) && element.name != "$eq") {
+    Fail(Code::kBadValue, "{} cannot take a regular expression", element.name);
+  }
+  Node node = known->compile == nullptr ? Comparison(known->op, path, element.value)
+                                        : CompiledNode(known->op, path, known->compile(element));
+  return known->negated ? Not(std::move(node)) : std::move(node);
+}
+
+class Parser {
+ public:
+  // `variables` is null inside $elemMatch, where $expr is not allowed.
+  explicit Parser(const expr::Variables* variables) : variables_(variables) {}
+
+  Node Document(View spec) const {
+    Junction all(Op::kAnd);
+    for (const Element& element : spec) {
+      if (element.name.starts_with('$') && !IsReferenceField(element.name)) {
+        all.Add(Pathless(element));
+      } else if (IsOperatorDocument(element.value)) {
+        all.Add(Operators(element.name, element.value.AsView()));
+      } else {
+        all.Add(Literal(element.name, element.value));
+      }
+    }
+    return all.Finish();
+  }
+
+ private:
+  Node Pathless(const Element& element) const {
+    const std::string_view name = element.name;
+    if (name == "$and") return Clauses(Op::kAnd, element);
+    if (name == "$or") return Clauses(Op::kOr, element);
+    if (name == "$nor") return Not(Clauses(Op::kOr, element));
+    if (name == "$comment") return {};
+    if (name == "$alwaysTrue" || name == "$alwaysFalse") {
+      if (bson::ExactInteger(element.value) != 1) Fail(Code::kFailedToParse, "{} must be 1", name);
+      return {.op = name == "$alwaysTrue" ? Op::kAnd : Op::kOr};
+    }
+    if (name != "$expr") Refuse(name, "top level operator");
+    if (variables_ == nullptr) {
+      Fail(Code::kBadValue, "$expr can only be applied to the top-level document");
+    }
+    return CompiledNode(Op::kExpr, {},
+                        {.expression = expr::Expression::Parse(element.value, *variables_)});
+  }
+
+  Node Clauses(Op op, const Element& element) const {
+    if (!element.value.is(Type::kArray) || element.value.AsView().empty()) {
+      Fail(Code::kBadValue, "{} must be a nonempty array", element.name);
+    }
+    Junction junction(op);
+    for (const auto& [index, clause] : element.value.AsView()) {
+      if (!clause.is(Type::kDocument)) {
+        Fail(Code::kBadValue, "the entries of {} need to be full objects", element.name);
+      }
+      junction.Add(Document(clause.AsView()));
+    }
+    return junction.Finish();
+  }
+
+  static Node Operators(std::string_view path, View operators) {
+    Junction all(Op::kAnd);
+    for (const Element& element : operators) all.Add(OneOperator(path, element, operators));
+    return all.Finish();
+  }
+
+  static Node OneOperator(std::string_view path, const Element& element, View operators) {
+    const auto& [name, operand] = element;
+    if (name == "$exists") {
+      Node exists{.op = Op::kExists, .path = path};
+      return bson::IsTruthy(operand) ? std::move(exists) : Not(std::move(exists));
+    }
+    if (name == "$regex") return CompiledNode(Op::kRegex, path, CompileRegexOperator(operators));
+    if (name == "$options") {
+      if (operators["$regex"].missing()) Fail(Code::kBadValue, "$options needs a $regex");
+      return {};
+    }
+    if (name == "$not") return Not(Negated(path, operand));
+    if (name == "$all") return All(path, operand);
+    if (name == "$elemMatch") return ElemMatch(path, operand);
+    return SimpleOperator(path, element);
+  }
+
+  static Node Negated(std::string_view path, Value operand) {
+    if (operand.is(Type::kRegex)) return Literal(path, operand);
+    if (!operand.is(Type::kDocument) || operand.AsView().empty()) {
+      Fail(Code::kBadValue, "$not needs a regex or a document of operators");
+    }
+    return Operators(path, operand.AsView());
+  }
+
+  static Node All(std::string_view path, Value operand) {
+    if (!operand.is(Type::kArray)) Fail(Code::kBadValue, "$all needs an array");
+    if (operand.AsView().empty()) return {.op = Op::kOr};
+    const bool element_matches = IsOperatorDocument(operand.AsView().front().value);
+    Junction all(Op::kAnd);
+    for (const auto& [index, value] : operand.AsView()) {
+      if (IsOperatorDocument(value) != element_matches ||
+          (element_matches && value.AsView().front().name != "$elemMatch")) {
+        Fail(Code::kBadValue, "$all takes either plain values or only $elemMatch conditions");
+      }
+      all.Add(element_matches ? ElemMatch(path, value.AsView().front().value)
+                              : Literal(path, value));
+    }
+    return all.Finish();
+  }
+
+  static Node ElemMatch(std::string_view path, Value operand) {
+    if (!operand.is(Type::kDocument)) Fail(Code::kBadValue, "$elemMatch needs an Object");
+    const View spec = operand.AsView();
+    const std::string_view first = spec.front().name;
+    if (first.starts_with('$') && !IsReferenceField(first) && !IsAmong(first, kPathless)) {
+      return Parent(Op::kElemMatchValue, path, Operators({}, spec));
+    }
+    return Parent(Op::kElemMatchObject, path, Parser(nullptr).Document(spec));
+  }
+
+  const expr::Variables* variables_;
+};
+
+void AddNodeFields(const Node& node, expr::FieldSet& fields) {
+  if (node.has_path()) return fields.AddPath(node.path);
+  if (node.op == Op::kExpr) return node.compiled->expression->AddFields(fields);
+  for (const Node& child : node.children) AddNodeFields(child, fields);
+}
+
+}  // namespace
+
+bool IsOperatorDocument(Value condition) {
+  if (!condition.is(Type::kDocument)) return false;
+  const View fields = condition.AsView();
+  return fields.front().name.starts_with('$') &&
+         (fields["$ref"].missing() || fields["$id"].missing());
+}
+
+Filter Filter::Parse(View spec, const expr::Variables& variables) {
+  Filter filter;
+  filter.spec_ = spec;
+  filter.root_ = Parser(&variables).Document(spec);
+  return filter;
+}
+
+void Filter::AddFields(expr::FieldSet& fields) const { AddNodeFields(root_, fields); }
+
+}  // namespace underway::filter

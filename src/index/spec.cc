@@ -1,0 +1,179 @@
+#include "index/spec.h"
+
+#include <algorithm>
+#include <array>
+#include <set>
+#include <string>
+
+#include "base/error.h"
+#include "bson/builder.h"
+#include "bson/compare.h"
+#include "bson/fields.h"
+#include "bson/json.h"
+#include "filter/filter.h"
+#include "filter/path.h"
+
+namespace underway::index {
+namespace {
+
+using bson::Element;
+using bson::Type;
+using filter::Op;
+
+constexpr size_t kMaxNameBytes = 1024;
+constexpr size_t kMaxDefinitionBytes = 64 << 10;
+
+// Options of kinds of index that do not exist here.
+constexpr std::array<std::string_view, 15> kUnsupportedOptions = {"expireAfterSeconds",
+                                                                  "collation",
+                                                                  "wildcardProjection",
+                                                                  "weights",
+                                                                  "default_language",
+                                                                  "language_override",
+                                                                  "textIndexVersion",
+                                                                  "2dsphereIndexVersion",
+                                                                  "bits",
+                                                                  "min",
+                                                                  "max",
+                                                                  "bucketSize",
+                                                                  "storageEngine",
+                                                                  "clustered",
+                                                                  "prepareUnique"};
+
+void CheckPath(std::string_view path) {
+  for (std::optional<std::string_view> rest = path; rest;) {
+    const auto [part, more] = filter::SplitPath(*rest);
+    if (part == "$**") Fail(Code::kCannotCreateIndex, "wildcard indexes ($**) are not supported");
+    const bool reference = part != path && (part == "$ref" || part == "$id" || part == "$db");
+    if (part.empty() || (part.starts_with('$') && !reference)) {
+      Fail(Code::kCannotCreateIndex,
+           "cannot index '{}': a field name must not be empty or begin with '$'", path);
+    }
+    rest = more;
+  }
+}
+
+void CheckKeyPattern(bson::View pattern) {
+  if (pattern.empty() || pattern.Count() > kMaxFields) {
+    Fail(Code::kCannotCreateIndex, "an index key needs from 1 to {} fields", kMaxFields);
+  }
+  std::set<std::string_view> paths;
+  for (const auto& [path, direction] : pattern) {
+    if (direction.is(Type::kString)) {
+      Fail(Code::kCannotCreateIndex, "indexes of type '{}' are not supported",
+           direction.AsString());
+    }
+    if (!direction.IsNumber() || IsNaN(direction) || !IsTruthy(direction)) {
+      Fail(Code::kCannotCreateIndex, "the direction of '{}' must be a number other than 0", path);
+    }
+    CheckPath(path);
+    if (!paths.insert(path).second) {
+      Fail(Code::kCannotCreateIndex, "the index key names '{}' twice", path);
+    }
+  }
+}
+
+// Membership must be cheap to decide, never fail, and depend on the document alone.
+void CheckPartialFilter(const filter::Node& node) {
+  const bool plain_in = node.op == Op::kIn && node.compiled->patterns.empty();
+  const bool comparison = node.op >= Op::kEq && node.op <= Op::kGte;
+  if (!plain_in && !comparison && node.op != Op::kAnd && node.op != Op::kOr &&
+      node.op != Op::kExists && node.op != Op::kType) {
+    Fail(Code::kCannotCreateIndex,
+         "a partialFilterExpression may use only $eq, $gt, $gte, $lt, $lte, $in, $type, "
+         "{{$exists: true}}, $and and $or");
+  }
+  for (const filter::Node& child : node.children) CheckPartialFilter(child);
+}
+
+std::string DefaultName(bson::View pattern) {
+  std::string name;
+  for (const auto& [path, direction] : pattern) {
+    const std::optional<int64_t> whole = bson::ExactInteger(direction);
+    name += fmt::format("{}{}_{}", name.empty() ? "" : "_", path,
+                        whole ? std::to_string(*whole) : bson::ToJson(direction));
+  }
+  return name;
+}
+
+void CheckName(std::string_view name) {
+  if (name.empty() || name == "*" || name.size() > kMaxNameBytes ||
+      name.find('\0') != std::string_view::npos) {
+    Fail(Code::kCannotCreateIndex,
+         "an index name needs from 1 to {} bytes, none of them zero, and cannot be '*'",
+         kMaxNameBytes);
+  }
+}
+
+void SetOption(catalog::IndexSpec& spec, const Element& option) {
+  const std::string_view name = option.name;
+  if (name == "key") {
+    spec.key = bson::Document(ToDocument(option));
+  } else if (name == "name") {
+    spec.name = ToString(option);
+    CheckName(spec.name);
+  } else if (name == "unique") {
+    spec.unique = ToBool(option);
+  } else if (name == "sparse") {
+    spec.sparse = ToBool(option);
+  } else if (name == "hidden") {
+    spec.hidden = ToBool(option);
+  } else if (name == "partialFilterExpression") {
+    spec.partial_filter.emplace(ToDocument(option));
+    CheckPartialFilter(filter::Filter::Parse(*spec.partial_filter).root());
+  } else if (name == "collation" && option.value.is(Type::kDocument) &&
+             option.value.AsView()["locale"].Identical(bson::OwnedValue::String("simple"))) {
+    // Byte order, which every index has.
+  } else if (std::ranges::find(kUnsupportedOptions, name) != kUnsupportedOptions.end()) {
+    Fail(Code::kCannotCreateIndex, "the index option '{}'{} is not supported", name,
+         name == "expireAfterSeconds" ? " (TTL)" : "");
+  } else if (name != "v" && name != "background" && name != "ns") {
+    // Those three say nothing about what the index holds, and every build is in the background.
+    Fail(Code::kInvalidIndexSpecificationOption,
+         "The field '{}' is not valid for an index specification", name);
+  }
+}
+
+}  // namespace
+
+bool IsDescending(bson::Value direction) {
+  if (direction.is(Type::kInt32)) return direction.AsInt32() < 0;
+  return Compare(direction, bson::OwnedValue::Int32(0)) < 0;
+}
+
+catalog::IndexSpec ParseSpec(bson::View definition) {
+  if (definition.bytes().size() > kMaxDefinitionBytes) {
+    Fail(Code::kCannotCreateIndex, "an index definition may take {} bytes", kMaxDefinitionBytes);
+  }
+  if (definition["key"].missing()) {
+    Fail(Code::kFailedToParse, "The 'key' field is a required property of an index specification");
+  }
+  catalog::IndexSpec spec;
+  for (const Element& option : definition) SetOption(spec, option);
+  CheckKeyPattern(spec.key);
+  if (spec.sparse && spec.partial_filter) {
+    Fail(Code::kCannotCreateIndex, "cannot mix \"partialFilterExpression\" and \"sparse\" options");
+  }
+  if (spec.name.empty()) spec.name = DefaultName(spec.key);
+  CheckName(spec.name);
+  return spec;
+}
+
+bson::Document Describe(const catalog::IndexSpec& spec) {
+  bson::Builder out;
+  out.Add("v", 2).Add("key", spec.key.view()).Add("name", std::string_view(spec.name));
+  if (spec.unique) out.Add("unique", true);
+  if (spec.sparse) out.Add("sparse", true);
+  if (spec.hidden) out.Add("hidden", true);
+  if (spec.partial_filter) out.Add("partialFilterExpression", spec.partial_filter->view());
+  return out.Finish();
+}
+
+bool SameKeyPattern(bson::View a, bson::View b) {
+  return std::ranges::equal(a, b, [](const Element& x, const Element& y) {
+    return x.name == y.name && x.value.IsNumber() && y.value.IsNumber() &&
+           IsDescending(x.value) == IsDescending(y.value);
+  });
+}
+
+}  // namespace underway::index
