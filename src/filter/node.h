@@ -22,7 +22,7 @@ namespace underway::filter {
 enum class Op : uint8_t {
   kAnd,
   kOr,
-  kNor,
+  kNor,  // one child, which must not hold
   kExpr,
   // The rest test the values at a path.
   kEq,

@@ -70,6 +70,10 @@ int64_t Count(std::shared_ptr<const store::Snapshot> snapshot, std::string_view 
 bson::Document Distinct(std::shared_ptr<const store::Snapshot> snapshot, std::string_view ns,
                         std::string_view path, Query query, Operation& op);
 
+// How many plans in this process have read the index with this catalog id, for $indexStats. The
+// _id index goes by its collection's id.
+int64_t IndexUses(uint64_t id);
+
 // The key of the only _id that the filter can match, if it has an equality on _id. The rest of
 // the filter still applies.
 std::optional<std::string> IdKeyOf(const filter::Filter& filter);

@@ -41,6 +41,8 @@ struct SortOptions {
   std::string_view spill_directory;
 };
 
+class Spill;
+
 // Add everything, then call Next.
 class Sorter : public Stream {
  public:
@@ -54,8 +56,6 @@ class Sorter : public Stream {
   bool spilled() const { return spill_ != nullptr; }
 
  private:
-  class Spill;
-
   struct Item {
     size_t offset;  // in bytes_, of the key and then the document
     uint32_t key_size;

@@ -15,6 +15,9 @@ class Stream {
   // The view is valid until the next call. After the end it stays ended. After a throw, such as
   // Operation::Tick's, it must not be called again.
   virtual std::optional<bson::View> Next(Operation& op) = 0;
+
+  // Lets go of what it pins in the store, before a long wait. Ends the last view.
+  virtual void Park() {}
 };
 
 }  // namespace underway::query

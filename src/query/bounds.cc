@@ -1,0 +1,269 @@
+#include "query/bounds.h"
+
+#include <algorithm>
+#include <cctype>
+#include <iterator>
+#include <utility>
+
+#include "bson/key.h"
+#include "filter/filter.h"
+
+namespace underway::query {
+namespace {
+
+using bson::Rank;
+using bson::Type;
+using bson::Value;
+using filter::Node;
+using filter::Op;
+
+enum class Keyed {
+  kOnce,         // the document has one value at the path, and it is the key
+  kPerElement,   // it may have many
+  kThisElement,  // inside an $elemMatch on values: the element is the key, even if an array
+};
+
+struct Field {
+  std::string_view path;
+  Keyed keyed;
+  bool positional;
+
+  bool many() const { return keyed == Keyed::kPerElement; }
+};
+
+std::optional<Bounds> Derive(const Node& node, const Field& field);
+
+void AddEquality(Bounds& bounds, Value operand, const Field& field) {
+  bounds.intervals.push_back(Interval::Point(operand));
+  if (!field.many()) return;
+  // A path that reaches nothing at all also has the key null, yet does not equal null.
+  if (operand.is(Type::kNull)) bounds.exact = false;
+  if (operand.is(Type::kArray)) {
+    const bson::View array = operand.AsView();
+    bounds.intervals.push_back(
+        Interval::Point(array.empty() ? Value(Type::kUndefined, "") : array.front().value));
+    bounds.exact = false;
+  }
+}
+
+void AddPatterns(Bounds& bounds, const filter::Compiled& compiled) {
+  if (compiled.patterns.empty()) return;
+  for (const filter::Pattern& pattern : compiled.patterns) {
+    bounds.intervals.push_back(
+        Interval::StringsBeginning(RegexPrefix(pattern.text, pattern.options)));
+  }
+  bounds.intervals.push_back(Interval::Of(Rank::kRegex));
+  bounds.exact = false;
+}
+
+// The values that can compare with `operand` at all.
+Interval Comparable(Value operand) {
+  const Rank rank = RankOf(operand.type());
+  if (rank == Rank::kMinKey || rank == Rank::kMaxKey) return Interval::All();
+  if (IsNaN(operand)) return Interval::Point(operand);
+  Interval interval = Interval::Of(rank);
+  // NaN is the least number, and its key is the rank's first byte alone.
+  if (rank == Rank::kNumber) interval.begin.key = bson::PrefixEnd(interval.begin.key);
+  return interval;
+}
+
+std::optional<Bounds> RangeBounds(Op op, Value operand, const Field& field) {
+  // These also compare with a whole array, which has no key.
+  if (field.many() &&
+      (operand.is(Type::kArray) || operand.is(Type::kMinKey) || operand.is(Type::kMaxKey))) {
+    return std::nullopt;
+  }
+  Interval range = Comparable(operand);
+  (op == Op::kLt || op == Op::kLte ? range.end : range.begin) =
+      op == Op::kLt || op == Op::kGte ? Edge::Before(operand) : Edge::After(operand);
+  Bounds bounds{.exact = !field.many() || !operand.is(Type::kNull)};
+  if (range.begin.key < range.end.key) bounds.intervals.push_back(std::move(range));
+  return bounds;
+}
+
+std::optional<Bounds> TypeBounds(const filter::Compiled& compiled) {
+  if (compiled.types[static_cast<size_t>(Type::kArray)]) return std::nullopt;
+  Bounds bounds;
+  for (size_t code = 0; code < compiled.types.size(); ++code) {
+    if (!compiled.types[code]) continue;
+    bounds.intervals.push_back(Interval::Of(RankOf(static_cast<Type>(code))));
+  }
+  Normalize(bounds.intervals);
+  return bounds;
+}
+
+std::optional<Bounds> LeafBounds(const Node& node, const Field& field) {
+  Bounds bounds{.exact = true};
+  switch (node.op) {
+    case Op::kEq:
+      AddEquality(bounds, node.operand, field);
+      break;
+    case Op::kIn:
+    case Op::kRegex:
+      for (const Value value : node.compiled->values) AddEquality(bounds, value, field);
+      AddPatterns(bounds, *node.compiled);
+      break;
+    case Op::kLt:
+    case Op::kLte:
+    case Op::kGt:
+    case Op::kGte:
+      return RangeBounds(node.op, node.operand, field);
+    case Op::kType:
+      return TypeBounds(*node.compiled);
+    default:
+      return std::nullopt;
+  }
+  if (bounds.intervals.size() > 1) Normalize(bounds.intervals);
+  return bounds;
+}
+
+std::optional<Bounds> ElemMatchBounds(const Node& node, const Field& field) {
+  if (field.keyed == Keyed::kThisElement || field.positional) return std::nullopt;
+  std::optional<Bounds> bounds;
+  if (node.op == Op::kElemMatchValue) {
+    if (node.path == field.path) bounds = Derive(node.children.front(), {"", Keyed::kThisElement});
+  } else if (field.path.starts_with(node.path) &&
+             field.path.substr(node.path.size()).starts_with('.')) {
+    const std::string_view inner = field.path.substr(node.path.size() + 1);
+    bounds = Derive(node.children.front(), {inner, Keyed::kPerElement});
+  }
+  if (bounds) bounds->exact = false;
+  return bounds;
+}
+
+std::optional<Bounds> AndBounds(const Node& node, const Field& field) {
+  std::optional<Bounds> all;
+  bool exact = !field.many();
+  for (const Node& child : node.children) {
+    std::optional<Bounds> one = Derive(child, field);
+    exact = exact && one && one->exact;
+    if (!one) continue;
+    if (all && !field.many()) {
+      all->intervals = Intersect(all->intervals, one->intervals);
+    } else if (!all || LooksNarrower(one->intervals, all->intervals)) {
+      all = std::move(one);
+    }
+  }
+  if (all) all->exact = exact;
+  return all;
+}
+
+std::optional<Bounds> OrBounds(const Node& node, const Field& field) {
+  Bounds any{.exact = true};
+  for (const Node& child : node.children) {
+    std::optional<Bounds> one = Derive(child, field);
+    if (!one) return std::nullopt;
+    any.exact = any.exact && one->exact;
+    std::ranges::move(one->intervals, std::back_inserter(any.intervals));
+  }
+  Normalize(any.intervals);
+  return any;
+}
+
+std::optional<Bounds> NotBounds(const Node& negated, const Field& field) {
+  if (field.many()) return std::nullopt;
+  if (negated.op == Op::kExists && negated.path == field.path) {
+    return Bounds{{Interval::Point(Value::Null())}};
+  }
+  const std::optional<Bounds> bounds = Derive(negated, field);
+  if (!bounds || !bounds->exact) return std::nullopt;
+  return Bounds{Complement(bounds->intervals), true};
+}
+
+// An expression's path gives a value that is not an array only if it met no array.
+std::optional<Bounds> ExprBounds(const expr::Expression& expression, const Field& field) {
+  for (const auto& [path, value] : expression.Equalities()) {
+    if (path == field.path && !value.is(Type::kArray) && !value.IsNullish()) {
+      return Bounds{{Interval::Point(value)}};
+    }
+  }
+  return std::nullopt;
+}
+
+std::optional<Bounds> Derive(const Node& node, const Field& field) {
+  switch (node.op) {
+    case Op::kAnd:
+      return AndBounds(node, field);
+    case Op::kOr:
+      return OrBounds(node, field);
+    case Op::kNor:
+      return NotBounds(node.children.front(), field);
+    case Op::kExpr:
+      return ExprBounds(*node.compiled->expression, field);
+    case Op::kElemMatchObject:
+    case Op::kElemMatchValue:
+      return ElemMatchBounds(node, field);
+    default:
+      return node.path == field.path ? LeafBounds(node, field) : std::nullopt;
+  }
+}
+
+// Two tests of one path are offered the same values, so it is enough to compare what they accept.
+bool LeafImplies(const Node& given, const Node& wanted) {
+  if (!given.has_path() || !wanted.has_path() || given.path != wanted.path) return false;
+  if (wanted.op == Op::kExists) return !filter::Accepts(given, Value());
+  if (given.op == Op::kType && wanted.op == Op::kType) {
+    return (given.compiled->types & ~wanted.compiled->types).none();
+  }
+  const Field field{given.path, Keyed::kThisElement};
+  const std::optional<Bounds> narrow = LeafBounds(given, field);
+  const std::optional<Bounds> wide = LeafBounds(wanted, field);
+  return narrow && wide && wide->exact && IsSubset(narrow->intervals, wide->intervals);
+}
+
+}  // namespace
+
+std::optional<Bounds> BoundsOf(const Node& node, const index::KeyField& field, bool multikey) {
+  std::optional<Bounds> bounds =
+      Derive(node, {field.path, multikey ? Keyed::kPerElement : Keyed::kOnce, field.positional});
+  // A filter also tries a position as a name in each element, and may so reach a missing value
+  // that has no key.
+  if (bounds && multikey && field.positional && ContainsNull(bounds->intervals)) bounds.reset();
+  return bounds;
+}
+
+bool LooksNarrower(const Intervals& a, const Intervals& b) {
+  return AllPoints(a) && (!AllPoints(b) || a.size() < b.size());
+}
+
+bool ContainsNull(const Intervals& intervals) {
+  return Contains(intervals, bson::Key(Value::Null()));
+}
+
+bool Implies(const Node& given, const Node& wanted) {
+  const auto implied = [&](const Node& part) { return Implies(given, part); };
+  const auto implies = [&](const Node& part) { return Implies(part, wanted); };
+  if (wanted.op == Op::kAnd) return std::ranges::all_of(wanted.children, implied);
+  if (given.op == Op::kOr) return std::ranges::all_of(given.children, implies);
+  if (wanted.op == Op::kOr) return std::ranges::any_of(wanted.children, implied);
+  if (given.op == Op::kAnd) return std::ranges::any_of(given.children, implies);
+  return LeafImplies(given, wanted);
+}
+
+std::string RegexPrefix(std::string_view pattern, std::string_view options) {
+  constexpr std::string_view kSpecial = "^$.[]()*+?{}\\";
+  if (options.find_first_of("imx") != std::string_view::npos || !pattern.starts_with('^') ||
+      pattern.find('|') != std::string_view::npos) {
+    return "";
+  }
+  std::string prefix;
+  size_t at = 1;
+  for (; at < pattern.size(); ++at) {
+    if (pattern[at] == '\\' && at + 1 < pattern.size() &&
+        std::ispunct(static_cast<unsigned char>(pattern[at + 1])) != 0) {
+      ++at;
+    } else if (kSpecial.find(pattern[at]) != std::string_view::npos) {
+      break;
+    }
+    prefix.push_back(pattern[at]);
+  }
+  // A quantifier can make the last character optional, even from behind a comment or an empty
+  // quotation. The character may take several bytes.
+  if (at < pattern.size() && std::string_view("$.[+").find(pattern[at]) == std::string_view::npos) {
+    while (!prefix.empty() && (prefix.back() & 0xc0) == 0x80) prefix.pop_back();
+    if (!prefix.empty()) prefix.pop_back();
+  }
+  return prefix;
+}
+
+}  // namespace underway::query

@@ -1,0 +1,37 @@
+// What a filter says about the keys of one indexed field.
+//
+// Invariant: a document that matches the node has a key within the bounds. If they are exact, a
+// document that has such a key also matches. Both follow from the invariants of index/keys.h.
+#pragma once
+
+#include <optional>
+#include <string_view>
+
+#include "filter/node.h"
+#include "index/keys.h"
+#include "query/intervals.h"
+
+namespace underway::query {
+
+struct Bounds {
+  Intervals intervals;
+  bool exact = false;
+};
+
+// Nothing if the node does not narrow the field.
+std::optional<Bounds> BoundsOf(const filter::Node& node, const index::KeyField& field,
+                               bool multikey);
+
+// Different elements of an array may meet two conditions, so on a multikey field their bounds
+// cannot be intersected. This tells whether `a` is the better one to keep.
+bool LooksNarrower(const Intervals& a, const Intervals& b);
+
+bool ContainsNull(const Intervals& intervals);
+
+// True only if every document that matches `given` matches `wanted`.
+bool Implies(const filter::Node& given, const filter::Node& wanted);
+
+// Text that every string matched by the pattern begins with. Perhaps less than could be said.
+std::string RegexPrefix(std::string_view pattern, std::string_view options);
+
+}  // namespace underway::query

@@ -1,0 +1,290 @@
+#include "query/candidate.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "filter/path.h"
+#include "index/spec.h"
+#include "query/bounds.h"
+
+namespace underway::query {
+namespace {
+
+using filter::Node;
+using filter::Op;
+using index::KeyField;
+
+constexpr KeyField kIdField{.path = "_id", .head = "_id"};
+
+uint64_t Bit(size_t i) { return uint64_t{1} << i; }
+
+bool IsSparse(const Table& table) {
+  return table.index() != nullptr && table.index()->generator->sparse();
+}
+
+// Works out a candidate's bounds, field by field.
+class Binder {
+ public:
+  Binder(const Conjuncts& conjuncts, Candidate& out)
+      : conjuncts_(conjuncts.data(), std::min(conjuncts.size(), kMaxConjuncts)),
+        table_(out.table),
+        out_(out) {}
+
+  // Adds the bounds of field `i`, if it has any.
+  void Bind(size_t i) {
+    uint64_t used = 0;
+    uint64_t exact = 0;
+    std::optional<Intervals> intervals = Gather(i, used, exact);
+    if (!intervals) return void(leading_ = false);
+    excludes_null_ = excludes_null_ || (IsSparse(table_) && !ContainsNull(*intervals));
+    if (table_.clustered() && table_.multikey(i)) {
+      // Documents whose cluster path meets an array lie together, whatever the array holds.
+      intervals->push_back(Interval::Point(bson::View().AsArray()));
+      Normalize(*intervals);
+      exact = 0;
+    }
+    if (leading_) out_.narrows_scan |= used;
+    leading_ = leading_ && AllPoints(*intervals);
+    out_.narrows_reads |= used;
+    exact_ |= exact;
+    while (out_.bounds.size() < i) out_.bounds.push_back({Interval::All()});
+    out_.bounds.push_back(std::move(*intervals));
+  }
+
+  // Whether a partial index has every matching document.
+  bool BindPartial(const Node& partial) {
+    for (size_t c = 0; c < conjuncts_.size(); ++c) {
+      if (!Implies(partial, *conjuncts_[c])) continue;
+      exact_ |= Bit(c);
+      out_.narrows_scan |= Bit(c);
+      out_.narrows_reads |= Bit(c);
+    }
+    return std::ranges::all_of(partial.conjuncts(), [&](const Node& wanted) {
+      return std::ranges::any_of(conjuncts_, [&](const Node* c) { return Implies(*c, wanted); });
+    });
+  }
+
+  // Whether a sparse index has: the filter needs one of its fields to be there.
+  bool BindSparse() {
+    for (size_t c = 0; c < conjuncts_.size() && !excludes_null_; ++c) {
+      const Node& node = *conjuncts_[c];
+      if (node.op == Op::kExists &&
+          std::ranges::count(table_.fields(), node.path, &KeyField::path) != 0) {
+        out_.narrows_scan |= Bit(c);
+        return true;
+      }
+    }
+    return excludes_null_;
+  }
+
+  uint64_t exact() const { return exact_; }
+
+ private:
+  struct Taken {
+    const KeyField* field;
+    const Node* node;
+  };
+
+  std::optional<Intervals> Gather(size_t i, uint64_t& used, uint64_t& exact) {
+    const KeyField& field = table_.fields()[i];
+    const bool many = table_.index() != nullptr && table_.multikey(i);
+    std::optional<Intervals> intervals;
+    const Node* source = nullptr;
+    for (size_t c = 0; c < conjuncts_.size(); ++c) {
+      std::optional<Bounds> bounds = BoundsOf(*conjuncts_[c], field, many);
+      if (!bounds || (many && !MayTake(field, *conjuncts_[c], bounds->intervals))) continue;
+      if (many && intervals) {
+        if (!LooksNarrower(bounds->intervals, *intervals)) continue;
+        used = exact = 0;
+      }
+      intervals = intervals && !many ? Intersect(*intervals, bounds->intervals)
+                                     : std::move(bounds->intervals);
+      source = conjuncts_[c];
+      used |= Bit(c);
+      if (bounds->exact) exact |= Bit(c);
+    }
+    if (many && source != nullptr) taken_.push_back({&field, source});
+    return intervals;
+  }
+
+  // For a multikey field. A sparse index may have left out the key that holds its null. Fields
+  // under one array are keyed element by element, so only one $elemMatch may bound two of them.
+  bool MayTake(const KeyField& field, const Node& node, const Intervals& intervals) const {
+    if (IsSparse(table_) && ContainsNull(intervals)) return false;
+    const auto second_part = [](const KeyField& of) {
+      return filter::SplitPath(*filter::SplitPath(of.path).rest).head;
+    };
+    return std::ranges::all_of(taken_, [&](const Taken& other) {
+      return other.field->head != field.head ||
+             (other.node == &node && node.op == Op::kElemMatchObject && node.path == field.head &&
+              second_part(*other.field) != second_part(field));
+    });
+  }
+
+  const std::span<const Node* const> conjuncts_;
+  const Table& table_;
+  Candidate& out_;
+  absl::InlinedVector<Taken, 2> taken_;
+  uint64_t exact_ = 0;
+  bool leading_ = true;  // every field so far is held to points
+  bool excludes_null_ = false;
+};
+
+// One part of the order in which a table holds its entries.
+struct OrderPart {
+  const KeyField* field;
+  bool multikey;
+  size_t points;  // how many values the bounds allow, or 0 for a range
+};
+using TableOrder = absl::InlinedVector<OrderPart, 6>;
+
+void AddOrder(TableOrder& order, const Table& table, const FieldBounds& bounds) {
+  for (size_t i = 0; i < table.fields().size(); ++i) {
+    const bool points = i < bounds.size() && AllPoints(bounds[i]);
+    order.push_back({&table.fields()[i], table.multikey(i), points ? bounds[i].size() : 0});
+  }
+}
+
+bool IsConstant(const TableOrder& order, std::string_view path) {
+  return std::ranges::any_of(order, [&](const OrderPart& part) {
+    return part.points == 1 && !part.multikey && part.field->path == path;
+  });
+}
+
+// A multikey field gives no order: a document sorts by its least element, within the bounds or not.
+void FitOrder(const Goal& goal, Candidate& out) {
+  TableOrder order;
+  AddOrder(order, out.table, out.bounds);
+  // An index's entries go on with the document key.
+  const Table documents = Table::Documents(*goal.collection);
+  if (out.table.index() != nullptr) AddOrder(order, documents, {});
+
+  std::optional<bool> backward;
+  size_t scans = 1;
+  size_t merged_fields = 0;
+  size_t i = 0;
+  for (const auto& [path, direction] : goal.sort) {
+    if (IsConstant(order, path)) continue;
+    for (; i < order.size() && order[i].field->path != path; ++i) {
+      if (order[i].points == 1 || IsConstant(order, order[i].field->path)) continue;
+      scans *= order[i].points;
+      if (backward || scans == 0 || scans > kMaxMergedScans) return;
+      merged_fields = i + 1;
+    }
+    if (i == order.size() || order[i].multikey) return;
+    const bool against = order[i++].field->descending != index::IsDescending(direction);
+    if (backward.value_or(against) != against) return;
+    backward = against;
+    if (path == kIdField.path) break;  // No two documents tie.
+  }
+  out.ordered = true;
+  out.merged_fields = merged_fields;
+  if (backward.value_or(false)) out.direction = store::Direction::kBackward;
+}
+
+void FitDistinct(std::string_view path, Candidate& out) {
+  for (size_t i = 0; i < out.table.fields().size(); ++i) {
+    if (out.table.fields()[i].path == path && !out.table.multikey(i)) {
+      out.ordered = true;
+      out.distinct_fields = i + 1;
+      return;
+    }
+    if (i >= out.bounds.size() || !OnePoint(out.bounds[i])) return;
+  }
+}
+
+bool HasField(const Table& table, std::string_view path) {
+  return std::ranges::count(table.fields(), filter::SplitPath(path).head, &KeyField::path) != 0;
+}
+
+bool HasFields(const Table& table, const Node& node) {
+  if (node.has_path()) return HasField(table, node.path);
+  return node.op != Op::kExpr && std::ranges::all_of(node.children, [&](const Node& child) {
+           return HasFields(table, child);
+         });
+}
+
+void FitCovering(const Goal& goal, Candidate& out) {
+  const Table& table = out.table;
+  if (table.index() == nullptr || table.index()->generator->dotted()) return;
+  out.covers_filter = out.exact || std::ranges::all_of(goal.conjuncts, [&](const Node* node) {
+                        return HasFields(table, *node);
+                      });
+  if (!out.covers_filter || goal.fields == nullptr || goal.fields->whole_document) return;
+  const auto has = [&](std::string_view path) { return HasField(table, path); };
+  out.covers_output = std::ranges::all_of(goal.fields->names, has) &&
+                      (out.ordered || std::ranges::all_of(goal.sort, has, &bson::Element::name));
+}
+
+// A quick look, which spares most queries the work of considering most indexes.
+bool MayHelpUnbounded(const Table& table, const Goal& goal) {
+  const std::string_view first = table.fields().front().path;
+  return table.index() == nullptr || goal.fields != nullptr || IsSparse(table) ||
+         table.index()->generator->partial() != nullptr || goal.sort.front().name == first;
+}
+
+}  // namespace
+
+Table Table::Documents(const store::CollectionView& collection) {
+  Table table;
+  if (const std::string_view path = collection.format().cluster_by; !path.empty()) {
+    table.cluster_ = {{{.path = path, .head = filter::SplitPath(path).head}, kIdField}};
+    table.multikey_ = collection.cluster_multikey() ? 1 : 0;
+  }
+  return table;
+}
+
+Table Table::ById(const store::CollectionView& collection) {
+  Table table;
+  if (!collection.format().cluster_by.empty()) table.kind_ = Kind::kIds;
+  return table;
+}
+
+Table Table::Index(const store::IndexView& index) {
+  Table table;
+  table.kind_ = Kind::kIndex;
+  table.index_ = &index;
+  table.multikey_ = index.multikey;
+  return table;
+}
+
+std::span<const KeyField> Table::fields() const {
+  if (index_ != nullptr) return index_->generator->fields();
+  if (cluster_) return *cluster_;
+  return {&kIdField, 1};
+}
+
+bool Candidate::only_points() const {
+  return bounds.size() == table.fields().size() && std::ranges::all_of(bounds, AllPoints);
+}
+
+std::optional<Candidate> Consider(const Table& table, const Goal& goal, bool forced) {
+  std::optional<Candidate> result(std::in_place);
+  Candidate& out = *result;
+  out.table = table;
+  Binder binder(goal.conjuncts, out);
+  binder.Bind(0);
+  bool usable = forced || !out.bounds.empty() || MayHelpUnbounded(table, goal);
+  // Without the cluster key, skipping from one cluster to the next is no faster than reading on.
+  if (usable && (table.index() != nullptr || !out.bounds.empty())) {
+    for (size_t i = 1; i < table.fields().size(); ++i) binder.Bind(i);
+  }
+  if (usable && table.index() != nullptr) {
+    const filter::Filter* partial = table.index()->generator->partial();
+    if (partial != nullptr) usable = binder.BindPartial(partial->root());
+    if (IsSparse(table)) usable = binder.BindSparse();
+  }
+  if (usable) {
+    const size_t count = goal.conjuncts.size();
+    out.exact = count <= kMaxConjuncts && binder.exact() == Bit(count) - 1;
+    if (!goal.sort.empty()) FitOrder(goal, out);
+    if (!goal.distinct_path.empty()) FitDistinct(goal.distinct_path, out);
+    FitCovering(goal, out);
+    usable = forced || out.narrows_scan != 0 || out.ordered ||
+             (out.covers_output && !table.any_multikey());
+  }
+  if (!usable) result.reset();
+  return result;
+}
+
+}  // namespace underway::query

@@ -1,0 +1,105 @@
+// One way to find the documents of a query.
+//
+// Invariant: every document that matches the filter has an entry within a candidate's bounds. So
+// any candidate gives the right answer, and choosing among them is only a matter of speed.
+#pragma once
+
+#include <absl/container/inlined_vector.h>
+
+#include <array>
+#include <cstdint>
+#include <optional>
+#include <span>
+#include <string_view>
+#include <vector>
+
+#include "expr/field_set.h"
+#include "filter/node.h"
+#include "index/keys.h"
+#include "query/intervals.h"
+#include "store/snapshot.h"
+
+namespace underway::query {
+
+// Past this, a sort over several $in values is done in memory and not by merging scans.
+inline constexpr size_t kMaxMergedScans = 200;
+
+// Nodes that must all hold. Only the first kMaxConjuncts give bounds.
+using Conjuncts = absl::InlinedVector<const filter::Node*, 8>;
+inline constexpr size_t kMaxConjuncts = 63;
+
+// Something stored in key order that leads to documents.
+class Table {
+ public:
+  enum class Kind : uint8_t {
+    kDocuments,  // by _id, or in format 2 by cluster key and _id
+    kIds,        // format 2's _id index
+    kIndex,
+  };
+
+  static Table Documents(const store::CollectionView& collection);
+  // Whichever table is in order of _id.
+  static Table ById(const store::CollectionView& collection);
+  static Table Index(const store::IndexView& index);
+
+  Kind kind() const { return kind_; }
+  const store::IndexView* index() const { return index_; }  // null unless kIndex
+  std::span<const index::KeyField> fields() const;
+  bool multikey(size_t field) const { return (multikey_ >> field & 1) != 0; }
+  bool any_multikey() const { return multikey_ != 0; }
+  bool by_id() const { return index_ == nullptr && !cluster_; }
+  bool clustered() const { return cluster_.has_value(); }
+
+ private:
+  Kind kind_ = Kind::kDocuments;
+  const store::IndexView* index_ = nullptr;
+  std::optional<std::array<index::KeyField, 2>> cluster_;
+  uint32_t multikey_ = 0;
+};
+
+// What the planner is asked for.
+struct Goal {
+  const store::CollectionView* collection = nullptr;
+  Conjuncts conjuncts;
+  bson::View sort;
+  const expr::FieldSet* fields = nullptr;
+  // For distinct: one document for each value at this path is enough.
+  std::string_view distinct_path;
+};
+
+using FieldBounds = absl::InlinedVector<Intervals, 2>;
+
+struct Candidate {
+  Table table;
+  // In ascending keys, for the table's first fields. The rest are not bounded.
+  FieldBounds bounds;
+  store::Direction direction = store::Direction::kForward;
+
+  // Bit i: conjunct i narrows the entries scanned, or at least those whose documents are read.
+  uint64_t narrows_scan = 0;
+  uint64_t narrows_reads = 0;
+  bool exact = false;  // every entry within the bounds matches
+
+  // It gives the goal's order, by merging a scan for each value of its first `merged_fields`.
+  // For distinct, it can skip past the rest of a value of its first `distinct_fields`.
+  bool ordered = false;
+  size_t merged_fields = 0;
+  size_t distinct_fields = 0;
+
+  // The index has all the fields that the filter reads, or that the caller does.
+  bool covers_filter = false;
+  bool covers_output = false;
+
+  // If set, the union of `branches`, one for each child of this $or, and nothing above applies.
+  const filter::Node* disjunction = nullptr;
+  std::vector<Candidate> branches;
+
+  // Whether each of the table's fields is held to a list of values.
+  bool only_points() const;
+};
+
+// Nothing if the table may lack a matching document. Unless `forced`, also nothing for an index
+// that would help in no way.
+std::optional<Candidate> Consider(const Table& table, const Goal& goal, bool forced);
+
+}  // namespace underway::query

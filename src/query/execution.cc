@@ -1,0 +1,137 @@
+#include "query/execution.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "base/error.h"
+#include "query/explain.h"
+#include "query/planner.h"
+
+namespace underway::query {
+
+Execution::Execution(std::shared_ptr<const store::Snapshot> snapshot, std::string_view ns,
+                     const Query& query, std::string_view distinct_path)
+    : snapshot_(std::move(snapshot)), query_(query) {
+  static const filter::Filter everything;
+  if (query.skip < 0 || query.limit < 0) Fail(Code::kBadValue, "skip and limit cannot be negative");
+  const bool natural = query.sort.front().name == "$natural" && query.sort.Count() == 1;
+  if (!natural && !query.sort.empty()) CheckSortOrder(query.sort);
+
+  context_ = {.collection = snapshot_->Find(ns),
+              .filter = query.filter != nullptr ? query.filter : &everything,
+              .memory_bytes = query.sort_options.memory_bytes / 4,
+              .bulk = query.limit == 0 || !query.sort.empty()};
+  if (context_.collection == nullptr) {
+    missing_ns_ = ns;
+    return;
+  }
+  goal_.collection = context_.collection;
+  for (const filter::Node& node : context_.filter->root().conjuncts()) {
+    goal_.conjuncts.push_back(&node);
+  }
+  if (natural) {
+    candidates_.push_back(NaturalScan(goal_, query.sort.front().value));
+    return;
+  }
+  goal_.sort = query.sort;
+  goal_.fields = query.fields;
+  goal_.distinct_path = distinct_path;
+  candidates_ = ListCandidates(goal_, query.hint);
+}
+
+int64_t Execution::wanted() const {
+  int64_t sum = 0;
+  return query_.limit == 0 || __builtin_add_overflow(query_.skip, query_.limit, &sum) ? 0 : sum;
+}
+
+bool Execution::NeedsSort(const Candidate& candidate) const {
+  return !goal_.sort.empty() && !candidate.ordered;
+}
+
+void Execution::Pick(Operation& op) {
+  if (!picked_ && !candidates_.empty()) Choose(candidates_, goal_, wanted(), op);
+  picked_ = true;
+}
+
+void Execution::Start(Operation& op) {
+  Pick(op);
+  started_ = true;
+  if (candidates_.empty()) return;
+  CountUse(candidates_.front(), *goal_.collection);
+  source_ = OpenSource(candidates_.front(), context_);
+  if (NeedsSort(candidates_.front())) Sort(op);
+}
+
+void Execution::Sort(Operation& op) {
+  SortKey key(goal_.sort);
+  sorter_ = std::make_unique<Sorter>(wanted(), query_.sort_options);
+  while (source_->Advance(op)) {
+    const bson::View document = source_->Current(op);
+    sorter_->Add(key.Of(document), document);
+  }
+  source_.reset();
+}
+
+bool Execution::Advance(Operation& op) {
+  if (!started_) Start(op);
+  if (candidates_.empty()) return false;
+  if (query_.limit != 0 && context_.stats.returned == query_.limit) return false;
+  for (;; ++skipped_) {
+    if (sorter_ != nullptr) {
+      const std::optional<bson::View> next = sorter_->Next(op);
+      if (!next) return false;
+      sorted_ = *next;
+    } else if (!source_->Advance(op)) {
+      return false;
+    }
+    if (skipped_ == query_.skip) break;
+  }
+  ++context_.stats.returned;
+  return true;
+}
+
+std::optional<bson::View> Execution::Next(Operation& op) {
+  if (!Advance(op)) return std::nullopt;
+  return sorter_ != nullptr ? sorted_ : source_->Current(op);
+}
+
+void Execution::Park() {
+  if (source_ != nullptr) source_->Park();
+}
+
+int64_t Execution::Count(Operation& op) {
+  if (!started_ && goal_.collection != nullptr && goal_.conjuncts.empty()) {
+    const int64_t left = std::max<int64_t>(goal_.collection->count() - query_.skip, 0);
+    candidates_.clear();
+    return context_.stats.returned = query_.limit == 0 ? left : std::min(left, query_.limit);
+  }
+  int64_t count = 0;
+  while (Advance(op)) ++count;
+  return count;
+}
+
+bson::Document Execution::Explain(Operation& op, Verbosity verbosity) {
+  const Deadline start = Clock::now();
+  Pick(op);
+  Explanation explanation{
+      .ns = goal_.collection != nullptr ? goal_.collection->definition().ns : missing_ns_,
+      .filter = context_.filter->spec(),
+      .sort = goal_.sort,
+      .skip = query_.skip,
+      .limit = query_.limit,
+      .candidates = candidates_};
+  if (verbosity == Verbosity::kExecutionStats) {
+    while (Next(op)) {
+    }
+    explanation.stats = &context_.stats;
+    explanation.elapsed = Clock::now() - start;
+  }
+  return Describe(explanation);
+}
+
+std::string Execution::Summary() const {
+  if (!picked_) return "";
+  return candidates_.empty() ? "EOF" : Summarize(candidates_.front());
+}
+
+}  // namespace underway::query

@@ -1,0 +1,57 @@
+// A plan in general: the chosen source, then a sort if it lacks the order, then skip and limit.
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "query/candidate.h"
+#include "query/find.h"
+#include "query/sort.h"
+#include "query/source.h"
+
+namespace underway::query {
+
+class Execution : public Plan {
+ public:
+  Execution(std::shared_ptr<const store::Snapshot> snapshot, std::string_view ns,
+            const Query& query, std::string_view distinct_path = {});
+
+  std::optional<bson::View> Next(Operation& op) override;
+  void Park() override;
+  bson::Document Explain(Operation& op, Verbosity verbosity) override;
+  int64_t Count(Operation& op) override;
+  const Stats& stats() const override { return context_.stats; }
+  std::string Summary() const override;
+
+  // See Source::SkipValue.
+  void SkipValue() { source_->SkipValue(); }
+
+ private:
+  // How many results must be found, those skipped included, or 0 for all.
+  int64_t wanted() const;
+  bool NeedsSort(const Candidate& candidate) const;
+  void Pick(Operation& op);
+  void Start(Operation& op);
+  void Sort(Operation& op);
+  // Moves to the next result, without reading it if it need not.
+  bool Advance(Operation& op);
+
+  // First, so that all that reads it is destroyed before it.
+  const std::shared_ptr<const store::Snapshot> snapshot_;
+  const Query query_;
+  std::string missing_ns_;  // if there is no such collection
+  Goal goal_;
+  SourceContext context_;
+  std::vector<Candidate> candidates_;  // once picked, the winner is first
+  bool picked_ = false;
+  bool started_ = false;
+  int64_t skipped_ = 0;
+  std::unique_ptr<Source> source_;
+  std::unique_ptr<Sorter> sorter_;
+  bson::View sorted_;  // the sorter's current document
+};
+
+}  // namespace underway::query

@@ -1,0 +1,80 @@
+#include "query/find.h"
+
+#include <utility>
+
+#include "bson/key.h"
+#include "query/execution.h"
+#include "query/planner.h"
+#include "query/usage.h"
+
+namespace underway::query {
+namespace {
+
+bool IsIdEquality(const filter::Node& node) {
+  return node.op == filter::Op::kEq && node.path == "_id";
+}
+
+// The commonest query, {_id: x} and nothing else, needs no planning.
+class IdLookup : public Plan {
+ public:
+  IdLookup(std::shared_ptr<const store::Snapshot> snapshot, const store::CollectionView& collection,
+           const Query& query)
+      : snapshot_(std::move(snapshot)), collection_(collection), query_(query) {}
+
+  std::optional<bson::View> Next(Operation& op) override {
+    if (std::exchange(done_, true)) return std::nullopt;
+    op.Tick();
+    CountIndexUse(collection_.definition().id);
+    if (!collection_.FindById(bson::Key(query_.filter->root().operand), record_)) {
+      return std::nullopt;
+    }
+    stats_ = {.returned = 1, .keys_examined = 1, .documents_examined = 1};
+    return record_.document();
+  }
+
+  bson::Document Explain(Operation& op, Verbosity verbosity) override {
+    return Execution(snapshot_, collection_.definition().ns, query_).Explain(op, verbosity);
+  }
+
+  int64_t Count(Operation& op) override { return Next(op) ? 1 : 0; }
+  const Stats& stats() const override { return stats_; }
+  std::string Summary() const override { return "IDHACK"; }
+
+ private:
+  const std::shared_ptr<const store::Snapshot> snapshot_;
+  const store::CollectionView& collection_;
+  const Query query_;
+  store::Record record_;
+  Stats stats_;
+  bool done_ = false;
+};
+
+}  // namespace
+
+std::unique_ptr<Plan> Open(std::shared_ptr<const store::Snapshot> snapshot, std::string_view ns,
+                           const Query& query) {
+  if (query.filter != nullptr && IsIdEquality(query.filter->root()) && query.sort.empty() &&
+      !HasHint(query.hint) && query.skip == 0 && query.limit >= 0) {
+    if (const store::CollectionView* collection = snapshot->Find(ns)) {
+      return std::make_unique<IdLookup>(std::move(snapshot), *collection, query);
+    }
+  }
+  return std::make_unique<Execution>(std::move(snapshot), ns, query);
+}
+
+int64_t Count(std::shared_ptr<const store::Snapshot> snapshot, std::string_view ns, Query query,
+              Operation& op) {
+  const expr::FieldSet none;
+  query.fields = &none;
+  query.sort = {};
+  return Execution(std::move(snapshot), ns, query).Count(op);
+}
+
+std::optional<std::string> IdKeyOf(const filter::Filter& filter) {
+  for (const filter::Node& node : filter.root().conjuncts()) {
+    if (IsIdEquality(node)) return bson::Key(node.operand);
+  }
+  return std::nullopt;
+}
+
+}  // namespace underway::query

@@ -1,0 +1,136 @@
+#include "query/key_scan.h"
+
+#include <utility>
+
+#include "bson/key.h"
+
+namespace underway::query {
+namespace {
+
+// A seek costs about as much as this many steps.
+constexpr int kStepsBeforeSeek = 6;
+
+store::Cursor OpenCursor(const store::CollectionView& collection, const Table& table,
+                         const store::KeyRange& range, store::Direction direction,
+                         store::Access access) {
+  switch (table.kind()) {
+    case Table::Kind::kDocuments:
+      return collection.ScanDocuments(range, direction, access);
+    case Table::Kind::kIds:
+      return collection.ScanIds(range, direction);
+    case Table::Kind::kIndex:
+      return collection.ScanIndex(*table.index(), range, direction, access);
+  }
+  UNREACHABLE();
+}
+
+// From the first key within `bounds` to the last. `tight` tells whether all between are within.
+store::KeyRange Hull(const FieldBounds& bounds, bool& tight) {
+  store::KeyRange range;
+  tight = true;
+  for (size_t i = 0; i < bounds.size(); ++i) {
+    const bool last = i + 1 == bounds.size();
+    range.end = range.begin + bounds[i].back().end.key;
+    range.begin += bounds[i].front().begin.key;
+    if (!OnePoint(bounds[i])) {
+      tight = last && bounds[i].size() == 1;
+      break;
+    }
+  }
+  return range;
+}
+
+}  // namespace
+
+bool IsWithin(const Table& table, const FieldBounds& bounds, std::string_view key) {
+  for (size_t i = 0; i < bounds.size(); ++i) {
+    const bool descending = table.fields()[i].descending;
+    std::string field(key.substr(0, bson::KeySize(key, descending)));
+    key.remove_prefix(field.size());
+    if (descending) bson::Invert(field);
+    if (!Contains(bounds[i], field)) return false;
+  }
+  return true;
+}
+
+size_t FieldsSize(const Table& table, std::string_view key, size_t count) {
+  size_t size = 0;
+  for (const index::KeyField& field : table.fields().first(count)) {
+    size += bson::KeySize(key.substr(size), field.descending);
+  }
+  return size;
+}
+
+KeyScan::KeyScan(const store::CollectionView& collection, const Table& table,
+                 const FieldBounds& bounds, store::Direction direction, store::Access access)
+    : table_(&table), direction_(direction) {
+  for (size_t i = 0; i < bounds.size(); ++i) {
+    if (bounds[i].empty()) return;
+    checked_.push_back(table.fields()[i].descending ? Flip(bounds[i]) : bounds[i]);
+  }
+  bool tight = false;
+  cursor_ = OpenCursor(collection, table, Hull(checked_, tight), direction, access);
+  if (tight) checked_.clear();
+}
+
+bool KeyScan::Next(Operation& op, Stats& stats) {
+  if (!cursor_) return false;
+  if (std::exchange(started_, true) && target_.empty()) cursor_->Next();
+  do {
+    if (!target_.empty()) MoveToTarget();
+    if (!cursor_->Valid()) {
+      cursor_.reset();
+      return false;
+    }
+    op.Tick();
+    ++(table_->kind() == Table::Kind::kDocuments ? stats.documents_examined : stats.keys_examined);
+  } while (!checked_.empty() && AimIfOutside(cursor_->key()));
+  return true;
+}
+
+// The cursor's range keeps the first field from falling below all its intervals, so that a target
+// is never empty.
+bool KeyScan::AimIfOutside(std::string_view key) {
+  size_t offset = 0;
+  for (size_t i = 0; i < checked_.size(); ++i) {
+    const std::string_view rest = key.substr(offset);
+    const Intervals& set = checked_[i];
+    const auto* above = FirstNotBelow(set, rest);
+    if (above != set.end() && above->begin.key <= rest) {
+      offset += bson::KeySize(rest, table_->fields()[i].descending);
+      continue;
+    }
+    target_.assign(key.substr(0, offset));
+    if (forward()) {
+      target_ += above != set.end() ? above->begin.key : Edge::Highest().key;
+    } else if (above != set.begin()) {
+      target_ += (above - 1)->end.key;
+    }
+    return true;
+  }
+  return false;
+}
+
+void KeyScan::MoveToTarget() {
+  const auto arrived = [&] {
+    return !cursor_->Valid() || (cursor_->key() >= target_) == forward();
+  };
+  int steps = 0;
+  do {
+    cursor_->Next();
+  } while (!arrived() && ++steps < kStepsBeforeSeek);
+  if (!arrived()) cursor_->Seek(target_);
+  target_.clear();
+}
+
+void KeyScan::SkipFields(size_t count) {
+  const std::string_view key = cursor_->key();
+  target_.assign(key.substr(0, FieldsSize(*table_, key, count)));
+  if (forward()) target_ += Edge::Highest().key;
+}
+
+void KeyScan::Park() {
+  if (cursor_ && started_) cursor_->Park();
+}
+
+}  // namespace underway::query

@@ -1,0 +1,51 @@
+// Visits, in order, the entries of a table whose every field is within its bounds, and seeks past
+// long stretches of others.
+#pragma once
+
+#include <optional>
+#include <string>
+#include <string_view>
+
+#include "base/operation.h"
+#include "query/candidate.h"
+#include "query/find.h"
+#include "store/cursor.h"
+
+namespace underway::query {
+
+// Whether each field of `key` is within its bounds, which are in ascending keys.
+bool IsWithin(const Table& table, const FieldBounds& bounds, std::string_view key);
+
+// The size of the first `count` fields of `key`.
+size_t FieldsSize(const Table& table, std::string_view key, size_t count);
+
+class KeyScan {
+ public:
+  // Borrows `table`.
+  KeyScan(const store::CollectionView& collection, const Table& table, const FieldBounds& bounds,
+          store::Direction direction = store::Direction::kForward,
+          store::Access access = store::Access::kCached);
+
+  // Moves to the next entry, at first to the first. False at the end.
+  bool Next(Operation& op, Stats& stats);
+  // Makes Next pass over all entries that share their first `count` fields with this one.
+  void SkipFields(size_t count);
+  void Park();
+
+  const store::Cursor& cursor() const { return *cursor_; }
+
+ private:
+  bool forward() const { return direction_ == store::Direction::kForward; }
+  bool AimIfOutside(std::string_view key);
+  void MoveToTarget();
+
+  const Table* table_;
+  store::Direction direction_;
+  // In stored keys. Empty if the cursor's own range is all that there is to check.
+  FieldBounds checked_;
+  std::optional<store::Cursor> cursor_;  // none after the end
+  std::string target_;                   // where to seek before going on, if not empty
+  bool started_ = false;
+};
+
+}  // namespace underway::query

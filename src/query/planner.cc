@@ -1,0 +1,216 @@
+#include "query/planner.h"
+
+#include <algorithm>
+#include <bit>
+#include <cmath>
+#include <tuple>
+#include <utility>
+
+#include "base/error.h"
+#include "bson/builder.h"
+#include "bson/fields.h"
+#include "bson/json.h"
+#include "index/spec.h"
+#include "query/key_scan.h"
+
+namespace underway::query {
+namespace {
+
+using bson::Type;
+using filter::Node;
+
+constexpr size_t kMaxCandidates = 6;
+constexpr size_t kMaxUnionBranches = 1000;
+// Counting a key costs about a twentieth of reading a document.
+constexpr int64_t kMaxCountedKeys = 20'000;
+constexpr int64_t kCountedKeysPerResult = 32;
+
+bool IsAtMostOne(const Candidate& candidate) {
+  if (std::ranges::any_of(candidate.bounds, &Intervals::empty)) return true;
+  const store::IndexView* index = candidate.table.index();
+  return (index == nullptr || index->definition->spec.unique) && candidate.only_points() &&
+         std::ranges::all_of(candidate.bounds, OnePoint);
+}
+
+// Greater is better.
+auto Merit(const Candidate& c) {
+  return std::tuple(IsAtMostOne(c), std::popcount(c.narrows_scan), c.ordered,
+                    c.disjunction == nullptr, std::popcount(c.narrows_reads), c.covers_output,
+                    c.exact, c.table.kind() == Table::Kind::kDocuments, -c.table.fields().size());
+}
+
+// Given that `better` has the greater merit.
+bool Dominates(const Candidate& better, const Candidate& other) {
+  return IsAtMostOne(better) ||
+         ((other.narrows_scan & ~better.narrows_scan) == 0 && (better.ordered || !other.ordered));
+}
+
+void Prune(std::vector<Candidate>& candidates) {
+  size_t kept = 0;
+  while (kept < candidates.size() && kept < kMaxCandidates) {
+    const auto rest = candidates.begin() + static_cast<ptrdiff_t>(kept++);
+    const auto best = std::ranges::max_element(rest, candidates.end(), {}, Merit);
+    if (best != rest) std::iter_swap(rest, best);
+    const auto dominated = [&](const Candidate& other) { return Dominates(*rest, other); };
+    candidates.erase(std::remove_if(rest + 1, candidates.end(), dominated), candidates.end());
+  }
+  candidates.resize(kept);
+}
+
+std::vector<Candidate> ListScans(const Goal& goal) {
+  std::vector<Candidate> candidates;
+  const auto add = [&](const Table& table) {
+    if (auto candidate = Consider(table, goal, false)) candidates.push_back(std::move(*candidate));
+  };
+  const Table documents = Table::Documents(*goal.collection);
+  add(documents);
+  if (documents.clustered()) add(Table::ById(*goal.collection));
+  for (const store::IndexView& index : goal.collection->ReadyIndexes()) {
+    if (!index.definition->spec.hidden) add(Table::Index(index));
+  }
+  return candidates;
+}
+
+// The best scan that is narrowed by the branch itself.
+std::optional<Candidate> PlanBranch(const Goal& goal, const Node& disjunction, const Node& branch) {
+  Goal part{.collection = goal.collection};
+  for (const Node& node : branch.conjuncts()) part.conjuncts.push_back(&node);
+  const uint64_t own = (uint64_t{1} << std::min(part.conjuncts.size(), kMaxConjuncts)) - 1;
+  for (const Node* node : goal.conjuncts) {
+    if (node != &disjunction) part.conjuncts.push_back(node);
+  }
+  std::vector<Candidate> scans = ListScans(part);
+  std::erase_if(scans, [&](const Candidate& scan) { return (scan.narrows_scan & own) == 0; });
+  if (scans.empty()) return std::nullopt;
+  return std::move(*std::ranges::max_element(scans, {}, Merit));
+}
+
+void AddUnion(const Goal& goal, size_t conjunct, std::vector<Candidate>& candidates) {
+  const Node& node = *goal.conjuncts[conjunct];
+  if (node.op != filter::Op::kOr || node.children.size() > kMaxUnionBranches) return;
+  Candidate result{.narrows_scan = uint64_t{1} << conjunct, .disjunction = &node};
+  for (const Node& branch : node.children) {
+    std::optional<Candidate> scan = PlanBranch(goal, node, branch);
+    if (!scan) return;
+    result.branches.push_back(std::move(*scan));
+  }
+  candidates.push_back(std::move(result));
+}
+
+bool Names(bson::Value hint, std::string_view name, bson::View key) {
+  return hint.is(Type::kString) ? hint.AsString() == name
+                                : index::SameKeyPattern(hint.AsView(), key);
+}
+
+// Nothing if the index is still building, is unfinished on this member, or leaves out documents
+// that the filter may match.
+std::optional<Candidate> FollowHint(const Goal& goal, bson::Value hint) {
+  static const bson::Document id_key = bson::Builder().Add("_id", 1).Finish();
+  if (!hint.is(Type::kString) && !hint.is(Type::kDocument)) {
+    Fail(Code::kFailedToParse, "a hint must be a string or an object");
+  }
+  if (hint.is(Type::kDocument) && hint.AsView().front().name == "$natural") {
+    return NaturalScan(goal, hint.AsView().front().value);
+  }
+  if (Names(hint, "_id_", id_key)) return Consider(Table::ById(*goal.collection), goal, true);
+  const auto named = [&](const catalog::Index& index) {
+    return !index.spec.hidden && Names(hint, index.spec.name, index.spec.key);
+  };
+  if (std::ranges::none_of(goal.collection->definition().indexes, named)) {
+    Fail(Code::kBadValue, "hint provided does not correspond to an existing index: {}",
+         bson::ToJson(hint));
+  }
+  for (const store::IndexView& index : goal.collection->ReadyIndexes()) {
+    if (!named(*index.definition)) continue;
+    if (auto candidate = Consider(Table::Index(index), goal, true)) return candidate;
+  }
+  return std::nullopt;
+}
+
+// Counts the entries within a candidate's bounds, one at a time.
+class KeyCounter {
+ public:
+  KeyCounter(const store::CollectionView& collection, const Candidate& candidate)
+      : collection_(collection),
+        rest_(candidate.disjunction != nullptr ? std::span(candidate.branches)
+                                               : std::span(&candidate, 1)) {}
+
+  bool Next(Operation& op) {
+    while (!scan_ || !scan_->Next(op, stats_)) {
+      if (rest_.empty()) return false;
+      scan_.emplace(collection_, rest_.front().table, rest_.front().bounds);
+      rest_ = rest_.subspan(1);
+    }
+    return true;
+  }
+
+ private:
+  const store::CollectionView& collection_;
+  std::span<const Candidate> rest_;
+  std::optional<KeyScan> scan_;
+  Stats stats_;
+};
+
+// The first candidate to run out of entries, if one does within `budget`.
+std::optional<size_t> Race(const std::vector<Candidate>& candidates, const Goal& goal,
+                           int64_t budget, Operation& op) {
+  std::vector<std::pair<size_t, KeyCounter>> runners;
+  for (size_t i = 0; i < candidates.size(); ++i) {
+    if (candidates[i].narrows_scan == 0) continue;
+    runners.emplace_back(i, KeyCounter(*goal.collection, candidates[i]));
+  }
+  for (int64_t step = 0; step <= budget; ++step) {
+    for (auto& [i, counter] : runners) {
+      if (!counter.Next(op)) return i;
+    }
+  }
+  return std::nullopt;
+}
+
+}  // namespace
+
+Candidate NaturalScan(const Goal& goal, bson::Value direction) {
+  const int64_t sign = bson::ExactInteger(direction).value_or(0);
+  if (sign != 1 && sign != -1) Fail(Code::kBadValue, "$natural must be 1 or -1");
+  return {.table = Table::Documents(*goal.collection),
+          .direction = sign > 0 ? store::Direction::kForward : store::Direction::kBackward,
+          .exact = goal.conjuncts.empty()};
+}
+
+std::vector<Candidate> ListCandidates(const Goal& goal, bson::Value hint) {
+  std::vector<Candidate> candidates;
+  if (HasHint(hint)) {
+    if (auto hinted = FollowHint(goal, hint)) {
+      candidates.push_back(std::move(*hinted));
+      return candidates;
+    }
+  }
+  candidates = ListScans(goal);
+  for (size_t i = 0; i < std::min(goal.conjuncts.size(), kMaxConjuncts); ++i) {
+    AddUnion(goal, i, candidates);
+  }
+  if (candidates.empty()) candidates.push_back(NaturalScan(goal, bson::OwnedValue::Int32(1)));
+  if (candidates.size() > 1) Prune(candidates);
+  return candidates;
+}
+
+void Choose(std::vector<Candidate>& candidates, const Goal& goal, int64_t wanted, Operation& op) {
+  if (candidates.size() == 1) return;
+  auto best = candidates.begin();
+  int64_t budget = kMaxCountedKeys;
+  if (wanted > 0 && goal.sort.empty()) {
+    budget = std::min(wanted, budget) * kCountedKeysPerResult;
+  } else if (const auto ordered = std::ranges::find_if(candidates, &Candidate::ordered);
+             wanted > 0 && ordered != candidates.end()) {
+    // With m of n documents matching, the ordered scan reads about wanted * n / m and the other m.
+    best = ordered;
+    budget = static_cast<int64_t>(
+        std::sqrt(static_cast<double>(wanted) * static_cast<double>(goal.collection->count())));
+  }
+  if (const auto winner = Race(candidates, goal, std::min(budget, kMaxCountedKeys), op)) {
+    best = candidates.begin() + static_cast<ptrdiff_t>(*winner);
+  }
+  std::rotate(candidates.begin(), best, best + 1);
+}
+
+}  // namespace underway::query

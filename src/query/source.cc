@@ -1,0 +1,289 @@
+#include "query/source.h"
+
+#include <absl/container/flat_hash_set.h>
+
+#include <algorithm>
+#include <functional>
+#include <string>
+#include <utility>
+#include <vector>
+
+#include "base/error.h"
+#include "index/hint.h"
+#include "query/key_scan.h"
+#include "query/usage.h"
+
+namespace underway::query {
+namespace {
+
+// A scan of a larger collection would only push useful blocks out of the cache.
+constexpr int64_t kBulkScanBytes = 64 << 20;
+// What remembering a document takes besides its key.
+constexpr size_t kSeenOverheadBytes = 64;
+
+// A list of _id values. Looking one up is cheaper than seeking to it.
+class IdSource : public Source {
+ public:
+  IdSource(const Candidate& candidate, SourceContext& context)
+      : candidate_(candidate), context_(context) {}
+
+  bool Advance(Operation& op) override {
+    const Intervals& ids = candidate_.bounds.front();
+    const bool forward = candidate_.direction == store::Direction::kForward;
+    while (done_ < ids.size()) {
+      const Interval& id = ids[forward ? done_ : ids.size() - 1 - done_];
+      ++done_;
+      op.Tick();
+      if (!context_.collection->FindById(id.begin.key, record_)) continue;
+      ++context_.stats.keys_examined;
+      ++context_.stats.documents_examined;
+      if (candidate_.exact || context_.filter->Matches(record_.document())) return true;
+    }
+    return false;
+  }
+
+  bson::View Current(Operation&) override { return record_.document(); }
+
+ private:
+  const Candidate& candidate_;
+  SourceContext& context_;
+  store::Record record_;
+  size_t done_ = 0;
+};
+
+// The entries of several scans, in the order of what follows the fields in which they differ.
+class MergedScans {
+ public:
+  MergedScans(const Candidate& candidate, SourceContext& context)
+      : candidate_(candidate), context_(context) {
+    if (candidate.merged_fields == 0) {
+      const bool bulk = context.bulk && candidate.narrows_scan == 0 && !candidate.ordered &&
+                        context.collection->bytes() > kBulkScanBytes;
+      current_ = &single_.emplace(*context.collection, candidate.table, candidate.bounds,
+                                  candidate.direction,
+                                  bulk ? store::Access::kBulk : store::Access::kCached);
+    } else {
+      FieldBounds bounds = candidate.bounds;
+      AddScans(bounds, 0, 0);
+    }
+  }
+
+  bool Next(Operation& op) {
+    if (single_) return single_->Next(op, context_.stats);
+    if (current_ != nullptr) {
+      Refill(op);
+    } else {
+      for (const Head& head : std::exchange(heap_, {})) {
+        heap_.push_back(head);
+        Refill(op);
+      }
+    }
+    current_ = nullptr;
+    if (heap_.empty()) return false;
+    std::ranges::pop_heap(heap_, Later());
+    current_ = &scans_[heap_.back().scan];
+    return true;
+  }
+
+  KeyScan& current() { return *current_; }
+
+  // Merged scans stay as they are: their keys are compared without being copied.
+  void Park() {
+    if (single_) single_->Park();
+  }
+
+ private:
+  struct Head {
+    size_t scan;
+    size_t prefix_size;
+  };
+
+  void AddScans(FieldBounds& bounds, size_t field, size_t prefix_size) {
+    if (field == candidate_.merged_fields) {
+      heap_.push_back({scans_.size(), prefix_size});
+      scans_.emplace_back(*context_.collection, candidate_.table, bounds, candidate_.direction);
+      return;
+    }
+    for (const Interval& point : candidate_.bounds[field]) {
+      bounds[field] = {point};
+      AddScans(bounds, field + 1, prefix_size + point.begin.key.size());
+    }
+  }
+
+  std::function<bool(const Head&, const Head&)> Later() const {
+    return [this](const Head& a, const Head& b) {
+      const auto suffix = [&](const Head& head) {
+        return scans_[head.scan].cursor().key().substr(head.prefix_size);
+      };
+      return candidate_.direction == store::Direction::kForward ? suffix(a) > suffix(b)
+                                                                : suffix(a) < suffix(b);
+    };
+  }
+
+  // Advances the scan whose head lies just past the heap, and puts it back unless it has ended.
+  void Refill(Operation& op) {
+    if (scans_[heap_.back().scan].Next(op, context_.stats)) {
+      std::ranges::push_heap(heap_, Later());
+    } else {
+      heap_.pop_back();
+    }
+  }
+
+  const Candidate& candidate_;
+  SourceContext& context_;
+  std::optional<KeyScan> single_;
+  std::vector<KeyScan> scans_;
+  std::vector<Head> heap_;
+  KeyScan* current_ = nullptr;
+};
+
+class ScanSource : public Source {
+ public:
+  ScanSource(const Candidate& candidate, SourceContext& context)
+      : candidate_(candidate),
+        context_(context),
+        scans_(candidate, context),
+        may_repeat_(candidate.table.index() != nullptr && candidate.table.any_multikey() &&
+                    !(candidate.only_points() && std::ranges::all_of(candidate.bounds, OnePoint))) {
+  }
+
+  bool Advance(Operation& op) override {
+    while (scans_.Next(op)) {
+      whole_.reset();
+      rebuilt_ = false;
+      if (may_repeat_ && cursor().hint() == index::kSeveralKeys && IsRepeat(op)) continue;
+      if (candidate_.exact || context_.filter->Matches(Read(candidate_.covers_filter, op))) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  bson::View Current(Operation& op) override { return Read(candidate_.covers_output, op); }
+
+  void SkipValue() override {
+    if (candidate_.distinct_fields != 0) scans_.current().SkipFields(candidate_.distinct_fields);
+  }
+
+  void Park() override { scans_.Park(); }
+
+ private:
+  const store::Cursor& cursor() { return scans_.current().cursor(); }
+
+  // The whole document, unless `key_suffices` and the entry can stand for it.
+  bson::View Read(bool key_suffices, Operation& op) {
+    if (whole_) return *whole_;
+    if (key_suffices) {
+      rebuilt_ = rebuilt_ ||
+                 index::Rebuild(candidate_.table.fields(), cursor().key(), cursor().hint(), bytes_);
+      if (rebuilt_) return bson::View(bytes_);
+    }
+    whole_ = Fetch(op);
+    return *whole_;
+  }
+
+  bson::View Fetch(Operation& op) {
+    if (candidate_.table.kind() == Table::Kind::kDocuments) return cursor().document();
+    const std::string_view key = candidate_.table.kind() == Table::Kind::kIndex
+                                     ? cursor().doc_key()
+                                     : bytes_.assign(cursor().value()).append(cursor().key());
+    op.Tick();
+    ++context_.stats.documents_examined;
+    if (!context_.collection->Fetch(key, record_)) {
+      Fail(Code::kDataCorruptionDetected, "an index of {} has an entry for no document",
+           context_.collection->definition().ns);
+    }
+    return record_.document();
+  }
+
+  // Documents are remembered while there is room. One that is first met after that counts only at
+  // the least of its keys within the bounds, which needs no memory.
+  bool IsRepeat(Operation& op) {
+    const std::string_view document = cursor().doc_key();
+    if (seen_.contains(std::string(document))) return true;
+    if (seen_bytes_ < context_.memory_bytes) {
+      seen_.emplace(document);
+      seen_bytes_ += document.size() + kSeenOverheadBytes;
+      return false;
+    }
+    index::Keys keys;
+    candidate_.table.index()->generator->Generate(Read(false, op), keys);
+    op.Tick(static_cast<int64_t>(keys.size()));
+    for (size_t i = 0; i < keys.size() && keys[i] < cursor().index_key(); ++i) {
+      if (IsWithin(candidate_.table, candidate_.bounds, keys[i])) return true;
+    }
+    return false;
+  }
+
+  const Candidate& candidate_;
+  SourceContext& context_;
+  MergedScans scans_;
+  const bool may_repeat_;
+  absl::flat_hash_set<std::string> seen_;
+  size_t seen_bytes_ = 0;
+
+  store::Record record_;
+  std::optional<bson::View> whole_;
+  std::string bytes_;
+  bool rebuilt_ = false;
+};
+
+// A document belongs to the first branch of the $or that it matches, so nothing need be remembered.
+class UnionSource : public Source {
+ public:
+  UnionSource(const Candidate& candidate, SourceContext& context)
+      : candidate_(candidate), context_(context) {}
+
+  bool Advance(Operation& op) override {
+    const std::vector<filter::Node>& clauses = candidate_.disjunction->children;
+    for (; branch_ < clauses.size(); ++branch_, source_.reset()) {
+      if (source_ == nullptr) source_ = OpenSource(candidate_.branches[branch_], context_);
+      while (source_->Advance(op)) {
+        const bson::View document = source_->Current(op);
+        const auto first = std::ranges::find_if(
+            clauses, [&](const filter::Node& clause) { return filter::Matches(clause, document); });
+        if (first - clauses.begin() == static_cast<ptrdiff_t>(branch_)) return true;
+      }
+    }
+    return false;
+  }
+
+  bson::View Current(Operation& op) override { return source_->Current(op); }
+
+  void Park() override {
+    if (source_ != nullptr) source_->Park();
+  }
+
+ private:
+  const Candidate& candidate_;
+  SourceContext& context_;
+  size_t branch_ = 0;
+  std::unique_ptr<Source> source_;
+};
+
+}  // namespace
+
+std::unique_ptr<Source> OpenSource(const Candidate& candidate, SourceContext& context) {
+  if (candidate.disjunction != nullptr) return std::make_unique<UnionSource>(candidate, context);
+  if (candidate.table.by_id() && candidate.only_points()) {
+    return std::make_unique<IdSource>(candidate, context);
+  }
+  return std::make_unique<ScanSource>(candidate, context);
+}
+
+bool IsCollectionScan(const Candidate& candidate) {
+  return candidate.disjunction == nullptr && candidate.table.kind() == Table::Kind::kDocuments &&
+         candidate.bounds.empty() && !candidate.ordered;
+}
+
+void CountUse(const Candidate& candidate, const store::CollectionView& collection) {
+  if (candidate.disjunction != nullptr) {
+    for (const Candidate& branch : candidate.branches) CountUse(branch, collection);
+  } else if (const store::IndexView* index = candidate.table.index()) {
+    CountIndexUse(index->definition->id);
+  } else if (candidate.table.by_id() && !IsCollectionScan(candidate)) {
+    CountIndexUse(collection.definition().id);
+  }
+}
+
+}  // namespace underway::query

@@ -1,0 +1,46 @@
+// Runs a candidate: yields each matching document once, in the candidate's order.
+#pragma once
+
+#include <cstddef>
+#include <memory>
+
+#include "base/operation.h"
+#include "filter/filter.h"
+#include "query/candidate.h"
+#include "query/find.h"
+
+namespace underway::query {
+
+// What the sources of one plan share. It outlives them.
+struct SourceContext {
+  const store::CollectionView* collection = nullptr;
+  const filter::Filter* filter = nullptr;
+  size_t memory_bytes = 0;  // for remembering which documents were seen
+  bool bulk = false;        // the whole result will be read
+  Stats stats;
+};
+
+class Source {
+ public:
+  virtual ~Source() = default;
+
+  // Moves to the next matching document, without reading it if it need not. False at the end.
+  virtual bool Advance(Operation& op) = 0;
+  // The current document, or as much of it as the goal's fields. Valid until the next Advance.
+  virtual bson::View Current(Operation& op) = 0;
+
+  // The caller needs no more documents that have the current one's value at the distinct path.
+  virtual void SkipValue() {}
+  virtual void Park() {}
+};
+
+// Borrows both arguments.
+std::unique_ptr<Source> OpenSource(const Candidate& candidate, SourceContext& context);
+
+// Counts a use of the candidate's indexes.
+void CountUse(const Candidate& candidate, const store::CollectionView& collection);
+
+// Whether the candidate reads the documents as they lie, for no key's sake.
+bool IsCollectionScan(const Candidate& candidate);
+
+}  // namespace underway::query

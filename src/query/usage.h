@@ -1,0 +1,10 @@
+// Counts the uses of indexes, for IndexUses. Thread-safe, and threads rarely meet.
+#pragma once
+
+#include <cstdint>
+
+namespace underway::query {
+
+void CountIndexUse(uint64_t id);
+
+}  // namespace underway::query
