@@ -228,7 +228,7 @@ bool MayHelpUnbounded(const Table& table, const Goal& goal) {
 Table Table::Documents(const store::CollectionView& collection) {
   Table table;
   if (const std::string_view path = collection.format().cluster_by; !path.empty()) {
-    table.cluster_ = {{{.path = path, .head = filter::SplitPath(path).head}, kIdField}};
+    table.cluster_ = std::array{KeyField{path, filter::SplitPath(path).head}, kIdField};
     table.multikey_ = collection.cluster_multikey() ? 1 : 0;
   }
   return table;

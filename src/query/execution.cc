@@ -95,8 +95,9 @@ std::optional<bson::View> Execution::Next(Operation& op) {
   return sorter_ != nullptr ? sorted_ : source_->Current(op);
 }
 
-void Execution::Park() {
-  if (source_ != nullptr) source_->Park();
+size_t Execution::Park() {
+  if (sorter_ != nullptr) return sorter_->Park();
+  return source_ != nullptr ? source_->Park() : 0;
 }
 
 int64_t Execution::Count(Operation& op) {

@@ -20,7 +20,7 @@ class Execution : public Plan {
             const Query& query, std::string_view distinct_path = {});
 
   std::optional<bson::View> Next(Operation& op) override;
-  void Park() override;
+  size_t Park() override;
   bson::Document Explain(Operation& op, Verbosity verbosity) override;
   int64_t Count(Operation& op) override;
   const Stats& stats() const override { return context_.stats; }

@@ -92,6 +92,7 @@ void AddUnion(const Goal& goal, size_t conjunct, std::vector<Candidate>& candida
   for (const Node& branch : node.children) {
     std::optional<Candidate> scan = PlanBranch(goal, node, branch);
     if (!scan) return;
+    scan->covers_filter = false;  // It is the whole filter that runs, not only this branch.
     result.branches.push_back(std::move(*scan));
   }
   candidates.push_back(std::move(result));

@@ -74,6 +74,8 @@ std::string_view Sorter::DocumentOf(const Item& item) const {
 
 size_t Sorter::MemoryBytes() const { return bytes_.size() + items_.size() * sizeof(Item); }
 
+size_t Sorter::Park() { return MemoryBytes() + (spill_ != nullptr ? spill_->MemoryBytes() : 0); }
+
 void Sorter::Add(std::string_view key, bson::View document) {
   CHECK(!reading_);
   if (cutoff_ && key >= *cutoff_) return;

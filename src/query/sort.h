@@ -52,6 +52,7 @@ class Sorter : public Stream {
 
   void Add(std::string_view key, bson::View document);
   std::optional<bson::View> Next(Operation& op) override;
+  size_t Park() override;
 
   bool spilled() const { return spill_ != nullptr; }
 

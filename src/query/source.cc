@@ -20,6 +20,8 @@ namespace {
 constexpr int64_t kBulkScanBytes = 64 << 20;
 // What remembering a document takes besides its key.
 constexpr size_t kSeenOverheadBytes = 64;
+// About what a cursor pins: a block of each level.
+constexpr size_t kOpenCursorBytes = 64 << 10;
 
 // A list of _id values. Looking one up is cheaper than seeking to it.
 class IdSource : public Source {
@@ -88,8 +90,9 @@ class MergedScans {
   KeyScan& current() { return *current_; }
 
   // Merged scans stay as they are: their keys are compared without being copied.
-  void Park() {
+  size_t Park() {
     if (single_) single_->Park();
+    return scans_.size() * kOpenCursorBytes;
   }
 
  private:
@@ -165,7 +168,7 @@ class ScanSource : public Source {
     if (candidate_.distinct_fields != 0) scans_.current().SkipFields(candidate_.distinct_fields);
   }
 
-  void Park() override { scans_.Park(); }
+  size_t Park() override { return scans_.Park() + seen_bytes_; }
 
  private:
   const store::Cursor& cursor() { return scans_.current().cursor(); }
@@ -250,9 +253,7 @@ class UnionSource : public Source {
 
   bson::View Current(Operation& op) override { return source_->Current(op); }
 
-  void Park() override {
-    if (source_ != nullptr) source_->Park();
-  }
+  size_t Park() override { return source_ != nullptr ? source_->Park() : 0; }
 
  private:
   const Candidate& candidate_;

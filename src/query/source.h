@@ -31,7 +31,8 @@ class Source {
 
   // The caller needs no more documents that have the current one's value at the distinct path.
   virtual void SkipValue() {}
-  virtual void Park() {}
+  // As Stream::Park.
+  virtual size_t Park() { return 0; }
 };
 
 // Borrows both arguments.

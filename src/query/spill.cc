@@ -60,6 +60,8 @@ void Spill::EndRun() {
   runs_.push_back({.offset = runs_.empty() ? 0 : runs_.back().end, .end = size_});
 }
 
+size_t Spill::MemoryBytes() const { return runs_.size() * kBufferBytes; }
+
 // Makes the buffer hold at least `bytes` that are not yet taken.
 void Spill::Fill(Run& run, size_t bytes) const {
   if (run.buffer.size() - run.taken >= bytes) return;

@@ -32,6 +32,8 @@ class Spill {
   // After the last run: the least record left, the earliest among equals. Valid until the next.
   std::optional<bson::View> Next();
 
+  size_t MemoryBytes() const;
+
  private:
   struct Run {
     uint64_t offset;  // of what is still in the file

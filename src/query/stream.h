@@ -1,6 +1,7 @@
 // A source of documents. One thread uses it at a time, but it may move between threads.
 #pragma once
 
+#include <cstddef>
 #include <optional>
 
 #include "base/operation.h"
@@ -16,8 +17,9 @@ class Stream {
   // Operation::Tick's, it must not be called again.
   virtual std::optional<bson::View> Next(Operation& op) = 0;
 
-  // Lets go of what it pins in the store, before a long wait. Ends the last view.
-  virtual void Park() {}
+  // Before a long wait: lets go of what it pins in the store, which ends the last view, and
+  // returns about how many bytes of memory it still holds.
+  virtual size_t Park() { return 0; }
 };
 
 }  // namespace underway::query
