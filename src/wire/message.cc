@@ -154,4 +154,8 @@ void End(std::string& out, size_t start) {
   StoreAt(out.data() + start, static_cast<uint32_t>(out.size() - start));
 }
 
+void SetFlags(std::string& message, uint32_t flags) {
+  StoreAt(message.data() + kHeaderBytes, flags);
+}
+
 }  // namespace underway::wire

@@ -58,5 +58,7 @@ size_t BeginLegacyReply(std::string& out, int32_t request_id, int32_t response_t
 size_t BeginSequence(std::string& out, std::string_view name);
 // Ends the message or sequence that starts at `start`.
 void End(std::string& out, size_t start);
+// Replaces the flags of the OP_MSG that `message` begins with.
+void SetFlags(std::string& message, uint32_t flags);
 
 }  // namespace underway::wire

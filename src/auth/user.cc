@@ -1,0 +1,86 @@
+#include "auth/user.h"
+
+#include <algorithm>
+
+#include "base/error.h"
+#include "bson/builder.h"
+#include "bson/fields.h"
+
+namespace underway::auth {
+namespace {
+
+using bson::Field;
+
+constexpr int32_t kRecordVersion = 1;
+
+struct KnownRole {
+  std::string_view name;
+  Level level;
+  bool only_on_admin;  // And then it covers every database.
+};
+
+// Ours, then MongoDB's names for the same rights.
+constexpr KnownRole kRoles[] = {
+    {"read", Level::kRead, false},           {"readWrite", Level::kWrite, false},
+    {"admin", Level::kAdmin, false},         {"dbOwner", Level::kAdmin, false},
+    {"readAnyDatabase", Level::kRead, true}, {"readWriteAnyDatabase", Level::kWrite, true},
+    {"root", Level::kAdmin, true},
+};
+
+}  // namespace
+
+Role::Role(std::string_view name, std::string_view database) : name(name), database(database) {
+  const KnownRole* known = std::ranges::find(kRoles, name, &KnownRole::name);
+  const bool on_admin = database == kAdminDatabase;
+  if (known == std::end(kRoles) || (known->only_on_admin && !on_admin)) {
+    Fail(Code::kRoleNotFound, "there is no role {}@{}; use read, readWrite or admin", name,
+         database);
+  }
+  level = known->level;
+  every_database = known->only_on_admin || (on_admin && level == Level::kAdmin);
+}
+
+std::string User::Id(std::string_view database, std::string_view name) {
+  return fmt::format("{}.{}", database, name);
+}
+
+User User::Decode(bson::View record) {
+  if (ToInteger(Field(record, "version")) > kRecordVersion) {
+    Fail(Code::kUnsupportedFormat, "the user was made by a newer release");
+  }
+  const auto binary = [&](const char* name) { return std::string(ToBinary(Field(record, name))); };
+  User user{.database = std::string(ToString(Field(record, "db"))),
+            .name = std::string(ToString(Field(record, "user"))),
+            .uuid = binary("uuid"),
+            .credential = {static_cast<int>(ToInteger(Field(record, "iterations"))), binary("salt"),
+                           binary("storedKey"), binary("serverKey")}};
+  for (const bson::Element& element : ToArray(Field(record, "roles"))) {
+    const bson::View role = ToDocument(element);
+    user.roles.emplace_back(ToString(Field(role, "role")), ToString(Field(role, "db")));
+  }
+  return user;
+}
+
+bson::Document User::Encode() const {
+  bson::Builder record;
+  record.Add("version", kRecordVersion).Add("db", database).Add("user", name);
+  record.Add("uuid", bson::Binary{uuid}).Add("iterations", credential.iterations);
+  record.Add("salt", bson::Binary{credential.salt});
+  record.Add("storedKey", bson::Binary{credential.stored_key});
+  record.Add("serverKey", bson::Binary{credential.server_key});
+  record.OpenArray("roles");
+  for (const Role& role : roles) {
+    record.PushOpen().Add("role", role.name).Add("db", role.database).Close();
+  }
+  return record.Close().Finish();
+}
+
+Level User::LevelOn(std::string_view target) const {
+  Level level = Level::kNone;
+  for (const Role& role : roles) {
+    if (role.every_database || role.database == target) level = std::max(level, role.level);
+  }
+  return level;
+}
+
+}  // namespace underway::auth

@@ -1,0 +1,48 @@
+// A user: the credential that proves it, and what its roles allow in each database.
+#pragma once
+
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "auth/scram.h"
+#include "bson/value.h"
+
+namespace underway::auth {
+
+inline constexpr std::string_view kAdminDatabase = "admin";
+
+// Each includes those before it.
+enum class Level { kNone, kRead, kWrite, kAdmin };
+
+struct Role {
+  // Throws Code::kRoleNotFound unless `name` is a role that `database` can have.
+  Role(std::string_view name, std::string_view database);
+
+  bool operator==(const Role&) const = default;
+
+  std::string name;
+  std::string database;
+  Level level = Level::kNone;
+  bool every_database = false;
+};
+
+struct User {
+  // The key of the catalog's users.
+  static std::string Id(std::string_view database, std::string_view name);
+
+  // The catalog's record: versioned BSON.
+  static User Decode(bson::View record);
+  bson::Document Encode() const;
+
+  Level LevelOn(std::string_view database) const;
+
+  std::string database;
+  std::string name;
+  // Random. A user that is dropped and made again inherits no connection, session or cursor.
+  std::string uuid;
+  Credential credential;
+  std::vector<Role> roles;
+};
+
+}  // namespace underway::auth

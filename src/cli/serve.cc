@@ -1,0 +1,174 @@
+// `underway serve`: one member, in the foreground, until SIGINT or SIGTERM.
+#include <sys/resource.h>
+#include <sys/stat.h>
+
+#include <CLI/CLI.hpp>
+#include <csignal>
+
+#include "base/logging.h"
+#include "base/pool.h"
+#include "cli/commands.h"
+#include "command/service.h"
+#include "member/member.h"
+#include "wire/server.h"
+
+namespace underway::cli {
+namespace {
+
+struct ServeOptions {
+  member::Options member;
+  command::Options service;
+  wire::Server::Options server;
+  std::string advertise;
+  int64_t buffer_bytes = wire::Commons().budget_bytes;
+  int64_t cursor_idle_seconds = service.cursors.idle / std::chrono::seconds(1);
+  int64_t patience_seconds = wire::Commons().patience / std::chrono::seconds(1);
+  bool insecure = false;
+};
+
+// Every thread inherits the mask, so the signals wait for sigwait.
+sigset_t BlockStopSignals() {
+  sigset_t signals;
+  sigemptyset(&signals);
+  sigaddset(&signals, SIGINT);
+  sigaddset(&signals, SIGTERM);
+  pthread_sigmask(SIG_BLOCK, &signals, nullptr);
+  return signals;
+}
+
+void RaiseFileLimit() {
+  rlimit files{};
+  getrlimit(RLIMIT_NOFILE, &files);
+  files.rlim_cur = files.rlim_max;
+  setrlimit(RLIMIT_NOFILE, &files);
+}
+
+void CheckExposure(const ServeOptions& options) {
+  const std::string& address = options.server.address;
+  if (wire::IsLoopback(address)) return;
+  if (!options.service.require_login && !options.insecure) {
+    Fail(Code::kInvalidOptions,
+         "{} is reachable from other machines: give --auth and --key-file, or --insecure to let "
+         "anyone read and change all data",
+         address);
+  }
+  if (!options.service.require_login) LogWarning("anyone who reaches {} has every right", address);
+  if (!options.member.tls.enabled()) LogWarning("traffic on {} is not encrypted", address);
+}
+
+// Fills in what follows from the flags.
+void Complete(ServeOptions& options) {
+  options.member.self = options.advertise.empty() ? options.server.address : options.advertise;
+  const int cores = options.member.threads > 0 ? options.member.threads : AvailableCores();
+  options.server.threads = std::clamp(cores * 3 / 4, 1, 24);
+  options.service.query_threads = std::clamp(cores, 4, 16);
+  options.service.cursors.idle = std::chrono::seconds(options.cursor_idle_seconds);
+}
+
+void Serve(ServeOptions options) {
+  const sigset_t stop_signals = BlockStopSignals();
+  umask(S_IRWXG | S_IRWXO);
+  RaiseFileLimit();
+  CheckExposure(options);
+  Complete(options);
+
+  // The port comes first: a second process must fail before it touches anything.
+  auto server = std::make_unique<wire::Server>(options.server);
+  wire::Commons& commons = server->commons();
+  commons.budget_bytes = options.buffer_bytes;
+  commons.patience = std::chrono::seconds(options.patience_seconds);
+  if (options.member.tls.enabled()) commons.tls = tls::Context::ForServer(options.member.tls);
+  member::Member member(options.member);
+  command::Service service(member, *server, options.service);
+  server->Start();
+  LogInfo("underway {} serves set {} on {}", UNDERWAY_VERSION, options.member.set_name,
+          options.server.address);
+
+  int signal = 0;
+  sigwait(&stop_signals, &signal);
+  LogInfo("stopping on signal {}", signal);
+  service.Stop();
+  member.Stop();
+  server.reset();
+}
+
+template <class Bytes>
+void AddMebibytes(CLI::App& serve, const std::string& flag, Bytes& bytes, const std::string& help) {
+  serve
+      .add_option_function<uint32_t>(
+          flag, [&bytes](uint32_t mib) { bytes = Bytes{mib} << 20; }, help)
+      ->default_str(std::to_string(bytes >> 20))
+      ->group("Resources");
+}
+
+void AddResourceFlags(CLI::App& serve, ServeOptions& options) {
+  member::Options& member = options.member;
+  const auto add = [&serve](const std::string& flag, auto& value, const std::string& help) {
+    serve.add_option(flag, value, help)->check(CLI::Range(1, 1'000'000))->group("Resources");
+  };
+  serve.add_option("--threads", member.threads, "Cores to plan for; 0 for all")
+      ->check(CLI::Range(0, 1024))
+      ->group("Resources");
+  AddMebibytes(serve, "--cache-mb", member.cache_bytes, "Block cache; 0 for a share of the memory");
+  AddMebibytes(serve, "--job-memory-mb", member.job_memory_bytes,
+               "Memory for builds and migrations");
+  AddMebibytes(serve, "--log-retention-mb", member.log_retention_bytes,
+               "Log kept for members that fall behind");
+  AddMebibytes(serve, "--copy-mb-per-second", member.copy_bytes_per_second,
+               "Rate at which another member may copy this one");
+  AddMebibytes(serve, "--buffer-mb", options.buffer_bytes, "Memory for large messages in flight");
+  AddMebibytes(serve, "--cursor-memory-mb", options.service.cursors.max_idle_bytes,
+               "Memory that open cursors may hold");
+  add("--max-connections", options.server.max_connections, "Client connections");
+  add("--max-cursors", options.service.cursors.max_open, "Open cursors");
+  add("--max-queued", options.service.max_queued_requests, "Long requests that may wait to run");
+  add("--cursor-idle-seconds", options.cursor_idle_seconds, "When an unused cursor is closed");
+  add("--patience-seconds", options.patience_seconds,
+      "Time a client has to finish a message or take a reply");
+}
+
+void AddSecurityFlags(CLI::App& serve, ServeOptions& options) {
+  member::Options& member = options.member;
+  const std::string group = "Security";
+  CLI::Option* key_file =
+      serve.add_option("--key-file", member.key_file, "Holds the secret that members share")
+          ->group(group);
+  serve.add_flag("--auth", options.service.require_login, "Clients must log in")
+      ->needs(key_file)
+      ->group(group);
+  CLI::Option* certificate =
+      serve
+          .add_option("--tls-certificate-key-file", member.tls.certificate_key_file,
+                      "PEM certificate and key; all connections must then use TLS")
+          ->group(group);
+  serve
+      .add_option("--tls-ca-file", member.tls.ca_file,
+                  "PEM authorities of the members' certificates")
+      ->needs(certificate)
+      ->group(group);
+  serve.add_flag("--insecure", options.insecure, "Listen beyond loopback without authentication")
+      ->group(group);
+}
+
+}  // namespace
+
+void AddServe(CLI::App& app) {
+  const auto options = std::make_shared<ServeOptions>();
+  member::Options& member = options->member;
+  CLI::App& serve = *app.add_subcommand("serve", "Run one member of a set");
+  serve.add_option("--dir", member.directory, "The member's directory; created if missing")
+      ->required();
+  serve.add_option("--listen", options->server.address, "HOST:PORT, for clients and members")
+      ->required();
+  serve.add_option("--set", member.set_name, "The set's name")->required();
+  serve.add_option("--members", member.members, "HOST:PORT of every member, this one included")
+      ->delimiter(',')
+      ->required();
+  serve.add_option("--advertise", options->advertise,
+                   "This member's HOST:PORT in --members, if it differs from --listen");
+  AddResourceFlags(serve, *options);
+  AddSecurityFlags(serve, *options);
+  serve.callback([options] { Serve(*options); });
+}
+
+}  // namespace underway::cli

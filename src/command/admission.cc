@@ -1,0 +1,109 @@
+#include "command/admission.h"
+
+#include <algorithm>
+
+#include "apply/applier.h"
+#include "command/service.h"
+#include "member/member.h"
+
+namespace underway::command {
+namespace {
+
+// A follower that lacks the client's time this long asks the leader whether that time exists.
+constexpr auto kFollowerWait = std::chrono::seconds(1);
+
+void Authorize(const Call& call) {
+  const std::string_view database = call.request().database;
+  switch (call.request().command->need) {
+    case Need::kNothing:
+      return;
+    case Need::kLogin:
+      return call.Require(auth::Level::kNone, database);
+    case Need::kRead:
+      return call.Require(auth::Level::kRead, database);
+    case Need::kWrite:
+      return call.Require(auth::Level::kWrite, database);
+    case Need::kAdmin:
+      return call.Require(auth::Level::kAdmin, database);
+  }
+}
+
+void Read(Call& call) {
+  if (const Position position = call.request().at_position; position != 0) {
+    auto pinned = call.member().applier().Pinned(position);
+    if (!pinned) Fail(Code::kSnapshotTooOld, "no snapshot is pinned at position {}", position);
+    call.set_snapshot(std::move(pinned));
+  }
+  call.Execute();
+}
+
+// After the round this member has every time that any member gave out before it.
+void ReadAsLeader(Call& call, uint64_t wanted_time) {
+  call.member().replica().LeaderRead(call.Await<std::optional<Error>>(
+      [wanted_time](Call& call, const std::optional<Error>& error) {
+        if (error) throw Error(*error);
+        const replica::Replica& replica = call.member().replica();
+        if (replica.PositionAt(wanted_time) > call.snapshot()->position()) {
+          Fail(Code::kInvalidOptions, "the cluster time asked for is beyond this set's");
+        }
+        Read(call);
+      }));
+}
+
+void ReadAsFollower(Call& call) {
+  const Request& request = call.request();
+  replica::Replica& replica = call.member().replica();
+  const uint64_t time = std::max(request.after_cluster_time, request.gossiped_time);
+  const Position wanted = std::max(replica.PositionAt(time), request.at_position);
+  if (replica.applied() >= wanted) return Read(call);
+  replica.AwaitApplied(wanted, Clock::now() + kFollowerWait,
+                       call.Await<std::optional<Error>>([time](Call& call, const auto& error) {
+                         error ? ReadAsLeader(call, time) : Read(call);
+                       }));
+}
+
+void AdmitRead(Call& call) {
+  const Request& request = call.request();
+  const replica::Replica& replica = call.member().replica();
+  if (!replica.CanRead()) {
+    Fail(Code::kNotPrimaryOrSecondary, "this member is recovering, or is not in the set");
+  }
+  if (request.linearizable) return ReadAsLeader(call, request.after_cluster_time);
+  if (request.read_preference == ReadPreference::kAnyMember) return ReadAsFollower(call);
+  if (replica.WritableTerm() == 0) {
+    if (request.command->kind == Kind::kInspect) return ReadAsFollower(call);
+    if (request.read_preference == ReadPreference::kPrimary) {
+      Fail(Code::kNotPrimaryNoSecondaryOk, "not primary and secondaryOk=false");
+    }
+  }
+  ReadAsLeader(call, request.after_cluster_time);
+}
+
+// The leader evaluates a write after all earlier ones, so it need not wait for a cluster time.
+void AdmitWrite(Call& call) {
+  if (call.member().replica().WritableTerm() == 0) Fail(Code::kNotWritablePrimary, "not primary");
+  const int64_t wanted = call.request().write_members;
+  if (wanted > 1 && wanted > std::ssize(call.service().topology().Current()->status.members)) {
+    Fail(Code::kUnsatisfiableWriteConcern, "the set has fewer than {} members", wanted);
+  }
+  call.Execute();
+}
+
+}  // namespace
+
+void Admit(Call& call) {
+  call.service().CheckRunning();
+  Authorize(call);
+  switch (call.request().command->kind) {
+    case Kind::kLocal:
+      return call.Execute();
+    case Kind::kRead:
+    case Kind::kInspect:
+      return AdmitRead(call);
+    case Kind::kChange:
+    case Kind::kWrite:
+      return AdmitWrite(call);
+  }
+}
+
+}  // namespace underway::command

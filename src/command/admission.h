@@ -1,0 +1,15 @@
+// What stands between a request and its handler: the client's rights, this member's role, and the
+// wait that makes a read fresh enough.
+//
+// Invariant: a leader read sees every write acknowledged before it arrived. A follower read sees
+// every time that its client has seen.
+#pragma once
+
+#include "command/call.h"
+
+namespace underway::command {
+
+// A call's first step. It throws, or leads to Call::Execute.
+void Admit(Call& call);
+
+}  // namespace underway::command

@@ -1,0 +1,116 @@
+// The aggregate command, and the first stages whose documents come from the member itself.
+#include "command/batches.h"
+#include "command/reads.h"
+#include "command/service.h"
+#include "command/sources.h"
+#include "member/member.h"
+#include "store/snapshot.h"
+
+namespace underway::command {
+namespace {
+
+using Documents = std::vector<bson::Document>;
+
+constexpr size_t kPipelineBytesPerTick = 64;
+
+bool OverCollection(const Request& request) { return !request.body.front().value.IsNumber(); }
+
+Documents CurrentOpStage(Call& call, const Request& request, bson::View spec) {
+  if (OverCollection(request) || request.database != auth::kAdminDatabase) {
+    Fail(Code::kInvalidNamespace, "$currentOp must be run on admin, with {{aggregate: 1}}");
+  }
+  const Arguments options(
+      "$currentOp", spec,
+      {"allUsers", "idleConnections", "idleCursors", "idleSessions", "localOps", "truncateOps"});
+  for (const char* idle : {"idleConnections", "idleCursors"}) {
+    if (options.Flag(idle)) Unsupported(fmt::format("$currentOp.{}", idle));
+  }
+  return CurrentOperations(call, options.Flag("allUsers"));
+}
+
+Documents CollStatsStage(Call& call, const std::string& ns, bson::View spec) {
+  const Arguments options("$collStats", spec, {"storageStats", "count"});
+  const store::CollectionView& collection = call.Collection(ns);
+  bson::Builder out;
+  out.Add("ns", ns).Add("host", call.member().options().self);
+  out.Add("localTime", bson::Date{WallMillis()});
+  if (options.Has("storageStats")) {
+    const Arguments storage("storageStats", options.Document("storageStats"), {"scale"});
+    AddStorageStatistics(out.Open("storageStats"), collection, ScaleOf(storage));
+    out.Close();
+  }
+  if (options.Has("count")) AddCount(out, "count", collection.count());
+  return {out.Finish()};
+}
+
+// Nothing if `first` is an ordinary stage.
+std::optional<Documents> RunSourceStage(Call& call, const Request& request, bson::View first) {
+  const bson::Element stage = first.front();
+  if (stage.name == "$changeStream") Unsupported("$changeStream (change streams)");
+  if (first.Count() != 1) return std::nullopt;
+  if (stage.name == "$currentOp") return CurrentOpStage(call, request, ToDocument(stage));
+  if (stage.name == "$collStats")
+    return CollStatsStage(call, request.Namespace(), ToDocument(stage));
+  if (stage.name != "$indexStats") return std::nullopt;
+  const Arguments none("$indexStats", ToDocument(stage), {});
+  const store::CollectionView* collection = call.snapshot()->Find(request.Namespace());
+  return collection == nullptr ? Documents() : IndexStatistics(call, *collection);
+}
+
+bson::Document AllButFirst(bson::View stages) {
+  bson::Builder rest;
+  for (auto stage = ++stages.begin(); stage != stages.end(); ++stage) rest.Push(stage->value);
+  return rest.Finish();
+}
+
+void Aggregate(Call& call) {
+  const Request& request = call.request();
+  std::unique_ptr<aggregate::Pipeline> pipeline = OpenPipeline(call, request);
+  if (call.arguments().Flag("explain")) {
+    call.reply().AddAll(pipeline->Explain(call.op(), query::Verbosity::kQueryPlanner));
+    return;
+  }
+  if (!call.arguments().Has("cursor"))
+    Fail(Code::kFailedToParse, "the 'cursor' option is required");
+  const std::string ns =
+      OverCollection(request) ? request.Namespace() : request.NamespaceOf(kNoCollection);
+  ReplyWithCursor(call, ns, std::move(pipeline), FirstBatch::FromCursorField(call.arguments()));
+}
+
+}  // namespace
+
+std::unique_ptr<aggregate::Pipeline> OpenPipeline(Call& call, const Request& request) {
+  if (OverCollection(request)) call.Require(auth::Level::kRead, request.database);
+  const Arguments& arguments = request.arguments;
+  const bson::View stages = ToArray(arguments["pipeline"]);
+  call.op().Tick(stages.bytes().size() / kPipelineBytesPerTick);
+  const aggregate::Options options{
+      .variables = expr::Variables::FromLet(arguments.Document("let")),
+      .hint = arguments.Hint(),
+      .sort_options = call.service().SortOptions(arguments.Flag("allowDiskUse", true))};
+  const bson::View first = stages.empty() ? bson::View() : ToDocument(stages.front());
+  if (std::optional<Documents> source = RunSourceStage(call, request, first)) {
+    return aggregate::Over(StreamOf(std::move(*source)), AllButFirst(stages), options);
+  }
+  if (!OverCollection(request)) {
+    Unsupported(fmt::format("{{aggregate: 1}} with the first stage '{}'", first.front().name));
+  }
+  const std::string ns = request.Namespace();
+  // mongosh counts it to learn whether there is a set.
+  if (ns == "local.system.replset") {
+    return aggregate::Over(StreamOf({SetConfiguration(call)}), stages, options);
+  }
+  return aggregate::Open(call.snapshot(), ns, stages, options);
+}
+
+std::vector<Command> AggregateCommands() {
+  // No stage writes, so there is nothing for bypassDocumentValidation to bypass.
+  return {{"aggregate",
+           Aggregate,
+           Kind::kRead,
+           Need::kLogin,
+           {"pipeline", "cursor", "explain", "allowDiskUse", "hint", "let",
+            "bypassDocumentValidation"}}};
+}
+
+}  // namespace underway::command

@@ -1,0 +1,180 @@
+#include "command/batches.h"
+
+#include <algorithm>
+#include <limits>
+#include <set>
+
+#include "command/counters.h"
+#include "command/service.h"
+
+namespace underway::command {
+namespace {
+
+constexpr int64_t kDefaultFirstBatch = 101;
+constexpr int64_t kUnlimited = std::numeric_limits<int64_t>::max();
+// While the buffers of all connections are over their budget, batches shrink to this.
+constexpr size_t kLeanBatchBytes = 16 << 10;
+// Copying this much takes about as long as examining a document.
+constexpr size_t kBytesPerTick = 8 << 10;
+
+class ListStream : public query::Stream {
+ public:
+  explicit ListStream(std::vector<bson::Document> documents) : documents_(std::move(documents)) {}
+
+  std::optional<bson::View> Next(Operation& op) override {
+    op.Tick();
+    if (next_ == documents_.size()) return std::nullopt;
+    return documents_[next_++].view();
+  }
+
+ private:
+  std::vector<bson::Document> documents_;
+  size_t next_ = 0;
+};
+
+// Adds up to `count` documents to the reply's open array. Returns whether more may follow.
+bool FillBatch(Call& call, Cursor& cursor, int64_t count, bool may_shrink) {
+  bson::Builder& reply = call.reply();
+  const std::optional<bson::Document> held = std::exchange(cursor.held_over, std::nullopt);
+  for (int64_t added = 0; added < count; ++added) {
+    const auto document = added == 0 && held ? held->view() : cursor.stream->Next(call.op());
+    if (!document) return false;
+    const size_t size = reply.size() + document->bytes().size();
+    const bool lean = size > kLeanBatchBytes && call.service().server().commons().OverBudget();
+    if (lean && (added == 0 || !may_shrink)) {
+      throw wire::OverloadError("too many large messages are in flight");
+    }
+    if (added > 0 && (lean || size > bson::kMaxDocumentBytes)) {
+      cursor.held_over.emplace(*document);
+      break;
+    }
+    call.op().Tick(document->bytes().size() / kBytesPerTick);
+    reply.Push(*document);
+  }
+  return true;
+}
+
+void EndCursorField(Call& call, int64_t id, std::string_view ns) {
+  call.reply().Close().Add("id", id).Add("ns", ns).Close();
+}
+
+// Returns whether more may follow.
+bool NextBatch(Call& call, Cursor& cursor) {
+  const Clock::time_point began = Clock::now();
+  if (cursor.time_left) {
+    call.op().set_deadline(std::min(call.op().deadline(), began + *cursor.time_left));
+  }
+  call.set_position(cursor.position);
+  call.reply().Open("cursor").OpenArray("nextBatch");
+  const int64_t size = call.arguments().Count("batchSize").value_or(0);
+  const bool more = FillBatch(call, cursor, size == 0 ? kUnlimited : size, true);
+  if (cursor.time_left) *cursor.time_left -= Clock::now() - began;
+  return more;
+}
+
+void GetMore(Call& call) {
+  // A stream cannot go on after it was cut short, so there is no first try on the network thread.
+  call.op().RequirePool();
+  counters::get_mores.Add();
+  const Request& request = call.request();
+  const int64_t id = ToInteger(request.body.front());
+  const std::string ns = request.NamespaceOf(ToString(call.arguments()["collection"]));
+  // A pipeline of no collection, such as $currentOp, checked its own rights.
+  if (CollectionOf(ns) != kNoCollection) {
+    call.Require(auth::Level::kRead, request.database);
+  }
+  Cursors& cursors = call.service().cursors();
+  const std::shared_ptr<Cursor> cursor = cursors.Borrow(id, ns, call.owner(), request.session);
+  try {
+    if (NextBatch(call, *cursor)) {
+      cursors.Return(id, *cursor);
+      return EndCursorField(call, id, ns);
+    }
+  } catch (...) {
+    cursors.Close(id);
+    throw;
+  }
+  cursors.Close(id);
+  EndCursorField(call, 0, ns);
+}
+
+void KillCursors(Call& call) {
+  const std::string ns = call.request().Namespace();
+  const bool any_owner = call.Allows(auth::Level::kAdmin, call.request().database);
+  const auto may_close = [&](const Cursor& cursor) {
+    return cursor.ns == ns && (any_owner || cursor.owner == call.owner());
+  };
+  bson::Builder killed;
+  bson::Builder not_found;
+  for (const bson::Element& element : ToArray(call.arguments()["cursors"])) {
+    const int64_t id = ToInteger(element);
+    (call.service().cursors().Close(id, may_close) ? killed : not_found).Push(id);
+  }
+  call.reply().Add("cursorsKilled", killed.Finish().view().AsArray());
+  call.reply().Add("cursorsNotFound", not_found.Finish().view().AsArray());
+  call.reply().OpenArray("cursorsAlive").Close().OpenArray("cursorsUnknown").Close();
+}
+
+// Matches the caller's cursors in the sessions that the command lists.
+Cursors::Match InListedSessions(Call& call) {
+  std::set<std::string_view> sessions;
+  for (const bson::Element& element : ToArray(call.request().body.front())) {
+    sessions.insert(ToSessionId(element));
+  }
+  return [&call, sessions = std::move(sessions)](const Cursor& cursor) {
+    return cursor.owner == call.owner() && sessions.contains(cursor.session);
+  };
+}
+
+// A session holds nothing here but its cursors. Its retry records expire through the log.
+void EndSessions(Call& call) { call.service().cursors().CloseAll(InListedSessions(call)); }
+
+void RefreshSessions(Call& call) { call.service().cursors().Touch(InListedSessions(call)); }
+
+void StartSession(Call& call) {
+  call.reply().Open("id").Add("id", bson::Binary{RandomBytes(kUuidBytes), kUuidSubtype}).Close();
+  call.reply().Add("timeoutMinutes", static_cast<int32_t>(Cursors::kSessionTimeout.count()));
+}
+
+}  // namespace
+
+FirstBatch FirstBatch::FromCursorField(const Arguments& arguments) {
+  return {Arguments("cursor", arguments.Document("cursor"), {"batchSize"}).Count("batchSize")};
+}
+
+void ReplyWithCursor(Call& call, std::string_view ns, std::unique_ptr<query::Stream> stream,
+                     const FirstBatch& first) {
+  Cursor cursor{.stream = std::move(stream)};
+  call.reply().Open("cursor").OpenArray("firstBatch");
+  const bool more = FillBatch(call, cursor, first.size.value_or(kDefaultFirstBatch), !first.only);
+  if (!more || first.only) return EndCursorField(call, 0, ns);
+  cursor.ns = ns;
+  cursor.owner = call.owner();
+  cursor.session = call.request().session;
+  cursor.position = call.position();
+  cursor.patient = first.patient;
+  if (call.op().deadline() != kNoDeadline) cursor.time_left = call.op().deadline() - Clock::now();
+  EndCursorField(call, call.service().cursors().Add(std::make_shared<Cursor>(std::move(cursor))),
+                 ns);
+}
+
+void ReplyWithList(Call& call, std::string_view ns, std::vector<bson::Document> documents) {
+  const int64_t size = FirstBatch::FromCursorField(call.arguments()).size.value_or(kUnlimited);
+  ReplyWithCursor(call, ns, StreamOf(std::move(documents)), {size});
+}
+
+std::unique_ptr<query::Stream> StreamOf(std::vector<bson::Document> documents) {
+  return std::make_unique<ListStream>(std::move(documents));
+}
+
+std::vector<Command> CursorCommands() {
+  return {
+      {"getMore", GetMore, Kind::kLocal, Need::kLogin, {"collection", "batchSize"}},
+      {"killCursors", KillCursors, Kind::kLocal, Need::kLogin, {"cursors"}},
+      {"endSessions", EndSessions, Kind::kLocal, Need::kLogin},
+      {"startSession", StartSession, Kind::kLocal, Need::kLogin},
+      {"refreshSessions", RefreshSessions, Kind::kLocal, Need::kLogin},
+  };
+}
+
+}  // namespace underway::command

@@ -1,0 +1,272 @@
+#include "command/call.h"
+
+#include <algorithm>
+
+#include "base/logging.h"
+#include "base/metrics.h"
+#include "command/admission.h"
+#include "command/client.h"
+#include "command/counters.h"
+#include "command/service.h"
+#include "member/member.h"
+#include "store/store.h"
+
+namespace underway::command {
+namespace {
+
+constexpr size_t kMaxErrorMessageBytes = 16 << 10;
+constexpr size_t kMaxErrorDetailBytes = 1 << 20;
+constexpr auto kSlowRequest = std::chrono::seconds(1);
+
+metrics::Counter failures("underway_command_errors_total", "Requests answered with an error.");
+metrics::Counter overloads("underway_overload_refusals_total", "Requests refused for overload.");
+
+// Cuts between characters: drivers refuse a reply that is not UTF-8.
+std::string_view Shorten(std::string_view text, size_t bytes) {
+  if (text.size() <= bytes) return text;
+  while (bytes > 0 && (text[bytes] & 0xc0) == 0x80) --bytes;
+  return text.substr(0, bytes);
+}
+
+// Times are not signed: one that a client makes up only delays or fails its own reads.
+void AddClusterTime(bson::Builder& reply, uint64_t time) {
+  static const bson::Document signature = bson::Builder()
+                                              .Add("hash", bson::Binary{std::string(20, '\0')})
+                                              .Add("keyId", int64_t{0})
+                                              .Finish();
+  reply.Open("$clusterTime").Add("clusterTime", bson::Timestamp{time});
+  reply.Add("signature", signature.view()).Close().Add("operationTime", bson::Timestamp{time});
+}
+
+}  // namespace
+
+Call::Call(Client& client, const wire::Header& header)
+    : client_(client),
+      service_(client.service()),
+      loop_(client.connection().loop()),
+      header_(header),
+      reply_id_(client.NextReplyId()) {
+  StartReply(std::move(client.connection().reply()));
+  op_.SetInline(true);
+}
+
+void Call::Begin(std::string_view message) {
+  Run([&message](Call& call) {
+    call.request_ = Request::Parse(wire::ParseMessage(message));
+    if (call.request_.max_time_ms != 0) {
+      call.op_.set_deadline(call.started_ + std::chrono::milliseconds(call.request_.max_time_ms));
+    }
+    call.user_ = call.client_.CurrentUser();
+    Admit(call);
+  });
+}
+
+void Call::Refuse(const Error& why) { Finish(why); }
+
+void Call::Interrupt() {
+  op_.Kill();
+  loop_.Post([self = shared_from_this()] { self->Abandon(self->wait_); });
+}
+
+member::Member& Call::member() const { return service_.member(); }
+
+bool Call::Allows(auth::Level level, std::string_view database) const {
+  return !service_.options().require_login || (user_ && user_->LevelOn(database) >= level);
+}
+
+void Call::Require(auth::Level level, std::string_view database) const {
+  if (Allows(level, database)) return;
+  const std::string_view name = request_.command->name;
+  if (!user_) Fail(Code::kUnauthorized, "command {} requires authentication", name);
+  Fail(Code::kUnauthorized, "not authorized on {} to run {}", database, name);
+}
+
+const std::shared_ptr<const store::Snapshot>& Call::snapshot() {
+  if (!snapshot_) set_snapshot(member().store().Current());
+  return snapshot_;
+}
+
+void Call::set_snapshot(std::shared_ptr<const store::Snapshot> snapshot) {
+  snapshot_ = std::move(snapshot);
+  position_ = snapshot_->position();
+}
+
+const store::CollectionView& Call::Collection(std::string_view ns) {
+  const store::CollectionView* collection = snapshot()->Find(ns);
+  if (collection == nullptr) Fail(Code::kNamespaceNotFound, "ns does not exist: {}", ns);
+  return *collection;
+}
+
+void Call::Execute() {
+  try {
+    request_.command->handler(*this);
+  } catch (const TooLongForInline&) {
+    StartReply({});
+    RunIn(service_.query_pool(), request_.command->handler);
+  }
+}
+
+void Call::RunIn(Pool& pool, Step step) {
+  if (pool.queued() >= service_.options().max_queued_requests) {
+    throw wire::OverloadError("too many long requests are waiting");
+  }
+  const uint64_t wait = Park();
+  pooled_ = true;
+  op_.SetInline(false);
+  pool.Post([self = shared_from_this(), wait, step = std::move(step)] {
+    if (self->claimed_.exchange(true)) return;
+    std::optional<Error> error = self->Attempt([&step](Call& call) {
+      call.service_.CheckRunning();
+      call.op_.Check();
+      step(call);
+    });
+    self->loop_.Post([self, wait, error = std::move(error)] {
+      CHECK(wait == self->wait_);
+      self->Finish(error);
+    });
+  });
+}
+
+Done Call::AwaitSuccess(Step next) {
+  return Await<std::optional<Error>>(
+      [next = std::move(next)](Call& call, const std::optional<Error>& error) {
+        if (error) throw Error(*error);
+        next(call);
+      });
+}
+
+void Call::WakeAt(Deadline when, Step step) {
+  if (!waiting_) Park();
+  if (when < op_.deadline()) SetAlarm(when, std::move(step));
+}
+
+void Call::Run(const Step& step) {
+  std::optional<Error> error = Attempt(step);
+  if (error || !waiting_) return Finish(std::move(error));
+  if (!pooled_) snapshot_.reset();
+}
+
+std::optional<Error> Call::Attempt(const Step& step) {
+  try {
+    step(*this);
+    return std::nullopt;
+  } catch (const Error& error) {
+    return error;
+  } catch (const std::bad_alloc&) {
+    return Error(Code::kExceededMemoryLimit, "the member is out of memory");
+  } catch (const std::exception& unexpected) {
+    LogError("a request failed unexpectedly: {}", unexpected.what());
+    return Error(Code::kInternalError, unexpected.what());
+  }
+}
+
+uint64_t Call::Park() {
+  CHECK(!waiting_ && loop_.OnThisThread());
+  if (wait_ == 0) client_.List(shared_from_this());
+  waiting_ = true;
+  if (op_.deadline() != kNoDeadline) SetAlarm(op_.deadline(), nullptr);
+  return wait_;
+}
+
+// Without a step, the alarm is the time limit.
+void Call::SetAlarm(Deadline when, Step step) {
+  if (alarm_) loop_.CancelAlarm(*alarm_);
+  alarm_ = loop_.SetAlarm(when, [self = shared_from_this(), wait = wait_, step = std::move(step)] {
+    step ? self->Resume(wait, step) : self->Abandon(wait);
+  });
+}
+
+void Call::EndWait() {
+  ++wait_;
+  waiting_ = false;
+  if (alarm_) loop_.CancelAlarm(*std::exchange(alarm_, std::nullopt));
+}
+
+void Call::Resume(uint64_t wait, const Step& step) {
+  if (wait != wait_) return;
+  EndWait();
+  Run(step);
+}
+
+void Call::Abandon(uint64_t wait) {
+  if (wait != wait_ || !waiting_ || (pooled_ && claimed_.exchange(true))) return;
+  if (request_.command->kind == Kind::kWrite) kept_message_ = client_.connection().TakeRequest();
+  Finish(op_.killed() ? Error(Code::kInterrupted, "operation was interrupted")
+                      : Error(Code::kMaxTimeMSExpired, "operation exceeded time limit"));
+}
+
+void Call::StartReply(std::string buffer) {
+  buffer.clear();
+  if (header_.op == wire::OpCode::kQuery) {
+    wire::BeginLegacyReply(buffer, reply_id_, header_.request_id);
+  } else {
+    wire::BeginMessage(buffer, reply_id_, header_.request_id);
+  }
+  reply_ = bson::Builder(std::move(buffer));
+}
+
+void Call::Finish(std::optional<Error> error) {
+  EndWait();
+  if (error) {
+    if (error->code() == Code::kInterrupted && service_.stopping()) {
+      error.emplace(Code::kInterruptedAtShutdown, "the member is shutting down");
+    }
+    streaming_ = false;
+    DescribeFailure(*error);
+  }
+  reply_.Add("ok", error ? 0.0 : 1.0);
+  const replica::Replica& replica = member().replica();
+  if (position_ == 0 && replica.CanRead()) position_ = replica.applied();
+  if (position_ != 0) AddClusterTime(reply_, replica.ClusterTime(position_));
+  std::string message = reply_.FinishBytes();
+  wire::End(message, 0);
+  if (streaming_) wire::SetFlags(message, wire::kMoreToCome);
+  if ((header_.flags & wire::kMoreToCome) != 0) message.clear();
+  snapshot_.reset();
+  if (request_.command != nullptr) Measure();
+  client_.Finish(std::move(message), streaming_);
+}
+
+void Call::DescribeFailure(const Error& error) {
+  failures.Add();
+  StartReply({});
+  AddError(reply_, error);
+  if (!IsRetryable(error.code())) return;
+  const bool overload = wire::IsOverload(error);
+  reply_.OpenArray("errorLabels");
+  // A message that was dropped unread may have been a retryable write.
+  if (request_.txn_number || request_.command == nullptr) reply_.Push("RetryableWriteError");
+  if (overload) reply_.Push("SystemOverloadedError").Push("RetryableError");
+  reply_.Close();
+  if (overload) return overloads.Add();
+  // A driver heeds the error only if this is newer than what it has heard.
+  service_.topology().Refresh()->AddVersion(reply_);
+}
+
+void Call::Measure() const {
+  const Command& command = *request_.command;
+  if (command.batch.empty() && command.name != "find" && command.name != "getMore") {
+    counters::commands.Add();
+  }
+  const Clock::duration elapsed = Clock::now() - started_;
+  if (command.kind == Kind::kWrite) metrics::write_latency.Record(elapsed);
+  if (command.kind == Kind::kRead && !pooled_) metrics::read_latency.Record(elapsed);
+  if (pooled_ && elapsed >= kSlowRequest) {
+    LogInfo("slow request: {} on {} from {} took {} ms", command.name, request_.database,
+            client_.connection().peer().address, elapsed / std::chrono::milliseconds(1));
+  }
+}
+
+void AddCount(bson::Builder& out, std::string_view name, int64_t count) {
+  std::in_range<int32_t>(count) ? out.Add(name, static_cast<int32_t>(count)) : out.Add(name, count);
+}
+
+void AddError(bson::Builder& out, const Error& error) {
+  out.Add("code", static_cast<int32_t>(error.code())).Add("codeName", CodeName(error.code()));
+  out.Add("errmsg", Shorten(error.what(), kMaxErrorMessageBytes));
+  if (!error.details().empty() && error.details().size() <= kMaxErrorDetailBytes) {
+    out.AddAll(bson::View(error.details()));
+  }
+}
+
+}  // namespace underway::command

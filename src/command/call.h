@@ -1,0 +1,138 @@
+// One request, from its arrival to its reply.
+//
+// A call advances in steps. A step that throws an Error replies with it. One that returns replies
+// with reply(), unless it has begun a wait (Await, WakeAt) or moved to a pool (RunIn).
+//
+// Invariant: a call replies exactly once. Steps run on the connection's thread, except one given to
+// RunIn, which is the last and must not wait. A waiting call holds no thread, and its time limit, a
+// kill or a hang-up may end the wait early: the awaited result is then dropped.
+#pragma once
+
+#include <atomic>
+#include <functional>
+#include <memory>
+#include <optional>
+#include <string_view>
+
+#include "auth/user.h"
+#include "base/error.h"
+#include "base/operation.h"
+#include "base/pool.h"
+#include "bson/builder.h"
+#include "command/request.h"
+#include "wire/event_loop.h"
+#include "wire/message.h"
+
+namespace underway::member {
+class Member;
+}
+namespace underway::store {
+class CollectionView;
+class Snapshot;
+}  // namespace underway::store
+
+namespace underway::command {
+
+class Client;
+class Service;
+
+class Call : public std::enable_shared_from_this<Call> {
+ public:
+  using Step = std::function<void(Call&)>;
+
+  Call(Client& client, const wire::Header& header);
+
+  void Begin(std::string_view message);
+  void Refuse(const Error& why);
+  // From any thread: ends a wait at once, and running work at its next tick.
+  void Interrupt();
+
+  const wire::Header& header() const { return header_; }
+  const Request& request() const { return request_; }
+  const Arguments& arguments() const { return request_.arguments; }
+  Service& service() const { return service_; }
+  member::Member& member() const;
+  Client& client() const { return client_; }
+  Operation& op() { return op_; }
+  Clock::time_point started() const { return started_; }
+  bson::Builder& reply() { return reply_; }
+
+  // Null unless the client has logged in.
+  const auth::User* user() const { return user_.get(); }
+  // Whose sessions and cursors the call may use.
+  std::string_view owner() const { return user_ ? std::string_view(user_->uuid) : ""; }
+  bool Allows(auth::Level level, std::string_view database) const;
+  void Require(auth::Level level, std::string_view database) const;
+
+  // Taken at first use, and kept until the call waits or replies. The reply carries its position.
+  const std::shared_ptr<const store::Snapshot>& snapshot();
+  void set_snapshot(std::shared_ptr<const store::Snapshot> snapshot);
+  // Throws Code::kNamespaceNotFound.
+  const store::CollectionView& Collection(std::string_view ns);
+  Position position() const { return position_; }
+  void set_position(Position position) { position_ = position; }
+
+  // Runs the command's handler here, and again in the pool if it turns out long.
+  void Execute();
+  void RunIn(Pool& pool, Step step);
+
+  // Begins a wait. Calling the result, from any thread, runs `next(call, value)` as the next step.
+  template <class T, class Next>
+  std::function<void(T)> Await(Next next) {
+    return [self = shared_from_this(), wait = Park(), next = std::move(next)](T value) {
+      self->loop_.Post([self, wait, next, value = std::move(value)]() mutable {
+        self->Resume(wait, [&](Call& call) { next(call, std::move(value)); });
+      });
+    };
+  }
+  // The same for a Done, whose error becomes the reply.
+  Done AwaitSuccess(Step next);
+  // Begins a wait, or limits the one that this step began: `step` runs if it lasts until `when`.
+  void WakeAt(Deadline when, Step step);
+  bool waiting() const { return waiting_; }
+
+  // The reply says that another follows, and the same request then runs again.
+  void ContinueStream() { streaming_ = true; }
+
+ private:
+  void Run(const Step& step);
+  std::optional<Error> Attempt(const Step& step);
+  uint64_t Park();
+  void SetAlarm(Deadline when, Step step);
+  void EndWait();
+  void Resume(uint64_t wait, const Step& step);
+  void Abandon(uint64_t wait);
+  void StartReply(std::string buffer);
+  void Finish(std::optional<Error> error);
+  void DescribeFailure(const Error& error);
+  void Measure() const;
+
+  Client& client_;  // Valid until the reply.
+  Service& service_;
+  wire::EventLoop& loop_;
+  const wire::Header header_;
+  const Clock::time_point started_ = Clock::now();
+  const int32_t reply_id_;
+  Request request_;
+  std::shared_ptr<const auth::User> user_;
+  Operation op_;
+  std::shared_ptr<const store::Snapshot> snapshot_;
+  Position position_ = 0;
+  bson::Builder reply_;
+
+  uint64_t wait_ = 0;  // Counts the waits that have ended, so that a late result is recognized.
+  bool waiting_ = false;
+  bool pooled_ = false;
+  bool streaming_ = false;
+  std::atomic<bool> claimed_ = false;  // By the pool's thread to run, or this one to give up.
+  std::optional<wire::EventLoop::AlarmId> alarm_;
+  std::unique_ptr<char[]> kept_message_;  // For a write that goes on after its reply.
+};
+
+// As MongoDB does, in 32 bits if it fits.
+void AddCount(bson::Builder& out, std::string_view name, int64_t count);
+
+// Adds `code`, `codeName`, `errmsg` and the error's details.
+void AddError(bson::Builder& out, const Error& error);
+
+}  // namespace underway::command

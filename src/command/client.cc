@@ -1,0 +1,99 @@
+#include "command/client.h"
+
+#include <atomic>
+#include <limits>
+
+#include "command/service.h"
+#include "member/member.h"
+#include "store/store.h"
+
+namespace underway::command {
+namespace {
+
+// Enough for a handshake and a login, so that a stranger cannot claim the shared buffers.
+constexpr size_t kMaxBytesBeforeLogin = 16 << 10;
+
+int32_t NextOperationId() {
+  static std::atomic<uint32_t> last = 0;
+  return static_cast<int32_t>(++last & std::numeric_limits<int32_t>::max());
+}
+
+}  // namespace
+
+Client::Client(Service& service, wire::Connection& connection)
+    : service_(service), connection_(connection) {
+  service_.Register(*this);
+}
+
+Client::~Client() {
+  service_.Unregister(*this);
+  service_.topology().Forget(connection_.peer().number);
+}
+
+std::optional<Error> Client::Screen(const wire::Header& header) {
+  if (header.length <= kMaxBytesBeforeLogin || user_ || !service_.options().require_login) {
+    return std::nullopt;
+  }
+  return Error(Code::kUnauthorized, "a message of this size requires authentication");
+}
+
+void Client::OnRequest(const wire::Header& header, std::string_view message) {
+  wire::Header answered = header;
+  // Each reply of a stream answers the one before it.
+  if (streaming_) answered.request_id = static_cast<int32_t>(replies_);
+  std::make_shared<Call>(*this, answered)->Begin(message);
+}
+
+void Client::OnRefused(const wire::Header& header, const Error& why) {
+  std::make_shared<Call>(*this, header)->Refuse(why);
+}
+
+void Client::OnHangUp() {
+  // An unacknowledged write must run although its client has left.
+  if (listed_ && listed_->request().command->kind != Kind::kWrite) listed_->Interrupt();
+}
+
+void Client::Finish(std::string message, bool streaming) {
+  if (listed_) {
+    const std::lock_guard lock(mutex_);
+    listed_.reset();
+  }
+  streaming_ = streaming;
+  if (!streaming) streamed_counter.reset();
+  connection_.reply() = std::move(message);
+  connection_.Finish(streaming);
+}
+
+std::shared_ptr<const auth::User> Client::CurrentUser() {
+  if (!user_) return nullptr;
+  const auto snapshot = service_.member().store().Current();
+  const auto& users = snapshot->catalog().users;
+  const auto found = users.find(user_id_);
+  if (found == users.end()) {
+    SetUser(std::nullopt);
+  } else if (found->second != user_record_) {
+    auth::User changed = auth::User::Decode(found->second);
+    SetUser(changed.uuid == user_->uuid ? std::optional(std::move(changed)) : std::nullopt);
+  }
+  return user_;
+}
+
+void Client::SetUser(std::optional<auth::User> user) {
+  if (!user) return user_.reset();
+  user_id_ = auth::User::Id(user->database, user->name);
+  user_record_ = user->Encode();
+  user_ = std::make_shared<const auth::User>(std::move(*user));
+}
+
+void Client::List(std::shared_ptr<Call> call) {
+  const std::lock_guard lock(mutex_);
+  listed_ = std::move(call);
+  operation_id_ = NextOperationId();
+}
+
+void Client::Inspect(const Visitor& visit) const {
+  const std::lock_guard lock(mutex_);
+  if (listed_) visit(operation_id_, *listed_);
+}
+
+}  // namespace underway::command

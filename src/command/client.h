@@ -1,0 +1,70 @@
+// What a member remembers about one connection. Used on the connection's thread, except Inspect.
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <mutex>
+#include <optional>
+#include <string>
+
+#include "auth/scram.h"
+#include "auth/user.h"
+#include "command/call.h"
+#include "wire/connection.h"
+
+namespace underway::command {
+
+class Client : public wire::Handler {
+ public:
+  // A SCRAM conversation in progress.
+  struct Login {
+    auth::ScramServer scram;
+    std::string database;
+    std::optional<auth::User> user;  // Empty if there is no such user.
+    bool skip_empty_exchange = false;
+    bool proven = false;
+  };
+
+  Client(Service& service, wire::Connection& connection);
+  ~Client() override;
+
+  std::optional<Error> Screen(const wire::Header& header) override;
+  void OnRequest(const wire::Header& header, std::string_view message) override;
+  void OnRefused(const wire::Header& header, const Error& why) override;
+  void OnHangUp() override;
+
+  Service& service() const { return service_; }
+  wire::Connection& connection() const { return connection_; }
+  int32_t NextReplyId() { return static_cast<int32_t>(++replies_); }
+  // Sends `message`, if it is not empty. The Client may then begin another call.
+  void Finish(std::string message, bool streaming);
+
+  // The user as the catalog now has it, so that a change of roles holds from the next request.
+  std::shared_ptr<const auth::User> CurrentUser();
+  void SetUser(std::optional<auth::User> user);
+
+  // Makes the current call visible to Inspect until it finishes.
+  void List(std::shared_ptr<Call> call);
+  // From any thread. The call cannot finish while `visit` runs.
+  using Visitor = std::function<void(int32_t operation_id, Call& call)>;
+  void Inspect(const Visitor& visit) const;
+
+  std::optional<Login> login;
+  // In a stream of `hello` replies, the topology's counter in the last one.
+  std::optional<int64_t> streamed_counter;
+
+ private:
+  Service& service_;
+  wire::Connection& connection_;
+  uint32_t replies_ = 0;
+  bool streaming_ = false;
+  std::shared_ptr<const auth::User> user_;
+  std::string user_id_;
+  bson::Document user_record_;
+
+  mutable std::mutex mutex_;  // Held to change these two, or to read them from another thread.
+  std::shared_ptr<Call> listed_;
+  int32_t operation_id_ = 0;
+};
+
+}  // namespace underway::command

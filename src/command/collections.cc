@@ -1,0 +1,124 @@
+// Creating, dropping and listing collections and databases.
+#include <map>
+
+#include "base/coding.h"
+#include "command/batches.h"
+#include "command/formats.h"
+#include "command/service.h"
+#include "command/sources.h"
+#include "command/writes.h"
+#include "filter/filter.h"
+#include "index/spec.h"
+#include "store/snapshot.h"
+
+namespace underway::command {
+namespace {
+
+void Create(Call& call) {
+  const Arguments& arguments = call.arguments();
+  // mongorestore repeats what listCollections said.
+  if (arguments.Has("idIndex")) {
+    const Arguments id_index("idIndex", arguments.Document("idIndex"), {"v", "key", "name", "ns"});
+    if (!index::SameKeyPattern(id_index.Document("key"), IdIndexDefinition()["key"].AsView())) {
+      Fail(Code::kBadValue, "idIndex must have the key {{_id: 1}}");
+    }
+  }
+  catalog::CreateCollection change{call.request().Namespace()};
+  if (arguments.Has("storageFormat") || arguments.Has("clusterBy")) {
+    change.format = ParseFormat(call, arguments["storageFormat"]);
+  }
+  ChangeCatalog(call, std::move(change));
+}
+
+void Drop(Call& call) {
+  const std::string ns = call.request().Namespace();
+  if (const catalog::Collection* collection = call.snapshot()->catalog().Find(ns)) {
+    AddCount(call.reply().Add("ns", ns), "nIndexesWas", std::ssize(collection->indexes) + 1);
+  }
+  ChangeCatalog(call, catalog::DropCollection{ns});
+}
+
+void DropDatabase(Call& call) {
+  call.reply().Add("dropped", call.request().database);
+  ChangeCatalog(call, catalog::DropDatabase{std::string(call.request().database)});
+}
+
+bson::Document DescribeCollection(const store::CollectionView& collection, uint64_t set_hash) {
+  std::string uuid;
+  PutFixed(uuid, set_hash);
+  PutBigEndian64(uuid, collection.definition().id);
+  bson::Builder out;
+  out.Add("name", CollectionOf(collection.definition().ns)).Add("type", "collection");
+  // The format is not among the options, so that a dump restores into any MongoDB.
+  out.Open("options").Close().Open("info").Add("readOnly", false);
+  AddFormat(out.Add("uuid", bson::Binary{uuid, kUuidSubtype}), collection.definition().format);
+  return out.Close().Add("idIndex", IdIndexDefinition()).Finish();
+}
+
+void ListCollections(Call& call) {
+  const Request& request = call.request();
+  const auto filter = filter::Filter::Parse(call.arguments().Document("filter"));
+  const uint64_t set_hash = Checksum(call.service().topology().Current()->status.set_id);
+  std::vector<bson::Document> found;
+  for (const store::CollectionView& collection : call.snapshot()->collections()) {
+    if (DatabaseOf(collection.definition().ns) != request.database) continue;
+    call.op().Tick();
+    bson::Document entry = DescribeCollection(collection, set_hash);
+    if (!filter.Matches(entry)) continue;
+    if (call.arguments().Flag("nameOnly")) {
+      entry = bson::Builder().Add("name", entry["name"]).Add("type", entry["type"]).Finish();
+    }
+    found.push_back(std::move(entry));
+  }
+  ReplyWithList(call, request.NamespaceOf("$cmd.listCollections"), std::move(found));
+}
+
+// A user sees the databases that it may read.
+void ListDatabases(Call& call) {
+  const bool name_only = call.arguments().Flag("nameOnly");
+  std::map<std::string_view, int64_t> bytes_by_database;
+  for (const store::CollectionView& collection : call.snapshot()->collections()) {
+    const std::string_view database = DatabaseOf(collection.definition().ns);
+    if (!call.Allows(auth::Level::kRead, database)) continue;
+    call.op().Tick();
+    bytes_by_database[database] += name_only ? 0 : StoredBytes(collection).total();
+  }
+  const auto filter = filter::Filter::Parse(call.arguments().Document("filter"));
+  int64_t total = 0;
+  call.reply().OpenArray("databases");
+  for (const auto& [name, bytes] : bytes_by_database) {
+    bson::Builder builder;
+    builder.Add("name", name);
+    if (!name_only) builder.Add("sizeOnDisk", bytes).Add("empty", false);
+    const bson::Document entry = builder.Finish();
+    if (!filter.Matches(entry)) continue;
+    call.reply().Push(entry.view());
+    total += bytes;
+  }
+  call.reply().Close();
+  if (!name_only) call.reply().Add("totalSize", total).Add("totalSizeMb", total >> 20);
+}
+
+}  // namespace
+
+std::vector<Command> CollectionCommands() {
+  return {
+      {"create", Create, Kind::kChange, Need::kWrite, {"idIndex", "storageFormat", "clusterBy"}},
+      {"drop", Drop, Kind::kChange, Need::kWrite},
+      {"dropDatabase", DropDatabase, Kind::kChange, Need::kAdmin},
+      {"listCollections",
+       ListCollections,
+       Kind::kInspect,
+       Need::kRead,
+       {"filter", "nameOnly", "authorizedCollections", "cursor"}},
+      {"listDatabases",
+       ListDatabases,
+       Kind::kInspect,
+       Need::kLogin,
+       {"filter", "nameOnly", "authorizedDatabases"},
+       "",
+       kOnAdmin},
+  };
+}
+
+}  // namespace underway::command

@@ -1,0 +1,112 @@
+#include "command/cursors.h"
+
+#include "base/coding.h"
+#include "base/error.h"
+#include "wire/connection.h"
+
+namespace underway::command {
+namespace {
+
+constexpr Code kOtherSession{50738};
+
+// Returns the memory that the cursor holds while it waits.
+size_t Park(Cursor& cursor) { return (cursor.held_over ? cursor.held_over->bytes().size() : 0); }
+
+}  // namespace
+
+int64_t Cursors::Add(std::shared_ptr<Cursor> cursor) {
+  const size_t bytes = Park(*cursor);
+  const Clock::time_point now = Clock::now();
+  const std::lock_guard lock(mutex_);
+  if (entries_.size() >= limits_.max_open) {
+    throw wire::OverloadError(fmt::format("{} cursors are open", limits_.max_open));
+  }
+  if (bytes_ + bytes > limits_.max_idle_bytes) {
+    throw wire::OverloadError("open cursors hold too much memory");
+  }
+  // Random, so that an id from before a restart names no cursor after it.
+  int64_t id = 0;
+  while (id <= 0 || entries_.contains(id)) id = Load<int64_t>(RandomBytes(sizeof id).data());
+  entries_[id] = {std::move(cursor), now, now, bytes};
+  bytes_ += bytes;
+  return id;
+}
+
+std::shared_ptr<Cursor> Cursors::Borrow(int64_t id, std::string_view ns, std::string_view owner,
+                                        std::string_view session) {
+  const std::lock_guard lock(mutex_);
+  const auto found = entries_.find(id);
+  if (found == entries_.end()) Fail(Code::kCursorNotFound, "cursor id {} not found", id);
+  Entry& entry = found->second;
+  if (entry.cursor->owner != owner || entry.cursor->ns != ns) {
+    Fail(Code::kUnauthorized, "cursor id {} belongs to another user or collection", id);
+  }
+  if (!entry.cursor->session.empty() && entry.cursor->session != session) {
+    Fail(kOtherSession, "cursor id {} belongs to another session", id);
+  }
+  if (entry.in_use) Fail(Code::kCursorInUse, "cursor id {} is already in use", id);
+  entry.in_use = true;
+  return entry.cursor;
+}
+
+void Cursors::Return(int64_t id, Cursor& cursor) {
+  const size_t bytes = Park(cursor);
+  const std::lock_guard lock(mutex_);
+  const auto found = entries_.find(id);
+  if (found == entries_.end()) Fail(Code::kCursorKilled, "cursor id {} was killed", id);
+  Entry& entry = found->second;
+  // The slack lets a cursor that was admitted go on, unless it grows without end.
+  if (bytes > entry.bytes && bytes_ - entry.bytes + bytes > limits_.max_idle_bytes * 3 / 2) {
+    Fail(Code::kExceededMemoryLimit, "open cursors hold too much memory");
+  }
+  bytes_ += bytes - std::exchange(entry.bytes, bytes);
+  entry.in_use = false;
+  entry.last_used = Clock::now();
+}
+
+void Cursors::Touch(const Match& match) {
+  const std::lock_guard lock(mutex_);
+  for (auto& [id, entry] : entries_) {
+    if (match(*entry.cursor)) entry.last_used = Clock::now();
+  }
+}
+
+bool Cursors::Close(int64_t id, const Match& match) {
+  std::shared_ptr<Cursor> closed;  // Destroyed outside the lock.
+  const std::lock_guard lock(mutex_);
+  const auto found = entries_.find(id);
+  if (found == entries_.end() || (match && !match(*found->second.cursor))) return false;
+  closed = std::move(found->second.cursor);
+  bytes_ -= found->second.bytes;
+  entries_.erase(found);
+  return true;
+}
+
+size_t Cursors::CloseAll(const Match& match) {
+  return CloseWhere([&](const Entry& entry) { return match(*entry.cursor); });
+}
+
+void Cursors::Expire(Clock::time_point now) {
+  timed_out_ += CloseWhere([&](const Entry& entry) {
+    const Clock::duration idle = entry.cursor->patient ? kSessionTimeout : limits_.idle;
+    return now - entry.opened > limits_.lifetime || (!entry.in_use && now - entry.last_used > idle);
+  });
+}
+
+size_t Cursors::open() const {
+  const std::lock_guard lock(mutex_);
+  return entries_.size();
+}
+
+size_t Cursors::CloseWhere(const std::function<bool(const Entry&)>& match) {
+  std::vector<std::shared_ptr<Cursor>> closed;  // Destroyed outside the lock.
+  const std::lock_guard lock(mutex_);
+  return std::erase_if(entries_, [&](const auto& item) {
+    if (!match(item.second)) return false;
+    closed.push_back(item.second.cursor);
+    bytes_ -= item.second.bytes;
+    return true;
+  });
+}
+
+}  // namespace underway::command

@@ -1,0 +1,87 @@
+// Open cursors: results that a client fetches batch by batch.
+//
+// Invariant: a cursor reads the snapshot that it was opened on, or fails. It serves only the user
+// and the session that opened it, and one request at a time.
+#pragma once
+
+#include <atomic>
+#include <cstdint>
+#include <functional>
+#include <map>
+#include <memory>
+#include <mutex>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "base/types.h"
+#include "query/stream.h"
+
+namespace underway::command {
+
+struct Cursor {
+  // These never change.
+  std::string ns;
+  std::string owner;
+  std::string session;
+  Position position = 0;
+  bool patient = false;  // noCursorTimeout: it may idle as long as a session does.
+
+  // These belong to the request that has it.
+  std::unique_ptr<query::Stream> stream;
+  std::optional<bson::Document> held_over;   // Read, and too large for the last batch.
+  std::optional<Clock::duration> time_left;  // Of maxTimeMS, which counts all of its batches.
+};
+
+// Thread-safe.
+class Cursors {
+ public:
+  struct Limits {
+    size_t max_open = 10'000;
+    size_t max_idle_bytes = size_t{1} << 30;  // What all may hold between batches, as for sorts.
+    Clock::duration idle = std::chrono::minutes(10);
+    Clock::duration lifetime = std::chrono::hours(12);
+  };
+  static constexpr std::chrono::minutes kSessionTimeout{30};
+
+  explicit Cursors(const Limits& limits) : limits_(limits) {}
+
+  // Returns its id. Throws a retryable error at a limit.
+  int64_t Add(std::shared_ptr<Cursor> cursor);
+
+  // Lends a cursor until Return or Close. Throws if it is gone, in use or another's.
+  std::shared_ptr<Cursor> Borrow(int64_t id, std::string_view ns, std::string_view owner,
+                                 std::string_view session);
+  void Return(int64_t id, Cursor& cursor);
+
+  using Match = std::function<bool(const Cursor&)>;
+  // Starts the idle time of the cursors that match anew.
+  void Touch(const Match& match);
+  // These return whether, or how many, they closed. A batch in progress then fails.
+  bool Close(int64_t id, const Match& match = nullptr);
+  size_t CloseAll(const Match& match);
+  void Expire(Clock::time_point now);
+
+  size_t open() const;
+  int64_t timed_out() const { return timed_out_; }
+
+ private:
+  struct Entry {
+    std::shared_ptr<Cursor> cursor;
+    Clock::time_point opened;
+    Clock::time_point last_used;
+    size_t bytes = 0;
+    bool in_use = false;
+  };
+
+  size_t CloseWhere(const std::function<bool(const Entry&)>& match);
+
+  const Limits limits_;
+  mutable std::mutex mutex_;
+  std::map<int64_t, Entry> entries_;
+  size_t bytes_ = 0;
+  std::atomic<int64_t> timed_out_ = 0;
+};
+
+}  // namespace underway::command

@@ -1,0 +1,32 @@
+#include "command/formats.h"
+
+#include "catalog/change.h"
+#include "member/member.h"
+
+namespace underway::command {
+
+catalog::Format ParseFormat(Call& call, const bson::Element& version) {
+  const int64_t number = ToInteger(version);
+  if (number < 1 || number > catalog::kNewestFormat) {
+    Fail(Code::kInvalidOptions, "there is no storage format {}", number);
+  }
+  const std::string_view cluster_by =
+      call.arguments().Optional("clusterBy", bson::ToString).value_or("");
+  catalog::Format format{static_cast<int>(number), std::string(cluster_by)};
+  catalog::CheckFormat(format);
+  for (const replica::MemberStatus& member : call.member().replica().status().members) {
+    // Every release knows the first format.
+    if (std::max(member.newest_format, 1) < format.version) {
+      Fail(Code::kUnsupportedFormat, "member {} has not reported that its binary knows format {}",
+           member.id, format.version);
+    }
+  }
+  return format;
+}
+
+void AddFormat(bson::Builder& out, const catalog::Format& format) {
+  out.Add("storageFormat", format.version);
+  if (!format.cluster_by.empty()) out.Add("clusterBy", format.cluster_by);
+}
+
+}  // namespace underway::command

@@ -1,0 +1,132 @@
+// How a driver finds out what it is talking to.
+#include <algorithm>
+
+#include "auth/scram.h"
+#include "bson/json.h"
+#include "command/service.h"
+#include "member/member.h"
+
+namespace underway::command {
+namespace {
+
+constexpr int32_t kWireVersion = 21;  // That of kProtocolRelease.
+constexpr int64_t kMaxAwaitMillis = 3'600'000;
+
+void AnswerHello(Call& call) {
+  const Request& request = call.request();
+  Topology& topology = call.service().topology();
+  const auto view = topology.Current();
+  bson::Builder& reply = call.reply();
+  view->AddVersion(reply);
+  view->AddRole(reply, request.command->name == "hello" ? "isWritablePrimary" : "ismaster");
+  const bson::Date current_as_of{topology.CurrentAsOf(call.member().replica().applied())};
+  reply.Open("lastWrite").Add("lastWriteDate", current_as_of).Close();
+  reply.Add("helloOk", true).Add("readOnly", false).Add("localTime", bson::Date{WallMillis()});
+  reply.Add("maxBsonObjectSize", static_cast<int32_t>(bson::kMaxDocumentBytes));
+  reply.Add("maxMessageSizeBytes", static_cast<int32_t>(wire::kMaxMessageBytes));
+  reply.Add("maxWriteBatchSize", static_cast<int32_t>(wire::kMaxBatchDocuments));
+  reply.Add("logicalSessionTimeoutMinutes", static_cast<int32_t>(Cursors::kSessionTimeout.count()));
+  reply.Add("connectionId", static_cast<int32_t>(call.client().connection().peer().number));
+  reply.Add("minWireVersion", 0).Add("maxWireVersion", kWireVersion);
+  // The same for every name, so that it tells nobody which users exist.
+  if (!request.body["saslSupportedMechs"].missing()) {
+    reply.OpenArray("saslSupportedMechs").Push(auth::kMechanism).Close();
+  }
+  const bool awaits = !request.body["maxAwaitTimeMS"].missing();
+  if (awaits && (call.header().flags & wire::kExhaustAllowed) != 0 &&
+      (call.header().flags & wire::kMoreToCome) == 0) {
+    call.client().streamed_counter = view->counter;
+    call.ContinueStream();
+  }
+}
+
+// With `topologyVersion` and `maxAwaitTimeMS`, it answers once there is news or the time is up.
+void Hello(Call& call) {
+  const bson::View body = call.request().body;
+  const auto known = Optional(body, "topologyVersion", bson::ToDocument);
+  const auto millis = Optional(body, "maxAwaitTimeMS", bson::ToInteger);
+  if (known.has_value() != millis.has_value() || millis.value_or(0) < 0) {
+    Fail(Code::kBadValue, "topologyVersion goes with a maxAwaitTimeMS of 0 or more");
+  }
+  Topology& topology = call.service().topology();
+  Client& client = call.client();
+  const bool same_process =
+      known && (*known)["processId"].Identical(topology.Current()->process_id);
+  if (!same_process && !client.streamed_counter) return AnswerHello(call);
+  const int64_t counter =
+      client.streamed_counter ? *client.streamed_counter : ToInteger(Field(*known, "counter"));
+  topology.AwaitChange(client.connection().peer().number, counter, call.AwaitSuccess(AnswerHello));
+  const std::chrono::milliseconds wait(std::min(*millis, kMaxAwaitMillis));
+  call.WakeAt(Clock::now() + wait, AnswerHello);
+}
+
+void Ping(Call& /*call*/) {}
+
+void BuildInfo(Call& call) {
+  bson::Builder& reply = call.reply();
+  reply.Add("version", kProtocolRelease).Add("underwayVersion", UNDERWAY_VERSION);
+  reply.OpenArray("versionArray").Push(7).Push(0).Push(0).Push(0).Close();
+  reply.OpenArray("modules").Close().Add("bits", 64).Add("debug", false);
+  reply.Add("maxBsonObjectSize", static_cast<int32_t>(bson::kMaxDocumentBytes));
+}
+
+void WhatsMyUri(Call& call) { call.reply().Add("you", call.client().connection().peer().address); }
+
+void GetParameter(Call& call) {
+  call.reply().Open("featureCompatibilityVersion").Add("version", "7.0").Close();
+}
+
+void GetLog(Call& call) {
+  const std::string_view log = ToString(call.request().body.front());
+  if (log != "startupWarnings") Unsupported(fmt::format("getLog of '{}'", log));
+  const bool open = !call.service().options().require_login;
+  call.reply().Add("totalLinesWritten", open ? 1 : 0).OpenArray("log");
+  if (open) {
+    const bson::Document line = bson::Builder()
+                                    .Add("t", bson::Date{call.service().started_ms()})
+                                    .Add("msg", "Authentication is off: see `serve --auth`")
+                                    .Finish();
+    call.reply().Push(bson::ToJson(line));
+  }
+  call.reply().Close();
+}
+
+void ListCommands(Call& call) {
+  call.reply().Open("commands");
+  for (const Command& command : AllCommands()) {
+    call.reply().Open(command.name).Add("adminOnly", (command.traits & kOnAdmin) != 0);
+    call.reply().Add("requiresAuth", command.need != Need::kNothing);
+    call.reply().Add("secondaryOk", command.kind != Kind::kChange && command.kind != Kind::kWrite);
+    call.reply().Close();
+  }
+  call.reply().Close();
+}
+
+}  // namespace
+
+std::vector<Command> HandshakeCommands() {
+  // Newer drivers add fields to the handshake, which every server must pass over.
+  const auto hello = [](std::string_view name) {
+    return Command{
+        name, Hello, Kind::kLocal, Need::kNothing, {}, "", kHandshake | kOwnFields | kSecret};
+  };
+  return {
+      hello("hello"),
+      hello("isMaster"),
+      hello("ismaster"),
+      {"ping", Ping, Kind::kLocal, Need::kNothing},
+      {"buildInfo", BuildInfo, Kind::kLocal, Need::kNothing},
+      {"whatsmyuri", WhatsMyUri, Kind::kLocal, Need::kNothing},
+      {"listCommands", ListCommands, Kind::kLocal, Need::kLogin},
+      {"getLog", GetLog, Kind::kLocal, Need::kLogin, {}, "", kOnAdmin},
+      {"getParameter",
+       GetParameter,
+       Kind::kLocal,
+       Need::kLogin,
+       {"featureCompatibilityVersion"},
+       "",
+       kOnAdmin},
+  };
+}
+
+}  // namespace underway::command

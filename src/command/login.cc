@@ -1,0 +1,114 @@
+// Logging in with SCRAM-SHA-256. A connection has one user at a time.
+#include "base/logging.h"
+#include "command/service.h"
+#include "command/users.h"
+#include "member/member.h"
+#include "store/snapshot.h"
+
+namespace underway::command {
+namespace {
+
+constexpr int32_t kConversationId = 1;
+// A member that cannot reach a leader still lets its operators in, by the users that it knows.
+constexpr auto kCatchUpWait = std::chrono::seconds(1);
+
+std::string_view PayloadOf(const Call& call) { return ToBinary(call.arguments()["payload"]); }
+
+void Answer(Call& call, std::string_view payload, bool done) {
+  call.reply().Add("conversationId", kConversationId).Add("done", done);
+  call.reply().Add("payload", bson::Binary{payload});
+}
+
+void Challenge(Call& call) {
+  Client::Login login{.database = std::string(call.request().database)};
+  const Arguments options("options", call.arguments().Document("options"), {"skipEmptyExchange"});
+  login.skip_empty_exchange = options.Flag("skipEmptyExchange");
+  const std::string challenge = login.scram.First(PayloadOf(call), [&](const std::string& name) {
+    login.user = FindUser(call, login.database, name);
+    return login.user ? std::optional(login.user->credential) : std::nullopt;
+  });
+  call.client().login = std::move(login);
+  Answer(call, challenge, false);
+}
+
+void SaslStart(Call& call) {
+  call.client().login.reset();
+  const std::string_view mechanism = ToString(call.arguments()["mechanism"]);
+  if (mechanism != auth::kMechanism) {
+    Fail(Code::kMechanismUnavailable, "mechanism {} is not supported: use {}", mechanism,
+         auth::kMechanism);
+  }
+  replica::Replica& replica = call.member().replica();
+  if (!replica.CanRead()) return Challenge(call);
+  // So that a user made or changed a moment ago is known here.
+  replica.LeaderRead(call.Await<std::optional<Error>>(
+      [](Call& call, const std::optional<Error>& /*error*/) { Challenge(call); }));
+  call.WakeAt(Clock::now() + kCatchUpWait, Challenge);
+}
+
+std::string CheckProof(Call& call, Client::Login& login) {
+  try {
+    return login.scram.Final(PayloadOf(call));
+  } catch (const Error&) {
+    // The name is logged only if it is a user's: a mistyped one may be a password.
+    LogWarning("authentication failed for {} from {}",
+               login.user ? auth::User::Id(login.database, login.user->name) : "an unknown user",
+               call.client().connection().peer().address);
+    throw;
+  }
+}
+
+void SaslContinue(Call& call) {
+  Client& client = call.client();
+  std::optional<Client::Login> login = std::exchange(client.login, std::nullopt);
+  if (!login || login->database != call.request().database) {
+    Fail(Code::kProtocolError, "no SASL conversation is in progress");
+  }
+  const bool proven_before = std::exchange(login->proven, true);
+  const std::string signature = proven_before ? "" : CheckProof(call, *login);
+  const bool done = proven_before || login->skip_empty_exchange;
+  Answer(call, signature, done);
+  if (done) {
+    client.SetUser(std::move(login->user));
+  } else {
+    client.login = std::move(login);
+  }
+}
+
+void Logout(Call& call) { call.client().SetUser(std::nullopt); }
+
+void ConnectionStatus(Call& call) {
+  const auth::User* user = call.user();
+  bson::Builder& reply = call.reply();
+  reply.Open("authInfo").OpenArray("authenticatedUsers");
+  if (user != nullptr) reply.PushOpen().Add("user", user->name).Add("db", user->database).Close();
+  reply.Close();
+  AddRoles(reply, "authenticatedUserRoles",
+           user != nullptr ? user->roles : std::vector<auth::Role>());
+  reply.Close();
+}
+
+}  // namespace
+
+std::vector<Command> LoginCommands() {
+  return {
+      {"saslStart",
+       SaslStart,
+       Kind::kLocal,
+       Need::kNothing,
+       {"mechanism", "payload", "options", "autoAuthorize"},
+       "",
+       kSecret},
+      {"saslContinue",
+       SaslContinue,
+       Kind::kLocal,
+       Need::kNothing,
+       {"conversationId", "payload"},
+       "",
+       kSecret},
+      {"logout", Logout, Kind::kLocal, Need::kNothing},
+      {"connectionStatus", ConnectionStatus, Kind::kLocal, Need::kNothing, {"showPrivileges"}},
+  };
+}
+
+}  // namespace underway::command

@@ -1,0 +1,103 @@
+#include "command/reads.h"
+
+#include "command/batches.h"
+#include "command/counters.h"
+#include "command/service.h"
+
+namespace underway::command {
+namespace {
+
+// Parsing this much of a query takes about as long as examining a document.
+constexpr size_t kQueryBytesPerTick = 64;
+
+void Find(Call& call) {
+  const Arguments& arguments = call.arguments();
+  ReplyWithCursor(call, call.request().Namespace(),
+                  std::make_unique<OpenQuery>(call, call.request(), arguments),
+                  {.size = arguments.Count("batchSize"),
+                   .only = arguments.Flag("singleBatch"),
+                   .patient = arguments.Flag("noCursorTimeout")});
+  counters::queries.Add();
+}
+
+void Count(Call& call) {
+  const int64_t count = OpenQuery(call, call.request(), call.arguments()).plan().Count(call.op());
+  AddCount(call.reply(), "n", count);
+}
+
+void Distinct(Call& call) {
+  const Arguments& arguments = call.arguments();
+  call.op().Tick(call.request().body.bytes().size() / kQueryBytesPerTick);
+  const auto filter = filter::Filter::Parse(arguments.Document("query"));
+  const bson::Document values =
+      query::Distinct(call.snapshot(), call.request().Namespace(), ToString(arguments["key"]),
+                      {.filter = &filter, .hint = arguments.Hint()}, call.op());
+  call.reply().Add("values", values.view().AsArray());
+}
+
+// The commands spell one field in several ways, and each accepts only its own.
+bson::View EitherDocument(const Arguments& arguments,
+                          std::initializer_list<std::string_view> names) {
+  for (const std::string_view name : names) {
+    if (arguments.Has(name)) return arguments.Document(name);
+  }
+  return {};
+}
+
+// Leaves an empty one unallocated.
+bson::Document Copy(bson::View view) {
+  return view.empty() ? bson::Document() : bson::Document(view);
+}
+
+}  // namespace
+
+OpenQuery::OpenQuery(Call& call, const Request& request, const Arguments& arguments)
+    : filter_bytes_(Copy(EitherDocument(arguments, {"filter", "query", "q"}))),
+      sort_(Copy(arguments.Document("sort"))),
+      projection_bytes_(Copy(arguments.Document("projection"))),
+      hint_(arguments.Hint()) {
+  call.op().Tick(request.body.bytes().size() / kQueryBytesPerTick);
+  const expr::Variables variables = VariablesOf(request.arguments);
+  filter_ = filter::Filter::Parse(filter_bytes_, variables);
+  query::Query query{
+      .filter = &filter_,
+      .sort = sort_,
+      .hint = hint_,
+      .skip = arguments.Count("skip").value_or(0),
+      .limit = arguments.Count("limit").value_or(0),
+      .sort_options = call.service().SortOptions(arguments.Flag("allowDiskUse", true))};
+  if (!projection_bytes_.empty()) {
+    projection_ = project::Projection::ForFind(projection_bytes_, &filter_, variables);
+    if (!projection_->AddFields(fields_)) query.fields = &fields_;
+  } else if (request.command->name == "count") {
+    query.fields = &fields_;
+  }
+  plan_ = query::Open(call.snapshot(), request.Namespace(), query);
+}
+
+std::optional<bson::View> OpenQuery::Next(Operation& op) {
+  const std::optional<bson::View> document = plan_->Next(op);
+  if (!document || !projection_) return document;
+  projected_ = projection_->Apply(*document);
+  return projected_.view();
+}
+
+expr::Variables VariablesOf(const Arguments& arguments) {
+  return arguments.Has("let") ? expr::Variables::FromLet(arguments.Document("let"))
+                              : expr::Variables();
+}
+
+std::vector<Command> ReadCommands() {
+  return {
+      {"find",
+       Find,
+       Kind::kRead,
+       Need::kRead,
+       {"filter", "limit", "sort", "singleBatch", "projection", "batchSize", "skip", "hint", "let",
+        "allowDiskUse", "noCursorTimeout"}},
+      {"count", Count, Kind::kRead, Need::kRead, {"query", "skip", "limit", "hint"}},
+      {"distinct", Distinct, Kind::kRead, Need::kRead, {"key", "query", "hint"}},
+  };
+}
+
+}  // namespace underway::command

@@ -1,0 +1,42 @@
+// The reads, opened but not yet run: each command runs its own, and `explain` describes it.
+#pragma once
+
+#include <memory>
+#include <optional>
+
+#include "aggregate/pipeline.h"
+#include "command/call.h"
+#include "filter/filter.h"
+#include "project/projection.h"
+#include "query/find.h"
+
+namespace underway::command {
+
+// A plan with all that it borrows, so that it can outlive its request.
+class OpenQuery : public query::Stream {
+ public:
+  // For `find`, `count`, `distinct` and `findAndModify`, whose fields `arguments` holds, and for a
+  // statement of `update` or `delete`.
+  OpenQuery(Call& call, const Request& request, const Arguments& arguments);
+
+  std::optional<bson::View> Next(Operation& op) override;
+  query::Plan& plan() { return *plan_; }
+
+ private:
+  bson::Document filter_bytes_;
+  bson::Document sort_;
+  bson::Document projection_bytes_;
+  bson::OwnedValue hint_;
+  filter::Filter filter_;
+  std::optional<project::Projection> projection_;
+  expr::FieldSet fields_;
+  std::unique_ptr<query::Plan> plan_;
+  bson::Document projected_;
+};
+
+// The variables of `let`.
+expr::Variables VariablesOf(const Arguments& arguments);
+
+std::unique_ptr<aggregate::Pipeline> OpenPipeline(Call& call, const Request& request);
+
+}  // namespace underway::command

@@ -1,0 +1,160 @@
+// The set's status and membership.
+#include <algorithm>
+
+#include "bson/compare.h"
+#include "bson/json.h"
+#include "command/service.h"
+#include "command/sources.h"
+#include "member/member.h"
+
+namespace underway::command {
+namespace {
+
+using replica::State;
+
+// As MongoDB numbers them.
+int32_t StateNumber(State state) {
+  switch (state) {
+    case State::kPrimary:
+      return 1;
+    case State::kSecondary:
+      return 2;
+    case State::kRecovering:
+      return 3;
+    case State::kCopying:
+      return 5;
+    case State::kUnknown:
+      return 8;
+    case State::kRemoved:
+      return 10;
+  }
+  UNREACHABLE();
+}
+
+// Every member is an equal voter. A configuration may repeat these values, and give no others.
+bson::View MemberDefaults() {
+  static const bson::Document defaults = bson::FromJson(
+      R"({"arbiterOnly": false, "buildIndexes": true, "hidden": false, "priority": 1, "tags": {},
+          "secondaryDelaySecs": 0, "votes": 1})");
+  return defaults;
+}
+
+void AddMember(Call& call, const replica::Status& status, const replica::MemberStatus& member) {
+  bson::Builder& reply = call.reply();
+  reply.Add("name", member.id).Add("health", member.reachable ? 1.0 : 0.0);
+  reply.Add("state", StateNumber(member.state)).Add("stateStr", StateName(member.state));
+  const bson::Timestamp applied{call.member().replica().ClusterTime(member.applied)};
+  reply.Open("optime").Add("ts", applied).Add("t", status.term).Close();
+  reply.Add("optimeDate", bson::Date{call.service().topology().CurrentAsOf(member.applied)});
+  reply.Add("applied", member.applied).Add("durable", member.durable).Add("voter", member.voter);
+  reply.Add("newestFormat", member.newest_format);
+  if (member.id == status.self) reply.Add("self", true);
+}
+
+void GetStatus(Call& call) {
+  const replica::Status status = call.member().replica().status();
+  bson::Builder& reply = call.reply();
+  reply.Add("set", status.set_name).Add("setId", status.set_id);
+  reply.Add("date", bson::Date{WallMillis()}).Add("myState", StateNumber(status.state));
+  reply.Add("term", status.term).Add("committed", status.committed).Add("applied", status.applied);
+  if (!status.note.empty()) reply.Add("note", status.note);
+  reply.OpenArray("waitingFor");
+  for (const MemberId& member : status.waiting_for) reply.Push(member);
+  reply.Close().OpenArray("members");
+  for (int32_t i = 0; i < std::ssize(status.members); ++i) {
+    reply.PushOpen().Add("_id", i);
+    AddMember(call, status, status.members[i]);
+    reply.Close();
+  }
+  reply.Close();
+}
+
+void GetConfig(Call& call) { call.reply().Add("config", SetConfiguration(call).view()); }
+
+MemberId ParseMember(bson::View member) {
+  for (const bson::Element& field : member) {
+    const bson::Value only = MemberDefaults()[field.name];
+    if (field.name == "_id" || field.name == "host") continue;
+    if (only.missing() || bson::Compare(field.value, only) != 0) {
+      Unsupported(fmt::format("a member with {}: {}", field.name, bson::ToJson(field.value)));
+    }
+  }
+  const std::string_view host = ToString(Field(member, "host"));
+  tls::SplitAddress(host);
+  return MemberId(host);
+}
+
+void Reconfig(Call& call) {
+  const Arguments config("config", ToDocument(call.request().body.front()),
+                         {"_id", "version", "term", "protocolVersion", "members", "settings"});
+  const Arguments no_settings("config.settings", config.Document("settings"), {});
+  replica::Replica& replica = call.member().replica();
+  const replica::Status status = replica.status();
+  if (ToString(config["_id"]) != status.set_name) {
+    Fail(Code::kInvalidReplicaSetConfig, "this set is named '{}'", status.set_name);
+  }
+  std::vector<MemberId> members;
+  for (const bson::Element& member : ToArray(config["members"])) {
+    members.push_back(ParseMember(ToDocument(member)));
+  }
+  const auto nothing = [](Call& /*call*/) {};
+  if (call.arguments().Flag("force")) {
+    return replica.Force(std::move(members), call.AwaitSuccess(nothing));
+  }
+  if (replica.WritableTerm() == 0) Fail(Code::kNotWritablePrimary, "not primary");
+  if (ToInteger(config["version"]) <= static_cast<int64_t>(status.config_version)) {
+    Fail(Code::kNewReplicaSetConfigurationIncompatible, "the version must be greater than {}",
+         status.config_version);
+  }
+  replica.ChangeMembership(std::move(members), call.AwaitSuccess(nothing));
+}
+
+// A leader that has handed over stands again only if its successor fails, so the seconds that
+// MongoDB takes for that, and for the catch-up, change nothing.
+void StepDown(Call& call) {
+  replica::Replica& replica = call.member().replica();
+  if (replica.WritableTerm() == 0) Fail(Code::kNotWritablePrimary, "not primary");
+  std::optional<MemberId> target;
+  if (call.arguments().Has("target")) target = ToString(call.arguments()["target"]);
+  replica.StepDown(std::move(target),
+                   call.AwaitSuccess([](Call& call) { call.service().topology().Refresh(); }));
+}
+
+void Initiate(Call& /*call*/) {
+  Fail(Code::kAlreadyInitialized, "already initialized: members found their set from --members");
+}
+
+}  // namespace
+
+bson::Document SetConfiguration(Call& call) {
+  const replica::Status status = call.member().replica().status();
+  bson::Builder config;
+  config.Add("_id", status.set_name).Add("version", static_cast<int32_t>(status.config_version));
+  config.Add("term", status.term).Add("protocolVersion", int64_t{1}).OpenArray("members");
+  for (int32_t i = 0; i < std::ssize(status.members); ++i) {
+    config.PushOpen()
+        .Add("_id", i)
+        .Add("host", status.members[i].id)
+        .AddAll(MemberDefaults())
+        .Close();
+  }
+  return config.Close().Open("settings").Close().Finish();
+}
+
+std::vector<Command> SetCommands() {
+  return {
+      {"replSetGetStatus", GetStatus, Kind::kLocal, Need::kLogin, {}, "", kOnAdmin},
+      {"replSetGetConfig", GetConfig, Kind::kLocal, Need::kLogin, {}, "", kOnAdmin},
+      {"replSetInitiate", Initiate, Kind::kLocal, Need::kAdmin, {}, "", kOnAdmin},
+      {"replSetReconfig", Reconfig, Kind::kLocal, Need::kAdmin, {"force"}, "", kOnAdmin},
+      {"replSetStepDown",
+       StepDown,
+       Kind::kLocal,
+       Need::kAdmin,
+       {"target", "secondaryCatchUpPeriodSecs"},
+       "",
+       kOnAdmin},
+  };
+}
+
+}  // namespace underway::command

@@ -1,0 +1,225 @@
+#include "command/request.h"
+
+#include <algorithm>
+#include <limits>
+
+#include "auth/user.h"
+#include "base/error.h"
+
+namespace underway::command {
+namespace {
+
+using bson::Element;
+using bson::Type;
+using bson::View;
+
+constexpr size_t kMaxDatabaseNameBytes = 63;
+constexpr Code kMissingDatabase{40571};
+constexpr Code kNotRetryable{50768};
+constexpr Code kApiVersionError{322};
+constexpr Code kApiStrictError{323};
+
+constexpr std::string_view kStableApi[] = {
+    "aggregate",     "collMod",         "count",         "create",
+    "createIndexes", "delete",          "drop",          "dropDatabase",
+    "dropIndexes",   "endSessions",     "explain",       "find",
+    "findAndModify", "getMore",         "hello",         "insert",
+    "killCursors",   "listCollections", "listDatabases", "listIndexes",
+    "ping",          "refreshSessions", "saslContinue",  "saslStart",
+    "update"};
+
+uint64_t ToTimestamp(const Element& field) {
+  if (!field.value.is(Type::kTimestamp)) {
+    Fail(Code::kTypeMismatch, "field '{}' must be a timestamp", field.name);
+  }
+  return field.value.AsTimestamp();
+}
+
+int64_t ToMillis(const Element& field) {
+  const int64_t millis = ToInteger(field);
+  if (millis < 0 || millis > std::numeric_limits<int32_t>::max()) {
+    Fail(Code::kBadValue, "field '{}' is out of range", field.name);
+  }
+  return millis;
+}
+
+// Tags, staleness and hedging have done their work in the driver, which chose this member.
+ReadPreference ParseReadPreference(View preference) {
+  const std::string_view mode = ToString(Field(preference, "mode"));
+  if (mode == "primary") return ReadPreference::kPrimary;
+  if (mode == "primaryPreferred") return ReadPreference::kPrimaryPreferred;
+  if (mode != "nearest" && mode != "secondary" && mode != "secondaryPreferred") {
+    Fail(Code::kFailedToParse, "unknown read preference '{}'", mode);
+  }
+  return ReadPreference::kAnyMember;
+}
+
+// Every snapshot is majority-committed, which satisfies the weaker levels too.
+void ParseReadConcern(View document, Request& request) {
+  const Arguments concern("readConcern", document, {"level", "afterClusterTime", "atClusterTime"});
+  const std::string_view level = concern.Optional("level", bson::ToString).value_or("local");
+  if (level == "snapshot" || concern.Has("atClusterTime")) {
+    Unsupported("read concern 'snapshot' (snapshot sessions)");
+  }
+  request.linearizable = level == "linearizable";
+  if (level != "majority" && level != "local" && level != "available" && !request.linearizable) {
+    Fail(Code::kFailedToParse, "unknown read concern level '{}'", level);
+  }
+  request.after_cluster_time = concern.Optional("afterClusterTime", ToTimestamp).value_or(0);
+}
+
+// Every write is synced on a majority, which satisfies `j`, `fsync` and any smaller `w`.
+void ParseWriteConcern(View document, Request& request) {
+  const Arguments concern("writeConcern", document, {"w", "j", "wtimeout", "fsync"});
+  if (const bson::Value w = concern["w"].value; !w.is(Type::kString)) {
+    request.write_members = concern.Count("w").value_or(0);
+  } else if (w.AsString() != "majority") {
+    Fail(Code::kUnknownReplWriteConcern, "no write concern is named '{}'", w.AsString());
+  }
+  request.write_timeout_ms = concern.Optional("wtimeout", ToMillis).value_or(0);
+}
+
+void CheckApiField(const Element& field, const Command& command) {
+  if (field.name == "apiVersion" && ToString(field) != "1") {
+    Fail(kApiVersionError, "the only API version is \"1\"");
+  }
+  if (field.name == "apiStrict" && ToBool(field) &&
+      std::ranges::find(kStableApi, command.name) == std::end(kStableApi)) {
+    Fail(kApiStrictError, "apiStrict is set, and {} is not in API version 1", command.name);
+  }
+}
+
+// Returns whether any command may carry this field.
+bool ParseCommonField(const Element& field, Request& request) {
+  const std::string_view name = field.name;
+  const Kind kind = request.command->kind;
+  if (name == "$db") {
+    request.database = ToString(field);
+  } else if (name == "lsid") {
+    request.session = ToSessionId(field);
+  } else if (name == "$clusterTime") {
+    request.gossiped_time = ToTimestamp(Field(ToDocument(field), "clusterTime"));
+  } else if (name == "$readPreference") {
+    request.read_preference = ParseReadPreference(ToDocument(field));
+  } else if (name == "readConcern") {
+    ParseReadConcern(ToDocument(field), request);
+  } else if (name == "writeConcern") {
+    ParseWriteConcern(ToDocument(field), request);
+  } else if (name == "txnNumber") {
+    request.txn_number = ToInteger(field);
+  } else if (name == "maxTimeMS") {
+    request.max_time_ms = field.value.IsNullish() ? 0 : ToMillis(field);
+  } else if (name == "atPosition" && (kind == Kind::kRead || kind == Kind::kInspect)) {
+    if (ToInteger(field) < 1) Fail(Code::kBadValue, "atPosition must be positive");
+    request.at_position = ToInteger(field);
+  } else if (name == "startTransaction" || name == "autocommit") {
+    Unsupported("a multi-document transaction");
+  } else if (name == "apiVersion" || name == "apiStrict" || name == "apiDeprecationErrors") {
+    CheckApiField(field, *request.command);
+  } else {
+    return name == "comment";
+  }
+  return true;
+}
+
+Request ParseBody(View body) {
+  const std::string_view name = body.front().name;
+  Request request{.command = FindCommand(name), .body = body};
+  if (request.command == nullptr) Fail(Code::kCommandNotFound, "no such command: '{}'", name);
+  const Command& command = *request.command;
+  for (auto field = ++body.begin(); field != body.end(); ++field) {
+    if (ParseCommonField(*field, request) || (command.traits & kOwnFields) != 0) continue;
+    request.arguments.Add(command.name, *field, command.fields);
+  }
+  return request;
+}
+
+void GatherBatch(std::vector<wire::Sequence> sequences, Request& request) {
+  const Command& command = *request.command;
+  for (const wire::Sequence& sequence : sequences) {
+    if (command.batch.empty() || sequence.name != command.batch || sequences.size() > 1 ||
+        request.arguments.Has(command.batch)) {
+      Fail(Code::kFailedToParse, "unexpected document sequence '{}.{}'", command.name,
+           sequence.name);
+    }
+  }
+  if (command.batch.empty()) return;
+  if (!sequences.empty()) {
+    request.batch = std::move(sequences.front().documents);
+  } else {
+    for (const Element& element : ToArray(request.arguments[command.batch])) {
+      request.batch.push_back(ToDocument(element));
+    }
+  }
+  if (request.batch.empty() || request.batch.size() > wire::kMaxBatchDocuments) {
+    Fail(Code::kInvalidLength, "a batch must hold 1 to {} statements", wire::kMaxBatchDocuments);
+  }
+}
+
+}  // namespace
+
+Request Request::Parse(wire::Message message) {
+  Request request = ParseBody(message.body);
+  const Command& command = *request.command;
+  if (!message.legacy_database.empty()) {
+    if ((command.traits & kHandshake) == 0)
+      Unsupported(fmt::format("OP_QUERY for {}", command.name));
+    request.database = message.legacy_database;
+  }
+  if (request.database.data() == nullptr) Fail(kMissingDatabase, "the command lacks $db");
+  CheckDatabaseName(request.database);
+  if ((command.traits & kOnAdmin) != 0 && request.database != auth::kAdminDatabase) {
+    Fail(Code::kUnauthorized, "{} may only be run against the admin database", command.name);
+  }
+  if (request.txn_number) {
+    if (command.kind != Kind::kWrite) Fail(kNotRetryable, "{} takes no txnNumber", command.name);
+    if (request.session.empty() || *request.txn_number < 0) {
+      Fail(Code::kInvalidOptions, "txnNumber needs an lsid, and must not be negative");
+    }
+  }
+  GatherBatch(std::move(message.sequences), request);
+  return request;
+}
+
+Request Request::Inner(View wrapped) const {
+  Request inner = ParseBody(wrapped);
+  if (!inner.database.empty() && inner.database != database) {
+    Fail(Code::kInvalidNamespace, "the inner command names another database");
+  }
+  inner.database = database;
+  GatherBatch({}, inner);
+  return inner;
+}
+
+std::string Request::NamespaceOf(std::string_view collection) const {
+  if (collection.empty() || collection.find('\0') != std::string_view::npos) {
+    Fail(Code::kInvalidNamespace, "a collection's name must not be empty or hold a zero byte");
+  }
+  if (database == "local" && collection == "oplog.rs") Unsupported("the oplog (local.oplog.rs)");
+  std::string ns;
+  ns.reserve(database.size() + 1 + collection.size());
+  ns.append(database).append(1, '.').append(collection);
+  return ns;
+}
+
+void CheckDatabaseName(std::string_view name) {
+  const auto forbidden = [](char c) {
+    return c == '.' || c == '/' || c == '\\' || c == ' ' || c == '"' || c == '$' || c == '\0';
+  };
+  if (name.empty() || name.size() > kMaxDatabaseNameBytes || std::ranges::any_of(name, forbidden)) {
+    Fail(Code::kInvalidNamespace, "invalid database name: '{}'", name);
+  }
+}
+
+bool IsCommonField(const Element& field, const Command& command) {
+  Request scratch{.command = &command};
+  return ParseCommonField(field, scratch);
+}
+
+std::string_view ToSessionId(const Element& field) {
+  const std::string_view id = ToBinary(Field(ToDocument(field), "id"));
+  if (id.size() != kUuidBytes) Fail(Code::kBadValue, "a session's id must be a UUID");
+  return id;
+}
+
+}  // namespace underway::command

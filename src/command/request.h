@@ -1,0 +1,65 @@
+// One command as a client sent it: its own fields, and those that any command may carry.
+// Borrows the message's bytes. No I/O.
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "base/types.h"
+#include "command/arguments.h"
+#include "command/table.h"
+#include "wire/message.h"
+
+namespace underway::command {
+
+inline constexpr size_t kUuidBytes = 16;
+inline constexpr uint8_t kUuidSubtype = 4;
+
+enum class ReadPreference { kPrimary, kPrimaryPreferred, kAnyMember };
+
+struct Request {
+  static Request Parse(wire::Message message);
+  // A command wrapped in this one, as `explain` wraps them.
+  Request Inner(bson::View wrapped) const;
+
+  // "database.collection", where the command's first field names the collection.
+  std::string Namespace() const { return NamespaceOf(bson::ToString(body.front())); }
+  std::string NamespaceOf(std::string_view collection) const;
+
+  const Command* command = nullptr;
+  bson::View body;
+  std::string_view database;
+  Arguments arguments;
+  std::vector<bson::View> batch;  // The documents of Command::batch, however they travelled.
+
+  std::string_view session;  // The UUID of `lsid`, or empty.
+  std::optional<int64_t> txn_number;
+  int64_t max_time_ms = 0;  // 0 for none.
+
+  ReadPreference read_preference = ReadPreference::kPrimary;
+  bool linearizable = false;
+  uint64_t gossiped_time = 0;       // $clusterTime
+  uint64_t after_cluster_time = 0;  // Of the read concern.
+  Position at_position = 0;         // Read the snapshot pinned there. 0 for the newest.
+
+  int64_t write_members = 0;  // A numeric `w`. Every write waits for a majority besides.
+  int64_t write_timeout_ms = 0;
+};
+
+// Throws Code::kInvalidNamespace.
+void CheckDatabaseName(std::string_view name);
+
+// Whether any command may carry this field.
+bool IsCommonField(const bson::Element& field, const Command& command);
+
+// The UUID in an `lsid`.
+std::string_view ToSessionId(const bson::Element& field);
+
+// The parts of "database.collection".
+inline std::string_view DatabaseOf(std::string_view ns) { return ns.substr(0, ns.find('.')); }
+inline std::string_view CollectionOf(std::string_view ns) { return ns.substr(ns.find('.') + 1); }
+
+}  // namespace underway::command

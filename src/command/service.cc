@@ -1,0 +1,75 @@
+#include "command/service.h"
+
+#include "member/member.h"
+
+namespace underway::command {
+namespace {
+
+constexpr int kCheckThreads = 4;
+constexpr auto kTidyPeriod = std::chrono::seconds(1);
+
+}  // namespace
+
+Service::Service(member::Member& member, wire::Server& server, const Options& options)
+    : options_(options),
+      member_(member),
+      server_(server),
+      spill_directory_(member.options().directory),
+      topology_(std::make_shared<Topology>(member.replica())),
+      cursors_(options.cursors),
+      query_pool_("query", options.query_threads),
+      check_pool_("check", kCheckThreads) {
+  member.replica().OnStatusChange([topology = topology_] { topology->Refresh(); });
+  topology_->Refresh();
+  wire::Commons& commons = server.commons();
+  commons.make_handler = [this](wire::Connection& connection) {
+    return std::make_unique<Client>(*this, connection);
+  };
+  commons.peer_magic = replica::kPeerMagic;
+  commons.adopt_peer = [&member](int fd) { member.replica().AdoptPeer(fd); };
+  tidying_.Post([this] { Tidy(); });
+  tidying_.Start("tidy");
+}
+
+Service::~Service() { Stop(); }
+
+void Service::Stop() {
+  stopping_ = true;
+  ForEachCall([](int32_t /*operation_id*/, Call& call) {
+    if (call.request().command->kind != Kind::kWrite) call.Interrupt();
+  });
+  query_pool_.Stop();
+  check_pool_.Stop();
+  tidying_.Stop();
+}
+
+void Service::CheckRunning() const {
+  if (stopping_) Fail(Code::kShutdownInProgress, "the member is shutting down");
+}
+
+query::SortOptions Service::SortOptions(bool allow_disk_use) const {
+  return {.spill_directory = allow_disk_use ? std::string_view(spill_directory_) : ""};
+}
+
+void Service::Register(Client& client) {
+  const std::lock_guard lock(clients_mutex_);
+  clients_.insert(&client);
+}
+
+void Service::Unregister(Client& client) {
+  const std::lock_guard lock(clients_mutex_);
+  clients_.erase(&client);
+}
+
+void Service::ForEachCall(const Client::Visitor& visit) const {
+  const std::lock_guard lock(clients_mutex_);
+  for (const Client* client : clients_) client->Inspect(visit);
+}
+
+void Service::Tidy() {
+  cursors_.Expire(Clock::now());
+  topology_->Tick();
+  tidying_.SetAlarm(Clock::now() + kTidyPeriod, [this] { Tidy(); });
+}
+
+}  // namespace underway::command

@@ -1,0 +1,78 @@
+// Answers a member's clients: what all their calls share. Thread-safe.
+//
+// To shut down: Service::Stop, then Member::Stop, then destroy the wire server, then this.
+#pragma once
+
+#include <atomic>
+#include <memory>
+#include <mutex>
+#include <string>
+#include <unordered_set>
+
+#include "base/pool.h"
+#include "command/client.h"
+#include "command/cursors.h"
+#include "command/topology.h"
+#include "query/sort.h"
+#include "wire/server.h"
+
+namespace underway::command {
+
+// The release of MongoDB whose protocol this is.
+inline constexpr std::string_view kProtocolRelease = "7.0.0";
+
+struct Options {
+  bool require_login = false;
+  int query_threads = 8;               // For long reads. Each may hold kQueryMemoryBytes.
+  size_t max_queued_requests = 1'000;  // For each pool. Further long requests are refused.
+  Cursors::Limits cursors;
+};
+
+class Service {
+ public:
+  // Makes `server`, which has not started, hand it its connections.
+  Service(member::Member& member, wire::Server& server, const Options& options);
+  ~Service();
+
+  // Refuses new requests with a retryable error, and ends all but the writes in flight.
+  void Stop();
+  bool stopping() const { return stopping_; }
+  void CheckRunning() const;
+
+  const Options& options() const { return options_; }
+  member::Member& member() { return member_; }
+  const wire::Server& server() const { return server_; }
+  Topology& topology() { return *topology_; }
+  Cursors& cursors() { return cursors_; }
+  Pool& query_pool() { return query_pool_; }
+  // For checks of whole collections, which may be paced to last for hours.
+  Pool& check_pool() { return check_pool_; }
+  query::SortOptions SortOptions(bool allow_disk_use) const;
+  int64_t started_ms() const { return started_ms_; }
+
+  void Register(Client& client);
+  void Unregister(Client& client);
+  // Visits the calls that wait or run in a pool.
+  void ForEachCall(const Client::Visitor& visit) const;
+
+ private:
+  void Tidy();
+
+  const Options options_;
+  member::Member& member_;
+  const wire::Server& server_;
+  const std::string spill_directory_;
+  const int64_t started_ms_ = WallMillis();
+  std::atomic<bool> stopping_ = false;
+  const std::shared_ptr<Topology> topology_;  // Shared with the replica's listener.
+  Cursors cursors_;
+
+  mutable std::mutex clients_mutex_;
+  std::unordered_set<Client*> clients_;
+
+  Pool query_pool_;
+  Pool check_pool_;
+  wire::EventLoop tidying_;
+};
+
+}  // namespace underway::command

@@ -1,0 +1,62 @@
+// The commands. Each topic's file lists its own, with what they need before their handler runs.
+#pragma once
+
+#include <span>
+#include <string_view>
+#include <vector>
+
+namespace underway::command {
+
+class Call;
+
+// Which member may run a command, and what it waits for first.
+enum class Kind {
+  kLocal,    // Any member in any state, at once.
+  kRead,     // A leader read or a follower read, as the read preference says.
+  kInspect,  // Describes this member's own copy: a read that a follower never turns away.
+  kChange,   // The leader.
+  kWrite,    // The leader. It changes documents, may be retried, and outlives its connection.
+};
+
+// What a client must hold while authentication is on. Roles count in the command's database.
+enum class Need { kNothing, kLogin, kRead, kWrite, kAdmin };
+
+inline constexpr unsigned kOnAdmin = 1;    // It runs only in the `admin` database.
+inline constexpr unsigned kOwnFields = 2;  // Its handler decides which fields it takes.
+inline constexpr unsigned kHandshake = 4;  // It may come as an OP_QUERY.
+inline constexpr unsigned kSecret = 8;     // Its fields are never shown.
+
+struct Command {
+  std::string_view name;
+  // Adds its fields to call.reply(), throws an Error, or waits. See Call.
+  void (*handler)(Call& call);
+  Kind kind;
+  Need need;
+  // Besides the name and those that every command takes. See Request.
+  std::vector<std::string_view> fields;
+
+  std::string_view batch;  // The one field that may travel as a document sequence.
+  unsigned traits = 0;
+};
+
+// Null if there is none.
+const Command* FindCommand(std::string_view name);
+const std::vector<Command>& AllCommands();
+
+std::vector<Command> AggregateCommands();
+std::vector<Command> CheckCommands();
+std::vector<Command> CollectionCommands();
+std::vector<Command> CursorCommands();
+std::vector<Command> ExplainCommands();
+std::vector<Command> HandshakeCommands();
+std::vector<Command> IndexCommands();
+std::vector<Command> JobCommands();
+std::vector<Command> LoginCommands();
+std::vector<Command> OperationCommands();
+std::vector<Command> ReadCommands();
+std::vector<Command> SetCommands();
+std::vector<Command> StatisticsCommands();
+std::vector<Command> UserCommands();
+std::vector<Command> WriteCommands();
+
+}  // namespace underway::command

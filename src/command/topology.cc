@@ -1,0 +1,101 @@
+#include "command/topology.h"
+
+#include "base/coding.h"
+
+namespace underway::command {
+namespace {
+
+constexpr size_t kTicksKept = 24 * 3600;
+
+std::string RoleBytes(const Topology::View& view) {
+  bson::Builder role;
+  view.AddRole(role, "isWritablePrimary");
+  return role.FinishBytes();
+}
+
+// Drivers trust the primary with the greatest one.
+bson::OwnedValue ElectionId(Term term) {
+  std::string id;
+  PutBigEndian32(id, 0x7fffffff);
+  PutBigEndian64(id, term);
+  return {bson::Type::kObjectId, std::move(id)};
+}
+
+}  // namespace
+
+void Topology::View::AddVersion(bson::Builder& reply) const {
+  reply.Open("topologyVersion")
+      .Add("processId", process_id.value())
+      .Add("counter", counter)
+      .Close();
+}
+
+void Topology::View::AddRole(bson::Builder& reply, std::string_view primary_field) const {
+  reply.Add(primary_field, primary).Add("secondary", secondary);
+  if (status.state == replica::State::kRemoved || status.members.empty()) {
+    reply.Add("isreplicaset", true).Add("info", "this member is not in a set's configuration");
+    return;
+  }
+  reply.Add("setName", status.set_name);
+  reply.Add("setVersion", static_cast<int32_t>(status.config_version)).OpenArray("hosts");
+  for (const replica::MemberStatus& member : status.members) reply.Push(member.id);
+  reply.Close().Add("me", status.self);
+  if (primary) {
+    reply.Add("primary", status.self).Add("electionId", ElectionId(status.term).value());
+  } else if (!status.leader.empty() && status.leader != status.self) {
+    reply.Add("primary", status.leader);
+  }
+}
+
+Topology::Topology(replica::Replica& replica)
+    : replica_(replica), view_(std::make_shared<View>(bson::OwnedValue::NewObjectId())) {}
+
+std::shared_ptr<const Topology::View> Topology::Current() const {
+  const std::lock_guard lock(mutex_);
+  return view_;
+}
+
+std::shared_ptr<const Topology::View> Topology::Refresh() {
+  std::unique_lock lock(mutex_);
+  View fresh{view_->process_id, view_->counter + 1, replica_.status()};
+  fresh.primary = fresh.status.term != 0 && replica_.WritableTerm() == fresh.status.term;
+  fresh.secondary = !fresh.primary && replica_.CanRead();
+  if (RoleBytes(fresh) == RoleBytes(*view_)) return view_;
+  auto view = view_ = std::make_shared<const View>(std::move(fresh));
+  const auto waiters = std::exchange(waiters_, {});
+  lock.unlock();
+  for (const auto& [connection, done] : waiters) done(std::nullopt);
+  return view;
+}
+
+void Topology::AwaitChange(int64_t connection, int64_t counter, Done done) {
+  std::unique_lock lock(mutex_);
+  if (view_->counter <= counter) {
+    waiters_[connection] = std::move(done);
+    return;
+  }
+  lock.unlock();
+  done(std::nullopt);
+}
+
+void Topology::Forget(int64_t connection) {
+  const std::lock_guard lock(mutex_);
+  waiters_.erase(connection);
+}
+
+void Topology::Tick() {
+  Refresh();
+  const replica::Status status = replica_.status();
+  if (status.leader.empty()) return;
+  const std::lock_guard lock(mutex_);
+  committed_at_ms_[status.committed] = WallMillis();
+  if (committed_at_ms_.size() > kTicksKept) committed_at_ms_.erase(committed_at_ms_.begin());
+}
+
+int64_t Topology::CurrentAsOf(Position applied) const {
+  const std::lock_guard lock(mutex_);
+  const auto after = committed_at_ms_.upper_bound(applied);
+  return after == committed_at_ms_.begin() ? 0 : std::prev(after)->second;
+}
+
+}  // namespace underway::command

@@ -1,0 +1,56 @@
+// This member's role as drivers see it, and the `hello` requests that wait for it to change.
+//
+// Invariant: two views with the same counter say the same. Thread-safe.
+#pragma once
+
+#include <map>
+#include <memory>
+#include <mutex>
+#include <string>
+#include <unordered_map>
+
+#include "bson/builder.h"
+#include "replica/replica.h"
+
+namespace underway::command {
+
+class Topology {
+ public:
+  struct View {
+    void AddVersion(bson::Builder& reply) const;
+    // The fields of `hello` that describe the set. `primary_field` differs by its spelling.
+    void AddRole(bson::Builder& reply, std::string_view primary_field) const;
+
+    bson::OwnedValue process_id;
+    int64_t counter = 0;
+    replica::Status status;
+    bool primary = false;
+    bool secondary = false;
+  };
+
+  explicit Topology(replica::Replica& replica);
+
+  std::shared_ptr<const View> Current() const;
+  // Looks at the replica now, and wakes the waiters if drivers would see a difference.
+  std::shared_ptr<const View> Refresh();
+
+  // Calls `done` once the counter is past `counter`. A connection has one wait at a time.
+  void AwaitChange(int64_t connection, int64_t counter, Done done);
+  void Forget(int64_t connection);
+
+  // Call about once a second.
+  void Tick();
+  // The last wall time, to about a second, at which `applied` was all that had committed.
+  int64_t CurrentAsOf(Position applied) const;
+
+ private:
+  replica::Replica& replica_;
+  mutable std::mutex mutex_;
+  std::shared_ptr<const View> view_;
+  std::unordered_map<int64_t, Done> waiters_;
+
+  // For each position that was committed at a tick, the last such tick.
+  std::map<Position, int64_t> committed_at_ms_;
+};
+
+}  // namespace underway::command

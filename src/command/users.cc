@@ -1,0 +1,195 @@
+#include "command/users.h"
+
+#include <algorithm>
+
+#include "base/coding.h"
+#include "base/logging.h"
+#include "command/service.h"
+#include "command/writes.h"
+#include "store/snapshot.h"
+
+namespace underway::command {
+namespace {
+
+using auth::Level;
+using auth::Role;
+using auth::User;
+
+constexpr size_t kMaxUsers = 1'000;
+constexpr size_t kMaxRoles = 256;
+constexpr size_t kMaxNameBytes = 256;
+
+bool IsRoot(const User& user) { return user.LevelOn(auth::kAdminDatabase) == Level::kAdmin; }
+
+void AddRole(std::vector<Role>& roles, Role role) {
+  if (std::ranges::count(roles, role) == 0) roles.push_back(std::move(role));
+  if (roles.size() > kMaxRoles) Fail(Code::kBadValue, "a user has at most {} roles", kMaxRoles);
+}
+
+std::vector<Role> ParseRoles(const Call& call) {
+  std::vector<Role> roles;
+  for (const bson::Element& element : ToArray(call.arguments()["roles"])) {
+    if (element.value.is(bson::Type::kString)) {
+      AddRole(roles, {element.value.AsString(), call.request().database});
+      continue;
+    }
+    const Arguments role("roles", ToDocument(element), {"role", "db"});
+    CheckDatabaseName(ToString(role["db"]));
+    AddRole(roles, {ToString(role["role"]), ToString(role["db"])});
+  }
+  return roles;
+}
+
+auth::Credential ParsePassword(const Arguments& arguments) {
+  if (!arguments.Flag("digestPassword", true)) Unsupported("digestPassword: false");
+  for (const bson::Element& mechanism : arguments.Array("mechanisms")) {
+    if (ToString(mechanism) != auth::kMechanism) Unsupported(ToString(mechanism));
+  }
+  return auth::Credential::FromPassword(ToString(arguments["pwd"]));
+}
+
+// Whoever controls a user holds its roles, so the caller must administer all that they reach.
+void RequireControl(const Call& call, const User& user) {
+  call.Require(Level::kAdmin, user.database);
+  for (const Role& role : user.roles) call.Require(Level::kAdmin, role.database);
+}
+
+User NamedUser(Call& call) {
+  const std::string_view name = ToString(call.request().body.front());
+  std::optional<User> user = FindUser(call, call.request().database, name);
+  if (!user) Fail(Code::kUserNotFound, "there is no user {}@{}", name, call.request().database);
+  return std::move(*user);
+}
+
+// A missing `after` drops the user.
+void Replace(Call& call, const User& before, const std::optional<User>& after) {
+  RequireControl(call, before);
+  if (after) RequireControl(call, *after);
+  if (before.uuid == call.owner() && IsRoot(before) && !(after && IsRoot(*after))) {
+    Fail(Code::kIllegalOperation, "only another administrator can drop or demote this one");
+  }
+  catalog::SetUser change{.id = User::Id(before.database, before.name),
+                          .expected = before.Encode()};
+  if (after) change.record = after->Encode();
+  LogInfo("{} of {} asked by {}", call.request().command->name, change.id,
+          call.client().connection().peer().address);
+  ChangeCatalog(call, std::move(change));
+}
+
+void CreateUser(Call& call) {
+  User user{.database = std::string(call.request().database),
+            .name = std::string(ToString(call.request().body.front())),
+            .uuid = RandomBytes(kUuidBytes),
+            .roles = ParseRoles(call)};
+  const size_t users = call.snapshot()->catalog().users.size();
+  const bool first = call.service().options().require_login && users == 0 &&
+                     call.client().connection().peer().loopback;
+  if (!first) RequireControl(call, user);
+  if (first && !IsRoot(user)) {
+    Fail(Code::kUnauthorized, "the first user must have the role admin on the database admin");
+  }
+  if (user.name.empty() || user.name.size() > kMaxNameBytes ||
+      user.name.find('\0') != std::string::npos) {
+    Fail(Code::kBadValue, "a user's name has 1 to {} bytes, none of them zero", kMaxNameBytes);
+  }
+  if (users >= kMaxUsers) Fail(Code::kIllegalOperation, "a set has at most {} users", kMaxUsers);
+  user.credential = ParsePassword(call.arguments());
+  const std::string id = User::Id(user.database, user.name);
+  LogInfo("createUser of {} asked by {}", id, call.client().connection().peer().address);
+  ChangeCatalog(call, catalog::SetUser{.id = id, .record = user.Encode(), .only_if_first = first});
+}
+
+void UpdateUser(Call& call) {
+  const Arguments& arguments = call.arguments();
+  if (!arguments.Has("pwd") && !arguments.Has("roles")) {
+    Fail(Code::kBadValue, "updateUser needs pwd or roles");
+  }
+  const User before = NamedUser(call);
+  User after = before;
+  if (arguments.Has("roles")) after.roles = ParseRoles(call);
+  if (arguments.Has("pwd")) after.credential = ParsePassword(arguments);
+  Replace(call, before, after);
+}
+
+void GrantRoles(Call& call) {
+  const User before = NamedUser(call);
+  User after = before;
+  for (Role& role : ParseRoles(call)) AddRole(after.roles, std::move(role));
+  Replace(call, before, after);
+}
+
+void RevokeRoles(Call& call) {
+  const User before = NamedUser(call);
+  User after = before;
+  for (const Role& role : ParseRoles(call)) std::erase(after.roles, role);
+  Replace(call, before, after);
+}
+
+void DropUser(Call& call) { Replace(call, NamedUser(call), std::nullopt); }
+
+// Whether usersInfo's first field asks for `user`.
+bool Selects(const bson::Element& which, std::string_view database, const User& user) {
+  switch (which.value.type()) {
+    case bson::Type::kString:
+      return user.database == database && user.name == which.value.AsString();
+    case bson::Type::kArray:
+      return std::ranges::any_of(which.value.AsView(), [&](const bson::Element& element) {
+        return Selects(element, database, user);
+      });
+    case bson::Type::kDocument: {
+      const Arguments fields("usersInfo", which.value.AsView(), {"user", "db", "forAllDBs"});
+      return fields.Flag("forAllDBs") ||
+             (user.database == ToString(fields["db"]) && user.name == ToString(fields["user"]));
+    }
+    default:
+      return ToBool(which) && user.database == database;
+  }
+}
+
+// A user sees itself, and the users of the databases that it administers.
+void UsersInfo(Call& call) {
+  for (const char* option : {"showCredentials", "showPrivileges"}) {
+    if (call.arguments().Flag(option)) Unsupported(option);
+  }
+  call.op().RequirePool();
+  bson::Builder& reply = call.reply().OpenArray("users");
+  for (const auto& [id, record] : call.snapshot()->catalog().users) {
+    call.op().Check();
+    const User user = User::Decode(record);
+    if (user.uuid != call.owner() && !call.Allows(Level::kAdmin, user.database)) continue;
+    if (!Selects(call.request().body.front(), call.request().database, user)) continue;
+    reply.PushOpen().Add("_id", id).Add("userId", bson::Binary{user.uuid, kUuidSubtype});
+    AddRoles(reply.Add("user", user.name).Add("db", user.database), "roles", user.roles);
+    reply.OpenArray("mechanisms").Push(auth::kMechanism).Close().Close();
+  }
+  reply.Close();
+}
+
+}  // namespace
+
+std::optional<User> FindUser(Call& call, std::string_view database, std::string_view name) {
+  const auto& users = call.snapshot()->catalog().users;
+  const auto found = users.find(User::Id(database, name));
+  return found == users.end() ? std::nullopt : std::optional(User::Decode(found->second));
+}
+
+void AddRoles(bson::Builder& out, std::string_view field, const std::vector<Role>& roles) {
+  out.OpenArray(field);
+  for (const Role& role : roles)
+    out.PushOpen().Add("role", role.name).Add("db", role.database).Close();
+  out.Close();
+}
+
+std::vector<Command> UserCommands() {
+  const std::vector<std::string_view> fields = {"pwd", "roles", "mechanisms", "digestPassword"};
+  return {
+      {"createUser", CreateUser, Kind::kChange, Need::kNothing, fields, "", kSecret},
+      {"updateUser", UpdateUser, Kind::kChange, Need::kAdmin, fields, "", kSecret},
+      {"grantRolesToUser", GrantRoles, Kind::kChange, Need::kAdmin, {"roles"}},
+      {"revokeRolesFromUser", RevokeRoles, Kind::kChange, Need::kAdmin, {"roles"}},
+      {"dropUser", DropUser, Kind::kChange, Need::kAdmin},
+      {"usersInfo", UsersInfo, Kind::kInspect, Need::kLogin, {"showCredentials", "showPrivileges"}},
+  };
+}
+
+}  // namespace underway::command

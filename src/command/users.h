@@ -1,0 +1,21 @@
+// Managing users.
+//
+// Invariant: nobody gains a right through these commands that the caller does not administer. The
+// one exception is the first user, which anyone on the leader's own machine may create.
+#pragma once
+
+#include <optional>
+#include <string_view>
+#include <vector>
+
+#include "auth/user.h"
+#include "command/call.h"
+
+namespace underway::command {
+
+std::optional<auth::User> FindUser(Call& call, std::string_view database, std::string_view name);
+
+// Adds an array of {role, db}.
+void AddRoles(bson::Builder& out, std::string_view field, const std::vector<auth::Role>& roles);
+
+}  // namespace underway::command

@@ -1,0 +1,255 @@
+#include "command/writes.h"
+
+#include <algorithm>
+
+#include "command/counters.h"
+#include "command/reads.h"
+#include "command/service.h"
+#include "member/member.h"
+#include "store/store.h"
+#include "write/writer.h"
+
+namespace underway::command {
+namespace {
+
+using write::Verb;
+
+constexpr Code kWriteConcernFailed{64};
+constexpr auto kWriteConcernPoll = std::chrono::milliseconds(5);
+// Past this much, a reply's write errors carry only their codes.
+constexpr size_t kMaxWriteErrorBytes = 1 << 20;
+
+bson::Value ToUpdate(const bson::Element& field) {
+  if (!field.value.is(bson::Type::kArray)) ToDocument(field);
+  return field.value;
+}
+
+write::Statement ParseInsert(bson::View document) { return {.document = document}; }
+
+write::Statement ParseUpdate(bson::View document) {
+  const Arguments fields = UpdateStatement(document);
+  write::Statement statement{.filter = ToDocument(fields["q"]),
+                             .update = ToUpdate(fields["u"]),
+                             .array_filters = fields.Array("arrayFilters"),
+                             .sort = fields.Document("sort"),
+                             .hint = fields.Hint(),
+                             .multi = fields.Flag("multi"),
+                             .upsert = fields.Flag("upsert")};
+  if (statement.multi && !statement.sort.empty()) {
+    Fail(Code::kFailedToParse, "an update cannot have both sort and multi");
+  }
+  return statement;
+}
+
+write::Statement ParseDelete(bson::View document) {
+  const Arguments fields = DeleteStatement(document);
+  const int64_t limit = ToInteger(fields["limit"]);
+  if (limit != 0 && limit != 1) Fail(Code::kFailedToParse, "a delete's limit must be 0 or 1");
+  return {.filter = ToDocument(fields["q"]), .hint = fields.Hint(), .multi = limit == 0};
+}
+
+// Runs `describe(call, results)` once the outcome has committed.
+template <class Describe>
+void Submit(Call& call, Verb verb, std::vector<write::Statement> statements, Describe describe) {
+  const Request& request = call.request();
+  write::Request write{.ns = request.Namespace(),
+                       .verb = verb,
+                       .statements = std::move(statements),
+                       .ordered = call.arguments().Flag("ordered", true),
+                       .let = call.arguments().Document("let")};
+  if (request.txn_number) {
+    if (std::ranges::any_of(write.statements, &write::Statement::multi)) {
+      Fail(Code::kInvalidOptions, "a write to many documents cannot have a txnNumber");
+    }
+    write.retry = {std::string(request.session).append(call.owner()), *request.txn_number};
+  }
+  call.member().writer().Write(
+      std::move(write), call.op(),
+      call.Await<write::Outcome>([describe](Call& call, const write::Outcome& outcome) {
+        if (outcome.error) throw Error(*outcome.error);
+        call.set_position(outcome.position);
+        describe(call, outcome.results);
+        AwaitWriteConcern(call);
+      }));
+}
+
+using Results = std::vector<write::StatementResult>;
+
+void AddWriteErrors(bson::Builder& reply, const Results& results) {
+  const auto failed = [](const write::StatementResult& result) { return result.error.has_value(); };
+  if (std::ranges::none_of(results, failed)) return;
+  const size_t full = reply.OpenArray("writeErrors").size() + kMaxWriteErrorBytes;
+  for (int32_t i = 0; i < std::ssize(results); ++i) {
+    const std::optional<Error>& error = results[i].error;
+    if (!error) continue;
+    reply.PushOpen().Add("index", i);
+    AddError(reply, reply.size() < full ? *error : Error(error->code(), ""));
+    reply.Close();
+  }
+  reply.Close();
+}
+
+void DescribeBatch(Call& call, const Results& results) {
+  int64_t count = 0;
+  for (const write::StatementResult& result : results) {
+    count += result.matched + (result.upserted_id.value().missing() ? 0 : 1);
+  }
+  AddCount(call.reply(), "n", count);
+  AddWriteErrors(call.reply(), results);
+}
+
+void DescribeUpdates(Call& call, const Results& results) {
+  DescribeBatch(call, results);
+  bson::Builder& reply = call.reply();
+  int64_t modified = 0;
+  bool upserted = false;
+  for (int32_t i = 0; i < std::ssize(results); ++i) {
+    modified += results[i].modified;
+    if (results[i].upserted_id.value().missing()) continue;
+    if (!std::exchange(upserted, true)) reply.OpenArray("upserted");
+    reply.PushOpen().Add("index", i).Add("_id", results[i].upserted_id.value()).Close();
+  }
+  if (upserted) reply.Close();
+  AddCount(reply, "nModified", modified);
+}
+
+std::vector<write::Statement> ParseBatch(const Call& call, write::Statement (*parse)(bson::View),
+                                         metrics::Counter& counter) {
+  const std::vector<bson::View>& batch = call.request().batch;
+  std::vector<write::Statement> statements;
+  statements.reserve(batch.size());
+  std::ranges::transform(batch, std::back_inserter(statements), parse);
+  counter.Add(std::ssize(batch));
+  return statements;
+}
+
+void Insert(Call& call) {
+  Submit(call, Verb::kInsert, ParseBatch(call, ParseInsert, counters::inserts), DescribeBatch);
+}
+
+void Update(Call& call) {
+  Submit(call, Verb::kUpdate, ParseBatch(call, ParseUpdate, counters::updates), DescribeUpdates);
+}
+
+void Delete(Call& call) {
+  Submit(call, Verb::kDelete, ParseBatch(call, ParseDelete, counters::deletes), DescribeBatch);
+}
+
+// Projects findAndModify's image. Without one it only checks the projection.
+bson::Document ProjectImage(const Arguments& arguments, std::optional<bson::View> image) {
+  const bson::View spec = arguments.Document("fields");
+  if (spec.empty()) return bson::Document(image.value_or(bson::View()));
+  const expr::Variables variables = VariablesOf(arguments);
+  const auto filter = filter::Filter::Parse(arguments.Document("query"), variables);
+  const auto projection = project::Projection::ForFind(spec, &filter, variables);
+  return image ? projection.Apply(*image) : bson::Document();
+}
+
+void DescribeModification(Call& call, const Results& results) {
+  const write::StatementResult& result = results.at(0);
+  if (result.error) throw Error(*result.error);
+  const bson::Value upserted = result.upserted_id;
+  bson::Builder& reply = call.reply();
+  reply.Open("lastErrorObject").Add("n", result.matched > 0 || !upserted.missing() ? 1 : 0);
+  if (!call.arguments().Flag("remove")) reply.Add("updatedExisting", result.matched > 0);
+  reply.Add("upserted", upserted).Close();
+  if (result.image) {
+    reply.Add("value", ProjectImage(call.arguments(), result.image->view()).view());
+  } else {
+    reply.Add("value", bson::Value::Null());
+  }
+}
+
+void FindAndModify(Call& call) {
+  const Arguments& arguments = call.arguments();
+  const bool remove = arguments.Flag("remove");
+  if (remove == arguments.Has("update")) {
+    Fail(Code::kFailedToParse, "findAndModify needs either an update or remove: true");
+  }
+  if (remove &&
+      (arguments.Flag("new") || arguments.Flag("upsert") || arguments.Has("arrayFilters"))) {
+    Fail(Code::kFailedToParse, "remove: true cannot go with new, upsert or arrayFilters");
+  }
+  ProjectImage(arguments, std::nullopt);
+  const write::Statement statement{
+      .filter = arguments.Document("query"),
+      .update = remove ? bson::Value() : ToUpdate(arguments["update"]),
+      .array_filters = arguments.Array("arrayFilters"),
+      .sort = arguments.Document("sort"),
+      .hint = arguments.Hint(),
+      .upsert = arguments.Flag("upsert"),
+      .image = arguments.Flag("new") ? write::Image::kAfter : write::Image::kBefore};
+  Submit(call, remove ? Verb::kDelete : Verb::kUpdate, {statement}, DescribeModification);
+}
+
+void AddWriteConcernError(Call& call, const Error& error) {
+  AddError(call.reply().Open("writeConcernError"), error);
+  call.reply().Open("errInfo").Add("wtimeout", error.code() == kWriteConcernFailed).Close().Close();
+}
+
+void PollMembers(Call& call, Deadline give_up) {
+  const replica::Status status = call.member().replica().status();
+  const int64_t wanted = call.request().write_members;
+  const auto has_it = [&](const replica::MemberStatus& m) { return m.applied >= call.position(); };
+  const auto voters = std::ranges::count_if(status.members, &replica::MemberStatus::voter);
+  if (wanted <= voters / 2 + 1 || std::ranges::count_if(status.members, has_it) >= wanted) return;
+  if (status.state != replica::State::kPrimary || call.service().stopping()) {
+    AddWriteConcernError(call, {Code::kPrimarySteppedDown, "a majority has the write"});
+    if (call.request().txn_number) {
+      call.reply().OpenArray("errorLabels").Push("RetryableWriteError").Close();
+    }
+  } else if (Clock::now() >= give_up || call.client().connection().hung_up()) {
+    AddWriteConcernError(call, {kWriteConcernFailed, "waiting for replication timed out"});
+  } else {
+    call.WakeAt(Clock::now() + kWriteConcernPoll,
+                [give_up](Call& call) { PollMembers(call, give_up); });
+  }
+}
+
+}  // namespace
+
+void ChangeCatalog(Call& call, catalog::Change change, AfterChange next) {
+  call.member().writer().Change(
+      std::move(change),
+      call.Await<write::ChangeOutcome>(
+          [next = std::move(next)](Call& call, const write::ChangeOutcome& outcome) {
+            if (outcome.error) throw Error(*outcome.error);
+            call.set_snapshot(call.member().store().Current());
+            if (next) next(call, outcome.applied);
+            if (!call.waiting()) AwaitWriteConcern(call);
+          }));
+}
+
+void AwaitWriteConcern(Call& call) {
+  if (call.request().write_members <= 1) return;
+  const std::chrono::milliseconds timeout(call.request().write_timeout_ms);
+  PollMembers(call, timeout.count() == 0 ? kNoDeadline : Clock::now() + timeout);
+}
+
+Arguments UpdateStatement(bson::View statement) {
+  return {
+      "update.updates", statement, {"q", "u", "multi", "upsert", "arrayFilters", "hint", "sort"}};
+}
+
+Arguments DeleteStatement(bson::View statement) {
+  return {"delete.deletes", statement, {"q", "limit", "hint"}};
+}
+
+std::vector<Command> WriteCommands() {
+  // There are no validators, and an empty timestamp is stored as sent: both bypasses always hold.
+  const auto command = [](std::string_view name, void (*handler)(Call&), std::string_view batch,
+                          std::vector<std::string_view> fields) {
+    fields.insert(fields.end(), {"bypassDocumentValidation", "bypassEmptyTsReplacement"});
+    return Command{name, handler, Kind::kWrite, Need::kWrite, std::move(fields), batch};
+  };
+  return {
+      command("insert", Insert, "documents", {"documents", "ordered"}),
+      command("update", Update, "updates", {"updates", "ordered", "let"}),
+      command("delete", Delete, "deletes", {"deletes", "ordered", "let"}),
+      command("findAndModify", FindAndModify, "",
+              {"query", "update", "remove", "new", "upsert", "sort", "fields", "arrayFilters",
+               "hint", "let"}),
+  };
+}
+
+}  // namespace underway::command

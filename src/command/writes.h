@@ -1,0 +1,24 @@
+// The steps that the commands which change something have in common.
+#pragma once
+
+#include <functional>
+
+#include "catalog/change.h"
+#include "command/call.h"
+
+namespace underway::command {
+
+// Logs `change`, then runs `next` with the catalog that results. Unless that begins a wait of its
+// own, the call then awaits its write concern.
+using AfterChange = std::function<void(Call&, const catalog::Applied&)>;
+void ChangeCatalog(Call& call, catalog::Change change, AfterChange next = nullptr);
+
+// A write's last step. If `w` is more than a majority, it waits until that many members have
+// applied call.position(), or adds a `writeConcernError`.
+void AwaitWriteConcern(Call& call);
+
+// The fields of one element of `updates`, and of `deletes`.
+Arguments UpdateStatement(bson::View statement);
+Arguments DeleteStatement(bson::View statement);
+
+}  // namespace underway::command

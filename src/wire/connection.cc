@@ -1,0 +1,247 @@
+#include "wire/connection.h"
+
+#include <sys/epoll.h>
+#include <sys/socket.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <array>
+#include <cstring>
+
+#include "base/check.h"
+#include "bson/builder.h"
+
+namespace underway::wire {
+namespace {
+
+// What every connection may hold for input, and again for output, outside the shared budget.
+constexpr size_t kOwnBufferBytes = 32 << 10;
+// A header and an OP_MSG's flags. No valid message is shorter.
+constexpr size_t kPrefixBytes = kHeaderBytes + sizeof(uint32_t);
+// A client that sends without pause yields its thread after this many reads and requests.
+constexpr int kStepsPerTurn = 16;
+constexpr Clock::duration kSurplusPatience = std::chrono::seconds(1);
+
+void Add(std::atomic<uint64_t>& only_this_thread_writes, uint64_t amount) {
+  only_this_thread_writes.store(only_this_thread_writes.load(std::memory_order_relaxed) + amount,
+                                std::memory_order_relaxed);
+}
+
+int64_t Excess(size_t bytes) { return bytes > kOwnBufferBytes ? static_cast<int64_t>(bytes) : 0; }
+
+const bson::Document& OverloadDetails() {
+  static const bson::Document details = bson::Builder().Add("overloaded", true).Finish();
+  return details;
+}
+
+}  // namespace
+
+// Of the codes that every driver retries, this one does not make it drop its connections.
+Error OverloadError(std::string_view why) {
+  return {Code::kExceededTimeLimit, fmt::format("the member is overloaded: {}", why),
+          std::string(OverloadDetails().bytes())};
+}
+
+bool IsOverload(const Error& error) { return error.details() == OverloadDetails().bytes(); }
+
+Connection::Connection(int fd, Peer peer, EventLoop& loop, Commons& commons, Traffic& traffic,
+                       EventLoop::Task on_end)
+    : fd_(fd),
+      peer_(std::move(peer)),
+      loop_(loop),
+      commons_(commons),
+      traffic_(traffic),
+      on_end_(std::move(on_end)) {
+  try {
+    loop_.Watch(fd_, *this);
+  } catch (const Error&) {
+    Close();
+  }
+}
+
+Connection::~Connection() {
+  commons_.buffered_bytes -= accounted_;
+  if (!closed_ && !socket_) close(fd_);
+}
+
+void Connection::OnEvents(uint32_t epoll_events) {
+  if (closed_) return;
+  // TLS may have to write in order to read, so any edge is a reason to try.
+  readable_ = true;
+  hung_up_ |= (epoll_events & (EPOLLRDHUP | EPOLLHUP | EPOLLERR)) != 0;
+  if (busy_ && hung_up_) handler_->OnHangUp();
+  Pump();
+}
+
+void Connection::Finish(bool repeat) {
+  CHECK(busy_);
+  busy_ = false;
+  if (!repeat) {
+    if (!refusal_) Consume(header_->length);
+    header_.reset();
+    refusal_.reset();
+  }
+  Pump();
+}
+
+void Connection::CheckPatience(Clock::time_point now) {
+  const bool midway = end_ > begin_ || header_ || !input_ || (!busy_ && !output_.empty());
+  if (busy_ || closed_ || !midway) return;
+  impatient_at_ =
+      std::min(impatient_at_, now + (peer_.surplus ? kSurplusPatience : commons_.patience));
+  if (now >= impatient_at_ && !yielded_) Close();
+}
+
+// Does all that can be done without waiting.
+void Connection::Pump() {
+  if (pumping_ || yielded_ || closed_) return;
+  pumping_ = true;
+  try {
+    int steps = 0;
+    while (!busy_ && Identify() && Send() && (Deliver() || Receive())) {
+      if (++steps < kStepsPerTurn) continue;
+      yielded_ = true;
+      loop_.Post([this] {
+        yielded_ = false;
+        Pump();
+      });
+      break;
+    }
+  } catch (const Error&) {
+    CHECK(!busy_);
+    Close();
+  }
+  pumping_ = false;
+}
+
+// Returns whether the other end is known to be a client.
+bool Connection::Identify() {
+  if (socket_) return true;
+  std::array<char, 4> first;
+  const ssize_t size = recv(fd_, first.data(), first.size(), MSG_PEEK | MSG_DONTWAIT);
+  if (size < std::ssize(first)) {
+    if (hung_up_) Close();
+    return false;
+  }
+  if (std::string_view(first.data(), first.size()) == commons_.peer_magic) {
+    loop_.Forget(fd_);
+    commons_.adopt_peer(fd_);
+    closed_ = true;
+    loop_.Post(std::move(on_end_));
+    return false;
+  }
+  if (peer_.surplus) {
+    Close();
+    return false;
+  }
+  socket_ = std::make_unique<tls::Socket>(fd_);
+  if (commons_.tls) socket_->BeginAcceptTls(*commons_.tls);
+  handler_ = commons_.make_handler(*this);
+  return true;
+}
+
+// Returns whether the last reply has left.
+bool Connection::Send() {
+  while (sent_ < output_.size()) {
+    const size_t size = socket_->WriteSome(std::string_view(output_).substr(sent_));
+    if (size == 0) break;
+    sent_ += size;
+    Add(traffic_.bytes_out, size);
+  }
+  if (sent_ != 0 && sent_ == output_.size()) {
+    if (output_.capacity() > kOwnBufferBytes) std::string().swap(output_);
+    output_.clear();
+    sent_ = 0;
+    impatient_at_ = kNoDeadline;
+  }
+  Account();
+  return output_.empty();
+}
+
+// Returns whether any bytes came.
+bool Connection::Receive() {
+  if (!readable_) return false;
+  if (!input_) ReplaceInput(kOwnBufferBytes);
+  if (end_ == capacity_) {
+    std::memmove(input_.get(), input_.get() + begin_, end_ - begin_);
+    end_ -= std::exchange(begin_, 0);
+  }
+  const size_t room = capacity_ - end_;
+  const size_t size = socket_->ReadSome({input_.get() + end_, room});
+  end_ += size;
+  Add(traffic_.bytes_in, size);
+  // A short plain read has emptied the socket, which saves the read that would say so.
+  if (size == 0 || (size < room && !commons_.tls && !hung_up_)) readable_ = false;
+  return size != 0;
+}
+
+// Returns whether a message was whole, and went to the handler.
+bool Connection::Deliver() {
+  if (!header_ && !ReadHeader()) return false;
+  if (refusal_) {
+    const size_t size = std::min(end_ - begin_, header_->length - dropped_);
+    Consume(size);
+    dropped_ += size;
+    if (dropped_ < header_->length) return false;
+  } else if (end_ - begin_ < header_->length) {
+    return false;
+  }
+  busy_ = true;
+  impatient_at_ = kNoDeadline;
+  Add(traffic_.requests, 1);
+  const Header header = *header_;
+  if (refusal_) {
+    handler_->OnRefused(header, Error(*refusal_));
+  } else {
+    handler_->OnRequest(header, {input_.get() + begin_, header.length});
+  }
+  if (busy_ && hung_up_) handler_->OnHangUp();
+  return true;
+}
+
+bool Connection::ReadHeader() {
+  if (end_ - begin_ < kHeaderBytes) return false;
+  const Header header = ParseHeader({input_.get() + begin_, end_ - begin_});
+  if (end_ - begin_ < kPrefixBytes) return false;
+  header_ = header;
+  dropped_ = 0;
+  refusal_ = handler_->Screen(header);
+  if (refusal_ || header.length <= capacity_) return true;
+  if (commons_.OverBudget()) {
+    refusal_ = OverloadError("too many large messages are in flight");
+  } else {
+    ReplaceInput(header.length);
+  }
+  return true;
+}
+
+void Connection::Consume(size_t bytes) {
+  begin_ += bytes;
+  if (begin_ != end_) return;
+  begin_ = end_ = 0;
+  if (capacity_ > kOwnBufferBytes) ReplaceInput(kOwnBufferBytes);
+}
+
+std::unique_ptr<char[]> Connection::ReplaceInput(size_t bytes) {
+  auto resized = std::make_unique_for_overwrite<char[]>(bytes);
+  if (input_) std::memcpy(resized.get(), input_.get() + begin_, end_ - begin_);
+  end_ -= std::exchange(begin_, 0);
+  capacity_ = bytes;
+  Account();
+  return std::exchange(input_, std::move(resized));
+}
+
+void Connection::Account() {
+  const int64_t held = Excess(capacity_) + Excess(output_.capacity());
+  if (held != accounted_) commons_.buffered_bytes += held - std::exchange(accounted_, held);
+}
+
+void Connection::Close() {
+  closed_ = true;
+  loop_.Forget(fd_);
+  if (!socket_) close(fd_);
+  socket_.reset();
+  loop_.Post(std::move(on_end_));
+}
+
+}  // namespace underway::wire

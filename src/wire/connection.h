@@ -1,0 +1,139 @@
+// One client's socket: cuts its bytes into requests and sends the replies.
+//
+// Invariant: one request at a time is with the Handler, and the next waits until the last reply
+// has left. So replies keep their order, and a client that stops reading holds one reply at most.
+//
+// From OnRequest until Finish, the Connection, its Handler and the request's bytes stay alive, and
+// reply() belongs to whichever thread runs the request. All else happens on the loop's thread.
+#pragma once
+
+#include <atomic>
+#include <functional>
+#include <memory>
+#include <string>
+#include <string_view>
+
+#include "base/error.h"
+#include "tls/context.h"
+#include "tls/socket.h"
+#include "wire/event_loop.h"
+#include "wire/message.h"
+
+namespace underway::wire {
+
+class Connection;
+
+// Refuses work that was not begun. Drivers send it again.
+Error OverloadError(std::string_view why);
+bool IsOverload(const Error& error);
+
+// Answers the requests of one connection. Each OnRequest and OnRefused is followed by one Finish.
+class Handler {
+ public:
+  virtual ~Handler() = default;
+
+  // Asked at each header. An error drops the message as it arrives, and comes back in OnRefused.
+  virtual std::optional<Error> Screen(const Header& header) = 0;
+  virtual void OnRequest(const Header& header, std::string_view message) = 0;
+  virtual void OnRefused(const Header& header, const Error& why) = 0;
+  // The client has gone while its request is unfinished.
+  virtual void OnHangUp() = 0;
+};
+
+// What all connections of a server share.
+struct Commons {
+  // Counts the buffers larger than a connection always has.
+  bool OverBudget() const { return buffered_bytes.load(std::memory_order_relaxed) > budget_bytes; }
+
+  std::function<std::unique_ptr<Handler>(Connection&)> make_handler;
+  // A connection that opens with these four bytes is another member's. They are left unread.
+  std::string_view peer_magic;
+  std::function<void(int fd)> adopt_peer;
+  std::shared_ptr<const tls::Context> tls;  // If set, clients must use it.
+
+  int64_t budget_bytes = int64_t{512} << 20;
+  // How long a client may take to begin, to finish a message that it began, or to take a reply.
+  Clock::duration patience = std::chrono::seconds(60);
+
+  std::atomic<int64_t> buffered_bytes = 0;
+};
+
+// Each is written by one loop and read by any thread.
+struct Traffic {
+  std::atomic<uint64_t> requests = 0;
+  std::atomic<uint64_t> bytes_in = 0;
+  std::atomic<uint64_t> bytes_out = 0;
+};
+
+class Connection : public EventLoop::Watcher {
+ public:
+  struct Peer {
+    int64_t number = 0;  // Counts from 1 in the order of arrival.
+    std::string address;
+    bool loopback = false;
+    bool surplus = false;  // Came past the limit on connections: kept only if it is a member.
+  };
+
+  // Owns `fd`. Posts `on_end` once it may be destroyed.
+  Connection(int fd, Peer peer, EventLoop& loop, Commons& commons, Traffic& traffic,
+             EventLoop::Task on_end);
+  ~Connection() override;
+
+  // Empty at the start of a request. Left empty, nothing is sent.
+  std::string& reply() { return output_; }
+  // Sends reply(). With `repeat`, the same request is then delivered again: a stream of replies.
+  void Finish(bool repeat = false);
+  // Hands over the memory that holds the request, for work that outlives Finish.
+  std::unique_ptr<char[]> TakeRequest() { return ReplaceInput(capacity_); }
+
+  bool hung_up() const { return hung_up_; }
+  EventLoop& loop() { return loop_; }
+  const Peer& peer() const { return peer_; }
+  const Commons& commons() const { return commons_; }
+
+  void OnEvents(uint32_t epoll_events) override;
+  // Call about once a second. Closes a connection that has outlasted Commons::patience.
+  void CheckPatience(Clock::time_point now);
+
+ private:
+  void Pump();
+  bool Identify();
+  bool Send();
+  bool Receive();
+  bool Deliver();
+  bool ReadHeader();
+  void Consume(size_t bytes);
+  std::unique_ptr<char[]> ReplaceInput(size_t bytes);
+  void Account();
+  void Close();
+
+  const int fd_;
+  const Peer peer_;
+  EventLoop& loop_;
+  Commons& commons_;
+  Traffic& traffic_;
+  EventLoop::Task on_end_;
+  std::unique_ptr<tls::Socket> socket_;  // Null until the first bytes show that this is a client.
+  std::unique_ptr<Handler> handler_;
+
+  std::unique_ptr<char[]> input_;
+  size_t capacity_ = 0;
+  size_t begin_ = 0;  // input_[begin_, end_) is received and not yet consumed.
+  size_t end_ = 0;
+  std::optional<Header> header_;  // Of the message being received or answered.
+  std::optional<Error> refusal_;  // Why that message is being dropped.
+  size_t dropped_ = 0;
+  std::string output_;
+  size_t sent_ = 0;
+  int64_t accounted_ = 0;
+
+  Deadline impatient_at_ = kNoDeadline;
+  bool readable_ = true;  // False once a read has emptied the socket, until the next edge.
+  bool hung_up_ = false;
+  bool busy_ = false;
+  bool pumping_ = false;
+  bool yielded_ = false;
+  bool closed_ = false;
+};
+
+}  // namespace underway::wire

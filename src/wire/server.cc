@@ -1,0 +1,170 @@
+#include "wire/server.h"
+
+#include <netdb.h>
+#include <netinet/in.h>
+#include <sys/resource.h>
+#include <sys/socket.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <array>
+
+namespace underway::wire {
+namespace {
+
+constexpr auto kSweepPeriod = std::chrono::seconds(1);
+// Held past the limit until their first bytes come, so that clients cannot shut members out.
+constexpr int64_t kSurplusConnections = 128;
+
+using AddressList = std::unique_ptr<addrinfo, decltype(&freeaddrinfo)>;
+
+AddressList Resolve(const std::string& address) {
+  const auto [host, port] = tls::SplitAddress(address);
+  const addrinfo hints{.ai_socktype = SOCK_STREAM};
+  addrinfo* found = nullptr;
+  const int status = getaddrinfo(host.c_str(), std::to_string(port).c_str(), &hints, &found);
+  if (status != 0) Fail(Code::kHostNotFound, "cannot resolve {}: {}", host, gai_strerror(status));
+  return {found, freeaddrinfo};
+}
+
+bool IsLoopback(const sockaddr* address) {
+  if (address->sa_family == AF_INET6) {
+    return IN6_IS_ADDR_LOOPBACK(&reinterpret_cast<const sockaddr_in6*>(address)->sin6_addr);
+  }
+  const uint32_t host = ntohl(reinterpret_cast<const sockaddr_in*>(address)->sin_addr.s_addr);
+  return host >> IN_CLASSA_NSHIFT == IN_LOOPBACKNET;
+}
+
+std::pair<std::string, std::string> HostAndPort(const sockaddr_storage& address) {
+  std::array<char, NI_MAXHOST> host{};
+  std::array<char, NI_MAXSERV> port{};
+  getnameinfo(reinterpret_cast<const sockaddr*>(&address), sizeof address, host.data(), host.size(),
+              port.data(), port.size(), NI_NUMERICHOST | NI_NUMERICSERV);
+  return {host.data(), port.data()};
+}
+
+int Listen(const std::string& address) {
+  const AddressList found = Resolve(address);
+  // A name with both kinds of address gets its IPv4 one, which every client can reach.
+  const addrinfo* chosen = found.get();
+  while (chosen->ai_family != AF_INET && chosen->ai_next != nullptr) chosen = chosen->ai_next;
+  const int fd = socket(chosen->ai_family, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0);
+  const int on = 1;
+  // Accepted sockets inherit the keep-alive, which frees the connections of vanished clients.
+  if (setsockopt(fd, SOL_SOCKET, SO_REUSEADDR, &on, sizeof on) != 0 ||
+      setsockopt(fd, SOL_SOCKET, SO_KEEPALIVE, &on, sizeof on) != 0 ||
+      bind(fd, chosen->ai_addr, chosen->ai_addrlen) != 0 || listen(fd, SOMAXCONN) != 0) {
+    const int error = errno;
+    close(fd);
+    errno = error;
+    FailErrno("listen on " + address);
+  }
+  return fd;
+}
+
+// Clients get half of the descriptors at most: the store and the log must never run out.
+int64_t ConnectionLimit(int64_t wanted) {
+  rlimit files{};
+  getrlimit(RLIMIT_NOFILE, &files);
+  return static_cast<int64_t>(std::min<rlim_t>(wanted, files.rlim_cur / 2));
+}
+
+}  // namespace
+
+bool IsLoopback(const std::string& address) {
+  const AddressList found = Resolve(address);
+  for (const addrinfo* each = found.get(); each != nullptr; each = each->ai_next) {
+    if (!IsLoopback(each->ai_addr)) return false;
+  }
+  return true;
+}
+
+Server::Server(const Options& options)
+    : max_connections_(ConnectionLimit(options.max_connections)),
+      listen_fd_(Listen(options.address)) {
+  for (int i = 0; i < options.threads; ++i) shards_.push_back(std::make_unique<Shard>());
+}
+
+Server::~Server() {
+  Stop();
+  close(listen_fd_);
+}
+
+void Server::Start() {
+  shards_.front()->loop.Watch(listen_fd_, *this);
+  for (const auto& shard : shards_) {
+    shard->loop.Post([this, &shard = *shard] { Sweep(shard); });
+    shard->loop.Start("network");
+  }
+}
+
+void Server::Stop() {
+  for (const auto& shard : shards_) shard->loop.Stop();
+}
+
+uint16_t Server::port() const {
+  sockaddr_storage address{};
+  socklen_t size = sizeof address;
+  getsockname(listen_fd_, reinterpret_cast<sockaddr*>(&address), &size);
+  return std::stoi(HostAndPort(address).second);
+}
+
+Server::Statistics Server::statistics() const {
+  Statistics total{.open = OpenConnections(), .accepted = accepted_, .rejected = rejected_};
+  total.available = max_connections_ - total.open;
+  for (const auto& shard : shards_) {
+    total.requests += shard->traffic.requests;
+    total.bytes_in += shard->traffic.bytes_in;
+    total.bytes_out += shard->traffic.bytes_out;
+  }
+  return total;
+}
+
+void Server::OnEvents(uint32_t /*epoll_events*/) {
+  while (true) {
+    sockaddr_storage address{};
+    socklen_t size = sizeof address;
+    auto* generic = reinterpret_cast<sockaddr*>(&address);
+    const int fd = accept4(listen_fd_, generic, &size, SOCK_NONBLOCK | SOCK_CLOEXEC);
+    if (fd < 0 && errno == ECONNABORTED) continue;
+    if (fd < 0) return;
+    const int64_t past_limit = OpenConnections() - max_connections_;
+    if (past_limit >= 0) ++rejected_;
+    if (past_limit >= kSurplusConnections) {
+      close(fd);
+      continue;
+    }
+    const auto [host, port] = HostAndPort(address);
+    Assign(fd,
+           {++accepted_, fmt::format("{}:{}", host, port), IsLoopback(generic), past_limit >= 0});
+  }
+}
+
+void Server::Assign(int fd, Connection::Peer peer) {
+  Shard& shard = **std::ranges::min_element(shards_, {}, [](auto& s) { return s->open.load(); });
+  ++shard.open;
+  shard.loop.Post([this, &shard, fd, peer = std::move(peer)] {
+    const auto on_end = [&shard, number = peer.number] {
+      shard.connections.erase(number);
+      --shard.open;
+    };
+    shard.connections[peer.number] =
+        std::make_unique<Connection>(fd, peer, shard.loop, commons_, shard.traffic, on_end);
+  });
+}
+
+void Server::Sweep(Shard& shard) {
+  const auto now = Clock::now();
+  for (const auto& [number, connection] : shard.connections) connection->CheckPatience(now);
+  // An accept that failed for lack of descriptors or memory gets no second edge.
+  if (&shard == shards_.front().get()) OnEvents(0);
+  shard.loop.SetAlarm(now + kSweepPeriod, [this, &shard] { Sweep(shard); });
+}
+
+int64_t Server::OpenConnections() const {
+  int64_t open = 0;
+  for (const auto& shard : shards_) open += shard->open;
+  return open;
+}
+
+}  // namespace underway::wire

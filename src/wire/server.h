@@ -1,0 +1,72 @@
+// Listens on one address, and spreads the connections evenly over a few event loops.
+//
+// Invariant: a connection stays on one loop, and is destroyed there or after Stop.
+#pragma once
+
+#include <atomic>
+#include <memory>
+#include <string>
+#include <unordered_map>
+#include <vector>
+
+#include "wire/connection.h"
+#include "wire/event_loop.h"
+
+namespace underway::wire {
+
+// Whether every address that "host:port" resolves to is reachable only from this machine.
+bool IsLoopback(const std::string& address);
+
+class Server : private EventLoop::Watcher {
+ public:
+  struct Options {
+    std::string address;  // "host:port". Port 0 picks a free one.
+    int threads = 1;
+    int64_t max_connections = 20'000;  // Further ones are closed as they arrive.
+  };
+  struct Statistics {
+    int64_t open = 0;
+    int64_t available = 0;
+    int64_t accepted = 0;
+    int64_t rejected = 0;
+    uint64_t requests = 0;
+    uint64_t bytes_in = 0;
+    uint64_t bytes_out = 0;
+  };
+
+  // Binds the address or throws. Connections queue until Start.
+  explicit Server(const Options& options);
+  ~Server() override;
+
+  // Fill this in before Start.
+  Commons& commons() { return commons_; }
+  const Commons& commons() const { return commons_; }
+  void Start();
+  // Ends the threads. Unfinished requests stay valid until destruction, and are never answered.
+  void Stop();
+
+  uint16_t port() const;
+  Statistics statistics() const;
+
+ private:
+  struct Shard {
+    EventLoop loop;
+    Traffic traffic;
+    std::atomic<int64_t> open = 0;
+    std::unordered_map<int64_t, std::unique_ptr<Connection>> connections;
+  };
+
+  void OnEvents(uint32_t epoll_events) override;
+  void Assign(int fd, Connection::Peer peer);
+  void Sweep(Shard& shard);
+  int64_t OpenConnections() const;
+
+  const int64_t max_connections_;
+  const int listen_fd_;
+  Commons commons_;
+  std::vector<std::unique_ptr<Shard>> shards_;  // The first also accepts.
+  std::atomic<int64_t> accepted_ = 0;
+  std::atomic<int64_t> rejected_ = 0;
+};
+
+}  // namespace underway::wire
