@@ -1,0 +1,103 @@
+#include "log/contents.h"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+
+namespace underway::log {
+namespace {
+
+// Each start opens a segment, so the number of small ones needs a bound of its own.
+constexpr uint64_t kSmallSegmentBytes = 16 << 10;
+constexpr size_t kMostSmallSegments = 256;
+
+}  // namespace
+
+void Contents::AddSegment(Segment segment, const Frame& frame, const Opening& opening) {
+  if (segments.empty() || opening.previous == 0) {
+    segments.clear();
+    extents_.clear();
+    index = raft::LogIndex(opening.base);
+  }
+  segment.bytes = frame.size();
+  segment.base = opening.base.point.position;
+  segments.push_back(std::move(segment));
+  state = opening.state;
+  nonce = opening.nonce;
+  sequence = frame.sequence;
+}
+
+bool Contents::AddFrame(const Frame& frame) {
+  Segment& segment = segments.back();
+  if (frame.type == FrameType::kState) {
+    state = raft::DecodeHardState(frame.body);
+  } else {
+    const std::vector<raft::Entry> entries = DecodeEntries({nullptr, frame.body});
+    if (entries.empty()) return false;
+    const Position first = entries.front().position;
+    const Position last = index.last().position;
+    if (first <= index.base().position || first > last + 1) return false;
+    if (first <= last) Truncate(first);
+    for (const raft::Entry& entry : entries) index.Append(entry);
+
+    const Extent* open = extents_.empty() ? nullptr : &extents_.back();
+    if (first <= last || open == nullptr || open->segment != segment.number ||
+        open->offset + open->bytes != segment.bytes || open->bytes + frame.size() > kExtentBytes) {
+      extents_.push_back({.first = first, .segment = segment.number, .offset = segment.bytes});
+    }
+    extents_.back().end = first + entries.size();
+    extents_.back().bytes += frame.size();
+  }
+  segment.bytes += frame.size();
+  sequence = frame.sequence;
+  return true;
+}
+
+void Contents::Truncate(Position from) {
+  while (!extents_.empty() && extents_.back().first >= from) extents_.pop_back();
+  if (!extents_.empty()) extents_.back().end = std::min(extents_.back().end, from);
+  for (Segment& segment : segments) segment.base_replaced |= segment.base >= from;
+}
+
+void Contents::DropSegments(size_t count) {
+  segments.erase(segments.begin(), segments.begin() + count);
+  const Segment& oldest = segments.front();
+  while (!extents_.empty() && extents_.front().segment < oldest.number) extents_.pop_front();
+  index.Compact(oldest.base);
+}
+
+const Extent* Contents::Find(Position position) const {
+  const auto found = std::ranges::upper_bound(extents_, position, {}, &Extent::end);
+  return found != extents_.end() && found->first <= position ? &*found : nullptr;
+}
+
+const Segment& Contents::SegmentOf(const Extent& extent) const {
+  return *std::ranges::lower_bound(segments, extent.segment, {}, &Segment::number);
+}
+
+size_t Contents::Droppable(Position limit, uint64_t keep_bytes) const {
+  uint64_t kept_bytes = 0;
+  size_t kept_small = 0;
+  for (size_t i = segments.size(); i-- > 0;) {
+    const Segment& segment = segments[i];
+    kept_bytes += segment.bytes;
+    kept_small += segment.bytes < kSmallSegmentBytes;
+    const bool enough = kept_bytes >= keep_bytes || kept_small >= kMostSmallSegments;
+    if (enough && !segment.base_replaced && segment.base <= limit) return i;
+  }
+  return 0;
+}
+
+uint64_t Contents::BytesAfter(Position position) const {
+  const Extent* extent = Find(std::max(position, index.base().position) + 1);
+  if (extent == nullptr) return 0;
+  uint64_t bytes = 0;
+  for (const Segment& segment : segments) {
+    if (segment.number >= extent->segment) bytes += segment.bytes;
+  }
+  return bytes - extent->offset;
+}
+
+std::string SegmentName(uint64_t number) { return fmt::format("{:016x}.log", number); }
+
+}  // namespace underway::log

@@ -1,0 +1,68 @@
+// What a log holds and where: built from its frames, by recovery and by the writer alike.
+// No I/O; not thread-safe.
+#pragma once
+
+#include <deque>
+#include <filesystem>
+#include <memory>
+#include <vector>
+
+#include "log/disk.h"
+#include "log/frame.h"
+
+namespace underway::log {
+
+struct Segment {
+  uint64_t number = 0;
+  std::shared_ptr<File> file;
+  uint64_t salt = 0;
+  uint64_t bytes = 0;  // Up to the end of its last intact frame.
+  Position base = 0;   // Where the log ended when this segment opened.
+  // The entry at `base` has since been replaced, so the log can never begin at this segment.
+  bool base_replaced = false;
+};
+
+// Adjacent frames that hold the entries [first, end), and perhaps later ones since replaced.
+struct Extent {
+  Position first = 0;
+  Position end = 0;
+  uint64_t segment = 0;
+  uint64_t offset = 0;
+  uint64_t bytes = 0;
+};
+
+// Frames and extents close at this size, which bounds the bytes read for one entry.
+inline constexpr size_t kExtentBytes = 256 << 10;
+
+class Contents {
+ public:
+  // `segment` gives the number, file and salt.
+  void AddSegment(Segment segment, const Frame& frame, const Opening& opening);
+  // Adds the next frame of the last segment. False if its entries do not join those before.
+  [[nodiscard]] bool AddFrame(const Frame& frame);
+  // Forgets the first `count` segments.
+  void DropSegments(size_t count);
+
+  // The extent that holds `position`, or null.
+  const Extent* Find(Position position) const;
+  const Segment& SegmentOf(const Extent& extent) const;
+  // How many segments can go while keeping every entry after `limit`, and at least `keep_bytes`.
+  size_t Droppable(Position limit, uint64_t keep_bytes) const;
+  // Roughly the bytes that hold the entries after `position`.
+  uint64_t BytesAfter(Position position) const;
+
+  std::deque<Segment> segments;
+  raft::HardState state;
+  raft::LogIndex index;
+  uint64_t nonce = 0;
+  uint64_t sequence = 0;  // Of the last frame.
+
+ private:
+  void Truncate(Position from);
+
+  std::deque<Extent> extents_;
+};
+
+std::string SegmentName(uint64_t number);
+
+}  // namespace underway::log

@@ -1,0 +1,227 @@
+#include "log/log.h"
+
+#include <algorithm>
+
+#include "base/check.h"
+#include "base/coding.h"
+#include "base/error.h"
+
+namespace underway::log {
+namespace {
+
+constexpr std::string_view kSpareSuffix = ".spare";
+constexpr size_t kMaxSpares = 4;
+constexpr size_t kKeptBufferBytes = 8 << 20;
+
+// How many of `entries` go in one frame.
+size_t FrameLength(std::span<const raft::Entry> entries) {
+  size_t count = 0;
+  for (size_t bytes = 0; count < entries.size() && bytes < kExtentBytes; ++count) {
+    bytes += entries[count].payload.size() + sizeof(raft::Entry);
+  }
+  return count;
+}
+
+}  // namespace
+
+Log::Log(Disk& disk, std::filesystem::path directory, Scanned scanned, uint64_t segment_bytes)
+    : disk_(disk),
+      directory_(std::move(directory)),
+      segment_bytes_(segment_bytes),
+      next_number_(scanned.next_number),
+      unused_(std::move(scanned.unused)),
+      contents_(std::move(scanned.contents)) {
+  for (std::string& name : disk_.List(directory_)) {
+    if (name.ends_with(kSpareSuffix)) spares_.push_back(std::move(name));
+  }
+}
+
+Opening Log::Continuation(uint64_t nonce) const {
+  return {.nonce = nonce,
+          .previous = contents_.sequence,
+          .state = contents_.state,
+          .base = contents_.index.BaseAt(contents_.index.last().position)};
+}
+
+void Log::Begin(uint64_t nonce) {
+  for (const std::string& name : std::exchange(unused_, {})) Retire(name);
+  OpenSegment(Continuation(nonce), contents_.sequence);
+}
+
+void Log::Reset(uint64_t nonce, const raft::LogBase& base) {
+  for (const Segment& segment : contents_.segments) unused_.push_back(SegmentName(segment.number));
+  OpenSegment({.nonce = nonce, .state = contents_.state, .base = base}, contents_.sequence);
+  for (const std::string& name : std::exchange(unused_, {})) Retire(name);
+}
+
+void Log::Succeed(const Log& old) {
+  Opening opening = Continuation(old.nonce());
+  opening.state = old.state();
+  opening.state.knows_commit = true;
+  OpenSegment(opening, std::max(contents_.sequence, old.sequence()));
+}
+
+template <class Action>
+void Log::Syncing(Action sync) {
+  if (failed_) Fail(Code::kFileStreamFailed, "the log is closed, since a sync has failed");
+  try {
+    sync();
+  } catch (const Error& error) {
+    failed_ = true;
+    throw Error(Code::kFileStreamFailed, error.what());
+  }
+}
+
+// A file gets a segment's name only once its opening frame is durable.
+void Log::OpenSegment(const Opening& opening, uint64_t after_sequence) {
+  const std::string name = SegmentName(next_number_);
+  if (spares_.empty()) spares_.push_back(name + std::string(kSpareSuffix));
+  const std::filesystem::path draft = directory_ / spares_.back();
+  Segment segment{.number = next_number_,
+                  .file = disk_.Open(draft),
+                  .salt = Load<uint64_t>(RandomBytes(sizeof(uint64_t)).data())};
+  std::string bytes;
+  BeginFrame(bytes);
+  PutOpening(bytes, opening);
+  SealFrame(bytes, 0, segment.salt, {.sequence = after_sequence + 1, .type = FrameType::kOpening});
+  segment.file->Write(0, bytes);
+  Syncing([&] { segment.file->Sync(); });
+  disk_.Rename(draft, directory_ / name);
+  Syncing([&] { disk_.SyncDirectory(directory_); });
+  spares_.pop_back();
+  ++next_number_;
+
+  const Frame frame = *ParseFrame(bytes, segment.salt);
+  const std::lock_guard lock(mutex_);
+  contents_.AddSegment(std::move(segment), frame, opening);
+}
+
+void Log::Encode(std::span<const raft::Write> writes) {
+  if (buffer_.capacity() > kKeptBufferBytes) buffer_ = std::string();
+  buffer_.clear();
+  starts_.clear();
+  const auto add = [this](FrameType type, const auto& put_body) {
+    starts_.push_back(BeginFrame(buffer_));
+    put_body();
+    const uint64_t synced = contents_.sequence;
+    SealFrame(buffer_, starts_.back(), contents_.segments.back().salt,
+              {.sequence = synced + starts_.size(), .synced = synced, .type = type});
+  };
+  for (const raft::Write& write : writes) {
+    if (write.state) add(FrameType::kState, [&] { buffer_ += EncodeHardState(*write.state); });
+    for (std::span rest = write.entries; !rest.empty();) {
+      const size_t count = FrameLength(rest);
+      add(FrameType::kEntries, [&] { PutEntries(buffer_, rest.first(count)); });
+      rest = rest.subspan(count);
+    }
+  }
+}
+
+void Log::Commit(std::span<const raft::Write> writes) {
+  if (contents_.segments.back().bytes >= segment_bytes_) Begin(contents_.nonce);
+  Encode(writes);
+  const Segment& segment = contents_.segments.back();
+  segment.file->Write(segment.bytes, buffer_);
+  Syncing([&] { segment.file->Sync(); });
+
+  const std::lock_guard lock(mutex_);
+  for (const size_t start : starts_) CHECK(contents_.AddFrame(ViewFrame(buffer_.data() + start)));
+}
+
+bool Log::CanTrim(Position limit, uint64_t keep_bytes) const {
+  const std::lock_guard lock(mutex_);
+  return contents_.Droppable(limit, keep_bytes) > 0;
+}
+
+void Log::Trim(Position limit, uint64_t keep_bytes) {
+  const size_t count = contents_.Droppable(limit, keep_bytes);
+  const std::vector dropped(contents_.segments.begin(), contents_.segments.begin() + count);
+  {
+    const std::lock_guard lock(mutex_);
+    contents_.DropSegments(count);
+  }
+  for (const Segment& segment : dropped) Retire(SegmentName(segment.number));
+}
+
+// The directory is synced each time: a spare must not be overwritten under its old name, and the
+// segments that a crash leaves must be consecutive.
+void Log::Retire(const std::string& name) {
+  if (spares_.size() < kMaxSpares) {
+    const std::string spare = name + std::string(kSpareSuffix);
+    disk_.Rename(directory_ / name, directory_ / spare);
+    spares_.push_back(spare);
+  } else {
+    disk_.Remove(directory_ / name);
+  }
+  Syncing([&] { disk_.SyncDirectory(directory_); });
+}
+
+std::vector<raft::Entry> Log::ReadExtent(Position first) const {
+  std::unique_lock lock(mutex_);
+  const Extent* found = contents_.Find(first);
+  if (found == nullptr) return {};
+  const Extent extent = *found;
+  const Segment segment = contents_.SegmentOf(extent);
+  lock.unlock();
+
+  const raft::Payload bytes(segment.file->Read(extent.offset, extent.bytes));
+  std::vector<raft::Entry> entries;
+  for (size_t at = 0; at < extent.bytes;) {
+    const std::optional<Frame> frame = ParseFrame(bytes.bytes().substr(at), segment.salt);
+    if (!frame) {
+      lock.lock();
+      if (segment.number < contents_.segments.front().number) return {};  // Recycled meanwhile.
+      Fail(Code::kDataCorruptionDetected, "log segment {} is damaged at byte {}",
+           SegmentName(segment.number), extent.offset + at);
+    }
+    for (raft::Entry& entry : DecodeEntries(bytes.Share(frame->body))) {
+      if (entry.position >= first && entry.position < extent.end) {
+        entries.push_back(std::move(entry));
+      }
+    }
+    at += frame->size();
+  }
+  return entries;
+}
+
+std::vector<raft::Entry> Log::Read(Position first, Position last, size_t max_bytes) const {
+  std::vector<raft::Entry> entries;
+  size_t bytes = 0;
+  while (first <= last) {
+    std::vector<raft::Entry> more = ReadExtent(first);
+    if (more.empty()) break;
+    for (raft::Entry& entry : more) {
+      bytes += entry.payload.size() + sizeof entry;
+      entries.push_back(std::move(entry));
+      if (++first > last || bytes >= max_bytes) return entries;
+    }
+  }
+  return entries;
+}
+
+raft::LogIndex Log::index() const {
+  const std::lock_guard lock(mutex_);
+  return contents_.index;
+}
+
+raft::HardState Log::state() const {
+  const std::lock_guard lock(mutex_);
+  return contents_.state;
+}
+
+uint64_t Log::nonce() const {
+  const std::lock_guard lock(mutex_);
+  return contents_.nonce;
+}
+
+uint64_t Log::sequence() const {
+  const std::lock_guard lock(mutex_);
+  return contents_.sequence;
+}
+
+uint64_t Log::BytesAfter(Position position) const {
+  const std::lock_guard lock(mutex_);
+  return contents_.BytesAfter(position);
+}
+
+}  // namespace underway::log

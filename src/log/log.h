@@ -1,0 +1,72 @@
+// The durable log: entries, term and vote, in checksummed segment files that are recycled.
+//
+// Invariant: what Commit has returned from survives any crash, and a crash during Commit leaves a
+// prefix of its writes. After a failed sync every later change throws: a second sync can succeed
+// without the data.
+//
+// One thread changes it. The const methods are for any thread, and see only what is durable.
+#pragma once
+
+#include <filesystem>
+#include <mutex>
+#include <span>
+#include <vector>
+
+#include "log/scan.h"
+
+namespace underway::log {
+
+class Log {
+ public:
+  // Takes up what Scan found. Call Begin or Reset before Commit.
+  Log(Disk& disk, std::filesystem::path directory, Scanned scanned, uint64_t segment_bytes);
+
+  // Opens a new segment, so that nothing is ever written after a torn frame.
+  void Begin(uint64_t nonce);
+  // Like Begin, but the log is then empty and continues after `base`. Term and vote stay.
+  void Reset(uint64_t nonce, const raft::LogBase& base);
+  // Like Begin, and takes over the nonce, term, vote and sequence of the log that it will replace.
+  void Succeed(const Log& old);
+  void OnDirectoryMoved(std::filesystem::path directory) { directory_ = std::move(directory); }
+
+  // Writes and syncs. If it throws Code::kOutOfDiskSpace, the same call may be repeated.
+  void Commit(std::span<const raft::Write> writes);
+
+  // Drops old segments, keeping every entry after `limit` and at least `keep_bytes`.
+  void Trim(Position limit, uint64_t keep_bytes);
+  bool CanTrim(Position limit, uint64_t keep_bytes) const;
+
+  // Entries from `first` to at most `last`, stopping once `max_bytes` are reached. Empty if the
+  // first is not held. Throws Code::kDataCorruptionDetected if its bytes have changed.
+  std::vector<raft::Entry> Read(Position first, Position last, size_t max_bytes) const;
+
+  raft::LogIndex index() const;
+  raft::HardState state() const;
+  uint64_t nonce() const;
+  uint64_t sequence() const;  // Rises with every change of entries, term or vote.
+  uint64_t BytesAfter(Position position) const;
+
+ private:
+  void OpenSegment(const Opening& opening, uint64_t after_sequence);
+  Opening Continuation(uint64_t nonce) const;
+  void Encode(std::span<const raft::Write> writes);
+  template <class Action>
+  void Syncing(Action sync);
+  void Retire(const std::string& name);
+  std::vector<raft::Entry> ReadExtent(Position first) const;
+
+  Disk& disk_;
+  std::filesystem::path directory_;
+  const uint64_t segment_bytes_;
+  uint64_t next_number_;
+  std::vector<std::string> spares_;
+  std::vector<std::string> unused_;
+  std::string buffer_;          // The frames of one Commit,
+  std::vector<size_t> starts_;  // and where each begins.
+  bool failed_ = false;
+
+  mutable std::mutex mutex_;  // The changing thread reads contents_ without it.
+  Contents contents_;
+};
+
+}  // namespace underway::log

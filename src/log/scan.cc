@@ -1,0 +1,114 @@
+#include "log/scan.h"
+
+#include <charconv>
+#include <limits>
+
+#include "base/error.h"
+
+namespace underway::log {
+namespace {
+
+constexpr size_t kOpeningLimitBytes = 256 << 10;
+
+// A segment and its first frame, which is missing if that is damaged.
+struct Head {
+  Segment segment;
+  std::optional<Opening> opening;
+};
+
+std::string ReadOrNothing(const File& file, size_t size) {
+  try {
+    return file.Read(0, std::min<uint64_t>(size, file.Size()));
+  } catch (const Error&) {
+    return {};  // An unreadable segment is a damaged one.
+  }
+}
+
+std::vector<Head> ReadHeads(Disk& disk, const std::filesystem::path& directory, bool from_device) {
+  std::vector<Head> heads;
+  for (const std::string& name : disk.List(directory)) {
+    uint64_t number = 0;
+    std::from_chars(name.data(), name.data() + name.size(), number, 16);
+    if (name != SegmentName(number)) continue;
+    Head& head = heads.emplace_back(Segment{.number = number, .file = disk.Open(directory / name)});
+    // A crashed process may have left its last write in the cache alone.
+    head.segment.file->Sync();
+    if (from_device) head.segment.file->DropCache();
+    const std::string bytes = ReadOrNothing(*head.segment.file, kOpeningLimitBytes);
+    head.segment.salt = SaltOf(bytes).value_or(0);
+    const std::optional<Frame> frame = ParseFrame(bytes, head.segment.salt);
+    if (frame && frame->type == FrameType::kOpening) head.opening = DecodeOpening(frame->body);
+  }
+  return heads;
+}
+
+// Adds the segment's frames, up to sequence `end` if the next segment gives one. Returns whether
+// none that was synced is missing.
+bool AddSegment(Contents& contents, const Head& head, std::optional<uint64_t> end) {
+  if (!head.opening) return false;
+  const uint64_t salt = head.segment.salt;
+  const std::string bytes = ReadOrNothing(*head.segment.file, std::numeric_limits<size_t>::max());
+  std::optional<Frame> frame = ParseFrame(bytes, salt);
+  if (!frame) return false;
+  contents.AddSegment(head.segment, *frame, *head.opening);
+  while (contents.sequence != end) {
+    const std::string_view rest = std::string_view(bytes).substr(contents.segments.back().bytes);
+    frame = ParseFrame(rest, salt);
+    if (!frame || frame->sequence != contents.sequence + 1) {
+      return !end && !ProvesSynced(rest, salt, contents.sequence + 1);
+    }
+    if (!contents.AddFrame(*frame)) return false;
+  }
+  return true;
+}
+
+// Where the segment before heads[next] ends, by that one's account.
+std::optional<uint64_t> EndBefore(const std::vector<Head>& heads, size_t next) {
+  if (next == heads.size() || !heads[next].opening) return std::nullopt;
+  return heads[next].opening->previous;
+}
+
+// The first segment from `from` at which the log can begin and still hold all that is needed.
+size_t FindRestart(const std::vector<Head>& heads, size_t from, Position unneeded) {
+  while (from < heads.size() && !heads[from].opening) ++from;
+  const bool usable = from < heads.size() && heads[from].opening->base.point.position <= unneeded;
+  return usable ? from : heads.size();
+}
+
+}  // namespace
+
+Scanned Scan(Disk& disk, const std::filesystem::path& directory, Position unneeded,
+             bool from_device) {
+  const std::vector<Head> heads = ReadHeads(disk, directory, from_device);
+  Scanned scanned;
+  size_t next = 0;
+  for (size_t i = 0; i < heads.size(); ++i) {
+    if (heads[i].opening && heads[i].opening->previous == 0) next = i;
+  }
+  while (next < heads.size()) {
+    const Head& head = heads[next++];
+    if (AddSegment(scanned.contents, head, EndBefore(heads, next))) continue;
+    if (scanned.damage.empty()) scanned.damage = directory / SegmentName(head.segment.number);
+    next = FindRestart(heads, next, unneeded);
+    scanned.lost_tail = next == heads.size();
+    if (!scanned.lost_tail) scanned.contents = {};
+  }
+
+  Contents& contents = scanned.contents;
+  for (const Head& head : heads) {
+    const uint64_t number = head.segment.number;
+    scanned.next_number = number + 1;
+    if (contents.segments.empty() || number < contents.segments.front().number ||
+        number > contents.segments.back().number) {
+      scanned.unused.push_back(SegmentName(number));
+    }
+    if (scanned.lost_tail && head.opening && head.opening->state.term > contents.state.term) {
+      contents.state = head.opening->state;
+    }
+  }
+  // Whatever was lost may have been committed, so this disk must not help to found a new set.
+  contents.state.knows_commit |= scanned.lost_tail;
+  return scanned;
+}
+
+}  // namespace underway::log

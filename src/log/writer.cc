@@ -1,0 +1,115 @@
+#include "log/writer.h"
+
+#include "base/error.h"
+#include "base/logging.h"
+#include "base/metrics.h"
+#include "base/pool.h"
+
+namespace underway::log {
+namespace {
+
+constexpr std::chrono::milliseconds kFullDiskRetry{250};
+
+}  // namespace
+
+Writer::Writer(std::shared_ptr<Log> log, Mark& mark, Listener listener)
+    : mark_(mark), listener_(std::move(listener)), log_(std::move(log)) {
+  mark_.Advance(log_->sequence());
+  thread_ = std::thread([this] { Work(); });
+}
+
+void Writer::Submit(raft::Write write) {
+  {
+    const std::lock_guard lock(mutex_);
+    if (stopping_) return;
+    writes_.push_back(std::move(write));
+  }
+  wake_.notify_one();
+}
+
+bool Writer::Change(std::function<void(std::shared_ptr<Log>&)> change) {
+  std::future<bool> done;
+  {
+    const std::lock_guard lock(mutex_);
+    if (stopping_) return false;
+    done = tasks_.emplace_back(std::move(change)).done.get_future();
+  }
+  wake_.notify_one();
+  return done.get();
+}
+
+std::shared_ptr<const Log> Writer::log() const {
+  const std::lock_guard lock(mutex_);
+  return log_;
+}
+
+void Writer::Stop() {
+  {
+    const std::lock_guard lock(mutex_);
+    stopping_ = true;
+  }
+  wake_.notify_one();
+  if (thread_.joinable()) thread_.join();
+}
+
+void Writer::Work() {
+  NameThread("log");
+  std::vector<raft::Write> writes;
+  std::vector<Task> tasks;
+  try {
+    while (true) {
+      {
+        std::unique_lock lock(mutex_);
+        wake_.wait(lock, [this] { return stopping_ || !writes_.empty() || !tasks_.empty(); });
+        if (stopping_) break;
+        writes.swap(writes_);
+        tasks.swap(tasks_);
+      }
+      if (!writes.empty() && !Commit(writes)) break;
+      writes.clear();
+      for (; !tasks.empty(); tasks.erase(tasks.begin())) Run(tasks.front());
+    }
+  } catch (const std::exception& error) {
+    mark_.Withdraw();
+    listener_.failed(error);
+  }
+  const std::lock_guard lock(mutex_);
+  stopping_ = true;
+  for (Task& task : tasks) task.done.set_value(false);
+  for (Task& task : std::exchange(tasks_, {})) task.done.set_value(false);
+}
+
+bool Writer::Commit(const std::vector<raft::Write>& writes) {
+  while (true) {
+    const auto start = Clock::now();
+    try {
+      log_->Commit(writes);
+      metrics::log_sync_time.Record(Clock::now() - start);
+      break;
+    } catch (const Error& error) {
+      if (error.code() != Code::kOutOfDiskSpace) throw;
+      if (!disk_full_.exchange(true)) {
+        LogError("{}. This member acknowledges nothing until there is room", error.what());
+      }
+    }
+    std::unique_lock lock(mutex_);
+    if (wake_.wait_for(lock, kFullDiskRetry, [this] { return stopping_; })) return false;
+  }
+  if (disk_full_.exchange(false)) LogInfo("the disk has room again");
+  mark_.Advance(log_->sequence());
+  listener_.persisted(writes.back().id);
+  return true;
+}
+
+void Writer::Run(Task& task) {
+  std::shared_ptr<Log> log = log_;
+  task.change(log);
+  mark_.Advance(log->sequence());
+  {
+    const std::lock_guard lock(mutex_);
+    log_.swap(log);
+  }
+  task.done.set_value(true);
+}
+
+}  // namespace underway::log

@@ -1,0 +1,66 @@
+// The thread that changes the log. Writes that arrive during one sync share the next.
+//
+// Invariant: the mark covers a write before `persisted` reports it. After a failed sync the mark is
+// withdrawn and nothing more is reported. A full disk only delays: the write is tried again.
+//
+// Thread-safe. The queue is bounded by what consensus leaves unacknowledged.
+#pragma once
+
+#include <condition_variable>
+#include <functional>
+#include <future>
+#include <memory>
+#include <mutex>
+#include <thread>
+#include <vector>
+
+#include "log/log.h"
+#include "log/mark.h"
+
+namespace underway::log {
+
+class Writer {
+ public:
+  struct Listener {
+    std::function<void(uint64_t write_id)> persisted;
+    std::function<void(const std::exception&)> failed;
+  };
+
+  Writer(std::shared_ptr<Log> log, Mark& mark, Listener listener);
+  ~Writer() { Stop(); }
+
+  void Submit(raft::Write write);
+  // Runs `change` on the writing thread, after every write submitted so far, and waits for it. It
+  // may replace the log. Returns false if the writer has stopped.
+  bool Change(std::function<void(std::shared_ptr<Log>&)> change);
+
+  std::shared_ptr<const Log> log() const;
+  bool disk_full() const { return disk_full_; }
+
+  // Drops what has not been written.
+  void Stop();
+
+ private:
+  struct Task {
+    std::function<void(std::shared_ptr<Log>&)> change;
+    std::promise<bool> done;
+  };
+
+  void Work();
+  bool Commit(const std::vector<raft::Write>& writes);
+  void Run(Task& task);
+
+  Mark& mark_;
+  const Listener listener_;
+  std::atomic<bool> disk_full_ = false;
+
+  mutable std::mutex mutex_;
+  std::condition_variable wake_;
+  std::shared_ptr<Log> log_;  // The writing thread reads it without the lock.
+  std::vector<raft::Write> writes_;
+  std::vector<Task> tasks_;
+  bool stopping_ = false;
+  std::thread thread_;
+};
+
+}  // namespace underway::log

@@ -1,0 +1,51 @@
+// How two members meet.
+//
+// Invariant: a Channel exists only between members of the same set name that share a protocol
+// version, agree on TLS, reached the address that they meant to, and hold the same key or none.
+//
+// Each side proves that it holds the key with an HMAC over both greetings, which carry fresh random
+// bytes, and over the TLS session's own secret. So a proof can be neither replayed nor relayed.
+//
+// Thread-safe. Both calls block, and throw with a reason fit for an operator.
+#pragma once
+
+#include <memory>
+#include <string>
+
+#include "replica/channel.h"
+#include "replica/crew.h"
+#include "replica/options.h"
+
+namespace underway::replica {
+
+// The protocol versions that this binary speaks. Neighbouring releases overlap, so that a set can
+// be upgraded one member at a time.
+struct Protocols {
+  int oldest = 1;
+  int newest = 1;
+};
+
+class Handshake {
+ public:
+  Handshake(const Options& options, Crew& crew, Protocols protocols = {});
+
+  Channel Dial(const MemberId& peer, Lane lane) const;
+  Channel Accept(const std::shared_ptr<tls::Socket>& socket) const;
+
+ private:
+  struct Greeting;
+
+  std::string Greet(const MemberId& peer, Lane lane) const;
+  int Agree(const Greeting& theirs) const;
+  std::string Proof(char side, const std::string& transcript) const;
+  void CheckProof(char side, const std::string& transcript, std::string_view proof,
+                  const MemberId& peer) const;
+
+  const Options& options_;
+  Crew& crew_;
+  const Protocols protocols_;
+  std::shared_ptr<const tls::Context> server_;
+  std::shared_ptr<const tls::Context> client_;
+};
+
+}  // namespace underway::replica

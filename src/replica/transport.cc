@@ -1,0 +1,250 @@
+#include "replica/transport.h"
+
+#include <sys/epoll.h>
+#include <sys/eventfd.h>
+#include <unistd.h>
+
+#include <array>
+
+#include "base/check.h"
+#include "base/coding.h"
+#include "base/error.h"
+#include "base/logging.h"
+
+namespace underway::replica {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr auto kRedialInterval = 100ms;
+constexpr auto kRefusalLogInterval = 10s;
+constexpr size_t kMaxAcceptingThreads = Crew::kMaxThreads / 2;
+constexpr size_t kMaxInboundLinks = 256;
+constexpr size_t kReadBufferBytes = 256 << 10;
+constexpr size_t kKeptBufferBytes = 4 << 20;
+
+// A message is queued only while less than this is waiting.
+size_t QueueLimitBytes(Lane lane) { return lane == Lane::kEntries ? 64 << 20 : 4 << 20; }
+
+bool MerelyDown(const std::exception& error) {
+  const auto* known = dynamic_cast<const Error*>(&error);
+  return known != nullptr &&
+         (known->code() == Code::kHostUnreachable || known->code() == Code::kNetworkTimeout);
+}
+
+}  // namespace
+
+Transport::Transport(const Handshake& handshake, Crew& crew, Listener listener)
+    : handshake_(handshake),
+      crew_(crew),
+      listener_(std::move(listener)),
+      epoll_(epoll_create1(EPOLL_CLOEXEC)),
+      event_(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK)) {
+  epoll_event event{.events = EPOLLIN | EPOLLET, .data = {.ptr = nullptr}};
+  if (epoll_ctl(epoll_, EPOLL_CTL_ADD, event_, &event) != 0) FailErrno("create an event queue");
+}
+
+Transport::~Transport() {
+  close(event_);
+  close(epoll_);
+}
+
+Transport::Link& Transport::LinkFor(const MemberId& peer, Lane lane, bool outbound) {
+  auto& [key, link] = *(outbound ? outbound_ : inbound_).try_emplace({peer, lane}).first;
+  link.key = &key;
+  link.outbound = outbound;
+  return link;
+}
+
+void Transport::Send(const MemberId& peer, Lane lane,
+                     const std::function<void(std::string&)>& encode) {
+  Link& link = LinkFor(peer, lane, true);
+  if (!link.socket && !link.dialling) Dial(link);
+  if ((!link.socket && !link.dialling) ||
+      link.buffer.size() - link.offset > QueueLimitBytes(lane)) {
+    link.lost = true;
+    return;
+  }
+  const size_t start = link.buffer.size();
+  link.buffer.append(kLengthBytes, '\0');
+  encode(link.buffer);
+  StoreAt<uint32_t>(link.buffer.data() + start, link.buffer.size() - start - kLengthBytes);
+}
+
+void Transport::Dial(Link& link) {
+  if (Clock::now() < link.next_dial) return;
+  link.dialling = crew_.Spawn("dial", [this, key = *link.key] {
+    Channel channel{.peer = key.first, .lane = key.second};
+    try {
+      channel = handshake_.Dial(key.first, key.second);
+      Report(key.first, nullptr);
+    } catch (const std::exception& error) {
+      Report(key.first, &error);
+    }
+    Arrive({std::move(channel), true});
+  });
+}
+
+void Transport::Adopt(int fd) {
+  const auto accept = [this, socket = std::make_shared<tls::Socket>(fd)] {
+    Channel channel;
+    try {
+      channel = handshake_.Accept(socket);
+    } catch (const std::exception& error) {
+      const std::lock_guard lock(mutex_);
+      if (Clock::now() < next_refusal_logged_) return;
+      next_refusal_logged_ = Clock::now() + kRefusalLogInterval;
+      LogWarning("refused a connection from a member: {}", error.what());
+      return;
+    }
+    if (channel.lane == Lane::kCopy) return listener_.copy_requested(std::move(channel));
+    Arrive({std::move(channel), false});
+  };
+  crew_.Spawn("accept", accept, kMaxAcceptingThreads);
+}
+
+void Transport::Report(const MemberId& peer, const std::exception* error) {
+  const std::string problem = error == nullptr || MerelyDown(*error) ? "" : error->what();
+  const std::lock_guard lock(mutex_);
+  if (std::exchange(problems_[peer], problem) != problem && !problem.empty()) {
+    LogWarning("cannot talk to {}: {}", peer, problem);
+  }
+}
+
+std::string Transport::Problem(const MemberId& peer) const {
+  const std::lock_guard lock(mutex_);
+  const auto found = problems_.find(peer);
+  return found == problems_.end() ? "" : found->second;
+}
+
+void Transport::Arrive(Arrival arrival) {
+  {
+    const std::lock_guard lock(mutex_);
+    arrivals_.push_back(std::move(arrival));
+    has_arrivals_ = true;
+  }
+  Wake();
+}
+
+void Transport::Connect(Arrival arrival) {
+  Channel& channel = arrival.channel;
+  if (!arrival.outbound) {
+    std::erase_if(inbound_, [](const auto& each) { return !each.second.socket; });
+    if (inbound_.size() >= kMaxInboundLinks) return;
+    // The peer is evidently back.
+    for (auto& [key, link] : outbound_) {
+      if (key.first == channel.peer) link.next_dial = {};
+    }
+  }
+  Link& link = LinkFor(channel.peer, channel.lane, arrival.outbound);
+  link.dialling = false;
+  if (link.socket || !channel.socket) Close(link);
+  if (!channel.socket) return;
+  link.socket = std::move(channel.socket);
+  epoll_event event{.events = link.outbound ? EPOLLOUT | EPOLLRDHUP | EPOLLET : EPOLLIN,
+                    .data = {.ptr = &link}};
+  if (epoll_ctl(epoll_, EPOLL_CTL_ADD, link.socket->fd(), &event) != 0) Close(link);
+}
+
+void Transport::Close(Link& link) {
+  if (link.socket) epoll_ctl(epoll_, EPOLL_CTL_DEL, link.socket->fd(), nullptr);
+  link = {.key = link.key,
+          .outbound = link.outbound,
+          .lost = true,
+          .next_dial = Clock::now() + kRedialInterval};
+}
+
+void Transport::Flush() {
+  for (auto& [key, link] : outbound_) {
+    if (!link.socket || link.blocked) continue;
+    if (!link.buffer.empty()) Write(link);
+    if (link.socket && link.buffer.empty() && std::exchange(link.lost, false) &&
+        key.second == Lane::kEntries) {
+      listener_.entries_lost(key.first);
+    }
+  }
+}
+
+void Transport::Write(Link& link) {
+  try {
+    while (link.offset < link.buffer.size() && !link.blocked) {
+      const size_t sent = link.socket->WriteSome(std::string_view(link.buffer).substr(link.offset));
+      link.offset += sent;
+      link.blocked = sent == 0;
+    }
+  } catch (const Error&) {
+    return Close(link);
+  }
+  if (link.offset < link.buffer.size() / 2) return;
+  link.buffer.erase(0, std::exchange(link.offset, 0));
+  if (link.buffer.empty() && link.buffer.capacity() > kKeptBufferBytes) link.buffer.shrink_to_fit();
+}
+
+// One read for each wake-up, so that a busy connection cannot hold up a heartbeat.
+void Transport::Read(Link& link) {
+  try {
+    do {
+      if (link.buffer.empty()) link.buffer.resize(kReadBufferBytes);
+      const size_t received = link.socket->ReadSome(std::span(link.buffer).subspan(link.offset));
+      if (received == 0) return;
+      link.offset += received;
+      Deliver(link);
+    } while (link.socket->HasBuffered());
+  } catch (const Error& error) {
+    if (error.code() != Code::kSocketException) {
+      LogWarning("closing the connection from {}: {}", link.key->first, error.what());
+    }
+    Close(link);
+  }
+}
+
+void Transport::Deliver(Link& link) {
+  std::string_view rest(link.buffer.data(), link.offset);
+  size_t needed = 0;
+  while (rest.size() >= kLengthBytes) {
+    needed = kLengthBytes + MessageLength(rest.data(), kMaxMessageBytes);
+    if (rest.size() < needed) break;
+    listener_.received(
+        link.key->first,
+        raft::Payload(std::string(rest.substr(kLengthBytes, needed - kLengthBytes))));
+    rest.remove_prefix(std::exchange(needed, 0));
+  }
+  if (rest.size() != link.offset) std::memmove(link.buffer.data(), rest.data(), rest.size());
+  link.offset = rest.size();
+  if (needed > link.buffer.size()) link.buffer.resize(needed);
+  if (link.offset == 0 && link.buffer.size() > kKeptBufferBytes) std::string().swap(link.buffer);
+}
+
+void Transport::Wake() {
+  if (!woken_.exchange(true) && asleep_) eventfd_write(event_, 1);
+}
+
+void Transport::Poll(Deadline deadline) {
+  std::array<epoll_event, 32> events{};
+  const auto left = std::chrono::ceil<std::chrono::milliseconds>(deadline - Clock::now());
+  asleep_ = true;
+  const int wait_ms = woken_ ? 0 : std::max<int>(left.count(), 0);
+  const int count = epoll_wait(epoll_, events.data(), events.size(), wait_ms);
+  asleep_ = false;
+  for (const epoll_event& event : std::span(events).first(std::max(count, 0))) {
+    auto* link = static_cast<Link*>(event.data.ptr);
+    if (link == nullptr) continue;
+    if (!link->outbound) {
+      Read(*link);
+    } else if ((event.events & (EPOLLRDHUP | EPOLLHUP | EPOLLERR)) != 0) {
+      Close(*link);
+    } else {
+      link->blocked = false;
+    }
+  }
+  // The caller now looks at everything that a Wake before this point announced.
+  woken_ = false;
+  if (!has_arrivals_) return;
+  std::unique_lock lock(mutex_);
+  has_arrivals_ = false;
+  std::vector<Arrival> arrivals = std::exchange(arrivals_, {});
+  lock.unlock();
+  for (Arrival& arrival : arrivals) Connect(std::move(arrival));
+}
+
+}  // namespace underway::replica

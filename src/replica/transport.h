@@ -1,0 +1,95 @@
+// The connections to and from the other members, and the consensus thread's only place to sleep.
+//
+// Each member dials each other one, once for each lane that it sends on. Sending never blocks: a
+// message is dropped if its peer is down or its queue is full. Dialling and handshakes run on the
+// crew, so a dead peer or a slow name server delays nobody.
+//
+// Wake, Adopt and Problem are for any thread. The rest belong to the consensus thread.
+#pragma once
+
+#include <atomic>
+#include <functional>
+#include <map>
+#include <mutex>
+#include <string>
+#include <vector>
+
+#include "raft/entry.h"
+#include "replica/handshake.h"
+
+namespace underway::replica {
+
+class Transport {
+ public:
+  struct Listener {
+    // If it throws, the connection is closed.
+    std::function<void(const MemberId& from, raft::Payload message)> received;
+    // The entries lane is connected again, after messages may have been lost.
+    std::function<void(const MemberId& peer)> entries_lost;
+    // On a crew thread, which it may keep.
+    std::function<void(Channel)> copy_requested;
+  };
+
+  Transport(const Handshake& handshake, Crew& crew, Listener listener);
+  ~Transport();
+
+  // Queues the message that `encode` appends to its argument.
+  void Send(const MemberId& peer, Lane lane, const std::function<void(std::string&)>& encode);
+  void Flush();
+  // Sleeps until something arrives, Wake is called or `deadline` passes, and delivers what came.
+  void Poll(Deadline deadline);
+  // Makes the next return from Poll come at once. Costs no system call while Poll is not asleep.
+  void Wake();
+
+  void Adopt(int fd);
+  // Why a handshake with `peer` last failed, if that is more than its being down.
+  std::string Problem(const MemberId& peer) const;
+
+ private:
+  using Key = std::pair<MemberId, Lane>;
+
+  struct Link {
+    const Key* key = nullptr;
+    bool outbound = false;
+    std::shared_ptr<tls::Socket> socket;
+    std::string buffer;
+    size_t offset = 0;  // Outbound: the bytes sent. Inbound: the bytes filled.
+    bool blocked = false;
+    bool dialling = false;
+    bool lost = false;
+    Deadline next_dial;
+  };
+
+  struct Arrival {
+    Channel channel;  // Without a socket if dialling failed.
+    bool outbound = false;
+  };
+
+  Link& LinkFor(const MemberId& peer, Lane lane, bool outbound);
+  void Dial(Link& link);
+  void Arrive(Arrival arrival);
+  void Connect(Arrival arrival);
+  void Write(Link& link);
+  void Read(Link& link);
+  void Deliver(Link& link);
+  void Close(Link& link);
+  void Report(const MemberId& peer, const std::exception* error);
+
+  const Handshake& handshake_;
+  Crew& crew_;
+  const Listener listener_;
+  const int epoll_;
+  const int event_;
+  std::atomic<bool> asleep_ = false;
+  std::atomic<bool> woken_ = false;
+  std::map<Key, Link> inbound_;
+  std::map<Key, Link> outbound_;
+
+  mutable std::mutex mutex_;
+  std::vector<Arrival> arrivals_;
+  std::atomic<bool> has_arrivals_ = false;
+  std::map<MemberId, std::string> problems_;
+  Deadline next_refusal_logged_;
+};
+
+}  // namespace underway::replica

@@ -1,0 +1,99 @@
+#include "replica/waits.h"
+
+#include <algorithm>
+#include <limits>
+
+namespace underway::replica {
+namespace {
+
+Error LeadershipLost() {
+  return {Code::kInterruptedDueToReplStateChange,
+          "this member stopped leading, so the write may or may not have been committed"};
+}
+
+}  // namespace
+
+Error ShutdownError() { return {Code::kInterruptedAtShutdown, "this member is shutting down"}; }
+
+void Waits::AwaitApplied(Position position, Deadline deadline, Done done) {
+  if (position <= applied()) return done(std::nullopt);
+  Add({position, 0, deadline, std::move(done)});
+}
+
+void Waits::AwaitCommitted(Term term, Position position, Done done) {
+  if (term == 0) return done(LeadershipLost());
+  Add({position, term, kNoDeadline, std::move(done)});
+}
+
+bool Waits::Lost(const Wait& wait) const {
+  return wait.term != 0 && (wait.term != led_term_ || wait.position > led_through_);
+}
+
+void Waits::Add(Wait wait) {
+  std::optional<Error> error;
+  {
+    const std::lock_guard lock(mutex_);
+    if (Lost(wait)) {
+      error = LeadershipLost();
+    } else if (wait.position > applied()) {
+      if (!stopped_) {
+        heap_.push_back(std::move(wait));
+        std::push_heap(heap_.begin(), heap_.end());
+        return;
+      }
+      error = ShutdownError();
+    }
+  }
+  wait.done(std::move(error));
+}
+
+void Waits::OnApplied(Position position) {
+  std::vector<Done> met;
+  {
+    const std::lock_guard lock(mutex_);
+    applied_.store(position, std::memory_order_release);
+    while (!heap_.empty() && heap_.front().position <= position) {
+      std::pop_heap(heap_.begin(), heap_.end());
+      met.push_back(std::move(heap_.back().done));
+      heap_.pop_back();
+    }
+  }
+  for (const Done& done : met) done(std::nullopt);
+}
+
+template <class Predicate>
+void Waits::FailIf(std::unique_lock<std::mutex> lock, const Error& error, Predicate fails) {
+  if (std::ranges::none_of(heap_, fails)) return;
+  const auto first = std::partition(heap_.begin(), heap_.end(), std::not_fn(fails));
+  const std::vector<Wait> failed(std::move_iterator(first), std::move_iterator(heap_.end()));
+  heap_.erase(first, heap_.end());
+  std::make_heap(heap_.begin(), heap_.end());
+  lock.unlock();
+  for (const Wait& wait : failed) wait.done(error);
+}
+
+void Waits::BeginLeading(Term term) {
+  const std::lock_guard lock(mutex_);
+  led_term_ = term;
+  led_through_ = std::numeric_limits<Position>::max();
+}
+
+void Waits::EndLeading(Position committed) {
+  std::unique_lock lock(mutex_);
+  led_through_ = committed;
+  FailIf(std::move(lock), LeadershipLost(), [this](const Wait& wait) { return Lost(wait); });
+}
+
+void Waits::Expire(Clock::time_point now) {
+  static const Error kLate(Code::kExceededTimeLimit,
+                           "this member did not catch up with the requested time soon enough");
+  FailIf(std::unique_lock(mutex_), kLate, [now](const Wait& wait) { return wait.deadline <= now; });
+}
+
+void Waits::Stop() {
+  std::unique_lock lock(mutex_);
+  stopped_ = true;
+  FailIf(std::move(lock), ShutdownError(), [](const Wait&) { return true; });
+}
+
+}  // namespace underway::replica

@@ -1,0 +1,58 @@
+// Callbacks that wait for the applied position. No thread is parked for any of them.
+//
+// Invariant: a wait tied to a term succeeds only if its position was committed while this member
+// led that term. Another leader may put a different entry at any later position.
+//
+// Thread-safe. Callbacks run with no lock held.
+#pragma once
+
+#include <atomic>
+#include <mutex>
+#include <vector>
+
+#include "base/error.h"
+#include "base/types.h"
+
+namespace underway::replica {
+
+class Waits {
+ public:
+  Position applied() const { return applied_.load(std::memory_order_acquire); }
+
+  void AwaitApplied(Position position, Deadline deadline, Done done);
+  void AwaitCommitted(Term term, Position position, Done done);
+
+  void OnApplied(Position position);
+  void BeginLeading(Term term);
+  // Call it before any entry past `committed` is applied.
+  void EndLeading(Position committed);
+  void Expire(Clock::time_point now);
+  // Fails every wait, and every later one that is not already met.
+  void Stop();
+
+ private:
+  struct Wait {
+    Position position;
+    Term term;  // 0 if any entry will do.
+    Deadline deadline;
+    Done done;
+
+    bool operator<(const Wait& other) const { return position > other.position; }
+  };
+
+  void Add(Wait wait);
+  bool Lost(const Wait& wait) const;
+  template <class Predicate>
+  void FailIf(std::unique_lock<std::mutex> lock, const Error& error, Predicate fails);
+
+  std::atomic<Position> applied_ = 0;
+  std::mutex mutex_;
+  std::vector<Wait> heap_;  // The least position first.
+  Term led_term_ = 0;
+  Position led_through_ = 0;
+  bool stopped_ = false;
+};
+
+Error ShutdownError();
+
+}  // namespace underway::replica
