@@ -97,7 +97,7 @@ void Log::OpenSegment(const Opening& opening, uint64_t after_sequence) {
 }
 
 void Log::Encode(std::span<const raft::Write> writes) {
-  if (buffer_.capacity() > kKeptBufferBytes) buffer_ = std::string();
+  if (buffer_.capacity() > kKeptBufferBytes) std::string().swap(buffer_);
   buffer_.clear();
   starts_.clear();
   const auto add = [this](FrameType type, const auto& put_body) {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <filesystem>
+#include <functional>
 #include <string>
 #include <vector>
 
@@ -26,6 +27,9 @@ struct Options {
   tls::Options tls;
 
   int newest_format = 0;  // Reported to the other members; see MemberStatus.
+
+  // Ends the process after a fault that the member cannot serve through. Any thread calls it.
+  std::function<void(const std::exception&)> halt;
 };
 
 }  // namespace underway::replica

@@ -16,6 +16,7 @@
 
 #include "base/error.h"
 #include "base/types.h"
+#include "replica/manifest.h"
 #include "replica/options.h"
 #include "replica/state_machine.h"
 #include "replica/status.h"
@@ -27,6 +28,8 @@ namespace underway::replica {
 inline constexpr std::string_view kPeerMagic = "UWPR";
 
 inline constexpr size_t kMaxPayloadBytes = size_t{64} << 20;
+
+class Driver;
 
 class Replica {
  public:
@@ -93,12 +96,19 @@ class Replica {
   // whole set. Acknowledged writes that this member's log lacks are lost.
   void Force(std::vector<MemberId> members, Done done);
 
+  // --- Backups. These three block on the disk, and throw. ---
+
+  // Takes one consistent checkpoint of the store. It is dropped after two idle minutes.
+  Manifest OpenCheckpoint();
+  // Up to kChunkBytes of the manifest's file number `file`, paced. Empty only at its end.
+  std::string ReadCheckpoint(uint64_t id, size_t file, uint64_t offset);
+  void CloseCheckpoint(uint64_t id);
+
   // Takes over an accepted connection whose first bytes are kPeerMagic, still unread (MSG_PEEK).
   void AdoptPeer(int fd);
 
  private:
-  class Parts;
-  std::unique_ptr<Parts> parts_;
+  std::unique_ptr<Driver> driver_;
 };
 
 }  // namespace underway::replica

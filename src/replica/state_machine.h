@@ -22,8 +22,6 @@ class StateMachine {
 
   // The last entry applied. After a restart, replay begins with the next.
   virtual Position AppliedPosition() = 0;
-  // Reads are wrong until replay has reached this position.
-  virtual Position ReadableFrom() = 0;
   // No crash takes the state back before this position. Any thread.
   virtual Position DurablePosition() = 0;
   // Makes all that has been applied durable. Any thread.

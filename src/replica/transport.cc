@@ -148,6 +148,7 @@ void Transport::Connect(Arrival arrival) {
 
 void Transport::Close(Link& link) {
   if (link.socket) epoll_ctl(epoll_, EPOLL_CTL_DEL, link.socket->fd(), nullptr);
+  std::string().swap(link.buffer);
   link = {.key = link.key,
           .outbound = link.outbound,
           .lost = true,

@@ -65,7 +65,7 @@ template <class Predicate>
 void Waits::FailIf(std::unique_lock<std::mutex> lock, const Error& error, Predicate fails) {
   if (std::ranges::none_of(heap_, fails)) return;
   const auto first = std::partition(heap_.begin(), heap_.end(), std::not_fn(fails));
-  const std::vector<Wait> failed(std::move_iterator(first), std::move_iterator(heap_.end()));
+  const std::vector<Wait> failed(make_move_iterator(first), make_move_iterator(heap_.end()));
   heap_.erase(first, heap_.end());
   std::make_heap(heap_.begin(), heap_.end());
   lock.unlock();

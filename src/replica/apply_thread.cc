@@ -1,0 +1,123 @@
+#include "replica/apply_thread.h"
+
+#include "base/error.h"
+#include "base/pool.h"
+
+namespace underway::replica {
+namespace {
+
+// Waiting readers and writers hear of progress, and jobs get a step in, after each batch.
+constexpr size_t kBatchEntries = 2048;
+constexpr size_t kBatchBytes = 4 << 20;
+
+}  // namespace
+
+void ApplyEntries(std::span<const raft::Entry> entries, StateMachine& machine) {
+  std::vector<Committed> batch;
+  std::vector<std::unique_ptr<MemberId>> verified;
+  batch.reserve(entries.size());
+  for (const raft::Entry& entry : entries) {
+    Committed& committed = batch.emplace_back(Committed{.position = entry.position});
+    switch (entry.kind) {
+      case raft::EntryKind::kData:
+        committed.payload = entry.payload.bytes();
+        break;
+      case raft::EntryKind::kVerify:
+        committed.verified = *verified.emplace_back(
+            std::make_unique<MemberId>(raft::DecodeVerify(entry.payload.bytes()).member));
+        break;
+      case raft::EntryKind::kNoop:
+      case raft::EntryKind::kConfig:
+        break;
+      default:
+        Fail(Code::kUnsupportedFormat, "log entry {} is newer than this binary", entry.position);
+    }
+  }
+  machine.Apply(batch);
+}
+
+ApplyThread::ApplyThread(StateMachine& machine, Listener listener)
+    : machine_(machine), listener_(std::move(listener)), thread_([this] { Work(); }) {}
+
+void ApplyThread::Submit(std::vector<raft::Entry>& entries) {
+  {
+    const std::lock_guard lock(mutex_);
+    if (queued_.empty()) queued_since_ = Clock::now();
+    std::ranges::move(entries, std::back_inserter(queued_));
+  }
+  entries.clear();
+  wake_.notify_one();
+}
+
+bool ApplyThread::Run(std::function<void()> task) {
+  std::future<bool> done;
+  {
+    const std::lock_guard lock(mutex_);
+    if (stopping_) return false;
+    task_ = std::move(task);
+    task_done_ = {};
+    done = task_done_.get_future();
+  }
+  wake_.notify_one();
+  return done.get();
+}
+
+Clock::duration ApplyThread::Lag() const {
+  const std::lock_guard lock(mutex_);
+  const Deadline oldest = std::min(queued_since_, applying_since_);
+  return oldest == kNoDeadline ? Clock::duration::zero() : Clock::now() - oldest;
+}
+
+void ApplyThread::Stop() {
+  {
+    const std::lock_guard lock(mutex_);
+    stopping_ = true;
+  }
+  wake_.notify_one();
+  if (thread_.joinable()) thread_.join();
+}
+
+void ApplyThread::Work() {
+  NameThread("apply");
+  std::vector<raft::Entry> entries;
+  try {
+    while (true) {
+      std::unique_lock lock(mutex_);
+      applying_since_ = kNoDeadline;
+      wake_.wait(lock, [this] { return stopping_ || !queued_.empty() || task_; });
+      if (stopping_) break;
+      entries.swap(queued_);
+      applying_since_ = std::exchange(queued_since_, kNoDeadline);
+      lock.unlock();
+      if (entries.empty()) {
+        task_();
+        lock.lock();
+        task_ = nullptr;
+        task_done_.set_value(true);
+      } else {
+        Apply(entries);
+        entries.clear();
+      }
+    }
+  } catch (const std::exception& error) {
+    listener_.failed(error);
+  }
+  const std::lock_guard lock(mutex_);
+  stopping_ = true;
+  if (std::exchange(task_, nullptr)) task_done_.set_value(false);
+}
+
+void ApplyThread::Apply(std::span<const raft::Entry> entries) {
+  while (!entries.empty() && !stopping_) {
+    const size_t most = std::min(entries.size(), kBatchEntries);
+    size_t count = 0;
+    for (size_t bytes = 0; count < most && bytes < kBatchBytes; ++count) {
+      bytes += entries[count].payload.size();
+    }
+    ApplyEntries(entries.first(count), machine_);
+    listener_.applied(entries.first(count));
+    entries = entries.subspan(count);
+  }
+}
+
+}  // namespace underway::replica

@@ -1,0 +1,59 @@
+// Feeds committed entries to the state machine. Entries that arrive during one batch share the
+// next. Thread-safe. Consensus bounds the queue.
+#pragma once
+
+#include <condition_variable>
+#include <functional>
+#include <future>
+#include <mutex>
+#include <span>
+#include <thread>
+#include <vector>
+
+#include "raft/entry.h"
+#include "replica/state_machine.h"
+
+namespace underway::replica {
+
+void ApplyEntries(std::span<const raft::Entry> entries, StateMachine& machine);
+
+class ApplyThread {
+ public:
+  struct Listener {
+    std::function<void(std::span<const raft::Entry>)> applied;
+    std::function<void(const std::exception&)> failed;
+  };
+
+  ApplyThread(StateMachine& machine, Listener listener);
+  ~ApplyThread() { Stop(); }
+
+  // Takes the entries and leaves `entries` empty.
+  void Submit(std::vector<raft::Entry>& entries);
+  // Runs `task` on the apply thread, after every entry submitted so far, and waits for it. One
+  // caller at a time. Returns false if the thread has stopped.
+  bool Run(std::function<void()> task);
+  // How long the oldest entry that is not yet applied has waited.
+  Clock::duration Lag() const;
+
+  // Drops what has not been applied.
+  void Stop();
+
+ private:
+  void Work();
+  void Apply(std::span<const raft::Entry> entries);
+
+  StateMachine& machine_;
+  const Listener listener_;
+
+  mutable std::mutex mutex_;
+  std::condition_variable wake_;
+  std::vector<raft::Entry> queued_;
+  Deadline queued_since_ = kNoDeadline;
+  Deadline applying_since_ = kNoDeadline;
+  std::function<void()> task_;
+  std::promise<bool> task_done_;
+  std::atomic<bool> stopping_ = false;
+  std::thread thread_;
+};
+
+}  // namespace underway::replica

@@ -1,0 +1,103 @@
+#include "replica/catch_up.h"
+
+#include "base/error.h"
+#include "base/logging.h"
+#include "replica/recovery.h"
+
+namespace underway::replica {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr auto kRetryInterval = 500ms;
+// How long a donor may be silent before its partial copy is given up for another's.
+constexpr auto kDonorPatience = 10s;
+
+}  // namespace
+
+void CatchUp::Run(const raft::SnapshotNeed& need, uint64_t set_id) {
+  try {
+    const std::optional<Download> download = Obtain(need, set_id);
+    if (download && Install(*download)) return;
+  } catch (const std::exception& error) {
+    LogError("cannot copy a store, and will try again: {}", error.what());
+  }
+  context_.crew.Sleep(kRetryInterval);
+  context_.node.Tell([](raft::Node& node) { node.OnSnapshotAbandoned(); });
+}
+
+std::optional<Download> CatchUp::Obtain(const raft::SnapshotNeed& need, uint64_t set_id) {
+  if (!context_.writer.Change([](auto&) {})) return std::nullopt;
+  const raft::LogPoint own_last = context_.writer.log()->index().last();
+  const auto reaches = [&](const Download& download) {
+    return download.spool()->index().last().position >= need.at_least;
+  };
+  if (std::optional<Download> download = Download::Resume(context_, own_last)) {
+    LogInfo("resuming the copy of the store of {}", download->donor());
+    if (Continue(*download) && reaches(*download)) return download;
+  }
+  for (const bool only_complete : {true, false}) {
+    for (const MemberId& donor : need.donors) {
+      if (!context_.crew.Sleep(0s)) return std::nullopt;
+      Checkpoints::Opened opened;
+      try {
+        opened = RemoteCheckpoints(handshake_.Dial(donor, Lane::kCopy))
+                     .Open({set_id, need.at_least, only_complete});
+      } catch (const Error& error) {
+        if (!only_complete) LogWarning("cannot copy the store of {}: {}", donor, error.what());
+        continue;
+      }
+      LogInfo("copying the store of {} at position {}", donor, opened.manifest.position);
+      Download download = Download::Begin(context_, donor, opened, own_last);
+      if (Continue(download) && reaches(download)) return download;
+    }
+  }
+  return std::nullopt;
+}
+
+// False if this donor cannot finish the copy. Throws if this member's own disk is at fault.
+bool CatchUp::Continue(Download& download) {
+  Deadline patience = Clock::now() + kDonorPatience;
+  do {
+    try {
+      RemoteCheckpoints remote(handshake_.Dial(download.donor(), Lane::kCopy));
+      patience = kNoDeadline;
+      download.Fetch(remote);
+      remote.Close(download.manifest().id);
+      return true;
+    } catch (const Error& error) {
+      LogWarning("the copy from {} was interrupted: {}", download.donor(), error.what());
+      const Code code = error.code();
+      if (code == Code::kOutOfDiskSpace) throw;
+      if (code != Code::kSocketException && code != Code::kNetworkTimeout &&
+          code != Code::kHostUnreachable && code != Code::kProtocolError) {
+        return false;
+      }
+      patience = std::min(patience, Clock::now() + kDonorPatience);
+    }
+  } while (Clock::now() < patience && context_.crew.Sleep(kRetryInterval));
+  return false;
+}
+
+bool CatchUp::Install(const Download& download) {
+  const Directory& directory = context_.directory;
+  const std::shared_ptr<log::Log>& spool = download.spool();
+  const std::lock_guard storage(context_.storage_mutex);
+  const auto switch_log = [&](std::shared_ptr<log::Log>& log) {
+    spool->Succeed(*log);
+    MoveDurably(directory.incoming, directory.install);
+    SwitchLog(directory);
+    spool->OnDirectoryMoved(directory.log);
+    log = spool;
+  };
+  const auto switch_store = [&] {
+    SwitchStore(directory, context_.machine);
+    const Position applied = context_.machine.AppliedPosition();
+    LogInfo("installed the store of {} at position {}, with its log up to {}", download.donor(),
+            applied, spool->index().last().position);
+    installed_(spool->index(), applied);
+  };
+  return context_.writer.Change(switch_log) && apply_.Run(switch_store);
+}
+
+}  // namespace underway::replica

@@ -1,0 +1,39 @@
+// Replaces this member's store and log with a donor's, when the leader's log cannot reach it.
+//
+// Invariant: until one rename makes the download the member's own, the old store and log stand.
+// After it, the switch is finished here or by the next start. Term, vote and nonce carry over.
+#pragma once
+
+#include <functional>
+
+#include "replica/apply_thread.h"
+#include "replica/context.h"
+#include "replica/download.h"
+#include "replica/handshake.h"
+
+namespace underway::replica {
+
+class CatchUp {
+ public:
+  // Runs on the apply thread once the switch is complete, and must tell the node.
+  using Installed = std::function<void(raft::LogIndex log, Position applied)>;
+
+  CatchUp(Context& context, const Handshake& handshake, ApplyThread& apply, Installed installed)
+      : context_(context), handshake_(handshake), apply_(apply), installed_(std::move(installed)) {}
+
+  // Blocks until the copy is installed, or tells the node that it was abandoned. A partial copy
+  // stays on disk for the next call.
+  void Run(const raft::SnapshotNeed& need, uint64_t set_id);
+
+ private:
+  std::optional<Download> Obtain(const raft::SnapshotNeed& need, uint64_t set_id);
+  bool Continue(Download& download);
+  bool Install(const Download& download);
+
+  Context& context_;
+  const Handshake& handshake_;
+  ApplyThread& apply_;
+  const Installed installed_;
+};
+
+}  // namespace underway::replica

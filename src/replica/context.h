@@ -1,0 +1,26 @@
+// What the background parts of a replica share. The Driver owns all of it.
+#pragma once
+
+#include <mutex>
+
+#include "log/writer.h"
+#include "replica/crew.h"
+#include "replica/directory.h"
+#include "replica/options.h"
+#include "replica/shared_node.h"
+#include "replica/state_machine.h"
+
+namespace underway::replica {
+
+struct Context {
+  const Options& options;
+  const Directory directory;
+  StateMachine& machine;
+  SharedNode& node;
+  log::Writer& writer;
+  Crew& crew;
+  // Held to trim, to take a checkpoint or to install one: each needs the log and store in step.
+  std::mutex storage_mutex;
+};
+
+}  // namespace underway::replica

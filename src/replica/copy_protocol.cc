@@ -1,0 +1,142 @@
+#include "replica/copy_protocol.h"
+
+#include "base/error.h"
+#include "base/logging.h"
+#include "log/frame.h"
+
+namespace underway::replica {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr auto kOpenPatience = 60s;  // A checkpoint waits for a flush.
+constexpr auto kReadPatience = 15s;
+constexpr size_t kRequestLimitBytes = 256;
+
+// The numbers are sent.
+enum class Verb : uint8_t { kOpen = 1, kReadFile = 2, kReadLog = 3, kClose = 4 };
+
+// A request is a verb and three numbers. An answer is its body, an error code or 0, and a checksum.
+std::string Request(Verb verb, uint64_t first, uint64_t second = 0, uint64_t third = 0) {
+  std::string out;
+  PutFixed(out, verb);
+  for (const uint64_t number : {first, second, third}) PutVarint(out, number);
+  return out;
+}
+
+constexpr size_t kTrailerBytes = sizeof(Code) + sizeof(uint64_t);
+
+std::string Open(const CopyWish& wish, Checkpoints& checkpoints, Context& context) {
+  const raft::Status status = context.node.status();
+  if (wish.set_id != 0 && wish.set_id != status.config.set_id) {
+    Fail(Code::kOperationFailed, "it belongs to another set");
+  }
+  if (status.applied < wish.at_least) Fail(Code::kOperationFailed, "it is too far behind");
+  if (wish.only_complete && !context.machine.Complete()) {
+    Fail(Code::kOperationFailed, "it is still building a committed index");
+  }
+  const Checkpoints::Opened opened = checkpoints.Open();
+  std::string out;
+  PutManifest(out, opened.manifest);
+  PutBytes(out, raft::EncodeLogBase(opened.base));
+  return out;
+}
+
+std::string Answer(std::string_view request, Checkpoints& checkpoints, Context& context) {
+  Reader reader(request);
+  const auto verb = reader.Fixed<Verb>();
+  const uint64_t first = reader.Varint();
+  const uint64_t second = reader.Varint();
+  const uint64_t third = reader.Varint();
+  std::string out;
+  switch (verb) {
+    case Verb::kOpen:
+      return Open({first, second, third != 0}, checkpoints, context);
+    case Verb::kReadFile:
+      return checkpoints.ReadFile(first, second, third);
+    case Verb::kReadLog:
+      log::PutEntries(out, checkpoints.ReadLog(first, {second, third}));
+      return out;
+    case Verb::kClose:
+      checkpoints.Close(first);
+      return out;
+  }
+  Fail(Code::kProtocolError, "it does not know request {}", static_cast<int>(verb));
+}
+
+}  // namespace
+
+void PutManifest(std::string& out, const Manifest& manifest) {
+  PutVarint(out, manifest.id);
+  PutVarint(out, manifest.position);
+  PutVarint(out, manifest.files.size());
+  for (const Manifest::File& file : manifest.files) {
+    PutBytes(out, file.name);
+    PutVarint(out, file.bytes);
+  }
+}
+
+Manifest ReadManifest(Reader& reader) {
+  Manifest manifest{.id = reader.Varint(), .position = reader.Varint()};
+  for (uint64_t left = reader.Varint(); left > 0; --left) {
+    manifest.files.push_back({std::string(reader.Bytes()), reader.Varint()});
+    CheckFileName(manifest.files.back().name);
+  }
+  return manifest;
+}
+
+void ServeCopies(const Channel& channel, Checkpoints& checkpoints, Context& context) try {
+  while (true) {
+    const std::string request =
+        ReadMessage(*channel.socket, kRequestLimitBytes, Clock::now() + Checkpoints::kIdleLimit);
+    std::string answer;
+    Code code{};
+    try {
+      answer = Answer(request, checkpoints, context);
+    } catch (const std::exception& error) {
+      const auto* known = dynamic_cast<const Error*>(&error);
+      code = known != nullptr ? known->code() : Code::kOperationFailed;
+      answer = error.what();
+    }
+    PutFixed(answer, code);
+    PutFixed(answer, Checksum(answer));
+    WriteMessage(*channel.socket, answer, Clock::now() + kReadPatience);
+  }
+} catch (const Error& error) {
+  LogInfo("the copy connection from {} has ended: {}", channel.peer, error.what());
+}
+
+std::string RemoteCheckpoints::Call(const std::string& request, Clock::duration patience) {
+  const Deadline deadline = Clock::now() + patience;
+  WriteMessage(*channel_.socket, request, deadline);
+  std::string answer = ReadMessage(*channel_.socket, kMaxMessageBytes, deadline);
+  if (answer.size() < kTrailerBytes) Fail(Code::kProtocolError, "an answer was cut short");
+  const size_t summed = answer.size() - sizeof(uint64_t);
+  if (Checksum(std::string_view(answer).substr(0, summed)) != Load<uint64_t>(&answer[summed])) {
+    Fail(Code::kProtocolError, "an answer was damaged on its way");
+  }
+  const auto code = Load<Code>(&answer[answer.size() - kTrailerBytes]);
+  answer.resize(answer.size() - kTrailerBytes);
+  if (code != Code{}) throw Error(code, answer);
+  return answer;
+}
+
+Checkpoints::Opened RemoteCheckpoints::Open(const CopyWish& wish) {
+  const std::string answer =
+      Call(Request(Verb::kOpen, wish.set_id, wish.at_least, wish.only_complete), kOpenPatience);
+  Reader reader(answer);
+  return {ReadManifest(reader), raft::DecodeLogBase(reader.Bytes())};
+}
+
+std::string RemoteCheckpoints::ReadFile(uint64_t id, size_t file, uint64_t offset) {
+  return Call(Request(Verb::kReadFile, id, file, offset), kReadPatience);
+}
+
+std::vector<raft::Entry> RemoteCheckpoints::ReadLog(uint64_t id, raft::LogPoint after) {
+  return log::DecodeEntries(
+      raft::Payload(Call(Request(Verb::kReadLog, id, after.term, after.position), kReadPatience)));
+}
+
+void RemoteCheckpoints::Close(uint64_t id) { Call(Request(Verb::kClose, id), kReadPatience); }
+
+}  // namespace underway::replica

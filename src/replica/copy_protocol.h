@@ -1,0 +1,43 @@
+// Both ends of the copy lane. The receiver asks and the donor answers, one request at a time. The
+// donor keeps nothing for a connection, so a copy resumes on a new one. Every answer is
+// checksummed.
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "base/coding.h"
+#include "replica/channel.h"
+#include "replica/checkpoints.h"
+
+namespace underway::replica {
+
+struct CopyWish {
+  uint64_t set_id = 0;
+  Position at_least = 0;
+  bool only_complete = false;  // Refuse unless every committed index is complete.
+};
+
+// Answers requests until the connection ends.
+void ServeCopies(const Channel& channel, Checkpoints& checkpoints, Context& context);
+
+// The calls of Checkpoints, on another member. A refusal is thrown as the donor threw it.
+class RemoteCheckpoints {
+ public:
+  explicit RemoteCheckpoints(Channel channel) : channel_(std::move(channel)) {}
+
+  Checkpoints::Opened Open(const CopyWish& wish);
+  std::string ReadFile(uint64_t id, size_t file, uint64_t offset);
+  std::vector<raft::Entry> ReadLog(uint64_t id, raft::LogPoint after);
+  void Close(uint64_t id);
+
+ private:
+  std::string Call(const std::string& request, Clock::duration patience);
+
+  Channel channel_;
+};
+
+void PutManifest(std::string& out, const Manifest& manifest);
+Manifest ReadManifest(Reader& reader);
+
+}  // namespace underway::replica

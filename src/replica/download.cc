@@ -1,0 +1,111 @@
+#include "replica/download.h"
+
+#include "base/error.h"
+#include "base/metrics.h"
+#include "replica/recovery.h"
+
+namespace underway::replica {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr uint8_t kPlanVersion = 1;
+
+metrics::Counter copied_bytes("underway_copied_bytes_total",
+                              "Bytes of other members' stores that this one has fetched.");
+
+// What a plan begins with. A plan that begins otherwise is not resumed.
+std::string PlanPrefix(raft::LogPoint own_last) {
+  std::string out;
+  PutFixed(out, kPlanVersion);
+  PutFixed(out, own_last.term);
+  PutFixed(out, own_last.position);
+  return out;
+}
+
+}  // namespace
+
+Download Download::Begin(Context& context, const MemberId& donor, const Checkpoints::Opened& opened,
+                         raft::LogPoint own_last) {
+  const fs::path& incoming = context.directory.incoming;
+  log::Disk::Real().Remove(incoming / "plan");
+  fs::remove_all(incoming);
+  std::shared_ptr<log::Log> spool = OpenLog(context.options, incoming / "log", {});
+  spool->Reset(0, opened.base);
+  std::string plan = PlanPrefix(own_last);
+  PutBytes(plan, donor);
+  PutManifest(plan, opened.manifest);
+  log::Disk::Real().Replace(incoming / "plan", plan);
+  return {context, donor, opened.manifest, std::move(spool)};
+}
+
+std::optional<Download> Download::Resume(Context& context, raft::LogPoint own_last) {
+  const fs::path& incoming = context.directory.incoming;
+  if (!fs::exists(incoming / "plan")) return std::nullopt;
+  const std::unique_ptr<log::File> file = log::Disk::Real().Open(incoming / "plan");
+  const std::string plan = file->Read(0, file->Size());
+  const std::string prefix = PlanPrefix(own_last);
+  if (!plan.starts_with(prefix)) return std::nullopt;
+  Reader reader(std::string_view(plan).substr(prefix.size()));
+  MemberId donor(reader.Bytes());
+  Manifest manifest = ReadManifest(reader);
+
+  log::Scanned scanned = log::Scan(log::Disk::Real(), incoming / "log", 0, true);
+  if (!scanned.damage.empty() || scanned.contents.index.base().position != manifest.position) {
+    return std::nullopt;
+  }
+  std::shared_ptr<log::Log> spool = OpenLog(context.options, incoming / "log", std::move(scanned));
+  spool->Begin(0);
+  return Download(context, std::move(donor), std::move(manifest), std::move(spool));
+}
+
+void Download::Fetch(RemoteCheckpoints& remote) {
+  for (size_t index = 0; index < manifest_.files.size(); ++index) FetchFile(remote, index);
+  Spool(remote);
+}
+
+void Download::FetchFile(RemoteCheckpoints& remote, size_t index) {
+  const Manifest::File& wanted = manifest_.files[index];
+  const fs::path path = context_->directory.incoming / "store" / wanted.name;
+  if (fs::exists(path)) return;
+  MakeDirectory(path.parent_path());
+  const fs::path partial = path.string() + ".part";
+  const std::unique_ptr<log::File> file = log::Disk::Real().Open(partial);
+  uint64_t offset = (std::max<uint64_t>(file->Size(), 1) - 1) / kSyncBytes * kSyncBytes;
+  try {
+    while (offset < wanted.bytes) {
+      std::string chunk = remote.ReadFile(manifest_.id, index, offset);
+      if (chunk.empty()) Fail(Code::kProtocolError, "{} ended early", wanted.name);
+      chunk.resize(std::min(chunk.size(), kSyncBytes - offset % kSyncBytes));
+      file->Write(offset, chunk);
+      offset += chunk.size();
+      if (offset % kSyncBytes == 0) file->Sync();
+      copied_bytes.Add(chunk.size());
+      Spool(remote);
+    }
+    file->Sync();
+  } catch (const Error& error) {
+    // What a failed sync covered cannot be trusted.
+    if (error.code() == Code::kFileStreamFailed || error.code() == Code::kOutOfDiskSpace) {
+      fs::remove(partial);
+    }
+    throw;
+  }
+  MoveDurably(partial, path);
+}
+
+void Download::Spool(RemoteCheckpoints& remote) {
+  for (size_t bytes = kChunkBytes; bytes >= kChunkBytes / 2;) {
+    const raft::LogPoint last = spool_->index().last();
+    const raft::Write write{.entries = remote.ReadLog(manifest_.id, last)};
+    if (write.entries.empty()) return;
+    if (write.entries.front().position != last.position + 1) {
+      Fail(Code::kProtocolError, "the donor sent entries out of order");
+    }
+    spool_->Commit({&write, 1});
+    bytes = 0;
+    for (const raft::Entry& entry : write.entries) bytes += entry.payload.size() + sizeof entry;
+  }
+}
+
+}  // namespace underway::replica

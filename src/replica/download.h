@@ -1,0 +1,52 @@
+// One copy of a donor's store as it arrives, and the log that follows it, in Directory::incoming.
+//
+// Invariant: whatever a crash leaves can be resumed or discarded. A file has its own name only once
+// it is whole and synced, and a partial one is synced each time it passes a multiple of kSyncBytes.
+//
+// Not thread-safe. Failures throw.
+#pragma once
+
+#include <memory>
+#include <optional>
+
+#include "log/log.h"
+#include "replica/context.h"
+#include "replica/copy_protocol.h"
+
+namespace underway::replica {
+
+class Download {
+ public:
+  // Discards any earlier download. `own_last` is the end of this member's own log.
+  static Download Begin(Context& context, const MemberId& donor, const Checkpoints::Opened& opened,
+                        raft::LogPoint own_last);
+  // The earlier download, if this member's log has not moved since. Otherwise it may hold less than
+  // the member has acknowledged, and is discarded.
+  static std::optional<Download> Resume(Context& context, raft::LogPoint own_last);
+
+  // Fetches the missing files. It spools the log between chunks, so the donor need not keep it.
+  void Fetch(RemoteCheckpoints& remote);
+
+  const MemberId& donor() const { return donor_; }
+  const Manifest& manifest() const { return manifest_; }
+  const std::shared_ptr<log::Log>& spool() const { return spool_; }
+
+ private:
+  static constexpr uint64_t kSyncBytes = 16 << 20;
+
+  Download(Context& context, MemberId donor, Manifest manifest, std::shared_ptr<log::Log> spool)
+      : context_(&context),
+        donor_(std::move(donor)),
+        manifest_(std::move(manifest)),
+        spool_(std::move(spool)) {}
+
+  void FetchFile(RemoteCheckpoints& remote, size_t index);
+  void Spool(RemoteCheckpoints& remote);
+
+  Context* context_;
+  MemberId donor_;
+  Manifest manifest_;
+  std::shared_ptr<log::Log> spool_;
+};
+
+}  // namespace underway::replica

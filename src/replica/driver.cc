@@ -1,0 +1,258 @@
+#include "replica/driver.h"
+
+#include <algorithm>
+
+#include "base/coding.h"
+#include "base/metrics.h"
+
+namespace underway::replica {
+namespace {
+
+// The first byte of a message on the control and entries lanes. An unknown one is skipped.
+enum class Topic : uint8_t { kConsensus = 0, kPulse = 1 };
+
+constexpr uint64_t kPulseTicks = 4;
+// Writes are pushed back once a majority have this much log left to apply.
+constexpr uint64_t kMajorityLagBytes = 128 << 20;
+
+raft::Options NodeOptions(const Options& options) {
+  return {.self = options.self,
+          .seeds = options.members,
+          .storage_format = static_cast<uint32_t>(options.newest_format),
+          .random_seed = RandomNonzero()};
+}
+
+}  // namespace
+
+Driver::Driver(Options options, StateMachine& machine)
+    : options_(std::move(options)),
+      mark_(log::Mark::PathFor(options_.self)),
+      recovery_(Recover(options_, mark_, machine)),
+      handshake_(options_, crew_),
+      transport_(
+          handshake_, crew_,
+          {.received = [this](auto& from, auto frame) { Receive(from, frame); },
+           .entries_lost =
+               [this](const MemberId& peer) {
+                 node_.Tell([&](raft::Node& node) { node.OnAppendsLost(peer); });
+               },
+           .copy_requested =
+               [this](const Channel& channel) { ServeCopies(channel, checkpoints_, context_); }}),
+      node_(NodeOptions(options_), recovery_.node, transport_),
+      writer_(std::move(recovery_.log), mark_,
+              {.persisted =
+                   [this](uint64_t id) {
+                     node_.Tell([id](raft::Node& node) { node.OnPersisted(id); });
+                   },
+               .failed = options_.halt}),
+      apply_(machine,
+             {.applied = [this](auto entries) { OnApplied(entries); }, .failed = options_.halt}),
+      loader_("log-read", 2),
+      context_{options_, Directory(options_.directory), machine, node_, writer_, crew_},
+      checkpoints_(context_),
+      catch_up_(context_, handshake_, apply_,
+                [this](auto log, Position applied) { OnInstalled(std::move(log), applied); }),
+      retention_(context_, checkpoints_),
+      reads_(waits_),
+      board_(options_, transport_),
+      applied_(recovery_.node.applied),
+      time_base_(recovery_.node.log.ConfigAt(applied_).time_base) {
+  waits_.OnApplied(applied_);
+  Publish();
+}
+
+void Driver::Start() {
+  thread_ = std::thread([this] { Run(); });
+  crew_.Spawn("retention", [this] { retention_.Run(); });
+}
+
+void Driver::Stop() {
+  if (stopping_.exchange(true)) return;
+  transport_.Wake();
+  if (thread_.joinable()) thread_.join();
+  writable_term_ = 0;
+  can_read_ = false;
+  writer_.Stop();
+  apply_.Stop();
+  crew_.Stop();
+  loader_.Stop();
+  reads_.Stop();
+  goals_.Stop();
+  waits_.Stop();
+}
+
+void Driver::Run() {
+  NameThread("consensus");
+  Deadline next_tick = Clock::now();
+  while (!stopping_) {
+    if (const auto now = Clock::now(); now >= next_tick) {
+      next_tick = now + raft::kTickInterval;
+      Tick();
+    }
+    CarryOutEffects();
+    transport_.Flush();
+    transport_.Poll(next_tick);
+  }
+}
+
+void Driver::Tick() {
+  node_.Use([](raft::Node& node) { node.Tick(WallMillis() / 1000); });
+  waits_.Expire(Clock::now());
+  goals_.Pursue(node_);
+  metrics::apply_lag_micros.Set(apply_.Lag() / std::chrono::microseconds(1));
+  if (ticks_++ % kPulseTicks == 0) Publish();
+}
+
+void Driver::Receive(const MemberId& from, const raft::Payload& frame) {
+  Reader reader(frame.bytes());
+  const auto topic = reader.Fixed<Topic>();
+  if (topic == Topic::kPulse) board_.OnPulse(from, reader.rest());
+  if (topic != Topic::kConsensus) return;
+  raft::Message message = raft::DecodeMessage(frame.Share(reader.rest()));
+  if (std::holds_alternative<raft::SnapshotOrder>(message.body)) {
+    leaders_set_id_ = message.sender.set_id;
+  }
+  node_.Use([&](raft::Node& node) {
+    node.Step(from, std::move(message));
+    if (node.role() == raft::Role::kLeader && node.term() == standing_.led_term) {
+      led_commit_ = node.commit();
+    }
+  });
+}
+
+Driver::Standing Driver::Observe(raft::Node& node) {
+  const Term led_term = node.role() == raft::Role::kLeader ? node.term() : 0;
+  if (led_term != standing_.led_term) {
+    proposing_term_ = led_term;
+    unapplied_bytes_ = 0;
+  }
+  // Reads wait for the log found at start, or for as much of it as the leader has kept.
+  replayed_ |= applied_ >= std::min(recovery_.node.log.last().position, node.log().last().position);
+  return {.led_term = led_term,
+          .writable_term = applied_ >= node.term_start() ? led_term : 0,
+          .readable = replayed_ && node.readable(),
+          .verified = node.verified(),
+          .commit = node.commit()};
+}
+
+void Driver::Adopt(const Standing& standing) {
+  if (standing.verified && !standing_.verified) mark_.Publish(recovery_.node.nonce);
+  if (standing.led_term != standing_.led_term) {
+    writable_term_ = 0;
+    if (standing_.led_term != 0) waits_.EndLeading(led_commit_);
+    if (standing.led_term != 0) waits_.BeginLeading(standing.led_term);
+  }
+  if (standing.led_term != 0) led_commit_ = standing.commit;
+  const bool changed = effects_.status_changed || standing.readable != standing_.readable ||
+                       standing.writable_term != standing_.writable_term;
+  standing_ = standing;
+  if (!changed) return;
+  writable_term_ = standing.writable_term;
+  Publish();
+  goals_.Pursue(node_);
+  transport_.Wake();
+}
+
+void Driver::CarryOutEffects() {
+  Adopt(node_.Use([this](raft::Node& node) {
+    reads_.Request(node);
+    node.TakeEffects(effects_);
+    return Observe(node);
+  }));
+  if (effects_.write) writer_.Submit(std::move(*effects_.write));
+  if (!effects_.apply.empty()) apply_.Submit(effects_.apply);
+  for (const raft::Outgoing& outgoing : effects_.messages) {
+    const Lane lane = raft::IsBulk(outgoing.message) ? Lane::kEntries : Lane::kControl;
+    transport_.Send(outgoing.to, lane, [&outgoing](std::string& out) {
+      PutFixed(out, Topic::kConsensus);
+      raft::EncodeMessage(outgoing.message, out);
+    });
+  }
+  for (const raft::LoadRequest& load : effects_.loads) loader_.Post([this, load] { Load(load); });
+  for (const raft::ReadResult& result : effects_.reads) reads_.Settle(result);
+  for (const raft::ReceivedNote& note : effects_.notes) {
+    if (on_note_) on_note_(note.from, note.text);
+  }
+  if (!effects_.snapshot) return;
+  const auto copy = [this, need = *effects_.snapshot, set_id = leaders_set_id_] {
+    catch_up_.Run(need, set_id);
+  };
+  if (!crew_.Spawn("catch-up", copy)) node_.Tell([](auto& node) { node.OnSnapshotAbandoned(); });
+}
+
+bool Driver::MajorityLags(const raft::Status& status) const {
+  if (status.role != raft::Role::kLeader) return false;
+  std::vector<Position> applied;
+  for (const raft::MemberStatus& member : status.members) {
+    if (member.seat == raft::Seat::kVoter) applied.push_back(member.applied);
+  }
+  if (applied.empty()) return false;
+  std::ranges::sort(applied, std::greater());
+  const Position majority = applied[applied.size() / 2];
+  return majority != 0 && writer_.log()->BytesAfter(majority) > kMajorityLagBytes;
+}
+
+void Driver::Publish() {
+  const raft::Status status = node_.status();
+  State state = standing_.readable ? State::kSecondary : State::kRecovering;
+  if (status.installing) {
+    state = State::kCopying;
+  } else if (standing_.writable_term != 0 && standing_.writable_term == status.term &&
+             status.role == raft::Role::kLeader) {
+    state = State::kPrimary;
+  } else if (status.config.founded() && status.config.Find(options_.self) == nullptr) {
+    state = State::kRemoved;
+  }
+  can_read_ = state == State::kPrimary || state == State::kSecondary;
+  majority_lags_ = MajorityLags(status);
+  board_.Update(status, state, writer_.disk_full() ? "The disk is full." : "");
+  if (ticks_ == 0) return;
+  for (const raft::ConfigMember& member : status.config.members) {
+    if (member.id == options_.self) continue;
+    transport_.Send(member.id, Lane::kControl, [this](std::string& out) {
+      PutFixed(out, Topic::kPulse);
+      board_.PutPulse(out);
+    });
+  }
+}
+
+void Driver::Load(const raft::LoadRequest& request) {
+  try {
+    auto entries = writer_.log()->Read(request.first, request.last, request.max_bytes);
+    node_.Tell([&](raft::Node& node) { node.OnLoaded(request.id, std::move(entries)); });
+  } catch (const Error& error) {
+    options_.halt(error);
+  }
+}
+
+void Driver::OnApplied(std::span<const raft::Entry> entries) {
+  const Position last = entries.back().position;
+  for (const raft::Entry& entry : entries) {
+    if (entry.kind != raft::EntryKind::kConfig) continue;
+    time_base_ = raft::DecodeConfig(entry.payload.bytes()).time_base;
+  }
+  waits_.OnApplied(last);
+  node_.Tell([&](raft::Node& node) {
+    applied_ = last;
+    node.OnApplied(last);
+    if (entries.back().term != proposing_term_) return;
+    int64_t bytes = 0;
+    for (const raft::Entry& entry : entries) {
+      if (entry.term == proposing_term_ && entry.kind == raft::EntryKind::kData) {
+        bytes += entry.payload.size();
+      }
+    }
+    unapplied_bytes_ -= bytes;
+  });
+}
+
+void Driver::OnInstalled(raft::LogIndex log, Position applied) {
+  time_base_ = log.ConfigAt(applied).time_base;
+  waits_.OnApplied(applied);
+  node_.Tell([&](raft::Node& node) {
+    applied_ = applied;
+    node.OnSnapshotInstalled(std::move(log), applied);
+  });
+}
+
+}  // namespace underway::replica

@@ -1,0 +1,96 @@
+// Runs the pure consensus node: one thread gives it messages and ticks, and hands its effects to
+// the transport, the log's thread and the apply thread. That thread never waits for a disk or a
+// peer.
+//
+// Invariant: a wait tied to a term hears that leadership has ended before any entry of a later
+// leader is handed to apply.
+#pragma once
+
+#include <atomic>
+#include <thread>
+
+#include "base/pool.h"
+#include "replica/catch_up.h"
+#include "replica/goals.h"
+#include "replica/leader_reads.h"
+#include "replica/recovery.h"
+#include "replica/replica.h"
+#include "replica/retention.h"
+#include "replica/status_board.h"
+
+namespace underway::replica {
+
+class Driver {
+ public:
+  Driver(Options options, StateMachine& machine);
+  ~Driver() { Stop(); }
+
+  void Start();
+  void Stop();
+
+ private:
+  friend class Replica;
+
+  // What the node shows while its lock is held for the effects.
+  struct Standing {
+    Term led_term = 0;
+    Term writable_term = 0;
+    bool readable = false;
+    bool verified = false;
+    Position commit = 0;
+  };
+
+  void Run();
+  void Tick();
+  void Receive(const MemberId& from, const raft::Payload& frame);
+  void CarryOutEffects();
+  Standing Observe(raft::Node& node);
+  void Adopt(const Standing& standing);
+  void Publish();
+  void Load(const raft::LoadRequest& request);
+  void OnApplied(std::span<const raft::Entry> entries);
+  void OnInstalled(raft::LogIndex log, Position applied);
+  bool MajorityLags(const raft::Status& status) const;
+
+  const Options options_;
+  log::Mark mark_;
+  Recovery recovery_;
+  Waits waits_;
+  Crew crew_;
+  Handshake handshake_;
+  Transport transport_;
+  SharedNode node_;
+  log::Writer writer_;
+  ApplyThread apply_;
+  Pool loader_;
+  Context context_;
+  Checkpoints checkpoints_;
+  CatchUp catch_up_;
+  Retention retention_;
+  LeaderReads reads_;
+  Goals goals_;
+  StatusBoard board_;
+  std::function<void(const MemberId&, std::string_view)> on_note_;
+
+  // The consensus thread's own.
+  raft::Effects effects_;
+  Standing standing_;
+  Position led_commit_ = 0;  // The commit position when this member was last seen leading.
+  bool replayed_ = false;
+  uint64_t ticks_ = 0;
+  uint64_t leaders_set_id_ = 0;
+
+  // Under the node's lock.
+  Position applied_ = 0;
+  Term proposing_term_ = 0;
+
+  std::atomic<Term> writable_term_ = 0;
+  std::atomic<bool> can_read_ = false;
+  std::atomic<uint64_t> time_base_ = 0;
+  std::atomic<bool> majority_lags_ = false;
+  std::atomic<int64_t> unapplied_bytes_ = 0;  // Proposed in proposing_term_.
+  std::atomic<bool> stopping_ = false;
+  std::thread thread_;
+};
+
+}  // namespace underway::replica

@@ -1,0 +1,186 @@
+#include "replica/goals.h"
+
+#include <algorithm>
+
+#include "replica/waits.h"
+
+namespace underway::replica {
+namespace {
+
+using namespace std::chrono_literals;
+using Kind = raft::MembershipChange::Kind;
+
+constexpr auto kStepDownPatience = 4s;
+constexpr auto kMembershipPatience = 30s;  // Without a change, or a new member catching up.
+constexpr auto kForcePatience = 35s;
+
+bool Contains(const std::vector<MemberId>& members, const MemberId& member) {
+  return std::ranges::find(members, member) != members.end();
+}
+
+// A member that `wanted` leaves out: a silent one by preference, and the leader last.
+const MemberId* NextToRemove(const raft::Status& status, const std::vector<MemberId>& wanted) {
+  const raft::MemberStatus* best = nullptr;
+  const auto rank = [&](const raft::MemberStatus& member) {
+    return std::pair(member.id == status.leader, member.live);
+  };
+  for (const raft::MemberStatus& member : status.members) {
+    if (Contains(wanted, member.id)) continue;
+    if (best == nullptr || rank(member) < rank(*best)) best = &member;
+  }
+  return best == nullptr ? nullptr : &best->id;
+}
+
+const raft::MemberStatus* FindJoining(const raft::Status& status,
+                                      const std::vector<MemberId>& wanted) {
+  const auto found = std::ranges::find_if(status.members, [&](const raft::MemberStatus& member) {
+    return member.seat == raft::Seat::kJoining && Contains(wanted, member.id);
+  });
+  return found == status.members.end() ? nullptr : &*found;
+}
+
+// New members join before old ones leave, unless the set is full.
+std::optional<raft::MembershipChange> NextChange(const raft::Status& status,
+                                                 const std::vector<MemberId>& wanted) {
+  const auto seated = std::ranges::count_if(status.members, [](const raft::MemberStatus& member) {
+    return member.seat != raft::Seat::kLearner;
+  });
+  for (const MemberId& id : wanted) {
+    const raft::ConfigMember* member = status.config.Find(id);
+    const bool unseated = member == nullptr || member->seat == raft::Seat::kLearner;
+    if (unseated && std::cmp_less(seated, raft::kMaxVoters)) return {{Kind::kAddVoter, id}};
+  }
+  if (FindJoining(status, wanted) != nullptr) return std::nullopt;
+  if (const MemberId* id = NextToRemove(status, wanted)) return {{Kind::kRemove, *id}};
+  return std::nullopt;
+}
+
+void CheckMembers(std::vector<MemberId> members) {
+  if (members.empty() || members.size() > raft::kMaxVoters) {
+    Fail(Code::kInvalidReplicaSetConfig, "a set has 1 to {} members, not {}", raft::kMaxVoters,
+         members.size());
+  }
+  std::ranges::sort(members);
+  if (const auto twice = std::ranges::adjacent_find(members); twice != members.end()) {
+    Fail(Code::kInvalidReplicaSetConfig, "{} is listed twice", *twice);
+  }
+  for (const MemberId& member : members) tls::SplitAddress(member);
+}
+
+class ReachMembership {
+ public:
+  explicit ReachMembership(std::vector<MemberId> wanted) : wanted_(std::move(wanted)) {}
+
+  bool operator()(raft::Node& node) {
+    CheckMembers(wanted_);
+    const raft::Status status = node.status();
+    const bool leads = status.role == raft::Role::kLeader;
+    if ((leads || changed_) && status.config_committed && status.members.size() == wanted_.size() &&
+        std::ranges::is_permutation(status.config.Voters(), wanted_)) {
+      return true;
+    }
+    if (!leads) {
+      Fail(Code::kNotWritablePrimary, "this member does not lead: ask the leader{}",
+           changed_ ? ", which will continue the change" : "");
+    }
+    const raft::MemberStatus* joining = FindJoining(status, wanted_);
+    if (joining != nullptr && joining->live && (joining->installing || joining->match > match_)) {
+      match_ = joining->match;
+      deadline_ = Clock::now() + kMembershipPatience;
+    }
+    if (const auto change = NextChange(status, wanted_); change && status.config_committed) {
+      Try(node, *change);
+    }
+    if (Clock::now() < deadline_) return false;
+    Fail(Code::kExceededTimeLimit, "the change is unfinished: {}",
+         joining != nullptr ? joining->id + " has not joined" : "no quorum has accepted it");
+  }
+
+ private:
+  void Try(raft::Node& node, const raft::MembershipChange& change) {
+    try {
+      node.ChangeMembership(change);
+      changed_ = true;
+      deadline_ = Clock::now() + kMembershipPatience;
+    } catch (const Error& error) {
+      if (error.code() != Code::kConfigurationInProgress || Clock::now() > deadline_) throw;
+    }
+  }
+
+  std::vector<MemberId> wanted_;
+  bool changed_ = false;
+  Position match_ = 0;
+  Deadline deadline_ = Clock::now() + kMembershipPatience;
+};
+
+}  // namespace
+
+Goal StepDownGoal(MemberId target) {
+  return [target = std::move(target), deadline = kNoDeadline](raft::Node& node) mutable {
+    if (deadline == kNoDeadline) {
+      node.TransferLeadership(target);
+      deadline = Clock::now() + kStepDownPatience;
+      return false;
+    }
+    const bool late = Clock::now() > deadline;
+    // The successor may need this member's vote, so stay until there is one.
+    if (node.role() != raft::Role::kLeader) return late || !node.leader().empty();
+    if (!late && !node.accepts_proposals()) return false;
+    Fail(Code::kExceededTimeLimit, "no member could take over, so this one still leads");
+  };
+}
+
+Goal MembershipGoal(std::vector<MemberId> members) { return ReachMembership(std::move(members)); }
+
+Goal ForceGoal(std::vector<MemberId> members) {
+  return [members = std::move(members), deadline = kNoDeadline,
+          old_base = uint64_t{0}](raft::Node& node) mutable {
+    if (deadline == kNoDeadline) {
+      CheckMembers(members);
+      old_base = node.log().config().time_base;
+      node.Force(members);
+      deadline = Clock::now() + kForcePatience;
+    }
+    const raft::Status status = node.status();
+    if (status.config_committed && status.config.time_base > old_base) return true;
+    if (Clock::now() < deadline) return false;
+    Fail(Code::kExceededTimeLimit, "the set was not forced: every member named must be running");
+  };
+}
+
+void Goals::Add(Goal goal, Done done) {
+  std::unique_lock lock(mutex_);
+  if (stopped_) {
+    lock.unlock();
+    return done(ShutdownError());
+  }
+  pending_.push_back({std::move(goal), std::move(done)});
+}
+
+void Goals::Pursue(SharedNode& node) {
+  std::unique_lock lock(mutex_);
+  std::vector<Pending> all = std::exchange(pending_, {});
+  lock.unlock();
+  for (Pending& each : all) {
+    std::optional<Error> failure;
+    try {
+      if (!node.Use(std::ref(each.goal))) {
+        Add(std::move(each.goal), std::move(each.done));
+        continue;
+      }
+    } catch (const Error& error) {
+      failure = error;
+    }
+    each.done(failure);
+  }
+}
+
+void Goals::Stop() {
+  std::unique_lock lock(mutex_);
+  stopped_ = true;
+  const std::vector<Pending> all = std::exchange(pending_, {});
+  lock.unlock();
+  for (const Pending& each : all) each.done(ShutdownError());
+}
+
+}  // namespace underway::replica

@@ -1,0 +1,39 @@
+// An operator's requests, which take many steps of consensus each.
+#pragma once
+
+#include <functional>
+#include <mutex>
+#include <vector>
+
+#include "base/error.h"
+#include "replica/shared_node.h"
+
+namespace underway::replica {
+
+// Does what it can now, under the node's lock. Returns true once it is reached, and throws to fail.
+using Goal = std::function<bool(raft::Node&)>;
+
+Goal StepDownGoal(MemberId target);
+Goal MembershipGoal(std::vector<MemberId> members);
+Goal ForceGoal(std::vector<MemberId> members);
+
+// Thread-safe.
+class Goals {
+ public:
+  void Add(Goal goal, Done done);
+  void Pursue(SharedNode& node);
+  // Fails every goal, and every later one. No Pursue may be running.
+  void Stop();
+
+ private:
+  struct Pending {
+    Goal goal;
+    Done done;
+  };
+
+  std::mutex mutex_;
+  std::vector<Pending> pending_;
+  bool stopped_ = false;
+};
+
+}  // namespace underway::replica

@@ -1,0 +1,27 @@
+// The files of one checkpoint of a store.
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "base/types.h"
+
+namespace underway::replica {
+
+inline constexpr size_t kChunkBytes = 4 << 20;
+
+struct Manifest {
+  struct File {
+    std::string name;  // Relative, with at most one directory.
+    uint64_t bytes = 0;
+  };
+
+  uint64_t id = 0;
+  Position position = 0;
+  std::vector<File> files;
+};
+
+// Throws Code::kBadValue unless `name` stays inside the directory that it is joined to.
+void CheckFileName(std::string_view name);
+
+}  // namespace underway::replica

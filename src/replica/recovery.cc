@@ -1,0 +1,110 @@
+#include "replica/recovery.h"
+
+#include <algorithm>
+
+#include "base/coding.h"
+#include "base/logging.h"
+#include "replica/apply_thread.h"
+
+namespace underway::replica {
+namespace {
+
+namespace fs = std::filesystem;
+
+uint64_t SegmentBytes(const Options& options) {
+  return std::clamp<uint64_t>(options.log_retention_bytes / 8, 64 << 10, 64 << 20);
+}
+
+// Whether the log is the one that the mark describes, and reaches it.
+bool Vouches(const log::Mark::Value& mark, const log::Scanned& scanned) {
+  const log::Contents& contents = scanned.contents;
+  return !scanned.lost_tail && contents.nonce == mark.nonce && contents.sequence >= mark.sequence;
+}
+
+// Alone in its set, a member has committed all that its log held. Keep what is left of that.
+void ApplyRemains(const log::Log& log, StateMachine& machine) {
+  constexpr size_t kBatchBytes = 4 << 20;
+  const Position last = log.index().last().position;
+  std::vector<raft::Entry> entries;
+  while (!(entries = log.Read(machine.AppliedPosition() + 1, last, kBatchBytes)).empty()) {
+    ApplyEntries(entries, machine);
+  }
+  machine.Sync();
+}
+
+}  // namespace
+
+uint64_t RandomNonzero() { return Load<uint64_t>(RandomBytes(sizeof(uint64_t)).data()) | 1; }
+
+std::shared_ptr<log::Log> OpenLog(const Options& options, const fs::path& path,
+                                  log::Scanned scanned) {
+  MakeDirectory(path);
+  return std::make_shared<log::Log>(log::Disk::Real(), path, std::move(scanned),
+                                    SegmentBytes(options));
+}
+
+void SwitchLog(const Directory& directory) {
+  if (!fs::exists(directory.install / "log")) return;
+  if (fs::exists(directory.log)) MoveDurably(directory.log, directory.install / "old-log");
+  MoveDurably(directory.install / "log", directory.log);
+}
+
+void SwitchStore(const Directory& directory, StateMachine& machine) {
+  const fs::path copy = directory.install / "store";
+  if (fs::exists(copy) && !fs::is_empty(copy)) machine.Install(copy);
+  fs::remove_all(directory.install);
+  log::Disk::Real().SyncDirectory(directory.root);
+}
+
+Recovery Recover(const Options& options, log::Mark& mark, StateMachine& machine) {
+  const Directory directory(options.directory);
+  SwitchLog(directory);
+  SwitchStore(directory, machine);
+  fs::remove_all(directory.outgoing);
+  MakeDirectory(directory.log);
+
+  const std::optional<log::Mark::Value> marked = mark.Find();
+  Position applied = machine.AppliedPosition();
+  log::Scanned scanned = log::Scan(log::Disk::Real(), directory.log, applied, !marked);
+  const raft::LogIndex index = scanned.contents.index;
+  const bool in_step = index.TermAt(applied).has_value();
+  const bool verified = marked && Vouches(*marked, scanned) && in_step;
+  if (!verified) mark.Remove();
+
+  const bool had_log = scanned.next_number > 1;
+  const bool lost_only_copy =
+      scanned.lost_tail &&
+      (index.config().founded() ? index.config().Voters().size() : options.members.size()) == 1;
+  if (!scanned.damage.empty()) {
+    LogError("{} is damaged. {}", scanned.damage,
+             lost_only_copy      ? "No other member holds the writes after the damage"
+             : scanned.lost_tail ? "The rest of the log will come from the other members"
+                                 : "The store already holds its entries");
+    for (const std::string& name : std::exchange(scanned.unused, {})) {
+      directory.SetAside(directory.log / name);
+    }
+  } else if (marked && !verified) {
+    LogWarning("this disk is older than the one that this member last ran on");
+  }
+  if (had_log && !in_step) {
+    LogWarning("the store is at {} and the log holds {} to {}, so the log starts afresh", applied,
+               index.base().position, index.last().position);
+    scanned.contents.state.knows_commit = true;
+  }
+
+  const uint64_t nonce = verified ? marked->nonce : RandomNonzero();
+  std::shared_ptr<log::Log> log = OpenLog(options, directory.log, std::move(scanned));
+  if (lost_only_copy) {
+    // An empty log that knows of a commit waits for an operator, who is told of the loss.
+    ApplyRemains(*log, machine);
+    applied = machine.AppliedPosition();
+  }
+  if (in_step && !lost_only_copy) {
+    log->Begin(nonce);
+  } else {
+    log->Reset(nonce, {.point = {.term = 0, .position = applied}});
+  }
+  return {log, {log->state(), log->index(), applied, nonce, verified}};
+}
+
+}  // namespace underway::replica

@@ -1,0 +1,36 @@
+// Brings the log and the store into step at start.
+//
+// Invariant: the store's position lies within the recovered log, and the member counts as verified
+// only if the mark shows that the log holds all that it ever acknowledged. A disk that fails either
+// test is made into an old or empty one, which consensus knows how to catch up.
+#pragma once
+
+#include <memory>
+
+#include "log/log.h"
+#include "log/mark.h"
+#include "raft/options.h"
+#include "replica/directory.h"
+#include "replica/options.h"
+#include "replica/state_machine.h"
+
+namespace underway::replica {
+
+struct Recovery {
+  std::shared_ptr<log::Log> log;
+  raft::Recovered node;
+};
+
+Recovery Recover(const Options& options, log::Mark& mark, StateMachine& machine);
+
+// The log in `path`, which is created if it is missing. Not yet begun.
+std::shared_ptr<log::Log> OpenLog(const Options& options, const std::filesystem::path& path,
+                                  log::Scanned scanned);
+
+// The two halves of the switch to `directory.install`. Each may be repeated after a crash.
+void SwitchLog(const Directory& directory);
+void SwitchStore(const Directory& directory, StateMachine& machine);
+
+uint64_t RandomNonzero();
+
+}  // namespace underway::replica

@@ -1,0 +1,115 @@
+#include "replica/replica.h"
+
+#include "base/check.h"
+#include "replica/driver.h"
+
+namespace underway::replica {
+namespace {
+
+constexpr int64_t kUnappliedLimitBytes = 64 << 20;
+
+}  // namespace
+
+Replica::Replica(Options options, StateMachine& machine) {
+  CHECK(options.halt != nullptr);
+  options.directory = std::filesystem::canonical(options.directory);
+  driver_ = std::make_unique<Driver>(std::move(options), machine);
+}
+
+Replica::~Replica() = default;
+
+void Replica::OnNote(std::function<void(const MemberId&, std::string_view)> handler) {
+  driver_->on_note_ = std::move(handler);
+}
+
+void Replica::Start() { driver_->Start(); }
+
+void Replica::Stop() { driver_->Stop(); }
+
+Term Replica::WritableTerm() const { return driver_->writable_term_; }
+
+std::optional<Position> Replica::Propose(Term term, std::string payload) {
+  CHECK(!payload.empty() && payload.size() <= kMaxPayloadBytes);
+  Driver& driver = *driver_;
+  const int64_t bytes = payload.size();
+  raft::Payload shared(std::move(payload));
+  std::optional<Position> position;
+  driver.node_.Tell([&](raft::Node& node) {
+    if (node.term() != term || driver.stopping_) return;
+    position = node.Propose(std::move(shared));
+    if (position) driver.unapplied_bytes_ += bytes;
+  });
+  return position;
+}
+
+bool Replica::Congested() const {
+  return driver_->unapplied_bytes_ > kUnappliedLimitBytes || driver_->majority_lags_;
+}
+
+void Replica::AwaitCommitted(Term term, Position position, Done done) {
+  driver_->waits_.AwaitCommitted(term, position, std::move(done));
+}
+
+bool Replica::CanRead() const { return driver_->can_read_; }
+
+Position Replica::applied() const { return driver_->waits_.applied(); }
+
+void Replica::LeaderRead(Done done) {
+  driver_->reads_.Add(std::move(done));
+  driver_->transport_.Wake();
+}
+
+void Replica::AwaitApplied(Position position, Deadline deadline, Done done) {
+  driver_->waits_.AwaitApplied(position, deadline, std::move(done));
+}
+
+uint64_t Replica::ClusterTime(Position position) const { return driver_->time_base_ + position; }
+
+Position Replica::PositionAt(uint64_t cluster_time) const {
+  const uint64_t base = driver_->time_base_;
+  return cluster_time > base ? cluster_time - base : 0;
+}
+
+void Replica::SendToLeader(std::string note) {
+  driver_->node_.Tell([&](raft::Node& node) { node.SendNote(std::move(note)); });
+}
+
+Status Replica::status() const {
+  Status status = driver_->board_.status();
+  status.applied = applied();
+  status.committed = std::max(status.committed, status.applied);
+  for (MemberStatus& member : status.members) {
+    if (member.id != status.self) continue;
+    member.applied = status.applied;
+    member.durable = std::max(member.durable, status.applied);
+  }
+  return status;
+}
+
+void Replica::OnStatusChange(std::function<void()> listener) {
+  driver_->board_.Listen(std::move(listener));
+}
+
+void Replica::StepDown(std::optional<MemberId> target, Done done) {
+  driver_->goals_.Add(StepDownGoal(std::move(target).value_or("")), std::move(done));
+}
+
+void Replica::ChangeMembership(std::vector<MemberId> members, Done done) {
+  driver_->goals_.Add(MembershipGoal(std::move(members)), std::move(done));
+}
+
+void Replica::Force(std::vector<MemberId> members, Done done) {
+  driver_->goals_.Add(ForceGoal(std::move(members)), std::move(done));
+}
+
+Manifest Replica::OpenCheckpoint() { return driver_->checkpoints_.Open().manifest; }
+
+std::string Replica::ReadCheckpoint(uint64_t id, size_t file, uint64_t offset) {
+  return driver_->checkpoints_.ReadFile(id, file, offset);
+}
+
+void Replica::CloseCheckpoint(uint64_t id) { driver_->checkpoints_.Close(id); }
+
+void Replica::AdoptPeer(int fd) { driver_->transport_.Adopt(fd); }
+
+}  // namespace underway::replica

@@ -1,0 +1,145 @@
+#include "replica/status_board.h"
+
+#include <algorithm>
+
+#include "base/coding.h"
+#include "base/logging.h"
+#include "base/metrics.h"
+
+namespace underway::replica {
+namespace {
+
+constexpr std::chrono::seconds kPulsePatience{2};
+
+metrics::Gauge term_gauge("underway_term", "The current term of consensus.");
+metrics::Gauge state_gauge("underway_member_state",
+                           "1 primary, 2 secondary, 3 recovering, 4 copying, 5 removed.");
+metrics::Gauge committed_gauge("underway_committed_position", "The last entry known committed.");
+metrics::Gauge applied_gauge("underway_applied_position", "The last entry applied.");
+
+auto Landmarks(const Status& status) {
+  return std::tie(status.state, status.term, status.leader, status.config_version, status.set_id);
+}
+
+}  // namespace
+
+std::string_view StateName(State state) {
+  switch (state) {
+    case State::kPrimary:
+      return "PRIMARY";
+    case State::kSecondary:
+      return "SECONDARY";
+    case State::kRecovering:
+      return "RECOVERING";
+    case State::kCopying:
+      return "STARTUP2";
+    case State::kRemoved:
+      return "REMOVED";
+    default:
+      return "(not reachable/healthy)";
+  }
+}
+
+StatusBoard::StatusBoard(const Options& options, const Transport& transport)
+    : options_(options), transport_(transport) {}
+
+Status StatusBoard::status() const {
+  const std::lock_guard lock(mutex_);
+  return status_;
+}
+
+void StatusBoard::Listen(std::function<void()> listener) {
+  const std::lock_guard lock(mutex_);
+  listeners_.push_back(std::move(listener));
+}
+
+void StatusBoard::PutPulse(std::string& out) const {
+  PutFixed(out, own_.set_id);
+  PutFixed(out, own_.member.state);
+  PutVarint(out, own_.member.durable);
+  PutVarint(out, own_.member.applied);
+  PutVarint(out, own_.member.newest_format);
+}
+
+// Later versions may add fields at the end.
+void StatusBoard::OnPulse(const MemberId& from, std::string_view pulse) {
+  if (std::ranges::count(status_.members, from, &MemberStatus::id) == 0) return;
+  Reader reader(pulse);
+  const auto set_id = reader.Fixed<uint64_t>();
+  heard_[from] = {.member = {.state = reader.Fixed<State>(),
+                             .durable = reader.Varint(),
+                             .applied = reader.Varint(),
+                             .newest_format = static_cast<int>(reader.Varint())},
+                  .set_id = set_id,
+                  .when = Clock::now()};
+}
+
+MemberStatus StatusBoard::Describe(const raft::ConfigMember& member) const {
+  const auto found = heard_.find(member.id);
+  const Heard& heard = member.id == options_.self ? own_
+                       : found == heard_.end()    ? Heard{}
+                                                  : found->second;
+  MemberStatus status = heard.member;
+  status.id = member.id;
+  status.voter = member.seat == raft::Seat::kVoter;
+  const bool stranger = heard.set_id != 0 && own_.set_id != 0 && heard.set_id != own_.set_id;
+  status.reachable = !stranger && own_.when - heard.when < kPulsePatience;
+  if (!status.reachable) status.state = State::kUnknown;
+  return status;
+}
+
+std::string StatusBoard::Explain(const raft::Status& node, State state) const {
+  std::string note = raft::Describe(node.wait);
+  for (const MemberId& member : node.wait.members) {
+    const std::string problem = transport_.Problem(member);
+    if (!problem.empty()) note += fmt::format(" Cannot talk to {}: {}.", member, problem);
+  }
+  if (!note.empty()) return note;
+  if (state == State::kCopying) return "Copying the store of another member.";
+  if (state == State::kRemoved) return "This member is not in the set's configuration.";
+  if (state != State::kRecovering) return "";
+  return node.verified ? "Replaying the log." : "Catching up before it votes or answers.";
+}
+
+void StatusBoard::Update(const raft::Status& node, State state, std::string_view trouble) {
+  own_ = {.member = {.state = state,
+                     .durable = node.durable,
+                     .applied = node.applied,
+                     .newest_format = options_.newest_format},
+          .set_id = node.config.set_id,
+          .when = Clock::now()};
+  Status next{.set_name = options_.set_name,
+              .set_id = node.config.founded() ? fmt::format("{:016x}", node.config.set_id) : "",
+              .self = options_.self,
+              .state = state,
+              .term = node.term,
+              .leader = node.leader,
+              .config_version = node.config.version,
+              .committed = node.commit,
+              .applied = node.applied,
+              .waiting_for = node.wait.members,
+              .note = trouble.empty() ? Explain(node, state) : std::string(trouble)};
+  for (const raft::ConfigMember& member : node.config.members) {
+    next.members.push_back(Describe(member));
+  }
+  term_gauge.Set(next.term);
+  state_gauge.Set(static_cast<int>(state));
+  committed_gauge.Set(next.committed);
+  applied_gauge.Set(next.applied);
+
+  const bool changed = Landmarks(next) != Landmarks(status_);
+  if (changed || next.note != status_.note) {
+    LogInfo("{} in term {} of configuration {}, applied {}, leader {}. {}", StateName(state),
+            next.term, next.config_version, next.applied,
+            next.leader.empty() ? "unknown" : next.leader, next.note);
+  }
+  std::vector<std::function<void()>> listeners;
+  {
+    const std::lock_guard lock(mutex_);
+    status_ = std::move(next);
+    if (changed) listeners = listeners_;
+  }
+  for (const auto& listener : listeners) listener();
+}
+
+}  // namespace underway::replica

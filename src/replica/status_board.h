@@ -1,0 +1,52 @@
+// Keeps the Status that clients see. Followers hear nothing from one another through consensus, so
+// every member also sends every other a pulse that describes itself.
+//
+// status and Listen are for any thread. The rest belong to the consensus thread.
+#pragma once
+
+#include <functional>
+#include <map>
+#include <mutex>
+#include <vector>
+
+#include "raft/status.h"
+#include "replica/options.h"
+#include "replica/status.h"
+#include "replica/transport.h"
+
+namespace underway::replica {
+
+class StatusBoard {
+ public:
+  StatusBoard(const Options& options, const Transport& transport);
+
+  Status status() const;
+  void Listen(std::function<void()> listener);
+
+  // `trouble` is what the node cannot know, such as a full disk. Empty if there is none.
+  void Update(const raft::Status& node, State state, std::string_view trouble);
+
+  void PutPulse(std::string& out) const;
+  void OnPulse(const MemberId& from, std::string_view pulse);
+
+ private:
+  struct Heard {
+    MemberStatus member;
+    uint64_t set_id = 0;
+    Clock::time_point when;
+  };
+
+  MemberStatus Describe(const raft::ConfigMember& member) const;
+  std::string Explain(const raft::Status& node, State state) const;
+
+  const Options& options_;
+  const Transport& transport_;
+  Heard own_;
+  std::map<MemberId, Heard> heard_;
+
+  mutable std::mutex mutex_;
+  Status status_;  // The consensus thread reads it without the lock.
+  std::vector<std::function<void()>> listeners_;
+};
+
+}  // namespace underway::replica
