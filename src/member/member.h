@@ -5,7 +5,8 @@
 // Invariant: one process at a time uses a directory, and only its user can read it.
 //
 // A fault that it cannot serve through, such as a failed sync, is logged and ends the process with
-// exit status 1. The same command line recovers once the cause is gone.
+// exit status 1. The same command line recovers once the cause is gone. On finding damaged files
+// the process starts itself again, sets them aside and catches up from the other members.
 #pragma once
 
 #include <filesystem>
@@ -38,8 +39,8 @@ struct Options {
   std::string set_name;
   std::vector<MemberId> members;  // Includes `self`.
 
-  int threads = 0;  // For each pool. 0 means one for each core that the process may use.
-  uint64_t cache_bytes = uint64_t{1} << 30;
+  int threads = 0;           // For each pool. 0 means one for each core that the process may use.
+  uint64_t cache_bytes = 0;  // 0 means a share of the machine's memory.
   uint64_t job_memory_bytes = uint64_t{512} << 20;
   uint64_t log_retention_bytes = replica::Options{}.log_retention_bytes;
   uint64_t copy_bytes_per_second = replica::Options{}.copy_bytes_per_second;
@@ -70,5 +71,9 @@ class Member {
   struct Parts;
   std::unique_ptr<Parts> parts_;
 };
+
+// Makes `directory`, which must be missing or empty, hold the store in `backup`: the files of
+// Replica::OpenCheckpoint under their names. Members started on such directories found a new set.
+void Restore(const std::filesystem::path& backup, const std::filesystem::path& directory);
 
 }  // namespace underway::member

@@ -8,8 +8,11 @@ namespace fs = std::filesystem;
 
 void Directory::SetAside(const fs::path& path) const {
   MakeDirectory(damaged);
-  fs::remove_all(damaged / path.filename());
-  MoveDurably(path, damaged / path.filename());
+  if (fs::exists(damaged / path.filename())) {
+    fs::remove_all(path);
+  } else {
+    MoveDurably(path, damaged / path.filename());
+  }
 }
 
 void MakeDirectory(const fs::path& path) {

@@ -14,7 +14,8 @@ struct Directory {
         outgoing(root / "outgoing"),
         damaged(root / "damaged") {}
 
-  // Moves `path` into `damaged`, replacing anything of the same name.
+  // Moves `path` into `damaged`. If its name is taken it is removed instead: the member has not
+  // caught up since the earlier one was set aside, so that one is worth more.
   void SetAside(const std::filesystem::path& path) const;
 
   std::filesystem::path root;

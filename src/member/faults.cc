@@ -1,0 +1,111 @@
+#include "member/faults.h"
+
+#include <linux/close_range.h>
+#include <unistd.h>
+
+#include <fstream>
+#include <mutex>
+#include <thread>
+#include <vector>
+
+#include "base/error.h"
+#include "base/logging.h"
+#include "log/mark.h"
+#include "member/claim.h"
+#include "replica/directory.h"
+
+namespace underway::member {
+namespace {
+
+namespace fs = std::filesystem;
+
+// Damage that comes straight back must not make the process spin.
+constexpr std::chrono::seconds kLeastLifetime{2};
+const Clock::time_point kStarted = Clock::now();
+
+bool IsDamage(const std::exception& fault) {
+  const auto* error = dynamic_cast<const Error*>(&fault);
+  return error != nullptr && error->code() == Code::kDataCorruptionDetected;
+}
+
+// Returns only if it fails.
+void StartAgain() {
+  std::vector<std::string> arguments;
+  std::ifstream command_line("/proc/self/cmdline");
+  for (std::string each; std::getline(command_line, each, '\0');) arguments.push_back(each);
+  std::vector<char*> pointers;
+  pointers.reserve(arguments.size() + 1);
+  for (std::string& each : arguments) pointers.push_back(each.data());
+  pointers.push_back(nullptr);
+  std::error_code error;
+  const fs::path binary = fs::read_symlink("/proc/self/exe", error);
+  std::this_thread::sleep_until(kStarted + kLeastLifetime);
+  close_range(STDERR_FILENO + 1, ~0U, CLOSE_RANGE_CLOEXEC);
+  execv(binary.c_str(), pointers.data());
+}
+
+// Inside the store's directory, so that it is set aside with it.
+fs::path DamageNote(const Options& options) { return StorePath(options.directory) / "DAMAGED"; }
+
+[[maybe_unused]] void OnStoreFault(const Options& options, const Error& fault) {
+  if (IsDamage(fault)) {
+    if (options.members.size() == 1) {
+      LogError("{}. This is the only copy, so the member serves what it can still read",
+               fault.what());
+      return;
+    }
+    std::ofstream(DamageNote(options)) << fault.what();
+  }
+  Halt(fault);
+}
+
+}  // namespace
+
+fs::path StorePath(const fs::path& directory) { return directory / "store"; }
+
+void Halt(const std::exception& fault) {
+  static std::mutex first_fault;
+  first_fault.lock();
+  if (IsDamage(fault)) {
+    LogError("starting again to repair damage: {}", fault.what());
+    StartAgain();
+  }
+  LogError("stopping: {}. Start this member again once the cause is gone", fault.what());
+  _exit(1);
+}
+
+std::unique_ptr<store::Store> OpenStore(const Options& options) {
+  // While the store opens, its faults are thrown here instead.
+  const auto opened = std::make_shared<std::atomic<bool>>(false);
+  const auto open = [&] {
+    auto store = std::make_unique<store::Store>(store::Options{
+        .directory = StorePath(options.directory),
+        .cache_bytes = options.cache_bytes,
+        .threads = options.threads,
+        // ON_FAULT
+    });
+    *opened = true;
+    return store;
+  };
+  std::string damage;
+  try {
+    if (!fs::exists(DamageNote(options))) return open();
+    damage = ReadSmallFile(DamageNote(options), 1 << 16);
+  } catch (const Error& error) {
+    if (!IsDamage(error)) throw;
+    damage = error.what();
+  }
+  if (options.members.size() == 1) {
+    Fail(Code::kDataCorruptionDetected,
+         "the store is damaged and no other member has a copy, so restore a backup: {}", damage);
+  }
+  const replica::Directory directory(options.directory);
+  LogError("the store is damaged: {}. It is moved to {}, and this member will catch up", damage,
+           directory.damaged.string());
+  // The set must verify this member anew, which also withdraws its votes for indexes.
+  log::Mark(log::Mark::PathFor(options.self)).Remove();
+  directory.SetAside(StorePath(options.directory));
+  return open();
+}
+
+}  // namespace underway::member

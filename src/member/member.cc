@@ -1,0 +1,203 @@
+#include "member/member.h"
+
+#include <sys/stat.h>
+
+#include <algorithm>
+#include <future>
+#include <mutex>
+
+#include "base/logging.h"
+#include "base/pool.h"
+#include "job/engine.h"
+#include "log/disk.h"
+#include "member/claim.h"
+#include "member/faults.h"
+#include "member/store_machine.h"
+#include "raft/config.h"
+#include "replica/directory.h"
+#include "tls/socket.h"
+#include "write/writer.h"
+
+namespace underway::member {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr size_t kLeastKeyBytes = 16;
+constexpr size_t kKeyFileLimitBytes = 4096;
+constexpr size_t kNameLimitBytes = 255;
+
+void CheckName(std::string_view what, std::string_view name) {
+  if (name.empty() || name.size() > kNameLimitBytes ||
+      std::ranges::any_of(name, [](unsigned char c) { return c < ' '; })) {
+    Fail(Code::kInvalidOptions, "{} takes 1 to {} bytes and no control characters", what,
+         kNameLimitBytes);
+  }
+}
+
+void CheckOptions(const Options& options) {
+  CheckName("a set's name", options.set_name);
+  for (const MemberId& member : options.members) {
+    CheckName("a member's address", member);
+    tls::SplitAddress(member);
+    if (std::ranges::count(options.members, member) > 1) {
+      Fail(Code::kInvalidOptions, "{} is listed twice among the members", member);
+    }
+  }
+  if (std::ranges::count(options.members, options.self) == 0) {
+    Fail(Code::kInvalidOptions, "the members do not include this one, {}", options.self);
+  }
+  if (options.members.size() > raft::kMaxVoters) {
+    Fail(Code::kInvalidOptions, "a set has at most {} members, not {}", raft::kMaxVoters,
+         options.members.size());
+  }
+  if (options.tls.enabled()) {
+    tls::Context::ForServer(options.tls);
+    tls::Context::ForClient(options.tls);
+  }
+}
+
+// White space is ignored, so that a key survives editors and line wrapping.
+std::string ReadKey(const fs::path& path) {
+  if (path.empty()) return {};
+  std::string key = ReadSmallFile(path, kKeyFileLimitBytes);
+  if ((fs::status(path).permissions() & fs::perms::others_all) != fs::perms::none) {
+    Fail(Code::kInvalidOptions, "{} is open to every user: run chmod 600 on it", path.string());
+  }
+  std::erase_if(key, [](unsigned char c) { return std::isspace(c) != 0; });
+  if (key.size() < kLeastKeyBytes) {
+    Fail(Code::kInvalidOptions, "the key in {} is shorter than {} characters", path.string(),
+         kLeastKeyBytes);
+  }
+  return key;
+}
+
+replica::Options ReplicaOptions(const Options& options) {
+  CheckOptions(options);
+  return {.directory = options.directory,
+          .self = options.self,
+          .set_name = options.set_name,
+          .members = options.members,
+          .log_retention_bytes = options.log_retention_bytes,
+          .copy_bytes_per_second = options.copy_bytes_per_second,
+          .shared_key = ReadKey(options.key_file),
+          .tls = options.tls,
+          .newest_format = catalog::kNewestFormat,
+          .halt = Halt};
+}
+
+std::unique_ptr<store::Store> TakeOver(const Claim& claim, const Options& options) {
+  claim.Check(options.set_name, options.self);
+  try {
+    store::Store::CheckVersion(StorePath(options.directory));
+  } catch (const Error& error) {
+    if (error.code() != Code::kDataCorruptionDetected) throw;  // OpenStore deals with damage.
+  }
+  claim.Stamp(options.set_name, options.self);
+  return OpenStore(options);
+}
+
+void KeepFilesPrivate() { umask(S_IRWXG | S_IRWXO); }
+
+}  // namespace
+
+struct Member::Parts {
+  Parts(Options given, replica::Options replica_options)
+      : options(std::move(given)),
+        claim(options.directory),
+        store(TakeOver(claim, options)),
+        applier(*store, options.threads),
+        machine(*store, applier, [this](const auto& install) { WithoutJobs(install); }),
+        replica(std::move(replica_options), machine),
+        pool("write", options.threads > 0 ? options.threads : AvailableCores()),
+        writer(*store, replica, pool),
+        jobs(*store, applier, replica, writer,
+             {.memory_bytes = options.job_memory_bytes, .threads = options.threads}) {}
+
+  void WithoutJobs(const std::function<void()>& action) {
+    const std::lock_guard lock(jobs_mutex);
+    if (jobs_running) jobs.Stop();
+    action();
+    if (jobs_running) jobs.Start();
+  }
+
+  void RunJobs(bool run) {
+    const std::lock_guard lock(jobs_mutex);
+    jobs_running = run;
+    run ? jobs.Start() : jobs.Stop();
+  }
+
+  const Options options;
+  std::mutex jobs_mutex;
+  bool jobs_running = false;
+  std::once_flag stopped;
+
+  Claim claim;
+  const std::unique_ptr<store::Store> store;
+  apply::Applier applier;
+  StoreMachine machine;
+  replica::Replica replica;
+  Pool pool;
+  write::Writer writer;
+  job::Engine jobs;
+};
+
+Member::Member(Options options) {
+  replica::Options replica_options = ReplicaOptions(options);
+  KeepFilesPrivate();
+  options.directory = fs::absolute(options.directory);
+  parts_ = std::make_unique<Parts>(std::move(options), std::move(replica_options));
+  parts_->RunJobs(true);
+  parts_->replica.Start();
+}
+
+Member::~Member() { Stop(); }
+
+void Member::Stop() {
+  std::call_once(parts_->stopped, [this] {
+    const replica::Status status = replica().status();
+    if (status.leader == status.self && status.members.size() > 1) {
+      const auto ended = std::make_shared<std::promise<void>>();
+      replica().StepDown(std::nullopt, [ended](const std::optional<Error>& error) {
+        if (error) LogWarning("stopping without a successor: {}", error->what());
+        ended->set_value();
+      });
+      ended->get_future().wait();
+    }
+    replica().Stop();
+    parts_->RunJobs(false);
+    parts_->pool.Stop();
+  });
+}
+
+const Options& Member::options() const { return parts_->options; }
+store::Store& Member::store() { return *parts_->store; }
+apply::Applier& Member::applier() { return parts_->applier; }
+replica::Replica& Member::replica() { return parts_->replica; }
+write::Writer& Member::writer() { return parts_->writer; }
+job::Engine& Member::jobs() { return parts_->jobs; }
+
+// The copy is left as a download that was about to be installed, which the first start finishes.
+void Restore(const fs::path& backup, const fs::path& directory) {
+  KeepFilesPrivate();
+  const Claim claim(directory);
+  for (const fs::directory_entry& entry : fs::directory_iterator(directory)) {
+    if (entry.path().filename() == "lost+found") continue;
+    Fail(Code::kInvalidOptions, "{} is not empty", directory.string());
+  }
+  const replica::Directory paths(claim.directory());
+  for (const fs::directory_entry& entry : fs::recursive_directory_iterator(backup)) {
+    if (!entry.is_regular_file()) continue;
+    const fs::path copy = paths.incoming / "store" / entry.path().lexically_relative(backup);
+    replica::MakeDirectory(copy.parent_path());
+    fs::copy_file(entry.path(), copy);
+    fs::permissions(copy, fs::perms::owner_read | fs::perms::owner_write);
+    log::Disk::Real().Open(copy)->Sync();
+    log::Disk::Real().SyncDirectory(copy.parent_path());
+  }
+  replica::MoveDurably(paths.incoming, paths.install);
+  // Until this stamp, a member refuses the directory, so half a restore is never served.
+  claim.Stamp("", "");
+}
+
+}  // namespace underway::member

@@ -1,0 +1,38 @@
+// The store, as the replicated log sees it.
+#pragma once
+
+#include <functional>
+#include <vector>
+
+#include "apply/applier.h"
+#include "replica/state_machine.h"
+
+namespace underway::member {
+
+class StoreMachine final : public replica::StateMachine {
+ public:
+  // `around_install` calls its argument while no job runs.
+  using Around = std::function<void(const std::function<void()>&)>;
+  StoreMachine(store::Store& store, apply::Applier& applier, Around around_install)
+      : store_(store), applier_(applier), around_install_(std::move(around_install)) {}
+
+  Position AppliedPosition() override { return store_.Current()->position(); }
+  Position DurablePosition() override { return store_.DurablePosition(); }
+  void Sync() override { store_.Barrier(); }
+  void Apply(std::span<const replica::Committed> entries) override;
+  Position Checkpoint(const std::filesystem::path& directory) override {
+    return store_.Checkpoint(directory);
+  }
+  void Install(const std::filesystem::path& directory) override {
+    around_install_([&] { store_.Install(directory); });
+  }
+  bool Complete() override;
+
+ private:
+  store::Store& store_;
+  apply::Applier& applier_;
+  const Around around_install_;
+  std::vector<apply::Committed> batch_;
+};
+
+}  // namespace underway::member
