@@ -112,7 +112,9 @@ struct Member::Parts {
         pool("write", options.threads > 0 ? options.threads : AvailableCores()),
         writer(*store, replica, pool),
         jobs(*store, applier, replica, writer,
-             {.memory_bytes = options.job_memory_bytes, .threads = options.threads}) {}
+             {.memory_bytes = options.job_memory_bytes,
+              .threads = options.threads,
+              .progress_file = options.directory / "job-progress"}) {}
 
   void WithoutJobs(const std::function<void()>& action) {
     const std::lock_guard lock(jobs_mutex);
