@@ -56,6 +56,8 @@ struct ReadResult {
 struct SnapshotNeed {
   Position at_least = 0;
   std::vector<MemberId> donors;  // Best first: current followers, then the leader.
+  // Refuse a copy that ends in an earlier term: its donor has lost its log since it was chosen.
+  Term least_term = 0;
 };
 
 struct ReceivedNote {

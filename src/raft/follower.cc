@@ -56,7 +56,7 @@ void Follower::On(SnapshotOrder& order) {
                      : context_.commit < order.base.position && !context_.index().Has(order.base);
   if (!needed || context_.installing) return;
   context_.installing = true;
-  context_.out.snapshot = {order.base.position, std::move(order.donors)};
+  context_.out.snapshot = {order.base.position, std::move(order.donors), order.base.term};
 }
 
 void Follower::LearnCommit(Position position) {
