@@ -6,9 +6,8 @@
 #include <cstdint>
 #include <memory>
 #include <optional>
-#include <string>
+#include <span>
 #include <string_view>
-#include <vector>
 
 #include "bson/value.h"
 
@@ -22,9 +21,8 @@ class Variables {
   // Evaluates a command's `let`, which may be empty, and fixes $$NOW.
   static Variables FromLet(bson::View let);
 
-  // These variables, shadowed by the fields of `values`, with $$NOW fixed. A name in `missing`
-  // is defined but has no value.
-  Variables With(bson::View values, const std::vector<std::string>& missing = {}) const;
+  // These variables, shadowed by `values`, with $$NOW fixed. A value may be missing.
+  Variables With(std::span<const bson::Element> values) const;
 
   // The value lives as long as this object.
   std::optional<bson::Value> Find(std::string_view name) const;

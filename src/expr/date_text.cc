@@ -1,0 +1,238 @@
+#include "expr/date_text.h"
+
+#include <fmt/format.h>
+#include <strings.h>
+
+#include <array>
+
+#include "base/error.h"
+
+namespace underway::expr {
+namespace {
+
+constexpr std::array<std::string_view, 12> kMonths = {
+    "January", "February", "March",     "April",   "May",      "June",
+    "July",    "August",   "September", "October", "November", "December"};
+
+// Each is tried alone, and followed by a time of day.
+constexpr std::string_view kDayFormats[] = {"%Y-%m-%d",  "%Y/%m/%d", "%m/%d/%Y", "%Y%m%d",
+                                            "%B %d, %Y", "%B %d %Y", "%d %B %Y", "%Y-%m"};
+
+void CheckFormat(std::string_view format, std::string_view specifiers) {
+  for (size_t i = 0; i < format.size(); ++i) {
+    if (format[i] != '%') continue;
+    if (++i == format.size()) Fail(Code{18535}, "a date format may not end with '%'");
+    if (specifiers.find(format[i]) == specifiers.npos) {
+      Fail(Code{18536}, "the date format '{}' has an unknown specifier", format);
+    }
+  }
+}
+
+std::string FormatYear(int64_t year) {
+  if (year < 0 || year > 9999) Fail(Code{18537}, "the year {} is outside 0 to 9999", year);
+  return fmt::format("{:04}", year);
+}
+
+std::string FormatPart(char specifier, const LocalTime& time) {
+  const auto two_digits = [](int number) { return fmt::format("{:02}", number); };
+  const int offset_minutes = std::abs(time.offset_seconds) / 60;
+  // clang-format off
+  switch (specifier) {
+    case 'Y': return FormatYear(time.civil.year());
+    case 'G': return FormatYear(time.IsoWeekYear());
+    case 'm': return two_digits(time.civil.month());
+    case 'd': return two_digits(time.civil.day());
+    case 'H': return two_digits(time.civil.hour());
+    case 'M': return two_digits(time.civil.minute());
+    case 'S': return two_digits(time.civil.second());
+    case 'U': return two_digits(time.Week());
+    case 'V': return two_digits(time.IsoWeek());
+    case 'L': return fmt::format("{:03}", time.millisecond);
+    case 'j': return fmt::format("{:03}", time.DayOfYear());
+    case 'w': return std::to_string(time.DayOfWeek());
+    case 'u': return std::to_string(time.IsoDayOfWeek());
+    case 'B': return std::string(kMonths[time.civil.month() - 1]);
+    case 'b': return std::string(kMonths[time.civil.month() - 1].substr(0, 3));
+    case 'Z': return std::to_string(time.offset_seconds / 60);
+    case 'z': return (time.offset_seconds < 0 ? "-" : "+") + two_digits(offset_minutes / 60) +
+                     two_digits(offset_minutes % 60);
+    default: return "%";
+  }
+  // clang-format on
+}
+
+// Reads text from left to right into the parts of a date. Each step returns whether it could.
+class DateReader {
+ public:
+  explicit DateReader(std::string_view text) : rest_(text) {}
+
+  bool Read(std::string_view format) {
+    for (size_t i = 0; i < format.size(); ++i) {
+      if (!(format[i] == '%' ? ReadPart(format[++i]) : Skip(format[i]))) return false;
+    }
+    return true;
+  }
+
+  // What may follow a day: "T10:30", " 10:30:15.250 +01:00".
+  bool ReadTimeOfDay() {
+    if (!Skip('T') && !Skip(' ')) return true;
+    if (!Read("%H:%M") || (Skip(':') && !Read("%S")) || (Skip('.') && !Read("%L"))) return false;
+    while (!rest_.empty() && IsDigit(rest_[0])) rest_.remove_prefix(1);
+    Skip(' ');
+    return rest_.empty() || ReadZone();
+  }
+
+  std::optional<int64_t> Finish(const std::optional<Zone>& zone) const {
+    const std::optional<absl::CivilDay> day = Day();
+    if (!rest_.empty() || !day || (zone && zone_ && !zone->IsUtc())) return std::nullopt;
+    const absl::CivilSecond time =
+        absl::CivilSecond(*day) + (hour_ * 3600 + (minute_ - offset_minutes_) * 60 + second_);
+    return (zone_ ? *zone_ : zone.value_or(Zone())).ToDate(time, millisecond_);
+  }
+
+ private:
+  static bool IsDigit(char c) { return c >= '0' && c <= '9'; }
+
+  bool Skip(char c) {
+    if (!rest_.starts_with(c)) return false;
+    rest_.remove_prefix(1);
+    return true;
+  }
+
+  bool ReadNumber(int& number, size_t least_digits, size_t most_digits, int greatest) {
+    size_t digits = 0;
+    for (number = 0; digits < std::min(most_digits, rest_.size()) && IsDigit(rest_[digits]);) {
+      number = number * 10 + (rest_[digits++] - '0');
+    }
+    rest_.remove_prefix(digits);
+    return digits >= least_digits && number <= greatest;
+  }
+
+  bool ReadPart(char specifier) {
+    // clang-format off
+    switch (specifier) {
+      case 'Y': return ReadNumber(year_, 4, 4, 9999);
+      case 'G': return ReadNumber(iso_year_, 4, 4, 9999);
+      case 'm': return ReadNumber(month_, 1, 2, 12);
+      case 'd': return ReadNumber(day_, 1, 2, 31);
+      case 'H': return ReadNumber(hour_, 1, 2, 23);
+      case 'M': return ReadNumber(minute_, 2, 2, 59);
+      case 'S': return ReadNumber(second_, 2, 2, 59);
+      case 'V': return ReadNumber(iso_week_, 1, 2, 53) && iso_week_ > 0;
+      case 'u': return ReadNumber(iso_day_, 1, 1, 7) && iso_day_ > 0;
+      case 'j': return ReadNumber(day_of_year_, 1, 3, 365);
+      case 'L': return ReadFraction();
+      case 'b': case 'B': return ReadMonthName();
+      case 'z': return ReadZone();
+      case 'Z': return ReadOffsetMinutes();
+      default: return Skip('%');
+    }
+    // clang-format on
+  }
+
+  bool ReadFraction() {
+    const size_t before = rest_.size();
+    if (!ReadNumber(millisecond_, 1, 3, 999)) return false;
+    for (size_t digits = before - rest_.size(); digits < 3; ++digits) millisecond_ *= 10;
+    return true;
+  }
+
+  bool ReadMonthName() {
+    for (size_t i = 0; i < kMonths.size(); ++i) {
+      for (const size_t size : {kMonths[i].size(), size_t{3}}) {
+        if (rest_.size() < size || strncasecmp(rest_.data(), kMonths[i].data(), size) != 0)
+          continue;
+        rest_.remove_prefix(size);
+        month_ = static_cast<int>(i) + 1;
+        return true;
+      }
+    }
+    return false;
+  }
+
+  bool ReadZone() {
+    const std::string_view name = rest_.substr(0, rest_.find(' '));
+    rest_.remove_prefix(name.size());
+    zone_ = Zone::Find(name);
+    return zone_.has_value();
+  }
+
+  bool ReadOffsetMinutes() {
+    const bool negative = Skip('-');
+    if ((!negative && !Skip('+')) || !ReadNumber(offset_minutes_, 1, 4, 9999)) return false;
+    if (negative) offset_minutes_ = -offset_minutes_;
+    zone_ = Zone();
+    return true;
+  }
+
+  std::optional<absl::CivilDay> Day() const {
+    if (iso_year_ >= 0) {
+      if (year_ >= 0) return std::nullopt;
+      return IsoYearStart(iso_year_) + ((iso_week_ - 1) * 7 + iso_day_ - 1);
+    }
+    if (year_ < 0) return std::nullopt;
+    const absl::CivilDay day(year_, month_, day_);
+    if (day.month() != month_ || day.day() != day_) return std::nullopt;
+    return day + day_of_year_;
+  }
+
+  std::string_view rest_;
+  int year_ = -1;
+  int month_ = 1;
+  int day_ = 1;
+  int day_of_year_ = 0;  // from 0, as MongoDB reads it
+  int iso_year_ = -1;
+  int iso_week_ = 1;
+  int iso_day_ = 1;
+  int hour_ = 0;
+  int minute_ = 0;
+  int second_ = 0;
+  int millisecond_ = 0;
+  int offset_minutes_ = 0;
+  std::optional<Zone> zone_;
+};
+
+}  // namespace
+
+std::optional<int64_t> DateOf(bson::Value value) {
+  switch (value.type()) {
+    case bson::Type::kDate:
+      return value.AsDate();
+    case bson::Type::kTimestamp:
+      return static_cast<int64_t>(value.AsTimestamp() >> 32) * 1000;
+    case bson::Type::kObjectId:
+      return int64_t{LoadBigEndian32(value.bytes().data())} * 1000;
+    default:
+      return std::nullopt;
+  }
+}
+
+std::string FormatDate(int64_t date, std::string_view format, const Zone& zone) {
+  CheckFormat(format, "YGmdHMSUVLjwuBbZz%");
+  const LocalTime time = zone.ToLocal(date);
+  std::string text;
+  for (size_t i = 0; i < format.size(); ++i) {
+    if (format[i] == '%') {
+      text += FormatPart(format[++i], time);
+    } else {
+      text += format[i];
+    }
+  }
+  return text;
+}
+
+std::optional<int64_t> ParseDate(std::string_view text, std::optional<std::string_view> format,
+                                 const std::optional<Zone>& zone) {
+  if (format) {
+    CheckFormat(*format, "YGmdHMSVLjuBbZz%");
+    DateReader reader(text);
+    return reader.Read(*format) ? reader.Finish(zone) : std::nullopt;
+  }
+  for (const std::string_view day_format : kDayFormats) {
+    DateReader reader(text);
+    if (reader.Read(day_format) && reader.ReadTimeOfDay()) return reader.Finish(zone);
+  }
+  return std::nullopt;
+}
+
+}  // namespace underway::expr

@@ -1,0 +1,273 @@
+// Turns BSON into a tree of nodes: resolves variables, checks operands and folds constants.
+#include <absl/container/flat_hash_map.h>
+
+#include <algorithm>
+#include <ranges>
+
+#include "expr/function.h"
+#include "expr/node.h"
+#include "expr/path.h"
+
+namespace underway::expr {
+namespace {
+
+using bson::Type;
+using bson::Value;
+using bson::View;
+
+// Folding is done without a deadline and its results are kept, so only small values take part.
+constexpr size_t kMaxFoldedBytes = 4096;
+
+Value MakeArray(const Call& call) {
+  Writer array(call.arena());
+  for (size_t i = 0; i < call.size(); ++i) array.Push(call[i]);
+  return array.FinishArray();
+}
+
+// The operands are a name, its value, the next name, and so on.
+Value MakeDocument(const Call& call) {
+  Writer document(call.arena());
+  for (size_t i = 0; i < call.size(); i += 2) document.Add(call[i].AsString(), call[i + 1]);
+  return document.FinishDocument();
+}
+
+constexpr Function kArrayLiteral{"an array", MakeArray};
+constexpr Function kDocumentLiteral{"a document", MakeDocument};
+
+const Function& FindFunction(std::string_view name) {
+  static const auto kByName = [] {
+    absl::flat_hash_map<std::string, const Function*> by_name;
+    for (const auto family : {ArithmeticFunctions(), ArrayFunctions(), ConversionFunctions(),
+                              DateFunctions(), LogicFunctions(), ObjectFunctions(),
+                              RegexFunctions(), SetFunctions(), StringFunctions()}) {
+      for (const Function& function : family) by_name.emplace(function.name, &function);
+    }
+    return by_name;
+  }();
+  const auto found = kByName.find(std::string(name));
+  if (found == kByName.end()) {
+    Fail(Code::kInvalidPipelineOperator, "the expression '{}' is unknown or not supported", name);
+  }
+  return *found->second;
+}
+
+// The arguments in the order of `names`, missing where not given.
+std::vector<Value> NamedArguments(std::string_view owner, Value spec, std::string_view names,
+                                  size_t required) {
+  if (!spec.is(Type::kDocument)) Fail(Code::kFailedToParse, "{} takes a document", owner);
+  std::vector<std::string_view> known;
+  for (const auto name : std::views::split(names, ' '))
+    known.emplace_back(name.begin(), name.end());
+  std::vector<Value> arguments(known.size());
+  for (const auto& [name, value] : spec.AsView()) {
+    const auto found = std::ranges::find(known, name);
+    if (found == known.end()) {
+      Fail(Code::kFailedToParse, "the argument '{}' of {} is unknown or not supported", name,
+           owner);
+    }
+    arguments[found - known.begin()] = value;
+  }
+  for (size_t i = 0; i < required; ++i) {
+    if (arguments[i].missing()) Fail(Code::kFailedToParse, "{} needs '{}'", owner, known[i]);
+  }
+  return arguments;
+}
+
+std::vector<Value> Arguments(const Function& function, Value spec) {
+  if (function.syntax == Syntax::kNamed ||
+      (function.syntax == Syntax::kEither && spec.is(Type::kDocument) &&
+       !spec.AsView().front().name.starts_with('$'))) {
+    return NamedArguments(function.name, spec, function.names, function.required);
+  }
+  std::vector<Value> arguments =
+      spec.is(Type::kArray) ? ElementsOf(spec.AsView()) : std::vector{spec};
+  if (arguments.size() < function.required || arguments.size() > function.most) {
+    Fail(Code{function.required == function.most ? 16020 : 28667}, "{} cannot take {} arguments",
+         function.name, arguments.size());
+  }
+  return arguments;
+}
+
+NodePtr Fold(std::unique_ptr<CallNode> call) {
+  if (call->function.name == "$range" || call->function.name == "$rand") return call;
+  size_t bytes = 0;
+  for (const NodePtr& operand : call->operands) {
+    if (!operand) continue;
+    if (!operand->constant()) return call;
+    bytes += operand->constant()->bytes().size();
+  }
+  if (bytes > kMaxFoldedBytes || call->first_slot != 0) return call;
+  Arena arena;
+  Context context{arena, {}};
+  const Value value = call->Evaluate(context);
+  if (value.bytes().size() > kMaxFoldedBytes) return call;
+  return std::make_unique<ConstantNode>(value);
+}
+
+class Parser {
+ public:
+  explicit Parser(const Variables& variables) : variables_(variables) {}
+
+  NodePtr Parse(Value spec) {
+    if (spec.is(Type::kString) && spec.AsString().starts_with('$')) {
+      return ParseReference(spec.AsString());
+    }
+    if (spec.is(Type::kArray)) return ParseCall(kArrayLiteral, ElementsOf(spec.AsView()));
+    if (!spec.is(Type::kDocument)) return std::make_unique<ConstantNode>(spec);
+    const auto [name, argument] = spec.AsView().front();
+    if (!name.starts_with('$')) return ParseDocument(spec.AsView());
+    if (spec.AsView().Count() != 1) {
+      Fail(Code{15983}, "the expression {} must be the only field of its document", name);
+    }
+    return ParseOperator(name, argument);
+  }
+
+  size_t slots() const { return slots_; }
+
+ private:
+  struct Binding {
+    std::string_view name;
+    size_t slot;
+  };
+
+  NodePtr ParseReference(std::string_view text) {
+    if (text == "$") Fail(Code{16872}, "'$' by itself is not a field path");
+    if (!text.starts_with("$$")) return Resolve("CURRENT", ParseFieldPath(text.substr(1)));
+    const size_t dot = text.find('.');
+    if (dot == text.npos) return Resolve(text.substr(2), {});
+    return Resolve(text.substr(2, dot - 2), ParseFieldPath(text.substr(dot + 1)));
+  }
+
+  NodePtr Resolve(std::string_view name, const Path& path) {
+    for (const Binding& binding : std::views::reverse(scope_)) {
+      if (binding.name == name) return std::make_unique<PathNode>(nullptr, binding.slot, path);
+    }
+    if (name == "CURRENT" || name == "ROOT") return std::make_unique<PathNode>(nullptr, 0, path);
+    NodePtr value = ResolveConstant(name);
+    if (path.empty()) return value;
+    return std::make_unique<PathNode>(std::move(value), 0, path);
+  }
+
+  NodePtr ResolveConstant(std::string_view name) {
+    if (name == "REMOVE") return std::make_unique<ConstantNode>(Value());
+    if (name == "NOW") {
+      if (!now_) now_ = variables_.NowMillis();
+      return std::make_unique<ConstantNode>(bson::OwnedValue::Date(*now_));
+    }
+    const std::optional<Value> value = variables_.Find(name);
+    if (!value) Fail(Code{17276}, "the variable '{}' is undefined or not supported", name);
+    return std::make_unique<ConstantNode>(*value, variables_);
+  }
+
+  NodePtr ParseDocument(View spec) {
+    auto call = std::make_unique<CallNode>(kDocumentLiteral);
+    std::set<std::string_view> names;
+    for (const auto& [name, value] : spec) {
+      CheckFieldName(name);
+      if (!names.insert(name).second) Fail(Code{16406}, "the field '{}' is given twice", name);
+      call->operands.push_back(std::make_unique<ConstantNode>(bson::OwnedValue::String(name)));
+      call->operands.push_back(Parse(value));
+    }
+    return Fold(std::move(call));
+  }
+
+  NodePtr ParseOperator(std::string_view name, Value spec) {
+    if (name == "$literal" || name == "$const") return std::make_unique<ConstantNode>(spec);
+    const Function& function = FindFunction(name);
+    if (name == "$rand" && spec.is(Type::kDocument) && spec.AsView().empty()) {
+      return ParseCall(function, {});
+    }
+    if (name == "$getField") return ParseGetField(function, spec);
+    const std::vector<Value> arguments = Arguments(function, spec);
+    if (name == "$switch") return ParseSwitch(function, arguments);
+    if (name == "$let") return ParseLet(function, arguments);
+    if (name == "$reduce") {
+      return ParseBinder(function, {arguments[0], arguments[1]}, {"this", "value"}, arguments[2]);
+    }
+    if (name == "$map" || name == "$filter") return ParseLoop(function, arguments);
+    return ParseCall(function, arguments);
+  }
+
+  std::unique_ptr<CallNode> ParseOperands(const Function& function,
+                                          const std::vector<Value>& arguments) {
+    auto call = std::make_unique<CallNode>(function);
+    for (const Value argument : arguments) {
+      call->operands.push_back(argument.missing() ? nullptr : Parse(argument));
+    }
+    return call;
+  }
+
+  NodePtr ParseCall(const Function& function, const std::vector<Value>& arguments) {
+    return Fold(ParseOperands(function, arguments));
+  }
+
+  // The last operand is `body`, which alone sees the new variables.
+  NodePtr ParseBinder(const Function& function, const std::vector<Value>& arguments,
+                      const std::vector<std::string_view>& names, Value body) {
+    auto call = ParseOperands(function, arguments);
+    call->first_slot = slots_;
+    for (const std::string_view name : names) {
+      if (name != "CURRENT") CheckVariableName(name);
+      scope_.push_back({name, slots_++});
+    }
+    call->operands.push_back(Parse(body));
+    scope_.resize(scope_.size() - names.size());
+    return call;
+  }
+
+  // From (input, body, as, limit?) to (input, limit?, body).
+  NodePtr ParseLoop(const Function& function, std::vector<Value> arguments) {
+    const Value body = arguments[1];
+    const Value as = arguments[2];
+    if (!as.missing() && !as.is(Type::kString)) {
+      Fail(Code::kFailedToParse, "'as' of {} must be a string", function.name);
+    }
+    arguments.erase(arguments.begin() + 1, arguments.begin() + 3);
+    return ParseBinder(function, arguments, {as.missing() ? "this" : as.AsString()}, body);
+  }
+
+  NodePtr ParseLet(const Function& function, const std::vector<Value>& arguments) {
+    if (!arguments[0].is(Type::kDocument)) Fail(Code{10065}, "'vars' of $let must be a document");
+    std::vector<std::string_view> names;
+    for (const auto& variable : arguments[0].AsView()) names.push_back(variable.name);
+    return ParseBinder(function, ElementsOf(arguments[0].AsView()), names, arguments[1]);
+  }
+
+  // To (case, then, case, then, ..., default).
+  NodePtr ParseSwitch(const Function& function, const std::vector<Value>& arguments) {
+    if (!arguments[0].is(Type::kArray)) Fail(Code{40061}, "'branches' of $switch must be an array");
+    std::vector<Value> flat;
+    for (const auto& branch : arguments[0].AsView()) {
+      std::ranges::copy(NamedArguments("a branch of $switch", branch.value, "case then", 2),
+                        std::back_inserter(flat));
+    }
+    if (flat.empty()) Fail(Code{40068}, "$switch needs at least one branch");
+    flat.push_back(arguments[1]);
+    return ParseCall(function, flat);
+  }
+
+  // {$getField: name} reads the current document.
+  NodePtr ParseGetField(const Function& function, Value spec) {
+    if (spec.is(Type::kDocument) && !spec.AsView().front().name.starts_with('$')) {
+      return ParseCall(function, Arguments(function, spec));
+    }
+    auto call = ParseOperands(function, {spec});
+    call->operands.push_back(Resolve("CURRENT", {}));
+    return call;
+  }
+
+  const Variables& variables_;
+  std::vector<Binding> scope_;
+  size_t slots_ = 1;
+  std::optional<int64_t> now_;
+};
+
+}  // namespace
+
+std::pair<NodePtr, size_t> ParseNode(Value spec, const Variables& variables) {
+  Parser parser(variables);
+  NodePtr root = parser.Parse(spec);
+  return {std::move(root), parser.slots()};
+}
+
+}  // namespace underway::expr
