@@ -96,7 +96,7 @@ NodePtr Fold(std::unique_ptr<CallNode> call) {
     if (!operand->constant()) return call;
     bytes += operand->constant()->bytes().size();
   }
-  if (bytes > kMaxFoldedBytes || call->first_slot != 0) return call;
+  if (bytes > kMaxFoldedBytes) return call;
   Arena arena;
   Context context{arena, {}};
   const Value value = call->Evaluate(context);

@@ -8,7 +8,7 @@
 #include <memory>
 #include <optional>
 
-#include "bson/builder.h"
+#include "base/operation.h"
 #include "bson/value.h"
 #include "expr/field_set.h"
 #include "expr/variables.h"
@@ -32,7 +32,8 @@ class Projection {
   static std::optional<Projection> ForStage(std::string_view name, bson::Value spec,
                                             const expr::Variables& variables = {});
 
-  bson::Document Apply(bson::View document) const;
+  // The result may be larger than a stored document. Long expressions obey `op`, if given.
+  bson::Document Apply(bson::View document, Operation* op = nullptr) const;
 
   // Adds the fields that Apply reads, and returns whether other fields pass through it.
   bool AddFields(expr::FieldSet& fields) const;

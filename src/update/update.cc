@@ -1,0 +1,216 @@
+#include "update/update.h"
+
+#include <algorithm>
+#include <variant>
+#include <vector>
+
+#include "base/error.h"
+#include "base/types.h"
+#include "bson/builder.h"
+#include "bson/compare.h"
+#include "filter/filter.h"
+#include "project/projection.h"
+#include "update/edit_tree.h"
+
+namespace underway::update {
+
+using bson::Document;
+using bson::Type;
+using bson::Value;
+using bson::View;
+using Stages = std::vector<project::Projection>;
+
+class Program {
+ public:
+  ArrayFilters array_filters;
+  std::variant<EditTree, View, Stages> form;  // operators, a replacement or a pipeline
+};
+
+namespace {
+
+bool IsIdentifier(std::string_view name) {
+  return !name.empty() && std::islower(static_cast<unsigned char>(name[0])) != 0 &&
+         std::ranges::all_of(name, [](unsigned char c) { return std::isalnum(c) != 0; });
+}
+
+void AddIdentifiers(const filter::Node& node, std::set<std::string_view>& names) {
+  if (node.op == filter::Op::kExpr) Fail(Code{224}, "an array filter cannot use $expr");
+  if (node.has_path()) {
+    names.insert(node.path.substr(0, node.path.find('.')));
+    return;
+  }
+  for (const filter::Node& child : node.children) AddIdentifiers(child, names);
+}
+
+ArrayFilters ParseArrayFilters(View specs, const expr::Variables& variables) {
+  ArrayFilters filters;
+  for (const auto& [index, spec] : specs) {
+    if (!spec.is(Type::kDocument)) Fail(Code::kTypeMismatch, "an array filter must be a document");
+    filter::Filter test = filter::Filter::Parse(spec.AsView(), variables);
+    std::set<std::string_view> names;
+    AddIdentifiers(test.root(), names);
+    if (names.size() != 1) Fail(Code::kFailedToParse, "an array filter must use one identifier");
+    const std::string_view name = *names.begin();
+    if (!IsIdentifier(name)) {
+      Fail(Code::kBadValue, "the identifier '{}' must be alphanumeric and start in lowercase",
+           name);
+    }
+    if (!filters.emplace(name, std::move(test)).second) {
+      Fail(Code::kFailedToParse, "two array filters use the identifier '{}'", name);
+    }
+  }
+  return filters;
+}
+
+void ParseOperators(View spec, const ArrayFilters& filters, const expr::Variables& variables,
+                    EditTree& tree) {
+  for (const auto& [name, fields] : spec) {
+    const ModifierParser parse = FindModifier(name);
+    if (!fields.is(Type::kDocument)) Fail(Code::kFailedToParse, "{} takes a document", name);
+    for (const bson::Element& field : fields.AsView()) {
+      Modifier modifier = parse(field, variables);
+      if (name == "$rename") {
+        tree.Insert(field.value.AsString(), std::move(modifier));
+        modifier = RenameSource();
+      }
+      tree.Insert(field.name, std::move(modifier), filters);
+    }
+  }
+  for (const auto& [name, test] : filters) {
+    if (!tree.Uses(test)) Fail(Code::kFailedToParse, "the array filter '{}' is not used", name);
+  }
+}
+
+Stages ParseStages(View specs, const expr::Variables& variables) {
+  const expr::Variables same_now = variables.With({});
+  Stages stages;
+  for (const auto& [index, spec] : specs) {
+    if (!spec.is(Type::kDocument)) Fail(Code::kTypeMismatch, "a stage must be a document");
+    if (spec.AsView().Count() != 1) Fail(Code{40323}, "a stage must have exactly one field");
+    const auto [name, argument] = spec.AsView().front();
+    auto stage = project::Projection::ForStage(name, argument, same_now);
+    if (!stage) Fail(Code::kInvalidOptions, "an update cannot use the stage '{}'", name);
+    stages.push_back(std::move(*stage));
+  }
+  return stages;
+}
+
+Document Replace(View replacement) {
+  for (const auto& [name, value] : replacement) {
+    if (name.starts_with('$')) {
+      Fail(Code::kDollarPrefixedFieldName, "a replacement may not have the field '{}'", name);
+    }
+  }
+  return Document(replacement);
+}
+
+Document RunStages(const Stages& stages, View old) {
+  Document result(old);
+  for (const project::Projection& stage : stages) result = stage.Apply(result);
+  return result;
+}
+
+void CheckNewId(Value id) {
+  if (id.is(Type::kArray) || id.is(Type::kRegex) || id.is(Type::kUndefined)) {
+    Fail(Code::kInvalidIdField, "the type of _id cannot be {}", bson::TypeName(id.type()));
+  }
+  for (const auto& [name, value] : id.is(Type::kDocument) ? id.AsView() : View()) {
+    if (name.starts_with('$') && name != "$ref" && name != "$id" && name != "$db") {
+      Fail(Code::kDollarPrefixedFieldName, "_id may not have the field '{}'", name);
+    }
+  }
+}
+
+Document WithIdFirst(Document document, Value id) {
+  if (document.view().front().name == "_id") return document;
+  bson::Builder out;
+  out.Add("_id", id);
+  for (const bson::Element& field : document) {
+    if (field.name != "_id") out.Add(field);
+  }
+  return out.Finish();
+}
+
+void RefuseSecondId(View document) {
+  int ids = 0;
+  for (const bson::Element& field : document) ids += field.name == "_id" ? 1 : 0;
+  if (ids > 1) Fail(Code::kBadValue, "a document may have only one _id");
+}
+
+Document Run(const Program& program, View old, std::optional<size_t> position, bool inserting) {
+  Document result = std::visit(
+      Overloaded{[&](const EditTree& tree) { return tree.Apply(old, position, inserting); },
+                 [&](View replacement) { return Replace(replacement); },
+                 [&](const Stages& stages) { return RunStages(stages, old); }},
+      program.form);
+  const bool edited = std::holds_alternative<EditTree>(program.form);
+  if (!edited) RefuseSecondId(result);
+
+  const Value old_id = old["_id"];
+  Value id = result["_id"];
+  if (id.missing() && !edited) id = old_id;
+  if (!old_id.missing() && (id.missing() || bson::Compare(id, old_id) != 0)) {
+    Fail(Code::kImmutableField, "the update would change the immutable field '_id'");
+  }
+  const bson::OwnedValue generated =
+      id.missing() ? bson::OwnedValue::NewObjectId() : bson::OwnedValue();
+  if (id.missing()) id = generated;
+  if (inserting) CheckNewId(id);
+
+  result = WithIdFirst(std::move(result), id);
+  expr::CheckSize(result.bytes().size(), bson::kMaxDocumentBytes);
+  expr::CheckDepth(result, bson::kMaxDocumentDepth);
+  return result;
+}
+
+// The fields that `filter` fixes by equality, or of those only `_id`.
+Document Seed(const filter::Filter& filter, bool only_id) {
+  EditTree tree;
+  for (const filter::Node& node : filter.root().conjuncts()) {
+    if (node.op != filter::Op::kEq) continue;
+    if (only_id && node.path.starts_with("_id.")) {
+      Fail(Code{111}, "an upserted replacement needs the whole _id, not '{}'", node.path);
+    }
+    if (only_id && node.path != "_id") continue;
+    tree.Insert(node.path, ParseSet({node.path, node.operand}, {}), {}, Code::kNotSingleValueField);
+  }
+  return tree.Apply({}, std::nullopt, true);
+}
+
+}  // namespace
+
+Update Update::Parse(Value spec, View array_filters, const expr::Variables& variables) {
+  auto program = std::make_shared<Program>();
+  if (!spec.is(Type::kDocument) && !spec.is(Type::kArray)) {
+    Fail(Code::kFailedToParse, "an update must be a document or an array of stages");
+  }
+  if (spec.is(Type::kDocument) && spec.AsView().front().name.starts_with('$')) {
+    program->array_filters = ParseArrayFilters(array_filters, variables);
+    ParseOperators(spec.AsView(), program->array_filters, variables,
+                   std::get<EditTree>(program->form));
+  } else if (!array_filters.empty()) {
+    Fail(Code::kFailedToParse, "arrayFilters need an update that is made of operators");
+  } else if (spec.is(Type::kArray)) {
+    program->form = ParseStages(spec.AsView(), variables);
+  } else {
+    program->form = spec.AsView();
+  }
+  return Update(std::move(program));
+}
+
+bool Update::IsReplacement() const { return std::holds_alternative<View>(program_->form); }
+
+bool Update::NeedsMatchDetails() const {
+  const auto* tree = std::get_if<EditTree>(&program_->form);
+  return tree != nullptr && tree->has_positional();
+}
+
+Document Update::Apply(View old, const filter::MatchDetails& details) const {
+  return Run(*program_, old, details.array_position, false);
+}
+
+Document Update::Upsert(const filter::Filter& filter) const {
+  return Run(*program_, Seed(filter, IsReplacement()), std::nullopt, true);
+}
+
+}  // namespace underway::update
