@@ -106,7 +106,7 @@ std::optional<Zone> Zone::Find(std::string_view name) {
   thread_local std::string last_name;
   thread_local Zone last_zone;
   if (name == last_name) return last_zone;
-  if (!IsZoneFile(name) || !absl::LoadTimeZone(name, &zone.zone_)) return std::nullopt;
+  if (!IsZoneFile(name) || !absl::LoadTimeZone(std::string(name), &zone.zone_)) return std::nullopt;
   last_name = name;
   last_zone = zone;
   return zone;

@@ -99,9 +99,13 @@ NodePtr Fold(std::unique_ptr<CallNode> call) {
   if (bytes > kMaxFoldedBytes) return call;
   Arena arena;
   Context context{arena, {}};
-  const Value value = call->Evaluate(context);
-  if (value.bytes().size() > kMaxFoldedBytes) return call;
-  return std::make_unique<ConstantNode>(value);
+  try {
+    const Value value = call->Evaluate(context);
+    if (value.bytes().size() > kMaxFoldedBytes) return call;
+    return std::make_unique<ConstantNode>(value);
+  } catch (const Error&) {
+    return call;  // It may lie in a branch that is never taken.
+  }
 }
 
 class Parser {

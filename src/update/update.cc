@@ -6,11 +6,10 @@
 
 #include "base/error.h"
 #include "base/types.h"
-#include "bson/builder.h"
-#include "bson/compare.h"
 #include "filter/filter.h"
 #include "project/projection.h"
 #include "update/edit_tree.h"
+#include "update/stored.h"
 
 namespace underway::update {
 
@@ -110,57 +109,16 @@ Document RunStages(const Stages& stages, View old) {
   return result;
 }
 
-void CheckNewId(Value id) {
-  if (id.is(Type::kArray) || id.is(Type::kRegex) || id.is(Type::kUndefined)) {
-    Fail(Code::kInvalidIdField, "the type of _id cannot be {}", bson::TypeName(id.type()));
-  }
-  for (const auto& [name, value] : id.is(Type::kDocument) ? id.AsView() : View()) {
-    if (name.starts_with('$') && name != "$ref" && name != "$id" && name != "$db") {
-      Fail(Code::kDollarPrefixedFieldName, "_id may not have the field '{}'", name);
-    }
-  }
-}
-
-Document WithIdFirst(Document document, Value id) {
-  if (document.view().front().name == "_id") return document;
-  bson::Builder out;
-  out.Add("_id", id);
-  for (const bson::Element& field : document) {
-    if (field.name != "_id") out.Add(field);
-  }
-  return out.Finish();
-}
-
-void RefuseSecondId(View document) {
-  int ids = 0;
-  for (const bson::Element& field : document) ids += field.name == "_id" ? 1 : 0;
-  if (ids > 1) Fail(Code::kBadValue, "a document may have only one _id");
-}
-
 Document Run(const Program& program, View old, std::optional<size_t> position, bool inserting) {
   Document result = std::visit(
       Overloaded{[&](const EditTree& tree) { return tree.Apply(old, position, inserting); },
                  [&](View replacement) { return Replace(replacement); },
                  [&](const Stages& stages) { return RunStages(stages, old); }},
       program.form);
-  const bool edited = std::holds_alternative<EditTree>(program.form);
-  if (!edited) RefuseSecondId(result);
-
   const Value old_id = old["_id"];
-  Value id = result["_id"];
-  if (id.missing() && !edited) id = old_id;
-  if (!old_id.missing() && (id.missing() || bson::Compare(id, old_id) != 0)) {
-    Fail(Code::kImmutableField, "the update would change the immutable field '_id'");
-  }
-  const bson::OwnedValue generated =
-      id.missing() ? bson::OwnedValue::NewObjectId() : bson::OwnedValue();
-  if (id.missing()) id = generated;
-  if (inserting) CheckNewId(id);
-
-  result = WithIdFirst(std::move(result), id);
-  expr::CheckSize(result.bytes().size(), bson::kMaxDocumentBytes);
-  expr::CheckDepth(result, bson::kMaxDocumentDepth);
-  return result;
+  if (old_id.missing()) return result;
+  return std::holds_alternative<EditTree>(program.form) ? ForEdit(std::move(result), old_id)
+                                                        : ForReplacement(std::move(result), old_id);
 }
 
 // The fields that `filter` fixes by equality, or of those only `_id`.
@@ -210,7 +168,7 @@ Document Update::Apply(View old, const filter::MatchDetails& details) const {
 }
 
 Document Update::Upsert(const filter::Filter& filter) const {
-  return Run(*program_, Seed(filter, IsReplacement()), std::nullopt, true);
+  return ForInsert(Run(*program_, Seed(filter, IsReplacement()), std::nullopt, true));
 }
 
 }  // namespace underway::update

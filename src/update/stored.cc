@@ -1,0 +1,84 @@
+#include "update/stored.h"
+
+#include "base/error.h"
+#include "bson/builder.h"
+#include "bson/compare.h"
+#include "expr/arena.h"
+
+namespace underway::update {
+namespace {
+
+using bson::Document;
+using bson::Type;
+using bson::Value;
+using bson::View;
+
+Value OnlyId(View document) {
+  Value id;
+  for (const auto& [name, value] : document) {
+    if (name != "_id") continue;
+    if (!id.missing()) Fail(Code::kBadValue, "a document may have only one _id");
+    id = value;
+  }
+  return id;
+}
+
+void CheckNewId(Value id) {
+  if (id.is(Type::kArray) || id.is(Type::kRegex) || id.is(Type::kUndefined)) {
+    Fail(Code::kInvalidIdField, "the type of _id cannot be {}", bson::TypeName(id.type()));
+  }
+  if (id.bytes().size() > kMaxIdBytes) {
+    Fail(Code::kInvalidIdField, "_id may take at most {} bytes", kMaxIdBytes);
+  }
+  for (const auto& [name, value] : id.is(Type::kDocument) ? id.AsView() : View()) {
+    if (name.starts_with('$') && name != "$ref" && name != "$id" && name != "$db") {
+      Fail(Code::kDollarPrefixedFieldName, "_id may not have the field '{}'", name);
+    }
+  }
+}
+
+void CheckSameId(Value id, Value old_id) {
+  if (!id.Identical(old_id) && (id.missing() || bson::Compare(id, old_id) != 0)) {
+    Fail(Code::kImmutableField, "the update would change the immutable field '_id'");
+  }
+}
+
+bool StartsWithId(View document) { return document.front().name == "_id"; }
+
+Document WithIdFirst(View document, Value id) {
+  bson::Builder out;
+  out.Reserve(document.bytes().size() + id.bytes().size() + 5);
+  out.Add("_id", id);
+  for (const bson::Element& field : document) {
+    if (field.name != "_id") out.Add(field);
+  }
+  return out.Finish();
+}
+
+Document WithinLimits(Document document) {
+  expr::CheckSize(document.bytes().size(), bson::kMaxDocumentBytes);
+  expr::CheckDepth(document, bson::kMaxDocumentDepth);
+  return document;
+}
+
+}  // namespace
+
+Document ForInsert(View document) {
+  const Value id = OnlyId(document);
+  if (id.missing()) return WithinLimits(WithIdFirst(document, bson::OwnedValue::NewObjectId()));
+  CheckNewId(id);
+  return WithinLimits(StartsWithId(document) ? Document(document) : WithIdFirst(document, id));
+}
+
+Document ForReplacement(Document document, Value old_id) {
+  if (OnlyId(document).missing()) document = WithIdFirst(document, old_id);
+  return ForEdit(std::move(document), old_id);
+}
+
+Document ForEdit(Document document, Value old_id) {
+  const Value id = document["_id"];
+  CheckSameId(id, old_id);
+  return WithinLimits(StartsWithId(document) ? std::move(document) : WithIdFirst(document, id));
+}
+
+}  // namespace underway::update
