@@ -32,12 +32,15 @@ enum class Crash {
 class DiskImage {
  public:
   void WriteTo(const std::filesystem::path& directory) const;
+  bool operator==(const DiskImage&) const = default;
 
  private:
   friend class FaultyFileSystem;
   struct File {
     std::shared_ptr<const std::string> bytes;  // Null for a directory.
     size_t size = 0;
+
+    bool operator==(const File&) const = default;
   };
 
   std::map<std::filesystem::path, File> files_;

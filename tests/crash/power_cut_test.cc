@@ -1,0 +1,172 @@
+// Power cuts and crashes at every point of a job where the disk's state changes, under writes.
+#include <gmock/gmock.h>
+
+#include <set>
+
+#include "rig.h"
+
+namespace underway::crash {
+namespace {
+
+using test::Crash;
+using test::DiskOp;
+
+struct Cut {
+  Crash crash;
+  test::DiskImage image;
+  std::string where;
+  // What the member had claimed by then.
+  Position durable;
+  int votes;
+  // Found on recovery.
+  Position position = 0;
+  Stage stage;
+};
+
+class PowerCutTest : public testing::TestWithParam<Scenario> {
+ protected:
+  // Runs the scenario once, imaging the disk before each sync and each change of a name.
+  void RecordCuts() {
+    Node node(log_, LoadedDisk(log_));
+    Traffic traffic;
+    std::atomic<Position> durable = log_.loaded();
+    std::atomic<int> votes = 0;
+    std::map<Crash, test::DiskImage> last;
+    const auto cut = [&](Crash crash, const std::string& where) {
+      Cut taken{.crash = crash, .where = where, .durable = durable, .votes = votes};
+      taken.image = node.disk().Image(crash);
+      const bool same = std::exchange(last[crash], taken.image) == taken.image;
+      if (!same || taken.votes != cuts_.back().votes) cuts_.push_back(std::move(taken));
+    };
+    node.disk().SetHook([&, count = 0](DiskOp op, const std::string& path) mutable {
+      traffic.OnDiskOp(op);
+      if (op == DiskOp::kAppend) return false;
+      cut(Crash::kSyncedOnly, path);
+      if (op != DiskOp::kCreate && (op != DiskOp::kSync || !path.ends_with(".sst"))) {
+        cut(++count % 2 == 0 ? Crash::kNamesAhead : Crash::kProcess, path);
+      }
+      return false;
+    });
+
+    node.Open();
+    node.StartJobs();
+    traffic.Run(log_, node, [&] {
+      durable = node.store().DurablePosition();
+      votes = std::max(votes.load(), node.Votes());
+      return node.Finished();
+    });
+    node.FinishAndCheck(log_.last());
+    node.Close();
+    cut(Crash::kSyncedOnly, "the end");
+    log_.Extend(kEntriesAfterRecovery);
+  }
+
+  void Recover(Cut& cut) {
+    SCOPED_TRACE(fmt::format("crash of kind {} at {}", static_cast<int>(cut.crash), cut.where));
+    Node node(log_, cut.image);
+    node.Open();
+    cut.position = node.store().Current()->position();
+    cut.stage = node.stage();
+    EXPECT_GE(cut.position, cut.durable);
+    EXPECT_GE(cut.stage.jobs_done, cut.votes);
+    node.CheckContents();
+    node.CheckRuns();
+    node.StartJobs();
+    node.FinishAndCheck(cut.position + kEntriesAfterRecovery);
+  }
+
+  static constexpr size_t kEntriesAfterRecovery = 100;
+
+  Log log_{GetParam()};
+  std::vector<Cut> cuts_;
+};
+
+INSTANTIATE_TEST_SUITE_P(Jobs, PowerCutTest, testing::ValuesIn(Scenarios()),
+                         testing::PrintToStringParamName());
+
+TEST_P(PowerCutTest, EveryCutRecoversExactlyAndLosesNoProgress) {
+  RecordCuts();
+  InParallel(cuts_.size(), [&](size_t i) { Recover(cuts_[i]); });
+  ASSERT_FALSE(HasFailure());
+
+  const Cut* floor = &cuts_.front();
+  std::map<std::pair<int, job::Phase>, int> hits;
+  for (const Cut& cut : cuts_) {
+    EXPECT_GE(cut.position, floor->position) << cut.where;
+    EXPECT_GE(cut.stage, floor->stage) << cut.where;
+    if (cut.crash == Crash::kSyncedOnly) floor = &cut;
+    ++hits[{cut.stage.jobs_done, cut.stage.phase}];
+  }
+  for (int job = 0; job < std::ssize(log_.jobs()); ++job) {
+    const int scan = hits[{job, job::Phase::kScan}];
+    const int merge = hits[{job, job::Phase::kMerge}];
+    const int drain = hits[{job, job::Phase::kDrain}];
+    fmt::print("{} cuts; in job {}: scan {}, merge {}, drain {}\n", cuts_.size(), job, scan, merge,
+               drain);
+    EXPECT_GT(std::min({scan, merge, drain}), 0);
+  }
+}
+
+// Each life ends as soon as it has made a new checkpoint durable, with the next one under way.
+TEST_P(PowerCutTest, ProgressNeverFallsHoweverOftenPowerIsCut) {
+  test::DiskImage image = LoadedDisk(log_);
+  Stage reached;
+  int lives = 0;
+  for (; reached.jobs_done < std::ssize(log_.jobs()); ++lives) {
+    ASSERT_LT(lives, 500) << "progress is lost";
+    Node node(log_, image);
+    node.Open();
+    const Stage found = node.stage();
+    ASSERT_GE(found, reached);
+    node.CheckRuns();
+    reached = found;
+
+    Traffic traffic;
+    std::atomic<int> manifest_syncs = 0;
+    std::atomic<bool> cut = false;
+    node.disk().SetHook([&](DiskOp op, const std::string& path) {
+      traffic.OnDiskOp(op);
+      if (manifest_syncs == 1 + lives % 2 && !cut) {
+        image = node.disk().Image(Crash::kSyncedOnly);
+        cut = true;
+      }
+      manifest_syncs += op == DiskOp::kSync && path.find("MANIFEST") != std::string::npos;
+      return false;
+    });
+    node.StartJobs();
+    traffic.Run(log_, node, [&] { return cut || node.Finished(); });
+    node.Close();
+    if (!cut) image = node.disk().Image(Crash::kSyncedOnly);
+  }
+  EXPECT_GE(lives, 10);
+
+  Node node(log_, image);
+  node.Open();
+  node.StartJobs();
+  node.FinishAndCheck(log_.last());
+}
+
+TEST(FirstStartTest, ACutAtAnyPointLeavesAStoreThatOpens) {
+  const Log log(Scenarios().front());
+  Node first(log);
+  std::vector<test::DiskImage> images;
+  first.disk().SetHook([&](DiskOp op, const std::string& /*path*/) {
+    if (op == DiskOp::kAppend) return false;
+    for (const Crash crash : {Crash::kSyncedOnly, Crash::kNamesAhead}) {
+      const test::DiskImage image = first.disk().Image(crash);
+      if (std::ranges::count(images, image) == 0) images.push_back(image);
+    }
+    return false;
+  });
+  first.Open();
+  first.Close();
+  InParallel(images.size(), [&](size_t i) {
+    Node node(log, images[i]);
+    node.Open();
+    node.ApplyThrough(20);
+    node.CheckContents();
+  });
+}
+
+}  // namespace
+}  // namespace underway::crash

@@ -1,0 +1,218 @@
+#include "rig.h"
+
+#include <gmock/gmock.h>
+
+#include <thread>
+
+#include "apply/crew.h"
+#include "bson/key.h"
+
+namespace underway::crash {
+namespace {
+
+using testing::IsEmpty;
+
+constexpr int kIds = 1500;
+constexpr uint32_t kPrefixesChecked = 64;
+
+}  // namespace
+
+const std::vector<Scenario>& Scenarios() {
+  static const catalog::Format kOne;
+  static const catalog::Format kTwo{2, "firm"};
+  static const std::vector<Scenario> scenarios = {
+      {"Build", kOne, kOne, true},
+      {"BuildInFormat2", kTwo, kTwo, true},
+      {"MigrateBack", kTwo, kOne, false},
+      {"MigrateThenBuild", kOne, kTwo, true},
+  };
+  return scenarios;
+}
+
+void PrintTo(const Scenario& scenario, std::ostream* out) { *out << scenario.name; }
+
+void PrintTo(const Stage& stage, std::ostream* out) {
+  *out << fmt::format("{} jobs done, phase {}, {} items", stage.jobs_done,
+                      static_cast<int>(stage.phase), stage.items);
+}
+
+Log::Log(Scenario scenario) : scenario_(std::move(scenario)) {
+  Change(catalog::CreateCollection{kNs, scenario_.from});
+  Change(catalog::CommitJob{
+      Change(catalog::StartBuild{kNs, {test::Spec("status", R"({"status": 1})")}}).back()});
+  writes_.emplace(1, collection(), kIds);
+  Extend(kIds);
+  loaded_ = last();
+
+  if (scenario_.from != scenario_.to) {
+    jobs_.push_back(Change(catalog::StartMigration{kNs, scenario_.to}).back());
+  }
+  if (scenario_.build) {
+    const std::vector specs = {test::Spec("firm", R"({"firm": 1, "status": -1})"),
+                               test::Spec("tags", R"({"tags": 1})")};
+    jobs_.push_back(Change(catalog::StartBuild{kNs, specs}).back());
+    // As if a majority had been quicker, so the indexes are ready the moment they are complete.
+    Change(catalog::CommitJob{jobs_.back()});
+  }
+}
+
+std::vector<catalog::JobId> Log::Change(const catalog::Change& change) {
+  payloads_.push_back(effect::Encode({.body = change}));
+  return catalog::Apply(catalog_, change, 0).jobs;
+}
+
+void Log::Extend(size_t entries) {
+  std::ranges::move(writes_->Next(entries), std::back_inserter(payloads_));
+}
+
+Node::Node(const Log& log, const test::DiskImage& image) : log_(log) {
+  image.WriteTo(dir_.path());
+  disk_.emplace(dir_.path());
+}
+
+void Node::Open() {
+  db_.emplace(dir_.path() / "store", disk_->env());
+  runner_.emplace(store(), job::Options{.memory_bytes = 32 << 20,
+                                        .threads = 2,
+                                        .checkpoint_interval = {},
+                                        .reserve_disk_bytes = 0,
+                                        .max_fan_in = 4});
+  db_->applier().OnCatalogChange([this](const auto&) { runner_->Wake(); });
+}
+
+void Node::Close() {
+  runner_.reset();
+  db_.reset();
+}
+
+void Node::StartJobs() { runner_->Start(); }
+
+void Node::ApplyThrough(Position last) {
+  const auto missing = log_.Through(last).subspan(db_->Current()->position());
+  db_->Apply({missing.begin(), missing.end()});
+}
+
+std::optional<job::Checkpoint> Node::checkpoint(const store::Snapshot& snapshot) const {
+  return job::DecodeCheckpoint(
+      snapshot.JobRecord(job::RecordKey(job::RecordKind::kBuild, log_.collection())));
+}
+
+Stage Node::stage() const {
+  const auto snapshot = db_->Current();
+  const store::CollectionView& collection = *snapshot->Find(kNs);
+  const Scenario& scenario = log_.scenario();
+  Stage stage;
+  stage.jobs_done += scenario.from != scenario.to && collection.format() == scenario.to;
+  stage.jobs_done += collection.ReadyIndexes().size() == 3;
+  if (const std::optional<job::Checkpoint> saved = checkpoint(*snapshot)) {
+    stage.phase = saved->phase;
+    stage.items = saved->tally.scanned + saved->tally.merged + saved->tally.drained;
+  }
+  return stage;
+}
+
+int Node::Votes() const {
+  int votes = stage().jobs_done;
+  while (votes > 0 && runner_->State(log_.jobs()[votes - 1]).unsettled) --votes;
+  return votes;
+}
+
+bool Node::Finished() const { return Votes() == std::ssize(log_.jobs()) && runner_->Idle(); }
+
+void Node::CheckContents() const {
+  const auto snapshot = db_->Current();
+  const test::Model model(log_.Through(snapshot->position()));
+  EXPECT_TRUE(db_->Documents(kNs) == model.documents);
+  EXPECT_EQ(db_->Sessions(), model.sessions);
+  EXPECT_THAT(db_->Errors(kNs), IsEmpty());
+
+  store::Record record;
+  for (const std::string& document : model.documents) {
+    ASSERT_TRUE(snapshot->Find(kNs)->FindById(bson::Key(bson::View(document)["_id"]), record));
+    ASSERT_EQ(record.bytes(), document);
+  }
+}
+
+void Node::CheckRuns() {
+  const std::optional<job::Checkpoint> saved = checkpoint(*db_->Current());
+  if (!saved) return;
+  std::vector<job::Run> runs = saved->runs.runs;
+  if (const auto& consolidation = saved->runs.consolidation) {
+    runs.insert(runs.end(), consolidation->inputs.begin(), consolidation->inputs.end());
+    runs.push_back(consolidation->output);
+  }
+  const job::SegmentFiles files{store().files(),
+                                Hex(job::RecordKey(job::RecordKind::kBuild, log_.collection()))};
+  for (const job::Run& run : runs) {
+    for (const job::Segment& segment : run.segments) {
+      // The index comes last in its file.
+      EXPECT_NO_THROW(job::SegmentReader(files, segment).ReadIndex());
+    }
+  }
+}
+
+void Node::FinishAndCheck(Position last) {
+  ApplyThrough(last);
+  WaitUntil([&] { return Finished(); });
+  CheckContents();
+  CheckNothingIsLeft();
+}
+
+void Node::CheckNothingIsLeft() {
+  WaitUntil([&] { return store().FreeGarbage(); });
+  EXPECT_THAT(store().files().List(), IsEmpty());
+  const auto snapshot = db_->Current();
+  EXPECT_FALSE(snapshot->ScanJobRecords().Valid());
+  const store::Layout& layout = snapshot->Find(kNs)->layout();
+  EXPECT_FALSE(layout.next);
+  for (int family = static_cast<int>(store::Family::kDocuments); family < store::kFamilyCount;
+       ++family) {
+    for (uint32_t id = 1; id < kPrefixesChecked; ++id) {
+      const store::Prefix prefix{static_cast<store::Family>(family), id};
+      EXPECT_TRUE(layout.Find(prefix) || !snapshot->Scan(prefix).Valid())
+          << "prefix " << id << " was not freed";
+    }
+  }
+}
+
+test::DiskImage LoadedDisk(const Log& log) {
+  Node node(log);
+  node.Open();
+  node.ApplyThrough(log.loaded());
+  node.Close();
+  return node.disk().Image(test::Crash::kSyncedOnly);
+}
+
+void Traffic::OnDiskOp(test::DiskOp op) {
+  if (op != test::DiskOp::kSync) return;
+  ++syncs_;
+  std::this_thread::sleep_for(std::chrono::milliseconds(1));
+}
+
+void Traffic::Run(Log& log, Node& node, const std::function<bool()>& done) {
+  int batches = 0;
+  node.ApplyThrough(log.last());
+  WaitUntil([&] {
+    if (syncs_.exchange(0) > 0) {
+      log.Extend(++batches % 4 == 0 ? 80 : 5);
+      node.ApplyThrough(log.last());
+    }
+    return done();
+  });
+}
+
+void WaitUntil(const std::function<bool()>& condition) {
+  const Deadline deadline = Clock::now() + std::chrono::minutes(5);
+  while (!condition()) {
+    if (Clock::now() > deadline) throw std::runtime_error("waited in vain");
+    std::this_thread::sleep_for(std::chrono::microseconds(300));
+  }
+}
+
+void InParallel(size_t count, const std::function<void(size_t)>& work) {
+  apply::Crew(std::min(AvailableCores(), 8)).Run(count, [&](size_t i) {
+    if (!testing::Test::HasFailure()) work(i);
+  });
+}
+
+}  // namespace underway::crash

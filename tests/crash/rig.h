@@ -1,0 +1,129 @@
+// The shipped store, apply and job engine on a disk that fails and loses power, fed by a log that
+// stands in for the replica set.
+#pragma once
+
+#include <gtest/gtest.h>
+
+#include <functional>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "job/checkpoint.h"
+#include "job/runner.h"
+#include "support/applied_store.h"
+#include "support/faulty_disk.h"
+#include "support/random_log.h"
+#include "support/temp_dir.h"
+
+namespace underway::crash {
+
+inline const std::string kNs = "db.invoices";
+
+struct Scenario {
+  std::string name;
+  catalog::Format from;
+  catalog::Format to;  // A migration, if it differs.
+  bool build = false;  // Of two indexes, after any migration.
+};
+
+const std::vector<Scenario>& Scenarios();
+void PrintTo(const Scenario& scenario, std::ostream* out);
+
+// The committed log: a collection with one index and some documents, the scenario's markers, and
+// then as many writes as are asked for.
+class Log {
+ public:
+  explicit Log(Scenario scenario);
+
+  void Extend(size_t entries);
+
+  const Scenario& scenario() const { return scenario_; }
+  Position last() const { return payloads_.size(); }
+  // The last position before the markers.
+  Position loaded() const { return loaded_; }
+  std::span<const std::string> Through(Position last) const { return {payloads_.data(), last}; }
+  catalog::CollectionId collection() const { return catalog_.Find(kNs)->id; }
+  const std::vector<catalog::JobId>& jobs() const { return jobs_; }
+
+ private:
+  std::vector<catalog::JobId> Change(const catalog::Change& change);
+
+  Scenario scenario_;
+  catalog::Catalog catalog_;
+  std::optional<test::RandomLog> writes_;
+  std::vector<std::string> payloads_;
+  Position loaded_ = 0;
+  std::vector<catalog::JobId> jobs_;
+};
+
+// How far the jobs have come, by what the store holds. It must never fall across a crash.
+struct Stage {
+  int jobs_done = 0;
+  job::Phase phase = job::Phase::kQueued;  // Of the next job.
+  uint64_t items = 0;                      // Scanned, merged and drained.
+
+  auto operator<=>(const Stage&) const = default;
+};
+void PrintTo(const Stage& stage, std::ostream* out);
+
+class Node {
+ public:
+  // On a disk that holds `image`.
+  explicit Node(const Log& log, const test::DiskImage& image = {});
+
+  // Separate from the constructor, so that a hook can see it.
+  void Open();
+  void Close();
+  void StartJobs();
+
+  test::FaultyDisk& disk() { return *disk_; }
+  store::Store& store() { return db_->store(); }
+  job::Runner& runner() { return *runner_; }
+  const std::filesystem::path& path() const { return dir_.path(); }
+
+  void ApplyThrough(Position last);
+  Stage stage() const;
+  // The number of jobs that this member could vote for, which must be durable.
+  int Votes() const;
+  bool Finished() const;
+
+  // Each uses EXPECT.
+  // Documents and session records equal the model's, and every ready index validates.
+  void CheckContents() const;
+  // Every run that the checkpoint names is whole.
+  void CheckRuns();
+  // Applies up to `last` and waits for the jobs. Then all is as the log says, and nothing is left.
+  void FinishAndCheck(Position last);
+
+ private:
+  std::optional<job::Checkpoint> checkpoint(const store::Snapshot& snapshot) const;
+  void CheckNothingIsLeft();
+
+  const Log& log_;
+  test::TempDir dir_;
+  std::optional<test::FaultyDisk> disk_;
+  std::optional<test::AppliedStore> db_;
+  std::optional<job::Runner> runner_;
+};
+
+// The disk of a member that has applied log.loaded().
+test::DiskImage LoadedDisk(const Log& log);
+
+// Applies new writes, in batches small and large, until `done`. Their number follows the job's disk
+// operations rather than the clock, so that a slow machine sees the same mix.
+class Traffic {
+ public:
+  // Call it from the disk's hook.
+  void OnDiskOp(test::DiskOp op);
+  void Run(Log& log, Node& node, const std::function<bool()>& done);
+
+ private:
+  std::atomic<int> syncs_ = 0;
+};
+
+// Fails the test after a generous time.
+void WaitUntil(const std::function<bool()>& condition);
+void InParallel(size_t count, const std::function<void(size_t)>& work);
+
+}  // namespace underway::crash
