@@ -117,7 +117,7 @@ void Cursor::Load() {
   const rocksdb::Iterator& iterator = *state_->iterator;
   valid_ = iterator.Valid();
   if (!valid_) {
-    Require(iterator.status(), "read the store");
+    state_->database->RequireRead(iterator.status(), state_->family);
     return;
   }
   key_ = iterator.key().ToStringView().substr(state_->base_size);

@@ -58,6 +58,7 @@ Database::Database(const Tuning& tuning, std::filesystem::path directory, bool c
     : env_(tuning.env),
       directory_(std::move(directory)),
       flush_bytes_(tuning.flush_bytes),
+      on_fault_(tuning.on_fault),
       filter_(std::make_unique<GarbageFilter>()) {
   rocksdb::DBOptions options = tuning.ForDatabase();
   options.create_if_missing = options.create_missing_column_families = create;
@@ -175,13 +176,26 @@ void Database::Free(Prefix prefix) {
   Require(db_->CompactRange(options, family, &begin, &end), "free dropped data");
 }
 
+void Database::RequireRead(const rocksdb::Status& status, Family family) const {
+  if (status.ok()) return;
+  const Error error = ToError(status, "read the store");
+  if (error.code() == Code::kDataCorruptionDetected && family != Family::kSide && !retired_) {
+    on_fault_(error);
+  }
+  throw Error(error);
+}
+
 void Database::Stop(const Error& error) {
-  const std::lock_guard lock(mutex_);
-  if (failure_) return;
-  if (!retired_) LogError("the store takes no more changes: {}", error.what());
-  failure_ = error;
-  stopped_ = true;
-  flushed_.notify_all();
+  {
+    const std::lock_guard lock(mutex_);
+    if (failure_) return;
+    failure_ = error;
+    stopped_ = true;
+    flushed_.notify_all();
+  }
+  if (retired_) return;
+  LogError("the store takes no more changes: {}", error.what());
+  on_fault_(error);
 }
 
 void Database::ThrowIfStopped() const {

@@ -59,6 +59,9 @@ class Database {
   // One call at a time.
   void Free(Prefix prefix);
 
+  // Throws for a read that failed, after reporting any damage.
+  void RequireRead(const rocksdb::Status& status, Family family) const;
+
   void Stop(const Error& error);
   void ThrowIfStopped() const;
   // Stops it, and has its directory removed when the last snapshot closes.
@@ -77,6 +80,7 @@ class Database {
   rocksdb::Env& env_;
   const std::filesystem::path directory_;
   const uint64_t flush_bytes_;
+  const std::function<void(const Error&)> on_fault_;
   std::unique_ptr<GarbageFilter> filter_;
   std::unique_ptr<rocksdb::DB> db_;
   std::vector<rocksdb::ColumnFamilyHandle*> handles_;

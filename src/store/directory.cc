@@ -2,6 +2,7 @@
 
 #include <rocksdb/env.h>
 
+#include <set>
 #include <sstream>
 
 #include "store/files.h"
@@ -43,6 +44,7 @@ std::optional<uint64_t> ReadMarker(rocksdb::Env& env, const fs::path& directory)
 
 void WriteMarker(rocksdb::Env& env, const fs::path& directory, uint64_t generation) {
   const Files files(env, directory);
+  SyncDirectory(env, directory);  // The generation's name goes first.
   FileWriter writer(files, kMarker);
   writer.Append(fmt::format("{} {}\ngeneration {}\n", kMagic, kVersion, generation));
   writer.Finish();
@@ -53,24 +55,24 @@ fs::path GenerationPath(const fs::path& directory, uint64_t generation) {
 }
 
 uint64_t PrepareDirectory(rocksdb::Env& env, const fs::path& directory) {
-  const std::optional<uint64_t> generation = ReadMarker(env, directory);
+  const std::optional<uint64_t> marked = ReadMarker(env, directory);
   MakeDirectory(env, directory);
+  std::set<uint64_t> present;
   for (const std::string& name : ListDirectory(env, directory)) {
     if (!name.starts_with(kGeneration)) continue;
-    if (!generation) {
-      Fail(Code::kDataCorruptionDetected, "{} holds data but no {} file", directory.string(),
-           kMarker);
-    }
-    if (*generation != 0 && env.FileExists(GenerationPath(directory, *generation)).IsNotFound()) {
-      Fail(Code::kDataCorruptionDetected, "{} is missing",
-           GenerationPath(directory, *generation).string());
-    }
-    if (directory / name != GenerationPath(directory, *generation)) {
-      RemoveTree(env, directory / name);
-    }
+    present.insert(std::strtoull(name.c_str() + kGeneration.size(), nullptr, 10));
   }
-  if (!generation) WriteMarker(env, directory, 0);
-  return generation.value_or(0);
+  const uint64_t newest = present.empty() ? 0 : *present.rbegin();
+  if (marked ? newest < *marked : newest != 0) {
+    Fail(Code::kDataCorruptionDetected, "{} is missing",
+         (marked ? GenerationPath(directory, *marked) : directory / kMarker).string());
+  }
+  const uint64_t generation = marked.value_or(0) == 0 ? 0 : newest;
+  if (marked != generation) WriteMarker(env, directory, generation);
+  for (const uint64_t other : present) {
+    if (other != generation) RemoveTree(env, GenerationPath(directory, other));
+  }
+  return generation;
 }
 
 std::vector<std::string> ListDirectory(rocksdb::Env& env, const fs::path& directory) {

@@ -1,8 +1,8 @@
 // Private to the store: its directory, and the marker that gives its version and names the
 // generation in use.
 //
-// Invariant: the marker is replaced atomically, and only once the generation that it names is
-// durable. Any other generation is litter.
+// Invariant: a generation after the first arrives whole, by one rename, so the newest is the one to
+// use and older ones are litter. The marker follows it, to tell a lost store from an empty one.
 #pragma once
 
 #include <cstdint>

@@ -173,7 +173,7 @@ bool Snapshot::Read(Family family, std::string_view base, std::string_view key, 
   const rocksdb::Status status = database_->db().Get(
       options, database_->handle(family), {full.data(), full.size()}, record.slice_.get());
   if (status.IsNotFound()) return false;
-  Require(status, "read the store");
+  database_->RequireRead(status, family);
   return true;
 }
 

@@ -194,22 +194,19 @@ void Store::Install(const fs::path& directory) {
   if (!ReadMarker(env, directory)) {
     Fail(Code::kDataCorruptionDetected, "{} is not a whole checkpoint", directory.string());
   }
+  LoadSnapshot(std::make_shared<Database>(s.tuning, directory, /*create=*/false));
+
   const std::lock_guard gate(s.gate);
   const std::shared_ptr<Database> replaced = database();
   const fs::path path = GenerationPath(s.directory, ++s.generation);
   Require(env.RenameFile(directory, path), "move " + directory.string());
-  SyncDirectory(env, s.directory);
   std::shared_ptr<const Snapshot> installed;
   try {
-    installed = LoadSnapshot(std::make_shared<Database>(s.tuning, path, /*create=*/false));
-  } catch (const Error&) {
-    RemoveTree(env, path);
-    throw;
-  }
-  try {
     WriteMarker(env, s.directory, s.generation);
+    SyncDirectory(env, fs::absolute(directory).parent_path());
+    installed = LoadSnapshot(std::make_shared<Database>(s.tuning, path, /*create=*/false));
   } catch (const Error& error) {
-    replaced->Stop(error);  // The next start may find either.
+    replaced->Stop(error);  // The next start takes the new one.
     throw;
   }
   s.prefixes_ticket = 0;

@@ -14,6 +14,7 @@
 #include <memory>
 #include <span>
 
+#include "base/error.h"
 #include "base/types.h"
 #include "store/files.h"
 #include "store/snapshot.h"
@@ -27,6 +28,9 @@ struct Options {
   uint64_t cache_bytes = 0;         // 0: a share of the machine's memory. Memtables follow it.
   int threads = 0;                  // For flushes and compactions. 0: by the number of cores.
   rocksdb::Env* env = nullptr;      // Tests put their faults here.
+  // Called, on any thread and perhaps often, when the store stops or a read meets a damaged table.
+  // It must not call the store. A damaged side buffer is left to its job.
+  std::function<void(const Error&)> on_fault = [](const Error&) {};
 };
 
 struct Statistics {
@@ -72,8 +76,9 @@ class Store {
   // Creates `directory`, on the same file system: hard links to the state after a barrier, and to
   // files(). It has one subdirectory, and no file in it changes. Returns its position.
   Position Checkpoint(const std::filesystem::path& directory);
-  // Atomically and durably becomes the checkpoint in `directory`, which it consumes. Its files
-  // must be synced. Older snapshots stay readable. Jobs must be stopped.
+  // Durably becomes the checkpoint in `directory`, whose files must be synced. One rename consumes
+  // it: after a crash, it is either still there or installed. A damaged one is refused before that.
+  // Older snapshots stay readable. Jobs must be stopped.
   void Install(const std::filesystem::path& directory);
 
   // Frees the garbage that no open snapshot can see, and returns whether none is left. A thread of

@@ -78,6 +78,7 @@ const char* FamilyName(Family family) { return kFamilies[static_cast<size_t>(fam
 
 Tuning::Tuning(const Options& options)
     : env(options.env != nullptr ? *options.env : *rocksdb::Env::Default()),
+      on_fault(options.on_fault),
       threads(options.threads != 0 ? options.threads : std::clamp(AvailableCores() / 2, 2, 8)),
       cache(rocksdb::NewLRUCache(CacheBytes(options))),
       flush_bytes(std::clamp(CacheBytes(options) / 4, 4 * kMiB, 256 * kMiB)) {}

@@ -5,8 +5,10 @@
 #include <rocksdb/options.h>
 
 #include <cstdint>
+#include <functional>
 #include <memory>
 
+#include "base/error.h"
 #include "store/layout.h"
 
 namespace underway::store {
@@ -21,6 +23,7 @@ struct Tuning {
   rocksdb::ColumnFamilyOptions ForFamily(Family family) const;
 
   rocksdb::Env& env;
+  std::function<void(const Error&)> on_fault;
   int threads;
   std::shared_ptr<rocksdb::Cache> cache;
   uint64_t flush_bytes;  // Written to all memtables together before they are flushed.

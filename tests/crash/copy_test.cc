@@ -127,6 +127,7 @@ TEST(InstallTest, APowerCutLeavesTheOldStoreOrTheNew) {
     restarted.Open();
     restarted.CheckContents();
     positions[i] = restarted.store().Current()->position();
+    EXPECT_TRUE(positions[i] == log.loaded() || fs::exists(restarted.path() / "incoming"));
     EXPECT_EQ(std::distance(fs::directory_iterator(restarted.path() / "store"), {}), 2);
   });
   EXPECT_THAT(std::set(positions.begin(), positions.end()), testing::ElementsAre(20, log.loaded()));
