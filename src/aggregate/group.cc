@@ -1,0 +1,214 @@
+// $group, in bounded memory.
+//
+// Groups live in a hash table until it takes half of the memory limit. The inputs of any further
+// group go to a sorter, which spills to disk and hands them back one group at a time. Either way an
+// accumulator sees its inputs in the order in which they came.
+#include <absl/container/flat_hash_map.h>
+#include <absl/container/inlined_vector.h>
+
+#include <set>
+#include <string>
+#include <vector>
+
+#include "aggregate/accumulator.h"
+#include "aggregate/stage.h"
+#include "base/error.h"
+#include "bson/builder.h"
+#include "bson/compare.h"
+#include "bson/key.h"
+#include "expr/expression.h"
+#include "query/sort.h"
+
+namespace underway::aggregate {
+namespace {
+
+using bson::Type;
+using bson::Value;
+using bson::View;
+
+struct Output {
+  std::string_view name;
+  AccumulatorFactory make;
+  expr::Expression input;
+};
+
+struct Group {
+  bson::OwnedValue id;
+  absl::InlinedVector<std::unique_ptr<Accumulator>, 2> accumulators;
+};
+
+Output ParseOutput(const bson::Element& field, const expr::Variables& variables) {
+  const auto& [name, spec] = field;
+  if (!spec.is(Type::kDocument) || !spec.AsView().front().name.starts_with('$')) {
+    Fail(Code{40234}, "the field '{}' of $group must be an accumulator", name);
+  }
+  if (name.find('.') != name.npos || name.starts_with('$')) {
+    Fail(Code{name.starts_with('$') ? 40236 : 40235}, "$group cannot name a field '{}'", name);
+  }
+  if (spec.AsView().Count() != 1) Fail(Code{40238}, "the field '{}' must be one accumulator", name);
+  const auto [accumulator, argument] = spec.AsView().front();
+  const AccumulatorFactory make = FindAccumulator(accumulator);
+  if (argument.is(Type::kArray)) Fail(Code{40237}, "{} of $group takes one argument", accumulator);
+  if (accumulator != "$count") return {name, make, expr::Expression::Parse(argument, variables)};
+  if (!argument.Identical(View().AsDocument())) Fail(Code::kTypeMismatch, "$count takes {{}}");
+  return {name, make, expr::Expression::Parse(expr::Number(1).value())};
+}
+
+// MongoDB groups {a: missing} with {a: null} when `a` is the only field of the _id.
+std::optional<bson::Element> OnlyField(Value id) {
+  if (!id.is(Type::kDocument) || id.AsView().Count() != 1) return std::nullopt;
+  const bson::Element field = id.AsView().front();
+  return field.name.starts_with('$') ? std::nullopt : std::optional(field);
+}
+
+expr::Expression ParseId(Value id, const expr::Variables& variables) {
+  if (id.missing()) Fail(Code{15955}, "$group needs an _id");
+  if (id.is(Type::kDocument) && !id.AsView().front().name.starts_with('$')) {
+    for (const auto& [name, value] : id.AsView()) {
+      if (value.IsNumber() || value.is(Type::kBool)) {
+        Fail(Code{17390}, "the _id of $group cannot include '{}' as a projection would", name);
+      }
+    }
+  }
+  const std::optional<bson::Element> field = OnlyField(id);
+  if (!field) return expr::Expression::Parse(id, variables);
+  bson::Builder spec;
+  spec.Open(field->name)
+      .OpenArray("$ifNull")
+      .Push(field->value)
+      .Push(Value::Null())
+      .Close()
+      .Close();
+  return expr::Expression::Parse(spec.Finish().view().AsDocument(), variables);
+}
+
+class GroupStage : public Stage {
+ public:
+  GroupStage(View spec, const Environment& environment)
+      : id_(ParseId(spec["_id"], environment.variables)), options_(environment.sort_options) {
+    std::set<std::string_view> names;
+    for (const bson::Element& field : spec) {
+      if (!names.insert(field.name).second) Fail(Code{16406}, "$group repeats '{}'", field.name);
+      if (field.name != "_id") outputs_.push_back(ParseOutput(field, environment.variables));
+    }
+  }
+
+  std::optional<View> Next(Operation& op) override {
+    while (const std::optional<View> document = input().Next(op)) Add(*document, op);
+    op.Tick();
+    if (returned_ < groups_.size()) return Finish(std::move(groups_[returned_++]));
+    return overflow_ ? NextOverflowGroup(op) : std::nullopt;
+  }
+
+  bool AddFields(expr::FieldSet& fields) const override {
+    id_.AddFields(fields);
+    for (const Output& output : outputs_) output.input.AddFields(fields);
+    return false;
+  }
+
+  size_t MemoryBytes() const override { return bytes_; }
+
+ private:
+  void Add(View document, Operation& op) {
+    expr::Arena arena(&op);
+    const Value id = expr::OrNull(id_.Evaluate(document, arena));
+    if (Group* group = FindGroup(id)) {
+      for (size_t i = 0; i < outputs_.size(); ++i) {
+        Grow(group->accumulators[i]->Add(outputs_[i].input.Evaluate(document, arena)));
+      }
+      return;
+    }
+    expr::Writer inputs(arena);
+    inputs.Add("_id", id);
+    for (const Output& output : outputs_) {
+      inputs.Add(output.name, output.input.Evaluate(document, arena));
+    }
+    overflow_->Add(key_, inputs.FinishDocument().AsView());
+  }
+
+  // Null if the group belongs to the overflow, in which case key_ is its key.
+  Group* FindGroup(Value id) {
+    if (!groups_.empty() && id.Identical(groups_[latest_].id)) return &groups_[latest_];
+    key_.clear();
+    bson::AppendKey(key_, id);
+    if (const auto found = places_.find(key_); found != places_.end()) {
+      return &groups_[latest_ = found->second];
+    }
+    if (!overflow_ && bytes_ > options_.memory_bytes / 2 && !options_.spill_directory.empty()) {
+      overflow_.emplace(0, query::SortOptions{options_.memory_bytes / 2, options_.spill_directory});
+    }
+    if (overflow_) return nullptr;
+    places_.emplace(key_, latest_ = groups_.size());
+    return &groups_.emplace_back(NewGroup(id));
+  }
+
+  Group NewGroup(Value id) {
+    Grow(2 * (sizeof(Group) + id.bytes().size()) + outputs_.size() * kAccumulatorBytes);
+    Group group{bson::OwnedValue(id), {}};
+    for (const Output& output : outputs_) group.accumulators.push_back(output.make());
+    return group;
+  }
+
+  void Grow(ptrdiff_t bytes) {
+    if ((bytes_ += bytes) <= options_.memory_bytes) return;
+    Fail(options_.spill_directory.empty() ? Code::kQueryExceededMemoryLimitNoDiskUseAllowed
+                                          : Code::kExceededMemoryLimit,
+         "$group needs more than its {} bytes of memory", options_.memory_bytes);
+  }
+
+  std::optional<View> NextOverflowGroup(Operation& op) {
+    if (!groups_.empty()) {
+      groups_ = std::vector<Group>();
+      places_ = {};
+    }
+    bytes_ = 0;
+    std::optional<View> inputs = held_.empty() ? overflow_->Next(op) : held_.view();
+    if (!inputs) return std::nullopt;
+    Group group = NewGroup(inputs->front().value);
+    for (; inputs && bson::Compare(inputs->front().value, group.id) == 0;
+         inputs = overflow_->Next(op)) {
+      for (size_t i = 0; i < outputs_.size(); ++i) {
+        Grow(group.accumulators[i]->Add((*inputs)[outputs_[i].name]));
+      }
+    }
+    held_ = bson::Document(inputs.value_or(View()));
+    return Finish(std::move(group));
+  }
+
+  View Finish(Group group) {
+    expr::Arena arena;
+    bson::Builder result;
+    result.Add("_id", group.id.value());
+    for (size_t i = 0; i < outputs_.size(); ++i) {
+      result.Add(outputs_[i].name, group.accumulators[i]->Finish(arena));
+    }
+    result_ = result.Finish();
+    expr::CheckSize(result_.bytes().size(), expr::kMaxValueBytes);
+    expr::CheckDepth(result_, bson::kMaxDocumentDepth);
+    return result_;
+  }
+
+  expr::Expression id_;
+  std::vector<Output> outputs_;
+  query::SortOptions options_;
+
+  std::vector<Group> groups_;
+  absl::flat_hash_map<std::string, size_t> places_;  // by key, in groups_
+  size_t latest_ = 0;
+  std::string key_;
+  size_t bytes_ = 0;
+  std::optional<query::Sorter> overflow_;
+
+  size_t returned_ = 0;
+  bson::Document held_;  // the first inputs of the overflow's next group
+  bson::Document result_;
+};
+
+}  // namespace
+
+StagePtr MakeGroup(Value spec, const Environment& environment) {
+  if (!spec.is(Type::kDocument)) Fail(Code{15947}, "$group takes a document");
+  return std::make_unique<GroupStage>(spec.AsView(), environment);
+}
+
+}  // namespace underway::aggregate

@@ -1,0 +1,197 @@
+// $lookup. It plans one query for each distinct input, so it uses whatever indexes are ready.
+#include <absl/container/flat_hash_map.h>
+
+#include <algorithm>
+#include <string>
+#include <vector>
+
+#include "aggregate/stage.h"
+#include "base/error.h"
+#include "bson/builder.h"
+#include "expr/arena.h"
+#include "expr/expression.h"
+#include "expr/path.h"
+
+namespace underway::aggregate {
+namespace {
+
+using bson::Element;
+using bson::Type;
+using bson::Value;
+using bson::View;
+
+// Of remembered results. The cache starts afresh when it is full.
+constexpr size_t kCacheBytes = 16 << 20;
+
+// Looks into arrays on the way, and into one at the end. A number selects an element.
+void CollectValues(Value value, std::span<const std::string_view> path, std::vector<Value>& found) {
+  if (path.empty() && !value.is(Type::kArray)) {
+    if (!value.missing()) found.push_back(value);
+  } else if (value.is(Type::kDocument)) {
+    CollectValues(value.AsView()[path[0]], path.subspan(1), found);
+  } else if (value.is(Type::kArray)) {
+    if (const auto index = path.empty() ? std::nullopt : expr::ParseIndex(path[0])) {
+      return CollectValues(expr::ElementAt(value.AsView(), *index), path.subspan(1), found);
+    }
+    for (const Element& element : value.AsView()) {
+      if (path.empty()) {
+        found.push_back(element.value);
+      } else if (element.value.is(Type::kDocument)) {
+        CollectValues(element.value, path, found);
+      }
+    }
+  }
+}
+
+void AddEqualsAny(bson::Builder& filter, std::string_view path, const std::vector<Value>& values) {
+  // In $in, a regular expression would match strings.
+  if (std::ranges::count(values, Type::kRegex, &Value::type) != 0) {
+    filter.OpenArray("$or");
+    for (const Value value : values) filter.PushOpen().Open(path).Add("$eq", value).Close().Close();
+    filter.Close();
+  } else if (values.size() > 1) {
+    filter.Open(path).OpenArray("$in");
+    for (const Value value : values) filter.Push(value);
+    filter.Close().Close();
+  } else {
+    filter.Open(path).Add("$eq", values.empty() ? Value::Null() : values[0]).Close();
+  }
+}
+
+class Lookup : public Stage {
+ public:
+  Lookup(View spec, Environment environment) : environment_(std::move(environment)) {
+    for (const Element& option : spec) ParseOption(option);
+    if (from_.empty() || as_.empty()) Fail(Code::kFailedToParse, "$lookup needs 'from' and 'as'");
+    if (local_.empty() != foreign_.empty() || (local_.empty() && spec["pipeline"].missing())) {
+      Fail(Code::kFailedToParse, "$lookup needs 'pipeline', or 'localField' and 'foreignField'");
+    }
+    if (!spec["let"].missing() && spec["pipeline"].missing()) {
+      Fail(Code::kFailedToParse, "'let' of $lookup needs 'pipeline'");
+    }
+    repeatable_ = stages_.bytes().find("$rand") == std::string_view::npos;
+    OpenJoin(StagesFor({}));  // Checks the stages.
+  }
+
+  std::optional<View> Next(Operation& op) override {
+    const std::optional<View> document = input().Next(op);
+    if (!document) return std::nullopt;
+    expr::Arena arena(&op);
+    for (size_t i = 0; i < let_.size(); ++i) {
+      variables_[i].value = let_[i].Evaluate(*document, arena);
+    }
+    result_ = expr::WithNested(*document, as_, Joined(StagesFor(*document), op).AsArray());
+    expr::CheckSize(result_.bytes().size(), expr::kMaxValueBytes);
+    expr::CheckDepth(result_, bson::kMaxDocumentDepth);
+    return result_.view();
+  }
+
+  bool AddFields(expr::FieldSet& fields) const override {
+    if (!local_.empty()) fields.AddPath(local_[0]);
+    for (const expr::Expression& expression : let_) expression.AddFields(fields);
+    return true;
+  }
+
+  size_t MemoryBytes() const override { return cached_bytes_ + result_.bytes().size(); }
+
+ private:
+  void ParseOption(const Element& option) {
+    const auto& [name, value] = option;
+    const Type type = name == "pipeline" ? Type::kArray
+                      : name == "let"    ? Type::kDocument
+                                         : Type::kString;
+    if (!value.is(type)) {
+      Fail(Code::kFailedToParse, "the type of '{}' of $lookup must be {}", name,
+           bson::TypeName(type));
+    }
+    if (name == "from") {
+      from_ = value.AsString();
+    } else if (name == "as") {
+      as_ = expr::ParseFieldPath(value.AsString());
+    } else if (name == "localField") {
+      local_ = expr::ParseFieldPath(value.AsString());
+    } else if (name == "foreignField") {
+      foreign_ = value.AsString();
+      expr::ParseFieldPath(foreign_);
+    } else if (name == "pipeline") {
+      stages_ = value.AsView();
+    } else if (name == "let") {
+      for (const auto& [variable, spec] : value.AsView()) {
+        expr::CheckVariableName(variable);
+        variables_.push_back({variable, {}});
+        let_.push_back(expr::Expression::Parse(spec, environment_.variables));
+      }
+    } else {
+      Fail(Code::kFailedToParse, "$lookup has no option '{}'", name);
+    }
+  }
+
+  bson::Document StagesFor(View document) const {
+    bson::Builder stages;
+    if (!local_.empty()) {
+      std::vector<Value> values;
+      CollectValues(document.AsDocument(), local_, values);
+      AddEqualsAny(stages.PushOpen().Open("$match"), foreign_, values);
+      stages.Close().Close();
+    }
+    for (const Element& stage : stages_) stages.Push(stage.value);
+    return stages.Finish();
+  }
+
+  std::unique_ptr<Pipeline> OpenJoin(View stages) const {
+    Environment inner = environment_;
+    if (!variables_.empty()) inner.variables = inner.variables.With(variables_);
+    return OpenNested(from_, stages, inner);
+  }
+
+  // Valid until the next call.
+  View Joined(View stages, Operation& op) {
+    std::string key(stages.bytes());
+    for (const Element& variable : variables_) {
+      PutFixed(key, variable.value.type());
+      key += variable.value.bytes();
+    }
+    if (const auto found = cache_.find(key); found != cache_.end() && repeatable_) {
+      op.Tick(1 + static_cast<int64_t>(found->second.bytes().size() / 4096));
+      return found->second;
+    }
+    op.Tick();
+    bson::Builder joined;
+    const std::unique_ptr<Pipeline> join = OpenJoin(stages);
+    while (const std::optional<View> match = join->Next(op)) {
+      if (joined.Push(*match).size() > expr::kMaxValueBytes) {
+        Fail(Code{4568}, "$lookup found more than {} bytes for one document", expr::kMaxValueBytes);
+      }
+    }
+    constexpr size_t kEntryBytes = 128;
+    if (cached_bytes_ > kCacheBytes) {
+      cache_.clear();
+      cached_bytes_ = 0;
+    }
+    cached_bytes_ += kEntryBytes + key.size() + joined.size();
+    return cache_[std::move(key)] = joined.Finish();
+  }
+
+  Environment environment_;
+  std::string_view from_;
+  expr::Path as_;
+  expr::Path local_;
+  std::string_view foreign_;
+  View stages_;
+  std::vector<expr::Expression> let_;
+  std::vector<Element> variables_;  // the values of let_ for the current document
+  bool repeatable_ = true;
+
+  absl::flat_hash_map<std::string, bson::Document> cache_;
+  size_t cached_bytes_ = 0;
+  bson::Document result_;
+};
+
+}  // namespace
+
+StagePtr MakeLookup(Value spec, const Environment& environment) {
+  if (!spec.is(Type::kDocument)) Fail(Code::kFailedToParse, "$lookup takes a document");
+  return std::make_unique<Lookup>(spec.AsView(), environment);
+}
+
+}  // namespace underway::aggregate

@@ -1,0 +1,251 @@
+#include "aggregate/pipeline.h"
+
+#include <fmt/core.h>
+
+#include <span>
+#include <vector>
+
+#include "aggregate/stage.h"
+#include "base/error.h"
+#include "bson/builder.h"
+#include "expr/arena.h"
+#include "filter/filter.h"
+
+namespace underway::aggregate {
+namespace {
+
+using bson::Element;
+using bson::Type;
+using bson::Value;
+using bson::View;
+using Specs = std::span<const Element>;
+
+// Both bound the depth of the stack. Stages count together with those of enclosing pipelines.
+constexpr size_t kMaxStages = 1000;
+constexpr size_t kMaxNestedPipelines = 20;
+
+// A copy of `stages` with each shorthand spelled out.
+bson::Document Expand(View stages) {
+  bson::Builder out;
+  out.Reserve(stages.bytes().size());
+  for (const auto& [index, stage] : stages) {
+    if (!stage.is(Type::kDocument)) Fail(Code::kTypeMismatch, "a stage must be a document");
+    if (stage.AsView().Count() != 1) Fail(Code{40323}, "a stage must have exactly one field");
+    const auto [name, spec] = stage.AsView().front();
+    if (name != "$sortByCount") {
+      out.Add(name, spec);
+      continue;
+    }
+    if (!(spec.is(Type::kString) && spec.AsString().starts_with('$')) &&
+        !(spec.is(Type::kDocument) && spec.AsView().front().name.starts_with('$'))) {
+      Fail(Code{40149}, "$sortByCount takes a field path or an operator");
+    }
+    out.Open("$group").Add("_id", spec).Open("count").Add("$sum", 1).Close().Close();
+    out.Open("$sort").Add("count", -1).Close();
+  }
+  return out.Finish();
+}
+
+// Whether a stage gives one document for each that it takes, so that $skip and $limit commute.
+bool IsOneToOne(std::string_view name) {
+  return name == "$project" || name == "$addFields" || name == "$set" || name == "$unset" ||
+         name == "$replaceRoot" || name == "$replaceWith" || name == "$lookup";
+}
+
+// How many documents `following` can take at most, or 0 for any number.
+int64_t DocumentsNeeded(Specs following) {
+  int64_t needed = 0;
+  for (const auto& [name, spec] : following) {
+    if (IsOneToOne(name)) continue;
+    if (name != "$skip" && name != "$limit") break;
+    const int64_t more = name == "$skip" ? ParseSkip(spec) : ParseLimit(spec);
+    if (more > INT32_MAX - needed) break;
+    needed += more;
+    if (name == "$limit") return needed;
+  }
+  return 0;
+}
+
+// The equalities that $expr implies and that an ordinary condition, which indexes serve, can state.
+std::vector<expr::Expression::Equality> IndexableEqualities(const filter::Filter& filter) {
+  std::vector<expr::Expression::Equality> found;
+  for (const filter::Node& node : filter.root().conjuncts()) {
+    if (node.op != filter::Op::kExpr) continue;
+    for (auto& equality : node.compiled->expression->Equalities()) {
+      if (equality.value.IsNullish() || equality.value.is(Type::kArray)) continue;
+      if (equality.path.find('$') == std::string::npos) found.push_back(std::move(equality));
+    }
+  }
+  return found;
+}
+
+class Chain : public Pipeline {
+ public:
+  Chain(View stages, Environment environment)
+      : bytes_(Expand(stages)), environment_(std::move(environment)) {
+    for (const Element& spec : bytes_) specs_.push_back(spec);
+    max_result_bytes_ =
+        environment_.enclosing_pipelines == 0 ? bson::kMaxDocumentBytes : expr::kMaxValueBytes;
+    if (environment_.enclosing_pipelines++ > kMaxNestedPipelines) {
+      Fail(Code{232}, "pipelines may nest at most {} deep", kMaxNestedPipelines);
+    }
+    if ((environment_.enclosing_stages += specs_.size()) > kMaxStages) {
+      Fail(Code{7749501}, "a pipeline may have at most {} stages", kMaxStages);
+    }
+  }
+
+  void ReadCollection(std::string ns, Value hint) {
+    ns_ = std::move(ns);
+    environment_.database = std::string_view(ns_).substr(0, ns_.find('.'));
+    hint_ = bson::OwnedValue(hint);
+    query::Query query{
+        .filter = &filter_, .hint = hint_, .sort_options = environment_.sort_options};
+    TakeOverFiltersAndSort(query);
+    TakeOverWindow(query);
+    ParseStages();
+    for (const StagePtr& stage : stages_) {
+      if (stage->AddFields(fields_)) continue;
+      if (!fields_.whole_document) query.fields = &fields_;
+      break;
+    }
+    auto plan = query::Open(environment_.snapshot, ns_, query);
+    plan_ = plan.get();
+    Connect(std::move(plan));
+  }
+
+  void ReadStream(std::unique_ptr<query::Stream> source) {
+    ParseStages();
+    Connect(std::move(source));
+  }
+
+  std::optional<View> Next(Operation& op) override {
+    const std::optional<View> document = last_->Next(op);
+    if (document) expr::CheckSize(document->bytes().size(), max_result_bytes_);
+    return document;
+  }
+
+  bson::Document Explain(Operation& op, query::Verbosity verbosity) override {
+    bson::Builder out;
+    if (plan_ != nullptr) out.AddAll(plan_->Explain(op, verbosity));
+    out.OpenArray("stages");
+    for (const Element& spec : Rest()) out.PushOpen().Add(spec).Close();
+    return out.Close().Finish();
+  }
+
+  std::string Summary() const override { return plan_ != nullptr ? plan_->Summary() : ""; }
+
+ private:
+  Specs Rest() const { return Specs(specs_).subspan(taken_); }
+  bool NextIs(std::string_view name) const { return !Rest().empty() && Rest()[0].name == name; }
+
+  // A filter gives the same result before a sort as after it.
+  void TakeOverFiltersAndSort(query::Query& query) {
+    absl::InlinedVector<View, 2> matches;
+    for (; NextIs("$match") || (NextIs("$sort") && query.sort.empty()); ++taken_) {
+      if (NextIs("$match")) {
+        matches.push_back(ParseMatch(Rest()[0].value));
+      } else {
+        query.sort = ParseSort(Rest()[0].value);
+      }
+    }
+    if (matches.empty()) return;
+    ParseFilter(matches, {});
+    const auto equalities = IndexableEqualities(filter_);
+    if (!equalities.empty()) ParseFilter(matches, equalities);
+  }
+
+  void ParseFilter(std::span<const View> matches,
+                   std::span<const expr::Expression::Equality> equalities) {
+    View spec = matches[0];
+    if (matches.size() > 1 || !equalities.empty()) {
+      bson::Builder all;
+      all.OpenArray("$and");
+      for (const auto& [path, value] : equalities) {
+        all.PushOpen().Open(path).Add("$eq", value).Close().Close();
+      }
+      for (const View match : matches) all.Push(match);
+      spec = filter_bytes_ = all.Close().Finish();
+    }
+    filter_ = filter::Filter::Parse(spec, environment_.variables);
+  }
+
+  void TakeOverWindow(query::Query& query) {
+    if (NextIs("$skip")) query.skip = ParseSkip(specs_[taken_++].value);
+    query.limit = NextIs("$limit") ? ParseLimit(specs_[taken_++].value) : DocumentsNeeded(Rest());
+  }
+
+  void ParseStages() {
+    const Specs rest = Rest();
+    for (size_t i = 0; i < rest.size(); ++i) {
+      const int64_t limit = rest[i].name == "$sort" ? DocumentsNeeded(rest.subspan(i + 1)) : 0;
+      stages_.push_back(ParseStage(rest[i], limit, environment_));
+    }
+  }
+
+  void Connect(std::unique_ptr<query::Stream> source) {
+    source_ = std::move(source);
+    last_ = source_.get();
+    for (const StagePtr& stage : stages_) {
+      stage->Connect(*last_);
+      last_ = stage.get();
+    }
+  }
+
+  const bson::Document bytes_;  // one field for each stage
+  std::vector<Element> specs_;
+  size_t taken_ = 0;  // how many of specs_ the plan carries out
+  std::string ns_;
+  Environment environment_;
+  size_t max_result_bytes_;
+
+  bson::OwnedValue hint_;
+  bson::Document filter_bytes_;
+  filter::Filter filter_;
+  expr::FieldSet fields_;
+  std::unique_ptr<query::Stream> source_;
+  query::Plan* plan_ = nullptr;  // source_, if that is a plan
+  std::vector<StagePtr> stages_;
+  query::Stream* last_ = nullptr;
+};
+
+Environment Outermost(std::shared_ptr<const store::Snapshot> snapshot, const Options& options) {
+  return {.snapshot = std::move(snapshot),
+          .variables = options.variables.With({}),
+          .sort_options = options.sort_options};
+}
+
+}  // namespace
+
+std::unique_ptr<Pipeline> OpenNested(std::string_view collection, View stages,
+                                     const Environment& environment) {
+  if (!environment.snapshot) {
+    Fail(Code::kCommandNotSupported, "$lookup and $unionWith need a pipeline over a collection");
+  }
+  if (collection.empty() || collection.find('\0') != collection.npos) {
+    Fail(Code::kInvalidNamespace, "'{}' is not the name of a collection", collection);
+  }
+  auto chain = std::make_unique<Chain>(stages, environment);
+  chain->ReadCollection(fmt::format("{}.{}", environment.database, collection), {});
+  return chain;
+}
+
+std::unique_ptr<Pipeline> OverNested(std::unique_ptr<query::Stream> source, View stages,
+                                     const Environment& environment) {
+  auto chain = std::make_unique<Chain>(stages, environment);
+  chain->ReadStream(std::move(source));
+  return chain;
+}
+
+std::unique_ptr<Pipeline> Open(std::shared_ptr<const store::Snapshot> snapshot, std::string_view ns,
+                               View stages, const Options& options) {
+  auto chain = std::make_unique<Chain>(stages, Outermost(std::move(snapshot), options));
+  chain->ReadCollection(std::string(ns), options.hint);
+  return chain;
+}
+
+std::unique_ptr<Pipeline> Over(std::unique_ptr<query::Stream> source, View stages,
+                               const Options& options) {
+  return OverNested(std::move(source), stages, Outermost(nullptr, options));
+}
+
+}  // namespace underway::aggregate

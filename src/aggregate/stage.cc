@@ -1,0 +1,177 @@
+// The simple stages, and the list of all.
+#include "aggregate/stage.h"
+
+#include "base/error.h"
+#include "bson/builder.h"
+#include "bson/fields.h"
+#include "expr/number.h"
+#include "filter/filter.h"
+#include "project/projection.h"
+#include "query/sort.h"
+
+namespace underway::aggregate {
+namespace {
+
+using bson::Type;
+using bson::Value;
+using bson::View;
+
+class Match : public Stage {
+ public:
+  explicit Match(filter::Filter filter) : filter_(std::move(filter)) {}
+
+  std::optional<View> Next(Operation& op) override {
+    while (const std::optional<View> document = input().Next(op)) {
+      if (filter_.Matches(*document)) return document;
+    }
+    return std::nullopt;
+  }
+
+  bool AddFields(expr::FieldSet& fields) const override {
+    filter_.AddFields(fields);
+    return true;
+  }
+
+ private:
+  filter::Filter filter_;
+};
+
+class Reshape : public Stage {
+ public:
+  explicit Reshape(project::Projection projection) : projection_(std::move(projection)) {}
+
+  std::optional<View> Next(Operation& op) override {
+    const std::optional<View> document = input().Next(op);
+    if (!document) return std::nullopt;
+    result_ = projection_.Apply(*document, &op);
+    return result_.view();
+  }
+
+  bool AddFields(expr::FieldSet& fields) const override { return projection_.AddFields(fields); }
+  size_t MemoryBytes() const override { return result_.bytes().size(); }
+
+ private:
+  project::Projection projection_;
+  bson::Document result_;
+};
+
+class Window : public Stage {
+ public:
+  Window(int64_t skip, int64_t limit) : skip_(skip), limit_(limit) {}
+
+  std::optional<View> Next(Operation& op) override {
+    if (limit_ == 0) return std::nullopt;
+    --limit_;
+    while (skip_ > 0 && input().Next(op)) --skip_;
+    return input().Next(op);
+  }
+
+  bool AddFields(expr::FieldSet&) const override { return true; }
+
+ private:
+  int64_t skip_;
+  int64_t limit_;
+};
+
+class Sort : public Stage {
+ public:
+  Sort(View order, int64_t limit, const query::SortOptions& options)
+      : order_(order), key_(order), sorter_(limit, options) {}
+
+  std::optional<View> Next(Operation& op) override {
+    while (const std::optional<View> document = input().Next(op)) {
+      sorter_.Add(key_.Of(*document), *document);
+    }
+    return sorter_.Next(op);
+  }
+
+  bool AddFields(expr::FieldSet& fields) const override {
+    for (const bson::Element& key : order_) fields.AddPath(key.name);
+    return true;
+  }
+
+  size_t MemoryBytes() const override { return 0; }
+
+ private:
+  View order_;
+  query::SortKey key_;
+  query::Sorter sorter_;
+};
+
+class Count : public Stage {
+ public:
+  explicit Count(Value name) {
+    if (!name.is(Type::kString)) Fail(Code{40156}, "$count takes a field name");
+    name_ = name.AsString();
+    if (name_.empty() || name_[0] == '$' || name_.find_first_of({".\0", 2}) != name_.npos) {
+      Fail(Code{name_.empty()     ? 40157
+                : name_[0] == '$' ? 40158
+                                  : 40160},
+           "$count cannot name its field '{}'", name_);
+    }
+  }
+
+  std::optional<View> Next(Operation& op) override {
+    int64_t count = 0;
+    while (input().Next(op)) ++count;
+    if (count == 0) return std::nullopt;
+    result_ = bson::Builder().Add(name_, expr::Number::Integer(count).value()).Finish();
+    return result_.view();
+  }
+
+  bool AddFields(expr::FieldSet&) const override { return false; }
+
+ private:
+  std::string_view name_;
+  bson::Document result_;
+};
+
+int64_t ParseCount(std::string_view stage, Value spec, int code) {
+  const int64_t count = bson::ExactInteger(spec).value_or(-1);
+  if (count < 0) Fail(Code{code}, "{} takes a whole number that is not negative", stage);
+  return count;
+}
+
+}  // namespace
+
+View ParseMatch(Value spec) {
+  if (!spec.is(Type::kDocument)) Fail(Code{15959}, "$match takes a document");
+  return spec.AsView();
+}
+
+View ParseSort(Value spec) {
+  if (!spec.is(Type::kDocument)) Fail(Code{15973}, "$sort takes a document");
+  if (spec.AsView().empty()) Fail(Code{15976}, "$sort needs at least one field");
+  query::CheckSortOrder(spec.AsView());
+  return spec.AsView();
+}
+
+int64_t ParseSkip(Value spec) { return ParseCount("$skip", spec, 5107200); }
+
+int64_t ParseLimit(Value spec) {
+  const int64_t limit = ParseCount("$limit", spec, 5107201);
+  if (limit == 0) Fail(Code{15958}, "$limit must be positive");
+  return limit;
+}
+
+StagePtr ParseStage(const bson::Element& stage, int64_t limit, const Environment& environment) {
+  const auto& [name, spec] = stage;
+  if (name == "$group") return MakeGroup(spec, environment);
+  if (name == "$match") {
+    return std::make_unique<Match>(filter::Filter::Parse(ParseMatch(spec), environment.variables));
+  }
+  if (name == "$sort")
+    return std::make_unique<Sort>(ParseSort(spec), limit, environment.sort_options);
+  if (name == "$skip") return std::make_unique<Window>(ParseSkip(spec), INT64_MAX);
+  if (name == "$limit") return std::make_unique<Window>(0, ParseLimit(spec));
+  if (name == "$count") return std::make_unique<Count>(spec);
+  if (name == "$unwind") return MakeUnwind(spec);
+  if (name == "$lookup") return MakeLookup(spec, environment);
+  if (name == "$unionWith") return MakeUnionWith(spec, environment);
+  if (name == "$facet") return MakeFacet(spec, environment);
+  auto projection = project::Projection::ForStage(name, spec, environment.variables);
+  if (!projection) Fail(Code{40324}, "the stage '{}' is unknown or not supported here", name);
+  return std::make_unique<Reshape>(std::move(*projection));
+}
+
+}  // namespace underway::aggregate

@@ -1,0 +1,65 @@
+// One stage of a pipeline. Stages borrow the bytes that they were parsed from.
+#pragma once
+
+#include <cstddef>
+#include <memory>
+#include <string_view>
+
+#include "aggregate/pipeline.h"
+#include "bson/value.h"
+#include "expr/field_set.h"
+#include "query/stream.h"
+
+namespace underway::aggregate {
+
+// What a pipeline gives to its stages, and they to their own pipelines.
+struct Environment {
+  std::shared_ptr<const store::Snapshot> snapshot;  // null if there are no collections to read
+  std::string_view database;
+  expr::Variables variables;
+  query::SortOptions sort_options;
+  size_t enclosing_pipelines = 0;
+  size_t enclosing_stages = 0;
+};
+
+class Stage : public query::Stream {
+ public:
+  void Connect(query::Stream& input) { input_ = &input; }
+
+  // Adds the fields that the stage reads, and returns whether other fields pass through it.
+  virtual bool AddFields(expr::FieldSet& fields) const = 0;
+
+  // What it holds between two calls of Next.
+  virtual size_t MemoryBytes() const { return 0; }
+
+ protected:
+  query::Stream& input() { return *input_; }
+
+ private:
+  query::Stream* input_ = nullptr;
+};
+
+using StagePtr = std::unique_ptr<Stage>;
+
+// Throws for a stage that is unknown. A sort keeps only `limit` documents, if that is not 0.
+StagePtr ParseStage(const bson::Element& stage, int64_t limit, const Environment& environment);
+
+// The arguments of $match, $sort, $skip and $limit, which a plan may also take over.
+bson::View ParseMatch(bson::Value spec);
+bson::View ParseSort(bson::Value spec);
+int64_t ParseSkip(bson::Value spec);
+int64_t ParseLimit(bson::Value spec);
+
+StagePtr MakeGroup(bson::Value spec, const Environment& environment);
+StagePtr MakeUnwind(bson::Value spec);
+StagePtr MakeLookup(bson::Value spec, const Environment& environment);
+StagePtr MakeUnionWith(bson::Value spec, const Environment& environment);
+StagePtr MakeFacet(bson::Value spec, const Environment& environment);
+
+// The pipelines inside a stage. Their results may be larger than a stored document.
+std::unique_ptr<Pipeline> OpenNested(std::string_view collection, bson::View stages,
+                                     const Environment& environment);
+std::unique_ptr<Pipeline> OverNested(std::unique_ptr<query::Stream> source, bson::View stages,
+                                     const Environment& environment);
+
+}  // namespace underway::aggregate

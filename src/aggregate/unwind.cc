@@ -1,0 +1,98 @@
+// $unwind: one document for each element of an array.
+#include "aggregate/stage.h"
+#include "base/error.h"
+#include "expr/arena.h"
+#include "expr/path.h"
+
+namespace underway::aggregate {
+namespace {
+
+using bson::Type;
+using bson::Value;
+using bson::View;
+
+class Unwind : public Stage {
+ public:
+  explicit Unwind(Value spec) {
+    if (spec.is(Type::kString)) {
+      ParseOption({"path", spec});
+    } else if (spec.is(Type::kDocument)) {
+      for (const bson::Element& option : spec.AsView()) ParseOption(option);
+    } else {
+      Fail(Code{15981}, "$unwind takes a path or a document");
+    }
+    if (path_.empty()) Fail(Code{28812}, "$unwind needs a path");
+  }
+
+  std::optional<View> Next(Operation& op) override {
+    while (element_ == std::default_sentinel) {
+      const std::optional<View> document = input().Next(op);
+      if (!document) return std::nullopt;
+      const Value value = expr::FindNested(*document, path_);
+      if (!value.is(Type::kArray)) {
+        if (keep_empty_ || !value.IsNullish()) return WithIndex(*document, Value::Null());
+      } else if (!value.AsView().empty()) {
+        // Without the array, so that the work for each element does not grow with its length.
+        rest_ = expr::WithNested(*document, path_, Value::Null());
+        array_ = bson::Document(value.AsView());
+        element_ = array_.begin();
+        index_ = 0;
+      } else if (keep_empty_) {
+        result_ = expr::WithNested(*document, path_, {});
+        return WithIndex(result_, Value::Null());
+      }
+    }
+    op.Tick();
+    result_ = expr::WithNested(rest_, path_, element_->value);
+    ++element_;
+    return WithIndex(result_, expr::Number(index_++).value());
+  }
+
+  bool AddFields(expr::FieldSet& fields) const override {
+    fields.AddPath(path_[0]);
+    return true;
+  }
+
+  size_t MemoryBytes() const override {
+    return rest_.bytes().size() + array_.bytes().size() + result_.bytes().size();
+  }
+
+ private:
+  void ParseOption(const bson::Element& option) {
+    const auto& [name, value] = option;
+    if (name == "path") {
+      if (!value.is(Type::kString)) Fail(Code{28808}, "the path of $unwind must be a string");
+      if (!value.AsString().starts_with('$')) Fail(Code{28818}, "the path of $unwind needs a '$'");
+      path_ = expr::ParseFieldPath(value.AsString().substr(1));
+    } else if (name == "preserveNullAndEmptyArrays") {
+      if (!value.is(Type::kBool)) Fail(Code{28809}, "{} must be a boolean", name);
+      keep_empty_ = value.AsBool();
+    } else if (name == "includeArrayIndex") {
+      if (!value.is(Type::kString)) Fail(Code{28810}, "{} must be a string", name);
+      index_path_ = expr::ParseFieldPath(value.AsString());
+    } else {
+      Fail(Code{28811}, "$unwind has no option '{}'", name);
+    }
+  }
+
+  View WithIndex(View document, Value index) {
+    if (index_path_.empty()) return document;
+    result_ = expr::WithNested(document, index_path_, index);
+    return result_;
+  }
+
+  expr::Path path_;
+  expr::Path index_path_;
+  bool keep_empty_ = false;
+  bson::Document rest_;
+  bson::Document array_;
+  View::Iterator element_;
+  int64_t index_ = 0;
+  bson::Document result_;
+};
+
+}  // namespace
+
+StagePtr MakeUnwind(Value spec) { return std::make_unique<Unwind>(spec); }
+
+}  // namespace underway::aggregate
