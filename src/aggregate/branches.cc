@@ -76,7 +76,7 @@ class Facet : public Stage {
     return false;
   }
 
-  size_t MemoryBytes() const override { return result_.bytes().size(); }
+  size_t Park() override { return result_.bytes().size(); }
 
  private:
   size_t memory_bytes_;
@@ -95,6 +95,7 @@ class UnionWith : public Stage {
   }
 
   bool AddFields(expr::FieldSet&) const override { return true; }
+  size_t Park() override { return other_->Park(); }
 
  private:
   std::unique_ptr<Pipeline> other_;

@@ -106,7 +106,7 @@ class GroupStage : public Stage {
     return false;
   }
 
-  size_t MemoryBytes() const override { return bytes_; }
+  size_t Park() override { return bytes_ + (overflow_ ? overflow_->Park() : 0); }
 
  private:
   void Add(View document, Operation& op) {

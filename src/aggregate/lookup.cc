@@ -92,7 +92,7 @@ class Lookup : public Stage {
     return true;
   }
 
-  size_t MemoryBytes() const override { return cached_bytes_ + result_.bytes().size(); }
+  size_t Park() override { return cached_bytes_ + result_.bytes().size(); }
 
  private:
   void ParseOption(const Element& option) {

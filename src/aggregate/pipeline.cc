@@ -124,6 +124,12 @@ class Chain : public Pipeline {
     return document;
   }
 
+  size_t Park() override {
+    size_t bytes = bytes_.bytes().size() + source_->Park();
+    for (const StagePtr& stage : stages_) bytes += stage->Park();
+    return bytes;
+  }
+
   bson::Document Explain(Operation& op, query::Verbosity verbosity) override {
     bson::Builder out;
     if (plan_ != nullptr) out.AddAll(plan_->Explain(op, verbosity));

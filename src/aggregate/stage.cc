@@ -48,7 +48,7 @@ class Reshape : public Stage {
   }
 
   bool AddFields(expr::FieldSet& fields) const override { return projection_.AddFields(fields); }
-  size_t MemoryBytes() const override { return result_.bytes().size(); }
+  size_t Park() override { return result_.bytes().size(); }
 
  private:
   project::Projection projection_;
@@ -90,7 +90,7 @@ class Sort : public Stage {
     return true;
   }
 
-  size_t MemoryBytes() const override { return 0; }
+  size_t Park() override { return sorter_.Park(); }
 
  private:
   View order_;

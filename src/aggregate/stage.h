@@ -22,15 +22,13 @@ struct Environment {
   size_t enclosing_stages = 0;
 };
 
+// Park covers the stage alone, not its input.
 class Stage : public query::Stream {
  public:
   void Connect(query::Stream& input) { input_ = &input; }
 
   // Adds the fields that the stage reads, and returns whether other fields pass through it.
   virtual bool AddFields(expr::FieldSet& fields) const = 0;
-
-  // What it holds between two calls of Next.
-  virtual size_t MemoryBytes() const { return 0; }
 
  protected:
   query::Stream& input() { return *input_; }

@@ -53,7 +53,7 @@ class Unwind : public Stage {
     return true;
   }
 
-  size_t MemoryBytes() const override {
+  size_t Park() override {
     return rest_.bytes().size() + array_.bytes().size() + result_.bytes().size();
   }
 
