@@ -7,6 +7,7 @@
 
 #include <functional>
 #include <memory>
+#include <thread>
 
 #include "base/pool.h"
 #include "catalog/change.h"
@@ -48,6 +49,7 @@ class Writer {
 
  private:
   std::unique_ptr<Context> context_;
+  std::jthread expiry_;
 };
 
 }  // namespace underway::write

@@ -1,0 +1,43 @@
+# Every target installs what it is missing. SANITIZE=asan or tsan builds and tests in build/asan or
+# build/tsan instead.
+SANITIZE ?=
+BUILD := build$(if $(SANITIZE),/$(SANITIZE))
+PYTHON := build/python/bin/python
+# Each end-to-end test runs a whole set.
+TEST_JOBS ?= $(shell echo $$(( ($$(nproc) + 3) / 4 )))
+
+export UNDERWAY := $(CURDIR)/$(BUILD)/underway
+export TSAN_OPTIONS := halt_on_error=1 suppressions=$(CURDIR)/tests/tsan.supp
+
+.PHONY: underway configure programs python test test-unit test-e2e lint demo clean
+
+underway: configure
+	cmake --build $(BUILD) --target underway
+
+configure:
+	@tools/install-packages.sh build
+	@test -f $(BUILD)/build.ninja || cmake -S . -B $(BUILD) -G Ninja -DSANITIZE=$(SANITIZE)
+
+programs: configure
+	cmake --build $(BUILD)
+
+python:
+	@tools/python-env.sh
+
+test: test-unit test-e2e
+
+test-unit: programs
+	ctest --test-dir $(BUILD) --output-on-failure --no-tests=error -j $(TEST_JOBS)
+
+test-e2e: underway python
+	$(PYTHON) -m pytest -q -n $(TEST_JOBS) --durations=10 $(TESTS)
+
+lint: configure python
+	@tools/install-packages.sh lint
+	tools/lint.sh
+
+demo: underway
+	$(UNDERWAY) demo
+
+clean:
+	rm -rf build

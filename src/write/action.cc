@@ -1,0 +1,77 @@
+#include "write/action.h"
+
+#include "bson/builder.h"
+#include "bson/key.h"
+#include "query/find.h"
+#include "update/stored.h"
+
+namespace underway::write {
+
+using effect::Kind;
+
+Action::Action(Verb verb, const Statement& statement, const expr::Variables& variables)
+    : verb_(verb), statement_(statement) {
+  if (verb == Verb::kInsert) return;
+  filter_ = filter::Filter::Parse(statement.filter, variables);
+  if (verb == Verb::kUpdate) {
+    update_ = update::Update::Parse(statement.update, statement.array_filters, variables);
+    if (statement.multi && update_->IsReplacement()) {
+      Fail(Code::kFailedToParse, "multi update is not supported for replacement-style update");
+    }
+  }
+  // A hint or a sort goes through the planner, which checks it.
+  if (statement.hint.missing() && statement.sort.empty()) id_key_ = query::IdKeyOf(filter_);
+}
+
+std::optional<Proposal> Action::Evaluate(bson::View old, const Rules& rules) const {
+  filter::MatchDetails details;
+  if (!filter_.Matches(old, update_ && update_->NeedsMatchDetails() ? &details : nullptr))
+    return {};
+  Proposal proposal{.result = {.matched = 1}};
+  Edit edit{.kind = update_ ? Kind::kUpdate : Kind::kDelete,
+            .id_key = bson::Key(old.front().value),
+            .document =
+                update_ ? update_->Apply(old, details) : bson::Builder().Add(old.front()).Finish(),
+            .old_bytes = static_cast<uint32_t>(old.bytes().size())};
+  if (statement_.image != Image::kNone) {
+    const bool after = update_ && statement_.image == Image::kAfter;
+    proposal.result.image = after ? edit.document : bson::Document(old);
+  }
+  if (update_) {
+    if (edit.document.bytes() == old.bytes()) return proposal;
+    edit.claims = rules.Check(old, edit.document);
+    proposal.result.modified = 1;
+  }
+  proposal.edit = std::move(edit);
+  return proposal;
+}
+
+Proposal Action::Create(const Rules& rules) const {
+  Edit edit{.document =
+                update_ ? update_->Upsert(filter_) : update::ForInsert(statement_.document)};
+  const bson::Value id = edit.document.view().front().value;
+  edit.id_key = bson::Key(id);
+  edit.claims = rules.Check(std::nullopt, edit.document);
+  StatementResult result{.matched = update_ ? 0 : 1};
+  if (update_) result.upserted_id = bson::OwnedValue(id);
+  if (statement_.image == Image::kAfter) result.image = edit.document;
+  return {std::move(edit), std::move(result)};
+}
+
+StatementResult Stage(Draft& draft, Proposal proposal) {
+  if (proposal.edit) draft.Stage({&*proposal.edit, 1});
+  return std::move(proposal.result);
+}
+
+std::optional<StatementResult> RunOn(Draft& draft, const Action& action, std::string_view id_key) {
+  const auto old = draft.Get(id_key);
+  auto proposal = old ? action.Evaluate(*old, *draft.basis().rules) : std::nullopt;
+  if (!proposal) return std::nullopt;
+  return Stage(draft, std::move(*proposal));
+}
+
+StatementResult RunUnmatched(Draft& draft, const Action& action) {
+  return action.Creates() ? Stage(draft, action.Create(*draft.basis().rules)) : StatementResult{};
+}
+
+}  // namespace underway::write

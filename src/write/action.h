@@ -1,0 +1,53 @@
+// One parsed statement, and what it would do to a document. It reads no state.
+#pragma once
+
+#include <optional>
+#include <string>
+
+#include "filter/filter.h"
+#include "update/update.h"
+#include "write/draft.h"
+#include "write/request.h"
+
+namespace underway::write {
+
+struct Proposal {
+  std::optional<Edit> edit;  // None if the document stays as it is.
+  StatementResult result;
+};
+
+class Action {
+ public:
+  // Throws if the statement is malformed. Borrows it.
+  Action(Verb verb, const Statement& statement, const expr::Variables& variables);
+
+  const Statement& statement() const { return statement_; }
+  const filter::Filter& filter() const { return filter_; }
+  // The only _id that the statement can match, if it needs no plan.
+  const std::optional<std::string>& id_key() const { return id_key_; }
+  bool NeedsPlan() const { return verb_ != Verb::kInsert && !id_key_; }
+  // Whether it adds a document when none matches. An insert matches none.
+  bool Creates() const { return verb_ == Verb::kInsert || statement_.upsert; }
+
+  // Nothing if the document does not match. Both throw the statement's error.
+  std::optional<Proposal> Evaluate(bson::View old, const Rules& rules) const;
+  Proposal Create(const Rules& rules) const;
+
+ private:
+  Verb verb_;
+  const Statement& statement_;
+  filter::Filter filter_;
+  std::optional<update::Update> update_;
+  std::optional<std::string> id_key_;
+};
+
+// Stages the proposal's edit, if any.
+StatementResult Stage(Draft& draft, Proposal proposal);
+
+// Runs the statement on the document with this _id, if it still matches.
+std::optional<StatementResult> RunOn(Draft& draft, const Action& action, std::string_view id_key);
+
+// The statement's outcome when nothing matches.
+StatementResult RunUnmatched(Draft& draft, const Action& action);
+
+}  // namespace underway::write

@@ -1,0 +1,86 @@
+#include "write/changes.h"
+
+#include "effect/entry.h"
+#include "write/context.h"
+
+namespace underway::write {
+namespace {
+
+std::vector<std::string> Redefined(const catalog::Catalog& before, const catalog::Catalog& after) {
+  std::vector<std::string> names;
+  for (const auto& [ns, collection] : before.collections) {
+    if (after.Find(ns) != collection.get()) names.push_back(ns);
+  }
+  for (const auto& [ns, collection] : after.collections) {
+    if (before.Find(ns) == nullptr) names.push_back(ns);
+  }
+  return names;
+}
+
+}  // namespace
+
+void ChangeQueue::Add(std::optional<catalog::Change> change,
+                      std::function<void(ChangeOutcome)> done) {
+  {
+    const std::lock_guard lock(mutex_);
+    waiting_.push_back({context_.replica.WritableTerm(), std::move(change), std::move(done)});
+    if (std::exchange(busy_, true)) return;
+  }
+  Next();
+}
+
+void ChangeQueue::Next() {
+  std::unique_lock lock(mutex_);
+  busy_ = !waiting_.empty();
+  if (!busy_) return;
+  auto run = [this, task = std::move(waiting_.front())] { Run(task, Clock::now()); };
+  waiting_.pop_front();
+  lock.unlock();
+  context_.quick.Post(std::move(run));
+}
+
+void ChangeQueue::Run(const Task& task, Clock::time_point since) {
+  const auto give_up = [this, task](std::optional<Error> error) {
+    Next();
+    task.done({.error = std::move(error)});
+  };
+  if (task.term == 0 || task.term != context_.replica.WritableTerm()) {
+    return give_up(Error(Code::kNotWritablePrimary, "not primary"));
+  }
+  const auto snapshot = context_.store.Current();
+  ChangeOutcome outcome{.position = snapshot->position()};
+  effect::Entry entry{WallMillis(), effect::Pin{}};
+  catalog::Catalog after = snapshot->catalog();
+  if (task.change) {
+    try {
+      outcome.applied = catalog::Apply(after, *task.change, entry.wall_ms);
+    } catch (const Error& refusal) {
+      outcome.error = refusal;
+    }
+    if (!outcome.applied.changed) return Reply(task, std::move(outcome), false);
+    entry.body = *task.change;
+  }
+  try {
+    outcome.position = context_.sequencer.Redefine(task.term, effect::Encode(entry),
+                                                   Redefined(snapshot->catalog(), after));
+  } catch (const Wait& wait) {
+    return context_.Park(
+        task.term, wait, since, [this, task, since] { Run(task, since); }, give_up);
+  } catch (const Error& error) {
+    return give_up(error);
+  }
+  Reply(task, std::move(outcome), true);
+}
+
+void ChangeQueue::Reply(const Task& task, ChangeOutcome outcome, bool logged) {
+  if (!logged) Next();
+  const Position position = outcome.position;
+  context_.Confirm(
+      task.term, position, logged,
+      [this, logged, done = task.done, outcome = std::move(outcome)](std::optional<Error> error) {
+        if (logged) Next();
+        done(error ? ChangeOutcome{.error = std::move(error)} : outcome);
+      });
+}
+
+}  // namespace underway::write

@@ -1,0 +1,40 @@
+// Logs catalog changes, one at a time. Thread-safe.
+//
+// Invariant: a change is judged against the applied catalog with no other in flight, so its outcome
+// is known when it is logged.
+#pragma once
+
+#include <deque>
+#include <functional>
+#include <mutex>
+#include <optional>
+
+#include "write/writer.h"
+
+namespace underway::write {
+
+class ChangeQueue {
+ public:
+  explicit ChangeQueue(Context& context) : context_(context) {}
+
+  // Without a change, logs effect::Pin.
+  void Add(std::optional<catalog::Change> change, std::function<void(ChangeOutcome)> done);
+
+ private:
+  struct Task {
+    Term term = 0;
+    std::optional<catalog::Change> change;
+    std::function<void(ChangeOutcome)> done;
+  };
+
+  void Run(const Task& task, Clock::time_point since);
+  void Reply(const Task& task, ChangeOutcome outcome, bool logged);
+  void Next();
+
+  Context& context_;
+  std::mutex mutex_;
+  std::deque<Task> waiting_;  // At most one for each connection and each job decision.
+  bool busy_ = false;
+};
+
+}  // namespace underway::write

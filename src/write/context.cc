@@ -1,0 +1,38 @@
+#include "write/context.h"
+
+#include <limits>
+
+namespace underway::write {
+namespace {
+
+constexpr auto kMoment = std::chrono::milliseconds(10);
+constexpr auto kLongestWait = std::chrono::seconds(10);
+
+}  // namespace
+
+void Context::Confirm(Term term, Position position, bool logged, Done done) {
+  if (logged) return replica.AwaitCommitted(term, position, std::move(done));
+  replica.LeaderRead([this, term, position, done = std::move(done)](std::optional<Error> error) {
+    // A deposed leader's read succeeds too, by asking its successor.
+    if (!error && replica.WritableTerm() != term)
+      error.emplace(Code::kNotWritablePrimary, "not primary");
+    if (error) return done(std::move(error));
+    replica.AwaitCommitted(term, position, done);
+  });
+}
+
+void Context::Park(Term term, const Wait& wait, Clock::time_point since,
+                   std::function<void()> retry, const Done& give_up) {
+  const auto now = Clock::now();
+  if (now - since > kLongestWait) {
+    return give_up(Error(Code::kExceededTimeLimit, fmt::format("timed out: {}", wait.reason)));
+  }
+  // A wait that fails needs no handling: the retry finds the term over.
+  Done resume = [this, retry = std::move(retry)](const std::optional<Error>&) {
+    quick.Post(retry);
+  };
+  if (wait.position != 0) return replica.AwaitCommitted(term, wait.position, std::move(resume));
+  replica.AwaitApplied(std::numeric_limits<Position>::max(), now + kMoment, std::move(resume));
+}
+
+}  // namespace underway::write

@@ -1,0 +1,31 @@
+// What the parts of one Writer share.
+#pragma once
+
+#include "base/pool.h"
+#include "write/changes.h"
+#include "write/sequencer.h"
+
+namespace underway::write {
+
+struct Context {
+  Context(store::Store& store, replica::Replica& replica, Pool& pool)
+      : store(store), replica(replica), pool(pool) {}
+
+  // Calls `done` once a reply may speak of the log that `term` led, up to `position`. Work that
+  // logged nothing has no commit to prove that this member still led, so it asks a quorum.
+  void Confirm(Term term, Position position, bool logged, Done done);
+
+  // Runs `retry` in `quick` once the wait is over, or `give_up` if that has taken since `since`
+  // too long.
+  void Park(Term term, const Wait& wait, Clock::time_point since, std::function<void()> retry,
+            const Done& give_up);
+
+  store::Store& store;
+  replica::Replica& replica;
+  Pool& pool;
+  Sequencer sequencer{store, replica};
+  ChangeQueue changes{*this};
+  Pool quick{"write", 2};  // For short work, which must not queue behind scans.
+};
+
+}  // namespace underway::write

@@ -1,0 +1,164 @@
+#include "write/draft.h"
+
+#include <absl/container/flat_hash_set.h>
+
+#include <algorithm>
+
+#include "bson/builder.h"
+#include "bson/key.h"
+
+namespace underway::write {
+
+using effect::Kind;
+
+Draft::Draft(Sequencer& sequencer, Term term, std::string_view ns)
+    : sequencer_(sequencer), basis_(sequencer.Open(term, ns)) {
+  collection_ = basis_.snapshot->Find(ns);
+}
+
+void Draft::Renew() {
+  Basis renewed = sequencer_.Open(basis_.term, basis_.ns);
+  record_ = {};
+  sequencer_.Close(std::exchange(basis_, std::move(renewed)));
+  collection_ = basis_.snapshot->Find(basis_.ns);
+}
+
+Latest Draft::Lookup(std::string slot) {
+  Latest latest = sequencer_.Find(basis_, slot);
+  reads_.push_back(
+      {std::move(slot), latest.batch ? latest.batch->position : basis_.snapshot->position()});
+  return latest;
+}
+
+std::optional<bson::View> Draft::Get(std::string_view id_key) {
+  if (collection_ == nullptr) return std::nullopt;
+  if (const auto own = edited_.find(absl::string_view(id_key.data(), id_key.size()));
+      own != edited_.end()) {
+    const Edit& edit = edits_[own->second];
+    return edit.kind == Kind::kDelete ? std::nullopt : std::optional(edit.document.view());
+  }
+  latest_ = Lookup(DocumentSlot(collection_->definition().id, id_key));
+  if (latest_.batch) {
+    return latest_.value.empty() ? std::nullopt : std::optional(bson::View(latest_.value));
+  }
+  return collection_->FindById(id_key, record_) ? std::optional(record_.document()) : std::nullopt;
+}
+
+std::optional<std::string> Draft::GetSession(std::string_view key) {
+  const Latest latest = Lookup(SessionSlot(key));
+  if (!latest.batch) return basis_.snapshot->SessionRecord(key);
+  return latest.value.empty() ? std::nullopt : std::optional<std::string>(latest.value);
+}
+
+void Draft::Stage(std::span<Edit> edits) {
+  for (const Edit& edit : edits) {
+    if (edit.kind == Kind::kInsert && Get(edit.id_key)) {
+      FailDuplicate(basis_.ns, "_id_", bson::Builder().Add("_id", 1).Finish(),
+                    bson::Builder().Add(edit.document.view().front()).Finish());
+    }
+  }
+  if (std::ranges::any_of(edits, [](const Edit& edit) { return !edit.claims.empty(); })) {
+    CheckUnique(edits);
+  }
+  for (Edit& edit : edits) Merge(std::move(edit));
+}
+
+// Judges the state after all the edits, so their order does not matter.
+void Draft::CheckUnique(std::span<const Edit> edits) {
+  Incoming incoming;
+  for (const Edit& edit : edits) incoming[edit.id_key] = edit.document;
+  absl::flat_hash_set<std::pair<const Rule*, std::string_view>> claimed;
+  for (const Edit& edit : edits) {
+    for (const Claim& claim : edit.claims) {
+      if (claimed.emplace(claim.rule, claim.key).second && !Taken(claim, edit, incoming)) continue;
+      const catalog::IndexSpec& spec = claim.rule->index->spec;
+      FailDuplicate(basis_.ns, spec.name, spec.key,
+                    claim.rule->generator.KeyValues(edit.document, claim.key));
+    }
+  }
+}
+
+// Whoever has the key now either had it in the snapshot or was the last to claim it since. Each
+// such document is looked at afresh, so giving a key up needs no record.
+bool Draft::Taken(const Claim& claim, const Edit& edit, const Incoming& incoming) {
+  const store::IndexView* index = collection_->CompleteIndex(claim.rule->index->id);
+  if (index == nullptr) throw Wait{0, "this leader is still building a unique index"};
+  const auto holds = [&](std::string_view id_key) {
+    if (id_key == edit.id_key) return false;
+    const auto changing = incoming.find(id_key);
+    const auto document = changing != incoming.end() ? changing->second : Get(id_key);
+    return document && claim.rule->Holds(*document, claim.key);
+  };
+
+  std::string slot = ClaimSlot(claim.rule->index->id, claim.key);
+  if (const auto own = claims_.find(slot); own != claims_.end() && holds(own->second)) return true;
+  if (const Latest last = Lookup(std::move(slot)); last.batch && holds(last.value)) return true;
+  store::Record holder;
+  for (auto cursor = collection_->ScanIndex(*index, store::KeyRange::Within(claim.key));
+       cursor.Valid(); cursor.Next()) {
+    if (!collection_->Fetch(cursor.doc_key(), holder)) {
+      Fail(Code::kDataCorruptionDetected, "index {} names a missing document",
+           claim.rule->index->spec.name);
+    }
+    if (holds(bson::Key(holder.document().front().value))) return true;
+  }
+  return false;
+}
+
+void Draft::Merge(Edit edit) {
+  bytes_ += edit.bytes();
+  for (const Claim& claim : edit.claims) {
+    claims_[ClaimSlot(claim.rule->index->id, claim.key)] = edit.id_key;
+  }
+  const auto [place, added] = edited_.try_emplace(edit.id_key, edits_.size());
+  if (added) {
+    edits_.push_back(std::move(edit));
+    return;
+  }
+  // A request has one verb, so only an update can meet a document twice.
+  CHECK(edit.kind == Kind::kUpdate);
+  edits_[place->second].document = std::move(edit.document);
+}
+
+void Draft::StageSession(std::string key, std::string value) {
+  sessions_.emplace_back(std::move(key), std::move(value));
+}
+
+Submission Draft::Seal() {
+  effect::Writes writes{.collection = edits_.empty() ? 0 : collection_->definition().id};
+  auto batch = std::make_shared<Batch>();
+  batch->collection = writes.collection;
+  batch->documents = edits_.size();
+  writes.writes.reserve(edits_.size());
+  for (const Edit& edit : edits_)
+    writes.writes.push_back({edit.kind, edit.document, edit.old_bytes});
+  for (const auto& [key, value] : sessions_) writes.sessions.push_back({key, value});
+  std::string payload = effect::Encode({WallMillis(), std::move(writes)});
+
+  batch->items.reserve(edits_.size() + claims_.size() + sessions_.size());
+  for (Edit& edit : edits_) {
+    batch->items.push_back({DocumentSlot(batch->collection, edit.id_key),
+                            edit.kind == Kind::kDelete ? "" : std::move(edit.document).Release()});
+  }
+  for (auto& [slot, id_key] : claims_) batch->items.push_back({slot, std::move(id_key)});
+  for (auto& [key, value] : sessions_) batch->items.push_back({SessionSlot(key), std::move(value)});
+  constexpr size_t kItemOverheadBytes = 160;
+  batch->bytes = payload.size() + batch->items.size() * kItemOverheadBytes;
+  return {.payload = std::move(payload), .batch = std::move(batch)};
+}
+
+Sequenced Draft::Submit(const Watch* watch) {
+  Submission submission = has_effects() ? Seal() : Submission{};
+  submission.reads = reads_;
+  submission.watch = watch;
+  const Sequenced sequenced = sequencer_.Submit(basis_, std::move(submission));
+  reads_.clear();
+  edits_.clear();
+  edited_.clear();
+  claims_.clear();
+  sessions_.clear();
+  bytes_ = 0;
+  return sequenced;
+}
+
+}  // namespace underway::write

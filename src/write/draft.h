@@ -1,0 +1,80 @@
+// One log entry in the making. It reads the state at the end of the log, sees its own changes, and
+// remembers what it read so that the sequencer can tell whether that still holds.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <optional>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "effect/entry.h"
+#include "write/sequencer.h"
+
+namespace underway::write {
+
+// A change to one document.
+struct Edit {
+  effect::Kind kind = effect::Kind::kInsert;
+  std::string id_key;
+  bson::Document document;  // For a delete, only {_id}.
+  uint32_t old_bytes = 0;
+  std::vector<Claim> claims;
+
+  // About what it adds to an entry.
+  size_t bytes() const { return document.bytes().size() + 8; }
+};
+
+class Draft {
+ public:
+  // Throws as Sequencer::Open does.
+  Draft(Sequencer& sequencer, Term term, std::string_view ns);
+  ~Draft() { sequencer_.Close(basis_); }
+  Draft(const Draft&) = delete;
+  Draft& operator=(const Draft&) = delete;
+
+  const Basis& basis() const { return basis_; }
+  size_t bytes() const { return bytes_; }
+
+  // Valid until the draft's next call.
+  std::optional<bson::View> Get(std::string_view id_key);
+  std::optional<std::string> GetSession(std::string_view key);
+
+  // Adds all the edits, which are to different documents, or throws kDuplicateKey and adds none.
+  // Throws Wait if this member lacks a unique index that they touch.
+  void Stage(std::span<Edit> edits);
+  // An empty value deletes.
+  void StageSession(std::string key, std::string value);
+  bool has_effects() const { return !edits_.empty() || !sessions_.empty(); }
+
+  // Leaves the draft empty, on the same basis.
+  Sequenced Submit(const Watch* watch = nullptr);
+  // Moves an empty draft to the newest snapshot.
+  void Renew();
+
+ private:
+  using Incoming = absl::flat_hash_map<std::string_view, bson::View>;
+
+  Latest Lookup(std::string slot);
+  void CheckUnique(std::span<const Edit> edits);
+  bool Taken(const Claim& claim, const Edit& edit, const Incoming& incoming);
+  void Merge(Edit edit);
+  Submission Seal();
+
+  Sequencer& sequencer_;
+  Basis basis_;
+  const store::CollectionView* collection_ = nullptr;
+
+  std::vector<Read> reads_;
+  std::vector<Edit> edits_;
+  absl::flat_hash_map<std::string, size_t> edited_;       // From _id key to its place in edits_.
+  absl::flat_hash_map<std::string, std::string> claims_;  // From slot to _id key.
+  std::vector<std::pair<std::string, std::string>> sessions_;
+  size_t bytes_ = 0;
+
+  Latest latest_;  // With record_, what the last Get's view points into.
+  store::Record record_;
+};
+
+}  // namespace underway::write

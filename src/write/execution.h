@@ -1,0 +1,59 @@
+// Runs one request to its end, on whichever thread it is given next.
+//
+// Invariant: `outcome_.results` covers exactly the statements that the sequencer has accepted. All
+// other work is in a Draft and can be thrown away, so any step may stop and be done again.
+#pragma once
+
+#include <deque>
+#include <functional>
+#include <memory>
+#include <optional>
+
+#include "write/context.h"
+#include "write/selection.h"
+
+namespace underway::write {
+
+class Execution : public std::enable_shared_from_this<Execution> {
+ public:
+  Execution(Context& context, Request request, Operation& operation,
+            std::function<void(Outcome)> done);
+
+  void Run();
+
+ private:
+  // A statement too large for one entry. It is not atomic.
+  struct Sweep {
+    std::unique_ptr<Action> action;
+    std::unique_ptr<Selection> selection;
+    std::deque<std::string> ids;
+    StatementResult total;
+  };
+  struct MissingCollection {};
+
+  bool Finished() const;
+  void Step();
+  std::unique_ptr<Action> Parse(size_t number);
+  bool TakeRemembered(Draft& draft);
+  void RunPlanned(Draft& draft, std::unique_ptr<Action> action);
+  void StepSweep();
+  Verdict Submit(Draft& draft, std::vector<StatementResult> results, const Watch* watch = nullptr);
+  void CreateCollection();
+  void Resume();
+  void Finish(std::optional<Error> error);
+
+  Context& context_;
+  const Request request_;
+  Operation& operation_;
+  std::function<void(Outcome)> done_;
+  const Term term_;
+
+  std::optional<expr::Variables> variables_;
+  Outcome outcome_;
+  bool logged_ = false;
+  size_t batch_limit_;  // Statements in one entry. It halves at a conflict, so hot documents pass.
+  std::optional<Clock::time_point> waiting_since_;
+  std::unique_ptr<Sweep> sweep_;
+};
+
+}  // namespace underway::write

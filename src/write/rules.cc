@@ -1,0 +1,62 @@
+#include "write/rules.h"
+
+#include <algorithm>
+#include <ranges>
+
+#include "bson/builder.h"
+#include "bson/json.h"
+
+namespace underway::write {
+namespace {
+
+bool Contains(const index::Keys& keys, std::string_view key) {
+  return std::ranges::binary_search(std::views::iota(size_t{0}, keys.size()), key, {},
+                                    [&](size_t i) { return keys[i]; });
+}
+
+}  // namespace
+
+bool Rule::Holds(bson::View document, std::string_view key) const {
+  index::Keys keys;
+  generator.Generate(document, keys);
+  return Contains(keys, key);
+}
+
+Rules::Rules(std::shared_ptr<const catalog::Collection> collection)
+    : collection_(std::move(collection)) {
+  for (const catalog::Index& index : collection_->indexes) {
+    rules_.push_back({&index, index::KeyGenerator(index.spec)});
+  }
+}
+
+std::vector<Claim> Rules::Check(std::optional<bson::View> old, bson::View document) const {
+  thread_local index::Keys keys, old_keys;
+  std::vector<Claim> claims;
+  for (const Rule& rule : rules_) {
+    rule.generator.Generate(document, keys);
+    if (keys.unindexable() != index::Unindexable::kNo) {
+      throw index::UnindexableError(keys.unindexable(), rule.index->spec.name);
+    }
+    if (!rule.index->RefusesDuplicates()) continue;
+    if (old) rule.generator.Generate(*old, old_keys);
+    for (size_t i = 0; i < keys.size(); ++i) {
+      if (!old || !Contains(old_keys, keys[i])) claims.push_back({&rule, std::string(keys[i])});
+    }
+  }
+  return claims;
+}
+
+void FailDuplicate(std::string_view ns, std::string_view index_name, bson::View pattern,
+                   bson::View values) {
+  constexpr size_t kMaxQuotedBytes = 4096;
+  const bool quote = values.bytes().size() <= kMaxQuotedBytes;
+  bson::Builder details;
+  details.Add("keyPattern", pattern);
+  if (quote) details.Add("keyValue", values);
+  throw Error(Code::kDuplicateKey,
+              fmt::format("E11000 duplicate key error collection: {} index: {} dup key: {}", ns,
+                          index_name, quote ? bson::ToJson(values) : "(too long to show)"),
+              details.FinishBytes());
+}
+
+}  // namespace underway::write

@@ -1,0 +1,45 @@
+// What a collection's indexes demand of a document. Immutable.
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "catalog/catalog.h"
+#include "index/keys.h"
+
+namespace underway::write {
+
+struct Rule {
+  const catalog::Index* index;
+  index::KeyGenerator generator;
+
+  bool Holds(bson::View document, std::string_view key) const;
+};
+
+// A key of a unique index that a document did not have before.
+struct Claim {
+  const Rule* rule;
+  std::string key;
+};
+
+class Rules {
+ public:
+  explicit Rules(std::shared_ptr<const catalog::Collection> collection);
+
+  // Throws if any index, even an unfinished one, cannot hold `document`. Keys that `old` had are
+  // not claims, so a duplicate from before Enforce blocks no other update.
+  std::vector<Claim> Check(std::optional<bson::View> old, bson::View document) const;
+
+  const catalog::Collection& collection() const { return *collection_; }
+
+ private:
+  std::shared_ptr<const catalog::Collection> collection_;
+  std::vector<Rule> rules_;
+};
+
+[[noreturn]] void FailDuplicate(std::string_view ns, std::string_view index_name,
+                                bson::View pattern, bson::View values);
+
+}  // namespace underway::write

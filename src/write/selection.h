@@ -1,0 +1,77 @@
+// The documents that a filter picks at the end of the log: a plan over a snapshot, corrected by
+// the overlay.
+//
+// Invariant: after Refresh, the matches are those of the state at watch().position, so a statement
+// that no later entry disturbs runs as if alone, phantoms included. The exception is a scan so long
+// that the overlay cannot keep what was written meanwhile: its matches are all rechecked, but
+// documents that began to match during the gap are missed.
+#pragma once
+
+#include <absl/container/btree_map.h>
+#include <absl/container/flat_hash_set.h>
+
+#include <memory>
+#include <optional>
+#include <string>
+
+#include "query/find.h"
+#include "write/action.h"
+
+namespace underway::write {
+
+// The effects of one statement that are logged as one atomic entry.
+inline constexpr size_t kMaxAtomicBytes = size_t{16} << 20;
+
+class Selection {
+ public:
+  // `action` and `operation` must outlive it.
+  Selection(const Action& action, const Basis& basis, Operation& operation);
+
+  // Brings the matches up to date, renewing the draft if it is outrun. False if a multi statement
+  // is too large for one entry: only NextId may follow.
+  bool Refresh(Sequencer& sequencer, Draft& draft);
+  StatementResult StageIn(Draft& draft) const;
+  const Watch& watch() const { return watch_; }
+
+  // The _id of each document picked, once.
+  std::optional<std::string> NextId();
+
+ private:
+  struct Match {
+    // Of a single-document statement, which evaluates only its choice.
+    bson::Document old;
+    std::string sort_key;
+    // Of a multi statement, which keeps no old document.
+    Proposal proposal;
+  };
+  using Matches = absl::btree_map<std::string, Match>;
+
+  void OpenPlan();
+  std::optional<std::pair<std::string, bson::View>> NextPlanned();
+  void Pull(const Basis& basis);
+  void Consider(const std::string& id_key, std::optional<bson::View> document, const Basis& basis);
+  void Reconsider(const std::string& id_key, const Basis& basis);
+  void Forget(Matches::iterator match);
+  bool Disturbs(const Batch& batch) const;
+  bool TooLarge() const;
+  Matches::const_iterator Choice() const;
+
+  const Action& action_;
+  std::string_view ns_;
+  Operation& operation_;
+  const bool multi_;
+  std::optional<query::SortKey> sort_key_;
+
+  std::shared_ptr<const store::Snapshot> planned_at_;
+  std::unique_ptr<query::Plan> plan_;
+  int64_t plan_limit_ = 0;  // Keeps a sort small. It grows when the overlay supersedes them all.
+  int64_t plan_returned_ = 0;
+  std::string planned_id_;  // The plan's last document.
+
+  Matches matches_;
+  absl::flat_hash_set<std::string> superseded_;  // Whatever the plan says of these is out of date.
+  size_t effect_bytes_ = 0;
+  Watch watch_;
+};
+
+}  // namespace underway::write

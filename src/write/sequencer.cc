@@ -1,0 +1,124 @@
+#include "write/sequencer.h"
+
+#include <algorithm>
+
+namespace underway::write {
+
+Basis Sequencer::Open(Term term, std::string_view ns) {
+  const std::lock_guard lock(mutex_);
+  Enter(term);
+  Basis basis{.term = term, .ns = ns, .snapshot = store_.Current()};
+  const Position position = basis.snapshot->position();
+  Trim(position);
+  if (const Position changed = RedefinedAt(ns); changed > position) {
+    throw Wait{changed, "the collection's definition is changing"};
+  }
+  if (replica_.Congested()) throw Wait{tail_ > position ? tail_ : 0, "the set is overloaded"};
+  basis.rules = RulesOf(basis.snapshot->catalog(), ns);
+  ++open_[position];
+  return basis;
+}
+
+void Sequencer::Close(const Basis& basis) {
+  const std::lock_guard lock(mutex_);
+  const auto found = open_.find(basis.snapshot->position());
+  if (--found->second == 0) open_.erase(found);
+}
+
+Latest Sequencer::Find(const Basis& basis, std::string_view slot) {
+  const std::lock_guard lock(mutex_);
+  const Latest* latest = overlay_.FindAfter(slot, basis.snapshot->position());
+  return latest != nullptr ? *latest : Latest{};
+}
+
+std::optional<Batches> Sequencer::CatchUp(const Basis& basis, Position& position) {
+  const std::lock_guard lock(mutex_);
+  if (floor_ > basis.snapshot->position()) return std::nullopt;
+  const Position from = std::exchange(position, std::max(position, tail_));
+  return basis.rules ? overlay_.After(basis.rules->collection().id, from) : Batches{};
+}
+
+Sequenced Sequencer::Submit(const Basis& basis, Submission submission) {
+  const std::lock_guard lock(mutex_);
+  Enter(basis.term);
+  if (const Verdict verdict = Judge(basis, submission); verdict != Verdict::kAccepted) {
+    return {verdict};
+  }
+  if (!submission.payload.empty()) {
+    submission.batch->position = Propose(std::move(submission.payload));
+    overlay_.Add(submission.batch);
+  }
+  return {Verdict::kAccepted, std::max(tail_, basis.snapshot->position())};
+}
+
+Position Sequencer::Redefine(Term term, std::string payload,
+                             std::span<const std::string> redefined) {
+  const std::lock_guard lock(mutex_);
+  Enter(term);
+  const Position position = Propose(std::move(payload));
+  for (const std::string& ns : redefined) {
+    redefined_[ns] = position;
+    rules_.erase(ns);
+  }
+  return position;
+}
+
+// A term becomes writable only when all earlier entries are applied, so it starts afresh.
+void Sequencer::Enter(Term term) {
+  if (term == 0 || term != replica_.WritableTerm()) Fail(Code::kNotWritablePrimary, "not primary");
+  if (std::exchange(term_, term) == term) return;
+  tail_ = 0;
+  overlay_ = {};
+  redefined_.clear();
+  rules_.clear();
+}
+
+void Sequencer::Trim(Position applied) {
+  const bool spare = !open_.empty() && overlay_.bytes() <= kMaxOverlayBytes;
+  const Position floor = spare ? std::min(applied, open_.begin()->first) : applied;
+  if (floor <= floor_) return;
+  floor_ = floor;
+  overlay_.Trim(floor);
+  if (!redefined_.empty()) absl::erase_if(redefined_, [&](auto& r) { return r.second <= floor; });
+}
+
+// Failing now would spend a driver's one retry on a member that still calls itself primary.
+Position Sequencer::Propose(std::string payload) {
+  const auto position = replica_.Propose(term_, std::move(payload));
+  if (!position) throw Wait{0, "leadership is being handed over"};
+  return tail_ = *position;
+}
+
+Verdict Sequencer::Judge(const Basis& basis, const Submission& submission) const {
+  const Position position = basis.snapshot->position();
+  if (floor_ > position) return Verdict::kOutrun;
+  if (RedefinedAt(basis.ns) > position) return Verdict::kRedefined;
+  for (const Read& read : submission.reads) {
+    if (overlay_.FindAfter(read.slot, read.position) != nullptr) return Verdict::kConflict;
+  }
+  if (submission.watch != nullptr && basis.rules) {
+    const Watch& watch = *submission.watch;
+    for (const auto& batch : overlay_.After(basis.rules->collection().id, watch.position)) {
+      if (watch.disturbs(*batch)) return Verdict::kConflict;
+    }
+  }
+  return Verdict::kAccepted;
+}
+
+Position Sequencer::RedefinedAt(std::string_view ns) const {
+  const auto found = redefined_.find(absl::string_view(ns.data(), ns.size()));
+  return found == redefined_.end() ? 0 : found->second;
+}
+
+std::shared_ptr<const Rules> Sequencer::RulesOf(const catalog::Catalog& catalog,
+                                                std::string_view ns) {
+  const auto collection = catalog.collections.find(ns);
+  if (collection == catalog.collections.end()) return nullptr;
+  auto& rules = rules_[collection->first];
+  if (!rules || &rules->collection() != collection->second.get()) {
+    rules = std::make_shared<const Rules>(collection->second);
+  }
+  return rules;
+}
+
+}  // namespace underway::write

@@ -1,0 +1,117 @@
+// Puts the work of parallel evaluators into one order: the log's. Thread-safe.
+//
+// Invariant: an evaluator's snapshot plus the overlay is the state at the end of the log. A
+// submission is logged only if nothing that it read has changed, so it would read the same at its
+// own position.
+#pragma once
+
+#include <absl/container/btree_map.h>
+#include <absl/container/flat_hash_map.h>
+
+#include <functional>
+#include <memory>
+#include <mutex>
+#include <optional>
+#include <span>
+
+#include "catalog/change.h"
+#include "replica/replica.h"
+#include "store/store.h"
+#include "write/overlay.h"
+#include "write/rules.h"
+
+namespace underway::write {
+
+// Thrown when work cannot go on yet. Nothing was logged: try again once `position` is applied, or
+// after a moment if it is 0.
+struct Wait {
+  Position position;
+  const char* reason;
+};
+
+// What an evaluator stands on. The overlay keeps every later entry until it is closed.
+struct Basis {
+  Term term = 0;
+  std::string_view ns;
+  std::shared_ptr<const store::Snapshot> snapshot;
+  std::shared_ptr<const Rules> rules;  // Null if there is no such collection.
+};
+
+// A slot that was read, and the position as of which its value is known.
+struct Read {
+  std::string slot;
+  Position position;
+};
+
+// What a filter has read: the whole collection, as of `position`.
+struct Watch {
+  Position position;
+  std::function<bool(const Batch&)> disturbs;
+};
+
+struct Submission {
+  std::span<const Read> reads;
+  const Watch* watch = nullptr;
+  std::string payload;  // Empty if there is nothing to log.
+  std::shared_ptr<Batch> batch;
+};
+
+enum class Verdict {
+  kAccepted,
+  kConflict,   // Something that it read has changed.
+  kOutrun,     // The overlay outgrew its limit and no longer reaches back to the basis.
+  kRedefined,  // The collection's definition has changed.
+};
+
+struct Sequenced {
+  Verdict verdict = Verdict::kAccepted;
+  Position position = 0;  // The end of the log then: it must commit before any reply.
+};
+
+class Sequencer {
+ public:
+  // Past this, applied entries leave the overlay even if a slow evaluator still needs them.
+  static constexpr size_t kMaxOverlayBytes = size_t{128} << 20;
+
+  Sequencer(store::Store& store, replica::Replica& replica) : store_(store), replica_(replica) {}
+
+  // Open, Submit and Redefine throw Wait, or kNotWritablePrimary once `term` is over.
+  Basis Open(Term term, std::string_view ns);
+  void Close(const Basis& basis);
+
+  // Without a batch if the basis's snapshot holds the slot's latest value.
+  Latest Find(const Basis& basis, std::string_view slot);
+  // The collection's entries after `position`, which advances. Empty if the basis is outrun.
+  std::optional<Batches> CatchUp(const Basis& basis, Position& position);
+
+  Sequenced Submit(const Basis& basis, Submission submission);
+
+  // Logs an entry that reads no document. Writes to `redefined` wait until it is applied, so that
+  // their snapshots always hold the definition in force.
+  Position Redefine(Term term, std::string payload, std::span<const std::string> redefined);
+
+  // Keeps all other writers out, so that a large statement cannot lose to small ones for ever.
+  std::unique_lock<std::recursive_mutex> Exclude() { return std::unique_lock(mutex_); }
+
+ private:
+  void Enter(Term term);
+  void Trim(Position applied);
+  Position Propose(std::string payload);
+  Verdict Judge(const Basis& basis, const Submission& submission) const;
+  Position RedefinedAt(std::string_view ns) const;
+  std::shared_ptr<const Rules> RulesOf(const catalog::Catalog& catalog, std::string_view ns);
+
+  store::Store& store_;
+  replica::Replica& replica_;
+
+  std::recursive_mutex mutex_;
+  Term term_ = 0;
+  Position tail_ = 0;   // Of the last entry logged here.
+  Position floor_ = 0;  // The overlay holds every entry after this.
+  Overlay overlay_;
+  absl::btree_map<Position, int> open_;  // How many bases stand at each position.
+  absl::flat_hash_map<std::string, Position> redefined_;
+  absl::flat_hash_map<std::string, std::shared_ptr<const Rules>> rules_;
+};
+
+}  // namespace underway::write

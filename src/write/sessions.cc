@@ -1,0 +1,119 @@
+#include "write/sessions.h"
+
+#include "base/coding.h"
+
+namespace underway::write {
+namespace {
+
+constexpr uint8_t kVersion = 1;
+constexpr size_t kForgetPerEntry = 256;
+
+enum Flag : uint8_t { kMatched = 1, kModified = 2, kUpserted = 4, kImage = 8, kError = 16 };
+
+struct Header {
+  int64_t txn_number;
+  Position written_after;
+};
+
+std::string RecordKey(const Retry& retry, size_t first) {
+  std::string key = retry.session;
+  PutBigEndian32(key, static_cast<uint32_t>(first));
+  return key;
+}
+
+Header GetHeader(Reader& in) {
+  if (in.Fixed<uint8_t>() != kVersion) {
+    Fail(Code::kUnsupportedFormat, "a session record is from a newer release");
+  }
+  return {static_cast<int64_t>(in.Varint()), in.Varint()};
+}
+
+// A retryable statement touches one document at most, so its counts are flags.
+void PutResult(std::string& out, const StatementResult& result) {
+  const bson::Value id = result.upserted_id;
+  PutFixed<uint8_t>(out, (result.matched != 0 ? kMatched : 0) |
+                             (result.modified != 0 ? kModified : 0) |
+                             (id.missing() ? 0 : kUpserted) | (result.image ? kImage : 0) |
+                             (result.error ? kError : 0));
+  if (!id.missing()) {
+    PutFixed(out, id.type());
+    PutBytes(out, id.bytes());
+  }
+  if (result.image) PutBytes(out, result.image->bytes());
+  if (result.error) {
+    PutFixed(out, result.error->code());
+    PutBytes(out, result.error->what());
+    PutBytes(out, result.error->details());
+  }
+}
+
+StatementResult GetResult(Reader& in) {
+  const auto flags = in.Fixed<uint8_t>();
+  StatementResult result{.matched = (flags & kMatched) != 0, .modified = (flags & kModified) != 0};
+  if ((flags & kUpserted) != 0) {
+    result.upserted_id = bson::OwnedValue{in.Fixed<bson::Type>(), std::string(in.Bytes())};
+  }
+  if ((flags & kImage) != 0) result.image = bson::Document(std::string(in.Bytes()));
+  if ((flags & kError) != 0) {
+    result.error = Error{in.Fixed<Code>(), std::string(in.Bytes()), std::string(in.Bytes())};
+  }
+  return result;
+}
+
+}  // namespace
+
+std::optional<std::vector<StatementResult>> Recall(Draft& draft, const Retry& retry, size_t first) {
+  if (first > 0) Recall(draft, retry, 0);  // For the newest transaction number.
+  const auto record = draft.GetSession(RecordKey(retry, first));
+  if (!record) return std::nullopt;
+  Reader in(*record);
+  const int64_t txn_number = GetHeader(in).txn_number;
+  if (txn_number < retry.txn_number) return std::nullopt;
+  if (txn_number > retry.txn_number) {
+    Fail(Code::kTransactionTooOld, "txnNumber {} is less than the session's last, {}",
+         retry.txn_number, txn_number);
+  }
+  std::vector<StatementResult> results;
+  while (!in.done()) results.push_back(GetResult(in));
+  return results;
+}
+
+void Remember(Draft& draft, const Retry& retry, size_t first,
+              std::span<const StatementResult> results) {
+  std::string record;
+  PutFixed(record, kVersion);
+  PutVarint(record, static_cast<uint64_t>(retry.txn_number));
+  PutVarint(record, draft.basis().snapshot->position());
+  for (const StatementResult& result : results) PutResult(record, result);
+  draft.StageSession(RecordKey(retry, first), std::move(record));
+}
+
+void ForgetSessions(Sequencer& sequencer, Term term, Position position) {
+  const auto expired = [&](std::string_view record) {
+    Reader in(record);
+    return GetHeader(in).written_after < position;
+  };
+  for (store::KeyRange rest;;) {
+    Draft draft(sequencer, term, "");
+    auto cursor = draft.basis().snapshot->ScanSessionRecords(rest);
+    for (size_t seen = 0; cursor.Valid() && seen < kForgetPerEntry; cursor.Next(), ++seen) {
+      if (!expired(cursor.value())) continue;
+      const auto latest = draft.GetSession(cursor.key());
+      if (latest && expired(*latest)) draft.StageSession(std::string(cursor.key()), "");
+    }
+    draft.Submit();  // What a conflict spares goes next time.
+    if (!cursor.Valid()) return;
+    rest.begin = cursor.key();
+  }
+}
+
+Position SessionClock::Advance(Clock::time_point now, Position applied) {
+  marks_.emplace_back(now, applied);
+  Position expired = 0;
+  for (; now - marks_.front().first >= kRecordLife; marks_.pop_front()) {
+    expired = marks_.front().second;
+  }
+  return expired;
+}
+
+}  // namespace underway::write

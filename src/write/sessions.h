@@ -1,0 +1,42 @@
+// The stored results that make a retried write run once.
+//
+// Invariant: each entry of a retryable request holds a record of its statements' results, under the
+// session and the number of the first of them, even if they changed nothing. So the record of
+// statement 0 always bears the session's newest transaction number.
+#pragma once
+
+#include <chrono>
+#include <deque>
+#include <optional>
+#include <span>
+#include <vector>
+
+#include "write/draft.h"
+#include "write/request.h"
+
+namespace underway::write {
+
+// The results from statement `first` on, if they ran before. Throws kTransactionTooOld.
+std::optional<std::vector<StatementResult>> Recall(Draft& draft, const Retry& retry, size_t first);
+
+void Remember(Draft& draft, const Retry& retry, size_t first,
+              std::span<const StatementResult> results);
+
+// Deletes, through the log, the records written before `position`.
+void ForgetSessions(Sequencer& sequencer, Term term, Position position);
+
+// Says which records have outlived their sessions. It goes by how long ago this process saw a log
+// position, so no change of a wall clock can make a retry run twice.
+class SessionClock {
+ public:
+  // Twice what `hello` promises drivers.
+  static constexpr std::chrono::minutes kRecordLife{60};
+
+  // Returns a position before which every record has expired, or 0 if there is no new one.
+  Position Advance(Clock::time_point now, Position applied);
+
+ private:
+  std::deque<std::pair<Clock::time_point, Position>> marks_;
+};
+
+}  // namespace underway::write

@@ -1,0 +1,55 @@
+#include "write/writer.h"
+
+#include <condition_variable>
+
+#include "base/logging.h"
+#include "write/context.h"
+#include "write/execution.h"
+#include "write/sessions.h"
+
+namespace underway::write {
+namespace {
+
+constexpr auto kExpiryInterval = std::chrono::minutes(5);
+
+void ExpireSessions(const std::stop_token& stop, Context& context) {
+  NameThread("sessions");
+  SessionClock clock;
+  std::mutex mutex;
+  std::condition_variable_any sleep;
+  std::unique_lock lock(mutex);
+  while (!sleep.wait_for(lock, stop, kExpiryInterval, [&] { return stop.stop_requested(); })) {
+    const Position expired = clock.Advance(Clock::now(), context.replica.applied());
+    const Term term = context.replica.WritableTerm();
+    if (expired == 0 || term == 0) continue;
+    try {
+      ForgetSessions(context.sequencer, term, expired);
+    } catch (const Wait& wait) {
+      LogInfo("old sessions expire later: {}", wait.reason);
+    } catch (const Error& error) {
+      LogInfo("old sessions expire later: {}", error.what());
+    }
+  }
+}
+
+}  // namespace
+
+Writer::Writer(store::Store& store, replica::Replica& replica, Pool& pool)
+    : context_(std::make_unique<Context>(store, replica, pool)),
+      expiry_(ExpireSessions, std::ref(*context_)) {}
+
+Writer::~Writer() = default;
+
+void Writer::Write(Request request, Operation& operation, std::function<void(Outcome)> done) {
+  std::make_shared<Execution>(*context_, std::move(request), operation, std::move(done))->Run();
+}
+
+void Writer::Change(catalog::Change change, std::function<void(ChangeOutcome)> done) {
+  context_->changes.Add(std::move(change), std::move(done));
+}
+
+void Writer::Pin(std::function<void(ChangeOutcome)> done) {
+  context_->changes.Add(std::nullopt, std::move(done));
+}
+
+}  // namespace underway::write

@@ -1,0 +1,148 @@
+#include "catalog/change.h"
+
+#include <gtest/gtest.h>
+
+#include "bson/json.h"
+
+namespace underway::catalog {
+namespace {
+
+IndexSpec Spec(const std::string& name, const char* key, bool unique = false) {
+  return {.name = name, .key = bson::FromJson(key), .unique = unique};
+}
+
+class CatalogTest : public testing::Test {
+ protected:
+  // Every change and every state also goes through its stored form.
+  Applied Do(const Change& change) {
+    Applied applied = Apply(catalog_, DecodeChange(EncodeChange(change)), ++now_);
+    const std::string stored = Encode(catalog_);
+    catalog_ = Decode(stored);
+    EXPECT_EQ(Encode(catalog_), stored);
+    return applied;
+  }
+
+  Code Refusal(const Change& change) {
+    const std::string before = Encode(catalog_);
+    try {
+      Do(change);
+    } catch (const Error& error) {
+      EXPECT_EQ(Encode(catalog_), before);
+      return error.code();
+    }
+    return Code{0};
+  }
+
+  JobId Build(const IndexSpec& spec) { return Do(StartBuild{"d.c", {spec}}).jobs.back(); }
+  const Collection& collection() const { return *catalog_.Find("d.c"); }
+
+  Catalog catalog_;
+  int64_t now_ = 0;
+};
+
+TEST_F(CatalogTest, TheSameRequestJoinsItsBuild) {
+  const JobId job = Build(Spec("a", R"({"a": 1})"));
+  const Applied again = Do(StartBuild{"d.c", {Spec("a", R"({"a": 1.0})")}});
+  EXPECT_FALSE(again.changed);
+  EXPECT_EQ(again.jobs, std::vector{job});
+  Do(CommitJob{job});
+  EXPECT_TRUE(Do(StartBuild{"d.c", {Spec("a", R"({"a": 1})")}}).jobs.empty());
+}
+
+TEST_F(CatalogTest, AConflictingRequestStartsNothing) {
+  Build(Spec("a", R"({"a": 1})"));
+  const IndexSpec fine = Spec("z", R"({"z": 1})");
+  EXPECT_EQ(Refusal(StartBuild{"d.c", {fine, Spec("b", R"({"a": 1})")}}),
+            Code::kIndexOptionsConflict);
+  EXPECT_EQ(Refusal(StartBuild{"d.c", {fine, Spec("a", R"({"b": 1})")}}),
+            Code::kIndexKeySpecsConflict);
+}
+
+TEST_F(CatalogTest, AUniqueIndexCommitsOnlyAfterEnforce) {
+  const JobId job = Build(Spec("a", R"({"a": 1})", true));
+  EXPECT_EQ(Refusal(CommitJob{job}), Code::kIllegalOperation);
+  EXPECT_FALSE(collection().indexes[0].RefusesDuplicates());
+  Do(Enforce{job});
+  EXPECT_TRUE(collection().indexes[0].RefusesDuplicates());
+  Do(CommitJob{job});
+  EXPECT_EQ(collection().indexes[0].state, IndexState::kCommitted);
+}
+
+TEST_F(CatalogTest, AJobHasOneOutcome) {
+  const JobId job = Build(Spec("a", R"({"a": 1})"));
+  Do(AbortJob{job, Error(Code::kDuplicateKey, "twice")});
+  EXPECT_EQ(Refusal(CommitJob{job}), Code::kIllegalOperation);
+  EXPECT_TRUE(collection().indexes.empty());
+  EXPECT_EQ(catalog_.FindJob(job)->error->code(), Code::kDuplicateKey);
+}
+
+TEST_F(CatalogTest, AVoteFromBeforeAVerificationDoesNotCount) {
+  const JobId job = Build(Spec("a", R"({"a": 1})"));
+  Do(Vote{job, "m:1"});
+  Do(LapseVotes{"m:1"});
+  EXPECT_TRUE(catalog_.FindJob(job)->votes.empty());
+  EXPECT_EQ(Refusal(Vote{job, "m:1"}), Code::kOperationFailed);
+  EXPECT_TRUE(Do(Vote{job, "m:1", true, 1}).changed);
+}
+
+TEST_F(CatalogTest, AJobIsAbortedWithItsLastIndex) {
+  const JobId job =
+      Do(StartBuild{"d.c", {Spec("a", R"({"a": 1})"), Spec("b", R"({"b": 1})")}}).jobs.back();
+  Do(DropIndexes{"d.c", {"a"}});
+  EXPECT_TRUE(catalog_.FindJob(job)->running());
+  Do(DropIndexes{"d.c", {"b"}});
+  EXPECT_EQ(catalog_.FindJob(job)->state, JobState::kAborted);
+}
+
+TEST_F(CatalogTest, DroppingADatabaseSparesItsNeighbours) {
+  const JobId job = Build(Spec("a", R"({"a": 1})"));
+  Do(CreateCollection{"dd.c"});
+  Do(DropDatabase{"d"});
+  EXPECT_EQ(catalog_.Find("d.c"), nullptr);
+  EXPECT_NE(catalog_.Find("dd.c"), nullptr);
+  EXPECT_FALSE(catalog_.FindJob(job)->running());
+}
+
+TEST_F(CatalogTest, AbortingAMigrationMigratesBack) {
+  Do(CreateCollection{"d.c"});
+  const JobId job = Do(StartMigration{"d.c", {2, "firm"}}).jobs.back();
+  EXPECT_EQ(Refusal(StartMigration{"d.c", {2, "due"}}), Code::kConflictingOperationInProgress);
+  Do(AbortJob{job});
+  EXPECT_EQ(collection().format, Format{});
+  EXPECT_NE(collection().migration, job);
+  EXPECT_TRUE(catalog_.FindJob(collection().migration)->running());
+}
+
+TEST_F(CatalogTest, ALongJobsOutcomeOutlivesShorterOnes) {
+  const JobId longest = Build(Spec("a", R"({"a": 1})"));
+  for (size_t i = 0; i < kFinishedJobsKept + 5; ++i) Do(AbortJob{Build(Spec("b", R"({"b": 1})"))});
+  Do(CommitJob{longest});
+  EXPECT_EQ(catalog_.jobs.size(), kFinishedJobsKept);
+  EXPECT_NE(catalog_.FindJob(longest), nullptr);
+}
+
+TEST_F(CatalogTest, BadNamesAndFormatsAreRefused) {
+  for (const char* ns : {"d", "d.", ".c", "a b.c", "d.a$b", "d.system.js"}) {
+    EXPECT_EQ(Refusal(CreateCollection{ns}), Code::kInvalidNamespace) << ns;
+  }
+  for (const Format& format : {Format{3, "a"}, Format{2, ""}, Format{2, "a..b"}, Format{1, "a"}}) {
+    EXPECT_EQ(Refusal(CreateCollection{"d.c", format}), Code::kInvalidOptions);
+  }
+}
+
+TEST_F(CatalogTest, OnlyOneUserIsTheFirst) {
+  const bson::Document record = bson::FromJson(R"({"roles": []})");
+  Do(SetUser{.id = "admin.a", .record = record, .only_if_first = true});
+  EXPECT_EQ(Refusal(SetUser{.id = "admin.b", .record = record, .only_if_first = true}),
+            Code::kUnauthorized);
+  Do(SetUser{.id = "admin.a", .expected = record});
+  EXPECT_TRUE(catalog_.users.empty());
+}
+
+TEST(CatalogCodec, RefusesWhatANewerReleaseWrote) {
+  EXPECT_THROW(Decode(bson::FromJson(R"({"v": 2})").bytes()), Error);
+  EXPECT_THROW(DecodeChange(bson::FromJson(R"({"kind": 99, "body": {"v": 1}})")), Error);
+}
+
+}  // namespace
+}  // namespace underway::catalog

@@ -1,0 +1,123 @@
+#include "coordinator/coordinator.h"
+
+#include <gtest/gtest.h>
+
+#include "bson/json.h"
+
+namespace underway::coordinator {
+namespace {
+
+using catalog::JobState;
+using Members = std::set<MemberId>;
+
+// Five members, of which "a" leads. The simulator covers faults; these pin the policy down.
+class CoordinatorTest : public testing::Test {
+ protected:
+  void Build(bool unique) {
+    const catalog::IndexSpec spec{"x", bson::FromJson(R"({"x": 1})"), unique};
+    job_ = Apply(catalog_, catalog::StartBuild{"d.c", {spec}}, 0).jobs.back();
+  }
+
+  void Migrate() {
+    Apply(catalog_, catalog::CreateCollection{"d.c"}, 0);
+    job_ = Apply(catalog_, catalog::StartMigration{"d.c", {2, "firm"}}, 0).jobs.back();
+  }
+
+  View ViewOf(const MemberId& member) {
+    const Progress& progress = progress_[member];
+    return {.catalog = catalog_,
+            .self = member,
+            .progress = {{job_, progress}},
+            .has_all_enforced = !job().enforced || progress.complete,
+            .has_all_committed = job().running() || progress.complete,
+            .leading = member == "a",
+            .voters = {"a", "b", "c", "d", "e"},
+            .reachable = reachable_};
+  }
+
+  // Reports, decides and applies until nothing changes.
+  std::optional<MemberId> Settle(int64_t after_ms = 0) {
+    now_ms_ += after_ms;
+    for (;;) {
+      for (const MemberId& member : reachable_) {
+        coordinator_.OnReport(DecodeReport(Encode(MakeReport(ViewOf(member)))), now_ms_);
+      }
+      const Decisions decisions = coordinator_.Decide(ViewOf("a"), now_ms_);
+      if (decisions.changes.empty()) return decisions.hand_over_to;
+      for (const auto& change : decisions.changes) Apply(catalog_, change, 0);
+    }
+  }
+
+  std::optional<MemberId> Complete(const Members& members) {
+    for (const MemberId& member : members) progress_[member].complete = true;
+    return Settle();
+  }
+
+  const catalog::Job& job() const { return *catalog_.FindJob(job_); }
+
+  catalog::Catalog catalog_;
+  catalog::JobId job_ = 0;
+  std::map<MemberId, Progress> progress_;
+  Members reachable_{"a", "b", "c", "d", "e"};
+  Coordinator coordinator_;
+  int64_t now_ms_ = 0;
+};
+
+TEST_F(CoordinatorTest, CommitsAtAMajorityAndThenALateLeaderHandsOver) {
+  Build(false);
+  Complete({"b", "c"});
+  EXPECT_TRUE(job().running());
+  EXPECT_EQ(Complete({"d"}), std::nullopt);
+  EXPECT_EQ(job().state, JobState::kCommitted);
+  EXPECT_EQ(Settle(Coordinator::kHandOverAfterMs), "b");
+}
+
+TEST_F(CoordinatorTest, AUniqueBuildNeedsTheLeadersVerdict) {
+  Build(true);
+  Complete({"b", "c", "d"});
+  EXPECT_FALSE(job().enforced);
+  Complete({"a"});
+  EXPECT_TRUE(job().enforced && job().running());
+  EXPECT_TRUE(WantsVerdict(ViewOf("a"), job()));
+  progress_["a"].verdict_clean = true;
+  Settle();
+  EXPECT_EQ(job().state, JobState::kCommitted);
+}
+
+TEST_F(CoordinatorTest, ALeaderWithoutAnEnforcedIndexHandsOverAtOnce) {
+  Build(true);
+  Complete({"a", "c", "d"});
+  progress_["a"].complete = false;
+  EXPECT_EQ(Settle(), "c");
+}
+
+TEST_F(CoordinatorTest, OneObjectionAborts) {
+  Build(false);
+  progress_["e"].objection = Error(Code::kCannotIndexParallelArrays, "parallel arrays");
+  Complete({"a", "b", "c"});
+  EXPECT_EQ(job().error.value().code(), Code::kCannotIndexParallelArrays);
+}
+
+TEST_F(CoordinatorTest, MembersMigrateAMinorityAtATimeAndTheLeaderLast) {
+  Migrate();
+  Settle();
+  EXPECT_EQ(job().slots, (Members{"b", "c"}));
+  Complete({"b", "c", "d"});
+  EXPECT_EQ(job().slots, Members{"e"});
+  Complete({"e"});
+  EXPECT_EQ(job().slots, Members{"a"});
+  Complete({"a"});
+  EXPECT_EQ(job().state, JobState::kCommitted);
+}
+
+TEST_F(CoordinatorTest, ATurnPassesOnFromASilentOrStalledMember) {
+  Migrate();
+  Settle();
+  reachable_.erase("b");
+  progress_["c"].stalled = true;
+  Settle(Coordinator::kReportLifeMs);
+  EXPECT_EQ(job().slots, (Members{"d", "e"}));
+}
+
+}  // namespace
+}  // namespace underway::coordinator

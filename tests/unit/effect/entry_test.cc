@@ -1,0 +1,44 @@
+#include "effect/entry.h"
+
+#include <gtest/gtest.h>
+
+#include "bson/json.h"
+
+namespace underway::effect {
+namespace {
+
+std::string Sample() {
+  const bson::Document document = bson::FromJson(R"({"_id": 7, "total": 12})");
+  return Encode({42, Writes{3, {{Kind::kUpdate, document, 19}}, {{"session", "result"}}}});
+}
+
+TEST(Entry, RoundTrips) {
+  const std::string payload = Sample();
+  const Entry entry = Decode(payload);
+  const auto& body = std::get<Writes>(entry.body);
+  EXPECT_EQ(body.writes.at(0).id().AsInt32(), 7);
+  EXPECT_EQ(body.writes.at(0).old_bytes, 19U);
+  EXPECT_EQ(body.sessions.at(0).value, "result");
+  EXPECT_EQ(Encode(entry), payload);
+}
+
+TEST(Entry, RefusesEveryTruncation) {
+  const std::string payload = Sample();
+  for (size_t size = 0; size < payload.size(); ++size) {
+    EXPECT_THROW(Decode(std::string_view(payload).substr(0, size)), Error) << size;
+  }
+}
+
+TEST(Entry, RefusesANewerVersion) {
+  std::string payload = Sample();
+  payload[0] = kVersion + 1;
+  try {
+    Decode(payload);
+    FAIL();
+  } catch (const Error& error) {
+    EXPECT_EQ(error.code(), Code::kUnsupportedFormat);
+  }
+}
+
+}  // namespace
+}  // namespace underway::effect

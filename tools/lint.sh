@@ -1,0 +1,14 @@
+#!/usr/bin/env bash
+# Formatters and linters on all code, and the type checker on Python outside the tests.
+set -euo pipefail
+cd "$(dirname "$0")/.."
+
+files() { git ls-files -z -- "$@"; }
+
+files '*.cc' '*.h' | xargs -0 clang-format-19 --dry-run --Werror
+files '*.sh' .ci/run | xargs -0 shellcheck
+build/python/bin/ruff format --check .
+build/python/bin/ruff check .
+files 'tools/*.py' | xargs -0 -r build/python/bin/mypy
+files '*.cc' | xargs -0 -n 1 -P "$(nproc)" clang-tidy-19 -p build --quiet 2>&1 |
+  sed '/warnings\? generated/d'

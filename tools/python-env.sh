@@ -1,0 +1,19 @@
+#!/usr/bin/env bash
+# Makes build/python, with what the tests need. Debian's PyMongo is too old for them, so it comes
+# from conda-forge where micromamba is installed, and otherwise from PyPI.
+set -euo pipefail
+cd "$(dirname "$0")/.."
+
+prefix=$PWD/build/python
+packages=("pymongo>=4.18,<5" pytest pytest-xdist pytest-timeout "ruff>=0.16,<0.17" "mypy>=2.3,<3")
+[[ $(cat "$prefix/installed" 2>/dev/null) == "${packages[*]}" ]] && exit 0
+
+rm -rf "$prefix"
+if command -v micromamba >/dev/null; then
+  micromamba create -q -y -p "$prefix" -c conda-forge python=3.12 "${packages[@]}"
+else
+  tools/install-packages.sh python
+  /usr/bin/python3 -m venv "$prefix"
+  "$prefix/bin/pip" install -q "${packages[@]}"
+fi
+echo "${packages[*]}" >"$prefix/installed"
