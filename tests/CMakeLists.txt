@@ -28,6 +28,9 @@ file(GLOB support_sources CONFIGURE_DEPENDS support/*.cc)
 add_library(support STATIC ${support_sources})
 target_include_directories(support PUBLIC .)
 target_link_libraries(support PUBLIC uw_bson)
+# A test links only the modules that it uses, so the helpers for others must drop out.
+target_compile_options(support PRIVATE -ffunction-sections -fdata-sections)
+target_link_options(support INTERFACE -Wl,--gc-sections)
 
 file(GLOB programs CONFIGURE_DEPENDS */CMakeLists.txt)
 foreach(path ${programs})
