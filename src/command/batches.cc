@@ -27,6 +27,12 @@ class ListStream : public query::Stream {
     return documents_[next_++].view();
   }
 
+  size_t Park() override {
+    size_t bytes = 0;
+    for (const bson::Document& document : documents_) bytes += document.bytes().size();
+    return bytes;
+  }
+
  private:
   std::vector<bson::Document> documents_;
   size_t next_ = 0;

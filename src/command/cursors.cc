@@ -10,7 +10,9 @@ namespace {
 constexpr Code kOtherSession{50738};
 
 // Returns the memory that the cursor holds while it waits.
-size_t Park(Cursor& cursor) { return (cursor.held_over ? cursor.held_over->bytes().size() : 0); }
+size_t Park(Cursor& cursor) {
+  return cursor.stream->Park() + (cursor.held_over ? cursor.held_over->bytes().size() : 0);
+}
 
 }  // namespace
 

@@ -9,6 +9,7 @@
 #include "index/spec.h"
 #include "job/engine.h"
 #include "member/member.h"
+#include "query/find.h"
 #include "store/store.h"
 
 namespace underway::command {
@@ -167,16 +168,19 @@ bson::View IdIndexDefinition() {
 }
 
 std::vector<bson::Document> IndexStatistics(Call& call, const store::CollectionView& collection) {
-  const auto describe = [&call](bson::View spec, bool ready) {
+  const auto describe = [&call](bson::View spec, uint64_t id, bool ready) {
     bson::Builder out;
     out.Add("name", spec["name"]).Add("key", spec["key"]).Add("host", call.member().options().self);
-    out.Add("spec", spec);
+    out.Open("accesses").Add("ops", query::IndexUses(id));
+    out.Add("since", bson::Date{call.service().started_ms()}).Close().Add("spec", spec);
     if (!ready) out.Add("building", true);
     return out.Finish();
   };
-  std::vector<bson::Document> statistics{describe(IdIndexDefinition(), true)};
+  std::vector<bson::Document> statistics{
+      describe(IdIndexDefinition(), collection.definition().id, true)};
   for (const catalog::Index& index : collection.definition().indexes) {
-    statistics.push_back(describe(index::Describe(index.spec), IsReady(collection, index)));
+    statistics.push_back(
+        describe(index::Describe(index.spec), index.id, IsReady(collection, index)));
   }
   return statistics;
 }

@@ -9,6 +9,8 @@ namespace {
 
 // Parsing this much of a query takes about as long as examining a document.
 constexpr size_t kQueryBytesPerTick = 64;
+// Roughly how much larger a parsed filter is than its bytes.
+constexpr size_t kParsedSizeFactor = 4;
 
 void Find(Call& call) {
   const Arguments& arguments = call.arguments();
@@ -80,6 +82,12 @@ std::optional<bson::View> OpenQuery::Next(Operation& op) {
   if (!document || !projection_) return document;
   projected_ = projection_->Apply(*document);
   return projected_.view();
+}
+
+size_t OpenQuery::Park() {
+  projected_ = {};
+  return plan_->Park() +
+         kParsedSizeFactor * (filter_bytes_.bytes().size() + projection_bytes_.bytes().size());
 }
 
 expr::Variables VariablesOf(const Arguments& arguments) {

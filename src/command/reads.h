@@ -20,6 +20,7 @@ class OpenQuery : public query::Stream {
   OpenQuery(Call& call, const Request& request, const Arguments& arguments);
 
   std::optional<bson::View> Next(Operation& op) override;
+  size_t Park() override;
   query::Plan& plan() { return *plan_; }
 
  private:

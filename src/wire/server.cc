@@ -62,11 +62,11 @@ int Listen(const std::string& address) {
   return fd;
 }
 
-// Clients get half of the descriptors at most: the store and the log must never run out.
+// Clients get a third of the descriptors at most: the store and the log must never run out.
 int64_t ConnectionLimit(int64_t wanted) {
   rlimit files{};
   getrlimit(RLIMIT_NOFILE, &files);
-  return static_cast<int64_t>(std::min<rlim_t>(wanted, files.rlim_cur / 2));
+  return static_cast<int64_t>(std::min<rlim_t>(wanted, files.rlim_cur / 3));
 }
 
 }  // namespace
