@@ -114,8 +114,8 @@ void AddResourceFlags(CLI::App& serve, ServeOptions& options) {
                "Memory for builds and migrations");
   AddMebibytes(serve, "--log-retention-mb", member.log_retention_bytes,
                "Log kept for members that fall behind");
-  AddMebibytes(serve, "--copy-mb-per-second", member.copy_bytes_per_second,
-               "Rate at which another member may copy this one");
+  AddMebibytes(serve, "--copy-rate-mb", member.copy_bytes_per_second,
+               "MiB a second at which a member or a backup may copy this one");
   AddMebibytes(serve, "--buffer-mb", options.buffer_bytes, "Memory for large messages in flight");
   AddMebibytes(serve, "--cursor-memory-mb", options.service.cursors.max_idle_bytes,
                "Memory that open cursors may hold");

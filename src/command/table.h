@@ -44,6 +44,7 @@ const Command* FindCommand(std::string_view name);
 const std::vector<Command>& AllCommands();
 
 std::vector<Command> AggregateCommands();
+std::vector<Command> BackupCommands();
 std::vector<Command> CheckCommands();
 std::vector<Command> CollectionCommands();
 std::vector<Command> CursorCommands();

@@ -1,0 +1,51 @@
+// Copying this member's store as files. They hold every database and the users' credentials.
+#include "command/service.h"
+#include "member/member.h"
+
+namespace underway::command {
+namespace {
+
+uint64_t CheckpointId(const Call& call) { return ToInteger(call.request().body.front()); }
+
+void OpenCheckpoint(Call& call) {
+  call.op().RequirePool();
+  const replica::Manifest manifest = call.member().replica().OpenCheckpoint();
+  call.set_position(manifest.position);
+  bson::Builder& reply = call.reply();
+  reply.Add("id", manifest.id).Add("position", manifest.position).OpenArray("files");
+  for (const replica::Manifest::File& file : manifest.files) {
+    reply.PushOpen().Add("name", file.name).Add("bytes", file.bytes).Close();
+  }
+  reply.Close();
+}
+
+void ReadCheckpoint(Call& call) {
+  call.op().RequirePool();
+  const std::string data = call.member().replica().ReadCheckpoint(
+      CheckpointId(call), call.arguments().Count("file").value_or(0),
+      call.arguments().Count("offset").value_or(0));
+  call.reply().Add("data", bson::Binary{data}).Add("checksum", Checksum(data));
+}
+
+void CloseCheckpoint(Call& call) {
+  call.op().RequirePool();
+  call.member().replica().CloseCheckpoint(CheckpointId(call));
+}
+
+}  // namespace
+
+std::vector<Command> BackupCommands() {
+  return {
+      {"openCheckpoint", OpenCheckpoint, Kind::kInspect, Need::kAdmin, {}, "", kOnAdmin},
+      {"readCheckpoint",
+       ReadCheckpoint,
+       Kind::kLocal,
+       Need::kAdmin,
+       {"file", "offset"},
+       "",
+       kOnAdmin},
+      {"closeCheckpoint", CloseCheckpoint, Kind::kLocal, Need::kAdmin, {}, "", kOnAdmin},
+  };
+}
+
+}  // namespace underway::command
