@@ -28,10 +28,9 @@ std::vector<MemberId> LostLogs(const std::vector<MemberId>& voters, const Ballot
   return empty;
 }
 
-// A pre-vote disturbs no leader, so the first need not wait a whole timeout.
-Election::Election(Context& context)
-    : context_(context),
-      timeout_at_(context.now + (Voters().size() == 1 ? 0 : context.RandomIn(1, 2 * kRetryTicks))) {
+Election::Election(Context& context) : context_(context) {
+  // A pre-vote disturbs no leader, so the first need not wait a whole timeout.
+  if (Voters().size() > 1) timeout_at_ = context.now + context.RandomIn(1, 2 * kRetryTicks);
 }
 
 Role Election::role() const {

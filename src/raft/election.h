@@ -56,7 +56,7 @@ class Election {
   bool Carries(const Poll& poll) const;
 
   Context& context_;
-  uint64_t timeout_at_;
+  uint64_t timeout_at_ = 0;
   uint64_t abstain_until_ = 0;
   uint64_t force_until_ = 0;
   std::vector<MemberId> forced_voters_;
