@@ -46,7 +46,9 @@ void AddMember(Call& call, const replica::Status& status, const replica::MemberS
   const bson::Timestamp applied{call.member().replica().ClusterTime(member.applied)};
   reply.Open("optime").Add("ts", applied).Add("t", status.term).Close();
   reply.Add("optimeDate", bson::Date{call.service().topology().CurrentAsOf(member.applied)});
-  reply.Add("applied", member.applied).Add("durable", member.durable).Add("voter", member.voter);
+  reply.Add("appliedPosition", member.applied)
+      .Add("durablePosition", member.durable)
+      .Add("voter", member.voter);
   reply.Add("newestFormat", member.newest_format);
   if (member.id == status.self) reply.Add("self", true);
 }
