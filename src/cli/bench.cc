@@ -57,14 +57,13 @@ class Bench : public SetOptions {
       bench::World world(options_.ns, options_.dataset, {});
       const double seconds =
           bench::SetUp(client, world, options_.load, hooks).value_or(bench::Seconds()).count();
-      json ? PrintJson(client::Command("ok", true).Add("loadSeconds", seconds).Finish())
-           : PrintText(fmt::format("Loading took {:.1f} s.\n", seconds));
+      Print(client::Command("ok", true).Add("loadSeconds", seconds).Finish(),
+            fmt::format("Loading took {:.1f} s.\n", seconds));
       return true;
     }
     const bson::Document report =
         (queries_ ? bench::TimeQueries : bench::Run)(client, options_, hooks);
-    json ? PrintJson(report)
-         : PrintText((queries_ ? bench::QueriesText : bench::ReportText)(report));
+    Print(report, (queries_ ? bench::QueriesText : bench::ReportText)(report));
     return report["ok"].AsBool();
   }
 

@@ -14,5 +14,11 @@ void AddServe(CLI::App& app);
 void AddDev(CLI::App& app);
 void AddBench(CLI::App& app);
 void AddDemo(CLI::App& app);
+void AddStatus(CLI::App& app);
+void AddIndex(CLI::App& app);
+void AddMigrate(CLI::App& app);
+void AddJobs(CLI::App& app);
+void AddMember(CLI::App& app);
+void AddFleet(CLI::App& app);
 
 }  // namespace underway::cli

@@ -37,7 +37,9 @@ int main(int argc, char** argv) {
   app.require_subcommand(1);
   app.option_defaults()->always_capture_default();
   app.footer("Exit codes: 0 done, 1 failed, 2 wrong command line.");
-  for (const auto add : {AddServe, AddDev, AddBench, AddDemo}) add(app);
+  for (const auto add : {AddServe, AddDev, AddStatus, AddIndex, AddMigrate, AddJobs, AddMember,
+                         AddFleet, AddBench, AddDemo})
+    add(app);
 
   try {
     app.parse(TakeArguments(argc, argv));

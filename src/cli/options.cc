@@ -5,6 +5,7 @@
 #include <fstream>
 
 #include "base/error.h"
+#include "cli/terminal.h"
 
 namespace underway::cli {
 
@@ -32,10 +33,23 @@ client::Uri CommonOptions::WithPassword(client::Uri uri) const {
   return uri;
 }
 
+void CommonOptions::Print(bson::View result, std::string_view text) const {
+  json ? PrintJson(result) : PrintText(text);
+}
+
+bool CommonOptions::PrintDone(std::string_view message) const {
+  Print(client::Command("ok", true).Add("message", message).Finish(), Printable(message) + "\n");
+  return true;
+}
+
 void SetOptions::AddTo(CLI::App& command) {
   command.add_option("--uri", uri, "The set, as mongodb://[USER@]HOST:PORT,...[/?OPTIONS]")
       ->envname("UNDERWAY_URI");
   CommonOptions::AddTo(command);
+}
+
+void AddNoWait(CLI::App& command, bool& no_wait) {
+  command.add_flag("--no-wait", no_wait, "Start the work and return; `jobs watch` follows it");
 }
 
 void AddRateLimit(CLI::App& command, int64_t& docs_per_second) {
@@ -46,8 +60,17 @@ void AddRateLimit(CLI::App& command, int64_t& docs_per_second) {
 }
 
 void OnRun(CLI::App& command, std::function<bool()> work) {
-  command.callback([work = std::move(work)] {
-    if (!work()) throw CLI::RuntimeError(1);
+  command.callback([&command, work = std::move(work)] {
+    try {
+      if (!work()) throw CLI::RuntimeError(1);
+    } catch (const Error& error) {
+      const CLI::Option* json = command.get_option_no_throw("--json");
+      if (json != nullptr && *json) {
+        bson::Builder failure = client::Command("ok", false);
+        PrintJson(failure.Add("code", CodeName(error.code())).Add("error", error.what()).Finish());
+      }
+      throw;
+    }
   });
 }
 

@@ -5,6 +5,7 @@
 #include <memory>
 #include <string>
 
+#include "bson/value.h"
 #include "client/uri.h"
 
 namespace CLI {
@@ -18,6 +19,9 @@ struct CommonOptions {
   void AddTo(CLI::App& command);
   // Fills in a password that the URI lacks, from the file or else $UNDERWAY_PASSWORD.
   client::Uri WithPassword(client::Uri uri) const;
+  void Print(bson::View result, std::string_view text) const;
+  // Prints a success that has only this to say, and returns true.
+  bool PrintDone(std::string_view message) const;
 
   std::string password_file;
   bool json = false;
@@ -31,9 +35,11 @@ struct SetOptions : CommonOptions {
   std::string uri = "mongodb://127.0.0.1:27017";
 };
 
+void AddNoWait(CLI::App& command, bool& no_wait);
 void AddRateLimit(CLI::App& command, int64_t& docs_per_second);
 
 // Runs `work` when the command is chosen. If it returns false, having said why, the exit code is 1.
+// If it throws under --json, standard output gets {ok: false, code, error}.
 void OnRun(CLI::App& command, std::function<bool()> work);
 
 CLI::App& AddSubcommand(CLI::App& parent, const std::string& name, const std::string& summary);

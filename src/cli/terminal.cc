@@ -43,8 +43,7 @@ winsize TerminalSize() {
 
 std::string Remarks(bson::View job) {
   std::vector<std::string> remarks;
-  const std::string_view phase = client::PhaseOf(job);
-  if (phase != "done" && phase != "aborted") {
+  if (!client::HasEnded(job)) {
     if (bson::IsTruthy(job["paused"])) remarks.emplace_back("PAUSED");
     if (const double left = NumberIn(job, "secondsLeft"); left > 0) {
       remarks.push_back(Duration(left) + " left");
@@ -89,6 +88,12 @@ void PrintText(std::string_view text) {
 }
 
 void PrintJson(bson::View document) { fmt::print("{}\n", bson::ToJson(document)); }
+
+void AddStrings(bson::Builder& out, std::string_view name, const std::vector<std::string>& texts) {
+  out.OpenArray(name);
+  for (const std::string& text : texts) out.Push(text);
+  out.Close();
+}
 
 std::string Table(const std::vector<Row>& rows) {
   std::string table;

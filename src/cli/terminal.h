@@ -18,6 +18,8 @@ std::string Printable(std::string_view text, bool keep_newlines = false);
 void PrintText(std::string_view text);
 void PrintJson(bson::View document);
 
+void AddStrings(bson::Builder& out, std::string_view name, const std::vector<std::string>& texts);
+
 using Row = std::vector<std::string>;
 // One line for each row, in aligned columns.
 std::string Table(const std::vector<Row>& rows);

@@ -111,6 +111,20 @@ void ThrowIfFailed(bson::View reply) {
     Throw(*error);
 }
 
+double NumberIn(bson::View document, std::string_view field) {
+  const bson::Value value = document[field];
+  if (value.is(bson::Type::kDouble)) return value.AsDouble();
+  return static_cast<double>(bson::ExactInteger(value).value_or(0));
+}
+
+std::vector<std::string> StringsIn(bson::View document, std::string_view field) {
+  std::vector<std::string> texts;
+  for (const auto& text : bson::Optional(document, field, bson::ToArray).value_or(bson::View())) {
+    texts.emplace_back(bson::ToString(text));
+  }
+  return texts;
+}
+
 uint64_t OperationTime(bson::View reply) { return TimestampOrZero(reply["operationTime"]); }
 
 void ClusterClock::Observe(bson::View reply) {

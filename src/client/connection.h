@@ -7,6 +7,7 @@
 #include <memory>
 #include <optional>
 #include <string>
+#include <vector>
 
 #include "base/error.h"
 #include "bson/value.h"
@@ -64,6 +65,10 @@ void ThrowIfFailed(bson::View reply);
 inline bool MayRetry(const Error& error) {
   return IsRetryable(error.code()) || error.code() == Code::kReadConcernMajorityNotAvailableYet;
 }
+
+// Readers of a field that may be absent.
+double NumberIn(bson::View document, std::string_view field);
+std::vector<std::string> StringsIn(bson::View document, std::string_view field);
 
 // Zero if the server keeps no cluster time.
 uint64_t OperationTime(bson::View reply);

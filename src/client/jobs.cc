@@ -9,23 +9,13 @@ namespace {
 
 constexpr std::chrono::milliseconds kPollInterval{100};
 
-bool Lists(bson::View job, std::string_view index_name) {
-  for (const auto& name : bson::Optional(job, "indexes", bson::ToArray).value_or(bson::View())) {
-    if (bson::ToString(name) == index_name) return true;
-  }
-  return false;
-}
-
 // The leader may have nothing left to do while a slower member is still at work.
-std::optional<int64_t> JobToAwait(Client& client, bson::View reply, const Namespace& ns,
+std::optional<int64_t> JobToAwait(Client& client, bson::View reply,
                                   const std::function<bool(bson::View)>& matches) {
   if (const auto id = bson::Optional(reply, "jobId", bson::ToInteger)) return id;
-  for (const MemberJobs& member : ListJobs(client, false)) {
-    for (const bson::Document& job : member.jobs) {
-      if (bson::ToString(bson::Field(job, "ns")) == ns.Full() && matches(job)) {
-        return bson::ToInteger(bson::Field(job, "id"));
-      }
-    }
+  const SetJobs members = ListJobs(client, false);
+  for (const auto& [id, job] : JobsById(members, false)) {
+    if (matches(job)) return id;
   }
   return std::nullopt;
 }
@@ -71,10 +61,22 @@ std::string_view PhaseOf(bson::View job) {
   return bson::Optional(job, "phase", bson::ToString).value_or("");
 }
 
-double NumberIn(bson::View job, std::string_view field) {
-  const bson::Value value = job[field];
-  if (value.is(bson::Type::kDouble)) return value.AsDouble();
-  return static_cast<double>(bson::ExactInteger(value).value_or(0));
+bool HasEnded(bson::View job) { return PhaseOf(job) == "done" || PhaseOf(job) == "aborted"; }
+
+bool IsOf(bson::View job, std::string_view kind, const Namespace& ns) {
+  return bson::ToString(bson::Field(job, "kind")) == kind &&
+         bson::ToString(bson::Field(job, "ns")) == ns.Full();
+}
+
+std::map<int64_t, bson::View> JobsById(const SetJobs& members, bool with_finished) {
+  std::map<int64_t, bson::View> jobs;
+  for (const MemberJobs& member : members) {
+    for (const bson::Document& job : member.jobs) {
+      if (with_finished || !HasEnded(job))
+        jobs.emplace(bson::ToInteger(bson::Field(job, "id")), job);
+    }
+  }
+  return jobs;
 }
 
 size_t CountDone(const SetJobs& members, int64_t id) {
@@ -88,8 +90,9 @@ std::optional<int64_t> StartBuild(Client& client, const Namespace& ns, bson::Vie
   command.OpenArray("indexes").Push(index).Close().Add("wait", false);
   if (docs_per_second > 0) command.Add("docsPerSecond", docs_per_second);
   const std::string_view name = bson::ToString(bson::Field(index, "name"));
-  return JobToAwait(client, client.Run(ns.database, command.Finish()), ns,
-                    [&](bson::View job) { return Lists(job, name); });
+  return JobToAwait(client, client.Run(ns.database, command.Finish()), [&](bson::View job) {
+    return IsOf(job, "index", ns) && std::ranges::count(StringsIn(job, "indexes"), name) > 0;
+  });
 }
 
 std::optional<int64_t> StartMigration(Client& client, const Namespace& ns, int format,
@@ -98,9 +101,8 @@ std::optional<int64_t> StartMigration(Client& client, const Namespace& ns, int f
   command.Add("to", format);
   if (!cluster_by.empty()) command.Add("clusterBy", cluster_by);
   if (docs_per_second > 0) command.Add("docsPerSecond", docs_per_second);
-  return JobToAwait(client, client.Run(ns.database, command.Finish()), ns, [](bson::View job) {
-    return bson::ToString(bson::Field(job, "kind")) == "migration";
-  });
+  return JobToAwait(client, client.Run(ns.database, command.Finish()),
+                    [&](bson::View job) { return IsOf(job, "migration", ns); });
 }
 
 void AwaitJob(Client& client, int64_t id, const std::function<void(const SetJobs&)>& show) {

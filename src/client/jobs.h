@@ -4,6 +4,7 @@
 #pragma once
 
 #include <functional>
+#include <map>
 #include <optional>
 #include <string>
 #include <vector>
@@ -27,8 +28,10 @@ SetJobs ListJobs(Client& client, bool with_finished);
 
 // Empty for an empty job.
 std::string_view PhaseOf(bson::View job);
-// Zero if the job lacks the field.
-double NumberIn(bson::View job, std::string_view field);
+bool HasEnded(bson::View job);
+bool IsOf(bson::View job, std::string_view kind, const Namespace& ns);
+// Some member's entry for each job. A job is finished if it has ended on all that list it.
+std::map<int64_t, bson::View> JobsById(const SetJobs& members, bool with_finished);
 size_t CountDone(const SetJobs& members, int64_t id);
 
 // Each returns the job to wait for, or nothing if every member has the result already.

@@ -20,12 +20,8 @@ bool AnyAnswers(const Picture& picture) {
 }
 
 std::vector<std::string> HostsIn(bson::View hello) {
-  std::vector<std::string> hosts;
-  for (const char* list : {"hosts", "passives"}) {
-    for (const auto& host : bson::Optional(hello, list, bson::ToArray).value_or(bson::View())) {
-      hosts.emplace_back(bson::ToString(host));
-    }
-  }
+  std::vector<std::string> hosts = StringsIn(hello, "hosts");
+  for (std::string& learner : StringsIn(hello, "passives")) hosts.push_back(std::move(learner));
   return hosts;
 }
 

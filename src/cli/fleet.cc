@@ -1,0 +1,249 @@
+// `underway fleet status|index create|migrate`: the same work on every set of a file.
+#include <fmt/format.h>
+
+#include <CLI/CLI.hpp>
+#include <condition_variable>
+#include <fstream>
+#include <thread>
+
+#include "cli/commands.h"
+#include "cli/fleet_file.h"
+#include "cli/rollout.h"
+#include "cli/status.h"
+#include "cli/tasks.h"
+
+namespace underway::cli {
+namespace {
+
+using namespace std::chrono_literals;
+using client::Client;
+using client::Command;
+using State = Rollout::State;
+
+// How long a set may take to answer and still keep its place in the order.
+constexpr auto kGrace = 2s;
+constexpr size_t kMaxFileBytes = 1 << 20;
+
+struct FleetOptions : CommonOptions {
+  void AddTo(CLI::App& command) {
+    command.add_option("--sets", path, "A file with one set's URI on each line")
+        ->required()
+        ->check(CLI::ExistingFile);
+    CommonOptions::AddTo(command);
+  }
+
+  std::vector<client::Uri> Sets() const {
+    std::ifstream file(path, std::ios::binary);
+    if (!file) FailErrno("read " + path);
+    std::string text(kMaxFileBytes + 1, '\0');
+    text.resize(file.read(text.data(), std::ssize(text)).gcount());
+    if (text.size() > kMaxFileBytes) Fail(Code::kFailedToParse, "{} is over 1 MiB", path);
+    std::vector<client::Uri> sets = ParseFleet(text);
+    for (client::Uri& set : sets) set = WithPassword(std::move(set));
+    return sets;
+  }
+
+  std::string path;
+};
+
+std::string SetName(const client::Uri& uri) {
+  return uri.set_name.empty() ? uri.hosts[0] : uri.set_name + "/" + uri.hosts[0];
+}
+
+// Of the slowest member that answers.
+double LeastPercent(const client::SetJobs& members, int64_t id) {
+  double least = 100;
+  for (const client::MemberJobs& member : members) {
+    if (member.error.empty()) least = std::min(least, client::NumberIn(member.Find(id), "percent"));
+  }
+  return least;
+}
+
+Row StatusRow(const SetStatus& status) {
+  std::vector<std::string> jobs;
+  for (const auto& [id, job] : client::JobsById(status.jobs, false)) {
+    jobs.push_back(
+        fmt::format("{} at {:.0f}%", JobTitle(job), std::floor(LeastPercent(status.jobs, id))));
+  }
+  const auto serving = std::ranges::count_if(
+      status.members, [](const auto& member) { return member.server.serves(); });
+  return {std::string(status.Health()), fmt::format("{} of {}", serving, status.members.size()),
+          status.leader, fmt::to_string(fmt::join(jobs, "; "))};
+}
+
+struct FleetStatus : FleetOptions {
+  bool Run() const {
+    const std::vector<client::Uri> sets = Sets();
+    std::vector<bson::Document> documents(sets.size());
+    std::vector<Row> rows(sets.size());
+    std::vector<std::jthread> threads;
+    threads.reserve(sets.size());
+    for (size_t i = 0; i < sets.size(); ++i) {
+      threads.emplace_back([&, i] {
+        try {
+          Client client(sets[i]);
+          const SetStatus status = SetStatus::Of(client);
+          documents[i] = status.ToDocument();
+          rows[i] = StatusRow(status);
+        } catch (const Error& error) {
+          documents[i] = Command("ok", false).Add("error", error.what()).Finish();
+          rows[i] = {"UNKNOWN", error.what()};
+        }
+        rows[i].insert(rows[i].begin(), SetName(sets[i]));
+      });
+    }
+    threads.clear();
+
+    const bool ok =
+        std::ranges::all_of(documents, [](const auto& set) { return set["ok"].AsBool(); });
+    bson::Builder result = Command("ok", ok);
+    result.OpenArray("sets");
+    for (size_t i = 0; i < sets.size(); ++i) {
+      result.PushOpen().Add("name", SetName(sets[i])).AddAll(documents[i]).Close();
+    }
+    rows.insert(rows.begin(), {"SET", "STATE", "SERVING", "LEADER", "JOBS"});
+    Print(result.Close().Finish(), Table(rows));
+    return ok;
+  }
+};
+
+// Runs a task on every set, each on a thread of its own, as a Rollout allows.
+class Roller {
+ public:
+  using Work = std::function<bson::Document(Client&, const TaskObserver&)>;
+
+  Roller(const std::vector<client::Uri>& uris, size_t width) : rollout_(uris.size(), width) {
+    for (const client::Uri& uri : uris) sets_.push_back({uri});
+  }
+
+  bool Run(const Work& work, const CommonOptions& options) {
+    std::vector<std::jthread> threads;
+    threads.reserve(sets_.size());
+    for (size_t i = 0; i < sets_.size(); ++i) threads.emplace_back([&, i] { RunOne(i, work); });
+    const Deadline grace_end = Clock::now() + kGrace;
+    Board board;
+    std::unique_lock lock(mutex_);
+    while (!changed_.wait_for(lock, 200ms, [&] { return rollout_.Finished(); })) {
+      if (Clock::now() > grace_end) rollout_.EndGrace();
+      changed_.notify_all();
+      board.Show(Progress());
+    }
+    board.Show({});
+    return Conclude(options);
+  }
+
+ private:
+  struct Set {
+    client::Uri uri;
+    double percent = 0;
+    bson::Document result;
+    std::string error;
+  };
+
+  void RunOne(size_t index, const Work& work) {
+    Set& set = sets_[index];
+    const auto show = [&](int64_t id, const client::SetJobs& members) {
+      const std::lock_guard lock(mutex_);
+      set.percent = LeastPercent(members, id);
+    };
+    State outcome = State::kDone;
+    try {
+      Client(set.uri).Leader();  // Then hang up: its turn may be hours away.
+      if (!AwaitTurn(index)) return;
+      Client client(set.uri);
+      set.result = work(client, {[](const std::string&) {}, show});
+    } catch (const Error& error) {
+      set.error = error.what();
+      outcome = client::MayRetry(error) ? State::kUnreachable : State::kFailed;
+    }
+    const std::lock_guard lock(mutex_);
+    rollout_.Report(index, outcome);
+    changed_.notify_all();
+  }
+
+  bool AwaitTurn(size_t index) {
+    std::unique_lock lock(mutex_);
+    rollout_.Report(index, State::kWaiting);
+    changed_.notify_all();
+    changed_.wait(lock, [&] { return rollout_.state(index) != State::kWaiting; });
+    return rollout_.state(index) == State::kWorking;
+  }
+
+  std::string Summary() const {
+    std::vector<std::string> counts;
+    for (const State state : {State::kFailed, State::kUnreachable, State::kSkipped}) {
+      if (const size_t count = rollout_.Count(state)) {
+        counts.push_back(fmt::format(", {} {}", count, Rollout::Name(state)));
+      }
+    }
+    return fmt::format("{} of {} sets done{}", rollout_.Count(State::kDone), sets_.size(),
+                       fmt::join(counts, ""));
+  }
+
+  std::vector<Board::Line> Progress() const {
+    std::vector<Board::Line> lines = {{{Summary()}, "summary"}};
+    for (size_t i = 0; i < sets_.size(); ++i) {
+      if (rollout_.state(i) != State::kWorking) continue;
+      const double percent = sets_[i].percent;
+      lines.push_back({{SetName(sets_[i].uri), Bar(percent)}, Milestone("working", percent)});
+    }
+    return lines;
+  }
+
+  bool Conclude(const CommonOptions& options) const {
+    const bool ok = rollout_.Count(State::kDone) == sets_.size();
+    bson::Builder result = Command("ok", ok);
+    result.OpenArray("sets");
+    std::vector<Row> rows;
+    for (size_t i = 0; i < sets_.size(); ++i) {
+      const Set& set = sets_[i];
+      const std::string state(Rollout::Name(rollout_.state(i)));
+      result.PushOpen().Add("name", SetName(set.uri)).Add("state", state).AddAll(set.result);
+      if (!set.error.empty()) result.Add("error", set.error);
+      result.Close();
+      rows.push_back({SetName(set.uri), state, set.error});
+    }
+    options.Print(result.Close().Finish(),
+                  Table(rows) + Summary() + (ok ? ".\n" : ". Run this again to continue.\n"));
+    return ok;
+  }
+
+  std::mutex mutex_;
+  std::condition_variable changed_;
+  Rollout rollout_;
+  std::vector<Set> sets_;
+};
+
+template <class Task>
+struct FleetTask : FleetOptions {
+  void AddTo(CLI::App& command) {
+    task.AddTo(command);
+    FleetOptions::AddTo(command);
+    command.add_option("--parallel", width, "How many sets work at once, after the canary")
+        ->check(CLI::PositiveNumber);
+  }
+
+  bool Run() const {
+    task.Check();
+    const auto work = [this](Client& client, const TaskObserver& observer) {
+      return task.Run(client, observer, true);
+    };
+    return Roller(Sets(), width).Run(work, *this);
+  }
+
+  Task task;
+  size_t width = 4;
+};
+
+}  // namespace
+
+void AddFleet(CLI::App& app) {
+  CLI::App& fleet = AddSubcommand(app, "fleet", "Work on many sets: a canary first, then the rest");
+  Add<FleetStatus>(fleet, "status", "Show every set; fails unless all are healthy");
+  Add<FleetTask<IndexTask>>(AddSubcommand(fleet, "index", "Indexes on every set"), "create",
+                            "Build an index on every set, stopping at the first failure");
+  Add<FleetTask<MigrationTask>>(fleet, "migrate",
+                                "Migrate every set, stopping at the first failure");
+}
+
+}  // namespace underway::cli

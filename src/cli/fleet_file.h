@@ -1,0 +1,15 @@
+// A fleet file lists one set's URI on each line. Blank lines and # comments are skipped.
+#pragma once
+
+#include <string_view>
+#include <vector>
+
+#include "client/uri.h"
+
+namespace underway::cli {
+
+// Takes UTF-8, with or without a byte-order mark, and any line ends. Throws Code::kFailedToParse,
+// naming the line, for anything else, and for a member that two lines name.
+std::vector<client::Uri> ParseFleet(std::string_view text);
+
+}  // namespace underway::cli

@@ -1,0 +1,151 @@
+// `underway index create|list|drop|verify`.
+#include <fmt/format.h>
+
+#include <CLI/CLI.hpp>
+#include <map>
+
+#include "bson/fields.h"
+#include "bson/json.h"
+#include "cli/commands.h"
+#include "cli/tasks.h"
+#include "cli/terminal.h"
+#include "cli/verify.h"
+
+namespace underway::cli {
+namespace {
+
+using client::Client;
+using client::Command;
+using client::Namespace;
+
+class Create : public TaskCommand<IndexTask> {
+ public:
+  void AddTo(CLI::App& command) {
+    TaskCommand::AddTo(command);
+    command
+        .add_flag("--dry-run", dry_run_, "Build nothing; list the duplicates that would abort it")
+        ->needs("--unique");
+  }
+
+  bool Run() const { return dry_run_ ? DryRun() : TaskCommand::Run(); }
+
+ private:
+  bool DryRun() const {
+    const Namespace ns = task.ns();
+    const auto command =
+        Command("findDuplicates", ns.collection).Add("index", task.Definition().view()).Finish();
+    const bson::Document reply = Client(Uri()).Run(ns.database, command);
+    const int64_t count = bson::ToInteger(bson::Field(reply, "duplicateKeys"));
+    const bson::View duplicates = bson::ToArray(bson::Field(reply, "duplicates"));
+    std::vector<Row> rows = {{"KEY", "DOCUMENTS"}};
+    for (const bson::Element& element : duplicates) {
+      const bson::View duplicate = bson::ToDocument(element);
+      rows.push_back({bson::ToJson(duplicate["key"]), bson::ToJson(duplicate["ids"])});
+    }
+    Print(Command("ok", count == 0)
+              .Add("duplicateKeys", count)
+              .Add("duplicates", duplicates.AsArray())
+              .Finish(),
+          count == 0 ? "No duplicates.\n"
+                     : fmt::format("{}{} duplicated keys, {} of them listed.\n", Table(rows), count,
+                                   rows.size() - 1));
+    return count == 0;
+  }
+
+  bool dry_run_ = false;
+};
+
+class List : public SetOptions {
+ public:
+  void AddTo(CLI::App& command) {
+    command.add_option("collection", ns_, "DATABASE.COLLECTION")->required();
+    SetOptions::AddTo(command);
+  }
+
+  bool Run() {
+    const Namespace ns = Namespace::Parse(ns_);
+    Client client(Uri());
+    client.Run(ns.database, Command("listIndexes", ns.collection).Finish());  // It must exist.
+    const client::SetJobs members = client::ListJobs(client, false);
+    for (const client::MemberJobs& member : members) Collect(client, ns, member);
+
+    bson::Builder result = Command("ok", true);
+    result.OpenArray("indexes");
+    std::vector<Row> rows = {{"NAME", "READY ON", "BUILDING ON", "DEFINITION"}};
+    for (const auto& [name, index] : indexes_) {
+      result.PushOpen().Add("name", name).AddAll(index.definition);
+      AddStrings(result, "readyOn", index.ready_on);
+      AddStrings(result, "buildingOn", index.building_on);
+      result.Close();
+      rows.push_back({name, fmt::format("{} of {}", index.ready_on.size(), members.size()),
+                      fmt::to_string(index.building_on.size()),
+                      index.definition.empty() ? "" : bson::ToJson(index.definition.view())});
+    }
+    Print(result.Close().Finish(), Table(rows));
+    return true;
+  }
+
+ private:
+  struct Index {
+    bson::Document definition;
+    std::vector<std::string> ready_on;
+    std::vector<std::string> building_on;
+  };
+
+  void Collect(Client& client, const Namespace& ns, const client::MemberJobs& member) {
+    const std::string& address = member.server.address;
+    for (const bson::Document& job : member.jobs) {
+      if (!client::IsOf(job, "index", ns)) continue;
+      for (const std::string& name : client::StringsIn(job, "indexes")) {
+        indexes_[name].building_on.push_back(address);
+      }
+    }
+    if (!member.server.serves()) return;
+    const auto list = Command("listIndexes", ns.collection).Finish();
+    client.ForEachOn(address, ns.database, list, [&](bson::View listed) {
+      Index& index = indexes_[std::string(bson::ToString(bson::Field(listed, "name")))];
+      index.ready_on.push_back(address);
+      bson::Builder definition;
+      for (const bson::Element& field : listed) {
+        if (field.name != "name" && field.name != "v") definition.Add(field);
+      }
+      index.definition = definition.Finish();
+    });
+  }
+
+  std::string ns_;
+  std::map<std::string, Index> indexes_;
+};
+
+class Drop : public SetOptions {
+ public:
+  void AddTo(CLI::App& command) {
+    command.add_option("collection", ns_, "DATABASE.COLLECTION")->required();
+    command.add_option("name", name_, "The index's name")->required();
+    SetOptions::AddTo(command);
+  }
+
+  bool Run() const {
+    if (name_ == "*") throw CLI::ValidationError("name one index: * would drop them all");
+    const Namespace ns = Namespace::Parse(ns_);
+    Client(Uri()).Run(ns.database,
+                      Command("dropIndexes", ns.collection).Add("index", name_).Finish());
+    return PrintDone(fmt::format("Dropped {} of {}.", name_, ns_));
+  }
+
+ private:
+  std::string ns_;
+  std::string name_;
+};
+
+}  // namespace
+
+void AddIndex(CLI::App& app) {
+  CLI::App& index = AddSubcommand(app, "index", "Create, list, drop and verify indexes");
+  Add<Create>(index, "create", "Build an index, online, and wait for every reachable member");
+  Add<List>(index, "list", "List a collection's indexes, and where each is ready");
+  Add<Drop>(index, "drop", "Drop an index, or stop its build");
+  Add<Verify>(index, "verify", "Check indexes against documents, and members against each other");
+}
+
+}  // namespace underway::cli

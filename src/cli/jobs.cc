@@ -1,0 +1,111 @@
+// `underway jobs list|watch|pause|resume|abort|limit`.
+#include <CLI/CLI.hpp>
+
+#include "bson/fields.h"
+#include "cli/commands.h"
+#include "cli/status.h"
+#include "cli/tasks.h"
+
+namespace underway::cli {
+namespace {
+
+using client::Client;
+using client::Command;
+
+struct List : SetOptions {
+  void AddTo(CLI::App& command) {
+    command.add_flag("--all", all, "Also the jobs that have finished or were aborted");
+    SetOptions::AddTo(command);
+  }
+
+  bool Run() const {
+    Client client(Uri());
+    const client::SetJobs members = client::ListJobs(client, true);
+    bson::Builder result = Command("ok", true);
+    DescribeJobs(result, members, all);
+    const std::string text = JobsText(members, all);
+    Print(result.Finish(), text.empty() ? "No jobs are running.\n" : text);
+    return true;
+  }
+
+  bool all = false;
+};
+
+struct Watch : SetOptions {
+  void AddTo(CLI::App& command) {
+    command.add_option("id", id, "The job; by default each unfinished one in turn")
+        ->check(CLI::PositiveNumber)
+        ->default_str("");
+    SetOptions::AddTo(command);
+  }
+
+  bool Run() const {
+    Client client(Uri());
+    const client::SetJobs members = client::ListJobs(client, true);
+    auto jobs = client::JobsById(members, id != 0);
+    if (id != 0) {
+      std::erase_if(jobs, [&](const auto& job) { return job.first != id; });
+      if (jobs.empty()) Fail(Code::kNoSuchKey, "no member knows a job {}", id);
+    }
+    return ReportTask(*this, [&](const TaskObserver& observer) {
+      if (jobs.empty()) observer.say("No jobs are running.");
+      bson::Builder result;
+      result.OpenArray("jobs");
+      for (const auto& [number, job] : jobs) {
+        observer.say(JobTitle(job));
+        const std::string ns(bson::ToString(bson::Field(job, "ns")));
+        result.Push(FollowJob(client, ns, number, observer).view());
+      }
+      return result.Close().Finish();
+    });
+  }
+
+  int64_t id = 0;
+};
+
+class Control : public SetOptions {
+ public:
+  Control(std::string action, std::string outcome)
+      : action_(std::move(action)), outcome_(std::move(outcome)) {}
+
+  void AddTo(CLI::App& command) {
+    command.add_option("id", id_, "The job, as `jobs list` numbers it")
+        ->required()
+        ->default_str("");
+    if (action_ == "limit") {
+      command.add_option("rate", rate_, "Documents a second on each member; 0 is unlimited")
+          ->required()
+          ->check(CLI::NonNegativeNumber)
+          ->default_str("");
+    }
+    SetOptions::AddTo(command);
+  }
+
+  bool Run() const {
+    bson::Builder command = Command("controlJob", id_);
+    command.Add("action", action_);
+    if (action_ == "limit") command.Add("docsPerSecond", rate_);
+    Client(Uri()).Run("admin", command.Finish());
+    return PrintDone(fmt::format("Job {} {}.", id_, outcome_));
+  }
+
+ private:
+  std::string action_;
+  std::string outcome_;
+  int64_t id_ = 0;
+  int64_t rate_ = 0;
+};
+
+}  // namespace
+
+void AddJobs(CLI::App& app) {
+  CLI::App& jobs = AddSubcommand(app, "jobs", "See and steer index builds and migrations");
+  Add<List>(jobs, "list", "Show each job's progress on each member");
+  Add<Watch>(jobs, "watch", "Follow jobs to their end; fails if one aborts");
+  Add(jobs, "pause", "Pause a job on every member", Control("pause", "is paused"));
+  Add(jobs, "resume", "Resume a paused job", Control("resume", "is resumed"));
+  Add(jobs, "abort", "Abort a job, and discard its work", Control("abort", "is aborted"));
+  Add(jobs, "limit", "Change a job's rate limit", Control("limit", "has its new limit"));
+}
+
+}  // namespace underway::cli

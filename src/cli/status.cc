@@ -1,0 +1,151 @@
+#include "cli/status.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "bson/fields.h"
+#include "cli/commands.h"
+#include "cli/options.h"
+
+namespace underway::cli {
+namespace {
+
+using client::Client;
+using client::NumberIn;
+
+void NoteLag(SetStatus& status, bson::View leaders_view) {
+  std::map<std::string_view, double> applied;
+  for (const bson::Element& element : bson::ToArray(bson::Field(leaders_view, "members"))) {
+    const bson::View member = bson::ToDocument(element);
+    applied[bson::ToString(bson::Field(member, "name"))] = NumberIn(member, "applied");
+  }
+  for (SetStatus::Member& member : status.members) {
+    if (!member.server.answers() || !applied.contains(member.server.address)) continue;
+    member.entries_behind = std::max(0.0, applied[status.leader] - applied[member.server.address]);
+  }
+}
+
+void Ask(Client& client, SetStatus& status, SetStatus::Member& member) {
+  const bson::Document reply =
+      client.RunOn(member.server.address, "admin", client::Command("replSetGetStatus", 1).Finish());
+  status.name = bson::ToString(bson::Field(reply, "set"));
+  status.term = std::max(status.term, static_cast<int64_t>(NumberIn(reply, "term")));
+  member.note = bson::Optional(reply, "note", bson::ToString).value_or("");
+  if (status.waiting_for.empty()) status.waiting_for = client::StringsIn(reply, "waitingFor");
+  if (member.server.address == status.leader) NoteLag(status, reply);
+}
+
+struct Status : SetOptions {
+  bool Run() const {
+    Client client(Uri());
+    const SetStatus status = SetStatus::Of(client);
+    Print(status.ToDocument(), status.Text());
+    return status.Healthy();
+  }
+};
+
+}  // namespace
+
+SetStatus SetStatus::Of(Client& client) {
+  SetStatus status{.jobs = client::ListJobs(client, true)};
+  for (const client::MemberJobs& member : status.jobs) {
+    status.members.push_back({.server = member.server, .note = member.server.error});
+    if (member.server.role == client::Role::kLeader) status.leader = member.server.address;
+  }
+  for (Member& member : status.members) {
+    try {
+      if (member.server.answers()) Ask(client, status, member);
+    } catch (const Error& error) {
+      if (!client::MayRetry(error)) throw;
+      member.server.role = client::Role::kUnreachable;
+      member.note = error.what();
+    }
+  }
+  return status;
+}
+
+bool SetStatus::Healthy() const {
+  return !leader.empty() &&
+         std::ranges::all_of(members, [](const Member& member) { return member.server.serves(); });
+}
+
+std::string_view SetStatus::Health() const {
+  if (leader.empty()) return "NO LEADER";
+  return Healthy() ? "healthy" : "DEGRADED";
+}
+
+bson::Document SetStatus::ToDocument() const {
+  bson::Builder out = client::Command("ok", Healthy());
+  out.Add("set", name).Add("term", term);
+  leader.empty() ? out.Add("leader", bson::Value::Null()) : out.Add("leader", leader);
+  AddStrings(out, "waitingFor", waiting_for);
+  out.OpenArray("members");
+  for (const Member& member : members) {
+    out.PushOpen().Add("address", member.server.address).Add("role", RoleName(member.server.role));
+    if (member.entries_behind) out.Add("entriesBehind", *member.entries_behind);
+    out.Add("note", member.note).Close();
+  }
+  DescribeJobs(out.Close(), jobs, false);
+  return out.Finish();
+}
+
+std::string SetStatus::Text() const {
+  std::string title = fmt::format("Set {}, term {}: {}", name, term, Health());
+  if (!waiting_for.empty()) title += fmt::format(", waiting for {}", fmt::join(waiting_for, ", "));
+  std::vector<Row> rows = {{"MEMBER", "ROLE", "ENTRIES BEHIND", ""}};
+  for (const Member& member : members) {
+    rows.push_back({member.server.address, std::string(RoleName(member.server.role)),
+                    member.entries_behind ? fmt::to_string(*member.entries_behind) : "?",
+                    member.note});
+  }
+  const std::string running = JobsText(jobs, false);
+  return Printable(title) + "\n" + Table(rows) + (running.empty() ? "" : "\n" + running);
+}
+
+std::string JobTitle(bson::View job) {
+  const std::string_view kind = bson::ToString(bson::Field(job, "kind"));
+  const auto indexes =
+      kind == "index" ? client::StringsIn(job, "indexes") : std::vector<std::string>();
+  return fmt::format("Job {:.0f}: {}{}{} of {}", NumberIn(job, "id"), kind,
+                     indexes.empty() ? "" : " ", fmt::join(indexes, ", "),
+                     bson::ToString(bson::Field(job, "ns")));
+}
+
+void DescribeJobs(bson::Builder& out, const client::SetJobs& members, bool with_finished) {
+  out.OpenArray("jobs");
+  for (const auto& [id, job] : client::JobsById(members, with_finished)) {
+    out.PushOpen();
+    for (const char* field : {"id", "kind", "ns", "indexes"}) out.Add(field, job[field]);
+    out.OpenArray("members");
+    for (const client::MemberJobs& member : members) {
+      out.PushOpen().Add("address", member.server.address).AddAll(member.Find(id));
+      if (!member.error.empty()) out.Add("unreachable", member.error);
+      out.Close();
+    }
+    out.Close().Close();
+  }
+  out.Close();
+}
+
+std::string JobsText(const client::SetJobs& members, bool with_finished) {
+  std::string text;
+  for (const auto& [id, job] : client::JobsById(members, with_finished)) {
+    std::vector<Row> rows;
+    for (const client::MemberJobs& member : members) {
+      rows.push_back(JobRow(member, id));
+      rows.back()[0].insert(0, "  ");
+    }
+    text += Printable(JobTitle(job)) + "\n" + Table(rows);
+    const auto missing = client::StringsIn(job, "missingVotes");
+    if (missing.empty() || client::HasEnded(job)) continue;
+    text += Printable(fmt::format("  Votes missing: {}", fmt::join(missing, ", "))) + "\n";
+  }
+  return text;
+}
+
+void AddStatus(CLI::App& app) {
+  Add<Status>(app, "status", "Show a set's members and jobs; fails unless all members serve");
+}
+
+}  // namespace underway::cli

@@ -1,0 +1,40 @@
+// What a set is doing, as `status`, `jobs list` and `fleet status` show it.
+#pragma once
+
+#include <string>
+
+#include "cli/terminal.h"
+
+namespace underway::cli {
+
+struct SetStatus {
+  // Asks every member. It needs no leader.
+  static SetStatus Of(client::Client& client);
+
+  // One member leads, and all serve.
+  bool Healthy() const;
+  std::string_view Health() const;
+  // {ok, set, term, leader, waitingFor, members: [{address, role, entriesBehind, note}], jobs}
+  bson::Document ToDocument() const;
+  std::string Text() const;
+
+  struct Member {
+    client::Server server;
+    std::optional<int64_t> entries_behind;  // In applying the log, as the leader sees it.
+    std::string note;
+  };
+
+  std::string name;
+  std::string leader;
+  int64_t term = 0;
+  std::vector<std::string> waiting_for;
+  std::vector<Member> members;
+  client::SetJobs jobs;
+};
+
+std::string JobTitle(bson::View job);
+// Adds jobs: [{id, kind, ns, indexes, members: [{address, and that member's listJobs entry}]}].
+void DescribeJobs(bson::Builder& out, const client::SetJobs& members, bool with_finished);
+std::string JobsText(const client::SetJobs& members, bool with_finished);
+
+}  // namespace underway::cli

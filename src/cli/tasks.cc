@@ -1,0 +1,199 @@
+#include "cli/tasks.h"
+
+#include <fmt/format.h>
+
+#include <CLI/CLI.hpp>
+
+#include "bson/fields.h"
+#include "bson/json.h"
+#include "cli/commands.h"
+#include "cli/terminal.h"
+
+namespace underway::cli {
+namespace {
+
+using client::Client;
+using client::Command;
+using client::Namespace;
+
+// Of "firm,due:-1", or a JSON object.
+bson::Document ParseKey(const std::string& text) {
+  if (CLI::detail::trim_copy(text).starts_with('{')) return bson::FromJson(text);
+  bson::Builder key;
+  for (std::string field : CLI::detail::split(text, ',')) {
+    const size_t colon = std::min(field.rfind(':'), field.size());
+    const std::string order =
+        CLI::detail::trim_copy(field.substr(std::min(colon + 1, field.size())));
+    const bool plain = colon == field.size();
+    field = CLI::detail::trim_copy(field.substr(0, colon));
+    if (field.empty() || (!plain && order != "1" && order != "-1")) {
+      throw CLI::ValidationError("the key must be such as firm,due:-1, or a JSON object");
+    }
+    key.Add(field, order == "-1" ? -1 : 1);
+  }
+  return key.Finish();
+}
+
+// As drivers name it, so that an application's own createIndex finds the same index.
+std::string DefaultName(bson::View key) {
+  std::vector<std::string> parts;
+  for (const auto& [field, order] : key) {
+    const bool text = order.is(bson::Type::kString);
+    parts.push_back(
+        fmt::format("{}_{}", field, text ? std::string(order.AsString()) : bson::ToJson(order)));
+  }
+  return fmt::to_string(fmt::join(parts, "_"));
+}
+
+bson::Document Pursue(Client& client, const Namespace& ns, std::optional<int64_t> id,
+                      std::string_view goal, const TaskObserver& observer, bool wait) {
+  bson::Builder entry = Command("ns", ns.Full());
+  if (!id) {
+    observer.say(fmt::format("{} already has {}", ns.Full(), goal));
+    return entry.Add("done", true).Finish();
+  }
+  observer.say(fmt::format("Job {} gives {} {}. It goes on if this command is interrupted.", *id,
+                           ns.Full(), goal));
+  if (wait) return FollowJob(client, ns.Full(), *id, observer);
+  return entry.Add("id", *id).Add("done", false).Finish();
+}
+
+std::string EntryText(bson::View entry) {
+  const std::string_view ns = entry["ns"].AsString();
+  if (!entry["done"].AsBool())
+    return fmt::format("{}: job {} is running", ns, entry["id"].AsInt64());
+  std::string text = fmt::format("{}: done", ns);
+  for (const std::string& member : client::StringsIn(entry, "unreachable")) {
+    text += fmt::format("; {} is unreachable, and will follow when it returns", member);
+  }
+  return text;
+}
+
+}  // namespace
+
+void IndexTask::AddTo(CLI::App& command) {
+  command.add_option("collection", ns_, "DATABASE.COLLECTION")->required();
+  command.add_option("key", key_, R"(Such as firm,due:-1 or '{"firm": 1, "due": -1}')")->required();
+  command.add_option("--name", name_,
+                     "By default the one that drivers give, such as firm_1_due_-1");
+  command.add_flag("--unique", unique_, "Refuse duplicates; the build aborts if there are any");
+  command.add_flag("--sparse", sparse_, "Leave out documents that lack the fields");
+  command.add_flag("--hidden", hidden_, "Keep queries from using it");
+  command.add_option("--partial", partial_filter_, "Index only what matches this JSON filter");
+  AddRateLimit(command, docs_per_second_);
+}
+
+bson::Document IndexTask::Definition() const {
+  const bson::Document key = ParseKey(key_);
+  bson::Builder index = Command("key", key.view());
+  index.Add("name", name_.empty() ? DefaultName(key) : name_);
+  if (unique_) index.Add("unique", true);
+  if (sparse_) index.Add("sparse", true);
+  if (hidden_) index.Add("hidden", true);
+  if (!partial_filter_.empty()) {
+    index.Add("partialFilterExpression", bson::FromJson(partial_filter_).view());
+  }
+  return index.Finish();
+}
+
+bson::Document IndexTask::Run(Client& client, const TaskObserver& observer, bool wait) const {
+  const bson::Document index = Definition();
+  const auto id = client::StartBuild(client, ns(), index, docs_per_second_);
+  const std::string goal = fmt::format("the index {}", index["name"].AsString());
+  bson::Builder result;
+  result.OpenArray("jobs").Push(Pursue(client, ns(), id, goal, observer, wait).view());
+  return result.Close().Finish();
+}
+
+void MigrationTask::AddTo(CLI::App& command) {
+  auto* scope = command.add_option("scope", scope_, "DATABASE.COLLECTION, or a whole DATABASE");
+  command.add_flag("--all", all_, "Every collection of the set, and those created later")
+      ->excludes(scope);
+  command.add_option("--to", format_, "The storage format: 1 by _id, 2 clustered")
+      ->required()
+      ->check(CLI::Range(1, 2))
+      ->default_str("");
+  command.add_option("--cluster-by", cluster_by_, "For format 2: the field to store together");
+  AddRateLimit(command, docs_per_second_);
+}
+
+void MigrationTask::Check() const {
+  if (scope_.empty() && !all_) throw CLI::ValidationError("name what to migrate, or give --all");
+  if (cluster_by_.empty() == (format_ == 2)) {
+    throw CLI::ValidationError("--to 2 needs --cluster-by, and --to 1 takes none");
+  }
+}
+
+bson::Document MigrationTask::Run(Client& client, const TaskObserver& observer, bool wait) const {
+  if (all_) {  // First, so that no collection is created between the listing and this.
+    bson::Builder command = Command("setDefaultFormat", format_);
+    if (!cluster_by_.empty()) command.Add("clusterBy", cluster_by_);
+    client.Run("admin", command.Finish());
+  }
+  const std::string goal = fmt::format("format {}", format_);
+  bson::Builder result;
+  result.OpenArray("jobs");
+  // One at a time when waiting, which bounds the extra space by the largest collection.
+  for (const Namespace& ns : CollectionsIn(client, scope_)) {
+    const auto id = client::StartMigration(client, ns, format_, cluster_by_, docs_per_second_);
+    result.Push(Pursue(client, ns, id, goal, observer, wait).view());
+  }
+  return result.Close().Finish();
+}
+
+std::vector<Namespace> CollectionsIn(Client& client, const std::string& scope) {
+  if (scope.find('.') != std::string::npos) return {Namespace::Parse(scope)};
+  std::vector<std::string> databases = {scope};
+  if (scope.empty()) {
+    databases.clear();
+    const auto reply =
+        client.Run("admin", Command("listDatabases", 1).Add("nameOnly", true).Finish());
+    for (const auto& database : bson::ToArray(bson::Field(reply, "databases"))) {
+      databases.emplace_back(bson::ToString(bson::Field(bson::ToDocument(database), "name")));
+    }
+  }
+  std::vector<Namespace> collections;
+  const auto list = Command("listCollections", 1).Add("nameOnly", true).Finish();
+  for (const std::string& database : databases) {
+    client.ForEach(database, list, [&](bson::View row) {
+      collections.push_back({database, std::string(bson::ToString(bson::Field(row, "name")))});
+    });
+  }
+  if (collections.empty() && !scope.empty()) {
+    Fail(Code::kNamespaceNotFound, "the database {} has no collections", scope);
+  }
+  return collections;
+}
+
+bson::Document FollowJob(Client& client, const std::string& ns, int64_t id,
+                         const TaskObserver& observer) {
+  client::SetJobs last;
+  client::AwaitJob(client, id,
+                   [&](const client::SetJobs& members) { observer.show(id, last = members); });
+  bson::Builder entry = Command("ns", ns);
+  entry.Add("id", id).Add("done", true).OpenArray("unreachable");
+  for (const client::MemberJobs& member : last) {
+    if (member.server.role == client::Role::kUnreachable) entry.Push(member.server.address);
+  }
+  return entry.Close().Finish();
+}
+
+bool ReportTask(const CommonOptions& options,
+                const std::function<bson::Document(const TaskObserver&)>& task) {
+  Board board;
+  const bson::Document result =
+      task({std::bind_front(&Board::Say, &board), std::bind_front(&Board::ShowJob, &board)});
+  std::string text;
+  for (const auto& entry : result["jobs"].AsView()) {
+    text += Printable(EntryText(entry.value.AsView())) + "\n";
+  }
+  options.Print(Command("ok", true).AddAll(result).Finish(), text);
+  return true;
+}
+
+void AddMigrate(CLI::App& app) {
+  Add<TaskCommand<MigrationTask>>(
+      app, "migrate", "Change the storage format, online, and wait for every reachable member");
+}
+
+}  // namespace underway::cli

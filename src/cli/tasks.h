@@ -1,0 +1,88 @@
+// Index builds and migrations as an operator asks for them, for one set or a fleet.
+//
+// A task keeps no state: running it again joins the jobs that it started, or finds them done.
+#pragma once
+
+#include <functional>
+#include <string>
+
+#include "cli/options.h"
+#include "client/jobs.h"
+
+namespace underway::cli {
+
+struct TaskObserver {
+  std::function<void(const std::string&)> say;
+  std::function<void(int64_t id, const client::SetJobs&)> show;
+};
+
+// Run returns {jobs: [{ns, id, done, unreachable: [MEMBER]}]}, where a collection with nothing to
+// do has no id. It throws if a job fails.
+class IndexTask {
+ public:
+  void AddTo(CLI::App& command);
+  bson::Document Run(client::Client& client, const TaskObserver& observer, bool wait) const;
+
+  // Throws if the options make no sense.
+  void Check() const { Definition(), ns(); }
+  client::Namespace ns() const { return client::Namespace::Parse(ns_); }
+  bson::Document Definition() const;
+
+ private:
+  std::string ns_;
+  std::string key_;
+  std::string name_;
+  std::string partial_filter_;
+  bool unique_ = false;
+  bool sparse_ = false;
+  bool hidden_ = false;
+  int64_t docs_per_second_ = 0;
+};
+
+class MigrationTask {
+ public:
+  void AddTo(CLI::App& command);
+  bson::Document Run(client::Client& client, const TaskObserver& observer, bool wait) const;
+
+  void Check() const;
+
+ private:
+  std::string scope_;
+  bool all_ = false;
+  int format_ = 0;
+  std::string cluster_by_;
+  int64_t docs_per_second_ = 0;
+};
+
+// The collections of "DATABASE.COLLECTION", "DATABASE", or with an empty scope the whole set.
+std::vector<client::Namespace> CollectionsIn(client::Client& client, const std::string& scope);
+
+// Waits for one job, and returns its entry of a task's result.
+bson::Document FollowJob(client::Client& client, const std::string& ns, int64_t id,
+                         const TaskObserver& observer);
+
+// Runs `task` with progress on the terminal, prints its result and returns true.
+bool ReportTask(const CommonOptions& options,
+                const std::function<bson::Document(const TaskObserver&)>& task);
+
+// A command that runs a task on one set.
+template <class Task>
+struct TaskCommand : SetOptions {
+  void AddTo(CLI::App& command) {
+    task.AddTo(command);
+    AddNoWait(command, no_wait);
+    SetOptions::AddTo(command);
+  }
+  bool Run() const {
+    task.Check();
+    return ReportTask(*this, [this](const TaskObserver& observer) {
+      client::Client client(Uri());
+      return task.Run(client, observer, !no_wait);
+    });
+  }
+
+  Task task;
+  bool no_wait = false;
+};
+
+}  // namespace underway::cli

@@ -1,0 +1,129 @@
+#include "cli/verify.h"
+
+#include <fmt/format.h>
+
+#include <CLI/CLI.hpp>
+#include <map>
+
+#include "bson/fields.h"
+#include "bson/json.h"
+#include "cli/tasks.h"
+#include "cli/terminal.h"
+
+namespace underway::cli {
+namespace {
+
+using client::Client;
+using client::Command;
+using client::Namespace;
+
+// One command's reply, or why there is none.
+struct Answer {
+  bson::Document reply;
+  std::string error;
+};
+
+struct Findings {
+  std::map<std::string, int64_t> KeysPerIndex() const {
+    std::map<std::string, int64_t> keys;
+    for (const auto& index : bson::ToDocument(bson::Field(validation.reply, "keysPerIndex"))) {
+      keys.emplace(index.name, bson::ToInteger(index));
+    }
+    return keys;
+  }
+  std::string_view Hash() const { return bson::ToString(bson::Field(hash.reply, "md5")); }
+  const std::string& error() const {
+    return validation.error.empty() ? hash.error : validation.error;
+  }
+
+  std::string address;
+  Answer validation;
+  Answer hash;
+};
+
+// Both checks start at once on every member, while the pin is fresh.
+std::vector<Findings> Examine(Client& client, const Namespace& ns, int64_t position, int64_t rate) {
+  std::vector<Findings> members;
+  for (const auto& server : client.topology()->Settled().Members())
+    members.push_back({server.address});
+  client::InParallel(client.topology(), 2 * members.size(), [&](size_t i, Client& examiner) {
+    Findings& findings = members[i / 2];
+    const bool validates = i % 2 == 0;
+    Answer& answer = validates ? findings.validation : findings.hash;
+    bson::Builder command = Command(validates ? "validate" : "dbHash", ns.collection);
+    command.Add("atPosition", position).Add("docsPerSecond", rate);
+    try {
+      answer.reply = examiner.RunOn(findings.address, ns.database, command.Finish());
+    } catch (const Error& error) {
+      answer.error = error.what();
+    }
+  });
+  return members;
+}
+
+// Empty if the member passes.
+std::string Problem(const Findings& member, const Findings& leader) {
+  if (!member.error().empty()) return "not checked: " + member.error();
+  if (!bson::IsTruthy(member.validation.reply["valid"])) {
+    return "invalid: " + bson::ToJson(member.validation.reply["errors"]);
+  }
+  if (!leader.error().empty()) return "not compared: the leader was not checked";
+  if (member.Hash() != leader.Hash()) return "its documents differ from the leader's";
+  const auto own = member.KeysPerIndex();
+  const auto leaders = leader.KeysPerIndex();
+  for (const auto& [name, keys] : leaders) {
+    if (!own.contains(name)) return fmt::format("not checked: {} is not ready here yet", name);
+    if (own.at(name) != keys) {
+      return fmt::format("{} has {} entries, and the leader's {}", name, own.at(name), keys);
+    }
+  }
+  return own.size() == leaders.size() ? "" : "not compared: an index is not ready on the leader";
+}
+
+}  // namespace
+
+void Verify::AddTo(CLI::App& command) {
+  command.add_option("scope", scope_, "DATABASE.COLLECTION or DATABASE; by default the whole set");
+  AddRateLimit(command, docs_per_second_);
+  SetOptions::AddTo(command);
+}
+
+bool Verify::Run() const {
+  Client client(Uri());
+  Board board;
+  bool passed = true;
+  bson::Builder checks;
+  std::vector<Row> rows = {{"COLLECTION", "MEMBER", "POSITION", "RESULT"}};
+  for (const Namespace& ns : CollectionsIn(client, scope_)) {
+    board.Say("Verifying " + ns.Full());
+    const auto pin = client.Run("admin", Command("pinSnapshot", 1).Finish());
+    const int64_t position = bson::ToInteger(bson::Field(pin, "position"));
+    const std::string leader_address = client.Leader();
+    const std::vector<Findings> members = Examine(client, ns, position, docs_per_second_);
+    const auto leader = std::ranges::find(members, leader_address, &Findings::address);
+    if (leader == members.end()) Fail(Code::kNodeNotFound, "the leader left the set meanwhile");
+
+    for (const Findings& member : members) {
+      std::string result = Problem(member, *leader);
+      checks.PushOpen().Add("ns", ns.Full()).Add("member", member.address);
+      checks.Add("position", position).Add("ok", result.empty());
+      if (result.empty()) {
+        checks.Add("hash", member.Hash())
+            .Add("keysPerIndex", member.validation.reply["keysPerIndex"]);
+        result = fmt::format("ok: {} documents, {} indexes",
+                             bson::ToJson(member.validation.reply["nrecords"]),
+                             member.KeysPerIndex().size());
+      } else {
+        checks.Add("problem", result);
+        passed = false;
+      }
+      checks.Close();
+      rows.push_back({ns.Full(), member.address, fmt::to_string(position), result});
+    }
+  }
+  Print(Command("ok", passed).Add("checks", checks.Finish().view().AsArray()).Finish(),
+        Table(rows) + (passed ? "Passed.\n" : "FAILED.\n"));
+  return passed;
+}
+
+}  // namespace underway::cli
