@@ -4,11 +4,8 @@
 #include <set>
 
 #include "base/logging.h"
-#include "job/checkpoint.h"
 #include "job/drain.h"
 #include "job/merge.h"
-#include "job/saver.h"
-#include "job/scan.h"
 
 namespace underway::job {
 namespace {
@@ -22,250 +19,226 @@ SegmentFiles FilesOf(store::Store& store, std::string_view record, bool compress
   return {store.files(), Hex(record), compress};
 }
 
-class Builder {
- public:
-  Builder(const Context& context, const Work& work)
-      : context_(context),
-        store_(context.store),
-        work_(work),
-        files_(FilesOf(store_, work.record, /*compress=*/migrating())),
-        saver_(context) {}
-
-  void Run(const std::function<void()>& on_durable) {
-    if (!Resume()) Begin();
-    context_.progress.Rewind(state_.phase, state_.tally);
-    while (!context_.throttle.interrupted()) {
-      Bind();
-      if (state_.phase == Phase::kDrain && state_.drain_left.empty()) return Finish(on_durable);
-      try {
-        Advance();
-      } catch (const DamagedSegment& damage) {
-        Redo(damage);
-      } catch (const Error& error) {
-        // Past the scan, what the store finds damaged is the job's own side buffer.
-        if (error.code() == Code::kDataCorruptionDetected && state_.scan_left.empty()) {
-          Discard(store_, work_);
-        }
-        throw;
-      }
-    }
-    saver_.Wait();
+uint64_t FileBytes(const std::vector<Run>& runs) {
+  uint64_t bytes = 0;
+  for (const Run& run : runs) {
+    for (const Segment& segment : run.segments) bytes += segment.index_offset;
   }
-
- private:
-  using Edit = std::function<void(store::Step&)>;
-
-  bool migrating() const { return work_.kind == Work::Kind::kMigrate; }
-
-  bool Resume() {
-    const std::shared_ptr<const store::Snapshot> snapshot = store_.Current();
-    const std::vector<store::Target> unfinished =
-        UnfinishedTargets(FindCollection(*snapshot, work_.collection).layout());
-    if (unfinished.empty()) return false;
-    std::optional<Checkpoint> saved = DecodeCheckpoint(snapshot->JobRecord(work_.record));
-    if (!saved || !std::ranges::all_of(unfinished, [&](const store::Target& target) {
-          return std::ranges::count(saved->targets, target.prefix) == 1;
-        })) {
-      LogWarning("job {} has no checkpoint that this release can read, and starts again",
-                 work_.job);
-      Discard(store_, work_);
-      return false;
-    }
-    state_ = std::move(*saved);
-    state_.job = work_.job;
-    LogInfo("job {} resumes at {:.1f}%", work_.job, state_.tally.Percent());
-    return true;
-  }
-
-  void Begin() {
-    store_.Run([&](store::Step& step) {
-      const store::CollectionView& collection = FindCollection(step.before(), work_.collection);
-      const catalog::Collection& definition = collection.definition();
-      if (migrating()) {
-        if (definition.migration == work_.job) step.BeginCopy(definition.id, definition.format);
-      } else {
-        for (const catalog::Index& index : definition.indexes) {
-          if (index.job != work_.job || collection.CompleteIndex(index.id) != nullptr) continue;
-          step.BeginIndex(definition.id, index.id);
-        }
-      }
-      state_ = {.job = work_.job, .scan_left = RangeSet(AllKeys())};
-      state_.tally.documents = collection.count();
-      for (const store::Target& target : UnfinishedTargets(step.layout(definition.id))) {
-        state_.merge_left.Add(SlotRange(state_.targets.size()));
-        state_.targets.push_back(target.prefix);
-      }
-      if (state_.targets.empty()) Fail(Code::kIndexBuildAborted, "the job has ended");
-      state_.drain_left = state_.merge_left;
-      step.PutJobRecord(work_.record, Encode(state_));
-    });
-    LogInfo("job {} begins, over {} documents", work_.job, state_.tally.documents);
-  }
-
-  // Finds each target as it now is, and gives up the work of those that were dropped.
-  void Bind() {
-    const std::shared_ptr<const store::Snapshot> snapshot = store_.Current();
-    const store::CollectionView& collection = FindCollection(*snapshot, work_.collection);
-    targets_.assign(state_.targets.size(), {});
-    source_ = {.snapshot = [this] { return store_.Current(); }, .collection = work_.collection};
-    source_.targets.resize(state_.targets.size());
-    if (collection.layout().next) source_.new_format = collection.layout().next->format;
-    for (size_t slot = 0; slot < state_.targets.size(); ++slot) {
-      if (const store::BoundTarget* bound = collection.FindTarget(state_.targets[slot])) {
-        targets_[slot] = bound->target;
-        source_.targets[slot] = bound->function;
-      } else {
-        state_.merge_left.Remove(SlotRange(slot));
-        state_.drain_left.Remove(SlotRange(slot));
-      }
-    }
-    if (UnfinishedTargets(collection.layout()).empty()) {
-      Fail(Code::kIndexBuildAborted, "the job's indexes were dropped");
-    }
-    if (!state_.scan_left.empty() && !scan_cuts_) {
-      scan_cuts_ = PlanScan(context_, collection, state_.scan_left);
-    }
-  }
-
-  // One round of whatever comes next, and its checkpoint.
-  void Advance() {
-    if (state_.phase == Phase::kDrain) return Drain();
-    const bool scanning = !state_.scan_left.empty();
-    if (!scanning && state_.phase == Phase::kScan) return Freeze();
-    if (state_.runs.NeedsConsolidation(FanInOf(context_.options), scanning)) return Consolidate();
-    scanning ? Scan() : Merge();
-  }
-
-  void Scan() {
-    context_.progress.SetPhase(Phase::kScan);
-    ScanRound(context_, source_, files_, *scan_cuts_, state_.scan_left, state_.runs);
-    if (state_.scan_left.empty() && state_.phase == Phase::kScan) return Freeze();
-    Save();
-  }
-
-  void Freeze() {
-    state_.phase = Phase::kMerge;
-    context_.progress.Set(&Tally::documents, context_.progress.Read().tally.scanned);
-    Save([&](store::Step& step) { ForEachTarget(step, &store::Step::Freeze); });
-  }
-
-  void Consolidate() {
-    if (!run_cuts_) run_cuts_ = PlanMerge(context_, files_, state_.runs.consolidation->inputs);
-    ConsolidateRound(context_, files_, *run_cuts_, state_.runs);
-    if (!state_.runs.consolidation) run_cuts_.reset();
-    Save();
-  }
-
-  void Merge() {
-    context_.progress.SetPhase(Phase::kMerge);
-    if (context_.progress.Read().tally.entries == 0) {
-      context_.progress.Set(&Tally::entries, EntryCount(state_.runs.runs));
-    }
-    if (!run_cuts_) {
-      run_cuts_ = PlanMerge(context_, files_, state_.runs.runs);
-      round_bytes_ = migrating() ? std::max(kLeastRoundBytes, RunFileBytes() / kRoundsToFreeRuns)
-                                 : std::numeric_limits<uint64_t>::max();
-    }
-    MergeRound(context_, files_, targets_, *run_cuts_, round_bytes_, state_.merge_left,
-               state_.runs);
-    if (!state_.merge_left.empty()) return Save();
-
-    state_.phase = Phase::kDrain;
-    state_.runs = {};
-    context_.progress.Set(&Tally::merged, context_.progress.Read().tally.entries);
-    // No barrier yet: most drains end within a round, and the one at the end serves both.
-    Record([&](store::Step& step) { ForEachTarget(step, &store::Step::BeginDrain); });
-  }
-
-  void Drain() {
-    context_.progress.SetPhase(Phase::kDrain);
-    if (context_.progress.Read().tally.side_records == 0) {
-      const std::shared_ptr<const store::Snapshot> snapshot = store_.Current();
-      uint64_t records = 0;
-      for (const store::Target& target : targets_) {
-        if (target.side) records += CountSideRecords(*snapshot, target.side, kExactSideRecords);
-      }
-      context_.progress.Set(&Tally::side_records, records);
-    }
-    DrainRound(context_, targets_, state_.drain_left);
-    if (!state_.drain_left.empty()) Save();
-  }
-
-  void Finish(const std::function<void()>& on_durable) {
-    store_.Run([&](store::Step& step) {
-      ForEachTarget(step, &store::Step::Complete);
-      if (migrating()) step.Switch(work_.collection);
-      step.DeleteJobRecord(work_.record);
-    });
-    store_.Barrier();
-    on_durable();
-    LogInfo("job {} is complete on this member", work_.job);
-    saver_.Wait();
-    for (const std::string& name : files_.List()) store_.files().Remove(name);
-  }
-
-  // The lost run's documents go back to the scan. What is merged stays: it was read whole.
-  void Redo(const DamagedSegment& damage) {
-    const job::Run lost = state_.runs.Lose(damage.id());
-    LogWarning("job {} scans {} documents again: {}", work_.job, lost.documents, damage.what());
-    state_.scan_left.Add(lost.sources);
-    state_.tally.scanned -= std::min(state_.tally.scanned, lost.documents);
-    context_.progress.Rewind(Phase::kScan, state_.tally);
-    scan_cuts_.reset();
-    run_cuts_.reset();
-    Save();
-  }
-
-  // A target may be dropped at any moment, so this asks the step which remain.
-  void ForEachTarget(store::Step& step, void (store::Step::*change)(store::Prefix)) const {
-    FindCollection(step.before(), work_.collection);
-    for (const store::Prefix target : state_.targets) {
-      if (step.layout(work_.collection).Find(target) != nullptr) (step.*change)(target);
-    }
-  }
-
-  uint64_t RunFileBytes() const {
-    uint64_t bytes = 0;
-    for (const job::Run& run : state_.runs.runs) {
-      for (const Segment& segment : run.segments) bytes += segment.index_offset;
-    }
-    return bytes;
-  }
-
-  // Stores the checkpoint, in one step with `edit`.
-  void Record(const Edit& edit) {
-    state_.tally = context_.progress.Read().tally;
-    const std::string encoded = Encode(state_);
-    store_.Run([&](store::Step& step) {
-      if (edit) edit(step);
-      step.PutJobRecord(work_.record, encoded);
-    });
-  }
-
-  void Save(const Edit& edit = {}) {
-    Record(edit);
-    saver_.Start(state_.runs.Unnamed(files_));
-  }
-
-  const Context& context_;
-  store::Store& store_;
-  const Work& work_;
-  const SegmentFiles files_;
-  Saver saver_;
-  Checkpoint state_;
-
-  // Derived from `state_` and the store.
-  std::vector<store::Target> targets_;  // By slot. Without a prefix if it was dropped.
-  ScanSource source_;
-  std::optional<std::vector<std::string>> scan_cuts_;
-  std::optional<std::vector<std::string>> run_cuts_;
-  uint64_t round_bytes_ = 0;
-};
+  return bytes;
+}
 
 }  // namespace
 
-void Build(const Context& context, const Work& work, const std::function<void()>& on_durable) {
-  Builder(context, work).Run(on_durable);
+Builder::Builder(const Context& context, const Work& work)
+    : context_(context),
+      store_(context.store),
+      work_(work),
+      files_(FilesOf(store_, work.record, /*compress=*/migrating())),
+      saver_(context) {
+  if (!Resume()) Begin();
+  context_.progress.Rewind(state_.phase, state_.tally);
+}
+
+bool Builder::Advance() {
+  Bind();
+  try {
+    NextRound();
+  } catch (const DamagedSegment& damage) {
+    Redo(damage);
+  } catch (const Error& error) {
+    // Past the scan, what the store finds damaged is the job's own side buffer.
+    if (error.code() == Code::kDataCorruptionDetected && state_.scan_left.empty()) {
+      Discard(store_, work_);
+    }
+    throw;
+  }
+  return !complete_;
+}
+
+void Builder::Close() {
+  saver_.Wait();
+  if (!complete_) return;
+  for (const std::string& name : files_.List()) store_.files().Remove(name);
+}
+
+bool Builder::Resume() {
+  const std::shared_ptr<const store::Snapshot> snapshot = store_.Current();
+  const std::vector<store::Target> unfinished =
+      UnfinishedTargets(FindCollection(*snapshot, work_.collection).layout());
+  if (unfinished.empty()) return false;
+  std::optional<Checkpoint> saved = DecodeCheckpoint(snapshot->JobRecord(work_.record));
+  if (!saved || !std::ranges::all_of(unfinished, [&](const store::Target& target) {
+        return std::ranges::count(saved->targets, target.prefix) == 1;
+      })) {
+    LogWarning("job {} has no checkpoint that this release can read, and starts again", work_.job);
+    Discard(store_, work_);
+    return false;
+  }
+  state_ = std::move(*saved);
+  state_.job = work_.job;
+  LogInfo("job {} resumes at {:.1f}%", work_.job, state_.tally.Percent());
+  return true;
+}
+
+void Builder::Begin() {
+  store_.Run([&](store::Step& step) {
+    const store::CollectionView& collection = FindCollection(step.before(), work_.collection);
+    const catalog::Collection& definition = collection.definition();
+    if (migrating()) {
+      if (definition.migration == work_.job) step.BeginCopy(definition.id, definition.format);
+    } else {
+      for (const catalog::Index& index : definition.indexes) {
+        if (index.job != work_.job || collection.CompleteIndex(index.id) != nullptr) continue;
+        step.BeginIndex(definition.id, index.id);
+      }
+    }
+    state_ = {.job = work_.job, .scan_left = RangeSet(AllKeys())};
+    state_.tally.documents = collection.count();
+    for (const store::Target& target : UnfinishedTargets(step.layout(definition.id))) {
+      state_.merge_left.Add(SlotRange(state_.targets.size()));
+      state_.targets.push_back(target.prefix);
+    }
+    if (state_.targets.empty()) Fail(Code::kIndexBuildAborted, "the job has ended");
+    state_.drain_left = state_.merge_left;
+    step.PutJobRecord(work_.record, Encode(state_));
+  });
+  LogInfo("job {} begins, over {} documents", work_.job, state_.tally.documents);
+}
+
+// Finds each target as it now is, and gives up the work of those that were dropped.
+void Builder::Bind() {
+  const std::shared_ptr<const store::Snapshot> snapshot = store_.Current();
+  const store::CollectionView& collection = FindCollection(*snapshot, work_.collection);
+  targets_.assign(state_.targets.size(), {});
+  source_ = {.snapshot = [this] { return store_.Current(); }, .collection = work_.collection};
+  source_.targets.resize(state_.targets.size());
+  if (collection.layout().next) source_.new_format = collection.layout().next->format;
+  for (size_t slot = 0; slot < state_.targets.size(); ++slot) {
+    if (const store::BoundTarget* bound = collection.FindTarget(state_.targets[slot])) {
+      targets_[slot] = bound->target;
+      source_.targets[slot] = bound->function;
+    } else {
+      state_.merge_left.Remove(SlotRange(slot));
+      state_.drain_left.Remove(SlotRange(slot));
+    }
+  }
+  if (UnfinishedTargets(collection.layout()).empty()) {
+    Fail(Code::kIndexBuildAborted, "the job's indexes were dropped");
+  }
+  if (!state_.scan_left.empty() && !scan_cuts_) {
+    scan_cuts_ = PlanScan(context_, collection, state_.scan_left);
+  }
+}
+
+void Builder::NextRound() {
+  if (state_.phase == Phase::kDrain) return Drain();
+  const bool scanning = !state_.scan_left.empty();
+  if (!scanning && state_.phase == Phase::kScan) return Freeze();
+  if (state_.runs.NeedsConsolidation(FanInOf(context_.options), scanning)) return Consolidate();
+  scanning ? Scan() : Merge();
+}
+
+void Builder::Scan() {
+  context_.progress.SetPhase(Phase::kScan);
+  ScanRound(context_, source_, files_, *scan_cuts_, state_.scan_left, state_.runs);
+  if (state_.scan_left.empty() && state_.phase == Phase::kScan) return Freeze();
+  Save();
+  // An ingest outlives a crash, so the snapshots that its entries came from must too.
+  if (state_.phase == Phase::kMerge) saver_.Wait();
+}
+
+void Builder::Freeze() {
+  state_.phase = Phase::kMerge;
+  context_.progress.Set(&Tally::documents, context_.progress.Read().tally.scanned);
+  Save([&](store::Step& step) { ForEachTarget(step, &store::Step::Freeze); });
+}
+
+void Builder::Consolidate() {
+  if (!run_cuts_) run_cuts_ = PlanMerge(context_, files_, state_.runs.consolidation->inputs);
+  ConsolidateRound(context_, files_, *run_cuts_, state_.runs);
+  if (!state_.runs.consolidation) run_cuts_.reset();
+  Save();
+}
+
+void Builder::Merge() {
+  context_.progress.SetPhase(Phase::kMerge);
+  if (context_.progress.Read().tally.entries == 0) {
+    context_.progress.Set(&Tally::entries, EntryCount(state_.runs.runs));
+  }
+  if (!run_cuts_) {
+    run_cuts_ = PlanMerge(context_, files_, state_.runs.runs);
+    round_bytes_ = migrating()
+                       ? std::max(kLeastRoundBytes, FileBytes(state_.runs.runs) / kRoundsToFreeRuns)
+                       : std::numeric_limits<uint64_t>::max();
+  }
+  MergeRound(context_, files_, targets_, *run_cuts_, round_bytes_, state_.merge_left, state_.runs);
+  if (!state_.merge_left.empty()) return Save();
+
+  state_.phase = Phase::kDrain;
+  state_.runs = {};
+  context_.progress.Set(&Tally::merged, context_.progress.Read().tally.entries);
+  // No barrier yet: most drains end within a round, and the one at the end serves both.
+  Record([&](store::Step& step) { ForEachTarget(step, &store::Step::BeginDrain); });
+}
+
+void Builder::Drain() {
+  context_.progress.SetPhase(Phase::kDrain);
+  if (context_.progress.Read().tally.side_records == 0) {
+    const std::shared_ptr<const store::Snapshot> snapshot = store_.Current();
+    uint64_t records = 0;
+    for (const store::Target& target : targets_) {
+      if (target.side) records += CountSideRecords(*snapshot, target.side, kExactSideRecords);
+    }
+    context_.progress.Set(&Tally::side_records, records);
+  }
+  DrainRound(context_, targets_, state_.drain_left);
+  state_.drain_left.empty() ? Finish() : Save();
+}
+
+void Builder::Finish() {
+  store_.Run([&](store::Step& step) {
+    ForEachTarget(step, &store::Step::Complete);
+    if (migrating()) step.Switch(work_.collection);
+    step.DeleteJobRecord(work_.record);
+  });
+  store_.Barrier();
+  complete_ = true;
+  LogInfo("job {} is complete on this member", work_.job);
+}
+
+// The lost run's documents go back to the scan. What is merged stays: it was read whole.
+void Builder::Redo(const DamagedSegment& damage) {
+  const Run lost = state_.runs.Lose(damage.id());
+  LogWarning("job {} scans {} documents again: {}", work_.job, lost.documents, damage.what());
+  state_.scan_left.Add(lost.sources);
+  state_.tally.scanned -= std::min(state_.tally.scanned, lost.documents);
+  context_.progress.Rewind(Phase::kScan, state_.tally);
+  scan_cuts_.reset();
+  run_cuts_.reset();
+  Save();
+}
+
+// A target may be dropped at any moment, so this asks the step which remain.
+void Builder::ForEachTarget(store::Step& step, void (store::Step::*change)(store::Prefix)) const {
+  FindCollection(step.before(), work_.collection);
+  for (const store::Prefix target : state_.targets) {
+    if (step.layout(work_.collection).Find(target) != nullptr) (step.*change)(target);
+  }
+}
+
+// Stores the checkpoint, in one step with `edit`.
+void Builder::Record(const Edit& edit) {
+  state_.tally = context_.progress.Read().tally;
+  const std::string encoded = Encode(state_);
+  store_.Run([&](store::Step& step) {
+    if (edit) edit(step);
+    step.PutJobRecord(work_.record, encoded);
+  });
+}
+
+void Builder::Save(const Edit& edit) {
+  Record(edit);
+  saver_.Start(state_.runs.Unnamed(files_));
 }
 
 void Discard(store::Store& store, const Work& work) {

@@ -281,13 +281,16 @@ void Runner::Perform(Task& task) {
     if (wanted != verdicts_.end()) wanted->second = std::move(verdict);
     return;
   }
-  Build(context, task.work, [&] {
-    {
-      const std::lock_guard lock(mutex_);
-      task.settled = true;
-    }
+  Builder builder(context, task.work);
+  bool more = true;
+  while (more && !task.throttle.interrupted()) more = builder.Advance();
+  if (!more) {
+    std::unique_lock lock(mutex_);
+    task.settled = true;
+    lock.unlock();
     hooks_.on_change();
-  });
+  }
+  builder.Close();
 }
 
 void Runner::Failed(const Work& work, const std::exception& failure) {

@@ -1,0 +1,247 @@
+#include "job/runner.h"
+
+#include <thread>
+
+#include "bson/json.h"
+#include "job/listing.h"
+#include "job/offenders.h"
+#include "unit/job/fixture.h"
+
+namespace underway::job {
+namespace {
+
+class RunnerTest : public JobTest {
+ protected:
+  RunnerTest() {
+    options_ = {.threads = 2,
+                .checkpoint_interval = std::chrono::milliseconds(20),
+                .progress_file = dir_.path() / "progress"};
+    db_->applier().OnCatalogChange([this](const auto&) { runner_->Wake(); });
+    Restart();
+  }
+
+  void Restart() {
+    runner_.emplace(store(), options_);
+    runner_->Start();
+  }
+
+  template <class Condition>
+  void Await(Condition condition) {
+    const Deadline deadline = Clock::now() + std::chrono::minutes(2);
+    while (!condition()) {
+      CHECK(Clock::now() < deadline);
+      std::this_thread::sleep_for(std::chrono::milliseconds(1));
+    }
+  }
+  void AwaitIdle() {
+    Await([&] { return runner_->Idle(); });
+  }
+  void AwaitScanned(catalog::JobId job, uint64_t documents) {
+    Await([&] { return runner_->State(job).reading.tally.scanned >= documents; });
+  }
+  void Limit(catalog::JobId job, int64_t rate) {
+    db_->Change(catalog::ControlJob{.job = job, .docs_per_second = rate});
+  }
+
+  bson::Document Listed(catalog::JobId job) {
+    for (bson::Document& listed : ListJobs(*db_->Current(), *runner_, {"a:1"}, /*all=*/true)) {
+      if (listed["id"].AsInt64() == static_cast<int64_t>(job)) return std::move(listed);
+    }
+    return {};
+  }
+  std::string Text(catalog::JobId job, std::string_view field) {
+    const bson::Document listed = Listed(job);
+    return listed[field].missing() ? "" : std::string(listed[field].AsString());
+  }
+
+  catalog::JobId BuildAndEnforce(std::vector<catalog::IndexSpec> specs) {
+    const catalog::JobId job = StartBuild(std::move(specs));
+    AwaitIdle();
+    db_->Change(catalog::Enforce{job});
+    return job;
+  }
+  Verdict Judge(catalog::JobId job) {
+    runner_->WantVerdicts({job});
+    Await([&] { return runner_->State(job).verdict.has_value(); });
+    return *runner_->State(job).verdict;
+  }
+
+  const catalog::IndexSpec note_ = Spec("note", R"({"note": 1})");
+  const catalog::IndexSpec serial_ = Spec("serial", R"({"serial": 1})", /*unique=*/true);
+  std::optional<Runner> runner_;
+};
+
+TEST_F(RunnerTest, BuildsAndMigratesWhileWritesRunFlatOut) {
+  Fill(20'000);
+  const catalog::JobId build = StartBuild({note_, serial_});
+  const catalog::JobId migration = StartMigration(kFormat2);
+  while (!runner_->Idle()) Churn(20);
+  EXPECT_EQ(Text(build, "phase"), "waiting");
+  Commit(build);
+  Commit(migration);
+  EXPECT_EQ(Text(build, "phase"), "done");
+  EXPECT_EQ(Layout().live.format, kFormat2);
+  ExpectExact(2);
+}
+
+TEST_F(RunnerTest, PausesResumesAndTakesANewLimitAtOnce) {
+  Fill(5000);
+  const catalog::JobId job = StartBuild({note_}, /*rate=*/1);
+  AwaitScanned(job, 1);
+  db_->Change(catalog::ControlJob{.job = job, .paused = true});
+  AwaitIdle();
+  EXPECT_EQ(Text(job, "note"), "paused");
+  const int64_t done = Listed(job)["docsDone"].AsInt64();
+
+  Restart();
+  EXPECT_EQ(Text(job, "phase"), "scan");
+  EXPECT_EQ(Listed(job)["docsDone"].AsInt64(), done);
+  EXPECT_EQ(Listed(job)["resumes"].AsInt64(), 1);
+  EXPECT_EQ(Listed(job)["docsRedone"].AsInt64(), 0);
+  db_->Change(catalog::ControlJob{.job = job, .paused = false});
+  Limit(job, 0);
+  AwaitIdle();
+  Commit(job);
+  ExpectExact(1);
+}
+
+TEST_F(RunnerTest, TheLimitHoldsInScanAndMergeAcrossRounds) {
+  Fill(2000);
+  const Clock::time_point start = Clock::now();
+  StartBuild({note_}, /*rate=*/4000);
+  AwaitIdle();
+  EXPECT_GT(Clock::now() - start, std::chrono::milliseconds(850));
+}
+
+TEST_F(RunnerTest, OnlyAJobThatHasBegunHoldsUpAnother) {
+  Fill(1000);
+  runner_->Stop();
+  const catalog::JobId paused = StartBuild({Spec("firm", R"({"firm": 1})")});
+  db_->Change(catalog::ControlJob{.job = paused, .paused = true});
+  const catalog::JobId slow = StartBuild({note_}, /*rate=*/1);
+  const catalog::JobId held = StartBuild({serial_});
+  runner_->Start();
+  AwaitScanned(slow, 1);
+  EXPECT_EQ(Text(held, "note"), fmt::format("held behind job {}", slow));
+
+  db_->Change(catalog::CreateCollection{"db.other"});
+  db_->Put("db.other", R"({"_id": 1})");
+  db_->CommitIndex("db.other", note_);
+  Await([&] { return db_->Current()->Find("db.other")->ReadyIndexes().size() == 1; });
+
+  db_->Change(catalog::AbortJob{slow});
+  AwaitIdle();
+  EXPECT_EQ(Text(paused, "phase"), "queued");
+  EXPECT_EQ(Text(slow, "phase"), "aborted");
+  EXPECT_EQ(Text(held, "phase"), "waiting");
+}
+
+TEST_F(RunnerTest, WaitsForSpaceGivesUpItsCopyNearAFullDiskAndBeginsAgain) {
+  Fill(3000);
+  const uint64_t reserve = options_.reserve_disk_bytes;
+  env_.free_bytes = reserve + 1000;
+  const catalog::JobId job = StartBuild({note_}, /*rate=*/20);
+  AwaitIdle();
+  EXPECT_THAT(Text(job, "note"), HasSubstr("disk space"));
+  EXPECT_EQ(Layout().live.targets.size(), 1);
+
+  env_.free_bytes = 2 * reserve;
+  AwaitScanned(job, 5);
+  env_.free_bytes = reserve - 1;
+  Await([&] { return runner_->Idle() && runner_->State(job).lacks_space; });
+  EXPECT_EQ(Layout().live.targets.size(), 2);
+
+  env_.free_bytes = reserve / 4;
+  Await([&] { return runner_->Idle() && Layout().live.targets.size() == 1; });
+  EXPECT_THAT(Text(job, "note"), HasSubstr("disk space"));
+  EXPECT_THAT(store().files().List(), IsEmpty());
+
+  env_.free_bytes = 2 * reserve;
+  Limit(job, 0);
+  AwaitIdle();
+  Commit(job);
+  ExpectExact(1);
+}
+
+TEST_F(RunnerTest, AMemberWithoutRoomToMigrateSaysSoAndKeepsItsFormat) {
+  padding_ = 1000;
+  Fill(5000);
+  store().Barrier();
+  env_.free_bytes = options_.reserve_disk_bytes + (6 << 20);
+  const catalog::JobId job = StartMigration(kFormat2);
+  AwaitIdle();
+  EXPECT_THAT(Text(job, "note"), HasSubstr("it needs"));
+  EXPECT_TRUE(runner_->State(job).lacks_space);
+  EXPECT_EQ(Layout().live.format, kFormat1);
+  ExpectExact(0);
+}
+
+TEST_F(RunnerTest, TheVerdictListsDuplicatesOfEveryIndexButNotMendedOnes) {
+  Fill(3000);
+  db_->Put(kNs, R"({"_id": "twin", "serial": 10.0, "note": "x"})");
+  db_->Put(kNs, R"({"_id": "mended", "serial": 20, "note": "y"})");
+  const catalog::JobId job =
+      BuildAndEnforce({Spec("both", R"({"note": 1, "serial": 1})", true), note_, serial_});
+  db_->Delete(kNs, R"("mended")");
+  const Error error = Judge(job).duplicates.value();
+  EXPECT_EQ(error.code(), Code::kDuplicateKey);
+  EXPECT_THAT(error.what(), HasSubstr("index: serial dup key"));
+  EXPECT_EQ(bson::Document(bson::View(error.details())["duplicates"].AsView()),
+            bson::FromJson(R"([{"key": {"serial": 10}, "ids": [10, "twin"]}])"));
+}
+
+TEST_F(RunnerTest, TheVerdictResumesAndFindsAPairOnEitherSideOfACheckpoint) {
+  Fill(30);
+  db_->Put(kNs, R"({"_id": "twin", "serial": 50})");
+  const catalog::JobId job = BuildAndEnforce({serial_});
+  Limit(job, 50);  // One entry a round.
+  runner_->WantVerdicts({job});
+  const std::string record = RecordKey(RecordKind::kVerdict, job);
+  Await([&] { return db_->Current()->JobRecord(record).has_value(); });
+  Restart();
+  const uint64_t checked = DecodeVerdictCheckpoint(db_->Current()->JobRecord(record))->checked;
+  EXPECT_GT(checked, 0);
+  EXPECT_TRUE(Judge(job).duplicates);
+
+  db_->Delete(kNs, R"("twin")");
+  runner_->WantVerdicts({});
+  EXPECT_FALSE(Judge(job).duplicates);
+  db_->Change(catalog::CommitJob{job});
+  AwaitIdle();
+  ExpectExact(1);
+}
+
+TEST_F(RunnerTest, ACompleteCopyNamesItsUnindexableDocumentUntilThatIsMended) {
+  Fill(100);
+  db_->Put(kNs, R"({"_id": "both", "firm": [1, 2], "tags": [3, 4]})");
+  const catalog::JobId id = StartBuild({Spec("pair", R"({"firm": 1, "tags": 1})")});
+  AwaitIdle();
+  const catalog::Job job = *db_->Current()->catalog().FindJob(id);
+  const Error error = FindUnindexable(*db_->Current(), job).value();
+  EXPECT_EQ(error.code(), Code::kCannotIndexParallelArrays);
+  EXPECT_THAT(error.what(), HasSubstr("both"));
+  db_->Delete(kNs, R"("both")");
+  EXPECT_FALSE(FindUnindexable(*db_->Current(), job));
+}
+
+TEST_F(RunnerTest, ADryRunCountsEveryDuplicateKeyAndListsTheFirst) {
+  options_ = {.memory_bytes = 256 << 10, .max_fan_in = 3};
+  Restart();
+  Fill(20'000);
+  Operation op;
+  EXPECT_EQ(runner_->FindDuplicates(kNs, serial_, op)["duplicateKeys"].AsInt64(), 0);
+  for (int i = 0; i < 150; ++i) {
+    db_->Put(kNs, fmt::format(R"({{"_id": {}, "serial": {}}})", -1 - i, 200 * i));
+  }
+  const bson::Document found = runner_->FindDuplicates(kNs, serial_, op);
+  EXPECT_EQ(found["duplicateKeys"].AsInt64(), 150);
+  EXPECT_EQ(found["duplicates"].AsView().Count(), kMaxOffenders);
+  EXPECT_EQ(bson::Document(found["duplicates"].AsView()["1"].AsView()),
+            bson::FromJson(R"({"key": {"serial": 200}, "ids": [-2, 200]})"));
+  op.Kill();
+  EXPECT_THROW(runner_->FindDuplicates(kNs, serial_, op), Error);
+  EXPECT_THAT(store().files().List(), IsEmpty());
+}
+
+}  // namespace
+}  // namespace underway::job

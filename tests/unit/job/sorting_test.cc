@@ -1,0 +1,168 @@
+#include <gtest/gtest.h>
+#include <rocksdb/env.h>
+
+#include <algorithm>
+#include <bitset>
+#include <fstream>
+#include <map>
+#include <random>
+
+#include "job/merger.h"
+#include "job/sort_buffer.h"
+#include "support/temp_dir.h"
+
+namespace underway::job {
+namespace {
+
+using Map = std::map<std::string, std::string>;
+using Pairs = std::vector<std::pair<std::string, std::string>>;
+
+// Few distinct bytes and long shared prefixes, so that ties, zeros and prefixes of keys abound.
+std::string RandomKey(std::mt19937& random) {
+  std::string key(random() % 4 == 0 ? 70 + random() % 3 : 0, 'p');
+  for (size_t size = random() % 20; size > 0; --size) key.push_back("\0\1a\xff"[random() % 4]);
+  return key;
+}
+
+TEST(RangeSet, AgreesWithABitmap) {
+  std::mt19937 random(1);
+  const auto key = [](size_t i) { return std::string(1, static_cast<char>(i)); };
+  RangeSet set;
+  std::bitset<32> model;
+  for (int step = 0; step < 20'000; ++step) {
+    const size_t begin = random() % 32;
+    const size_t end = std::min<size_t>(32, begin + random() % 8);
+    const Range range{key(begin), key(end)};
+    const bool add = random() % 2 == 0;
+    bool overlaps = false;
+    for (size_t i = begin; i < end; ++i) {
+      overlaps = overlaps || model[i];
+      model[i] = add;
+    }
+    ASSERT_EQ(set.Overlaps(range), overlaps);
+    add ? set.Add(range) : set.Remove(range);
+    ASSERT_EQ(set.ranges().size(), (model & ~(model << 1)).count());
+
+    std::bitset<32> seen;
+    for (const Range& piece : set.CutAt({key(3), key(3), key(17)})) {
+      ASSERT_FALSE(piece.empty() || (piece.begin < key(17) && key(17) < piece.end));
+      for (size_t i = piece.begin[0]; key(i) < piece.end; ++i) seen.flip(i);
+    }
+    ASSERT_EQ(seen, model);
+  }
+}
+
+TEST(SortBuffer, SortsAnyKeysAndGrowsPastItsCapacity) {
+  std::mt19937 random(2);
+  SortBuffer buffer(4096);
+  for (const size_t count : {0, 1, 2, 30, 50'000}) {
+    Pairs expected;
+    Pairs sorted;
+    for (size_t i = 0; i < count; ++i) {
+      const std::string key = RandomKey(random);
+      const auto slot = static_cast<char>(random() % 2);
+      buffer.Add(slot, key, key + "value");
+      expected.emplace_back(slot + key, key + "value");
+    }
+    EXPECT_EQ(buffer.full(), count == 50'000);
+    buffer.Drain([&](std::string_view k, std::string_view v) { sorted.emplace_back(k, v); });
+    std::ranges::sort(expected);
+    ASSERT_EQ(sorted, expected);
+  }
+}
+
+class RunTest : public testing::TestWithParam<bool> {
+ protected:
+  job::Run Write(const Map& entries, size_t segments = 1) {
+    job::Run run;
+    auto entry = entries.begin();
+    while (entry != entries.end()) {
+      SegmentWriter writer(files_);
+      for (size_t i = 0; i <= entries.size() / segments && entry != entries.end(); ++i, ++entry) {
+        writer.Add(entry->first, entry->second);
+      }
+      run.segments.push_back(writer.Finish());
+    }
+    return run;
+  }
+
+  Pairs Read(const std::vector<job::Run>& runs, const Range& range = AllSlots()) {
+    Pairs read;
+    for (Merger merger(files_, runs, range); merger.Valid(); merger.Next()) {
+      read.emplace_back(merger.key(), merger.value());
+    }
+    return read;
+  }
+
+  test::TempDir dir_;
+  store::Files directory_{*rocksdb::Env::Default(), dir_.path()};
+  SegmentFiles files_{directory_, "test", /*compress=*/GetParam()};
+};
+
+TEST_P(RunTest, MergesAnyRangeOfAnyNumberOfRunsWithoutRepeats) {
+  std::mt19937 random(3);
+  Map all;
+  std::vector<job::Run> runs;
+  for (int count = 1; count <= 9; ++count) {
+    Map entries;
+    for (size_t i = 1 + random() % 6000; i > 0; --i) {
+      const std::string key = '\1' + RandomKey(random);
+      entries[key] = std::string(key.size() == 4 ? 2 * kBlockBytes : key.size(), 'v');
+    }
+    runs.push_back(Write(entries, 1 + count % 3));
+    all.merge(entries);
+    ASSERT_EQ(Read(runs), Pairs(all.begin(), all.end()));
+    for (int i = 0; i < 10; ++i) {
+      const auto [begin, end] = std::minmax({'\1' + RandomKey(random), '\1' + RandomKey(random)});
+      const Pairs expected(all.lower_bound(begin), all.lower_bound(end));
+      ASSERT_EQ(Read(runs, {begin, end}), expected);
+    }
+  }
+}
+
+TEST_P(RunTest, FindsADamagedByteAnywhereAndAShortOrMissingFile) {
+  Map entries;
+  for (int i = 0; i < 9000; ++i) entries[fmt::format("\1{:08}", i)] = "value";
+  const std::vector<job::Run> runs = {Write(entries)};
+  const Segment& segment = runs[0].segments[0];
+  const std::filesystem::path path = directory_.Path(files_.Name(segment.id));
+  const auto read_all = [&] {
+    SegmentReader(files_, segment).ReadIndex();
+    Read(runs);
+  };
+  const size_t size = std::filesystem::file_size(path);
+  for (size_t at = 0; at < size; at += at < 30 || at + 300 > size ? 1 : 211) {
+    const auto flip = [&] {
+      std::fstream file(path, std::ios::binary | std::ios::in | std::ios::out);
+      const int byte = file.seekg(static_cast<std::streamoff>(at)).get();
+      file.seekp(static_cast<std::streamoff>(at)).put(static_cast<char>(byte ^ 0x10));
+    };
+    flip();
+    ASSERT_THROW(read_all(), DamagedSegment) << at;
+    flip();
+  }
+  read_all();
+  std::filesystem::resize_file(path, size / 2);
+  EXPECT_THROW(Read(runs), DamagedSegment);
+  std::filesystem::remove(path);
+  EXPECT_THROW(Read(runs), DamagedSegment);
+}
+
+TEST_P(RunTest, SplitsEvenlyWhenOneValueHasMostEntries) {
+  std::vector<job::Run> runs;
+  for (int run = 0; run < 4; ++run) {
+    Map entries;
+    for (int i = run * 50'000; i < (run + 1) * 50'000; ++i) {
+      entries[fmt::format("\1{}{:09}", i % 20 == 0 ? "open" : "paid", i)] = std::string(30, 'v');
+    }
+    runs.push_back(Write(entries));
+  }
+  const std::vector<Range> pieces = RangeSet(AllSlots()).CutAt(SplitRuns(files_, runs, 8));
+  ASSERT_EQ(pieces.size(), 8);
+  for (const Range& piece : pieces) EXPECT_NEAR(Read(runs, piece).size(), 25'000, 3000);
+}
+
+INSTANTIATE_TEST_SUITE_P(Compression, RunTest, testing::Bool());
+
+}  // namespace
+}  // namespace underway::job
