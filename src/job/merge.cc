@@ -19,6 +19,7 @@ constexpr uint64_t kLeastPieceBytes = 512 << 10;
 constexpr uint64_t kUsualPieceBytes = 64 << 20;
 constexpr uint64_t kPiecesPerThread = 6;
 constexpr uint64_t kMostPieces = 1024;
+constexpr size_t kTablesPerIngest = 16;  // Apply pauses for each ingest, and longer for more.
 
 RoundLimits LimitsFor(const Context& context, std::span<const Run> runs, uint64_t write_bytes) {
   const uint64_t least = BlockBytes(runs) + kWriterBytes;
@@ -163,7 +164,11 @@ void MergeRound(const Context& context, const SegmentFiles& files,
       TableMerger(context, round, files, runs.runs, target, *piece).Merge(stride, tables);
     }
   });
-  if (!tables.empty()) context.store.Ingest(tables);
+  for (std::span rest(tables); !rest.empty();) {
+    const size_t count = std::min(rest.size(), kTablesPerIngest);
+    context.store.Ingest(rest.first(count));
+    rest = rest.subspan(count);
+  }
   left.Remove(round.done());
   runs.Trim(left);
 }
