@@ -1,0 +1,112 @@
+"""Migrations between storage formats, under traffic and through crashes."""
+
+import os
+from itertools import islice
+
+from harness import wait_until
+from job_tools import BY_FIRM, BY_SERIAL, BY_TAG, Invoices, run_files
+
+
+def first_to_migrate(members, job):
+    def working():
+        return [member for member in members.running() if job.on(member)["phase"] != "queued"]
+
+    return wait_until(working, "a member to begin")[0]
+
+
+def table_bytes(member):
+    total = 0
+    for path in member.dir.rglob("*.sst"):
+        try:
+            total += path.stat().st_size
+        except FileNotFoundError:
+            continue
+    return total
+
+
+def test_a_migration_resumes_after_a_kill_in_every_phase_both_ways(make_set):
+    members = make_set(1)
+    with Invoices(members) as invoices:
+        invoices.collection.create_indexes([BY_FIRM, BY_TAG, BY_SERIAL])
+    for to in (2, 1):
+        with invoices:
+            job = invoices.migrate(to, rate=1)
+            job.crash_in_every_phase(invoices, lambda: members.members)
+            job.await_end()
+        members.kill_all()
+        members.start()
+        assert invoices.format_on(members.leader()) == to
+        invoices.check(BY_FIRM, BY_TAG, BY_SERIAL)
+
+
+def test_members_take_turns_followers_first_and_answer_alike_in_any_format(make_set):
+    members = make_set(3)
+    invoices = Invoices(members, count=3000)
+    invoices.collection.create_indexes([BY_FIRM, BY_TAG])
+    leader = members.leader()
+    job = invoices.migrate(2, rate=1)
+    first = first_to_migrate(members, job)
+    assert first is not leader
+    for waiting in set(members.members) - {first}:
+        job.wait(waiting, lambda job: "turn" in job.get("note", ""), "a note")
+        assert job.on(waiting)["phase"] == "queued" and job.on(waiting)["backlog"] == 0
+    with invoices:
+        job.limit(1000)
+        job.await_phase(first, "waiting")
+        job.control("pause")
+    assert (invoices.format_on(first), invoices.format_on(leader)) == (2, 1)
+    invoices.check(BY_FIRM, BY_TAG)
+
+    # The member that has switched goes back.
+    job.control("abort")
+    wait_until(lambda: invoices.format_on(first) == 1 and not leader.jobs(), "the way back")
+    invoices.check(BY_FIRM, BY_TAG)
+
+
+def test_a_set_migrates_through_a_lost_turn_a_failover_a_build_and_a_drop(make_set):
+    members = make_set(5)
+    with Invoices(members) as invoices:
+        invoices.collection.create_indexes([BY_FIRM, BY_TAG])
+        job = invoices.migrate(2, rate=1)
+        first = first_to_migrate(members, job)
+        before = job.hold(first, "scan")
+        job.await_checkpoint(first)
+        first.kill()
+        invoices.collection.drop_index("by_tag")
+        build = invoices.build(BY_SERIAL, rate=0)
+        members.leader().kill()
+        job.limit(0)
+        members.start()
+        assert job.on(first)["docsDone"] >= before["docsDone"]
+        job.await_end()
+        build.await_end()
+    assert [invoices.format_on(member) for member in members.members] == [2] * 5
+    invoices.check(BY_FIRM, BY_SERIAL)
+
+
+def test_open_cursors_survive_the_switch_and_the_old_copy_is_then_freed(make_set):
+    members = make_set(1)
+    member = members.leader()
+    invoices = Invoices(members, count=4000)
+    for document in invoices.model.values():
+        document["scan"] = os.urandom(4000)
+    invoices.collection.drop()
+    invoices.collection.insert_many(invoices.model.values())
+    invoices.collection.create_indexes([BY_FIRM])
+    collection_bytes = 4000 * 4000
+
+    for to in (2, 1):
+        expected = dict(invoices.model)
+        queries = ({}, {"firm": {"$gte": 0}})
+        cursors = [invoices.collection.find(query, batch_size=100) for query in queries]
+        heads = [list(islice(cursor, 150)) for cursor in cursors]
+        with invoices:
+            invoices.await_writes(100)
+            invoices.migrate(to, rate=0).await_end()
+        assert invoices.format_on(member) == to
+        for head, cursor in zip(heads, cursors, strict=True):
+            found = head + list(cursor)
+            assert len(found) == len(expected) and {d["_id"]: d for d in found} == expected
+        wait_until(lambda: table_bytes(member) < 1.3 * collection_bytes, "the old copy to go")
+        assert run_files(member) == []
+        invoices.check(BY_FIRM)
