@@ -202,7 +202,7 @@ TEST_F(BuildTest, ALostRunIsScannedAgainWheneverItIsLost) {
       std::filesystem::resize_file(path, std::filesystem::file_size(path) / 2);
     }
   }
-  EXPECT_EQ(hit.size(), 3);
+  EXPECT_TRUE(hit.contains({Phase::kScan, false}) && hit.contains({Phase::kMerge, true}));
   EXPECT_GT(progress_.Read().tally.redone, 0);
   Commit(job);
   ExpectExact(3);
