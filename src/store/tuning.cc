@@ -46,7 +46,9 @@ class WarningLogger : public rocksdb::Logger {
 
   void Logv(const char* /*format*/, va_list /*arguments*/) override {}
   void Logv(rocksdb::InfoLogLevel level, const char* format, va_list arguments) override {
-    if (level < rocksdb::WARN_LEVEL || level == rocksdb::HEADER_LEVEL) return;
+    // Of its warnings, only those of slowed or stopped writes matter to an operator.
+    const bool stall = std::strstr(format, "ing writes because") != nullptr;
+    if ((level < rocksdb::ERROR_LEVEL && !stall) || level == rocksdb::HEADER_LEVEL) return;
     char line[1024];
     std::vsnprintf(line, sizeof line, format, arguments);
     LogWarning("RocksDB: {}", line);

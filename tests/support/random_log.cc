@@ -17,12 +17,11 @@ const std::vector<bson::Value>& EveryType() {
       {"$binary": {"base64": "AAH/", "subType": "80"}}, {"$undefined": true},
       {"$oid": "00ff00ff00ff00ff00ff00ff"}, true, {"$date": {"$numberLong": "-1"}}, null,
       {"$regularExpression": {"pattern": "^a", "options": "i"}},
-      {"$dbPointer": {"$ref": "c", "$id": {"$oid": "0123456789abcdef01234567"}}},
       {"$code": "f();"}, {"$symbol": "text"}, {"$code": "g();", "$scope": {"x": 1}}, 1,
       {"$timestamp": {"t": 1, "i": 2}}, {"$numberLong": "1"}, {"$numberDecimal": "1.00"},
       {"$minKey": 1}, {"$maxKey": 1}, [], [1, "two", [3]]])");
   static const std::vector<bson::Value> values = [] {
-    std::vector<bson::Value> all;
+    std::vector<bson::Value> all = {{bson::Type::kDbPointer, {"\2\0\0\0c\0twelve bytes", 18}}};
     for (const bson::Element& element : array) all.push_back(element.value);
     return all;
   }();

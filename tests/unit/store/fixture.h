@@ -34,7 +34,10 @@ class StoreTest : public testing::Test {
   StoreTest() { Reopen(); }
 
   std::filesystem::path path() const { return dir_.path() / "store"; }
-  void Reopen() { db_.emplace(path()); }
+  void Reopen() {
+    held_.reset();
+    db_.emplace(path());
+  }
   Store& store() { return db_->store(); }
 
   void Create(const catalog::Format& format = kFormat1) {
