@@ -14,6 +14,16 @@ namespace {
 
 constexpr uint64_t kMemtableEntryBytes = 32;  // Besides its key and value.
 
+bool HoldsAny(rocksdb::DB& db, rocksdb::ColumnFamilyHandle* family, const rocksdb::Slice& begin,
+              const rocksdb::Slice& end) {
+  rocksdb::ReadOptions options;
+  options.iterate_upper_bound = &end;
+  const std::unique_ptr<rocksdb::Iterator> key(db.NewIterator(options, family));
+  key->Seek(begin);
+  Require(key->status(), "look for dropped data");
+  return key->Valid();
+}
+
 }  // namespace
 
 class Database::Listener : public rocksdb::EventListener {
@@ -165,15 +175,16 @@ void Database::Free(Prefix prefix) {
   const rocksdb::Slice begin(first);
   const rocksdb::Slice end(last);
   rocksdb::ColumnFamilyHandle* family = handle(prefix.family);
-  filter_->garbage = prefix.id;
-  Require(rocksdb::DeleteFilesInRange(db_.get(), family, &begin, &end), "free dropped data");
-
-  // What is left is in level 0, or was being compacted.
   rocksdb::CompactRangeOptions options;
   options.exclusive_manual_compaction = false;
   options.allow_write_stall = true;
   options.bottommost_level_compaction = rocksdb::BottommostLevelCompaction::kForce;
-  Require(db_->CompactRange(options, family, &begin, &end), "free dropped data");
+  filter_->garbage = prefix.id;
+  // A compaction that was already running can carry keys past both steps, so look again.
+  do {
+    Require(rocksdb::DeleteFilesInRange(db_.get(), family, &begin, &end), "free dropped data");
+    Require(db_->CompactRange(options, family, &begin, &end), "free dropped data");
+  } while (HoldsAny(*db_, family, begin, end));
 }
 
 void Database::RequireRead(const rocksdb::Status& status, Family family) const {

@@ -24,7 +24,7 @@ struct Fault {
 // Every kind of operation on every kind of file that a job touches, early and later.
 std::vector<Fault> Faults() {
   std::vector<Fault> faults;
-  for (const int skip : {0, 3}) {
+  for (const int skip : {0, 2}) {
     for (const char* file : {".run", "table-", ".sst"}) {
       for (const DiskOp op : {DiskOp::kCreate, DiskOp::kAppend, DiskOp::kSync}) {
         faults.push_back({op, file, skip});

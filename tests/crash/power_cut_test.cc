@@ -107,7 +107,7 @@ TEST_P(PowerCutTest, EveryCutRecoversExactlyAndLosesNoProgress) {
   }
 }
 
-// Each life ends as soon as it has made a new checkpoint durable, with the next one under way.
+// Each life ends after one or two flushes, with the next checkpoint under way.
 TEST_P(PowerCutTest, ProgressNeverFallsHoweverOftenPowerIsCut) {
   test::DiskImage image = LoadedDisk(log_);
   Stage reached;
@@ -122,15 +122,19 @@ TEST_P(PowerCutTest, ProgressNeverFallsHoweverOftenPowerIsCut) {
     reached = found;
 
     Traffic traffic;
-    std::atomic<int> manifest_syncs = 0;
+    bool flushing = false;
+    int flushes = 0;
     std::atomic<bool> cut = false;
     node.disk().SetHook([&](DiskOp op, const std::string& path) {
       traffic.OnDiskOp(op);
-      if (manifest_syncs == 1 + lives % 2 && !cut) {
+      if (flushes == 1 + lives % 2 && !cut) {
         image = node.disk().Image(Crash::kSyncedOnly);
         cut = true;
       }
-      manifest_syncs += op == DiskOp::kSync && path.find("MANIFEST") != std::string::npos;
+      flushing |= op == DiskOp::kCreate && path.ends_with(".sst");
+      if (op == DiskOp::kSync && path.find("MANIFEST") != std::string::npos) {
+        flushes += std::exchange(flushing, false);
+      }
       return false;
     });
     node.StartJobs();

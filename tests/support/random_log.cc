@@ -17,11 +17,15 @@ const std::vector<bson::Value>& EveryType() {
       {"$binary": {"base64": "AAH/", "subType": "80"}}, {"$undefined": true},
       {"$oid": "00ff00ff00ff00ff00ff00ff"}, true, {"$date": {"$numberLong": "-1"}}, null,
       {"$regularExpression": {"pattern": "^a", "options": "i"}},
-      {"$code": "f();"}, {"$symbol": "text"}, {"$code": "g();", "$scope": {"x": 1}}, 1,
+      {"$symbol": "text"}, 1,
       {"$timestamp": {"t": 1, "i": 2}}, {"$numberLong": "1"}, {"$numberDecimal": "1.00"},
       {"$minKey": 1}, {"$maxKey": 1}, [], [1, "two", [3]]])");
   static const std::vector<bson::Value> values = [] {
-    std::vector<bson::Value> all = {{bson::Type::kDbPointer, {"\2\0\0\0c\0twelve bytes", 18}}};
+    // libbson cannot parse these inside an array.
+    std::vector<bson::Value> all = {
+        {bson::Type::kDbPointer, {"\2\0\0\0c\0twelve bytes", 18}},
+        {bson::Type::kCode, {"\2\0\0\0f", 6}},
+        {bson::Type::kCodeWithScope, {"\17\0\0\0\2\0\0\0g\0\5\0\0\0", 15}}};
     for (const bson::Element& element : array) all.push_back(element.value);
     return all;
   }();
