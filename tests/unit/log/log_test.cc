@@ -1,0 +1,277 @@
+#include "log/log.h"
+
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include <future>
+
+#include "log/writer.h"
+#include "support/temp_dir.h"
+#include "unit/log/memory_disk.h"
+
+namespace underway::log {
+namespace {
+
+using testing::HasSubstr;
+
+constexpr uint64_t kSegmentBytes = 8 << 10;
+constexpr uint64_t kNonce = 7;
+
+std::string PayloadOf(Term term, Position position) {
+  return fmt::format("{}/{}{}", term, position, std::string(position * 37 % 900, '.'));
+}
+
+raft::Write Entries(Term term, Position first, Position last) {
+  raft::Write write{.id = last};
+  for (Position position = first; position <= last; ++position) {
+    write.entries.push_back(
+        {position, term, raft::EntryKind::kData, raft::Payload(PayloadOf(term, position))});
+  }
+  return write;
+}
+
+class LogTest : public testing::Test {
+ protected:
+  LogTest() { Reopen(); }
+
+  Scanned Look(Position unneeded = 0) { return Scan(disk_, "log", unneeded, true); }
+  void Reopen(Position unneeded = 0) {
+    log_ = std::make_shared<Log>(disk_, "log", Look(unneeded), kSegmentBytes);
+    log_->Begin(kNonce);
+  }
+  void Commit(const raft::Write& write) { log_->Commit({&write, 1}); }
+  void Fill(Position last) {
+    for (Position next = log_->index().last().position + 1; next <= last; ++next) {
+      Commit(Entries(1, next, next));
+    }
+  }
+  // The term of each entry from the base on, after checking its payload.
+  std::vector<Term> Terms() {
+    const raft::LogIndex index = log_->index();
+    std::vector<Term> terms;
+    for (const raft::Entry& entry : log_->Read(index.base().position + 1, ~0ULL, ~0ULL)) {
+      EXPECT_EQ(entry.position, index.base().position + 1 + terms.size());
+      EXPECT_EQ(entry.payload.bytes(), PayloadOf(entry.term, entry.position));
+      EXPECT_EQ(index.TermAt(entry.position), entry.term);
+      terms.push_back(entry.term);
+    }
+    EXPECT_EQ(index.base().position + terms.size(), index.last().position);
+    return terms;
+  }
+  void FailOn(std::string change, Code code) {
+    disk_.before = [change = std::move(change), code](std::string_view each) {
+      if (each == change) Fail(code, "planted");
+    };
+  }
+  void Heal() { FailOn("nothing", {}); }
+
+  MemoryDisk disk_;
+  std::shared_ptr<Log> log_;
+};
+
+TEST_F(LogTest, KeepsEntriesAndVoteAcrossRestart) {
+  raft::Write write = Entries(1, 1, 3);
+  write.state = {2, "a:1", true};
+  Commit(write);
+  Commit(Entries(2, 3, 4));
+  Reopen();
+  EXPECT_EQ(Terms(), (std::vector<Term>{1, 1, 2, 2}));
+  EXPECT_EQ(log_->state(), write.state);
+}
+
+TEST_F(LogTest, ReadStopsAtItsLimits) {
+  Commit(Entries(1, 1, 2000));
+  EXPECT_EQ(log_->Read(700, 1500, ~0ULL).size(), 801);
+  EXPECT_EQ(log_->Read(700, 1500, 1).size(), 1);
+  EXPECT_TRUE(log_->Read(2001, 3000, ~0ULL).empty());
+}
+
+TEST_F(LogTest, RecyclingBoundsTheDiskAndNeverRevivesOldEntries) {
+  for (Position last = 50; last <= 3000; last += 50) {
+    Fill(last);
+    log_->Trim(last - 10, 2 * kSegmentBytes);
+    EXPECT_LE(log_->index().base().position, last - 10);
+    EXPECT_LT(disk_.TotalBytes(), 12 * kSegmentBytes);
+    const Scanned scanned = Look();
+    EXPECT_EQ(scanned.damage, "");
+    EXPECT_EQ(scanned.contents.index.last().position, last);
+  }
+  EXPECT_GT(log_->index().base().position, 2900);
+  EXPECT_TRUE(log_->Read(1, 10, ~0ULL).empty());
+}
+
+TEST_F(LogTest, NeverBeginsAtAnEntryThatWasReplaced) {
+  Fill(100);
+  Commit(Entries(2, 20, 22));
+  log_->Trim(22, 0);
+  Reopen();
+  EXPECT_LT(log_->index().base().position, 20);
+  EXPECT_EQ(Terms().back(), 2);
+}
+
+TEST_F(LogTest, ResetKeepsTheVote) {
+  Commit({.state = raft::HardState{5, "a:1"}});
+  Fill(100);
+  log_->Reset(kNonce, {.point = {4, 500}});
+  Commit(Entries(5, 501, 501));
+  Reopen();
+  EXPECT_EQ(Terms(), std::vector<Term>{5});
+  EXPECT_EQ(log_->state().vote, "a:1");
+}
+
+TEST_F(LogTest, DamageIsNotMistakenForATornTail) {
+  Fill(10);
+  disk_.FlipByte(SegmentName(1), 400);
+  const Scanned scanned = Look();
+  EXPECT_THAT(scanned.damage, HasSubstr(SegmentName(1)));
+  EXPECT_TRUE(scanned.lost_tail);
+  EXPECT_TRUE(scanned.contents.state.knows_commit);
+  EXPECT_LT(scanned.contents.index.last().position, 10);
+  EXPECT_THROW(log_->Read(1, 10, ~0ULL), Error);
+}
+
+TEST_F(LogTest, DamageBehindTheStoreCostsNothing) {
+  Fill(200);
+  disk_.FlipByte(SegmentName(2), 1000);
+  EXPECT_FALSE(Look(150).lost_tail);
+  Reopen(150);
+  EXPECT_EQ(log_->index().last().position, 200);
+  EXPECT_EQ(Look().damage, "");
+}
+
+TEST_F(LogTest, DamageAheadOfTheStoreKeepsThePrefixAndTheLatestTerm) {
+  Fill(100);
+  Commit({.state = raft::HardState{9, "a:1"}});
+  Fill(200);
+  disk_.Remove(SegmentName(2));
+  EXPECT_TRUE(Look().lost_tail);
+  Reopen();
+  EXPECT_THAT(Terms().size(), testing::AllOf(testing::Gt(0), testing::Lt(100)));
+  EXPECT_EQ(log_->state().term, 9);
+  EXPECT_EQ(Look().damage, "");
+}
+
+TEST_F(LogTest, EveryFlippedByteIsFound) {
+  Fill(4);
+  const size_t synced_bytes = disk_.TotalBytes();
+  Fill(5);
+  for (size_t offset = 0; offset < synced_bytes; ++offset) {
+    disk_.FlipByte(SegmentName(1), offset);
+    EXPECT_TRUE(Look().lost_tail) << offset;
+    disk_.FlipByte(SegmentName(1), offset);
+  }
+}
+
+// Catalogue row R6.
+TEST_F(LogTest, NoSyncSucceedsAfterOneHasFailed) {
+  for (const char* change : {"sync", "sync directory"}) {
+    FailOn(change, Code::kOutOfDiskSpace);
+    EXPECT_THROW(Fill(1000), Error);
+    Heal();
+    const uint64_t sequence = log_->sequence();
+    EXPECT_THROW(Commit({.state = raft::HardState{3}}), Error);
+    EXPECT_EQ(log_->sequence(), sequence);
+    Reopen();
+  }
+}
+
+// Cuts power at a random change, again and again, while entries are added, replaced and trimmed.
+TEST_F(LogTest, PowerCutsKeepEverythingCommitted) {
+  std::mt19937 random(1);
+  std::map<Position, Term> model;
+  Term term = 1;
+  Position committed = 0;
+  for (int cut = 0; cut < 1500; ++cut) {
+    disk_.before = [left = random() % 40](std::string_view) mutable {
+      if (left-- == 0) Fail(Code::kFileStreamFailed, "power cut");
+    };
+    raft::Write write;
+    try {
+      Reopen();
+      while (true) {
+        const Position last = log_->index().last().position;
+        const bool rewinds = last > committed && random() % 8 == 0;
+        const Position first = rewinds ? committed + 1 + random() % (last - committed) : last + 1;
+        write = Entries(term + rewinds, first, first + random() % 6);
+        if (rewinds) write.state = raft::HardState{term + 1};
+        Commit(write);
+        term += rewinds;
+        model.erase(model.lower_bound(first), model.end());
+        for (const raft::Entry& entry : write.entries) model[entry.position] = entry.term;
+        write = {};
+        if (random() % 8 == 0) log_->Trim(committed = model.rbegin()->first, kSegmentBytes);
+      }
+    } catch (const Error&) {
+      Heal();
+    }
+    disk_.CutPower(random);
+    ASSERT_EQ(Look().damage, "");
+    Reopen();
+    ASSERT_LE(log_->index().base().position, committed);
+    if (term > 1) {
+      ASSERT_GE(log_->state().term, term);
+    }
+    term = std::max(term, log_->state().term);
+    if (!write.entries.empty() &&
+        log_->index().Has({write.entries[0].term, write.entries[0].position})) {
+      model.erase(model.lower_bound(write.entries[0].position), model.end());
+      for (const raft::Entry& entry : write.entries) model[entry.position] = entry.term;
+    }
+    model.erase(model.begin(), model.upper_bound(log_->index().base().position));
+    std::vector<Term> expected;
+    for (const auto& [position, entry_term] : model) expected.push_back(entry_term);
+    ASSERT_EQ(Terms(), expected) << "after cut " << cut;
+  }
+  EXPECT_GT(log_->index().base().position, 1000);
+}
+
+class WriterTest : public LogTest {
+ protected:
+  std::unique_ptr<Writer> Start() {
+    auto writer = std::make_unique<Writer>(
+        log_, mark_,
+        Writer::Listener{
+            .persisted = [this](uint64_t) { marked_.set_value(mark_.Find()->sequence); },
+            .failed = [this](const std::exception& error) { failure_.set_value(error.what()); }});
+    mark_.Publish(kNonce);
+    return writer;
+  }
+
+  test::TempDir directory_;
+  Mark mark_{directory_.path() / "mark"};
+  std::promise<uint64_t> marked_;
+  std::promise<std::string> failure_;
+};
+
+TEST_F(WriterTest, TheMarkCoversAWriteBeforeItIsReported) {
+  const auto writer = Start();
+  const uint64_t before = mark_.Find()->sequence;
+  writer->Submit(Entries(1, 1, 3));
+  EXPECT_EQ(marked_.get_future().get(), before + 1);
+  EXPECT_EQ(Mark(directory_.path() / "mark").Find()->nonce, kNonce);
+}
+
+TEST_F(WriterTest, AFailedSyncWithdrawsTheMarkAndReportsNothing) {
+  FailOn("sync", Code::kFileStreamFailed);
+  const auto writer = Start();
+  writer->Submit(Entries(1, 1, 3));
+  EXPECT_EQ(failure_.get_future().get(), "planted");
+  mark_.Publish(kNonce);
+  EXPECT_FALSE(mark_.Find());
+  EXPECT_FALSE(writer->Change([](auto&) {}));
+  EXPECT_EQ(marked_.get_future().wait_for(std::chrono::seconds(0)), std::future_status::timeout);
+}
+
+TEST_F(WriterTest, AFullDiskOnlyDelays) {
+  disk_.before = [refusals = 2](std::string_view change) mutable {
+    if (change == "write" && refusals-- > 0) Fail(Code::kOutOfDiskSpace, "the disk is full");
+  };
+  const auto writer = Start();
+  writer->Submit(Entries(1, 1, 3));
+  marked_.get_future().wait();
+  EXPECT_FALSE(writer->disk_full());
+  EXPECT_EQ(Terms().size(), 3);
+}
+
+}  // namespace
+}  // namespace underway::log

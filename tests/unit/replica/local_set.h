@@ -1,0 +1,99 @@
+// Replicas in one process, on real sockets and files, whose state is the list of payloads applied.
+#pragma once
+
+#include <atomic>
+#include <future>
+#include <memory>
+#include <mutex>
+#include <thread>
+#include <vector>
+
+#include "replica/replica.h"
+#include "support/temp_dir.h"
+
+namespace underway::replica {
+
+// Fails the test unless `condition` comes true within a minute.
+void Eventually(const std::function<bool()>& condition);
+// Runs an asynchronous call and waits for it.
+std::optional<Error> Await(const std::function<void(Done)>& call);
+
+class ListMachine final : public StateMachine {
+ public:
+  explicit ListMachine(std::filesystem::path file);
+
+  Position AppliedPosition() override;
+  Position DurablePosition() override { return durable_; }
+  void Sync() override { durable_ = Save(file_); }
+  void Apply(std::span<const Committed> entries) override;
+  Position Checkpoint(const std::filesystem::path& directory) override;
+  void Install(const std::filesystem::path& directory) override;
+  bool Complete() override { return true; }
+
+  std::vector<std::string> payloads();
+
+  std::atomic<int> installs = 0;
+  std::mutex pause;  // Held to keep Apply waiting.
+
+ private:
+  Position Save(const std::filesystem::path& file);
+  void Load();
+
+  const std::filesystem::path file_;
+  std::mutex mutex_;
+  std::vector<std::string> entries_;
+  std::atomic<Position> durable_ = 0;
+};
+
+// Accepts loopback connections on a free port.
+class Listener {
+ public:
+  explicit Listener(std::function<void(int fd)> accepted);
+  ~Listener();
+
+  const MemberId& address() const { return address_; }
+
+ private:
+  int fd_;
+  MemberId address_;
+  std::thread thread_;
+};
+
+class LocalMember {
+ public:
+  LocalMember();
+  ~LocalMember();
+
+  void Start();
+  // Loses whatever the state machine has not synced, as a crash would.
+  void Stop();
+  void ClearMark() const;
+  void Wipe() const;
+
+  Options options;
+  std::unique_ptr<ListMachine> machine;
+  std::unique_ptr<Replica> replica;
+
+ private:
+  test::TempDir directory_;
+  std::mutex mutex_;
+  Listener listener_;
+};
+
+class LocalSet {
+ public:
+  explicit LocalSet(size_t size, const std::function<void(Options&)>& configure = nullptr);
+
+  LocalMember& operator[](size_t index) { return *members.at(index); }
+  LocalMember& Leader();
+  LocalMember& Follower(size_t index = 0);
+  // Commits `count` payloads of about `bytes` each, and adds them to `written`.
+  void Write(int count, size_t bytes = 0);
+  // Waits until every running member reads, and holds exactly `written`.
+  void ExpectConverged();
+
+  std::vector<std::unique_ptr<LocalMember>> members;
+  std::vector<std::string> written;
+};
+
+}  // namespace underway::replica

@@ -1,0 +1,240 @@
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include <fstream>
+
+#include "unit/replica/local_set.h"
+
+namespace underway::replica {
+namespace {
+
+namespace fs = std::filesystem;
+using testing::HasSubstr;
+
+void ShortRetention(Options& options) { options.log_retention_bytes = 128 << 10; }
+
+// Writes until no running member's log has its first segment.
+void OutrunRetention(LocalSet& set) {
+  Eventually([&] {
+    set.Write(50, 4000);
+    return std::ranges::none_of(set.members, [](const auto& member) {
+      return member->replica && fs::exists(member->options.directory / "log/0000000000000001.log");
+    });
+  });
+}
+
+std::optional<Error> LeaderRead(LocalMember& member) {
+  return Await([&](Done done) { member.replica->LeaderRead(std::move(done)); });
+}
+
+TEST(Replica, ASetOfOneReplaysItsLog) {
+  LocalSet set(1);
+  set.Write(100);
+  set[0].Stop();
+  set[0].ClearMark();
+  set[0].Start();
+  set.Write(1);
+  set.ExpectConverged();
+}
+
+TEST(Replica, WritesSurviveTheLeader) {
+  LocalSet set(5);
+  set.Write(1000);
+  set.ExpectConverged();
+  LocalMember& old = set.Leader();
+  const uint64_t time = old.replica->ClusterTime(old.replica->applied());
+  old.Stop();
+  set.Write(1000);
+  old.Start();
+  set.ExpectConverged();
+  EXPECT_GT(old.replica->PositionAt(time), 1000);
+  EXPECT_LE(old.replica->PositionAt(time), old.replica->applied());
+}
+
+TEST(Replica, ALeaderReadOnAFollowerSeesEveryAcknowledgedWrite) {
+  LocalSet set(3);
+  for (int round = 0; round < 50; ++round) {
+    set.Write(10);
+    LocalMember& follower = set.Follower();
+    Eventually([&] { return !LeaderRead(follower); });
+    ASSERT_EQ(follower.machine->payloads(), set.written);
+  }
+}
+
+TEST(Replica, WithoutAQuorumWaitsFailAndStatusNamesTheMissing) {
+  LocalSet set(3);
+  set.ExpectConverged();
+  LocalMember& leader = set.Leader();
+  Replica& replica = *leader.replica;
+  const Term term = replica.WritableTerm();
+  for (const auto& member : set.members) {
+    if (member.get() != &leader) member->Stop();
+  }
+  const Position position = replica.Propose(term, "lost").value_or(replica.applied() + 1);
+  EXPECT_TRUE(LeaderRead(leader));
+  const auto error =
+      Await([&](Done done) { replica.AwaitCommitted(term, position, std::move(done)); });
+  ASSERT_TRUE(error);
+  EXPECT_EQ(error->code(), Code::kInterruptedDueToReplStateChange);
+  Eventually([&] { return replica.status().waiting_for.size() == 2; });
+  EXPECT_FALSE(replica.Propose(term, "refused"));
+}
+
+TEST(Replica, ACrashedMemberCountsButARebootedOneWaitsForAll) {
+  LocalSet set(3);
+  set.Write(10);
+  set.ExpectConverged();
+  for (const auto& member : set.members) member->Stop();
+  set[0].Start();
+  set[1].Start();
+  set.Write(10);
+
+  set[0].Stop();
+  set[1].Stop();
+  set[1].ClearMark();
+  set[0].Start();
+  set[1].Start();
+  Eventually(
+      [&] { return set[0].replica->status().waiting_for == std::vector{set[2].options.self}; });
+  EXPECT_FALSE(set[1].replica->CanRead());
+  set[2].Start();
+  set.Write(10);
+  set.ExpectConverged();
+}
+
+TEST(Replica, LaggingApplyPushesBack) {
+  LocalSet set(1);
+  Replica& replica = *set.Leader().replica;
+  {
+    const std::lock_guard pause(set[0].machine->pause);
+    int proposed = 0;
+    for (; !replica.Congested(); ++proposed) {
+      ASSERT_TRUE(replica.Propose(replica.WritableTerm(), std::string(1 << 20, 'x')));
+      ASSERT_LT(proposed, 100);
+    }
+  }
+  Eventually([&] { return !replica.Congested(); });
+}
+
+TEST(Replica, StepDownHandsOverToTheTarget) {
+  LocalSet set(3);
+  set.ExpectConverged();
+  LocalMember& target = set.Follower();
+  Eventually([&] {
+    return !Await(
+        [&](Done done) { set.Leader().replica->StepDown(target.options.self, std::move(done)); });
+  });
+  Eventually([&] { return target.replica->WritableTerm() != 0; });
+}
+
+TEST(Replica, AMemberPastRetentionCopiesAStore) {
+  LocalSet set(3, ShortRetention);
+  set.ExpectConverged();
+  LocalMember& late = set.Follower();
+  late.Stop();
+  OutrunRetention(set);
+  late.Start();
+  set.ExpectConverged();
+  EXPECT_EQ(late.machine->installs, 1);
+
+  // Its mark still vouches for it: with one other member it makes a quorum.
+  for (const auto& member : set.members) member->Stop();
+  late.Start();
+  (&late == &set[0] ? set[1] : set[0]).Start();
+  set.Write(10);
+  set.ExpectConverged();
+}
+
+TEST(Replica, AnInterruptedCopyResumesAndConvergesUnderWrites) {
+  LocalSet set(3, [](Options& options) {
+    ShortRetention(options);
+    options.copy_bytes_per_second = 1 << 20;
+  });
+  set.Write(500, 4000);
+  set.ExpectConverged();
+  LocalMember& late = set.Follower();
+  late.Stop();
+  late.Wipe();
+  OutrunRetention(set);
+  late.Start();
+  const fs::path plan = late.options.directory / "incoming/plan";
+  Eventually([&] { return fs::exists(plan); });
+  const fs::path kept = late.options.directory / "kept-plan";
+  fs::create_hard_link(plan, kept);
+  late.Stop();
+  late.Start();
+  Eventually([&] {
+    std::error_code installed;
+    if (!fs::equivalent(plan, kept, installed) && !installed) ADD_FAILURE() << "it began again";
+    set.Write(5, 4000);
+    return late.replica->CanRead();
+  });
+  set.ExpectConverged();
+  EXPECT_EQ(late.machine->installs, 1);
+}
+
+TEST(Replica, ASetOfOneWithADamagedLogWaitsForAnOperator) {
+  LocalSet set(1);
+  for (int i = 0; i < 100; ++i) set.Write(1, 100);
+  set[0].Stop();
+  const fs::path segment = set[0].options.directory / "log/0000000000000001.log";
+  std::fstream(segment).seekp(fs::file_size(segment) / 2) << "damage";
+  set[0].Start();
+  Eventually([&] { return !set[0].replica->status().waiting_for.empty(); });
+  EXPECT_FALSE(set[0].replica->CanRead());
+  EXPECT_FALSE(
+      Await([&](Done done) { set[0].replica->Force({set[0].options.self}, std::move(done)); }));
+  const size_t kept = set[0].machine->payloads().size();
+  EXPECT_THAT(kept, testing::AllOf(testing::Gt(30), testing::Lt(100)));
+  set.written.resize(kept);
+  set.Write(1);
+  set.ExpectConverged();
+}
+
+TEST(Replica, ForceRevivesAMinorityAtALaterTime) {
+  LocalSet set(3);
+  set.Write(10);
+  set.ExpectConverged();
+  Replica& survivor = *set[0].replica;
+  const uint64_t before = survivor.ClusterTime(survivor.applied());
+  set[1].Stop();
+  set[2].Stop();
+  Eventually([&] { return survivor.status().leader.empty(); });
+  EXPECT_FALSE(Await([&](Done done) { survivor.Force({set[0].options.self}, std::move(done)); }));
+  set.Write(10);
+  set.ExpectConverged();
+  EXPECT_GT(survivor.ClusterTime(0), before);
+}
+
+TEST(Replica, MembersJoinAndTheLeaderLeaves) {
+  LocalSet set(3);
+  set.Write(10);
+  std::vector<MemberId> wanted = set[0].options.members;
+  LocalMember& joiner = *set.members.emplace_back(std::make_unique<LocalMember>());
+  wanted.push_back(joiner.options.self);
+  joiner.options.members = wanted;
+  joiner.Start();
+  LocalMember& leaver = set.Leader();
+  std::erase(wanted, leaver.options.self);
+  Eventually([&] {
+    return !Await(
+        [&](Done done) { set.Leader().replica->ChangeMembership(wanted, std::move(done)); });
+  });
+  Eventually([&] { return leaver.replica->status().state == State::kRemoved; });
+  EXPECT_FALSE(leaver.replica->CanRead());
+  leaver.Stop();
+  set.Write(10);
+  set.ExpectConverged();
+  EXPECT_EQ(joiner.replica->status().members.size(), 3);
+}
+
+TEST(Replica, StatusSaysWhyAMemberIsRefused) {
+  int index = 0;
+  LocalSet set(2, [&](Options& options) { options.shared_key = fmt::format("key {}", index++); });
+  Eventually([&] { return set[0].replica->status().note.find("key") != std::string::npos; });
+  EXPECT_THAT(set[0].replica->status().note, HasSubstr("different key file"));
+  EXPECT_EQ(set[0].replica->status().set_id, "");
+}
+
+}  // namespace
+}  // namespace underway::replica
