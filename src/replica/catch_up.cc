@@ -30,7 +30,8 @@ std::optional<Download> CatchUp::Obtain(const raft::SnapshotNeed& need, uint64_t
   if (!context_.writer.Change([](auto&) {})) return std::nullopt;
   const raft::LogPoint own_last = context_.writer.log()->index().last();
   const auto reaches = [&](const Download& download) {
-    return download.spool()->index().last().position >= need.at_least;
+    const raft::LogPoint last = download.spool()->index().last();
+    return last.position >= need.at_least && last.term >= need.least_term;
   };
   if (std::optional<Download> download = Download::Resume(context_, own_last)) {
     LogInfo("resuming the copy of the store of {}", download->donor());

@@ -135,19 +135,23 @@ Driver::Standing Driver::Observe(raft::Node& node) {
           .commit = node.commit()};
 }
 
-void Driver::Adopt(const Standing& standing) {
-  if (standing.verified && !standing_.verified) mark_.Publish(recovery_.node.nonce);
-  if (standing.led_term != standing_.led_term) {
+void Driver::Adopt(const Standing& now) {
+  const Standing before = std::exchange(standing_, now);
+  if (now.verified && !before.verified) mark_.Publish(recovery_.node.nonce);
+  const bool changed = effects_.status_changed || now.readable != before.readable ||
+                       now.writable_term != before.writable_term;
+  // Clients must see the change before a write fails of it, or they would retry here.
+  if (now.led_term != before.led_term && before.led_term != 0) {
     writable_term_ = 0;
-    if (standing_.led_term != 0) waits_.EndLeading(led_commit_);
-    if (standing.led_term != 0) waits_.BeginLeading(standing.led_term);
+    Publish();
+    waits_.EndLeading(led_commit_);
   }
-  if (standing.led_term != 0) led_commit_ = standing.commit;
-  const bool changed = effects_.status_changed || standing.readable != standing_.readable ||
-                       standing.writable_term != standing_.writable_term;
-  standing_ = standing;
+  if (now.led_term != 0) {
+    if (now.led_term != before.led_term) waits_.BeginLeading(now.led_term);
+    led_commit_ = now.commit;
+  }
   if (!changed) return;
-  writable_term_ = standing.writable_term;
+  writable_term_ = now.writable_term;
   Publish();
   goals_.Pursue(node_);
   transport_.Wake();
@@ -197,8 +201,7 @@ void Driver::Publish() {
   State state = standing_.readable ? State::kSecondary : State::kRecovering;
   if (status.installing) {
     state = State::kCopying;
-  } else if (standing_.writable_term != 0 && standing_.writable_term == status.term &&
-             status.role == raft::Role::kLeader) {
+  } else if (writable_term_ != 0) {
     state = State::kPrimary;
   } else if (status.config.founded() && status.config.Find(options_.self) == nullptr) {
     state = State::kRemoved;

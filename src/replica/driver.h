@@ -45,7 +45,7 @@ class Driver {
   void Receive(const MemberId& from, const raft::Payload& frame);
   void CarryOutEffects();
   Standing Observe(raft::Node& node);
-  void Adopt(const Standing& standing);
+  void Adopt(const Standing& now);
   void Publish();
   void Load(const raft::LoadRequest& request);
   void OnApplied(std::span<const raft::Entry> entries);
