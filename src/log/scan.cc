@@ -30,9 +30,12 @@ std::vector<Head> ReadHeads(Disk& disk, const std::filesystem::path& directory, 
     uint64_t number = 0;
     std::from_chars(name.data(), name.data() + name.size(), number, 16);
     if (name != SegmentName(number)) continue;
-    Head& head = heads.emplace_back(Segment{.number = number, .file = disk.Open(directory / name)});
-    // A crashed process may have left its last write in the cache alone.
-    head.segment.file->Sync();
+    heads.push_back({{.number = number, .file = disk.Open(directory / name)}});
+  }
+  // A crashed process may have left its last write or rename in the cache alone.
+  if (!heads.empty()) heads.back().segment.file->Sync();
+  disk.SyncDirectory(directory);
+  for (Head& head : heads) {
     if (from_device) head.segment.file->DropCache();
     const std::string bytes = ReadOrNothing(*head.segment.file, kOpeningLimitBytes);
     head.segment.salt = SaltOf(bytes).value_or(0);

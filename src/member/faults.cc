@@ -47,11 +47,13 @@ void StartAgain() {
 // Inside the store's directory, so that it is set aside with it.
 fs::path DamageNote(const Options& options) { return StorePath(options.directory) / "DAMAGED"; }
 
-[[maybe_unused]] void OnStoreFault(const Options& options, const Error& fault) {
+void OnStoreFault(const Options& options, const Error& fault) {
   if (IsDamage(fault)) {
     if (options.members.size() == 1) {
-      LogError("{}. This is the only copy, so the member serves what it can still read",
-               fault.what());
+      static std::once_flag said;
+      std::call_once(said, [&] {
+        LogError("{}. This is the only copy, so the member serves what it can", fault.what());
+      });
       return;
     }
     std::ofstream(DamageNote(options)) << fault.what();
@@ -75,17 +77,12 @@ void Halt(const std::exception& fault) {
 }
 
 std::unique_ptr<store::Store> OpenStore(const Options& options) {
-  // While the store opens, its faults are thrown here instead.
-  const auto opened = std::make_shared<std::atomic<bool>>(false);
   const auto open = [&] {
-    auto store = std::make_unique<store::Store>(store::Options{
+    return std::make_unique<store::Store>(store::Options{
         .directory = StorePath(options.directory),
         .cache_bytes = options.cache_bytes,
         .threads = options.threads,
-        // ON_FAULT
-    });
-    *opened = true;
-    return store;
+        .on_fault = [options](const Error& fault) { OnStoreFault(options, fault); }});
   };
   std::string damage;
   try {

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/coding.h"
+#include "base/error.h"
 #include "base/logging.h"
 #include "replica/apply_thread.h"
 
@@ -59,7 +60,14 @@ void SwitchStore(const Directory& directory, StateMachine& machine) {
 Recovery Recover(const Options& options, log::Mark& mark, StateMachine& machine) {
   const Directory directory(options.directory);
   SwitchLog(directory);
-  SwitchStore(directory, machine);
+  try {
+    SwitchStore(directory, machine);
+  } catch (const Error& error) {
+    // Without a log it is a restored backup, which no other member can replace.
+    if (error.code() != Code::kDataCorruptionDetected || !fs::exists(directory.log)) throw;
+    LogError("the copy that was being installed is damaged: {}", error.what());
+    fs::remove_all(directory.install);
+  }
   fs::remove_all(directory.outgoing);
   MakeDirectory(directory.log);
 
