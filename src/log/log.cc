@@ -149,7 +149,7 @@ void Log::Retire(const std::string& name) {
   if (spares_.size() < kMaxSpares) {
     const std::string spare = name + std::string(kSpareSuffix);
     disk_.Rename(directory_ / name, directory_ / spare);
-    spares_.push_back(spare);
+    if (std::ranges::count(spares_, spare) == 0) spares_.push_back(spare);
   } else {
     disk_.Remove(directory_ / name);
   }

@@ -1,5 +1,6 @@
 #include "log/scan.h"
 
+#include <algorithm>
 #include <charconv>
 #include <limits>
 
@@ -45,24 +46,30 @@ std::vector<Head> ReadHeads(Disk& disk, const std::filesystem::path& directory, 
   return heads;
 }
 
-// Adds the segment's frames, up to sequence `end` if the next segment gives one. Returns whether
-// none that was synced is missing.
-bool AddSegment(Contents& contents, const Head& head, std::optional<uint64_t> end) {
-  if (!head.opening) return false;
+enum class Outcome {
+  kWhole,
+  kDamaged,   // A frame that was synced is missing.
+  kUnjoined,  // Its entries replace the log's base: a crash cut a trim short at such a segment.
+};
+
+// Adds the segment's frames, up to sequence `end` if the next segment gives one.
+Outcome AddSegment(Contents& contents, const Head& head, std::optional<uint64_t> end) {
+  if (!head.opening) return Outcome::kDamaged;
   const uint64_t salt = head.segment.salt;
   const std::string bytes = ReadOrNothing(*head.segment.file, std::numeric_limits<size_t>::max());
   std::optional<Frame> frame = ParseFrame(bytes, salt);
-  if (!frame) return false;
+  if (!frame) return Outcome::kDamaged;
   contents.AddSegment(head.segment, *frame, *head.opening);
   while (contents.sequence != end) {
     const std::string_view rest = std::string_view(bytes).substr(contents.segments.back().bytes);
     frame = ParseFrame(rest, salt);
     if (!frame || frame->sequence != contents.sequence + 1) {
-      return !end && !ProvesSynced(rest, salt, contents.sequence + 1);
+      const bool torn = !end && !ProvesSynced(rest, salt, contents.sequence + 1);
+      return torn ? Outcome::kWhole : Outcome::kDamaged;
     }
-    if (!contents.AddFrame(*frame)) return false;
+    if (!contents.AddFrame(*frame)) return Outcome::kUnjoined;
   }
-  return true;
+  return Outcome::kWhole;
 }
 
 // Where the segment before heads[next] ends, by that one's account.
@@ -73,9 +80,10 @@ std::optional<uint64_t> EndBefore(const std::vector<Head>& heads, size_t next) {
 
 // The first segment from `from` at which the log can begin and still hold all that is needed.
 size_t FindRestart(const std::vector<Head>& heads, size_t from, Position unneeded) {
-  while (from < heads.size() && !heads[from].opening) ++from;
-  const bool usable = from < heads.size() && heads[from].opening->base.point.position <= unneeded;
-  return usable ? from : heads.size();
+  const auto usable = [unneeded](const Head& head) {
+    return head.opening && head.opening->base.point.position <= unneeded;
+  };
+  return std::find_if(heads.begin() + from, heads.end(), usable) - heads.begin();
 }
 
 }  // namespace
@@ -90,10 +98,13 @@ Scanned Scan(Disk& disk, const std::filesystem::path& directory, Position unneed
   }
   while (next < heads.size()) {
     const Head& head = heads[next++];
-    if (AddSegment(scanned.contents, head, EndBefore(heads, next))) continue;
-    if (scanned.damage.empty()) scanned.damage = directory / SegmentName(head.segment.number);
+    const Outcome outcome = AddSegment(scanned.contents, head, EndBefore(heads, next));
+    if (outcome == Outcome::kWhole) continue;
     next = FindRestart(heads, next, unneeded);
     scanned.lost_tail = next == heads.size();
+    if (scanned.damage.empty() && (scanned.lost_tail || outcome == Outcome::kDamaged)) {
+      scanned.damage = directory / SegmentName(head.segment.number);
+    }
     if (!scanned.lost_tail) scanned.contents = {};
   }
 

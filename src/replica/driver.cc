@@ -208,7 +208,7 @@ void Driver::Publish() {
   }
   can_read_ = state == State::kPrimary || state == State::kSecondary;
   majority_lags_ = MajorityLags(status);
-  board_.Update(status, state, writer_.disk_full() ? "The disk is full." : "");
+  board_.Update(status, state, writer_.disk_full() ? "the disk is full" : "");
   if (ticks_ == 0) return;
   for (const raft::ConfigMember& member : status.config.members) {
     if (member.id == options_.self) continue;

@@ -10,6 +10,7 @@ namespace underway::replica {
 namespace {
 
 constexpr std::chrono::seconds kPulsePatience{2};
+constexpr std::chrono::seconds kNoteDelay{1};
 
 metrics::Gauge term_gauge("underway_term", "The current term of consensus.");
 metrics::Gauge state_gauge("underway_member_state",
@@ -92,13 +93,26 @@ std::string StatusBoard::Explain(const raft::Status& node, State state) const {
   std::string note = raft::Describe(node.wait);
   for (const MemberId& member : node.wait.members) {
     const std::string problem = transport_.Problem(member);
-    if (!problem.empty()) note += fmt::format(" Cannot talk to {}: {}.", member, problem);
+    if (!problem.empty()) note += fmt::format("; cannot talk to {}: {}", member, problem);
   }
   if (!note.empty()) return note;
-  if (state == State::kCopying) return "Copying the store of another member.";
-  if (state == State::kRemoved) return "This member is not in the set's configuration.";
+  if (state == State::kCopying) return "copying the store of another member";
+  if (state == State::kRemoved) return "this member is not in the set's configuration";
   if (state != State::kRecovering) return "";
-  return node.verified ? "Replaying the log." : "Catching up before it votes or answers.";
+  return node.verified ? "replaying the log" : "catching up before it votes or answers";
+}
+
+// A note is logged only once it has lasted: every election passes through several.
+void StatusBoard::Log(const Status& next, bool changed) {
+  if (changed) {
+    LogInfo("{} in term {} of configuration {}, applied {}, leader {}", StateName(next.state),
+            next.term, next.config_version, next.applied,
+            next.leader.empty() ? "unknown" : next.leader);
+  }
+  if (next.note != status_.note) note_due_ = own_.when + kNoteDelay;
+  if (next.note.empty() || own_.when < note_due_) return;
+  note_due_ = kNoDeadline;
+  LogWarning("{}", next.note);
 }
 
 void StatusBoard::Update(const raft::Status& node, State state, std::string_view trouble) {
@@ -128,11 +142,7 @@ void StatusBoard::Update(const raft::Status& node, State state, std::string_view
   applied_gauge.Set(next.applied);
 
   const bool changed = Landmarks(next) != Landmarks(status_);
-  if (changed || next.note != status_.note) {
-    LogInfo("{} in term {} of configuration {}, applied {}, leader {}. {}", StateName(state),
-            next.term, next.config_version, next.applied,
-            next.leader.empty() ? "unknown" : next.leader, next.note);
-  }
+  Log(next, changed);
   std::vector<std::function<void()>> listeners;
   {
     const std::lock_guard lock(mutex_);

@@ -38,10 +38,12 @@ class StatusBoard {
 
   MemberStatus Describe(const raft::ConfigMember& member) const;
   std::string Explain(const raft::Status& node, State state) const;
+  void Log(const Status& next, bool changed);
 
   const Options& options_;
   const Transport& transport_;
   Heard own_;
+  Deadline note_due_ = kNoDeadline;
   std::map<MemberId, Heard> heard_;
 
   mutable std::mutex mutex_;

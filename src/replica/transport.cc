@@ -29,7 +29,8 @@ size_t QueueLimitBytes(Lane lane) { return lane == Lane::kEntries ? 64 << 20 : 4
 bool MerelyDown(const std::exception& error) {
   const auto* known = dynamic_cast<const Error*>(&error);
   return known != nullptr &&
-         (known->code() == Code::kHostUnreachable || known->code() == Code::kNetworkTimeout);
+         (known->code() == Code::kSocketException || known->code() == Code::kHostUnreachable ||
+          known->code() == Code::kNetworkTimeout);
 }
 
 }  // namespace

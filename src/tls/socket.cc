@@ -138,10 +138,10 @@ size_t Socket::TlsResult(int result) {
     return 0;
   }
   if (const long verdict = SSL_get_verify_result(session_); verdict != X509_V_OK) {
-    Fail(Code::kSocketException, "TLS certificate refused: {}",
+    Fail(Code::kProtocolError, "TLS certificate refused: {}",
          X509_verify_cert_error_string(verdict));
   }
-  if (error == SSL_ERROR_SSL) Fail(Code::kSocketException, "TLS failed: {}", LastError());
+  if (error == SSL_ERROR_SSL) Fail(Code::kProtocolError, "TLS failed: {}", LastError());
   Closed();
 }
 

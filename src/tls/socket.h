@@ -1,5 +1,6 @@
 // A TCP connection, plain or under TLS. One thread uses it at a time; any may call Interrupt.
-// Failures throw Code::kSocketException, kHostNotFound, kHostUnreachable or kNetworkTimeout.
+// Failures throw Code::kSocketException, kHostNotFound, kHostUnreachable or kNetworkTimeout, and
+// kProtocolError if TLS itself fails.
 #pragma once
 
 #include <memory>

@@ -187,7 +187,7 @@ TEST_F(LogTest, PowerCutsKeepEverythingCommitted) {
     };
     raft::Write write;
     try {
-      Reopen();
+      Reopen(committed);
       while (true) {
         const Position last = log_->index().last().position;
         const bool rewinds = last > committed && random() % 8 == 0;
@@ -205,8 +205,8 @@ TEST_F(LogTest, PowerCutsKeepEverythingCommitted) {
       Heal();
     }
     disk_.CutPower(random);
-    ASSERT_EQ(Look().damage, "");
-    Reopen();
+    ASSERT_EQ(Look(committed).damage, "");
+    Reopen(committed);
     ASSERT_LE(log_->index().base().position, committed);
     if (term > 1) {
       ASSERT_GE(log_->state().term, term);

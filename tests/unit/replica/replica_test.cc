@@ -159,13 +159,12 @@ TEST(Replica, AnInterruptedCopyResumesAndConvergesUnderWrites) {
   late.Start();
   const fs::path plan = late.options.directory / "incoming/plan";
   Eventually([&] { return fs::exists(plan); });
-  const fs::path kept = late.options.directory / "kept-plan";
-  fs::create_hard_link(plan, kept);
+  fs::create_hard_link(plan, late.options.directory / "first-plan");
   late.Stop();
   late.Start();
   Eventually([&] {
     std::error_code installed;
-    if (!fs::equivalent(plan, kept, installed) && !installed) ADD_FAILURE() << "it began again";
+    if (fs::hard_link_count(plan, installed) == 1) ADD_FAILURE() << "it began again";
     set.Write(5, 4000);
     return late.replica->CanRead();
   });
