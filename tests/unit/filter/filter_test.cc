@@ -1,0 +1,122 @@
+#include "filter/filter.h"
+
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include "base/error.h"
+#include "bson/builder.h"
+#include "bson/json.h"
+
+namespace underway::filter {
+namespace {
+
+using bson::FromJson;
+
+struct Case {
+  const char* filter;
+  const char* matching;  // an array of documents
+  const char* others;
+};
+
+constexpr Case kCases[] = {
+    {R"({"a": 1})", R"([{"a": 1.0}, {"a": [2, 1]}])", R"([{"a": [[1]]}, {"a": true}, {}])"},
+    {R"({"a": [1]})", R"([{"a": [1]}, {"a": [[1], 2]}])", R"([{"a": 1}, {"a": [1, 2]}])"},
+    {R"({"a": null})", R"([{}, {"a": null}, {"a": [null]}])", R"([{"a": []}, {"a": 0}])"},
+    {R"({"a.b": null})", R"([{"a": 1}, {"a": [{}]}])", R"([{"a": []}, {"a": [1]}])"},
+    {R"({"a": {"$ne": 1}})", R"([{}, {"a": [2]}])", R"([{"a": [1, 2]}])"},
+    {R"({"a": {"$gt": 2, "$lt": 8}})", R"([{"a": 5}, {"a": [1, 9]}])", R"([{"a": "5"}, {"a": 8}])"},
+    {R"({"a": {"$lt": 0}})", R"([{"a": -1}])", R"([{"a": {"$numberDouble": "NaN"}}, {}])"},
+    {R"({"a": {"$gte": {"$numberDouble": "NaN"}}})", R"([{"a": {"$numberDecimal": "NaN"}}])",
+     R"([{"a": 1}])"},
+    {R"({"a": {"$gt": {"$minKey": 1}}})", R"([{}, {"a": "x"}])", R"([{"a": {"$minKey": 1}}])"},
+    {R"({"a.0": 1})", R"([{"a": [1]}, {"a": {"0": 1}}, {"a": [{"0": 1}]}])",
+     R"([{"a": [2, 1]}, {"a": [[1]]}])"},
+    {R"({"a": {"$in": [null, 2, {"$regularExpression": {"pattern": "^x", "options": ""}}]}})",
+     R"([{}, {"a": [2]}, {"a": "xy"}])", R"([{"a": "yx"}])"},
+    {R"({"a": {"$all": [1, 2]}})", R"([{"a": [2, 3, 1]}])", R"([{"a": [1]}])"},
+    {R"({"a": {"$all": []}})", "[]", R"([{"a": []}, {}])"},
+    {R"({"a": {"$size": 1}})", R"([{"a": [[1, 2]]}])", R"([{"a": [[1], 2]}, {"a": 1}])"},
+    {R"({"a": {"$elemMatch": {"$gt": 2, "$lt": 8}}})", R"([{"a": [1, 5]}])",
+     R"([{"a": [1, 9]}, {"a": 5}, {"a": [[5]]}])"},
+    {R"({"a": {"$elemMatch": {"b": 1, "c": 2}}})", R"([{"a": [{"b": 1, "c": [2]}]}])",
+     R"([{"a": [{"b": 1}, {"c": 2}]}])"},
+    {R"({"a": {"$mod": [4, -1]}})", R"([{"a": -5}, {"a": -5.9}])", R"([{"a": 3}, {"a": 1e300}])"},
+    {R"({"a": {"$mod": [-1, 0]}})", R"([{"a": {"$numberLong": "-9223372036854775808"}}])", "[{}]"},
+    {R"({"a": {"$bitsAllSet": [1, 200]}})", R"([{"a": -2}])", R"([{"a": 2}, {"a": -2.5}])"},
+    {R"({"a": {"$bitsAnyClear": 3}})",
+     R"([{"a": {"$binary": {"base64": "AQ==", "subType": "00"}}}])", R"([{"a": 7}, {"a": "1"}])"},
+    {R"({"$nor": [{"a": 1}, {"b": {"$exists": true}}]})", R"([{"a": 2}])",
+     R"([{"a": 1}, {"b": null}])"},
+    {R"({"$or": [{"$or": [{"a": 1}, {"a": 2}]}, {"b": 1, "c": 1}], "$comment": "x"})",
+     R"([{"a": 2}, {"b": 1, "c": 1}])", R"([{"b": 1}])"},
+    {R"({"$or": [{}, {"a": 1}]})", R"([{"a": 2}])", "[]"},
+    {R"({"$expr": {"$gt": ["$a", "$b"]}})", R"([{"a": "x", "b": 5}])", R"([{"a": 1, "b": 2}])"},
+};
+
+TEST(FilterTest, FollowsMongoDbRules) {
+  for (const Case& test : kCases) {
+    const bson::Document spec = FromJson(test.filter);
+    const Filter filter = Filter::Parse(spec);
+    for (const bool expected : {true, false}) {
+      for (const auto& [index, document] : FromJson(expected ? test.matching : test.others)) {
+        EXPECT_EQ(filter.Matches(document.AsView()), expected)
+            << test.filter << " on " << bson::ToJson(document);
+      }
+    }
+  }
+}
+
+std::optional<size_t> Position(const char* filter, const char* document) {
+  const bson::Document spec = FromJson(filter);
+  MatchDetails details;
+  EXPECT_TRUE(Filter::Parse(spec).Matches(FromJson(document), &details));
+  return details.array_position;
+}
+
+TEST(FilterTest, ReportsThePositionInTheOutermostArray) {
+  EXPECT_EQ(Position(R"({"a": 5})", R"({"a": [4, 5]})"), 1);
+  EXPECT_EQ(Position(R"({"a.b": 5, "c": 1})", R"({"a": [{}, {}, {"b": [5]}], "c": 1})"), 2);
+  EXPECT_EQ(Position(R"({"a": {"$elemMatch": {"b": 5}}})", R"({"a": [{}, {"b": 5}]})"), 1);
+  EXPECT_EQ(Position(R"({"a": {"$ne": 5}})", R"({"a": [4]})"), std::nullopt);
+  EXPECT_EQ(Position(R"({"$or": [{"a": 4, "b": 1}, {"c": 1}]})", R"({"a": [4], "c": 1})"),
+            std::nullopt);
+}
+
+std::string Refusal(const bson::Document& spec, bson::View document = {}) {
+  try {
+    Filter::Parse(spec).Matches(document);
+  } catch (const Error& error) {
+    return error.what();
+  }
+  return "";
+}
+
+TEST(FilterTest, NamesWhatItRefuses) {
+  for (const char* name : {"$where", "$text", "$jsonSchema", "$nonsense", "$or"}) {
+    EXPECT_THAT(Refusal(bson::Builder().Add(name, "x").Finish()), testing::HasSubstr(name));
+  }
+  for (const char* name : {"$near", "$geoWithin", "$nonsense", "$in", "$all", "$size", "$mod",
+                           "$not", "$elemMatch", "$options", "$bitsAllSet"}) {
+    EXPECT_THAT(Refusal(bson::Builder().Open("a").Add(name, "x").Close().Finish()),
+                testing::HasSubstr(name));
+  }
+}
+
+bson::Document RegexFilter(const char* pattern) {
+  return bson::Builder().Open("a").Add("$regex", pattern).Close().Finish();
+}
+
+bson::Document WithText(std::string_view text) { return bson::Builder().Add("a", text).Finish(); }
+
+TEST(FilterTest, ARegularExpressionDoesBoundedWork) {
+  EXPECT_THAT(Refusal(RegexFilter("^(a+)+$"), WithText(std::string(60, 'a') + "b")),
+              testing::HasSubstr("too much work"));
+  // Cheap at each position, but there are a million of them.
+  EXPECT_THAT(Refusal(RegexFilter("a*[bc]"), WithText(std::string(1 << 20, 'a'))),
+              testing::HasSubstr("too much work"));
+  const bson::Document spec = RegexFilter("a[bc]$");
+  EXPECT_TRUE(Filter::Parse(spec).Matches(WithText("\xff" + std::string(1 << 20, 'a') + "b")));
+}
+
+}  // namespace
+}  // namespace underway::filter

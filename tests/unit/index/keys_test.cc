@@ -1,0 +1,132 @@
+#include "index/keys.h"
+
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include "bson/builder.h"
+#include "bson/json.h"
+#include "index/hint.h"
+#include "index/spec.h"
+#include "support/random_bson.h"
+
+namespace underway::index {
+namespace {
+
+using bson::FromJson;
+
+KeyGenerator Generator(std::string_view key, std::string_view options = "") {
+  return KeyGenerator(ParseSpec(FromJson(fmt::format(R"({{"key": {}{}}})", key, options))));
+}
+
+Keys Generate(const KeyGenerator& generator, std::string_view document) {
+  Keys keys;
+  generator.Generate(FromJson(document), keys);
+  return keys;
+}
+
+// `expected` is an array with, for each key, an array of its values.
+void ExpectKeys(const KeyGenerator& generator, std::string_view document, std::string_view expected,
+                uint32_t multikey) {
+  const Keys keys = Generate(generator, document);
+  bson::Builder actual;
+  for (size_t i = 0; i < keys.size(); ++i) {
+    EXPECT_EQ(generator.KeySize(std::string(keys[i]) + "more"), keys[i].size());
+    actual.PushOpenArray();
+    for (const bson::Element& field : generator.KeyValues(keys[i])) actual.Push(field.value);
+    actual.Close();
+  }
+  EXPECT_EQ(bson::ToJson(actual.Finish().view()), bson::ToJson(FromJson(expected).view()))
+      << document;
+  EXPECT_EQ(keys.multikey(), multikey) << document;
+}
+
+TEST(KeysTest, ExpandsOneArray) {
+  const KeyGenerator index = Generator(R"({"a": -1, "b": 1})");
+  ExpectKeys(index, R"({"b": "x"})", R"([[null, "x"]])", 0);
+  ExpectKeys(index, R"({"a": [1, 2, 1.0, [3]], "b": 5})", "[[[3], 5], [2, 5], [1, 5]]", 1);
+  ExpectKeys(index, R"({"a": 1, "b": []})", R"([[1, {"$undefined": true}]])", 2);
+}
+
+TEST(KeysTest, FieldsUnderOneArrayGoElementByElement) {
+  const KeyGenerator index = Generator(R"({"l.s": 1, "l.q": 1})");
+  ExpectKeys(index, R"({"l": [{"s": 1, "q": [8, 9]}, {"s": 2}, 7]})",
+             "[[null, null], [1, 8], [1, 9], [2, null]]", 3);
+  ExpectKeys(index, R"({"l": {"s": 1, "q": [8]}})", "[[1, 8]]", 2);
+  ExpectKeys(index, R"({"l": []})", "[[null, null]]", 3);
+}
+
+TEST(KeysTest, ANumberNamesAPosition) {
+  const KeyGenerator index = Generator(R"({"a.1": 1})");
+  ExpectKeys(index, R"({"a": [{}, [5, 6]]})", "[[[5, 6]]]", 1);
+  ExpectKeys(index, R"({"a": [{"1": 7}]})", "[[7]]", 1);
+  EXPECT_EQ(Generate(index, R"({"a": [{"1": 7}, 8]})").unindexable(),
+            Unindexable::kAmbiguousPosition);
+}
+
+TEST(KeysTest, SparseAndPartialIndexesLeaveDocumentsOut) {
+  const KeyGenerator sparse = Generator(R"({"a": 1, "b": 1})", R"(, "sparse": true)");
+  ExpectKeys(sparse, R"({"c": 1})", "[]", 0);
+  ExpectKeys(sparse, R"({"b": null})", "[[null, null]]", 0);
+  const KeyGenerator partial = Generator(R"({"a": 1})", R"(, "partialFilterExpression": {"s": 1})");
+  ExpectKeys(partial, R"({"a": [1], "s": 2})", "[]", 0);
+  ExpectKeys(partial, R"({"a": 1, "s": 1})", "[[1]]", 0);
+}
+
+TEST(KeysTest, RefusesParallelArraysAndTooManyKeys) {
+  const KeyGenerator index = Generator(R"({"a": 1, "b": 1})");
+  Keys keys = Generate(index, R"({"a": [], "b": [1]})");
+  EXPECT_EQ(keys.unindexable(), Unindexable::kParallelArrays);
+  EXPECT_TRUE(keys.empty());
+
+  const auto with_array = [&](size_t elements, size_t other_bytes) {
+    bson::Builder document;
+    document.Add("b", std::string_view(std::string(other_bytes, 'x'))).OpenArray("a");
+    for (size_t i = 0; i < elements; ++i) document.Push(uint64_t{i});
+    index.Generate(document.Close().Finish(), keys);
+    return keys.unindexable();
+  };
+  EXPECT_EQ(with_array(kMaxKeysPerDocument + 1, 0), Unindexable::kTooManyKeys);
+  EXPECT_EQ(with_array(100, 1 << 20), Unindexable::kTooManyKeys);
+  EXPECT_EQ(with_array(kMaxKeysPerDocument, 0), Unindexable::kNo);
+  EXPECT_EQ(keys.size(), kMaxKeysPerDocument);
+}
+
+TEST(KeysTest, KeyValuesKeepTheDocumentsTypes) {
+  const KeyGenerator index = Generator(R"({"a": 1})");
+  const char* document = R"({"a": {"$numberDecimal": "1.50"}})";
+  EXPECT_EQ(index.KeyValues(FromJson(document), Generate(index, document)[0]), FromJson(document));
+}
+
+// These bytes are on disk.
+TEST(HintTest, TheEncodingIsFrozen) {
+  const KeyGenerator index = Generator(R"({"a": 1, "b": -1})");
+  const auto hint = [&](const char* document) { return Hex(Generate(index, document).hint()); };
+  EXPECT_EQ(hint(R"({"a": 1, "b": "x"})"), "");
+  EXPECT_EQ(hint(R"({"b": 1.0, "a": {"$numberLong": "1"}})"), "0902");
+  EXPECT_EQ(hint(R"({"a": {"$numberDecimal": "1.50"}})"), "03feff04");
+  EXPECT_EQ(hint(R"({"a": [1, 2]})"), "06");
+  EXPECT_EQ(hint(R"({"a": {}})"), "07");
+}
+
+TEST(HintTest, RebuildsExactlyOrNotAtAll) {
+  const KeyGenerator index = Generator(R"({"a": 1, "b": -1, "c": 1})");
+  test::RandomBson random(4);
+  Keys keys;
+  std::string rebuilt;
+  int count = 0;
+  for (int i = 0; i < 50'000; ++i) {
+    bson::Builder builder;
+    for (const char name : random.Pick<std::string_view>({"abc", "cab", "bac", "ca", "b", ""})) {
+      builder.Add({&name, 1}, (random.OneIn(2) ? random.Number() : random.Any()).value());
+    }
+    const bson::Document document = builder.Finish();
+    index.Generate(document, keys);
+    if (keys.empty() || !Rebuild(index.fields(), keys[0], keys.hint(), rebuilt)) continue;
+    ASSERT_EQ(Hex(rebuilt), Hex(document.bytes())) << i;
+    ++count;
+  }
+  EXPECT_GT(count, 25'000);
+}
+
+}  // namespace
+}  // namespace underway::index

@@ -1,0 +1,52 @@
+#include "index/spec.h"
+
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include "bson/json.h"
+
+namespace underway::index {
+namespace {
+
+using bson::FromJson;
+
+TEST(SpecTest, NamesAndDescribesAnIndex) {
+  const catalog::IndexSpec spec = ParseSpec(FromJson(
+      R"({"key": {"a": 1, "b.c": -1.0}, "unique": 1, "background": true,
+          "partialFilterExpression": {"s": {"$in": [1, 2]}}})"));
+  const bson::Document described = Describe(spec);
+  EXPECT_EQ(described, FromJson(R"({"v": 2, "key": {"a": 1, "b.c": -1.0}, "name": "a_1_b.c_-1",
+      "unique": true, "partialFilterExpression": {"s": {"$in": [1, 2]}}})"));
+  EXPECT_EQ(Describe(ParseSpec(described)), described);
+  EXPECT_TRUE(SameKeyPattern(spec.key, FromJson(R"({"a": 1.0, "b.c": -1})")));
+  EXPECT_FALSE(SameKeyPattern(spec.key, FromJson(R"({"a": 1, "b.c": 1})")));
+}
+
+TEST(SpecTest, SaysWhatItRefuses) {
+  const std::pair<const char*, const char*> refusals[] = {
+      {R"({"key": {"a": "text"}})", "text"},
+      {R"({"key": {"a": "2dsphere"}})", "2dsphere"},
+      {R"({"key": {"a": "hashed"}})", "hashed"},
+      {R"({"key": {"a.$**": 1}})", "wildcard"},
+      {R"({"key": {"a": 1}, "expireAfterSeconds": 5})", "TTL"},
+      {R"({"key": {"a": 1}, "collation": {"locale": "fr"}})", "collation"},
+      {R"({"key": {"a": 1}, "uniqe": true})", "uniqe"},
+      {R"({"key": {"a": 0}})", "direction"},
+      {R"({"key": {"a..b": 1}})", "empty"},
+      {R"({"key": {"a": 1, "a": -1}})", "twice"},
+      {R"({"key": {}})", "fields"},
+      {R"({"name": "x"})", "key"},
+      {R"({"key": {"a": 1}, "name": "*"})", "name"},
+      {R"({"key": {"a": 1}, "partialFilterExpression": {"s": {"$ne": 1}}})", "may use only"},
+      {R"({"key": {"a": 1}, "partialFilterExpression": {}, "sparse": true})", "sparse"},
+  };
+  for (const auto& [definition, word] : refusals) {
+    const bson::Document document = FromJson(definition);
+    EXPECT_THAT([&] { ParseSpec(document); },
+                testing::ThrowsMessage<Error>(testing::HasSubstr(word)))
+        << definition;
+  }
+}
+
+}  // namespace
+}  // namespace underway::index
