@@ -175,7 +175,6 @@ void FitOrder(const Goal& goal, Candidate& out) {
     const bool against = order[i++].field->descending != index::IsDescending(direction);
     if (backward.value_or(against) != against) return;
     backward = against;
-    if (path == kIdField.path) break;  // No two documents tie.
   }
   out.ordered = true;
   out.merged_fields = merged_fields;

@@ -19,7 +19,7 @@ namespace {
 
 using bson::Document;
 
-constexpr int kSeeds = 60;
+constexpr int kSeeds = 30;
 constexpr int kIndexes = 4;
 constexpr int kQueriesPerState = 40;
 

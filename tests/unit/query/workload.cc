@@ -31,6 +31,12 @@ Name Workload::Path() {
                              "a.y", "b.x", "a.x.y", "a.0", "a.0.x", "b.1"});
 }
 
+Name Workload::IndexedPath() {
+  auto field = indexes_[random_.Below(indexes_.size())].key.begin();
+  const Name first = field->name;
+  return ++field != std::default_sentinel && random_.OneIn(3) ? field->name : first;
+}
+
 OwnedValue Workload::Id() {
   const int id = random_.Below(80) - 2;
   return id % 10 == 9 ? OwnedValue::String(std::to_string(id)) : OwnedValue::Int32(id);
@@ -176,7 +182,7 @@ bson::Document Workload::Filter(int depth) {
       AddElemMatch(out.Open("a"), 2);
       out.Close();
     } else {
-      AddCondition(out, Path(), 2);
+      AddCondition(out, random_.OneIn(3) ? Path() : IndexedPath(), 2);
     }
   }
   return out.Finish();

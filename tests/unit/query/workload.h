@@ -17,7 +17,6 @@ class Workload {
 
   test::RandomBson& random() { return random_; }
 
-  std::string_view Path();
   bson::OwnedValue Id();
   bson::Document NewDocument(bson::Value id);
   // A key pattern or a sort order.
@@ -28,6 +27,8 @@ class Workload {
   std::pair<bson::Document, bson::Document> FilterAndSortForAnIndex();
 
  private:
+  std::string_view Path();
+  std::string_view IndexedPath();
   bson::OwnedValue Scalar();
   bson::OwnedValue Nested(int depth, bool arrays);
   bson::OwnedValue Operand();

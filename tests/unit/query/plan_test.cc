@@ -1,0 +1,219 @@
+// Which plan a query gets, and how much it reads.
+#include <gmock/gmock.h>
+
+#include "bson/builder.h"
+#include "bson/json.h"
+#include "query/bounds.h"
+#include "unit/query/fixture.h"
+
+namespace underway::query {
+namespace {
+
+using bson::FromJson;
+using testing::HasSubstr;
+
+constexpr int kInvoices = 2000;  // 20 for each of 100 firms
+
+// Reads like {"filter": {...}, "sort": {...}, "limit": 5, "hint": "x", "fields": ["a"]}.
+class Request {
+ public:
+  explicit Request(std::string_view json) : spec_(FromJson(json)) {
+    if (!spec_["filter"].missing()) filter_ = filter::Filter::Parse(spec_["filter"].AsView());
+    query_ = {.filter = &filter_, .hint = spec_["hint"]};
+    if (!spec_["sort"].missing()) query_.sort = spec_["sort"].AsView();
+    if (!spec_["limit"].missing()) query_.limit = spec_["limit"].AsInt32();
+    if (spec_["fields"].missing()) return;
+    for (const auto& name : spec_["fields"].AsView()) fields_.AddPath(name.value.AsString());
+    query_.fields = &fields_;
+  }
+
+  const Query& query() const { return query_; }
+
+ private:
+  bson::Document spec_;
+  filter::Filter filter_;
+  expr::FieldSet fields_;
+  Query query_;
+};
+
+class PlanTest : public testing::Test {
+ protected:
+  void Load(const catalog::Format& format = {}) {
+    collection_.emplace(format);
+    std::vector<bson::Document> invoices;
+    invoices.reserve(kInvoices);
+    for (int i = 0; i < kInvoices; ++i) {
+      invoices.push_back(FromJson(fmt::format(
+          R"({{"_id": {0}, "firm": {1}, "day": {2}, "open": {3}, "number": "INV-{0}",
+               "tags": [{4}, {1}]}})",
+          i, i % 100, i * 7 % kInvoices, i % 2 == 0, 1000 + i)));
+    }
+    collection_->Put(invoices);
+  }
+
+  void AddIndex(std::string_view name, std::string_view key, std::string_view options = "") {
+    collection_->AddIndex(fmt::format(R"({{"name": "{}", "key": {}{}}})", name, key, options));
+  }
+
+  static std::string Outcome(Plan& plan) {
+    ReadAll(plan);
+    const Stats& stats = plan.stats();
+    return fmt::format("{}: {} results, {} keys, {} documents", plan.Summary(), stats.returned,
+                       stats.keys_examined, stats.documents_examined);
+  }
+
+  std::string Run(std::string_view json) { return RunAt(collection_->Current(), json); }
+
+  static std::string RunAt(std::shared_ptr<const store::Snapshot> snapshot, std::string_view json) {
+    const Request request(json);
+    return Outcome(*Open(std::move(snapshot), kNs, request.query()));
+  }
+
+  std::optional<TestCollection> collection_;
+};
+
+TEST_F(PlanTest, ReadsIdsByPointAndByRange) {
+  for (const catalog::Format& format : {catalog::Format(), catalog::Format{2, "firm"}}) {
+    Load(format);
+    EXPECT_EQ(Run(R"({"filter": {"_id": 7.0}})"), "IDHACK: 1 results, 1 keys, 1 documents");
+    EXPECT_EQ(Run(R"({"filter": {"_id": {"$in": [1, 5, -1]}}})"),
+              "IXSCAN _id_: 2 results, 2 keys, 2 documents");
+    EXPECT_THAT(Run(R"({"filter": {"_id": {"$lt": 500}}, "sort": {"_id": -1}, "limit": 3})"),
+                testing::MatchesRegex("IXSCAN _id_: 3 results, . keys, 3 documents"));
+  }
+}
+
+TEST_F(PlanTest, ReadsNoMoreThanItReturnsWhenAnIndexGivesTheOrder) {
+  Load();
+  AddIndex("firm", R"({"firm": 1})");
+  AddIndex("day", R"({"day": 1})");
+  AddIndex("firm_day", R"({"firm": 1, "day": -1})");
+  EXPECT_EQ(Run(R"({"filter": {"firm": 3}, "sort": {"day": 1}, "limit": 5})"),
+            "IXSCAN firm_day: 5 results, 5 keys, 5 documents");
+  EXPECT_EQ(Run(R"({"filter": {"firm": {"$in": [3, 4, 5]}}, "sort": {"day": -1}, "limit": 5})"),
+            "IXSCAN firm_day: 5 results, 7 keys, 5 documents");
+  EXPECT_EQ(Run(R"({"filter": {"firm": 3}, "sort": {"_id": -1}, "limit": 5})"),
+            "IXSCAN firm: 5 results, 5 keys, 5 documents");
+}
+
+TEST_F(PlanTest, CountsKeysToChooseAmongIndexes) {
+  Load();
+  AddIndex("open", R"({"open": 1})");
+  AddIndex("firm", R"({"firm": 1})");
+  AddIndex("day", R"({"day": 1})");
+  EXPECT_THAT(Run(R"({"filter": {"open": true, "firm": 4}})"), HasSubstr("IXSCAN firm: 20 r"));
+  EXPECT_THAT(Run(R"({"filter": {"open": true, "day": {"$lt": 10}}})"), HasSubstr("IXSCAN day"));
+  // Few matches are sorted. Many are picked out of an index that has the order.
+  EXPECT_THAT(Run(R"({"filter": {"firm": 4}, "sort": {"day": 1}, "limit": 5})"),
+              HasSubstr("IXSCAN firm"));
+  EXPECT_THAT(Run(R"({"filter": {"open": true}, "sort": {"day": 1}, "limit": 5})"),
+              HasSubstr("IXSCAN day: 5 results, 9 keys"));
+}
+
+TEST_F(PlanTest, UsesUnionsPrefixesAndElements) {
+  Load();
+  AddIndex("number", R"({"number": 1})");
+  AddIndex("tags", R"({"tags": 1})");
+  EXPECT_EQ(Run(R"({"filter": {"$or": [{"number": "INV-3"}, {"tags": 3}]}})"),
+            "OR: 20 results, 21 keys, 21 documents");
+  EXPECT_EQ(Run(R"({"filter": {"number": {"$regex": "^INV-19.9"}}})"),
+            "IXSCAN number: 10 results, 112 keys, 10 documents");
+  EXPECT_EQ(Run(R"({"filter": {"tags": {"$elemMatch": {"$gte": 1000, "$lt": 1004}}}})"),
+            "IXSCAN tags: 4 results, 4 keys, 4 documents");
+}
+
+TEST_F(PlanTest, AnswersFromKeysAlone) {
+  Load();
+  AddIndex("firm_day", R"({"firm": 1, "day": -1})");
+  EXPECT_EQ(Run(R"({"filter": {"firm": 3}, "fields": ["day"]})"),
+            "IXSCAN firm_day: 20 results, 20 keys, 0 documents");
+  // One entry for each firm is well within the budget of a network thread.
+  Operation op;
+  op.SetInline(true);
+  EXPECT_EQ(Distinct(collection_->Current(), kNs, "firm", {}, op).view().Count(), 100);
+  EXPECT_EQ(Count(collection_->Current(), kNs, {}, op), kInvoices);
+  EXPECT_THROW(Distinct(collection_->Current(), kNs, "open", {}, op), TooLongForInline);
+}
+
+TEST_F(PlanTest, UsesTheClusteringOfFormat2) {
+  Load({2, "firm"});
+  const char* request = R"({"filter": {"firm": 3}, "sort": {"_id": -1}})";
+  EXPECT_EQ(Run(request), "CLUSTERED_IXSCAN: 20 results, 0 keys, 20 documents");
+  collection_->Put({FromJson(R"({"_id": -1, "firm": [2, 3]})"), FromJson(R"({"_id": -2})")});
+  EXPECT_THAT(Run(request), HasSubstr("CLUSTERED_IXSCAN: 21 results"));
+  EXPECT_THAT(Run(R"({"filter": {"firm": null}})"), HasSubstr("CLUSTERED_IXSCAN: 1 results"));
+}
+
+TEST_F(PlanTest, AHintNeverLosesDocuments) {
+  Load();
+  AddIndex("partial", R"({"firm": 1})", R"(, "partialFilterExpression": {"open": true})");
+  AddIndex("day", R"({"day": 1})");
+  AddIndex("hidden", R"({"number": 1})", R"(, "hidden": true)");
+  EXPECT_THAT(Run(R"({"filter": {"firm": 3}, "hint": "partial"})"), HasSubstr("COLLSCAN: 20 r"));
+  EXPECT_THAT(Run(R"({"filter": {"firm": 4, "open": true}})"), HasSubstr("IXSCAN partial: 20 r"));
+  EXPECT_THAT(Run(R"({"filter": {"firm": 3}, "hint": {"day": 1}})"), HasSubstr("day: 20 r"));
+  EXPECT_THAT(Run(R"({"filter": {"day": 3}, "hint": {"$natural": 1}})"), HasSubstr("COLLSCAN"));
+  EXPECT_THAT(Run(R"({"filter": {"number": "INV-3"}})"), HasSubstr("COLLSCAN"));
+  EXPECT_THROW(Run(R"({"hint": "hidden"})"), Error);
+  EXPECT_THROW(Run(R"({"hint": "absent"})"), Error);
+}
+
+// SERVER-34556: an index that is ready now was not ready at the reader's snapshot.
+TEST_F(PlanTest, ReadinessBelongsToTheSnapshot) {
+  Load();
+  const char* request = R"({"filter": {"firm": {"$gte": 0}}, "hint": "firm"})";
+  const std::string scanned = "COLLSCAN: 2000 results, 0 keys, 2000 documents";
+  collection_->BeginIndex(test::Spec("firm", R"({"firm": 1})"));
+  const auto building = collection_->Current();
+  collection_->CommitIndex("firm");
+  const auto unfinished = collection_->Current();
+  const Request paged(request);
+  const std::unique_ptr<Plan> across_readiness = Open(unfinished, kNs, paged.query());
+  Operation op;
+  ASSERT_TRUE(across_readiness->Next(op));
+  collection_->CompleteIndex("firm");
+
+  EXPECT_EQ(RunAt(building, request), scanned);
+  EXPECT_EQ(RunAt(unfinished, request), scanned);
+  EXPECT_EQ(Outcome(*across_readiness), scanned);
+
+  const std::unique_ptr<Plan> across_drop = Open(collection_->Current(), kNs, paged.query());
+  ASSERT_TRUE(across_drop->Next(op));
+  across_drop->Park();
+  collection_->db().Change(catalog::DropIndexes{kNs, {"firm"}});
+  collection_->db().Change(catalog::DropCollection{kNs});
+  collection_->db().store().Barrier();
+  EXPECT_EQ(Outcome(*across_drop), "IXSCAN firm: 2000 results, 2000 keys, 2000 documents");
+  EXPECT_EQ(Run(request), "EOF: 0 results, 0 keys, 0 documents");
+}
+
+TEST_F(PlanTest, ExplainsInMongoDbShapeAndCountsUses) {
+  Load();
+  AddIndex("firm_day", R"({"firm": 1, "day": -1})");
+  const catalog::IndexId id = collection_->Current()->Find(kNs)->definition().indexes[0].id;
+  const int64_t uses = IndexUses(id);
+  const Request request(R"({"filter": {"firm": 3, "day": {"$gt": 5}, "open": false}})");
+  Operation op;
+  const bson::Document explained =
+      Open(collection_->Current(), kNs, request.query())->Explain(op, Verbosity::kExecutionStats);
+  const bson::View fetch = explained["queryPlanner"].AsView()["winningPlan"].AsView();
+  const bson::View scan = fetch["inputStage"].AsView();
+  EXPECT_EQ(fetch["stage"].AsString(), "FETCH");
+  EXPECT_EQ(scan["indexName"].AsString(), "firm_day");
+  EXPECT_EQ(bson::Document(scan["indexBounds"].AsView()),
+            FromJson(R"json({"firm": ["[3, 3]"], "day": ["(5, inf]"]})json"));
+  EXPECT_EQ(explained["executionStats"].AsView()["nReturned"].AsInt64(), 20);
+  EXPECT_EQ(IndexUses(id), uses + 1);
+}
+
+TEST(RegexPrefixTest, KeepsOnlyWhatEveryMatchBeginsWith) {
+  const std::pair<const char*, const char*> prefixes[] = {
+      {"^abc", "abc"},    {"abc", ""},      {"^ab?", "a"},  {"^ab+", "ab"},
+      {"^a\\.b", "a.b"},  {"^aé*", "a"},    {"^a|b", ""},   {"^ab{0}", "a"},
+      {"^ab(?#x)?", "a"}, {"^ab\\E?", "a"}, {"^ab$", "ab"}, {"^ab[cd]", "ab"}};
+  for (const auto& [pattern, prefix] : prefixes) EXPECT_EQ(RegexPrefix(pattern, ""), prefix);
+  for (const char* options : {"i", "m", "x"}) EXPECT_EQ(RegexPrefix("^abc", options), "");
+}
+
+}  // namespace
+}  // namespace underway::query
