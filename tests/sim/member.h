@@ -1,0 +1,58 @@
+// One machine: its disk, its crash mark and, while it is up, a process.
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <vector>
+
+#include "sim/disk.h"
+#include "sim/world.h"
+
+namespace underway::sim {
+
+class Process;
+
+class Member {
+ public:
+  Member(World& world, size_t number, Disk first_disk);
+  ~Member();
+
+  const MemberId& id() const { return id_; }
+  size_t number() const { return number_; }
+  Process* process() const { return process_.get(); }  // Null while it is down.
+  // Null while it is down or paused.
+  Process* running() const { return paused_ ? nullptr : process(); }
+
+  void Start();
+  // Some prefix of the unsynced writes survives.
+  void Crash();
+  void Pause() { paused_ = process_ != nullptr; }
+  void Resume();
+  void Receive(const MemberId& from, raft::Message message);
+  // Runs `action` later, in this boot only, and not while paused.
+  template <class Action>
+  void After(Micros delay, Action action) {
+    world_.scheduler.After(delay, [this, boot = boot_, action = std::move(action)]() mutable {
+      if (boot != boot_) return;
+      if (!paused_) return action();
+      backlog_.emplace_back(std::move(action));
+    });
+  }
+  void Suffer(Fault fault);
+
+  Disk disk;
+  std::optional<Mark> mark;  // In shared memory.
+  bool stale = false;        // It has lost synced data and has not been verified since.
+  Micros disk_stalled_until = 0;
+
+ private:
+  World& world_;
+  const size_t number_;
+  const MemberId id_;
+  uint64_t boot_ = 0;
+  bool paused_ = false;
+  std::vector<Scheduler::Action> backlog_;
+  std::unique_ptr<Process> process_;
+};
+
+}  // namespace underway::sim

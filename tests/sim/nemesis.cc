@@ -1,0 +1,171 @@
+#include "sim/nemesis.h"
+
+#include <algorithm>
+
+#include "sim/clients.h"
+
+namespace underway::sim {
+namespace {
+
+constexpr size_t kBackupsKept = 3;
+
+bool LosesDisk(Fault fault) {
+  return fault == Fault::kOldDisk || fault == Fault::kDamagedLog || fault == Fault::kEmptyDisk;
+}
+
+}  // namespace
+
+Nemesis::Nemesis(World& world) : world_(world), backups_(world.members.size()) {
+  for (const Fault fault : {Fault::kPartition, Fault::kOneWay, Fault::kPause, Fault::kDiskStall,
+                            Fault::kCrash, Fault::kPowerLoss, Fault::kOldDisk, Fault::kDamagedLog,
+                            Fault::kEmptyDisk, Fault::kHandover}) {
+    menu_.insert(menu_.end(), world.random.OneOf({0, 2, 2, 8}), fault);
+  }
+  menu_.insert(menu_.end(), world.random.OneOf({0, 1}), Fault::kPowerCutAll);
+  if (world.settings.members > world.settings.voters) {
+    menu_.insert(menu_.end(), 15, Fault::kMembership);
+  }
+  menu_.push_back(Fault::kCrash);
+  // Some sets are founded in peace, and some are not.
+  world.scheduler.After(world.random.Percent(70) ? kSecond : 0, [this] { Next(); });
+}
+
+void Nemesis::Next() {
+  if (healed_) return;
+  Random& random = world_.random;
+  // Faults come in bursts, since the rare failures need several at the right moment.
+  const Micros gap = random.Percent(30) ? 20 * kMilli : 2 * world_.settings.fault_gap;
+  world_.scheduler.After(random.Below(gap), [this] { Next(); });
+
+  const size_t copied = random.Below(backups_.size());
+  std::vector<Disk>& backups = backups_[copied];
+  if (backups.size() == kBackupsKept) backups.erase(backups.begin() + random.Below(kBackupsKept));
+  backups.push_back(world_.members[copied]->disk);
+
+  Inject(menu_[random.Below(menu_.size())], Victim());
+}
+
+Member& Nemesis::Victim() {
+  if (Process* leader = AnyLeader(world_); leader != nullptr && world_.random.Percent(30)) {
+    return leader->member();
+  }
+  return *world_.members[world_.random.Below(world_.members.size())];
+}
+
+Micros Nemesis::Duration() {
+  return world_.random.Below(world_.random.OneOf({20, 300, 1000, 3000}) * kMilli);
+}
+
+void Nemesis::Inject(Fault fault, Member& victim) {
+  if (fault == Fault::kHandover || fault == Fault::kMembership) return Administer(fault, victim);
+  if (LosesDisk(fault) && !MayLoseDisk(victim)) return;
+  world_.Trace("FAULT {} on {}", Name(fault), victim.id());
+  victim.Suffer(fault);
+  switch (fault) {
+    case Fault::kPartition:
+    case Fault::kOneWay:
+      return Partition(victim, fault == Fault::kOneWay);
+    case Fault::kPause:
+      victim.Pause();
+      return world_.scheduler.After(Duration(), [&victim] { victim.Resume(); });
+    case Fault::kDiskStall:
+      victim.disk_stalled_until = world_.scheduler.now() + Duration();
+      return;
+    case Fault::kCrash:
+    case Fault::kPowerLoss:
+      return Restart(victim, fault == Fault::kCrash);
+    case Fault::kPowerCutAll:
+      for (const auto& member : world_.members) Restart(*member, false);
+      return;
+    default:
+      return LoseDisk(fault, victim);
+  }
+}
+
+// Cuts the victim and a few others off from the rest, or now and then only some of their links.
+void Nemesis::Partition(Member& victim, bool one_way) {
+  Random& random = world_.random;
+  const uint64_t side = (random.Next() & random.Next()) | (uint64_t{1} << victim.number());
+  const Micros duration = Duration() + Duration();
+  const bool holding = random.Percent(40);
+  const bool outward = random.Percent(50);
+  const uint64_t spared_percent = random.OneOf({0, 0, 30});
+  for (size_t inside = 0; inside < world_.members.size(); ++inside) {
+    for (size_t outside = 0; outside < world_.members.size(); ++outside) {
+      if ((side >> inside & 1) == 0 || (side >> outside & 1) == 1) continue;
+      if (random.Percent(spared_percent)) continue;
+      if (!one_way || outward) world_.network.Cut(inside, outside, duration, holding);
+      if (!one_way || !outward) world_.network.Cut(outside, inside, duration, holding);
+    }
+  }
+}
+
+void Nemesis::Restart(Member& victim, bool keeps_mark) {
+  victim.Crash();
+  if (!keeps_mark) victim.mark.reset();
+  world_.scheduler.After(Duration(), [&victim] { victim.Start(); });
+}
+
+// A founder that has yet to receive any entry counts as stale too.
+bool Nemesis::MayLoseDisk(const Member& victim) const {
+  const size_t stale = std::ranges::count_if(world_.members, [&](const auto& member) {
+    return member.get() == &victim || member->stale ||
+           (member->number() < world_.settings.voters && member->disk.empty_log());
+  });
+  return 2 * stale < world_.settings.fewest_voters;
+}
+
+// The mark stays in memory, and must be found not to fit the disk.
+void Nemesis::LoseDisk(Fault fault, Member& victim) {
+  Restart(victim, world_.random.Percent(50));
+  const std::vector<Disk>& backups = backups_[victim.number()];
+  Disk& disk = victim.disk;
+  if (fault == Fault::kDamagedLog) {
+    disk.LoseEntriesAfter(world_.random.In(disk.base.point.position, disk.last()));
+  } else if (fault == Fault::kOldDisk && !backups.empty()) {
+    disk = backups[world_.random.Below(backups.size())];
+  } else {
+    disk = {};
+  }
+  // A backup taken since the last sync has lost nothing that was promised.
+  victim.stale |= victim.mark != disk.mark;
+}
+
+void Nemesis::Administer(Fault fault, Member& victim) {
+  using Kind = raft::MembershipChange::Kind;
+  Process* leader = AnyLeader(world_);
+  if (leader == nullptr) return;
+  raft::Node& node = leader->node();
+  const raft::Config& config = node.log().config();
+  try {
+    if (fault == Fault::kHandover) {
+      node.TransferLeadership(world_.random.Percent(50) ? victim.id() : "");
+    } else if (config.IsVoter(victim.id()) &&
+               config.Voters().size() > world_.settings.fewest_voters) {
+      node.ChangeMembership({world_.random.OneOf({Kind::kRemove, Kind::kAddLearner}), victim.id()});
+    } else {
+      const auto outsider = std::ranges::find_if(
+          world_.members, [&](const auto& member) { return !config.IsVoter(member->id()); });
+      if (outsider == world_.members.end()) return;
+      node.ChangeMembership({Kind::kAddVoter, (*outsider)->id()});
+    }
+  } catch (const Error& refusal) {
+    return world_.Trace("{} refused: {}", Name(fault), refusal.what());
+  }
+  world_.Trace("FAULT {} on {}, at {}", Name(fault), victim.id(), leader->id());
+  leader->member().Suffer(fault);
+  leader->Wake();
+}
+
+void Nemesis::Heal() {
+  world_.Trace("HEAL");
+  healed_ = true;
+  world_.network.Heal();
+  for (const auto& member : world_.members) {
+    member->disk_stalled_until = 0;
+    member->Resume();
+    member->Start();
+  }
+}
+
+}  // namespace underway::sim

@@ -1,0 +1,93 @@
+#include "sim/network.h"
+
+#include <fmt/format.h>
+
+#include "sim/member.h"
+#include "sim/world.h"
+
+namespace underway::sim {
+namespace {
+
+constexpr uint64_t kEncodedPercent = 10;  // The rest skip the codec, for speed.
+constexpr Micros kLongestDelay = 3 * kSecond;
+
+raft::Message ThroughCodec(const raft::Message& message) {
+  std::string bytes;
+  raft::EncodeMessage(message, bytes);
+  return raft::DecodeMessage(raft::Payload(std::move(bytes)));
+}
+
+std::string Show(const raft::Message& message) {
+  using namespace raft;
+  const std::string body = std::visit(
+      Overloaded{
+          [](const VoteRequest& m) {
+            return fmt::format("vote? pre={} term={} last={}", m.pre_vote, m.term, m.last.position);
+          },
+          [](const VoteReply& m) {
+            return fmt::format("vote pre={} term={} granted={}", m.pre_vote, m.term, m.granted);
+          },
+          [](const Append& m) {
+            return fmt::format("append {}+{} commit={}", m.previous.position, m.entries.size(),
+                               m.commit);
+          },
+          [](const AppendReply& m) { return fmt::format("appended durable={}", m.durable); },
+          [](const AppendRefusal& m) { return fmt::format("refused hint={}", m.hint.position); },
+          [](const Heartbeat& m) { return fmt::format("heartbeat round={}", m.round); },
+          [](const HeartbeatReply& m) { return fmt::format("alive round={}", m.round); },
+          [&](const auto&) { return fmt::format("kind {}", message.body.index()); },
+      },
+      message.body);
+  const Sender& sender = message.sender;
+  return fmt::format("term={} nonce={:x} verified={} empty={}: {}", sender.term,
+                     sender.nonce & 0xffff, sender.verified, sender.empty_log, body);
+}
+
+}  // namespace
+
+Micros Network::Now() const { return world_.scheduler.now(); }
+
+void Network::Send(size_t from, raft::Outgoing outgoing) {
+  Member& receiver = world_.Named(outgoing.to);
+  const size_t to = receiver.number();
+  Random& random = world_.random;
+  if (!Reaches(from, to) && !links_[from][to].holding) return;
+  if (random.Percent(weather_.loss_percent)) return receiver.Suffer(Fault::kLoss);
+  if (random.Percent(kEncodedPercent)) outgoing.message = ThroughCodec(outgoing.message);
+  if (random.Percent(weather_.repeat_percent)) Carry(from, to, outgoing.message);
+  Carry(from, to, std::move(outgoing.message));
+}
+
+void Network::Carry(size_t from, size_t to, raft::Message message) {
+  Link& link = links_[from][to];
+  Member& receiver = *world_.members[to];
+  Micros at = std::max(Now(), link.cut_until) + world_.random.In(50, weather_.latency);
+  if (world_.random.Percent(weather_.straggler_percent)) {
+    at += world_.random.Below(kLongestDelay);
+    receiver.Suffer(Fault::kDelay);
+  } else {
+    if (raft::IsBulk(message)) at = link.last_append_at = std::max(at, link.last_append_at);
+    if (at < link.last_arrival) receiver.Suffer(Fault::kReorder);
+    link.last_arrival = std::max(link.last_arrival, at);
+  }
+  const MemberId& sender = world_.members[from]->id();
+  if (world_.tracing) {
+    world_.Trace("  {}>{} in {}us {}", sender, receiver.id(), at - Now(), Show(message));
+  }
+  world_.scheduler.After(at - Now(), [&receiver, &sender, message = std::move(message)]() mutable {
+    receiver.Receive(sender, std::move(message));
+  });
+}
+
+void Network::Cut(size_t from, size_t to, Micros duration, bool holding) {
+  Link& link = links_[from][to];
+  link.cut_until = std::max(link.cut_until, Now() + duration);
+  link.holding = holding;
+}
+
+void Network::Heal() {
+  links_ = {};
+  weather_ = {.latency = weather_.latency};
+}
+
+}  // namespace underway::sim

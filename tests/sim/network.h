@@ -1,0 +1,48 @@
+// Carries messages badly. Appends mostly keep their order, as on one connection; anything may be
+// lost, repeated, or held for seconds and delivered to a later boot.
+#pragma once
+
+#include <array>
+
+#include "raft/effects.h"
+#include "sim/scheduler.h"
+
+namespace underway::sim {
+
+struct World;
+
+struct Weather {
+  Micros latency = kMilli;
+  uint64_t loss_percent = 0;
+  uint64_t repeat_percent = 0;
+  uint64_t straggler_percent = 0;
+};
+
+class Network {
+ public:
+  Network(World& world, Weather weather) : world_(world), weather_(weather) {}
+
+  void Send(size_t from, raft::Outgoing outgoing);
+  bool Reaches(size_t from, size_t to) const { return links_[from][to].cut_until <= Now(); }
+  // While a link is cut, its messages are either lost or, if `holding`, delivered afterwards.
+  void Cut(size_t from, size_t to, Micros duration, bool holding);
+  void Heal();
+
+ private:
+  static constexpr size_t kMaxMembers = 8;
+  struct Link {
+    Micros cut_until = 0;
+    bool holding = false;
+    Micros last_append_at = 0;
+    Micros last_arrival = 0;
+  };
+
+  Micros Now() const;
+  void Carry(size_t from, size_t to, raft::Message message);
+
+  World& world_;
+  Weather weather_;
+  std::array<std::array<Link, kMaxMembers>, kMaxMembers> links_{};
+};
+
+}  // namespace underway::sim

@@ -1,0 +1,208 @@
+#include "sim/process.h"
+
+#include <iterator>
+#include <utility>
+
+namespace underway::sim {
+namespace {
+
+constexpr uint64_t kWallSeconds = 1'800'000'000;
+
+}  // namespace
+
+Process::Process(World& world, Member& member, raft::Options options, raft::Recovered recovered)
+    : world_(world),
+      member_(member),
+      nonce_(recovered.nonce),
+      must_hold_(recovered.verified ? 0 : world.oracle.committed()),
+      tick_interval_(world.random.In(40, 60) * kMilli),
+      node_(std::move(options), std::move(recovered)),
+      store_(member.disk.store),
+      service_(*this),
+      jobs_(*this),
+      seen_commit_(store_.position) {
+  member_.After(world.random.Below(tick_interval_), [this] { Tick(); });
+}
+
+void Process::Tick() {
+  member_.After(tick_interval_, [this] { Tick(); });
+  node_.Tick(kWallSeconds + world_.scheduler.now() / kSecond);
+  if (!installing_) {
+    jobs_.Tick();
+    if (world_.random.Percent(10)) Barrier();
+  }
+  Pump();
+}
+
+void Process::Step(const MemberId& from, raft::Message message) {
+  node_.Step(from, std::move(message));
+  Wake();
+}
+
+void Process::Wake() {
+  if (pump_scheduled_) return;
+  if (world_.random.Percent(85)) return Pump();
+  pump_scheduled_ = true;
+  member_.After(world_.random.Below(3 * kMilli), [this] {
+    pump_scheduled_ = false;
+    Pump();
+  });
+}
+
+void Process::Pump() {
+  node_.TakeEffects(effects_);
+  Observe();
+  Perform(effects_);
+}
+
+void Process::Observe() {
+  if (effects_.status_changed) {
+    world_.Trace("{} role={} term={} leader={} verified={} last={} commit={} config={}", id(),
+                 static_cast<int>(node_.role()), node_.term(), node_.leader(), node_.verified(),
+                 node_.log().last().position, node_.commit(), node_.log().config().version);
+  }
+  if (node_.role() == raft::Role::kLeader && node_.term() != led_term_) {
+    led_term_ = node_.term();
+    world_.oracle.OnElected(id(), node_);
+  }
+  if (node_.commit() > seen_commit_) {
+    world_.oracle.OnCommit(id(), node_, std::exchange(seen_commit_, node_.commit()));
+  }
+  if (node_.verified() && !member_.mark) {
+    Require(member_.disk.last() >= must_hold_ && node_.commit() >= must_hold_,
+            "P6: {} was verified without entry {}", id(), must_hold_);
+    member_.mark = member_.disk.mark = {nonce_, member_.disk.mark.syncs};
+    if (std::exchange(member_.stale, false)) world_.coverage.Count(Outcome::kStaleDiskVerified);
+  }
+}
+
+void Process::Perform(raft::Effects& effects) {
+  Random& random = world_.random;
+  for (raft::Outgoing& outgoing : effects.messages) {
+    world_.network.Send(member_.number(), std::move(outgoing));
+  }
+  if (effects.write) {
+    unsynced_.push_back(std::move(*effects.write));
+    ScheduleSync();
+  }
+  for (const raft::LoadRequest& load : effects.loads) {
+    member_.After(random.Below(4 * kMilli), [this, load, entries = member_.disk.Load(load)] {
+      node_.OnLoaded(load.id, entries);
+      Wake();
+    });
+  }
+  if (!effects.apply.empty()) {
+    if (unapplied_.empty()) {
+      member_.After(random.Below(random.Percent(3) ? 400 * kMilli : 2 * kMilli),
+                    [this] { Apply(); });
+    }
+    std::ranges::move(effects.apply, std::back_inserter(unapplied_));
+  }
+  for (const raft::ReadResult& result : effects.reads) service_.OnReadResult(result);
+  for (const raft::ReceivedNote& note : effects.notes) jobs_.OnNote(note);
+  if (effects.snapshot) FetchSnapshot(*effects.snapshot);
+}
+
+void Process::ScheduleSync() {
+  if (syncing_ || unsynced_.empty()) return;
+  syncing_ = true;
+  const Micros now = world_.scheduler.now();
+  const Micros stall = std::max(now, member_.disk_stalled_until) - now;
+  member_.After(stall + world_.random.In(100, world_.settings.sync_time),
+                [this, writes = unsynced_.size()] {
+                  syncing_ = false;
+                  Sync(writes);
+                  ScheduleSync();
+                  Wake();
+                });
+}
+
+void Process::Sync(size_t writes) {
+  for (; writes > 0 && !unsynced_.empty(); --writes, unsynced_.pop_front()) {
+    member_.disk.Write(unsynced_.front(), unsynced_.front().entries.size());
+    ++member_.disk.mark.syncs;
+    if (member_.mark) member_.mark = member_.disk.mark;
+    node_.OnPersisted(unsynced_.front().id);
+  }
+}
+
+void Process::SpillUnsyncedWrites() {
+  for (const raft::Write& write : unsynced_) {
+    if (world_.random.Percent(40)) return member_.Suffer(Fault::kLostWrites);
+    const size_t count = world_.random.Percent(70) ? write.entries.size()
+                                                   : world_.random.In(0, write.entries.size());
+    member_.disk.Write(write, count);
+    if (count < write.entries.size()) return member_.Suffer(Fault::kLostWrites);
+  }
+}
+
+void Process::Apply() {
+  if (unapplied_.empty()) return;
+  for (const raft::Entry& entry : unapplied_) {
+    Require(entry.position == store_.position + 1, "P1: {} applied {} after {}", id(),
+            entry.position, store_.position);
+    world_.oracle.OnApply(id(), entry);
+    store_.ApplyAndMaintain(entry);
+    service_.OnApplied(entry);
+  }
+  unapplied_.clear();
+  node_.OnApplied(store_.position);
+  service_.AnswerWaitingReads();
+  Wake();
+}
+
+void Process::Barrier() {
+  world_.oracle.CheckStore(id(), store_);
+  member_.disk.store = store_;
+  Trim();
+}
+
+void Process::Trim() {
+  const Position retention = world_.settings.retention;
+  if (store_.position <= node_.log().base().position + retention) return;
+  const Position position = store_.position - retention;
+  member_.disk.Trim(node_.log().BaseAt(position));
+  node_.Compact(position);
+}
+
+void Process::FetchSnapshot(const raft::SnapshotNeed& need) {
+  installing_ = true;
+  member_.Suffer(Fault::kPastRetention);
+  Random& random = world_.random;
+  Member& donor = world_.Named(random.Percent(70) ? need.donors.front() : need.donors.back());
+  Process* source = donor.running();
+  std::optional<Disk> copy;
+  if (source != nullptr && world_.network.Reaches(donor.number(), member_.number())) {
+    // An old checkpoint comes with the committed entries after it, as a spool would give them.
+    copy = {.store = random.Percent(50) ? source->store_ : donor.disk.store};
+    copy->base = source->node_.log().BaseAt(copy->store.position);
+    copy->entries =
+        donor.disk.Load({0, copy->store.position + 1, source->store_.position, SIZE_MAX});
+    const raft::LogPoint last = copy->Index().last();
+    if (last.position < need.at_least || last.term < need.least_term) copy.reset();
+  }
+  member_.After(random.In(1, random.Percent(20) ? 600 : 30) * kMilli, [this, copy] {
+    if (copy) {
+      Install(*copy);
+    } else {
+      node_.OnSnapshotAbandoned();
+    }
+    installing_ = false;
+    Wake();
+  });
+}
+
+void Process::Install(Disk copy) {
+  Sync(unsynced_.size());
+  unapplied_.clear();
+  copy.state = member_.disk.state;
+  copy.mark = member_.disk.mark;
+  member_.disk = std::move(copy);
+  store_ = member_.disk.store;
+  world_.Trace("{} installs {}..{}", id(), store_.position, member_.disk.last());
+  node_.OnSnapshotInstalled(member_.disk.Index(), store_.position);
+  seen_commit_ = store_.position;
+  service_.AnswerWaitingReads();
+}
+
+}  // namespace underway::sim

@@ -1,0 +1,69 @@
+// One boot of a member: drives the shipped raft::Node against the simulated disk and network.
+#pragma once
+
+#include <deque>
+#include <vector>
+
+#include "raft/node.h"
+#include "sim/jobs.h"
+#include "sim/member.h"
+#include "sim/service.h"
+
+namespace underway::sim {
+
+class Process {
+ public:
+  Process(World& world, Member& member, raft::Options options, raft::Recovered recovered);
+
+  World& world() const { return world_; }
+  Member& member() const { return member_; }
+  const MemberId& id() const { return member_.id(); }
+  raft::Node& node() { return node_; }
+  Store& store() { return store_; }
+  Service& service() { return service_; }
+  Jobs& jobs() { return jobs_; }
+  // Leads, with its term's first entry applied.
+  bool leading() const { return node_.term_start() != 0 && store_.position >= node_.term_start(); }
+  // An unverified boot may answer only from a store that holds at least this.
+  Position must_hold() const { return must_hold_; }
+
+  void Step(const MemberId& from, raft::Message message);
+  // Takes the node's effects, now or after more events have joined the batch.
+  void Wake();
+  // Makes the store durable.
+  void Barrier();
+  void SpillUnsyncedWrites();
+
+ private:
+  void Tick();
+  void Pump();
+  void Observe();
+  void Perform(raft::Effects& effects);
+  void ScheduleSync();
+  void Sync(size_t writes);
+  void Apply();
+  void Trim();
+  void FetchSnapshot(const raft::SnapshotNeed& need);
+  void Install(Disk copy);
+
+  World& world_;
+  Member& member_;
+  const uint64_t nonce_;
+  const Position must_hold_;
+  const Micros tick_interval_;
+  raft::Node node_;
+  Store store_;
+  Service service_;
+  Jobs jobs_;
+
+  raft::Effects effects_;
+  bool pump_scheduled_ = false;
+  std::deque<raft::Write> unsynced_;
+  bool syncing_ = false;
+  std::vector<raft::Entry> unapplied_;
+  bool installing_ = false;
+  Term led_term_ = 0;
+  Position seen_commit_;
+};
+
+}  // namespace underway::sim

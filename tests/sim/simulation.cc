@@ -1,0 +1,83 @@
+#include "sim/simulation.h"
+
+#include <algorithm>
+#include <array>
+
+#include "sim/clients.h"
+#include "sim/nemesis.h"
+
+namespace underway::sim {
+namespace {
+
+constexpr std::array<size_t, 4> kSetSizes{3, 5, 6, 7};
+constexpr Micros kConvergeWithin = 90 * kSecond;
+constexpr Micros kLookEvery = 200 * kMilli;
+
+// Says what keeps the set from being settled, or nothing.
+std::string Unsettled(World& world, const Clients& clients, Position healed_at) {
+  Process* leader = AnyLeader(world);
+  if (leader == nullptr || !leader->leading()) return "no leader";
+  if (clients.acknowledged() <= healed_at) return "no write is acknowledged";
+  if (clients.read_linearizably() <= healed_at) return "no leader read is answered";
+  const raft::Status status = leader->node().status();
+  if (status.last.position < world.oracle.committed()) return "the leader is deposed";
+  for (const raft::MemberStatus& member : status.members) {
+    Process& process = *world.Named(member.id).process();
+    if (!process.node().readable()) return member.id + " is not verified";
+    if (process.store().position != status.last.position) return member.id + " is behind";
+    if (!process.jobs().idle()) return member.id + " has unfinished jobs";
+    if (member.seat == raft::Seat::kJoining && member.held_back.empty()) {
+      return member.id + " is not promoted";
+    }
+  }
+  const auto& jobs = leader->store().catalog->jobs;
+  const bool running = std::ranges::any_of(jobs, [](const auto& j) { return j.second.running(); });
+  return running ? "a job is running" : "";
+}
+
+void Converge(World& world, Clients& clients) {
+  const Position healed_at = world.oracle.committed();
+  const Micros deadline = world.scheduler.now() + kConvergeWithin;
+  for (;;) {
+    world.scheduler.RunFor(kLookEvery);
+    const std::string why = Unsettled(world, clients, healed_at);
+    if (why.empty()) break;
+    Require(world.scheduler.now() < deadline, "P5: the healed set did not converge: {}", why);
+    Process* leader = AnyLeader(world);
+    if (leader == nullptr) continue;
+    if (clients.acknowledged() <= healed_at) clients.Write(*leader, {});
+    clients.LeaderRead(*leader);
+    leader->Wake();
+  }
+  const std::string catalog = catalog::Encode(*world.oracle.latest().catalog);
+  for (const raft::ConfigMember& member : world.oracle.config().members) {
+    const Store& store = world.Named(member.id).process()->store();
+    world.oracle.CheckStore(member.id, store);
+    Require(store.position >= clients.acknowledged(), "P1: {} lacks acknowledged writes",
+            member.id);
+    Require(catalog::Encode(*store.catalog) == catalog, "P4: {} has another catalog", member.id);
+  }
+}
+
+}  // namespace
+
+Result Simulate(uint64_t seed, size_t voters, bool trace) {
+  World world(seed, voters != 0 ? voters : kSetSizes[seed % kSetSizes.size()], trace);
+  Result result;
+  try {
+    for (const auto& member : world.members) member->Start();
+    Clients clients(world);
+    Nemesis nemesis(world);
+    world.scheduler.RunFor(world.settings.duration);
+    nemesis.Heal();
+    clients.Stop();
+    Converge(world, clients);
+  } catch (const std::exception& failure) {
+    result.violation = failure.what();
+  }
+  result.digest = world.scheduler.digest();
+  result.coverage = world.coverage;
+  return result;
+}
+
+}  // namespace underway::sim

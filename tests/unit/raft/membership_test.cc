@@ -1,0 +1,186 @@
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include "base/error.h"
+#include "unit/raft/cluster.h"
+
+namespace underway::raft {
+namespace {
+
+using Kind = MembershipChange::Kind;
+using testing::HasSubstr;
+constexpr uint64_t kLong = Cluster::kPatienceTicks;
+
+// Returns why the change was refused, or nothing.
+std::string Change(Cluster& set, char leader, Kind kind, char member) {
+  try {
+    set.node(leader).ChangeMembership({kind, MemberId(1, member)});
+  } catch (const Error& refusal) {
+    return refusal.what();
+  }
+  set.Tick(10);
+  return "";
+}
+
+std::vector<MemberId> Voters(Cluster& set, char name) {
+  return set.node(name).log().config().Voters();
+}
+
+TEST(Membership, GrowsFromFiveToSevenAndBack) {
+  Cluster set;
+  set.Found("abcde");
+  set.Write('a', "x");
+  set.Add("fg", "abcdefg");
+  EXPECT_EQ(Change(set, 'a', Kind::kAddVoter, 'f'), "");
+  EXPECT_EQ(Change(set, 'a', Kind::kAddVoter, 'g'), "");
+  EXPECT_EQ(Voters(set, 'g'), Names("abcdefg"));
+  EXPECT_EQ(set.Data('g'), "x");
+  EXPECT_THAT(Change(set, 'a', Kind::kAddVoter, 'h'), HasSubstr("1 to 7"));
+
+  EXPECT_EQ(Change(set, 'a', Kind::kRemove, 'b'), "");
+  EXPECT_EQ(Change(set, 'a', Kind::kRemove, 'a'), "");
+  const char leader = set.LeaderAmong("cdefg");
+  ASSERT_NE(leader, 0);
+  const Term term = set.node(leader).term();
+  set.Tick(kLong);
+  EXPECT_EQ(set.node(leader).term(), term);
+  EXPECT_EQ(Voters(set, leader), Names("cdefg"));
+  EXPECT_EQ(set.node('b').status().wait.reason, Wait::Reason::kNotAMember);
+}
+
+TEST(Membership, LearnersAndUnreachableJoinersCountInNoQuorum) {
+  Cluster set;
+  set.Found("abc");
+  set.Add("d", "abcd");
+  EXPECT_EQ(Change(set, 'a', Kind::kAddLearner, 'd'), "");
+  EXPECT_EQ(Change(set, 'a', Kind::kAddVoter, 'e'), "");
+  EXPECT_EQ(Voters(set, 'd'), Names("abc"));
+  set.Stop("c");
+  set.Write('a', "x");
+  set.Stop("b");
+  set.Write('a', "y");
+  EXPECT_EQ(set.Data('d'), "x");
+}
+
+// Catalogue row R8.
+TEST(Membership, ANewLeaderChangesNothingUntilAnEntryOfItsTermCommits) {
+  Cluster set;
+  set.Found("abcde");
+  set.Isolate("a");
+  EXPECT_EQ(Change(set, 'a', Kind::kRemove, 'e'), "");
+  EXPECT_THAT(Change(set, 'a', Kind::kRemove, 'd'), HasSubstr("has not finished"));
+  set.fate = [](const Packet& p) {
+    if (p.from == 'a' || p.to == 'a') return Fate::kDrop;
+    return IsBulk(p.message) ? Fate::kHold : Fate::kDeliver;
+  };
+  set.Elect('b');
+  EXPECT_THAT(Change(set, 'b', Kind::kRemove, 'c'), HasSubstr("has not finished"));
+  set.Heal();
+  set.ReleaseHeld();
+  EXPECT_EQ(Change(set, 'b', Kind::kRemove, 'c'), "");
+  EXPECT_EQ(Voters(set, 'a'), Names("abde"));
+}
+
+TEST(Membership, AChangeIsRefusedUntilEveryMembersSeedsNameAMajority) {
+  Cluster set;
+  set.Found("a");
+  set.Add("b", "ab");
+  EXPECT_THAT(Change(set, 'a', Kind::kAddVoter, 'b'), HasSubstr("restart it with --members a,b"));
+  set.Add("a", "ab");
+  set.Elect('a');
+  EXPECT_EQ(Change(set, 'a', Kind::kAddVoter, 'b'), "");
+  EXPECT_EQ(Voters(set, 'b'), Names("ab"));
+}
+
+TEST(Membership, AJoinerWithTooFewSeedsGetsNoVoteAndStatusSaysWhy) {
+  Cluster set;
+  set.Found("abc");
+  set.Add("d", "ad");
+  EXPECT_EQ(Change(set, 'a', Kind::kAddVoter, 'd'), "");
+  EXPECT_EQ(Voters(set, 'a'), Names("abc"));
+  EXPECT_THAT(set.node('a').status().members[3].held_back, HasSubstr("--members of d"));
+}
+
+TEST(Membership, AMemberThatAloneHoldsItsOwnRemovalStillStands) {
+  Cluster set;
+  set.Found("ab");
+  set['a'].disk_stalled = true;
+  EXPECT_EQ(Change(set, 'a', Kind::kRemove, 'b'), "");
+  set.RestartUnderMark('a');
+  set.Tick(kLong);
+  EXPECT_EQ(set.node('a').role(), Role::kLeader);
+  EXPECT_EQ(Voters(set, 'a'), Names("a"));
+}
+
+TEST(Membership, SenselessChangesAreRefused) {
+  Cluster set;
+  set.Found("a");
+  EXPECT_THAT(Change(set, 'a', Kind::kRemove, 'a'), HasSubstr("not 0"));
+  EXPECT_THAT(Change(set, 'a', Kind::kRemove, 'b'), HasSubstr("not a member"));
+  EXPECT_THAT(Change(set, 'a', Kind::kAddVoter, 'a'), HasSubstr("already"));
+  EXPECT_THROW(set.node('a').Force(Names("a")), Error);
+}
+
+TEST(Force, TheSurvivorWithTheBestLogLeadsAndClusterTimeRises) {
+  Cluster set;
+  set.Found("abcde");
+  set.Isolate("d");
+  const Position position = set.Write('a', "x");
+  const uint64_t time = set.node('a').log().config().time_base + position;
+  set.Stop("abc");
+  set.Heal();
+  set.wall_seconds -= 1000;
+  set.Tick(kLong);
+  EXPECT_THROW(set.node('d').Force(Names("e")), Error);
+  set.node('d').Force(Names("de"));
+  set.Tick(20);
+  ASSERT_EQ(set.LeaderAmong("de"), 'e');
+  set.Write('e', "y");
+  EXPECT_EQ(set.Data('d'), "xy");
+  EXPECT_EQ(Voters(set, 'd'), Names("de"));
+  EXPECT_GT(set.node('d').log().config().time_base, time);
+}
+
+TEST(Force, ALeftOutMemberCannotDisturbTheSetAndRejoinsByCopy) {
+  Cluster set;
+  set.Found("abc");
+  set.Isolate("c");
+  set.Write('a', "lost");
+  set.Tick(kLong);
+  set.node('c').Force(Names("c"));
+  set.Tick(10);
+  set.Write('c', "x");
+  set.Heal();
+  set.Tick(kLong);
+  EXPECT_EQ(set.node('c').role(), Role::kLeader);
+
+  set.Stop("ab");
+  set.Start("a");
+  set.Compact('c');
+  EXPECT_EQ(Change(set, 'c', Kind::kAddVoter, 'a'), "");
+  set.Install('a', 'c');
+  set.Tick(20);
+  EXPECT_EQ(set.Data('a'), "x");
+  EXPECT_EQ(Voters(set, 'a'), Names("ca"));
+}
+
+TEST(Force, AMemberThatCommittedWhatTheSetLostIsReplacedByACopy) {
+  Cluster set;
+  set.Found("abc");
+  set.Isolate("c");
+  set.Write('a', "lost");
+  set.Stop("a");
+  set.Tick(kLong);
+  set.node('c').Force(Names("c"));
+  set.Tick(10);
+  set.Write('c', "x");
+  set.Heal();
+  EXPECT_EQ(Change(set, 'c', Kind::kAddLearner, 'b'), "");
+  set.Install('b', 'c');
+  set.Tick(10);
+  set.Write('c', "y");
+  EXPECT_EQ(set.Data('b'), "xy");
+}
+
+}  // namespace
+}  // namespace underway::raft

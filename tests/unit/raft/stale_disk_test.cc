@@ -1,0 +1,180 @@
+// P6: old, empty and damaged disks.
+#include <gtest/gtest.h>
+
+#include <algorithm>
+
+#include "unit/raft/cluster.h"
+
+namespace underway::raft {
+namespace {
+
+constexpr uint64_t kLong = Cluster::kPatienceTicks;
+
+enum class Loss { kWiped, kTruncated, kRestored };
+
+class LostDisk : public testing::TestWithParam<Loss> {};
+
+// Catalogue row R1.
+TEST_P(LostDisk, CannotOutvoteTheMemberThatHoldsACommit) {
+  Cluster set;
+  set.Found("abc");
+  TestDisk disk = set['b'].disk;
+  set.Isolate("c");
+  set.Write('a', "x");
+  if (GetParam() == Loss::kWiped) disk = {};
+  if (GetParam() == Loss::kTruncated) {
+    disk = set['b'].disk;
+    disk.entries.pop_back();
+  }
+  set.RestartWith('b', disk);
+  set.Isolate("a");
+  set.Tick(kLong);
+  EXPECT_EQ(set.LeaderAmong("bc"), 0);
+  EXPECT_FALSE(set.node('b').readable());
+  EXPECT_EQ(set.node('c').status().wait.reason, Wait::Reason::kMembers);
+  EXPECT_EQ(set.node('c').status().wait.members, Names("a"));
+
+  set.Heal();
+  set.Tick(kLong);
+  EXPECT_TRUE(set.node('b').readable());
+  EXPECT_EQ(set.Data('b'), "x");
+  EXPECT_EQ(set.Data('c'), "x");
+}
+
+INSTANTIATE_TEST_SUITE_P(StaleDisk, LostDisk,
+                         testing::Values(Loss::kWiped, Loss::kTruncated, Loss::kRestored));
+
+// Catalogue row R2. Applying the Verify entry is what makes the member's job votes lapse.
+TEST(StaleDisk, AWipedMemberRejoinsAnIdleSetAndItsEarlierWordLapses) {
+  Cluster set;
+  set.Found("abc");
+  set.Write('a', "x");
+  set.fate = [](const Packet& p) { return p.Is<Note>() ? Fate::kHold : Fate::kDeliver; };
+  set.node('c').SendNote("complete");
+  set.Settle();
+  set.RestartWith('c', {});
+  set.Tick(10);
+  EXPECT_TRUE(set.node('c').readable());
+  EXPECT_EQ(set.Data('c'), "x");
+  const Entry& last = set['b'].applied.back();
+  ASSERT_EQ(last.kind, EntryKind::kVerify);
+  EXPECT_EQ(DecodeVerify(last.payload.bytes()).nonce, set['c'].nonce);
+
+  set.node('c').SendNote("not complete");
+  set.Settle();
+  set.ReleaseHeld();
+  ASSERT_EQ(set['a'].notes.size(), 1);
+  EXPECT_EQ(set['a'].notes[0].text, "not complete");
+}
+
+TEST(StaleDisk, AnUnverifiedCopyDoesNotMakeAMajority) {
+  Cluster set;
+  set.Found("abc");
+  set.Stop("c");
+  set.Start("b");
+  const Position position = set.Write('a', "x");
+  set.Tick(10);
+  ASSERT_GE(set.node('b').status().durable, position);
+  EXPECT_LT(set.node('a').commit(), position);
+  EXPECT_FALSE(set.node('b').verified());
+}
+
+TEST(StaleDisk, ACrashUnderTheMarkNeedsNoVerification) {
+  Cluster set;
+  set.Found("abc");
+  set.Write('a', "x");
+  set.Stop("a");
+  set.RestartUnderMark('b');
+  set.RestartUnderMark('c');
+  set.Elect('b');
+  EXPECT_EQ(set.Data('c'), "x");
+}
+
+TEST(StaleDisk, AfterAPowerCutTheSetWaitsForEveryMemberAndAnEmptyDiskWillDo) {
+  for (const std::string names : {"ab", "abc", "abcde", "abcdef"}) {
+    Cluster set;
+    set.Found(names);
+    set.Write('a', "x");
+    set.Stop("a");
+    set.Start(names.substr(1));
+    set.Tick(kLong);
+    EXPECT_EQ(set.LeaderAmong(names), 0);
+    EXPECT_EQ(set.node('b').status().wait.members, Names("a"));
+    set.RestartWith('a', {});
+    set.Tick(kLong);
+    EXPECT_TRUE(set.node('a').readable());
+    EXPECT_EQ(set.Data('a'), "x");
+  }
+}
+
+TEST(StaleDisk, AMajorityOfEmptyDisksWaitsForAnOperator) {
+  for (const bool leader_stays_up : {true, false}) {
+    Cluster set;
+    set.Found("abc");
+    set.Write('a', "x");
+    if (!leader_stays_up) set.Start("a");
+    set.Stop("c");
+    set.RestartWith('b', {});
+    set.Tick(6);
+    set.RestartWith('c', {});
+    set.Tick(kLong);
+    for (const char name : {'a', 'b'}) {
+      EXPECT_EQ(set.node(name).status().wait.reason, Wait::Reason::kOperator);
+      EXPECT_EQ(set.node(name).status().wait.members, Names("bc"));
+    }
+    set.node('b').Force(Names("abc"));
+    set.Tick(40);
+    EXPECT_TRUE(set.node('c').readable());
+    EXPECT_EQ(set.Data('c'), "x");
+  }
+}
+
+// Every member confirms the term after "x" is appended, and a majority then hold it, yet one of
+// those has meanwhile helped to elect another leader and forgotten that.
+TEST(StaleDisk, ConfirmationsFromBeforeABootDoNotVouchForIt) {
+  Cluster set;
+  set.Found("abc");
+  const TestDisk backup = set['b'].disk;
+  set.fate = [](const Packet& p) { return IsBulk(p.message) ? Fate::kDrop : Fate::kDeliver; };
+  const Position position = set.Write('a', "x");
+  set.Tick(4);
+  set['a'].paused = true;
+  set.Isolate("a");
+  set.Elect('c');
+  ASSERT_GE(set.node('c').commit(), position);
+
+  set.RestartWith('b', backup);
+  set.Isolate("ab");
+  set['a'].paused = false;
+  set.Tick(10);
+  ASSERT_EQ(set.node('b').log().TermAt(position), set.node('a').term());
+  EXPECT_LT(set.node('a').commit(), position);
+}
+
+TEST(StaleDisk, ALeaderRestoredToBeforeItsElectionCannotWinThatTermAgain) {
+  Cluster set;
+  set.Found("abc");
+  const TestDisk backup = set['b'].disk;
+  // The network keeps a copy of every vote, and loses the new leader's entries.
+  set.fate = [&](const Packet& p) {
+    if (p.Is<VoteReply>()) set.held.push_back(p);
+    return IsBulk(p.message) ? Fate::kDrop : Fate::kDeliver;
+  };
+  set.RestartUnderMark('a');
+  set.Elect('b');
+  const std::vector<Packet> votes = set.held;
+  set.RestartWith('b', backup);
+  set.Isolate("b");
+  for (uint64_t tick = 0; tick < 40; ++tick) {
+    set.Tick();
+    set.held = votes;
+    std::erase_if(set.held, [&](const Packet& p) {
+      return std::get<VoteReply>(p.message.body).pre_vote != (tick < 20);
+    });
+    set.ReleaseHeld();
+    ASSERT_NE(set.node('b').role(), Role::kLeader);
+  }
+}
+
+}  // namespace
+}  // namespace underway::raft
