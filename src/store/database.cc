@@ -2,6 +2,7 @@
 
 #include <rocksdb/compaction_filter.h>
 #include <rocksdb/convenience.h>
+#include <rocksdb/file_system.h>
 #include <rocksdb/listener.h>
 
 #include "base/logging.h"
@@ -47,6 +48,26 @@ class Database::Listener : public rocksdb::EventListener {
   Database& database_;
 };
 
+// When a manifest write fails, its record may still reach the disk. RocksDB 7.8 then deletes the
+// files that it was ingesting, which leaves a store that cannot open. The next start tidies
+// instead.
+class Database::KeepAfterFailure : public rocksdb::FileSystemWrapper {
+ public:
+  explicit KeepAfterFailure(const Database& database)
+      : FileSystemWrapper(database.env_.GetFileSystem()), database_(database) {}
+
+  const char* Name() const override { return "underway.keep"; }
+
+  rocksdb::IOStatus DeleteFile(const std::string& path, const rocksdb::IOOptions& options,
+                               rocksdb::IODebugContext* debug) override {
+    if (database_.stopped_ && path.ends_with(".sst")) return rocksdb::IOStatus::OK();
+    return target()->DeleteFile(path, options, debug);
+  }
+
+ private:
+  const Database& database_;
+};
+
 // Drops the prefix that is being freed. Unlike a range tombstone it costs readers nothing.
 class Database::GarbageFilter : public rocksdb::CompactionFilter {
  public:
@@ -69,8 +90,10 @@ Database::Database(const Tuning& tuning, std::filesystem::path directory, bool c
       directory_(std::move(directory)),
       flush_bytes_(tuning.flush_bytes),
       on_fault_(tuning.on_fault),
-      filter_(std::make_unique<GarbageFilter>()) {
+      filter_(std::make_unique<GarbageFilter>()),
+      guarded_env_(rocksdb::NewCompositeEnv(std::make_shared<KeepAfterFailure>(*this))) {
   rocksdb::DBOptions options = tuning.ForDatabase();
+  options.env = guarded_env_.get();
   options.create_if_missing = options.create_missing_column_families = create;
   options.listeners.push_back(std::make_shared<Listener>(*this));
   std::vector<rocksdb::ColumnFamilyDescriptor> families;

@@ -70,6 +70,7 @@ class Database {
  private:
   class Listener;
   class GarbageFilter;
+  class KeepAfterFailure;
   struct Boundary {
     Ticket ticket = 0;
     Position position = 0;
@@ -82,6 +83,7 @@ class Database {
   const uint64_t flush_bytes_;
   const std::function<void(const Error&)> on_fault_;
   std::unique_ptr<GarbageFilter> filter_;
+  std::unique_ptr<rocksdb::Env> guarded_env_;
   std::unique_ptr<rocksdb::DB> db_;
   std::vector<rocksdb::ColumnFamilyHandle*> handles_;
   std::optional<Files> files_;

@@ -32,13 +32,14 @@ std::vector<Fault> Faults() {
     }
     faults.insert(faults.end(), {{DiskOp::kAppend, "MANIFEST", skip},
                                  {DiskOp::kSync, "MANIFEST", skip},
-                                 {DiskOp::kSync, "MANIFEST", skip + 7},
                                  {DiskOp::kRename, ".run", skip},
                                  {DiskOp::kDelete, ".run", skip},
                                  {DiskOp::kLink, ".sst", skip},
                                  {DiskOp::kSyncDirectory, "files", skip},
                                  {DiskOp::kSyncDirectory, "generation", skip}});
   }
+  // Flushes, compactions and ingests all write the manifest.
+  for (int skip = 3; skip < 16; ++skip) faults.push_back({DiskOp::kSync, "MANIFEST", skip});
   return faults;
 }
 

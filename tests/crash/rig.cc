@@ -194,7 +194,7 @@ void Traffic::Run(Log& log, Node& node, const std::function<bool()>& done) {
   node.ApplyThrough(log.last());
   WaitUntil([&] {
     if (syncs_.exchange(0) > 0) {
-      log.Extend(++batches % 4 == 0 ? 80 : 5);
+      log.Extend(++batches % 6 == 0 ? 40 : 3);
       node.ApplyThrough(log.last());
     }
     return done();

@@ -13,8 +13,11 @@ catalog::IndexSpec Spec(std::string name, std::string_view key_json, bool unique
 }
 
 AppliedStore::AppliedStore(const std::filesystem::path& directory, rocksdb::Env* env)
-    : store_({.directory = directory, .cache_bytes = 16 << 20, .threads = 2, .env = env}),
-      applier_(store_, 3) {}
+    : AppliedStore({.directory = directory, .cache_bytes = 16 << 20, .threads = 2, .env = env}, 3) {
+}
+
+AppliedStore::AppliedStore(store::Options options, int apply_threads)
+    : store_(std::move(options)), applier_(store_, apply_threads) {}
 
 void AppliedStore::Apply(const std::vector<std::string>& payloads) {
   Position position = Current()->position();
