@@ -37,7 +37,8 @@ lint: configure python
 	tools/lint.sh
 
 demo: underway
-	$(UNDERWAY) demo
+	rm -rf build/demo
+	$(UNDERWAY) demo --dir build/demo
 
 clean:
 	rm -rf build
