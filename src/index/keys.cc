@@ -16,6 +16,10 @@ namespace {
 using bson::Type;
 using bson::Value;
 
+constexpr Value kEmptyArrayKey(Type::kUndefined, "");
+// Bounds the work of keys that are not kept. It is more than any one array has elements.
+constexpr size_t kMaxCombinations = 10'000'000;
+
 KeyField ParseField(const bson::Element& element) {
   auto [head, rest] = filter::SplitPath(element.name);
   KeyField field{.path = element.name, .head = head, .descending = IsDescending(element.value)};
@@ -27,7 +31,10 @@ KeyField ParseField(const bson::Element& element) {
   return field;
 }
 
-bool AtArray(const Slot& slot) { return !slot.settled && slot.value.is(Type::kArray); }
+bool IsAt(const Slot& slot, Value array) {
+  return !slot.settled && slot.value.is(Type::kArray) &&
+         slot.value.bytes().data() == array.bytes().data();
+}
 
 }  // namespace
 
@@ -58,55 +65,63 @@ class ArrayExpansion {
   bool failed() const { return out_.unindexable_ != Unindexable::kNo; }
 
   void Expand(size_t frame) {
-    Value array;
-    for (size_t i = 0; i < width_; ++i) {
-      Slot& slot = slots_[frame + i];
-      Descend(slot, i);
-      if (!AtArray(slot)) continue;
-      if (!array.missing() && array.bytes().data() != slot.value.bytes().data()) {
-        out_.unindexable_ = Unindexable::kParallelArrays;
-      }
-      array = slot.value;
-    }
+    const Value array = FindArray(frame);
     if (failed()) return;
     if (array.missing()) return Emit(frame);
-    if (array.AsView().empty()) return Enter(frame, Value(Type::kUndefined, ""));
-    for (auto element = array.AsView().begin(); element != std::default_sentinel && !failed();
-         ++element) {
-      Enter(frame, element->value);
+    if (!TakePositions(frame, array)) return Expand(frame);
+    if (array.AsView().empty()) return Enter(frame, array, kEmptyArrayKey);
+    for (const bson::Element& element : array.AsView()) {
+      if (failed()) return;
+      Enter(frame, array, element.value);
     }
   }
 
+  // Follows each path until it ends or meets an array, and returns that array.
+  Value FindArray(size_t frame) {
+    Value array;
+    for (size_t i = 0; i < width_; ++i) {
+      Slot& slot = slots_[frame + i];
+      while (slot.rest && slot.value.is(Type::kDocument)) {
+        const auto [head, rest] = filter::SplitPath(*slot.rest);
+        slot = {.value = slot.value.AsView()[head], .rest = rest};
+      }
+      if (slot.settled || !slot.value.is(Type::kArray)) {
+        if (slot.rest) slot = {};
+        continue;
+      }
+      out_.multikey_ |= 1U << i;
+      if (!array.missing() && !IsAt(slot, array)) out_.unindexable_ = Unindexable::kParallelArrays;
+      array = slot.value;
+    }
+    return array;
+  }
+
+  // Moves on each field whose path names a position in the array. Tells whether any is left there.
+  bool TakePositions(size_t frame, Value array) {
+    bool left = false;
+    for (Slot& slot : std::span(slots_).subspan(frame, width_)) {
+      if (!IsAt(slot, array)) continue;
+      const auto [head, rest] = filter::SplitPath(slot.rest.value_or(""));
+      const Value element = AtPosition(array.AsView(), head);
+      left = left || element.missing();
+      if (element.missing()) continue;
+      const bool empty = !rest && element.is(Type::kArray) && element.AsView().empty();
+      slot = {.value = empty ? kEmptyArrayKey : element, .rest = rest, .settled = !rest};
+    }
+    return left;
+  }
+
   // Moves every field that is at the array on to one of its elements.
-  void Enter(size_t frame, Value element) {
+  void Enter(size_t frame, Value array, Value element) {
     const size_t next = frame + width_;
     slots_.resize(next + width_);
     for (size_t i = 0; i < width_; ++i) {
       Slot& slot = slots_[next + i] = slots_[frame + i];
-      if (!AtArray(slot)) continue;
+      if (!IsAt(slot, array)) continue;
+      slot.value = element;
       slot.settled = !slot.rest || !element.is(Type::kDocument);
-      slot.value = slot.rest && slot.settled ? Value() : element;
     }
     Expand(next);
-  }
-
-  // Follows the path until it ends or meets an array in which it names no position.
-  void Descend(Slot& slot, size_t field) {
-    while (!slot.settled) {
-      const bool array = slot.value.is(Type::kArray);
-      if (array) out_.multikey_ |= 1U << field;
-      if (!slot.rest) return;
-      const auto [head, rest] = filter::SplitPath(*slot.rest);
-      if (array) {
-        const Value element = AtPosition(slot.value.AsView(), head);
-        if (element.missing()) return;
-        slot = {.value = element, .rest = rest, .settled = !rest};
-      } else if (slot.value.is(Type::kDocument)) {
-        slot = {.value = slot.value.AsView()[head], .rest = rest};
-      } else {
-        slot = {.settled = true};
-      }
-    }
   }
 
   Value AtPosition(bson::View array, std::string_view part) {
@@ -132,7 +147,9 @@ class ArrayExpansion {
       }
       out_.spans_.pop_back();
       out_.bytes_.resize(out_.spans_[0].size);
-    } else if (out_.size() > kMaxKeysPerDocument || out_.bytes_.size() > kMaxKeyBytesPerDocument) {
+    }
+    if (++combinations_ > kMaxCombinations || out_.size() > kMaxKeysPerDocument ||
+        out_.bytes_.size() > kMaxKeyBytesPerDocument) {
       out_.unindexable_ = Unindexable::kTooManyKeys;
     }
   }
@@ -141,6 +158,7 @@ class ArrayExpansion {
   Keys& out_;
   std::vector<Slot>& slots_;
   const size_t width_;
+  size_t combinations_ = 0;
 };
 
 Error UnindexableError(Unindexable why, std::string_view index_name) {

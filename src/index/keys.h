@@ -36,7 +36,7 @@ Error UnindexableError(Unindexable why, std::string_view index_name);
 struct Slot {
   bson::Value value;
   std::optional<std::string_view> rest;  // of the path
-  bool settled = false;                  // `value` goes into the key, even if it is an array
+  bool settled = false;                  // if `value` is an array, it is not entered
   uint8_t order = 0;                     // among the indexed fields that the document has
 };
 
@@ -89,7 +89,7 @@ struct KeyField {
 class KeyGenerator {
  public:
   explicit KeyGenerator(const catalog::IndexSpec& spec);
-  // For a sort order, such as {a: 1, b: -1}: keeps only the least key, so that no limit applies.
+  // For a sort order, such as {a: 1, b: -1}: keeps only the least key.
   explicit KeyGenerator(bson::View pattern);
 
   // Replaces the contents of `out`. Never throws.

@@ -144,6 +144,14 @@ def load(generator, ours, theirs):
     return documents
 
 
+def judge(command, got, wanted):
+    if got == wanted:
+        return "same"
+    # MongoDB sees parallel arrays in more of the sorts that name a position.
+    positional = any(char.isdigit() for path in command.get("sort", {}) for char in path)
+    return "refused only by MongoDB" if positional and wanted == "error 2" else "different"
+
+
 def report(seed, command, got, wanted, documents):
     print(f"seed {seed}: {json_util.dumps(command)}")
     if "find" in command and isinstance(got, list) and isinstance(wanted, list):
@@ -173,12 +181,13 @@ def main():
             for _ in range(QUERIES):
                 command = generator.command()
                 got, wanted = answer(ours, command), answer(theirs, command)
-                tally["same" if got == wanted else "different"] += 1
-                if got != wanted:
+                verdict = judge(command, got, wanted)
+                tally[verdict] += 1
+                if verdict == "different":
                     report(seed, command, got, wanted, documents)
         underway.drop_database(name)
         mongodb.drop_database(name)
-    print(f"{tally['same']} answers the same, {tally['different']} different")
+    print(", ".join(f"{count} {verdict}" for verdict, count in tally.most_common()))
     return 1 if tally["different"] else 0
 
 

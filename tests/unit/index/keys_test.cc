@@ -58,6 +58,7 @@ TEST(KeysTest, FieldsUnderOneArrayGoElementByElement) {
 TEST(KeysTest, ANumberNamesAPosition) {
   const KeyGenerator index = Generator(R"({"a.1": 1})");
   ExpectKeys(index, R"({"a": [{}, [5, 6]]})", "[[[5, 6]]]", 1);
+  ExpectKeys(index, R"({"a": [5, []]})", R"([[{"$undefined": true}]])", 1);
   ExpectKeys(index, R"({"a": [{"1": 7}]})", "[[7]]", 1);
   EXPECT_EQ(Generate(index, R"({"a": [{"1": 7}, 8]})").unindexable(),
             Unindexable::kAmbiguousPosition);
