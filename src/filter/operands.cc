@@ -26,11 +26,11 @@ bool IsTypeCode(int64_t code) {
 
 void AddTypeAlias(Compiled& compiled, std::string_view alias) {
   bool known = false;
-  for (int code = -1; code <= static_cast<int>(Type::kMaxKey); ++code) {
-    if (!IsTypeCode(code)) continue;
+  for (size_t code = 0; code < compiled.types.size(); ++code) {
+    if (!IsTypeCode(static_cast<int8_t>(code))) continue;
     const auto type = static_cast<Type>(code);
     if (alias == "number" ? RankOf(type) == bson::Rank::kNumber : TypeName(type) == alias) {
-      compiled.types.set(static_cast<size_t>(type));
+      compiled.types.set(code);
       known = true;
     }
   }
@@ -74,9 +74,7 @@ Compiled CompileRegex(std::string_view text, std::string_view options) {
   return {.patterns = {MakePattern(text, options)}};
 }
 
-Compiled CompileRegexOperator(bson::View operators) {
-  const Value regex = operators["$regex"];
-  const Value given = operators["$options"];
+Compiled CompileRegexOperator(Value regex, Value given) {
   if (!given.missing() && !given.is(Type::kString)) {
     Fail(Code::kBadValue, "$options has to be a string");
   }

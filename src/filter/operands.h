@@ -14,8 +14,8 @@ namespace underway::filter {
 std::optional<int64_t> Truncate(bson::Value value);
 
 Compiled CompileRegex(std::string_view text, std::string_view options);
-// From the $regex and $options among a field's operators.
-Compiled CompileRegexOperator(bson::View operators);
+// From the values of $regex and $options, which may be missing.
+Compiled CompileRegexOperator(bson::Value regex, bson::Value given);
 
 // `operand` is named after its operator.
 Compiled CompileIn(const bson::Element& operand);

@@ -185,20 +185,25 @@ class Parser {
 
   static Node Operators(std::string_view path, View operators) {
     Junction all(Op::kAnd);
-    for (const Element& element : operators) all.Add(OneOperator(path, element, operators));
+    const Value options = operators["$options"];
+    if (!options.missing() && operators["$regex"].missing()) {
+      Fail(Code::kBadValue, "$options needs a $regex");
+    }
+    for (const Element& element : operators) {
+      if (element.name == "$regex") {
+        all.Add(CompiledNode(Op::kRegex, path, CompileRegexOperator(element.value, options)));
+      } else if (element.name != "$options") {
+        all.Add(OneOperator(path, element));
+      }
+    }
     return all.Finish();
   }
 
-  static Node OneOperator(std::string_view path, const Element& element, View operators) {
+  static Node OneOperator(std::string_view path, const Element& element) {
     const auto& [name, operand] = element;
     if (name == "$exists") {
       Node exists{.op = Op::kExists, .path = path};
       return bson::IsTruthy(operand) ? std::move(exists) : Not(std::move(exists));
-    }
-    if (name == "$regex") return CompiledNode(Op::kRegex, path, CompileRegexOperator(operators));
-    if (name == "$options") {
-      if (operators["$regex"].missing()) Fail(Code::kBadValue, "$options needs a $regex");
-      return {};
     }
     if (name == "$not") return Not(Negated(path, operand));
     if (name == "$all") return All(path, operand);

@@ -133,8 +133,9 @@ std::optional<Bounds> ElemMatchBounds(const Node& node, const Field& field) {
 
 std::optional<Bounds> AndBounds(const Node& node, const Field& field) {
   std::optional<Bounds> all;
-  bool exact = !field.many();
-  for (const Node& child : node.children) {
+  const size_t count = std::min(node.children.size(), kMaxConjuncts);
+  bool exact = !field.many() && count == node.children.size();
+  for (const Node& child : std::span(node.children).first(count)) {
     std::optional<Bounds> one = Derive(child, field);
     exact = exact && one && one->exact;
     if (!one) continue;
@@ -216,6 +217,9 @@ bool LeafImplies(const Node& given, const Node& wanted) {
 std::optional<Bounds> BoundsOf(const Node& node, const index::KeyField& field, bool multikey) {
   std::optional<Bounds> bounds =
       Derive(node, {field.path, multikey ? Keyed::kPerElement : Keyed::kOnce, field.positional});
+  if (bounds && bounds->intervals.size() > kMaxIntervals) {
+    bounds = Bounds{{{bounds->intervals.front().begin, bounds->intervals.back().end}}};
+  }
   // A filter also tries a position as a name in each element, and may so reach a missing value
   // that has no key.
   if (bounds && multikey && field.positional && ContainsNull(bounds->intervals)) bounds.reset();

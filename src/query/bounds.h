@@ -13,6 +13,10 @@
 
 namespace underway::query {
 
+// Limits on the work of planning. Past them bounds are wider, which costs only speed.
+inline constexpr size_t kMaxConjuncts = 63;
+inline constexpr size_t kMaxIntervals = 250'000;
+
 struct Bounds {
   Intervals intervals;
   bool exact = false;

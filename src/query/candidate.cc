@@ -5,7 +5,6 @@
 
 #include "filter/path.h"
 #include "index/spec.h"
-#include "query/bounds.h"
 
 namespace underway::query {
 namespace {
@@ -169,6 +168,7 @@ void FitOrder(const Goal& goal, Candidate& out) {
       if (order[i].points == 1 || IsConstant(order, order[i].field->path)) continue;
       scans *= order[i].points;
       if (backward || scans == 0 || scans > kMaxMergedScans) return;
+      if (scans * goal.filter_bytes > kMaxCopiedFilterBytes) return;
       merged_fields = i + 1;
     }
     if (i == order.size() || order[i].multikey) return;

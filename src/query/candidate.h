@@ -16,6 +16,7 @@
 #include "expr/field_set.h"
 #include "filter/node.h"
 #include "index/keys.h"
+#include "query/bounds.h"
 #include "query/intervals.h"
 #include "store/snapshot.h"
 
@@ -23,10 +24,12 @@ namespace underway::query {
 
 // Past this, a sort over several $in values is done in memory and not by merging scans.
 inline constexpr size_t kMaxMergedScans = 200;
+// Each scan of a merge or a union has its own copy of the bounds. Their number times the size of
+// the filter stays within this.
+inline constexpr size_t kMaxCopiedFilterBytes = 2 << 20;
 
 // Nodes that must all hold. Only the first kMaxConjuncts give bounds.
 using Conjuncts = absl::InlinedVector<const filter::Node*, 8>;
-inline constexpr size_t kMaxConjuncts = 63;
 
 // Something stored in key order that leads to documents.
 class Table {
@@ -61,6 +64,7 @@ class Table {
 struct Goal {
   const store::CollectionView* collection = nullptr;
   Conjuncts conjuncts;
+  size_t filter_bytes = 0;
   bson::View sort;
   const expr::FieldSet* fields = nullptr;
   // For distinct: one document for each value at this path is enough.

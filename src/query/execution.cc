@@ -26,6 +26,7 @@ Execution::Execution(std::shared_ptr<const store::Snapshot> snapshot, std::strin
     return;
   }
   goal_.collection = context_.collection;
+  goal_.filter_bytes = context_.filter->spec().bytes().size();
   for (const filter::Node& node : context_.filter->root().conjuncts()) {
     goal_.conjuncts.push_back(&node);
   }
@@ -104,6 +105,7 @@ int64_t Execution::Count(Operation& op) {
   if (!started_ && goal_.collection != nullptr && goal_.conjuncts.empty()) {
     const int64_t left = std::max<int64_t>(goal_.collection->count() - query_.skip, 0);
     candidates_.clear();
+    started_ = true;
     return context_.stats.returned = query_.limit == 0 ? left : std::min(left, query_.limit);
   }
   int64_t count = 0;

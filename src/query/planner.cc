@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <bit>
 #include <cmath>
+#include <iterator>
 #include <tuple>
 #include <utility>
 
@@ -20,7 +21,7 @@ using bson::Type;
 using filter::Node;
 
 constexpr size_t kMaxCandidates = 6;
-constexpr size_t kMaxUnionBranches = 1000;
+constexpr size_t kMaxUnionBranches = 10'000;
 // Counting a key costs about a twentieth of reading a document.
 constexpr int64_t kMaxCountedKeys = 20'000;
 constexpr int64_t kCountedKeysPerResult = 32;
@@ -76,13 +77,17 @@ std::optional<Candidate> PlanBranch(const Goal& goal, const Node& disjunction, c
   Goal part{.collection = goal.collection};
   for (const Node& node : branch.conjuncts()) part.conjuncts.push_back(&node);
   const uint64_t own = (uint64_t{1} << std::min(part.conjuncts.size(), kMaxConjuncts)) - 1;
-  for (const Node* node : goal.conjuncts) {
-    if (node != &disjunction) part.conjuncts.push_back(node);
+  const bool with_rest = disjunction.children.size() * goal.filter_bytes <= kMaxCopiedFilterBytes;
+  if (with_rest) {
+    std::ranges::remove_copy(goal.conjuncts, std::back_inserter(part.conjuncts), &disjunction);
   }
   std::vector<Candidate> scans = ListScans(part);
   std::erase_if(scans, [&](const Candidate& scan) { return (scan.narrows_scan & own) == 0; });
   if (scans.empty()) return std::nullopt;
-  return std::move(*std::ranges::max_element(scans, {}, Merit));
+  Candidate& best = *std::ranges::max_element(scans, {}, Merit);
+  best.exact = best.exact && with_rest;
+  best.covers_filter = false;  // It is the whole filter that runs, not only this branch.
+  return std::move(best);
 }
 
 void AddUnion(const Goal& goal, size_t conjunct, std::vector<Candidate>& candidates) {
@@ -92,7 +97,6 @@ void AddUnion(const Goal& goal, size_t conjunct, std::vector<Candidate>& candida
   for (const Node& branch : node.children) {
     std::optional<Candidate> scan = PlanBranch(goal, node, branch);
     if (!scan) return;
-    scan->covers_filter = false;  // It is the whole filter that runs, not only this branch.
     result.branches.push_back(std::move(*scan));
   }
   candidates.push_back(std::move(result));

@@ -122,6 +122,20 @@ TEST_F(PlanTest, UsesUnionsPrefixesAndElements) {
             "IXSCAN tags: 4 results, 4 keys, 4 documents");
 }
 
+TEST_F(PlanTest, AHugeFilterGetsWiderBoundsAndTheSameAnswer) {
+  Load();
+  AddIndex("day", R"({"day": 1})");
+  AddIndex("number", R"({"number": 1})");
+  std::string even_days = "0";
+  for (size_t i = 1; i <= kMaxIntervals; ++i) even_days += fmt::format(", {}", 2 * i);
+  EXPECT_EQ(Run(fmt::format(R"({{"filter": {{"day": {{"$in": [{}]}}}}}})", even_days)),
+            "IXSCAN day: 1000 results, 2000 keys, 1000 documents");
+  EXPECT_EQ(Run(fmt::format(R"({{"filter": {{"day": {{"$in": [{}]}},
+                                  "$or": [{{"_id": 1}}, {{"number": "INV-2"}}]}}}})",
+                            even_days)),
+            "OR: 1 results, 2 keys, 2 documents");
+}
+
 TEST_F(PlanTest, AnswersFromKeysAlone) {
   Load();
   AddIndex("firm_day", R"({"firm": 1, "day": -1})");
