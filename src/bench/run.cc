@@ -84,7 +84,8 @@ class JobRunner {
     times_.live = kNoDeadline;
     client::AwaitJob(client_, *id, [&](const client::SetJobs& members) {
       times_.everywhere = Clock::now();
-      if (2 * client::CountDone(members, *id) > members.size()) {
+      const size_t switched = CountIn("waiting", members, *id) + CountIn("done", members, *id);
+      if (2 * switched > members.size()) {
         times_.live = std::min(times_.live, times_.everywhere);
       }
       Observe(*id, members);

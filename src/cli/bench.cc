@@ -21,10 +21,10 @@ const std::map<std::string, std::vector<JobKind>> kJobs = {{"none", {}},
 const std::map<std::string, Reads> kReads = {
     {"spread", Reads::kSpread}, {"causal", Reads::kCausal}, {"leader", Reads::kLeader}};
 
-void AddSeconds(CLI::App& group, const std::string& name, bench::Seconds& value,
+void AddSeconds(CLI::App& command, const std::string& name, bench::Seconds& value,
                 const std::string& help) {
   const auto set = [&value](double seconds) { value = bench::Seconds(seconds); };
-  group.add_option_function<double>(name, set, help)
+  command.add_option_function<double>(name, set, help)
       ->check(CLI::Range(0.0, 86400.0))
       ->default_str(fmt::to_string(value.count()));
 }
@@ -33,13 +33,16 @@ class Bench : public SetOptions {
  public:
   void AddTo(CLI::App& command) {
     SetOptions::AddTo(command);
-    AddData(*command.add_option_group("Data"));
-    AddTraffic(*command.add_option_group("Traffic"));
-    AddSchedule(*command.add_option_group("Schedule"));
     auto* load_only = command.add_flag("--load-only", load_only_, "Load the data, and stop");
     command
         .add_flag("--queries", queries_, "Instead of traffic, time each kind of query and update")
         ->excludes(load_only);
+    command.option_defaults()->group("Data");
+    AddData(command);
+    command.option_defaults()->group("Traffic");
+    AddTraffic(command);
+    command.option_defaults()->group("Schedule");
+    AddSchedule(command);
   }
 
   bool Run() {
@@ -68,51 +71,56 @@ class Bench : public SetOptions {
   }
 
  private:
-  void AddData(CLI::App& group) {
+  void AddData(CLI::App& command) {
     bench::Dataset& dataset = options_.dataset;
-    group.add_option("--collection", ns_, "DATABASE.COLLECTION; an earlier run's is replaced");
-    group.add_option("--documents", dataset.documents, "Invoices to load")
+    command.add_option("--collection", ns_, "DATABASE.COLLECTION; an earlier run's is replaced");
+    command.add_option("--documents", dataset.documents, "Invoices to load")
         ->check(CLI::Range(1, 2'000'000'000));
-    group.add_option("--document-bytes", dataset.document_bytes, "The size of each")
+    command.add_option("--document-bytes", dataset.document_bytes, "The size of each")
         ->check(CLI::Range(bench::Dataset::kMinDocumentBytes, 1'000'000));
-    group.add_option("--firms", dataset.firms, "Firms, with Zipf skew")
+    command.add_option("--firms", dataset.firms, "Firms, with Zipf skew")
         ->check(CLI::Range(1, 1'000'000));
-    group.add_option("--seed", dataset.seed, "Decides the data and the requests");
-    group.add_flag("--reuse", options_.load.reuse, "Keep the data of an earlier run, if any");
-    group.add_option("--format", options_.load.format, "The storage format to load into")
+    command.add_option("--seed", dataset.seed, "Decides the data and the requests");
+    command.add_flag("--reuse", options_.load.reuse, "Keep the data of an earlier run, if any");
+    command.add_option("--format", options_.load.format, "The storage format to load into")
         ->check(CLI::Range(1, 2));
-    group.add_option("--load-threads", options_.load.threads, "Connections that load")
+    command.add_option("--load-threads", options_.load.threads, "Connections that load")
         ->check(CLI::Range(1, 256));
   }
 
-  void AddTraffic(CLI::App& group) {
+  void AddTraffic(CLI::App& command) {
     bench::TrafficOptions& traffic = options_.traffic;
-    group.add_option("--rate", traffic.rate, "Operations a second, open loop; 0 is closed loop")
+    command.add_option("--rate", traffic.rate, "Operations a second, open loop; 0 is closed loop")
         ->check(CLI::Range(0.0, 1e7));
-    group.add_option("--sessions", traffic.sessions, "Operations in flight, at most")
+    command.add_option("--sessions", traffic.sessions, "Operations in flight, at most")
         ->check(CLI::Range(2, 100'000));
-    group.add_option("--threads", traffic.threads, "Threads that drive them")
+    command.add_option("--threads", traffic.threads, "Threads that drive them")
         ->check(CLI::Range(1, 256));
-    group.add_option("--write-share", traffic.mix.write_share, "The fraction that are writes")
+    command.add_option("--write-share", traffic.mix.write_share, "The fraction that are writes")
         ->check(CLI::Range(0.0, 1.0));
-    group.add_flag("--balance", traffic.mix.balanced, "Delete as many invoices as are inserted");
-    group
-        .add_option("--reads", reads_, "On any member, likewise in causal sessions, or the leader")
+    command.add_flag("--balance", traffic.mix.balanced, "Delete as many invoices as are inserted");
+    command
+        .add_option("--reads", reads_,
+                    "spread over the members; causal, likewise in sessions; leader")
         ->check(CLI::IsMember(kReads));
-    group.add_option("--parts", options_.part.count, "Generators that share --rate and the firms")
+    command
+        .add_option("--parts", options_.part.count, "Generators that share --rate and the firms")
         ->check(CLI::Range(1, 64));
-    group.add_option("--part", options_.part.index, "Which of them this is; part 0 runs the job")
+    command.add_option("--part", options_.part.index, "Which of them this is; part 0 runs the job")
         ->check(CLI::NonNegativeNumber);
   }
 
-  void AddSchedule(CLI::App& group) {
-    group.add_option("--start-at", options_.start_at, "When traffic begins, in seconds since 1970");
-    AddSeconds(group, "--warm-up", options_.warm_up, "Seconds of traffic that are not measured");
-    AddSeconds(group, "--seconds", options_.before, "Seconds of normal traffic, before the job");
-    group.add_option("--job", job_, "What to do under traffic")->check(CLI::IsMember(kJobs));
-    AddRateLimit(group, options_.docs_per_second);
-    AddSeconds(group, "--after", options_.after, "Seconds of traffic after the job");
-    group.add_flag_callback(
+  void AddSchedule(CLI::App& command) {
+    command.add_option("--start-at", options_.start_at,
+                       "When traffic begins, in seconds since 1970");
+    AddSeconds(command, "--warm-up", options_.warm_up, "Seconds of traffic that are not measured");
+    AddSeconds(command, "--seconds", options_.before, "Seconds of normal traffic, before the job");
+    command
+        .add_option("--job", job_, "What runs under the traffic: index, unique, migrate or none")
+        ->check(CLI::IsMember(kJobs));
+    AddRateLimit(command, options_.docs_per_second);
+    AddSeconds(command, "--after", options_.after, "Seconds of traffic after the job");
+    command.add_flag_callback(
         "--no-audit", [this] { options_.audit = false; }, "Skip the final totals and validation");
   }
 

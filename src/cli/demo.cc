@@ -34,7 +34,7 @@ class Saboteur {
     for (const client::MemberJobs& member : members) {
       const bson::View job = member.Find(id);
       if (job.empty()) continue;
-      if (member.server.address == victim_) return Examine(job);
+      if (member.server.address == victim_) return Examine(id, job);
       if (victim_.empty() && IsDue(member, job)) return Strike(member, job);
     }
   }
@@ -63,7 +63,7 @@ class Saboteur {
     set_.AwaitHealthy();
   }
 
-  void Examine(bson::View job) {
+  void Examine(int64_t id, bson::View job) {
     if (NumberIn(job, "resumes") <= resumes_before_) return;
     board_.Say(fmt::format(
         ">> {} resumed from its checkpoint. It was killed at {:.0f}%, is now at {:.0f}%, and "
@@ -72,6 +72,14 @@ class Saboteur {
         NumberIn(job, "docsTotal")));
     ++resumed_;
     victim_.clear();
+    if (AllResumed() || plan_[struck_].job_kind != job["kind"].AsString()) LiftLimit(id);
+  }
+
+  void LiftLimit(int64_t id) {
+    board_.Say(">> Lifting the rate limit");
+    bson::Builder command = client::Command("controlJob", id);
+    command.Add("action", "limit").Add("docsPerSecond", 0);
+    client::Client(client::Uri::Parse(set_.uri())).Run("admin", command.Finish());
   }
 
   LocalSet& set_;

@@ -69,14 +69,11 @@ class Control : public SetOptions {
       : action_(std::move(action)), outcome_(std::move(outcome)) {}
 
   void AddTo(CLI::App& command) {
-    command.add_option("id", id_, "The job, as `jobs list` numbers it")
-        ->required()
-        ->default_str("");
+    command.add_option("id", id_, "The job, as `jobs list` numbers it")->required();
     if (action_ == "limit") {
       command.add_option("rate", rate_, "Documents a second on each member; 0 is unlimited")
           ->required()
-          ->check(CLI::NonNegativeNumber)
-          ->default_str("");
+          ->check(CLI::NonNegativeNumber);
     }
     SetOptions::AddTo(command);
   }

@@ -14,6 +14,28 @@ namespace {
 constexpr int kExitFailure = 1;
 constexpr int kExitUsage = 2;
 
+// Leaves C++ types and validators out of --help.
+class PlainHelp : public CLI::Formatter {
+ public:
+  std::string make_option_opts(const CLI::Option* option) const override {
+    if (option->get_positional() || option->get_expected_max() == 0) return "";
+    const std::string type = option->get_type_name();
+    return type.find("INT") != std::string::npos || type.starts_with("FLOAT") ? " N" : " TEXT";
+  }
+
+  std::string make_option_desc(const CLI::Option* option) const override {
+    std::string text = option->get_description();
+    const std::string fallback = option->get_default_str();
+    if (option->get_required()) {
+      if (!option->get_positional()) text += " (required)";
+    } else if (option->get_expected_max() == 1 && !fallback.empty()) {
+      text += " [" + fallback + "]";
+    }
+    if (!option->get_envname().empty()) text += " [$" + option->get_envname() + "]";
+    return text;
+  }
+};
+
 // Returns them last first, as the parser wants, and blots any URI's password out of the original,
 // which process listings show.
 std::vector<std::string> TakeArguments(int argc, char** argv) {
@@ -34,6 +56,7 @@ int main(int argc, char** argv) {
 
   CLI::App app("A replicated document database that keeps serving while it changes.", "underway");
   app.set_version_flag("--version", "underway " UNDERWAY_VERSION);
+  app.formatter(std::make_shared<PlainHelp>());
   app.require_subcommand(1);
   app.option_defaults()->always_capture_default();
   app.footer("Exit codes: 0 done, 1 failed, 2 wrong command line.");

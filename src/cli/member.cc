@@ -102,8 +102,7 @@ struct StepDown : SetOptions {
 struct Force : SetOptions {
   void AddTo(CLI::App& command) {
     command.add_option("survivors", survivors, "Their HOST:PORT. The first one's log is kept")
-        ->required()
-        ->default_str("");
+        ->required();
     command.add_flag("--accept-data-loss")
         ->description("Acknowledged writes that it lacks are lost")
         ->required();

@@ -18,7 +18,7 @@ void NoteLag(SetStatus& status, bson::View leaders_view) {
   std::map<std::string_view, double> applied;
   for (const bson::Element& element : bson::ToArray(bson::Field(leaders_view, "members"))) {
     const bson::View member = bson::ToDocument(element);
-    applied[bson::ToString(bson::Field(member, "name"))] = NumberIn(member, "applied");
+    applied[bson::ToString(bson::Field(member, "name"))] = NumberIn(member, "appliedPosition");
   }
   for (SetStatus::Member& member : status.members) {
     if (!member.server.answers() || !applied.contains(member.server.address)) continue;

@@ -111,8 +111,7 @@ void MigrationTask::AddTo(CLI::App& command) {
       ->excludes(scope);
   command.add_option("--to", format_, "The storage format: 1 by _id, 2 clustered")
       ->required()
-      ->check(CLI::Range(1, 2))
-      ->default_str("");
+      ->check(CLI::Range(1, 2));
   command.add_option("--cluster-by", cluster_by_, "For format 2: the field to store together");
   AddRateLimit(command, docs_per_second_);
 }

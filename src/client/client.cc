@@ -47,7 +47,7 @@ bson::Document Client::Exchange(const std::string& address, std::string_view dat
 
   // Out of the map while in use, so that a failure closes it.
   std::unique_ptr<Connection> connection = std::move(connections_[address]);
-  if (!connection) connection = topology_->dialer().Dial(address);
+  if (!connection || connection->IsClosed()) connection = topology_->dialer().Dial(address);
   connection->Send(message, Clock::now() + topology_->uri().selection_timeout);
   bson::Document reply(
       connection->Receive([&] { RequireUsable(topology_->Current(), address, needs_leader); }));

@@ -51,6 +51,11 @@ bson::View Connection::Receive(const Patience& patience) {
   }
 }
 
+bool Connection::IsClosed() const {
+  pollfd closed{.fd = fd(), .events = POLLRDHUP};
+  return poll(&closed, 1, 0) > 0;
+}
+
 bson::View Connection::Exchange(bson::View command, Deadline deadline, const Patience& patience) {
   std::string message;
   wire::BeginMessage(message, 1);

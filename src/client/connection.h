@@ -31,6 +31,8 @@ class Connection {
   // `command` holds its own $db. The reply may be an error.
   bson::View Exchange(bson::View command, Deadline deadline, const Patience& patience = [] {});
 
+  // Of an idle connection: whether the server has closed it meanwhile.
+  bool IsClosed() const;
   int fd() const { return socket_->fd(); }
 
  private:

@@ -79,9 +79,9 @@ std::map<int64_t, bson::View> JobsById(const SetJobs& members, bool with_finishe
   return jobs;
 }
 
-size_t CountDone(const SetJobs& members, int64_t id) {
+size_t CountIn(std::string_view phase, const SetJobs& members, int64_t id) {
   return std::ranges::count_if(
-      members, [id](const MemberJobs& member) { return PhaseOf(member.Find(id)) == "done"; });
+      members, [&](const MemberJobs& member) { return PhaseOf(member.Find(id)) == phase; });
 }
 
 std::optional<int64_t> StartBuild(Client& client, const Namespace& ns, bson::View index,
@@ -114,7 +114,7 @@ void AwaitJob(Client& client, int64_t id, const std::function<void(const SetJobs
     const size_t reachable = std::ranges::count_if(
         members, [](const MemberJobs& member) { return member.server.role != Role::kUnreachable; });
     if (2 * reachable > members.size()) {
-      if (CountDone(members, id) == reachable) return;
+      if (CountIn("done", members, id) == reachable) return;
       give_up = Clock::now() + patience;
     } else if (Clock::now() > give_up) {
       Fail(Code::kHostUnreachable, "lost sight of job {}: a majority is unreachable ({})", id,

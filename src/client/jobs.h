@@ -32,7 +32,7 @@ bool HasEnded(bson::View job);
 bool IsOf(bson::View job, std::string_view kind, const Namespace& ns);
 // Some member's entry for each job. A job is finished if it has ended on all that list it.
 std::map<int64_t, bson::View> JobsById(const SetJobs& members, bool with_finished);
-size_t CountDone(const SetJobs& members, int64_t id);
+size_t CountIn(std::string_view phase, const SetJobs& members, int64_t id);
 
 // Each returns the job to wait for, or nothing if every member has the result already.
 // A rate of 0 is unlimited.

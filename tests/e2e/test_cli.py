@@ -1,0 +1,248 @@
+"""The operator's commands, on one set."""
+
+import json
+import os
+import pty
+import signal
+import subprocess
+from pathlib import Path
+
+import pymongo
+import pytest
+from harness import BINARY, TIMEOUT, Ports, underway, wait_until
+
+SLOW = ("--docs-per-second", 1)  # Such a job outlasts its test.
+
+
+def cli(replica_set, *args, code=0):
+    result = underway(*args, "--uri", replica_set.uri, "--json", check=False)
+    assert result.returncode == code, result.stdout + result.stderr
+    reply = json.loads(result.stdout)
+    assert reply["ok"] == (code == 0)
+    return reply
+
+
+def fill(collection, count=2000):
+    collection.insert_many({"_id": i, "firm": i % 7, "number": i} for i in range(count))
+    return collection.full_name
+
+
+def formats(members, collection):
+    databases = (member.client[collection.database.name] for member in members)
+    return [
+        database.command("collStats", collection.name)["storageFormat"] for database in databases
+    ]
+
+
+def test_an_index_is_created_listed_verified_and_dropped(shared_set, db):
+    ns = fill(db.invoices)
+    cli(shared_set, "index", "create", ns, "firm, number:-1")
+    for member in shared_set.members:
+        assert "firm_1_number_-1" in member.client[db.name].invoices.index_information()
+    assert cli(shared_set, "index", "create", ns, '{"firm": 1, "number": -1}')["jobs"][0]["done"]
+
+    listed = {index["name"]: index for index in cli(shared_set, "index", "list", ns)["indexes"]}
+    assert listed["firm_1_number_-1"]["key"] == {"firm": 1, "number": -1}
+    assert len(listed["firm_1_number_-1"]["readyOn"]) == 3
+    checks = cli(shared_set, "index", "verify", ns)["checks"]
+    assert [check["keysPerIndex"]["firm_1_number_-1"] for check in checks] == [2000] * 3
+
+    cli(shared_set, "index", "drop", ns, "firm_1_number_-1")
+    assert list(db.invoices.index_information()) == ["_id_"]
+    assert cli(shared_set, "index", "drop", ns, "none", code=1)["code"] == "IndexNotFound"
+    cli(shared_set, "index", "verify", f"{db.name}.none", code=1)
+
+
+def test_a_dry_run_lists_what_aborts_a_unique_index(shared_set, db):
+    ns = fill(db.invoices)
+    create = ("index", "create", ns, "number", "--unique")
+    assert cli(shared_set, *create, "--dry-run")["duplicateKeys"] == 0
+    db.invoices.insert_one({"_id": -1, "number": 5})
+    [duplicate] = cli(shared_set, *create, "--dry-run", code=1)["duplicates"]
+    assert (duplicate["key"], sorted(duplicate["ids"])) == ({"number": 5}, [-1, 5])
+    assert "duplicate" in cli(shared_set, *create, code=1)["error"]
+    assert list(db.invoices.index_information()) == ["_id_"]
+
+
+def test_a_job_is_steered_and_its_outcome_stays(shared_set, db):
+    ns = fill(db.invoices)
+
+    def start(key):
+        return cli(shared_set, "index", "create", ns, key, *SLOW, "--no-wait")["jobs"][0]["id"]
+
+    def on_members(job, field, *flags):
+        jobs = cli(shared_set, "jobs", "list", *flags)["jobs"]
+        return [m.get(field) for listed in jobs if listed["id"] == job for m in listed["members"]]
+
+    job = start("firm")
+    cli(shared_set, "jobs", "pause", job)
+    wait_until(lambda: on_members(job, "paused") == [True] * 3)
+    status = underway("status", "--uri", shared_set.uri).stdout
+    assert status.count("PAUSED") == 3 and "Votes missing: " in status
+    cli(shared_set, "jobs", "limit", job, 0)
+    cli(shared_set, "jobs", "resume", job)
+    cli(shared_set, "jobs", "watch", job)
+    assert on_members(job, "phase") == []
+    assert on_members(job, "phase", "--all") == ["done"] * 3
+
+    job = start("number")
+    cli(shared_set, "jobs", "abort", job)
+    assert "aborted" in cli(shared_set, "jobs", "watch", job, code=1)["error"]
+    cli(shared_set, "jobs", "watch", 999999, code=1)
+
+
+def test_a_terminal_gets_progress_bars_and_no_control_characters_from_names(shared_set, db):
+    ns = fill(db["a\x1b]0;title\x07"])
+    terminal, inside = pty.openpty()
+    command = [BINARY, "index", "create", ns, "firm", "--uri", shared_set.uri]
+    with subprocess.Popen(
+        [*command, "--docs-per-second=5000"], stdout=inside, stderr=inside
+    ) as run:
+        os.close(inside)
+        shown = b""
+        with pytest.raises(OSError):  # At the end of the output.
+            while True:
+                shown += os.read(terminal, 4096)
+    os.close(terminal)
+    assert run.returncode == 0
+    assert b"[####################] 100%" in shown and b"\x1b[3A" in shown
+    assert b"\x1b]" not in shown and b"\x07" not in shown
+
+
+def test_migrate_waits_for_every_reachable_member(make_set):
+    replica_set = make_set(3)
+    shop = replica_set.client.shop
+    ns = fill(shop.invoices)
+    fill(shop.credits)
+    cli(replica_set, "migrate", ns, "--to", 2, "--cluster-by", "firm")
+    assert formats(replica_set.members, shop.invoices) == [2] * 3
+    assert formats(replica_set.members, shop.credits) == [1] * 3
+    cli(replica_set, "index", "verify")
+
+    down = replica_set.followers()[0]
+    down.kill()
+    jobs = cli(replica_set, "migrate", "--all", "--to", 2, "--cluster-by", "firm")["jobs"]
+    assert {job["ns"]: job.get("unreachable") for job in jobs} == {
+        "shop.credits": [down.address],
+        "shop.invoices": None,
+    }
+    assert formats(replica_set.running(), shop.credits) == [2] * 2
+    checks = cli(replica_set, "index", "verify", ns, code=1)["checks"]
+    assert [check["member"] for check in checks if not check["ok"]] == [down.address]
+
+    down.start()
+    replica_set.wait_until_healthy()
+    cli(replica_set, "migrate", "shop", "--to", 1)
+    for collection in shop.invoices, shop.credits:
+        assert formats(replica_set.members, collection) == [1] * 3
+    cli(replica_set, "migrate", "shop.none", "--to", 1, code=1)
+
+
+def test_members_are_added_removed_and_forced(make_set):
+    replica_set = make_set(3)
+    fill(replica_set.client.shop.invoices)
+    successor = replica_set.followers()[0]
+    cli(replica_set, "member", "step-down", "--to", successor.address)
+    assert cli(replica_set, "status")["leader"] == successor.address
+
+    def addresses():
+        return {member["address"] for member in cli(replica_set, "status")["members"]}
+
+    founders = addresses()
+    new = replica_set.add_member()
+    new.start()
+    cli(replica_set, "member", "add", new.address)
+    new.wait_until_serving()
+    assert addresses() == founders | {new.address}
+    cli(replica_set, "member", "remove", new.address)
+    new.kill()
+    replica_set.members.remove(new)
+    assert addresses() == founders
+    cli(replica_set, "member", "remove", new.address, code=1)
+
+    survivor = replica_set.leader()
+    force = ("member", "force", survivor.address, "--accept-data-loss")
+    assert "still leads" in cli(replica_set, *force, code=1)["error"]
+    for member in replica_set.followers():
+        member.kill()
+    wait_until(lambda: survivor.role() != "leader")
+    assert cli(replica_set, "status", code=1)["leader"] is None
+    cli(replica_set, *force)
+    survivor.client.shop.invoices.insert_one({})
+    assert survivor.client.shop.invoices.count_documents({}) == 2001
+
+
+def test_login_over_tls_keeps_the_password_out_of_sight(make_set, tmp_path):
+    pem, key_file, password_file = tmp_path / "member.pem", tmp_path / "key", tmp_path / "password"
+    request = "req -x509 -newkey rsa:2048 -nodes -subj /CN=t -addext subjectAltName=IP:127.0.0.1"
+    pem.write_bytes(subprocess.check_output(["openssl", *request.split(), "-keyout", "-"]))
+    key_file.write_text(os.urandom(32).hex())
+    key_file.chmod(0o600)
+    flags = ["--auth", "--key-file", key_file, "--tls-certificate-key-file", pem]
+    replica_set = make_set(
+        1, [*flags, "--tls-ca-file", pem], client_options={"tlsCAFile": str(pem)}
+    )
+    root = [{"role": "admin", "db": "admin"}]
+    replica_set.client.admin.command("createUser", "ann", pwd="hunter2", roles=root)
+    ns = fill(replica_set.new_client(username="ann", password="hunter2").shop.invoices)
+
+    def uri(user, options=f"tlsCAFile={pem}"):
+        return f"--uri=mongodb://{user}@{replica_set.members[0].address}/?{options}"
+
+    password_file.write_text("hunter2\r\n")
+    underway("status", uri("ann"), "--password-file", password_file)
+    small = ("--documents=500", "--seconds=1", "--warm-up=0", "--sessions=4")
+    underway("bench", uri("ann"), *small, env={"UNDERWAY_PASSWORD": "hunter2"})
+    refused = underway("status", uri("ann:hunter3"), check=False)
+    assert refused.returncode == 1 and "hunter3" not in refused.stdout + refused.stderr
+    assert "certificate" in underway("status", uri("ann:hunter2", "tls=true"), check=False).stderr
+
+    command = [BINARY, "index", "create", ns, "firm", uri("ann:hunter2"), *map(str, SLOW)]
+    with subprocess.Popen(command, stderr=subprocess.PIPE, text=True) as waiting:
+        first_line = waiting.stderr.readline()
+        listing = Path(f"/proc/{waiting.pid}/cmdline").read_text()
+        waiting.kill()
+    assert first_line.startswith("Job ")
+    assert "mongodb://ann:" in listing and "hunter2" not in listing
+
+
+@pytest.mark.parametrize("stop", [signal.SIGINT, signal.SIGTERM])
+def test_dev_prints_its_uri_and_stops_on_a_signal(tmp_path, stop):
+    ports = Ports(3)
+    arguments = ["dev", "--dir", tmp_path, "--members", "3", "--port", str(ports.first)]
+    with subprocess.Popen([BINARY, *arguments], stdout=subprocess.PIPE, text=True) as dev:
+        try:
+            uri = dev.stdout.readline().strip()
+            with pymongo.MongoClient(uri) as client:
+                client.shop.invoices.insert_one({})
+                assert len(client.admin.command("hello")["hosts"]) == 3
+            assert "in use" in underway(*arguments, check=False).stderr
+        finally:
+            dev.send_signal(stop)
+        assert dev.wait(TIMEOUT) == 0
+    assert "no member answers" in underway("status", "--uri", uri, check=False).stderr
+    ports.release()
+
+
+@pytest.mark.parametrize(
+    "arguments",
+    [
+        "",
+        "index",
+        "index create a.b firm:2",
+        "index create a.b firm --dry-run",
+        "index drop a.b *",
+        "migrate --to 1",
+        "migrate a.b --to 2",
+        "migrate a.b --to 3",
+        "jobs limit 1 -5",
+        "member force 127.0.0.1:1",
+        "bench --part 1",
+    ],
+)
+def test_a_wrong_command_line_exits_with_2(arguments):
+    ports = Ports()
+    closed = {"UNDERWAY_URI": f"mongodb://127.0.0.1:{ports.first}"}
+    result = underway(*arguments.split(), check=False, env=closed)
+    ports.release()
+    assert result.returncode == 2 and "--help" in result.stderr

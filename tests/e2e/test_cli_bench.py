@@ -1,0 +1,135 @@
+"""The load generator: that it passes a right set, also through crashes, and fails a wrong one."""
+
+import json
+import subprocess
+
+import pytest
+from harness import BINARY, TIMEOUT, Ports, underway, wait_until
+
+SMALL = ["--documents=3000", "--firms=30", "--warm-up=0", "--after=0", "--sessions=16", "--json"]
+
+
+def start(replica_set, collection, *flags):
+    """Returns once the traffic has begun."""
+    uri = f"{replica_set.uri}&serverSelectionTimeoutMS={TIMEOUT * 1000}"
+    command = [BINARY, "bench", "--uri", uri, "--collection", collection.full_name, *SMALL, *flags]
+    process = subprocess.Popen(command, stdout=subprocess.PIPE, stderr=subprocess.PIPE, text=True)
+    for line in process.stderr:
+        if line.startswith("Starting traffic"):
+            break
+    return process
+
+
+def finish(process, code=0):
+    output, errors = process.communicate()
+    assert process.returncode == code, output[:3000] + errors
+    return json.loads(output)
+
+
+def hold_with_a_slow_build(replica_set, collection, *flags):
+    """Starts traffic that goes on until the returned function is called, which gives the report."""
+    process = start(replica_set, collection, "--seconds=0", "--docs-per-second=1", *flags)
+
+    def own_jobs():
+        jobs = replica_set.leader().jobs()
+        return [
+            job for job in jobs if job["ns"] == collection.full_name and "due" in job["indexes"]
+        ]
+
+    [job] = wait_until(own_jobs)
+
+    def release(code):
+        underway("jobs", "limit", job["id"], 0, "--uri", replica_set.uri)
+        return finish(process, code)
+
+    return release
+
+
+def await_writes(collection, count=200):
+    goal = wait_until(lambda: collection.count_documents({"rev": {"$gt": 1}}) + count)
+    wait_until(lambda: collection.count_documents({"rev": {"$gt": 1}}) >= goal)
+
+
+@pytest.mark.parametrize(
+    "flags",
+    [
+        "--job=index --rate=600",
+        "--job=unique --reads=causal --balance",
+        "--job=migrate --reads=leader",
+    ],
+)
+def test_a_run_reports_and_audits(shared_set, db, flags):
+    report = finish(start(shared_set, db.invoices, "--seconds=2", *flags.split()))
+    assert report["checked"] > 0 and report["wrong"] == report["failed"] == 0
+    [job] = report["jobs"]
+    assert 0 < job["liveSeconds"] <= job["everywhereSeconds"]
+    assert len(report["series"]) >= 2
+    stored = db.invoices.count_documents({})
+    assert [member["documents"] for member in report["audit"]] == [stored] * 3
+
+
+def test_answers_stay_right_through_crashes(make_set):
+    replica_set = make_set(3)
+    invoices = replica_set.client.shop.invoices
+    release = hold_with_a_slow_build(replica_set, invoices, "--balance")
+    for pick in (replica_set.leader, lambda: replica_set.followers()[0], replica_set.leader):
+        await_writes(invoices)
+        pick().restart()
+        replica_set.wait_until_healthy()
+    report = release(0)
+    assert report["retried"] > 0
+
+
+@pytest.mark.parametrize(
+    ("change", "problem"),
+    [({"$set": {"note": "x"}}, "we never wrote"), ({"$set": {"firm": 0}}, "the sums")],
+)
+def test_meddling_is_caught(shared_set, db, change, problem):
+    release = hold_with_a_slow_build(shared_set, db.invoices)
+    db.invoices.update_many({"firm": 1}, change)
+    await_writes(db.invoices)
+    report = release(1)
+    assert report["wrong"] > 0
+    assert any(problem in text for text in report["problems"])
+
+
+def test_generators_share_reused_data(shared_set, db):
+    finish(start(shared_set, db.invoices, "--job=none", "--seconds=1", "--balance"))
+    flags = ("--reuse", "--parts=2", "--seconds=2", "--rate=600")
+    parts = [start(shared_set, db.invoices, *flags, f"--part={i}") for i in range(2)]
+    reports = [finish(part) for part in parts]
+    assert not any("loadSeconds" in report for report in reports)
+    assert sum(report["offeredPerSecond"] for report in reports) == pytest.approx(600, abs=1)
+    stored = db.invoices.count_documents({})
+    assert sum(report["audit"][0]["documents"] for report in reports) == stored
+    assert (
+        "other settings"
+        in finish(start(shared_set, db.invoices, "--reuse", "--seed=2"), 1)["error"]
+    )
+
+
+def test_somebody_elses_collection_is_left_alone(shared_set, db):
+    db.invoices.insert_one({"_id": 1})
+    assert "not the benchmark's" in finish(start(shared_set, db.invoices), 1)["error"]
+    assert list(db.invoices.find()) == [{"_id": 1}]
+
+
+def test_timed_queries_answer_alike_in_both_formats(shared_set, db):
+    def answers(*flags):
+        kinds = finish(start(shared_set, db.invoices, "--queries", *flags))["kinds"]
+        return {kind["name"]: (kind["rows"], kind["digest"]) for kind in kinds}
+
+    first = answers()
+    assert first["find by _id"][0] == 200
+    assert answers("--format=2") == first
+    assert db.invoices.count_documents({}) == 3000
+
+
+def test_the_demo_passes(tmp_path):
+    ports = Ports(5)
+    flags = ("--documents=10000", "--rate=200", "--", "--threads=2", "--cache-mb=32")
+    result = underway("demo", "--dir", tmp_path / "demo", "--port", ports.first, *flags)
+    ports.release()
+    assert result.stderr.count("resumed from its checkpoint") == 3
+    assert result.stdout.count("valid indexes: _id_, latest, due") == 5
+    assert not (tmp_path / "demo").exists()

@@ -1,0 +1,157 @@
+"""Runs MongoDB and Underway in turn, on the same cores, data, traffic and commit quorum.
+
+Prints the table, and leaves it in --out with a latency plot and every run's report. Each run
+starts a fresh set and loads it. The fixed rate is half of MongoDB's peak, measured first.
+"""
+
+import argparse
+import json
+import os
+import subprocess
+import sys
+import tempfile
+from pathlib import Path
+
+import latency_plot
+from compare_tables import Run, main_table, queries_table
+from latency_plot import Report
+from pinned_sets import Layout, System, pinned, running
+
+ROOT = Path(__file__).resolve().parents[1]
+MONGODB_VERSION = "7.0.34"
+MIN_GENERATOR_CORES = 2
+
+
+def numbers(text: str) -> list[int]:
+    return [int(word) for word in text.split(",")]
+
+
+def parse_arguments() -> argparse.Namespace:
+    formatter = argparse.ArgumentDefaultsHelpFormatter
+    parser = argparse.ArgumentParser(description=__doc__, formatter_class=formatter)
+    add = parser.add_argument
+    add("--documents", type=int, default=10_000_000, help="invoices of 1 KB")
+    add("--queries", type=numbers, help="instead, time each kind of query at these sizes, N,N")
+    add("--members", type=int, default=5, help="in each set")
+    add("--cores", type=int, default=3, help="for each member; the generator gets the rest")
+    add("--cache-gb", type=float, default=9, help="for each member of either system")
+    add("--runs", type=int, default=3, help="of each system")
+    add("--seconds", type=float, default=20, help="of each measured period")
+    add("--warm-up", type=float, default=10, help="seconds of traffic before each")
+    add("--sessions", type=numbers, default="64,256,1024", help="to try for the peak")
+    add("--rate", type=int, help="the fixed rate, if MongoDB's peak is known")
+    add("--job", choices=["index", "unique"], default="index", help="the build")
+    add("--underway", type=Path, default=ROOT / "build/underway", help="also the generator")
+    add("--baseline", type=Path, help="an older Underway, to run as a third system")
+    add("--mongod", type=Path, help=f"by default {MONGODB_VERSION}, installed from conda-forge")
+    add("--scratch", type=Path, default=tempfile.gettempdir(), help="for the members' data")
+    add("--port", type=int, default=27217, help="the first member's")
+    add("--out", type=Path, default=ROOT / "build/compare", help="for the results")
+    return parser.parse_args()
+
+
+def installed_mongod() -> Path:
+    prefix = ROOT / "build/mongodb"
+    if not (prefix / "bin/mongod").exists():
+        package = f"mongodb={MONGODB_VERSION}"
+        create = ["micromamba", "create", "-qy", "-p", str(prefix), "-c", "conda-forge", package]
+        subprocess.run(create, check=True)
+    return prefix / "bin/mongod"
+
+
+def version_of(system: System) -> str:
+    return subprocess.check_output([system.binary, "--version"], text=True).splitlines()[0]
+
+
+class Comparison:
+    def __init__(self, options: argparse.Namespace) -> None:
+        self.options = options
+        cores = sorted(os.sched_getaffinity(0))
+        used = options.members * options.cores
+        if len(cores) < used + MIN_GENERATOR_CORES:
+            sys.exit(f"this takes {used + MIN_GENERATOR_CORES} cores, and there are {len(cores)}")
+        slices = [cores[i : i + options.cores] for i in range(0, used, options.cores)]
+        self.layout = Layout(options.scratch, options.port, slices, options.cache_gb)
+        self.generator_cores = cores[used:]
+        self.systems = [
+            System("MongoDB", options.mongod or installed_mongod(), is_mongodb=True),
+            System("Underway", options.underway),
+            *([System("baseline", options.baseline)] if options.baseline else []),
+        ]
+        options.out.mkdir(parents=True, exist_ok=True)
+
+    def bench(self, label: str, documents: int, *flags: object) -> Report:
+        """One run of the generator. A wrong answer or a failed request ends the comparison."""
+        print(f"{label}...", file=sys.stderr, flush=True)
+        command = [self.options.underway, "bench", "--json", "--reuse", "--uri", self.layout.uri]
+        command += ["--documents", documents, "--threads", min(8, len(self.generator_cores))]
+        command += ["--warm-up", self.options.warm_up, "--seconds", self.options.seconds, *flags]
+        words = pinned(self.generator_cores, list(map(str, command)))
+        result = subprocess.run(words, capture_output=True, text=True)
+        path = self.options.out / f"{label}.json"
+        path.write_text(result.stdout)
+        if result.returncode != 0:
+            sys.exit(f"{label} failed; see {path}\n{result.stderr[-1000:]}")
+        report: Report = json.loads(result.stdout)
+        return report
+
+    def peak(self, label: str) -> Report:
+        """Every answer is checked, but only the last try ends with the slow audit."""
+        reports = []
+        for sessions in self.options.sessions:
+            flags = ["--job=none", f"--sessions={sessions}"]
+            flags += [] if sessions == self.options.sessions[-1] else ["--no-audit"]
+            reports.append(self.bench(f"{label}-peak{sessions}", self.options.documents, *flags))
+        return max(reports, key=lambda report: float(report["before"]["perSecond"]))
+
+    def fixed_rate(self) -> int:
+        with running(self.systems[0], self.layout, self.options.out):
+            return int(self.peak("MongoDB-0")["before"]["perSecond"] / 2)
+
+    def turns(self) -> list[tuple[System, str]]:
+        rounds = range(1, self.options.runs + 1)
+        return [(system, f"{system.name}-{i}") for i in rounds for system in self.systems]
+
+    def main_job(self) -> str:
+        options = self.options
+        rate = options.rate or self.fixed_rate()
+        flags = [f"--rate={rate}", f"--job={options.job}", "--after=5", "--sessions=1024"]
+        runs: dict[str, list[Run]] = {system.name: [] for system in self.systems}
+        for system, label in self.turns():
+            with running(system, self.layout, options.out):
+                # The build comes first: at its peak, the faster system would insert more.
+                build = self.bench(f"{label}-build", options.documents, *flags)
+                runs[system.name].append(Run(build, self.peak(label)))
+
+        def median_build(own: list[Run]) -> Report:
+            by_time = sorted(own, key=lambda run: float(run.build["jobs"][0]["liveSeconds"]))
+            return by_time[len(own) // 2].build
+
+        plot = latency_plot.draw({name: median_build(own) for name, own in runs.items()})
+        (options.out / "latency.svg").write_text(plot)
+        title = f"{options.documents:,} invoices; the build runs at {rate:,} operations a second."
+        return f"{title}\n\n{main_table(runs)}"
+
+    def queries(self, documents: int) -> tuple[str, bool]:
+        reports: dict[str, list[Report]] = {system.name: [] for system in self.systems}
+        for system, label in self.turns():
+            with running(system, self.layout, self.options.out):
+                report = self.bench(f"{label}-queries{documents}", documents, "--queries")
+                reports[system.name].append(report)
+        table, same = queries_table(reports)
+        return f"{documents:,} invoices.\n\n{table}", same
+
+    def run(self) -> bool:
+        options = self.options
+        versions = "; ".join(f"{system.name}: {version_of(system)}" for system in self.systems)
+        setting = f"{options.members} members, each with {options.cores} cores"
+        heading = f"{versions}. {setting} and a {options.cache_gb:g} GB cache.\n"
+        sections = list(map(self.queries, options.queries or [])) or [(self.main_job(), True)]
+        text = "\n".join([heading, *(section for section, _ in sections)])
+        (options.out / ("queries.md" if options.queries else "table.md")).write_text(text)
+        print(text)
+        return all(same for _, same in sections)
+
+
+if __name__ == "__main__":
+    sys.exit(0 if Comparison(parse_arguments()).run() else "the systems' answers differ")

@@ -1,0 +1,107 @@
+"""Starts MongoDB or Underway as a loopback set, each member pinned to cores of its own."""
+
+import contextlib
+import shutil
+import subprocess
+import tempfile
+import time
+from collections.abc import Iterator
+from dataclasses import dataclass
+from pathlib import Path
+
+import pymongo
+
+SET_NAME = "compare"
+START_SECONDS = 120
+
+
+@dataclass(frozen=True)
+class Layout:
+    """What every system gets alike."""
+
+    scratch: Path
+    first_port: int
+    member_cores: list[list[int]]
+    cache_gb: float
+
+    @property
+    def addresses(self) -> list[str]:
+        return [f"127.0.0.1:{self.first_port + i}" for i in range(len(self.member_cores))]
+
+    @property
+    def uri(self) -> str:
+        return f"mongodb://{','.join(self.addresses)}/?replicaSet={SET_NAME}"
+
+
+@dataclass(frozen=True)
+class System:
+    name: str
+    binary: Path
+    is_mongodb: bool = False
+
+    def command(self, layout: Layout, address: str, directory: Path) -> list[str]:
+        host, port = address.split(":")
+        if self.is_mongodb:
+            flags = {
+                "--dbpath": directory,
+                "--bind_ip": host,
+                "--port": port,
+                "--replSet": SET_NAME,
+                "--wiredTigerCacheSizeGB": layout.cache_gb,
+                "--oplogSize": 2048,  # The default is 5% of the disk, for each member.
+            }
+            return [str(self.binary), "--nounixsocket", *(f"{k}={v}" for k, v in flags.items())]
+        flags = {
+            "--dir": directory,
+            "--listen": address,
+            "--set": SET_NAME,
+            "--members": ",".join(layout.addresses),
+            "--cache-mb": int(layout.cache_gb * 1024),
+        }
+        return [str(self.binary), "serve", *(f"{k}={v}" for k, v in flags.items())]
+
+
+def pinned(cores: list[int], command: list[str]) -> list[str]:
+    """The command on these cores. It ends when this process does."""
+    cpu_list = ",".join(map(str, cores))
+    return ["setpriv", "--pdeathsig", "KILL", "taskset", "--cpu-list", cpu_list, *command]
+
+
+def ask(address: str, command: dict[str, object]) -> dict[str, object]:
+    client: pymongo.MongoClient[dict[str, object]]
+    with pymongo.MongoClient(address, directConnection=True) as client:
+        return client.admin.command(command)
+
+
+def await_healthy(layout: Layout) -> None:
+    deadline = time.monotonic() + START_SECONDS
+    while time.monotonic() < deadline:
+        hellos = [ask(address, {"hello": 1}) for address in layout.addresses]
+        leaders = sum(bool(hello["isWritablePrimary"]) for hello in hellos)
+        if leaders == 1 and sum(bool(hello["secondary"]) for hello in hellos) == len(hellos) - 1:
+            return
+        time.sleep(0.5)
+    raise RuntimeError(f"the set was not healthy after {START_SECONDS} s")
+
+
+@contextlib.contextmanager
+def running(system: System, layout: Layout, logs: Path) -> Iterator[None]:
+    """A fresh set at `layout.uri`. Its data is removed afterwards."""
+    with contextlib.ExitStack() as cleanup:
+        root = Path(tempfile.mkdtemp(prefix="compare-", dir=layout.scratch))
+        cleanup.callback(shutil.rmtree, root)
+        for index, address in enumerate(layout.addresses):
+            directory = root / str(index)
+            directory.mkdir()
+            command = pinned(layout.member_cores[index], system.command(layout, address, directory))
+            with (logs / f"{system.name}-member{index}.log").open("w") as log:
+                member = subprocess.Popen(command, stdout=log, stderr=log)
+            cleanup.callback(member.wait)
+            cleanup.callback(member.kill)
+        if system.is_mongodb:
+            for address in layout.addresses:
+                ask(address, {"ping": 1})
+            members = [{"_id": i, "host": host} for i, host in enumerate(layout.addresses)]
+            ask(layout.addresses[0], {"replSetInitiate": {"_id": SET_NAME, "members": members}})
+        await_healthy(layout)
+        yield
