@@ -59,6 +59,12 @@ def underway(*args, check=True, env=None, timeout=5 * TIMEOUT):
     return result
 
 
+def close_client(client):
+    """Closes without waiting for a server to take `endSessions`: there may be none left."""
+    with pymongo.timeout(0.02):
+        client.close()
+
+
 def clear_marks(port):
     """Removes what a member on this port left in shared memory."""
     for mark in Path("/dev/shm").glob(f"underway-*-{port}"):
@@ -163,7 +169,7 @@ class Member:
         self.process = None
         self.paused = False
         if self._client is not None:
-            self._client.close()  # Its pooled connections are dead.
+            close_client(self._client)  # Its pooled connections are dead.
             self._client = None
         return code
 
@@ -273,7 +279,7 @@ class ReplicaSet:
     def connect(self, uri, options):
         defaults = {"serverSelectionTimeoutMS": TIMEOUT * 1000, "heartbeatFrequencyMS": 500}
         client = pymongo.MongoClient(uri, **(defaults | self.client_options | options))
-        self._cleanup.callback(client.close)
+        self._cleanup.callback(close_client, client)
         return client
 
     @property
