@@ -29,8 +29,17 @@ std::vector<MemberId> LostLogs(const std::vector<MemberId>& voters, const Ballot
 }
 
 Election::Election(Context& context) : context_(context) {
-  // A pre-vote disturbs no leader, so the first need not wait a whole timeout.
-  if (Voters().size() > 1) timeout_at_ = context.now + context.RandomIn(1, 2 * kRetryTicks);
+  const bool seeds_name_strangers =
+      context.config().founded() &&
+      std::ranges::any_of(context.options.seeds,
+                          [&](const MemberId& seed) { return !context.config().Find(seed); });
+  if (!context.verified && seeds_name_strangers) {
+    // The disk may be from before the set grew: give the newer members time to say so.
+    timeout_at_ = context.now + uint64_t{2} * context.limits().election_ticks;
+  } else if (Voters().size() > 1) {
+    // A pre-vote disturbs no leader, so the first need not wait a whole timeout.
+    timeout_at_ = context.now + context.RandomIn(1, 2 * kRetryTicks);
+  }
 }
 
 Role Election::role() const {
@@ -122,6 +131,12 @@ void Election::On(const MemberId& from, const Sender& sender, const VoteRequest&
       EpochOf(sender.term) == EpochOf(context_.term()) &&
       Contains(request.voters, context_.self())) {
     Force(request.voters);  // The best log among the survivors must lead.
+  }
+  // A better log outside this member's voters would have no say in their election, and shows that
+  // their configuration may be an old one.
+  if (!context_.verified && !forcing() && request.last > context_.index().last() &&
+      request.last.term != 0 && !Contains(Voters(), from)) {
+    Withdraw();
   }
   VoteReply reply{request.pre_vote, request.term, sender.nonce};
   reply.other_seeds = !request.forced && !request.voters.empty() && !context_.config().founded() &&

@@ -73,8 +73,8 @@ void Leader::OrderSnapshot(const Peer& peer, SnapshotOrder order) {
       donors.push_back(&donor);
     }
   }
-  std::ranges::stable_sort(donors, std::greater{},
-                           [](const Peer* donor) { return donor->standing().applied; });
+  std::ranges::sort(donors, std::greater{},
+                    [](const Peer* donor) { return donor->standing().applied; });
   for (const Peer* donor : donors) order.donors.push_back(donor->id());
   order.donors.push_back(context_.self());
   context_.Send(peer.id(), std::move(order));

@@ -6,6 +6,12 @@
 
 namespace underway::sim {
 
+std::optional<Term> Disk::TermAt(Position position) const {
+  if (position < base.point.position || position > last()) return std::nullopt;
+  if (position == base.point.position) return base.point.term;
+  return entries[position - base.point.position - 1].term;
+}
+
 void Disk::Write(const raft::Write& write, size_t count) {
   if (write.state) state = *write.state;
   if (count == 0) return;

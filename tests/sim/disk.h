@@ -1,6 +1,7 @@
 // What a member's directory holds durably. It is a value, so a backup is a copy.
 #pragma once
 
+#include <optional>
 #include <vector>
 
 #include "raft/options.h"
@@ -24,6 +25,8 @@ struct Disk {
   Store store;  // As of the last barrier.
 
   Position last() const { return base.point.position + entries.size(); }
+  std::optional<Term> TermAt(Position position) const;
+  raft::LogPoint last_point() const { return {*TermAt(last()), last()}; }
   bool empty_log() const { return entries.empty() && base.point.term == 0; }
 
   // Writes the state and the first `count` entries.

@@ -26,6 +26,7 @@ Nemesis::Nemesis(World& world) : world_(world), backups_(world.members.size()) {
     menu_.insert(menu_.end(), 15, Fault::kMembership);
   }
   menu_.push_back(Fault::kCrash);
+  world.on_milestone = [this](Member& member) { Ambush(member); };
   // Some sets are founded in peace, and some are not.
   world.scheduler.After(world.random.Percent(70) ? kSecond : 0, [this] { Next(); });
 }
@@ -37,12 +38,57 @@ void Nemesis::Next() {
   const Micros gap = random.Percent(30) ? 20 * kMilli : 2 * world_.settings.fault_gap;
   world_.scheduler.After(random.Below(gap), [this] { Next(); });
 
-  const size_t copied = random.Below(backups_.size());
-  std::vector<Disk>& backups = backups_[copied];
-  if (backups.size() == kBackupsKept) backups.erase(backups.begin() + random.Below(kBackupsKept));
-  backups.push_back(world_.members[copied]->disk);
-
+  BackUp(*world_.members[random.Below(backups_.size())]);
+  if (world_.settings.split_brain && random.Percent(75)) return SplitBrain();
   Inject(menu_[random.Below(menu_.size())], Victim());
+}
+
+void Nemesis::BackUp(const Member& member) {
+  std::vector<Disk>& backups = backups_[member.number()];
+  if (backups.size() == kBackupsKept) {
+    backups.erase(backups.begin() + world_.random.Below(kBackupsKept));
+  }
+  backups.push_back(member.disk);
+}
+
+void Nemesis::Ambush(Member& member) {
+  Random& random = world_.random;
+  if (!random.Percent(world_.settings.ambush_percent) || !world_.oracle.config().founded()) return;
+  BackUp(member);
+  world_.scheduler.After(random.Below(2 * world_.settings.weather.latency), [this, &member] {
+    if (!healed_) Inject(menu_[world_.random.Below(menu_.size())], member);
+  });
+}
+
+// Cuts the leader off. Once the rest have elected another, they defect to the old one with stale
+// disks, until the split heals.
+void Nemesis::SplitBrain() {
+  Random& random = world_.random;
+  Network& network = world_.network;
+  const size_t cut_off = std::ranges::count_if(
+      world_.members, [&](const auto& member) { return network.side(member->number()); });
+  if (cut_off == 0) {
+    Process* leader = AnyLeader(world_);
+    if (leader == nullptr) return;
+    for (const auto& member : world_.members) BackUp(*member);
+    network.MoveTo(leader->member().number(), true);
+    for (size_t more = random.Below((world_.settings.voters - 1) / 2); more > 0; --more) {
+      network.MoveTo(random.Below(world_.members.size()), true);
+    }
+    world_.Trace("FAULT split brain around {}", leader->id());
+    return leader->member().Suffer(Fault::kPartition);
+  }
+  if (random.Percent(cut_off * 2 > world_.settings.voters ? 50 : 10)) {
+    world_.Trace("the split heals");
+    for (const auto& member : world_.members) network.MoveTo(member->number(), false);
+    return;
+  }
+  Process* leader = AnyLeader(world_);
+  Member& defector = *world_.members[random.Below(world_.members.size())];
+  if (leader == nullptr || network.side(leader->member().number())) return;
+  if (random.Percent(80)) Inject(random.OneOf({Fault::kOldDisk, Fault::kEmptyDisk}), defector);
+  world_.Trace("{} defects", defector.id());
+  network.MoveTo(defector.number(), true);
 }
 
 Member& Nemesis::Victim() {

@@ -16,6 +16,9 @@ class Nemesis {
 
  private:
   void Next();
+  void BackUp(const Member& member);
+  void Ambush(Member& member);
+  void SplitBrain();
   Member& Victim();
   Micros Duration();
   void Inject(Fault fault, Member& victim);

@@ -47,11 +47,15 @@ std::string Show(const raft::Message& message) {
 
 Micros Network::Now() const { return world_.scheduler.now(); }
 
+bool Network::Reaches(size_t from, size_t to) const {
+  return sides_[from] == sides_[to] && links_[from][to].cut_until <= Now();
+}
+
 void Network::Send(size_t from, raft::Outgoing outgoing) {
   Member& receiver = world_.Named(outgoing.to);
   const size_t to = receiver.number();
   Random& random = world_.random;
-  if (!Reaches(from, to) && !links_[from][to].holding) return;
+  if (sides_[from] != sides_[to] || (!Reaches(from, to) && !links_[from][to].holding)) return;
   if (random.Percent(weather_.loss_percent)) return receiver.Suffer(Fault::kLoss);
   if (random.Percent(kEncodedPercent)) outgoing.message = ThroughCodec(outgoing.message);
   if (random.Percent(weather_.repeat_percent)) Carry(from, to, outgoing.message);
@@ -87,6 +91,7 @@ void Network::Cut(size_t from, size_t to, Micros duration, bool holding) {
 
 void Network::Heal() {
   links_ = {};
+  sides_ = {};
   weather_ = {.latency = weather_.latency};
 }
 

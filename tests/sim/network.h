@@ -23,7 +23,10 @@ class Network {
   Network(World& world, Weather weather) : world_(world), weather_(weather) {}
 
   void Send(size_t from, raft::Outgoing outgoing);
-  bool Reaches(size_t from, size_t to) const { return links_[from][to].cut_until <= Now(); }
+  bool Reaches(size_t from, size_t to) const;
+  // A lasting split in two. All members begin on one side.
+  bool side(size_t member) const { return sides_[member]; }
+  void MoveTo(size_t member, bool side) { sides_[member] = side; }
   // While a link is cut, its messages are either lost or, if `holding`, delivered afterwards.
   void Cut(size_t from, size_t to, Micros duration, bool holding);
   void Heal();
@@ -43,6 +46,7 @@ class Network {
   World& world_;
   Weather weather_;
   std::array<std::array<Link, kMaxMembers>, kMaxMembers> links_{};
+  std::array<bool, kMaxMembers> sides_{};
 };
 
 }  // namespace underway::sim

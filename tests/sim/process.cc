@@ -64,8 +64,14 @@ void Process::Observe() {
   if (node_.role() == raft::Role::kLeader && node_.term() != led_term_) {
     led_term_ = node_.term();
     world_.oracle.OnElected(id(), node_);
+    world_.on_milestone(member_);
+  }
+  if (const uint64_t version = node_.log().config().version;
+      std::exchange(seen_config_, version) != version) {
+    world_.on_milestone(member_);
   }
   if (node_.commit() > seen_commit_) {
+    if (node_.commit() > world_.oracle.committed()) CheckNoRivalCanWin();
     world_.oracle.OnCommit(id(), node_, std::exchange(seen_commit_, node_.commit()));
   }
   if (node_.verified() && !member_.mark) {
@@ -73,12 +79,47 @@ void Process::Observe() {
             "P6: {} was verified without entry {}", id(), must_hold_);
     member_.mark = member_.disk.mark = {nonce_, member_.disk.mark.syncs};
     if (std::exchange(member_.stale, false)) world_.coverage.Count(Outcome::kStaleDiskVerified);
+    world_.on_milestone(member_);
+  }
+}
+
+// Looks for the loss of a fresh commit at once, instead of waiting for faults to bring it about:
+// no member without the entry may have a log that a majority would vote for.
+void Process::CheckNoRivalCanWin() const {
+  const raft::LogPoint entry{*node_.log().TermAt(node_.commit()), node_.commit()};
+  const std::vector<MemberId> voters = node_.log().config().Voters();
+  for (const MemberId& rival : voters) {
+    const Member& candidate = world_.Named(rival);
+    if (candidate.stale || candidate.disk.TermAt(entry.position) == entry.term) continue;
+    const size_t votes = std::ranges::count_if(voters, [&](const MemberId& id) {
+      const Member& voter = world_.Named(id);
+      return !voter.stale && voter.disk.last_point() <= candidate.disk.last_point();
+    });
+    Require(2 * votes <= voters.size(), "P1: {} committed {}, yet {} could be elected without it",
+            id(), entry.position, rival);
+  }
+}
+
+// A vote or an acknowledgement must be on disk before it is sent.
+void Process::CheckPromise(const raft::Outgoing& outgoing) {
+  const Disk& disk = member_.disk;
+  if (const auto* vote = std::get_if<raft::VoteReply>(&outgoing.message.body)) {
+    if (vote->pre_vote || !vote->granted) return;
+    Require(disk.state.term > vote->term ||
+                (disk.state.term == vote->term && disk.state.vote == outgoing.to),
+            "P1: {} sent a vote that is not on its disk", id());
+    world_.on_milestone(member_);
+  } else if (const auto* reply = std::get_if<raft::AppendReply>(&outgoing.message.body)) {
+    Require(
+        reply->durable == 0 || disk.TermAt(reply->durable) == node_.log().TermAt(reply->durable),
+        "P1: {} acknowledged entry {}, which is not on its disk", id(), reply->durable);
   }
 }
 
 void Process::Perform(raft::Effects& effects) {
   Random& random = world_.random;
   for (raft::Outgoing& outgoing : effects.messages) {
+    CheckPromise(outgoing);
     world_.network.Send(member_.number(), std::move(outgoing));
   }
   if (effects.write) {

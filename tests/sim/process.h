@@ -38,6 +38,8 @@ class Process {
   void Tick();
   void Pump();
   void Observe();
+  void CheckNoRivalCanWin() const;
+  void CheckPromise(const raft::Outgoing& outgoing);
   void Perform(raft::Effects& effects);
   void ScheduleSync();
   void Sync(size_t writes);
@@ -64,6 +66,7 @@ class Process {
   bool installing_ = false;
   Term led_term_ = 0;
   Position seen_commit_;
+  uint64_t seen_config_ = 0;
 };
 
 }  // namespace underway::sim

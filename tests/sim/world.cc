@@ -36,11 +36,17 @@ Settings Settings::Draw(Random& random, size_t voters) {
   s.sync_time = random.OneOf({1, 5, 40}) * kMilli;
   s.request_gap = random.OneOf({20, 50, 200}) * kMilli;
   s.fault_gap = random.OneOf({100, 300, 800}) * kMilli;
-  s.duration = random.In(6, 14) * kSecond;
+  s.duration = random.In(8, 20) * kSecond;
   s.weather = {.latency = random.OneOf({1, 5, 30}) * kMilli,
                .loss_percent = random.OneOf<uint64_t>({0, 1, 5, 15}),
                .repeat_percent = random.OneOf<uint64_t>({0, 3}),
                .straggler_percent = random.OneOf<uint64_t>({0, 2, 10})};
+  s.ambush_percent = random.OneOf({0, 5, 25});
+  s.split_brain = random.Percent(35);
+  if (s.split_brain) {
+    s.limits.quorum_ticks = 200;
+    s.fault_gap = random.OneOf({300, 800}) * kMilli;
+  }
   return s;
 }
 

@@ -4,6 +4,7 @@
 
 #include <fmt/core.h>
 
+#include <functional>
 #include <memory>
 #include <vector>
 
@@ -30,6 +31,9 @@ struct Settings {
   Micros request_gap = 0;
   Micros fault_gap = 0;
   Micros duration = 0;
+  // Leaders are cut off and linger, and members with stale disks come back on their side.
+  bool split_brain = false;
+  uint64_t ambush_percent = 0;  // The chance of a fault right after a milestone.
   Weather weather;
 };
 
@@ -44,6 +48,9 @@ struct World {
     fmt::print("{:10.6f} {}\n", static_cast<double>(scheduler.now()) / kSecond,
                fmt::format(format, std::forward<Args>(args)...));
   }
+
+  // A member has just voted, won, been verified or logged a configuration.
+  std::function<void(Member&)> on_milestone;
 
   const bool tracing;
   Random random;

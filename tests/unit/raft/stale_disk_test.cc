@@ -129,6 +129,28 @@ TEST(StaleDisk, AMajorityOfEmptyDisksWaitsForAnOperator) {
   }
 }
 
+TEST(StaleDisk, ABackupFromBeforeTheSetGrewDoesNotLeadItsOldSet) {
+  for (const bool power_cut : {false, true}) {
+    Cluster set;
+    set.Found("a");
+    const TestDisk backup = set['a'].disk;
+    set.Add("abc", "abc");
+    set.Elect('a');
+    for (const MemberId& joiner : Names("bc")) {
+      set.node('a').ChangeMembership({MembershipChange::Kind::kAddVoter, joiner});
+      set.Tick(10);
+    }
+    set.Write('a', "x");
+    if (power_cut) set.Start("bc");
+    set.RestartWith('a', backup);
+    for (uint64_t tick = 0; tick < kLong; ++tick) {
+      set.Tick();
+      ASSERT_TRUE(!set.node('a').readable() || set.Data('a') == "x");
+    }
+    EXPECT_TRUE(set.node('a').readable());
+  }
+}
+
 // Every member confirms the term after "x" is appended, and a majority then hold it, yet one of
 // those has meanwhile helped to elect another leader and forgotten that.
 TEST(StaleDisk, ConfirmationsFromBeforeABootDoNotVouchForIt) {
