@@ -9,7 +9,7 @@ TEST_JOBS ?= $(shell echo $$(( ($$(nproc) + 3) / 4 )))
 export UNDERWAY := $(CURDIR)/$(BUILD)/underway
 export TSAN_OPTIONS := halt_on_error=1 suppressions=$(CURDIR)/tests/tsan.supp
 
-.PHONY: underway configure programs python test test-unit test-e2e lint demo clean
+.PHONY: underway configure programs python test test-unit test-e2e lint demo compare clean
 
 underway: configure
 	cmake --build $(BUILD) --target underway
@@ -39,6 +39,9 @@ lint: configure python
 demo: underway
 	rm -rf build/demo
 	$(UNDERWAY) demo --dir build/demo
+
+compare: underway python
+	$(PYTHON) tools/compare.py $(COMPARE)
 
 clean:
 	rm -rf build
