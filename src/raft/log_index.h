@@ -25,7 +25,8 @@ LogBase DecodeLogBase(std::string_view bytes);
 
 class LogIndex {
  public:
-  explicit LogIndex(LogBase base = {});
+  LogIndex() : LogIndex(LogBase{}) {}
+  explicit LogIndex(LogBase base);
 
   // Replaces whatever is at or after the entry's position, which is in (base, last + 1].
   // Reads the payload of kConfig entries only.

@@ -1,0 +1,69 @@
+# Consensus: the decisions
+
+## The node never touches a disk, not even to read
+
+A follower that has fallen behind needs entries that are only on disk. The usual library reads them
+inside the state machine, which puts a cold read in front of the next heartbeat. Here the node emits
+a `LoadRequest` and checks the answer by term when it returns, since the log may have changed
+meanwhile. It keeps only term boundaries, configurations and a 64 MiB tail in memory.
+
+Leader CPU for one 1 KB entry plus one read, five nodes in one thread, without the codec or any I/O
+(commit 62d43e0, a busy AMD EPYC, a throwaway loop): 1.47 µs one at a time, 0.19 µs in batches of 10,
+0.07 µs in batches of 100. At 60,000 a second that is under a tenth of a core even unbatched, so no
+other design was measured.
+
+## Apply waits for the member's own sync
+
+Applying at commit alone would save a slow member some latency, but its store could then pass its
+log, and recovery would need the term of the store's position. With `min(commit, durable)` the store
+is always inside the log. The cost is that a leader with a hung disk answers no writes, so it hands
+over after 2 s. It does so only if the others are committing without it: when every member shares one
+slow disk, an election helps nobody.
+
+## The all-member commit rule needed one more condition
+
+The design says that without a verified majority, a commit needs a majority to hold the entry and
+every member to confirm the term after it was appended. Taken literally that loses a write, with one
+stale disk of three:
+
+1. Leader A appends x. B and C confirm the term by heartbeat, but do not receive x.
+2. A is cut off. B and C elect C, which commits another entry at that position.
+3. B is restored from a backup, forgets the new term, and accepts x from A.
+4. A majority hold x, and everyone confirmed the term after it was appended. A commits it.
+
+The confirmations must also come after B's boot. The leader has a position for that, B's `Verify`
+entry, so `Leader::ConfirmedByAll` counts nothing below the newest `Verify` of an unverified voter.
+This was found on paper. `StaleDisk.ConfirmationsFromBeforeABootDoNotVouchForIt` is the script above,
+and the simulator finds the loss too when the condition is removed.
+
+## Other things that stale disks break
+
+| Problem | Answer |
+|---|---|
+| A leader restored to just before its election could win the same term again, from repeated or late votes | A vote is granted once, replies name the candidate's boot nonce, and a term is entered only after fresh pre-votes |
+| Nonces have no order, so a late message makes an old boot look current | Any change of nonce erases the leader's record and logs another `Verify`. Remembering retired nonces was rejected: a new leader may hear the two boots in the wrong order and retire the live one for ever |
+| A snapshot can carry a member past its own `Verify` entry | The heartbeat names the entry's position and nonce; the member does not search its log |
+| A standing leader would refill wiped members one by one, and the operator would never learn that a majority were lost | An empty log is filled only after a quorum has passed its `Verify` |
+| A donor loses its log after being chosen, and its copy would erase the receiver's | The need carries a least term |
+| A backup from before the set grew remembers a small set, all of whose members may be stale within the bound | Not solved, only narrowed: the member waits for newer members to speak. Requiring an answer from every name in `--members` would close it, but would let `--members` override the stored configuration and make a shrunken set wait for removed members after a power cut |
+
+## Forcing fences by term, not by set id
+
+A new set id would fence the members left out, but each survivor would then have to accept one
+particular change of id, across crashes. Instead the term jumps to the next multiple of 2³², and
+messages from an earlier epoch are dropped unless their sender is in the configuration. A forced
+election is an ordinary one with another list of voters, all required, so the best log wins whichever
+member the operator asked.
+
+## Lost appends are found by probing
+
+Heartbeats overtake appends, so a heartbeat reply that shows a follower behind proves nothing. After
+200 ms without progress the leader sends an empty append behind the others on their connection; only
+its refusal rewinds the stream. No entry is sent twice on a guess.
+
+## What went wrong
+
+The first simulator run crashed in the release build and passed under ASan: `Election`'s constructor
+read a field declared after the one that it was initialising. That is the only defect in `src/raft`
+that the simulator has found. A clean run proved little until planted bugs showed how blunt the first
+simulator was: see `planted-bugs-consensus.md`.
