@@ -140,7 +140,7 @@ bench::Hooks ProgressOn(Board& board, const bench::Dataset& dataset) {
       .loading =
           [&board, total = dataset.documents](uint64_t stored) {
             const double percent = 100.0 * static_cast<double>(stored) / total;
-            board.Show({{{"loading", Bar(percent)}, Milestone("load", percent)}});
+            board.Show({{{"loading", Bar(percent)}, stored < total ? "loading" : "done"}});
           },
       .job = [&board](int64_t id, const client::SetJobs& members) { board.ShowJob(id, members); },
   };

@@ -185,7 +185,7 @@ class Roller {
     for (size_t i = 0; i < sets_.size(); ++i) {
       if (rollout_.state(i) != State::kWorking) continue;
       const double percent = sets_[i].percent;
-      lines.push_back({{SetName(sets_[i].uri), Bar(percent)}, Milestone("working", percent)});
+      lines.push_back({{SetName(sets_[i].uri), Bar(percent)}, "working"});
     }
     return lines;
   }

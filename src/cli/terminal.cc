@@ -16,6 +16,8 @@ namespace {
 
 using client::NumberIn;
 
+constexpr std::chrono::seconds kLogInterval{30};
+
 std::vector<std::string> Align(std::vector<Row> rows) {
   std::vector<size_t> widths;
   for (Row& row : rows) {
@@ -127,10 +129,6 @@ Row JobRow(const client::MemberJobs& member, int64_t id) {
   return row;
 }
 
-std::string Milestone(std::string_view phase, double percent) {
-  return fmt::format("{} {}", phase, std::floor(percent / 10));
-}
-
 Board::Board() : terminal_(isatty(STDERR_FILENO) != 0) {}
 
 void Board::Show(const std::vector<Line>& lines) {
@@ -152,10 +150,10 @@ void Board::Show(const std::vector<Line>& lines) {
     out += "\x1b[J";
   } else {
     for (size_t i = 0; i < lines.size(); ++i) {
-      const std::string& milestone = lines[i].milestone;
-      if (std::exchange(milestones_[lines[i].cells[0]], milestone) != milestone) {
-        out += "  " + texts[i] + "\n";
-      }
+      Logged& logged = logged_[lines[i].cells[0]];
+      if (logged.phase == lines[i].phase && Clock::now() < logged.again) continue;
+      logged = {lines[i].phase, Clock::now() + kLogInterval};
+      out += "  " + texts[i] + "\n";
     }
   }
   fmt::print(stderr, "{}", out);
@@ -165,8 +163,8 @@ void Board::ShowJob(int64_t id, const client::SetJobs& members) {
   std::vector<Line> lines;
   for (const client::MemberJobs& member : members) {
     const bson::View job = member.Find(id);
-    const std::string milestone = Milestone(client::PhaseOf(job), NumberIn(job, "percent"));
-    lines.push_back({JobRow(member, id), milestone + (bson::IsTruthy(job["paused"]) ? "p" : "")});
+    const std::string_view phase = bson::IsTruthy(job["paused"]) ? "paused" : client::PhaseOf(job);
+    lines.push_back({JobRow(member, id), std::string(phase)});
   }
   Show(lines);
 }
@@ -174,7 +172,6 @@ void Board::ShowJob(int64_t id, const client::SetJobs& members) {
 void Board::Say(std::string_view text) {
   const std::lock_guard lock(mutex_);
   drawn_ = 0;
-  milestones_.clear();
   fmt::print(stderr, "{}\n", Printable(text));
 }
 

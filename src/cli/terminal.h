@@ -31,13 +31,13 @@ std::string Duration(double seconds);
 // One member's part in a job: phase, bar, time left, backlog, checkpoint age, and what holds it up.
 Row JobRow(const client::MemberJobs& member, int64_t id);
 
-// Lines of progress. A terminal redraws them in place; a file or pipe gets a line again only when
-// its `milestone` changes. Thread-safe.
+// Lines of progress. A terminal redraws them in place. A file or pipe gets a line again only when
+// its phase changes, or after half a minute. Thread-safe.
 class Board {
  public:
   struct Line {
     Row cells;  // The first one names it.
-    std::string milestone;
+    std::string phase;
   };
 
   Board();
@@ -48,13 +48,15 @@ class Board {
   void Say(std::string_view text);
 
  private:
+  struct Logged {
+    std::string phase;
+    Deadline again;
+  };
+
   const bool terminal_;
   std::mutex mutex_;
   size_t drawn_ = 0;
-  std::map<std::string, std::string> milestones_;
+  std::map<std::string, Logged> logged_;
 };
-
-// Changes every tenth of the way.
-std::string Milestone(std::string_view phase, double percent);
 
 }  // namespace underway::cli

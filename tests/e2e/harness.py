@@ -11,6 +11,7 @@ import shutil
 import signal
 import socket
 import subprocess
+import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
@@ -61,8 +62,12 @@ def underway(*args, check=True, env=None, timeout=5 * TIMEOUT):
 
 def close_client(client):
     """Closes without waiting for a server to take `endSessions`: there may be none left."""
-    with pymongo.timeout(0.02):
-        client.close()
+
+    def close():
+        with pymongo.timeout(0.02):
+            client.close()
+
+    threading.Thread(target=close).start()
 
 
 def clear_marks(port):
