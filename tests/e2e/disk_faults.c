@@ -1,0 +1,39 @@
+// Preloaded into a member to fail its disk. While the file named by DISK_FAULT holds "sync TEXT",
+// syncs of paths that contain TEXT fail. While it holds "full TEXT", writes to them find no space.
+#define _GNU_SOURCE
+#include <dlfcn.h>
+#include <errno.h>
+#include <fcntl.h>
+#include <stdio.h>
+#include <stdlib.h>
+#include <string.h>
+#include <unistd.h>
+
+#define NEXT(name) ((__typeof__(&name))dlsym(RTLD_NEXT, #name))
+
+static int Fails(const char* kind, int fd, int error) {
+  char rule[512] = "", link[64], path[512] = "";
+  const int control = open(getenv("DISK_FAULT"), O_RDONLY);
+  if (control < 0) return 0;
+  const ssize_t size = read(control, rule, sizeof rule - 1);
+  close(control);
+  snprintf(link, sizeof link, "/proc/self/fd/%d", fd);
+  if (size < 6 || strncmp(rule, kind, 4) != 0 || readlink(link, path, sizeof path - 1) < 0 ||
+      strstr(path, rule + 5) == NULL) {
+    return 0;
+  }
+  errno = error;
+  return 1;
+}
+
+int fsync(int fd) { return Fails("sync", fd, EIO) ? -1 : NEXT(fsync)(fd); }
+
+int fdatasync(int fd) { return Fails("sync", fd, EIO) ? -1 : NEXT(fdatasync)(fd); }
+
+ssize_t write(int fd, const void* bytes, size_t size) {
+  return Fails("full", fd, ENOSPC) ? -1 : NEXT(write)(fd, bytes, size);
+}
+
+ssize_t pwrite(int fd, const void* bytes, size_t size, off_t offset) {
+  return Fails("full", fd, ENOSPC) ? -1 : NEXT(pwrite)(fd, bytes, size, offset);
+}

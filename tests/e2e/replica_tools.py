@@ -1,0 +1,97 @@
+"""What the tests of disks, catch-up and membership share."""
+
+import os
+import subprocess
+from pathlib import Path
+
+import pymongo
+import pytest
+from harness import wait_until
+from pymongo.errors import PyMongoError
+
+SHORT_RETENTION = ["--log-retention-mb", "1"]
+
+
+def status(member):
+    return wait_until(lambda: member.client.admin.command("replSetGetStatus"), f"{member}'s status")
+
+
+def await_note(member, text):
+    wait_until(lambda: text in status(member).get("note", ""), f"{member} to say '{text}'")
+
+
+def await_log(member, text, count=1):
+    wait_until(lambda: member.log().count(text) >= count, f"{member} to log '{text}'")
+
+
+def assert_refuses_reads(member):
+    assert member.role() is None
+    with pytest.raises(PyMongoError), pymongo.timeout(2):
+        member.client.shop.invoices.find_one()
+
+
+def segments(member):
+    return sorted((member.dir / "log").glob("*.log"))
+
+
+def log_bytes(member):
+    sizes = (entry.stat().st_size for entry in os.scandir(member.dir / "log"))
+    try:
+        return sum(sizes)
+    except FileNotFoundError:  # Recycled meanwhile.
+        return log_bytes(member)
+
+
+def write_padding(replica_set, megabytes=1):
+    """Grows the log, and not the store."""
+    for _ in range(megabytes * 4):
+        padding = {"bytes": os.urandom(1 << 18)}
+        collection = replica_set.client.shop.padding
+        wait_until(lambda p=padding, c=collection: c.replace_one({"_id": 0}, p, upsert=True))
+
+
+def outrun_retention(replica_set):
+    """Writes until no running member's log reaches back to this call."""
+    newest = {member: segments(member)[-1] for member in replica_set.running()}
+
+    def trimmed():
+        write_padding(replica_set)
+        return all(segments(member)[0] > segment for member, segment in newest.items())
+
+    wait_until(trimmed, "the logs to be trimmed")
+
+
+def overwrite(path, offset, size=64):
+    with path.open("r+b") as file:
+        file.seek(offset)
+        file.write(b"\xa5" * size)
+
+
+def reconfigure(member, members, **options):
+    config = member.client.admin.command("replSetGetConfig")["config"]
+    config["version"] += 1
+    config["members"] = [{"_id": i, "host": each.address} for i, each in enumerate(members)]
+    return member.client.admin.command("replSetReconfig", config, **options)
+
+
+class FaultyDisk:
+    """Fails a member's disk on demand, from its next start on."""
+
+    def __init__(self, member):
+        self.member = member
+        self.rule = member.set.root / f"member{member.index}-fault"
+        library = member.set.root / "disk_faults.so"
+        if not library.exists():
+            source = Path(__file__).with_name("disk_faults.c")
+            subprocess.run(["cc", "-shared", "-fPIC", "-o", library, source], check=True)
+        member.env |= {
+            "LD_PRELOAD": str(library),
+            "DISK_FAULT": str(self.rule),
+            "ASAN_OPTIONS": os.environ.get("ASAN_OPTIONS", "") + ":verify_asan_link_order=0",
+        }
+
+    def fail(self, kind, folder):
+        self.rule.write_text(f"{kind} {self.member.dir.resolve() / folder}")
+
+    def heal(self):
+        self.rule.unlink()

@@ -1,0 +1,142 @@
+"""Members that the log no longer reaches copy a store. Catalogue rows 30 and 32."""
+
+import os
+import re
+
+import pytest
+from harness import wait_until
+from job_tools import BY_FIRM, BY_SERIAL, BY_TAG, DOCUMENTS, Invoices
+from replica_tools import (
+    SHORT_RETENTION,
+    await_log,
+    log_bytes,
+    outrun_retention,
+    write_padding,
+)
+
+SLOW_COPY = [*SHORT_RETENTION, "--copy-rate-mb", "1"]
+
+
+def donors(member):
+    return re.findall(r"installed the store of (\S+)", member.log())
+
+
+def leave_behind(members, member):
+    """Restarts the member after an outage that is longer than retention."""
+    member.kill()
+    outrun_retention(members)
+    member.start()
+
+
+def await_partial_copy(member):
+    incoming = member.dir / "incoming"
+    wait_until(lambda: any(incoming.glob("store/*/*.part")), "a copy to be under way")
+
+
+def fill(members, megabytes):
+    members.client.shop.bulk.insert_many({"b": os.urandom(1 << 16)} for _ in range(16 * megabytes))
+
+
+def test_a_copy_is_installed_in_every_phase_of_a_build(make_set):
+    members = make_set(3, flags=SHORT_RETENTION)
+    late, donor = members.followers()
+    with Invoices(members) as invoices:
+
+        def copy():
+            installs = len(donors(late))
+            leave_behind(members, late)
+            await_log(late, "installed the store", installs + 1)
+            late.wait_until_serving()
+
+        copy()
+        job = invoices.build(BY_FIRM, BY_TAG, BY_SERIAL, rate=1)
+        for phase in ("scan", "merge", "drain"):
+            job.hold(donor, phase)
+            job.await_checkpoint(donor)
+            copy()
+            assert job.on(late)["phase"] == phase
+            if phase == "merge":
+                invoices.await_writes(DOCUMENTS)
+        job.await_end()
+        copy()
+    invoices.check(BY_FIRM, BY_TAG, BY_SERIAL)
+
+
+@pytest.mark.parametrize("end", ["commit", "abort"])
+@pytest.mark.parametrize("begun", ["before the copy", "during the copy"])
+def test_a_build_ends_during_a_copy(make_set, begun, end):
+    members = make_set(3, flags=SLOW_COPY)
+    fill(members, 5)
+    late = members.followers()[0]
+    with Invoices(members, count=1000) as invoices:
+        if begun == "before the copy":
+            job = invoices.build(BY_FIRM, rate=1)
+        leave_behind(members, late)
+        await_partial_copy(late)
+        late.pause()
+        if begun == "during the copy":
+            job = invoices.build(BY_FIRM, rate=1)
+        job.limit(0) if end == "commit" else job.control("abort")
+        job.await_phase(members.leader(), "done" if end == "commit" else "aborted")
+        late.resume()
+        late.wait_until_serving()
+    invoices.check(*[BY_FIRM] * (end == "commit"))
+
+
+def test_a_follower_with_complete_indexes_is_the_preferred_donor(make_set):
+    members = make_set(5, flags=SHORT_RETENTION)
+    invoices = Invoices(members, count=2000)
+    unfinished, late, *complete = members.followers()
+    job = invoices.commit_without(unfinished, BY_FIRM)
+    leave_behind(members, late)
+    await_log(late, "installed the store")
+    assert donors(late)[-1] in [member.address for member in complete]
+    job.await_end()
+    invoices.check(BY_FIRM)
+
+
+def test_a_copy_that_outlasts_retention_resumes_and_converges(make_set):
+    members = make_set(3, flags=SLOW_COPY)
+    fill(members, 8)
+    late = members.followers()[0]
+    with Invoices(members) as invoices:
+        invoices.rest = 0
+        leave_behind(members, late)
+        await_partial_copy(late)
+        late.restart()
+        wait_until(lambda: write_padding(members) or late.role(), "the copy to converge")
+    invoices.check()
+    assert late.log().count("copying the store of 127") == 1
+    assert "resuming the copy" in late.log()
+    assert len(donors(late)) == 1
+    wait_until(lambda: not any(members.root.glob("*/outgoing/*")), "the checkpoint to go")
+
+
+def test_a_copy_moves_on_when_its_donor_dies(make_set):
+    members = make_set(5, flags=SLOW_COPY)
+    fill(members, 4)
+    invoices = Invoices(members, count=100)
+    late = members.followers()[0]
+    leave_behind(members, late)
+    await_partial_copy(late)
+    (donor,) = [member for member in members.members if any(member.dir.glob("outgoing/*"))]
+    donor.kill()
+    late.wait_until_serving()
+    assert donors(late) != [donor.address]
+    invoices.check()
+
+
+def test_a_stalled_copy_does_not_grow_the_donors_log_without_bound(make_set):
+    members = make_set(3, flags=SLOW_COPY)
+    fill(members, 8)
+    late = members.followers()[0]
+    leave_behind(members, late)
+    await_partial_copy(late)
+    late.pause()
+    write_padding(members, 320)
+    for member in set(members.members) - {late}:
+        wait_until(lambda m=member: log_bytes(m) < 280 << 20, "the log to be trimmed")
+    late.resume()
+    late.wait_until_serving()
+    members.wait_until_caught_up()
+    assert late.client.shop.bulk.count_documents({}) == 128

@@ -1,0 +1,260 @@
+"""Members that return on old, empty or damaged disks, and disks that fail or fill up."""
+
+import shutil
+from pathlib import Path
+
+import pymongo
+import pytest
+from harness import underway, wait_until
+from job_tools import BY_FIRM, Invoices
+from pymongo.errors import PyMongoError
+from replica_tools import (
+    SHORT_RETENTION,
+    FaultyDisk,
+    assert_refuses_reads,
+    await_log,
+    await_note,
+    outrun_retention,
+    overwrite,
+    reconfigure,
+    segments,
+    status,
+    write_padding,
+)
+
+
+def has_mark(member):
+    return any(Path("/dev/shm").glob(f"underway-*-{member.port}"))
+
+
+def indexed_invoices(members):
+    invoices = Invoices(members, count=2000)
+    invoices.collection.create_indexes([BY_FIRM])
+    invoices.check(BY_FIRM)
+    return invoices
+
+
+def largest_table(member):
+    return max((member.dir / "store").rglob("*.sst"), key=lambda path: path.stat().st_size)
+
+
+@pytest.mark.parametrize("loss", ["wiped", "restored", "truncated", "damaged", "no log"])
+def test_a_member_that_lost_a_committed_write_cannot_outvote_its_holder(make_set, loss):
+    """Catalogue row R1."""
+    members = make_set(3)
+    invoices = Invoices(members, count=100)
+    members.wait_until_caught_up()
+    holder = members.leader()
+    loser, lagger = members.followers()
+    lagger.kill()
+    loser.pause()
+    backup = loser.copy_dir()
+    loser.resume()
+    size = segments(loser)[-1].stat().st_size
+    for _ in range(5):
+        invoices.write_batch()
+    members.kill_all()
+    {
+        "wiped": loser.wipe,
+        "restored": lambda: loser.restore_dir(backup),
+        "truncated": lambda: segments(loser)[-1].open("r+b").truncate(size),
+        "damaged": lambda: overwrite(segments(loser)[-1], size),
+        "no log": lambda: shutil.rmtree(loser.dir / "log"),
+    }[loss]()
+
+    loser.start()
+    lagger.start()
+    wait_until(lambda: status(lagger)["waitingFor"] == [holder.address], "the set to wait")
+    with pytest.raises(PyMongoError), pymongo.timeout(4):
+        members.client.shop.other.insert_one({})
+    assert_refuses_reads(loser)
+    assert not has_mark(loser)
+    members.start()
+    invoices.check()
+    assert has_mark(loser)
+
+
+def test_a_wiped_member_rejoins_an_idle_set(make_set):
+    """Catalogue row R2."""
+    members = make_set(3)
+    invoices = indexed_invoices(members)
+    for choose in (lambda: members.followers()[0], members.leader):
+        member = choose()
+        member.kill()
+        member.wipe()
+        members.start()
+        invoices.check(BY_FIRM)
+
+
+def test_a_session_never_reads_backward_across_a_restart(make_set):
+    """Catalogue row R5."""
+    members = make_set(3)
+    member = members.followers()[0]
+    counter = members.client.shop.counter
+    seen = 0
+    with member.new_client().start_session() as session:
+        for reboot in (False, True, False):
+            for _ in range(200):
+                counter.update_one({"_id": 0}, {"$inc": {"n": 1}}, upsert=True)
+            members.wait_until_caught_up()
+            assert session.client.shop.counter.find_one(session=session)["n"] == seen + 200
+            seen += 200
+            member.kill()
+            if reboot:
+                member.clear_mark()
+            member.start()
+            first = wait_until(lambda: [session.client.shop.counter.find_one(session=session)])
+            assert first == [{"_id": 0, "n": seen}]
+
+
+def test_after_a_power_cut_the_set_waits_for_every_member(make_set):
+    members = make_set(5)
+    invoices = indexed_invoices(members)
+    members.kill_all()
+    *early, late = members.members
+    for member in members.members:
+        member.clear_mark()
+    for member in early:
+        member.start()
+    wait_until(lambda: status(early[0])["waitingFor"] == [late.address], "the set to wait")
+    assert_refuses_reads(early[0])
+    late.wipe()
+    members.start()
+    invoices.check(BY_FIRM)
+
+
+def test_a_majority_of_empty_disks_waits_for_an_operator(make_set):
+    members = make_set(3)
+    invoices = indexed_invoices(members)
+    members.kill_all()
+    survivor, *wiped = members.members
+    for member in wiped:
+        member.wipe()
+    for member in members.members:
+        member.start()
+    await_note(survivor, "waiting for an operator")
+    assert_refuses_reads(wiped[0])
+    reconfigure(survivor, members.members, force=True)
+    members.wait_until_healthy()
+    invoices.check(BY_FIRM)
+
+
+@pytest.mark.parametrize("part", ["log head", "log tail", "table", "manifest", "store", "stamp"])
+def test_damage_is_repaired_with_no_operator(make_set, part):
+    members = make_set(3, flags=SHORT_RETENTION)
+    outrun_retention(members)
+    invoices = indexed_invoices(members)
+    member = members.followers()[0]
+    member.stop()
+    {
+        "log head": lambda: overwrite(segments(member)[0], 0),
+        "log tail": lambda: overwrite(segments(member)[-1], 0),
+        "table": lambda: largest_table(member).unlink(),
+        "manifest": lambda: overwrite(next((member.dir / "store").rglob("MANIFEST-*")), 0),
+        "store": lambda: shutil.rmtree(member.dir / "store"),
+        "stamp": lambda: overwrite(member.dir / "UNDERWAY", 0),
+    }[part]()
+    with invoices:
+        members.start()
+    invoices.check(BY_FIRM)
+    assert part in ("store", "stamp") or "is damaged" in member.log()
+    wait_until(lambda: not (member.dir / "damaged").exists(), "what was set aside to go")
+
+
+def test_a_table_that_rots_while_serving_is_replaced(make_set):
+    members = make_set(3)
+    invoices = Invoices(members, count=20000)
+    members.wait_until_caught_up()
+    member = members.followers()[0]
+    member.stop()
+    members.start()
+    table = largest_table(member)
+    overwrite(table, table.stat().st_size // 4)
+    found = wait_until(lambda: list(invoices.on(member).find()), "a scan to succeed")
+    assert {document["_id"]: document for document in found} == invoices.model
+    assert "starting again to repair damage" in member.log()
+    invoices.check()
+
+
+def test_the_only_copy_is_never_set_aside(make_set):
+    members = make_set(1)
+    invoices = indexed_invoices(members)
+    (member,) = members.members
+    member.stop()
+    table = largest_table(member)
+    table.rename(members.root / "table")
+    refusal = underway(*member.command_line()[1:], check=False)
+    assert refusal.returncode != 0 and "restore a backup" in refusal.stderr
+    (members.root / "table").rename(table)
+    members.start()
+    invoices.check(BY_FIRM)
+
+
+def start_with_faulty_disks(make_set):
+    members = make_set(3, flags=SHORT_RETENTION, start=False)
+    disks = {member: FaultyDisk(member) for member in members.members}
+    return members.start(), disks
+
+
+def test_a_failed_sync_stops_the_member_before_it_acknowledges(make_set):
+    """Catalogue row R6."""
+    members, disks = start_with_faulty_disks(make_set)
+    invoices = Invoices(members, count=100)
+    members.wait_until_caught_up()
+    failing, absent = members.followers()
+    absent.kill()
+    disks[failing].fail("sync", "log")
+    with pytest.raises(PyMongoError), pymongo.timeout(4):
+        members.client.shop.other.insert_one({})
+    assert failing.wait_for_exit() == 1
+    assert "cannot sync" in failing.log() and not has_mark(failing)
+    disks[failing].heal()
+    members.start()
+    invoices.check()
+
+
+@pytest.mark.parametrize("kind", ["sync", "full"])
+def test_a_store_that_cannot_flush_stops_the_member_and_loses_nothing(make_set, kind):
+    """Catalogue row R7: the counter would show an entry skipped or applied twice."""
+    members, disks = start_with_faulty_disks(make_set)
+    failing = members.followers()[0]
+    disks[failing].fail(kind, "store")
+    count = 0
+    while failing.running:
+        members.client.shop.counter.update_one({"_id": 0}, {"$inc": {"n": 1}}, upsert=True)
+        write_padding(members)
+        count += 1
+        assert count < 1000
+    assert failing.wait_for_exit() == 1
+    assert "once the cause is gone" in failing.log()
+    disks[failing].heal()
+    members.start().wait_until_caught_up()
+    assert failing.client.shop.counter.find_one()["n"] == count
+
+
+def test_a_leader_with_a_full_disk_hands_over_and_recovers_by_itself(make_set):
+    members, disks = start_with_faulty_disks(make_set)
+    full = members.leader()
+    with Invoices(members, count=100) as invoices:
+        disks[full].fail("full", "log")
+        await_note(full, "the disk is full")
+        wait_until(lambda: members.leader() is not full, "another leader")
+        invoices.await_writes(500)
+        disks[full].heal()
+        await_log(full, "has room again")
+    invoices.check()
+
+
+def test_members_agree_after_kills_under_increments(make_set):
+    """Catalogue row R7."""
+    members = make_set(3, flags=SHORT_RETENTION)
+    counters = members.client.shop.counters
+    counters.insert_many({"_id": i, "n": 0, "pad": "x" * 2000} for i in range(100))
+    for round_number in range(6):
+        for _ in range(10):
+            counters.update_many({}, {"$inc": {"n": 1}})
+        members.members[round_number % 3].restart()
+        members.wait_until_healthy()
+    members.wait_until_caught_up()
+    for member in members.members:
+        assert [each["n"] for each in member.client.shop.counters.find()] == [60] * 100

@@ -1,0 +1,126 @@
+"""Adding, removing and replacing members, handing leadership over, and forcing a set."""
+
+import re
+
+import pytest
+from harness import wait_until
+from job_tools import BY_FIRM, Invoices
+from pymongo.errors import OperationFailure
+from replica_tools import (
+    SHORT_RETENTION,
+    assert_refuses_reads,
+    await_note,
+    outrun_retention,
+    reconfigure,
+    status,
+)
+
+
+def voters(member):
+    return {each["name"] for each in status(member)["members"] if each["voter"]}
+
+
+def change_to(members, wanted):
+    wait_until(lambda: reconfigure(members.leader(), wanted), "the change of membership")
+    for member in wanted:
+        wait_until(lambda m=member: voters(m) == {each.address for each in wanted}, "its news")
+
+
+def retire(members, member):
+    wait_until(lambda: status(member)["myState"] == 10, f"{member} to learn of its removal")
+    assert_refuses_reads(member)
+    member.stop()
+
+
+def test_five_members_become_seven_and_five_again_during_a_build(make_set):
+    members = make_set(5, flags=SHORT_RETENTION)
+    five = list(members.members)
+    with Invoices(members) as invoices:
+        job = invoices.build(BY_FIRM, rate=100)
+        outrun_retention(members)
+        joiners = [members.add_member(), members.add_member()]
+        for joiner in joiners:
+            joiner.start()
+        change_to(members, members.members)
+        for member in five[:3]:
+            member.kill()
+        invoices.await_writes(500)  # Only a set of seven has a majority now.
+        members.start()
+        change_to(members, five)
+        for joiner in joiners:
+            retire(members, joiner)
+        job.await_end()
+    invoices.check(BY_FIRM)
+
+
+@pytest.mark.parametrize("old", ["leader", "dead"])
+def test_a_member_is_replaced(make_set, old):
+    members = make_set(3)
+    with Invoices(members, count=500) as invoices:
+        leaver = members.leader()
+        if old == "dead":
+            leaver.kill()
+        joiner = members.add_member()
+        wanted = [member for member in members.members if member is not leaver]
+        joiner.start()
+        for member in wanted[:2]:
+            member.stop()
+            member.start()  # Now its --members names the new one.
+        if old == "leader":
+            leaver.stop()
+            members.start()
+            leader = members.leader()
+            leader.client.admin.command("replSetStepDown", 1, target=leaver.address)
+        change_to(members, wanted)
+        if old == "leader":
+            retire(members, leaver)
+        invoices.await_writes(500)
+    invoices.check()
+
+
+def test_a_change_that_could_found_a_second_set_is_refused(make_set):
+    members = make_set(1)
+    founder = members.leader()
+    members.add_member().start()
+    with pytest.raises(OperationFailure, match="restart it with --members"):
+        reconfigure(founder, members.members)
+    assert voters(founder) == {founder.address}
+
+
+def test_sigterm_hands_leadership_over_first(make_set):
+    members = make_set(5)
+    with Invoices(members, count=500) as invoices:
+        for _ in range(3):
+            old = members.leader()
+            logged = len(old.log())
+            old.stop()
+            successors = re.findall(r"leader (127\S+?)\"", old.log()[logged:])
+            assert successors and successors[-1] != old.address
+            invoices.await_writes(100)
+            members.start()
+    invoices.check()
+
+
+def test_a_forced_set_serves_and_its_old_members_drop_what_it_lost(make_set):
+    members = make_set(3)
+    invoices = Invoices(members, count=500)
+    members.wait_until_caught_up()
+    survivor = members.followers()[0]
+    with pytest.raises(OperationFailure, match="needs no force"):
+        reconfigure(survivor, [survivor], force=True)
+    survivor.kill()
+    members.client.shop.lost.insert_many({"n": n} for n in range(10))
+    members.wait_until_caught_up()
+    for member in members.running():
+        member.stop()
+    survivor.start()
+    await_note(survivor, "force the set")
+    reconfigure(survivor, [survivor], force=True)
+    invoices.write_batch()
+
+    for member in set(members.members) - {survivor}:
+        member.start()
+    change_to(members, members.members)
+    invoices.check()
+    for member in members.members:
+        assert member.client.shop.lost.count_documents({}) == 0
