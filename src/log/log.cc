@@ -57,7 +57,6 @@ void Log::Reset(uint64_t nonce, const raft::LogBase& base) {
 void Log::Succeed(const Log& old) {
   Opening opening = Continuation(old.nonce());
   opening.state = old.state();
-  opening.state.knows_commit = true;
   OpenSegment(opening, std::max(contents_.sequence, old.sequence()));
 }
 

@@ -11,11 +11,10 @@ namespace {
 
 namespace fs = std::filesystem;
 
-void CheckReadable(SharedNode& node) {
-  const raft::Status status = node.status();
-  if (!status.verified || status.installing) {
-    Fail(Code::kNotPrimaryOrSecondary, "this member is itself catching up");
-  }
+// An unverified store will do, since it holds only committed state. When no member is verified,
+// the first commit may depend on a copy of one.
+void CheckNotInstalling(SharedNode& node) {
+  if (node.status().installing) Fail(Code::kNotPrimaryOrSecondary, "it is itself copying a store");
 }
 
 }  // namespace
@@ -26,7 +25,7 @@ fs::path Checkpoints::PathOf(uint64_t id) const {
 
 Checkpoints::Opened Checkpoints::Open() {
   const std::lock_guard storage(context_.storage_mutex);
-  CheckReadable(context_.node);
+  CheckNotInstalling(context_.node);
   if (const std::lock_guard lock(mutex_); held_.size() >= kMaxOpen) {
     Fail(Code::kConflictingOperationInProgress, "{} copies are under way already", kMaxOpen);
   }
@@ -84,7 +83,7 @@ std::vector<raft::Entry> Checkpoints::ReadLog(uint64_t id, raft::LogPoint after)
   }
   const std::shared_ptr<const log::Log> log = context_.writer.log();
   const Position applied = context_.machine.AppliedPosition();
-  CheckReadable(context_.node);
+  CheckNotInstalling(context_.node);
   if (!log->index().Has(after) || log != context_.writer.log()) {
     Fail(Code::kNoSuchKey, "the log no longer holds entry {}", after.position);
   }

@@ -26,7 +26,7 @@ class Checkpoints {
 
   explicit Checkpoints(Context& context) : context_(context) {}
 
-  // These block, and throw if this member cannot read or no longer has the checkpoint.
+  // These block, and throw if this member is installing a copy or no longer has the checkpoint.
   Opened Open();
   // At most kChunkBytes, paced by Options::copy_bytes_per_second. Empty only at the end of the
   // file.

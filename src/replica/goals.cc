@@ -12,6 +12,8 @@ using Kind = raft::MembershipChange::Kind;
 
 constexpr auto kStepDownPatience = 4s;
 constexpr auto kMembershipPatience = 30s;  // Without a change, or a new member catching up.
+constexpr auto kLeaderPatience =
+    3s;  // For a leader that has just lost its majority to be forgotten.
 constexpr auto kForcePatience = 35s;
 
 bool Contains(const std::vector<MemberId>& members, const MemberId& member) {
@@ -91,6 +93,9 @@ class ReachMembership {
     if (const auto change = NextChange(status, wanted_); change && status.config_committed) {
       Try(node, *change);
     }
+    if (joining != nullptr && !joining->profile.seeds.empty() && !joining->held_back.empty()) {
+      throw Error(Code::kNewReplicaSetConfigurationIncompatible, joining->held_back);
+    }
     if (Clock::now() < deadline_) return false;
     Fail(Code::kExceededTimeLimit, "the change is unfinished: {}",
          joining != nullptr ? joining->id + " has not joined" : "no quorum has accepted it");
@@ -133,17 +138,18 @@ Goal StepDownGoal(MemberId target) {
 Goal MembershipGoal(std::vector<MemberId> members) { return ReachMembership(std::move(members)); }
 
 Goal ForceGoal(std::vector<MemberId> members) {
-  return [members = std::move(members), deadline = kNoDeadline,
-          old_base = uint64_t{0}](raft::Node& node) mutable {
-    if (deadline == kNoDeadline) {
+  return [members = std::move(members), asked = Clock::now(),
+          old_base = std::optional<uint64_t>()](raft::Node& node) mutable {
+    const auto waited = Clock::now() - asked;
+    if (!old_base) {
       CheckMembers(members);
+      if (!node.leader().empty() && waited < kLeaderPatience) return false;
       old_base = node.log().config().time_base;
       node.Force(members);
-      deadline = Clock::now() + kForcePatience;
     }
     const raft::Status status = node.status();
-    if (status.config_committed && status.config.time_base > old_base) return true;
-    if (Clock::now() < deadline) return false;
+    if (status.config_committed && status.config.time_base > *old_base) return true;
+    if (waited < kForcePatience) return false;
     Fail(Code::kExceededTimeLimit, "the set was not forced: every member named must be running");
   };
 }

@@ -102,7 +102,10 @@ void Replica::Force(std::vector<MemberId> members, Done done) {
   driver_->goals_.Add(ForceGoal(std::move(members)), std::move(done));
 }
 
-Manifest Replica::OpenCheckpoint() { return driver_->checkpoints_.Open().manifest; }
+Manifest Replica::OpenCheckpoint() {
+  if (!CanRead()) Fail(Code::kNotPrimaryOrSecondary, "this member is catching up");
+  return driver_->checkpoints_.Open().manifest;
+}
 
 std::string Replica::ReadCheckpoint(uint64_t id, size_t file, uint64_t offset) {
   return driver_->checkpoints_.ReadFile(id, file, offset);

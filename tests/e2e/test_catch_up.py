@@ -140,3 +140,17 @@ def test_a_stalled_copy_does_not_grow_the_donors_log_without_bound(make_set):
     late.wait_until_serving()
     members.wait_until_caught_up()
     assert late.client.shop.bulk.count_documents({}) == 128
+
+
+def test_a_copy_is_made_while_no_member_is_verified(make_set):
+    members = make_set(3, flags=SHORT_RETENTION)
+    invoices = Invoices(members, count=500)
+    wiped, late = members.followers()
+    late.kill()
+    outrun_retention(members)
+    members.kill_all()
+    wiped.wipe()
+    for member in members.members:
+        member.clear_mark()
+    members.start()
+    invoices.check()
