@@ -15,6 +15,12 @@ namespace {
 
 constexpr uint64_t kMemtableEntryBytes = 32;  // Besides its key and value.
 
+// Their keys are distinct: a session's begins with a letter that no prefix reaches.
+bool CachesValues(Family family) {
+  return family == Family::kSessions || family == Family::kDocuments ||
+         family == Family::kClustered || family == Family::kIds;
+}
+
 bool HoldsAny(rocksdb::DB& db, rocksdb::ColumnFamilyHandle* family, const rocksdb::Slice& begin,
               const rocksdb::Slice& end) {
   rocksdb::ReadOptions options;
@@ -85,13 +91,38 @@ class Database::GarbageFilter : public rocksdb::CompactionFilter {
   std::atomic<uint32_t> garbage = 0;
 };
 
+class Database::CacheUpdater : public rocksdb::WriteBatch::Handler {
+ public:
+  explicit CacheUpdater(Database& database) : database_(database) {}
+
+  rocksdb::Status PutCF(uint32_t family, const rocksdb::Slice& key,
+                        const rocksdb::Slice& value) override {
+    return Update(family, key, value.ToStringView());
+  }
+  rocksdb::Status DeleteCF(uint32_t family, const rocksdb::Slice& key) override {
+    return Update(family, key, std::nullopt);
+  }
+
+ private:
+  rocksdb::Status Update(uint32_t family, const rocksdb::Slice& key,
+                         std::optional<std::string_view> value) {
+    if (CachesValues(static_cast<Family>(family))) {
+      database_.values_.Write(key.ToStringView(), database_.epoch_ + 1, value);
+    }
+    return rocksdb::Status::OK();
+  }
+
+  Database& database_;
+};
+
 Database::Database(const Tuning& tuning, std::filesystem::path directory, bool create)
     : env_(tuning.env),
       directory_(std::move(directory)),
       flush_bytes_(tuning.flush_bytes),
       on_fault_(tuning.on_fault),
       filter_(std::make_unique<GarbageFilter>()),
-      guarded_env_(rocksdb::NewCompositeEnv(std::make_shared<KeepAfterFailure>(*this))) {
+      guarded_env_(rocksdb::NewCompositeEnv(std::make_shared<KeepAfterFailure>(*this))),
+      values_(tuning.value_cache_bytes) {
   rocksdb::DBOptions options = tuning.ForDatabase();
   options.env = guarded_env_.get();
   options.create_if_missing = options.create_missing_column_families = create;
@@ -113,6 +144,7 @@ Database::Database(const Tuning& tuning, std::filesystem::path directory, bool c
   const bool incomplete = status.IsInvalidArgument();
   Require(incomplete ? rocksdb::Status::Corruption(status.ToString()) : status,
           "open the store in " + directory_.string());
+  for (uint32_t id = 0; id < handles_.size(); ++id) CHECK(handles_[id]->GetID() == id);
 }
 
 Database::~Database() {
@@ -134,6 +166,24 @@ uint64_t Database::Property(const std::string& name) const {
   return value;
 }
 
+bool Database::Get(Family family, std::string_view key, const rocksdb::Snapshot* version,
+                   Epoch epoch, Access access, rocksdb::PinnableSlice& value) {
+  value.Reset();
+  const bool cached = access == Access::kCached && CachesValues(family);
+  if (cached && values_.Get(key, epoch, *value.GetSelf())) {
+    value.PinSelf();
+    return true;
+  }
+  rocksdb::ReadOptions options;
+  options.snapshot = version;
+  options.fill_cache = access == Access::kCached;
+  const rocksdb::Status status = db_->Get(options, handle(family), key, &value);
+  if (status.IsNotFound()) return false;
+  RequireRead(status, family);
+  if (cached) values_.Offer(key, epoch, value.ToStringView());
+  return true;
+}
+
 void Database::Write(rocksdb::WriteBatch& batch) {
   ThrowIfStopped();
   rocksdb::WriteOptions options;
@@ -141,6 +191,8 @@ void Database::Write(rocksdb::WriteBatch& batch) {
   const rocksdb::Status status = db_->Write(options, &batch);
   if (!status.ok()) Stop(ToError(status, "write to the store"));
   ThrowIfStopped();
+  CacheUpdater updater(*this);
+  CHECK(batch.Iterate(&updater).ok());
   unflushed_bytes_ += batch.GetDataSize() + batch.Count() * kMemtableEntryBytes;
 }
 
@@ -149,6 +201,7 @@ void Database::EndStep(rocksdb::WriteBatch& batch, Position position) {
   const Ticket ticket = db_->GetLatestSequenceNumber() + 1;
   Write(batch);
   last_ = {ticket, position};
+  ++epoch_;
 }
 
 void Database::StartFlush() {

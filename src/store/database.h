@@ -17,9 +17,11 @@
 
 #include "base/error.h"
 #include "base/types.h"
+#include "store/cursor.h"
 #include "store/files.h"
 #include "store/layout.h"
 #include "store/tuning.h"
+#include "store/value_cache.h"
 
 namespace underway::store {
 
@@ -37,6 +39,13 @@ class Database {
   Files& files() { return *files_; }
   // Summed over the families.
   uint64_t Property(const std::string& name) const;
+
+  // A value as of a snapshot, from the cache of values if it can.
+  bool Get(Family family, std::string_view key, const rocksdb::Snapshot* version, Epoch epoch,
+           Access access, rocksdb::PinnableSlice& value);
+  uint64_t cached_value_bytes() const { return values_.bytes(); }
+  // The number of steps that have ended.
+  Epoch epoch() const { return epoch_; }
 
   // Any thread, within a step. A failure stops the database.
   void Write(rocksdb::WriteBatch& batch);
@@ -71,6 +80,7 @@ class Database {
   class Listener;
   class GarbageFilter;
   class KeepAfterFailure;
+  class CacheUpdater;
   struct Boundary {
     Ticket ticket = 0;
     Position position = 0;
@@ -88,6 +98,8 @@ class Database {
   std::vector<rocksdb::ColumnFamilyHandle*> handles_;
   std::optional<Files> files_;
 
+  ValueCache values_;
+  Epoch epoch_ = 0;
   Boundary last_;
   std::atomic<uint64_t> unflushed_bytes_ = 0;
   std::atomic<Position> durable_position_ = 0;

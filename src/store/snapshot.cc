@@ -90,6 +90,7 @@ Snapshot::Snapshot(std::shared_ptr<Database> database, std::shared_ptr<const Sch
                    Position position, std::span<const Totals> totals)
     : database_(std::move(database)),
       version_(database_->db().GetSnapshot()),
+      epoch_(database_->epoch()),
       schema_(std::move(schema)),
       position_(position),
       collections_(totals.size()) {
@@ -140,8 +141,9 @@ Cursor Snapshot::ScanJobRecords(const KeyRange& range) const {
   return {*this, Family::kMeta, records::kJobBase, range, Direction::kForward, Access::kCached};
 }
 
-bool Snapshot::Get(Prefix prefix, std::string_view key, Record& record, Access access) const {
-  return Read(prefix.family, PrefixBytes(prefix), key, record, access);
+// Uncached, since ingests do not pass through the cache of values.
+bool Snapshot::Get(Prefix prefix, std::string_view key, Record& record) const {
+  return Read(prefix.family, PrefixBytes(prefix), key, record, Access::kBulk);
 }
 
 Cursor Snapshot::Scan(Prefix prefix, const KeyRange& range, Access access) const {
@@ -166,15 +168,8 @@ bool Snapshot::Read(Family family, std::string_view base, std::string_view key, 
   // Copied first: `key` may borrow from `record`.
   absl::InlinedVector<char, 128> full(base.begin(), base.end());
   full.insert(full.end(), key.begin(), key.end());
-  rocksdb::ReadOptions options;
-  options.snapshot = version_;
-  options.fill_cache = access == Access::kCached;
-  record.slice_->Reset();
-  const rocksdb::Status status = database_->db().Get(
-      options, database_->handle(family), {full.data(), full.size()}, record.slice_.get());
-  if (status.IsNotFound()) return false;
-  database_->RequireRead(status, family);
-  return true;
+  return database_->Get(family, {full.data(), full.size()}, version_, epoch_, access,
+                        *record.slice_);
 }
 
 }  // namespace underway::store

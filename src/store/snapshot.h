@@ -125,8 +125,7 @@ class Snapshot {
   Cursor ScanJobRecords(const KeyRange& range = {}) const;
 
   // A target's entries, or a side buffer's records, by entry key.
-  bool Get(Prefix prefix, std::string_view key, Record& record,
-           Access access = Access::kCached) const;
+  bool Get(Prefix prefix, std::string_view key, Record& record) const;
   Cursor Scan(Prefix prefix, const KeyRange& range = {}, Access access = Access::kBulk) const;
   // Estimates, of the present rather than of this snapshot. Memtables count.
   uint64_t StoredBytes(Prefix prefix, const KeyRange& range = {}) const;
@@ -151,6 +150,7 @@ class Snapshot {
 
   std::shared_ptr<Database> database_;
   const rocksdb::Snapshot* version_;
+  uint64_t epoch_;
   std::shared_ptr<const Schema> schema_;
   Position position_;
   std::vector<CollectionView> collections_;

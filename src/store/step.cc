@@ -9,6 +9,9 @@
 namespace underway::store {
 namespace {
 
+// Below the first byte of session keys, with which prefixes share the cache of values.
+constexpr uint32_t kPrefixLimit = uint32_t{records::kSessionBase[0]} << 24;
+
 [[noreturn]] void Gone(std::string_view what) {
   Fail(Code::kIndexBuildAborted, "the job's {} was dropped", what);
 }
@@ -59,7 +62,7 @@ Target& Step::EditTarget(Prefix target) {
 
 Prefix Step::NewPrefix(Family family) {
   uint32_t& next = edits_->Prefixes(*before_->schema_).next;
-  CHECK(next < UINT32_MAX);
+  CHECK(next < kPrefixLimit);
   return {family, next++};
 }
 

@@ -218,8 +218,9 @@ Statistics Store::statistics() const {
   using Properties = rocksdb::DB::Properties;
   const std::shared_ptr<Database> source = database();
   return {
-      .cache_bytes = state_->tuning.cache->GetUsage(),
-      .cache_capacity_bytes = state_->tuning.cache->GetCapacity(),
+      .cache_bytes = state_->tuning.cache->GetUsage() + source->cached_value_bytes(),
+      .cache_capacity_bytes =
+          state_->tuning.cache->GetCapacity() + state_->tuning.value_cache_bytes,
       .memtable_bytes = source->Property(Properties::kSizeAllMemTables),
       .table_bytes = source->Property(Properties::kLiveSstFilesSize),
       .pending_compaction_bytes = source->Property(Properties::kEstimatePendingCompactionBytes),

@@ -24,6 +24,8 @@ constexpr uint64_t kMiB = 1 << 20;
 // RocksDB must never find a memtable full: it would flush in the middle of a step.
 constexpr uint64_t kNeverFullBytes = uint64_t{32} << 30;
 
+constexpr size_t kLeastBlockBytes = 4096;
+
 struct FamilyTraits {
   const char* name;
   size_t block_bytes;
@@ -82,7 +84,9 @@ Tuning::Tuning(const Options& options)
     : env(options.env != nullptr ? *options.env : *rocksdb::Env::Default()),
       on_fault(options.on_fault),
       threads(options.threads != 0 ? options.threads : std::clamp(AvailableCores() / 2, 2, 8)),
-      cache(rocksdb::NewLRUCache(CacheBytes(options))),
+      cache(rocksdb::HyperClockCacheOptions(CacheBytes(options) / 2, kLeastBlockBytes)
+                .MakeSharedCache()),
+      value_cache_bytes(CacheBytes(options) / 2),
       flush_bytes(std::clamp(CacheBytes(options) / 4, 4 * kMiB, 256 * kMiB)) {}
 
 rocksdb::DBOptions Tuning::ForDatabase() const {

@@ -157,7 +157,7 @@ class Validator {
       key_.Assign(collection_.format(), stored.document());
       for (const Entry& entry : Generate(audit, stored.document())) {
         if (!audit.Suspect(entry.key)) continue;
-        if (snapshot_.Get(audit.bound->target.prefix, entry.key, record_, Access::kBulk) &&
+        if (snapshot_.Get(audit.bound->target.prefix, entry.key, record_) &&
             record_.bytes() == entry.value) {
           continue;
         }

@@ -15,7 +15,6 @@ namespace underway {
 namespace {
 
 constexpr const char* kNs = "bench.invoices";
-constexpr uint32_t kRecent = 100'000;  // Updates go to the newest invoices.
 constexpr uint64_t kSessions = 1000;
 
 struct Settings {
@@ -74,12 +73,13 @@ class Bench {
     fmt::print("{:.0f} B on disk for each document of {} B\n",
                static_cast<double>(db_->store().statistics().table_bytes) / Count(),
                db_->Current()->Find(kNs)->bytes() / static_cast<int64_t>(Count()));
-    Repeat("recent _id", [&](const auto& c) { FindOne(c, Count() - random_.Below(kRecent)); });
+    Repeat("skewed _id", [&](const auto& c) { FindOne(c, Skewed()); });
     Repeat("latest ten", [&](const auto& c) { Visit(c, "latest", firms_.Pick(random_), 10); });
     Repeat("oldest due, churned",
            [&](const auto& c) { Visit(c, "due", firms_.Pick(random_), 10); });
     Repeat("any _id", [&](const auto& c) { FindOne(c, 1 + random_.Below(Count())); });
     Repeat("firm's total", [&](const auto& c) { Total(c); });
+    Scan();
     DropCaches();
     Repeat("cold _id", [&](const auto& c) { FindOne(c, 1 + random_.Below(Count())); }, 2000);
     DropCaches();
@@ -90,6 +90,11 @@ class Bench {
   using Collection = store::CollectionView;
 
   uint32_t Count() const { return revisions_.size(); }
+
+  // As the load generator picks: half are among the newest 6%.
+  uint32_t Skewed() {
+    return Count() - static_cast<uint32_t>(std::pow(random_.Fraction(), 4) * Count());
+  }
 
   void Open() {
     db_.emplace(store::Options{.directory = dir_.path(), .cache_bytes = settings_.cache_mb << 20},
@@ -124,7 +129,7 @@ class Bench {
     effect::Write write;
     uint32_t id = Count() + 1;
     if (update) {
-      id -= 1 + random_.Below(kRecent);
+      id = Skewed();
       write = {.kind = effect::Kind::kUpdate,
                .old_bytes = static_cast<uint32_t>(Invoice(id).size())};
       ++revisions_[id - 1];
@@ -179,6 +184,15 @@ class Bench {
     }
   }
 
+  void Scan() {
+    const auto snapshot = db_->Current();
+    const Meter meter;
+    store::Cursor cursor =
+        snapshot->Find(kNs)->ScanDocuments({}, store::Direction::kForward, store::Access::kBulk);
+    while (cursor.Valid()) cursor.Next();
+    meter.Report("bulk scan", Count(), meter.seconds());
+  }
+
   static void FindOne(const Collection& collection, uint64_t id) {
     store::Record record;
     CHECK(collection.FindById(NumberKey(static_cast<int64_t>(id)), record));
@@ -231,7 +245,7 @@ int main(int argc, char** argv) {
   underway::Settings settings;
   CLI::App app("Measures the store and apply alone, in a directory under $TMPDIR.");
   app.option_defaults()->always_capture_default();
-  app.add_option("--documents", settings.documents)->check(CLI::Range(underway::kRecent, 1U << 31));
+  app.add_option("--documents", settings.documents)->check(CLI::Range(100'000, 1 << 30));
   app.add_option("--format", settings.format)->check(CLI::Range(1, 2));
   app.add_option("--cache-mb", settings.cache_mb);
   app.add_option("--threads", settings.threads, "For apply")->check(CLI::PositiveNumber);

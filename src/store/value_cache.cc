@@ -1,0 +1,147 @@
+#include "store/value_cache.h"
+
+#include <algorithm>
+#include <array>
+#include <cstring>
+#include <memory>
+#include <mutex>
+#include <thread>
+
+#include "base/coding.h"
+
+namespace underway::store {
+namespace {
+
+constexpr size_t kWays = 5;
+constexpr size_t kBucketBytes = 6144;  // Of its items together.
+
+}  // namespace
+
+// Followed in memory by its key and its value.
+struct ValueCache::Item {
+  struct Deleter {
+    void operator()(Item* item) const { ::operator delete(item); }
+  };
+  using Owner = std::unique_ptr<Item, Deleter>;
+
+  // Null if it would be too large.
+  static Owner Make(std::string_view key, std::string_view value, Epoch since) {
+    if (key.size() + value.size() > kMaxItemBytes) return nullptr;
+    Owner item(new (::operator new(sizeof(Item) + key.size() + value.size())) Item{
+        since, static_cast<uint16_t>(key.size()), static_cast<uint16_t>(value.size())});
+    std::ranges::copy(value, std::ranges::copy(key, reinterpret_cast<char*>(item.get() + 1)).out);
+    return item;
+  }
+
+  std::string_view key() const { return {reinterpret_cast<const char*>(this + 1), key_size}; }
+  std::string_view value() const { return {key().end(), value_size}; }
+  uint16_t size() const { return sizeof(Item) + key_size + value_size; }
+
+  Epoch since;
+  uint16_t key_size;
+  uint16_t value_size;
+};
+
+// One cache line, which alone answers most misses. Eviction is by the clock rule.
+struct alignas(64) ValueCache::Bucket {
+  bool try_lock() { return !busy.exchange(true, std::memory_order_acquire); }
+  void lock() {
+    while (!try_lock()) std::this_thread::yield();
+  }
+  void unlock() { busy.store(false, std::memory_order_release); }
+
+  // kWays if it is absent.
+  size_t Find(uint8_t tag, std::string_view key) const {
+    size_t way = 0;
+    while (way < kWays && !(tags[way] == tag && items[way] && items[way]->key() == key)) ++way;
+    return way;
+  }
+
+  void Remove(size_t way) {
+    if (items[way]) SetBytes(Bytes() - items[way]->size());
+    items[way].reset();
+  }
+
+  size_t Victim() {
+    for (;; read &= ~(1 << hand)) {
+      hand = (hand + 1) % kWays;
+      if (items[hand] && (read >> hand & 1) == 0) return hand;
+    }
+  }
+
+  void Add(uint8_t tag, Item::Owner item, bool was_read) {
+    const auto vacancy = [&] { return std::ranges::find(items, Item::Owner()) - items.begin(); };
+    while (Bytes() + item->size() > kBucketBytes || vacancy() == kWays) Remove(Victim());
+    const auto way = vacancy();
+    SetBytes(Bytes() + item->size());
+    items[way] = std::move(item);
+    tags[way] = tag;
+    read = (read & ~(1 << way)) | was_read << way;
+  }
+
+  size_t Bytes() const { return bytes.load(std::memory_order_relaxed); }
+  void SetBytes(size_t now) { bytes.store(now, std::memory_order_relaxed); }
+
+  std::atomic<bool> busy = false;
+  uint8_t hand = 0;
+  uint8_t read = 0;  // A bit for each way that was hit since the hand last passed.
+  std::array<uint8_t, kWays> tags{};
+  std::atomic<uint16_t> bytes = 0;
+  Epoch last_write = 0;
+  std::array<Item::Owner, kWays> items;
+};
+
+ValueCache::ValueCache(uint64_t capacity_bytes) : buckets_(1 + capacity_bytes / kBucketBytes) {
+  static_assert(sizeof(Bucket) == 64 && sizeof(Item) + kMaxItemBytes <= kBucketBytes);
+}
+
+ValueCache::~ValueCache() = default;
+
+ValueCache::Bucket& ValueCache::BucketOf(uint64_t hash) {
+  return buckets_[(hash >> 32) * buckets_.size() >> 32];
+}
+
+bool ValueCache::Get(std::string_view key, Epoch snapshot, std::string& value) {
+  const uint64_t hash = Checksum(key);
+  Bucket& bucket = BucketOf(hash);
+  const std::unique_lock lock(bucket, std::try_to_lock);
+  if (!lock) return false;
+  const size_t way = bucket.Find(hash, key);
+  if (way == kWays || bucket.items[way]->since > snapshot) return false;
+  bucket.read |= 1 << way;
+  value.assign(bucket.items[way]->value());
+  return true;
+}
+
+void ValueCache::Offer(std::string_view key, Epoch snapshot, std::string_view value) {
+  Item::Owner item = Item::Make(key, value, snapshot);
+  if (!item) return;
+  const uint64_t hash = Checksum(key);
+  Bucket& bucket = BucketOf(hash);
+  const std::unique_lock lock(bucket, std::try_to_lock);
+  if (!lock || bucket.last_write > snapshot || bucket.Find(hash, key) != kWays) return;
+  item->since = bucket.last_write;
+  bucket.Add(hash, std::move(item), false);
+}
+
+void ValueCache::Write(std::string_view key, Epoch step, std::optional<std::string_view> value) {
+  const uint64_t hash = Checksum(key);
+  Bucket& bucket = BucketOf(hash);
+  __builtin_prefetch(&bucket, 1);
+  Item::Owner item = value ? Item::Make(key, *value, step) : nullptr;
+  const std::lock_guard lock(bucket);
+  bucket.last_write = step;
+  const size_t way = bucket.Find(hash, key);
+  if (way != kWays) bucket.Remove(way);
+  if (item) bucket.Add(hash, std::move(item), way != kWays);
+}
+
+// From a sample, since a shared counter would slow every miss.
+uint64_t ValueCache::bytes() const {
+  const size_t sampled = std::min<size_t>(buckets_.size(), 1024);
+  uint64_t total = 0;
+  for (size_t i = 0; i < sampled; ++i) total += buckets_[i].Bytes();
+  return total * buckets_.size() / sampled;
+}
+
+}  // namespace underway::store

@@ -1,0 +1,43 @@
+// Private to the store: the latest values of much-read keys. A hit costs a tenth of RocksDB's.
+//
+// Invariant: an item is its key's latest value, and has been since its epoch, which counts steps. A
+// snapshot may use it only if it is no older. Every write passes through here before its step is
+// published, and a reader may add what it read only if no key of that bucket has been written since
+// its snapshot. Thread-safe; readers never wait.
+#pragma once
+
+#include <atomic>
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+namespace underway::store {
+
+using Epoch = uint64_t;
+
+class ValueCache {
+ public:
+  static constexpr size_t kMaxItemBytes = 4096;  // Key and value.
+
+  explicit ValueCache(uint64_t capacity_bytes);
+  ~ValueCache();
+
+  bool Get(std::string_view key, Epoch snapshot, std::string& value);
+  void Offer(std::string_view key, Epoch snapshot, std::string_view value);
+  // No value deletes.
+  void Write(std::string_view key, Epoch step, std::optional<std::string_view> value);
+
+  uint64_t bytes() const;
+
+ private:
+  struct Item;
+  struct Bucket;
+
+  Bucket& BucketOf(uint64_t hash);
+
+  std::vector<Bucket> buckets_;
+};
+
+}  // namespace underway::store

@@ -1,0 +1,73 @@
+#include "store/value_cache.h"
+
+#include <atomic>
+#include <thread>
+
+#include "unit/store/fixture.h"
+
+namespace underway::store {
+namespace {
+
+std::optional<std::string> Get(ValueCache& cache, std::string_view key, Epoch snapshot) {
+  std::string value;
+  return cache.Get(key, snapshot, value) ? std::optional(value) : std::nullopt;
+}
+
+TEST(ValueCacheTest, ServesOnlySnapshotsThatSeeTheWrite) {
+  ValueCache cache(1 << 20);
+  cache.Write("k", 5, "five");
+  EXPECT_EQ(Get(cache, "k", 4), std::nullopt);
+  EXPECT_EQ(Get(cache, "k", 5), "five");
+  cache.Write("k", 6, std::string(ValueCache::kMaxItemBytes, 'x'));
+  EXPECT_EQ(Get(cache, "k", 6), std::nullopt);
+}
+
+TEST(ValueCacheTest, RefusesWhatAnOlderSnapshotRead) {
+  ValueCache cache(1 << 20);
+  cache.Write("k", 5, std::nullopt);
+  cache.Offer("k", 4, "deleted since");
+  EXPECT_EQ(Get(cache, "k", 5), std::nullopt);
+  cache.Offer("other", 5, "current");
+  EXPECT_EQ(Get(cache, "other", 9), "current");
+}
+
+TEST(ValueCacheTest, StaysWithinItsCapacityAndKeepsWhatIsRead) {
+  ValueCache cache(64 << 10);
+  cache.Write("hot", 1, "value");
+  for (int i = 0; i < 10'000; ++i) {
+    ASSERT_EQ(Get(cache, "hot", 1), "value");
+    cache.Offer(std::to_string(i), 1, std::string(i % 2000, 'x'));
+  }
+  EXPECT_THAT(cache.bytes(), testing::AllOf(testing::Gt(32 << 10), testing::Lt(70 << 10)));
+}
+
+TEST_F(StoreTest, PointReadsAgreeWithScansAtEverySnapshotUnderWrites) {
+  Create(kFormat2);
+  Fill(0, 20, 8);
+  std::atomic<bool> done = false;
+  const auto read = [&] {
+    std::shared_ptr<const Snapshot> snapshots[] = {db_->Current(), db_->Current()};
+    Record record;
+    for (int round = 0; !done; ++round) {
+      snapshots[round % 8 == 0] = db_->Current();
+      const CollectionView& c = *snapshots[round % 2]->Find(kNs);
+      int64_t found = 0;
+      for (int id = 0; id < 20; ++id) found += c.FindById(IntKey(id), record);
+      ASSERT_EQ(found, c.count());
+      for (Cursor cursor = c.ScanDocuments(); cursor.Valid(); cursor.Next()) {
+        ASSERT_TRUE(c.FindById(bson::Key(cursor.document()["_id"]), record));
+        ASSERT_EQ(record.bytes(), cursor.value());
+      }
+    }
+  };
+  const std::jthread readers[] = {std::jthread(read), std::jthread(read)};
+  for (int i = 0; i < 3000; ++i) {
+    db_->Delete(kNs, std::to_string(i % 20));
+    db_->Put(kNs, fmt::format(R"({{"_id": {}, "firm": {}}})", i % 20, i % 3));
+    Fill(i * 7 % 20, 1, 8);
+  }
+  done = true;
+}
+
+}  // namespace
+}  // namespace underway::store
