@@ -172,6 +172,14 @@ TEST_F(PlanTest, AHintNeverLosesDocuments) {
   EXPECT_THROW(Run(R"({"hint": "absent"})"), Error);
 }
 
+TEST_F(PlanTest, ASparseIndexMayLackTheKeyThatHoldsANull) {
+  collection_.emplace();
+  AddIndex("sparse", R"({"l.s": 1, "l.q": 1})", R"(, "sparse": true)");
+  collection_->Put({FromJson(R"({"_id": 1, "l": [{}, {"s": 1, "q": 5}]})")});
+  EXPECT_THAT(Run(R"({"filter": {"l.s": null, "l.q": {"$exists": true}}, "hint": "sparse"})"),
+              HasSubstr("IXSCAN sparse: 1 results"));
+}
+
 // SERVER-34556: an index that is ready now was not ready at the reader's snapshot.
 TEST_F(PlanTest, ReadinessBelongsToTheSnapshot) {
   Load();

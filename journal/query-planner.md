@@ -1,0 +1,52 @@
+# The query planner
+
+## Problem
+
+An index may never change an answer, and planning must cost little beside a read from the cache.
+
+## Correctness
+
+Every candidate plan is complete by itself, and the filter runs on each document unless the bounds
+are exact. Bounds are half-open ranges of key bytes, so intersection, complement and descending order
+need no knowledge of types. Where arrays make a rule delicate the planner gives up speed: no
+intersected bounds, negation or sort order on a multikey field, and two fields under one array are
+bounded together only by one `$elemMatch`.
+
+Nothing fails for lack of memory just because an index was used. A `$or` gives a document to the first
+branch that it matches, which needs no set of documents seen. A multikey scan keeps such a set up to a
+limit, and then returns a document only at its least key within the bounds.
+
+## Choosing among indexes
+
+| Option | Verdict |
+|---|---|
+| Rules alone | Cannot tell `{open: 1}` from `{firm: 1}` for a filter on both |
+| Trial runs and a plan cache, as MongoDB | Not built. The cache is shared state on every read, and firms differ in size too much for one plan to suit them all |
+| Drop dominated plans, then count keys in step | Chosen. Common queries never count, and a key costs far less than a document |
+
+Measured at c1a4ac0: one thread, 100,000 cached documents, four indexes, best of 7, on a shared
+machine under load.
+
+| | Parse and plan | With reading |
+|---|---|---|
+| `{_id: x}` | 0.10 µs | 1.8 µs |
+| `{firm: x}`, sorted by day, limit 10 | 0.72 µs | 40 µs |
+| Count of 100 by index | | 15 µs |
+| 100 decimals, covered | | 28 µs |
+| The same 100, from their documents | | 225 µs |
+
+Fetching documents one by one from RocksDB is nearly all of an indexed read. Batching the fetches is
+untried.
+
+## Regular expressions
+
+PCRE2's match limit restarts at each position of the subject and ignores the bytes that a repeat runs
+over, so it would not stop the quadratic `a*[bc]` on a long run of `a`. An automatic callout counts
+steps and bytes moved instead. Its cost on ordinary patterns is not measured.
+
+## What the tests found
+
+- The property test: a sort such as `{_id: 1, "a.0": 1}` was served by the `_id` index, but failed on
+  an ambiguous position without it. The planner no longer stops at `_id`. After that fix it passed
+  1,000 seeds, 840,000 queries, each as a find, a count and a distinct.
+- `compare_queries.py` against mongod 7.0.34 with its classic engine: DIFFERENTIAL
