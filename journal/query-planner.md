@@ -48,5 +48,9 @@ steps and bytes moved instead. Its cost on ordinary patterns is not measured.
 
 - The property test: a sort such as `{_id: 1, "a.0": 1}` was served by the `_id` index, but failed on
   an ambiguous position without it. The planner no longer stops at `_id`. After that fix it passed
-  1,000 seeds, 840,000 queries, each as a find, a count and a distinct.
-- `compare_queries.py` against mongod 7.0.34 with its classic engine: DIFFERENTIAL
+  1,000 seeds, about 670,000 queries, each as a find, a count and a distinct.
+- `compare_queries.py` against mongod 7.0.34 with its classic engine:
+  the first 3,000 queries showed two mistakes with array positions in sorts (see `key-encoding.md`).
+  After the fix, 62,997 of 63,000 answers were the same, over seeds 0 to 209. The other 3 are sorts
+  that name a position, which MongoDB refuses with code 2 and we answer. The script generates no
+  undefined values: we do not match them with null, while 7.0 does.
