@@ -1,5 +1,9 @@
 #include "job/round.h"
 
+#include <sched.h>
+#include <sys/resource.h>
+#include <unistd.h>
+
 #include <algorithm>
 #include <exception>
 #include <thread>
@@ -10,11 +14,16 @@
 namespace underway::job {
 namespace {
 
-constexpr int64_t kMaxStride = 512;
+const int64_t kMaxStride = Trying("yield") ? 64 : 512;
 constexpr int64_t kDocsPerSecondPerThread = 200'000;
 constexpr int kMaxThreads = 16;
 
 }  // namespace
+
+bool Trying(std::string_view way) {
+  const char* ways = std::getenv("UNDERWAY_PACING");
+  return ways != nullptr && std::string_view(ways).find(way) != std::string_view::npos;
+}
 
 size_t Context::Threads() const {
   const int64_t all =
@@ -46,6 +55,9 @@ void Round::Run(const std::function<void()>& work) {
   std::exception_ptr failure;
   const auto guarded = [&] {
     NameThread("job-worker");
+    const sched_param none{};
+    if (Trying("idle")) sched_setscheduler(0, SCHED_IDLE, &none);
+    if (Trying("nice")) setpriority(PRIO_PROCESS, gettid(), 10);
     try {
       work();
     } catch (...) {
@@ -92,7 +104,16 @@ bool Round::Stride::Report() {
 }
 
 bool Round::Stride::Pass() {
+  static const bool feedback = Trying("feedback");
+  static const bool yield = Trying("yield");
+  if (const double duty = round_.context_.pacer.duty(); feedback && duty < 1) {
+    const Clock::duration worked = Clock::now() - since_;
+    std::this_thread::sleep_for(std::min<std::chrono::duration<double>>(
+        worked * (1 / duty - 1), std::chrono::milliseconds(200)));
+  }
+  if (yield) sched_yield();
   if (!Report()) round_.End();
+  since_ = Clock::now();
   left_ = round_.context_.throttle.Stride(weight_, kMaxStride);
   return !round_.over_;
 }

@@ -15,6 +15,7 @@
 
 #include "job/memory_pool.h"
 #include "job/options.h"
+#include "job/pacer.h"
 #include "job/progress.h"
 #include "job/ranges.h"
 #include "job/throttle.h"
@@ -29,12 +30,16 @@ struct Context {
   MemoryPool& memory;
   Throttle& throttle;
   Progress& progress;
+  const Pacer& pacer;
 
   // As many as the options and the rate limit call for.
   size_t Threads() const;
   // What may be written before the disk is down to its reserve. Throws kOutOfDiskSpace if nothing.
   uint64_t WritableBytes() const;
 };
+
+// For comparing ways to pace: whether UNDERWAY_PACING names this one.
+bool Trying(std::string_view way);
 
 struct RoundLimits {
   uint64_t least_worker_bytes = 0;  // Memory. There are fewer workers rather than less for each.
@@ -91,6 +96,7 @@ class Round {
     double weight_;
     uint64_t items_ = 0;
     int64_t left_;
+    Clock::time_point since_ = Clock::now();
   };
 
  private:

@@ -20,6 +20,7 @@ constexpr size_t kMaxTasks = 32;
 // While a job is unfinished: how often to keep its progress and look at the free space.
 constexpr milliseconds kTick{100};
 constexpr int kTicksPerPlan = 5;
+constexpr milliseconds kIdleTick{1000};
 constexpr milliseconds kFirstRetry{50};
 constexpr milliseconds kLastRetry{5000};
 
@@ -149,21 +150,26 @@ bson::Document Runner::FindDuplicates(std::string_view ns, const catalog::IndexS
     changed_.notify_all();
   };
   Progress progress;
-  return job::FindDuplicates({store_, options_, memory_, *throttle, progress}, ns, spec, op);
+  return job::FindDuplicates({store_, options_, memory_, *throttle, progress, pacer_}, ns, spec,
+                             op);
 }
 
 void Runner::Supervise() {
   NameThread("job-supervisor");
   std::unique_lock lock(mutex_);
   const auto woken = [&] { return !running_ || wakes_ != planned_wakes_; };
-  for (int tick = 1; running_; ++tick) {
-    if (plan_.unfinished.empty() && plan_.work.empty()) {
-      changed_.wait(lock, woken);
-    } else {
-      changed_.wait_for(lock, kTick, woken);
-    }
+  Deadline next_calm_reading;
+  for (uint64_t tick = 1; running_; ++tick) {
+    const bool idle = plan_.unfinished.empty() && plan_.work.empty();
+    changed_.wait_for(lock, idle ? kIdleTick : kTick, woken);
     if (!running_) return;
-    const bool plan = woken() || tick % kTicksPerPlan == 0 || !failures_.empty();
+    if (!tasks_.empty()) {
+      pacer_.ObserveBusy(Foreground::Now());
+    } else if (Clock::now() >= next_calm_reading) {
+      pacer_.ObserveIdle(Foreground::Now());
+      next_calm_reading = Clock::now() + kIdleTick;
+    }
+    const bool plan = woken() || (!idle && tick % kTicksPerPlan == 0) || !failures_.empty();
     if (plan) Replan(lock);
     lock.unlock();
     if (plan) hooks_.on_change();
@@ -272,7 +278,7 @@ void Runner::Execute(Task& task) {
 }
 
 void Runner::Perform(Task& task) {
-  const Context context{store_, options_, memory_, task.throttle, *task.progress};
+  const Context context{store_, options_, memory_, task.throttle, *task.progress, pacer_};
   if (task.work.kind == Work::Kind::kDiscard) return Discard(store_, task.work);
   if (task.work.kind == Work::Kind::kVerdict) {
     std::optional<Verdict> verdict = ReachVerdict(context, task.work);

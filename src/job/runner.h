@@ -94,6 +94,7 @@ class Runner {
   const Options options_;
   const Hooks hooks_;
   MemoryPool memory_;
+  Pacer pacer_;
   std::mutex lifecycle_;      // Orders Start and Stop.
   std::mutex progress_file_;  // Taken before `mutex_`.
   std::thread supervisor_;
