@@ -102,6 +102,8 @@ void Builder::Begin() {
     state_.drain_left = state_.merge_left;
     step.PutJobRecord(work_.record, Encode(state_));
   });
+  // The memtables may be large. Flushed now, they do not hold up the first ingest.
+  saver_.Start();
   LogInfo("job {} begins, over {} documents", work_.job, state_.tally.documents);
 }
 
