@@ -78,9 +78,6 @@ void AddUnfinished(bson::Builder& out, const store::CollectionView& collection,
   out.Add("docsDone", reading.high.scanned).Add("docsTotal", std::max(total, reading.high.scanned));
   out.Add("percent", reading.high.percent).Add("backlog", Backlog(collection, reading));
   if (reading.seconds_left && local.note.empty()) out.Add("secondsLeft", *reading.seconds_left);
-  if (reading.checkpoint_age_seconds) {
-    out.Add("checkpointAgeSeconds", *reading.checkpoint_age_seconds);
-  }
 }
 
 // Nothing is left for this member to build.
@@ -127,6 +124,10 @@ std::vector<bson::Document> ListJobs(const store::Snapshot& snapshot, Runner& ru
       AddUnfinished(out, *snapshot.FindCollection(job.collection), local);
     }
     out.Add("docsRedone", local.reading.high.redone).Add("resumes", local.reading.high.resumes);
+    if (const auto age = local.reading.checkpoint_age_seconds;
+        age && (!complete || local.judging)) {
+      out.Add("checkpointAgeSeconds", *age);
+    }
     if (!local.note.empty()) out.Add("note", local.note);
     AddOutcome(out, job, voters);
     listed.push_back(out.Finish());

@@ -26,8 +26,9 @@ bool Trying(std::string_view way) {
 }
 
 size_t Context::Threads() const {
-  const int64_t all =
-      options.threads > 0 ? options.threads : std::min(AvailableCores(), kMaxThreads);
+  const int64_t all = options.threads > 0
+                          ? options.threads
+                          : std::min(AvailableCores() - Trying("spare"), kMaxThreads);
   const int64_t rate = throttle.rate();
   return rate == 0 ? all : std::min(all, rate / kDocsPerSecondPerThread + 1);
 }

@@ -10,6 +10,7 @@
 
 #include "base/check.h"
 #include "base/error.h"
+#include "job/round.h"
 
 namespace underway::job {
 namespace {
@@ -25,7 +26,7 @@ char* Map(size_t bytes) {
   CHECK(bytes <= kMaxBytes);
   void* memory = mmap(nullptr, bytes, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
   if (memory == MAP_FAILED) FailErrno("reserve memory for sorting");
-  madvise(memory, bytes, MADV_HUGEPAGE);
+  if (!Trying("smallpages")) madvise(memory, bytes, MADV_HUGEPAGE);
   return static_cast<char*>(memory);
 }
 
