@@ -16,12 +16,12 @@ namespace underway::sim {
 namespace {
 
 constexpr uint64_t kReplayEvery = 50;         // These seeds run twice, and must run alike.
-constexpr uint64_t kSeedsForCoverage = 1000;  // Fewer cannot be expected to reach everything.
+constexpr uint64_t kSeedsForCoverage = 5000;  // Fewer cannot be expected to reach everything.
 constexpr uint64_t kMaxFailuresShown = 10;
 
 struct Plan {
   uint64_t first = 1;
-  uint64_t seeds = 1000;
+  uint64_t seeds = kSeedsForCoverage;
   size_t members = 0;
   unsigned threads = std::max(1U, std::thread::hardware_concurrency());
   bool trace = false;
