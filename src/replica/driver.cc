@@ -56,6 +56,7 @@ Driver::Driver(Options options, StateMachine& machine)
       reads_(waits_),
       board_(options_, transport_),
       applied_(recovery_.node.applied),
+      replay_to_(recovery_.node.log.last().position),
       time_base_(recovery_.node.log.ConfigAt(applied_).time_base) {
   waits_.OnApplied(applied_);
   Publish();
@@ -126,11 +127,11 @@ Driver::Standing Driver::Observe(raft::Node& node) {
     proposing_term_ = led_term;
     unapplied_bytes_ = 0;
   }
-  // Reads wait for the log found at start, or for as much of it as the leader has kept.
-  replayed_ |= applied_ >= std::min(recovery_.node.log.last().position, node.log().last().position);
+  // The leader may have cut off the end of the log that was found at start.
+  replay_to_ = std::min(replay_to_, node.log().last().position);
   return {.led_term = led_term,
           .writable_term = applied_ >= node.term_start() ? led_term : 0,
-          .readable = replayed_ && node.readable(),
+          .readable = applied_ >= replay_to_ && node.readable(),
           .verified = node.verified(),
           .commit = node.commit()};
 }
@@ -196,15 +197,24 @@ bool Driver::MajorityLags(const raft::Status& status) const {
   return majority != 0 && writer_.log()->BytesAfter(majority) > kMajorityLagBytes;
 }
 
+State Driver::StateOf(const raft::Status& status) const {
+  if (status.installing) return State::kCopying;
+  if (writable_term_ != 0) return State::kPrimary;
+  if (status.config.founded() && status.config.Find(options_.self) == nullptr) {
+    return State::kRemoved;
+  }
+  // With a full disk it falls ever further behind a set that goes on, so clients should leave it.
+  const bool stuck = writer_.disk_full() && !status.leader.empty();
+  return standing_.readable && !stuck ? State::kSecondary : State::kRecovering;
+}
+
 void Driver::Publish() {
   const raft::Status status = node_.status();
-  State state = standing_.readable ? State::kSecondary : State::kRecovering;
-  if (status.installing) {
-    state = State::kCopying;
-  } else if (writable_term_ != 0) {
-    state = State::kPrimary;
-  } else if (status.config.founded() && status.config.Find(options_.self) == nullptr) {
-    state = State::kRemoved;
+  const State state = StateOf(status);
+  if (writer_.disk_full() && status.members.size() == 1) {
+    // No other member can take these writes over.
+    waits_.FailWrites(
+        {Code::kOutOfDiskSpace, "the disk is full: the write may take effect once there is room"});
   }
   can_read_ = state == State::kPrimary || state == State::kSecondary;
   majority_lags_ = MajorityLags(status);
@@ -254,6 +264,7 @@ void Driver::OnInstalled(raft::LogIndex log, Position applied) {
   waits_.OnApplied(applied);
   node_.Tell([&](raft::Node& node) {
     applied_ = applied;
+    replay_to_ = log.last().position;
     node.OnSnapshotInstalled(std::move(log), applied);
   });
 }

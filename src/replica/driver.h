@@ -46,6 +46,7 @@ class Driver {
   void CarryOutEffects();
   Standing Observe(raft::Node& node);
   void Adopt(const Standing& now);
+  State StateOf(const raft::Status& status) const;
   void Publish();
   void Load(const raft::LoadRequest& request);
   void OnApplied(std::span<const raft::Entry> entries);
@@ -76,12 +77,12 @@ class Driver {
   raft::Effects effects_;
   Standing standing_;
   Position led_commit_ = 0;  // The commit position when this member was last seen leading.
-  bool replayed_ = false;
   uint64_t ticks_ = 0;
   uint64_t leaders_set_id_ = 0;
 
   // Under the node's lock.
   Position applied_ = 0;
+  Position replay_to_ = 0;  // Reads wait for the log that came with the store.
   Term proposing_term_ = 0;
 
   std::atomic<Term> writable_term_ = 0;

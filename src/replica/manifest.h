@@ -12,7 +12,7 @@ inline constexpr size_t kChunkBytes = 4 << 20;
 
 struct Manifest {
   struct File {
-    std::string name;  // Relative, with at most one directory.
+    std::string name;  // A relative path.
     uint64_t bytes = 0;
   };
 

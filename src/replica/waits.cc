@@ -6,6 +6,9 @@
 namespace underway::replica {
 namespace {
 
+// A former leader may never apply what it committed: its disk may be why it stepped down.
+constexpr std::chrono::milliseconds kFormerLeaderPatience{500};
+
 Error LeadershipLost() {
   return {Code::kInterruptedDueToReplStateChange,
           "this member stopped leading, so the write may or may not have been committed"};
@@ -76,11 +79,13 @@ void Waits::BeginLeading(Term term) {
   const std::lock_guard lock(mutex_);
   led_term_ = term;
   led_through_ = std::numeric_limits<Position>::max();
+  led_until_ = kNoDeadline;
 }
 
 void Waits::EndLeading(Position committed) {
   std::unique_lock lock(mutex_);
   led_through_ = committed;
+  led_until_ = Clock::now();
   FailIf(std::move(lock), LeadershipLost(), [this](const Wait& wait) { return Lost(wait); });
 }
 
@@ -88,6 +93,14 @@ void Waits::Expire(Clock::time_point now) {
   static const Error kLate(Code::kExceededTimeLimit,
                            "this member did not catch up with the requested time soon enough");
   FailIf(std::unique_lock(mutex_), kLate, [now](const Wait& wait) { return wait.deadline <= now; });
+  std::unique_lock lock(mutex_);
+  if (now - kFormerLeaderPatience < led_until_) return;
+  lock.unlock();
+  FailWrites(LeadershipLost());
+}
+
+void Waits::FailWrites(const Error& error) {
+  FailIf(std::unique_lock(mutex_), error, [](const Wait& wait) { return wait.term != 0; });
 }
 
 void Waits::Stop() {

@@ -27,6 +27,8 @@ class Waits {
   // Call it before any entry past `committed` is applied.
   void EndLeading(Position committed);
   void Expire(Clock::time_point now);
+  // Fails the waits that are tied to a term.
+  void FailWrites(const Error& error);
   // Fails every wait, and every later one that is not already met.
   void Stop();
 
@@ -50,6 +52,7 @@ class Waits {
   std::vector<Wait> heap_;  // The least position first.
   Term led_term_ = 0;
   Position led_through_ = 0;
+  Deadline led_until_ = kNoDeadline;
   bool stopped_ = false;
 };
 

@@ -30,7 +30,7 @@ def leave_behind(members, member):
 
 def await_partial_copy(member):
     incoming = member.dir / "incoming"
-    wait_until(lambda: any(incoming.glob("store/*/*.part")), "a copy to be under way")
+    wait_until(lambda: any(incoming.rglob("*.part")), "a copy to be under way")
 
 
 def fill(members, megabytes):

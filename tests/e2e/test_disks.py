@@ -190,8 +190,8 @@ def test_the_only_copy_is_never_set_aside(make_set):
     invoices.check(BY_FIRM)
 
 
-def start_with_faulty_disks(make_set):
-    members = make_set(3, flags=SHORT_RETENTION, start=False)
+def start_with_faulty_disks(make_set, size=3):
+    members = make_set(size, flags=SHORT_RETENTION, start=False)
     disks = {member: FaultyDisk(member) for member in members.members}
     return members.start(), disks
 
@@ -242,6 +242,19 @@ def test_a_leader_with_a_full_disk_hands_over_and_recovers_by_itself(make_set):
         invoices.await_writes(500)
         disks[full].heal()
         await_log(full, "has room again")
+    invoices.check()
+
+
+def test_a_lone_member_with_a_full_disk_says_so_and_still_reads(make_set):
+    members, disks = start_with_faulty_disks(make_set, size=1)
+    (disk,) = disks.values()
+    invoices = Invoices(members, count=100)
+    disk.fail("full", "log")
+    with pytest.raises(PyMongoError, match="the disk is full"):
+        members.client.shop.other.insert_one({})
+    assert invoices.collection.count_documents({}) == 100
+    disk.heal()
+    invoices.write_batch()
     invoices.check()
 
 

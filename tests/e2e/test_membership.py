@@ -4,7 +4,7 @@ import re
 
 import pytest
 from harness import wait_until
-from job_tools import BY_FIRM, Invoices
+from job_tools import BY_FIRM, Invoices, make_leader
 from pymongo.errors import OperationFailure
 from replica_tools import (
     SHORT_RETENTION,
@@ -63,14 +63,12 @@ def test_a_member_is_replaced(make_set, old):
         joiner = members.add_member()
         wanted = [member for member in members.members if member is not leaver]
         joiner.start()
-        for member in wanted[:2]:
+        for member in members.running()[:-1]:
             member.stop()
             member.start()  # Now its --members names the new one.
+            member.wait_until_serving()
         if old == "leader":
-            leaver.stop()
-            members.start()
-            leader = members.leader()
-            leader.client.admin.command("replSetStepDown", 1, target=leaver.address)
+            make_leader(members, leaver)
         change_to(members, wanted)
         if old == "leader":
             retire(members, leaver)

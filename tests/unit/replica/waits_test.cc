@@ -35,6 +35,16 @@ TEST_F(WaitsTest, AnotherLeadersEntryDoesNotAcknowledgeAWrite) {
                                    "later InterruptedDueToReplStateChange"));
 }
 
+TEST_F(WaitsTest, AFormerLeaderThatCannotApplyGivesUp) {
+  waits_.BeginLeading(2);
+  waits_.AwaitCommitted(2, 5, Record("stuck"));
+  waits_.Expire(Clock::now() + std::chrono::hours(1));
+  waits_.EndLeading(5);
+  EXPECT_TRUE(ended_.empty());
+  waits_.Expire(Clock::now() + std::chrono::seconds(1));
+  EXPECT_THAT(ended_, UnorderedElementsAre("stuck InterruptedDueToReplStateChange"));
+}
+
 TEST_F(WaitsTest, EachWaitEndsOnce) {
   const Deadline now = Clock::now();
   waits_.AwaitApplied(3, now, Record("met"));
