@@ -52,6 +52,7 @@ def write_padding(replica_set, megabytes=1):
 
 def outrun_retention(replica_set):
     """Writes until no running member's log reaches back to this call."""
+    write_padding(replica_set)
     newest = {member: segments(member)[-1] for member in replica_set.running()}
 
     def trimmed():
