@@ -1,5 +1,7 @@
 #include "command/call.h"
 
+#include <bson/bson.h>
+
 #include <algorithm>
 
 #include "base/logging.h"
@@ -21,11 +23,15 @@ constexpr auto kSlowRequest = std::chrono::seconds(1);
 metrics::Counter failures("underway_command_errors_total", "Requests answered with an error.");
 metrics::Counter overloads("underway_overload_refusals_total", "Requests refused for overload.");
 
-// Cuts between characters: drivers refuse a reply that is not UTF-8.
-std::string_view Shorten(std::string_view text, size_t bytes) {
-  if (text.size() <= bytes) return text;
-  while (bytes > 0 && (text[bytes] & 0xc0) == 0x80) --bytes;
-  return text.substr(0, bytes);
+// A message may quote any bytes that a client sent, and drivers refuse a reply that is not UTF-8.
+std::string Presentable(std::string_view message) {
+  size_t size = std::min(message.size(), kMaxErrorMessageBytes);
+  while (size > 0 && size < message.size() && (message[size] & 0xc0) == 0x80) --size;
+  std::string text(message.substr(0, size));
+  if (!bson_utf8_validate(text.data(), text.size(), true)) {
+    std::ranges::replace_if(text, [](char byte) { return (byte & 0x80) != 0; }, '?');
+  }
+  return text;
 }
 
 // Times are not signed: one that a client makes up only delays or fails its own reads.
@@ -263,7 +269,7 @@ void AddCount(bson::Builder& out, std::string_view name, int64_t count) {
 
 void AddError(bson::Builder& out, const Error& error) {
   out.Add("code", static_cast<int32_t>(error.code())).Add("codeName", CodeName(error.code()));
-  out.Add("errmsg", Shorten(error.what(), kMaxErrorMessageBytes));
+  out.Add("errmsg", Presentable(error.what()));
   if (!error.details().empty() && error.details().size() <= kMaxErrorDetailBytes) {
     out.AddAll(bson::View(error.details()));
   }

@@ -1,5 +1,7 @@
 #include "command/request.h"
 
+#include <bson/bson.h>
+
 #include <algorithm>
 #include <limits>
 
@@ -192,8 +194,8 @@ Request Request::Inner(View wrapped) const {
 }
 
 std::string Request::NamespaceOf(std::string_view collection) const {
-  if (collection.empty() || collection.find('\0') != std::string_view::npos) {
-    Fail(Code::kInvalidNamespace, "a collection's name must not be empty or hold a zero byte");
+  if (!IsName(collection)) {
+    Fail(Code::kInvalidNamespace, "invalid collection name: '{}'", collection);
   }
   if (database == "local" && collection == "oplog.rs") Unsupported("the oplog (local.oplog.rs)");
   std::string ns;
@@ -202,11 +204,16 @@ std::string Request::NamespaceOf(std::string_view collection) const {
   return ns;
 }
 
+bool IsName(std::string_view name) {
+  return !name.empty() && bson_utf8_validate(name.data(), name.size(), false);
+}
+
 void CheckDatabaseName(std::string_view name) {
   const auto forbidden = [](char c) {
-    return c == '.' || c == '/' || c == '\\' || c == ' ' || c == '"' || c == '$' || c == '\0';
+    return c == '.' || c == '/' || c == '\\' || c == ' ' || c == '"' || c == '$';
   };
-  if (name.empty() || name.size() > kMaxDatabaseNameBytes || std::ranges::any_of(name, forbidden)) {
+  if (!IsName(name) || name.size() > kMaxDatabaseNameBytes ||
+      std::ranges::any_of(name, forbidden)) {
     Fail(Code::kInvalidNamespace, "invalid database name: '{}'", name);
   }
 }

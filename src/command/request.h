@@ -49,6 +49,9 @@ struct Request {
   int64_t write_timeout_ms = 0;
 };
 
+// Whether drivers could read it back in a listing: UTF-8, not empty, and without a zero byte.
+bool IsName(std::string_view name);
+
 // Throws Code::kInvalidNamespace.
 void CheckDatabaseName(std::string_view name);
 

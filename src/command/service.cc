@@ -34,6 +34,7 @@ Service::Service(member::Member& member, wire::Server& server, const Options& op
 Service::~Service() { Stop(); }
 
 void Service::Stop() {
+  topology_->Withdraw();
   stopping_ = true;
   ForEachCall([](int32_t /*operation_id*/, Call& call) {
     if (call.request().command->kind != Kind::kWrite) call.Interrupt();

@@ -58,14 +58,21 @@ std::shared_ptr<const Topology::View> Topology::Current() const {
 std::shared_ptr<const Topology::View> Topology::Refresh() {
   std::unique_lock lock(mutex_);
   View fresh{view_->process_id, view_->counter + 1, replica_.status()};
-  fresh.primary = fresh.status.term != 0 && replica_.WritableTerm() == fresh.status.term;
-  fresh.secondary = !fresh.primary && replica_.CanRead();
+  if (!withdrawn_) {
+    fresh.primary = fresh.status.term != 0 && replica_.WritableTerm() == fresh.status.term;
+    fresh.secondary = !fresh.primary && replica_.CanRead();
+  }
   if (RoleBytes(fresh) == RoleBytes(*view_)) return view_;
   auto view = view_ = std::make_shared<const View>(std::move(fresh));
   const auto waiters = std::exchange(waiters_, {});
   lock.unlock();
   for (const auto& [connection, done] : waiters) done(std::nullopt);
   return view;
+}
+
+void Topology::Withdraw() {
+  withdrawn_ = true;
+  Refresh();
 }
 
 void Topology::AwaitChange(int64_t connection, int64_t counter, Done done) {

@@ -3,6 +3,7 @@
 // Invariant: two views with the same counter say the same. Thread-safe.
 #pragma once
 
+#include <atomic>
 #include <map>
 #include <memory>
 #include <mutex>
@@ -34,6 +35,9 @@ class Topology {
   // Looks at the replica now, and wakes the waiters if drivers would see a difference.
   std::shared_ptr<const View> Refresh();
 
+  // From now on this member is neither primary nor secondary, so that drivers turn to the others.
+  void Withdraw();
+
   // Calls `done` once the counter is past `counter`. A connection has one wait at a time.
   void AwaitChange(int64_t connection, int64_t counter, Done done);
   void Forget(int64_t connection);
@@ -45,6 +49,7 @@ class Topology {
 
  private:
   replica::Replica& replica_;
+  std::atomic<bool> withdrawn_ = false;
   mutable std::mutex mutex_;
   std::shared_ptr<const View> view_;
   std::unordered_map<int64_t, Done> waiters_;

@@ -88,9 +88,8 @@ void CreateUser(Call& call) {
   if (first && !IsRoot(user)) {
     Fail(Code::kUnauthorized, "the first user must have the role admin on the database admin");
   }
-  if (user.name.empty() || user.name.size() > kMaxNameBytes ||
-      user.name.find('\0') != std::string::npos) {
-    Fail(Code::kBadValue, "a user's name has 1 to {} bytes, none of them zero", kMaxNameBytes);
+  if (!IsName(user.name) || user.name.size() > kMaxNameBytes) {
+    Fail(Code::kBadValue, "a user's name is text of 1 to {} bytes", kMaxNameBytes);
   }
   if (users >= kMaxUsers) Fail(Code::kIllegalOperation, "a set has at most {} users", kMaxUsers);
   user.credential = ParsePassword(call.arguments());
