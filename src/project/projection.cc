@@ -55,8 +55,7 @@ class Parser {
   void Parse(View spec) {
     ParseFields(spec);
     if (dialect_ == Dialect::kAddFields) return;
-    const bool only_id = spec.Count() == 1 && id_kept_;
-    result_.keep_others = !inclusion_.value_or(only_id || has_elem_match_);
+    result_.keep_others = !inclusion_.value_or(id_kept_ || (has_elem_match_ && !has_slice_));
     if (!result_.keep_others && !result_.shape.Has("_id")) Insert({"_id"}, Keep());
     if (has_elem_match_ && !result_.positional.empty()) {
       Fail(Code{31255}, "a projection cannot have both the positional operator and $elemMatch");
@@ -123,6 +122,7 @@ class Parser {
     if (name == "$slice") {
       const std::optional<Slice> slice = ParseSlice(argument);
       if (slice) Insert(path_, *slice);
+      has_slice_ |= slice.has_value();
       return slice.has_value();
     }
     if (name != "$elemMatch") return false;
@@ -156,6 +156,7 @@ class Parser {
   std::optional<bool> inclusion_;
   bool id_kept_ = false;
   bool has_elem_match_ = false;
+  bool has_slice_ = false;
 };
 
 View StageDocument(std::string_view stage, Value spec, int code) {
@@ -185,15 +186,15 @@ Value NewRootOf(View spec) {
 
 // Cuts the first array on the positional path down to the element that the query matched.
 bson::Document KeepMatchedElement(const Transform& transform, View document) {
-  filter::MatchDetails details;
-  if (transform.query == nullptr || !transform.query->Matches(document, &details) ||
-      !details.array_position) {
-    Fail(Code{51246}, "the positional operator found no matching element in an array");
-  }
   for (size_t depth = 1; depth <= transform.positional.size(); ++depth) {
     const auto path = std::span(transform.positional).first(depth);
     const Value array = expr::FindNested(document, path);
     if (!array.is(Type::kArray)) continue;
+    filter::MatchDetails details;
+    if (transform.query == nullptr || !transform.query->Matches(document, &details) ||
+        !details.array_position) {
+      Fail(Code{51246}, "the positional operator found no matching element in an array");
+    }
     const Value element = expr::ElementAt(array.AsView(), *details.array_position);
     if (element.missing()) Fail(Code{51247}, "the positional operator matched in another array");
     return expr::WithNested(document, path,

@@ -202,7 +202,10 @@ Value Round(const Call& call) {
   const Decimal exact =
       number.is(Type::kDouble) ? Decimal::FromDouble(number.ToDouble()) : number.ToDecimal();
   const Decimal rounded = exact.Quantize(-places, kRounding);
-  if (rounded.is_nan()) return operand;
+  if (rounded.is_nan()) {  // There is nothing to round: a decimal gets as many zeros as fit.
+    return call.Make(number.is(Type::kDecimal) ? exact + Decimal::FromParts(false, 0, -places)
+                                               : number);
+  }
   if (number.is(Type::kDecimal)) return call.Make(rounded);
   if (number.is(Type::kDouble)) return call.Make(rounded.ToDouble());
   const std::optional<int64_t> whole = rounded.ToInt64();
