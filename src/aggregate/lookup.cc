@@ -1,10 +1,12 @@
 // $lookup. It plans one query for each distinct input, so it uses whatever indexes are ready.
+// If those queries keep scanning the collection, it hashes the collection instead.
 #include <absl/container/flat_hash_map.h>
 
 #include <algorithm>
 #include <string>
 #include <vector>
 
+#include "aggregate/join_table.h"
 #include "aggregate/stage.h"
 #include "base/error.h"
 #include "bson/builder.h"
@@ -23,25 +25,7 @@ using bson::View;
 // Of remembered results. The cache starts afresh when it is full.
 constexpr size_t kCacheBytes = 16 << 20;
 
-// Looks into arrays on the way, and into one at the end. A number selects an element.
-void CollectValues(Value value, std::span<const std::string_view> path, std::vector<Value>& found) {
-  if (path.empty() && !value.is(Type::kArray)) {
-    if (!value.missing()) found.push_back(value);
-  } else if (value.is(Type::kDocument)) {
-    CollectValues(value.AsView()[path[0]], path.subspan(1), found);
-  } else if (value.is(Type::kArray)) {
-    if (const auto index = path.empty() ? std::nullopt : expr::ParseIndex(path[0])) {
-      return CollectValues(expr::ElementAt(value.AsView(), *index), path.subspan(1), found);
-    }
-    for (const Element& element : value.AsView()) {
-      if (path.empty()) {
-        found.push_back(element.value);
-      } else if (element.value.is(Type::kDocument)) {
-        CollectValues(element.value, path, found);
-      }
-    }
-  }
-}
+constexpr int kScansBeforeHashing = 2;
 
 void AddEqualsAny(bson::Builder& filter, std::string_view path, const std::vector<Value>& values) {
   // In $in, a regular expression would match strings.
@@ -70,7 +54,7 @@ class Lookup : public Stage {
       Fail(Code::kFailedToParse, "'let' of $lookup needs 'pipeline'");
     }
     repeatable_ = stages_.bytes().find("$rand") == std::string_view::npos;
-    OpenJoin(StagesFor({}));  // Checks the stages.
+    OpenJoin({}, StagesFor({}));  // Checks the stages.
   }
 
   std::optional<View> Next(Operation& op) override {
@@ -80,7 +64,9 @@ class Lookup : public Stage {
     for (size_t i = 0; i < let_.size(); ++i) {
       variables_[i].value = let_[i].Evaluate(*document, arena);
     }
-    result_ = expr::WithNested(*document, as_, Joined(StagesFor(*document), op).AsArray());
+    const std::vector<Value> values =
+        local_.empty() ? std::vector<Value>() : ValuesAt(*document, local_);
+    result_ = expr::WithNested(*document, as_, Joined(values, op).AsArray());
     expr::CheckSize(result_.bytes().size(), expr::kMaxValueBytes);
     expr::CheckDepth(result_, bson::kMaxDocumentDepth);
     return result_.view();
@@ -92,7 +78,9 @@ class Lookup : public Stage {
     return true;
   }
 
-  size_t Park() override { return cached_bytes_ + result_.bytes().size(); }
+  size_t Park() override {
+    return cached_bytes_ + (table_ ? table_->bytes() : 0) + result_.bytes().size();
+  }
 
  private:
   void ParseOption(const Element& option) {
@@ -126,11 +114,9 @@ class Lookup : public Stage {
     }
   }
 
-  bson::Document StagesFor(View document) const {
+  bson::Document StagesFor(const std::vector<Value>& values) const {
     bson::Builder stages;
     if (!local_.empty()) {
-      std::vector<Value> values;
-      CollectValues(document.AsDocument(), local_, values);
       AddEqualsAny(stages.PushOpen().Open("$match"), foreign_, values);
       stages.Close().Close();
     }
@@ -138,14 +124,23 @@ class Lookup : public Stage {
     return stages.Finish();
   }
 
-  std::unique_ptr<Pipeline> OpenJoin(View stages) const {
+  std::unique_ptr<Pipeline> OpenJoin(std::span<const Value> values, View stages) const {
     Environment inner = environment_;
     if (!variables_.empty()) inner.variables = inner.variables.With(variables_);
-    return OpenNested(from_, stages, inner);
+    auto candidates = table_ ? table_->Candidates(values) : nullptr;
+    return candidates ? OverNested(std::move(candidates), stages, inner)
+                      : OpenNested(from_, stages, inner);
+  }
+
+  void CountScan(Operation& op) {
+    if (local_.empty() || ++scans_ != kScansBeforeHashing) return;
+    table_ = JoinTable::Build(*OpenNested(from_, {}, environment_), expr::SplitPath(foreign_),
+                              environment_.sort_options.memory_bytes, op);
   }
 
   // Valid until the next call.
-  View Joined(View stages, Operation& op) {
+  View Joined(const std::vector<Value>& values, Operation& op) {
+    const bson::Document stages = StagesFor(values);
     std::string key(stages.bytes());
     for (const Element& variable : variables_) {
       PutFixed(key, variable.value.type());
@@ -157,12 +152,13 @@ class Lookup : public Stage {
     }
     op.Tick();
     bson::Builder joined;
-    const std::unique_ptr<Pipeline> join = OpenJoin(stages);
+    const std::unique_ptr<Pipeline> join = OpenJoin(values, stages);
     while (const std::optional<View> match = join->Next(op)) {
       if (joined.Push(*match).size() > expr::kMaxValueBytes) {
         Fail(Code{4568}, "$lookup found more than {} bytes for one document", expr::kMaxValueBytes);
       }
     }
+    if (join->Summary().starts_with("COLLSCAN")) CountScan(op);
     constexpr size_t kEntryBytes = 128;
     if (cached_bytes_ > kCacheBytes) {
       cache_.clear();
@@ -184,6 +180,8 @@ class Lookup : public Stage {
 
   absl::flat_hash_map<std::string, bson::Document> cache_;
   size_t cached_bytes_ = 0;
+  int64_t scans_ = 0;
+  std::optional<JoinTable> table_;
   bson::Document result_;
 };
 

@@ -66,19 +66,6 @@ int64_t DocumentsNeeded(Specs following) {
   return 0;
 }
 
-// The equalities that $expr implies and that an ordinary condition, which indexes serve, can state.
-std::vector<expr::Expression::Equality> IndexableEqualities(const filter::Filter& filter) {
-  std::vector<expr::Expression::Equality> found;
-  for (const filter::Node& node : filter.root().conjuncts()) {
-    if (node.op != filter::Op::kExpr) continue;
-    for (auto& equality : node.compiled->expression->Equalities()) {
-      if (equality.value.IsNullish() || equality.value.is(Type::kArray)) continue;
-      if (equality.path.find('$') == std::string::npos) found.push_back(std::move(equality));
-    }
-  }
-  return found;
-}
-
 class Chain : public Pipeline {
  public:
   Chain(View stages, Environment environment)
@@ -155,20 +142,10 @@ class Chain : public Pipeline {
       }
     }
     if (matches.empty()) return;
-    ParseFilter(matches, {});
-    const auto equalities = IndexableEqualities(filter_);
-    if (!equalities.empty()) ParseFilter(matches, equalities);
-  }
-
-  void ParseFilter(std::span<const View> matches,
-                   std::span<const expr::Expression::Equality> equalities) {
     View spec = matches[0];
-    if (matches.size() > 1 || !equalities.empty()) {
+    if (matches.size() > 1) {
       bson::Builder all;
       all.OpenArray("$and");
-      for (const auto& [path, value] : equalities) {
-        all.PushOpen().Open(path).Add("$eq", value).Close().Close();
-      }
       for (const View match : matches) all.Push(match);
       spec = filter_bytes_ = all.Close().Finish();
     }

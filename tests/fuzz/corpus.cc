@@ -1,0 +1,126 @@
+#include "fuzz/corpus.h"
+
+#include <filesystem>
+#include <fstream>
+#include <set>
+
+#include "base/error.h"
+#include "bson/json.h"
+#include "expr/arena.h"
+
+namespace underway::fuzz {
+namespace {
+
+using bson::Type;
+using bson::Value;
+using bson::View;
+
+constexpr char kEdges[] = R"([
+  0, -1, 2147483647, -2147483648, 1e308, -1e308, 5e-324, -0.0, 9.3e18, 0.5,
+  {"$numberLong": "9223372036854775807"}, {"$numberLong": "-9223372036854775808"},
+  {"$numberLong": "4611686018427387904"}, {"$numberLong": "199999999999"},
+  {"$numberDouble": "NaN"}, {"$numberDouble": "-Infinity"}, {"$numberDecimal": "NaN"},
+  {"$numberDecimal": "9.999999999999999999999999999999999E+6144"}, {"$numberDecimal": "-1E-6176"},
+  {"$date": {"$numberLong": "9223372036854775807"}}, {"$date": {"$numberLong": "-9223372036854775808"}},
+  "", ".", "$", "$$", "$$ROOT", "$$REMOVE", "$$this", "$$NOW.a", "$a.", "$_id", "a\u0000b", "%", "+",
+  null, true, {}, [], [[]], {"": {"": 1}}, {"$undefined": true}, {"$symbol": "s"}, {"$code": "c"},
+  {"$code": "c", "$scope": {"a": 1}}, {"$minKey": 1}, {"$timestamp": {"t": 4294967295, "i": 1}},
+  {"$dbPointer": {"$ref": "c", "$id": {"$oid": "656565656565656565656565"}}},
+  {"$regularExpression": {"pattern": "(?=a\\K)|\\C|(?<=\\K.)",
+               "options" : "x"
+}
+}
+])";
+
+constexpr std::string_view kOddNames[] = {
+    "",      "a.",     ".",     "a..b",        "a.$.$",     "a.$[", "$[]", "a.$[].$[e]", "_id.a",
+    "a.007", "a.99999999999999999999", "$expr", "$regex", "$options", "$mod", "$bitsAllSet",
+    "$nor",  "$currentDate", "$replaceRoot", "$rand", "$type", "$ref"};
+
+bool IsContainer(Value value) { return value.is(Type::kDocument) || value.is(Type::kArray); }
+
+int64_t CountFields(View document) {
+  int64_t count = 0;
+  for (const auto& [name, value] : document) {
+    count += 1 + (IsContainer(value) ? CountFields(value.AsView()) : 0);
+  }
+  return count;
+}
+
+}  // namespace
+
+const Corpus& Corpus::Get() {
+  static const Corpus corpus;
+  return corpus;
+}
+
+Corpus::Corpus() : edges_(bson::FromJson(kEdges)), edge_values_(expr::ElementsOf(edges_)) {
+  const std::filesystem::directory_iterator listing(CASES_DIRECTORY);
+  for (const auto& path : std::set<std::filesystem::path>(begin(listing), end(listing))) {
+    if (path.extension() != ".jsonl") continue;
+    std::ifstream file(path);
+    for (std::string line; std::getline(file, line);) {
+      // Extended JSON would read the operator $regex as a literal. kOddNames brings it back.
+      if (line.find("\"$regex\"") != line.npos) continue;
+      bson::Document parsed = bson::FromJson(line);
+      Collect(parsed["command"].AsView());
+      cases_[std::string(parsed["command"].AsView().front().name)].push_back(std::move(parsed));
+    }
+  }
+  std::ranges::sort(names_);
+  names_.erase(std::ranges::unique(names_).begin(), names_.end());
+}
+
+void Corpus::Collect(View document) {
+  for (const auto& [name, value] : document) {
+    names_.push_back(name);
+    values_.push_back(value);
+    if (IsContainer(value)) Collect(value.AsView());
+  }
+}
+
+View Corpus::Case(std::string_view command, Random& random) const {
+  return random.Pick(cases_.find(command)->second);
+}
+
+Value Corpus::AnyValue(Random& random) const {
+  return random.Pick(random.Below(2) == 0 ? edge_values_ : values_);
+}
+
+bson::Document Corpus::Mutate(View document, Random& random) const {
+  auto countdown = static_cast<int64_t>(random.Below(CountFields(document) + 1));
+  bson::Builder out;
+  Copy(document.AsDocument(), countdown, out, random);
+  bson::Document result = out.Finish();
+  return random.Below(3) == 0 ? Mutate(result, random) : result;
+}
+
+void Corpus::Copy(Value container, int64_t& countdown, bson::Builder& out, Random& random) const {
+  const bool array = container.is(Type::kArray);
+  const auto add = [&](std::string_view name, Value value) {
+    array ? out.Push(value) : out.Add(name, value);
+  };
+  for (const auto& [name, value] : container.AsView()) {
+    if (countdown-- != 0) {
+      bson::Builder nested;
+      if (IsContainer(value)) Copy(value, countdown, nested, random);
+      const bson::Document copy = nested.Finish();
+      add(name, IsContainer(value) ? Value(value.type(), copy.bytes()) : value);
+      continue;
+    }
+    const std::string_view other =
+        random.Below(4) == 0 ? random.Pick(kOddNames) : random.Pick(names_);
+    // clang-format off
+    switch (random.Below(9)) {
+      case 0: break;
+      case 1: case 2: add(other, value); break;
+      case 3: add(name, value); add(name, AnyValue(random)); break;
+      case 4: add(name, bson::Builder().Push(value).Push(AnyValue(random)).Finish().view().AsArray()); break;
+      case 5: add(name, bson::Builder().Add(other, value).Finish().view().AsDocument()); break;
+      default: add(name, AnyValue(random));
+    }
+    // clang-format on
+  }
+}
+
+}  // namespace underway::fuzz

@@ -1,0 +1,152 @@
+// Rules that the recorded cases in tests/cases do not reach: plans, snapshots, memory and limits.
+#include "aggregate/pipeline.h"
+
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include "bson/builder.h"
+#include "support/applied_store.h"
+#include "support/literals.h"
+#include "support/temp_dir.h"
+
+namespace underway::aggregate {
+namespace {
+
+using test::Doc;
+using test::Exactly;
+using test::ThrownCode;
+using Results = std::vector<std::string>;
+
+class PipelineTest : public testing::Test {
+ protected:
+  static constexpr int kInvoices = 2000;
+
+  PipelineTest() {
+    store_.CommitIndex("d.invoices", test::Spec("firm_1", R"({"firm": 1})"));
+    std::vector<bson::Document> invoices;
+    for (int i = 0; i < kInvoices; ++i) {
+      invoices.push_back(
+          bson::Builder().Add("_id", i).Add("firm", i % 500).Add("total", i).Finish());
+    }
+    store_.Put("d.invoices", invoices);
+  }
+
+  std::unique_ptr<Pipeline> Start(const std::string& stages, const Options& options = {}) {
+    return Open(store_.Current(), "d.invoices", Doc(stages), options);
+  }
+
+  Results Drain(Pipeline& pipeline) {
+    Results results;
+    while (const auto document = pipeline.Next(op_)) results.push_back(Exactly(*document));
+    EXPECT_FALSE(pipeline.Next(op_));
+    return results;
+  }
+
+  Results Run(const std::string& stages, const Options& options = {}) {
+    return Drain(*Start(stages, options));
+  }
+
+  test::TempDir directory_;
+  test::AppliedStore store_{directory_.path() / "store"};
+  Operation op_;
+};
+
+TEST_F(PipelineTest, ThePlanTakesOverLeadingStages) {
+  const bson::Document explained = Start(
+                                       "[{'$sort': {'firm': -1}}, {'$match': {'firm': {'$lt': "
+                                       "9}}}, {'$limit': 3}, {'$count': 'n'}]")
+                                       ->Explain(op_, query::Verbosity::kExecutionStats);
+  EXPECT_EQ(Exactly(explained["stages"].AsView()), Exactly(Doc("[{'$count': 'n'}]")));
+  EXPECT_THAT(Exactly(explained["queryPlanner"].AsView()), testing::HasSubstr("firm_1"));
+}
+
+TEST_F(PipelineTest, AFirmsTotalFitsOnTheNetworkThread) {
+  op_.SetInline(true);
+  EXPECT_EQ(Run("[{'$match': {'firm': 7}}, {'$group': {'_id': null, 't': {'$sum': '$total'}}}]"),
+            Results{Exactly(Doc("{'_id': null, 't': 3028}"))});
+}
+
+TEST_F(PipelineTest, BothFormsOfLookupUseAnIndex) {
+  for (const std::string join :
+       {"'localField': 'firm', 'foreignField': 'firm'",
+        "'let': {'f': '$firm'}, 'pipeline': [{'$match': {'$expr': {'$eq': ['$firm', '$$f']}}}]"}) {
+    op_.SetInline(true);  // A scan would exceed the budget.
+    EXPECT_EQ(Run("[{'$match': {'_id': 7}}, {'$lookup': {'from': 'invoices', 'as': 'j', " + join +
+                  "}}, {'$project': {'t': {'$sum': '$j.total'}}}]"),
+              Results{Exactly(Doc("{'_id': 7, 't': 3028}"))});
+  }
+}
+
+TEST_F(PipelineTest, AHashedLookupAgreesWithOneThatScans) {
+  store_.Change(catalog::CreateCollection{"d.odd"});
+  int id = 0;
+  for (const char* value :
+       {"1", "2", "3", "2.0", "null", "[]", "[1, 3, 1]", "[[2]]", "[2]", "{'k': 1}", "'1'"}) {
+    store_.Put("d.odd",
+               {Doc(fmt::format("{{'_id': {}, 'a': {{'k': {}}}}}", id++, value)),
+                Doc(fmt::format("{{'_id': {}, 'a': [{{'k': {}}}, {{}}]}}", 100 + id, value))});
+  }
+  const bson::Document stages =
+      Doc("[{'$lookup': {'from': 'odd', 'localField': 'a.k', 'foreignField': 'a.k', 'as': 'j'}}]");
+  const auto join = [&](size_t memory_bytes) {
+    return Drain(*Open(store_.Current(), "d.odd", stages, {.sort_options = {memory_bytes}}));
+  };
+  EXPECT_EQ(join(kQueryMemoryBytes), join(1));
+}
+
+TEST_F(PipelineTest, LookupReadsTheSnapshotThatThePipelineOpenedWith) {
+  const auto pipeline = Start(
+      "[{'$match': {'_id': 7}}, {'$lookup': {'from': 'invoices', 'localField': 'firm', "
+      "'foreignField': 'firm', "
+      "'as': 'j'}}, {'$project': {'n': {'$size': '$j'}}}]");
+  store_.Put("d.invoices", R"({"_id": -1, "firm": 7})");
+  EXPECT_EQ(Drain(*pipeline), Results{Exactly(Doc("{'_id': 7, 'n': 4}"))});
+}
+
+TEST_F(PipelineTest, AGroupPastItsMemorySpillsOrFails) {
+  const std::string stages =
+      "[{'$group': {'_id': '$firm', 't': {'$sum': '$total'}, 'all': {'$push': '$_id'}, "
+      "'none': {'$first': '$absent'}}}, {'$sort': {'_id': 1}}]";
+  const std::string spill = directory_.path();
+  const Results in_memory = Run(stages);
+  EXPECT_EQ(in_memory.size(), 500u);
+  EXPECT_EQ(Run(stages, {.sort_options = {20'000, spill}}), in_memory);
+  EXPECT_EQ(ThrownCode([&] { Run(stages, {.sort_options = {20'000}}); }), 292);
+  EXPECT_EQ(ThrownCode([&] {
+              Run("[{'$group': {'_id': 1, 'all': {'$push': '$$ROOT'}}}]",
+                  {.sort_options = {20'000, spill}});
+            }),
+            146);
+}
+
+TEST_F(PipelineTest, ASortBeforeALimitKeepsOnlyWhatIsNeeded) {
+  EXPECT_EQ(Run("[{'$unset': 'firm'}, {'$sort': {'total': -1}}, {'$unset': 'total'}, {'$skip': 1}, "
+                "{'$limit': 1}]",
+                {.sort_options = {40'000}}),
+            Results{Exactly(Doc("{'_id': 1998}"))});
+}
+
+TEST_F(PipelineTest, EveryStageIsCheckedWhenItOpens) {
+  EXPECT_THAT(
+      [&] { Start("[{'$lookup': {'from': 'x', 'as': 'j', 'pipeline': [{'$out': 'y'}]}}]"); },
+      testing::ThrowsMessage<Error>(testing::HasSubstr("$out")));
+  std::string many = "[{'$skip': 0}";
+  for (int i = 0; i < 1000; ++i) many += ", {'$skip': 0}";
+  EXPECT_EQ(ThrownCode([&] { Start(many + "]"); }), 7749501);
+  std::string deep = "[]";
+  for (int i = 0; i < 21; ++i)
+    deep = fmt::format("[{{'$unionWith': {{'coll': 'x', 'pipeline': {}}}}}]", deep);
+  EXPECT_EQ(ThrownCode([&] { Start(deep); }), 232);
+}
+
+TEST_F(PipelineTest, OnlyResultsAreHeldToTheSizeOfADocument) {
+  const std::string grow =
+      "[{'$limit': 1}, {'$set': {'s': {'$reduce': {'input': {'$range': [0, 24]}, 'initialValue': "
+      "'x', "
+      "'in': {'$concat': ['$$value', '$$value']}}}}}";
+  EXPECT_EQ(ThrownCode([&] { Run(grow + "]"); }), 10334);
+  EXPECT_EQ(Run(grow + ", {'$unset': 's'}]").size(), 1u);
+}
+
+}  // namespace
+}  // namespace underway::aggregate

@@ -1,0 +1,129 @@
+// Rules that the recorded cases in tests/cases cannot hold: limits, variables, and differences
+// from MongoDB.
+#include "expr/expression.h"
+
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include "expr/arena.h"
+#include "support/literals.h"
+
+namespace underway::expr {
+namespace {
+
+using test::Doc;
+using test::ThrownCode;
+using test::Val;
+
+std::string Shown(bson::Value value) {
+  return test::Exactly(bson::Builder().Add("v", value).Finish());
+}
+
+std::string Result(const std::string& json, const Variables& variables = {},
+                   Operation* op = nullptr) {
+  Arena arena(op);
+  return Shown(Expression::Parse(Val(json), variables).Evaluate(Doc("{'a': 2, 's': 'ab'}"), arena));
+}
+
+int Failure(const std::string& json) {
+  return ThrownCode([&] { Result(json); });
+}
+
+std::string Reduce(int rounds, const std::string& initial, const std::string& body) {
+  return fmt::format(
+      "{{'$reduce': {{'input': {{'$range': [0, {}]}}, 'initialValue': {}, 'in': {}}}}}", rounds,
+      initial, body);
+}
+
+TEST(Expression, GrowthEndsInAnError) {
+  EXPECT_EQ(Failure("{'$range': [0, 2000000000]}"), 146);
+  EXPECT_EQ(Failure(Reduce(40, "'$s'", "{'$concat': ['$$value', '$$value']}")), 146);
+  EXPECT_EQ(Failure(Reduce(40, "'$s'", "['$$value', '$$value']")), 146);
+  EXPECT_EQ(Failure(Reduce(100'000, "'$a'", "['$$value']")), 15);
+}
+
+TEST(Expression, LoopsFreeWhatEachRoundMade) {
+  const std::string grown =
+      Reduce(3000, "''", "{'$concat': ['$$value', '" + std::string(50, 'x') + "']}");
+  EXPECT_EQ(Result("{'$strLenBytes': " + grown + "}"), Shown(Val("150000")));
+}
+
+TEST(Expression, ALongEvaluationObeysItsOperation) {
+  const std::string endless = Reduce(100'000, "0", Reduce(100'000, "0", "'$$this'"));
+  Operation killed;
+  killed.Kill();
+  EXPECT_EQ(ThrownCode([&] { Result(endless, {}, &killed); }), 11601);
+  Operation brief;
+  brief.SetInline(true);
+  EXPECT_THROW(Result(endless, {}, &brief), TooLongForInline);
+}
+
+TEST(Expression, WorkIsBoundedWithoutAnOperation) {
+  const std::string megabyte = Reduce(19, "'$s'", "{'$concat': ['$$value', '$$value']}");
+  EXPECT_EQ(Failure("{'$let': {'vars': {'big': " + megabyte +
+                    "}, 'in': " + Reduce(100'000, "0", "{'$strLenBytes': '$$big'}") + "}}"),
+            96);
+}
+
+TEST(Expression, VariablesNestAndShadow) {
+  const Variables variables = Variables::FromLet(Doc("{'x': {'$add': [1, 2]}, 'd': {'f': 7}}"));
+  EXPECT_EQ(
+      Result("['$$x', '$$d.f', {'$let': {'vars': {'x': '$a', 'y': '$$x'}, 'in': ['$$x', '$$y']}}]",
+             variables),
+      Shown(Val("[3, 7, [2, 3]]")));
+  EXPECT_EQ(Result("'$$NOW'", variables), Shown(bson::OwnedValue::Date(variables.NowMillis())));
+  EXPECT_EQ(Failure("'$$x'"), 17276);
+  EXPECT_EQ(ThrownCode([] { Variables::FromLet(Doc("{'x': '$a'}")); }), 4890500);
+}
+
+TEST(Expression, AConstantFailsOnlyIfItIsEvaluated) {
+  EXPECT_EQ(Result("{'$cond': ['$a', 1, {'$divide': [1, 0]}]}"), Shown(Val("1")));
+  EXPECT_EQ(Failure("{'$divide': [1, 0]}"), 2);
+}
+
+TEST(Expression, WhatIsNotSupportedIsNamed) {
+  using testing::HasSubstr;
+  EXPECT_THAT([] { Result("{'$function': {}}"); },
+              testing::ThrowsMessage<Error>(HasSubstr("$function")));
+  EXPECT_THAT([] { Result("{'$convert': {'input': 1, 'to': 'int', 'byteOrder': 'big'}}"); },
+              testing::ThrowsMessage<Error>(HasSubstr("byteOrder")));
+}
+
+TEST(Expression, AZoneIsNeverAPathOfTheUsersChoice) {
+  for (const std::string zone :
+       {"/usr/share/zoneinfo/UTC", "Europe/../UTC", "localtime", "Europe", ""}) {
+    EXPECT_EQ(Failure("{'$hour': {'date': '$$NOW', 'timezone': '" + zone + "'}}"), 40485) << zone;
+  }
+}
+
+TEST(Expression, DatesBefore1970KeepTheirMilliseconds) {
+  EXPECT_EQ(Result("{'$toString': {'$dateAdd': {'startDate': {'$toDate': -1.0}, 'unit': 'day', "
+                   "'amount': 1}}}"),
+            Shown(Val("'1970-01-01T23:59:59.999Z'")));
+}
+
+TEST(Expression, ALocalTimeDoesNotClaimToBeUtc) {
+  EXPECT_EQ(Result("{'$dateToString': {'date': {'$toDate': 0.0}, 'timezone': 'Asia/Kolkata'}}"),
+            Shown(Val("'1970-01-01T05:30:00.000'")));
+}
+
+TEST(Expression, ReplacingTheEmptyStringKeepsCharactersWhole) {
+  EXPECT_EQ(Result("{'$replaceAll': {'input': 'éa', 'find': '', 'replacement': '-'}}"),
+            Shown(Val("'-é-a-'")));
+}
+
+TEST(Expression, ReportsFieldsAndEqualities) {
+  const Expression expression = Expression::Parse(
+      Val("{'$and': [{'$eq': [{'$add': [1, 2]}, '$a.b']}, {'$or': [{'$eq': ['$c', 1]}, '$d']}]}"));
+  FieldSet fields;
+  expression.AddFields(fields);
+  EXPECT_THAT(fields.names, testing::ElementsAre("a", "c", "d"));
+  EXPECT_FALSE(fields.whole_document);
+  const auto equalities = expression.Equalities();
+  ASSERT_EQ(equalities.size(), 1u);
+  EXPECT_EQ(equalities[0].path, "a.b");
+  EXPECT_EQ(Shown(equalities[0].value), Shown(Val("3")));
+}
+
+}  // namespace
+}  // namespace underway::expr
