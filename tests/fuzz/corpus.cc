@@ -15,7 +15,7 @@ using bson::Type;
 using bson::Value;
 using bson::View;
 
-constexpr char kEdges[] = R"([
+constexpr char kEdges[] = R"json([
   0, -1, 2147483647, -2147483648, 1e308, -1e308, 5e-324, -0.0, 9.3e18, 0.5,
   {"$numberLong": "9223372036854775807"}, {"$numberLong": "-9223372036854775808"},
   {"$numberLong": "4611686018427387904"}, {"$numberLong": "199999999999"},
@@ -23,19 +23,34 @@ constexpr char kEdges[] = R"([
   {"$numberDecimal": "9.999999999999999999999999999999999E+6144"}, {"$numberDecimal": "-1E-6176"},
   {"$date": {"$numberLong": "9223372036854775807"}}, {"$date": {"$numberLong": "-9223372036854775808"}},
   "", ".", "$", "$$", "$$ROOT", "$$REMOVE", "$$this", "$$NOW.a", "$a.", "$_id", "a\u0000b", "%", "+",
-  null, true, {}, [], [[]], {"": {"": 1}}, {"$undefined": true}, {"$symbol": "s"}, {"$code": "c"},
-  {"$code": "c", "$scope": {"a": 1}}, {"$minKey": 1}, {"$timestamp": {"t": 4294967295, "i": 1}},
+  null, true, {}, [], [[]], {"": {"": 1}}, {"$undefined": true}, {"$symbol": "s"},
+  {"$minKey": 1}, {"$timestamp": {"t": 4294967295, "i": 1}},
   {"$dbPointer": {"$ref": "c", "$id": {"$oid": "656565656565656565656565"}}},
-  {"$regularExpression": {"pattern": "(?=a\\K)|\\C|(?<=\\K.)",
-               "options" : "x"
-}
-}
-])";
+  {"$regularExpression": {"pattern": "(?=a\\K)|\\C|(?<=\\K.)", "options": "x"}}
+])json";
 
-constexpr std::string_view kOddNames[] = {
-    "",      "a.",     ".",     "a..b",        "a.$.$",     "a.$[", "$[]", "a.$[].$[e]", "_id.a",
-    "a.007", "a.99999999999999999999", "$expr", "$regex", "$options", "$mod", "$bitsAllSet",
-    "$nor",  "$currentDate", "$replaceRoot", "$rand", "$type", "$ref"};
+constexpr std::string_view kOddNames[] = {"",
+                                          "a.",
+                                          ".",
+                                          "a..b",
+                                          "a.$.$",
+                                          "a.$[",
+                                          "$[]",
+                                          "a.$[].$[e]",
+                                          "_id.a",
+                                          "a.007",
+                                          "a.99999999999999999999",
+                                          "$expr",
+                                          "$regex",
+                                          "$options",
+                                          "$mod",
+                                          "$bitsAllSet",
+                                          "$nor",
+                                          "$currentDate",
+                                          "$replaceRoot",
+                                          "$rand",
+                                          "$type",
+                                          "$ref"};
 
 bool IsContainer(Value value) { return value.is(Type::kDocument) || value.is(Type::kArray); }
 
@@ -55,6 +70,9 @@ const Corpus& Corpus::Get() {
 }
 
 Corpus::Corpus() : edges_(bson::FromJson(kEdges)), edge_values_(expr::ElementsOf(edges_)) {
+  using std::literals::operator""sv;
+  edge_values_.emplace_back(Type::kCode, "\2\0\0\0c\0"sv);
+  edge_values_.emplace_back(Type::kCodeWithScope, "\17\0\0\0\2\0\0\0c\0\5\0\0\0\0"sv);
   const std::filesystem::directory_iterator listing(CASES_DIRECTORY);
   for (const auto& path : std::set<std::filesystem::path>(begin(listing), end(listing))) {
     if (path.extension() != ".jsonl") continue;
