@@ -8,6 +8,7 @@
 #include "bson/fields.h"
 #include "expr/arena.h"
 #include "expr/path.h"
+#include "query/sort.h"
 
 namespace underway::aggregate {
 namespace {
@@ -16,72 +17,77 @@ using bson::Type;
 using bson::Value;
 using bson::View;
 
-// Reads documents that lie end to end.
-class Replay : public query::Stream {
- public:
-  explicit Replay(const std::string& documents) : documents_(documents) {}
-
-  std::optional<View> Next(Operation& op) override {
-    if (offset_ == documents_.size()) return std::nullopt;
-    op.Tick();
-    const char* start = documents_.data() + offset_;
-    offset_ += Load<uint32_t>(start);
-    return View({start, Load<uint32_t>(start)});
-  }
-
- private:
-  const std::string& documents_;
-  size_t offset_ = 0;
-};
-
-// Holds its whole input in memory.
+// Each facet queues the part of the input that it reads, in a sorter without keys: that keeps the
+// order and spills to disk. A page and a count, the usual pair, thus hold almost nothing.
 class Facet : public Stage {
  public:
-  Facet(View spec, const Environment& environment)
-      : memory_bytes_(environment.sort_options.memory_bytes) {
+  Facet(View spec, Environment environment) {
+    query::SortOptions& options = environment.sort_options;
+    options.memory_bytes /= spec.Count();
     for (const auto& [name, stages] : spec) {
       expr::CheckFieldName(name);
       if (!stages.is(Type::kArray)) Fail(Code{40170}, "the facet '{}' must be a pipeline", name);
-      branches_.emplace_back(
-          name, OverNested(std::make_unique<Replay>(documents_), stages.AsView(), environment));
+      auto queue = std::make_unique<query::Sorter>(0, options);
+      Branch& branch = branches_.emplace_back(Branch{name, queue.get()});
+      branch.pipeline = OverNested(std::move(queue), stages.AsView(), environment);
+      const int64_t needed = branch.pipeline->DocumentsNeeded();
+      branch.room = needed == 0 ? INT64_MAX : needed;
     }
   }
 
   std::optional<View> Next(Operation& op) override {
     if (branches_.empty()) return std::nullopt;
     while (const std::optional<View> document = input().Next(op)) {
-      documents_ += document->bytes();
-      if (documents_.size() > memory_bytes_) {
-        Fail(Code::kExceededMemoryLimit, "the input of $facet exceeds {} bytes", memory_bytes_);
+      for (Branch& branch : branches_) {
+        op.Tick();
+        if (branch.room-- > 0) Enqueue(branch, *document);
       }
     }
     bson::Builder result;
-    for (auto& [name, branch] : branches_) {
-      result.OpenArray(name);
-      while (const std::optional<View> document = branch->Next(op)) {
+    for (Branch& branch : branches_) {
+      result.OpenArray(branch.name);
+      while (const std::optional<View> document = branch.pipeline->Next(op)) {
         expr::CheckSize(result.Push(*document).size(), expr::kMaxValueBytes);
       }
       result.Close();
-      branch.reset();
+      branch.pipeline.reset();
     }
     branches_.clear();
-    std::string().swap(documents_);
     result_ = result.Finish();
     expr::CheckDepth(result_, bson::kMaxDocumentDepth);
     return result_.view();
   }
 
   bool AddFields(expr::FieldSet& fields) const override {
-    fields.whole_document = true;
+    for (const Branch& branch : branches_) {
+      const expr::FieldSet& read = branch.pipeline->fields();
+      fields.whole_document |= read.whole_document;
+      fields.names.insert(read.names.begin(), read.names.end());
+    }
     return false;
   }
 
   size_t Park() override { return result_.bytes().size(); }
 
  private:
-  size_t memory_bytes_;
-  std::string documents_;
-  std::vector<std::pair<std::string_view, std::unique_ptr<Pipeline>>> branches_;
+  struct Branch {
+    std::string_view name;
+    query::Sorter* queue;  // the pipeline's source
+    std::unique_ptr<Nested> pipeline;
+    int64_t room = 0;  // for further documents
+  };
+
+  static void Enqueue(const Branch& branch, View document) {
+    const expr::FieldSet& read = branch.pipeline->fields();
+    if (read.whole_document) return branch.queue->Add("", document);
+    bson::Builder part;
+    for (const bson::Element& field : document) {
+      if (read.names.contains(field.name)) part.Add(field);
+    }
+    branch.queue->Add("", part.Finish());
+  }
+
+  std::vector<Branch> branches_;
   bson::Document result_;
 };
 

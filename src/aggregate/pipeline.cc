@@ -53,7 +53,7 @@ bool IsOneToOne(std::string_view name) {
 }
 
 // How many documents `following` can take at most, or 0 for any number.
-int64_t DocumentsNeeded(Specs following) {
+int64_t MostTaken(Specs following) {
   int64_t needed = 0;
   for (const auto& [name, spec] : following) {
     if (IsOneToOne(name)) continue;
@@ -66,7 +66,7 @@ int64_t DocumentsNeeded(Specs following) {
   return 0;
 }
 
-class Chain : public Pipeline {
+class Chain : public Nested {
  public:
   Chain(View stages, Environment environment)
       : bytes_(Expand(stages)), environment_(std::move(environment)) {
@@ -90,11 +90,7 @@ class Chain : public Pipeline {
     TakeOverFiltersAndSort(query);
     TakeOverWindow(query);
     ParseStages();
-    for (const StagePtr& stage : stages_) {
-      if (stage->AddFields(fields_)) continue;
-      if (!fields_.whole_document) query.fields = &fields_;
-      break;
-    }
+    if (!fields_.whole_document) query.fields = &fields_;
     auto plan = query::Open(environment_.snapshot, ns_, query);
     plan_ = plan.get();
     Connect(std::move(plan));
@@ -126,6 +122,8 @@ class Chain : public Pipeline {
   }
 
   std::string Summary() const override { return plan_ != nullptr ? plan_->Summary() : ""; }
+  const expr::FieldSet& fields() const override { return fields_; }
+  int64_t DocumentsNeeded() const override { return MostTaken(Rest()); }
 
  private:
   Specs Rest() const { return Specs(specs_).subspan(taken_); }
@@ -154,15 +152,19 @@ class Chain : public Pipeline {
 
   void TakeOverWindow(query::Query& query) {
     if (NextIs("$skip")) query.skip = ParseSkip(specs_[taken_++].value);
-    query.limit = NextIs("$limit") ? ParseLimit(specs_[taken_++].value) : DocumentsNeeded(Rest());
+    query.limit = NextIs("$limit") ? ParseLimit(specs_[taken_++].value) : MostTaken(Rest());
   }
 
   void ParseStages() {
     const Specs rest = Rest();
     for (size_t i = 0; i < rest.size(); ++i) {
-      const int64_t limit = rest[i].name == "$sort" ? DocumentsNeeded(rest.subspan(i + 1)) : 0;
+      const int64_t limit = rest[i].name == "$sort" ? MostTaken(rest.subspan(i + 1)) : 0;
       stages_.push_back(ParseStage(rest[i], limit, environment_));
     }
+    for (const StagePtr& stage : stages_) {
+      if (!stage->AddFields(fields_)) return;
+    }
+    fields_.whole_document = true;
   }
 
   void Connect(std::unique_ptr<query::Stream> source) {
@@ -199,8 +201,8 @@ Environment Outermost(std::shared_ptr<const store::Snapshot> snapshot, const Opt
 
 }  // namespace
 
-std::unique_ptr<Pipeline> OpenNested(std::string_view collection, View stages,
-                                     const Environment& environment) {
+std::unique_ptr<Nested> OpenNested(std::string_view collection, View stages,
+                                   const Environment& environment) {
   if (!environment.snapshot) {
     Fail(Code::kCommandNotSupported, "$lookup and $unionWith need a pipeline over a collection");
   }
@@ -212,8 +214,8 @@ std::unique_ptr<Pipeline> OpenNested(std::string_view collection, View stages,
   return chain;
 }
 
-std::unique_ptr<Pipeline> OverNested(std::unique_ptr<query::Stream> source, View stages,
-                                     const Environment& environment) {
+std::unique_ptr<Nested> OverNested(std::unique_ptr<query::Stream> source, View stages,
+                                   const Environment& environment) {
   auto chain = std::make_unique<Chain>(stages, environment);
   chain->ReadStream(std::move(source));
   return chain;

@@ -54,10 +54,17 @@ StagePtr MakeLookup(bson::Value spec, const Environment& environment);
 StagePtr MakeUnionWith(bson::Value spec, const Environment& environment);
 StagePtr MakeFacet(bson::Value spec, const Environment& environment);
 
-// The pipelines inside a stage. Their results may be larger than a stored document.
-std::unique_ptr<Pipeline> OpenNested(std::string_view collection, bson::View stages,
-                                     const Environment& environment);
-std::unique_ptr<Pipeline> OverNested(std::unique_ptr<query::Stream> source, bson::View stages,
-                                     const Environment& environment);
+// A pipeline inside a stage. Its results may be larger than a stored document.
+class Nested : public Pipeline {
+ public:
+  // What it reads of its source: which fields, and how many documents at most (0 for all).
+  virtual const expr::FieldSet& fields() const = 0;
+  virtual int64_t DocumentsNeeded() const = 0;
+};
+
+std::unique_ptr<Nested> OpenNested(std::string_view collection, bson::View stages,
+                                   const Environment& environment);
+std::unique_ptr<Nested> OverNested(std::unique_ptr<query::Stream> source, bson::View stages,
+                                   const Environment& environment);
 
 }  // namespace underway::aggregate

@@ -25,7 +25,6 @@ constexpr char kEdges[] = R"json([
   "", ".", "$", "$$", "$$ROOT", "$$REMOVE", "$$this", "$$NOW.a", "$a.", "$_id", "a\u0000b", "%", "+",
   null, true, {}, [], [[]], {"": {"": 1}}, {"$undefined": true}, {"$symbol": "s"},
   {"$minKey": 1}, {"$timestamp": {"t": 4294967295, "i": 1}},
-  {"$dbPointer": {"$ref": "c", "$id": {"$oid": "656565656565656565656565"}}},
   {"$regularExpression": {"pattern": "(?=a\\K)|\\C|(?<=\\K.)", "options": "x"}}
 ])json";
 
@@ -52,6 +51,23 @@ constexpr std::string_view kOddNames[] = {"",
                                           "$type",
                                           "$ref"};
 
+std::string ReplaceAll(std::string text, std::string_view from, std::string_view to) {
+  for (size_t at = 0; (at = text.find(from, at)) != text.npos;) text.replace(at, from.size(), to);
+  return text;
+}
+
+// Extended JSON would take these operators for literals, so they pass through it disguised.
+bson::Document ParseCase(std::string line) {
+  for (const std::string name : {"type", "regex", "options"}) {
+    line = ReplaceAll(std::move(line), "$" + name, "~~" + name.substr(1));
+  }
+  std::string bytes = bson::FromJson(line).Release();
+  for (const std::string name : {"type", "regex", "options"}) {
+    bytes = ReplaceAll(std::move(bytes), "~~" + name.substr(1), "$" + name);
+  }
+  return bson::Document(std::move(bytes));
+}
+
 bool IsContainer(Value value) { return value.is(Type::kDocument) || value.is(Type::kArray); }
 
 int64_t CountFields(View document) {
@@ -64,7 +80,7 @@ int64_t CountFields(View document) {
 
 }  // namespace
 
-const Corpus& Corpus::Get() {
+const Corpus& Corpus::Get() noexcept {
   static const Corpus corpus;
   return corpus;
 }
@@ -73,14 +89,13 @@ Corpus::Corpus() : edges_(bson::FromJson(kEdges)), edge_values_(expr::ElementsOf
   using std::literals::operator""sv;
   edge_values_.emplace_back(Type::kCode, "\2\0\0\0c\0"sv);
   edge_values_.emplace_back(Type::kCodeWithScope, "\17\0\0\0\2\0\0\0c\0\5\0\0\0\0"sv);
+  edge_values_.emplace_back(Type::kDbPointer, "\2\0\0\0c\0twelve bytes"sv);
   const std::filesystem::directory_iterator listing(CASES_DIRECTORY);
   for (const auto& path : std::set<std::filesystem::path>(begin(listing), end(listing))) {
     if (path.extension() != ".jsonl") continue;
     std::ifstream file(path);
     for (std::string line; std::getline(file, line);) {
-      // Extended JSON would read the operator $regex as a literal. kOddNames brings it back.
-      if (line.find("\"$regex\"") != line.npos) continue;
-      bson::Document parsed = bson::FromJson(line);
+      bson::Document parsed = ParseCase(line);
       Collect(parsed["command"].AsView());
       cases_[std::string(parsed["command"].AsView().front().name)].push_back(std::move(parsed));
     }

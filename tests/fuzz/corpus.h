@@ -14,7 +14,8 @@ namespace underway::fuzz {
 
 class Corpus {
  public:
-  static const Corpus& Get();
+  // Stops the program if the cases cannot be read: a target's Error would pass for a refusal.
+  static const Corpus& Get() noexcept;
 
   // A case whose command has this name.
   bson::View Case(std::string_view command, Random& random) const;

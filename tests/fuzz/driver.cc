@@ -27,7 +27,10 @@ uint64_t Setting(const char* name, uint64_t fallback) {
   return text == nullptr ? fallback : std::stoull(text);
 }
 
-void PrintHint(int) { std::ignore = write(STDERR_FILENO, repeat_hint, std::strlen(repeat_hint)); }
+void PrintHint(int signal) {
+  std::ignore = write(STDERR_FILENO, repeat_hint, std::strlen(repeat_hint));
+  std::_Exit(128 + signal);
+}
 
 void MutateOnce(std::string& bytes, Random& random) {
   constexpr uint32_t kEdges[] = {0,    1,      4,          5,          0x7f,

@@ -126,6 +126,16 @@ TEST_F(PipelineTest, ASortBeforeALimitKeepsOnlyWhatIsNeeded) {
             Results{Exactly(Doc("{'_id': 1998}"))});
 }
 
+TEST_F(PipelineTest, FacetsPastTheirMemorySpill) {
+  const std::string spill = directory_.path();
+  EXPECT_EQ(Run("[{'$facet': {'page': [{'$skip': 3}, {'$limit': 1}], 'last': [{'$skip': 1999}], "
+                "'all': [{'$count': 'n'}]}}]",
+                {.sort_options = {30'000, spill}}),
+            Results{Exactly(Doc(
+                "{'page': [{'_id': 3, 'firm': 3, 'total': 3}], "
+                "'last': [{'_id': 1999, 'firm': 499, 'total': 1999}], 'all': [{'n': 2000}]}"))});
+}
+
 TEST_F(PipelineTest, EveryStageIsCheckedWhenItOpens) {
   EXPECT_THAT(
       [&] { Start("[{'$lookup': {'from': 'x', 'as': 'j', 'pipeline': [{'$out': 'y'}]}}]"); },
