@@ -1,11 +1,14 @@
 """Answers recorded from MongoDB, against a real set, in both storage formats."""
 
+import runpy
 from pathlib import Path
+from types import SimpleNamespace
 
 import pytest
-import run_cases
 
-FILES = sorted(Path(__file__).parent.glob("*.jsonl"))
+CASES = Path(__file__).parents[1] / "cases"
+FILES = sorted(CASES.glob("*.jsonl"))
+run_cases = SimpleNamespace(**runpy.run_path(str(CASES / "run_cases.py")))
 # Most cases filter on `a`, and give it every type, arrays and no value at all.
 FORMATS = {
     "format-1": {"setDefaultFormat": 1},
