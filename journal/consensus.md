@@ -64,6 +64,15 @@ its refusal rewinds the stream. No entry is sent twice on a guess.
 ## What went wrong
 
 The first simulator run crashed in the release build and passed under ASan: `Election`'s constructor
-read a field declared after the one that it was initialising. That is the only defect in `src/raft`
-that the simulator has found. A clean run proved little until planted bugs showed how blunt the first
-simulator was: see `planted-bugs-consensus.md`.
+read a field declared after the one that it was initialising.
+
+The first run of a million seeds was stopped after nine failures, the last at seed 571,128, all "the
+healed set has no leader"; 150,000 seeds had shown none. In the four that were traced, a leader had
+logged a joiner's promotion and lost its term. The joiner lacked that entry but held a later one,
+from a leader whose disk was then lost. Those with the promotion needed the joiner's vote, which its
+better log refused, and the joiner had no vote in its own configuration, so it never stood. The code
+had a special rule for the mirror case, a member that alone holds its own removal. One rule now
+covers both: a member that refuses a candidate for a worse log stands itself, voter or not.
+
+A clean run proved little until planted bugs showed how blunt the first simulator was: see
+`planted-bugs-consensus.md`.

@@ -52,16 +52,10 @@ std::vector<MemberId> Election::Voters() const {
   return context_.config().founded() ? context_.config().Voters() : context_.options.seeds;
 }
 
-bool Election::HasVote() const {
-  if (Contains(Voters(), context_.self())) return true;
-  // Until its removal commits, a member may hold the only log that can win.
-  const LogIndex& log = context_.index();
-  return !context_.config_committed() &&
-         log.ConfigAt(log.config_position() - 1).IsVoter(context_.self());
-}
+bool Election::HasVote() const { return Contains(Voters(), context_.self()); }
 
 bool Election::MayStand() const {
-  return !context_.installing && HasVote() &&
+  return !context_.installing && (HasVote() || context_.now < needed_until_) &&
          context_.log.StalledTicks(context_.now) < context_.limits().stall_ticks;
 }
 
@@ -131,6 +125,11 @@ void Election::On(const MemberId& from, const Sender& sender, const VoteRequest&
       EpochOf(sender.term) == EpochOf(context_.term()) &&
       Contains(request.voters, context_.self())) {
     Force(request.voters);  // The best log among the survivors must lead.
+  }
+  // The candidate counts this member as a voter and cannot have its vote. While a change is
+  // uncommitted, a member with no vote in its own configuration may hold the only log that can win.
+  if (!up_to_date && request.last.term != 0) {
+    needed_until_ = context_.now + uint64_t{2} * context_.limits().election_ticks;
   }
   // A better log outside this member's voters would have no say in their election, and shows that
   // their configuration may be an old one.

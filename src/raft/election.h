@@ -58,6 +58,7 @@ class Election {
   Context& context_;
   uint64_t timeout_at_ = 0;
   uint64_t abstain_until_ = 0;
+  uint64_t needed_until_ = 0;  // Until then it stands even without a vote of its own.
   uint64_t force_until_ = 0;
   std::vector<MemberId> forced_voters_;
   uint32_t lost_terms_ = 0;

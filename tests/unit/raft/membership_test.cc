@@ -112,6 +112,32 @@ TEST(Membership, AMemberThatAloneHoldsItsOwnRemovalStillStands) {
   EXPECT_EQ(Voters(set, 'a'), Names("a"));
 }
 
+// "a" logs the promotion of "d" and needs its vote, while "d" lacks that entry and has a later one.
+TEST(Membership, AJoinerWithTheBestLogStandsWhenItsVoteIsNeeded) {
+  Cluster set;
+  set.Found("abc");
+  set.Add("d", "abcd");
+  set.node('a').ChangeMembership({Kind::kAddVoter, "d"});
+  set.fate = [&](const Packet& p) {
+    return p.from == 'a' && Voters(set, 'a').size() == 4 ? Fate::kDrop : Fate::kDeliver;
+  };
+  set.Tick(10);
+  ASSERT_EQ(Voters(set, 'a'), Names("abcd"));
+  const TestDisk backup = set['b'].disk;
+  set.fate = [](const Packet& p) {
+    const bool lost = p.from == 'a' || p.to == 'a' || (p.to == 'c' && IsBulk(p.message));
+    return lost ? Fate::kDrop : Fate::kDeliver;
+  };
+  set.Elect('b');
+  ASSERT_GT(set.node('d').log().last(), set.node('a').log().last());
+  set.RestartWith('b', backup);
+  set.Heal();
+  set.Tick(kLong);
+  const char leader = set.LeaderAmong("abcd");
+  ASSERT_NE(leader, 0);
+  EXPECT_EQ(Voters(set, leader), Names("abcd"));
+}
+
 TEST(Membership, SenselessChangesAreRefused) {
   Cluster set;
   set.Found("a");
