@@ -30,6 +30,7 @@ void TestCollection::BeginIndex(const catalog::IndexSpec& spec) {
   });
   // Writing every document afresh puts all the entries in the side buffer, in place of a scan.
   std::vector<bson::Document> documents;
+  documents.reserve(model_.size());
   for (const auto& [key, document] : model_) documents.push_back(document);
   for (const bson::Document& document : documents) Delete(document["_id"]);
   Put(documents);

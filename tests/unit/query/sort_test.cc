@@ -36,8 +36,9 @@ TEST(SorterTest, IsStableInMemoryAndOnDisk) {
   for (const size_t memory : {size_t{10'000}, kQueryMemoryBytes}) {
     for (const int64_t limit : {0, 1, 40, 1000}) {
       std::vector<Document> expected = documents;
-      std::ranges::stable_sort(expected, std::greater(),
-                               [](const Document& document) { return document["k"].AsInt32(); });
+      std::ranges::sort(expected, {}, [](const Document& document) {
+        return std::pair(-document["k"].AsInt32(), document["i"].AsInt32());
+      });
       if (limit != 0) expected.resize(limit);
       Sorter sorter(limit, {memory, directory.path().native()});
       AddAll(sorter, documents);
