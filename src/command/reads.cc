@@ -3,6 +3,7 @@
 #include "command/batches.h"
 #include "command/counters.h"
 #include "command/service.h"
+#include "expr/arena.h"
 
 namespace underway::command {
 namespace {
@@ -80,7 +81,8 @@ OpenQuery::OpenQuery(Call& call, const Request& request, const Arguments& argume
 std::optional<bson::View> OpenQuery::Next(Operation& op) {
   const std::optional<bson::View> document = plan_->Next(op);
   if (!document || !projection_) return document;
-  projected_ = projection_->Apply(*document);
+  projected_ = projection_->Apply(*document, &op);
+  expr::CheckSize(projected_.bytes().size(), bson::kMaxDocumentBytes);
   return projected_.view();
 }
 

@@ -77,6 +77,13 @@ void AddStorage(bson::Builder& reply, const store::Statistics& store) {
   reply.Add("writesSlowed", store.writes_slowed).Close();
 }
 
+// Requests counted by how long they took, in the buckets of metrics::Distribution.
+void AddLatencies(bson::Builder& reply, std::string_view name, const metrics::Histogram& latency) {
+  reply.OpenArray(name);
+  for (const int64_t count : latency.Read().counts) reply.Push(count);
+  reply.Close();
+}
+
 void ServerStatus(Call& call) {
   Service& service = call.service();
   const int64_t uptime_ms = WallMillis() - service.started_ms();
@@ -88,6 +95,9 @@ void ServerStatus(Call& call) {
   AddMemory(reply);
   AddTraffic(reply, service.server().statistics());
   AddStorage(reply, call.member().store().statistics());
+  AddLatencies(reply.Open("latencyBuckets"), "reads", metrics::read_latency);
+  AddLatencies(reply, "writes", metrics::write_latency);
+  reply.Close();
   const auto topology = service.topology().Current();
   // mongostat reads the older name.
   topology->AddRole(reply.Open("repl").Add("ismaster", topology->primary), "isWritablePrimary");

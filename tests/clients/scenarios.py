@@ -1,0 +1,124 @@
+"""Stock drivers, the shell and the database tools, each on an open and on a locked set.
+
+run.sh installs them and runs this file, whose name keeps it out of `make test`.
+"""
+
+import datetime
+import json
+import os
+import subprocess
+import sys
+from pathlib import Path
+
+import pytest
+from bson import Binary, Decimal128, Int64
+from harness import TIMEOUT
+from locked_set import make_locked_set, root_uri
+
+HERE = Path(__file__).parent
+# mongosh must contact nothing but the set.
+SHELL_SETTINGS = {
+    "enableTelemetry": False,
+    "telemetryEndpoint": "",
+    "updateURL": "",
+    "snippetIndexSourceURLs": "",
+    "snippetAutoload": False,
+}
+
+
+@pytest.fixture(params=["open", "locked"])
+def members(request, make_set, tmp_path):
+    replica_set = make_set(3) if request.param == "open" else make_locked_set(make_set, tmp_path, 3)
+    replica_set.full_uri = replica_set.uri if request.param == "open" else root_uri(replica_set)
+    return replica_set
+
+
+def run(*command, **options):
+    result = subprocess.run(command, capture_output=True, text=True, timeout=TIMEOUT, **options)
+    assert result.returncode == 0, result.stdout + result.stderr
+    return result.stdout
+
+
+@pytest.mark.parametrize(
+    "command",
+    [(sys.executable, "with_pymongo.py"), ("node", "with_driver.js"), ("node", "with_mongoose.js")],
+    ids=["pymongo", "node", "mongoose"],
+)
+def test_invoicing_across_a_killed_primary(members, command):
+    environment = os.environ | {"URI": members.full_uri}
+    with subprocess.Popen(command, cwd=HERE, env=environment, stdout=subprocess.PIPE) as client:
+        try:
+            assert client.stdout.readline() == b"under way\n"
+            members.leader().kill()
+            assert client.wait(TIMEOUT) == 0
+        finally:
+            client.kill()
+    assert members.client.shop.command("validate", "invoices")["valid"]
+
+
+def test_invoicing_and_operating_in_mongosh(members, tmp_path):
+    settings = tmp_path / ".mongodb" / "mongosh" / "config"
+    settings.parent.mkdir(parents=True)
+    settings.write_text(json.dumps(SHELL_SETTINGS))
+    script = ("--quiet", "--norc", "--file", HERE / "with_mongosh.js")
+    run("mongosh", members.full_uri, *script, env=os.environ | {"HOME": str(tmp_path)})
+    assert members.client.shop.invoices.count_documents({"status": "paid"}) == 60
+
+
+@pytest.fixture
+def invoices(members):
+    members.client.shop.invoices.insert_many(
+        {
+            "number": Int64(number),
+            "firm": f"Zürich → {number % 7}",
+            "total": Decimal128(f"{number}.10"),
+            "issued": datetime.datetime(2026, 1, 1) + datetime.timedelta(hours=number),
+            "scan": Binary(os.urandom(4000), 0x80),
+        }
+        for number in range(6000)  # More than one batch holds.
+    )
+    return members.client.shop.invoices
+
+
+def digest(collection):
+    return collection.database.command("dbHash")["collections"][collection.name]
+
+
+def test_dump_and_restore_keep_documents_and_indexes(members, invoices, tmp_path):
+    invoices.create_index("number", unique=True)
+    invoices.create_index(
+        [("firm", 1), ("issued", -1)], partialFilterExpression={"number": {"$gt": 9}}
+    )
+    before = digest(invoices), invoices.index_information()
+    run("mongodump", "--uri", members.full_uri, "--out", tmp_path / "dump")
+    invoices.delete_one({})
+    run("mongorestore", "--uri", members.full_uri, "--drop", "--stopOnError", tmp_path / "dump")
+    assert (digest(invoices), invoices.index_information()) == before
+
+
+def test_export_and_import_keep_documents(members, invoices, tmp_path):
+    source = ("--uri", members.full_uri, "--db", "shop", "--collection")
+    path = tmp_path / "invoices.json"
+    run("mongoexport", *source, "invoices", "--jsonFormat", "canonical", "--out", path)
+    for mode in ("insert", "upsert"):
+        run("mongoimport", *source, "copy", "--stopOnError", "--mode", mode, path)
+        assert digest(invoices.database.copy) == digest(invoices)
+
+
+def test_mongostat_shows_every_member(members):
+    command = (
+        "mongostat",
+        "--uri",
+        members.full_uri,
+        "--discover",
+        "--json",
+        f"--rowcount={TIMEOUT}",
+    )
+    with subprocess.Popen(command, stdout=subprocess.PIPE) as mongostat:
+        try:
+            # A member whose sample comes late has no role in that row.
+            rows = (json.loads(line).values() for line in mongostat.stdout)
+            roles = (sorted(member.get("repl", "") for member in row) for row in rows)
+            assert ["PRI", "SEC", "SEC"] in roles
+        finally:
+            mongostat.kill()

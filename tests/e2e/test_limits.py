@@ -1,0 +1,198 @@
+"""Input past each stated limit gets a clear refusal, and the member keeps serving.
+
+Every test runs one member under a cap on its peak memory and on the time taken.
+"""
+
+import contextlib
+import re
+import time
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+import bson
+import pytest
+from harness import BINARY, wait_until
+from raw_wire import Raw, ask, message, sequence_section
+from refusals import refused
+
+MIB = 1 << 20
+# A sanitizer multiplies both.
+SLACK = 6 if re.search(r"/[at]san/", BINARY) else 1
+MEMORY_CAP = 700 * MIB * SLACK
+SECONDS_CAP = 60 * SLACK
+OVERLOADED = {"SystemOverloadedError", "RetryableError"}
+
+
+def peak_memory(member):
+    status = Path(f"/proc/{member.process.pid}/status").read_text()
+    return int(re.search(r"VmHWM:\s+(\d+) kB", status)[1]) * 1024
+
+
+@pytest.fixture
+def start(make_set):
+    """start(FLAG...): a member that must end the test in bounds, with its data, and serving."""
+    started = []
+
+    def start_member(*flags):
+        member = make_set(1, flags).leader()
+        assert ask(member, {"insert": "kept", "documents": [{"_id": 1}]})["n"] == 1
+        started.append((member, time.monotonic()))
+        return member
+
+    yield start_member
+    for member, began in started:
+        assert time.monotonic() - began < SECONDS_CAP
+        assert peak_memory(member) < MEMORY_CAP
+        wait_until(lambda member=member: (ask(member, {"count": "kept"}) or {}).get("n") == 1)
+
+
+def nest(depth):
+    document = {}
+    for _ in range(depth - 1):
+        document = {"a": document}
+    return document
+
+
+def insert(member, *documents):
+    """Returns the error of the command or of its first statement, or None."""
+    with Raw(member) as connection:
+        body = {"insert": "c", "$db": "test"}
+        reply = connection.ask(message(body, sequence_section("documents", documents)))
+    return reply.get("writeErrors", [None])[0] if reply["ok"] else reply
+
+
+def test_document_size(start):
+    member = start()
+    largest = {"_id": 1, "text": "x" * (16 * MIB - 25)}
+    assert insert(member, largest) is None
+    assert insert(member, largest | {"_id": 2, "a": 1})["code"] == 10334
+    assert insert(member, {"text": "x" * 40 * MIB})["code"] == 10334
+    with refused():
+        member.client.test.c.update_one({}, {"$set": {"a": 1}})
+    with refused():
+        list(member.client.test.c.find({}, {"text": 1, "again": "$text"}))
+    assert list(member.client.test.c.find()) == [largest]
+
+
+def test_nesting_and_batch_size(start):
+    member = start()
+    assert insert(member, nest(180)) is None
+    assert insert(member, nest(181))["code"] == 15
+    assert ask(member, {"find": "c", "filter": nest(300)})["code"] == 15
+    assert insert(member, *[{}] * 100_001)["code"] == 16
+    assert ask(member, {"count": "c"})["n"] == 1
+
+
+def test_a_batch_of_nothing_but_errors_gets_a_reply_that_fits(start):
+    with Raw(start()) as connection:
+        body = {"insert": "c", "ordered": False, "$db": "test"}
+        duplicates = sequence_section("documents", [{"_id": "x" * 300}] * 100_000)
+        reply = connection.ask(message(body, duplicates))
+    assert reply["n"] == 1 and len(reply["writeErrors"]) == 99_999
+    assert len(bson.encode(reply)) < 16 * MIB
+
+
+def test_index_keys_per_document(start):
+    member = start()
+    member.client.test.c.create_index("a")
+    assert insert(member, {"a": list(range(100_000))}) is None
+    assert "keys" in insert(member, {"a": list(range(100_001))})["errmsg"]
+
+
+def test_regular_expression_work(start):
+    collection = start().client.test.c
+    collection.insert_one({"text": "a" * 5000 + "!b"})
+    with refused(naming="egular expression"):
+        collection.find_one({"text": {"$regex": "^(a+)+b"}})
+    with refused(naming="egular expression"):
+        collection.find_one({"text": {"$regex": "a" * 40_000}})
+
+
+def test_memory_per_query(start):
+    collection = start().client.test.c
+    collection.insert_many({"_id": i, "text": f"{i * 7 % 150:03}" + "x" * MIB} for i in range(150))
+    with refused(292):
+        next(collection.find(allow_disk_use=False).sort("text"))
+    spilled = collection.find({}, {"_id": 1}).sort("text")
+    assert [document["_id"] * 7 % 150 for document in spilled] == list(range(150))
+    for pipeline in (
+        [{"$group": {"_id": None, "all": {"$push": "$text"}}}],
+        [{"$lookup": {"from": "c", "pipeline": [], "as": "all"}}],
+        [{"$project": {"many": {"$range": [0, 2_000_000_000]}}}],
+    ):
+        with refused() as caught:
+            list(collection.aggregate(pipeline))
+        assert caught.value.code != 1
+    with refused():
+        collection.distinct("text")
+
+
+def test_connections(start):
+    member = start("--max-connections", 20)
+    with contextlib.ExitStack() as stack:
+        connections = [stack.enter_context(Raw(member)) for _ in range(300)]
+        replies = [connection.command({"ping": 1}) for connection in connections]
+        assert 10 < sum(reply is not None for reply in replies) <= 20
+
+
+def test_cursors(start):
+    member = start("--max-cursors", 5, "--cursor-idle-seconds", 2)
+    find = {"find": "kept", "batchSize": 0}
+    with Raw(member) as connection:
+        first = connection.command(find)["cursor"]["id"]
+        refusal = wait_until(lambda: connection.command(find).get("errorLabels"), interval=0)
+        assert set(refusal) == OVERLOADED
+        assert connection.command({"find": "kept"})["cursor"]["firstBatch"] == [{"_id": 1}]
+        wait_until(lambda: connection.command(find)["ok"], "idle cursors to expire")
+        assert connection.command({"getMore": first, "collection": "kept"})["code"] == 43
+
+
+def test_memory_of_open_cursors(start):
+    member = start("--cursor-memory-mb", 64)
+    member.client.test.c.insert_many({"n": -i, "text": "x" * 100_000} for i in range(200))
+    replies = [ask(member, {"find": "c", "sort": {"n": 1}, "batchSize": 1}) for _ in range(60)]
+    assert replies[0]["ok"] and set(replies[-1]["errorLabels"]) == OVERLOADED
+
+
+def test_long_requests_queue_up_to_a_limit_and_starve_no_short_one(start):
+    member = start("--max-queued", 3)
+    member.client.test.c.insert_many({} for _ in range(1000))
+    slow = message({"validate": "c", "docsPerSecond": 1, "$db": "test"})
+    with contextlib.ExitStack() as stack:
+        for _ in range(10):
+            stack.enter_context(Raw(member)).send(slow)
+        probe = {"validate": "kept", "maxTimeMS": 100}
+        assert set(wait_until(lambda: ask(member, probe).get("errorLabels"))) == OVERLOADED
+        assert ask(member, {"count": "c", "query": {"a": None}})["n"] == 1000
+    wait_until(
+        lambda: ask(member, {"validate": "c"})["ok"], "the checks of departed clients to end"
+    )
+
+
+def test_clients_that_never_finish_a_message_or_take_a_reply(start):
+    member = start("--buffer-mb", 64, "--patience-seconds", 2)
+    assert insert(member, {"text": "x" * 15 * MIB}) is None
+    large = message({"ping": 1, "$db": "test"}, sequence_section("a", [{"a": "x" * 15 * MIB}] * 3))
+    with contextlib.ExitStack() as stack:
+        for request in [message({"find": "c", "$db": "test"})] * 100 + [large[:-1]] * 30:
+            stack.enter_context(Raw(member)).send(request)
+            assert ask(member, {"count": "kept"})["n"] == 1
+        wait_until(lambda: ask(member, {"serverStatus": 1})["queues"]["bufferedBytes"] == 0)
+        assert ask(member, {"find": "c"})["ok"] == 1
+
+
+def test_a_flood_of_large_writes_is_pushed_back_and_nothing_is_lost(start):
+    member = start("--buffer-mb", 32)
+
+    def write(number):
+        documents = [{"_id": f"{number}.{i}", "text": "x" * MIB} for i in range(8)]
+        refusals = 0
+        while error := insert(member, *documents):
+            assert OVERLOADED <= set(error["errorLabels"]), error
+            refusals += 1
+            time.sleep(0.05)
+        return refusals
+
+    with ThreadPoolExecutor(64) as pool:
+        assert sum(pool.map(write, range(64))) > 0
+    assert ask(member, {"count": "c"})["n"] == 64 * 8

@@ -1,0 +1,212 @@
+"""Users, roles, TLS, and what a member refuses to expose."""
+
+import contextlib
+import os
+import stat
+import uuid
+from pathlib import Path
+
+import pymongo
+import pytest
+from bson import Int64
+from harness import underway
+from locked_set import ROOT, key_flags, make_locked_set
+from pymongo.errors import PyMongoError
+from raw_wire import Raw, ask, message
+from refusals import refused
+
+PASSWORD = "a-password-to-look-for"
+OPEN_COMMANDS = {
+    *("hello", "isMaster", "ismaster", "ping", "buildInfo", "whatsmyuri"),
+    *("saslStart", "saslContinue", "logout", "connectionStatus"),
+    "createUser",  # For the first user only.
+}
+# In the order of the least role that may run them.
+BY_ROLE = [
+    ("read", {"find": "c"}),
+    ("read", {"aggregate": "c", "pipeline": [], "cursor": {}}),
+    ("read", {"explain": {"count": "c"}}),
+    ("read", {"listCollections": 1}),
+    ("read", {"validate": "c"}),
+    ("readWrite", {"insert": "c", "documents": [{}]}),
+    ("readWrite", {"findAndModify": "c", "remove": True}),
+    ("readWrite", {"createIndexes": "c", "indexes": [{"key": {"a": 1}}]}),
+    ("readWrite", {"drop": "d"}),
+    ("admin", {"migrate": "c", "to": 1}),
+    ("admin", {"createUser": "made", "pwd": PASSWORD, "roles": ["read"]}),
+    ("admin", {"dropDatabase": 1}),
+]
+ROLES = ["read", "readWrite", "admin"]
+
+
+@pytest.fixture(scope="module")
+def shared_set(make_module_set, tmp_path_factory):
+    return make_locked_set(make_module_set, tmp_path_factory.mktemp("secrets"), 3)
+
+
+@pytest.fixture
+def log_in(shared_set, db):
+    """log_in(ROLE...): the test's database, as a new user of it."""
+
+    def make(*roles, name=None, **options):
+        name = name or uuid.uuid4().hex
+        db.command("createUser", name, pwd=PASSWORD, roles=roles)
+        login = {"username": name, "password": PASSWORD, "authSource": db.name}
+        return shared_set.new_client(**login, **options)[db.name]
+
+    return make
+
+
+def test_the_first_user_is_an_administrator_and_closes_the_door(make_set, tmp_path):
+    members = make_set(1, ["--auth", *key_flags(tmp_path / "key")])
+    member = members.leader()
+    first = {"createUser": "root", "pwd": PASSWORD, "roles": ["admin"]}
+    assert ask(member, {"find": "c"})["code"] == 13
+    assert ask(member, first, "shop")["code"] == 13
+    assert ask(member, first, "admin")["ok"] == 1
+    assert ask(member, first | {"createUser": "second"}, "admin")["code"] == 13
+    admin = members.new_client(username="root", password=PASSWORD).admin
+    with refused(20):
+        admin.command("dropUser", "root")
+
+    commands = admin.command("listCommands")["commands"]
+    assert {name for name in commands if not commands[name]["requiresAuth"]} == OPEN_COMMANDS
+    batches = {"insert": "documents", "update": "updates", "delete": "deletes"}
+    for name in commands.keys() - OPEN_COMMANDS:
+        body = {name: "c"} | ({batches[name]: [{}]} if name in batches else {})
+        assert ask(member, body, "admin")["code"] == 13, name
+    with Raw(member) as stranger:
+        assert stranger.ask(message({"ping": "x" * 100_000, "$db": "admin"}))["code"] == 13
+        assert stranger.command({"saslContinue": 1, "payload": b""})["code"] == 17
+        assert stranger.command({"ping": 1})["ok"] == 1
+
+
+@pytest.mark.parametrize("role", ROLES)
+def test_a_role_allows_its_commands_in_its_database_only(db, log_in, role):
+    db.c.insert_one({})
+    mine = log_in(role)
+    for needed, command in BY_ROLE:
+        with refused(13):
+            mine.client.elsewhere.command(command)
+        if ROLES.index(needed) <= ROLES.index(role):
+            assert mine.command(command)["ok"] == 1
+        else:
+            with refused(13):
+                mine.command(command)
+    for command in ("replSetStepDown", "replSetReconfig", "openCheckpoint", "currentOp"):
+        with refused(13):
+            mine.client.admin.command(command)
+
+
+def test_listings_show_only_what_the_user_may_read(db, log_in):
+    db.c.insert_one({})
+    db.client.elsewhere.c.insert_one({})
+    job = db.client.elsewhere.command("createIndexes", "c", indexes=[{"key": {db.name: 1}}])[
+        "jobId"
+    ]
+    mine = log_in("readWrite", name="ann")
+    assert mine.client.list_database_names() == [db.name]
+    assert mine.client.admin.command("listJobs", all=True)["jobs"] == []
+    with refused(13):
+        mine.client.admin.command("controlJob", job, action="pause")
+    (user,) = mine.command("usersInfo", {"forAllDBs": True})["users"]
+    assert user["user"] == "ann" and "credentials" not in user
+
+
+def test_an_administrator_of_one_database_gains_nothing_beyond_it(db, log_in):
+    mine = log_in("admin", name="ann")
+    everything = [{"role": "root", "db": "admin"}]
+    db.command("createUser", "mighty", pwd=PASSWORD, roles=everything)
+    for command in (
+        {"createUser": "new", "pwd": PASSWORD, "roles": everything},
+        {"grantRolesToUser": "ann", "roles": everything},
+        {"updateUser": "ann", "roles": [{"role": "read", "db": "elsewhere"}]},
+        {"updateUser": "mighty", "pwd": "mine-now"},
+        {"dropUser": "mighty"},
+    ):
+        with refused(13):
+            mine.command(command)
+
+
+def test_a_change_to_a_user_holds_on_open_connections(db, log_in):
+    db.c.insert_many({} for _ in range(10))
+    mine = log_in("read", name="ann", maxPoolSize=1)
+    cursor = mine.c.find(batch_size=1)
+    next(cursor)
+    db.command("revokeRolesFromUser", "ann", roles=["read"])
+    with refused(13):
+        next(cursor)
+    db.command("grantRolesToUser", "ann", roles=["readWrite"])
+    mine.c.insert_one({})
+    db.command("dropUser", "ann")
+    db.command("createUser", "ann", pwd="another", roles=["read"])
+    with refused(13):
+        mine.c.find_one()
+
+
+def test_a_wrong_password_and_an_unknown_user_fail_alike_on_every_member(shared_set):
+    for member in shared_set.members:
+        for login in ({"password": PASSWORD}, {"username": PASSWORD}):
+            with refused(18, "Authentication failed."):
+                member.new_client(**login).admin.command("ping")
+        assert member.new_client().admin.command("serverStatus")["ok"] == 1
+
+
+def test_cursors_and_retries_belong_to_their_user(db, log_in):
+    ann, bob = log_in("readWrite"), log_in("readWrite")
+    with ann.client.start_session() as hers, bob.client.start_session() as his:
+        his.session_id.update(hers.session_id)
+        for user, session in ((ann, hers), (bob, his)):
+            user.command("insert", "c", documents=[{}], txnNumber=Int64(7), session=session)
+        assert db.c.count_documents({}) == 2
+        cursor = ann.command("find", "c", batchSize=1, session=hers)["cursor"]["id"]
+        with refused(13):
+            bob.command("getMore", cursor, collection="c", session=his)
+        assert bob.command("killCursors", "c", cursors=[cursor])["cursorsKilled"] == []
+        bob.client.admin.command("endSessions", [hers.session_id])
+        assert ann.command("getMore", cursor, collection="c", session=hers)["cursor"]["nextBatch"]
+
+
+def test_tls_carries_large_messages_and_admits_no_plain_client(shared_set, db):
+    document = {"_id": 1, "data": os.urandom(15_000_000)}
+    db.c.insert_one(document)
+    assert db.c.find_one() == document
+    assert ask(shared_set.leader(), {"ping": 1}) is None
+    distrustful = pymongo.MongoClient(shared_set.uri, tls=True, serverSelectionTimeoutMS=2000)
+    with distrustful, pytest.raises(PyMongoError):
+        distrustful.admin.command("ping")
+
+
+def test_secrets_stay_out_of_logs_and_files_stay_private(shared_set, log_in):
+    log_in("read").c.find_one()
+    with refused(18):
+        shared_set.new_client(username=PASSWORD).admin.command("ping")
+    flags = shared_set.members[0].flags
+    key = Path(flags[flags.index("--key-file") + 1]).read_text().strip()
+    for member in shared_set.members:
+        paths = [member.dir, *member.dir.rglob("*")]
+        texts = [member.log().encode(), " ".join(member.command_line()).encode()]
+        with contextlib.suppress(FileNotFoundError):
+            for path in paths:
+                assert path.stat().st_mode & (stat.S_IRWXG | stat.S_IRWXO) == 0, path
+                texts += [path.read_bytes()] if path.is_file() else []
+        for secret in (PASSWORD, ROOT["password"], key):
+            assert not any(secret.encode() in text for text in texts)
+
+
+def test_a_member_does_not_listen_beyond_loopback_without_authentication(tmp_path):
+    address = "0.0.0.0:1"
+    line = [
+        "serve",
+        "--dir",
+        tmp_path / "d",
+        "--listen",
+        address,
+        "--set",
+        "s",
+        "--members",
+        address,
+    ]
+    assert "--insecure" in underway(*line, check=False).stderr
+    assert "--key-file" in underway(*line, "--auth", check=False).stderr
+    assert not (tmp_path / "d").exists()
