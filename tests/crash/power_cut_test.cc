@@ -107,19 +107,19 @@ TEST_P(PowerCutTest, EveryCutRecoversExactlyAndLosesNoProgress) {
   }
 }
 
-// Each life ends after one or two flushes, with the next checkpoint under way.
+// Each life ends after one to three flushes, with the next checkpoint under way.
 TEST_P(PowerCutTest, ProgressNeverFallsHoweverOftenPowerIsCut) {
   test::DiskImage image = LoadedDisk(log_);
   Stage reached;
   int lives = 0;
-  for (; reached.jobs_done < std::ssize(log_.jobs()); ++lives) {
-    ASSERT_LT(lives, 500) << "progress is lost";
+  for (int last_gain = 0; reached.jobs_done < std::ssize(log_.jobs()); ++lives) {
+    ASSERT_LT(lives - last_gain, 12) << "checkpoints have ceased";
     Node node(log_, image);
     node.Open();
     const Stage found = node.stage();
     ASSERT_GE(found, reached);
     node.CheckRuns();
-    reached = found;
+    if (std::exchange(reached, found) < found) last_gain = lives;
 
     Traffic traffic;
     bool flushing = false;
@@ -127,7 +127,7 @@ TEST_P(PowerCutTest, ProgressNeverFallsHoweverOftenPowerIsCut) {
     std::atomic<bool> cut = false;
     node.disk().SetHook([&](DiskOp op, const std::string& path) {
       traffic.OnDiskOp(op);
-      if (flushes == 1 + lives % 2 && !cut) {
+      if (flushes == 1 + lives % 3 && !cut) {
         image = node.disk().Image(Crash::kSyncedOnly);
         cut = true;
       }

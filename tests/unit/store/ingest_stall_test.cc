@@ -1,0 +1,77 @@
+#include <rocksdb/env.h>
+
+#include <future>
+#include <thread>
+
+#include "unit/store/fixture.h"
+
+namespace underway::store {
+namespace {
+
+// Occupies every compaction thread for as long as it lives.
+class CompactionsHeld {
+ public:
+  CompactionsHeld() {
+    rocksdb::Env& env = *rocksdb::Env::Default();
+    for (int i = 0; i < env.GetBackgroundThreads(rocksdb::Env::LOW); ++i) {
+      env.Schedule(&Wait, new std::shared_future<void>(released_), rocksdb::Env::LOW);
+    }
+  }
+  ~CompactionsHeld() { release_.set_value(); }
+
+ private:
+  static void Wait(void* released) {
+    std::unique_ptr<std::shared_future<void>>(static_cast<std::shared_future<void>*>(released))
+        ->wait();
+  }
+
+  std::promise<void> release_;
+  std::shared_future<void> released_ = release_.get_future();
+};
+
+TEST_F(StoreTest, IngestsAndWritesBothEndOnceAStalledCompactionResumes) {
+  Create();
+  Fill(0, 1);
+  const catalog::IndexId index = db_->CommitIndex(kNs, test::Spec("firm", R"({"firm": 1})"));
+  Prefix target;
+  store().Run([&](Step& step) { target = step.BeginIndex(id(), index); });
+  const auto ingest = [&](const std::string& key) {
+    TableWriter table(store(), target);
+    table.Add(key, "");
+    table.Finish();
+    store().Ingest({&table, 1});
+  };
+
+  std::optional<CompactionsHeld> held(std::in_place);
+  while (!store().statistics().writes_slowed) {
+    Fill(0, 1);
+    store().Barrier();
+  }
+  ingest("\3slowed");
+  std::jthread writer([&] {
+    for (int i = 0; i < 60; ++i) {
+      Fill(0, 1);
+      store().Barrier();
+    }
+  });
+  std::jthread ingester([&] {
+    for (int i = 10; i < 40; ++i) ingest(fmt::format("\3{}", i));
+  });
+  // Until level 0 stops the writer. The test holds even if this is too short.
+  for (Position seen = 0; seen != store().DurablePosition();) {
+    seen = store().DurablePosition();
+    std::this_thread::sleep_for(std::chrono::milliseconds(200));
+  }
+  held.reset();
+  writer.join();
+  ingester.join();
+
+  Fill(1, 1);
+  const auto snapshot = db_->Current();
+  int entries = 0;
+  for (Cursor cursor = snapshot->Scan(target); cursor.Valid(); cursor.Next()) ++entries;
+  EXPECT_EQ(entries, 31);
+}
+
+}  // namespace
+}  // namespace underway::store
