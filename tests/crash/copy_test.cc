@@ -109,17 +109,8 @@ TEST(InstallTest, APowerCutLeavesTheOldStoreOrTheNew) {
 
   Node node(log, Receiver(log, donor.path() / "copy"));
   node.Open();
-  std::vector<test::DiskImage> images;
-  node.disk().SetHook([&](DiskOp op, const std::string&) {
-    if (op == DiskOp::kAppend) return false;
-    images.push_back(node.disk().Image(Crash::kSyncedOnly));
-    images.push_back(node.disk().Image(Crash::kNamesAhead));
-    return false;
-  });
-  node.store().Install(node.path() / "incoming");
-  node.disk().SetHook(nullptr);
-  images.push_back(node.disk().Image(Crash::kSyncedOnly));
-  node.Close();
+  const std::vector<test::DiskImage> images =
+      node.ImagesDuring([&] { node.store().Install(node.path() / "incoming"); });
 
   std::vector<Position> positions(images.size());
   InParallel(images.size(), [&](size_t i) {

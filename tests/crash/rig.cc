@@ -24,7 +24,7 @@ const std::vector<Scenario>& Scenarios() {
       {"Build", kOne, kOne, true},
       {"BuildInFormat2", kTwo, kTwo, true},
       {"MigrateBack", kTwo, kOne, false},
-      {"MigrateThenBuild", kOne, kTwo, true},
+      {"MigrateAndBuild", kOne, kTwo, true},
   };
   return scenarios;
 }
@@ -70,6 +70,8 @@ Node::Node(const Log& log, const test::DiskImage& image) : log_(log) {
   disk_.emplace(dir_.path());
 }
 
+Node::~Node() { disk_->SetHook(nullptr); }
+
 void Node::Open() {
   db_.emplace(dir_.path() / "store", disk_->env());
   runner_.emplace(store(), job::Options{.memory_bytes = 32 << 20,
@@ -92,18 +94,43 @@ void Node::ApplyThrough(Position last) {
   db_->Apply({missing.begin(), missing.end()});
 }
 
+std::vector<test::DiskImage> Node::ImagesDuring(const std::function<void()>& action) {
+  std::vector<test::DiskImage> images;
+  disk_->SetHook([&](test::DiskOp op, const std::string& /*path*/) {
+    for (const test::Crash crash : {test::Crash::kSyncedOnly, test::Crash::kNamesAhead}) {
+      const test::DiskImage image = disk_->Image(crash);
+      if (op != test::DiskOp::kAppend && std::ranges::count(images, image) == 0) {
+        images.push_back(image);
+      }
+    }
+    return false;
+  });
+  action();
+  disk_->SetHook(nullptr);
+  images.push_back(disk_->Image(test::Crash::kSyncedOnly));
+  Close();
+  return images;
+}
+
 std::optional<job::Checkpoint> Node::checkpoint(const store::Snapshot& snapshot) const {
   return job::DecodeCheckpoint(
       snapshot.JobRecord(job::RecordKey(job::RecordKind::kBuild, log_.collection())));
 }
 
+std::vector<catalog::JobId> Node::Done(const store::Snapshot& snapshot) const {
+  const store::CollectionView& collection = *snapshot.Find(kNs);
+  const Scenario& scenario = log_.scenario();
+  std::vector<catalog::JobId> done;
+  if (scenario.from != scenario.to && collection.format() == scenario.to) {
+    done.push_back(log_.jobs().front());
+  }
+  if (collection.ReadyIndexes().size() == 3) done.push_back(log_.jobs().back());
+  return done;
+}
+
 Stage Node::stage() const {
   const auto snapshot = db_->Current();
-  const store::CollectionView& collection = *snapshot->Find(kNs);
-  const Scenario& scenario = log_.scenario();
-  Stage stage;
-  stage.jobs_done += scenario.from != scenario.to && collection.format() == scenario.to;
-  stage.jobs_done += collection.ReadyIndexes().size() == 3;
+  Stage stage{.jobs_done = static_cast<int>(Done(*snapshot).size())};
   if (const std::optional<job::Checkpoint> saved = checkpoint(*snapshot)) {
     stage.phase = saved->phase;
     stage.items = saved->tally.scanned + saved->tally.merged + saved->tally.drained;
@@ -112,9 +139,8 @@ Stage Node::stage() const {
 }
 
 int Node::Votes() const {
-  int votes = stage().jobs_done;
-  while (votes > 0 && runner_->State(log_.jobs()[votes - 1]).unsettled) --votes;
-  return votes;
+  const auto settled = [&](catalog::JobId job) { return !runner_->State(job).unsettled; };
+  return static_cast<int>(std::ranges::count_if(Done(*db_->Current()), settled));
 }
 
 bool Node::Finished() const { return Votes() == std::ssize(log_.jobs()) && runner_->Idle(); }
@@ -163,7 +189,8 @@ void Node::CheckNothingIsLeft() {
   EXPECT_THAT(store().files().List(), IsEmpty());
   const auto snapshot = db_->Current();
   EXPECT_FALSE(snapshot->ScanJobRecords().Valid());
-  const store::Layout& layout = snapshot->Find(kNs)->layout();
+  const store::CollectionView* collection = snapshot->Find(kNs);
+  const store::Layout layout = collection != nullptr ? collection->layout() : store::Layout();
   EXPECT_FALSE(layout.next);
   for (int family = static_cast<int>(store::Family::kDocuments); family < store::kFamilyCount;
        ++family) {

@@ -24,7 +24,7 @@ struct Scenario {
   std::string name;
   catalog::Format from;
   catalog::Format to;  // A migration, if it differs.
-  bool build = false;  // Of two indexes, after any migration.
+  bool build = false;  // Of two indexes.
 };
 
 const std::vector<Scenario>& Scenarios();
@@ -72,6 +72,9 @@ class Node {
   // On a disk that holds `image`.
   explicit Node(const Log& log, const test::DiskImage& image = {});
 
+  // Closes without the disk's hook.
+  ~Node();
+
   // Separate from the constructor, so that a hook can see it.
   void Open();
   void Close();
@@ -83,6 +86,11 @@ class Node {
   const std::filesystem::path& path() const { return dir_.path(); }
 
   void ApplyThrough(Position last);
+  // Outside the log.
+  void Change(const catalog::Change& change) { db_->Change(change); }
+  // Runs `action` and closes. Returns what each power cut in it could leave, the last at its end.
+  std::vector<test::DiskImage> ImagesDuring(const std::function<void()>& action);
+
   Stage stage() const;
   // The number of jobs that this member could vote for, which must be durable.
   int Votes() const;
@@ -93,12 +101,14 @@ class Node {
   void CheckContents() const;
   // Every run that the checkpoint names is whole.
   void CheckRuns();
+  // Waits for garbage to be freed. Then no run, job record or key outside a layout remains.
+  void CheckNothingIsLeft();
   // Applies up to `last` and waits for the jobs. Then all is as the log says, and nothing is left.
   void FinishAndCheck(Position last);
 
  private:
   std::optional<job::Checkpoint> checkpoint(const store::Snapshot& snapshot) const;
-  void CheckNothingIsLeft();
+  std::vector<catalog::JobId> Done(const store::Snapshot& snapshot) const;
 
   const Log& log_;
   test::TempDir dir_;
