@@ -1,0 +1,100 @@
+"""Data directories written by earlier commits, kept in tests/fixtures with the answers they gave.
+
+To add one:  UNDERWAY=OLD_BINARY python tests/e2e/old_directories.py FORMAT NAME
+"""
+
+import datetime
+import random
+import sys
+import tarfile
+import tempfile
+
+import bson
+from bson.raw_bson import RawBSONDocument
+from harness import ROOT, ReplicaSet, wait_until
+
+FIXTURES = ROOT / "tests" / "fixtures"
+# A directory remembers its set's members, so the name is fixed and only the listening port varies.
+FLAGS = ["--advertise", "127.0.0.1:23999", "--members", "127.0.0.1:23999"]
+RAW = bson.CodecOptions(document_class=RawBSONDocument)
+
+VALUES = [
+    *[1, bson.Int64(1), 1.0, -0.0, float("nan"), bson.Decimal128("1.00"), 2**62, "", "é\0z"],
+    *[None, True, {"a": {"b": [1]}}, [], [1, "two", [3]], b"\0\xff", bson.Binary(b"x", 128)],
+    *[bson.ObjectId(b"twelve bytes"), datetime.datetime(1969, 1, 2), bson.Timestamp(1, 2)],
+    *[bson.Regex("^a", "i"), bson.Code("f"), bson.Code("g", {"x": 1})],
+    *[bson.MinKey(), bson.MaxKey()],
+]
+
+QUERIES = [
+    ({}, None),
+    ({"_id": 77}, None),
+    ({"firm": 3}, None),
+    ({"firm": None}, None),
+    ({"firm": {"$gte": 2, "$lt": 5}, "total": {"$gt": 500}}, "firm_1_total_-1"),
+    ({"tags": {"$gt": 3, "$lt": 2}}, "tags_1"),
+    ({"any": 1}, "any_1"),
+    ({"any": {"$gte": ""}}, "any_1"),
+    ({"serial": "no-450"}, "serial_1"),
+    ({"total": {"$gte": 950}}, "total_1"),
+]
+
+
+def answers(member):
+    """The bytes of each query's documents."""
+    invoices = member.client.shop.get_collection("invoices", RAW)
+    return [
+        [document.raw for document in invoices.find(query, hint=hint, sort=[("_id", 1)])]
+        for query, hint in QUERIES
+    ]
+
+
+def invoice(number, rng):
+    document = {
+        "_id": number,
+        "serial": f"no-{number}",
+        "total": rng.randrange(1000),
+        "tags": rng.sample(range(6), rng.randrange(3)),
+        "any": VALUES[number % len(VALUES)],
+    }
+    if number % 17:
+        document["firm"] = rng.randrange(8) if number % 5 else rng.choice(VALUES)
+    return document
+
+
+def fill(member, storage_format):
+    """Leaves tables, a build paused past a checkpoint, and writes that are only in the log."""
+    rng = random.Random(1)
+    shop = member.client.shop
+    layout = {"storageFormat": 2, "clusterBy": "firm"} if storage_format == 2 else {}
+    shop.command("create", "invoices", **layout)
+    shop.invoices.insert_many(invoice(number, rng) for number in range(400))
+    for key in ([("firm", 1), ("total", -1)], "tags", "any"):
+        shop.invoices.create_index(key)
+    shop.invoices.create_index("serial", unique=True)
+
+    index = {"name": "total_1", "key": {"total": 1}}
+    job = shop.command("createIndexes", "invoices", indexes=[index], docsPerSecond=50, wait=False)
+    wait_until(lambda: member.jobs()[0]["docsDone"] > 250)
+    member.client.admin.command("controlJob", job["jobId"], action="pause")
+    for number in range(0, 500, 9):
+        shop.invoices.replace_one({"_id": number}, invoice(number, rng), upsert=True)
+    shop.invoices.delete_many({"_id": {"$mod": [31, 0]}})
+
+
+def write(storage_format, name):
+    with tempfile.TemporaryDirectory() as scratch:
+        replica_set = ReplicaSet(scratch, 1, FLAGS).start()
+        member = replica_set.members[0]
+        fill(member, storage_format)
+        expected = replica_set.root / "answers.bson"
+        expected.write_bytes(bson.encode({"answers": answers(member)}))
+        member.kill()
+        with tarfile.open(FIXTURES / f"{name}.tar.xz", "w:xz") as archive:
+            archive.add(member.dir, member.dir.name)
+            archive.add(expected, expected.name)
+        replica_set.close()
+
+
+if __name__ == "__main__":
+    write(int(sys.argv[1]), sys.argv[2])
