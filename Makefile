@@ -1,6 +1,7 @@
 # Every target installs what it is missing. SANITIZE=asan or tsan builds and tests in build/asan or
 # build/tsan instead.
 SANITIZE ?=
+PREFIX ?= /usr/local
 BUILD := build$(if $(SANITIZE),/$(SANITIZE))
 PYTHON := build/python/bin/python
 # Each end-to-end test runs a whole set.
@@ -9,7 +10,7 @@ TEST_JOBS ?= $(shell echo $$(( ($$(nproc) + 3) / 4 )))
 export UNDERWAY := $(CURDIR)/$(BUILD)/underway
 export TSAN_OPTIONS := halt_on_error=1 suppressions=$(CURDIR)/tests/tsan.supp
 
-.PHONY: underway configure programs python test test-unit test-e2e lint demo compare clean
+.PHONY: underway configure programs python test test-unit test-e2e lint demo compare install package clean
 
 underway: configure
 	cmake --build $(BUILD) --target underway
@@ -30,6 +31,7 @@ test-unit: programs
 	ctest --test-dir $(BUILD) --output-on-failure --no-tests=error -j $(TEST_JOBS)
 
 test-e2e: underway python
+	@tools/install-packages.sh browser
 	$(PYTHON) -m pytest -q -n $(TEST_JOBS) --durations=10 $(TESTS)
 
 lint: configure python
@@ -42,6 +44,12 @@ demo: underway
 
 compare: underway python
 	$(PYTHON) tools/compare.py $(COMPARE)
+
+install: underway
+	cmake --install $(BUILD) --strip --prefix $(PREFIX)
+
+package: underway
+	cd $(BUILD) && cpack
 
 clean:
 	rm -rf build

@@ -164,7 +164,7 @@ class View {
     Element element_;
   };
 
-  constexpr View() : bytes_("\5\0\0\0", 5) {}
+  constexpr View() : bytes_(kEmpty, sizeof kEmpty) {}
   explicit constexpr View(std::string_view bytes) : bytes_(bytes) {}
 
   std::string_view bytes() const { return bytes_; }
@@ -186,6 +186,8 @@ class View {
   Value AsArray() const { return {Type::kArray, bytes_}; }
 
  private:
+  static constexpr char kEmpty[5] = {5};
+
   std::string_view bytes_;
 };
 
@@ -215,7 +217,8 @@ class Document {
 
  private:
   void Unshorten() {
-    if (!bytes_.empty() && bytes_.capacity() < sizeof(std::string)) bytes_.reserve(sizeof bytes_);
+    constexpr size_t kPastInline = 32;
+    if (!bytes_.empty() && bytes_.capacity() < kPastInline) bytes_.reserve(kPastInline);
   }
 
   std::string bytes_;  // Empty stands for the empty document.

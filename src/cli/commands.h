@@ -20,5 +20,7 @@ void AddMigrate(CLI::App& app);
 void AddJobs(CLI::App& app);
 void AddMember(CLI::App& app);
 void AddFleet(CLI::App& app);
+void AddDashboard(CLI::App& app);
+void AddBackup(CLI::App& app);
 
 }  // namespace underway::cli

@@ -1,9 +1,8 @@
 // `underway dev`: a local set that runs until it is interrupted.
-#include <csignal>
-
 #include "cli/commands.h"
 #include "cli/local_set.h"
 #include "cli/options.h"
+#include "cli/stop_signals.h"
 #include "cli/terminal.h"
 
 namespace underway::cli {
@@ -11,15 +10,8 @@ namespace {
 
 struct Dev : LocalSet::Options {
   bool Run() const {
-    sigset_t stop_signals;
-    sigemptyset(&stop_signals);
-    sigaddset(&stop_signals, SIGINT);
-    sigaddset(&stop_signals, SIGTERM);
-    pthread_sigmask(SIG_BLOCK, &stop_signals, nullptr);
-    const auto interrupted = [&] {
-      const timespec wait{.tv_nsec = 100'000'000};
-      return sigtimedwait(&stop_signals, nullptr, &wait) > 0;
-    };
+    const StopSignals stop;
+    const auto interrupted = [&] { return stop.CameWithin(std::chrono::milliseconds(100)); };
 
     Board board;
     LocalSet set(*this);

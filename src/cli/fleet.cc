@@ -3,7 +3,6 @@
 
 #include <CLI/CLI.hpp>
 #include <condition_variable>
-#include <fstream>
 #include <thread>
 
 #include "cli/commands.h"
@@ -22,7 +21,6 @@ using State = Rollout::State;
 
 // How long a set may take to answer and still keep its place in the order.
 constexpr auto kGrace = 2s;
-constexpr size_t kMaxFileBytes = 1 << 20;
 
 struct FleetOptions : CommonOptions {
   void AddTo(CLI::App& command) {
@@ -33,22 +31,13 @@ struct FleetOptions : CommonOptions {
   }
 
   std::vector<client::Uri> Sets() const {
-    std::ifstream file(path, std::ios::binary);
-    if (!file) FailErrno("read " + path);
-    std::string text(kMaxFileBytes + 1, '\0');
-    text.resize(file.read(text.data(), std::ssize(text)).gcount());
-    if (text.size() > kMaxFileBytes) Fail(Code::kFailedToParse, "{} is over 1 MiB", path);
-    std::vector<client::Uri> sets = ParseFleet(text);
+    std::vector<client::Uri> sets = ReadFleet(path);
     for (client::Uri& set : sets) set = WithPassword(std::move(set));
     return sets;
   }
 
   std::string path;
 };
-
-std::string SetName(const client::Uri& uri) {
-  return uri.set_name.empty() ? uri.hosts[0] : uri.set_name + "/" + uri.hosts[0];
-}
 
 // Of the slowest member that answers.
 double LeastPercent(const client::SetJobs& members, int64_t id) {

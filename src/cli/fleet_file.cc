@@ -1,6 +1,7 @@
 #include "cli/fleet_file.h"
 
 #include <algorithm>
+#include <fstream>
 #include <map>
 
 #include "base/error.h"
@@ -63,6 +64,20 @@ std::vector<client::Uri> ParseFleet(std::string_view text) {
   }
   if (sets.empty()) Fail(Code::kFailedToParse, "the fleet file lists no set");
   return sets;
+}
+
+std::vector<client::Uri> ReadFleet(const std::string& path) {
+  constexpr size_t kMaxFileBytes = 1 << 20;
+  std::ifstream file(path, std::ios::binary);
+  if (!file) FailErrno("read " + path);
+  std::string text(kMaxFileBytes + 1, '\0');
+  text.resize(file.read(text.data(), std::ssize(text)).gcount());
+  if (text.size() > kMaxFileBytes) Fail(Code::kFailedToParse, "{} is over 1 MiB", path);
+  return ParseFleet(text);
+}
+
+std::string SetName(const client::Uri& uri) {
+  return uri.set_name.empty() ? uri.hosts[0] : uri.set_name + "/" + uri.hosts[0];
 }
 
 }  // namespace underway::cli

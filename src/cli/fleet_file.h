@@ -11,5 +11,9 @@ namespace underway::cli {
 // Takes UTF-8, with or without a byte-order mark, and any line ends. Throws Code::kFailedToParse,
 // naming the line, for anything else, and for a member that two lines name.
 std::vector<client::Uri> ParseFleet(std::string_view text);
+std::vector<client::Uri> ReadFleet(const std::string& path);
+
+// What to call a set before it has answered.
+std::string SetName(const client::Uri& uri);
 
 }  // namespace underway::cli

@@ -9,6 +9,15 @@
 
 namespace underway::cli {
 
+std::string ReadPassword(const std::string& path) {
+  std::ifstream file(path);
+  std::string password;
+  std::getline(file, password);
+  if (password.ends_with('\r')) password.pop_back();
+  if (password.empty()) Fail(Code::kInvalidOptions, "the first line of {} holds no password", path);
+  return password;
+}
+
 void CommonOptions::AddTo(CLI::App& command) {
   command
       .add_option("--password-file", password_file,
@@ -20,9 +29,7 @@ void CommonOptions::AddTo(CLI::App& command) {
 client::Uri CommonOptions::WithPassword(client::Uri uri) const {
   if (uri.user.empty() || !uri.password.empty()) return uri;
   if (!password_file.empty()) {
-    std::ifstream file(password_file);
-    std::getline(file, uri.password);
-    if (uri.password.ends_with('\r')) uri.password.pop_back();
+    uri.password = ReadPassword(password_file);
   } else if (const char* password = std::getenv("UNDERWAY_PASSWORD")) {
     uri.password = password;
   }

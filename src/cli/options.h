@@ -14,6 +14,9 @@ class App;
 
 namespace underway::cli {
 
+// The first line of the file. Throws if it is empty.
+std::string ReadPassword(const std::string& path);
+
 // How to log in and how to print.
 struct CommonOptions {
   void AddTo(CLI::App& command);

@@ -1,15 +1,15 @@
 // `underway serve`: one member, in the foreground, until SIGINT or SIGTERM.
-#include <sys/resource.h>
 #include <sys/stat.h>
 
 #include <CLI/CLI.hpp>
-#include <csignal>
 
 #include "base/logging.h"
 #include "base/pool.h"
 #include "cli/commands.h"
+#include "cli/stop_signals.h"
 #include "command/service.h"
 #include "member/member.h"
+#include "web/monitoring.h"
 #include "wire/server.h"
 
 namespace underway::cli {
@@ -20,31 +20,14 @@ struct ServeOptions {
   command::Options service;
   wire::Server::Options server;
   std::string advertise;
+  std::string http;
   int64_t buffer_bytes = wire::Commons().budget_bytes;
   int64_t cursor_idle_seconds = service.cursors.idle / std::chrono::seconds(1);
   int64_t patience_seconds = wire::Commons().patience / std::chrono::seconds(1);
   bool insecure = false;
 };
 
-// Every thread inherits the mask, so the signals wait for sigwait.
-sigset_t BlockStopSignals() {
-  sigset_t signals;
-  sigemptyset(&signals);
-  sigaddset(&signals, SIGINT);
-  sigaddset(&signals, SIGTERM);
-  pthread_sigmask(SIG_BLOCK, &signals, nullptr);
-  return signals;
-}
-
-void RaiseFileLimit() {
-  rlimit files{};
-  getrlimit(RLIMIT_NOFILE, &files);
-  files.rlim_cur = files.rlim_max;
-  setrlimit(RLIMIT_NOFILE, &files);
-}
-
-void CheckExposure(const ServeOptions& options) {
-  const std::string& address = options.server.address;
+void CheckExposure(const ServeOptions& options, const std::string& address) {
   if (wire::IsLoopback(address)) return;
   if (!options.service.require_login && !options.insecure) {
     Fail(Code::kInvalidOptions,
@@ -66,10 +49,10 @@ void Complete(ServeOptions& options) {
 }
 
 void Serve(ServeOptions options) {
-  const sigset_t stop_signals = BlockStopSignals();
+  const StopSignals stop;
   umask(S_IRWXG | S_IRWXO);
-  RaiseFileLimit();
-  CheckExposure(options);
+  CheckExposure(options, options.server.address);
+  if (!options.http.empty()) CheckExposure(options, options.http);
   Complete(options);
 
   // The port comes first: a second process must fail before it touches anything.
@@ -80,13 +63,18 @@ void Serve(ServeOptions options) {
   if (options.member.tls.enabled()) commons.tls = tls::Context::ForServer(options.member.tls);
   member::Member member(options.member);
   command::Service service(member, *server, options.service);
+  std::optional<web::Server> monitoring;
+  if (const bool login = options.service.require_login; !options.http.empty()) {
+    monitoring.emplace(
+        web::Server::Options{options.http, commons.tls, !login && wire::IsLoopback(options.http)},
+        web::Monitoring(member, login));
+  }
   server->Start();
   LogInfo("underway {} serves set {} on {}", UNDERWAY_VERSION, options.member.set_name,
           options.server.address);
 
-  int signal = 0;
-  sigwait(&stop_signals, &signal);
-  LogInfo("stopping on signal {}", signal);
+  LogInfo("stopping on signal {}", stop.Wait());
+  monitoring.reset();
   service.Stop();
   member.Stop();
   server.reset();
@@ -166,6 +154,7 @@ void AddServe(CLI::App& app) {
       ->required();
   serve.add_option("--advertise", options->advertise,
                    "This member's HOST:PORT in --members, if it differs from --listen");
+  serve.add_option("--http", options->http, "HOST:PORT for /metrics, /healthz and /readyz");
   AddResourceFlags(serve, *options);
   AddSecurityFlags(serve, *options);
   serve.callback([options] { Serve(*options); });

@@ -1,0 +1,17 @@
+install(TARGETS underway)
+install(DIRECTORY ../docs/ DESTINATION share/doc/underway)
+install(FILES underway.conf DESTINATION share/doc/underway/examples)
+install(FILES underway.service DESTINATION lib/systemd/system)
+install(FILES sysusers.conf DESTINATION lib/sysusers.d RENAME underway.conf)
+
+set(CPACK_GENERATOR DEB)
+set(CPACK_STRIP_FILES ON)
+set(CPACK_PACKAGE_CONTACT "The Underway maintainers")
+set(CPACK_PACKAGE_DESCRIPTION_SUMMARY "replicated document database with resumable index builds")
+set(CPACK_DEBIAN_PACKAGE_DESCRIPTION
+    "It keeps answering correctly while its indexes build and its format migrates.")
+set(CPACK_DEBIAN_FILE_NAME DEB-DEFAULT)
+set(CPACK_DEBIAN_PACKAGE_SECTION database)
+set(CPACK_DEBIAN_PACKAGE_DEPENDS "libc6 (>= 2.36), tzdata, systemd | systemd-sysusers")
+set(CPACK_DEBIAN_PACKAGE_CONTROL_EXTRA ${CMAKE_CURRENT_SOURCE_DIR}/postinst)
+include(CPack)

@@ -1,0 +1,213 @@
+// `underway backup` and `underway restore`.
+//
+// A backup is a directory: the files of one checkpoint in store/, and a manifest of their sizes and
+// checksums. The manifest is written last, so a backup without one is known to be unfinished.
+#include <sys/stat.h>
+
+#include <CLI/CLI.hpp>
+#include <filesystem>
+#include <fstream>
+#include <thread>
+
+#include "bson/record.h"
+#include "cli/commands.h"
+#include "cli/options.h"
+#include "cli/terminal.h"
+#include "log/disk.h"
+#include "member/member.h"
+#include "replica/directory.h"
+
+namespace underway::cli {
+namespace {
+
+namespace fs = std::filesystem;
+using client::Client;
+using client::Command;
+
+constexpr int32_t kVersion = 1;
+constexpr size_t kBlockBytes = 1 << 20;
+
+struct SavedFile {
+  std::string name;
+  uint64_t bytes = 0;
+  uint64_t checksum = 0;
+
+  bool operator==(const SavedFile&) const = default;
+};
+
+struct Contents {
+  Position position = 0;
+  std::vector<SavedFile> files;
+};
+
+void Fields(SavedFile& file, auto&& field) {
+  field("name", file.name);
+  field("bytes", file.bytes);
+  field("checksum", file.checksum);
+}
+
+void Fields(Contents& contents, auto&& field) {
+  field("position", contents.position);
+  field("files", contents.files);
+}
+
+SavedFile Measure(const fs::path& store, const std::string& name) {
+  std::ifstream in(store / name, std::ios::binary);
+  if (!in) FailErrno("read " + (store / name).string());
+  SavedFile file{name};
+  std::string block(kBlockBytes, '\0');
+  while (const size_t size = in.read(block.data(), std::ssize(block)).gcount()) {
+    file.checksum = Checksum({block.data(), size}, file.checksum);
+    file.bytes += size;
+  }
+  return file;
+}
+
+struct Backup : SetOptions {
+  void AddTo(CLI::App& command) {
+    command.add_option("directory", directory, "Where to put it; missing or empty")->required();
+    command.add_option("--from", from,
+                       "The member to copy, as it is, even without a leader; else a follower that "
+                       "has every acknowledged write");
+    SetOptions::AddTo(command);
+  }
+
+  bool Run() {
+    if (fs::exists(directory) && !fs::is_empty(directory)) {
+      Fail(Code::kInvalidOptions, "{} is not empty", directory.string());
+    }
+    Client client(Uri());
+    if (from.empty()) from = CurrentMember(client);
+    const bson::Document opened = Ask(client, Command("openCheckpoint", 1));
+    umask(S_IRWXG | S_IRWXO);  // It holds every database, and the users' credentials.
+    fs::create_directories(directory);
+    replica::MakeDirectory(directory / "store");
+
+    Contents contents = bson::record::GetFields<Contents>(opened);
+    for (const SavedFile& file : contents.files) total_bytes += file.bytes;
+    Board board;
+    for (size_t number = 0; number < contents.files.size(); ++number) {
+      SavedFile& file = contents.files[number];
+      Fetch(client, opened["id"], number, file, board);
+      file = Measure(directory / "store", file.name);
+    }
+    log::Disk::Real().Replace(directory / "manifest",
+                              bson::EncodeRecord(contents, kVersion).bytes());
+    log::Disk::Real().SyncDirectory(fs::absolute(directory) / "..");
+    Ask(client, Command("closeCheckpoint", opened["id"]));
+    Print(Command("ok", true)
+              .Add("from", from)
+              .Add("position", contents.position)
+              .Add("bytes", total_bytes)
+              .Finish(),
+          Printable(fmt::format("Saved {:.1f} MiB from {}, at log position {}, in {}",
+                                static_cast<double>(total_bytes) / (1 << 20), from,
+                                contents.position, directory.string())) +
+              "\n");
+    return true;
+  }
+
+  bson::Document Ask(Client& client, bson::Builder command) const {
+    return client.RunOn(from, "admin", command.Finish());
+  }
+
+  // A follower if one catches up within a few seconds, to spare the leader.
+  static std::string CurrentMember(Client& client) {
+    const bson::Document pin = client.Run("admin", Command("pinSnapshot", 1).Finish());
+    const int64_t position = ToInteger(Field(pin, "position"));
+    for (const auto until = Clock::now() + std::chrono::seconds(5);;) {
+      const bson::Document status = client.Run("admin", Command("replSetGetStatus", 1).Finish());
+      const bson::View members = ToArray(Field(status, "members"));
+      for (const bson::Element& element : members) {
+        const bson::View member = ToDocument(element);
+        if (ToString(Field(member, "stateStr")) == "SECONDARY" &&
+            ToInteger(Field(member, "appliedPosition")) >= position) {
+          return std::string(ToString(Field(member, "name")));
+        }
+      }
+      if (members.Count() == 1 || Clock::now() > until) return client.Leader();
+      std::this_thread::sleep_for(std::chrono::milliseconds(100));
+    }
+  }
+
+  void Fetch(Client& client, bson::Value id, size_t number, const SavedFile& file, Board& board) {
+    replica::CheckFileName(file.name);
+    const fs::path path = directory / "store" / file.name;
+    replica::MakeDirectory(path.parent_path());
+    const auto out = log::Disk::Real().Open(path);
+    for (uint64_t offset = 0; offset < file.bytes;) {
+      bson::Builder request = Command("readCheckpoint", id);
+      request.Add("file", uint64_t{number}).Add("offset", offset);
+      const bson::Document chunk = Ask(client, std::move(request));
+      const std::string_view data = ToBinary(Field(chunk, "data"));
+      if (data.empty() ||
+          Checksum(data) != static_cast<uint64_t>(ToInteger(Field(chunk, "checksum")))) {
+        Fail(Code::kDataCorruptionDetected, "{} arrived damaged from {}", file.name, from);
+      }
+      out->Write(offset, data);
+      offset += data.size();
+      done_bytes += data.size();
+      const double percent =
+          100.0 * static_cast<double>(done_bytes) / static_cast<double>(total_bytes);
+      board.Show({{{from, Bar(percent)}, "copy"}});
+    }
+    out->Sync();
+    log::Disk::Real().SyncDirectory(path.parent_path());
+  }
+
+  fs::path directory;
+  std::string from;
+  uint64_t total_bytes = 0;
+  uint64_t done_bytes = 0;
+};
+
+struct Restore : CommonOptions {
+  void AddTo(CLI::App& command) {
+    command.add_option("backup", backup, "What `underway backup` made")
+        ->required()
+        ->check(CLI::ExistingDirectory);
+    command.add_option("--dir", directory, "A new member's directory; missing or empty")
+        ->required();
+    command.add_flag("--json", json, "Print the result as JSON");
+  }
+
+  bool Run() const {
+    Verify();
+    member::Restore(backup / "store", directory);
+    return PrintDone(
+        fmt::format("Restored into {}. Serve it to found a new set.", directory.string()));
+  }
+
+  void Verify() const {
+    std::ifstream in(backup / "manifest", std::ios::binary);
+    if (!in)
+      Fail(Code::kInvalidOptions, "{} has no manifest: it is not a finished backup",
+           backup.string());
+    const auto contents = bson::DecodeRecord<Contents>(
+        std::string(std::istreambuf_iterator(in), {}), kVersion, "the backup");
+    for (const SavedFile& file : contents.files) {
+      replica::CheckFileName(file.name);
+      if (Measure(backup / "store", file.name) != file) {
+        Fail(Code::kDataCorruptionDetected, "the backup's {} is damaged", file.name);
+      }
+    }
+    const auto present =
+        std::ranges::count_if(fs::recursive_directory_iterator(backup / "store"),
+                              [](const auto& entry) { return entry.is_regular_file(); });
+    if (present != std::ssize(contents.files)) {
+      Fail(Code::kDataCorruptionDetected, "the backup holds files that its manifest does not list");
+    }
+  }
+
+  fs::path backup;
+  fs::path directory;
+};
+
+}  // namespace
+
+void AddBackup(CLI::App& app) {
+  Add<Backup>(app, "backup", "Save one consistent snapshot of a live set");
+  Add<Restore>(app, "restore", "Check a backup and make it the directory of a new set's member");
+}
+
+}  // namespace underway::cli

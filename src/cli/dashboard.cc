@@ -1,0 +1,74 @@
+// `underway dashboard`: serves the page for one set or a fleet, until SIGINT or SIGTERM.
+#include "web/dashboard.h"
+
+#include <CLI/CLI.hpp>
+#include <list>
+
+#include "bson/json.h"
+#include "cli/commands.h"
+#include "cli/fleet_file.h"
+#include "cli/options.h"
+#include "cli/set_watcher.h"
+#include "cli/stop_signals.h"
+#include "wire/server.h"
+
+namespace underway::cli {
+namespace {
+
+struct Dashboard : SetOptions {
+  void AddTo(CLI::App& command) {
+    command.add_option("--listen", listen, "HOST:PORT of the page");
+    command.add_option("--sets", sets_file, "A file with one set's URI on each line, for --uri")
+        ->check(CLI::ExistingFile);
+    command.add_option("--page-password-file", page_password_file, "Holds the page's password")
+        ->check(CLI::ExistingPath);
+    command.add_option("--tls-certificate-key-file", tls.certificate_key_file,
+                       "PEM certificate and key, to serve HTTPS");
+    command.add_flag("--insecure", insecure, "Listen beyond loopback without a password");
+    SetOptions::AddTo(command);
+  }
+
+  bool Run() const {
+    const StopSignals stop;
+    const bool loopback = wire::IsLoopback(listen);
+    std::optional<std::string> password;
+    if (!page_password_file.empty()) password = ReadPassword(page_password_file);
+    if (!loopback && !password && !insecure) {
+      Fail(Code::kInvalidOptions,
+           "{} is reachable from other machines: give --page-password-file, or --insecure to let "
+           "anyone see the page",
+           listen);
+    }
+    std::list<SetWatcher> watchers;
+    for (client::Uri& set : sets_file.empty() ? std::vector{Uri()} : ReadFleet(sets_file)) {
+      watchers.emplace_back(WithPassword(std::move(set)));
+    }
+    const auto sets_json = [&watchers] {
+      bson::Builder out;
+      out.OpenArray("sets");
+      for (const SetWatcher& watcher : watchers) out.Push(watcher.Describe());
+      return bson::ToJson(out.Close().Finish());
+    };
+    const web::Server server({.address = listen,
+                              .tls = tls.enabled() ? tls::Context::ForServer(tls) : nullptr,
+                              .only_loopback_names = loopback && !password},
+                             web::Dashboard(sets_json, password));
+    PrintDone(fmt::format("{}://{}/", tls.enabled() ? "https" : "http", listen));
+    stop.Wait();
+    return true;
+  }
+
+  std::string listen = "127.0.0.1:8017";
+  std::string sets_file;
+  std::string page_password_file;
+  tls::Options tls;
+  bool insecure = false;
+};
+
+}  // namespace
+
+void AddDashboard(CLI::App& app) {
+  Add<Dashboard>(app, "dashboard", "Serve a read-only web page for one set or a fleet");
+}
+
+}  // namespace underway::cli

@@ -1,0 +1,195 @@
+// Draws sets.json once a second. Text from a server only ever becomes a text node.
+
+/**
+ * @typedef {{address: string, role: string, entriesBehind?: number, note: string}} Member
+ * @typedef {{address: string, phase?: string, percent?: number, secondsLeft?: number,
+ *   backlog?: number, checkpointAgeSeconds?: number, paused?: boolean, note?: string,
+ *   unreachable?: string, missingVotes?: string[]}} Progress
+ * @typedef {{id: number, kind: string, ns: string, indexes?: string[], members: Progress[]}} Job
+ * @typedef {{age: number, read?: number, write?: number}} Sample Seconds ago, and p99 in ms.
+ * @typedef {{name: string, health: string, error?: string, waitingFor?: string[],
+ *   members?: Member[], jobs?: Job[], latency: Sample[]}} ReplicaSet
+ * @typedef {Node | string} Child
+ */
+
+const PLOT_SECONDS = 300;
+/** @type {Record<string, string>} */
+const ROLE_MARKS = { leader: "L", follower: "F", recovering: "R" };
+/** @type {Record<string, string>} */
+const HEALTH_CLASSES = { healthy: "good", DEGRADED: "warn" };
+const SVG_TAGS = new Set(["svg", "path", "text"]);
+
+/** @type {(tag: string, attributes: Record<string, string | number>, ...children: Child[]) => Element} */
+const make = (tag, attributes, ...children) => {
+  const element = SVG_TAGS.has(tag)
+    ? document.createElementNS("http://www.w3.org/2000/svg", tag)
+    : document.createElement(tag);
+  for (const [name, value] of Object.entries(attributes)) element.setAttribute(name, `${value}`);
+  element.append(...children);
+  return element;
+};
+
+/** @param {number | undefined} value */
+const count = (value) => value?.toLocaleString("en") ?? "";
+
+/** @param {number | undefined} ms */
+const millis = (ms) => (ms === undefined ? "–" : ms.toFixed(ms < 10 ? 1 : 0));
+
+/** @param {number | undefined} seconds */
+function duration(seconds) {
+  if (seconds === undefined) return "";
+  if (seconds < 90) return `${Math.round(seconds)} s`;
+  return seconds < 5400 ? `${Math.round(seconds / 60)} min` : `${(seconds / 3600).toFixed(1)} h`;
+}
+
+/** @param {number} percent */
+const bar = (percent) => [make("progress", { max: 100, value: percent }), `${Math.floor(percent)}%`];
+
+/** @param {Job} job */
+const title = (job) =>
+  job.kind === "index" ? `index ${job.indexes?.join(", ")} on ${job.ns}` : `migration of ${job.ns}`;
+
+/** @type {(headings: string[], rows: (Child | Child[])[][]) => Element} */
+const table = (headings, rows) =>
+  make(
+    "table",
+    {},
+    make("tr", {}, ...headings.map((heading) => make("th", {}, heading))),
+    ...rows.map((row) => make("tr", {}, ...row.map((cell) => make("td", {}, ...[cell].flat())))),
+  );
+
+/** @type {(samples: Sample[], width: number, height: number, axes: boolean) => Element} */
+const plot = (samples, width, height, axes) => {
+  const [left, top, bottom] = axes ? [52, 8, height - 18] : [0, 1, height - 1];
+  const most = Math.max(0.1, ...samples.flatMap((sample) => [sample.read ?? 0, sample.write ?? 0]));
+  const span = Math.min(PLOT_SECONDS, Math.max(30, samples[0]?.age ?? 0));
+  /** @param {"read" | "write"} kind */
+  const line = (kind) => {
+    const points = samples.map((sample, i) => {
+      const ms = sample[kind];
+      if (ms === undefined) return "";
+      const x = width - (sample.age / span) * (width - left);
+      const y = bottom - (ms / most) * (bottom - top);
+      return `${samples[i - 1]?.[kind] === undefined ? "M" : "L"}${x.toFixed(1)} ${y.toFixed(1)}`;
+    });
+    return make("path", { class: kind, d: points.join("") });
+  };
+  const frame = [
+    make("path", { class: "grid", d: `M${left} ${top}H${width}M${left} ${bottom}H${width}` }),
+    make("text", { x: 0, y: top + 4 }, `${millis(most)} ms`),
+    make("text", { x: 0, y: bottom }, "0"),
+    make("text", { x: left, y: height - 3 }, `${duration(span)} ago`),
+    make("text", { x: width - 26, y: height - 3 }, "now"),
+  ];
+  const attributes = { width, height, role: "img", "aria-label": "p99 latency over time" };
+  return make("svg", attributes, ...(axes ? frame : []), line("read"), line("write"));
+};
+
+/** The slowest member that answers speaks for a job. @param {Job[]} jobs */
+function jobsSummary(jobs) {
+  if (jobs.length === 0) return [];
+  const members = jobs[0].members.filter((member) => member.percent !== undefined);
+  const least = Math.min(100, ...members.map((member) => member.percent ?? 0));
+  const paused = members.some((member) => member.paused) ? " paused" : "";
+  const more = jobs.length > 1 ? ` and ${jobs.length - 1} more` : "";
+  return [...bar(least), `${paused} ${title(jobs[0])}${more}`];
+}
+
+/** @param {ReplicaSet} set */
+function summary(set) {
+  const members = set.members ?? [];
+  const behind = Math.max(0, ...members.map((member) => member.entriesBehind ?? 0));
+  const chips = members.map(({ role, address }) =>
+    make("span", { class: `chip ${role}`, title: `${address}: ${role}` }, ROLE_MARKS[role] ?? "×"),
+  );
+  const last = set.latency.at(-1);
+  return [
+    make("b", { class: "name", title: set.name }, set.name),
+    make("span", { class: HEALTH_CLASSES[set.health] ?? "bad" }, set.health.toLowerCase()),
+    make("span", {}, ...chips),
+    make("span", {}, members.length > 0 ? count(behind) : ""),
+    make("span", {}, ...(set.error ? [set.error] : jobsSummary(set.jobs ?? []))),
+    make(
+      "span",
+      {},
+      plot(set.latency, 150, 18, false),
+      make("span", { class: "read" }, millis(last?.read)),
+      ", ",
+      make("span", { class: "write" }, millis(last?.write)),
+      " ms",
+    ),
+  ];
+}
+
+/** @param {Job} job */
+function jobDetail(job) {
+  const missing = job.members.find((member) => member.missingVotes)?.missingVotes ?? [];
+  const rows = job.members.map((member) => [
+    member.address,
+    member.paused ? "paused" : (member.phase ?? ""),
+    member.percent === undefined ? "" : bar(member.percent),
+    duration(member.secondsLeft),
+    count(member.backlog),
+    duration(member.checkpointAgeSeconds),
+    missing.includes(member.address) ? "missing" : "",
+    member.unreachable ? "unreachable" : (member.note ?? ""),
+  ]);
+  const headings = ["Member", "Phase", "Progress", "Left", "Backlog", "Checkpoint", "Vote", ""];
+  return [make("h2", {}, `Job ${job.id}: ${title(job)}`), table(headings, rows)];
+}
+
+/** @param {ReplicaSet} set */
+function detail(set) {
+  const waiting = set.waitingFor?.length ? `, waiting for ${set.waitingFor.join(", ")}` : "";
+  const rows = (set.members ?? []).map((m) => [m.address, m.role, count(m.entriesBehind), m.note]);
+  return [
+    make(
+      "div",
+      {},
+      make("h2", {}, set.error ?? `Members${waiting}`),
+      table(["Member", "Role", "Entries behind", ""], rows),
+      ...(set.jobs ?? []).flatMap(jobDetail),
+    ),
+    make("div", {}, make("h2", {}, "p99 latency"), plot(set.latency, 420, 170, true)),
+  ];
+}
+
+/** Rows are kept between draws, so that what is open stays open. @param {ReplicaSet[]} sets */
+function draw(sets) {
+  const list = /** @type {Element} */ (document.getElementById("sets"));
+  sets.forEach((set, i) => {
+    const row =
+      list.children[i] ??
+      list.appendChild(
+        make(
+          "details",
+          sets.length === 1 ? { open: "" } : {},
+          make("summary", { class: "row" }),
+          make("div", { class: "detail" }),
+        ),
+      );
+    row.children[0].replaceChildren(...summary(set));
+    row.children[1].replaceChildren(...detail(set));
+  });
+  while (list.children.length > sets.length) list.lastElementChild?.remove();
+}
+
+async function refresh() {
+  const status = /** @type {Element} */ (document.getElementById("summary"));
+  try {
+    const response = await fetch("sets.json", { signal: AbortSignal.timeout(5000) });
+    /** @type {{sets: ReplicaSet[]}} */
+    const { sets } = await response.json();
+    draw(sets);
+    const healthy = sets.filter((set) => set.health === "healthy").length;
+    const busy = sets.filter((set) => set.jobs?.length).length;
+    status.textContent = `${healthy} of ${sets.length} sets healthy, ${busy} running jobs`;
+    status.className = "";
+  } catch {
+    status.textContent = "The dashboard's server does not answer. What follows is out of date.";
+    status.className = "bad";
+  }
+  setTimeout(refresh, 1000);
+}
+
+refresh();

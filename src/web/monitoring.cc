@@ -1,0 +1,91 @@
+#include "web/monitoring.h"
+
+#include <absl/strings/str_replace.h>
+#include <fmt/format.h>
+#include <openssl/crypto.h>
+
+#include "auth/user.h"
+#include "base/metrics.h"
+#include "bson/fields.h"
+#include "job/engine.h"
+#include "store/store.h"
+
+namespace underway::web {
+namespace {
+
+bool MayMonitor(const store::Snapshot& snapshot, const Request& request) {
+  const auto& users = snapshot.catalog().users;
+  const auto found = users.find(auth::User::Id(auth::kAdminDatabase, request.user));
+  if (found == users.end()) return false;
+  const auth::User user = auth::User::Decode(found->second);
+  const auth::Credential& stored = user.credential;
+  const auto offered = auth::Credential::Derive(request.password, stored.salt, stored.iterations);
+  return CRYPTO_memcmp(offered.stored_key.data(), stored.stored_key.data(),
+                       stored.stored_key.size()) == 0 &&
+         user.LevelOn(auth::kAdminDatabase) >= auth::Level::kRead;
+}
+
+std::string Label(std::string_view name, std::string_view value) {
+  return fmt::format(
+      R"({}="{}")", name,
+      absl::StrReplaceAll(std::string(value), {{"\\", "\\\\"}, {"\"", "\\\""}, {"\n", "\\n"}}));
+}
+
+void AddHeader(std::string& out, std::string_view name, std::string_view help) {
+  out += fmt::format("# HELP underway_{0} {1}\n# TYPE underway_{0} gauge\n", name, help);
+}
+
+void AddJobs(std::string& out, const std::vector<bson::Document>& jobs) {
+  static constexpr struct {
+    std::string_view field, name, help;
+  } kGauges[] = {
+      {"percent", "job_percent", "This member's progress in an unfinished job."},
+      {"backlog", "job_backlog_entries", "Entries in the job's side buffer."},
+      {"checkpointAgeSeconds", "job_checkpoint_age_seconds", "Time since its last checkpoint."},
+      {"docsRedone", "job_redone_documents", "Work that crashes made it repeat."},
+  };
+  for (const auto& gauge : kGauges) {
+    AddHeader(out, gauge.name, gauge.help);
+    for (const bson::Document& job : jobs) {
+      const bson::Value value = job[gauge.field];
+      if (value.missing()) continue;
+      out += fmt::format("underway_{}{{id=\"{}\",{},{}}} {}\n", gauge.name,
+                         ToInteger(Field(job, "id")), Label("kind", job["kind"].AsString()),
+                         Label("ns", job["ns"].AsString()),
+                         value.is(bson::Type::kDouble)
+                             ? value.AsDouble()
+                             : static_cast<double>(bson::ToInteger({gauge.field, value})));
+    }
+  }
+}
+
+void AddStore(std::string& out, const store::Statistics& store) {
+  const auto add = [&](std::string_view name, std::string_view help, uint64_t value) {
+    AddHeader(out, name, help);
+    out += fmt::format("underway_{} {}\n", name, value);
+  };
+  add("cache_bytes", "Block cache in use.", store.cache_bytes);
+  add("memtable_bytes", "Applied writes not yet flushed.", store.memtable_bytes);
+  add("table_bytes", "The store's files.", store.table_bytes);
+  add("pending_compaction_bytes", "Compaction still to do.", store.pending_compaction_bytes);
+}
+
+}  // namespace
+
+Server::Handler Monitoring(member::Member& member, bool require_login) {
+  return [&member, require_login](const Request& request) -> Response {
+    if (request.path == "/healthz") return {200, "alive\n"};
+    if (request.path == "/readyz") {
+      return {member.replica().CanRead() ? 200 : 503,
+              fmt::format("{}\n", StateName(member.replica().status().state))};
+    }
+    if (request.path != "/metrics") return NotFound();
+    if (require_login && !MayMonitor(*member.store().Current(), request)) return Unauthorized();
+    std::string text = metrics::RenderAll();
+    AddStore(text, member.store().statistics());
+    AddJobs(text, member.jobs().List(false));
+    return {200, std::move(text), "text/plain; version=0.0.4; charset=utf-8"};
+  };
+}
+
+}  // namespace underway::web

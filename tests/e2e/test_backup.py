@@ -1,0 +1,92 @@
+"""A backup is one snapshot of a live set, and founds a new one."""
+
+import json
+import threading
+
+import pytest
+from harness import underway, wait_until
+
+
+def test_a_backup_taken_during_a_build_and_writes_founds_a_new_set(make_set, tmp_path):
+    old = make_set(3)
+    db = old.client.shop
+    db.invoices.insert_many([{"_id": i, "firm": i % 50, "round": 0} for i in range(3000)])
+    db.invoices.create_index("firm")
+    db.command(
+        "createIndexes",
+        "invoices",
+        indexes=[{"key": {"round": 1}, "name": "round"}],
+        docsPerSecond=20,
+        wait=False,
+    )
+    rounds, stop = [0], threading.Event()
+
+    def write():
+        while not stop.is_set():
+            db.invoices.update_many({}, {"$inc": {"round": 1}})
+            rounds[0] += 1
+
+    writer = threading.Thread(target=write)
+    writer.start()
+    try:
+        wait_until(lambda: rounds[0] >= 3, "some writes")
+        acknowledged = rounds[0]
+        saved = underway("backup", tmp_path / "saved", "--uri", old.uri, "--json")
+    finally:
+        stop.set()
+        writer.join()
+    assert json.loads(saved.stdout)["from"] != old.leader().address
+    assert all(path.stat().st_mode & 0o077 == 0 for path in (tmp_path / "saved").rglob("*"))
+    (job,) = old.leader().jobs()
+
+    new = make_set(3, start=False, name="restored")
+    for member in new.members[:2]:  # The third copies them.
+        underway("restore", tmp_path / "saved", "--dir", member.dir)
+    new.start()
+    db = new.client.shop
+    (only_round,) = db.invoices.distinct("round")
+    assert only_round >= acknowledged
+    assert db.invoices.count_documents({"firm": 7}) == 60
+
+    new.client.admin.command("controlJob", job["id"], action="limit", docsPerSecond=0)
+    db.invoices.insert_one({"firm": 7, "round": -1})
+    for member in new.members:
+        wait_until(lambda member=member: not member.jobs(), "the build to end")
+        report = member.client.shop.command("validate", "invoices")
+        assert report["valid"] and set(report["keysPerIndex"]) == {"_id_", "firm_1", "round"}
+
+
+def flip_a_byte(backup):
+    table = max((backup / "store").rglob("*.sst"), key=lambda path: path.stat().st_size)
+    data = bytearray(table.read_bytes())
+    data[len(data) // 2] ^= 1
+    table.write_bytes(data)
+
+
+@pytest.mark.parametrize(
+    "harm, message",
+    [
+        (flip_a_byte, "is damaged"),
+        (lambda backup: (backup / "manifest").unlink(), "not a finished backup"),
+        (lambda backup: next((backup / "store").rglob("*.sst")).unlink(), "No such file"),
+    ],
+)
+def test_a_harmed_backup_is_refused(shared_set, db, tmp_path, harm, message):
+    db.c.insert_one({})
+    underway("backup", tmp_path / "saved", "--uri", shared_set.uri)
+    harm(tmp_path / "saved")
+    refused = underway("restore", tmp_path / "saved", "--dir", tmp_path / "new", check=False)
+    assert refused.returncode == 1 and message in refused.stderr
+    assert not (tmp_path / "new").exists()
+
+
+def test_neither_command_overwrites_anything(shared_set, tmp_path):
+    (tmp_path / "used").mkdir()
+    (tmp_path / "used" / "mine").write_text("kept")
+    underway("backup", tmp_path / "saved", "--uri", shared_set.uri)
+    for command in (
+        ["backup", tmp_path / "used", "--uri", shared_set.uri],
+        ["restore", tmp_path / "saved", "--dir", tmp_path / "used"],
+    ):
+        assert underway(*command, check=False).returncode == 1
+        assert [path.name for path in (tmp_path / "used").iterdir()] == ["mine"]

@@ -1,0 +1,157 @@
+"""Metrics, probes, and the dashboard in a real browser."""
+
+import base64
+import contextlib
+import http.client
+import json
+import os
+import re
+import socket
+import subprocess
+from html.parser import HTMLParser
+
+import pytest
+from harness import BINARY, TIMEOUT, underway, wait_until
+
+MARKUP = "<img src=x onerror=document.title='run'><b>&amp;"
+
+
+def get(port, path, login=None, method="GET", **headers):
+    if login:
+        headers["Authorization"] = "Basic " + base64.b64encode(login.encode()).decode()
+    with contextlib.closing(http.client.HTTPConnection("127.0.0.1", port, timeout=TIMEOUT)) as link:
+        link.request(method, path, headers=headers)
+        reply = link.getresponse()
+        return reply.status, reply.read().decode()
+
+
+def start_with_http(replica_set):
+    ports = [replica_set.reserve_port() for _ in replica_set.members]
+    for member, port in zip(replica_set.members, ports, strict=True):
+        member.flags = [*member.flags, "--http", f"127.0.0.1:{port}"]
+    return ports
+
+
+def start_slow_build(db, name):
+    db[name].insert_many([{"firm": i} for i in range(2000)])
+    index = {"key": {"firm": 1}, "name": MARKUP}
+    db.command("createIndexes", name, indexes=[index], docsPerSecond=5, wait=False)
+
+
+@contextlib.contextmanager
+def dashboard(port, *flags):
+    command = [BINARY, "dashboard", "--listen", f"127.0.0.1:{port}", *flags]
+    with subprocess.Popen(command, stdout=subprocess.PIPE, text=True) as process:
+        try:
+            yield process.stdout.readline().strip()
+        finally:
+            process.terminate()
+    assert process.returncode == 0
+
+
+class Page(HTMLParser):
+    """What Chromium holds once the page's script has drawn it."""
+
+    def __init__(self, url, profile):
+        super().__init__()
+        self.tags, self.texts = [], []
+        flags = "--headless --disable-gpu --disable-quic --no-first-run --disable-sync --dump-dom"
+        flags += " --disable-background-networking --disable-component-update"
+        flags += " --virtual-time-budget=3000" + (" --no-sandbox" if os.geteuid() == 0 else "")
+        command = ["chromium", *flags.split(), f"--user-data-dir={profile}", url]
+        self.feed(subprocess.run(command, capture_output=True, text=True, check=True).stdout)
+
+    def handle_starttag(self, tag, attributes):
+        self.tags.append((tag, dict(attributes)))
+
+    def handle_data(self, data):
+        self.texts.append(data)
+
+    def find(self, tag):
+        return [attributes for name, attributes in self.tags if name == tag]
+
+
+def test_a_member_is_alive_before_it_is_ready(make_set):
+    members = make_set(3, start=False)
+    ports = start_with_http(members)
+    members.members[0].start()
+    assert get(ports[0], "/healthz")[0] == 200
+    assert get(ports[0], "/readyz") == (503, "RECOVERING\n")
+    members.start()
+    assert [get(port, "/readyz")[0] for port in ports] == [200] * 3
+
+
+def test_metrics_count_work_and_logs_are_json(make_set):
+    members = make_set(1, start=False)
+    (port,) = start_with_http(members)
+    start_slow_build(members.start().client.shop, 'a"b\\c\nd')
+    with socket.create_connection(("127.0.0.1", port)):  # A silent client holds up nobody.
+        status, text = get(port, "/metrics")
+    assert status == 200 and "underway_inserts_total 2000\n" in text
+    assert r'kind="index",ns="shop.a\"b\\c\nd"}' in text
+    sample = re.compile(r'underway_\w+(\{(\w+="([^"\\]|\\.)*",?)+\})? [-+.e0-9]+')
+    assert all(line[0] == "#" or sample.fullmatch(line) for line in text.splitlines())
+    for line in members.members[0].log().splitlines():
+        assert {"time", "level", "message"} <= set(json.loads(line))
+
+    assert get(port, "/metrics", method="POST")[0] == 405
+    assert get(port, "/metrics", Host="elsewhere.example")[0] == 421
+    assert get(port, "/../log")[0] == 404
+
+
+def test_metrics_need_a_login_when_the_member_does(make_set, tmp_path):
+    key = tmp_path / "key"
+    key.write_text("k" * 40)
+    key.chmod(0o600)
+    members = make_set(1, flags=["--auth", "--key-file", str(key)], start=False)
+    (port,) = start_with_http(members)
+    members.start().client.admin.command("createUser", "root", pwd="secret", roles=["root"])
+    assert get(port, "/readyz")[0] == 200
+    for login in (None, "root:wrong", "nobody:secret"):
+        assert get(port, "/metrics", login)[0] == 401
+    assert get(port, "/metrics", "root:secret")[0] == 200
+
+
+def test_the_page_shows_forty_sets_and_names_stay_text(make_set, tmp_path):
+    members = make_set(3)
+    start_slow_build(members.client.shop, MARKUP)
+    members.followers()[0].kill()
+    silent = [f"mongodb://127.0.0.1:{members.reserve_port()}" for _ in range(39)]
+    (tmp_path / "sets").write_text("\n".join([members.uri, *silent]))
+    port = members.reserve_port()
+
+    def has_latency():
+        members.client.shop.other.insert_one({})
+        samples = json.loads(get(port, "/sets.json")[1])["sets"][0]["latency"]
+        return len(samples) > 2 and all("write" in sample for sample in samples[-2:])
+
+    with dashboard(port, "--sets", tmp_path / "sets") as url:
+        wait_until(has_latency, "latency samples")
+        page = Page(url, tmp_path / "profile")
+    assert len(page.find("details")) == 40
+    assert "0 of 40 sets healthy, 1 running jobs" in page.texts and "degraded" in page.texts
+    assert any(f"index {MARKUP} on shop.{MARKUP}" in text for text in page.texts)
+    assert not page.find("img") and "run" not in page.texts
+    assert len(page.find("progress")) == 3  # The set's, and each live member's.
+    assert any(path["class"] == "write" and "L" in path["d"] for path in page.find("path"))
+    links = [a.get("src") or a.get("href") for a in page.find("script") + page.find("link")]
+    assert sorted(links) == ["app.js", "style.css"]
+
+
+def test_the_page_can_need_a_password(shared_set, tmp_path):
+    (tmp_path / "password").write_bytes(b"open sesame\r\n")
+    port = shared_set.reserve_port()
+    with dashboard(port, "--uri", shared_set.uri, "--page-password-file", tmp_path / "password"):
+        assert [get(port, "/sets.json", login)[0] for login in (None, "a:open")] == [401, 401]
+        assert get(port, "/sets.json", "anyone:open sesame")[0] == 200
+
+
+@pytest.mark.parametrize("command", ["dashboard", "serve"])
+def test_no_page_is_served_beyond_loopback_unasked(shared_set, tmp_path, command):
+    here, everywhere = (f"{host}:{shared_set.reserve_port()}" for host in ("127.0.0.1", "0.0.0.0"))
+    flags = {
+        "dashboard": ["--uri", shared_set.uri, "--listen"],
+        "serve": ["--dir", tmp_path, "--set", "s", "--listen", here, "--members", here, "--http"],
+    }
+    refused = underway(command, *flags[command], everywhere, check=False)
+    assert refused.returncode == 1 and "--insecure" in refused.stderr

@@ -1,0 +1,20 @@
+#!/usr/bin/env bash
+# Runs the main job from `make install` and from the Debian package, outside the checkout.
+set -euo pipefail
+cd "$(dirname "$0")/.."
+scratch=$(mktemp -d)
+trap 'rm -rf "$scratch"' EXIT
+
+make install PREFIX="$scratch/installed"
+make package
+dpkg-deb --extract build/underway_*.deb "$scratch/package"
+cd "$scratch"
+
+test -f package/usr/lib/systemd/system/underway.service
+for binary in installed/bin/underway package/usr/bin/underway; do
+  if ldd "$binary" | grep -vE 'linux-vdso|ld-linux|libc\.so|libm\.so'; then
+    echo "$binary needs more than the C runtime" >&2
+    exit 1
+  fi
+  "$binary" demo --dir data --documents 100000
+done
