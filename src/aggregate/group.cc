@@ -150,7 +150,8 @@ class GroupStage : public Stage {
   }
 
   void Grow(ptrdiff_t bytes) {
-    if ((bytes_ += bytes) <= options_.memory_bytes) return;
+    bytes_ += bytes;
+    if (bytes_ <= options_.memory_bytes) return;
     Fail(options_.spill_directory.empty() ? Code::kQueryExceededMemoryLimitNoDiskUseAllowed
                                           : Code::kExceededMemoryLimit,
          "$group needs more than its {} bytes of memory", options_.memory_bytes);

@@ -76,7 +76,8 @@ class Chain : public Nested {
     if (environment_.enclosing_pipelines++ > kMaxNestedPipelines) {
       Fail(Code{232}, "pipelines may nest at most {} deep", kMaxNestedPipelines);
     }
-    if ((environment_.enclosing_stages += specs_.size()) > kMaxStages) {
+    environment_.enclosing_stages += specs_.size();
+    if (environment_.enclosing_stages > kMaxStages) {
       Fail(Code{7749501}, "a pipeline may have at most {} stages", kMaxStages);
     }
   }

@@ -51,7 +51,8 @@ class Arena {
   void Rewind(const Mark& mark);
 
   void Work(size_t steps) {
-    if ((steps_ += static_cast<int64_t>(steps)) > next_check_) CheckWork();
+    steps_ += static_cast<int64_t>(steps);
+    if (steps_ > next_check_) CheckWork();
   }
   // Throws unless `bytes` more would fit.
   void CheckRoom(size_t bytes) const;

@@ -58,13 +58,13 @@ std::string ReplaceAll(std::string text, std::string_view from, std::string_view
 
 // Extended JSON would take these operators for literals, so they pass through it disguised.
 bson::Document ParseCase(std::string line) {
-  for (const std::string name : {"type", "regex", "options"}) {
-    line = ReplaceAll(std::move(line), "$" + name, "~~" + name.substr(1));
-  }
+  constexpr std::pair<std::string_view, std::string_view> kDisguises[] = {
+      {"$type", "~type"}, {"$regex", "~regex"}, {"$options", "~options"}};
+  for (const auto& [name, disguise] : kDisguises)
+    line = ReplaceAll(std::move(line), name, disguise);
   std::string bytes = bson::FromJson(line).Release();
-  for (const std::string name : {"type", "regex", "options"}) {
-    bytes = ReplaceAll(std::move(bytes), "~~" + name.substr(1), "$" + name);
-  }
+  for (const auto& [name, disguise] : kDisguises)
+    bytes = ReplaceAll(std::move(bytes), disguise, name);
   return bson::Document(std::move(bytes));
 }
 

@@ -24,6 +24,7 @@ class PipelineTest : public testing::Test {
   PipelineTest() {
     store_.CommitIndex("d.invoices", test::Spec("firm_1", R"({"firm": 1})"));
     std::vector<bson::Document> invoices;
+    invoices.reserve(kInvoices);
     for (int i = 0; i < kInvoices; ++i) {
       invoices.push_back(
           bson::Builder().Add("_id", i).Add("firm", i % 500).Add("total", i).Finish());
