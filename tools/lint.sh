@@ -7,6 +7,7 @@ files() { git ls-files -z -- "$@"; }
 
 files '*.cc' '*.h' | xargs -0 clang-format-19 --dry-run --Werror
 files '*.sh' .ci/run | xargs -0 shellcheck
+tools/lint-javascript.sh
 build/python/bin/ruff format --check .
 build/python/bin/ruff check .
 files 'tools/*.py' | xargs -0 -r build/python/bin/mypy

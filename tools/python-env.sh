@@ -10,7 +10,7 @@ packages=("pymongo>=4.18,<5" pytest pytest-xdist pytest-timeout "ruff>=0.16,<0.1
 
 rm -rf "$prefix"
 if command -v micromamba >/dev/null; then
-  micromamba create -q -y -p "$prefix" -c conda-forge python=3.12 "${packages[@]}"
+  micromamba create -y -p "$prefix" -c conda-forge python=3.11 "${packages[@]}"
 else
   tools/install-packages.sh python
   /usr/bin/python3 -m venv "$prefix"

@@ -73,7 +73,8 @@ int64_t Distribution::Count() const { return std::reduce(counts.begin(), counts.
 int64_t Distribution::QuantileMicros(double fraction) const {
   auto left = static_cast<int64_t>(std::ceil(fraction * static_cast<double>(Count())));
   for (size_t bucket = 0; bucket < kBuckets; ++bucket) {
-    if (counts[bucket] > 0 && (left -= counts[bucket]) <= 0) return UpperMicros(bucket);
+    left -= counts[bucket];
+    if (counts[bucket] > 0 && left <= 0) return UpperMicros(bucket);
   }
   return 0;
 }

@@ -26,7 +26,8 @@ class Operation {
   // Call once for each document or key examined. Throws TooLongForInline, kInterrupted or
   // kMaxTimeMSExpired.
   void Tick(int64_t work = 1) {
-    if ((ticks_left_ -= work) < 0) Refill();
+    ticks_left_ -= work;
+    if (ticks_left_ < 0) Refill();
   }
   // Throws if killed or past the deadline.
   void Check() const;

@@ -75,6 +75,7 @@ def test_a_member_is_alive_before_it_is_ready(make_set):
     members = make_set(3, start=False)
     ports = start_with_http(members)
     members.members[0].start()
+    members.members[0].hello()
     assert get(ports[0], "/healthz")[0] == 200
     assert get(ports[0], "/readyz") == (503, "RECOVERING\n")
     members.start()
