@@ -43,7 +43,10 @@ function duration(seconds) {
 }
 
 /** @param {number} percent */
-const bar = (percent) => [make("progress", { max: 100, value: percent }), `${Math.floor(percent)}%`];
+const bar = (percent) => [
+  make("progress", { max: 100, value: percent }),
+  `${Math.floor(percent)}%`,
+];
 
 /** @param {Job} job */
 const title = (job) =>
