@@ -3,6 +3,7 @@
 
 #include <atomic>
 #include <cstdint>
+#include <utility>
 
 #include "base/types.h"
 
@@ -19,6 +20,20 @@ class Operation {
  public:
   // Documents and keys that a request may examine on a network thread: about half a millisecond.
   static constexpr int64_t kInlineTicks = 256;
+
+  // Makes `operation` the calling thread's for a while, for work too deep to be handed it.
+  class Scope {
+   public:
+    explicit Scope(Operation& operation) : outer_(std::exchange(current_, &operation)) {}
+    ~Scope() { current_ = outer_; }
+    Scope(const Scope&) = delete;
+    Scope& operator=(const Scope&) = delete;
+
+   private:
+    Operation* outer_;
+  };
+  // Null outside any Scope.
+  static Operation* Current() { return current_; }
 
   Operation() = default;
   explicit Operation(Deadline deadline) : deadline_(deadline) {}
@@ -49,6 +64,8 @@ class Operation {
 
  private:
   void Refill();
+
+  static inline thread_local Operation* current_ = nullptr;
 
   Deadline deadline_ = kNoDeadline;
   int64_t ticks_left_ = kInlineTicks;

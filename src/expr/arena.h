@@ -37,7 +37,7 @@ class Arena {
   };
 
   // A long evaluation obeys the limits of `op`, if there is one.
-  explicit Arena(Operation* op = nullptr) : op_(op) {}
+  explicit Arena(Operation* op = Operation::Current()) : op_(op) {}
   Arena(const Arena&) = delete;
   Arena& operator=(const Arena&) = delete;
 

@@ -48,6 +48,7 @@ void Execution::Run() {
   const auto self = shared_from_this();
   const auto finish = [self](std::optional<Error> error) { self->Finish(std::move(error)); };
   try {
+    const Operation::Scope scope(operation_);
     while (!Finished()) sweep_ ? StepSweep() : Step();
   } catch (const TooLongForInline&) {
     operation_.SetInline(false);

@@ -163,3 +163,17 @@ def test_a_retry_runs_once_even_on_another_leader(make_set):
             send(4)
     assert stale.value.code == 225
     assert db.c.distinct("n") == [2]
+
+
+@pytest.mark.parametrize("verb", ["find", "update"])
+def test_a_long_expression_over_one_document_obeys_its_time_limit(db, verb):
+    db.c.insert_one({"_id": 1, "n": 100_000})
+    numbers = {"$range": [0, "$n"]}
+    slow = {"$reduce": {"input": numbers, "initialValue": 0, "in": {"$size": numbers}}}
+    body = {
+        "find": {"filter": {"_id": 1, "$expr": slow}},
+        "update": {"updates": [{"q": {"_id": 1}, "u": [{"$set": {"n": slow}}]}]},
+    }
+    with pytest.raises(OperationFailure) as stopped:
+        db.command(verb, "c", maxTimeMS=20, **body[verb])
+    assert stopped.value.code == 50
