@@ -12,6 +12,8 @@ namespace {
 constexpr std::string_view kSpareSuffix = ".spare";
 constexpr size_t kMaxSpares = 4;
 constexpr size_t kKeptBufferBytes = 8 << 20;
+constexpr uint64_t kPageBytes = 4 << 10;
+constexpr uint64_t kGrowthBytes = 128 << 10;
 
 // How many of `entries` go in one frame.
 size_t FrameLength(std::span<const raft::Entry> entries) {
@@ -44,14 +46,14 @@ Opening Log::Continuation(uint64_t nonce) const {
 }
 
 void Log::Begin(uint64_t nonce) {
-  for (const std::string& name : std::exchange(unused_, {})) Retire(name);
+  RemoveUnused();
   OpenSegment(Continuation(nonce), contents_.sequence);
 }
 
 void Log::Reset(uint64_t nonce, const raft::LogBase& base) {
   for (const Segment& segment : contents_.segments) unused_.push_back(SegmentName(segment.number));
   OpenSegment({.nonce = nonce, .state = contents_.state, .base = base}, contents_.sequence);
-  for (const std::string& name : std::exchange(unused_, {})) Retire(name);
+  RemoveUnused();
 }
 
 void Log::Succeed(const Log& old) {
@@ -88,6 +90,7 @@ void Log::OpenSegment(const Opening& opening, uint64_t after_sequence) {
   disk_.Rename(draft, directory_ / name);
   Syncing([&] { disk_.SyncDirectory(directory_); });
   spares_.pop_back();
+  file_bytes_ = segment.file->Size();
   ++next_number_;
 
   const Frame frame = *ParseFrame(bytes, segment.salt);
@@ -116,11 +119,22 @@ void Log::Encode(std::span<const raft::Write> writes) {
   }
 }
 
+// A write that ended inside a page would first read that page, and a sync that grows the file also
+// commits the file system's journal. So small writes grow it in steps.
+void Log::Pad() {
+  const uint64_t end = contents_.segments.back().bytes + buffer_.size();
+  const bool steps = end > file_bytes_ && buffer_.size() < kGrowthBytes / 4;
+  const uint64_t ahead = steps ? std::min(kGrowthBytes, segment_bytes_ / 8) : 0;
+  buffer_.append(ahead + -(end + ahead) % kPageBytes, '\0');
+}
+
 void Log::Commit(std::span<const raft::Write> writes) {
   if (contents_.segments.back().bytes >= segment_bytes_) Begin(contents_.nonce);
   Encode(writes);
+  Pad();
   const Segment& segment = contents_.segments.back();
   segment.file->Write(segment.bytes, buffer_);
+  file_bytes_ = std::max(file_bytes_, segment.bytes + buffer_.size());
   Syncing([&] { segment.file->Sync(); });
 
   const std::lock_guard lock(mutex_);
@@ -140,6 +154,13 @@ void Log::Trim(Position limit, uint64_t keep_bytes) {
     contents_.DropSegments(count);
   }
   for (const Segment& segment : dropped) Retire(SegmentName(segment.number));
+}
+
+// These are not recycled: recovery may have kept a link to them.
+void Log::RemoveUnused() {
+  if (unused_.empty()) return;
+  for (const std::string& name : std::exchange(unused_, {})) disk_.Remove(directory_ / name);
+  Syncing([&] { disk_.SyncDirectory(directory_); });
 }
 
 // The directory is synced each time: a spare must not be overwritten under its old name, and the

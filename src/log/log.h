@@ -52,6 +52,8 @@ class Log {
   void Encode(std::span<const raft::Write> writes);
   template <class Action>
   void Syncing(Action sync);
+  void Pad();
+  void RemoveUnused();
   void Retire(const std::string& name);
   std::vector<raft::Entry> ReadExtent(Position first) const;
 
@@ -59,6 +61,7 @@ class Log {
   std::filesystem::path directory_;
   const uint64_t segment_bytes_;
   uint64_t next_number_;
+  uint64_t file_bytes_ = 0;  // Of the last segment, whatever it holds.
   std::vector<std::string> spares_;
   std::vector<std::string> unused_;
   std::string buffer_;          // The frames of one Commit,

@@ -27,6 +27,9 @@ void CatchUp::Run(const raft::SnapshotNeed& need, uint64_t set_id) {
 }
 
 std::optional<Download> CatchUp::Obtain(const raft::SnapshotNeed& need, uint64_t set_id) {
+  // Wait for a sweep that began before the node was installing, and for the log's last write.
+  context_.storage_mutex.lock();
+  context_.storage_mutex.unlock();
   if (!context_.writer.Change([](auto&) {})) return std::nullopt;
   const raft::LogPoint own_last = context_.writer.log()->index().last();
   const auto reaches = [&](const Download& download) {

@@ -1,5 +1,6 @@
 #include "replica/checkpoints.h"
 
+#include <algorithm>
 #include <limits>
 
 #include "base/error.h"
@@ -10,6 +11,8 @@ namespace underway::replica {
 namespace {
 
 namespace fs = std::filesystem;
+
+constexpr std::chrono::seconds kIdleLimitWhenFull{5};
 
 // An unverified store will do, since it holds only committed state. When no member is verified,
 // the first commit may depend on a copy of one.
@@ -23,12 +26,23 @@ fs::path Checkpoints::PathOf(uint64_t id) const {
   return context_.directory.outgoing / fmt::format("{:016x}", id);
 }
 
+void Checkpoints::MakeRoom() {
+  std::unique_lock lock(mutex_);
+  if (held_.size() < kMaxOpen) return;
+  const auto idlest =
+      std::ranges::min_element(held_, {}, [](auto& each) { return each.second.used; });
+  if (Clock::now() - idlest->second.used < kIdleLimitWhenFull) {
+    Fail(Code::kConflictingOperationInProgress, "{} copies are under way already", kMaxOpen);
+  }
+  const uint64_t id = idlest->first;
+  lock.unlock();
+  Close(id);
+}
+
 Checkpoints::Opened Checkpoints::Open() {
   const std::lock_guard storage(context_.storage_mutex);
   CheckNotInstalling(context_.node);
-  if (const std::lock_guard lock(mutex_); held_.size() >= kMaxOpen) {
-    Fail(Code::kConflictingOperationInProgress, "{} copies are under way already", kMaxOpen);
-  }
+  MakeRoom();
   Manifest manifest{.id = RandomNonzero() >> 1};  // It fits BSON's signed integers.
   const fs::path path = PathOf(manifest.id);
   try {

@@ -45,6 +45,7 @@ class Checkpoints {
     Clock::time_point used;
   };
 
+  void MakeRoom();
   Held& FindLocked(uint64_t id);
   std::filesystem::path PathOf(uint64_t id) const;
 

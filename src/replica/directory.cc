@@ -15,6 +15,13 @@ void Directory::SetAside(const fs::path& path) const {
   }
 }
 
+void Directory::LinkAside(const fs::path& path) const {
+  MakeDirectory(damaged);
+  if (fs::exists(damaged / path.filename())) return;
+  fs::copy(path, damaged / path.filename(),
+           fs::copy_options::recursive | fs::copy_options::create_hard_links);
+}
+
 void MakeDirectory(const fs::path& path) {
   if (fs::is_directory(path)) return;
   MakeDirectory(path.parent_path());

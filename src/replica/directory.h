@@ -18,6 +18,9 @@ struct Directory {
   // caught up since the earlier one was set aside, so that one is worth more.
   void SetAside(const std::filesystem::path& path) const;
 
+  // Likewise, but by hard links, so that `path` stays.
+  void LinkAside(const std::filesystem::path& path) const;
+
   std::filesystem::path root;
   std::filesystem::path log;
   // A copy in progress, in `store`, and the entries that follow it, in `log`.

@@ -113,8 +113,14 @@ void Driver::Receive(const MemberId& from, const raft::Payload& frame) {
   if (std::holds_alternative<raft::SnapshotOrder>(message.body)) {
     leaders_set_id_ = message.sender.set_id;
   }
+  const auto* heartbeat = std::get_if<raft::Heartbeat>(&message.body);
+  const raft::LogPoint announced{message.sender.term, heartbeat ? heartbeat->commit.position : 0};
   node_.Use([&](raft::Node& node) {
     node.Step(from, std::move(message));
+    if (heartbeat && !standing_.readable && announced.term == node.term() &&
+        node.leader() == from && announced.term != catch_up_to_.term) {
+      catch_up_to_ = announced;
+    }
     if (node.role() == raft::Role::kLeader && node.term() == standing_.led_term) {
       led_commit_ = node.commit();
     }
@@ -131,7 +137,7 @@ Driver::Standing Driver::Observe(raft::Node& node) {
   replay_to_ = std::min(replay_to_, node.log().last().position);
   return {.led_term = led_term,
           .writable_term = applied_ >= node.term_start() ? led_term : 0,
-          .readable = applied_ >= replay_to_ && node.readable(),
+          .readable = applied_ >= std::max(replay_to_, catch_up_to_.position) && node.readable(),
           .verified = node.verified(),
           .commit = node.commit()};
 }
@@ -265,6 +271,7 @@ void Driver::OnInstalled(raft::LogIndex log, Position applied) {
   node_.Tell([&](raft::Node& node) {
     applied_ = applied;
     replay_to_ = log.last().position;
+    catch_up_to_ = {};
     node.OnSnapshotInstalled(std::move(log), applied);
   });
 }

@@ -82,7 +82,10 @@ class Driver {
 
   // Under the node's lock.
   Position applied_ = 0;
-  Position replay_to_ = 0;  // Reads wait for the log that came with the store.
+  // Before it first reads, a member applies the log that came with its store, and all that the
+  // leader had committed when first heard. Otherwise clients would come only to wait.
+  Position replay_to_ = 0;
+  raft::LogPoint catch_up_to_;
   Term proposing_term_ = 0;
 
   std::atomic<Term> writable_term_ = 0;

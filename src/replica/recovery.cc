@@ -33,6 +33,29 @@ void ApplyRemains(const log::Log& log, StateMachine& machine) {
   machine.Sync();
 }
 
+void Explain(const log::Scanned& scanned, bool lost_only_copy, bool behind_mark) {
+  if (!scanned.damage.empty()) {
+    LogError("{} is damaged. {}", scanned.damage,
+             lost_only_copy      ? "No other member holds the writes after the damage"
+             : scanned.lost_tail ? "The rest of the log will come from the other members"
+                                 : "The store already holds its entries");
+  } else if (behind_mark) {
+    LogWarning("this disk is older than the one that this member last ran on");
+  }
+}
+
+void FinishInstall(const Directory& directory, StateMachine& machine) {
+  SwitchLog(directory);
+  try {
+    SwitchStore(directory, machine);
+  } catch (const Error& error) {
+    // Without a log it is a restored backup, which no other member can replace.
+    if (error.code() != Code::kDataCorruptionDetected || !fs::exists(directory.log)) throw;
+    LogError("the copy that was being installed is damaged: {}", error.what());
+    fs::remove_all(directory.install);
+  }
+}
+
 }  // namespace
 
 uint64_t RandomNonzero() { return Load<uint64_t>(RandomBytes(sizeof(uint64_t)).data()) | 1; }
@@ -59,15 +82,7 @@ void SwitchStore(const Directory& directory, StateMachine& machine) {
 
 Recovery Recover(const Options& options, log::Mark& mark, StateMachine& machine) {
   const Directory directory(options.directory);
-  SwitchLog(directory);
-  try {
-    SwitchStore(directory, machine);
-  } catch (const Error& error) {
-    // Without a log it is a restored backup, which no other member can replace.
-    if (error.code() != Code::kDataCorruptionDetected || !fs::exists(directory.log)) throw;
-    LogError("the copy that was being installed is damaged: {}", error.what());
-    fs::remove_all(directory.install);
-  }
+  FinishInstall(directory, machine);
   fs::remove_all(directory.outgoing);
   MakeDirectory(directory.log);
 
@@ -83,22 +98,13 @@ Recovery Recover(const Options& options, log::Mark& mark, StateMachine& machine)
   const bool lost_only_copy =
       scanned.lost_tail &&
       (index.config().founded() ? index.config().Voters().size() : options.members.size()) == 1;
-  if (!scanned.damage.empty()) {
-    LogError("{} is damaged. {}", scanned.damage,
-             lost_only_copy      ? "No other member holds the writes after the damage"
-             : scanned.lost_tail ? "The rest of the log will come from the other members"
-                                 : "The store already holds its entries");
-    for (const std::string& name : std::exchange(scanned.unused, {})) {
-      directory.SetAside(directory.log / name);
-    }
-  } else if (marked && !verified) {
-    LogWarning("this disk is older than the one that this member last ran on");
-  }
+  Explain(scanned, lost_only_copy, marked && !Vouches(*marked, scanned));
   if (had_log && !in_step) {
     LogWarning("the store is at {} and the log holds {} to {}, so the log starts afresh", applied,
                index.base().position, index.last().position);
     scanned.contents.state.knows_commit = true;
   }
+  if (scanned.lost_tail || (had_log && !in_step)) directory.LinkAside(directory.log);
 
   const uint64_t nonce = verified ? marked->nonce : RandomNonzero();
   std::shared_ptr<log::Log> log = OpenLog(options, directory.log, std::move(scanned));

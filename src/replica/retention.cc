@@ -51,15 +51,19 @@ void Retention::Trim(const raft::Status& status, Position needed) {
   });
 }
 
-// After a forced change, what was set aside may be the only copy of some writes, so it stays.
 void Retention::Sweep(const raft::Status& status) {
+  const Directory& directory = context_.directory;
+  std::error_code ignored;
+  // A partial copy can be resumed only until this member's own log moves.
+  if (std::exchange(last_, status.last).value_or(status.last) != status.last) {
+    std::filesystem::remove_all(directory.incoming, ignored);
+  }
+  // After a forced change, what was set aside may be the only copy of some writes.
   if (swept_ || !status.verified || status.leader.empty()) return;
   swept_ = true;
-  std::error_code ignored;
-  std::filesystem::remove_all(context_.directory.incoming, ignored);
-  const std::filesystem::path& damaged = context_.directory.damaged;
-  if (!status.config.forced && std::filesystem::remove_all(damaged, ignored) > 0) {
-    LogInfo("removed {}, since this member has caught up", damaged.string());
+  if (!status.config.forced && std::filesystem::exists(directory.damaged, ignored)) {
+    std::filesystem::remove_all(directory.damaged, ignored);
+    LogInfo("removed {}, since this member has caught up", directory.damaged.string());
   }
 }
 

@@ -27,6 +27,7 @@ class Retention {
 
   Context& context_;
   Checkpoints& checkpoints_;
+  std::optional<raft::LogPoint> last_;
   bool swept_ = false;
 };
 

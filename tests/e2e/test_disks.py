@@ -50,7 +50,7 @@ def test_a_member_that_lost_a_committed_write_cannot_outvote_its_holder(make_set
     loser.pause()
     backup = loser.copy_dir()
     loser.resume()
-    size = segments(loser)[-1].stat().st_size
+    size = len(segments(loser)[-1].read_bytes().rstrip(b"\0"))
     for _ in range(5):
         invoices.write_batch()
     members.kill_all()

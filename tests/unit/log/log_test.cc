@@ -153,7 +153,7 @@ TEST_F(LogTest, DamageAheadOfTheStoreKeepsThePrefixAndTheLatestTerm) {
 
 TEST_F(LogTest, EveryFlippedByteIsFound) {
   Fill(4);
-  const size_t synced_bytes = disk_.TotalBytes();
+  const size_t synced_bytes = Look().contents.segments.back().bytes;
   Fill(5);
   for (size_t offset = 0; offset < synced_bytes; ++offset) {
     disk_.FlipByte(SegmentName(1), offset);
