@@ -1,8 +1,7 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
-#include <fstream>
-
+#include "log/disk.h"
 #include "unit/replica/local_set.h"
 
 namespace underway::replica {
@@ -177,15 +176,16 @@ TEST(Replica, ASetOfOneWithADamagedLogWaitsForAnOperator) {
   for (int i = 0; i < 100; ++i) set.Write(1, 100);
   set[0].Stop();
   const fs::path segment = set[0].options.directory / "log/0000000000000001.log";
-  std::fstream(segment).seekp(fs::file_size(segment) / 2) << "damage";
+  const auto file = log::Disk::Real().Open(segment);
+  file->Write(file->Read(0, file->Size()).find("50...."), "damage");
   set[0].Start();
   Eventually([&] { return !set[0].replica->status().waiting_for.empty(); });
   EXPECT_FALSE(set[0].replica->CanRead());
   EXPECT_FALSE(
       Await([&](Done done) { set[0].replica->Force({set[0].options.self}, std::move(done)); }));
-  const size_t kept = set[0].machine->payloads().size();
-  EXPECT_THAT(kept, testing::AllOf(testing::Gt(30), testing::Lt(100)));
-  set.written.resize(kept);
+  set.written.resize(50);
+  EXPECT_EQ(set[0].machine->payloads(), set.written);
+  EXPECT_TRUE(fs::exists(set[0].options.directory / "damaged/log" / segment.filename()));
   set.Write(1);
   set.ExpectConverged();
 }
