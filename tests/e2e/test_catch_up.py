@@ -8,6 +8,7 @@ from harness import wait_until
 from job_tools import BY_FIRM, BY_SERIAL, BY_TAG, DOCUMENTS, Invoices
 from replica_tools import (
     SHORT_RETENTION,
+    FaultyDisk,
     await_log,
     log_bytes,
     outrun_retention,
@@ -154,3 +155,19 @@ def test_a_copy_is_made_while_no_member_is_verified(make_set):
         member.clear_mark()
     members.start()
     invoices.check()
+
+
+@pytest.mark.parametrize("folder", ["install", "install/store"])
+def test_a_switch_that_is_cut_short_is_finished_by_the_next_start(make_set, folder):
+    members = make_set(3, flags=SHORT_RETENTION)
+    invoices = Invoices(members, count=500)
+    late = members.followers()[0]
+    disk = FaultyDisk(late)
+    disk.fail("sync", folder)
+    leave_behind(members, late)
+    assert late.wait_for_exit() == 1
+    assert (late.dir / "install").exists()
+    disk.heal()
+    members.start()
+    invoices.check()
+    assert late.log().count("copying the store of 127") == 1

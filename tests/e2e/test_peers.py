@@ -1,12 +1,11 @@
 """Whom a member lets in, and which directories it opens."""
 
-import os
 import stat
-import subprocess
 
 import pytest
 from harness import underway, wait_until
 from job_tools import Invoices
+from locked_set import key_flags, tls_flags
 from replica_tools import (
     SHORT_RETENTION,
     assert_refuses_reads,
@@ -14,22 +13,6 @@ from replica_tools import (
     await_note,
     outrun_retention,
 )
-
-
-def key_flags(path):
-    path.touch(mode=0o600)
-    path.write_text(os.urandom(24).hex() + "\n")
-    return ["--key-file", path]
-
-
-def tls_flags(path, names="IP:127.0.0.1"):
-    """A certificate that is its own authority."""
-    command = "openssl req -x509 -newkey ec -pkeyopt ec_paramgen_curve:P-256 -nodes -subj /CN=test"
-    extra = ["-addext", f"subjectAltName={names}", "-keyout", "-", "-out", "-"]
-    path.write_bytes(
-        subprocess.run(command.split() + extra, check=True, capture_output=True).stdout
-    )
-    return ["--tls-certificate-key-file", path, "--tls-ca-file", path]
 
 
 def restart_with(member, flags):
