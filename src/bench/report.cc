@@ -22,7 +22,7 @@ void AddWindow(bson::Builder& out, const Window& window) {
   const auto rate = [&](uint64_t count) {
     return seconds == 0 ? 0 : std::round(static_cast<double>(count) / seconds);
   };
-  out.Add("seconds", Rounded(seconds));
+  out.Add("seconds", seconds);
   out.Add("perSecond", rate(window.answered[kRead] + window.answered[kWrite]));
   for (const Direction direction : kDirections) {
     const Histogram& latency = window.latency[direction];
@@ -31,8 +31,8 @@ void AddWindow(bson::Builder& out, const Window& window) {
         .Add("p99Ms", Millis(latency.Percentile(0.99)));
     out.Add("maxMs", Millis(latency.max())).Close();
   }
-  out.Add("longestWritePauseMs", Rounded(window.longest_write_pause / 1ms));
-  out.Add("longestApplyLagMs", Rounded(window.longest_apply_lag / 1ms));
+  out.Add("longestWritePauseMs", window.longest_write_pause / 1ms);
+  out.Add("longestApplyLagMs", window.longest_apply_lag / 1ms);
 }
 
 void AddPeriod(bson::Builder& out, std::string_view name, const Timeline& timeline, Deadline from,
@@ -48,9 +48,9 @@ void AddPeriod(bson::Builder& out, std::string_view name, const Timeline& timeli
 
 void AddJob(bson::Builder& out, const Timeline& timeline, const JobTimes& job) {
   out.PushOpen().Add("name", job.name);
-  out.Add("startSecond", Rounded(Seconds(job.began - timeline.start()).count()));
-  out.Add("liveSeconds", Rounded(Seconds(job.live - job.began).count()));
-  out.Add("everywhereSeconds", Rounded(Seconds(job.everywhere - job.began).count()));
+  out.Add("startSecond", Seconds(job.began - timeline.start()).count());
+  out.Add("liveSeconds", Seconds(job.live - job.began).count());
+  out.Add("everywhereSeconds", Seconds(job.everywhere - job.began).count());
   out.Add("peakBacklog", job.peak_backlog);
   AddPeriod(out, "during", timeline, job.began, job.everywhere);
   out.Close();
@@ -108,8 +108,6 @@ std::string AuditText(bson::View audit) {
 
 }  // namespace
 
-double Rounded(double value) { return std::round(value * 1000) / 1000; }
-
 bson::Document Report(const Options& options, const World& world, const Traffic& traffic,
                       const Results& results) {
   const Timeline& timeline = traffic.timeline();
@@ -124,10 +122,10 @@ bson::Document Report(const Options& options, const World& world, const Traffic&
   out.Add("version", 1).Add("ok", problems.empty()).Add("underway", world.peer.underway);
   out.Add("documents", int64_t{options.dataset.documents});
   out.Add("documentBytes", options.dataset.document_bytes);
-  if (results.load) out.Add("loadSeconds", Rounded(results.load->count()));
+  if (results.load) out.Add("loadSeconds", results.load->count());
   out.Add("offeredPerSecond", std::round(options.traffic.rate * world.firms.share()));
   out.Add("startedAtMs", results.started_millis);
-  out.Add("generatorCores", Rounded(results.generator_cores));
+  out.Add("generatorCores", results.generator_cores);
   out.Add("checked", whole.answered[kRead] + whole.answered[kWrite]);
   out.Add("wrong", tally.wrong.load()).Add("failed", tally.failed.load());
   out.Add("retried", tally.retried.load()).Add("unsent", traffic.unsent());

@@ -36,7 +36,4 @@ bson::Document Report(const Options& options, const World& world, const Traffic&
 
 std::string ReportText(bson::View report);
 
-// To a thousandth, which prints briefly.
-double Rounded(double value);
-
 }  // namespace underway::bench

@@ -1,7 +1,5 @@
 #include "bench/run.h"
 
-#include <sys/resource.h>
-
 #include <future>
 
 #include "bench/report.h"
@@ -19,13 +17,6 @@ bson::Document IndexOf(JobKind kind) {
           ? R"({"name": "unique_due", "key": {"firm": 1, "status": 1, "due": 1, "number": 1},
                 "unique": true})"
           : R"({"name": "due", "key": {"firm": 1, "status": 1, "due": 1}})");
-}
-
-void AllowManyConnections() {
-  rlimit files{};
-  CHECK(getrlimit(RLIMIT_NOFILE, &files) == 0);
-  files.rlim_cur = files.rlim_max;
-  setrlimit(RLIMIT_NOFILE, &files);
 }
 
 Seconds CpuTime() { return Seconds(static_cast<double>(std::clock()) / CLOCKS_PER_SEC); }
@@ -133,7 +124,6 @@ std::optional<Seconds> SetUp(Client& client, World& world, const LoadOptions& op
 }
 
 bson::Document Run(Client& client, const Options& options, const Hooks& hooks) {
-  AllowManyConnections();
   RequireSupport(options, client.IsUnderway());
   World world(options.ns, options.dataset, options.part);
   Results results{.load = SetUp(client, world, options.load, hooks)};

@@ -12,7 +12,7 @@ constexpr double kByIdShare = 0.8;
 // A picked invoice may be busy, or its firm have none.
 constexpr int kMaxPicks = 8;
 
-std::string Excerpt(bson::View document) { return bson::ToJson(document).substr(0, 400); }
+std::string Excerpt(bson::View document) { return fmt::format("{:.400}", bson::ToJson(document)); }
 
 Objection CheckWrite(const Session& session, bson::View reply) {
   const bool updated = session.kind != Kind::kUpdate || bson::ExactInteger(reply["nModified"]) == 1;

@@ -1,4 +1,5 @@
 #include <fmt/core.h>
+#include <sys/resource.h>
 
 #include <CLI/CLI.hpp>
 #include <csignal>
@@ -36,6 +37,14 @@ class PlainHelp : public CLI::Formatter {
   }
 };
 
+// Members, generators and fleets all need more files than the usual soft limit.
+void RaiseFileLimit() {
+  rlimit files{};
+  getrlimit(RLIMIT_NOFILE, &files);
+  files.rlim_cur = files.rlim_max;
+  setrlimit(RLIMIT_NOFILE, &files);
+}
+
 // Returns them last first, as the parser wants, and blots any URI's password out of the original,
 // which process listings show.
 std::vector<std::string> TakeArguments(int argc, char** argv) {
@@ -53,6 +62,7 @@ std::vector<std::string> TakeArguments(int argc, char** argv) {
 int main(int argc, char** argv) {
   using namespace underway::cli;
   std::signal(SIGPIPE, SIG_IGN);
+  RaiseFileLimit();
 
   CLI::App app("A replicated document database that keeps serving while it changes.", "underway");
   app.set_version_flag("--version", "underway " UNDERWAY_VERSION);

@@ -37,6 +37,11 @@ std::vector<std::string> Align(std::vector<Row> rows) {
   return lines;
 }
 
+void Output(std::string_view text) {
+  fmt::print("{}", text);
+  if (std::fflush(stdout) != 0) FailErrno("write the result");
+}
+
 winsize TerminalSize() {
   winsize size{};
   ioctl(STDERR_FILENO, TIOCGWINSZ, &size);
@@ -84,12 +89,9 @@ std::string Printable(std::string_view text, bool keep_newlines) {
   return printable;
 }
 
-void PrintText(std::string_view text) {
-  fmt::print("{}", Printable(text, true));
-  std::fflush(stdout);
-}
+void PrintText(std::string_view text) { Output(Printable(text, true)); }
 
-void PrintJson(bson::View document) { fmt::print("{}\n", bson::ToJson(document)); }
+void PrintJson(bson::View document) { Output(bson::ToJson(document) + "\n"); }
 
 void AddStrings(bson::Builder& out, std::string_view name, const std::vector<std::string>& texts) {
   out.OpenArray(name);
