@@ -88,7 +88,8 @@ struct StepDown : SetOptions {
     client.RunOn(old, "admin", command.Finish());  // Once: a repeat would depose the successor.
     std::string leader;
     client.Retry([&] {
-      if ((leader = client.Leader()) == old) Fail(Code::kExceededTimeLimit, "{} still leads", old);
+      leader = client.Leader();
+      if (leader == old) Fail(Code::kExceededTimeLimit, "{} still leads", old);
     });
     if (!target.empty() && leader != target) {
       Fail(Code::kOperationFailed, "{} took over, not {}", leader, target);

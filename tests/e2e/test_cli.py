@@ -10,6 +10,7 @@ from pathlib import Path
 import pymongo
 import pytest
 from harness import BINARY, TIMEOUT, Ports, underway, wait_until
+from locked_set import ROOT, make_locked_set
 
 SLOW = ("--docs-per-second", 1)  # Such a job outlasts its test.
 
@@ -173,37 +174,31 @@ def test_members_are_added_removed_and_forced(make_set):
 
 
 def test_login_over_tls_keeps_the_password_out_of_sight(make_set, tmp_path):
-    pem, key_file, password_file = tmp_path / "member.pem", tmp_path / "key", tmp_path / "password"
-    request = "req -x509 -newkey rsa:2048 -nodes -subj /CN=t -addext subjectAltName=IP:127.0.0.1"
-    pem.write_bytes(subprocess.check_output(["openssl", *request.split(), "-keyout", "-"]))
-    key_file.write_text(os.urandom(32).hex())
-    key_file.chmod(0o600)
-    flags = ["--auth", "--key-file", key_file, "--tls-certificate-key-file", pem]
-    replica_set = make_set(
-        1, [*flags, "--tls-ca-file", pem], client_options={"tlsCAFile": str(pem)}
-    )
-    root = [{"role": "admin", "db": "admin"}]
-    replica_set.client.admin.command("createUser", "ann", pwd="hunter2", roles=root)
-    ns = fill(replica_set.new_client(username="ann", password="hunter2").shop.invoices)
+    replica_set = make_locked_set(make_set, tmp_path, 1)
+    ns = fill(replica_set.client.shop.invoices)
+    pem, password_file = replica_set.client_options["tlsCAFile"], tmp_path / "password"
+    password = ROOT["password"]
 
     def uri(user, options=f"tlsCAFile={pem}"):
         return f"--uri=mongodb://{user}@{replica_set.members[0].address}/?{options}"
 
-    password_file.write_text("hunter2\r\n")
-    underway("status", uri("ann"), "--password-file", password_file)
+    password_file.write_text(f"{password}\r\n")
+    underway("status", uri("root"), "--password-file", password_file)
     small = ("--documents=500", "--seconds=1", "--warm-up=0", "--sessions=4")
-    underway("bench", uri("ann"), *small, env={"UNDERWAY_PASSWORD": "hunter2"})
-    refused = underway("status", uri("ann:hunter3"), check=False)
-    assert refused.returncode == 1 and "hunter3" not in refused.stdout + refused.stderr
-    assert "certificate" in underway("status", uri("ann:hunter2", "tls=true"), check=False).stderr
+    underway("bench", uri("root"), *small, env={"UNDERWAY_PASSWORD": password})
+    refused = underway("status", uri("root:wrong-guess"), check=False)
+    assert refused.returncode == 1 and "wrong-guess" not in refused.stdout + refused.stderr
+    assert (
+        "certificate" in underway("status", uri(f"root:{password}", "tls=true"), check=False).stderr
+    )
 
-    command = [BINARY, "index", "create", ns, "firm", uri("ann:hunter2"), *map(str, SLOW)]
+    command = [BINARY, "index", "create", ns, "firm", uri(f"root:{password}"), *map(str, SLOW)]
     with subprocess.Popen(command, stderr=subprocess.PIPE, text=True) as waiting:
         first_line = waiting.stderr.readline()
         listing = Path(f"/proc/{waiting.pid}/cmdline").read_text()
         waiting.kill()
     assert first_line.startswith("Job ")
-    assert "mongodb://ann:" in listing and "hunter2" not in listing
+    assert "mongodb://root:" in listing and password not in listing
 
 
 @pytest.mark.parametrize("stop", [signal.SIGINT, signal.SIGTERM])
