@@ -112,7 +112,7 @@ void AddResourceFlags(CLI::App& serve, ServeOptions& options) {
   add("--max-queued", options.service.max_queued_requests, "Long requests that may wait to run");
   add("--cursor-idle-seconds", options.cursor_idle_seconds, "When an unused cursor is closed");
   add("--patience-seconds", options.patience_seconds,
-      "Time a client has to finish a message or take a reply");
+      "Time a client may stall within a message or a reply");
 }
 
 void AddSecurityFlags(CLI::App& serve, ServeOptions& options) {

@@ -16,6 +16,8 @@
 namespace underway::command {
 namespace {
 
+// Checking a larger message would hold up the other connections of its thread.
+constexpr size_t kMaxInlineMessageBytes = 256 << 10;
 constexpr size_t kMaxErrorMessageBytes = 16 << 10;
 constexpr size_t kMaxErrorDetailBytes = 1 << 20;
 constexpr auto kSlowRequest = std::chrono::seconds(1);
@@ -57,14 +59,31 @@ Call::Call(Client& client, const wire::Header& header)
 }
 
 void Call::Begin(std::string_view message) {
-  Run([&message](Call& call) {
-    call.request_ = Request::Parse(wire::ParseMessage(message));
-    if (call.request_.max_time_ms != 0) {
-      call.op_.set_deadline(call.started_ + std::chrono::milliseconds(call.request_.max_time_ms));
-    }
-    call.user_ = call.client_.CurrentUser();
-    Admit(call);
+  if (message.size() <= kMaxInlineMessageBytes) {
+    return Run([&message](Call& call) {
+      call.Parse(message);
+      call.Start();
+    });
+  }
+  // The budget for buffers bounds this queue.
+  service_.parse_pool().Post([self = shared_from_this(), message] {
+    std::optional<Error> error = self->Attempt([&message](Call& call) { call.Parse(message); });
+    self->loop_.Post([self, error = std::move(error)] {
+      error ? self->Finish(error) : self->Run(&Call::Start);
+    });
   });
+}
+
+void Call::Parse(std::string_view message) {
+  request_ = Request::Parse(wire::ParseMessage(message));
+  if (request_.max_time_ms != 0) {
+    op_.set_deadline(started_ + std::chrono::milliseconds(request_.max_time_ms));
+  }
+}
+
+void Call::Start() {
+  user_ = client_.CurrentUser();
+  Admit(*this);
 }
 
 void Call::Refuse(const Error& why) { Finish(why); }
@@ -104,11 +123,15 @@ const store::CollectionView& Call::Collection(std::string_view ns) {
 }
 
 void Call::Execute() {
+  const Command& command = *request_.command;
+  // Their handlers wait, so they cannot run again in a pool. The writer moves its own long work.
+  if (command.kind == Kind::kWrite || command.kind == Kind::kChange) return command.handler(*this);
   try {
-    request_.command->handler(*this);
+    const Operation::Scope scope(op_);
+    command.handler(*this);
   } catch (const TooLongForInline&) {
     StartReply({});
-    RunIn(service_.query_pool(), request_.command->handler);
+    RunIn(service_.query_pool(), command.handler);
   }
 }
 
@@ -124,6 +147,7 @@ void Call::RunIn(Pool& pool, Step step) {
     std::optional<Error> error = self->Attempt([&step](Call& call) {
       call.service_.CheckRunning();
       call.op_.Check();
+      const Operation::Scope scope(call.op_);
       step(call);
     });
     self->loop_.Post([self, wait, error = std::move(error)] {
@@ -168,8 +192,8 @@ std::optional<Error> Call::Attempt(const Step& step) {
 
 uint64_t Call::Park() {
   CHECK(!waiting_ && loop_.OnThisThread());
-  if (wait_ == 0) client_.List(shared_from_this());
   waiting_ = true;
+  if (wait_ == 0) client_.List(shared_from_this());
   if (op_.deadline() != kNoDeadline) SetAlarm(op_.deadline(), nullptr);
   return wait_;
 }

@@ -95,6 +95,8 @@ class Call : public std::enable_shared_from_this<Call> {
   void ContinueStream() { streaming_ = true; }
 
  private:
+  void Parse(std::string_view message);
+  void Start();
   void Run(const Step& step);
   std::optional<Error> Attempt(const Step& step);
   uint64_t Park();

@@ -86,9 +86,12 @@ void Client::SetUser(std::optional<auth::User> user) {
 }
 
 void Client::List(std::shared_ptr<Call> call) {
-  const std::lock_guard lock(mutex_);
-  listed_ = std::move(call);
-  operation_id_ = NextOperationId();
+  {
+    const std::lock_guard lock(mutex_);
+    listed_ = std::move(call);
+    operation_id_ = NextOperationId();
+  }
+  if (connection_.hung_up()) OnHangUp();
 }
 
 void Client::Inspect(const Visitor& visit) const {

@@ -81,8 +81,7 @@ OpenQuery::OpenQuery(Call& call, const Request& request, const Arguments& argume
 std::optional<bson::View> OpenQuery::Next(Operation& op) {
   const std::optional<bson::View> document = plan_->Next(op);
   if (!document || !projection_) return document;
-  projected_ = projection_->Apply(*document, &op);
-  expr::CheckSize(projected_.bytes().size(), bson::kMaxDocumentBytes);
+  projected_ = Project(*projection_, *document, op);
   return projected_.view();
 }
 
@@ -90,6 +89,12 @@ size_t OpenQuery::Park() {
   projected_ = {};
   return plan_->Park() +
          kParsedSizeFactor * (filter_bytes_.bytes().size() + projection_bytes_.bytes().size());
+}
+
+bson::Document Project(const project::Projection& projection, bson::View document, Operation& op) {
+  bson::Document projected = projection.Apply(document, &op);
+  expr::CheckSize(projected.bytes().size(), bson::kMaxDocumentBytes);
+  return projected;
 }
 
 expr::Variables VariablesOf(const Arguments& arguments) {

@@ -35,6 +35,9 @@ class OpenQuery : public query::Stream {
   bson::Document projected_;
 };
 
+// Throws if the result is too large for a reply.
+bson::Document Project(const project::Projection& projection, bson::View document, Operation& op);
+
 // The variables of `let`.
 expr::Variables VariablesOf(const Arguments& arguments);
 

@@ -17,6 +17,7 @@ Service::Service(member::Member& member, wire::Server& server, const Options& op
       spill_directory_(member.options().directory),
       topology_(std::make_shared<Topology>(member.replica())),
       cursors_(options.cursors),
+      parse_pool_("parse", options.query_threads / 2),
       query_pool_("query", options.query_threads),
       check_pool_("check", kCheckThreads) {
   member.replica().OnStatusChange([topology = topology_] { topology->Refresh(); });
@@ -39,6 +40,7 @@ void Service::Stop() {
   ForEachCall([](int32_t /*operation_id*/, Call& call) {
     if (call.request().command->kind != Kind::kWrite) call.Interrupt();
   });
+  parse_pool_.Stop();
   query_pool_.Stop();
   check_pool_.Stop();
   tidying_.Stop();

@@ -44,6 +44,8 @@ class Service {
   const wire::Server& server() const { return server_; }
   Topology& topology() { return *topology_; }
   Cursors& cursors() { return cursors_; }
+  // For checking large messages.
+  Pool& parse_pool() { return parse_pool_; }
   Pool& query_pool() { return query_pool_; }
   // For checks of whole collections, which may be paced to last for hours.
   Pool& check_pool() { return check_pool_; }
@@ -70,6 +72,7 @@ class Service {
   mutable std::mutex clients_mutex_;
   std::unordered_set<Client*> clients_;
 
+  Pool parse_pool_;
   Pool query_pool_;
   Pool check_pool_;
   wire::EventLoop tidying_;

@@ -187,7 +187,7 @@ std::vector<Command> UserCommands() {
       {"grantRolesToUser", GrantRoles, Kind::kChange, Need::kAdmin, {"roles"}},
       {"revokeRolesFromUser", RevokeRoles, Kind::kChange, Need::kAdmin, {"roles"}},
       {"dropUser", DropUser, Kind::kChange, Need::kAdmin},
-      {"usersInfo", UsersInfo, Kind::kInspect, Need::kLogin, {"showCredentials", "showPrivileges"}},
+      {"usersInfo", UsersInfo, Kind::kRead, Need::kLogin, {"showCredentials", "showPrivileges"}},
   };
 }
 

@@ -16,6 +16,8 @@ using write::Verb;
 
 constexpr Code kWriteConcernFailed{64};
 constexpr auto kWriteConcernPoll = std::chrono::milliseconds(5);
+// A projection after a write runs on the network thread: a pool could refuse it.
+constexpr auto kImageProjectionTime = std::chrono::seconds(1);
 // Past this much, a reply's write errors carry only their codes.
 constexpr size_t kMaxWriteErrorBytes = 1 << 20;
 
@@ -139,10 +141,12 @@ void Delete(Call& call) {
 bson::Document ProjectImage(const Arguments& arguments, std::optional<bson::View> image) {
   const bson::View spec = arguments.Document("fields");
   if (spec.empty()) return bson::Document(image.value_or(bson::View()));
+  Operation brief(Clock::now() + kImageProjectionTime);
+  const Operation::Scope scope(brief);
   const expr::Variables variables = VariablesOf(arguments);
   const auto filter = filter::Filter::Parse(arguments.Document("query"), variables);
   const auto projection = project::Projection::ForFind(spec, &filter, variables);
-  return image ? projection.Apply(*image) : bson::Document();
+  return image ? Project(projection, *image, brief) : bson::Document();
 }
 
 void DescribeModification(Call& call, const Results& results) {
@@ -153,10 +157,14 @@ void DescribeModification(Call& call, const Results& results) {
   reply.Open("lastErrorObject").Add("n", result.matched > 0 || !upserted.missing() ? 1 : 0);
   if (!call.arguments().Flag("remove")) reply.Add("updatedExisting", result.matched > 0);
   reply.Add("upserted", upserted).Close();
-  if (result.image) {
-    reply.Add("value", ProjectImage(call.arguments(), result.image->view()).view());
-  } else {
+  if (!result.image) {
     reply.Add("value", bson::Value::Null());
+    return;
+  }
+  try {
+    reply.Add("value", ProjectImage(call.arguments(), result.image->view()).view());
+  } catch (const Error& error) {
+    Fail(error.code(), "the write took effect, but its projection failed: {}", error.what());
   }
 }
 

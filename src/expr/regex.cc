@@ -7,6 +7,7 @@
 #include <utility>
 
 #include "base/error.h"
+#include "base/operation.h"
 
 namespace underway::expr {
 namespace {
@@ -17,6 +18,7 @@ namespace {
 constexpr int64_t kStepWork = 16;
 constexpr int64_t kBaseWork = 200'000'000;
 constexpr int64_t kWorkPerSubjectByte = 128;
+constexpr int64_t kWorkPerTick = 2048;  // As long as examining one document takes.
 constexpr uint32_t kMaxHeapKiB = 64 << 10;
 
 template <class T>
@@ -75,11 +77,17 @@ bool Search(const pcre2_code* code, std::string_view subject, size_t offset,
             pcre2_match_data* data) {
   thread_local const Owned<pcre2_match_context> context(pcre2_match_context_create(nullptr),
                                                         pcre2_match_context_free);
-  Budget budget{kBaseWork + kWorkPerSubjectByte * std::ssize(subject), 0};
+  Operation* const op = Operation::Current();
+  const int64_t allowed = op != nullptr && op->is_inline()
+                              ? kWorkPerTick * (Operation::kInlineTicks + 1)
+                              : kBaseWork + kWorkPerSubjectByte * std::ssize(subject);
+  Budget budget{allowed, 0};
   pcre2_set_callout(context.get(), Charge, &budget);
   pcre2_set_heap_limit(context.get(), kMaxHeapKiB);
   const int result =
       pcre2_match(code, Units(subject), subject.size(), offset, 0, data, context.get());
+  // On a network thread, a search that used all that it was allowed throws here, and runs again.
+  if (op != nullptr) op->Tick((allowed - budget.work_left) / kWorkPerTick);
   if (result < 0 && result != PCRE2_ERROR_NOMATCH) {
     Fail(Code{51156}, "the regular expression needs too much work on a string of {} bytes: {}",
          subject.size(), Message(result));

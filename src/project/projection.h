@@ -33,7 +33,7 @@ class Projection {
                                             const expr::Variables& variables = {});
 
   // The result may be larger than a stored document. Long expressions obey `op`, if given.
-  bson::Document Apply(bson::View document, Operation* op = nullptr) const;
+  bson::Document Apply(bson::View document, Operation* op = Operation::Current()) const;
 
   // Adds the fields that Apply reads, and returns whether other fields pass through it.
   bool AddFields(expr::FieldSet& fields) const;

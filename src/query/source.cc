@@ -16,6 +16,9 @@
 namespace underway::query {
 namespace {
 
+// Beyond the one that every document costs. Reading and matching take time by the byte.
+int64_t TicksFor(bson::View document) { return std::ssize(document.bytes()) / 4096; }
+
 // A scan of a larger collection would only push useful blocks out of the cache.
 constexpr int64_t kBulkScanBytes = 64 << 20;
 // What remembering a document takes besides its key.
@@ -39,6 +42,7 @@ class IdSource : public Source {
       if (!context_.collection->FindById(id.begin.key, record_)) continue;
       ++context_.stats.keys_examined;
       ++context_.stats.documents_examined;
+      op.Tick(TicksFor(record_.document()));
       if (candidate_.exact || context_.filter->Matches(record_.document())) return true;
     }
     return false;
@@ -182,6 +186,7 @@ class ScanSource : public Source {
       if (rebuilt_) return bson::View(bytes_);
     }
     whole_ = Fetch(op);
+    op.Tick(TicksFor(*whole_));
     return *whole_;
   }
 

@@ -20,6 +20,8 @@ constexpr size_t kOwnBufferBytes = 32 << 10;
 constexpr size_t kPrefixBytes = kHeaderBytes + sizeof(uint32_t);
 // A client that sends without pause yields its thread after this many reads and requests.
 constexpr int kStepsPerTurn = 16;
+// A slow client that moves this much starts its time anew.
+constexpr size_t kProgressBytes = 256 << 10;
 constexpr Clock::duration kSurplusPatience = std::chrono::seconds(1);
 
 void Add(std::atomic<uint64_t>& only_this_thread_writes, uint64_t amount) {
@@ -87,6 +89,10 @@ void Connection::Finish(bool repeat) {
 void Connection::CheckPatience(Clock::time_point now) {
   const bool midway = end_ > begin_ || header_ || !input_ || (!busy_ && !output_.empty());
   if (busy_ || closed_ || !midway) return;
+  if (moved_ >= kProgressBytes) {
+    moved_ = 0;
+    impatient_at_ = kNoDeadline;
+  }
   impatient_at_ =
       std::min(impatient_at_, now + (peer_.surplus ? kSurplusPatience : commons_.patience));
   if (now >= impatient_at_ && !yielded_) Close();
@@ -146,6 +152,7 @@ bool Connection::Send() {
     const size_t size = socket_->WriteSome(std::string_view(output_).substr(sent_));
     if (size == 0) break;
     sent_ += size;
+    moved_ += size;
     Add(traffic_.bytes_out, size);
   }
   if (sent_ != 0 && sent_ == output_.size()) {
@@ -169,6 +176,7 @@ bool Connection::Receive() {
   const size_t room = capacity_ - end_;
   const size_t size = socket_->ReadSome({input_.get() + end_, room});
   end_ += size;
+  moved_ += size;
   Add(traffic_.bytes_in, size);
   // A short plain read has emptied the socket, which saves the read that would say so.
   if (size == 0 || (size < room && !commons_.tls && !hung_up_)) readable_ = false;
@@ -195,7 +203,6 @@ bool Connection::Deliver() {
   } else {
     handler_->OnRequest(header, {input_.get() + begin_, header.length});
   }
-  if (busy_ && hung_up_) handler_->OnHangUp();
   return true;
 }
 

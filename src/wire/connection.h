@@ -36,7 +36,7 @@ class Handler {
   virtual std::optional<Error> Screen(const Header& header) = 0;
   virtual void OnRequest(const Header& header, std::string_view message) = 0;
   virtual void OnRefused(const Header& header, const Error& why) = 0;
-  // The client has gone while its request is unfinished.
+  // The client has gone while its request is unfinished. If it left before, see hung_up().
   virtual void OnHangUp() = 0;
 };
 
@@ -52,7 +52,7 @@ struct Commons {
   std::shared_ptr<const tls::Context> tls;  // If set, clients must use it.
 
   int64_t budget_bytes = int64_t{512} << 20;
-  // How long a client may take to begin, to finish a message that it began, or to take a reply.
+  // How long a client may stall: before its first bytes, within a message, or taking a reply.
   Clock::duration patience = std::chrono::seconds(60);
 
   std::atomic<int64_t> buffered_bytes = 0;
@@ -127,6 +127,7 @@ class Connection : public EventLoop::Watcher {
   size_t sent_ = 0;
   int64_t accounted_ = 0;
 
+  size_t moved_ = 0;  // Bytes sent and received since progress was last noted.
   Deadline impatient_at_ = kNoDeadline;
   bool readable_ = true;  // False once a read has emptied the socket, until the next edge.
   bool hung_up_ = false;

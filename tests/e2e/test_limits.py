@@ -108,6 +108,34 @@ def test_regular_expression_work(start):
         collection.find_one({"text": {"$regex": "a" * 40_000}})
 
 
+@pytest.mark.parametrize("stages", [[], [{"$limit": 1000}]], ids=["planned", "later stage"])
+def test_costly_matches_obey_the_time_limit_and_leave_the_network_thread(start, stages):
+    member = start("--threads", 1)
+    collection = member.client.test.c
+    collection.insert_many({"texts": ["a" * 19 + "!b"] * 1000} for _ in range(100))
+    pipeline = [*stages, {"$match": {"texts": {"$regex": "^(a+)+b"}}}]
+    with refused(50):
+        collection.aggregate(pipeline, maxTimeMS=50)
+    with Raw(member) as slow:
+        slow.send(message({"aggregate": "c", "pipeline": pipeline, "cursor": {}, "$db": "test"}))
+        running = {"currentOp": 1, "ns": "test.c"}
+        wait_until(lambda: ask(member, running, "admin")["inprog"], "the query to be seen running")
+
+
+def test_a_costly_update_pipeline_leaves_the_network_thread(start):
+    member = start("--threads", 1)
+    member.client.test.c.insert_many({"n": 1_000_000} for _ in range(50))
+    total = {"$reduce": {"input": {"$range": [0, "$n"]}, "initialValue": 0, "in": "$$this"}}
+    update = {"q": {}, "u": [{"$set": {f"a{i}": total for i in range(20)}}], "multi": True}
+    with Raw(member) as slow:
+        slow.send(message({"update": "c", "updates": [update], "$db": "test"}))
+        running = {"currentOp": 1, "ns": "test.c"}
+        (operation,) = wait_until(lambda: ask(member, running, "admin")["inprog"])
+        ask(member, {"killOp": 1, "op": operation["opid"]}, "admin")
+        assert slow.receive()["code"] == 11601
+    assert ask(member, {"count": "c", "query": {"a0": {"$exists": True}}})["n"] == 0
+
+
 def test_memory_per_query(start):
     collection = start().client.test.c
     collection.insert_many({"_id": i, "text": f"{i * 7 % 150:03}" + "x" * MIB} for i in range(150))
