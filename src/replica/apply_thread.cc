@@ -10,6 +10,18 @@ namespace {
 constexpr size_t kBatchEntries = 2048;
 constexpr size_t kBatchBytes = 4 << 20;
 
+// A configuration ends its batch: it may raise the time base of the entries after it.
+size_t BatchLength(std::span<const raft::Entry> entries) {
+  const size_t most = std::min(entries.size(), kBatchEntries);
+  size_t count = 0;
+  for (size_t bytes = 0; count < most && bytes < kBatchBytes;) {
+    const raft::Entry& entry = entries[count++];
+    if (entry.kind == raft::EntryKind::kConfig) break;
+    bytes += entry.payload.size();
+  }
+  return count;
+}
+
 }  // namespace
 
 void ApplyEntries(std::span<const raft::Entry> entries, StateMachine& machine) {
@@ -109,11 +121,7 @@ void ApplyThread::Work() {
 
 void ApplyThread::Apply(std::span<const raft::Entry> entries) {
   while (!entries.empty() && !stopping_) {
-    const size_t most = std::min(entries.size(), kBatchEntries);
-    size_t count = 0;
-    for (size_t bytes = 0; count < most && bytes < kBatchBytes; ++count) {
-      bytes += entries[count].payload.size();
-    }
+    const size_t count = BatchLength(entries);
     ApplyEntries(entries.first(count), machine_);
     listener_.applied(entries.first(count));
     entries = entries.subspan(count);

@@ -20,6 +20,7 @@ void ApplyEntries(std::span<const raft::Entry> entries, StateMachine& machine);
 class ApplyThread {
  public:
   struct Listener {
+    // After each batch. Only its last entry can be a configuration.
     std::function<void(std::span<const raft::Entry>)> applied;
     std::function<void(const std::exception&)> failed;
   };

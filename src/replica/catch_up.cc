@@ -10,7 +10,7 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr auto kRetryInterval = 500ms;
-// How long a donor may be silent before its partial copy is given up for another's.
+// How long a donor may send nothing before its partial copy is given up for another's.
 constexpr auto kDonorPatience = 10s;
 
 }  // namespace
@@ -63,9 +63,9 @@ std::optional<Download> CatchUp::Obtain(const raft::SnapshotNeed& need, uint64_t
 bool CatchUp::Continue(Download& download) {
   Deadline patience = Clock::now() + kDonorPatience;
   do {
+    const uint64_t fetched = download.fetched();
     try {
       RemoteCheckpoints remote(handshake_.Dial(download.donor(), Lane::kCopy));
-      patience = kNoDeadline;
       download.Fetch(remote);
       remote.Close(download.manifest().id);
       return true;
@@ -77,7 +77,7 @@ bool CatchUp::Continue(Download& download) {
           code != Code::kHostUnreachable && code != Code::kProtocolError) {
         return false;
       }
-      patience = std::min(patience, Clock::now() + kDonorPatience);
+      if (download.fetched() > fetched) patience = Clock::now() + kDonorPatience;
     }
   } while (Clock::now() < patience && context_.crew.Sleep(kRetryInterval));
   return false;

@@ -80,6 +80,7 @@ void Download::FetchFile(RemoteCheckpoints& remote, size_t index) {
       file->Write(offset, chunk);
       offset += chunk.size();
       if (offset % kSyncBytes == 0) file->Sync();
+      fetched_ += chunk.size();
       copied_bytes.Add(chunk.size());
       Spool(remote);
     }

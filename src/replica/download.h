@@ -27,6 +27,8 @@ class Download {
   // Fetches the missing files. It spools the log between chunks, so the donor need not keep it.
   void Fetch(RemoteCheckpoints& remote);
 
+  // The bytes of files that this object has fetched.
+  uint64_t fetched() const { return fetched_; }
   const MemberId& donor() const { return donor_; }
   const Manifest& manifest() const { return manifest_; }
   const std::shared_ptr<log::Log>& spool() const { return spool_; }
@@ -46,6 +48,7 @@ class Download {
   Context* context_;
   MemberId donor_;
   Manifest manifest_;
+  uint64_t fetched_ = 0;
   std::shared_ptr<log::Log> spool_;
 };
 

@@ -246,9 +246,8 @@ void Driver::Load(const raft::LoadRequest& request) {
 
 void Driver::OnApplied(std::span<const raft::Entry> entries) {
   const Position last = entries.back().position;
-  for (const raft::Entry& entry : entries) {
-    if (entry.kind != raft::EntryKind::kConfig) continue;
-    time_base_ = raft::DecodeConfig(entry.payload.bytes()).time_base;
+  if (entries.back().kind == raft::EntryKind::kConfig) {
+    time_base_ = raft::DecodeConfig(entries.back().payload.bytes()).time_base;
   }
   waits_.OnApplied(last);
   node_.Tell([&](raft::Node& node) {

@@ -1,5 +1,8 @@
 """Whom a member lets in, and which directories it opens."""
 
+import contextlib
+import random
+import socket
 import stat
 
 import pytest
@@ -112,6 +115,21 @@ def test_the_disk_of_another_set_of_the_same_name_never_joins(make_set):
     odd.kill()
     invoices.check()
     assert members.client.shop.earlier.find_one() is None
+
+
+def test_a_malformed_greeting_only_closes_its_connection(make_set):
+    members = make_set(3)
+    invoices = Invoices(members, count=100)
+    leader = members.leader()
+    noise = random.Random(1).randbytes(200)
+    for opening in (b"", b"X", b"P\xff\xff\xff\xff", b"P\xc8\0\0\0" + noise, b"P\0\0\0\0"):
+        with socket.create_connection(("127.0.0.1", leader.port), timeout=60) as connection:
+            connection.sendall(b"UWPR" + opening)
+            with contextlib.suppress(ConnectionResetError):
+                while connection.recv(4096):
+                    pass
+    invoices.write_batch()
+    invoices.check()
 
 
 def test_a_directory_is_private_and_serves_one_process(make_set):
