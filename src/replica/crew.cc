@@ -1,28 +1,26 @@
 #include "replica/crew.h"
 
+#include <thread>
+#include <utility>
+
 #include "base/pool.h"
 
 namespace underway::replica {
 
 bool Crew::Spawn(const char* name, std::function<void()> task, size_t limit) {
   const std::lock_guard lock(mutex_);
-  hands_.remove_if([](Hand& hand) {
-    if (hand.finished) hand.thread.join();
-    return hand.finished;
-  });
-  if (stopping_ || hands_.size() >= limit) return false;
-  Hand& hand = hands_.emplace_back();
+  if (stopping_ || running_ >= limit) return false;
   try {
-    hand.thread = std::thread([this, name, &hand, task = std::move(task)]() mutable {
+    std::thread([this, name, task = std::move(task)]() mutable {
       NameThread(name);
       std::exchange(task, nullptr)();
       const std::lock_guard finishing(mutex_);
-      hand.finished = true;
-    });
+      if (--running_ == 0) changed_.notify_all();
+    }).detach();
   } catch (const std::system_error&) {
-    hands_.pop_back();
     return false;
   }
+  ++running_;
   return true;
 }
 
@@ -35,21 +33,17 @@ void Crew::Watch(const std::shared_ptr<tls::Socket>& socket) {
 
 bool Crew::Sleep(Clock::duration duration) {
   std::unique_lock lock(mutex_);
-  return !stop_.wait_for(lock, duration, [this] { return stopping_; });
+  return !changed_.wait_for(lock, duration, [this] { return stopping_; });
 }
 
 void Crew::Stop() {
-  std::list<Hand> hands;
-  {
-    const std::lock_guard lock(mutex_);
-    stopping_ = true;
-    hands.swap(hands_);
-    for (const auto& each : sockets_) {
-      if (const auto socket = each.lock()) socket->Interrupt();
-    }
+  std::unique_lock lock(mutex_);
+  stopping_ = true;
+  for (const auto& each : sockets_) {
+    if (const auto socket = each.lock()) socket->Interrupt();
   }
-  stop_.notify_all();
-  for (Hand& hand : hands) hand.thread.join();
+  changed_.notify_all();
+  changed_.wait(lock, [this] { return running_ == 0; });
 }
 
 }  // namespace underway::replica

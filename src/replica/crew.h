@@ -3,10 +3,8 @@
 
 #include <condition_variable>
 #include <functional>
-#include <list>
 #include <memory>
 #include <mutex>
-#include <thread>
 #include <vector>
 
 #include "base/types.h"
@@ -27,17 +25,13 @@ class Crew {
   // False, at once, when stopping.
   bool Sleep(Clock::duration duration);
 
+  // Returns once every task has ended.
   void Stop();
 
  private:
-  struct Hand {
-    std::thread thread;
-    bool finished = false;
-  };
-
   std::mutex mutex_;
-  std::condition_variable stop_;
-  std::list<Hand> hands_;
+  std::condition_variable changed_;
+  size_t running_ = 0;
   std::vector<std::weak_ptr<tls::Socket>> sockets_;
   bool stopping_ = false;
 };

@@ -96,10 +96,10 @@ def test_an_untrusted_or_misnamed_certificate_is_refused(make_set, tmp_path, nam
 
 def test_the_disk_of_another_set_of_the_same_name_never_joins(make_set):
     members = make_set(3)
-    members.client.shop.earlier.insert_one({})
-    members.wait_until_caught_up()
+    odd = members.leader()
+    # Not through the set's client, which would remember this set's term and distrust the next.
+    odd.client.shop.earlier.insert_one({})
     members.kill_all()
-    odd = members.members[0]
     earlier = odd.copy_dir()
     for member in members.members:
         member.wipe()
