@@ -15,6 +15,16 @@ constexpr uint64_t kPulseTicks = 4;
 // Writes are pushed back once a majority have this much log left to apply.
 constexpr uint64_t kMajorityLagBytes = 128 << 20;
 
+constexpr size_t kSmallMessageBytes = 256;
+
+size_t RoughBytes(const raft::Message& message) {
+  size_t bytes = kSmallMessageBytes;
+  if (const auto* append = std::get_if<raft::Append>(&message.body)) {
+    for (const raft::Entry& entry : append->entries) bytes += sizeof entry + entry.payload.size();
+  }
+  return bytes;
+}
+
 raft::Options NodeOptions(const Options& options) {
   return {.self = options.self,
           .seeds = options.members,
@@ -172,12 +182,14 @@ void Driver::CarryOutEffects() {
   }));
   if (effects_.write) writer_.Submit(std::move(*effects_.write));
   if (!effects_.apply.empty()) apply_.Submit(effects_.apply);
-  for (const raft::Outgoing& outgoing : effects_.messages) {
+  for (raft::Outgoing& outgoing : effects_.messages) {
     const Lane lane = raft::IsBulk(outgoing.message) ? Lane::kEntries : Lane::kControl;
-    transport_.Send(outgoing.to, lane, [&outgoing](std::string& out) {
-      PutFixed(out, Topic::kConsensus);
-      raft::EncodeMessage(outgoing.message, out);
-    });
+    const size_t bytes = RoughBytes(outgoing.message);
+    transport_.Send(outgoing.to, lane, bytes,
+                    [message = std::move(outgoing.message)](std::string& out) {
+                      PutFixed(out, Topic::kConsensus);
+                      raft::EncodeMessage(message, out);
+                    });
   }
   for (const raft::LoadRequest& load : effects_.loads) loader_.Post([this, load] { Load(load); });
   for (const raft::ReadResult& result : effects_.reads) reads_.Settle(result);
@@ -228,7 +240,7 @@ void Driver::Publish() {
   if (ticks_ == 0) return;
   for (const raft::ConfigMember& member : status.config.members) {
     if (member.id == options_.self) continue;
-    transport_.Send(member.id, Lane::kControl, [this](std::string& out) {
+    transport_.Send(member.id, Lane::kControl, kSmallMessageBytes, [this](std::string& out) {
       PutFixed(out, Topic::kPulse);
       board_.PutPulse(out);
     });

@@ -57,15 +57,15 @@ Transport::Link& Transport::LinkFor(const MemberId& peer, Lane lane, bool outbou
   return link;
 }
 
-void Transport::Send(const MemberId& peer, Lane lane,
-                     const std::function<void(std::string&)>& encode) {
+Transport::Link* Transport::Admit(const MemberId& peer, Lane lane) {
   Link& link = LinkFor(peer, lane, true);
   if (!link.socket && !link.dialling) Dial(link);
-  if ((!link.socket && !link.dialling) ||
-      link.buffer.size() - link.offset > QueueLimitBytes(lane)) {
-    link.lost = true;
-    return;
-  }
+  if ((link.socket || link.dialling) && link.waiting_bytes < QueueLimitBytes(lane)) return &link;
+  link.lost = true;
+  return nullptr;
+}
+
+void Transport::Frame(Link& link, const Encoder& encode) {
   const size_t start = link.buffer.size();
   link.buffer.append(kLengthBytes, '\0');
   encode(link.buffer);
@@ -169,17 +169,26 @@ void Transport::Flush() {
 
 void Transport::Write(Link& link) {
   try {
-    while (link.offset < link.buffer.size() && !link.blocked) {
-      const size_t sent = link.socket->WriteSome(std::string_view(link.buffer).substr(link.offset));
+    const size_t end = std::min(link.buffer.size(), link.offset + kTurnBytes);
+    while (link.offset < end && !link.blocked) {
+      const size_t sent = link.socket->WriteSome({&link.buffer[link.offset], end - link.offset});
       link.offset += sent;
       link.blocked = sent == 0;
     }
   } catch (const Error&) {
     return Close(link);
   }
-  if (link.offset < link.buffer.size() / 2) return;
-  link.buffer.erase(0, std::exchange(link.offset, 0));
-  if (link.buffer.empty() && link.buffer.capacity() > kKeptBufferBytes) link.buffer.shrink_to_fit();
+  if (link.offset == link.buffer.size()) {
+    link.offset = 0;
+    link.buffer.clear();
+    if (link.waiting.empty() && link.buffer.capacity() > kKeptBufferBytes)
+      link.buffer.shrink_to_fit();
+    for (; !link.waiting.empty() && link.buffer.size() < kTurnBytes; link.waiting.pop_front()) {
+      Frame(link, link.waiting.front().encode);
+      link.waiting_bytes -= link.waiting.front().bytes;
+    }
+  }
+  if (!link.blocked && !link.buffer.empty()) Wake();
 }
 
 // One read for each wake-up, so that a busy connection cannot hold up a heartbeat.
@@ -201,20 +210,26 @@ void Transport::Read(Link& link) {
 }
 
 void Transport::Deliver(Link& link) {
+  const MemberId& peer = link.key->first;
+  if (link.buffer.size() > kReadBufferBytes) {
+    // The buffer was sized for one large message, and becomes that message.
+    if (link.offset < link.buffer.size()) return;
+    link.offset = 0;
+    const raft::Payload whole(std::exchange(link.buffer, {}));
+    return listener_.received(peer, whole.Share(whole.bytes().substr(kLengthBytes)));
+  }
   std::string_view rest(link.buffer.data(), link.offset);
   size_t needed = 0;
   while (rest.size() >= kLengthBytes) {
     needed = kLengthBytes + MessageLength(rest.data(), kMaxMessageBytes);
     if (rest.size() < needed) break;
-    listener_.received(
-        link.key->first,
-        raft::Payload(std::string(rest.substr(kLengthBytes, needed - kLengthBytes))));
+    const std::string_view message = rest.substr(kLengthBytes, needed - kLengthBytes);
+    listener_.received(peer, raft::Payload(std::string(message)));
     rest.remove_prefix(std::exchange(needed, 0));
   }
-  if (rest.size() != link.offset) std::memmove(link.buffer.data(), rest.data(), rest.size());
+  std::memmove(link.buffer.data(), rest.data(), rest.size());
   link.offset = rest.size();
   if (needed > link.buffer.size()) link.buffer.resize(needed);
-  if (link.offset == 0 && link.buffer.size() > kKeptBufferBytes) std::string().swap(link.buffer);
 }
 
 void Transport::Wake() {

@@ -8,6 +8,7 @@
 #pragma once
 
 #include <atomic>
+#include <deque>
 #include <functional>
 #include <map>
 #include <mutex>
@@ -33,8 +34,18 @@ class Transport {
   Transport(const Handshake& handshake, Crew& crew, Listener listener);
   ~Transport();
 
-  // Queues the message that `encode` appends to its argument.
-  void Send(const MemberId& peer, Lane lane, const std::function<void(std::string&)>& encode);
+  // Queues the message, of about `bytes`, that `encode` appends to its argument. Behind a backlog,
+  // `encode` is kept until the message's turn comes.
+  template <class Encode>
+  void Send(const MemberId& peer, Lane lane, size_t bytes, Encode encode) {
+    Link* link = Admit(peer, lane);
+    if (link == nullptr) return;
+    if (link->waiting.empty() && link->buffer.size() < kTurnBytes)
+      return Frame(*link, std::ref(encode));
+    link->waiting.push_back({std::move(encode), bytes});
+    link->waiting_bytes += bytes;
+  }
+  // Gives each connection one turn.
   void Flush();
   // Sleeps until something arrives, Wake is called or `deadline` passes, and delivers what came.
   void Poll(Deadline deadline);
@@ -47,6 +58,15 @@ class Transport {
 
  private:
   using Key = std::pair<MemberId, Lane>;
+  using Encoder = std::function<void(std::string&)>;
+
+  // What one connection may encode or write before the thread attends to heartbeats again.
+  static constexpr size_t kTurnBytes = 1 << 20;
+
+  struct Waiting {
+    Encoder encode;
+    size_t bytes = 0;
+  };
 
   struct Link {
     const Key* key = nullptr;
@@ -54,6 +74,8 @@ class Transport {
     std::shared_ptr<tls::Socket> socket;
     std::string buffer;
     size_t offset = 0;  // Outbound: the bytes sent. Inbound: the bytes filled.
+    std::deque<Waiting> waiting;
+    size_t waiting_bytes = 0;
     bool blocked = false;
     bool dialling = false;
     bool lost = false;
@@ -66,6 +88,8 @@ class Transport {
   };
 
   Link& LinkFor(const MemberId& peer, Lane lane, bool outbound);
+  Link* Admit(const MemberId& peer, Lane lane);
+  static void Frame(Link& link, const Encoder& encode);
   void Dial(Link& link);
   void Arrive(Arrival arrival);
   void Connect(Arrival arrival);

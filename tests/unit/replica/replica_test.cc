@@ -50,6 +50,13 @@ TEST(Replica, WritesSurviveTheLeader) {
   EXPECT_LE(old.replica->PositionAt(time), old.replica->applied());
 }
 
+TEST(Replica, LargeAndSmallEntriesKeepTheirOrder) {
+  LocalSet set(3);
+  for (const size_t bytes : {10, 5 << 20, 300 << 10, 10}) set.Write(3, bytes);
+  set.Write(2000, 4000);
+  set.ExpectConverged();
+}
+
 TEST(Replica, ALeaderReadOnAFollowerSeesEveryAcknowledgedWrite) {
   LocalSet set(3);
   for (int round = 0; round < 50; ++round) {
