@@ -49,6 +49,7 @@ int Listen(const std::string& address) {
   const addrinfo* chosen = found.get();
   while (chosen->ai_family != AF_INET && chosen->ai_next != nullptr) chosen = chosen->ai_next;
   const int fd = socket(chosen->ai_family, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0);
+  if (fd < 0) FailErrno("listen on " + address);
   const int on = 1;
   // Accepted sockets inherit the keep-alive, which frees the connections of vanished clients.
   if (setsockopt(fd, SOL_SOCKET, SO_REUSEADDR, &on, sizeof on) != 0 ||
