@@ -1,0 +1,235 @@
+"""Checks the record of a run. It needs neither the product nor a driver's connection."""
+
+import argparse
+import json
+import sys
+from bisect import bisect_left
+from collections import Counter, defaultdict
+from itertools import accumulate, pairwise, product
+from pathlib import Path
+
+import hits
+from job_rules import check_outcome, check_progress
+from model import fingerprint, totals
+from record import read_record
+from snapshots import check_reads
+from timelines import BookTimeline, ListTimeline, check_tickets
+
+# What a fault may cause: no leader, a recovering member, a timeout, or a cursor that is gone.
+EXPECTED_CODES = {None, 6, 7, 43, 50, 89, 91, 189, 262, 10107, 11600, 11602, 13435, 13436}
+BAD_HINT = 2
+STALE_BOOTS = ("power", "wipe", "restore")
+SHOWN_PER_RULE = 3
+
+
+class History:
+    def __init__(self, events):
+        self.violations = []  # (rule, message, event)
+        self.counts = Counter()
+        self.hits = Counter()
+        self.events = defaultdict(list)
+        self._replies = []
+        for event in events:
+            self._add(event)
+        self._replies.sort()
+        self._known = list(accumulate((position for _, position in self._replies), max))
+
+    def report(self, rule, message, event):
+        self.violations.append((rule, message, event))
+
+    def _add(self, event):
+        type_ = event["type"]
+        if "error" in event:
+            self.counts["requests that failed or timed out"] += 1
+            expected = EXPECTED_CODES | ({BAD_HINT} if event.get("hint") else set())
+            if event["code"] not in expected:
+                self.report("error", "no fault explains this error", event)
+            if type_ not in ("write", "append"):
+                return
+        elif "position" in event and type_ in ("write", "append", "read", "read list"):
+            self._replies.append((event["end"], event["position"]))
+        if type_ == "read":
+            self._digest(event)
+        self.events[type_].append(event)
+
+    def _digest(self, read):
+        """Replaces the answer by one number for each book."""
+        answer, digests = read.pop("answer"), Counter()
+        for row in answer:
+            if read["form"] == "totals":
+                digests[row["_id"]] += totals(row["count"], row["total"])
+            else:
+                digests[row.get("book")] += fingerprint(row)
+        read["digests"] = dict(digests)
+        if read["form"] == "sorted" and any(a["total"] < b["total"] for a, b in pairwise(answer)):
+            self.report("answer", "the answer is out of order", read)
+
+    def _position_known_at(self, time):
+        count = bisect_left(self._replies, (time,))
+        return self._known[count - 1] if count else 0
+
+    def _books(self):
+        attempts, books = defaultdict(list), defaultdict(dict)
+        for write in self.events["write"]:
+            if "book" in write:
+                attempts[write["collection"], write["book"]].append(write)
+        for (collection, book), writes in attempts.items():
+            name = f"book {book} of {collection}"
+            books[collection][book] = BookTimeline(
+                name, writes, self._position_known_at, self.report
+            )
+            numbers = {write["number"] for write in writes}
+            self.counts["writes to books"] += len(numbers)
+            self.counts["repeats of those writes"] += len(writes) - len(numbers)
+        for timelines in books.values():
+            check_tickets(list(timelines.values()), self.report)
+            self.counts["duplicates refused"] += sum(len(t.refusals) for t in timelines.values())
+        return books
+
+    def _lists(self):
+        """A run that was cut short has no last values, and is judged by the longest seen."""
+        finals = [event["lists"] for event in self.events["lists"]]
+        if any(final != finals[0] for final in finals):
+            self.report("lost write", "the members end with different lists", None)
+        appends, longest = defaultdict(list), defaultdict(list)
+        for event in self.events["append"] + self.events["read list"]:
+            longest[event["list"]] = max(longest[event["list"]], event.get("tokens", []), key=len)
+        for append in self.events["append"]:
+            appends[append["list"]].append(append)
+            self.counts["appends"] += 1
+            self.counts["appends that the driver retried"] += append.get("sent", 0) > 1
+        last = finals[0] if finals else longest
+        return {
+            name: ListTimeline(
+                name, last.get(name, []), appends[name], self._position_known_at, self.report
+            )
+            for name in list(longest)
+        }
+
+    def _check_reads(self):
+        books, lists = self._books(), self._lists()
+
+        def spans_of(read):
+            if "list" in read:
+                return [(lists[read["list"]], lists[read["list"]].spans(read["tokens"]))]
+            timelines, digests = books[read["collection"]], read["digests"]
+            if not set(digests) <= set(timelines):
+                return [(next(iter(timelines.values())), [])]
+            return [
+                (
+                    timeline,
+                    timeline.spans(read["filter"], read["form"] == "totals", digests.get(book, 0)),
+                )
+                for book, timeline in timelines.items()
+            ]
+
+        reads = self.events["read"] + self.events["read list"]
+        self.counts["leader reads"] = sum(read["leader"] for read in reads)
+        self.counts["reads at any member"] = len(reads) - self.counts["leader reads"]
+        # An append's reply shows the list as the write left it, however late a retry fetched it.
+        for append in self.events["append"]:
+            if "tokens" in append and not lists[append["list"]].spans(append["tokens"]):
+                self.report("lost write", "the list did not keep what this reply shows", append)
+        writes = [append for append in self.events["append"] if "tokens" in append]
+        check_reads(reads, writes, spans_of, self._boots(STALE_BOOTS), self.report)
+
+    def _boots(self, faults):
+        times = defaultdict(list)
+        for boot in sorted(self.events["boot"], key=lambda boot: boot["start"]):
+            if boot["after"] in faults:
+                times[boot["host"]].append(boot["start"])
+        return times
+
+    def _check_jobs(self):
+        for validation in self.events["validate"]:
+            self.counts["validations"] += 1
+            if not validation["valid"]:
+                self.report("index", "an index differs from its documents", validation)
+        for outcome in self.events["outcome"]:
+            check_outcome(outcome, self.report)
+            (phase, *_) = (end["phase"] for end in outcome["ends"].values())
+            self.counts[f"jobs {phase}: {outcome['kind']}"] += 1
+            if "uses" in outcome:
+                self.counts[f"answers from a new index: {outcome['kind']}"] += outcome["uses"]
+        losses, power_cuts = defaultdict(list), defaultdict(list)
+        for spans, faults in ((losses, ("wipe", "restore")), (power_cuts, ("power",))):
+            for host, times in self._boots(faults).items():
+                spans[host] += [(time, time) for time in times]
+        for install in self.events["install"]:
+            losses[install["host"]].append((install["start"], install["end"]))
+        check_progress(self.events["jobs"], losses, power_cuts, self.report)
+
+    def check(self):
+        self._check_reads()
+        self._check_jobs()
+        if not self.events["finished"]:
+            self.report("unfinished", "the run ended before every member was read", None)
+        for fault in self.events["fault"]:
+            self.counts["faults"] += 1
+            self.counts["faults on a leader"] += bool(fault.get("leader"))
+            self.hits.update((fault["fault"], tuple(place)) for place in fault["places"])
+        return self
+
+    def check_coverage(self):
+        for fault, place in product(hits.FAULTS, hits.PLACES):
+            if not self.hits[fault, place]:
+                self.report("coverage", f"no {fault} hit {' '.join(place)}", None)
+        needed = [f"answers from a new index: {kind}" for kind in ("plain", "multikey", "unique")]
+        needed += ["jobs aborted: duplicate", "jobs done: to 1", "jobs done: to 2"]
+        needed += ["appends that the driver retried", "repeats of those writes"]
+        needed += [
+            "duplicates refused",
+            "faults on a leader",
+            "leader reads",
+            "reads at any member",
+        ]
+        for name in needed:
+            if not self.counts[name]:
+                self.report("coverage", f"no {name}", None)
+
+
+def outside_faults(path, events):
+    """Turns lines of {"wall": UNIX TIME, "host": ..., "fault" or "boot": ...} into events."""
+    (run,) = events["run"]
+    kinds = {job["id"]: job["kind"] for job in events["job"]}
+    for line in path.read_text().splitlines():
+        given = json.loads(line)
+        time = given["wall"] - run["wall"] + run["start"]
+        event = {"start": time, "end": time, "host": given["host"]}
+        if "boot" in given:
+            events["boot"].append(event | {"after": given["boot"]})
+            continue
+        samples = [
+            s for s in events["jobs"] if s["host"] == given["host"] and 0 < time - s["end"] < 1
+        ]
+        jobs = samples[-1]["jobs"] if samples else []
+        places = [(kinds[job["id"]], job["phase"]) for job in jobs if job["id"] in kinds]
+        events["fault"].append(event | {"fault": given["fault"], "places": places})
+
+
+def main():
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("record", type=Path)
+    parser.add_argument("--any-coverage", action="store_true", help="a zero does not fail")
+    parser.add_argument("--faults", type=Path, help=outside_faults.__doc__)
+    arguments = parser.parse_args()
+    history = History(read_record(arguments.record))
+    if arguments.faults:
+        outside_faults(arguments.faults, history.events)
+    history.check()
+    if not arguments.any_coverage:
+        history.check_coverage()
+    print(hits.table(history.hits))
+    for name, count in sorted(history.counts.items()):
+        print(f"{count:>10}  {name}")
+    seen = Counter()
+    for rule, message, event in history.violations:
+        seen[rule] += 1
+        if seen[rule] <= SHOWN_PER_RULE:
+            print(f"VIOLATION ({rule}): {message}\n    {str(event)[:1500]}")
+    print(f"FAILED: {dict(seen)}" if seen else "PASSED")
+    return bool(seen)
+
+
+if __name__ == "__main__":
+    sys.exit(main())

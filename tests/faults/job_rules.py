@@ -1,0 +1,73 @@
+"""What the record must show of builds and migrations."""
+
+from collections import defaultdict
+
+from model import DUPLICATE_KEY
+
+WORKING = ("queued", "scan", "merge", "drain")
+
+
+def check_outcome(outcome, report):
+    ends = outcome["ends"].values()
+    phases = {end["phase"] for end in ends}
+    if len(phases) > 1:
+        report("outcome", "the job ended differently on different members", outcome)
+    elif phases == {"done"} and outcome.get("twin"):
+        report("unique", "a unique index was committed over a duplicate", outcome)
+    elif phases == {"aborted"} and any(end.get("ready") for end in ends):
+        report("outcome", "an aborted index is ready", outcome)
+    elif phases == {"aborted"} and not outcome.get("cancelled"):
+        if not outcome.get("twin"):
+            report("outcome", "the job aborted for no reason", outcome)
+        elif any(end["code"] != DUPLICATE_KEY or "taken" not in end["error"] for end in ends):
+            report("outcome", "the abort does not name the duplicate", outcome)
+
+
+class _Shown:
+    """What one member has shown of one job since it last lost its progress."""
+
+    def __init__(self):
+        self.job = None
+        self.durable_phase = 0
+        self._checkpoints_in_phase = 0
+
+    def follow(self, job):
+        before, self.job = self.job, job
+        if before is None or before["phase"] != job["phase"]:
+            self._checkpoints_in_phase = 0
+        elif (job["checkpointAgeSeconds"] or 1e9) < (before["checkpointAgeSeconds"] or 0):
+            self._checkpoints_in_phase += 1
+        # The first checkpoint that ends in a phase may have begun before it.
+        if self._checkpoints_in_phase >= 2:
+            self.durable_phase = max(self.durable_phase, WORKING.index(job["phase"]))
+
+
+def check_progress(samples, losses, power_cuts, report):
+    """`losses` has the (start, end) times at which a member's store was replaced, by member.
+    After a power cut the figures may go back to the last checkpoint, but the phase may not pass it.
+    """
+
+    def overlaps(spans, since, until):
+        return any(start < until and since < end for start, end in spans)
+
+    shown, seen_at, answered_at = defaultdict(_Shown), {}, defaultdict(float)
+    for sample in sorted(samples, key=lambda sample: sample["start"]):
+        host = sample["host"]
+        if sample["start"] < answered_at[host]:
+            continue  # It may have been answered before the one that was sent first.
+        answered_at[host] = sample["end"]
+        for job in sample["jobs"]:
+            key = (host, job["id"])
+            if job["phase"] not in WORKING:
+                continue
+            since, seen_at[key] = seen_at.get(key, 0), sample["start"]
+            if overlaps(losses[host], since, sample["end"]):
+                shown.pop(key, None)
+            before = shown[key].job
+            fell = before and any(job[field] < before[field] for field in ("percent", "docsDone"))
+            if fell and not overlaps(power_cuts[host], since, sample["end"]):
+                report("progress", f"job {job['id']} fell from {before}", sample)
+            if WORKING.index(job["phase"]) < shown[key].durable_phase:
+                report("progress", f"job {job['id']} went back past a checkpoint", sample)
+                shown.pop(key)
+            shown[key].follow(job)

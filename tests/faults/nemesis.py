@@ -1,0 +1,177 @@
+"""Strikes a local set, a minority at a time, and lets all of it recover between rounds."""
+
+import json
+import shutil
+import subprocess
+import sys
+import time
+from pathlib import Path
+
+from crew import PATIENCE
+from harness import wait_until
+from hits import FAULTS
+from replica_tools import outrun_retention
+
+STOPPING = ("kill", "power", "wipe", "restore", "outage")
+WRITES_PER_ROUND = 30  # That the rest of the set must acknowledge while its minority is struck.
+
+
+class Network:
+    """Moves every member behind the proxy, which takes over its address."""
+
+    def __init__(self, replica_set, seed):
+        routes = []
+        for member in replica_set.members:
+            back = replica_set.reserve_port()
+            member.flags += ["--listen", f"127.0.0.1:{back}", "--advertise", member.address]
+            routes.append(f"{member.port}:{back}")
+        command = [sys.executable, Path(__file__).with_name("proxy.py"), str(seed), *routes]
+        self._proxy = subprocess.Popen(
+            command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True
+        )
+        self.heal()
+
+    def cut(self, senders, receivers):
+        self._cuts += [(one.port, other.port) for one in senders for other in receivers]
+        print(json.dumps(self._cuts), file=self._proxy.stdin, flush=True)
+        assert self._proxy.stdout.readline(), "the proxy ended"
+
+    def heal(self):
+        self._cuts = []
+        self.cut([], [])
+
+    def close(self):
+        self._proxy.communicate()
+
+
+class Nemesis:
+    def __init__(self, replica_set, network, rng, workload):
+        self._set, self._network, self._rng, self._workload = replica_set, network, rng, workload
+        self._recorder, self._watcher, self._aim = workload.recorder, workload.watcher, workload.aim
+        self._backups = {}
+        self._installs = dict.fromkeys(replica_set.members, 0)
+        self._installs_counted = time.monotonic()
+
+    def strike_all(self, fault):
+        """Kills every member at once, or cuts their power. The first time, also backs them up."""
+        self._round([(f"{fault} all", member) for member in self._set.members])
+
+    def strike_aimed(self):
+        """Strikes where most pairs of fault and phase are still wanted, if there are any."""
+        self._aim.renew()
+        self._workload.check()
+        options = [(fault, member) for fault in FAULTS for member in self._set.members]
+        self._rng.shuffle(options)
+        places = {member: self._watcher.places(member.address) for member in self._set.members}
+        blows = []
+        while len(blows) < (len(self._set.members) - 1) // 2:
+            fault, member = max(options, key=lambda each: self._aim.gain(each[0], places[each[1]]))
+            if self._aim.gain(fault, places[member]) == 0:
+                break
+            blows.append((fault, member))
+            options = [each for each in options if each[0] != fault and each[1] is not member]
+        self._round(blows) if blows else time.sleep(0.05)
+
+    def strike_at_random(self):
+        rng = self._rng
+        time.sleep(rng.expovariate(1))
+        if rng.random() < 0.15:
+            return self.strike_all(rng.choice(["kill", "power"]))
+        victims = rng.sample(self._set.members, (len(self._set.members) - 1) // 2)
+        if rng.random() < 0.6 and (leader := self._set.leader()) not in victims:
+            victims[0] = leader
+        self._round([(rng.choice(FAULTS), member) for member in victims], again=rng.random() < 0.4)
+
+    def _round(self, blows, again=False):
+        leader = self._set.leader()
+        for _, member in blows:
+            self._watcher.sample(member.address)
+        struck = {member: self._watcher.places(member.address) for _, member in blows}
+        began = time.monotonic()
+        for fault, member in blows:
+            self._strike(fault, member)
+        if len(blows) < len(self._set.members):
+            time.sleep(self._rng.uniform(0.2, 1))
+            self._workload.await_writes(WRITES_PER_ROUND)
+        self._mend(blows, leader)
+        if again:
+            self._crash_while_recovering([member for fault, member in blows if fault in STOPPING])
+        self._await_serving(self._set.members)
+        copied = self._count_installs()
+        for fault, member in blows:
+            fault = "kill" if fault == "outage" and member not in copied else fault
+            self._aim.count(fault, struck[member])
+            labels = {"fault": fault, "host": member.address, "leader": member is leader}
+            self._recorder.note("fault", start=began, places=sorted(struck[member]), **labels)
+
+    def _others(self, member):
+        return [other for other in self._set.members if other is not member]
+
+    def _strike(self, fault, member):
+        others = self._others(member)
+        if fault == "pause":
+            member.pause()
+        elif fault == "partition":
+            if self._rng.random() < 0.25:
+                others = self._rng.sample(others, len(others) - 1)  # One member sees both sides.
+            self._network.cut([member], others)
+            self._network.cut(others, [member])
+        elif fault == "one-way":
+            self._network.cut(*self._rng.sample([[member], others], 2))
+        else:
+            member.kill()
+
+    def _mend(self, blows, leader):
+        if ("pause", leader) in blows:
+            # It wakes with no news of its successor, and with reads waiting.
+            self._network.cut(self._others(leader), [leader])
+            leader.resume()
+            time.sleep(1)
+        self._network.heal()
+        absent = [member for fault, member in blows if fault == "outage"]
+        for fault, member in blows:
+            if member.paused:
+                member.resume()
+            elif member.process is None and member not in absent:
+                self._restart(fault, member)
+        if absent:
+            self._await_serving([member for member in self._set.members if member not in absent])
+            outrun_retention(self._set)
+            for member in absent:
+                self._restart("outage", member)
+
+    def _restart(self, fault, member):
+        if fault == "wipe":
+            member.wipe()
+        elif fault == "restore":
+            member.restore_dir(self._backups[member])
+        elif member not in self._backups or self._rng.random() < 0.3:
+            if member in self._backups:
+                shutil.rmtree(self._backups[member])
+            self._backups[member] = member.copy_dir("backup")
+        # A member must notice a stale disk with or without its mark.
+        if fault.startswith("power") or fault in ("wipe", "restore") and self._rng.random() < 0.5:
+            member.clear_mark()
+        self._recorder.note("boot", host=member.address, after=fault.removesuffix(" all"))
+        member.start(wait=False)
+
+    def _crash_while_recovering(self, members):
+        for member in members * 2:
+            time.sleep(self._rng.uniform(0, 0.7))
+            member.kill()
+            self._recorder.note("boot", host=member.address, after="kill")
+            member.start(wait=False)
+
+    def _await_serving(self, members):
+        for member in members:
+            wait_until(lambda m=member: self._workload.check() or m.role(), f"{member}", PATIENCE)
+
+    def _count_installs(self):
+        """Records which members have taken another's store, and with it that one's progress."""
+        since, self._installs_counted = self._installs_counted, time.monotonic()
+        counts = {member: member.log().count("installed the store") for member in self._installs}
+        copied = [member for member in counts if counts[member] > self._installs[member]]
+        self._installs = counts
+        for member in copied:
+            self._recorder.note("install", start=since, host=member.address)
+        return copied

@@ -1,0 +1,138 @@
+"""Drives a set through builds and migrations under load and faults, then checks the record.
+
+Without --hosts it starts a local set and strikes it: first until every fault has hit every phase,
+then at random and in further sweeps until the time is up. With --hosts it only runs the workload,
+against an empty set whose faults are caused by other means.
+"""
+
+import argparse
+import faulthandler
+import os
+import random
+import shutil
+import signal
+import subprocess
+import sys
+import time
+import traceback
+from pathlib import Path
+
+sys.path.append(str(Path(__file__).resolve().parents[1] / "e2e"))
+
+from harness import ReplicaSet  # noqa: E402
+from nemesis import Nemesis, Network  # noqa: E402
+from record import Recorder  # noqa: E402
+from workload import Workload  # noqa: E402
+
+RANDOM_SECONDS = 300  # Between sweeps.
+SWEEP_LIMIT_SECONDS = 1200
+
+
+def parse_arguments():
+    parser = argparse.ArgumentParser(description=__doc__)
+    add = parser.add_argument
+    add("--dir", type=Path, required=True, help="for the record and the members; must not exist")
+    add("--minutes", type=float, default=0, help="the least time to run")
+    add("--members", type=int, default=5, choices=(3, 5, 6, 7))
+    add("--seed", type=int, default=random.randrange(10**6), help="fixes choices, not timing")
+    add("--documents", type=int, default=600, help="in each of six collections")
+    add("--rest", type=float, default=0.05, help="seconds between each client's requests")
+    add("--hosts", type=lambda text: text.split(","), help="HOST:PORT,... of a running set")
+    add("--set", default="faults", help="the set's name")
+    add("flags", nargs="*", help="after --, more flags for `underway serve`")
+    return parser.parse_args()
+
+
+def sweep(nemesis, aim):
+    deadline = time.monotonic() + SWEEP_LIMIT_SECONDS
+    for fault in ("kill", "power"):
+        nemesis.strike_all(fault)
+    while aim.wanted:
+        assert time.monotonic() < deadline, f"no fault could be aimed at {sorted(aim.wanted)}"
+        nemesis.strike_aimed()
+
+
+def strike(nemesis, aim, deadline):
+    sweep(nemesis, aim)
+    while time.monotonic() < deadline:
+        aim.wild = True
+        until = min(deadline, time.monotonic() + RANDOM_SECONDS)
+        while time.monotonic() < until:
+            nemesis.strike_at_random()
+        if deadline - time.monotonic() > RANDOM_SECONDS:
+            aim.begin_sweep()
+            sweep(nemesis, aim)
+
+
+def drive(arguments, hosts, cause_faults):
+    recorder = Recorder(arguments.dir / "record.jsonl.gz", hosts, arguments.set)
+    try:
+        workload = Workload(recorder, arguments.seed, arguments.documents, arguments.rest)
+        workload.load()
+        cause_faults(workload, time.monotonic() + 60 * arguments.minutes)
+        workload.finish()
+    finally:
+        recorder.close()
+
+
+def run_remote(arguments):
+    def wait(workload, deadline):
+        workload.start()
+        while time.monotonic() < deadline:
+            workload.check()
+            time.sleep(1)
+
+    drive(arguments, arguments.hosts, wait)
+
+
+def run_local(arguments):
+    retention = [] if "--log-retention-mb" in arguments.flags else ["--log-retention-mb", "2"]
+    members = ReplicaSet(
+        arguments.dir, arguments.members, retention + arguments.flags, arguments.set
+    )
+    network = Network(members, arguments.seed)
+
+    def cause_faults(workload, deadline):
+        workload.aim.begin_sweep()
+        workload.start()
+        nemesis = Nemesis(members, network, random.Random(arguments.seed), workload)
+        strike(nemesis, workload.aim, deadline)
+
+    try:
+        members.start()
+        drive(arguments, [member.address for member in members.members], cause_faults)
+    finally:
+        network.close()
+        for member in members.running():
+            member.kill()
+        for member in members.members:  # Kept until the record has passed.
+            member.dir = member.dir.with_name("none")
+        members.close()
+
+
+def main():
+    arguments = parse_arguments()
+    faulthandler.register(signal.SIGUSR1)
+    arguments.dir.mkdir(parents=True)
+    print(f"seed {arguments.seed}, in {arguments.dir}", flush=True)
+    failed = False
+    try:
+        run_remote(arguments) if arguments.hosts else run_local(arguments)
+    except Exception:
+        traceback.print_exc()
+        failed = True
+    checker = [
+        sys.executable,
+        Path(__file__).with_name("check.py"),
+        arguments.dir / "record.jsonl.gz",
+    ]
+    failed |= subprocess.call(checker + ["--any-coverage"] * bool(arguments.hosts)) != 0
+    if not failed:
+        for directory in arguments.dir.glob("member*/"):
+            shutil.rmtree(directory)
+    sys.stderr.flush()
+    os._exit(failed)  # Clients would wait for the members, to end their sessions.
+
+
+if __name__ == "__main__":
+    main()

@@ -1,0 +1,117 @@
+"""Everything that talks to the set: writers, readers, operators and the watcher."""
+
+import random
+from functools import partial
+
+from crew import PATIENCE, Crew
+from harness import wait_until
+from hits import PHASES, Aim
+from operators import Operator
+from pymongo import ReadPreference
+from readers import EVERY_INVOICE, Reader
+from watcher import Watcher
+from writers import BOOKS, Book, Lists
+
+APPENDERS = 3
+QUICK = {"heartbeatFrequencyMS": 500, "localThresholdMS": 10_000}
+
+
+class Workload:
+    def __init__(self, recorder, seed, documents, rest):
+        """Each collection has about `documents`. Each client sleeps `rest` between requests."""
+        self.recorder = recorder
+        self.watcher = Watcher(recorder)
+        self.aim = Aim()
+        self._seeds, self._rest = random.Random(seed), rest
+        self._failures = []
+        self._traffic, self._jobs = Crew(self._failures), Crew(self._failures)
+        client = recorder.client(**QUICK)
+        self._operators = [
+            Operator(recorder, self.watcher, self.aim, client, self._rng(), kind, documents)
+            for kind in PHASES
+        ]
+        self._collections = [operator.collection for operator in self._operators]
+        self._books = [
+            Book(recorder, client, self._rng(), collection, book, documents // BOOKS)
+            for collection in self._collections
+            for book in range(BOOKS)
+        ]
+        self._lists = Lists(recorder, self._collections)
+
+    def _rng(self):
+        return random.Random(self._seeds.getrandbits(64))
+
+    def _reader(self, name):
+        return Reader(self.recorder, self._rng(), self._collections, self._lists, name)
+
+    def load(self):
+        for operator in self._operators:
+            operator.create()
+        for book in self._books:
+            book.load()
+
+    def start(self):
+        for book in self._books:
+            self._traffic.repeat(book.step, self._rest)
+        for number in range(APPENDERS):
+            step = partial(self._append, self.recorder.client(), self._reader(f"append {number}"))
+            self._traffic.repeat(step, 2 * self._rest)
+        self._start_readers()
+        for host in self.recorder.hosts:
+            self._traffic.repeat(partial(self.watcher.sample, host), 0.1)
+            self._traffic.repeat(partial(self._validate_any, host, self._rng()), 2)
+        for operator in self._operators:
+            self._jobs.repeat(operator.step, 0)
+
+    def _append(self, client, reader):
+        """With a driver that has no options. A follower must then show the client's own write."""
+        self._lists.append(client, reader.name)
+        reader.read_list(client, ReadPreference.SECONDARY_PREFERRED)
+
+    def _start_readers(self):
+        def add(name, client, preference, session=None):
+            step = partial(self._reader(name).step, client, preference, session)
+            self._traffic.repeat(step, self._rest)
+
+        recorder = self.recorder
+        add("leader", recorder.client(), ReadPreference.PRIMARY)
+        add("implicit", recorder.client(**QUICK), ReadPreference.NEAREST)
+        client = recorder.client(**QUICK)
+        add("explicit", client, ReadPreference.NEAREST, client.start_session())
+        # A client of one member hears of no newer time from the others, so nothing but the member
+        # itself keeps it from a stale answer.
+        for host in recorder.hosts:
+            add(f"leader at {host}", recorder.client(host, **QUICK), ReadPreference.PRIMARY)
+            add(f"any at {host}", recorder.client(host, **QUICK), ReadPreference.NEAREST)
+        clients = [recorder.client(host, **QUICK) for host in recorder.hosts]
+        self._traffic.repeat(partial(self._reader("hopping").hop, clients), self._rest / 2)
+
+    def _validate_any(self, host, rng):
+        self.watcher.validate(host, rng.choice(self._collections))
+
+    def check(self):
+        assert not self._failures, self._failures[0]
+
+    def await_writes(self, count):
+        def written():
+            self.check()
+            return sum(book.sender.count for book in self._books)
+
+        goal = written() + len(self._books) + count
+        wait_until(lambda: written() >= goal, "the set to take writes", PATIENCE)
+
+    def finish(self):
+        """Lets the jobs end, stops the traffic, and records everything that each member holds."""
+        self._jobs.stop()
+        self._traffic.stop()
+        self.check()
+        for host, client in self.watcher.clients.items():
+            reader = self._reader(f"last at {host}")
+            steps = [partial(self._lists.read_all, client)]
+            for name in self._collections:
+                whole = (client, ReadPreference.PRIMARY, name, EVERY_INVOICE, "find")
+                steps.append(partial(reader.read, *whole, timeout=PATIENCE))
+                steps.append(partial(self.watcher.validate, host, name))
+            for step in steps:
+                wait_until(step, f"a last answer from {host}", PATIENCE)
+        self.recorder.note("finished")
