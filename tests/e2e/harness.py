@@ -196,6 +196,8 @@ class Member:
 
     def pause(self):
         self._signal(signal.SIGSTOP)
+        # The signal only begins the stop: other threads run on until one of them takes it.
+        os.waitid(os.P_PID, self.process.pid, os.WSTOPPED | os.WEXITED | os.WNOWAIT)
         self.paused = True
 
     def resume(self):
