@@ -169,6 +169,7 @@ void Member::Stop() {
     replica().Stop();
     parts_->RunJobs(false);
     parts_->pool.Stop();
+    writer().Stop();
   });
 }
 

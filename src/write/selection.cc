@@ -52,11 +52,14 @@ bool Selection::Refresh(Sequencer& sequencer, Draft& draft) {
   for (const auto& batch : *batches) {
     for (const Item& item : std::span(batch->items).first(batch->documents)) {
       const std::string id_key(IdKeyOfSlot(item.slot));
+      // By then a multi statement's plan has ended, so only a document new to it is passed over.
+      if (too_costly_ && multi_ && !matches_.contains(id_key)) continue;
       superseded_.insert(id_key);
       Consider(id_key, DocumentOf(item), basis);
     }
   }
   Pull(basis);
+  judging_.SetInline(true);
   return !TooLarge();
 }
 
@@ -135,18 +138,26 @@ Selection::Matches::const_iterator Selection::Choice() const {
   });
 }
 
-bool Selection::Disturbs(const Batch& batch) const {
+bool Selection::Disturbs(const Batch& batch) {
   const bool any_match_will_do = !multi_ && !sort_key_ && !matches_.empty();
   return std::ranges::any_of(std::span(batch.items).first(batch.documents), [&](const Item& item) {
     const std::string id_key(IdKeyOfSlot(item.slot));
     if (any_match_will_do) return id_key == Choice()->first;
-    const auto document = DocumentOf(item);
-    try {
-      return matches_.contains(id_key) || (document && action_.filter().Matches(*document));
-    } catch (const Error&) {
-      return true;  // Refresh meets it again, and makes it the statement's error.
-    }
+    return matches_.contains(id_key) || (!too_costly_ && MayMatch(DocumentOf(item)));
   });
+}
+
+// This runs with every other writer waiting, so it gets no more work than a network thread does.
+bool Selection::MayMatch(std::optional<bson::View> document) {
+  const Operation::Scope scope(judging_);
+  try {
+    return document && action_.filter().Matches(*document);
+  } catch (const TooLongForInline&) {
+    too_costly_ = true;
+    return true;
+  } catch (const Error&) {
+    return true;  // Refresh meets it again, and makes it the statement's error.
+  }
 }
 
 StatementResult Selection::StageIn(Draft& draft) const {

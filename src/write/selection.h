@@ -2,9 +2,9 @@
 // the overlay.
 //
 // Invariant: after Refresh, the matches are those of the state at watch().position, so a statement
-// that no later entry disturbs runs as if alone, phantoms included. The exception is a scan so long
-// that the overlay cannot keep what was written meanwhile: its matches are all rechecked, but
-// documents that began to match during the gap are missed.
+// that no later entry disturbs runs as if alone, phantoms included. Two kinds of statement have
+// their matches rechecked but can miss documents that began to match meanwhile: a scan so long that
+// the overlay cannot keep up with it, and a filter too costly to run while other writers wait.
 #pragma once
 
 #include <absl/container/btree_map.h>
@@ -52,7 +52,8 @@ class Selection {
   void Consider(const std::string& id_key, std::optional<bson::View> document, const Basis& basis);
   void Reconsider(const std::string& id_key, const Basis& basis);
   void Forget(Matches::iterator match);
-  bool Disturbs(const Batch& batch) const;
+  bool Disturbs(const Batch& batch);
+  bool MayMatch(std::optional<bson::View> document);
   bool TooLarge() const;
   Matches::const_iterator Choice() const;
 
@@ -72,6 +73,8 @@ class Selection {
   absl::flat_hash_set<std::string> superseded_;  // Whatever the plan says of these is out of date.
   size_t effect_bytes_ = 0;
   Watch watch_;
+  Operation judging_;  // The budget of the filter while the sequencer judges.
+  bool too_costly_ = false;
 };
 
 }  // namespace underway::write

@@ -40,6 +40,11 @@ Writer::Writer(store::Store& store, replica::Replica& replica, Pool& pool)
 
 Writer::~Writer() = default;
 
+void Writer::Stop() {
+  expiry_ = {};
+  context_->quick.Stop();
+}
+
 void Writer::Write(Request request, Operation& operation, std::function<void(Outcome)> done) {
   std::make_shared<Execution>(*context_, std::move(request), operation, std::move(done))->Run();
 }

@@ -34,8 +34,10 @@ class Writer {
  public:
   // Long statements, and those that had to wait, continue in `pool`.
   Writer(store::Store& store, replica::Replica& replica, Pool& pool);
-  // Stop the replica and the pool first.
   ~Writer();
+
+  // Ends its threads, so that no callback is left to run. Stop the replica and the pool first.
+  void Stop();
 
   // `operation`, and the bytes that `request` borrows, must live until `done` is called. Work
   // begins on the calling thread and moves to the pool by itself: TooLongForInline never escapes.

@@ -177,3 +177,15 @@ def test_a_long_expression_over_one_document_obeys_its_time_limit(db, verb):
     with pytest.raises(OperationFailure) as stopped:
         db.command(verb, "c", maxTimeMS=20, **body[verb])
     assert stopped.value.code == 50
+
+
+@pytest.mark.parametrize("many", [False, True])
+def test_a_costly_filter_ends_and_loses_nothing_beside_other_writers(db, many):
+    db.c.insert_many([{"_id": i, "n": 0, "size": 100_000} for i in range(3)])
+    costly = {"$expr": {"$eq": [{"$size": {"$range": [0, "$size"]}}, 100_000]}}
+    update = db.c.update_many if many else db.c.update_one
+    with Hammer(lambda: db.c.update_one({"_id": 3}, {"$inc": {"size": -1, "n": 1}}, True)) as other:
+        db.c.update_one({"_id": 3}, {"$set": {"size": 99_999}}, upsert=True)
+        changed = sum(update(costly, {"$inc": {"n": 1}}).modified_count for _ in range(10))
+    assert changed == (30 if many else 10)
+    assert sum(document["n"] for document in db.c.find()) == changed + other.calls
