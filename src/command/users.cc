@@ -83,7 +83,7 @@ void CreateUser(Call& call) {
             .roles = ParseRoles(call)};
   const size_t users = call.snapshot()->catalog().users.size();
   const bool first = call.service().options().require_login && users == 0 &&
-                     call.client().connection().peer().loopback;
+                     call.client().connection().peer().local;
   if (!first) RequireControl(call, user);
   if (first && !IsRoot(user)) {
     Fail(Code::kUnauthorized, "the first user must have the role admin on the database admin");

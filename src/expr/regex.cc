@@ -2,6 +2,7 @@
 
 #include <pcre2.h>
 
+#include <atomic>
 #include <cstdint>
 #include <cstdlib>
 #include <utility>
@@ -19,7 +20,12 @@ constexpr int64_t kStepWork = 16;
 constexpr int64_t kBaseWork = 200'000'000;
 constexpr int64_t kWorkPerSubjectByte = 128;
 constexpr int64_t kWorkPerTick = 2048;  // As long as examining one document takes.
+constexpr int64_t kSearchWork = 128;    // Of beginning a search.
 constexpr uint32_t kMaxHeapKiB = 64 << 10;
+
+// Of all compiled patterns. Twenty bytes can compile to twenty thousand, and a query can hold many.
+constexpr int64_t kMaxCompiledBytes = 256 << 20;
+std::atomic<int64_t> compiled_bytes = 0;
 
 template <class T>
 using Owned = std::unique_ptr<T, void (*)(T*)>;
@@ -73,6 +79,14 @@ int Charge(pcre2_callout_block* step, void* argument) {
   return budget.work_left < 0 ? PCRE2_ERROR_MATCHLIMIT : 0;
 }
 
+// Work too small for a tick adds up.
+void ChargeOperation(int64_t work) {
+  thread_local int64_t uncharged = 0;
+  const int64_t ticks = (uncharged += work) / kWorkPerTick;
+  uncharged %= kWorkPerTick;
+  if (Operation* const op = Operation::Current()) op->Tick(ticks);
+}
+
 bool Search(const pcre2_code* code, std::string_view subject, size_t offset,
             pcre2_match_data* data) {
   thread_local const Owned<pcre2_match_context> context(pcre2_match_context_create(nullptr),
@@ -87,7 +101,7 @@ bool Search(const pcre2_code* code, std::string_view subject, size_t offset,
   const int result =
       pcre2_match(code, Units(subject), subject.size(), offset, 0, data, context.get());
   // On a network thread, a search that used all that it was allowed throws here, and runs again.
-  if (op != nullptr) op->Tick((allowed - budget.work_left) / kWorkPerTick);
+  ChargeOperation(kSearchWork + allowed - budget.work_left);
   if (result < 0 && result != PCRE2_ERROR_NOMATCH) {
     Fail(Code{51156}, "the regular expression needs too much work on a string of {} bytes: {}",
          subject.size(), Message(result));
@@ -98,7 +112,14 @@ bool Search(const pcre2_code* code, std::string_view subject, size_t offset,
 }  // namespace
 
 struct Regex::Program {
+  explicit Program(Owned<pcre2_code> compiled) : code(std::move(compiled)) {
+    pcre2_pattern_info(code.get(), PCRE2_INFO_SIZE, &bytes);
+    compiled_bytes += static_cast<int64_t>(bytes);
+  }
+  ~Program() { compiled_bytes -= static_cast<int64_t>(bytes); }
+
   Owned<pcre2_code> code;
+  size_t bytes = 0;
 };
 
 Regex::Regex(std::string_view pattern, std::string_view options, Code invalid) {
@@ -111,7 +132,13 @@ Regex::Regex(std::string_view pattern, std::string_view options, Code invalid) {
                                        &error, &offset, nullptr),
                          pcre2_code_free);
   if (code == nullptr) Fail(invalid, "Regular expression is invalid: {}", Message(error));
-  program_ = std::make_shared<const Program>(Program{std::move(code)});
+  program_ = std::make_shared<const Program>(std::move(code));
+  // Only a request may be refused.
+  if (Operation::Current() != nullptr && compiled_bytes > kMaxCompiledBytes) {
+    Fail(Code::kExceededMemoryLimit, "the regular expressions in use take more than {} MiB",
+         kMaxCompiledBytes >> 20);
+  }
+  ChargeOperation(kWorkPerTick + static_cast<int64_t>(program_->bytes));
 }
 
 bool Regex::Matches(std::string_view subject) const {

@@ -70,7 +70,7 @@ class Connection : public EventLoop::Watcher {
   struct Peer {
     int64_t number = 0;  // Counts from 1 in the order of arrival.
     std::string address;
-    bool loopback = false;
+    bool local = false;    // On this machine.
     bool surplus = false;  // Came past the limit on connections: kept only if it is a member.
   };
 

@@ -43,6 +43,13 @@ std::pair<std::string, std::string> HostAndPort(const sockaddr_storage& address)
   return {host.data(), port.data()};
 }
 
+sockaddr_storage OwnAddress(int fd) {
+  sockaddr_storage address{};
+  socklen_t size = sizeof address;
+  getsockname(fd, reinterpret_cast<sockaddr*>(&address), &size);
+  return address;
+}
+
 int Listen(const std::string& address) {
   const AddressList found = Resolve(address);
   // A name with both kinds of address gets its IPv4 one, which every client can reach.
@@ -103,12 +110,7 @@ void Server::Stop() {
   for (const auto& shard : shards_) shard->loop.Stop();
 }
 
-uint16_t Server::port() const {
-  sockaddr_storage address{};
-  socklen_t size = sizeof address;
-  getsockname(listen_fd_, reinterpret_cast<sockaddr*>(&address), &size);
-  return std::stoi(HostAndPort(address).second);
-}
+uint16_t Server::port() const { return std::stoi(HostAndPort(OwnAddress(listen_fd_)).second); }
 
 Server::Statistics Server::statistics() const {
   Statistics total{.open = OpenConnections(), .accepted = accepted_, .rejected = rejected_};
@@ -136,8 +138,9 @@ void Server::OnEvents(uint32_t /*epoll_events*/) {
       continue;
     }
     const auto [host, port] = HostAndPort(address);
-    Assign(fd,
-           {++accepted_, fmt::format("{}:{}", host, port), IsLoopback(generic), past_limit >= 0});
+    // A connection within one machine comes from the address that it goes to.
+    const bool local = IsLoopback(generic) || host == HostAndPort(OwnAddress(fd)).first;
+    Assign(fd, {++accepted_, fmt::format("{}:{}", host, port), local, past_limit >= 0});
   }
 }
 

@@ -108,6 +108,15 @@ def test_regular_expression_work(start):
         collection.find_one({"text": {"$regex": "a" * 40_000}})
 
 
+def test_memory_of_regular_expressions(start):
+    collection = start().client.test.c
+    collection.insert_one({"text": "ab" * 600})
+    swelling = bson.Regex("(?:(?:ab){30}){20}")
+    with refused(146):
+        collection.find_one({"text": {"$in": [swelling] * 400_000}})
+    assert collection.count_documents({"text": {"$in": [swelling] * 1000}}) == 1
+
+
 @pytest.mark.parametrize("stages", [[], [{"$limit": 1000}]], ids=["planned", "later stage"])
 def test_costly_matches_obey_the_time_limit_and_leave_the_network_thread(start, stages):
     member = start("--threads", 1)
