@@ -100,7 +100,7 @@ INSTANTIATE_TEST_SUITE_P(Jobs, FailedWriteTest, testing::Values(Scenarios()[0], 
                          testing::PrintToStringParamName());
 
 TEST_P(FailedWriteTest, OneFailureCostsTimeAndNothingElse) {
-  const std::vector<Fault> faults = Faults();
+  const std::vector<Fault> faults = Affordable(Faults());
   InParallel(faults.size(), [&](size_t i) {
     const Fault& fault = faults[i];
     SCOPED_TRACE(

@@ -132,6 +132,16 @@ class Traffic {
   std::atomic<int> syncs_ = 0;
 };
 
+// All of `cases`, or under a sanitizer, which is many times slower, every seventh.
+template <class Case>
+std::vector<Case> Affordable(std::vector<Case> cases) {
+#if defined(__SANITIZE_ADDRESS__) || defined(__SANITIZE_THREAD__)
+  size_t seen = 0;
+  std::erase_if(cases, [&](const Case&) { return seen++ % 7 != 0; });
+#endif
+  return cases;
+}
+
 // Fails the test after a generous time.
 void WaitUntil(const std::function<bool()>& condition);
 void InParallel(size_t count, const std::function<void(size_t)>& work);
