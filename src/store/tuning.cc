@@ -36,7 +36,7 @@ constexpr std::array<FamilyTraits, kFamilyCount> kFamilies = {{
     {"default", 4096, false},
     {"sessions", 4096, true},
     {"documents", 8192, true},
-    {"clustered", 16384, true},
+    {"clustered", 8192, true},
     {"ids", 4096, true},
     {"indexes", 4096, false},
     {"side", 16384, false},

@@ -164,11 +164,17 @@ class Bench {
       std::ranges::generate(batch, [&] { return NextEntry(random_.Below(2) == 0); });
     }
     const Meter meter;
-    for (const std::vector<std::string>& batch : batches) db_->Apply(batch);
+    Clock::duration longest{};
+    for (const std::vector<std::string>& batch : batches) {
+      const Deadline began = Clock::now();
+      db_->Apply(batch);
+      longest = std::max(longest, Clock::now() - began);
+    }
     const double seconds = meter.seconds();
     Settle();
     meter.Report(fmt::format("write, batches of {}", batch_size),
                  static_cast<double>(batches.size() * batch_size), seconds);
+    fmt::print("{} us for the longest batch\n", longest / std::chrono::microseconds(1));
   }
 
   // A fixed number of times, or else warmed and for a fixed time.
