@@ -66,11 +66,11 @@ struct Applier::State {
       changes.Fill(step.batch(), 0, 1);
       return;
     }
-    std::vector<std::optional<store::Batch>> batches(pieces);
     crew.Run(pieces, [&](size_t piece) {
-      changes.Fill(batches[piece].emplace(step.before()), piece, pieces);
+      store::Batch batch(step.before());
+      changes.Fill(batch, piece, pieces);
+      step.WriteAhead(batch);
     });
-    for (std::optional<store::Batch>& batch : batches) step.WriteAhead(*batch);
   }
 
   void ChangeCatalog(Position position, const catalog::Change& change, int64_t wall_ms) {
