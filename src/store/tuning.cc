@@ -14,6 +14,7 @@
 
 #include "base/logging.h"
 #include "base/pool.h"
+#include "store/memtable.h"
 #include "store/rocks.h"
 #include "store/store.h"
 
@@ -132,6 +133,7 @@ rocksdb::ColumnFamilyOptions Tuning::ForFamily(Family family) const {
         static_cast<double>(flush_bytes) / 256 / static_cast<double>(kNeverFullBytes);
   }
   options.table_factory.reset(rocksdb::NewBlockBasedTableFactory(table));
+  options.memtable_factory = NewMemtableFactory();
   options.write_buffer_size = kNeverFullBytes;
   options.arena_block_size = kMiB;
   options.max_write_buffer_number = 4;

@@ -1,0 +1,114 @@
+#include "store/memtable.h"
+
+#include <rocksdb/memtablerep.h>
+
+#include <utility>
+
+#include "store/entry_tree.h"
+
+namespace underway::store {
+namespace {
+
+using rocksdb::MemTableRep;
+using rocksdb::Slice;
+
+VersionedKey Sought(const Slice& internal_key, const char* entry) {
+  return entry != nullptr ? VersionedKey::FromEntry(entry)
+                          : VersionedKey::FromInternal(internal_key.ToStringView());
+}
+
+// RocksDB may delete an iterator, only destroy it, or forget it, and does not publish the arena in
+// which it expects some of them. So `delete` frees nothing, and whoever makes one sees to that.
+class TreeIterator : public MemTableRep::Iterator {
+ public:
+  explicit TreeIterator(const EntryTree& tree) : inner_(tree) {}
+  static void* operator new(size_t size) { return ::operator new(size); }
+  static void operator delete(void* /*memory*/) {}
+
+  bool Valid() const override { return inner_.Valid(); }
+  const char* key() const override { return inner_.entry(); }
+  void Next() override { inner_.Next(); }
+  void Prev() override { inner_.Prev(); }
+  void Seek(const Slice& internal_key, const char* entry) override {
+    inner_.SeekAtOrAfter(Sought(internal_key, entry));
+  }
+  void SeekForPrev(const Slice& internal_key, const char* entry) override {
+    inner_.SeekAtOrBefore(Sought(internal_key, entry));
+  }
+  void SeekToFirst() override { inner_.SeekAtOrAfter({"", UINT64_MAX}); }
+  void SeekToLast() override { inner_.SeekToLast(); }
+
+ private:
+  EntryTree::Iterator inner_;
+};
+
+// Its memory is freed when its thread destroys the next one, or ends.
+class HeapIterator final : public TreeIterator {
+ public:
+  using TreeIterator::TreeIterator;
+  ~HeapIterator() override {
+    using Free = decltype([](void* memory) { ::operator delete(memory); });
+    thread_local std::unique_ptr<void, Free> destroyed;
+    destroyed.reset(this);
+  }
+};
+
+class TreeMemtable : public MemTableRep {
+ public:
+  using MemTableRep::MemTableRep;
+
+  void Insert(rocksdb::KeyHandle entry) override { tree_.Insert(static_cast<const char*>(entry)); }
+  void InsertConcurrently(rocksdb::KeyHandle entry) override { Insert(entry); }
+
+  bool Contains(const char* entry) const override {
+    const VersionedKey sought = VersionedKey::FromEntry(entry);
+    EntryTree::Iterator found(tree_);
+    found.SeekAtOrAfter(sought);
+    return found.Valid() && VersionedKey::FromEntry(found.entry()) == sought;
+  }
+
+  // Only the base class can read a LookupKey. It asks for an iterator, and is lent this one.
+  void Get(const rocksdb::LookupKey& key, void* state, bool (*visit)(void*, const char*)) override {
+    TreeIterator iterator(tree_);
+    lent_ = &iterator;
+    MemTableRep::Get(key, state, visit);
+    lent_ = nullptr;
+  }
+  Iterator* GetDynamicPrefixIterator(rocksdb::Arena* arena) override {
+    return lent_ != nullptr ? lent_ : GetIterator(arena);
+  }
+  Iterator* GetIterator(rocksdb::Arena* /*arena*/) override { return new HeapIterator(tree_); }
+
+  uint64_t ApproximateNumEntries(const Slice& begin, const Slice& end) override {
+    const uint64_t before = tree_.EstimateEntriesBefore(Sought(begin, nullptr));
+    return std::max(before, tree_.EstimateEntriesBefore(Sought(end, nullptr))) - before;
+  }
+  size_t ApproximateMemoryUsage() override { return tree_.bytes(); }
+
+ private:
+  static inline thread_local Iterator* lent_ = nullptr;
+
+  EntryTree tree_;
+};
+
+class Factory : public rocksdb::MemTableRepFactory {
+ public:
+  const char* Name() const override { return "underway.tree"; }
+  bool IsInsertConcurrentlySupported() const override { return true; }
+
+  using MemTableRepFactory::CreateMemTableRep;
+  MemTableRep* CreateMemTableRep(const MemTableRep::KeyComparator& /*order*/,
+                                 rocksdb::Allocator* allocator,
+                                 const rocksdb::SliceTransform* /*prefixes*/,
+                                 rocksdb::Logger* /*log*/) override {
+    return new TreeMemtable(allocator);
+  }
+};
+
+}  // namespace
+
+std::shared_ptr<rocksdb::MemTableRepFactory> NewMemtableFactory() {
+  return std::make_shared<Factory>();
+}
+
+}  // namespace underway::store
