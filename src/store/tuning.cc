@@ -4,6 +4,7 @@
 #include <rocksdb/filter_policy.h>
 #include <rocksdb/sst_partitioner.h>
 #include <rocksdb/table.h>
+#include <rocksdb/utilities/table_properties_collectors.h>
 #include <sys/resource.h>
 #include <unistd.h>
 
@@ -25,6 +26,7 @@ constexpr uint64_t kMiB = 1 << 20;
 // RocksDB must never find a memtable full: it would flush in the middle of a step.
 constexpr uint64_t kNeverFullBytes = uint64_t{32} << 30;
 
+constexpr size_t kTombstoneWindow = 16384;  // Entries.
 constexpr size_t kLeastBlockBytes = 4096;
 
 struct FamilyTraits {
@@ -70,6 +72,14 @@ uint64_t CacheBytes(const Options& options) {
   return options.cache_bytes != 0 ? options.cache_bytes : MemoryBytes() / 12;
 }
 
+std::shared_ptr<rocksdb::Cache> NewBlockCache(uint64_t bytes) {
+#ifdef __SANITIZE_THREAD__
+  // The sanitizer can follow a block through this cache's locks, but not through library atomics.
+  return rocksdb::NewLRUCache(bytes);
+#endif
+  return rocksdb::HyperClockCacheOptions(bytes, kLeastBlockBytes).MakeSharedCache();
+}
+
 // The other half is for connections.
 int TableFileLimit() {
   rlimit limit{};
@@ -85,8 +95,7 @@ Tuning::Tuning(const Options& options)
     : env(options.env != nullptr ? *options.env : *rocksdb::Env::Default()),
       on_fault(options.on_fault),
       threads(options.threads != 0 ? options.threads : std::clamp(AvailableCores() / 2, 2, 8)),
-      cache(rocksdb::HyperClockCacheOptions(CacheBytes(options) / 2, kLeastBlockBytes)
-                .MakeSharedCache()),
+      cache(NewBlockCache(CacheBytes(options) / 2)),
       value_cache_bytes(CacheBytes(options) / 2),
       flush_bytes(std::clamp(CacheBytes(options) / 4, 4 * kMiB, 256 * kMiB)) {}
 
@@ -143,6 +152,9 @@ rocksdb::ColumnFamilyOptions Tuning::ForFamily(Family family) const {
   options.level0_slowdown_writes_trigger = 40;
   options.level0_stop_writes_trigger = 80;
   options.ttl = 0;
+  // Scans step over tombstones one by one, so a long run of them is compacted away at once.
+  options.table_properties_collector_factories.push_back(
+      rocksdb::NewCompactOnDeletionCollectorFactory(kTombstoneWindow, kTombstoneWindow * 9 / 10));
   if (HasPrefixes(family)) {
     // No file below level 0 spans a prefix: ingests reach the last level, and freeing unlinks.
     options.sst_partitioner_factory = rocksdb::NewSstPartitionerFixedPrefixFactory(kPrefixBytes);

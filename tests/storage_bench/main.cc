@@ -84,6 +84,8 @@ class Bench {
     Repeat("cold _id", [&](const auto& c) { FindOne(c, 1 + random_.Below(Count())); }, 2000);
     DropCaches();
     Repeat("cold firm's total", [&](const auto& c) { Total(c); }, 10);
+    DeleteOldest(Count() / 10);
+    Repeat("first, after deletes", [](const auto& c) { CHECK(c.ScanDocuments().Valid()); });
   }
 
  private:
@@ -175,6 +177,18 @@ class Bench {
     meter.Report(fmt::format("write, batches of {}", batch_size),
                  static_cast<double>(batches.size() * batch_size), seconds);
     fmt::print("{} us for the longest batch\n", longest / std::chrono::microseconds(1));
+  }
+
+  void DeleteOldest(uint32_t count) {
+    std::vector<std::string> batch;
+    for (uint32_t id = 1; id <= count; ++id) {
+      const bson::Document key = bson::Builder().Add("_id", int64_t{id}).Finish();
+      const effect::Write write{effect::Kind::kDelete, key,
+                                static_cast<uint32_t>(Invoice(id).size())};
+      batch.push_back(effect::Encode({.body = effect::Writes{collection_, {write}}}));
+    }
+    db_->Apply(batch);
+    Settle();
   }
 
   // A fixed number of times, or else warmed and for a fixed time.

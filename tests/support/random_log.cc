@@ -71,7 +71,8 @@ bson::Document RandomLog::NewVersion(bson::Value id, const bson::Document* old) 
 std::string RandomLog::NextEntry() {
   std::set<int> numbers;
   for (auto writes = 1 + random_() % 3; writes > 0; --writes) {
-    numbers.insert(static_cast<int>(random_() % (random_() % 8 == 0 ? 3 : ids_)));
+    const int among = random_() % 8 == 0 ? 3 : ids_;
+    numbers.insert(static_cast<int>(random_() % among));
   }
   effect::Writes entry{.collection = collection_};
   std::deque<bson::Document> written;

@@ -8,6 +8,7 @@
 
 #include "apply/crew.h"
 #include "apply/pins.h"
+#include "bson/json.h"
 #include "store/validate.h"
 #include "support/applied_store.h"
 #include "support/random_log.h"
@@ -115,8 +116,12 @@ TEST_P(ApplierTest, VerifyLapsesTheMembersVotes) {
 TEST_P(ApplierTest, ABatchThatFailsHalfwayIsNeverSeenOrFlushed) {
   AddIndexes();
   const Position before = db_.Current()->position();
-  log_->Next(20);  // Left out, so that later entries change documents that the store lacks.
-  EXPECT_THROW(db_.Apply(log_->Next(2000)), Error);
+  const bson::Document absent = bson::FromJson(R"({"_id": "absent"})");
+  const effect::Writes impossible{db_.Current()->Find(kNs)->definition().id,
+                                  {{effect::Kind::kDelete, absent}}};
+  std::vector<std::string> batch = log_->Next(2000);
+  batch.push_back(effect::Encode({.body = impossible}));
+  EXPECT_THROW(db_.Apply(batch), Error);
   EXPECT_EQ(db_.Current()->position(), before);
   EXPECT_THAT(db_.Documents(kNs), IsEmpty());
   EXPECT_THROW(db_.store().Barrier(), Error);
