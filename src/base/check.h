@@ -7,7 +7,8 @@ namespace underway {
 
 }  // namespace underway
 
-#define CHECK(...) \
-  (__builtin_expect(!!(__VA_ARGS__), 1) ? void(0) \
-                                        : ::underway::CheckFailed(#__VA_ARGS__, __FILE__, __LINE__))
+#define CHECK(...)                      \
+  (__builtin_expect(!!(__VA_ARGS__), 1) \
+       ? void(0)                        \
+       : ::underway::CheckFailed(#__VA_ARGS__, __FILE__, __LINE__))
 #define UNREACHABLE() ::underway::CheckFailed("unreachable", __FILE__, __LINE__)
