@@ -219,6 +219,7 @@ TEST_F(LogTest, PowerCutsKeepEverythingCommitted) {
     }
     model.erase(model.begin(), model.upper_bound(log_->index().base().position));
     std::vector<Term> expected;
+    expected.reserve(model.size());
     for (const auto& [position, entry_term] : model) expected.push_back(entry_term);
     ASSERT_EQ(Terms(), expected) << "after cut " << cut;
   }
