@@ -1,0 +1,45 @@
+# Catching up by copy: the decisions
+
+## The receiver spools the log, and the spool becomes its log
+
+A terabyte takes over an hour to copy, and at peak the log turns over in 17 s. Pinning the donor's
+log would grow it without bound, and not pinning it means that the copy never converges. So the
+receiver fetches new entries between chunks, into a second log.
+
+Appending that spool to the member's own log after the copy was rejected on paper: rewriting a large
+spool takes longer than retention, so the member would need another copy at once. Instead the spool
+takes over the term, vote, nonce and sequence, and the two directories are swapped. One rename commits
+the swap, and a restart finishes it.
+
+A wiped member copied an 840 MiB store from an idle set, and served, in 5.2 and 6.4 s (`092f47f`, the
+default pace of 256 MiB/s, a busy machine).
+
+With writes flat out at 18,000 a second, 32 MiB of retention and a pace of 20 MiB/s, the copy took
+18 s and spooled 289,000 entries, about nine times what any log kept. The member served 24 s after
+its start, with one copy. That machine was too busy to reach 60,000 writes a second.
+
+## The receiver asks
+
+With the donor pushing, resuming needs state on both sides. With the receiver asking for (file,
+offset), the files that it already has are the whole record of progress, and a backup can use the
+same three calls. The cost is one round trip for each 4 MiB.
+
+## Wrong guesses
+
+- **"Only a verified member should donate."** When nobody is verified, the first commit may itself
+  need a copy: after a power cut of all three members, with one wiped and one past retention. The set
+  never started. A store holds only committed state, so any member may donate, and the receiver
+  checks the copy's position and term (`738f5b7`).
+- **"A verified member that has a leader needs no partial copy."** One that crashed during a copy is
+  both, for the moment before the leader orders the copy again, so housekeeping could delete hours of
+  progress. A partial copy now goes only when the member's own log has moved (`f233f24`).
+- **"A connection of their own keeps heartbeats clear of bulk."** They still shared a thread, which
+  copied a burst of large entries for every follower at once. Under ThreadSanitizer five 6 MB
+  documents deposed the leader. Each connection now gets a megabyte a turn, and messages behind a
+  backlog are encoded when their turn comes (`092f47f`).
+
+## Damage restarts the process
+
+Swapping a damaged store for an empty one in place would be a second recovery path, rarely run. The
+member instead notes the damage and executes its own command line again, so the one path that every
+start takes does the repair, with no supervisor needed.

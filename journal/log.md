@@ -1,0 +1,61 @@
+# The log: the decisions
+
+Figures are from a shared 32-core AMD EPYC virtual machine on ext4, with a load average of 30 to 120.
+
+## Nothing is rewritten
+
+Term, vote and truncations could each live in a file or header of their own, but each would then
+need its own sync and its own story for a torn write. Here all are frames in one stream, so one sync
+covers them and a crash leaves a prefix. Each segment opens with a summary of all before it, which
+makes trimming the removal of files and lets the log restart after damage that the store has passed.
+
+That summary has a trap. It names the last entry at the time, which may be uncommitted and later
+replaced, and a log cannot begin at such a segment. Trimming knew this. What it missed, and
+`PowerCutsKeepEverythingCommitted` found within its first few cuts, is that a crash halfway through a
+trim can leave just such a segment first. Recovery reported damage. It now moves on to the segment
+that the trim was heading for.
+
+## Torn or damaged
+
+Looking for any intact frame after a bad one gives false alarms, because the sectors of one write
+land in any order. So each frame records the last sequence that was durable when it was written, and
+only a frame that vouches for the missing one proves damage. A random salt for each segment keeps a
+recycled file's old frames, and documents that imitate frames, out of that search.
+
+## Growing and reusing files
+
+Zeroing 64 MiB segments in advance gives the quickest syncs, but would cost a five-member test set
+320 MiB and its start the time to write them. Milliseconds for a write and `fdatasync`, mean of 400,
+three alternating runs of a throwaway script:
+
+| | 1,100 bytes | 20,000 bytes |
+|---|---|---|
+| Appending | 0.68, 0.51, 0.57 | 1.41, 0.81, 0.75 |
+| Appending, with zeros written 256 KiB ahead | 0.40, 0.23, 0.26 | 0.54, 0.45, 0.59 |
+| Overwriting a file that is not cached | 0.44, 0.19, 0.38 | 0.51, 0.69, 0.61 |
+| The same, padded to a whole page | 0.37, 0.26, 0.22 | 0.34, 0.51, 0.45 |
+
+An earlier set of runs put the 1,100-byte rows in much the same order and could not tell the
+20,000-byte ones apart. The log began by appending. Since `f233f24` small writes grow a new file in
+steps and every write is padded. Large writes take no step, so a bulk load is not written twice.
+
+## A start reads the whole log
+
+An index file for each segment would spare this, at the price of a second format to keep in step.
+With 1.1 GiB of log (`092f47f`, 1.2 million invoices), a killed follower served again after 1.3 to
+1.5 s, and after 2.2 to 3.4 s without its mark, when the log is read from the device. That is inside
+the 10 s target, and finds damage before another member needs those entries.
+
+## The mark names a boot, not a disk
+
+A counter of syncs alone is fooled: restore a backup at 50, run to 80, then restore a later backup at
+100. So each segment carries the boot nonce, and must match the mark's. The mark is named after the
+member's address, not its directory, since a run from another directory makes this one stale.
+
+## A full disk is not a failed sync
+
+A write that finds no room has changed nothing that was promised, so it is simply repeated, and the
+member recovers with no restart. The first test of this hung. The leader went on committing through
+its followers, stepped down, and kept its clients waiting for entries that it could never apply,
+since apply waits for the member's own sync. A former leader now fails such writes after 0.5 s
+(`c146cb5`).
