@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "base/error.h"
+
 namespace underway::member {
 
 void StoreMachine::Apply(std::span<const replica::Committed> entries) {
@@ -9,7 +11,17 @@ void StoreMachine::Apply(std::span<const replica::Committed> entries) {
   for (const replica::Committed& entry : entries) {
     batch_.push_back({entry.position, entry.payload, entry.verified});
   }
-  applier_.Apply(batch_);
+  try {
+    applier_.Apply(batch_);
+  } catch (const Error& error) {
+    if (error.code() != Code::kDataCorruptionDetected) throw;
+    // Damaged files are dealt with where the store finds them. This fault may lie in the entry, and
+    // then every member has it: none must set its store aside, and a restart would not help.
+    Fail(Code::kInternalError,
+         "the log does not fit the store: {}. If the other members are healthy, empty this "
+         "member's directory",
+         error.what());
+  }
 }
 
 bool StoreMachine::Complete() {
