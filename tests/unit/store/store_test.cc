@@ -80,9 +80,14 @@ TEST_F(StoreTest, ADamagedTableGivesErrorsAndNoWrongAnswer) {
     if (file.path().extension() != ".sst" || file.file_size() < 500'000) continue;
     std::fstream(file.path()).seekp(250'000) << "damage";
   }
-  Reopen();
+  const auto faults = std::make_shared<std::atomic<int>>();
+  db_.emplace(Options{.directory = path(),
+                      .cache_bytes = 1 << 20,
+                      .on_fault = [faults](const Error&) { ++*faults; }},
+              1);
 
   EXPECT_EQ(CodeOf([&] { db_->Documents(kNs); }), Code::kDataCorruptionDetected);
+  EXPECT_EQ(*faults, 1);
   EXPECT_THAT(db_->Errors(kNs), ElementsAre(testing::HasSubstr("checksum mismatch")));
   int refused = 0;
   Record record;
@@ -122,6 +127,16 @@ TEST_F(StoreTest, FreesADroppedCollectionOnlyAfterOlderSnapshotsClose) {
   Reopen();
   EXPECT_LT(DiskBytes(), 500'000);
   EXPECT_EQ(db_->Documents("db.other").size(), 1);
+}
+
+TEST_F(StoreTest, DeletingMostDocumentsGivesTheirSpaceBack) {
+  Create();
+  Fill(0, 20'000, 200);
+  store().Barrier();
+  for (int id = 0; id < 19'000; ++id) db_->Delete(kNs, std::to_string(id));
+  store().Barrier();
+  while (store().statistics().table_bytes > 1'000'000) std::this_thread::yield();
+  EXPECT_EQ(db_->Documents(kNs).size(), 1000);
 }
 
 TEST_F(StoreTest, InstallsACheckpointUnderOpenSnapshots) {
