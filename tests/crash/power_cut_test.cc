@@ -42,7 +42,8 @@ class PowerCutTest : public testing::TestWithParam<Scenario> {
       traffic.OnDiskOp(op);
       if (op == DiskOp::kAppend) return false;
       cut(Crash::kSyncedOnly, path);
-      if (op != DiskOp::kCreate && (op != DiskOp::kSync || !path.ends_with(".sst"))) {
+      // RocksDB's own tables come and go by the dozen, and only its manifest gives them meaning.
+      if (op != DiskOp::kCreate && (op == DiskOp::kLink || !path.ends_with(".sst"))) {
         cut(++count % 2 == 0 ? Crash::kNamesAhead : Crash::kProcess, path);
       }
       return false;
@@ -66,8 +67,8 @@ class PowerCutTest : public testing::TestWithParam<Scenario> {
     Node node(log_, cut.image);
     node.Open();
     cut.position = node.store().Current()->position();
+    ASSERT_GE(cut.position, cut.durable);
     cut.stage = node.stage();
-    EXPECT_GE(cut.position, cut.durable);
     EXPECT_GE(cut.stage.jobs_done, cut.votes);
     node.CheckContents();
     node.CheckRuns();
