@@ -8,10 +8,10 @@ run against it. "Every cut" is `PowerCutTest.EveryCutRecoversExactlyAndLosesNoPr
 | **A checkpoint before its sync**: a run file is named without being synced | Every cut | A run that the recovered checkpoint names "is cut short" |
 | The same, leaving out only the directory's sync | Every cut | The run is missing |
 | A barrier that starts its flush and does not wait | Every cut | The recovered store lacks what it had reported durable |
-| **A dropped side-buffer delete**: buffer mode records only puts | Every cut; `AnIndexIsExactWhateverIsWrittenMeanwhile` | Migrated documents differ from the model; extra index entries |
+| **A dropped side-buffer delete**: buffer mode records only puts | Every cut; `AnIndexIsExactWhateverIsWrittenMeanwhile` | Migrated documents differ from the model, and validation fails |
 | Drain mode writes the index but keeps the stale side record | The same two | The same |
 | A document that moves in format 2 buffers only its changed entries | Every cut; `ADocumentThatMovesBehindTheScanIsNotLost` | "index status lacks an entry of document 1086" |
-| An ingest without the barrier for its prefix | Every cut; `AnIngestFlushesOnlyToMakeItsPrefixDurable` | A reused prefix holds another life's documents |
+| An ingest without the barrier for its prefix | Every cut; `AnIngestFlushesOnlyToMakeItsPrefixDurable` | Documents differ from the model |
 | Freeing without a barrier | At first **nothing**. Now `DataIsFreedOnlyOnceItsDropIsDurable` | The drop is lost and so are the documents |
 | Freeing under an older snapshot | `FreesADroppedCollectionOnlyAfterOlderSnapshotsClose` | |
 | The value cache accepts what an older snapshot read | `PointReadsAgreeWithScansAtEverySnapshotUnderWrites` | A deleted document is found |
