@@ -11,13 +11,12 @@ from pathlib import Path
 import hits
 from job_rules import check_outcome, check_progress
 from model import fingerprint, totals
-from record import read_record
+from record import EXPECTED_CODES, read_record
 from snapshots import check_reads
 from timelines import BookTimeline, ListTimeline, check_tickets
 
-# What a fault may cause: no leader, a recovering member, a timeout, or a cursor that is gone.
-EXPECTED_CODES = {None, 6, 7, 43, 50, 89, 91, 189, 262, 10107, 11600, 11602, 13435, 13436}
-BAD_HINT = 2
+BAD_HINT = 2  # The index has been dropped.
+FORMAT_UNKNOWN = 12  # A new leader has yet to hear which formats some member knows.
 STALE_BOOTS = ("power", "wipe", "restore")
 SHOWN_PER_RULE = 3
 
@@ -42,6 +41,8 @@ class History:
         if "error" in event:
             self.counts["requests that failed or timed out"] += 1
             expected = EXPECTED_CODES | ({BAD_HINT} if event.get("hint") else set())
+            if event.get("name") == "migrate":
+                expected.add(FORMAT_UNKNOWN)
             if event["code"] not in expected:
                 self.report("error", "no fault explains this error", event)
             if type_ not in ("write", "append"):
@@ -189,7 +190,8 @@ class History:
 
 
 def outside_faults(path, events):
-    """Turns lines of {"wall": UNIX TIME, "host": ..., "fault" or "boot": ...} into events."""
+    """A line of JSON for each event, with "wall" (Unix time), "host", and one of "fault" (its
+    name), "boot" (after which fault) and "install" (the seconds that copying a store took)."""
     (run,) = events["run"]
     kinds = {job["id"]: job["kind"] for job in events["job"]}
     for line in path.read_text().splitlines():
@@ -198,6 +200,9 @@ def outside_faults(path, events):
         event = {"start": time, "end": time, "host": given["host"]}
         if "boot" in given:
             events["boot"].append(event | {"after": given["boot"]})
+        if "install" in given:
+            events["install"].append(event | {"start": time - given["install"]})
+        if "fault" not in given:
             continue
         samples = [
             s for s in events["jobs"] if s["host"] == given["host"] and 0 < time - s["end"] < 1

@@ -90,6 +90,8 @@ class Nemesis:
         began = time.monotonic()
         for fault, member in blows:
             self._strike(fault, member)
+        if ("pause", leader) in blows:
+            self._network.cut(self._others(leader), [leader])
         if len(blows) < len(self._set.members):
             time.sleep(self._rng.uniform(0.2, 1))
             self._workload.await_writes(WRITES_PER_ROUND)
@@ -124,7 +126,6 @@ class Nemesis:
     def _mend(self, blows, leader):
         if ("pause", leader) in blows:
             # It wakes with no news of its successor, and with reads waiting.
-            self._network.cut(self._others(leader), [leader])
             leader.resume()
             time.sleep(1)
         self._network.heal()

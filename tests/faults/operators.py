@@ -23,6 +23,8 @@ BY_TICKET = {"name": "by_ticket", "key": {"ticket": 1}, "unique": True, "sparse"
 FORMATS = {1: {}, 2: {"clusterBy": "firm"}}
 CRAWL_SECONDS = 60  # For one phase.
 BRISK_SECONDS = 2
+DRAIN_RATE = 2  # Side records a second.
+MERGED_PERCENT = 90
 INDEX_NOT_FOUND = 27
 
 
@@ -130,6 +132,17 @@ class Operator:
     def _rate(self, seconds):
         return max(1, int(self._documents / seconds))
 
+    def _slowed_rate(self, job, kind, phases):
+        """A drain is short, so the merge before it slows down as it nears its end."""
+        if self._aim.holds(kind, "drain") and "drain" in phases:
+            return DRAIN_RATE
+        if any(self._aim.holds(kind, phase) for phase in phases):
+            return self._rate(CRAWL_SECONDS)
+        if self._aim.holds(kind, "drain") and "merge" in phases:
+            left = max(MERGED_PERCENT - self._watcher.furthest(job, "merge"), 0.3)
+            return max(15, self._rate(max(4 * BRISK_SECONDS, 60 / left)))
+        return None
+
     def _follow(self, job, kind, wild, interfere):
         """Paces the job until it has ended on every member. Returns what each said."""
         brisk = self._rate(self._rng.choice([0.01, 0.5, 2, 4]) if wild else BRISK_SECONDS)
@@ -138,9 +151,9 @@ class Operator:
         while len(ends) < len(self._recorder.hosts):
             assert time.monotonic() < deadline, f"job {job} ({kind}) ended only on {list(ends)}"
             phases = {host: self._watcher.phases(host).get(job) for host in self._recorder.hosts}
-            wanted = brisk
-            if any(self._aim.holds(kind, phase) for phase in phases.values()):
-                wanted, deadline = self._rate(CRAWL_SECONDS), time.monotonic() + PATIENCE
+            if wanted := self._slowed_rate(job, kind, set(phases.values())):
+                deadline = time.monotonic() + PATIENCE
+            wanted = wanted or brisk
             if (
                 any(phases.values())
                 and wanted != rate

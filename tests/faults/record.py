@@ -11,6 +11,8 @@ from pymongo import monitoring
 from pymongo.errors import PyMongoError
 
 VERSION = 1
+# What a fault may cause: no leader, a recovering member, a timeout, or a cursor that is gone.
+EXPECTED_CODES = {None, 6, 7, 43, 50, 89, 91, 189, 262, 10107, 11600, 11602, 13435, 13436}
 
 
 class _Replies(monitoring.CommandListener, threading.local):

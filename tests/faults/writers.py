@@ -10,6 +10,7 @@ import time
 
 from bson import Int64
 from crew import PATIENCE
+from record import EXPECTED_CODES
 
 DATABASE = "faults"
 BOOKS = 2  # In each collection.
@@ -62,6 +63,7 @@ class Sender:
                 event.update(error="write concern", code=reply["writeConcernError"]["code"])
             else:
                 event["reply"] = {"n": reply["n"], "errors": errors}
+        assert event.get("code") in EXPECTED_CODES, event
         return event.get("reply")
 
 
