@@ -39,3 +39,7 @@ runs in the pool.
   anything, and every retryable error looks at the replica afresh (269ca8b).
 - **Errors quoted what the client sent.** One byte that was not UTF-8 made PyMongo refuse the whole reply, and a collection with such a
   name would have broken every listing. A test that damages commands at random found the second.
+- **A wrong assumption in the client tests.** The Mongoose scenario failed in about one run of five, on an insert that the driver never
+  retried. Version 7.10 of the Node.js driver leaves the retry label off a network error once its monitor has already seen the member
+  die. The same script met that in 2 of 24 kills of MongoDB 7.0.34. The scenarios now check whether such a write took effect, and still
+  fail on any other error, and on any write that is lost or repeated.

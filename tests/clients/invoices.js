@@ -29,6 +29,18 @@ function* numbersAcrossFailover(client) {
   }
 }
 
+// The driver does not retry a write if its monitor sees the primary die before the write's own
+// connection does, whatever the server. It then throws a network error without a label, and the
+// application must look. Any other error fails the scenario.
+async function writeOnce(write, tookEffect) {
+  try {
+    await write();
+  } catch (error) {
+    if (error.name !== "MongoNetworkError" || error.errorLabels.length > 0) throw error;
+    if (!(await tookEffect())) await write();
+  }
+}
+
 const totalsPipeline = [
   { $match: { status: "paid" } },
   { $unwind: "$lines" },
@@ -49,4 +61,4 @@ function checkTotals(rows, count) {
   );
 }
 
-module.exports = { checkTotals, invoice, numbersAcrossFailover, totalsPipeline };
+module.exports = { checkTotals, invoice, numbersAcrossFailover, totalsPipeline, writeOnce };

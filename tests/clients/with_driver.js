@@ -1,7 +1,13 @@
 // Invoicing with the Node.js driver, across the loss of the primary.
 const assert = require("node:assert/strict");
 const { Decimal128, MongoClient } = require("mongodb");
-const { checkTotals, invoice, numbersAcrossFailover, totalsPipeline } = require("./invoices.js");
+const {
+  checkTotals,
+  invoice,
+  numbersAcrossFailover,
+  totalsPipeline,
+  writeOnce,
+} = require("./invoices.js");
 
 async function main(client) {
   const invoices = client.db("shop").collection("invoices");
@@ -9,10 +15,14 @@ async function main(client) {
 
   let count = 0;
   for (const number of numbersAcrossFailover(client)) {
-    await invoices.insertOne(invoice(number, Decimal128.fromString));
-    const payment = { $set: { status: "paid" }, $inc: { payments: 1 } };
-    const paid = await invoices.findOneAndUpdate({ number }, payment, { returnDocument: "after" });
-    assert.equal(paid.payments, 1);
+    const issue = () => invoices.insertOne(invoice(number, Decimal128.fromString));
+    await writeOnce(issue, () => invoices.findOne({ number }));
+    const pay = async () => {
+      const payment = { $set: { status: "paid" }, $inc: { payments: 1 } };
+      const before = await invoices.findOneAndUpdate({ number }, payment);
+      assert.equal(before.payments, 0);
+    };
+    await writeOnce(pay, () => invoices.findOne({ number, status: "paid" }));
     count++;
   }
 

@@ -1,7 +1,13 @@
 // Invoicing with Mongoose, across the loss of the primary.
 const assert = require("node:assert/strict");
 const mongoose = require("mongoose");
-const { checkTotals, invoice, numbersAcrossFailover, totalsPipeline } = require("./invoices.js");
+const {
+  checkTotals,
+  invoice,
+  numbersAcrossFailover,
+  totalsPipeline,
+  writeOnce,
+} = require("./invoices.js");
 
 const Firm = mongoose.model("Firm", new mongoose.Schema({ _id: Number, name: String }));
 const schema = new mongoose.Schema(
@@ -23,10 +29,14 @@ async function main() {
 
   let count = 0;
   for (const number of numbersAcrossFailover(mongoose.connection.getClient())) {
-    await Invoice.create(invoice(number, String));
-    const due = await Invoice.findOne({ number }).populate("firm").orFail();
-    assert.equal(due.firm.name, `Firm ${number % 3}`);
-    await due.set("status", "paid").$inc("payments", 1).save();
+    const issue = () => Invoice.create(invoice(number, String));
+    await writeOnce(issue, () => Invoice.exists({ number }));
+    const pay = async () => {
+      const due = await Invoice.findOne({ number }).populate("firm").orFail();
+      assert.equal(due.firm.name, `Firm ${number % 3}`);
+      await due.set("status", "paid").$inc("payments", 1).save();
+    };
+    await writeOnce(pay, () => Invoice.exists({ number, status: "paid" }));
     count++;
   }
 
