@@ -12,6 +12,9 @@ namespace {
 enum class Topic : uint8_t { kConsensus = 0, kPulse = 1 };
 
 constexpr uint64_t kPulseTicks = 4;
+constexpr int64_t kLeastEntriesToRest = 16;
+constexpr std::chrono::microseconds kRestPerEntry{4};
+constexpr std::chrono::microseconds kLongestRest{750};
 // Writes are pushed back once a majority have this much log left to apply.
 constexpr uint64_t kMajorityLagBytes = 128 << 20;
 
@@ -41,7 +44,7 @@ Driver::Driver(Options options, StateMachine& machine)
       handshake_(options_, crew_),
       transport_(
           handshake_, crew_,
-          {.received = [this](auto& from, auto frame) { Receive(from, frame); },
+          {.received = [this](auto& from, const auto& frame) { Receive(from, frame); },
            .entries_lost =
                [this](const MemberId& peer) {
                  node_.Tell([&](raft::Node& node) { node.OnAppendsLost(peer); });
@@ -102,8 +105,17 @@ void Driver::Run() {
     }
     CarryOutEffects();
     transport_.Flush();
+    Rest();
     transport_.Poll(next_tick);
   }
+}
+
+// A round costs every member a message, a sync and an apply step, however little it carries. So a
+// busy leader lets proposals and replies gather, for a small part of what those in flight will
+// cost.
+void Driver::Rest() const {
+  if (standing_.in_flight < kLeastEntriesToRest) return;
+  std::this_thread::sleep_for(std::min(kLongestRest, standing_.in_flight * kRestPerEntry));
 }
 
 void Driver::Tick() {
@@ -145,11 +157,13 @@ Driver::Standing Driver::Observe(raft::Node& node) {
   }
   // The leader may have cut off the end of the log that was found at start.
   replay_to_ = std::min(replay_to_, node.log().last().position);
-  return {.led_term = led_term,
-          .writable_term = applied_ >= node.term_start() ? led_term : 0,
-          .readable = applied_ >= std::max(replay_to_, catch_up_to_.position) && node.readable(),
-          .verified = node.verified(),
-          .commit = node.commit()};
+  return {
+      .led_term = led_term,
+      .writable_term = applied_ >= node.term_start() ? led_term : 0,
+      .readable = applied_ >= std::max(replay_to_, catch_up_to_.position) && node.readable(),
+      .verified = node.verified(),
+      .commit = node.commit(),
+      .in_flight = static_cast<int64_t>(led_term != 0 ? node.log().last().position - applied_ : 0)};
 }
 
 void Driver::Adopt(const Standing& now) {

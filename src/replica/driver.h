@@ -38,9 +38,11 @@ class Driver {
     bool readable = false;
     bool verified = false;
     Position commit = 0;
+    int64_t in_flight = 0;  // Entries that this leader has logged and not applied.
   };
 
   void Run();
+  void Rest() const;
   void Tick();
   void Receive(const MemberId& from, const raft::Payload& frame);
   void CarryOutEffects();

@@ -4,6 +4,7 @@
 
 #include <mutex>
 
+#include "base/spinning.h"
 #include "raft/node.h"
 #include "replica/transport.h"
 
@@ -33,7 +34,7 @@ class SharedNode {
   }
 
  private:
-  std::mutex mutex_;
+  Spinning<std::mutex> mutex_;
   raft::Node node_;
   Transport& transport_;
 };
