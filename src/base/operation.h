@@ -12,6 +12,8 @@ namespace underway {
 // The request has outgrown its network thread. It has changed nothing: run it again in a pool.
 // Deliberately not an Error, so that handlers of faults let it pass.
 struct TooLongForInline {};
+// The same for a request that may yet be short, but needs bytes that are not in memory.
+struct NeedsDisk : TooLongForInline {};
 
 // What one sort, group or lookup may hold in memory.
 inline constexpr size_t kQueryMemoryBytes = 100 << 20;
@@ -54,8 +56,17 @@ class Operation {
   void SetInline(bool on_network_thread) {
     inline_ = on_network_thread;
     ticks_left_ = kInlineTicks;
+    disk_ = Disk::kAllowed;
   }
   bool is_inline() const { return inline_; }
+
+  // Until the next SetInline, a read of the store throws NeedsDisk rather than wait for the disk.
+  void AvoidDisk() { disk_ = Disk::kAvoid; }
+  bool avoids_disk() const { return disk_ != Disk::kAllowed; }
+  void NoteDiskAvoided() { disk_ = Disk::kAvoided; }
+  void ThrowIfDiskAvoided() const {
+    if (disk_ == Disk::kAvoided) throw NeedsDisk{};
+  }
 
   Deadline deadline() const { return deadline_; }
   void set_deadline(Deadline deadline) { deadline_ = deadline; }
@@ -63,6 +74,8 @@ class Operation {
   bool killed() const { return killed_.load(std::memory_order_relaxed); }
 
  private:
+  enum class Disk : uint8_t { kAllowed, kAvoid, kAvoided };
+
   void Refill();
 
   static inline thread_local Operation* current_ = nullptr;
@@ -70,6 +83,7 @@ class Operation {
   Deadline deadline_ = kNoDeadline;
   int64_t ticks_left_ = kInlineTicks;
   bool inline_ = false;
+  Disk disk_ = Disk::kAllowed;
   std::atomic<bool> killed_ = false;
 };
 

@@ -128,32 +128,58 @@ void Call::Execute() {
   if (command.kind == Kind::kWrite || command.kind == Kind::kChange) return command.handler(*this);
   try {
     const Operation::Scope scope(op_);
+    if (command.kind == Kind::kRead) op_.AvoidDisk();
     command.handler(*this);
+  } catch (const NeedsDisk&) {
+    StartReply({});
+    Enter(service_.disk_pool(), command.handler, true);
   } catch (const TooLongForInline&) {
     StartReply({});
     RunIn(service_.query_pool(), command.handler);
   }
 }
 
-void Call::RunIn(Pool& pool, Step step) {
+void Call::RunIn(Pool& pool, Step step) { Enter(pool, std::move(step), false); }
+
+void Call::Enter(Pool& pool, Step step, bool brief) {
+  CheckRoom(pool);
+  const uint64_t wait = Park();
+  pooled_ = true;
+  op_.SetInline(brief);
+  pool.Post([self = shared_from_this(), wait, step = std::move(step)] { self->Work(wait, step); });
+}
+
+void Call::CheckRoom(const Pool& pool) const {
   if (pool.queued() >= service_.options().max_queued_requests) {
     throw wire::OverloadError("too many long requests are waiting");
   }
-  const uint64_t wait = Park();
-  pooled_ = true;
-  op_.SetInline(false);
-  pool.Post([self = shared_from_this(), wait, step = std::move(step)] {
-    if (self->claimed_.exchange(true)) return;
-    std::optional<Error> error = self->Attempt([&step](Call& call) {
-      call.service_.CheckRunning();
-      call.op_.Check();
-      const Operation::Scope scope(call.op_);
+}
+
+// In a pool. A step that was given as brief and is not moves on to the pool for long ones.
+void Call::Work(uint64_t wait, const Step& step) {
+  if (claimed_.exchange(true)) return;
+  bool moves = false;
+  std::optional<Error> error = Attempt([&](Call& call) {
+    service_.CheckRunning();
+    op_.Check();
+    const Operation::Scope scope(op_);
+    try {
       step(call);
-    });
-    self->loop_.Post([self, wait, error = std::move(error)] {
-      CHECK(wait == self->wait_);
-      self->Finish(error);
-    });
+    } catch (const TooLongForInline&) {
+      CheckRoom(service_.query_pool());
+      moves = true;
+    }
+  });
+  const auto self = shared_from_this();
+  if (moves) {
+    StartReply({});
+    op_.SetInline(false);
+    claimed_ = false;
+    return service_.query_pool().Post([self, wait, step] { self->Work(wait, step); });
+  }
+  loop_.Post([self, wait, error = std::move(error)] {
+    CHECK(wait == self->wait_);
+    self->Finish(error);
   });
 }
 
@@ -280,7 +306,7 @@ void Call::Measure() const {
   }
   const Clock::duration elapsed = Clock::now() - started_;
   if (command.kind == Kind::kWrite) metrics::write_latency.Record(elapsed);
-  if (command.kind == Kind::kRead && !pooled_) metrics::read_latency.Record(elapsed);
+  if (command.kind == Kind::kRead && op_.is_inline()) metrics::read_latency.Record(elapsed);
   if (pooled_ && elapsed >= kSlowRequest) {
     LogInfo("slow request: {} on {} from {} took {} ms", command.name, request_.database,
             client_.connection().peer().address, elapsed / std::chrono::milliseconds(1));

@@ -72,7 +72,7 @@ class Call : public std::enable_shared_from_this<Call> {
   Position position() const { return position_; }
   void set_position(Position position) { position_ = position; }
 
-  // Runs the command's handler here, and again in the pool if it turns out long.
+  // Runs the command's handler here, and again in a pool if it turns out long or needs the disk.
   void Execute();
   void RunIn(Pool& pool, Step step);
 
@@ -99,6 +99,9 @@ class Call : public std::enable_shared_from_this<Call> {
   void Start();
   void Run(const Step& step);
   std::optional<Error> Attempt(const Step& step);
+  void Enter(Pool& pool, Step step, bool brief);
+  void CheckRoom(const Pool& pool) const;
+  void Work(uint64_t wait, const Step& step);
   uint64_t Park();
   void SetAlarm(Deadline when, Step step);
   void EndWait();

@@ -6,6 +6,7 @@ namespace underway::command {
 namespace {
 
 constexpr int kCheckThreads = 4;
+constexpr int kDiskThreads = 32;
 constexpr auto kTidyPeriod = std::chrono::seconds(1);
 
 }  // namespace
@@ -19,7 +20,8 @@ Service::Service(member::Member& member, wire::Server& server, const Options& op
       cursors_(options.cursors),
       parse_pool_("parse", options.query_threads / 2),
       query_pool_("query", options.query_threads),
-      check_pool_("check", kCheckThreads) {
+      check_pool_("check", kCheckThreads),
+      disk_pool_("disk-read", kDiskThreads) {
   member.replica().OnStatusChange([topology = topology_] { topology->Refresh(); });
   topology_->Refresh();
   wire::Commons& commons = server.commons();
@@ -41,6 +43,7 @@ void Service::Stop() {
     if (call.request().command->kind != Kind::kWrite) call.Interrupt();
   });
   parse_pool_.Stop();
+  disk_pool_.Stop();
   query_pool_.Stop();
   check_pool_.Stop();
   tidying_.Stop();

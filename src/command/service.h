@@ -46,6 +46,8 @@ class Service {
   Cursors& cursors() { return cursors_; }
   // For checking large messages.
   Pool& parse_pool() { return parse_pool_; }
+  // For short reads that must wait for the disk.
+  Pool& disk_pool() { return disk_pool_; }
   Pool& query_pool() { return query_pool_; }
   // For checks of whole collections, which may be paced to last for hours.
   Pool& check_pool() { return check_pool_; }
@@ -75,6 +77,7 @@ class Service {
   Pool parse_pool_;
   Pool query_pool_;
   Pool check_pool_;
+  Pool disk_pool_;
   wire::EventLoop tidying_;
 };
 

@@ -3,6 +3,7 @@
 #include "store/database.h"
 #include "store/rocks.h"
 #include "store/snapshot.h"
+#include "store/table_reads.h"
 
 namespace underway::store {
 namespace {
@@ -114,6 +115,7 @@ void Cursor::Park() {
 }
 
 void Cursor::Load() {
+  ThrowIfDiskAvoided();
   const rocksdb::Iterator& iterator = *state_->iterator;
   valid_ = iterator.Valid();
   if (!valid_) {

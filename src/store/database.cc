@@ -9,6 +9,7 @@
 #include "store/cursor.h"
 #include "store/directory.h"
 #include "store/rocks.h"
+#include "store/table_reads.h"
 
 namespace underway::store {
 namespace {
@@ -178,6 +179,7 @@ bool Database::Get(Family family, std::string_view key, const rocksdb::Snapshot*
   options.snapshot = version;
   options.fill_cache = access == Access::kCached;
   const rocksdb::Status status = db_->Get(options, handle(family), key, &value);
+  ThrowIfDiskAvoided();
   if (status.IsNotFound()) return false;
   RequireRead(status, family);
   if (cached) values_.Offer(key, epoch, value.ToStringView());

@@ -18,6 +18,7 @@
 #include "store/memtable.h"
 #include "store/rocks.h"
 #include "store/store.h"
+#include "store/table_reads.h"
 
 namespace underway::store {
 namespace {
@@ -92,7 +93,7 @@ int TableFileLimit() {
 const char* FamilyName(Family family) { return kFamilies[static_cast<size_t>(family)].name; }
 
 Tuning::Tuning(const Options& options)
-    : env(options.env != nullptr ? *options.env : *rocksdb::Env::Default()),
+    : env(options.env != nullptr ? *options.env : LocalEnv()),
       on_fault(options.on_fault),
       threads(options.threads != 0 ? options.threads : std::clamp(AvailableCores() / 2, 2, 8)),
       cache(NewBlockCache(CacheBytes(options) / 2)),

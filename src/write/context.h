@@ -25,7 +25,8 @@ struct Context {
   Pool& pool;
   Sequencer sequencer{store, replica};
   ChangeQueue changes{*this};
-  Pool quick{"write", 2};  // For short work, which must not queue behind scans.
+  Pool disk{"write-disk", 16};  // For short work that must wait for the disk.
+  Pool quick{"write", 2};       // For short work, which must not queue behind scans.
 };
 
 }  // namespace underway::write

@@ -50,6 +50,9 @@ void Execution::Run() {
   try {
     const Operation::Scope scope(operation_);
     while (!Finished()) sweep_ ? StepSweep() : Step();
+  } catch (const NeedsDisk&) {
+    operation_.SetInline(true);
+    return context_.disk.Post([self] { self->Run(); });
   } catch (const TooLongForInline&) {
     operation_.SetInline(false);
     return context_.pool.Post([self] { self->Run(); });
@@ -66,6 +69,7 @@ void Execution::Run() {
 
 void Execution::Resume() {
   operation_.SetInline(true);
+  operation_.AvoidDisk();
   Run();
 }
 
@@ -150,7 +154,7 @@ bool Execution::TakeRemembered(Draft& draft) {
 void Execution::RunPlanned(Draft& draft, std::unique_ptr<Action> action) {
   std::unique_ptr<Selection> selection;
   for (int round = 0;; ++round) {
-    std::unique_lock<std::recursive_mutex> exclusive;
+    std::unique_lock<Sequencer::Mutex> exclusive;
     bool fits = true;
     auto error = Attempt([&] {
       if (!selection) selection = std::make_unique<Selection>(*action, draft.basis(), operation_);

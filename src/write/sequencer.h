@@ -14,6 +14,7 @@
 #include <optional>
 #include <span>
 
+#include "base/spinning.h"
 #include "catalog/change.h"
 #include "replica/replica.h"
 #include "store/store.h"
@@ -70,6 +71,8 @@ struct Sequenced {
 
 class Sequencer {
  public:
+  using Mutex = Spinning<std::recursive_mutex>;
+
   // Past this, applied entries leave the overlay even if a slow evaluator still needs them.
   static constexpr size_t kMaxOverlayBytes = size_t{128} << 20;
 
@@ -91,7 +94,7 @@ class Sequencer {
   Position Redefine(Term term, std::string payload, std::span<const std::string> redefined);
 
   // Keeps all other writers out, so that a large statement cannot lose to small ones for ever.
-  std::unique_lock<std::recursive_mutex> Exclude() { return std::unique_lock(mutex_); }
+  std::unique_lock<Mutex> Exclude() { return std::unique_lock(mutex_); }
 
  private:
   void Enter(Term term);
@@ -104,7 +107,7 @@ class Sequencer {
   store::Store& store_;
   replica::Replica& replica_;
 
-  std::recursive_mutex mutex_;
+  Mutex mutex_;
   Term term_ = 0;
   Position tail_ = 0;   // Of the last entry logged here.
   Position floor_ = 0;  // The overlay holds every entry after this.

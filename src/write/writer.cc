@@ -46,6 +46,7 @@ void Writer::Stop() {
 }
 
 void Writer::Write(Request request, Operation& operation, std::function<void(Outcome)> done) {
+  if (operation.is_inline()) operation.AvoidDisk();
   std::make_shared<Execution>(*context_, std::move(request), operation, std::move(done))->Run();
 }
 

@@ -1,0 +1,104 @@
+#include "store/table_reads.h"
+
+#include <fcntl.h>
+#include <rocksdb/file_system.h>
+#include <sys/uio.h>
+#include <unistd.h>
+
+#include <system_error>
+
+namespace underway::store {
+namespace {
+
+using rocksdb::IOStatus;
+
+bool AvoidsDisk() { return Operation::Current() != nullptr && Operation::Current()->avoids_disk(); }
+
+IOStatus Refuse() {
+  Operation::Current()->NoteDiskAvoided();
+  return IOStatus::IOError("the read would wait for the disk");
+}
+
+IOStatus FromErrno(const std::string& path) {
+  const int number = errno;
+  const std::string reason = std::generic_category().message(number);
+  return number == ENOENT ? IOStatus::PathNotFound(path, reason) : IOStatus::IOError(path, reason);
+}
+
+class TableFile : public rocksdb::FSRandomAccessFile {
+ public:
+  TableFile(std::string path, int fd) : path_(std::move(path)), fd_(fd) {}
+  ~TableFile() override { close(fd_); }
+
+  IOStatus Read(uint64_t offset, size_t size, const rocksdb::IOOptions& /*options*/,
+                rocksdb::Slice* result, char* scratch,
+                rocksdb::IODebugContext* /*debug*/) const override {
+    *result = {scratch, 0};
+    int flags = AvoidsDisk() ? RWF_NOWAIT : 0;
+    size_t done = 0;
+    while (done < size) {
+      const iovec rest{scratch + done, size - done};
+      const ssize_t got = preadv2(fd_, &rest, 1, static_cast<off_t>(offset + done), flags);
+      if (got > 0) {
+        done += got;
+      } else if (flags != 0 && (got == 0 || errno == EAGAIN)) {
+        return Refuse();
+      } else if (flags != 0) {
+        flags = 0;  // Some file systems, such as tmpfs, cannot tell.
+      } else if (got == 0) {
+        break;
+      } else if (errno != EINTR) {
+        return FromErrno(path_);
+      }
+    }
+    *result = {scratch, done};
+    return IOStatus::OK();
+  }
+
+  IOStatus Prefetch(uint64_t offset, size_t size, const rocksdb::IOOptions& /*options*/,
+                    rocksdb::IODebugContext* /*debug*/) override {
+    if (!AvoidsDisk()) readahead(fd_, static_cast<off_t>(offset), size);
+    return IOStatus::OK();
+  }
+
+  void Hint(AccessPattern pattern) override {
+    if (pattern == kRandom) posix_fadvise(fd_, 0, 0, POSIX_FADV_RANDOM);
+    if (pattern == kNormal) posix_fadvise(fd_, 0, 0, POSIX_FADV_NORMAL);
+  }
+
+ private:
+  const std::string path_;
+  const int fd_;
+};
+
+class LocalFiles : public rocksdb::FileSystemWrapper {
+ public:
+  LocalFiles() : FileSystemWrapper(rocksdb::FileSystem::Default()) {}
+
+  const char* Name() const override { return "underway.local"; }
+
+  IOStatus NewRandomAccessFile(const std::string& path, const rocksdb::FileOptions& options,
+                               std::unique_ptr<rocksdb::FSRandomAccessFile>* file,
+                               rocksdb::IODebugContext* debug) override {
+    if (!path.ends_with(".sst") || options.use_direct_reads) {
+      return target()->NewRandomAccessFile(path, options, file, debug);
+    }
+    // A table that was opened with a failed read could stay open without its properties.
+    if (AvoidsDisk()) return Refuse();
+    const int fd = open(path.c_str(), O_RDONLY | O_CLOEXEC);
+    if (fd < 0) return FromErrno(path);
+    *file = std::make_unique<TableFile>(path, fd);
+    return IOStatus::OK();
+  }
+};
+
+}  // namespace
+
+rocksdb::Env& LocalEnv() {
+  // Never destroyed, like the default that it wraps: RocksDB's threads may outlive main.
+  static rocksdb::Env* const env =
+      rocksdb::NewCompositeEnv(std::make_shared<LocalFiles>()).release();
+  return *env;
+}
+
+}  // namespace underway::store

@@ -1,0 +1,21 @@
+// Private to the store: keeps network threads from waiting for the disk.
+//
+// For an Operation that avoids the disk, a table's bytes come from the kernel's cache or not at
+// all: the read fails, and the operation records it. RocksDB overlooks some failed reads, so
+// whoever calls it must ThrowIfDiskAvoided before believing any result.
+#pragma once
+
+#include <rocksdb/env.h>
+
+#include "base/operation.h"
+
+namespace underway::store {
+
+// The machine's own files, read that way.
+rocksdb::Env& LocalEnv();
+
+inline void ThrowIfDiskAvoided() {
+  if (const Operation* operation = Operation::Current()) operation->ThrowIfDiskAvoided();
+}
+
+}  // namespace underway::store
