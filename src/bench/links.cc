@@ -7,8 +7,11 @@
 
 namespace underway::bench {
 
-Links::Links(const client::Topology& topology, size_t per_member)
-    : topology_(topology), per_member_(per_member), epoll_fd_(epoll_create1(EPOLL_CLOEXEC)) {
+Links::Links(const client::Topology& topology, size_t per_member, std::string read_from)
+    : topology_(topology),
+      per_member_(per_member),
+      read_from_(std::move(read_from)),
+      epoll_fd_(epoll_create1(EPOLL_CLOEXEC)) {
   if (epoll_fd_ < 0) FailErrno("create an epoll set");
 }
 
@@ -74,7 +77,9 @@ bool Links::IsHopeless(const Link& link, bool needs_leader) const {
 Link* Links::Take(bool needs_leader, Random& random) {
   candidates_.clear();
   for (size_t server = 0; server < pools_.size(); ++server) {
-    const bool suits = needs_leader ? picture_.leader == server : picture_.servers[server].serves();
+    const client::Server& member = picture_.servers[server];
+    const bool reads = member.serves() && (read_from_.empty() || member.address == read_from_);
+    const bool suits = needs_leader ? picture_.leader == server : reads;
     if (suits && !pools_[server]->idle.empty()) candidates_.push_back(pools_[server].get());
   }
   if (candidates_.empty()) return nullptr;

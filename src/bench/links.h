@@ -25,7 +25,8 @@ struct Link {
 
 class Links {
  public:
-  Links(const client::Topology& topology, size_t per_member);
+  // Unless `read_from` is empty, what needs no leader goes to that member alone.
+  Links(const client::Topology& topology, size_t per_member, std::string read_from);
   ~Links();
 
   // Follows the topology, and opens what is missing. Call it often. With `wait`, it also waits for
@@ -56,6 +57,7 @@ class Links {
 
   const client::Topology& topology_;
   const size_t per_member_;
+  const std::string read_from_;
   const int epoll_fd_;
   client::Picture picture_;
   std::vector<std::unique_ptr<Pool>> pools_;  // By server index.

@@ -54,7 +54,7 @@ class Traffic::Worker {
         tally_(world.tally),
         workload_(world, options.mix, clock, index),
         flights_(std::max(2, options.sessions / options.threads)),
-        links_(*traffic.topology_, flights_.size()),
+        links_(*traffic.topology_, flights_.size(), options.read_from),
         open_loop_(options.rate > 0),
         patience_(traffic.topology_->uri().selection_timeout) {
     for (Flight& flight : flights_) idle_.push_back(&flight);
@@ -221,6 +221,11 @@ class Traffic::Worker {
 
 Traffic::Traffic(client::Client& client, World& world, const TrafficOptions& options)
     : topology_(client.topology()) {
+  if (!options.read_from.empty() &&
+      std::ranges::count(topology_->Current().servers, options.read_from,
+                         &client::Server::address) == 0) {
+    Fail(Code::kInvalidOptions, "{} is not a member of the set", options.read_from);
+  }
   for (int i = 0; i < options.threads; ++i) {
     workers_.push_back(std::make_unique<Worker>(*this, world, options, client.clock(), i));
   }

@@ -21,6 +21,7 @@ struct TrafficOptions {
   // Operations in flight at most. In an open loop, reads and writes get half each, so that a stall
   // of one does not hold up the other.
   int sessions = 256;
+  std::string read_from;  // The only member to read from, if any.
 };
 
 class Traffic {

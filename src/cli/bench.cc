@@ -103,6 +103,8 @@ class Bench : public SetOptions {
         .add_option("--reads", reads_,
                     "spread over the members; causal, likewise in sessions; leader")
         ->check(CLI::IsMember(kReads));
+    command.add_option("--read-from", traffic.read_from,
+                       "HOST:PORT of the only member to read from");
     command
         .add_option("--parts", options_.part.count, "Generators that share --rate and the firms")
         ->check(CLI::Range(1, 64));
