@@ -10,6 +10,10 @@
 #include "cli/terminal.h"
 #include "client/uri.h"
 
+// Read by jemalloc. Caches and memtables are probed at random, so small pages miss the TLB each
+// time.
+extern "C" const char* const malloc_conf = "thp:always,metadata_thp:auto";
+
 namespace {
 
 constexpr int kExitFailure = 1;
