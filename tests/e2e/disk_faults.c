@@ -1,5 +1,6 @@
 // Preloaded into a member to fail its disk. While the file named by DISK_FAULT holds "sync TEXT",
 // syncs of paths that contain TEXT fail. While it holds "full TEXT", writes to them find no space.
+// While it holds "slow TEXT", their tables are out of the kernel's cache, and reading them hangs.
 #define _GNU_SOURCE
 #include <dlfcn.h>
 #include <errno.h>
@@ -7,6 +8,7 @@
 #include <stdio.h>
 #include <stdlib.h>
 #include <string.h>
+#include <sys/uio.h>
 #include <unistd.h>
 
 #define NEXT(name) ((__typeof__(&name))dlsym(RTLD_NEXT, #name))
@@ -36,4 +38,12 @@ ssize_t write(int fd, const void* bytes, size_t size) {
 
 ssize_t pwrite(int fd, const void* bytes, size_t size, off_t offset) {
   return Fails("full", fd, ENOSPC) ? -1 : NEXT(pwrite)(fd, bytes, size, offset);
+}
+
+ssize_t preadv2(int fd, const struct iovec* parts, int count, off_t offset, int flags) {
+  while (Fails("slow", fd, EAGAIN)) {
+    if (flags & RWF_NOWAIT) return -1;
+    usleep(1000);
+  }
+  return NEXT(preadv2)(fd, parts, count, offset, flags);
 }
