@@ -1,7 +1,8 @@
 """Runs MongoDB and Underway in turn, on the same cores, data, traffic and commit quorum.
 
 Prints the table, and leaves it in --out with a latency plot and every run's report. Each run
-starts a fresh set and loads it. The fixed rate is half of MongoDB's peak, measured first.
+starts a fresh set and loads it; with --queries, each system is loaded once and then restarted.
+The fixed rate is half of MongoDB's peak, measured first.
 """
 
 import argparse
@@ -15,7 +16,7 @@ from pathlib import Path
 import latency_plot
 from compare_tables import Run, main_table, queries_table
 from latency_plot import Report
-from pinned_sets import Layout, System, pinned, running
+from pinned_sets import Layout, System, pinned, running, scratch_directory
 
 ROOT = Path(__file__).resolve().parents[1]
 MONGODB_VERSION = "7.0.34"
@@ -32,6 +33,7 @@ def parse_arguments() -> argparse.Namespace:
     add = parser.add_argument
     add("--documents", type=int, default=10_000_000, help="invoices of 1 KB")
     add("--queries", type=numbers, help="instead, time each kind of query at these sizes, N,N")
+    add("--keep-data", type=Path, help="with --queries: load into this directory, or reuse it")
     add("--members", type=int, default=5, help="in each set")
     add("--cores", type=int, default=3, help="for each member; the generator gets the rest")
     add("--cache-gb", type=float, default=9, help="for each member of either system")
@@ -134,10 +136,12 @@ class Comparison:
 
     def queries(self, documents: int) -> tuple[str, bool]:
         reports: dict[str, list[Report]] = {system.name: [] for system in self.systems}
-        for system, label in self.turns():
-            with running(system, self.layout, self.options.out):
-                report = self.bench(f"{label}-queries{documents}", documents, "--queries")
-                reports[system.name].append(report)
+        with scratch_directory(self.layout) as scratch:
+            for system, label in self.turns():
+                data = Path(self.options.keep_data or scratch) / f"{system.name}-{documents}"
+                with running(system, self.layout, self.options.out, data):
+                    report = self.bench(f"{label}-queries{documents}", documents, "--queries")
+                    reports[system.name].append(report)
         table, same = queries_table(reports)
         return f"{documents:,} invoices.\n\n{table}", same
 

@@ -84,13 +84,16 @@ def main_table(runs: dict[str, list[Run]]) -> str:
 
 def queries_table(reports: dict[str, list[Report]]) -> tuple[str, bool]:
     """Also returns whether every run of every system gave the same answers."""
-    rows = [["Kind: median ms", *reports, "Gain over MongoDB", "Answers"]]
+    rows = [["Kind: median ms (fastest and slowest run)", *reports, "Gain over MongoDB", "Answers"]]
     for i, kind in enumerate(reports["Underway"][0]["kinds"]):
         kinds = {name: [report["kinds"][i] for report in own] for name, own in reports.items()}
-        medians = {name: statistics.median(k["p50Ms"] for k in own) for name, own in kinds.items()}
+        times = {name: [k["p50Ms"] for k in own] for name, own in kinds.items()}
+        medians = {name: statistics.median(own) for name, own in times.items()}
+        cells = [
+            f"{number(medians[name])} ({number(min(own))}-{number(max(own))})"
+            for name, own in times.items()
+        ]
         same = {k["digest"] for own in kinds.values() for k in own} == {kind["digest"]}
         gain = ratio(medians["MongoDB"], medians["Underway"])
-        rows.append(
-            [kind["name"], *map(number, medians.values()), gain, "same" if same else "DIFFER"]
-        )
+        rows.append([kind["name"], *cells, gain, "same" if same else "DIFFER"])
     return markdown(rows), all(row[-1] == "same" for row in rows[1:])

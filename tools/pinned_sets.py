@@ -1,7 +1,6 @@
 """Starts MongoDB or Underway as a loopback set, each member pinned to cores of its own."""
 
 import contextlib
-import shutil
 import subprocess
 import tempfile
 import time
@@ -84,21 +83,25 @@ def await_healthy(layout: Layout) -> None:
     raise RuntimeError(f"the set was not healthy after {START_SECONDS} s")
 
 
+def scratch_directory(layout: Layout) -> tempfile.TemporaryDirectory[str]:
+    return tempfile.TemporaryDirectory(prefix="compare-", dir=layout.scratch)
+
+
 @contextlib.contextmanager
-def running(system: System, layout: Layout, logs: Path) -> Iterator[None]:
-    """A fresh set at `layout.uri`. Its data is removed afterwards."""
+def running(system: System, layout: Layout, logs: Path, kept: Path | None = None) -> Iterator[None]:
+    """A set at `layout.uri`. It is fresh and is removed afterwards, unless its data is `kept`."""
     with contextlib.ExitStack() as cleanup:
-        root = Path(tempfile.mkdtemp(prefix="compare-", dir=layout.scratch))
-        cleanup.callback(shutil.rmtree, root)
+        root = kept or Path(cleanup.enter_context(scratch_directory(layout)))
+        fresh = not (root / "0").exists()
         for index, address in enumerate(layout.addresses):
             directory = root / str(index)
-            directory.mkdir()
+            directory.mkdir(parents=True, exist_ok=True)
             command = pinned(layout.member_cores[index], system.command(layout, address, directory))
             with (logs / f"{system.name}-member{index}.log").open("w") as log:
                 member = subprocess.Popen(command, stdout=log, stderr=log)
             cleanup.callback(member.wait)
-            cleanup.callback(member.kill)
-        if system.is_mongodb:
+            cleanup.callback(member.terminate if kept else member.kill)
+        if system.is_mongodb and fresh:
             for address in layout.addresses:
                 ask(address, {"ping": 1})
             members = [{"_id": i, "host": host} for i, host in enumerate(layout.addresses)]

@@ -16,17 +16,29 @@ constexpr int kQuick = kScratchInvoices;  // Runs of a kind that touches a few d
 constexpr int kMedium = 30;               // One firm's.
 constexpr int kWhole = 3;                 // The whole collection.
 
+// The defaults differ: Underway's leader confirms that it still leads, and MongoDB's does not.
+enum class Guarantee {
+  kCommitted,  // Majority writes, and majority reads that any member might have served.
+  kLinearizable,
+  kDefault,
+};
+
 // In a command, @C is the collection, @ID a loaded invoice, @END one a hundred later, @NUMBER the
 // first one's number and @FIRM a firm of middle size. @OWN is this run's scratch invoice.
 struct QueryKind {
   std::string_view name;
   int runs;
   std::string_view command;
+  Guarantee guarantee = Guarantee::kCommitted;
 };
 
 // Every read that can return several rows sorts them, so that its digest is defined.
 constexpr QueryKind kReadKinds[] = {
     {"find by _id", kQuick, R"({"find": @C, "filter": {"_id": @ID}})"},
+    {"find by _id, linearizable", kMedium, R"({"find": @C, "filter": {"_id": @ID}})",
+     Guarantee::kLinearizable},
+    {"find by _id, defaults", kQuick, R"({"find": @C, "filter": {"_id": @ID}})",
+     Guarantee::kDefault},
     {"find by _id, projected", kQuick,
      R"({"find": @C, "filter": {"_id": @ID}, "projection": {"total": 1, "lines.sku": 1}})"},
     {"_id range of 100", kQuick,
@@ -106,15 +118,19 @@ class Timer {
  public:
   Timer(Client& client, const World& world) : client_(client), world_(world) {}
 
-  // Reads are sent once beforehand, to warm the caches.
+  // Each different read is sent once beforehand, to warm the caches.
   bson::Document Time(const QueryKind& kind, bool writes) {
-    for (int run = 0; !writes && run < kind.runs; ++run) Ask(Fill(kind, run, false));
+    const bson::Document first = Fill(kind, 0, writes);
+    for (int run = 0; !writes && run < kind.runs; ++run) {
+      const bson::Document command = Fill(kind, run, false);
+      if (run == 0 || command != first) Ask(command, AsksAnyMember(kind, writes));
+    }
     digest_ = rows_ = 0;
     Histogram latency;
     for (int run = 0; run < kind.runs; ++run) {
       const bson::Document command = Fill(kind, run, writes);
       const Deadline began = Clock::now();
-      Ask(command);
+      Ask(command, AsksAnyMember(kind, writes));
       latency.Add((Clock::now() - began) / std::chrono::microseconds(1));
     }
     const auto millis = [&](double at) {
@@ -129,9 +145,13 @@ class Timer {
         .Finish();
   }
 
-  void RemoveScratch() { Ask(Fill(std::end(kWriteKinds)[-1], 0, true)); }
+  void RemoveScratch() { Ask(Fill(std::end(kWriteKinds)[-1], 0, true), false); }
 
  private:
+  static bool AsksAnyMember(const QueryKind& kind, bool writes) {
+    return !writes && kind.guarantee == Guarantee::kCommitted;
+  }
+
   bson::Document Fill(const QueryKind& kind, int run, bool writes) const {
     const Dataset& dataset = world_.invoices.dataset();
     Random random(dataset.seed, run);
@@ -151,19 +171,29 @@ class Timer {
     }
     bson::Builder command;
     command.AddAll(bson::FromJson(text));
-    if (writes) command.Open("writeConcern").Add("w", "majority").Add("j", true).Close();
+    if (writes) {
+      command.Open("writeConcern").Add("w", "majority").Add("j", true).Close();
+    } else if (kind.guarantee != Guarantee::kDefault) {
+      const bool committed = kind.guarantee == Guarantee::kCommitted;
+      command.Open("readConcern").Add("level", committed ? "majority" : "linearizable").Close();
+    }
     return command.Finish();
   }
 
-  void Ask(bson::View command) {
+  // The leader answers either way. `any_member` is only the request's read preference.
+  void Ask(bson::View command, bool any_member) {
     const std::string_view name = command.front().name;
+    const std::string& database = world_.ns.database;
     if (name == "find" || name == "aggregate") {
-      return client_.ForEach(world_.ns.database, command, [&](bson::View row) {
+      const Client::Visit digest = [&](bson::View row) {
         ++rows_;
         digest_ = Checksum(row.bytes(), digest_);
-      });
+      };
+      return any_member ? client_.ForEachOn(client_.Leader(), database, command, digest)
+                        : client_.ForEach(database, command, digest);
     }
-    const bson::Document reply = client_.Run(world_.ns.database, command);
+    const bson::Document reply = any_member ? client_.RunOn(client_.Leader(), database, command)
+                                            : client_.Run(database, command);
     rows_ += static_cast<int64_t>(NumberIn(reply, "n"));
     // Counts may come in any type of number.
     const std::string counts =
