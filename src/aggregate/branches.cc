@@ -7,6 +7,7 @@
 #include "bson/builder.h"
 #include "bson/fields.h"
 #include "expr/arena.h"
+#include "expr/field_picker.h"
 #include "expr/path.h"
 #include "query/sort.h"
 
@@ -30,6 +31,7 @@ class Facet : public Stage {
       auto queue = std::make_unique<query::Sorter>(0, options);
       Branch& branch = branches_.emplace_back(Branch{name, queue.get()});
       branch.pipeline = OverNested(std::move(queue), stages.AsView(), environment);
+      branch.picker.emplace(branch.pipeline->fields());
       const int64_t needed = branch.pipeline->DocumentsNeeded();
       branch.room = needed == 0 ? INT64_MAX : needed;
     }
@@ -74,17 +76,13 @@ class Facet : public Stage {
     std::string_view name;
     query::Sorter* queue;  // the pipeline's source
     std::unique_ptr<Nested> pipeline;
-    int64_t room = 0;  // for further documents
+    std::optional<expr::FieldPicker> picker;  // of what the pipeline reads
+    int64_t room = 0;                         // for further documents
   };
 
   static void Enqueue(const Branch& branch, View document) {
-    const expr::FieldSet& read = branch.pipeline->fields();
-    if (read.whole_document) return branch.queue->Add("", document);
-    bson::Builder part;
-    for (const bson::Element& field : document) {
-      if (read.names.contains(field.name)) part.Add(field);
-    }
-    branch.queue->Add("", part.Finish());
+    std::string part;
+    branch.queue->Add("", branch.picker->Append(document, part));
   }
 
   std::vector<Branch> branches_;

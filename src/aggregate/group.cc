@@ -1,11 +1,13 @@
 // $group, in bounded memory.
 //
 // Groups live in a hash table until it takes half of the memory limit. The inputs of any further
-// group go to a sorter, which spills to disk and hands them back one group at a time. Either way an
-// accumulator sees its inputs in the order in which they came.
+// group go to a sorter, which spills to disk and hands them back one group at a time. If the table
+// goes on growing, so do all inputs. An accumulator sees its inputs in the order in which they
+// came.
 #include <absl/container/flat_hash_map.h>
 #include <absl/container/inlined_vector.h>
 
+#include <algorithm>
 #include <set>
 #include <string>
 #include <vector>
@@ -82,10 +84,57 @@ expr::Expression ParseId(Value id, const expr::Variables& variables) {
   return expr::Expression::Parse(spec.Finish().view().AsDocument(), variables);
 }
 
+bool IsFieldPath(Value spec) {
+  return spec.is(Type::kString) && spec.AsString().starts_with('$') &&
+         !spec.AsString().starts_with("$$");
+}
+
+// Of a $group that has been checked.
+template <class Test>
+bool AllAccumulators(View spec, Test test) {
+  return std::ranges::all_of(spec, [&](const bson::Element& field) {
+    return field.name == "_id" || test(field.value.AsView().front());
+  });
+}
+
+// Drivers count documents this way.
+bool OnlyCounts(View spec) {
+  return (spec["_id"].IsNumber() || spec["_id"].is(Type::kNull)) &&
+         AllAccumulators(spec, [](const bson::Element& call) {
+           return call.name == "$count" ||
+                  (call.name == "$sum" && call.value.Identical(bson::OwnedValue::Int32(1)));
+         });
+}
+
+class CountingGroup : public Stage {
+ public:
+  explicit CountingGroup(View spec) : spec_(spec) {}
+
+  std::optional<View> Next(Operation& op) override {
+    const int64_t count = input().Count(op);
+    if (count == 0) return std::nullopt;
+    bson::Builder result;
+    result.Add("_id", spec_["_id"]);
+    for (const auto& [name, call] : spec_) {
+      if (name != "_id") result.Add(name, expr::Number::Integer(count).value());
+    }
+    result_ = result.Finish();
+    return result_.view();
+  }
+
+  bool AddFields(expr::FieldSet&) const override { return false; }
+
+ private:
+  View spec_;
+  bson::Document result_;
+};
+
 class GroupStage : public Stage {
  public:
   GroupStage(View spec, const Environment& environment)
-      : id_(ParseId(spec["_id"], environment.variables)), options_(environment.sort_options) {
+      : spec_(spec),
+        id_(ParseId(spec["_id"], environment.variables)),
+        options_(environment.sort_options) {
     std::set<std::string_view> names;
     for (const bson::Element& field : spec) {
       if (!names.insert(field.name).second) Fail(Code{16406}, "$group repeats '{}'", field.name);
@@ -96,8 +145,18 @@ class GroupStage : public Stage {
   std::optional<View> Next(Operation& op) override {
     while (const std::optional<View> document = input().Next(op)) Add(*document, op);
     op.Tick();
-    if (returned_ < groups_.size()) return Finish(std::move(groups_[returned_++]));
-    return overflow_ ? NextOverflowGroup(op) : std::nullopt;
+    if (const auto group = overflow_ ? NextOverflowGroup(op) : std::nullopt) return group;
+    while (returned_ < groups_.size()) {
+      Group& group = groups_[returned_++];
+      if (!group.id.value().missing()) return Finish(std::move(group));
+    }
+    return std::nullopt;
+  }
+
+  std::string_view FirstOfEach() const override {
+    const auto is_first = [](const bson::Element& call) { return call.name == "$first"; };
+    const Value id = spec_["_id"];
+    return IsFieldPath(id) && AllAccumulators(spec_, is_first) ? id.AsString().substr(1) : "";
   }
 
   bool AddFields(expr::FieldSet& fields) const override {
@@ -106,7 +165,7 @@ class GroupStage : public Stage {
     return false;
   }
 
-  size_t Park() override { return bytes_ + (overflow_ ? overflow_->Park() : 0); }
+  size_t Park() override { return table_bytes_ + bytes_ + (overflow_ ? overflow_->Park() : 0); }
 
  private:
   void Add(View document, Operation& op) {
@@ -128,13 +187,15 @@ class GroupStage : public Stage {
 
   // Null if the group belongs to the overflow, in which case key_ is its key.
   Group* FindGroup(Value id) {
-    if (!groups_.empty() && id.Identical(groups_[latest_].id)) return &groups_[latest_];
+    const bool may_spill = !options_.spill_directory.empty();
+    frozen_ = frozen_ || (may_spill && bytes_ > options_.memory_bytes / 4 * 3);
+    if (!frozen_ && !groups_.empty() && id.Identical(groups_[latest_].id)) return &groups_[latest_];
     key_.clear();
     bson::AppendKey(key_, id);
-    if (const auto found = places_.find(key_); found != places_.end()) {
+    if (const auto found = places_.find(key_); found != places_.end() && !frozen_) {
       return &groups_[latest_ = found->second];
     }
-    if (!overflow_ && bytes_ > options_.memory_bytes / 2 && !options_.spill_directory.empty()) {
+    if (!overflow_ && bytes_ > options_.memory_bytes / 2 && may_spill) {
       overflow_.emplace(0, query::SortOptions{options_.memory_bytes / 2, options_.spill_directory});
     }
     if (overflow_) return nullptr;
@@ -158,14 +219,11 @@ class GroupStage : public Stage {
   }
 
   std::optional<View> NextOverflowGroup(Operation& op) {
-    if (!groups_.empty()) {
-      groups_ = std::vector<Group>();
-      places_ = {};
-    }
+    if (table_bytes_ == 0) table_bytes_ = bytes_;
     bytes_ = 0;
     std::optional<View> inputs = held_.empty() ? overflow_->Next(op) : held_.view();
     if (!inputs) return std::nullopt;
-    Group group = NewGroup(inputs->front().value);
+    Group group = TakeGroup(inputs->front().value);
     for (; inputs && bson::Compare(inputs->front().value, group.id) == 0;
          inputs = overflow_->Next(op)) {
       for (size_t i = 0; i < outputs_.size(); ++i) {
@@ -174,6 +232,12 @@ class GroupStage : public Stage {
     }
     held_ = bson::Document(inputs.value_or(View()));
     return Finish(std::move(group));
+  }
+
+  // Out of the table, if its first inputs went there. It leaves a group without an id behind.
+  Group TakeGroup(Value id) {
+    const auto found = frozen_ ? places_.find(bson::Key(id)) : places_.end();
+    return found != places_.end() ? std::exchange(groups_[found->second], {}) : NewGroup(id);
   }
 
   View Finish(Group group) {
@@ -189,6 +253,7 @@ class GroupStage : public Stage {
     return result_;
   }
 
+  View spec_;
   expr::Expression id_;
   std::vector<Output> outputs_;
   query::SortOptions options_;
@@ -197,7 +262,9 @@ class GroupStage : public Stage {
   absl::flat_hash_map<std::string, size_t> places_;  // by key, in groups_
   size_t latest_ = 0;
   std::string key_;
-  size_t bytes_ = 0;
+  size_t bytes_ = 0;        // of the table, and later of the overflow's current group
+  size_t table_bytes_ = 0;  // by then
+  bool frozen_ = false;     // the table takes no more inputs
   std::optional<query::Sorter> overflow_;
 
   size_t returned_ = 0;
@@ -209,7 +276,9 @@ class GroupStage : public Stage {
 
 StagePtr MakeGroup(Value spec, const Environment& environment) {
   if (!spec.is(Type::kDocument)) Fail(Code{15947}, "$group takes a document");
-  return std::make_unique<GroupStage>(spec.AsView(), environment);
+  StagePtr group = std::make_unique<GroupStage>(spec.AsView(), environment);  // Checks it.
+  return OnlyCounts(spec.AsView()) ? std::make_unique<CountingGroup>(spec.AsView())
+                                   : std::move(group);
 }
 
 }  // namespace underway::aggregate

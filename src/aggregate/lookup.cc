@@ -25,6 +25,9 @@ using bson::View;
 // Of remembered results. The cache starts afresh when it is full.
 constexpr size_t kCacheBytes = 16 << 20;
 
+// Before an $unwind, matches are handed on in parts of about this size.
+constexpr size_t kPartBytes = 1 << 20;
+
 constexpr int kScansBeforeHashing = 2;
 
 void AddEqualsAny(bson::Builder& filter, std::string_view path, const std::vector<Value>& values) {
@@ -58,19 +61,19 @@ class Lookup : public Stage {
   }
 
   std::optional<View> Next(Operation& op) override {
+    if (join_) {
+      parts_->elements_before = joined_;
+      ReadMatches(op);
+      if (!matches_.empty()) return Result(result_, matches_);
+    }
+    if (parts_ != nullptr) parts_->elements_before = 0;
     const std::optional<View> document = input().Next(op);
     if (!document) return std::nullopt;
-    expr::Arena arena(&op);
-    for (size_t i = 0; i < let_.size(); ++i) {
-      variables_[i].value = let_[i].Evaluate(*document, arena);
-    }
-    const std::vector<Value> values =
-        local_.empty() ? std::vector<Value>() : ValuesAt(*document, local_);
-    result_ = expr::WithNested(*document, as_, Joined(values, op).AsArray());
-    expr::CheckSize(result_.bytes().size(), expr::kMaxValueBytes);
-    expr::CheckDepth(result_, bson::kMaxDocumentDepth);
-    return result_.view();
+    return Result(*document, StartJoin(*document, op));
   }
+
+  bool CopiesDocuments() const override { return true; }
+  void Precede(Stage& next) override { parts_ = next.TakeInParts(as_); }
 
   bool AddFields(expr::FieldSet& fields) const override {
     if (!local_.empty()) fields.AddPath(local_[0]);
@@ -79,7 +82,8 @@ class Lookup : public Stage {
   }
 
   size_t Park() override {
-    return cached_bytes_ + (table_ ? table_->bytes() : 0) + result_.bytes().size();
+    return cached_bytes_ + (table_ ? table_->bytes() : 0) + (join_ ? join_->Park() : 0) +
+           matches_.bytes().size() + result_.bytes().size();
   }
 
  private:
@@ -138,8 +142,14 @@ class Lookup : public Stage {
                               environment_.sort_options.memory_bytes, op);
   }
 
-  // Valid until the next call.
-  View Joined(const std::vector<Value>& values, Operation& op) {
+  // The document's matches, or the first part of them. Valid until the next call.
+  View StartJoin(View document, Operation& op) {
+    expr::Arena arena(&op);
+    for (size_t i = 0; i < let_.size(); ++i) {
+      variables_[i].value = let_[i].Evaluate(document, arena);
+    }
+    const std::vector<Value> values =
+        local_.empty() ? std::vector<Value>() : ValuesAt(document, local_);
     const bson::Document stages = StagesFor(values);
     std::string key(stages.bytes());
     for (const Element& variable : variables_) {
@@ -151,21 +161,46 @@ class Lookup : public Stage {
       return found->second;
     }
     op.Tick();
-    bson::Builder joined;
-    const std::unique_ptr<Pipeline> join = OpenJoin(values, stages);
-    while (const std::optional<View> match = join->Next(op)) {
-      if (joined.Push(*match).size() > expr::kMaxValueBytes) {
+    join_ = OpenJoin(values, stages);
+    joined_ = 0;
+    ReadMatches(op);
+    return join_ ? matches_.view() : Remember(std::move(key));
+  }
+
+  // Fills matches_. Leaves join_ open only if they are a part.
+  void ReadMatches(Operation& op) {
+    bson::Builder matches;
+    while (parts_ == nullptr || matches.size() < kPartBytes) {
+      const std::optional<View> match = join_->Next(op);
+      if (!match) {
+        const bool scanned = join_->Summary().starts_with("COLLSCAN");
+        join_.reset();
+        if (scanned) CountScan(op);
+        break;
+      }
+      ++joined_;
+      if (matches.Push(*match).size() > expr::kMaxValueBytes) {
         Fail(Code{4568}, "$lookup found more than {} bytes for one document", expr::kMaxValueBytes);
       }
     }
-    if (join->Summary().starts_with("COLLSCAN")) CountScan(op);
+    matches_ = matches.Finish();
+  }
+
+  View Remember(std::string key) {
     constexpr size_t kEntryBytes = 128;
     if (cached_bytes_ > kCacheBytes) {
       cache_.clear();
       cached_bytes_ = 0;
     }
-    cached_bytes_ += kEntryBytes + key.size() + joined.size();
-    return cache_[std::move(key)] = joined.Finish();
+    cached_bytes_ += kEntryBytes + key.size() + matches_.bytes().size();
+    return cache_[std::move(key)] = std::exchange(matches_, {});
+  }
+
+  View Result(View document, View matches) {
+    result_ = expr::WithNested(document, as_, matches.AsArray());
+    expr::CheckSize(result_.bytes().size(), expr::kMaxValueBytes);
+    expr::CheckDepth(result_, bson::kMaxDocumentDepth);
+    return result_;
   }
 
   Environment environment_;
@@ -182,6 +217,11 @@ class Lookup : public Stage {
   size_t cached_bytes_ = 0;
   int64_t scans_ = 0;
   std::optional<JoinTable> table_;
+
+  ArrayParts* parts_ = nullptr;     // null if the next stage needs all matches at once
+  std::unique_ptr<Pipeline> join_;  // while the current document has further parts
+  int64_t joined_ = 0;
+  bson::Document matches_;
   bson::Document result_;
 };
 

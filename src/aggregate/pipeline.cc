@@ -2,9 +2,11 @@
 
 #include <fmt/core.h>
 
+#include <algorithm>
 #include <span>
 #include <vector>
 
+#include "aggregate/rewrite.h"
 #include "aggregate/stage.h"
 #include "base/error.h"
 #include "bson/builder.h"
@@ -23,28 +25,6 @@ using Specs = std::span<const Element>;
 // Both bound the depth of the stack. Stages count together with those of enclosing pipelines.
 constexpr size_t kMaxStages = 1000;
 constexpr size_t kMaxNestedPipelines = 20;
-
-// A copy of `stages` with each shorthand spelled out.
-bson::Document Expand(View stages) {
-  bson::Builder out;
-  out.Reserve(stages.bytes().size());
-  for (const auto& [index, stage] : stages) {
-    if (!stage.is(Type::kDocument)) Fail(Code::kTypeMismatch, "a stage must be a document");
-    if (stage.AsView().Count() != 1) Fail(Code{40323}, "a stage must have exactly one field");
-    const auto [name, spec] = stage.AsView().front();
-    if (name != "$sortByCount") {
-      out.Add(name, spec);
-      continue;
-    }
-    if (!(spec.is(Type::kString) && spec.AsString().starts_with('$')) &&
-        !(spec.is(Type::kDocument) && spec.AsView().front().name.starts_with('$'))) {
-      Fail(Code{40149}, "$sortByCount takes a field path or an operator");
-    }
-    out.Open("$group").Add("_id", spec).Open("count").Add("$sum", 1).Close().Close();
-    out.Open("$sort").Add("count", -1).Close();
-  }
-  return out.Finish();
-}
 
 // Whether a stage gives one document for each that it takes, so that $skip and $limit commute.
 bool IsOneToOne(std::string_view name) {
@@ -69,14 +49,14 @@ int64_t MostTaken(Specs following) {
 class Chain : public Nested {
  public:
   Chain(View stages, Environment environment)
-      : bytes_(Expand(stages)), environment_(std::move(environment)) {
+      : bytes_(Rewrite(stages, environment.variables)), environment_(std::move(environment)) {
     for (const Element& spec : bytes_) specs_.push_back(spec);
     max_result_bytes_ =
         environment_.enclosing_pipelines == 0 ? bson::kMaxDocumentBytes : expr::kMaxValueBytes;
     if (environment_.enclosing_pipelines++ > kMaxNestedPipelines) {
       Fail(Code{232}, "pipelines may nest at most {} deep", kMaxNestedPipelines);
     }
-    environment_.enclosing_stages += specs_.size();
+    environment_.enclosing_stages += std::max(specs_.size(), stages.Count());
     if (environment_.enclosing_stages > kMaxStages) {
       Fail(Code{7749501}, "a pipeline may have at most {} stages", kMaxStages);
     }
@@ -92,6 +72,7 @@ class Chain : public Nested {
     TakeOverWindow(query);
     ParseStages();
     if (!fields_.whole_document) query.fields = &fields_;
+    if (!stages_.empty()) query.first_of_each = stages_.front()->FirstOfEach();
     auto plan = query::Open(environment_.snapshot, ns_, query);
     plan_ = plan.get();
     Connect(std::move(plan));
@@ -161,9 +142,14 @@ class Chain : public Nested {
     for (size_t i = 0; i < rest.size(); ++i) {
       const int64_t limit = rest[i].name == "$sort" ? MostTaken(rest.subspan(i + 1)) : 0;
       stages_.push_back(ParseStage(rest[i], limit, environment_));
+      if (i > 0) stages_[i - 1]->Precede(*stages_[i]);
     }
+    bool copies = false;
     for (const StagePtr& stage : stages_) {
-      if (!stage->AddFields(fields_)) return;
+      copies = copies || stage->CopiesDocuments();
+      if (stage->AddFields(fields_)) continue;
+      if (copies && !fields_.whole_document) stages_.insert(stages_.begin(), MakeTrim(fields_));
+      return;
     }
     fields_.whole_document = true;
   }

@@ -4,6 +4,7 @@
 #include "base/error.h"
 #include "bson/builder.h"
 #include "bson/fields.h"
+#include "expr/field_picker.h"
 #include "expr/number.h"
 #include "filter/filter.h"
 #include "project/projection.h"
@@ -48,11 +49,31 @@ class Reshape : public Stage {
   }
 
   bool AddFields(expr::FieldSet& fields) const override { return projection_.AddFields(fields); }
+  bool CopiesDocuments() const override { return projection_.KeepsOthers(); }
   size_t Park() override { return result_.bytes().size(); }
 
  private:
   project::Projection projection_;
   bson::Document result_;
+};
+
+class Trim : public Stage {
+ public:
+  explicit Trim(const expr::FieldSet& fields) : picker_(fields) {}
+
+  std::optional<View> Next(Operation& op) override {
+    const std::optional<View> document = input().Next(op);
+    if (!document) return std::nullopt;
+    result_.clear();
+    return picker_.Append(*document, result_);
+  }
+
+  bool AddFields(expr::FieldSet&) const override { return true; }
+  size_t Park() override { return result_.capacity(); }
+
+ private:
+  expr::FieldPicker picker_;
+  std::string result_;
 };
 
 class Window : public Stage {
@@ -90,6 +111,7 @@ class Sort : public Stage {
     return true;
   }
 
+  bool CopiesDocuments() const override { return true; }
   size_t Park() override { return sorter_.Park(); }
 
  private:
@@ -98,9 +120,9 @@ class Sort : public Stage {
   query::Sorter sorter_;
 };
 
-class Count : public Stage {
+class CountStage : public Stage {
  public:
-  explicit Count(Value name) {
+  explicit CountStage(Value name) {
     if (!name.is(Type::kString)) Fail(Code{40156}, "$count takes a field name");
     name_ = name.AsString();
     if (name_.empty() || name_[0] == '$' || name_.find_first_of({".\0", 2}) != name_.npos) {
@@ -112,8 +134,7 @@ class Count : public Stage {
   }
 
   std::optional<View> Next(Operation& op) override {
-    int64_t count = 0;
-    while (input().Next(op)) ++count;
+    const int64_t count = input().Count(op);
     if (count == 0) return std::nullopt;
     result_ = bson::Builder().Add(name_, expr::Number::Integer(count).value()).Finish();
     return result_.view();
@@ -154,6 +175,8 @@ int64_t ParseLimit(Value spec) {
   return limit;
 }
 
+StagePtr MakeTrim(const expr::FieldSet& fields) { return std::make_unique<Trim>(fields); }
+
 StagePtr ParseStage(const bson::Element& stage, int64_t limit, const Environment& environment) {
   const auto& [name, spec] = stage;
   if (name == "$group") return MakeGroup(spec, environment);
@@ -164,7 +187,7 @@ StagePtr ParseStage(const bson::Element& stage, int64_t limit, const Environment
     return std::make_unique<Sort>(ParseSort(spec), limit, environment.sort_options);
   if (name == "$skip") return std::make_unique<Window>(ParseSkip(spec), INT64_MAX);
   if (name == "$limit") return std::make_unique<Window>(0, ParseLimit(spec));
-  if (name == "$count") return std::make_unique<Count>(spec);
+  if (name == "$count") return std::make_unique<CountStage>(spec);
   if (name == "$unwind") return MakeUnwind(spec);
   if (name == "$lookup") return MakeLookup(spec, environment);
   if (name == "$unionWith") return MakeUnionWith(spec, environment);

@@ -8,6 +8,7 @@
 #include "aggregate/pipeline.h"
 #include "bson/value.h"
 #include "expr/field_set.h"
+#include "expr/path.h"
 #include "query/stream.h"
 
 namespace underway::aggregate {
@@ -22,6 +23,12 @@ struct Environment {
   size_t enclosing_stages = 0;
 };
 
+// Where a document's array comes in parts, each in a copy of the document: how many elements the
+// earlier parts held. No later part is empty.
+struct ArrayParts {
+  int64_t elements_before = 0;
+};
+
 // Park covers the stage alone, not its input.
 class Stage : public query::Stream {
  public:
@@ -29,6 +36,14 @@ class Stage : public query::Stream {
 
   // Adds the fields that the stage reads, and returns whether other fields pass through it.
   virtual bool AddFields(expr::FieldSet& fields) const = 0;
+
+  // Whether its work grows with the fields that merely pass through it.
+  virtual bool CopiesDocuments() const { return false; }
+  // The path, if only the first document with each value there matters.
+  virtual std::string_view FirstOfEach() const { return {}; }
+  // Null unless the stage can take the array at `path` in parts.
+  virtual ArrayParts* TakeInParts(const expr::Path& /*path*/) { return nullptr; }
+  virtual void Precede(Stage& /*next*/) {}
 
  protected:
   query::Stream& input() { return *input_; }
@@ -48,6 +63,8 @@ bson::View ParseSort(bson::Value spec);
 int64_t ParseSkip(bson::Value spec);
 int64_t ParseLimit(bson::Value spec);
 
+// Drops all other fields. Borrows `fields`.
+StagePtr MakeTrim(const expr::FieldSet& fields);
 StagePtr MakeGroup(bson::Value spec, const Environment& environment);
 StagePtr MakeUnwind(bson::Value spec);
 StagePtr MakeLookup(bson::Value spec, const Environment& environment);

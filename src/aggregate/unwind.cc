@@ -36,7 +36,7 @@ class Unwind : public Stage {
         rest_ = expr::WithNested(*document, path_, Value::Null());
         array_ = bson::Document(value.AsView());
         element_ = array_.begin();
-        index_ = 0;
+        index_ = parts_.elements_before;
       } else if (keep_empty_) {
         result_ = expr::WithNested(*document, path_, {});
         return WithIndex(result_, Value::Null());
@@ -51,6 +51,11 @@ class Unwind : public Stage {
   bool AddFields(expr::FieldSet& fields) const override {
     fields.AddPath(path_[0]);
     return true;
+  }
+
+  bool CopiesDocuments() const override { return true; }
+  ArrayParts* TakeInParts(const expr::Path& path) override {
+    return path == path_ ? &parts_ : nullptr;
   }
 
   size_t Park() override {
@@ -84,6 +89,7 @@ class Unwind : public Stage {
   expr::Path path_;
   expr::Path index_path_;
   bool keep_empty_ = false;
+  ArrayParts parts_;
   bson::Document rest_;
   bson::Document array_;
   View::Iterator element_;

@@ -5,6 +5,9 @@
 #include <atomic>
 #include <cstdint>
 #include <cstdlib>
+#include <functional>
+#include <mutex>
+#include <numeric>
 #include <utility>
 
 #include "base/error.h"
@@ -22,6 +25,7 @@ constexpr int64_t kWorkPerSubjectByte = 128;
 constexpr int64_t kWorkPerTick = 2048;  // As long as examining one document takes.
 constexpr int64_t kSearchWork = 128;    // Of beginning a search.
 constexpr uint32_t kMaxHeapKiB = 64 << 10;
+constexpr int kSearchesBeforeCompiling = 1000;
 
 // Of all compiled patterns. Twenty bytes can compile to twenty thousand, and a query can hold many.
 constexpr int64_t kMaxCompiledBytes = 256 << 20;
@@ -67,6 +71,10 @@ uint32_t ParseOptions(std::string_view options) {
   return flags;
 }
 
+bool IsAscii(std::string_view text) {
+  return (std::reduce(text.begin(), text.end(), char{0}, std::bit_or<char>()) & 0x80) == 0;
+}
+
 struct Budget {
   int64_t work_left;
   int64_t position;
@@ -98,8 +106,14 @@ bool Search(const pcre2_code* code, std::string_view subject, size_t offset,
   Budget budget{allowed, 0};
   pcre2_set_callout(context.get(), Charge, &budget);
   pcre2_set_heap_limit(context.get(), kMaxHeapKiB);
-  const int result =
-      pcre2_match(code, Units(subject), subject.size(), offset, 0, data, context.get());
+  const auto match = [&](uint32_t flags) {
+    return pcre2_match(code, Units(subject), subject.size(), offset, flags, data, context.get());
+  };
+  int result = match(0);
+  if (result == PCRE2_ERROR_JIT_STACKLIMIT) {
+    budget = {allowed, 0};
+    result = match(PCRE2_NO_JIT);
+  }
   // On a network thread, a search that used all that it was allowed throws here, and runs again.
   ChargeOperation(kSearchWork + allowed - budget.work_left);
   if (result < 0 && result != PCRE2_ERROR_NOMATCH) {
@@ -111,15 +125,45 @@ bool Search(const pcre2_code* code, std::string_view subject, size_t offset,
 
 }  // namespace
 
-struct Regex::Program {
-  explicit Program(Owned<pcre2_code> compiled) : code(std::move(compiled)) {
-    pcre2_pattern_info(code.get(), PCRE2_INFO_SIZE, &bytes);
+class Regex::Program {
+ public:
+  explicit Program(Owned<pcre2_code> code) : code_(std::move(code)) { Account(code_.get(), PCRE2_INFO_SIZE); }
+  ~Program() { compiled_bytes -= bytes_; }
+
+  const pcre2_code* code() const { return code_.get(); }
+  int64_t bytes() const { return bytes_; }
+
+  // Machine code, once the pattern has been used enough to repay making it. It is kept to ASCII,
+  // so that the interpreter alone decides what invalid UTF-8 means.
+  const pcre2_code* CodeFor(std::string_view subject) const {
+    if (searches_.load(std::memory_order_relaxed) < kSearchesBeforeCompiling) {
+      searches_.fetch_add(1, std::memory_order_relaxed);
+      return code();
+    }
+    std::call_once(once_, [this] {
+      if (compiled_bytes > kMaxCompiledBytes / 4) return;
+      compiled_.reset(pcre2_code_copy(code()));
+      if (!compiled_) return;
+      pcre2_jit_compile(compiled_.get(), PCRE2_JIT_COMPLETE);
+      Account(compiled_.get(), PCRE2_INFO_SIZE);
+      Account(compiled_.get(), PCRE2_INFO_JITSIZE);
+    });
+    return compiled_ && IsAscii(subject) ? compiled_.get() : code();
+  }
+
+ private:
+  void Account(const pcre2_code* code, uint32_t which_size) const {
+    size_t bytes = 0;
+    pcre2_pattern_info(code, which_size, &bytes);
+    bytes_ += static_cast<int64_t>(bytes);
     compiled_bytes += static_cast<int64_t>(bytes);
   }
-  ~Program() { compiled_bytes -= static_cast<int64_t>(bytes); }
 
-  Owned<pcre2_code> code;
-  size_t bytes = 0;
+  const Owned<pcre2_code> code_;
+  mutable int64_t bytes_ = 0;
+  mutable std::atomic<int> searches_ = 0;
+  mutable std::once_flag once_;
+  mutable Owned<pcre2_code> compiled_{nullptr, pcre2_code_free};
 };
 
 Regex::Regex(std::string_view pattern, std::string_view options, Code invalid) {
@@ -138,19 +182,19 @@ Regex::Regex(std::string_view pattern, std::string_view options, Code invalid) {
     Fail(Code::kExceededMemoryLimit, "the regular expressions in use take more than {} MiB",
          kMaxCompiledBytes >> 20);
   }
-  ChargeOperation(kWorkPerTick + static_cast<int64_t>(program_->bytes));
+  ChargeOperation(kWorkPerTick + program_->bytes());
 }
 
 bool Regex::Matches(std::string_view subject) const {
   thread_local const Owned<pcre2_match_data> data(pcre2_match_data_create(1, nullptr),
                                                   pcre2_match_data_free);
-  return Search(program_->code.get(), subject, 0, data.get());
+  return Search(program_->CodeFor(subject), subject, 0, data.get());
 }
 
 std::optional<Regex::Captures> Regex::Find(std::string_view subject, size_t offset) const {
   const Owned<pcre2_match_data> data(
-      pcre2_match_data_create_from_pattern(program_->code.get(), nullptr), pcre2_match_data_free);
-  if (!Search(program_->code.get(), subject, offset, data.get())) return std::nullopt;
+      pcre2_match_data_create_from_pattern(program_->code(), nullptr), pcre2_match_data_free);
+  if (!Search(program_->CodeFor(subject), subject, offset, data.get())) return std::nullopt;
   const PCRE2_SIZE* bounds = pcre2_get_ovector_pointer(data.get());
   Captures captures(pcre2_get_ovector_count(data.get()));
   for (auto& capture : captures) {

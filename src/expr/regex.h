@@ -30,7 +30,7 @@ class Regex {
   std::optional<Captures> Find(std::string_view subject, size_t offset = 0) const;
 
  private:
-  struct Program;
+  class Program;
   std::shared_ptr<const Program> program_;
 };
 

@@ -1,9 +1,11 @@
 // Evaluates parsed filters.
 #include <algorithm>
+#include <ranges>
 #include <utility>
 
 #include "bson/compare.h"
 #include "bson/fields.h"
+#include "filter/clause_table.h"
 #include "filter/filter.h"
 #include "filter/operands.h"
 #include "filter/path.h"
@@ -142,9 +144,22 @@ bool Accepts(const Node& node, Value value) {
   UNREACHABLE();
 }
 
+std::optional<size_t> FirstMatch(const Node& disjunction, bson::View document,
+                                 MatchDetails* details) {
+  const auto first_of = [&](const auto& positions) -> std::optional<size_t> {
+    for (const size_t i : positions) {
+      if (Matches(disjunction.children[i], document, details)) return i;
+    }
+    return std::nullopt;
+  };
+  return disjunction.compiled ? first_of(disjunction.compiled->clauses->Candidates(document))
+                              : first_of(std::views::iota(size_t{0}, disjunction.children.size()));
+}
+
 bool Matches(const Node& node, bson::View document, MatchDetails* details) {
   if (node.has_path()) return MatchesPath(node, document, details);
   if (node.op == Op::kExpr) return node.compiled->expression->Test(document);
+  if (node.op == Op::kOr) return FirstMatch(node, document, details).has_value();
   if (details == nullptr) {
     return Combine(node, [&](const Node& child) { return Matches(child, document); });
   }

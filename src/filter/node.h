@@ -50,6 +50,8 @@ struct Pattern {
   expr::Regex regex;
 };
 
+class ClauseTable;
+
 // What an operand was compiled to. Each operator uses only its own members.
 struct Compiled {
   std::vector<bson::Value> values;             // kIn: sorted and distinct
@@ -59,6 +61,7 @@ struct Compiled {
   int64_t remainder = 0;                       // kMod
   std::vector<uint32_t> bits;                  // kBits...: positions
   std::optional<expr::Expression> expression;  // kExpr
+  std::shared_ptr<const ClauseTable> clauses;  // a wide kOr
 };
 
 struct Node {

@@ -6,6 +6,7 @@
 
 #include "base/error.h"
 #include "bson/fields.h"
+#include "filter/clause_table.h"
 #include "filter/filter.h"
 #include "filter/operands.h"
 
@@ -267,6 +268,7 @@ Filter Filter::Parse(View spec, const expr::Variables& variables) {
   Filter filter;
   filter.spec_ = spec;
   filter.root_ = Parser(&variables).Document(spec);
+  AddClauseTables(filter.root_);
   return filter;
 }
 

@@ -251,6 +251,14 @@ bson::Document Projection::Apply(View document, Operation* op) const {
   return transform.shape.Apply(KeepMatchedElement(transform, document), document, false, arena);
 }
 
+bool Projection::KeepsOthers() const { return !transform_->new_root && transform_->keep_others; }
+
+bool Projection::Preserves(std::string_view name) const {
+  const Transform& transform = *transform_;
+  return !transform.new_root && transform.positional.empty() &&
+         transform.shape.Preserves(name, transform.keep_others);
+}
+
 bool Projection::AddFields(expr::FieldSet& fields) const {
   const Transform& transform = *transform_;
   if (transform.new_root) {

@@ -38,6 +38,10 @@ class Projection {
   // Adds the fields that Apply reads, and returns whether other fields pass through it.
   bool AddFields(expr::FieldSet& fields) const;
 
+  bool KeepsOthers() const;
+  // Whether Apply leaves this top-level field as it is.
+  bool Preserves(std::string_view name) const;
+
  private:
   explicit Projection(std::shared_ptr<const Transform> transform)
       : transform_(std::move(transform)) {}

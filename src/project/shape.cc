@@ -163,6 +163,11 @@ void Shape::AddFields(expr::FieldSet& fields, bool keep_others) const {
   }
 }
 
+bool Shape::Preserves(std::string_view name, bool keep_others) const {
+  const std::optional<size_t> place = Find(name);
+  return place ? std::holds_alternative<Keep>(children_[*place].action_) : keep_others;
+}
+
 void Shape::AddComputedFields(expr::FieldSet& fields) const {
   if (const auto* expression = std::get_if<expr::Expression>(&action_)) {
     expression->AddFields(fields);

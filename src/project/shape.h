@@ -45,6 +45,7 @@ class Shape {
                        expr::Arena& arena) const;
 
   void AddFields(expr::FieldSet& fields, bool keep_others) const;
+  bool Preserves(std::string_view name, bool keep_others) const;
 
  private:
   class Run;

@@ -181,7 +181,9 @@ void FitOrder(const Goal& goal, Candidate& out) {
   if (backward.value_or(false)) out.direction = store::Direction::kBackward;
 }
 
-void FitDistinct(std::string_view path, Candidate& out) {
+void FitDistinct(const Goal& goal, Candidate& out) {
+  const std::string_view path = goal.distinct_path;
+  if (!goal.sort.empty() && (!out.ordered || out.merged_fields != 0)) return;
   for (size_t i = 0; i < out.table.fields().size(); ++i) {
     if (out.table.fields()[i].path == path && !out.table.multikey(i)) {
       out.ordered = true;
@@ -209,10 +211,11 @@ void FitCovering(const Goal& goal, Candidate& out) {
   out.covers_filter = out.exact || std::ranges::all_of(goal.conjuncts, [&](const Node* node) {
                         return HasFields(table, *node);
                       });
-  if (!out.covers_filter || goal.fields == nullptr || goal.fields->whole_document) return;
   const auto has = [&](std::string_view path) { return HasField(table, path); };
-  out.covers_output = std::ranges::all_of(goal.fields->names, has) &&
-                      (out.ordered || std::ranges::all_of(goal.sort, has, &bson::Element::name));
+  out.covers_sort = out.covers_filter &&
+                    (out.ordered || std::ranges::all_of(goal.sort, has, &bson::Element::name));
+  out.covers_output = out.covers_sort && goal.fields != nullptr && !goal.fields->whole_document &&
+                      std::ranges::all_of(goal.fields->names, has);
 }
 
 // A quick look, which spares most queries the work of considering most indexes.
@@ -277,7 +280,7 @@ std::optional<Candidate> Consider(const Table& table, const Goal& goal, bool for
     const size_t count = goal.conjuncts.size();
     out.exact = count <= kMaxConjuncts && binder.exact() == Bit(count) - 1;
     if (!goal.sort.empty()) FitOrder(goal, out);
-    if (!goal.distinct_path.empty()) FitDistinct(goal.distinct_path, out);
+    if (!goal.distinct_path.empty()) FitDistinct(goal, out);
     FitCovering(goal, out);
     usable = forced || out.narrows_scan != 0 || out.ordered ||
              (out.covers_output && !table.any_multikey());

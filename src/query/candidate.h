@@ -90,8 +90,9 @@ struct Candidate {
   size_t merged_fields = 0;
   size_t distinct_fields = 0;
 
-  // The index has all the fields that the filter reads, or that the caller does.
+  // The index has all the fields that the filter reads, and those that the sort or the caller does.
   bool covers_filter = false;
+  bool covers_sort = false;
   bool covers_output = false;
 
   // If set, the union of `branches`, one for each child of this $or, and nothing above applies.

@@ -4,10 +4,22 @@
 #include <utility>
 
 #include "base/error.h"
+#include "bson/builder.h"
+#include "bson/key.h"
+#include "expr/field_picker.h"
+#include "query/collection_scan.h"
 #include "query/explain.h"
 #include "query/planner.h"
 
 namespace underway::query {
+namespace {
+
+// A sort that keeps fewer documents than this drops most of them before copying anything.
+constexpr int64_t kMinTrimmedSort = 1000;
+// If a sort returns less than one in this many of the documents scanned, it reads those again.
+constexpr int64_t kScannedPerRefetch = 32;
+
+}  // namespace
 
 Execution::Execution(std::shared_ptr<const store::Snapshot> snapshot, std::string_view ns,
                      const Query& query, std::string_view distinct_path)
@@ -36,7 +48,8 @@ Execution::Execution(std::shared_ptr<const store::Snapshot> snapshot, std::strin
   }
   goal_.sort = query.sort;
   goal_.fields = query.fields;
-  goal_.distinct_path = distinct_path;
+  skips_values_ = !query.first_of_each.empty() && query.skip == 0 && query.limit == 0;
+  goal_.distinct_path = skips_values_ ? query.first_of_each : distinct_path;
   candidates_ = ListCandidates(goal_, query.hint);
 }
 
@@ -58,19 +71,71 @@ void Execution::Start(Operation& op) {
   Pick(op);
   started_ = true;
   if (candidates_.empty()) return;
-  CountUse(candidates_.front(), *goal_.collection);
-  source_ = OpenSource(candidates_.front(), context_);
-  if (NeedsSort(candidates_.front())) Sort(op);
+  const Candidate& winner = candidates_.front();
+  CountUse(winner, *goal_.collection);
+  const bool whole = IsCollectionScan(winner) && winner.direction == store::Direction::kForward;
+  if (whole || NeedsSort(winner)) NoteFieldsRead(winner);
+  // Reading ahead copies its results, so it pays only if they are less than what is read.
+  const bool reduces = !goal_.conjuncts.empty() || !context_.fields.whole_document;
+  source_ = whole && context_.bulk && reduces ? OpenCollectionScan(context_)
+                                              : OpenSource(winner, context_);
+  if (!NeedsSort(winner)) return;
+  sorter_ = std::make_unique<Sorter>(wanted(), query_.sort_options);
+  winner.covers_sort && !winner.covers_output ? SortEntries(op) : SortDocuments(op);
+  source_.reset();
 }
 
-void Execution::Sort(Operation& op) {
+void Execution::NoteFieldsRead(const Candidate& winner) {
+  const bool whole = IsCollectionScan(winner);
+  if (!whole && wanted() != 0 && wanted() < kMinTrimmedSort) return;
+  if (whole && NeedsSort(winner) && query_.limit != 0 &&
+      query_.limit < goal_.collection->count() / kScannedPerRefetch) {
+    context_.fields = {.names = {"_id"}};
+    sorted_as_ = Sorted::kIds;
+  } else if (query_.fields != nullptr) {
+    context_.fields = *query_.fields;
+  }
+  for (const bson::Element& key : goal_.sort) context_.fields.AddPath(key.name);
+}
+
+void Execution::SortDocuments(Operation& op) {
   SortKey key(goal_.sort);
-  sorter_ = std::make_unique<Sorter>(wanted(), query_.sort_options);
+  const expr::FieldPicker picker(context_.fields);
+  std::string picked;
   while (source_->Advance(op)) {
-    const bson::View document = source_->Current(op);
+    bson::View document = source_->Current(op);
+    if (!context_.fields.whole_document) {
+      picked.clear();
+      document = picker.Append(document, picked);
+    }
     sorter_->Add(key.Of(document), document);
   }
-  source_.reset();
+}
+
+void Execution::SortEntries(Operation& op) {
+  sorted_as_ = Sorted::kDocumentKeys;
+  SortKey key(goal_.sort);
+  std::string bytes;
+  while (source_->Advance(op)) {
+    const auto [part, doc_key] = source_->CurrentEntry(op);
+    bytes.clear();
+    bytes = bson::Builder(std::move(bytes)).Add("", bson::Binary{doc_key}).FinishBytes();
+    sorter_->Add(key.Of(part), bson::View(bytes));
+  }
+}
+
+bson::View Execution::FetchSorted(Operation& op) {
+  if (!fetched_) fetched_.emplace();
+  const store::CollectionView& collection = *goal_.collection;
+  const bool by_id = sorted_as_ == Sorted::kIds;
+  if (by_id ? !collection.FindById(bson::Key(sorted_["_id"]), *fetched_)
+            : !collection.Fetch(sorted_.front().value.AsBinary(), *fetched_)) {
+    Fail(Code::kDataCorruptionDetected, "an index of {} disagrees with its documents",
+         collection.definition().ns);
+  }
+  if (!by_id) ++context_.stats.documents_examined;
+  op.Tick(1 + TicksFor(fetched_->document()));
+  return fetched_->document();
 }
 
 bool Execution::Advance(Operation& op) {
@@ -93,10 +158,13 @@ bool Execution::Advance(Operation& op) {
 
 std::optional<bson::View> Execution::Next(Operation& op) {
   if (!Advance(op)) return std::nullopt;
-  return sorter_ != nullptr ? sorted_ : source_->Current(op);
+  if (sorter_ != nullptr) return sorted_as_ == Sorted::kDocuments ? sorted_ : FetchSorted(op);
+  if (skips_values_) source_->SkipValue();
+  return source_->Current(op);
 }
 
 size_t Execution::Park() {
+  fetched_.reset();
   if (sorter_ != nullptr) return sorter_->Park();
   return source_ != nullptr ? source_->Park() : 0;
 }

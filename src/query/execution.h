@@ -30,12 +30,18 @@ class Execution : public Plan {
   void SkipValue() { source_->SkipValue(); }
 
  private:
+  // What the sorter holds. Unless documents, only those that are returned are fetched.
+  enum class Sorted { kDocuments, kIds, kDocumentKeys };
+
   // How many results must be found, those skipped included, or 0 for all.
   int64_t wanted() const;
   bool NeedsSort(const Candidate& candidate) const;
   void Pick(Operation& op);
   void Start(Operation& op);
-  void Sort(Operation& op);
+  void NoteFieldsRead(const Candidate& winner);
+  void SortDocuments(Operation& op);
+  void SortEntries(Operation& op);
+  bson::View FetchSorted(Operation& op);
   // Moves to the next result, without reading it if it need not.
   bool Advance(Operation& op);
 
@@ -48,10 +54,13 @@ class Execution : public Plan {
   std::vector<Candidate> candidates_;  // once picked, the winner is first
   bool picked_ = false;
   bool started_ = false;
+  bool skips_values_ = false;  // for Query::first_of_each
   int64_t skipped_ = 0;
   std::unique_ptr<Source> source_;
   std::unique_ptr<Sorter> sorter_;
   bson::View sorted_;  // the sorter's current document
+  Sorted sorted_as_ = Sorted::kDocuments;
+  std::optional<store::Record> fetched_;
 };
 
 }  // namespace underway::query

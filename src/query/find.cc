@@ -36,7 +36,6 @@ class IdLookup : public Plan {
     return Execution(snapshot_, collection_.definition().ns, query_).Explain(op, verbosity);
   }
 
-  int64_t Count(Operation& op) override { return Next(op) ? 1 : 0; }
   const Stats& stats() const override { return stats_; }
   std::string Summary() const override { return "IDHACK"; }
 

@@ -35,6 +35,9 @@ struct Query {
   // and so answer from an index alone. The caller applies its projection either way.
   const expr::FieldSet* fields = nullptr;
   SortOptions sort_options;
+  // If not empty, a plan may leave out each result that has an earlier one's value at this path.
+  // It is ignored together with `skip` or `limit`.
+  std::string_view first_of_each;
 };
 
 struct Stats {
@@ -50,9 +53,6 @@ class Plan : public Stream {
   // {queryPlanner: {namespace, parsedQuery, winningPlan, rejectedPlans}}. For kExecutionStats it
   // first runs the plan to its end, and adds {executionStats: {...}}.
   virtual bson::Document Explain(Operation& op, Verbosity verbosity) = 0;
-
-  // Runs the plan to its end and counts what is left, reading no more than that takes.
-  virtual int64_t Count(Operation& op) = 0;
 
   virtual const Stats& stats() const = 0;
   // One line for logs and $currentOp, such as "IXSCAN firm_1". Empty before the first Next.

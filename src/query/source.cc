@@ -16,9 +16,6 @@
 namespace underway::query {
 namespace {
 
-// Beyond the one that every document costs. Reading and matching take time by the byte.
-int64_t TicksFor(bson::View document) { return std::ssize(document.bytes()) / 4096; }
-
 // A scan of a larger collection would only push useful blocks out of the cache.
 constexpr int64_t kBulkScanBytes = 64 << 20;
 // What remembering a document takes besides its key.
@@ -63,11 +60,10 @@ class MergedScans {
   MergedScans(const Candidate& candidate, SourceContext& context)
       : candidate_(candidate), context_(context) {
     if (candidate.merged_fields == 0) {
-      const bool bulk = context.bulk && candidate.narrows_scan == 0 && !candidate.ordered &&
-                        context.collection->bytes() > kBulkScanBytes;
+      const bool whole = candidate.narrows_scan == 0 && !candidate.ordered;
       current_ = &single_.emplace(*context.collection, candidate.table, candidate.bounds,
                                   candidate.direction,
-                                  bulk ? store::Access::kBulk : store::Access::kCached);
+                                  whole ? WholeScanAccess(context) : store::Access::kCached);
     } else {
       FieldBounds bounds = candidate.bounds;
       AddScans(bounds, 0, 0);
@@ -168,6 +164,8 @@ class ScanSource : public Source {
 
   bson::View Current(Operation& op) override { return Read(candidate_.covers_output, op); }
 
+  Entry CurrentEntry(Operation& op) override { return {Read(true, op), cursor().doc_key()}; }
+
   void SkipValue() override {
     if (candidate_.distinct_fields != 0) scans_.current().SkipFields(candidate_.distinct_fields);
   }
@@ -247,10 +245,7 @@ class UnionSource : public Source {
     for (; branch_ < clauses.size(); ++branch_, source_.reset()) {
       if (source_ == nullptr) source_ = OpenSource(candidate_.branches[branch_], context_);
       while (source_->Advance(op)) {
-        const bson::View document = source_->Current(op);
-        const auto first = std::ranges::find_if(
-            clauses, [&](const filter::Node& clause) { return filter::Matches(clause, document); });
-        if (first - clauses.begin() == static_cast<ptrdiff_t>(branch_)) return true;
+        if (FirstMatch(*candidate_.disjunction, source_->Current(op)) == branch_) return true;
       }
     }
     return false;
@@ -275,6 +270,11 @@ std::unique_ptr<Source> OpenSource(const Candidate& candidate, SourceContext& co
     return std::make_unique<IdSource>(candidate, context);
   }
   return std::make_unique<ScanSource>(candidate, context);
+}
+
+store::Access WholeScanAccess(const SourceContext& context) {
+  return context.bulk && context.collection->bytes() > kBulkScanBytes ? store::Access::kBulk
+                                                                      : store::Access::kCached;
 }
 
 bool IsCollectionScan(const Candidate& candidate) {

@@ -17,8 +17,15 @@ struct SourceContext {
   const filter::Filter* filter = nullptr;
   size_t memory_bytes = 0;  // for remembering which documents were seen
   bool bulk = false;        // the whole result will be read
+  // What is read of each document, sort keys included. Set only for a scan that gains by it.
+  expr::FieldSet fields{.whole_document = true};
   Stats stats;
 };
+
+// Beyond the one that every document costs. Reading and matching take time by the byte.
+inline int64_t TicksFor(bson::View document) { return std::ssize(document.bytes()) / 4096; }
+
+store::Access WholeScanAccess(const SourceContext& context);
 
 class Source {
  public:
@@ -28,6 +35,13 @@ class Source {
   virtual bool Advance(Operation& op) = 0;
   // The current document, or as much of it as the goal's fields. Valid until the next Advance.
   virtual bson::View Current(Operation& op) = 0;
+
+  // Only if the candidate covers the sort. `part` has the fields that the sort reads.
+  struct Entry {
+    bson::View part;
+    std::string_view doc_key;
+  };
+  virtual Entry CurrentEntry(Operation&) { UNREACHABLE(); }
 
   // The caller needs no more documents that have the current one's value at the distinct path.
   virtual void SkipValue() {}

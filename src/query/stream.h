@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstddef>
+#include <cstdint>
 #include <optional>
 
 #include "base/operation.h"
@@ -16,6 +17,13 @@ class Stream {
   // The view is valid until the next call. After the end it stays ended. After a throw, such as
   // Operation::Tick's, it must not be called again.
   virtual std::optional<bson::View> Next(Operation& op) = 0;
+
+  // Runs the stream to its end and counts what is left, reading no more than that takes.
+  virtual int64_t Count(Operation& op) {
+    int64_t count = 0;
+    while (Next(op)) ++count;
+    return count;
+  }
 
   // Before a long wait: lets go of what it pins in the store, which ends the last view, and
   // returns about how many bytes of memory it still holds.

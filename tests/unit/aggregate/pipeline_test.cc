@@ -120,6 +120,29 @@ TEST_F(PipelineTest, AGroupPastItsMemorySpillsOrFails) {
             146);
 }
 
+TEST_F(PipelineTest, GroupsThatOutgrowTheirTableGoOnFromDisk) {
+  const std::string stages =
+      "[{'$group': {'_id': {'$mod': ['$firm', 20]}, 'all': {'$push': '$$ROOT'}, "
+      "'last': {'$last': '$_id'}}}, {'$sort': {'_id': 1}}]";
+  const std::string spill = directory_.path();
+  EXPECT_EQ(Run(stages, {.sort_options = {30'000, spill}}), Run(stages));
+}
+
+TEST_F(PipelineTest, AConditionThatNoEarlierStageAffectsUsesAnIndex) {
+  op_.SetInline(true);  // A scan would exceed the budget.
+  EXPECT_EQ(Run("[{'$lookup': {'from': 'invoices', 'localField': '_id', 'foreignField': '_id', "
+                "'as': 'total'}}, {'$unwind': '$total'}, "
+                "{'$match': {'firm': 7, 'total.total': 507}}, {'$project': {'firm': 1}}]"),
+            Results{Exactly(Doc("{'_id': 507, 'firm': 7}"))});
+}
+
+TEST_F(PipelineTest, CountingEverythingReadsNothing) {
+  op_.SetInline(true);
+  EXPECT_EQ(Run("[{'$match': {}}, {'$skip': 5}, {'$group': {'_id': 1, 'n': {'$sum': 1}}}]"),
+            Results{Exactly(Doc("{'_id': 1, 'n': 1995}"))});
+  EXPECT_EQ(Run("[{'$skip': 2000}, {'$group': {'_id': 1, 'n': {'$sum': 1}}}]"), Results{});
+}
+
 TEST_F(PipelineTest, ASortBeforeALimitKeepsOnlyWhatIsNeeded) {
   EXPECT_EQ(Run("[{'$unset': 'firm'}, {'$sort': {'total': -1}}, {'$unset': 'total'}, {'$skip': 1}, "
                 "{'$limit': 1}]",

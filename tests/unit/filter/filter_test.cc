@@ -53,6 +53,20 @@ constexpr Case kCases[] = {
     {R"({"$expr": {"$gt": ["$a", "$b"]}})", R"([{"a": "x", "b": 5}])", R"([{"a": 1, "b": 2}])"},
 };
 
+TEST(FilterTest, APatternKeepsItsAnswersOnceItIsCompiled) {
+  const expr::Regex regex("^(a|é)*\\bK$|^(a|b)*c$", "i");
+  const std::string needs_a_deep_stack = std::string(20'000, 'a') + "c";
+  for (int i = 0; i < 300; ++i) {
+    ASSERT_TRUE(regex.Matches("k"));
+    ASSERT_TRUE(regex.Matches("Ék"));
+    ASSERT_FALSE(regex.Matches("ak"));
+    ASSERT_FALSE(
+        regex.Matches("\xff"
+                      "d"));
+  }
+  EXPECT_TRUE(regex.Matches(needs_a_deep_stack));
+}
+
 TEST(FilterTest, FollowsMongoDbRules) {
   for (const Case& test : kCases) {
     const bson::Document spec = FromJson(test.filter);

@@ -1,0 +1,17 @@
+// Reads a whole collection forward. Once the scan has proved long, spare threads filter the pieces
+// ahead of it.
+//
+// Invariant: documents and errors come in the order that one thread would give them. No other
+// thread touches the scan between calls.
+#pragma once
+
+#include <memory>
+
+#include "query/source.h"
+
+namespace underway::query {
+
+// Borrows `context`.
+std::unique_ptr<Source> OpenCollectionScan(SourceContext& context);
+
+}  // namespace underway::query

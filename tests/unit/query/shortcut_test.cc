@@ -1,0 +1,196 @@
+// Each shortcut gives the answer of the long way round.
+#include <gmock/gmock.h>
+
+#include <algorithm>
+
+#include "aggregate/pipeline.h"
+#include "bson/json.h"
+#include "bson/key.h"
+#include "support/literals.h"
+#include "unit/query/fixture.h"
+#include "unit/query/workload.h"
+
+namespace underway::query {
+namespace {
+
+using bson::Document;
+using test::Doc;
+using Documents = std::vector<Document>;
+
+class Listed : public Stream {
+ public:
+  explicit Listed(Documents documents) : documents_(std::move(documents)) {}
+  std::optional<bson::View> Next(Operation&) override {
+    return next_ < documents_.size() ? std::optional(documents_[next_++].view()) : std::nullopt;
+  }
+
+ private:
+  Documents documents_;
+  size_t next_ = 0;
+};
+
+Documents Everything(const TestCollection& collection) {
+  return ReadAll(*Open(collection.Current(), kNs, {}));
+}
+
+// A stage that runs alone can lean on no other, and on no plan.
+Documents OneStageAtATime(Documents documents, bson::View stages) {
+  for (const bson::Element& stage : stages) {
+    const Document alone = bson::Builder().Push(stage.value).Finish();
+    documents = ReadAll(*aggregate::Over(std::make_unique<Listed>(std::move(documents)), alone));
+  }
+  return documents;
+}
+
+std::vector<std::string> SortedKeys(const Documents& documents) {
+  std::vector<std::string> keys;
+  for (const Document& document : documents)
+    keys.push_back(bson::Key(document.view().AsDocument()));
+  std::ranges::sort(keys);
+  return keys;
+}
+
+TEST(ShortcutTest, AWideOrFindsTheFirstClauseThatMatches) {
+  int matches = 0;
+  for (int seed = 0; seed < 300; ++seed) {
+    Workload workload(seed);
+    workload.Index("i");
+    bson::Builder spec;
+    spec.OpenArray("$or");
+    for (int clauses = 0; clauses < 12;) {
+      const Document clause = workload.Filter(1);
+      if (!clause.empty()) ++clauses, spec.Push(clause.view());
+    }
+    const Document bytes = spec.Close().Finish();
+    const filter::Filter filter = filter::Filter::Parse(bytes);
+    ASSERT_NE(filter.root().compiled, nullptr);
+    filter::Node in_turn = filter.root();
+    in_turn.compiled = nullptr;
+    for (int i = 0; i < 100; ++i) {
+      const Document document = workload.NewDocument(workload.Id());
+      const std::optional<size_t> expected = FirstMatch(in_turn, document);
+      ASSERT_EQ(FirstMatch(filter.root(), document), expected)
+          << bson::ToJson(bytes.view()) << bson::ToJson(document.view());
+      matches += int{expected.has_value()};
+    }
+  }
+  EXPECT_GT(matches, 1000);
+}
+
+Document RandomPipeline(Workload& workload) {
+  test::RandomBson& random = workload.random();
+  bson::Builder stages;
+  for (int n = random.Below(5); n > 0; --n) {
+    if (random.OneIn(3)) stages.PushOpen().Add("$match", workload.Filter().view()).Close();
+    const Document stage = Doc(random.Pick<const char*>(
+        {"{'$unwind': '$a'}", "{'$unwind': {'path': '$a.x', 'includeArrayIndex': 'c'}}",
+         "{'$unwind': {'path': '$b', 'preserveNullAndEmptyArrays': true}}", "{'$set': {'b': '$c'}}",
+         "{'$set': {'a.x': 1}}", "{'$unset': 'a.y'}", "{'$project': {'a': 1, 'c': '$b'}}",
+         "{'$project': {'_id': 0, 'a.x': 1, 'b': 1}}", "{'$project': {'c': 0}}",
+         "{'$replaceWith': {'a': '$b', 'b': '$a'}}"}));
+    stages.Push(stage.view());
+  }
+  stages.PushOpen().Add("$match", workload.Filter().view()).Close();
+  const Document last = Doc(random.Pick<const char*>(
+      {"{'$skip': 0}", "{'$project': {'a': 1}}", "{'$count': 'n'}", "{'$group': {'_id': '$a'}}",
+       "{'$group': {'_id': '$b.x'}}", "{'$group': {'_id': '$c', 'n': {'$sum': 1}}}"}));
+  return stages.Push(last.view()).Finish();
+}
+
+TEST(ShortcutTest, APipelineGivesWhatItsStagesGiveOneAtATime) {
+  for (int seed = 0; seed < 20; ++seed) {
+    Workload workload(seed);
+    TestCollection collection(seed % 2 == 0 ? catalog::Format() : catalog::Format{2, "a"});
+    workload.Index("i");
+    for (const char* field : {"a", "b", "c", "b.x"}) {
+      collection.AddIndex(fmt::format(R"({{"key": {{"{}": 1, "_id": -1}}}})", field));
+    }
+    for (int i = 0; i < 80; ++i) collection.Put({workload.NewDocument(workload.Id())});
+    const Documents all = Everything(collection);
+    for (int i = 0; i < 200; ++i) {
+      const Document stages = RandomPipeline(workload);
+      ASSERT_EQ(SortedKeys(ReadAll(*aggregate::Open(collection.Current(), kNs, stages))),
+                SortedKeys(OneStageAtATime(all, stages)))
+          << "seed " << seed << ": " << bson::ToJson(stages.view());
+    }
+  }
+}
+
+// Large enough to be scanned in pieces.
+class LongScanTest : public testing::Test {
+ protected:
+  static constexpr int kCount = 30'000;
+
+  LongScanTest() {
+    collection_.AddIndex(R"({"key": {"firm": 1, "day": -1}})");
+    Documents documents;
+    for (int i = 0; i < kCount; ++i) {
+      bson::Builder document;
+      document.Add("_id", i).Add("firm", i % 7).Add("day", i * 7919 % kCount);
+      documents.push_back(document.Add("text", fmt::format("{:x>600}", i)).Finish());
+    }
+    collection_.Put(documents);
+    collection_.db().store().Barrier();
+  }
+
+  std::unique_ptr<aggregate::Pipeline> Start(const std::string& stages) {
+    return aggregate::Open(collection_.Current(), kNs, Doc(stages));
+  }
+
+  TestCollection collection_;
+  Operation op_;
+};
+
+TEST_F(LongScanTest, KeepsItsOrderAcrossPiecesAndWaits) {
+  ASSERT_GT(collection_.Current()->Find(kNs)->SplitPoints({}, 8).size(), 3u);
+  const Documents all = Everything(collection_);
+  for (const char* stages :
+       {"[{'$match': {'day': {'$gte': 0}}}]", "[{'$match': {'text': {'$regex': '[27]5$'}}}]",
+        "[{'$project': {'day': 1}}]", "[{'$sort': {'day': -1}}, {'$skip': 5000}, {'$limit': 9}]",
+        "[{'$match': {'firm': {'$gt': 4}}}, {'$sort': {'day': 1}}, {'$limit': 9}]",
+        "[{'$sort': {'firm': -1, 'day': 1}}, {'$group': {'_id': '$firm', 'x': {'$first': "
+        "'$_id'}}}]"}) {
+    const auto pipeline = Start(stages);
+    Documents results;
+    while (const auto document = pipeline->Next(op_)) {
+      results.emplace_back(*document);
+      if (results.size() % 512 == 0) pipeline->Park();
+    }
+    EXPECT_TRUE(results == OneStageAtATime(all, Doc(stages))) << stages;
+  }
+}
+
+TEST_F(LongScanTest, AnErrorComesAfterEveryEarlierDocument) {
+  const auto pipeline = Start(
+      "[{'$match': {'$expr': {'$divide': [1, {'$subtract': ['$_id', 20000]}]}}}, "
+      "{'$project': {'_id': 1}}]");
+  for (int i = 0; i < 20'000; ++i) ASSERT_EQ(pipeline->Next(op_).value()["_id"].AsInt32(), i);
+  EXPECT_THROW(pipeline->Next(op_), Error);
+}
+
+TEST_F(LongScanTest, ReadsOneEntryForEachGroupThatTakesOnlyItsFirst) {
+  const Document explained = Start(
+                                 "[{'$sort': {'firm': 1, 'day': -1}}, "
+                                 "{'$group': {'_id': '$firm', 'x': {'$first': '$text'}}}]")
+                                 ->Explain(op_, Verbosity::kExecutionStats);
+  EXPECT_EQ(explained["executionStats"].AsView()["totalDocsExamined"].AsInt64(), 7);
+}
+
+TEST_F(LongScanTest, ALookupBeforeAnUnwindHasNoLimit) {
+  const std::string lookup =
+      "[{'$limit': 2}, {'$lookup': {'from': 'c', 'as': 'j', 'pipeline': "
+      "[{'$set': {'more': ['$text', '$text', '$text']}}]}}, ";
+  EXPECT_EQ(test::ThrownCode([&] { ReadAll(*Start(lookup + "{'$count': 'n'}]")); }), 4568);
+  const auto pipeline = Start(lookup + "{'$unwind': {'path': '$j', 'includeArrayIndex': 'i'}}]");
+  for (int i = 0; i < 2 * kCount; ++i) {
+    const bson::View row = pipeline->Next(op_).value();
+    ASSERT_EQ(row["_id"].AsInt32(), i / kCount);
+    ASSERT_EQ(row["i"].AsInt64(), i % kCount);
+    ASSERT_EQ(row["j"].AsView()["_id"].AsInt32(), i % kCount);
+    if (i % 1000 == 0) pipeline->Park();
+  }
+  EXPECT_FALSE(pipeline->Next(op_));
+}
+
+}  // namespace
+}  // namespace underway::query
