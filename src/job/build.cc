@@ -36,6 +36,8 @@ Builder::Builder(const Context& context, const Work& work)
       files_(FilesOf(store_, work.record, /*compress=*/migrating())),
       saver_(context) {
   if (!Resume()) Begin();
+  // Once this ends, the scan may read table files alone.
+  saver_.Start();
   context_.progress.Rewind(state_.phase, state_.tally);
 }
 
@@ -102,8 +104,6 @@ void Builder::Begin() {
     state_.drain_left = state_.merge_left;
     step.PutJobRecord(work_.record, Encode(state_));
   });
-  // The memtables may be large. Flushed now, they do not hold up the first ingest.
-  saver_.Start();
   LogInfo("job {} begins, over {} documents", work_.job, state_.tally.documents);
 }
 
@@ -112,7 +112,9 @@ void Builder::Bind() {
   const std::shared_ptr<const store::Snapshot> snapshot = store_.Current();
   const store::CollectionView& collection = FindCollection(*snapshot, work_.collection);
   targets_.assign(state_.targets.size(), {});
-  source_ = {.snapshot = [this] { return store_.Current(); }, .collection = work_.collection};
+  source_ = {.snapshot = [this] { return store_.Current(); },
+             .flushed = [this] { return saver_.saved(); },
+             .collection = work_.collection};
   source_.targets.resize(state_.targets.size());
   if (collection.layout().next) source_.new_format = collection.layout().next->format;
   for (size_t slot = 0; slot < state_.targets.size(); ++slot) {

@@ -5,12 +5,10 @@
 #include <map>
 
 #include "bson/builder.h"
-#include "job/drain.h"
 
 namespace underway::job {
 namespace {
 
-constexpr uint64_t kExactBacklog = 2000;
 constexpr std::array<std::string_view, 5> kPhaseNames = {"queued", "scan", "merge", "drain",
                                                          "verdict"};
 
@@ -40,19 +38,10 @@ std::map<catalog::JobId, catalog::Job> KnownJobs(const store::Snapshot& snapshot
   return jobs;
 }
 
-uint64_t Backlog(const store::CollectionView& collection, const Reading& reading) {
-  const Tally& tally = reading.tally;
-  if (reading.phase == Phase::kQueued) return 0;
-  if (reading.phase == Phase::kDrain) {
-    return tally.side_records - std::min(tally.side_records, tally.drained);
-  }
-  uint64_t records = 0;
-  for (const store::Target& target : UnfinishedTargets(collection.layout())) {
-    for (const store::Prefix side : {target.side, target.frozen}) {
-      if (side) records += CountSideRecords(collection.snapshot(), side, kExactBacklog);
-    }
-  }
-  return records;
+uint64_t Backlog(const LocalState& local) {
+  const Tally& tally = local.reading.tally;
+  if (local.reading.phase != Phase::kDrain || tally.side_records == 0) return local.backlog;
+  return tally.side_records - std::min(tally.side_records, tally.drained);
 }
 
 void AddDefinition(bson::Builder& out, const catalog::Job& job) {
@@ -76,7 +65,7 @@ void AddUnfinished(bson::Builder& out, const store::CollectionView& collection,
       reading.phase == Phase::kQueued ? collection.count() : reading.tally.documents;
   out.Add("phase", kPhaseNames.at(static_cast<size_t>(reading.phase)));
   out.Add("docsDone", reading.high.scanned).Add("docsTotal", std::max(total, reading.high.scanned));
-  out.Add("percent", reading.high.percent).Add("backlog", Backlog(collection, reading));
+  out.Add("percent", reading.high.percent).Add("backlog", Backlog(local));
   if (reading.seconds_left && local.note.empty()) out.Add("secondsLeft", *reading.seconds_left);
 }
 
@@ -109,7 +98,7 @@ void AddOutcome(bson::Builder& out, const catalog::Job& job, const std::vector<M
 
 }  // namespace
 
-std::vector<bson::Document> ListJobs(const store::Snapshot& snapshot, Runner& runner,
+std::vector<bson::Document> ListJobs(const store::Snapshot& snapshot, const Runner& runner,
                                      const std::vector<MemberId>& voters, bool all) {
   std::vector<bson::Document> listed;
   for (const auto& [id, job] : KnownJobs(snapshot)) {
@@ -132,7 +121,6 @@ std::vector<bson::Document> ListJobs(const store::Snapshot& snapshot, Runner& ru
     AddOutcome(out, job, voters);
     listed.push_back(out.Finish());
   }
-  runner.KeepProgress();
   return listed;
 }
 

@@ -8,8 +8,8 @@
 
 namespace underway::job {
 
-// See Engine::List. The fields are described in docs/jobs.md.
-std::vector<bson::Document> ListJobs(const store::Snapshot& snapshot, Runner& runner,
+// See Engine::List. The fields are described in docs/jobs.md. It does no I/O.
+std::vector<bson::Document> ListJobs(const store::Snapshot& snapshot, const Runner& runner,
                                      const std::vector<MemberId>& voters, bool all);
 
 }  // namespace underway::job

@@ -51,6 +51,8 @@ void Runner::Start() {
   running_ = true;
   store_failed_ = false;
   Replan(lock);
+  lock.unlock();
+  KeepProgress();
   supervisor_ = std::thread([this] { Supervise(); });
 }
 
@@ -98,10 +100,13 @@ void Runner::WantVerdicts(std::vector<catalog::JobId> jobs) {
 LocalState Runner::State(catalog::JobId job) const {
   const std::lock_guard lock(mutex_);
   LocalState state{.unsettled = store_failed_ || !running_};
+  const auto kept = high_waters_.find(job);
+  const HighWater high = kept == high_waters_.end() ? HighWater() : kept->second;
+  state.reading.high = high;
   if (const auto it = progress_.find(job); it != progress_.end()) {
     state.reading = it->second->Read();
-  } else if (const auto high = high_waters_.find(job); high != high_waters_.end()) {
-    state.reading.high = high->second;
+    state.reading.high.scanned = high.scanned;
+    state.reading.high.percent = high.percent;
   }
   if (const auto it = verdicts_.find(job); it != verdicts_.end()) {
     state.judging = true;
@@ -109,6 +114,7 @@ LocalState Runner::State(catalog::JobId job) const {
   }
   if (const auto it = plan_.unfinished.find(job); it != plan_.unfinished.end()) {
     state.note = it->second.note;
+    state.backlog = it->second.backlog;
     state.lacks_space = it->second.lacks_space;
   }
   for (const auto& [record, failure] : failures_) {
@@ -123,14 +129,14 @@ LocalState Runner::State(catalog::JobId job) const {
 }
 
 void Runner::KeepProgress() {
-  const std::lock_guard file(progress_file_);
   std::unique_lock lock(mutex_);
   HighWaters marks = high_waters_;
   for (const auto& [job, progress] : progress_) marks[job] = progress->Read().high;
   if (marks == high_waters_) return;
-  high_waters_ = marks;
   lock.unlock();
   if (!options_.progress_file.empty()) WriteHighWaters(options_.progress_file, marks);
+  lock.lock();
+  high_waters_ = std::move(marks);
 }
 
 bool Runner::Idle() const {

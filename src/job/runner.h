@@ -34,6 +34,7 @@ struct LocalState {
   Reading reading;
   std::string note;  // Why it is not advancing, if it is not.
   bool lacks_space = false;
+  uint64_t backlog = 0;
   // While this is so, a copy that is complete in a snapshot taken earlier may not be durable.
   bool unsettled = false;
   bool judging = false;  // Its verdict is wanted.
@@ -54,9 +55,8 @@ class Runner {
   // Sets the jobs whose verdict is wanted. That of any other is forgotten.
   void WantVerdicts(std::vector<catalog::JobId> jobs);
 
+  // Its high-water marks are those of the progress file, so they do not step back after a crash.
   LocalState State(catalog::JobId job) const;
-  // Writes the progress file, so that nothing shown before this call steps back after a crash.
-  void KeepProgress();
   // Whether the last Wake has been acted on, and nothing is running or due to be tried again.
   bool Idle() const;
 
@@ -82,6 +82,7 @@ class Runner {
   };
 
   void Supervise();
+  void KeepProgress();
   void Replan(std::unique_lock<std::mutex>& lock);
   void TrackProgress(const store::Snapshot& snapshot);
   void Follow(const store::Snapshot& snapshot);
@@ -95,8 +96,7 @@ class Runner {
   const Hooks hooks_;
   MemoryPool memory_;
   Pacer pacer_;
-  std::mutex lifecycle_;      // Orders Start and Stop.
-  std::mutex progress_file_;  // Taken before `mutex_`.
+  std::mutex lifecycle_;  // Orders Start and Stop.
   std::thread supervisor_;
 
   mutable std::mutex mutex_;

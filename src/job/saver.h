@@ -3,6 +3,7 @@
 // Invariant: at most one barrier is outstanding, so a crash loses at most two rounds.
 #pragma once
 
+#include <atomic>
 #include <future>
 #include <string>
 #include <utility>
@@ -21,10 +22,14 @@ class Saver {
     Wait();
     pending_ = std::async(std::launch::async, [this, unnamed = std::move(unnamed)] {
       context_.store.Barrier();
+      saved_ = true;
       context_.progress.Checkpointed();
       for (const std::string& name : unnamed) context_.store.files().Remove(name);
     });
   }
+
+  // Whether any barrier has ended. Any thread.
+  bool saved() const { return saved_; }
 
   // Throws if the last barrier failed.
   void Wait() {
@@ -33,6 +38,7 @@ class Saver {
 
  private:
   const Context& context_;
+  std::atomic<bool> saved_ = false;
   std::future<void> pending_;
 };
 

@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "job/sort_buffer.h"
+#include "store/flushed.h"
 
 namespace underway::job {
 namespace {
@@ -19,11 +20,35 @@ constexpr int64_t kPiecesPerThread = 32;
 constexpr uint64_t kSegmentsPerRun = 8;
 constexpr uint64_t kLeastSegmentBytes = 256 << 10;
 
+// The table files of one round, listed when a worker first wants them.
+class Tables {
+ public:
+  Tables(store::Store& store, const ScanSource& source) : store_(store), source_(source) {}
+
+  const store::Flushed& Get() {
+    const std::lock_guard lock(mutex_);
+    if (!flushed_) {
+      const std::shared_ptr<const store::Snapshot> snapshot = source_.snapshot();
+      const store::Layout& layout = FindCollection(*snapshot, source_.collection).layout();
+      flushed_.emplace(store_, layout.live.documents().prefix);
+    }
+    return *flushed_;
+  }
+
+ private:
+  store::Store& store_;
+  const ScanSource& source_;
+  std::mutex mutex_;
+  std::optional<store::Flushed> flushed_;
+};
+
 class Scanner {
  public:
-  Scanner(Round& round, const ScanSource& source, const SegmentFiles& files, std::vector<Run>& out)
+  Scanner(Round& round, const ScanSource& source, Tables& tables, const SegmentFiles& files,
+          std::vector<Run>& out)
       : round_(round),
         source_(source),
+        tables_(tables),
         files_(files),
         out_(out),
         // The rest is for the store's read-ahead and the segment being written.
@@ -37,13 +62,18 @@ class Scanner {
   }
 
  private:
-  void Scan(Range rest, Round::Stride& stride) {
+  void Scan(const Range& piece, Round::Stride& stride) {
+    const store::KeyRange range{piece.begin, piece.end};
+    if (source_.flushed()) return Read(store::Flushed::Scan(tables_.Get(), range), piece, stride);
     const std::shared_ptr<const store::Snapshot> snapshot = source_.snapshot();
-    store::Cursor cursor = FindCollection(*snapshot, source_.collection)
-                               .ScanDocuments({rest.begin, rest.end}, store::Direction::kForward,
-                                              store::Access::kBulk);
+    Read(FindCollection(*snapshot, source_.collection)
+             .ScanDocuments(range, store::Direction::kForward, store::Access::kBulk),
+         piece, stride);
+  }
+
+  void Read(auto cursor, Range rest, Round::Stride& stride) {
     for (; cursor.Valid(); cursor.Next()) {
-      Add(cursor);
+      Add(cursor.key(), bson::View(cursor.value()));
       const bool more = stride.Step(cursor.value().size());
       if (more && !buffer_.full()) continue;
       const std::string next = Successor(cursor.key());
@@ -54,15 +84,15 @@ class Scanner {
     run_.sources.Add(std::move(rest));
   }
 
-  void Add(const store::Cursor& cursor) {
+  void Add(std::string_view stored_key, bson::View document) {
     if (source_.new_format) {
-      key_.Assign(*source_.new_format, cursor.document());
+      key_.Assign(*source_.new_format, document);
     } else {
-      key_.Assign(cursor.key(), 0);
+      key_.Assign(stored_key, 0);
     }
     for (size_t slot = 0; slot < source_.targets.size(); ++slot) {
       if (!source_.targets[slot]) continue;
-      source_.targets[slot]->Generate(cursor.document(), key_, entries_);
+      source_.targets[slot]->Generate(document, key_, entries_);
       for (const store::Entry& entry : entries_) buffer_.Add(slot, entry.key, entry.value);
       for (uint32_t bits = entries_.multikey() & ~multikey_[slot]; bits != 0; bits &= bits - 1) {
         buffer_.Add(slot, store::MultikeyKey(std::countr_zero(bits)), {});
@@ -98,6 +128,7 @@ class Scanner {
 
   Round& round_;
   const ScanSource& source_;
+  Tables& tables_;
   const SegmentFiles& files_;
   std::vector<Run>& out_;
   SortBuffer buffer_;
@@ -134,7 +165,8 @@ void ScanRound(const Context& context, const ScanSource& source, const SegmentFi
                .most_worker_bytes = kMostWorkerBytes,
                .write_bytes = context.WritableBytes()});
   std::vector<Run> made;
-  round.Run([&] { Scanner(round, source, files, made).Work(); });
+  Tables tables(context.store, source);
+  round.Run([&] { Scanner(round, source, tables, files, made).Work(); });
   left.Remove(round.done());
   std::ranges::move(made, std::back_inserter(runs.runs));
 }

@@ -15,6 +15,8 @@ namespace underway::job {
 struct ScanSource {
   // Asked once for each range. A job passes the store's current one, so it pins none for long.
   std::function<std::shared_ptr<const store::Snapshot>()> snapshot;
+  // Whether the table files alone, which are faster to read, hold a state that will serve.
+  std::function<bool()> flushed = [] { return false; };
   catalog::CollectionId collection = 0;
   // By slot. Null for a target that was dropped.
   std::vector<std::shared_ptr<const store::TargetFunction>> targets;

@@ -88,6 +88,7 @@ class Store {
   Statistics statistics() const;
 
  private:
+  friend class Flushed;
   friend class TableWriter;
   struct State;
 

@@ -17,7 +17,8 @@ struct TableWriter::State {
   std::shared_ptr<Database> database;
   std::string path;
   std::string key;
-  std::optional<rocksdb::SstFileWriter> writer;  // From the first entry on.
+  std::optional<rocksdb::SstFileWriter> writer;  // From the first entry until Finish.
+  uint64_t finished_bytes = 0;
 };
 
 TableWriter::TableWriter(Store& store, Prefix target)
@@ -50,10 +51,15 @@ void TableWriter::Add(std::string_view key, std::string_view value) {
 }
 
 void TableWriter::Finish() {
-  if (state_->writer) Require(state_->writer->Finish(), "finish a table file");
+  if (!state_->writer) return;
+  Require(state_->writer->Finish(), "finish a table file");
+  state_->finished_bytes = state_->writer->FileSize();
+  state_->writer.reset();
 }
 
-uint64_t TableWriter::file_bytes() const { return state_->writer ? state_->writer->FileSize() : 0; }
+uint64_t TableWriter::file_bytes() const {
+  return state_->writer ? state_->writer->FileSize() : state_->finished_bytes;
+}
 
 const std::string& TableWriter::path() const { return state_->path; }
 

@@ -130,6 +130,7 @@ rocksdb::ColumnFamilyOptions Tuning::ForFamily(Family family) const {
   rocksdb::BlockBasedTableOptions table;
   table.block_cache = cache;
   table.block_size = traits.block_bytes;
+  table.format_version = 5;  // TableFile reads the documents' tables too.
   table.checksum = rocksdb::kXXH3;
   table.index_type = rocksdb::BlockBasedTableOptions::kTwoLevelIndexSearch;
   table.cache_index_and_filter_blocks = true;

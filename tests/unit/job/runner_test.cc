@@ -91,7 +91,7 @@ TEST_F(RunnerTest, PausesResumesAndTakesANewLimitAtOnce) {
   db_->Change(catalog::ControlJob{.job = job, .paused = true});
   AwaitIdle();
   EXPECT_EQ(Text(job, "note"), "paused");
-  const int64_t done = Listed(job)["docsDone"].AsInt64();
+  const auto done = static_cast<int64_t>(runner_->State(job).reading.tally.scanned);
 
   Restart();
   EXPECT_EQ(Text(job, "phase"), "scan");

@@ -1,0 +1,240 @@
+#include "store/table_file.h"
+
+#include <lz4.h>
+#include <rocksdb/file_system.h>
+
+#include <algorithm>
+
+#include "store/rocks.h"
+
+namespace underway::store {
+namespace {
+
+// The footer: the kind of checksum, two handles, padding, the version and the magic number.
+constexpr size_t kFooterBytes = 53;
+constexpr size_t kVersionOffset = 41;
+constexpr uint32_t kFormatVersion = 5;
+constexpr uint64_t kMagic = 0x88e241b785f4cff7;
+constexpr char kXxh3 = 4;
+
+// After each block: its compression, and a checksum that covers that too.
+constexpr size_t kTrailerBytes = 5;
+constexpr uint32_t kLastBytePrime = 0x6b9083d9;
+constexpr uint8_t kUncompressed = 0;
+constexpr uint8_t kLz4 = 4;
+
+constexpr uint32_t kHasHashIndex = uint32_t{1} << 31;
+constexpr size_t kMaxHashedBlockBytes = 1 << 16;
+constexpr uint32_t kOneLevelIndex = 0;
+constexpr uint32_t kTwoLevelIndex = 2;
+constexpr char kDeletion = 0;
+constexpr char kValue = 1;
+constexpr char kSingleDeletion = 7;
+
+// The window stays in the processor's cache. The kernel reads further ahead, for a cold disk.
+constexpr uint64_t kWindowBytes = 64 << 10;
+constexpr uint64_t kMostPrefetchBytes = 2 << 20;
+
+[[noreturn]] void Damaged() { Fail(Code::kDataCorruptionDetected, "a table file is damaged"); }
+
+void RequireKnown(bool known, std::string_view what) {
+  if (!known) Fail(Code::kUnsupportedFormat, "a table file has an unknown {}", what);
+}
+
+char* Room(std::string& buffer, size_t bytes) {
+  if (buffer.size() < bytes) buffer = std::string(bytes + bytes / 8, '\0');
+  return buffer.data();
+}
+
+}  // namespace
+
+// Entries, then restart offsets, an optional hash index, and the number of restarts.
+void TableFile::Block::Assign(std::string_view contents) {
+  const auto drop = [&](uint64_t bytes) {
+    if (bytes > contents.size()) Damaged();
+    contents.remove_suffix(bytes);
+    return contents.data() + contents.size();
+  };
+  const bool may_be_hashed = contents.size() <= kMaxHashedBlockBytes;
+  uint64_t restarts = Load<uint32_t>(drop(sizeof(uint32_t)));
+  if (may_be_hashed && (restarts & kHasHashIndex) != 0) {
+    restarts -= kHasHashIndex;
+    drop(Load<uint16_t>(drop(sizeof(uint16_t))));
+  }
+  end_ = drop(restarts * sizeof(uint32_t));
+  at_ = contents.data();
+  key_size_ = 0;
+}
+
+inline uint64_t TableFile::Block::Varint() {
+  uint64_t value = 0;
+  for (int shift = 0; at_ < end_ && shift < 64; shift += 7) {
+    const uint64_t byte = static_cast<uint8_t>(*at_++);
+    value |= (byte & 0x7f) << shift;
+    if (byte < 0x80) return value;
+  }
+  Damaged();
+}
+
+inline std::string_view TableFile::Block::Take(uint64_t size) {
+  if (size > static_cast<uint64_t>(end_ - at_)) Damaged();
+  at_ += size;
+  return {at_ - size, size};
+}
+
+inline void TableFile::Block::TakeKey(uint64_t shared, uint64_t added) {
+  const std::string_view suffix = Take(added);
+  if (shared > key_size_) Damaged();
+  key_size_ = shared + added;
+  if (key_size_ > key_.size()) key_.resize(key_size_);
+  std::memcpy(key_.data() + shared, suffix.data(), added);
+}
+
+std::string_view TableFile::Block::NextValue() {
+  const uint64_t shared = Varint();
+  const uint64_t added = Varint();
+  const uint64_t value_size = Varint();
+  TakeKey(shared, added);
+  return Take(value_size);
+}
+
+TableFile::Handle TableFile::Block::NextHandle() {
+  const uint64_t shared = Varint();
+  TakeKey(shared, Varint());
+  if (shared == 0) return last_ = {Varint(), Varint()};
+  const uint64_t zigzag = Varint();
+  const uint64_t growth = (zigzag >> 1) ^ -(zigzag & 1);
+  return last_ = {last_.offset + last_.size + kTrailerBytes, last_.size + growth};
+}
+
+TableFile::TableFile(rocksdb::FileSystem& files, std::string path, uint64_t size,
+                     std::string_view begin)
+    : path_(std::move(path)), size_(size) {
+  Require(files.NewRandomAccessFile(path_, {}, &file_, nullptr), "open " + path_);
+  const std::string_view footer = Read({size - kFooterBytes, kFooterBytes}, scratch_);
+  if (Load<uint64_t>(&footer[kVersionOffset + sizeof(uint32_t)]) != kMagic) Damaged();
+  RequireKnown(Load<uint32_t>(&footer[kVersionOffset]) == kFormatVersion, "version");
+  RequireKnown(footer[0] == kXxh3, "checksum");
+  Reader handles(footer.substr(1));
+  const Handle directory{handles.Varint(), handles.Varint()};
+  const Handle index{handles.Varint(), handles.Varint()};
+  ReadProperties(directory);
+  ReadBlock(index, partitioned_ ? top_ : index_);
+
+  valid_ = NextDataBlock(begin);
+  if (!valid_) return;
+  do {
+    Next();
+  } while (valid_ && key() < begin);
+}
+
+TableFile::~TableFile() = default;
+
+std::string_view TableFile::Read(Handle extent, std::string& buffer) const {
+  if (extent.offset > size_ || extent.size > size_ - extent.offset) Damaged();
+  rocksdb::Slice read;
+  Require(file_->Read(extent.offset, extent.size, {}, &read, Room(buffer, extent.size), nullptr),
+          "read " + path_);
+  if (read.size() != extent.size) Damaged();
+  return read.ToStringView();
+}
+
+void TableFile::Unpack(Handle handle, std::string_view stored, Block& block, bool borrow) const {
+  if (handle.size > stored.size() || stored.size() - handle.size < kTrailerBytes) Damaged();
+  const auto compression = static_cast<uint8_t>(stored[handle.size]);
+  const auto checksum = Load<uint32_t>(&stored[handle.size + 1]);
+  stored = stored.substr(0, handle.size);
+  if ((static_cast<uint32_t>(Checksum(stored)) ^ (compression * kLastBytePrime)) != checksum) {
+    Fail(Code::kDataCorruptionDetected, "{} is damaged at byte {}", path_, handle.offset);
+  }
+  if (compression == kUncompressed) return block.Assign(borrow ? stored : block.buffer = stored);
+  RequireKnown(compression == kLz4, "compression");
+  Reader packed(stored);
+  const auto size = static_cast<int>(packed.Varint());
+  char* contents = Room(block.buffer, size);
+  const std::string_view rest = packed.rest();
+  if (LZ4_decompress_safe(rest.data(), contents, static_cast<int>(rest.size()), size) != size) {
+    Damaged();
+  }
+  block.Assign({contents, static_cast<size_t>(size)});
+}
+
+void TableFile::ReadBlock(Handle handle, Block& block) {
+  const std::string_view stored = Read({handle.offset, handle.size + kTrailerBytes}, scratch_);
+  Unpack(handle, stored, block, /*borrow=*/false);
+}
+
+void TableFile::ReadData(Handle handle) {
+  const uint64_t bytes = handle.size + kTrailerBytes;
+  if (handle.offset < window_offset_ || handle.offset + bytes > window_offset_ + window_.size()) {
+    // Not before the second window: many scans need only a little of a file.
+    if (!window_.empty() && handle.offset + kMostPrefetchBytes / 2 > prefetched_) {
+      const uint64_t from = std::max(prefetched_, handle.offset);
+      prefetched_ = handle.offset + kMostPrefetchBytes;
+      file_->Prefetch(from, prefetched_ - from, {}, nullptr).PermitUncheckedError();
+    }
+    window_offset_ = handle.offset;
+    const uint64_t wanted = std::max(bytes, std::min(kWindowBytes, size_ - handle.offset));
+    window_ = Read({handle.offset, wanted}, window_buffer_);
+  }
+  Unpack(handle, window_.substr(handle.offset - window_offset_), data_, /*borrow=*/true);
+}
+
+void TableFile::ReadProperties(Handle directory) {
+  Block blocks;
+  Block properties;
+  for (ReadBlock(directory, blocks); !blocks.done();) {
+    Reader handle(blocks.NextValue());
+    if (blocks.key() == "rocksdb.properties")
+      ReadBlock({handle.Varint(), handle.Varint()}, properties);
+    RequireKnown(blocks.key() != "rocksdb.range_del" && blocks.key() != "rocksdb.compression_dict",
+                 "kind of block");
+  }
+  bool deltas = false;
+  while (!properties.done()) {
+    Reader value(properties.NextValue());
+    if (properties.key() == "rocksdb.index.key.is.user.key") {
+      index_tag_bytes_ = value.Varint() != 0 ? 0 : kTagBytes;
+    } else if (properties.key() == "rocksdb.index.value.is.delta.encoded") {
+      deltas = value.Varint() != 0;
+    } else if (properties.key() == "rocksdb.block.based.table.index.type") {
+      const auto type = value.Fixed<uint32_t>();
+      RequireKnown(type == kOneLevelIndex || type == kTwoLevelIndex, "kind of index");
+      partitioned_ = type == kTwoLevelIndex;
+    }
+  }
+  RequireKnown(deltas, "index encoding");
+}
+
+// An index entry's key is at or above every key of its block.
+std::optional<TableFile::Handle> TableFile::Find(Block& index, std::string_view begin) const {
+  while (!index.done()) {
+    const Handle handle = index.NextHandle();
+    if (index.key().substr(0, index.key().size() - index_tag_bytes_) >= begin) return handle;
+  }
+  return std::nullopt;
+}
+
+bool TableFile::NextDataBlock(std::string_view begin) {
+  for (;;) {
+    if (const std::optional<Handle> data = Find(index_, begin)) {
+      ReadData(*data);
+      return true;
+    }
+    const std::optional<Handle> partition = Find(top_, begin);
+    if (!partition) return false;
+    ReadBlock(*partition, index_);
+  }
+}
+
+void TableFile::Next() {
+  valid_ = !data_.done() || NextDataBlock({});
+  if (!valid_) return;
+  value_ = data_.NextValue();
+  if (data_.key().size() < kTagBytes) Damaged();
+  const char kind = data_.key()[data_.key().size() - kTagBytes];
+  deleted_ = kind != kValue;
+  if (deleted_) RequireKnown(kind == kDeletion || kind == kSingleDeletion, "kind of record");
+}
+
+}  // namespace underway::store
