@@ -18,6 +18,8 @@ Flushed::Flushed(Store& store, Prefix documents) : database_(store.database()), 
     return number;
   };
   // The iterator is never moved. It pins the files listed, if no flush or compaction came between.
+  // One that is installed but not yet announced can slip through; a scan may then fail to open a
+  // file.
   rocksdb::ReadOptions options;
   options.read_tier = rocksdb::kBlockCacheTier;
   rocksdb::ColumnFamilyMetaData listing;

@@ -110,7 +110,11 @@ TableFile::Handle TableFile::Block::NextHandle() {
 TableFile::TableFile(rocksdb::FileSystem& files, std::string path, uint64_t size,
                      std::string_view begin)
     : path_(std::move(path)), size_(size) {
-  Require(files.NewRandomAccessFile(path_, {}, &file_, nullptr), "open " + path_);
+  // A missing file is no sign of damage: a compaction may have replaced it.
+  if (const rocksdb::Status status = files.NewRandomAccessFile(path_, {}, &file_, nullptr);
+      !status.ok()) {
+    Fail(Code::kFileStreamFailed, "cannot open {}: {}", path_, status.ToString());
+  }
   const std::string_view footer = Read({size - kFooterBytes, kFooterBytes}, scratch_);
   if (Load<uint64_t>(&footer[kVersionOffset + sizeof(uint32_t)]) != kMagic) Damaged();
   RequireKnown(Load<uint32_t>(&footer[kVersionOffset]) == kFormatVersion, "version");
