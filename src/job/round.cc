@@ -14,7 +14,7 @@
 namespace underway::job {
 namespace {
 
-const int64_t kMaxStride = Trying("yield") ? 64 : 512;
+constexpr int64_t kMaxStride = 512;
 constexpr int64_t kDocsPerSecondPerThread = 200'000;
 constexpr int kMaxThreads = 16;
 
@@ -26,9 +26,8 @@ bool Trying(std::string_view way) {
 }
 
 size_t Context::Threads() const {
-  const int64_t all = options.threads > 0
-                          ? options.threads
-                          : std::min(AvailableCores() - Trying("spare"), kMaxThreads);
+  const int64_t all =
+      options.threads > 0 ? options.threads : std::min(AvailableCores(), kMaxThreads);
   const int64_t rate = throttle.rate();
   return rate == 0 ? all : std::min(all, rate / kDocsPerSecondPerThread + 1);
 }
@@ -58,7 +57,7 @@ void Round::Run(const std::function<void()>& work) {
     NameThread("job-worker");
     const sched_param none{};
     if (Trying("idle")) sched_setscheduler(0, SCHED_IDLE, &none);
-    if (Trying("nice")) setpriority(PRIO_PROCESS, gettid(), 10);
+    LowerPriority();
     try {
       work();
     } catch (...) {
@@ -106,13 +105,11 @@ bool Round::Stride::Report() {
 
 bool Round::Stride::Pass() {
   static const bool feedback = Trying("feedback");
-  static const bool yield = Trying("yield");
   if (const double duty = round_.context_.pacer.duty(); feedback && duty < 1) {
     const Clock::duration worked = Clock::now() - since_;
     std::this_thread::sleep_for(std::min<std::chrono::duration<double>>(
         worked * (1 / duty - 1), std::chrono::milliseconds(200)));
   }
-  if (yield) sched_yield();
   if (!Report()) round_.End();
   since_ = Clock::now();
   left_ = round_.context_.throttle.Stride(weight_, kMaxStride);

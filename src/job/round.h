@@ -13,6 +13,7 @@
 #include <optional>
 #include <vector>
 
+#include "job/courtesy.h"
 #include "job/memory_pool.h"
 #include "job/options.h"
 #include "job/pacer.h"
@@ -82,11 +83,13 @@ class Round {
     }
     bool StepUncounted(size_t bytes) {
       left_ -= 1 + static_cast<int64_t>(bytes / kBytesPerItem);
+      if (left_ % kItemsPerOffer == 0) OfferCore();
       return left_ > 0 || Pass();
     }
 
    private:
     static constexpr size_t kBytesPerItem = 4096;
+    static constexpr int64_t kItemsPerOffer = 32;
 
     bool Pass();
     bool Report();

@@ -12,7 +12,10 @@ namespace underway::job {
 namespace {
 
 constexpr uint64_t kLeastWorkerBytes = 4 << 20;
-constexpr uint64_t kMostWorkerBytes = 64 << 20;
+constexpr uint64_t kMostWorkerBytes = 256 << 20;
+// Small buffers sort within the processor's cache, so they grow only to keep the runs this few.
+constexpr uint64_t kWantedRuns = 32;
+constexpr uint64_t kUsualEntryBytes = 100;
 constexpr int64_t kLeastPieceBytes = 4 << 20;
 constexpr int64_t kPiecesPerThread = 32;
 // A migration's runs are as large as the collection. Cut in this many segments, at most one of
@@ -138,6 +141,15 @@ class Scanner {
   store::Entries entries_;
 };
 
+uint64_t WorkerBytes(const ScanSource& source) {
+  if (Trying("big")) return 64 << 20;
+  const std::shared_ptr<const store::Snapshot> snapshot = source.snapshot();
+  const store::CollectionView& collection = FindCollection(*snapshot, source.collection);
+  const uint64_t bytes = collection.count() * source.targets.size() * kUsualEntryBytes +
+                         (source.new_format ? collection.bytes() : 0);
+  return std::clamp(bytes / kWantedRuns, 2 * kLeastWorkerBytes, kMostWorkerBytes);
+}
+
 }  // namespace
 
 const store::CollectionView& FindCollection(const store::Snapshot& snapshot,
@@ -162,7 +174,7 @@ void ScanRound(const Context& context, const ScanSource& source, const SegmentFi
                const std::vector<std::string>& cuts, RangeSet& left, RunSet& runs) {
   Round round(context, left.CutAt(cuts),
               {.least_worker_bytes = std::min(kLeastWorkerBytes, context.options.memory_bytes / 4),
-               .most_worker_bytes = kMostWorkerBytes,
+               .most_worker_bytes = WorkerBytes(source),
                .write_bytes = context.WritableBytes()});
   std::vector<Run> made;
   Tables tables(context.store, source);

@@ -51,6 +51,7 @@ class SortBuffer::Sorter {
 
  private:
   static constexpr size_t kFewRefs = 24;
+  static constexpr size_t kRefsPerOffer = 4096;
   static constexpr int kMaxRadixBits = 11;
 
   // References whose keys agree in their first `depth` bytes.
@@ -59,15 +60,26 @@ class SortBuffer::Sorter {
     size_t depth;
   };
 
-  void LoadWords(std::span<Ref> refs, size_t depth) const {
-    for (size_t i = 0; i < refs.size(); ++i) {
-      if (i + kPrefetch < refs.size())
-        __builtin_prefetch(keys_ + refs[i + kPrefetch].offset + depth);
-      Ref& ref = refs[i];
+  template <class Visit>
+  void ForEach(std::span<Ref> refs, Visit visit) {
+    while (!refs.empty()) {
+      const size_t count = std::min(refs.size(), kRefsPerOffer);
+      for (Ref& ref : refs.first(count)) visit(ref);
+      refs = refs.subspan(count);
+      if ((visited_ += count) < kRefsPerOffer) return;
+      visited_ = 0;
+      OfferCore();
+    }
+  }
+
+  void LoadWords(std::span<Ref> refs, size_t depth) {
+    ForEach(refs, [&](Ref& ref) {
+      if (&ref + kPrefetch < std::to_address(refs.end()))
+        __builtin_prefetch(keys_ + (&ref)[kPrefetch].offset + depth);
       const size_t left = ref.key_size - depth;
       ref.word = LoadBigEndian64(keys_ + ref.offset + depth);
       if (left < sizeof(uint64_t)) ref.word &= ~(~uint64_t{0} >> (8 * left));
-    }
+    });
   }
 
   static void InsertionSort(std::span<Ref> refs) {
@@ -82,7 +94,7 @@ class SortBuffer::Sorter {
   void SortByWord(std::span<Ref> refs) {
     if (refs.size() <= kFewRefs) return InsertionSort(refs);
     uint64_t differing = 0;
-    for (const Ref& ref : refs) differing |= ref.word ^ refs[0].word;
+    ForEach(refs, [&, first = refs[0].word](const Ref& ref) { differing |= ref.word ^ first; });
     if (differing == 0) return;
 
     const int width = static_cast<int>(std::bit_width(differing));
@@ -94,11 +106,11 @@ class SortBuffer::Sorter {
 
     std::array<uint32_t, size_t{1} << kMaxRadixBits> next;
     std::fill_n(next.begin(), buckets, 0);
-    for (const Ref& ref : refs) ++next[bucket(ref)];
+    ForEach(refs, [&](const Ref& ref) { ++next[bucket(ref)]; });
     uint32_t start = 0;
     for (size_t i = 0; i < buckets; ++i) start += std::exchange(next[i], start);
-    for (const Ref& ref : refs) scratch_[next[bucket(ref)]++] = ref;
-    std::copy_n(scratch_, refs.size(), refs.begin());
+    ForEach(refs, [&](const Ref& ref) { scratch_[next[bucket(ref)]++] = ref; });
+    ForEach(refs, [from = scratch_](Ref& ref) mutable { ref = *from++; });
 
     start = 0;
     for (size_t i = 0; i < buckets; start = next[i++]) {
@@ -133,6 +145,7 @@ class SortBuffer::Sorter {
   const char* keys_;
   Ref* scratch_;
   std::vector<Group> pending_;
+  size_t visited_ = 0;
 };
 
 SortBuffer::SortBuffer(size_t capacity_bytes)

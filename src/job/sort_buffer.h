@@ -7,6 +7,7 @@
 #include <string_view>
 
 #include "base/coding.h"
+#include "job/courtesy.h"
 
 namespace underway::job {
 
@@ -42,6 +43,7 @@ class SortBuffer {
     Sort();
     const std::span<const Ref> sorted(refs(), count_);
     for (size_t i = 0; i < sorted.size(); ++i) {
+      if (i % kEntriesPerOffer == 0) OfferCore();
       if (i + kPrefetch < sorted.size()) {
         const Ref& ahead = sorted[i + kPrefetch];
         __builtin_prefetch(memory_ + ahead.offset);
@@ -65,6 +67,7 @@ class SortBuffer {
 
   static constexpr size_t kEntryOverhead = 2 * sizeof(Ref);  // Sorting copies the references.
   static constexpr size_t kPrefetch = 16;
+  static constexpr size_t kEntriesPerOffer = 256;
 
   // Entries fill the memory from its start, and references from its end.
   Ref* refs() const { return reinterpret_cast<Ref*>(memory_ + mapped_) - count_; }
