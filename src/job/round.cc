@@ -57,7 +57,7 @@ void Round::Run(const std::function<void()>& work) {
     NameThread("job-worker");
     const sched_param none{};
     if (Trying("idle")) sched_setscheduler(0, SCHED_IDLE, &none);
-    LowerPriority();
+    if (Trying("nice")) LowerPriority();
     try {
       work();
     } catch (...) {

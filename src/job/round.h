@@ -13,7 +13,7 @@
 #include <optional>
 #include <vector>
 
-#include "job/courtesy.h"
+#include "base/courtesy.h"
 #include "job/memory_pool.h"
 #include "job/options.h"
 #include "job/pacer.h"

@@ -7,7 +7,7 @@
 #include <string_view>
 
 #include "base/coding.h"
-#include "job/courtesy.h"
+#include "base/courtesy.h"
 
 namespace underway::job {
 

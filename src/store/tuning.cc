@@ -15,6 +15,7 @@
 
 #include "base/logging.h"
 #include "base/pool.h"
+#include "store/courteous.h"
 #include "store/memtable.h"
 #include "store/rocks.h"
 #include "store/store.h"
@@ -154,6 +155,7 @@ rocksdb::ColumnFamilyOptions Tuning::ForFamily(Family family) const {
   options.level0_slowdown_writes_trigger = 40;
   options.level0_stop_writes_trigger = 80;
   options.ttl = 0;
+  options.table_properties_collector_factories.push_back(std::make_shared<Courteous>());
   // Scans step over tombstones one by one, so a long run of them is compacted away at once.
   options.table_properties_collector_factories.push_back(
       rocksdb::NewCompactOnDeletionCollectorFactory(kTombstoneWindow, kTombstoneWindow * 9 / 10));

@@ -1,0 +1,34 @@
+#include "base/courtesy.h"
+
+#include <sched.h>
+#include <sys/resource.h>
+#include <unistd.h>
+
+#include <algorithm>
+
+#include "base/types.h"
+
+namespace underway {
+namespace {
+
+constexpr int kNiceness = 10;
+constexpr std::chrono::microseconds kLeastTurn{30};
+
+}  // namespace
+
+// On Linux a niceness belongs to one thread.
+void LowerPriority() {
+  setpriority(PRIO_PROCESS, gettid(), getpriority(PRIO_PROCESS, gettid()) + kNiceness);
+}
+
+void OfferCore(double keep) {
+  thread_local Clock::time_point next_offer;
+  const Clock::time_point offered = Clock::now();
+  if (offered < next_offer) return;
+  sched_yield();
+  const Clock::time_point back = Clock::now();
+  const auto turn = std::chrono::duration_cast<Clock::duration>((back - offered) * keep);
+  next_offer = back + std::max<Clock::duration>(kLeastTurn, turn);
+}
+
+}  // namespace underway
