@@ -13,7 +13,7 @@ namespace {
 constexpr double kScanPercent = 60;
 constexpr double kMergePercent = 30;
 constexpr double kDrainPercent = kCompletePercent - kScanPercent - kMergePercent;
-constexpr uint64_t kHighWaterVersion = 1;
+constexpr uint64_t kHighWaterVersion = 2;
 
 double Share(uint64_t part, uint64_t whole) {
   return whole == 0 ? 0 : std::min(1.0, static_cast<double>(part) / static_cast<double>(whole));
@@ -57,6 +57,16 @@ void Progress::Rewind(Phase phase, const Tally& tally) {
 
 void Progress::CountResume() { Add(&Tally::resumes, 1); }
 
+void Progress::CountAttempt() {
+  const std::lock_guard lock(mutex_);
+  ++high_.attempts;
+}
+
+void Progress::ClearAttempts() {
+  const std::lock_guard lock(mutex_);
+  high_.attempts = 0;
+}
+
 void Progress::SetPhase(Phase phase) {
   const std::lock_guard lock(mutex_);
   phase_ = phase;
@@ -84,7 +94,8 @@ void Progress::Raise() {
            .percent = std::max(high_.percent, tally_.Percent()),
            .work = tally_.Work(),
            .redone = tally_.redone,
-           .resumes = tally_.resumes};
+           .resumes = tally_.resumes,
+           .attempts = high_.attempts};
 }
 
 Reading Progress::Read() const {

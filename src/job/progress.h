@@ -46,6 +46,8 @@ struct HighWater {
   double work = 0;  // The latest rather than the highest.
   uint64_t redone = 0;
   uint64_t resumes = 0;
+  // Starts in a row that have not yet come through their first rounds, or ended in good order.
+  uint64_t attempts = 0;
 
   bool operator==(const HighWater&) const = default;
 };
@@ -68,6 +70,8 @@ class Progress {
   // Goes back to a checkpoint, or to the start. The work past it counts as redone.
   void Rewind(Phase phase, const Tally& tally);
   void CountResume();
+  void CountAttempt();
+  void ClearAttempts();
   void SetPhase(Phase phase);
   void Set(uint64_t Tally::* count, uint64_t value);
   void Add(uint64_t Tally::* count, uint64_t amount);

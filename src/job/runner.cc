@@ -23,6 +23,9 @@ constexpr int kTicksPerPlan = 5;
 constexpr milliseconds kIdleTick{1000};
 constexpr milliseconds kFirstRetry{50};
 constexpr milliseconds kLastRetry{5000};
+constexpr uint64_t kDeathsBeforeHold = 3;
+constexpr std::chrono::seconds kHoldPerDeath{5};
+constexpr std::chrono::seconds kLongestHold{60};
 
 bool Builds(const Work& work) {
   return work.kind == Work::Kind::kBuild || work.kind == Work::Kind::kMigrate;
@@ -129,6 +132,7 @@ LocalState Runner::State(catalog::JobId job) const {
 }
 
 void Runner::KeepProgress() {
+  const std::lock_guard file(progress_file_);
   std::unique_lock lock(mutex_);
   HighWaters marks = high_waters_;
   for (const auto& [job, progress] : progress_) marks[job] = progress->Read().high;
@@ -243,6 +247,22 @@ std::shared_ptr<Progress> Runner::ProgressOf(catalog::JobId job) {
   return progress;
 }
 
+// Work that kills the process would kill every member at every start, and leave no leader to take
+// an abort. So after a few deaths it waits.
+void Runner::HoldIfDeadly(const Work& work) {
+  if (tasks_.contains(work.record) || failures_.contains(work.record)) return;
+  const uint64_t deaths = ProgressOf(work.job)->Read().high.attempts;
+  if (deaths < kDeathsBeforeHold) return;
+  const auto hold = std::min<std::chrono::seconds>(kHoldPerDeath * (deaths - kDeathsBeforeHold + 1),
+                                                   kLongestHold);
+  const std::string message = fmt::format(
+      "this member died {} times in a row soon after starting this job, and waits {} s before it "
+      "tries again",
+      deaths, hold.count());
+  LogWarning("job {}: {}", work.job, message);
+  failures_[work.record] = {.work = work, .message = message, .retry_at = Clock::now() + hold};
+}
+
 // Interrupts the tasks that the plan lacks, and starts those that it adds.
 void Runner::Follow(const store::Snapshot& snapshot) {
   const auto planned = [&](const Work& work) { return std::ranges::count(plan_.work, work) > 0; };
@@ -251,6 +271,7 @@ void Runner::Follow(const store::Snapshot& snapshot) {
     if (!planned(task.work)) task.throttle.Interrupt();
   }
   for (const Work& work : plan_.work) {
+    HoldIfDeadly(work);
     const auto failure = failures_.find(work.record);
     if (failure != failures_.end() && failure->second.retry_at > Clock::now()) continue;
     if (tasks_.size() >= kMaxTasks && !tasks_.contains(work.record)) {
@@ -270,13 +291,15 @@ void Runner::Follow(const store::Snapshot& snapshot) {
 
 void Runner::Execute(Task& task) {
   NameThread("job");
+  task.progress->CountAttempt();
+  KeepProgress();
   try {
     Perform(task);
-    const std::lock_guard lock(mutex_);
-    failures_.erase(task.work.record);
+    Recovered(task);
   } catch (const std::exception& failure) {
     Failed(task.work, failure);
   }
+  task.progress->ClearAttempts();
   const std::lock_guard lock(mutex_);
   task.ended = true;
   ++wakes_;
@@ -295,7 +318,11 @@ void Runner::Perform(Task& task) {
   }
   Builder builder(context, task.work);
   bool more = true;
-  while (more && !task.throttle.interrupted()) more = builder.Advance();
+  for (int rounds = 1; more && !task.throttle.interrupted(); ++rounds) {
+    more = builder.Advance();
+    // The first one's checkpoint is durable when the second ends.
+    if (rounds == 2) Recovered(task);
+  }
   if (!more) {
     std::unique_lock lock(mutex_);
     task.settled = true;
@@ -303,6 +330,12 @@ void Runner::Perform(Task& task) {
     hooks_.on_change();
   }
   builder.Close();
+}
+
+void Runner::Recovered(Task& task) {
+  task.progress->ClearAttempts();
+  const std::lock_guard lock(mutex_);
+  failures_.erase(task.work.record);
 }
 
 void Runner::Failed(const Work& work, const std::exception& failure) {

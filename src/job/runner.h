@@ -85,10 +85,12 @@ class Runner {
   void KeepProgress();
   void Replan(std::unique_lock<std::mutex>& lock);
   void TrackProgress(const store::Snapshot& snapshot);
+  void HoldIfDeadly(const Work& work);
   void Follow(const store::Snapshot& snapshot);
   std::shared_ptr<Progress> ProgressOf(catalog::JobId job);
   void Execute(Task& task);
   void Perform(Task& task);
+  void Recovered(Task& task);
   void Failed(const Work& work, const std::exception& failure);
 
   store::Store& store_;
@@ -96,7 +98,8 @@ class Runner {
   const Hooks hooks_;
   MemoryPool memory_;
   Pacer pacer_;
-  std::mutex lifecycle_;  // Orders Start and Stop.
+  std::mutex lifecycle_;      // Orders Start and Stop.
+  std::mutex progress_file_;  // Taken before `mutex_`.
   std::thread supervisor_;
 
   mutable std::mutex mutex_;

@@ -1,5 +1,7 @@
 """Index builds through SIGKILL, under writes to the indexed fields."""
 
+import re
+
 import pytest
 from harness import wait_until
 from job_tools import BY_FIRM, BY_SERIAL, BY_TAG, DOCUMENTS, Invoices, make_leader, run_files
@@ -55,16 +57,29 @@ def test_damaged_and_missing_runs_are_scanned_again(make_set):
     invoices.check(BY_FIRM)
 
 
-def test_a_job_can_be_aborted_while_a_member_that_keeps_dying_is_down(make_set):
+def test_a_job_that_kills_every_member_at_each_start_can_still_be_aborted(make_set):
     members = make_set(3)
     invoices = Invoices(members)
-    job = invoices.build(BY_FIRM)
-    dying = members.followers()[0]
-    job.hold(dying, "scan")
-    job.await_checkpoint(dying)
-    dying.kill()
+    job = invoices.build(BY_FIRM, rate=1)
+    for member in members.members:
+        job.await_checkpoint(member)
+    for member in members.members:
+        member.stop()
+
+    def dies_in_the_job(member):
+        earlier = len(member.log())
+        member.start()
+        news = wait_until(
+            lambda: re.search("resumes at|died . times", member.log()[earlier:]), interval=0.005
+        )
+        if news[0] == "resumes at":
+            member.kill()
+        return not member.running
+
+    for _ in range(3):
+        assert all(dies_in_the_job(member) for member in members.members)
+    assert not any(dies_in_the_job(member) for member in members.members)
     job.control("abort")
-    members.start()
     assert all("operator" in ended["error"] for ended in job.await_end("aborted"))
     invoices.check()
     wait_until(lambda: not any(map(run_files, members.members)), "the runs to be removed")
