@@ -10,7 +10,7 @@ constexpr int64_t kLeastSamples = 200;
 constexpr int64_t kMaxApplyLagMicros = 100'000;
 // A request is slow if it takes this much longer than the normal p99.
 constexpr double kSlowFactor = 1.5;
-constexpr int64_t kSlackMicros = 200;
+constexpr int64_t kSlackMicros = 10'000;
 constexpr double kBackOff = 0.7;
 constexpr double kRecovery = 0.05;
 // At the floor, slow requests are not the job's doing: normal has changed.

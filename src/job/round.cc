@@ -26,8 +26,9 @@ bool Trying(std::string_view way) {
 }
 
 size_t Context::Threads() const {
-  const int64_t all =
-      options.threads > 0 ? options.threads : std::min(AvailableCores(), kMaxThreads);
+  const int64_t all = options.threads > 0
+                          ? options.threads
+                          : std::min(AvailableCores() - Trying("spare"), kMaxThreads);
   const int64_t rate = throttle.rate();
   return rate == 0 ? all : std::min(all, rate / kDocsPerSecondPerThread + 1);
 }
@@ -58,6 +59,14 @@ void Round::Run(const std::function<void()>& work) {
     const sched_param none{};
     if (Trying("idle")) sched_setscheduler(0, SCHED_IDLE, &none);
     if (Trying("nice")) LowerPriority();
+    if (cpu_set_t all; Trying("pin") && sched_getaffinity(0, sizeof all, &all) == 0) {
+      static std::atomic<int> next;
+      int skip = next++ % CPU_COUNT(&all);
+      for (int cpu = 0; cpu < CPU_SETSIZE; ++cpu) {
+        if (CPU_ISSET(cpu, &all) && skip-- != 0) CPU_CLR(cpu, &all);
+      }
+      sched_setaffinity(0, sizeof all, &all);
+    }
     try {
       work();
     } catch (...) {

@@ -1,4 +1,4 @@
-"""What the tests of builds and migrations share: invoices, traffic, and catching a job in a phase."""
+"""For the tests of builds and migrations: invoices, traffic, and catching a job in a phase."""
 
 import random
 import threading
