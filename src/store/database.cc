@@ -207,8 +207,7 @@ void Database::EndStep(rocksdb::WriteBatch& batch, Position position) {
 }
 
 void Database::StartFlush() {
-  ThrowIfStopped();
-  if (unflushed_bytes_.exchange(0) == 0) return;
+  unflushed_bytes_ = 0;
   {
     const std::lock_guard lock(mutex_);
     flushing_.push_back(last_);
@@ -219,6 +218,14 @@ void Database::StartFlush() {
   const rocksdb::Status status = db_->Flush(options, handles_);
   if (!status.ok()) Stop(ToError(status, "flush the store"));
   ThrowIfStopped();
+}
+
+void Database::FlushIfIdle(Ticket wanted) {
+  ThrowIfStopped();
+  std::unique_lock lock(mutex_);
+  if (durable_ >= wanted || !flushing_.empty()) return;
+  lock.unlock();
+  StartFlush();
 }
 
 void Database::FlushIfFull() {
@@ -239,10 +246,11 @@ bool Database::IsDurable(Ticket ticket) const {
   return durable_ >= ticket;
 }
 
-void Database::AwaitDurable(Ticket ticket) {
+bool Database::AwaitDurableOrIdle(Ticket ticket) {
   std::unique_lock lock(mutex_);
-  flushed_.wait(lock, [&] { return durable_ >= ticket || failure_; });
-  if (durable_ < ticket) throw Error(*failure_);
+  flushed_.wait(lock, [&] { return durable_ >= ticket || flushing_.empty() || failure_; });
+  if (durable_ < ticket && failure_) throw Error(*failure_);
+  return durable_ >= ticket;
 }
 
 void Database::Free(Prefix prefix) {

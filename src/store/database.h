@@ -52,15 +52,16 @@ class Database {
   // A step's last write, which must include a record in Family::kMeta.
   void EndStep(rocksdb::WriteBatch& batch, Position position);
 
-  // Names the state after the last step, for AwaitDurable.
+  // Names the state after the last step, to wait for.
   using Ticket = rocksdb::SequenceNumber;
   Ticket ticket() const { return last_.ticket; }
   // Both only between steps. Neither waits for the disk.
-  void StartFlush();
+  void FlushIfIdle(Ticket wanted);
   void FlushIfFull();
 
   bool IsDurable(Ticket ticket) const;
-  void AwaitDurable(Ticket ticket);
+  // False if no flush is under way and it is not durable.
+  bool AwaitDurableOrIdle(Ticket ticket);
   Position durable_position() const { return durable_position_.load(); }
   void SetOpenedAt(Position position) { durable_position_ = position; }
 
@@ -86,6 +87,7 @@ class Database {
     Position position = 0;
   };
 
+  void StartFlush();
   void OnFlushed(rocksdb::SequenceNumber newest);
 
   rocksdb::Env& env_;

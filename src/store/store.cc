@@ -71,7 +71,7 @@ struct Store::State {
   std::optional<Reclaimer> reclaimer;
 };
 
-Store::Store(Options options) : state_(std::make_unique<State>(options)) {
+Store::Store(const Options& options) : state_(std::make_unique<State>(options)) {
   State& s = *state_;
   const uint64_t found = PrepareDirectory(s.tuning.env, s.directory);
   s.generation = std::max<uint64_t>(found, 1);
@@ -127,14 +127,18 @@ void Store::Run(const std::function<void(Step&)>& edit) {
   database.FlushIfFull();
 }
 
+// Callers share flushes, one at a time: each sealed memtable brings RocksDB nearer to stalling.
 void Store::Barrier() {
   std::unique_lock gate(state_->gate);
   const std::shared_ptr<Database> flushed = database();
-  flushed->StartFlush();
   const Database::Ticket ticket = flushed->ticket();
-  gate.unlock();
   try {
-    flushed->AwaitDurable(ticket);
+    while (true) {
+      flushed->FlushIfIdle(ticket);
+      gate.unlock();
+      if (flushed->AwaitDurableOrIdle(ticket)) return;
+      gate.lock();
+    }
   } catch (const Error&) {
     if (flushed == database()) throw;  // Else Install has put something durable in its place.
   }

@@ -46,7 +46,7 @@ class Store {
  public:
   // Throws Code::kUnsupportedFormat if the directory is newer than this binary, and leaves it
   // untouched. Throws Code::kDataCorruptionDetected if it is damaged.
-  explicit Store(Options options);
+  explicit Store(const Options& options);
   // Flushes if it can.
   ~Store();
 
@@ -61,6 +61,7 @@ class Store {
   void Run(const std::function<void(Step&)>& edit);
 
   // Returns once every step that has returned is durable. Steps go on meanwhile.
+  // Concurrent calls share a flush.
   void Barrier();
   Position DurablePosition() const;
 

@@ -16,8 +16,8 @@ AppliedStore::AppliedStore(const std::filesystem::path& directory, rocksdb::Env*
     : AppliedStore({.directory = directory, .cache_bytes = 16 << 20, .threads = 2, .env = env}, 3) {
 }
 
-AppliedStore::AppliedStore(store::Options options, int apply_threads)
-    : store_(std::move(options)), applier_(store_, apply_threads) {}
+AppliedStore::AppliedStore(const store::Options& options, int apply_threads)
+    : store_(options), applier_(store_, apply_threads) {}
 
 void AppliedStore::Apply(const std::vector<std::string>& payloads) {
   Position position = Current()->position();

@@ -21,7 +21,7 @@ catalog::IndexSpec Spec(std::string name, std::string_view key_json, bool unique
 class AppliedStore {
  public:
   explicit AppliedStore(const std::filesystem::path& directory, rocksdb::Env* env = nullptr);
-  AppliedStore(store::Options options, int apply_threads);
+  AppliedStore(const store::Options& options, int apply_threads);
 
   store::Store& store() { return store_; }
   apply::Applier& applier() { return applier_; }

@@ -191,7 +191,8 @@ class FaultyFileSystem : public rocksdb::FileSystemWrapper {
   IOStatus Do(DiskOp op, const std::string& path, const std::function<IOStatus()>& act,
               const std::function<void()>& note) {
     if (const std::lock_guard lock(hook_mutex_); hook_ && hook_(op, path)) {
-      return full ? IOStatus::NoSpace(path) : IOStatus::IOError("injected failure", path);
+      if (full) return IOStatus::NoSpace(path);
+      return IOStatus::IOError("injected failure", path);
     }
     const std::lock_guard lock(mutex_);
     IOStatus status = act();

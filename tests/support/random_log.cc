@@ -11,6 +11,8 @@
 namespace underway::test {
 namespace {
 
+using namespace std::string_view_literals;
+
 const std::vector<bson::Value>& EveryType() {
   static const bson::Document array = bson::FromJson(R"([
       1.5, {"$numberDouble": "-0.0"}, {"$numberDouble": "NaN"}, "", "text", {"a": {"b": [1]}}, {},
@@ -23,9 +25,9 @@ const std::vector<bson::Value>& EveryType() {
   static const std::vector<bson::Value> values = [] {
     // libbson cannot parse these inside an array.
     std::vector<bson::Value> all = {
-        {bson::Type::kDbPointer, {"\2\0\0\0c\0twelve bytes", 18}},
-        {bson::Type::kCode, {"\2\0\0\0f", 6}},
-        {bson::Type::kCodeWithScope, {"\17\0\0\0\2\0\0\0g\0\5\0\0\0", 15}}};
+        {bson::Type::kDbPointer, "\2\0\0\0c\0twelve bytes"sv},
+        {bson::Type::kCode, "\2\0\0\0f\0"sv},
+        {bson::Type::kCodeWithScope, "\17\0\0\0\2\0\0\0g\0\5\0\0\0\0"sv}};
     for (const bson::Element& element : array) all.push_back(element.value);
     return all;
   }();

@@ -3,6 +3,7 @@
 #include <future>
 #include <thread>
 
+#include "support/faulty_disk.h"
 #include "unit/store/fixture.h"
 
 namespace underway::store {
@@ -28,6 +29,29 @@ class CompactionsHeld {
   std::promise<void> release_;
   std::shared_future<void> released_ = release_.get_future();
 };
+
+TEST(BarrierTest, ManyAtOnceNeverSlowWritesOnASlowDisk) {
+  const test::TempDir dir;
+  test::FaultyDisk disk(dir.path());
+  test::AppliedStore db(dir.path() / "store", disk.env());
+  disk.SetHook([](test::DiskOp op, const std::string& /*path*/) {
+    if (op == test::DiskOp::kSync) std::this_thread::sleep_for(std::chrono::milliseconds(5));
+    return false;
+  });
+  std::vector<std::jthread> jobs(8);
+  for (std::jthread& job : jobs) {
+    job = std::jthread([&] {
+      for (int round = 0; round < 4; ++round) {
+        Position position = 0;
+        db.store().Run(
+            [&](Step& step) { step.SetPosition(position = step.before().position() + 1); });
+        EXPECT_FALSE(db.store().statistics().writes_slowed);
+        db.store().Barrier();
+        EXPECT_GE(db.store().DurablePosition(), position);
+      }
+    });
+  }
+}
 
 TEST_F(StoreTest, IngestsAndWritesBothEndOnceAStalledCompactionResumes) {
   Create();
