@@ -85,9 +85,13 @@ class Judge {
                                    kPiecesPerThread * static_cast<int64_t>(context_.Threads()));
     if (parts <= 1) return {};
     const std::string data(1, static_cast<char>(store::Section::kData));
-    std::vector<std::string> cuts =
-        collection.snapshot().SplitPoints(state_.target, store::KeyRange::Within(data), parts);
-    for (std::string& cut : cuts) cut.erase(0, data.size());
+    std::vector<std::string> cuts;
+    for (const std::string& point :
+         collection.snapshot().SplitPoints(state_.target, store::KeyRange::Within(data), parts)) {
+      const store::Cursor next =
+          collection.ScanIndex(IndexOf(collection, state_.index), {point.substr(data.size()), ""});
+      if (next.Valid()) cuts.emplace_back(next.index_key());
+    }
     return cuts;
   }
 
@@ -100,13 +104,13 @@ class Judge {
     state_.left.Remove(round.done());
   }
 
-  // Compares each entry of the piece with the next one, even if that lies beyond the piece.
+  // Compares each entry of the piece with the next one.
   void Search(Range piece, Round& round, Round::Stride& stride) {
     const std::shared_ptr<const store::Snapshot> snapshot = context_.store.Current();
     const store::CollectionView& collection = FindCollection(*snapshot, work_.collection);
     const store::IndexView& index = IndexOf(collection, state_.index);
     if (index.prefix != state_.target) return round.End();
-    store::Cursor cursor = collection.ScanIndex(index, {piece.begin, ""},
+    store::Cursor cursor = collection.ScanIndex(index, {piece.begin, piece.end},
                                                 store::Direction::kForward, store::Access::kBulk);
     std::string key;
     while (cursor.Valid() && cursor.key() < piece.end) {
@@ -119,7 +123,7 @@ class Judge {
           if (suspects_.size() == kMaxOffenders) round.End();
         });
       }
-      if (!stride.Step(key.size())) piece.end = std::min(piece.end, std::string(cursor.key()));
+      if (!stride.Step(key.size())) piece.end = std::min(piece.end, store::PrefixEnd(key));
     }
     round.Finish(RangeSet(std::move(piece)), [] {});
   }

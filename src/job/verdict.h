@@ -1,7 +1,8 @@
 // The search of a job's unique indexes for duplicates. It takes no lock and pins no snapshot.
 //
 // It may run only once Enforce is applied. From then on no write adds a duplicate, so a range that
-// was found clean stays clean: across checkpoints, restarts and changes of leader.
+// was found clean stays clean: across checkpoints, restarts and changes of leader. Ranges end only
+// between index keys, since in format 2 a document can move among the entries of one key.
 #pragma once
 
 #include <optional>

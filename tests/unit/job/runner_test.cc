@@ -211,6 +211,23 @@ TEST_F(RunnerTest, TheVerdictResumesAndFindsAPairOnEitherSideOfACheckpoint) {
   ExpectExact(1);
 }
 
+TEST_F(RunnerTest, TheVerdictFindsAPairThatMovesBetweenItsRounds) {
+  options_.checkpoint_interval = std::chrono::hours(1);
+  Restart();
+  Fill(1, kFormat2);
+  db_->Put(kNs, R"({"_id": "mover", "firm": 5, "serial": 1})");
+  db_->Put(kNs, R"({"_id": "twin", "firm": 6, "serial": 1})");
+  const catalog::JobId job = BuildAndEnforce({serial_});
+  Limit(job, 1);
+  runner_->WantVerdicts({job});
+  Await([&] { return runner_->State(job).reading.tally.checked > 0; });
+  Restart();  // Its checkpoint lies just before the pair.
+
+  db_->Put(kNs, R"({"_id": "mover", "firm": 4, "serial": 1})");
+  Limit(job, 0);
+  EXPECT_TRUE(Judge(job).duplicates);
+}
+
 TEST_F(RunnerTest, ACompleteCopyNamesItsUnindexableDocumentUntilThatIsMended) {
   Fill(100);
   db_->Put(kNs, R"({"_id": "both", "firm": [1, 2], "tags": [3, 4]})");
