@@ -116,7 +116,7 @@ void Builder::Bind() {
              .flushed = [this] { return saver_.saved(); },
              .collection = work_.collection};
   source_.targets.resize(state_.targets.size());
-  if (collection.layout().next) source_.new_format = collection.layout().next->format;
+  source_.new_copy = collection.layout().next;
   for (size_t slot = 0; slot < state_.targets.size(); ++slot) {
     if (const store::BoundTarget* bound = collection.FindTarget(state_.targets[slot])) {
       targets_[slot] = bound->target;

@@ -88,8 +88,8 @@ class Scanner {
   }
 
   void Add(std::string_view stored_key, bson::View document) {
-    if (source_.new_format) {
-      key_.Assign(*source_.new_format, document);
+    if (source_.new_copy) {
+      key_.Assign(*source_.new_copy, document);
     } else {
       key_.Assign(stored_key, 0);
     }
@@ -107,8 +107,8 @@ class Scanner {
 
   void Spill() {
     const uint64_t segment_bytes =
-        source_.new_format ? std::max(kLeastSegmentBytes, buffer_.bytes() / kSegmentsPerRun)
-                           : std::numeric_limits<uint64_t>::max();
+        source_.new_copy ? std::max(kLeastSegmentBytes, buffer_.bytes() / kSegmentsPerRun)
+                         : std::numeric_limits<uint64_t>::max();
     std::optional<SegmentWriter> writer;
     const auto finish = [&] {
       run_.segments.push_back(writer->Finish());
@@ -146,7 +146,7 @@ uint64_t WorkerBytes(const ScanSource& source) {
   const std::shared_ptr<const store::Snapshot> snapshot = source.snapshot();
   const store::CollectionView& collection = FindCollection(*snapshot, source.collection);
   const uint64_t bytes = collection.count() * source.targets.size() * kUsualEntryBytes +
-                         (source.new_format ? collection.bytes() : 0);
+                         (source.new_copy ? collection.bytes() : 0);
   return std::clamp(bytes / kWantedRuns, 2 * kLeastWorkerBytes, kMostWorkerBytes);
 }
 

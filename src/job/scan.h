@@ -20,8 +20,8 @@ struct ScanSource {
   catalog::CollectionId collection = 0;
   // By slot. Null for a target that was dropped.
   std::vector<std::shared_ptr<const store::TargetFunction>> targets;
-  // The targets' format, if it is not the documents' own.
-  std::optional<catalog::Format> new_format;
+  // The targets' copy, if it is not the documents' own.
+  std::optional<store::Copy> new_copy;
 };
 
 // Above every document key and entry key.

@@ -19,11 +19,11 @@ Batch::~Batch() = default;
 void Batch::Change(const DocumentChange& change) {
   const CollectionView& collection = *change.collection;
   const std::span<const BoundTarget> targets = collection.targets();
-  const auto assign_key = [](Version& version, const catalog::Format& format) {
-    if (version.document) version.key.Assign(format, *version.document);
+  const auto assign_key = [](Version& version, const Copy& copy) {
+    if (version.document) version.key.Assign(copy, *version.document);
   };
   new_.document = change.document;
-  assign_key(new_, collection.format());
+  assign_key(new_, collection.layout().live);
 
   // With nothing but documents under their _id, the old one is of no interest.
   const bool blind = targets.size() == 1;
@@ -34,13 +34,13 @@ void Batch::Change(const DocumentChange& change) {
   }
   old_.document.reset();
   if (change.existed && !blind) ReadOld(change);
-  assign_key(old_, collection.format());
+  assign_key(old_, collection.layout().live);
 
   const bool moved = old_.document && new_.document && old_.key.bytes() != new_.key.bytes();
   for (const BoundTarget& bound : targets) {
     if (!bound.live && bound.target.kind == TargetKind::kDocuments) {
-      assign_key(old_, collection.layout().next->format);
-      assign_key(new_, collection.layout().next->format);
+      assign_key(old_, *collection.layout().next);
+      assign_key(new_, *collection.layout().next);
     }
     Diff(bound, moved);
   }

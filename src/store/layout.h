@@ -63,6 +63,9 @@ struct Target {
 struct Copy {
   catalog::Format format;
   std::vector<Target> targets;
+  // Every index entry repeats the cluster key, so a longer value is not used as one. It is 0, for
+  // no limit, in a copy made by the first release.
+  uint32_t max_cluster_bytes = 0;
 
   const Target& documents() const { return targets.front(); }
   const Target* Find(Prefix prefix) const;

@@ -24,6 +24,7 @@ void Fields(Copy& copy, auto&& field) {
   field("format", copy.format.version);
   field("clusterBy", copy.format.cluster_by);
   field("targets", copy.targets);
+  field("maxClusterBytes", copy.max_cluster_bytes);
 }
 
 void Fields(Layout& layout, auto&& field) {

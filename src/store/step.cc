@@ -11,6 +11,7 @@ namespace {
 
 // Below the first byte of session keys, with which prefixes share the cache of values.
 constexpr uint32_t kPrefixLimit = uint32_t{records::kSessionBase[0]} << 24;
+constexpr uint32_t kMaxClusterBytes = 1024;
 
 [[noreturn]] void Gone(std::string_view what) {
   Fail(Code::kIndexBuildAborted, "the job's {} was dropped", what);
@@ -76,7 +77,7 @@ Copy Step::NewCopy(const catalog::Format& format, Mode mode) {
   records::RequireKnown(format);
   const bool clustered = format.version == 2;
   const Family family = clustered ? Family::kClustered : Family::kDocuments;
-  Copy copy{format, {NewTarget(TargetKind::kDocuments, family, mode)}};
+  Copy copy{format, {NewTarget(TargetKind::kDocuments, family, mode)}, kMaxClusterBytes};
   if (clustered) copy.targets.push_back(NewTarget(TargetKind::kIds, Family::kIds, mode));
   return copy;
 }

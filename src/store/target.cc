@@ -33,11 +33,14 @@ std::string_view ArrayClusterKey() {
   return key;
 }
 
-void DocumentKey::Assign(const catalog::Format& format, bson::View document) {
+void DocumentKey::Assign(const Copy& copy, bson::View document) {
   bytes_.clear();
-  if (format.version == 2) {
-    const bson::Value value = ClusterValue(document, format.cluster_by);
-    bson::AppendKey(bytes_, value.is(bson::Type::kArray) ? bson::View().AsArray() : value);
+  if (copy.format.version == 2) {
+    const bson::Value value = ClusterValue(document, copy.format.cluster_by);
+    const bool apart =
+        value.is(bson::Type::kArray) ||
+        (copy.max_cluster_bytes != 0 && value.bytes().size() > copy.max_cluster_bytes);
+    bson::AppendKey(bytes_, apart ? bson::View().AsArray() : value);
   }
   cluster_size_ = bytes_.size();
   bson::AppendKey(bytes_, document["_id"]);

@@ -59,10 +59,10 @@ std::string MultikeyKey(int field);
 // Format 1: the key of `_id`. Format 2: the cluster key, then that. Reusable.
 //
 // The cluster key is bson::Key of the cluster field's value, of null if the field is missing, and
-// ArrayClusterKey() if its path meets an array.
+// ArrayClusterKey() if its path meets an array or the value is too long.
 class DocumentKey {
  public:
-  void Assign(const catalog::Format& format, bson::View document);
+  void Assign(const Copy& copy, bson::View document);
   // From a stored key, whose first `cluster_size` bytes are the cluster key.
   void Assign(std::string_view key, size_t cluster_size);
 

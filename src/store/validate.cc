@@ -89,7 +89,7 @@ class Validator {
       pace_();
       ++result_.documents;
       bytes += static_cast<int64_t>(stored.value().size());
-      key_.Assign(collection_.format(), stored.document());
+      key_.Assign(collection_.layout().live, stored.document());
       array_cluster |= key_.cluster() == ArrayClusterKey();
       if (key_.bytes() != stored.key()) {
         Report("document {} is under the wrong key", bson::ToJson(stored.document()["_id"]));
@@ -154,7 +154,7 @@ class Validator {
   void FindMissing(const Audit& audit) {
     for (Cursor stored = ScanAll(collection_); stored.Valid(); stored.Next()) {
       pace_();
-      key_.Assign(collection_.format(), stored.document());
+      key_.Assign(collection_.layout().live, stored.document());
       for (const Entry& entry : Generate(audit, stored.document())) {
         if (!audit.Suspect(entry.key)) continue;
         if (snapshot_.Get(audit.bound->target.prefix, entry.key, record_) &&
@@ -185,7 +185,7 @@ class Validator {
                                     ? std::string(stored.value()).append(stored.key().substr(1))
                                     : std::string(stored.doc_key());
     if (!collection_.Fetch(doc_key, record_, Access::kBulk)) return false;
-    key_.Assign(collection_.format(), record_.document());
+    key_.Assign(collection_.layout().live, record_.document());
     return std::ranges::any_of(Generate(audit, record_.document()), [&](const Entry& entry) {
       return entry.key == stored.key() && entry.value == stored.value();
     });

@@ -26,7 +26,7 @@ class TargetLifeTest : public StoreTest {
     DocumentKey key;
     Entries entries;
     for (Cursor cursor = c.ScanDocuments(range); cursor.Valid(); cursor.Next()) {
-      key.Assign(bound.live ? c.format() : c.layout().next->format, cursor.document());
+      key.Assign(bound.live ? c.layout().live : *c.layout().next, cursor.document());
       bound.function->Generate(cursor.document(), key, entries);
       for (const Entry& entry : entries) scanned[std::string(entry.key)] = entry.value;
       if ((entries.multikey() & 1) != 0) scanned[MultikeyKey(0)];
