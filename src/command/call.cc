@@ -10,6 +10,7 @@
 #include "command/client.h"
 #include "command/counters.h"
 #include "command/service.h"
+#include "expr/utf8.h"
 #include "member/member.h"
 #include "store/store.h"
 
@@ -27,9 +28,7 @@ metrics::Counter overloads("underway_overload_refusals_total", "Requests refused
 
 // A message may quote any bytes that a client sent, and drivers refuse a reply that is not UTF-8.
 std::string Presentable(std::string_view message) {
-  size_t size = std::min(message.size(), kMaxErrorMessageBytes);
-  while (size > 0 && size < message.size() && (message[size] & 0xc0) == 0x80) --size;
-  std::string text(message.substr(0, size));
+  std::string text(expr::Utf8Prefix(message, kMaxErrorMessageBytes));
   if (!bson_utf8_validate(text.data(), text.size(), true)) {
     std::ranges::replace_if(text, [](char byte) { return (byte & 0x80) != 0; }, '?');
   }

@@ -13,6 +13,13 @@ inline size_t CountCodePoints(std::string_view text) {
   return text.size() - std::ranges::count_if(text, IsContinuationByte);
 }
 
+// At most `most_bytes` from its start, ending between code points.
+inline std::string_view Utf8Prefix(std::string_view text, size_t most_bytes) {
+  size_t size = std::min(text.size(), most_bytes);
+  while (size > 0 && size < text.size() && IsContinuationByte(text[size])) --size;
+  return text.substr(0, size);
+}
+
 // The bytes that the first `count` code points take, or all of them if there are fewer.
 inline size_t CodePointBytes(std::string_view text, size_t count) {
   size_t bytes = 0;

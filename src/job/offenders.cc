@@ -1,6 +1,7 @@
 #include "job/offenders.h"
 
 #include "bson/json.h"
+#include "expr/utf8.h"
 #include "index/keys.h"
 
 namespace underway::job {
@@ -22,9 +23,7 @@ bson::View Fetch(const store::CollectionView& collection, std::string_view key,
 std::string Shown(bson::Value value) {
   std::string json = bson::ToJson(value);
   if (json.size() <= kMaxShownBytes) return json;
-  size_t end = kMaxShownBytes;
-  while ((json[end] & 0xc0) == 0x80) --end;  // Not inside a UTF-8 character.
-  return json.substr(0, end) + "...";
+  return fmt::format("{}...", expr::Utf8Prefix(json, kMaxShownBytes));
 }
 
 // {key: {...}, ids: [...]}

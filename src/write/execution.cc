@@ -1,8 +1,10 @@
 #include "write/execution.h"
 
 #include <algorithm>
+#include <cstring>
 
 #include "base/metrics.h"
+#include "expr/utf8.h"
 #include "write/sessions.h"
 
 namespace underway::write {
@@ -12,6 +14,8 @@ namespace {
 constexpr size_t kBatchBytes = 256 << 10;
 constexpr size_t kBatchStatements = 512;
 constexpr int kOptimisticRounds = 3;
+// A message may quote a whole document, and a retryable request logs every one.
+constexpr size_t kMaxErrorMessageBytes = 4 << 10;
 
 metrics::Counter conflicts("underway_write_conflicts_total", "Evaluations that had to be redone.");
 
@@ -29,7 +33,9 @@ std::optional<Error> Attempt(auto&& work) {
     return std::nullopt;
   } catch (const Error& error) {
     if (EndsRequest(error.code())) throw;
-    return error;
+    const std::string_view message = error.what();
+    return Error(error.code(), std::string(expr::Utf8Prefix(message, kMaxErrorMessageBytes)),
+                 error.details());
   }
 }
 
@@ -101,7 +107,10 @@ bool Execution::Finished() const {
 
 std::unique_ptr<Action> Execution::Parse(size_t number) {
   const Statement& statement = request_.statements[number];
-  operation_.Tick(4 + std::ssize(statement.document.bytes()) / 1024);
+  const int64_t parsed_bytes = std::ssize(statement.filter.bytes()) +
+                               std::ssize(statement.update.bytes()) +
+                               std::ssize(statement.array_filters.bytes());
+  operation_.Tick(4 + std::ssize(statement.document.bytes()) / 1024 + parsed_bytes / 64);
   if (statement.multi && request_.retry) {
     Fail(Code::kInvalidOptions, "a write to many documents cannot be retryable");
   }
@@ -117,6 +126,7 @@ void Execution::Step() {
   Draft draft(context_.sequencer, term_, request_.ns);
   if (TakeRemembered(draft)) return;
   std::vector<StatementResult> results;
+  size_t error_bytes = 0;
   for (size_t number = outcome_.results.size(); number < request_.statements.size(); ++number) {
     std::unique_ptr<Action> action;
     std::optional<StatementResult> result;
@@ -127,13 +137,14 @@ void Execution::Step() {
           if (action->id_key()) result = RunOn(draft, *action, *action->id_key());
           if (!result) result = RunUnmatched(draft, *action);
         })) {
+      error_bytes += std::strlen(error->what()) + error->details().size();
       result = {.error = std::move(error)};
     }
     if (!result && results.empty()) return RunPlanned(draft, std::move(action));
     if (!result) break;
     const bool stop = request_.ordered && result->error;
     results.push_back(std::move(*result));
-    if (stop || results.size() >= batch_limit_ || draft.bytes() >= kBatchBytes) break;
+    if (stop || results.size() >= batch_limit_ || draft.bytes() + error_bytes >= kBatchBytes) break;
   }
   Submit(draft, std::move(results));
 }
@@ -152,6 +163,7 @@ bool Execution::TakeRemembered(Draft& draft) {
 }
 
 void Execution::RunPlanned(Draft& draft, std::unique_ptr<Action> action) {
+  const Position planned_at = draft.basis().snapshot->position();
   std::unique_ptr<Selection> selection;
   for (int round = 0;; ++round) {
     std::unique_lock<Sequencer::Mutex> exclusive;
@@ -164,6 +176,11 @@ void Execution::RunPlanned(Draft& draft, std::unique_ptr<Action> action) {
         fits = selection->Refresh(context_.sequencer, draft);
       }
     });
+    // Only matches are corrected by the overlay. An error, now or in a sweep, could come of a
+    // version that an earlier statement of this request has replaced.
+    if ((error || !fits) && outcome_.position > planned_at) {
+      throw Wait{outcome_.position, "the set is overloaded"};
+    }
     if (error) {
       if (!TakeRemembered(draft)) Submit(draft, {{.error = std::move(error)}});
       return;

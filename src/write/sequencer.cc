@@ -68,6 +68,7 @@ void Sequencer::Enter(Term term) {
   if (term == 0 || term != replica_.WritableTerm()) Fail(Code::kNotWritablePrimary, "not primary");
   if (std::exchange(term_, term) == term) return;
   tail_ = 0;
+  floor_ = 0;  // After a forced change, the store may be at an earlier position than it was.
   overlay_ = {};
   redefined_.clear();
   rules_.clear();
@@ -94,7 +95,10 @@ Verdict Sequencer::Judge(const Basis& basis, const Submission& submission) const
   if (floor_ > position) return Verdict::kOutrun;
   if (RedefinedAt(basis.ns) > position) return Verdict::kRedefined;
   for (const Read& read : submission.reads) {
-    if (overlay_.FindAfter(read.slot, read.position) != nullptr) return Verdict::kConflict;
+    // One from before a Renew may be older than the overlay, which then cannot vouch for it.
+    if (read.position < floor_ || overlay_.FindAfter(read.slot, read.position) != nullptr) {
+      return Verdict::kConflict;
+    }
   }
   if (submission.watch != nullptr && basis.rules) {
     const Watch& watch = *submission.watch;

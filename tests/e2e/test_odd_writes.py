@@ -1,0 +1,72 @@
+"""Writes whose sizes or order of statements no ordinary workload has."""
+
+import pytest
+from harness import wait_until
+from pymongo import UpdateMany, UpdateOne
+from pymongo.errors import BulkWriteError
+
+
+@pytest.mark.parametrize(
+    "last",
+    [
+        UpdateMany({"k": 1}, {"$inc": {"n": 1}}),
+        UpdateMany({"$expr": {"$eq": [{"$abs": "$n"}, 1]}}, {"$set": {"n": 2}}),
+        UpdateOne({"$expr": {"$eq": [{"$abs": "$n"}, 1]}}, {"$set": {"n": 2}}),
+    ],
+)
+@pytest.mark.parametrize("stored", [0, "text"])
+def test_a_statement_does_not_fail_on_a_version_that_its_request_replaced(db, last, stored):
+    steps = [UpdateOne({"k": 1}, {"$set": {"n": n}}) for n in ("words", 1)] + [last]
+    for _ in range(20):
+        db.c.replace_one({"_id": 1}, {"k": 1, "n": stored}, upsert=True)
+        assert db.c.bulk_write(steps).modified_count == 3
+        assert db.c.find_one()["n"] == 2
+
+
+def test_errors_that_quote_large_values_leave_the_leader_running(shared_set, db):
+    db.c.insert_one({"_id": 1, "text": "é" * 4_000_000})
+    leader = shared_set.leader()
+    failing = [
+        {"$toInt": "$text"},
+        {"$dateToString": {"date": "$$NOW", "timezone": "$text"}},
+        {"$dateAdd": {"startDate": "$$NOW", "unit": "$text", "amount": 1}},
+    ]
+    steps = [UpdateOne({"_id": 1}, [{"$set": {"n": each}}]) for each in failing] * 10
+    with pytest.raises(BulkWriteError) as refused:
+        db.c.bulk_write(steps + [UpdateOne({"_id": 1}, {"$set": {"n": 1}})], ordered=False)
+    assert len(refused.value.details["writeErrors"]) == len(steps)
+    assert "?" not in refused.value.details["writeErrors"][1]["errmsg"]
+    assert db.c.find_one({}, {"text": 0}) == {"_id": 1, "n": 1}
+    assert shared_set.leader() is leader
+
+
+def test_a_long_cluster_value_is_not_copied_into_every_index_entry(db):
+    db.command("create", "c", storageFormat=2, clusterBy="firm")
+    db.c.create_index("tags")
+    db.c.insert_one({"_id": 1, "firm": "f" * 100_000, "tags": list(range(1000))})
+    # The size of the memtables, which compression does not hide.
+    assert db.client.admin.command("serverStatus")["storageEngine"]["memtableBytes"] < 80 << 20
+    assert db.c.count_documents({"tags": 999}) == 1
+
+
+@pytest.mark.parametrize("migrated", [False, True])
+def test_long_cluster_values_are_found_and_sorted_like_any_other(db, migrated):
+    firms = [letter * size for letter in "ab" for size in (1, 1019, 1020, 5000)]
+    if not migrated:
+        db.command("create", "c", storageFormat=2, clusterBy="firm")
+    db.c.insert_many([{"_id": -i, "firm": firm} for i, firm in enumerate(firms)])
+    if migrated:
+        db.command("migrate", "c", to=2, clusterBy="firm")
+        wait_until(lambda: db.command("collStats", "c")["storageFormat"] == 2)
+
+    def found(selector):
+        return [document["firm"] for document in db.c.find(selector).sort("firm")]
+
+    for i, firm in enumerate(firms):
+        assert found({"firm": firm}) == found({"firm": firm, "_id": -i}) == [firm]
+        assert found({"firm": {"$gt": firm}}) == firms[i + 1 :]
+    assert found({"firm": []}) == found({"firm": None}) == []
+    assert sorted(db.c.distinct("firm")) == firms
+    assert db.c.update_many({}, [{"$set": {"firm": {"$concat": ["$firm", "!"]}}}]).modified_count
+    assert found({}) == [firm + "!" for firm in firms]
+    assert db.command("validate", "c")["valid"]

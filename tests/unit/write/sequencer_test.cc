@@ -1,0 +1,84 @@
+// Drafts in orders that concurrent clients reach only by chance, on a set of one member.
+#include "write/sequencer.h"
+
+#include <gtest/gtest.h>
+#include <unistd.h>
+
+#include <future>
+#include <thread>
+
+#include "log/mark.h"
+#include "member/member.h"
+#include "support/temp_dir.h"
+#include "write/sessions.h"
+
+namespace underway::write {
+namespace {
+
+class SequencerTest : public testing::Test {
+ protected:
+  SequencerTest() {
+    while (term() == 0) std::this_thread::sleep_for(std::chrono::milliseconds(1));
+  }
+  ~SequencerTest() override {
+    member_.Stop();
+    std::filesystem::remove(log::Mark::PathFor(self_));
+  }
+
+  Term term() { return member_.replica().WritableTerm(); }
+
+  void Commit(Draft& draft) {
+    const Sequenced sequenced = draft.Submit();
+    ASSERT_EQ(sequenced.verdict, Verdict::kAccepted);
+    std::promise<bool> committed;
+    member_.replica().AwaitCommitted(
+        term(), sequenced.position,
+        [&](const std::optional<Error>& error) { committed.set_value(!error); });
+    ASSERT_TRUE(committed.get_future().get());
+  }
+
+  // Writes until the overlay no longer reaches back to any draft that is open now.
+  void Outrun() {
+    const std::string filler(8 << 20, 'x');
+    for (size_t bytes = 0; bytes <= Sequencer::kMaxOverlayBytes + filler.size();
+         bytes += filler.size()) {
+      Draft draft(sequencer_, term(), "db.c");
+      draft.StageSession("filler", filler);
+      Commit(draft);
+    }
+  }
+
+  test::TempDir dir_;
+  // It neither listens nor dials. The name only has to differ between test processes.
+  const MemberId self_ = fmt::format("alone-{}:1", getpid());
+  member::Member member_{{.directory = dir_.path(),
+                          .self = self_,
+                          .set_name = "test",
+                          .members = {self_},
+                          .threads = 2,
+                          .cache_bytes = 256 << 20}};
+  Sequencer sequencer_{member_.store(), member_.replica()};
+};
+
+TEST_F(SequencerTest, AnAttemptThatWasOutrunDoesNotRepeatItsRetry) {
+  const Retry retry{"session", 1};
+  const std::vector<StatementResult> results{{.matched = 1}};
+  Draft slow(sequencer_, term(), "db.c");
+  ASSERT_FALSE(Recall(slow, retry, 0));
+  {
+    Draft again(sequencer_, term(), "db.c");
+    Remember(again, retry, 0, results);
+    Commit(again);
+  }
+  Outrun();
+  Position watched = 0;
+  ASSERT_FALSE(sequencer_.CatchUp(slow.basis(), watched));
+
+  slow.Renew();
+  Remember(slow, retry, 0, results);
+  EXPECT_EQ(slow.Submit().verdict, Verdict::kConflict);
+  EXPECT_TRUE(Recall(slow, retry, 0));
+}
+
+}  // namespace
+}  // namespace underway::write
