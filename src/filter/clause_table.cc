@@ -4,6 +4,7 @@
 #include <map>
 #include <utility>
 
+#include "bson/compare.h"
 #include "bson/key.h"
 #include "filter/path.h"
 
@@ -24,8 +25,8 @@ std::vector<std::string> AcceptedKeys(const Node& node) {
 // How many clauses test each path for each key.
 using Popularity = std::map<std::pair<std::string_view, std::string>, size_t>;
 
-// The equality that the clause shares with fewest others, or null.
-const Node* RarestEquality(const Node& clause, const Popularity& popularity) {
+// The equality that the clause shares with fewest others, or null, and how many clauses have it.
+std::pair<const Node*, size_t> RarestEquality(const Node& clause, const Popularity& popularity) {
   const Node* rarest = nullptr;
   size_t least = SIZE_MAX;
   for (const Node& node : clause.conjuncts()) {
@@ -37,7 +38,26 @@ const Node* RarestEquality(const Node& clause, const Popularity& popularity) {
     rarest = &node;
     least = sharers;
   }
-  return rarest;
+  return {rarest, least};
+}
+
+bool IsLowerBound(const Node& node) { return node.op == Op::kGt || node.op == Op::kGte; }
+bool IsUpperBound(const Node& node) { return node.op == Op::kLt || node.op == Op::kLte; }
+
+// All that a comparison at `path` is offered.
+absl::InlinedVector<bson::Value, 4> ValuesAt(bson::View document, std::string_view path) {
+  absl::InlinedVector<bson::Value, 4> values;
+  PathWalk(Leaf::kElementsAndWhole, [&](bson::Value value) {
+    values.push_back(value.missing() ? bson::Value::Null() : value);
+    return false;
+  }).Any(document, path);
+  return values;
+}
+
+template <class List>
+void SortDistinct(List& list) {
+  std::ranges::sort(list);
+  list.erase(std::unique(list.begin(), list.end()), list.end());
 }
 
 }  // namespace
@@ -50,38 +70,72 @@ ClauseTable::ClauseTable(std::span<const Node> clauses) {
     }
   }
   for (uint32_t i = 0; i < clauses.size(); ++i) {
-    const Node* equality = RarestEquality(clauses[i], popularity);
+    const auto [equality, sharers] = RarestEquality(clauses[i], popularity);
+    if (sharers >= kMinClauses && AddRange(clauses[i], i)) continue;
     if (equality == nullptr) {
-      without_equality_.push_back(i);
+      others_.push_back(i);
       continue;
     }
     for (std::string& key : AcceptedKeys(*equality)) {
-      by_path_[equality->path][std::move(key)].push_back(i);
+      equalities_[equality->path][std::move(key)].push_back(i);
+    }
+  }
+  for (auto& [path, ranges] : ranges_) {
+    std::ranges::sort(ranges, bson::ValueLess(), &Range::low);
+    bson::Value highest = ranges.front().high;
+    for (Range& range : ranges) {
+      range.highest_so_far = highest = std::max(highest, range.high, bson::ValueLess());
+    }
+  }
+}
+
+bool ClauseTable::AddRange(const Node& clause, uint32_t position) {
+  const std::span<const Node> nodes = clause.conjuncts();
+  for (size_t i = 1; i < nodes.size(); ++i) {
+    const auto [low, high] = IsLowerBound(nodes[i]) ? std::pair(&nodes[i], &nodes[i - 1])
+                                                    : std::pair(&nodes[i - 1], &nodes[i]);
+    if (IsLowerBound(*low) && IsUpperBound(*high) && low->path == high->path) {
+      ranges_[low->path].push_back({low->operand, high->operand, position});
+      return true;
+    }
+  }
+  return false;
+}
+
+void ClauseTable::FindEqualities(bson::View document, Positions& found) const {
+  // An array may hold one value many times, and many clauses may want it.
+  absl::InlinedVector<const Positions*, 4> lists;
+  std::string key;
+  for (const auto& [path, by_key] : equalities_) {
+    for (const bson::Value value : ValuesAt(document, path)) {
+      key.clear();
+      bson::AppendKey(key, value);
+      if (const auto list = by_key.find(key); list != by_key.end()) lists.push_back(&list->second);
+    }
+  }
+  SortDistinct(lists);
+  for (const Positions* list : lists) found.insert(found.end(), list->begin(), list->end());
+}
+
+// One element of an array may pass the lower bound, and another the upper.
+void ClauseTable::FindRanges(bson::View document, Positions& found) const {
+  const bson::ValueLess less;
+  for (const auto& [path, ranges] : ranges_) {
+    const auto values = ValuesAt(document, path);
+    if (values.empty()) continue;
+    const auto [least, greatest] = std::ranges::minmax(values, less);
+    auto range = std::ranges::upper_bound(ranges, greatest, less, &Range::low);
+    while (range != ranges.begin() && !less((--range)->highest_so_far, least)) {
+      if (!less(range->high, least)) found.push_back(range->position);
     }
   }
 }
 
 ClauseTable::Positions ClauseTable::Candidates(bson::View document) const {
-  // An array may hold one value many times, and many clauses may want it.
-  absl::InlinedVector<const Positions*, 4> lists;
-  std::string key;
-  for (const auto& [path, by_key] : by_path_) {
-    PathWalk(Leaf::kElementsAndWhole, [&, &by_key = by_key](bson::Value value) {
-      key.clear();
-      bson::AppendKey(key, value.missing() ? bson::Value::Null() : value);
-      if (const auto found = by_key.find(key); found != by_key.end()) {
-        lists.push_back(&found->second);
-      }
-      return false;
-    }).Any(document, path);
-  }
-  std::ranges::sort(lists);
-  lists.erase(std::unique(lists.begin(), lists.end()), lists.end());
-  Positions positions = without_equality_;
-  if (lists.empty()) return positions;
-  for (const Positions* list : lists) positions.insert(positions.end(), list->begin(), list->end());
-  std::ranges::sort(positions);
-  positions.erase(std::unique(positions.begin(), positions.end()), positions.end());
+  Positions positions = others_;
+  FindEqualities(document, positions);
+  FindRanges(document, positions);
+  if (positions.size() > others_.size()) SortDistinct(positions);
   return positions;
 }
 

@@ -1,4 +1,5 @@
-// Finds the few clauses of a wide $or that a document might match, by hashing one equality of each.
+// Finds the few clauses of a wide $or that a document might match, from one equality or range of
+// each.
 //
 // Invariant: the candidates for a document include every clause that it matches.
 #pragma once
@@ -7,6 +8,7 @@
 #include <absl/container/inlined_vector.h>
 
 #include <cstdint>
+#include <map>
 #include <span>
 #include <string>
 #include <string_view>
@@ -31,10 +33,22 @@ class ClauseTable {
   Positions Candidates(bson::View document) const;
 
  private:
+  // Both ends count as within.
+  struct Range {
+    bson::Value low;
+    bson::Value high;
+    uint32_t position;
+    bson::Value highest_so_far;  // once they are in order of `low`
+  };
   using ByKey = absl::flat_hash_map<std::string, Positions>;
 
-  absl::flat_hash_map<std::string_view, ByKey, std::hash<std::string_view>> by_path_;
-  Positions without_equality_;
+  bool AddRange(const Node& clause, uint32_t position);
+  void FindEqualities(bson::View document, Positions& found) const;
+  void FindRanges(bson::View document, Positions& found) const;
+
+  std::map<std::string_view, ByKey> equalities_;  // by path
+  std::map<std::string_view, std::vector<Range>> ranges_;
+  Positions others_;
 };
 
 // Gives a table to each wide $or at or below `node`.

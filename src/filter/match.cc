@@ -3,6 +3,7 @@
 #include <ranges>
 #include <utility>
 
+#include "base/operation.h"
 #include "bson/compare.h"
 #include "bson/fields.h"
 #include "filter/clause_table.h"
@@ -77,7 +78,19 @@ std::optional<size_t> FindElement(const Node& node, Value array) {
   return std::nullopt;
 }
 
+// Thousands of conditions on one large document take seconds, and must obey the request's limits.
+void Charge(bson::View document) {
+  constexpr size_t kConditionBytes = 1 << 10;
+  constexpr size_t kBytesPerTick = 64 << 10;
+  thread_local size_t uncharged = 0;
+  uncharged += kConditionBytes + document.bytes().size();
+  if (uncharged < kBytesPerTick) return;
+  const auto ticks = static_cast<int64_t>(std::exchange(uncharged, 0) / kBytesPerTick);
+  if (Operation* const op = Operation::Current()) op->Tick(ticks);
+}
+
 bool MatchesPath(const Node& node, bson::View document, MatchDetails* details) {
+  Charge(document);
   const bool element_match = node.op == Op::kElemMatchObject || node.op == Op::kElemMatchValue;
   std::optional<size_t> element;
   PathWalk walk(element_match || node.op == Op::kSize ? Leaf::kWhole : Leaf::kElementsAndWhole,

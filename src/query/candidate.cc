@@ -184,8 +184,10 @@ void FitOrder(const Goal& goal, Candidate& out) {
 void FitDistinct(const Goal& goal, Candidate& out) {
   const std::string_view path = goal.distinct_path;
   if (!goal.sort.empty() && (!out.ordered || out.merged_fields != 0)) return;
+  const bool by_element = goal.distinct_elements && goal.conjuncts.empty() &&
+                          out.table.index() != nullptr && !out.table.index()->generator->dotted();
   for (size_t i = 0; i < out.table.fields().size(); ++i) {
-    if (out.table.fields()[i].path == path && !out.table.multikey(i)) {
+    if (out.table.fields()[i].path == path && (by_element || !out.table.multikey(i))) {
       out.ordered = true;
       out.distinct_fields = i + 1;
       return;

@@ -69,6 +69,7 @@ struct Goal {
   const expr::FieldSet* fields = nullptr;
   // For distinct: one document for each value at this path is enough.
   std::string_view distinct_path;
+  bool distinct_elements = false;  // an array there stands for its elements, and repeats do no harm
 };
 
 using FieldBounds = absl::InlinedVector<Intervals, 2>;

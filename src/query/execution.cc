@@ -50,6 +50,7 @@ Execution::Execution(std::shared_ptr<const store::Snapshot> snapshot, std::strin
   goal_.fields = query.fields;
   skips_values_ = !query.first_of_each.empty() && query.skip == 0 && query.limit == 0;
   goal_.distinct_path = skips_values_ ? query.first_of_each : distinct_path;
+  goal_.distinct_elements = !distinct_path.empty();
   candidates_ = ListCandidates(goal_, query.hint);
 }
 

@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "base/error.h"
+#include "bson/key.h"
 #include "index/hint.h"
 #include "query/key_scan.h"
 #include "query/usage.h"
@@ -146,7 +147,9 @@ class ScanSource : public Source {
       : candidate_(candidate),
         context_(context),
         scans_(candidate, context),
+        distinct_elements_(candidate.distinct_fields == 1 && candidate.table.multikey(0)),
         may_repeat_(candidate.table.index() != nullptr && candidate.table.any_multikey() &&
+                    !distinct_elements_ &&
                     !(candidate.only_points() && std::ranges::all_of(candidate.bounds, OnePoint))) {
   }
 
@@ -167,13 +170,21 @@ class ScanSource : public Source {
   Entry CurrentEntry(Operation& op) override { return {Read(true, op), cursor().doc_key()}; }
 
   void SkipValue() override {
-    if (candidate_.distinct_fields != 0) scans_.current().SkipFields(candidate_.distinct_fields);
+    if (candidate_.distinct_fields == 0 || (distinct_elements_ && AtEmptyArrayKey())) return;
+    scans_.current().SkipFields(candidate_.distinct_fields);
   }
 
   size_t Park() override { return scans_.Park() + seen_bytes_; }
 
  private:
   const store::Cursor& cursor() { return scans_.current().cursor(); }
+
+  // An empty array has the key of the value undefined, which a later document may really hold.
+  bool AtEmptyArrayKey() {
+    std::string key;
+    bson::AppendKey(key, {bson::Type::kUndefined, ""}, candidate_.table.fields()[0].descending);
+    return cursor().key().starts_with(key);
+  }
 
   // The whole document, unless `key_suffices` and the entry can stand for it.
   bson::View Read(bool key_suffices, Operation& op) {
@@ -224,6 +235,7 @@ class ScanSource : public Source {
   const Candidate& candidate_;
   SourceContext& context_;
   MergedScans scans_;
+  const bool distinct_elements_;
   const bool may_repeat_;
   absl::flat_hash_set<std::string> seen_;
   size_t seen_bytes_ = 0;

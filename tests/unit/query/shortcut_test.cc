@@ -58,7 +58,7 @@ TEST(ShortcutTest, AWideOrFindsTheFirstClauseThatMatches) {
     bson::Builder spec;
     spec.OpenArray("$or");
     for (int clauses = 0; clauses < 12;) {
-      const Document clause = workload.Filter(1);
+      const Document clause = workload.random().OneIn(3) ? workload.Range() : workload.Filter(1);
       if (!clause.empty()) ++clauses, spec.Push(clause.view());
     }
     const Document bytes = spec.Close().Finish();
@@ -75,6 +75,36 @@ TEST(ShortcutTest, AWideOrFindsTheFirstClauseThatMatches) {
     }
   }
   EXPECT_GT(matches, 1000);
+}
+
+TEST(ShortcutTest, ManyConditionsOnALargeDocumentObeyTheRequestsLimits) {
+  bson::Builder numbers;
+  for (int i = 0; i < 2000; ++i) numbers.Push(i);
+  const Document array = numbers.Finish();
+  const Document spec =
+      bson::Builder().Open("a").Add("$all", array.view().AsArray()).Close().Finish();
+  const Document document = bson::Builder().Add("a", array.view().AsArray()).Finish();
+  Operation op;
+  op.Kill();
+  const Operation::Scope scope(op);
+  EXPECT_EQ(test::ThrownCode([&] { filter::Filter::Parse(spec).Matches(document); }), 11601);
+}
+
+TEST(ShortcutTest, DistinctOverArraysSkipsFromValueToValue) {
+  TestCollection collection;
+  collection.AddIndex(R"({"key": {"a": -1}})");
+  Documents documents;
+  for (const char* a : {"[]", "[]", "[{'$undefined': true}]", "[[], 5]", "[null, 1]", "7"}) {
+    documents.push_back(Doc(fmt::format("{{'_id': {}, 'a': {}}}", documents.size(), a)));
+  }
+  while (documents.size() < 2000) {
+    documents.push_back(Doc(fmt::format("{{'_id': {}, 'a': [1, 2]}}", documents.size())));
+  }
+  collection.Put(documents);
+  Operation op;
+  op.SetInline(true);  // A scan would exceed the budget.
+  EXPECT_EQ(test::Exactly(Distinct(collection.Current(), kNs, "a", {}, op)),
+            test::Exactly(Doc("[{'$undefined': true}, null, 1, 2, 5, 7, []]")));
 }
 
 Document RandomPipeline(Workload& workload) {

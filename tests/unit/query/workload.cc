@@ -188,6 +188,12 @@ bson::Document Workload::Filter(int depth) {
   return out.Finish();
 }
 
+bson::Document Workload::Range() {
+  Builder out;
+  out.Open(Path()).Add(random_.Pick<Name>({"$gt", "$gte"}), Operand().value());
+  return out.Add(random_.Pick<Name>({"$lt", "$lte"}), Operand().value()).Close().Finish();
+}
+
 std::pair<bson::Document, bson::Document> Workload::FilterAndSortForAnIndex() {
   const catalog::IndexSpec& index = indexes_[random_.Below(indexes_.size())];
   Builder filter;

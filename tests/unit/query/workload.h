@@ -23,6 +23,8 @@ class Workload {
   bson::Document Pattern();
   catalog::IndexSpec Index(std::string name);
   bson::Document Filter(int depth = 2);
+  // A filter with a lower and an upper bound on one path.
+  bson::Document Range();
   // A filter and a sort order that one of the indexes made so far may serve.
   std::pair<bson::Document, bson::Document> FilterAndSortForAnIndex();
 
