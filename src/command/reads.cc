@@ -74,6 +74,10 @@ OpenQuery::OpenQuery(Call& call, const Request& request, const Arguments& argume
     if (!projection_->AddFields(fields_)) query.fields = &fields_;
   } else if (request.command->name == "count") {
     query.fields = &fields_;
+  } else if (request.command->name == "distinct") {  // Only to explain it.
+    query.first_of_each = ToString(arguments["key"]);
+    fields_.AddPath(query.first_of_each);
+    query.fields = &fields_;
   }
   plan_ = query::Open(call.snapshot(), request.Namespace(), query);
 }

@@ -26,7 +26,8 @@ class Filter {
   // Throws on a malformed filter, and names any operator that is not supported.
   static Filter Parse(bson::View spec, const expr::Variables& variables = {});
 
-  // Throws only if a $expr fails or a regular expression exceeds its bound on work.
+  // Throws only if a $expr fails, a regular expression exceeds its bound on work, or the current
+  // Operation reaches a limit.
   bool Matches(bson::View document, MatchDetails* details = nullptr) const;
 
   // The equalities that an upsert copies are the kEq nodes among root().conjuncts().

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <span>
 
+#include "base/operation.h"
 #include "bson/builder.h"
 #include "bson/compare.h"
 #include "bson/key.h"
@@ -34,6 +35,13 @@ KeyField ParseField(const bson::Element& element) {
 bool IsAt(const Slot& slot, Value array) {
   return !slot.settled && slot.value.is(Type::kArray) &&
          slot.value.bytes().data() == array.bytes().data();
+}
+
+// A request's limits must not cut the keys of a document short.
+bool MatchesWithoutLimits(const filter::Filter& filter, bson::View document) {
+  Operation unlimited;
+  const Operation::Scope scope(unlimited);
+  return filter.Matches(document);
 }
 
 }  // namespace
@@ -231,7 +239,7 @@ void KeyGenerator::Generate(bson::View document, Keys& out) const {
   out.hint_.clear();
   out.multikey_ = 0;
   out.unindexable_ = Unindexable::kNo;
-  if (partial_spec_ && !partial_.Matches(document)) return;
+  if (partial_spec_ && !MatchesWithoutLimits(partial_, document)) return;
   if (FindHeads(document, out.slots_) || dotted_) return ArrayExpansion(*this, out).Run();
   Emit(out.slots_.data(), out);
   if (!least_only_) WriteHint(out.slots_, out.hint_);
