@@ -17,6 +17,7 @@ from timelines import BookTimeline, ListTimeline, check_tickets
 
 BAD_HINT = 2  # The index has been dropped.
 FORMAT_UNKNOWN = 12  # A new leader has yet to hear which formats some member knows.
+STILL_MIGRATING = 117  # Back, after an abort.
 STALE_BOOTS = ("power", "wipe", "restore")
 SHOWN_PER_RULE = 3
 
@@ -42,7 +43,7 @@ class History:
             self.counts["requests that failed or timed out"] += 1
             expected = EXPECTED_CODES | ({BAD_HINT} if event.get("hint") else set())
             if event.get("name") == "migrate":
-                expected.add(FORMAT_UNKNOWN)
+                expected |= {FORMAT_UNKNOWN, STILL_MIGRATING}
             if event["code"] not in expected:
                 self.report("error", "no fault explains this error", event)
             if type_ not in ("write", "append"):
