@@ -1,5 +1,6 @@
 """Strikes a local set, a minority at a time, and lets all of it recover between rounds."""
 
+import contextlib
 import json
 import shutil
 import subprocess
@@ -7,9 +8,11 @@ import sys
 import time
 from pathlib import Path
 
+import pymongo
 from crew import PATIENCE
 from harness import wait_until
 from hits import FAULTS
+from pymongo.errors import PyMongoError
 from replica_tools import outrun_retention
 
 STOPPING = ("kill", "power", "wipe", "restore", "outage")
@@ -80,7 +83,8 @@ class Nemesis:
         victims = rng.sample(self._set.members, (len(self._set.members) - 1) // 2)
         if rng.random() < 0.6 and (leader := self._set.leader()) not in victims:
             victims[0] = leader
-        self._round([(rng.choice(FAULTS), member) for member in victims], again=rng.random() < 0.4)
+        faults = (*FAULTS, "stop", "step-down")
+        self._round([(rng.choice(faults), member) for member in victims], again=rng.random() < 0.4)
 
     def _round(self, blows, again=False):
         leader = self._set.leader()
@@ -120,6 +124,11 @@ class Nemesis:
             self._network.cut(others, [member])
         elif fault == "one-way":
             self._network.cut(*self._rng.sample([[member], others], 2))
+        elif fault == "stop":
+            member.stop()
+        elif fault == "step-down":
+            with contextlib.suppress(PyMongoError), pymongo.timeout(10):
+                member.client.admin.command("replSetStepDown", 1)
         else:
             member.kill()
 
