@@ -19,8 +19,8 @@ just before waking it. By then the new term was already waiting in its socket, s
 once. It is now cut off as it is paused, and believes that it leads for a second after waking.
 
 **Drains were rarely hit.** A drain lasts only as long as the writes made during the merge, often
-less than one poll. With 20,000 documents, six minutes left 36 pairs of fault and drain at zero. A
-merge now slows down as it nears its end.
+less than one poll. With 20,000 documents, six minutes left 36 pairs of fault and drain at zero. The
+merge before a wanted drain now runs slowly too.
 
 **A dropped delete made a migrated member restart for ever**, since apply then met a document that the
 store lacked. The suite waited five minutes for it. An error that no fault explains now ends the run.

@@ -24,7 +24,7 @@ FORMATS = {1: {}, 2: {"clusterBy": "firm"}}
 CRAWL_SECONDS = 60  # For one phase.
 BRISK_SECONDS = 2
 DRAIN_RATE = 2  # Side records a second.
-MERGED_PERCENT = 90
+MERGE_RATE = 50
 INDEX_NOT_FOUND = 27
 
 
@@ -132,15 +132,14 @@ class Operator:
     def _rate(self, seconds):
         return max(1, int(self._documents / seconds))
 
-    def _slowed_rate(self, job, kind, phases):
-        """A drain is short, so the merge before it slows down as it nears its end."""
+    def _slowed_rate(self, kind, phases):
+        """A drain has only the writes made during the merge to go through, so that slows too."""
         if self._aim.holds(kind, "drain") and "drain" in phases:
             return DRAIN_RATE
         if any(self._aim.holds(kind, phase) for phase in phases):
             return self._rate(CRAWL_SECONDS)
         if self._aim.holds(kind, "drain") and "merge" in phases:
-            left = max(MERGED_PERCENT - self._watcher.furthest(job, "merge"), 0.3)
-            return max(15, self._rate(max(4 * BRISK_SECONDS, 60 / left)))
+            return max(MERGE_RATE, self._rate(CRAWL_SECONDS))
         return None
 
     def _follow(self, job, kind, wild, interfere):
@@ -151,7 +150,7 @@ class Operator:
         while len(ends) < len(self._recorder.hosts):
             assert time.monotonic() < deadline, f"job {job} ({kind}) ended only on {list(ends)}"
             phases = {host: self._watcher.phases(host).get(job) for host in self._recorder.hosts}
-            if wanted := self._slowed_rate(job, kind, set(phases.values())):
+            if wanted := self._slowed_rate(kind, set(phases.values())):
                 deadline = time.monotonic() + PATIENCE
             wanted = wanted or brisk
             if (

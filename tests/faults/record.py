@@ -83,7 +83,8 @@ class Recorder:
 
 
 def read_record(path):
-    with gzip.open(path, "rt") as file:
+    """A record that was cut short ends early, and the checker then finds it unfinished."""
+    with gzip.open(path, "rt") as file, contextlib.suppress(EOFError):
         for line in file:
             event = json.loads(line)
             if event["type"] == "run" and event["version"] != VERSION:

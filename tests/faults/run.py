@@ -2,7 +2,7 @@
 
 Without --hosts it starts a local set and strikes it: first until every fault has hit every phase,
 then at random and in further sweeps until the time is up. With --hosts it only runs the workload,
-against an empty set whose faults are caused by other means.
+against an empty set whose faults are caused by other means; give their times to check.py.
 """
 
 import argparse
@@ -24,6 +24,7 @@ from nemesis import Nemesis, Network  # noqa: E402
 from record import Recorder  # noqa: E402
 from workload import Workload  # noqa: E402
 
+RECORD = "record.jsonl.gz"
 RANDOM_SECONDS = 300  # Between sweeps.
 SWEEP_LIMIT_SECONDS = 1200
 
@@ -65,7 +66,7 @@ def strike(nemesis, aim, deadline):
 
 
 def drive(arguments, hosts, cause_faults):
-    recorder = Recorder(arguments.dir / "record.jsonl.gz", hosts, arguments.set)
+    recorder = Recorder(arguments.dir / RECORD, hosts, arguments.set)
     try:
         workload = Workload(recorder, arguments.seed, arguments.documents, arguments.rest)
         workload.load()
@@ -121,12 +122,9 @@ def main():
     except Exception:
         traceback.print_exc()
         failed = True
-    checker = [
-        sys.executable,
-        Path(__file__).with_name("check.py"),
-        arguments.dir / "record.jsonl.gz",
-    ]
-    failed |= subprocess.call(checker + ["--any-coverage"] * bool(arguments.hosts)) != 0
+    if not arguments.hosts:
+        checker = Path(__file__).with_name("check.py")
+        failed |= subprocess.call([sys.executable, checker, arguments.dir / RECORD]) != 0
     if not failed:
         for directory in arguments.dir.glob("member*/"):
             shutil.rmtree(directory)

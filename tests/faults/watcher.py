@@ -31,11 +31,6 @@ class Watcher:
             return {}
         return {job["id"]: job["phase"] for job in event.get("jobs", [])}
 
-    def furthest(self, id_, phase):
-        """The highest percentage that a member in this phase shows."""
-        jobs = [job for event in list(self._latest.values()) for job in event.get("jobs", [])]
-        return max((j["percent"] for j in jobs if (j["id"], j["phase"]) == (id_, phase)), default=0)
-
     def places(self, host):
         """The (kind of job, phase) pairs that a fault on this member would hit now."""
         phases = self.phases(host)
