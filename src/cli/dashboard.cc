@@ -10,7 +10,7 @@
 #include "cli/options.h"
 #include "cli/set_watcher.h"
 #include "cli/stop_signals.h"
-#include "wire/server.h"
+#include "tls/address.h"
 
 namespace underway::cli {
 namespace {
@@ -30,7 +30,7 @@ struct Dashboard : SetOptions {
 
   bool Run() const {
     const StopSignals stop;
-    const bool loopback = wire::IsLoopback(listen);
+    const bool loopback = tls::IsLoopback(listen);
     std::optional<std::string> password;
     if (!page_password_file.empty()) password = ReadPassword(page_password_file);
     if (!loopback && !password && !insecure) {

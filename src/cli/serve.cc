@@ -9,6 +9,7 @@
 #include "cli/stop_signals.h"
 #include "command/service.h"
 #include "member/member.h"
+#include "tls/address.h"
 #include "web/monitoring.h"
 #include "wire/server.h"
 
@@ -28,7 +29,7 @@ struct ServeOptions {
 };
 
 void CheckExposure(const ServeOptions& options, const std::string& address) {
-  if (wire::IsLoopback(address)) return;
+  if (tls::IsLoopback(address)) return;
   if (!options.service.require_login && !options.insecure) {
     Fail(Code::kInvalidOptions,
          "{} is reachable from other machines: give --auth and --key-file, or --insecure to let "
@@ -39,9 +40,23 @@ void CheckExposure(const ServeOptions& options, const std::string& address) {
   if (!options.member.tls.enabled()) LogWarning("traffic on {} is not encrypted", address);
 }
 
+// This member's entry in --members.
+std::string OwnName(const ServeOptions& options) {
+  if (!options.advertise.empty()) return options.advertise;
+  const std::string& listen = options.server.address;
+  std::vector<std::string> names = options.member.members;
+  if (std::ranges::count(names, listen) != 0) return listen;
+  std::erase_if(names, [&](const std::string& name) { return !tls::Reaches(name, listen); });
+  if (names.size() != 1) {
+    Fail(Code::kInvalidOptions, "{} of --members lead to {}: name this one with --advertise",
+         names.empty() ? "none" : "several", listen);
+  }
+  return names.front();
+}
+
 // Fills in what follows from the flags.
 void Complete(ServeOptions& options) {
-  options.member.self = options.advertise.empty() ? options.server.address : options.advertise;
+  options.member.self = OwnName(options);
   const int cores = options.member.threads > 0 ? options.member.threads : AvailableCores();
   options.server.threads = std::clamp(cores * 3 / 4, 1, 24);
   options.service.query_threads = std::clamp(cores, 4, 16);
@@ -66,7 +81,7 @@ void Serve(ServeOptions options) {
   std::optional<web::Server> monitoring;
   if (const bool login = options.service.require_login; !options.http.empty()) {
     monitoring.emplace(
-        web::Server::Options{options.http, commons.tls, !login && wire::IsLoopback(options.http)},
+        web::Server::Options{options.http, commons.tls, !login && tls::IsLoopback(options.http)},
         web::Monitoring(member, login));
   }
   server->Start();
@@ -153,7 +168,7 @@ void AddServe(CLI::App& app) {
       ->delimiter(',')
       ->required();
   serve.add_option("--advertise", options->advertise,
-                   "This member's HOST:PORT in --members, if it differs from --listen");
+                   "This member's HOST:PORT in --members, if --listen does not show which");
   serve.add_option("--http", options->http, "HOST:PORT for /metrics, /healthz and /readyz");
   AddResourceFlags(serve, *options);
   AddSecurityFlags(serve, *options);

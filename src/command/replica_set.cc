@@ -6,6 +6,7 @@
 #include "command/service.h"
 #include "command/sources.h"
 #include "member/member.h"
+#include "tls/address.h"
 
 namespace underway::command {
 namespace {

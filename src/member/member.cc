@@ -15,7 +15,8 @@
 #include "member/store_machine.h"
 #include "raft/config.h"
 #include "replica/directory.h"
-#include "tls/socket.h"
+#include "tls/address.h"
+#include "tls/context.h"
 #include "write/writer.h"
 
 namespace underway::member {

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "replica/waits.h"
+#include "tls/address.h"
 
 namespace underway::replica {
 namespace {

@@ -1,7 +1,6 @@
 #include "tls/socket.h"
 
 #include <fcntl.h>
-#include <netdb.h>
 #include <netinet/in.h>
 #include <netinet/tcp.h>
 #include <openssl/err.h>
@@ -11,12 +10,12 @@
 #include <unistd.h>
 
 #include <algorithm>
-#include <charconv>
 #include <csignal>
 #include <system_error>
 
 #include "base/check.h"
 #include "base/error.h"
+#include "tls/address.h"
 
 namespace underway::tls {
 namespace {
@@ -34,19 +33,6 @@ size_t PlainResult(ssize_t result) {
 
 }  // namespace
 
-std::pair<std::string, uint16_t> SplitAddress(std::string_view address) {
-  const size_t colon = address.rfind(':');
-  std::string_view host = address.substr(0, colon);
-  if (host.starts_with('[') && host.ends_with(']')) host = host.substr(1, host.size() - 2);
-  const std::string_view digits = colon == std::string_view::npos ? "" : address.substr(colon + 1);
-  uint16_t port = 0;
-  const auto [end, error] = std::from_chars(digits.begin(), digits.end(), port);
-  if (host.empty() || error != std::errc{} || end != digits.end()) {
-    Fail(Code::kInvalidOptions, "'{}' is not of the form HOST:PORT", address);
-  }
-  return {std::string(host), port};
-}
-
 Socket::Socket(int fd) : fd_(fd) {
   fcntl(fd_, F_SETFL, fcntl(fd_, F_GETFL) | O_NONBLOCK);
   const int on = 1;
@@ -59,16 +45,9 @@ Socket::~Socket() {
 }
 
 std::unique_ptr<Socket> Socket::Connect(std::string_view address, Deadline deadline) {
-  const auto [host, port] = SplitAddress(address);
-  const std::string service = std::to_string(port);
-  const addrinfo hints{.ai_flags = AI_NUMERICSERV, .ai_socktype = SOCK_STREAM};
-  addrinfo* found = nullptr;
-  if (const int result = getaddrinfo(host.c_str(), service.c_str(), &hints, &found); result != 0) {
-    Fail(Code::kHostNotFound, "cannot resolve {}: {}", address, gai_strerror(result));
-  }
-  const std::unique_ptr<addrinfo, decltype(&freeaddrinfo)> owner(found, freeaddrinfo);
+  const AddressList found = Resolve(address);
   int error = 0;
-  for (const addrinfo* each = found; each != nullptr; each = each->ai_next) {
+  for (const addrinfo* each = found.get(); each != nullptr; each = each->ai_next) {
     const int fd = socket(each->ai_family, SOCK_STREAM | SOCK_CLOEXEC, 0);
     if (fd < 0) {
       error = errno;

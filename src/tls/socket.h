@@ -14,9 +14,6 @@
 
 namespace underway::tls {
 
-// "host:port" or "[v6 address]:port" as host and port. Throws Code::kInvalidOptions.
-std::pair<std::string, uint16_t> SplitAddress(std::string_view address);
-
 class Socket {
  public:
   // Owns `fd`, makes it non-blocking and turns Nagle's algorithm off.

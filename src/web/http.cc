@@ -13,7 +13,7 @@
 
 #include "base/error.h"
 #include "base/pool.h"
-#include "tls/socket.h"
+#include "tls/address.h"
 
 namespace underway::web {
 namespace {

@@ -1,7 +1,6 @@
 #include "wire/server.h"
 
 #include <netdb.h>
-#include <netinet/in.h>
 #include <sys/resource.h>
 #include <sys/socket.h>
 #include <unistd.h>
@@ -9,31 +8,14 @@
 #include <algorithm>
 #include <array>
 
+#include "tls/address.h"
+
 namespace underway::wire {
 namespace {
 
 constexpr auto kSweepPeriod = std::chrono::seconds(1);
 // Held past the limit until their first bytes come, so that clients cannot shut members out.
 constexpr int64_t kSurplusConnections = 128;
-
-using AddressList = std::unique_ptr<addrinfo, decltype(&freeaddrinfo)>;
-
-AddressList Resolve(const std::string& address) {
-  const auto [host, port] = tls::SplitAddress(address);
-  const addrinfo hints{.ai_socktype = SOCK_STREAM};
-  addrinfo* found = nullptr;
-  const int status = getaddrinfo(host.c_str(), std::to_string(port).c_str(), &hints, &found);
-  if (status != 0) Fail(Code::kHostNotFound, "cannot resolve {}: {}", host, gai_strerror(status));
-  return {found, freeaddrinfo};
-}
-
-bool IsLoopback(const sockaddr* address) {
-  if (address->sa_family == AF_INET6) {
-    return IN6_IS_ADDR_LOOPBACK(&reinterpret_cast<const sockaddr_in6*>(address)->sin6_addr);
-  }
-  const uint32_t host = ntohl(reinterpret_cast<const sockaddr_in*>(address)->sin_addr.s_addr);
-  return host >> IN_CLASSA_NSHIFT == IN_LOOPBACKNET;
-}
 
 std::pair<std::string, std::string> HostAndPort(const sockaddr_storage& address) {
   std::array<char, NI_MAXHOST> host{};
@@ -51,17 +33,15 @@ sockaddr_storage OwnAddress(int fd) {
 }
 
 int Listen(const std::string& address) {
-  const AddressList found = Resolve(address);
-  // A name with both kinds of address gets its IPv4 one, which every client can reach.
-  const addrinfo* chosen = found.get();
-  while (chosen->ai_family != AF_INET && chosen->ai_next != nullptr) chosen = chosen->ai_next;
-  const int fd = socket(chosen->ai_family, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0);
+  const tls::AddressList found = tls::Resolve(address);
+  const addrinfo& chosen = tls::ToListenOn(found);
+  const int fd = socket(chosen.ai_family, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0);
   if (fd < 0) FailErrno("listen on " + address);
   const int on = 1;
   // Accepted sockets inherit the keep-alive, which frees the connections of vanished clients.
   if (setsockopt(fd, SOL_SOCKET, SO_REUSEADDR, &on, sizeof on) != 0 ||
       setsockopt(fd, SOL_SOCKET, SO_KEEPALIVE, &on, sizeof on) != 0 ||
-      bind(fd, chosen->ai_addr, chosen->ai_addrlen) != 0 || listen(fd, SOMAXCONN) != 0) {
+      bind(fd, chosen.ai_addr, chosen.ai_addrlen) != 0 || listen(fd, SOMAXCONN) != 0) {
     const int error = errno;
     close(fd);
     errno = error;
@@ -78,14 +58,6 @@ int64_t ConnectionLimit(int64_t wanted) {
 }
 
 }  // namespace
-
-bool IsLoopback(const std::string& address) {
-  const AddressList found = Resolve(address);
-  for (const addrinfo* each = found.get(); each != nullptr; each = each->ai_next) {
-    if (!IsLoopback(each->ai_addr)) return false;
-  }
-  return true;
-}
 
 Server::Server(const Options& options)
     : max_connections_(ConnectionLimit(options.max_connections)),
@@ -139,7 +111,7 @@ void Server::OnEvents(uint32_t /*epoll_events*/) {
     }
     const auto [host, port] = HostAndPort(address);
     // A connection within one machine comes from the address that it goes to.
-    const bool local = IsLoopback(generic) || host == HostAndPort(OwnAddress(fd)).first;
+    const bool local = tls::IsLoopback(*generic) || host == HostAndPort(OwnAddress(fd)).first;
     Assign(fd, {++accepted_, fmt::format("{}:{}", host, port), local, past_limit >= 0});
   }
 }

@@ -14,9 +14,6 @@
 
 namespace underway::wire {
 
-// Whether every address that "host:port" resolves to is reachable only from this machine.
-bool IsLoopback(const std::string& address);
-
 class Server : private EventLoop::Watcher {
  public:
   struct Options {

@@ -36,6 +36,16 @@ def refusal(member, *flags):
     return result.stderr
 
 
+def test_a_member_finds_its_own_name_among_the_members(make_set):
+    members = make_set(3, start=False)
+    first = members.members[0]
+    assert "--advertise" in refusal(first, "--listen", f"127.0.0.2:{first.port}")
+    for member in members.members:
+        member.flags = ["--listen", f"localhost:{member.port}"]
+    members.start().client.shop.invoices.insert_one({})
+    assert all(member.hello()["me"] == member.address for member in members.members)
+
+
 def test_members_replicate_and_copy_under_tls_with_a_key(make_set, tmp_path):
     flags = [*key_flags(tmp_path / "key"), *tls_flags(tmp_path / "pem"), *SHORT_RETENTION]
     members = make_set(3, flags, client_options={"tls": True, "tlsCAFile": str(tmp_path / "pem")})

@@ -12,6 +12,7 @@ from html.parser import HTMLParser
 
 import pytest
 from harness import BINARY, TIMEOUT, underway, wait_until
+from locked_set import key_flags
 
 MARKUP = "<img src=x onerror=document.title='run'><b>&amp;"
 
@@ -101,10 +102,7 @@ def test_metrics_count_work_and_logs_are_json(make_set):
 
 
 def test_metrics_need_a_login_when_the_member_does(make_set, tmp_path):
-    key = tmp_path / "key"
-    key.write_text("k" * 40)
-    key.chmod(0o600)
-    members = make_set(1, flags=["--auth", "--key-file", str(key)], start=False)
+    members = make_set(1, flags=["--auth", *key_flags(tmp_path / "key")], start=False)
     (port,) = start_with_http(members)
     members.start().client.admin.command("createUser", "root", pwd="secret", roles=["root"])
     assert get(port, "/readyz")[0] == 200

@@ -176,12 +176,5 @@ TEST_F(ServerTest, AtItsLimitAdmitsMembersAndNoMoreClients) {
   EXPECT_EQ(unread, "UWPR!");
 }
 
-TEST(Loopback, IsOnlyThisMachine) {
-  EXPECT_TRUE(IsLoopback("127.0.0.2:1"));
-  EXPECT_TRUE(IsLoopback("[::1]:1"));
-  EXPECT_FALSE(IsLoopback("0.0.0.0:1"));
-  EXPECT_FALSE(IsLoopback("[::]:1"));
-}
-
 }  // namespace
 }  // namespace underway::wire
