@@ -75,7 +75,7 @@ int main(int argc, char** argv) {
   app.option_defaults()->always_capture_default();
   app.footer("Exit codes: 0 done, 1 failed, 2 wrong command line.");
   for (const auto add : {AddServe, AddDev, AddStatus, AddIndex, AddMigrate, AddJobs, AddMember,
-                         AddFleet, AddDashboard, AddBackup, AddBench, AddDemo})
+                         AddUser, AddFleet, AddDashboard, AddBackup, AddBench, AddDemo})
     add(app);
 
   try {

@@ -102,10 +102,10 @@ struct StepDown : SetOptions {
 
 struct Force : SetOptions {
   void AddTo(CLI::App& command) {
-    command.add_option("survivors", survivors, "Their HOST:PORT. The first one's log is kept")
+    command.add_option("survivors", survivors, "Their HOST:PORT. The newest of their logs is kept")
         ->required();
     command.add_flag("--accept-data-loss")
-        ->description("Acknowledged writes that it lacks are lost")
+        ->description("Acknowledged writes that none of them holds are lost")
         ->required();
     SetOptions::AddTo(command);
   }
@@ -124,7 +124,8 @@ struct Force : SetOptions {
     }
     Reconfigure(client, survivors[0], true, [&](Hosts& hosts) { hosts = survivors; });
     client.Leader();
-    return PrintDone(MembersText(survivors));
+    return PrintDone(MembersText(survivors) +
+                     " Any acknowledged write that only the other members held is lost.");
   }
 
   Hosts survivors;

@@ -58,6 +58,14 @@ bson::Document Pursue(Client& client, const Namespace& ns, std::optional<int64_t
   return entry.Add("id", *id).Add("done", false).Finish();
 }
 
+bool Exists(Client& client, const Namespace& ns) {
+  bson::Builder list = Command("listCollections", 1);
+  list.Add("nameOnly", true).Open("filter").Add("name", ns.collection).Close();
+  bool found = false;
+  client.ForEach(ns.database, list.Finish(), [&](bson::View /*row*/) { found = true; });
+  return found;
+}
+
 std::string EntryText(bson::View entry) {
   const std::string_view ns = entry["ns"].AsString();
   if (!entry["done"].AsBool())
@@ -98,6 +106,9 @@ bson::Document IndexTask::Definition() const {
 
 bson::Document IndexTask::Run(Client& client, const TaskObserver& observer, bool wait) const {
   const bson::Document index = Definition();
+  if (!Exists(client, ns())) {  // A misspelt name must not pass for a quick build.
+    Fail(Code::kNamespaceNotFound, "there is no collection {}", ns().Full());
+  }
   const auto id = client::StartBuild(client, ns(), index, docs_per_second_);
   const std::string goal = fmt::format("the index {}", index["name"].AsString());
   bson::Builder result;

@@ -10,7 +10,8 @@ from pathlib import Path
 import pymongo
 import pytest
 from harness import BINARY, TIMEOUT, Ports, underway, wait_until
-from locked_set import ROOT, make_locked_set
+from locked_set import ROOT, key_flags, make_locked_set
+from refusals import refused
 
 SLOW = ("--docs-per-second", 1)  # Such a job outlasts its test.
 
@@ -52,6 +53,8 @@ def test_an_index_is_created_listed_verified_and_dropped(shared_set, db):
     assert list(db.invoices.index_information()) == ["_id_"]
     assert cli(shared_set, "index", "drop", ns, "none", code=1)["code"] == "IndexNotFound"
     cli(shared_set, "index", "verify", f"{db.name}.none", code=1)
+    cli(shared_set, "index", "create", f"{db.name}.none", "firm", code=1)
+    assert db.list_collection_names() == ["invoices"]
 
 
 def test_a_dry_run_lists_what_aborts_a_unique_index(shared_set, db):
@@ -173,6 +176,36 @@ def test_members_are_added_removed_and_forced(make_set):
     assert survivor.client.shop.invoices.count_documents({}) == 2001
 
 
+def test_a_forced_set_keeps_what_any_survivor_holds(make_set):
+    replica_set = make_set(5)
+    behind, ahead, *_ = replica_set.followers()
+    behind.kill()
+    fill(replica_set.client.shop.invoices)
+    replica_set.wait_until_caught_up()
+    for member in set(replica_set.running()) - {ahead}:
+        member.kill()
+    behind.start()
+    force = ("member", "force", behind.address, ahead.address, "--accept-data-loss")
+    wait_until(lambda: "primary" not in ahead.hello())
+    assert "is lost" in cli(replica_set, *force)["message"]
+    assert replica_set.client.shop.invoices.count_documents({}) == 2000
+
+
+def test_the_first_user_is_created_without_a_login_and_no_other(make_set, tmp_path):
+    replica_set = make_set(1, ["--auth", *key_flags(tmp_path / "key")])
+    secret = tmp_path / "password"
+    secret.write_text("open-sesame\n")
+    create = ("user", "create", "--new-password-file", secret)
+    cli(replica_set, *create, "ops", "admin")
+    assert "leader" in cli(replica_set, *create, "app", "read@shop", code=1)["error"]
+    as_ops = ("--uri", replica_set.uri.replace("://", "://ops@"), "--password-file", secret)
+    underway(*create, "app", "read@shop", *as_ops)
+    shop = replica_set.new_client(username="app", password="open-sesame").shop
+    assert shop.invoices.find_one() is None
+    with refused(13):
+        shop.invoices.insert_one({})
+
+
 def test_login_over_tls_keeps_the_password_out_of_sight(make_set, tmp_path):
     replica_set = make_locked_set(make_set, tmp_path, 1)
     ns = fill(replica_set.client.shop.invoices)
@@ -186,8 +219,8 @@ def test_login_over_tls_keeps_the_password_out_of_sight(make_set, tmp_path):
     underway("status", uri("root"), "--password-file", password_file)
     small = ("--documents=500", "--seconds=1", "--warm-up=0", "--sessions=4")
     underway("bench", uri("root"), *small, env={"UNDERWAY_PASSWORD": password})
-    refused = underway("status", uri("root:wrong-guess"), check=False)
-    assert refused.returncode == 1 and "wrong-guess" not in refused.stdout + refused.stderr
+    denied = underway("status", uri("root:wrong-guess"), check=False)
+    assert denied.returncode == 1 and "wrong-guess" not in denied.stdout + denied.stderr
     assert (
         "certificate" in underway("status", uri(f"root:{password}", "tls=true"), check=False).stderr
     )
