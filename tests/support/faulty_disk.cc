@@ -47,6 +47,8 @@ std::shared_ptr<Node> LoadTree(const fs::path& path) {
 
 }  // namespace
 
+// The analyzer loses track of the message that an IOStatus owns.
+// NOLINTBEGIN(clang-analyzer-cplusplus.NewDeleteLeaks)
 class FaultyFileSystem : public rocksdb::FileSystemWrapper {
  public:
   explicit FaultyFileSystem(const fs::path& root)
@@ -234,6 +236,7 @@ class FaultyFileSystem : public rocksdb::FileSystemWrapper {
   std::mutex hook_mutex_;
   FaultyDisk::Hook hook_;
 };
+// NOLINTEND(clang-analyzer-cplusplus.NewDeleteLeaks)
 
 void DiskImage::WriteTo(const fs::path& directory) const {
   for (const auto& [path, file] : files_) {
