@@ -14,6 +14,8 @@
 namespace underway::apply {
 namespace {
 
+using store::Step;
+
 // A step ends once its entries reach this size, so that memtables and jobs get their turn.
 constexpr size_t kStepBytes = 4 << 20;
 // Fewer changes than this cost less to make than to hand to another thread.
@@ -144,8 +146,6 @@ void Applier::Apply(std::span<const Committed> entries) {
   }
   s.FinishRun(position);
 }
-
-void Applier::RunOrdered(const std::function<void(Step&)>& edit) { state_->store.Run(edit); }
 
 void Applier::OnCatalogChange(Listener listener) {
   const std::lock_guard lock(state_->listeners_mutex);

@@ -14,8 +14,6 @@
 
 namespace underway::apply {
 
-using store::Step;
-
 // At most one of `payload` and `verified` is set. With neither, only the position advances.
 struct Committed {
   Position position = 0;
@@ -32,9 +30,6 @@ class Applier {
   // Applies consecutive entries, and returns once readers see them all. One thread at a time.
   // Throws if the disk fails or an entry is newer than this binary: the member must then stop.
   void Apply(std::span<const Committed> entries);
-
-  // One atomic change between batches, on the calling thread. See Store::Run.
-  void RunOrdered(const std::function<void(Step&)>& edit);
 
   // Called on the apply thread, with the snapshot just published, after each entry that changes
   // the catalog. It must not block. Listeners stay until the applier ends.

@@ -1,12 +1,15 @@
 #include "store/entry_tree.h"
 
 #include <algorithm>
+#include <memory>
 #include <thread>
 
 #include "base/coding.h"
 
 namespace underway::store {
 namespace {
+
+constexpr size_t kCacheLineBytes = 64;
 
 // A field that readers load while a writer may be changing it.
 template <class T>
@@ -59,7 +62,7 @@ struct EntryTree::Search {
 // A leaf's entries are the memtable's. A branch's are the first of each child but its first.
 // All that can come to a node lie between its fences, so they share their first `skip` bytes.
 struct EntryTree::Node {
-  explicit Node(bool leaf) : is_leaf(leaf) {}
+  explicit Node(bool leaf = true) : is_leaf(leaf) {}
 
   // Waits out any writer.
   uint32_t BeginRead() const {
@@ -134,13 +137,6 @@ struct EntryTree::Node {
 
 struct EntryTree::Branch : Node {
   Branch() : Node(false) {}
-  ~Branch() {
-    for (int i = 0; i <= count; ++i) Delete(children[i]);
-  }
-
-  static void Delete(Node* node) {
-    node->is_leaf ? delete node : delete static_cast<Branch*>(node);
-  }
 
   // `child` follows the one at `at`.
   void AddChild(int at, Node* child) {
@@ -164,9 +160,14 @@ struct EntryTree::Path {
   double share = 1;
 };
 
-EntryTree::EntryTree() : root_(new Node(true)) {}
+template <class Kind>
+Kind* EntryTree::New() {
+  size_t room = sizeof(Kind) + kCacheLineBytes - 1;
+  void* memory = allocate_(room);
+  return new (std::align(kCacheLineBytes, sizeof(Kind), memory, room)) Kind();
+}
 
-EntryTree::~EntryTree() { Branch::Delete(root_); }
+EntryTree::EntryTree(Allocate allocate) : allocate_(std::move(allocate)), root_(New<Node>()) {}
 
 bool EntryTree::Descend(const Search& search, bool stop_if_full, Path& path) const {
   path = {.node = root_};
@@ -177,7 +178,7 @@ bool EntryTree::Descend(const Search& search, bool stop_if_full, Path& path) con
     path.parent_version = path.version;
     path.slot = path.parent->Rank(search);
     path.node = path.parent->children[path.slot];
-    for (size_t offset = 0; offset < sizeof(Node); offset += 64) {
+    for (size_t offset = 0; offset < sizeof(Node); offset += kCacheLineBytes) {
       __builtin_prefetch(reinterpret_cast<const char*>(path.node) + offset);
     }
     path.share /= path.parent->count + 1;
@@ -213,7 +214,7 @@ void EntryTree::Split(const Path& path) {
   constexpr int kHalf = kWidth / 2;
   for (const char* entry : left.entries) __builtin_prefetch(entry);
   const char* separator = left.entries[kHalf];
-  Node* right = left.is_leaf ? new Node(true) : new Branch();
+  Node* right = left.is_leaf ? New<Node>() : New<Branch>();
   right->Assign(left, left.is_leaf ? kHalf : kHalf + 1, kWidth, separator, left.high);
   if (left.is_leaf) {
     right->right.Set(left.right);
@@ -230,13 +231,13 @@ void EntryTree::Split(const Path& path) {
     path.parent->AddChild(path.slot, right);
     path.parent->Unlock();
   } else {
-    auto* root = new Branch();
+    auto* root = New<Branch>();
     root->children[0].Set(&left);
     root->AddChild(0, right);
     root_ = root;
   }
   left.Unlock();
-  nodes_.fetch_add(1, std::memory_order_relaxed);
+  splits_.fetch_add(1, std::memory_order_relaxed);
 }
 
 uint64_t EntryTree::EstimateEntriesBefore(VersionedKey key) const {
@@ -245,11 +246,9 @@ uint64_t EntryTree::EstimateEntriesBefore(VersionedKey key) const {
   while (!Descend(search, false, path)) continue;
   const int rank = path.node->Rank(search);
   if (path.parent == nullptr) return rank;
-  const double entries = static_cast<double>(nodes_) * kWidth * 0.6;
+  const double entries = static_cast<double>(splits_ + 1) * kWidth * 0.6;
   return static_cast<uint64_t>(entries * (path.before + path.share * rank / path.node->count));
 }
-
-uint64_t EntryTree::bytes() const { return nodes_.load(std::memory_order_relaxed) * sizeof(Node); }
 
 void EntryTree::Iterator::Copy(const Node& leaf) {
   count_ = leaf.count;

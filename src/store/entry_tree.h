@@ -11,6 +11,7 @@
 #include <array>
 #include <atomic>
 #include <cstdint>
+#include <functional>
 #include <string_view>
 
 namespace underway::store {
@@ -63,14 +64,14 @@ class EntryTree {
     std::array<const char*, kWidth> entries_;
   };
 
-  EntryTree();
-  ~EntryTree();
+  // Thread-safe. Its memory outlives the tree, which never frees a node.
+  using Allocate = std::function<void*(size_t bytes)>;
+  explicit EntryTree(Allocate allocate);
 
   // The entry outlives the tree, and no other has the same key and version.
   void Insert(const char* entry);
 
   uint64_t EstimateEntriesBefore(VersionedKey key) const;
-  uint64_t bytes() const;
 
  private:
   struct Path;
@@ -78,9 +79,12 @@ class EntryTree {
   // False if a writer got in the way. With `stop_if_full`, it ends at the first full node.
   bool Descend(const Search& search, bool stop_if_full, Path& path) const;
   void Split(const Path& path);
+  template <class Kind>
+  Kind* New();
 
+  Allocate allocate_;
   std::atomic<Node*> root_;
-  std::atomic<uint64_t> nodes_ = 1;
+  std::atomic<uint64_t> splits_ = 0;
 };
 
 }  // namespace underway::store

@@ -55,7 +55,11 @@ class HeapIterator final : public TreeIterator {
 
 class TreeMemtable : public MemTableRep {
  public:
-  using MemTableRep::MemTableRep;
+  explicit TreeMemtable(rocksdb::Allocator* arena)
+      : MemTableRep(arena), tree_([this](size_t bytes) {
+          char* memory = nullptr;
+          return MemTableRep::Allocate(bytes, &memory);
+        }) {}
 
   void Insert(rocksdb::KeyHandle entry) override { tree_.Insert(static_cast<const char*>(entry)); }
   void InsertConcurrently(rocksdb::KeyHandle entry) override { Insert(entry); }
@@ -83,7 +87,7 @@ class TreeMemtable : public MemTableRep {
     const uint64_t before = tree_.EstimateEntriesBefore(Sought(begin, nullptr));
     return std::max(before, tree_.EstimateEntriesBefore(Sought(end, nullptr))) - before;
   }
-  size_t ApproximateMemoryUsage() override { return tree_.bytes(); }
+  size_t ApproximateMemoryUsage() override { return 0; }  // Besides the arena.
 
  private:
   static inline thread_local Iterator* lent_ = nullptr;

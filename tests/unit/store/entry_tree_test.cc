@@ -3,7 +3,7 @@
 #include <gtest/gtest.h>
 
 #include <algorithm>
-#include <numeric>
+#include <mutex>
 #include <random>
 #include <thread>
 #include <vector>
@@ -12,6 +12,18 @@
 
 namespace underway::store {
 namespace {
+
+class Arena {
+ public:
+  void* operator()(size_t bytes) {
+    const std::lock_guard lock(mutex_);
+    return blocks_.emplace_back(bytes).data();
+  }
+
+ private:
+  std::mutex mutex_;
+  std::vector<std::vector<char>> blocks_;
+};
 
 // Keys with long common prefixes, zero bytes, prefixes of one another, and many versions of a few.
 std::string RandomKey(std::mt19937_64& random) {
@@ -58,7 +70,8 @@ TEST(EntryTreeTest, AgreesWithASortedList) {
     std::vector<const char*> order = sorted;
     if (count % 3 == 0) std::ranges::shuffle(order, random);
     if (count % 3 == 1) std::ranges::reverse(order);
-    EntryTree tree;
+    Arena arena;
+    EntryTree tree(std::ref(arena));
     for (const char* entry : order) tree.Insert(entry);
     ASSERT_EQ(Walk(tree, true), sorted);
     ASSERT_EQ(Walk(tree, false), sorted);
@@ -87,7 +100,8 @@ TEST(EntryTreeTest, ReadersMissNothingWhileOthersInsert) {
     std::vector<const char*> order = Pointers(entries);
     if (round % 2 == 0) std::ranges::shuffle(order, random);
     const size_t early = round * 10;
-    EntryTree tree;
+    Arena arena;
+    EntryTree tree(std::ref(arena));
     for (size_t i = 0; i < early; ++i) tree.Insert(order[i]);
 
     std::atomic<size_t> next = early;
