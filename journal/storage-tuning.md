@@ -1,0 +1,51 @@
+# Tuning the store
+
+All figures are from `storage_bench`. Unless noted, the variants ran side by side, once, on a 32-core virtual machine with a load
+average of 20 to 60, so they give CPU time, and differences under about 20% are noise.
+
+## Reads
+
+The first profile showed no single hot spot in a point read: a bloom filter, two index blocks and a data block, each a cache lookup
+and a binary search. Ten of those made a firm's latest ten cost 57 µs.
+
+| Two million invoices, 512 MB of cache, µs | Skewed `_id` | Latest ten | Any `_id` | Kept |
+|---|---|---|---|---|
+| LRU block cache of half that size | 10.9 | 57 | 14.1 | |
+| With a cache of the latest values | 8.5 | 28 | 12.7 | Yes, `d7fab5b` |
+| And the lock-free block cache | 9.1 | 20 | 14.0 | Yes |
+| And 4 KB blocks | 6.9 | 18 | 14.7 | No: a bulk scan went from 0.67 to 0.97 µs a document, and builds are scans |
+| And no compression | 7.4 | 18 | 12.2 | No: 35% more disk |
+| Lock-free cache, with whole indexes and filters held in memory | 7.0 | 17 | 10.1 | No: by estimate 8 GB at 2 TB |
+
+RocksDB's own row cache sits below the memtable and is keyed by table file, so it misses what was just written and empties at each
+compaction. It was not tried.
+
+After deleting the oldest tenth of a million documents, finding the first one stepped over their tombstones for 65 ms. Compacting
+any file with a long run of them made it 2 µs, with no change in the bytes that the mixed load writes (`db1ef59`).
+
+## Writes
+
+RocksDB's skip list took about half of apply's CPU, nearly all in cache misses.
+
+| Option | Result |
+|---|---|
+| Transparent huge pages | 41 to 36 µs a write |
+| A B+ tree with eight bytes of each key in its nodes (`d7d27da`) | 29 to 21 µs in batches of 16, and 37 to 24 µs in batches of 256; 51,000 to 80,000 writes a second on one thread. Kept |
+| Prefetching the keys that tie in a node | Slower: the ties are many, and few are compared |
+| Base levels of 64 MB for indexes and 2 GB for documents | 57% more bytes written, and slower index scans |
+
+The tree is our own code where a library call would be better, and RocksDB's interface for it needs two workarounds
+(`src/store/memtable.cc`). It stays because every member pays this cost for every write.
+
+## Format 2's encoding
+
+| Five million invoices, 1 GB of cache | Disk, bytes each | Write, µs | Skewed `_id`, µs | Cold firm's total, µs of CPU |
+|---|---|---|---|---|
+| Format 1 | 806 | 44 | 10 | 456,000 |
+| Format 2, LZ4, 16 KB blocks | 766 | 55 | 16 | 15,000 |
+| Format 2, LZ4, 8 KB blocks | 796 | 55 | 15 | 9,500 |
+| Format 2, zstd in the last level, 16 KB blocks | 568 | 59 | 24 | 8,000 |
+
+Clustering gives the whole gain. zstd saves a quarter of the disk but adds half to reads by `_id`, which are most of the traffic,
+so format 2 uses LZ4 and 8 KB blocks. Documents stay plain BSON, which queries read in place. The compression is not part of the
+format, so a later release can change it without a migration.
