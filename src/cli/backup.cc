@@ -163,9 +163,7 @@ struct Backup : SetOptions {
 
 struct Restore : CommonOptions {
   void AddTo(CLI::App& command) {
-    command.add_option("backup", backup, "What `underway backup` made")
-        ->required()
-        ->check(CLI::ExistingDirectory);
+    command.add_option("backup", backup, "What `underway backup` made")->required();
     command.add_option("--dir", directory, "A new member's directory; missing or empty")
         ->required();
     command.add_flag("--json", json, "Print the result as JSON");
@@ -180,9 +178,11 @@ struct Restore : CommonOptions {
 
   void Verify() const {
     std::ifstream in(backup / "manifest", std::ios::binary);
-    if (!in)
+    if (!in && errno != ENOENT) FailErrno("read " + backup.string());
+    if (!in) {
       Fail(Code::kInvalidOptions, "{} has no manifest: it is not a finished backup",
            backup.string());
+    }
     const auto contents = bson::DecodeRecord<Contents>(
         std::string(std::istreambuf_iterator(in), {}), kVersion, "the backup");
     for (const SavedFile& file : contents.files) {

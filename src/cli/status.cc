@@ -58,7 +58,8 @@ SetStatus SetStatus::Of(Client& client) {
       if (member.server.answers()) Ask(client, status, member);
     } catch (const Error& error) {
       if (!client::MayRetry(error)) throw;
-      member.server.role = client::Role::kUnreachable;
+      const bool recovering = error.code() == Code::kNotPrimaryOrSecondary;
+      member.server.role = recovering ? client::Role::kRecovering : client::Role::kUnreachable;
       member.note = error.what();
     }
   }

@@ -67,7 +67,8 @@ Topology::Topology(const Uri& uri) : dialer_(uri) {
   const std::string reasons = picture_.Describe();
   lock.unlock();
   Stop();
-  Fail(Code::kHostUnreachable, "no member answers ({})", reasons);
+  Fail(Code::kHostUnreachable, "no member answers ({}){}", reasons,
+       uri.tls ? "" : ". A set with TLS needs tls=true in the URI");
 }
 
 Topology::~Topology() { Stop(); }
@@ -147,7 +148,14 @@ void Topology::Learn(size_t index, bson::View hello) {
   }
   Elect();
   if (picture_.leader == index) roster_ = hosts;
+  named_.insert(hosts.begin(), hosts.end());
   for (const std::string& host : hosts) Watch(host);
+}
+
+// Without a leader's word, only a silent seed that no member lists counts as one.
+bool Topology::IsOutsider(const Server& server) const {
+  if (!roster_.empty()) return std::ranges::count(roster_, server.address) == 0;
+  return server.role == Role::kUnreachable && !named_.empty() && !named_.contains(server.address);
 }
 
 void Topology::Elect() {
@@ -162,9 +170,7 @@ void Topology::Elect() {
   for (size_t i = 0; i < servers.size(); ++i) {
     if (i == picture_.leader) continue;
     if (servers[i].role == Role::kLeader) servers[i].role = Role::kRecovering;
-    if (!roster_.empty() && std::ranges::count(roster_, servers[i].address) == 0) {
-      servers[i].role = Role::kOutsider;
-    }
+    if (IsOutsider(servers[i])) servers[i].role = Role::kOutsider;
   }
 }
 

@@ -7,6 +7,7 @@
 #include <memory>
 #include <mutex>
 #include <optional>
+#include <set>
 #include <string>
 #include <thread>
 #include <vector>
@@ -70,6 +71,7 @@ class Topology {
   void Monitor(size_t index, const std::string& address);
   void Learn(size_t index, bson::View hello);
   void Elect();
+  bool IsOutsider(const Server& server) const;
 
   const Dialer dialer_;
   mutable std::mutex mutex_;
@@ -77,6 +79,7 @@ class Topology {
   std::condition_variable stop_requested_;
   Picture picture_;
   std::vector<std::string> roster_;  // The members, by the latest leader's word. Empty until then.
+  std::set<std::string> named_;      // All that any member has listed.
   bool stopping_ = false;
   std::vector<std::thread> monitors_;
 };

@@ -50,6 +50,9 @@ std::string CheckProof(Call& call, Client::Login& login) {
   try {
     return login.scram.Final(PayloadOf(call));
   } catch (const Error&) {
+    if (!call.member().replica().CanRead()) {
+      Fail(Code::kNotPrimaryOrSecondary, "this member is recovering, and does not know that login");
+    }
     // The name is logged only if it is a user's: a mistyped one may be a password.
     LogWarning("authentication failed for {} from {}",
                login.user ? auth::User::Id(login.database, login.user->name) : "an unknown user",

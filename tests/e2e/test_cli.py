@@ -10,7 +10,7 @@ from pathlib import Path
 import pymongo
 import pytest
 from harness import BINARY, TIMEOUT, Ports, underway, wait_until
-from locked_set import ROOT, key_flags, make_locked_set
+from locked_set import ROOT, key_flags, make_locked_set, root_uri
 from refusals import refused
 
 SLOW = ("--docs-per-second", 1)  # Such a job outlasts its test.
@@ -204,6 +204,23 @@ def test_the_first_user_is_created_without_a_login_and_no_other(make_set, tmp_pa
     assert shop.invoices.find_one() is None
     with refused(13):
         shop.invoices.insert_one({})
+
+
+def test_status_shows_a_wiped_member_that_knows_no_user_yet(make_set, tmp_path):
+    replica_set = make_locked_set(make_set, tmp_path, 3)
+    wiped, down = replica_set.followers()
+    leader = replica_set.leader()
+    wiped.kill()
+    down.kill()
+    wait_until(lambda: leader.role() != "leader")
+    wiped.wipe()
+    wiped.start()
+    stale_seed = f"@127.0.0.1:{replica_set.reserve_port()},"
+    uri = root_uri(replica_set).replace("@", stale_seed)
+    status = json.loads(underway("status", "--json", "--uri", uri, check=False).stdout)
+    roles = {member["address"]: member["role"] for member in status["members"]}
+    assert set(roles) == {member.address for member in replica_set.members}
+    assert (roles[wiped.address], roles[down.address]) == ("recovering", "unreachable")
 
 
 def test_login_over_tls_keeps_the_password_out_of_sight(make_set, tmp_path):
