@@ -146,6 +146,39 @@ class Hoister {
   std::vector<Element> staying_;
 };
 
+// These treat equal values alike, and a missing one as null, as $group does.
+bool OnlyCompares(const filter::Node& node) {
+  using filter::Op;
+  if (!node.has_path()) return std::ranges::all_of(node.children, OnlyCompares);
+  return node.op == Op::kEq || node.op == Op::kIn || node.op == Op::kLt || node.op == Op::kLte ||
+         node.op == Op::kGt || node.op == Op::kGte;
+}
+
+// Adds a $match that drops the inputs of the groups that `match` would drop by their _id.
+void AddMatchOfInputs(bson::Builder& out, Value group, Value match) {
+  if (!group.is(Type::kDocument) || !match.is(Type::kDocument)) return;
+  const Value id = group.AsView()["_id"];
+  const Value condition = match.AsView()["_id"];
+  if (!id.is(Type::kString) || !id.AsString().starts_with('$') || condition.missing()) return;
+  const std::string_view field = id.AsString().substr(1);
+  if (field.find_first_of({"$.\0", 3}) != field.npos) return;
+  const bson::Document moved = bson::Builder().Add(field, condition).Finish();
+  if (OnlyCompares(filter::Filter::Parse(moved).root())) out.Add("$match", moved.view());
+}
+
+bson::Document MatchBeforeGroups(View stages) {
+  bson::Builder out;
+  for (auto next = stages.begin(); next != stages.end();) {
+    const Element stage = *next;
+    ++next;
+    if (stage.name == "$group" && next->name == "$match") {
+      AddMatchOfInputs(out, stage.value, next->value);
+    }
+    out.Add(stage);
+  }
+  return out.Finish();
+}
+
 bool HasLateMatch(View stages) {
   bool leading = true;
   for (const auto& [name, spec] : stages) {
@@ -159,7 +192,8 @@ bool HasLateMatch(View stages) {
 
 bson::Document Rewrite(View stages, const expr::Variables& variables) {
   bson::Document expanded = Expand(stages);
-  return HasLateMatch(expanded) ? Hoister(variables).Run(expanded) : std::move(expanded);
+  if (!HasLateMatch(expanded)) return expanded;
+  return Hoister(variables).Run(MatchBeforeGroups(expanded));
 }
 
 }  // namespace underway::aggregate

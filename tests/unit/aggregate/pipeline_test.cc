@@ -136,6 +136,12 @@ TEST_F(PipelineTest, AConditionThatNoEarlierStageAffectsUsesAnIndex) {
             Results{Exactly(Doc("{'_id': 507, 'firm': 7}"))});
 }
 
+TEST_F(PipelineTest, AConditionOnTheIdOfAGroupUsesAnIndex) {
+  op_.SetInline(true);
+  EXPECT_EQ(Run("[{'$group': {'_id': '$firm', 't': {'$sum': '$total'}}}, {'$match': {'_id': 7}}]"),
+            Results{Exactly(Doc("{'_id': 7, 't': 3028}"))});
+}
+
 TEST_F(PipelineTest, CountingEverythingReadsNothing) {
   op_.SetInline(true);
   EXPECT_EQ(Run("[{'$match': {}}, {'$skip': 5}, {'$group': {'_id': 1, 'n': {'$sum': 1}}}]"),

@@ -124,7 +124,14 @@ Document RandomPipeline(Workload& workload) {
   const Document last = Doc(random.Pick<const char*>(
       {"{'$skip': 0}", "{'$project': {'a': 1}}", "{'$count': 'n'}", "{'$group': {'_id': '$a'}}",
        "{'$group': {'_id': '$b.x'}}", "{'$group': {'_id': '$c', 'n': {'$sum': 1}}}"}));
-  return stages.Push(last.view()).Finish();
+  stages.Push(last.view());
+  // Equal numbers of several types share a group, whose _id may be any of them.
+  const Document after = workload.Filter(0);
+  const bson::Value condition = after.view().front().value;
+  if (after.view().front().name == "a" && after.bytes().find("$type") == std::string_view::npos) {
+    stages.PushOpen().Open("$match").Add("_id", condition).Close().Close();
+  }
+  return stages.Finish();
 }
 
 TEST(ShortcutTest, APipelineGivesWhatItsStagesGiveOneAtATime) {
