@@ -28,14 +28,45 @@ BY_ROLE = [
     ("read", {"explain": {"count": "c"}}),
     ("read", {"listCollections": 1}),
     ("read", {"validate": "c"}),
+    ("read", {"count": "c"}),
+    ("read", {"distinct": "c", "key": "a"}),
+    ("read", {"listIndexes": "c"}),
+    ("read", {"collStats": "c"}),
+    ("read", {"dbStats": 1}),
+    ("read", {"dbHash": 1}),
+    ("read", {"findDuplicates": "c", "index": {"key": {"a": 1}}}),
+    ("read", {"aggregate": "c", "pipeline": [{"$collStats": {}}], "cursor": {}}),
+    ("read", {"aggregate": "c", "pipeline": [{"$indexStats": {}}], "cursor": {}}),
+    ("read", {"aggregate": "c", "pipeline": [{"$unionWith": "d"}], "explain": True}),
+    ("readWrite", {"create": "d"}),
+    ("readWrite", {"update": "c", "updates": [{"q": {}, "u": {}}]}),
+    ("readWrite", {"delete": "d", "deletes": [{"q": {}, "limit": 0}]}),
+    ("readWrite", {"setIndexCommitQuorum": "c", "indexNames": []}),
+    ("readWrite", {"dropIndexes": "c", "index": "*"}),
     ("readWrite", {"insert": "c", "documents": [{}]}),
     ("readWrite", {"findAndModify": "c", "remove": True}),
     ("readWrite", {"createIndexes": "c", "indexes": [{"key": {"a": 1}}]}),
     ("readWrite", {"drop": "d"}),
     ("admin", {"migrate": "c", "to": 1}),
     ("admin", {"createUser": "made", "pwd": PASSWORD, "roles": ["read"]}),
+    ("admin", {"updateUser": "made", "roles": []}),
+    ("admin", {"grantRolesToUser": "made", "roles": ["read"]}),
+    ("admin", {"revokeRolesFromUser": "made", "roles": ["read"]}),
+    ("admin", {"dropUser": "made"}),
+    ("admin", {"collMod": "c"}),
+    ("admin", {"pinSnapshot": 1}),
     ("admin", {"dropDatabase": 1}),
 ]
+WHOLE_SET_COMMANDS = {
+    *("replSetInitiate", "replSetReconfig", "replSetStepDown", "setDefaultFormat", "currentOp"),
+    *("openCheckpoint", "readCheckpoint", "closeCheckpoint"),
+}
+# They show no documents, or only what the user owns or may read.
+ANY_USER_COMMANDS = {
+    *("getMore", "killCursors", "startSession", "refreshSessions", "endSessions", "killOp"),
+    *("listDatabases", "listJobs", "controlJob", "usersInfo", "listCommands", "getLog"),
+    *("getParameter", "serverStatus", "replSetGetStatus", "replSetGetConfig"),
+}
 ROLES = ["read", "readWrite", "admin"]
 
 
@@ -93,9 +124,33 @@ def test_a_role_allows_its_commands_in_its_database_only(db, log_in, role):
         else:
             with refused(13):
                 mine.command(command)
-    for command in ("replSetStepDown", "replSetReconfig", "openCheckpoint", "currentOp"):
+    for command in WHOLE_SET_COMMANDS:
         with refused(13):
             mine.client.admin.command(command)
+    judged = {next(iter(command)) for _, command in BY_ROLE} | WHOLE_SET_COMMANDS
+    commands = mine.command("listCommands")["commands"].keys()
+    assert commands - judged - OPEN_COMMANDS == ANY_USER_COMMANDS
+
+
+def test_no_pipeline_reaches_beyond_the_users_database(db, log_in):
+    other = db.client[db.name + "_other"]
+    for database in (other, db.client.admin):
+        database.secrets.insert_one({})
+    db.c.insert_one({})
+    mine = log_in("read")
+    assert not list(mine.d.aggregate([{"$unionWith": f"{other.name}.secrets"}]))
+    elsewhere = {"db": other.name, "coll": "secrets"}
+    for stage in (
+        {"$lookup": {"from": elsewhere, "pipeline": [], "as": "found"}},
+        {"$unionWith": elsewhere},
+        {"$unionWith": {"coll": "c", "pipeline": [{"$currentOp": {"allUsers": True}}]}},
+        {"$out": "copy"},
+        {"$merge": "copy"},
+    ):
+        with pytest.raises(PyMongoError):
+            list(mine.c.aggregate([stage]))
+    with refused(115):
+        mine.client.admin.aggregate([{"$currentOp": {}}, {"$unionWith": "secrets"}])
 
 
 def test_listings_show_only_what_the_user_may_read(db, log_in):
