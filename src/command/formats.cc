@@ -5,6 +5,9 @@
 
 namespace underway::command {
 
+// So a member that is down, and has reported nothing to this leader, holds up no migration to it.
+constexpr int kKnownToEveryRelease = 2;
+
 catalog::Format ParseFormat(Call& call, const bson::Element& version) {
   const int64_t number = ToInteger(version);
   if (number < 1 || number > catalog::kNewestFormat) {
@@ -15,8 +18,7 @@ catalog::Format ParseFormat(Call& call, const bson::Element& version) {
   catalog::Format format{static_cast<int>(number), std::string(cluster_by)};
   catalog::CheckFormat(format);
   for (const replica::MemberStatus& member : call.member().replica().status().members) {
-    // Every release knows the first format.
-    if (std::max(member.newest_format, 1) < format.version) {
+    if (std::max(member.newest_format, kKnownToEveryRelease) < format.version) {
       Fail(Code::kUnsupportedFormat, "member {} has not reported that its binary knows format {}",
            member.id, format.version);
     }

@@ -142,6 +142,20 @@ def test_migrate_waits_for_every_reachable_member(make_set):
     cli(replica_set, "migrate", "shop.none", "--to", 1, code=1)
 
 
+def test_a_member_that_the_leader_never_heard_from_holds_up_no_migration(make_set):
+    replica_set = make_set(3)
+    invoices = replica_set.client.shop.invoices
+    ns = fill(invoices)
+    down, *others = replica_set.members
+    replica_set.kill_all()
+    for member in others:
+        member.start()
+    reply = cli(replica_set, "migrate", ns, "--to", 2, "--cluster-by", "firm")
+    assert reply["jobs"][0]["unreachable"] == [down.address]
+    down.start()
+    wait_until(lambda: formats(replica_set.members, invoices) == [2] * 3)
+
+
 def test_members_are_added_removed_and_forced(make_set):
     replica_set = make_set(3)
     fill(replica_set.client.shop.invoices)
