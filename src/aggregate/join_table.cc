@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/sort_distinct.h"
 #include "bson/key.h"
 
 namespace underway::aggregate {
@@ -31,12 +32,6 @@ void CollectValues(Value value, std::span<const std::string_view> path, std::vec
       }
     }
   }
-}
-
-template <class T>
-void SortDistinct(std::vector<T>& items) {
-  std::ranges::sort(items);
-  items.erase(std::ranges::unique(items).begin(), items.end());
 }
 
 class Selection : public query::Stream {

@@ -164,7 +164,7 @@ class Lookup : public Stage {
     join_ = OpenJoin(values, stages);
     joined_ = 0;
     ReadMatches(op);
-    return join_ ? matches_.view() : Remember(std::move(key));
+    return join_ ? matches_.view() : Remember(key);
   }
 
   // Fills matches_. Leaves join_ open only if they are a part.
@@ -186,14 +186,14 @@ class Lookup : public Stage {
     matches_ = matches.Finish();
   }
 
-  View Remember(std::string key) {
+  View Remember(const std::string& key) {
     constexpr size_t kEntryBytes = 128;
     if (cached_bytes_ > kCacheBytes) {
       cache_.clear();
       cached_bytes_ = 0;
     }
     cached_bytes_ += kEntryBytes + key.size() + matches_.bytes().size();
-    return cache_[std::move(key)] = std::exchange(matches_, {});
+    return cache_[key] = std::exchange(matches_, {});
   }
 
   View Result(View document, View matches) {

@@ -17,7 +17,6 @@ namespace underway::aggregate {
 namespace {
 
 using bson::Element;
-using bson::Type;
 using bson::Value;
 using bson::View;
 using Specs = std::span<const Element>;

@@ -4,6 +4,7 @@
 #include <map>
 #include <utility>
 
+#include "base/sort_distinct.h"
 #include "bson/compare.h"
 #include "bson/key.h"
 #include "filter/path.h"
@@ -52,12 +53,6 @@ absl::InlinedVector<bson::Value, 4> ValuesAt(bson::View document, std::string_vi
     return false;
   }).Any(document, path);
   return values;
-}
-
-template <class List>
-void SortDistinct(List& list) {
-  std::ranges::sort(list);
-  list.erase(std::unique(list.begin(), list.end()), list.end());
 }
 
 }  // namespace
@@ -125,7 +120,8 @@ void ClauseTable::FindRanges(bson::View document, Positions& found) const {
     if (values.empty()) continue;
     const auto [least, greatest] = std::ranges::minmax(values, less);
     auto range = std::ranges::upper_bound(ranges, greatest, less, &Range::low);
-    while (range != ranges.begin() && !less((--range)->highest_so_far, least)) {
+    while (range != ranges.begin() && !less(std::prev(range)->highest_so_far, least)) {
+      --range;
       if (!less(range->high, least)) found.push_back(range->position);
     }
   }

@@ -159,7 +159,7 @@ class CollectionScan : public Source {
 
   size_t Park() override {
     size_t bytes = 0;
-    for (const std::string& cut : cuts_) bytes += sizeof(cut) + cut.size();
+    for (const std::string& cut : cuts_) bytes += sizeof(std::string) + cut.size();
     for (Piece& piece : pieces_) bytes += piece.Park();
     return bytes;
   }

@@ -181,12 +181,12 @@ class LongScanTest : public testing::Test {
 TEST_F(LongScanTest, KeepsItsOrderAcrossPiecesAndWaits) {
   ASSERT_GT(collection_.Current()->Find(kNs)->SplitPoints({}, 8).size(), 3u);
   const Documents all = Everything(collection_);
+  const char* latest =
+      "[{'$sort': {'firm': -1, 'day': 1}}, {'$group': {'_id': '$firm', 'x': {'$first': '$_id'}}}]";
   for (const char* stages :
        {"[{'$match': {'day': {'$gte': 0}}}]", "[{'$match': {'text': {'$regex': '[27]5$'}}}]",
         "[{'$project': {'day': 1}}]", "[{'$sort': {'day': -1}}, {'$skip': 5000}, {'$limit': 9}]",
-        "[{'$match': {'firm': {'$gt': 4}}}, {'$sort': {'day': 1}}, {'$limit': 9}]",
-        "[{'$sort': {'firm': -1, 'day': 1}}, {'$group': {'_id': '$firm', 'x': {'$first': "
-        "'$_id'}}}]"}) {
+        "[{'$match': {'firm': {'$gt': 4}}}, {'$sort': {'day': 1}}, {'$limit': 9}]", latest}) {
     const auto pipeline = Start(stages);
     Documents results;
     while (const auto document = pipeline->Next(op_)) {
