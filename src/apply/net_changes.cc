@@ -1,7 +1,6 @@
 #include "apply/net_changes.h"
 
 #include "bson/key.h"
-#include "effect/patch.h"
 
 namespace underway::apply {
 
@@ -26,7 +25,7 @@ void NetChanges::Add(const effect::Writes& writes, store::Step& step) {
     }
     if (write.kind != effect::Kind::kDelete) {
       ++change.count;
-      change.bytes += write.patch.empty() ? std::ssize(write.document.bytes()) : write.new_bytes;
+      change.bytes += static_cast<int64_t>(write.document.bytes().size());
     }
   }
   step.AddTotals(writes.collection, change);
@@ -36,17 +35,8 @@ void NetChanges::AddWrite(const store::CollectionView& collection, const effect:
   std::string& id_key = id_keys_.emplace_back();
   bson::AppendKey(id_key, write.id());
   const auto [slot, fresh] = document_slots_.try_emplace({&collection, id_key}, documents_.size());
-  if (fresh) {
-    documents_.push_back({{&collection, id_key, write.kind != effect::Kind::kInsert}});
-    // The leader knew only the desired format's cluster key.
-    if (!collection.layout().next && collection.format() == collection.definition().format) {
-      documents_.back().change.old = write.old_fields;
-    }
-  }
-  Document& document = documents_[slot->second];
-  if (!write.patch.empty()) return document.patches.push_back(write.patch);
-  document.patches.clear();
-  document.change.document =
+  if (fresh) documents_.push_back({&collection, id_key, write.kind != effect::Kind::kInsert});
+  documents_[slot->second].document =
       write.kind == effect::Kind::kDelete ? std::nullopt : std::optional(write.document);
 }
 
@@ -59,22 +49,7 @@ void NetChanges::Clear() {
 }
 
 void NetChanges::Fill(store::Batch& batch, size_t first, size_t stride) const {
-  store::Record stored;
-  for (size_t i = first; i < documents_.size(); i += stride) {
-    store::DocumentChange change = documents_[i].change;
-    if (!documents_[i].patches.empty() && !change.document) {
-      if (!change.collection->FindById(change.id_key, stored)) {
-        Fail(Code::kDataCorruptionDetected, "the log changes a document that the store lacks");
-      }
-      change.document = change.old = stored.document();
-    }
-    bson::Document patched;
-    for (const std::string_view patch : documents_[i].patches) {
-      patched = effect::ApplyPatch(*change.document, patch);
-      change.document = patched.view();
-    }
-    batch.Change(change);
-  }
+  for (size_t i = first; i < documents_.size(); i += stride) batch.Change(documents_[i]);
   for (size_t i = first; i < sessions_.size(); i += stride) {
     batch.SetSessionRecord(sessions_[i].key, sessions_[i].value);
   }

@@ -4,7 +4,6 @@
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
-#include <absl/container/inlined_vector.h>
 
 #include <deque>
 #include <string>
@@ -29,15 +28,9 @@ class NetChanges {
   void Fill(store::Batch& batch, size_t first, size_t stride) const;
 
  private:
-  struct Document {
-    store::DocumentChange change;
-    // They follow the change's document if it has one, and else the stored one.
-    absl::InlinedVector<std::string_view, 1> patches;
-  };
-
   void AddWrite(const store::CollectionView& collection, const effect::Write& write);
 
-  std::vector<Document> documents_;
+  std::vector<store::DocumentChange> documents_;
   std::deque<std::string> id_keys_;
   absl::flat_hash_map<std::pair<const store::CollectionView*, std::string_view>, size_t>
       document_slots_;

@@ -7,16 +7,12 @@ namespace {
 
 enum class Body : uint8_t { kWrites = 1, kChange = 2, kPin = 3 };
 
-constexpr uint8_t kPatched = 0x10;
-constexpr uint8_t kOldFields = 0x20;
-
 [[noreturn]] void Damaged() { Fail(Code::kDataCorruptionDetected, "a log entry is malformed"); }
 
 void PutWrites(std::string& out, const Writes& body) {
   constexpr size_t kOverhead = 16;  // Ample for the numbers beside each item.
   size_t size = 4 * kOverhead;
-  for (const Write& write : body.writes)
-    size += write.document.bytes().size() + write.patch.size() + 8 * kOverhead;
+  for (const Write& write : body.writes) size += write.document.bytes().size() + kOverhead;
   for (const SessionRecord& r : body.sessions) size += r.key.size() + r.value.size() + kOverhead;
   out.reserve(size);
 
@@ -24,15 +20,9 @@ void PutWrites(std::string& out, const Writes& body) {
   PutVarint(out, body.collection);
   PutVarint(out, body.writes.size());
   for (const Write& write : body.writes) {
-    PutFixed<uint8_t>(out, static_cast<uint8_t>(write.kind) | (write.patch.empty() ? 0 : kPatched) |
-                               (write.old_fields ? kOldFields : 0));
+    PutFixed(out, write.kind);
     PutVarint(out, write.old_bytes);
     PutBytes(out, write.document.bytes());
-    if (!write.patch.empty()) {
-      PutVarint(out, write.new_bytes);
-      PutBytes(out, write.patch);
-    }
-    if (write.old_fields) PutBytes(out, write.old_fields->bytes());
   }
   PutVarint(out, body.sessions.size());
   for (const SessionRecord& record : body.sessions) {
@@ -46,20 +36,14 @@ void PutWrites(std::string& out, const Writes& body) {
 Writes GetWrites(Reader& in) {
   Writes body{.collection = in.Varint()};
   for (uint64_t left = in.Varint(); left > 0; --left) {
-    const auto flags = in.Fixed<uint8_t>();
-    const auto kind = static_cast<Kind>(flags & ~(kPatched | kOldFields));
+    const auto kind = in.Fixed<Kind>();
     const auto old_bytes = static_cast<uint32_t>(in.Varint());
     const std::string_view bytes = in.Bytes();
     if (kind < Kind::kInsert || kind > Kind::kDelete || bytes.size() <= 5 ||
         Load<uint32_t>(bytes.data()) != bytes.size()) {
       Damaged();
     }
-    Write& write = body.writes.emplace_back(Write{kind, bson::View(bytes), old_bytes});
-    if ((flags & kPatched) != 0) {
-      write.new_bytes = static_cast<uint32_t>(in.Varint());
-      write.patch = in.Bytes();
-    }
-    if ((flags & kOldFields) != 0) write.old_fields = bson::View(in.Bytes());
+    body.writes.push_back({kind, bson::View(bytes), old_bytes});
   }
   for (uint64_t left = in.Varint(); left > 0; --left) {
     const std::string_view key = in.Bytes();

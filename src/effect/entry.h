@@ -5,7 +5,6 @@
 #pragma once
 
 #include <cstdint>
-#include <optional>
 #include <string>
 #include <string_view>
 #include <variant>
@@ -25,11 +24,6 @@ struct Write {
   // The whole new document. For a delete, only {_id}. Either way `_id` is the first field.
   bson::View document;
   uint32_t old_bytes = 0;  // The size of the document that it replaces or deletes.
-  // If given, `document` is only {_id}, and this makes the new one from the old.
-  std::string_view patch;
-  uint32_t new_bytes = 0;
-  // If given, the old document's _id and every field that the collection's definition names.
-  std::optional<bson::View> old_fields;
 
   bson::Value id() const { return document.front().value; }
 };

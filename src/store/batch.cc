@@ -32,8 +32,8 @@ void Batch::Change(const DocumentChange& change) {
     Set(targets.front().target.prefix, key, std::nullopt);
     return;
   }
-  old_.document = change.old;
-  if (change.existed && !blind && !change.old) ReadOld(change);
+  old_.document.reset();
+  if (change.existed && !blind) ReadOld(change);
   assign_key(old_, collection.layout().live);
 
   const bool moved = old_.document && new_.document && old_.key.bytes() != new_.key.bytes();
@@ -66,8 +66,7 @@ void Batch::Diff(const BoundTarget& bound, bool moved) {
   const Target& target = bound.target;
   // A document that moves may slip behind a scan unseen, so even its unchanged entries are
   // buffered.
-  const bool keep_unchanged =
-      (moved && target.mode == Mode::kBuffer) || target.kind == TargetKind::kDocuments;
+  const bool keep_unchanged = moved && target.mode == Mode::kBuffer;
 
   const Entry* old = old_.entries.begin();
   const Entry* const old_end = old_.entries.end();

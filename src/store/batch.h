@@ -24,8 +24,6 @@ struct DocumentChange {
   std::string_view id_key;
   bool existed = false;                // In that snapshot.
   std::optional<bson::View> document;  // None if it is deleted.
-  // If the caller has it: what that snapshot holds, or the fields that decide its keys.
-  std::optional<bson::View> old;
 };
 
 class Batch {

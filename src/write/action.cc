@@ -2,7 +2,6 @@
 
 #include "bson/builder.h"
 #include "bson/key.h"
-#include "effect/patch.h"
 #include "query/find.h"
 #include "update/stored.h"
 
@@ -43,10 +42,6 @@ std::optional<Proposal> Action::Evaluate(bson::View old, const Rules& rules) con
     edit.claims = rules.Check(old, edit.document);
     proposal.result.modified = 1;
   }
-  // On trial, in turns of 20 s: whole documents, old keys, patches, and patches with old keys.
-  const int64_t form = WallMillis() / 20'000 % 4;
-  if (update_ && form >= 2) edit.patch = effect::MakePatch(old, edit.document);
-  if (form == 1 || (form == 3 && !update_)) edit.old_fields = rules.NamedFields(old);
   proposal.edit = std::move(edit);
   return proposal;
 }

@@ -118,7 +118,6 @@ void Draft::Merge(Edit edit) {
   // A request has one verb, so only an update can meet a document twice.
   CHECK(edit.kind == Kind::kUpdate);
   edits_[place->second].document = std::move(edit.document);
-  edits_[place->second].patch.clear();
 }
 
 void Draft::StageSession(std::string key, std::string value) {
@@ -131,16 +130,8 @@ Submission Draft::Seal() {
   batch->collection = writes.collection;
   batch->documents = edits_.size();
   writes.writes.reserve(edits_.size());
-  std::deque<bson::Document> ids;
-  for (const Edit& edit : edits_) {
-    effect::Write& write =
-        writes.writes.emplace_back(effect::Write{edit.kind, edit.document, edit.old_bytes});
-    if (edit.old_fields) write.old_fields = edit.old_fields->view();
-    if (edit.patch.empty()) continue;
-    write.patch = edit.patch;
-    write.new_bytes = edit.document.bytes().size();
-    write.document = ids.emplace_back(bson::Builder().Add(edit.document.view().front()).Finish());
-  }
+  for (const Edit& edit : edits_)
+    writes.writes.push_back({edit.kind, edit.document, edit.old_bytes});
   for (const auto& [key, value] : sessions_) writes.sessions.push_back({key, value});
   std::string payload = effect::Encode({WallMillis(), std::move(writes)});
 

@@ -26,20 +26,7 @@ Rules::Rules(std::shared_ptr<const catalog::Collection> collection)
     : collection_(std::move(collection)) {
   for (const catalog::Index& index : collection_->indexes) {
     rules_.push_back({&index, index::KeyGenerator(index.spec)});
-    for (const bson::Element& field : index.spec.key.view()) named_.AddPath(field.name);
-    if (const filter::Filter* partial = rules_.back().generator.partial())
-      partial->AddFields(named_);
   }
-  named_.AddPath("_id");
-  named_.AddPath(collection_->format.cluster_by);
-}
-
-bson::Document Rules::NamedFields(bson::View document) const {
-  bson::Builder fields;
-  for (const bson::Element& field : document) {
-    if (named_.whole_document || named_.names.contains(field.name)) fields.Add(field);
-  }
-  return fields.Finish();
 }
 
 std::vector<Claim> Rules::Check(std::optional<bson::View> old, bson::View document) const {

@@ -32,15 +32,11 @@ class Rules {
   // not claims, so a duplicate from before Enforce blocks no other update.
   std::vector<Claim> Check(std::optional<bson::View> old, bson::View document) const;
 
-  // What of `document` decides its keys.
-  bson::Document NamedFields(bson::View document) const;
-
   const catalog::Collection& collection() const { return *collection_; }
 
  private:
   std::shared_ptr<const catalog::Collection> collection_;
   std::vector<Rule> rules_;
-  expr::FieldSet named_;
 };
 
 [[noreturn]] void FailDuplicate(std::string_view ns, std::string_view index_name,
