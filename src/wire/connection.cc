@@ -75,15 +75,6 @@ void Connection::OnEvents(uint32_t epoll_events) {
   Pump();
 }
 
-void Connection::OnTransferred(int bytes_or_error) {
-  transferring_ = false;
-  if (bytes_or_error <= 0) return Close();
-  (output_.empty() ? end_ : sent_) += bytes_or_error;
-  Add(output_.empty() ? traffic_.bytes_in : traffic_.bytes_out, bytes_or_error);
-  moved_ += bytes_or_error;
-  Pump();
-}
-
 void Connection::Finish(bool repeat) {
   CHECK(busy_);
   busy_ = false;
@@ -109,7 +100,7 @@ void Connection::CheckPatience(Clock::time_point now) {
 
 // Does all that can be done without waiting.
 void Connection::Pump() {
-  if (transferring_ || pumping_ || yielded_ || closed_) return;
+  if (pumping_ || yielded_ || closed_) return;
   pumping_ = true;
   try {
     int steps = 0;
@@ -151,18 +142,12 @@ bool Connection::Identify() {
   }
   socket_ = std::make_unique<tls::Socket>(fd_);
   if (commons_.tls) socket_->BeginAcceptTls(*commons_.tls);
-  if (!commons_.tls) loop_.WatchOnlyHangUp(fd_, *this);
   handler_ = commons_.make_handler(*this);
   return true;
 }
 
 // Returns whether the last reply has left.
 bool Connection::Send() {
-  if (!commons_.tls && sent_ < output_.size()) {
-    transferring_ = true;
-    loop_.Send(fd_, output_.data() + sent_, output_.size() - sent_, *this);
-    return false;
-  }
   while (sent_ < output_.size()) {
     const size_t size = socket_->WriteSome(std::string_view(output_).substr(sent_));
     if (size == 0) break;
@@ -189,11 +174,6 @@ bool Connection::Receive() {
     end_ -= std::exchange(begin_, 0);
   }
   const size_t room = capacity_ - end_;
-  if (!commons_.tls) {
-    transferring_ = true;
-    loop_.Receive(fd_, input_.get() + end_, room, *this);
-    return false;
-  }
   const size_t size = socket_->ReadSome({input_.get() + end_, room});
   end_ += size;
   moved_ += size;
@@ -264,7 +244,6 @@ void Connection::Account() {
 }
 
 void Connection::Close() {
-  if (transferring_) return void(shutdown(fd_, SHUT_RDWR));  // Which ends the transfer.
   closed_ = true;
   loop_.Forget(fd_);
   if (!socket_) close(fd_);

@@ -92,7 +92,6 @@ class Connection : public EventLoop::Watcher {
   const Commons& commons() const { return commons_; }
 
   void OnEvents(uint32_t epoll_events) override;
-  void OnTransferred(int bytes_or_error) override;
   // Call about once a second. Closes a connection that has outlasted Commons::patience.
   void CheckPatience(Clock::time_point now);
 
@@ -131,7 +130,6 @@ class Connection : public EventLoop::Watcher {
   size_t moved_ = 0;  // Bytes sent and received since progress was last noted.
   Deadline impatient_at_ = kNoDeadline;
   bool readable_ = true;  // False once a read has emptied the socket, until the next edge.
-  bool transferring_ = false;
   bool hung_up_ = false;
   bool busy_ = false;
   bool pumping_ = false;

@@ -17,8 +17,6 @@
 
 #include "base/types.h"
 
-struct io_uring;
-
 namespace underway::wire {
 
 class EventLoop {
@@ -30,7 +28,6 @@ class EventLoop {
    public:
     virtual ~Watcher() = default;
     virtual void OnEvents(uint32_t epoll_events) = 0;
-    virtual void OnTransferred(int /*bytes_or_error*/) {}
   };
 
   EventLoop();
@@ -47,11 +44,6 @@ class EventLoop {
   void Watch(int fd, Watcher& watcher) const;
   void Forget(int fd) const;
 
-  // One at a time for each watcher. All of a turn's transfers share one system call.
-  void Receive(int fd, char* bytes, size_t size, Watcher& watcher);
-  void Send(int fd, const char* bytes, size_t size, Watcher& watcher);
-  void WatchOnlyHangUp(int fd, Watcher& watcher) const;
-
   AlarmId SetAlarm(Deadline when, Task task);
   void CancelAlarm(AlarmId id) { alarms_.erase(id); }
 
@@ -61,7 +53,6 @@ class EventLoop {
   bool RunPosted();
   void RingAlarms();
 
-  io_uring* ring_ = nullptr;
   const int epoll_fd_;
   const int wake_fd_;
   std::map<AlarmId, Task> alarms_;
