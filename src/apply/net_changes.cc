@@ -35,7 +35,12 @@ void NetChanges::AddWrite(const store::CollectionView& collection, const effect:
   std::string& id_key = id_keys_.emplace_back();
   bson::AppendKey(id_key, write.id());
   const auto [slot, fresh] = document_slots_.try_emplace({&collection, id_key}, documents_.size());
-  if (fresh) documents_.push_back({&collection, id_key, write.kind != effect::Kind::kInsert});
+  if (fresh) {
+    documents_.push_back({.collection = &collection,
+                          .id_key = id_key,
+                          .existed = write.kind != effect::Kind::kInsert,
+                          .old_fields = write.old_fields});
+  }
   documents_[slot->second].document =
       write.kind == effect::Kind::kDelete ? std::nullopt : std::optional(write.document);
 }

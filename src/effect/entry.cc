@@ -1,5 +1,7 @@
 #include "effect/entry.h"
 
+#include <algorithm>
+
 #include "base/coding.h"
 
 namespace underway::effect {
@@ -7,12 +9,17 @@ namespace {
 
 enum class Body : uint8_t { kWrites = 1, kChange = 2, kPin = 3 };
 
+constexpr uint8_t kHasOldFields = 0x80;  // In a write's kind.
+
 [[noreturn]] void Damaged() { Fail(Code::kDataCorruptionDetected, "a log entry is malformed"); }
 
 void PutWrites(std::string& out, const Writes& body) {
   constexpr size_t kOverhead = 16;  // Ample for the numbers beside each item.
   size_t size = 4 * kOverhead;
-  for (const Write& write : body.writes) size += write.document.bytes().size() + kOverhead;
+  for (const Write& write : body.writes) {
+    size += write.document.bytes().size() + write.old_fields.value_or(bson::View()).bytes().size() +
+            kOverhead;
+  }
   for (const SessionRecord& r : body.sessions) size += r.key.size() + r.value.size() + kOverhead;
   out.reserve(size);
 
@@ -20,9 +27,11 @@ void PutWrites(std::string& out, const Writes& body) {
   PutVarint(out, body.collection);
   PutVarint(out, body.writes.size());
   for (const Write& write : body.writes) {
-    PutFixed(out, write.kind);
+    PutFixed<uint8_t>(out,
+                      static_cast<uint8_t>(write.kind) | (write.old_fields ? kHasOldFields : 0));
     PutVarint(out, write.old_bytes);
     PutBytes(out, write.document.bytes());
+    if (write.old_fields) PutBytes(out, write.old_fields->bytes());
   }
   PutVarint(out, body.sessions.size());
   for (const SessionRecord& record : body.sessions) {
@@ -33,17 +42,22 @@ void PutWrites(std::string& out, const Writes& body) {
 
 // The leader validated each document and the log's checksums have guarded it since, so only its
 // frame is checked here.
+bson::View GetDocument(Reader& in) {
+  const std::string_view bytes = in.Bytes();
+  if (bytes.size() <= 5 || Load<uint32_t>(bytes.data()) != bytes.size()) Damaged();
+  return bson::View(bytes);
+}
+
 Writes GetWrites(Reader& in) {
   Writes body{.collection = in.Varint()};
   for (uint64_t left = in.Varint(); left > 0; --left) {
-    const auto kind = in.Fixed<Kind>();
-    const auto old_bytes = static_cast<uint32_t>(in.Varint());
-    const std::string_view bytes = in.Bytes();
-    if (kind < Kind::kInsert || kind > Kind::kDelete || bytes.size() <= 5 ||
-        Load<uint32_t>(bytes.data()) != bytes.size()) {
-      Damaged();
-    }
-    body.writes.push_back({kind, bson::View(bytes), old_bytes});
+    const auto flags = in.Fixed<uint8_t>();
+    Write& write = body.writes.emplace_back();
+    write.kind = static_cast<Kind>(flags & ~kHasOldFields);
+    if (write.kind < Kind::kInsert || write.kind > Kind::kDelete) Damaged();
+    write.old_bytes = static_cast<uint32_t>(in.Varint());
+    write.document = GetDocument(in);
+    if ((flags & kHasOldFields) != 0) write.old_fields = GetDocument(in);
   }
   for (uint64_t left = in.Varint(); left > 0; --left) {
     const std::string_view key = in.Bytes();
@@ -52,11 +66,18 @@ Writes GetWrites(Reader& in) {
   return body;
 }
 
+uint8_t VersionOf(const Entry& entry) {
+  const auto* body = std::get_if<Writes>(&entry.body);
+  const auto has_old_fields = [](const Write& write) { return write.old_fields.has_value(); };
+  return body != nullptr && std::ranges::any_of(body->writes, has_old_fields) ? kOldFieldsVersion
+                                                                              : 1;
+}
+
 }  // namespace
 
 std::string Encode(const Entry& entry) {
   std::string out;
-  PutFixed(out, kVersion);
+  PutFixed(out, VersionOf(entry));
   PutFixed(out, entry.wall_ms);
   std::visit(Overloaded{[&](const Writes& writes) { PutWrites(out, writes); },
                         [&](const catalog::Change& change) {

@@ -5,6 +5,7 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 #include <string>
 #include <string_view>
 #include <variant>
@@ -15,7 +16,9 @@
 
 namespace underway::effect {
 
-inline constexpr uint8_t kVersion = 1;
+// The newest version that this binary reads. An entry has the oldest that can express it.
+inline constexpr uint8_t kVersion = 2;
+inline constexpr uint8_t kOldFieldsVersion = 2;
 
 enum class Kind : uint8_t { kInsert = 1, kUpdate = 2, kDelete = 3 };
 
@@ -24,6 +27,9 @@ struct Write {
   // The whole new document. For a delete, only {_id}. Either way `_id` is the first field.
   bson::View document;
   uint32_t old_bytes = 0;  // The size of the document that it replaces or deletes.
+  // Optional: that document's _id, and every top-level field that an index or the desired format
+  // names at this position. They give its keys, so that applying the entry need not read it.
+  std::optional<bson::View> old_fields;
 
   bson::Value id() const { return document.front().value; }
 };

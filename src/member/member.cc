@@ -8,6 +8,7 @@
 
 #include "base/logging.h"
 #include "base/pool.h"
+#include "effect/entry.h"
 #include "job/engine.h"
 #include "log/disk.h"
 #include "member/claim.h"
@@ -84,6 +85,7 @@ replica::Options ReplicaOptions(const Options& options) {
           .shared_key = ReadKey(options.key_file),
           .tls = options.tls,
           .newest_format = catalog::kNewestFormat,
+          .entry_version = effect::kVersion,
           .halt = Halt};
 }
 

@@ -27,6 +27,7 @@ struct Options {
   tls::Options tls;
 
   int newest_format = 0;  // Reported to the other members; see MemberStatus.
+  int entry_version = 1;  // Likewise.
 
   // Ends the process after a fault that the member cannot serve through. Any thread calls it.
   std::function<void(const std::exception&)> halt;

@@ -46,6 +46,8 @@ bool Replica::Congested() const {
   return driver_->unapplied_bytes_ > kUnappliedLimitBytes || driver_->majority_lags_;
 }
 
+int Replica::CommonEntryVersion() const { return driver_->board_.common_entry_version(); }
+
 void Replica::AwaitCommitted(Term term, Position position, Done done) {
   driver_->waits_.AwaitCommitted(term, position, std::move(done));
 }

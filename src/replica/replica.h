@@ -54,6 +54,8 @@ class Replica {
   // Whether too much is proposed and not yet applied, because apply or a majority lags. Propose
   // still works, so the caller must hold back or refuse new writes. One atomic load.
   bool Congested() const;
+  // The newest version of payloads that every member reads, as last heard. One atomic load.
+  int CommonEntryVersion() const;
   // Succeeds once the log that `term` led is applied up to `position` and readers see it. Fails
   // with kInterruptedDueToReplStateChange if leadership ends first; the outcome is then unknown.
   void AwaitCommitted(Term term, Position position, Done done);

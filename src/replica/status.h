@@ -29,6 +29,7 @@ struct MemberStatus {
   Position durable = 0;  // The end of its synced log, as last reported.
   Position applied = 0;
   int newest_format = 0;  // The newest storage format that its binary knows; 0 if never heard from.
+  int entry_version = 1;  // Likewise the newest version of payloads, taken as 1 if unknown.
 };
 
 struct Status {

@@ -60,6 +60,7 @@ void StatusBoard::PutPulse(std::string& out) const {
   PutVarint(out, own_.member.durable);
   PutVarint(out, own_.member.applied);
   PutVarint(out, own_.member.newest_format);
+  PutVarint(out, own_.member.entry_version);
 }
 
 // Later versions may add fields at the end.
@@ -67,12 +68,14 @@ void StatusBoard::OnPulse(const MemberId& from, std::string_view pulse) {
   if (std::ranges::count(status_.members, from, &MemberStatus::id) == 0) return;
   Reader reader(pulse);
   const auto set_id = reader.Fixed<uint64_t>();
-  heard_[from] = {.member = {.state = reader.Fixed<State>(),
-                             .durable = reader.Varint(),
-                             .applied = reader.Varint(),
-                             .newest_format = static_cast<int>(reader.Varint())},
-                  .set_id = set_id,
-                  .when = Clock::now()};
+  heard_[from] = {
+      .member = {.state = reader.Fixed<State>(),
+                 .durable = reader.Varint(),
+                 .applied = reader.Varint(),
+                 .newest_format = static_cast<int>(reader.Varint()),
+                 .entry_version = reader.done() ? 1 : static_cast<int>(reader.Varint())},
+      .set_id = set_id,
+      .when = Clock::now()};
 }
 
 MemberStatus StatusBoard::Describe(const raft::ConfigMember& member) const {
@@ -119,7 +122,8 @@ void StatusBoard::Update(const raft::Status& node, State state, std::string_view
   own_ = {.member = {.state = state,
                      .durable = node.durable,
                      .applied = node.applied,
-                     .newest_format = options_.newest_format},
+                     .newest_format = options_.newest_format,
+                     .entry_version = options_.entry_version},
           .set_id = node.config.set_id,
           .when = Clock::now()};
   Status next{.set_name = options_.set_name,
@@ -133,9 +137,12 @@ void StatusBoard::Update(const raft::Status& node, State state, std::string_view
               .applied = node.applied,
               .waiting_for = node.wait.members,
               .note = trouble.empty() ? Explain(node, state) : std::string(trouble)};
+  int entry_version = options_.entry_version;
   for (const raft::ConfigMember& member : node.config.members) {
     next.members.push_back(Describe(member));
+    entry_version = std::min(entry_version, next.members.back().entry_version);
   }
+  common_entry_version_ = entry_version;
   term_gauge.Set(next.term);
   state_gauge.Set(static_cast<int>(state));
   committed_gauge.Set(next.committed);

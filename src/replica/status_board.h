@@ -1,9 +1,11 @@
 // Keeps the Status that clients see. Followers hear nothing from one another through consensus, so
 // every member also sends every other a pulse that describes itself.
 //
-// status and Listen are for any thread. The rest belong to the consensus thread.
+// status, common_entry_version and Listen are for any thread. The rest belong to the consensus
+// thread.
 #pragma once
 
+#include <atomic>
 #include <functional>
 #include <map>
 #include <mutex>
@@ -21,6 +23,7 @@ class StatusBoard {
   StatusBoard(const Options& options, const Transport& transport);
 
   Status status() const;
+  int common_entry_version() const { return common_entry_version_; }
   void Listen(std::function<void()> listener);
 
   // `trouble` is what the node cannot know, such as a full disk. Empty if there is none.
@@ -45,6 +48,7 @@ class StatusBoard {
   Heard own_;
   Deadline note_due_ = kNoDeadline;
   std::map<MemberId, Heard> heard_;
+  std::atomic<int> common_entry_version_ = 1;
 
   mutable std::mutex mutex_;
   Status status_;  // The consensus thread reads it without the lock.

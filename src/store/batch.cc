@@ -10,6 +10,18 @@
 #include "store/rocks.h"
 
 namespace underway::store {
+namespace {
+
+// Not so while this member keeps a copy that is clustered by a field of an earlier definition.
+bool DefinitionNamesAllKeys(const CollectionView& collection) {
+  const auto named = [&](const Copy& copy) {
+    return copy.format.version == 1 || copy.format == collection.definition().format;
+  };
+  const Layout& layout = collection.layout();
+  return named(layout.live) && (!layout.next || named(*layout.next));
+}
+
+}  // namespace
 
 Batch::Batch(const Snapshot& before)
     : database_(*before.database_), writes_(std::make_unique<rocksdb::WriteBatch>()) {}
@@ -48,6 +60,10 @@ void Batch::Change(const DocumentChange& change) {
 
 void Batch::ReadOld(const DocumentChange& change) {
   const CollectionView& collection = *change.collection;
+  if (change.old_fields && DefinitionNamesAllKeys(collection)) {
+    old_.document = change.old_fields;
+    return;
+  }
   // Most updates leave a document where it is, which saves format 2 the read of its _id index.
   if (!(new_.document && collection.Fetch(new_.key.bytes(), stored_)) &&
       !collection.FindById(change.id_key, stored_)) {
@@ -66,7 +82,9 @@ void Batch::Diff(const BoundTarget& bound, bool moved) {
   const Target& target = bound.target;
   // A document that moves may slip behind a scan unseen, so even its unchanged entries are
   // buffered.
-  const bool keep_unchanged = moved && target.mode == Mode::kBuffer;
+  // The document itself is always written, since `old_` may be only some of its fields.
+  const bool keep_unchanged =
+      (moved && target.mode == Mode::kBuffer) || target.kind == TargetKind::kDocuments;
 
   const Entry* old = old_.entries.begin();
   const Entry* const old_end = old_.entries.end();

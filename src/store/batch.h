@@ -24,6 +24,8 @@ struct DocumentChange {
   std::string_view id_key;
   bool existed = false;                // In that snapshot.
   std::optional<bson::View> document;  // None if it is deleted.
+  // If known: the fields of that snapshot's document that the collection's definition names.
+  std::optional<bson::View> old_fields;
 };
 
 class Batch {

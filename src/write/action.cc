@@ -42,6 +42,8 @@ std::optional<Proposal> Action::Evaluate(bson::View old, const Rules& rules) con
     edit.claims = rules.Check(old, edit.document);
     proposal.result.modified = 1;
   }
+  // A statement of many documents may fill its entry without them.
+  if (!statement_.multi) edit.old_fields = rules.KeyFields(old);
   proposal.edit = std::move(edit);
   return proposal;
 }

@@ -130,8 +130,11 @@ Submission Draft::Seal() {
   batch->collection = writes.collection;
   batch->documents = edits_.size();
   writes.writes.reserve(edits_.size());
-  for (const Edit& edit : edits_)
+  const bool all_read_old_fields = basis_.entry_version >= effect::kOldFieldsVersion;
+  for (const Edit& edit : edits_) {
     writes.writes.push_back({edit.kind, edit.document, edit.old_bytes});
+    if (all_read_old_fields) writes.writes.back().old_fields = edit.old_fields;
+  }
   for (const auto& [key, value] : sessions_) writes.sessions.push_back({key, value});
   std::string payload = effect::Encode({WallMillis(), std::move(writes)});
 

@@ -21,6 +21,7 @@ struct Edit {
   bson::Document document;  // For a delete, only {_id}.
   uint32_t old_bytes = 0;
   std::vector<Claim> claims;
+  std::optional<bson::Document> old_fields;  // See effect::Write.
 
   // About what it adds to an entry.
   size_t bytes() const { return document.bytes().size() + 8; }

@@ -9,6 +9,8 @@
 namespace underway::write {
 namespace {
 
+constexpr size_t kMaxKeyFieldsBytes = 1024;
+
 bool Contains(const index::Keys& keys, std::string_view key) {
   return std::ranges::binary_search(std::views::iota(size_t{0}, keys.size()), key, {},
                                     [&](size_t i) { return keys[i]; });
@@ -26,7 +28,25 @@ Rules::Rules(std::shared_ptr<const catalog::Collection> collection)
     : collection_(std::move(collection)) {
   for (const catalog::Index& index : collection_->indexes) {
     rules_.push_back({&index, index::KeyGenerator(index.spec)});
+    for (const bson::Element& field : index.spec.key.view()) keyed_.AddPath(field.name);
+    if (const filter::Filter* partial = rules_.back().generator.partial())
+      partial->AddFields(keyed_);
   }
+  if (collection_->format.version == 2) keyed_.AddPath(collection_->format.cluster_by);
+  if (!keyed_.names.empty()) keyed_.AddPath("_id");
+}
+
+std::optional<bson::Document> Rules::KeyFields(bson::View document) const {
+  if (keyed_.names.empty() || keyed_.whole_document) return std::nullopt;
+  bson::Builder fields;
+  for (const bson::Element& field : document) {
+    if (!keyed_.names.contains(field.name)) continue;
+    if (fields.size() + field.name.size() + field.value.bytes().size() > kMaxKeyFieldsBytes) {
+      return std::nullopt;
+    }
+    fields.Add(field);
+  }
+  return fields.Finish();
 }
 
 std::vector<Claim> Rules::Check(std::optional<bson::View> old, bson::View document) const {

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "catalog/catalog.h"
+#include "expr/field_set.h"
 #include "index/keys.h"
 
 namespace underway::write {
@@ -32,11 +33,15 @@ class Rules {
   // not claims, so a duplicate from before Enforce blocks no other update.
   std::vector<Claim> Check(std::optional<bson::View> old, bson::View document) const;
 
+  // The fields of `document` that decide its keys. None if they are large, or if only _id does.
+  std::optional<bson::Document> KeyFields(bson::View document) const;
+
   const catalog::Collection& collection() const { return *collection_; }
 
  private:
   std::shared_ptr<const catalog::Collection> collection_;
   std::vector<Rule> rules_;
+  expr::FieldSet keyed_;
 };
 
 [[noreturn]] void FailDuplicate(std::string_view ns, std::string_view index_name,

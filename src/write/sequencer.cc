@@ -7,7 +7,10 @@ namespace underway::write {
 Basis Sequencer::Open(Term term, std::string_view ns) {
   const std::lock_guard lock(mutex_);
   Enter(term);
-  Basis basis{.term = term, .ns = ns, .snapshot = store_.Current()};
+  Basis basis{.term = term,
+              .ns = ns,
+              .snapshot = store_.Current(),
+              .entry_version = replica_.CommonEntryVersion()};
   const Position position = basis.snapshot->position();
   Trim(position);
   if (const Position changed = RedefinedAt(ns); changed > position) {

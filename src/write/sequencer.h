@@ -36,6 +36,7 @@ struct Basis {
   std::string_view ns;
   std::shared_ptr<const store::Snapshot> snapshot;
   std::shared_ptr<const Rules> rules;  // Null if there is no such collection.
+  int entry_version = 1;               // The newest that every member reads.
 };
 
 // A slot that was read, and the position as of which its value is known.

@@ -39,6 +39,15 @@ bson::OwnedValue Id(int number) {
   return bson::OwnedValue::String(std::to_string(number / 4));
 }
 
+// Tests of this log index anything but the padding.
+bson::Document KeyFields(bson::View document) {
+  bson::Builder fields;
+  for (const bson::Element& field : document) {
+    if (field.name != "pad") fields.Add(field);
+  }
+  return fields.Finish();
+}
+
 }  // namespace
 
 RandomLog::RandomLog(uint64_t seed, catalog::CollectionId collection, int ids)
@@ -85,6 +94,7 @@ std::string RandomLog::NextEntry() {
     if (old != nullptr) {
       write.kind = random_() % 4 == 0 ? effect::Kind::kDelete : effect::Kind::kUpdate;
       write.old_bytes = old->bytes().size();
+      if (write.old_bytes % 2 == 0) write.old_fields = written.emplace_back(KeyFields(*old));
     }
     if (write.kind == effect::Kind::kDelete) {
       write.document = written.emplace_back(bson::Builder().Add("_id", Id(number)).Finish());

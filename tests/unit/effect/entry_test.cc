@@ -22,6 +22,17 @@ TEST(Entry, RoundTrips) {
   EXPECT_EQ(Encode(entry), payload);
 }
 
+TEST(Entry, HasVersionTwoOnlyWithOldFields) {
+  EXPECT_EQ(Sample().front(), 1);
+  const bson::Document id = bson::FromJson(R"({"_id": 7})");
+  const bson::Document old = bson::FromJson(R"({"_id": 7, "firm": 2})");
+  const std::string payload = Encode({42, Writes{3, {{Kind::kDelete, id, 90, old}}}});
+  EXPECT_EQ(payload.front(), 2);
+  const Write write = std::get<Writes>(Decode(payload).body).writes.at(0);
+  EXPECT_EQ(write.kind, Kind::kDelete);
+  EXPECT_EQ(write.old_fields.value_or(bson::View()).bytes(), old.bytes());
+}
+
 TEST(Entry, RefusesEveryTruncation) {
   const std::string payload = Sample();
   for (size_t size = 0; size < payload.size(); ++size) {
