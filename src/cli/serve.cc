@@ -58,7 +58,7 @@ std::string OwnName(const ServeOptions& options) {
 void Complete(ServeOptions& options) {
   options.member.self = OwnName(options);
   const int cores = options.member.threads > 0 ? options.member.threads : AvailableCores();
-  options.server.threads = std::clamp(cores * 3 / 4, 1, 24);
+  options.server.threads = std::clamp(cores - cores / 4, 1, 24);
   options.service.query_threads = std::clamp(cores, 4, 16);
   options.service.cursors.idle = std::chrono::seconds(options.cursor_idle_seconds);
 }

@@ -95,7 +95,7 @@ class Replica {
   // learners. Succeeds once the last change has committed. Asking again continues the work.
   void ChangeMembership(std::vector<MemberId> members, Done done);
   // On a survivor of a set that has lost its majority: makes `members`, which include this one, the
-  // whole set. Acknowledged writes that this member's log lacks are lost.
+  // whole set. Acknowledged writes that none of them holds are lost.
   void Force(std::vector<MemberId> members, Done done);
 
   // --- Backups. These three block on the disk, and throw. ---

@@ -97,8 +97,8 @@ Tuning::Tuning(const Options& options)
     : env(options.env != nullptr ? *options.env : LocalEnv()),
       on_fault(options.on_fault),
       threads(options.threads != 0 ? options.threads : std::clamp(AvailableCores() / 2, 2, 8)),
-      cache(NewBlockCache(CacheBytes(options) / 2)),
-      value_cache_bytes(CacheBytes(options) / 2),
+      cache(NewBlockCache(CacheBytes(options) / 3)),
+      value_cache_bytes(CacheBytes(options) / 3 * 2),
       flush_bytes(std::clamp(CacheBytes(options) / 4, 4 * kMiB, 256 * kMiB)) {}
 
 rocksdb::DBOptions Tuning::ForDatabase() const {
@@ -135,6 +135,7 @@ rocksdb::ColumnFamilyOptions Tuning::ForFamily(Family family) const {
   table.checksum = rocksdb::kXXH3;
   table.index_type = rocksdb::BlockBasedTableOptions::kTwoLevelIndexSearch;
   table.cache_index_and_filter_blocks = true;
+  table.pin_l0_filter_and_index_blocks_in_cache = true;  // Every miss asks each of these files.
 
   rocksdb::ColumnFamilyOptions options;
   if (traits.point_reads) {
