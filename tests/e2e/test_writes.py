@@ -189,3 +189,27 @@ def test_a_costly_filter_ends_and_loses_nothing_beside_other_writers(db, many):
         changed = sum(update(costly, {"$inc": {"n": 1}}).modified_count for _ in range(10))
     assert changed == (30 if many else 10)
     assert sum(document["n"] for document in db.c.find()) == changed + other.calls
+
+
+@pytest.mark.parametrize("layout", [{}, {"storageFormat": 2, "clusterBy": "owner.firm"}])
+def test_the_old_fields_in_the_log_give_every_old_key(shared_set, db, layout):
+    db.command("create", "c", **layout)
+    db.c.create_index("lines.sku")
+    db.c.create_index("due", partialFilterExpression={"open": True})
+    document = {"owner": {"firm": 1}, "lines": [{"sku": 1}, {"sku": 2}], "due": 1, "open": True}
+    changes = [
+        {"$set": {"open": False}},
+        {"$set": {"owner.firm": 2}},
+        {"$pop": {"lines": 1}},
+        {"$unset": {"note": 1}},  # What is left is exactly the old fields.
+        {"$set": {"lines": [{"sku": sku} for sku in range(500)]}},  # Too large to be carried next.
+    ]
+    db.c.insert_many({"_id": i, **document, "note": "x"} for i in range(2 * len(changes)))
+    for i, change in enumerate(changes * 2):
+        db.c.update_one({"_id": i}, change)
+    for i in range(len(changes)):
+        db.c.delete_one({"_id": i})
+    assert [found["_id"] for found in db.c.find({"note": None})] == [8]
+    position = db.client.admin.command("pinSnapshot")["position"]
+    for member in shared_set.members:
+        assert member.client[db.name].command("validate", "c", atPosition=position)["valid"]
