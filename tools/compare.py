@@ -14,7 +14,7 @@ import tempfile
 from pathlib import Path
 
 import latency_plot
-from compare_tables import Run, main_table, queries_table
+from compare_tables import BUILD_MEASURES, PEAK_MEASURES, Run, main_table, queries_table
 from latency_plot import Report
 from pinned_sets import Layout, System, pinned, running, scratch_directory
 
@@ -42,7 +42,7 @@ def parse_arguments() -> argparse.Namespace:
     add("--warm-up", type=float, default=10, help="seconds of traffic before each")
     add("--sessions", type=numbers, default="64,256,1024", help="to try for the peak")
     add("--rate", type=int, help="the fixed rate, if MongoDB's peak is known")
-    add("--job", choices=["index", "unique"], default="index", help="the build")
+    add("--job", choices=["index", "unique", "none"], default="index", help="the build, if any")
     add("--underway", type=Path, default=ROOT / "build/underway", help="also the generator")
     add("--baseline", type=Path, help="an older Underway, to run as a third system")
     add("--mongod", type=Path, help=f"by default {MONGODB_VERSION}, installed from conda-forge")
@@ -114,8 +114,17 @@ class Comparison:
         rounds = range(1, self.options.runs + 1)
         return [(system, f"{system.name}-{i}") for i in rounds for system in self.systems]
 
+    def peaks(self) -> str:
+        runs: dict[str, list[Run]] = {system.name: [] for system in self.systems}
+        for system, label in self.turns():
+            with running(system, self.layout, self.options.out):
+                runs[system.name].append(Run({}, self.peak(label)))
+        return f"{self.options.documents:,} invoices.\n\n{main_table(runs, PEAK_MEASURES)}"
+
     def main_job(self) -> str:
         options = self.options
+        if options.job == "none":
+            return self.peaks()
         rate = options.rate or self.fixed_rate()
         flags = [f"--rate={rate}", f"--job={options.job}", "--after=5", "--sessions=1024"]
         runs: dict[str, list[Run]] = {system.name: [] for system in self.systems}
@@ -132,7 +141,7 @@ class Comparison:
         plot = latency_plot.draw({name: median_build(own) for name, own in runs.items()})
         (options.out / "latency.svg").write_text(plot)
         title = f"{options.documents:,} invoices; the build runs at {rate:,} operations a second."
-        return f"{title}\n\n{main_table(runs)}"
+        return f"{title}\n\n{main_table(runs, BUILD_MEASURES + PEAK_MEASURES)}"
 
     def queries(self, documents: int) -> tuple[str, bool]:
         reports: dict[str, list[Report]] = {system.name: [] for system in self.systems}

@@ -43,7 +43,7 @@ def latency_measures(direction: str) -> list[Measure]:
     ]
 
 
-MEASURES = [
+BUILD_MEASURES = [
     Measure("Time to a live index, s", job("liveSeconds")),
     Measure("Until every member is ready, s", job("everywhereSeconds")),
     *latency_measures("read"),
@@ -51,7 +51,11 @@ MEASURES = [
     Measure("Longest write pause in the build, ms", during("longestWritePauseMs")),
     Measure("Longest apply lag in the build, ms", during("longestApplyLagMs")),
     Measure("Operations a second in the build", during("perSecond"), True),
+]
+PEAK_MEASURES = [
     Measure("Peak operations a second", lambda run: float(run.peak["before"]["perSecond"]), True),
+    Measure("Read p99 at the peak, ms", lambda run: float(run.peak["before"]["read"]["p99Ms"])),
+    Measure("Write p99 at the peak, ms", lambda run: float(run.peak["before"]["write"]["p99Ms"])),
 ]
 
 
@@ -68,11 +72,11 @@ def markdown(rows: list[list[str]]) -> str:
     return "".join(f"| {' | '.join(row)} |\n" for row in rows)
 
 
-def main_table(runs: dict[str, list[Run]]) -> str:
+def main_table(runs: dict[str, list[Run]], measures: list[Measure]) -> str:
     """Each system's median and every run, and how many times better Underway's median is."""
     others = [name for name in runs if name != "Underway"]
     rows = [["Measure: median (each run)", *runs, *(f"Gain over {name}" for name in others)]]
-    for measure in MEASURES:
+    for measure in measures:
         values = {name: [measure.of(run) for run in own] for name, own in runs.items()}
         medians = {name: statistics.median(own) for name, own in values.items()}
         cells = [f"{number(medians[n])} ({'; '.join(map(number, values[n]))})" for n in runs]
