@@ -88,9 +88,8 @@ void Invoices::AddHead(bson::Builder& builder, Version version) const {
       .Add("check", int64_t{0});
 }
 
-// Fills the builder up to about `end` bytes. The lines' amounts add up to the total.
-void Invoices::AddBody(bson::Builder& builder, InvoiceId id, size_t end) const {
-  Random random = Stream(id, kBody);
+// The lines' amounts add up to the total.
+void Invoices::AddDetails(bson::Builder& builder, InvoiceId id, Random& random, size_t end) const {
   const std::array digest = {random.Next(), random.Next(), random.Next(), random.Next()};
   builder.Add("pdfHash", bson::Binary{{reinterpret_cast<const char*>(&digest), sizeof digest}});
   builder.Add("currency", OneOf(random, kCurrencies)).Open("customer");
@@ -111,6 +110,12 @@ void Invoices::AddBody(bson::Builder& builder, InvoiceId id, size_t end) const {
     builder.Add("qty", static_cast<int32_t>(1 + random.Below(50))).Add("amount", amount).Close();
   }
   builder.Close();
+}
+
+// Fills the builder up to about `end` bytes.
+void Invoices::AddBody(bson::Builder& builder, InvoiceId id, size_t end) const {
+  Random random = Stream(id, kBody);
+  if (dataset_.document_bytes >= Dataset::kMinDetailedBytes) AddDetails(builder, id, random, end);
   const size_t used = builder.size() + kEmptyNoteBytes;
   builder.Add("note", Words(random, end - std::min(end, used)));
 }

@@ -14,7 +14,8 @@
 namespace underway::bench {
 
 struct Dataset {
-  static constexpr int kMinDocumentBytes = 550;
+  static constexpr int kMinDocumentBytes = 170;
+  static constexpr int kMinDetailedBytes = 550;  // Below this, the body is only a note.
 
   uint64_t seed = 1;
   InvoiceId documents = 1'000'000;  // Loaded with ids from 1, before any traffic.
@@ -52,6 +53,7 @@ class Invoices {
     return {dataset_.seed, (purpose << 32) | id};
   }
   void AddHead(bson::Builder& builder, Version version) const;
+  void AddDetails(bson::Builder& builder, InvoiceId id, Random& random, size_t end) const;
   void AddBody(bson::Builder& builder, InvoiceId id, size_t end) const;
   std::string Words(Random& random, size_t length) const;
   uint64_t Seal(InvoiceId id, std::string_view body) const;

@@ -47,7 +47,9 @@ class Bench : public SetOptions {
 
   bool Run() {
     options_.ns = client::Namespace::Parse(ns_);
-    options_.jobs = kJobs.at(job_);
+    for (const std::string& job : jobs_) {
+      std::ranges::copy(kJobs.at(job), std::back_inserter(options_.jobs));
+    }
     options_.traffic.mix.reads = kReads.at(reads_);
     if (options_.part.index >= options_.part.count ||
         options_.part.count > options_.dataset.firms) {
@@ -118,7 +120,9 @@ class Bench : public SetOptions {
     AddSeconds(command, "--warm-up", options_.warm_up, "Seconds of traffic that are not measured");
     AddSeconds(command, "--seconds", options_.before, "Seconds of normal traffic, before the job");
     command
-        .add_option("--job", job_, "What runs under the traffic: index, unique, migrate or none")
+        .add_option("--job", jobs_,
+                    "What runs under the traffic, in turn: index, unique, migrate or none")
+        ->delimiter(',')
         ->check(CLI::IsMember(kJobs));
     AddRateLimit(command, options_.docs_per_second);
     AddSeconds(command, "--after", options_.after, "Seconds of traffic after the job");
@@ -128,7 +132,7 @@ class Bench : public SetOptions {
 
   bench::Options options_;
   std::string ns_ = options_.ns.Full();
-  std::string job_ = "index";
+  std::vector<std::string> jobs_ = {"index"};
   std::string reads_ = "spread";
   bool load_only_ = false;
   bool queries_ = false;

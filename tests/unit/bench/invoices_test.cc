@@ -15,7 +15,7 @@ std::string Make(const Invoices& invoices, Version version) {
 }
 
 TEST(Invoices, HaveTheChosenSizeAndCompressNoMoreThanThreeTimes) {
-  for (const int size : {Dataset::kMinDocumentBytes, 1000, 20'000}) {
+  for (const int size : {Dataset::kMinDocumentBytes, Dataset::kMinDetailedBytes, 1000, 20'000}) {
     const Invoices invoices({.document_bytes = size});
     std::string all;
     for (InvoiceId id = 1; all.size() < (4 << 20); ++id) {

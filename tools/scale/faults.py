@@ -1,0 +1,60 @@
+"""Fault schedules. Every machine computes the same one, and carries out its own members' part."""
+
+import random
+import time
+from dataclasses import dataclass
+from typing import Literal
+
+from sets import ReplicaSet
+
+from member import Member
+
+
+@dataclass(frozen=True)
+class Fault:
+    at: float  # Seconds from the schedule's start.
+    place: int | None  # In the set's URI. None is whichever member leads.
+    action: Literal["kill", "pause"]
+    seconds: float  # Until the member starts again, or wakes.
+
+
+def long_job(length: float) -> list[Fault]:
+    """For five members: twelve kills, three more of the leader, and one long absence.
+
+    Nothing happens from 40% to 50% of the length, which leaves room for a partition.
+    """
+    kills = [3, 7, 15, 20, 31, 37, 52, 57, 68, 73, 79, 85]
+    faults = [Fault(length * at / 100, i % 4, "kill", 5) for i, at in enumerate(kills)]
+    faults += [Fault(length * at / 100, None, "kill", 10) for at in (11, 34, 63)]
+    faults.append(Fault(length * 0.05, 4, "kill", length * 0.25))
+    return sorted(faults, key=lambda fault: fault.at)
+
+
+def at_random(replica_set: ReplicaSet, length: float, mean_gap: float) -> list[Fault]:
+    """One member at a time, and the leader about as often as all the others."""
+    draw = random.Random(replica_set.name)
+    faults = []
+    at = draw.uniform(0, mean_gap)
+    while at < length:
+        place = draw.choice([None, draw.randrange(len(replica_set.addresses))])
+        faults.append(Fault(at, place, draw.choice(["kill", "pause"]), draw.uniform(1, 10)))
+        at += faults[-1].seconds + draw.uniform(0.5, 1.5) * mean_gap
+    return faults
+
+
+def suffer(member: Member, faults: list[Fault], start: float) -> None:
+    """Skips what fell due while the member was down."""
+    place = member.set.addresses.index(member.address)
+    for fault in faults:
+        wait = start + fault.at - time.time()
+        if wait < 0 or fault.place not in (None, place):
+            continue
+        time.sleep(wait)
+        if fault.place is None and member.role() != "leader":
+            continue
+        if fault.action == "pause":
+            member.pause(fault.seconds)
+        else:
+            member.kill()
+            time.sleep(fault.seconds)
+            member.start()

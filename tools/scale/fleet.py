@@ -1,0 +1,97 @@
+"""The clients' part of a fleet run. Leaves each command's JSON and progress in --out."""
+
+import argparse
+import json
+import signal
+import subprocess
+import time
+from pathlib import Path
+
+from sets import read_sets
+
+COLLECTION = "bench.invoices"
+ROLLOUTS = {
+    "index": ["index", "create", COLLECTION, "firm,status,due"],
+    "migrate": ["migrate", COLLECTION, "--to", "2", "--cluster-by", "firm"],
+}
+
+
+def launch(options: argparse.Namespace, name: str, arguments: list[str]) -> subprocess.Popen[bytes]:
+    with (
+        (options.out / f"{name}.json").open("w") as result,
+        (options.out / f"{name}.txt").open("w") as progress,
+    ):
+        return subprocess.Popen(
+            [options.underway, *arguments, "--json"],
+            stdout=result,
+            stderr=progress,
+            # A shell's background jobs inherit an ignored SIGINT.
+            preexec_fn=lambda: signal.signal(signal.SIGINT, signal.SIG_DFL),
+        )
+
+
+def bench(options: argparse.Namespace) -> bool:
+    mine = read_sets(options.sets)[options.part :: options.parts]
+    runs = [
+        launch(options, f"{options.name}-{each.name}", ["bench", "--uri", each.uri, *options.flags])
+        for each in mine
+    ]
+    failed = [each.name for each, run in zip(mine, runs, strict=True) if run.wait() != 0]
+    print(json.dumps({"run": options.name, "sets": len(mine), "failed": failed}))
+    return not failed
+
+
+def attempt(options: argparse.Namespace, rollout: str, patience: float | None) -> int:
+    """Runs one fleet command, interrupts it after `patience` seconds, and returns its exit code."""
+    name = f"{rollout}-{'again' if patience is None else 'interrupted'}"
+    began = time.time()
+    flags = [f"--sets={options.sets}", f"--parallel={options.parallel}"]
+    run = launch(options, name, ["fleet", *ROLLOUTS[rollout], *flags])
+    try:
+        run.wait(patience)
+    except subprocess.TimeoutExpired:
+        run.send_signal(signal.SIGINT)
+    code = run.wait()
+    line = {"run": name, "began": round(began), "seconds": round(time.time() - began), "exit": code}
+    print(json.dumps(line), flush=True)
+    return code
+
+
+def roll_out(options: argparse.Namespace) -> bool:
+    """Fails also if a first attempt ends by itself: then nothing was interrupted."""
+    time.sleep(max(0, options.start_at - time.time()))
+    codes = [
+        (attempt(options, rollout, patience), attempt(options, rollout, None))
+        for rollout, patience in zip(ROLLOUTS, options.interrupt_after, strict=True)
+    ]
+    return all(pair == (-signal.SIGINT, 0) for pair in codes)
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--sets", type=Path, required=True, help="one URI a line")
+    parser.add_argument("--out", type=Path, required=True)
+    parser.add_argument("--underway", default="underway", help="the binary")
+    commands = parser.add_subparsers(required=True)
+
+    command = commands.add_parser("bench", help="run `underway bench` on many sets at once")
+    command.set_defaults(act=bench)
+    command.add_argument("--parts", type=int, default=1, help="machines that divide the sets")
+    command.add_argument("--part", type=int, default=0, help="which of them this is")
+    command.add_argument("name", help="begins the names of the reports")
+    command.add_argument("flags", nargs=argparse.REMAINDER)
+    command = commands.add_parser("roll-out", help="an index, then a migration, each interrupted")
+    command.set_defaults(act=roll_out)
+    command.add_argument("--start-at", type=float, default=0, help="seconds since 1970")
+    command.add_argument("--parallel", type=int, default=4)
+    command.add_argument(
+        "--interrupt-after", type=float, nargs=2, default=[15, 45], metavar="SECONDS"
+    )
+
+    options = parser.parse_args()
+    options.out.mkdir(parents=True, exist_ok=True)
+    raise SystemExit(0 if options.act(options) else 1)
+
+
+if __name__ == "__main__":
+    main()

@@ -1,0 +1,135 @@
+"""One member on this machine. Its state is in files, so several drivers can share it."""
+
+import contextlib
+import functools
+import json
+import os
+import select
+import shlex
+import signal
+import subprocess
+import time
+from pathlib import Path
+from typing import Any
+
+import pymongo
+from sets import ReplicaSet
+
+Record = dict[str, Any]
+MIB = 1 << 20
+
+
+class Member:
+    def __init__(self, replica_set: ReplicaSet, address: str, data: Path, out: Path, start: str):
+        self.set = replica_set
+        self.address = address
+        port = address.rpartition(":")[2]
+        self._directory = data / port
+        self._files = out / port
+        self._command = shlex.split(
+            start.format(
+                dir=self._directory,
+                port=port,
+                address=address,
+                set=replica_set.name,
+                members=",".join(replica_set.addresses),
+            )
+        )
+
+    def record(self, event: str, **fields: Any) -> None:
+        line = {"version": 1, "time": round(time.time(), 2), "set": self.set.name}
+        line |= {"member": self.address, "event": event, **fields}
+        with self._files.with_suffix(".jsonl").open("a") as file:
+            file.write(json.dumps(line, default=str) + "\n")
+
+    def start(self) -> None:
+        """Returns when the member serves or has exited, and records how long that took."""
+        began = time.monotonic()
+        with self._files.with_suffix(".log").open("a") as log:
+            process = subprocess.Popen(
+                self._command,
+                stdin=subprocess.DEVNULL,
+                stdout=log,
+                stderr=log,
+                start_new_session=True,
+            )
+        self._files.with_suffix(".pid").write_text(str(process.pid))
+        self.record("start")
+        while process.poll() is None:
+            if self.role() in ("leader", "follower"):
+                self.record("serving", seconds=round(time.monotonic() - began, 2))
+                return
+            time.sleep(0.05)
+
+    def kill(self) -> None:
+        if pid := self._pid():
+            self.record("kill", role=self.role(), job=self.job())
+            handle = os.pidfd_open(pid)
+            os.kill(pid, signal.SIGKILL)
+            select.select([handle], [], [])  # Until its directory's lock is free.
+            os.close(handle)
+
+    def pause(self, seconds: float) -> None:
+        if pid := self._pid():
+            self.record("pause", role=self.role(), seconds=seconds)
+            os.kill(pid, signal.SIGSTOP)
+            time.sleep(seconds)
+            os.kill(pid, signal.SIGCONT)
+
+    def role(self) -> str:
+        hello = self._ask("hello")
+        if hello.get("isWritablePrimary"):
+            return "leader"
+        return "follower" if hello.get("secondary") else "recovering" if hello else "silent"
+
+    def job(self) -> Record | None:
+        """The oldest job that this member has not finished."""
+        return next(iter(self._ask("listJobs").get("jobs", [])), None)
+
+    def sample(self) -> None:
+        with contextlib.suppress(OSError, KeyError):  # The process may end at any point.
+            if pid := self._pid():
+                usage = _usage(Path(f"/proc/{pid}")) | _disk_usage(self._directory)
+                self.record("sample", role=self.role(), job=self.job(), pid=pid, **usage)
+
+    def _pid(self) -> int | None:
+        with contextlib.suppress(OSError, ValueError):
+            pid = int(self._files.with_suffix(".pid").read_text())
+            if bytes(self._directory) in Path(f"/proc/{pid}/cmdline").read_bytes():
+                return pid
+        return None
+
+    @functools.cached_property
+    def _client(self) -> pymongo.MongoClient[Record]:
+        return pymongo.MongoClient(self.address, directConnection=True, timeoutMS=2000)
+
+    def _ask(self, command: str) -> Record:
+        try:
+            return self._client.admin.command(command)
+        except pymongo.errors.PyMongoError:
+            return {}
+
+
+def _usage(process: Path) -> Record:
+    status = dict(line.split(":", 1) for line in (process / "status").read_text().splitlines())
+    user, system = (process / "stat").read_text().rpartition(")")[2].split()[11:13]
+    return {
+        "memoryMiB": int(status["VmRSS"].split()[0]) >> 10,
+        "threads": int(status["Threads"]),
+        "openFiles": len(os.listdir(process / "fd")),
+        "cpuSeconds": (int(user) + int(system)) / os.sysconf("SC_CLK_TCK"),
+    }
+
+
+def _disk_usage(directory: Path) -> Record:
+    """A file with several links counts once."""
+    sizes: dict[bool, dict[int, int]] = {True: {}, False: {}}
+    for folder, _, names in os.walk(directory):
+        for name in names:
+            with contextlib.suppress(FileNotFoundError):
+                stat = os.stat(f"{folder}/{name}")
+                sizes[Path(folder) == directory / "log"][stat.st_ino] = stat.st_blocks * 512
+    return {
+        "logMiB": sum(sizes[True].values()) // MIB,
+        "storeMiB": sum(sizes[False].values()) // MIB,
+    }
