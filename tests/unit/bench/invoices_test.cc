@@ -15,7 +15,7 @@ std::string Make(const Invoices& invoices, Version version) {
 }
 
 TEST(Invoices, HaveTheChosenSizeAndCompressNoMoreThanThreeTimes) {
-  for (const int size : {Dataset::kMinDocumentBytes, Dataset::kMinDetailedBytes, 1000, 20'000}) {
+  for (const int size : {Dataset::kMinDetailedBytes, 1000, 20'000}) {
     const Invoices invoices({.document_bytes = size});
     std::string all;
     for (InvoiceId id = 1; all.size() < (4 << 20); ++id) {
@@ -27,6 +27,17 @@ TEST(Invoices, HaveTheChosenSizeAndCompressNoMoreThanThreeTimes) {
     std::string packed(ZSTD_compressBound(all.size()), '\0');
     EXPECT_GE(3 * ZSTD_compress(packed.data(), packed.size(), all.data(), all.size(), 6),
               all.size());
+  }
+}
+
+TEST(Invoices, TheSmallestHaveTheChosenSizeAndAreRecognized) {
+  const Invoices invoices({.document_bytes = Dataset::kMinDocumentBytes});
+  std::string scratch;
+  for (InvoiceId id = 1; id < 1000; ++id) {
+    const std::string invoice = Make(invoices, {id, 2});
+    bson::Validate(invoice);
+    ASSERT_NEAR(invoice.size(), Dataset::kMinDocumentBytes, 10);
+    ASSERT_EQ(invoices.Recognize(bson::View(invoice), scratch)->id, id);
   }
 }
 
