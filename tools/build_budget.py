@@ -89,7 +89,7 @@ def crash(member: Member, phase: str, percent: float) -> bool:
     read, began = member.proc("io", "rchar"), time.monotonic()
     time.sleep(4)
     read_rate = (member.proc("io", "rchar") - read) / (time.monotonic() - began)
-    before = member.wait(lambda job: job.get("checkpointAgeSeconds", 0) > 1.8)
+    before = member.wait(lambda job: job.get("checkpointAgeSeconds", 0) > 2.8)
     member.kill()
     began = time.monotonic()
     member.start(512)

@@ -1,5 +1,6 @@
 #include "job/drain.h"
 
+#include <algorithm>
 #include <thread>
 
 #include "job/run_set.h"
@@ -8,9 +9,12 @@ namespace underway::job {
 namespace {
 
 // Apply waits for each step, so one should take well under a millisecond.
-constexpr int64_t kStepRecords = 256;
-constexpr uint64_t kStepBytes = 256 << 10;
-// Lets a waiting apply take the store before the next step does.
+constexpr int64_t kStepRecords = 128;
+constexpr uint64_t kStepBytes = 128 << 10;
+// Steps and batches take turns. When batches are long, steps grow to keep a fifth of the time.
+constexpr int kWaitPerStep = 4;
+constexpr int64_t kMostScale = 128;
+// Leaves the store free for a moment, so that apply seldom finds a step just begun.
 constexpr std::chrono::microseconds kGap{20};
 
 }  // namespace
@@ -28,14 +32,21 @@ uint64_t CountSideRecords(const store::Snapshot& snapshot, store::Prefix side,
 void DrainRound(const Context& context, std::span<const store::Target> targets, RangeSet& left) {
   const Deadline deadline = Clock::now() + context.options.checkpoint_interval;
   const double weight = context.progress.Read().tally.SideRecordWeight();
-  while (!left.empty()) {
+  for (int64_t scale = 1; !left.empty();) {
     const Range range = left.ranges().front();
     const auto slot = static_cast<uint8_t>(range.begin[0]);
     store::Step::Drained drained;
+    const Clock::time_point asked = Clock::now();
+    Clock::time_point began;
     context.store.Run([&](store::Step& step) {
-      drained = step.Drain(targets[slot].prefix, range.begin.substr(1),
-                           context.throttle.Stride(weight, kStepRecords), kStepBytes);
+      began = Clock::now();
+      drained =
+          step.Drain(targets[slot].prefix, range.begin.substr(1),
+                     context.throttle.Stride(weight, scale * kStepRecords), scale * kStepBytes);
     });
+    const bool starved = (Clock::now() - began) * kWaitPerStep < began - asked;
+    scale = std::clamp<int64_t>(starved ? 2 * scale : scale / 2, 1, kMostScale);
+
     left.Remove({range.begin, drained.next ? range.begin[0] + *drained.next : SlotRange(slot).end});
     context.progress.Add(&Tally::drained, drained.records);
     if (!context.throttle.Pass(static_cast<double>(drained.records) * weight, deadline)) return;

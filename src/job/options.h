@@ -13,7 +13,7 @@ struct Options {
   // 0 means one for each core that the process may use.
   int threads = 0;
   // A crash redoes about two of these: the work since the last checkpoint, and one being written.
-  std::chrono::milliseconds checkpoint_interval{2000};
+  std::chrono::milliseconds checkpoint_interval{3000};
   // A job waits rather than leave less than this free on the disk.
   uint64_t reserve_disk_bytes = uint64_t{256} << 20;
   // The most runs that one merge reads, which bounds open files.

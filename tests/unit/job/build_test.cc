@@ -213,8 +213,8 @@ TEST_F(BuildTest, TheDrainEndsThoughWritesOutpaceIt) {
   const catalog::JobId job = StartBuild({Spec("note", R"({"note": 1})")});
   AdvanceTo(Phase::kDrain);
   ASSERT_TRUE(Advance());
-  uint64_t rounds_left = builder_->state().tally.side_records / 256 + 1;
-  // A round drains 256 records, and these writes change about 900 entries.
+  uint64_t rounds_left = builder_->state().tally.side_records / 128 + 1;
+  // A round drains 128 records, and these writes change about 900 entries.
   for (; Advance(); Churn(600)) ASSERT_GT(rounds_left--, 0);
   Commit(job);
   ExpectExact(1);

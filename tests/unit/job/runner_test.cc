@@ -72,6 +72,8 @@ class RunnerTest : public JobTest {
 };
 
 TEST_F(RunnerTest, BuildsAndMigratesWhileWritesRunFlatOut) {
+  options_ = {.threads = 2};
+  Restart();
   Fill(20'000);
   const catalog::JobId build = StartBuild({note_, serial_});
   const catalog::JobId migration = StartMigration(kFormat2);
