@@ -1,8 +1,6 @@
 #include "base/courtesy.h"
 
 #include <sched.h>
-#include <sys/resource.h>
-#include <unistd.h>
 
 #include <algorithm>
 
@@ -11,15 +9,9 @@
 namespace underway {
 namespace {
 
-constexpr int kNiceness = 10;
 constexpr std::chrono::microseconds kLeastTurn{30};
 
 }  // namespace
-
-// On Linux a niceness belongs to one thread.
-void LowerPriority() {
-  setpriority(PRIO_PROCESS, gettid(), getpriority(PRIO_PROCESS, gettid()) + kNiceness);
-}
 
 void OfferCore(double keep) {
   thread_local Clock::time_point next_offer;

@@ -6,11 +6,8 @@
 
 namespace underway {
 
-// To about a tenth of the weight of other threads, for the rest of the calling thread's life.
-void LowerPriority();
-
 // Cheap. Call it about every 30 microseconds of work, with no lock held. After giving way, the
 // thread keeps the core for `keep` times as long as it waited, so saturated cores do not starve it.
-void OfferCore(double keep = 0.1);
+void OfferCore(double keep = 0.2);
 
 }  // namespace underway

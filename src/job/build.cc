@@ -10,7 +10,6 @@
 namespace underway::job {
 namespace {
 
-constexpr uint64_t kExactSideRecords = 50'000;
 // A migration merges about this share of its runs in a round, and then frees it.
 constexpr uint64_t kRoundsToFreeRuns = 12;
 constexpr uint64_t kLeastRoundBytes = 1 << 20;
@@ -191,7 +190,7 @@ void Builder::Drain() {
     const std::shared_ptr<const store::Snapshot> snapshot = store_.Current();
     uint64_t records = 0;
     for (const store::Target& target : targets_) {
-      if (target.side) records += CountSideRecords(*snapshot, target.side, kExactSideRecords);
+      if (target.side) records += CountSideRecords(*snapshot, target.side);
     }
     context_.progress.Set(&Tally::side_records, records);
   }

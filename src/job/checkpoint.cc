@@ -25,8 +25,8 @@ void Fields(Is<Run> auto& r, auto visit) { visit(r.segments, r.sources, r.docume
 void Fields(Is<Consolidation> auto& c, auto visit) { visit(c.inputs, c.output, c.left); }
 void Fields(Is<RunSet> auto& s, auto visit) { visit(s.runs, s.consolidation); }
 void Fields(Is<Tally> auto& t, auto visit) {
-  visit(t.documents, t.scanned, t.entries, t.merged, t.side_records, t.drained, t.redone,
-        t.resumes);
+  visit(t.documents, t.scanned, t.entries, t.merged, t.side_records, t.drained, t.redone, t.resumes,
+        t.buffered);
 }
 void Fields(Is<Checkpoint> auto& c, auto visit) {
   visit(c.job, c.targets, c.phase, c.scan_left, c.merge_left, c.drain_left, c.runs, c.tally);

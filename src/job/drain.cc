@@ -16,17 +16,17 @@ constexpr int kWaitPerStep = 4;
 constexpr int64_t kMostScale = 128;
 // Leaves the store free for a moment, so that apply seldom finds a step just begun.
 constexpr std::chrono::microseconds kGap{20};
+constexpr uint64_t kMostCounted = 10'000'000;  // About two seconds' worth.
 
 }  // namespace
 
-uint64_t CountSideRecords(const store::Snapshot& snapshot, store::Prefix side,
-                          uint64_t exact_up_to) {
+uint64_t CountSideRecords(const store::Snapshot& snapshot, store::Prefix side) {
   uint64_t count = 0;
-  store::Cursor cursor = snapshot.Scan(side);
-  for (; cursor.Valid() && count < exact_up_to; cursor.Next()) ++count;
-  if (!cursor.Valid()) return count;
-  const uint64_t counted_bytes = snapshot.StoredBytes(side, {"", std::string(cursor.key())});
-  return std::max(count, count * snapshot.StoredBytes(side) / std::max(counted_bytes, count));
+  for (store::Cursor cursor = snapshot.Scan(side); cursor.Valid() && count < kMostCounted;
+       cursor.Next()) {
+    if (++count % kStepRecords == 0) OfferCore();
+  }
+  return count;
 }
 
 void DrainRound(const Context& context, std::span<const store::Target> targets, RangeSet& left) {

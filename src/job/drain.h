@@ -9,9 +9,8 @@
 
 namespace underway::job {
 
-// Exact up to `exact_up_to` records, and estimated from sizes beyond.
-uint64_t CountSideRecords(const store::Snapshot& snapshot, store::Prefix side,
-                          uint64_t exact_up_to);
+// For display. It stops at ten million.
+uint64_t CountSideRecords(const store::Snapshot& snapshot, store::Prefix side);
 
 // One round of short steps. `targets` go by slot. Takes what it drained out of `left`.
 void DrainRound(const Context& context, std::span<const store::Target> targets, RangeSet& left);

@@ -40,7 +40,8 @@ std::map<catalog::JobId, catalog::Job> KnownJobs(const store::Snapshot& snapshot
 
 uint64_t Backlog(const LocalState& local) {
   const Tally& tally = local.reading.tally;
-  if (local.reading.phase != Phase::kDrain || tally.side_records == 0) return local.backlog;
+  if (local.reading.phase == Phase::kQueued) return 0;
+  if (local.reading.phase != Phase::kDrain || tally.side_records == 0) return tally.buffered;
   return tally.side_records - std::min(tally.side_records, tally.drained);
 }
 

@@ -8,24 +8,24 @@ namespace {
 constexpr size_t kCalmReadings = 5;
 constexpr int64_t kLeastSamples = 200;
 constexpr int64_t kMaxApplyLagMicros = 100'000;
-// A request is slow if it takes this much longer than the normal p99.
+// A request is slow if it takes this much longer than the normal p99. Shorter delays come from
+// sharing cores, which working less does not cure.
 constexpr double kSlowFactor = 1.5;
 constexpr int64_t kSlackMicros = 10'000;
 constexpr double kBackOff = 0.7;
 constexpr double kRecovery = 0.05;
 // At the floor, slow requests are not the job's doing: normal has changed.
-constexpr double kRelearning = 1.02;
+constexpr int64_t kRelearnSteps = 50;
 
 // Whether clearly more than one request in a hundred was slow.
 bool Suffers(const metrics::Distribution& window, int64_t normal_micros) {
-  if (normal_micros == 0) return false;
   const auto limit = static_cast<int64_t>(kSlowFactor * static_cast<double>(normal_micros));
   int64_t slow = 0;
   for (size_t bucket = metrics::Distribution::BucketOf(limit + kSlackMicros) + 1;
        bucket < window.counts.size(); ++bucket) {
     slow += window.counts[bucket];
   }
-  return slow > window.Count() / 100 + 2;
+  return slow > window.Count() / 100 + 1;
 }
 
 }  // namespace
@@ -53,10 +53,7 @@ void Pacer::ObserveBusy(const Foreground& now) {
   for (size_t i = 0; i < normal_micros_.size(); ++i) {
     if (!Suffers(now.latencies[i] - last_.latencies[i], normal_micros_[i])) continue;
     suffering = true;
-    if (duty() == kFloor) {
-      normal_micros_[i] =
-          static_cast<int64_t>(kRelearning * static_cast<double>(normal_micros_[i])) + 1;
-    }
+    if (duty() == kFloor) normal_micros_[i] += (normal_micros_[i] + kSlackMicros) / kRelearnSteps;
   }
   last_ = now;
   duty_ = std::clamp(suffering ? duty() * kBackOff : duty() + kRecovery, kFloor, 1.0);

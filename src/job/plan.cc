@@ -5,13 +5,11 @@
 
 #include "index/keys.h"
 #include "job/checkpoint.h"
-#include "job/drain.h"
 
 namespace underway::job {
 namespace {
 
 constexpr int kSampleDocuments = 16;
-constexpr uint64_t kExactBacklog = 500;
 
 // The runs and the finished index, before compression.
 uint64_t BytesToBuild(const store::CollectionView& collection, catalog::JobId job) {
@@ -41,12 +39,10 @@ uint64_t BytesToMigrate(const store::CollectionView& collection) {
   return bytes + bytes / 2;
 }
 
-uint64_t Backlog(const store::CollectionView& collection) {
+uint64_t Buffered(const store::CollectionView& collection) {
   uint64_t records = 0;
-  for (const store::Target& target : UnfinishedTargets(collection.layout())) {
-    for (const store::Prefix side : {target.side, target.frozen}) {
-      if (side) records += CountSideRecords(collection.snapshot(), side, kExactBacklog);
-    }
+  for (const store::BoundTarget& bound : collection.targets()) {
+    if (bound.target.side) records += *bound.buffered;
   }
   return records;
 }
@@ -112,7 +108,7 @@ class Planner {
     catalog::JobId holder = 0;
     for (const Work& work : candidates) {
       Unfinished& unfinished = plan_.unfinished[work.job];
-      if (unfinished.begun) unfinished.backlog = Backlog(collection);
+      if (unfinished.begun) unfinished.buffered = Buffered(collection);
       unfinished.note = holder != 0 ? fmt::format("held behind job {}", holder)
                                     : Obstacle(collection, work, unfinished);
       if (unfinished.note.empty()) plan_.work.push_back(work);

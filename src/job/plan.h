@@ -37,8 +37,8 @@ struct Unfinished {
   catalog::CollectionId collection = 0;
   bool begun = false;
   bool lacks_space = false;
-  uint64_t backlog = 0;  // About how many side records it has.
-  std::string note;      // Why it is not running, if it is not.
+  uint64_t buffered = 0;  // The side records written for it since the store was opened.
+  std::string note;       // Why it is not running, if it is not.
 };
 
 struct Plan {

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <fstream>
 #include <iterator>
+#include <utility>
 
 #include "base/coding.h"
 #include "base/error.h"
@@ -45,8 +46,11 @@ double Tally::Percent() const {
 
 void Progress::Rewind(Phase phase, const Tally& tally) {
   const std::lock_guard lock(mutex_);
+  // The side buffer does not go back with the job, unless that begins anew.
+  const uint64_t buffered = tally.Work() == 0 ? 0 : std::max(tally.buffered, tally_.buffered);
   phase_ = phase;
   tally_ = tally;
+  tally_.buffered = buffered;
   tally_.redone = std::max(tally.redone, high_.redone) +
                   static_cast<uint64_t>(std::max(0.0, high_.work - tally.Work()));
   tally_.resumes = std::max(tally.resumes, high_.resumes);
@@ -82,6 +86,12 @@ void Progress::Add(uint64_t Tally::* count, uint64_t amount) {
   const std::lock_guard lock(mutex_);
   tally_.*count += amount;
   Raise();
+}
+
+void Progress::Buffered(uint64_t since_opened) {
+  const std::lock_guard lock(mutex_);
+  const uint64_t before = std::exchange(buffered_since_opened_, since_opened);
+  tally_.buffered += since_opened - std::min(since_opened, before);
 }
 
 void Progress::Checkpointed() {

@@ -27,6 +27,7 @@ struct Tally {
   uint64_t redone = 0;  // In documents, or the same share of a later phase.
   uint64_t resumes = 0;
   uint64_t verdict_entries = 0, checked = 0;
+  uint64_t buffered = 0;  // Side records written, repeats included.
 
   // What one item of each phase counts for, in documents, toward the rate limit and `redone`.
   double EntryWeight() const;
@@ -75,6 +76,8 @@ class Progress {
   void SetPhase(Phase phase);
   void Set(uint64_t Tally::* count, uint64_t value);
   void Add(uint64_t Tally::* count, uint64_t amount);
+  // Takes the store's count of side records, which starts again whenever it is opened.
+  void Buffered(uint64_t since_opened);
   void Checkpointed();
 
   Reading Read() const;
@@ -86,6 +89,7 @@ class Progress {
   Phase phase_ = Phase::kQueued;
   Tally tally_;
   HighWater high_;
+  uint64_t buffered_since_opened_ = 0;
   Clock::time_point paced_since_ = Clock::now();
   double paced_from_percent_ = 0;
   std::optional<Clock::time_point> checkpointed_;

@@ -1,9 +1,5 @@
 #include "job/round.h"
 
-#include <sched.h>
-#include <sys/resource.h>
-#include <unistd.h>
-
 #include <algorithm>
 #include <exception>
 #include <thread>
@@ -17,18 +13,14 @@ namespace {
 constexpr int64_t kMaxStride = 512;
 constexpr int64_t kDocsPerSecondPerThread = 200'000;
 constexpr int kMaxThreads = 16;
+using Seconds = std::chrono::duration<double>;
+constexpr Seconds kLongestRest{0.2};
 
 }  // namespace
 
-bool Trying(std::string_view way) {
-  const char* ways = std::getenv("UNDERWAY_PACING");
-  return ways != nullptr && std::string_view(ways).find(way) != std::string_view::npos;
-}
-
 size_t Context::Threads() const {
-  const int64_t all = options.threads > 0
-                          ? options.threads
-                          : std::min(AvailableCores() - Trying("spare"), kMaxThreads);
+  const int64_t all =
+      options.threads > 0 ? options.threads : std::min(AvailableCores(), kMaxThreads);
   const int64_t rate = throttle.rate();
   return rate == 0 ? all : std::min(all, rate / kDocsPerSecondPerThread + 1);
 }
@@ -56,17 +48,6 @@ void Round::Run(const std::function<void()>& work) {
   std::exception_ptr failure;
   const auto guarded = [&] {
     NameThread("job-worker");
-    const sched_param none{};
-    if (Trying("idle")) sched_setscheduler(0, SCHED_IDLE, &none);
-    if (Trying("nice")) LowerPriority();
-    if (cpu_set_t all; Trying("pin") && sched_getaffinity(0, sizeof all, &all) == 0) {
-      static std::atomic<int> next;
-      int skip = next++ % CPU_COUNT(&all);
-      for (int cpu = 0; cpu < CPU_SETSIZE; ++cpu) {
-        if (CPU_ISSET(cpu, &all) && skip-- != 0) CPU_CLR(cpu, &all);
-      }
-      sched_setaffinity(0, sizeof all, &all);
-    }
     try {
       work();
     } catch (...) {
@@ -97,7 +78,7 @@ void Round::Finish(const RangeSet& keys, const std::function<void()>& collect) {
 }
 
 void Round::Wrote(uint64_t bytes) {
-  if ((written_ += bytes) >= write_limit_) End();
+  if (written_.fetch_add(bytes) + bytes >= write_limit_) End();
 }
 
 Round::Stride::Stride(Round& round, uint64_t Tally::* count, double weight)
@@ -112,15 +93,18 @@ bool Round::Stride::Report() {
   return round_.context_.throttle.Pass(static_cast<double>(items) * weight_, round_.deadline_);
 }
 
-bool Round::Stride::Pass() {
-  static const bool feedback = Trying("feedback");
-  if (const double duty = round_.context_.pacer.duty(); feedback && duty < 1) {
-    const Clock::duration worked = Clock::now() - since_;
-    std::this_thread::sleep_for(std::min<std::chrono::duration<double>>(
-        worked * (1 / duty - 1), std::chrono::milliseconds(200)));
+void Round::Stride::Rest() {
+  if (const double duty = round_.context_.pacer.duty(); duty < 1) {
+    const Seconds rest = (Clock::now() - since_) * (1 / duty - 1);
+    std::this_thread::sleep_for(std::min(rest, kLongestRest));
   }
-  if (!Report()) round_.End();
   since_ = Clock::now();
+}
+
+bool Round::Stride::Pass() {
+  Rest();
+  if (!Report()) round_.End();
+  since_ = Clock::now();  // Waiting for the rate limit is not work.
   left_ = round_.context_.throttle.Stride(weight_, kMaxStride);
   return !round_.over_;
 }

@@ -39,9 +39,6 @@ struct Context {
   uint64_t WritableBytes() const;
 };
 
-// For comparing ways to pace: whether UNDERWAY_PACING names this one.
-bool Trying(std::string_view way);
-
 struct RoundLimits {
   uint64_t least_worker_bytes = 0;  // Memory. There are fewer workers rather than less for each.
   uint64_t most_worker_bytes = 0;
@@ -82,10 +79,13 @@ class Round {
       return StepUncounted(bytes);
     }
     bool StepUncounted(size_t bytes) {
-      left_ -= 1 + static_cast<int64_t>(bytes / kBytesPerItem);
-      if (left_ % kItemsPerOffer == 0) OfferCore();
+      const auto cost = 1 + static_cast<int64_t>(bytes / kBytesPerItem);
+      if (left_ % kItemsPerOffer < cost) OfferCore();
+      left_ -= cost;
       return left_ > 0 || Pass();
     }
+    // Sleeps as long as the pacer asks for the work since the last call. Step calls it.
+    void Rest();
 
    private:
     static constexpr size_t kBytesPerItem = 4096;

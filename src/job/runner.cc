@@ -117,7 +117,6 @@ LocalState Runner::State(catalog::JobId job) const {
   }
   if (const auto it = plan_.unfinished.find(job); it != plan_.unfinished.end()) {
     state.note = it->second.note;
-    state.backlog = it->second.backlog;
     state.lacks_space = it->second.lacks_space;
   }
   for (const auto& [record, failure] : failures_) {
@@ -238,6 +237,8 @@ void Runner::TrackProgress(const store::Snapshot& snapshot) {
     progress->Rewind(saved ? saved->phase : Phase::kQueued, saved ? saved->tally : Tally());
     if (resumed) progress->CountResume();
   }
+  for (const auto& [job, unfinished] : plan_.unfinished)
+    progress_[job]->Buffered(unfinished.buffered);
 }
 
 std::shared_ptr<Progress> Runner::ProgressOf(catalog::JobId job) {

@@ -34,7 +34,6 @@ struct LocalState {
   Reading reading;
   std::string note;  // Why it is not advancing, if it is not.
   bool lacks_space = false;
-  uint64_t backlog = 0;
   // While this is so, a copy that is complete in a snapshot taken earlier may not be durable.
   bool unsettled = false;
   bool judging = false;  // Its verdict is wanted.

@@ -18,6 +18,7 @@ constexpr uint64_t kWantedRuns = 32;
 constexpr uint64_t kUsualEntryBytes = 100;
 constexpr int64_t kLeastPieceBytes = 4 << 20;
 constexpr int64_t kPiecesPerThread = 32;
+constexpr uint64_t kBytesPerRest = 512 << 10;
 // A migration's runs are as large as the collection. Cut in this many segments, at most one of
 // which is partly merged at any time, they shrink as fast as the new copy grows.
 constexpr uint64_t kSegmentsPerRun = 8;
@@ -54,30 +55,30 @@ class Scanner {
         tables_(tables),
         files_(files),
         out_(out),
+        stride_(round, &Tally::scanned, 1),
         // The rest is for the store's read-ahead and the segment being written.
         buffer_(round.worker_bytes() * 3 / 4),
         multikey_(source.targets.size()) {}
 
   void Work() {
-    Round::Stride stride(round_, &Tally::scanned, 1);
-    while (const std::optional<Range> piece = round_.Claim()) Scan(*piece, stride);
+    while (const std::optional<Range> piece = round_.Claim()) Scan(*piece);
     Spill();
   }
 
  private:
-  void Scan(const Range& piece, Round::Stride& stride) {
+  void Scan(const Range& piece) {
     const store::KeyRange range{piece.begin, piece.end};
-    if (source_.flushed()) return Read(store::Flushed::Scan(tables_.Get(), range), piece, stride);
+    if (source_.flushed()) return Read(store::Flushed::Scan(tables_.Get(), range), piece);
     const std::shared_ptr<const store::Snapshot> snapshot = source_.snapshot();
     Read(FindCollection(*snapshot, source_.collection)
              .ScanDocuments(range, store::Direction::kForward, store::Access::kBulk),
-         piece, stride);
+         piece);
   }
 
-  void Read(auto cursor, Range rest, Round::Stride& stride) {
+  void Read(auto cursor, Range rest) {
     for (; cursor.Valid(); cursor.Next()) {
       Add(cursor.key(), bson::View(cursor.value()));
-      const bool more = stride.Step(cursor.value().size());
+      const bool more = stride_.Step(cursor.value().size());
       if (more && !buffer_.full()) continue;
       const std::string next = Successor(cursor.key());
       run_.sources.Add({std::exchange(rest.begin, next), next});
@@ -110,14 +111,20 @@ class Scanner {
         source_.new_copy ? std::max(kLeastSegmentBytes, buffer_.bytes() / kSegmentsPerRun)
                          : std::numeric_limits<uint64_t>::max();
     std::optional<SegmentWriter> writer;
+    uint64_t rested_at = 0;
     const auto finish = [&] {
       run_.segments.push_back(writer->Finish());
       round_.Wrote(writer->file_bytes());
       writer.reset();
+      rested_at = 0;
     };
     buffer_.Drain([&](std::string_view key, std::string_view value) {
       if (!writer) writer.emplace(files_);
       writer->Add(key, value);
+      if (writer->file_bytes() >= rested_at + kBytesPerRest) {
+        rested_at = writer->file_bytes();
+        stride_.Rest();
+      }
       if (writer->raw_bytes() >= segment_bytes) finish();
     });
     if (writer) finish();
@@ -134,6 +141,7 @@ class Scanner {
   Tables& tables_;
   const SegmentFiles& files_;
   std::vector<Run>& out_;
+  Round::Stride stride_;
   SortBuffer buffer_;
   Run run_;                         // What `buffer_` will become.
   std::vector<uint32_t> multikey_;  // By slot: the multikey entries in `buffer_`.
@@ -142,7 +150,6 @@ class Scanner {
 };
 
 uint64_t WorkerBytes(const ScanSource& source) {
-  if (Trying("big")) return 64 << 20;
   const std::shared_ptr<const store::Snapshot> snapshot = source.snapshot();
   const store::CollectionView& collection = FindCollection(*snapshot, source.collection);
   const uint64_t bytes = collection.count() * source.targets.size() * kUsualEntryBytes +

@@ -10,7 +10,6 @@
 
 #include "base/check.h"
 #include "base/error.h"
-#include "job/round.h"
 
 namespace underway::job {
 namespace {
@@ -26,7 +25,7 @@ char* Map(size_t bytes) {
   CHECK(bytes <= kMaxBytes);
   void* memory = mmap(nullptr, bytes, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
   if (memory == MAP_FAILED) FailErrno("reserve memory for sorting");
-  if (!Trying("smallpages")) madvise(memory, bytes, MADV_HUGEPAGE);
+  madvise(memory, bytes, MADV_HUGEPAGE);
   return static_cast<char*>(memory);
 }
 
@@ -66,7 +65,8 @@ class SortBuffer::Sorter {
       const size_t count = std::min(refs.size(), kRefsPerOffer);
       for (Ref& ref : refs.first(count)) visit(ref);
       refs = refs.subspan(count);
-      if ((visited_ += count) < kRefsPerOffer) return;
+      visited_ += count;
+      if (visited_ < kRefsPerOffer) return;
       visited_ = 0;
       OfferCore();
     }

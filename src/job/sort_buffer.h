@@ -42,8 +42,8 @@ class SortBuffer {
   void Drain(Visit visit) {
     Sort();
     const std::span<const Ref> sorted(refs(), count_);
+    size_t visited = 0;
     for (size_t i = 0; i < sorted.size(); ++i) {
-      if (i % kEntriesPerOffer == 0) OfferCore();
       if (i + kPrefetch < sorted.size()) {
         const Ref& ahead = sorted[i + kPrefetch];
         __builtin_prefetch(memory_ + ahead.offset);
@@ -51,7 +51,13 @@ class SortBuffer {
       }
       const std::string_view key(memory_ + sorted[i].offset, sorted[i].key_size);
       const char* size = key.data() + key.size();
-      visit(key, std::string_view(size + sizeof(uint32_t), Load<uint32_t>(size)));
+      const std::string_view value(size + sizeof(uint32_t), Load<uint32_t>(size));
+      visit(key, value);
+      visited += key.size() + value.size();
+      if (visited >= kBytesPerOffer) {
+        visited = 0;
+        OfferCore();
+      }
     }
     bytes_ = 0;
     count_ = 0;
@@ -67,7 +73,7 @@ class SortBuffer {
 
   static constexpr size_t kEntryOverhead = 2 * sizeof(Ref);  // Sorting copies the references.
   static constexpr size_t kPrefetch = 16;
-  static constexpr size_t kEntriesPerOffer = 256;
+  static constexpr size_t kBytesPerOffer = 16 << 10;
 
   // Entries fill the memory from its start, and references from its end.
   Ref* refs() const { return reinterpret_cast<Ref*>(memory_ + mapped_) - count_; }

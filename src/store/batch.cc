@@ -89,24 +89,26 @@ void Batch::Diff(const BoundTarget& bound, bool moved) {
   const Entry* old = old_.entries.begin();
   const Entry* const old_end = old_.entries.end();
   for (const Entry& entry : new_.entries) {
-    for (; old != old_end && old->key < entry.key; ++old) Route(target, old->key, std::nullopt);
+    for (; old != old_end && old->key < entry.key; ++old) Route(bound, old->key, std::nullopt);
     bool unchanged = false;
     if (old != old_end && old->key == entry.key) unchanged = (old++)->value == entry.value;
-    if (!unchanged || keep_unchanged) Route(target, entry.key, entry.value);
+    if (!unchanged || keep_unchanged) Route(bound, entry.key, entry.value);
   }
-  for (; old != old_end; ++old) Route(target, old->key, std::nullopt);
+  for (; old != old_end; ++old) Route(bound, old->key, std::nullopt);
 
   const std::pair added(target.prefix, new_.entries.multikey() & ~bound.multikey);
   if (added.second == 0 || std::ranges::find(multikey_, added) != multikey_.end()) return;
   multikey_.push_back(added);
   for (uint32_t bits = added.second; bits != 0; bits &= bits - 1) {
-    Route(target, MultikeyKey(std::countr_zero(bits)), "");
+    Route(bound, MultikeyKey(std::countr_zero(bits)), "");
   }
 }
 
-void Batch::Route(const Target& target, std::string_view key,
+void Batch::Route(const BoundTarget& bound, std::string_view key,
                   std::optional<std::string_view> value) {
+  const Target& target = bound.target;
   if (target.mode == Mode::kBuffer) {
+    bound.buffered->fetch_add(1, std::memory_order_relaxed);
     const char tag = value ? SideRecord::kPut : SideRecord::kDelete;
     Set(target.side.family, PrefixBytes(target.side), key, value.value_or(""), {&tag, 1});
     return;

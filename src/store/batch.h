@@ -49,7 +49,7 @@ class Batch {
   void ReadOld(const DocumentChange& change);
   void Diff(const BoundTarget& bound, bool moved);
   // No value deletes.
-  void Route(const Target& target, std::string_view key, std::optional<std::string_view> value);
+  void Route(const BoundTarget& bound, std::string_view key, std::optional<std::string_view> value);
   void Set(Prefix prefix, std::string_view key, std::optional<std::string_view> value);
   void Set(Family family, std::string_view base, std::string_view key,
            std::optional<std::string_view> value, std::string_view value_tag = {});

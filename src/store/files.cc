@@ -13,14 +13,17 @@ namespace {
 
 constexpr const char* kUnfinished = ".tmp";
 // Writing back as a file grows keeps its sync from holding up the log's.
-constexpr uint64_t kWritebackBytes = 1 << 20;
+constexpr uint64_t kWritebackBytes = 256 << 10;
 
 }  // namespace
 
 FileWriter::FileWriter(const Files& files, std::string_view name)
     : files_(files), path_(files.Path(name)) {
-  Require(files.env_.GetFileSystem()->NewWritableFile(path_ + kUnfinished, {}, &file_, nullptr),
-          "create " + path_);
+  rocksdb::FileOptions options;
+  options.strict_bytes_per_sync = true;  // Each writeback waits for the one before.
+  Require(
+      files.env_.GetFileSystem()->NewWritableFile(path_ + kUnfinished, options, &file_, nullptr),
+      "create " + path_);
 }
 
 FileWriter::~FileWriter() {

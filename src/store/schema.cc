@@ -28,7 +28,9 @@ BoundTarget Bind(const Target& target, const catalog::Collection& definition,
   if (earlier != nullptr) {
     for (const BoundTarget& known : earlier->targets) {
       if (known.target == target) return known;
-      if (known.target.prefix == target.prefix) bound.function = known.function;
+      if (known.target.prefix != target.prefix) continue;
+      bound.function = known.function;
+      bound.buffered = known.buffered;
     }
   }
   if (!bound.function) {

@@ -5,6 +5,7 @@
 // lasts as long as it does.
 #pragma once
 
+#include <atomic>
 #include <cstdint>
 #include <memory>
 #include <optional>
@@ -43,6 +44,8 @@ struct BoundTarget {
   bool live = true;  // Else it belongs to the layout's next copy.
   std::shared_ptr<const TargetFunction> function;
   uint32_t multikey = 0;  // The multikey entries known to be stored, or buffered.
+  // The side records written since the store was opened, repeats included. For display.
+  std::shared_ptr<std::atomic<uint64_t>> buffered = std::make_shared<std::atomic<uint64_t>>();
 };
 
 struct Totals {

@@ -115,7 +115,10 @@ rocksdb::DBOptions Tuning::ForDatabase() const {
   options.max_background_compactions = threads;
   options.max_open_files = TableFileLimit();
   options.max_manifest_file_size = 64 * kMiB;
-  options.bytes_per_sync = kMiB;
+  // A sync of the log waits behind all writes in flight, so each file keeps little in flight.
+  options.bytes_per_sync = 256 << 10;
+  options.strict_bytes_per_sync = true;
+  options.writable_file_max_buffer_size = 256 << 10;
   options.compaction_readahead_size = kMiB;
   options.avoid_unnecessary_blocking_io = true;
   options.allow_fallocate = false;

@@ -4,6 +4,7 @@
 
 #include "job/checkpoint.h"
 #include "job/memory_pool.h"
+#include "job/pacer.h"
 #include "support/temp_dir.h"
 
 namespace underway::job {
@@ -88,13 +89,18 @@ TEST(RunSet, LosingPartOfAConsolidationGivesBackAllItsDocuments) {
 }
 
 // Checkpoints outlive upgrades, so these bytes must stay readable.
-TEST(Checkpoint, Version1KeepsItsBytes) {
-  EXPECT_EQ(Hex(Encode(Sample())),
-            "01b1010701020509020104016101620104010001010104010101028e01012b010c0100010a8080020401"
-            "000101011a0c3030303030303030303030310c30303030303030303030303201015f012b010c02000114"
-            "8080020401000101011a0c3030303030303030303030320c303030303030303030303033012b010c0300"
-            "011e8080020401000101011a0c3030303030303030303030330c30303030303030303030303401010401"
-            "630164080102030405060708");
+TEST(Checkpoint, ReadsWhatTheFirstReleaseWrote) {
+  constexpr std::string_view kHex =
+      "01b1010701020509020104016101620104010001010104010101028e01012b010c0100010a8080020401"
+      "000101011a0c3030303030303030303030310c30303030303030303030303201015f012b010c02000114"
+      "8080020401000101011a0c3030303030303030303030320c303030303030303030303033012b010c0300"
+      "011e8080020401000101011a0c3030303030303030303030330c30303030303030303030303401010401"
+      "630164080102030405060708";
+  std::string bytes;
+  for (size_t i = 0; i < kHex.size(); i += 2) {
+    bytes.push_back(static_cast<char>(std::stoi(std::string(kHex.substr(i, 2)), nullptr, 16)));
+  }
+  EXPECT_EQ(DecodeCheckpoint(bytes), Sample());
   EXPECT_EQ(DecodeCheckpoint(Encode(Sample())), Sample());
 }
 
@@ -128,6 +134,29 @@ TEST(Progress, StandsStillAndCountsWhatACrashLost) {
 
   std::fstream(path, std::ios::in | std::ios::out).seekp(5).put('x');
   EXPECT_TRUE(ReadHighWaters(path).empty());
+}
+
+TEST(Pacer, BacksOffToItsFloorWhileSyncsAreSlowAndRecoversAfter) {
+  Pacer pacer;
+  Foreground now;
+  const auto sync = [&](int64_t micros) -> const Foreground& {
+    now.latencies[2].counts[metrics::Distribution::BucketOf(micros)] += 300;
+    return now;
+  };
+  for (int i = 0; i < 3; ++i) pacer.ObserveIdle(sync(20'000));
+  for (int i = 0; i < 20; ++i) pacer.ObserveBusy(sync(30'000));
+  EXPECT_EQ(pacer.duty(), 1);
+  for (int i = 0; i < 20; ++i) pacer.ObserveBusy(sync(200'000));
+  EXPECT_EQ(pacer.duty(), Pacer::kFloor);
+  for (int i = 0; i < 20; ++i) pacer.ObserveBusy(sync(20'000));
+  EXPECT_EQ(pacer.duty(), 1);
+
+  // Slowness that working less does not cure becomes the new normal. Lag never does.
+  for (int i = 0; i < 300; ++i) pacer.ObserveBusy(sync(200'000));
+  EXPECT_EQ(pacer.duty(), 1);
+  now.apply_lag_micros = 500'000;
+  for (int i = 0; i < 300; ++i) pacer.ObserveBusy(now);
+  EXPECT_EQ(pacer.duty(), Pacer::kFloor);
 }
 
 TEST(MemoryPool, LeavesRoomForAnotherJobAndNeverLendsMoreThanItHas) {

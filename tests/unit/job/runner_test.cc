@@ -107,6 +107,18 @@ TEST_F(RunnerTest, PausesResumesAndTakesANewLimitAtOnce) {
   ExpectExact(1);
 }
 
+TEST_F(RunnerTest, TheBacklogCountsBufferedChanges) {
+  Fill(1000);
+  const catalog::JobId job = StartBuild({serial_}, /*rate=*/1);
+  AwaitScanned(job, 1);
+  std::vector<bson::Document> documents;
+  while (documents.size() < 3000)
+    documents.push_back(RandomDocument(5000 + static_cast<int>(documents.size())));
+  db_->Put(kNs, documents);
+  Await([&] { return Listed(job)["backlog"].AsInt64() > 0; });
+  EXPECT_EQ(Listed(job)["backlog"].AsInt64(), 3000);
+}
+
 TEST_F(RunnerTest, TheLimitHoldsInScanAndMergeAcrossRounds) {
   Fill(2000);
   const Clock::time_point start = Clock::now();

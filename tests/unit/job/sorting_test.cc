@@ -46,7 +46,7 @@ TEST(RangeSet, AgreesWithABitmap) {
     std::bitset<32> seen;
     for (const Range& piece : set.CutAt({key(3), key(3), key(17)})) {
       ASSERT_FALSE(piece.empty() || (piece.begin < key(17) && key(17) < piece.end));
-      for (size_t i = piece.begin[0]; key(i) < piece.end; ++i) seen.flip(i);
+      for (size_t i = static_cast<uint8_t>(piece.begin[0]); key(i) < piece.end; ++i) seen.flip(i);
     }
     ASSERT_EQ(seen, model);
   }
