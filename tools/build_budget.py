@@ -3,7 +3,7 @@
 Memory is the rise of the member's resident set, sampled from /proc. For redone work the build is
 slowed, and the member is killed in each phase just before a checkpoint is due. The progress shown
 stands still until the lost work is redone, so the time from the restart until it moves bounds the
-loss. The bytes that the process read meanwhile, at its earlier pace, are a second measure.
+loss. In the scan, the bytes that the process read meanwhile are a second measure.
 """
 
 import argparse
@@ -29,7 +29,7 @@ Job = dict[str, Any]
 
 class Member:
     def __init__(self, options: argparse.Namespace, directory: Path) -> None:
-        self.layout = Layout(directory, options.port, [[]], cache_gb=1 / 16)
+        self.layout = Layout(directory, options.port, [[]], cache_gb=1 / 64)
         system = System("Underway", options.underway)
         self.command = system.command(self.layout, self.layout.addresses[0], directory)
         self.client: pymongo.MongoClient[Job] = pymongo.MongoClient(self.layout.uri)
@@ -97,7 +97,7 @@ def crash(member: Member, phase: str, percent: float) -> bool:
     seconds = time.monotonic() - began
     line = f"killed in {before['phase']} at {before['percent']:.1f}%: "
     line += f"past that point {seconds:.1f} s after the restart"
-    if phase != "drain":  # A side buffer is read from the cache.
+    if phase == "scan":  # Later phases read too little to tell from the start-up's own reads.
         line += f", having read {member.proc('io', 'rchar') / read_rate:.1f} s' worth"
     print(f"{line}; it counts {after['docsRedone'] - before['docsRedone']} documents redone")
     return bool(before["phase"] == after["phase"] == phase and seconds <= MAX_REDONE_SECONDS)

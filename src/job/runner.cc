@@ -27,6 +27,12 @@ constexpr uint64_t kDeathsBeforeHold = 3;
 constexpr std::chrono::seconds kHoldPerDeath{5};
 constexpr std::chrono::seconds kLongestHold{60};
 
+// The rest of the budget is for what the allocator keeps for a job's threads.
+uint64_t LeasableBytes(const Options& options) {
+  constexpr uint64_t kAllocatorBytes = 20 << 20;
+  return options.memory_bytes - std::min(kAllocatorBytes, options.memory_bytes * 3 / 4);
+}
+
 bool Builds(const Work& work) {
   return work.kind == Work::Kind::kBuild || work.kind == Work::Kind::kMigrate;
 }
@@ -37,7 +43,7 @@ Runner::Runner(store::Store& store, Options options, Hooks hooks)
     : store_(store),
       options_(std::move(options)),
       hooks_(std::move(hooks)),
-      memory_(options_.memory_bytes),
+      memory_(LeasableBytes(options_)),
       high_waters_(ReadHighWaters(options_.progress_file)) {}
 
 Runner::~Runner() { Stop(); }
