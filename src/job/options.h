@@ -10,7 +10,7 @@ namespace underway::job {
 struct Options {
   // For sorting and merging, shared by all of this member's jobs.
   uint64_t memory_bytes = uint64_t{512} << 20;
-  // 0 means one for each core that the process may use.
+  // The cores to keep busy. 0 means all that the process may use.
   int threads = 0;
   // A crash redoes about two of these: the work since the last checkpoint, and one being written.
   std::chrono::milliseconds checkpoint_interval{3000};

@@ -19,8 +19,9 @@ constexpr Seconds kLongestRest{0.2};
 }  // namespace
 
 size_t Context::Threads() const {
-  const int64_t all =
-      options.threads > 0 ? options.threads : std::min(AvailableCores(), kMaxThreads);
+  // More than the cores, since a worker often waits for the disk.
+  const int cores = options.threads > 0 ? options.threads : AvailableCores();
+  const int64_t all = std::min(cores + (cores + 1) / 2, kMaxThreads);
   const int64_t rate = throttle.rate();
   return rate == 0 ? all : std::min(all, rate / kDocsPerSecondPerThread + 1);
 }
