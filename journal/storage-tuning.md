@@ -32,10 +32,25 @@ RocksDB's skip list took about half of apply's CPU, nearly all in cache misses.
 | Transparent huge pages | 41 to 36 µs a write |
 | A B+ tree with eight bytes of each key in its nodes (`d7d27da`) | 29 to 21 µs in batches of 16, and 37 to 24 µs in batches of 256; 51,000 to 80,000 writes a second on one thread. Kept |
 | Prefetching the keys that tie in a node | Slower: the ties are many, and few are compared |
+| Taking its nodes from the memtable's arena | No change beyond noise. Kept, as it is less code |
 | Base levels of 64 MB for indexes and 2 GB for documents | 57% more bytes written, and slower index scans |
 
 The tree is our own code where a library call would be better, and RocksDB's interface for it needs two workarounds
 (`src/store/memtable.cc`). It stays because every member pays this cost for every write.
+
+## Small flushes
+
+A job's checkpoints flush every two seconds, and RocksDB rewrote the level below for every four flushes. On a disk capped at 2 MiB/s,
+5.7 MB of flushes caused 157 MB of compaction. The store now merges small tables of level 0 among themselves first, up to the
+geometric mean of a flush and that level.
+
+| 700,000 invoices, a barrier every 1,280 writes | CPU for each write | Bytes written for each |
+|---|---|---|
+| Before | 241 µs | 22,700 |
+| After | 122 µs | 14,100 |
+
+Without barriers nothing changed beyond noise (34 and 32 µs). The cost is still several times the usual, so a longer interval between
+checkpoints, or merging in tiers, would gain more. Simply allowing 16 tables in level 0 was not tried: each costs every index scan a seek.
 
 ## Format 2's encoding
 

@@ -38,8 +38,10 @@ class Database::Listener : public rocksdb::EventListener {
  public:
   explicit Listener(Database& database) : database_(database) {}
 
-  void OnFlushCompleted(rocksdb::DB* /*db*/, const rocksdb::FlushJobInfo& flush) override {
+  void OnFlushCompleted(rocksdb::DB* db, const rocksdb::FlushJobInfo& flush) override {
     if (flush.cf_name == FamilyName(Family::kMeta)) database_.OnFlushed(flush.largest_seqno);
+    database_.small_tables_.OnFlushed(*db, database_.handles_[flush.cf_id], flush.file_path,
+                                      flush.table_properties.data_size);
   }
   void OnBackgroundError(rocksdb::BackgroundErrorReason /*reason*/,
                          rocksdb::Status* status) override {
@@ -149,6 +151,9 @@ Database::Database(const Tuning& tuning, std::filesystem::path directory, bool c
 }
 
 Database::~Database() {
+  db_->DisableManualCompaction();
+  rocksdb::CancelAllBackgroundWork(db_.get(), /*wait=*/true);
+  small_tables_.Stop();
   for (rocksdb::ColumnFamilyHandle* handle : handles_) {
     db_->DestroyColumnFamilyHandle(handle).PermitUncheckedError();
   }

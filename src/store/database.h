@@ -20,6 +20,7 @@
 #include "store/cursor.h"
 #include "store/files.h"
 #include "store/layout.h"
+#include "store/small_tables.h"
 #include "store/tuning.h"
 #include "store/value_cache.h"
 
@@ -101,6 +102,7 @@ class Database {
   std::optional<Files> files_;
 
   ValueCache values_;
+  SmallTables small_tables_;
   Epoch epoch_ = 0;
   Boundary last_;
   std::atomic<uint64_t> unflushed_bytes_ = 0;

@@ -140,6 +140,9 @@ rocksdb::ColumnFamilyOptions Tuning::ForFamily(Family family) const {
   table.cache_index_and_filter_blocks = true;
   table.pin_l0_filter_and_index_blocks_in_cache = true;  // Every miss asks each of these files.
 
+  // Index keys can be long and alike, and the top of each table's index is pinned in the cache.
+  if (!traits.point_reads) table.index_block_restart_interval = 8;
+
   rocksdb::ColumnFamilyOptions options;
   if (traits.point_reads) {
     table.filter_policy.reset(rocksdb::NewBloomFilterPolicy(10));
@@ -156,6 +159,7 @@ rocksdb::ColumnFamilyOptions Tuning::ForFamily(Family family) const {
   options.compression = rocksdb::kLZ4Compression;
   options.level_compaction_dynamic_level_bytes = true;
   options.max_bytes_for_level_base = 512 * kMiB;
+  options.level0_file_num_compaction_trigger = 6;  // Room for SmallTables to work.
   options.level0_slowdown_writes_trigger = 40;
   options.level0_stop_writes_trigger = 80;
   options.ttl = 0;

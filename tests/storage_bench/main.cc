@@ -24,6 +24,7 @@ struct Settings {
   int threads = 4;
   size_t writes = 600'000;
   std::vector<size_t> batches = {4, 32, 256, 2048};
+  size_t barrier_every = 0;
   double seconds = 2;
 };
 
@@ -167,10 +168,16 @@ class Bench {
     }
     const Meter meter;
     Clock::duration longest{};
+    size_t applied = 0;
     for (const std::vector<std::string>& batch : batches) {
       const Deadline began = Clock::now();
       db_->Apply(batch);
       longest = std::max(longest, Clock::now() - began);
+      if (settings_.barrier_every != 0 && ++applied % settings_.barrier_every == 0) {
+        db_->store().Barrier();
+        // Stands in for the seconds between a job's checkpoints.
+        std::this_thread::sleep_for(std::chrono::milliseconds(200));
+      }
     }
     const double seconds = meter.seconds();
     Settle();
@@ -271,6 +278,7 @@ int main(int argc, char** argv) {
   app.add_option("--threads", settings.threads, "For apply")->check(CLI::PositiveNumber);
   app.add_option("--writes", settings.writes, "For each size of batch");
   app.add_option("--batches", settings.batches, "Entries in a batch")->check(CLI::PositiveNumber);
+  app.add_option("--barrier-every", settings.barrier_every, "Batches; 0 for never");
   app.add_option("--seconds", settings.seconds, "For each kind of read");
   CLI11_PARSE(app, argc, argv);
   underway::Bench(settings).Run();

@@ -1,0 +1,41 @@
+#include "store/small_tables.h"
+
+#include <algorithm>
+#include <cmath>
+
+namespace underway::store {
+namespace {
+
+constexpr size_t kTablesPerMerge = 3;
+// About the size of the level below, once a family is large.
+constexpr uint64_t kUsualBaseBytes = 256 << 20;
+
+}  // namespace
+
+void SmallTables::OnFlushed(rocksdb::DB& db, rocksdb::ColumnFamilyHandle* family, std::string table,
+                            uint64_t bytes) {
+  thread_.Post([=, this, &db, table = std::move(table)] { Add(db, family, table, bytes); });
+}
+
+void SmallTables::Add(rocksdb::DB& db, rocksdb::ColumnFamilyHandle* family,
+                      const std::string& table, uint64_t bytes) {
+  uint64_t stored = 0;
+  db.GetIntProperty(family, rocksdb::DB::Properties::kLiveSstFilesSize, &stored);
+  // At this size, rewriting the pile costs as much as it saves in rewrites of the level below.
+  const double limit = std::sqrt(static_cast<double>(bytes * std::min(stored, kUsualBaseBytes)));
+
+  Pile& pile = piles_[family->GetID()];
+  if (static_cast<double>(pile.bytes + bytes) > limit) pile = {};
+  pile.tables.push_back(table);
+  pile.bytes += bytes;
+  if (pile.tables.size() < kTablesPerMerge) return;
+
+  rocksdb::CompactionOptions options;
+  options.compression = rocksdb::kDisableCompressionOption;  // As the family's.
+  std::vector<std::string> merged;
+  // It is refused if RocksDB has taken one of them. A failed write stops the store by itself.
+  const bool done = db.CompactFiles(options, family, pile.tables, 0, -1, &merged).ok();
+  pile = done ? Pile{std::move(merged), pile.bytes} : Pile();
+}
+
+}  // namespace underway::store

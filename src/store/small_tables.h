@@ -1,0 +1,44 @@
+// Private to the store: merges small tables of level 0 with one another.
+//
+// RocksDB rewrites the whole level below for every few tables that are flushed, however small.
+// Barriers make many small ones, and an index's are small beside its documents'. Merging them first
+// makes that rewrite several times rarer, and leaves readers no more tables to search.
+//
+// A merge always ends with a flushed table, so it holds nothing newer than any memtable does.
+#pragma once
+
+#include <rocksdb/db.h>
+
+#include <array>
+#include <string>
+#include <vector>
+
+#include "base/pool.h"
+#include "store/layout.h"
+
+namespace underway::store {
+
+class SmallTables {
+ public:
+  // Returns at once.
+  void OnFlushed(rocksdb::DB& db, rocksdb::ColumnFamilyHandle* family, std::string table,
+                 uint64_t bytes);
+  // Waits for a merge, which DB::DisableManualCompaction cuts short.
+  void Stop() { thread_.Stop(); }
+
+ private:
+  // The newest tables of one family, oldest first.
+  struct Pile {
+    std::vector<std::string> tables;
+    uint64_t bytes = 0;
+  };
+
+  void Add(rocksdb::DB& db, rocksdb::ColumnFamilyHandle* family, const std::string& table,
+           uint64_t bytes);
+
+  std::array<Pile, kFamilyCount> piles_;
+  // If it falls behind, RocksDB takes the tables itself, and what is queued ends at once.
+  Pool thread_{"small-tables", 1};
+};
+
+}  // namespace underway::store
