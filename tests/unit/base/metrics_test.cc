@@ -20,7 +20,7 @@ TEST(Histogram, GivesQuantilesBetweenTwoReadings) {
   for (int i = 1; i <= 100; ++i) write_latency.Record(std::chrono::milliseconds(i));
   const Distribution between = write_latency.Read() - before;
   EXPECT_EQ(between.Count(), 100);
-  EXPECT_NEAR(between.QuantileMicros(0.99), 99'000, 99'000 / 8);
+  EXPECT_NEAR(between.QuantileMicros(0.99), 99'000, 99'000 / 8.0);
   EXPECT_THAT(RenderAll(), testing::HasSubstr("underway_write_seconds_count 101\n"));
 }
 
