@@ -60,9 +60,15 @@ class Call {
   // Missing for an operand that was not given.
   bson::Value operator[](size_t index) const {
     if (!has(index)) return {};
-    const bson::Value value = node_.operands[index]->Evaluate(context_);
+    const bson::Value value = Uncharged(index);
     arena().Work(1 + value.bytes().size() / 64);
     return value;
+  }
+
+  // For an operator that counts its own work on an operand that must have been given.
+  bson::Value Uncharged(size_t index) const { return node_.operands[index]->Evaluate(context_); }
+  bson::Value ElementOf(bson::View array, int64_t index) const {
+    return context_.places.At(array, index, arena());
   }
 
   void Bind(size_t variable, bson::Value value) const {

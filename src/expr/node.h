@@ -10,6 +10,7 @@
 
 #include "bson/value.h"
 #include "expr/arena.h"
+#include "expr/array_places.h"
 #include "expr/field_set.h"
 #include "expr/variables.h"
 
@@ -22,6 +23,7 @@ using NodePtr = std::unique_ptr<const Node>;
 struct Context {
   Arena& arena;
   std::span<bson::Value> slots;  // the root document, then the variables that the tree binds
+  ArrayPlaces places;
 };
 
 class Node {

@@ -98,7 +98,7 @@ NodePtr Fold(std::unique_ptr<CallNode> call) {
   }
   if (bytes > kMaxFoldedBytes) return call;
   Arena arena;
-  Context context{arena, {}};
+  Context context{arena, {}, ArrayPlaces()};
   try {
     const Value value = call->Evaluate(context);
     if (value.bytes().size() > kMaxFoldedBytes) return call;

@@ -22,24 +22,18 @@ Value MakeArray(const Call& call, std::span<const Value> elements) {
   return result.FinishArray();
 }
 
-// A negative index counts from the end.
-Value At(View array, int64_t index) {
-  if (index < 0) index += static_cast<int64_t>(array.Count());
-  return index < 0 ? Value() : ElementAt(array, index);
-}
-
 Value ArrayElemAt(const Call& call) {
-  const Value array = call[0];
+  const Value array = call.Uncharged(0);
   const Value index = call[1];
   if (array.IsNullish() || index.IsNullish()) return Value::Null();
   const View elements = call.ToArray(array, 28689);
-  return At(elements, call.ToInt32(index, index.IsNumber() ? 28691 : 28690));
+  return call.ElementOf(elements, call.ToInt32(index, index.IsNumber() ? 28691 : 28690));
 }
 
 template <int kIndex>
 Value End(const Call& call) {
   const Value array = call[0];
-  return array.IsNullish() ? Value::Null() : At(call.ToArray(array, 28689), kIndex);
+  return array.IsNullish() ? Value::Null() : call.ElementOf(call.ToArray(array, 28689), kIndex);
 }
 
 Value ConcatArrays(const Call& call) {

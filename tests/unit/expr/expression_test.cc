@@ -42,6 +42,24 @@ TEST(Expression, GrowthEndsInAnError) {
   EXPECT_EQ(Failure(Reduce(100'000, "'$a'", "['$$value']")), 15);
 }
 
+TEST(Expression, ALoopOverThePositionsOfALongArrayStaysWithinItsSteps) {
+  constexpr int kLength = 100'000;
+  bson::Builder document;
+  document.OpenArray("a");
+  for (int i = 0; i < kLength; ++i) document.Push(i);
+  const bson::Document root = document.Close().Finish();
+  const auto every_position = [&](const std::string& index, const std::string& expected) {
+    const std::string same =
+        fmt::format("{{'$eq': [{{'$arrayElemAt': ['$a', {}]}}, {}]}}", index, expected);
+    return Expression::Parse(Val(Reduce(kLength, "true", "{'$and': ['$$value', " + same + "]}")))
+        .Test(root);
+  };
+  EXPECT_TRUE(every_position("'$$this'", "'$$this'"));
+  EXPECT_TRUE(every_position("{'$subtract': ['$$this', 100000]}", "'$$this'"));
+  EXPECT_TRUE(every_position("{'$add': ['$$this', 100000]}", "'$absent'"));
+  EXPECT_TRUE(every_position("{'$subtract': [-100001, '$$this']}", "'$absent'"));
+}
+
 TEST(Expression, LoopsFreeWhatEachRoundMade) {
   const std::string grown =
       Reduce(3000, "''", "{'$concat': ['$$value', '" + std::string(50, 'x') + "']}");
