@@ -22,7 +22,8 @@ IOStatus Refuse() {
 IOStatus FromErrno(const std::string& path) {
   const int number = errno;
   const std::string reason = std::generic_category().message(number);
-  return number == ENOENT ? IOStatus::PathNotFound(path, reason) : IOStatus::IOError(path, reason);
+  if (number == ENOENT) return IOStatus::PathNotFound(path, reason);
+  return IOStatus::IOError(path, reason);
 }
 
 class TableFile : public rocksdb::FSRandomAccessFile {
