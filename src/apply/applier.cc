@@ -106,6 +106,12 @@ struct Applier::State {
     effect::Entry entry = effect::Decode(committed.payload);
     std::visit(Overloaded{
                    [&](effect::Writes& writes) {
+                     // A delete is small, but must take its whole document out of every index.
+                     for (const effect::Write& write : writes.writes) {
+                       run_bytes +=
+                           write.old_bytes -
+                           std::min<size_t>(write.old_bytes, write.document.bytes().size());
+                     }
                      run.push_back(std::move(writes));
                      run_bytes += committed.payload.size();
                      if (run_bytes >= kStepBytes) FinishRun(position);

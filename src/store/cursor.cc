@@ -9,6 +9,10 @@ namespace underway::store {
 namespace {
 
 constexpr size_t kBulkReadaheadBytes = 512 << 10;
+// One move steps over any number of deleted keys, unseen by Operation::Tick.
+constexpr uint64_t kMaxInlineSkips = 1024;
+
+bool IsInline() { return Operation::Current() != nullptr && Operation::Current()->is_inline(); }
 
 }  // namespace
 
@@ -25,9 +29,13 @@ std::string_view Record::bytes() const { return slice_->ToStringView(); }
 
 struct Cursor::State {
   rocksdb::Iterator& Iterator() {
-    if (!iterator) iterator.reset(database->db().NewIterator(options, database->handle(family)));
+    if (!iterator || OutgrewLimit()) {
+      options.max_skippable_internal_keys = IsInline() ? kMaxInlineSkips : 0;
+      iterator.reset(database->db().NewIterator(options, database->handle(family)));
+    }
     return *iterator;
   }
+  bool OutgrewLimit() const { return options.max_skippable_internal_keys != 0 && !IsInline(); }
   bool Empty() const { return begin >= end; }
 
   const Database* database;
@@ -98,6 +106,7 @@ void Cursor::Seek(std::string_view key) {
 void Cursor::Next() {
   CHECK(valid_);
   State& s = *state_;
+  if (s.OutgrewLimit()) Park();
   if (!s.iterator) {
     // Backward, Seek already excludes its key.
     Seek(s.forward ? s.parked_at + '\0' : s.parked_at);
@@ -119,6 +128,7 @@ void Cursor::Load() {
   const rocksdb::Iterator& iterator = *state_->iterator;
   valid_ = iterator.Valid();
   if (!valid_) {
+    if (iterator.status().IsIncomplete()) throw TooLongForInline{};
     state_->database->RequireRead(iterator.status(), state_->family);
     return;
   }

@@ -106,7 +106,7 @@ bool Draft::Taken(const Claim& claim, const Edit& edit, const Incoming& incoming
 }
 
 void Draft::Merge(Edit edit) {
-  bytes_ += edit.bytes();
+  bytes_ += std::max<size_t>(edit.bytes(), edit.old_bytes);
   for (const Claim& claim : edit.claims) {
     claims_[ClaimSlot(claim.rule->index->id, claim.key)] = edit.id_key;
   }

@@ -36,6 +36,7 @@ class Draft {
   Draft& operator=(const Draft&) = delete;
 
   const Basis& basis() const { return basis_; }
+  // Of each edit's larger version, since apply must take the old one out of every index.
   size_t bytes() const { return bytes_; }
 
   // Valid until the draft's next call.

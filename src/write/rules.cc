@@ -66,6 +66,27 @@ std::vector<Claim> Rules::Check(std::optional<bson::View> old, bson::View docume
   return claims;
 }
 
+size_t Rules::EntryBytes(bson::View old, std::optional<bson::View> document) const {
+  constexpr size_t kOverheadBytes = 48;
+  const size_t besides_key = old.front().value.bytes().size() + kOverheadBytes;
+  thread_local index::Keys keys, old_keys;
+  size_t bytes = 0;
+  const auto add = [&](const index::Keys& these, const index::Keys& unless_among) {
+    for (size_t i = 0; i < these.size(); ++i) {
+      if (!document || !Contains(unless_among, these[i])) bytes += these[i].size() + besides_key;
+    }
+  };
+  for (const Rule& rule : rules_) {
+    rule.generator.Generate(old, old_keys);
+    if (document) {
+      rule.generator.Generate(*document, keys);
+      add(keys, old_keys);
+    }
+    add(old_keys, keys);
+  }
+  return bytes;
+}
+
 void FailDuplicate(std::string_view ns, std::string_view index_name, bson::View pattern,
                    bson::View values) {
   constexpr size_t kMaxQuotedBytes = 4096;

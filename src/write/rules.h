@@ -32,6 +32,8 @@ class Rules {
   // Throws if any index, even an unfinished one, cannot hold `document`. Keys that `old` had are
   // not claims, so a duplicate from before Enforce blocks no other update.
   std::vector<Claim> Check(std::optional<bson::View> old, bson::View document) const;
+  // About the memory that apply takes for the index entries that this change adds and removes.
+  size_t EntryBytes(bson::View old, std::optional<bson::View> document) const;
 
   // The fields of `document` that decide its keys. None if they are large, or if only _id does.
   std::optional<bson::Document> KeyFields(bson::View document) const;

@@ -46,7 +46,7 @@ bool Selection::Refresh(Sequencer& sequencer, Draft& draft) {
   while (!(batches = sequencer.CatchUp(basis, watch_.position))) {
     draft.Renew();
     watch_.position = basis.snapshot->position();
-    effect_bytes_ = 0;
+    effect_bytes_ = entry_bytes_ = 0;
     for (const auto& [id_key, match] : std::exchange(matches_, {})) Reconsider(id_key, basis);
   }
   for (const auto& batch : *batches) {
@@ -113,8 +113,14 @@ void Selection::Consider(const std::string& id_key, std::optional<bson::View> do
     operation_.Tick();
     auto proposal = action_.Evaluate(*document, *basis.rules);
     if (!proposal) return;
-    if (proposal->edit) effect_bytes_ += proposal->edit->bytes();
-    matches_[id_key].proposal = std::move(*proposal);
+    Match& match = matches_[id_key] = {.proposal = std::move(*proposal)};
+    if (const std::optional<Edit>& edit = match.proposal.edit) {
+      const bool deletes = edit->kind == effect::Kind::kDelete;
+      match.entry_bytes = basis.rules->EntryBytes(
+          *document, deletes ? std::nullopt : std::optional(edit->document.view()));
+      effect_bytes_ += edit->bytes();
+      entry_bytes_ += match.entry_bytes;
+    }
   } else if (action_.filter().Matches(*document)) {
     matches_[id_key] = {.old = bson::Document(*document),
                         .sort_key = std::string(sort_key_ ? sort_key_->Of(*document) : "")};
@@ -123,12 +129,14 @@ void Selection::Consider(const std::string& id_key, std::optional<bson::View> do
 
 void Selection::Forget(Matches::iterator match) {
   if (const auto& edit = match->second.proposal.edit) effect_bytes_ -= edit->bytes();
+  entry_bytes_ -= match->second.entry_bytes;
   matches_.erase(match);
 }
 
 bool Selection::TooLarge() const {
   return multi_ && matches_.size() > 1 &&
-         (effect_bytes_ > kMaxAtomicBytes || matches_.size() > kMaxMatches);
+         (effect_bytes_ > kMaxAtomicBytes || entry_bytes_ > kMaxAtomicEntryBytes ||
+          matches_.size() > kMaxMatches);
 }
 
 Selection::Matches::const_iterator Selection::Choice() const {

@@ -21,6 +21,8 @@ namespace underway::write {
 
 // The effects of one statement that are logged as one atomic entry.
 inline constexpr size_t kMaxAtomicBytes = size_t{16} << 20;
+// And the index entries that it changes, which every member holds in memory for that one entry.
+inline constexpr size_t kMaxAtomicEntryBytes = size_t{256} << 20;
 
 class Selection {
  public:
@@ -43,6 +45,7 @@ class Selection {
     std::string sort_key;
     // Of a multi statement, which keeps no old document.
     Proposal proposal;
+    size_t entry_bytes = 0;
   };
   using Matches = absl::btree_map<std::string, Match>;
 
@@ -72,6 +75,7 @@ class Selection {
   Matches matches_;
   absl::flat_hash_set<std::string> superseded_;  // Whatever the plan says of these is out of date.
   size_t effect_bytes_ = 0;
+  size_t entry_bytes_ = 0;
   Watch watch_;
   Operation judging_;  // The budget of the filter while the sequencer judges.
   bool too_costly_ = false;

@@ -70,3 +70,17 @@ def test_long_cluster_values_are_found_and_sorted_like_any_other(db, migrated):
     assert db.c.update_many({}, [{"$set": {"firm": {"$concat": ["$firm", "!"]}}}]).modified_count
     assert found({}) == [firm + "!" for firm in firms]
     assert db.command("validate", "c")["valid"]
+
+
+@pytest.mark.parametrize("verb", ["delete", "update"])
+def test_a_small_statement_that_removes_vast_index_entries_is_logged_in_parts(make_set, verb):
+    db = make_set(1).client.test
+    db.c.create_index([("tags", 1), ("text", 1)])
+    db.c.insert_many({"text": f"{n:<4000}", "tags": list(range(1000))} for n in range(80))
+    before = db.command("pinSnapshot")["position"]
+    if verb == "delete":
+        assert db.c.delete_many({}).deleted_count == 80
+    else:
+        assert db.c.update_many({}, {"$unset": {"text": 1, "tags": 1}}).modified_count == 80
+    assert db.command("pinSnapshot")["position"] - before > 2
+    assert db.c.count_documents({"tags": 7}) == 0
