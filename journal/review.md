@@ -1,0 +1,64 @@
+# A review by reading
+
+A model-labelled review, by a reader who wrote none of the code. The fault suite and the simulator cover what random faults reach,
+so this looked for what they do not: rare orders of events, and inputs of odd size. Each bug below was first shown by a test that
+failed without its fix.
+
+## Found and fixed
+
+| Effect | Cause | Fix | Test |
+|---|---|---|---|
+| A unique index committed with a duplicate | The verdict cut its ranges at entry keys. In format 2, a duplicate whose cluster field changed moved behind the cut | Cuts fall between index keys | `TheVerdictFindsAPairThatMovesBetweenItsRounds` |
+| A retried write ran twice | A scan that the overlay outran moved to a new snapshot, but kept its old read of the session record | A read older than the overlay is a conflict | `AnAttemptThatWasOutrunDoesNotRepeatItsRetry` |
+| A valid statement in a batch failed | Its filter or operators met a version that an earlier statement of the same request had replaced | It waits for those statements to be applied, and runs again | `test_a_statement_does_not_fail_on_a_version_that_its_request_replaced` |
+| One request killed the leader, and its retry left the set without one | Error texts quote documents, and a retryable request logs them all, past the limit of an entry | Texts are cut at 4 KiB and count toward the batch | `test_errors_that_quote_large_values_leave_the_leader_running` |
+| One document could exhaust every member's memory, again at each replay | Every index entry of format 2 repeats the cluster key, which had no limit | A value over 1,024 bytes is filed with the arrays | `test_a_long_cluster_value_is_not_copied_into_every_index_entry` |
+| So could one `deleteMany` | A delete weighed only its `_id`, whatever index entries it removed | Past 256 MiB of changed entries a statement is logged in parts | `test_a_small_statement_that_removes_vast_index_entries_is_logged_in_parts` |
+| A network thread stalled, and `hello` with it | One move of a RocksDB iterator steps over any number of deleted keys | Past 1,024 the request moves to a pool | `ALongRunOfDeletedKeysIsLeftToAPool` |
+
+The last was found by accident, when a test for the one before it hung; its own test was written with the fix. The two tests of memory
+show the amplification at a harmless size (100 and 320 MB); the exhaustion is inferred from that.
+
+Three changes come from reading alone, and have no test:
+
+- The overlay's floor is reset at a new term. A forced change can leave a store at an earlier position, and every write would then
+  have been judged outrun.
+- A step of apply counts the size of the documents that it deletes, so a follower that is behind does not join those parts again.
+- A large filter or update is parsed in a pool.
+
+## Open
+
+- **Index entries can still outweigh their documents about 900 times.** A 64 KB string beside a 1,000-element array, in one compound
+  index, makes 64 MB of entries, and apply takes 4 MiB of documents in a step. A bulk insert of such documents needs about 3.6 GB for
+  a step, by calculation, and a small member would die at each replay.
+- **Index keys of several KB that share a long prefix** make a table's pinned top-level index about as large as its keys. Once that
+  passes a shard of the cache, RocksDB 7.8's clock cache searches its whole table at every insert. Seen with 80,000 keys of 4 KB and
+  `--cache-mb 32`: a query had not ended after a minute.
+- A format 2 copy made by the first release keeps unlimited cluster keys until it is migrated. That release, in turn, does not know
+  the limit, so it must not be given a newer directory that holds a longer value.
+- An unacknowledged write sent to a member that no longer leads is dropped, and the connection stays open. The driver learns of the
+  change only from its monitor.
+
+## Checked, with nothing found
+
+| What | How |
+|---|---|
+| Unique claims, the overlay, sweeps, catalog changes, the coordinator, read gates, cluster time | Read |
+| Crash windows of freeze, ingest, drain, switch and free; a donor's checkpoint; the value cache; the scan of table files; the memtable's tree | Read |
+| Builds, migrations, drops, aborts, pauses and hiding across one another, with odd cluster values and passing duplicates | `test_job_mix.py`: four seeds of 60 steps and three of 600. Four more of 300, one under ASan, with members killed and wiped and 1 MiB of log retention |
+| Borrowed requests at a time limit, a hang-up and a shutdown | `test_abandoned_requests.py`, also under ASan |
+| The order of syncs and renames in the log, the mark, install, restore, damage and a full disk | Read only |
+| RocksDB: flushes, ingests, bounds of iterators, snapshots, compaction filters | Read, against what the reviewer knows of 7.8. Its source and documentation were not consulted, so this is weaker than a check against them |
+| Every command and stage against its role | Read, and run as users with each role |
+| Counters, fan-in, open files and checkpoint size at 2 TB | Calculated only. Nothing overflows. A migration's checkpoint reaches a few MB, and a resumed merge first reads the index of every run |
+
+A `findAndModify` whose projection fails has already written. MongoDB 7.0.34 does the same.
+
+## Fault tests that were changed
+
+| Change | Judgement |
+|---|---|
+| `pause` waits until the process has stopped | Sound, and stricter. SIGSTOP returns before the other threads stop, so the follower really did answer the round |
+| `writeOnce` in the Node.js scenarios | The driver's doing. In 7.10.0, `decorateCommandError` returns a network error without its retry label if the monitor has already cleared the pool. The scenario tolerates only that error, and still checks that each write took effect once |
+| `Votes` in the crash tests | Sound. It no longer assumes that the migration ends before the build, and asks of each job whether it is durable |
+| `ProgressNeverFallsHoweverOftenPowerIsCut` | Stricter in one way: what the live process had reached must survive the cut. Cuts inside a flush are left to `EveryCutRecoversExactlyAndLosesNoProgress`. But it lost its floor on the number of lives, so a job with no checkpoints would have passed |
