@@ -33,7 +33,8 @@ Three changes come from reading alone, and have no test:
   a step, by calculation, and a small member would die at each replay.
 - **Index keys of several KB that share a long prefix** make a table's pinned top-level index about as large as its keys. Once that
   passes a shard of the cache, RocksDB 7.8's clock cache searches its whole table at every insert. Seen with 80,000 keys of 4 KB and
-  `--cache-mb 32`: a query had not ended after a minute.
+  `--cache-mb 32`: a query had not ended after a minute. Indexes of tables now share prefixes, which should shrink this about eight
+  times; that was not measured.
 - A format 2 copy made by the first release keeps unlimited cluster keys until it is migrated. That release, in turn, does not know
   the limit, so it must not be given a newer directory that holds a longer value.
 - An unacknowledged write sent to a member that no longer leads is dropped, and the connection stays open. The driver learns of the
@@ -48,7 +49,8 @@ Three changes come from reading alone, and have no test:
 | Builds, migrations, drops, aborts, pauses and hiding across one another, with odd cluster values and passing duplicates | `test_job_mix.py`: four seeds of 60 steps and three of 600. Four more of 300, one under ASan, with members killed and wiped and 1 MiB of log retention |
 | Borrowed requests at a time limit, a hang-up and a shutdown | `test_abandoned_requests.py`, also under ASan |
 | The order of syncs and renames in the log, the mark, install, restore, damage and a full disk | Read only |
-| RocksDB: flushes, ingests, bounds of iterators, snapshots, compaction filters | Read, against what the reviewer knows of 7.8. Its source and documentation were not consulted, so this is weaker than a check against them |
+| RocksDB: flushes, ingests, bounds of iterators, snapshots, compaction filters | Read against the comments in 7.8.3's headers; its source was not consulted. Two reliances that they do not cover: the clock cache is marked experimental, and the scan of table files takes level 0 to be listed newest first |
+| Replies, labels and retries against the drivers' rules | Read against a summary of the specifications, not their text |
 | Every command and stage against its role | Read, and run as users with each role |
 | Counters, fan-in, open files and checkpoint size at 2 TB | Calculated only. Nothing overflows. A migration's checkpoint reaches a few MB, and a resumed merge first reads the index of every run |
 
@@ -61,4 +63,4 @@ A `findAndModify` whose projection fails has already written. MongoDB 7.0.34 doe
 | `pause` waits until the process has stopped | Sound, and stricter. SIGSTOP returns before the other threads stop, so the follower really did answer the round |
 | `writeOnce` in the Node.js scenarios | The driver's doing. In 7.10.0, `decorateCommandError` returns a network error without its retry label if the monitor has already cleared the pool. The scenario tolerates only that error, and still checks that each write took effect once |
 | `Votes` in the crash tests | Sound. It no longer assumes that the migration ends before the build, and asks of each job whether it is durable |
-| `ProgressNeverFallsHoweverOftenPowerIsCut` | Stricter in one way: what the live process had reached must survive the cut. Cuts inside a flush are left to `EveryCutRecoversExactlyAndLosesNoProgress`. But it lost its floor on the number of lives, so a job with no checkpoints would have passed |
+| `ProgressNeverFallsHoweverOftenPowerIsCut` | Stricter in one way: what the live process had reached must survive the cut. Cuts inside a flush are left to `EveryCutRecoversExactlyAndLosesNoProgress`. But it lost its floor on the number of lives, so a job with no checkpoints would have passed. The floor is back, at 5 (14 to 48 were seen) |
