@@ -42,6 +42,7 @@ Writer::~Writer() = default;
 
 void Writer::Stop() {
   expiry_ = {};
+  context_->disk.Stop();
   context_->quick.Stop();
 }
 
