@@ -85,7 +85,7 @@ bool Election::Tick() {
   if (vote_ && !context_.log.vote_durable()) ++timeout_at_;
   if (context_.now < timeout_at_) return false;
   timeout_at_ = context_.now + context_.RandomIn(kRetryTicks, 2 * kRetryTicks);
-  if (context_.now >= abstain_until_ && MayStand()) {
+  if (context_.now >= abstain_until_ && MayStand() && context_.log.vote_durable()) {
     const Term term = context_.term();
     // Ballots are kept from one try to the next, for networks slower than the retries.
     const Term next = forcing() ? (EpochOf(term) + 1) << kEpochShift : term + 1;
@@ -140,8 +140,9 @@ void Election::On(const MemberId& from, const Sender& sender, const VoteRequest&
   VoteReply reply{request.pre_vote, request.term, sender.nonce};
   reply.other_seeds = !request.forced && !request.voters.empty() && !context_.config().founded() &&
                       request.voters != context_.options.seeds;
+  const bool wants_election = !has_leader && context_.log.vote_durable();
   const bool free = request.pre_vote
-                        ? request.term > context_.term() && !has_leader
+                        ? request.term > context_.term() && wants_election
                         : request.term == context_.term() && context_.log.state().vote.empty();
   reply.granted = free && up_to_date && !reply.other_seeds;
   if (request.pre_vote || !reply.granted) return context_.Send(from, reply);

@@ -3,6 +3,8 @@
 // Invariants: a vote is granted once per term and leaves only when it is durable; a term is
 // entered only after a quorum of pre-votes addressed to this boot, so a member with an old disk
 // never stands twice in one term; and an unverified member wins only with every voter's vote.
+// While its vote is on the way to the disk, a member neither asks for nor grants a pre-vote: on
+// disks slower than the timeout, each election would otherwise undo the last.
 #pragma once
 
 #include <map>

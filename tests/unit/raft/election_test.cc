@@ -83,6 +83,28 @@ TEST(Election, SlowDisksEverywhereCauseNoElection) {
   EXPECT_EQ(set.node('b').term(), 1);
 }
 
+// Each member's sync takes longer than an election timeout, and some take longer than others.
+TEST(Election, ALeaderIsElectedOnDisksSlowerThanTheTimeout) {
+  for (uint64_t seed = 1; seed <= 50; ++seed) {
+    Cluster set({}, seed);
+    set.Found("abcde");
+    set.Stop("ae");
+    std::map<char, uint64_t> syncing;
+    const auto sync_ticks = [&](char name) { return 20 + (name + seed) % 3 * 9; };
+    for (const char name : {'b', 'c', 'd'}) set[name].disk_stalled = true;
+    for (uint64_t tick = 0; tick < kLong && set.LeaderAmong("bcd") == 0; ++tick) {
+      set.Tick();
+      for (const char name : {'b', 'c', 'd'}) {
+        if (set[name].unsynced.empty() || ++syncing[name] < sync_ticks(name)) continue;
+        syncing[name] = 0;
+        while (!set[name].unsynced.empty()) set.SyncOne(name);
+      }
+      set.Settle();
+    }
+    EXPECT_NE(set.LeaderAmong("bcd"), 0) << seed;
+  }
+}
+
 TEST(Election, AVoteLeavesOnlyOnceItIsDurable) {
   Cluster set;
   set.Found("abc");
