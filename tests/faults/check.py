@@ -16,7 +16,6 @@ from snapshots import check_reads
 from timelines import BookTimeline, ListTimeline, check_tickets
 
 BAD_HINT = 2  # The index has been dropped.
-FORMAT_UNKNOWN = 12  # A new leader has yet to hear which formats some member knows.
 STILL_MIGRATING = 117  # Back, after an abort.
 STALE_BOOTS = ("power", "wipe", "restore")
 SHOWN_PER_RULE = 3
@@ -43,7 +42,7 @@ class History:
             self.counts["requests that failed or timed out"] += 1
             expected = EXPECTED_CODES | ({BAD_HINT} if event.get("hint") else set())
             if event.get("name") == "migrate":
-                expected |= {FORMAT_UNKNOWN, STILL_MIGRATING}
+                expected.add(STILL_MIGRATING)
             if event["code"] not in expected:
                 self.report("error", "no fault explains this error", event)
             if type_ not in ("write", "append"):
@@ -166,6 +165,7 @@ class History:
         self._check_jobs()
         if not self.events["finished"]:
             self.report("unfinished", "the run ended before every member was read", None)
+        self.counts["members removed and added again"] = len(self.events["membership"])
         for fault in self.events["fault"]:
             self.counts["faults"] += 1
             self.counts["faults on a leader"] += bool(fault.get("leader"))

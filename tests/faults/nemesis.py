@@ -6,6 +6,8 @@ import shutil
 import subprocess
 import sys
 import time
+from concurrent.futures import ThreadPoolExecutor
+from functools import partial
 from pathlib import Path
 
 import pymongo
@@ -13,7 +15,7 @@ from crew import PATIENCE
 from harness import wait_until
 from hits import FAULTS
 from pymongo.errors import PyMongoError
-from replica_tools import outrun_retention
+from replica_tools import outrun_retention, reconfigure
 
 STOPPING = ("kill", "power", "wipe", "restore", "outage")
 WRITES_PER_ROUND = 30  # That the rest of the set must acknowledge while its minority is struck.
@@ -80,11 +82,39 @@ class Nemesis:
         time.sleep(rng.expovariate(1))
         if rng.random() < 0.15:
             return self.strike_all(rng.choice(["kill", "power"]))
+        if rng.random() < 0.1 and len(self._set.members) > 3:
+            return self._remove_and_add()
         victims = rng.sample(self._set.members, (len(self._set.members) - 1) // 2)
         if rng.random() < 0.6 and (leader := self._set.leader()) not in victims:
             victims[0] = leader
         faults = (*FAULTS, "stop", "step-down")
         self._round([(rng.choice(faults), member) for member in victims], again=rng.random() < 0.4)
+
+    def _remove_and_add(self):
+        """Meanwhile another member is struck. It is not backed up: a disk that remembers the
+        smaller set would lower the fault bound."""
+        rng = self._rng
+        leaver, victim = rng.sample(self._set.members, 2)
+        fault = rng.choice(["pause", "partition", "one-way"])
+        rest = rng.uniform(0, 1)
+
+        def change():
+            for members in (self._others(leaver), self._set.members):
+                time.sleep(rest)
+                wait_until(partial(self._reconfigure, members), f"a set of {members}", PATIENCE)
+
+        with ThreadPoolExecutor(1) as pool:
+            changed = pool.submit(change)
+            self._round([(fault, victim)])
+            changed.result()
+        self._await_serving(self._set.members)
+        self._recorder.note("membership", host=leaver.address)
+
+    def _reconfigure(self, members):
+        with pymongo.timeout(10):
+            reconfigure(self._set, members)
+            listed = self._set.client.admin.command("replSetGetStatus")["members"]
+        return {each["name"] for each in listed if each["voter"]} == {m.address for m in members}
 
     def _round(self, blows, again=False):
         leader = self._set.leader()

@@ -159,7 +159,7 @@ class Operator:
                 and self._control(job, "limit", docsPerSecond=wanted)
             ):
                 rate = wanted
-            if time.monotonic() > interfere_at:
+            if rate == brisk and time.monotonic() > interfere_at:
                 interfere()
                 interfere_at, deadline = float("inf"), time.monotonic() + PATIENCE
             for host, phase in phases.items():

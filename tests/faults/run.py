@@ -38,6 +38,7 @@ def parse_arguments():
     add("--seed", type=int, default=random.randrange(10**6), help="fixes choices, not timing")
     add("--documents", type=int, default=600, help="in each of six collections")
     add("--rest", type=float, default=0.05, help="seconds between each client's requests")
+    add("--unaimed", action="store_true", help="only random faults: large data makes sweeps slow")
     add("--hosts", type=lambda text: text.split(","), help="HOST:PORT,... of a running set")
     add("--set", default="faults", help="the set's name")
     add("flags", nargs="*", help="after --, more flags for `underway serve`")
@@ -63,6 +64,12 @@ def strike(nemesis, aim, deadline):
         if deadline - time.monotonic() > RANDOM_SECONDS:
             aim.begin_sweep()
             sweep(nemesis, aim)
+
+
+def strike_unaimed(nemesis, deadline):
+    nemesis.strike_all("kill")
+    while time.monotonic() < deadline:
+        nemesis.strike_at_random()
 
 
 def drive(arguments, hosts, cause_faults):
@@ -94,9 +101,12 @@ def run_local(arguments):
     network = Network(members, arguments.seed)
 
     def cause_faults(workload, deadline):
+        nemesis = Nemesis(members, network, random.Random(arguments.seed), workload)
+        if arguments.unaimed:
+            workload.start()
+            return strike_unaimed(nemesis, deadline)
         workload.aim.begin_sweep()
         workload.start()
-        nemesis = Nemesis(members, network, random.Random(arguments.seed), workload)
         strike(nemesis, workload.aim, deadline)
 
     try:
@@ -123,8 +133,8 @@ def main():
         traceback.print_exc()
         failed = True
     if not arguments.hosts:
-        checker = Path(__file__).with_name("check.py")
-        failed |= subprocess.call([sys.executable, checker, arguments.dir / RECORD]) != 0
+        check = [sys.executable, Path(__file__).with_name("check.py"), arguments.dir / RECORD]
+        failed |= subprocess.call(check + ["--any-coverage"] * arguments.unaimed) != 0
     if not failed:
         for directory in arguments.dir.glob("member*/"):
             shutil.rmtree(directory)

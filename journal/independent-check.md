@@ -1,0 +1,79 @@
+# The independent check
+
+The fault suite (`tests/faults`) was written from the promises, by a model that wrote none of the
+product. It uses only PyMongo and the command line. `docs/guarantees.md` lists its rules.
+
+## How to check an answer without trusting the server
+
+Replaying the writes in `operationTime` order would be simplest, but a member that misplaces a
+snapshot would then define the truth. A general linearizability search does not scale to filters
+over thousands of documents. So the workload makes the order knowable from outside:
+
+- Each *book* of invoices has one writer, which retries until it has an answer. Its states form one
+  sequence, and an answer is matched to them by a running hash for each filter.
+- *Lists* take contended appends, some never answered. A list's last value is its order.
+
+Contents and the client's clock then bound the state that each read may show. `operationTime` is
+checked last, against those bounds. The price is that only lists and unique keys are contended:
+`tests/e2e/test_writes.py` covers other races between writers.
+
+Random faults seldom hit a drain or a verdict. A sweep instead slows each job while a member is in a
+phase that some fault has not hit, and strikes where most such pairs remain. Six collections run a
+job each, so one fault hits several. All 208 pairs take about 80 faults and two minutes.
+
+## Five machines
+
+Five members, each on a virtual machine with two cores, and a sixth machine for the clients. The
+suite's workload ran on six collections of 6,000 documents. `underway bench` added 3,000 operations a
+second on 100,000 more, a third of them writes, and checked its own answers. A power loss dropped
+unsynced writes and shared memory. Faults followed a timetable and were not aimed at phases.
+
+| | First | Second |
+|---|---|---|
+| Commit | 264c66c | 71c8855 |
+| Settings | Defaults | 16 MiB of log; 1-4 ms of delay, 0.2% loss, 3,000 disk operations a second |
+| Minutes | 7 | 9 |
+| Power loss of all five; of a minority | 7; 4 | 9; 3 |
+| Partitions, of which one-way | 7, 2 | 3, 1 |
+| Pauses | 4 | 2 |
+| Wipes; restored backups; stores copied | 2; 2; 0 | 2; 2; 10 |
+| Writes; reads checked by the suite | 76,037; 92,903 | 108,978; 97,906 |
+| Answers checked by `bench` | 1,208,678 | 1,567,090 |
+| Builds; migrations, ended or aborted | 106; 84 | 141; 97 |
+| Answers from a new index | 2,710 | 2,553 |
+| **Violations** | **0** | **0** |
+
+Some power losses of all five came three or four seconds after two members had been wiped and
+restored, one came during a partition, and one came four seconds after the restart from another.
+Power losses hit every phase of migrations, and the scan, merge and verdict of builds. None hit a
+build's drain; the crash tests cut power there.
+
+**The power loss is real.** As a control, the members ran with `fsync` and `fdatasync` made to do
+nothing. One power loss of all five then gave lost writes and over 10,000 wrong answers.
+
+## One machine
+
+The machine was shared, with a load average of 30 to 130 on 32 cores.
+
+| Commit | Members | Run | Seconds | Faults | Writes | Reads | Jobs | Violations |
+|---|---|---|---|---|---|---|---|---|
+| 7d4e42d | 5 | | 533 | 295 | 66,881 | 72,303 | 226 | 0 |
+| 71c8855 | 7 | | 649 | 430 | 74,415 | 96,297 | 212 | 0 |
+| 71c8855 | 6 | 20,000 documents, 1 MiB for jobs | 871 | 140 | 127,369 | 150,658 | 103 | 0 |
+| 6118684 | 5 | AddressSanitizer | 163 | 78 | 14,947 | 16,161 | 20 | 0 |
+| 6118684 | 5 | ThreadSanitizer | 478 | 100 | 46,221 | 52,201 | 46 | 0 |
+
+A fault of the whole set counts once for each member.
+
+## Findings
+
+No run lost a write or gave a wrong answer. These came from the runs' logs and stalls, and from
+matching the bug catalogue against the tests:
+
+| Finding | How | Outcome |
+|---|---|---|
+| A document that kills the builder would kill every member at each start, before a leader could take the abort | Catalogue row 31: its test killed one member once | Fixed, with a test |
+| Several jobs' barriers each sealed a memtable, until RocksDB stopped writes | 186 such warnings in the first five-machine run | Fixed: barriers share a flush. None in the second |
+| A new leader refused to start a migration while a member was down | An error that no fault explained | Fixed, with a test |
+| A migration held behind a build kept the set's turns, and so held up every other migration | A long run that was slow to end | Reported |
+| Damage found by apply restarted the member for ever, without repair | A planted bug | Fixed: it stops, and says why |
