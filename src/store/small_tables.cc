@@ -33,9 +33,13 @@ void SmallTables::Add(rocksdb::DB& db, rocksdb::ColumnFamilyHandle* family,
   rocksdb::CompactionOptions options;
   options.compression = rocksdb::kDisableCompressionOption;  // As the family's.
   std::vector<std::string> merged;
-  // It is refused if RocksDB has taken one of them. A failed write stops the store by itself.
-  const bool done = db.CompactFiles(options, family, pile.tables, 0, -1, &merged).ok();
-  pile = done ? Pile{std::move(merged), pile.bytes} : Pile();
+  const rocksdb::Status status = db.CompactFiles(options, family, pile.tables, 0, -1, &merged);
+  if (status.ok()) {
+    pile.tables = std::move(merged);
+  } else if (!status
+                  .IsAborted()) {  // Else a compaction was in the way, and the next flush retries.
+    pile = {};                     // RocksDB has taken one of them, or the store has stopped.
+  }
 }
 
 }  // namespace underway::store
