@@ -173,11 +173,8 @@ class Bench {
       const Deadline began = Clock::now();
       db_->Apply(batch);
       longest = std::max(longest, Clock::now() - began);
-      if (settings_.barrier_every != 0 && ++applied % settings_.barrier_every == 0) {
-        db_->store().Barrier();
-        // Stands in for the seconds between a job's checkpoints.
-        std::this_thread::sleep_for(std::chrono::milliseconds(200));
-      }
+      // A job's checkpoints are far enough apart for compaction to catch up.
+      if (settings_.barrier_every != 0 && ++applied % settings_.barrier_every == 0) Settle();
     }
     const double seconds = meter.seconds();
     Settle();
