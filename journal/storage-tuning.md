@@ -44,13 +44,17 @@ A job's checkpoints flush every two seconds, and RocksDB rewrote the level below
 5.7 MB of flushes caused 157 MB of compaction. The store now merges small tables of level 0 among themselves first, up to the
 geometric mean of a flush and that level.
 
-| 700,000 invoices, a barrier every 1,280 writes | CPU for each write | Bytes written for each |
+| 150,000 invoices, a barrier every 512 writes | CPU for each write | Bytes written for each |
 |---|---|---|
-| Before | 241 µs | 22,700 |
-| After | 122 µs | 14,100 |
+| Before: level 0 is compacted at four tables | 464 µs | 62,100 |
+| At six tables | 347 µs | 42,900 |
+| At six, merging small ones | 121 µs | 14,200 |
 
 Without barriers nothing changed beyond noise (34 and 32 µs). The cost is still several times the usual, so a longer interval between
-checkpoints, or merging in tiers, would gain more. Simply allowing 16 tables in level 0 was not tried: each costs every index scan a seek.
+checkpoints, or merging in tiers, would gain more. Allowing 16 tables in level 0 was not tried: each costs every index scan a seek.
+
+The first measurement of this was wrong. It left 200 ms between barriers, so compaction never caught up, and the bytes written showed
+only how much CPU it got. The benchmark now waits for compaction after each barrier.
 
 ## Format 2's encoding
 
