@@ -1,0 +1,63 @@
+# Query speed
+
+## The problem
+
+One run at 100,000 documents on a busy machine had six kinds slower than MongoDB: estimated count
+(0.16x), an anchored `$regex` (0.23x), `distinct` (0.53x), `$unwind` (0.58x), scans and a firm's total.
+
+Most of that was the measurement. With no change to the server, the same read guarantee on both
+sides and a quiet machine (2859078), those five indexed kinds ran at 1.7-2.2x on 10,000 documents.
+The guess that the regex needed work was wrong. MongoDB's `linearizable` would also have made the
+guarantees equal, but it writes to the oplog, which would flatter us eightfold. The table keeps a
+row for that, and one for the defaults.
+
+## Scans
+
+The gap in scans was real. At 10 million documents, one run each, in seconds:
+
+| | MongoDB | One thread (2859078) | In pieces (6118684) |
+|---|---|---|---|
+| Filter | 6.4 | 9.2 | 2.9 |
+| `$regex` | 10.9 | 10.6 | 3.9 |
+| Top ten | 7.3 | 10.5 | 4.8 |
+| Every firm's total | 18.1 | 12.7 | 6.4 |
+
+A long scan bypasses the block cache, so it reads and decompresses every block. The options:
+
+- Let scans fill the cache. Not tried: the data does not fit, and it would evict what traffic uses.
+- A few large ranges, each on a thread. Not tried: the order of results, and so `$first` and
+  `$push`, would depend on where RocksDB's estimates cut the range.
+- Small pieces, read ahead in rounds and consumed in order. Chosen. Documents and errors come as
+  from one thread, and no thread runs while a cursor waits. The price is that `$group` and the
+  reading do not overlap.
+
+## Shapes that the benchmark lacks
+
+We sent about 75 requests that nobody had tuned for to both systems, at 200,000 invoices. The
+"before" times come from a busy machine, and mean only their order of magnitude. Milliseconds:
+
+| Shape | Before | After | MongoDB | Change |
+|---|---|---|---|---|
+| `$or` of 1,000 equalities, no index | over 6,000 | 77 | 251 | Hash one equality of each clause (6118684) |
+| `$or` of 2,900 clauses on two indexes | over 6,000 | 107 | 393 | The same table finds a document's first clause |
+| `$or` of 2,000 ranges | 4,300 | 78 | 190 | Search the ranges (0713876) |
+| `$match` after `$lookup` and `$unwind` | 381 | 5 | 14 | Move conditions to the front |
+| `$unwind` of 50,000 beside a large field that nothing reads | 4,091 | 59 | 98 | Drop unread fields first |
+| The first of each firm | 290 | 70 | 107 | Skip from value to value |
+| `countDocuments({})` | 74 | 1.4 | 131 | The snapshot's count is exact |
+| A caseless `$regex` over a scan | 329 | 94 | 496 | Pieces, and PCRE2's JIT after 1,000 searches |
+| `$arrayElemAt` in a loop | 745 | 22 | 19 | Index the array once (36b12f9) |
+
+The same requests found three faults:
+
+- `$lookup` before `$unwind` failed past 64 MiB. It now hands on its matches in parts.
+- A `$group` failed when the arrays of groups that were already in memory grew past the limit.
+  Their further inputs now spill too.
+- A `$all` of 10,000 values on long arrays ran 9 s past `maxTimeMS`. Conditions now count as work.
+
+`$expr` is never moved forward, because it could then fail on a document that an `$unwind` would
+have dropped. `distinct` on arrays still reads each document whose array is empty: its key is that
+of `undefined`, and trusting the index there would change an answer.
+
+`tests/unit/query/shortcut_test.cc` compares each shortcut with the long way round. On 12,000 random
+cases, the servers from before and after the main changes gave the same answers.
