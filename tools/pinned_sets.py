@@ -87,24 +87,46 @@ def scratch_directory(layout: Layout) -> tempfile.TemporaryDirectory[str]:
     return tempfile.TemporaryDirectory(prefix="compare-", dir=layout.scratch)
 
 
+class Member:
+    def __init__(self, address: str, command: list[str], log: Path) -> None:
+        self.address = address
+        self.command = command
+        self.log = log
+        log.unlink(missing_ok=True)
+        self.start()
+
+    def start(self) -> None:
+        with self.log.open("a") as log:
+            self.process = subprocess.Popen(self.command, stdout=log, stderr=log)
+
+    def kill(self) -> None:
+        self.process.kill()
+        self.process.wait()
+
+    def stop(self) -> None:
+        self.process.terminate()
+        self.process.wait()
+
+
 @contextlib.contextmanager
-def running(system: System, layout: Layout, logs: Path, kept: Path | None = None) -> Iterator[None]:
+def running(
+    system: System, layout: Layout, logs: Path, kept: Path | None = None
+) -> Iterator[list[Member]]:
     """A set at `layout.uri`. It is fresh and is removed afterwards, unless its data is `kept`."""
     with contextlib.ExitStack() as cleanup:
         root = kept or Path(cleanup.enter_context(scratch_directory(layout)))
         fresh = not (root / "0").exists()
+        started = []
         for index, address in enumerate(layout.addresses):
             directory = root / str(index)
             directory.mkdir(parents=True, exist_ok=True)
             command = pinned(layout.member_cores[index], system.command(layout, address, directory))
-            with (logs / f"{system.name}-member{index}.log").open("w") as log:
-                member = subprocess.Popen(command, stdout=log, stderr=log)
-            cleanup.callback(member.wait)
-            cleanup.callback(member.terminate if kept else member.kill)
+            started.append(Member(address, command, logs / f"{system.name}-member{index}.log"))
+            cleanup.callback(started[-1].stop if kept else started[-1].kill)
         if system.is_mongodb and fresh:
             for address in layout.addresses:
                 ask(address, {"ping": 1})
             members = [{"_id": i, "host": host} for i, host in enumerate(layout.addresses)]
             ask(layout.addresses[0], {"replSetInitiate": {"_id": SET_NAME, "members": members}})
         await_healthy(layout)
-        yield
+        yield started
