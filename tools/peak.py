@@ -1,6 +1,6 @@
 """Holds five pinned members at a high rate through a series of steps, and prints a line for each.
 
-peak     closed loop; unless --rate is given, later steps run at 80% of it
+peak     closed loop; unless --rate is given, later steps run at 80% of it, or 360,000 if less
 hold     --rate for --hold-seconds
 build    an index build at that rate
 migrate  a migration at that rate
@@ -27,6 +27,7 @@ from pinned_sets import Layout, Member, System, ask, pinned, running
 
 ROOT = Path(__file__).resolve().parents[1]
 MEMBERS = 5
+TARGET_RATE = 360_000
 JOBS = {"build": "index", "kill": "index", "migrate": "migrate"}
 Process = subprocess.Popen[bytes]
 
@@ -163,7 +164,7 @@ class Steps:
             sys.exit(f"{step} failed: {path.with_suffix('.log').read_text()[-300:]}")
         report: Report = json.loads(path.read_text())
         if self.rate is None:
-            self.rate = int(0.8 * report["before"]["perSecond"])
+            self.rate = min(TARGET_RATE, int(0.8 * report["before"]["perSecond"]))
         note += f"; {self.term() - term} elections; {max(map(resident_mib, members))} MiB"
         print(f"{step}: {report_text(report)}{note}", flush=True)
         return bool(report["ok"])

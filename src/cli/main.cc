@@ -12,8 +12,7 @@
 
 // Read by jemalloc. Caches and memtables are probed at random, so small pages miss the TLB each
 // time.
-// Freed memory is kept until the next memtable needs it.
-extern "C" const char* const malloc_conf = "thp:always,metadata_thp:auto,dirty_decay_ms:60000";
+extern "C" const char* const malloc_conf = "thp:always,metadata_thp:auto";
 
 namespace {
 
