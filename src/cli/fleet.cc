@@ -39,20 +39,23 @@ struct FleetOptions : CommonOptions {
   std::string path;
 };
 
-// Of the slowest member that answers.
-double LeastPercent(const client::SetJobs& members, int64_t id) {
-  double least = 100;
+// The mean over the members that answer: in a migration the slowest is still waiting for its turn.
+double MeanPercent(const client::SetJobs& members, int64_t id) {
+  double sum = 0;
+  int count = 0;
   for (const client::MemberJobs& member : members) {
-    if (member.error.empty()) least = std::min(least, client::NumberIn(member.Find(id), "percent"));
+    if (!member.error.empty()) continue;
+    sum += client::NumberIn(member.Find(id), "percent");
+    ++count;
   }
-  return least;
+  return sum / std::max(count, 1);
 }
 
 Row StatusRow(const SetStatus& status) {
   std::vector<std::string> jobs;
   for (const auto& [id, job] : client::JobsById(status.jobs, false)) {
     jobs.push_back(
-        fmt::format("{} at {:.0f}%", JobTitle(job), std::floor(LeastPercent(status.jobs, id))));
+        fmt::format("{} at {:.0f}%", JobTitle(job), std::floor(MeanPercent(status.jobs, id))));
   }
   const auto serving = std::ranges::count_if(
       status.members, [](const auto& member) { return member.server.serves(); });
@@ -133,7 +136,7 @@ class Roller {
     Set& set = sets_[index];
     const auto show = [&](int64_t id, const client::SetJobs& members) {
       const std::lock_guard lock(mutex_);
-      set.percent = LeastPercent(members, id);
+      set.percent = MeanPercent(members, id);
     };
     State outcome = State::kDone;
     try {

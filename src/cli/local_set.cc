@@ -18,7 +18,7 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr std::string_view kSetName = "local";
-// The default is sized for a member that has its machine to itself.
+// The default is sized for a server, not for a machine that is also put to other uses.
 constexpr std::string_view kSharedCacheMb = "512";
 
 bool IsTaken(const std::string& address) {
@@ -27,6 +27,10 @@ bool IsTaken(const std::string& address) {
   } catch (const Error&) {
     return false;
   }
+}
+
+std::filesystem::path LogOf(const LocalSet::Options& options, int member) {
+  return options.dir / fmt::format("member{}.log", member);
 }
 
 std::string LastLine(const std::filesystem::path& path) {
@@ -76,8 +80,13 @@ LocalSet::LocalSet(Options options) : options_(std::move(options)) {
   for (int i = 0; i < options_.members; ++i) {
     const std::string address = fmt::format("127.0.0.1:{}", options_.port + i);
     if (IsTaken(address)) Fail(Code::kInvalidOptions, "{} is in use: pick another --port", address);
-    const std::string name = fmt::format("member{}", i);
-    children_.push_back({address, options_.dir / name, options_.dir / (name + ".log")});
+    children_.push_back({address, LogOf(options_, i).replace_extension(), LogOf(options_, i)});
+  }
+  const auto has_run = [&](int i) { return std::filesystem::exists(LogOf(options_, i)); };
+  if (has_run(0) && (!has_run(options_.members - 1) || has_run(options_.members))) {
+    Fail(Code::kInvalidOptions,
+         "{} holds a set of another size: give its --members, or a new --dir",
+         options_.dir.string());
   }
   std::filesystem::create_directories(options_.dir);
   for (const Child& child : children_) Start(child.address);

@@ -8,6 +8,7 @@
 #include "cli/commands.h"
 #include "cli/stop_signals.h"
 #include "command/service.h"
+#include "member/faults.h"
 #include "member/member.h"
 #include "tls/address.h"
 #include "web/monitoring.h"
@@ -88,7 +89,9 @@ void Serve(ServeOptions options) {
   LogInfo("underway {} serves set {} on {}", UNDERWAY_VERSION, options.member.set_name,
           options.server.address);
 
-  LogInfo("stopping on signal {}", stop.Wait());
+  const int signal = stop.Wait();
+  member::NoteStopping();
+  LogInfo("stopping on signal {}", signal);
   monitoring.reset();
   service.Stop();
   member.Stop();

@@ -276,7 +276,13 @@ void Call::Finish(std::optional<Error> error) {
   std::string message = reply_.FinishBytes();
   wire::End(message, 0);
   if (streaming_) wire::SetFlags(message, wire::kMoreToCome);
-  if ((header_.flags & wire::kMoreToCome) != 0) message.clear();
+  if ((header_.flags & wire::kMoreToCome) != 0) {
+    message.clear();
+    // With no reply due, only a closed connection tells the driver to look for the leader.
+    if (error && IsRetryable(error->code()) && !wire::IsOverload(*error)) {
+      client_.connection().Dismiss();
+    }
+  }
   snapshot_.reset();
   if (request_.command != nullptr) Measure();
   client_.Finish(std::move(message), streaming_);

@@ -3,6 +3,7 @@
 #include <linux/close_range.h>
 #include <unistd.h>
 
+#include <atomic>
 #include <fstream>
 #include <mutex>
 #include <thread>
@@ -22,13 +23,14 @@ namespace fs = std::filesystem;
 // Damage that comes straight back must not make the process spin.
 constexpr std::chrono::seconds kLeastLifetime{2};
 const Clock::time_point kStarted = Clock::now();
+std::atomic<bool> stopping = false;
 
 bool IsDamage(const std::exception& fault) {
   const auto* error = dynamic_cast<const Error*>(&fault);
   return error != nullptr && error->code() == Code::kDataCorruptionDetected;
 }
 
-// Returns only if it fails.
+// Returns only if it fails, or the member is meant to stop.
 void StartAgain() {
   std::vector<std::string> arguments;
   std::ifstream command_line("/proc/self/cmdline");
@@ -40,6 +42,7 @@ void StartAgain() {
   std::error_code error;
   const fs::path binary = fs::read_symlink("/proc/self/exe", error);
   std::this_thread::sleep_until(kStarted + kLeastLifetime);
+  if (stopping) return;
   close_range(STDERR_FILENO + 1, ~0U, CLOSE_RANGE_CLOEXEC);
   execv(binary.c_str(), pointers.data());
 }
@@ -64,6 +67,8 @@ void OnStoreFault(const Options& options, const Error& fault) {
 }  // namespace
 
 fs::path StorePath(const fs::path& directory) { return directory / "store"; }
+
+void NoteStopping() { stopping = true; }
 
 void Halt(const std::exception& fault) {
   static std::mutex first_fault;

@@ -16,6 +16,9 @@ namespace underway::member {
 // recovery then repairs the member with no operator.
 [[noreturn]] void Halt(const std::exception& fault);
 
+// From now on Halt does not start the process again, which would lose a signal to stop.
+void NoteStopping();
+
 // Opens the store, or a new empty one if it is damaged. Damage found later leads back here.
 std::unique_ptr<store::Store> OpenStore(const Options& options);
 

@@ -104,7 +104,7 @@ void Connection::Pump() {
   pumping_ = true;
   try {
     int steps = 0;
-    while (!busy_ && Identify() && Send() && (Deliver() || Receive())) {
+    while (!busy_ && !dismissed_ && Identify() && Send() && (Deliver() || Receive())) {
       if (++steps < kStepsPerTurn) continue;
       yielded_ = true;
       loop_.Post([this] {
@@ -113,6 +113,7 @@ void Connection::Pump() {
       });
       break;
     }
+    if (dismissed_ && !yielded_) Close();
   } catch (const Error&) {
     CHECK(!busy_);
     Close();

@@ -83,6 +83,8 @@ class Connection : public EventLoop::Watcher {
   std::string& reply() { return output_; }
   // Sends reply(). With `repeat`, the same request is then delivered again: a stream of replies.
   void Finish(bool repeat = false);
+  // Has the next Finish close the connection instead.
+  void Dismiss() { dismissed_ = true; }
   // Hands over the memory that holds the request, for work that outlives Finish.
   std::unique_ptr<char[]> TakeRequest() { return ReplaceInput(capacity_); }
 
@@ -134,6 +136,7 @@ class Connection : public EventLoop::Watcher {
   bool busy_ = false;
   bool pumping_ = false;
   bool yielded_ = false;
+  bool dismissed_ = false;
   bool closed_ = false;
 };
 

@@ -280,6 +280,8 @@ def test_dev_prints_its_uri_and_stops_on_a_signal(tmp_path, stop):
             dev.send_signal(stop)
         assert dev.wait(TIMEOUT) == 0
     assert "no member answers" in underway("status", "--uri", uri, check=False).stderr
+    arguments[arguments.index("3")] = "2"
+    assert "another size" in underway(*arguments, check=False).stderr
     ports.release()
 
 

@@ -1,6 +1,7 @@
 """Members that return on old, empty or damaged disks, and disks that fail or fill up."""
 
 import shutil
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pymongo
@@ -174,6 +175,22 @@ def test_a_table_that_rots_while_serving_is_replaced(make_set):
     assert {document["_id"]: document for document in found} == invoices.model
     assert "starting again to repair damage" in member.log()
     invoices.check()
+
+
+def test_a_member_that_is_about_to_repair_itself_still_obeys_sigterm(make_set):
+    members = make_set(3)
+    invoices = Invoices(members, count=20000)
+    members.wait_until_caught_up()
+    member = members.followers()[0]
+    member.stop()
+    members.start()
+    table = largest_table(member)
+    overwrite(table, table.stat().st_size // 4)
+    with ThreadPoolExecutor() as pool:
+        pool.submit(list, member.new_client(timeoutMS=5000).shop[invoices.name].find())
+        await_log(member, "starting again to repair damage")
+        member.process.terminate()
+        assert member.wait_for_exit() in (0, 1)
 
 
 def test_the_only_copy_is_never_set_aside(make_set):

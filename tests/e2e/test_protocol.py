@@ -133,6 +133,17 @@ def test_a_request_flagged_more_to_come_is_run_and_never_answered(shared_set, db
     wait_until(lambda: db.c.count_documents({}) == 100, "the writes of a client that left")
 
 
+def test_a_follower_hangs_up_on_a_write_that_asks_for_no_reply(shared_set, db):
+    insert = {"insert": "c", "documents": [{}], "writeConcern": {"w": 0}, "$db": db.name}
+    follower = shared_set.followers()[0]
+    for pings_before in range(20):  # Wherever it falls in the connection's turn.
+        with Raw(follower) as connection:
+            quiet = message(PING, flags=MORE_TO_COME) * pings_before
+            quiet += message(insert, flags=MORE_TO_COME)
+            assert connection.ask(quiet + message(PING)) is None
+    assert ask(follower, {"ping": 1})["ok"] and db.c.count_documents({}) == 0
+
+
 def test_a_streaming_hello_reports_a_step_down(make_set):
     leader = make_set(3).leader()
     before = ask(leader, {"hello": 1})

@@ -4,7 +4,7 @@
  * @typedef {{address: string, role: string, entriesBehind?: number, note: string}} Member
  * @typedef {{address: string, phase?: string, percent?: number, secondsLeft?: number,
  *   backlog?: number, checkpointAgeSeconds?: number, paused?: boolean, note?: string,
- *   unreachable?: string, missingVotes?: string[]}} Progress
+ *   unreachable?: string, resumes?: number, missingVotes?: string[]}} Progress
  * @typedef {{id: number, kind: string, ns: string, indexes?: string[], members: Progress[]}} Job
  * @typedef {{age: number, read?: number, write?: number}} Sample Seconds ago, and p99 in ms.
  * @typedef {{name: string, health: string, error?: string, waitingFor?: string[],
@@ -45,7 +45,7 @@ function duration(seconds) {
 /** @param {number} percent */
 const bar = (percent) => [
   make("progress", { max: 100, value: percent }),
-  `${Math.floor(percent)}%`,
+  make("span", { class: "percent" }, `${Math.floor(percent)}%`),
 ];
 
 /** @param {Job} job */
@@ -88,14 +88,14 @@ const plot = (samples, width, height, axes) => {
   return make("svg", attributes, ...(axes ? frame : []), line("read"), line("write"));
 };
 
-/** The slowest member that answers speaks for a job. @param {Job[]} jobs */
+/** A mean, since in a migration the slowest member still waits for its turn. @param {Job[]} jobs */
 function jobsSummary(jobs) {
   if (jobs.length === 0) return [];
   const members = jobs[0].members.filter((member) => member.percent !== undefined);
-  const least = Math.min(100, ...members.map((member) => member.percent ?? 0));
+  const sum = members.reduce((total, member) => total + (member.percent ?? 0), 0);
   const paused = members.some((member) => member.paused) ? " paused" : "";
   const more = jobs.length > 1 ? ` and ${jobs.length - 1} more` : "";
-  return [...bar(least), `${paused} ${title(jobs[0])}${more}`];
+  return [...bar(sum / Math.max(1, members.length)), `${paused} ${title(jobs[0])}${more}`];
 }
 
 /** @param {ReplicaSet} set */
@@ -134,11 +134,12 @@ function jobDetail(job) {
     duration(member.secondsLeft),
     count(member.backlog),
     duration(member.checkpointAgeSeconds),
-    missing.includes(member.address) ? "missing" : "",
+    count(member.resumes),
+    missing.includes(member.address) ? "not yet" : "",
     member.unreachable ? "unreachable" : (member.note ?? ""),
   ]);
-  const headings = ["Member", "Phase", "Progress", "Left", "Backlog", "Checkpoint", "Vote", ""];
-  return [make("h2", {}, `Job ${job.id}: ${title(job)}`), table(headings, rows)];
+  const headings = ["Member", "Phase", "Progress", "Left", "Backlog", "Checkpoint", "Resumes", "Vote"];
+  return [make("h2", {}, `Job ${job.id}: ${title(job)}`), table([...headings, ""], rows)];
 }
 
 /** @param {ReplicaSet} set */
