@@ -12,7 +12,8 @@
 
 // Read by jemalloc. Caches and memtables are probed at random, so small pages miss the TLB each
 // time.
-extern "C" const char* const malloc_conf = "thp:always,metadata_thp:auto";
+// Each arena rounds its memory up to those pages, so there are few.
+extern "C" const char* const malloc_conf = "thp:always,metadata_thp:auto,narenas:4";
 
 namespace {
 
