@@ -1,9 +1,10 @@
 """Measures, from outside the process, a build's memory and the work that a crash makes it redo.
 
-Memory is the rise of the member's resident set, sampled from /proc. For redone work the build is
-slowed, and the member is killed in each phase just before a checkpoint is due. The progress shown
-stands still until the lost work is redone, so the time from the restart until it moves bounds the
-loss. In the scan, the bytes that the process read meanwhile are a second measure.
+Memory is the peak rise of the member's resident set, from /proc, after a build of one document.
+For redone work the build is slowed, and the member is killed in each phase just before a
+checkpoint is due. The progress shown stands still until the lost work is redone, so the time from
+the restart until it moves bounds the loss. In the scan, the bytes that the process read meanwhile
+are a second measure.
 """
 
 import argparse
@@ -70,6 +71,10 @@ class Member:
 
 def measure_memory(member: Member, memory_mb: int) -> bool:
     member.start(memory_mb)
+    # The allocator keeps a few MiB for each thread that has ever run, whatever the build's size.
+    member.database.tiny.insert_one({})
+    member.database.tiny.create_index("firm")
+    member.database.tiny.drop()
     before = member.proc("status", "VmRSS")
     Path(f"/proc/{member.process.pid}/clear_refs").write_text("5")  # Resets the peak.
     began = time.monotonic()

@@ -222,7 +222,7 @@ class Engine::Parts {
       if (!job.running()) continue;
       const LocalState local = runner_.State(id);
       coordinator::Progress& progress = view.progress[id];
-      progress.stalled = local.lacks_space;
+      progress.stalled = local.stalled;
       progress.complete = IsComplete(snapshot, job) && !local.unsettled;
       if (!progress.complete) continue;
       progress.objection = FindUnindexable(snapshot, job);

@@ -109,6 +109,7 @@ class Planner {
     for (const Work& work : candidates) {
       Unfinished& unfinished = plan_.unfinished[work.job];
       if (unfinished.begun) unfinished.buffered = Buffered(collection);
+      unfinished.stalled = holder != 0;
       unfinished.note = holder != 0 ? fmt::format("held behind job {}", holder)
                                     : Obstacle(collection, work, unfinished);
       if (unfinished.note.empty()) plan_.work.push_back(work);
@@ -129,7 +130,7 @@ class Planner {
     const std::vector<store::Target> targets = UnfinishedTargets(collection.layout());
     const bool draining = !targets.empty() && targets.front().mode == store::Mode::kDrain;
     if (needed > circumstances_.free_bytes && !draining) {
-      unfinished.lacks_space = true;
+      unfinished.stalled = true;
       return fmt::format("waiting for disk space: it needs {} MiB, and {} MiB are free",
                          needed >> 20, circumstances_.free_bytes >> 20);
     }

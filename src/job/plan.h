@@ -36,7 +36,7 @@ struct Work {
 struct Unfinished {
   catalog::CollectionId collection = 0;
   bool begun = false;
-  bool lacks_space = false;
+  bool stalled = false;   // For want of disk space, or behind another job.
   uint64_t buffered = 0;  // The side records written for it since the store was opened.
   std::string note;       // Why it is not running, if it is not.
 };

@@ -12,6 +12,7 @@ namespace {
 
 constexpr int64_t kMaxStride = 512;
 constexpr int64_t kDocsPerSecondPerThread = 200'000;
+constexpr int kFewThreads = 5;
 constexpr int kMaxThreads = 16;
 using Seconds = std::chrono::duration<double>;
 constexpr Seconds kLongestRest{0.2};
@@ -19,9 +20,10 @@ constexpr Seconds kLongestRest{0.2};
 }  // namespace
 
 size_t Context::Threads() const {
-  // More than the cores, since a worker often waits for the disk.
+  // A worker often waits for the disk, which on few cores leaves much of the machine idle.
   const int cores = options.threads > 0 ? options.threads : AvailableCores();
-  const int64_t all = std::min(cores + (cores + 1) / 2, kMaxThreads);
+  const int64_t all =
+      std::clamp(std::min(2 * cores, kFewThreads), std::min(cores, kMaxThreads), kMaxThreads);
   const int64_t rate = throttle.rate();
   return rate == 0 ? all : std::min(all, rate / kDocsPerSecondPerThread + 1);
 }

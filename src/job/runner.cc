@@ -123,12 +123,12 @@ LocalState Runner::State(catalog::JobId job) const {
   }
   if (const auto it = plan_.unfinished.find(job); it != plan_.unfinished.end()) {
     state.note = it->second.note;
-    state.lacks_space = it->second.lacks_space;
+    state.stalled = it->second.stalled;
   }
   for (const auto& [record, failure] : failures_) {
     if (failure.work.job != job) continue;
     state.note = failure.message;
-    state.lacks_space = failure.lacks_space;
+    state.stalled = failure.stalled;
   }
   for (const auto& [record, task] : tasks_) {
     if (task.work.job == job && Builds(task.work) && !task.settled) state.unsettled = true;
@@ -364,7 +364,7 @@ void Runner::Failed(const Work& work, const std::exception& failure) {
   const auto delay = std::clamp<Clock::duration>(2 * record.delay, kFirstRetry, kLastRetry);
   record = {.work = work,
             .message = failure.what(),
-            .lacks_space = code == Code::kOutOfDiskSpace,
+            .stalled = code == Code::kOutOfDiskSpace,
             .delay = delay,
             .retry_at = Clock::now() + delay};
 }

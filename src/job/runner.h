@@ -32,8 +32,8 @@ struct Hooks {
 
 struct LocalState {
   Reading reading;
-  std::string note;  // Why it is not advancing, if it is not.
-  bool lacks_space = false;
+  std::string note;      // Why it is not advancing, if it is not.
+  bool stalled = false;  // It could not use a turn to migrate.
   // While this is so, a copy that is complete in a snapshot taken earlier may not be durable.
   bool unsettled = false;
   bool judging = false;  // Its verdict is wanted.
@@ -75,7 +75,7 @@ class Runner {
   struct Failure {
     Work work;
     std::string message;
-    bool lacks_space = false;
+    bool stalled = false;
     Clock::duration delay{};
     Deadline retry_at;
   };

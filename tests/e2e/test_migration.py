@@ -84,6 +84,23 @@ def test_a_set_migrates_through_a_lost_turn_a_failover_a_build_and_a_drop(make_s
     invoices.check(BY_FIRM, BY_SERIAL)
 
 
+def test_a_migration_held_behind_a_build_blocks_no_other(make_set):
+    members = make_set(3)
+    busy, free = Invoices(members, "busy"), Invoices(members, "free", count=500)
+    build = busy.build(BY_FIRM, rate=1)
+    for member in members.members:
+        build.await_phase(member, "scan")
+    held = busy.migrate(2, rate=0)
+    free.migrate(2, rate=0).await_end()
+    assert {held.on(member)["note"] for member in members.members} == {
+        f"held behind job {build.id}"
+    }
+    build.await_end()
+    held.await_end()
+    busy.check(BY_FIRM)
+    free.check()
+
+
 def test_open_cursors_survive_the_switch_and_the_old_copy_is_then_freed(make_set):
     members = make_set(1)
     member = members.leader()

@@ -126,7 +126,8 @@ class JobTest : public testing::Test {
   void AdvanceTo(Phase phase) {
     do {
       ASSERT_TRUE(Advance());
-      Churn(300);
+      // Enough in all that the drain takes several rounds.
+      Churn(builder_->state().phase == Phase::kMerge ? 40 : 10);
     } while (builder_->state().phase != phase);
   }
   void Finish() {

@@ -162,7 +162,7 @@ TEST_F(RunnerTest, WaitsForSpaceGivesUpItsCopyNearAFullDiskAndBeginsAgain) {
   env_.free_bytes = 2 * reserve;
   AwaitScanned(job, 5);
   env_.free_bytes = reserve - 1;
-  Await([&] { return runner_->Idle() && runner_->State(job).lacks_space; });
+  Await([&] { return runner_->Idle() && runner_->State(job).stalled; });
   EXPECT_EQ(Layout().live.targets.size(), 2);
 
   env_.free_bytes = reserve / 4;
@@ -185,7 +185,7 @@ TEST_F(RunnerTest, AMemberWithoutRoomToMigrateSaysSoAndKeepsItsFormat) {
   const catalog::JobId job = StartMigration(kFormat2);
   AwaitIdle();
   EXPECT_THAT(Text(job, "note"), HasSubstr("it needs"));
-  EXPECT_TRUE(runner_->State(job).lacks_space);
+  EXPECT_TRUE(runner_->State(job).stalled);
   EXPECT_EQ(Layout().live.format, kFormat1);
   ExpectExact(0);
 }
