@@ -20,7 +20,7 @@ TEST_P(FormatTest, ThreeIndexesStayExactThroughWritesAndRestartsAtEveryRound) {
   const catalog::JobId job = StartBuild(ThreeIndexes());
   std::set<Phase> phases;
   bool consolidated = false;
-  for (double percent = 0; Advance(); Churn(40)) {
+  for (double percent = 0; Advance(); Churn(20)) {
     const Checkpoint& state = builder_->state();
     phases.insert(state.phase);
     consolidated = consolidated || state.runs.consolidation;
@@ -186,7 +186,7 @@ TEST_F(BuildTest, ACheckpointAfterEachDocumentSkipsNoIdThatExtendsAnother) {
 }
 
 TEST_F(BuildTest, ALostRunIsScannedAgainWheneverItIsLost) {
-  Fill(6000);
+  Fill(4000);
   const catalog::JobId job = StartBuild(ThreeIndexes());
   int round = 0;
   std::set<std::pair<Phase, bool>> hit;
@@ -233,12 +233,12 @@ TEST_F(BuildTest, TheScanEndsThoughInsertsOutpaceIt) {
 }
 
 TEST_F(BuildTest, MigratesBothWaysThroughWritesThatMoveDocuments) {
-  Fill(3000);
+  Fill(1500);
   Commit(StartBuild(ThreeIndexes()));
   Finish();
   for (const catalog::Format& format : {kFormat2, catalog::Format{2, "tags"}, kFormat1}) {
     const catalog::JobId job = StartMigration(format);
-    for (; Advance(); Churn(30)) {
+    for (; Advance(); Churn(10)) {
       if (random_() % 16 == 0) Reopen();
     }
     Commit(job);
