@@ -2,6 +2,7 @@
 
 import argparse
 import json
+import re
 import signal
 import subprocess
 import time
@@ -41,15 +42,20 @@ def bench(options: argparse.Namespace) -> bool:
     return not failed
 
 
-def attempt(options: argparse.Namespace, rollout: str, patience: float | None) -> int:
-    """Runs one fleet command, interrupts it after `patience` seconds, and returns its exit code."""
-    name = f"{rollout}-{'again' if patience is None else 'interrupted'}"
+def sets_done(progress: Path) -> int:
+    return max(map(int, re.findall(r"(\d+) of \d+ sets done", progress.read_text())), default=0)
+
+
+def attempt(options: argparse.Namespace, rollout: str, interrupt: bool) -> int:
+    """Runs one fleet command, perhaps only until a quarter of the sets are done."""
+    name = f"{rollout}-{'interrupted' if interrupt else 'again'}"
     began = time.time()
     flags = [f"--sets={options.sets}", f"--parallel={options.parallel}"]
     run = launch(options, name, ["fleet", *ROLLOUTS[rollout], *flags])
-    try:
-        run.wait(patience)
-    except subprocess.TimeoutExpired:
+    if interrupt:
+        quarter = len(read_sets(options.sets)) / 4
+        while run.poll() is None and sets_done(options.out / f"{name}.txt") < quarter:
+            time.sleep(0.1)
         run.send_signal(signal.SIGINT)
     code = run.wait()
     line = {"run": name, "began": round(began), "seconds": round(time.time() - began), "exit": code}
@@ -59,11 +65,7 @@ def attempt(options: argparse.Namespace, rollout: str, patience: float | None) -
 
 def roll_out(options: argparse.Namespace) -> bool:
     """Fails also if a first attempt ends by itself: then nothing was interrupted."""
-    time.sleep(max(0, options.start_at - time.time()))
-    codes = [
-        (attempt(options, rollout, patience), attempt(options, rollout, None))
-        for rollout, patience in zip(ROLLOUTS, options.interrupt_after, strict=True)
-    ]
+    codes = [(attempt(options, each, True), attempt(options, each, False)) for each in ROLLOUTS]
     return all(pair == (-signal.SIGINT, 0) for pair in codes)
 
 
@@ -82,11 +84,7 @@ def main() -> None:
     command.add_argument("flags", nargs=argparse.REMAINDER)
     command = commands.add_parser("roll-out", help="an index, then a migration, each interrupted")
     command.set_defaults(act=roll_out)
-    command.add_argument("--start-at", type=float, default=0, help="seconds since 1970")
     command.add_argument("--parallel", type=int, default=4)
-    command.add_argument(
-        "--interrupt-after", type=float, nargs=2, default=[15, 45], metavar="SECONDS"
-    )
 
     options = parser.parse_args()
     options.out.mkdir(parents=True, exist_ok=True)
