@@ -26,6 +26,16 @@ constexpr size_t kPiecesPerThread = 4;
 metrics::Counter applied_writes("underway_applied_writes_total", "Documents written by apply.");
 metrics::Histogram step_time("underway_apply_step_seconds", "Time to apply one run of writes.");
 
+// What a write may cost in index entries, beyond its place in the log. A delete is small, but must
+// take its whole document out of every index. And a compound index repeats a long field for each
+// element of a long array, so entries can grow with the square of a document's size.
+size_t IndexWeight(const effect::Write& write) {
+  constexpr size_t kSquareFromBytes = 2560;  // At worst, entries then weigh 64 times this estimate.
+  const size_t logged = write.document.bytes().size();
+  const size_t size = std::max<size_t>(write.old_bytes, logged);
+  return size - logged + size * (size / kSquareFromBytes);
+}
+
 // Null if the change is refused or changes nothing.
 std::shared_ptr<const catalog::Catalog> Changed(const catalog::Catalog& before,
                                                 const catalog::Change& change, int64_t wall_ms) {
@@ -106,12 +116,8 @@ struct Applier::State {
     effect::Entry entry = effect::Decode(committed.payload);
     std::visit(Overloaded{
                    [&](effect::Writes& writes) {
-                     // A delete is small, but must take its whole document out of every index.
-                     for (const effect::Write& write : writes.writes) {
-                       run_bytes +=
-                           write.old_bytes -
-                           std::min<size_t>(write.old_bytes, write.document.bytes().size());
-                     }
+                     for (const effect::Write& write : writes.writes)
+                       run_bytes += IndexWeight(write);
                      run.push_back(std::move(writes));
                      run_bytes += committed.payload.size();
                      if (run_bytes >= kStepBytes) FinishRun(position);

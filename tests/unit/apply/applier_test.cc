@@ -8,7 +8,10 @@
 
 #include "apply/crew.h"
 #include "apply/pins.h"
+#include "base/metrics.h"
+#include "bson/builder.h"
 #include "bson/json.h"
+#include "effect/entry.h"
 #include "store/validate.h"
 #include "support/applied_store.h"
 #include "support/random_log.h"
@@ -51,6 +54,24 @@ class ApplierTest : public testing::TestWithParam<catalog::Format> {
   test::AppliedStore db_{dir_.path()};
   std::optional<test::RandomLog> log_;
 };
+
+TEST_P(ApplierTest, DocumentsThatMayHaveHugeIndexEntriesDoNotShareAStep) {
+  const auto steps = [] {
+    const std::string text = metrics::RenderAll();
+    const std::string name = "underway_apply_step_seconds_count ";
+    return std::stoi(text.substr(text.find(name) + name.size()));
+  };
+  const catalog::CollectionId collection = db_.Current()->Find(kNs)->definition().id;
+  std::vector<std::string> entries;
+  for (int id = 0; id < 10; ++id) {
+    const bson::Document document =
+        bson::Builder().Add("_id", id).Add("text", std::string(128 << 10, 'x')).Finish();
+    entries.push_back(effect::Encode({0, effect::Writes{collection, {{.document = document}}}}));
+  }
+  const int before = steps();
+  db_.Apply(entries);
+  EXPECT_EQ(steps() - before, 10);
+}
 
 INSTANTIATE_TEST_SUITE_P(Formats, ApplierTest,
                          testing::Values(catalog::Format(), catalog::Format{2, "firm"}));
