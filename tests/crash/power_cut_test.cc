@@ -134,7 +134,7 @@ TEST_P(PowerCutTest, ProgressNeverFallsHoweverOftenPowerIsCut) {
     image = node.disk().Image(Crash::kSyncedOnly);
     node.Close();
   }
-  EXPECT_GE(lives, 5) << "checkpoints have ceased";
+  EXPECT_GE(lives, 10) << "checkpoints have ceased";
 
   Node node(log_, image);
   node.Open();
