@@ -9,6 +9,7 @@ import pytest
 from harness import underway, wait_until
 from job_tools import BY_FIRM, Invoices
 from pymongo.errors import PyMongoError
+from raw_wire import ask
 from replica_tools import (
     SHORT_RETENTION,
     FaultyDisk,
@@ -92,20 +93,29 @@ def test_a_session_never_reads_backward_across_a_restart(make_set):
     members = make_set(3)
     member = members.followers()[0]
     counter = members.client.shop.counter
-    seen = 0
-    with member.new_client().start_session() as session:
-        for reboot in (False, True, False):
-            for _ in range(200):
-                counter.update_one({"_id": 0}, {"$inc": {"n": 1}}, upsert=True)
-            members.wait_until_caught_up()
-            assert session.client.shop.counter.find_one(session=session)["n"] == seen + 200
-            seen += 200
-            member.kill()
-            if reboot:
-                member.clear_mark()
-            member.start()
-            first = wait_until(lambda: [session.client.shop.counter.find_one(session=session)])
-            assert first == [{"_id": 0, "n": seen}]
+    # On the wire, as a session would send it. PyMongo refuses sessions for good on a connection
+    # that it opened while the member was recovering, so it could not ask this early.
+    find = {"find": "counter", "$readPreference": {"mode": "secondaryPreferred"}}
+
+    def first_answer():
+        reply = ask(member, find, "shop")
+        if not reply["ok"]:
+            assert reply["code"] in (13436, 262), reply
+            return None
+        find["readConcern"] = {"afterClusterTime": reply["operationTime"]}
+        return [reply["cursor"]["firstBatch"]]
+
+    for rounds, reboot in enumerate((False, True, False), 1):
+        for _ in range(200):
+            counter.update_one({"_id": 0}, {"$inc": {"n": 1}}, upsert=True)
+        members.wait_until_caught_up()
+        seen = [[{"_id": 0, "n": rounds * 200}]]
+        assert first_answer() == seen
+        member.kill()
+        if reboot:
+            member.clear_mark()
+        member.start()
+        assert wait_until(first_answer, interval=0) == seen
 
 
 def test_after_a_power_cut_the_set_waits_for_every_member(make_set):
