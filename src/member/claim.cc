@@ -22,13 +22,14 @@ namespace fs = std::filesystem;
 // Every later version keeps the first line of this file as it is, apart from the number.
 constexpr const char* kStampName = "UNDERWAY";
 constexpr std::string_view kFormatPrefix = "underway directory format ";
-constexpr int kFormat = 1;
+// 2: log entries may carry old key fields, and layouts may limit the cluster key.
+constexpr int kFormat = 2;
 constexpr size_t kStampLimitBytes = 1 << 20;
 
 constexpr std::array kOwnNames = {"log", "store", "incoming", "install", "outgoing", "damaged"};
 
-std::string StampText(const std::string& set_name, const MemberId& self) {
-  const std::string text = fmt::format("{}{}\n{}\n{}\n", kFormatPrefix, kFormat, set_name, self);
+std::string StampText(const std::string& set_name, const MemberId& self, int format) {
+  const std::string text = fmt::format("{}{}\n{}\n{}\n", kFormatPrefix, format, set_name, self);
   return fmt::format("{}{:016x}\n", text, Checksum(text));
 }
 
@@ -89,7 +90,7 @@ void Claim::Check(const std::string& set_name, const MemberId& self) const {
   MemberId stamped_self;
   std::getline(lines.ignore(), stamped_set);
   std::getline(lines, stamped_self);
-  if (text != StampText(stamped_set, stamped_self) || stamped_self.empty()) return;
+  if (text != StampText(stamped_set, stamped_self, format) || stamped_self.empty()) return;
   if (stamped_set != set_name || stamped_self != self) {
     Fail(Code::kInvalidOptions, "{} belongs to member {} of set '{}', not to {} of set '{}'",
          directory_.string(), stamped_self, stamped_set, self, set_name);
@@ -107,7 +108,7 @@ void Claim::Stamp(const std::string& set_name, const MemberId& self) const {
   if (ours_alone) fs::permissions(directory_, fs::perms::owner_all, not_the_owner);
 
   const fs::path path = directory_ / kStampName;
-  const std::string text = StampText(set_name, self);
+  const std::string text = StampText(set_name, self, kFormat);
   if (!fs::exists(path) || ReadSmallFile(path, kStampLimitBytes) != text) {
     log::Disk::Real().Replace(path, text);
   }

@@ -161,8 +161,8 @@ def test_a_foreign_or_newer_directory_is_refused_untouched(make_set, tmp_path):
     before = files(member.dir)
     assert "of set 'test'" in refusal(member, "--set", "other")
     stamp = member.dir / "UNDERWAY"
-    stamp.write_text(stamp.read_text().replace("format 1", "format 2"))
-    assert "has format 2" in refusal(member)
+    stamp.write_text(stamp.read_text().replace("format 2", "format 3"))
+    assert "has format 3" in refusal(member)
     stamp.write_bytes(before[stamp])
     assert files(member.dir) == before
 
