@@ -186,11 +186,6 @@ Decimal Decimal::Quantize(int exponent, Rounding rounding) const {
   return Out(bid128_quantize(In(*this), In(FromParts(false, 1, exponent)), Mode(rounding), &flags));
 }
 
-Decimal Decimal::RoundToInteger(Rounding rounding) const {
-  _IDEC_flags flags = 0;
-  return Out(bid128_round_integral_exact(In(*this), Mode(rounding), &flags));
-}
-
 int Decimal::CompareTo(Decimal other) const {
   if (is_nan() || other.is_nan()) return int{other.is_nan()} - int{is_nan()};
   _IDEC_flags flags = 0;

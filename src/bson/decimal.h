@@ -71,7 +71,6 @@ class Decimal {
   Decimal Mod(Decimal divisor) const;
   // This number with the given exponent, or NaN if that takes more than 34 digits.
   Decimal Quantize(int exponent, Rounding rounding = Rounding::kHalfEven) const;
-  Decimal RoundToInteger(Rounding rounding) const;
 
   // Exact, giving -1, 0 or 1. NaN is least and equals itself.
   int CompareTo(Decimal other) const;

@@ -78,7 +78,6 @@ class Value {
   std::string_view AsString() const { return {bytes_.data() + 4, bytes_.size() - 5}; }
   // Of a document or an array.
   View AsView() const;
-  uint8_t BinarySubtype() const { return static_cast<uint8_t>(bytes_[4]); }
   std::string_view AsBinary() const { return bytes_.substr(5); }
   std::string_view RegexPattern() const { return bytes_.data(); }
   std::string_view RegexOptions() const { return bytes_.data() + RegexPattern().size() + 1; }

@@ -33,7 +33,6 @@ class Filter {
   // The equalities that an upsert copies are the kEq nodes among root().conjuncts().
   const Node& root() const { return root_; }
   bson::View spec() const { return spec_; }
-  bool matches_all() const { return root_.op == Op::kAnd && root_.children.empty(); }
 
   void AddFields(expr::FieldSet& fields) const;
 

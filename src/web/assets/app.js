@@ -138,7 +138,16 @@ function jobDetail(job) {
     missing.includes(member.address) ? "not yet" : "",
     member.unreachable ? "unreachable" : (member.note ?? ""),
   ]);
-  const headings = ["Member", "Phase", "Progress", "Left", "Backlog", "Checkpoint", "Resumes", "Vote"];
+  const headings = [
+    "Member",
+    "Phase",
+    "Progress",
+    "Left",
+    "Backlog",
+    "Checkpoint",
+    "Resumes",
+    "Vote",
+  ];
   return [make("h2", {}, `Job ${job.id}: ${title(job)}`), table([...headings, ""], rows)];
 }
 
