@@ -5,6 +5,7 @@ import threading
 
 import pytest
 from harness import underway, wait_until
+from locked_set import make_locked_set, root_uri
 
 
 def test_a_backup_taken_during_a_build_and_writes_founds_a_new_set(make_set, tmp_path):
@@ -54,6 +55,18 @@ def test_a_backup_taken_during_a_build_and_writes_founds_a_new_set(make_set, tmp
         wait_until(lambda member=member: not member.jobs(), "the build to end")
         report = member.client.shop.command("validate", "invoices")
         assert report["valid"] and set(report["keysPerIndex"]) == {"_id_", "firm_1", "round"}
+
+
+def test_one_restored_member_gives_a_locked_set_its_documents_and_users(make_set, tmp_path):
+    old = make_locked_set(make_set, tmp_path, 1)
+    old.client.shop.invoices.insert_many({"_id": i} for i in range(100))
+    underway("backup", tmp_path / "backup", "--uri", root_uri(old))
+    new = make_set(3, old.flags, start=False, client_options=old.client_options)
+    underway("restore", tmp_path / "backup", "--dir", new.members[1].dir)
+    for member in new.members:
+        member.start()
+    wait_until(lambda: underway("status", "--uri", root_uri(new), check=False).returncode == 0)
+    assert [m.client.shop.invoices.count_documents({}) for m in new.members] == [100] * 3
 
 
 def flip_a_byte(backup):
