@@ -13,18 +13,27 @@ namespace {
 
 namespace fs = std::filesystem;
 
-constexpr uint64_t kVersion = 1;
+constexpr uint64_t kVersion = 2;  // Since 2, a layout may limit the cluster key.
 constexpr const char* kMarker = "VERSION";
 constexpr std::string_view kMagic = "underway-store";
 constexpr std::string_view kGeneration = "generation-";
+
+std::string MarkerText(uint64_t generation) {
+  return fmt::format("{} {}\ngeneration {}\n", kMagic, kVersion, generation);
+}
+
+std::string ReadText(rocksdb::Env& env, const std::string& path) {
+  std::string text;
+  Require(rocksdb::ReadFileToString(&env, path, &text), "read " + path);
+  return text;
+}
 
 }  // namespace
 
 std::optional<uint64_t> ReadMarker(rocksdb::Env& env, const fs::path& directory) {
   const std::string path = directory / kMarker;
   if (env.FileExists(path).IsNotFound()) return std::nullopt;
-  std::string text;
-  Require(rocksdb::ReadFileToString(&env, path, &text), "read " + path);
+  const std::string text = ReadText(env, path);
 
   std::istringstream words(text);
   std::string magic;
@@ -46,7 +55,7 @@ void WriteMarker(rocksdb::Env& env, const fs::path& directory, uint64_t generati
   const Files files(env, directory);
   SyncDirectory(env, directory);  // The generation's name goes first.
   FileWriter writer(files, kMarker);
-  writer.Append(fmt::format("{} {}\ngeneration {}\n", kMagic, kVersion, generation));
+  writer.Append(MarkerText(generation));
   writer.Finish();
 }
 
@@ -68,7 +77,9 @@ uint64_t PrepareDirectory(rocksdb::Env& env, const fs::path& directory) {
          (marked ? GenerationPath(directory, *marked) : directory / kMarker).string());
   }
   const uint64_t generation = marked.value_or(0) == 0 ? 0 : newest;
-  if (marked != generation) WriteMarker(env, directory, generation);
+  if (!marked || ReadText(env, directory / kMarker) != MarkerText(generation)) {
+    WriteMarker(env, directory, generation);  // This also raises an older version.
+  }
   for (const uint64_t other : present) {
     if (other != generation) RemoveTree(env, GenerationPath(directory, other));
   }
