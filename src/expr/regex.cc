@@ -127,7 +127,9 @@ bool Search(const pcre2_code* code, std::string_view subject, size_t offset,
 
 class Regex::Program {
  public:
-  explicit Program(Owned<pcre2_code> code) : code_(std::move(code)) { Account(code_.get(), PCRE2_INFO_SIZE); }
+  explicit Program(Owned<pcre2_code> code) : code_(std::move(code)) {
+    Account(code_.get(), PCRE2_INFO_SIZE);
+  }
   ~Program() { compiled_bytes -= bytes_; }
 
   const pcre2_code* code() const { return code_.get(); }
