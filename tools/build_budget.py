@@ -8,6 +8,7 @@ are a second measure.
 """
 
 import argparse
+import dataclasses
 import re
 import subprocess
 import sys
@@ -30,14 +31,15 @@ Job = dict[str, Any]
 
 class Member:
     def __init__(self, options: argparse.Namespace, directory: Path) -> None:
-        self.layout = Layout(directory, options.port, [[]], cache_gb=1 / 64)
-        system = System("Underway", options.underway)
-        self.command = system.command(self.layout, self.layout.addresses[0], directory)
+        self.layout = Layout(directory, options.port, [[]], cache_gb=0)
+        self.system = System("Underway", options.underway)
         self.client: pymongo.MongoClient[Job] = pymongo.MongoClient(self.layout.uri)
         self.database = self.client.bench
 
-    def start(self, memory_mb: int) -> None:
-        command = [*self.command, f"--job-memory-mb={memory_mb}", "--log-retention-mb=64"]
+    def start(self, memory_mb: int, cache_mb: int = 16) -> None:
+        layout = dataclasses.replace(self.layout, cache_gb=cache_mb / 1024)
+        command = self.system.command(layout, layout.addresses[0], layout.scratch)
+        command += [f"--job-memory-mb={memory_mb}", "--log-retention-mb=64"]
         self.process = subprocess.Popen(command, stderr=subprocess.DEVNULL)
         await_healthy(self.layout)
 
@@ -141,10 +143,10 @@ def main() -> bool:
     with tempfile.TemporaryDirectory(dir=options.scratch) as directory:
         member = Member(options, Path(directory))
         try:
-            member.start(512)
+            member.start(512, cache_mb=1024)
             load = ["bench", "--load-only", "--collection=bench.invoices"]
             load += [f"--uri={member.layout.uri}", f"--documents={options.documents}"]
-            subprocess.run([options.underway, *load], check=True, stderr=subprocess.DEVNULL)
+            subprocess.run([options.underway, *load], check=True)
             member.process.terminate()
             member.process.wait()
             ok = all([measure_memory(member, 512), measure_memory(member, 32)])

@@ -82,6 +82,7 @@ bool Builder::Resume() {
 }
 
 void Builder::Begin() {
+  context_.progress.Rewind(Phase::kQueued, {});
   store_.Run([&](store::Step& step) {
     const store::CollectionView& collection = FindCollection(step.before(), work_.collection);
     const catalog::Collection& definition = collection.definition();

@@ -15,6 +15,10 @@ class MemoryPool {
  public:
   explicit MemoryPool(uint64_t budget_bytes) : budget_(budget_bytes), free_(budget_bytes) {}
 
+  // The allocator keeps freed pages for seconds, which a small budget cannot afford. With one, this
+  // gives them back.
+  void ReturnFreedPages() const;
+
   class Lease {
    public:
     // Waits for `least_bytes`, or for the whole budget if that is smaller.

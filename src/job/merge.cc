@@ -89,6 +89,7 @@ class TableMerger {
     round_.Wrote(table_->file_bytes());
     finished_.push_back(*std::exchange(table_, std::nullopt));
     table_bytes_ = 0;
+    context_.memory.ReturnFreedPages();
   }
 
   const Context& context_;
@@ -142,6 +143,7 @@ void ConsolidateRound(const Context& context, const SegmentFiles& files,
       // Exact bounds, which put the segments of different workers in order.
       segment.keys = {piece->begin, merger.Valid() ? std::string(merger.key()) : piece->end};
       round.Wrote(writer.file_bytes());
+      context.memory.ReturnFreedPages();
       round.Finish(RangeSet(segment.keys), [&] { made.push_back(std::move(segment)); });
     }
   });
@@ -167,6 +169,7 @@ void MergeRound(const Context& context, const SegmentFiles& files,
   for (std::span rest(tables); !rest.empty();) {
     const size_t count = std::min(rest.size(), kTablesPerIngest);
     context.store.Ingest(rest.first(count));
+    context.memory.ReturnFreedPages();
     rest = rest.subspan(count);
   }
   left.Remove(round.done());

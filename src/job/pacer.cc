@@ -15,7 +15,7 @@ constexpr int64_t kSlackMicros = 10'000;
 constexpr double kBackOff = 0.7;
 constexpr double kRecovery = 0.05;
 // At the floor, slow requests are not the job's doing: normal has changed.
-constexpr int64_t kRelearnSteps = 50;
+constexpr int64_t kRelearnSteps = 500;
 
 // Whether clearly more than one request in a hundred was slow.
 bool Suffers(const metrics::Distribution& window, int64_t normal_micros) {
@@ -25,7 +25,8 @@ bool Suffers(const metrics::Distribution& window, int64_t normal_micros) {
        bucket < window.counts.size(); ++bucket) {
     slow += window.counts[bucket];
   }
-  return slow > window.Count() / 100 + 1;
+  // A starved member may finish only one.
+  return slow > window.Count() / 100 + 1 || 2 * slow > window.Count();
 }
 
 }  // namespace

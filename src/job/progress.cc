@@ -14,7 +14,7 @@ namespace {
 constexpr double kScanPercent = 60;
 constexpr double kMergePercent = 30;
 constexpr double kDrainPercent = kCompletePercent - kScanPercent - kMergePercent;
-constexpr uint64_t kHighWaterVersion = 2;
+constexpr uint64_t kHighWaterVersion = 3;
 
 double Share(uint64_t part, uint64_t whole) {
   return whole == 0 ? 0 : std::min(1.0, static_cast<double>(part) / static_cast<double>(whole));
@@ -47,7 +47,7 @@ double Tally::Percent() const {
 void Progress::Rewind(Phase phase, const Tally& tally) {
   const std::lock_guard lock(mutex_);
   // The side buffer does not go back with the job, unless that begins anew.
-  const uint64_t buffered = tally.Work() == 0 ? 0 : std::max(tally.buffered, tally_.buffered);
+  const uint64_t buffered = phase == Phase::kQueued ? 0 : std::max(tally.buffered, high_.buffered);
   phase_ = phase;
   tally_ = tally;
   tally_.buffered = buffered;
@@ -92,6 +92,7 @@ void Progress::Buffered(uint64_t since_opened) {
   const std::lock_guard lock(mutex_);
   const uint64_t before = std::exchange(buffered_since_opened_, since_opened);
   tally_.buffered += since_opened - std::min(since_opened, before);
+  Raise();
 }
 
 void Progress::Checkpointed() {
@@ -105,7 +106,8 @@ void Progress::Raise() {
            .work = tally_.Work(),
            .redone = tally_.redone,
            .resumes = tally_.resumes,
-           .attempts = high_.attempts};
+           .attempts = high_.attempts,
+           .buffered = tally_.buffered};
 }
 
 Reading Progress::Read() const {

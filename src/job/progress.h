@@ -49,6 +49,7 @@ struct HighWater {
   uint64_t resumes = 0;
   // Starts in a row that have not yet come through their first rounds, or ended in good order.
   uint64_t attempts = 0;
+  uint64_t buffered = 0;
 
   bool operator==(const HighWater&) const = default;
 };

@@ -15,7 +15,9 @@ constexpr int64_t kDocsPerSecondPerThread = 200'000;
 constexpr int kFewThreads = 5;
 constexpr int kMaxThreads = 16;
 using Seconds = std::chrono::duration<double>;
-constexpr Seconds kLongestRest{0.2};
+constexpr Seconds kLongestRest{3};  // Checkpoints wait for it.
+constexpr Seconds kRestSlice{0.05};
+constexpr double kOneWorkerDuty = 0.25;
 
 }  // namespace
 
@@ -38,8 +40,9 @@ Round::Round(const Context& context, std::vector<Range> pieces, const RoundLimit
     : context_(context),
       pieces_(std::move(pieces)),
       write_limit_(limits.write_bytes),
-      workers_(
-          std::max<size_t>(1, std::min({context.Threads(), pieces_.size(), limits.most_workers}))),
+      workers_(std::max<size_t>(
+          1, std::min({context.pacer.duty() < kOneWorkerDuty ? 1 : context.Threads(),
+                       pieces_.size(), limits.most_workers}))),
       lease_(context.memory, limits.least_worker_bytes, workers_ * limits.most_worker_bytes),
       deadline_(Clock::now() + context.options.checkpoint_interval) {
   if (limits.least_worker_bytes > 0) {
@@ -98,8 +101,10 @@ bool Round::Stride::Report() {
 
 void Round::Stride::Rest() {
   if (const double duty = round_.context_.pacer.duty(); duty < 1) {
-    const Seconds rest = (Clock::now() - since_) * (1 / duty - 1);
-    std::this_thread::sleep_for(std::min(rest, kLongestRest));
+    Seconds rest = std::min<Seconds>((Clock::now() - since_) * (1 / duty - 1), kLongestRest);
+    for (; rest > Seconds::zero() && !round_.context_.throttle.interrupted(); rest -= kRestSlice) {
+      std::this_thread::sleep_for(std::min(rest, kRestSlice));
+    }
   }
   since_ = Clock::now();
 }

@@ -27,7 +27,7 @@ constexpr uint64_t kDeathsBeforeHold = 3;
 constexpr std::chrono::seconds kHoldPerDeath{5};
 constexpr std::chrono::seconds kLongestHold{60};
 
-// The rest of the budget is for what the allocator keeps for a job's threads.
+// The rest of the budget is for the huge pages that the allocator keeps for each thread.
 uint64_t LeasableBytes(const Options& options) {
   constexpr uint64_t kAllocatorBytes = 20 << 20;
   return options.memory_bytes - std::min(kAllocatorBytes, options.memory_bytes * 3 / 4);
@@ -350,7 +350,9 @@ void Runner::Failed(const Work& work, const std::exception& failure) {
   const Code code = error != nullptr ? error->code() : Code::kInternalError;
   // A drop is no fault: the next plan sees it.
   if (code != Code::kIndexBuildAborted) {
-    LogWarning("job {} stops, and will resume from its checkpoint: {}", work.job, failure.what());
+    const std::string name =
+        work.job == 0 ? "the clean-up of a job" : fmt::format("job {}", work.job);
+    LogWarning("{} stops, and will be tried again: {}", name, failure.what());
   }
   bool durable = true;
   try {

@@ -152,7 +152,7 @@ TEST(Pacer, BacksOffToItsFloorWhileSyncsAreSlowAndRecoversAfter) {
   EXPECT_EQ(pacer.duty(), 1);
 
   // Slowness that working less does not cure becomes the new normal. Lag never does.
-  for (int i = 0; i < 300; ++i) pacer.ObserveBusy(sync(200'000));
+  for (int i = 0; i < 3000; ++i) pacer.ObserveBusy(sync(200'000));
   EXPECT_EQ(pacer.duty(), 1);
   now.apply_lag_micros = 500'000;
   for (int i = 0; i < 300; ++i) pacer.ObserveBusy(now);

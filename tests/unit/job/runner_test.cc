@@ -117,6 +117,10 @@ TEST_F(RunnerTest, TheBacklogCountsBufferedChanges) {
   db_->Put(kNs, documents);
   Await([&] { return Listed(job)["backlog"].AsInt64() > 0; });
   EXPECT_EQ(Listed(job)["backlog"].AsInt64(), 3000);
+  runner_.reset();
+  Reopen();
+  Restart();
+  EXPECT_EQ(Listed(job)["backlog"].AsInt64(), 3000);
 }
 
 TEST_F(RunnerTest, TheLimitHoldsInScanAndMergeAcrossRounds) {
