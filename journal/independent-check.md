@@ -62,6 +62,9 @@ The machine was shared, with a load average of 30 to 130 on 32 cores.
 | 71c8855 | 6 | 20,000 documents, 1 MiB for jobs | 871 | 140 | 127,369 | 150,658 | 103 | 0 |
 | 6118684 | 5 | AddressSanitizer | 163 | 78 | 14,947 | 16,161 | 20 | 0 |
 | 6118684 | 5 | ThreadSanitizer | 478 | 100 | 46,221 | 52,201 | 46 | 0 |
+| 571b4f6 | 5 | Membership changes, here and below | 691 | 403 | 96,797 | 106,228 | 232 | 0 |
+| 571b4f6 | 6 | 200 documents | 787 | 428 | 137,128 | 175,077 | 163 | 0 |
+| 571b4f6 | 5 | 100,000 documents, unaimed | 884 | 400 | 96,876 | 84,134 | 171 | 19 refused migrations; see below |
 
 A fault of the whole set counts once for each member.
 
@@ -75,5 +78,16 @@ matching the bug catalogue against the tests:
 | A document that kills the builder would kill every member at each start, before a leader could take the abort | Catalogue row 31: its test killed one member once | Fixed, with a test |
 | Several jobs' barriers each sealed a memtable, until RocksDB stopped writes | 186 such warnings in the first five-machine run | Fixed: barriers share a flush. None in the second |
 | A new leader refused to start a migration while a member was down | An error that no fault explained | Fixed, with a test |
-| A migration held behind a build kept the set's turns, and so held up every other migration | A long run that was slow to end | Reported |
+| A migration held behind a build kept the set's turns, and so held up every other migration | A long run that was slow to end | Fixed, with a test |
 | Damage found by apply restarted the member for ever, without repair | A planted bug | Fixed: it stops, and says why |
+| PyMongo refuses sessions on a connection that it opened while the member was catching up | The changed test below | Open; stated in `docs/guarantees.md` |
+
+## A changed test
+
+7840807 rewrote `test_a_session_never_reads_backward_across_a_restart`, which had hung under
+AddressSanitizer. It is at least as strict: it asks sooner, requires the same answer, and allows
+only two error codes. It no longer goes through a driver, which the fault suite does.
+
+The hang was the driver's rule, but users meet it too, since every restart passes through that state.
+In one run of 12 minutes, a client of the whole set got 82 such errors, and clients of single members
+861. The checker had counted them among the failures that a fault explains.
