@@ -57,6 +57,10 @@ class Member:
         options = {"indexes": [INDEX], "docsPerSecond": rate, "wait": False}
         return int(self.database.command({"createIndexes": "invoices", **options})["jobId"])
 
+    def migrate(self, rate: int) -> int:
+        options = {"to": 2, "clusterBy": "firm", "docsPerSecond": rate}
+        return int(self.database.command({"migrate": "invoices", **options})["jobId"])
+
     def limit(self, job: int, rate: int) -> None:
         self.client.admin.command("controlJob", job, action="limit", docsPerSecond=rate)
 
@@ -110,13 +114,13 @@ def crash(member: Member, phase: str, percent: float) -> bool:
     return bool(before["phase"] == after["phase"] == phase and seconds <= MAX_REDONE_SECONDS)
 
 
-def measure_redone(member: Member, documents: int) -> bool:
+def measure_redone(member: Member, documents: int, migrate: bool) -> bool:
     member.start(512)
     began = time.monotonic()
-    job = member.build(rate=documents // 60)
+    job = (member.migrate if migrate else member.build)(documents // 60)
     ok = crash(member, "scan", 30)
     ok &= crash(member, "merge", 65)
-    # Each of these writes leaves the drain two records, for 40 seconds' work in all.
+    # These writes leave the drain at least 20 seconds' work.
     changed = documents // 100
     member.database.invoices.update_many({"_id": {"$lte": changed}}, {"$set": {"status": "new"}})
     member.wait(lambda job: job["percent"] > 89)
@@ -128,7 +132,7 @@ def measure_redone(member: Member, documents: int) -> bool:
     member.finish()
     seconds = time.monotonic() - began
     valid = bool(member.database.command("validate", "invoices")["valid"])
-    print(f"the slowed build took {seconds:.0f} s, and is {'valid' if valid else 'NOT VALID'}")
+    print(f"the slowed job took {seconds:.0f} s, and is {'valid' if valid else 'NOT VALID'}")
     return ok and valid
 
 
@@ -139,6 +143,7 @@ def main() -> bool:
     parser.add_argument("--scratch", type=Path, help="for the member's data")
     parser.add_argument("--port", type=int, default=27217)
     parser.add_argument("--memory-only", action="store_true", help="skip the slowed build")
+    parser.add_argument("--migrate", action="store_true", help="only crash a slowed migration")
     options = parser.parse_args()
     with tempfile.TemporaryDirectory(dir=options.scratch) as directory:
         member = Member(options, Path(directory))
@@ -149,8 +154,10 @@ def main() -> bool:
             subprocess.run([options.underway, *load], check=True)
             member.process.terminate()
             member.process.wait()
-            ok = all([measure_memory(member, 512), measure_memory(member, 32)])
-            return (options.memory_only or measure_redone(member, options.documents)) and ok
+            ok = options.migrate or all([measure_memory(member, 512), measure_memory(member, 32)])
+            return (
+                options.memory_only or measure_redone(member, options.documents, options.migrate)
+            ) and ok
         finally:
             member.kill()
 
