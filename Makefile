@@ -17,7 +17,7 @@ underway: configure
 
 configure:
 	@tools/install-packages.sh build
-	@test -f $(BUILD)/build.ninja || cmake -S . -B $(BUILD) -G Ninja -DSANITIZE=$(SANITIZE)
+	@cmake -S . -B $(BUILD) -G Ninja -DSANITIZE=$(SANITIZE) >/dev/null
 
 programs: configure
 	cmake --build $(BUILD)

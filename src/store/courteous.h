@@ -28,7 +28,8 @@ class Courteous : public rocksdb::TablePropertiesCollectorFactory {
     rocksdb::Status AddUserKey(const rocksdb::Slice& /*key*/, const rocksdb::Slice& value,
                                rocksdb::EntryType /*type*/, rocksdb::SequenceNumber /*sequence*/,
                                uint64_t /*file_size*/) override {
-      if ((bytes_ += kBytesPerKey + value.size()) >= kBytesPerOffer) {
+      bytes_ += kBytesPerKey + value.size();
+      if (bytes_ >= kBytesPerOffer) {
         bytes_ = 0;
         OfferCore(kKeep);
       }
