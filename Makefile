@@ -8,7 +8,7 @@ PYTHON := build/python/bin/python
 TEST_JOBS ?= $(shell echo $$(( ($$(nproc) + 3) / 4 )))
 
 export UNDERWAY := $(CURDIR)/$(BUILD)/underway
-export TSAN_OPTIONS := halt_on_error=1 intercept_memcmp=0 suppressions=$(CURDIR)/tests/tsan.supp
+export TSAN_OPTIONS := halt_on_error=1 intercept_memcmp=0 history_size=7 suppressions=$(CURDIR)/tests/tsan.supp
 
 .PHONY: underway configure programs python test test-unit test-e2e lint demo compare install package clean
 
