@@ -1,0 +1,41 @@
+# Making requests cheap
+
+The target is 60,000 writes and 300,000 reads a second on five 8-core members. [Performance](../docs/performance.md) has the
+results. This is how the work went, on five 8-core virtual machines with ten million invoices.
+
+## The first profile
+
+The first run reached 200,000 operations a second, with cores idle on every member. The limit was outside Underway: those machines
+reach one another through a tunnel, whose one thread saturates at 50,000 to 65,000 requests a second. The work therefore went by
+CPU for each operation, and generators moved onto the members (`bench --read-from`).
+
+| Seen | Change | Effect, one run each |
+|---|---|---|
+| The leader ran 5,000 rounds a second, each a message, a sync and an apply step on every member | A busy leader rests 4 µs for each entry in flight, up to 0.75 ms, and not at all below 16 entries | Its consensus and log threads fell from 0.65 to 0.30 cores at about 25,000 writes a second, and its packets from 72,000 a second to 36,000 |
+| Skip lists and caches missed the TLB | Huge pages from jemalloc | With the row above, a follower's apply fell from 1.2-1.6 to 0.9-1.3 cores |
+| Writers slept on the sequencer's lock: 11% of the leader's network threads | It spins for a few microseconds first | `futex` left the profile |
+| Followers read every document that they changed | [The log carries old key fields](log-contents.md) | Apply halved, in three alternations |
+| A read that missed the kernel's cache held up every connection of its thread | Network threads read with `RWF_NOWAIT`, and a miss moves the request to a pool | `test_slow_reads.py` |
+| With 3 cores, two network threads were full and the third core was not | Small members get one for each core | Not measured alone |
+| Point reads churned the block cache | Hot values get two thirds of the cache, and level 0's filters stay in it | Not measured alone |
+
+RocksDB's own way to avoid the disk, `kBlockCacheTier`, would send every miss of the block cache to a pool, though most of those are in
+the kernel's cache. It was rejected on paper. RocksDB overlooks some failed reads, so the refusal is recorded beside the status, and a
+network thread never opens a table.
+
+## What failed
+
+- **Huge pages in every arena.** jemalloc makes four arenas for each core, and a test's peak memory rose from 550 to 780 MB. The first
+  guess was how long freed memory is kept, and `9aa2d24` says so wrongly. With four arenas in all it is 620 MB.
+- **Pinning network threads.** On those machines threads waited for a core as long as they ran, while every core was a fifth idle.
+  Pinning them, in turns of 20 s, left the write p99 above 80 ms either way.
+- **[io_uring](epoll-or-io-uring.md)** gave 5%.
+- **No compression in the upper levels** cut a flush's CPU by more than half, but compaction still took a core. It was not kept,
+  since it writes more to the disk.
+- **Wrong answers in one run**, with duplicate keys, and in the same part of the next. Members had restarted at different times, and
+  the symptoms fit two generators given one `--part`: revisions raised twice. That was inferred, not proved. None recurred after a reload.
+
+## Not built
+
+Batched fetches for a firm's latest ten: with the cache of values they are 7% of a network thread. Splitting a large entry, so that small
+writes could pass it. Patches for large documents. Compaction that takes less than a core at 50,000 writes a second.
