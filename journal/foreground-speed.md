@@ -34,6 +34,9 @@ network thread never opens a table.
   since it writes more to the disk.
 - **Wrong answers in one run**, with duplicate keys, and in the same part of the next. Members had restarted at different times, and
   the symptoms fit two generators given one `--part`: revisions raised twice. That was inferred, not proved. None recurred after a reload.
+  A retry applied twice would look the same, so both were tried on one machine at `8c2bd3c`. Two generators on one part gave those
+  wrong revisions within 8 s. On their own parts, through six staggered restarts of all five members, by SIGTERM and SIGKILL in turn,
+  they retried 23,539 requests and got no wrong answer in 2,379,953.
 
 ## Not built
 
