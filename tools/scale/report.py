@@ -4,7 +4,7 @@ import argparse
 import json
 from collections import defaultdict
 from collections.abc import Iterator
-from itertools import pairwise
+from itertools import pairwise, takewhile
 from pathlib import Path
 from typing import Any
 
@@ -34,7 +34,7 @@ def redone(before: list[Record], after: list[Record]) -> Record:
     result = {key: job.get(key) for key in ("phase", "percent", "checkpointAgeSeconds")}
     resumed = [r["job"] for r in with_job(after, job["id"]) if r["job"]["resumes"] > job["resumes"]]
     if resumed:
-        result["docsRedone"] = resumed[0]["docsRedone"] - job["docsRedone"]
+        result["docsRedone"] = resumed[-1]["docsRedone"] - job["docsRedone"]
         first = next(
             r for r in with_job(before, job["id"]) if r["time"] > kill["time"] - PACE_SECONDS
         )
@@ -46,7 +46,7 @@ def redone(before: list[Record], after: list[Record]) -> Record:
 def kills(records: list[Record]) -> Iterator[Record]:
     for i, kill in enumerate(records):
         if kill["event"] == "kill":
-            after = records[i + 1 :]
+            after = list(takewhile(lambda each: each["event"] != "kill", records[i + 1 :]))
             restart = next((each["seconds"] for each in after if each["event"] == "serving"), None)
             row = {"time": int(kill["time"]), "role": kill["role"], "secondsToServe": restart}
             yield row | (redone(records[: i + 1], after) if kill["job"] else {})
