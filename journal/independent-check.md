@@ -28,32 +28,32 @@ suite's workload ran on six collections of 6,000 documents. `underway bench` add
 second on 100,000 more, a third of them writes, and checked its own answers. A power loss dropped
 unsynced writes and shared memory. Faults followed a timetable and were not aimed at phases.
 
-| | First | Second |
-|---|---|---|
-| Commit | 264c66c | 71c8855 |
-| Settings | Defaults | 16 MiB of log; 1-4 ms of delay, 0.2% loss, 3,000 disk operations a second |
-| Minutes | 7 | 9 |
-| Power loss of all five; of a minority | 7; 4 | 9; 3 |
-| Partitions, of which one-way | 7, 2 | 3, 1 |
-| Pauses | 4 | 2 |
-| Wipes; restored backups; stores copied | 2; 2; 0 | 2; 2; 10 |
-| Writes; reads checked by the suite | 76,037; 92,903 | 108,978; 97,906 |
-| Answers checked by `bench` | 1,208,678 | 1,567,090 |
-| Builds; migrations, ended or aborted | 106; 84 | 141; 97 |
-| Answers from a new index | 2,710 | 2,553 |
-| **Violations** | **0** | **0** |
+| | First | Second | Final |
+|---|---|---|---|
+| Commit | 264c66c | 71c8855 | 8c2bd3c |
+| Settings | Defaults | 16 MiB of log; 1-4 ms of delay, 0.2% loss, 3,000 disk operations a second | Defaults |
+| Minutes | 7 | 9 | 7 |
+| Power loss of all five; of a minority | 7; 4 | 9; 3 | 7; 3 |
+| Partitions, of which one-way | 7, 2 | 3, 1 | 6, 2 |
+| Pauses | 4 | 2 | 3 |
+| Wipes; restored backups; stores copied | 2; 2; 0 | 2; 2; 10 | 2; 2; 0 |
+| Writes; reads checked by the suite | 76,037; 92,903 | 108,978; 97,906 | 95,475; 124,286 |
+| Answers checked by `bench` | 1,208,678 | 1,567,090 | 1,209,002 |
+| Builds; migrations, ended or aborted | 106; 84 | 141; 97 | 84; 80 |
+| Answers from a new index | 2,710 | 2,553 | 3,459 |
+| **Violations** | **0** | **0** | **0** |
 
 Some power losses of all five came three or four seconds after two members had been wiped and
 restored, one came during a partition, and one came four seconds after the restart from another.
-Power losses hit every phase of migrations, and the scan, merge and verdict of builds. None hit a
-build's drain; the crash tests cut power there.
+Power losses hit scans, merges and verdicts, and the drain of a migration to format 1. None hit any
+other drain; the crash tests cut power there.
 
 **The power loss is real.** As a control, the members ran with `fsync` and `fdatasync` made to do
 nothing. One power loss of all five then gave lost writes and over 10,000 wrong answers.
 
 ## One machine
 
-The machine was shared, with a load average of 30 to 130 on 32 cores.
+The machine was shared, with a load average of up to 130 on 32 cores.
 
 | Commit | Members | Run | Seconds | Faults | Writes | Reads | Jobs | Violations |
 |---|---|---|---|---|---|---|---|---|
@@ -65,8 +65,15 @@ The machine was shared, with a load average of 30 to 130 on 32 cores.
 | 571b4f6 | 5 | Membership changes, here and below | 691 | 403 | 96,797 | 106,228 | 232 | 0 |
 | 571b4f6 | 6 | 200 documents | 787 | 428 | 137,128 | 175,077 | 163 | 0 |
 | 571b4f6 | 5 | 100,000 documents, unaimed | 884 | 400 | 96,876 | 84,134 | 171 | 19 refused migrations; see below |
+| 8a4511f | 5 | Unaimed | 710 | 466 | 114,033 | 126,514 | 324 | 0 |
+| f9dcdd5 | 7 | 4,000 documents, unaimed | 711 | 524 | 83,861 | 109,236 | 295 | 0 |
+| f9dcdd5 | 5 | 100,000 documents, unaimed | 928 | 460 | 110,809 | 97,196 | 150 | 0 |
+| 5427381 | 6 | | 519 | 384 | 62,733 | 80,585 | 181 | 0 |
+| **8c2bd3c** | 5 | Final; every pair hit at least twice | 887 | 672 | 133,501 | 142,647 | 295 | 0 |
 
-A fault of the whole set counts once for each member.
+A fault of the whole set counts once for each member. Runs that failed through the suite's own faults
+are not listed: slow aiming, an outage asked of a 1 GiB log, overlapping samples, and a rightful
+refusal to migrate during the return from an aborted migration.
 
 ## Findings
 
