@@ -47,3 +47,9 @@ sets founded from a backup                             99657
 
 1000000 seeds from 1: 0 failed, digest 638ba53d8a6f0798, 497.6 s
 ```
+
+After the election fix of e67f1e4, the same seeds ran again at 8c2bd3c, on 12 threads:
+
+```text
+1000000 seeds from 1: 0 failed, digest 307c31982ff76636, 467.0 s
+```
