@@ -172,7 +172,7 @@ def test_damage_is_repaired_with_no_operator(make_set, part):
     wait_until(lambda: not (member.dir / "damaged").exists(), "what was set aside to go")
 
 
-def test_a_table_that_rots_while_serving_is_replaced(make_set):
+def rot_a_serving_followers_table(make_set):
     members = make_set(3)
     invoices = Invoices(members, count=20000)
     members.wait_until_caught_up()
@@ -181,6 +181,11 @@ def test_a_table_that_rots_while_serving_is_replaced(make_set):
     members.start()
     table = largest_table(member)
     overwrite(table, table.stat().st_size // 4)
+    return member, invoices
+
+
+def test_a_table_that_rots_while_serving_is_replaced(make_set):
+    member, invoices = rot_a_serving_followers_table(make_set)
     found = wait_until(lambda: list(invoices.on(member).find()), "a scan to succeed")
     assert {document["_id"]: document for document in found} == invoices.model
     assert "starting again to repair damage" in member.log()
@@ -188,14 +193,7 @@ def test_a_table_that_rots_while_serving_is_replaced(make_set):
 
 
 def test_a_member_that_is_about_to_repair_itself_still_obeys_sigterm(make_set):
-    members = make_set(3)
-    invoices = Invoices(members, count=20000)
-    members.wait_until_caught_up()
-    member = members.followers()[0]
-    member.stop()
-    members.start()
-    table = largest_table(member)
-    overwrite(table, table.stat().st_size // 4)
+    member, invoices = rot_a_serving_followers_table(make_set)
     with ThreadPoolExecutor() as pool:
         pool.submit(list, member.new_client(timeoutMS=5000).shop[invoices.name].find())
         await_log(member, "starting again to repair damage")
