@@ -112,15 +112,22 @@ void Reconfig(Call& call) {
   replica.ChangeMembership(std::move(members), call.AwaitSuccess(nothing));
 }
 
+void HandOver(Call& call, const std::shared_ptr<const Topology::Notice>& notice,
+              const std::optional<MemberId>& target) {
+  if (const Deadline served = notice->ServedAt(); Clock::now() < served) {
+    return call.WakeAt(served, [notice, target](Call& call) { HandOver(call, notice, target); });
+  }
+  call.member().replica().StepDown(
+      target, call.AwaitSuccess([notice](Call& call) { call.service().topology().Refresh(); }));
+}
+
 // A leader that has handed over stands again only if its successor fails, so the seconds that
 // MongoDB takes for that, and for the catch-up, change nothing.
 void StepDown(Call& call) {
-  replica::Replica& replica = call.member().replica();
-  if (replica.WritableTerm() == 0) Fail(Code::kNotWritablePrimary, "not primary");
+  if (call.member().replica().WritableTerm() == 0) Fail(Code::kNotWritablePrimary, "not primary");
   std::optional<MemberId> target;
   if (call.arguments().Has("target")) target = ToString(call.arguments()["target"]);
-  replica.StepDown(std::move(target),
-                   call.AwaitSuccess([](Call& call) { call.service().topology().Refresh(); }));
+  HandOver(call, std::make_shared<Topology::Notice>(call.service().topology()), target);
 }
 
 void Initiate(Call& /*call*/) {

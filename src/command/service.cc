@@ -1,5 +1,7 @@
 #include "command/service.h"
 
+#include <thread>
+
 #include "member/member.h"
 
 namespace underway::command {
@@ -37,6 +39,9 @@ Service::Service(member::Member& member, wire::Server& server, const Options& op
 Service::~Service() { Stop(); }
 
 void Service::Stop() {
+  if (stopping_) return;
+  const Topology::Notice notice(*topology_);
+  while (Clock::now() < notice.ServedAt()) std::this_thread::sleep_until(notice.ServedAt());
   topology_->Withdraw();
   stopping_ = true;
   ForEachCall([](int32_t /*operation_id*/, Call& call) {

@@ -34,7 +34,8 @@ class Service {
   Service(member::Member& member, wire::Server& server, const Options& options);
   ~Service();
 
-  // Refuses new requests with a retryable error, and ends all but the writes in flight.
+  // Gives drivers notice. Then refuses new requests with a retryable error, and ends all but the
+  // writes in flight.
   void Stop();
   bool stopping() const { return stopping_; }
   void CheckRunning() const;

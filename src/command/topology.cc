@@ -1,11 +1,16 @@
 #include "command/topology.h"
 
+#include <algorithm>
+
 #include "base/coding.h"
 
 namespace underway::command {
 namespace {
 
 constexpr size_t kTicksKept = 24 * 3600;
+constexpr auto kQuietTime = std::chrono::milliseconds(300);
+// For drivers that do not listen for news, and go on writing until they are refused.
+constexpr auto kLongestNotice = std::chrono::seconds(1);
 
 std::string RoleBytes(const Topology::View& view) {
   bson::Builder role;
@@ -47,6 +52,25 @@ void Topology::View::AddRole(bson::Builder& reply, std::string_view primary_fiel
   }
 }
 
+Topology::Notice::Notice(Topology& topology)
+    : topology_(topology),
+      needed_(topology.replica_.WritableTerm() != 0 &&
+              topology.replica_.status().members.size() > 1) {
+  topology_.notices_ += needed_ ? 1 : 0;
+  topology_.Refresh();
+}
+
+Topology::Notice::~Notice() {
+  topology_.notices_ -= needed_ ? 1 : 0;
+  topology_.Refresh();
+}
+
+Deadline Topology::Notice::ServedAt() const {
+  if (!needed_) return began_;
+  return std::min(began_ + kLongestNotice,
+                  std::max(began_, topology_.last_write_.load()) + kQuietTime);
+}
+
 Topology::Topology(replica::Replica& replica)
     : replica_(replica), view_(std::make_shared<View>(bson::OwnedValue::NewObjectId())) {}
 
@@ -59,7 +83,8 @@ std::shared_ptr<const Topology::View> Topology::Refresh() {
   std::unique_lock lock(mutex_);
   View fresh{view_->process_id, view_->counter + 1, replica_.status()};
   if (!withdrawn_) {
-    fresh.primary = fresh.status.term != 0 && replica_.WritableTerm() == fresh.status.term;
+    fresh.primary =
+        notices_ == 0 && fresh.status.term != 0 && replica_.WritableTerm() == fresh.status.term;
     fresh.secondary = !fresh.primary && replica_.CanRead();
   }
   if (RoleBytes(fresh) == RoleBytes(*view_)) return view_;

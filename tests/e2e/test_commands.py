@@ -243,6 +243,28 @@ def restart(member):
     member.start()
 
 
+@pytest.mark.parametrize("hand_over", [step_down, restart])
+def test_a_leader_takes_writes_after_it_tells_drivers_of_a_handover(make_set, hand_over):
+    members = make_set(3)
+
+    def write_on_the_news():
+        members.wait_until_healthy()
+        leader = members.leader()
+        # This cannot be retried, like the write of a driver that hears the news as it sends.
+        direct = leader.new_client(retryWrites=False)
+        known = direct.admin.command("hello")["topologyVersion"]
+        with ThreadPoolExecutor() as pool:
+            handover = pool.submit(hand_over, leader)
+            news = direct.admin.command("hello", topologyVersion=known, maxAwaitTimeMS=60_000)
+            written = direct.test.c.insert_one({}).inserted_id
+            handover.result()
+        assert (news["isWritablePrimary"], news["secondary"]) == (False, True)
+        return written
+
+    # A starved test process may miss one notice.
+    assert members.client.test.c.find_one(wait_until(write_on_the_news, "a write on the news"))
+
+
 def test_an_application_sees_no_error_while_leaders_hand_over_and_stop(make_set):
     members = make_set(3)
     counter = members.client.test.counter
