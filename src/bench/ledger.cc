@@ -14,6 +14,11 @@ std::string Describe(Revision revision) {
   return revision == kDeleted ? "deleted" : fmt::format("revision {}", revision);
 }
 
+Objection ObjectToAny(std::span<const Version> strays, Firm firm) {
+  if (strays.empty()) return std::nullopt;
+  return fmt::format("invoice {} is repeated, out of order or not firm {}'s", strays[0].id, firm);
+}
+
 }  // namespace
 
 void Ledger::Entry::Advance(Revision next) {
@@ -41,6 +46,18 @@ Objection Ledger::Entry::Observe(Revision found, Moment moment) {
   }
   if (state == latest) latest_time = std::min(latest_time, moment.ceiling);
   return std::nullopt;
+}
+
+Objection Ledger::Entry::ObserveLeftOut(const std::function<bool(Version)>& matches,
+                                        uint64_t floor) const {
+  const auto excused = [&](Revision state) {
+    return state == kAbsent || state == kDeleted || !matches({id, state});
+  };
+  if (excused(latest)) return std::nullopt;
+  for (Revision state = Earliest(floor); state < latest; ++state) {
+    if (excused(state)) return std::nullopt;
+  }
+  return fmt::format("invoice {} is left out at cluster time {}, but matches", id, floor);
 }
 
 std::optional<uint32_t> Ledger::Book::PickPlace(Random& random) const {
@@ -136,9 +153,23 @@ Objection Ledger::CheckLatest(Firm firm, std::span<const Version> found, size_t 
       return objection;
     }
   }
-  if (matched == found.size()) return std::nullopt;
-  return fmt::format("invoice {} is repeated, out of order or not firm {}'s", found[matched].id,
-                     firm);
+  return ObjectToAny(found.subspan(matched), firm);
+}
+
+Objection Ledger::CheckMatching(Firm firm, std::span<const Version> found,
+                                const std::function<bool(Version)>& matches, Moment moment) {
+  Book& book = books_[firm];
+  const std::lock_guard lock(book.mutex);
+  for (Entry& entry : book.entries) {
+    if (found.empty() || found.front().id != entry.id) {
+      if (auto objection = entry.ObserveLeftOut(matches, moment.floor)) return objection;
+      continue;
+    }
+    if (!matches(found.front())) return fmt::format("invoice {} does not match", entry.id);
+    if (auto objection = entry.Observe(found.front().revision, moment)) return objection;
+    found = found.subspan(1);
+  }
+  return ObjectToAny(found, firm);
 }
 
 void Ledger::ForEachLive(Firm firm, const std::function<void(Version)>& visit) {

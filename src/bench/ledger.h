@@ -71,6 +71,9 @@ class Ledger {
   Objection CheckOne(const Handle& asked, Revision found, Moment moment);
   // The answer to "this firm's `limit` greatest ids", greatest first.
   Objection CheckLatest(Firm firm, std::span<const Version> found, size_t limit, Moment moment);
+  // The answer to "this firm's invoices that match", in rising order of id.
+  Objection CheckMatching(Firm firm, std::span<const Version> found,
+                          const std::function<bool(Version)>& matches, Moment moment);
 
   // Visits what must be stored once no write is in flight.
   void ForEachLive(Firm firm, const std::function<void(Version)>& visit);
@@ -82,6 +85,7 @@ class Ledger {
     void Advance(Revision next);
     Revision Earliest(uint64_t floor) const;
     Objection Observe(Revision found, Moment moment);
+    Objection ObserveLeftOut(const std::function<bool(Version)>& matches, uint64_t floor) const;
 
     InvoiceId id;
     Revision initial;  // Before the run.

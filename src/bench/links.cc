@@ -24,7 +24,7 @@ void Links::Refresh(bool wait) {
     try {
       Fill(server, wait);
     } catch (const Error&) {
-      if (wait) throw;  // Otherwise the member has just failed, and the next call tries again.
+      continue;  // The member has just failed, and the next call tries again.
     }
   }
 }

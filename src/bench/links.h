@@ -30,7 +30,7 @@ class Links {
   ~Links();
 
   // Follows the topology, and opens what is missing. Call it often. With `wait`, it also waits for
-  // the new connections, and throws if they fail.
+  // the new connections.
   void Refresh(bool wait = false);
   std::vector<Link*> Busy();
   // Whether its member is gone, or has been replaced as leader.

@@ -103,9 +103,12 @@ void ReadBack(Client& client, World& world, int threads) {
     bson::Builder find = Command("find", world.ns.collection);
     find.Open("filter").Open("_id").Add("$gte", bound(slice)).Add("$lt", bound(slice + 1));
     find.Close().Close().Open("projection").Add("rev", 1).Close();
-    reader.ForEach(world.ns.database, find.Finish(), [&](bson::View row) {
-      revisions.at(bson::ToInteger(bson::Field(row, "_id"))) =
-          static_cast<Revision>(bson::ToInteger(bson::Field(row, "rev")));
+    const bson::Document command = find.Finish();
+    reader.Retry([&] {  // A cursor dies with its member.
+      reader.ForEach(world.ns.database, command, [&](bson::View row) {
+        revisions.at(bson::ToInteger(bson::Field(row, "_id"))) =
+            static_cast<Revision>(bson::ToInteger(bson::Field(row, "rev")));
+      });
     });
   });
   for (size_t id = 1; id < revisions.size(); ++id) {
@@ -128,6 +131,17 @@ bool IsReadyOn(Client& client, const World& world, const std::string& address, b
   return ready;
 }
 
+void CatchUpOnce(Client& client, const client::Namespace& ns, const std::string& address) {
+  const auto probe = [&](uint64_t after) {
+    bson::Builder find = Command("find", ns.collection);
+    find.Open("filter").Add("_id", 0).Close().Open("readConcern").Add("level", "majority");
+    if (after != 0) find.Add("afterClusterTime", bson::Timestamp{after});
+    return find.Close().Finish();
+  };
+  const uint64_t now = client::OperationTime(client.Run(ns.database, probe(0)));
+  client.RunOn(address, ns.database, probe(now));
+}
+
 }  // namespace
 
 bool Prepare(Client& client, World& world, const LoadOptions& options,
@@ -147,20 +161,18 @@ bool Prepare(Client& client, World& world, const LoadOptions& options,
   }
   reuses ? ReadBack(client, world, options.threads) : LoadAfresh(client, world, options, progress);
   for (const client::Server& server : client.topology()->Settled().Members()) {
-    if (server.serves()) CatchUp(client, world.ns, server.address);
+    // One that has failed is not waited for: reads carry a cluster time that it must reach.
+    client.Retry([&] {
+      if (client.topology()->Current().Reaches(server.address) && server.serves()) {
+        CatchUpOnce(client, world.ns, server.address);
+      }
+    });
   }
   return !reuses;
 }
 
 void CatchUp(Client& client, const client::Namespace& ns, const std::string& address) {
-  const auto probe = [&](uint64_t after) {
-    bson::Builder find = Command("find", ns.collection);
-    find.Open("filter").Add("_id", 0).Close().Open("readConcern").Add("level", "majority");
-    if (after != 0) find.Add("afterClusterTime", bson::Timestamp{after});
-    return find.Close().Finish();
-  };
-  const uint64_t now = client::OperationTime(client.Run(ns.database, probe(0)));
-  client.Retry([&] { client.RunOn(address, ns.database, probe(now)); });
+  client.Retry([&] { CatchUpOnce(client, ns, address); });
 }
 
 void CreateIndex(Client& client, const client::Namespace& ns, bson::View index) {

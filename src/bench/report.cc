@@ -17,24 +17,6 @@ constexpr auto kWorstWindow = 10s;
 
 double Millis(uint64_t micros) { return static_cast<double>(micros) / 1000; }
 
-void AddWindow(bson::Builder& out, const Window& window) {
-  const double seconds = window.length.count();
-  const auto rate = [&](uint64_t count) {
-    return seconds == 0 ? 0 : std::round(static_cast<double>(count) / seconds);
-  };
-  out.Add("seconds", seconds);
-  out.Add("perSecond", rate(window.answered[kRead] + window.answered[kWrite]));
-  for (const Direction direction : kDirections) {
-    const Histogram& latency = window.latency[direction];
-    out.Open(kDirectionNames[direction]).Add("perSecond", rate(window.answered[direction]));
-    out.Add("p50Ms", Millis(latency.Percentile(0.5)))
-        .Add("p99Ms", Millis(latency.Percentile(0.99)));
-    out.Add("maxMs", Millis(latency.max())).Close();
-  }
-  out.Add("longestWritePauseMs", window.longest_write_pause / 1ms);
-  out.Add("longestApplyLagMs", window.longest_apply_lag / 1ms);
-}
-
 void AddPeriod(bson::Builder& out, std::string_view name, const Timeline& timeline, Deadline from,
                Deadline to) {
   AddWindow(out.Open(name), timeline.Between(from, to));
@@ -108,11 +90,36 @@ std::string AuditText(bson::View audit) {
 
 }  // namespace
 
+void AddWindow(bson::Builder& out, const Window& window) {
+  const double seconds = window.length.count();
+  const auto rate = [&](uint64_t count) {
+    return seconds == 0 ? 0 : std::round(static_cast<double>(count) / seconds);
+  };
+  out.Add("seconds", seconds);
+  out.Add("perSecond", rate(window.answered[kRead] + window.answered[kWrite]));
+  for (const Direction direction : kDirections) {
+    const Histogram& latency = window.latency[direction];
+    out.Open(kDirectionNames[direction]).Add("perSecond", rate(window.answered[direction]));
+    out.Add("p50Ms", Millis(latency.Percentile(0.5)))
+        .Add("p99Ms", Millis(latency.Percentile(0.99)));
+    out.Add("maxMs", Millis(latency.max())).Close();
+  }
+  out.Add("longestWritePauseMs", window.longest_write_pause / 1ms);
+  out.Add("longestApplyLagMs", window.longest_apply_lag / 1ms);
+}
+
+void AddCounts(bson::Builder& out, uint64_t checked, const Tally& tally, const Traffic& traffic) {
+  out.Add("checked", checked).Add("wrong", tally.wrong.load()).Add("failed", tally.failed.load());
+  out.Add("retried", tally.retried.load()).Add("unsent", traffic.unsent());
+  out.Add("checkedByStatus", tally.by_status.load());
+}
+
 bson::Document Report(const Options& options, const World& world, const Traffic& traffic,
                       const Results& results) {
   const Timeline& timeline = traffic.timeline();
   const Tally& tally = world.tally;
   std::vector<std::string> problems = tally.Examples();
+  problems.insert(problems.end(), results.failures.begin(), results.failures.end());
   for (const MemberAudit& audit : results.audits) {
     if (!audit.problem.empty()) problems.push_back(audit.address + ": " + audit.problem);
   }
@@ -126,9 +133,7 @@ bson::Document Report(const Options& options, const World& world, const Traffic&
   out.Add("offeredPerSecond", std::round(options.traffic.rate * world.firms.share()));
   out.Add("startedAtMs", results.started_millis);
   out.Add("generatorCores", results.generator_cores);
-  out.Add("checked", whole.answered[kRead] + whole.answered[kWrite]);
-  out.Add("wrong", tally.wrong.load()).Add("failed", tally.failed.load());
-  out.Add("retried", tally.retried.load()).Add("unsent", traffic.unsent());
+  AddCounts(out, whole.answered[kRead] + whole.answered[kWrite], tally, traffic);
   out.OpenArray("problems");
   for (const std::string& problem : problems) out.Push(problem);
   AddPeriod(out.Close(), "before", timeline, results.warm, results.before_end);

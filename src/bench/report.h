@@ -28,9 +28,15 @@ struct Results {
   double generator_cores = 0;
   std::vector<JobTimes> jobs;
   std::vector<MemberAudit> audits;
+  std::vector<std::string> failures;  // Of a job, or of the audit as a whole.
 };
 
-// Its `ok` is true if no answer was wrong, no request failed and every audit passed.
+// The rates, latencies, pauses and lag of a stretch of traffic.
+void AddWindow(bson::Builder& out, const Window& window);
+// What has become of the requests so far.
+void AddCounts(bson::Builder& out, uint64_t checked, const Tally& tally, const Traffic& traffic);
+
+// Its `ok` is true if no answer was wrong, no request or job failed and every audit passed.
 bson::Document Report(const Options& options, const World& world, const Traffic& traffic,
                       const Results& results);
 

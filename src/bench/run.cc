@@ -3,6 +3,7 @@
 #include <future>
 
 #include "bench/report.h"
+#include "bench/supervisor.h"
 #include "bson/fields.h"
 #include "bson/json.h"
 
@@ -22,11 +23,12 @@ bson::Document IndexOf(JobKind kind) {
 Seconds CpuTime() { return Seconds(static_cast<double>(std::clock()) / CLOCKS_PER_SEC); }
 
 // Waits until the next tick after `length`, so that no tick belongs to two periods.
-Deadline Pass(const Timeline& timeline, Deadline from, Seconds length) {
+Deadline Pass(const Timeline& timeline, const Supervisor& supervisor, Deadline from,
+              Seconds length) {
   using Ticks = std::chrono::duration<int64_t, std::deci>;
   static_assert(Ticks(1) == Timeline::kTick);
-  const auto elapsed = from - timeline.start() + std::chrono::round<Clock::duration>(length);
-  const Deadline end = timeline.start() + std::chrono::ceil<Ticks>(elapsed);
+  const Deadline reached = supervisor.Await(from + std::chrono::round<Clock::duration>(length));
+  const Deadline end = timeline.start() + std::chrono::ceil<Ticks>(reached - timeline.start());
   std::this_thread::sleep_until(end);
   return end;
 }
@@ -34,7 +36,7 @@ Deadline Pass(const Timeline& timeline, Deadline from, Seconds length) {
 // Runs one job, and times it.
 class JobRunner {
  public:
-  JobRunner(Client& client, const World& world, const Options& options, const Hooks& hooks)
+  JobRunner(Client& client, World& world, const Options& options, const Hooks& hooks)
       : client_(client), world_(world), options_(options), hooks_(hooks) {}
 
   JobTimes Run(JobKind kind) && {
@@ -50,6 +52,7 @@ class JobRunner {
     std::optional<int64_t> id;
     if (world_.peer.underway) {
       id = client::StartBuild(client_, world_.ns, index, options_.docs_per_second);
+      if (index["name"].AsString() == kDueIndex) world_.hint_time = client_.clock().time();
     }
     // Timed by the calls that any application would make, whatever the server.
     auto timer = std::async(std::launch::async, [&] {
@@ -97,11 +100,22 @@ class JobRunner {
   }
 
   Client& client_;
-  const World& world_;
+  World& world_;
   const Options& options_;
   const Hooks& hooks_;
   JobTimes times_;
 };
+
+// A step that fails must not cost the report of the traffic. Returns whether it succeeded.
+bool Survive(Results& results, std::string_view name, const std::function<void()>& step) {
+  try {
+    step();
+    return true;
+  } catch (const Error& error) {
+    results.failures.push_back(fmt::format("{} failed: {}", name, error.what()));
+    return false;
+  }
+}
 
 void RequireSupport(const Options& options, bool underway) {
   if (underway) return;
@@ -138,20 +152,27 @@ bson::Document Run(Client& client, const Options& options, const Hooks& hooks) {
                 : fmt::format("Starting traffic at {} operations a second", options.traffic.rate));
   Traffic traffic(client, world, options.traffic);
   const Timeline& timeline = traffic.timeline();
+  Supervisor supervisor(traffic, world.tally, options.files);
   results.started_millis = WallMillis();
   const Seconds cpu_before = CpuTime();
-  results.warm = Pass(timeline, timeline.start(), options.warm_up);
-  results.ended = results.before_end = Pass(timeline, results.warm, options.before);
+  results.warm = Pass(timeline, supervisor, timeline.start(), options.warm_up);
+  results.ended = results.before_end = Pass(timeline, supervisor, results.warm, options.before);
   for (const JobKind kind : first ? options.jobs : std::vector<JobKind>()) {
-    results.jobs.push_back(JobRunner(client, world, options, hooks).Run(kind));
-    results.ended = Pass(timeline, Clock::now(), options.after);
+    if (!Survive(results, "the job", [&] {
+          results.jobs.push_back(JobRunner(client, world, options, hooks).Run(kind));
+        })) {
+      results.ended = Pass(timeline, supervisor, Clock::now(), {});
+      break;
+    }
+    results.ended = Pass(timeline, supervisor, Clock::now(), options.after);
   }
   results.generator_cores = (CpuTime() - cpu_before) / (Clock::now() - timeline.start());
   traffic.Stop();
+  supervisor.Stop();
 
   if (options.audit) {
     hooks.say("Comparing each firm's totals with the generator's, and validating, on every member");
-    results.audits = Audit(client, world, first);
+    Survive(results, "the audit", [&] { results.audits = Audit(client, world, first); });
   }
   return Report(options, world, traffic, results);
 }

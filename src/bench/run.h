@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "bench/load.h"
+#include "bench/supervisor.h"
 #include "bench/traffic.h"
 #include "client/jobs.h"
 
@@ -22,6 +23,7 @@ struct Options {
   Part part;
   LoadOptions load;
   TrafficOptions traffic;
+  SupervisorFiles files;
   int64_t start_at = 0;  // Seconds since 1970, so that generators on several machines agree.
   Seconds warm_up{3};
   Seconds before{10};         // Of normal traffic, against which the jobs' is measured.

@@ -34,11 +34,12 @@ T RaiseTo(std::atomic<T>& value, T to) {
 
 // The open-loop schedule of one direction on one thread.
 struct Lane {
-  Deadline Due(Deadline start) const {
+  Deadline Due() const {
     if (rate == 0) return kNoDeadline;
     return start + std::chrono::duration_cast<Clock::duration>(Seconds(turn / rate));
   }
 
+  Deadline start;
   double rate = 0;
   double turn = 0;  // Starts as a fraction, which staggers the threads.
   size_t in_flight = 0;
@@ -55,19 +56,18 @@ class Traffic::Worker {
         workload_(world, options.mix, clock, index),
         flights_(std::max(2, options.sessions / options.threads)),
         links_(*traffic.topology_, flights_.size(), options.read_from),
-        open_loop_(options.rate > 0),
+        shares_{(1 - options.mix.write_share) * world.firms.share() / options.threads,
+                options.mix.write_share * world.firms.share() / options.threads},
+        stagger_(static_cast<double>(index) / options.threads),
         patience_(traffic.topology_->uri().selection_timeout) {
     for (Flight& flight : flights_) idle_.push_back(&flight);
-    const double rate = options.rate * world.firms.share() / options.threads;
-    const double offset = static_cast<double>(index) / options.threads;
-    lanes_[kRead] = {rate * (1 - options.mix.write_share), offset};
-    lanes_[kWrite] = {rate * options.mix.write_share, offset};
   }
 
   void Connect() { links_.Refresh(true); }
 
   void Run() {
     prctl(PR_SET_TIMERSLACK, 1000);  // By default a timer may ring 50 µs late.
+    Schedule(traffic_.rate_, traffic_.timeline_->start());
     while (!traffic_.stopping_) Turn(BeginDue());
     const Deadline stopped = Clock::now();
     for (const Direction direction : kDirections) RecordUnsent(direction, stopped);
@@ -76,16 +76,24 @@ class Traffic::Worker {
   }
 
  private:
-  Deadline Due(Direction direction) const {
-    return lanes_[direction].Due(traffic_.timeline_->start());
+  // What was due under the old schedule counts as unsent.
+  void Schedule(double rate, Deadline start) {
+    rate_ = rate;
+    for (const Direction direction : kDirections) {
+      RecordUnsent(direction, start);
+      Lane& lane = lanes_[direction];
+      lane = {start, rate * shares_[direction], stagger_, lane.in_flight};
+    }
   }
+
+  Deadline Due(Direction direction) const { return lanes_[direction].Due(); }
   bool NeedsLeader(const Flight& flight) const {
     return flight.session.direction() == kWrite || workload_.ReadsOnLeader();
   }
 
   // Returns when the next operation that has a free session is due.
   Deadline BeginDue() {
-    if (!open_loop_) {
+    if (rate_ == 0) {
       while (!idle_.empty()) Begin(workload_.PickDirection(), Clock::now());
       return kNoDeadline;
     }
@@ -177,6 +185,8 @@ class Traffic::Worker {
   void DoChores() {
     const Deadline now = Clock::now();
     next_chores_ = now + kChoreInterval;
+    if (const double rate = traffic_.rate_; rate != rate_) Schedule(rate, now);
+    RaiseTo(traffic_.behind_, now - std::min({now, Due(kRead), Due(kWrite)}));
     FlushSamples();
     links_.Refresh();
     const auto overdue = [&](const Flight& flight) { return now - flight.begun > patience_; };
@@ -210,8 +220,10 @@ class Traffic::Worker {
   Workload workload_;
   std::vector<Flight> flights_;
   Links links_;
-  const bool open_loop_;
+  const std::array<double, 2> shares_;  // Of the whole rate, by Direction.
+  const double stagger_;
   const Clock::duration patience_;
+  double rate_ = 0;
   std::array<Lane, 2> lanes_;
   std::vector<Flight*> idle_;
   std::vector<Flight*> waiting_;  // For a link, or to be retried.
@@ -220,7 +232,7 @@ class Traffic::Worker {
 };
 
 Traffic::Traffic(client::Client& client, World& world, const TrafficOptions& options)
-    : topology_(client.topology()) {
+    : topology_(client.topology()), rate_(options.rate) {
   if (!options.read_from.empty() &&
       std::ranges::count(topology_->Current().servers, options.read_from,
                          &client::Server::address) == 0) {

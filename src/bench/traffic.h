@@ -33,8 +33,14 @@ class Traffic {
   // Begins no more operations, and returns once those in flight have ended.
   void Stop();
 
+  // As TrafficOptions::rate, from now on.
+  void SetRate(double rate) { rate_ = rate; }
+  double rate() const { return rate_; }
+  // The longest that an operation has waited for a free session, since the last call.
+  Seconds TakeTimeBehind() { return behind_.exchange({}); }
+
   const Timeline& timeline() const { return *timeline_; }
-  // After Stop: the operations that were due but never sent, because the set had fallen behind.
+  // The operations that were due but not sent when the traffic stopped or changed its rate.
   uint64_t unsent() const { return unsent_; }
 
  private:
@@ -45,6 +51,8 @@ class Traffic {
 
   const std::shared_ptr<const client::Topology> topology_;
   std::unique_ptr<Timeline> timeline_;
+  std::atomic<double> rate_;
+  std::atomic<Clock::duration> behind_{};
   std::atomic<bool> stopping_ = false;
   std::atomic<Deadline> last_write_;
   std::atomic<uint64_t> acknowledged_time_ = 0;

@@ -1,5 +1,7 @@
 #include "bench/workload.h"
 
+#include <algorithm>
+
 #include "bson/fields.h"
 #include "bson/json.h"
 #include "wire/message.h"
@@ -72,7 +74,24 @@ Workload::Workload(World& world, const Mix& mix, client::ClusterClock clock, uin
       clock_(std::move(clock)),
       random_(~world.invoices.dataset().seed, stream) {}
 
+// Without the index the whole firm is read, so the largest tenth of the firms are left out.
+bool Workload::BeginFindStatus(Session& session) {
+  for (int picks = 0; picks < kMaxPicks; ++picks) {
+    const Firm firm = world_.firms.Pick(random_);
+    if (firm <= world_.invoices.dataset().firms / 10) continue;
+    const auto sample = world_.ledger.Pick(firm, random_);
+    if (!sample) continue;
+    session.kind = Kind::kFindStatus;
+    session.target = *sample;
+    session.status = world_.invoices.StandingOf({sample->version.id, 1}).status;
+    return true;
+  }
+  return false;
+}
+
 void Workload::Begin(Session& session, Direction direction) {
+  const bool by_status = direction == kRead && mix_.status_share > 0;
+  if (by_status && random_.Fraction() < mix_.status_share && BeginFindStatus(session)) return;
   const double dice = random_.Fraction();
   if (direction == kRead) {
     session.kind = dice < kByIdShare ? Kind::kFindOne : Kind::kFindLatest;
@@ -100,15 +119,23 @@ void Workload::Begin(Session& session, Direction direction) {
   }
 }
 
-void Workload::AddRead(bson::Builder& command, Session& session) const {
-  command.Add("find", world_.ns.collection).Open("filter");
+void Workload::AddFilter(bson::Builder& command, const Session& session) {
+  command.Open("filter");
   if (session.kind == Kind::kFindOne) {
     command.Add("_id", int64_t{session.target.version.id}).Close();
     command.Add("limit", 1).Add("singleBatch", true);
+  } else if (session.kind == Kind::kFindStatus) {
+    command.Add("firm", session.target.firm).Add("status", session.status).Close();
+    command.Open("sort").Add("due", 1).Close().Add("batchSize", INT32_MAX);
+    if (clock_.time() >= world_.hint_time && random_.Below(2) == 0) command.Add("hint", kDueIndex);
   } else {
     command.Add("firm", session.target.firm).Close();
     command.Open("sort").Add("issued", -1).Close().Add("limit", kLatestLimit);
   }
+}
+
+void Workload::AddRead(bson::Builder& command, Session& session) {
+  AddFilter(command.Add("find", world_.ns.collection), session);
   const bool causal = mix_.reads == Reads::kCausal && session.operation_time != 0;
   command.Open("readConcern").Add("level", "majority");
   if (causal) command.Add("afterClusterTime", bson::Timestamp{session.operation_time});
@@ -161,6 +188,18 @@ std::string_view Workload::Encode(Session& session) {
   return message_;
 }
 
+Objection Workload::CheckStatus(const Session& session, Moment moment) {
+  const Invoices& invoices = world_.invoices;
+  const auto due = [&](Version version) { return invoices.StandingOf(version).due.millis; };
+  if (!std::ranges::is_sorted(found_, {}, due)) return "invoices are not in order of due date";
+  std::ranges::sort(found_, {}, &Version::id);
+  const auto matches = [&](Version version) {
+    return invoices.StandingOf(version).status == session.status;
+  };
+  ++world_.tally.by_status;
+  return world_.ledger.CheckMatching(session.target.firm, found_, matches, moment);
+}
+
 Objection Workload::CheckRead(const Session& session, bson::View reply, uint64_t time) {
   Moment moment{session.floor, time};
   if (world_.peer.underway && !ReadsOnLeader()) {
@@ -176,6 +215,7 @@ Objection Workload::CheckRead(const Session& session, bson::View reply, uint64_t
     if (!version) return "we never wrote " + Excerpt(row.value.AsView());
     found_.push_back(*version);
   }
+  if (session.kind == Kind::kFindStatus) return CheckStatus(session, moment);
   const Handle& asked = session.target;
   if (session.kind == Kind::kFindLatest) {
     return world_.ledger.CheckLatest(asked.firm, found_, kLatestLimit, moment);

@@ -1,7 +1,8 @@
 // What the traffic asks, and whether the answers are right. No I/O.
 //
 // Writes are half updates that change indexed fields, half inserts. Reads are 80% by _id, 20% a
-// firm's latest ten. Requests are what a stock driver sends, one operation each.
+// firm's latest ten, unless Mix::status_share says otherwise. Requests are what a stock driver
+// sends, one operation each.
 #pragma once
 
 #include <atomic>
@@ -23,6 +24,9 @@ enum class Reads : uint8_t {
 struct Mix {
   double write_share = 1.0 / 6;
   bool balanced = false;  // Half of the inserts become deletes of a firm's oldest invoice.
+  // Of the reads: a small firm's invoices in one status, which the job's index answers. Half are
+  // hinted to it, once its build has begun.
+  double status_share = 0;
   Reads reads = Reads::kSpread;
 };
 
@@ -44,6 +48,7 @@ class Tally {
   std::atomic<uint64_t> wrong = 0;
   std::atomic<uint64_t> failed = 0;
   std::atomic<uint64_t> retried = 0;
+  std::atomic<uint64_t> by_status = 0;  // Answers of that kind checked.
 
  private:
   void Note(std::atomic<uint64_t>& counter, const std::string& example);
@@ -51,6 +56,9 @@ class Tally {
   mutable std::mutex mutex_;
   std::vector<std::string> examples_;
 };
+
+// The name of the plain index that a job builds.
+inline constexpr std::string_view kDueIndex = "due";
 
 // What one generator's threads share. Thread-safe.
 class World {
@@ -71,6 +79,7 @@ class World {
   Ledger ledger;
   Tally tally;
   std::atomic<uint64_t> local_time = 0;  // Stands in for cluster time when only the leader reads.
+  std::atomic<uint64_t> hint_time = UINT64_MAX;  // The cluster time by which the index is known.
 
  private:
   mutable std::mutex mutex_;
@@ -78,7 +87,7 @@ class World {
   std::vector<Handle> doubts_;
 };
 
-enum class Kind : uint8_t { kFindOne, kFindLatest, kInsert, kUpdate, kDelete };
+enum class Kind : uint8_t { kFindOne, kFindStatus, kFindLatest, kInsert, kUpdate, kDelete };
 
 // A driver session and its one request.
 struct Session {
@@ -89,7 +98,8 @@ struct Session {
   uint64_t operation_time = 0;
   Kind kind = Kind::kFindOne;
   Handle target;
-  uint64_t floor = 0;  // The answer must include everything up to this time.
+  std::string_view status;  // What kFindStatus asks for.
+  uint64_t floor = 0;       // The answer must include everything up to this time.
 };
 
 // One thread's share.
@@ -110,8 +120,11 @@ class Workload {
   Random& random() { return random_; }
 
  private:
-  void AddRead(bson::Builder& command, Session& session) const;
+  bool BeginFindStatus(Session& session);
+  void AddFilter(bson::Builder& command, const Session& session);
+  void AddRead(bson::Builder& command, Session& session);
   void AddWrite(bson::Builder& command, const Session& session);
+  Objection CheckStatus(const Session& session, Moment moment);
   Objection CheckRead(const Session& session, bson::View reply, uint64_t time);
 
   World& world_;

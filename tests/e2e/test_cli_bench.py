@@ -9,13 +9,13 @@ from harness import BINARY, TIMEOUT, Ports, underway, wait_until
 SMALL = ["--documents=3000", "--firms=30", "--warm-up=0", "--after=0", "--sessions=16", "--json"]
 
 
-def start(replica_set, collection, *flags):
-    """Returns once the traffic has begun."""
+def start(replica_set, collection, *flags, until="Starting traffic"):
+    """Returns once it has said `until`."""
     uri = f"{replica_set.uri}&serverSelectionTimeoutMS={TIMEOUT * 1000}"
     command = [BINARY, "bench", "--uri", uri, "--collection", collection.full_name, *SMALL, *flags]
     process = subprocess.Popen(command, stdout=subprocess.PIPE, stderr=subprocess.PIPE, text=True)
     for line in process.stderr:
-        if line.startswith("Starting traffic"):
+        if line.startswith(until):
             break
     return process
 
@@ -26,10 +26,7 @@ def finish(process, code=0):
     return json.loads(output)
 
 
-def hold_with_a_slow_build(replica_set, collection, *flags):
-    """Starts traffic that goes on until the returned function is called, which gives the report."""
-    process = start(replica_set, collection, "--seconds=0", "--docs-per-second=1", *flags)
-
+def wait_for_build(replica_set, collection):
     def own_jobs():
         jobs = replica_set.leader().jobs()
         return [
@@ -37,6 +34,13 @@ def hold_with_a_slow_build(replica_set, collection, *flags):
         ]
 
     [job] = wait_until(own_jobs)
+    return job
+
+
+def hold_with_a_slow_build(replica_set, collection, *flags):
+    """Starts traffic that goes on until the returned function is called, which gives the report."""
+    process = start(replica_set, collection, "--seconds=0", "--docs-per-second=1", *flags)
+    job = wait_for_build(replica_set, collection)
 
     def release(code):
         underway("jobs", "limit", job["id"], 0, "--uri", replica_set.uri)
@@ -71,13 +75,22 @@ def test_a_run_reports_and_audits(shared_set, db, flags):
 def test_answers_stay_right_through_crashes(make_set):
     replica_set = make_set(3)
     invoices = replica_set.client.shop.invoices
-    release = hold_with_a_slow_build(replica_set, invoices, "--balance")
+    release = hold_with_a_slow_build(replica_set, invoices, "--balance", "--status-share=0.2")
     for pick in (replica_set.leader, lambda: replica_set.followers()[0], replica_set.leader):
         await_writes(invoices)
         pick().restart()
         replica_set.wait_until_healthy()
     report = release(0)
-    assert report["retried"] > 0
+    assert report["retried"] > 0 and report["checkedByStatus"] > 0
+
+
+def test_a_member_that_hangs_during_the_set_up_is_left_out(make_set):
+    replica_set = make_set(3)
+    flags = ("--job=none", "--seconds=1", "--no-audit")
+    follower = replica_set.followers()[0]
+    process = start(replica_set, replica_set.client.shop.invoices, *flags, until="Preparing")
+    follower.pause()
+    assert finish(process)["checked"] > 0
 
 
 @pytest.mark.parametrize(
@@ -91,6 +104,30 @@ def test_meddling_is_caught(shared_set, db, change, problem):
     report = release(1)
     assert report["wrong"] > 0
     assert any(problem in text for text in report["problems"])
+
+
+def test_a_failed_job_does_not_cost_the_report(shared_set, db):
+    process = start(shared_set, db.invoices, "--seconds=0", "--docs-per-second=1")
+    job = wait_for_build(shared_set, db.invoices)
+    await_writes(db.invoices)
+    underway("jobs", "abort", job["id"], "--uri", shared_set.uri)
+    report = finish(process, 1)
+    assert report["checked"] > 0 and report["wrong"] == 0
+    assert [problem.partition(":")[0] for problem in report["problems"]] == ["the job failed"]
+    assert [member["ok"] for member in report["audit"]] == [True] * 3
+
+
+def test_files_steer_and_record_a_run(shared_set, db, tmp_path):
+    rate, progress = tmp_path / "rate", tmp_path / "progress"
+    rate.write_text("300")
+    flags = ("--job=none", "--seconds=86400", "--rate=1", "--rate-file", rate)
+    process = start(shared_set, db.invoices, *flags, "--progress-file", progress)
+    await_writes(db.invoices, 50)
+    rate.write_text("stop")
+    report = finish(process)
+    last = json.loads(progress.read_text().splitlines()[-1])
+    assert last["offeredPerSecond"] == 300
+    assert 50 <= last["checked"] <= report["checked"]
 
 
 def test_generators_share_reused_data(shared_set, db):

@@ -47,6 +47,23 @@ TEST_F(LedgerTest, AWriteThatRanTwiceIsCaught) {
   EXPECT_FALSE(AcceptsOne(*ledger_.BeginUpdate(kFirm, random_), 3, 5));
 }
 
+TEST_F(LedgerTest, AFilteredAnswerHoldsExactlyWhatMatches) {
+  const auto accepts = [&](const std::vector<Version>& found, uint64_t time) {
+    const auto matches = [](Version version) { return version.revision == 2; };
+    return !ledger_.CheckMatching(kFirm, found, matches, {time, time});
+  };
+  AddExisting(1);
+  EXPECT_FALSE(accepts({{1, 1}}, 5));
+  ledger_.Acknowledge(*ledger_.BeginUpdate(kFirm, random_), 10);
+  EXPECT_TRUE(accepts({}, 9));
+  EXPECT_FALSE(accepts({}, 10));
+  EXPECT_TRUE(accepts({{1, 2}}, 10));
+  EXPECT_FALSE(accepts({{1, 2}, {1, 2}}, 10));
+  ledger_.Acknowledge(*ledger_.BeginUpdate(kFirm, random_), 20);
+  EXPECT_TRUE(accepts({}, 20));
+  EXPECT_FALSE(accepts({{1, 2}}, 20));
+}
+
 TEST_F(LedgerTest, ADeletedInvoiceStaysDeleted) {
   AddExisting(1);
   const Handle write = *ledger_.BeginDeleteOldest(kFirm);
