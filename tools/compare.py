@@ -13,8 +13,7 @@ import sys
 import tempfile
 from pathlib import Path
 
-import latency_plot
-from compare_tables import BUILD_MEASURES, PEAK_MEASURES, Run, main_table, queries_table
+from compare_tables import PEAK_MEASURES, Run, build_table, main_table, queries_table
 from latency_plot import Report
 from pinned_sets import Layout, System, pinned, running, scratch_directory
 
@@ -65,6 +64,28 @@ def version_of(system: System) -> str:
     return subprocess.check_output([system.binary, "--version"], text=True).splitlines()[0]
 
 
+def run_bench(
+    options: argparse.Namespace,
+    layout: Layout,
+    cores: list[int],
+    label: str,
+    documents: int,
+    flags: tuple[object, ...],
+) -> Report:
+    """One run of the generator. A wrong answer or a failed request ends the comparison."""
+    print(f"{label}...", file=sys.stderr, flush=True)
+    command = [options.underway, "bench", "--json", "--reuse", "--uri", layout.uri]
+    command += ["--documents", documents, "--threads", min(8, len(cores))]
+    command += ["--warm-up", options.warm_up, "--seconds", options.seconds, *flags]
+    result = subprocess.run(pinned(cores, list(map(str, command))), capture_output=True, text=True)
+    path = options.out / f"{label}.json"
+    path.write_text(result.stdout)
+    if result.returncode != 0:
+        sys.exit(f"{label} failed; see {path}\n{result.stderr[-1000:]}")
+    report: Report = json.loads(result.stdout)
+    return report
+
+
 class Comparison:
     def __init__(self, options: argparse.Namespace) -> None:
         self.options = options
@@ -83,19 +104,7 @@ class Comparison:
         options.out.mkdir(parents=True, exist_ok=True)
 
     def bench(self, label: str, documents: int, *flags: object) -> Report:
-        """One run of the generator. A wrong answer or a failed request ends the comparison."""
-        print(f"{label}...", file=sys.stderr, flush=True)
-        command = [self.options.underway, "bench", "--json", "--reuse", "--uri", self.layout.uri]
-        command += ["--documents", documents, "--threads", min(8, len(self.generator_cores))]
-        command += ["--warm-up", self.options.warm_up, "--seconds", self.options.seconds, *flags]
-        words = pinned(self.generator_cores, list(map(str, command)))
-        result = subprocess.run(words, capture_output=True, text=True)
-        path = self.options.out / f"{label}.json"
-        path.write_text(result.stdout)
-        if result.returncode != 0:
-            sys.exit(f"{label} failed; see {path}\n{result.stderr[-1000:]}")
-        report: Report = json.loads(result.stdout)
-        return report
+        return run_bench(self.options, self.layout, self.generator_cores, label, documents, flags)
 
     def peak(self, label: str) -> Report:
         """Every answer is checked, but only the last try ends with the slow audit."""
@@ -133,15 +142,7 @@ class Comparison:
                 # The build comes first: at its peak, the faster system would insert more.
                 build = self.bench(f"{label}-build", options.documents, *flags)
                 runs[system.name].append(Run(build, self.peak(label)))
-
-        def median_build(own: list[Run]) -> Report:
-            by_time = sorted(own, key=lambda run: float(run.build["jobs"][0]["liveSeconds"]))
-            return by_time[len(own) // 2].build
-
-        plot = latency_plot.draw({name: median_build(own) for name, own in runs.items()})
-        (options.out / "latency.svg").write_text(plot)
-        title = f"{options.documents:,} invoices; the build runs at {rate:,} operations a second."
-        return f"{title}\n\n{main_table(runs, BUILD_MEASURES + PEAK_MEASURES)}"
+        return build_table(runs, options.out / "latency.svg")
 
     def queries(self, documents: int) -> tuple[str, bool]:
         reports: dict[str, list[Report]] = {system.name: [] for system in self.systems}

@@ -1,9 +1,11 @@
-"""Markdown tables of what compare.py measured. MongoDB's results come first, then Underway's."""
+"""Markdown tables of what a comparison measured. MongoDB's results come first, then Underway's."""
 
 import statistics
 from collections.abc import Callable
 from dataclasses import dataclass
+from pathlib import Path
 
+import latency_plot
 from latency_plot import Report
 
 
@@ -84,6 +86,18 @@ def main_table(runs: dict[str, list[Run]], measures: list[Measure]) -> str:
         gains = [ratio(*pair) if measure.more_is_better else ratio(*pair[::-1]) for pair in pairs]
         rows.append([measure.name, *cells, *gains])
     return markdown(rows)
+
+
+def build_table(runs: dict[str, list[Run]], plot: Path) -> str:
+    """Also draws each system's median build in `plot`."""
+
+    def median_build(own: list[Run]) -> Report:
+        return sorted(own, key=job("liveSeconds"))[len(own) // 2].build
+
+    plot.write_text(latency_plot.draw({name: median_build(own) for name, own in runs.items()}))
+    build = runs["Underway"][0].build
+    title = f"{build['documents']:,} invoices; the build runs at {build['offeredPerSecond']:,.0f}"
+    return f"{title} operations a second.\n\n{main_table(runs, BUILD_MEASURES + PEAK_MEASURES)}"
 
 
 def queries_table(reports: dict[str, list[Report]]) -> tuple[str, bool]:

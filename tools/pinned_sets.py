@@ -1,4 +1,4 @@
-"""Starts MongoDB or Underway as a loopback set, each member pinned to cores of its own."""
+"""Starts MongoDB or Underway as a set, each member pinned to cores of its own."""
 
 import contextlib
 import subprocess
@@ -22,9 +22,12 @@ class Layout:
     first_port: int
     member_cores: list[list[int]]
     cache_gb: float
+    hosts: tuple[str, ...] = ()  # A machine for each member. Without them, all are on loopback.
 
     @property
     def addresses(self) -> list[str]:
+        if self.hosts:
+            return [f"{host}:{self.first_port}" for host in self.hosts]
         return [f"127.0.0.1:{self.first_port + i}" for i in range(len(self.member_cores))]
 
     @property
@@ -48,6 +51,7 @@ class System:
                 "--replSet": SET_NAME,
                 "--wiredTigerCacheSizeGB": layout.cache_gb,
                 "--oplogSize": 2048,  # The default is 5% of the disk, for each member.
+                "--setParameter": "shutdownTimeoutMillisForSignaledShutdown=0",
             }
             return [str(self.binary), "--nounixsocket", *(f"{k}={v}" for k, v in flags.items())]
         flags = {
@@ -57,7 +61,8 @@ class System:
             "--members": ",".join(layout.addresses),
             "--cache-mb": int(layout.cache_gb * 1024),
         }
-        return [str(self.binary), "serve", *(f"{k}={v}" for k, v in flags.items())]
+        verb = ["serve", "--insecure"] if layout.hosts else ["serve"]
+        return [str(self.binary), *verb, *(f"{k}={v}" for k, v in flags.items())]
 
 
 def pinned(cores: list[int], command: list[str]) -> list[str]:
@@ -68,8 +73,19 @@ def pinned(cores: list[int], command: list[str]) -> list[str]:
 
 def ask(address: str, command: dict[str, object]) -> dict[str, object]:
     client: pymongo.MongoClient[dict[str, object]]
-    with pymongo.MongoClient(address, directConnection=True) as client:
+    patience_ms = START_SECONDS * 1000
+    with pymongo.MongoClient(
+        address, directConnection=True, serverSelectionTimeoutMS=patience_ms
+    ) as client:
         return client.admin.command(command)
+
+
+def initiate(layout: Layout) -> None:
+    """MongoDB's members do not found their set themselves."""
+    for address in layout.addresses:
+        ask(address, {"ping": 1})
+    members = [{"_id": i, "host": host} for i, host in enumerate(layout.addresses)]
+    ask(layout.addresses[0], {"replSetInitiate": {"_id": SET_NAME, "members": members}})
 
 
 def await_healthy(layout: Layout) -> None:
@@ -124,9 +140,6 @@ def running(
             started.append(Member(address, command, logs / f"{system.name}-member{index}.log"))
             cleanup.callback(started[-1].stop if kept else started[-1].kill)
         if system.is_mongodb and fresh:
-            for address in layout.addresses:
-                ask(address, {"ping": 1})
-            members = [{"_id": i, "host": host} for i, host in enumerate(layout.addresses)]
-            ask(layout.addresses[0], {"replSetInitiate": {"_id": SET_NAME, "members": members}})
+            initiate(layout)
         await_healthy(layout)
         yield started
