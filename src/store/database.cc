@@ -139,10 +139,7 @@ Database::Database(const Tuning& tuning, std::filesystem::path directory, bool c
   files_.emplace(env_, directory_ / kFilesDirectory);
   files_->RemoveUnfinished();
 
-  rocksdb::DB* opened = nullptr;
-  const rocksdb::Status status =
-      rocksdb::DB::Open(options, directory_, families, &handles_, &opened);
-  db_.reset(opened);
+  const rocksdb::Status status = rocksdb::DB::Open(options, directory_, families, &handles_, &db_);
   // That is how RocksDB reports a missing CURRENT file or family.
   const bool incomplete = status.IsInvalidArgument();
   Require(incomplete ? rocksdb::Status::Corruption(status.ToString()) : status,
