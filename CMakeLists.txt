@@ -27,12 +27,7 @@ endif()
 
 # Every library is linked statically: the binary needs only the C runtime.
 add_library(libraries INTERFACE)
-set(ROCKSDB ${CMAKE_SOURCE_DIR}/build/rocksdb)
-file(COPY ${ROCKSDB}/include/rocksdb DESTINATION include) # Without its other libraries' headers.
-target_include_directories(libraries SYSTEM INTERFACE ${CMAKE_BINARY_DIR}/include)
-target_link_directories(libraries INTERFACE ${ROCKSDB}/lib/gcc/x86_64-conda-linux-gnu/14.4.0)
-target_link_libraries(libraries INTERFACE ${ROCKSDB}/lib/librocksdb.a)
-foreach(name snappy lz4 zstd bz2 z gflags bson-static-1.0 bidgcc000 pcre2-8 ssl crypto
+foreach(name rocksdb snappy lz4 zstd bz2 z gflags bson-static-1.0 bidgcc000 pcre2-8 ssl crypto
         xxhash absl_raw_hash_set absl_hash absl_city absl_low_level_hash absl_time absl_time_zone
         absl_civil_time absl_strings absl_strings_internal absl_int128 absl_base
         absl_raw_logging_internal absl_spinlock_wait absl_throw_delegate)

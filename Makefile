@@ -17,7 +17,6 @@ underway: configure
 
 configure:
 	@tools/install-packages.sh build
-	@tools/rocksdb-env.sh
 	@cmake -S . -B $(BUILD) -G Ninja -DSANITIZE=$(SANITIZE) >/dev/null
 
 programs: configure

@@ -3,7 +3,7 @@
 set -euo pipefail
 
 declare -A groups=(
-  [build]="g++ make cmake ninja-build ccache mold tzdata libboost-dev libbson-dev
+  [build]="g++ make cmake ninja-build ccache mold tzdata librocksdb-dev libboost-dev libbson-dev
     libintelrdfpmath-dev libpcre2-dev libssl-dev libxxhash-dev libjemalloc-dev libfmt-dev
     libspdlog-dev libcli11-dev libabsl-dev libsnappy-dev liblz4-dev libzstd-dev libbz2-dev
     zlib1g-dev libgflags-dev libgtest-dev libgmock-dev librapidcheck-dev openssl"

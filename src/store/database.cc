@@ -139,7 +139,10 @@ Database::Database(const Tuning& tuning, std::filesystem::path directory, bool c
   files_.emplace(env_, directory_ / kFilesDirectory);
   files_->RemoveUnfinished();
 
-  const rocksdb::Status status = rocksdb::DB::Open(options, directory_, families, &handles_, &db_);
+  rocksdb::DB* opened = nullptr;
+  const rocksdb::Status status =
+      rocksdb::DB::Open(options, directory_, families, &handles_, &opened);
+  db_.reset(opened);
   // That is how RocksDB reports a missing CURRENT file or family.
   const bool incomplete = status.IsInvalidArgument();
   Require(incomplete ? rocksdb::Status::Corruption(status.ToString()) : status,

@@ -1,6 +1,5 @@
 #include "store/store.h"
 
-#include <rocksdb/advanced_cache.h>
 #include <rocksdb/utilities/checkpoint.h>
 
 #include <algorithm>
@@ -22,8 +21,9 @@ namespace fs = std::filesystem;
 
 Position ReadPosition(const Tuning& tuning, const fs::path& checkpoint) {
   rocksdb::Options options(tuning.ForDatabase(), tuning.ForFamily(Family::kMeta));
-  std::unique_ptr<rocksdb::DB> db;
-  Require(rocksdb::DB::OpenForReadOnly(options, checkpoint, &db), "open a checkpoint");
+  rocksdb::DB* opened = nullptr;
+  Require(rocksdb::DB::OpenForReadOnly(options, checkpoint, &opened), "open a checkpoint");
+  const std::unique_ptr<rocksdb::DB> db(opened);
   std::string stored;
   const rocksdb::Status status = db->Get({}, records::kPositionKey, &stored);
   if (status.IsNotFound()) return 0;

@@ -13,8 +13,9 @@ TEST(SmallTablesTest, MergesSmallTablesAndLeavesALargeOneAlone) {
   const test::TempDir dir;
   rocksdb::Options options;
   options.create_if_missing = options.disable_auto_compactions = true;
-  std::unique_ptr<rocksdb::DB> db;
-  ASSERT_TRUE(rocksdb::DB::Open(options, dir.path(), &db).ok());
+  rocksdb::DB* opened = nullptr;
+  ASSERT_TRUE(rocksdb::DB::Open(options, dir.path(), &opened).ok());
+  const std::unique_ptr<rocksdb::DB> db(opened);
   const auto newest_first = [&] {
     rocksdb::ColumnFamilyMetaData family;
     db->GetColumnFamilyMetaData(&family);
