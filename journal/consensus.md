@@ -45,7 +45,28 @@ and the simulator finds the loss too when the condition is removed.
 | A snapshot can carry a member past its own `Verify` entry | The heartbeat names the entry's position and nonce; the member does not search its log |
 | A standing leader would refill wiped members one by one, and the operator would never learn that a majority were lost | An empty log is filled only after a quorum has passed its `Verify` |
 | A donor loses its log after being chosen, and its copy would erase the receiver's | The need carries a least term |
-| A backup from before the set grew remembers a small set, all of whose members may be stale within the bound | Not solved, only narrowed: the member waits for newer members to speak. Requiring an answer from every name in `--members` would close it, but would let `--members` override the stored configuration and make a shrunken set wait for removed members after a power cut |
+
+## A backup from before the set grew
+
+Such a disk remembers a small set, all of whose members may be stale within the bound. The first
+answer only held it back for 1.6 s, so a partition let a backup of a one-member set lead alone.
+
+| Option | Why not, or why |
+|---|---|
+| Always ask every name in `--members` | A set that has replaced a dead member would wait for it after every power cut |
+| Record removed members, and ask only the others | A set that is forced to one and grown again has the same names, so the hole stays |
+| Ask any four names | Spares that have not joined yet would answer |
+| Ask every name, but only if the remembered voters are so few that all may be stale | Chosen. Only a set shrunk to three or fewer pays |
+
+That was not the whole kind. In a set grown from three to five, two backups and one member that was
+cut off throughout are the old set, and no `--members` need name another. The information has to be
+made: the bound rises only once every voter knows of the joiner.
+
+The simulator now grows some sets from one, two or three members. Failures in 20,000 seeds with each
+rule removed: 75 without the witnesses, 5 without the joiners, and none without the wait for every
+voter, which only its scripted test catches. It also broke the first proof, in 3 of 100,000 seeds:
+"a verified candidate knows of the growth" is false of a lagging joiner, which stood because its vote
+was asked for and won with one stale vote.
 
 ## Forcing fences by term, not by set id
 
@@ -54,6 +75,12 @@ particular change of id, across crashes. Instead the term jumps to the next mult
 messages from an earlier epoch are dropped unless their sender is in the configuration. A forced
 election is an ordinary one with another list of voters, all required, so the best log wins whichever
 member the operator asked.
+
+Dropping their messages was not enough: two left-out members that could reach the forced one still
+elected each other, which showed as a rare test failure. They now get a notice. It needs no new stored
+state: a member whose term is of a later epoch than its last entry neither stands nor answers, and
+nobody votes for such a log. The notice is a new kind of message, so that an older binary rejects it
+instead of holding elections in the new epoch.
 
 ## Lost appends are found by probing
 

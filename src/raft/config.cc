@@ -22,4 +22,12 @@ std::vector<MemberId> Config::Voters() const {
   return voters;
 }
 
+std::vector<MemberId> Config::EventualVoters() const {
+  std::vector<MemberId> voters;
+  for (const ConfigMember& member : members) {
+    if (member.seat != Seat::kLearner) voters.push_back(member.id);
+  }
+  return voters;
+}
+
 }  // namespace underway::raft

@@ -38,6 +38,7 @@ struct Config {
   const ConfigMember* Find(std::string_view id) const;
   bool IsVoter(std::string_view id) const;
   std::vector<MemberId> Voters() const;
+  std::vector<MemberId> EventualVoters() const;  // With the joiners.
 
   bool operator==(const Config&) const = default;
 };

@@ -1,6 +1,5 @@
 #include "raft/contacts.h"
 
-#include "raft/election.h"
 #include "raft/quorum.h"
 
 namespace underway::raft {
@@ -37,17 +36,26 @@ void Contacts::Describe(MemberStatus& member) const {
   }
 }
 
-Wait Contacts::Explain(const std::vector<MemberId>& voters, bool forcing) const {
+std::vector<MemberId> Contacts::Absent(std::vector<MemberId> members) const {
+  std::erase_if(members, [&](const MemberId& member) {
+    const Contact* contact = Recent(member);
+    return member == context_.self() || (contact != nullptr && !contact->other_set);
+  });
+  return members;
+}
+
+Wait Contacts::Explain(const Election& election) const {
   using Reason = Wait::Reason;
+  const std::vector<MemberId> voters = election.Voters();
+  const bool forcing = election.forcing();
   Ballots present;
-  std::vector<MemberId> silent, other_set, other_seeds;
+  std::vector<MemberId> other_set, other_seeds;
   size_t verified = 0;
   for (const MemberId& voter : voters) {
     const Contact own{.sender = context_.AsSender()};
     const Contact* contact = voter == context_.self() ? &own : Recent(voter);
-    if (contact == nullptr) {
-      silent.push_back(voter);
-    } else if (contact->other_set) {
+    if (contact == nullptr) continue;
+    if (contact->other_set) {
       other_set.push_back(voter);
     } else {
       if (contact->other_seeds) other_seeds.push_back(voter);
@@ -61,7 +69,9 @@ Wait Contacts::Explain(const std::vector<MemberId>& voters, bool forcing) const 
     if (auto lost = LostLogs(voters, present); !lost.empty()) return {Reason::kOperator, lost};
     if (!other_seeds.empty()) return {Reason::kOtherSeeds, other_seeds};
   }
-  return {silent.empty() ? Reason::kElection : Reason::kMembers, silent};
+  if (auto absent = Absent(election.Everyone()); !absent.empty()) return {Reason::kMembers, absent};
+  const std::vector<MemberId> absent = Absent(election.Witnesses());
+  return {absent.empty() ? Reason::kElection : Reason::kWitnesses, absent};
 }
 
 }  // namespace underway::raft

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "raft/context.h"
+#include "raft/election.h"
 #include "raft/status.h"
 
 namespace underway::raft {
@@ -16,7 +17,7 @@ class Contacts {
 
   void Hear(const MemberId& from, const Message& message, bool other_set);
   void Describe(MemberStatus& member) const;
-  Wait Explain(const std::vector<MemberId>& voters, bool forcing) const;
+  Wait Explain(const Election& election) const;
 
  private:
   struct Contact {
@@ -27,6 +28,7 @@ class Contacts {
   };
 
   const Contact* Recent(const MemberId& id) const;
+  std::vector<MemberId> Absent(std::vector<MemberId> members) const;
 
   const Context& context_;
   std::map<MemberId, Contact> contacts_;

@@ -37,6 +37,8 @@ struct Context {
   LogPoint commit_point() const { return {*index().TermAt(commit), commit}; }
   // An operator has accepted whatever a forced set lost.
   bool being_forced() const { return config().forced && !config_committed(); }
+  // The set has been forced, and this log may hold what that lost. It must not lead or be read.
+  bool log_predates_force() const { return EpochOf(index().last().term) < EpochOf(term()); }
 
   Sender AsSender() const {
     const bool knows_commit = log.state().knows_commit;

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "raft/membership.h"
 #include "raft/quorum.h"
 
 namespace underway::raft {
@@ -29,14 +30,7 @@ std::vector<MemberId> LostLogs(const std::vector<MemberId>& voters, const Ballot
 }
 
 Election::Election(Context& context) : context_(context) {
-  const bool seeds_name_strangers =
-      context.config().founded() &&
-      std::ranges::any_of(context.options.seeds,
-                          [&](const MemberId& seed) { return !context.config().Find(seed); });
-  if (!context.verified && seeds_name_strangers) {
-    // The disk may be from before the set grew: give the newer members time to say so.
-    timeout_at_ = context.now + uint64_t{2} * context.limits().election_ticks;
-  } else if (Voters().size() > 1) {
+  if (Voters().size() > 1) {
     // A pre-vote disturbs no leader, so the first need not wait a whole timeout.
     timeout_at_ = context.now + context.RandomIn(1, 2 * kRetryTicks);
   }
@@ -52,10 +46,28 @@ std::vector<MemberId> Election::Voters() const {
   return context_.config().founded() ? context_.config().Voters() : context_.options.seeds;
 }
 
+std::vector<MemberId> Election::Everyone() const {
+  const Config& config = context_.config();
+  const bool near_growth = !forcing() && config.founded() && PromotionRaisesBound(config);
+  return near_growth ? config.EventualVoters() : Voters();
+}
+
+std::vector<MemberId> Election::Witnesses() const {
+  // A verified voter knows of every joiner that has raised the bound.
+  if ((context_.verified && HasVote()) || forcing() || took_part_in_force_) return {};
+  // The seeds name a majority of the true set, so fewer disks than that are stale.
+  std::vector<MemberId> seeds = context_.options.seeds;
+  if (Voters().size() >= std::min(seeds.size(), MajorityOf(kMaxVoters))) return {};
+  const std::vector<MemberId> everyone = Everyone();
+  std::erase_if(seeds, [&](const MemberId& seed) { return Contains(everyone, seed); });
+  return seeds;
+}
+
 bool Election::HasVote() const { return Contains(Voters(), context_.self()); }
 
 bool Election::MayStand() const {
   return !context_.installing && (HasVote() || context_.now < needed_until_) &&
+         (forcing() || !context_.log_predates_force()) &&
          context_.log.StalledTicks(context_.now) < context_.limits().stall_ticks;
 }
 
@@ -101,6 +113,7 @@ void Election::StandNow() {
 
 void Election::Stand(Term term) {
   context_.log.SetVote(term, context_.self());
+  took_part_in_force_ |= forcing();
   pre_vote_.reset();
   vote_ = Poll{term};
   const uint64_t wait = kRetryTicks << std::min(lost_terms_++, kMaxBackoffDoublings);
@@ -109,13 +122,19 @@ void Election::Stand(Term term) {
 }
 
 void Election::Ask(bool pre_vote, Term term) {
-  const std::vector<MemberId> voters = Voters();
   VoteRequest request{pre_vote, term, context_.index().last(), forcing()};
-  if (forcing() || !context_.config().founded()) request.voters = voters;
+  if (forcing() || !context_.config().founded()) request.voters = Voters();
   (pre_vote ? pre_vote_ : vote_)->granted[context_.self()] = context_.AsSender();
-  for (const MemberId& voter : voters) {
-    if (voter != context_.self()) context_.Send(voter, request);
+  for (const MemberId& member : Asked(pre_vote)) {
+    if (member != context_.self()) context_.Send(member, request);
   }
+}
+
+// A pre-vote from a witness is enough: the set cannot raise its bound again without this boot.
+std::vector<MemberId> Election::Asked(bool pre_vote) const {
+  std::vector<MemberId> asked = Everyone();
+  if (pre_vote) std::ranges::copy(Witnesses(), std::back_inserter(asked));
+  return asked;
 }
 
 void Election::On(const MemberId& from, const Sender& sender, const VoteRequest& request,
@@ -144,8 +163,10 @@ void Election::On(const MemberId& from, const Sender& sender, const VoteRequest&
   const bool free = request.pre_vote
                         ? request.term > context_.term() && wants_election
                         : request.term == context_.term() && context_.log.state().vote.empty();
-  reply.granted = free && up_to_date && !reply.other_seeds;
+  const bool fenced = !request.forced && EpochOf(request.last.term) < EpochOf(context_.term());
+  reply.granted = free && up_to_date && !fenced && !reply.other_seeds;
   if (request.pre_vote || !reply.granted) return context_.Send(from, reply);
+  took_part_in_force_ |= request.forced;
   context_.log.SetVote(request.term, from);
   undurable_vote_ = {from, {context_.AsSender(), reply}};
   Withdraw();
@@ -161,7 +182,7 @@ void Election::On(const MemberId& from, const Sender& sender, const VoteReply& r
   }
 }
 
-bool Election::Carries(const Poll& poll) const {
+bool Election::Carries(const Poll& poll, bool pre_vote) const {
   const std::vector<MemberId> voters = Voters();
   QuorumTally tally;
   for (const MemberId& voter : voters) {
@@ -173,7 +194,8 @@ bool Election::Carries(const Poll& poll) const {
   }
   if (forcing()) return tally.ReachedByAll() != 0;
   if (context_.verified && tally.ReachedByVerifiedMajority() != 0) return true;
-  return tally.ReachedByAll() != 0 &&
+  const auto granted = [&](const MemberId& member) { return poll.granted.contains(member); };
+  return std::ranges::all_of(Asked(pre_vote), granted) &&
          (context_.being_forced() || LostLogs(voters, poll.granted).empty());
 }
 
@@ -182,8 +204,8 @@ bool Election::Flush() {
   if (undurable_vote_ && durable) {
     context_.out.messages.push_back(*std::exchange(undurable_vote_, std::nullopt));
   }
-  if (vote_ && durable && Carries(*vote_)) return true;
-  if (pre_vote_ && Carries(*pre_vote_)) Stand(pre_vote_->term);
+  if (vote_ && durable && Carries(*vote_, false)) return true;
+  if (pre_vote_ && Carries(*pre_vote_, true)) Stand(pre_vote_->term);
   return false;
 }
 

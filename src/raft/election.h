@@ -3,6 +3,7 @@
 // Invariants: a vote is granted once per term and leaves only when it is durable; a term is
 // entered only after a quorum of pre-votes addressed to this boot, so a member with an old disk
 // never stands twice in one term; and an unverified member wins only with every voter's vote.
+// That quorum reaches a current disk even if this one is from before the set grew.
 // While its vote is on the way to the disk, a member neither asks for nor grants a pre-vote: on
 // disks slower than the timeout, each election would otherwise undo the last.
 #pragma once
@@ -28,6 +29,10 @@ class Election {
   Role role() const;  // Never kLeader.
   // Whose votes count: a forced set, else the configuration, else the seeds.
   std::vector<MemberId> Voters() const;
+  // A quorum of every member: the voters, and any joiners whose promotion would raise the bound.
+  std::vector<MemberId> Everyone() const;
+  // Others whose pre-votes it needs, since all the voters that this disk remembers may be stale.
+  std::vector<MemberId> Witnesses() const;
   bool forcing() const { return context_.now < force_until_; }
   bool HasVote() const;
 
@@ -53,9 +58,10 @@ class Election {
   };
 
   bool MayStand() const;
+  std::vector<MemberId> Asked(bool pre_vote) const;
   void Ask(bool pre_vote, Term term);
   void Stand(Term term);
-  bool Carries(const Poll& poll) const;
+  bool Carries(const Poll& poll, bool pre_vote) const;
 
   Context& context_;
   uint64_t timeout_at_ = 0;
@@ -63,6 +69,7 @@ class Election {
   uint64_t needed_until_ = 0;  // Until then it stands even without a vote of its own.
   uint64_t force_until_ = 0;
   std::vector<MemberId> forced_voters_;
+  bool took_part_in_force_ = false;  // In this boot: an operator has vouched for this disk.
   uint32_t lost_terms_ = 0;
   // Both are open when a candidate polls for the next term: slow votes for this one still count.
   std::optional<Poll> pre_vote_;

@@ -215,7 +215,9 @@ void Leader::Describe(MemberStatus& member) const {
   member.match = standing.match.any;
   member.applied = standing.applied;
   member.profile = peer->profile();
-  if (member.seat == Seat::kJoining) member.held_back = PromotionProblem(member.id);
+  if (member.seat != Seat::kJoining) return;
+  member.held_back = PromotionProblem(member.id);
+  member.awaited_voter = VoterUnawareOfJoiners();
 }
 
 }  // namespace underway::raft

@@ -74,6 +74,8 @@ class Leader {
   void ForgetRemovedPeers();
   bool MayChangeMembership() const;
   Config ConfigWithReportedSeeds() const;
+  // One that holds promotions back, by preference a silent one. Empty if none does.
+  MemberId VoterUnawareOfJoiners() const;
   void PromoteJoiners();
   std::string PromotionProblem(const MemberId& joiner) const;
 

@@ -62,8 +62,19 @@ Position Leader::ChangeMembership(const MembershipChange& change) {
   return LogConfig(ChangedConfig(ConfigWithReportedSeeds(), change));
 }
 
+MemberId Leader::VoterUnawareOfJoiners() const {
+  if (!PromotionRaisesBound(context_.config())) return {};
+  const Position seated = std::max(context_.index().config_position(), term_start_);
+  MemberId unaware = context_.log.durable() < seated ? context_.self() : MemberId{};
+  for (const Peer* voter : voters_) {
+    if (voter->standing().match.any >= seated) continue;
+    if (unaware.empty() || !voter->live()) unaware = voter->id();
+  }
+  return unaware;
+}
+
 void Leader::PromoteJoiners() {
-  if (!MayChangeMembership()) return;
+  if (!MayChangeMembership() || !VoterUnawareOfJoiners().empty()) return;
   for (const ConfigMember& member : context_.config().members) {
     const Peer* peer = member.seat == Seat::kJoining ? Find(member.id) : nullptr;
     if (peer == nullptr || !peer->live() || peer->standing().installing ||

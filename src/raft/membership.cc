@@ -53,14 +53,6 @@ void Edit(Config& config, const MembershipChange& change) {
   }
 }
 
-std::vector<MemberId> EventualVoters(const Config& config) {
-  std::vector<MemberId> voters;
-  for (const ConfigMember& member : config.members) {
-    if (member.seat != Seat::kLearner) voters.push_back(member.id);
-  }
-  return voters;
-}
-
 std::optional<std::string> SeedsProblem(const Config& config, const std::vector<MemberId>& voters) {
   for (const ConfigMember& member : config.members) {
     if (member.seeds.empty()) {
@@ -116,12 +108,12 @@ Config ChangedConfig(Config current, const MembershipChange& change) {
   Config next = NextVersion(std::move(current));
   Edit(next, change);
   CheckVoterCount(next.Voters().size());
-  CheckVoterCount(EventualVoters(next).size());
+  CheckVoterCount(next.EventualVoters().size());
   if (next.members.size() > kMaxMembers) {
     Fail(Code::kInvalidReplicaSetConfig, "a set has at most {} members", kMaxMembers);
   }
   std::optional<std::string> problem;
-  if (adds_vote) problem = SeedsProblem(next, EventualVoters(next));
+  if (adds_vote) problem = SeedsProblem(next, next.EventualVoters());
   if (removes_vote) problem = SeedsProblem(next);
   if (problem) throw Error(Code::kNewReplicaSetConfigurationIncompatible, *problem);
   return next;
@@ -132,6 +124,8 @@ Config PromotedConfig(Config current, const MemberId& member) {
   SetSeat(next, member, Seat::kVoter);
   return next;
 }
+
+bool PromotionRaisesBound(const Config& config) { return config.Voters().size() % 2 == 0; }
 
 std::optional<std::string> SeedsProblem(const Config& config) {
   return SeedsProblem(config, config.Voters());

@@ -28,6 +28,10 @@ Config ChangedConfig(Config current, const MembershipChange& change);
 // Gives a joining member its vote. Check the result with SeedsProblem.
 Config PromotedConfig(Config current, const MemberId& member);
 
+// Whether one more voter would let one more disk be stale. Every voter must then know of the joiner
+// first, or those that do not could form a quorum of every member with the stale disks.
+bool PromotionRaisesBound(const Config& config);
+
 // Says which member's `--members` breaks the invariant, if any does.
 std::optional<std::string> SeedsProblem(const Config& config);
 

@@ -43,7 +43,7 @@ auto Fields(T& m) {
   } else if constexpr (std::same_as<Plain, Append>) {
     return std::tie(m.stream, m.probe, m.previous, m.commit);  // The entries follow.
   } else {
-    static_assert(std::same_as<Plain, TimeoutNow>);
+    static_assert(std::same_as<Plain, TimeoutNow> || std::same_as<Plain, LeftOut>);
     return std::tie();
   }
 }

@@ -108,11 +108,14 @@ struct Note {
   std::string text;
 };
 
+// Tells a member that the set was forced without it. The sender's term says the rest.
+struct LeftOut {};
+
 struct Message {
   // An alternative's index is its number on the wire: add new ones at the end.
-  using Body =
-      std::variant<VoteRequest, VoteReply, Append, AppendReply, AppendRefusal, Heartbeat,
-                   HeartbeatReply, SnapshotOrder, TimeoutNow, ReadRequest, ReadReply, Note>;
+  using Body = std::variant<VoteRequest, VoteReply, Append, AppendReply, AppendRefusal, Heartbeat,
+                            HeartbeatReply, SnapshotOrder, TimeoutNow, ReadRequest, ReadReply, Note,
+                            LeftOut>;
   Sender sender;
   Body body;
 };

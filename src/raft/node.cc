@@ -37,7 +37,10 @@ class Node::Machine {
     return leader || (!LeaderId().empty() &&
                       context.now - leader_heard_at_ < context.limits().election_ticks * 3 / 4);
   }
-  bool readable() const { return context.verified && context.applied >= context.verified_at; }
+  bool readable() const {
+    return context.verified && context.applied >= context.verified_at &&
+           !context.log_predates_force();
+  }
 
   Leader& AsLeader() {
     if (!leader) Fail(Code::kNotWritablePrimary, "this member is not the leader");
@@ -112,15 +115,18 @@ class Node::Machine {
  private:
   using Summary = std::tuple<Role, Term, bool, bool, bool, Position, bool, bool, bool>;
 
-  // False for another set's member, and for one that was left out when this set was forced.
+  // False for another set's member, and for one that was left out when this set was forced,
+  // which is told so.
   bool Screen(const MemberId& from, const Message& message) {
     const uint64_t own_set = context.AsSender().set_id;
     const Sender& sender = message.sender;
     const bool other_set = own_set != 0 && sender.set_id != 0 && sender.set_id != own_set;
     contacts.Hear(from, message, other_set);
     if (other_set || from == context.self()) return false;
-    return EpochOf(sender.term) >= EpochOf(context.term()) ||
-           context.config().Find(from) != nullptr || !context.config().founded();
+    const bool left_out = EpochOf(sender.term) < EpochOf(context.term()) &&
+                          context.config().founded() && context.config().Find(from) == nullptr;
+    if (left_out && !std::holds_alternative<LeftOut>(message.body)) context.Send(from, LeftOut{});
+    return !left_out;
   }
 
   void LeaveRole() {
@@ -340,9 +346,12 @@ Status Node::status() const {
   }
   if (status.leader.empty()) {
     const Election& election = machine_->election;
-    status.wait = election.HasVote()
-                      ? machine_->contacts.Explain(election.Voters(), election.forcing())
-                      : Wait{Wait::Reason::kNotAMember};
+    if (context.log_predates_force() && status.last.term != 0 && !election.forcing()) {
+      status.wait = {Wait::Reason::kForced};
+    } else {
+      status.wait = election.HasVote() ? machine_->contacts.Explain(election)
+                                       : Wait{Wait::Reason::kNotAMember};
+    }
   }
   return status;
 }

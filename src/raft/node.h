@@ -76,7 +76,7 @@ class Node {
   Position term_start() const;
   // Never reverts. The driver creates the crash mark on seeing it.
   bool verified() const;
-  // Verified, and applied up to the entry that verified it.
+  // Verified, applied up to the entry that verified it, and not left behind by a forced set.
   bool readable() const;
   Position commit() const;
   const LogIndex& log() const;

@@ -18,6 +18,12 @@ std::string Describe(const Wait& wait) {
           "waiting for {}: a quorum is a majority of verified members or else every member; start "
           "them (an empty directory will do) or force the set",
           members);
+    case Wait::Reason::kWitnesses:
+      return fmt::format(
+          "waiting for {}: --members names them, so this disk may be from before they joined; "
+          "start them (an empty directory will do) or, if they are not in the set, restart this "
+          "member with --members naming only the set",
+          members);
     case Wait::Reason::kOperator:
       return fmt::format(
           "waiting for an operator: {} have lost their logs, so acknowledged writes may be lost; "
@@ -28,6 +34,9 @@ std::string Describe(const Wait& wait) {
                          members);
     case Wait::Reason::kOtherSet:
       return fmt::format("the data of {} belongs to another set than this member's", members);
+    case Wait::Reason::kForced:
+      return "the set was forced, and this member's log is from before: add the member again if it "
+             "was left out, or force the set again if that did not finish";
     case Wait::Reason::kNotAMember:
       return "waiting for a leader: this member has no vote in the set";
   }

@@ -21,8 +21,9 @@ struct MemberStatus {
   Position match = 0;
   Position applied = 0;
   uint64_t silent_ticks = 0;
-  Profile profile;        // Zeros until it has reported to this leader.
-  std::string held_back;  // Why a joining member cannot be given its vote, if it cannot.
+  Profile profile;         // Zeros until it has reported to this leader.
+  std::string held_back;   // Why a joining member cannot be given its vote, if it cannot.
+  MemberId awaited_voter;  // One that must learn of a joining member before it gets its vote.
 };
 
 // Why a member has no leader.
@@ -31,9 +32,11 @@ struct Wait {
     kNone,
     kElection,    // A quorum is in touch.
     kMembers,     // No verified majority is in touch; `members` are the silent ones.
+    kWitnesses,   // This disk may be from before the set grew; `members`, silent, would know.
     kOperator,    // `members`, a majority, have lost their logs. Only Force goes on from here.
     kOtherSeeds,  // `members` were started with another `--members`, so the set is not founded.
     kOtherSet,    // `members` belong to another set.
+    kForced,      // The set was forced, and this member's log is from before.
     kNotAMember,  // The configuration gives this member no vote, and no leader is in touch.
   };
   Reason reason = Reason::kNone;

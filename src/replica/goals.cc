@@ -42,7 +42,7 @@ const raft::MemberStatus* FindJoining(const raft::Status& status,
   return found == status.members.end() ? nullptr : &*found;
 }
 
-// New members join before old ones leave, unless the set is full.
+// New members join before old ones leave, unless the set is full or a silent leaver is in the way.
 std::optional<raft::MembershipChange> NextChange(const raft::Status& status,
                                                  const std::vector<MemberId>& wanted) {
   const auto seated = std::ranges::count_if(status.members, [](const raft::MemberStatus& member) {
@@ -53,9 +53,14 @@ std::optional<raft::MembershipChange> NextChange(const raft::Status& status,
     const bool unseated = member == nullptr || member->seat == raft::Seat::kLearner;
     if (unseated && std::cmp_less(seated, raft::kMaxVoters)) return {{Kind::kAddVoter, id}};
   }
-  if (FindJoining(status, wanted) != nullptr) return std::nullopt;
-  if (const MemberId* id = NextToRemove(status, wanted)) return {{Kind::kRemove, *id}};
-  return std::nullopt;
+  const MemberId* leaver = NextToRemove(status, wanted);
+  const raft::MemberStatus* joining = FindJoining(status, wanted);
+  if (leaver == nullptr) return std::nullopt;
+  const bool in_the_way =
+      joining != nullptr && joining->live && joining->awaited_voter == *leaver &&
+      !std::ranges::find(status.members, *leaver, &raft::MemberStatus::id)->live;
+  if (joining != nullptr && !in_the_way) return std::nullopt;
+  return {{Kind::kRemove, *leaver}};
 }
 
 void CheckMembers(std::vector<MemberId> members) {
@@ -87,7 +92,8 @@ class ReachMembership {
            changed_ ? ", which will continue the change" : "");
     }
     const raft::MemberStatus* joining = FindJoining(status, wanted_);
-    if (joining != nullptr && joining->live && (joining->installing || joining->match > match_)) {
+    if (joining != nullptr && joining->live && joining->awaited_voter.empty() &&
+        (joining->installing || joining->match > match_)) {
       match_ = joining->match;
       deadline_ = Clock::now() + kMembershipPatience;
     }
@@ -98,6 +104,11 @@ class ReachMembership {
       throw Error(Code::kNewReplicaSetConfigurationIncompatible, joining->held_back);
     }
     if (Clock::now() < deadline_) return false;
+    if (joining != nullptr && !joining->awaited_voter.empty()) {
+      Fail(Code::kExceededTimeLimit,
+           "{} gets its vote once {} has learnt of it: start or remove {}", joining->id,
+           joining->awaited_voter, joining->awaited_voter);
+    }
     Fail(Code::kExceededTimeLimit, "the change is unfinished: {}",
          joining != nullptr ? joining->id + " has not joined" : "no quorum has accepted it");
   }

@@ -9,6 +9,7 @@ from pymongo.errors import OperationFailure
 from replica_tools import (
     SHORT_RETENTION,
     assert_refuses_reads,
+    await_log,
     await_note,
     outrun_retention,
     reconfigure,
@@ -85,6 +86,39 @@ def test_a_change_that_could_found_a_second_set_is_refused(make_set):
     assert voters(founder) == {founder.address}
 
 
+def test_a_backup_from_before_the_set_grew_does_not_serve_alone(make_set):
+    members = make_set(1)
+    founder = members.leader()
+    founder.stop()
+    backup = founder.copy_dir()
+    joiners = [members.add_member(), members.add_member()]
+    for member in members.members:
+        member.start()
+    change_to(members, members.members)
+    members.client.shop.notes.insert_one({"_id": "after"})
+
+    for joiner in joiners:
+        joiner.pause()
+    founder.kill()
+    founder.restore_dir(backup)
+    founder.start()
+    await_log(founder, "this disk may be from before they joined")
+    assert set(status(founder)["waitingFor"]) == {joiner.address for joiner in joiners}
+    assert_refuses_reads(founder)
+    for joiner in joiners:
+        joiner.resume()
+    founder.wait_until_serving()
+    assert wait_until(lambda: list(founder.client.shop.notes.find())) == [{"_id": "after"}]
+
+
+def test_a_dead_member_of_four_is_replaced(make_set):
+    members = make_set(4)
+    leaver = members.followers()[0]
+    leaver.kill()
+    members.add_member().start()
+    change_to(members, members.running())
+
+
 def test_sigterm_hands_leadership_over_first(make_set):
     members = make_set(5)
     with Invoices(members, count=500) as invoices:
@@ -122,3 +156,26 @@ def test_a_forced_set_serves_and_its_old_members_drop_what_it_lost(make_set):
     invoices.check()
     for member in members.members:
         assert member.client.shop.lost.count_documents({}) == 0
+
+
+def test_a_majority_that_was_left_out_stops_serving_when_it_reaches_the_forced_set(make_set):
+    members = make_set(3)
+    invoices = Invoices(members, count=100)
+    members.wait_until_caught_up()
+    survivor = members.followers()[0]
+    left_out = [member for member in members.members if member is not survivor]
+    for member in left_out:
+        member.kill()
+    wait_until(lambda: reconfigure(survivor, [survivor], force=True), "the force")
+
+    survivor.pause()
+    for member in left_out:
+        member.start()
+    assert members.leader() in left_out
+    survivor.resume()
+    for member in left_out:
+        await_note(member, "the set was forced")
+        assert_refuses_reads(member)
+    assert members.leader() is survivor
+    change_to(members, members.members)
+    invoices.check()

@@ -154,6 +154,7 @@ TEST(Fuzz, RaftMessages) {
       raft::HeartbeatReply{.round = 9, .profile = raft::Profile{1, 2, {"a:1"}}},
       raft::SnapshotOrder{{2, 4}, raft::LogPoint{1, 1}, {"b:2"}},
       raft::TimeoutNow{},
+      raft::LeftOut{},
       raft::ReadRequest{1},
       raft::ReadReply{1, 7},
       raft::Note{report}};

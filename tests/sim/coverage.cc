@@ -32,7 +32,8 @@ constexpr std::array kOutcomeNames{"writes acknowledged",
                                    "restarts under a crash mark",
                                    "voters added",
                                    "voters removed",
-                                   "sets founded from a backup"};
+                                   "sets founded from a backup",
+                                   "disks restored from before the set grew"};
 static_assert(kFaultNames.size() == static_cast<size_t>(Fault::kCount));
 static_assert(kPhaseNames.size() == static_cast<size_t>(Phase::kCount));
 static_assert(kOutcomeNames.size() == static_cast<size_t>(Outcome::kCount));

@@ -51,6 +51,7 @@ enum class Outcome {
   kVoterAdded,
   kVoterRemoved,
   kFoundedFromBackup,
+  kDiskFromBeforeGrowth,
   kCount
 };
 

@@ -8,6 +8,8 @@ namespace underway::sim {
 
 Member::Member(World& world, size_t number, Disk first_disk)
     : disk(std::move(first_disk)),
+      // Spares name everyone; founders name each other.
+      named(number < world.settings.voters ? world.settings.voters : world.settings.members),
       world_(world),
       number_(number),
       id_(1, static_cast<char>('a' + number)) {}
@@ -18,11 +20,11 @@ void Member::Start() {
   if (process_) return;
   if (mark != disk.mark) mark.reset();
   if (mark) world_.coverage.Count(Outcome::kMarkAccepted);
-  // Spares name everyone; founders name each other.
   const Settings& settings = world_.settings;
   std::vector<MemberId> seeds;
-  for (size_t i = 0; i < (number_ < settings.voters ? settings.voters : settings.members); ++i) {
-    if (seeds.size() < raft::kMaxVoters) seeds.push_back(world_.members[i]->id());
+  seeds.reserve(named);
+  for (size_t i = 0; i < std::min(named, raft::kMaxVoters); ++i) {
+    seeds.push_back(world_.members[i]->id());
   }
   world_.Trace("{} starts with log {}..{}, store {}, mark {}", id_, disk.base.point.position,
                disk.last(), disk.store.position, mark.has_value());

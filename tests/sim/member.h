@@ -41,6 +41,7 @@ class Member {
   void Suffer(Fault fault);
 
   Disk disk;
+  size_t named;              // Its `--members` is this many members, from the first.
   std::optional<Mark> mark;  // In shared memory.
   bool stale = false;        // It has lost synced data and has not been verified since.
   Micros disk_stalled_until = 0;

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "raft/quorum.h"
 #include "sim/clients.h"
 
 namespace underway::sim {
@@ -22,7 +23,7 @@ Nemesis::Nemesis(World& world) : world_(world), backups_(world.members.size()) {
     menu_.insert(menu_.end(), world.random.OneOf({0, 2, 2, 8}), fault);
   }
   menu_.insert(menu_.end(), world.random.OneOf({0, 1}), Fault::kPowerCutAll);
-  if (world.settings.members > world.settings.voters) {
+  if (!world.settings.grows && world.settings.members > world.settings.voters) {
     menu_.insert(menu_.end(), 15, Fault::kMembership);
   }
   menu_.push_back(Fault::kCrash);
@@ -39,6 +40,7 @@ void Nemesis::Next() {
   world_.scheduler.After(random.Below(gap), [this] { Next(); });
 
   BackUp(*world_.members[random.Below(backups_.size())]);
+  if (world_.settings.grows && random.Percent(70)) Grow();
   if (world_.settings.split_brain && random.Percent(75)) return SplitBrain();
   Inject(menu_[random.Below(menu_.size())], Victim());
 }
@@ -46,6 +48,7 @@ void Nemesis::Next() {
 void Nemesis::BackUp(const Member& member) {
   std::vector<Disk>& backups = backups_[member.number()];
   if (backups.size() == kBackupsKept) {
+    if (world_.settings.grows && world_.random.Percent(80)) return;  // The old ones matter.
     backups.erase(backups.begin() + world_.random.Below(kBackupsKept));
   }
   backups.push_back(member.disk);
@@ -72,13 +75,13 @@ void Nemesis::SplitBrain() {
     if (leader == nullptr) return;
     for (const auto& member : world_.members) BackUp(*member);
     network.MoveTo(leader->member().number(), true);
-    for (size_t more = random.Below((world_.settings.voters - 1) / 2); more > 0; --more) {
+    for (size_t more = random.Below(std::max<size_t>(1, (Size() - 1) / 2)); more > 0; --more) {
       network.MoveTo(random.Below(world_.members.size()), true);
     }
     world_.Trace("FAULT split brain around {}", leader->id());
     return leader->member().Suffer(Fault::kPartition);
   }
-  if (random.Percent(cut_off * 2 > world_.settings.voters ? 50 : 10)) {
+  if (random.Percent(cut_off * 2 > Size() ? 50 : 10)) {
     world_.Trace("the split heals");
     for (const auto& member : world_.members) network.MoveTo(member->number(), false);
     return;
@@ -158,7 +161,30 @@ bool Nemesis::MayLoseDisk(const Member& victim) const {
     return member.get() == &victim || member->stale ||
            (member->number() < world_.settings.voters && member->disk.empty_log());
   });
-  return 2 * stale < world_.settings.fewest_voters;
+  return 2 * stale < (world_.settings.grows ? Size() : world_.settings.fewest_voters);
+}
+
+size_t Nemesis::Size() const {
+  const size_t grown = world_.settings.grows ? world_.oracle.config().Voters().size() : 0;
+  return std::max(world_.settings.voters, grown);
+}
+
+// Adds the next member. As an operator would, it first restarts those whose `--members` is too
+// short, and most often names no more members than it must.
+void Nemesis::Grow() {
+  Process* leader = AnyLeader(world_);
+  const size_t size = world_.oracle.config().members.size();
+  if (leader == nullptr || size == 0 || size == world_.members.size()) return;
+  const size_t least = raft::MajorityOf(size + 1);
+  for (const auto& member : world_.members) {
+    if (member->named >= least) continue;
+    if (member->disk.empty_log()) return;
+    BackUp(*member);
+    member->named = world_.random.OneOf({least, least, world_.members.size()});
+    member->Crash();
+    return member->Start();
+  }
+  Administer(Fault::kMembership, *world_.members[size]);
 }
 
 // The mark stays in memory, and must be found not to fit the disk.
@@ -173,6 +199,10 @@ void Nemesis::LoseDisk(Fault fault, Member& victim) {
   } else {
     disk = {};
   }
+  if (const size_t remembered = disk.Index().config().Voters().size();
+      remembered != 0 && (remembered - 1) / 2 < (Size() - 1) / 2) {
+    world_.coverage.Count(Outcome::kDiskFromBeforeGrowth);
+  }
   // A backup taken since the last sync has lost nothing that was promised.
   victim.stale |= victim.mark != disk.mark;
 }
@@ -186,6 +216,8 @@ void Nemesis::Administer(Fault fault, Member& victim) {
   try {
     if (fault == Fault::kHandover) {
       node.TransferLeadership(world_.random.Percent(50) ? victim.id() : "");
+    } else if (world_.settings.grows) {
+      node.ChangeMembership({Kind::kAddVoter, victim.id()});
     } else if (config.IsVoter(victim.id()) &&
                config.Voters().size() > world_.settings.fewest_voters) {
       node.ChangeMembership({world_.random.OneOf({Kind::kRemove, Kind::kAddLearner}), victim.id()});

@@ -25,6 +25,8 @@ class Nemesis {
   void Partition(Member& victim, bool one_way);
   void Restart(Member& victim, bool keeps_mark);
   bool MayLoseDisk(const Member& victim) const;
+  size_t Size() const;
+  void Grow();
   void LoseDisk(Fault fault, Member& victim);
   void Administer(Fault fault, Member& victim);
 

@@ -16,7 +16,10 @@ Store Backup(Position position) {
 
 Settings Settings::Draw(Random& random, size_t voters) {
   Settings s{.voters = voters, .members = voters, .fewest_voters = voters};
-  if (random.Percent(35)) {
+  s.grows = voters > 3 && random.Percent(20);
+  if (s.grows) {
+    s.voters = random.In(1, 3);
+  } else if (random.Percent(35)) {
     s.members = std::min<size_t>(voters + 2, 8);
     s.fewest_voters = std::min<size_t>(voters, 5);
   }
@@ -58,7 +61,7 @@ World::World(uint64_t seed, size_t voters, bool trace)
       network(*this, settings.weather) {
   for (size_t number = 0; number < settings.members; ++number) {
     Disk disk;
-    if (number == 0 || (number < voters && random.Percent(50))) {
+    if (number == 0 || (number < settings.voters && random.Percent(50))) {
       disk.store = Backup(settings.backup_position);
       disk.base.point.position = settings.backup_position;
     }

@@ -24,6 +24,8 @@ struct Settings {
   size_t voters = 0;         // At founding.
   size_t members = 0;        // With the spares, which may be added.
   size_t fewest_voters = 0;  // Stale disks are kept to a minority of this.
+  // The set is founded small and grows to `members`. Stale disks are a minority of its size then.
+  bool grows = false;
   raft::Limits limits;
   Position backup_position = 0;  // If nonzero, the set is founded from a backup.
   Position retention = 0;        // Entries kept behind the store.

@@ -28,6 +28,7 @@ std::vector<std::string> OneOfEachKind() {
           Encoded(HeartbeatReply{11, 10, 9, 8, true, Profile{1, 2, {"a"}}}),
           Encoded(SnapshotOrder{{4, 8}, LogPoint{2, 5}, {"c"}}),
           Encoded(TimeoutNow{}),
+          Encoded(LeftOut{}),
           Encoded(ReadRequest{12}),
           Encoded(ReadReply{12, 8}),
           Encoded(Note{"text"})};

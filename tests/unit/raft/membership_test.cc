@@ -190,6 +190,34 @@ TEST(Force, ALeftOutMemberCannotDisturbTheSetAndRejoinsByCopy) {
   EXPECT_EQ(Voters(set, 'a'), Names("ca"));
 }
 
+TEST(Force, ALeftOutMajorityStopsForGoodOnceItReachesTheSet) {
+  Cluster set;
+  set.Found("abc");
+  set.Isolate("c");
+  set.Tick(kLong);
+  set.node('c').Force(Names("c"));
+  set.Tick(10);
+  const Term term = set.node('c').term();
+  ASSERT_EQ(set.LeaderAmong("ab"), 'a');
+  set.fate = [](const Packet& p) {
+    return p.from == 'c' && p.to == 'b' ? Fate::kDrop : Fate::kDeliver;
+  };
+  set.Tick(3);
+  EXPECT_EQ(set.LeaderAmong("ab"), 0);
+
+  set.Isolate("c");
+  for (const char name : {'a', 'b'}) set.RestartUnderMark(name);
+  set.Tick(kLong);
+  EXPECT_EQ(set.LeaderAmong("ab"), 0);
+  for (const char name : {'a', 'b'}) {
+    EXPECT_FALSE(set.node(name).readable());
+    EXPECT_EQ(set.node(name).status().wait.reason, Wait::Reason::kForced);
+  }
+  set.Heal();
+  set.Tick(kLong);
+  EXPECT_EQ(set.node('c').term(), term);
+}
+
 TEST(Force, AMemberThatCommittedWhatTheSetLostIsReplacedByACopy) {
   Cluster set;
   set.Found("abc");

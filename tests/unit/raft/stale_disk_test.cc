@@ -129,6 +129,13 @@ TEST(StaleDisk, AMajorityOfEmptyDisksWaitsForAnOperator) {
   }
 }
 
+void AddVoters(Cluster& set, char leader, std::string_view joiners) {
+  for (const MemberId& joiner : Names(joiners)) {
+    set.node(leader).ChangeMembership({MembershipChange::Kind::kAddVoter, joiner});
+    set.Tick(10);
+  }
+}
+
 TEST(StaleDisk, ABackupFromBeforeTheSetGrewDoesNotLeadItsOldSet) {
   for (const bool power_cut : {false, true}) {
     Cluster set;
@@ -136,10 +143,7 @@ TEST(StaleDisk, ABackupFromBeforeTheSetGrewDoesNotLeadItsOldSet) {
     const TestDisk backup = set['a'].disk;
     set.Add("abc", "abc");
     set.Elect('a');
-    for (const MemberId& joiner : Names("bc")) {
-      set.node('a').ChangeMembership({MembershipChange::Kind::kAddVoter, joiner});
-      set.Tick(10);
-    }
+    AddVoters(set, 'a', "bc");
     set.Write('a', "x");
     if (power_cut) set.Start("bc");
     set.RestartWith('a', backup);
@@ -147,6 +151,93 @@ TEST(StaleDisk, ABackupFromBeforeTheSetGrewDoesNotLeadItsOldSet) {
       set.Tick();
       ASSERT_TRUE(!set.node('a').readable() || set.Data('a') == "x");
     }
+    EXPECT_TRUE(set.node('a').readable());
+  }
+}
+
+TEST(StaleDisk, ABackupFromBeforeTheSetGrewWaitsThoughItIsCutOff) {
+  Cluster set;
+  set.Found("a");
+  const TestDisk backup = set['a'].disk;
+  set.Add("abc", "abc");
+  set.Elect('a');
+  AddVoters(set, 'a', "bc");
+  set.Write('a', "x");
+  set.Isolate("a");
+  set.RestartWith('a', backup);
+  set.Tick(kLong);
+  EXPECT_FALSE(set.node('a').readable());
+  EXPECT_EQ(set.node('a').status().wait.reason, Wait::Reason::kWitnesses);
+  EXPECT_EQ(set.node('a').status().wait.members, Names("bc"));
+  set.Heal();
+  set.Tick(kLong);
+  EXPECT_EQ(set.Data('a'), "x");
+}
+
+// Were the set to reach five, "c" and backups of "a" and "b" would be every member that they know.
+TEST(StaleDisk, TheBoundRisesOnlyOnceEveryVoterKnowsOfTheJoiner) {
+  Cluster set;
+  set.Found("abc");
+  set.Add("de", "abcde");
+  set.Stop("c");
+  AddVoters(set, 'a', "de");
+  EXPECT_EQ(set.node('a').log().config().Voters(), Names("abcd"));
+  EXPECT_EQ(set.node('a').status().members[4].awaited_voter, "c");
+  set.Start("c");
+  set.Tick(20);
+  EXPECT_EQ(set.node('a').log().config().Voters(), Names("abcde"));
+}
+
+// "b" knows "c" only as a joiner, and "a" forgets that it promoted it.
+TEST(StaleDisk, AQuorumOfEveryMemberTakesInAJoinerThatMayHaveItsVote) {
+  Cluster set;
+  set.Found("ab");
+  const TestDisk backup = set['a'].disk;
+  AddVoters(set, 'a', "c");
+  set.Add("c", "abc");
+  set.fate = [&](const Packet& p) {
+    const bool promoted = set.node('a').log().config().IsVoter("c");
+    return p.to == 'b' && promoted ? Fate::kDrop : Fate::kDeliver;
+  };
+  set.Tick(20);
+  set.Write('a', "x");
+  ASSERT_EQ(set.Data('c'), "x");
+  set.Isolate("c");
+  set.RestartWith('a', backup);
+  set.Tick(kLong);
+  EXPECT_EQ(set.LeaderAmong("ab"), 0);
+  set.Heal();
+  set.Tick(kLong);
+  EXPECT_EQ(set.Data('b'), "x");
+}
+
+TEST(StaleDisk, AReplacedMemberIsNotAwaitedAfterAPowerCut) {
+  Cluster set;
+  set.Found("abc");
+  set.Add("d", "abd");
+  AddVoters(set, 'a', "d");
+  set.node('a').ChangeMembership({MembershipChange::Kind::kRemove, "c"});
+  set.Tick(10);
+  set.Stop("c");
+  set.Start("abd");
+  set.Tick(kLong);
+  EXPECT_NE(set.LeaderAmong("abd"), 0);
+}
+
+TEST(StaleDisk, AForcedSetRebootsOnceThoseLeftOutAnswerOrAreNotNamed) {
+  for (const bool renamed : {false, true}) {
+    Cluster set;
+    set.Found("abc");
+    set.Stop("bc");
+    set.Start("a");
+    set.node('a').Force(Names("a"));
+    set.Tick(10);
+    ASSERT_TRUE(set.node('a').readable());
+    set.Start("a");
+    set.Tick(kLong);
+    EXPECT_EQ(set.node('a').status().wait.reason, Wait::Reason::kWitnesses);
+    renamed ? set.Add("a", "a") : set.Start("bc");
+    set.Tick(kLong);
     EXPECT_TRUE(set.node('a').readable());
   }
 }
