@@ -1,16 +1,19 @@
 #!/usr/bin/env python3
 """Run seeded random cases on Underway and on a MongoDB server, and print where they differ.
 
+It fails on any difference that known_differences.py does not cover, and only counts the others.
 With --record, also write the cases on which they agree in the format of run_cases.py, so that
 the tests keep that agreement without needing MongoDB.
 """
 
 import argparse
+import sys
 import uuid
 from collections import Counter
 from contextlib import contextmanager
 from pathlib import Path
 
+import known_differences
 import random_cases
 import run_cases
 from bson.errors import InvalidBSON
@@ -45,7 +48,7 @@ def verdict(case, expected, got):
         return "same"
     if all("errorCode" in result or "writeErrors" in result for result in (expected, got)):
         return "other error code"
-    return "different"
+    return known_differences.explain(case, expected, got) or "different"
 
 
 def main():
@@ -59,6 +62,7 @@ def main():
     args = parser.parse_args()
 
     agreed = []
+    unexplained = 0
     with scratch_database(args.underway) as ours, scratch_database(args.mongodb) as theirs:
         for topic in args.topics:
             verdicts = Counter()
@@ -70,12 +74,14 @@ def main():
                 verdicts[result] += 1
                 if result == "same":
                     agreed.append(case)
-                else:
+                elif result == "different":
+                    unexplained += 1
                     print(f"{result}: {run_cases.dumps(case | {'got': got})}")
             print(f"{topic}: {dict(verdicts)}")
     if args.record:
         args.record.write_text("".join(f"{run_cases.dumps(case)}\n" for case in agreed))
+    return 1 if unexplained else 0
 
 
 if __name__ == "__main__":
-    main()
+    sys.exit(main())

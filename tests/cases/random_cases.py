@@ -237,7 +237,10 @@ class Generator:
         key = self.pick([None, field(), {"a": field()}, {"a": field(), "b": field()}])
         unwind = {"path": field(), "preserveNullAndEmptyArrays": self.chance(0.5)}
         join = {"from": "c", "as": self.path()}
-        by_id = {"$sort": {"_id": self.pick([1, -1])}}
+        direction = self.pick([1, -1])
+        by_id = {"$sort": {"_id": direction}}
+        # MongoDB sorts on an _id that is an array by another rule than on any other field.
+        by_key = [{"$addFields": {"key": {"whole": "$_id"}}}, {"$sort": {"key": direction}}]
         equal = {"$match": {"$expr": {"$eq": [field(), "$$v"]}}}
         return self.pick(
             [
@@ -246,7 +249,7 @@ class Generator:
                 [{"$unwind": unwind | ({"includeArrayIndex": "i"} if self.chance(0.5) else {})}],
                 [{"$sort": {self.path(): self.pick([1, -1]), "_id": 1}}],
                 [self.pick([{"$skip": 1}, {"$limit": 2}])],
-                [{"$group": {"_id": key, "a": {self.pick(ACCUMULATORS): field()}}}, by_id],
+                [{"$group": {"_id": key, "a": {self.pick(ACCUMULATORS): field()}}}, *by_key],
                 [
                     {
                         "$lookup": join
@@ -259,7 +262,7 @@ class Generator:
                 ],
                 [{"$lookup": join | {"let": {"v": field()}, "pipeline": [equal, by_id]}}],
                 [{"$facet": {"a": [{"$count": "b"}], "b": [self.reshape()]}}],
-                [{"$sortByCount": field()}, by_id],
+                [{"$sortByCount": field()}, *by_key],
                 [{"$unionWith": {"coll": "c", "pipeline": [by_id, {"$limit": 1}]}}],
             ]
         )

@@ -27,6 +27,7 @@ SCALARS = [
     *[datetime.datetime(1969, 1, 1), datetime.datetime(2026, 1, 1), Binary(b"\x03", 128)],
 ]
 TYPES = ["number", "int", "string", "null", "array", "object", 1, ["bool", "date"]]
+SORT_REFUSALS = {"error 2", "error 16746"}  # Parallel arrays; an ambiguous position.
 
 
 class Generator(random.Random):
@@ -149,6 +150,8 @@ def judge(command, got, wanted):
         return "same"
     # MongoDB sees parallel arrays in more of the sorts that name a position.
     positional = any(char.isdigit() for path in command.get("sort", {}) for char in path)
+    if positional and {str(got), str(wanted)} == SORT_REFUSALS:
+        return "refused for the other reason"
     return "refused only by MongoDB" if positional and wanted == "error 2" else "different"
 
 

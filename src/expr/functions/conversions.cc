@@ -102,8 +102,10 @@ Value ConvertTo(const Call& call) {
 }
 
 Type TargetType(const Call& call, Value target) {
-  for (int number = 1; number <= static_cast<int>(Type::kDecimal); ++number) {
+  for (int number = -1; number <= static_cast<int>(Type::kMaxKey); ++number) {
     const auto type = static_cast<Type>(number);
+    const bool bound = type == Type::kMinKey || type == Type::kMaxKey;
+    if (type == Type::kMissing || (type > Type::kDecimal && !bound)) continue;
     if (target.is(Type::kString) ? target.AsString() == bson::TypeName(type)
                                  : bson::ExactInteger(target) == number) {
       return type;

@@ -102,6 +102,8 @@ Value IndexOf(const Call& call) {
   if (kCodePoints) {
     begin = CodePointBytes(text, begin);
     end = CodePointBytes(text, end);
+    // Even an empty string is found only at a code point.
+    if (begin == end && !text.empty()) return call.Make(-1);
   }
   const size_t found = Find(text.substr(0, end), wanted, begin);
   if (found == kNotFound) return call.Make(-1);

@@ -99,6 +99,21 @@ TEST(Expression, AConstantFailsOnlyIfItIsEvaluated) {
   EXPECT_EQ(Failure("{'$divide': [1, 0]}"), 2);
 }
 
+TEST(Expression, AnEmptyStringIsFoundOnlyAtACodePoint) {
+  EXPECT_EQ(Result("{'$indexOfCP': ['$s', '', 1]}"), Shown(Val("1")));
+  EXPECT_EQ(Result("{'$indexOfCP': ['$s', '', 2]}"), Shown(Val("-1")));
+  EXPECT_EQ(Result("{'$indexOfCP': ['$s', '', 1, 1]}"), Shown(Val("-1")));
+  EXPECT_EQ(Result("{'$indexOfCP': ['', '']}"), Shown(Val("0")));
+}
+
+TEST(Expression, AConversionToTheLeastOrGreatestTypeFallsToOnError) {
+  for (const std::string to : {"-1", "127", "'minKey'", "'maxKey'"}) {
+    EXPECT_EQ(Result("{'$convert': {'input': 1, 'onError': 7, 'to': " + to + "}}"),
+              Shown(Val("7")));
+  }
+  EXPECT_EQ(Failure("{'$convert': {'input': 1, 'onError': 7, 'to': 20}}"), 9);
+}
+
 TEST(Expression, WhatIsNotSupportedIsNamed) {
   using testing::HasSubstr;
   EXPECT_THAT([] { Result("{'$function': {}}"); },
