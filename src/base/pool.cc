@@ -11,6 +11,13 @@ void NameThread(const std::string& name) {
   pthread_setname_np(pthread_self(), name.substr(0, 15).c_str());
 }
 
+bool Sleep(const std::stop_token& stop, Clock::duration duration) {
+  std::mutex mutex;
+  std::unique_lock lock(mutex);
+  const auto stopped = [&] { return stop.stop_requested(); };
+  return !std::condition_variable_any().wait_for(lock, stop, duration, stopped);
+}
+
 int AvailableCores() {
   cpu_set_t cores;
   CHECK(sched_getaffinity(0, sizeof cores, &cores) == 0);

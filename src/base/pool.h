@@ -5,14 +5,20 @@
 #include <deque>
 #include <functional>
 #include <mutex>
+#include <stop_token>
 #include <string>
 #include <thread>
 #include <vector>
+
+#include "base/types.h"
 
 namespace underway {
 
 // Names the calling thread, for profiles and logs. At most 15 characters are kept.
 void NameThread(const std::string& name);
+
+// Returns false, at once, if a stop is requested.
+bool Sleep(const std::stop_token& stop, Clock::duration duration);
 
 // The cores that this process may run on.
 int AvailableCores();

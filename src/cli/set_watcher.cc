@@ -1,7 +1,6 @@
 #include "cli/set_watcher.h"
 
-#include <condition_variable>
-
+#include "base/pool.h"
 #include "bson/fields.h"
 #include "cli/fleet_file.h"
 
@@ -34,9 +33,6 @@ SetWatcher::SetWatcher(client::Uri uri)
 
 void SetWatcher::Watch(const std::stop_token& stop) {
   std::optional<client::Client> client;
-  std::mutex mutex;
-  std::condition_variable_any sleep;
-  std::unique_lock lock(mutex);
   do {
     try {
       if (!client) client.emplace(uri_);
@@ -48,7 +44,7 @@ void SetWatcher::Watch(const std::stop_token& stop) {
     } catch (const Error& error) {
       Publish(Unknown(uri_, error.what()), {Clock::now()});
     }
-  } while (!sleep.wait_for(lock, stop, kInterval, [&] { return stop.stop_requested(); }));
+  } while (Sleep(stop, kInterval));
 }
 
 SetWatcher::Sample SetWatcher::Measure(client::Client& client, const SetStatus& status) {

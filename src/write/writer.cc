@@ -1,7 +1,5 @@
 #include "write/writer.h"
 
-#include <condition_variable>
-
 #include "base/logging.h"
 #include "write/context.h"
 #include "write/execution.h"
@@ -15,10 +13,7 @@ constexpr auto kExpiryInterval = std::chrono::minutes(5);
 void ExpireSessions(const std::stop_token& stop, Context& context) {
   NameThread("sessions");
   SessionClock clock;
-  std::mutex mutex;
-  std::condition_variable_any sleep;
-  std::unique_lock lock(mutex);
-  while (!sleep.wait_for(lock, stop, kExpiryInterval, [&] { return stop.stop_requested(); })) {
+  while (Sleep(stop, kExpiryInterval)) {
     const Position expired = clock.Advance(Clock::now(), context.replica.applied());
     const Term term = context.replica.WritableTerm();
     if (expired == 0 || term == 0) continue;
