@@ -4,12 +4,29 @@
 
 #include "base/check.h"
 #include "base/error.h"
+#include "bson/builder.h"
 
 namespace underway::bench {
+namespace {
 
-Links::Links(const client::Topology& topology, size_t per_member, std::string read_from)
+auto Dial(const client::Dialer& dialer, const std::string& address, size_t count, bool multiplex) {
+  const auto request = bson::Builder().Add("multiplex", true).Add("$db", "admin").Finish();
+  std::vector<std::unique_ptr<client::Connection>> batch;
+  while (batch.size() < count) {
+    batch.push_back(dialer.Dial(address));
+    const Deadline deadline = Clock::now() + dialer.uri().connect_timeout;
+    if (multiplex) client::ThrowIfFailed(batch.back()->Exchange(request, deadline));
+  }
+  return batch;
+}
+
+}  // namespace
+
+Links::Links(const client::Topology& topology, size_t sessions, bool multiplex,
+             std::string read_from)
     : topology_(topology),
-      per_member_(per_member),
+      multiplex_(multiplex),
+      per_member_(multiplex ? 1 : sessions),
       read_from_(std::move(read_from)),
       epoll_fd_(epoll_create1(EPOLL_CLOEXEC)) {
   if (epoll_fd_ < 0) FailErrno("create an epoll set");
@@ -36,12 +53,8 @@ void Links::Fill(size_t server, bool wait) {
   const size_t missing = per_member_ - pool.links.size();
   if (!pool.opening.valid() && missing > 0 && picture_.servers[server].serves()) {
     const size_t count = wait ? missing : std::min(missing, kBatchConnections);
-    pool.opening = std::async(std::launch::async, [&dialer = topology_.dialer(), count,
-                                                   address = picture_.servers[server].address] {
-      Batch batch;
-      while (batch.size() < count) batch.push_back(dialer.Dial(address));
-      return batch;
-    });
+    pool.opening = std::async(std::launch::async, Dial, std::cref(topology_.dialer()),
+                              picture_.servers[server].address, count, multiplex_);
   }
   if (!pool.opening.valid()) return;
   if (wait || pool.opening.wait_for(Clock::duration::zero()) == std::future_status::ready) {
@@ -57,16 +70,6 @@ void Links::Adopt(size_t server, Batch batch) {
     CHECK(epoll_ctl(epoll_fd_, EPOLL_CTL_ADD, link.connection->fd(), &event) == 0);
     pool.idle.push_back(&link);
   }
-}
-
-std::vector<Link*> Links::Busy() {
-  std::vector<Link*> busy;
-  for (const auto& pool : pools_) {
-    for (Link& link : pool->links) {
-      if (link.flight != nullptr) busy.push_back(&link);
-    }
-  }
-  return busy;
 }
 
 bool Links::IsHopeless(const Link& link, bool needs_leader) const {
@@ -85,15 +88,17 @@ Link* Links::Take(bool needs_leader, Random& random) {
   if (candidates_.empty()) return nullptr;
   Pool* pool = candidates_[random.Below(candidates_.size())];
   Pool* other = candidates_[random.Below(candidates_.size())];
-  if (other->idle.size() > pool->idle.size()) pool = other;
+  if (other->in_flight < pool->in_flight) pool = other;
   Link* link = pool->idle.back();
-  pool->idle.pop_back();
+  if (!multiplex_) pool->idle.pop_back();
+  ++pool->in_flight;
   return link;
 }
 
 void Links::Release(Link& link) {
-  link.flight = nullptr;
-  pools_[link.server]->idle.push_back(&link);
+  Pool& pool = *pools_[link.server];
+  --pool.in_flight;
+  if (!multiplex_) pool.idle.push_back(&link);
 }
 
 void Links::Close(Link& link) {

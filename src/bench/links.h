@@ -15,28 +15,27 @@
 
 namespace underway::bench {
 
-struct Flight;
-
 struct Link {
   std::unique_ptr<client::Connection> connection;
   size_t server;
-  Flight* flight = nullptr;  // The request that awaits its answer here.
+  std::string unsent;
 };
 
 class Links {
  public:
-  // Unless `read_from` is empty, what needs no leader goes to that member alone.
-  Links(const client::Topology& topology, size_t per_member, std::string read_from);
+  // Each member gets a link for each session, or one that is multiplexed. Unless `read_from` is
+  // empty, what needs no leader goes to that member alone.
+  Links(const client::Topology& topology, size_t sessions, bool multiplex, std::string read_from);
   ~Links();
 
   // Follows the topology, and opens what is missing. Call it often. With `wait`, it also waits for
   // the new connections.
   void Refresh(bool wait = false);
-  std::vector<Link*> Busy();
   // Whether its member is gone, or has been replaced as leader.
   bool IsHopeless(const Link& link, bool needs_leader) const;
 
-  // An idle link, or null. Like a driver, it takes the less busy of two random members.
+  // A link with room for a request, or null. Like a driver, it takes the less busy of two random
+  // members.
   Link* Take(bool needs_leader, Random& random);
   void Release(Link& link);
   void Close(Link& link);
@@ -48,7 +47,8 @@ class Links {
   using Batch = std::vector<std::unique_ptr<client::Connection>>;
   struct Pool {
     std::list<Link> links;
-    std::vector<Link*> idle;
+    std::vector<Link*> idle;  // Those with room.
+    size_t in_flight = 0;
     std::future<Batch> opening;
   };
 
@@ -56,6 +56,7 @@ class Links {
   void Adopt(size_t server, Batch batch);
 
   const client::Topology& topology_;
+  const bool multiplex_;
   const size_t per_member_;
   const std::string read_from_;
   const int epoll_fd_;

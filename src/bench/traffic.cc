@@ -11,14 +11,15 @@ namespace underway::bench {
 
 using namespace std::chrono_literals;
 
+namespace {
+
 struct Flight {
   Session session;
+  Link* link = nullptr;  // Where it awaits its answer.
   Deadline scheduled;
   Deadline begun;
   std::string last_error;
 };
-
-namespace {
 
 constexpr auto kChoreInterval = 10ms;  // Also the pause before a retry.
 constexpr auto kShortestPause = 1ms;   // Shorter gaps between writes are not recorded.
@@ -55,7 +56,9 @@ class Traffic::Worker {
         tally_(world.tally),
         workload_(world, options.mix, clock, index),
         flights_(std::max(2, options.sessions / options.threads)),
-        links_(*traffic.topology_, flights_.size(), options.read_from),
+        links_(*traffic.topology_, flights_.size(), options.multiplex_micros != 0,
+               options.read_from),
+        linger_(std::chrono::microseconds(options.multiplex_micros)),
         shares_{(1 - options.mix.write_share) * world.firms.share() / options.threads,
                 options.mix.write_share * world.firms.share() / options.threads},
         stagger_(static_cast<double>(index) / options.threads),
@@ -109,9 +112,15 @@ class Traffic::Worker {
   }
 
   void Turn(Deadline until) {
-    for (const epoll_event& event : links_.Wait(std::min(until, next_chores_) - Clock::now())) {
-      Receive(*static_cast<Link*>(event.data.ptr));
-    }
+    SendUnsent();
+    if (!sending_.empty()) until = std::min(until, Clock::now() + kShortestPause);
+    if (linger_ != Clock::duration::zero()) until = std::max(until, next_send_);
+    do {
+      for (const epoll_event& event : links_.Wait(std::min(until, next_chores_) - Clock::now())) {
+        Receive(*static_cast<Link*>(event.data.ptr));
+      }
+      until = next_send_;
+    } while (Clock::now() < std::min(next_send_, next_chores_));
     if (Clock::now() >= next_chores_) DoChores();
   }
 
@@ -129,28 +138,46 @@ class Traffic::Worker {
   void Send(Flight& flight) {
     Link* link = links_.Take(NeedsLeader(flight), workload_.random());
     if (link == nullptr) return waiting_.push_back(&flight);
-    link->flight = &flight;
-    try {
-      link->connection->Send(workload_.Encode(flight.session), flight.begun + patience_);
-    } catch (const Error& error) {
-      Break(*link, error.what());
+    flight.link = link;
+    if (link->unsent.empty()) sending_.push_back(link);
+    link->unsent +=
+        workload_.Encode(flight.session, static_cast<int32_t>(&flight - flights_.data()));
+    if (linger_ == Clock::duration::zero()) SendUnsent();
+  }
+
+  void SendUnsent() {
+    if (linger_ != Clock::duration::zero()) next_send_ = Clock::now() + linger_;
+    for (size_t i = sending_.size(); i-- > 0;) {
+      Link& link = *sending_[i];
+      try {
+        link.connection->SendSome(link.unsent);
+        if (link.unsent.empty()) std::erase(sending_, &link);
+      } catch (const Error& error) {
+        Break(link, error.what());
+      }
     }
   }
 
   void Receive(Link& link) {
-    std::optional<bson::View> reply;
     try {
-      reply = link.connection->TryReceive();
+      while (const std::optional<bson::View> reply = link.connection->TryReceive()) {
+        const auto index = static_cast<size_t>(link.connection->answered());
+        if (index >= flights_.size() || flights_[index].link != &link) {
+          Fail(Code::kProtocolError, "a reply answers no request");
+        }
+        Land(flights_[index], *reply);
+        if (!link.connection->HasBuffered()) break;
+      }
     } catch (const Error& error) {
-      return Break(link, error.what());
+      Break(link, error.what());
     }
-    if (!reply) return;
-    if (link.flight == nullptr) return links_.Close(link);
+  }
+
+  void Land(Flight& flight, bson::View reply) {
     const Deadline now = Clock::now();
-    Flight& flight = *link.flight;
-    links_.Release(link);
+    links_.Release(*std::exchange(flight.link, nullptr));
     try {
-      workload_.Finish(flight.session, *reply);
+      workload_.Finish(flight.session, reply);
     } catch (const Error& error) {
       return client::MayRetry(error) ? Retry(flight, error.what()) : GiveUp(flight, error.what());
     }
@@ -161,7 +188,12 @@ class Traffic::Worker {
   }
 
   void Break(Link& link, const std::string& why) {
-    if (link.flight != nullptr) Retry(*link.flight, why);
+    for (Flight& flight : flights_) {
+      if (flight.link != &link) continue;
+      links_.Release(*std::exchange(flight.link, nullptr));
+      Retry(flight, why);
+    }
+    std::erase(sending_, &link);
     links_.Close(link);
   }
 
@@ -190,9 +222,10 @@ class Traffic::Worker {
     FlushSamples();
     links_.Refresh();
     const auto overdue = [&](const Flight& flight) { return now - flight.begun > patience_; };
-    for (Link* link : links_.Busy()) {
-      if (overdue(*link->flight) || links_.IsHopeless(*link, NeedsLeader(*link->flight))) {
-        Break(*link, "no answer");
+    for (const Flight& flight : flights_) {
+      if (flight.link == nullptr) continue;
+      if (overdue(flight) || links_.IsHopeless(*flight.link, NeedsLeader(flight))) {
+        Break(*flight.link, "no answer");
       }
     }
     for (Flight* flight : std::exchange(waiting_, {})) {
@@ -220,6 +253,7 @@ class Traffic::Worker {
   Workload workload_;
   std::vector<Flight> flights_;
   Links links_;
+  const Clock::duration linger_;
   const std::array<double, 2> shares_;  // Of the whole rate, by Direction.
   const double stagger_;
   const Clock::duration patience_;
@@ -228,6 +262,8 @@ class Traffic::Worker {
   std::vector<Flight*> idle_;
   std::vector<Flight*> waiting_;  // For a link, or to be retried.
   std::vector<Sample> samples_;
+  std::vector<Link*> sending_;  // Those with something unsent.
+  Deadline next_send_;
   Deadline next_chores_;
 };
 

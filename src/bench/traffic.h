@@ -21,6 +21,9 @@ struct TrafficOptions {
   // Operations in flight at most. In an open loop, reads and writes get half each, so that a stall
   // of one does not hold up the other.
   int sessions = 256;
+  // If not zero, a thread's sessions share one connection to each member, as behind a proxy, and
+  // what they send within this many microseconds leaves together.
+  int multiplex_micros = 0;
   std::string read_from;  // The only member to read from, if any.
 };
 

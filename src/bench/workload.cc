@@ -173,9 +173,9 @@ void Workload::AddWrite(bson::Builder& command, const Session& session) {
   if (world_.peer.replicated) command.Add("txnNumber", session.transactions);
 }
 
-std::string_view Workload::Encode(Session& session) {
+std::string_view Workload::Encode(Session& session, int32_t request_id) {
   message_.clear();
-  wire::BeginMessage(message_, 1);
+  wire::BeginMessage(message_, request_id);
   bson::Builder command(std::move(message_));
   if (session.direction() == kRead) {
     AddRead(command, session);

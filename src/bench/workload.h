@@ -111,7 +111,7 @@ class Workload {
   Direction PickDirection() { return random_.Fraction() < mix_.write_share ? kWrite : kRead; }
   void Begin(Session& session, Direction direction);
   // The message for one attempt at the session's request, valid until the next call.
-  std::string_view Encode(Session& session);
+  std::string_view Encode(Session& session, int32_t request_id);
   // Throws the error that the reply reports. Otherwise the request has ended.
   void Finish(Session& session, bson::View reply);
   void GiveUp(const Session& session, const std::string& why);

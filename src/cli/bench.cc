@@ -102,6 +102,10 @@ class Bench : public SetOptions {
         ->check(CLI::Range(2, 100'000));
     command.add_option("--threads", traffic.threads, "Threads that drive them")
         ->check(CLI::Range(1, 256));
+    command
+        .add_option("--multiplex", traffic.multiplex_micros,
+                    "Share connections as a proxy would, and send every so many microseconds")
+        ->check(CLI::Range(0, 10'000));
     command.add_option("--write-share", traffic.mix.write_share, "The fraction that are writes")
         ->check(CLI::Range(0.0, 1.0));
     command

@@ -2,6 +2,9 @@
 
 #include <poll.h>
 
+#include <algorithm>
+#include <cstring>
+
 #include "auth/scram.h"
 #include "base/error.h"
 #include "bson/builder.h"
@@ -12,6 +15,8 @@ namespace underway::client {
 namespace {
 
 constexpr size_t kFirstBufferBytes = 16 << 10;
+// A buffer that small replies fill grows to this.
+constexpr size_t kBatchBufferBytes = 256 << 10;
 constexpr int kPatienceMillis = 50;
 constexpr uint8_t kUuidSubtype = 4;
 
@@ -29,17 +34,24 @@ uint64_t TimestampOrZero(bson::Value value) {
 
 std::optional<bson::View> Connection::TryReceive() {
   for (size_t needed = kFirstBufferBytes;;) {
-    if (filled_ >= wire::kHeaderBytes) {
-      needed = wire::ParseHeader({buffer_.data(), filled_}).length;
-      if (filled_ > needed) Fail(Code::kProtocolError, "the server sent more than one reply");
-      if (filled_ == needed) break;
+    const std::string_view held(buffer_.data() + begin_, end_ - begin_);
+    if (held.size() >= wire::kHeaderBytes) {
+      const wire::Header header = wire::ParseHeader(held);
+      needed = header.length;
+      if (held.size() >= needed) {
+        begin_ += needed;
+        answered_ = header.response_to;
+        return wire::ParseMessage(held.substr(0, needed)).body;
+      }
     }
+    if (end_ == buffer_.size()) needed = std::max(needed, std::min(2 * end_, kBatchBufferBytes));
+    std::memmove(buffer_.data(), held.data(), held.size());
+    end_ -= std::exchange(begin_, 0);
     if (buffer_.size() < needed) buffer_.resize(needed);
-    const size_t got = socket_->ReadSome(std::span(buffer_).subspan(filled_));
+    const size_t got = socket_->ReadSome(std::span(buffer_).subspan(end_));
     if (got == 0) return std::nullopt;
-    filled_ += got;
+    end_ += got;
   }
-  return wire::ParseMessage({buffer_.data(), std::exchange(filled_, 0)}).body;
 }
 
 bson::View Connection::Receive(const Patience& patience) {

@@ -1,4 +1,4 @@
-// One connection to one server, with one request in flight. Not thread-safe.
+// One connection to one server. Not thread-safe.
 //
 // After a call throws a network error the connection is useless.
 #pragma once
@@ -24,8 +24,14 @@ class Connection {
   explicit Connection(std::unique_ptr<tls::Socket> socket) : socket_(std::move(socket)) {}
 
   void Send(std::string_view message, Deadline deadline) { socket_->WriteAll(message, deadline); }
+  // Never blocks. Removes from `messages` what it has sent.
+  void SendSome(std::string& messages) { messages.erase(0, socket_->WriteSome(messages)); }
   // The reply's body is valid until the next call. TryReceive never blocks.
   std::optional<bson::View> TryReceive();
+  // The id of the request that the last reply answers.
+  int32_t answered() const { return answered_; }
+  // Whether more has arrived, which polling the descriptor would not show.
+  bool HasBuffered() const { return begin_ != end_ || socket_->HasBuffered(); }
   bson::View Receive(const Patience& patience);
 
   // `command` holds its own $db. The reply may be an error.
@@ -38,7 +44,9 @@ class Connection {
  private:
   std::unique_ptr<tls::Socket> socket_;
   std::string buffer_;
-  size_t filled_ = 0;
+  size_t begin_ = 0;  // buffer_[begin_, end_) is received and not yet returned.
+  size_t end_ = 0;
+  int32_t answered_ = 0;
 };
 
 // Opens connections as a URI asks. Thread-safe.

@@ -57,6 +57,11 @@ Call::Call(Client& client, const wire::Header& header)
   op_.SetInline(true);
 }
 
+std::string_view Call::Keep(std::string_view message) {
+  kept_message_ = std::make_unique_for_overwrite<char[]>(message.size());
+  return {kept_message_.get(), message.copy(kept_message_.get(), message.size())};
+}
+
 void Call::Begin(std::string_view message) {
   if (message.size() <= kMaxInlineMessageBytes) {
     return Run([&message](Call& call) {
@@ -245,7 +250,9 @@ void Call::Resume(uint64_t wait, const Step& step) {
 
 void Call::Abandon(uint64_t wait) {
   if (wait != wait_ || !waiting_ || (pooled_ && claimed_.exchange(true))) return;
-  if (request_.command->kind == Kind::kWrite) kept_message_ = client_.connection().TakeRequest();
+  if (request_.command->kind == Kind::kWrite && !kept_message_) {
+    kept_message_ = client_.connection().TakeRequest();
+  }
   Finish(op_.killed() ? Error(Code::kInterrupted, "operation was interrupted")
                       : Error(Code::kMaxTimeMSExpired, "operation exceeded time limit"));
 }
@@ -285,7 +292,7 @@ void Call::Finish(std::optional<Error> error) {
   }
   snapshot_.reset();
   if (request_.command != nullptr) Measure();
-  client_.Finish(std::move(message), streaming_);
+  client_.Finish(*this, std::move(message), streaming_);
 }
 
 void Call::DescribeFailure(const Error& error) {

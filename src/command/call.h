@@ -42,6 +42,8 @@ class Call : public std::enable_shared_from_this<Call> {
 
   Call(Client& client, const wire::Header& header);
 
+  // Returns a copy that lasts as long as the call.
+  std::string_view Keep(std::string_view message);
   void Begin(std::string_view message);
   void Refuse(const Error& why);
   // From any thread: ends a wait at once, and running work at its next tick.
@@ -131,7 +133,7 @@ class Call : public std::enable_shared_from_this<Call> {
   bool streaming_ = false;
   std::atomic<bool> claimed_ = false;  // By the pool's thread to run, or this one to give up.
   std::optional<wire::EventLoop::AlarmId> alarm_;
-  std::unique_ptr<char[]> kept_message_;  // For a write that goes on after its reply.
+  std::unique_ptr<char[]> kept_message_;  // If it overlaps, or goes on after its reply.
 };
 
 // As MongoDB does, in 32 bits if it fits.

@@ -18,6 +18,11 @@ int32_t NextOperationId() {
   return static_cast<int32_t>(++last & std::numeric_limits<int32_t>::max());
 }
 
+// An unacknowledged write must run although its client has left.
+void LeaveUnattended(Call& call) {
+  if (call.request().command->kind != Kind::kWrite) call.Interrupt();
+}
+
 }  // namespace
 
 Client::Client(Service& service, wire::Connection& connection)
@@ -41,27 +46,41 @@ void Client::OnRequest(const wire::Header& header, std::string_view message) {
   wire::Header answered = header;
   // Each reply of a stream answers the one before it.
   if (streaming_) answered.request_id = static_cast<int32_t>(replies_);
+  alone_ = true;
   std::make_shared<Call>(*this, answered)->Begin(message);
 }
 
 void Client::OnRefused(const wire::Header& header, const Error& why) {
+  alone_ = true;
   std::make_shared<Call>(*this, header)->Refuse(why);
 }
 
-void Client::OnHangUp() {
-  // An unacknowledged write must run although its client has left.
-  if (listed_ && listed_->request().command->kind != Kind::kWrite) listed_->Interrupt();
+// Other commands use the connection's state, and an unacknowledged write is ordered only by it.
+bool Client::MayOverlap(const wire::Header& header, std::string_view message) {
+  if (!multiplexed || header.flags != 0) return false;
+  const Command* command = FindCommand(wire::PeekCommandName(header, message));
+  return command != nullptr && (command->kind == Kind::kRead || command->kind == Kind::kWrite);
 }
 
-void Client::Finish(std::string message, bool streaming) {
-  if (listed_) {
+void Client::OnOverlapping(const wire::Header& header, std::string_view message) {
+  alone_ = false;
+  const auto call = std::make_shared<Call>(*this, header);
+  call->Begin(call->Keep(message));
+}
+
+void Client::OnHangUp() {
+  for (const auto& [address, listed] : listed_) LeaveUnattended(*listed.call);
+}
+
+void Client::Finish(const Call& call, std::string message, bool streaming) {
+  if (const auto found = listed_.find(&call); found != listed_.end()) {
     const std::lock_guard lock(mutex_);
-    listed_.reset();
+    listed_.erase(found);
   }
   streaming_ = streaming;
   if (!streaming) streamed_counter.reset();
   connection_.reply() = std::move(message);
-  connection_.Finish(streaming);
+  alone_ ? connection_.Finish(streaming) : connection_.FinishOverlapping(call.header());
 }
 
 std::shared_ptr<const auth::User> Client::CurrentUser() {
@@ -86,17 +105,15 @@ void Client::SetUser(std::optional<auth::User> user) {
 }
 
 void Client::List(std::shared_ptr<Call> call) {
-  {
-    const std::lock_guard lock(mutex_);
-    listed_ = std::move(call);
-    operation_id_ = NextOperationId();
-  }
-  if (connection_.hung_up()) OnHangUp();
+  if (connection_.hung_up()) LeaveUnattended(*call);
+  const Call* address = call.get();
+  const std::lock_guard lock(mutex_);
+  listed_[address] = {std::move(call), NextOperationId()};
 }
 
 void Client::Inspect(const Visitor& visit) const {
   const std::lock_guard lock(mutex_);
-  if (listed_) visit(operation_id_, *listed_);
+  for (const auto& [address, listed] : listed_) visit(listed.operation_id, *listed.call);
 }
 
 }  // namespace underway::command

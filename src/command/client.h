@@ -1,6 +1,8 @@
 // What a member remembers about one connection. Used on the connection's thread, except Inspect.
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
+
 #include <functional>
 #include <memory>
 #include <mutex>
@@ -31,24 +33,28 @@ class Client : public wire::Handler {
   std::optional<Error> Screen(const wire::Header& header) override;
   void OnRequest(const wire::Header& header, std::string_view message) override;
   void OnRefused(const wire::Header& header, const Error& why) override;
+  bool MayOverlap(const wire::Header& header, std::string_view message) override;
+  void OnOverlapping(const wire::Header& header, std::string_view message) override;
   void OnHangUp() override;
 
   Service& service() const { return service_; }
   wire::Connection& connection() const { return connection_; }
   int32_t NextReplyId() { return static_cast<int32_t>(++replies_); }
   // Sends `message`, if it is not empty. The Client may then begin another call.
-  void Finish(std::string message, bool streaming);
+  void Finish(const Call& call, std::string message, bool streaming);
 
   // The user as the catalog now has it, so that a change of roles holds from the next request.
   std::shared_ptr<const auth::User> CurrentUser();
   void SetUser(std::optional<auth::User> user);
 
-  // Makes the current call visible to Inspect until it finishes.
+  // Makes a call visible to Inspect until it finishes.
   void List(std::shared_ptr<Call> call);
   // From any thread. The call cannot finish while `visit` runs.
   using Visitor = std::function<void(int32_t operation_id, Call& call)>;
   void Inspect(const Visitor& visit) const;
 
+  // Whether the client has asked that its reads and writes overlap.
+  bool multiplexed = false;
   std::optional<Login> login;
   // In a stream of `hello` replies, the topology's counter in the last one.
   std::optional<int64_t> streamed_counter;
@@ -58,13 +64,17 @@ class Client : public wire::Handler {
   wire::Connection& connection_;
   uint32_t replies_ = 0;
   bool streaming_ = false;
+  bool alone_ = false;  // Whether the calls in flight are one that runs alone.
   std::shared_ptr<const auth::User> user_;
   std::string user_id_;
   bson::Document user_record_;
 
-  mutable std::mutex mutex_;  // Held to change these two, or to read them from another thread.
-  std::shared_ptr<Call> listed_;
-  int32_t operation_id_ = 0;
+  struct Listed {
+    std::shared_ptr<Call> call;
+    int32_t operation_id;
+  };
+  mutable std::mutex mutex_;  // Held to change `listed_`, or to read it from another thread.
+  absl::flat_hash_map<const Call*, Listed> listed_;
 };
 
 }  // namespace underway::command

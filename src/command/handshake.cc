@@ -62,6 +62,11 @@ void Hello(Call& call) {
 
 void Ping(Call& /*call*/) {}
 
+void Multiplex(Call& call) {
+  call.client().multiplexed = ToBool(call.request().body.front());
+  call.reply().Add("maxInFlight", wire::kMaxOverlappingRequests);
+}
+
 void BuildInfo(Call& call) {
   bson::Builder& reply = call.reply();
   reply.Add("version", kProtocolRelease).Add("underwayVersion", UNDERWAY_VERSION);
@@ -115,6 +120,7 @@ std::vector<Command> HandshakeCommands() {
       hello("isMaster"),
       hello("ismaster"),
       {"ping", Ping, Kind::kLocal, Need::kNothing},
+      {"multiplex", Multiplex, Kind::kLocal, Need::kLogin},
       {"buildInfo", BuildInfo, Kind::kLocal, Need::kNothing},
       {"whatsmyuri", WhatsMyUri, Kind::kLocal, Need::kNothing},
       {"listCommands", ListCommands, Kind::kLocal, Need::kLogin},

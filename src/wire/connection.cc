@@ -20,6 +20,8 @@ constexpr size_t kOwnBufferBytes = 32 << 10;
 constexpr size_t kPrefixBytes = kHeaderBytes + sizeof(uint32_t);
 // A client that sends without pause yields its thread after this many reads and requests.
 constexpr int kStepsPerTurn = 16;
+// About what a request in flight holds besides its message.
+constexpr size_t kRequestOverheadBytes = 2 << 10;
 // A slow client that moves this much starts its time anew.
 constexpr size_t kProgressBytes = 256 << 10;
 constexpr Clock::duration kSurplusPatience = std::chrono::seconds(1);
@@ -71,7 +73,7 @@ void Connection::OnEvents(uint32_t epoll_events) {
   // TLS may have to write in order to read, so any edge is a reason to try.
   readable_ = true;
   hung_up_ |= (epoll_events & (EPOLLRDHUP | EPOLLHUP | EPOLLERR)) != 0;
-  if (busy_ && hung_up_) handler_->OnHangUp();
+  if (!idle() && hung_up_) handler_->OnHangUp();
   Pump();
 }
 
@@ -83,12 +85,35 @@ void Connection::Finish(bool repeat) {
     header_.reset();
     refusal_.reset();
   }
+  QueueReply();
   Pump();
 }
 
+void Connection::FinishOverlapping(const Header& header) {
+  CHECK(overlapping_ > 0);
+  --overlapping_;
+  overlapping_bytes_ -= header.length + kRequestOverheadBytes;
+  QueueReply();
+  // Others may finish in this turn of the loop too.
+  overlapping_ > 0 ? PumpLater() : Pump();
+}
+
+void Connection::QueueReply() {
+  if (closed_) {
+    if (idle()) loop_.Post(std::move(on_end_));
+  } else if (output_.empty()) {
+    output_.swap(reply_);
+  } else {
+    output_ += reply_;
+  }
+  if (reply_.capacity() > kOwnBufferBytes) std::string().swap(reply_);
+  reply_.clear();
+  if (output_.size() > kOwnBufferBytes) Account();
+}
+
 void Connection::CheckPatience(Clock::time_point now) {
-  const bool midway = end_ > begin_ || header_ || !input_ || (!busy_ && !output_.empty());
-  if (busy_ || closed_ || !midway) return;
+  const bool midway = end_ > begin_ || header_ || !input_ || !output_.empty();
+  if (!idle() || closed_ || !midway) return;
   if (moved_ >= kProgressBytes) {
     moved_ = 0;
     impatient_at_ = kNoDeadline;
@@ -98,27 +123,36 @@ void Connection::CheckPatience(Clock::time_point now) {
   if (now >= impatient_at_ && !yielded_) Close();
 }
 
+void Connection::PumpLater() {
+  if (pumping_ || closed_ || std::exchange(yielded_, true)) return;
+  loop_.Post([this] {
+    yielded_ = false;
+    Pump();
+  });
+}
+
 // Does all that can be done without waiting.
 void Connection::Pump() {
   if (pumping_ || yielded_ || closed_) return;
   pumping_ = true;
+  int steps = 0;
   try {
-    int steps = 0;
-    while (!busy_ && !dismissed_ && Identify() && Send() && (Deliver() || Receive())) {
-      if (++steps < kStepsPerTurn) continue;
-      yielded_ = true;
-      loop_.Post([this] {
-        yielded_ = false;
-        Pump();
-      });
-      break;
-    }
-    if (dismissed_ && !yielded_) Close();
+    while (steps < kStepsPerTurn && Identify() && Step()) ++steps;
   } catch (const Error&) {
-    CHECK(!busy_);
     Close();
   }
   pumping_ = false;
+  if (steps == kStepsPerTurn) PumpLater();
+}
+
+// Returns whether it got anywhere.
+bool Connection::Step() {
+  if (!dismissed_ && Deliver()) return true;
+  const bool was_full = output_.size() >= kOwnBufferBytes;
+  if (!Send()) return false;
+  if (!dismissed_) return was_full || Receive();
+  Close();
+  return false;
 }
 
 // Returns whether the other end is known to be a client.
@@ -147,7 +181,7 @@ bool Connection::Identify() {
   return true;
 }
 
-// Returns whether the last reply has left.
+// Returns whether all replies have left.
 bool Connection::Send() {
   while (sent_ < output_.size()) {
     const size_t size = socket_->WriteSome(std::string_view(output_).substr(sent_));
@@ -168,7 +202,9 @@ bool Connection::Send() {
 
 // Returns whether any bytes came.
 bool Connection::Receive() {
-  if (!readable_) return false;
+  // A request that runs alone points into the buffer. One that waits its turn must not be lost to
+  // the end of the stream.
+  if (!readable_ || (header_ && IsWhole())) return false;
   if (!input_) ReplaceInput(kOwnBufferBytes);
   if (end_ == capacity_) {
     std::memmove(input_.get(), input_.get() + begin_, end_ - begin_);
@@ -186,15 +222,18 @@ bool Connection::Receive() {
 
 // Returns whether a message was whole, and went to the handler.
 bool Connection::Deliver() {
-  if (!header_ && !ReadHeader()) return false;
+  if (busy_ || output_.size() >= kOwnBufferBytes || (!header_ && !ReadHeader())) return false;
   if (refusal_) {
     const size_t size = std::min(end_ - begin_, header_->length - dropped_);
     Consume(size);
     dropped_ += size;
-    if (dropped_ < header_->length) return false;
-  } else if (end_ - begin_ < header_->length) {
-    return false;
   }
+  if (!IsWhole()) return false;
+  if (!refusal_ && header_->length <= kOwnBufferBytes &&
+      handler_->MayOverlap(*header_, {input_.get() + begin_, header_->length})) {
+    return DeliverOverlapping();
+  }
+  if (overlapping_ > 0) return false;
   busy_ = true;
   impatient_at_ = kNoDeadline;
   Add(traffic_.requests, 1);
@@ -204,6 +243,18 @@ bool Connection::Deliver() {
   } else {
     handler_->OnRequest(header, {input_.get() + begin_, header.length});
   }
+  return true;
+}
+
+bool Connection::DeliverOverlapping() {
+  if (overlapping_ >= (commons_.OverBudget() ? 1 : kMaxOverlappingRequests)) return false;
+  const Header header = *std::exchange(header_, std::nullopt);
+  ++overlapping_;
+  overlapping_bytes_ += header.length + kRequestOverheadBytes;
+  impatient_at_ = kNoDeadline;
+  Add(traffic_.requests, 1);
+  handler_->OnOverlapping(header, {input_.get() + begin_, header.length});
+  Consume(header.length);
   return true;
 }
 
@@ -240,7 +291,7 @@ std::unique_ptr<char[]> Connection::ReplaceInput(size_t bytes) {
 }
 
 void Connection::Account() {
-  const int64_t held = Excess(capacity_) + Excess(output_.capacity());
+  const int64_t held = Excess(capacity_) + Excess(output_.capacity()) + Excess(overlapping_bytes_);
   if (held != accounted_) commons_.buffered_bytes += held - std::exchange(accounted_, held);
 }
 
@@ -249,7 +300,8 @@ void Connection::Close() {
   loop_.Forget(fd_);
   if (!socket_) close(fd_);
   socket_.reset();
-  loop_.Post(std::move(on_end_));
+  hung_up_ = true;
+  idle() ? loop_.Post(std::move(on_end_)) : handler_->OnHangUp();
 }
 
 }  // namespace underway::wire

@@ -1,10 +1,12 @@
 // One client's socket: cuts its bytes into requests and sends the replies.
 //
-// Invariant: one request at a time is with the Handler, and the next waits until the last reply
-// has left. So replies keep their order, and a client that stops reading holds one reply at most.
+// Invariant: a request runs alone, after all before it have finished, unless the Handler lets it
+// overlap with others of its like. So only replies to those can change their order. Replies that
+// are ready together leave together, and no request begins while 32 KiB of them are unsent.
 //
-// From OnRequest until Finish, the Connection, its Handler and the request's bytes stay alive, and
-// reply() belongs to whichever thread runs the request. All else happens on the loop's thread.
+// Until its last request has finished, the Connection and its Handler stay alive. A request that
+// runs alone keeps its bytes until Finish, and reply() belongs to whichever thread runs it. All
+// else happens on the loop's thread.
 #pragma once
 
 #include <atomic>
@@ -23,6 +25,8 @@ namespace underway::wire {
 
 class Connection;
 
+inline constexpr int kMaxOverlappingRequests = 1024;  // On one connection. Further ones wait.
+
 // Refuses work that was not begun. Drivers send it again.
 Error OverloadError(std::string_view why);
 bool IsOverload(const Error& error);
@@ -36,7 +40,11 @@ class Handler {
   virtual std::optional<Error> Screen(const Header& header) = 0;
   virtual void OnRequest(const Header& header, std::string_view message) = 0;
   virtual void OnRefused(const Header& header, const Error& why) = 0;
-  // The client has gone while its request is unfinished. If it left before, see hung_up().
+  // Asked of a whole message of up to 32 KiB. If so, it goes to OnOverlapping instead of OnRequest,
+  // is valid only during that call, and is followed by one FinishOverlapping.
+  virtual bool MayOverlap(const Header& /*header*/, std::string_view /*message*/) { return false; }
+  virtual void OnOverlapping(const Header& /*header*/, std::string_view /*message*/) {}
+  // The client has gone while a request is unfinished. If it left before, see hung_up().
   virtual void OnHangUp() = 0;
 };
 
@@ -80,9 +88,10 @@ class Connection : public EventLoop::Watcher {
   ~Connection() override;
 
   // Empty at the start of a request. Left empty, nothing is sent.
-  std::string& reply() { return output_; }
+  std::string& reply() { return reply_; }
   // Sends reply(). With `repeat`, the same request is then delivered again: a stream of replies.
   void Finish(bool repeat = false);
+  void FinishOverlapping(const Header& header);
   // Has the next Finish close the connection instead.
   void Dismiss() { dismissed_ = true; }
   // Hands over the memory that holds the request, for work that outlives Finish.
@@ -98,11 +107,17 @@ class Connection : public EventLoop::Watcher {
   void CheckPatience(Clock::time_point now);
 
  private:
+  bool idle() const { return !busy_ && overlapping_ == 0; }
+  bool IsWhole() const { return (refusal_ ? dropped_ : end_ - begin_) >= header_->length; }
+  void QueueReply();
+  void PumpLater();
   void Pump();
+  bool Step();
   bool Identify();
   bool Send();
   bool Receive();
   bool Deliver();
+  bool DeliverOverlapping();
   bool ReadHeader();
   void Consume(size_t bytes);
   std::unique_ptr<char[]> ReplaceInput(size_t bytes);
@@ -125,15 +140,18 @@ class Connection : public EventLoop::Watcher {
   std::optional<Header> header_;  // Of the message being received or answered.
   std::optional<Error> refusal_;  // Why that message is being dropped.
   size_t dropped_ = 0;
+  std::string reply_;
   std::string output_;
   size_t sent_ = 0;
+  int overlapping_ = 0;
+  size_t overlapping_bytes_ = 0;
   int64_t accounted_ = 0;
 
   size_t moved_ = 0;  // Bytes sent and received since progress was last noted.
   Deadline impatient_at_ = kNoDeadline;
   bool readable_ = true;  // False once a read has emptied the socket, until the next edge.
   bool hung_up_ = false;
-  bool busy_ = false;
+  bool busy_ = false;  // With a request that runs alone.
   bool pumping_ = false;
   bool yielded_ = false;
   bool dismissed_ = false;

@@ -128,6 +128,16 @@ Message ParseMessage(std::string_view bytes) {
   return header.op == OpCode::kMsg ? ParseSections(bytes) : ParseLegacyQuery(bytes);
 }
 
+std::string_view PeekCommandName(const Header& header, std::string_view bytes) {
+  constexpr size_t kKindAt = kHeaderBytes + sizeof header.flags;
+  constexpr size_t kNameAt = kKindAt + 1 + sizeof(uint32_t) + sizeof(bson::Type);
+  if (header.op != OpCode::kMsg || bytes.size() < kNameAt || bytes[kKindAt] != kBodySection) {
+    return {};
+  }
+  bytes.remove_prefix(kNameAt);
+  return bytes.substr(0, bytes.find('\0'));
+}
+
 size_t BeginMessage(std::string& out, int32_t request_id, int32_t response_to, uint32_t flags) {
   const size_t start = BeginFrame(out, request_id, response_to, OpCode::kMsg);
   PutFixed(out, flags);

@@ -49,6 +49,9 @@ struct Message {
 // Parses one whole message. Throws Error if it is malformed.
 Message ParseMessage(std::string_view bytes);
 
+// The first field's name in an OP_MSG that begins with its body, or else empty. It checks nothing.
+std::string_view PeekCommandName(const Header& header, std::string_view bytes);
+
 // To write a message: Begin, append the body's bytes and any sequences, then End.
 // The Begin functions return where their frame starts in `out`.
 size_t BeginMessage(std::string& out, int32_t request_id, int32_t response_to = 0,

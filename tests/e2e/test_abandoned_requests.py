@@ -43,7 +43,9 @@ def test_a_member_outlives_them_and_stops_cleanly_among_them(make_set):
             with suppress(OSError), Raw(leader) as connection:
                 for _ in range(rng.randrange(3)):
                     connection.ask(message(request(rng)))
-                connection.send(message(request(rng), flags=rng.choice([0, MORE_TO_COME])))
+                connection.command({"multiplex": seed % 2 == 1})
+                for _ in range(1 + seed):
+                    connection.send(message(request(rng), flags=rng.choice([0, MORE_TO_COME])))
                 sent.append(seed)
             stop.wait(0.01)
 

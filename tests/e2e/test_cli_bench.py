@@ -60,6 +60,7 @@ def await_writes(collection, count=200):
         "--job=index --rate=600",
         "--job=unique --reads=causal --balance",
         "--job=migrate --reads=leader",
+        "--job=index --multiplex=200 --balance",
     ],
 )
 def test_a_run_reports_and_audits(shared_set, db, flags):
@@ -72,10 +73,12 @@ def test_a_run_reports_and_audits(shared_set, db, flags):
     assert [member["documents"] for member in report["audit"]] == [stored] * 3
 
 
-def test_answers_stay_right_through_crashes(make_set):
+@pytest.mark.parametrize("multiplex", [0, 200])
+def test_answers_stay_right_through_crashes(make_set, multiplex):
     replica_set = make_set(3)
     invoices = replica_set.client.shop.invoices
-    release = hold_with_a_slow_build(replica_set, invoices, "--balance", "--status-share=0.2")
+    flags = ["--balance", "--status-share=0.2", f"--multiplex={multiplex}"]
+    release = hold_with_a_slow_build(replica_set, invoices, *flags)
     for pick in (replica_set.leader, lambda: replica_set.followers()[0], replica_set.leader):
         await_writes(invoices)
         pick().restart()

@@ -65,7 +65,7 @@ WHOLE_SET_COMMANDS = {
 ANY_USER_COMMANDS = {
     *("getMore", "killCursors", "startSession", "refreshSessions", "endSessions", "killOp"),
     *("listDatabases", "listJobs", "controlJob", "usersInfo", "listCommands", "getLog"),
-    *("getParameter", "serverStatus", "replSetGetStatus", "replSetGetConfig"),
+    *("getParameter", "serverStatus", "replSetGetStatus", "replSetGetConfig", "multiplex"),
 }
 ROLES = ["read", "readWrite", "admin"]
 
