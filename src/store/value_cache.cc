@@ -29,7 +29,8 @@ struct ValueCache::Item {
     if (key.size() + value.size() > kMaxItemBytes) return nullptr;
     Owner item(new (::operator new(sizeof(Item) + key.size() + value.size())) Item{
         since, static_cast<uint16_t>(key.size()), static_cast<uint16_t>(value.size())});
-    std::ranges::copy(value, std::ranges::copy(key, reinterpret_cast<char*>(item.get() + 1)).out);
+    char* bytes = reinterpret_cast<char*>(item.get() + 1);
+    value.copy(bytes + key.copy(bytes, key.size()), value.size());
     return item;
   }
 
