@@ -45,6 +45,16 @@ struct Status : SetOptions {
   }
 };
 
+// Only the leader knows: a member that is catching up describes the job as it was long ago.
+std::vector<std::string> MissingVotes(const client::SetJobs& members, int64_t id) {
+  for (const client::MemberJobs& member : members) {
+    if (member.server.role == client::Role::kLeader) {
+      return client::StringsIn(member.Find(id), "missingVotes");
+    }
+  }
+  return {};
+}
+
 }  // namespace
 
 SetStatus SetStatus::Of(Client& client) {
@@ -118,7 +128,9 @@ void DescribeJobs(bson::Builder& out, const client::SetJobs& members, bool with_
   for (const auto& [id, job] : client::JobsById(members, with_finished)) {
     out.PushOpen();
     for (const char* field : {"id", "kind", "ns", "indexes"}) out.Add(field, job[field]);
-    out.OpenArray("members");
+    out.OpenArray("missingVotes");
+    for (const std::string& member : MissingVotes(members, id)) out.Push(member);
+    out.Close().OpenArray("members");
     for (const client::MemberJobs& member : members) {
       out.PushOpen().Add("address", member.server.address).AddAll(member.Find(id));
       if (!member.error.empty()) out.Add("unreachable", member.error);
@@ -138,8 +150,8 @@ std::string JobsText(const client::SetJobs& members, bool with_finished) {
       rows.back()[0].insert(0, "  ");
     }
     text += Printable(JobTitle(job)) + "\n" + Table(rows);
-    const auto missing = client::StringsIn(job, "missingVotes");
-    if (missing.empty() || client::HasEnded(job)) continue;
+    const auto missing = MissingVotes(members, id);
+    if (missing.empty()) continue;
     text += Printable(fmt::format("  Votes missing: {}", fmt::join(missing, ", "))) + "\n";
   }
   return text;

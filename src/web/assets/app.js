@@ -4,8 +4,9 @@
  * @typedef {{address: string, role: string, entriesBehind?: number, note: string}} Member
  * @typedef {{address: string, phase?: string, percent?: number, secondsLeft?: number,
  *   backlog?: number, checkpointAgeSeconds?: number, paused?: boolean, note?: string,
- *   unreachable?: string, resumes?: number, missingVotes?: string[]}} Progress
- * @typedef {{id: number, kind: string, ns: string, indexes?: string[], members: Progress[]}} Job
+ *   unreachable?: string, resumes?: number}} Progress
+ * @typedef {{id: number, kind: string, ns: string, indexes?: string[], members: Progress[],
+ *   missingVotes?: string[]}} Job
  * @typedef {{age: number, read?: number, write?: number}} Sample Seconds ago, and p99 in ms.
  * @typedef {{name: string, health: string, error?: string, waitingFor?: string[],
  *   members?: Member[], jobs?: Job[], latency: Sample[]}} ReplicaSet
@@ -126,7 +127,7 @@ function summary(set) {
 
 /** @param {Job} job */
 function jobDetail(job) {
-  const missing = job.members.find((member) => member.missingVotes)?.missingVotes ?? [];
+  const missing = job.missingVotes ?? [];
   const rows = job.members.map((member) => [
     member.address,
     member.paused ? "paused" : (member.phase ?? ""),
