@@ -99,8 +99,9 @@ void Serve(ServeOptions options) {
 }
 
 template <class Bytes>
-void AddMebibytes(CLI::App& serve, const std::string& flag, Bytes& bytes, const std::string& help) {
-  serve
+CLI::Option* AddMebibytes(CLI::App& serve, const std::string& flag, Bytes& bytes,
+                          const std::string& help) {
+  return serve
       .add_option_function<uint32_t>(
           flag, [&bytes](uint32_t mib) { bytes = Bytes{mib} << 20; }, help)
       ->default_str(std::to_string(bytes >> 20))
@@ -119,7 +120,9 @@ void AddResourceFlags(CLI::App& serve, ServeOptions& options) {
   AddMebibytes(serve, "--job-memory-mb", member.job_memory_bytes,
                "Memory for builds and migrations");
   AddMebibytes(serve, "--log-retention-mb", member.log_retention_bytes,
-               "Log kept for members that fall behind");
+               "Log kept for members that fall behind. If not given, it grows while one needs it, "
+               "to a fifth of the free disk")
+      ->each([&member](const std::string&) { member.log_stretches = false; });
   AddMebibytes(serve, "--copy-rate-mb", member.copy_bytes_per_second,
                "MiB a second at which a member or a backup may copy this one");
   AddMebibytes(serve, "--buffer-mb", options.buffer_bytes, "Memory for large messages in flight");

@@ -10,6 +10,7 @@ namespace {
 // Each start opens a segment, so the number of small ones needs a bound of its own.
 constexpr uint64_t kSmallSegmentBytes = 16 << 10;
 constexpr size_t kMostSmallSegments = 256;
+constexpr uint64_t kTrimStepBytes = 256 << 20;
 
 }  // namespace
 
@@ -36,8 +37,7 @@ bool Contents::AddFrame(const Frame& frame) {
     if (entries.empty()) return false;
     const Position first = entries.front().position;
     const Position last = index.last().position;
-    if (first <= index.base().position || first > last + 1) return false;
-    if (first <= last) Truncate(first);
+    if (!CutAt(first)) return false;
     for (const raft::Entry& entry : entries) index.Append(entry);
 
     const Extent* open = extents_.empty() ? nullptr : &extents_.back();
@@ -53,10 +53,55 @@ bool Contents::AddFrame(const Frame& frame) {
   return true;
 }
 
-void Contents::Truncate(Position from) {
-  while (!extents_.empty() && extents_.back().first >= from) extents_.pop_back();
-  if (!extents_.empty()) extents_.back().end = std::min(extents_.back().end, from);
-  for (Segment& segment : segments) segment.base_replaced |= segment.base >= from;
+bool Contents::CutAt(Position first) {
+  const Position last = index.last().position;
+  if (first <= index.base().position || first > last + 1) return false;
+  if (first > last) return true;
+  while (!extents_.empty() && extents_.back().first >= first) extents_.pop_back();
+  if (!extents_.empty()) extents_.back().end = std::min(extents_.back().end, first);
+  for (Segment& segment : segments) segment.base_replaced |= segment.base >= first;
+  return true;
+}
+
+std::string Contents::Summarize() const {
+  const Segment& segment = segments.back();
+  const auto own = std::ranges::equal_range(extents_, segment.number, {}, &Extent::segment);
+  std::string out;
+  for (const uint64_t number : {segment.number, segment.bytes, own.size()}) PutVarint(out, number);
+  if (own.empty()) return out;
+  PutVarint(out, own.front().first);
+  for (const Extent& extent : own) {
+    for (const uint64_t number : {extent.end - extent.first, extent.offset, extent.bytes}) {
+      PutVarint(out, number);
+    }
+  }
+  for (const raft::Entry& landmark : index.Landmarks(own.front().first)) {
+    std::string entry;
+    PutEntries(entry, {&landmark, 1});
+    PutBytes(out, entry);
+  }
+  return out.size() <= kSummaryLimitBytes ? out : "";
+}
+
+bool Contents::AddSummary(std::string_view summary) {
+  Reader reader(summary);
+  const SummaryHead head(reader);
+  segments.back().bytes = head.bytes;
+  const uint64_t count = reader.Varint();
+  if (count == 0) return true;
+  Position next = reader.Varint();
+  if (!CutAt(next)) return false;
+  for (uint64_t i = 0; i < count; ++i, next = extents_.back().end) {
+    extents_.push_back(
+        {next, next + reader.Varint(), head.number, reader.Varint(), reader.Varint()});
+  }
+  while (!reader.done()) {
+    const raft::Entry landmark = DecodeEntries({nullptr, reader.Bytes()}).at(0);
+    index.ExtendTo(std::max(index.last().position, landmark.position - 1));
+    index.Append(landmark);
+  }
+  index.ExtendTo(next - 1);
+  return true;
 }
 
 void Contents::DropSegments(size_t count) {
@@ -78,14 +123,23 @@ const Segment& Contents::SegmentOf(const Extent& extent) const {
 size_t Contents::Droppable(Position limit, uint64_t keep_bytes) const {
   uint64_t kept_bytes = 0;
   size_t kept_small = 0;
-  for (size_t i = segments.size(); i-- > 0;) {
-    const Segment& segment = segments[i];
+  for (const Segment& segment : segments) {
     kept_bytes += segment.bytes;
     kept_small += segment.bytes < kSmallSegmentBytes;
-    const bool enough = kept_bytes >= keep_bytes || kept_small >= kMostSmallSegments;
-    if (enough && !segment.base_replaced && segment.base <= limit) return i;
   }
-  return 0;
+  const uint64_t all_bytes = kept_bytes;
+  size_t count = 0;
+  for (size_t i = 0; i < segments.size(); ++i) {
+    const Segment& segment = segments[i];
+    if (kept_bytes < keep_bytes && kept_small < kMostSmallSegments) break;
+    if (!segment.base_replaced && segment.base <= limit) {
+      count = i;
+      if (all_bytes - kept_bytes >= kTrimStepBytes) break;
+    }
+    kept_bytes -= segment.bytes;
+    kept_small -= segment.bytes < kSmallSegmentBytes;
+  }
+  return count;
 }
 
 uint64_t Contents::BytesAfter(Position position) const {

@@ -7,6 +7,7 @@
 #include <memory>
 #include <vector>
 
+#include "base/coding.h"
 #include "log/disk.h"
 #include "log/frame.h"
 
@@ -34,12 +35,27 @@ struct Extent {
 // Frames and extents close at this size, which bounds the bytes read for one entry.
 inline constexpr size_t kExtentBytes = 256 << 10;
 
+inline constexpr size_t kSummaryLimitBytes = 64 << 10;
+
+// The start of a summary.
+struct SummaryHead {
+  explicit SummaryHead(Reader& reader) : number(reader.Varint()), bytes(reader.Varint()) {}
+
+  uint64_t number;  // Of the segment that it describes.
+  uint64_t bytes;
+};
+
 class Contents {
  public:
   // `segment` gives the number, file and salt.
   void AddSegment(Segment segment, const Frame& frame, const Opening& opening);
   // Adds the next frame of the last segment. False if its entries do not join those before.
   [[nodiscard]] bool AddFrame(const Frame& frame);
+  // What the frames of the last segment have added, so that a start need not read them. Empty if
+  // that would take more than kSummaryLimitBytes.
+  std::string Summarize() const;
+  // Stands for AddFrame of every frame. False if the entries do not join those before.
+  [[nodiscard]] bool AddSummary(std::string_view summary);
   // Forgets the first `count` segments.
   void DropSegments(size_t count);
 
@@ -47,6 +63,7 @@ class Contents {
   const Extent* Find(Position position) const;
   const Segment& SegmentOf(const Extent& extent) const;
   // How many segments can go while keeping every entry after `limit`, and at least `keep_bytes`.
+  // It stops near kTrimStepBytes, since writes wait while segments are removed.
   size_t Droppable(Position limit, uint64_t keep_bytes) const;
   // Roughly the bytes that hold the entries after `position`.
   uint64_t BytesAfter(Position position) const;
@@ -58,7 +75,8 @@ class Contents {
   uint64_t sequence = 0;  // Of the last frame.
 
  private:
-  void Truncate(Position from);
+  // Makes way for entries from `first`. False if they would not join those before.
+  bool CutAt(Position first);
 
   std::deque<Extent> extents_;
 };

@@ -76,6 +76,7 @@ void PutOpening(std::string& out, const Opening& opening) {
   PutVarint(out, opening.previous);
   PutBytes(out, raft::EncodeHardState(opening.state));
   PutBytes(out, raft::EncodeLogBase(opening.base));
+  out += opening.summary;
 }
 
 Opening DecodeOpening(std::string_view body) {
@@ -83,7 +84,8 @@ Opening DecodeOpening(std::string_view body) {
   return {.nonce = reader.Fixed<uint64_t>(),
           .previous = reader.Varint(),
           .state = raft::DecodeHardState(reader.Bytes()),
-          .base = raft::DecodeLogBase(reader.Bytes())};
+          .base = raft::DecodeLogBase(reader.Bytes()),
+          .summary = std::string(reader.rest())};
 }
 
 void PutEntries(std::string& out, std::span<const raft::Entry> entries) {

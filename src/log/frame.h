@@ -57,6 +57,7 @@ struct Opening {
       0;  // The sequence at which the segment before ends. 0 if the log begins here.
   raft::HardState state;
   raft::LogBase base;
+  std::string summary;  // Of the segment before, if any: see Contents::Summarize.
 };
 
 void PutOpening(std::string& out, const Opening& opening);

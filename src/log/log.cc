@@ -42,7 +42,8 @@ Opening Log::Continuation(uint64_t nonce) const {
   return {.nonce = nonce,
           .previous = contents_.sequence,
           .state = contents_.state,
-          .base = contents_.index.BaseAt(contents_.index.last().position)};
+          .base = contents_.index.BaseAt(contents_.index.last().position),
+          .summary = contents_.segments.empty() ? "" : contents_.Summarize()};
 }
 
 void Log::Begin(uint64_t nonce) {
@@ -141,9 +142,16 @@ void Log::Commit(std::span<const raft::Write> writes) {
   for (const size_t start : starts_) CHECK(contents_.AddFrame(ViewFrame(buffer_.data() + start)));
 }
 
-bool Log::CanTrim(Position limit, uint64_t keep_bytes) const {
+void Log::OnDirectoryMoved(std::filesystem::path directory) {
   const std::lock_guard lock(mutex_);
-  return contents_.Droppable(limit, keep_bytes) > 0;
+  directory_ = std::move(directory);
+}
+
+std::optional<Position> Log::TrimPoint(Position limit, uint64_t keep_bytes) const {
+  const std::lock_guard lock(mutex_);
+  const size_t count = contents_.Droppable(limit, keep_bytes);
+  if (count == 0) return std::nullopt;
+  return contents_.segments[count].base;
 }
 
 void Log::Trim(Position limit, uint64_t keep_bytes) {
@@ -184,13 +192,14 @@ std::vector<raft::Entry> Log::ReadExtent(Position first) const {
   const Segment segment = contents_.SegmentOf(extent);
   lock.unlock();
 
-  const raft::Payload bytes(segment.file->Read(extent.offset, extent.bytes));
+  const raft::Payload bytes(ReadOrNothing(*segment.file, extent.offset, extent.bytes));
   std::vector<raft::Entry> entries;
   for (size_t at = 0; at < extent.bytes;) {
     const std::optional<Frame> frame = ParseFrame(bytes.bytes().substr(at), segment.salt);
     if (!frame) {
       lock.lock();
       if (segment.number < contents_.segments.front().number) return {};  // Recycled meanwhile.
+      disk_.Open(directory_ / kSuspectName);
       Fail(Code::kDataCorruptionDetected, "log segment {} is damaged at byte {}",
            SegmentName(segment.number), extent.offset + at);
     }

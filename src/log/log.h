@@ -27,17 +27,19 @@ class Log {
   void Reset(uint64_t nonce, const raft::LogBase& base);
   // Like Begin, and takes over the nonce, term, vote and sequence of the log that it will replace.
   void Succeed(const Log& old);
-  void OnDirectoryMoved(std::filesystem::path directory) { directory_ = std::move(directory); }
+  void OnDirectoryMoved(std::filesystem::path directory);
 
   // Writes and syncs. If it throws Code::kOutOfDiskSpace, the same call may be repeated.
   void Commit(std::span<const raft::Write> writes);
 
-  // Drops old segments, keeping every entry after `limit` and at least `keep_bytes`.
+  // Drops some old segments, keeping every entry after `limit` and at least `keep_bytes`.
   void Trim(Position limit, uint64_t keep_bytes);
-  bool CanTrim(Position limit, uint64_t keep_bytes) const;
+  // The base that Trim would leave. Nothing if it would drop no segment.
+  std::optional<Position> TrimPoint(Position limit, uint64_t keep_bytes) const;
 
   // Entries from `first` to at most `last`, stopping once `max_bytes` are reached. Empty if the
-  // first is not held. Throws Code::kDataCorruptionDetected if its bytes have changed.
+  // first is not held. Throws Code::kDataCorruptionDetected if its bytes have changed, and then
+  // the next Scan reads every segment.
   std::vector<raft::Entry> Read(Position first, Position last, size_t max_bytes) const;
 
   raft::LogIndex index() const;
@@ -68,7 +70,7 @@ class Log {
   std::vector<size_t> starts_;  // and where each begins.
   bool failed_ = false;
 
-  mutable std::mutex mutex_;  // The changing thread reads contents_ without it.
+  mutable std::mutex mutex_;  // The changing thread reads contents_ and directory_ without it.
   Contents contents_;
 };
 

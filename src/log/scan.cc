@@ -9,20 +9,25 @@
 namespace underway::log {
 namespace {
 
+constexpr uint64_t kEverything = std::numeric_limits<uint64_t>::max();
+constexpr size_t kUsualOpeningBytes = 8 << 10;
 constexpr size_t kOpeningLimitBytes = 256 << 10;
 
 // A segment and its first frame, which is missing if that is damaged.
 struct Head {
   Segment segment;
   std::optional<Opening> opening;
+  std::string_view summary;  // If not empty, it stands for the other frames.
 };
 
-std::string ReadOrNothing(const File& file, size_t size) {
-  try {
-    return file.Read(0, std::min<uint64_t>(size, file.Size()));
-  } catch (const Error&) {
-    return {};  // An unreadable segment is a damaged one.
+std::optional<Opening> ReadOpening(Segment& segment) {
+  for (const size_t size : {kUsualOpeningBytes, kOpeningLimitBytes}) {
+    const std::string bytes = ReadOrNothing(*segment.file, 0, size);
+    segment.salt = SaltOf(bytes).value_or(0);
+    const std::optional<Frame> frame = ParseFrame(bytes, segment.salt);
+    if (frame && frame->type == FrameType::kOpening) return DecodeOpening(frame->body);
   }
+  return std::nullopt;
 }
 
 std::vector<Head> ReadHeads(Disk& disk, const std::filesystem::path& directory, bool from_device) {
@@ -38,12 +43,25 @@ std::vector<Head> ReadHeads(Disk& disk, const std::filesystem::path& directory, 
   disk.SyncDirectory(directory);
   for (Head& head : heads) {
     if (from_device) head.segment.file->DropCache();
-    const std::string bytes = ReadOrNothing(*head.segment.file, kOpeningLimitBytes);
-    head.segment.salt = SaltOf(bytes).value_or(0);
-    const std::optional<Frame> frame = ParseFrame(bytes, head.segment.salt);
-    if (frame && frame->type == FrameType::kOpening) head.opening = DecodeOpening(frame->body);
+    head.opening = ReadOpening(head.segment);
   }
   return heads;
+}
+
+// Gives a summary to each segment that has one and is not among the last `read_bytes`.
+void ChooseSummaries(std::vector<Head>& heads, uint64_t read_bytes) {
+  uint64_t newer_bytes = 0;
+  for (size_t i = heads.size(); i-- > 1;) {
+    if (!heads[i].opening || heads[i].opening->summary.empty()) continue;
+    Head& before = heads[i - 1];
+    Reader reader(heads[i].opening->summary);
+    const SummaryHead summary(reader);
+    newer_bytes += summary.bytes;
+    if (newer_bytes > read_bytes && summary.number == before.segment.number &&
+        summary.bytes <= before.segment.file->Size()) {
+      before.summary = heads[i].opening->summary;
+    }
+  }
 }
 
 enum class Outcome {
@@ -55,8 +73,12 @@ enum class Outcome {
 // Adds the segment's frames, up to sequence `end` if the next segment gives one.
 Outcome AddSegment(Contents& contents, const Head& head, std::optional<uint64_t> end) {
   if (!head.opening) return Outcome::kDamaged;
+  if (!head.summary.empty()) {
+    contents.AddSegment(head.segment, {.sequence = *end}, *head.opening);
+    return contents.AddSummary(head.summary) ? Outcome::kWhole : Outcome::kUnjoined;
+  }
   const uint64_t salt = head.segment.salt;
-  const std::string bytes = ReadOrNothing(*head.segment.file, std::numeric_limits<size_t>::max());
+  const std::string bytes = ReadOrNothing(*head.segment.file, 0, kEverything);
   std::optional<Frame> frame = ParseFrame(bytes, salt);
   if (!frame) return Outcome::kDamaged;
   contents.AddSegment(head.segment, *frame, *head.opening);
@@ -88,10 +110,23 @@ size_t FindRestart(const std::vector<Head>& heads, size_t from, Position unneede
 
 }  // namespace
 
+std::string ReadOrNothing(const File& file, uint64_t offset, size_t size) {
+  try {
+    return file.Read(offset, std::min<uint64_t>(size, file.Size()));
+  } catch (const Error&) {
+    return {};
+  }
+}
+
 Scanned Scan(Disk& disk, const std::filesystem::path& directory, Position unneeded,
-             bool from_device) {
-  const std::vector<Head> heads = ReadHeads(disk, directory, from_device);
+             bool from_device, uint64_t read_bytes) {
+  std::vector<Head> heads = ReadHeads(disk, directory, from_device);
   Scanned scanned;
+  if (std::ranges::count(disk.List(directory), kSuspectName) > 0) {
+    scanned.unused.emplace_back(kSuspectName);
+  } else {
+    ChooseSummaries(heads, read_bytes);
+  }
   size_t next = 0;
   for (size_t i = 0; i < heads.size(); ++i) {
     if (heads[i].opening && heads[i].opening->previous == 0) next = i;
@@ -100,6 +135,8 @@ Scanned Scan(Disk& disk, const std::filesystem::path& directory, Position unneed
     const Head& head = heads[next++];
     const Outcome outcome = AddSegment(scanned.contents, head, EndBefore(heads, next));
     if (outcome == Outcome::kWhole) continue;
+    // There may be more damage, and the log may now end where a summary gives no term or vote.
+    if (read_bytes != kEverything) return Scan(disk, directory, unneeded, from_device, kEverything);
     next = FindRestart(heads, next, unneeded);
     scanned.lost_tail = next == heads.size();
     if (scanned.damage.empty() && (scanned.lost_tail || outcome == Outcome::kDamaged)) {

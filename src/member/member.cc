@@ -81,6 +81,7 @@ replica::Options ReplicaOptions(const Options& options) {
           .set_name = options.set_name,
           .members = options.members,
           .log_retention_bytes = options.log_retention_bytes,
+          .log_stretches = options.log_stretches,
           .copy_bytes_per_second = options.copy_bytes_per_second,
           .shared_key = ReadKey(options.key_file),
           .tls = options.tls,

@@ -42,6 +42,7 @@ struct Options {
   int threads = 0;           // For each pool. 0 means one for each core that the process may use.
   uint64_t cache_bytes = 0;  // 0 means a share of the machine's memory.
   uint64_t job_memory_bytes = uint64_t{512} << 20;
+  bool log_stretches = true;
   uint64_t log_retention_bytes = replica::Options{}.log_retention_bytes;
   uint64_t copy_bytes_per_second = replica::Options{}.copy_bytes_per_second;
 

@@ -1,6 +1,7 @@
 #include "raft/log_index.h"
 
 #include <algorithm>
+#include <map>
 #include <utility>
 
 #include "base/check.h"
@@ -38,6 +39,27 @@ void LogIndex::Append(const Entry& entry) {
     configs_.push_back({entry.position, DecodeConfig(entry.payload.bytes())});
   }
   last_ = entry.position;
+}
+
+void LogIndex::ExtendTo(Position position) {
+  CHECK(position >= last_);
+  last_ = position;
+}
+
+std::vector<Entry> LogIndex::Landmarks(Position first) const {
+  std::map<Position, Entry> marks{{first, {first, *TermAt(first)}}};
+  for (auto start = Covering(terms_, first) + 1; start != terms_.end(); ++start) {
+    marks[start->position] = {start->position, start->term};
+  }
+  for (const auto& [position, config] : configs_) {
+    if (position < first) continue;
+    marks[position] = {position, *TermAt(position), EntryKind::kConfig,
+                       Payload(EncodeConfig(config))};
+  }
+  std::vector<Entry> entries;
+  entries.reserve(marks.size());
+  for (auto& [position, entry] : marks) entries.push_back(std::move(entry));
+  return entries;
 }
 
 void LogIndex::Compact(Position position) {

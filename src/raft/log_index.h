@@ -31,6 +31,11 @@ class LogIndex {
   // Replaces whatever is at or after the entry's position, which is in (base, last + 1].
   // Reads the payload of kConfig entries only.
   void Append(const Entry& entry);
+  // Extends the log to `position` with entries of the last one's term, none a configuration.
+  void ExtendTo(Position position);
+  // The entry at `first`, which is in (base, last], and each later one that begins a term or is a
+  // configuration. Append and ExtendTo make the index again from these.
+  std::vector<Entry> Landmarks(Position first) const;
   // Moves the base up to `position`, which is at most last.
   void Compact(Position position);
 

@@ -3,6 +3,7 @@
 #include "base/error.h"
 #include "base/logging.h"
 #include "replica/recovery.h"
+#include "replica/transfer.h"
 
 namespace underway::replica {
 namespace {
@@ -10,8 +11,6 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr auto kRetryInterval = 500ms;
-// How long a donor may send nothing before its partial copy is given up for another's.
-constexpr auto kDonorPatience = 10s;
 
 }  // namespace
 
@@ -32,13 +31,9 @@ std::optional<Download> CatchUp::Obtain(const raft::SnapshotNeed& need, uint64_t
   context_.storage_mutex.unlock();
   if (!context_.writer.Change([](auto&) {})) return std::nullopt;
   const raft::LogPoint own_last = context_.writer.log()->index().last();
-  const auto reaches = [&](const Download& download) {
-    const raft::LogPoint last = download.spool()->index().last();
-    return last.position >= need.at_least && last.term >= need.least_term;
-  };
   if (std::optional<Download> download = Download::Resume(context_, own_last)) {
     LogInfo("resuming the copy of the store of {}", download->donor());
-    if (Continue(*download) && reaches(*download)) return download;
+    if (Transfer(context_, handshake_, *download, need).Run()) return download;
   }
   for (const bool only_complete : {true, false}) {
     for (const MemberId& donor : need.donors) {
@@ -53,34 +48,10 @@ std::optional<Download> CatchUp::Obtain(const raft::SnapshotNeed& need, uint64_t
       }
       LogInfo("copying the store of {} at position {}", donor, opened.manifest.position);
       Download download = Download::Begin(context_, donor, opened, own_last);
-      if (Continue(download) && reaches(download)) return download;
+      if (Transfer(context_, handshake_, download, need).Run()) return download;
     }
   }
   return std::nullopt;
-}
-
-// False if this donor cannot finish the copy. Throws if this member's own disk is at fault.
-bool CatchUp::Continue(Download& download) {
-  Deadline patience = Clock::now() + kDonorPatience;
-  do {
-    const uint64_t fetched = download.fetched();
-    try {
-      RemoteCheckpoints remote(handshake_.Dial(download.donor(), Lane::kCopy));
-      download.Fetch(remote);
-      remote.Close(download.manifest().id);
-      return true;
-    } catch (const Error& error) {
-      LogWarning("the copy from {} was interrupted: {}", download.donor(), error.what());
-      const Code code = error.code();
-      if (code == Code::kOutOfDiskSpace) throw;
-      if (code != Code::kSocketException && code != Code::kNetworkTimeout &&
-          code != Code::kHostUnreachable && code != Code::kProtocolError) {
-        return false;
-      }
-      if (download.fetched() > fetched) patience = Clock::now() + kDonorPatience;
-    }
-  } while (Clock::now() < patience && context_.crew.Sleep(kRetryInterval));
-  return false;
 }
 
 bool CatchUp::Install(const Download& download) {

@@ -27,7 +27,6 @@ class CatchUp {
 
  private:
   std::optional<Download> Obtain(const raft::SnapshotNeed& need, uint64_t set_id);
-  bool Continue(Download& download);
   bool Install(const Download& download);
 
   Context& context_;

@@ -4,6 +4,7 @@
 #include <limits>
 
 #include "base/error.h"
+#include "base/logging.h"
 #include "replica/recovery.h"
 #include "replica/waits.h"
 
@@ -13,11 +14,15 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr std::chrono::seconds kIdleLimitWhenFull{5};
+constexpr std::chrono::milliseconds kSlowRead{250};
+constexpr size_t kLeastChunkBytes = 256 << 10;
+constexpr uint8_t kRecordVersion = 1;
+constexpr std::string_view kRecordSuffix = ".held";
 
 // An unverified store will do, since it holds only committed state. When no member is verified,
 // the first commit may depend on a copy of one.
-void CheckNotInstalling(SharedNode& node) {
-  if (node.status().installing) Fail(Code::kNotPrimaryOrSecondary, "it is itself copying a store");
+void CheckNotInstalling(const raft::Status& status) {
+  if (status.installing) Fail(Code::kNotPrimaryOrSecondary, "it is itself copying a store");
 }
 
 }  // namespace
@@ -26,8 +31,42 @@ fs::path Checkpoints::PathOf(uint64_t id) const {
   return context_.directory.outgoing / fmt::format("{:016x}", id);
 }
 
-void Checkpoints::MakeRoom() {
+fs::path Checkpoints::RecordOf(uint64_t id) const { return PathOf(id) += kRecordSuffix; }
+
+Checkpoints::Checkpoints(Context& context) : context_(context) {
+  const fs::path& outgoing = context.directory.outgoing;
+  if (!fs::exists(outgoing)) return;
+  const std::vector<std::string> names = log::Disk::Real().List(outgoing);
+  for (const std::string& name : names) {
+    if (name.ends_with(kRecordSuffix)) Load(outgoing / name);
+  }
+  for (const std::string& name : names) {
+    const auto owns = [&](const auto& each) {
+      return PathOf(each.first).stem() == fs::path(name).stem();
+    };
+    if (std::ranges::none_of(held_, owns)) fs::remove_all(outgoing / name);
+  }
+}
+
+void Checkpoints::Load(const fs::path& record) try {
+  const std::unique_ptr<log::File> file = log::Disk::Real().Open(record);
+  const std::string bytes = file->Read(0, file->Size());
+  Reader reader(bytes);
+  if (reader.Fixed<uint8_t>() != kRecordVersion) return;
+  const Held held{ReadManifest(reader), MemberId(reader.Bytes())};
+  held_[held.manifest.id] = held;
+} catch (const Error& error) {
+  LogWarning("{} is dropped: {}", record.string(), error.what());
+}
+
+void Checkpoints::MakeRoom(const MemberId& receiver) {
   std::unique_lock lock(mutex_);
+  for (const auto& [id, held] : held_) {
+    if (receiver.empty() || held.receiver != receiver) continue;
+    const uint64_t earlier = id;
+    lock.unlock();
+    return Close(earlier);
+  }
   if (held_.size() < kMaxOpen) return;
   const auto idlest =
       std::ranges::min_element(held_, {}, [](auto& each) { return each.second.used; });
@@ -39,10 +78,10 @@ void Checkpoints::MakeRoom() {
   Close(id);
 }
 
-Checkpoints::Opened Checkpoints::Open() {
+Checkpoints::Opened Checkpoints::Open(const MemberId& receiver) {
   const std::lock_guard storage(context_.storage_mutex);
-  CheckNotInstalling(context_.node);
-  MakeRoom();
+  CheckNotInstalling(context_.node.status());
+  MakeRoom(receiver);
   Manifest manifest{.id = RandomNonzero() >> 1};  // It fits BSON's signed integers.
   const fs::path path = PathOf(manifest.id);
   try {
@@ -53,13 +92,19 @@ Checkpoints::Opened Checkpoints::Open() {
         manifest.files.push_back({entry.path().lexically_relative(path), entry.file_size()});
       }
     }
+    if (!receiver.empty()) {
+      std::string record(1, kRecordVersion);
+      PutManifest(record, manifest);
+      PutBytes(record, receiver);
+      log::Disk::Real().Replace(RecordOf(manifest.id), record);
+    }
   } catch (const std::exception&) {
     std::error_code ignored;
     fs::remove_all(path, ignored);
     throw;
   }
   const std::lock_guard lock(mutex_);
-  held_[manifest.id] = {manifest, manifest.position, Clock::now()};
+  held_[manifest.id] = {manifest, receiver};
   return {manifest, context_.writer.log()->index().BaseAt(manifest.position)};
 }
 
@@ -77,15 +122,20 @@ std::string Checkpoints::ReadFile(uint64_t id, size_t file, uint64_t offset) {
     Fail(Code::kBadValue, "the checkpoint has no byte {} in file {}", offset, file);
   }
   const fs::path path = PathOf(id) / files[file].name;
-  // A slow pace makes smaller chunks, so that the log is spooled and the peer answered often.
+  // A slow pace makes smaller chunks, so that the peer is answered often.
   const uint64_t pace = std::max<uint64_t>(context_.options.copy_bytes_per_second, 1 << 10);
-  const size_t size = std::min({kChunkBytes, pace / 8, files[file].bytes - offset});
+  const size_t size = std::min({chunk_bytes_, pace / 8, files[file].bytes - offset});
   const Clock::time_point turn = std::max(next_send_, Clock::now());
   next_send_ = turn + std::chrono::microseconds(size * 1'000'000 / pace);
   lock.unlock();
 
   if (!context_.crew.Sleep(turn - Clock::now())) throw ShutdownError();
+  const Clock::time_point began = Clock::now();
   std::string bytes = log::Disk::Real().Open(path)->Read(offset, size);
+  const bool slow = Clock::now() - began > kSlowRead;
+  lock.lock();
+  chunk_bytes_ = std::clamp(slow ? chunk_bytes_ / 2 : chunk_bytes_ + kLeastChunkBytes,
+                            kLeastChunkBytes, kChunkBytes);
   if (bytes.size() != size) Fail(Code::kNoSuchKey, "{} is shorter than it was", path.string());
   return bytes;
 }
@@ -93,16 +143,26 @@ std::string Checkpoints::ReadFile(uint64_t id, size_t file, uint64_t offset) {
 std::vector<raft::Entry> Checkpoints::ReadLog(uint64_t id, raft::LogPoint after) {
   {
     const std::lock_guard lock(mutex_);
-    FindLocked(id).spooled = after.position;
+    Held& held = FindLocked(id);
+    held.spooled = after.position;
+    held.spooled_at = held.used;
   }
+  return ReadCommitted(after);
+}
+
+std::vector<raft::Entry> Checkpoints::ReadCommitted(raft::LogPoint after) {
   const std::shared_ptr<const log::Log> log = context_.writer.log();
-  const Position applied = context_.machine.AppliedPosition();
-  CheckNotInstalling(context_.node);
-  if (!log->index().Has(after) || log != context_.writer.log()) {
+  const raft::Status status = context_.node.status();
+  CheckNotInstalling(status);
+  const raft::LogIndex index = log->index();
+  if (after.position < index.base().position) {
     Fail(Code::kNoSuchKey, "the log no longer holds entry {}", after.position);
   }
+  if (!index.Has(after) || log != context_.writer.log()) {
+    Fail(Code::kOperationFailed, "its log does not reach entry {}", after.position);
+  }
   try {
-    return log->Read(after.position + 1, applied, kChunkBytes);
+    return log->Read(after.position + 1, std::min(status.commit, status.durable), kChunkBytes);
   } catch (const Error& error) {
     context_.options.halt(error);
     throw;
@@ -112,6 +172,7 @@ std::vector<raft::Entry> Checkpoints::ReadLog(uint64_t id, raft::LogPoint after)
 void Checkpoints::Close(uint64_t id) {
   if (const std::lock_guard lock(mutex_); held_.erase(id) == 0) return;
   std::error_code ignored;  // A restart removes whatever is left.
+  fs::remove(RecordOf(id), ignored);
   fs::remove_all(PathOf(id), ignored);
 }
 
@@ -121,8 +182,11 @@ Position Checkpoints::Tidy() {
   {
     const std::lock_guard lock(mutex_);
     for (const auto& [id, held] : held_) {
-      if (Clock::now() - held.used > kIdleLimit) idle.push_back(id);
-      needed = std::min(needed, held.spooled);
+      const bool backup = held.receiver.empty();
+      if (Clock::now() - held.used > (backup ? kIdleLimit : kMemberIdleLimit)) idle.push_back(id);
+      if (!backup && Clock::now() - held.spooled_at < kIdleLimit) {
+        needed = std::min(needed, held.spooled);
+      }
     }
   }
   for (const uint64_t id : idle) Close(id);

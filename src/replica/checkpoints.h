@@ -1,7 +1,7 @@
 // Checkpoints of the store that others are reading: members that catch up, and backups.
 //
-// Invariant: nothing is held for good. A checkpoint goes when it is closed or has been idle for
-// kIdleLimit, and at most kMaxOpen exist. Thread-safe.
+// Invariant: nothing is held for good. A checkpoint goes when it is closed or has been idle for too
+// long, and at most kMaxOpen exist. One that a member is copying outlives a restart. Thread-safe.
 #pragma once
 
 #include <map>
@@ -18,20 +18,26 @@ class Checkpoints {
  public:
   static constexpr size_t kMaxOpen = 8;
   static constexpr std::chrono::minutes kIdleLimit{2};
+  static constexpr std::chrono::minutes kMemberIdleLimit{15};
 
   struct Opened {
     Manifest manifest;
     raft::LogBase base;  // Of the log that continues it.
   };
 
-  explicit Checkpoints(Context& context) : context_(context) {}
+  // Takes up those that an earlier run kept for members, and removes the rest.
+  explicit Checkpoints(Context& context);
 
   // These block, and throw if this member is installing a copy or no longer has the checkpoint.
-  Opened Open();
+  // `receiver` is empty for a backup. A member has one checkpoint here at a time.
+  Opened Open(const MemberId& receiver = {});
   // At most kChunkBytes, paced by Options::copy_bytes_per_second. Empty only at the end of the
   // file.
   std::string ReadFile(uint64_t id, size_t file, uint64_t offset);
-  // The applied entries that follow `after`, up to about kChunkBytes.
+  // The committed entries that follow `after`, until they reach kChunkBytes. Throws
+  // Code::kNoSuchKey if they have been trimmed.
+  std::vector<raft::Entry> ReadCommitted(raft::LogPoint after);
+  // The same, and the log keeps the rest for a while.
   std::vector<raft::Entry> ReadLog(uint64_t id, raft::LogPoint after);
   void Close(uint64_t id);
 
@@ -41,18 +47,23 @@ class Checkpoints {
  private:
   struct Held {
     Manifest manifest;
-    Position spooled = 0;
-    Clock::time_point used;
+    MemberId receiver;
+    Position spooled = manifest.position;
+    Clock::time_point spooled_at = Clock::now();
+    Clock::time_point used = Clock::now();
   };
 
-  void MakeRoom();
+  void Load(const std::filesystem::path& record);
+  void MakeRoom(const MemberId& receiver);
   Held& FindLocked(uint64_t id);
   std::filesystem::path PathOf(uint64_t id) const;
+  std::filesystem::path RecordOf(uint64_t id) const;
 
   Context& context_;
   std::mutex mutex_;
   std::map<uint64_t, Held> held_;
   Clock::time_point next_send_;
+  size_t chunk_bytes_ = kChunkBytes;  // Less while the disk is slow.
 };
 
 }  // namespace underway::replica

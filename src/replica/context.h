@@ -1,6 +1,7 @@
 // What the background parts of a replica share. The Driver owns all of it.
 #pragma once
 
+#include <atomic>
 #include <mutex>
 
 #include "log/writer.h"
@@ -21,6 +22,8 @@ struct Context {
   Crew& crew;
   // Held to trim, to take a checkpoint or to install one: each needs the log and store in step.
   std::mutex storage_mutex;
+  // Where the log of the latest copy ends. The others keep what follows.
+  std::atomic<Position> spooled = 0;
 };
 
 }  // namespace underway::replica

@@ -14,7 +14,13 @@ constexpr auto kReadPatience = 15s;
 constexpr size_t kRequestLimitBytes = 256;
 
 // The numbers are sent.
-enum class Verb : uint8_t { kOpen = 1, kReadFile = 2, kReadLog = 3, kClose = 4 };
+enum class Verb : uint8_t {
+  kOpen = 1,
+  kReadFile = 2,
+  kReadLog = 3,
+  kClose = 4,
+  kReadCommitted = 5
+};
 
 // A request is a verb and three numbers. An answer is its body, an error code or 0, and a checksum.
 std::string Request(Verb verb, uint64_t first, uint64_t second = 0, uint64_t third = 0) {
@@ -26,23 +32,29 @@ std::string Request(Verb verb, uint64_t first, uint64_t second = 0, uint64_t thi
 
 constexpr size_t kTrailerBytes = sizeof(Code) + sizeof(uint64_t);
 
-std::string Open(const CopyWish& wish, Checkpoints& checkpoints, Context& context) {
-  const raft::Status status = context.node.status();
-  if (wish.set_id != 0 && wish.set_id != status.config.set_id) {
+void CheckSet(uint64_t set_id, const raft::Status& status) {
+  if (set_id != 0 && set_id != status.config.set_id) {
     Fail(Code::kOperationFailed, "it belongs to another set");
   }
+}
+
+std::string Open(const CopyWish& wish, const MemberId& receiver, Checkpoints& checkpoints,
+                 Context& context) {
+  const raft::Status status = context.node.status();
+  CheckSet(wish.set_id, status);
   if (status.applied < wish.at_least) Fail(Code::kOperationFailed, "it is too far behind");
   if (wish.only_complete && !context.machine.Complete()) {
     Fail(Code::kOperationFailed, "it is still building a committed index");
   }
-  const Checkpoints::Opened opened = checkpoints.Open();
+  const Checkpoints::Opened opened = checkpoints.Open(receiver);
   std::string out;
   PutManifest(out, opened.manifest);
   PutBytes(out, raft::EncodeLogBase(opened.base));
   return out;
 }
 
-std::string Answer(std::string_view request, Checkpoints& checkpoints, Context& context) {
+std::string Answer(std::string_view request, const MemberId& receiver, Checkpoints& checkpoints,
+                   Context& context) {
   Reader reader(request);
   const auto verb = reader.Fixed<Verb>();
   const uint64_t first = reader.Varint();
@@ -51,11 +63,15 @@ std::string Answer(std::string_view request, Checkpoints& checkpoints, Context& 
   std::string out;
   switch (verb) {
     case Verb::kOpen:
-      return Open({first, second, third != 0}, checkpoints, context);
+      return Open({first, second, third != 0}, receiver, checkpoints, context);
     case Verb::kReadFile:
       return checkpoints.ReadFile(first, second, third);
     case Verb::kReadLog:
       log::PutEntries(out, checkpoints.ReadLog(first, {second, third}));
+      return out;
+    case Verb::kReadCommitted:
+      CheckSet(first, context.node.status());
+      log::PutEntries(out, checkpoints.ReadCommitted({second, third}));
       return out;
     case Verb::kClose:
       checkpoints.Close(first);
@@ -66,25 +82,6 @@ std::string Answer(std::string_view request, Checkpoints& checkpoints, Context& 
 
 }  // namespace
 
-void PutManifest(std::string& out, const Manifest& manifest) {
-  PutVarint(out, manifest.id);
-  PutVarint(out, manifest.position);
-  PutVarint(out, manifest.files.size());
-  for (const Manifest::File& file : manifest.files) {
-    PutBytes(out, file.name);
-    PutVarint(out, file.bytes);
-  }
-}
-
-Manifest ReadManifest(Reader& reader) {
-  Manifest manifest{.id = reader.Varint(), .position = reader.Varint()};
-  for (uint64_t left = reader.Varint(); left > 0; --left) {
-    manifest.files.push_back({std::string(reader.Bytes()), reader.Varint()});
-    CheckFileName(manifest.files.back().name);
-  }
-  return manifest;
-}
-
 void ServeCopies(const Channel& channel, Checkpoints& checkpoints, Context& context) try {
   while (true) {
     const std::string request =
@@ -92,7 +89,7 @@ void ServeCopies(const Channel& channel, Checkpoints& checkpoints, Context& cont
     std::string answer;
     Code code{};
     try {
-      answer = Answer(request, checkpoints, context);
+      answer = Answer(request, channel.peer, checkpoints, context);
     } catch (const std::exception& error) {
       const auto* known = dynamic_cast<const Error*>(&error);
       code = known != nullptr ? known->code() : Code::kOperationFailed;
@@ -135,6 +132,11 @@ std::string RemoteCheckpoints::ReadFile(uint64_t id, size_t file, uint64_t offse
 std::vector<raft::Entry> RemoteCheckpoints::ReadLog(uint64_t id, raft::LogPoint after) {
   return log::DecodeEntries(
       raft::Payload(Call(Request(Verb::kReadLog, id, after.term, after.position), kReadPatience)));
+}
+
+std::vector<raft::Entry> RemoteCheckpoints::ReadCommitted(uint64_t set_id, raft::LogPoint after) {
+  const std::string request = Request(Verb::kReadCommitted, set_id, after.term, after.position);
+  return log::DecodeEntries(raft::Payload(Call(request, kReadPatience)));
 }
 
 void RemoteCheckpoints::Close(uint64_t id) { Call(Request(Verb::kClose, id), kReadPatience); }

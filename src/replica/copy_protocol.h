@@ -6,7 +6,6 @@
 #include <string>
 #include <vector>
 
-#include "base/coding.h"
 #include "replica/channel.h"
 #include "replica/checkpoints.h"
 
@@ -29,6 +28,7 @@ class RemoteCheckpoints {
   Checkpoints::Opened Open(const CopyWish& wish);
   std::string ReadFile(uint64_t id, size_t file, uint64_t offset);
   std::vector<raft::Entry> ReadLog(uint64_t id, raft::LogPoint after);
+  std::vector<raft::Entry> ReadCommitted(uint64_t set_id, raft::LogPoint after);
   void Close(uint64_t id);
 
  private:
@@ -36,8 +36,5 @@ class RemoteCheckpoints {
 
   Channel channel_;
 };
-
-void PutManifest(std::string& out, const Manifest& manifest);
-Manifest ReadManifest(Reader& reader);
 
 }  // namespace underway::replica

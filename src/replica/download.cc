@@ -1,5 +1,7 @@
 #include "replica/download.h"
 
+#include <future>
+
 #include "base/error.h"
 #include "base/metrics.h"
 #include "replica/recovery.h"
@@ -59,30 +61,49 @@ std::optional<Download> Download::Resume(Context& context, raft::LogPoint own_la
   return Download(context, std::move(donor), std::move(manifest), std::move(spool));
 }
 
-void Download::Fetch(RemoteCheckpoints& remote) {
-  for (size_t index = 0; index < manifest_.files.size(); ++index) FetchFile(remote, index);
-  Spool(remote);
+Clock::duration Download::Age() const {
+  return fs::file_time_type::clock::now() -
+         fs::last_write_time(context_->directory.incoming / "plan");
 }
 
-void Download::FetchFile(RemoteCheckpoints& remote, size_t index) {
+fs::path Download::PathOf(const Manifest::File& file) const {
+  return context_->directory.incoming / "store" / file.name;
+}
+
+bool Download::HasFiles() const {
+  return std::ranges::all_of(manifest_.files,
+                             [&](const auto& file) { return fs::exists(PathOf(file)); });
+}
+
+bool Download::FetchFiles(RemoteCheckpoints& remote, const std::function<bool()>& go_on) const {
+  for (size_t index = 0; index < manifest_.files.size(); ++index) {
+    if (!FetchFile(remote, index, go_on)) return false;
+  }
+  return true;
+}
+
+bool Download::FetchFile(RemoteCheckpoints& remote, size_t index,
+                         const std::function<bool()>& go_on) const {
   const Manifest::File& wanted = manifest_.files[index];
-  const fs::path path = context_->directory.incoming / "store" / wanted.name;
-  if (fs::exists(path)) return;
+  const fs::path path = PathOf(wanted);
+  if (fs::exists(path)) return true;
   MakeDirectory(path.parent_path());
   const fs::path partial = path.string() + ".part";
   const std::unique_ptr<log::File> file = log::Disk::Real().Open(partial);
   uint64_t offset = (std::max<uint64_t>(file->Size(), 1) - 1) / kSyncBytes * kSyncBytes;
+  const auto fetch = [&](uint64_t from) { return remote.ReadFile(manifest_.id, index, from); };
   try {
-    while (offset < wanted.bytes) {
-      std::string chunk = remote.ReadFile(manifest_.id, index, offset);
+    // The next chunk travels while this one is written.
+    for (auto next = std::async(std::launch::deferred, fetch, offset); offset < wanted.bytes;) {
+      std::string chunk = next.get();
       if (chunk.empty()) Fail(Code::kProtocolError, "{} ended early", wanted.name);
       chunk.resize(std::min(chunk.size(), kSyncBytes - offset % kSyncBytes));
-      file->Write(offset, chunk);
-      offset += chunk.size();
+      const uint64_t end = offset + chunk.size();
+      if (end < wanted.bytes) next = std::async(std::launch::async, fetch, end);
+      file->Write(std::exchange(offset, end), chunk);
       if (offset % kSyncBytes == 0) file->Sync();
-      fetched_ += chunk.size();
       copied_bytes.Add(chunk.size());
-      Spool(remote);
+      if (!go_on()) return false;
     }
     file->Sync();
   } catch (const Error& error) {
@@ -93,20 +114,7 @@ void Download::FetchFile(RemoteCheckpoints& remote, size_t index) {
     throw;
   }
   MoveDurably(partial, path);
-}
-
-void Download::Spool(RemoteCheckpoints& remote) {
-  for (size_t bytes = kChunkBytes; bytes >= kChunkBytes / 2;) {
-    const raft::LogPoint last = spool_->index().last();
-    const raft::Write write{.entries = remote.ReadLog(manifest_.id, last)};
-    if (write.entries.empty()) return;
-    if (write.entries.front().position != last.position + 1) {
-      Fail(Code::kProtocolError, "the donor sent entries out of order");
-    }
-    spool_->Commit({&write, 1});
-    bytes = 0;
-    for (const raft::Entry& entry : write.entries) bytes += entry.payload.size() + sizeof entry;
-  }
+  return true;
 }
 
 }  // namespace underway::replica

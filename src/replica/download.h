@@ -3,9 +3,10 @@
 // Invariant: whatever a crash leaves can be resumed or discarded. A file has its own name only once
 // it is whole and synced, and a partial one is synced each time it passes a multiple of kSyncBytes.
 //
-// Not thread-safe. Failures throw.
+// One thread may fetch files while another adds to the spool. Failures throw.
 #pragma once
 
+#include <functional>
 #include <memory>
 #include <optional>
 
@@ -24,11 +25,12 @@ class Download {
   // the member has acknowledged, and is discarded.
   static std::optional<Download> Resume(Context& context, raft::LogPoint own_last);
 
-  // Fetches the missing files. It spools the log between chunks, so the donor need not keep it.
-  void Fetch(RemoteCheckpoints& remote);
+  // Fetches the missing files. After each chunk it calls `go_on`, and stops if that is false.
+  bool FetchFiles(RemoteCheckpoints& remote, const std::function<bool()>& go_on) const;
+  bool HasFiles() const;
 
-  // The bytes of files that this object has fetched.
-  uint64_t fetched() const { return fetched_; }
+  // Since it began, restarts included.
+  Clock::duration Age() const;
   const MemberId& donor() const { return donor_; }
   const Manifest& manifest() const { return manifest_; }
   const std::shared_ptr<log::Log>& spool() const { return spool_; }
@@ -42,13 +44,12 @@ class Download {
         manifest_(std::move(manifest)),
         spool_(std::move(spool)) {}
 
-  void FetchFile(RemoteCheckpoints& remote, size_t index);
-  void Spool(RemoteCheckpoints& remote);
+  std::filesystem::path PathOf(const Manifest::File& file) const;
+  bool FetchFile(RemoteCheckpoints& remote, size_t index, const std::function<bool()>& go_on) const;
 
   Context* context_;
   MemberId donor_;
   Manifest manifest_;
-  uint64_t fetched_ = 0;
   std::shared_ptr<log::Log> spool_;
 };
 

@@ -65,9 +65,9 @@ Driver::Driver(Options options, StateMachine& machine)
       checkpoints_(context_),
       catch_up_(context_, handshake_, apply_,
                 [this](auto log, Position applied) { OnInstalled(std::move(log), applied); }),
-      retention_(context_, checkpoints_),
       reads_(waits_),
       board_(options_, transport_),
+      retention_(context_, checkpoints_, board_),
       applied_(recovery_.node.applied),
       replay_to_(recovery_.node.log.last().position),
       time_base_(recovery_.node.log.ConfigAt(applied_).time_base) {
@@ -250,7 +250,7 @@ void Driver::Publish() {
   }
   can_read_ = state == State::kPrimary || state == State::kSecondary;
   majority_lags_ = MajorityLags(status);
-  board_.Update(status, state, writer_.disk_full() ? "the disk is full" : "");
+  board_.Update(status, state, context_.spooled, writer_.disk_full() ? "the disk is full" : "");
   if (ticks_ == 0) return;
   for (const raft::ConfigMember& member : status.config.members) {
     if (member.id == options_.self) continue;

@@ -69,10 +69,10 @@ class Driver {
   Context context_;
   Checkpoints checkpoints_;
   CatchUp catch_up_;
-  Retention retention_;
   LeaderReads reads_;
   Goals goals_;
   StatusBoard board_;
+  Retention retention_;
   std::function<void(const MemberId&, std::string_view)> on_note_;
 
   // The consensus thread's own.

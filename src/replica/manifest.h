@@ -4,6 +4,7 @@
 #include <string>
 #include <vector>
 
+#include "base/coding.h"
 #include "base/types.h"
 
 namespace underway::replica {
@@ -20,6 +21,9 @@ struct Manifest {
   Position position = 0;
   std::vector<File> files;
 };
+
+void PutManifest(std::string& out, const Manifest& manifest);
+Manifest ReadManifest(Reader& reader);
 
 // Throws Code::kBadValue unless `name` stays inside the directory that it is joined to.
 void CheckFileName(std::string_view name);

@@ -18,6 +18,8 @@ struct Options {
 
   // How much applied log is kept for members that fall behind. One further behind copies a store.
   uint64_t log_retention_bytes = uint64_t{1} << 30;
+  // Whether to keep far more, as the disk allows, while a member that is behind or down needs it.
+  bool log_stretches = true;
   // The most that this member sends to one that copies its store.
   uint64_t copy_bytes_per_second = uint64_t{256} << 20;
 

@@ -83,7 +83,8 @@ void SwitchStore(const Directory& directory, StateMachine& machine) {
 Recovery Recover(const Options& options, log::Mark& mark, StateMachine& machine) {
   const Directory directory(options.directory);
   FinishInstall(directory, machine);
-  fs::remove_all(directory.outgoing);
+  // A checkpoint shares its files with the store.
+  if (fs::exists(directory.damaged)) fs::remove_all(directory.outgoing);
   MakeDirectory(directory.log);
 
   const std::optional<log::Mark::Value> marked = mark.Find();

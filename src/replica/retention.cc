@@ -1,5 +1,7 @@
 #include "replica/retention.h"
 
+#include <limits>
+
 #include "base/logging.h"
 #include "base/metrics.h"
 
@@ -25,30 +27,43 @@ void Retention::Run() try {
   context_.options.halt(error);
 }
 
+// The position after which the others need this log. One that is behind `base` is past its help.
+Position Retention::NeededByMembers(Position base) const {
+  Position needed = std::numeric_limits<Position>::max();
+  for (const MemberStatus& member : board_.status().members) {
+    const bool copying = member.spooled > member.durable;
+    if (!member.reachable && !copying && !context_.options.log_stretches) continue;
+    const Position reached = member.heard ? std::max(member.durable, member.spooled) : base;
+    if (reached >= base) needed = std::min(needed, reached);
+  }
+  return needed;
+}
+
+uint64_t Retention::LimitBytes(uint64_t held_bytes) const {
+  const uint64_t least = context_.options.log_retention_bytes + kGraceBytes;
+  if (!context_.options.log_stretches) return least;
+  const uint64_t room = std::filesystem::space(context_.directory.root).available + held_bytes;
+  return std::max(least, std::min(room / kDiskShare, kStretchLimitBytes));
+}
+
 void Retention::Trim(const raft::Status& status, Position needed) {
   const std::shared_ptr<const log::Log> log = context_.writer.log();
   const uint64_t keep = context_.options.log_retention_bytes;
   StateMachine& machine = context_.machine;
-  log_bytes.Set(log->BytesAfter(0));
+  const uint64_t held_bytes = log->BytesAfter(0);
+  log_bytes.Set(held_bytes);
   const uint64_t unflushed = log->BytesAfter(machine.DurablePosition());
   if (unflushed > log->BytesAfter(status.applied) + std::min(keep, kReplayBytes)) machine.Sync();
 
   const Position durable = std::min(machine.DurablePosition(), status.applied);
-  needed = std::min(needed, durable);
-  if (status.role == raft::Role::kLeader) {
-    for (const raft::MemberStatus& member : status.members) {
-      if (member.live) needed = std::min(needed, member.match);
-    }
-  }
-  if (!log->CanTrim(needed, keep) && !log->CanTrim(durable, keep + kGraceBytes)) return;
-  context_.writer.Change([&](std::shared_ptr<log::Log>& changing) {
-    changing->Trim(needed, keep);
-    changing->Trim(durable, keep + kGraceBytes);
+  needed = std::min({needed, durable, NeededByMembers(log->index().base().position)});
+  const std::optional<Position> base =
+      std::max(log->TrimPoint(needed, keep), log->TrimPoint(durable, LimitBytes(held_bytes)));
+  if (!base) return;
+  context_.node.Tell([&](raft::Node& node) {
+    if (*base > node.log().base().position) node.Compact(*base);
   });
-  const Position base = log->index().base().position;
-  context_.node.Tell([base](raft::Node& node) {
-    if (base > node.log().base().position) node.Compact(base);
-  });
+  context_.writer.Change([&](std::shared_ptr<log::Log>& changing) { changing->Trim(*base, keep); });
 }
 
 void Retention::Sweep(const raft::Status& status) {

@@ -1,32 +1,40 @@
 // Bounds the log on disk, and clears away what catching up has left behind.
 //
 // Invariant: no entry is trimmed before the store holds it durably. Beyond that the log keeps
-// Options::log_retention_bytes, and up to kGraceBytes more for members that are catching up.
+// Options::log_retention_bytes, and more, up to a limit, while another member still needs it. Every
+// member keeps that, since any may be the next to lead.
 #pragma once
 
 #include "replica/checkpoints.h"
 #include "replica/context.h"
+#include "replica/status_board.h"
 
 namespace underway::replica {
 
 class Retention {
  public:
   static constexpr uint64_t kGraceBytes = uint64_t{256} << 20;
+  // With Options::log_stretches the limit is this share of the room that the log could have.
+  static constexpr uint64_t kDiskShare = 5;
+  static constexpr uint64_t kStretchLimitBytes = uint64_t{64} << 30;
   // The most log that a restart replays, give or take one flush.
   static constexpr uint64_t kReplayBytes = uint64_t{384} << 20;
 
-  Retention(Context& context, Checkpoints& checkpoints)
-      : context_(context), checkpoints_(checkpoints) {}
+  Retention(Context& context, Checkpoints& checkpoints, const StatusBoard& board)
+      : context_(context), checkpoints_(checkpoints), board_(board) {}
 
   // Blocks until the crew stops.
   void Run();
 
  private:
+  Position NeededByMembers(Position base) const;
+  uint64_t LimitBytes(uint64_t held_bytes) const;
   void Trim(const raft::Status& status, Position needed);
   void Sweep(const raft::Status& status);
 
   Context& context_;
   Checkpoints& checkpoints_;
+  const StatusBoard& board_;
   std::optional<raft::LogPoint> last_;
   bool swept_ = false;
 };

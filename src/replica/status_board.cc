@@ -61,6 +61,7 @@ void StatusBoard::PutPulse(std::string& out) const {
   PutVarint(out, own_.member.applied);
   PutVarint(out, own_.member.newest_format);
   PutVarint(out, own_.member.entry_version);
+  PutVarint(out, own_.member.spooled);
 }
 
 // Later versions may add fields at the end.
@@ -68,14 +69,18 @@ void StatusBoard::OnPulse(const MemberId& from, std::string_view pulse) {
   if (std::ranges::count(status_.members, from, &MemberStatus::id) == 0) return;
   Reader reader(pulse);
   const auto set_id = reader.Fixed<uint64_t>();
-  heard_[from] = {
-      .member = {.state = reader.Fixed<State>(),
-                 .durable = reader.Varint(),
-                 .applied = reader.Varint(),
-                 .newest_format = static_cast<int>(reader.Varint()),
-                 .entry_version = reader.done() ? 1 : static_cast<int>(reader.Varint())},
-      .set_id = set_id,
-      .when = Clock::now()};
+  Heard& heard = heard_[from];
+  const Position spooled = heard.member.spooled;
+  heard = {.member = {.state = reader.Fixed<State>(),
+                      .durable = reader.Varint(),
+                      .applied = reader.Varint(),
+                      .newest_format = static_cast<int>(reader.Varint()),
+                      .entry_version = reader.done() ? 1 : static_cast<int>(reader.Varint())},
+           .set_id = set_id,
+           .when = Clock::now()};
+  heard.member.heard = true;
+  // A member that has restarted takes a moment to find its copy again.
+  heard.member.spooled = std::max(spooled, reader.done() ? 0 : reader.Varint());
 }
 
 MemberStatus StatusBoard::Describe(const raft::ConfigMember& member) const {
@@ -118,10 +123,13 @@ void StatusBoard::Log(const Status& next, bool changed) {
   LogWarning("{}", next.note);
 }
 
-void StatusBoard::Update(const raft::Status& node, State state, std::string_view trouble) {
+void StatusBoard::Update(const raft::Status& node, State state, Position spooled,
+                         std::string_view trouble) {
   own_ = {.member = {.state = state,
                      .durable = node.durable,
                      .applied = node.applied,
+                     .spooled = spooled,
+                     .heard = true,
                      .newest_format = options_.newest_format,
                      .entry_version = options_.entry_version},
           .set_id = node.config.set_id,

@@ -27,7 +27,7 @@ class StatusBoard {
   void Listen(std::function<void()> listener);
 
   // `trouble` is what the node cannot know, such as a full disk. Empty if there is none.
-  void Update(const raft::Status& node, State state, std::string_view trouble);
+  void Update(const raft::Status& node, State state, Position spooled, std::string_view trouble);
 
   void PutPulse(std::string& out) const;
   void OnPulse(const MemberId& from, std::string_view pulse);

@@ -2,9 +2,10 @@
 
 import os
 import re
+import time
 
 import pytest
-from harness import wait_until
+from harness import underway, wait_until
 from job_tools import BY_FIRM, BY_SERIAL, BY_TAG, DOCUMENTS, Invoices
 from replica_tools import (
     SHORT_RETENTION,
@@ -12,6 +13,8 @@ from replica_tools import (
     await_log,
     log_bytes,
     outrun_retention,
+    overwrite,
+    segments,
     write_padding,
 )
 
@@ -80,6 +83,7 @@ def test_a_build_ends_during_a_copy(make_set, begun, end):
         job.limit(0) if end == "commit" else job.control("abort")
         job.await_phase(members.leader(), "done" if end == "commit" else "aborted")
         late.resume()
+        assert "Votes missing" not in underway("status", "--uri", members.uri, check=False).stdout
         late.wait_until_serving()
     invoices.check(*[BY_FIRM] * (end == "commit"))
 
@@ -113,6 +117,77 @@ def test_a_copy_that_outlasts_retention_resumes_and_converges(make_set):
     wait_until(lambda: not any(members.root.glob("*/outgoing/*")), "the checkpoint to go")
 
 
+def donor_of(members):
+    (donor,) = [member for member in members.members if any(member.dir.glob("outgoing/*"))]
+    return donor
+
+
+@pytest.mark.parametrize("fault", ["kill", "stop", "power cut", "both killed"])
+def test_a_copy_outlives_restarts_of_its_donor(make_set, fault):
+    members = make_set(5, flags=SLOW_COPY)
+    fill(members, 6)
+    invoices = Invoices(members, count=100)
+    late = members.followers()[0]
+    leave_behind(members, late)
+    await_partial_copy(late)
+    donor = donor_of(members)
+    late.pause()  # So that a slow restart does not use up its patience.
+    donor.stop() if fault == "stop" else donor.kill()
+    if fault == "power cut":
+        donor.clear_mark()
+    if fault == "both killed":
+        late.kill()
+    write_padding(members, 4)
+    donor.start()
+    late.resume() if late.running else late.start()
+    late.wait_until_serving()
+    invoices.check()
+    assert late.log().count("copying the store of 127") == 1
+    assert donors(late) == [donor.address]
+    wait_until(lambda: not any(donor.dir.glob("outgoing/*")), "the checkpoint to go")
+
+
+def test_a_long_copy_waits_for_its_donor_and_takes_the_log_from_others(make_set):
+    members = make_set(5, flags=SLOW_COPY)
+    fill(members, 6)
+    invoices = Invoices(members, count=100)
+    late = members.followers()[0]
+    leave_behind(members, late)
+    await_partial_copy(late)
+    os.utime(late.dir / "incoming" / "plan", (0, time.time() - 3600))
+    donor = donor_of(members)
+    donor.kill()
+    outage_ends = time.monotonic() + 12  # Longer than a new copy would wait.
+    others = set(members.running()) - {late}
+    write_padding(members)
+    newest = {member: segments(member)[-1] for member in others}
+
+    def outrun():
+        write_padding(members)
+        return all(segments(member)[0] > newest[member] for member in others)
+
+    wait_until(outrun, "the logs to be trimmed")
+    time.sleep(max(0, outage_ends - time.monotonic()))
+    members.start()
+    invoices.check()
+    assert late.log().count("copying the store of 127") == 1
+    assert donors(late) == [donor.address]
+
+
+def test_damage_deep_in_the_log_is_repaired_when_it_is_read(make_set):
+    members = make_set(3)
+    late = members.followers()[0]
+    late.kill()
+    write_padding(members, 80)
+    for member in members.running():
+        member.stop()
+        overwrite(segments(member)[0], 20 << 20)
+    members.start()
+    members.wait_until_caught_up()
+    assert any("starting again to repair damage" in member.log() for member in members.members)
+    assert late.client.shop.padding.find_one() == members.client.shop.padding.find_one()
+
+
 def test_a_copy_moves_on_when_its_donor_dies(make_set):
     members = make_set(5, flags=SLOW_COPY)
     fill(members, 4)
@@ -120,7 +195,7 @@ def test_a_copy_moves_on_when_its_donor_dies(make_set):
     late = members.followers()[0]
     leave_behind(members, late)
     await_partial_copy(late)
-    (donor,) = [member for member in members.members if any(member.dir.glob("outgoing/*"))]
+    donor = donor_of(members)
     donor.kill()
     late.wait_until_serving()
     assert donors(late) != [donor.address]

@@ -34,7 +34,7 @@ class LogTest : public testing::Test {
  protected:
   LogTest() { Reopen(); }
 
-  Scanned Look(Position unneeded = 0) { return Scan(disk_, "log", unneeded, true); }
+  Scanned Look(Position unneeded = 0) { return Scan(disk_, "log", unneeded, true, read_bytes_); }
   void Reopen(Position unneeded = 0) {
     log_ = std::make_shared<Log>(disk_, "log", Look(unneeded), kSegmentBytes);
     log_->Begin(kNonce);
@@ -65,6 +65,7 @@ class LogTest : public testing::Test {
   }
   void Heal() { FailOn("nothing", {}); }
 
+  uint64_t read_bytes_ = kScanBytes;
   MemoryDisk disk_;
   std::shared_ptr<Log> log_;
 };
@@ -151,6 +152,41 @@ TEST_F(LogTest, DamageAheadOfTheStoreKeepsThePrefixAndTheLatestTerm) {
   EXPECT_EQ(Look().damage, "");
 }
 
+TEST_F(LogTest, SummariesGiveWhatReadingWould) {
+  Fill(100);
+  const raft::Config config{.set_id = 3, .version = 2, .members = {{"a:1"}}};
+  Commit({.entries = {{101, 1, raft::EntryKind::kConfig, raft::Payload(EncodeConfig(config))}}});
+  Fill(150);
+  Commit(Entries(2, 120, 125));
+  Commit(Entries(3, 126, 200));
+  Reopen();
+  Reopen();
+  const Contents read = Look().contents;
+  read_bytes_ = 0;
+  const Contents summed = Look().contents;
+  ASSERT_EQ(summed.index.last(), read.index.last());
+  for (Position position = 1; position <= 200; ++position) {
+    EXPECT_EQ(summed.index.TermAt(position), read.index.TermAt(position));
+    EXPECT_EQ(summed.index.ConfigAt(position), read.index.ConfigAt(position));
+    EXPECT_EQ(summed.BytesAfter(position), read.BytesAfter(position));
+    EXPECT_EQ(summed.Droppable(position, 0), read.Droppable(position, 0));
+  }
+  EXPECT_EQ(summed.index.config_position(), 101);
+}
+
+TEST_F(LogTest, DamageThatAStartDoesNotReadIsFoundByTheFirstReadAndThenRepaired) {
+  read_bytes_ = 0;
+  Fill(200);
+  disk_.FlipByte(SegmentName(2), 4000);
+  EXPECT_EQ(Look(150).damage, "");
+  Reopen(150);
+  EXPECT_THROW(log_->Read(1, 200, ~0ULL), Error);
+  EXPECT_THAT(Look(150).damage, HasSubstr(SegmentName(2)));
+  Reopen(150);
+  EXPECT_GT(Terms().size(), 50);
+  EXPECT_THAT(disk_.List("log"), testing::Not(testing::Contains(kSuspectName)));
+}
+
 TEST_F(LogTest, EveryFlippedByteIsFound) {
   Fill(4);
   const size_t synced_bytes = Look().contents.segments.back().bytes;
@@ -186,6 +222,7 @@ TEST_F(LogTest, PowerCutsKeepEverythingCommitted) {
       if (left-- == 0) Fail(Code::kFileStreamFailed, "power cut");
     };
     raft::Write write;
+    read_bytes_ = cut % 2 == 0 ? 0 : kScanBytes;
     try {
       Reopen(committed);
       while (true) {

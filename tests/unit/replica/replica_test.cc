@@ -10,7 +10,10 @@ namespace {
 namespace fs = std::filesystem;
 using testing::HasSubstr;
 
-void ShortRetention(Options& options) { options.log_retention_bytes = 128 << 10; }
+void ShortRetention(Options& options) {
+  options.log_retention_bytes = 128 << 10;
+  options.log_stretches = false;
+}
 
 // Writes until no running member's log has its first segment.
 void OutrunRetention(LocalSet& set) {
@@ -149,6 +152,27 @@ TEST(Replica, AMemberPastRetentionCopiesAStore) {
   (&late == &set[0] ? set[1] : set[0]).Start();
   set.Write(10);
   set.ExpectConverged();
+}
+
+TEST(Replica, EveryLogStretchesForAMemberThatIsDownAndShrinksOnceItIsBack) {
+  LocalSet set(5, [](Options& options) { options.log_retention_bytes = 128 << 10; });
+  set.ExpectConverged();
+  LocalMember& late = set.Follower();
+  late.Stop();
+  // Each member trims five times a second.
+  for (const Deadline end = Clock::now() + std::chrono::seconds(1);
+       Clock::now() < end || set.written.size() < 200;) {
+    set.Write(5, 4000);
+    std::this_thread::sleep_for(std::chrono::milliseconds(10));
+  }
+  LocalMember& leader = set.Leader();
+  leader.Stop();
+  set.Write(1);
+  late.Start();
+  leader.Start();
+  set.ExpectConverged();
+  EXPECT_EQ(late.machine->installs, 0);
+  OutrunRetention(set);
 }
 
 TEST(Replica, AnInterruptedCopyResumesAndConvergesUnderWrites) {
