@@ -2,31 +2,12 @@
 
 #include <algorithm>
 #include <set>
+#include <utility>
 
 #include "base/logging.h"
 #include "job/drain.h"
-#include "job/merge.h"
 
 namespace underway::job {
-namespace {
-
-// A migration merges about this share of its runs in a round, and then frees it.
-constexpr uint64_t kRoundsToFreeRuns = 12;
-constexpr uint64_t kLeastRoundBytes = 1 << 20;
-
-SegmentFiles FilesOf(store::Store& store, std::string_view record, bool compress = false) {
-  return {store.files(), Hex(record), compress};
-}
-
-uint64_t FileBytes(const std::vector<Run>& runs) {
-  uint64_t bytes = 0;
-  for (const Run& run : runs) {
-    for (const Segment& segment : run.segments) bytes += segment.index_offset;
-  }
-  return bytes;
-}
-
-}  // namespace
 
 Builder::Builder(const Context& context, const Work& work)
     : context_(context),
@@ -111,7 +92,8 @@ void Builder::Begin() {
 void Builder::Bind() {
   const std::shared_ptr<const store::Snapshot> snapshot = store_.Current();
   const store::CollectionView& collection = FindCollection(*snapshot, work_.collection);
-  targets_.assign(state_.targets.size(), {});
+  const std::vector<store::Target> earlier =
+      std::exchange(targets_, std::vector<store::Target>(state_.targets.size()));
   source_ = {.snapshot = [this] { return store_.Current(); },
              .flushed = [this] { return saver_.saved(); },
              .collection = work_.collection};
@@ -121,7 +103,9 @@ void Builder::Bind() {
     if (const store::BoundTarget* bound = collection.FindTarget(state_.targets[slot])) {
       targets_[slot] = bound->target;
       source_.targets[slot] = bound->function;
-    } else {
+    } else if (earlier.empty() || earlier[slot].prefix) {
+      needs_barrier_ = true;
+      pass_.reset();
       state_.merge_left.Remove(SlotRange(slot));
       state_.drain_left.Remove(SlotRange(slot));
     }
@@ -131,6 +115,7 @@ void Builder::Bind() {
   }
   if (!state_.scan_left.empty() && !scan_cuts_) {
     scan_cuts_ = PlanScan(context_, collection, state_.scan_left);
+    needs_barrier_ = true;
   }
 }
 
@@ -138,13 +123,16 @@ void Builder::NextRound() {
   if (state_.phase == Phase::kDrain) return Drain();
   const bool scanning = !state_.scan_left.empty();
   if (!scanning && state_.phase == Phase::kScan) return Freeze();
-  if (state_.runs.NeedsConsolidation(FanInOf(context_.options), scanning)) return Consolidate();
+  FanIn fan_in = FanInOf(context_.options);
+  // The merge trims its runs, and that is no reason to rewrite them.
+  if (!scanning && state_.tally.entries != 0) fan_in.small_runs = fan_in.runs;
+  if (state_.runs.NeedsConsolidation(fan_in, scanning)) return Consolidate();
   scanning ? Scan() : Merge();
 }
 
 void Builder::Scan() {
   context_.progress.SetPhase(Phase::kScan);
-  ScanRound(context_, source_, files_, *scan_cuts_, state_.scan_left, state_.runs);
+  ScanRound(context_, source_, files_, *scan_cuts_, speed_, state_.scan_left, state_.runs);
   if (state_.scan_left.empty() && state_.phase == Phase::kScan) return Freeze();
   Save();
   // An ingest outlives a crash, so the snapshots that its entries came from must too.
@@ -158,9 +146,12 @@ void Builder::Freeze() {
 }
 
 void Builder::Consolidate() {
-  if (!run_cuts_) run_cuts_ = PlanMerge(context_, files_, state_.runs.consolidation->inputs);
-  ConsolidateRound(context_, files_, *run_cuts_, state_.runs);
-  if (!state_.runs.consolidation) run_cuts_.reset();
+  if (state_.tally.rewrite_scale == 0) {
+    context_.progress.Set(&Tally::rewrite_scale, state_.tally.documents * targets_.size() + 1);
+  }
+  if (!pass_) pass_.emplace(context_, files_, speed_, state_.runs.consolidation->inputs);
+  pass_->Consolidate(state_.runs);
+  if (!state_.runs.consolidation) pass_.reset();
   Save();
 }
 
@@ -169,17 +160,13 @@ void Builder::Merge() {
   if (context_.progress.Read().tally.entries == 0) {
     context_.progress.Set(&Tally::entries, EntryCount(state_.runs.runs));
   }
-  if (!run_cuts_) {
-    run_cuts_ = PlanMerge(context_, files_, state_.runs.runs);
-    round_bytes_ = migrating()
-                       ? std::max(kLeastRoundBytes, FileBytes(state_.runs.runs) / kRoundsToFreeRuns)
-                       : std::numeric_limits<uint64_t>::max();
-  }
-  MergeRound(context_, files_, targets_, *run_cuts_, round_bytes_, state_.merge_left, state_.runs);
+  if (!pass_) pass_.emplace(context_, files_, speed_, state_.runs.runs);
+  pass_->Merge(targets_, state_.merge_left, state_.runs);
   if (!state_.merge_left.empty()) return Save();
 
   state_.phase = Phase::kDrain;
   state_.runs = {};
+  pass_.reset();
   context_.progress.Set(&Tally::merged, context_.progress.Read().tally.entries);
   // No barrier yet: most drains end within a round, and the one at the end serves both.
   Record([&](store::Step& step) { ForEachTarget(step, &store::Step::BeginDrain); });
@@ -218,7 +205,7 @@ void Builder::Redo(const DamagedSegment& damage) {
   state_.tally.scanned -= std::min(state_.tally.scanned, lost.documents);
   context_.progress.Rewind(Phase::kScan, state_.tally);
   scan_cuts_.reset();
-  run_cuts_.reset();
+  pass_.reset();
   Save();
 }
 
@@ -230,19 +217,28 @@ void Builder::ForEachTarget(store::Step& step, void (store::Step::*change)(store
   }
 }
 
-// Stores the checkpoint, in one step with `edit`.
-void Builder::Record(const Edit& edit) {
+// Stores the checkpoint, in one step with `edit`, and returns it encoded.
+std::string Builder::Record(const Edit& edit) {
   state_.tally = context_.progress.Read().tally;
-  const std::string encoded = Encode(state_);
+  ++state_.serial;
+  std::string encoded = Encode(state_);
   store_.Run([&](store::Step& step) {
     if (edit) edit(step);
     step.PutJobRecord(work_.record, encoded);
   });
+  return encoded;
 }
 
 void Builder::Save(const Edit& edit) {
-  Record(edit);
-  saver_.Start(state_.runs.Unnamed(files_));
+  std::string encoded = Record(edit);
+  saver_.Wait();  // So that the last checkpoint's file is among the unnamed.
+  std::vector<std::string> unnamed = state_.runs.Unnamed(files_);
+  if (std::exchange(needs_barrier_, false) || edit || state_.phase == Phase::kDrain) {
+    return saver_.Start(std::move(unnamed));
+  }
+  saver_.Start(std::move(unnamed), [this, serial = state_.serial, encoded = std::move(encoded)] {
+    FileCheckpoint(files_, serial, encoded);
+  });
 }
 
 void Discard(store::Store& store, const Work& work) {
@@ -271,9 +267,11 @@ void RemoveStrayRuns(store::Store& store) {
       store::KeyRange::Within(std::string(1, static_cast<char>(RecordKind::kBuild)));
   for (store::Cursor cursor = snapshot->ScanJobRecords(builds); cursor.Valid(); cursor.Next()) {
     const SegmentFiles files = FilesOf(store, cursor.key());
-    if (const std::optional<Checkpoint> saved = DecodeCheckpoint(std::string(cursor.value()))) {
-      for (const uint64_t id : saved->runs.SegmentIds()) strays.erase(files.Name(id));
-    }
+    const std::optional<Checkpoint> saved = LatestCheckpoint(*snapshot, files, cursor.key());
+    if (!saved) continue;
+    for (const uint64_t id : saved->runs.SegmentIds()) strays.erase(files.Name(id));
+    if (saved == DecodeCheckpoint(std::string(cursor.value()))) continue;
+    store.Run([&](store::Step& step) { step.PutJobRecord(cursor.key(), Encode(*saved)); });
   }
   if (strays.empty()) return;
   store.Barrier();

@@ -4,6 +4,10 @@
 // changed entry in a side buffer. An entry with a side record takes the newest. One without has not
 // changed since then, so whichever snapshot scanned it saw it right. The same holds for a range
 // that is scanned again, at any time before the drain.
+//
+// Why most checkpoints need no barrier: the scan reads table files and the merge a frozen buffer,
+// so their output rests on nothing that a crash can take back. Whatever else the job learns from
+// the store, and every edit of a layout, is followed by one.
 #pragma once
 
 #include <functional>
@@ -12,6 +16,7 @@
 #include <vector>
 
 #include "job/checkpoint.h"
+#include "job/merge.h"
 #include "job/plan.h"
 #include "job/saver.h"
 #include "job/scan.h"
@@ -47,7 +52,7 @@ class Builder {
   void Finish();
   void Redo(const DamagedSegment& damage);
   void ForEachTarget(store::Step& step, void (store::Step::*change)(store::Prefix)) const;
-  void Record(const Edit& edit);
+  std::string Record(const Edit& edit);
   void Save(const Edit& edit = {});
 
   const Context& context_;
@@ -57,19 +62,23 @@ class Builder {
   Saver saver_;
   Checkpoint state_;
   bool complete_ = false;
+  // Whether `state_` may rest on a step that is not yet durable. The first round's may: it reads a
+  // snapshot until the first barrier ends.
+  bool needs_barrier_ = true;
+  DiskSpeed speed_;
 
   // Derived from `state_` and the store.
   std::vector<store::Target> targets_;  // By slot. Without a prefix if it was dropped.
   ScanSource source_;
   std::optional<std::vector<std::string>> scan_cuts_;
-  std::optional<std::vector<std::string>> run_cuts_;
-  uint64_t round_bytes_ = 0;
+  std::optional<MergePass> pass_;
 };
 
 // Carries out Work::Kind::kDiscard.
 void Discard(store::Store& store, const Work& work);
 
-// Removes every run that no checkpoint names. No job may be running.
+// Brings each record up to its job's latest checkpoint, and removes every run that none names. No
+// job may be running.
 void RemoveStrayRuns(store::Store& store);
 
 }  // namespace underway::job

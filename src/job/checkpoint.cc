@@ -1,5 +1,6 @@
 #include "job/checkpoint.h"
 
+#include <algorithm>
 #include <concepts>
 #include <type_traits>
 
@@ -9,6 +10,7 @@ namespace underway::job {
 namespace {
 
 constexpr uint64_t kVersion = 1;
+constexpr std::string_view kFileMark = "-checkpoint-";
 
 template <class T, class U>
 concept Is = std::same_as<std::remove_const_t<T>, U>;
@@ -26,10 +28,11 @@ void Fields(Is<Consolidation> auto& c, auto visit) { visit(c.inputs, c.output, c
 void Fields(Is<RunSet> auto& s, auto visit) { visit(s.runs, s.consolidation); }
 void Fields(Is<Tally> auto& t, auto visit) {
   visit(t.documents, t.scanned, t.entries, t.merged, t.side_records, t.drained, t.redone, t.resumes,
-        t.buffered);
+        t.buffered, t.rewritten, t.rewrite_scale);
 }
 void Fields(Is<Checkpoint> auto& c, auto visit) {
-  visit(c.job, c.targets, c.phase, c.scan_left, c.merge_left, c.drain_left, c.runs, c.tally);
+  visit(c.job, c.targets, c.phase, c.scan_left, c.merge_left, c.drain_left, c.runs, c.tally,
+        c.serial);
 }
 void Fields(Is<VerdictCheckpoint> auto& c, auto visit) {
   visit(c.index, c.target, c.left, c.checked);
@@ -130,6 +133,45 @@ std::optional<Checkpoint> DecodeCheckpoint(const std::optional<std::string>& rec
 
 std::optional<VerdictCheckpoint> DecodeVerdictCheckpoint(const std::optional<std::string>& record) {
   return DecodeRecord<VerdictCheckpoint>(record);
+}
+
+SegmentFiles FilesOf(store::Store& store, std::string_view record, bool compress) {
+  return {store.files(), Hex(record), compress};
+}
+
+void FileCheckpoint(const SegmentFiles& files, uint64_t serial, std::string_view encoded) {
+  std::string bytes;
+  PutFixed(bytes, Checksum(encoded));
+  store::FileWriter file(files.files,
+                         fmt::format("{}{}{:016x}.run", files.owner, kFileMark, serial));
+  file.Append(bytes.append(encoded));
+  file.Finish();
+}
+
+std::optional<Checkpoint> FiledCheckpoint(const SegmentFiles& files) {
+  std::vector<std::string> names = files.List();
+  std::ranges::sort(names, std::greater());
+  for (const std::string& name : names) {
+    if (name.find(kFileMark) == std::string::npos) continue;
+    try {
+      const std::string bytes = files.files.ReadAll(name);
+      Reader in(bytes);
+      const auto checksum = in.Fixed<uint64_t>();
+      if (checksum == Checksum(in.rest())) return DecodeCheckpoint(std::string(in.rest()));
+    } catch (const Error&) {  // NOLINT(bugprone-empty-catch): an earlier one costs only time.
+    }
+  }
+  return std::nullopt;
+}
+
+std::optional<Checkpoint> LatestCheckpoint(const store::Snapshot& snapshot,
+                                           const SegmentFiles& files, std::string_view record) {
+  std::optional<Checkpoint> stored = DecodeCheckpoint(snapshot.JobRecord(record));
+  std::optional<Checkpoint> filed = FiledCheckpoint(files);
+  // Each change of phase changes the layout too, so a file never carries one.
+  const bool ahead = stored && filed && filed->targets == stored->targets &&
+                     filed->phase == stored->phase && filed->serial > stored->serial;
+  return ahead ? std::move(filed) : std::move(stored);
 }
 
 }  // namespace underway::job

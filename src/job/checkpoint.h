@@ -1,8 +1,9 @@
-// The records from which jobs resume. They are kept in the store, so they are exactly as durable as
-// the layout and side buffers that they speak of, and they travel with a copy of it.
+// The records from which jobs resume. They are kept in the store, so they are as durable as the
+// layout and side buffers that they speak of, and they travel with a copy of it. One that rests on
+// nothing unflushed is made durable by a file of its own, which spares the store a flush.
 //
-// Invariant: a record names only synced files, and a file is removed only after a barrier covers a
-// record without it. Ranges are of keys still to do.
+// Invariant: a record names only synced files, and a file is removed only once a record without it
+// is durable. Ranges are of keys still to do.
 //
 // Every structure is stored with its length, and a reader ignores bytes past the fields that it
 // knows. A field that an older release may ignore is added at the end; any other change takes a new
@@ -17,7 +18,7 @@
 #include "catalog/catalog.h"
 #include "job/progress.h"
 #include "job/run_set.h"
-#include "store/layout.h"
+#include "store/store.h"
 
 namespace underway::job {
 
@@ -31,6 +32,7 @@ struct Checkpoint {
   RangeSet drain_left;  // The same.
   RunSet runs;
   Tally tally;
+  uint64_t serial = 0;  // Rises with each checkpoint.
 
   bool operator==(const Checkpoint&) const = default;
 };
@@ -54,5 +56,16 @@ std::string Encode(const VerdictCheckpoint& checkpoint);
 // Empty if there is no record, or it is damaged or of an unknown version.
 std::optional<Checkpoint> DecodeCheckpoint(const std::optional<std::string>& record);
 std::optional<VerdictCheckpoint> DecodeVerdictCheckpoint(const std::optional<std::string>& record);
+
+// The files of the job that has this record.
+SegmentFiles FilesOf(store::Store& store, std::string_view record, bool compress = false);
+// Writes and syncs an encoded checkpoint among them: its checksum, then its bytes. The name is like
+// a run's, so whatever removes the runs that a later checkpoint does not name removes it too.
+void FileCheckpoint(const SegmentFiles& files, uint64_t serial, std::string_view encoded);
+// The latest checkpoint that the job's files hold, if any is whole.
+std::optional<Checkpoint> FiledCheckpoint(const SegmentFiles& files);
+// The record's, unless a crash has left a file that is ahead of it.
+std::optional<Checkpoint> LatestCheckpoint(const store::Snapshot& snapshot,
+                                           const SegmentFiles& files, std::string_view record);
 
 }  // namespace underway::job

@@ -53,13 +53,14 @@ class DryRun {
         .targets = {std::make_shared<store::TargetFunction>(store::TargetKind::kIndex, &spec_)}};
     RangeSet left(AllKeys());
     const std::vector<std::string> cuts = PlanScan(context_, collection, left);
+    DiskSpeed speed;
     for (;; Check()) {
       if (runs_.NeedsConsolidation(FanInOf(context_.options), !left.empty())) {
-        ConsolidateRound(context_, files_, PlanMerge(context_, files_, runs_.consolidation->inputs),
-                         runs_);
+        MergePass pass(context_, files_, speed, runs_.consolidation->inputs);
+        for (; runs_.consolidation; Check()) pass.Consolidate(runs_);
         for (const std::string& name : runs_.Unnamed(files_)) files_.files.Remove(name);
       } else if (!left.empty()) {
-        ScanRound(context_, source, files_, cuts, left, runs_);
+        ScanRound(context_, source, files_, cuts, speed, left, runs_);
       } else {
         return;
       }

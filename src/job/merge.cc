@@ -4,43 +4,56 @@
 #include <optional>
 #include <utility>
 
-#include "job/merger.h"
-
 namespace underway::job {
 namespace {
 
-constexpr size_t kMaxOpenFiles = 1024;
 constexpr uint64_t kWriterBytes = 3 << 20;  // The buffers of the file being written.
 // A table keeps its index and filter in memory until it is finished.
 constexpr uint64_t kTableBytesPerEntry = 16;
 constexpr uint64_t kMostWorkerBytes = 64 << 20;
 constexpr uint64_t kMostTableBytes = 256 << 20;
 constexpr uint64_t kLeastPieceBytes = 512 << 10;
-constexpr uint64_t kUsualPieceBytes = 64 << 20;
 constexpr uint64_t kPiecesPerThread = 6;
-constexpr uint64_t kMostPieces = 1024;
+// A migration needs more, to free its runs in small steps. But each wastes a block of every run.
+constexpr uint64_t kMigrationPiecesPerThread = 24;
+constexpr uint64_t kBlocksPerRunAndPiece = 8;
+// A migration merges about this share of its runs in a round, and then frees it.
+constexpr uint64_t kRoundsToFreeRuns = 12;
+constexpr uint64_t kLeastRoundBytes = 1 << 20;
+// Opening more than this on every worker at once could take a slow disk many rounds.
+constexpr size_t kFewRuns = 64;
+constexpr uint64_t kBytesPerOffer = 8 << 10;
 constexpr size_t kTablesPerIngest = 16;  // Apply pauses for each ingest, and longer for more.
 
-RoundLimits LimitsFor(const Context& context, std::span<const Run> runs, uint64_t write_bytes) {
-  const uint64_t least = BlockBytes(runs) + kWriterBytes;
-  return {.least_worker_bytes = least,
-          .most_worker_bytes = std::max(least, kMostWorkerBytes),
-          .most_workers = kMaxOpenFiles / (runs.size() + 1),
-          .write_bytes = std::min(write_bytes, context.WritableBytes())};
+constexpr uint64_t kNoLimit = std::numeric_limits<uint64_t>::max();
+
+uint64_t FileBytes(std::span<const Run> runs) {
+  uint64_t bytes = 0;
+  for (const Run& run : runs) {
+    for (const Segment& segment : run.segments) bytes += segment.index_offset;
+  }
+  return bytes;
+}
+
+size_t PieceCount(std::span<const Run> runs, size_t threads, bool migration) {
+  const uint64_t bytes = RawBytes(runs);
+  const uint64_t cheap = bytes / (BlockBytes(runs) * kBlocksPerRunAndPiece + 1);
+  const uint64_t most = threads * (migration ? kMigrationPiecesPerThread : kPiecesPerThread);
+  return std::min(std::clamp(cheap, threads * kPiecesPerThread, most), bytes / kLeastPieceBytes);
 }
 
 // Merges one range of one target.
 class TableMerger {
  public:
-  TableMerger(const Context& context, Round& round, const SegmentFiles& files,
-              std::span<const Run> runs, const store::Target& target, const Range& piece)
+  TableMerger(const Context& context, Round& round, Merger& runs, const store::Target& target,
+              const Range& piece)
       : context_(context),
         round_(round),
         piece_(piece),
         target_(target.prefix),
         most_entries_(round.worker_bytes() / 2 / kTableBytesPerEntry),
         snapshot_(context.store.Current()),
-        runs_(files, runs, piece),
+        runs_(runs),
         side_(snapshot_->Scan(target.frozen, SideRange(piece))) {}
 
   void Merge(Round::Stride& stride, std::vector<store::TableWriter>& out) {
@@ -56,18 +69,19 @@ class TableMerger {
                   [&] { std::ranges::move(finished_, std::back_inserter(out)); });
   }
 
+  std::string FirstUnmerged() const {
+    std::string next = runs_.Valid() ? std::string(runs_.key()) : piece_.end;
+    if (side_.Valid()) next = std::min(next, piece_.begin[0] + std::string(side_.key()));
+    return next;
+  }
+  uint64_t bytes() const { return bytes_; }
+
  private:
   static store::KeyRange SideRange(const Range& piece) {
     return {piece.begin.substr(1), piece.end[0] == piece.begin[0] ? piece.end.substr(1) : ""};
   }
 
   std::string_view run_key() const { return runs_.key().substr(1); }
-
-  std::string FirstUnmerged() const {
-    std::string next = runs_.Valid() ? std::string(runs_.key()) : piece_.end;
-    if (side_.Valid()) next = std::min(next, piece_.begin[0] + std::string(side_.key()));
-    return next;
-  }
 
   size_t PutSideRecord() {
     const store::SideRecord record = store::SideRecord::Decode(side_.value());
@@ -79,6 +93,8 @@ class TableMerger {
     table_->Add(key, value);
     const size_t bytes = key.size() + value.size();
     table_bytes_ += bytes;
+    if (bytes_ % kBytesPerOffer + bytes >= kBytesPerOffer) OfferCore();
+    bytes_ += bytes;
     if (table_bytes_ >= kMostTableBytes || table_->entries() >= most_entries_) FinishTable();
     return bytes;
   }
@@ -98,10 +114,11 @@ class TableMerger {
   const store::Prefix target_;
   const uint64_t most_entries_;
   const std::shared_ptr<const store::Snapshot> snapshot_;
-  Merger runs_;
+  Merger& runs_;
   store::Cursor side_;
   std::optional<store::TableWriter> table_;
   uint64_t table_bytes_ = 0;
+  uint64_t bytes_ = 0;
   std::vector<store::TableWriter> finished_;
 };
 
@@ -111,65 +128,93 @@ FanIn FanInOf(const Options& options) {
   return {.runs = options.max_fan_in, .bytes = options.memory_bytes / 4};
 }
 
-std::vector<std::string> PlanMerge(const Context& context, const SegmentFiles& files,
-                                   std::span<const Run> runs) {
-  const uint64_t bytes = RawBytes(runs);
-  // A migration needs more, to free its runs in small steps.
-  const uint64_t per_thread = files.compress ? 4 * kPiecesPerThread : kPiecesPerThread;
-  const uint64_t wanted = std::max(bytes / kUsualPieceBytes, per_thread * context.Threads());
-  return SplitRuns(files, runs, std::min({wanted, bytes / kLeastPieceBytes, kMostPieces}));
+MergePass::MergePass(const Context& context, const SegmentFiles& files, DiskSpeed& speed,
+                     std::span<const Run> runs)
+    : context_(context),
+      files_(files),
+      speed_(speed),
+      cuts_(SplitRuns(files, runs, PieceCount(runs, context.Threads(), files.compress))),
+      round_bytes_(files.compress ? std::max(kLeastRoundBytes, FileBytes(runs) / kRoundsToFreeRuns)
+                                  : kNoLimit) {}
+
+RoundLimits MergePass::LimitsFor(std::span<const Run> runs, uint64_t write_bytes) const {
+  const uint64_t least = BlockBytes(runs) + kWriterBytes;
+  return {.least_worker_bytes = least,
+          .most_worker_bytes = std::max(least, kMostWorkerBytes),
+          .most_workers = speed_.workers().value_or(
+              runs.size() > kFewRuns ? DiskSpeed::kLeastWorkers : context_.Threads()),
+          .write_bytes = std::min(write_bytes, context_.WritableBytes())};
 }
 
-void ConsolidateRound(const Context& context, const SegmentFiles& files,
-                      const std::vector<std::string>& cuts, RunSet& runs) {
+std::unique_ptr<Merger> MergePass::Open(std::span<const Run> runs, const Range& piece) {
+  {
+    const std::lock_guard lock(mutex_);
+    if (auto parked = parked_.extract(piece.begin)) return std::move(parked.mapped());
+  }
+  return std::make_unique<Merger>(files_, runs, piece);
+}
+
+void MergePass::Park(const Range& rest, std::unique_ptr<Merger> merger) {
+  const std::lock_guard lock(mutex_);
+  if (!rest.empty()) parked_[rest.begin] = std::move(merger);
+}
+
+void MergePass::Consolidate(RunSet& runs) {
   const std::vector<Run>& inputs = runs.consolidation->inputs;
-  Round round(context, runs.consolidation->left.CutAt(cuts),
-              LimitsFor(context, inputs, std::numeric_limits<uint64_t>::max()));
+  Round round(context_, runs.consolidation->left.CutAt(cuts_), LimitsFor(inputs, kNoLimit));
   std::vector<Segment> made;
+  speed_.BeginRound();
   round.Run([&] {
-    Round::Stride stride(round, nullptr, 0);
+    Round::Stride stride(round, &Tally::rewritten, 0);
     while (const std::optional<Range> piece = round.Claim()) {
-      Merger merger(files, inputs, *piece);
-      if (!merger.Valid()) {
+      std::unique_ptr<Merger> merger = Open(inputs, *piece);
+      if (!merger->Valid()) {
         round.Finish(RangeSet(*piece), [] {});
         continue;
       }
-      SegmentWriter writer(files);
-      for (bool more = true; more && merger.Valid(); merger.Next()) {
-        writer.Add(merger.key(), merger.value());
-        more = stride.Step(merger.value().size());
+      SegmentWriter writer(files_);
+      for (bool more = true; more && merger->Valid(); merger->Next()) {
+        writer.Add(merger->key(), merger->value());
+        more = stride.Step(merger->value().size());
       }
       Segment segment = writer.Finish();
       // Exact bounds, which put the segments of different workers in order.
-      segment.keys = {piece->begin, merger.Valid() ? std::string(merger.key()) : piece->end};
+      segment.keys = {piece->begin, merger->Valid() ? std::string(merger->key()) : piece->end};
+      Park({segment.keys.end, piece->end}, std::move(merger));
+      speed_.Add(segment.raw_bytes);
       round.Wrote(writer.file_bytes());
-      context.memory.ReturnFreedPages();
+      context_.memory.ReturnFreedPages();
       round.Finish(RangeSet(segment.keys), [&] { made.push_back(std::move(segment)); });
     }
   });
+  speed_.EndRound();
   runs.Consolidated(std::move(made), round.done());
 }
 
-void MergeRound(const Context& context, const SegmentFiles& files,
-                std::span<const store::Target> targets, const std::vector<std::string>& cuts,
-                uint64_t write_bytes, RangeSet& left, RunSet& runs) {
-  std::vector<std::string> all_cuts = cuts;
-  for (size_t slot = 0; slot < targets.size(); ++slot) all_cuts.push_back(SlotRange(slot).end);
-  std::ranges::sort(all_cuts);
-  Round round(context, left.CutAt(all_cuts), LimitsFor(context, runs.runs, write_bytes));
-  const double weight = context.progress.Read().tally.EntryWeight();
+void MergePass::Merge(std::span<const store::Target> targets, RangeSet& left, RunSet& runs) {
+  std::vector<std::string> cuts = cuts_;
+  for (size_t slot = 0; slot < targets.size(); ++slot) cuts.push_back(SlotRange(slot).end);
+  std::ranges::sort(cuts);
+  Round round(context_, left.CutAt(cuts), LimitsFor(runs.runs, round_bytes_));
+  const double weight = context_.progress.Read().tally.EntryWeight();
   std::vector<store::TableWriter> tables;
+  speed_.BeginRound();
   round.Run([&] {
     Round::Stride stride(round, &Tally::merged, weight);
     while (const std::optional<Range> piece = round.Claim()) {
+      std::unique_ptr<Merger> merger = Open(runs.runs, *piece);
       const store::Target& target = targets[static_cast<uint8_t>(piece->begin[0])];
-      TableMerger(context, round, files, runs.runs, target, *piece).Merge(stride, tables);
+      TableMerger table(context_, round, *merger, target, *piece);
+      table.Merge(stride, tables);
+      speed_.Add(table.bytes());
+      Park({table.FirstUnmerged(), piece->end}, std::move(merger));
     }
   });
+  speed_.EndRound();
   for (std::span rest(tables); !rest.empty();) {
     const size_t count = std::min(rest.size(), kTablesPerIngest);
-    context.store.Ingest(rest.first(count));
-    context.memory.ReturnFreedPages();
+    context_.store.Ingest(rest.first(count));
+    context_.memory.ReturnFreedPages();
     rest = rest.subspan(count);
   }
   left.Remove(round.done());

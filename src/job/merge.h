@@ -1,10 +1,15 @@
-// Rounds that read runs. Each throws DamagedSegment, and changes nothing if it throws.
+// Rounds that read runs. Each throws DamagedSegment, and changes no checkpoint if it throws.
 #pragma once
 
+#include <map>
+#include <memory>
+#include <mutex>
 #include <span>
 #include <string>
 #include <vector>
 
+#include "job/disk_speed.h"
+#include "job/merger.h"
 #include "job/round.h"
 #include "job/run_set.h"
 
@@ -12,19 +17,36 @@ namespace underway::job {
 
 FanIn FanInOf(const Options& options);
 
-// Where to cut a merge of these runs.
-std::vector<std::string> PlanMerge(const Context& context, const SegmentFiles& files,
-                                   std::span<const Run> runs);
+// One pass over a set of runs, which may only be trimmed meanwhile. After a throw, use another.
+class MergePass {
+ public:
+  // All but `runs` must outlive it.
+  MergePass(const Context& context, const SegmentFiles& files, DiskSpeed& speed,
+            std::span<const Run> runs);
 
-// Advances the set's consolidation.
-void ConsolidateRound(const Context& context, const SegmentFiles& files,
-                      const std::vector<std::string>& cuts, RunSet& runs);
+  // Advances the set's consolidation.
+  void Consolidate(RunSet& runs);
 
-// Merges the runs with each target's frozen side buffer, whose record wins, and ingests the result.
-// `targets` go by slot; `left` must hold nothing of one that was dropped. Takes what it merged out
-// of `left` and `runs`, and ends early after writing `write_bytes`.
-void MergeRound(const Context& context, const SegmentFiles& files,
-                std::span<const store::Target> targets, const std::vector<std::string>& cuts,
-                uint64_t write_bytes, RangeSet& left, RunSet& runs);
+  // Merges the runs with each target's frozen side buffer, whose record wins, and ingests the
+  // result. `targets` go by slot; `left` must hold nothing of one that was dropped. Takes what it
+  // merged out of `left` and `runs`.
+  void Merge(std::span<const store::Target> targets, RangeSet& left, RunSet& runs);
+
+ private:
+  RoundLimits LimitsFor(std::span<const Run> runs, uint64_t write_bytes) const;
+  std::unique_ptr<Merger> Open(std::span<const Run> runs, const Range& piece);
+  void Park(const Range& rest, std::unique_ptr<Merger> merger);
+
+  const Context& context_;
+  const SegmentFiles& files_;
+  DiskSpeed& speed_;
+  std::vector<std::string> cuts_;
+  uint64_t round_bytes_;
+
+  // Opening a range reads a block of every run, so one that a round leaves unfinished stays open,
+  // under its next key. Those are claimed first, so they never outnumber one round's workers.
+  std::mutex mutex_;
+  std::map<std::string, std::unique_ptr<Merger>> parked_;
+};
 
 }  // namespace underway::job

@@ -10,6 +10,13 @@ constexpr uint64_t kRepeat = 0;
 constexpr uint64_t kExhausted = std::numeric_limits<uint64_t>::max();
 constexpr uint64_t kMaxOffset = std::numeric_limits<uint32_t>::max();
 constexpr size_t kSamplesPerPart = 64;
+constexpr size_t kMostSampledSegments = 512;
+
+// For each run. It waits in the kernel's cache, so the sum is bounded too.
+uint64_t ReadAheadBytes(size_t runs) {
+  constexpr uint64_t kAllRunsBytes = 64 << 20;
+  return std::clamp<uint64_t>(kAllRunsBytes / runs, 2 * kBlockBytes, 16 * kBlockBytes);
+}
 
 // The code of a key that shares `shared` bytes with a base that is not greater.
 uint64_t CodeOf(std::string_view key, size_t shared) {
@@ -33,11 +40,18 @@ size_t ReadVarint(const char*& at) {
 
 }  // namespace
 
-RunReader::RunReader(const SegmentFiles& files, const Run& run, const Range& range)
-    : files_(files), unread_(run.segments), range_(range) {
+RunReader::RunReader(const SegmentFiles& files, const Run& run, const Range& range,
+                     uint64_t ahead_bytes)
+    : files_(files), ahead_bytes_(ahead_bytes), begin_(range.begin) {
+  for (const Segment& segment : run.segments) {
+    if (segment.keys.end > range.begin && segment.keys.begin < range.end) {
+      segments_.push_back(segment);
+    }
+  }
   do {
     Next();
   } while (valid_ && key() < range.begin);
+  begin_ = {};
 }
 
 bool RunReader::NextBlock() {
@@ -48,13 +62,10 @@ bool RunReader::NextBlock() {
     if (!block.empty()) return true;
 
     segment_.reset();
-    while (!unread_.empty() && unread_.front().keys.end <= range_.begin) {
-      unread_ = unread_.subspan(1);
-    }
-    if (unread_.empty() || unread_.front().keys.begin >= range_.end) return false;
-    segment_ = std::make_unique<SegmentReader>(files_, unread_.front());
-    if (unread_.front().keys.begin < range_.begin) segment_->Seek(range_.begin);
-    unread_ = unread_.subspan(1);
+    if (opened_ == segments_.size()) return false;
+    const Segment& next = segments_[opened_++];
+    segment_ = std::make_unique<SegmentReader>(files_, next, ahead_bytes_);
+    if (next.keys.begin < begin_) segment_->Seek(begin_);
   }
 }
 
@@ -74,13 +85,16 @@ void RunReader::Next() {
   std::memcpy(key_.data() + kept, at_, added);
   value_ = {at_ + added, value_size};
   at_ += added + value_size;
+  // Many runs take turns, more than the processor can follow.
+  __builtin_prefetch(at_);
 }
 
 Merger::Merger(const SegmentFiles& files, std::span<const Run> runs, const Range& range)
     : end_(range.end) {
   readers_.reserve(runs.size());
   for (const Run& run : runs) {
-    if (!readers_.emplace_back(files, run, range).valid()) readers_.pop_back();
+    if (!readers_.emplace_back(files, run, range, ReadAheadBytes(runs.size())).valid())
+      readers_.pop_back();
   }
   if (readers_.empty()) return;
   losers_.resize(readers_.size());
@@ -142,11 +156,16 @@ std::vector<std::string> SplitRuns(const SegmentFiles& files, std::span<const Ru
                                    size_t parts) {
   if (parts <= 1) return {};
   // Blocks are of like size, so every n-th block's first key is a fair sample.
-  const size_t every = RawBytes(runs) / kBlockBytes / (parts * kSamplesPerPart) + 1;
+  // So are the segments whose random ids divide by some number.
+  size_t segments = 0;
+  for (const Run& run : runs) segments += run.segments.size();
+  const size_t divisor = segments / kMostSampledSegments + 1;
+  const size_t every = RawBytes(runs) / divisor / kBlockBytes / (parts * kSamplesPerPart) + 1;
   std::vector<std::string> samples;
   size_t seen = 0;
   for (const Run& run : runs) {
     for (const Segment& segment : run.segments) {
+      if (segment.id % divisor != 0) continue;
       for (SegmentReader::Block& block : SegmentReader(files, segment).ReadIndex()) {
         if (++seen % every == 0) samples.push_back(std::move(block.separator));
       }

@@ -16,7 +16,7 @@ namespace underway::job {
 class RunReader {
  public:
   // Starts at the first key of `range`. Past its end, keys may be left out.
-  RunReader(const SegmentFiles& files, const Run& run, const Range& range);
+  RunReader(const SegmentFiles& files, const Run& run, const Range& range, uint64_t ahead_bytes);
 
   bool valid() const { return valid_; }
   void Next();
@@ -30,8 +30,10 @@ class RunReader {
   bool NextBlock();
 
   const SegmentFiles& files_;
-  std::span<const Segment> unread_;
-  const Range& range_;
+  uint64_t ahead_bytes_;
+  std::vector<Segment> segments_;  // Those that meet the range.
+  size_t opened_ = 0;
+  std::string_view begin_;  // Of the range, until the reader has reached it.
   std::unique_ptr<SegmentReader> segment_;
   const char* at_ = nullptr;
   const char* block_end_ = nullptr;
@@ -46,7 +48,7 @@ class RunReader {
 // the last one to beat it, so most matches compare two integers and never look at the keys.
 class Merger {
  public:
-  // The arguments must outlive it.
+  // `files` must outlive it.
   Merger(const SegmentFiles& files, std::span<const Run> runs, const Range& range);
 
   bool Valid() const { return valid_; }
@@ -65,7 +67,7 @@ class Merger {
   void BreakTie(Player& stays, Player& rises) const;
   void CheckEnd();
 
-  std::string_view end_;
+  std::string end_;
   std::vector<RunReader> readers_;
   std::vector<Player> losers_;  // Node i has children 2i and 2i + 1; reader r is leaf size() + r.
   Player winner_{};

@@ -12,12 +12,12 @@ struct Options {
   uint64_t memory_bytes = uint64_t{512} << 20;
   // The cores to keep busy. 0 means all that the process may use.
   int threads = 0;
-  // A crash redoes about two of these: the work since the last checkpoint, and one being written.
+  // A crash redoes at most about two of these: a round, and the writing of what it made.
   std::chrono::milliseconds checkpoint_interval{3000};
   // A job waits rather than leave less than this free on the disk.
   uint64_t reserve_disk_bytes = uint64_t{256} << 20;
-  // The most runs that one merge reads, which bounds open files.
-  size_t max_fan_in = 128;
+  // The most runs that one merge reads, which bounds the size of a checkpoint.
+  size_t max_fan_in = 2048;
   // Outside the store. With it, the progress shown does not step back after a crash, and the work
   // that was lost is counted.
   std::filesystem::path progress_file;

@@ -34,13 +34,19 @@ double Tally::EntryWeight() const {
 double Tally::SideRecordWeight() const { return Share(documents, side_records); }
 
 double Tally::Work() const {
-  return static_cast<double>(scanned) + static_cast<double>(merged) * EntryWeight() +
+  return static_cast<double>(scanned) +
+         static_cast<double>(rewritten) * Share(documents, rewrite_scale) +
+         static_cast<double>(merged) * EntryWeight() +
          static_cast<double>(drained) * SideRecordWeight();
 }
 
 double Tally::Percent() const {
   if (verdict_entries > 0) return kCompletePercent + Share(checked, verdict_entries);
-  return kScanPercent * Share(scanned, documents) + kMergePercent * Share(merged, entries) +
+  // Nobody knows beforehand how much will be rewritten. What is takes its part of the merge's
+  // share.
+  const double before_merge = Share(rewritten, rewritten + rewrite_scale);
+  return kScanPercent * Share(scanned, documents) +
+         kMergePercent * (before_merge + (1 - before_merge) * Share(merged, entries)) +
          kDrainPercent * Share(drained, side_records);
 }
 

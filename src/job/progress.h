@@ -28,6 +28,8 @@ struct Tally {
   uint64_t resumes = 0;
   uint64_t verdict_entries = 0, checked = 0;
   uint64_t buffered = 0;  // Side records written, repeats included.
+  // Entries that consolidations have rewritten, and about how many make a whole pass.
+  uint64_t rewritten = 0, rewrite_scale = 0;
 
   // What one item of each phase counts for, in documents, toward the rate limit and `redone`.
   double EntryWeight() const;

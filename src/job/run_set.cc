@@ -9,6 +9,8 @@
 namespace underway::job {
 namespace {
 
+constexpr uint64_t kLargeRunBytes = 8 << 20;
+
 void TrimRuns(std::vector<Run>& runs, const RangeSet& left) {
   for (Run& run : runs) {
     std::erase_if(run.segments,
@@ -54,12 +56,14 @@ uint64_t EntryCount(std::span<const Run> runs) {
 bool RunSet::NeedsConsolidation(const FanIn& limit, bool scanning) {
   if (consolidation) return true;
   if (runs.size() <= 2) return false;
+  const size_t most =
+      std::min(limit.runs, std::max(limit.small_runs, RawBytes(runs) / kLargeRunBytes));
   const bool too_large = !scanning && BlockBytes(runs) > limit.bytes;
-  if (!too_large && runs.size() <= (scanning ? 2 * limit.runs : limit.runs)) return false;
+  if (!too_large && runs.size() <= (scanning ? 2 * most : most)) return false;
 
   // The smallest go first, and before the final merge no more of them than it takes.
   std::ranges::sort(runs, std::greater(), &Run::raw_bytes);
-  const size_t wanted = too_large ? limit.runs : std::min(limit.runs, runs.size() - limit.runs + 1);
+  const size_t wanted = too_large ? most : std::min(most, runs.size() - most + 1);
   Consolidation next{.left = RangeSet(AllSlots())};
   for (uint64_t bytes = 0; !runs.empty(); runs.pop_back()) {
     bytes += runs.back().block_bytes();

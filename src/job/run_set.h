@@ -44,6 +44,9 @@ struct Consolidation {
 struct FanIn {
   size_t runs = 0;
   uint64_t bytes = 0;
+  // A merge reads a block of every run before it yields anything, and again after a crash. So it
+  // takes more runs than this only if they are large, which they are not on a slow disk.
+  size_t small_runs = 128;
 };
 
 struct RunSet {

@@ -1,9 +1,10 @@
 // Makes checkpoints durable while the job goes on. One thread.
 //
-// Invariant: at most one barrier is outstanding, so a crash loses at most two rounds.
+// Invariant: at most one save is outstanding, so a crash loses at most two rounds.
 #pragma once
 
 #include <atomic>
+#include <functional>
 #include <future>
 #include <string>
 #include <utility>
@@ -17,21 +18,24 @@ class Saver {
  public:
   explicit Saver(const Context& context) : context_(context) {}
 
-  // Waits for the last barrier and starts another, after which the `unnamed` files are removed.
-  void Start(std::vector<std::string> unnamed = {}) {
+  // Waits for the last save and starts another, which is a barrier unless `write` is given. After
+  // it the `unnamed` files are removed.
+  void Start(std::vector<std::string> unnamed = {}, std::function<void()> write = {}) {
     Wait();
-    pending_ = std::async(std::launch::async, [this, unnamed = std::move(unnamed)] {
-      context_.store.Barrier();
-      saved_ = true;
-      context_.progress.Checkpointed();
-      for (const std::string& name : unnamed) context_.store.files().Remove(name);
-    });
+    pending_ = std::async(std::launch::async,
+                          [this, unnamed = std::move(unnamed), write = std::move(write)] {
+                            write ? write() : context_.store.Barrier();
+                            saved_ = true;
+                            context_.progress.Checkpointed();
+                            for (const std::string& name : unnamed)
+                              context_.store.files().Remove(name);
+                          });
   }
 
-  // Whether any barrier has ended. Any thread.
+  // Whether any save has ended. Any thread.
   bool saved() const { return saved_; }
 
-  // Throws if the last barrier failed.
+  // Throws if the last save failed.
   void Wait() {
     if (pending_.valid()) pending_.get();
   }

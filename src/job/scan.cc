@@ -23,6 +23,19 @@ constexpr uint64_t kBytesPerRest = 512 << 10;
 // which is partly merged at any time, they shrink as fast as the new copy grows.
 constexpr uint64_t kSegmentsPerRun = 8;
 constexpr uint64_t kLeastSegmentBytes = 256 << 10;
+// A round ends only when its buffers are written, and a crash loses the round. So buffers start
+// with this much among all workers, and grow only while the disk takes them in time.
+constexpr uint64_t kFirstSpillsBytes = 8 << 20;
+constexpr uint64_t kLeastSpillBytes = 256 << 10;
+constexpr double kSpillGrowth = 4;
+constexpr std::chrono::duration<double> kSpillTime{2};
+
+uint64_t NextSpillBytes(uint64_t limit, uint64_t spilled, Clock::duration took) {
+  const double scale = std::min(kSpillGrowth, kSpillTime / took);
+  const auto fits = static_cast<uint64_t>(static_cast<double>(spilled) * scale);
+  // A short spill that was in time says nothing against a longer one.
+  return std::max(fits, scale < 1 ? kLeastSpillBytes : limit);
+}
 
 // The table files of one round, listed when a worker first wants them.
 class Tables {
@@ -49,12 +62,13 @@ class Tables {
 class Scanner {
  public:
   Scanner(Round& round, const ScanSource& source, Tables& tables, const SegmentFiles& files,
-          std::vector<Run>& out)
+          uint64_t spill_bytes, std::vector<Run>& out)
       : round_(round),
         source_(source),
         tables_(tables),
         files_(files),
         out_(out),
+        spill_bytes_(spill_bytes),
         stride_(round, &Tally::scanned, 1),
         // The rest is for the store's read-ahead and the segment being written.
         buffer_(round.worker_bytes() * 3 / 4),
@@ -64,6 +78,10 @@ class Scanner {
     while (const std::optional<Range> piece = round_.Claim()) Scan(*piece);
     Spill();
   }
+
+  uint64_t spill_bytes() const { return spill_bytes_; }
+  // Of the documents read and the entries made.
+  uint64_t bytes() const { return bytes_; }
 
  private:
   void Scan(const Range& piece) {
@@ -79,7 +97,8 @@ class Scanner {
     for (; cursor.Valid(); cursor.Next()) {
       Add(cursor.key(), bson::View(cursor.value()));
       const bool more = stride_.Step(cursor.value().size());
-      if (more && !buffer_.full()) continue;
+      bytes_ += cursor.value().size();
+      if (more && !buffer_.full() && buffer_.bytes() < spill_bytes_) continue;
       const std::string next = Successor(cursor.key());
       run_.sources.Add({std::exchange(rest.begin, next), next});
       if (!more) return;
@@ -107,6 +126,14 @@ class Scanner {
   }
 
   void Spill() {
+    const uint64_t spilled = buffer_.bytes();
+    const Clock::time_point began = Clock::now();
+    WriteRun();
+    spill_bytes_ = NextSpillBytes(spill_bytes_, spilled, Clock::now() - began);
+    if (!source_.new_copy) bytes_ += spilled;
+  }
+
+  void WriteRun() {
     const uint64_t segment_bytes =
         source_.new_copy ? std::max(kLeastSegmentBytes, buffer_.bytes() / kSegmentsPerRun)
                          : std::numeric_limits<uint64_t>::max();
@@ -141,6 +168,8 @@ class Scanner {
   Tables& tables_;
   const SegmentFiles& files_;
   std::vector<Run>& out_;
+  uint64_t spill_bytes_;
+  uint64_t bytes_ = 0;
   Round::Stride stride_;
   SortBuffer buffer_;
   Run run_;                         // What `buffer_` will become.
@@ -178,14 +207,27 @@ std::vector<std::string> PlanScan(const Context& context, const store::Collectio
 }
 
 void ScanRound(const Context& context, const ScanSource& source, const SegmentFiles& files,
-               const std::vector<std::string>& cuts, RangeSet& left, RunSet& runs) {
+               const std::vector<std::string>& cuts, DiskSpeed& speed, RangeSet& left,
+               RunSet& runs) {
   Round round(context, left.CutAt(cuts),
               {.least_worker_bytes = std::min(kLeastWorkerBytes, context.options.memory_bytes / 4),
                .most_worker_bytes = WorkerBytes(source),
+               .most_workers = speed.workers().value_or(context.Threads()),
                .write_bytes = context.WritableBytes()});
   std::vector<Run> made;
   Tables tables(context.store, source);
-  round.Run([&] { Scanner(round, source, tables, files, made).Work(); });
+  const uint64_t spill_bytes =
+      speed.spill_bytes != 0 ? speed.spill_bytes : kFirstSpillsBytes / context.Threads();
+  std::vector<uint64_t> learned;
+  speed.BeginRound();
+  round.Run([&] {
+    Scanner scanner(round, source, tables, files, spill_bytes, made);
+    scanner.Work();
+    speed.Add(scanner.bytes());
+    if (scanner.bytes() > 0) round.Finish({}, [&] { learned.push_back(scanner.spill_bytes()); });
+  });
+  speed.EndRound();
+  if (!learned.empty()) speed.spill_bytes = std::ranges::min(learned);
   left.Remove(round.done());
   std::ranges::move(made, std::back_inserter(runs.runs));
 }

@@ -7,6 +7,7 @@
 #include <string>
 #include <vector>
 
+#include "job/disk_speed.h"
 #include "job/round.h"
 #include "job/run_set.h"
 
@@ -38,6 +39,7 @@ std::vector<std::string> PlanScan(const Context& context, const store::Collectio
 // One round. Takes what it scanned out of `left`, and adds to `runs`; if it throws, it does
 // neither.
 void ScanRound(const Context& context, const ScanSource& source, const SegmentFiles& files,
-               const std::vector<std::string>& cuts, RangeSet& left, RunSet& runs);
+               const std::vector<std::string>& cuts, DiskSpeed& speed, RangeSet& left,
+               RunSet& runs);
 
 }  // namespace underway::job

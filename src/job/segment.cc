@@ -3,6 +3,7 @@
 #include <lz4.h>
 
 #include <algorithm>
+#include <optional>
 
 #include "base/check.h"
 #include "base/coding.h"
@@ -27,7 +28,8 @@ char* WriteVarint(char* at, size_t value) {
   return at;
 }
 
-char* WriteBytes(char* at, std::string_view bytes) { return std::ranges::copy(bytes, at).out; }
+// Not std::ranges::copy, which g++ 12 does a byte at a time.
+char* WriteBytes(char* at, std::string_view bytes) { return at + bytes.copy(at, bytes.size()); }
 
 // Leaves `buffer` at least this long, with whatever contents.
 char* Room(std::string& buffer, size_t bytes) {
@@ -119,49 +121,58 @@ Segment SegmentWriter::Finish() {
   return segment_;
 }
 
-SegmentReader::SegmentReader(const SegmentFiles& files, const Segment& segment)
-    : segment_(segment), name_(files.Name(segment.id)) {
-  try {
-    file_ = std::make_unique<store::FileReader>(files.files, name_);
-  } catch (const Error& error) {
-    if (error.code() != Code::kDataCorruptionDetected) throw;
-    throw DamagedSegment(segment_.id, error.what());
+class SegmentReader::File {
+ public:
+  explicit File(const SegmentReader& reader) : id_(reader.segment_.id) {
+    try {
+      file_.emplace(reader.files_, reader.name_);
+    } catch (const Error& error) {
+      if (error.code() != Code::kDataCorruptionDetected) throw;
+      throw DamagedSegment(id_, error.what());
+    }
   }
-  char header[kFileHeader.size()];
-  Read(0, sizeof header, header);
-  if (std::string_view(header, sizeof header) != kFileHeader) {
-    throw DamagedSegment(segment_.id, name_ + " is not a run of a known version");
-  }
-  MoveTo(kFileHeader.size());
-}
 
-// A bad sector fails every read, so a failed read counts as damage too.
-void SegmentReader::Read(uint64_t offset, size_t size, char* out) const {
-  try {
-    file_->Read(offset, size, out);
-  } catch (const Error& error) {
-    throw DamagedSegment(segment_.id, error.what());
+  // A bad sector fails every read, so a failed read counts as damage too.
+  void Read(uint64_t offset, size_t size, char* out) const {
+    try {
+      file_->Read(offset, size, out);
+    } catch (const Error& error) {
+      throw DamagedSegment(id_, error.what());
+    }
   }
-}
+  void Prefetch(uint64_t offset, size_t size) const { file_->Prefetch(offset, size); }
+  uint64_t size() const { return file_->size(); }
 
-void SegmentReader::MoveTo(uint64_t offset) {
+ private:
+  uint64_t id_;
+  std::optional<store::FileReader> file_;
+};
+
+SegmentReader::SegmentReader(const SegmentFiles& files, const Segment& segment,
+                             uint64_t most_ahead_bytes)
+    : files_(files.files),
+      segment_(segment),
+      most_ahead_bytes_(most_ahead_bytes),
+      name_(files.Name(segment.id)) {}
+
+void SegmentReader::MoveTo(const File& file, uint64_t offset) {
   offset_ = offset;
-  Read(offset, kBlockHeaderBytes, header_);
+  file.Read(offset, kBlockHeaderBytes, header_);
 }
 
 // One read fetches a block and, unless it is the file's last, the next one's header.
-std::string_view SegmentReader::ReadBlock(bool last) {
+std::string_view SegmentReader::ReadBlock(const File& file, bool last) {
   const size_t stored_size = Load<uint32_t>(header_);
   const size_t raw_size = Load<uint32_t>(header_ + 4);
   const auto damaged = [&] {
     return DamagedSegment(segment_.id, fmt::format("{} is damaged at byte {}", name_, offset_));
   };
-  if (stored_size > (last ? file_->size() : segment_.block_bytes)) throw damaged();
+  if (stored_size > (last ? file.size() : segment_.block_bytes)) throw damaged();
 
   thread_local std::string packed;
   const size_t ahead = last ? 0 : kBlockHeaderBytes;
   char* stored = Room(stored_size == raw_size ? block_ : packed, stored_size + ahead);
-  Read(offset_ + kBlockHeaderBytes, stored_size + ahead, stored);
+  file.Read(offset_ + kBlockHeaderBytes, stored_size + ahead, stored);
   const uint64_t checksum = BlockChecksum({stored, stored_size}, segment_.id, offset_, raw_size);
   if (checksum != Load<uint64_t>(header_ + 8)) throw damaged();
   if (stored_size != raw_size) {
@@ -176,24 +187,54 @@ std::string_view SegmentReader::ReadBlock(bool last) {
   return {block_.data(), raw_size};
 }
 
+std::string_view SegmentReader::ReadIndexBlock(const File& file) {
+  MoveTo(file, segment_.index_offset);
+  return ReadBlock(file, /*last=*/true);
+}
+
 std::vector<SegmentReader::Block> SegmentReader::ReadIndex() {
-  MoveTo(segment_.index_offset);
   std::vector<Block> blocks;
-  for (Reader index(ReadBlock(/*last=*/true)); !index.done();) {
+  for (Reader index(ReadIndexBlock(File(*this))); !index.done();) {
     blocks.push_back({std::string(index.Bytes()), index.Varint()});
   }
-  block_ = std::string();
   return blocks;
 }
 
 void SegmentReader::Seek(std::string_view key) {
-  const std::vector<Block> blocks = ReadIndex();
-  const auto after = std::ranges::upper_bound(blocks, key, {}, &Block::separator);
-  MoveTo(after == blocks.begin() ? after->offset : std::prev(after)->offset);
+  const File file(*this);
+  uint64_t offset = kFileHeader.size();
+  for (Reader index(ReadIndexBlock(file)); !index.done() && index.Bytes() <= key;) {
+    offset = index.Varint();
+  }
+  std::string().swap(block_);
+  MoveTo(file, offset);
 }
 
 std::string_view SegmentReader::Next() {
-  return offset_ < segment_.index_offset ? ReadBlock(/*last=*/false) : std::string_view();
+  if (offset_ >= segment_.index_offset) return {};
+  const File file(*this);
+  if (offset_ == 0) {
+    char header[kFileHeader.size()];
+    file.Read(0, sizeof header, header);
+    if (std::string_view(header, sizeof header) != kFileHeader) {
+      throw DamagedSegment(segment_.id, name_ + " is not a run of a known version");
+    }
+    MoveTo(file, kFileHeader.size());
+  }
+  const std::string_view block = ReadBlock(file, /*last=*/false);
+  ReadAhead(file);
+  return block;
+}
+
+// No further than it has come, since a range may end at any block.
+void SegmentReader::ReadAhead(const File& file) {
+  if (first_end_ == 0) first_end_ = offset_;
+  const uint64_t bytes = std::min(most_ahead_bytes_, offset_ - first_end_);
+  const uint64_t end = std::min(offset_ + bytes, segment_.index_offset);
+  const uint64_t from = std::max(offset_, asked_until_);
+  if (from >= end || from > offset_ + bytes / 2) return;
+  file.Prefetch(from, end - from);
+  asked_until_ = end;
 }
 
 }  // namespace underway::job

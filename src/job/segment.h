@@ -10,7 +10,6 @@
 #pragma once
 
 #include <cstdint>
-#include <memory>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -82,7 +81,7 @@ class SegmentWriter {
   std::string output_;
 };
 
-// Throws DamagedSegment.
+// Throws DamagedSegment. It opens the file for each block, so a merge may have thousands of these.
 class SegmentReader {
  public:
   struct Block {
@@ -90,7 +89,8 @@ class SegmentReader {
     uint64_t offset;
   };
 
-  SegmentReader(const SegmentFiles& files, const Segment& segment);
+  // The arguments must outlive it.
+  SegmentReader(const SegmentFiles& files, const Segment& segment, uint64_t most_ahead_bytes = 0);
 
   std::vector<Block> ReadIndex();
   // Makes the next block the one that would hold `key`.
@@ -99,16 +99,22 @@ class SegmentReader {
   std::string_view Next();
 
  private:
-  void Read(uint64_t offset, size_t size, char* out) const;
-  void MoveTo(uint64_t offset);
-  std::string_view ReadBlock(bool last);
+  class File;
 
+  void MoveTo(const File& file, uint64_t offset);
+  std::string_view ReadBlock(const File& file, bool last);
+  std::string_view ReadIndexBlock(const File& file);
+  void ReadAhead(const File& file);
+
+  const store::Files& files_;
   const Segment& segment_;
+  const uint64_t most_ahead_bytes_;
   std::string name_;
-  std::unique_ptr<store::FileReader> file_;
-  uint64_t offset_ = 0;
-  char header_[16];  // Of the block at `offset_`.
+  uint64_t offset_ = 0;  // 0 until the first block is chosen.
+  char header_[16];      // Of the block at `offset_`.
   std::string block_;
+  uint64_t first_end_ = 0;  // Of the first block that it read.
+  uint64_t asked_until_ = 0;
 };
 
 }  // namespace underway::job

@@ -1,6 +1,7 @@
 // Collects entries in a fixed amount of memory and sorts them by key. One thread.
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <cstring>
 #include <span>
@@ -49,6 +50,7 @@ class SortBuffer {
         __builtin_prefetch(memory_ + ahead.offset);
         __builtin_prefetch(memory_ + ahead.offset + ahead.key_size);
       }
+      if (i + kPrefetch / 2 < sorted.size()) PrefetchValue(sorted[i + kPrefetch / 2]);
       const std::string_view key(memory_ + sorted[i].offset, sorted[i].key_size);
       const char* size = key.data() + key.size();
       const std::string_view value(size + sizeof(uint32_t), Load<uint32_t>(size));
@@ -73,11 +75,20 @@ class SortBuffer {
 
   static constexpr size_t kEntryOverhead = 2 * sizeof(Ref);  // Sorting copies the references.
   static constexpr size_t kPrefetch = 16;
+  static constexpr size_t kLineBytes = 64;
+  static constexpr size_t kMostPrefetchBytes = 2048;
   static constexpr size_t kBytesPerOffer = 16 << 10;
 
   // Entries fill the memory from its start, and references from its end.
   Ref* refs() const { return reinterpret_cast<Ref*>(memory_ + mapped_) - count_; }
   size_t used() const { return bytes_ + (count_ + 1) * kEntryOverhead; }
+  void PrefetchValue(const Ref& ref) const {
+    const char* size = memory_ + ref.offset + ref.key_size;
+    const size_t bytes = std::min<size_t>(Load<uint32_t>(size), kMostPrefetchBytes);
+    for (size_t at = kLineBytes; at < bytes + kLineBytes / 2; at += kLineBytes) {
+      __builtin_prefetch(size + at);
+    }
+  }
   void Grow(size_t more_bytes);
   void Sort();
 

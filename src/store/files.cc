@@ -43,7 +43,10 @@ void FileWriter::Append(std::string_view bytes) {
 void FileWriter::Finish() {
   Require(file_->Sync({}, nullptr), "sync " + path_);
   Require(file_->Close({}, nullptr), "close " + path_);
-  Require(files_.env_.RenameFile(path_ + kUnfinished, path_), "name " + path_);
+  {
+    const std::shared_lock lock(files_.removals_);
+    Require(files_.env_.RenameFile(path_ + kUnfinished, path_), "name " + path_);
+  }
   finished_ = true;
   SyncDirectory(files_.env_, files_.directory_);
 }
@@ -52,6 +55,7 @@ FileReader::FileReader(const Files& files, std::string_view name) : path_(files.
   Require(files.env_.GetFileSystem()->NewRandomAccessFile(path_, {}, &file_, nullptr),
           "open " + path_);
   Require(files.env_.GetFileSize(path_, &size_), "examine " + path_);
+  file_->Hint(rocksdb::FSRandomAccessFile::kRandom);
 }
 
 FileReader::~FileReader() = default;
@@ -61,6 +65,10 @@ void FileReader::Read(uint64_t offset, size_t size, char* out) const {
   Require(file_->Read(offset, size, {}, &read, out, nullptr), "read " + path_);
   if (read.size() != size) Fail(Code::kDataCorruptionDetected, "{} is cut short", path_);
   if (read.data() != out) std::memcpy(out, read.data(), size);
+}
+
+void FileReader::Prefetch(uint64_t offset, size_t size) const {
+  file_->Prefetch(offset, size, {}, nullptr).PermitUncheckedError();
 }
 
 Files::Files(rocksdb::Env& env, std::filesystem::path directory)

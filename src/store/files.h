@@ -43,7 +43,7 @@ class FileWriter {
   bool finished_ = false;
 };
 
-// Thread-safe.
+// The kernel reads ahead only when asked to. Thread-safe.
 class FileReader {
  public:
   FileReader(const Files& files, std::string_view name);
@@ -51,6 +51,8 @@ class FileReader {
 
   // Exactly `size` bytes.
   void Read(uint64_t offset, size_t size, char* out) const;
+  // Starts to read into the kernel's cache.
+  void Prefetch(uint64_t offset, size_t size) const;
   uint64_t size() const { return size_; }
 
  private:
@@ -81,7 +83,8 @@ class Files {
 
   rocksdb::Env& env_;
   std::filesystem::path directory_;
-  std::shared_mutex removals_;  // A checkpoint holds it, to link all that its records name.
+  // A checkpoint holds it, to link all that its records name and nothing newer than its tables.
+  mutable std::shared_mutex removals_;
 };
 
 }  // namespace underway::store

@@ -37,7 +37,9 @@ void TableWriter::Add(std::string_view key, std::string_view value) {
   State& s = *state_;
   if (!s.writer) {
     rocksdb::ColumnFamilyHandle* family = s.database->handle(target_.family);
-    const rocksdb::Options options = s.database->db().GetOptions(family);
+    rocksdb::Options options = s.database->db().GetOptions(family);
+    // They serve flushes and compactions, and cost a call for each entry.
+    options.table_properties_collector_factories.clear();
     s.writer.emplace(rocksdb::EnvOptions(options), options, family,
                      /*invalidate_page_cache=*/false);
     Require(s.writer->Open(s.path), "create a table file");

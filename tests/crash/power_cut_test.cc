@@ -109,7 +109,7 @@ TEST_P(PowerCutTest, EveryCutRecoversExactlyAndLosesNoProgress) {
   }
 }
 
-// Each life ends as soon as a flush has covered a new checkpoint, with the job still at work.
+// Each life ends as soon as a new checkpoint is known to be durable, with the job still at work.
 TEST_P(PowerCutTest, ProgressNeverFallsHoweverOftenPowerIsCut) {
   test::DiskImage image = LoadedDisk(log_);
   Stage reached;
@@ -129,8 +129,12 @@ TEST_P(PowerCutTest, ProgressNeverFallsHoweverOftenPowerIsCut) {
     node.StartJobs();
     traffic.Run(log_, node, [&] { return (reached = node.stage()) > found || node.Finished(); });
     const Position seen = log_.last();
-    traffic.Run(log_, node,
-                [&] { return node.store().DurablePosition() > seen || node.Finished(); });
+    const uint64_t serial = node.Serial();
+    // A checkpoint's file is begun only once the one before it is durable.
+    traffic.Run(log_, node, [&] {
+      return node.store().DurablePosition() > seen || node.FiledSerial() > serial ||
+             node.Finished();
+    });
     image = node.disk().Image(Crash::kSyncedOnly);
     node.Close();
   }

@@ -112,9 +112,22 @@ std::vector<test::DiskImage> Node::ImagesDuring(const std::function<void()>& act
   return images;
 }
 
+std::string Node::record() const {
+  return job::RecordKey(job::RecordKind::kBuild, log_.collection());
+}
+
 std::optional<job::Checkpoint> Node::checkpoint(const store::Snapshot& snapshot) const {
-  return job::DecodeCheckpoint(
-      snapshot.JobRecord(job::RecordKey(job::RecordKind::kBuild, log_.collection())));
+  return job::LatestCheckpoint(snapshot, job::FilesOf(db_->store(), record()), record());
+}
+
+uint64_t Node::Serial() const {
+  return checkpoint(*db_->Current()).value_or(job::Checkpoint()).serial;
+}
+
+uint64_t Node::FiledSerial() const {
+  return job::FiledCheckpoint(job::FilesOf(db_->store(), record()))
+      .value_or(job::Checkpoint())
+      .serial;
 }
 
 std::vector<catalog::JobId> Node::Done(const store::Snapshot& snapshot) const {
@@ -167,8 +180,7 @@ void Node::CheckRuns() {
     runs.insert(runs.end(), consolidation->inputs.begin(), consolidation->inputs.end());
     runs.push_back(consolidation->output);
   }
-  const job::SegmentFiles files{store().files(),
-                                Hex(job::RecordKey(job::RecordKind::kBuild, log_.collection()))};
+  const job::SegmentFiles files = job::FilesOf(store(), record());
   for (const job::Run& run : runs) {
     for (const job::Segment& segment : run.segments) {
       // The index comes last in its file.

@@ -92,6 +92,9 @@ class Node {
   std::vector<test::DiskImage> ImagesDuring(const std::function<void()>& action);
 
   Stage stage() const;
+  // Of the latest checkpoint, and of the latest that has a file. 0 if there is none.
+  uint64_t Serial() const;
+  uint64_t FiledSerial() const;
   // The number of jobs that this member could vote for, which must be durable.
   int Votes() const;
   bool Finished() const;
@@ -107,13 +110,14 @@ class Node {
   void FinishAndCheck(Position last);
 
  private:
+  std::string record() const;
   std::optional<job::Checkpoint> checkpoint(const store::Snapshot& snapshot) const;
   std::vector<catalog::JobId> Done(const store::Snapshot& snapshot) const;
 
   const Log& log_;
   test::TempDir dir_;
   std::optional<test::FaultyDisk> disk_;
-  std::optional<test::AppliedStore> db_;
+  mutable std::optional<test::AppliedStore> db_;
   std::optional<job::Runner> runner_;
 };
 

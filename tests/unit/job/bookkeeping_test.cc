@@ -4,6 +4,7 @@
 
 #include "job/checkpoint.h"
 #include "job/memory_pool.h"
+#include "job/merge.h"
 #include "job/pacer.h"
 #include "support/temp_dir.h"
 
@@ -53,7 +54,7 @@ Checkpoint Sample() {
 TEST(RunSet, StaysSmallThroughTwoTerabytes) {
   constexpr uint64_t kRunBytes = 48 << 20;
   constexpr uint64_t kRuns = (uint64_t{2} << 40) / kRunBytes;
-  const FanIn limit{.runs = 128, .bytes = 128 << 20};
+  const FanIn limit = FanInOf(Options());
   Checkpoint checkpoint;
   RunSet& set = checkpoint.runs;
   uint64_t rewritten = 0;
@@ -65,10 +66,19 @@ TEST(RunSet, StaysSmallThroughTwoTerabytes) {
   EXPECT_LT(Encode(checkpoint).size(), 1 << 20);
   rewritten += Consolidate(set, limit, /*scanning=*/false);
   EXPECT_LE(set.runs.size(), limit.runs);
-  EXPECT_LT(rewritten, 3 * kRuns * kRunBytes);
+  EXPECT_LE(rewritten, kRuns * kRunBytes);
   RangeSet sources;
   for (const job::Run& run : set.runs) sources.Add(run.sources);
   EXPECT_EQ(sources, RangeSet({Number(0), Number(kRuns)}));
+}
+
+TEST(RunSet, MergesManyRunsAtOnceOnlyIfTheyAreLarge) {
+  for (const auto& [run_bytes, expected] : {std::pair(32 << 20, 1000), std::pair(1 << 20, 128)}) {
+    RunSet set;
+    for (uint64_t n = 0; n < 1000; ++n) set.runs.push_back(MakeRun(n, run_bytes));
+    Consolidate(set, FanInOf(Options()), /*scanning=*/false);
+    EXPECT_EQ(set.runs.size(), expected);
+  }
 }
 
 TEST(RunSet, MergesFewerRunsAtOnceWhenDocumentsAreHuge) {

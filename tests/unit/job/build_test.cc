@@ -24,7 +24,8 @@ TEST_P(FormatTest, ThreeIndexesStayExactThroughWritesAndRestartsAtEveryRound) {
     const Checkpoint& state = builder_->state();
     phases.insert(state.phase);
     consolidated = consolidated || state.runs.consolidation;
-    ASSERT_GE(state.tally.Percent(), std::exchange(percent, state.tally.Percent()) - 0.5);
+    const double gain = state.tally.Percent() - std::exchange(percent, state.tally.Percent());
+    ASSERT_GT(gain, state.runs.consolidation ? 0 : -0.5);
     ASSERT_THAT(db_->Current()->Find(kNs)->ReadyIndexes(), IsEmpty());
     if (random_() % 8 == 0) Reopen();
     if (random_() % 2 == 0) builder_.reset();

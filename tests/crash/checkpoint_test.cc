@@ -1,0 +1,107 @@
+// Checkpoints that flush nothing, so that a power cut leaves the job ahead of the rest of the
+// store.
+#include <gmock/gmock.h>
+
+#include <set>
+
+#include "job/build.h"
+#include "rig.h"
+
+namespace underway::crash {
+namespace {
+
+using test::Crash;
+
+// The node's first job, a round at a time.
+class Rounds {
+ public:
+  explicit Rounds(Node& node)
+      : context_{node.store(), options_, memory_, throttle_, progress_, pacer_},
+        work_(job::MakePlan(*node.store().Current(),
+                            {.free_bytes = uint64_t{1} << 40,
+                             .may_migrate = [](const auto&, const auto&) { return true; }})
+                  .work.at(0)),
+        builder_(context_, work_) {}
+
+  // With its checkpoint durable. False once the job is complete.
+  bool Advance() {
+    const bool more = builder_.Advance();
+    builder_.Close();
+    return more;
+  }
+  job::Phase phase() const { return builder_.state().phase; }
+
+ private:
+  const job::Options options_{.threads = 1, .checkpoint_interval = {}, .reserve_disk_bytes = 0};
+  job::MemoryPool memory_{options_.memory_bytes};
+  job::Throttle throttle_;
+  job::Progress progress_;
+  job::Pacer pacer_;
+  const job::Context context_;
+  const job::Work work_;
+  job::Builder builder_;
+};
+
+// The job ends before any lost entry is applied again, which is when a run from the future shows.
+void FinishWithoutReplay(const Log& log, const test::DiskImage& image) {
+  Node node(log, image);
+  node.Open();
+  node.StartJobs();
+  WaitUntil([&] { return node.Finished(); });
+  node.CheckContents();
+  node.FinishAndCheck(log.last());
+}
+
+class CheckpointTest : public testing::TestWithParam<Scenario> {};
+
+INSTANTIATE_TEST_SUITE_P(Jobs, CheckpointTest, testing::ValuesIn(Scenarios()),
+                         testing::PrintToStringParamName());
+
+TEST_P(CheckpointTest, ACutThatLosesWritesKeepsEveryRound) {
+  Log log(GetParam());
+  Node node(log, LoadedDisk(log));
+  node.Open();
+  node.ApplyThrough(log.last());
+  std::vector<std::pair<test::DiskImage, Stage>> cuts;
+  std::set<job::Phase> unflushed;
+  for (Rounds rounds(node); rounds.phase() != job::Phase::kDrain;) {
+    log.Extend(30);
+    node.ApplyThrough(log.last());
+    ASSERT_TRUE(rounds.Advance());
+    if (rounds.phase() == job::Phase::kDrain) break;
+    if (node.store().DurablePosition() < log.last()) unflushed.insert(rounds.phase());
+    cuts.emplace_back(node.disk().Image(Crash::kSyncedOnly), node.stage());
+  }
+  node.Close();
+  EXPECT_TRUE(unflushed.contains(job::Phase::kMerge));
+  InParallel(cuts.size(), [&](size_t i) {
+    Node restarted(log, cuts[i].first);
+    restarted.Open();
+    EXPECT_EQ(restarted.stage(), cuts[i].second);
+    restarted.CheckRuns();
+    FinishWithoutReplay(log, cuts[i].first);
+  });
+}
+
+// The job leaves out a dropped index. A cut that forgets the drop must forget that too.
+TEST(LostDropTest, NoCheckpointOutlivesTheDropThatItRestsOn) {
+  const Log log(Scenarios().front());
+  Node node(log, LoadedDisk(log));
+  node.Open();
+  node.ApplyThrough(log.last());
+  {
+    Rounds rounds(node);
+    while (rounds.phase() != job::Phase::kMerge) rounds.Advance();
+    node.Change(catalog::DropIndexes{kNs, {"tags"}});
+    ASSERT_TRUE(rounds.Advance());
+    ASSERT_EQ(rounds.phase(), job::Phase::kMerge);
+  }
+  const test::DiskImage image = node.disk().Image(Crash::kSyncedOnly);
+  node.Close();
+  Node restarted(log, image);
+  restarted.Open();
+  EXPECT_EQ(restarted.store().Current()->Find(kNs)->definition().FindIndex("tags"), nullptr);
+}
+
+}  // namespace
+}  // namespace underway::crash
