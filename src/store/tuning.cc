@@ -160,6 +160,12 @@ rocksdb::ColumnFamilyOptions Tuning::ForFamily(Family family) const {
   options.level_compaction_dynamic_level_bytes = true;
   options.max_bytes_for_level_base = 512 * kMiB;
   options.level0_file_num_compaction_trigger = 6;  // Room for SmallTables to work.
+  if (family == Family::kDocuments || family == Family::kClustered) {
+    // Updates fall everywhere, so each compaction of level 0 rewrites the whole level below. These
+    // halve the bytes rewritten, and filters keep the extra tables cheap for reads.
+    options.level0_file_num_compaction_trigger = 12;
+    options.max_bytes_for_level_base = std::max(options.max_bytes_for_level_base, 8 * flush_bytes);
+  }
   options.level0_slowdown_writes_trigger = 40;
   options.level0_stop_writes_trigger = 80;
   options.ttl = 0;
