@@ -11,7 +11,17 @@ namespace {
 
 constexpr std::chrono::microseconds kLeastTurn{30};
 
+thread_local Pace* current_pace = nullptr;
+
 }  // namespace
+
+Pace* Pace::Current() { return current_pace; }
+Pace::Pace() { current_pace = this; }
+Pace::~Pace() { current_pace = nullptr; }
+
+size_t BurstBytes() {
+  return current_pace != nullptr ? current_pace->BurstBytes() : kMostBurstBytes;
+}
 
 void OfferCore(double keep) {
   thread_local Clock::time_point next_offer;

@@ -5,6 +5,7 @@
 
 #include <algorithm>
 
+#include "base/courtesy.h"
 #include "store/rocks.h"
 
 namespace underway::store {
@@ -31,9 +32,8 @@ constexpr char kDeletion = 0;
 constexpr char kValue = 1;
 constexpr char kSingleDeletion = 7;
 
-// The window stays in the processor's cache. The kernel reads further ahead, for a cold disk.
+// The window stays in the processor's cache. The kernel is asked for more, for a cold disk.
 constexpr uint64_t kWindowBytes = 64 << 10;
-constexpr uint64_t kMostPrefetchBytes = 2 << 20;
 
 [[noreturn]] void Damaged() { Fail(Code::kDataCorruptionDetected, "a table file is damaged"); }
 
@@ -115,6 +115,7 @@ TableFile::TableFile(rocksdb::FileSystem& files, std::string path, uint64_t size
       !status.ok()) {
     Fail(Code::kFileStreamFailed, "cannot open {}: {}", path_, status.ToString());
   }
+  file_->Hint(rocksdb::FSRandomAccessFile::kRandom);  // The kernel would take megabytes at once.
   const std::string_view footer = Read({size - kFooterBytes, kFooterBytes}, scratch_);
   if (Load<uint64_t>(&footer[kVersionOffset + sizeof(uint32_t)]) != kMagic) Damaged();
   RequireKnown(Load<uint32_t>(&footer[kVersionOffset]) == kFormatVersion, "version");
@@ -172,13 +173,14 @@ void TableFile::ReadData(Handle handle) {
   const uint64_t bytes = handle.size + kTrailerBytes;
   if (handle.offset < window_offset_ || handle.offset + bytes > window_offset_ + window_.size()) {
     // Not before the second window: many scans need only a little of a file.
-    if (!window_.empty() && handle.offset + kMostPrefetchBytes / 2 > prefetched_) {
+    const uint64_t ahead = BurstBytes();
+    if (!window_.empty() && ahead > kWindowBytes && handle.offset + ahead / 2 > prefetched_) {
       const uint64_t from = std::max(prefetched_, handle.offset);
-      prefetched_ = handle.offset + kMostPrefetchBytes;
+      prefetched_ = handle.offset + ahead;
       file_->Prefetch(from, prefetched_ - from, {}, nullptr).PermitUncheckedError();
     }
     window_offset_ = handle.offset;
-    const uint64_t wanted = std::max(bytes, std::min(kWindowBytes, size_ - handle.offset));
+    const uint64_t wanted = std::max(bytes, std::min({kWindowBytes, ahead, size_ - handle.offset}));
     window_ = Read({handle.offset, wanted}, window_buffer_);
   }
   Unpack(handle, window_.substr(handle.offset - window_offset_), data_, /*borrow=*/true);

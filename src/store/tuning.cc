@@ -16,10 +16,10 @@
 #include "base/logging.h"
 #include "base/pool.h"
 #include "store/courteous.h"
+#include "store/gentle_files.h"
 #include "store/memtable.h"
 #include "store/rocks.h"
 #include "store/store.h"
-#include "store/table_reads.h"
 
 namespace underway::store {
 namespace {
@@ -94,7 +94,7 @@ int TableFileLimit() {
 const char* FamilyName(Family family) { return kFamilies[static_cast<size_t>(family)].name; }
 
 Tuning::Tuning(const Options& options)
-    : env(options.env != nullptr ? *options.env : LocalEnv()),
+    : env(options.env != nullptr ? *options.env : GentleEnv()),
       on_fault(options.on_fault),
       threads(options.threads != 0 ? options.threads : std::clamp(AvailableCores() / 2, 2, 8)),
       cache(NewBlockCache(CacheBytes(options) / 3)),
