@@ -1,63 +1,136 @@
 #include "job/pacer.h"
 
 #include <algorithm>
+#include <cmath>
+#include <utility>
+#include <vector>
 
 namespace underway::job {
 namespace {
 
-constexpr size_t kCalmReadings = 5;
-constexpr int64_t kLeastSamples = 200;
-constexpr int64_t kMaxApplyLagMicros = 100'000;
-// A request is slow if it takes this much longer than the normal p99. Shorter delays come from
-// sharing cores, which working less does not cure.
-constexpr double kSlowFactor = 1.5;
-constexpr int64_t kSlackMicros = 10'000;
-constexpr double kBackOff = 0.7;
-constexpr double kRecovery = 0.05;
-// At the floor, slow requests are not the job's doing: normal has changed.
-constexpr int64_t kRelearnSteps = 500;
+using Seconds = std::chrono::duration<double>;
 
-// Whether clearly more than one request in a hundred was slow.
-bool Suffers(const metrics::Distribution& window, int64_t normal_micros) {
-  const auto limit = static_cast<int64_t>(kSlowFactor * static_cast<double>(normal_micros));
-  int64_t slow = 0;
-  for (size_t bucket = metrics::Distribution::BucketOf(limit + kSlackMicros) + 1;
-       bucket < window.counts.size(); ++bucket) {
-    slow += window.counts[bucket];
-  }
-  // A starved member may finish only one.
-  return slow > window.Count() / 100 + 1 || 2 * slow > window.Count();
-}
+// What is normal: the upper quartile of the p99s of this many periods.
+constexpr size_t kPeriods = 30;
+constexpr double kLeastPeriodSeconds = 0.9;
+constexpr double kMostPeriodSeconds = 5;
+constexpr int64_t kPeriodSamples = 100;
+
+// What is slow.
+constexpr double kSlowFactor = 1.2;
+constexpr double kSlackMicros = 500;
+constexpr double kSlowWhenUnknownMicros = 10'000;
+constexpr double kSlowShare = 0.01;
+constexpr int64_t kMaxApplyLagMicros = 100'000;
+
+// How the allowance moves, in doublings a second.
+constexpr double kGrowth = 0.5;
+constexpr double kRecovery = 6;  // While it is far below the usual.
+constexpr double kMostPressure = 20;
+constexpr double kUsualSeconds = 5;
+constexpr double kLeastReadingSeconds = 0.04;
+constexpr double kMostReadingSeconds = 0.2;
+// With requests to disturb, a job starts small: the disk may be slow.
+constexpr double kFirstAllowance = 1;
 
 }  // namespace
 
 Foreground Foreground::Now() {
-  return {
-      {metrics::read_latency.Read(), metrics::write_latency.Read(), metrics::log_sync_time.Read()},
-      metrics::apply_lag_micros.value()};
+  return {Clock::now(),
+          {metrics::read_latency.Read(), metrics::write_latency.Read(),
+           metrics::log_sync_time.Read(), metrics::request_wait.Read()},
+          metrics::apply_lag_micros.value()};
+}
+
+void Pacer::Normal::Learn(const metrics::Distribution& window, double seconds, bool disturbed) {
+  for (size_t i = 0; i < window.counts.size(); ++i) gathered_.counts[i] += window.counts[i];
+  seconds_ += seconds;
+  disturbed_ = disturbed_ || disturbed;
+  if (seconds_ < (gathered_.Count() < kPeriodSamples ? kMostPeriodSeconds : kLeastPeriodSeconds)) {
+    return;
+  }
+  const int64_t p99 = std::exchange(gathered_, {}).QuantileMicros(1 - kSlowShare);
+  seconds_ = 0;
+  // Jobs only slow requests down, so much faster ones show that what was learnt is out of date.
+  if (std::exchange(disturbed_, false) && static_cast<double>(2 * p99) >= micros_) return;
+  if (p99 == 0) return;
+  recent_.push_back(p99);
+  if (recent_.size() > kPeriods) recent_.pop_front();
+  std::vector<int64_t> sorted(recent_.begin(), recent_.end());
+  std::ranges::sort(sorted);
+  micros_ = static_cast<double>(sorted[(sorted.size() - 1) * 3 / 4]);
 }
 
 void Pacer::ObserveIdle(const Foreground& now) {
-  calm_.push_back(now);
-  if (calm_.size() > kCalmReadings) calm_.pop_front();
-  for (size_t i = 0; i < normal_micros_.size() && calm_.size() > 1; ++i) {
-    const metrics::Distribution window = now.latencies[i] - calm_.front().latencies[i];
-    normal_micros_[i] = window.Count() >= kLeastSamples ? window.QuantileMicros(0.99) : 0;
+  const double seconds = Seconds(now.time - last_.time).count();
+  bool requests = false;
+  for (size_t kind = 0; kind < normals_.size(); ++kind) {
+    const metrics::Distribution window = now.latencies[kind] - last_.latencies[kind];
+    normals_[kind].Learn(window, seconds, /*disturbed=*/false);
+    requests = requests || window.Count() > 0;
   }
   last_ = now;
-  duty_ = 1;
+  usual_ = kUnlimited;
+  untroubled_ = true;
+  allowance_ = requests ? kFirstAllowance : kUnlimited;
 }
 
 void Pacer::ObserveBusy(const Foreground& now) {
-  calm_.clear();
-  bool suffering = now.apply_lag_micros > kMaxApplyLagMicros;
-  for (size_t i = 0; i < normal_micros_.size(); ++i) {
-    if (!Suffers(now.latencies[i] - last_.latencies[i], normal_micros_[i])) continue;
-    suffering = true;
-    if (duty() == kFloor) normal_micros_[i] += (normal_micros_[i] + kSlackMicros) / kRelearnSteps;
+  const double seconds = Seconds(now.time - last_.time).count();
+  if (seconds < kLeastReadingSeconds) return;
+  const int64_t worked_before = std::exchange(worked_nanos_, usage_.worked_nanos);
+  const double used = static_cast<double>(worked_nanos_ - worked_before) / 1e9 / seconds;
+  Windows windows;
+  for (size_t kind = 0; kind < windows.size(); ++kind) {
+    windows[kind] = now.latencies[kind] - last_.latencies[kind];
+    // Near the floor, slow requests are not the job's doing.
+    normals_[kind].Learn(windows[kind], seconds, /*disturbed=*/allowance_ > 2 * kFloor);
   }
   last_ = now;
-  duty_ = std::clamp(suffering ? duty() * kBackOff : duty() + kRecovery, kFloor, 1.0);
+  Adjust(now.apply_lag_micros > kMaxApplyLagMicros ? kMostPressure : Pressure(windows), used,
+         std::min(seconds, kMostReadingSeconds));
+}
+
+double Pacer::SlowMicros(size_t kind) const {
+  const double normal = normals_[kind].micros();
+  if (normal == 0) return kSlowWhenUnknownMicros;
+  // A sync, or the wait in the socket, is only part of what a request waits for.
+  const double request =
+      std::max(normals_[Foreground::kReads].micros(), normals_[Foreground::kWrites].micros());
+  const double spare = kind >= Foreground::kSyncs ? std::max(normal, request) : normal;
+  return normal + (kSlowFactor - 1) * spare + kSlackMicros;
+}
+
+// The share of slow requests over the share that is allowed, for the kind that fares worst.
+double Pacer::Pressure(const Windows& windows) const {
+  double pressure = 0;
+  for (size_t kind = 0; kind < windows.size(); ++kind) {
+    const metrics::Distribution& window = windows[kind];
+    int64_t slow = 0;
+    for (size_t bucket = metrics::Distribution::BucketOf(std::llround(SlowMicros(kind))) + 1;
+         bucket < window.counts.size(); ++bucket) {
+      slow += window.counts[bucket];
+    }
+    if (slow == 0) continue;
+    const double allowed = kSlowShare * static_cast<double>(window.Count());
+    pressure = std::max(pressure, static_cast<double>(slow) / allowed);
+  }
+  return std::min(pressure, kMostPressure);
+}
+
+void Pacer::Adjust(double pressure, double used, double seconds) {
+  double allowance = allowance_;
+  if (pressure > 1) {
+    if (std::exchange(untroubled_, false)) usual_ = allowance;
+    // Taking away what the workers did not use would change nothing.
+    allowance = std::clamp(used, allowance / 2, allowance);
+    allowance *= std::exp2(kGrowth * (1 - pressure) * seconds);
+  } else if (used > allowance / 2) {
+    allowance *=
+        std::exp2((allowance < usual_ / 2 ? kRecovery : kGrowth) * (1 - pressure) * seconds);
+  }
+  allowance_ = std::clamp(allowance, kFloor, kUnlimited);
+  usual_ *= std::pow(allowance_ / usual_, seconds / kUsualSeconds);
 }
 
 }  // namespace underway::job

@@ -1,6 +1,9 @@
-// Decides what share of the time jobs may work, from how the member's foreground is faring.
+// Decides how much jobs may work, from how the member's foreground is faring.
 //
-// Invariant: the share never falls below a floor, so every job ends. No I/O and no clock.
+// It aims at one request in a hundred being slower than a little over the normal p99. More than
+// that shrinks the allowance, in proportion, and fewer lets it grow.
+//
+// Invariant: the allowance never falls below a floor, so every job ends. No I/O and no clock.
 #pragma once
 
 #include <array>
@@ -14,29 +17,64 @@ namespace underway::job {
 
 // Readings of the process's metrics.
 struct Foreground {
+  enum Kind { kReads, kWrites, kSyncs, kWaits, kKinds };
+
   static Foreground Now();
 
-  std::array<metrics::Distribution, 3> latencies;  // Reads, writes and log syncs, since the start.
+  Clock::time_point time;
+  std::array<metrics::Distribution, kKinds> latencies;  // Since the start.
   int64_t apply_lag_micros = 0;
 };
 
 class Pacer {
  public:
-  static constexpr double kFloor = 0.1;
+  // In cores. A job that works a hundredth of the time cannot move a p99, even on a slow disk.
+  static constexpr double kFloor = 0.01;
+  static constexpr double kUnlimited = 32;
 
-  // One thread calls these: the first every few seconds while no job works, to learn what is
+  // What the workers report. Any thread.
+  struct Usage {
+    std::atomic<int> rounds = 0;  // Under way.
+    std::atomic<int64_t> worked_nanos = 0;
+  };
+
+  // One thread calls these: the first about once a second while there is no job, to learn what is
   // normal, and the second about ten times a second otherwise.
   void ObserveIdle(const Foreground& now);
   void ObserveBusy(const Foreground& now);
 
-  // Any thread.
-  double duty() const { return duty_.load(std::memory_order_relaxed); }
+  // How many workers may run, or wait for the disk, at a time and on average. Any thread.
+  double allowance() const { return allowance_.load(std::memory_order_relaxed); }
+  Usage& usage() const { return usage_; }
 
  private:
-  std::deque<Foreground> calm_;  // Oldest first.
+  // The p99 of one kind of request, as it is without jobs.
+  class Normal {
+   public:
+    // Requests that jobs did not disturb, or else may have.
+    void Learn(const metrics::Distribution& window, double seconds, bool disturbed);
+    double micros() const { return micros_; }  // 0 if unknown.
+
+   private:
+    metrics::Distribution gathered_;
+    double seconds_ = 0;
+    bool disturbed_ = false;
+    std::deque<int64_t> recent_;  // The p99 of each second or so, oldest first.
+    double micros_ = 0;
+  };
+  using Windows = std::array<metrics::Distribution, Foreground::kKinds>;
+
+  double SlowMicros(size_t kind) const;
+  double Pressure(const Windows& windows) const;
+  void Adjust(double pressure, double used, double seconds);
+
   Foreground last_;
-  std::array<int64_t, 3> normal_micros_{};  // p99, or 0 if unknown.
-  std::atomic<double> duty_ = 1;
+  std::array<Normal, Foreground::kKinds> normals_;
+  double usual_ = kUnlimited;  // The allowance of the last several seconds.
+  bool untroubled_ = true;     // Since the job began.
+  std::atomic<double> allowance_ = kUnlimited;
+  int64_t worked_nanos_ = 0;
+  mutable Usage usage_;
 };
 
 }  // namespace underway::job

@@ -11,13 +11,10 @@ namespace underway::job {
 namespace {
 
 constexpr int64_t kMaxStride = 512;
+constexpr size_t kUsualItemBytes = 1024;
 constexpr int64_t kDocsPerSecondPerThread = 200'000;
 constexpr int kFewThreads = 5;
 constexpr int kMaxThreads = 16;
-using Seconds = std::chrono::duration<double>;
-constexpr Seconds kLongestRest{3};  // Checkpoints wait for it.
-constexpr Seconds kRestSlice{0.05};
-constexpr double kOneWorkerDuty = 0.25;
 
 }  // namespace
 
@@ -40,9 +37,8 @@ Round::Round(const Context& context, std::vector<Range> pieces, const RoundLimit
     : context_(context),
       pieces_(std::move(pieces)),
       write_limit_(limits.write_bytes),
-      workers_(std::max<size_t>(
-          1, std::min({context.pacer.duty() < kOneWorkerDuty ? 1 : context.Threads(),
-                       pieces_.size(), limits.most_workers}))),
+      workers_(
+          std::max<size_t>(1, std::min({context.Threads(), pieces_.size(), limits.most_workers}))),
       lease_(context.memory, limits.least_worker_bytes, workers_ * limits.most_worker_bytes),
       deadline_(Clock::now() + context.options.checkpoint_interval) {
   if (limits.least_worker_bytes > 0) {
@@ -52,9 +48,12 @@ Round::Round(const Context& context, std::vector<Range> pieces, const RoundLimit
 
 void Round::Run(const std::function<void()>& work) {
   std::exception_ptr failure;
-  const auto guarded = [&] {
+  Shifts shifts(context_.pacer, context_.throttle, workers_);
+  const auto guarded = [&](size_t number) {
     NameThread("job-worker");
+    Shifts::Worker worker(shifts, number);
     try {
+      worker.Rest();
       work();
     } catch (...) {
       End();
@@ -65,7 +64,7 @@ void Round::Run(const std::function<void()>& work) {
   {
     std::vector<std::jthread> threads;
     threads.reserve(workers_);
-    for (size_t i = 0; i < workers_; ++i) threads.emplace_back(guarded);
+    for (size_t i = 0; i < workers_; ++i) threads.emplace_back(guarded, i);
   }
   if (failure) std::rethrow_exception(failure);
 }
@@ -88,10 +87,12 @@ void Round::Wrote(uint64_t bytes) {
 }
 
 Round::Stride::Stride(Round& round, uint64_t Tally::* count, double weight)
-    : round_(round),
-      count_(count),
-      weight_(weight),
-      left_(round.context_.throttle.Stride(weight, kMaxStride)) {}
+    : round_(round), count_(count), weight_(weight), left_(Length()) {}
+
+int64_t Round::Stride::Length() const {
+  const auto burst = static_cast<int64_t>(worker_.BurstBytes() / kUsualItemBytes);
+  return round_.context_.throttle.Stride(weight_, std::min(kMaxStride, burst));
+}
 
 bool Round::Stride::Report() {
   const uint64_t items = std::exchange(items_, 0);
@@ -99,21 +100,11 @@ bool Round::Stride::Report() {
   return round_.context_.throttle.Pass(static_cast<double>(items) * weight_, round_.deadline_);
 }
 
-void Round::Stride::Rest() {
-  if (const double duty = round_.context_.pacer.duty(); duty < 1) {
-    Seconds rest = std::min<Seconds>((Clock::now() - since_) * (1 / duty - 1), kLongestRest);
-    for (; rest > Seconds::zero() && !round_.context_.throttle.interrupted(); rest -= kRestSlice) {
-      std::this_thread::sleep_for(std::min(rest, kRestSlice));
-    }
-  }
-  since_ = Clock::now();
-}
-
 bool Round::Stride::Pass() {
   Rest();
   if (!Report()) round_.End();
-  since_ = Clock::now();  // Waiting for the rate limit is not work.
-  left_ = round_.context_.throttle.Stride(weight_, kMaxStride);
+  worker_.Resume();  // Waiting for the rate limit is not work.
+  left_ = Length();
   return !round_.over_;
 }
 

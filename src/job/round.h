@@ -19,6 +19,7 @@
 #include "job/pacer.h"
 #include "job/progress.h"
 #include "job/ranges.h"
+#include "job/shifts.h"
 #include "job/throttle.h"
 #include "store/store.h"
 
@@ -85,12 +86,13 @@ class Round {
       return left_ > 0 || Pass();
     }
     // Sleeps as long as the pacer asks for the work since the last call. Step calls it.
-    void Rest();
+    void Rest() { worker_.Rest(); }
 
    private:
     static constexpr size_t kBytesPerItem = 4096;
     static constexpr int64_t kItemsPerOffer = 32;
 
+    int64_t Length() const;
     bool Pass();
     bool Report();
 
@@ -98,8 +100,8 @@ class Round {
     uint64_t Tally::* count_;
     double weight_;
     uint64_t items_ = 0;
+    Shifts::Worker& worker_ = Shifts::Worker::Current();
     int64_t left_;
-    Clock::time_point since_ = Clock::now();
   };
 
  private:

@@ -10,6 +10,7 @@
 
 #include "base/check.h"
 #include "bson/builder.h"
+#include "wire/arrival.h"
 
 namespace underway::wire {
 namespace {
@@ -176,6 +177,7 @@ bool Connection::Identify() {
     return false;
   }
   socket_ = std::make_unique<tls::Socket>(fd_);
+  StampArrivals(fd_);
   if (commons_.tls) socket_->BeginAcceptTls(*commons_.tls);
   handler_ = commons_.make_handler(*this);
   return true;
@@ -211,6 +213,7 @@ bool Connection::Receive() {
     end_ -= std::exchange(begin_, 0);
   }
   const size_t room = capacity_ - end_;
+  if (end_ == begin_ && !header_) SampleWait(fd_);
   const size_t size = socket_->ReadSome({input_.get() + end_, room});
   end_ += size;
   moved_ += size;

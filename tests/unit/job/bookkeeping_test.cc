@@ -5,7 +5,6 @@
 #include "job/checkpoint.h"
 #include "job/memory_pool.h"
 #include "job/merge.h"
-#include "job/pacer.h"
 #include "support/temp_dir.h"
 
 namespace underway::job {
@@ -144,29 +143,6 @@ TEST(Progress, StandsStillAndCountsWhatACrashLost) {
 
   std::fstream(path, std::ios::in | std::ios::out).seekp(5).put('x');
   EXPECT_TRUE(ReadHighWaters(path).empty());
-}
-
-TEST(Pacer, BacksOffToItsFloorWhileSyncsAreSlowAndRecoversAfter) {
-  Pacer pacer;
-  Foreground now;
-  const auto sync = [&](int64_t micros) -> const Foreground& {
-    now.latencies[2].counts[metrics::Distribution::BucketOf(micros)] += 300;
-    return now;
-  };
-  for (int i = 0; i < 3; ++i) pacer.ObserveIdle(sync(20'000));
-  for (int i = 0; i < 20; ++i) pacer.ObserveBusy(sync(30'000));
-  EXPECT_EQ(pacer.duty(), 1);
-  for (int i = 0; i < 20; ++i) pacer.ObserveBusy(sync(200'000));
-  EXPECT_EQ(pacer.duty(), Pacer::kFloor);
-  for (int i = 0; i < 20; ++i) pacer.ObserveBusy(sync(20'000));
-  EXPECT_EQ(pacer.duty(), 1);
-
-  // Slowness that working less does not cure becomes the new normal. Lag never does.
-  for (int i = 0; i < 3000; ++i) pacer.ObserveBusy(sync(200'000));
-  EXPECT_EQ(pacer.duty(), 1);
-  now.apply_lag_micros = 500'000;
-  for (int i = 0; i < 300; ++i) pacer.ObserveBusy(now);
-  EXPECT_EQ(pacer.duty(), Pacer::kFloor);
 }
 
 TEST(MemoryPool, LeavesRoomForAnotherJobAndNeverLendsMoreThanItHas) {

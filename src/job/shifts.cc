@@ -1,0 +1,68 @@
+#include "job/shifts.h"
+
+#include <algorithm>
+#include <bit>
+#include <thread>
+#include <utility>
+
+#include "base/check.h"
+
+namespace underway::job {
+namespace {
+
+using Seconds = std::chrono::duration<double>;
+constexpr Seconds kShortestSleep{0.0005};
+constexpr Seconds kLongestSleep{0.005};  // A sleeper notices a change this soon.
+constexpr Seconds kLongestRest{3};       // Checkpoints wait for it.
+
+constexpr double kLeastBurstBytes = 32 << 10;
+
+}  // namespace
+
+Shifts::Shifts(const Pacer& pacer, const Throttle& throttle, size_t workers)
+    : pacer_(pacer), throttle_(throttle), present_((uint64_t{1} << workers) - 1) {
+  CHECK(workers <= kMostWorkers);
+  ++pacer_.usage().rounds;
+}
+
+Shifts::~Shifts() { --pacer_.usage().rounds; }
+
+Shifts::Worker::Worker(Shifts& shifts, size_t number) : shifts_(shifts), bit_(1U << number) {}
+
+Shifts::Worker::~Worker() { shifts_.present_ &= ~bit_; }
+
+Shifts::Worker& Shifts::Worker::Current() {
+  auto* current = dynamic_cast<Worker*>(Pace::Current());
+  CHECK(current != nullptr);
+  return *current;
+}
+
+size_t Shifts::Worker::BurstBytes() const {
+  return static_cast<size_t>(std::max(kLeastBurstBytes, Share() * kMostBurstBytes));
+}
+
+double Shifts::Worker::Share() const {
+  const Pacer& pacer = shifts_.pacer_;
+  const int ahead = std::popcount(shifts_.present_ & (bit_ - 1));
+  return std::clamp(pacer.allowance() / pacer.usage().rounds - ahead, 0.0, 1.0);
+}
+
+void Shifts::Worker::Rest() {
+  Clock::time_point now = Clock::now();
+  shifts_.pacer_.usage().worked_nanos += (now - since_) / std::chrono::nanoseconds(1);
+  double share = Share();
+  owed_seconds_ += Seconds(now - since_).count() * (1 - share);
+  owed_seconds_ = std::min(owed_seconds_, std::max(share, Pacer::kFloor) * kLongestRest.count());
+  while (share < 1 && owed_seconds_ >= share * kShortestSleep.count() &&
+         !shifts_.throttle_.interrupted()) {
+    std::this_thread::sleep_for(
+        share == 0 ? kLongestSleep : std::min(kLongestSleep, Seconds(owed_seconds_ / share)));
+    const Clock::time_point slept_from = std::exchange(now, Clock::now());
+    owed_seconds_ = std::max(0.0, owed_seconds_ - Seconds(now - slept_from).count() * share);
+    share = Share();
+  }
+  if (share == 1) owed_seconds_ = 0;
+  since_ = now;
+}
+
+}  // namespace underway::job

@@ -1,0 +1,12 @@
+// Measures how long requests lie in their sockets, which is where they wait when the network
+// threads have no core. The kernel stamps each packet as it arrives.
+#pragma once
+
+namespace underway::wire {
+
+void StampArrivals(int fd);
+
+// Before each read of such a socket. Some of the calls add to metrics::request_wait.
+void SampleWait(int fd);
+
+}  // namespace underway::wire
