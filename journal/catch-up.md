@@ -4,7 +4,7 @@
 
 A terabyte takes over an hour to copy, and at peak the log turns over in 17 s. Pinning the donor's
 log would grow it without bound, and not pinning it means that the copy never converges. So the
-receiver fetches new entries between chunks, into a second log.
+receiver fetches new entries meanwhile, into a second log.
 
 Appending that spool to the member's own log after the copy was rejected on paper: rewriting a large
 spool takes longer than retention, so the member would need another copy at once. Instead the spool
@@ -23,6 +23,21 @@ its start, with one copy. That machine was too busy to reach 60,000 writes a sec
 With the donor pushing, resuming needs state on both sides. With the receiver asking for (file,
 offset), the files that it already has are the whole record of progress, and a backup can use the
 same three calls. The cost is one round trip for each 4 MiB.
+
+## A copy outlives its donor's faults
+
+In a capped run one member began six copies in twelve minutes, since four donors were killed and one
+was cut off. Members' files differ, so no other donor can continue a copy. Their logs do not differ.
+
+- The donor records the checkpoint beside its hard links, and takes it up again at start.
+- The log comes from any member, so the spool keeps up while the donor is away. Keeping it on the
+  donor alone would fail just then: a donor that is itself behind has nothing to send.
+- The receiver cannot know whether a donor will return. It waits as long as the copy has taken so far,
+  which wastes at most as much as the wrong choice would.
+
+A deep pipeline on one connection was rejected on paper. A receiver that syncs to a slow disk stops
+reading, and the 3 s `TCP_USER_TIMEOUT` that detects partitions would then reset the connection. Each
+of two connections has one request in flight while the previous answer is written.
 
 ## Wrong guesses
 

@@ -39,12 +39,42 @@ An earlier set of runs put the 1,100-byte rows in much the same order and could 
 20,000-byte ones apart. The log began by appending. Since `f233f24` small writes grow a new file in
 steps and every write is padded. Large writes take no step, so a bulk load is not written twice.
 
-## A start reads the whole log
+## A start reads summaries
 
-An index file for each segment would spare this, at the price of a second format to keep in step.
-With 1.1 GiB of log (`092f47f`, 1.2 million invoices), a killed follower served again after 1.3 to
-1.5 s, and after 2.2 to 3.4 s without its mark, when the log is read from the device. That is inside
-the 10 s target, and finds damage before another member needs those entries.
+At first a start read the whole log, which took 1.3 to 3.4 s with 1.1 GiB (`092f47f`) and found damage
+early. That does not hold with the 63 GB that ten minutes of peak writes make, nor for a copy that
+resumes with a long spool on a slow disk.
+
+| Option | Why not, or why |
+|---|---|
+| An index file for each segment | A second format, with its own syncs and its own torn writes |
+| Start from the newest segments, and add older ones in the background | It still reads everything, and a new leader would order copies meanwhile |
+| Infer a segment from the openings on both sides | Fails for every segment that holds an election |
+| Put a summary in the next segment's opening frame | Chosen: that frame is already synced and checksummed, and older binaries ignore what follows its last field |
+
+A set of one with no crash mark, so that the log comes from the device; three alternating runs:
+
+| Log | Before: seconds to serve; MiB read | `3a3cadd` |
+|---|---|---|
+| 1 GiB | 1.74, 1.93, 0.86; 1,074 | 0.26, 0.46, 0.20; 45, 5, 6 |
+| 8 GiB | 15.9, 10.2, 10.0; 8,271 | 0.78, 0.43, 0.24; 69, 5, 5 |
+
+The first of each three read a full last segment. The price is that damage in an old segment is found
+only when someone needs it, and then costs a restart. No damaged entry is ever used, since every read
+checks its frames. A background scrub would find it sooner, but the outcome is the same: the log
+begins after the damage.
+
+## Retention follows need
+
+A fixed 1 GiB lasts 10 s at peak, and a follower once had to be copied during a plain bulk load. A
+fixed 63 GB would fill small disks for nothing. So the log keeps what another member lacks, up to a
+share of the free disk. Every member does so, from the pulses that they already exchange: a leader's
+own record of its followers is lost at the failover that tends to come with an outage.
+
+Two things had to change with it. Trimming runs on the writing thread, so dropping 60 GB at once would
+stall commits: it now takes 256 MiB a step. And the node now forgets entries before their files go. In
+the other order a slow trim could still serve them from memory, the likely cause of a test that once
+saw no copy.
 
 ## The mark names a boot, not a disk
 

@@ -117,11 +117,15 @@ Checkpoints::Held& Checkpoints::FindLocked(uint64_t id) {
 
 std::string Checkpoints::ReadFile(uint64_t id, size_t file, uint64_t offset) {
   std::unique_lock lock(mutex_);
-  const std::vector<Manifest::File>& files = FindLocked(id).manifest.files;
+  Held& held = FindLocked(id);
+  const std::vector<Manifest::File>& files = held.manifest.files;
   if (file >= files.size() || offset > files[file].bytes) {
     Fail(Code::kBadValue, "the checkpoint has no byte {} in file {}", offset, file);
   }
   const fs::path path = PathOf(id) / files[file].name;
+  // A member asks for a file only once it has the one before, whose space can then be freed.
+  const bool frees = !held.receiver.empty() && file > 0 && offset == 0;
+  const fs::path fetched = frees ? PathOf(id) / files[file - 1].name : "";
   // A slow pace makes smaller chunks, so that the peer is answered often.
   const uint64_t pace = std::max<uint64_t>(context_.options.copy_bytes_per_second, 1 << 10);
   const size_t size = std::min({chunk_bytes_, pace / 8, files[file].bytes - offset});
@@ -129,6 +133,7 @@ std::string Checkpoints::ReadFile(uint64_t id, size_t file, uint64_t offset) {
   next_send_ = turn + std::chrono::microseconds(size * 1'000'000 / pace);
   lock.unlock();
 
+  if (frees) log::Disk::Real().Remove(fetched);
   if (!context_.crew.Sleep(turn - Clock::now())) throw ShutdownError();
   const Clock::time_point began = Clock::now();
   std::string bytes = log::Disk::Real().Open(path)->Read(offset, size);

@@ -1,5 +1,7 @@
 #include "replica/retention.h"
 
+#include <unistd.h>
+
 #include <limits>
 
 #include "base/logging.h"
@@ -9,6 +11,8 @@ namespace underway::replica {
 namespace {
 
 constexpr std::chrono::milliseconds kInterval{200};
+// Each segment of 64 MiB is an open file, so the log takes a sixteenth of those allowed.
+constexpr uint64_t kBytesPerDescriptor = 4 << 20;
 
 metrics::Gauge log_bytes("underway_log_bytes", "Bytes of entries that the log holds.");
 
@@ -43,7 +47,8 @@ uint64_t Retention::LimitBytes(uint64_t held_bytes) const {
   const uint64_t least = context_.options.log_retention_bytes + kGraceBytes;
   if (!context_.options.log_stretches) return least;
   const uint64_t room = std::filesystem::space(context_.directory.root).available + held_bytes;
-  return std::max(least, std::min(room / kDiskShare, kStretchLimitBytes));
+  const uint64_t openable = sysconf(_SC_OPEN_MAX) * kBytesPerDescriptor;
+  return std::max(least, std::min({room / kDiskShare, openable, kStretchLimitBytes}));
 }
 
 void Retention::Trim(const raft::Status& status, Position needed) {
