@@ -41,6 +41,7 @@ def parse_arguments() -> argparse.Namespace:
     add("--cores", type=int, default=5, help="for each member; the generator gets the rest")
     add("--cache-gb", type=float, default=0, help="for each member; 0 for its default")
     add("--rate", type=int, help="operations a second, one in six a write")
+    add("--multiplex", type=int, default=0, help="as for `underway bench`; stock drivers do not")
     add("--seconds", type=float, default=15, help="of other steps, or before their job")
     add("--hold-seconds", type=float, default=600)
     add("--underway", type=Path, default=ROOT / "build/underway", help="also the generator")
@@ -109,6 +110,8 @@ class Steps:
             "--after": 15 if step == "kill" else 0,
             "--sessions": 1024,
         }
+        if options.multiplex:
+            flags |= {"--multiplex": options.multiplex, "--sessions": 4096}
         if step == "flood":
             flags |= {"--write-share": 1, "--sessions": 3000}
         elif step != "peak":
