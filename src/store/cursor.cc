@@ -44,7 +44,7 @@ struct Cursor::State {
   size_t base_size;
   std::string begin, end;  // With the base.
   rocksdb::Slice lower, upper;
-  rocksdb::ReadOptions options;
+  rocksdb::ReadOptions options = BaseReadOptions();
   std::string parked_at;
   std::unique_ptr<rocksdb::Iterator> iterator;  // Null while parked.
 };

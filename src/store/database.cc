@@ -24,7 +24,7 @@ bool CachesValues(Family family) {
 
 bool HoldsAny(rocksdb::DB& db, rocksdb::ColumnFamilyHandle* family, const rocksdb::Slice& begin,
               const rocksdb::Slice& end) {
-  rocksdb::ReadOptions options;
+  rocksdb::ReadOptions options = BaseReadOptions();
   options.iterate_upper_bound = &end;
   const std::unique_ptr<rocksdb::Iterator> key(db.NewIterator(options, family));
   key->Seek(begin);
@@ -180,7 +180,7 @@ bool Database::Get(Family family, std::string_view key, const rocksdb::Snapshot*
     value.PinSelf();
     return true;
   }
-  rocksdb::ReadOptions options;
+  rocksdb::ReadOptions options = BaseReadOptions();
   options.snapshot = version;
   options.fill_cache = access == Access::kCached;
   const rocksdb::Status status = db_->Get(options, handle(family), key, &value);

@@ -20,7 +20,7 @@ Flushed::Flushed(Store& store, Prefix documents) : database_(store.database()), 
   // The iterator is never moved. It pins the files listed, if no flush or compaction came between.
   // One that is installed but not yet announced can slip through; a scan may then fail to open a
   // file.
-  rocksdb::ReadOptions options;
+  rocksdb::ReadOptions options = BaseReadOptions();
   options.read_tier = rocksdb::kBlockCacheTier;
   rocksdb::ColumnFamilyMetaData listing;
   for (uint64_t before = 0; !pin_ || version() != before;) {

@@ -1,6 +1,7 @@
 // Private to the store: conversions to and from RocksDB's types.
 #pragma once
 
+#include <rocksdb/options.h>
 #include <rocksdb/slice.h>
 #include <rocksdb/status.h>
 
@@ -18,6 +19,14 @@ Error ToError(const rocksdb::Status& status, std::string_view action);
 
 inline void Require(const rocksdb::Status& status, std::string_view action) {
   if (!status.ok()) throw ToError(status, action);
+}
+
+// Every read starts from these. The store has no range tombstones, and the code that RocksDB 7.7 to
+// 8.6 runs for them loses the error when a scan cannot read a level's next table.
+inline rocksdb::ReadOptions BaseReadOptions() {
+  rocksdb::ReadOptions options;
+  options.ignore_range_deletions = true;
+  return options;
 }
 
 inline constexpr size_t kPrefixBytes = 4;

@@ -12,7 +12,7 @@ uint32_t ReadMultikey(const Database& database, Prefix target) {
   const std::string base = PrefixBytes(target) + static_cast<char>(Section::kMultikey);
   const std::string limit = PrefixEnd(base);
   const rocksdb::Slice bound(limit);
-  rocksdb::ReadOptions options;
+  rocksdb::ReadOptions options = BaseReadOptions();
   options.iterate_upper_bound = &bound;
   const std::unique_ptr<rocksdb::Iterator> entry(
       database.db().NewIterator(options, database.handle(target.family)));
