@@ -305,6 +305,9 @@ void Call::DescribeFailure(const Error& error) {
   // A message that was dropped unread may have been a retryable write.
   if (request_.txn_number || request_.command == nullptr) reply_.Push("RetryableWriteError");
   if (overload) reply_.Push("SystemOverloadedError").Push("RetryableError");
+  // If this was a retry, the driver reports the first attempt's error, whose outcome is unknown.
+  const bool refused = overload || error.code() == Code::kNotWritablePrimary;
+  if (refused && request_.txn_number) reply_.Push("NoWritesPerformed");
   reply_.Close();
   if (overload) return overloads.Add();
   // A driver heeds the error only if this is newer than what it has heard.

@@ -119,8 +119,13 @@ void Topology::Tick() {
   Refresh();
   const replica::Status status = replica_.status();
   if (status.leader.empty()) return;
+  // A follower's own commit position goes no further than its log, however far behind that is.
+  Position committed = status.committed;
+  for (const replica::MemberStatus& member : status.members) {
+    if (member.id == status.leader) committed = std::max(committed, member.applied);
+  }
   const std::lock_guard lock(mutex_);
-  committed_at_ms_[status.committed] = WallMillis();
+  committed_at_ms_[committed] = WallMillis();
   if (committed_at_ms_.size() > kTicksKept) committed_at_ms_.erase(committed_at_ms_.begin());
 }
 

@@ -270,6 +270,22 @@ def test_a_leader_with_a_full_disk_hands_over_and_recovers_by_itself(make_set):
     invoices.check()
 
 
+def test_a_follower_whose_log_is_behind_tells_drivers_that_it_is_stale(make_set):
+    members, disks = start_with_faulty_disks(make_set)
+    leader, behind = members.leader(), members.followers()[0]
+    wait_until(lambda: behind.hello()["lastWrite"]["lastWriteDate"].year > 1970)
+
+    def staleness():
+        members.client.shop.other.insert_one({})
+        ahead, own = (member.hello()["lastWrite"]["lastWriteDate"] for member in (leader, behind))
+        return (ahead - own).total_seconds()
+
+    disks[behind].fail("full", "log")
+    wait_until(lambda: staleness() > 3, "it to look stale")
+    disks[behind].heal()
+    wait_until(lambda: staleness() < 2, "it to look current")
+
+
 def test_a_lone_member_with_a_full_disk_says_so_and_still_reads(make_set):
     members, disks = start_with_faulty_disks(make_set, size=1)
     (disk,) = disks.values()

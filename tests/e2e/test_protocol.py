@@ -170,7 +170,8 @@ def test_a_follower_refuses_what_only_a_leader_may_answer(shared_set):
     assert ask(follower, insert)["errorLabels"] == []
     session = {"lsid": {"id": Binary.from_uuid(uuid.uuid4())}, "txnNumber": Int64(1)}
     reply = ask(follower, insert | session)
-    assert (reply["code"], reply["errorLabels"]) == (10107, ["RetryableWriteError"])
+    assert reply["code"] == 10107
+    assert reply["errorLabels"] == ["RetryableWriteError", "NoWritesPerformed"]
     assert "topologyVersion" in reply and "operationTime" in reply
 
 
