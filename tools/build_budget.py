@@ -41,7 +41,7 @@ class Member:
         command = self.system.command(layout, layout.addresses[0], layout.scratch)
         command += [f"--job-memory-mb={memory_mb}", "--log-retention-mb=64"]
         self.process = subprocess.Popen(command, stderr=subprocess.DEVNULL)
-        await_healthy(self.layout)
+        await_healthy(self.layout.addresses)
 
     def kill(self) -> None:
         self.process.kill()

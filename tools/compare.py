@@ -1,21 +1,24 @@
 """Runs MongoDB and Underway in turn, on the same cores, data, traffic and commit quorum.
 
 Prints the table, and leaves it in --out with a latency plot and every run's report. Each run
-starts a fresh set and loads it; with --queries, each system is loaded once and then restarted.
+starts a fresh set, fills it and warms it. With --queries, each system is loaded once and restarted.
 The fixed rate is half of MongoDB's peak, measured first.
 """
 
 import argparse
+import contextlib
+import dataclasses
 import json
 import os
 import subprocess
 import sys
 import tempfile
+from collections.abc import Iterator
 from pathlib import Path
 
 from compare_tables import PEAK_MEASURES, Run, build_table, main_table, queries_table
 from latency_plot import Report
-from pinned_sets import Layout, System, pinned, running, scratch_directory
+from pinned_sets import Layout, System, pinned, running, scratch_directory, warm
 
 ROOT = Path(__file__).resolve().parents[1]
 MONGODB_VERSION = "7.0.34"
@@ -35,7 +38,7 @@ def parse_arguments() -> argparse.Namespace:
     add("--keep-data", type=Path, help="with --queries: load into this directory, or reuse it")
     add("--members", type=int, default=5, help="in each set")
     add("--cores", type=int, default=3, help="for each member; the generator gets the rest")
-    add("--cache-gb", type=float, default=9, help="for each member of either system")
+    add("--cache-gb", type=float, default=14, help="for each member of either system")
     add("--runs", type=int, default=3, help="of each system")
     add("--seconds", type=float, default=20, help="of each measured period")
     add("--warm-up", type=float, default=10, help="seconds of traffic before each")
@@ -87,8 +90,9 @@ def run_bench(
 
 
 class Comparison:
-    def __init__(self, options: argparse.Namespace) -> None:
+    def __init__(self, options: argparse.Namespace, seed: Path) -> None:
         self.options = options
+        self.seed = seed
         cores = sorted(os.sched_getaffinity(0))
         used = options.members * options.cores
         if len(cores) < used + MIN_GENERATOR_CORES:
@@ -106,6 +110,23 @@ class Comparison:
     def bench(self, label: str, documents: int, *flags: object) -> Report:
         return run_bench(self.options, self.layout, self.generator_cores, label, documents, flags)
 
+    def load_seed(self) -> None:
+        """MongoDB loads slowly, so it does so once, as one member with all the members' cores."""
+        options, cores = self.options, sum(self.layout.member_cores, [])
+        alone = dataclasses.replace(self.layout, member_cores=[cores])
+        with running(self.systems[0], alone, options.out, kept=self.seed):
+            load = ("--load-only",)
+            run_bench(options, alone, self.generator_cores, "MongoDB-seed", options.documents, load)
+
+    @contextlib.contextmanager
+    def loaded(self, system: System, label: str) -> Iterator[None]:
+        seed = self.seed / "0" if system.is_mongodb else None
+        with running(system, self.layout, self.options.out, seed=seed):
+            if not seed:
+                self.bench(f"{label}-load", self.options.documents, "--load-only")
+            warm(self.layout)
+            yield
+
     def peak(self, label: str) -> Report:
         """Every answer is checked, but only the last try ends with the slow audit."""
         reports = []
@@ -116,7 +137,7 @@ class Comparison:
         return max(reports, key=lambda report: float(report["before"]["perSecond"]))
 
     def fixed_rate(self) -> int:
-        with running(self.systems[0], self.layout, self.options.out):
+        with self.loaded(self.systems[0], "MongoDB-0"):
             return int(self.peak("MongoDB-0")["before"]["perSecond"] / 2)
 
     def turns(self) -> list[tuple[System, str]]:
@@ -126,19 +147,20 @@ class Comparison:
     def peaks(self) -> str:
         runs: dict[str, list[Run]] = {system.name: [] for system in self.systems}
         for system, label in self.turns():
-            with running(system, self.layout, self.options.out):
+            with self.loaded(system, label):
                 runs[system.name].append(Run({}, self.peak(label)))
         return f"{self.options.documents:,} invoices.\n\n{main_table(runs, PEAK_MEASURES)}"
 
     def main_job(self) -> str:
         options = self.options
+        self.load_seed()
         if options.job == "none":
             return self.peaks()
         rate = options.rate or self.fixed_rate()
         flags = [f"--rate={rate}", f"--job={options.job}", "--after=5", "--sessions=1024"]
         runs: dict[str, list[Run]] = {system.name: [] for system in self.systems}
         for system, label in self.turns():
-            with running(system, self.layout, options.out):
+            with self.loaded(system, label):
                 # The build comes first: at its peak, the faster system would insert more.
                 build = self.bench(f"{label}-build", options.documents, *flags)
                 runs[system.name].append(Run(build, self.peak(label)))
@@ -168,4 +190,7 @@ class Comparison:
 
 
 if __name__ == "__main__":
-    sys.exit(0 if Comparison(parse_arguments()).run() else "the systems' answers differ")
+    arguments = parse_arguments()
+    with tempfile.TemporaryDirectory(prefix="compare-", dir=arguments.scratch) as seed_directory:
+        agreed = Comparison(arguments, Path(seed_directory)).run()
+    sys.exit(0 if agreed else "the systems' answers differ")

@@ -9,7 +9,6 @@ import json
 import math
 import os
 import time
-from concurrent.futures import ThreadPoolExecutor
 from typing import Any
 
 import pymongo
@@ -17,23 +16,10 @@ from compare import run_bench
 from compare_tables import Run, build_table
 from compare_turns import Client, Turn, end, meet
 from latency_plot import Report
-from pinned_sets import await_healthy, initiate
+from pinned_sets import await_healthy, initiate, warm
 
 ALREADY_INITIALIZED = 23
 MOST_LATE_SECONDS = 1
-
-
-def warm(turn: Turn) -> None:
-    """Reads every document and index entry on every member."""
-
-    def scan(address: str) -> None:
-        with turn.connect(address) as member:
-            for query in ({"absent": 1}, {"_id": {"$gte": 0}}, {"firm": {"$gte": 0}}):
-                count = {"count": "invoices", "query": query}
-                member.bench.command(count, read_preference=pymongo.ReadPreference.NEAREST)
-
-    with ThreadPoolExecutor(len(turn.layout.addresses)) as pool:
-        list(pool.map(scan, turn.layout.addresses))
 
 
 def combined(parts: list[Report]) -> Report:
@@ -93,7 +79,7 @@ class Generator:
 
     def measure(self, client: Client, turn: Turn) -> None:
         if self.first:
-            warm(turn)
+            warm(turn.layout)
         if turn.cores not in self.rates:  # MongoDB's turn comes first.
             self.rates[turn.cores] = self.peak(client, turn, "rate")["before"]["perSecond"] // 2
         build = {}
@@ -114,7 +100,7 @@ class Generator:
                 if error.code != ALREADY_INITIALIZED:
                     raise
         if self.first:
-            await_healthy(turn.layout)
+            await_healthy(turn.layout.addresses)
         with turn.connect() as client:
             self.meet(client, turn, "start")
             if self.first:

@@ -39,7 +39,7 @@ def parse_arguments() -> argparse.Namespace:
     add(
         "--rates", type=numbers, help="the fixed rate for each of those, if MongoDB's peak is known"
     )
-    add("--cache-gb", type=float, default=16, help="for each member of every system")
+    add("--cache-gb", type=float, default=14, help="for each member of every system")
     add("--runs", type=int, default=3, help="of each system")
     add("--seconds", type=float, default=20, help="of each measured period")
     add("--warm-up", type=float, default=10, help="seconds of traffic before each")

@@ -1,10 +1,13 @@
 """Starts MongoDB or Underway as a set, each member pinned to cores of its own."""
 
 import contextlib
+import os
+import shutil
 import subprocess
 import tempfile
 import time
 from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
 from pathlib import Path
 
@@ -80,23 +83,43 @@ def ask(address: str, command: dict[str, object]) -> dict[str, object]:
         return client.admin.command(command)
 
 
-def initiate(layout: Layout) -> None:
-    """MongoDB's members do not found their set themselves."""
+def initiate(layout: Layout, seeded: bool = False) -> None:
+    """MongoDB's members do not found their set themselves. Seeded ones know only the first."""
     for address in layout.addresses:
         ask(address, {"ping": 1})
+    first = layout.addresses[0]
     members = [{"_id": i, "host": host} for i, host in enumerate(layout.addresses)]
-    ask(layout.addresses[0], {"replSetInitiate": {"_id": SET_NAME, "members": members}})
+    if seeded:
+        await_healthy([first])
+        config = {"_id": SET_NAME, "version": 2, "members": members}
+        ask(first, {"replSetReconfig": config, "force": True})
+    else:
+        ask(first, {"replSetInitiate": {"_id": SET_NAME, "members": members}})
 
 
-def await_healthy(layout: Layout) -> None:
+def await_healthy(addresses: list[str]) -> None:
     deadline = time.monotonic() + START_SECONDS
     while time.monotonic() < deadline:
-        hellos = [ask(address, {"hello": 1}) for address in layout.addresses]
+        hellos = [ask(address, {"hello": 1}) for address in addresses]
         leaders = sum(bool(hello["isWritablePrimary"]) for hello in hellos)
         if leaders == 1 and sum(bool(hello["secondary"]) for hello in hellos) == len(hellos) - 1:
             return
         time.sleep(0.5)
     raise RuntimeError(f"the set was not healthy after {START_SECONDS} s")
+
+
+def warm(layout: Layout) -> None:
+    """Reads every invoice and index entry on every member."""
+
+    def scan(address: str) -> None:
+        member: pymongo.MongoClient[dict[str, object]]
+        with pymongo.MongoClient(address, directConnection=True) as member:
+            for query in ({"absent": 1}, {"_id": {"$gte": 0}}, {"firm": {"$gte": 0}}):
+                count = {"count": "invoices", "query": query}
+                member.bench.command(count, read_preference=pymongo.ReadPreference.NEAREST)
+
+    with ThreadPoolExecutor(len(layout.addresses)) as pool:
+        list(pool.map(scan, layout.addresses))
 
 
 def scratch_directory(layout: Layout) -> tempfile.TemporaryDirectory[str]:
@@ -126,12 +149,19 @@ class Member:
 
 @contextlib.contextmanager
 def running(
-    system: System, layout: Layout, logs: Path, kept: Path | None = None
+    system: System, layout: Layout, logs: Path, kept: Path | None = None, seed: Path | None = None
 ) -> Iterator[list[Member]]:
-    """A set at `layout.uri`. It is fresh and is removed afterwards, unless its data is `kept`."""
+    """A set at `layout.uri`. It is fresh and is removed afterwards, unless its data is `kept`.
+
+    With `seed`, the directory of a one-member MongoDB set, every member begins as a copy of it.
+    """
     with contextlib.ExitStack() as cleanup:
         root = kept or Path(cleanup.enter_context(scratch_directory(layout)))
         fresh = not (root / "0").exists()
+        if seed:
+            for index in range(len(layout.addresses)):
+                shutil.copytree(seed, root / str(index))
+            os.sync()
         started = []
         for index, address in enumerate(layout.addresses):
             directory = root / str(index)
@@ -140,6 +170,6 @@ def running(
             started.append(Member(address, command, logs / f"{system.name}-member{index}.log"))
             cleanup.callback(started[-1].stop if kept else started[-1].kill)
         if system.is_mongodb and fresh:
-            initiate(layout)
-        await_healthy(layout)
+            initiate(layout, seeded=seed is not None)
+        await_healthy(layout.addresses)
         yield started
