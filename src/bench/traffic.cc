@@ -104,7 +104,8 @@ class Traffic::Worker {
     Deadline next = kNoDeadline;
     for (const Direction direction : kDirections) {
       Lane& lane = lanes_[direction];
-      const auto has_room = [&] { return lane.in_flight < flights_.size() / 2; };
+      // Just after a closed loop, the other direction may hold more than its half.
+      const auto has_room = [&] { return lane.in_flight < flights_.size() / 2 && !idle_.empty(); };
       for (; has_room() && Due(direction) <= now; ++lane.turn) Begin(direction, Due(direction));
       if (has_room()) next = std::min(next, Due(direction));
     }
