@@ -12,12 +12,15 @@ import hits
 from job_rules import check_outcome, check_progress
 from model import fingerprint, totals
 from record import EXPECTED_CODES, read_record
+from sheet_rules import Sheets
 from snapshots import check_reads
 from timelines import BookTimeline, ListTimeline, check_tickets
 
 BAD_HINT = 2  # The index has been dropped.
 STILL_MIGRATING = 117  # Back, after an abort.
 STALE_BOOTS = ("power", "wipe", "restore")
+WRITES = ("write", "append", "count")
+READS = ("read", "read list", "read sheet")
 SHOWN_PER_RULE = 3
 
 
@@ -40,15 +43,18 @@ class History:
         type_ = event["type"]
         if "error" in event:
             self.counts["requests that failed or timed out"] += 1
+            self.counts["of those, refused for overload"] += "is overloaded" in event["error"]
             expected = EXPECTED_CODES | ({BAD_HINT} if event.get("hint") else set())
             if event.get("name") == "migrate":
                 expected.add(STILL_MIGRATING)
             if event["code"] not in expected:
                 self.report("error", "no fault explains this error", event)
-            if type_ not in ("write", "append"):
+            if type_ not in WRITES:
                 return
-        elif "position" in event and type_ in ("write", "append", "read", "read list"):
+        elif "position" in event and type_ in WRITES + READS:
             self._replies.append((event["end"], event["position"]))
+        if event.get("overtook"):
+            self.counts["replies that overtook another on their connection"] += 1
         if type_ == "read":
             self._digest(event)
         self.events[type_].append(event)
@@ -107,10 +113,18 @@ class History:
             for name in list(longest)
         }
 
+    def _sheets(self):
+        for write in self.events["count"]:
+            self.counts[f"writes to sheets: {write['counter']}"] += "reply" in write
+        rows = max((sheet["rows"] for sheet in self.events["sheet"]), default=0)
+        return Sheets(self.events["count"], rows, self._position_known_at, self.report)
+
     def _check_reads(self):
-        books, lists = self._books(), self._lists()
+        books, lists, sheets = self._books(), self._lists(), self._sheets()
 
         def spans_of(read):
+            if "way" in read:
+                return sheets.spans(read)
             if "list" in read:
                 return [(lists[read["list"]], lists[read["list"]].spans(read["tokens"]))]
             timelines, digests = books[read["collection"]], read["digests"]
@@ -124,7 +138,7 @@ class History:
                 for book, timeline in timelines.items()
             ]
 
-        reads = self.events["read"] + self.events["read list"]
+        reads = [read for type_ in READS for read in self.events[type_]]
         self.counts["leader reads"] = sum(read["leader"] for read in reads)
         self.counts["reads at any member"] = len(reads) - self.counts["leader reads"]
         # An append's reply shows the list as the write left it, however late a retry fetched it.
@@ -166,6 +180,9 @@ class History:
         if not self.events["finished"]:
             self.report("unfinished", "the run ended before every member was read", None)
         self.counts["members removed and added again"] = len(self.events["membership"])
+        self.counts["stores copied"] = len(self.events["install"])
+        self.counts["copies struck at both ends"] = len(self.events["struck copy"])
+        self.counts["members upgraded"] = len(self.events["upgrade"])
         for fault in self.events["fault"]:
             self.counts["faults"] += 1
             self.counts["faults on a leader"] += bool(fault.get("leader"))

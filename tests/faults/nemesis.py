@@ -2,6 +2,7 @@
 
 import contextlib
 import json
+import re
 import shutil
 import subprocess
 import sys
@@ -12,13 +13,15 @@ from pathlib import Path
 
 import pymongo
 from crew import PATIENCE
-from harness import wait_until
+from harness import BINARY, wait_until
 from hits import FAULTS
 from pymongo.errors import PyMongoError
 from replica_tools import outrun_retention, reconfigure
 
 STOPPING = ("kill", "power", "wipe", "restore", "outage")
 WRITES_PER_ROUND = 30  # That the rest of the set must acknowledge while its minority is struck.
+UPGRADE_SHARE = 0.15  # Of the restarts of an older binary.
+DONOR = re.compile(r"copying the store of (\S+)")
 
 
 class Network:
@@ -84,11 +87,32 @@ class Nemesis:
             return self.strike_all(rng.choice(["kill", "power"]))
         if rng.random() < 0.1 and len(self._set.members) > 3:
             return self._remove_and_add()
+        if rng.random() < 0.1 and len(self._set.members) >= 5:
+            return self._strike_a_copy()
         victims = rng.sample(self._set.members, (len(self._set.members) - 1) // 2)
         if rng.random() < 0.6 and (leader := self._set.leader()) not in victims:
             victims[0] = leader
         faults = (*FAULTS, "stop", "step-down")
         self._round([(rng.choice(faults), member) for member in victims], again=rng.random() < 0.4)
+
+    def _strike_a_copy(self):
+        """Once a wiped member has begun to copy a store, either end dies, again and again."""
+        rng = self._rng
+        receiver = rng.choice(self._set.members)
+        receiver.kill()
+        self._await_serving(self._others(receiver))
+        outrun_retention(self._set)
+        known = len(receiver.log())
+        self._restart("wipe", receiver)
+        found = wait_until(lambda: DONOR.search(receiver.log(), known), "a copy", PATIENCE, 0.01)
+        (donor,) = (member for member in self._set.members if member.address == found[1])
+        for member in rng.sample([donor, receiver] * 2, 3):
+            time.sleep(rng.uniform(0, 0.5))
+            member.kill()
+            self._restart(rng.choice(["kill", "power"]), member)
+        self._await_serving(self._set.members)
+        self._count_installs()
+        self._recorder.note("struck copy", host=receiver.address)
 
     def _remove_and_add(self):
         """Meanwhile another member is struck. It is not backed up: a disk that remembers the
@@ -192,6 +216,9 @@ class Nemesis:
         # A member must notice a stale disk with or without its mark.
         if fault.startswith("power") or fault in ("wipe", "restore") and self._rng.random() < 0.5:
             member.clear_mark()
+        if member.binary != BINARY and self._rng.random() < UPGRADE_SHARE:
+            member.binary = BINARY
+            self._recorder.note("upgrade", host=member.address)
         self._recorder.note("boot", host=member.address, after=fault.removesuffix(" all"))
         member.start(wait=False)
 

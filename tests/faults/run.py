@@ -39,6 +39,8 @@ def parse_arguments():
     add("--documents", type=int, default=600, help="in each of six collections")
     add("--rest", type=float, default=0.05, help="seconds between each client's requests")
     add("--unaimed", action="store_true", help="only random faults: large data makes sweeps slow")
+    add("--sheets", action="store_true", help="adds large writes, over shared connections")
+    add("--older", type=Path, help="a binary that members run until a fault upgrades them")
     add("--hosts", type=lambda text: text.split(","), help="HOST:PORT,... of a running set")
     add("--set", default="faults", help="the set's name")
     add("flags", nargs="*", help="after --, more flags for `underway serve`")
@@ -75,7 +77,8 @@ def strike_unaimed(nemesis, deadline):
 def drive(arguments, hosts, cause_faults):
     recorder = Recorder(arguments.dir / RECORD, hosts, arguments.set)
     try:
-        workload = Workload(recorder, arguments.seed, arguments.documents, arguments.rest)
+        sizes = (arguments.documents, arguments.rest, arguments.sheets)
+        workload = Workload(recorder, arguments.seed, *sizes)
         workload.load()
         cause_faults(workload, time.monotonic() + 60 * arguments.minutes)
         workload.finish()
@@ -98,6 +101,8 @@ def run_local(arguments):
     members = ReplicaSet(
         arguments.dir, arguments.members, retention + arguments.flags, arguments.set
     )
+    for member in members.members if arguments.older else []:
+        member.binary = str(arguments.older)
     network = Network(members, arguments.seed)
 
     def cause_faults(workload, deadline):

@@ -51,6 +51,17 @@ class Script:
             "read list", list="l", tokens=tokens, session=session, leader=False, **fields
         )
 
+    def count(self, counter, number, n=1, **fields):
+        self.position += 1
+        labels = {"collection": "c", "counter": counter, "number": number, "expected": [2]}
+        outcome = fields or {"reply": {"n": n, "errors": []}}
+        return self.add("count", **labels, **outcome)
+
+    def read_sheet(self, way=None, **found):
+        self.add("sheet", rows=2)
+        found = {"rows": 2, "hit": 0, "round": [0], "batch": [0]} | found
+        self.add("read sheet", collection="c", way=way, found=found, session="s", leader=True)
+
     def job(self, phase, percent, age=1.0):
         job = {"id": 7, "phase": phase, "percent": percent, "docsDone": 0}
         self.add("jobs", host=MEMBER, jobs=[job | {"checkpointAgeSeconds": age}])
@@ -237,6 +248,37 @@ def test_progress_that_falls(script, after, broken, phase, percent):
         script.job("merge", 70, age)
     script.add("boot", host=MEMBER, after=after)
     script.job(phase, percent)
+    assert script.broken() == broken
+
+
+@pytest.mark.parametrize(
+    "found, broken",
+    [
+        ({}, set()),
+        ({"batch": [0, 1]}, set()),
+        ({"round": [0, 1]}, {"answer"}),
+        ({"rows": 1}, {"answer"}),
+        ({"hit": 0}, {"leader read"}),
+        ({"hit": 2}, {"answer"}),
+        ({"batch": [0, 2]}, {"answer"}),
+        ({"way": "blob", "blob": 0, "intact": False}, {"answer"}),
+    ],
+)
+def test_a_large_write_that_is_torn_or_repeated_or_undoes_a_small_one(script, found, broken):
+    script.count("hit", 1, n=2)
+    script.count("round", 1, n=2)
+    script.count("batch", 1, error="timed out", code=None)
+    script.read_sheet(**{"hit": 1, "round": [1]} | found)
+    assert script.broken() == broken
+
+
+@pytest.mark.parametrize(
+    "code, labels, broken",
+    [(11602, [], set()), (10107, [], {"retry"}), (262, ["SystemOverloadedError"], {"retry"})],
+)
+def test_a_refusal_of_a_write_that_ran(script, code, labels, broken):
+    script.count("round", 1, error="failed", code=code, labels=labels)
+    script.count("round", 1, n=0)
     assert script.broken() == broken
 
 

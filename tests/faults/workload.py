@@ -3,31 +3,36 @@
 import random
 from functools import partial
 
+from connections import Pipes
 from crew import PATIENCE, Crew
 from harness import wait_until
 from hits import PHASES, Aim
 from operators import Operator
 from pymongo import ReadPreference
 from readers import EVERY_INVOICE, Reader
+from sheets import ROWS, SheetReader, SheetWriter, load_sheet
 from watcher import Watcher
-from writers import BOOKS, Book, Lists
+from writers import BOOKS, Book, Lists, Sender
 
 APPENDERS = 3
+SHEET_READERS = 4
 QUICK = {"heartbeatFrequencyMS": 500, "localThresholdMS": 10_000}
 
 
 class Workload:
-    def __init__(self, recorder, seed, documents, rest):
+    def __init__(self, recorder, seed, documents, rest, sheets):
         """Each collection has about `documents`. Each client sleeps `rest` between requests."""
+        self._sheets = sheets
         self.recorder = recorder
         self.watcher = Watcher(recorder)
         self.aim = Aim()
         self._seeds, self._rest = random.Random(seed), rest
         self._failures = []
         self._traffic, self._jobs = Crew(self._failures), Crew(self._failures)
-        client = recorder.client(**QUICK)
+        client = self._client = recorder.client(**QUICK)
+        size = documents + ROWS * sheets
         self._operators = [
-            Operator(recorder, self.watcher, self.aim, client, self._rng(), kind, documents)
+            Operator(recorder, self.watcher, self.aim, client, self._rng(), kind, size)
             for kind in PHASES
         ]
         self._collections = [operator.collection for operator in self._operators]
@@ -37,6 +42,7 @@ class Workload:
             for book in range(BOOKS)
         ]
         self._lists = Lists(recorder, self._collections)
+        self._pipes = [Pipes(recorder.hosts, multiplex) for multiplex in (True, True, False)]
 
     def _rng(self):
         return random.Random(self._seeds.getrandbits(64))
@@ -44,11 +50,18 @@ class Workload:
     def _reader(self, name):
         return Reader(self.recorder, self._rng(), self._collections, self._lists, name)
 
+    def _sheet_reader(self, number):
+        pipes = self._pipes[number % len(self._pipes)]
+        return SheetReader(self.recorder, pipes, self._rng(), self._collections, f"sheets {number}")
+
     def load(self):
         for operator in self._operators:
             operator.create()
         for book in self._books:
             book.load()
+        for collection in self._collections * self._sheets:
+            load_sheet(Sender(self.recorder, self._client, self._rng()), collection)
+            self.recorder.note("sheet", rows=ROWS)
 
     def start(self):
         for book in self._books:
@@ -57,6 +70,8 @@ class Workload:
             step = partial(self._append, self.recorder.client(), self._reader(f"append {number}"))
             self._traffic.repeat(step, 2 * self._rest)
         self._start_readers()
+        if self._sheets:
+            self._start_sheets()
         for host in self.recorder.hosts:
             self._traffic.repeat(partial(self.watcher.sample, host), 0.1)
             self._traffic.repeat(partial(self._validate_any, host, self._rng()), 2)
@@ -86,6 +101,15 @@ class Workload:
         clients = [recorder.client(host, **QUICK) for host in recorder.hosts]
         self._traffic.repeat(partial(self._reader("hopping").hop, clients), self._rest / 2)
 
+    def _start_sheets(self):
+        for number, collection in enumerate(self._collections):
+            pipes = self._pipes[number % len(self._pipes)]
+            for counter, rest in SheetWriter.RESTS.items():
+                writer = SheetWriter(self.recorder, pipes, self._rng(), collection, counter)
+                self._traffic.repeat(writer.step, rest)
+        for number in range(SHEET_READERS):
+            self._traffic.repeat(self._sheet_reader(number).step, self._rest / 2)
+
     def _validate_any(self, host, rng):
         self.watcher.validate(host, rng.choice(self._collections))
 
@@ -112,6 +136,9 @@ class Workload:
                 whole = (client, ReadPreference.PRIMARY, name, EVERY_INVOICE, "find")
                 steps.append(partial(reader.read, *whole, timeout=PATIENCE))
                 steps.append(partial(self.watcher.validate, host, name))
+                for way in (None, "blob") * self._sheets:
+                    whole = (host, "primaryPreferred", name, way, PATIENCE)
+                    steps.append(partial(self._sheet_reader(SHEET_READERS).read, *whole))
             for step in steps:
                 wait_until(step, f"a last answer from {host}", PATIENCE)
         self.recorder.note("finished")
