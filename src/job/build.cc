@@ -18,6 +18,7 @@ Builder::Builder(const Context& context, const Work& work)
   if (!Resume()) Begin();
   // Once this ends, the scan may read table files alone.
   saver_.Start();
+  flushed_mark_ = mark_;
   context_.progress.Rewind(state_.phase, state_.tally);
 }
 
@@ -58,12 +59,14 @@ bool Builder::Resume() {
   }
   state_ = std::move(*saved);
   state_.job = work_.job;
+  mark_ = unfinished.front().skip_from;
   LogInfo("job {} resumes at {:.1f}%", work_.job, state_.tally.Percent());
   return true;
 }
 
 void Builder::Begin() {
   context_.progress.Rewind(Phase::kQueued, {});
+  mark_ = stages_.First(context_, FindCollection(*store_.Current(), work_.collection), migrating());
   store_.Run([&](store::Step& step) {
     const store::CollectionView& collection = FindCollection(step.before(), work_.collection);
     const catalog::Collection& definition = collection.definition();
@@ -83,6 +86,7 @@ void Builder::Begin() {
     }
     if (state_.targets.empty()) Fail(Code::kIndexBuildAborted, "the job has ended");
     state_.drain_left = state_.merge_left;
+    SetMark(step);
     step.PutJobRecord(work_.record, Encode(state_));
   });
   LogInfo("job {} begins, over {} documents", work_.job, state_.tally.documents);
@@ -114,7 +118,9 @@ void Builder::Bind() {
     Fail(Code::kIndexBuildAborted, "the job's indexes were dropped");
   }
   if (!state_.scan_left.empty() && !scan_cuts_) {
-    scan_cuts_ = PlanScan(context_, collection, state_.scan_left);
+    RangeSet left = state_.scan_left;
+    scan_cuts_ = PlanScan(context_, collection, left);
+    if (!mark_) state_.scan_left = std::move(left);
     needs_barrier_ = true;
   }
 }
@@ -132,11 +138,46 @@ void Builder::NextRound() {
 
 void Builder::Scan() {
   context_.progress.SetPhase(Phase::kScan);
-  ScanRound(context_, source_, files_, *scan_cuts_, speed_, state_.scan_left, state_.runs);
+  const RangeSet reach = ScanReach();
+  RangeSet left = reach;
+  ScanRound(context_, source_, files_, *scan_cuts_, speed_, left, state_.runs);
+  state_.scan_left.Remove(reach);
+  state_.scan_left.Add(left);
+  if (mark_) return RaiseMark(context_.progress.Read().tally.scanned - state_.tally.scanned);
   if (state_.scan_left.empty() && state_.phase == Phase::kScan) return Freeze();
   Save();
   // An ingest outlives a crash, so the snapshots that its entries came from must too.
   if (state_.phase == Phase::kMerge) saver_.Wait();
+}
+
+RangeSet Builder::ScanReach() {
+  if (flushed_mark_ && !state_.scan_left.Overlaps({"", *flushed_mark_})) {
+    saver_.Wait();
+    flushed_mark_ = mark_;
+  }
+  RangeSet reach = state_.scan_left;
+  if (flushed_mark_) reach.Remove({*flushed_mark_, AllKeys().end});
+  return reach;
+}
+
+// Saves the round, with a higher mark if the scan is near this one.
+void Builder::RaiseMark(uint64_t round_documents) {
+  const std::shared_ptr<const store::Snapshot> snapshot = store_.Current();
+  const store::CollectionView& collection = FindCollection(*snapshot, work_.collection);
+  // What was inserted past the mark is the scan's to read.
+  context_.progress.Set(&Tally::documents,
+                        std::max<uint64_t>(state_.tally.documents, collection.count()));
+  Mark next = stages_.Next(collection, *mark_, state_.scan_left, context_.progress.Read().tally,
+                           round_documents);
+  if (next == mark_) return Save();
+  Mark earlier = std::exchange(mark_, std::move(next));
+  Save([&](store::Step& step) { SetMark(step); });
+  flushed_mark_ = std::move(earlier);
+  if (!mark_) scan_cuts_.reset();  // Now the scan has a last key.
+}
+
+void Builder::SetMark(store::Step& step) const {
+  ForEachTarget(step, [&](store::Step& s, store::Prefix target) { s.SkipFrom(target, mark_); });
 }
 
 void Builder::Freeze() {
@@ -210,10 +251,11 @@ void Builder::Redo(const DamagedSegment& damage) {
 }
 
 // A target may be dropped at any moment, so this asks the step which remain.
-void Builder::ForEachTarget(store::Step& step, void (store::Step::*change)(store::Prefix)) const {
+void Builder::ForEachTarget(store::Step& step,
+                            const std::function<void(store::Step&, store::Prefix)>& change) const {
   FindCollection(step.before(), work_.collection);
   for (const store::Prefix target : state_.targets) {
-    if (step.layout(work_.collection).Find(target) != nullptr) (step.*change)(target);
+    if (step.layout(work_.collection).Find(target) != nullptr) change(step, target);
   }
 }
 
@@ -232,6 +274,7 @@ std::string Builder::Record(const Edit& edit) {
 void Builder::Save(const Edit& edit) {
   std::string encoded = Record(edit);
   saver_.Wait();  // So that the last checkpoint's file is among the unnamed.
+  if (!edit) flushed_mark_ = mark_;
   std::vector<std::string> unnamed = state_.runs.Unnamed(files_);
   if (std::exchange(needs_barrier_, false) || edit || state_.phase == Phase::kDrain) {
     return saver_.Start(std::move(unnamed));

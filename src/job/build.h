@@ -3,7 +3,7 @@
 // Why the result is exact: from the job's first step, apply keeps the latest put or delete of every
 // changed entry in a side buffer. An entry with a side record takes the newest. One without has not
 // changed since then, so whichever snapshot scanned it saw it right. The same holds for a range
-// that is scanned again, at any time before the drain.
+// that is scanned again, at any time before the drain. stages.h has the one exception.
 //
 // Why most checkpoints need no barrier: the scan reads table files and the merge a frozen buffer,
 // so their output rests on nothing that a crash can take back. Whatever else the job learns from
@@ -20,6 +20,7 @@
 #include "job/plan.h"
 #include "job/saver.h"
 #include "job/scan.h"
+#include "job/stages.h"
 
 namespace underway::job {
 
@@ -45,13 +46,17 @@ class Builder {
   void Bind();
   void NextRound();
   void Scan();
+  RangeSet ScanReach();
+  void RaiseMark(uint64_t round_documents);
   void Freeze();
   void Consolidate();
   void Merge();
   void Drain();
   void Finish();
   void Redo(const DamagedSegment& damage);
-  void ForEachTarget(store::Step& step, void (store::Step::*change)(store::Prefix)) const;
+  void ForEachTarget(store::Step& step,
+                     const std::function<void(store::Step&, store::Prefix)>& change) const;
+  void SetMark(store::Step& step) const;
   std::string Record(const Edit& edit);
   void Save(const Edit& edit = {});
 
@@ -66,6 +71,9 @@ class Builder {
   // snapshot until the first barrier ends.
   bool needs_barrier_ = true;
   DiskSpeed speed_;
+  Stages stages_;
+  Mark mark_;          // As the targets have it.
+  Mark flushed_mark_;  // As a barrier has covered it. The scan stops there.
 
   // Derived from `state_` and the store.
   std::vector<store::Target> targets_;  // By slot. Without a prefix if it was dropped.

@@ -227,7 +227,9 @@ void ScanRound(const Context& context, const ScanSource& source, const SegmentFi
     if (scanner.bytes() > 0) round.Finish({}, [&] { learned.push_back(scanner.spill_bytes()); });
   });
   speed.EndRound();
-  if (!learned.empty()) speed.spill_bytes = std::ranges::min(learned);
+  // The median: the pacer may have put some workers to sleep.
+  std::ranges::sort(learned);
+  if (!learned.empty()) speed.spill_bytes = learned[learned.size() / 2];
   left.Remove(round.done());
   std::ranges::move(made, std::back_inserter(runs.runs));
 }

@@ -21,6 +21,10 @@ bool DefinitionNamesAllKeys(const CollectionView& collection) {
   return named(layout.live) && (!layout.next || named(*layout.next));
 }
 
+bool Skips(const Target& target, std::string_view live_key) {
+  return target.skip_from && live_key >= *target.skip_from;
+}
+
 }  // namespace
 
 Batch::Batch(const Snapshot& before)
@@ -51,6 +55,8 @@ void Batch::Change(const DocumentChange& change) {
   const bool moved = old_.document && new_.document && old_.key.bytes() != new_.key.bytes();
   for (const BoundTarget& bound : targets) {
     if (!bound.live && bound.target.kind == TargetKind::kDocuments) {
+      // All targets of a copy skip alike, and only in format 1, where an id is a key.
+      if (Skips(bound.target, change.id_key)) return;
       assign_key(old_, *collection.layout().next);
       assign_key(new_, *collection.layout().next);
     }
@@ -76,7 +82,7 @@ void Batch::ReadOld(const DocumentChange& change) {
 void Batch::Diff(const BoundTarget& bound, bool moved) {
   for (Version* version : {&old_, &new_}) {
     version->entries.Clear();
-    if (!version->document) continue;
+    if (!version->document || (bound.live && Skips(bound.target, version->key.bytes()))) continue;
     bound.function->Generate(*version->document, version->key, version->entries);
   }
   const Target& target = bound.target;

@@ -55,6 +55,9 @@ struct Target {
   Mode mode = Mode::kDirect;
   Prefix side;    // The open generation of the side buffer, unless direct.
   Prefix frozen;  // The first generation, from Step::Freeze until the drain begins.
+  // Changes of the documents from this key of the live copy on are not buffered. It is never
+  // stored, so a store that is opened buffers everything.
+  std::optional<std::string> skip_from;
 
   bool operator==(const Target&) const = default;
 };

@@ -8,7 +8,7 @@ namespace underway::store {
 namespace {
 
 // Estimates count whole blocks, so they say little below this.
-constexpr uint64_t kLeastPieceBytes = 64 << 10;
+constexpr uint64_t kLeastPieceBytes = 16 << 10;
 constexpr int kMaxHalvings = 512;
 
 // Keys are read as fractions in base 256.

@@ -104,9 +104,18 @@ void Step::BeginCopy(catalog::CollectionId collection, const catalog::Format& fo
   }
 }
 
+void Step::SkipFrom(Prefix target, const std::optional<std::string>& key) {
+  const catalog::CollectionId owner = Owner(target);
+  const bool begins = before_->FindCollection(owner)->layout().Find(target) == nullptr;
+  Target& edited = EditTarget(target);
+  CHECK(!key || begins || (edited.skip_from && *edited.skip_from <= *key));
+  CHECK(!key || !layout(owner).next || layout(owner).live.format.version == 1);
+  edited.skip_from = key;
+}
+
 void Step::Freeze(Prefix target) {
   Target& edited = EditTarget(target);
-  CHECK(edited.mode == Mode::kBuffer && !edited.frozen);
+  CHECK(edited.mode == Mode::kBuffer && !edited.frozen && !edited.skip_from);
   edited.frozen = std::exchange(edited.side, NewPrefix(Family::kSide));
 }
 

@@ -39,6 +39,9 @@ class Step {
   // Adds the next copy, in buffer mode: documents, ids, and each index that the live copy has
   // complete. Until it ends, BeginIndex is not allowed.
   void BeginCopy(catalog::CollectionId collection, const catalog::Format& format);
+  // Sets Target::skip_from: in the step that begins the target, and after that only higher, or to
+  // none. Each entry must belong to one live key, which a migration from format 2 does not meet.
+  void SkipFrom(Prefix target, const std::optional<std::string>& key);
   // Makes the open side generation the frozen one, and opens another.
   void Freeze(Prefix target);
   // Enters drain mode and drops the frozen generation. Every ingest must have returned.

@@ -21,7 +21,9 @@ class Rounds {
                             {.free_bytes = uint64_t{1} << 40,
                              .may_migrate = [](const auto&, const auto&) { return true; }})
                   .work.at(0)),
-        builder_(context_, work_) {}
+        builder_(context_, work_) {
+    throttle_.SetRate(10'000);  // About a hundred documents in a round.
+  }
 
   // With its checkpoint durable. False once the job is complete.
   bool Advance() {
@@ -64,7 +66,9 @@ TEST_P(CheckpointTest, ACutThatLosesWritesKeepsEveryRound) {
   node.ApplyThrough(log.last());
   std::vector<std::pair<test::DiskImage, Stage>> cuts;
   std::set<job::Phase> unflushed;
+  std::set<job::Mark> marks;
   for (Rounds rounds(node); rounds.phase() != job::Phase::kDrain;) {
+    marks.insert(job::UnfinishedTargets(node.store().Current()->Find(kNs)->layout())[0].skip_from);
     log.Extend(30);
     node.ApplyThrough(log.last());
     ASSERT_TRUE(rounds.Advance());
@@ -74,6 +78,8 @@ TEST_P(CheckpointTest, ACutThatLosesWritesKeepsEveryRound) {
   }
   node.Close();
   EXPECT_TRUE(unflushed.contains(job::Phase::kMerge));
+  // Some cuts come while writes ahead of the scan are skipped.
+  EXPECT_EQ(marks.size() > 2, GetParam().name != "MigrateBack");
   InParallel(cuts.size(), [&](size_t i) {
     Node restarted(log, cuts[i].first);
     restarted.Open();

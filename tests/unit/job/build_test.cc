@@ -224,6 +224,8 @@ TEST_F(BuildTest, TheDrainEndsThoughWritesOutpaceIt) {
 TEST_F(BuildTest, TheScanEndsThoughInsertsOutpaceIt) {
   Fill(2000);
   StartBuild({Spec("note", R"({"note": 1})")});
+  ASSERT_TRUE(Advance());
+  Reopen();  // From here on every insert is buffered.
   for (int id = 10'000; Advance() && builder_->state().phase == Phase::kScan;) {
     std::vector<bson::Document> documents;
     while (documents.size() < 1000) documents.push_back(RandomDocument(id++));

@@ -1,0 +1,48 @@
+#include "job/stages.h"
+
+#include <algorithm>
+
+namespace underway::job {
+namespace {
+
+constexpr size_t kStages = 8;
+// A new mark's barrier takes a round, and the next round may be faster.
+constexpr uint64_t kRoundsAhead = 3;
+// What an idle core needs to scan for a build, roughly, and how much longer a migration takes.
+constexpr double kSecondsPerDocument = 0.5e-6;
+constexpr double kSecondsPerByte = 0.3e-9;
+constexpr double kMigrationFactor = 8;
+
+}  // namespace
+
+Mark Stages::First(const Context& context, const store::CollectionView& collection,
+                   bool migration) {
+  // An update can move a document of format 2 across the mark, and leave its new key as it is.
+  if (migration && collection.format().version != 1) return std::nullopt;
+  const double work = (static_cast<double>(collection.count()) * kSecondsPerDocument +
+                       static_cast<double>(collection.bytes()) * kSecondsPerByte) *
+                      (migration ? kMigrationFactor : 1);
+  const double round = std::chrono::duration<double>(context.options.checkpoint_interval).count() *
+                       static_cast<double>(context.Threads());
+  return round >= work ? std::nullopt : Beyond(collection, round / work);
+}
+
+Mark Stages::Next(const store::CollectionView& collection, const std::string& mark,
+                  const RangeSet& left, const Tally& tally, uint64_t round_documents) {
+  Mark wanted =
+      Beyond(collection, static_cast<double>(tally.scanned + kRoundsAhead * round_documents) /
+                             static_cast<double>(tally.documents + 1));
+  if (!wanted || *wanted > mark) return wanted;
+  if (left.Overlaps({"", mark})) return mark;
+  const auto next = std::ranges::upper_bound(*ends_, mark);
+  return next == ends_->end() ? Mark() : *next;
+}
+
+// The end of the stage in which `share` of the collection ends.
+Mark Stages::Beyond(const store::CollectionView& collection, double share) {
+  if (!ends_) ends_ = collection.SplitPoints({}, kStages);
+  const auto stage = static_cast<size_t>(share * static_cast<double>(ends_->size() + 1));
+  return stage < ends_->size() ? Mark((*ends_)[stage]) : std::nullopt;
+}
+
+}  // namespace underway::job
