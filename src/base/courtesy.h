@@ -6,6 +6,8 @@
 
 #include <cstddef>
 
+#include "base/types.h"
+
 namespace underway {
 
 // Cheap. Call it about every 30 microseconds of work, with no lock held. After giving way, the
@@ -25,6 +27,8 @@ class Pace {
   virtual void Rest() = 0;
   // The most to read or write between rests, and to have in flight.
   virtual size_t BurstBytes() const = 0;
+  // Tells it how long one read or write took.
+  virtual void Transferred(Clock::duration elapsed) = 0;
 
  protected:
   Pace();

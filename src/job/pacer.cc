@@ -5,6 +5,8 @@
 #include <utility>
 #include <vector>
 
+#include "base/pool.h"
+
 namespace underway::job {
 namespace {
 
@@ -33,7 +35,21 @@ constexpr double kMostReadingSeconds = 0.2;
 // With requests to disturb, a job starts small: the disk may be slow.
 constexpr double kFirstAllowance = 1;
 
+constexpr double kFloorPerCore = 0.125;
+constexpr double kSaturatedShare = 0.6;  // Of a job's time, stalled.
+constexpr double kFloorFall = 10;        // Halvings a second.
+
+// The cores' worth that a running total has gained.
+double Gain(const std::atomic<int64_t>& nanos, int64_t& last_nanos, double seconds) {
+  const int64_t before = std::exchange(last_nanos, nanos);
+  return static_cast<double>(last_nanos - before) / 1e9 / seconds;
+}
+
 }  // namespace
+
+Pacer::Pacer(int cores)
+    : usual_floor_(
+          std::min(kFirstAllowance, kFloorPerCore * (cores > 0 ? cores : AvailableCores()))) {}
 
 Foreground Foreground::Now() {
   return {Clock::now(),
@@ -72,23 +88,33 @@ void Pacer::ObserveIdle(const Foreground& now) {
   last_ = now;
   usual_ = kUnlimited;
   untroubled_ = true;
+  floor_ = usual_floor_;
   allowance_ = requests ? kFirstAllowance : kUnlimited;
 }
 
 void Pacer::ObserveBusy(const Foreground& now) {
   const double seconds = Seconds(now.time - last_.time).count();
   if (seconds < kLeastReadingSeconds) return;
-  const int64_t worked_before = std::exchange(worked_nanos_, usage_.worked_nanos);
-  const double used = static_cast<double>(worked_nanos_ - worked_before) / 1e9 / seconds;
+  const double used = Gain(usage_.worked_nanos, worked_nanos_, seconds);
+  const double stalled = Gain(usage_.stalled_nanos, stalled_nanos_, seconds);
+  const bool saturated = stalled > kSaturatedShare * used && allowance_ > 2 * kLowestFloor;
   Windows windows;
   for (size_t kind = 0; kind < windows.size(); ++kind) {
     windows[kind] = now.latencies[kind] - last_.latencies[kind];
     // Near the floor, slow requests are not the job's doing.
-    normals_[kind].Learn(windows[kind], seconds, /*disturbed=*/allowance_ > 2 * kFloor);
+    normals_[kind].Learn(windows[kind], seconds,
+                         /*disturbed=*/allowance_ > 2 * floor_ || saturated);
   }
   last_ = now;
-  Adjust(now.apply_lag_micros > kMaxApplyLagMicros ? kMostPressure : Pressure(windows), used,
-         std::min(seconds, kMostReadingSeconds));
+  const double step = std::min(seconds, kMostReadingSeconds);
+  MoveFloor(used, stalled, step);
+  Adjust(now.apply_lag_micros > kMaxApplyLagMicros ? kMostPressure : Pressure(windows), used, step);
+}
+
+void Pacer::MoveFloor(double used, double stalled, double seconds) {
+  if (used == 0) return;
+  floor_ *= std::exp2((stalled > kSaturatedShare * used ? -kFloorFall : kGrowth) * seconds);
+  floor_ = std::clamp(floor_, kLowestFloor, usual_floor_);
 }
 
 double Pacer::SlowMicros(size_t kind) const {
@@ -129,7 +155,7 @@ void Pacer::Adjust(double pressure, double used, double seconds) {
     allowance *=
         std::exp2((allowance < usual_ / 2 ? kRecovery : kGrowth) * (1 - pressure) * seconds);
   }
-  allowance_ = std::clamp(allowance, kFloor, kUnlimited);
+  allowance_ = std::clamp(allowance, floor_, kUnlimited);
   usual_ *= std::pow(allowance_ / usual_, seconds / kUsualSeconds);
 }
 

@@ -3,7 +3,9 @@
 // It aims at one request in a hundred being slower than a little over the normal p99. More than
 // that shrinks the allowance, in proportion, and fewer lets it grow.
 //
-// Invariant: the allowance never falls below a floor, so every job ends. No I/O and no clock.
+// Invariant: the allowance never falls below a floor, so every job ends. The floor is an eighth of
+// the cores, since requests can be slow for reasons of their own. It sinks only while the job
+// itself finds the disk saturated. No I/O and no clock.
 #pragma once
 
 #include <array>
@@ -29,14 +31,18 @@ struct Foreground {
 class Pacer {
  public:
   // In cores. A job that works a hundredth of the time cannot move a p99, even on a slow disk.
-  static constexpr double kFloor = 0.01;
+  static constexpr double kLowestFloor = 0.01;
   static constexpr double kUnlimited = 32;
 
   // What the workers report. Any thread.
   struct Usage {
     std::atomic<int> rounds = 0;  // Under way.
     std::atomic<int64_t> worked_nanos = 0;
+    std::atomic<int64_t> stalled_nanos = 0;  // The part of that in slow reads and writes.
   };
+
+  // 0: all that the process may use.
+  explicit Pacer(int cores = 0);
 
   // One thread calls these: the first about once a second while there is no job, to learn what is
   // normal, and the second about ten times a second otherwise.
@@ -66,14 +72,18 @@ class Pacer {
 
   double SlowMicros(size_t kind) const;
   double Pressure(const Windows& windows) const;
+  void MoveFloor(double used, double stalled, double seconds);
   void Adjust(double pressure, double used, double seconds);
 
+  const double usual_floor_;
+  double floor_ = usual_floor_;
   Foreground last_;
   std::array<Normal, Foreground::kKinds> normals_;
   double usual_ = kUnlimited;  // The allowance of the last several seconds.
   bool untroubled_ = true;     // Since the job began.
   std::atomic<double> allowance_ = kUnlimited;
   int64_t worked_nanos_ = 0;
+  int64_t stalled_nanos_ = 0;
   mutable Usage usage_;
 };
 

@@ -44,6 +44,7 @@ Runner::Runner(store::Store& store, Options options, Hooks hooks)
       options_(std::move(options)),
       hooks_(std::move(hooks)),
       memory_(LeasableBytes(options_)),
+      pacer_(options_.threads),
       high_waters_(ReadHighWaters(options_.progress_file)) {}
 
 Runner::~Runner() { Stop(); }

@@ -15,6 +15,7 @@ constexpr Seconds kShortestSleep{0.0005};
 constexpr Seconds kLongestSleep{0.005};  // A sleeper notices a change this soon.
 constexpr Seconds kLongestRest{3};       // Checkpoints wait for it.
 
+constexpr Seconds kStall{0.003};  // A disk with time to spare moves a burst sooner.
 constexpr double kLeastBurstBytes = 32 << 10;
 
 }  // namespace
@@ -41,6 +42,11 @@ size_t Shifts::Worker::BurstBytes() const {
   return static_cast<size_t>(std::max(kLeastBurstBytes, Share() * kMostBurstBytes));
 }
 
+void Shifts::Worker::Transferred(Clock::duration elapsed) {
+  if (elapsed < kStall) return;
+  shifts_.pacer_.usage().stalled_nanos += elapsed / std::chrono::nanoseconds(1);
+}
+
 double Shifts::Worker::Share() const {
   const Pacer& pacer = shifts_.pacer_;
   const int ahead = std::popcount(shifts_.present_ & (bit_ - 1));
@@ -52,7 +58,8 @@ void Shifts::Worker::Rest() {
   shifts_.pacer_.usage().worked_nanos += (now - since_) / std::chrono::nanoseconds(1);
   double share = Share();
   owed_seconds_ += Seconds(now - since_).count() * (1 - share);
-  owed_seconds_ = std::min(owed_seconds_, std::max(share, Pacer::kFloor) * kLongestRest.count());
+  owed_seconds_ =
+      std::min(owed_seconds_, std::max(share, Pacer::kLowestFloor) * kLongestRest.count());
   while (share < 1 && owed_seconds_ >= share * kShortestSleep.count() &&
          !shifts_.throttle_.interrupted()) {
     std::this_thread::sleep_for(

@@ -36,6 +36,7 @@ class Shifts {
     // Sleeps until the allowance has paid for the time since the last call, disk waits included.
     void Rest() override;
     size_t BurstBytes() const override;
+    void Transferred(Clock::duration elapsed) override;
     // The time since the last call was not work.
     void Resume() { since_ = Clock::now(); }
 

@@ -20,6 +20,23 @@ using rocksdb::IOStatus;
 constexpr uint64_t kPageBytes = 4096;
 constexpr size_t kMostWritebackBytes = 256 << 10;
 
+IOStatus Timed(const auto& transfer) {
+  const Clock::time_point began = Clock::now();
+  IOStatus status = transfer();
+  if (Pace* pace = Pace::Current()) pace->Transferred(Clock::now() - began);
+  return status;
+}
+
+class PacedReader : public rocksdb::FSRandomAccessFileOwnerWrapper {
+ public:
+  using FSRandomAccessFileOwnerWrapper::FSRandomAccessFileOwnerWrapper;
+
+  IOStatus Read(uint64_t offset, size_t size, const IOOptions& options, rocksdb::Slice* result,
+                char* scratch, IODebugContext* debug) const override {
+    return Timed([&] { return target()->Read(offset, size, options, result, scratch, debug); });
+  }
+};
+
 // Writes back as it goes, a burst at a time, and rests between bursts.
 class PacedWriter : public rocksdb::FSWritableFileOwnerWrapper {
  public:
@@ -36,9 +53,9 @@ class PacedWriter : public rocksdb::FSWritableFileOwnerWrapper {
       size_ += piece.size();
       if (size_ - sent_ < burst) continue;
       const uint64_t from = std::exchange(sent_, size_ - size_ % kPageBytes);
-      if (IOStatus status = target()->RangeSync(from, sent_ - from, options, debug); !status.ok()) {
-        return status;
-      }
+      IOStatus status =
+          Timed([&] { return target()->RangeSync(from, sent_ - from, options, debug); });
+      if (!status.ok()) return status;
       if (pace != nullptr) pace->Rest();
     }
     return IOStatus::OK();
@@ -65,6 +82,16 @@ class GentleFiles : public rocksdb::FileSystemWrapper {
   GentleFiles() : FileSystemWrapper(LocalEnv().GetFileSystem()) {}
 
   const char* Name() const override { return "underway.gentle"; }
+
+  IOStatus NewRandomAccessFile(const std::string& path, const rocksdb::FileOptions& options,
+                               std::unique_ptr<rocksdb::FSRandomAccessFile>* file,
+                               IODebugContext* debug) override {
+    IOStatus status = target()->NewRandomAccessFile(path, options, file, debug);
+    if (status.ok() && Pace::Current() != nullptr) {
+      *file = std::make_unique<PacedReader>(std::move(*file));
+    }
+    return status;
+  }
 
   IOStatus NewWritableFile(const std::string& path, const rocksdb::FileOptions& options,
                            std::unique_ptr<rocksdb::FSWritableFile>* file,

@@ -49,6 +49,8 @@ class PacerTest : public testing::Test {
       Serve(10 * kNormalMicros, slow);
       Serve(kNormalMicros, kPerTick - slow);
       pacer_.usage().worked_nanos += static_cast<int64_t>(cores * 1e8);
+      if (slow_disk_ && share > 0)
+        pacer_.usage().stalled_nanos += static_cast<int64_t>(cores * 9e7);
       pacer_.ObserveBusy(now_);
       outcome.cores += cores / ticks;
       outcome.slow_share += share / ticks;
@@ -59,7 +61,8 @@ class PacerTest : public testing::Test {
   static double None(double /*cores*/) { return 0; }
   static double All(double /*cores*/) { return 1; }
 
-  Pacer pacer_;
+  Pacer pacer_{8};
+  bool slow_disk_ = false;  // Whether the job too stalls while requests are slow.
   Foreground now_;
   Foreground::Kind kind_ = Foreground::kReads;
 };
@@ -81,6 +84,7 @@ TEST_F(PacerTest, FindsWhatCanBeSparedOfCoresOrOfASlowDisk) {
        {Foreground::kReads, Foreground::kWrites, Foreground::kSyncs, Foreground::kWaits}) {
     for (const double spare : {3.0, 0.5, 0.05}) {
       kind_ = kind;
+      slow_disk_ = spare < 1;
       Idle(40);
       const Harm harm = [&](double cores) { return (cores - spare) / spare / 4; };
       Work(5, harm);
@@ -95,7 +99,7 @@ TEST_F(PacerTest, RecoversQuicklyFromASpellThatItDidNotCause) {
   Idle(10);
   Work(10, None);
   Work(1, All);
-  EXPECT_LT(pacer_.allowance(), 0.5);
+  EXPECT_EQ(pacer_.allowance(), 1);
   EXPECT_GT(Work(5, None).cores, 2);
 }
 
@@ -105,14 +109,19 @@ TEST_F(PacerTest, LearnsANewNormalIfWorkingLessDoesNotHelpAndUnlearnsIt) {
   EXPECT_GE(pacer_.allowance(), 8);
   Work(40, None);
   Work(3, All);
-  EXPECT_LT(pacer_.allowance(), 0.1);
+  EXPECT_EQ(pacer_.allowance(), 1);
 }
 
 TEST_F(PacerTest, StaysAtItsFloorWhileApplyLags) {
   Idle(10);
   now_.apply_lag_micros = 500'000;
   Work(60, None);
-  EXPECT_EQ(pacer_.allowance(), Pacer::kFloor);
+  EXPECT_EQ(pacer_.allowance(), 1);
+  slow_disk_ = true;
+  Work(10, All);
+  EXPECT_EQ(pacer_.allowance(), Pacer::kLowestFloor);
+  Work(20, None);
+  EXPECT_EQ(pacer_.allowance(), 1);
 }
 
 TEST_F(PacerTest, AWorkerBeyondTheAllowanceWaitsUntilAnotherLeaves) {
@@ -132,8 +141,9 @@ TEST_F(PacerTest, AWorkerBeyondTheAllowanceWaitsUntilAnotherLeaves) {
 
 TEST_F(PacerTest, AtTheFloorAWorkerRestsLongAndReadsLittleUnlessInterrupted) {
   Idle(10);
+  slow_disk_ = true;
   Work(4, All);
-  ASSERT_EQ(pacer_.allowance(), Pacer::kFloor);
+  ASSERT_EQ(pacer_.allowance(), Pacer::kLowestFloor);
   Throttle throttle;
   Shifts shifts(pacer_, throttle, 2);
   {
