@@ -6,6 +6,7 @@
 
 #include "apply/crew.h"
 #include "apply/net_changes.h"
+#include "apply/pieces.h"
 #include "apply/pins.h"
 #include "base/metrics.h"
 #include "catalog/change.h"
@@ -19,9 +20,9 @@ using store::Step;
 // A step ends once its entries reach this size, so that memtables and jobs get their turn.
 constexpr size_t kStepBytes = 4 << 20;
 // Fewer changes than this cost less to make than to hand to another thread.
-constexpr size_t kChangesPerPiece = 24;
-// More pieces than threads, so that a slow thread holds up little.
-constexpr size_t kPiecesPerThread = 4;
+constexpr size_t kChangesPerShare = 24;
+// More shares than threads, so that a slow thread holds up little.
+constexpr size_t kSharesPerThread = 4;
 
 metrics::Counter applied_writes("underway_applied_writes_total", "Documents written by apply.");
 metrics::Histogram step_time("underway_apply_step_seconds", "Time to apply one run of writes.");
@@ -59,6 +60,7 @@ struct Applier::State {
     store.Run([&](Step& step) {
       changes.Clear();
       for (const effect::Writes& writes : run) {
+        if (writes.pieces != 0) pieces.Commit(writes, step);
         changes.Add(writes, step);
         applied_writes.Add(static_cast<int64_t>(writes.writes.size()));
       }
@@ -72,15 +74,15 @@ struct Applier::State {
   }
 
   void WriteChanges(Step& step) {
-    const size_t pieces =
-        std::min(changes.size() / kChangesPerPiece, crew.threads() * kPiecesPerThread);
-    if (pieces < 2 || crew.threads() == 1) {
+    const size_t shares =
+        std::min(changes.size() / kChangesPerShare, crew.threads() * kSharesPerThread);
+    if (shares < 2 || crew.threads() == 1) {
       changes.Fill(step.batch(), 0, 1);
       return;
     }
-    crew.Run(pieces, [&](size_t piece) {
+    crew.Run(shares, [&](size_t share) {
       store::Batch batch(step.before());
-      changes.Fill(batch, piece, pieces);
+      changes.Fill(batch, share, shares);
       step.WriteAhead(batch);
     });
   }
@@ -107,21 +109,40 @@ struct Applier::State {
     pins.Add(store.Current());
   }
 
+  void TakeWrites(Position position, effect::Writes writes, size_t logged_bytes) {
+    const bool commits_pieces = writes.pieces != 0;
+    if (commits_pieces) {
+      FinishRun(position - 1);
+      store.Settle();
+    }
+    run_bytes += logged_bytes;
+    for (const effect::Write& write : writes.writes) run_bytes += IndexWeight(write);
+    run.push_back(std::move(writes));
+    if (commits_pieces || run_bytes >= kStepBytes) FinishRun(position);
+  }
+
+  void TakePiece(Position position, const effect::Piece& piece, std::string_view payload) {
+    FinishRun(position - 1);
+    store.Run([&](Step& step) {
+      pieces.Add(piece, payload, step);
+      step.SetPosition(position);
+    });
+    applied = position;
+  }
+
   void Take(const Committed& committed) {
     const Position position = committed.position;
     if (!committed.verified.empty()) {
       ChangeCatalog(position, catalog::LapseVotes{MemberId(committed.verified)}, 0);
     }
-    if (committed.payload.empty()) return;
+    // A new term begins with such an entry, and never commits the last one's pieces.
+    if (committed.payload.empty()) return pieces.Forget();
     effect::Entry entry = effect::Decode(committed.payload);
     std::visit(Overloaded{
                    [&](effect::Writes& writes) {
-                     for (const effect::Write& write : writes.writes)
-                       run_bytes += IndexWeight(write);
-                     run.push_back(std::move(writes));
-                     run_bytes += committed.payload.size();
-                     if (run_bytes >= kStepBytes) FinishRun(position);
+                     TakeWrites(position, std::move(writes), committed.payload.size());
                    },
+                   [&](effect::Piece& piece) { TakePiece(position, piece, committed.payload); },
                    [&](catalog::Change& change) { ChangeCatalog(position, change, entry.wall_ms); },
                    [&](effect::Pin&) { Pin(position); },
                },
@@ -134,6 +155,7 @@ struct Applier::State {
   std::vector<effect::Writes> run;
   size_t run_bytes = 0;
   NetChanges changes;
+  Pieces pieces;
 
   std::mutex pinning_mutex;
   Pins pins;

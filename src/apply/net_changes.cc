@@ -4,6 +4,26 @@
 
 namespace underway::apply {
 
+store::Totals TotalsOf(const effect::Write& write) {
+  store::Totals change;
+  if (write.kind != effect::Kind::kInsert) change = {-1, -int64_t{write.old_bytes}};
+  if (write.kind != effect::Kind::kDelete) {
+    ++change.count;
+    change.bytes += std::ssize(write.document.bytes());
+  }
+  return change;
+}
+
+store::DocumentChange ChangeOf(const store::CollectionView& collection, std::string_view id_key,
+                               const effect::Write& write) {
+  const bool deletes = write.kind == effect::Kind::kDelete;
+  return {.collection = &collection,
+          .id_key = id_key,
+          .existed = write.kind != effect::Kind::kInsert,
+          .document = deletes ? std::nullopt : std::optional(write.document),
+          .old_fields = write.old_fields};
+}
+
 void NetChanges::Add(const effect::Writes& writes, store::Step& step) {
   for (const effect::SessionRecord& record : writes.sessions) {
     const auto [slot, fresh] = session_slots_.try_emplace(record.key, sessions_.size());
@@ -19,14 +39,9 @@ void NetChanges::Add(const effect::Writes& writes, store::Step& step) {
   store::Totals change;
   for (const effect::Write& write : writes.writes) {
     AddWrite(*collection, write);
-    if (write.kind != effect::Kind::kInsert) {
-      --change.count;
-      change.bytes -= write.old_bytes;
-    }
-    if (write.kind != effect::Kind::kDelete) {
-      ++change.count;
-      change.bytes += static_cast<int64_t>(write.document.bytes().size());
-    }
+    const store::Totals own = TotalsOf(write);
+    change.count += own.count;
+    change.bytes += own.bytes;
   }
   step.AddTotals(writes.collection, change);
 }
@@ -35,14 +50,9 @@ void NetChanges::AddWrite(const store::CollectionView& collection, const effect:
   std::string& id_key = id_keys_.emplace_back();
   bson::AppendKey(id_key, write.id());
   const auto [slot, fresh] = document_slots_.try_emplace({&collection, id_key}, documents_.size());
-  if (fresh) {
-    documents_.push_back({.collection = &collection,
-                          .id_key = id_key,
-                          .existed = write.kind != effect::Kind::kInsert,
-                          .old_fields = write.old_fields});
-  }
-  documents_[slot->second].document =
-      write.kind == effect::Kind::kDelete ? std::nullopt : std::optional(write.document);
+  const store::DocumentChange change = ChangeOf(collection, id_key, write);
+  if (fresh) documents_.push_back(change);
+  documents_[slot->second].document = change.document;
 }
 
 void NetChanges::Clear() {

@@ -16,6 +16,12 @@
 
 namespace underway::apply {
 
+// What the write adds to its collection's totals.
+store::Totals TotalsOf(const effect::Write& write);
+// Borrows its arguments.
+store::DocumentChange ChangeOf(const store::CollectionView& collection, std::string_view id_key,
+                               const effect::Write& write);
+
 // Borrows the entries' payloads.
 class NetChanges {
  public:

@@ -13,6 +13,7 @@
 #include "expr/utf8.h"
 #include "member/member.h"
 #include "store/store.h"
+#include "write/writer.h"
 
 namespace underway::command {
 namespace {
@@ -322,6 +323,9 @@ void Call::Measure() const {
   const Clock::duration elapsed = Clock::now() - started_;
   if (command.kind == Kind::kWrite) metrics::write_latency.Record(elapsed);
   if (command.kind == Kind::kRead && op_.is_inline()) metrics::read_latency.Record(elapsed);
+  if ((command.kind == Kind::kRead || command.kind == Kind::kWrite) && op_.is_inline()) {
+    member().writer().NoteSmallRequest(started_ + elapsed);
+  }
   if (pooled_ && elapsed >= kSlowRequest) {
     LogInfo("slow request: {} on {} from {} took {} ms", command.name, request_.database,
             client_.connection().peer().address, elapsed / std::chrono::milliseconds(1));

@@ -7,11 +7,14 @@
 namespace underway::effect {
 namespace {
 
-enum class Body : uint8_t { kWrites = 1, kChange = 2, kPin = 3 };
+enum class Body : uint8_t { kWrites = 1, kChange = 2, kPin = 3, kPiece = 4 };
 
 constexpr uint8_t kHasOldFields = 0x80;  // In a write's kind.
+constexpr uint64_t kMaxPartBytes = 256 << 20;
 
 [[noreturn]] void Damaged() { Fail(Code::kDataCorruptionDetected, "a log entry is malformed"); }
+
+bool RefersToPieces(const Writes& body) { return body.pieces != 0 || !body.withdrawn.empty(); }
 
 void PutWrites(std::string& out, const Writes& body) {
   constexpr size_t kOverhead = 16;  // Ample for the numbers beside each item.
@@ -38,6 +41,24 @@ void PutWrites(std::string& out, const Writes& body) {
     PutBytes(out, record.key);
     PutBytes(out, record.value);
   }
+  if (!RefersToPieces(body)) return;
+  PutVarint(out, body.pieces);
+  PutVarint(out, body.withdrawn.size());
+  for (const uint64_t number : body.withdrawn) PutVarint(out, number);
+}
+
+void PutPiece(std::string& out, const Piece& piece) {
+  PutFixed(out, Body::kPiece);
+  PutVarint(out, piece.collection);
+  PutVarint(out, piece.number);
+  PutVarint(out, piece.bytes_to_come);
+  PutBytes(out, piece.bytes);
+}
+
+Piece GetPiece(Reader& in) {
+  const Piece piece{in.Varint(), in.Varint(), in.Varint(), in.Bytes()};
+  if (piece.bytes_to_come > kMaxPartBytes) Damaged();
+  return piece;
 }
 
 // The leader validated each document and the log's checksums have guarded it since, so only its
@@ -48,7 +69,7 @@ bson::View GetDocument(Reader& in) {
   return bson::View(bytes);
 }
 
-Writes GetWrites(Reader& in) {
+Writes GetWrites(Reader& in, uint8_t version) {
   Writes body{.collection = in.Varint()};
   for (uint64_t left = in.Varint(); left > 0; --left) {
     const auto flags = in.Fixed<uint8_t>();
@@ -63,11 +84,17 @@ Writes GetWrites(Reader& in) {
     const std::string_view key = in.Bytes();
     body.sessions.push_back({key, in.Bytes()});
   }
+  if (version < kPiecesVersion) return body;
+  body.pieces = in.Varint();
+  for (uint64_t left = in.Varint(); left > 0; --left) body.withdrawn.push_back(in.Varint());
   return body;
 }
 
 uint8_t VersionOf(const Entry& entry) {
   const auto* body = std::get_if<Writes>(&entry.body);
+  if (body != nullptr ? RefersToPieces(*body) : std::holds_alternative<Piece>(entry.body)) {
+    return kPiecesVersion;
+  }
   const auto has_old_fields = [](const Write& write) { return write.old_fields.has_value(); };
   return body != nullptr && std::ranges::any_of(body->writes, has_old_fields) ? kOldFieldsVersion
                                                                               : 1;
@@ -84,6 +111,7 @@ std::string Encode(const Entry& entry) {
                           PutFixed(out, Body::kChange);
                           PutBytes(out, catalog::EncodeChange(change).bytes());
                         },
+                        [&](const Piece& piece) { PutPiece(out, piece); },
                         [&](const Pin&) { PutFixed(out, Body::kPin); }},
              entry.body);
   return out;
@@ -91,19 +119,23 @@ std::string Encode(const Entry& entry) {
 
 Entry Decode(std::string_view payload) {
   Reader in(payload);
-  if (const auto version = in.Fixed<uint8_t>(); version > kVersion) {
+  const auto version = in.Fixed<uint8_t>();
+  if (version > kVersion) {
     Fail(Code::kUnsupportedFormat, "a log entry has version {}, from a newer release", version);
   }
   Entry entry{.wall_ms = in.Fixed<int64_t>()};
   switch (in.Fixed<Body>()) {
     case Body::kWrites:
-      entry.body = GetWrites(in);
+      entry.body = GetWrites(in, version);
       break;
     case Body::kChange:
       entry.body = catalog::DecodeChange(bson::Validate(in.Bytes(), 2 * bson::kMaxMessageDepth));
       break;
     case Body::kPin:
       entry.body = Pin{};
+      break;
+    case Body::kPiece:
+      entry.body = GetPiece(in);
       break;
     default:
       Damaged();

@@ -1,7 +1,7 @@
 // What a log entry asks of the store: one atomic change, free of any storage format.
 //
-// Applying an entry again gives the same documents, so replay may begin before a torn flush. Counts
-// and sizes come from the entry, never from what the store held.
+// Each entry is applied once, to the state that the entries before it left. Counts and sizes come
+// from the entry, so applying it need not read the store.
 #pragma once
 
 #include <cstdint>
@@ -17,8 +17,9 @@
 namespace underway::effect {
 
 // The newest version that this binary reads. An entry has the oldest that can express it.
-inline constexpr uint8_t kVersion = 2;
+inline constexpr uint8_t kVersion = 3;
 inline constexpr uint8_t kOldFieldsVersion = 2;
+inline constexpr uint8_t kPiecesVersion = 3;
 
 enum class Kind : uint8_t { kInsert = 1, kUpdate = 2, kDelete = 3 };
 
@@ -40,12 +41,26 @@ struct SessionRecord {
   std::string_view value;
 };
 
-// Each _id and each session key occurs at most once. Either list may be empty; without writes,
-// `collection` is 0. Otherwise it exists at this position.
+// Each _id and each session key occurs at most once. Either list may be empty. `collection` exists
+// at this position, or is 0 if no document changes.
 struct Writes {
   catalog::CollectionId collection = 0;
   std::vector<Write> writes;
   std::vector<SessionRecord> sessions;
+  // Earlier writes of the pieces, numbered from 0 across their parts, that are to have no effect.
+  std::vector<uint64_t> withdrawn;
+  // If not 0, the entry also commits the pieces before it, which are this many.
+  uint64_t pieces = 0;
+};
+
+// A large change is logged ahead in pieces, which change nothing until an entry commits them all.
+// Joined, they are a series of parts, each an encoded Writes. A write that is not withdrawn finds
+// its document unchanged from its own part until the commit.
+struct Piece {
+  catalog::CollectionId collection = 0;
+  uint64_t number = 0;         // 0 drops all earlier pieces. Without bytes, it does no more.
+  uint64_t bytes_to_come = 0;  // Of its part.
+  std::string_view bytes;
 };
 
 // Every member keeps its snapshot at exactly this position for a while, to compare them.
@@ -53,7 +68,7 @@ struct Pin {};
 
 struct Entry {
   int64_t wall_ms = 0;
-  std::variant<Writes, catalog::Change, Pin> body;
+  std::variant<Writes, catalog::Change, Pin, Piece> body;
 };
 
 std::string Encode(const Entry& entry);

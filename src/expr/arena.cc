@@ -51,14 +51,14 @@ std::vector<Value> ElementsOf(bson::View array) {
 Value Arena::Copy(Value value) {
   const size_t size = value.bytes().size();
   char* bytes = Allocate(size);
-  std::ranges::copy(value.bytes(), bytes);
+  value.bytes().copy(bytes, size);
   return {value.type(), {bytes, size}};
 }
 
 Value Arena::String(std::string_view text) {
   char* bytes = Allocate(text.size() + 5);
   StoreAt(bytes, static_cast<uint32_t>(text.size() + 1));
-  *std::ranges::copy(text, bytes + 4).out = '\0';
+  bytes[4 + text.copy(bytes + 4, text.size())] = '\0';
   return {Type::kString, {bytes, text.size() + 5}};
 }
 

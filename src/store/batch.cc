@@ -6,6 +6,7 @@
 #include <bit>
 
 #include "store/database.h"
+#include "store/layer.h"
 #include "store/records.h"
 #include "store/rocks.h"
 
@@ -105,9 +106,11 @@ void Batch::Diff(const BoundTarget& bound, bool moved) {
   const std::pair added(target.prefix, new_.entries.multikey() & ~bound.multikey);
   if (added.second == 0 || std::ranges::find(multikey_, added) != multikey_.end()) return;
   multikey_.push_back(added);
+  Layer* const layer = std::exchange(layer_, nullptr);
   for (uint32_t bits = added.second; bits != 0; bits &= bits - 1) {
     Route(bound, MultikeyKey(std::countr_zero(bits)), "");
   }
+  layer_ = layer;
 }
 
 void Batch::Route(const BoundTarget& bound, std::string_view key,
@@ -128,12 +131,17 @@ void Batch::SetSessionRecord(std::string_view key, std::string_view value) {
       value.empty() ? std::nullopt : std::optional(value));
 }
 
+void Batch::SetPiece(std::string_view key, std::optional<std::string_view> value) {
+  Set(Family::kSessions, records::kPieceBase, key, value);
+}
+
 void Batch::Set(Prefix prefix, std::string_view key, std::optional<std::string_view> value) {
   Set(prefix.family, PrefixBytes(prefix), key, value);
 }
 
 void Batch::Set(Family family, std::string_view base, std::string_view key,
                 std::optional<std::string_view> value, std::string_view value_tag) {
+  if (layer_ != nullptr) return layer_->Set(family, base, key, value, value_tag);
   const rocksdb::Slice key_parts[] = {base, key};
   const rocksdb::Slice value_parts[] = {value_tag, value.value_or("")};
   rocksdb::ColumnFamilyHandle* handle = database_.handle(family);

@@ -19,6 +19,8 @@ class WriteBatch;
 
 namespace underway::store {
 
+class Layer;
+
 struct DocumentChange {
   const CollectionView* collection = nullptr;  // In the snapshot before the step.
   std::string_view id_key;
@@ -37,6 +39,12 @@ class Batch {
   void Change(const DocumentChange& change);
   // An empty value deletes.
   void SetSessionRecord(std::string_view key, std::string_view value);
+  // A piece of an entry that is not whole yet. No value deletes.
+  void SetPiece(std::string_view key, std::optional<std::string_view> value);
+
+  // Sends further changes to `layer` instead, or no longer if it is null. Multikey entries stay
+  // here: they may come early, and must outlast the withdrawal of the change that made them.
+  void Divert(Layer* layer) { layer_ = layer; }
 
  private:
   friend class Step;
@@ -57,6 +65,7 @@ class Batch {
   const Database& database_;
   std::unique_ptr<rocksdb::WriteBatch> writes_;
   std::vector<std::pair<Prefix, uint32_t>> multikey_;  // Bits that their targets did not have.
+  Layer* layer_ = nullptr;
   Record stored_;
   Version old_;
   Version new_;

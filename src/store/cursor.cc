@@ -1,6 +1,7 @@
 #include "store/cursor.h"
 
 #include "store/database.h"
+#include "store/layer_iterator.h"
 #include "store/rocks.h"
 #include "store/snapshot.h"
 #include "store/table_reads.h"
@@ -32,6 +33,8 @@ struct Cursor::State {
     if (!iterator || OutgrewLimit()) {
       options.max_skippable_internal_keys = IsInline() ? kMaxInlineSkips : 0;
       iterator.reset(database->db().NewIterator(options, database->handle(family)));
+      if (layer != nullptr)
+        iterator = OverLayer(std::move(iterator), *layer, family, epoch, options);
     }
     return *iterator;
   }
@@ -39,6 +42,8 @@ struct Cursor::State {
   bool Empty() const { return begin >= end; }
 
   const Database* database;
+  const Layer* layer;
+  Epoch epoch;
   Family family;
   bool forward;
   size_t base_size;
@@ -52,6 +57,8 @@ struct Cursor::State {
 Cursor::Cursor(const Snapshot& snapshot, Family family, std::string_view base,
                const KeyRange& range, Direction direction, Access access)
     : state_(new State{.database = snapshot.database_.get(),
+                       .layer = snapshot.layer_.get(),
+                       .epoch = snapshot.epoch_,
                        .family = family,
                        .forward = direction == Direction::kForward,
                        .base_size = base.size(),

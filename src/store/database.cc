@@ -112,6 +112,9 @@ class Database::CacheUpdater : public rocksdb::WriteBatch::Handler {
     if (CachesValues(static_cast<Family>(family))) {
       database_.values_.Write(key.ToStringView(), database_.epoch_ + 1, value);
     }
+    if (const auto& layer = database_.layer_) {
+      layer->Retire(static_cast<Family>(family), key.ToStringView(), database_.epoch_ + 1);
+    }
     return rocksdb::Status::OK();
   }
 
@@ -211,6 +214,13 @@ void Database::EndStep(rocksdb::WriteBatch& batch, Position position) {
   ++epoch_;
 }
 
+void Database::SetLayer(std::shared_ptr<Layer> layer) {
+  layer_ = std::move(layer);
+  if (layer_) overdue_at_bytes_ = unflushed_bytes_ + layer_->bytes() + flush_bytes_;
+}
+
+bool Database::LayerIsOverdue() const { return layer_ && unflushed_bytes_ >= overdue_at_bytes_; }
+
 void Database::StartFlush() {
   unflushed_bytes_ = 0;
   {
@@ -228,13 +238,13 @@ void Database::StartFlush() {
 void Database::FlushIfIdle(Ticket wanted) {
   ThrowIfStopped();
   std::unique_lock lock(mutex_);
-  if (durable_ >= wanted || !flushing_.empty()) return;
+  if (durable_ >= wanted || !flushing_.empty() || layer_) return;
   lock.unlock();
   StartFlush();
 }
 
 void Database::FlushIfFull() {
-  if (unflushed_bytes_ >= flush_bytes_) StartFlush();
+  if (unflushed_bytes_ >= flush_bytes_ && !layer_) StartFlush();
 }
 
 void Database::OnFlushed(rocksdb::SequenceNumber newest) {

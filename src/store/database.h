@@ -19,6 +19,7 @@
 #include "base/types.h"
 #include "store/cursor.h"
 #include "store/files.h"
+#include "store/layer.h"
 #include "store/layout.h"
 #include "store/small_tables.h"
 #include "store/tuning.h"
@@ -53,10 +54,16 @@ class Database {
   // A step's last write, which must include a record in Family::kMeta.
   void EndStep(rocksdb::WriteBatch& batch, Position position);
 
+  // The one that is settling, if any. Only within a step or between two.
+  const std::shared_ptr<Layer>& layer() const { return layer_; }
+  void SetLayer(std::shared_ptr<Layer> layer);
+  // Whether the memtables have grown by a flush's worth besides the layer, which holds that back.
+  bool LayerIsOverdue() const;
+
   // Names the state after the last step, to wait for.
   using Ticket = rocksdb::SequenceNumber;
   Ticket ticket() const { return last_.ticket; }
-  // Both only between steps. Neither waits for the disk.
+  // Both only between steps. Neither waits for the disk, or flushes while a layer settles.
   void FlushIfIdle(Ticket wanted);
   void FlushIfFull();
 
@@ -105,6 +112,8 @@ class Database {
   SmallTables small_tables_;
   Epoch epoch_ = 0;
   Boundary last_;
+  std::shared_ptr<Layer> layer_;
+  uint64_t overdue_at_bytes_ = 0;
   std::atomic<uint64_t> unflushed_bytes_ = 0;
   std::atomic<Position> durable_position_ = 0;
   std::atomic<bool> stopped_ = false;

@@ -17,11 +17,12 @@ inline constexpr std::string_view kCatalogKey = "catalog";
 inline constexpr std::string_view kPrefixesKey = "prefixes";
 inline constexpr std::string_view kJobBase = "job/";
 inline constexpr std::string_view kSessionBase = "s";  // In Family::kSessions.
+inline constexpr std::string_view kPieceBase = "t";    // Likewise.
 std::string LayoutKey(catalog::CollectionId collection);
 std::string TotalsKey(catalog::CollectionId collection);
 
-// `whole` is false between the first write of a step and its last. No flush should ever catch that,
-// so decoding throws if one did.
+// `whole` is false between the first write of a step and its last, and while a layer settles. No
+// flush should ever catch that, so decoding throws if one did.
 std::string EncodePosition(Position position, bool whole);
 Position DecodePosition(std::string_view bytes);
 

@@ -91,6 +91,7 @@ Snapshot::Snapshot(std::shared_ptr<Database> database, std::shared_ptr<const Sch
     : database_(std::move(database)),
       version_(database_->db().GetSnapshot()),
       epoch_(database_->epoch()),
+      layer_(database_->layer()),
       schema_(std::move(schema)),
       position_(position),
       collections_(totals.size()) {
@@ -133,6 +134,10 @@ Cursor Snapshot::ScanSessionRecords(const KeyRange& range) const {
           range, Direction::kForward, Access::kCached};
 }
 
+std::optional<std::string> Snapshot::Piece(std::string_view key) const {
+  return ReadCopy(Family::kSessions, records::kPieceBase, key);
+}
+
 std::optional<std::string> Snapshot::JobRecord(std::string_view key) const {
   return ReadCopy(Family::kMeta, records::kJobBase, key);
 }
@@ -168,6 +173,12 @@ bool Snapshot::Read(Family family, std::string_view base, std::string_view key, 
   // Copied first: `key` may borrow from `record`.
   absl::InlinedVector<char, 128> full(base.begin(), base.end());
   full.insert(full.end(), key.begin(), key.end());
+  if (const auto* item =
+          layer_ ? layer_->Find(family, {full.data(), full.size()}, epoch_) : nullptr) {
+    record.slice_->Reset();
+    if (item->value) record.slice_->PinSlice(*item->value, nullptr);
+    return item->value.has_value();
+  }
   return database_->Get(family, {full.data(), full.size()}, version_, epoch_, access,
                         *record.slice_);
 }

@@ -27,6 +27,7 @@ class Snapshot;
 namespace underway::store {
 
 class Database;
+class Layer;
 struct Schema;
 struct CollectionSchema;
 
@@ -123,6 +124,9 @@ class Snapshot {
   std::optional<std::string> SessionRecord(std::string_view key) const;
   Cursor ScanSessionRecords(const KeyRange& range = {}) const;
 
+  // See Batch::SetPiece.
+  std::optional<std::string> Piece(std::string_view key) const;
+
   // Local records, such as checkpoints. They travel with a copy of the store.
   std::optional<std::string> JobRecord(std::string_view key) const;
   Cursor ScanJobRecords(const KeyRange& range = {}) const;
@@ -142,6 +146,7 @@ class Snapshot {
   friend class Batch;
   friend class CollectionView;
   friend class Cursor;
+  friend class Layer;
   friend class Reclaimer;
   friend class Step;
   friend class Store;
@@ -154,6 +159,7 @@ class Snapshot {
   std::shared_ptr<Database> database_;
   const rocksdb::Snapshot* version_;
   uint64_t epoch_;
+  std::shared_ptr<const Layer> layer_;  // Usually null. Every read must look here first.
   std::shared_ptr<const Schema> schema_;
   Position position_;
   std::vector<CollectionView> collections_;

@@ -21,6 +21,7 @@
 namespace underway::store {
 
 class Batch;
+class Layer;
 
 class Step {
  public:
@@ -79,6 +80,9 @@ class Step {
   // Writes and clears a batch ahead of the step's own, from any thread. If the step then throws,
   // the store stops, with its disk at an earlier step.
   void WriteAhead(Batch& batch);
+  // Makes the layer part of this step, beneath its other writes. It must fit, and no other layer
+  // may be settling.
+  void Adopt(std::shared_ptr<Layer> layer);
   // Forgets garbage that has been freed.
   void Forget(Prefix garbage);
 
@@ -91,6 +95,8 @@ class Step {
   // Whether the memtables may hold some of it.
   bool begun_writing() const;
 
+  // Writes about this much of the layer, counting each key's cost as bytes too.
+  void Settle(uint64_t max_bytes);
   void SetRecord(std::string_view key, std::optional<std::string_view> value);
   void RecordLayouts();
   std::shared_ptr<const Schema> NextSchema() const;

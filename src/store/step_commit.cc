@@ -4,6 +4,7 @@
 
 #include "store/batch.h"
 #include "store/database.h"
+#include "store/layer.h"
 #include "store/step.h"
 #include "store/step_edits.h"
 
@@ -46,6 +47,33 @@ void Step::WriteAhead(Batch& batch) {
   database.Write(*batch.writes_);
   batch.writes_->Clear();
   batch.multikey_.clear();
+}
+
+void Step::Adopt(std::shared_ptr<Layer> layer) {
+  Database& database = *before_->database_;
+  CHECK(!database.layer() && !edits_->begun_writing && layer->Fits(*before_));
+  edits_->begun_writing = true;
+  database.SetLayer(std::move(layer));
+}
+
+void Step::Settle(uint64_t max_bytes) {
+  constexpr uint64_t kKeyCostBytes = 256;
+  constexpr uint64_t kBatchBytes = 1 << 20;
+  Database& database = *before_->database_;
+  Batch batch(*before_);
+  bool ended = false;
+  for (uint64_t bytes = 0, written = 0; bytes < max_bytes;) {
+    const Layer::Item* item = database.layer()->NextUnsettled();
+    ended = item == nullptr;
+    if (ended) break;
+    batch.Set(item->family, {}, item->key, item->value);
+    bytes += kKeyCostBytes + item->value.value_or("").size();
+    if (bytes - written < kBatchBytes) continue;
+    WriteAhead(batch);
+    written = bytes;
+  }
+  WriteAhead(batch);
+  if (ended) database.SetLayer(nullptr);
 }
 
 void Step::SetRecord(std::string_view key, std::optional<std::string_view> value) {
@@ -115,7 +143,8 @@ std::shared_ptr<const Snapshot> Step::Commit() {
   for (const auto& [id, totals] : edits_->totals) {
     SetRecord(records::TotalsKey(id), records::EncodeTotals(totals));
   }
-  SetRecord(records::kPositionKey, records::EncodePosition(position_, true));
+  SetRecord(records::kPositionKey,
+            records::EncodePosition(position_, !before_->database_->layer()));
   MultikeyBits& multikey = edits_->multikey;
   multikey.insert(multikey.end(), batch_->multikey_.begin(), batch_->multikey_.end());
 

@@ -13,11 +13,15 @@
 #include "store/reclaimer.h"
 #include "store/rocks.h"
 #include "store/schema.h"
+#include "store/settler.h"
 
 namespace underway::store {
 namespace {
 
 namespace fs = std::filesystem;
+
+// Cursors keep their snapshots' layers in memory. Past this, a new layer settles in its first step.
+constexpr uint64_t kMaxHeldLayerBytes = uint64_t{512} << 20;
 
 Position ReadPosition(const Tuning& tuning, const fs::path& checkpoint) {
   rocksdb::Options options(tuning.ForDatabase(), tuning.ForFamily(Family::kMeta));
@@ -46,7 +50,9 @@ void RequireBuffering(const Snapshot& snapshot, Prefix prefix) {
 struct Store::State {
   explicit State(const Options& options) : directory(options.directory), tuning(options) {}
 
-  // The caller holds `gate`.
+  // The caller of each holds `gate`.
+  void Run(const std::function<void(Step&)>& edit);
+  bool Settle(uint64_t max_bytes);
   void Publish(std::shared_ptr<const Snapshot> next) {
     const bool news = !current || current->database_ != next->database_ ||
                       (current->schema_ != next->schema_ &&
@@ -69,6 +75,7 @@ struct Store::State {
   std::shared_ptr<const Snapshot> current;
 
   std::optional<Reclaimer> reclaimer;
+  std::optional<Settler> settler;
 };
 
 Store::Store(const Options& options) : state_(std::make_unique<State>(options)) {
@@ -78,6 +85,7 @@ Store::Store(const Options& options) : state_(std::make_unique<State>(options)) 
   s.current = LoadSnapshot(std::make_shared<Database>(
       s.tuning, GenerationPath(s.directory, s.generation), /*create=*/found == 0));
   if (found == 0) WriteMarker(s.tuning.env, s.directory, s.generation);
+  s.settler.emplace(*this, options.settle_pause);
   s.reclaimer.emplace(*this).Observe(*s.current);
 }
 
@@ -88,6 +96,7 @@ Store::~Store() {
   } catch (const Error& error) {
     LogWarning("the store closes unflushed, and will replay the log: {}", error.what());
   }
+  state_->settler.reset();
 }
 
 void Store::CheckVersion(const fs::path& directory) {
@@ -105,18 +114,36 @@ Position Store::DurablePosition() const { return database()->durable_position();
 bool Store::FreeGarbage() { return state_->reclaimer->FreeGarbage(); }
 
 void Store::Run(const std::function<void(Step&)>& edit) {
-  State& s = *state_;
-  const std::lock_guard gate(s.gate);
-  Database& database = *s.current->database_;
+  const std::lock_guard gate(state_->gate);
+  state_->Run(edit);
+}
+
+bool Store::Settle(uint64_t max_bytes) {
+  const std::lock_guard gate(state_->gate);
+  return state_->Settle(max_bytes);
+}
+
+bool Store::State::Settle(uint64_t max_bytes) {
+  if (current->layer_) Run([max_bytes](Step& step) { step.Settle(max_bytes); });
+  return !current->layer_;
+}
+
+void Store::State::Run(const std::function<void(Step&)>& edit) {
+  Database& database = *current->database_;
   database.ThrowIfStopped();
-  Step step(s.current);
+  Step step(current);
   try {
     edit(step);
-    std::shared_ptr<const Snapshot> next = step.Commit();
-    if (next->schema_->prefixes.next != s.current->schema_->prefixes.next) {
-      s.prefixes_ticket = database.ticket();
+    const bool adopts = database.layer() && !current->layer_;
+    if (adopts ? settler->held_bytes() > kMaxHeldLayerBytes : database.LayerIsOverdue()) {
+      step.Settle(UINT64_MAX);
     }
-    s.Publish(std::move(next));
+    std::shared_ptr<const Snapshot> next = step.Commit();
+    if (next->schema_->prefixes.next != current->schema_->prefixes.next) {
+      prefixes_ticket = database.ticket();
+    }
+    Publish(std::move(next));
+    if (adopts && database.layer()) settler->Watch(database.layer());
   } catch (const std::exception& error) {
     if (step.begun_writing()) {
       const auto* known = dynamic_cast<const Error*>(&error);
@@ -134,6 +161,11 @@ void Store::Barrier() {
   const Database::Ticket ticket = flushed->ticket();
   try {
     while (true) {
+      while (flushed == database() && !flushed->IsDurable(ticket) &&
+             !state_->Settle(Settler::kSliceBytes)) {
+        gate.unlock();  // Other steps go between.
+        gate.lock();
+      }
       flushed->FlushIfIdle(ticket);
       gate.unlock();
       if (flushed->AwaitDurableOrIdle(ticket)) return;

@@ -1,8 +1,9 @@
 // A member's committed state, on RocksDB with its write-ahead log off. Thread-safe.
 //
-// Invariant: memtables are flushed only between steps, all families at once. After any crash the
-// store is therefore exactly as some step left it, no earlier than the last barrier, and replay
-// from its position repeats nothing. Only ingests and freeing outlive a later step's loss.
+// Invariant: memtables are flushed only between steps and with no layer, all families at once.
+// After any crash the store is therefore exactly as some step left it, no earlier than the last
+// barrier, and replay from its position repeats nothing. Only ingests and freeing outlive a later
+// step's loss.
 //
 // After a failed write or flush the store stops: reads go on, and every change throws that error
 // until it is reopened.
@@ -28,6 +29,7 @@ struct Options {
   uint64_t cache_bytes = 0;         // 0: a share of the machine's memory. Memtables follow it.
   int threads = 0;                  // For flushes and compactions. 0: by the number of cores.
   rocksdb::Env* env = nullptr;      // Tests put their faults here.
+  Clock::duration settle_pause = std::chrono::microseconds(300);  // Before each slice of a layer.
   // Called, on any thread and perhaps often, when the store stops or a read meets a damaged table.
   // It must not call the store. A damaged side buffer is left to its job.
   std::function<void(const Error&)> on_fault = [](const Error&) {};
@@ -59,6 +61,10 @@ class Store {
   // Runs `edit` on the calling thread with no other step running, writes it and publishes it.
   // Apply waits meanwhile, so keep it under a millisecond or so. Not durable before a barrier.
   void Run(const std::function<void(Step&)>& edit);
+
+  // Writes about this much of the layer that is settling, in one step, and returns whether none is
+  // left. A thread of the store's own calls it.
+  bool Settle(uint64_t max_bytes = UINT64_MAX);
 
   // Returns once every step that has returned is durable. Steps go on meanwhile.
   // Concurrent calls share a flush.

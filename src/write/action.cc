@@ -39,11 +39,15 @@ std::optional<Proposal> Action::Evaluate(bson::View old, const Rules& rules) con
   }
   if (update_) {
     if (edit.document.bytes() == old.bytes()) return proposal;
-    edit.claims = rules.Check(old, edit.document);
     proposal.result.modified = 1;
   }
-  // A statement of many documents may fill its entry without them.
-  if (!statement_.multi) edit.old_fields = rules.KeyFields(old);
+  if (update_ || statement_.multi) {
+    const auto document = update_ ? std::optional(edit.document.view()) : std::nullopt;
+    Rules::Checked checked = rules.Check(old, document, statement_.multi);
+    edit.claims = std::move(checked.claims);
+    edit.entry_bytes = checked.entry_bytes;
+  }
+  edit.old_fields = rules.KeyFields(old);
   proposal.edit = std::move(edit);
   return proposal;
 }
@@ -53,7 +57,7 @@ Proposal Action::Create(const Rules& rules) const {
                 update_ ? update_->Upsert(filter_) : update::ForInsert(statement_.document)};
   const bson::Value id = edit.document.view().front().value;
   edit.id_key = bson::Key(id);
-  edit.claims = rules.Check(std::nullopt, edit.document);
+  edit.claims = rules.Check(std::nullopt, edit.document.view()).claims;
   StatementResult result{.matched = update_ ? 0 : 1};
   if (update_) result.upserted_id = bson::OwnedValue(id);
   if (statement_.image == Image::kAfter) result.image = edit.document;

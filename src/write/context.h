@@ -2,6 +2,7 @@
 #pragma once
 
 #include "base/pool.h"
+#include "write/cadence.h"
 #include "write/changes.h"
 #include "write/sequencer.h"
 
@@ -25,6 +26,8 @@ struct Context {
   Pool& pool;
   Sequencer sequencer{store, replica};
   ChangeQueue changes{*this};
+  Company company;
+  Pool lane{"write-large", 1};  // For shipments.
   Pool disk{"write-disk", 16};  // For short work that must wait for the disk.
   Pool quick{"write", 2};       // For short work, which must not queue behind scans.
 };

@@ -6,6 +6,7 @@
 
 #include "bson/builder.h"
 #include "bson/key.h"
+#include "write/shipment.h"
 
 namespace underway::write {
 
@@ -106,10 +107,11 @@ bool Draft::Taken(const Claim& claim, const Edit& edit, const Incoming& incoming
 }
 
 void Draft::Merge(Edit edit) {
-  bytes_ += std::max<size_t>(edit.bytes(), edit.old_bytes);
   for (const Claim& claim : edit.claims) {
     claims_[ClaimSlot(claim.rule->index->id, claim.key)] = edit.id_key;
   }
+  if (edit.shipped) return;
+  bytes_ += std::max<size_t>(edit.bytes(), edit.old_bytes);
   const auto [place, added] = edited_.try_emplace(edit.id_key, edits_.size());
   if (added) {
     edits_.push_back(std::move(edit));
@@ -124,11 +126,27 @@ void Draft::StageSession(std::string key, std::string value) {
   sessions_.emplace_back(std::move(key), std::move(value));
 }
 
+size_t Draft::LoggedBytes() const {
+  size_t bytes = 0;
+  for (const Edit& edit : edits_) bytes += edit.bytes();
+  for (const auto& [key, value] : sessions_) bytes += value.size();
+  return bytes;
+}
+
+void Draft::Ship(Shipment& shipment) {
+  for (const Edit& edit : edits_) shipment.Add(edit);
+  for (const auto& [key, value] : sessions_) shipment.AddSession(key, value);
+  shipment.Send();
+  edits_.clear();
+  sessions_.clear();
+  Conclude(shipment);
+}
+
 Submission Draft::Seal() {
   effect::Writes writes{.collection = edits_.empty() ? 0 : collection_->definition().id};
   auto batch = std::make_shared<Batch>();
   batch->collection = writes.collection;
-  batch->documents = edits_.size();
+  if (shipment_ != nullptr) shipment_->Conclude(writes, *batch);
   writes.writes.reserve(edits_.size());
   const bool all_read_old_fields = basis_.entry_version >= effect::kOldFieldsVersion;
   for (const Edit& edit : edits_) {
@@ -145,8 +163,7 @@ Submission Draft::Seal() {
   }
   for (auto& [slot, id_key] : claims_) batch->items.push_back({slot, std::move(id_key)});
   for (auto& [key, value] : sessions_) batch->items.push_back({SessionSlot(key), std::move(value)});
-  constexpr size_t kItemOverheadBytes = 160;
-  batch->bytes = payload.size() + batch->items.size() * kItemOverheadBytes;
+  batch->bytes += payload.size() + batch->items.size() * kItemOverheadBytes;
   return {.payload = std::move(payload), .batch = std::move(batch)};
 }
 
@@ -155,6 +172,8 @@ Sequenced Draft::Submit(const Watch* watch) {
   submission.reads = reads_;
   submission.watch = watch;
   const Sequenced sequenced = sequencer_.Submit(basis_, std::move(submission));
+  Shipment* const shipment = std::exchange(shipment_, nullptr);
+  if (shipment != nullptr && sequenced.verdict == Verdict::kAccepted) shipment->Committed();
   reads_.clear();
   edits_.clear();
   edited_.clear();

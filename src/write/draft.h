@@ -10,9 +10,12 @@
 #include <vector>
 
 #include "effect/entry.h"
+#include "write/cadence.h"
 #include "write/sequencer.h"
 
 namespace underway::write {
+
+class Shipment;
 
 // A change to one document.
 struct Edit {
@@ -22,9 +25,12 @@ struct Edit {
   uint32_t old_bytes = 0;
   std::vector<Claim> claims;
   std::optional<bson::Document> old_fields;  // See effect::Write.
+  size_t entry_bytes = 0;                    // Of a multi statement's. See Rules::Checked.
+  bool shipped = false;                      // Then a draft only checks and records its claims.
 
   // About what it adds to an entry.
   size_t bytes() const { return document.bytes().size() + 8; }
+  size_t weight() const { return Weight(bytes() + entry_bytes, 1); }
 };
 
 class Draft {
@@ -38,6 +44,7 @@ class Draft {
   const Basis& basis() const { return basis_; }
   // Of each edit's larger version, since apply must take the old one out of every index.
   size_t bytes() const { return bytes_; }
+  size_t weight() const { return Weight(bytes_, edits_.size()); }
 
   // Valid until the draft's next call.
   std::optional<bson::View> Get(std::string_view id_key);
@@ -48,7 +55,14 @@ class Draft {
   void Stage(std::span<Edit> edits);
   // An empty value deletes.
   void StageSession(std::string key, std::string value);
-  bool has_effects() const { return !edits_.empty() || !sessions_.empty(); }
+  bool has_effects() const { return !edits_.empty() || !sessions_.empty() || shipment_ != nullptr; }
+  // About the size of its entry.
+  size_t LoggedBytes() const;
+
+  // Makes the entry commit the shipment's pieces too.
+  void Conclude(Shipment& shipment) { shipment_ = &shipment; }
+  // Sends all that is staged ahead, and concludes the shipment. Only Submit may follow.
+  void Ship(Shipment& shipment);
 
   // Leaves the draft empty, on the same basis.
   Sequenced Submit(const Watch* watch = nullptr);
@@ -74,6 +88,7 @@ class Draft {
   absl::flat_hash_map<std::string, std::string> claims_;  // From slot to _id key.
   std::vector<std::pair<std::string, std::string>> sessions_;
   size_t bytes_ = 0;
+  Shipment* shipment_ = nullptr;
 
   Latest latest_;  // With record_, what the last Get's view points into.
   store::Record record_;

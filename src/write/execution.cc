@@ -10,10 +10,15 @@
 namespace underway::write {
 namespace {
 
-// Small enough that other writers' entries are not held up behind one.
 constexpr size_t kBatchBytes = 256 << 10;
 constexpr size_t kBatchStatements = 512;
 constexpr int kOptimisticRounds = 3;
+constexpr int kShippingPasses = 3;
+constexpr int kMaxLostShipments = 2;  // Then the change is logged whole, which cannot starve.
+// With more in the lane's queue, a selection is made again at its turn rather than held in memory.
+constexpr size_t kMaxWaitingSelections = 4;
+// With more, large writes are not rare, and are logged whole so that the lane does not limit them.
+constexpr size_t kMaxWaitingShipments = 64;
 // A message may quote a whole document, and a retryable request logs every one.
 constexpr size_t kMaxErrorMessageBytes = 4 << 10;
 
@@ -55,13 +60,17 @@ void Execution::Run() {
   const auto finish = [self](std::optional<Error> error) { self->Finish(std::move(error)); };
   try {
     const Operation::Scope scope(operation_);
-    while (!Finished()) sweep_ ? StepSweep() : Step();
+    while (!Finished()) {
+      large_ ? StepLarge() : sweep_ ? StepSweep() : Step();
+      if (on_lane_ && !Finished()) throw TooLongForInline{};  // Others may be waiting for it.
+    }
+  } catch (const NeedsLane&) {
+    return MoveTo(context_.lane);
   } catch (const NeedsDisk&) {
     operation_.SetInline(true);
     return context_.disk.Post([self] { self->Run(); });
   } catch (const TooLongForInline&) {
-    operation_.SetInline(false);
-    return context_.pool.Post([self] { self->Run(); });
+    return MoveTo(context_.pool);
   } catch (const Wait& wait) {
     waiting_since_ = waiting_since_.value_or(Clock::now());
     return context_.Park(term_, wait, *waiting_since_, [self] { self->Resume(); }, finish);
@@ -73,7 +82,14 @@ void Execution::Run() {
   context_.Confirm(term_, outcome_.position, logged_, finish);
 }
 
+void Execution::MoveTo(Pool& pool) {
+  on_lane_ = &pool == &context_.lane;
+  operation_.SetInline(false);
+  pool.Post([self = shared_from_this()] { self->Run(); });
+}
+
 void Execution::Resume() {
+  if (cadence_ || on_lane_) return MoveTo(context_.pool);
   operation_.SetInline(true);
   operation_.AvoidDisk();
   Run();
@@ -120,9 +136,17 @@ std::unique_ptr<Action> Execution::Parse(size_t number) {
   return std::make_unique<Action>(request_.verb, statement, *variables_);
 }
 
+void Execution::AwaitRoom() {
+  operation_.Check();
+  if (context_.replica.Congested()) throw Wait{0, "the set is overloaded"};
+  if (const Position position = cadence_ ? cadence_->Blocker(context_.replica.applied()) : 0) {
+    throw Wait{position, "the set is overloaded"};
+  }
+}
+
 // Runs of statements that name their _id share an entry. One that needs a plan has its own.
 void Execution::Step() {
-  operation_.Check();
+  AwaitRoom();
   Draft draft(context_.sequencer, term_, request_.ns);
   if (TakeRemembered(draft)) return;
   std::vector<StatementResult> results;
@@ -140,13 +164,21 @@ void Execution::Step() {
       error_bytes += std::strlen(error->what()) + error->details().size();
       result = {.error = std::move(error)};
     }
-    if (!result && results.empty()) return RunPlanned(draft, std::move(action));
+    if (!result && results.empty()) {
+      Planned planned{std::move(action), draft.basis().snapshot->position()};
+      return RunPlanned(draft, planned);
+    }
     if (!result) break;
     const bool stop = request_.ordered && result->error;
     results.push_back(std::move(*result));
-    if (stop || results.size() >= batch_limit_ || draft.bytes() + error_bytes >= kBatchBytes) break;
+    if (stop || Fills(draft.bytes() + error_bytes, results.size())) break;
   }
   Submit(draft, std::move(results));
+}
+
+bool Execution::Fills(size_t bytes, size_t statements) const {
+  return statements >= batch_limit_ || bytes >= kBatchBytes ||
+         (Weight(bytes, statements) >= Cadence::kShortEntry && context_.company.Present());
 }
 
 bool Execution::TakeRemembered(Draft& draft) {
@@ -162,48 +194,94 @@ bool Execution::TakeRemembered(Draft& draft) {
   return true;
 }
 
-void Execution::RunPlanned(Draft& draft, std::unique_ptr<Action> action) {
-  const Position planned_at = draft.basis().snapshot->position();
-  std::unique_ptr<Selection> selection;
+void Execution::RunPlanned(Draft& draft, Planned& planned, Shipment* shipment) {
+  const bool multi = planned.action->statement().multi;
+  const std::shared_ptr<const Rules> rules = draft.basis().rules;
   for (int round = 0;; ++round) {
     std::unique_lock<Sequencer::Mutex> exclusive;
-    bool fits = true;
-    auto error = Attempt([&] {
-      if (!selection) selection = std::make_unique<Selection>(*action, draft.basis(), operation_);
-      fits = selection->Refresh(context_.sequencer, draft);
-      if (fits && action->statement().multi && round >= kOptimisticRounds) {
-        exclusive = context_.sequencer.Exclude();
-        fits = selection->Refresh(context_.sequencer, draft);
+    if (!Refresh(draft, planned, multi && round >= kOptimisticRounds ? &exclusive : nullptr))
+      return;
+    if (shipment != nullptr && draft.basis().rules != rules) return;
+    Selection& selection = *planned.selection;
+    if (round == 0 && shipment == nullptr && selection.unshipped_weight() > kMaxDirectWeight &&
+        MayShip(draft.basis())) {
+      if (!Advance(draft, planned)) return;
+      if (on_lane_ || context_.lane.queued() < kMaxWaitingSelections) {
+        large_ = std::make_unique<Planned>(std::move(planned));
       }
-    });
-    // Only matches are corrected by the overlay. An error, now or in a sweep, could come of a
-    // version that an earlier statement of this request has replaced.
-    if ((error || !fits) && outcome_.position > planned_at) {
-      throw Wait{outcome_.position, "the set is overloaded"};
+      if (on_lane_) return StepLarge();
+      throw NeedsLane{};
     }
-    if (error) {
-      if (!TakeRemembered(draft)) Submit(draft, {{.error = std::move(error)}});
-      return;
-    }
-    if (!fits) {
-      operation_.RequirePool();
-      sweep_ = std::make_unique<Sweep>(std::move(action), std::move(selection));
-      return;
-    }
-    if (action->Creates() && !draft.basis().rules) return;  // Dropped meanwhile.
+    if (planned.action->Creates() && !draft.basis().rules) return;  // Dropped meanwhile.
     if (round > 0 && TakeRemembered(draft)) return;
     std::vector<StatementResult> results(1);
-    results[0].error = Attempt([&] { results[0] = selection->StageIn(draft); });
-    const Verdict verdict = Submit(draft, std::move(results), &selection->watch());
+    results[0].error = Attempt([&] { results[0] = selection.StageIn(draft, shipment); });
+    const Verdict verdict = Submit(draft, std::move(results), &selection.watch(), !multi);
     if (verdict == Verdict::kAccepted || verdict == Verdict::kRedefined) return;
     operation_.Check();
   }
 }
 
+// False if the statement has failed, or has become a sweep.
+bool Execution::Refresh(Draft& draft, Planned& planned,
+                        std::unique_lock<Sequencer::Mutex>* exclusive) {
+  std::unique_ptr<Selection>& selection = planned.selection;
+  bool fits = true;
+  auto error = Attempt([&] {
+    if (!selection)
+      selection = std::make_unique<Selection>(*planned.action, draft.basis(), operation_);
+    fits = selection->Refresh(context_.sequencer, draft);
+    if (fits && exclusive != nullptr) {
+      *exclusive = context_.sequencer.Exclude();
+      fits = selection->Refresh(context_.sequencer, draft);
+    }
+  });
+  // Only matches are corrected by the overlay. An error, now or in a sweep, could come of a
+  // version that an earlier statement of this request has replaced.
+  if ((error || !fits) && outcome_.position > planned.planned_at) {
+    throw Wait{outcome_.position, "the set is overloaded"};
+  }
+  if (error) {
+    if (!TakeRemembered(draft)) Submit(draft, {{.error = std::move(error)}}, nullptr, false);
+    return false;
+  }
+  if (!fits) {
+    operation_.RequirePool();
+    sweep_ = std::make_unique<Sweep>(std::move(planned.action), std::move(selection));
+  }
+  return fits;
+}
+
+// Moves the selection from `draft` to a new planned.draft, so that the overlay need not reach back
+// to the start of a long shipment. False if the statement has ended, or must begin again.
+bool Execution::Advance(Draft& draft, Planned& planned) {
+  // Opened first, so that the selection has seen every entry that its snapshot holds.
+  auto next = std::make_unique<Draft>(context_.sequencer, term_, request_.ns);
+  const std::shared_ptr<const Rules> rules = draft.basis().rules;
+  if (!Refresh(draft, planned, nullptr)) return false;
+  if (next->basis().rules != rules || draft.basis().rules != rules) return false;
+  planned.draft = std::move(next);
+  return true;
+}
+
+// Ships a multi statement's edits, then those redone meanwhile. The rest go in the commit itself.
+void Execution::StepLarge() {
+  const std::unique_ptr<Planned> planned = std::move(large_);
+  Selection& selection = *planned->selection;
+  Shipment shipment(context_, planned->draft->basis(), operation_);
+  for (int pass = 0; pass < kShippingPasses && selection.unshipped_weight() > Cadence::kShortEntry;
+       ++pass) {
+    do {
+      if (!Advance(*planned->draft, *planned)) return;
+    } while (selection.ShipSome(shipment));
+  }
+  RunPlanned(*planned->draft, *planned, &shipment);
+}
+
 // Each document is rechecked when its turn comes, and changed at most once.
 void Execution::StepSweep() {
   operation_.RequirePool();
-  operation_.Check();
+  AwaitRoom();
   Sweep& sweep = *sweep_;
   if (!sweep.total.error) {
     sweep.total.error = Attempt([&] {
@@ -222,7 +300,7 @@ void Execution::StepSweep() {
   StatementResult total = sweep.total;
   size_t done = 0;
   total.error = Attempt([&] {
-    for (; done < std::min(sweep.ids.size(), batch_limit_) && draft.bytes() < kBatchBytes; ++done) {
+    for (; done < sweep.ids.size() && !Fills(draft.bytes(), done); ++done) {
       const auto result = RunOn(draft, *sweep.action, sweep.ids[done]).value_or(StatementResult{});
       total.matched += result.matched;
       total.modified += result.modified;
@@ -231,20 +309,34 @@ void Execution::StepSweep() {
   if (Submit(draft, {}) != Verdict::kAccepted) return;
   sweep.total = std::move(total);
   sweep.ids.erase(sweep.ids.begin(), sweep.ids.begin() + static_cast<ptrdiff_t>(done));
-  throw Wait{outcome_.position, "the set is overloaded"};  // One entry in flight leaves room.
 }
 
-Verdict Execution::Submit(Draft& draft, std::vector<StatementResult> results, const Watch* watch) {
+bool Execution::MayShip(const Basis& basis) const {
+  return basis.entry_version >= effect::kPiecesVersion && lost_shipments_ < kMaxLostShipments &&
+         (on_lane_ || context_.lane.queued() < kMaxWaitingShipments);
+}
+
+Verdict Execution::Submit(Draft& draft, std::vector<StatementResult> results, const Watch* watch,
+                          bool may_ship) {
   if (request_.retry) Remember(draft, *request_.retry, outcome_.results.size(), results);
   const bool logs = draft.has_effects();
+  const size_t weight = draft.weight();
+  std::unique_ptr<Shipment> shipment;
+  if (may_ship && draft.LoggedBytes() > kMaxDirectWeight && MayShip(draft.basis())) {
+    if (!on_lane_) throw NeedsLane{};
+    shipment = std::make_unique<Shipment>(context_, draft.basis(), operation_);
+    draft.Ship(*shipment);
+  }
   const Sequenced sequenced = draft.Submit(watch);
   if (sequenced.verdict != Verdict::kAccepted) {
+    if (shipment) ++lost_shipments_;
     conflicts.Add();
     batch_limit_ = std::max<size_t>(batch_limit_ / 2, 1);
     return sequenced.verdict;
   }
   batch_limit_ = std::min(batch_limit_ * 2, kBatchStatements);
   waiting_since_.reset();
+  lost_shipments_ = 0;
   logged_ |= logs;
   outcome_.position = sequenced.position;
   if (outcome_.results.empty()) {
@@ -252,6 +344,10 @@ Verdict Execution::Submit(Draft& draft, std::vector<StatementResult> results, co
   } else {
     std::ranges::move(results, std::back_inserter(outcome_.results));
   }
+  unpaced_weight_ += weight;
+  if (!cadence_ && unpaced_weight_ >= Cadence::kShortEntry && !Finished())
+    cadence_.emplace(context_.company);
+  if (cadence_) cadence_->Logged(sequenced.position, std::exchange(unpaced_weight_, 0));
   return Verdict::kAccepted;
 }
 

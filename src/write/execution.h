@@ -29,17 +29,33 @@ class Execution : public std::enable_shared_from_this<Execution> {
     std::deque<std::string> ids;
     StatementResult total;
   };
+  // A statement that needs a plan.
+  struct Planned {
+    std::unique_ptr<Action> action;
+    Position planned_at = 0;
+    std::unique_ptr<Selection> selection;
+    std::unique_ptr<Draft> draft;  // Once it has moved to the lane.
+  };
   struct MissingCollection {};
+  struct NeedsLane {};
 
   bool Finished() const;
+  void AwaitRoom();
   void Step();
   std::unique_ptr<Action> Parse(size_t number);
+  bool Fills(size_t bytes, size_t statements) const;
   bool TakeRemembered(Draft& draft);
-  void RunPlanned(Draft& draft, std::unique_ptr<Action> action);
+  void RunPlanned(Draft& draft, Planned& planned, Shipment* shipment = nullptr);
+  bool Refresh(Draft& draft, Planned& planned, std::unique_lock<Sequencer::Mutex>* exclusive);
+  bool Advance(Draft& draft, Planned& planned);
+  void StepLarge();
   void StepSweep();
-  Verdict Submit(Draft& draft, std::vector<StatementResult> results, const Watch* watch = nullptr);
+  bool MayShip(const Basis& basis) const;
+  Verdict Submit(Draft& draft, std::vector<StatementResult> results, const Watch* watch = nullptr,
+                 bool may_ship = true);
   void CreateCollection();
   void Resume();
+  void MoveTo(Pool& pool);
   void Finish(std::optional<Error> error);
 
   Context& context_;
@@ -54,6 +70,11 @@ class Execution : public std::enable_shared_from_this<Execution> {
   size_t batch_limit_;  // Statements in one entry. It halves at a conflict, so hot documents pass.
   std::optional<Clock::time_point> waiting_since_;
   std::unique_ptr<Sweep> sweep_;
+  std::unique_ptr<Planned> large_;  // On its way to the lane.
+  std::optional<Cadence> cadence_;  // Once the request has shown itself to be large.
+  size_t unpaced_weight_ = 0;
+  bool on_lane_ = false;
+  int lost_shipments_ = 0;  // Of this statement.
 };
 
 }  // namespace underway::write

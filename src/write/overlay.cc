@@ -7,22 +7,25 @@
 namespace underway::write {
 namespace {
 
+constexpr char kDocumentTag = 'd';
+
 std::string Slot(char tag, uint64_t id, std::string_view key) {
   std::string slot(1, tag);
   PutVarint(slot, id);
   return slot.append(key);
 }
 
+bool VisitDocument(std::string_view slot, std::string_view value, const Batch::Visit& visit) {
+  if (slot.front() != kDocumentTag) return false;
+  Reader reader(slot.substr(1));
+  reader.Varint();
+  return visit(reader.rest(), value.empty() ? std::nullopt : std::optional(bson::View(value)));
+}
+
 }  // namespace
 
 std::string DocumentSlot(catalog::CollectionId collection, std::string_view id_key) {
-  return Slot('d', collection, id_key);
-}
-
-std::string_view IdKeyOfSlot(std::string_view slot) {
-  Reader reader(slot.substr(1));
-  reader.Varint();
-  return reader.rest();
+  return Slot(kDocumentTag, collection, id_key);
 }
 
 std::string ClaimSlot(catalog::IndexId index, std::string_view key) {
@@ -31,11 +34,20 @@ std::string ClaimSlot(catalog::IndexId index, std::string_view key) {
 
 std::string SessionSlot(std::string_view key) { return Slot('s', 0, key); }
 
+bool Batch::AnyDocument(const Visit& visit) const {
+  const auto own = [&](const Item& item) { return VisitDocument(item.slot, item.value, visit); };
+  const auto ahead = [&](const auto& item) {
+    return VisitDocument(item.first, item.second.first, visit);
+  };
+  return std::ranges::any_of(items, own) || (shipped && std::ranges::any_of(*shipped, ahead));
+}
+
 void Overlay::Add(const std::shared_ptr<const Batch>& batch) {
   for (const Item& item : batch->items) {
     slots_.erase(item.slot);
     slots_.emplace(item.slot, Latest{batch, item.value});
   }
+  if (batch->shipped) with_shipped_.push_back(batch);
   bytes_ += batch->bytes;
   batches_.push_back(batch);
 }
@@ -47,14 +59,22 @@ void Overlay::Trim(Position position) {
       const auto found = slots_.find(item.slot);
       if (found != slots_.end() && found->second.batch == batch) slots_.erase(found);
     }
+    if (batch->shipped) with_shipped_.erase(with_shipped_.begin());
     bytes_ -= batch->bytes;
   }
 }
 
-const Latest* Overlay::FindAfter(std::string_view slot, Position position) const {
+Latest Overlay::FindAfter(std::string_view slot, Position position) const {
   const auto found = slots_.find(slot);
-  return found != slots_.end() && found->second.batch->position > position ? &found->second
-                                                                           : nullptr;
+  const bool written = found != slots_.end() && found->second.batch->position > position;
+  const Position since = written ? found->second.batch->position : position;
+  for (auto batch = with_shipped_.rbegin();
+       batch != with_shipped_.rend() && (*batch)->position > since; ++batch) {
+    const Shipped& shipped = *(*batch)->shipped;
+    const auto item = shipped.find(absl::string_view(slot.data(), slot.size()));
+    if (item != shipped.end()) return {*batch, item->second.first};
+  }
+  return written ? found->second : Latest{};
 }
 
 Batches Overlay::After(catalog::CollectionId collection, Position position) const {

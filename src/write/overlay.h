@@ -7,7 +7,9 @@
 #include <absl/container/flat_hash_map.h>
 
 #include <deque>
+#include <functional>
 #include <memory>
+#include <optional>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -18,7 +20,6 @@ namespace underway::write {
 
 // The value is the document, or empty once it is deleted.
 std::string DocumentSlot(catalog::CollectionId collection, std::string_view id_key);
-std::string_view IdKeyOfSlot(std::string_view slot);
 // The value is the _id key of the last document to take this key. It may have given it up since.
 std::string ClaimSlot(catalog::IndexId index, std::string_view key);
 // The value is the session record, or empty once it is deleted.
@@ -29,12 +30,24 @@ struct Item {
   std::string value;
 };
 
+// About what an item takes besides its value.
+inline constexpr size_t kItemOverheadBytes = 160;
+
+// What went ahead of an entry: from slot to value, and a document's number among the pieces'
+// writes.
+using Shipped = absl::flat_hash_map<std::string, std::pair<std::string, uint64_t>>;
+
 // One log entry.
 struct Batch {
+  using Visit = std::function<bool(std::string_view id_key, std::optional<bson::View> document)>;
+  // Whether `visit` returns true for any document that it changes. One that is deleted is absent.
+  bool AnyDocument(const Visit& visit) const;
+  size_t shipped_items() const { return shipped ? shipped->size() : 0; }
+
   Position position = 0;
   catalog::CollectionId collection = 0;
   std::vector<Item> items;
-  size_t documents = 0;  // The first items.
+  std::shared_ptr<const Shipped> shipped;  // More items, in slots of their own. Usually null.
   size_t bytes = 0;
 };
 
@@ -53,8 +66,8 @@ class Overlay {
   // Forgets the entries up to `position`.
   void Trim(Position position);
 
-  // Null unless the slot was written after `position`.
-  const Latest* FindAfter(std::string_view slot, Position position) const;
+  // Without a batch unless the slot was written after `position`.
+  Latest FindAfter(std::string_view slot, Position position) const;
   // The collection's entries after `position`, oldest first.
   Batches After(catalog::CollectionId collection, Position position) const;
 
@@ -63,6 +76,7 @@ class Overlay {
  private:
   std::deque<std::shared_ptr<const Batch>> batches_;
   absl::flat_hash_map<std::string_view, Latest> slots_;  // Each key borrows from its own batch.
+  Batches with_shipped_;  // Searched where they are: indexing them would hold up other writers.
   size_t bytes_ = 0;
 };
 

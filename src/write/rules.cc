@@ -49,42 +49,31 @@ std::optional<bson::Document> Rules::KeyFields(bson::View document) const {
   return fields.Finish();
 }
 
-std::vector<Claim> Rules::Check(std::optional<bson::View> old, bson::View document) const {
+Rules::Checked Rules::Check(std::optional<bson::View> old, std::optional<bson::View> document,
+                            bool measure) const {
+  constexpr size_t kOverheadBytes = 48;
   thread_local index::Keys keys, old_keys;
-  std::vector<Claim> claims;
+  const size_t besides_key = old ? old->front().value.bytes().size() + kOverheadBytes : 0;
+  Checked checked;
   for (const Rule& rule : rules_) {
-    rule.generator.Generate(document, keys);
-    if (keys.unindexable() != index::Unindexable::kNo) {
+    if (document) rule.generator.Generate(*document, keys);
+    if (document && keys.unindexable() != index::Unindexable::kNo) {
       throw index::UnindexableError(keys.unindexable(), rule.index->spec.name);
     }
-    if (!rule.index->RefusesDuplicates()) continue;
+    const bool unique = rule.index->RefusesDuplicates();
+    if (!unique && !measure) continue;
     if (old) rule.generator.Generate(*old, old_keys);
-    for (size_t i = 0; i < keys.size(); ++i) {
-      if (!old || !Contains(old_keys, keys[i])) claims.push_back({&rule, std::string(keys[i])});
+    for (size_t i = 0; document && i < keys.size(); ++i) {
+      if (old && Contains(old_keys, keys[i])) continue;
+      if (unique) checked.claims.push_back({&rule, std::string(keys[i])});
+      if (measure) checked.entry_bytes += keys[i].size() + besides_key;
+    }
+    for (size_t i = 0; measure && i < old_keys.size(); ++i) {
+      if (document && Contains(keys, old_keys[i])) continue;
+      checked.entry_bytes += old_keys[i].size() + besides_key;
     }
   }
-  return claims;
-}
-
-size_t Rules::EntryBytes(bson::View old, std::optional<bson::View> document) const {
-  constexpr size_t kOverheadBytes = 48;
-  const size_t besides_key = old.front().value.bytes().size() + kOverheadBytes;
-  thread_local index::Keys keys, old_keys;
-  size_t bytes = 0;
-  const auto add = [&](const index::Keys& these, const index::Keys& unless_among) {
-    for (size_t i = 0; i < these.size(); ++i) {
-      if (!document || !Contains(unless_among, these[i])) bytes += these[i].size() + besides_key;
-    }
-  };
-  for (const Rule& rule : rules_) {
-    rule.generator.Generate(old, old_keys);
-    if (document) {
-      rule.generator.Generate(*document, keys);
-      add(keys, old_keys);
-    }
-    add(old_keys, keys);
-  }
-  return bytes;
+  return checked;
 }
 
 void FailDuplicate(std::string_view ns, std::string_view index_name, bson::View pattern,

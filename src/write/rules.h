@@ -29,11 +29,16 @@ class Rules {
  public:
   explicit Rules(std::shared_ptr<const catalog::Collection> collection);
 
-  // Throws if any index, even an unfinished one, cannot hold `document`. Keys that `old` had are
-  // not claims, so a duplicate from before Enforce blocks no other update.
-  std::vector<Claim> Check(std::optional<bson::View> old, bson::View document) const;
-  // About the memory that apply takes for the index entries that this change adds and removes.
-  size_t EntryBytes(bson::View old, std::optional<bson::View> document) const;
+  struct Checked {
+    // Keys that the old document had are not claims, so a duplicate from before Enforce blocks no
+    // other update.
+    std::vector<Claim> claims;
+    // If measured: about the memory that apply takes for the index entries added and removed.
+    size_t entry_bytes = 0;
+  };
+  // Throws if any index, even an unfinished one, cannot hold `document`. Measuring needs `old`.
+  Checked Check(std::optional<bson::View> old, std::optional<bson::View> document,
+                bool measure = false) const;
 
   // The fields of `document` that decide its keys. None if they are large, or if only _id does.
   std::optional<bson::Document> KeyFields(bson::View document) const;

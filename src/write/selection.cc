@@ -9,10 +9,12 @@ namespace {
 
 constexpr int64_t kFirstSortLimit = 8;
 constexpr size_t kMaxMatches = 1 << 20;  // Unchanged ones add no effect, but take memory.
-
-std::optional<bson::View> DocumentOf(const Item& item) {
-  return item.value.empty() ? std::nullopt : std::optional(bson::View(item.value));
-}
+// Past this, edits go without their old fields, which then fit in one entry with them.
+constexpr size_t kMaxOldFieldsBytes = 32 << 20;
+// The most documents of another's entry that are looked at while other writers wait, and that a
+// short statement looks at rather than start again once the entry is applied.
+constexpr size_t kMaxJudgedDocuments = 256;
+constexpr size_t kMaxCaughtUpDocuments = 4096;
 
 }  // namespace
 
@@ -46,25 +48,32 @@ bool Selection::Refresh(Sequencer& sequencer, Draft& draft) {
   while (!(batches = sequencer.CatchUp(basis, watch_.position))) {
     draft.Renew();
     watch_.position = basis.snapshot->position();
-    effect_bytes_ = entry_bytes_ = 0;
-    for (const auto& [id_key, match] : std::exchange(matches_, {})) Reconsider(id_key, basis);
+    std::vector<std::string> id_keys;
+    for (const auto& [id_key, match] : matches_) id_keys.push_back(id_key);
+    for (const std::string& id_key : id_keys) Reconsider(id_key, basis);
   }
-  for (const auto& batch : *batches) {
-    for (const Item& item : std::span(batch->items).first(batch->documents)) {
-      const std::string id_key(IdKeyOfSlot(item.slot));
-      // By then a multi statement's plan has ended, so only a document new to it is passed over.
-      if (too_costly_ && multi_ && !matches_.contains(id_key)) continue;
-      superseded_.insert(id_key);
-      Consider(id_key, DocumentOf(item), basis);
-    }
-  }
+  for (const auto& batch : *batches) CatchUpWith(*batch, basis);
   Pull(basis);
   judging_.SetInline(true);
   return !TooLarge();
 }
 
+void Selection::CatchUpWith(const Batch& batch, const Basis& basis) {
+  if (operation_.is_inline() && batch.shipped_items() > kMaxCaughtUpDocuments) {
+    throw Wait{batch.position, "a large write is committing"};
+  }
+  batch.AnyDocument([&](std::string_view key, std::optional<bson::View> document) {
+    const std::string id_key(key);
+    // By then a multi statement's plan has ended, so only a document new to it is passed over.
+    if (too_costly_ && multi_ && !matches_.contains(id_key)) return false;
+    if (!plan_ended_) superseded_.insert(id_key);
+    Consider(id_key, document, basis);
+    return false;
+  });
+}
+
 std::optional<std::pair<std::string, bson::View>> Selection::NextPlanned() {
-  for (;;) {
+  while (!plan_ended_) {
     const auto document = plan_->Next(operation_);
     if (document) {
       ++plan_returned_;
@@ -74,9 +83,10 @@ std::optional<std::pair<std::string, bson::View>> Selection::NextPlanned() {
       plan_limit_ *= 8;
       OpenPlan();
     } else {
-      return std::nullopt;
+      plan_ended_ = true;
     }
   }
+  return std::nullopt;
 }
 
 // A sorted statement needs the plan's best surviving document; an unsorted one, any match.
@@ -113,14 +123,12 @@ void Selection::Consider(const std::string& id_key, std::optional<bson::View> do
     operation_.Tick();
     auto proposal = action_.Evaluate(*document, *basis.rules);
     if (!proposal) return;
-    Match& match = matches_[id_key] = {.proposal = std::move(*proposal)};
-    if (const std::optional<Edit>& edit = match.proposal.edit) {
-      const bool deletes = edit->kind == effect::Kind::kDelete;
-      match.entry_bytes = basis.rules->EntryBytes(
-          *document, deletes ? std::nullopt : std::optional(edit->document.view()));
-      effect_bytes_ += edit->bytes();
-      entry_bytes_ += match.entry_bytes;
+    if (std::optional<Edit>& edit = proposal->edit) {
+      if (totals_.old_fields_bytes > kMaxOldFieldsBytes) edit->old_fields.reset();
+      if (unshipped_) unshipped_->insert(id_key);
     }
+    totals_.Add(*proposal, 1);
+    matches_[id_key] = {.proposal = std::move(*proposal)};
   } else if (action_.filter().Matches(*document)) {
     matches_[id_key] = {.old = bson::Document(*document),
                         .sort_key = std::string(sort_key_ ? sort_key_->Of(*document) : "")};
@@ -128,14 +136,30 @@ void Selection::Consider(const std::string& id_key, std::optional<bson::View> do
 }
 
 void Selection::Forget(Matches::iterator match) {
-  if (const auto& edit = match->second.proposal.edit) effect_bytes_ -= edit->bytes();
-  entry_bytes_ -= match->second.entry_bytes;
+  const Proposal& proposal = match->second.proposal;
+  totals_.Add(proposal, -1);
+  if (proposal.edit && proposal.edit->shipped) {
+    shipped_weight_ -= proposal.edit->weight();
+    stale_.push_back(match->first);
+  }
+  if (unshipped_) unshipped_->erase(match->first);
   matches_.erase(match);
+}
+
+void Selection::Totals::Add(const Proposal& proposal, int64_t times) {
+  const std::optional<Edit>& edit = proposal.edit;
+  if (!edit) return;
+  effect_bytes += times * edit->bytes();
+  entry_bytes += times * edit->entry_bytes;
+  old_fields_bytes += edit->old_fields ? times * edit->old_fields->bytes().size() : 0;
+  weight += times * edit->weight();
+  claims += times * edit->claims.size();
+  modified += times * proposal.result.modified;
 }
 
 bool Selection::TooLarge() const {
   return multi_ && matches_.size() > 1 &&
-         (effect_bytes_ > kMaxAtomicBytes || entry_bytes_ > kMaxAtomicEntryBytes ||
+         (totals_.effect_bytes > kMaxAtomicBytes || totals_.entry_bytes > kMaxAtomicEntryBytes ||
           matches_.size() > kMaxMatches);
 }
 
@@ -148,10 +172,11 @@ Selection::Matches::const_iterator Selection::Choice() const {
 
 bool Selection::Disturbs(const Batch& batch) {
   const bool any_match_will_do = !multi_ && !sort_key_ && !matches_.empty();
-  return std::ranges::any_of(std::span(batch.items).first(batch.documents), [&](const Item& item) {
-    const std::string id_key(IdKeyOfSlot(item.slot));
+  if (batch.shipped_items() > kMaxJudgedDocuments) return true;
+  return batch.AnyDocument([&](std::string_view key, std::optional<bson::View> document) {
+    const std::string id_key(key);
     if (any_match_will_do) return id_key == Choice()->first;
-    return matches_.contains(id_key) || (!too_costly_ && MayMatch(DocumentOf(item)));
+    return matches_.contains(id_key) || (!too_costly_ && MayMatch(document));
   });
 }
 
@@ -168,20 +193,56 @@ bool Selection::MayMatch(std::optional<bson::View> document) {
   }
 }
 
-StatementResult Selection::StageIn(Draft& draft) const {
+StatementResult Selection::StageIn(Draft& draft, Shipment* shipment) {
   if (matches_.empty()) return RunUnmatched(draft, action_);
   if (!multi_) {
     auto proposal = action_.Evaluate(Choice()->second.old, *draft.basis().rules);
     return proposal ? Stage(draft, std::move(*proposal)) : StatementResult{};  // As with $rand.
   }
-  StatementResult total{.matched = std::ssize(matches_)};
   std::vector<Edit> edits;
-  for (const auto& [id_key, match] : matches_) {
-    total.modified += match.proposal.result.modified;
-    if (match.proposal.edit) edits.push_back(*match.proposal.edit);
+  // Claims are judged against all of the edits.
+  if (unshipped_ && totals_.claims == 0) {
+    for (const std::string& id_key : *unshipped_)
+      edits.push_back(*matches_.at(id_key).proposal.edit);
+  } else {
+    for (const auto& [id_key, match] : matches_) {
+      if (match.proposal.edit) edits.push_back(*match.proposal.edit);
+    }
   }
   draft.Stage(edits);
-  return total;
+  if (shipped_weight_ != 0) {
+    WithdrawStale(*shipment);
+    draft.Conclude(*shipment);
+  }
+  return {.matched = std::ssize(matches_), .modified = totals_.modified};
+}
+
+bool Selection::ShipSome(Shipment& shipment) {
+  if (!unshipped_) {
+    unshipped_.emplace();
+    for (const auto& [id_key, match] : matches_) {
+      if (match.proposal.edit) unshipped_->insert(unshipped_->end(), id_key);
+    }
+  }
+  auto next = unshipped_->upper_bound(shipped_through_);
+  if (next == unshipped_->end()) {
+    shipped_through_.clear();
+    return false;
+  }
+  WithdrawStale(shipment);
+  for (; next != unshipped_->end() && !shipment.Full(); next = unshipped_->erase(next)) {
+    Edit& edit = *matches_.at(*next).proposal.edit;
+    shipment.Add(edit);
+    edit.shipped = true;
+    shipped_weight_ += edit.weight();
+    shipped_through_ = *next;
+  }
+  shipment.Send();
+  return true;
+}
+
+void Selection::WithdrawStale(Shipment& shipment) {
+  for (const std::string& id_key : std::exchange(stale_, {})) shipment.Withdraw(id_key);
 }
 
 std::optional<std::string> Selection::NextId() {

@@ -16,7 +16,6 @@ Basis Sequencer::Open(Term term, std::string_view ns) {
   if (const Position changed = RedefinedAt(ns); changed > position) {
     throw Wait{changed, "the collection's definition is changing"};
   }
-  if (replica_.Congested()) throw Wait{tail_ > position ? tail_ : 0, "the set is overloaded"};
   basis.rules = RulesOf(basis.snapshot->catalog(), ns);
   ++open_[position];
   return basis;
@@ -30,8 +29,7 @@ void Sequencer::Close(const Basis& basis) {
 
 Latest Sequencer::Find(const Basis& basis, std::string_view slot) {
   const std::lock_guard lock(mutex_);
-  const Latest* latest = overlay_.FindAfter(slot, basis.snapshot->position());
-  return latest != nullptr ? *latest : Latest{};
+  return overlay_.FindAfter(slot, basis.snapshot->position());
 }
 
 std::optional<Batches> Sequencer::CatchUp(const Basis& basis, Position& position) {
@@ -99,7 +97,7 @@ Verdict Sequencer::Judge(const Basis& basis, const Submission& submission) const
   if (RedefinedAt(basis.ns) > position) return Verdict::kRedefined;
   for (const Read& read : submission.reads) {
     // One from before a Renew may be older than the overlay, which then cannot vouch for it.
-    if (read.position < floor_ || overlay_.FindAfter(read.slot, read.position) != nullptr) {
+    if (read.position < floor_ || overlay_.FindAfter(read.slot, read.position).batch) {
       return Verdict::kConflict;
     }
   }

@@ -37,6 +37,7 @@ Writer::~Writer() = default;
 
 void Writer::Stop() {
   expiry_ = {};
+  context_->lane.Stop();
   context_->disk.Stop();
   context_->quick.Stop();
 }
@@ -45,6 +46,8 @@ void Writer::Write(Request request, Operation& operation, std::function<void(Out
   if (operation.is_inline()) operation.AvoidDisk();
   std::make_shared<Execution>(*context_, std::move(request), operation, std::move(done))->Run();
 }
+
+void Writer::NoteSmallRequest(Clock::time_point now) { context_->company.Note(now); }
 
 void Writer::Change(catalog::Change change, std::function<void(ChangeOutcome)> done) {
   context_->changes.Add(std::move(change), std::move(done));

@@ -43,6 +43,9 @@ class Writer {
   // begins on the calling thread and moves to the pool by itself: TooLongForInline never escapes.
   void Write(Request request, Operation& operation, std::function<void(Outcome)> done);
 
+  // Large writes slow down for a while, to keep out of the way of others like it.
+  void NoteSmallRequest(Clock::time_point now);
+
   // Logs one catalog change. Changes run one at a time, in the order asked.
   void Change(catalog::Change change, std::function<void(ChangeOutcome)> done);
 

@@ -1,10 +1,10 @@
 """Concurrent and retried writes: each statement runs once, as if alone."""
 
-import threading
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 from bson import Int64
+from hammer import Hammer
 from pymongo import ReturnDocument, UpdateOne
 from pymongo.errors import BulkWriteError, DuplicateKeyError, OperationFailure, PyMongoError
 
@@ -14,28 +14,6 @@ THREADS = 8
 def together(work):
     with ThreadPoolExecutor(THREADS) as pool:
         return list(pool.map(work, range(THREADS)))
-
-
-class Hammer:
-    """Repeats `work` on a few threads while the block runs, and counts the calls."""
-
-    def __init__(self, work):
-        self.work, self.stop, self.pool = work, threading.Event(), ThreadPoolExecutor(4)
-
-    def repeat(self):
-        calls = 0
-        while not self.stop.is_set():
-            self.work()
-            calls += 1
-        return calls
-
-    def __enter__(self):
-        self.runs = [self.pool.submit(self.repeat) for _ in range(4)]
-        return self
-
-    def __exit__(self, *_):
-        self.stop.set()
-        self.calls = sum(run.result() for run in self.runs)
 
 
 @pytest.mark.parametrize("selector", [{"_id": 1}, {"name": "counter"}])

@@ -53,9 +53,9 @@ bson::Document KeyFields(bson::View document) {
 RandomLog::RandomLog(uint64_t seed, catalog::CollectionId collection, int ids)
     : random_(seed), collection_(collection), ids_(ids) {}
 
-std::vector<std::string> RandomLog::Next(size_t entries) {
+std::vector<std::string> RandomLog::Next(size_t entries, bool plain) {
   std::vector<std::string> payloads(entries);
-  std::ranges::generate(payloads, [&] { return NextEntry(); });
+  std::ranges::generate(payloads, [&] { return plain ? NextWrites(false) : NextEntry(); });
   return payloads;
 }
 
@@ -80,42 +80,137 @@ bson::Document RandomLog::NewVersion(bson::Value id, const bson::Document* old) 
 }
 
 std::string RandomLog::NextEntry() {
+  if (!shipment_ && random_() % 50 == 0)
+    shipment_ = {.parts_left = 1 + static_cast<int>(random_() % 3)};
+  if (!shipment_ || random_() % 2 == 0) return NextWrites(false);
+  if (shipment_->parts_left > 0 || !shipment_->unsent.empty()) return NextPiece();
+  if (random_() % 5 != 0) return NextWrites(true);
+  shipment_.reset();  // Given up, or cut short by an election.
+  return random_() % 2 == 0 ? effect::Encode({.body = effect::Piece{}}) : NextWrites(false);
+}
+
+std::optional<bson::Document> RandomLog::AddWrite(int number, effect::Writes& to,
+                                                  std::deque<bson::Document>& held) {
+  Withdraw(number);
+  const auto found = documents_.find(number);
+  const bson::Document* old = found == documents_.end() ? nullptr : &found->second;
+  effect::Write& write = to.writes.emplace_back();
+  if (old != nullptr) {
+    write.kind = random_() % 4 == 0 ? effect::Kind::kDelete : effect::Kind::kUpdate;
+    write.old_bytes = old->bytes().size();
+    if (write.old_bytes % 2 == 0) write.old_fields = held.emplace_back(KeyFields(*old));
+  }
+  if (write.kind == effect::Kind::kDelete) {
+    write.document = held.emplace_back(bson::Builder().Add("_id", Id(number)).Finish());
+    return std::nullopt;
+  }
+  write.document = held.emplace_back(NewVersion(Id(number), old));
+  return held.back();
+}
+
+void RandomLog::Withdraw(int number) {
+  if (!shipment_) return;
+  if (const auto pending = shipment_->pending.extract(number)) {
+    shipment_->withdrawn.push_back(pending.mapped().first);
+  }
+}
+
+void RandomLog::Set(int number, std::optional<bson::Document> document) {
+  documents_.erase(number);
+  if (document) documents_[number] = std::move(*document);
+}
+
+std::string RandomLog::NextWrites(bool commits) {
   std::set<int> numbers;
   for (auto writes = 1 + random_() % 3; writes > 0; --writes) {
     const int among = random_() % 8 == 0 ? 3 : ids_;
     numbers.insert(static_cast<int>(random_() % among));
   }
   effect::Writes entry{.collection = collection_};
-  std::deque<bson::Document> written;
-  for (const int number : numbers) {
-    const auto found = documents_.find(number);
-    const bson::Document* old = found == documents_.end() ? nullptr : &found->second;
-    effect::Write& write = entry.writes.emplace_back();
-    if (old != nullptr) {
-      write.kind = random_() % 4 == 0 ? effect::Kind::kDelete : effect::Kind::kUpdate;
-      write.old_bytes = old->bytes().size();
-      if (write.old_bytes % 2 == 0) write.old_fields = written.emplace_back(KeyFields(*old));
-    }
-    if (write.kind == effect::Kind::kDelete) {
-      write.document = written.emplace_back(bson::Builder().Add("_id", Id(number)).Finish());
-      documents_.erase(found);
-    } else {
-      write.document = written.emplace_back(NewVersion(Id(number), old));
-      documents_[number] = written.back();
-    }
-  }
+  std::deque<bson::Document> held;
+  for (const int number : numbers) Set(number, AddWrite(number, entry, held));
   const std::string session = std::to_string(random_() % 40);
   const std::string result = random_() % 5 == 0 ? "" : std::to_string(random_());
   entry.sessions.push_back({session, result});
+  if (commits) {
+    Shipment shipment = *std::exchange(shipment_, std::nullopt);
+    entry.pieces = shipment.pieces;
+    entry.withdrawn = shipment.withdrawn;
+    for (auto& [number, pending] : shipment.pending) Set(number, std::move(pending.second));
+  }
   return effect::Encode({.body = entry});
 }
 
+void RandomLog::MakePart() {
+  std::set<int> numbers{static_cast<int>(random_() % 3)};
+  for (auto writes = random_() % 20; writes > 0; --writes) {
+    numbers.insert(static_cast<int>(random_() % ids_));
+  }
+  effect::Writes part{.collection = collection_};
+  std::deque<bson::Document> held;
+  for (const int number : numbers) {
+    std::optional<bson::Document> document = AddWrite(number, part, held);
+    shipment_->pending[number] = {shipment_->writes++, std::move(document)};
+  }
+  part.withdrawn = std::exchange(shipment_->withdrawn, {});
+  shipment_->unsent = effect::Encode({.body = part});
+  --shipment_->parts_left;
+}
+
+std::string RandomLog::NextPiece() {
+  std::string& unsent = shipment_->unsent;
+  if (unsent.empty()) MakePart();
+  const std::string bytes = unsent.substr(0, 1 + random_() % (2 * unsent.size()));
+  unsent.erase(0, bytes.size());
+  return effect::Encode(
+      {.body = effect::Piece{collection_, shipment_->pieces++, unsent.size(), bytes}});
+}
+
+namespace {
+
+// The writes that pieces hold, by number. One that is withdrawn is empty.
+class Ahead {
+ public:
+  void Add(const effect::Piece& piece) {
+    if (piece.number == 0) {
+      writes_.clear();
+      parts_.emplace_back();
+    }
+    parts_.back().append(piece.bytes);
+    if (piece.bytes.empty() || piece.bytes_to_come != 0) return;
+    const auto part = std::get<effect::Writes>(effect::Decode(parts_.back()).body);
+    parts_.emplace_back();
+    Withdraw(part);
+    writes_.insert(writes_.end(), part.writes.begin(), part.writes.end());
+  }
+
+  void MoveInto(effect::Writes& commit) {
+    Withdraw(commit);
+    for (const std::optional<effect::Write>& write : writes_) {
+      if (write) commit.writes.push_back(*write);
+    }
+  }
+
+ private:
+  void Withdraw(const effect::Writes& by) {
+    for (const uint64_t number : by.withdrawn) writes_.at(number).reset();
+  }
+
+  std::deque<std::string> parts_;
+  std::vector<std::optional<effect::Write>> writes_;
+};
+
+}  // namespace
+
 Model::Model(std::span<const std::string> payloads) {
   std::map<std::string_view, std::string_view> by_id;
+  Ahead ahead;
   for (const std::string& payload : payloads) {
-    const effect::Entry entry = effect::Decode(payload);
-    const auto* writes = std::get_if<effect::Writes>(&entry.body);
+    effect::Entry entry = effect::Decode(payload);
+    if (const auto* piece = std::get_if<effect::Piece>(&entry.body)) ahead.Add(*piece);
+    auto* writes = std::get_if<effect::Writes>(&entry.body);
     if (writes == nullptr) continue;
+    if (writes->pieces != 0) ahead.MoveInto(*writes);
     for (const effect::Write& write : writes->writes) {
       by_id[write.id().bytes()] = write.document.bytes();
       if (write.kind == effect::Kind::kDelete) by_id.erase(write.id().bytes());

@@ -140,7 +140,7 @@ TEST_P(ApplierTest, ABatchThatFailsHalfwayIsNeverSeenOrFlushed) {
   const bson::Document absent = bson::FromJson(R"({"_id": "absent"})");
   const effect::Writes impossible{db_.Current()->Find(kNs)->definition().id,
                                   {{effect::Kind::kDelete, absent}}};
-  std::vector<std::string> batch = log_->Next(2000);
+  std::vector<std::string> batch = log_->Next(2000, /*plain=*/true);
   batch.push_back(effect::Encode({.body = impossible}));
   EXPECT_THROW(db_.Apply(batch), Error);
   EXPECT_EQ(db_.Current()->position(), before);

@@ -33,6 +33,20 @@ TEST(Entry, HasVersionTwoOnlyWithOldFields) {
   EXPECT_EQ(write.old_fields.value_or(bson::View()).bytes(), old.bytes());
 }
 
+TEST(Entry, HasVersionThreeOnlyWithPieces) {
+  const std::string payload = Encode({42, Piece{3, 7, 100, "bytes"}});
+  EXPECT_EQ(payload.front(), 3);
+  EXPECT_EQ(std::get<Piece>(Decode(payload).body).bytes_to_come, 100U);
+  EXPECT_EQ(Encode(Decode(payload)), payload);
+
+  const std::string commit =
+      Encode({42, Writes{.collection = 3, .withdrawn = {5, 1}, .pieces = 8}});
+  EXPECT_EQ(commit.front(), 3);
+  const auto body = std::get<Writes>(Decode(commit).body);
+  EXPECT_EQ(body.withdrawn, (std::vector<uint64_t>{5, 1}));
+  EXPECT_EQ(body.pieces, 8U);
+}
+
 TEST(Entry, RefusesEveryTruncation) {
   const std::string payload = Sample();
   for (size_t size = 0; size < payload.size(); ++size) {

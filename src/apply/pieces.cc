@@ -1,0 +1,171 @@
+#include "apply/pieces.h"
+
+#include <deque>
+
+#include "apply/net_changes.h"
+#include "base/coding.h"
+#include "base/metrics.h"
+#include "bson/key.h"
+#include "store/batch.h"
+#include "store/layer.h"
+
+namespace underway::apply {
+namespace {
+
+using store::Step;
+
+constexpr std::string_view kCountKey;
+
+metrics::Counter commits("underway_large_commits_total", "Changes applied from pieces.");
+metrics::Counter unprepared("underway_large_commits_unprepared_total",
+                            "Those of them that were prepared only at their commit.");
+
+std::string Number(uint64_t number) {
+  std::string bytes;
+  PutBigEndian32(bytes, static_cast<uint32_t>(number));
+  return bytes;
+}
+
+uint64_t StoredPieces(const store::Snapshot& snapshot) {
+  const auto count = snapshot.Piece(kCountKey);
+  return count ? LoadBigEndian32(count->data()) : 0;
+}
+
+void RequireFit(bool fits) {
+  if (!fits) Fail(Code::kDataCorruptionDetected, "the pieces of a large change do not fit");
+}
+
+}  // namespace
+
+class Pieces::Prepared {
+ public:
+  Prepared(const store::Snapshot& snapshot, catalog::CollectionId collection)
+      : collection_(collection), layer_(std::make_shared<store::Layer>(snapshot, collection)) {}
+
+  bool Reaches(uint64_t pieces, const store::Snapshot& snapshot) const {
+    return pieces_ == pieces && layer_->Fits(snapshot);
+  }
+
+  void Add(const effect::Piece& piece, Step& step) {
+    RequireFit(piece.collection == collection_);
+    part_.reserve(part_.size() + piece.bytes.size() + piece.bytes_to_come);
+    part_.append(piece.bytes);
+    step.batch().Divert(layer_.get());
+    step.batch().SetPiece(Number(pieces_++), std::nullopt);
+    if (piece.bytes_to_come == 0) {
+      const effect::Entry part = effect::Decode(layer_->Keep(std::exchange(part_, {})));
+      const auto* writes = std::get_if<effect::Writes>(&part.body);
+      RequireFit(writes != nullptr);
+      AddPart(*writes, step);
+    }
+    step.batch().Divert(nullptr);
+  }
+
+  void Commit(const effect::Writes& commit, Step& step) {
+    Withdraw(commit.withdrawn);
+    RequireFit(part_.empty() && doomed_ == 0 && commit.collection == collection_);
+    if (collection_ != 0) {
+      RequireFit(step.before().FindCollection(collection_) != nullptr);
+      step.AddTotals(collection_, totals_);
+    }
+    step.Adopt(std::move(layer_));
+  }
+
+ private:
+  struct Write {
+    size_t first_item;
+    size_t end_item;
+    store::Totals totals;
+    bool doomed = false;  // Its document has gone since it was evaluated, so it will be withdrawn.
+  };
+
+  void AddPart(const effect::Writes& part, Step& step) {
+    Withdraw(part.withdrawn);
+    for (const effect::SessionRecord& record : part.sessions) {
+      step.batch().SetSessionRecord(record.key, record.value);
+    }
+    for (const effect::Write& write : part.writes) {
+      const size_t first_item = layer_->size();
+      const bool doomed = !Change(write, step);
+      writes_.push_back({first_item, layer_->size(), TotalsOf(write), doomed});
+      Count(writes_.back(), 1);
+    }
+  }
+
+  bool Change(const effect::Write& write, Step& step) const {
+    const store::CollectionView* collection = step.before().FindCollection(collection_);
+    if (collection == nullptr) return false;
+    try {
+      step.batch().Change(ChangeOf(*collection, bson::Key(write.id()), write));
+      return true;
+    } catch (const Error& error) {
+      if (error.code() != Code::kDataCorruptionDetected) throw;
+      return false;
+    }
+  }
+
+  void Withdraw(std::span<const uint64_t> numbers) {
+    for (const uint64_t number : numbers) {
+      RequireFit(number < writes_.size());
+      const Write write = std::exchange(writes_[number], {});
+      layer_->Withdraw(write.first_item, write.end_item);
+      Count(write, -1);
+    }
+  }
+
+  void Count(const Write& write, int64_t times) {
+    totals_.count += times * write.totals.count;
+    totals_.bytes += times * write.totals.bytes;
+    doomed_ += write.doomed ? times : 0;
+  }
+
+  const catalog::CollectionId collection_;
+  std::shared_ptr<store::Layer> layer_;
+  uint64_t pieces_ = 0;
+  std::string part_;  // Not yet whole.
+  std::deque<Write> writes_;
+  store::Totals totals_;
+  int64_t doomed_ = 0;
+};
+
+Pieces::Pieces() = default;
+Pieces::~Pieces() = default;
+
+void Pieces::Forget() { prepared_.reset(); }
+
+void Pieces::Add(const effect::Piece& piece, std::string_view payload, Step& step) {
+  const uint64_t stored = StoredPieces(step.before());
+  store::Batch& batch = step.batch();
+  if (piece.number == 0) {
+    for (uint64_t number = 0; number < stored; ++number) batch.SetPiece(Number(number), {});
+    Forget();
+    if (piece.bytes.empty()) return batch.SetPiece(kCountKey, std::nullopt);
+    prepared_ = std::make_unique<Prepared>(step.before(), piece.collection);
+  }
+  RequireFit(piece.number == 0 || piece.number == stored);
+  batch.SetPiece(Number(piece.number), payload);
+  batch.SetPiece(kCountKey, Number(piece.number + 1));
+  if (prepared_ && prepared_->Reaches(piece.number, step.before())) {
+    prepared_->Add(piece, step);
+  } else {
+    Forget();
+  }
+}
+
+void Pieces::Commit(const effect::Writes& commit, Step& step) {
+  const store::Snapshot& before = step.before();
+  RequireFit(commit.pieces == StoredPieces(before));
+  if (!prepared_ || !prepared_->Reaches(commit.pieces, before)) {
+    unprepared.Add();
+    prepared_ = std::make_unique<Prepared>(before, commit.collection);
+    for (uint64_t number = 0; number < commit.pieces; ++number) {
+      const std::string payload = before.Piece(Number(number)).value_or("");
+      prepared_->Add(std::get<effect::Piece>(effect::Decode(payload).body), step);
+    }
+  }
+  std::exchange(prepared_, nullptr)->Commit(commit, step);
+  step.batch().SetPiece(kCountKey, std::nullopt);
+  commits.Add();
+}
+
+}  // namespace underway::apply

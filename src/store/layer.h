@@ -1,0 +1,83 @@
+// A change too large for one step. It is prepared out of sight, takes effect all at once, and then
+// settles into RocksDB over many small steps while snapshots read it here.
+//
+// Invariant: a snapshot that has the layer sees an item in place of RocksDB's value until the step
+// that retires it, which is the first to write its key. Nothing is flushed while a layer settles,
+// so the disk never holds part of one.
+//
+// One thread fills it. Once adopted, any thread may read it and only steps change it.
+#pragma once
+
+#include <absl/container/btree_map.h>
+
+#include <array>
+#include <atomic>
+#include <deque>
+#include <limits>
+#include <memory>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "store/layout.h"
+#include "store/value_cache.h"
+
+namespace underway::store {
+
+class Database;
+class Snapshot;
+
+class Layer {
+ public:
+  struct Item {
+    bool ShowsAt(Epoch snapshot) const {
+      return retired.load(std::memory_order_relaxed) > snapshot;
+    }
+
+    Family family;
+    std::string_view key;
+    std::optional<std::string_view> value;  // None deletes.
+    std::atomic<Epoch> retired = std::numeric_limits<Epoch>::max();
+  };
+  using Index = absl::btree_map<std::string_view, Item*>;
+
+  // For changes to `collection`, or to none if that is 0.
+  Layer(const Snapshot& snapshot, catalog::CollectionId collection);
+  // Whether the collection's documents still have the same entries under the same keys.
+  bool Fits(const Snapshot& snapshot) const;
+
+  // Values inside the bytes kept last are not copied.
+  std::string_view Keep(std::string bytes);
+  void Set(Family family, std::string_view base, std::string_view key,
+           std::optional<std::string_view> value, std::string_view value_tag);
+  // Items are numbered in the order set. A key may be set again once it is withdrawn.
+  size_t size() const { return items_.size(); }
+  void Withdraw(size_t first, size_t end);
+  uint64_t bytes() const { return bytes_; }
+
+  // Null unless the layer decides this key's value in that snapshot.
+  const Item* Find(Family family, std::string_view key, Epoch snapshot) const;
+  const Index& index(Family family) const { return indexes_[static_cast<size_t>(family)]; }
+  // From any thread of the step that writes the key.
+  void Retire(Family family, std::string_view key, Epoch step) const;
+  // The next item that no step has retired, once. Null at the end.
+  const Item* NextUnsettled();
+
+ private:
+  std::string_view Copy(std::string_view first, std::string_view second);
+  bool IsKept(std::string_view bytes) const;
+
+  std::weak_ptr<const Database> database_;
+  catalog::CollectionId collection_;
+  std::vector<Target> targets_;
+
+  std::deque<std::string> kept_;
+  std::deque<std::string> blocks_;  // None grows past its capacity.
+  std::deque<Item> items_;
+  std::array<Index, kFamilyCount> indexes_;
+  uint64_t bytes_ = 0;
+  size_t settled_ = 0;
+};
+
+}  // namespace underway::store

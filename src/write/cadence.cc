@@ -1,0 +1,50 @@
+#include "write/cadence.h"
+
+#include <algorithm>
+
+namespace underway::write {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr auto kCompanyLasts = 250ms;
+constexpr auto kNoteInterval = 10ms;  // Keeps the cache line shared.
+
+// The weight in flight.
+constexpr size_t kLeastWindow = 2 * Cadence::kShortEntry;
+constexpr size_t kGreatestWindow = 8 << 20;
+// Members far apart get the window that this rate needs. It goes by the quickest round, which a
+// queue cannot lengthen, so a slow disk or link is never given more.
+constexpr size_t kWeightPerMicrosecond = 32;
+
+}  // namespace
+
+void Company::Note(Clock::time_point now) {
+  if (now - last_seen_.load(std::memory_order_relaxed) < kNoteInterval) return;
+  last_seen_.store(now, std::memory_order_relaxed);
+}
+
+bool Company::Present() const {
+  return Clock::now() - last_seen_.load(std::memory_order_relaxed) < kCompanyLasts;
+}
+
+void Cadence::Logged(Position position, size_t weight) {
+  flights_.push_back({position, weight, Clock::now()});
+  in_flight_ += weight;
+}
+
+Position Cadence::Blocker(Position applied, size_t shares) {
+  for (; !flights_.empty() && flights_.front().position <= applied; flights_.pop_front()) {
+    const Clock::duration round = Clock::now() - flights_.front().logged;
+    quickest_ = std::min(quickest_.value_or(round), round);
+    in_flight_ -= flights_.front().weight;
+  }
+  return in_flight_ < std::min(Window() * shares, kGreatestWindow) ? 0 : flights_.front().position;
+}
+
+size_t Cadence::Window() const {
+  if (!company_.Present()) return kGreatestWindow;
+  return std::max<size_t>(kLeastWindow, quickest_.value_or(0s) / 1us * kWeightPerMicrosecond);
+}
+
+}  // namespace underway::write

@@ -1,0 +1,57 @@
+// Keeps a large request from filling the log ahead of small ones.
+//
+// Whatever is logged must be sent, synced and applied before anything after it. So while small
+// requests are about, a large one logs short entries and keeps only a few in flight.
+#pragma once
+
+#include <atomic>
+#include <deque>
+#include <optional>
+
+#include "base/types.h"
+
+namespace underway::write {
+
+// What an entry costs the members, in bytes: each document also takes keys and index entries.
+inline size_t Weight(size_t bytes, size_t documents) { return bytes + 512 * documents; }
+
+// Whether this member has lately answered a small request. Thread-safe.
+class Company {
+ public:
+  void Note(Clock::time_point now);
+  bool Present() const;
+
+ private:
+  std::atomic<Clock::time_point> last_seen_{};
+};
+
+// Of one request.
+class Cadence {
+ public:
+  // The weight of an entry, in company and alone.
+  static constexpr size_t kShortEntry = 64 << 10;
+  static constexpr size_t kLongEntry = 512 << 10;
+
+  explicit Cadence(const Company& company) : company_(company) {}
+
+  size_t EntryWeight() const { return company_.Present() ? kShortEntry : kLongEntry; }
+  void Logged(Position position, size_t weight);
+  // The position to await before logging more, or 0. It moves faster for each of `shares`.
+  Position Blocker(Position applied, size_t shares = 1);
+
+ private:
+  struct Flight {
+    Position position;
+    size_t weight;
+    Clock::time_point logged;
+  };
+
+  size_t Window() const;
+
+  const Company& company_;
+  std::deque<Flight> flights_;
+  size_t in_flight_ = 0;
+  std::optional<Clock::duration> quickest_;  // From logging an entry to seeing it applied.
+};
+
+}  // namespace underway::write

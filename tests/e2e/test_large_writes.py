@@ -1,0 +1,174 @@
+"""A large write is logged in pieces, among other writes, and is still one atomic change."""
+
+import contextlib
+import itertools
+import random
+
+import pytest
+from hammer import Hammer
+from harness import underway, wait_until
+from pymongo import ReadPreference, ReturnDocument
+from pymongo.errors import DuplicateKeyError, PyMongoError
+
+DOCUMENTS = 4000
+HUGE = "x" * 3_000_000
+
+
+def fill(collection):
+    collection.create_index("round")
+    documents = ({"_id": i, "firm": i % 9, "round": 0, "hits": 0} for i in range(DOCUMENTS))
+    collection.insert_many(documents)
+
+
+def entries_logged(db, write):
+
+    with db.client.start_session() as session:
+        db.marks.insert_one({}, session=session)
+        before = session.operation_time
+        write(session)
+        return session.operation_time.inc - before.inc
+
+
+def assert_members_agree(members, db):
+    members.wait_until_caught_up()
+    copies = []
+    for member in members.running():
+        own = member.client[db.name]
+        assert own.command("validate", "c")["valid"]
+        copies.append(list(own.c.find().sort("_id")))
+        assert own.c.estimated_document_count() == len(copies[-1])
+    assert all(copy == copies[0] for copy in copies)
+
+
+def check_one_round(collection):
+    """By the index and by the documents, on any member."""
+    anywhere = collection.with_options(read_preference=ReadPreference.NEAREST)
+    assert len(anywhere.distinct("round")) == 1
+    groups = list(anywhere.aggregate([{"$sortByCount": {"$add": ["$round", 0]}}]))
+    assert [group["count"] for group in groups] == [DOCUMENTS]
+
+
+def hit(collection):
+    collection.update_one({"_id": random.randrange(DOCUMENTS)}, {"$inc": {"hits": 1}})
+
+
+def hits(collection):
+    return sum(document["hits"] for document in collection.find())
+
+
+def test_large_changes_take_many_entries(db):
+    fill(db.c)
+    for write in (
+        lambda session: db.huge.insert_one({"text": HUGE}, session=session),
+        lambda session: db.c.update_many({}, {"$inc": {"round": 1}}, session=session),
+        lambda session: db.c.delete_many({}, session=session),
+    ):
+        assert entries_logged(db, write) >= 4
+    assert db.huge.find_one()["text"] == HUGE
+
+
+@pytest.mark.parametrize("layout", [{}, {"storageFormat": 2, "clusterBy": "round"}])
+def test_an_update_is_atomic_and_loses_no_write_that_passed_it(shared_set, db, layout):
+    db.command("create", "c", **layout)
+    fill(db.c)
+    with Hammer(lambda: hit(db.c)) as writers, Hammer(lambda: check_one_round(db.c)):
+        for _ in range(8):
+            assert db.c.update_many({}, {"$inc": {"round": 1}}).modified_count == DOCUMENTS
+    assert db.c.distinct("round") == [8] and hits(db.c) == writers.calls
+    assert_members_agree(shared_set, db)
+
+
+def test_a_delete_takes_exactly_what_matches_at_its_commit(shared_set, db):
+    fill(db.c)
+    ids, spared, late = itertools.count(), [], []
+
+    def disturb():
+        number = next(ids)
+        if db.c.update_one({"_id": number}, {"$set": {"round": 1}}).matched_count:
+            spared.append(number)
+        with db.client.start_session() as session:
+            db.c.insert_one({"_id": f"late{number}", "round": 0}, session=session)
+            late.append((f"late{number}", session.operation_time))
+
+    with db.client.start_session() as session, Hammer(disturb):
+        wait_until(lambda: late)
+        deleted = db.c.delete_many({"round": 0}, session=session).deleted_count
+        committed = session.operation_time
+    after = [name for name, time in late if time > committed]
+    assert {document["_id"] for document in db.c.find()} == {*spared, *after}
+    assert deleted == DOCUMENTS - len(spared) + len(late) - len(after)
+    assert_members_agree(shared_set, db)
+
+
+def test_unique_keys_are_judged_over_all_pieces(shared_set, db):
+    db.c.create_index("k", unique=True)
+    db.c.insert_many({"_id": i, "k": i} for i in range(DOCUMENTS))
+    assert db.c.update_many({}, {"$inc": {"k": 1}}).modified_count == DOCUMENTS
+    with pytest.raises(DuplicateKeyError):
+        db.c.update_many({"_id": {"$gt": 0}}, {"$inc": {"k": -1}})
+    assert [document["k"] for document in db.c.find().sort("_id")] == [*range(1, DOCUMENTS + 1)]
+    assert_members_agree(shared_set, db)
+
+
+@pytest.mark.parametrize("selector", [{"_id": 1}, {"name": "huge"}])
+def test_racing_writers_of_a_huge_document_each_see_their_own_version(db, selector):
+    db.c.insert_one({"_id": 1, "name": "huge", "n": 0, "text": HUGE})
+    seen = []
+
+    def increment():
+        after = ReturnDocument.AFTER
+        found = db.c.find_one_and_update(selector, {"$inc": {"n": 1}}, return_document=after)
+        assert found["text"] == HUGE
+        seen.append(found["n"])
+
+    with Hammer(increment):
+        wait_until(lambda: len(seen) >= 12)
+    assert sorted(seen) == [*range(1, len(seen) + 1)]
+
+
+def test_updates_go_on_through_a_build_a_migration_and_drops(make_set):
+    members = make_set(3)
+    db = members.client.shop
+    fill(db.c)
+
+    def churn():
+        db.dropped.insert_many({"n": 0} for _ in range(1500))
+        db.dropped.update_many({}, {"$inc": {"n": 1}})
+        db.dropped.drop()
+
+    with Hammer(lambda: db.c.update_many({}, {"$inc": {"round": 1}})) as updates, Hammer(churn):
+        db.c.create_index([("firm", 1), ("round", -1)])
+        underway("migrate", "--uri", members.uri, "shop.c", "--to", "2", "--cluster-by", "round")
+    assert db.c.distinct("round") == [updates.calls]
+    assert_members_agree(members, db)
+
+
+def test_killed_leaders_leave_all_of_a_change_or_none(make_set):
+    members = make_set(3)
+    db = members.client.shop
+    fill(db.c)
+    db.huge.insert_one({"_id": 1, "n": 0, "text": HUGE})
+    done = {"many": [], "huge": []}
+
+    def attempt(name, write):
+        done[name].append(False)
+        with contextlib.suppress(PyMongoError):
+            write()
+            done[name].append(True)
+
+    def write():
+        attempt("many", lambda: db.c.update_many({}, {"$inc": {"round": 1}}))
+        attempt("huge", lambda: db.huge.update_one({"_id": 1}, {"$inc": {"n": 1}}))
+
+    with Hammer(write):
+        for _ in range(3):
+            so_far = sum(done["many"])
+            wait_until(lambda so_far=so_far: sum(done["many"]) > so_far + 1)
+            leader = members.leader()
+            leader.kill()
+            leader.start()
+            members.wait_until_healthy()
+    check_one_round(db.c)
+    for name, stored in (("many", db.c.find_one()["round"]), ("huge", db.huge.find_one()["n"])):
+        assert done[name].count(True) <= stored <= done[name].count(False)
+    assert_members_agree(members, db)
