@@ -22,7 +22,7 @@ std::vector<const Metric*>& Registry() {
 }  // namespace
 
 Histogram read_latency("underway_read_seconds", "Time to answer a short read.");
-Histogram write_latency("underway_write_seconds", "Time to acknowledge a write.");
+Histogram write_latency("underway_write_seconds", "Time to acknowledge a short write.");
 Histogram request_wait("underway_request_wait_seconds",
                        "Time in the socket, of a sample of requests.");
 Histogram log_sync_time("underway_log_sync_seconds", "Time to write and sync a group of entries.");

@@ -90,7 +90,7 @@ std::string RenderAll();
 
 // What jobs pace themselves by.
 extern Histogram read_latency;   // Of short reads, from arrival to reply.
-extern Histogram write_latency;  // From arrival to reply.
+extern Histogram write_latency;  // Of short writes, likewise.
 extern Histogram request_wait;   // In the socket, of a sample of requests.
 extern Histogram log_sync_time;
 extern Gauge apply_lag_micros;  // How long the oldest committed entry has waited for apply.

@@ -1,8 +1,15 @@
 #include "base/operation.h"
 
+#include "base/courtesy.h"
 #include "base/error.h"
 
 namespace underway {
+namespace {
+
+constexpr int64_t kRefillsBeforeCourtesy = 16;
+constexpr int64_t kTicksPerOffer = 64;
+
+}  // namespace
 
 void Operation::Check() const {
   if (killed()) Fail(Code::kInterrupted, "operation was interrupted");
@@ -14,7 +21,9 @@ void Operation::Check() const {
 void Operation::Refill() {
   RequirePool();
   Check();
-  ticks_left_ = kInlineTicks;
+  const bool courteous = ++refills_ > kRefillsBeforeCourtesy;
+  ticks_left_ = courteous ? kTicksPerOffer : kInlineTicks;
+  if (courteous) OfferCore();
 }
 
 }  // namespace underway

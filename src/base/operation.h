@@ -1,4 +1,4 @@
-// The limits of one request. Used by one thread at a time; Kill may come from any.
+// The limits of one request. Used by one thread at a time; Kill and is_inline may come from any.
 #pragma once
 
 #include <atomic>
@@ -41,7 +41,7 @@ class Operation {
   explicit Operation(Deadline deadline) : deadline_(deadline) {}
 
   // Call once for each document or key examined. Throws TooLongForInline, kInterrupted or
-  // kMaxTimeMSExpired.
+  // kMaxTimeMSExpired. Some milliseconds after SetInline, it begins to offer the core to others.
   void Tick(int64_t work = 1) {
     ticks_left_ -= work;
     if (ticks_left_ < 0) Refill();
@@ -50,15 +50,16 @@ class Operation {
   void Check() const;
   // For work that is long by its nature.
   void RequirePool() const {
-    if (inline_) throw TooLongForInline{};
+    if (is_inline()) throw TooLongForInline{};
   }
 
   void SetInline(bool on_network_thread) {
-    inline_ = on_network_thread;
+    inline_.store(on_network_thread, std::memory_order_relaxed);
     ticks_left_ = kInlineTicks;
+    refills_ = 0;
     disk_ = Disk::kAllowed;
   }
-  bool is_inline() const { return inline_; }
+  bool is_inline() const { return inline_.load(std::memory_order_relaxed); }
 
   // Until the next SetInline, a read of the store throws NeedsDisk rather than wait for the disk.
   void AvoidDisk() { disk_ = Disk::kAvoid; }
@@ -82,7 +83,8 @@ class Operation {
 
   Deadline deadline_ = kNoDeadline;
   int64_t ticks_left_ = kInlineTicks;
-  bool inline_ = false;
+  int64_t refills_ = 0;
+  std::atomic<bool> inline_ = false;
   Disk disk_ = Disk::kAllowed;
   std::atomic<bool> killed_ = false;
 };

@@ -50,6 +50,11 @@ size_t Pool::queued() const {
   return tasks_.size();
 }
 
+bool Pool::Overloaded() {
+  const std::lock_guard lock(mutex_);
+  return !backlog_.Admits(tasks_.size(), begun_);
+}
+
 void Pool::Stop() {
   {
     const std::lock_guard lock(mutex_);
@@ -67,6 +72,7 @@ void Pool::Work() {
     if (tasks_.empty()) return;
     const std::function<void()> task = std::move(tasks_.front());
     tasks_.pop_front();
+    ++begun_;
     lock.unlock();
     task();
   }

@@ -10,6 +10,7 @@
 #include <thread>
 #include <vector>
 
+#include "base/backlog.h"
 #include "base/types.h"
 
 namespace underway {
@@ -32,6 +33,8 @@ class Pool {
   // Stop, the task runs on the caller's thread.
   void Post(std::function<void()> task);
   size_t queued() const;
+  // Whether one more task would join a standing queue that is too long. Ask at each arrival.
+  bool Overloaded();
 
   // Runs what is queued, then joins the threads.
   void Stop();
@@ -42,6 +45,8 @@ class Pool {
   mutable std::mutex mutex_;
   std::condition_variable wake_;
   std::deque<std::function<void()>> tasks_;
+  uint64_t begun_ = 0;
+  Backlog backlog_{128, std::chrono::seconds(1)};
   bool stopping_ = false;
   std::vector<std::thread> threads_;
 };

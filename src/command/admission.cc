@@ -95,7 +95,12 @@ void AdmitWrite(Call& call) {
 void Admit(Call& call) {
   call.service().CheckRunning();
   Authorize(call);
-  switch (call.request().command->kind) {
+  const Kind kind = call.request().command->kind;
+  if ((kind == Kind::kRead || kind == Kind::kWrite) && call.acknowledged() &&
+      call.client().connection().late()) {
+    throw wire::OverloadError("requests wait too long to be read");
+  }
+  switch (kind) {
     case Kind::kLocal:
       return call.Execute();
     case Kind::kRead:

@@ -22,6 +22,8 @@ namespace {
 constexpr size_t kMaxInlineMessageBytes = 256 << 10;
 constexpr size_t kMaxErrorMessageBytes = 16 << 10;
 constexpr size_t kMaxErrorDetailBytes = 1 << 20;
+// What Finish adds, which must not make a network thread move a large reply.
+constexpr size_t kReplyEndBytes = 256;
 constexpr auto kSlowRequest = std::chrono::seconds(1);
 
 metrics::Counter failures("underway_command_errors_total", "Requests answered with an error.");
@@ -154,8 +156,10 @@ void Call::Enter(Pool& pool, Step step, bool brief) {
   pool.Post([self = shared_from_this(), wait, step = std::move(step)] { self->Work(wait, step); });
 }
 
-void Call::CheckRoom(const Pool& pool) const {
-  if (pool.queued() >= service_.options().max_queued_requests) {
+void Call::CheckRoom(Pool& pool) const {
+  // A getMore that is refused wastes all the work of its cursor.
+  const bool delayed = pool.Overloaded() && request_.command->name != "getMore";
+  if (delayed || pool.queued() >= service_.options().max_queued_requests) {
     throw wire::OverloadError("too many long requests are waiting");
   }
 }
@@ -170,6 +174,7 @@ void Call::Work(uint64_t wait, const Step& step) {
     const Operation::Scope scope(op_);
     try {
       step(call);
+      reply_.Reserve(reply_.size() + kReplyEndBytes);
     } catch (const TooLongForInline&) {
       CheckRoom(service_.query_pool());
       moves = true;
@@ -284,7 +289,7 @@ void Call::Finish(std::optional<Error> error) {
   std::string message = reply_.FinishBytes();
   wire::End(message, 0);
   if (streaming_) wire::SetFlags(message, wire::kMoreToCome);
-  if ((header_.flags & wire::kMoreToCome) != 0) {
+  if (!acknowledged()) {
     message.clear();
     // With no reply due, only a closed connection tells the driver to look for the leader.
     if (error && IsRetryable(error->code()) && !wire::IsOverload(*error)) {
@@ -321,9 +326,8 @@ void Call::Measure() const {
     counters::commands.Add();
   }
   const Clock::duration elapsed = Clock::now() - started_;
-  if (command.kind == Kind::kWrite) metrics::write_latency.Record(elapsed);
-  if (command.kind == Kind::kRead && op_.is_inline()) metrics::read_latency.Record(elapsed);
   if ((command.kind == Kind::kRead || command.kind == Kind::kWrite) && op_.is_inline()) {
+    (command.kind == Kind::kRead ? metrics::read_latency : metrics::write_latency).Record(elapsed);
     member().writer().NoteSmallRequest(started_ + elapsed);
   }
   if (pooled_ && elapsed >= kSlowRequest) {

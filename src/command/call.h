@@ -50,6 +50,8 @@ class Call : public std::enable_shared_from_this<Call> {
   void Interrupt();
 
   const wire::Header& header() const { return header_; }
+  // Whether the client will hear the reply.
+  bool acknowledged() const { return (header_.flags & wire::kMoreToCome) == 0; }
   const Request& request() const { return request_; }
   const Arguments& arguments() const { return request_.arguments; }
   Service& service() const { return service_; }
@@ -102,7 +104,7 @@ class Call : public std::enable_shared_from_this<Call> {
   void Run(const Step& step);
   std::optional<Error> Attempt(const Step& step);
   void Enter(Pool& pool, Step step, bool brief);
-  void CheckRoom(const Pool& pool) const;
+  void CheckRoom(Pool& pool) const;
   void Work(uint64_t wait, const Step& step);
   uint64_t Park();
   void SetAlarm(Deadline when, Step step);

@@ -16,6 +16,8 @@ using write::Verb;
 
 constexpr Code kWriteConcernFailed{64};
 constexpr auto kWriteConcernPoll = std::chrono::milliseconds(5);
+// Parsing more statements would hold up the other connections of a network thread.
+constexpr size_t kMaxInlineStatements = 1000;
 // A projection after a write runs on the network thread: a pool could refuse it.
 constexpr auto kImageProjectionTime = std::chrono::seconds(1);
 // Past this much, a reply's write errors carry only their codes.
@@ -58,7 +60,8 @@ void Submit(Call& call, Verb verb, std::vector<write::Statement> statements, Des
                        .verb = verb,
                        .statements = std::move(statements),
                        .ordered = call.arguments().Flag("ordered", true),
-                       .let = call.arguments().Document("let")};
+                       .let = call.arguments().Document("let"),
+                       .may_refuse = call.acknowledged()};
   if (request.txn_number) {
     if (std::ranges::any_of(write.statements, &write::Statement::multi)) {
       Fail(Code::kInvalidOptions, "a write to many documents cannot have a txnNumber");
@@ -68,6 +71,7 @@ void Submit(Call& call, Verb verb, std::vector<write::Statement> statements, Des
   call.member().writer().Write(
       std::move(write), call.op(),
       call.Await<write::Outcome>([describe](Call& call, const write::Outcome& outcome) {
+        if (outcome.overloaded) throw wire::OverloadError("too many writes are waiting");
         if (outcome.error) throw Error(*outcome.error);
         call.set_position(outcome.position);
         describe(call, outcome.results);
@@ -115,27 +119,40 @@ void DescribeUpdates(Call& call, const Results& results) {
   AddCount(reply, "nModified", modified);
 }
 
-std::vector<write::Statement> ParseBatch(const Call& call, write::Statement (*parse)(bson::View),
-                                         metrics::Counter& counter) {
-  const std::vector<bson::View>& batch = call.request().batch;
+using Parse = write::Statement (*)(bson::View);
+
+struct Parsed {
   std::vector<write::Statement> statements;
-  statements.reserve(batch.size());
-  std::ranges::transform(batch, std::back_inserter(statements), parse);
-  counter.Add(std::ssize(batch));
-  return statements;
+  std::optional<Error> error;
+};
+
+Parsed ParseBatch(const std::vector<bson::View>& batch, Parse parse) {
+  Parsed parsed;
+  parsed.statements.reserve(batch.size());
+  try {
+    std::ranges::transform(batch, std::back_inserter(parsed.statements), parse);
+  } catch (const Error& error) {
+    parsed.error = error;
+  }
+  return parsed;
 }
 
-void Insert(Call& call) {
-  Submit(call, Verb::kInsert, ParseBatch(call, ParseInsert, counters::inserts), DescribeBatch);
+void SubmitBatch(Call& call, Verb verb, Parse parse, metrics::Counter& counter) {
+  const auto submit = [verb, &counter](Call& call, Parsed parsed) {
+    if (parsed.error) throw Error(*parsed.error);
+    counter.Add(std::ssize(parsed.statements));
+    Submit(call, verb, std::move(parsed.statements),
+           verb == Verb::kUpdate ? DescribeUpdates : DescribeBatch);
+  };
+  const std::vector<bson::View>& batch = call.request().batch;
+  if (batch.size() <= kMaxInlineStatements) return submit(call, ParseBatch(batch, parse));
+  call.service().parse_pool().Post(
+      [&batch, parse, next = call.Await<Parsed>(submit)] { next(ParseBatch(batch, parse)); });
 }
 
-void Update(Call& call) {
-  Submit(call, Verb::kUpdate, ParseBatch(call, ParseUpdate, counters::updates), DescribeUpdates);
-}
-
-void Delete(Call& call) {
-  Submit(call, Verb::kDelete, ParseBatch(call, ParseDelete, counters::deletes), DescribeBatch);
-}
+void Insert(Call& call) { SubmitBatch(call, Verb::kInsert, ParseInsert, counters::inserts); }
+void Update(Call& call) { SubmitBatch(call, Verb::kUpdate, ParseUpdate, counters::updates); }
+void Delete(Call& call) { SubmitBatch(call, Verb::kDelete, ParseDelete, counters::deletes); }
 
 // Projects findAndModify's image. Without one it only checks the projection.
 bson::Document ProjectImage(const Arguments& arguments, std::optional<bson::View> image) {

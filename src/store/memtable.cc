@@ -4,7 +4,9 @@
 
 #include <utility>
 
+#include "base/coding.h"
 #include "store/entry_tree.h"
+#include "store/table_reads.h"
 
 namespace underway::store {
 namespace {
@@ -15,6 +17,11 @@ using rocksdb::Slice;
 VersionedKey Sought(const Slice& internal_key, const char* entry) {
   return entry != nullptr ? VersionedKey::FromEntry(entry)
                           : VersionedKey::FromInternal(internal_key.ToStringView());
+}
+
+// The value's size follows the key and its version, in at most five bytes.
+size_t ValueBytes(const char* entry) {
+  return Reader({VersionedKey::FromEntry(entry).key.end() + sizeof(uint64_t), 5}).Varint();
 }
 
 // RocksDB may delete an iterator, only destroy it, or forget it, and does not publish the arena in
@@ -75,7 +82,11 @@ class TreeMemtable : public MemTableRep {
   void Get(const rocksdb::LookupKey& key, void* state, bool (*visit)(void*, const char*)) override {
     TreeIterator iterator(tree_);
     lent_ = &iterator;
-    MemTableRep::Get(key, state, visit);
+    std::pair visitor(state, visit);
+    MemTableRep::Get(key, &visitor, [](void* given, const char* entry) {
+      const auto [state, visit] = *static_cast<decltype(visitor)*>(given);
+      return !TooLargeToRead(ValueBytes(entry)) && visit(state, entry);
+    });
     lent_ = nullptr;
   }
   Iterator* GetDynamicPrefixIterator(rocksdb::Arena* arena) override {

@@ -12,6 +12,8 @@ namespace {
 
 using rocksdb::IOStatus;
 
+constexpr size_t kMaxInlineReadBytes = 512 << 10;
+
 bool AvoidsDisk() { return Operation::Current() != nullptr && Operation::Current()->avoids_disk(); }
 
 IOStatus Refuse() {
@@ -35,6 +37,7 @@ class TableFile : public rocksdb::FSRandomAccessFile {
                 rocksdb::Slice* result, char* scratch,
                 rocksdb::IODebugContext* /*debug*/) const override {
     *result = {scratch, 0};
+    if (TooLargeToRead(size)) return IOStatus::IOError("the read would hold up a network thread");
     int flags = AvoidsDisk() ? RWF_NOWAIT : 0;
     size_t done = 0;
     while (done < size) {
@@ -94,6 +97,12 @@ class LocalFiles : public rocksdb::FileSystemWrapper {
 };
 
 }  // namespace
+
+bool TooLargeToRead(size_t bytes) {
+  if (bytes <= kMaxInlineReadBytes || !AvoidsDisk()) return false;
+  Operation::Current()->NoteDiskAvoided();
+  return true;
+}
 
 rocksdb::Env& LocalEnv() {
   // Never destroyed, like the default that it wraps: RocksDB's threads may outlive main.

@@ -18,4 +18,7 @@ inline void ThrowIfDiskAvoided() {
   if (const Operation* operation = Operation::Current()) operation->ThrowIfDiskAvoided();
 }
 
+// Whether copying this much would hold up a network thread. It then counts as avoiding the disk.
+bool TooLargeToRead(size_t bytes);
+
 }  // namespace underway::store

@@ -2,27 +2,25 @@
 
 #include <sys/socket.h>
 
+#include <algorithm>
 #include <array>
 #include <chrono>
 #include <cstring>
+#include <optional>
+#include <utility>
 
+#include "base/backlog.h"
 #include "base/metrics.h"
 
 namespace underway::wire {
 namespace {
 
 constexpr unsigned kReadsPerSample = 16;  // Each costs a system call.
+constexpr std::chrono::milliseconds kStandingWait{100};
+constexpr std::chrono::milliseconds kLongestWait{250};
+constexpr unsigned kServeOneIn = 4;
 
-}  // namespace
-
-void StampArrivals(int fd) {
-  const int on = 1;
-  setsockopt(fd, SOL_SOCKET, SO_TIMESTAMPNS, &on, sizeof on);
-}
-
-void SampleWait(int fd) {
-  thread_local unsigned reads = 0;
-  if (reads++ % kReadsPerSample != 0) return;
+std::optional<Clock::duration> Waited(int fd) {
   char first = 0;
   iovec data{&first, sizeof first};
   timespec stamp{};
@@ -31,13 +29,39 @@ void SampleWait(int fd) {
                  .msg_iovlen = 1,
                  .msg_control = control.data(),
                  .msg_controllen = control.size()};
-  if (recvmsg(fd, &message, MSG_PEEK | MSG_DONTWAIT) <= 0) return;
+  if (recvmsg(fd, &message, MSG_PEEK | MSG_DONTWAIT) <= 0) return std::nullopt;
   const cmsghdr* header = CMSG_FIRSTHDR(&message);
-  if (header == nullptr || header->cmsg_type != SCM_TIMESTAMPNS) return;
+  if (header == nullptr || header->cmsg_type != SCM_TIMESTAMPNS) return std::nullopt;
   std::memcpy(&stamp, CMSG_DATA(header), sizeof stamp);
   const auto waited = std::chrono::system_clock::now().time_since_epoch() -
                       std::chrono::seconds(stamp.tv_sec) - std::chrono::nanoseconds(stamp.tv_nsec);
-  if (waited.count() >= 0) metrics::request_wait.Record(waited);  // Else the clock was set back.
+  return waited.count() >= 0 ? std::optional(waited) : std::nullopt;  // The clock was set back.
+}
+
+}  // namespace
+
+void StampArrivals(int fd) {
+  const int on = 1;
+  setsockopt(fd, SOL_SOCKET, SO_TIMESTAMPNS, &on, sizeof on);
+}
+
+bool SampleWait(int fd) {
+  thread_local unsigned reads = 0;
+  thread_local Deadline standing_since = kNoDeadline;
+  thread_local Clock::time_point last_wait_seen;
+  const bool sampled = ++reads % kReadsPerSample == 0;
+  if (!sampled && standing_since == kNoDeadline) return false;
+  const auto waited = Waited(fd);
+  if (!waited) return false;
+  if (sampled) metrics::request_wait.Record(*waited);
+  const Clock::time_point now = Clock::now();
+  // After a gap, the process was paused or the queue had emptied.
+  const bool gap = now - std::exchange(last_wait_seen, now) > kLongestWait;
+  standing_since = *waited < kStandingWait ? kNoDeadline
+                   : gap                   ? now
+                                           : std::min(standing_since, now);
+  return *waited > kLongestWait && now - standing_since >= Backlog::kStanding &&
+         reads % kServeOneIn != 0;
 }
 
 }  // namespace underway::wire

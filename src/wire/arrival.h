@@ -7,6 +7,8 @@ namespace underway::wire {
 void StampArrivals(int fd);
 
 // Before each read of such a socket. Some of the calls add to metrics::request_wait.
-void SampleWait(int fd);
+// Returns whether what it reads should be refused: it has waited too long, and so has all that this
+// thread has read for a second. A share is always served, however long the queue.
+bool SampleWait(int fd);
 
 }  // namespace underway::wire

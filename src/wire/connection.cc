@@ -23,6 +23,7 @@ constexpr size_t kPrefixBytes = kHeaderBytes + sizeof(uint32_t);
 constexpr int kStepsPerTurn = 16;
 // About what a request in flight holds besides its message.
 constexpr size_t kRequestOverheadBytes = 2 << 10;
+constexpr size_t kSliceBytes = 256 << 10;
 // A slow client that moves this much starts its time anew.
 constexpr size_t kProgressBytes = 256 << 10;
 constexpr Clock::duration kSurplusPatience = std::chrono::seconds(1);
@@ -143,7 +144,22 @@ void Connection::Pump() {
     Close();
   }
   pumping_ = false;
-  if (steps == kStepsPerTurn) PumpLater();
+  has_slice_ = false;
+  if (std::exchange(wants_slice_, false) && !closed_) {
+    yielded_ = true;
+    loop_.PostBulk([this] {
+      yielded_ = false;
+      has_slice_ = true;
+      Pump();
+    });
+  } else if (steps == kStepsPerTurn) {
+    PumpLater();
+  }
+}
+
+bool Connection::TakeSlice() {
+  wants_slice_ = !has_slice_;
+  return std::exchange(has_slice_, false);
 }
 
 // Returns whether it got anywhere.
@@ -185,8 +201,8 @@ bool Connection::Identify() {
 
 // Returns whether all replies have left.
 bool Connection::Send() {
-  while (sent_ < output_.size()) {
-    const size_t size = socket_->WriteSome(std::string_view(output_).substr(sent_));
+  while (sent_ < output_.size() && (output_.size() <= kSliceBytes || TakeSlice())) {
+    const size_t size = socket_->WriteSome(std::string_view(output_).substr(sent_, kSliceBytes));
     if (size == 0) break;
     sent_ += size;
     moved_ += size;
@@ -207,13 +223,14 @@ bool Connection::Receive() {
   // A request that runs alone points into the buffer. One that waits its turn must not be lost to
   // the end of the stream.
   if (!readable_ || (header_ && IsWhole())) return false;
+  if (header_ && header_->length > kSliceBytes && !TakeSlice()) return false;
   if (!input_) ReplaceInput(kOwnBufferBytes);
   if (end_ == capacity_) {
     std::memmove(input_.get(), input_.get() + begin_, end_ - begin_);
     end_ -= std::exchange(begin_, 0);
   }
-  const size_t room = capacity_ - end_;
-  if (end_ == begin_ && !header_) SampleWait(fd_);
+  const size_t room = std::min(capacity_ - end_, kSliceBytes);
+  if (!header_ && !sent_ahead_) late_ = SampleWait(fd_);
   const size_t size = socket_->ReadSome({input_.get() + end_, room});
   end_ += size;
   moved_ += size;
@@ -266,6 +283,7 @@ bool Connection::ReadHeader() {
   const Header header = ParseHeader({input_.get() + begin_, end_ - begin_});
   if (end_ - begin_ < kPrefixBytes) return false;
   header_ = header;
+  sent_ahead_ = (header.flags & kMoreToCome) != 0;
   dropped_ = 0;
   refusal_ = handler_->Screen(header);
   if (refusal_ || header.length <= capacity_) return true;

@@ -98,6 +98,8 @@ class Connection : public EventLoop::Watcher {
   std::unique_ptr<char[]> TakeRequest() { return ReplaceInput(capacity_); }
 
   bool hung_up() const { return hung_up_; }
+  // Whether the request waited long in its socket, behind a standing queue of others.
+  bool late() const { return late_ && !sent_ahead_; }
   EventLoop& loop() { return loop_; }
   const Peer& peer() const { return peer_; }
   const Commons& commons() const { return commons_; }
@@ -112,6 +114,7 @@ class Connection : public EventLoop::Watcher {
   void QueueReply();
   void PumpLater();
   void Pump();
+  bool TakeSlice();
   bool Step();
   bool Identify();
   bool Send();
@@ -152,6 +155,10 @@ class Connection : public EventLoop::Watcher {
   bool readable_ = true;  // False once a read has emptied the socket, until the next edge.
   bool hung_up_ = false;
   bool busy_ = false;  // With a request that runs alone.
+  bool late_ = false;
+  bool sent_ahead_ = false;  // The last request wanted no reply, so the next did not wait for one.
+  bool has_slice_ = false;   // A large message moves only in slices, which the loop hands out.
+  bool wants_slice_ = false;
   bool pumping_ = false;
   bool yielded_ = false;
   bool dismissed_ = false;

@@ -87,11 +87,13 @@ void EventLoop::Run() {
       if (watcher != nullptr) watcher->OnEvents(events[i].events);
     }
     RingAlarms();
+    RunBulk();
   } while (RunPosted());
 }
 
 // Returns how many milliseconds the loop may sleep.
 int EventLoop::PrepareToSleep() {
+  if (!bulk_.empty()) return 0;
   {
     const std::lock_guard lock(mutex_);
     if (!posted_.empty() || stopping_) return 0;
@@ -112,6 +114,13 @@ bool EventLoop::RunPosted() {
   for (const Task& task : running_) task();
   running_.clear();
   return go_on;
+}
+
+void EventLoop::RunBulk() {
+  if (bulk_.empty()) return;
+  const Task task = std::move(bulk_.front());
+  bulk_.pop_front();
+  task();
 }
 
 void EventLoop::RingAlarms() {

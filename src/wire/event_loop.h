@@ -8,6 +8,7 @@
 #pragma once
 
 #include <cstdint>
+#include <deque>
 #include <functional>
 #include <map>
 #include <mutex>
@@ -38,6 +39,8 @@ class EventLoop {
   void Stop();
 
   void Post(Task task);
+  // Such tasks run one to a turn of the loop, so however many wait, they delay others little.
+  void PostBulk(Task task) { bulk_.push_back(std::move(task)); }
   bool OnThisThread() const;
 
   // After Forget, or closing `fd`, the watcher must live until the tasks posted so far have run.
@@ -52,12 +55,14 @@ class EventLoop {
   int PrepareToSleep();
   bool RunPosted();
   void RingAlarms();
+  void RunBulk();
 
   const int epoll_fd_;
   const int wake_fd_;
   std::map<AlarmId, Task> alarms_;
   uint64_t alarms_set_ = 0;
   std::vector<Task> running_;
+  std::deque<Task> bulk_;  // One for each connection at most.
   std::thread thread_;
 
   std::mutex mutex_;

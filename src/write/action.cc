@@ -71,6 +71,7 @@ StatementResult Stage(Draft& draft, Proposal proposal) {
 
 std::optional<StatementResult> RunOn(Draft& draft, const Action& action, std::string_view id_key) {
   const auto old = draft.Get(id_key);
+  if (old) Operation::Current()->Tick(std::ssize(old->bytes()) / 1024);
   auto proposal = old ? action.Evaluate(*old, *draft.basis().rules) : std::nullopt;
   if (!proposal) return std::nullopt;
   return Stage(draft, std::move(*proposal));

@@ -27,6 +27,11 @@ struct Context {
   Sequencer sequencer{store, replica};
   ChangeQueue changes{*this};
   Company company;
+  // Requests begun and ended. Whatever slows a write, be it the cores, the log's disk, a link,
+  // compaction or a majority's apply, keeps more of them between the two.
+  std::atomic<uint64_t> begun = 0;
+  std::atomic<uint64_t> ended = 0;
+  Backlog backlog{1024, std::chrono::milliseconds(250)};
   Pool lane{"write-large", 1};  // For shipments.
   Pool disk{"write-disk", 16};  // For short work that must wait for the disk.
   Pool quick{"write", 2};       // For short work, which must not queue behind scans.

@@ -70,7 +70,9 @@ void Execution::Run() {
     operation_.SetInline(true);
     return context_.disk.Post([self] { self->Run(); });
   } catch (const TooLongForInline&) {
-    return MoveTo(context_.pool);
+    outcome_.overloaded =
+        request_.may_refuse && outcome_.position == 0 && context_.pool.Overloaded();
+    return outcome_.overloaded ? Finish(std::nullopt) : MoveTo(context_.pool);
   } catch (const Wait& wait) {
     waiting_since_ = waiting_since_.value_or(Clock::now());
     return context_.Park(term_, wait, *waiting_since_, [self] { self->Resume(); }, finish);
@@ -112,6 +114,7 @@ void Execution::Finish(std::optional<Error> error) {
     outcome_ = {.error = std::move(error)};
   }
   sweep_.reset();  // It borrows from the request, which ends with the callback.
+  ++context_.ended;
   done_(std::move(outcome_));
 }
 
@@ -232,6 +235,7 @@ bool Execution::Refresh(Draft& draft, Planned& planned,
       selection = std::make_unique<Selection>(*planned.action, draft.basis(), operation_);
     fits = selection->Refresh(context_.sequencer, draft);
     if (fits && exclusive != nullptr) {
+      if (!operation_.is_inline()) operation_.SetInline(false);  // Keeps its core for a while.
       *exclusive = context_.sequencer.Exclude();
       fits = selection->Refresh(context_.sequencer, draft);
     }

@@ -44,6 +44,7 @@ struct Request {
   bool ordered = true;
   bson::View let;
   std::optional<Retry> retry;
+  bool may_refuse = true;  // For overload. Not if the client will never hear of it.
 };
 
 struct StatementResult {
@@ -62,6 +63,7 @@ struct Outcome {
   // The request failed as a whole, and any of its statements may or may not have run. With a
   // retryable code and a Retry, sending it again is safe.
   std::optional<Error> error;
+  bool overloaded = false;  // It was refused before anything ran.
 };
 
 }  // namespace underway::write

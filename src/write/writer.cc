@@ -43,6 +43,11 @@ void Writer::Stop() {
 }
 
 void Writer::Write(Request request, Operation& operation, std::function<void(Outcome)> done) {
+  const uint64_t ended = context_->ended;
+  if (!context_->backlog.Admits(context_->begun - ended, ended) && request.may_refuse) {
+    return done({.overloaded = true});
+  }
+  ++context_->begun;
   if (operation.is_inline()) operation.AvoidDisk();
   std::make_shared<Execution>(*context_, std::move(request), operation, std::move(done))->Run();
 }
