@@ -47,9 +47,9 @@ void Shipment::AddSession(std::string_view key, std::string_view value) {
   Remember(SessionSlot(key), value);
 }
 
-void Shipment::Remember(std::string slot, std::string_view value) {
+void Shipment::Remember(const std::string& slot, std::string_view value) {
   shipped_bytes_ += value.size() + kItemOverheadBytes;
-  CHECK(shipped_->try_emplace(std::move(slot), std::string(value), writes_).second);
+  CHECK(shipped_->try_emplace(slot, std::string(value), writes_).second);
 }
 
 void Shipment::Withdraw(std::string_view id_key) {
@@ -84,7 +84,8 @@ void Shipment::AwaitRoom() {
   while (const Position position =
              cadence_.Blocker(replica.applied(), 1 + context_.lane.queued())) {
     const auto ended = std::make_shared<std::promise<std::optional<Error>>>();
-    replica.AwaitCommitted(term_, position, [ended](auto error) { ended->set_value(error); });
+    replica.AwaitCommitted(term_, position,
+                           [ended](const auto& error) { ended->set_value(error); });
     if (const auto error = ended->get_future().get()) throw Error(*error);
   }
 }

@@ -40,7 +40,7 @@ class Shipment {
   void Committed() { pieces_ = 0; }
 
  private:
-  void Remember(std::string slot, std::string_view value);
+  void Remember(const std::string& slot, std::string_view value);
   void AwaitRoom();
 
   Context& context_;
