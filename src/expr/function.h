@@ -47,6 +47,9 @@ std::span<const Function> RegexFunctions();
 std::span<const Function> SetFunctions();
 std::span<const Function> StringFunctions();
 
+// A $reduce whose body is {$concatArrays: ["$$value", more]}, given only `more`.
+const Function& AppendingReduce();
+
 // One evaluation of an operator. Operands are lazy: each use of [] evaluates one.
 class Call {
  public:

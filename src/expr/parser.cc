@@ -108,6 +108,18 @@ NodePtr Fold(std::unique_ptr<CallNode> call) {
   }
 }
 
+// `more`, if the body of a $reduce is {$concatArrays: ["$$value", more]} and `more` has no $$value.
+Value Appended(Value body) {
+  constexpr std::string_view kTotal = "$$value";
+  if (!body.is(Type::kDocument) || body.AsView().Count() != 1) return {};
+  const Value operands = body.AsView()["$concatArrays"];
+  if (!operands.is(Type::kArray) || operands.AsView().Count() != 2) return {};
+  const Value first = operands.AsView().front().value;
+  const Value more = ElementAt(operands.AsView(), 1);
+  const bool appends = first.is(Type::kString) && first.AsString() == kTotal;
+  return appends && more.bytes().find(kTotal) == std::string_view::npos ? more : Value();
+}
+
 class Parser {
  public:
   explicit Parser(const Variables& variables) : variables_(variables) {}
@@ -186,6 +198,9 @@ class Parser {
     if (name == "$switch") return ParseSwitch(function, arguments);
     if (name == "$let") return ParseLet(function, arguments);
     if (name == "$reduce") {
+      if (const Value more = Appended(arguments[2]); !more.missing()) {
+        return ParseBinder(AppendingReduce(), {arguments[0], arguments[1]}, {"this"}, more);
+      }
       return ParseBinder(function, {arguments[0], arguments[1]}, {"this", "value"}, arguments[2]);
     }
     if (name == "$map" || name == "$filter") return ParseLoop(function, arguments);

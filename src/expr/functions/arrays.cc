@@ -206,6 +206,31 @@ Value Reduce(const Call& call) {
   return total;
 }
 
+// Writes each element once, where Reduce would write the whole array in each round.
+Value Append(const Call& call) {
+  const Value array = call[0];
+  if (array.IsNullish()) return Value::Null();
+  const View elements = call.ToArray(array, 40080);
+  const Value initial = call[1];
+  if (elements.empty()) return initial;
+  Writer result(call.arena());
+  const auto append = [&](Value more) {
+    if (more.IsNullish()) return false;
+    for (const Element& element : call.ToArray(more, 28664)) result.Push(element.value);
+    return true;
+  };
+  if (!append(initial)) return Value::Null();
+  const Arena::Mark mark = call.arena().mark();
+  for (const Element& element : elements) {
+    call.Bind(0, element.value);
+    if (!append(call[2])) return Value::Null();
+    call.arena().Rewind(mark);
+  }
+  return result.FinishArray();
+}
+
+constexpr Function kAppend{"$reduce", Append};
+
 constexpr Function kFunctions[] = {
     {"$arrayElemAt", ArrayElemAt, 2, 2},
     {"$first", End<0>},
@@ -227,6 +252,8 @@ constexpr Function kFunctions[] = {
 };
 
 }  // namespace
+
+const Function& AppendingReduce() { return kAppend; }
 
 std::span<const Function> ArrayFunctions() { return kFunctions; }
 

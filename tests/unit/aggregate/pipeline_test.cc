@@ -52,6 +52,28 @@ class PipelineTest : public testing::Test {
   Operation op_;
 };
 
+TEST_F(PipelineTest, AnUnwindBesideALargeFieldGivesWhatItDoesBesideASmallOne) {
+  const std::string list =
+      "[1, 'long" + std::string(3000, 'y') + "', null, {'b': [2]}, 2.5, '', []]";
+  const auto run = [&](const std::string& pad, const std::string& layout,
+                       const std::string& index) {
+    const std::string fields = fmt::format(fmt::runtime(layout), "'" + pad + "'", list);
+    return Run("[{'$limit': 2}, {'$replaceWith': {'$literal': {" + fields +
+               "}}}, {'$unwind': {'path': '$n.a'" + index +
+               "}}, {'$addFields': {'pad': {'$eq': ['$pad', '" + pad + "']}}}]");
+  };
+  for (const std::string layout : {"'pad': {0}, 'i': 0, 'n': {{'x': 1, 'a': {1}, 'y': 2}}, 'z': 3",
+                                   "'n': {{'a': {1}}}, 'pad': {0}"}) {
+    for (const std::string index :
+         {"", ", 'includeArrayIndex': 'i'", ", 'includeArrayIndex': 'k.i'",
+          ", 'includeArrayIndex': 'n.i'"}) {
+      const Results small = run("x", layout, index);
+      ASSERT_EQ(small.size(), 14);
+      EXPECT_EQ(run(std::string(5000, 'x'), layout, index), small);
+    }
+  }
+}
+
 TEST_F(PipelineTest, ThePlanTakesOverLeadingStages) {
   const bson::Document explained = Start(
                                        "[{'$sort': {'firm': -1}}, {'$match': {'firm': {'$lt': "

@@ -66,6 +66,24 @@ TEST(Expression, LoopsFreeWhatEachRoundMade) {
   EXPECT_EQ(Result("{'$strLenBytes': " + grown + "}"), Shown(Val("150000")));
 }
 
+TEST(Expression, AReduceThatAppendsGivesWhatAnyOtherWould) {
+  const auto outcome = [](const std::string& json) {
+    return Failure(json) != 0 ? std::to_string(Failure(json)) : Result(json);
+  };
+  for (const int rounds : {0, 1, 3}) {
+    for (const std::string initial : {"[]", "[7, [8]]", "null", "'$absent'", "'$a'"}) {
+      for (const std::string more : {"['$$this', '$s']", "[]", "'$absent'", "'$$this'", "'$$value'",
+                                     "{'$cond': ['$$this', null, [1]]}"}) {
+        const std::string operands = "{'$concatArrays': ['$$value', " + more;
+        EXPECT_EQ(outcome(Reduce(rounds, initial, operands + "]}")),
+                  outcome(Reduce(rounds, initial, operands + ", []]}")));
+      }
+    }
+  }
+  const std::string many = Reduce(200'000, "[]", "{'$concatArrays': ['$$value', ['$$this']]}");
+  EXPECT_EQ(Result("{'$size': " + many + "}"), Shown(Val("200000")));
+}
+
 TEST(Expression, ALongEvaluationObeysItsOperation) {
   const std::string endless = Reduce(100'000, "0", Reduce(100'000, "0", "'$$this'"));
   Operation killed;
