@@ -44,6 +44,16 @@ void Explain(const log::Scanned& scanned, bool lost_only_copy, bool behind_mark)
   }
 }
 
+// A sync that fails here may be the only report that the last run's write never reached the device.
+log::Scanned ScanOrUnmark(const fs::path& path, Position applied, log::Mark& mark) {
+  try {
+    return log::Scan(log::Disk::Real(), path, applied, !mark.Find());
+  } catch (const std::exception&) {
+    mark.Remove();
+    throw;
+  }
+}
+
 void FinishInstall(const Directory& directory, StateMachine& machine) {
   SwitchLog(directory);
   try {
@@ -89,7 +99,7 @@ Recovery Recover(const Options& options, log::Mark& mark, StateMachine& machine)
 
   const std::optional<log::Mark::Value> marked = mark.Find();
   Position applied = machine.AppliedPosition();
-  log::Scanned scanned = log::Scan(log::Disk::Real(), directory.log, applied, !marked);
+  log::Scanned scanned = ScanOrUnmark(directory.log, applied, mark);
   const raft::LogIndex index = scanned.contents.index;
   const bool in_step = index.TermAt(applied).has_value();
   const bool verified = marked && Vouches(*marked, scanned) && in_step;

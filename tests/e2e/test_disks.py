@@ -238,6 +238,17 @@ def test_a_failed_sync_stops_the_member_before_it_acknowledges(make_set):
     invoices.check()
 
 
+def test_a_sync_that_fails_during_a_start_removes_the_mark(make_set):
+    members = make_set(1)
+    member = members.leader()
+    member.kill()
+    assert has_mark(member)
+    FaultyDisk(member).fail("sync", "log")
+    member.start(wait=False)
+    assert member.wait_for_exit() == 1
+    assert "cannot sync" in member.log() and not has_mark(member)
+
+
 @pytest.mark.parametrize("kind", ["sync", "full"])
 def test_a_store_that_cannot_flush_stops_the_member_and_loses_nothing(make_set, kind):
     """Catalogue row R7: the counter would show an entry skipped or applied twice."""
