@@ -138,6 +138,7 @@ class Scanner {
         source_.new_copy ? std::max(kLeastSegmentBytes, buffer_.bytes() / kSegmentsPerRun)
                          : std::numeric_limits<uint64_t>::max();
     std::optional<SegmentWriter> writer;
+    bool documents = source_.new_copy.has_value();
     uint64_t rested_at = 0;
     const auto finish = [&] {
       run_.segments.push_back(writer->Finish());
@@ -146,6 +147,11 @@ class Scanner {
       rested_at = 0;
     };
     buffer_.Drain([&](std::string_view key, std::string_view value) {
+      // The documents come first, and are freed without waiting for the indexes.
+      if (documents && key[0] != 0) {
+        documents = false;
+        if (writer && writer->raw_bytes() >= kLeastSegmentBytes) finish();
+      }
       if (!writer) writer.emplace(files_);
       writer->Add(key, value);
       if (writer->file_bytes() >= rested_at + kBytesPerRest) {
