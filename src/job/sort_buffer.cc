@@ -21,11 +21,11 @@ constexpr size_t kMaxBytes = size_t{1} << 32;
 size_t WholePages(size_t bytes) { return (bytes + kPageBytes - 1) / kPageBytes * kPageBytes; }
 
 // Mapped rather than allocated, so that the memory returns to the system when the phase ends.
+// Not in huge pages: they save no time here, and on a virtual machine one can stop a core for 7 ms.
 char* Map(size_t bytes) {
   CHECK(bytes <= kMaxBytes);
   void* memory = mmap(nullptr, bytes, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
   if (memory == MAP_FAILED) FailErrno("reserve memory for sorting");
-  madvise(memory, bytes, MADV_HUGEPAGE);
   return static_cast<char*>(memory);
 }
 
