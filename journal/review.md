@@ -56,6 +56,28 @@ Three changes come from reading alone, and have no test:
 
 A `findAndModify` whose projection fails has already written. MongoDB 7.0.34 does the same.
 
+## Against their own documentation
+
+A second reader took the sources that the first had not: RocksDB's later change log, the man pages, and the text of the drivers'
+specifications. The change log was the most useful, since it lists the bugs that 7.8.3 still has.
+
+| Source | Mismatch | Outcome |
+|---|---|---|
+| RocksDB 8.7's fixes | A scan loses the error if it steps into a level's next table and cannot read the first block. With six bytes damaged, a count through an index gave 61,411 of 200,000, and nothing was repaired. The one test of damage had spoilt the middle of a lone table | Fixed: reads skip the code for range tombstones, where the fault is. `DamagedTableTest.AScanThatStepsIntoItFails` |
+| Retryable writes | No error had the label `NoWritesPerformed`. If a first attempt committed and its retry met a follower, the application was told "not primary" | Fixed, with a test |
+| Max staleness | A follower whose log was behind called itself current, since its commit position stops at its own log | Fixed; the test covers a stuck disk only |
+| Max staleness | `lastWriteDate` should be by the leader's clock, and is by each member's own | Open; stated in `docs/guarantees.md` |
+| `fsync(2)` | An error is reported once. If a start met one left by a killed process, the crash mark stayed, and the next start trusted the cache | MARK |
+| `shm_overview(7)` | The mark belongs to one machine and user. A run elsewhere does not remove it | Open; stated in `docs/guarantees.md` |
+
+| Read, with nothing more found | What we rely on |
+|---|---|
+| RocksDB's fixes from 7.9 to 10.4 | A family left out of an atomic flush (8.1) needs a write during the flush call, and ours are made between steps. Misordered flush retries (7.9) and a stuck atomic flush (8.7) need recovery from errors, which is off. Misordered ingests in level 0 (7.10) need a merge that ends on an ingested table, and `SmallTables` ends on a flushed one |
+| The same; these remain, and none was seen | A failed change of manifest can leave a store that does not open (9.5), which is repaired as damage. A checkpoint can fail on a missing manifest (9.6), and is tried again. No compaction may be scheduled after a write stop (8.7), which takes 80 tables in level 0 |
+| RocksDB's headers: `unordered_write`, `snapshot_consistency`, `kRemoveAndSkipUntil`, `DeleteFilesInRange`, checkpoints | Snapshots are taken between steps, and none reads a prefix that is being ingested or freed. `ignore_range_deletions` is deprecated from 10.2, where the fault is gone |
+| `fsync`, `rename`, `link`, `sync_file_range`, `posix_fadvise`, `preadv2`, leases in `fcntl` | A file is synced before its rename and its directory after. `sync_file_range` only paces, and its errors are kept. `fallocate` and `O_DIRECT` are not used. A member's directory is one file system. Two things are assumed: a torn write spares the synced bytes of its page, and a directory that a killed process made but did not sync is covered by a later sync, as on ext4 and XFS |
+| Handshake; discovery; monitoring; sessions; causal consistency; retryable reads; backpressure; `OP_MSG` (the parts that bind a server) | Drivers repeat any command on an overload error, even `updateMany`, so only a write that has logged nothing may get one. Checksums are refused by name, and no driver sends them. PyMongo's refusal of sessions (`docs/guarantees.md`) is its own rule, not the specification's |
+
 ## Fault tests that were changed
 
 | Change | Judgement |
