@@ -148,6 +148,15 @@ class History:
         writes = [append for append in self.events["append"] if "tokens" in append]
         check_reads(reads, writes, spans_of, self._boots(STALE_BOOTS), self.report)
 
+    def _check_floods(self):
+        for wave in self.events["flood"]:
+            self.counts["inserts in floods"] += wave["taken"]
+            self.counts["inserts in floods refused for overload"] += wave["overloads"]
+            if wave["lost"]:
+                self.report("lost write", "a leader read lacks an acknowledged insert", wave)
+            if wave["stored though refused"]:
+                self.report("refusal", "an insert that was refused took effect", wave)
+
     def _boots(self, faults):
         times = defaultdict(list)
         for boot in sorted(self.events["boot"], key=lambda boot: boot["start"]):
@@ -176,6 +185,7 @@ class History:
 
     def check(self):
         self._check_reads()
+        self._check_floods()
         self._check_jobs()
         if not self.events["finished"]:
             self.report("unfinished", "the run ended before every member was read", None)

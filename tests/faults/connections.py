@@ -59,18 +59,18 @@ class Pipes:
     def ask(self, host, body, event, timeout):
         """Fills in `event` and raises errors as a recorded driver does."""
         try:
-            reply, overtook = self._send(host, body).result(timeout)
+            reply, overtook = self.send(host, body).result(timeout)
         except OSError as error:
             raise AutoReconnect(repr(error)) from error
         assert self._multiplex or not overtook, f"{host} answered out of turn"
         if not reply["ok"]:
-            event["labels"] = reply.get("errorLabels", [])
+            event["errorLabels"] = reply.get("errorLabels", [])
             raise OperationFailure(reply["errmsg"], reply["code"], reply)
         stamp = reply["operationTime"]
         event.update(member=host, position=stamp.time << 32 | stamp.inc, overtook=overtook)
         return reply
 
-    def _send(self, host, body):
+    def send(self, host, body):
         with self._locks[host]:
             if host not in self._connections or self._connections[host].broken:
                 self._connections[host] = _Connection(host, self._multiplex)

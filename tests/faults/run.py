@@ -39,12 +39,15 @@ def parse_arguments():
     add("--documents", type=int, default=600, help="in each of six collections")
     add("--rest", type=float, default=0.05, help="seconds between each client's requests")
     add("--unaimed", action="store_true", help="only random faults: large data makes sweeps slow")
-    add("--sheets", action="store_true", help="adds large writes, over shared connections")
+    add("--sheets", action="store_true", help="adds large writes, floods and shared connections")
     add("--older", type=Path, help="a binary that members run until a fault upgrades them")
     add("--hosts", type=lambda text: text.split(","), help="HOST:PORT,... of a running set")
     add("--set", default="faults", help="the set's name")
     add("flags", nargs="*", help="after --, more flags for `underway serve`")
-    return parser.parse_args()
+    arguments = parser.parse_args()
+    if arguments.sheets and not (arguments.unaimed or arguments.hosts):
+        parser.error("--sheets needs --unaimed: a crawling job would take hours to drain them")
+    return arguments
 
 
 def sweep(nemesis, aim):

@@ -10,7 +10,7 @@ NOT_PRIMARY = 10107
 
 def changed_nothing(attempt):
     """Whether the error promises that."""
-    labels = attempt.get("labels", [])
+    labels = attempt.get("errorLabels", [])
     return attempt.get("code") == NOT_PRIMARY or bool(
         {"NoWritesPerformed", "SystemOverloadedError"} & set(labels)
     )

@@ -277,9 +277,14 @@ def test_a_large_write_that_is_torn_or_repeated_or_undoes_a_small_one(script, fo
     [(11602, [], set()), (10107, [], {"retry"}), (262, ["SystemOverloadedError"], {"retry"})],
 )
 def test_a_refusal_of_a_write_that_ran(script, code, labels, broken):
-    script.count("round", 1, error="failed", code=code, labels=labels)
+    script.count("round", 1, error="failed", code=code, errorLabels=labels)
     script.count("round", 1, n=0)
     assert script.broken() == broken
+
+
+def test_a_flood_that_loses_an_insert_or_stores_a_refused_one(script):
+    script.add("flood", **{"taken": 1, "overloads": 1, "lost": [1], "stored though refused": [2]})
+    assert script.broken() == {"lost write", "refusal"}
 
 
 def test_an_invalid_index_and_an_unexplained_error(script):

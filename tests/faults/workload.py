@@ -5,6 +5,7 @@ from functools import partial
 
 from connections import Pipes
 from crew import PATIENCE, Crew
+from flood import Flood
 from harness import wait_until
 from hits import PHASES, Aim
 from operators import Operator
@@ -107,6 +108,7 @@ class Workload:
             for counter, rest in SheetWriter.RESTS.items():
                 writer = SheetWriter(self.recorder, pipes, self._rng(), collection, counter)
                 self._traffic.repeat(writer.step, rest)
+        self._traffic.repeat(Flood(self.recorder, self._client).step, 0.5)
         for number in range(SHEET_READERS):
             self._traffic.repeat(self._sheet_reader(number).step, self._rest / 2)
 
