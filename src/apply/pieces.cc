@@ -5,6 +5,7 @@
 #include "apply/net_changes.h"
 #include "base/coding.h"
 #include "base/metrics.h"
+#include "base/pages.h"
 #include "bson/key.h"
 #include "store/batch.h"
 #include "store/layer.h"
@@ -48,7 +49,10 @@ class Pieces::Prepared {
 
   void Add(const effect::Piece& piece, Step& step) {
     RequireFit(piece.collection == collection_);
-    part_.reserve(part_.size() + piece.bytes.size() + piece.bytes_to_come);
+    if (part_.empty()) {
+      part_.reserve(piece.bytes.size() + piece.bytes_to_come);
+      PreferSmallPages(part_.data(), part_.capacity());
+    }
     part_.append(piece.bytes);
     step.batch().Divert(layer_.get());
     step.batch().SetPiece(Number(pieces_++), std::nullopt);

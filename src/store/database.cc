@@ -109,12 +109,7 @@ class Database::CacheUpdater : public rocksdb::WriteBatch::Handler {
  private:
   rocksdb::Status Update(uint32_t family, const rocksdb::Slice& key,
                          std::optional<std::string_view> value) {
-    if (CachesValues(static_cast<Family>(family))) {
-      database_.values_.Write(key.ToStringView(), database_.epoch_ + 1, value);
-    }
-    if (const auto& layer = database_.layer_) {
-      layer->Retire(static_cast<Family>(family), key.ToStringView(), database_.epoch_ + 1);
-    }
+    database_.NoteWrite(static_cast<Family>(family), key.ToStringView(), value);
     return rocksdb::Status::OK();
   }
 
@@ -194,15 +189,31 @@ bool Database::Get(Family family, std::string_view key, const rocksdb::Snapshot*
   return true;
 }
 
+void Database::NoteWrite(Family family, std::string_view key,
+                         std::optional<std::string_view> value) {
+  if (CachesValues(family)) values_.Write(key, epoch_ + 1, value);
+  if (layer_) layer_->Retire(family, key, epoch_ + 1);
+}
+
 void Database::Write(rocksdb::WriteBatch& batch) {
+  CacheUpdater updater(*this);
+  CHECK(batch.Iterate(&updater).ok());
+  WriteToMemtables(batch);
+}
+
+void Database::WriteUnseen(const Layer::Item& item) {
+  rocksdb::WriteBatch batch;
+  Require(batch.Put(handle(item.family), item.key, item.value.value_or("")), "prepare a write");
+  WriteToMemtables(batch);
+}
+
+void Database::WriteToMemtables(rocksdb::WriteBatch& batch) {
   ThrowIfStopped();
   rocksdb::WriteOptions options;
   options.disableWAL = true;
   const rocksdb::Status status = db_->Write(options, &batch);
   if (!status.ok()) Stop(ToError(status, "write to the store"));
   ThrowIfStopped();
-  CacheUpdater updater(*this);
-  CHECK(batch.Iterate(&updater).ok());
   unflushed_bytes_ += batch.GetDataSize() + batch.Count() * kMemtableEntryBytes;
 }
 

@@ -51,6 +51,10 @@ class Database {
 
   // Any thread, within a step. A failure stops the database.
   void Write(rocksdb::WriteBatch& batch);
+  // Tells the cache of values and the layer of a key that this step changes. Write does it too.
+  void NoteWrite(Family family, std::string_view key, std::optional<std::string_view> value);
+  // Outside any step. See Layer::WriteUnseen.
+  void WriteUnseen(const Layer::Item& item);
   // A step's last write, which must include a record in Family::kMeta.
   void EndStep(rocksdb::WriteBatch& batch, Position position);
 
@@ -95,6 +99,7 @@ class Database {
     Position position = 0;
   };
 
+  void WriteToMemtables(rocksdb::WriteBatch& batch);
   void StartFlush();
   void OnFlushed(rocksdb::SequenceNumber newest);
 

@@ -76,15 +76,22 @@ const Layer::Item* Layer::Find(Family family, std::string_view key, Epoch snapsh
 void Layer::Retire(Family family, std::string_view key, Epoch step) const {
   const auto found = index(family).find(key);
   if (found != index(family).end() && found->second->ShowsAt(step)) {
+    std::unique_lock lock(huge_mutex_, std::defer_lock);
+    if (found->second->IsHuge()) lock.lock();
     found->second->retired.store(step, std::memory_order_relaxed);
   }
 }
 
-const Layer::Item* Layer::NextUnsettled() {
-  while (settled_ < items_.size()) {
-    if (const Item& item = items_[settled_++]; item.retired == kUnretired) return &item;
-  }
-  return nullptr;
+void Layer::WriteUnseen(const Item& item, const std::function<void()>& write) const {
+  const std::lock_guard lock(huge_mutex_);
+  if (item.written || item.retired != kUnretired) return;
+  write();
+  item.written = true;
+}
+
+const Layer::Item* Layer::FirstUnsettled() {
+  while (settled_ < items_.size() && items_[settled_].retired != kUnretired) ++settled_;
+  return settled_ < items_.size() ? &items_[settled_] : nullptr;
 }
 
 }  // namespace underway::store

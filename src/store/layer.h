@@ -13,8 +13,10 @@
 #include <array>
 #include <atomic>
 #include <deque>
+#include <functional>
 #include <limits>
 #include <memory>
+#include <mutex>
 #include <optional>
 #include <string>
 #include <string_view>
@@ -35,7 +37,11 @@ class Layer {
       return retired.load(std::memory_order_relaxed) > snapshot;
     }
 
+    // Its value would take too long to write within a step.
+    bool IsHuge() const { return value.value_or("").size() > (512 << 10); }
+
     Family family;
+    mutable std::atomic<bool> written = false;  // By WriteUnseen.
     std::string_view key;
     std::optional<std::string_view> value;  // None deletes.
     std::atomic<Epoch> retired = std::numeric_limits<Epoch>::max();
@@ -59,10 +65,16 @@ class Layer {
   // Null unless the layer decides this key's value in that snapshot.
   const Item* Find(Family family, std::string_view key, Epoch snapshot) const;
   const Index& index(Family family) const { return indexes_[static_cast<size_t>(family)]; }
-  // From any thread of the step that writes the key.
+  // From any thread of the step that writes the key, before it does.
   void Retire(Family family, std::string_view key, Epoch step) const;
-  // The next item that no step has retired, once. Null at the end.
-  const Item* NextUnsettled();
+  // The first item that no step has retired, or null.
+  const Item* FirstUnsettled();
+  // Passes over it: the caller writes it in this step.
+  void Take() { ++settled_; }
+
+  // Has a huge item written outside any step, unless that is done or no longer due. Snapshots go on
+  // reading the item until a step retires it, and that step waits for `write` to end.
+  void WriteUnseen(const Item& item, const std::function<void()>& write) const;
 
  private:
   std::string_view Copy(std::string_view first, std::string_view second);
@@ -78,6 +90,7 @@ class Layer {
   std::array<Index, kFamilyCount> indexes_;
   uint64_t bytes_ = 0;
   size_t settled_ = 0;
+  mutable std::mutex huge_mutex_;
 };
 
 }  // namespace underway::store

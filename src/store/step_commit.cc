@@ -63,9 +63,14 @@ void Step::Settle(uint64_t max_bytes) {
   Batch batch(*before_);
   bool ended = false;
   for (uint64_t bytes = 0, written = 0; bytes < max_bytes;) {
-    const Layer::Item* item = database.layer()->NextUnsettled();
+    const Layer::Item* item = database.layer()->FirstUnsettled();
     ended = item == nullptr;
-    if (ended) break;
+    if (ended || (max_bytes != UINT64_MAX && item->IsHuge() && !item->written)) break;
+    database.layer()->Take();
+    if (item->written) {
+      database.NoteWrite(item->family, item->key, item->value);
+      continue;
+    }
     batch.Set(item->family, {}, item->key, item->value);
     bytes += kKeyCostBytes + item->value.value_or("").size();
     if (bytes - written < kBatchBytes) continue;

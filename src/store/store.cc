@@ -52,7 +52,7 @@ struct Store::State {
 
   // The caller of each holds `gate`.
   void Run(const std::function<void(Step&)>& edit);
-  bool Settle(uint64_t max_bytes);
+  bool Settle(std::unique_lock<Gate>& held, uint64_t max_bytes);  // It may let go meanwhile.
   void Publish(std::shared_ptr<const Snapshot> next) {
     const bool news = !current || current->database_ != next->database_ ||
                       (current->schema_ != next->schema_ &&
@@ -119,11 +119,19 @@ void Store::Run(const std::function<void(Step&)>& edit) {
 }
 
 bool Store::Settle(uint64_t max_bytes) {
-  const std::lock_guard gate(state_->gate);
-  return state_->Settle(max_bytes);
+  std::unique_lock gate(state_->gate);
+  return state_->Settle(gate, max_bytes);
 }
 
-bool Store::State::Settle(uint64_t max_bytes) {
+bool Store::State::Settle(std::unique_lock<Gate>& held, uint64_t max_bytes) {
+  const std::shared_ptr<Database> database = current->database_;
+  const std::shared_ptr<Layer> layer = database->layer();
+  const Layer::Item* item = layer ? layer->FirstUnsettled() : nullptr;
+  if (item != nullptr && item->IsHuge() && max_bytes != UINT64_MAX) {
+    held.unlock();
+    layer->WriteUnseen(*item, [&] { database->WriteUnseen(*item); });
+    held.lock();
+  }
   if (current->layer_) Run([max_bytes](Step& step) { step.Settle(max_bytes); });
   return !current->layer_;
 }
@@ -162,7 +170,7 @@ void Store::Barrier() {
   try {
     while (true) {
       while (flushed == database() && !flushed->IsDurable(ticket) &&
-             !state_->Settle(Settler::kSliceBytes)) {
+             !state_->Settle(gate, Settler::kSliceBytes)) {
         gate.unlock();  // Other steps go between.
         gate.lock();
       }

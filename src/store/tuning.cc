@@ -109,7 +109,7 @@ rocksdb::DBOptions Tuning::ForDatabase() const {
   // Each of these would flush at a time of RocksDB's choosing.
   options.avoid_flush_during_shutdown = true;
   options.max_bgerror_resume_count = 0;
-  // Safe, since snapshots are taken only while nothing writes.
+  // Safe, since snapshots are taken only while nothing writes what they can see.
   options.unordered_write = true;
   options.max_background_flushes = 2;
   options.max_background_compactions = threads;

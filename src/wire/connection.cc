@@ -9,6 +9,7 @@
 #include <cstring>
 
 #include "base/check.h"
+#include "base/pages.h"
 #include "bson/builder.h"
 #include "wire/arrival.h"
 
@@ -304,6 +305,7 @@ void Connection::Consume(size_t bytes) {
 
 std::unique_ptr<char[]> Connection::ReplaceInput(size_t bytes) {
   auto resized = std::make_unique_for_overwrite<char[]>(bytes);
+  PreferSmallPages(resized.get(), bytes);
   if (input_) std::memcpy(resized.get(), input_.get() + begin_, end_ - begin_);
   end_ -= std::exchange(begin_, 0);
   capacity_ = bytes;

@@ -7,8 +7,9 @@ from concurrent.futures import ThreadPoolExecutor
 class Hammer:
     """Repeats `work` on a few threads while the block runs, and counts the calls."""
 
-    def __init__(self, work):
-        self.work, self.stop, self.pool = work, threading.Event(), ThreadPoolExecutor(4)
+    def __init__(self, work, threads=4):
+        self.work, self.threads = work, threads
+        self.stop, self.pool = threading.Event(), ThreadPoolExecutor(threads)
 
     def repeat(self):
         calls = 0
@@ -18,7 +19,7 @@ class Hammer:
         return calls
 
     def __enter__(self):
-        self.runs = [self.pool.submit(self.repeat) for _ in range(4)]
+        self.runs = [self.pool.submit(self.repeat) for _ in range(self.threads)]
         return self
 
     def __exit__(self, *_):

@@ -130,7 +130,7 @@ def test_updates_go_on_through_a_build_and_a_migration(make_set):
     members = make_set(1)  # Among more, a leader whose build lags hands over.
     db = members.client.shop
     fill(db.c)
-    with Hammer(lambda: db.c.update_many({}, {"$inc": {"round": 1}})) as updates:
+    with Hammer(lambda: db.c.update_many({}, {"$inc": {"round": 1}}), threads=1) as updates:
         db.c.create_index([("firm", 1), ("round", -1)])
         underway("migrate", "--uri", members.uri, "shop.c", "--to", "2", "--cluster-by", "round")
     assert db.c.distinct("round") == [updates.calls]

@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include <random>
+#include <thread>
 
 #include "base/operation.h"
 #include "bson/builder.h"
@@ -183,6 +184,24 @@ TEST_P(PiecesTest, AFullMemtableIsNotFlushedWithPartOfALayer) {
   EXPECT_LT(steps, 10) << "the layer holds the flush back for ever";
   db_.emplace(Unsettled(dir_.path() / "store"), 2);
   EXPECT_EQ(db_->Documents(kNs).size(), 100);
+}
+
+TEST_P(PiecesTest, AHugeDocumentThatSettlesOutsideAStepNeverOverwritesALaterOne) {
+  const bson::Document huge =
+      bson::Builder().Add("_id", 1).Add("pad", std::string(2 << 20, 'x')).Finish();
+  const std::string part = effect::Encode({.body = effect::Writes{id(), {{.document = huge}}}});
+  for (int round = 0; round < 40; ++round) {
+    db_->Apply({effect::Encode({.body = effect::Piece{id(), 0, 0, part}}),
+                effect::Encode({.body = effect::Writes{.collection = id(), .pieces = 1}})});
+    std::jthread settler([&] {
+      while (!db_->store().Settle(1000)) continue;
+    });
+    std::this_thread::sleep_for(std::chrono::microseconds(round * round * 5));
+    ASSERT_EQ(db_->Documents(kNs), std::vector{std::string(huge.bytes())});
+    db_->Delete(kNs, "1");
+    settler.join();
+    ASSERT_THAT(db_->Documents(kNs), IsEmpty());
+  }
 }
 
 TEST_P(PiecesTest, ALongRunOfDeletedKeysInALayerIsLeftToAPool) {
