@@ -21,7 +21,8 @@ RocksDB's own row cache sits below the memtable and is keyed by table file, so i
 compaction. It was not tried.
 
 After deleting the oldest tenth of a million documents, finding the first one stepped over their tombstones for 65 ms. Compacting
-any file with a long run of them made it 2 µs, with no change in the bytes that the mixed load writes (`db1ef59`).
+any file with a long run of them made it 2 µs, with no change in the bytes that the mixed load writes (`db1ef59`). At 50 million documents
+that [rewrote 1.9 GB for every 5 MB flushed](scale-runs.md), so the run that counts as long now grows with the family.
 
 ## Writes
 

@@ -40,6 +40,7 @@ class Database::Listener : public rocksdb::EventListener {
 
   void OnFlushCompleted(rocksdb::DB* db, const rocksdb::FlushJobInfo& flush) override {
     if (flush.cf_name == FamilyName(Family::kMeta)) database_.OnFlushed(flush.largest_seqno);
+    FitToSize(*db, database_.handles_[flush.cf_id]);
     database_.small_tables_.OnFlushed(*db, database_.handles_[flush.cf_id], flush.file_path,
                                       flush.table_properties.data_size);
   }
@@ -141,6 +142,7 @@ Database::Database(const Tuning& tuning, std::filesystem::path directory, bool c
   const rocksdb::Status status =
       rocksdb::DB::Open(options, directory_, families, &handles_, &opened);
   db_.reset(opened);
+  for (rocksdb::ColumnFamilyHandle* handle : handles_) FitToSize(*db_, handle);
   // That is how RocksDB reports a missing CURRENT file or family.
   const bool incomplete = status.IsInvalidArgument();
   Require(incomplete ? rocksdb::Status::Corruption(status.ToString()) : status,

@@ -28,7 +28,11 @@ constexpr uint64_t kMiB = 1 << 20;
 // RocksDB must never find a memtable full: it would flush in the middle of a step.
 constexpr uint64_t kNeverFullBytes = uint64_t{32} << 30;
 
-constexpr size_t kTombstoneWindow = 16384;  // Entries.
+// Scans step over tombstones one by one, so a long run of them is compacted away at once. That can
+// rewrite much of the family, so the run must be long in proportion.
+constexpr uint64_t kLeastTombstoneRun = 16 << 10;  // Entries.
+constexpr uint64_t kMostTombstoneRun = 512 << 10;
+constexpr uint64_t kRewrittenBytesPerTombstone = 8 << 10;
 constexpr size_t kLeastBlockBytes = 4096;
 
 struct FamilyTraits {
@@ -92,6 +96,17 @@ int TableFileLimit() {
 }  // namespace
 
 const char* FamilyName(Family family) { return kFamilies[static_cast<size_t>(family)].name; }
+
+void FitToSize(rocksdb::DB& db, rocksdb::ColumnFamilyHandle* family) {
+  uint64_t stored = 0;
+  db.GetIntProperty(family, rocksdb::DB::Properties::kLiveSstFilesSize, &stored);
+  const uint64_t run =
+      std::clamp(stored / kRewrittenBytesPerTombstone, kLeastTombstoneRun, kMostTombstoneRun);
+  const auto collector = std::static_pointer_cast<rocksdb::CompactOnDeletionCollectorFactory>(
+      db.GetOptions(family).table_properties_collector_factories.back());
+  collector->SetDeletionTrigger(run * 9 / 10);
+  collector->SetWindowSize(run);
+}
 
 Tuning::Tuning(const Options& options)
     : env(options.env != nullptr ? *options.env : GentleEnv()),
@@ -170,9 +185,9 @@ rocksdb::ColumnFamilyOptions Tuning::ForFamily(Family family) const {
   options.level0_stop_writes_trigger = 80;
   options.ttl = 0;
   options.table_properties_collector_factories.push_back(std::make_shared<Courteous>());
-  // Scans step over tombstones one by one, so a long run of them is compacted away at once.
+  // FitToSize expects this one last, and turns it on.
   options.table_properties_collector_factories.push_back(
-      rocksdb::NewCompactOnDeletionCollectorFactory(kTombstoneWindow, kTombstoneWindow * 9 / 10));
+      rocksdb::NewCompactOnDeletionCollectorFactory(0, 0));
   if (HasPrefixes(family)) {
     // No file below level 0 spans a prefix: ingests reach the last level, and freeing unlinks.
     options.sst_partitioner_factory = rocksdb::NewSstPartitionerFixedPrefixFactory(kPrefixBytes);

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <rocksdb/cache.h>
+#include <rocksdb/db.h>
 #include <rocksdb/options.h>
 
 #include <cstdint>
@@ -31,5 +32,8 @@ struct Tuning {
 };
 
 const char* FamilyName(Family family);
+
+// Sets what depends on the size of a family. Call it once the family is open, and as it grows.
+void FitToSize(rocksdb::DB& db, rocksdb::ColumnFamilyHandle* family);
 
 }  // namespace underway::store
