@@ -15,6 +15,7 @@ constexpr size_t kUsualItemBytes = 1024;
 constexpr int64_t kDocsPerSecondPerThread = 200'000;
 constexpr int kFewThreads = 5;
 constexpr int kMaxThreads = 16;
+constexpr std::chrono::seconds kLongestOverrun{2};  // At the allowance, past the round's deadline.
 
 }  // namespace
 
@@ -48,7 +49,7 @@ Round::Round(const Context& context, std::vector<Range> pieces, const RoundLimit
 
 void Round::Run(const std::function<void()>& work) {
   std::exception_ptr failure;
-  Shifts shifts(context_.pacer, context_.throttle, workers_);
+  Shifts shifts(context_.pacer, context_.throttle, workers_, deadline_ + kLongestOverrun);
   const auto guarded = [&](size_t number) {
     NameThread("job-worker");
     Shifts::Worker worker(shifts, number);

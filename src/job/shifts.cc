@@ -20,8 +20,11 @@ constexpr double kLeastBurstBytes = 32 << 10;
 
 }  // namespace
 
-Shifts::Shifts(const Pacer& pacer, const Throttle& throttle, size_t workers)
-    : pacer_(pacer), throttle_(throttle), present_((uint64_t{1} << workers) - 1) {
+Shifts::Shifts(const Pacer& pacer, const Throttle& throttle, size_t workers, Deadline overdue)
+    : pacer_(pacer),
+      throttle_(throttle),
+      overdue_(overdue),
+      present_((uint64_t{1} << workers) - 1) {
   CHECK(workers <= kMostWorkers);
   ++pacer_.usage().rounds;
 }
@@ -60,7 +63,7 @@ void Shifts::Worker::Rest() {
   owed_seconds_ += Seconds(now - since_).count() * (1 - share);
   owed_seconds_ =
       std::min(owed_seconds_, std::max(share, Pacer::kLowestFloor) * kLongestRest.count());
-  while (share < 1 && owed_seconds_ >= share * kShortestSleep.count() &&
+  while (share < 1 && now < shifts_.overdue_ && owed_seconds_ >= share * kShortestSleep.count() &&
          !shifts_.throttle_.interrupted()) {
     std::this_thread::sleep_for(
         share == 0 ? kLongestSleep : std::min(kLongestSleep, Seconds(owed_seconds_ / share)));

@@ -19,7 +19,10 @@ class Shifts {
  public:
   static constexpr size_t kMostWorkers = 32;
 
-  Shifts(const Pacer& pacer, const Throttle& throttle, size_t workers);
+  // From `overdue` on nobody rests: a checkpoint waits for what they hold, and a crash would lose
+  // it.
+  Shifts(const Pacer& pacer, const Throttle& throttle, size_t workers,
+         Deadline overdue = kNoDeadline);
   ~Shifts();
   Shifts(const Shifts&) = delete;
   Shifts& operator=(const Shifts&) = delete;
@@ -52,6 +55,7 @@ class Shifts {
  private:
   const Pacer& pacer_;
   const Throttle& throttle_;
+  const Deadline overdue_;
   std::atomic<uint32_t> present_;  // A bit for each worker that has not left.
 };
 

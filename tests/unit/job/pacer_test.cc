@@ -139,6 +139,16 @@ TEST_F(PacerTest, AWorkerBeyondTheAllowanceWaitsUntilAnotherLeaves) {
   second.get();
 }
 
+TEST_F(PacerTest, AWorkerBeyondTheAllowanceGoesOnOnceTheRoundIsOverdue) {
+  Idle(1);
+  ASSERT_LE(pacer_.allowance(), 1);
+  const Throttle throttle;
+  const Deadline overdue = Clock::now() + 50ms;
+  Shifts shifts(pacer_, throttle, 2, overdue);
+  Shifts::Worker(shifts, 1).Rest();  // The first never leaves.
+  EXPECT_GE(Clock::now(), overdue);
+}
+
 TEST_F(PacerTest, AtTheFloorAWorkerRestsLongAndReadsLittleUnlessInterrupted) {
   Idle(10);
   slow_disk_ = true;
