@@ -111,10 +111,13 @@ class Member:
 
 
 def _usage(process: Path) -> Record:
-    status = dict(line.split(":", 1) for line in (process / "status").read_text().splitlines())
+    lines = ((process / "status").read_text() + (process / "io").read_text()).splitlines()
+    status = dict(line.split(":", 1) for line in lines)
     user, system = (process / "stat").read_text().rpartition(")")[2].split()[11:13]
     return {
         "memoryMiB": int(status["VmRSS"].split()[0]) >> 10,
+        "readMiB": int(status["read_bytes"]) // MIB,
+        "writtenMiB": int(status["write_bytes"]) // MIB,
         "threads": int(status["Threads"]),
         "openFiles": len(os.listdir(process / "fd")),
         "cpuSeconds": (int(user) + int(system)) / os.sysconf("SC_CLK_TCK"),

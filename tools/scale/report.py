@@ -34,13 +34,25 @@ def redone(before: list[Record], after: list[Record]) -> Record:
     result = {key: job.get(key) for key in ("phase", "percent", "checkpointAgeSeconds")}
     resumed = [r["job"] for r in with_job(after, job["id"]) if r["job"]["resumes"] > job["resumes"]]
     if resumed:
-        result["docsRedone"] = resumed[-1]["docsRedone"] - job["docsRedone"]
+        fall = max(0, work(job) - work(resumed[0]))  # A power cut also loses the count.
+        result["docsRedone"] = round(resumed[-1]["docsRedone"] - job["docsRedone"] + fall)
         first = next(
             r for r in with_job(before, job["id"]) if r["time"] > kill["time"] - PACE_SECONDS
         )
         if (gained := work(job) - work(first["job"])) > 0:
             result["secondsRedone"] = result["docsRedone"] * (kill["time"] - first["time"]) / gained
     return result
+
+
+def with_power_cuts(records: list[Record]) -> Iterator[Record]:
+    """A start that follows no kill means that the member died just after its last sample."""
+    last = None
+    for record in records:
+        if record["event"] == "start" and last:
+            yield last | {"event": "kill"}
+        if record["event"] in ("sample", "kill", "start"):
+            last = record if record["event"] == "sample" else None
+        yield record
 
 
 def kills(records: list[Record]) -> Iterator[Record]:
@@ -98,7 +110,7 @@ def main() -> None:
             show(member, "all", peaks(samples))
         for row in jobs(samples):
             show(member, "job", row)
-        for row in kills(records):
+        for row in kills(list(with_power_cuts(records))):
             show(member, "kill", row)
 
 
