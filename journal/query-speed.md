@@ -61,3 +61,17 @@ of `undefined`, and trusting the index there would change an answer.
 
 `tests/unit/query/shortcut_test.cc` compares each shortcut with the long way round. On 12,000 random
 cases, the servers from before and after the main changes gave the same answers.
+
+## The slowest shapes
+
+Three shapes were left far behind MongoDB. Milliseconds on one member of a busy machine: the median
+of five turns, then the fastest and the slowest.
+
+| Shape | Before (1518e7d) | After (c25bba6) | MongoDB | Change |
+|---|---|---|---|---|
+| `$unwind` of 50,000 beside 500 KB that a later stage reads | 440 (407-537) | 9.2 (8.6-12.7) | 11.5 (10.9-12.9) | Keep the document, and replace only the element |
+| `$reduce` that appends 3,000 times | 186 (183-187) | 3.1 (3.1-3.7) | 17.0 (10.9-22.9) | Recognize the form, and write each element once |
+| One update of 80,000 documents | 821 (360-893) | 680 (502-763) | 1,222 (1,073-1,469) | Keys are generated once. Within the noise |
+
+`distinct` over empty arrays stays as it is. Their index entries are stored exactly like those of
+`undefined`, so telling them apart needs a new storage format.

@@ -29,6 +29,7 @@ from large_requests import ROOT, generator
 KINDS = ["writes", "huge", "slow"]
 CALM_SECONDS = 6  # Before the flood, and again after it.
 SETTLE_SECONDS = 3  # From the end of the flood until "after" begins.
+SESSIONS_PER_LINK = 1024  # A member reads no more from one connection, and a thread has one.
 Address = tuple[str, int]
 
 
@@ -41,7 +42,7 @@ def parse_arguments() -> argparse.Namespace:
     add("--documents", type=int, default=1_000_000, help="invoices of 1 KB, for each generator")
     add("--rate", type=int, default=10_000, help="steady requests a second, one in six a write")
     add("--seconds", type=int, default=15, help="of each flood")
-    add("--sessions", type=int, default=60_000)
+    add("--sessions", type=int, default=32_768)
     add("--connections", type=int, default=2000)
     add("--underway", type=Path, default=ROOT / "build/underway", help="the generator")
     return parser.parse_args()
@@ -88,7 +89,8 @@ async def flood_sockets(options: argparse.Namespace, kind: str, leader: Address)
 
 def flood_writes(options: argparse.Namespace, start: int) -> str:
     flags = ["--collection=bench.flood", "--write-share=1", f"--sessions={options.sessions}"]
-    flags += ["--multiplex=500", "--warm-up=0", "--after=0", f"--seconds={options.seconds}"]
+    flags += ["--multiplex=500", f"--threads={-(-options.sessions // SESSIONS_PER_LINK)}"]
+    flags += ["--warm-up=0", "--after=0", f"--seconds={options.seconds}"]
     done = subprocess.run(generator(options, *flags, f"--start-at={start}"), capture_output=True)
     report = json.loads(done.stdout)
     writes = report["before"]["write"]
