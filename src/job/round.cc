@@ -5,6 +5,7 @@
 #include <thread>
 #include <utility>
 
+#include "base/background.h"
 #include "base/pool.h"
 
 namespace underway::job {
@@ -52,6 +53,7 @@ void Round::Run(const std::function<void()>& work) {
   Shifts shifts(context_.pacer, context_.throttle, workers_, deadline_ + kLongestOverrun);
   const auto guarded = [&](size_t number) {
     NameThread("job-worker");
+    const Background background(Background::kJob);
     Shifts::Worker worker(shifts, number);
     try {
       worker.Rest();

@@ -1,9 +1,12 @@
-// Private to the store: makes flushes and compactions offer their core to requests. RocksDB has no
+// Private to the store: makes flushes and compactions give way to requests. RocksDB has no
 // hook for that, but it shows a collector of table properties every key that it writes.
 #pragma once
 
 #include <rocksdb/table_properties.h>
 
+#include <optional>
+
+#include "base/background.h"
 #include "base/courtesy.h"
 
 namespace underway::store {
@@ -31,15 +34,20 @@ class Courteous : public rocksdb::TablePropertiesCollectorFactory {
       bytes_ += kBytesPerKey + value.size();
       if (bytes_ >= kBytesPerOffer) {
         bytes_ = 0;
+        if (!background_) background_.emplace(Background::kUpkeep);
         OfferCore(kKeep);
       }
       return {};
     }
-    rocksdb::Status Finish(rocksdb::UserCollectedProperties* /*properties*/) override { return {}; }
+    rocksdb::Status Finish(rocksdb::UserCollectedProperties* /*properties*/) override {
+      background_.reset();
+      return {};
+    }
     rocksdb::UserCollectedProperties GetReadableProperties() const override { return {}; }
 
    private:
     size_t bytes_ = 0;
+    std::optional<Background> background_;
   };
 };
 
