@@ -32,12 +32,17 @@ constexpr double kMostPressure = 20;
 constexpr double kUsualSeconds = 5;
 constexpr double kLeastReadingSeconds = 0.04;
 constexpr double kMostReadingSeconds = 0.2;
-// With requests to disturb, a job starts small: the disk may be slow.
-constexpr double kFirstAllowance = 1;
 
 constexpr double kFloorPerCore = 0.125;
-constexpr double kSaturatedShare = 0.6;  // Of a job's time, stalled.
-constexpr double kFloorFall = 10;        // Halvings a second.
+constexpr double kBuildFloorPerCore = 2;  // Workers also wait for the disk.
+constexpr double kSaturatedShare = 0.5;   // Of a job's time, stalled.
+// In halvings a second.
+constexpr double kDiskFloorFall = 10;
+constexpr double kBuildFloorFall = 0.2;
+
+constexpr double kAmbientMargin = 1.5;
+constexpr double kAmbientLearningSeconds = 3;
+constexpr double kAmbientMemorySeconds = 60;
 
 // The cores' worth that a running total has gained.
 double Gain(const std::atomic<int64_t>& nanos, int64_t& last_nanos, double seconds) {
@@ -48,8 +53,8 @@ double Gain(const std::atomic<int64_t>& nanos, int64_t& last_nanos, double secon
 }  // namespace
 
 Pacer::Pacer(int cores)
-    : usual_floor_(
-          std::min(kFirstAllowance, kFloorPerCore * (cores > 0 ? cores : AvailableCores()))) {}
+    : usual_floor_(kFloorPerCore * (cores > 0 ? cores : AvailableCores())),
+      first_build_floor_(usual_floor_ / kFloorPerCore * kBuildFloorPerCore) {}
 
 Foreground Foreground::Now() {
   return {Clock::now(),
@@ -88,33 +93,50 @@ void Pacer::ObserveIdle(const Foreground& now) {
   last_ = now;
   usual_ = kUnlimited;
   untroubled_ = true;
-  floor_ = usual_floor_;
-  allowance_ = requests ? kFirstAllowance : kUnlimited;
+  building_ = false;
+  build_floor_ = first_build_floor_;
+  disk_factor_ = ambient_ = 1;
+  allowance_ = requests ? usual_floor_ : kUnlimited;
 }
 
-void Pacer::ObserveBusy(const Foreground& now) {
+void Pacer::ObserveBusy(const Foreground& now, bool building) {
+  if (std::exchange(building_, building) != building && building) {
+    allowance_ = std::max<double>(allowance_, build_floor_ * disk_factor_);
+  }
   const double seconds = Seconds(now.time - last_.time).count();
   if (seconds < kLeastReadingSeconds) return;
-  const double used = Gain(usage_.worked_nanos, worked_nanos_, seconds);
-  const double stalled = Gain(usage_.stalled_nanos, stalled_nanos_, seconds);
-  const bool saturated = stalled > kSaturatedShare * used && allowance_ > 2 * kLowestFloor;
+  // A job that hardly works is not why requests are slow.
+  const bool faint = allowance_ <= 2 * kLowestFloor;
   Windows windows;
   for (size_t kind = 0; kind < windows.size(); ++kind) {
     windows[kind] = now.latencies[kind] - last_.latencies[kind];
-    // Near the floor, slow requests are not the job's doing.
-    normals_[kind].Learn(windows[kind], seconds,
-                         /*disturbed=*/allowance_ > 2 * floor_ || saturated);
+    const bool guess = normals_[kind].micros() == 0 && allowance_ <= usual_floor_;
+    normals_[kind].Learn(windows[kind], seconds, /*disturbed=*/!faint && !guess);
   }
   last_ = now;
+
   const double step = std::min(seconds, kMostReadingSeconds);
-  MoveFloor(used, stalled, step);
-  Adjust(now.apply_lag_micros > kMaxApplyLagMicros ? kMostPressure : Pressure(windows), used, step);
+  double pressure = Pressure(windows);
+  ambient_ += faint ? (kAmbientMargin * pressure - ambient_) * step / kAmbientLearningSeconds
+                    : -ambient_ * step / kAmbientMemorySeconds;
+  ambient_ = std::clamp(ambient_, 1.0, kMostPressure / 2);
+  pressure = now.apply_lag_micros > kMaxApplyLagMicros ? kMostPressure : pressure / ambient_;
+
+  const double used = Gain(usage_.worked_nanos, worked_nanos_, seconds);
+  MoveFloors(pressure, used, Gain(usage_.stalled_nanos, stalled_nanos_, seconds), step);
+  Adjust(pressure, used, step);
 }
 
-void Pacer::MoveFloor(double used, double stalled, double seconds) {
-  if (used == 0) return;
-  floor_ *= std::exp2((stalled > kSaturatedShare * used ? -kFloorFall : kGrowth) * seconds);
-  floor_ = std::clamp(floor_, kLowestFloor, usual_floor_);
+void Pacer::MoveFloors(double pressure, double used, double stalled, double seconds) {
+  build_floor_ *= std::exp2((pressure > 1 ? -kBuildFloorFall : kGrowth) * seconds);
+  build_floor_ = std::clamp(build_floor_, usual_floor_, first_build_floor_);
+  const double floor = building_ ? build_floor_ : usual_floor_;
+  if (used > 0) {
+    const bool saturated = stalled > kSaturatedShare * used;
+    disk_factor_ *= std::exp2((saturated ? -kDiskFloorFall : kGrowth) * seconds);
+  }
+  disk_factor_ = std::clamp(disk_factor_, kLowestFloor / floor, 1.0);
+  floor_ = std::clamp(floor * disk_factor_, kLowestFloor, kUnlimited);
 }
 
 double Pacer::SlowMicros(size_t kind) const {

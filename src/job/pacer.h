@@ -3,9 +3,10 @@
 // It aims at one request in a hundred being slower than a little over the normal p99. More than
 // that shrinks the allowance, in proportion, and fewer lets it grow.
 //
-// Invariant: the allowance never falls below a floor, so every job ends. The floor is an eighth of
-// the cores, since requests can be slow for reasons of their own. It sinks only while the job
-// itself finds the disk saturated. No I/O and no clock.
+// Invariant: the allowance never falls below a floor, so every job ends. Requests can be slow for
+// reasons of their own, so that is an eighth of the cores, and sinks further only while the job
+// itself finds the disk saturated. Somebody is waiting for an index, so a build's floor begins at
+// every core, and comes down only if requests suffer for seconds. No I/O and no clock.
 #pragma once
 
 #include <array>
@@ -47,7 +48,7 @@ class Pacer {
   // One thread calls these: the first about once a second while there is no job, to learn what is
   // normal, and the second about ten times a second otherwise.
   void ObserveIdle(const Foreground& now);
-  void ObserveBusy(const Foreground& now);
+  void ObserveBusy(const Foreground& now, bool building);
 
   // How many workers may run, or wait for the disk, at a time and on average. Any thread.
   double allowance() const { return allowance_.load(std::memory_order_relaxed); }
@@ -72,11 +73,16 @@ class Pacer {
 
   double SlowMicros(size_t kind) const;
   double Pressure(const Windows& windows) const;
-  void MoveFloor(double used, double stalled, double seconds);
+  void MoveFloors(double pressure, double used, double stalled, double seconds);
   void Adjust(double pressure, double used, double seconds);
 
   const double usual_floor_;
+  const double first_build_floor_;
+  bool building_ = false;
+  double build_floor_ = first_build_floor_;
+  double disk_factor_ = 1;  // Of either floor.
   double floor_ = usual_floor_;
+  double ambient_ = 1;  // The pressure on a saturated disk without the job, and a margin.
   Foreground last_;
   std::array<Normal, Foreground::kKinds> normals_;
   double usual_ = kUnlimited;  // The allowance of the last several seconds.

@@ -180,18 +180,26 @@ void Runner::Supervise() {
     changed_.wait_for(lock, idle ? kIdleTick : kTick, woken);
     if (!running_) return;
     if (!tasks_.empty()) {
-      pacer_.ObserveBusy(Foreground::Now());
+      ObserveBusy();
     } else if (Clock::now() >= next_calm_reading) {
       pacer_.ObserveIdle(Foreground::Now());
       next_calm_reading = Clock::now() + kIdleTick;
     }
     const bool plan = woken() || (!idle && tick % kTicksPerPlan == 0) || !failures_.empty();
     if (plan) Replan(lock);
+    if (plan && !tasks_.empty()) ObserveBusy();  // A new build need not wait for the next tick.
     lock.unlock();
     if (plan) hooks_.on_change();
     KeepProgress();
     lock.lock();
   }
+}
+
+void Runner::ObserveBusy() {
+  const auto builds = [](const auto& task) {
+    return task.second.work.kind != Work::Kind::kMigrate;
+  };
+  pacer_.ObserveBusy(Foreground::Now(), std::ranges::any_of(tasks_, builds));
 }
 
 void Runner::Replan(std::unique_lock<std::mutex>& lock) {

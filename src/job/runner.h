@@ -82,6 +82,7 @@ class Runner {
 
   void Supervise();
   void KeepProgress();
+  void ObserveBusy();
   void Replan(std::unique_lock<std::mutex>& lock);
   void TrackProgress(const store::Snapshot& snapshot);
   void HoldIfDeadly(const Work& work);

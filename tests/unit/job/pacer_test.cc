@@ -51,7 +51,7 @@ class PacerTest : public testing::Test {
       pacer_.usage().worked_nanos += static_cast<int64_t>(cores * 1e8);
       if (slow_disk_ && share > 0)
         pacer_.usage().stalled_nanos += static_cast<int64_t>(cores * 9e7);
-      pacer_.ObserveBusy(now_);
+      pacer_.ObserveBusy(now_, building_);
       outcome.cores += cores / ticks;
       outcome.slow_share += share / ticks;
     }
@@ -63,6 +63,7 @@ class PacerTest : public testing::Test {
 
   Pacer pacer_{8};
   bool slow_disk_ = false;  // Whether the job too stalls while requests are slow.
+  bool building_ = false;
   Foreground now_;
   Foreground::Kind kind_ = Foreground::kReads;
 };
@@ -105,11 +106,35 @@ TEST_F(PacerTest, RecoversQuicklyFromASpellThatItDidNotCause) {
 
 TEST_F(PacerTest, LearnsANewNormalIfWorkingLessDoesNotHelpAndUnlearnsIt) {
   Idle(40);
-  Work(40, All);
+  slow_disk_ = true;
+  Work(60, All);
   EXPECT_GE(pacer_.allowance(), 8);
   Work(40, None);
-  Work(3, All);
+  Work(5, All);
+  EXPECT_LT(pacer_.allowance(), 1);
+}
+
+TEST_F(PacerTest, UsesASlowDiskThatRequestsAlsoSaturateNowAndThen) {
+  Idle(40);
+  slow_disk_ = true;
+  int tick = 0;
+  const Harm harm = [&](double cores) { return ++tick % 60 < 10 ? 1 : (cores - 0.2) * 2; };
+  Work(30, harm);
+  EXPECT_GT(Work(300, harm).cores, 0.06);
+}
+
+TEST_F(PacerTest, ABuildTakesEveryCoreUnlessRequestsSufferForLongOrTheDiskIsSaturated) {
+  Idle(10);
+  building_ = true;
+  Work(4, All);
+  EXPECT_GE(pacer_.allowance(), 8);
+  Work(20, All);
   EXPECT_EQ(pacer_.allowance(), 1);
+
+  Idle(10);
+  slow_disk_ = true;
+  Work(1, All);
+  EXPECT_LT(pacer_.allowance(), 0.1);
 }
 
 TEST_F(PacerTest, StaysAtItsFloorWhileApplyLags) {
