@@ -31,7 +31,7 @@ ROOT = Path(__file__).resolve().parents[1]
 KINDS = ["none", "write", "read", "insert", "update", "delete", "find", "aggregate"]
 BATCH = 100_000
 UPDATED = 30_000
-WARM_UP_SECONDS = 2
+WARM_UP_SECONDS = 1
 
 
 def parse_arguments() -> argparse.Namespace:
@@ -113,7 +113,7 @@ def generator(options: argparse.Namespace, *flags: str) -> list[str]:
 
 def measure(options: argparse.Namespace, kind: str, requests: Requests) -> bool:
     send = getattr(requests, kind)()
-    start = int(time.time()) + 4
+    start = int(time.time()) + 3
     flags = [f"--rate={options.rate}", "--sessions=1024", f"--start-at={start}", "--after=0"]
     flags += [f"--warm-up={WARM_UP_SECONDS}", f"--seconds={options.seconds}"]
     command = generator(options, *flags)
