@@ -11,11 +11,11 @@ from pymongo import ReadPreference, ReturnDocument
 from pymongo.errors import DuplicateKeyError, PyMongoError
 
 DOCUMENTS = 4000
-HUGE = "x" * 3_000_000
+HUGE = " ".join(map(str, range(450_000)))  # 3 MB.
 
 
 def fill(collection):
-    collection.create_index("round")
+    collection.create_index(["round", "hits"])
     documents = ({"_id": i, "firm": i % 9, "round": 0, "hits": 0} for i in range(DOCUMENTS))
     collection.insert_many(documents)
 
