@@ -16,6 +16,7 @@ namespace {
 constexpr auto kSweepPeriod = std::chrono::seconds(1);
 // Held past the limit until their first bytes come, so that clients cannot shut members out.
 constexpr int64_t kSurplusConnections = 128;
+constexpr int64_t kMostImbalance = 16;  // Between two loops, in connections.
 
 std::pair<std::string, std::string> HostAndPort(const sockaddr_storage& address) {
   std::array<char, NI_MAXHOST> host{};
@@ -116,8 +117,15 @@ void Server::OnEvents(uint32_t /*epoll_events*/) {
   }
 }
 
+// In turn, since connections that are opened together tend to be busy together.
+Server::Shard& Server::NextShard() {
+  Shard& next = *shards_[assigned_++ % shards_.size()];
+  Shard& least = **std::ranges::min_element(shards_, {}, [](auto& s) { return s->open.load(); });
+  return next.open - least.open < kMostImbalance ? next : least;
+}
+
 void Server::Assign(int fd, Connection::Peer peer) {
-  Shard& shard = **std::ranges::min_element(shards_, {}, [](auto& s) { return s->open.load(); });
+  Shard& shard = NextShard();
   ++shard.open;
   shard.loop.Post([this, &shard, fd, peer = std::move(peer)] {
     const auto on_end = [&shard, number = peer.number] {

@@ -54,6 +54,7 @@ class Server : private EventLoop::Watcher {
   };
 
   void OnEvents(uint32_t epoll_events) override;
+  Shard& NextShard();
   void Assign(int fd, Connection::Peer peer);
   void Sweep(Shard& shard);
   int64_t OpenConnections() const;
@@ -62,6 +63,7 @@ class Server : private EventLoop::Watcher {
   const int listen_fd_;
   Commons commons_;
   std::vector<std::unique_ptr<Shard>> shards_;  // The first also accepts.
+  size_t assigned_ = 0;
   std::atomic<int64_t> accepted_ = 0;
   std::atomic<int64_t> rejected_ = 0;
 };
