@@ -11,9 +11,10 @@
 #include "client/uri.h"
 
 // Read by jemalloc. Caches and memtables are probed at random, so small pages miss the TLB each
-// time.
-// Each arena rounds its memory up to those pages, so there are few.
-extern "C" const char* const malloc_conf = "thp:always,metadata_thp:auto,narenas:4";
+// time. Each arena rounds its memory up to huge pages, so there are few. A virtual machine can take
+// milliseconds to supply one, so freed memory is kept long enough for the next memtables.
+extern "C" const char* const malloc_conf =
+    "thp:always,metadata_thp:auto,narenas:4,dirty_decay_ms:120000";
 
 namespace {
 
