@@ -17,7 +17,7 @@ indexed once.
 
 The runs alternated on one 8-core virtual machine whose speed drifted by up to 2x, with two million invoices. Partitioning won
 because inserting into the memtable was over half of the work, and the serial variant leaves all of that on one thread. It costs
-about 15% more CPU. A batch of fewer than 48 changes stays on the calling thread.
+about 15% more CPU. A batch of fewer than 400 changes stays on the calling thread.
 
 ## A flush in the middle of a batch
 

@@ -19,8 +19,6 @@ using store::Step;
 
 // A step ends once its entries reach this size, so that memtables and jobs get their turn.
 constexpr size_t kStepBytes = 4 << 20;
-// Fewer changes than this cost less to make than to hand to another thread.
-constexpr size_t kChangesPerShare = 24;
 // More shares than threads, so that a slow thread holds up little.
 constexpr size_t kSharesPerThread = 4;
 
@@ -51,7 +49,8 @@ std::shared_ptr<const catalog::Catalog> Changed(const catalog::Catalog& before,
 }  // namespace
 
 struct Applier::State {
-  State(store::Store& applied_to, int threads) : store(applied_to), crew(threads) {}
+  State(store::Store& applied_to, int threads, size_t share)
+      : store(applied_to), crew(threads), least_share(share) {}
 
   // Applies the run of writes gathered so far, which reaches up to `through`.
   void FinishRun(Position through) {
@@ -74,8 +73,7 @@ struct Applier::State {
   }
 
   void WriteChanges(Step& step) {
-    const size_t shares =
-        std::min(changes.size() / kChangesPerShare, crew.threads() * kSharesPerThread);
+    const size_t shares = std::min(changes.size() / least_share, crew.threads() * kSharesPerThread);
     if (shares < 2 || crew.threads() == 1) {
       changes.Fill(step.batch(), 0, 1);
       return;
@@ -151,6 +149,7 @@ struct Applier::State {
 
   store::Store& store;
   Crew crew;
+  const size_t least_share;
   Position applied = 0;
   std::vector<effect::Writes> run;
   size_t run_bytes = 0;
@@ -163,9 +162,9 @@ struct Applier::State {
   std::vector<Listener> listeners;
 };
 
-Applier::Applier(store::Store& store, int threads)
-    : state_(
-          std::make_unique<State>(store, std::min(threads != 0 ? threads : AvailableCores(), 8))) {}
+Applier::Applier(store::Store& store, int threads, size_t least_share)
+    : state_(std::make_unique<State>(store, std::min(threads != 0 ? threads : AvailableCores(), 8),
+                                     least_share)) {}
 
 Applier::~Applier() = default;
 

@@ -17,7 +17,7 @@ AppliedStore::AppliedStore(const std::filesystem::path& directory, rocksdb::Env*
 }
 
 AppliedStore::AppliedStore(const store::Options& options, int apply_threads)
-    : store_(options), applier_(store_, apply_threads) {}
+    : store_(options), applier_(store_, apply_threads, /*least_share=*/24) {}
 
 void AppliedStore::Apply(const std::vector<std::string>& payloads) {
   Position position = Current()->position();
