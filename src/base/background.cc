@@ -130,6 +130,10 @@ bool Background::Available() {
   return available;
 }
 
+void Background::Leave() {
+  if (Available()) Watcher::Get().Remove(gettid());
+}
+
 Background::Background(Kind kind)
     : thread_(Available() && Watcher::Get().Add(gettid(), kind) ? gettid() : 0) {}
 

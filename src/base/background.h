@@ -16,6 +16,9 @@ class Background {
   // Whether this process may return from the idle class.
   static bool Available();
 
+  // Ends the calling thread's, if it has one. A new thread or program would inherit the class.
+  static void Leave();
+
   // The threads of one kind leave the idle class together.
   enum Kind {
     kJob,     // Once one of them gets under a tenth of a core.

@@ -9,6 +9,7 @@
 #include <thread>
 #include <vector>
 
+#include "base/background.h"
 #include "base/error.h"
 #include "base/logging.h"
 #include "log/mark.h"
@@ -32,6 +33,7 @@ bool IsDamage(const std::exception& fault) {
 
 // Returns only if it fails, or the member is meant to stop.
 void StartAgain() {
+  Background::Leave();
   std::vector<std::string> arguments;
   std::ifstream command_line("/proc/self/cmdline");
   for (std::string each; std::getline(command_line, each, '\0');) arguments.push_back(each);

@@ -1,5 +1,6 @@
 """Members that return on old, empty or damaged disks, and disks that fail or fill up."""
 
+import os
 import shutil
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
@@ -323,3 +324,20 @@ def test_members_agree_after_kills_under_increments(make_set):
     members.wait_until_caught_up()
     for member in members.members:
         assert [each["n"] for each in member.client.shop.counters.find()] == [60] * 100
+
+
+def test_a_member_that_starts_again_from_a_job_leaves_the_idle_class(make_set):
+    members = make_set(3)
+    invoices = members.client.shop.invoices
+    invoices.insert_many({"n": n, "pad": os.urandom(1000)} for n in range(5000))
+    members.wait_until_caught_up()
+    victim = members.followers()[0]
+    victim.stop()
+    table = max(victim.dir.rglob("*.sst"), key=lambda path: path.stat().st_size)
+    overwrite(table, table.stat().st_size // 2)
+    members.start()
+    invoices.create_index("n")
+    await_log(victim, "starting again to repair damage")
+    await_log(victim, "is damaged", 1)
+    wait_until(lambda: victim.role() and victim.client.shop.invoices.count_documents({"n": 1}))
+    assert os.sched_getscheduler(victim.process.pid) == os.SCHED_OTHER
