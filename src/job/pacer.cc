@@ -168,12 +168,13 @@ double Pacer::Pressure(const Windows& windows) const {
 
 void Pacer::Adjust(double pressure, double used, double seconds) {
   double allowance = allowance_;
+  const bool wanted = usage_.held_back.exchange(false);
   if (pressure > 1) {
     if (std::exchange(untroubled_, false)) usual_ = allowance;
     // Taking away what the workers did not use would change nothing.
     allowance = std::clamp(used, allowance / 2, allowance);
     allowance *= std::exp2(kGrowth * (1 - pressure) * seconds);
-  } else if (used > allowance / 2) {
+  } else if (wanted) {
     allowance *=
         std::exp2((allowance < usual_ / 2 ? kRecovery : kGrowth) * (1 - pressure) * seconds);
   }

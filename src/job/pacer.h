@@ -40,6 +40,7 @@ class Pacer {
     std::atomic<int> rounds = 0;  // Under way.
     std::atomic<int64_t> worked_nanos = 0;
     std::atomic<int64_t> stalled_nanos = 0;  // The part of that in slow reads and writes.
+    std::atomic<bool> held_back = false;     // Since the last reading.
   };
 
   // 0: all that the process may use.

@@ -15,7 +15,8 @@ constexpr Seconds kShortestSleep{0.0005};
 constexpr Seconds kLongestSleep{0.005};  // A sleeper notices a change this soon.
 constexpr Seconds kLongestRest{3};       // Checkpoints wait for it.
 
-constexpr Seconds kStall{0.003};  // A disk with time to spare moves a burst sooner.
+constexpr Seconds kStall{0.003};         // A disk with time to spare moves a burst sooner.
+constexpr double kLeastDiskShare = 0.1;  // Stalls are paid for as at this share, or a higher.
 constexpr double kLeastBurstBytes = 32 << 10;
 
 }  // namespace
@@ -48,6 +49,7 @@ size_t Shifts::Worker::BurstBytes() const {
 void Shifts::Worker::Transferred(Clock::duration elapsed) {
   if (elapsed < kStall) return;
   shifts_.pacer_.usage().stalled_nanos += elapsed / std::chrono::nanoseconds(1);
+  owed_seconds_ -= Seconds(elapsed).count() * std::max(0.0, 1 - Share() / kLeastDiskShare);
 }
 
 double Shifts::Worker::Share() const {
@@ -65,6 +67,7 @@ void Shifts::Worker::Rest() {
       std::min(owed_seconds_, std::max(share, Pacer::kLowestFloor) * kLongestRest.count());
   while (share < 1 && now < shifts_.overdue_ && owed_seconds_ >= share * kShortestSleep.count() &&
          !shifts_.throttle_.interrupted()) {
+    shifts_.pacer_.usage().held_back = true;
     std::this_thread::sleep_for(
         share == 0 ? kLongestSleep : std::min(kLongestSleep, Seconds(owed_seconds_ / share)));
     const Clock::time_point slept_from = std::exchange(now, Clock::now());

@@ -51,6 +51,7 @@ class PacerTest : public testing::Test {
       pacer_.usage().worked_nanos += static_cast<int64_t>(cores * 1e8);
       if (slow_disk_ && share > 0)
         pacer_.usage().stalled_nanos += static_cast<int64_t>(cores * 9e7);
+      pacer_.usage().held_back = cores < 8;
       pacer_.ObserveBusy(now_, building_);
       outcome.cores += cores / ticks;
       outcome.slow_share += share / ticks;
