@@ -39,6 +39,23 @@ A deep pipeline on one connection was rejected on paper. A receiver that syncs t
 reading, and the 3 s `TCP_USER_TIMEOUT` that detects partitions would then reset the connection. Each
 of two connections has one request in flight while the previous answer is written.
 
+## At peak
+
+Three members and the generator on one busy 32-core machine, a million invoices, only writes, 60,000 a
+second offered. One run each; no answer was wrong and every member validated.
+
+| Follower | Commit | Document bytes | Writes a second served | Copy; entries spooled | Serving after |
+|---|---|---|---|---|---|
+| Wiped; 256 MiB of retention, pace 32 MiB/s | `9231320` | 1,000 | 59,200 | 29 s; 1.68 million | 35 s |
+| The same, on a busier machine | `3a3cadd` | 1,000 | 21,800 | 24 s; 0.58 million | 31 s |
+| The same with one connection, busier still | Before `3a3cadd` | 1,000 | 16,200 | 25 s; 0.43 million | 30 s |
+| Wiped; pace 64 MiB/s | After `fdb0b3f` | 1,670 | 43,500 | 24 s; 1.06 million | 31 s |
+| Down for 45 s; default retention, which grew to 2.1 GiB | `9231320` | 1,000 | 59,500 | None | 5.9 s |
+
+The spool kept up with all that the set served, and replay ran at 110,000 to 450,000 entries a second.
+Loopback has no delay to hide, so these runs do not show that two connections beat one. That needs a
+slow network, and was not measured.
+
 ## Wrong guesses
 
 - **"Only a verified member should donate."** When nobody is verified, the first commit may itself
