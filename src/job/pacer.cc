@@ -36,13 +36,16 @@ constexpr double kMostReadingSeconds = 0.2;
 constexpr double kFloorPerCore = 0.125;
 constexpr double kBuildFloorPerCore = 2;  // Workers also wait for the disk.
 constexpr double kSaturatedShare = 0.5;   // Of a job's time, stalled.
-// In halvings a second.
-constexpr double kDiskFloorFall = 10;
-constexpr double kBuildFloorFall = 0.2;
+constexpr double kFloorFall = 10;         // Halvings a second.
 
 constexpr double kAmbientMargin = 1.5;
 constexpr double kAmbientLearningSeconds = 3;
+constexpr double kCalmAmbientSeconds = 15;
 constexpr double kAmbientMemorySeconds = 60;
+
+void Approach(double& value, double goal, double part) {
+  value += (goal - value) * std::min(part, 1.0);
+}
 
 // The cores' worth that a running total has gained.
 double Gain(const std::atomic<int64_t>& nanos, int64_t& last_nanos, double seconds) {
@@ -52,9 +55,7 @@ double Gain(const std::atomic<int64_t>& nanos, int64_t& last_nanos, double secon
 
 }  // namespace
 
-Pacer::Pacer(int cores)
-    : usual_floor_(kFloorPerCore * (cores > 0 ? cores : AvailableCores())),
-      first_build_floor_(usual_floor_ / kFloorPerCore * kBuildFloorPerCore) {}
+Pacer::Pacer(int cores) : cores_(cores > 0 ? cores : AvailableCores()) {}
 
 Foreground Foreground::Now() {
   return {Clock::now(),
@@ -84,24 +85,25 @@ void Pacer::Normal::Learn(const metrics::Distribution& window, double seconds, b
 
 void Pacer::ObserveIdle(const Foreground& now) {
   const double seconds = Seconds(now.time - last_.time).count();
-  bool requests = false;
-  for (size_t kind = 0; kind < normals_.size(); ++kind) {
-    const metrics::Distribution window = now.latencies[kind] - last_.latencies[kind];
-    normals_[kind].Learn(window, seconds, /*disturbed=*/false);
-    requests = requests || window.Count() > 0;
+  Windows windows;
+  for (size_t kind = 0; kind < windows.size(); ++kind) {
+    windows[kind] = now.latencies[kind] - last_.latencies[kind];
+    normals_[kind].Learn(windows[kind], seconds, /*disturbed=*/false);
   }
   last_ = now;
+  Approach(calm_ambient_, kAmbientMargin * Pressure(windows), seconds / kCalmAmbientSeconds);
+  ambient_ = calm_ambient_;
   usual_ = kUnlimited;
   untroubled_ = true;
   building_ = false;
-  build_floor_ = first_build_floor_;
-  disk_factor_ = ambient_ = 1;
-  allowance_ = requests ? usual_floor_ : kUnlimited;
+  disk_factor_ = 1;
+  const bool requests = std::ranges::any_of(windows, &metrics::Distribution::Count);
+  allowance_ = requests ? Floor(/*building=*/false) : kUnlimited;
 }
 
 void Pacer::ObserveBusy(const Foreground& now, bool building) {
-  if (std::exchange(building_, building) != building && building) {
-    allowance_ = std::max<double>(allowance_, build_floor_ * disk_factor_);
+  if (!std::exchange(building_, building) && building) {
+    allowance_ = std::max<double>(allowance_, Floor(building));
   }
   const double seconds = Seconds(now.time - last_.time).count();
   if (seconds < kLeastReadingSeconds) return;
@@ -110,33 +112,39 @@ void Pacer::ObserveBusy(const Foreground& now, bool building) {
   Windows windows;
   for (size_t kind = 0; kind < windows.size(); ++kind) {
     windows[kind] = now.latencies[kind] - last_.latencies[kind];
-    const bool guess = normals_[kind].micros() == 0 && allowance_ <= usual_floor_;
+    const bool guess = normals_[kind].micros() == 0 && allowance_ <= kFloorPerCore * cores_;
     normals_[kind].Learn(windows[kind], seconds, /*disturbed=*/!faint && !guess);
   }
   last_ = now;
 
   const double step = std::min(seconds, kMostReadingSeconds);
-  double pressure = Pressure(windows);
-  ambient_ += faint ? (kAmbientMargin * pressure - ambient_) * step / kAmbientLearningSeconds
-                    : -ambient_ * step / kAmbientMemorySeconds;
-  ambient_ = std::clamp(ambient_, 1.0, kMostPressure / 2);
-  pressure = now.apply_lag_micros > kMaxApplyLagMicros ? kMostPressure : pressure / ambient_;
-
   const double used = Gain(usage_.worked_nanos, worked_nanos_, seconds);
-  MoveFloors(pressure, used, Gain(usage_.stalled_nanos, stalled_nanos_, seconds), step);
-  Adjust(pressure, used, step);
+  const double stalled = Gain(usage_.stalled_nanos, stalled_nanos_, seconds);
+  const bool lagging = now.apply_lag_micros > kMaxApplyLagMicros;
+  const double own = OwnPressure(Pressure(windows), faint, step);
+  const double pressure = lagging ? kMostPressure : own;
+  if (stalled > kSaturatedShare * used) {
+    if (pressure > 1 && Floor(building) > kLowestFloor)
+      disk_factor_ /= std::exp2(kFloorFall * step);
+  } else if (used > 0) {
+    disk_factor_ = std::min(1.0, disk_factor_ * std::exp2(kGrowth * step));
+  }
+  Adjust(pressure, used, Floor(building && !lagging), step);
 }
 
-void Pacer::MoveFloors(double pressure, double used, double stalled, double seconds) {
-  build_floor_ *= std::exp2((pressure > 1 ? -kBuildFloorFall : kGrowth) * seconds);
-  build_floor_ = std::clamp(build_floor_, usual_floor_, first_build_floor_);
-  const double floor = building_ ? build_floor_ : usual_floor_;
-  if (used > 0) {
-    const bool saturated = stalled > kSaturatedShare * used;
-    disk_factor_ *= std::exp2((saturated ? -kDiskFloorFall : kGrowth) * seconds);
+double Pacer::Floor(bool building) const {
+  const double floor = (building ? kBuildFloorPerCore : kFloorPerCore) * cores_;
+  return std::max(kLowestFloor, std::min(floor, kUnlimited) * disk_factor_);
+}
+
+// Requests come in bad spells even without a job, and yielding to those would help nobody.
+double Pacer::OwnPressure(double pressure, bool faint, double seconds) {
+  if (faint) {
+    Approach(ambient_, kAmbientMargin * pressure, seconds / kAmbientLearningSeconds);
+  } else {
+    Approach(ambient_, calm_ambient_, seconds / kAmbientMemorySeconds);
   }
-  disk_factor_ = std::clamp(disk_factor_, kLowestFloor / floor, 1.0);
-  floor_ = std::clamp(floor * disk_factor_, kLowestFloor, kUnlimited);
+  return pressure / std::clamp(ambient_, 1.0, kMostPressure / 2);
 }
 
 double Pacer::SlowMicros(size_t kind) const {
@@ -166,7 +174,7 @@ double Pacer::Pressure(const Windows& windows) const {
   return std::min(pressure, kMostPressure);
 }
 
-void Pacer::Adjust(double pressure, double used, double seconds) {
+void Pacer::Adjust(double pressure, double used, double floor, double seconds) {
   double allowance = allowance_;
   const bool wanted = usage_.held_back.exchange(false);
   if (pressure > 1) {
@@ -178,7 +186,7 @@ void Pacer::Adjust(double pressure, double used, double seconds) {
     allowance *=
         std::exp2((allowance < usual_ / 2 ? kRecovery : kGrowth) * (1 - pressure) * seconds);
   }
-  allowance_ = std::clamp(allowance, floor_, kUnlimited);
+  allowance_ = std::clamp(allowance, floor, kUnlimited);
   usual_ *= std::pow(allowance_ / usual_, seconds / kUsualSeconds);
 }
 

@@ -5,8 +5,8 @@
 //
 // Invariant: the allowance never falls below a floor, so every job ends. Requests can be slow for
 // reasons of their own, so that is an eighth of the cores, and sinks further only while the job
-// itself finds the disk saturated. Somebody is waiting for an index, so a build's floor begins at
-// every core, and comes down only if requests suffer for seconds. No I/O and no clock.
+// itself finds the disk saturated. Somebody is waiting for an index, so a build's floor is every
+// core unless apply lags: it relies on base/background.h. No I/O and no clock.
 #pragma once
 
 #include <array>
@@ -74,16 +74,16 @@ class Pacer {
 
   double SlowMicros(size_t kind) const;
   double Pressure(const Windows& windows) const;
-  void MoveFloors(double pressure, double used, double stalled, double seconds);
-  void Adjust(double pressure, double used, double seconds);
+  double Floor(bool building) const;
+  double OwnPressure(double pressure, bool faint, double seconds);
+  void Adjust(double pressure, double used, double floor, double seconds);
 
-  const double usual_floor_;
-  const double first_build_floor_;
+  const int cores_;
   bool building_ = false;
-  double build_floor_ = first_build_floor_;
-  double disk_factor_ = 1;  // Of either floor.
-  double floor_ = usual_floor_;
-  double ambient_ = 1;  // The pressure on a saturated disk without the job, and a margin.
+  double disk_factor_ = 1;  // Of the floor.
+  // The pressure without jobs, and a margin: before this one, and also while it hardly worked.
+  double calm_ambient_ = 1;
+  double ambient_ = 1;
   Foreground last_;
   std::array<Normal, Foreground::kKinds> normals_;
   double usual_ = kUnlimited;  // The allowance of the last several seconds.

@@ -124,13 +124,15 @@ TEST_F(PacerTest, UsesASlowDiskThatRequestsAlsoSaturateNowAndThen) {
   EXPECT_GT(Work(300, harm).cores, 0.06);
 }
 
-TEST_F(PacerTest, ABuildTakesEveryCoreUnlessRequestsSufferForLongOrTheDiskIsSaturated) {
+TEST_F(PacerTest, ABuildTakesEveryCoreUnlessApplyLagsOrTheDiskIsSaturated) {
   Idle(10);
   building_ = true;
-  Work(4, All);
+  Work(60, All);
   EXPECT_GE(pacer_.allowance(), 8);
-  Work(20, All);
+  now_.apply_lag_micros = 500'000;
+  Work(2, None);
   EXPECT_EQ(pacer_.allowance(), 1);
+  now_.apply_lag_micros = 0;
 
   Idle(10);
   slow_disk_ = true;
