@@ -56,6 +56,11 @@ The spool kept up with all that the set served, and replay ran at 110,000 to 450
 Loopback has no delay to hide, so these runs do not show that two connections beat one. That needs a
 slow network, and was not measured.
 
+They did show another fault. In every one, the member began to serve 3 to 5.5 s behind the leader,
+since it aimed only at what was committed when its replay began. After a 2 TB copy that would be half
+an hour of reads that time out. It now aims again while it gains (`chase.h`). In a repeat of the last
+row, at 24,800 writes a second, the longest lag of a serving member was 53 ms.
+
 ## Wrong guesses
 
 - **"Only a verified member should donate."** When nobody is verified, the first commit may itself

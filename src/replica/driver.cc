@@ -140,8 +140,8 @@ void Driver::Receive(const MemberId& from, const raft::Payload& frame) {
   node_.Use([&](raft::Node& node) {
     node.Step(from, std::move(message));
     if (heartbeat && !standing_.readable && announced.term == node.term() &&
-        node.leader() == from && announced.term != catch_up_to_.term) {
-      catch_up_to_ = announced;
+        node.leader() == from) {
+      chase_.Hear(announced, applied_, Clock::now());
     }
     if (node.role() == raft::Role::kLeader && node.term() == standing_.led_term) {
       led_commit_ = node.commit();
@@ -160,7 +160,8 @@ Driver::Standing Driver::Observe(raft::Node& node) {
   return {
       .led_term = led_term,
       .writable_term = applied_ >= node.term_start() ? led_term : 0,
-      .readable = applied_ >= std::max(replay_to_, catch_up_to_.position) && node.readable(),
+      .readable = applied_ >= replay_to_ && node.readable() &&
+                  (standing_.readable || chase_.Reached(applied_, Clock::now())),
       .verified = node.verified(),
       .commit = node.commit(),
       .in_flight = static_cast<int64_t>(led_term != 0 ? node.log().last().position - applied_ : 0)};
@@ -296,7 +297,7 @@ void Driver::OnInstalled(raft::LogIndex log, Position applied) {
   node_.Tell([&](raft::Node& node) {
     applied_ = applied;
     replay_to_ = log.last().position;
-    catch_up_to_ = {};
+    chase_ = {};
     node.OnSnapshotInstalled(std::move(log), applied);
   });
 }

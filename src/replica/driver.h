@@ -11,6 +11,7 @@
 
 #include "base/pool.h"
 #include "replica/catch_up.h"
+#include "replica/chase.h"
 #include "replica/goals.h"
 #include "replica/leader_reads.h"
 #include "replica/recovery.h"
@@ -84,10 +85,9 @@ class Driver {
 
   // Under the node's lock.
   Position applied_ = 0;
-  // Before it first reads, a member applies the log that came with its store, and all that the
-  // leader had committed when first heard. Otherwise clients would come only to wait.
+  // Before it first reads, a member applies the log that came with its store.
   Position replay_to_ = 0;
-  raft::LogPoint catch_up_to_;
+  Chase chase_;
   Term proposing_term_ = 0;
 
   std::atomic<Term> writable_term_ = 0;
