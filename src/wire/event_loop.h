@@ -66,7 +66,7 @@ class EventLoop {
   std::thread thread_;
 
   std::mutex mutex_;
-  std::vector<Task> posted_;  // A few for each connection at most: each has one request in flight.
+  std::vector<Task> posted_;  // A few for each request in flight at most.
   bool sleeping_ = false;
   bool stopping_ = false;
 };

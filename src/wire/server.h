@@ -1,4 +1,4 @@
-// Listens on one address, and spreads the connections evenly over a few event loops.
+// Listens on one address, and spreads the connections over a few event loops.
 //
 // Invariant: a connection stays on one loop, and is destroyed there or after Stop.
 #pragma once
