@@ -35,7 +35,7 @@ class Pace {
   ~Pace();
 };
 
-inline constexpr size_t kMostBurstBytes = 2 << 20;
+inline constexpr size_t kMostBurstBytes = 512 << 10;
 
 // That of the calling thread's pace, or else the most.
 size_t BurstBytes();

@@ -34,9 +34,11 @@ constexpr double kLeastReadingSeconds = 0.04;
 constexpr double kMostReadingSeconds = 0.2;
 
 constexpr double kFloorPerCore = 0.125;
-constexpr double kBuildFloorPerCore = 2;  // Workers also wait for the disk.
-constexpr double kSaturatedShare = 0.5;   // Of a job's time, stalled.
-constexpr double kFloorFall = 10;         // Halvings a second.
+// With every core busy, a quota or a host holds up the whole process. Few cores are all needed.
+constexpr double kBuildFloorPerCore = 0.5;
+constexpr double kLeastBuildFloor = 4;
+constexpr double kSaturatedShare = 0.5;  // Of a job's time, stalled.
+constexpr double kFloorFall = 10;        // Halvings a second.
 
 constexpr double kAmbientMargin = 1.5;
 constexpr double kAmbientLearningSeconds = 3;
@@ -103,7 +105,7 @@ void Pacer::ObserveIdle(const Foreground& now) {
 
 void Pacer::ObserveBusy(const Foreground& now, bool building) {
   if (!std::exchange(building_, building) && building) {
-    allowance_ = std::max<double>(allowance_, Floor(building));
+    allowance_ = usual_ = std::max<double>(allowance_, Floor(building));
   }
   const double seconds = Seconds(now.time - last_.time).count();
   if (seconds < kLeastReadingSeconds) return;
@@ -133,7 +135,8 @@ void Pacer::ObserveBusy(const Foreground& now, bool building) {
 }
 
 double Pacer::Floor(bool building) const {
-  const double floor = (building ? kBuildFloorPerCore : kFloorPerCore) * cores_;
+  const double floor =
+      building ? std::max(kLeastBuildFloor, kBuildFloorPerCore * cores_) : kFloorPerCore * cores_;
   return std::max(kLowestFloor, std::min(floor, kUnlimited) * disk_factor_);
 }
 

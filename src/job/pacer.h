@@ -5,8 +5,8 @@
 //
 // Invariant: the allowance never falls below a floor, so every job ends. Requests can be slow for
 // reasons of their own, so that is an eighth of the cores, and sinks further only while the job
-// itself finds the disk saturated. Somebody is waiting for an index, so a build's floor is every
-// core unless apply lags: it relies on base/background.h. No I/O and no clock.
+// itself finds the disk saturated. Somebody is waiting for an index, so a build's floor is half the
+// cores, or four, unless apply lags: it relies on base/background.h. No I/O and no clock.
 #pragma once
 
 #include <array>

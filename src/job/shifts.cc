@@ -17,7 +17,8 @@ constexpr Seconds kLongestRest{3};       // Checkpoints wait for it.
 
 constexpr Seconds kStall{0.003};         // A disk with time to spare moves a burst sooner.
 constexpr double kLeastDiskShare = 0.1;  // Stalls are paid for as at this share, or a higher.
-constexpr double kLeastBurstBytes = 32 << 10;
+constexpr size_t kLeastBurstBytes = 32 << 10;
+constexpr double kBurstBytesPerCore = 2 << 20;
 
 }  // namespace
 
@@ -43,7 +44,8 @@ Shifts::Worker& Shifts::Worker::Current() {
 }
 
 size_t Shifts::Worker::BurstBytes() const {
-  return static_cast<size_t>(std::max(kLeastBurstBytes, Share() * kMostBurstBytes));
+  return std::clamp(static_cast<size_t>(Share() * kBurstBytesPerCore), kLeastBurstBytes,
+                    kMostBurstBytes);
 }
 
 void Shifts::Worker::Transferred(Clock::duration elapsed) {

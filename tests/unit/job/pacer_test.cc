@@ -124,11 +124,13 @@ TEST_F(PacerTest, UsesASlowDiskThatRequestsAlsoSaturateNowAndThen) {
   EXPECT_GT(Work(300, harm).cores, 0.06);
 }
 
-TEST_F(PacerTest, ABuildTakesEveryCoreUnlessApplyLagsOrTheDiskIsSaturated) {
+TEST_F(PacerTest, ABuildKeepsHalfTheCoresUnlessApplyLagsOrTheDiskIsSaturated) {
   Idle(10);
   building_ = true;
-  Work(60, All);
+  Work(3, None);
   EXPECT_GE(pacer_.allowance(), 8);
+  Work(60, All);
+  EXPECT_EQ(pacer_.allowance(), 4);
   now_.apply_lag_micros = 500'000;
   Work(2, None);
   EXPECT_EQ(pacer_.allowance(), 1);
