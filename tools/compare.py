@@ -124,7 +124,7 @@ class Comparison:
         with running(system, self.layout, self.options.out, seed=seed):
             if not seed:
                 self.bench(f"{label}-load", self.options.documents, "--load-only")
-            warm(self.layout)
+            warm(self.layout, self.options.documents)
             yield
 
     def peak(self, label: str) -> Report:

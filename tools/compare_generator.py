@@ -8,6 +8,7 @@ import argparse
 import json
 import math
 import os
+import statistics
 import time
 from typing import Any
 
@@ -19,14 +20,23 @@ from latency_plot import Report
 from pinned_sets import await_healthy, initiate, warm
 
 ALREADY_INITIALIZED = 23
-MOST_LATE_SECONDS = 1
 
 
-def combined(parts: list[Report]) -> Report:
-    """The generators' whole throughput, and the worst p99 that one of them saw."""
-    periods = [part["before"] for part in parts]
-    total = {way: {"p99Ms": max(own[way]["p99Ms"] for own in periods)} for way in ("read", "write")}
-    total["perSecond"] = sum(own["perSecond"] for own in periods)
+def combined(parts: list[Report], warm_up: float) -> Report:
+    """The throughput while every generator ran, past the warm-up; and the worst p99 of any."""
+    starts = [part["startedAtMs"] / 1000 for part in parts]
+    first = max(starts) + warm_up
+    last = min(starts) + warm_up + parts[0]["before"]["seconds"]
+    if last - first < parts[0]["before"]["seconds"] / 3:
+        raise SystemExit("the generators did not start together")
+
+    def rate(part: Report, start: float) -> float:
+        seconds = part["series"][math.ceil(first - start) : math.floor(last - start)]
+        return statistics.fmean(second["perSecond"] for second in seconds)
+
+    total: Report = {"seconds": last - first, "perSecond": sum(map(rate, parts, starts))}
+    for way in ("read", "write"):
+        total[way] = {"p99Ms": max(part["before"][way]["p99Ms"] for part in parts)}
     return {"before": total, "parts": parts}
 
 
@@ -35,7 +45,9 @@ class Generator:
         self.options = options
         self.first = options.part == 0
         self.rates = dict(zip(options.cores, options.rates or [], strict=False))
-        self.preparation: dict[tuple[str, int], float] = {}  # Seconds, by system and cores.
+        # By system and cores: how long a read-back takes, and the sessions still worth trying.
+        self.preparation: dict[tuple[str, int], float] = {}
+        self.sessions: dict[tuple[str, int], list[int]] = {}
         self.runs: dict[int, dict[str, list[Run]]] = {cores: {} for cores in options.cores}
 
     def bench(self, turn: Turn, step: str, *flags: object) -> Report:
@@ -49,47 +61,50 @@ class Generator:
     def meet(self, client: Client, turn: Turn, step: str, value: object = None) -> list[Any]:
         return meet(client, turn.key(step), self.options.part, self.options.generators, value)
 
-    def flat_out(self, client: Client, turn: Turn, name: str, sessions: int) -> Report:
-        """Each generator first reads the collection back. If one is late for that, all repeat."""
+    def flat_out(self, client: Client, turn: Turn, sessions: int) -> Report:
+        """Each generator first reads the collection back, so the start allows for that."""
         options, setting = self.options, (turn.system.name, turn.cores)
         if setting not in self.preparation:
             self.meet(client, turn, "rehearsal")
             began = time.monotonic()
             self.bench(turn, "rehearsal", "--load-only")
             self.preparation[setting] = time.monotonic() - began
-        for attempt in range(3):
-            step = f"{name}{sessions}-{attempt}"
-            ready = time.time() + 1.2 * self.preparation[setting] + 2
-            start = math.ceil(max(self.meet(client, turn, step, ready)))
-            flags = [f"--parts={options.generators}", f"--part={options.part}", "--no-audit"]
-            flags += [f"--sessions={sessions // options.generators}", f"--start-at={start}"]
-            own = self.bench(turn, step, "--job=none", *flags)
-            parts = self.meet(client, turn, f"{step}-report", own)
-            late = max(part["startedAtMs"] for part in parts) / 1000 - start
-            if late <= MOST_LATE_SECONDS:
-                return combined(parts)
-            self.preparation[setting] += late
-        raise SystemExit("the generators could not start together")
+        step = f"peak{sessions}"
+        ready = time.time() + 1.25 * self.preparation[setting] + 3
+        start = math.ceil(max(self.meet(client, turn, step, ready)))
+        flags = [f"--parts={options.generators}", f"--part={options.part}", "--no-audit"]
+        flags += [f"--sessions={sessions // options.generators}", f"--start-at={start}"]
+        own = self.bench(turn, step, "--job=none", *flags)
+        return combined(self.meet(client, turn, f"{step}-report", own), options.warm_up)
 
-    def peak(self, client: Client, turn: Turn, step: str) -> Report:
-        tries = [self.flat_out(client, turn, step, sessions) for sessions in self.options.sessions]
-        best = max(tries, key=lambda report: float(report["before"]["perSecond"]))
-        (self.options.out / f"{turn.label}-{step}.json").write_text(json.dumps(tries))
-        return best
+    def peak(self, client: Client, turn: Turn) -> Report:
+        """Later turns use the number of sessions that did best in the first."""
+        setting = (turn.system.name, turn.cores)
+        counts = self.sessions.get(setting, self.options.sessions)
+        tries = {sessions: self.flat_out(client, turn, sessions) for sessions in counts}
+        best = max(tries, key=lambda sessions: float(tries[sessions]["before"]["perSecond"]))
+        self.sessions[setting] = [best]
+        (self.options.out / f"{turn.label}-peak.json").write_text(json.dumps(tries))
+        return tries[best]
+
+    def build(self, turn: Turn) -> Report:
+        if not self.first:
+            return {}
+        flags = [f"--rate={self.rates[turn.cores]}", "--job=index", "--after=5", "--sessions=1024"]
+        # The audit is slow, so only Underway's very last build ends with it.
+        last = ("Underway", self.options.cores[-1], self.options.runs)
+        flags += [] if (turn.system.name, turn.cores, turn.run) == last else ["--no-audit"]
+        return self.bench(turn, "build", *flags)
 
     def measure(self, client: Client, turn: Turn) -> None:
         if self.first:
-            warm(turn.layout)
-        if turn.cores not in self.rates:  # MongoDB's turn comes first.
-            self.rates[turn.cores] = self.peak(client, turn, "rate")["before"]["perSecond"] // 2
-        build = {}
-        if self.first:
-            flags = [f"--rate={self.rates[turn.cores]}", "--job=index", "--after=5"]
-            # The audit is slow, so only each system's very last build ends with it.
-            last = (turn.cores, turn.run) == (self.options.cores[-1], self.options.runs)
-            flags += [] if last else ["--no-audit"]
-            build = self.bench(turn, "build", "--sessions=1024", *flags)
-        run = Run(build, self.peak(client, turn, "peak"))
+            warm(turn.layout, self.options.documents)
+        if turn.cores in self.rates:
+            run = Run(self.build(turn), self.peak(client, turn))
+        else:  # MongoDB's first turn, which sets the rate.
+            peak = self.peak(client, turn)
+            self.rates[turn.cores] = peak["before"]["perSecond"] // 2
+            run = Run(self.build(turn), peak)
         self.runs[turn.cores].setdefault(turn.system.name, []).append(run)
 
     def take(self, turn: Turn) -> None:

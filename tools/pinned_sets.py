@@ -1,9 +1,12 @@
 """Starts MongoDB or Underway as a set, each member pinned to cores of its own."""
 
 import contextlib
+import itertools
+import math
 import os
 import shutil
 import subprocess
+import sys
 import tempfile
 import time
 from collections.abc import Iterator
@@ -15,6 +18,7 @@ import pymongo
 
 SET_NAME = "compare"
 START_SECONDS = 120
+WARMING_SCANS = 8  # At once, on each member.
 
 
 @dataclass(frozen=True)
@@ -108,18 +112,21 @@ def await_healthy(addresses: list[str]) -> None:
     raise RuntimeError(f"the set was not healthy after {START_SECONDS} s")
 
 
-def warm(layout: Layout) -> None:
+def warm(layout: Layout, documents: int) -> None:
     """Reads every invoice and index entry on every member."""
+    cuts = [*range(0, documents, math.ceil(documents / WARMING_SCANS)), sys.maxsize]
+    queries: list[object] = [{"firm": {"$gte": 0}}]
+    queries += [{"_id": {"$gte": a, "$lt": b}, "absent": 1} for a, b in itertools.pairwise(cuts)]
 
-    def scan(address: str) -> None:
+    def scan(address: str, query: object) -> None:
         member: pymongo.MongoClient[dict[str, object]]
         with pymongo.MongoClient(address, directConnection=True) as member:
-            for query in ({"absent": 1}, {"_id": {"$gte": 0}}, {"firm": {"$gte": 0}}):
-                count = {"count": "invoices", "query": query}
-                member.bench.command(count, read_preference=pymongo.ReadPreference.NEAREST)
+            count = {"count": "invoices", "query": query}
+            member.bench.command(count, read_preference=pymongo.ReadPreference.NEAREST)
 
-    with ThreadPoolExecutor(len(layout.addresses)) as pool:
-        list(pool.map(scan, layout.addresses))
+    scans = list(itertools.product(layout.addresses, queries))
+    with ThreadPoolExecutor(len(scans)) as pool:
+        list(pool.map(lambda pair: scan(*pair), scans))
 
 
 def scratch_directory(layout: Layout) -> tempfile.TemporaryDirectory[str]:
