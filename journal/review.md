@@ -78,6 +78,20 @@ specifications. The change log was the most useful, since it lists the bugs that
 | `fsync`, `rename`, `link`, `sync_file_range`, `posix_fadvise`, `preadv2`, leases in `fcntl` | A file is synced before its rename and its directory after. `sync_file_range` only paces, and its errors are kept. `fallocate` and `O_DIRECT` are not used. A member's directory is one file system. Two things are assumed: a torn write spares the synced bytes of its page, and a directory that a killed process made but did not sync is covered by a later sync, as on ext4 and XFS |
 | Handshake; discovery; monitoring; sessions; causal consistency; retryable reads; backpressure; `OP_MSG` (the parts that bind a server) | Drivers repeat any command on an overload error, even `updateMany`, so only a write that has logged nothing may get one. Checksums are refused by name, and no driver sends them. PyMongo's refusal of sessions (`docs/guarantees.md`) is its own rule, not the specification's |
 
+## The changes for speed
+
+The same reader followed every change to `src/` from 0.1.0 to 0.2.0 that touches consensus, the log, copies, the store, jobs or the
+write and request paths.
+
+| Finding | Outcome |
+|---|---|
+| Damage that a job worker met restarted the process from that thread, and the idle class survives `exec`. The whole member then ran only on spare cores, for good | Fixed. `test_a_member_that_starts_again_from_a_job_leaves_the_idle_class` |
+| A wrong guess: that a copy could take a job's checkpoint file that is newer than its tables | The lock that a copy holds also stops files from being named. No test covers that lock |
+
+The orders of events that were traced, with nothing found: a layer of a large write against freeze, drain, barriers, the value cache and
+a huge value written outside a step; the scan's rising mark against a crash, a copy and a document that moves; checkpoint files
+against lost writes; a log's summaries against damage; an overload refusal against what the request has logged.
+
 ## Fault tests that were changed
 
 | Change | Judgement |
@@ -86,3 +100,11 @@ specifications. The change log was the most useful, since it lists the bugs that
 | `writeOnce` in the Node.js scenarios | The driver's doing. In 7.10.0, `decorateCommandError` returns a network error without its retry label if the monitor has already cleared the pool. The scenario tolerates only that error, and still checks that each write took effect once |
 | `Votes` in the crash tests | Sound. It no longer assumes that the migration ends before the build, and asks of each job whether it is durable |
 | `ProgressNeverFallsHoweverOftenPowerIsCut` | Stricter in one way: what the live process had reached must survive the cut. Cuts inside a flush are left to `EveryCutRecoversExactlyAndLosesNoProgress`. But it lost its floor on the number of lives, so a job with no checkpoints would have passed. The floor is back, at 5 (14 to 48 were seen) |
+| The same test, once checkpoints no longer flush | The old wait for a flush was wrong, and the assertions stay. But the test now reads the checkpoint's file itself, and passed a planted start that ignored the file. `ACutThatLosesWritesKeepsEveryRound` now fails on that |
+| `RandomLog`, under every crash test, also logs changes in pieces | Stricter. `ABatchThatFailsHalfwayIsNeverSeenOrFlushed` keeps the plain entries, since it needs them in one step |
+| `AppliedStore` keeps shares of 24 changes, where the product now has 200 | Sound: the tests still spread small batches over threads |
+| `TheScanEndsThoughInsertsOutpaceIt` restarts first | Sound. Inserts past the mark are now the scan's to read, and `TheMarkEndsThoughInsertsPastItOutpaceTheScan` covers that half |
+| `LogTest.PowerCutsKeepEverythingCommitted` starts from summaries at every other cut | As strict, over both ways to start |
+| `ShortRetention` turns stretching off | Sound: it is what `--log-retention-mb` does |
+| `test_abandoned_requests.py` sends more, and multiplexes; `ThreeIndexesStayExactThroughWritesAndRestartsAtEveryRound` requires progress in a rewrite | Stricter |
+| A fifth of the simulator's larger sets start small and grow | Stricter, but every seed now means another run, so earlier counts of seeds do not carry over |
