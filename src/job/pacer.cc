@@ -34,6 +34,7 @@ constexpr double kLeastReadingSeconds = 0.04;
 constexpr double kMostReadingSeconds = 0.2;
 
 constexpr double kFloorPerCore = 0.125;
+constexpr double kLeastFloor = 1;
 // With every core busy, a quota or a host holds up the whole process. Few cores are all needed.
 constexpr double kBuildFloorPerCore = 0.5;
 constexpr double kLeastBuildFloor = 4;
@@ -114,7 +115,7 @@ void Pacer::ObserveBusy(const Foreground& now, bool building) {
   Windows windows;
   for (size_t kind = 0; kind < windows.size(); ++kind) {
     windows[kind] = now.latencies[kind] - last_.latencies[kind];
-    const bool guess = normals_[kind].micros() == 0 && allowance_ <= kFloorPerCore * cores_;
+    const bool guess = normals_[kind].micros() == 0 && allowance_ <= Floor(building);
     normals_[kind].Learn(windows[kind], seconds, /*disturbed=*/!faint && !guess);
   }
   last_ = now;
@@ -135,8 +136,8 @@ void Pacer::ObserveBusy(const Foreground& now, bool building) {
 }
 
 double Pacer::Floor(bool building) const {
-  const double floor =
-      building ? std::max(kLeastBuildFloor, kBuildFloorPerCore * cores_) : kFloorPerCore * cores_;
+  const double floor = building ? std::max(kLeastBuildFloor, kBuildFloorPerCore * cores_)
+                                : std::max(kLeastFloor, kFloorPerCore * cores_);
   return std::max(kLowestFloor, std::min(floor, kUnlimited) * disk_factor_);
 }
 

@@ -4,9 +4,10 @@
 // that shrinks the allowance, in proportion, and fewer lets it grow.
 //
 // Invariant: the allowance never falls below a floor, so every job ends. Requests can be slow for
-// reasons of their own, so that is an eighth of the cores, and sinks further only while the job
-// itself finds the disk saturated. Somebody is waiting for an index, so a build's floor is half the
-// cores, or four, unless apply lags: it relies on base/background.h. No I/O and no clock.
+// reasons of their own, so that is an eighth of the cores or one worker, and sinks further only
+// while the job itself finds the disk saturated. Somebody is waiting for an index, so a build's
+// floor is half the cores, or four, unless apply lags: it relies on base/background.h. No I/O and
+// no clock.
 #pragma once
 
 #include <array>
