@@ -27,6 +27,7 @@ import pymongo
 from large_requests import ROOT, generator
 
 KINDS = ["writes", "huge", "slow"]
+SET_UP_SECONDS = 12  # For the generators.
 CALM_SECONDS = 6  # Before the flood, and again after it.
 SETTLE_SECONDS = 3  # From the end of the flood until "after" begins.
 SESSIONS_PER_LINK = 1024  # A member reads no more from one connection, and a thread has one.
@@ -110,7 +111,7 @@ def worst_p99(seconds: list[Any]) -> str:
 
 
 def measure(options: argparse.Namespace, kind: str, client: pymongo.MongoClient[Any]) -> bool:
-    start, ends = int(time.time()) + 5, CALM_SECONDS + options.seconds
+    start, ends = int(time.time()) + SET_UP_SECONDS, CALM_SECONDS + options.seconds
     flags = [f"--rate={options.rate}", "--sessions=1024", f"--start-at={start}", "--after=0"]
     flags += ["--warm-up=0", f"--seconds={ends + SETTLE_SECONDS + CALM_SECONDS}"]
     command, mib = generator(options, *flags), []
@@ -125,6 +126,8 @@ def measure(options: argparse.Namespace, kind: str, client: pymongo.MongoClient[
             time.sleep(0.5)
         report = json.loads(steady.communicate()[0])
     series = report["series"]
+    if report["startedAtMs"] > (start + 1) * 1000:
+        sys.exit("the steady generator started late")
     periods = {
         "before": series[2:CALM_SECONDS],
         "during": series[CALM_SECONDS + 3 : ends],

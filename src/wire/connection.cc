@@ -25,6 +25,9 @@ constexpr int kStepsPerTurn = 16;
 // About what a request in flight holds besides its message.
 constexpr size_t kRequestOverheadBytes = 2 << 10;
 constexpr size_t kSliceBytes = 256 << 10;
+constexpr size_t kDroppedBytesPerMicrosecond = 64;
+constexpr auto kDropBurst = std::chrono::seconds(8);
+constexpr auto kPostponement = std::chrono::milliseconds(100);
 // A slow client that moves this much starts its time anew.
 constexpr size_t kProgressBytes = 256 << 10;
 constexpr Clock::duration kSurplusPatience = std::chrono::seconds(1);
@@ -50,6 +53,14 @@ Error OverloadError(std::string_view why) {
 }
 
 bool IsOverload(const Error& error) { return error.details() == OverloadDetails().bytes(); }
+
+bool Commons::MayDrop(size_t bytes) {
+  const Clock::time_point now = Clock::now();
+  Clock::time_point until = dropping_until;
+  const auto takes = std::chrono::microseconds(bytes / kDroppedBytesPerMicrosecond);
+  return until < now + kDropBurst &&
+         dropping_until.compare_exchange_strong(until, std::max(until, now) + takes);
+}
 
 Connection::Connection(int fd, Peer peer, EventLoop& loop, Commons& commons, Traffic& traffic,
                        EventLoop::Task on_end)
@@ -146,11 +157,19 @@ void Connection::Pump() {
   }
   pumping_ = false;
   has_slice_ = false;
+  const bool postponed = std::exchange(postponed_, false);
   if (std::exchange(wants_slice_, false) && !closed_) {
     yielded_ = true;
     loop_.PostBulk([this] {
       yielded_ = false;
       has_slice_ = true;
+      Pump();
+    });
+  } else if (postponed && !closed_) {
+    yielded_ = true;
+    impatient_at_ = kNoDeadline;
+    loop_.SetAlarm(Clock::now() + kPostponement, [this] {
+      yielded_ = false;
       Pump();
     });
   } else if (steps == kStepsPerTurn) {
@@ -223,7 +242,7 @@ bool Connection::Send() {
 bool Connection::Receive() {
   // A request that runs alone points into the buffer. One that waits its turn must not be lost to
   // the end of the stream.
-  if (!readable_ || (header_ && IsWhole())) return false;
+  if (!readable_ || postponed_ || (header_ && IsWhole())) return false;
   if (header_ && header_->length > kSliceBytes && !TakeSlice()) return false;
   if (!input_) ReplaceInput(kOwnBufferBytes);
   if (end_ == capacity_) {
@@ -243,7 +262,8 @@ bool Connection::Receive() {
 
 // Returns whether a message was whole, and went to the handler.
 bool Connection::Deliver() {
-  if (busy_ || output_.size() >= kOwnBufferBytes || (!header_ && !ReadHeader())) return false;
+  if (busy_ || postponed_ || output_.size() >= kOwnBufferBytes) return false;
+  if (!header_ && !ReadHeader()) return false;
   if (refusal_) {
     const size_t size = std::min(end_ - begin_, header_->length - dropped_);
     Consume(size);
@@ -288,12 +308,15 @@ bool Connection::ReadHeader() {
   dropped_ = 0;
   refusal_ = handler_->Screen(header);
   if (refusal_ || header.length <= capacity_) return true;
-  if (commons_.OverBudget()) {
+  if (!commons_.OverBudget()) {
+    ReplaceInput(header.length);
+  } else if (header.length <= kSliceBytes || hung_up_ || commons_.MayDrop(header.length)) {
     refusal_ = OverloadError("too many large messages are in flight");
   } else {
-    ReplaceInput(header.length);
+    header_.reset();
+    postponed_ = true;
   }
-  return true;
+  return header_.has_value();
 }
 
 void Connection::Consume(size_t bytes) {

@@ -52,6 +52,8 @@ class Handler {
 struct Commons {
   // Counts the buffers larger than a connection always has.
   bool OverBudget() const { return buffered_bytes.load(std::memory_order_relaxed) > budget_bytes; }
+  // A refused message must still be read to its end. This keeps that from filling the link.
+  bool MayDrop(size_t bytes);
 
   std::function<std::unique_ptr<Handler>(Connection&)> make_handler;
   // A connection that opens with these four bytes is another member's. They are left unread.
@@ -64,6 +66,7 @@ struct Commons {
   Clock::duration patience = std::chrono::seconds(60);
 
   std::atomic<int64_t> buffered_bytes = 0;
+  std::atomic<Clock::time_point> dropping_until{};  // At the rate allowed.
 };
 
 // Each is written by one loop and read by any thread.
@@ -159,6 +162,7 @@ class Connection : public EventLoop::Watcher {
   bool sent_ahead_ = false;  // The last request wanted no reply, so the next did not wait for one.
   bool has_slice_ = false;   // A large message moves only in slices, which the loop hands out.
   bool wants_slice_ = false;
+  bool postponed_ = false;  // The next message is left unread: there is no room to take or drop it.
   bool pumping_ = false;
   bool yielded_ = false;
   bool dismissed_ = false;

@@ -5,12 +5,14 @@ import contextlib
 import itertools
 import os
 import resource
+import time
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
-from harness import TIMEOUT
+from harness import TIMEOUT, wait_until
 from pymongo import AsyncMongoClient
 from pymongo.errors import OperationFailure
-from raw_wire import MORE_TO_COME, Raw, ask, message
+from raw_wire import MORE_TO_COME, Raw, ask, message, sequence_section
 from replica_tools import FaultyDisk
 
 OVERLOADED = {"SystemOverloadedError", "RetryableError"}
@@ -83,6 +85,30 @@ def test_writes_beyond_what_the_disk_can_take_are_refused_and_have_no_effect(col
 def test_reads_beyond_what_the_disk_can_take_are_refused(cold_member):
     outcomes = asyncio.run(flood(*cold_member, lambda cold, number: cold.find_one({"_id": number})))
     assert sum(outcomes) >= 128
+
+
+def test_huge_requests_past_the_budget_wait_unread_and_then_are_answered(make_set):
+    member = make_set(1, ["--buffer-mb", 16]).leader()
+    huge = message({"ping": 1, "$db": "test"}, sequence_section("a", [{"a": "x" * 15_000_000}] * 3))
+
+    def bytes_read():
+        return ask(member, {"serverStatus": 1})["network"]["bytesIn"]
+
+    def send(_):
+        with Raw(member) as connection:
+            return connection.ask(huge)
+
+    with ThreadPoolExecutor(40) as pool:
+        with Raw(member) as holder:
+            holder.send(huge[:-1])
+            began = time.monotonic()
+            replies = pool.map(send, range(40))
+            wait_until(lambda: bytes_read() > 10 * len(huge))
+            time.sleep(1)
+            # A burst, and 64 MB a second after it.
+            assert bytes_read() < 3 * len(huge) + 64e6 * (8 + time.monotonic() - began)
+        replies = list(replies)
+    assert all(replies) and any("errorLabels" in reply for reply in replies)
 
 
 def test_requests_that_have_waited_long_for_the_only_core_are_refused(make_set):
