@@ -32,7 +32,9 @@ def redone(before: list[Record], after: list[Record]) -> Record:
     kill = before[-1]
     job = kill["job"]
     result = {key: job.get(key) for key in ("phase", "percent", "checkpointAgeSeconds")}
-    resumed = [r["job"] for r in with_job(after, job["id"]) if r["job"]["resumes"] > job["resumes"]]
+    states = [record["job"] for record in with_job(after, job["id"])]
+    # A later resume is from a copy of another member's store.
+    resumed = [state for state in states if state["resumes"] == job["resumes"] + 1]
     if resumed:
         fall = max(0, work(job) - work(resumed[0]))  # A power cut also loses the count.
         result["docsRedone"] = round(resumed[-1]["docsRedone"] - job["docsRedone"] + fall)
@@ -74,6 +76,13 @@ def peaks(samples: list[Record]) -> Record:
     return row | {"cores": used / max(row["seconds"], 1), "firstStoreMiB": samples[0]["storeMiB"]}
 
 
+def checkpoint_ages(states: list[Record]) -> Iterator[float]:
+    """Whenever the job advanced: how far back a crash just then would have gone."""
+    for before, after in pairwise(states):
+        if after["percent"] > before["percent"] and not before.get("note"):
+            yield after.get("checkpointAgeSeconds") or 0
+
+
 def jobs(samples: list[Record]) -> Iterator[Record]:
     for job_id in sorted({sample["job"]["id"] for sample in samples if sample["job"]}):
         during = with_job(samples, job_id)
@@ -83,6 +92,7 @@ def jobs(samples: list[Record]) -> Iterator[Record]:
             "kind": states[0]["kind"],
             **peaks(during),
             "backlog": max(state["backlog"] for state in states),
+            "oldestCheckpointSeconds": max(checkpoint_ages(states), default=0),
             "largestFallPercent": max(
                 [0, *(a["percent"] - b["percent"] for a, b in pairwise(states))]
             ),
