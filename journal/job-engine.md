@@ -17,8 +17,57 @@ A migration must free its runs as it merges. Each run is cut into eight files at
 At most one file of a run is partly merged at any time, so the waste is an eighth whatever the
 distribution, with no sample to get wrong.
 
-Past 128 runs the smallest are merged first, in rounds like any phase. A model of 2 TB keeps at most
-256 runs and a checkpoint under 1 MiB (`RunSet.StaysSmallThroughTwoTerabytes`).
+## One merge pass, not two
+
+A migration of 50 million documents took 13 times as long as one of 5 million. Part of that was work:
+it made several hundred runs, a merge read at most 128, and so most of the data was written once more.
+The limit was open files, and the cost of opening every run again in each round.
+
+Since `ee8605e` a reader opens its file for each block, and a range that a round leaves unfinished stays
+open for the next. A merge reads up to 2,048 runs. One member, 8 threads, no traffic, 200-byte documents with
+three indexes, on a busy machine. The smaller size is the median of three runs, and the larger one run:
+
+| | Before (`1518e7d`): 5 million; 50 million | After (`e9a9470`) |
+|---|---|---|
+| Seconds | 4.6; 50.3 | 4.6; 41.6 |
+| Processor time, s | 30; 329 | 29; 264 |
+| Read, GB | 1.6; 20.5 | 1.4; 13.5 |
+| Written, GB | 1.5; 20.1 | 1.5; 14.7 |
+
+A wide merge reads a block of every run before it yields anything, which on a slow disk takes longer than a
+crash may lose. So more than 128 runs are merged at once only if they average 8 MiB. Otherwise, and past
+2,048, the smallest are merged first, and that now moves `percent`. In a model of 2 TB each byte is rewritten at
+most once on average, where it was about 1.5 times (`RunSet.StaysSmallThroughTwoTerabytes`).
+
+## Why a migration is not several times cheaper
+
+For 1.7 KB documents, 40% of the processor time is LZ4 compressing them twice, once for the runs and once
+for the tables. Decompressing is 7%, and the kernel about a quarter. The rest is flat.
+
+| Idea | Result |
+|---|---|
+| `std::ranges::copy` in the run writer | g++ 12 copied a byte at a time: 6 to 8% of the profile. Fixed |
+| Faster LZ4 for runs (acceleration 4; 12) | Up to 4% and 12% less user time, for 3% and 13% more bytes written with small documents. Not kept |
+| Huge pages for sorting | No difference, and a fresh one can stall a virtual core for 7 ms. Removed (`cd1d64a`) |
+| Uncompressed runs | Not built: they would pass the peak of 2.5 times the collection |
+| Copying a run's compressed blocks into the tables | Not built: it needs our own table writer, and the profile bounds the gain at a quarter |
+
+Under traffic the time is decided by the share of the machine that the job gets, not by this work. See
+[pacing](job-pacing.md).
+
+## Checkpoints without a flush
+
+Every checkpoint was a record followed by a barrier. That flushed all memtables every three seconds, slow
+requests came in bursts, and on a slow disk checkpoints queued behind the compactions of those small tables.
+
+But the scan reads table files, and the merge a frozen buffer: neither rests on anything that a crash can
+take back. Their checkpoints are now one synced file (`ee8605e`). Barriers remain where the job learns something
+from unflushed state: its first round, the last key, a dropped index, each change of the layout, and the drain.
+A copy of the store must not link a checkpoint that is newer than its tables, so naming a file waits for the copy.
+
+A slow disk had a second way to stretch a round: with the documents in memory, the scan could fill 275 MB of
+buffers in a moment and then need minutes to write them. Buffers now start at 8 MiB in all, and grow only while
+a spill takes under two seconds.
 
 ## The scan reads table files directly
 
