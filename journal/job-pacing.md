@@ -1,69 +1,84 @@
 # Pacing a job
 
-A build wants every core and the whole disk, and requests must not notice. Unpaced, it raised read
-p99 eightfold.
+A build wants every core and the whole disk, and requests must not notice. Unpaced, it raised read p99 eightfold.
+[docs/pacing.md](../docs/pacing.md) describes the result.
 
-## Sharing cores
+## Feedback or operating-system priorities
 
-Five members on one idle 32-core EPYC virtual machine and one disk, 3 cores each; 4 million invoices
-of 1 KB; `underway bench --rate 15000`. Medians of three runs. Before the build, p99 was 0.7 to
-0.8 ms for reads and 1.6 to 2.1 ms for writes. `UNDERWAY_PACING` chose the way in these commits.
+**Priorities for the cores, feedback for the disk.** The idle class costs a job no speed and removes many waits for a core. It does
+nothing for a log sync that queues behind the job's writes, and there only working less helps.
+
+### First round: yielding won
+
+Five members of 3 cores on one machine, 4 million invoices, 15,000 operations a second; medians of three runs. Before the build, p99
+was 0.7 to 0.8 ms for reads and 1.6 to 2.1 ms for writes.
 
 | Commit | Way | Live after, s | Read p99, ms | Write p99, ms |
 |---|---|---|---|---|
 | `cb9f10c` | None (two runs) | 3.3 | 6.6 | 10.2 |
 | | Feedback on p99, by sleeping | 17.6 | 3.6 | 14.7 |
 | | `SCHED_IDLE` | 5.0 | 3.3 | 12.0 |
-| | `SCHED_IDLE` and feedback | 18.1 | 2.1 | 13.7 |
 | | `sched_yield` in the scan and merge | 4.7 | 5.3 | 13.8 |
-| | The same, and nice 10 | 3.5 | 3.2 | 6.0 |
-| `49b57de` | Yields everywhere: sorts, flushes and compactions too | **3.2** | **1.7** | **6.2** |
+| `49b57de` | Yields everywhere: sorts, flushes and compactions too | 3.2 | 1.7 | 6.2 |
 | | The same, and nice 10 | 4.2 | 1.5 | 10.6 |
-| | The same, nice 10 and one core left free | 3.8 | 1.4 | 6.5 |
-| | The same, nice 10 and pinned workers | 3.4 | 1.6 | 6.1 |
 | | The same, and `SCHED_IDLE` | 4.1 | 1.3 | 7.7 |
-| | The same, `SCHED_IDLE` and pinned workers | 4.1 | 1.4 | 7.6 |
 
-Yielding alone stays. It is the fastest, needs no privilege, and cannot invert priorities on
-RocksDB's locks. It also sets its own floor, which `SCHED_IDLE` cannot: an unprivileged thread has
-no way back from it.
+Yielding stayed because it needs no privilege and cannot starve. It missed the target, and nothing showed why.
 
-Feedback was the first guess, and the worst. At a tenth of the time it still missed, because a woken
-thread waits out a time slice whenever a worker is running at all.
+### Second round: a trace
 
-A timeline of slow requests showed the next cause: they came in bursts, one for each checkpoint's
-flush. Flushes and compactions now yield too, from a table-properties collector. `listJobs` was
-another suspect, since it read side buffers and wrote a file on a network thread; it now does no
-I/O. Those changes and the direct scan came together, so the table does not separate them.
+A BPF program on `sched_switch` recorded each time that a network, apply, log or consensus thread waited over 1.5 ms for a core, or
+3 ms for the disk or a lock. Three members of 8 cores on one machine, 1.5 million invoices, 40,000 operations a second, a build and
+then a migration, on `9231320` with a switch for the class. Each row is one run, with feedback on. Odd rows migrate to format 2
+and even rows back, which may favour the even ones.
 
-## Sharing the disk
+| Workers | Waits for a core, ms a second | Build: s; read and write p99 over normal | Migration: the same, worst 10 s |
+|---|---|---|---|
+| Yield | 90 | 1.2; 4.3x, 6.2x | 25; 7.0x, 2.9x |
+| Yield, idle class | 13 | 0.9; 2.0x, 1.5x | 21; 1.9x, 2.0x |
+| Yield | 25 | 1.2; 3.7x, 3.4x | 31; 2.2x, 1.9x |
+| Yield, idle class | 20 | 3.3; 2.3x, 2.0x | 23; 1.2x, 1.4x |
+| Yield | 27 | 1.2; 3.4x, 3.6x | 31; 3.1x, 5.7x |
+| Yield, files freed at once; the job got only 1.2 cores | 10 | 2.4; 1.4x, 2.3x | 40; 1.9x, 3.2x |
 
-Yielding does nothing for a log sync that queues behind a job's writes, so here feedback earns its
-place. One member on 3 cores migrated 4 million invoices under 1,500 requests a second, on a disk
-capped at 200 MiB/s. Write p99 was 1.3 to 2.1 ms before. Two runs each:
+Waits are summed over the members' listed causes. In the first run requests mostly waited behind *other requests*: yielding workers make
+every core look busy, so the kernel stacks woken threads on one. `7e017e8` took the idle class, with a watcher for its two dangers, starving and
+holding a lock. A second series on that machine was spoilt by its host, and neither confirms nor contradicts this one.
 
-| Way | Seconds | Write p50, ms | Write p99, ms | Longest pause, ms |
-|---|---|---|---|---|
-| No feedback (`49b57de`) | 37; 33 | 48; 5.3 | 1,769; 639 | 814; 496 |
-| Back off when p99 passes 1.5 times normal plus 10 ms | 39; 39 | 1.1; 1.0 | 248; 303 | 201; 300 |
-| The same, and each file keeps 256 KiB in flight (`ba65a1d`) | 36; 36 | 1.2; 1.2 | 24; 28 | 63; 53 |
+Feedback alone was tried again in `ebb825d` and `f55a35f`. A build took 9.6 s where the first version took 2.0, for a read p99 of 1.4x instead of
+2.7x (one run each, on a busy machine). So a build is held back only for the disk, and a migration, which nobody waits for, always.
 
-The 10 ms keep the controller out of delays that come from sharing cores.
+## What else requests waited for
 
-On a disk capped at 6 MiB/s, a cold scan still took nearly all of it: rests were cut to 0.2 s, and
-six workers each had their own share. `315bb9c` rests for up to 3 s and uses one worker while backed
-off. That change has not been measured.
+| Cause | Evidence | Cure |
+|---|---|---|
+| Unlinking tables | 10 to 90 ms each. Without the cure, four of a migration's five worst seconds had one, with write p99 at 7 to 18 ms against 1.8 | Truncate in steps, `5668ca6` |
+| A flush for every checkpoint | Bursts of slow requests | Checkpoints are a file, `ee8605e` |
+| Time in the socket | Clients saw a read p99 of 67 ms while the member saw nothing and raised the allowance | Sample the kernel's receive stamps, `ebb825d` |
+| All eight cores busy | The leader's threads stood still for 9 to 15 ms at a time, with 6% steal, even on idle cores | A build starts on half, `5c78916` |
+| First touch of a huge page | 7 to 15 ms on these machines, in sort buffers and in drain steps that hold up apply | Small pages, `cd1d64a`; touch first, `e64f9b9` |
 
-A worker often waits for a sync. Five workers on 3 cores took 3.25 s against 3.57 s for three,
-within the noise; twelve on 8 cores took 1.28 s against 1.11 s for eight (`562e522`, `6b78d68`).
-Only small machines get extra workers.
+Suspects that were cleared: an ingest takes 10 to 20 ms, but nearly all before it stops writes; and the cold cache after a switch does
+not show in p99.
 
-## Buffering every write, or only behind the scan
+## The controller
 
-Skipping the writes that the scan has yet to reach was **not built**. Its gain was bounded instead:
-at 15,000 writes a second a member used 16.2, 18.7 and 19.5 s of processor time in 8 s with no job,
-and 19.6, 18.7 and 20.4 s with a paused build that buffered everything. That is about 8%, inside the
-noise, and skipping saves at most half of it, in the scan only.
+On a disk capped at 200 MiB/s, a migration under 1,500 requests a second, two runs each:
 
-It would also need each range to be read at a snapshot taken after the range was marked. The scan
-reads table files that may be older than that, which saves a fifth of a build's time.
+| Way | Seconds | Write p99, ms | Longest pause, ms |
+|---|---|---|---|
+| No feedback (`49b57de`) | 37; 33 | 1,769; 639 | 814; 496 |
+| Back off when p99 passes 1.5 times normal plus 10 ms | 39; 39 | 248; 303 | 201; 300 |
+| The same, and each file keeps 256 KiB in flight (`ba65a1d`) | 36; 36 | 24; 28 | 63; 53 |
+
+That controller rested every worker for the same share of the time, so all still ran at once, each with megabytes of read-ahead. At
+6 MiB/s the scan took nearly the whole disk. `ebb825d` counts workers instead, sizes their I/O by the count, and aims at 1.2 times
+normal. A tight target brought three faults, each of which throttled a job for nothing:
+
+- **Noise.** On a busy machine over 1% of requests are slow without any job. A migration sat at a hundredth of a core and took 325 s
+  instead of 10. The floor now sinks only if the job's own I/O stalls (`f55a35f`), and slow requests count against their share before
+  the job (`ddbc57c`).
+- **No way up.** The allowance grew only in ticks in which the job had worked, which at the floor are few, and shrank in all (`9871082`).
+- **A floor that decayed.** Letting builds yield after some seconds made long ones three times slower for each document (`ddbc57c`).
+
+Handing leadership to a member that has migrated was not tried.
