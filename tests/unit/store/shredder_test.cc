@@ -4,6 +4,7 @@
 #include <gtest/gtest.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <fstream>
 
 #include "support/temp_dir.h"
@@ -25,17 +26,21 @@ class ShredderTest : public testing::Test {
     EXPECT_FALSE(fs::exists(path_));
   }
 
-  static size_t OpenFiles() { return std::distance(fs::directory_iterator("/proc/self/fd"), {}); }
+  bool IsOpen() const {
+    return std::ranges::any_of(fs::directory_iterator("/proc/self/fd"), [&](const auto& fd) {
+      std::error_code closed;
+      return fs::read_symlink(fd, closed).string().starts_with(fs::canonical(dir_.path()).string());
+    });
+  }
 
   test::TempDir dir_;
   const fs::path path_ = dir_.path() / "table";
 };
 
 TEST_F(ShredderTest, LetsGoOfTheFile) {
-  const size_t before = OpenFiles();
   Remove();
   Remove();
-  EXPECT_EQ(OpenFiles(), before);
+  EXPECT_FALSE(IsOpen());
 }
 
 TEST_F(ShredderTest, SparesAFileWithAnotherName) {
@@ -48,6 +53,7 @@ TEST_F(ShredderTest, SparesAFileThatIsBeingRead) {
   const int reader = open(path_.c_str(), O_RDONLY | O_CLOEXEC);
   Remove();
   EXPECT_EQ(lseek(reader, 0, SEEK_END), kFileBytes);
+  EXPECT_TRUE(IsOpen());
   close(reader);
 }
 
