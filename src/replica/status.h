@@ -28,7 +28,7 @@ struct MemberStatus {
   State state = State::kUnknown;
   Position durable = 0;  // The end of its synced log, as last reported.
   Position applied = 0;
-  Position spooled = 0;   // The furthest that the log of its copy of a store has reached.
+  Position spooled = 0;   // Where the log of its latest copy of a store ends.
   bool heard = false;     // Since this member started.
   int newest_format = 0;  // The newest storage format that its binary knows; 0 if never heard from.
   int entry_version = 1;  // Likewise the newest version of payloads, taken as 1 if unknown.

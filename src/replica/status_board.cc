@@ -79,8 +79,13 @@ void StatusBoard::OnPulse(const MemberId& from, std::string_view pulse) {
            .set_id = set_id,
            .when = Clock::now()};
   heard.member.heard = true;
-  // A member that has restarted takes a moment to find its copy again.
-  heard.member.spooled = std::max(spooled, reader.done() ? 0 : reader.Varint());
+  // A member takes a moment to begin a copy, or to find it again after a restart. Meanwhile it
+  // needs the log from about here, or from where it last said.
+  const bool begins = heard.member.state == State::kCopying && spooled <= heard.member.durable;
+  const Position reported = reader.done() ? 0 : reader.Varint();
+  heard.member.spooled = reported > heard.member.durable ? reported
+                         : begins                        ? own_.member.applied
+                                                         : spooled;
 }
 
 MemberStatus StatusBoard::Describe(const raft::ConfigMember& member) const {

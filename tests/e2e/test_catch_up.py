@@ -15,6 +15,7 @@ from replica_tools import (
     outrun_retention,
     overwrite,
     segments,
+    status,
     write_padding,
 )
 
@@ -117,6 +118,22 @@ def test_a_copy_that_outlasts_retention_resumes_and_converges(make_set):
     wait_until(lambda: not any(members.root.glob("*/outgoing/*")), "the checkpoint to go")
 
 
+def begin_copy(members, late):
+    """Returns the donor, once every member knows of the copy and so keeps its log for it."""
+    late.kill()
+    outrun_retention(members)
+    members.wait_until_caught_up()
+    late.start()
+
+    def knows(member):
+        states = {each["name"]: each["stateStr"] for each in status(member)["members"]}
+        return states[late.address] == "STARTUP2"
+
+    wait_until(lambda: all(map(knows, members.members)), "every member to know of the copy")
+    await_partial_copy(late)
+    return donor_of(members)
+
+
 def donor_of(members):
     (donor,) = [member for member in members.members if any(member.dir.glob("outgoing/*"))]
     return donor
@@ -125,12 +142,10 @@ def donor_of(members):
 @pytest.mark.parametrize("fault", ["kill", "stop", "power cut", "both killed"])
 def test_a_copy_outlives_restarts_of_its_donor(make_set, fault):
     members = make_set(5, flags=SLOW_COPY)
-    fill(members, 6)
+    fill(members, 8)
     invoices = Invoices(members, count=100)
     late = members.followers()[0]
-    leave_behind(members, late)
-    await_partial_copy(late)
-    donor = donor_of(members)
+    donor = begin_copy(members, late)
     late.pause()  # So that a slow restart does not use up its patience.
     donor.stop() if fault == "stop" else donor.kill()
     if fault == "power cut":
@@ -149,13 +164,11 @@ def test_a_copy_outlives_restarts_of_its_donor(make_set, fault):
 
 def test_a_long_copy_waits_for_its_donor_and_takes_the_log_from_others(make_set):
     members = make_set(5, flags=SLOW_COPY)
-    fill(members, 6)
+    fill(members, 8)
     invoices = Invoices(members, count=100)
     late = members.followers()[0]
-    leave_behind(members, late)
-    await_partial_copy(late)
+    donor = begin_copy(members, late)
     os.utime(late.dir / "incoming" / "plan", (0, time.time() - 3600))
-    donor = donor_of(members)
     donor.kill()
     outage_ends = time.monotonic() + 12  # Longer than a new copy would wait.
     others = set(members.running()) - {late}
