@@ -81,4 +81,10 @@ normal. A tight target brought three faults, each of which throttled a job for n
 - **No way up.** The allowance grew only in ticks in which the job had worked, which at the floor are few, and shrank in all (`9871082`).
 - **A floor that decayed.** Letting builds yield after some seconds made long ones three times slower for each document (`ddbc57c`).
 
+On one or two noisy cores a migration still sat at its floor, an eighth of them, so the floor is at least one worker (`e9a9470`).
+
+**Not solved:** on a disk capped at 64 MiB/s a build averages three quarters of the cap, but read p99 rises from 5 to 81 ms in the
+worst ten seconds (`35c9303`, one run). The controller finds the cap only by passing it. A steady limit in bytes, a little under the
+rate seen while stalled, is the next thing to try.
+
 Handing leadership to a member that has migrated was not tried.
