@@ -70,6 +70,14 @@ class Requests:
             if filled:
                 self.db[f"large{number}"].insert_many(self.batch)
 
+    def await_traffic(self, small: subprocess.Popen[bytes]) -> None:
+        def updates() -> int:
+            return int(self.db.command("serverStatus")["opcounters"]["update"])
+
+        before = updates()
+        while updates() == before and small.poll() is None:
+            time.sleep(0.05)
+
     def none(self) -> Callable[[int], object]:
         return lambda _: None
 
@@ -113,12 +121,12 @@ def generator(options: argparse.Namespace, *flags: str) -> list[str]:
 
 def measure(options: argparse.Namespace, kind: str, requests: Requests) -> bool:
     send = getattr(requests, kind)()
-    start = int(time.time()) + 3
-    flags = [f"--rate={options.rate}", "--sessions=1024", f"--start-at={start}", "--after=0"]
+    flags = [f"--rate={options.rate}", "--sessions=1024", "--after=0"]
     flags += [f"--warm-up={WARM_UP_SECONDS}", f"--seconds={options.seconds}"]
     command = generator(options, *flags)
     with subprocess.Popen(command, stdout=subprocess.PIPE, stderr=subprocess.DEVNULL) as small:
-        took = []
+        requests.await_traffic(small)
+        start, took = time.time(), []
         for number in range(requests.rounds):
             time.sleep(max(0, start + WARM_UP_SECONDS + 0.2 + number * options.every - time.time()))
             began = time.monotonic()

@@ -27,8 +27,8 @@ import pymongo
 from large_requests import ROOT, generator
 
 KINDS = ["writes", "huge", "slow"]
-SET_UP_SECONDS = 12  # For the generators.
-CALM_SECONDS = 6  # Before the flood, and again after it.
+SET_UP_SECONDS = 5  # For the generators.
+CALM_SECONDS = 8  # Before the flood, and again after it.
 SETTLE_SECONDS = 3  # From the end of the flood until "after" begins.
 SESSIONS_PER_LINK = 1024  # A member reads no more from one connection, and a thread has one.
 Address = tuple[str, int]
@@ -62,6 +62,8 @@ async def repeat(leader: Address, request: bytes, pause: float, tally: Counter[s
     loop = asyncio.get_running_loop()
     with socket.socket() as link:
         link.setblocking(False)
+        # Else this one process spends the flood filling gigabytes of its kernel's buffers.
+        link.setsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF, 128 << 10)
         await loop.sock_connect(link, leader)
         while True:
             await loop.sock_sendall(link, request)
@@ -112,7 +114,7 @@ def worst_p99(seconds: list[Any]) -> str:
 
 def measure(options: argparse.Namespace, kind: str, client: pymongo.MongoClient[Any]) -> bool:
     start, ends = int(time.time()) + SET_UP_SECONDS, CALM_SECONDS + options.seconds
-    flags = [f"--rate={options.rate}", "--sessions=1024", f"--start-at={start}", "--after=0"]
+    flags = [f"--rate={options.rate}", "--sessions=256", f"--start-at={start}", "--after=0"]
     flags += ["--warm-up=0", f"--seconds={ends + SETTLE_SECONDS + CALM_SECONDS}"]
     command, mib = generator(options, *flags), []
     assert client.primary is not None
@@ -125,12 +127,12 @@ def measure(options: argparse.Namespace, kind: str, client: pymongo.MongoClient[
             mib.append(client.admin.command("serverStatus")["mem"]["resident"])
             time.sleep(0.5)
         report = json.loads(steady.communicate()[0])
-    series = report["series"]
-    if report["startedAtMs"] > (start + 1) * 1000:
-        sys.exit("the steady generator started late")
+    # The generator connects after `start`. Its series is padded to count from then.
+    late = report["startedAtMs"] // 1000 - start
+    series = [None] * late + report["series"]
     periods = {
-        "before": series[2:CALM_SECONDS],
-        "during": series[CALM_SECONDS + 3 : ends],
+        "before": series[late + 1 : CALM_SECONDS - 1],
+        "during": series[CALM_SECONDS + 3 : ends - 1],
         "after": series[ends + SETTLE_SECONDS : -1],
     }
     text = ", ".join(f"{name} {worst_p99(seconds)}" for name, seconds in periods.items())
