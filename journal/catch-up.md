@@ -63,6 +63,9 @@ row, at 24,800 writes a second, the longest lag of a serving member was 53 ms.
 
 ## Wrong guesses
 
+- **"The others learn of a copy soon enough."** They heard where its spool stood with the next pulse,
+  up to 200 ms later. Under ThreadSanitizer a test paused the receiver within that time, and the log
+  that it needed was trimmed. They now keep it from the pulse that announces the copy (`6630846`).
 - **"Only a verified member should donate."** When nobody is verified, the first commit may itself
   need a copy: after a power cut of all three members, with one wiped and one past retention. The set
   never started. A store holds only committed state, so any member may donate, and the receiver
