@@ -23,8 +23,35 @@ RocksDB's own way to avoid the disk, `kBlockCacheTier`, would send every miss of
 the kernel's cache. It was rejected on paper. RocksDB overlooks some failed reads, so the refusal is recorded beside the status, and a
 network thread never opens a table.
 
+## The second profile
+
+The request path had no hot spot left, so the gains came from around it. Unless noted, three 8-core members took 45,000 writes and 120,000
+reads a second, and the variants alternated every 10 s within one run.
+
+| Seen | Change | Effect |
+|---|---|---|
+| Two system calls and two packets for each request | [A proxy may overlap requests](serving-requests.md) | One generator's machine carried 179,000 operations a second, where 60,000 had filled its tunnel |
+| Flushes and compactions took 24 µs for each write | [Documents are compacted half as often](storage-tuning.md) | 12 µs, in a scale model |
+| Apply woke its helpers for nearly every batch | They join from 400 changes, not 48 | Apply fell from about 0.7 cores to 0.5, in three alternations |
+| A fifth of apply went to storing cached values | `memcpy`: g++ 12 compiles `std::ranges::copy` of a `string_view` byte by byte | Not measured alone |
+| The first touch of a huge page took 7 ms, and memtables kept growing into pages that had been given back | jemalloc keeps freed memory for 2 minutes | Not measured alone. While caches first fill, apply's p99 is still up to 16 ms, and then under 4 |
+| Writes fell seconds behind with two cores idle, in three runs of four | Connections go to network threads in turn. Choosing the emptiest had put several busy ones on one thread | Not seen again for longer than 10 s |
+
+Together with the other changes from `1518e7d` to `e64f9b9`, five members of 5 cores on one quiet machine went from 193,000, 203,000 and
+212,000 operations a second to 288,000, 286,000 and 270,000, with one request in flight on each connection. The commits alternated.
+
 ## What failed
 
+- **A wrong guess about the network.** The backlog in the table's last row looked like stalls of the tunnel's congestion control. Echoes
+  sent beside the load showed a p99 of 4 to 6 ms, while requests lay up to 131 ms in the leader's sockets. Reno in place of BBR on
+  Underway's own sockets changed nothing that could be seen.
+- **Napping between turns of a busy event loop**, so that requests share a wake-up. A follower's network threads took 1.50 cores without
+  a nap, 1.61 with 100 µs and 1.66 with 250 µs.
+- **Short time slices for network and apply threads, and `SCHED_IDLE` for compaction.** p99 moved less than it did between repeats.
+  `SCHED_IDLE` also left compaction waiting for half of its time.
+- **A longer rest for the leader**, 2 ms, raised the median write from about 8 ms to 11 and did little for reads.
+- **Admitting a value to the cache only at its second miss** raised hits from 54% to 59% in a simulation. That would save about 4% of the
+  network threads' time, so it was not built.
 - **Huge pages in every arena.** jemalloc makes four arenas for each core, and a test's peak memory rose from 550 to 780 MB. The first
   guess was how long freed memory is kept, and `9aa2d24` says so wrongly. With four arenas in all it is 620 MB.
 - **Pinning network threads.** On those machines threads waited for a core as long as they ran, while every core was a fifth idle.
@@ -41,4 +68,5 @@ network thread never opens a table.
 ## Not built
 
 Batched fetches for a firm's latest ten: with the cache of values they are 7% of a network thread. Splitting a large entry, so that small
-writes could pass it. Patches for large documents. Compaction that takes less than a core at 50,000 writes a second.
+writes could pass it. Patches for large documents. Applying a committed entry before this member's own log has synced it: one member's
+slow sync now delays its reads.

@@ -23,6 +23,19 @@ At 3a9dc57, one member with three network threads answered 110,000 to 150,000 re
 on a machine with a load average near 40. Of its time 53% was in the kernel, 30% in the query and the store, and 3% in parsing the
 message. That left nothing worth tuning in this layer.
 
+## Several requests on one connection
+
+On virtual machines the system calls, wake-ups and packets of one request at a time were the limit, so a proxy should be able to share a
+connection. Running its requests in turn would not do: each write would wait for the last one's commit.
+
+| Option | Outcome |
+|---|---|
+| Overlap any requests that arrive together | Rejected on paper: MongoDB runs them in turn, so a client may rely on a read seeing the write before it |
+| Overlap them, but reply in order | Rejected on paper: the same, and one slow request holds up every reply |
+| Overlap reads and writes after `{multiplex: true}`, and reply in any order | Built (`4eee561`). Five members of 5 cores: 369,000 operations a second against 286,000, medians of three runs in which the generator was near its limit without it |
+
+A connection stays on one thread, which is full at about 35,000 reads a second on those machines, so a proxy needs several to each member.
+
 ## Long requests run twice
 
 Whether a query is long shows only when it runs. So it starts on the network thread with a budget, throws past it, and starts again in a

@@ -39,6 +39,28 @@ RocksDB's skip list took about half of apply's CPU, nearly all in cache misses.
 The tree is our own code where a library call would be better, and RocksDB's interface for it needs two workarounds
 (`src/store/memtable.cc`). It stays because every member pays this cost for every write.
 
+## Compacting documents
+
+With ten million invoices, flushes and compactions were the largest cost of a write. Updates fall everywhere, so each compaction of level 0
+rewrites the whole level below, and that level was a tenth of level 0's size: a step that did nothing but copy.
+
+The trials used a 1:16 model: 625,000 invoices, with memtables, levels and tables a sixteenth of their size, under the load generator's
+balanced writes. Each figure covers a million writes. Sizes are given at full scale.
+
+| Tables in level 0 | Base level | Otherwise | Bytes written for each write | CPU, µs |
+|---|---|---|---|---|
+| 6 | 512 MB | | 3,709; 3,474; 3,641 | 24.3; 19.8; 28.0 |
+| **12** | **2 GB** | Kept, `4e21a93` | 1,734; 1,571; 1,510 | 12.2; 10.0; 13.0 |
+| 6 | 1 GB | | 2,616 | 20.9 |
+| 12 | 1 GB | | 2,237 | 19.2 |
+| 18 | 2 GB | | 1,257 | 11.4 |
+| 6 | 1 GB | Only the last level compressed | 3,057 | 16.6 |
+| 12 | 2 GB | The same, and levels 5x apart | 2,219 | 11.6 |
+
+The first two rows ran side by side, three times. The price is space, 600 to 830 MB against 520 to 530 in the model, and up to six more
+filters for a read that misses the cache of values. Eighteen tables would gain little for more of both. Indexes keep six: they have no
+filters, so each table costs every scan a seek.
+
 ## Small flushes
 
 A job's checkpoints flush every two seconds, and RocksDB rewrote the level below for every four flushes. On a disk capped at 2 MiB/s,
