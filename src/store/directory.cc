@@ -13,7 +13,9 @@ namespace {
 
 namespace fs = std::filesystem;
 
-constexpr uint64_t kVersion = 2;  // Since 2, a layout may limit the cluster key.
+// Since 2, a layout may limit the cluster key. Since 3, a store may hold the pieces of a large
+// change, and a job's checkpoint may be in a file.
+constexpr uint64_t kVersion = 3;
 constexpr const char* kMarker = "VERSION";
 constexpr std::string_view kMagic = "underway-store";
 constexpr std::string_view kGeneration = "generation-";
