@@ -11,7 +11,13 @@ INDEXES = {"_id_", "firm_1_total_-1", "tags_1", "any_1", "serial_1", "total_1"}
 
 
 @pytest.mark.parametrize(
-    ("name", "written_in"), [("format-1-first-version", 1), ("format-2-first-version", 2)]
+    ("name", "written_in"),
+    [
+        ("format-1-first-version", 1),
+        ("format-2-first-version", 2),
+        ("format-2-release-0.1.0", 2),
+        ("format-1-release-0.2.0", 1),
+    ],
 )
 def test_an_old_directory_answers_the_same(make_set, name, written_in):
     replica_set = make_set(1, FLAGS, start=False)
