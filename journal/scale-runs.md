@@ -38,8 +38,8 @@ five members. It proves less than it should:
 - So little was written that the absent member never fell behind 16 MiB of retention.
 
 So it was run again with `315bb9c`, for ten minutes at 20 MiB/s. The scan did yield: at times it read
-about 4 MiB/s. Traffic still got only half of what was offered, so the fix is not shown to be enough. A
-cold set on that disk may not sustain the rate even without a job, and we did not measure that.
+about 4 MiB/s. Traffic still got only half of what was offered. We did not measure the set without a
+job for long enough; the likely cause is [the tombstones below](#deleting-the-oldest-documents-rewrote-the-store-8f4f438).
 
 ## `backlog` was wildly high
 
@@ -53,11 +53,46 @@ to them held all of the generator's sessions, and 15 timed out. The cause was th
 The second run, which passed, had both the fixes and an easier setting: 3 MiB/s, no limit on
 operations, and 1,500 requests a second instead of 4,000.
 
-## A copy starts over when its donor restarts
+## Deleting the oldest documents rewrote the store (`8f4f438`)
 
-In the capped migration, the returning member began six copies in twelve minutes. Four donors were
-killed and one was cut off. It caught up once the faults stopped. This is not fixed: a donor forgets
-its checkpoints when it starts.
+In the two-hour runs, a set capped at 10 MiB/s served 11,000 operations a second for half a minute
+and then 1,300, **with no job running**. The generator's progress file showed that; the earlier runs
+had only a 30-second reading, and blamed the cache.
+
+Per-thread I/O counters gave 3.9 GB of compaction in five minutes, for about 15 MB flushed. The manifest
+showed why. Each 5 MB table began with 15,000 tombstones in a row, which marked it for compaction at
+once: 300 MB into the next level, and then 1.6 GB to move 0.4 MB into the last. The rule had been
+measured on a million documents, where a rewrite is cheap.
+
+The run that counts as long now grows with the family, from 16,000 to 512,000 tombstones. The price is
+that a scan of a large family may step over that many. With it, the migrating set sustained 15,000 a
+second at 20 MiB/s, and carried 6,000 for the rest of the run.
+
+## A checkpoint three minutes old (`8f4f438`)
+
+A migrating member stood at 7.38% with a checkpoint 179 s old. Its workers had read a round at full
+speed, the pacer had then cut their allowance to 1%, and they were spilling the round at that pace.
+Three kills in those minutes lost only 864 to 4,192 documents, but that was 10 to 29 s at such a crawl.
+Now nobody rests once a round is 2 s overdue.
+
+## Copies under faults
+
+In the 16-minute migration a returning member began six copies, because each donor was killed or cut
+off. Since `3a3cadd` [a copy survives that](catch-up.md). In the two-hour runs each absent member
+began exactly one, through kills of its donor, a power cut and partitions.
+
+Two things waste work, and are not fixed:
+
+- A member that is copying goes on with its own build, on the store that it is about to discard. One
+  went from 20% to 42% that way, and then back to its donor's 20%.
+- A killed member loses its turn to migrate. One waited at 68% while another began from 3%, and for a
+  while four members held half-made copies.
+
+## Compaction does not yield the disk
+
+A job backs off on a saturated disk, but an ordinary compaction does not. At 3 MiB/s one of 570 MB took
+over three minutes, commits took about 0.35 s meanwhile, and writes fell 50 s behind their schedule.
+Not fixed.
 
 ## Back-off costs the leader most
 
@@ -70,7 +105,13 @@ member that has finished might cure both, and has not been tried.
 
 - The first fleet run interrupted its commands by the clock, and both had ended by then. The driver
   now waits for a quarter of the sets, and fails if nothing was interrupted.
-- `underway bench` gives up if a member is paused while it prepares. That cost one set of seven its
-  traffic, so faults now begin after `--start-at`.
+- `underway bench` gave up if a member was paused while it prepared, and lost its report if a job
+  failed. It now survives both, and `--progress-file` keeps the evidence as it comes.
+- The first start of the two-hour runs was lost: the generator crashed on going from flat out to a
+  rate, which the rehearsal had done only on a fast disk (`dc3c50f`).
+- Copying a new binary to a disk capped at 2 MiB/s stalled the log for 14 s at a time. The next
+  upgrade paused the jobs and lifted the caps.
+- The power-loss set's rate was again measured with its whole store in the kernel's cache. Power cuts
+  emptied that, and with a copy running too, it fell four minutes behind until its cap was doubled.
 - These machines drop idle pages from the kernel's cache within minutes. A disk cap therefore limits
   reads even of data that fits in memory.

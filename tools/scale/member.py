@@ -1,10 +1,10 @@
 """One member on this machine. Its state is in files, so several drivers can share it."""
 
 import contextlib
+import fcntl
 import functools
 import json
 import os
-import select
 import shlex
 import signal
 import subprocess
@@ -64,9 +64,9 @@ class Member:
     def kill(self) -> None:
         if pid := self._pid():
             self.record("kill", role=self.role(), job=self.job())
-            handle = os.pidfd_open(pid)
             os.kill(pid, signal.SIGKILL)
-            select.select([handle], [], [])  # Until its directory's lock is free.
+            handle = os.open(self._directory, os.O_RDONLY)
+            fcntl.flock(handle, fcntl.LOCK_EX)  # Waits for the process to let go of it.
             os.close(handle)
 
     def pause(self, seconds: float) -> None:
