@@ -16,12 +16,16 @@ namespace fs = std::filesystem;
 // Since 2, a layout may limit the cluster key. Since 3, a store may hold the pieces of a large
 // change, and a job's checkpoint may be in a file.
 constexpr uint64_t kVersion = 3;
+// A copy, which has no generation, follows a barrier, and holds pieces only once every member reads
+// them. So a member that is yet to be upgraded can install it.
+constexpr uint64_t kCopyVersion = 2;
 constexpr const char* kMarker = "VERSION";
 constexpr std::string_view kMagic = "underway-store";
 constexpr std::string_view kGeneration = "generation-";
 
 std::string MarkerText(uint64_t generation) {
-  return fmt::format("{} {}\ngeneration {}\n", kMagic, kVersion, generation);
+  const uint64_t version = generation == 0 ? kCopyVersion : kVersion;
+  return fmt::format("{} {}\ngeneration {}\n", kMagic, version, generation);
 }
 
 std::string ReadText(rocksdb::Env& env, const std::string& path) {
