@@ -99,7 +99,9 @@ class Generator:
     def measure(self, client: Client, turn: Turn) -> None:
         if self.first:
             warm(turn.layout, self.options.documents)
-        if turn.cores in self.rates:
+        if self.options.no_peak:
+            run = Run(self.build(turn), {})
+        elif turn.cores in self.rates:
             run = Run(self.build(turn), self.peak(client, turn))
         else:  # MongoDB's first turn, which sets the rate.
             peak = self.peak(client, turn)
@@ -126,6 +128,7 @@ class Generator:
                 self.bench(turn, "load", "--load-only")
             self.meet(client, turn, "done")
             if self.first:
+                await_healthy(turn.layout.addresses)  # A turn that lost a member does not count.
                 end(client, turn)
 
     def run(self, turns: list[Turn]) -> None:

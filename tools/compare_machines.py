@@ -44,6 +44,7 @@ def parse_arguments() -> argparse.Namespace:
     add("--seconds", type=float, default=20, help="of each measured period")
     add("--warm-up", type=float, default=10, help="seconds of traffic before each")
     add("--sessions", type=numbers, default="256,1024", help="in all, to try for the peak")
+    add("--no-peak", action="store_true", help="time only the builds; give --rates")
     add("--port", type=int, default=7017, help="Underway's; the others take the next two")
     add("--out", type=Path, required=True, help="for reports and logs")
     parts = parser.add_subparsers(required=True)
@@ -57,7 +58,8 @@ def parse_arguments() -> argparse.Namespace:
     options = parser.parse_args()
     if not options.mongod and not options.baseline:
         parser.error("give --mongod, --baseline or both")
-    if (options.rates or not options.mongod) and len(options.rates or []) != len(options.cores):
+    rates_given = options.rates or options.no_peak or not options.mongod
+    if rates_given and len(options.rates or []) != len(options.cores):
         parser.error("--rates needs one rate for each of --cores")
     return options
 

@@ -97,7 +97,8 @@ def build_table(runs: dict[str, list[Run]], plot: Path) -> str:
     plot.write_text(latency_plot.draw({name: median_build(own) for name, own in runs.items()}))
     build = runs["Underway"][0].build
     title = f"{build['documents']:,} invoices; the build runs at {build['offeredPerSecond']:,.0f}"
-    return f"{title} operations a second.\n\n{main_table(runs, BUILD_MEASURES + PEAK_MEASURES)}"
+    measures = BUILD_MEASURES + (PEAK_MEASURES if runs["Underway"][0].peak else [])
+    return f"{title} operations a second.\n\n{main_table(runs, measures)}"
 
 
 def queries_table(reports: dict[str, list[Report]]) -> tuple[str, bool]:
