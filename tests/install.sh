@@ -7,7 +7,7 @@ trap 'rm -rf "$scratch"' EXIT
 
 make install PREFIX="$scratch/installed"
 make package
-dpkg-deb --extract build/underway_*.deb "$scratch/package"
+dpkg-deb --extract build/"$(build/underway --version | tr " " _)"_*.deb "$scratch/package"
 cd "$scratch"
 
 test -f package/usr/lib/systemd/system/underway.service

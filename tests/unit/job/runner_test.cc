@@ -115,7 +115,8 @@ TEST_F(RunnerTest, TheBacklogCountsBufferedChanges) {
   while (documents.size() < 3000)
     documents.push_back(RandomDocument(5000 + static_cast<int>(documents.size())));
   db_->Put(kNs, documents);
-  Await([&] { return Listed(job)["backlog"].AsInt64() > 0; });
+  // The listing samples the count, perhaps in the middle of a batch.
+  Await([&] { return Listed(job)["backlog"].AsInt64() >= 3000; });
   EXPECT_EQ(Listed(job)["backlog"].AsInt64(), 3000);
   runner_.reset();
   Reopen();
