@@ -3,8 +3,8 @@
 ## The problem
 
 A mix of 15 MB writes, 15 MB reads and scans raised the p99 of small requests fivefold, and nobody knew which part did it.
-`tools/large_requests.py` sends one kind at a time. On three machines at `1518e7d`, a small write's p99 of 5.5 ms became 130 to 290 ms
-beside each kind of large write, and 7 to 15 ms beside large reads. [The docs](../docs/large-requests.md#measured) have the table. So
+`tools/large_requests.py` sends one kind at a time. On three machines at `1518e7d`, a small write's p99 of 6 ms became 200 to 520 ms
+beside each kind of large write, and 10 to 23 ms beside large reads. [The docs](../docs/large-requests.md#measured) have the table. So
 the cause was the log: an entry is sent, synced and applied whole, and a batch could put 64 MiB of entries ahead of a small write.
 
 ## Options for one large atomic change
@@ -40,6 +40,9 @@ them, so restarts and copies needed nothing new either. The price is that a larg
   of 256 KiB in small pages 0.2 ms. The value is now written outside any step, and large buffers ask for small pages (c25bba6).
 - **Half the pace gained nothing.** With entries of 32 KiB and three times the pause in settling, one run gave p99s of 12, 18, 9 and
   19 ms for small writes beside the four large ones, against 10, 17, 11 and 19, and the large ones took up to 80% longer.
+- **The first series began its large requests too early.** The generator connects after its start time, so the first of three could
+  fall before the measured seconds. The comparison of paces above comes from that series. The tool now waits for traffic, and the table
+  in the docs was measured again.
 - **A test missed a planted bug.** Three were planted in the leader. Leaving out the commit's withdrawals passed, since the field that
   the small writes changed was not indexed. Now it is, and the test fails.
 

@@ -29,6 +29,7 @@ that it read, and the sequencer has one test for all three.
   and submits. Otherwise one hot document among its matches starves it.
 - **The overlay is bounded** at 128 MiB. A scan that outlasts that rechecks its matches at a newer snapshot and can miss documents
   that began to match in between. Pinning without limit would cost 60 MB a second at peak.
+- **A large change is logged ahead in pieces**, which has [its own page](large-requests.md).
 - **A change of definition holds that collection's writes for one commit round.** The alternative, a second catalog at the end of
   the log, needs the overlay's unique keys recomputed at `Enforce`.
 - **A retryable statement always logs its result**, even when it changes nothing. The record of statement 0 then always carries the

@@ -145,7 +145,7 @@ def measure(options: argparse.Namespace, kind: str, requests: Requests) -> bool:
 
 def main() -> bool:
     options = parse_arguments()
-    subprocess.run(generator(options, "--load-only"), check=True, capture_output=True)
+    subprocess.run(generator(options, "--load-only"), check=True, stdout=subprocess.DEVNULL)
     requests = Requests(options.uri, options.seconds // options.every)
     return all(measure(options, kind, requests) for kind in options.kinds)
 

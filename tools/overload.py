@@ -46,7 +46,10 @@ def parse_arguments() -> argparse.Namespace:
     add("--sessions", type=int, default=32_768)
     add("--connections", type=int, default=2000)
     add("--underway", type=Path, default=ROOT / "build/underway", help="the generator")
-    return parser.parse_args()
+    options = parser.parse_args()
+    if options.seconds < 5:
+        parser.error("--seconds must be at least 5")
+    return options
 
 
 def frame(body: dict[str, Any], updates: list[dict[str, Any]]) -> bytes:
@@ -147,7 +150,7 @@ def main() -> bool:
     resource.setrlimit(resource.RLIMIT_NOFILE, (most, most))
     for collection in ("bench.invoices", "bench.flood"):
         load = generator(options, "--load-only", f"--collection={collection}")
-        subprocess.run(load, check=True, capture_output=True)
+        subprocess.run(load, check=True, stdout=subprocess.DEVNULL)
     client: pymongo.MongoClient[Any] = pymongo.MongoClient(options.uri)
     client.bench.huge.replace_one({"_id": 1}, {"bytes": os.urandom(15_000_000)}, upsert=True)
     return all(measure(options, kind, client) for kind in options.kinds)

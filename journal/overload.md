@@ -1,0 +1,42 @@
+# Pushing back
+
+## The problem
+
+A flood from 3,000 sessions met no refusal. Memory had limits, but delay had none: a write could wait behind 64 MiB of log, and a long
+read behind 1,000 others, however slowly those drained.
+
+## Options
+
+| Option | Outcome |
+|---|---|
+| A fixed limit on requests in flight | Rejected on paper: 1,000 writes are 20 ms on one machine and 20 s on a capped disk |
+| One signal for each cause: compaction debt, apply lag, sync time, cores | Rejected on paper: four thresholds, and each cause already shows as writes that stay in flight |
+| Refuse while the oldest request has waited too long | Rejected on paper: at ten times the capacity, the queue by then holds ten times that wait |
+| Limit the queue to what its measured rate clears in the delay allowed | Built: `base/backlog.h` |
+
+Below capacity the measured rate is only the arrival rate, and a limit taken from it would refuse bursts. So a queue must first stand for
+a second. Sockets have no length to read, so there the kernel's arrival stamps give the wait. One late request in four is still served,
+since a refusal costs nearly as much as a small read.
+
+A write with `w: 0` is never refused for delay, since its client would not hear of it. Nor is a `getMore`, which would lose its cursor.
+
+[The docs](../docs/large-requests.md#measured) have the runs. `test_overload.py` floods a member through PyMongo while its disk hangs, and
+checks that each refused write had no effect and that nothing is refused afterwards.
+
+## What failed
+
+- **Reading refused messages at full speed.** A driver reads no reply until it has sent all, so a refused message must be drained. With
+  1,000 connections sending 16 to 47 MB, those drains shared the link equally with the admitted messages, and in 12 s not one of either
+  ended. Loopback had hidden it. Now a member drains 64 MB a second, and leaves the rest unread (702c0fc). The steady writes' worst p99
+  fell from 7.7 s to 1.0 s, though the flood's sockets also had smaller buffers in the later run.
+- **The flood tool was once the bottleneck.** With 2,000 sockets it spent the whole flood filling its own kernel's buffers, and reported
+  nothing served. It now keeps them small.
+
+## What is still poor
+
+- **Refusals are not fair.** On disks capped at 5 MiB/s, 8,192 sessions that retry every 10 ms take nearly every place that comes free.
+  The steady client's writes then waited 9 to 12 s. A share for each client would need a notion of who a client is.
+- **Recovery was slow in one of two such runs.** The leader changed as the flood ended, with no fault, and steady writes were still
+  seconds late in the 11 s that followed. The cause was not found. The likeliest is a sync that stalled behind a flush, at which a leader
+  hands over. In the other run p99 was normal within 3 s.
+- **Compaction debt is not refused early.** It counts only once RocksDB slows apply.
