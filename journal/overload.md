@@ -27,8 +27,8 @@ checks that each refused write had no effect and that nothing is refused afterwa
 
 - **Reading refused messages at full speed.** A driver reads no reply until it has sent all, so a refused message must be drained. With
   1,000 connections sending 16 to 47 MB, those drains shared the link equally with the admitted messages, and in 12 s not one of either
-  ended. Loopback had hidden it. Now a member drains 64 MB a second, and leaves the rest unread (702c0fc). The steady writes' worst p99
-  fell from 7.7 s to 1.0 s, though the flood's sockets also had smaller buffers in the later run.
+  ended. Loopback had hidden it. Now a member drains 64 MB a second, and leaves the rest unread (702c0fc). Some requests are now served, and the steady
+  writes' worst p99 fell from over 7 s to 0.8 and 1.0 s in two runs. That of reads was still 7 s in the first, before the next change.
 - **The flood tool was once the bottleneck.** With 2,000 sockets it spent the whole flood filling its own kernel's buffers, and reported
   nothing served. It now keeps them small.
 
