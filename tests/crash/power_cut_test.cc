@@ -76,6 +76,12 @@ class PowerCutTest : public testing::TestWithParam<Scenario> {
     node.FinishAndCheck(cut.position + kEntriesAfterRecovery);
   }
 
+  Stage StageOf(const test::DiskImage& image) const {
+    Node node(log_, image);
+    node.Open();
+    return node.stage();
+  }
+
   static constexpr size_t kEntriesAfterRecovery = 100;
 
   Log log_{GetParam()};
@@ -109,8 +115,11 @@ TEST_P(PowerCutTest, EveryCutRecoversExactlyAndLosesNoProgress) {
   }
 }
 
-// Each life ends as soon as a new checkpoint is known to be durable, with the job still at work.
+// Each life ends as soon as a new checkpoint is known to be durable, with the job still at work. On
+// a busy machine that is known late, so the lives that are counted end at the first sync that kept
+// one.
 TEST_P(PowerCutTest, ProgressNeverFallsHoweverOftenPowerIsCut) {
+  constexpr int kLeastLives = 10;
   test::DiskImage image = LoadedDisk(log_);
   Stage reached;
   int lives = 0;
@@ -122,8 +131,12 @@ TEST_P(PowerCutTest, ProgressNeverFallsHoweverOftenPowerIsCut) {
     node.CheckRuns();
 
     Traffic traffic;
+    std::vector<test::DiskImage> earlier;
     node.disk().SetHook([&](DiskOp op, const std::string& /*path*/) {
       traffic.OnDiskOp(op);
+      if (op == DiskOp::kSync && lives < kLeastLives) {
+        earlier.push_back(node.disk().Image(Crash::kSyncedOnly));
+      }
       return false;
     });
     node.StartJobs();
@@ -135,10 +148,21 @@ TEST_P(PowerCutTest, ProgressNeverFallsHoweverOftenPowerIsCut) {
       return node.store().DurablePosition() > seen || node.FiledSerial() > serial ||
              node.Finished();
     });
+    node.disk().SetHook(nullptr);
     image = node.disk().Image(Crash::kSyncedOnly);
     node.Close();
+
+    const auto first = std::ranges::partition_point(earlier, [&](const test::DiskImage& cut) {
+      const Stage kept = StageOf(cut);
+      EXPECT_GE(kept, found);
+      return kept <= found;
+    });
+    if (first == earlier.end()) continue;
+    ASSERT_GE(StageOf(image), reached);
+    image = *first;
+    reached = StageOf(image);
   }
-  EXPECT_GE(lives, 10) << "checkpoints have ceased";
+  EXPECT_GE(lives, kLeastLives) << "checkpoints have ceased";
 
   Node node(log_, image);
   node.Open();
