@@ -39,6 +39,7 @@ reads a second, and the variants alternated every 10 s within one run.
 
 Together with the other changes from `1518e7d` to `e64f9b9`, five members of 5 cores on one quiet machine went from 193,000, 203,000 and
 212,000 operations a second to 288,000, 286,000 and 270,000, with one request in flight on each connection. The commits alternated.
+At a fixed 150,000, write p99 fell from 1,700-2,400 ms to about 20, but read p99 rose from 35-73 to 116-500, which was not traced.
 
 ## What failed
 
@@ -67,6 +68,6 @@ Together with the other changes from `1518e7d` to `e64f9b9`, five members of 5 c
 
 ## Not built
 
-Batched fetches for a firm's latest ten: with the cache of values they are 7% of a network thread. Splitting a large entry, so that small
-writes could pass it. Patches for large documents. Applying a committed entry before this member's own log has synced it: one member's
-slow sync now delays its reads.
+Batched fetches for a firm's latest ten: with the cache of values they are 7% of a network thread. Patches for large documents.
+Applying a committed entry before this member's own log has synced it: one member's slow sync now delays its reads. A sequencer that
+writers need not wait for, which the final runs showed to be the next limit.
