@@ -1,7 +1,8 @@
 # The independent check
 
 The fault suite (`tests/faults`) was written from the promises, by a model that wrote none of the
-product. It uses only PyMongo and the command line. `docs/guarantees.md` lists its rules.
+product. It uses only PyMongo and the command line. `docs/guarantees.md` lists its rules. The latest
+record is that of [release 0.2.0](#release-020); the runs before it are of 0.1.0.
 
 ## How to check an answer without trusting the server
 
@@ -98,3 +99,67 @@ only two error codes. It no longer goes through a driver, which the fault suite 
 The hang was the driver's rule, but users meet it too, since every restart passes through that state.
 In one run of 12 minutes, a client of the whole set got 82 such errors, and clients of single members
 861. The checker had counted them among the failures that a fault explains.
+
+## Release 0.2.0
+
+A second model, which also wrote none of the product, listed the newer promises in `docs/guarantees.md` and extended the suite.
+
+A book has one writer, so nothing could pass between the pieces of a large write. A *sheet* is 1,000 rows with five writers: an
+`updateMany` of all of them, a batch of 1,000 statements, a document of 600 KB, single increments, and a row that comes and goes. Each
+counts in a field of its own, so a read shows how many writes of each kind it holds, and the same rules judge it. Sheets use pipelined
+and multiplexed connections. Floods of inserts check that what is refused is not stored.
+
+**It can fail.** Four bugs were planted, and each gave wrong answers in a run of 40 seconds: withdrawn writes that take effect, scans
+that ignore a layer, a layer that outlives later writes to documents, and a scan that passes its flushed mark.
+
+### Five machines
+
+Five members on virtual machines of one core, and a sixth machine for the clients. Six collections of 4,000 invoices and a sheet each;
+`underway bench` offered 2,000 operations a second more. That saturated the leader. A power loss dropped unsynced writes and shared
+memory. The last change to `src/` is 4d74738; since ef5c80e only the store's version mark has changed.
+
+| | First | Second | Final |
+|---|---|---|---|
+| Commit | ef5c80e | ef5c80e | **4d74738** |
+| Settings | Defaults | 16 MiB of log; 1-4 ms of delay, 0.2% loss, 3,000 disk operations a second | Defaults |
+| Minutes | 7 | 6 | 4 |
+| Power loss of all five; of one | 9; 5 | 7; 3 | 5; 2 |
+| Partitions, of which one-way; pauses | 6, 2; 3 | 4, 1; 2 | 4, 1; 1 |
+| Wipes; restored backups; stores copied | 2; 2; 0 | 2; 2; 10 | 1; 1; 0 |
+| Writes, of which large; reads | 56,390, 2,659; 66,569 | 36,071, 1,905; 38,668 | 24,117, 1,217; 32,068 |
+| Inserts in floods; overload refusals | 254,905; 4 | 144,014; 8 | 95,468; 5 |
+| Answers checked by `bench` | 761,385 | 648,472 | 418,685 |
+| Builds; migrations, ended or aborted | 83; 54 | 67; 52 | 35; 35 |
+| **Violations** | **0** | **0** | **0** |
+
+Over the three runs, power losses hit every phase of every kind of job but the verdict of a build over a duplicate.
+
+### One machine
+
+Every run since ef5c80e. *Upgrade* means that members began on an older binary, and each restart might upgrade one.
+
+| Commit | Members | Run | Faults | Writes | Reads | Jobs | Copies | Result |
+|---|---|---|---|---|---|---|---|---|
+| ef5c80e | 5 | Every pair hit | 245 | 88,161 | 88,118 | 205 | 53 | Passed |
+| ef5c80e | 5 | Sheets; upgrade from 3a3cadd | 169 | 56,662 | 33,755 | 176 | 37 | Passed |
+| ef5c80e | 6 | Sheets; upgrade from 0.1.0 | 102 | 32,926 | 23,835 | 84 | 22 | Passed |
+| ef5c80e, altered | 7 | Sheets; every scan in stages | 97 | 32,580 | 23,902 | 80 | 28 | Passed |
+| ada4990 | 5 | Every pair hit | 214 | 53,908 | 56,561 | 147 | 56 | Passed |
+| ada4990 | 5 | Sheets; upgrade from 0.1.0 | 18 | 4,761 | 3,055 | 12 | 1 | **Failed**: 1 |
+| ada4990, with the fix | 5 | The same | 80 | 28,376 | 17,662 | 65 | 15 | Passed |
+| **4d74738** | 5 | Every pair hit | 303 | 74,075 | 79,346 | 186 | 74 | Passed |
+| **4d74738** | 5 | Sheets; upgrade from 0.1.0 | 86 | 163,719 | 82,757 | 96 | 21 | **Failed**: 2, 3 |
+
+No run lost a write or gave a wrong answer. The last was not repeated.
+
+1. ada4990 raised the store's version, so a 0.1.0 member that copied an upgraded member's store stopped. 4d74738 fixes it.
+2. The last 0.1.0 member was removed. The others, all upgraded, then logged pieces, and it stopped at the first when it was added
+   again. It says why, and serves once it is upgraded. This is open, and stated in `docs/guarantees.md`: the set does not refuse the
+   addition.
+3. The checker reported a job that went back past a checkpoint. The member's log shows that it had switched to a copied store, whose
+   progress it rightly took, and was killed before the line by which the suite learns of copies. This blind spot of the suite is open.
+   It needs a kill during a switch, which only longer runs make.
+
+A scan goes in stages only past about a million documents, so the altered binary had one constant changed. Earlier trials passed under
+ThreadSanitizer and AddressSanitizer. Two trials ended early by the suite's doing: a sweep with sheets was too slow, and is now refused,
+and the shell that had started another hung up its paused member. `journal/review.md` has what reading found.

@@ -108,3 +108,6 @@ against lost writes; a log's summaries against damage; an overload refusal again
 | `ShortRetention` turns stretching off | Sound: it is what `--log-retention-mb` does |
 | `test_abandoned_requests.py` sends more, and multiplexes; `ThreeIndexesStayExactThroughWritesAndRestartsAtEveryRound` requires progress in a rewrite | Stricter |
 | A fifth of the simulator's larger sets start small and grow | Stricter, but every seed now means another run, so earlier counts of seeds do not carry over |
+| Two tests of copies wait until every member knows of the copy | Sound: nothing promises that a member keeps its log before that. A donor's death in that first moment is left to the fault suite |
+| `ProgressNeverFallsHoweverOftenPowerIsCut` ends its first ten lives at the first sync that kept progress | Sound, and stricter. Its floor of ten lives had depended on how soon the test noticed a checkpoint |
+| `TheBacklogCountsBufferedChanges` waits for the whole count; two tests follow the store's new version | Sound: each still requires an exact value |
