@@ -23,11 +23,15 @@ void Context::Confirm(Term term, Position position, bool logged, Done done) {
 
 void Context::Park(Term term, const Wait& wait, Clock::time_point since,
                    std::function<void()> retry, const Done& give_up) {
+  // Once the term is over every wait fails at once, and a stopped pool would retry on this stack.
+  if (term == 0 || replica.WritableTerm() != term) {
+    return give_up(Error(Code::kNotWritablePrimary, "not primary"));
+  }
   const auto now = Clock::now();
   if (now - since > kLongestWait) {
     return give_up(Error(Code::kExceededTimeLimit, fmt::format("timed out: {}", wait.reason)));
   }
-  // A wait that fails needs no handling: the retry finds the term over.
+  // A wait that fails needs no handling: the retry finds the term over, here at the latest.
   Done resume = [this, retry = std::move(retry)](const std::optional<Error>&) {
     quick.Post(retry);
   };
