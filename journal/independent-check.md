@@ -116,11 +116,11 @@ that ignore a layer, a layer that outlives later writes to documents, and a scan
 
 Five members on virtual machines of one core, and a sixth machine for the clients. Six collections of 4,000 invoices and a sheet each;
 `underway bench` offered 2,000 operations a second more. That saturated the leader. A power loss dropped unsynced writes and shared
-memory. The last change to `src/` is 4d74738; since ef5c80e only the store's version mark has changed.
+memory. From ef5c80e to 4d74738 only the store's version mark changed. [One fix](#the-last-fix) came later.
 
-| | First | Second | Final |
+| | First | Second | Third |
 |---|---|---|---|
-| Commit | ef5c80e | ef5c80e | **4d74738** |
+| Commit | ef5c80e | ef5c80e | 4d74738 |
 | Settings | Defaults | 16 MiB of log; 1-4 ms of delay, 0.2% loss, 3,000 disk operations a second | Defaults |
 | Minutes | 7 | 6 | 4 |
 | Power loss of all five; of one | 9; 5 | 7; 3 | 5; 2 |
@@ -136,7 +136,7 @@ Over the three runs, power losses hit every phase of every kind of job but the v
 
 ### One machine
 
-Every run since ef5c80e. *Upgrade* means that members began on an older binary, and each restart might upgrade one.
+Every run from ef5c80e to 4d74738. *Upgrade* means that members began on an older binary, and each restart might upgrade one.
 
 | Commit | Members | Run | Faults | Writes | Reads | Jobs | Copies | Result |
 |---|---|---|---|---|---|---|---|---|
@@ -147,8 +147,8 @@ Every run since ef5c80e. *Upgrade* means that members began on an older binary, 
 | ada4990 | 5 | Every pair hit | 214 | 53,908 | 56,561 | 147 | 56 | Passed |
 | ada4990 | 5 | Sheets; upgrade from 0.1.0 | 18 | 4,761 | 3,055 | 12 | 1 | **Failed**: 1 |
 | ada4990, with the fix | 5 | The same | 80 | 28,376 | 17,662 | 65 | 15 | Passed |
-| **4d74738** | 5 | Every pair hit | 303 | 74,075 | 79,346 | 186 | 74 | Passed |
-| **4d74738** | 5 | Sheets; upgrade from 0.1.0 | 86 | 163,719 | 82,757 | 96 | 21 | **Failed**: 2, 3 |
+| 4d74738 | 5 | Every pair hit | 303 | 74,075 | 79,346 | 186 | 74 | Passed |
+| 4d74738 | 5 | Sheets; upgrade from 0.1.0 | 86 | 163,719 | 82,757 | 96 | 21 | **Failed**: 2, 3 |
 
 No run lost a write or gave a wrong answer. The last was not repeated.
 
@@ -163,3 +163,23 @@ No run lost a write or gave a wrong answer. The last was not repeated.
 A scan goes in stages only past about a million documents, so the altered binary had one constant changed. Earlier trials passed under
 ThreadSanitizer and AddressSanitizer. Two trials ended early by the suite's doing: a sweep with sheets was too slow, and is now refused,
 and the shell that had started another hung up its paused member. `journal/review.md` has what reading found.
+
+### The last fix
+
+The last change to `src/` is **f32ae98**: a parked write ends once its term is over. It had retried at shutdown until the stack ran out.
+**This commit was not run on separate machines.** Two runs were made side by side on one busy machine, once each, with the suite unchanged:
+
+```sh
+tests/faults/run.py --dir A --members 5 --minutes 3 --seed 17271 --unaimed
+tests/faults/run.py --dir B --members 5 --minutes 3 --seed 17272 --unaimed --sheets
+```
+
+| Run | Faults | SIGTERM; step-down, on a leader | Writes to books; to sheets | Leader reads; at any member | Copies | Result |
+|---|---|---|---|---|---|---|
+| A | 103 | 2; 6 | 24,850; 0 | 11,529; 19,122 | 12 | Passed |
+| B | 30 | 1; 1 | 14,960; 20,211 | 8,886; 14,131 | 14 | Passed |
+
+Faults were random, so not every pair was hit, and no member was upgraded. Nothing shows that a write was parked at a SIGTERM: the runs
+test for regressions, and the fix itself was judged by reading. It does not wrongly say that nothing was written: `Execution::Finish` turns
+"not primary" into an unknown outcome once the request has logged an effect, and a change of the catalog parks only before it is logged.
+It loses no reply: the new branch calls `give_up` once and schedules no retry.
