@@ -65,8 +65,8 @@ once: 300 MB into the next level, and then 1.6 GB to move 0.4 MB into the last. 
 measured on a million documents, where a rewrite is cheap.
 
 The run that counts as long now grows with the family, from 16,000 to 512,000 tombstones. The price is
-that a scan of a large family may step over that many. With it, the migrating set sustained 15,000 a
-second at 20 MiB/s, and carried 6,000 for the rest of the run.
+that a scan of a large family may step over that many. With it, the migrating set sustained up to 15,000 a
+second at 20 MiB/s, and carried 5,000 or more for the rest of the run.
 
 ## A checkpoint three minutes old (`8f4f438`)
 
@@ -84,7 +84,7 @@ began exactly one, through kills of its donor, a power cut and partitions.
 Two things waste work, and are not fixed:
 
 - A member that is copying goes on with its own build, on the store that it is about to discard. One
-  went from 20% to 42% that way, and then back to its donor's 20%.
+  went from 20% to 42% that way, and another from 1% to a finished index; both then went back to their donors, near 20%.
 - A killed member loses its turn to migrate. One waited at 68% while another began from 3%, and for a
   while four members held half-made copies.
 
@@ -98,8 +98,8 @@ Not fixed.
 
 Between `38a760d` and `f9dcdd5`, the unique build of 50 million documents went from 54 s to 135 s,
 and stayed at 6 s for 5 million. The leader's copy is the slowest, and a unique build cannot commit
-without it. The leader also migrated at about a third of the followers' pace. Handing leadership to a
-member that has finished might cure both, and has not been tried.
+without it. The leader also migrated at about a third of the followers' pace. A building leader now hands over
+to a member that has finished.
 
 ## Mistakes in the drivers
 
