@@ -22,7 +22,7 @@ class Execution : public std::enable_shared_from_this<Execution> {
   void Run();
 
  private:
-  // A statement too large for one entry. It is not atomic.
+  // A statement too large to be atomic.
   struct Sweep {
     std::unique_ptr<Action> action;
     std::unique_ptr<Selection> selection;

@@ -32,7 +32,7 @@ class Selection {
   Selection(const Action& action, const Basis& basis, Operation& operation);
 
   // Brings the matches up to date, renewing the draft if it is outrun. False if a multi statement
-  // is too large for one entry: only NextId may follow.
+  // is too large to be atomic: only NextId may follow.
   bool Refresh(Sequencer& sequencer, Draft& draft);
   // After ShipSome, it needs the same shipment.
   StatementResult StageIn(Draft& draft, Shipment* shipment);
