@@ -1,6 +1,7 @@
 """Fault schedules. Every machine computes the same one, and carries out its own members' part."""
 
 import random
+import threading
 import time
 from dataclasses import dataclass
 from typing import Literal
@@ -9,12 +10,15 @@ from sets import ReplicaSet
 
 from member import Member
 
+Action = Literal["kill", "pause", "wipe"]  # A wiped member is killed, and loses its directory.
+ODDS: dict[Action, int] = {"kill": 9, "pause": 9, "wipe": 2}
+
 
 @dataclass(frozen=True)
 class Fault:
     at: float  # Seconds from the schedule's start.
     place: int | None  # In the set's URI. None is whichever member leads.
-    action: Literal["kill", "pause"]
+    action: Action
     seconds: float  # Until the member starts again, or wakes.
 
 
@@ -37,24 +41,28 @@ def at_random(replica_set: ReplicaSet, length: float, mean_gap: float) -> list[F
     at = draw.uniform(0, mean_gap)
     while at < length:
         place = draw.choice([None, draw.randrange(len(replica_set.addresses))])
-        faults.append(Fault(at, place, draw.choice(["kill", "pause"]), draw.uniform(1, 10)))
+        (action,) = draw.choices(list(ODDS), list(ODDS.values()))
+        faults.append(Fault(at, place, action, draw.uniform(1, 10)))
         at += faults[-1].seconds + draw.uniform(0.5, 1.5) * mean_gap
     return faults
 
 
-def suffer(member: Member, faults: list[Fault], start: float) -> None:
-    """Skips what fell due while the member was down."""
+def suffer(member: Member, faults: list[Fault], start: float, stop: threading.Event) -> None:
+    """Skips what fell due while the member was down. Leaves it running, even after `stop`."""
     place = member.set.addresses.index(member.address)
     for fault in faults:
         wait = start + fault.at - time.time()
         if wait < 0 or fault.place not in (None, place):
             continue
-        time.sleep(wait)
+        if stop.wait(wait):
+            return
         if fault.place is None and member.role() != "leader":
             continue
         if fault.action == "pause":
             member.pause(fault.seconds)
         else:
             member.kill()
-            time.sleep(fault.seconds)
+            if fault.action == "wipe":
+                member.wipe()
+            stop.wait(fault.seconds)
             member.start()

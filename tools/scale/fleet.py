@@ -1,16 +1,23 @@
 """The clients' part of a fleet run. Leaves each command's JSON and progress in --out."""
 
 import argparse
+import contextlib
 import json
 import re
 import signal
 import subprocess
 import time
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
+import pymongo
+from report import Record
 from sets import read_sets
 
-COLLECTION = "bench.invoices"
+DATABASE, NAME = "bench", "invoices"
+COLLECTION = f"{DATABASE}.{NAME}"
+INDEX = "firm_1_status_1_due_1"
+PATIENCE_SECONDS = 120  # For a member that was down when its set finished.
 ROLLOUTS = {
     "index": ["index", "create", COLLECTION, "firm,status,due"],
     "migrate": ["migrate", COLLECTION, "--to", "2", "--cluster-by", "firm"],
@@ -58,15 +65,42 @@ def attempt(options: argparse.Namespace, rollout: str, interrupt: bool) -> int:
             time.sleep(0.1)
         run.send_signal(signal.SIGINT)
     code = run.wait()
-    line = {"run": name, "began": round(began), "seconds": round(time.time() - began), "exit": code}
-    print(json.dumps(line), flush=True)
+    announce(name, began, exit=code)
     return code
+
+
+def announce(name: str, began: float, **outcome: object) -> None:
+    line = {"run": name, "began": round(began, 1), "seconds": round(time.time() - began, 1)}
+    print(json.dumps(line | outcome), flush=True)
+
+
+def has_both(address: str, deadline: float) -> bool:
+    """Waits for one member to report the new index and format itself."""
+    client: pymongo.MongoClient[Record]
+    with pymongo.MongoClient(address, directConnection=True, timeoutMS=5000) as client:
+        while time.time() < deadline:
+            with contextlib.suppress(pymongo.errors.PyMongoError):
+                migrated = client[DATABASE].command("collStats", NAME)["storageFormat"] == 2
+                if migrated and INDEX in client[DATABASE][NAME].index_information():
+                    return True
+            time.sleep(0.5)
+    return False
+
+
+def everywhere(options: argparse.Namespace) -> bool:
+    began = time.time()
+    members = [address for each in read_sets(options.sets) for address in each.addresses]
+    with ThreadPoolExecutor(64) as pool:
+        done = list(pool.map(lambda member: has_both(member, began + PATIENCE_SECONDS), members))
+    lacking = [member for member, ok in zip(members, done, strict=True) if not ok]
+    announce("everywhere", began, members=len(members), lacking=lacking)
+    return not lacking
 
 
 def roll_out(options: argparse.Namespace) -> bool:
     """Fails also if a first attempt ends by itself: then nothing was interrupted."""
     codes = [(attempt(options, each, True), attempt(options, each, False)) for each in ROLLOUTS]
-    return all(pair == (-signal.SIGINT, 0) for pair in codes)
+    return everywhere(options) and all(pair == (-signal.SIGINT, 0) for pair in codes)
 
 
 def main() -> None:

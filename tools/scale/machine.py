@@ -1,9 +1,12 @@
 """One machine's part of a run: acts on each member in the sets' file whose host is --host.
 
 Each member gets PORT.log, PORT.pid and PORT.jsonl in --out. report.py reads the last.
+SIGTERM ends watching or faults early, and leaves the members running.
 """
 
 import argparse
+import signal
+import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
 from datetime import UTC
@@ -18,6 +21,7 @@ START = (
     "underway serve --dir {dir} --listen 0.0.0.0:{port} --advertise {address}"
     " --set {set} --members {members} --insecure"
 )
+terminated = threading.Event()
 
 
 def restart(member: Member, _: argparse.Namespace) -> None:
@@ -31,21 +35,22 @@ def stop(member: Member, _: argparse.Namespace) -> None:
 
 def watch(member: Member, options: argparse.Namespace) -> None:
     end = time.monotonic() + options.seconds
-    while time.monotonic() < end:
+    while time.monotonic() < end and not terminated.is_set():
         member.sample()
-        time.sleep(options.every)
+        terminated.wait(options.every)
 
 
 def long_faults(member: Member, options: argparse.Namespace) -> None:
     while (job := member.job()) is None:
-        time.sleep(1)
+        if terminated.wait(1):
+            return
     started = job["started"].replace(tzinfo=UTC).timestamp()
-    faults.suffer(member, faults.long_job(options.seconds), started)
+    faults.suffer(member, faults.long_job(options.seconds), started, terminated)
 
 
 def random_faults(member: Member, options: argparse.Namespace) -> None:
     schedule = faults.at_random(member.set, options.seconds, options.mean_gap)
-    faults.suffer(member, schedule, options.start_at)
+    faults.suffer(member, schedule, options.start_at, terminated)
 
 
 def parse() -> argparse.Namespace:
@@ -68,7 +73,7 @@ def parse() -> argparse.Namespace:
     command = commands.add_parser("long-faults", help="wait for a job, and spread faults over it")
     command.set_defaults(act=long_faults)
     command.add_argument("--seconds", type=float, default=7200, help="the job's expected length")
-    command = commands.add_parser("random-faults", help="kill and pause members at random")
+    command = commands.add_parser("random-faults", help="kill, pause and wipe members at random")
     command.set_defaults(act=random_faults)
     command.add_argument("--start-at", type=float, required=True, help="seconds since 1970")
     command.add_argument("--seconds", type=float, required=True)
@@ -87,6 +92,7 @@ def main() -> None:
     ]
     if not members:
         raise SystemExit(f"{options.sets} names no member on {options.host}")
+    signal.signal(signal.SIGTERM, lambda *_: terminated.set())
     with ThreadPoolExecutor(len(members)) as pool:
         list(pool.map(lambda member: options.act(member, options), members))
 

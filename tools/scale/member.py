@@ -6,6 +6,7 @@ import functools
 import json
 import os
 import shlex
+import shutil
 import signal
 import subprocess
 import time
@@ -68,6 +69,11 @@ class Member:
             handle = os.open(self._directory, os.O_RDONLY)
             fcntl.flock(handle, fcntl.LOCK_EX)  # Waits for the process to let go of it.
             os.close(handle)
+
+    def wipe(self) -> None:
+        """Of a member that is not running."""
+        self.record("wipe")
+        shutil.rmtree(self._directory)
 
     def pause(self, seconds: float) -> None:
         if pid := self._pid():
