@@ -75,6 +75,7 @@ struct Context {
   Position commit;
   Position applied;
   bool installing = false;
+  Objections objections;
 
   uint64_t now = 1;  // In ticks. Zero means never.
   uint64_t wall_seconds = 0;

@@ -78,6 +78,7 @@ void Leader::PromoteJoiners() {
   for (const ConfigMember& member : context_.config().members) {
     const Peer* peer = member.seat == Seat::kJoining ? Find(member.id) : nullptr;
     if (peer == nullptr || !peer->live() || peer->standing().installing ||
+        context_.objections.contains(member.id) ||
         peer->standing().match.verified < context_.index().config_position()) {
       continue;
     }
@@ -89,6 +90,7 @@ void Leader::PromoteJoiners() {
 }
 
 std::string Leader::PromotionProblem(const MemberId& joiner) const {
+  if (context_.objections.contains(joiner)) return context_.objections.at(joiner);
   return SeedsProblem(PromotedConfig(ConfigWithReportedSeeds(), joiner)).value_or("");
 }
 

@@ -302,6 +302,7 @@ void Node::Force(std::vector<MemberId> voters) {
 }
 
 void Node::Abstain(uint64_t ticks) { machine_->election.Abstain(ticks); }
+void Node::HoldBack(Objections objections) { machine_->context.objections = std::move(objections); }
 
 Role Node::role() const { return machine_->role(); }
 Term Node::term() const { return machine_->context.term(); }

@@ -67,6 +67,8 @@ class Node {
 
   // Does not stand for election for this long, unless leadership is handed to it.
   void Abstain(uint64_t ticks);
+  // These joining members get no vote from this node, until a later call leaves them out.
+  void HoldBack(Objections objections);
 
   Role role() const;
   Term term() const;

@@ -2,6 +2,8 @@
 #pragma once
 
 #include <chrono>
+#include <map>
+#include <string>
 #include <vector>
 
 #include "raft/effects.h"
@@ -34,6 +36,9 @@ struct Options {
   uint64_t random_seed = 0;
   Limits limits;
 };
+
+// The driver's reason against each joining member. It is empty while the driver cannot yet tell.
+using Objections = std::map<MemberId, std::string>;
 
 // What the disk held at start, all of it synced.
 struct Recovered {

@@ -252,6 +252,7 @@ void Driver::Publish() {
   can_read_ = state == State::kPrimary || state == State::kSecondary;
   majority_lags_ = MajorityLags(status);
   board_.Update(status, state, context_.spooled, writer_.disk_full() ? "the disk is full" : "");
+  node_.Use([this](raft::Node& node) { node.HoldBack(board_.OutdatedJoiners()); });
   if (ticks_ == 0) return;
   for (const raft::ConfigMember& member : status.config.members) {
     if (member.id == options_.self) continue;

@@ -54,6 +54,24 @@ void StatusBoard::Listen(std::function<void()> listener) {
   listeners_.push_back(std::move(listener));
 }
 
+raft::Objections StatusBoard::OutdatedJoiners() const {
+  int oldest = options_.entry_version;
+  for (const MemberStatus& member : status_.members) {
+    if (member.voter && member.heard) oldest = std::min(oldest, member.entry_version);
+  }
+  raft::Objections objections;
+  for (const MemberStatus& member : status_.members) {
+    if (member.voter || member.entry_version >= oldest) continue;
+    std::string& reason = objections[member.id];
+    if (!member.heard) continue;
+    reason = fmt::format(
+        "{} runs an older release than the rest of the set, so it gets no vote: upgrade it or "
+        "remove it",
+        member.id);
+  }
+  return objections;
+}
+
 void StatusBoard::PutPulse(std::string& out) const {
   PutFixed(out, own_.set_id);
   PutFixed(out, own_.member.state);

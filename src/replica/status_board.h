@@ -11,6 +11,7 @@
 #include <mutex>
 #include <vector>
 
+#include "raft/options.h"
 #include "raft/status.h"
 #include "replica/options.h"
 #include "replica/status.h"
@@ -28,6 +29,10 @@ class StatusBoard {
 
   // `trouble` is what the node cannot know, such as a full disk. Empty if there is none.
   void Update(const raft::Status& node, State state, Position spooled, std::string_view trouble);
+
+  // A joining member whose binary is older than every voter's could meet an entry that it cannot
+  // read, and stop. It must not be counted on for a quorum.
+  raft::Objections OutdatedJoiners() const;
 
   void PutPulse(std::string& out) const;
   void OnPulse(const MemberId& from, std::string_view pulse);

@@ -258,6 +258,56 @@ TEST(Replica, MembersJoinAndTheLeaderLeaves) {
   EXPECT_EQ(joiner.replica->status().members.size(), 3);
 }
 
+TEST(Replica, AnOlderBinaryGetsNoVoteInAnUpgradedSet) {
+  LocalSet set(3, [](Options& options) { options.entry_version = 3; });
+  set.Write(10);
+  Eventually([&] { return set.Leader().replica->CommonEntryVersion() == 3; });
+  std::vector<MemberId> wanted = set[0].options.members;
+  LocalMember& joiner = *set.members.emplace_back(std::make_unique<LocalMember>());
+  wanted.push_back(joiner.options.self);
+  joiner.options.members = wanted;
+  joiner.options.entry_version = 2;
+  joiner.Start();
+  const auto add = [&] {
+    return Await(
+        [&](Done done) { set.Leader().replica->ChangeMembership(wanted, std::move(done)); });
+  };
+  Eventually([&] {
+    const std::optional<Error> error = add();
+    EXPECT_TRUE(error);
+    return !error || std::string_view(error->what()).find("older release") != std::string::npos;
+  });
+  set.Write(10);
+  set.ExpectConverged();
+  EXPECT_EQ(std::ranges::count(set.Leader().replica->status().members, true, &MemberStatus::voter),
+            3);
+  EXPECT_LE(set.Leader().replica->CommonEntryVersion(), 2);
+
+  joiner.Stop();
+  joiner.options.entry_version = 3;
+  joiner.Start();
+  Eventually([&] { return !add(); });
+  Eventually([&] { return set.Leader().replica->CommonEntryVersion() == 3; });
+}
+
+TEST(Replica, AnOlderBinaryJoinsASetThatIsPartlyUpgraded) {
+  int version = 2;
+  LocalSet set(3, [&](Options& options) { options.entry_version = std::exchange(version, 3); });
+  set.Write(10);
+  set.ExpectConverged();
+  std::vector<MemberId> wanted = set[0].options.members;
+  LocalMember& joiner = *set.members.emplace_back(std::make_unique<LocalMember>());
+  wanted.push_back(joiner.options.self);
+  joiner.options.members = wanted;
+  joiner.options.entry_version = 2;
+  joiner.Start();
+  Eventually([&] {
+    return !Await(
+        [&](Done done) { set.Leader().replica->ChangeMembership(wanted, std::move(done)); });
+  });
+  Eventually([&] { return set.Leader().replica->CommonEntryVersion() == 2; });
+}
+
 TEST(Replica, StatusSaysWhyAMemberIsRefused) {
   int index = 0;
   LocalSet set(2, [&](Options& options) { options.shared_key = fmt::format("key {}", index++); });
