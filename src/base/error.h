@@ -37,6 +37,9 @@ template <class... Args>
 // Throws for the current errno: "cannot ACTION: No space left on device".
 [[noreturn]] void FailErrno(std::string_view action);
 
+// Drivers know this refusal by its text as well as its code.
+inline Error NotPrimaryError() { return {Code::kNotWritablePrimary, "not primary"}; }
+
 // Ends an asynchronous call, exactly once. No error means success.
 using Done = std::function<void(std::optional<Error>)>;
 

@@ -7,10 +7,11 @@
 
 namespace underway {
 
+inline constexpr size_t kPageBytes = 4096;
+
 // For a fresh buffer that is filled bit by bit on a thread that others wait for. The first touch of
 // a huge page can take milliseconds in a virtual machine; small pages spread that cost.
 inline void PreferSmallPages(char* buffer, size_t bytes) {
-  constexpr size_t kPageBytes = 4096;
   constexpr size_t kLeastBytes = 8 << 20;  // The allocator keeps and reuses smaller ones.
   if (bytes < kLeastBytes) return;
   const size_t skipped = -reinterpret_cast<uintptr_t>(buffer) % kPageBytes;

@@ -66,7 +66,6 @@ class Builder {
     return Add(NextIndex(), value);
   }
   Builder& PushOpen() { return Open(NextIndex()); }
-  Builder& PushOpenArray() { return OpenArray(NextIndex()); }
 
   // Bytes so far, the prefix included.
   size_t size() const { return out_.size(); }

@@ -81,7 +81,7 @@ void AdmitRead(Call& call) {
 
 // The leader evaluates a write after all earlier ones, so it need not wait for a cluster time.
 void AdmitWrite(Call& call) {
-  if (call.member().replica().WritableTerm() == 0) Fail(Code::kNotWritablePrimary, "not primary");
+  if (call.member().replica().WritableTerm() == 0) throw NotPrimaryError();
   call.service().topology().NoteWrite();
   const int64_t wanted = call.request().write_members;
   if (wanted > 1 && wanted > std::ssize(call.service().topology().Current()->status.members)) {

@@ -104,7 +104,7 @@ void Reconfig(Call& call) {
   if (call.arguments().Flag("force")) {
     return replica.Force(std::move(members), call.AwaitSuccess(nothing));
   }
-  if (replica.WritableTerm() == 0) Fail(Code::kNotWritablePrimary, "not primary");
+  if (replica.WritableTerm() == 0) throw NotPrimaryError();
   if (ToInteger(config["version"]) <= static_cast<int64_t>(status.config_version)) {
     Fail(Code::kNewReplicaSetConfigurationIncompatible, "the version must be greater than {}",
          status.config_version);
@@ -124,7 +124,7 @@ void HandOver(Call& call, const std::shared_ptr<const Topology::Notice>& notice,
 // A leader that has handed over stands again only if its successor fails, so the seconds that
 // MongoDB takes for that, and for the catch-up, change nothing.
 void StepDown(Call& call) {
-  if (call.member().replica().WritableTerm() == 0) Fail(Code::kNotWritablePrimary, "not primary");
+  if (call.member().replica().WritableTerm() == 0) throw NotPrimaryError();
   std::optional<MemberId> target;
   if (call.arguments().Has("target")) target = ToString(call.arguments()["target"]);
   HandOver(call, std::make_shared<Topology::Notice>(call.service().topology()), target);

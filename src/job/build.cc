@@ -301,7 +301,7 @@ void Discard(store::Store& store, const Work& work) {
   for (const std::string& name : FilesOf(store, work.record).List()) store.files().Remove(name);
 }
 
-void RemoveStrayRuns(store::Store& store) {
+void RecoverRuns(store::Store& store) {
   const std::vector<std::string> all = store.files().List();
   std::set<std::string> strays(all.begin(), all.end());
   std::erase_if(strays, [](const std::string& name) { return !name.ends_with(".run"); });

@@ -87,6 +87,6 @@ void Discard(store::Store& store, const Work& work);
 
 // Brings each record up to its job's latest checkpoint, and removes every run that none names. No
 // job may be running.
-void RemoveStrayRuns(store::Store& store);
+void RecoverRuns(store::Store& store);
 
 }  // namespace underway::job

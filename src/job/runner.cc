@@ -53,7 +53,7 @@ void Runner::Start() {
   const std::lock_guard lifecycle(lifecycle_);
   if (supervisor_.joinable()) return;
   try {
-    RemoveStrayRuns(store_);
+    RecoverRuns(store_);
   } catch (const Error& error) {
     LogWarning("cannot remove the runs of earlier jobs: {}", error.what());
   }

@@ -10,11 +10,11 @@
 
 #include "base/check.h"
 #include "base/error.h"
+#include "base/pages.h"
 
 namespace underway::job {
 namespace {
 
-constexpr size_t kPageBytes = 4096;
 constexpr size_t kHeadroomBytes = 64 << 10;  // For the document that fills the buffer.
 constexpr size_t kMaxBytes = size_t{1} << 32;
 

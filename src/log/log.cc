@@ -5,6 +5,7 @@
 #include "base/check.h"
 #include "base/coding.h"
 #include "base/error.h"
+#include "base/pages.h"
 
 namespace underway::log {
 namespace {
@@ -12,7 +13,6 @@ namespace {
 constexpr std::string_view kSpareSuffix = ".spare";
 constexpr size_t kMaxSpares = 4;
 constexpr size_t kKeptBufferBytes = 8 << 20;
-constexpr uint64_t kPageBytes = 4 << 10;
 constexpr uint64_t kGrowthBytes = 128 << 10;
 
 // How many of `entries` go in one frame.

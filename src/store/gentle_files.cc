@@ -7,6 +7,7 @@
 #include <memory>
 
 #include "base/courtesy.h"
+#include "base/pages.h"
 #include "store/shredder.h"
 #include "store/table_reads.h"
 
@@ -17,7 +18,6 @@ using rocksdb::IODebugContext;
 using rocksdb::IOOptions;
 using rocksdb::IOStatus;
 
-constexpr uint64_t kPageBytes = 4096;
 constexpr size_t kMostWritebackBytes = 256 << 10;
 
 IOStatus Timed(const auto& transfer) {

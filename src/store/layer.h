@@ -37,8 +37,9 @@ class Layer {
       return retired.load(std::memory_order_relaxed) > snapshot;
     }
 
-    // Its value would take too long to write within a step.
-    bool IsHuge() const { return value.value_or("").size() > (512 << 10); }
+    // A larger value would take too long to write within a step.
+    static constexpr size_t kMaxStepValueBytes = 512 << 10;
+    bool IsHuge() const { return value.value_or("").size() > kMaxStepValueBytes; }
 
     Family family;
     mutable std::atomic<bool> written = false;  // By WriteUnseen.

@@ -127,7 +127,7 @@ bool Store::State::Settle(std::unique_lock<Gate>& held, uint64_t max_bytes) {
   const std::shared_ptr<Database> database = current->database_;
   const std::shared_ptr<Layer> layer = database->layer();
   const Layer::Item* item = layer ? layer->FirstUnsettled() : nullptr;
-  if (item != nullptr && item->IsHuge() && max_bytes != UINT64_MAX) {
+  if (item != nullptr && item->IsHuge() && max_bytes != kWholeLayer) {
     held.unlock();
     layer->WriteUnseen(*item, [&] { database->WriteUnseen(*item); });
     held.lock();
@@ -144,7 +144,7 @@ void Store::State::Run(const std::function<void(Step&)>& edit) {
     edit(step);
     const bool adopts = database.layer() && !current->layer_;
     if (adopts ? settler->held_bytes() > kMaxHeldLayerBytes : database.LayerIsOverdue()) {
-      step.Settle(UINT64_MAX);
+      step.Settle(kWholeLayer);
     }
     std::shared_ptr<const Snapshot> next = step.Commit();
     if (next->schema_->prefixes.next != current->schema_->prefixes.next) {

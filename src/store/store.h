@@ -64,7 +64,8 @@ class Store {
 
   // Writes about this much of the layer that is settling, in one step, and returns whether none is
   // left. A thread of the store's own calls it.
-  bool Settle(uint64_t max_bytes = UINT64_MAX);
+  static constexpr uint64_t kWholeLayer = UINT64_MAX;
+  bool Settle(uint64_t max_bytes = kWholeLayer);
 
   // Returns once every step that has returned is durable. Steps go on meanwhile.
   // Concurrent calls share a flush.

@@ -45,7 +45,7 @@ void ChangeQueue::Run(const Task& task, Clock::time_point since) {
     task.done({.error = std::move(error)});
   };
   if (task.term == 0 || task.term != context_.replica.WritableTerm()) {
-    return give_up(Error(Code::kNotWritablePrimary, "not primary"));
+    return give_up(NotPrimaryError());
   }
   const auto snapshot = context_.store.Current();
   ChangeOutcome outcome{.position = snapshot->position()};

@@ -14,8 +14,7 @@ void Context::Confirm(Term term, Position position, bool logged, Done done) {
   if (logged) return replica.AwaitCommitted(term, position, std::move(done));
   replica.LeaderRead([this, term, position, done = std::move(done)](std::optional<Error> error) {
     // A deposed leader's read succeeds too, by asking its successor.
-    if (!error && replica.WritableTerm() != term)
-      error.emplace(Code::kNotWritablePrimary, "not primary");
+    if (!error && replica.WritableTerm() != term) error = NotPrimaryError();
     if (error) return done(std::move(error));
     replica.AwaitCommitted(term, position, done);
   });
@@ -25,7 +24,7 @@ void Context::Park(Term term, const Wait& wait, Clock::time_point since,
                    std::function<void()> retry, const Done& give_up) {
   // Once the term is over every wait fails at once, and a stopped pool would retry on this stack.
   if (term == 0 || replica.WritableTerm() != term) {
-    return give_up(Error(Code::kNotWritablePrimary, "not primary"));
+    return give_up(NotPrimaryError());
   }
   const auto now = Clock::now();
   if (now - since > kLongestWait) {

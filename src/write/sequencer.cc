@@ -66,7 +66,7 @@ Position Sequencer::Redefine(Term term, std::string payload,
 
 // A term becomes writable only when all earlier entries are applied, so it starts afresh.
 void Sequencer::Enter(Term term) {
-  if (term == 0 || term != replica_.WritableTerm()) Fail(Code::kNotWritablePrimary, "not primary");
+  if (term == 0 || term != replica_.WritableTerm()) throw NotPrimaryError();
   if (std::exchange(term_, term) == term) return;
   tail_ = 0;
   floor_ = 0;  // After a forced change, the store may be at an earlier position than it was.

@@ -83,7 +83,7 @@ TEST_P(CheckpointTest, ACutThatLosesWritesKeepsEveryRound) {
   InParallel(cuts.size(), [&](size_t i) {
     Node restarted(log, cuts[i].first);
     restarted.Open();
-    job::RemoveStrayRuns(restarted.store());  // As a start does. What it overlooks is then gone.
+    job::RecoverRuns(restarted.store());  // As a start does. What it overlooks is then gone.
     EXPECT_EQ(restarted.stage(), cuts[i].second);
     restarted.CheckRuns();
     FinishWithoutReplay(log, cuts[i].first);

@@ -31,7 +31,7 @@ void ExpectKeys(const KeyGenerator& generator, std::string_view document, std::s
   bson::Builder actual;
   for (size_t i = 0; i < keys.size(); ++i) {
     EXPECT_EQ(generator.KeySize(std::string(keys[i]) + "more"), keys[i].size());
-    actual.PushOpenArray();
+    actual.OpenArray(std::to_string(i));
     for (const bson::Element& field : generator.KeyValues(keys[i])) actual.Push(field.value);
     actual.Close();
   }

@@ -120,7 +120,7 @@ TEST_P(PhaseTest, ACopyOfTheStoreGoesOnFromTheDonorsProgress) {
 
   store().Install(dir_.path() / "copy");
   model_ = model;
-  RemoveStrayRuns(store());
+  RecoverRuns(store());
   work_ = CurrentPlan().work.at(0);
   EXPECT_EQ(Builder(*context_, work_).state(), donors);
   const uint64_t redone = progress_.Read().tally.redone;
