@@ -15,6 +15,7 @@ import pymongo
 from crew import PATIENCE
 from harness import BINARY, wait_until
 from hits import FAULTS
+from installs import Installs
 from pymongo.errors import PyMongoError
 from replica_tools import outrun_retention, reconfigure
 
@@ -57,8 +58,7 @@ class Nemesis:
         self._set, self._network, self._rng, self._workload = replica_set, network, rng, workload
         self._recorder, self._watcher, self._aim = workload.recorder, workload.watcher, workload.aim
         self._backups = {}
-        self._installs = dict.fromkeys(replica_set.members, 0)
-        self._installs_counted = time.monotonic()
+        self._installs = Installs(replica_set.members, self._recorder)
 
     def strike_all(self, fault):
         """Kills every member at once, or cuts their power. The first time, also backs them up."""
@@ -111,7 +111,7 @@ class Nemesis:
             member.kill()
             self._restart(rng.choice(["kill", "power"]), member)
         self._await_serving(self._set.members)
-        self._count_installs()
+        self._installs.count()
         self._recorder.note("struck copy", host=receiver.address)
 
     def _remove_and_add(self):
@@ -157,7 +157,7 @@ class Nemesis:
         if again:
             self._crash_while_recovering([member for fault, member in blows if fault in STOPPING])
         self._await_serving(self._set.members)
-        copied = self._count_installs()
+        copied = self._installs.count()
         for fault, member in blows:
             fault = "kill" if fault == "outage" and member not in copied else fault
             self._aim.count(fault, struck[member])
@@ -206,9 +206,9 @@ class Nemesis:
 
     def _restart(self, fault, member):
         if fault == "wipe":
-            member.wipe()
+            self._installs.replace_disk(member, member.wipe)
         elif fault == "restore":
-            member.restore_dir(self._backups[member])
+            self._installs.replace_disk(member, partial(member.restore_dir, self._backups[member]))
         elif member not in self._backups or self._rng.random() < 0.3:
             if member in self._backups:
                 shutil.rmtree(self._backups[member])
@@ -233,12 +233,6 @@ class Nemesis:
         for member in members:
             wait_until(lambda m=member: self._workload.check() or m.role(), f"{member}", PATIENCE)
 
-    def _count_installs(self):
-        """Records which members have taken another's store, and with it that one's progress."""
-        since, self._installs_counted = self._installs_counted, time.monotonic()
-        counts = {member: member.log().count("installed the store") for member in self._installs}
-        copied = [member for member in counts if counts[member] > self._installs[member]]
-        self._installs = counts
-        for member in copied:
-            self._recorder.note("install", start=since, host=member.address)
-        return copied
+    def finish(self):
+        """A member that lags may copy a store after the last fault."""
+        self._installs.count()

@@ -77,14 +77,13 @@ def strike_unaimed(nemesis, deadline):
         nemesis.strike_at_random()
 
 
-def drive(arguments, hosts, cause_faults):
+def drive(arguments, hosts, run):
     recorder = Recorder(arguments.dir / RECORD, hosts, arguments.set)
     try:
         sizes = (arguments.documents, arguments.rest, arguments.sheets)
         workload = Workload(recorder, arguments.seed, *sizes)
         workload.load()
-        cause_faults(workload, time.monotonic() + 60 * arguments.minutes)
-        workload.finish()
+        run(workload, time.monotonic() + 60 * arguments.minutes)
     finally:
         recorder.close()
 
@@ -95,6 +94,7 @@ def run_remote(arguments):
         while time.monotonic() < deadline:
             workload.check()
             time.sleep(1)
+        workload.finish()
 
     drive(arguments, arguments.hosts, wait)
 
@@ -112,10 +112,13 @@ def run_local(arguments):
         nemesis = Nemesis(members, network, random.Random(arguments.seed), workload)
         if arguments.unaimed:
             workload.start()
-            return strike_unaimed(nemesis, deadline)
-        workload.aim.begin_sweep()
-        workload.start()
-        strike(nemesis, workload.aim, deadline)
+            strike_unaimed(nemesis, deadline)
+        else:
+            workload.aim.begin_sweep()
+            workload.start()
+            strike(nemesis, workload.aim, deadline)
+        workload.finish()
+        nemesis.finish()
 
     try:
         members.start()
