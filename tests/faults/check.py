@@ -17,6 +17,7 @@ from snapshots import check_reads
 from timelines import BookTimeline, ListTimeline, check_tickets
 
 BAD_HINT = 2  # The index has been dropped.
+NOT_PINNED = 239  # The member has restarted, or copied a store.
 STILL_MIGRATING = 117  # Back, after an abort.
 STALE_BOOTS = ("power", "wipe", "restore")
 WRITES = ("write", "append", "count")
@@ -47,6 +48,8 @@ class History:
             expected = EXPECTED_CODES | ({BAD_HINT} if event.get("hint") else set())
             if event.get("name") == "migrate":
                 expected.add(STILL_MIGRATING)
+            if type_ == "hash":
+                expected.add(NOT_PINNED)
             if event["code"] not in expected:
                 self.report("error", "no fault explains this error", event)
             if type_ not in WRITES:
@@ -157,6 +160,15 @@ class History:
             if wave["stored though refused"]:
                 self.report("refusal", "an insert that was refused took effect", wave)
 
+    def _check_audits(self):
+        first = {}
+        for each in self.events["hash"]:
+            self.counts["hashes compared"] += each["pinned"] in first
+            if first.setdefault(each["pinned"], each["hashes"]) != each["hashes"]:
+                self.report("answer", "two members differ at one position", each)
+        for backup in self.events["backup"]:
+            self.counts["backups read" if backup["taken"] else "backups that failed"] += 1
+
     def _boots(self, faults):
         times = defaultdict(list)
         for boot in sorted(self.events["boot"], key=lambda boot: boot["start"]):
@@ -173,6 +185,7 @@ class History:
             check_outcome(outcome, self.report)
             (phase, *_) = (end["phase"] for end in outcome["ends"].values())
             self.counts[f"jobs {phase}: {outcome['kind']}"] += 1
+            self.counts["builds whose duplicate went early"] += outcome.get("mended") == "early"
             if "uses" in outcome:
                 self.counts[f"answers from a new index: {outcome['kind']}"] += outcome["uses"]
         losses, power_cuts = defaultdict(list), defaultdict(list)
@@ -186,6 +199,7 @@ class History:
     def check(self):
         self._check_reads()
         self._check_floods()
+        self._check_audits()
         self._check_jobs()
         if not self.events["finished"]:
             self.report("unfinished", "the run ended before every member was read", None)
@@ -206,6 +220,7 @@ class History:
         needed = [f"answers from a new index: {kind}" for kind in ("plain", "multikey", "unique")]
         needed += ["jobs aborted: duplicate", "jobs done: to 1", "jobs done: to 2"]
         needed += ["appends that the driver retried", "repeats of those writes"]
+        needed += ["hashes compared", "backups read"]
         needed += [
             "duplicates refused",
             "faults on a leader",

@@ -17,9 +17,10 @@ def check_outcome(outcome, report):
     elif phases == {"aborted"} and any(end.get("ready") for end in ends):
         report("outcome", "an aborted index is ready", outcome)
     elif phases == {"aborted"} and not outcome.get("cancelled"):
-        if not outcome.get("twin"):
+        serial = str(outcome["serial"])
+        if not outcome.get("twin") and outcome.get("mended") != "late":
             report("outcome", "the job aborted for no reason", outcome)
-        elif any(end["code"] != DUPLICATE_KEY or "taken" not in end["error"] for end in ends):
+        elif any(end["code"] != DUPLICATE_KEY or serial not in end["error"] for end in ends):
             report("outcome", "the abort does not name the duplicate", outcome)
 
 

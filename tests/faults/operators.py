@@ -9,7 +9,10 @@ import time
 from crew import PATIENCE
 from harness import wait_until
 from hits import PHASES
+from pymongo import ReadPreference
 from pymongo.errors import OperationFailure, PyMongoError
+from readers import WHOLE, Reader
+from twins import Twins
 from writers import DATABASE, Sender
 
 BY_SERIAL = {"name": "by_serial", "key": {"serial": 1}, "unique": True}
@@ -25,12 +28,13 @@ CRAWL_SECONDS = 60  # For one phase.
 BRISK_SECONDS = 2
 DRAIN_RATE = 2  # Side records a second.
 MERGE_RATE = 50
+WHOLE_SECONDS = 5
 INDEX_NOT_FOUND = 27
 
 
 class Operator:
     """Once the `aim` has no phase left to hit, jobs are of any kind and speed, and some are
-    aborted, or meet a duplicate or a second job while they run."""
+    aborted, or gain or lose a duplicate, or meet a second job while they run."""
 
     def __init__(self, recorder, watcher, aim, client, rng, kind, documents):
         self._recorder, self._watcher, self._aim, self._rng = recorder, watcher, aim, rng
@@ -42,9 +46,6 @@ class Operator:
 
     def create(self):
         self._order("create", storageFormat=self._format, **FORMATS[self._format])
-        self._sender.send(
-            {"insert": self.collection, "documents": [{"serial": "taken", "_id": "a"}]}
-        )
         for index in (INDEXES["plain"], INDEXES["multikey"], BY_SERIAL, BY_TICKET):
             self._order("createIndexes", indexes=[index])
 
@@ -74,11 +75,6 @@ class Operator:
         with contextlib.suppress(PyMongoError):
             return self._admin.command("controlJob", job, action=action, **options)
 
-    def _add_twin(self):
-        """Returns whether a second document with one serial was accepted."""
-        twin = {"_id": "b", "serial": "taken"}
-        return self._sender.send({"insert": self.collection, "documents": [twin]})["n"] == 1
-
     def _begin(self, kind, name, **options):
         """Returns the job's id, or None if a first attempt, whose reply was lost, has done it."""
         job = self._order(name, docsPerSecond=self._rate(CRAWL_SECONDS), **options).get("jobId")
@@ -87,20 +83,32 @@ class Operator:
         return job
 
     def _build(self, kind, wild):
-        index, outcome = INDEXES[kind], {}
-        self._order("dropIndexes", index=index["name"])
-        if kind == "duplicate":
-            outcome["twin"] = self._add_twin()
+        twins = Twins(self._sender, self._rng, self.collection, self._documents)
+        self._order("dropIndexes", index=INDEXES[kind]["name"])
+        self._build_beside(twins, kind, wild)
+        twins.remove()
+
+    def _build_beside(self, twins, kind, wild):
+        index, outcome = INDEXES[kind], {"serial": twins.serial}
+        meddle = self._rng.choice([None, "abort", "twin", "mend", "migrate"]) if wild else None
+        mend = meddle == "mend" and kind == "unique"
+        if kind == "duplicate" or mend:
+            outcome["twin"] = twins.fill()
+        elif self._rng.random() < 0.5:
+            twins.add()
         if (job := self._begin(kind, "createIndexes", indexes=[index], wait=False)) is None:
             return
-        meddle = self._rng.choice([None, "abort", "twin", "migrate"]) if wild else None
+        if mend:
+            twins.remove(keep=1)
+            del outcome["twin"]
+            outcome["mended"] = "early" if self._is_early(job) else "late"
 
         def interfere():
             if meddle == "abort":
                 outcome["cancelled"] = True
                 self._control(job, "abort")
             elif meddle == "twin" and kind == "unique":
-                outcome["twin"] = self._add_twin()
+                outcome["twin"] = twins.fill()
             elif meddle == "migrate":
                 self._migrate(wild)
 
@@ -109,11 +117,17 @@ class Operator:
         if built:
             outcome["uses"] = self._await_use(index["name"])
         if kind == "unique" and built and "twin" not in outcome:
-            outcome["twin"] = self._add_twin()
+            outcome["twin"] = twins.fill()
         for host, end in ends.items():
             end["ready"] = index["name"] in self._validate(host, [index["name"]] * built)
         self._recorder.note("outcome", id=job, kind=kind, ends=ends, **outcome)
-        self._sender.send({"delete": self.collection, "deletes": [{"q": {"_id": "b"}, "limit": 1}]})
+
+    def _is_early(self, job):
+        """Whether a majority now say that they have not finished the job's scan."""
+        hosts = self._recorder.hosts
+        samples = [self._watcher.sample(host) for host in hosts]
+        phases = [each["phase"] for jobs in samples for each in jobs if each["id"] == job]
+        return 2 * sum(phase in ("queued", "scan") for phase in phases) > len(hosts)
 
     def _migrate(self, wild):
         to = self._format = 3 - self._format
@@ -189,7 +203,16 @@ class Operator:
             keys = self._watcher.validate(host, self.collection)
             return keys if keys and set(names) <= set(keys) else None
 
-        return wait_until(checked, f"{names} of {self.collection} on {host}", PATIENCE, 0.3)
+        keys = wait_until(checked, f"{names} of {self.collection} on {host}", PATIENCE, 0.3)
+        self._read_whole(host, WHOLE.keys() & keys)
+        return keys
+
+    def _read_whole(self, host, indexes):
+        """So that the model judges every entry, and not only the product's own `validate`."""
+        reader = Reader(self._recorder, self._rng, [], None, f"{self.collection} at {host}")
+        target = (self._watcher.clients[host], ReadPreference.PRIMARY, self.collection)
+        for index in indexes:
+            reader.read(*target, WHOLE[index], "totals", index, timeout=WHOLE_SECONDS)
 
     def _await_use(self, name):
         """Returns how many answers have used the index, by members that have not restarted."""

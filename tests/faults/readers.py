@@ -3,27 +3,34 @@
 import time
 
 from pymongo import ReadPreference
+from pymongo.read_concern import ReadConcern
 from writers import BOOKS, DATABASE
 
 EVERY_INVOICE = {"book": {"$lt": BOOKS}}
+UNREAD_FIRM, UNREAD_ID, UNREAD_SERIAL = 10, 20, 320  # From here on, only with EVERY_INVOICE.
 BY_FIRM = [{"firm": firm} for firm in range(6)] + [
     {"firm": {"$in": [6, 7, 8]}, "total": {"$lt": 400}},
-    {"firm": {"$gt": 2, "$lte": 9}, "total": {"$gte": 850}},
+    {"firm": {"$gt": 2, "$lte": UNREAD_FIRM - 1}, "total": {"$gte": 850}},
 ]
 BY_TAG = [{"tags": tag} for tag in range(4)] + [
     {"tags": {"$in": [4, 5]}, "total": {"$lt": 500}},
     {"tags": {"$gt": 15, "$lt": 2}},  # Two different elements must meet the two bounds.
 ]
-BY_SERIAL = [{"serial": {"$gte": low, "$lt": low + 80}} for low in range(0, 320, 80)]
+BY_SERIAL = [{"serial": {"$gte": low, "$lt": low + 80}} for low in range(0, UNREAD_SERIAL, 80)]
 FILTERS = {"by_firm": BY_FIRM, "by_tag": BY_TAG, "by_serial": BY_SERIAL}
-OTHERS = [{"ticket": {"$gte": 0}}, {"_id": {"$lt": 20}}, {"_id": 0}, {"_id": 1}]
+WHOLE = {
+    index: {field: {"$gte": 0}} | EVERY_INVOICE
+    for index, field in (("by_firm", "firm"), ("by_tag", "tags"), ("by_serial", "serial"))
+}
+OTHERS = [{"ticket": {"$gte": 0}}, {"_id": {"$lt": UNREAD_ID}}, {"_id": 0}, {"_id": 1}]
 TOTALS = {"$group": {"_id": "$book", "count": {"$sum": 1}, "total": {"$sum": "$total"}}}
 
 
 class Reader:
     """One session. Unless it is given a driver's session, that is the client's implicit one."""
 
-    def __init__(self, recorder, rng, collections, lists, name):
+    def __init__(self, recorder, rng, collections, lists, name, linearizable=False):
+        self._concern = ReadConcern("linearizable" if linearizable else None)
         self._recorder, self._rng = recorder, rng
         self._collections, self._lists = collections, lists
         self.name = name
@@ -54,17 +61,22 @@ class Reader:
 
     def _request(self, type_, preference, timeout, **labels):
         leader = preference in (ReadPreference.PRIMARY, ReadPreference.PRIMARY_PREFERRED)
+        leader |= self._concern.level == "linearizable"
         return self._recorder.request(type_, timeout, session=self.name, leader=leader, **labels)
+
+    def _collection(self, client, name, preference):
+        options = {"read_preference": preference, "read_concern": self._concern}
+        return client[DATABASE].get_collection(name, **options)
 
     def read_list(self, client, preference, session=None):
         name, id_ = self._lists.current()
-        collection = client[DATABASE].get_collection(name, read_preference=preference)
+        collection = self._collection(client, name, preference)
         with self._request("read list", preference, 1, list=id_) as event:
             found = collection.find_one({"_id": id_}, session=session)
             event["tokens"] = found["tokens"] if found else []
 
     def read(self, client, preference, name, query, form, hint=None, session=None, timeout=1):
-        collection = client[DATABASE].get_collection(name, read_preference=preference)
+        collection = self._collection(client, name, preference)
         options = {"session": session} | ({"hint": hint} if hint else {})
         labels = {"collection": name, "filter": query, "form": form, "hint": hint}
         with self._request("read", preference, timeout, **labels) as event:

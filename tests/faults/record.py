@@ -10,7 +10,7 @@ import pymongo
 from pymongo import monitoring
 from pymongo.errors import PyMongoError
 
-VERSION = 1
+VERSION = 2
 # What a fault may cause: no leader, a recovering member, a timeout, or a cursor that is gone.
 EXPECTED_CODES = {None, 6, 7, 43, 50, 89, 91, 189, 262, 10107, 11600, 11602, 13435, 13436}
 
@@ -38,7 +38,8 @@ class _Replies(monitoring.CommandListener, threading.local):
 class Recorder:
     def __init__(self, path, hosts, set_name):
         self.hosts = hosts
-        self._set_name = set_name
+        self.set_name = set_name
+        self.directory = path.parent
         self._file = gzip.open(path, "wt", compresslevel=1)
         self._lock = threading.Lock()
         self._replies = _Replies()
@@ -46,7 +47,7 @@ class Recorder:
 
     def client(self, host=None, **options):
         """A client of the set, or of one member, whose replies `request` can see."""
-        target = {"directConnection": True} if host else {"replicaSet": self._set_name}
+        target = {"directConnection": True} if host else {"replicaSet": self.set_name}
         listeners = [self._replies]
         return pymongo.MongoClient(
             host or self.hosts, event_listeners=listeners, **target, **options

@@ -66,10 +66,10 @@ class Script:
         job = {"id": 7, "phase": phase, "percent": percent, "docsDone": 0}
         self.add("jobs", host=MEMBER, jobs=[job | {"checkpointAgeSeconds": age}])
 
-    def outcome(self, *phases, ready=False, error="E11000 taken", **fields):
+    def outcome(self, *phases, ready=False, error="E11000 serial: 400.5", **fields):
         end = {"code": 11000, "error": error, "ready": ready}
         ends = {str(host): end | {"phase": phase} for host, phase in enumerate(phases)}
-        self.add("outcome", kind="unique", ends=ends, **fields)
+        self.add("outcome", kind="unique", serial=400.5, ends=ends, **fields)
 
     def history(self, last=None):
         last = {"type": "lists", "lists": {"l": self.tokens if last is None else last}}
@@ -232,6 +232,8 @@ def test_a_unique_index_that_takes_a_duplicate_or_refuses_a_free_key(script):
         (["done", "done"], {"twin": True}, {"unique"}),
         (["done", "aborted"], {"twin": True}, {"outcome"}),
         (["aborted", "aborted"], {}, {"outcome"}),
+        (["aborted", "aborted"], {"mended": "late"}, set()),
+        (["aborted", "aborted"], {"mended": "early"}, {"outcome"}),
         (["aborted", "aborted"], {"twin": True, "ready": True}, {"outcome"}),
         (["aborted", "aborted"], {"twin": True, "error": "failed"}, {"outcome"}),
     ],
@@ -285,6 +287,14 @@ def test_a_refusal_of_a_write_that_ran(script, code, labels, broken):
 def test_a_flood_that_loses_an_insert_or_stores_a_refused_one(script):
     script.add("flood", **{"taken": 1, "overloads": 1, "lost": [1], "stored though refused": [2]})
     assert script.broken() == {"lost write", "refusal"}
+
+
+def test_members_that_differ_at_one_position(script):
+    for pinned, digest in ((1, "a"), (1, "a"), (2, "b")):
+        script.add("hash", pinned=pinned, hashes={"c": digest})
+    assert script.broken() == set()
+    script.add("hash", pinned=2, hashes={"c": "a"})
+    assert script.broken() == {"answer"}
 
 
 def test_an_invalid_index_and_an_unexplained_error(script):

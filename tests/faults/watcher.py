@@ -23,6 +23,7 @@ class Watcher:
             jobs = self.clients[host].admin.command("listJobs")["jobs"]
             event["jobs"] = [{field: job.get(field) for field in JOB_FIELDS} for job in jobs]
         self._latest[host] = event
+        return event.get("jobs", [])
 
     def phases(self, host):
         """The phase of each of the member's unfinished jobs, by id. Nothing if it is silent."""

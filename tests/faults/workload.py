@@ -3,6 +3,7 @@
 import random
 from functools import partial
 
+from audits import Auditor
 from connections import Pipes
 from crew import PATIENCE, Crew
 from flood import Flood
@@ -16,6 +17,7 @@ from watcher import Watcher
 from writers import BOOKS, Book, Lists, Sender
 
 APPENDERS = 3
+AUDIT_SECONDS = 90  # An audit pins a snapshot for a minute, and nothing that it shows is freed.
 SHEET_READERS = 4
 QUICK = {"heartbeatFrequencyMS": 500, "localThresholdMS": 10_000}
 
@@ -43,13 +45,14 @@ class Workload:
             for book in range(BOOKS)
         ]
         self._lists = Lists(recorder, self._collections)
+        self._auditor = Auditor(recorder, self.watcher, client, self._collections)
         self._pipes = [Pipes(recorder.hosts, multiplex) for multiplex in (True, True, False)]
 
     def _rng(self):
         return random.Random(self._seeds.getrandbits(64))
 
-    def _reader(self, name):
-        return Reader(self.recorder, self._rng(), self._collections, self._lists, name)
+    def _reader(self, name, **options):
+        return Reader(self.recorder, self._rng(), self._collections, self._lists, name, **options)
 
     def _sheet_reader(self, number):
         pipes = self._pipes[number % len(self._pipes)]
@@ -76,6 +79,7 @@ class Workload:
         for host in self.recorder.hosts:
             self._traffic.repeat(partial(self.watcher.sample, host), 0.1)
             self._traffic.repeat(partial(self._validate_any, host, self._rng()), 2)
+        self._traffic.repeat(self._auditor.step, AUDIT_SECONDS)
         for operator in self._operators:
             self._jobs.repeat(operator.step, 0)
 
@@ -85,13 +89,14 @@ class Workload:
         reader.read_list(client, ReadPreference.SECONDARY_PREFERRED)
 
     def _start_readers(self):
-        def add(name, client, preference, session=None):
-            step = partial(self._reader(name).step, client, preference, session)
+        def add(name, client, preference, session=None, **options):
+            step = partial(self._reader(name, **options).step, client, preference, session)
             self._traffic.repeat(step, self._rest)
 
         recorder = self.recorder
         add("leader", recorder.client(), ReadPreference.PRIMARY)
         add("implicit", recorder.client(**QUICK), ReadPreference.NEAREST)
+        add("linearizable", recorder.client(**QUICK), ReadPreference.NEAREST, linearizable=True)
         client = recorder.client(**QUICK)
         add("explicit", client, ReadPreference.NEAREST, client.start_session())
         # A client of one member hears of no newer time from the others, so nothing but the member
@@ -131,6 +136,7 @@ class Workload:
         self._jobs.stop()
         self._traffic.stop()
         self.check()
+        self._auditor.step()
         for host, client in self.watcher.clients.items():
             reader = self._reader(f"last at {host}")
             steps = [partial(self._lists.read_all, client)]

@@ -38,6 +38,8 @@ class Sender:
         self.count += 1
         # Each session is half as likely as the one before, so some lie idle through many faults.
         session = self._sessions[min(int(self._rng.expovariate(0.7)), len(self._sessions) - 1)]
+        if self._rng.random() < 0.25:  # It must wait for a majority all the same.
+            command = command | {"writeConcern": {"w": 1, "j": False}}
         if retryable:
             command = command | {"txnNumber": Int64(self.count)}
             self._latest[session] = (self.count, command, time.monotonic())
