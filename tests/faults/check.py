@@ -206,7 +206,9 @@ class History:
         self.counts["members removed and added again"] = len(self.events["membership"])
         self.counts["stores copied"] = len(self.events["install"])
         self.counts["copies struck at both ends"] = len(self.events["struck copy"])
-        self.counts["members upgraded"] = len(self.events["upgrade"])
+        for upgrade in self.events["upgrade"]:
+            self.counts["members upgraded"] += 1
+            self.counts["older members that were given no vote"] += upgrade["held_back"]
         for fault in self.events["fault"]:
             self.counts["faults"] += 1
             self.counts["faults on a leader"] += bool(fault.get("leader"))

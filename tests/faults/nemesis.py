@@ -16,7 +16,7 @@ from crew import PATIENCE
 from harness import BINARY, wait_until
 from hits import FAULTS
 from installs import Installs
-from pymongo.errors import PyMongoError
+from pymongo.errors import OperationFailure, PyMongoError
 from replica_tools import outrun_retention, reconfigure
 
 STOPPING = ("kill", "power", "wipe", "restore", "outage")
@@ -83,6 +83,9 @@ class Nemesis:
     def strike_at_random(self):
         rng = self._rng
         time.sleep(rng.expovariate(1))
+        older = [member for member in self._set.members if member.binary != BINARY]
+        if len(older) == 1 and len(self._set.members) > 3:
+            return self._add_to_upgraded_set(*older)
         if rng.random() < 0.15:
             return self.strike_all(rng.choice(["kill", "power"]))
         if rng.random() < 0.1 and len(self._set.members) > 3:
@@ -134,11 +137,42 @@ class Nemesis:
         self._await_serving(self._set.members)
         self._recorder.note("membership", host=leaver.address)
 
+    def _add_to_upgraded_set(self, older):
+        """The last older member leaves, so that the rest may log what it cannot read, and comes
+        back. It may be refused or stop, but not with a vote. Once upgraded, it must get one."""
+        wait_until(partial(self._reconfigure, self._others(older)), "a smaller set", PATIENCE)
+        time.sleep(self._rng.uniform(0, 3))
+
+        def answered():
+            try:
+                return not older.running or self._reconfigure(self._set.members)
+            except OperationFailure as error:
+                return "older release" in str(error)
+
+        wait_until(answered, f"the set to take or refuse {older}", PATIENCE)
+        time.sleep(3)
+        voter = older.address in wait_until(self._voters, "the voters", PATIENCE)
+        assert older.running or not voter, f"{older} got a vote, and stopped"
+        older.kill() if older.running else older.wait_for_exit()
+        self._upgrade(older, held_back=not voter)
+        self._restart("kill", older)
+        wait_until(partial(self._reconfigure, self._set.members), "the whole set", PATIENCE)
+        self._await_serving(self._set.members)
+        self._recorder.note("membership", host=older.address)
+
+    def _upgrade(self, member, held_back=False):
+        member.binary = BINARY
+        self._recorder.note("upgrade", host=member.address, held_back=held_back)
+
     def _reconfigure(self, members):
         with pymongo.timeout(10):
             reconfigure(self._set, members)
+        return self._voters() == {member.address for member in members}
+
+    def _voters(self):
+        with pymongo.timeout(10):
             listed = self._set.client.admin.command("replSetGetStatus")["members"]
-        return {each["name"] for each in listed if each["voter"]} == {m.address for m in members}
+        return {each["name"] for each in listed if each["voter"]}
 
     def _round(self, blows, again=False):
         leader = self._set.leader()
@@ -217,8 +251,7 @@ class Nemesis:
         if fault.startswith("power") or fault in ("wipe", "restore") and self._rng.random() < 0.5:
             member.clear_mark()
         if member.binary != BINARY and self._rng.random() < UPGRADE_SHARE:
-            member.binary = BINARY
-            self._recorder.note("upgrade", host=member.address)
+            self._upgrade(member)
         self._recorder.note("boot", host=member.address, after=fault.removesuffix(" all"))
         member.start(wait=False)
 
