@@ -19,6 +19,7 @@ Builder::Builder(const Context& context, const Work& work)
   // Once this ends, the scan may read table files alone.
   saver_.Start();
   flushed_mark_ = mark_;
+  outpaced_at_ = state_.tally.documents + state_.tally.documents / 4;
   context_.progress.Rewind(state_.phase, state_.tally);
 }
 
@@ -98,8 +99,8 @@ void Builder::Bind() {
   const store::CollectionView& collection = FindCollection(*snapshot, work_.collection);
   const std::vector<store::Target> earlier =
       std::exchange(targets_, std::vector<store::Target>(state_.targets.size()));
-  source_ = {.snapshot = [this] { return store_.Current(); },
-             .flushed = [this] { return saver_.saved(); },
+  source_ = {.snapshot = [this] { return pinned_ ? pinned_ : store_.Current(); },
+             .flushed = [this] { return !pinned_ && saver_.saved(); },
              .collection = work_.collection};
   source_.targets.resize(state_.targets.size());
   source_.new_copy = collection.layout().next;
@@ -138,16 +139,28 @@ void Builder::NextRound() {
 
 void Builder::Scan() {
   context_.progress.SetPhase(Phase::kScan);
+  PinIfOutpaced();
   const RangeSet reach = ScanReach();
   RangeSet left = reach;
   ScanRound(context_, source_, files_, *scan_cuts_, speed_, left, state_.runs);
   state_.scan_left.Remove(reach);
   state_.scan_left.Add(left);
+  if (state_.scan_left.empty()) pinned_.reset();
   if (mark_) return RaiseMark(context_.progress.Read().tally.scanned - state_.tally.scanned);
   if (state_.scan_left.empty() && state_.phase == Phase::kScan) return Freeze();
   Save();
   // An ingest outlives a crash, so the snapshots that its entries came from must too.
   if (state_.phase == Phase::kMerge) saver_.Wait();
+}
+
+bool Builder::Outpaced() const { return context_.progress.Read().tally.scanned > outpaced_at_; }
+
+// Not while there is a mark: the snapshot would lack later changes past it, as the buffer does.
+void Builder::PinIfOutpaced() {
+  if (pinned_ || mark_ || !Outpaced()) return;
+  pinned_ = store_.Current();
+  needs_barrier_ = true;
+  LogInfo("job {} is outpaced by inserts, and scans the rest at one snapshot", work_.job);
 }
 
 RangeSet Builder::ScanReach() {
@@ -167,8 +180,9 @@ void Builder::RaiseMark(uint64_t round_documents) {
   // What was inserted past the mark is the scan's to read.
   context_.progress.Set(&Tally::documents,
                         std::max<uint64_t>(state_.tally.documents, collection.count()));
-  Mark next = stages_.Next(collection, *mark_, state_.scan_left, context_.progress.Read().tally,
-                           round_documents);
+  Mark next = Outpaced() ? Mark()
+                         : stages_.Next(collection, *mark_, state_.scan_left,
+                                        context_.progress.Read().tally, round_documents);
   if (next == mark_) return Save();
   Mark earlier = std::exchange(mark_, std::move(next));
   Save([&](store::Step& step) { SetMark(step); });

@@ -46,6 +46,8 @@ class Builder {
   void Bind();
   void NextRound();
   void Scan();
+  bool Outpaced() const;
+  void PinIfOutpaced();
   RangeSet ScanReach();
   void RaiseMark(uint64_t round_documents);
   void Freeze();
@@ -74,6 +76,10 @@ class Builder {
   Stages stages_;
   Mark mark_;          // As the targets have it.
   Mark flushed_mark_;  // As a barrier has covered it. The scan stops there.
+  // A scan that reads the latest state can chase inserts for ever. Once it has read this many
+  // documents, it reads the rest at one snapshot, which is finite.
+  uint64_t outpaced_at_ = 0;
+  std::shared_ptr<const store::Snapshot> pinned_;
 
   // Derived from `state_` and the store.
   std::vector<store::Target> targets_;  // By slot. Without a prefix if it was dropped.
