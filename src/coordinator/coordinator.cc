@@ -1,6 +1,8 @@
 #include "coordinator/coordinator.h"
 
 #include <algorithm>
+#include <functional>
+#include <utility>
 
 namespace underway::coordinator {
 namespace {
@@ -10,12 +12,18 @@ using catalog::JobKind;
 
 // A new leader waits this long to learn who is reachable before it leaves anyone out.
 constexpr int64_t kSettleMs = 3000;
+// In percent. A turn is taken from its holder only for a copy that is further ahead than this.
+constexpr int kHolderLead = 5;
+constexpr int kAbsentHolderClaim = 1000;  // Above any other, since its progress is unknown.
 
 // One look at the catalog and at the reports that still count.
 class Round {
  public:
-  Round(const View& view, std::map<MemberId, const Report*> reports)
-      : view_(view), reports_(std::move(reports)), own_(*reports_.at(view.self)) {}
+  Round(const View& view, std::map<MemberId, const Report*> reports, std::set<MemberId> expected)
+      : view_(view),
+        reports_(std::move(reports)),
+        expected_(std::move(expected)),
+        own_(*reports_.at(view.self)) {}
 
   Decisions out;
 
@@ -129,31 +137,49 @@ class Round {
            !(reports_.contains(member) && Of(member, job).stalled);
   }
 
-  // Holders keep their turn while they are heard from. Followers come before the leader.
+  // The furthest copies are finished first, so that few members hold two. Among the rest, holders
+  // keep their turn, and followers come before the leader.
   std::set<MemberId> Turns(const std::vector<const Job*>& migrations, bool settled) const {
-    const size_t limit = std::max<size_t>(1, (view_.voters.size() - 1) / 2);
-    std::set<MemberId> turns;
+    const auto& awaited = settled ? view_.reachable : view_.voters;
+    std::vector<std::pair<int, MemberId>> claims;
     bool follower_waits = false;
-    for (const Job* job : migrations) {
-      for (const MemberId& member : job->slots) {
-        const bool heard = reports_.contains(member) || !settled;
-        if (heard && Wants(member, *job) && turns.size() < limit) turns.insert(member);
+    for (const MemberId& member : view_.voters) {
+      const std::optional<int> claim = Claim(member, migrations);
+      if (!claim) continue;
+      if (member != view_.self && awaited.contains(member)) follower_waits = true;
+      if (*claim > 0 || (member != view_.self && reports_.contains(member))) {
+        claims.emplace_back(*claim, member);
       }
     }
-    const auto wants_any = [&](const MemberId& member) {
-      return std::ranges::any_of(migrations, [&](const Job* job) { return Wants(member, *job); });
-    };
-    for (const MemberId& member : settled ? view_.reachable : view_.voters) {
-      if (member == view_.self || !wants_any(member)) continue;
-      follower_waits = true;
-      if (reports_.contains(member) && turns.size() < limit) turns.insert(member);
+    std::ranges::stable_sort(claims, std::greater(), &std::pair<int, MemberId>::first);
+    if (!follower_waits) claims.emplace_back(0, view_.self);
+
+    const size_t limit = std::max<size_t>(1, (view_.voters.size() - 1) / 2);
+    std::set<MemberId> turns;
+    for (const auto& [claim, member] : claims) {
+      if (turns.size() < limit) turns.insert(member);
     }
-    if (!follower_waits && turns.size() < limit) turns.insert(view_.self);
     return turns;
+  }
+
+  // How strong the member's claim to a turn is, if it wants one.
+  std::optional<int> Claim(const MemberId& member,
+                           const std::vector<const Job*>& migrations) const {
+    std::optional<int> claim;
+    for (const Job* job : migrations) {
+      if (!Wants(member, *job)) continue;
+      const bool holds = job->slots.contains(member);
+      int strength = holds && expected_.contains(member) ? kAbsentHolderClaim : 0;
+      if (reports_.contains(member))
+        strength = Of(member, *job).percent + (holds ? kHolderLead : 0);
+      claim = std::max(claim.value_or(0), strength);
+    }
+    return claim;
   }
 
   const View& view_;
   std::map<MemberId, const Report*> reports_;
+  std::set<MemberId> expected_;  // Heard from recently enough to keep a turn.
   const Report& own_;
   const Job* awaited_ = nullptr;  // A unique build that waits only for this leader's copy.
   bool enforcing_ = false;
@@ -170,6 +196,7 @@ Decisions Coordinator::Decide(const View& view, int64_t now_ms) {
   if (!view.leading) {
     leading_since_ms_.reset();
     behind_since_ms_.reset();
+    counted_ms_.clear();
     return {};
   }
   leading_since_ms_ = leading_since_ms_.value_or(now_ms);
@@ -183,10 +210,16 @@ Decisions Coordinator::Decide(const View& view, int64_t now_ms) {
     if ((member == view.self || view.reachable.contains(member)) &&
         heard.report.verifications == view.catalog.Verifications(member)) {
       reports[member] = &heard.report;
+      counted_ms_[member] = now_ms;
     }
   }
+  std::set<MemberId> expected;
+  for (const MemberId& member : view.voters) {
+    const int64_t counted_ms = counted_ms_.try_emplace(member, *leading_since_ms_).first->second;
+    if (now_ms - counted_ms < kTurnLifeMs) expected.insert(member);
+  }
 
-  Round round(view, std::move(reports));
+  Round round(view, std::move(reports), std::move(expected));
   std::vector<const Job*> migrations;
   for (const auto& [id, job] : view.catalog.jobs) {
     if (!job.running()) continue;

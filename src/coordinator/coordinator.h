@@ -25,6 +25,9 @@ struct Progress {
   bool verdict_clean = false;
   // It cannot migrate for now, as for lack of space: its turn goes to another member.
   bool stalled = false;
+  // Of its unfinished copy, rounded up; 0 if it has none. It only orders turns, and need not be
+  // durable.
+  int percent = 0;
 };
 
 // What a member sees, at one snapshot.
@@ -76,8 +79,10 @@ class Coordinator {
  public:
   // A leader without a copy of a committed index hands over after this long.
   static constexpr int64_t kHandOverAfterMs = 10'000;
-  // A report this old says nothing, and its member's slot expires.
+  // A report this old says nothing.
   static constexpr int64_t kReportLifeMs = 10'000;
+  // A silent member keeps its turn this long, which is enough for a restart.
+  static constexpr int64_t kTurnLifeMs = 20'000;
 
   // `now_ms` is any monotonic count.
   void OnReport(Report report, int64_t now_ms);
@@ -92,6 +97,7 @@ class Coordinator {
   };
 
   std::map<MemberId, Heard> heard_;
+  std::map<MemberId, int64_t> counted_ms_;  // When each member's report last counted.
   std::optional<int64_t> leading_since_ms_;
   std::optional<int64_t> behind_since_ms_;
 };

@@ -10,6 +10,7 @@ void Fields(Progress& progress, auto&& field) {
   field("objection", progress.objection);
   field("verdictClean", progress.verdict_clean);
   field("stalled", progress.stalled);
+  field("percent", progress.percent);
 }
 
 void Fields(Report& report, auto&& field) {

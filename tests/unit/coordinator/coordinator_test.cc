@@ -115,8 +115,44 @@ TEST_F(CoordinatorTest, ATurnPassesOnFromASilentOrStalledMember) {
   Settle();
   reachable_.erase("b");
   progress_["c"].stalled = true;
-  Settle(Coordinator::kReportLifeMs);
+  Settle(Coordinator::kTurnLifeMs);
   EXPECT_EQ(job().slots, (Members{"d", "e"}));
+}
+
+TEST_F(CoordinatorTest, AMemberKeepsItsTurnThroughARestart) {
+  Migrate();
+  Settle();
+  reachable_.erase("b");
+  Settle(Coordinator::kTurnLifeMs - 1);
+  EXPECT_EQ(job().slots, (Members{"b", "c"}));
+  reachable_.insert("b");
+  Settle(Coordinator::kTurnLifeMs);
+  EXPECT_EQ(job().slots, (Members{"b", "c"}));
+}
+
+TEST_F(CoordinatorTest, AReturningMemberTakesTheTurnOfOneThatIsFarBehindIt) {
+  Migrate();
+  Settle();
+  progress_["b"].percent = 68;
+  progress_["c"].percent = 70;
+  reachable_.erase("b");
+  Settle(Coordinator::kTurnLifeMs);
+  EXPECT_EQ(job().slots, (Members{"c", "d"}));
+  progress_["d"].percent = 66;
+  reachable_.insert("b");
+  Settle();
+  EXPECT_EQ(job().slots, (Members{"c", "d"}));
+  progress_["d"].percent = 3;
+  Settle();
+  EXPECT_EQ(job().slots, (Members{"b", "c"}));
+}
+
+TEST_F(CoordinatorTest, CopiesThatAreBegunComeFirstEvenTheLeaders) {
+  Migrate();
+  progress_["a"].percent = 1;
+  progress_["e"].percent = 1;
+  Settle();
+  EXPECT_EQ(job().slots, (Members{"a", "e"}));
 }
 
 }  // namespace
