@@ -1,6 +1,7 @@
 #include "job/engine.h"
 
 #include <algorithm>
+#include <atomic>
 #include <condition_variable>
 #include <mutex>
 #include <thread>
@@ -65,6 +66,7 @@ class Engine::Parts {
                      [this](const catalog::Catalog& catalog, const catalog::Collection& c) {
                        return coordinator::MayMigrate(catalog, c, self_);
                      },
+                 .copying = [this] { return copying_.load(); },
                  .on_change =
                      [this] {
                        EndWaits();
@@ -197,6 +199,8 @@ class Engine::Parts {
     // In this order: a leader's snapshot must hold its term's first entry.
     const bool leading = replica_.WritableTerm() != 0;
     const replica::Status status = replica_.status();
+    const bool copying = status.state == replica::State::kCopying;
+    if (copying_.exchange(copying) != copying) runner_.Wake();
     const std::shared_ptr<const store::Snapshot> snapshot = store_.Current();
     coordinator::View view{.catalog = snapshot->catalog(), .self = self_, .leading = leading};
     for (const replica::MemberStatus& member : status.members) {
@@ -223,6 +227,7 @@ class Engine::Parts {
       const LocalState local = runner_.State(id);
       coordinator::Progress& progress = view.progress[id];
       progress.stalled = local.stalled;
+      if (local.begun) progress.percent = 1 + static_cast<int>(local.reading.tally.Percent());
       progress.complete = IsComplete(snapshot, job) && !local.unsettled;
       if (!progress.complete) continue;
       progress.objection = FindUnindexable(snapshot, job);
@@ -283,6 +288,7 @@ class Engine::Parts {
   const std::shared_ptr<Inbox> inbox_ = std::make_shared<Inbox>();
   std::mutex waits_mutex_;
   std::vector<Wait> waits_;
+  std::atomic<bool> copying_ = false;
   Runner runner_;
   std::mutex lifecycle_;
   std::thread driver_;

@@ -121,6 +121,7 @@ class Planner {
                        Unfinished& unfinished) const {
     const catalog::Job* job = snapshot_.catalog().FindJob(work.job);
     if (job != nullptr && job->paused) return "paused";
+    if (circumstances_.copying) return "waiting for the copy of another member's store";
     const bool migration = work.kind == Work::Kind::kMigrate;
     uint64_t needed = circumstances_.reserve_bytes;
     if (!unfinished.begun) {

@@ -51,6 +51,7 @@ struct Circumstances {
   uint64_t reserve_bytes = 0;
   // Whether it is this member's turn.
   std::function<bool(const catalog::Catalog&, const catalog::Collection&)> may_migrate;
+  bool copying = false;                  // Another member's store is about to replace this one.
   std::vector<catalog::JobId> verdicts;  // Wanted, and not yet reached.
 };
 

@@ -124,6 +124,7 @@ LocalState Runner::State(catalog::JobId job) const {
   }
   if (const auto it = plan_.unfinished.find(job); it != plan_.unfinished.end()) {
     state.note = it->second.note;
+    state.begun = it->second.begun;
     state.stalled = it->second.stalled;
   }
   for (const auto& [record, failure] : failures_) {
@@ -210,7 +211,8 @@ void Runner::Replan(std::unique_lock<std::mutex>& lock) {
   }
   const uint64_t wakes = wakes_;
   Circumstances circumstances{.reserve_bytes = options_.reserve_disk_bytes,
-                              .may_migrate = hooks_.may_migrate};
+                              .may_migrate = hooks_.may_migrate,
+                              .copying = hooks_.copying()};
   for (const auto& [job, verdict] : verdicts_) {
     if (!verdict) circumstances.verdicts.push_back(job);
   }

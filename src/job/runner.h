@@ -26,6 +26,8 @@ struct Hooks {
   // Whether it is this member's turn. By default it always is.
   std::function<bool(const catalog::Catalog&, const catalog::Collection&)> may_migrate =
       [](const catalog::Catalog&, const catalog::Collection&) { return true; };
+  // Whether the store is about to be replaced, so that work on it would be wasted.
+  std::function<bool()> copying = [] { return false; };
   // After a job's LocalState changes other than in its progress. No lock is held.
   std::function<void()> on_change = [] {};
 };
@@ -33,6 +35,7 @@ struct Hooks {
 struct LocalState {
   Reading reading;
   std::string note;      // Why it is not advancing, if it is not.
+  bool begun = false;    // It holds an unfinished copy.
   bool stalled = false;  // It could not use a turn to migrate.
   // While this is so, a copy that is complete in a snapshot taken earlier may not be durable.
   bool unsettled = false;

@@ -89,6 +89,21 @@ def test_a_build_ends_during_a_copy(make_set, begun, end):
     invoices.check(*[BY_FIRM] * (end == "commit"))
 
 
+def test_a_copying_member_does_no_work_on_the_store_that_it_will_discard(make_set):
+    members = make_set(3, flags=SLOW_COPY)
+    fill(members, 10)
+    late = members.followers()[0]
+    invoices = Invoices(members)
+    job = invoices.build(BY_FIRM, rate=1)
+    job.await_phase(late, "scan")
+    job.await_checkpoint(late)
+    leave_behind(members, late)
+    job.wait(late, lambda job: "copy of another" in job.get("note", ""), "a note")
+    job.await_end()
+    late.wait_until_serving()
+    invoices.check(BY_FIRM)
+
+
 def test_a_follower_with_complete_indexes_is_the_preferred_donor(make_set):
     members = make_set(5, flags=SHORT_RETENTION)
     invoices = Invoices(members, count=2000)

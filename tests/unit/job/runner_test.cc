@@ -107,6 +107,25 @@ TEST_F(RunnerTest, PausesResumesAndTakesANewLimitAtOnce) {
   ExpectExact(1);
 }
 
+TEST_F(RunnerTest, AStoreThatIsAboutToBeReplacedIsLeftAlone) {
+  Fill(2000);
+  const catalog::JobId job = StartBuild({note_}, /*rate=*/100);
+  AwaitScanned(job, 1);
+  const auto copying = std::make_shared<std::atomic<bool>>(true);
+  runner_.emplace(store(), options_, Hooks{.copying = [copying] { return copying->load(); }});
+  runner_->Start();
+  Limit(job, 0);
+  AwaitIdle();
+  EXPECT_EQ(Text(job, "phase"), "scan");
+  EXPECT_THAT(Text(job, "note"), HasSubstr("copy"));
+
+  *copying = false;  // The copy was given up.
+  runner_->Wake();
+  AwaitIdle();
+  Commit(job);
+  ExpectExact(1);
+}
+
 TEST_F(RunnerTest, TheBacklogCountsBufferedChanges) {
   Fill(1000);
   const catalog::JobId job = StartBuild({serial_}, /*rate=*/1);
