@@ -39,15 +39,13 @@ void Read(Call& call) {
 
 // After the round this member has every time that any member gave out before it.
 void ReadAsLeader(Call& call, uint64_t wanted_time) {
-  call.member().replica().LeaderRead(call.Await<std::optional<Error>>(
-      [wanted_time](Call& call, const std::optional<Error>& error) {
-        if (error) throw Error(*error);
-        const replica::Replica& replica = call.member().replica();
-        if (replica.PositionAt(wanted_time) > call.snapshot()->position()) {
-          Fail(Code::kInvalidOptions, "the cluster time asked for is beyond this set's");
-        }
-        Read(call);
-      }));
+  call.member().replica().LeaderRead(call.AwaitSuccess([wanted_time](Call& call) {
+    const replica::Replica& replica = call.member().replica();
+    if (replica.PositionAt(wanted_time) > call.snapshot()->position()) {
+      Fail(Code::kInvalidOptions, "the cluster time asked for is beyond this set's");
+    }
+    Read(call);
+  }));
 }
 
 void ReadAsFollower(Call& call) {
@@ -90,6 +88,13 @@ void AdmitWrite(Call& call) {
   call.Execute();
 }
 
+// A change looks names up in this member's snapshot, and may answer from that alone. A deposed
+// leader would deny what its successor has made.
+void AdmitChange(Call& call) {
+  if (call.member().replica().WritableTerm() == 0) throw NotPrimaryError();
+  call.member().replica().LeaderRead(call.AwaitSuccess(AdmitWrite));
+}
+
 }  // namespace
 
 void Admit(Call& call) {
@@ -107,6 +112,7 @@ void Admit(Call& call) {
     case Kind::kInspect:
       return AdmitRead(call);
     case Kind::kChange:
+      return AdmitChange(call);
     case Kind::kWrite:
       return AdmitWrite(call);
   }

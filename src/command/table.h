@@ -14,7 +14,7 @@ enum class Kind {
   kLocal,    // Any member in any state, at once.
   kRead,     // A leader read or a follower read, as the read preference says.
   kInspect,  // Describes this member's own copy: a read that a follower never turns away.
-  kChange,   // The leader.
+  kChange,   // The leader, after a quorum round.
   kWrite,    // The leader. It changes documents, may be retried, and outlives its connection.
 };
 

@@ -7,6 +7,7 @@ from bson import Int64
 from hammer import Hammer
 from pymongo import ReturnDocument, UpdateOne
 from pymongo.errors import BulkWriteError, DuplicateKeyError, OperationFailure, PyMongoError
+from raw_wire import ask
 
 THREADS = 8
 
@@ -191,3 +192,22 @@ def test_the_old_fields_in_the_log_give_every_old_key(shared_set, db, layout):
     position = db.client.admin.command("pinSnapshot")["position"]
     for member in shared_set.members:
         assert member.client[db.name].command("validate", "c", atPosition=position)["valid"]
+
+
+@pytest.mark.parametrize(
+    "command",
+    [
+        {"dropIndexes": "new", "index": "a_1"},
+        {"collMod": "new"},
+        {"grantRolesToUser": "new", "roles": ["read"]},
+    ],
+)
+def test_a_leader_without_a_quorum_does_not_deny_what_a_successor_could_have_made(
+    make_set, command
+):
+    members = make_set(3)
+    leader, followers = members.leader(), members.followers()
+    assert ask(leader, command)["codeName"] in {"NamespaceNotFound", "UserNotFound"}
+    for follower in followers:
+        follower.pause()
+    assert "topologyVersion" in ask(leader, command)  # Only errors of leadership carry one.
