@@ -26,19 +26,26 @@ Three changes come from reading alone, and have no test:
 - A step of apply counts the size of the documents that it deletes, so a follower that is behind does not join those parts again.
 - A large filter or update is parsed in a pool.
 
+## Index entries that outweigh their documents
+
+A 60 KB string beside an array of 1,000, in one compound index, makes 60 MB of entries. One `insertMany` of 48 such documents, 3.5 MB in
+all, took a member to 12.9 GB, and would have killed a small one again at each replay.
+
+| Change | Peak memory | Seconds |
+|---|--:|--:|
+| None | 12.9 GB | 22 |
+| The leader counts index entries toward a batch, with a 340 MB cache from here on | 11.5 GB | 36 |
+| The same, with the allocator returning memory at once (not kept) | 9.4 GB | 45 |
+| A block runs on while its keys share a long prefix | 2.0 GB | 12 |
+
+The first guess, that apply's step was too large, was a small part of it. Each long key filled a block, so a table's index held every key,
+and RocksDB builds that index in memory. The same change cut a count over 80,000 alike keys of 4 KB from 8.9 s to 0.06 s, and that
+member's peak from 3.3 GB to 0.4. One run each, on a busy machine.
+
 ## Open
 
-- **Index entries can still outweigh their documents about 900 times.** A 64 KB string beside a 1,000-element array, in one compound
-  index, makes 64 MB of entries, and apply takes 4 MiB of documents in a step. A bulk insert of such documents needs about 3.6 GB for
-  a step, by calculation, and a small member would die at each replay.
-- **Index keys of several KB that share a long prefix** make a table's pinned top-level index about as large as its keys. Once that
-  passes a shard of the cache, RocksDB 7.8's clock cache searches its whole table at every insert. Seen with 80,000 keys of 4 KB and
-  `--cache-mb 32`: a query had not ended after a minute. Indexes of tables now share prefixes, which should shrink this about eight
-  times; that was not measured.
 - A format 2 copy made by the first release keeps unlimited cluster keys until it is migrated. That release, in turn, does not know
   the limit, so it must not be given a newer directory that holds a longer value.
-- An unacknowledged write sent to a member that no longer leads is dropped, and the connection stays open. The driver learns of the
-  change only from its monitor.
 
 ## Checked, with nothing found
 

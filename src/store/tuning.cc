@@ -15,6 +15,7 @@
 
 #include "base/logging.h"
 #include "base/pool.h"
+#include "store/block_ends.h"
 #include "store/courteous.h"
 #include "store/gentle_files.h"
 #include "store/memtable.h"
@@ -156,7 +157,10 @@ rocksdb::ColumnFamilyOptions Tuning::ForFamily(Family family) const {
   table.pin_l0_filter_and_index_blocks_in_cache = true;  // Every miss asks each of these files.
 
   // Index keys can be long and alike, and the top of each table's index is pinned in the cache.
-  if (!traits.point_reads) table.index_block_restart_interval = 8;
+  if (!traits.point_reads) {
+    table.index_block_restart_interval = 8;
+    table.flush_block_policy_factory = std::make_shared<BlockEnds>();
+  }
 
   rocksdb::ColumnFamilyOptions options;
   if (traits.point_reads) {

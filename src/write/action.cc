@@ -9,6 +9,15 @@ namespace underway::write {
 
 using effect::Kind;
 
+namespace {
+
+void Adopt(Edit& edit, Rules::Checked checked) {
+  edit.claims = std::move(checked.claims);
+  edit.entry_bytes = checked.entry_bytes;
+}
+
+}  // namespace
+
 Action::Action(Verb verb, const Statement& statement, const expr::Variables& variables)
     : verb_(verb), statement_(statement) {
   if (verb == Verb::kInsert) return;
@@ -41,12 +50,8 @@ std::optional<Proposal> Action::Evaluate(bson::View old, const Rules& rules) con
     if (edit.document.bytes() == old.bytes()) return proposal;
     proposal.result.modified = 1;
   }
-  if (update_ || statement_.multi) {
-    const auto document = update_ ? std::optional(edit.document.view()) : std::nullopt;
-    Rules::Checked checked = rules.Check(old, document, statement_.multi);
-    edit.claims = std::move(checked.claims);
-    edit.entry_bytes = checked.entry_bytes;
-  }
+  const auto document = update_ ? std::optional(edit.document.view()) : std::nullopt;
+  Adopt(edit, rules.Check(old, document, statement_.multi));
   edit.old_fields = rules.KeyFields(old);
   proposal.edit = std::move(edit);
   return proposal;
@@ -57,7 +62,7 @@ Proposal Action::Create(const Rules& rules) const {
                 update_ ? update_->Upsert(filter_) : update::ForInsert(statement_.document)};
   const bson::Value id = edit.document.view().front().value;
   edit.id_key = bson::Key(id);
-  edit.claims = rules.Check(std::nullopt, edit.document.view()).claims;
+  Adopt(edit, rules.Check(std::nullopt, edit.document.view()));
   StatementResult result{.matched = update_ ? 0 : 1};
   if (update_) result.upserted_id = bson::OwnedValue(id);
   if (statement_.image == Image::kAfter) result.image = edit.document;

@@ -12,6 +12,9 @@ namespace underway::write {
 
 using effect::Kind;
 
+// Index entries take apply's memory, but none of the log, so more of them fit in a batch.
+constexpr size_t kEntryDiscount = 16;
+
 Draft::Draft(Sequencer& sequencer, Term term, std::string_view ns)
     : sequencer_(sequencer), basis_(sequencer.Open(term, ns)) {
   collection_ = basis_.snapshot->Find(ns);
@@ -111,7 +114,7 @@ void Draft::Merge(Edit edit) {
     claims_[ClaimSlot(claim.rule->index->id, claim.key)] = edit.id_key;
   }
   if (edit.shipped) return;
-  bytes_ += std::max<size_t>(edit.bytes(), edit.old_bytes);
+  bytes_ += std::max<size_t>({edit.bytes(), edit.old_bytes, edit.entry_bytes / kEntryDiscount});
   const auto [place, added] = edited_.try_emplace(edit.id_key, edits_.size());
   if (added) {
     edits_.push_back(std::move(edit));

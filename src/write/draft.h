@@ -25,7 +25,7 @@ struct Edit {
   uint32_t old_bytes = 0;
   std::vector<Claim> claims;
   std::optional<bson::Document> old_fields;  // See effect::Write.
-  size_t entry_bytes = 0;                    // Of a multi statement's. See Rules::Checked.
+  size_t entry_bytes = 0;                    // See Rules::Checked.
   bool shipped = false;                      // Then a draft only checks and records its claims.
 
   // About what it adds to an entry.
@@ -42,7 +42,8 @@ class Draft {
   Draft& operator=(const Draft&) = delete;
 
   const Basis& basis() const { return basis_; }
-  // Of each edit's larger version, since apply must take the old one out of every index.
+  // Of each edit's larger version, since apply must take the old one out of every index. Index
+  // entries count instead if they are far larger.
   size_t bytes() const { return bytes_; }
   size_t weight() const { return Weight(bytes_, edits_.size()); }
 

@@ -10,6 +10,9 @@ namespace underway::write {
 namespace {
 
 constexpr size_t kMaxKeyFieldsBytes = 1024;
+// A compound index repeats a long field for each element of an array, so a document's entries can
+// grow with the square of its size. Up to this size they weigh at most about 100 times as much.
+constexpr size_t kMaxUnmeasuredBytes = 2560;
 
 bool Contains(const index::Keys& keys, std::string_view key) {
   return std::ranges::binary_search(std::views::iota(size_t{0}, keys.size()), key, {},
@@ -53,7 +56,10 @@ Rules::Checked Rules::Check(std::optional<bson::View> old, std::optional<bson::V
                             bool measure) const {
   constexpr size_t kOverheadBytes = 48;
   thread_local index::Keys keys, old_keys;
-  const size_t besides_key = old ? old->front().value.bytes().size() + kOverheadBytes : 0;
+  const bson::View either = old ? *old : *document;
+  const size_t besides_key = either.front().value.bytes().size() + kOverheadBytes;
+  measure = measure || either.bytes().size() > kMaxUnmeasuredBytes ||
+            (document && document->bytes().size() > kMaxUnmeasuredBytes);
   Checked checked;
   for (const Rule& rule : rules_) {
     if (document) rule.generator.Generate(*document, keys);
@@ -61,14 +67,14 @@ Rules::Checked Rules::Check(std::optional<bson::View> old, std::optional<bson::V
       throw index::UnindexableError(keys.unindexable(), rule.index->spec.name);
     }
     const bool unique = rule.index->RefusesDuplicates();
-    if (!unique && !measure) continue;
+    if (!measure && !(unique && document)) continue;
     if (old) rule.generator.Generate(*old, old_keys);
     for (size_t i = 0; document && i < keys.size(); ++i) {
       if (old && Contains(old_keys, keys[i])) continue;
       if (unique) checked.claims.push_back({&rule, std::string(keys[i])});
       if (measure) checked.entry_bytes += keys[i].size() + besides_key;
     }
-    for (size_t i = 0; measure && i < old_keys.size(); ++i) {
+    for (size_t i = 0; measure && old && i < old_keys.size(); ++i) {
       if (document && Contains(keys, old_keys[i])) continue;
       checked.entry_bytes += old_keys[i].size() + besides_key;
     }

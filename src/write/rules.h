@@ -36,7 +36,8 @@ class Rules {
     // If measured: about the memory that apply takes for the index entries added and removed.
     size_t entry_bytes = 0;
   };
-  // Throws if any index, even an unfinished one, cannot hold `document`. Measuring needs `old`.
+  // Throws if any index, even an unfinished one, cannot hold `document`. Needs one of the two.
+  // Large documents are always measured.
   Checked Check(std::optional<bson::View> old, std::optional<bson::View> document,
                 bool measure = false) const;
 

@@ -61,6 +61,13 @@ def insert(member, *documents):
     return reply.get("writeErrors", [None])[0] if reply["ok"] else reply
 
 
+def test_index_entries_that_far_outweigh_their_documents(start):
+    collection = start("--cache-mb", "64").client.test.c
+    index = collection.create_index([("text", 1), ("tags", 1)])
+    collection.insert_many({"text": f"{n:<12000}", "tags": list(range(1000))} for n in range(40))
+    assert collection.count_documents({"tags": 7}, hint=index) == 40
+
+
 def test_document_size(start):
     member = start()
     largest = {"_id": 1, "text": "x" * (16 * MIB - 25)}
