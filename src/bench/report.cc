@@ -35,6 +35,7 @@ void AddJob(bson::Builder& out, const Timeline& timeline, const JobTimes& job) {
   out.Add("everywhereSeconds", Seconds(job.everywhere - job.began).count());
   out.Add("peakBacklog", job.peak_backlog);
   AddPeriod(out, "during", timeline, job.began, job.everywhere);
+  AddPeriod(out, "after", timeline, job.everywhere, job.after_end);
   out.Close();
 }
 

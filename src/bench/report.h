@@ -16,6 +16,7 @@ struct JobTimes {
   Deadline began;
   Deadline live;        // The index is usable, or a majority has migrated.
   Deadline everywhere;  // On every reachable member.
+  Deadline after_end;   // The last member frees its old copy before this.
   int64_t peak_backlog = 0;
 };
 

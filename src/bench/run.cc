@@ -165,6 +165,7 @@ bson::Document Run(Client& client, const Options& options, const Hooks& hooks) {
       break;
     }
     results.ended = Pass(timeline, supervisor, Clock::now(), options.after);
+    results.jobs.back().after_end = results.ended;
   }
   results.generator_cores = (CpuTime() - cpu_before) / (Clock::now() - timeline.start());
   traffic.Stop();
