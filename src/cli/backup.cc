@@ -113,8 +113,7 @@ struct Backup : SetOptions {
 
   // A follower if one catches up within a few seconds, to spare the leader.
   static std::string CurrentMember(Client& client) {
-    const bson::Document pin = client.Run("admin", Command("pinSnapshot", 1).Finish());
-    const int64_t position = ToInteger(Field(pin, "position"));
+    const int64_t position = client::PinSnapshot(client);
     for (const auto until = Clock::now() + std::chrono::seconds(5);;) {
       const bson::Document status = client.Run("admin", Command("replSetGetStatus", 1).Finish());
       const bson::View members = ToArray(Field(status, "members"));
@@ -166,7 +165,7 @@ struct Restore : CommonOptions {
     command.add_option("backup", backup, "What `underway backup` made")->required();
     command.add_option("--dir", directory, "A new member's directory; missing or empty")
         ->required();
-    command.add_flag("--json", json, "Print the result as JSON");
+    AddJson(command);
   }
 
   bool Run() const {

@@ -27,9 +27,7 @@ class Saboteur {
       : set_(set), board_(board), plan_(std::move(plan)) {}
 
   void OnProgress(int64_t id, const client::SetJobs& members) {
-    if (const auto endings = set_.Reap(); !endings.empty()) {
-      Fail(Code::kOperationFailed, "{}", endings.front());
-    }
+    set_.ThrowIfAnyEnded();
     board_.ShowJob(id, members);
     for (const client::MemberJobs& member : members) {
       const bson::View job = member.Find(id);
@@ -77,9 +75,8 @@ class Saboteur {
 
   void LiftLimit(int64_t id) {
     board_.Say(">> Lifting the rate limit");
-    bson::Builder command = client::Command("controlJob", id);
-    command.Add("action", "limit").Add("docsPerSecond", 0);
-    client::Client(client::Uri::Parse(set_.uri())).Run("admin", command.Finish());
+    client::Client client(client::Uri::Parse(set_.uri()));
+    client::ControlJob(client, id, "limit", 0);
   }
 
   LocalSet& set_;

@@ -47,7 +47,7 @@ class Create : public TaskCommand<IndexTask> {
               .Add("duplicates", duplicates.AsArray())
               .Finish(),
           count == 0 ? "No duplicates.\n"
-                     : fmt::format("{}{} duplicated keys, {} of them listed.\n", Table(rows), count,
+                     : fmt::format("{}Duplicated keys: {}, with {} listed.\n", Table(rows), count,
                                    rows.size() - 1));
     return count == 0;
   }

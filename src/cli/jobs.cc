@@ -79,10 +79,8 @@ class Control : public SetOptions {
   }
 
   bool Run() const {
-    bson::Builder command = Command("controlJob", id_);
-    command.Add("action", action_);
-    if (action_ == "limit") command.Add("docsPerSecond", rate_);
-    Client(Uri()).Run("admin", command.Finish());
+    Client client(Uri());
+    client::ControlJob(client, id_, action_, rate_);
     return PrintDone(fmt::format("Job {} {}.", id_, outcome_));
   }
 

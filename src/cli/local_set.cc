@@ -157,6 +157,11 @@ std::vector<std::string> LocalSet::Reap() {
   return endings;
 }
 
+void LocalSet::ThrowIfAnyEnded() {
+  const std::vector<std::string> endings = Reap();
+  if (!endings.empty()) Fail(Code::kOperationFailed, "{}", endings.front());
+}
+
 bool LocalSet::AnyRunning() const {
   return std::ranges::any_of(children_, [](const Child& child) { return child.pid != 0; });
 }
@@ -172,9 +177,7 @@ bool LocalSet::IsHealthy() const {
 
 bool LocalSet::AwaitHealthy(const std::function<bool()>& give_up) {
   for (; !give_up(); std::this_thread::sleep_for(50ms)) {
-    if (const auto endings = Reap(); !endings.empty()) {
-      Fail(Code::kOperationFailed, "{}", endings.front());
-    }
+    ThrowIfAnyEnded();
     if (IsHealthy()) return true;
   }
   return false;

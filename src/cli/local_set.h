@@ -43,6 +43,7 @@ class LocalSet {
 
   // Says how each member ended that has done so by itself since the last call.
   std::vector<std::string> Reap();
+  void ThrowIfAnyEnded();
   bool AnyRunning() const;
 
   std::string uri() const;

@@ -23,6 +23,10 @@ void CommonOptions::AddTo(CLI::App& command) {
       .add_option("--password-file", password_file,
                   "Holds the password of the URI's user; $UNDERWAY_PASSWORD also works")
       ->check(CLI::ExistingPath);
+  AddJson(command);
+}
+
+void CommonOptions::AddJson(CLI::App& command) {
   command.add_flag("--json", json, "Print the result as JSON");
 }
 

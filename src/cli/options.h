@@ -20,6 +20,8 @@ std::string ReadPassword(const std::string& path);
 // How to log in and how to print.
 struct CommonOptions {
   void AddTo(CLI::App& command);
+  // Instead, for a command that logs in nowhere.
+  void AddJson(CLI::App& command);
   // Fills in a password that the URI lacks, from the file or else $UNDERWAY_PASSWORD.
   client::Uri WithPassword(client::Uri uri) const;
   void Print(bson::View result, std::string_view text) const;

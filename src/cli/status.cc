@@ -128,9 +128,8 @@ void DescribeJobs(bson::Builder& out, const client::SetJobs& members, bool with_
   for (const auto& [id, job] : client::JobsById(members, with_finished)) {
     out.PushOpen();
     for (const char* field : {"id", "kind", "ns", "indexes"}) out.Add(field, job[field]);
-    out.OpenArray("missingVotes");
-    for (const std::string& member : MissingVotes(members, id)) out.Push(member);
-    out.Close().OpenArray("members");
+    AddStrings(out, "missingVotes", MissingVotes(members, id));
+    out.OpenArray("members");
     for (const client::MemberJobs& member : members) {
       out.PushOpen().Add("address", member.server.address).AddAll(member.Find(id));
       if (!member.error.empty()) out.Add("unreachable", member.error);

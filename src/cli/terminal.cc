@@ -50,8 +50,9 @@ winsize TerminalSize() {
 
 std::string Remarks(bson::View job) {
   std::vector<std::string> remarks;
+  const bool paused = bson::IsTruthy(job["paused"]);
   if (!client::HasEnded(job)) {
-    if (bson::IsTruthy(job["paused"])) remarks.emplace_back("PAUSED");
+    if (paused) remarks.emplace_back("PAUSED");
     if (const double left = NumberIn(job, "secondsLeft"); left > 0) {
       remarks.push_back(Duration(left) + " left");
     }
@@ -68,7 +69,7 @@ std::string Remarks(bson::View job) {
   }
   for (const char* field : {"note", "error"}) {
     const std::string_view text = bson::Optional(job, field, bson::ToString).value_or("");
-    if (!text.empty()) remarks.emplace_back(text);
+    if (!text.empty() && !(paused && text == "paused")) remarks.emplace_back(text);
   }
   return fmt::to_string(fmt::join(remarks, ", "));
 }

@@ -96,8 +96,7 @@ bool Verify::Run() const {
   std::vector<Row> rows = {{"COLLECTION", "MEMBER", "POSITION", "RESULT"}};
   for (const Namespace& ns : CollectionsIn(client, scope_)) {
     board.Say("Verifying " + ns.Full());
-    const auto pin = client.Run("admin", Command("pinSnapshot", 1).Finish());
-    const int64_t position = bson::ToInteger(bson::Field(pin, "position"));
+    const int64_t position = client::PinSnapshot(client);
     const std::string leader_address = client.Leader();
     const std::vector<Findings> members = Examine(client, ns, position, docs_per_second_);
     const auto leader = std::ranges::find(members, leader_address, &Findings::address);

@@ -141,6 +141,11 @@ bool Client::IsUnderway() {
   return true;
 }
 
+int64_t PinSnapshot(Client& client) {
+  const bson::Document pin = client.Run("admin", Command("pinSnapshot", 1).Finish());
+  return bson::ToInteger(bson::Field(pin, "position"));
+}
+
 void InParallel(const std::shared_ptr<const Topology>& topology, size_t count,
                 const std::function<void(size_t, Client&)>& work) {
   std::vector<std::future<void>> tasks;

@@ -75,6 +75,10 @@ class Client {
   ClusterClock clock_;
 };
 
+// Underway only. Returns a position, past every acknowledged write, at which each member keeps its
+// snapshot for a minute.
+int64_t PinSnapshot(Client& client);
+
 // Calls `work(i, client)` for each i below `count`, each on a thread and Client of its own.
 // Returns when all have ended, and throws the first failure.
 void InParallel(const std::shared_ptr<const Topology>& topology, size_t count,

@@ -105,6 +105,13 @@ std::optional<int64_t> StartMigration(Client& client, const Namespace& ns, int f
                     [&](bson::View job) { return IsOf(job, "migration", ns); });
 }
 
+void ControlJob(Client& client, int64_t id, std::string_view action, int64_t docs_per_second) {
+  bson::Builder command = Command("controlJob", id);
+  command.Add("action", action);
+  if (action == "limit") command.Add("docsPerSecond", docs_per_second);
+  client.Run("admin", command.Finish());
+}
+
 void AwaitJob(Client& client, int64_t id, const std::function<void(const SetJobs&)>& show) {
   const auto patience = client.topology()->uri().selection_timeout;
   for (Deadline give_up = Clock::now() + patience;; std::this_thread::sleep_for(kPollInterval)) {

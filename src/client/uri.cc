@@ -136,10 +136,6 @@ Uri Uri::Parse(std::string_view text) {
   return uri;
 }
 
-std::string Uri::Describe() const {
-  return fmt::format("{}{}{}", set_name, set_name.empty() ? "" : "/", fmt::join(hosts, ","));
-}
-
 std::string_view PasswordIn(std::string_view text) {
   const size_t scheme = text.find("://");
   if (scheme == std::string_view::npos) return {};

@@ -12,9 +12,6 @@ struct Uri {
   // Throws Code::kFailedToParse. No message repeats the password.
   static Uri Parse(std::string_view text);
 
-  // The set's name and hosts, safe to print.
-  std::string Describe() const;
-
   std::vector<std::string> hosts;  // "host:port"
   std::string set_name;            // Empty accepts any set.
   bool direct = false;             // Talk to the one host, and discover no other.

@@ -19,9 +19,9 @@ TEST(FleetFile, ReadsTheSameHoweverItIsSaved) {
        {"mongodb://a:1\nmongodb://b:2\n", "mongodb://a:1\r\nmongodb://b:2",
         "mongodb://a:1\rmongodb://b:2\r", "\xef\xbb\xbfmongodb://a:1\n\xef\xbb\xbfmongodb://b:2",
         "# Köln\n\n \tmongodb://a:1  # canary\n \n\nmongodb://b:2\t\n\n"}) {
-    std::vector<std::string> sets;
-    for (const client::Uri& uri : ParseFleet(text)) sets.push_back(uri.Describe());
-    EXPECT_THAT(sets, ElementsAre("a:1", "b:2")) << text;
+    std::vector<std::vector<std::string>> sets;
+    for (const client::Uri& uri : ParseFleet(text)) sets.push_back(uri.hosts);
+    EXPECT_THAT(sets, ElementsAre(ElementsAre("a:1"), ElementsAre("b:2"))) << text;
   }
 }
 

@@ -23,7 +23,7 @@ TEST(Uri, ReadsEveryPart) {
   EXPECT_EQ(uri.auth_database, "books");
   EXPECT_TRUE(uri.tls);
   EXPECT_EQ(uri.selection_timeout.count(), 250);
-  EXPECT_EQ(uri.Describe(), "s/a.example:1,[::1]:27017,b:27017");
+  EXPECT_EQ(uri.set_name, "s");
 }
 
 TEST(Uri, NamesAnOptionThatItWouldNotHonour) {
