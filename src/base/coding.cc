@@ -8,6 +8,7 @@
 #include <span>
 
 #include "base/check.h"
+#include "base/checksum_avx2.h"
 #include "base/error.h"
 
 namespace underway {
@@ -15,6 +16,9 @@ namespace underway {
 void Reader::Truncated() { Fail(Code::kDataCorruptionDetected, "a record ends too early"); }
 
 uint64_t Checksum(std::string_view bytes, uint64_t seed) {
+#ifdef __x86_64__
+  if (__builtin_cpu_supports("avx2")) return ChecksumWithAvx2(bytes.data(), bytes.size(), seed);
+#endif
   return XXH3_64bits_withSeed(bytes.data(), bytes.size(), seed);
 }
 

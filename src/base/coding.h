@@ -24,23 +24,33 @@ void StoreAt(char* bytes, T value) {
   std::memcpy(bytes, &value, sizeof value);
 }
 
+// Each `out` is a std::string or a ByteBuffer.
 template <class T>
-void PutFixed(std::string& out, T value) {
-  out.append(reinterpret_cast<const char*>(&value), sizeof value);
+void PutFixed(auto& out, T value) {
+  out.append(std::string_view(reinterpret_cast<const char*>(&value), sizeof value));
 }
 
-inline void PutBigEndian32(std::string& out, uint32_t v) { PutFixed(out, __builtin_bswap32(v)); }
-inline void PutBigEndian64(std::string& out, uint64_t v) { PutFixed(out, __builtin_bswap64(v)); }
+void PutBigEndian32(auto& out, uint32_t v) { PutFixed(out, __builtin_bswap32(v)); }
+void PutBigEndian64(auto& out, uint64_t v) { PutFixed(out, __builtin_bswap64(v)); }
 inline uint32_t LoadBigEndian32(const char* p) { return __builtin_bswap32(Load<uint32_t>(p)); }
 inline uint64_t LoadBigEndian64(const char* p) { return __builtin_bswap64(Load<uint64_t>(p)); }
 
-inline void PutVarint(std::string& out, uint64_t value) {
+void PutVarint(auto& out, uint64_t value) {
   for (; value >= 0x80; value >>= 7) out.push_back(static_cast<char>(value | 0x80));
   out.push_back(static_cast<char>(value));
 }
 
+inline constexpr size_t kMaxVarintBytes = 10;
+
+// Returns the end of what it wrote.
+inline char* WriteVarint(char* at, uint64_t value) {
+  for (; value >= 0x80; value >>= 7) *at++ = static_cast<char>(value | 0x80);
+  *at++ = static_cast<char>(value);
+  return at;
+}
+
 // A varint length, then the bytes.
-inline void PutBytes(std::string& out, std::string_view bytes) {
+void PutBytes(auto& out, std::string_view bytes) {
   PutVarint(out, bytes.size());
   out.append(bytes);
 }

@@ -23,13 +23,18 @@ constexpr std::array<uint8_t, 18> kRankTags = {
     tag::kEarlyDate,     tag::kTimestamp, tag::kRegex,     tag::kDbPointer, tag::kCode,
     tag::kCodeWithScope, tag::kMaxKey,    tag::kMaxKey + 1};
 
-void Put(std::string& out, int byte) { out.push_back(static_cast<char>(byte)); }
+void Put(auto& out, int byte) { out.push_back(static_cast<char>(byte)); }
+
+void Flip(auto& bytes, size_t from) {
+  for (char& byte : std::span(bytes.data(), bytes.size()).subspan(from))
+    byte = static_cast<char>(~byte);
+}
 
 // `first`, then the low `size` bytes of `bits`, high byte first.
-void PutTagged(std::string& out, int first, uint64_t bits, int size) {
+void PutTagged(auto& out, int first, uint64_t bits, int size) {
   char bytes[9] = {static_cast<char>(first)};
   StoreAt(bytes + 1, __builtin_bswap64(bits << (64 - 8 * size)));
-  out.append(bytes, 1 + size);
+  out.append(std::string_view(bytes, 1 + size));
 }
 
 int NumberTag(bool negative, int magnitude_class) {
@@ -37,14 +42,14 @@ int NumberTag(bool negative, int magnitude_class) {
 }
 
 // For 1 <= whole < 2^63. The lowest bit tells whether a fraction follows.
-void PutWhole(std::string& out, bool negative, uint64_t whole, bool fraction) {
+void PutWhole(auto& out, bool negative, uint64_t whole, bool fraction) {
   const uint64_t bits = whole << 1 | uint64_t{fraction};
   const int size = (static_cast<int>(std::bit_width(bits)) + 7) / 8;
   PutTagged(out, NumberTag(negative, tag::kBelowOne + size), negative ? ~bits : bits, size);
 }
 
 // The exponent of the first digit, then the digits in pairs. All but the last byte are odd.
-void PutDigits(std::string& out, Decimal decimal) {
+void PutDigits(auto& out, Decimal decimal) {
   char digits[Decimal::kDigits + 1];
   char* end = fmt::format_to(digits, "{}", decimal.coefficient());
   const int exponent = decimal.exponent() + static_cast<int>(end - digits) - 1 + tag::kExponentBias;
@@ -59,7 +64,7 @@ void PutDigits(std::string& out, Decimal decimal) {
 
 // Places a magnitude among all others: the greatest double at or below it and, if it is a decimal
 // that lies above that double, its digits.
-void PutTail(std::string& out, bool negative, double below, const Decimal* above = nullptr) {
+void PutTail(auto& out, bool negative, double below, const Decimal* above = nullptr) {
   const size_t start = out.size();
   PutBigEndian64(out, std::bit_cast<uint64_t>(below));
   if (above == nullptr) {
@@ -67,12 +72,12 @@ void PutTail(std::string& out, bool negative, double below, const Decimal* above
   } else {
     PutDigits(out, *above);
   }
-  if (negative) Invert(out, start);
+  if (negative) Flip(out, start);
 }
 
 // Writes the start of a number that is not zero, and returns whether a tail must follow.
 // `whole` is absent from 2^63 on.
-bool PutHead(std::string& out, bool negative, std::optional<int64_t> whole, bool fraction) {
+bool PutHead(auto& out, bool negative, std::optional<int64_t> whole, bool fraction) {
   if (!whole || *whole == 0) {
     Put(out, NumberTag(negative, whole ? tag::kBelowOne : tag::kHuge));
     return true;
@@ -81,7 +86,7 @@ bool PutHead(std::string& out, bool negative, std::optional<int64_t> whole, bool
   return fraction;
 }
 
-void PutDouble(std::string& out, double value) {
+void PutDouble(auto& out, double value) {
   if (std::isnan(value)) return Put(out, tag::kNaN);
   if (value == 0) return Put(out, tag::kZero);
   const double magnitude = std::abs(value);
@@ -91,13 +96,13 @@ void PutDouble(std::string& out, double value) {
   if (PutHead(out, value < 0, whole, fraction)) PutTail(out, value < 0, magnitude);
 }
 
-void PutInteger(std::string& out, int64_t value) {
+void PutInteger(auto& out, int64_t value) {
   if (value == 0) return Put(out, tag::kZero);
   if (value == INT64_MIN) return PutDouble(out, -0x1p63);
   PutWhole(out, value < 0, std::abs(value), /*fraction=*/false);
 }
 
-void PutDecimal(std::string& out, Decimal value) {
+void PutDecimal(auto& out, Decimal value) {
   if (value.is_nan()) return Put(out, tag::kNaN);
   if (value.is_zero()) return Put(out, tag::kZero);
   const Decimal magnitude = value.Abs();
@@ -108,11 +113,11 @@ void PutDecimal(std::string& out, Decimal value) {
   PutTail(out, value.is_negative(), below, exact ? nullptr : &magnitude);
 }
 
-void PutEscaped(std::string& out, std::string_view text) {
+void PutEscaped(auto& out, std::string_view text) {
   const auto special = [](char c) { return static_cast<uint8_t>(c) <= tag::kEscape; };
   for (;;) {
     const size_t plain = std::ranges::find_if(text, special) - text.begin();
-    out.append(text.data(), plain);
+    out.append(text.substr(0, plain));
     if (plain == text.size()) return;
     Put(out, tag::kEscape);
     Put(out, text[plain] + 1);
@@ -120,19 +125,19 @@ void PutEscaped(std::string& out, std::string_view text) {
   }
 }
 
-void PutString(std::string& out, std::string_view text) {
+void PutString(auto& out, std::string_view text) {
   PutEscaped(out, text);
   Put(out, tag::kEnd);
 }
 
-void PutDate(std::string& out, int64_t millis) {
+void PutDate(auto& out, int64_t millis) {
   if (millis < 0) return PutTagged(out, tag::kEarlyDate, millis, 8);
   if (millis >> (8 * tag::kDateBytes) != 0) return PutTagged(out, tag::kLateDate, millis, 8);
   PutTagged(out, tag::kDate, millis, tag::kDateBytes);
 }
 
 // A value that begins with a 4-byte size, by which it orders first.
-void PutSized(std::string& out, Value value) {
+void PutSized(auto& out, Value value) {
   const auto size = Load<uint32_t>(value.bytes().data());
   if (size < tag::kLongSize) {
     Put(out, static_cast<int>(size));
@@ -144,19 +149,21 @@ void PutSized(std::string& out, Value value) {
 
 uint8_t RankTag(Value value) { return kRankTags[static_cast<size_t>(RankOf(value.type()))]; }
 
-void PutFields(std::string& out, View fields, bool named) {
+void PutValue(auto& out, Value value);
+
+void PutFields(auto& out, View fields, bool named) {
   for (const Element& field : fields) {
     if (named) {
       Put(out, RankTag(field.value));
       PutString(out, field.name);
     }
-    AppendKey(out, field.value);
+    PutValue(out, field.value);
   }
   Put(out, tag::kEnd);
 }
 
 // What follows the tag, for the types that have only one.
-void PutBody(std::string& out, Value value) {
+void PutBody(auto& out, Value value) {
   switch (value.type()) {
     case Type::kString:
     case Type::kSymbol:
@@ -186,7 +193,7 @@ void PutBody(std::string& out, Value value) {
   }
 }
 
-void PutValue(std::string& out, Value value) {
+void PutValue(auto& out, Value value) {
   switch (value.type()) {
     case Type::kInt32:
       return PutInteger(out, value.AsInt32());
@@ -208,13 +215,16 @@ void PutValue(std::string& out, Value value) {
   }
 }
 
-}  // namespace
-
-void AppendKey(std::string& out, Value value, bool descending) {
+void PutKey(auto& out, Value value, bool descending) {
   const size_t start = out.size();
   PutValue(out, value);
-  if (descending) Invert(out, start);
+  if (descending) Flip(out, start);
 }
+
+}  // namespace
+
+void AppendKey(std::string& out, Value value, bool descending) { PutKey(out, value, descending); }
+void AppendKey(ByteBuffer& out, Value value, bool descending) { PutKey(out, value, descending); }
 
 std::string Key(Value value) {
   std::string key;
@@ -222,9 +232,7 @@ std::string Key(Value value) {
   return key;
 }
 
-void Invert(std::string& bytes, size_t from) {
-  for (char& byte : std::span(bytes).subspan(from)) byte = static_cast<char>(~byte);
-}
+void Invert(std::string& bytes, size_t from) { Flip(bytes, from); }
 
 std::string PrefixEnd(std::string_view prefix) {
   std::string end(prefix.substr(0, prefix.find_last_not_of('\xff') + 1));

@@ -10,6 +10,7 @@
 #include <string>
 #include <string_view>
 
+#include "base/short_bytes.h"
 #include "bson/compare.h"
 #include "bson/value.h"
 
@@ -17,6 +18,7 @@ namespace underway::bson {
 
 // A missing value has the key of null.
 void AppendKey(std::string& out, Value value, bool descending = false);
+void AppendKey(ByteBuffer& out, Value value, bool descending = false);
 std::string Key(Value value);
 
 // The size of the key at the start of `bytes`. Throws if it is cut short or is not a key.

@@ -70,17 +70,20 @@ OwnedValue Restore(OwnedValue decoded, Kind kind, Reader& hint) {
 }  // namespace
 
 void WriteHint(std::span<const Slot> slots, std::string& hint) {
-  bool plain = true;
+  size_t plain = 0;
+  while (plain < slots.size() && slots[plain].order == plain &&
+         KindOf(slots[plain].value) == Kind::kAsDecoded) {
+    ++plain;
+  }
+  if (plain == slots.size()) return;
   for (size_t i = 0; i < slots.size(); ++i) {
     const Kind kind = KindOf(slots[i].value);
     if (kind == Kind::kLost) return void(hint = kReadDocument);
-    plain = plain && kind == Kind::kAsDecoded && slots[i].order == i;
     hint.push_back(static_cast<char>(slots[i].order << kKindBits | static_cast<int>(kind)));
     if (kind == Kind::kDecimal) {
       PutFixed(hint, static_cast<int16_t>(Decimal::FromValue(slots[i].value).exponent()));
     }
   }
-  if (plain) hint.clear();
 }
 
 bool Rebuild(std::span<const KeyField> fields, std::string_view key, std::string_view hint,

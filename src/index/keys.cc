@@ -150,7 +150,7 @@ class ArrayExpansion {
     generator_.Emit(&slots_[frame], out_);
     if (generator_.least_only_ && out_.size() == 2) {
       if (out_[1] < out_[0]) {
-        out_.bytes_.erase(0, out_.spans_[0].size);
+        std::memmove(out_.bytes_.data(), out_[1].data(), out_[1].size());
         out_.spans_[0].size = out_.spans_[1].size;
       }
       out_.spans_.pop_back();
@@ -212,7 +212,7 @@ bool KeyGenerator::FindHeads(bson::View document, std::vector<Slot>& slots) cons
   bool array = false;
   for (const auto& [name, value] : document) {
     for (size_t i = 0; i < width; ++i) {
-      if (name != fields_[i].head || !slots[i].value.missing()) continue;
+      if (!SameBytes(name, fields_[i].head) || !slots[i].value.missing()) continue;
       slots[i].value = value;
       slots[i].order = found++;
       array = array || value.is(Type::kArray);

@@ -17,6 +17,7 @@
 #include <vector>
 
 #include "base/error.h"
+#include "base/short_bytes.h"
 #include "bson/value.h"
 #include "catalog/catalog.h"
 #include "filter/filter.h"
@@ -66,9 +67,9 @@ class Keys {
     uint32_t size;
   };
 
-  std::string_view At(Span span) const { return {bytes_.data() + span.offset, span.size}; }
+  std::string_view At(Span span) const { return {bytes_.view().data() + span.offset, span.size}; }
 
-  std::string bytes_;
+  ByteBuffer bytes_;
   std::vector<Span> spans_;
   std::string hint_;
   std::vector<Slot> slots_;  // scratch

@@ -54,15 +54,17 @@ class TableMerger {
         most_entries_(round.worker_bytes() / 2 / kTableBytesPerEntry),
         snapshot_(context.store.Current()),
         runs_(runs),
-        side_(snapshot_->Scan(target.frozen, SideRange(piece))) {}
+        side_(snapshot_->Scan(target.frozen, SideRange(piece))) {
+    if (side_.Valid()) before_side_ = Fence(side_.key());
+  }
 
   void Merge(Round::Stride& stride, std::vector<store::TableWriter>& out) {
     for (bool more = true; more && (runs_.Valid() || side_.Valid());) {
-      const int order = !side_.Valid() ? -1 : !runs_.Valid() ? 1 : run_key().compare(side_.key());
+      const int order = Order();
       const size_t bytes = order < 0 ? Put(run_key(), runs_.value()) : PutSideRecord();
       more = order <= 0 ? stride.Step(bytes) : stride.StepUncounted(bytes);
       if (order <= 0) runs_.Next();
-      if (order >= 0) side_.Next();
+      if (order >= 0) NextSideRecord();
     }
     FinishTable();
     round_.Finish(RangeSet({piece_.begin, FirstUnmerged()}),
@@ -82,6 +84,19 @@ class TableMerger {
   }
 
   std::string_view run_key() const { return runs_.key().substr(1); }
+
+  // Of the runs' key and the side buffer's. What has ended comes last.
+  int Order() {
+    if (!side_.Valid()) return -1;
+    if (!runs_.Valid()) return 1;
+    if (before_side_.Admits(run_key(), std::max<size_t>(runs_.shared(), 1) - 1)) return -1;
+    return run_key() == side_.key() ? 0 : 1;
+  }
+
+  void NextSideRecord() {
+    side_.Next();
+    if (side_.Valid()) before_side_ = Fence(side_.key());
+  }
 
   size_t PutSideRecord() {
     const store::SideRecord record = store::SideRecord::Decode(side_.value());
@@ -116,6 +131,7 @@ class TableMerger {
   const std::shared_ptr<const store::Snapshot> snapshot_;
   Merger& runs_;
   store::Cursor side_;
+  Fence before_side_;
   std::optional<store::TableWriter> table_;
   uint64_t table_bytes_ = 0;
   uint64_t bytes_ = 0;

@@ -24,6 +24,8 @@ uint64_t CodeOf(std::string_view key, size_t shared) {
   return (kMaxOffset - shared) << 8 | static_cast<uint8_t>(key[shared]);
 }
 
+size_t SharedIn(uint64_t code) { return kMaxOffset - (code >> 8); }
+
 // The block's checksum has vouched for the bytes.
 size_t ReadVarint(const char*& at) {
   size_t value = static_cast<uint8_t>(*at++);
@@ -80,9 +82,8 @@ void RunReader::Next() {
   const size_t value_size = ReadVarint(at_);
   // A block's first key is stored whole.
   shared_ = new_block ? SharedPrefix(key(), {at_, added}) : kept;
-  key_size_ = kept + added;
-  if (key_size_ > key_.size()) key_.resize(key_size_);
-  std::memcpy(key_.data() + kept, at_, added);
+  key_.resize(kept);
+  key_.append({at_, added});
   value_ = {at_ + added, value_size};
   at_ += added + value_size;
   // Many runs take turns, more than the processor can follow.
@@ -128,7 +129,7 @@ void Merger::BreakTie(Player& stays, Player& rises) const {
   if (stays.code == kRepeat || stays.code == kExhausted) return;
   std::string_view greater = readers_[stays.reader].key();
   std::string_view lesser = readers_[rises.reader].key();
-  const size_t shared = SharedPrefix(greater, lesser, kMaxOffset - (stays.code >> 8));
+  const size_t shared = SharedPrefix(greater, lesser, SharedIn(stays.code));
   if (CodeOf(greater, shared) < CodeOf(lesser, shared)) {
     std::swap(stays.reader, rises.reader);
     std::swap(greater, lesser);
@@ -147,10 +148,11 @@ void Merger::Next() {
     }
   } while (rises.code == kRepeat);
   winner_ = rises;
+  shared_ = SharedIn(rises.code);
   CheckEnd();
 }
 
-void Merger::CheckEnd() { valid_ = winner_.code != kExhausted && key() < end_; }
+void Merger::CheckEnd() { valid_ = winner_.code != kExhausted && fence_.Admits(key(), shared_); }
 
 std::vector<std::string> SplitRuns(const SegmentFiles& files, std::span<const Run> runs,
                                    size_t parts) {

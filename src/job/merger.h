@@ -9,6 +9,7 @@
 #include <string_view>
 #include <vector>
 
+#include "base/short_bytes.h"
 #include "job/run_set.h"
 
 namespace underway::job {
@@ -21,7 +22,7 @@ class RunReader {
   bool valid() const { return valid_; }
   void Next();
 
-  std::string_view key() const { return {key_.data(), key_size_}; }
+  std::string_view key() const { return key_.view(); }
   std::string_view value() const { return value_; }
   // The bytes that key() shares with the key before it.
   size_t shared() const { return shared_; }
@@ -38,8 +39,7 @@ class RunReader {
   const char* at_ = nullptr;
   const char* block_end_ = nullptr;
   bool valid_ = true;
-  std::string key_;
-  size_t key_size_ = 0;
+  ByteBuffer key_;
   size_t shared_ = 0;
   std::string_view value_;
 };
@@ -50,11 +50,15 @@ class Merger {
  public:
   // `files` must outlive it.
   Merger(const SegmentFiles& files, std::span<const Run> runs, const Range& range);
+  Merger(const Merger&) = delete;
+  Merger& operator=(const Merger&) = delete;
 
   bool Valid() const { return valid_; }
   void Next();
   std::string_view key() const { return readers_[winner_.reader].key(); }
   std::string_view value() const { return readers_[winner_.reader].value(); }
+  // At least this many bytes of key() are those of the key before it.
+  size_t shared() const { return shared_; }
 
  private:
   struct Player {
@@ -67,10 +71,12 @@ class Merger {
   void BreakTie(Player& stays, Player& rises) const;
   void CheckEnd();
 
-  std::string end_;
+  const std::string end_;
+  Fence fence_{end_};
   std::vector<RunReader> readers_;
   std::vector<Player> losers_;  // Node i has children 2i and 2i + 1; reader r is leaf size() + r.
   Player winner_{};
+  size_t shared_ = 0;
   bool valid_ = false;
 };
 

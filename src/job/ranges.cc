@@ -1,5 +1,7 @@
 #include "job/ranges.h"
 
+#include <algorithm>
+
 namespace underway::job {
 
 void RangeSet::Add(Range range) {

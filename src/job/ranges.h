@@ -1,13 +1,9 @@
 // Sets of keys, as the ranges that a phase has yet to do or that a run was made from.
 #pragma once
 
-#include <algorithm>
-#include <bit>
 #include <string>
 #include <string_view>
 #include <vector>
-
-#include "base/coding.h"
 
 namespace underway::job {
 
@@ -22,17 +18,6 @@ struct Range {
 
 // The least key greater than `key`.
 inline std::string Successor(std::string_view key) { return std::string(key) + '\0'; }
-
-// How many leading bytes two keys share, given that they share the first `known`.
-inline size_t SharedPrefix(std::string_view a, std::string_view b, size_t known = 0) {
-  const size_t limit = std::min(a.size(), b.size());
-  for (; known + sizeof(uint64_t) <= limit; known += sizeof(uint64_t)) {
-    const uint64_t differing = Load<uint64_t>(&a[known]) ^ Load<uint64_t>(&b[known]);
-    if (differing != 0) return known + std::countr_zero(differing) / 8;
-  }
-  while (known < limit && a[known] == b[known]) ++known;
-  return known;
-}
 
 // Invariant: its ranges are sorted, not empty, and neither overlap nor touch.
 class RangeSet {

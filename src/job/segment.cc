@@ -23,15 +23,6 @@ uint64_t BlockChecksum(std::string_view stored, uint64_t id, uint64_t offset, ui
   return Checksum(stored, id + offset + (raw_size << 32));
 }
 
-char* WriteVarint(char* at, size_t value) {
-  for (; value >= 0x80; value >>= 7) *at++ = static_cast<char>(value | 0x80);
-  *at++ = static_cast<char>(value);
-  return at;
-}
-
-// Not std::ranges::copy, which g++ 12 does a byte at a time.
-char* WriteBytes(char* at, std::string_view bytes) { return at + bytes.copy(at, bytes.size()); }
-
 // Leaves `buffer` at least this long, with whatever contents.
 char* Room(std::string& buffer, size_t bytes) {
   if (buffer.size() < bytes) buffer = std::string(bytes + bytes / 16, '\0');
@@ -60,7 +51,7 @@ SegmentWriter::SegmentWriter(const SegmentFiles& files)
       output_(kFileHeader) {}
 
 void SegmentWriter::Add(std::string_view key, std::string_view value) {
-  size_t shared = SharedPrefix(last_key_, key);
+  size_t shared = SharedPrefix(last_key_.view(), key);
   if (shared == key.size()) return;
   const size_t most_bytes = kMaxSizesBytes + key.size() + value.size();
   if (filled_ + most_bytes > kBlockBytes) EndBlock();
@@ -75,8 +66,8 @@ void SegmentWriter::Add(std::string_view key, std::string_view value) {
   at = WriteVarint(at, shared);
   at = WriteVarint(at, key.size() - shared);
   at = WriteVarint(at, value.size());
-  at = WriteBytes(at, key.substr(shared));
-  filled_ = WriteBytes(at, value) - block_.data();
+  at = CopyBytes(at, key.substr(shared));
+  filled_ = CopyBytes(at, value) - block_.data();
   last_key_.assign(key);
   ++segment_.entries;
 }
@@ -111,9 +102,9 @@ Segment SegmentWriter::Finish() {
   CHECK(segment_.entries > 0);
   EndBlock();
   segment_.index_offset = file_bytes();
-  segment_.keys.end = last_key_.size() <= kBoundBytes
-                          ? Successor(last_key_)
-                          : store::PrefixEnd(last_key_.substr(0, kBoundBytes));
+  const std::string_view last = last_key_.view();
+  segment_.keys.end =
+      last.size() <= kBoundBytes ? Successor(last) : store::PrefixEnd(last.substr(0, kBoundBytes));
   compress_ = false;
   WriteBlock(index_);
   file_.Append(output_);

@@ -15,6 +15,7 @@
 #include <vector>
 
 #include "base/error.h"
+#include "base/short_bytes.h"
 #include "job/ranges.h"
 #include "store/files.h"
 
@@ -76,7 +77,7 @@ class SegmentWriter {
   store::FileWriter file_;
   std::string block_;  // Its first `filled_` bytes count.
   size_t filled_ = 0;
-  std::string last_key_;
+  ByteBuffer last_key_;
   std::string index_;
   std::string output_;
 };

@@ -3,12 +3,12 @@
 
 #include <algorithm>
 #include <cstdint>
-#include <cstring>
 #include <span>
 #include <string_view>
 
 #include "base/coding.h"
 #include "base/courtesy.h"
+#include "base/short_bytes.h"
 
 namespace underway::job {
 
@@ -27,9 +27,9 @@ class SortBuffer {
     if (used() + size + kEntryOverhead > mapped_) Grow(size);
     char* at = memory_ + bytes_;
     at[0] = static_cast<char>(slot);
-    std::memcpy(at + 1, key.data(), key.size());
-    StoreAt(at + 1 + key.size(), static_cast<uint32_t>(value.size()));
-    if (!value.empty()) std::memcpy(at + size - value.size(), value.data(), value.size());
+    at = CopyBytes(at + 1, key);
+    StoreAt(at, static_cast<uint32_t>(value.size()));
+    CopyBytes(at + sizeof(uint32_t), value);
     ++count_;
     refs()[0] = {0, static_cast<uint32_t>(bytes_), static_cast<uint32_t>(1 + key.size())};
     bytes_ += size;

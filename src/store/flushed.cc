@@ -110,25 +110,26 @@ bool Flushed::Scan::Advance() {
   if (leader_ == nullptr) return Elect();
   do {
     leader_->Next();
-  } while (leader_->valid() && (*leader_)->key() == key_);
-  if (!leader_->valid() || (*leader_)->key() >= limit_) return Elect();
+  } while (leader_->valid() && SameBytes((*leader_)->key(), key_.view()));
+  if (!leader_->valid() || !fence_.Admits((*leader_)->key(), (*leader_)->shared())) return Elect();
   key_.assign((*leader_)->key());
   return true;
 }
 
 bool Flushed::Scan::Elect() {
   leader_ = nullptr;
-  limit_ = end_;
+  std::string_view limit = end_;
   for (LevelReader& reader : readers_) {
-    while (reader.valid() && reader->key() <= key_) reader.Next();
-    if (!reader.valid() || reader->key() >= limit_) continue;
+    while (reader.valid() && reader->key() <= key_.view()) reader.Next();
+    if (!reader.valid() || reader->key() >= limit) continue;
     if (leader_ == nullptr || reader->key() < (*leader_)->key()) {
-      if (leader_ != nullptr) limit_ = (*leader_)->key();
+      if (leader_ != nullptr) limit = (*leader_)->key();
       leader_ = &reader;
     } else {
-      limit_ = reader->key();
+      limit = reader->key();
     }
   }
+  fence_ = Fence(limit);
   if (leader_ != nullptr) key_.assign((*leader_)->key());
   return leader_ != nullptr;
 }

@@ -10,6 +10,7 @@
 #include <string_view>
 #include <vector>
 
+#include "base/short_bytes.h"
 #include "store/cursor.h"
 #include "store/store.h"
 
@@ -49,7 +50,7 @@ class Flushed::Scan {
 
   bool Valid() const { return valid_; }
   void Next();
-  std::string_view key() const { return std::string_view(key_).substr(base_size_); }
+  std::string_view key() const { return key_.view().substr(base_size_); }
   std::string_view value() const { return value_; }
 
  private:
@@ -64,9 +65,9 @@ class Flushed::Scan {
   std::string begin_, end_;
   std::vector<LevelReader> readers_;
   LevelReader* leader_ = nullptr;  // At `key_`.
-  std::string_view limit_;  // No other reader has a key before this, and the range none after.
+  Fence fence_;  // No other reader has a key before its limit, and the range none after.
   bool valid_ = false;
-  std::string key_;
+  ByteBuffer key_;
   std::string_view value_;
 };
 

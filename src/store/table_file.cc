@@ -11,26 +11,8 @@
 namespace underway::store {
 namespace {
 
-// The footer: the kind of checksum, two handles, padding, the version and the magic number.
-constexpr size_t kFooterBytes = 53;
-constexpr size_t kVersionOffset = 41;
-constexpr uint32_t kFormatVersion = 5;
-constexpr uint64_t kMagic = 0x88e241b785f4cff7;
-constexpr char kXxh3 = 4;
-
-// After each block: its compression, and a checksum that covers that too.
-constexpr size_t kTrailerBytes = 5;
-constexpr uint32_t kLastBytePrime = 0x6b9083d9;
-constexpr uint8_t kUncompressed = 0;
-constexpr uint8_t kLz4 = 4;
-
 constexpr uint32_t kHasHashIndex = uint32_t{1} << 31;
 constexpr size_t kMaxHashedBlockBytes = 1 << 16;
-constexpr uint32_t kOneLevelIndex = 0;
-constexpr uint32_t kTwoLevelIndex = 2;
-constexpr char kDeletion = 0;
-constexpr char kValue = 1;
-constexpr char kSingleDeletion = 7;
 
 // The window stays in the processor's cache. The kernel is asked for more, for a cold disk.
 constexpr uint64_t kWindowBytes = 64 << 10;
@@ -48,7 +30,6 @@ char* Room(std::string& buffer, size_t bytes) {
 
 }  // namespace
 
-// Entries, then restart offsets, an optional hash index, and the number of restarts.
 void TableFile::Block::Assign(std::string_view contents) {
   const auto drop = [&](uint64_t bytes) {
     if (bytes > contents.size()) Damaged();
@@ -63,7 +44,7 @@ void TableFile::Block::Assign(std::string_view contents) {
   }
   end_ = drop(restarts * sizeof(uint32_t));
   at_ = contents.data();
-  key_size_ = 0;
+  key_.clear();
 }
 
 inline uint64_t TableFile::Block::Varint() {
@@ -84,10 +65,10 @@ inline std::string_view TableFile::Block::Take(uint64_t size) {
 
 inline void TableFile::Block::TakeKey(uint64_t shared, uint64_t added) {
   const std::string_view suffix = Take(added);
-  if (shared > key_size_) Damaged();
-  key_size_ = shared + added;
-  if (key_size_ > key_.size()) key_.resize(key_size_);
-  std::memcpy(key_.data() + shared, suffix.data(), added);
+  if (shared > key_.size()) Damaged();
+  shared_ = shared;
+  key_.resize(shared);
+  key_.append(suffix);
 }
 
 std::string_view TableFile::Block::NextValue() {
@@ -104,7 +85,7 @@ TableFile::Handle TableFile::Block::NextHandle() {
   if (shared == 0) return last_ = {Varint(), Varint()};
   const uint64_t zigzag = Varint();
   const uint64_t growth = (zigzag >> 1) ^ -(zigzag & 1);
-  return last_ = {last_.offset + last_.size + kTrailerBytes, last_.size + growth};
+  return last_ = {last_.offset + last_.size + sst::kTrailerBytes, last_.size + growth};
 }
 
 TableFile::TableFile(rocksdb::FileSystem& files, std::string path, uint64_t size,
@@ -116,10 +97,10 @@ TableFile::TableFile(rocksdb::FileSystem& files, std::string path, uint64_t size
     Fail(Code::kFileStreamFailed, "cannot open {}: {}", path_, status.ToString());
   }
   file_->Hint(rocksdb::FSRandomAccessFile::kRandom);  // The kernel would take megabytes at once.
-  const std::string_view footer = Read({size - kFooterBytes, kFooterBytes}, scratch_);
-  if (Load<uint64_t>(&footer[kVersionOffset + sizeof(uint32_t)]) != kMagic) Damaged();
-  RequireKnown(Load<uint32_t>(&footer[kVersionOffset]) == kFormatVersion, "version");
-  RequireKnown(footer[0] == kXxh3, "checksum");
+  const std::string_view footer = Read({size - sst::kFooterBytes, sst::kFooterBytes}, scratch_);
+  if (Load<uint64_t>(&footer[sst::kVersionOffset + sizeof(uint32_t)]) != sst::kMagic) Damaged();
+  RequireKnown(Load<uint32_t>(&footer[sst::kVersionOffset]) == sst::kFormatVersion, "version");
+  RequireKnown(footer[0] == sst::kXxh3, "checksum");
   Reader handles(footer.substr(1));
   const Handle directory{handles.Varint(), handles.Varint()};
   const Handle index{handles.Varint(), handles.Varint()};
@@ -145,15 +126,16 @@ std::string_view TableFile::Read(Handle extent, std::string& buffer) const {
 }
 
 void TableFile::Unpack(Handle handle, std::string_view stored, Block& block, bool borrow) const {
-  if (handle.size > stored.size() || stored.size() - handle.size < kTrailerBytes) Damaged();
+  if (handle.size > stored.size() || stored.size() - handle.size < sst::kTrailerBytes) Damaged();
   const auto compression = static_cast<uint8_t>(stored[handle.size]);
   const auto checksum = Load<uint32_t>(&stored[handle.size + 1]);
   stored = stored.substr(0, handle.size);
-  if ((static_cast<uint32_t>(Checksum(stored)) ^ (compression * kLastBytePrime)) != checksum) {
+  if (sst::BlockChecksum(stored, compression) != checksum) {
     Fail(Code::kDataCorruptionDetected, "{} is damaged at byte {}", path_, handle.offset);
   }
-  if (compression == kUncompressed) return block.Assign(borrow ? stored : block.buffer = stored);
-  RequireKnown(compression == kLz4, "compression");
+  if (compression == sst::kUncompressed)
+    return block.Assign(borrow ? stored : block.buffer = stored);
+  RequireKnown(compression == sst::kLz4, "compression");
   Reader packed(stored);
   const auto size = static_cast<int>(packed.Varint());
   char* contents = Room(block.buffer, size);
@@ -165,12 +147,12 @@ void TableFile::Unpack(Handle handle, std::string_view stored, Block& block, boo
 }
 
 void TableFile::ReadBlock(Handle handle, Block& block) {
-  const std::string_view stored = Read({handle.offset, handle.size + kTrailerBytes}, scratch_);
+  const std::string_view stored = Read({handle.offset, handle.size + sst::kTrailerBytes}, scratch_);
   Unpack(handle, stored, block, /*borrow=*/false);
 }
 
 void TableFile::ReadData(Handle handle) {
-  const uint64_t bytes = handle.size + kTrailerBytes;
+  const uint64_t bytes = handle.size + sst::kTrailerBytes;
   if (handle.offset < window_offset_ || handle.offset + bytes > window_offset_ + window_.size()) {
     // Not before the second window: many scans need only a little of a file.
     const uint64_t ahead = BurstBytes();
@@ -191,7 +173,7 @@ void TableFile::ReadProperties(Handle directory) {
   Block properties;
   for (ReadBlock(directory, blocks); !blocks.done();) {
     Reader handle(blocks.NextValue());
-    if (blocks.key() == "rocksdb.properties")
+    if (blocks.key() == sst::kPropertiesBlock)
       ReadBlock({handle.Varint(), handle.Varint()}, properties);
     RequireKnown(blocks.key() != "rocksdb.range_del" && blocks.key() != "rocksdb.compression_dict",
                  "kind of block");
@@ -199,14 +181,14 @@ void TableFile::ReadProperties(Handle directory) {
   bool deltas = false;
   while (!properties.done()) {
     Reader value(properties.NextValue());
-    if (properties.key() == "rocksdb.index.key.is.user.key") {
-      index_tag_bytes_ = value.Varint() != 0 ? 0 : kTagBytes;
-    } else if (properties.key() == "rocksdb.index.value.is.delta.encoded") {
+    if (properties.key() == sst::kUntaggedIndexProperty) {
+      index_tag_bytes_ = value.Varint() != 0 ? 0 : sst::kTagBytes;
+    } else if (properties.key() == sst::kDeltaIndexProperty) {
       deltas = value.Varint() != 0;
-    } else if (properties.key() == "rocksdb.block.based.table.index.type") {
+    } else if (properties.key() == sst::kIndexTypeProperty) {
       const auto type = value.Fixed<uint32_t>();
-      RequireKnown(type == kOneLevelIndex || type == kTwoLevelIndex, "kind of index");
-      partitioned_ = type == kTwoLevelIndex;
+      RequireKnown(type == sst::kOneLevelIndex || type == sst::kTwoLevelIndex, "kind of index");
+      partitioned_ = type == sst::kTwoLevelIndex;
     }
   }
   RequireKnown(deltas, "index encoding");
@@ -236,11 +218,14 @@ bool TableFile::NextDataBlock(std::string_view begin) {
 void TableFile::Next() {
   valid_ = !data_.done() || NextDataBlock({});
   if (!valid_) return;
+  const size_t last_size = std::max(data_.key().size(), sst::kTagBytes);
   value_ = data_.NextValue();
-  if (data_.key().size() < kTagBytes) Damaged();
-  const char kind = data_.key()[data_.key().size() - kTagBytes];
-  deleted_ = kind != kValue;
-  if (deleted_) RequireKnown(kind == kDeletion || kind == kSingleDeletion, "kind of record");
+  if (data_.key().size() < sst::kTagBytes) Damaged();
+  shared_ = std::min({data_.shared(), last_size - sst::kTagBytes, key().size()});
+  const char kind = data_.key()[data_.key().size() - sst::kTagBytes];
+  deleted_ = kind != sst::kValue;
+  if (deleted_)
+    RequireKnown(kind == sst::kDeletion || kind == sst::kSingleDeletion, "kind of record");
 }
 
 }  // namespace underway::store

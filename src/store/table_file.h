@@ -11,6 +11,9 @@
 #include <string>
 #include <string_view>
 
+#include "base/short_bytes.h"
+#include "store/table_format.h"
+
 namespace rocksdb {
 class FileSystem;
 class FSRandomAccessFile;
@@ -27,24 +30,24 @@ class TableFile {
   // Versions of one key come newest first.
   bool valid() const { return valid_; }
   void Next();
-  std::string_view key() const { return data_.key().substr(0, data_.key().size() - kTagBytes); }
+  std::string_view key() const {
+    return data_.key().substr(0, data_.key().size() - sst::kTagBytes);
+  }
+  // At least this many bytes of key() are those of the key before it.
+  size_t shared() const { return shared_; }
   std::string_view value() const { return value_; }
   bool deleted() const { return deleted_; }
 
  private:
-  static constexpr size_t kTagBytes = 8;  // The kind of record, and its sequence number.
-
-  struct Handle {
-    uint64_t offset = 0;
-    uint64_t size = 0;
-  };
+  using Handle = sst::Handle;
 
   // The entries of one block.
   class Block {
    public:
     void Assign(std::string_view contents);
     bool done() const { return at_ == end_; }
-    std::string_view key() const { return {key_.data(), key_size_}; }
+    std::string_view key() const { return key_.view(); }
+    size_t shared() const { return shared_; }
     std::string_view NextValue();
     // In an index, whose values have no length and may be deltas.
     Handle NextHandle();
@@ -58,8 +61,8 @@ class TableFile {
 
     const char* at_ = nullptr;
     const char* end_ = nullptr;
-    std::string key_;
-    size_t key_size_ = 0;
+    ByteBuffer key_;
+    size_t shared_ = 0;
     Handle last_;
   };
 
@@ -83,6 +86,7 @@ class TableFile {
   uint64_t window_offset_ = 0;
   uint64_t prefetched_ = 0;
   bool valid_ = true;
+  size_t shared_ = 0;
   bool deleted_ = false;
   std::string_view value_;
 };

@@ -2,22 +2,55 @@
 
 #include <rocksdb/sst_file_writer.h>
 
+#include "base/short_bytes.h"
 #include "store/database.h"
 #include "store/rocks.h"
 #include "store/store.h"
+#include "store/table_builder.h"
 
 namespace underway::store {
+namespace {
+
+class RocksTable final : public TableBuilder {
+ public:
+  RocksTable(Database& database, Prefix target, const std::string& path) {
+    rocksdb::ColumnFamilyHandle* family = database.handle(target.family);
+    rocksdb::Options options = database.db().GetOptions(family);
+    // They serve flushes and compactions, and cost a call for each entry.
+    options.table_properties_collector_factories.clear();
+    writer_ =
+        std::make_unique<rocksdb::SstFileWriter>(rocksdb::EnvOptions(options), options, family,
+                                                 /*invalidate_page_cache=*/false);
+    Require(writer_->Open(path), "create a table file");
+    key_.assign(PrefixBytes(target));
+  }
+
+  void Add(std::string_view key, std::string_view value) override {
+    key_.resize(kPrefixBytes);
+    key_.append(key);
+    const rocksdb::Status status = writer_->Put(key_.view(), value);
+    CHECK(!status.IsInvalidArgument());  // Keys out of order.
+    Require(status, "write a table file");
+  }
+  void Finish() override { Require(writer_->Finish(), "finish a table file"); }
+  uint64_t file_bytes() const override { return writer_->FileSize(); }
+
+ private:
+  std::unique_ptr<rocksdb::SstFileWriter> writer_;
+  ByteBuffer key_;
+};
+
+}  // namespace
 
 struct TableWriter::State {
   ~State() {
-    writer.reset();
+    builder.reset();
     database->db().GetEnv()->DeleteFile(path).PermitUncheckedError();
   }
 
   std::shared_ptr<Database> database;
   std::string path;
-  std::string key;
-  std::optional<rocksdb::SstFileWriter> writer;  // From the first entry until Finish.
+  std::unique_ptr<TableBuilder> builder;  // From the first entry until Finish.
   uint64_t finished_bytes = 0;
 };
 
@@ -26,7 +59,6 @@ TableWriter::TableWriter(Store& store, Prefix target)
   static std::atomic<uint64_t> next_number = 0;
   state_->database = store.database();
   state_->path = state_->database->files().Path(fmt::format("table-{}.tmp", next_number++));
-  state_->key = PrefixBytes(target);
 }
 
 TableWriter::~TableWriter() = default;
@@ -35,32 +67,24 @@ TableWriter& TableWriter::operator=(TableWriter&&) noexcept = default;
 
 void TableWriter::Add(std::string_view key, std::string_view value) {
   State& s = *state_;
-  if (!s.writer) {
-    rocksdb::ColumnFamilyHandle* family = s.database->handle(target_.family);
-    rocksdb::Options options = s.database->db().GetOptions(family);
-    // They serve flushes and compactions, and cost a call for each entry.
-    options.table_properties_collector_factories.clear();
-    s.writer.emplace(rocksdb::EnvOptions(options), options, family,
-                     /*invalidate_page_cache=*/false);
-    Require(s.writer->Open(s.path), "create a table file");
+  if (!s.builder) {
+    s.builder = target_.family == Family::kIndexes
+                    ? NewIndexTable(*s.database, target_, s.path)
+                    : std::make_unique<RocksTable>(*s.database, target_, s.path);
   }
-  s.key.resize(kPrefixBytes);
-  s.key.append(key);
-  const rocksdb::Status status = s.writer->Put(s.key, value);
-  CHECK(!status.IsInvalidArgument());  // Keys out of order.
-  Require(status, "write a table file");
+  s.builder->Add(key, value);
   ++entries_;
 }
 
 void TableWriter::Finish() {
-  if (!state_->writer) return;
-  Require(state_->writer->Finish(), "finish a table file");
-  state_->finished_bytes = state_->writer->FileSize();
-  state_->writer.reset();
+  if (!state_->builder) return;
+  state_->builder->Finish();
+  state_->finished_bytes = state_->builder->file_bytes();
+  state_->builder.reset();
 }
 
 uint64_t TableWriter::file_bytes() const {
-  return state_->writer ? state_->writer->FileSize() : state_->finished_bytes;
+  return state_->builder ? state_->builder->file_bytes() : state_->finished_bytes;
 }
 
 const std::string& TableWriter::path() const { return state_->path; }

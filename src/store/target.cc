@@ -18,12 +18,13 @@ bson::Value ClusterValue(bson::View document, std::string_view path) {
 }
 
 // `out` must have room, or earlier views would dangle.
-std::string_view AppendEntryKey(std::string& out, Section section, std::string_view first,
+std::string_view AppendEntryKey(ByteBuffer& out, Section section, std::string_view first,
                                 std::string_view second = {}) {
   const size_t start = out.size();
   out.push_back(static_cast<char>(section));
-  out.append(first).append(second);
-  return std::string_view(out).substr(start);
+  out.append(first);
+  out.append(second);
+  return out.view().substr(start);
 }
 
 }  // namespace
@@ -94,7 +95,7 @@ void TargetFunction::GenerateIndex(bson::View document, const DocumentKey& key,
   const bool unindexable = keys.unindexable() != index::Unindexable::kNo;
 
   // All entries share one value, which comes first.
-  std::string& bytes = out.bytes_;
+  ByteBuffer& bytes = out.bytes_;
   if (unindexable) {
     bytes.push_back(static_cast<char>(keys.unindexable()));
   } else {
@@ -104,7 +105,7 @@ void TargetFunction::GenerateIndex(bson::View document, const DocumentKey& key,
   size_t room = bytes.size() + (keys.size() + 1) * (1 + key.bytes().size());
   for (size_t i = 0; i < keys.size(); ++i) room += keys[i].size();
   bytes.reserve(room);
-  const std::string_view value = bytes;
+  const std::string_view value = bytes.view();
 
   if (unindexable) {
     out.entries_.push_back({AppendEntryKey(bytes, Section::kUnindexable, key.bytes()), value});

@@ -19,6 +19,7 @@
 #include <string_view>
 #include <vector>
 
+#include "base/short_bytes.h"
 #include "bson/value.h"
 #include "catalog/catalog.h"
 #include "index/keys.h"
@@ -49,7 +50,7 @@ class Entries {
   friend class TargetFunction;
 
   std::vector<Entry> entries_;
-  std::string bytes_;
+  ByteBuffer bytes_;
   uint32_t multikey_ = 0;
   index::Keys keys_;
 };
@@ -66,12 +67,12 @@ class DocumentKey {
   // From a stored key, whose first `cluster_size` bytes are the cluster key.
   void Assign(std::string_view key, size_t cluster_size);
 
-  std::string_view bytes() const { return bytes_; }
+  std::string_view bytes() const { return bytes_.view(); }
   std::string_view cluster() const { return bytes().substr(0, cluster_size_); }
   std::string_view id() const { return bytes().substr(cluster_size_); }
 
  private:
-  std::string bytes_;
+  ByteBuffer bytes_;
   size_t cluster_size_ = 0;
 };
 

@@ -1,0 +1,233 @@
+#include <lz4.h>
+#include <rocksdb/file_system.h>
+#include <rocksdb/table.h>
+
+#include <map>
+#include <vector>
+
+#include "base/short_bytes.h"
+#include "store/database.h"
+#include "store/rocks.h"
+#include "store/table_builder.h"
+#include "store/table_format.h"
+
+namespace underway::store {
+namespace {
+
+using sst::Handle;
+
+constexpr size_t kAppendBytes = 256 << 10;
+constexpr uint32_t kExternalFileVersion = 2;
+
+template <class T>
+std::string Fixed(T value) {
+  std::string bytes;
+  PutFixed(bytes, value);
+  return bytes;
+}
+
+std::string Varint(uint64_t value) {
+  std::string bytes;
+  PutVarint(bytes, value);
+  return bytes;
+}
+
+std::string Encode(Handle handle) { return Varint(handle.offset) + Varint(handle.size); }
+
+// Each key that it stores is `prefix`, the key given and `tag`.
+class BlockBuilder {
+ public:
+  BlockBuilder(int restart_interval, std::string prefix = {}, std::string tag = {})
+      : restart_interval_(restart_interval), prefix_(std::move(prefix)), tag_(std::move(tag)) {}
+
+  // `shared` counts the bytes that `key` shares with last_key().
+  void Add(std::string_view key, std::string_view value, size_t shared) {
+    last_key_.resize(shared);
+    last_key_.append(key.substr(shared));
+    std::string_view prefix;
+    if (until_restart_-- == 0) {
+      until_restart_ = restart_interval_ - 1;
+      restarts_.push_back(bytes_.size());
+      prefix = prefix_;
+      shared = 0;
+    }
+    const size_t start = bytes_.size();
+    const size_t added = prefix.size() + key.size() - shared + tag_.size();
+    bytes_.resize(start + 3 * kMaxVarintBytes + added + value.size());
+    char* at = bytes_.data() + start;
+    at = WriteVarint(at, prefix_.size() - prefix.size() + shared);
+    at = WriteVarint(at, added);
+    at = WriteVarint(at, value.size());
+    at = CopyBytes(at, prefix);
+    at = CopyBytes(at, key.substr(shared));
+    at = CopyBytes(at, tag_);
+    bytes_.resize(CopyBytes(at, value) - bytes_.data());
+  }
+  void Add(std::string_view key, std::string_view value) {
+    Add(key, value, SharedPrefix(last_key(), key));
+  }
+
+  // Valid until the next entry, which begins another block.
+  std::string_view Finish() {
+    for (const uint32_t restart : restarts_) PutFixed(bytes_, restart);
+    PutFixed(bytes_, static_cast<uint32_t>(restarts_.size()));
+    const std::string_view contents = bytes_.view();
+    bytes_.clear();
+    restarts_.clear();
+    until_restart_ = 0;
+    return contents;
+  }
+
+  size_t size() const { return bytes_.size() + restarts_.size() * sizeof(uint32_t); }
+  std::string_view last_key() const { return last_key_.view(); }
+
+ private:
+  const int restart_interval_;
+  const std::string prefix_, tag_;
+  int until_restart_ = 0;
+  ByteBuffer bytes_;
+  std::vector<uint32_t> restarts_;
+  ByteBuffer last_key_;
+};
+
+class IndexTable final : public TableBuilder {
+ public:
+  IndexTable(rocksdb::FileSystem& files, const rocksdb::BlockBasedTableOptions& options,
+             Prefix target, const std::string& path)
+      : family_(target.family),
+        block_bytes_(options.block_size),
+        partition_bytes_(options.metadata_block_size),
+        data_(options.block_restart_interval, PrefixBytes(target), Fixed<uint64_t>(sst::kValue)),
+        partition_(options.index_block_restart_interval, PrefixBytes(target)),
+        top_(options.index_block_restart_interval, PrefixBytes(target)) {
+    rocksdb::FileOptions file_options;
+    file_options.strict_bytes_per_sync = true;  // Each writeback waits for the one before.
+    Require(files.NewWritableFile(path, file_options, &file_, nullptr), "create a table file");
+  }
+
+  void Add(std::string_view key, std::string_view value) override {
+    const std::string_view last = data_.last_key();
+    const size_t shared = SharedPrefix(last, key);
+    CHECK(entries_ == 0 || IsBefore(last, key, shared));
+    // A block's key in the index is at or above its last, and below the next block's first.
+    if (data_.size() >= block_bytes_) {
+      EndDataBlock(shared + 1 < key.size() ? key.substr(0, shared + 1) : last);
+    }
+    data_.Add(key, value, shared);
+    ++entries_;
+    key_bytes_ += key.size();
+    value_bytes_ += value.size();
+  }
+
+  void Finish() override {
+    EndDataBlock(data_.last_key());
+    if (partition_.size() != 0) EndPartition();
+    const uint64_t data_bytes = file_bytes();
+    for (const Partition& partition : partitions_) {
+      top_.Add(partition.last_key, Encode(WriteCompressed(partition.contents)));
+    }
+    const Handle index = WriteCompressed(top_.Finish());
+    BlockBuilder directory(1);
+    directory.Add(sst::kPropertiesBlock, Encode(WriteProperties(data_bytes, index)));
+    WriteFooter(Write(directory.Finish()), index);
+    Append();
+    Require(file_->Sync({}, nullptr), "sync a table file");
+    Require(file_->Close({}, nullptr), "close a table file");
+  }
+
+  uint64_t file_bytes() const override { return appended_ + output_.size(); }
+
+ private:
+  // Of the index. RocksDB expects them side by side, so they wait for the end.
+  struct Partition {
+    std::string last_key;
+    std::string contents;
+  };
+
+  void EndDataBlock(std::string_view separator) {
+    partition_.Add(separator, Encode(WriteCompressed(data_.Finish())));
+    ++data_blocks_;
+    if (partition_.size() >= partition_bytes_) EndPartition();
+  }
+
+  void EndPartition() {
+    partitions_.push_back({std::string(partition_.last_key()), std::string(partition_.Finish())});
+  }
+
+  Handle WriteProperties(uint64_t data_bytes, Handle index) {
+    const std::map<std::string_view, std::string> properties = {
+        {sst::kIndexTypeProperty, Fixed(sst::kTwoLevelIndex)},
+        {sst::kUntaggedIndexProperty, Varint(1)},
+        {sst::kDeltaIndexProperty, Varint(0)},
+        {"rocksdb.column.family.id", Varint(static_cast<uint64_t>(family_))},
+        {"rocksdb.comparator", rocksdb::BytewiseComparator()->Name()},
+        {"rocksdb.compression", "LZ4"},
+        {"rocksdb.data.size", Varint(data_bytes)},
+        {"rocksdb.external_sst_file.global_seqno", Fixed<uint64_t>(0)},
+        {"rocksdb.external_sst_file.version", Fixed(kExternalFileVersion)},
+        {"rocksdb.index.partitions", Varint(partitions_.size())},
+        {"rocksdb.index.size", Varint(file_bytes() - data_bytes)},
+        {"rocksdb.num.data.blocks", Varint(data_blocks_)},
+        {"rocksdb.num.entries", Varint(entries_)},
+        {"rocksdb.raw.key.size", Varint(key_bytes_ + entries_ * (kPrefixBytes + sst::kTagBytes))},
+        {"rocksdb.raw.value.size", Varint(value_bytes_)},
+        {"rocksdb.top-level.index.size", Varint(index.size)}};
+    BlockBuilder block(static_cast<int>(properties.size()));
+    for (const auto& [name, value] : properties) block.Add(name, value);
+    return Write(block.Finish());
+  }
+
+  void WriteFooter(Handle directory, Handle index) {
+    std::string footer = sst::kXxh3 + Encode(directory) + Encode(index);
+    footer.resize(sst::kVersionOffset);
+    PutFixed(footer, sst::kFormatVersion);
+    PutFixed(footer, sst::kMagic);
+    output_.append(footer);
+  }
+
+  Handle WriteCompressed(std::string_view contents) {
+    const auto size = static_cast<int>(contents.size());
+    packed_.resize(kMaxVarintBytes + LZ4_compressBound(size));
+    char* at = WriteVarint(packed_.data(), size);
+    const int packed = LZ4_compress_default(contents.data(), at, size, LZ4_compressBound(size));
+    packed_.resize(at + packed - packed_.data());
+    if (packed == 0 || packed_.size() >= contents.size()) return Write(contents);
+    return Write(packed_.view(), sst::kLz4);
+  }
+
+  Handle Write(std::string_view stored, uint8_t compression = sst::kUncompressed) {
+    const Handle handle{file_bytes(), stored.size()};
+    output_.append(stored);
+    PutFixed(output_, compression);
+    PutFixed(output_, sst::BlockChecksum(stored, compression));
+    if (output_.size() >= kAppendBytes) Append();
+    return handle;
+  }
+
+  void Append() {
+    Require(file_->Append(output_.view(), {}, nullptr), "write a table file");
+    appended_ += output_.size();
+    output_.clear();
+  }
+
+  const Family family_;
+  const size_t block_bytes_, partition_bytes_;
+  BlockBuilder data_, partition_, top_;
+  std::vector<Partition> partitions_;
+  std::unique_ptr<rocksdb::FSWritableFile> file_;
+  ByteBuffer packed_, output_;
+  uint64_t appended_ = 0;
+  uint64_t entries_ = 0, data_blocks_ = 0, key_bytes_ = 0, value_bytes_ = 0;
+};
+
+}  // namespace
+
+std::unique_ptr<TableBuilder> NewIndexTable(Database& database, Prefix target,
+                                            const std::string& path) {
+  const rocksdb::Options options = database.db().GetOptions(database.handle(target.family));
+  return std::make_unique<IndexTable>(
+      *database.db().GetFileSystem(),
+      *options.table_factory->GetOptions<rocksdb::BlockBasedTableOptions>(), target, path);
+}
+
+}  // namespace underway::store

@@ -1,0 +1,52 @@
+// Private to the store: RocksDB's block-based table of format version 5, as Tuning sets it up.
+//
+//   data blocks; index blocks; properties; a directory that names those; the footer
+//   block:   entries, restart offsets, an optional hash index, the number of restarts; a trailer
+//   entry:   varint sizes of the shared prefix, the rest of the key and the value; then those two
+//   trailer: the block's compression, and a checksum that covers that too
+//   footer:  the kind of checksum, two handles, padding, the version and the magic number
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <string_view>
+
+#include "base/coding.h"
+
+namespace underway::store::sst {
+
+inline constexpr size_t kFooterBytes = 53;
+inline constexpr size_t kVersionOffset = 41;
+inline constexpr uint32_t kFormatVersion = 5;
+inline constexpr uint64_t kMagic = 0x88e241b785f4cff7;
+inline constexpr char kXxh3 = 4;
+
+inline constexpr size_t kTrailerBytes = 5;
+inline constexpr uint8_t kUncompressed = 0;
+inline constexpr uint8_t kLz4 = 4;
+
+// A data block's keys end in a tag: the kind of record, and its sequence number.
+inline constexpr size_t kTagBytes = 8;
+inline constexpr char kDeletion = 0;
+inline constexpr char kValue = 1;
+inline constexpr char kSingleDeletion = 7;
+
+inline constexpr std::string_view kPropertiesBlock = "rocksdb.properties";
+inline constexpr std::string_view kIndexTypeProperty = "rocksdb.block.based.table.index.type";
+inline constexpr std::string_view kUntaggedIndexProperty = "rocksdb.index.key.is.user.key";
+inline constexpr std::string_view kDeltaIndexProperty = "rocksdb.index.value.is.delta.encoded";
+inline constexpr uint32_t kOneLevelIndex = 0;
+inline constexpr uint32_t kTwoLevelIndex = 2;
+
+// Where a block is. The size leaves out its trailer.
+struct Handle {
+  uint64_t offset = 0;
+  uint64_t size = 0;
+};
+
+inline uint32_t BlockChecksum(std::string_view stored, uint8_t compression) {
+  constexpr uint32_t kLastBytePrime = 0x6b9083d9;
+  return static_cast<uint32_t>(Checksum(stored)) ^ (compression * kLastBytePrime);
+}
+
+}  // namespace underway::store::sst
