@@ -2,6 +2,7 @@
 
 The first generator loads, warms and builds alone, so that one report holds every latency. All of
 them share the peak. Deletes balance inserts, so every system keeps the same number of invoices.
+A generator on a member's machine reads only from that member, which spares a slow network.
 """
 
 import argparse
@@ -20,6 +21,7 @@ from latency_plot import Report
 from pinned_sets import await_healthy, initiate, warm
 
 ALREADY_INITIALIZED = 23
+CORES_BESIDE_A_MEMBER = 3  # The last ones, since members take the first.
 
 
 def combined(parts: list[Report], warm_up: float) -> Report:
@@ -54,6 +56,9 @@ class Generator:
         options = self.options
         flags = ("--balance", *flags)
         cores = sorted(os.sched_getaffinity(0))
+        if options.host:
+            cores = cores[-CORES_BESIDE_A_MEMBER:]
+            flags += (f"--read-from={options.host}:{turn.layout.first_port}",)
         return run_bench(
             options, turn.layout, cores, f"{turn.label}-{step}", options.documents, flags
         )

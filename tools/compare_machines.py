@@ -55,6 +55,7 @@ def parse_arguments() -> argparse.Namespace:
     part = parts.add_parser("generator", help="run each turn's traffic")
     part.set_defaults(act=lambda options, own: Generator(options).run(own))
     part.add_argument("--part", type=int, default=0, help="which generator this is, from 0")
+    part.add_argument("--host", help="its name in --hosts, if this is a member's machine")
     options = parser.parse_args()
     if not options.mongod and not options.baseline:
         parser.error("give --mongod, --baseline or both")
