@@ -178,6 +178,9 @@ rocksdb::ColumnFamilyOptions Tuning::ForFamily(Family family) const {
   options.compression = rocksdb::kLZ4Compression;
   options.level_compaction_dynamic_level_bytes = true;
   options.max_bytes_for_level_base = 512 * kMiB;
+  // Each flush, compaction and ingest holds up apply for a time that grows with the family's
+  // tables. With larger ones at each level, 1.5 TB takes about 4,000 instead of 24,000.
+  options.target_file_size_multiplier = 2;
   options.level0_file_num_compaction_trigger = 6;  // Room for SmallTables to work.
   if (family == Family::kDocuments || family == Family::kClustered) {
     // Updates fall everywhere, so each compaction of level 0 rewrites the whole level below. These
