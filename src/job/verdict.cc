@@ -7,6 +7,7 @@
 #include "job/offenders.h"
 #include "job/saver.h"
 #include "job/scan.h"
+#include "store/duplicate_scan.h"
 
 namespace underway::job {
 namespace {
@@ -104,26 +105,25 @@ class Judge {
     state_.left.Remove(round.done());
   }
 
-  // Compares each entry of the piece with the next one.
   void Search(Range piece, Round& round, Round::Stride& stride) {
     const std::shared_ptr<const store::Snapshot> snapshot = context_.store.Current();
     const store::CollectionView& collection = FindCollection(*snapshot, work_.collection);
     const store::IndexView& index = IndexOf(collection, state_.index);
     if (index.prefix != state_.target) return round.End();
-    store::Cursor cursor = collection.ScanIndex(index, {piece.begin, piece.end},
-                                                store::Direction::kForward, store::Access::kBulk);
-    std::string key;
-    while (cursor.Valid() && cursor.key() < piece.end) {
-      key.assign(cursor.index_key());
-      cursor.Next();
-      if (!cursor.Valid()) break;
-      if (cursor.index_key() == key) {
+    // A limit counts documents, and the phase keeps to it like any other.
+    using Visit = store::DuplicateScan::Visit;
+    const Visit visit = context_.throttle.rate() == 0 ? Visit::kSuspects : Visit::kEveryKey;
+    for (store::DuplicateScan scan(collection, index, {piece.begin, piece.end}, visit);
+         scan.Next();) {
+      if (scan.duplicated()) {
         round.Finish({}, [&] {
-          if (suspects_.size() < kMaxOffenders) suspects_.insert(key);
+          if (suspects_.size() < kMaxOffenders) suspects_.emplace(scan.index_key());
           if (suspects_.size() == kMaxOffenders) round.End();
         });
       }
-      if (!stride.Step(key.size())) piece.end = std::min(piece.end, store::PrefixEnd(key));
+      if (stride.Step(scan.index_key().size())) continue;
+      piece.end = std::min(piece.end, store::PrefixEnd(scan.index_key()));
+      break;
     }
     round.Finish(RangeSet(std::move(piece)), [] {});
   }

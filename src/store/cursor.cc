@@ -55,7 +55,7 @@ struct Cursor::State {
 };
 
 Cursor::Cursor(const Snapshot& snapshot, Family family, std::string_view base,
-               const KeyRange& range, Direction direction, Access access)
+               const KeyRange& range, Direction direction, Access access, TableFilter filter)
     : state_(new State{.database = snapshot.database_.get(),
                        .layer = snapshot.layer_.get(),
                        .epoch = snapshot.epoch_,
@@ -67,10 +67,9 @@ Cursor::Cursor(const Snapshot& snapshot, Family family, std::string_view base,
   options.snapshot = snapshot.version_;
   options.iterate_lower_bound = &state_->lower;
   options.iterate_upper_bound = &state_->upper;
-  if (access == Access::kBulk) {
-    options.fill_cache = false;
-    if (state_->forward) options.readahead_size = kBulkReadaheadBytes;
-  }
+  options.table_filter = std::move(filter);
+  options.fill_cache = access == Access::kCached;
+  if (access == Access::kBulk && state_->forward) options.readahead_size = kBulkReadaheadBytes;
   Reset(range);
 }
 

@@ -5,6 +5,7 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
 #include <memory>
 #include <string>
 #include <string_view>
@@ -15,7 +16,8 @@
 
 namespace rocksdb {
 class PinnableSlice;
-}
+struct TableProperties;
+}  // namespace rocksdb
 
 namespace underway::store {
 
@@ -35,8 +37,9 @@ using bson::PrefixEnd;
 
 enum class Direction : uint8_t { kForward, kBackward };
 
-// A bulk scan reads ahead and leaves the block cache as it is.
-enum class Access : uint8_t { kCached, kBulk };
+// A bulk scan reads ahead and leaves the block cache as it is. So does a sparse one, which mostly
+// seeks, but it reads ahead only once its reads follow each other.
+enum class Access : uint8_t { kCached, kBulk, kSparse };
 
 // One fetched value, uncopied. Reusable; each fetch ends the last one's views.
 class Record {
@@ -58,9 +61,12 @@ class Record {
 // for (Cursor cursor = ...; cursor.Valid(); cursor.Next()). Views last until it moves.
 class Cursor {
  public:
-  // Over the keys that begin with `base`, which `range` and key() leave out.
+  using TableFilter = std::function<bool(const rocksdb::TableProperties&)>;
+
+  // Over the keys that begin with `base`, which `range` and key() leave out. It ignores the tables
+  // that `filter`, if given, rejects.
   Cursor(const Snapshot& snapshot, Family family, std::string_view base, const KeyRange& range,
-         Direction direction, Access access);
+         Direction direction, Access access, TableFilter filter = {});
   ~Cursor();
   Cursor(Cursor&&) noexcept;
   Cursor& operator=(Cursor&&) noexcept;

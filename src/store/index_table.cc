@@ -10,6 +10,7 @@
 #include "store/rocks.h"
 #include "store/table_builder.h"
 #include "store/table_format.h"
+#include "store/target.h"
 
 namespace underway::store {
 namespace {
@@ -114,6 +115,8 @@ class IndexTable final : public TableBuilder {
       EndDataBlock(shared + 1 < key.size() ? key.substr(0, shared + 1) : last);
     }
     data_.Add(key, value, shared);
+    if (distinct_ && key.starts_with(static_cast<char>(Section::kData)))
+      NoteIndexKey(key, value, shared);
     ++entries_;
     key_bytes_ += key.size();
     value_bytes_ += value.size();
@@ -144,6 +147,13 @@ class IndexTable final : public TableBuilder {
     std::string contents;
   };
 
+  // A mark is optional, so this gives up on a document key whose size takes more than one byte.
+  void NoteIndexKey(std::string_view key, std::string_view value, size_t shared) {
+    const size_t doc_key_bytes = value.empty() ? 0x80 : static_cast<uint8_t>(value[0]);
+    distinct_ = doc_key_bytes < 0x80 && shared + doc_key_bytes < key.size();
+    if (first_index_key_.empty()) first_index_key_ = key.substr(1, key.size() - doc_key_bytes - 1);
+  }
+
   void EndDataBlock(std::string_view separator) {
     partition_.Add(separator, Encode(WriteCompressed(data_.Finish())));
     ++data_blocks_;
@@ -155,7 +165,7 @@ class IndexTable final : public TableBuilder {
   }
 
   Handle WriteProperties(uint64_t data_bytes, Handle index) {
-    const std::map<std::string_view, std::string> properties = {
+    std::map<std::string_view, std::string> properties = {
         {sst::kIndexTypeProperty, Fixed(sst::kTwoLevelIndex)},
         {sst::kUntaggedIndexProperty, Varint(1)},
         {sst::kDeltaIndexProperty, Varint(0)},
@@ -172,6 +182,9 @@ class IndexTable final : public TableBuilder {
         {"rocksdb.raw.key.size", Varint(key_bytes_ + entries_ * (kPrefixBytes + sst::kTagBytes))},
         {"rocksdb.raw.value.size", Varint(value_bytes_)},
         {"rocksdb.top-level.index.size", Varint(index.size)}};
+    if (distinct_ && !first_index_key_.empty()) {
+      properties.emplace(sst::kDistinctProperty, first_index_key_);
+    }
     BlockBuilder block(static_cast<int>(properties.size()));
     for (const auto& [name, value] : properties) block.Add(name, value);
     return Write(block.Finish());
@@ -218,6 +231,8 @@ class IndexTable final : public TableBuilder {
   ByteBuffer packed_, output_;
   uint64_t appended_ = 0;
   uint64_t entries_ = 0, data_blocks_ = 0, key_bytes_ = 0, value_bytes_ = 0;
+  std::string first_index_key_;
+  bool distinct_ = true;
 };
 
 }  // namespace

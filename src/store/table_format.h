@@ -37,6 +37,9 @@ inline constexpr std::string_view kUntaggedIndexProperty = "rocksdb.index.key.is
 inline constexpr std::string_view kDeltaIndexProperty = "rocksdb.index.value.is.delta.encoded";
 inline constexpr uint32_t kOneLevelIndex = 0;
 inline constexpr uint32_t kTwoLevelIndex = 2;
+// Ours, for DuplicateScan: a merged table's first index key, if none of its index keys repeats. As
+// part of the file it survives crashes and copies, and goes when a compaction rewrites the table.
+inline constexpr std::string_view kDistinctProperty = "underway.distinct.from";
 
 // Where a block is. The size leaves out its trailer.
 struct Handle {

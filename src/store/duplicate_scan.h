@@ -1,0 +1,53 @@
+// Visits, in order, the keys of a complete index that may have more than one entry, and says which
+// do. It passes over the tables that the merge marked as distinct, so on a new index its cost
+// follows what was written since, not the size of the index. One thread.
+//
+// Why it misses no pair. If either entry was last written outside those tables, its key is visited.
+// Else the merge made both, and a table is an unbroken stretch of the merge's output. No marked
+// table holds both, so the later one begins its table, and each table's first key is visited too.
+// That holds for a range that was merged twice: where the outputs differ, the drain wrote the
+// entry.
+#pragma once
+
+#include <optional>
+#include <set>
+#include <string>
+#include <string_view>
+
+#include "store/snapshot.h"
+
+namespace underway::store {
+
+class DuplicateScan {
+ public:
+  enum class Visit : uint8_t { kSuspects, kEveryKey };
+
+  // `range` must have an end, and neither bound may fall among the entries of one key. The
+  // collection's snapshot must outlive it.
+  DuplicateScan(const CollectionView& collection, const IndexView& index, KeyRange range,
+                Visit visit);
+  DuplicateScan(const DuplicateScan&) = delete;
+  DuplicateScan& operator=(const DuplicateScan&) = delete;
+
+  // Moves to the first key, or the next. False at the end.
+  bool Next();
+  std::string_view index_key() const { return key_; }
+  bool duplicated() const { return duplicated_; }
+
+ private:
+  bool MustRead(const rocksdb::TableProperties& table);
+  bool HasTwoEntries(Cursor& cursor) const;
+  bool Probe();
+
+  const CollectionView& collection_;
+  const IndexView& index_;
+  const KeyRange range_;
+  std::string key_;
+  bool duplicated_ = false;
+  bool skipped_ = false;              // Whether `unmarked_` has passed over any table.
+  std::set<std::string> first_keys_;  // Of those tables, still to visit.
+  Cursor unmarked_;                   // Sets the two above as it moves.
+  std::optional<Cursor> whole_;
+};
+
+}  // namespace underway::store
