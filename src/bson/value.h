@@ -149,13 +149,24 @@ class View {
     bool operator==(std::default_sentinel_t) const { return element_.value.missing(); }
 
    private:
+    // Documents repeat their names, so the processor predicts these branches and runs ahead to the
+    // next field. It would have to wait for the result of strlen.
+    static size_t NameSize(const char* name) {
+      constexpr size_t kUsualBytes = 8;
+#pragma GCC unroll 8
+      for (size_t size = 0; size < kUsualBytes; ++size) {
+        if (name[size] == '\0') return size;
+      }
+      return kUsualBytes + std::strlen(name + kUsualBytes);
+    }
+
     void Read(const char* at) {
       const auto type = static_cast<Type>(*at);
       if (type == Type::kMissing) {
         element_ = {};
         return;
       }
-      const std::string_view name = at + 1;
+      const std::string_view name(at + 1, NameSize(at + 1));
       const char* data = name.data() + name.size() + 1;
       element_ = {name, Value(type, {data, ValueSize(type, data)})};
     }
