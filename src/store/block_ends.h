@@ -22,7 +22,18 @@ class BlockEnds final : public rocksdb::FlushBlockPolicyFactory {
     return new Policy(rocksdb::FlushBlockBySizePolicyFactory().NewFlushBlockPolicy(options, block));
   }
 
+  // Whether a full block of so many entries and bytes takes a key that shares `shared` with its
+  // last.
+  static bool RunsOn(size_t shared, size_t entries, size_t bytes) {
+    return shared >= kLongBytes && entries < kMostEntries && bytes < kMostBytes;
+  }
+
  private:
+  static constexpr size_t kLongBytes = 512;
+  // A read decodes a whole block, so even such a one is bounded.
+  static constexpr size_t kMostEntries = 64;
+  static constexpr size_t kMostBytes = 4 << 20;
+
   class Policy final : public rocksdb::FlushBlockPolicy {
    public:
     explicit Policy(rocksdb::FlushBlockPolicy* by_size) : by_size_(by_size) {}
@@ -32,7 +43,7 @@ class BlockEnds final : public rocksdb::FlushBlockPolicyFactory {
       const bool is_long = key.size() > kLongBytes;
       const bool alike = is_long && !prefix_.empty() && key.starts_with(prefix_);
       if (!alike) prefix_.assign(key.data(), is_long ? kLongBytes : 0);
-      const bool runs_on = alike && entries_ < kMostEntries && bytes_ < kMostBytes;
+      const bool runs_on = alike && RunsOn(prefix_.size(), entries_, bytes_);
       const bool ends = !runs_on && by_size_->Update(key, value);
       if (ends) entries_ = bytes_ = 0;
       ++entries_;
@@ -41,11 +52,6 @@ class BlockEnds final : public rocksdb::FlushBlockPolicyFactory {
     }
 
    private:
-    static constexpr size_t kLongBytes = 512;
-    // A read decodes a whole block, so even such a one is bounded.
-    static constexpr size_t kMostEntries = 64;
-    static constexpr size_t kMostBytes = 4 << 20;
-
     const std::unique_ptr<rocksdb::FlushBlockPolicy> by_size_;
     std::string prefix_;  // Of the last key, if that was long.
     size_t entries_ = 0;

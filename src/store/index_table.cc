@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "base/short_bytes.h"
+#include "store/block_ends.h"
 #include "store/database.h"
 #include "store/rocks.h"
 #include "store/table_builder.h"
@@ -111,7 +112,9 @@ class IndexTable final : public TableBuilder {
     const size_t shared = SharedPrefix(last, key);
     CHECK(entries_ == 0 || IsBefore(last, key, shared));
     // A block's key in the index is at or above its last, and below the next block's first.
-    if (data_.size() >= block_bytes_) {
+    if (data_.size() >= block_bytes_ &&
+        !BlockEnds::RunsOn(shared, entries_ - ended_entries_,
+                           key_bytes_ + value_bytes_ - ended_bytes_)) {
       EndDataBlock(shared + 1 < key.size() ? key.substr(0, shared + 1) : last);
     }
     data_.Add(key, value, shared);
@@ -157,6 +160,8 @@ class IndexTable final : public TableBuilder {
   void EndDataBlock(std::string_view separator) {
     partition_.Add(separator, Encode(WriteCompressed(data_.Finish())));
     ++data_blocks_;
+    ended_entries_ = entries_;
+    ended_bytes_ = key_bytes_ + value_bytes_;
     if (partition_.size() >= partition_bytes_) EndPartition();
   }
 
@@ -231,6 +236,7 @@ class IndexTable final : public TableBuilder {
   ByteBuffer packed_, output_;
   uint64_t appended_ = 0;
   uint64_t entries_ = 0, data_blocks_ = 0, key_bytes_ = 0, value_bytes_ = 0;
+  uint64_t ended_entries_ = 0, ended_bytes_ = 0;  // Before the block being filled.
   std::string first_index_key_;
   bool distinct_ = true;
 };

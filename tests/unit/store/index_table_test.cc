@@ -78,5 +78,14 @@ TEST_F(IndexTableTest, HoldsKeysLargerThanABlock) {
   Check(model);
 }
 
+// With a block for each, the table's index would hold every key twice more.
+TEST_F(IndexTableTest, StoresALongPrefixOnceForManyKeys) {
+  const std::string prefix = '\3' + RandomBytes(100'000);
+  Model model;
+  for (int i = 0; i < 200; ++i) model[prefix + fmt::format("{:03}.", i)] = "";
+  Check(model);
+  EXPECT_LT(DiskBytes(), 50 * prefix.size());
+}
+
 }  // namespace
 }  // namespace underway::store
