@@ -194,7 +194,8 @@ class History:
                 spans[host] += [(time, time) for time in times]
         for install in self.events["install"]:
             losses[install["host"]].append((install["start"], install["end"]))
-        check_progress(self.events["jobs"], losses, power_cuts, self.report)
+        resumed = check_progress(self.events["jobs"], losses, power_cuts, self.report)
+        self.counts["scans resumed past a checkpoint"] = resumed
 
     def check(self):
         self._check_reads()

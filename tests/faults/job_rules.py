@@ -30,7 +30,16 @@ class _Shown:
     def __init__(self):
         self.job = None
         self.durable_phase = 0
+        self.durable_documents = 0
+        self._scanned = 0  # When the figure last rose. It stands still while work is redone.
+        self._scanned_at_checkpoint = 0
         self._checkpoints_in_phase = 0
+
+    def resumes_scan(self, job):
+        """Whether one restart has cut short a scan that had a checkpoint with work in it."""
+        before = self.job
+        scans = before and before["phase"] == job["phase"] == "scan"
+        return scans and self.durable_documents and job["resumes"] == before["resumes"] + 1
 
     def follow(self, job):
         before, self.job = self.job, job
@@ -38,6 +47,12 @@ class _Shown:
             self._checkpoints_in_phase = 0
         elif (job["checkpointAgeSeconds"] or 1e9) < (before["checkpointAgeSeconds"] or 0):
             self._checkpoints_in_phase += 1
+            self.durable_documents = self._scanned_at_checkpoint
+            self._scanned_at_checkpoint = self._scanned
+        if before and (before["resumes"] != job["resumes"] or job["docsDone"] < before["docsDone"]):
+            self._scanned = self._scanned_at_checkpoint = self.durable_documents
+        elif before and job["phase"] == "scan" and job["docsDone"] > before["docsDone"]:
+            self._scanned = job["docsDone"]
         # The first checkpoint that ends in a phase may have begun before it.
         if self._checkpoints_in_phase >= 2:
             self.durable_phase = max(self.durable_phase, WORKING.index(job["phase"]))
@@ -46,12 +61,14 @@ class _Shown:
 def check_progress(samples, losses, power_cuts, report):
     """`losses` has the (start, end) times at which a member's store was replaced, by member.
     After a power cut the figures may go back to the last checkpoint, but the phase may not pass it.
+    Returns how many scans were seen to resume.
     """
 
     def overlaps(spans, since, until):
         return any(start < until and since < end for start, end in spans)
 
     shown, seen_at, answered_at = defaultdict(_Shown), {}, defaultdict(float)
+    resumed_scans = 0
     for sample in sorted(samples, key=lambda sample: sample["start"]):
         host = sample["host"]
         if sample["start"] < answered_at[host]:
@@ -68,7 +85,13 @@ def check_progress(samples, losses, power_cuts, report):
             fell = before and any(job[field] < before[field] for field in ("percent", "docsDone"))
             if fell and not overlaps(power_cuts[host], since, sample["end"]):
                 report("progress", f"job {job['id']} fell from {before}", sample)
+            if shown[key].resumes_scan(job):
+                resumed_scans += 1
+                redone = job["docsRedone"] - before["docsRedone"]
+                if redone > job["docsDone"] - shown[key].durable_documents:
+                    report("progress", f"job {job['id']} scans again what it had saved", sample)
             if WORKING.index(job["phase"]) < shown[key].durable_phase:
                 report("progress", f"job {job['id']} went back past a checkpoint", sample)
                 shown.pop(key)
             shown[key].follow(job)
+    return resumed_scans

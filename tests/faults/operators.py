@@ -26,6 +26,7 @@ BY_TICKET = {"name": "by_ticket", "key": {"ticket": 1}, "unique": True, "sparse"
 FORMATS = {1: {}, 2: {"clusterBy": "firm"}}
 CRAWL_SECONDS = 60  # For one phase.
 BRISK_SECONDS = 2
+WILD_SECONDS = [0.01, 0.5, 2, 4] * 2 + [20]  # The last spans several checkpoints.
 DRAIN_RATE = 2  # Side records a second.
 MERGE_RATE = 50
 WHOLE_SECONDS = 5
@@ -158,7 +159,7 @@ class Operator:
 
     def _follow(self, job, kind, wild, interfere):
         """Paces the job until it has ended on every member. Returns what each said."""
-        brisk = self._rate(self._rng.choice([0.01, 0.5, 2, 4]) if wild else BRISK_SECONDS)
+        brisk = self._rate(self._rng.choice(WILD_SECONDS) if wild else BRISK_SECONDS)
         interfere_at = time.monotonic() + self._rng.uniform(0, 4 * self._documents / brisk)
         rate, ends, deadline = None, {}, time.monotonic() + PATIENCE
         while len(ends) < len(self._recorder.hosts):

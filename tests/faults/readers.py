@@ -48,6 +48,9 @@ class Reader:
         hint = index if rng.random() < 0.3 else None
         self.read(client, preference, rng.choice(self._collections), query, form, hint, session)
 
+    def step_at_any(self, clients):
+        self.step(self._rng.choice(clients), ReadPreference.NEAREST)
+
     def hop(self, clients):
         """Carries an explicit session to any member, even one that a driver would avoid."""
         client = self._rng.choice(clients)

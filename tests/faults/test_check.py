@@ -62,8 +62,9 @@ class Script:
         found = {"rows": 2, "hit": 0, "round": [0], "batch": [0]} | found
         self.add("read sheet", collection="c", way=way, found=found, session="s", leader=True)
 
-    def job(self, phase, percent, age=1.0):
-        job = {"id": 7, "phase": phase, "percent": percent, "docsDone": 0}
+    def job(self, phase, percent, age=1.0, **fields):
+        job = {"id": 7, "phase": phase, "percent": percent}
+        job |= {"docsDone": 0, "docsRedone": 0, "resumes": 0} | fields
         self.add("jobs", host=MEMBER, jobs=[job | {"checkpointAgeSeconds": age}])
 
     def outcome(self, *phases, ready=False, error="E11000 serial: 400.5", **fields):
@@ -250,6 +251,15 @@ def test_progress_that_falls(script, after, broken, phase, percent):
         script.job("merge", 70, age)
     script.add("boot", host=MEMBER, after=after)
     script.job(phase, percent)
+    assert script.broken() == broken
+
+
+@pytest.mark.parametrize("redone, broken", [(30, set()), (31, {"progress"})])
+def test_a_scan_that_starts_over_while_its_figures_stand_still(script, redone, broken):
+    for done, age in ((10, 1.0), (20, 1.9), (30, 0.1), (40, 1.9), (50, 0.1)):
+        script.job("scan", 5, age, docsDone=done)
+    script.add("boot", host=MEMBER, after="kill")
+    script.job("scan", 5, None, docsDone=50, docsRedone=redone, resumes=1)
     assert script.broken() == broken
 
 

@@ -5,7 +5,7 @@ import time
 from pymongo import ReadPreference
 from writers import DATABASE
 
-JOB_FIELDS = ("id", "phase", "percent", "docsDone", "docsRedone", "checkpointAgeSeconds")
+JOB_FIELDS = ("id", "phase", "percent", "docsDone", "docsRedone", "resumes", "checkpointAgeSeconds")
 FRESH_SECONDS = 2
 
 

@@ -89,14 +89,13 @@ class Workload:
         reader.read_list(client, ReadPreference.SECONDARY_PREFERRED)
 
     def _start_readers(self):
-        def add(name, client, preference, session=None, **options):
-            step = partial(self._reader(name, **options).step, client, preference, session)
+        def add(name, client, preference, session=None):
+            step = partial(self._reader(name).step, client, preference, session)
             self._traffic.repeat(step, self._rest)
 
         recorder = self.recorder
         add("leader", recorder.client(), ReadPreference.PRIMARY)
         add("implicit", recorder.client(**QUICK), ReadPreference.NEAREST)
-        add("linearizable", recorder.client(**QUICK), ReadPreference.NEAREST, linearizable=True)
         client = recorder.client(**QUICK)
         add("explicit", client, ReadPreference.NEAREST, client.start_session())
         # A client of one member hears of no newer time from the others, so nothing but the member
@@ -106,6 +105,9 @@ class Workload:
             add(f"any at {host}", recorder.client(host, **QUICK), ReadPreference.NEAREST)
         clients = [recorder.client(host, **QUICK) for host in recorder.hosts]
         self._traffic.repeat(partial(self._reader("hopping").hop, clients), self._rest / 2)
+        clients = [recorder.client(host, **QUICK) for host in recorder.hosts]
+        reader = self._reader("linearizable", linearizable=True)
+        self._traffic.repeat(partial(reader.step_at_any, clients), self._rest)
 
     def _start_sheets(self):
         for number, collection in enumerate(self._collections):
