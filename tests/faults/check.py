@@ -144,6 +144,9 @@ class History:
         reads = [read for type_ in READS for read in self.events[type_]]
         self.counts["leader reads"] = sum(read["leader"] for read in reads)
         self.counts["reads at any member"] = len(reads) - self.counts["leader reads"]
+        for read in reads:
+            behind = read["position"] < self._position_known_at(read["start"])
+            self.counts["reads at any member, behind an earlier reply"] += behind
         # An append's reply shows the list as the write left it, however late a retry fetched it.
         for append in self.events["append"]:
             if "tokens" in append and not lists[append["list"]].spans(append["tokens"]):
@@ -223,7 +226,11 @@ class History:
         needed = [f"answers from a new index: {kind}" for kind in ("plain", "multikey", "unique")]
         needed += ["jobs aborted: duplicate", "jobs done: to 1", "jobs done: to 2"]
         needed += ["appends that the driver retried", "repeats of those writes"]
-        needed += ["hashes compared", "backups read"]
+        needed += [
+            "hashes compared",
+            "backups read",
+            "reads at any member, behind an earlier reply",
+        ]
         needed += [
             "duplicates refused",
             "faults on a leader",

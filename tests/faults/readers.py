@@ -2,6 +2,7 @@
 
 import time
 
+from direct import AtAnyMember
 from pymongo import ReadPreference
 from pymongo.read_concern import ReadConcern
 from writers import BOOKS, DATABASE
@@ -22,7 +23,8 @@ WHOLE = {
     index: {field: {"$gte": 0}} | EVERY_INVOICE
     for index, field in (("by_firm", "firm"), ("by_tag", "tags"), ("by_serial", "serial"))
 }
-OTHERS = [{"ticket": {"$gte": 0}}, {"_id": {"$lt": UNREAD_ID}}, {"_id": 0}, {"_id": 1}]
+HOT = {"_id": {"$lt": UNREAD_ID}}
+OTHERS = [{"ticket": {"$gte": 0}}, HOT, {"_id": 0}, {"_id": 1}]
 TOTALS = {"$group": {"_id": "$book", "count": {"$sum": 1}, "total": {"$sum": "$total"}}}
 
 
@@ -69,14 +71,16 @@ class Reader:
 
     def _collection(self, client, name, preference):
         options = {"read_preference": preference, "read_concern": self._concern}
-        return client[DATABASE].get_collection(name, **options)
+        collection = client[DATABASE].get_collection(name, **options)
+        direct = client.options.direct_connection and preference == ReadPreference.NEAREST
+        return AtAnyMember(collection) if direct else collection
 
     def read_list(self, client, preference, session=None):
         name, id_ = self._lists.current()
         collection = self._collection(client, name, preference)
         with self._request("read list", preference, 1, list=id_) as event:
-            found = collection.find_one({"_id": id_}, session=session)
-            event["tokens"] = found["tokens"] if found else []
+            found = list(collection.find({"_id": id_}, session=session))
+            event["tokens"] = found[0]["tokens"] if found else []
 
     def read(self, client, preference, name, query, form, hint=None, session=None, timeout=1):
         collection = self._collection(client, name, preference)

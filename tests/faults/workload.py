@@ -9,6 +9,7 @@ from crew import PATIENCE, Crew
 from flood import Flood
 from harness import wait_until
 from hits import PHASES, Aim
+from newcomer import Newcomer
 from operators import Operator
 from pymongo import ReadPreference
 from readers import EVERY_INVOICE, Reader
@@ -78,6 +79,7 @@ class Workload:
             self._start_sheets()
         for host in self.recorder.hosts:
             self._traffic.repeat(partial(self.watcher.sample, host), 0.1)
+            self._traffic.repeat(Newcomer(self.recorder, host, self._collections).step, 0.01)
             self._traffic.repeat(partial(self._validate_any, host, self._rng()), 2)
         self._traffic.repeat(self._auditor.step, AUDIT_SECONDS)
         for operator in self._operators:
