@@ -26,7 +26,8 @@ BY_TICKET = {"name": "by_ticket", "key": {"ticket": 1}, "unique": True, "sparse"
 FORMATS = {1: {}, 2: {"clusterBy": "firm"}}
 CRAWL_SECONDS = 60  # For one phase.
 BRISK_SECONDS = 2
-WILD_SECONDS = [0.01, 0.5, 2, 4] * 2 + [20]  # The last spans several checkpoints.
+WILD_SECONDS = [0, 0, 0.01, 0.5, 2, 4] * 2 + [20]  # The last spans several checkpoints.
+UNLIMITED = 0
 DRAIN_RATE = 2  # Side records a second.
 MERGE_RATE = 50
 WHOLE_SECONDS = 5
@@ -159,8 +160,9 @@ class Operator:
 
     def _follow(self, job, kind, wild, interfere):
         """Paces the job until it has ended on every member. Returns what each said."""
-        brisk = self._rate(self._rng.choice(WILD_SECONDS) if wild else BRISK_SECONDS)
-        interfere_at = time.monotonic() + self._rng.uniform(0, 4 * self._documents / brisk)
+        seconds = self._rng.choice(WILD_SECONDS) if wild else BRISK_SECONDS
+        brisk = self._rate(seconds) if seconds else UNLIMITED
+        interfere_at = time.monotonic() + self._rng.uniform(0, 4 * seconds)
         rate, ends, deadline = None, {}, time.monotonic() + PATIENCE
         while len(ends) < len(self._recorder.hosts):
             assert time.monotonic() < deadline, f"job {job} ({kind}) ended only on {list(ends)}"
