@@ -124,7 +124,7 @@ class Member:
 
     @property
     def client(self):
-        """A cached client that talks to this member only, whatever its role."""
+        """A cached client of this member alone. Its reads are fresh, so they need a leader."""
         if self._client is None:
             self._client = self.new_client()
         return self._client
