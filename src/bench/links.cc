@@ -37,28 +37,28 @@ Links::~Links() { close(epoll_fd_); }
 void Links::Refresh(bool wait) {
   picture_ = topology_.Current();
   while (pools_.size() < picture_.servers.size()) pools_.push_back(std::make_unique<Pool>());
+  for (size_t server = 0; server < pools_.size(); ++server) BeginOpening(server, wait);
   for (size_t server = 0; server < pools_.size(); ++server) {
+    std::future<Batch>& opening = pools_[server]->opening;
+    if (!opening.valid()) continue;
+    if (!wait && opening.wait_for(Clock::duration::zero()) != std::future_status::ready) continue;
     try {
-      Fill(server, wait);
+      Adopt(server, opening.get());
     } catch (const Error&) {
       continue;  // The member has just failed, and the next call tries again.
     }
   }
 }
 
-void Links::Fill(size_t server, bool wait) {
+void Links::BeginOpening(size_t server, bool all) {
   // Few at a time, so that a restarted member gets traffic soon.
   constexpr size_t kBatchConnections = 16;
   Pool& pool = *pools_[server];
   const size_t missing = per_member_ - pool.links.size();
   if (!pool.opening.valid() && missing > 0 && picture_.servers[server].serves()) {
-    const size_t count = wait ? missing : std::min(missing, kBatchConnections);
+    const size_t count = all ? missing : std::min(missing, kBatchConnections);
     pool.opening = std::async(std::launch::async, Dial, std::cref(topology_.dialer()),
                               picture_.servers[server].address, count, multiplex_);
-  }
-  if (!pool.opening.valid()) return;
-  if (wait || pool.opening.wait_for(Clock::duration::zero()) == std::future_status::ready) {
-    Adopt(server, pool.opening.get());
   }
 }
 

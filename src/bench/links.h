@@ -52,7 +52,7 @@ class Links {
     std::future<Batch> opening;
   };
 
-  void Fill(size_t server, bool wait);
+  void BeginOpening(size_t server, bool all);
   void Adopt(size_t server, Batch batch);
 
   const client::Topology& topology_;

@@ -145,12 +145,12 @@ bson::Document Run(Client& client, const Options& options, const Hooks& hooks) {
   for (const JobKind kind : {JobKind::kIndex, JobKind::kUnique}) {
     if (first) DropIndexIfPresent(client, world.ns, IndexOf(kind));
   }
-  std::this_thread::sleep_until(std::chrono::sys_seconds(std::chrono::seconds(options.start_at)));
 
   hooks.say(options.traffic.rate == 0
                 ? fmt::format("Starting traffic, flat out on {} sessions", options.traffic.sessions)
                 : fmt::format("Starting traffic at {} operations a second", options.traffic.rate));
-  Traffic traffic(client, world, options.traffic);
+  Traffic traffic(client, world, options.traffic,
+                  std::chrono::sys_seconds(std::chrono::seconds(options.start_at)));
   const Timeline& timeline = traffic.timeline();
   Supervisor supervisor(traffic, world.tally, options.files);
   results.started_millis = WallMillis();

@@ -268,7 +268,8 @@ class Traffic::Worker {
   Deadline next_chores_;
 };
 
-Traffic::Traffic(client::Client& client, World& world, const TrafficOptions& options)
+Traffic::Traffic(client::Client& client, World& world, const TrafficOptions& options,
+                 std::chrono::sys_seconds start_at)
     : topology_(client.topology()), rate_(options.rate) {
   if (!options.read_from.empty() &&
       std::ranges::count(topology_->Current().servers, options.read_from,
@@ -279,6 +280,7 @@ Traffic::Traffic(client::Client& client, World& world, const TrafficOptions& opt
     workers_.push_back(std::make_unique<Worker>(*this, world, options, client.clock(), i));
   }
   client::InParallel(topology_, workers_.size(), [&](size_t i, auto&) { workers_[i]->Connect(); });
+  std::this_thread::sleep_until(start_at);
   timeline_ = std::make_unique<Timeline>(Clock::now());
   last_write_ = options.mix.write_share > 0 ? timeline_->start() : kNoDeadline;
   for (const auto& worker : workers_) threads_.emplace_back(&Worker::Run, worker.get());

@@ -29,8 +29,9 @@ struct TrafficOptions {
 
 class Traffic {
  public:
-  // Connects to every member that serves, and begins.
-  Traffic(client::Client& client, World& world, const TrafficOptions& options);
+  // Connects to every member that serves, and begins, though not before `start_at`.
+  Traffic(client::Client& client, World& world, const TrafficOptions& options,
+          std::chrono::sys_seconds start_at);
   ~Traffic();
 
   // Begins no more operations, and returns once those in flight have ended.
