@@ -46,15 +46,20 @@ void Overlay::Add(const std::shared_ptr<const Batch>& batch) {
   for (const Item& item : batch->items) {
     slots_.erase(item.slot);
     slots_.emplace(item.slot, Latest{batch, item.value});
+    written_[CellOf(item.slot)].store(batch->position, std::memory_order_release);
   }
-  if (batch->shipped) with_shipped_.push_back(batch);
+  if (batch->shipped) {
+    with_shipped_.push_back(batch);
+    shipped_ = batch->position;
+  }
   bytes_ += batch->bytes;
   batches_.push_back(batch);
 }
 
-void Overlay::Trim(Position position) {
-  for (; !batches_.empty() && batches_.front()->position <= position; batches_.pop_front()) {
-    const auto& batch = batches_.front();
+void Overlay::Trim(Position position, size_t most, Batches& forgotten) {
+  for (; most > 0 && !batches_.empty() && batches_.front()->position <= position; --most) {
+    const auto& batch = forgotten.emplace_back(std::move(batches_.front()));
+    batches_.pop_front();
     for (const Item& item : batch->items) {
       const auto found = slots_.find(item.slot);
       if (found != slots_.end() && found->second.batch == batch) slots_.erase(found);
@@ -62,6 +67,21 @@ void Overlay::Trim(Position position) {
     if (batch->shipped) with_shipped_.erase(with_shipped_.begin());
     bytes_ -= batch->bytes;
   }
+}
+
+void Overlay::Clear() {
+  slots_ = {};
+  batches_ = {};
+  with_shipped_ = {};
+  bytes_ = 0;
+  for (std::atomic<Position>& cell : written_) cell.store(0, std::memory_order_relaxed);
+  shipped_ = 0;
+}
+
+size_t Overlay::CellOf(std::string_view slot) { return Checksum(slot) % kCells; }
+
+bool Overlay::MayHoldAfter(std::string_view slot, Position position) const {
+  return written_[CellOf(slot)] > position || shipped_ > position;
 }
 
 Latest Overlay::FindAfter(std::string_view slot, Position position) const {

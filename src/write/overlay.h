@@ -1,4 +1,5 @@
-// What the leader has logged that some evaluator's snapshot does not show yet. Not thread-safe.
+// What the leader has logged that some evaluator's snapshot does not show yet. Not thread-safe,
+// but for MayHoldAfter.
 //
 // Documents, claims on unique keys and session records share one key space, so one comparison of
 // positions finds any conflict.
@@ -6,6 +7,7 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include <atomic>
 #include <deque>
 #include <functional>
 #include <memory>
@@ -63,9 +65,12 @@ class Overlay {
  public:
   // In order of position.
   void Add(const std::shared_ptr<const Batch>& batch);
-  // Forgets the entries up to `position`.
-  void Trim(Position position);
+  // Moves the oldest entries up to `position` to `forgotten`, but no more than `most`.
+  void Trim(Position position, size_t most, Batches& forgotten);
+  void Clear();
 
+  // False if FindAfter would find nothing, as it mostly does. It may run beside any other call.
+  bool MayHoldAfter(std::string_view slot, Position position) const;
   // Without a batch unless the slot was written after `position`.
   Latest FindAfter(std::string_view slot, Position position) const;
   // The collection's entries after `position`, oldest first.
@@ -74,10 +79,16 @@ class Overlay {
   size_t bytes() const { return bytes_; }
 
  private:
+  static constexpr size_t kCells = 1 << 15;
+  static size_t CellOf(std::string_view slot);
+
   std::deque<std::shared_ptr<const Batch>> batches_;
   absl::flat_hash_map<std::string_view, Latest> slots_;  // Each key borrows from its own batch.
   Batches with_shipped_;  // Searched where they are: indexing them would hold up other writers.
   size_t bytes_ = 0;
+  // The position of the last write to any slot of each cell, and of the last shipment.
+  std::vector<std::atomic<Position>> written_ = decltype(written_)(kCells);
+  alignas(64) std::atomic<Position> shipped_ = 0;
 };
 
 }  // namespace underway::write

@@ -3,31 +3,46 @@
 #include <algorithm>
 
 namespace underway::write {
+namespace {
+
+// Each submission drops this many old entries at most, so that none holds the lock for long.
+constexpr size_t kUsuallyForgotten = 4;
+
+}  // namespace
 
 Basis Sequencer::Open(Term term, std::string_view ns) {
-  const std::lock_guard lock(mutex_);
-  Enter(term);
+  std::unique_lock lock(bases_mutex_);
+  while (!Leads(term)) {
+    lock.unlock();
+    {
+      const std::lock_guard ordering(mutex_);
+      Enter(term);
+    }
+    lock.lock();
+  }
   Basis basis{.term = term,
               .ns = ns,
               .snapshot = store_.Current(),
               .entry_version = replica_.CommonEntryVersion()};
   const Position position = basis.snapshot->position();
-  Trim(position);
   if (const Position changed = RedefinedAt(ns); changed > position) {
     throw Wait{changed, "the collection's definition is changing"};
   }
   basis.rules = RulesOf(basis.snapshot->catalog(), ns);
   ++open_[position];
+  oldest_open_ = open_.begin()->first;
+  newest_open_ = position;
   return basis;
 }
 
 void Sequencer::Close(const Basis& basis) {
-  const std::lock_guard lock(mutex_);
+  const std::lock_guard lock(bases_mutex_);
   const auto found = open_.find(basis.snapshot->position());
   if (--found->second == 0) open_.erase(found);
 }
 
 Latest Sequencer::Find(const Basis& basis, std::string_view slot) {
+  if (!overlay_.MayHoldAfter(slot, basis.snapshot->position())) return {};
   const std::lock_guard lock(mutex_);
   return overlay_.FindAfter(slot, basis.snapshot->position());
 }
@@ -40,11 +55,13 @@ std::optional<Batches> Sequencer::CatchUp(const Basis& basis, Position& position
 }
 
 Sequenced Sequencer::Submit(const Basis& basis, Submission submission) {
+  Batches forgotten;  // Freed once the lock is.
+  forgotten.reserve(kUsuallyForgotten);
   const std::lock_guard lock(mutex_);
   Enter(basis.term);
-  if (const Verdict verdict = Judge(basis, submission); verdict != Verdict::kAccepted) {
-    return {verdict};
-  }
+  const Verdict verdict = Judge(basis, submission);
+  Trim(forgotten);
+  if (verdict != Verdict::kAccepted) return {verdict};
   if (!submission.payload.empty()) {
     submission.batch->position = Propose(std::move(submission.payload));
     overlay_.Add(submission.batch);
@@ -57,6 +74,7 @@ Position Sequencer::Redefine(Term term, std::string payload,
   const std::lock_guard lock(mutex_);
   Enter(term);
   const Position position = Propose(std::move(payload));
+  const std::lock_guard bases(bases_mutex_);
   for (const std::string& ns : redefined) {
     redefined_[ns] = position;
     rules_.erase(ns);
@@ -64,24 +82,35 @@ Position Sequencer::Redefine(Term term, std::string payload,
   return position;
 }
 
+bool Sequencer::Leads(Term term) const {
+  return term != 0 && term == term_ && term == replica_.WritableTerm();
+}
+
 // A term becomes writable only when all earlier entries are applied, so it starts afresh.
 void Sequencer::Enter(Term term) {
+  if (Leads(term)) return;
   if (term == 0 || term != replica_.WritableTerm()) throw NotPrimaryError();
-  if (std::exchange(term_, term) == term) return;
+  const std::lock_guard bases(bases_mutex_);
+  term_ = term;
   tail_ = 0;
-  floor_ = 0;  // After a forced change, the store may be at an earlier position than it was.
-  overlay_ = {};
+  // After a forced change, the store may be at an earlier position than it was.
+  floor_ = oldest_open_ = newest_open_ = 0;
+  overlay_.Clear();
   redefined_.clear();
   rules_.clear();
 }
 
-void Sequencer::Trim(Position applied) {
-  const bool spare = !open_.empty() && overlay_.bytes() <= kMaxOverlayBytes;
-  const Position floor = spare ? std::min(applied, open_.begin()->first) : applied;
-  if (floor <= floor_) return;
-  floor_ = floor;
-  overlay_.Trim(floor);
-  if (!redefined_.empty()) absl::erase_if(redefined_, [&](auto& r) { return r.second <= floor; });
+void Sequencer::Trim(Batches& forgotten) {
+  const auto full = [this] { return overlay_.bytes() > kMaxOverlayBytes; };
+  floor_ = std::max<Position>(floor_, oldest_open_);
+  overlay_.Trim(floor_, full() ? SIZE_MAX : kUsuallyForgotten, forgotten);
+  if (full()) {
+    floor_ = std::max<Position>(floor_, newest_open_);
+    overlay_.Trim(floor_, SIZE_MAX, forgotten);
+  }
+  if (redefined_.empty()) return;
+  const std::lock_guard bases(bases_mutex_);
+  absl::erase_if(redefined_, [&](auto& r) { return r.second <= floor_; });
 }
 
 // Failing now would spend a driver's one retry on a member that still calls itself primary.

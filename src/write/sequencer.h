@@ -8,6 +8,7 @@
 #include <absl/container/btree_map.h>
 #include <absl/container/flat_hash_map.h>
 
+#include <atomic>
 #include <functional>
 #include <memory>
 #include <mutex>
@@ -98,8 +99,9 @@ class Sequencer {
   std::unique_lock<Mutex> Exclude() { return std::unique_lock(mutex_); }
 
  private:
+  bool Leads(Term term) const;
   void Enter(Term term);
-  void Trim(Position applied);
+  void Trim(Batches& forgotten);
   Position Propose(std::string payload);
   Verdict Judge(const Basis& basis, const Submission& submission) const;
   Position RedefinedAt(std::string_view ns) const;
@@ -108,14 +110,23 @@ class Sequencer {
   store::Store& store_;
   replica::Replica& replica_;
 
+  // A usual write takes this once, to submit.
   Mutex mutex_;
-  Term term_ = 0;
   Position tail_ = 0;   // Of the last entry logged here.
   Position floor_ = 0;  // The overlay holds every entry after this.
   Overlay overlay_;
+
+  // Taken after `mutex_`, and never held while an entry is judged or logged.
+  alignas(64) Spinning<std::mutex> bases_mutex_;
   absl::btree_map<Position, int> open_;  // How many bases stand at each position.
-  absl::flat_hash_map<std::string, Position> redefined_;
   absl::flat_hash_map<std::string, std::shared_ptr<const Rules>> rules_;
+  // As of the last Open. No later basis stands before either.
+  std::atomic<Position> oldest_open_ = 0;
+  std::atomic<Position> newest_open_ = 0;
+
+  // Changing these takes both locks; reading them, either.
+  Term term_ = 0;
+  absl::flat_hash_map<std::string, Position> redefined_;
 };
 
 }  // namespace underway::write
