@@ -6,12 +6,10 @@
 #include <rocksdb/table.h>
 #include <rocksdb/utilities/table_properties_collectors.h>
 #include <sys/resource.h>
-#include <unistd.h>
 
 #include <algorithm>
 #include <array>
 #include <cstdio>
-#include <fstream>
 
 #include "base/logging.h"
 #include "base/pool.h"
@@ -67,18 +65,6 @@ class WarningLogger : public rocksdb::Logger {
   }
 };
 
-uint64_t MemoryBytes() {
-  const auto machine = static_cast<uint64_t>(sysconf(_SC_PHYS_PAGES) * sysconf(_SC_PAGESIZE));
-  uint64_t container = 0;
-  std::ifstream("/sys/fs/cgroup/memory.max") >> container;
-  return container == 0 ? machine : std::min(machine, container);
-}
-
-// Five members fit on one machine, and the kernel caches compressed blocks in what they leave.
-uint64_t CacheBytes(const Options& options) {
-  return options.cache_bytes != 0 ? options.cache_bytes : MemoryBytes() / 12;
-}
-
 std::shared_ptr<rocksdb::Cache> NewBlockCache(uint64_t bytes) {
 #ifdef __SANITIZE_THREAD__
   // The sanitizer can follow a block through this cache's locks, but not through library atomics.
@@ -113,9 +99,9 @@ Tuning::Tuning(const Options& options)
     : env(options.env != nullptr ? *options.env : GentleEnv()),
       on_fault(options.on_fault),
       threads(options.threads != 0 ? options.threads : std::clamp(AvailableCores() / 2, 2, 8)),
-      cache(NewBlockCache(CacheBytes(options) / 3)),
-      value_cache_bytes(CacheBytes(options) / 3 * 2),
-      flush_bytes(std::clamp(CacheBytes(options) / 4, 4 * kMiB, 256 * kMiB)) {}
+      cache(NewBlockCache(options.cache_bytes / 3)),
+      value_cache_bytes(options.cache_bytes / 3 * 2),
+      flush_bytes(std::clamp(options.cache_bytes / 4, 4 * kMiB, 256 * kMiB)) {}
 
 rocksdb::DBOptions Tuning::ForDatabase() const {
   rocksdb::DBOptions options;

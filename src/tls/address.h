@@ -25,6 +25,9 @@ bool IsLoopback(const sockaddr& address);
 // Whether every address that it resolves to is reachable only from this machine.
 bool IsLoopback(std::string_view address);
 
+// Whether it resolves to an address of this machine. It sends nothing there.
+bool IsOfThisMachine(std::string_view address);
+
 // Whether a connection to `address` arrives at this machine's listener on `listen`, which may be a
 // wildcard. It sends nothing to `address`, and a name that does not resolve reaches nothing.
 bool Reaches(std::string_view address, std::string_view listen);
