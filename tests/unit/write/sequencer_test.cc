@@ -37,16 +37,16 @@ class SequencerTest : public testing::Test {
     ASSERT_TRUE(committed.get_future().get());
   }
 
-  // Writes until the overlay no longer reaches back to any draft that is open now.
-  void Outrun() {
-    const std::string filler(8 << 20, 'x');
-    for (size_t bytes = 0; bytes <= Sequencer::kMaxOverlayBytes + filler.size();
-         bytes += filler.size()) {
+  void Fill(size_t entries, size_t bytes_each) {
+    for (size_t i = 0; i < entries; ++i) {
       Draft draft(sequencer_, term(), "db.c");
-      draft.StageSession("filler", filler);
+      draft.StageSession("filler", std::string(bytes_each, 'x'));
       Commit(draft);
     }
   }
+
+  // Writes until the overlay no longer reaches back to any draft that is open now.
+  void Outrun() { Fill(18, Sequencer::kMaxOverlayBytes / 16); }
 
   test::TempDir dir_;
   // It neither listens nor dials. The name only has to differ between test processes.
@@ -78,6 +78,42 @@ TEST_F(SequencerTest, AnAttemptThatWasOutrunDoesNotRepeatItsRetry) {
   Remember(slow, retry, 0, results);
   EXPECT_EQ(slow.Submit().verdict, Verdict::kConflict);
   EXPECT_TRUE(Recall(slow, retry, 0));
+}
+
+TEST_F(SequencerTest, EntriesThatNobodyNeedsDoNotCountAgainstADraft) {
+  {
+    const Draft earlier(sequencer_, term(), "db.c");
+    Fill(120, Sequencer::kMaxOverlayBytes / 128);
+  }
+  Draft slow(sequencer_, term(), "db.c");
+  Fill(3, Sequencer::kMaxOverlayBytes / 8);
+  slow.StageSession("slow", "x");
+  EXPECT_EQ(slow.Submit().verdict, Verdict::kAccepted);
+}
+
+TEST_F(SequencerTest, ConcurrentIncrementsAreNotLost) {
+  constexpr int kThreads = 4;
+  constexpr int kIncrements = 3000;
+  constexpr int kCounters = 50;
+  const auto read = [](Draft& draft, int counter) {
+    return std::stoi(draft.GetSession(std::to_string(counter)).value_or("0"));
+  };
+  std::vector<std::jthread> threads(kThreads);
+  for (std::jthread& thread : threads) {
+    thread = std::jthread([&] {
+      for (int done = 0; done < kIncrements;) {
+        Draft draft(sequencer_, term(), "db.c");
+        const int counter = done % kCounters;
+        draft.StageSession(std::to_string(counter), std::to_string(read(draft, counter) + 1));
+        if (draft.Submit().verdict == Verdict::kAccepted) ++done;
+      }
+    });
+  }
+  threads.clear();
+  Draft draft(sequencer_, term(), "db.c");
+  for (int counter = 0; counter < kCounters; ++counter) {
+    EXPECT_EQ(read(draft, counter), kThreads * kIncrements / kCounters);
+  }
 }
 
 }  // namespace
