@@ -9,6 +9,7 @@ namespace underway::replica {
 namespace {
 
 // The first byte of a message on the control and entries lanes. An unknown one is skipped.
+// The transport keeps kPackedTag for itself.
 enum class Topic : uint8_t { kConsensus = 0, kPulse = 1 };
 
 constexpr uint64_t kPulseTicks = 4;

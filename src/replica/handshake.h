@@ -22,7 +22,7 @@ namespace underway::replica {
 // be upgraded one member at a time.
 struct Protocols {
   int oldest = 1;
-  int newest = 1;
+  int newest = 2;  // Adds packed messages.
 };
 
 class Handshake {

@@ -10,6 +10,7 @@
 #include "base/coding.h"
 #include "base/error.h"
 #include "base/logging.h"
+#include "tls/address.h"
 
 namespace underway::replica {
 namespace {
@@ -69,6 +70,7 @@ void Transport::Frame(Link& link, const Encoder& encode) {
   const size_t start = link.buffer.size();
   link.buffer.append(kLengthBytes, '\0');
   encode(link.buffer);
+  if (link.packs) packer_.Pack(link.buffer, start + kLengthBytes, Clock::now());
   StoreAt<uint32_t>(link.buffer.data() + start, link.buffer.size() - start - kLengthBytes);
 }
 
@@ -142,6 +144,7 @@ void Transport::Connect(Arrival arrival) {
   if (link.socket || !channel.socket) Close(link);
   if (!channel.socket) return;
   link.socket = std::move(channel.socket);
+  link.packs = channel.protocol >= kPackingProtocol && !tls::HasOneAddress(link.socket->fd());
   epoll_event event{.events = link.outbound ? EPOLLOUT | EPOLLRDHUP | EPOLLET : EPOLLIN,
                     .data = {.ptr = &link}};
   if (epoll_ctl(epoll_, EPOLL_CTL_ADD, link.socket->fd(), &event) != 0) Close(link);
@@ -216,20 +219,26 @@ void Transport::Deliver(Link& link) {
     if (link.offset < link.buffer.size()) return;
     link.offset = 0;
     const raft::Payload whole(std::exchange(link.buffer, {}));
-    return listener_.received(peer, whole.Share(whole.bytes().substr(kLengthBytes)));
+    const std::string_view message = whole.bytes().substr(kLengthBytes);
+    return Packer::IsPacked(message) ? Hand(peer, message)
+                                     : listener_.received(peer, whole.Share(message));
   }
   std::string_view rest(link.buffer.data(), link.offset);
   size_t needed = 0;
   while (rest.size() >= kLengthBytes) {
     needed = kLengthBytes + MessageLength(rest.data(), kMaxMessageBytes);
     if (rest.size() < needed) break;
-    const std::string_view message = rest.substr(kLengthBytes, needed - kLengthBytes);
-    listener_.received(peer, raft::Payload(std::string(message)));
+    Hand(peer, rest.substr(kLengthBytes, needed - kLengthBytes));
     rest.remove_prefix(std::exchange(needed, 0));
   }
   std::memmove(link.buffer.data(), rest.data(), rest.size());
   link.offset = rest.size();
   if (needed > link.buffer.size()) link.buffer.resize(needed);
+}
+
+void Transport::Hand(const MemberId& peer, std::string_view message) {
+  std::string bytes = Packer::IsPacked(message) ? packer_.Unpack(message) : std::string(message);
+  listener_.received(peer, raft::Payload(std::move(bytes)));
 }
 
 void Transport::Wake() {

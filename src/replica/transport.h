@@ -17,6 +17,7 @@
 
 #include "raft/entry.h"
 #include "replica/handshake.h"
+#include "replica/packer.h"
 
 namespace underway::replica {
 
@@ -76,6 +77,7 @@ class Transport {
     size_t offset = 0;  // Outbound: the bytes sent. Inbound: the bytes filled.
     std::deque<Waiting> waiting;
     size_t waiting_bytes = 0;
+    bool packs = false;
     bool blocked = false;
     bool dialling = false;
     bool lost = false;
@@ -89,13 +91,14 @@ class Transport {
 
   Link& LinkFor(const MemberId& peer, Lane lane, bool outbound);
   Link* Admit(const MemberId& peer, Lane lane);
-  static void Frame(Link& link, const Encoder& encode);
+  void Frame(Link& link, const Encoder& encode);
   void Dial(Link& link);
   void Arrive(Arrival arrival);
   void Connect(Arrival arrival);
   void Write(Link& link);
   void Read(Link& link);
   void Deliver(Link& link);
+  void Hand(const MemberId& peer, std::string_view message);
   void Close(Link& link);
   void Report(const MemberId& peer, const std::exception* error);
 
@@ -108,6 +111,7 @@ class Transport {
   std::atomic<bool> woken_ = false;
   std::map<Key, Link> inbound_;
   std::map<Key, Link> outbound_;
+  Packer packer_;
 
   mutable std::mutex mutex_;
   std::vector<Arrival> arrivals_;

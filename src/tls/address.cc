@@ -99,6 +99,18 @@ bool IsLoopback(std::string_view address) {
   return true;
 }
 
+bool HasOneAddress(int connected_fd) {
+  sockaddr_storage own_storage{};
+  sockaddr_storage other_storage{};
+  auto& own = reinterpret_cast<sockaddr&>(own_storage);
+  auto& other = reinterpret_cast<sockaddr&>(other_storage);
+  socklen_t size = sizeof own_storage;
+  if (getsockname(connected_fd, &own, &size) != 0) return false;
+  if (getpeername(connected_fd, &other, &size) != 0) return false;
+  return own.sa_family == AF_INET6 ? IN6_ARE_ADDR_EQUAL(&HostV6(own), &HostV6(other))
+                                   : HostV4(own) == HostV4(other);
+}
+
 bool IsOfThisMachine(std::string_view address) {
   return ResolvesToAny(address, [](const addrinfo& each) { return IsOfThisMachine(each); });
 }

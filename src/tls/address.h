@@ -25,6 +25,9 @@ bool IsLoopback(const sockaddr& address);
 // Whether every address that it resolves to is reachable only from this machine.
 bool IsLoopback(std::string_view address);
 
+// Whether both ends of a connection have the same address, as is usual within one machine.
+bool HasOneAddress(int connected_fd);
+
 // Whether it resolves to an address of this machine. It sends nothing there.
 bool IsOfThisMachine(std::string_view address);
 

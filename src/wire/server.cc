@@ -111,8 +111,7 @@ void Server::OnEvents(uint32_t /*epoll_events*/) {
       continue;
     }
     const auto [host, port] = HostAndPort(address);
-    // A connection within one machine comes from the address that it goes to.
-    const bool local = tls::IsLoopback(*generic) || host == HostAndPort(OwnAddress(fd)).first;
+    const bool local = tls::IsLoopback(*generic) || tls::HasOneAddress(fd);
     Assign(fd, {++accepted_, fmt::format("{}:{}", host, port), local, past_limit >= 0});
   }
 }

@@ -79,12 +79,12 @@ std::vector<std::string> ListMachine::payloads() {
 }
 
 Listener::Listener(std::function<void(int)> accepted) : fd_(socket(AF_INET, SOCK_STREAM, 0)) {
-  sockaddr_in address{.sin_family = AF_INET, .sin_addr = {htonl(INADDR_LOOPBACK)}};
+  sockaddr_in address{.sin_family = AF_INET, .sin_addr = {htonl(INADDR_LOOPBACK + 1)}};
   auto* generic = reinterpret_cast<sockaddr*>(&address);
   socklen_t size = sizeof address;
   CHECK(bind(fd_, generic, size) == 0 && listen(fd_, 64) == 0);
   CHECK(getsockname(fd_, generic, &size) == 0);
-  address_ = fmt::format("127.0.0.1:{}", ntohs(address.sin_port));
+  address_ = fmt::format("127.0.0.2:{}", ntohs(address.sin_port));
   thread_ = std::thread([this, accepted = std::move(accepted)] {
     for (int fd = 0; (fd = accept(fd_, nullptr, nullptr)) >= 0;) accepted(fd);
   });

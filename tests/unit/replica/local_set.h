@@ -45,7 +45,8 @@ class ListMachine final : public StateMachine {
   std::atomic<Position> durable_ = 0;
 };
 
-// Accepts loopback connections on a free port.
+// Accepts loopback connections on a free port. Its address is not the one that they come from, so
+// members pack their messages as they do between machines.
 class Listener {
  public:
   explicit Listener(std::function<void(int fd)> accepted);
