@@ -84,6 +84,7 @@ void Answer(Link& link, std::string& buffer) {
   const tls::AddressList found = tls::Resolve(settings.address);
   const addrinfo& chosen = tls::ToListenOn(found);
   const int listener = socket(chosen.ai_family, SOCK_STREAM, 0);
+  if (listener < 0) FailErrno("create a socket");
   if (bind(listener, chosen.ai_addr, chosen.ai_addrlen) != 0 || listen(listener, SOMAXCONN) != 0) {
     FailErrno("listen on " + settings.address);
   }
