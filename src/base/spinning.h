@@ -1,29 +1,47 @@
 // A mutex for sections of about a microsecond. It tries for a few before it sleeps, since sleeping
 // costs both the waiter and the holder a system call that is longer than the section.
+//
+// Sleepers gather when a holder loses its core, and all of them wake when it lets go. Woken one by
+// one, each would wait for a core in turn while the lock stood free.
 #pragma once
+
+#include <atomic>
 
 namespace underway {
 
 template <class Mutex>
-class Spinning : public Mutex {
+class Spinning {
  public:
   void lock() {
-    for (int tries = 0; tries < kTries; ++tries) {
-      if (Mutex::try_lock()) return;
-      for (int i = 0; i < kPausesPerTry; ++i) Pause();
+    while (!Spin()) {
+      // Whoever lets go after this try sees the flag.
+      sleepers_.exchange(1);
+      if (mutex_.try_lock()) return;
+      sleepers_.wait(1);
     }
-    Mutex::lock();
+  }
+
+  void unlock() {
+    mutex_.unlock();
+    if (sleepers_.exchange(0) != 0) sleepers_.notify_all();
   }
 
  private:
   static constexpr int kTries = 40;
-  static constexpr int kPausesPerTry = 8;
+  static constexpr int kPausesPerTry = 16;
 
-  static void Pause() {
+  bool Spin() {
+    for (int tries = 0; tries < kTries; ++tries) {
+      if (mutex_.try_lock()) return true;
 #ifdef __x86_64__
-    __builtin_ia32_pause();
+      for (int i = 0; i < kPausesPerTry; ++i) __builtin_ia32_pause();
 #endif
+    }
+    return false;
   }
+
+  Mutex mutex_;
+  std::atomic<int> sleepers_ = 0;
 };
 
 }  // namespace underway

@@ -32,6 +32,11 @@ bool Waits::Lost(const Wait& wait) const {
   return wait.term != 0 && (wait.term != led_term_ || wait.position > led_through_);
 }
 
+std::deque<Waits::Wait>::iterator Waits::After(Position position) {
+  if (waits_.empty() || waits_.back().position <= position) return waits_.end();
+  return std::ranges::upper_bound(waits_, position, {}, &Wait::position);
+}
+
 void Waits::Add(Wait wait) {
   std::optional<Error> error;
   {
@@ -40,8 +45,8 @@ void Waits::Add(Wait wait) {
       error = LeadershipLost();
     } else if (wait.position > applied()) {
       if (!stopped_) {
-        heap_.push_back(std::move(wait));
-        std::push_heap(heap_.begin(), heap_.end());
+        const auto place = After(wait.position);
+        waits_.insert(place, std::move(wait));
         return;
       }
       error = ShutdownError();
@@ -51,26 +56,23 @@ void Waits::Add(Wait wait) {
 }
 
 void Waits::OnApplied(Position position) {
-  std::vector<Done> met;
+  std::vector<Wait> met;
   {
     const std::lock_guard lock(mutex_);
     applied_.store(position, std::memory_order_release);
-    while (!heap_.empty() && heap_.front().position <= position) {
-      std::pop_heap(heap_.begin(), heap_.end());
-      met.push_back(std::move(heap_.back().done));
-      heap_.pop_back();
-    }
+    const auto end = After(position);
+    met.assign(make_move_iterator(waits_.begin()), make_move_iterator(end));
+    waits_.erase(waits_.begin(), end);
   }
-  for (const Done& done : met) done(std::nullopt);
+  for (const Wait& wait : met) wait.done(std::nullopt);
 }
 
 template <class Predicate>
-void Waits::FailIf(std::unique_lock<std::mutex> lock, const Error& error, Predicate fails) {
-  if (std::ranges::none_of(heap_, fails)) return;
-  const auto first = std::partition(heap_.begin(), heap_.end(), std::not_fn(fails));
-  const std::vector<Wait> failed(make_move_iterator(first), make_move_iterator(heap_.end()));
-  heap_.erase(first, heap_.end());
-  std::make_heap(heap_.begin(), heap_.end());
+void Waits::FailIf(std::unique_lock<Mutex> lock, const Error& error, Predicate fails) {
+  if (std::ranges::none_of(waits_, fails)) return;
+  const auto first = std::stable_partition(waits_.begin(), waits_.end(), std::not_fn(fails));
+  const std::vector<Wait> failed(make_move_iterator(first), make_move_iterator(waits_.end()));
+  waits_.erase(first, waits_.end());
   lock.unlock();
   for (const Wait& wait : failed) wait.done(error);
 }

@@ -7,10 +7,11 @@
 #pragma once
 
 #include <atomic>
+#include <deque>
 #include <mutex>
-#include <vector>
 
 #include "base/error.h"
+#include "base/spinning.h"
 #include "base/types.h"
 
 namespace underway::replica {
@@ -38,18 +39,19 @@ class Waits {
     Term term;  // 0 if any entry will do.
     Deadline deadline;
     Done done;
-
-    bool operator<(const Wait& other) const { return position > other.position; }
   };
 
+  using Mutex = Spinning<std::mutex>;
+
+  std::deque<Wait>::iterator After(Position position);
   void Add(Wait wait);
   bool Lost(const Wait& wait) const;
   template <class Predicate>
-  void FailIf(std::unique_lock<std::mutex> lock, const Error& error, Predicate fails);
+  void FailIf(std::unique_lock<Mutex> lock, const Error& error, Predicate fails);
 
   std::atomic<Position> applied_ = 0;
-  std::mutex mutex_;
-  std::vector<Wait> heap_;  // The least position first.
+  Mutex mutex_;
+  std::deque<Wait> waits_;  // By position. They mostly come in that order.
   Term led_term_ = 0;
   Position led_through_ = 0;
   Deadline led_until_ = kNoDeadline;
