@@ -34,7 +34,9 @@ void Flip(auto& bytes, size_t from) {
 void PutTagged(auto& out, int first, uint64_t bits, int size) {
   char bytes[9] = {static_cast<char>(first)};
   StoreAt(bytes + 1, __builtin_bswap64(bits << (64 - 8 * size)));
-  out.append(std::string_view(bytes, 1 + size));
+  const size_t end = out.size() + 1 + size;
+  out.append(std::string_view(bytes, sizeof bytes));
+  out.resize(end);
 }
 
 int NumberTag(bool negative, int magnitude_class) {
