@@ -27,17 +27,32 @@ class Pace {
   virtual void Rest() = 0;
   // The most to read or write between rests, and to have in flight.
   virtual size_t BurstBytes() const = 0;
-  // Tells it how long one read or write took.
-  virtual void Transferred(Clock::duration elapsed) = 0;
+  // Tells it how long one read or write waited for the disk.
+  virtual void Transferred(Clock::duration wait) = 0;
+  // Sleeps for the disk's sake, unless the work cannot wait. That time is not work.
+  virtual void SleepUntil(Deadline until) = 0;
 
  protected:
   Pace();
   ~Pace();
 };
 
+// While one exists the calling thread has no pace, so it may hold what requests need.
+class Unpaced {
+ public:
+  Unpaced();
+  ~Unpaced();
+  Unpaced(const Unpaced&) = delete;
+  Unpaced& operator=(const Unpaced&) = delete;
+
+ private:
+  Pace* const pace_;
+};
+
+inline constexpr size_t kLeastBurstBytes = 32 << 10;
 inline constexpr size_t kMostBurstBytes = 512 << 10;
 
-// That of the calling thread's pace, or else the most.
+// That of the calling thread's pace, or else the most. Less on a slow disk.
 size_t BurstBytes();
 
 }  // namespace underway

@@ -69,6 +69,7 @@ void DrainRound(const Context& context, std::span<const store::Target> targets, 
     const Clock::time_point asked = Clock::now();
     Clock::time_point began;
     context.store.Run([&](store::Step& step) {
+      const Unpaced unpaced;
       began = Clock::now();
       drained = step.Drain(targets[slot].prefix, from, records, scale * kStepBytes);
     });

@@ -5,6 +5,7 @@
 #include <utility>
 #include <vector>
 
+#include "base/background_disk.h"
 #include "base/pool.h"
 
 namespace underway::job {
@@ -24,6 +25,8 @@ constexpr double kSlackMicros = 500;
 constexpr double kSlowWhenUnknownMicros = 10'000;
 constexpr double kSlowShare = 0.01;
 constexpr int64_t kMaxApplyLagMicros = 100'000;
+constexpr std::chrono::seconds kServingTime{3};
+constexpr std::chrono::seconds kAftermath{60};  // A job leaves compactions to do.
 
 // How the allowance moves, in doublings a second.
 constexpr double kGrowth = 0.5;
@@ -35,6 +38,8 @@ constexpr double kMostReadingSeconds = 0.2;
 
 constexpr double kFloorPerCore = 0.125;
 constexpr double kLeastFloor = 1;
+constexpr double kLeastLimitedFloor =
+    2;  // One reads while the other writes, and both mostly sleep.
 // With every core busy, a quota or a host holds up the whole process. Few cores are all needed.
 constexpr double kBuildFloorPerCore = 0.5;
 constexpr double kLeastBuildFloor = 4;
@@ -64,7 +69,9 @@ Foreground Foreground::Now() {
   return {Clock::now(),
           {metrics::read_latency.Read(), metrics::write_latency.Read(),
            metrics::log_sync_time.Read(), metrics::request_wait.Read()},
-          metrics::apply_lag_micros.value()};
+          metrics::apply_lag_micros.value(),
+          background_disk::Limit(background_disk::kRead) ||
+              background_disk::Limit(background_disk::kWrite)};
 }
 
 void Pacer::Normal::Learn(const metrics::Distribution& window, double seconds, bool disturbed) {
@@ -86,14 +93,27 @@ void Pacer::Normal::Learn(const metrics::Distribution& window, double seconds, b
   micros_ = static_cast<double>(sorted[(sorted.size() - 1) * 3 / 4]);
 }
 
-void Pacer::ObserveIdle(const Foreground& now) {
-  const double seconds = Seconds(now.time - last_.time).count();
+// Returns the requests since the last reading.
+Pacer::Windows Pacer::Advance(const Foreground& now) {
   Windows windows;
   for (size_t kind = 0; kind < windows.size(); ++kind) {
     windows[kind] = now.latencies[kind] - last_.latencies[kind];
-    normals_[kind].Learn(windows[kind], seconds, /*disturbed=*/false);
   }
   last_ = now;
+  if (std::ranges::any_of(windows, &metrics::Distribution::Count)) served_at_ = now.time;
+  return windows;
+}
+
+Deadline Pacer::protect_disk_until() const {
+  return std::min(served_at_ + kServingTime, busy_at_ + kAftermath);
+}
+
+void Pacer::ObserveIdle(const Foreground& now) {
+  const double seconds = Seconds(now.time - last_.time).count();
+  const Windows windows = Advance(now);
+  for (size_t kind = 0; kind < windows.size(); ++kind) {
+    normals_[kind].Learn(windows[kind], seconds, /*disturbed=*/false);
+  }
   Approach(calm_ambient_, kAmbientMargin * Pressure(windows), seconds / kCalmAmbientSeconds);
   ambient_ = calm_ambient_;
   usual_ = kUnlimited;
@@ -105,6 +125,7 @@ void Pacer::ObserveIdle(const Foreground& now) {
 }
 
 void Pacer::ObserveBusy(const Foreground& now, bool building) {
+  busy_at_ = now.time;
   if (!std::exchange(building_, building) && building) {
     allowance_ = usual_ = std::max<double>(allowance_, Floor(building));
   }
@@ -112,13 +133,11 @@ void Pacer::ObserveBusy(const Foreground& now, bool building) {
   if (seconds < kLeastReadingSeconds) return;
   // A job that hardly works is not why requests are slow.
   const bool faint = allowance_ <= 2 * kLowestFloor;
-  Windows windows;
+  const Windows windows = Advance(now);
   for (size_t kind = 0; kind < windows.size(); ++kind) {
-    windows[kind] = now.latencies[kind] - last_.latencies[kind];
     const bool guess = normals_[kind].micros() == 0 && allowance_ <= Floor(building);
     normals_[kind].Learn(windows[kind], seconds, /*disturbed=*/!faint && !guess);
   }
-  last_ = now;
 
   const double step = std::min(seconds, kMostReadingSeconds);
   const double used = Gain(usage_.worked_nanos, worked_nanos_, seconds);
@@ -126,7 +145,9 @@ void Pacer::ObserveBusy(const Foreground& now, bool building) {
   const bool lagging = now.apply_lag_micros > kMaxApplyLagMicros;
   const double own = OwnPressure(Pressure(windows), faint, step);
   const double pressure = lagging ? kMostPressure : own;
-  if (stalled > kSaturatedShare * used) {
+  if (now.disk_limited) {
+    disk_factor_ = 1;
+  } else if (stalled > kSaturatedShare * used) {
     if (pressure > 1 && Floor(building) > kLowestFloor)
       disk_factor_ /= std::exp2(kFloorFall * step);
   } else if (used > 0) {
@@ -136,8 +157,9 @@ void Pacer::ObserveBusy(const Foreground& now, bool building) {
 }
 
 double Pacer::Floor(bool building) const {
+  const double least = last_.disk_limited ? kLeastLimitedFloor : kLeastFloor;
   const double floor = building ? std::max(kLeastBuildFloor, kBuildFloorPerCore * cores_)
-                                : std::max(kLeastFloor, kFloorPerCore * cores_);
+                                : std::max(least, kFloorPerCore * cores_);
   return std::max(kLowestFloor, std::min(floor, kUnlimited) * disk_factor_);
 }
 

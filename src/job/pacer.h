@@ -5,9 +5,9 @@
 //
 // Invariant: the allowance never falls below a floor, so every job ends. Requests can be slow for
 // reasons of their own, so that is an eighth of the cores or one worker, and sinks further only
-// while the job itself finds the disk saturated. Somebody is waiting for an index, so a build's
-// floor is half the cores, or four, unless apply lags: it relies on base/background.h. No I/O and
-// no clock.
+// while the job finds the disk saturated and base/background_disk.h has no limit for it. Somebody
+// is waiting for an index, so a build's floor is half the cores, or four, unless apply lags: it
+// relies on base/background.h. No I/O and no clock.
 #pragma once
 
 #include <array>
@@ -28,6 +28,7 @@ struct Foreground {
   Clock::time_point time;
   std::array<metrics::Distribution, kKinds> latencies;  // Since the start.
   int64_t apply_lag_micros = 0;
+  bool disk_limited = false;  // By base/background_disk.h.
 };
 
 class Pacer {
@@ -51,6 +52,8 @@ class Pacer {
   // normal, and the second about ten times a second otherwise.
   void ObserveIdle(const Foreground& now);
   void ObserveBusy(const Foreground& now, bool building);
+  // For base/background_disk.h: while there are requests, during a job and for a while after.
+  Deadline protect_disk_until() const;
 
   // How many workers may run, or wait for the disk, at a time and on average. Any thread.
   double allowance() const { return allowance_.load(std::memory_order_relaxed); }
@@ -73,6 +76,7 @@ class Pacer {
   };
   using Windows = std::array<metrics::Distribution, Foreground::kKinds>;
 
+  Windows Advance(const Foreground& now);
   double SlowMicros(size_t kind) const;
   double Pressure(const Windows& windows) const;
   double Floor(bool building) const;
@@ -86,6 +90,8 @@ class Pacer {
   double calm_ambient_ = 1;
   double ambient_ = 1;
   Foreground last_;
+  Clock::time_point served_at_ = Clock::time_point::min();
+  Clock::time_point busy_at_ = Clock::time_point::min();
   std::array<Normal, Foreground::kKinds> normals_;
   double usual_ = kUnlimited;  // The allowance of the last several seconds.
   bool untroubled_ = true;     // Since the job began.

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "base/background_disk.h"
 #include "base/logging.h"
 #include "base/pool.h"
 #include "job/build.h"
@@ -184,6 +185,7 @@ void Runner::Supervise() {
       ObserveBusy();
     } else if (Clock::now() >= next_calm_reading) {
       pacer_.ObserveIdle(Foreground::Now());
+      background_disk::ProtectUntil(pacer_.protect_disk_until());
       next_calm_reading = Clock::now() + kIdleTick;
     }
     const bool plan = woken() || (!idle && tick % kTicksPerPlan == 0) || !failures_.empty();
@@ -201,6 +203,7 @@ void Runner::ObserveBusy() {
     return task.second.work.kind != Work::Kind::kMigrate;
   };
   pacer_.ObserveBusy(Foreground::Now(), std::ranges::any_of(tasks_, builds));
+  background_disk::ProtectUntil(pacer_.protect_disk_until());
 }
 
 void Runner::Replan(std::unique_lock<std::mutex>& lock) {

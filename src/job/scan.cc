@@ -5,6 +5,7 @@
 #include <iterator>
 #include <utility>
 
+#include "base/background_disk.h"
 #include "job/sort_buffer.h"
 #include "store/flushed.h"
 
@@ -29,12 +30,23 @@ constexpr uint64_t kFirstSpillsBytes = 8 << 20;
 constexpr uint64_t kLeastSpillBytes = 256 << 10;
 constexpr double kSpillGrowth = 4;
 constexpr std::chrono::duration<double> kSpillTime{2};
+constexpr double kTurnSeconds = 0.7;
+constexpr uint64_t kLeastTurnBytes = 16 << 20;  // Smaller runs would be merged twice.
 
 uint64_t NextSpillBytes(uint64_t limit, uint64_t spilled, Clock::duration took) {
   const double scale = std::min(kSpillGrowth, kSpillTime / took);
   const auto fits = static_cast<uint64_t>(static_cast<double>(spilled) * scale);
   // A short spill that was in time says nothing against a longer one.
   return std::max(fits, scale < 1 ? kLeastSpillBytes : limit);
+}
+
+// A disk that is limited each way is kept busy by one worker writing while another reads. So they
+// take short turns, and every other one begins with half of one.
+uint64_t TurnBytes(bool first) {
+  const std::optional<double> rate = background_disk::Limit(background_disk::kWrite);
+  if (!rate) return std::numeric_limits<uint64_t>::max();
+  const uint64_t bytes = std::max(kLeastTurnBytes, static_cast<uint64_t>(*rate * kTurnSeconds));
+  return first && Shifts::Worker::Current().number() % 2 == 0 ? bytes / 2 : bytes;
 }
 
 // The table files of one round, listed when a worker first wants them.
@@ -98,7 +110,8 @@ class Scanner {
       Add(cursor.key(), bson::View(cursor.value()));
       const bool more = stride_.Step(cursor.value().size());
       bytes_ += cursor.value().size();
-      if (more && !buffer_.full() && buffer_.bytes() < spill_bytes_) continue;
+      if (more && !buffer_.full() && buffer_.bytes() < std::min(spill_bytes_, turn_bytes_))
+        continue;
       const std::string next = Successor(cursor.key());
       run_.sources.Add({std::exchange(rest.begin, next), next});
       if (!more) return;
@@ -129,6 +142,7 @@ class Scanner {
     const uint64_t spilled = buffer_.bytes();
     const Clock::time_point began = Clock::now();
     WriteRun();
+    turn_bytes_ = TurnBytes(/*first=*/false);
     spill_bytes_ = NextSpillBytes(spill_bytes_, spilled, Clock::now() - began);
     if (!source_.new_copy) bytes_ += spilled;
   }
@@ -175,6 +189,7 @@ class Scanner {
   const SegmentFiles& files_;
   std::vector<Run>& out_;
   uint64_t spill_bytes_;
+  uint64_t turn_bytes_ = TurnBytes(/*first=*/true);
   uint64_t bytes_ = 0;
   Round::Stride stride_;
   SortBuffer buffer_;

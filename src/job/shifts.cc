@@ -14,10 +14,12 @@ using Seconds = std::chrono::duration<double>;
 constexpr Seconds kShortestSleep{0.0005};
 constexpr Seconds kLongestSleep{0.005};  // A sleeper notices a change this soon.
 constexpr Seconds kLongestRest{3};       // Checkpoints wait for it.
+constexpr Seconds kLongestDiskSleep{0.05};
+// Passing the disk's limit stalls requests and gains little, so an overdue round keeps it longer.
+constexpr std::chrono::seconds kDiskGrace{2};
 
 constexpr Seconds kStall{0.003};         // A disk with time to spare moves a burst sooner.
 constexpr double kLeastDiskShare = 0.1;  // Stalls are paid for as at this share, or a higher.
-constexpr size_t kLeastBurstBytes = 32 << 10;
 constexpr double kBurstBytesPerCore = 2 << 20;
 
 }  // namespace
@@ -48,10 +50,20 @@ size_t Shifts::Worker::BurstBytes() const {
                     kMostBurstBytes);
 }
 
-void Shifts::Worker::Transferred(Clock::duration elapsed) {
-  if (elapsed < kStall) return;
-  shifts_.pacer_.usage().stalled_nanos += elapsed / std::chrono::nanoseconds(1);
-  owed_seconds_ -= Seconds(elapsed).count() * std::max(0.0, 1 - Share() / kLeastDiskShare);
+void Shifts::Worker::Transferred(Clock::duration wait) {
+  if (wait < kStall) return;
+  shifts_.pacer_.usage().stalled_nanos += wait / std::chrono::nanoseconds(1);
+  owed_seconds_ -= Seconds(wait).count() * std::max(0.0, 1 - Share() / kLeastDiskShare);
+}
+
+void Shifts::Worker::SleepUntil(Deadline until) {
+  const Clock::time_point began = Clock::now();
+  Clock::time_point now = began;
+  for (; now < until && now - kDiskGrace < shifts_.overdue_ && !shifts_.throttle_.interrupted();
+       now = Clock::now()) {
+    std::this_thread::sleep_for(std::min<Seconds>(kLongestDiskSleep, until - now));
+  }
+  since_ += now - began;
 }
 
 double Shifts::Worker::Share() const {

@@ -5,6 +5,7 @@
 #pragma once
 
 #include <atomic>
+#include <bit>
 #include <cstddef>
 #include <cstdint>
 
@@ -39,7 +40,9 @@ class Shifts {
     // Sleeps until the allowance has paid for the time since the last call, disk waits included.
     void Rest() override;
     size_t BurstBytes() const override;
-    void Transferred(Clock::duration elapsed) override;
+    void Transferred(Clock::duration wait) override;
+    void SleepUntil(Deadline until) override;
+    int number() const { return std::countr_zero(bit_); }
     // The time since the last call was not work.
     void Resume() { since_ = Clock::now(); }
 

@@ -1,4 +1,5 @@
 #include "store/database.h"
+#include "store/gentle_files.h"
 
 #include <rocksdb/compaction_filter.h>
 #include <rocksdb/convenience.h>
@@ -41,6 +42,7 @@ class Database::Listener : public rocksdb::EventListener {
   void OnFlushCompleted(rocksdb::DB* db, const rocksdb::FlushJobInfo& flush) override {
     if (flush.cf_name == FamilyName(Family::kMeta)) database_.OnFlushed(flush.largest_seqno);
     FitToSize(*db, database_.handles_[flush.cf_id]);
+    HurryIfBehind(*db, database_.handles_[flush.cf_id]);
     database_.small_tables_.OnFlushed(*db, database_.handles_[flush.cf_id], flush.file_path,
                                       flush.table_properties.data_size);
   }

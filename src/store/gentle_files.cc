@@ -1,11 +1,14 @@
 #include "store/gentle_files.h"
 
+#include <rocksdb/db.h>
 #include <rocksdb/env.h>
 #include <rocksdb/file_system.h>
 
 #include <algorithm>
 #include <memory>
+#include <thread>
 
+#include "base/background_disk.h"
 #include "base/courtesy.h"
 #include "base/pages.h"
 #include "store/shredder.h"
@@ -14,17 +17,36 @@
 namespace underway::store {
 namespace {
 
+using background_disk::kRead;
+using background_disk::kWrite;
 using rocksdb::IODebugContext;
 using rocksdb::IOOptions;
 using rocksdb::IOStatus;
 
 constexpr size_t kMostWritebackBytes = 256 << 10;
+constexpr int kManyLevel0Tables = 20;  // Half of what slows writes.
+constexpr std::chrono::seconds kHurry{10};
 
-IOStatus Timed(const auto& transfer) {
-  const Clock::time_point began = Clock::now();
+// Does one transfer of background work, and then waits until the disk has room for another.
+// RocksDB gives a flush or compaction the user's priority while writes are slowed for it.
+IOStatus Paced(background_disk::Direction direction, uint64_t written_bytes,
+               const IOOptions& options, const auto& transfer) {
+  const background_disk::Transfer measured(direction);
   IOStatus status = transfer();
-  if (Pace* pace = Pace::Current()) pace->Transferred(Clock::now() - began);
+  const auto [wait, resume] = measured.End(written_bytes);
+  if (Pace* pace = Pace::Current()) {
+    pace->Transferred(wait);
+    pace->SleepUntil(resume);
+  } else if (options.rate_limiter_priority != rocksdb::Env::IO_USER &&
+             !background_disk::UpkeepIsHurried()) {
+    std::this_thread::sleep_until(resume);
+  }
   return status;
+}
+
+// Of all readers, only a compaction has a priority.
+bool IsBackground(const IOOptions& options) {
+  return Pace::Current() != nullptr || options.rate_limiter_priority != rocksdb::Env::IO_TOTAL;
 }
 
 class PacedReader : public rocksdb::FSRandomAccessFileOwnerWrapper {
@@ -33,7 +55,39 @@ class PacedReader : public rocksdb::FSRandomAccessFileOwnerWrapper {
 
   IOStatus Read(uint64_t offset, size_t size, const IOOptions& options, rocksdb::Slice* result,
                 char* scratch, IODebugContext* debug) const override {
-    return Timed([&] { return target()->Read(offset, size, options, result, scratch, debug); });
+    if (!IsBackground(options))
+      return target()->Read(offset, size, options, result, scratch, debug);
+    const size_t burst = background_disk::Limit(kRead) ? BurstBytes() : size;
+    size_t done = 0;
+    IOStatus status;
+    do {
+      const size_t wanted = std::min(burst, size - done);
+      status = Paced(kRead, 0, options, [&] {
+        return target()->Read(offset + done, wanted, options, result, scratch + done, debug);
+      });
+      done += result->size();
+      if (result->size() < wanted) break;
+    } while (status.ok() && done < size);
+    *result = {scratch, done};
+    return status;
+  }
+
+  // A compaction asks for the kernel's read-ahead, which comes megabytes at a time. It has its own.
+  void Hint(AccessPattern pattern) override {
+    if (pattern == kRandom) target()->Hint(pattern);
+  }
+
+  IOStatus Prefetch(uint64_t offset, size_t size, const IOOptions& options,
+                    IODebugContext* debug) override {
+    if (!IsBackground(options)) return target()->Prefetch(offset, size, options, debug);
+    return Paced(kRead, 0, options, [&] {
+      IOStatus status = target()->Prefetch(offset, size, options, debug);
+      if (!status.ok() || size == 0 || !background_disk::Limit(kRead)) return status;
+      // The limit must hear of a stall at once.
+      char last = 0;
+      rocksdb::Slice read;
+      return target()->Read(offset + size - 1, 1, options, &read, &last, debug);
+    });
   }
 };
 
@@ -53,8 +107,12 @@ class PacedWriter : public rocksdb::FSWritableFileOwnerWrapper {
       size_ += piece.size();
       if (size_ - sent_ < burst) continue;
       const uint64_t from = std::exchange(sent_, size_ - size_ % kPageBytes);
-      IOStatus status =
-          Timed([&] { return target()->RangeSync(from, sent_ - from, options, debug); });
+      IOStatus status = Paced(kWrite, sent_ - from, options, [&] {
+        IOStatus sent = target()->RangeSync(from, sent_ - from, options, debug);
+        if (!sent.ok() || !background_disk::Limit(kWrite)) return sent;
+        // Each call waits for the one before, and the limit must hear of a stall at once.
+        return target()->RangeSync(from, sent_ - from, options, debug);
+      });
       if (!status.ok()) return status;
       if (pace != nullptr) pace->Rest();
     }
@@ -87,9 +145,7 @@ class GentleFiles : public rocksdb::FileSystemWrapper {
                                std::unique_ptr<rocksdb::FSRandomAccessFile>* file,
                                IODebugContext* debug) override {
     IOStatus status = target()->NewRandomAccessFile(path, options, file, debug);
-    if (status.ok() && Pace::Current() != nullptr) {
-      *file = std::make_unique<PacedReader>(std::move(*file));
-    }
+    if (status.ok()) *file = std::make_unique<PacedReader>(std::move(*file));
     return status;
   }
 
@@ -97,7 +153,7 @@ class GentleFiles : public rocksdb::FileSystemWrapper {
                            std::unique_ptr<rocksdb::FSWritableFile>* file,
                            IODebugContext* debug) override {
     IOStatus status = target()->NewWritableFile(path, options, file, debug);
-    if (status.ok() && Pace::Current() != nullptr && path.ends_with(".tmp")) {
+    if (status.ok() && path.ends_with(Pace::Current() != nullptr ? ".tmp" : ".sst")) {
       *file = std::make_unique<PacedWriter>(std::move(*file));
     }
     return status;
@@ -121,6 +177,17 @@ rocksdb::Env& GentleEnv() {
   static rocksdb::Env* const env =
       rocksdb::NewCompositeEnv(std::make_shared<GentleFiles>()).release();
   return *env;
+}
+
+void HurryIfBehind(rocksdb::DB& db, rocksdb::ColumnFamilyHandle* family) {
+  using Properties = rocksdb::DB::Properties;
+  uint64_t unflushed = 0;
+  std::string tables = "0";
+  db.GetIntProperty(family, Properties::kNumImmutableMemTable, &unflushed);
+  db.GetProperty(family, Properties::kNumFilesAtLevelPrefix + "0", &tables);
+  if (unflushed > 0 || std::stoi(tables) >= kManyLevel0Tables) {
+    background_disk::HurryUpkeepUntil(Clock::now() + kHurry);
+  }
 }
 
 }  // namespace underway::store

@@ -2,14 +2,20 @@
 //
 // A request's read or sync queues behind whatever is in flight. So a paced thread (base/courtesy.h)
 // keeps no more writes in flight than its pace allows, and files are freed in steps (shredder.h).
+// Paced threads, flushes and compactions also share the limits of base/background_disk.h.
 #pragma once
 
 namespace rocksdb {
+class ColumnFamilyHandle;
+class DB;
 class Env;
-}
+}  // namespace rocksdb
 
 namespace underway::store {
 
 rocksdb::Env& GentleEnv();
+
+// After each flush. Lets flushes and compactions pass the disk's limit well before writes stall.
+void HurryIfBehind(rocksdb::DB& db, rocksdb::ColumnFamilyHandle* family);
 
 }  // namespace underway::store

@@ -154,6 +154,44 @@ TEST_F(PacerTest, StaysAtItsFloorWhileApplyLags) {
   EXPECT_EQ(pacer_.allowance(), 1);
 }
 
+TEST_F(PacerTest, LeavesADiskThatHasALimitToThatLimitAndKeepsTwoWorkers) {
+  Idle(10);
+  slow_disk_ = true;
+  now_.disk_limited = true;
+  Work(10, All);
+  EXPECT_EQ(pacer_.allowance(), 2);
+}
+
+TEST_F(PacerTest, ProtectsTheDiskWhileThereAreRequestsDuringAJobAndJustAfter) {
+  Idle(10);
+  EXPECT_LT(pacer_.protect_disk_until(), now_.time);
+  Work(1, None);
+  EXPECT_GT(pacer_.protect_disk_until(), now_.time + 1s);
+
+  now_.time += 5s;
+  pacer_.ObserveBusy(now_, building_);
+  EXPECT_LT(pacer_.protect_disk_until(), now_.time);
+
+  Idle(30);
+  EXPECT_GT(pacer_.protect_disk_until(), now_.time + 1s);
+  Idle(60);
+  EXPECT_LT(pacer_.protect_disk_until(), now_.time);
+}
+
+TEST_F(PacerTest, AWorkerWaitsForTheDiskUnlessInterruptedOrLongOverdue) {
+  Throttle throttle;
+  Shifts late(pacer_, throttle, 1, Clock::now() - 1min);
+  Shifts::Worker(late, 0).SleepUntil(kNoDeadline);
+
+  Shifts shifts(pacer_, throttle, 1);
+  Shifts::Worker worker(shifts, 0);
+  const Deadline until = Clock::now() + 20ms;
+  worker.SleepUntil(until);
+  EXPECT_GE(Clock::now(), until);
+  throttle.Interrupt();
+  worker.SleepUntil(kNoDeadline);
+}
+
 TEST_F(PacerTest, AWorkerBeyondTheAllowanceWaitsUntilAnotherLeaves) {
   Idle(1);
   ASSERT_LE(pacer_.allowance(), 1);
