@@ -44,9 +44,15 @@ bool Batch::AnyDocument(const Visit& visit) const {
 
 void Overlay::Add(const std::shared_ptr<const Batch>& batch) {
   for (const Item& item : batch->items) {
-    slots_.erase(item.slot);
-    slots_.emplace(item.slot, Latest{batch, item.value});
-    written_[CellOf(item.slot)].store(batch->position, std::memory_order_release);
+    Cell& cell = cells_[CellOf(item.slot)];
+    item.older = {cell.position, cell.item};
+    for (Item::Link* link = &item.older; link->position > forgotten_; link = &link->item->older) {
+      if (link->item->slot != item.slot) continue;
+      *link = link->item->older;
+      break;
+    }
+    cell.item = &item;
+    cell.position.store(batch->position, std::memory_order_release);
   }
   if (batch->shipped) {
     with_shipped_.push_back(batch);
@@ -60,41 +66,42 @@ void Overlay::Trim(Position position, size_t most, Batches& forgotten) {
   for (; most > 0 && !batches_.empty() && batches_.front()->position <= position; --most) {
     const auto& batch = forgotten.emplace_back(std::move(batches_.front()));
     batches_.pop_front();
-    for (const Item& item : batch->items) {
-      const auto found = slots_.find(item.slot);
-      if (found != slots_.end() && found->second.batch == batch) slots_.erase(found);
-    }
+    forgotten_ = batch->position;
     if (batch->shipped) with_shipped_.erase(with_shipped_.begin());
     bytes_ -= batch->bytes;
   }
 }
 
 void Overlay::Clear() {
-  slots_ = {};
   batches_ = {};
   with_shipped_ = {};
   bytes_ = 0;
-  for (std::atomic<Position>& cell : written_) cell.store(0, std::memory_order_relaxed);
+  forgotten_ = 0;
+  for (Cell& cell : cells_) cell.position.store(0, std::memory_order_relaxed);
   shipped_ = 0;
 }
 
 size_t Overlay::CellOf(std::string_view slot) { return Checksum(slot) % kCells; }
 
 bool Overlay::MayHoldAfter(std::string_view slot, Position position) const {
-  return written_[CellOf(slot)] > position || shipped_ > position;
+  return cells_[CellOf(slot)].position > position || shipped_ > position;
 }
 
 Latest Overlay::FindAfter(std::string_view slot, Position position) const {
-  const auto found = slots_.find(slot);
-  const bool written = found != slots_.end() && found->second.batch->position > position;
-  const Position since = written ? found->second.batch->position : position;
+  const Cell& cell = cells_[CellOf(slot)];
+  const Position oldest = std::max(position, forgotten_);
+  Item::Link link{cell.position, cell.item};
+  while (link.position > oldest && link.item->slot != slot) link = link.item->older;
+  const Position since = std::max(link.position, oldest);
   for (auto batch = with_shipped_.rbegin();
        batch != with_shipped_.rend() && (*batch)->position > since; ++batch) {
     const Shipped& shipped = *(*batch)->shipped;
     const auto item = shipped.find(absl::string_view(slot.data(), slot.size()));
     if (item != shipped.end()) return {*batch, item->second.first};
   }
-  return written ? found->second : Latest{};
+  if (link.position <= oldest) return {};
+  return {*std::ranges::lower_bound(batches_, link.position, {}, &Batch::position),
+          link.item->value};
 }
 
 Batches Overlay::After(catalog::CollectionId collection, Position position) const {

@@ -28,8 +28,15 @@ std::string ClaimSlot(catalog::IndexId index, std::string_view key);
 std::string SessionSlot(std::string_view key);
 
 struct Item {
+  // Leads to an item only while the overlay holds the entry at `position`.
+  struct Link {
+    Position position = 0;
+    const Item* item = nullptr;
+  };
+
   std::string slot;
   std::string value;
+  mutable Link older;  // The overlay's own.
 };
 
 // About what an item takes besides its value.
@@ -79,16 +86,22 @@ class Overlay {
   size_t bytes() const { return bytes_; }
 
  private:
-  static constexpr size_t kCells = 1 << 15;
+  // Chains the newest item of each slot that hashes to it, newest first. A chain ends at the first
+  // forgotten position, so forgetting an entry touches none of its items.
+  struct Cell {
+    std::atomic<Position> position = 0;
+    const Item* item = nullptr;
+  };
+
+  static constexpr size_t kCells = 1 << 16;
   static size_t CellOf(std::string_view slot);
 
-  std::deque<std::shared_ptr<const Batch>> batches_;
-  absl::flat_hash_map<std::string_view, Latest> slots_;  // Each key borrows from its own batch.
+  std::vector<Cell> cells_{kCells};
+  alignas(64) std::deque<std::shared_ptr<const Batch>> batches_;
   Batches with_shipped_;  // Searched where they are: indexing them would hold up other writers.
+  Position forgotten_ = 0;
   size_t bytes_ = 0;
-  // The position of the last write to any slot of each cell, and of the last shipment.
-  std::vector<std::atomic<Position>> written_ = decltype(written_)(kCells);
-  alignas(64) std::atomic<Position> shipped_ = 0;
+  alignas(64) std::atomic<Position> shipped_ = 0;  // The last entry that had any.
 };
 
 }  // namespace underway::write

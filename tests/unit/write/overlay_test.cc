@@ -1,0 +1,51 @@
+#include "write/overlay.h"
+
+#include <gtest/gtest.h>
+
+#include <map>
+#include <random>
+
+namespace underway::write {
+namespace {
+
+// There are more slots than cells, and some are written far more often than others.
+TEST(Overlay, FindsWhatAMapOfTheLatestWritesDoes) {
+  std::mt19937 random(1);
+  const auto any_slot = [&] {
+    return SessionSlot(std::to_string(random() % (random() % 4 == 0 ? 50 : 300'000)));
+  };
+  Overlay overlay;
+  for (int term = 0; term < 2; ++term, overlay.Clear()) {
+    std::map<std::string, Position> written;
+    Position floor = 0;
+    int found = 0;
+    for (Position position = 1; position <= 1500; ++position) {
+      auto batch = std::make_shared<Batch>(Batch{.position = position});
+      for (int i = 0; i < 200; ++i) {
+        const std::string slot = any_slot();
+        if (std::exchange(written[slot], position) == position) continue;
+        batch->items.push_back({slot, std::to_string(position)});
+      }
+      overlay.Add(batch);
+      if (random() % 200 == 0) floor += random() % (position - floor);
+      Batches forgotten;
+      overlay.Trim(floor, random() % 8, forgotten);
+
+      for (int i = 0; i < 100; ++i) {
+        const std::string slot = any_slot();
+        const Position after = floor + random() % (position - floor);
+        const Latest latest = overlay.FindAfter(slot, after);
+        ASSERT_EQ(latest.batch != nullptr, written[slot] > after);
+        if (!latest.batch) continue;
+        ++found;
+        ASSERT_TRUE(overlay.MayHoldAfter(slot, after));
+        ASSERT_EQ(latest.batch->position, written[slot]);
+        ASSERT_EQ(latest.value, std::to_string(written[slot]));
+      }
+    }
+    EXPECT_GT(found, 10'000);
+  }
+}
+
+}  // namespace
+}  // namespace underway::write
