@@ -32,6 +32,7 @@ constexpr uint64_t kNeverFullBytes = uint64_t{32} << 30;
 constexpr uint64_t kLeastTombstoneRun = 16 << 10;  // Entries.
 constexpr uint64_t kMostTombstoneRun = 512 << 10;
 constexpr uint64_t kRewrittenBytesPerTombstone = 8 << 10;
+constexpr uint64_t kWholeFiltersBytes = 1024 * kMiB;  // Holds those of 800 million documents.
 constexpr size_t kLeastBlockBytes = 4096;
 
 struct FamilyTraits {
@@ -151,7 +152,9 @@ rocksdb::ColumnFamilyOptions Tuning::ForFamily(Family family) const {
   rocksdb::ColumnFamilyOptions options;
   if (traits.point_reads) {
     table.filter_policy.reset(rocksdb::NewBloomFilterPolicy(10));
-    table.partition_filters = true;
+    // A read that misses the cache of values asks a dozen filters, and a whole one in a third of
+    // the time. It must be loaded whole too, so only a cache that will keep it takes it.
+    table.partition_filters = family == Family::kIds || cache->GetCapacity() < kWholeFiltersBytes;
     options.memtable_whole_key_filtering = true;
     options.memtable_prefix_bloom_size_ratio =
         static_cast<double>(flush_bytes) / 256 / static_cast<double>(kNeverFullBytes);
