@@ -22,11 +22,12 @@ auto Dial(const client::Dialer& dialer, const std::string& address, size_t count
 
 }  // namespace
 
-Links::Links(const client::Topology& topology, size_t sessions, bool multiplex,
+Links::Links(const client::Topology& topology, size_t sessions, size_t most_writes, bool multiplex,
              std::string read_from)
     : topology_(topology),
       multiplex_(multiplex),
-      per_member_(multiplex ? 1 : sessions),
+      sessions_(sessions),
+      most_writes_(most_writes),
       read_from_(std::move(read_from)),
       epoll_fd_(epoll_create1(EPOLL_CLOEXEC)) {
   if (epoll_fd_ < 0) FailErrno("create an epoll set");
@@ -50,11 +51,18 @@ void Links::Refresh(bool wait) {
   }
 }
 
+// Several generators must stay within a member's limit on connections.
+size_t Links::Wanted(size_t server) const {
+  if (multiplex_) return 1;
+  if (read_from_.empty() || picture_.servers[server].address == read_from_) return sessions_;
+  return picture_.leader == server ? most_writes_ : (most_writes_ + 1) / 2;
+}
+
 void Links::BeginOpening(size_t server, bool all) {
   // Few at a time, so that a restarted member gets traffic soon.
   constexpr size_t kBatchConnections = 16;
   Pool& pool = *pools_[server];
-  const size_t missing = per_member_ - pool.links.size();
+  const size_t missing = Wanted(server) - std::min(Wanted(server), pool.links.size());
   if (!pool.opening.valid() && missing > 0 && picture_.servers[server].serves()) {
     const size_t count = all ? missing : std::min(missing, kBatchConnections);
     pool.opening = std::async(std::launch::async, Dial, std::cref(topology_.dialer()),

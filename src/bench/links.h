@@ -24,8 +24,10 @@ struct Link {
 class Links {
  public:
   // Each member gets a link for each session, or one that is multiplexed. Unless `read_from` is
-  // empty, what needs no leader goes to that member alone.
-  Links(const client::Topology& topology, size_t sessions, bool multiplex, std::string read_from);
+  // empty, what needs no leader goes to that member alone, and the others get links for
+  // `most_writes`: half of them until they lead.
+  Links(const client::Topology& topology, size_t sessions, size_t most_writes, bool multiplex,
+        std::string read_from);
   ~Links();
 
   // Follows the topology, and opens what is missing. Call it often. With `wait`, it also waits for
@@ -52,12 +54,14 @@ class Links {
     std::future<Batch> opening;
   };
 
+  size_t Wanted(size_t server) const;
   void BeginOpening(size_t server, bool all);
   void Adopt(size_t server, Batch batch);
 
   const client::Topology& topology_;
   const bool multiplex_;
-  const size_t per_member_;
+  const size_t sessions_;
+  const size_t most_writes_;
   const std::string read_from_;
   const int epoll_fd_;
   client::Picture picture_;
