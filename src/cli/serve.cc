@@ -6,6 +6,7 @@
 #include "base/logging.h"
 #include "base/pool.h"
 #include "cli/commands.h"
+#include "cli/page_warmer.h"
 #include "cli/stop_signals.h"
 #include "command/service.h"
 #include "member/faults.h"
@@ -77,6 +78,7 @@ void Serve(ServeOptions options) {
   commons.budget_bytes = options.buffer_bytes;
   commons.patience = std::chrono::seconds(options.patience_seconds);
   if (options.member.tls.enabled()) commons.tls = tls::Context::ForServer(options.member.tls);
+  const PageWarmer warmer;
   member::Member member(options.member);
   command::Service service(member, *server, options.service);
   std::optional<web::Server> monitoring;

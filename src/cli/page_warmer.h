@@ -1,0 +1,21 @@
+// Touches the allocator's next huge pages before anything needs them.
+//
+// A virtual machine can take 8 ms to supply one, and whichever thread touches it first waits: apply
+// after every flush, and requests for as long as a cache grows. So this keeps some memory in each
+// arena that is free but already touched, which jemalloc hands out before any other.
+#pragma once
+
+#include <thread>
+
+namespace underway::cli {
+
+class PageWarmer {
+ public:
+  // Does nothing in a build with another allocator.
+  PageWarmer();
+
+ private:
+  std::jthread thread_;
+};
+
+}  // namespace underway::cli
