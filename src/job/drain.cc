@@ -1,7 +1,6 @@
 #include "job/drain.h"
 
 #include <algorithm>
-#include <array>
 #include <memory>
 
 #include "job/run_set.h"
@@ -16,8 +15,6 @@ constexpr uint64_t kStepBytes = 128 << 10;
 constexpr int kWaitPerStep = 4;
 constexpr int64_t kMostScale = 128;
 constexpr uint64_t kMostCounted = 10'000'000;  // About two seconds' worth.
-constexpr size_t kMemtableBlockBytes = 1 << 20;
-constexpr size_t kWarmBlocks = 4;
 
 // Brings a step's records into the cache, so that apply never waits behind the disk.
 void ReadAhead(const store::Snapshot& snapshot, store::Prefix side, std::string from,
@@ -28,17 +25,6 @@ void ReadAhead(const store::Snapshot& snapshot, store::Prefix side, std::string 
     bytes += cursor.key().size() + cursor.value().size();
   }
   OfferCore();
-}
-
-// Memtables grow fast here, and the first touch of a huge page can take 10 ms. So this takes that
-// wait before the step does: the allocator hands out again the blocks that were just freed.
-void WarmMemory() {
-  std::array<std::unique_ptr<volatile char[]>, kWarmBlocks> blocks;
-  for (auto& block : blocks) {
-    block = std::make_unique_for_overwrite<volatile char[]>(kMemtableBlockBytes);
-    block[0] = 0;
-    block[kMemtableBlockBytes - 1] = 0;
-  }
 }
 
 }  // namespace
@@ -64,7 +50,6 @@ void DrainRound(const Context& context, std::span<const store::Target> targets, 
     const int64_t records = context.throttle.Stride(weight, scale * kStepRecords);
     const std::shared_ptr<const store::Snapshot> snapshot = context.store.Current();
     ReadAhead(*snapshot, targets[slot].side, from, records, scale * kStepBytes);
-    WarmMemory();
     store::Step::Drained drained;
     const Clock::time_point asked = Clock::now();
     Clock::time_point began;
