@@ -11,7 +11,7 @@
 namespace underway {
 namespace {
 
-constexpr std::chrono::microseconds kLeastTurn{30};
+constexpr std::chrono::microseconds kLeastTurn{100};
 constexpr double kBurstSeconds = 0.005;
 
 thread_local Pace* current_pace = nullptr;

@@ -1,7 +1,7 @@
 // Keeps background threads out of the way of requests on the same cores.
 //
 // A woken thread may wait out the running one's time slice, which is milliseconds whatever their
-// priorities. So background work offers its core every few tens of microseconds.
+// priorities. So background work offers its core every tenth of a millisecond.
 #pragma once
 
 #include <cstddef>

@@ -14,6 +14,7 @@ namespace {
 constexpr int64_t kMaxStride = 512;
 constexpr size_t kUsualItemBytes = 1024;
 constexpr int64_t kDocsPerSecondPerThread = 200'000;
+constexpr int kLeastThreads = 2;
 constexpr int kFewThreads = 5;
 constexpr int kMaxThreads = 16;
 constexpr std::chrono::seconds kLongestOverrun{2};  // At the allowance, past the round's deadline.
@@ -21,10 +22,11 @@ constexpr std::chrono::seconds kLongestOverrun{2};  // At the allowance, past th
 }  // namespace
 
 size_t Context::Threads() const {
-  // A worker often waits for the disk, which on few cores leaves much of the machine idle.
+  // A migration's worker often waits for the disk, which on few cores leaves much of the machine
+  // idle. Others seldom do, and one that only waits for a core looks starved to base/background.h.
   const int cores = options.threads > 0 ? options.threads : AvailableCores();
-  const int64_t all =
-      std::clamp(std::min(2 * cores, kFewThreads), std::min(cores, kMaxThreads), kMaxThreads);
+  const int64_t all = std::clamp(migration ? std::min(2 * cores, kFewThreads) : kLeastThreads,
+                                 std::min(cores, kMaxThreads), kMaxThreads);
   const int64_t rate = throttle.rate();
   return rate == 0 ? all : std::min(all, rate / kDocsPerSecondPerThread + 1);
 }

@@ -33,6 +33,7 @@ struct Context {
   Throttle& throttle;
   Progress& progress;
   const Pacer& pacer;
+  bool migration = false;
 
   // As many as the options and the rate limit call for.
   size_t Threads() const;

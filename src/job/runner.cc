@@ -328,7 +328,13 @@ void Runner::Execute(Task& task) {
 }
 
 void Runner::Perform(Task& task) {
-  const Context context{store_, options_, memory_, task.throttle, *task.progress, pacer_};
+  const Context context{store_,
+                        options_,
+                        memory_,
+                        task.throttle,
+                        *task.progress,
+                        pacer_,
+                        task.work.kind == Work::Kind::kMigrate};
   if (task.work.kind == Work::Kind::kDiscard) return Discard(store_, task.work);
   if (task.work.kind == Work::Kind::kVerdict) {
     std::optional<Verdict> verdict = ReachVerdict(context, task.work);
