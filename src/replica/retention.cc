@@ -13,6 +13,8 @@ namespace {
 constexpr std::chrono::milliseconds kInterval{200};
 // Each segment of 64 MiB is an open file, so the log takes a sixteenth of those allowed.
 constexpr uint64_t kBytesPerDescriptor = 4 << 20;
+// A history no longer than this is quick to replay, with its builds.
+constexpr uint64_t kShortHistoryBytes = 16 << 20;
 
 metrics::Gauge log_bytes("underway_log_bytes", "Bytes of entries that the log holds.");
 
@@ -43,6 +45,12 @@ Position Retention::NeededByMembers(Position base) const {
   return needed;
 }
 
+Position Retention::HeldByAll() const {
+  Position held = std::numeric_limits<Position>::max();
+  for (const MemberStatus& member : board_.status().members) held = std::min(held, member.durable);
+  return held;
+}
+
 uint64_t Retention::LimitBytes(uint64_t held_bytes) const {
   const uint64_t least = context_.options.log_retention_bytes + kGraceBytes;
   if (!context_.options.log_stretches) return least;
@@ -62,13 +70,16 @@ void Retention::Trim(const raft::Status& status, Position needed) {
 
   const Position durable = std::min(machine.DurablePosition(), status.applied);
   needed = std::min({needed, durable, NeededByMembers(log->index().base().position)});
-  const std::optional<Position> base =
+  std::optional<Position> base =
       std::max(log->TrimPoint(needed, keep), log->TrimPoint(durable, LimitBytes(held_bytes)));
+  if (!base && log->index().base().position == 0) {
+    base = log->TrimPoint(std::min(needed, HeldByAll()), kShortHistoryBytes);
+  }
   if (!base) return;
   context_.node.Tell([&](raft::Node& node) {
     if (*base > node.log().base().position) node.Compact(*base);
   });
-  context_.writer.Change([&](std::shared_ptr<log::Log>& changing) { changing->Trim(*base, keep); });
+  context_.writer.Change([&](std::shared_ptr<log::Log>& changing) { changing->Trim(*base, 0); });
 }
 
 void Retention::Sweep(const raft::Status& status) {

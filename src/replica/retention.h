@@ -3,6 +3,9 @@
 // Invariant: no entry is trimmed before the store holds it durably. Beyond that the log keeps
 // Options::log_retention_bytes, and more, up to a limit, while another member still needs it. Every
 // member keeps that, since any may be the next to lead.
+//
+// The log's beginning goes early, once every member has it, so that an empty member copies a store.
+// If it replayed the set's whole history instead, it would serve while it built every index again.
 #pragma once
 
 #include "replica/checkpoints.h"
@@ -28,6 +31,7 @@ class Retention {
 
  private:
   Position NeededByMembers(Position base) const;
+  Position HeldByAll() const;
   uint64_t LimitBytes(uint64_t held_bytes) const;
   void Trim(const raft::Status& status, Position needed);
   void Sweep(const raft::Status& status);

@@ -116,6 +116,23 @@ def test_a_follower_with_complete_indexes_is_the_preferred_donor(make_set):
     invoices.check(BY_FIRM)
 
 
+def test_an_empty_member_copies_indexes_although_the_log_is_within_retention(make_set):
+    members = make_set(3)
+    invoices = Invoices(members)
+    first = {member: segments(member)[0] for member in members.running()}
+    write_padding(members, 96)
+    job = invoices.build(BY_FIRM, rate=0)
+    job.await_end()
+    wait_until(lambda: not any(each.exists() for each in first.values()), "the first trim")
+    empty = members.followers()[0]
+    empty.kill()
+    empty.wipe()
+    empty.start()
+    empty.wait_until_serving()
+    assert donors(empty) and "by_firm" in invoices.on(empty).index_information()
+    invoices.check(BY_FIRM)
+
+
 def test_a_copy_that_outlasts_retention_resumes_and_converges(make_set):
     members = make_set(3, flags=SLOW_COPY)
     fill(members, 8)
