@@ -33,12 +33,12 @@ void SmallTables::Add(rocksdb::DB& db, rocksdb::ColumnFamilyHandle* family,
   rocksdb::CompactionOptions options;
   options.compression = rocksdb::kDisableCompressionOption;  // As the family's.
   std::vector<std::string> merged;
-  const rocksdb::Status status = db.CompactFiles(options, family, pile.tables, 0, -1, &merged);
-  if (status.ok()) {
+  if (db.CompactFiles(options, family, pile.tables, 0, -1, &merged).ok()) {
     pile.tables = std::move(merged);
-  } else if (!status
-                  .IsAborted()) {  // Else a compaction was in the way, and the next flush retries.
-    pile = {};                     // RocksDB has taken one of them, or the store has stopped.
+  } else {
+    // A compaction takes the oldest, and can run for minutes. Unless the tables that arrive
+    // meanwhile are merged, they alone set off the next one.
+    pile.tables.erase(pile.tables.begin());
   }
 }
 

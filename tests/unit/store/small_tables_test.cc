@@ -2,43 +2,96 @@
 
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
+#include <rocksdb/compaction_filter.h>
 
+#include <atomic>
+#include <latch>
+#include <thread>
+
+#include "base/check.h"
 #include "base/coding.h"
 #include "support/temp_dir.h"
 
 namespace underway::store {
 namespace {
 
-TEST(SmallTablesTest, MergesSmallTablesAndLeavesALargeOneAlone) {
-  const test::TempDir dir;
-  rocksdb::Options options;
-  options.create_if_missing = options.disable_auto_compactions = true;
-  rocksdb::DB* opened = nullptr;
-  ASSERT_TRUE(rocksdb::DB::Open(options, dir.path(), &opened).ok());
-  const std::unique_ptr<rocksdb::DB> db(opened);
-  const auto newest_first = [&] {
-    rocksdb::ColumnFamilyMetaData family;
-    db->GetColumnFamilyMetaData(&family);
-    return family.levels[0].files;
-  };
-
-  SmallTables small;
-  small.Stop();  // So that it works on this thread.
-  const auto flush = [&](const std::string& key, const std::string& value) {
-    ASSERT_TRUE(db->Put({}, key, value).ok() && db->Flush({}).ok());
-    const rocksdb::SstFileMetaData table = newest_first().front();
-    small.OnFlushed(*db, db->DefaultColumnFamily(), table.name, table.size);
-  };
-  flush("large", RandomBytes(3 << 20));
-  const std::string large = newest_first().front().name;
-  for (int i = 0; i < 20; ++i) {
-    flush("small", std::to_string(i));
-    EXPECT_LE(newest_first().size(), 3);
+// Holds the first compaction that meets the key "held".
+class Hold : public rocksdb::CompactionFilter {
+ public:
+  const char* Name() const override { return "Hold"; }
+  bool Filter(int /*level*/, const rocksdb::Slice& key, const rocksdb::Slice& /*value*/,
+              std::string* /*changed*/, bool* /*is_changed*/) const override {
+    if (key == "held" && !met_.exchange(true)) {
+      reached.count_down();
+      released.wait();
+    }
+    return false;
   }
-  EXPECT_EQ(newest_first().back().name, large);
-  std::string value;
-  EXPECT_TRUE(db->Get({}, "small", &value).ok());
-  EXPECT_EQ(value, "19");
+
+  mutable std::latch reached{1}, released{1};
+
+ private:
+  mutable std::atomic<bool> met_ = false;
+};
+
+class SmallTablesTest : public testing::Test {
+ protected:
+  SmallTablesTest() {
+    rocksdb::Options options;
+    options.create_if_missing = options.disable_auto_compactions = true;
+    options.compaction_filter = &hold_;
+    rocksdb::DB* opened = nullptr;
+    CHECK(rocksdb::DB::Open(options, dir_.path(), &opened).ok());
+    db_.reset(opened);
+    small_.Stop();  // So that it works on this thread.
+  }
+
+  std::vector<rocksdb::SstFileMetaData> NewestFirst() {
+    rocksdb::ColumnFamilyMetaData family;
+    db_->GetColumnFamilyMetaData(&family);
+    return family.levels[0].files;
+  }
+  void Flush(const std::string& key, const std::string& value) {
+    ASSERT_TRUE(db_->Put({}, key, value).ok() && db_->Flush({}).ok());
+    const rocksdb::SstFileMetaData table = NewestFirst().front();
+    small_.OnFlushed(*db_, db_->DefaultColumnFamily(), table.name, table.size);
+  }
+  std::string Get(const std::string& key) {
+    std::string value;
+    EXPECT_TRUE(db_->Get({}, key, &value).ok());
+    return value;
+  }
+
+  const test::TempDir dir_;
+  Hold hold_;
+  std::unique_ptr<rocksdb::DB> db_;
+  SmallTables small_;
+};
+
+TEST_F(SmallTablesTest, MergesSmallTablesAndLeavesALargeOneAlone) {
+  Flush("large", RandomBytes(3 << 20));
+  const std::string large = NewestFirst().front().name;
+  for (int i = 0; i < 20; ++i) {
+    Flush("small", std::to_string(i));
+    EXPECT_LE(NewestFirst().size(), 3);
+  }
+  EXPECT_EQ(NewestFirst().back().name, large);
+  EXPECT_EQ(Get("small"), "19");
+}
+
+TEST_F(SmallTablesTest, GoesOnMergingWhileACompactionHoldsOlderTables) {
+  Flush("held", RandomBytes(3 << 20));
+  Flush("small", "old");
+  Flush("small", "older than the rest");
+  std::vector<std::string> taken;
+  for (const rocksdb::SstFileMetaData& table : NewestFirst()) taken.push_back(table.name);
+  std::jthread compaction([&] { EXPECT_TRUE(db_->CompactFiles({}, taken, 1).ok()); });
+  hold_.reached.wait();
+  for (int i = 0; i < 20; ++i) Flush("small", std::to_string(i));
+  hold_.released.count_down();
+  compaction.join();
+  EXPECT_LE(NewestFirst().size(), 2);
+  EXPECT_EQ(Get("small"), "19");
 }
 
 }  // namespace
