@@ -135,6 +135,28 @@ class PacedWriter : public rocksdb::FSWritableFileOwnerWrapper {
   uint64_t sent_ = 0;  // To the disk.
 };
 
+// Tells the shredder how much the file grows.
+class CountedWriter : public rocksdb::FSWritableFileOwnerWrapper {
+ public:
+  CountedWriter(std::unique_ptr<rocksdb::FSWritableFile> file, Shredder& shredder)
+      : FSWritableFileOwnerWrapper(std::move(file)), shredder_(shredder) {}
+
+  IOStatus Append(const rocksdb::Slice& data, const IOOptions& options,
+                  IODebugContext* debug) override {
+    shredder_.Wrote(static_cast<int64_t>(data.size()));
+    return target()->Append(data, options, debug);
+  }
+
+  IOStatus Append(const rocksdb::Slice& data, const IOOptions& options,
+                  const rocksdb::DataVerificationInfo& /*checksum*/,
+                  IODebugContext* debug) override {
+    return Append(data, options, debug);
+  }
+
+ private:
+  Shredder& shredder_;
+};
+
 class GentleFiles : public rocksdb::FileSystemWrapper {
  public:
   GentleFiles() : FileSystemWrapper(LocalEnv().GetFileSystem()) {}
@@ -153,6 +175,9 @@ class GentleFiles : public rocksdb::FileSystemWrapper {
                            std::unique_ptr<rocksdb::FSWritableFile>* file,
                            IODebugContext* debug) override {
     IOStatus status = target()->NewWritableFile(path, options, file, debug);
+    if (status.ok() && (path.ends_with(".sst") || path.ends_with(".tmp"))) {
+      *file = std::make_unique<CountedWriter>(std::move(*file), shredder_);
+    }
     if (status.ok() && path.ends_with(Pace::Current() != nullptr ? ".tmp" : ".sst")) {
       *file = std::make_unique<PacedWriter>(std::move(*file));
     }
@@ -163,6 +188,13 @@ class GentleFiles : public rocksdb::FileSystemWrapper {
                       IODebugContext* debug) override {
     IOStatus status;
     shredder_.Remove(path, [&] { status = target()->DeleteFile(path, options, debug); });
+    return status;
+  }
+
+  IOStatus GetFreeSpace(const std::string& path, const IOOptions& options, uint64_t* bytes,
+                        IODebugContext* debug) override {
+    IOStatus status = target()->GetFreeSpace(path, options, bytes, debug);
+    *bytes += shredder_.waiting_bytes();
     return status;
   }
 

@@ -1,29 +1,53 @@
 // Private to the store: gives back the space of large files a little at a time.
 //
 // Freeing a whole table at once holds up the log's syncs for tens of milliseconds: the kernel drops
-// its pages, and may have the disk discard its blocks.
+// its pages, and may have the disk discard its blocks. Even in steps, a virtual machine may hand
+// those pages back to its host, and lose its network meanwhile. Pages that are used again at once
+// cost nothing, so files shrink as fast as others grow, and beyond that only slowly.
 //
-// Invariant: a file shrinks only once it has no name and nobody else has it open.
+// Invariant: a file shrinks only once it has no name and nobody else has it open. While any waits,
+// writing takes no more of the disk.
 #pragma once
 
-#include <atomic>
+#include <condition_variable>
 #include <cstdint>
 #include <functional>
+#include <mutex>
 #include <string>
 
 #include "base/pool.h"
 
 namespace underway::store {
 
+// Thread-safe.
 class Shredder {
  public:
-  // Calls `unlink`, which removes that name. Any thread.
+  // The pace when nothing is written, unless what waits would then take over a quarter of an hour.
+  explicit Shredder(int64_t least_bytes_per_second = 8 << 20)
+      : least_bytes_per_second_(least_bytes_per_second) {}
+  // Frees what is left.
+  ~Shredder();
+
+  // Calls `unlink`, which removes that name.
   void Remove(const std::string& path, const std::function<void()>& unlink);
+  // Another file has grown by this much.
+  void Wrote(int64_t bytes);
+  // Not yet given back. It is at once if the disk runs short, so it counts as free.
+  int64_t waiting_bytes() const;
 
  private:
   void Shred(int fd, int64_t bytes);
+  bool AwaitStep(int fd);
+  bool Freed(int64_t bytes);
+  bool Crowded() const;  // The caller holds the lock.
 
-  std::atomic<int> waiting_ = 0;  // Files.
+  const int64_t least_bytes_per_second_;
+  mutable std::mutex mutex_;
+  std::condition_variable owed_;
+  int64_t waiting_files_ = 0;
+  int64_t waiting_bytes_ = 0;
+  int64_t owed_bytes_ = 0;  // The part of those that is due.
+  bool stopping_ = false;
   Pool thread_{"shredder", 1};
 };
 

@@ -6,6 +6,7 @@
 
 #include <algorithm>
 #include <fstream>
+#include <thread>
 
 #include "support/temp_dir.h"
 
@@ -41,6 +42,27 @@ TEST_F(ShredderTest, LetsGoOfTheFile) {
   Remove();
   Remove();
   EXPECT_FALSE(IsOpen());
+}
+
+TEST_F(ShredderTest, FreesAsMuchAsIsWrittenAndInTimeTheRest) {
+  if (fs::space(dir_.path()).available < uint64_t{4} << 30) GTEST_SKIP() << "nothing would wait";
+  const auto await = [](const Shredder& shredder, int64_t most_bytes) {
+    while (shredder.waiting_bytes() > most_bytes) std::this_thread::yield();
+  };
+  Shredder shredder(/*least_bytes_per_second=*/0);
+  shredder.Wrote(kFileBytes);  // Earlier writes earn nothing.
+  shredder.Remove(path_, [&] { fs::remove(path_); });
+  shredder.Wrote(3 << 20);
+  await(shredder, kFileBytes - (3 << 20));
+  EXPECT_GT(shredder.waiting_bytes(), 0);
+  EXPECT_TRUE(IsOpen());
+  shredder.Wrote(kFileBytes);
+  await(shredder, 0);
+
+  Shredder unprompted;
+  std::ofstream(path_) << std::string(kFileBytes, 'x');
+  unprompted.Remove(path_, [&] { fs::remove(path_); });
+  await(unprompted, 0);
 }
 
 TEST_F(ShredderTest, SparesAFileWithAnotherName) {
