@@ -56,3 +56,18 @@ We expected more. Most writes are inserts or touch the newest invoices, which li
 three rounds ahead is a third of a 30-second scan. The merge buffers everything in either design. A scan of
 hours should skip them for seven eighths of its length, and there the side buffer is what fills the disk.
 That case has not been compared.
+
+## A scan that inserts outpace
+
+The scan stops at the last key, which bounds it when keys rise at the end of the collection. In format 2 they rise at the end of every
+cluster, and in format 1 wherever ids such as `tenant/time` put them. A scan slower than those inserts never passed them.
+
+| Option | Outcome |
+|---|---|
+| Skip ids above the greatest at the start | Not built. It keeps format 2 to the planned documents, even across restarts, but only if ids rise, and it does nothing for format 1 |
+| Cut each cluster at its last key | Not built. The same limits, and a barrier for each cut |
+| Once a quarter more than planned is read, read the rest at one snapshot | Built, `1d80468`. It holds for any keys and stores nothing |
+
+Any snapshot since buffering began serves the scan, so exactness needs only that the mark goes first and a barrier follows. The price is
+that the scan reads what was inserted until then, and a restart takes a later snapshot. `OutpacedTest` fails without it in all four
+combinations of format and job.
