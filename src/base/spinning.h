@@ -5,7 +5,12 @@
 // one, each would wait for a core in turn while the lock stood free.
 #pragma once
 
+#include <linux/futex.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+
 #include <atomic>
+#include <climits>
 
 namespace underway {
 
@@ -17,18 +22,21 @@ class Spinning {
       // Whoever lets go after this try sees the flag.
       sleepers_.exchange(1);
       if (mutex_.try_lock()) return;
-      sleepers_.wait(1);
+      Futex(FUTEX_WAIT_PRIVATE, 1);
     }
   }
 
   void unlock() {
     mutex_.unlock();
-    if (sleepers_.exchange(0) != 0) sleepers_.notify_all();
+    if (sleepers_.exchange(0) != 0) Futex(FUTEX_WAKE_PRIVATE, INT_MAX);
   }
 
  private:
   static constexpr int kTries = 40;
   static constexpr int kPausesPerTry = 16;
+
+  // std::atomic's own wait yields first, which on a busy core costs a whole time slice.
+  void Futex(int operation, int value) { syscall(SYS_futex, &sleepers_, operation, value, nullptr); }
 
   bool Spin() {
     for (int tries = 0; tries < kTries; ++tries) {
