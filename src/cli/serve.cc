@@ -118,7 +118,7 @@ void AddResourceFlags(CLI::App& serve, ServeOptions& options) {
   serve.add_option("--threads", member.threads, "Cores to plan for; 0 for all")
       ->check(CLI::Range(0, 1024))
       ->group("Resources");
-  AddMebibytes(serve, "--cache-mb", member.cache_bytes, "Cache; 0 for up to half of the memory");
+  AddMebibytes(serve, "--cache-mb", member.cache_bytes, "Cache; 0 for a share of the memory");
   AddMebibytes(serve, "--job-memory-mb", member.job_memory_bytes,
                "Memory for builds and migrations");
   AddMebibytes(serve, "--log-retention-mb", member.log_retention_bytes,

@@ -11,7 +11,6 @@
 #include "effect/entry.h"
 #include "job/engine.h"
 #include "log/disk.h"
-#include "member/cache_size.h"
 #include "member/claim.h"
 #include "member/faults.h"
 #include "member/store_machine.h"
@@ -153,7 +152,6 @@ Member::Member(Options options) {
   replica::Options replica_options = ReplicaOptions(options);
   KeepFilesPrivate();
   options.directory = fs::absolute(options.directory);
-  if (options.cache_bytes == 0) options.cache_bytes = DefaultCacheBytes(options.members);
   parts_ = std::make_unique<Parts>(std::move(options), std::move(replica_options));
   parts_->RunJobs(true);
   parts_->replica.Start();

@@ -7,6 +7,7 @@
 #include <rocksdb/listener.h>
 
 #include "base/logging.h"
+#include "store/cache_keeper.h"
 #include "store/cursor.h"
 #include "store/directory.h"
 #include "store/rocks.h"
@@ -127,6 +128,9 @@ Database::Database(const Tuning& tuning, std::filesystem::path directory, bool c
       filter_(std::make_unique<GarbageFilter>()),
       guarded_env_(rocksdb::NewCompositeEnv(std::make_shared<KeepAfterFailure>(*this))),
       values_(tuning.value_cache_bytes) {
+  if (tuning.value_cache_bytes > tuning.least_value_bytes) {
+    cache_keeper_ = KeepCache(values_, tuning.least_value_bytes);
+  }
   rocksdb::DBOptions options = tuning.ForDatabase();
   options.env = guarded_env_.get();
   options.create_if_missing = options.create_missing_column_families = create;

@@ -13,6 +13,7 @@
 #include <filesystem>
 #include <memory>
 #include <mutex>
+#include <thread>
 #include <optional>
 
 #include "base/error.h"
@@ -114,6 +115,7 @@ class Database {
   std::optional<Files> files_;
 
   ValueCache values_;
+  std::jthread cache_keeper_;
   SmallTables small_tables_;
   Epoch epoch_ = 0;
   Boundary last_;

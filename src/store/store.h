@@ -26,7 +26,7 @@ namespace underway::store {
 
 struct Options {
   std::filesystem::path directory;  // The store's alone. Created if missing.
-  uint64_t cache_bytes = 1 << 30;   // Memtables follow it.
+  uint64_t cache_bytes = 0;         // 0: by the machine's memory. Memtables follow it.
   int threads = 0;                  // For flushes and compactions. 0: by the number of cores.
   rocksdb::Env* env = nullptr;      // Tests put their faults here.
   Clock::duration settle_pause = std::chrono::microseconds(300);  // Before each slice of a layer.

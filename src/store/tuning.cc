@@ -14,6 +14,7 @@
 #include "base/logging.h"
 #include "base/pool.h"
 #include "store/block_ends.h"
+#include "store/cache_keeper.h"
 #include "store/courteous.h"
 #include "store/gentle_files.h"
 #include "store/memtable.h"
@@ -32,7 +33,7 @@ constexpr uint64_t kNeverFullBytes = uint64_t{32} << 30;
 constexpr uint64_t kLeastTombstoneRun = 16 << 10;  // Entries.
 constexpr uint64_t kMostTombstoneRun = 512 << 10;
 constexpr uint64_t kRewrittenBytesPerTombstone = 8 << 10;
-constexpr uint64_t kWholeFiltersBytes = 1024 * kMiB;  // Holds those of 800 million documents.
+constexpr uint64_t kWholeFiltersBytes = 512 * kMiB;  // Holds those of 400 million documents.
 constexpr size_t kLeastBlockBytes = 4096;
 
 struct FamilyTraits {
@@ -65,6 +66,11 @@ class WarningLogger : public rocksdb::Logger {
     LogWarning("RocksDB: {}", line);
   }
 };
+
+// Five members fit on one machine, and the kernel caches compressed blocks in what they leave.
+uint64_t CacheBytes(const Options& options) {
+  return options.cache_bytes != 0 ? options.cache_bytes : Memory::Read().total_bytes / 12;
+}
 
 std::shared_ptr<rocksdb::Cache> NewBlockCache(uint64_t bytes) {
 #ifdef __SANITIZE_THREAD__
@@ -100,9 +106,12 @@ Tuning::Tuning(const Options& options)
     : env(options.env != nullptr ? *options.env : GentleEnv()),
       on_fault(options.on_fault),
       threads(options.threads != 0 ? options.threads : std::clamp(AvailableCores() / 2, 2, 8)),
-      cache(NewBlockCache(options.cache_bytes / 3)),
-      value_cache_bytes(options.cache_bytes / 3 * 2),
-      flush_bytes(std::clamp(options.cache_bytes / 4, 4 * kMiB, 256 * kMiB)) {}
+      cache(NewBlockCache(CacheBytes(options) / 3)),
+      least_value_bytes(CacheBytes(options) / 3 * 2),
+      value_cache_bytes(options.cache_bytes != 0
+                            ? least_value_bytes
+                            : MostValueBytes(least_value_bytes, Memory::Read().total_bytes)),
+      flush_bytes(std::clamp(CacheBytes(options) / 4, 4 * kMiB, 256 * kMiB)) {}
 
 rocksdb::DBOptions Tuning::ForDatabase() const {
   rocksdb::DBOptions options;

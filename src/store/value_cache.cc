@@ -137,11 +137,26 @@ void ValueCache::Write(std::string_view key, Epoch step, std::optional<std::stri
   if (item) bucket.Add(hash, std::move(item), way != kWays);
 }
 
+void ValueCache::Evict(uint64_t bytes) {
+  uint64_t dropped = 0;
+  for (size_t visits = 0; dropped < bytes && visits < 2 * buckets_.size(); ++visits) {
+    Bucket& bucket = buckets_[hand_++ % buckets_.size()];
+    const std::unique_lock lock(bucket, std::try_to_lock);
+    if (!lock) continue;
+    const size_t before = bucket.Bytes();
+    for (size_t way = 0; way < kWays; ++way) {
+      if ((bucket.read >> way & 1) == 0) bucket.Remove(way);
+    }
+    bucket.read = 0;
+    dropped += before - bucket.Bytes();
+  }
+}
+
 // From a sample, since a shared counter would slow every miss.
 uint64_t ValueCache::bytes() const {
   const size_t sampled = std::min<size_t>(buckets_.size(), 1024);
   uint64_t total = 0;
-  for (size_t i = 0; i < sampled; ++i) total += buckets_[i].Bytes();
+  for (size_t i = 0; i < sampled; ++i) total += buckets_[i * buckets_.size() / sampled].Bytes();
   return total * buckets_.size() / sampled;
 }
 

@@ -29,6 +29,9 @@ class ValueCache {
   // No value deletes.
   void Write(std::string_view key, Epoch step, std::optional<std::string_view> value);
 
+  // Drops about this much of what was read least lately. One thread at a time may call it.
+  void Evict(uint64_t bytes);
+
   uint64_t bytes() const;
 
  private:
@@ -38,6 +41,7 @@ class ValueCache {
   Bucket& BucketOf(uint64_t hash);
 
   std::vector<Bucket> buckets_;
+  size_t hand_ = 0;  // Where Evict goes on.
 };
 
 }  // namespace underway::store

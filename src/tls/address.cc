@@ -42,18 +42,6 @@ bool Reaches(const addrinfo& address, const addrinfo& listener) {
   return (same_family || listener.ai_family == AF_INET6) && IsOfThisMachine(address);
 }
 
-bool ResolvesToAny(std::string_view address, const auto& accepts) {
-  try {
-    const AddressList found = Resolve(address);
-    for (const addrinfo* each = found.get(); each != nullptr; each = each->ai_next) {
-      if (accepts(*each)) return true;
-    }
-  } catch (const Error&) {
-    return false;  // Another member's machine may have no name yet.
-  }
-  return false;
-}
-
 }  // namespace
 
 std::pair<std::string, uint16_t> SplitAddress(std::string_view address) {
@@ -111,15 +99,18 @@ bool HasOneAddress(int connected_fd) {
                                    : HostV4(own) == HostV4(other);
 }
 
-bool IsOfThisMachine(std::string_view address) {
-  return ResolvesToAny(address, [](const addrinfo& each) { return IsOfThisMachine(each); });
-}
-
 bool Reaches(std::string_view address, std::string_view listen) {
   if (SplitAddress(address).second != SplitAddress(listen).second) return false;
   const AddressList listeners = Resolve(listen);
-  return ResolvesToAny(address,
-                       [&](const addrinfo& each) { return Reaches(each, ToListenOn(listeners)); });
+  try {
+    const AddressList found = Resolve(address);
+    for (const addrinfo* each = found.get(); each != nullptr; each = each->ai_next) {
+      if (Reaches(*each, ToListenOn(listeners))) return true;
+    }
+  } catch (const Error&) {
+    return false;  // Another member's machine may have no name yet.
+  }
+  return false;
 }
 
 }  // namespace underway::tls

@@ -28,9 +28,6 @@ bool IsLoopback(std::string_view address);
 // Whether both ends of a connection have the same address, as is usual within one machine.
 bool HasOneAddress(int connected_fd);
 
-// Whether it resolves to an address of this machine. It sends nothing there.
-bool IsOfThisMachine(std::string_view address);
-
 // Whether a connection to `address` arrives at this machine's listener on `listen`, which may be a
 // wildcard. It sends nothing to `address`, and a name that does not resolve reaches nothing.
 bool Reaches(std::string_view address, std::string_view listen);

@@ -26,11 +26,5 @@ TEST(Address, AWildcardIsReachedByTheAddressesOfThisMachineOnly) {
   EXPECT_FALSE(Reaches("203.0.113.7:5000", "0.0.0.0:5000"));  // Reserved for documentation.
 }
 
-TEST(Address, OnlyItsOwnAddressesAreOfThisMachine) {
-  EXPECT_TRUE(IsOfThisMachine("localhost:5000"));
-  EXPECT_TRUE(IsOfThisMachine("127.0.0.2:5001"));
-  EXPECT_FALSE(IsOfThisMachine("203.0.113.7:5000"));
-}
-
 }  // namespace
 }  // namespace underway::tls
