@@ -36,7 +36,9 @@ class Spinning {
   static constexpr int kPausesPerTry = 16;
 
   // std::atomic's own wait yields first, which on a busy core costs a whole time slice.
-  void Futex(int operation, int value) { syscall(SYS_futex, &sleepers_, operation, value, nullptr); }
+  void Futex(int operation, int value) {
+    syscall(SYS_futex, &sleepers_, operation, value, nullptr);
+  }
 
   bool Spin() {
     for (int tries = 0; tries < kTries; ++tries) {

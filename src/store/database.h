@@ -13,8 +13,8 @@
 #include <filesystem>
 #include <memory>
 #include <mutex>
-#include <thread>
 #include <optional>
+#include <thread>
 
 #include "base/error.h"
 #include "base/types.h"

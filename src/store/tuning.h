@@ -29,7 +29,7 @@ struct Tuning {
   std::shared_ptr<rocksdb::Cache> cache;
   uint64_t least_value_bytes;
   uint64_t value_cache_bytes;  // If more than the least, only while the machine has room.
-  uint64_t flush_bytes;  // Written to all memtables together before they are flushed.
+  uint64_t flush_bytes;        // Written to all memtables together before they are flushed.
 };
 
 const char* FamilyName(Family family);
