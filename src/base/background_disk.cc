@@ -23,6 +23,7 @@ constexpr uint64_t kBlockBytes = 512;
 
 std::atomic<Deadline> protected_until;
 std::atomic<Deadline> hurried_until;
+std::atomic<bool> light_writing;
 std::mutex mutex;
 std::array<DiskLimit, 2> limits;  // By direction.
 // Their rates, or 0.
@@ -87,16 +88,23 @@ class Meter {
 thread_local Meter meter;
 thread_local uint64_t uncharged_read_bytes = 0;
 
+bool IsExempt(Direction direction) {
+  return direction == kWrite && light_writing && rates[kRead].value() == 0;
+}
+
 }  // namespace
 
 void ProtectUntil(Deadline until) { protected_until = until; }
+
+void SetLightWriting(bool light) { light_writing = light; }
 
 void HurryUpkeepUntil(Deadline until) { hurried_until = until; }
 bool UpkeepIsHurried() { return Clock::now() < hurried_until.load(); }
 
 std::optional<double> Limit(Direction direction) {
   const auto rate = static_cast<double>(rates[direction].value());
-  if (rate == 0 || Clock::now() >= protected_until.load()) return std::nullopt;
+  if (rate == 0 || IsExempt(direction) || Clock::now() >= protected_until.load())
+    return std::nullopt;
   return rate;
 }
 
@@ -118,6 +126,7 @@ Transfer::Outcome Transfer::End(uint64_t written_bytes) const {
     wait = std::min(gain.asleep, elapsed);
     uncharged_read_bytes += gain.read_bytes;
   }
+  if (IsExempt(direction_)) return {.wait = wait};
   const uint64_t bytes =
       direction_ == kRead ? std::exchange(uncharged_read_bytes, 0) : written_bytes;
   if (bytes == 0 && wait < kReadingInterval) return {};

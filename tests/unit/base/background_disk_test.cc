@@ -39,6 +39,14 @@ TEST(BackgroundDiskTest, AStallBringsALimitOnlyThatWayAndOnlyWhileThereAreReques
   EXPECT_FALSE(Limit(kRead));
   EXPECT_LT(BurstBytes(), kMostBurstBytes);
 
+  SetLightWriting(true);
+  EXPECT_FALSE(Limit(kWrite));
+  const Transfer::Outcome exempt = StalledWrite();
+  EXPECT_GT(exempt.wait, 100ms);
+  EXPECT_LE(exempt.resume, Clock::now());
+  SetLightWriting(false);
+  EXPECT_TRUE(Limit(kWrite));
+
   ProtectUntil(Clock::now());
   EXPECT_FALSE(Limit(kWrite));
   EXPECT_EQ(BurstBytes(), kMostBurstBytes);
