@@ -81,11 +81,11 @@ In the 16-minute migration a returning member began six copies, because each don
 off. Since `3a3cadd` [a copy survives that](catch-up.md). In the two-hour runs each absent member
 began exactly one, through kills of its donor, a power cut and partitions.
 
-Two things waste work, and are not fixed:
+Two things wasted work, until [turns and copies changed](job-coordination.md#whose-turn-it-is):
 
-- A member that is copying goes on with its own build, on the store that it is about to discard. One
+- A member that was copying went on with its own build, on the store that it was about to discard. One
   went from 20% to 42% that way, and another from 1% to a finished index; both then went back to their donors, near 20%.
-- A killed member loses its turn to migrate. One waited at 68% while another began from 3%, and for a
+- A killed member lost its turn to migrate. One waited at 68% while another began from 3%, and for a
   while four members held half-made copies.
 
 ## Compaction does not yield the disk

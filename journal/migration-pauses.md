@@ -1,0 +1,87 @@
+# What requests noticed during a migration
+
+[docs/migration-speed.md](../docs/migration-speed.md) has the current figures. Everything here has 10 million invoices of 1 KB, and
+members on separate virtual machines of 8 cores. Each p99 is in ms: before the job → over all of it → in its worst 10 seconds.
+
+## The problem
+
+Four runs on five members missed the target for the worst ten seconds three times, and once paused writes for 64 ms.
+
+| Commit | Operations a second | To format | Seconds | Read p99 | Write p99 | Write pause, ms |
+|---|--:|--:|--:|---|---|--:|
+| `ddbc57c` | 17,500 | 2 | 337 | 7.7 → 7.2 → 11.9 | 8.7 → 8.8 → 14.2 | 49 |
+| `ddbc57c` | 17,500 | 1 | 241 | 6.5 → 6.8 → 9.2 | 9.5 → 10.8 → 21.2 | 48 |
+| `e64f9b9` | 17,500 | 2 | 215 | 6.3 → 5.5 → 8.2 | 7.1 → 7.0 → 10.8 | 39; 64 in the clean-up |
+| `e64f9b9` | 35,000 | 1 | 382 | 14.0 → 10.5 → 15.4 | 18.2 → 14.0 → 20.7 | 48 |
+| `e64f9b9`, no job | 17,500 | | 215 | 2.6 → 3.6 | 5.6 → 7.6 | 31 |
+
+Most slow seconds fell in the leader's own migration or clean-up, yet no log sync or apply step in them took 10 ms.
+
+## The cause
+
+A BPF program recorded each wait of a request's threads, for a core, a lock or the disk, and each gap in a core's timer. In the slow
+seconds it showed *all* of one member's network threads idle together, for 32 ms at a time. Nothing reached the machine. It began
+with that member's clean-up, came every 2.2 s, and left one or two TCP retransmissions each time.
+
+That period is Linux's free page reporting: a guest hands free blocks of 2 MiB back to its host, 32 at a time. Deleting a table
+frees its page cache. To tell that from the disk's discards, a script freed files on the leader, under traffic and with no job:
+
+| Freed | Handed back every 2 s, MiB | Write p99 in those seconds, ms | Write pause, ms |
+|---|--:|--:|--:|
+| Disk blocks only, 300 MiB/s | 0 to 4 | 13 to 25, as usual | 8 to 17 |
+| With their cache, 64 MiB/s | 104 to 164 | 44 to 93 | 27 to 55 |
+| 32 MiB/s | 34 to 154 | 27 to 70 | 25 to 62 |
+| 16 MiB/s | 24 to 36 | 20 to 26 | 16 to 23 |
+
+So the machine loses its network for about half a millisecond for each MiB. A follower's pause delays its reads, and the leader's
+every write. We had first blamed the discards, and before that the memtables.
+
+## Options
+
+| Option | Outcome |
+|---|---|
+| Free in steps of 2 MiB, resting four times as long as each took (`5668ca6`) | The earlier design. It spares the log's syncs, but frees far faster than that |
+| Drop the old copy's cache behind the scan, or keep the new copy out of the cache | Not built: one of the two copies would serve from the disk, which a slow disk cannot bear |
+| Hand leadership over before the last turn | Not built: [a handover](handover.md) pauses writes for 0.3 s or more |
+| Free tables at a fixed slow pace | Written, and dropped unmeasured: compactions at peak delete faster, so what waits would fill the disk |
+| Free as fast as the store writes, plus 8 MiB/s (`55dae0a`) | Kept. Freed pages are used again before they are reported, and what waits never raises the peak on disk |
+
+The price is that the disk shows a migration's space as free only after about a quarter of an hour. It helps compactions too.
+
+One run each, on three members and a generator of 4 cores, with the trace on. The directions differ, and only the second had its
+caches cold from a restart, which raised its normal read p99.
+
+| | Operations a second | To format | Seconds | Read p99 | Write p99 | Write pause, ms: during; in the clean-up after |
+|---|--:|--:|--:|---|---|---|
+| Before (`0c99f1f`) | 21,000 | 2 | 343 | 8.8 → 9.1 → 42.0 | 12.7 → 12.3 → 20.0 | 44; 56 |
+| Freeing as the store writes | 21,000 | 1 | 319 | 10.8 → 9.5 → 11.8 | 13.6 → 12.4 → 19.5 | 43; 19 |
+
+Every second of the second run with a write p99 over 25 ms came before the leader's turn, and most matched memory that the leader
+handed back. These machines drop idle pages from the cache by themselves, and the generator had just read the whole collection there.
+
+## Under four times the writes
+
+An earlier run at peak saw a follower's reads fall 7 s behind while it drained. Three members then migrated under 15,400 writes and
+6,600 reads a second, with the new freeing. The leader buffered 4.4 million records and drained them in about 20 s. Apply lag stayed under 37 ms, and
+nothing fell behind, so that stall was not reproduced and the drain is unchanged.
+
+Latency did suffer: read p99 went 4.9 → 7.0 → 14.7 and write p99 11.0 → 23.8 → 62.0, with a longest pause of 46 ms. The worst ten
+seconds had 472 MiB handed back on the leader, from a source that we did not find. The rest came in the leader's merge and drain, when
+its requests waited up to 21 ms for a core. A job's floor of one worker is too much for a leader that needs four cores without it.
+Turning the side buffer into tables once more before the drain would move most of that work off apply's lock. It needs a new
+version of the checkpoint, and was not tried.
+
+## On one machine
+
+Over loopback normal p99 is under 2 ms, and the worst ten seconds missed the target in most runs. Three members of 8 cores shared one
+disk, with 2 million invoices and 17,500 operations a second. `1518e7d` has the first pacing, and the commits took turns. The host took time
+from the last two runs. Latencies are read, then write, in ms.
+
+| Commit | Normal p99 | Build, s | Its p99 | Migration, s | Its worst 10 s | Longest write pause |
+|---|---|--:|---|--:|---|--:|
+| `1518e7d` | 0.53, 1.7 | 0.80 | 3.0, 6.4 | 17 | 6.1, 17 | 20 |
+| `ef5c80e` | 0.50, 1.7 | 0.96 | 0.75, 3.3 | 46 | 2.6, 3.6 | 21 |
+| `1518e7d` | 0.55, 1.5 | 0.79 | 1.4, 4.4 | 12 | 3.9, 10 | 15 |
+| `ef5c80e` | 0.58, 1.6 | 1.10 | 1.1, 3.4 | 31 | 0.83, 3.6 | 21 |
+| `1518e7d` | 2.0, 6.0 | 2.07 | 15, 48 | 23 | 21, 44 | 32 |
+| `ef5c80e` | 1.1, 3.7 | 1.36 | 6.5, 37 | 39 | 1.3, 4.5 | 41 |
