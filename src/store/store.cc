@@ -210,6 +210,7 @@ void Store::Ingest(std::span<TableWriter> tables) {
     ingest.options.snapshot_consistency = false;
   }
   Require(database.db().IngestExternalFiles(families), "ingest table files");
+  for (const auto& ingest : families) FitToSize(database.db(), ingest.column_family);
 }
 
 Position Store::Checkpoint(const fs::path& directory) {

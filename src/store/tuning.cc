@@ -16,6 +16,7 @@
 #include "store/block_ends.h"
 #include "store/cache_keeper.h"
 #include "store/courteous.h"
+#include "store/filter_choice.h"
 #include "store/gentle_files.h"
 #include "store/memtable.h"
 #include "store/rocks.h"
@@ -33,7 +34,7 @@ constexpr uint64_t kNeverFullBytes = uint64_t{32} << 30;
 constexpr uint64_t kLeastTombstoneRun = 16 << 10;  // Entries.
 constexpr uint64_t kMostTombstoneRun = 512 << 10;
 constexpr uint64_t kRewrittenBytesPerTombstone = 8 << 10;
-constexpr uint64_t kWholeFiltersBytes = 512 * kMiB;  // Holds those of 400 million documents.
+constexpr uint64_t kWholeFiltersBytes = 512 * kMiB;  // A smaller cache might not keep them.
 constexpr size_t kLeastBlockBytes = 4096;
 
 struct FamilyTraits {
@@ -96,10 +97,17 @@ void FitToSize(rocksdb::DB& db, rocksdb::ColumnFamilyHandle* family) {
   db.GetIntProperty(family, rocksdb::DB::Properties::kLiveSstFilesSize, &stored);
   const uint64_t run =
       std::clamp(stored / kRewrittenBytesPerTombstone, kLeastTombstoneRun, kMostTombstoneRun);
+  const rocksdb::Options options = db.GetOptions(family);
   const auto collector = std::static_pointer_cast<rocksdb::CompactOnDeletionCollectorFactory>(
-      db.GetOptions(family).table_properties_collector_factories.back());
+      options.table_properties_collector_factories.back());
   collector->SetDeletionTrigger(run * 9 / 10);
   collector->SetWindowSize(run);
+
+  if (auto* filters = dynamic_cast<FilterChoice*>(options.table_factory.get())) {
+    uint64_t keys = 0;
+    db.GetIntProperty(family, rocksdb::DB::Properties::kEstimateNumKeys, &keys);
+    filters->SetKeyCount(keys);
+  }
 }
 
 Tuning::Tuning(const Options& options)
@@ -161,14 +169,16 @@ rocksdb::ColumnFamilyOptions Tuning::ForFamily(Family family) const {
   rocksdb::ColumnFamilyOptions options;
   if (traits.point_reads) {
     table.filter_policy.reset(rocksdb::NewBloomFilterPolicy(10));
-    // A read that misses the cache of values asks a dozen filters, and a whole one in a third of
-    // the time. It must be loaded whole too, so only a cache that will keep it takes it.
-    table.partition_filters = family == Family::kIds || cache->GetCapacity() < kWholeFiltersBytes;
+    table.partition_filters = true;
     options.memtable_whole_key_filtering = true;
     options.memtable_prefix_bloom_size_ratio =
         static_cast<double>(flush_bytes) / 256 / static_cast<double>(kNeverFullBytes);
   }
-  options.table_factory.reset(rocksdb::NewBlockBasedTableFactory(table));
+  if (traits.point_reads && family != Family::kIds && cache->GetCapacity() >= kWholeFiltersBytes) {
+    options.table_factory = std::make_shared<FilterChoice>(table);
+  } else {
+    options.table_factory.reset(rocksdb::NewBlockBasedTableFactory(table));
+  }
   options.memtable_factory = NewMemtableFactory();
   options.write_buffer_size = kNeverFullBytes;
   options.arena_block_size = kMiB;

@@ -49,5 +49,30 @@ TEST(TuningTest, ARunOfTombstonesIsCompactedOnlyIfLongForItsFamily) {
   EXPECT_TRUE(WantsCompaction(512 << 20, 70'000));
 }
 
+TEST(TuningTest, FiltersAreWholeOnlyWhileTheCacheCanKeepThemAll) {
+  const test::TempDir dir;
+  const Tuning tuning{Options{.cache_bytes = uint64_t{3} << 30}};
+  rocksdb::Options options(rocksdb::DBOptions(), tuning.ForFamily(Family::kDocuments));
+  options.create_if_missing = options.fail_if_options_file_error = true;
+  int key = 0;
+  for (const auto& [keys, kind] :
+       {std::pair(100'000'000, "fullfilter."), std::pair(1'200'000'000, "partitionedfilter.")}) {
+    rocksdb::DB* opened = nullptr;
+    ASSERT_TRUE(rocksdb::DB::Open(options, dir.path(), &opened).ok());
+    SizedDb db(opened, keys);
+    FitToSize(db, db.DefaultColumnFamily());
+    ASSERT_TRUE(db.Put({}, fmt::format("{:016}", ++key), "value").ok() && db.Flush({}).ok());
+
+    rocksdb::ColumnFamilyMetaData family;
+    opened->GetColumnFamilyMetaData(&family);
+    std::string table;
+    const std::string path = dir.path() / family.levels[0].files[0].relative_filename;
+    ASSERT_TRUE(rocksdb::ReadFileToString(options.env, path, &table).ok());
+    EXPECT_NE(table.find(kind), std::string::npos);
+    std::string value;
+    for (int i = 1; i <= key; ++i) EXPECT_TRUE(db.Get({}, fmt::format("{:016}", i), &value).ok());
+  }
+}
+
 }  // namespace
 }  // namespace underway::store
