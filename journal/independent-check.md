@@ -183,3 +183,67 @@ Faults were random, so not every pair was hit, and no member was upgraded. Nothi
 test for regressions, and the fix itself was judged by reading. It does not wrongly say that nothing was written: `Execution::Finish` turns
 "not primary" into an unknown outcome once the request has logged an effect, and a change of the catalog parks only before it is logged.
 It loses no reply: the new branch calls `give_up` once and schedules no retry.
+
+## After 0.2.0
+
+A third model, which also wrote none of the product, listed the promises again from the design, the README and `docs/`, and asked of
+each whether the recorded histories could show it broken.
+
+| Promise | How a history is judged | Added now |
+|---|---|---|
+| P1: nothing acknowledged is lost or reordered, whatever the write concern | Replies against the model; every member's last state | A quarter of the writes ask for `w: 1, j: false` |
+| A retry runs once; a refusal changes nothing; a statement is atomic | Repeats, lists, sheets and floods | |
+| P2: one snapshot, in a cursor too; a hint changes nothing | Each answer is matched to one state | |
+| P3: leader reads and sessions | Lower bounds on that state | Follower reads over direct connections; `linearizable` |
+| P4: an index holds exactly its entries | `validate`, and reads of parts of it | Totals through the whole index, on each member after each job |
+| P4: a duplicate aborts everywhere | Each job's end on each member | Duplicates at random keys, made by insert or update; duplicates removed early; builds with no limit |
+| P5: jobs resume from a checkpoint, and end | Phases and figures in `listJobs` | `docsRedone` against the last checkpoint that was seen |
+| P6: a stale member does not answer | Answers against the writes before its start | A client with no cluster time, which asks at once |
+| A backup is one snapshot with every earlier write | | It is restored, served and judged as leader reads |
+| Members agree at a pinned position | | `dbHash` on each |
+| Upgrades one at a time; an older joiner gets no vote | All of the above, under `--older` | The last older member is always removed and added again |
+
+These are not judged from histories, and rest on the tests that `docs/guarantees.md` names: a minority migrating at a time, a copy
+continuing from its donor's progress, commit without a slow minority, damage and failed syncs, forced sets, a second founding, the
+handover's notice, and everything in `docs/security.md` and `docs/limits.md`. Speeds are for the benchmarks.
+
+### Blind spots of the suite
+
+Each bug below was planted in a copy of the product. The first three show that earlier passes proved less than this page said.
+
+| Planted | Before | Why | Now |
+|---|---|---|---|
+| An unverified member answers reads | **Passed** | On a direct connection PyMongo sends every read as `primaryPreferred`. Of 12,946 reads meant for followers, none was behind an earlier reply. With that mended it still passed, probably because a driver comes back late, and with a time that makes the member wait | 1, and then an answer with no time ended the run |
+| Every restart begins the job again | **Passed**, unaimed | The figures stand still while work is redone, and few phases lasted two checkpoints | 50 violations |
+| The verdict finds only the suite's own duplicate | Not run | That duplicate was always the index's last key | 3 |
+| Some of one firm's entries are left out, by `validate` too | Not run | | 506 |
+| A backup takes no barrier | No check | | 6 |
+| `atPosition` is ignored | No check | | 3 |
+| `linearizable` is ignored | No check | | 2 |
+
+With `--sheets`, the sheets' readers always made true follower reads, as did clients of the whole set. No plant tested `w: 1`. The rule
+for a duplicate that is removed early is shown to fail only on a doctored record.
+
+The suite had learned of a copied store from a line in the member's log, which a kill can prevent. It now reads the store's generation,
+whose rename is the switch. The window that it excuses is the same, and a store that is discarded or set aside is not excused. The model
+that led the work read the change and found it as strict.
+
+### Findings
+
+| Finding | How | Outcome |
+|---|---|---|
+| An older member that was added to a fully upgraded set got a vote, and stopped | Seen again on 0.2.0, with seed 1832 | Fixed in 92a231e: it gets no vote |
+| A deposed leader answered `dropIndexes` and `collMod` from its own catalog. PyMongo takes "no such collection" for success, so a drop that never happened was acknowledged | Reading; then shown in one try of four, by pausing the leader | Fixed in 0f568e7, for every command that changes the catalog |
+| Running drivers never accept the leader of a set restored at the same addresses, since its `electionId` is lower | The discovery specification; then shown with PyMongo | Stated in `docs/operations.md` |
+| With PyMongo, a direct connection cannot read from a member that has no leader | The blind spot above | Stated in `docs/compatibility.md` |
+| The new writer of index tables ignored the rule that bounds a table's index under long keys | Reading two changes that crossed | Fixed in 43bfe70 |
+
+### Against their own documentation
+
+`journal/review.md` has the earlier readings. This one took what they left, and the code written since.
+
+| Read | Result |
+|---|---|
+| The specifications of write concern, of `find`, `getMore` and `killCursors`, and of connections across a step-down; 117 commands sent to both Underway and MongoDB 7.0.34 | 30 differed. Most are refusals by name or another code for a bad request. Those that an application can meet are now in `docs/compatibility.md`. The drivers' own test suites were not run |
+| The log, the mark, copies, backups and the freeing of files, for their order of syncs, renames and links; `sync_file_range`, `readahead` and `preadv2` against their man pages | Nothing found. A `sync_file_range` that waits can use up a write error, and every caller passes it on |
+| New uses of RocksDB: tables that we write ourselves, `table_filter` in the verdict, merges of level 0 beside a compaction, whole filters, paced reads and writes | Nothing found. The verdict relies on one thing that the headers do not promise: `table_filter` is asked about a table before any key past it is returned. The level iterator does so in the three versions of its source that were read. The rest was judged from 7.8's headers and from memory of its source |
