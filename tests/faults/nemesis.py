@@ -32,8 +32,10 @@ class Network:
         routes = []
         for member in replica_set.members:
             back = replica_set.reserve_port()
+            # What is sent to another address is compressed, as between machines.
+            member.address = f"127.0.0.{1 + member.index % 2}:{member.port}"
             member.flags += ["--listen", f"127.0.0.1:{back}", "--advertise", member.address]
-            routes.append(f"{member.port}:{back}")
+            routes.append(f"{member.address}:{back}")
         command = [sys.executable, Path(__file__).with_name("proxy.py"), str(seed), *routes]
         self._proxy = subprocess.Popen(
             command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True

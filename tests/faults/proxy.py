@@ -1,6 +1,6 @@
 """Stands in front of every member, so that any user can cut the network between them.
 
-usage: proxy.py SEED FRONT:BACK...    (ports on loopback)
+usage: proxy.py SEED HOST:FRONT:BACK...    (an address and two ports on loopback)
 
 Each line of input is a JSON list of the [from, to] pairs of front ports that are now cut, and is
 answered by a line. Bytes on a cut path are held and arrive late, as with TCP. Clients reach every
@@ -14,7 +14,7 @@ import re
 import sys
 
 PEER_MAGIC = b"UWPR"
-ADDRESS = re.compile(rb"127\.0\.0\.1:(\d{5})")
+ADDRESS = re.compile(rb"127\.0\.0\.\d:(\d{5})")
 LOST_REPLY_SHARE = 0.02
 cuts = set()
 ends = set()
@@ -101,8 +101,9 @@ async def main(seed, *routes):
     random.seed(seed)
     loop = asyncio.get_running_loop()
     for route in routes:
-        front, back = map(int, route.split(":"))
-        await loop.create_server(lambda f=front, b=back: Caller(f, b), "127.0.0.1", front)
+        host, *ports = route.split(":")
+        front, back = map(int, ports)
+        await loop.create_server(lambda f=front, b=back: Caller(f, b), host, front)
     while line := await loop.run_in_executor(None, sys.stdin.readline):
         cuts.clear()
         cuts.update(map(tuple, json.loads(line)))
