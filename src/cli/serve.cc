@@ -7,6 +7,7 @@
 #include "base/pool.h"
 #include "cli/commands.h"
 #include "cli/page_warmer.h"
+#include "cli/resident_code.h"
 #include "cli/stop_signals.h"
 #include "command/service.h"
 #include "member/faults.h"
@@ -81,6 +82,7 @@ void Serve(ServeOptions options) {
   const PageWarmer warmer;
   member::Member member(options.member);
   command::Service service(member, *server, options.service);
+  KeepCodeResident();
   std::optional<web::Server> monitoring;
   if (const bool login = options.service.require_login; !options.http.empty()) {
     monitoring.emplace(
