@@ -25,6 +25,8 @@ constexpr double kSlackMicros = 500;
 constexpr double kSlowWhenUnknownMicros = 10'000;
 constexpr double kSlowShare = 0.01;
 constexpr int64_t kMaxApplyLagMicros = 100'000;
+constexpr int64_t kMaxMedianWaitMicros = 10'000;
+constexpr int64_t kLeastWaitSamples = 8;
 constexpr std::chrono::seconds kServingTime{3};
 constexpr std::chrono::seconds kAftermath{60};  // A job leaves compactions to do.
 
@@ -53,6 +55,11 @@ constexpr double kAmbientMemorySeconds = 60;
 
 void Approach(double& value, double goal, double part) {
   value += (goal - value) * std::min(part, 1.0);
+}
+
+// Whether the member is past its capacity: most requests wait long before it even reads them.
+bool Queues(const metrics::Distribution& waits) {
+  return waits.Count() >= kLeastWaitSamples && waits.QuantileMicros(0.5) > kMaxMedianWaitMicros;
 }
 
 // The cores' worth that a running total has gained.
@@ -142,7 +149,8 @@ void Pacer::ObserveBusy(const Foreground& now, bool building) {
   const double step = std::min(seconds, kMostReadingSeconds);
   const double used = Gain(usage_.worked_nanos, worked_nanos_, seconds);
   const double stalled = Gain(usage_.stalled_nanos, stalled_nanos_, seconds);
-  const bool lagging = now.apply_lag_micros > kMaxApplyLagMicros;
+  const bool lagging =
+      now.apply_lag_micros > kMaxApplyLagMicros || Queues(windows[Foreground::kWaits]);
   const double own = OwnPressure(Pressure(windows), faint, step);
   const double pressure = lagging ? kMostPressure : own;
   if (now.disk_limited) {

@@ -6,8 +6,8 @@
 // Invariant: the allowance never falls below a floor, so every job ends. Requests can be slow for
 // reasons of their own, so that is an eighth of the cores or one worker, and sinks further only
 // while the job finds the disk saturated and base/background_disk.h has no limit for it. Somebody
-// is waiting for an index, so a build's floor is half the cores, or four, unless apply lags: it
-// relies on base/background.h. No I/O and no clock.
+// is waiting for an index, so a build's floor is half the cores, or four, unless apply lags or most
+// requests queue: it relies on base/background.h. No I/O and no clock.
 #pragma once
 
 #include <array>

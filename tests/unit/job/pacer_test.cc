@@ -142,6 +142,18 @@ TEST_F(PacerTest, ABuildKeepsHalfTheCoresUnlessApplyLagsOrTheDiskIsSaturated) {
   EXPECT_LT(pacer_.allowance(), 0.1);
 }
 
+TEST_F(PacerTest, ABuildYieldsLikeAMigrationWhileMostRequestsQueue) {
+  kind_ = Foreground::kWaits;
+  Idle(10);
+  building_ = true;
+  Work(5, [](double /*cores*/) { return 0.3; });
+  EXPECT_EQ(pacer_.allowance(), 4);
+  Work(2, All);
+  EXPECT_EQ(pacer_.allowance(), 1);
+  Work(1, None);
+  EXPECT_GE(pacer_.allowance(), 4);
+}
+
 TEST_F(PacerTest, StaysAtItsFloorWhileApplyLags) {
   Idle(10);
   now_.apply_lag_micros = 500'000;
