@@ -23,9 +23,8 @@ constexpr uint64_t kBlockBytes = 512;
 
 std::atomic<Deadline> protected_until;
 std::atomic<Deadline> hurried_until;
-std::atomic<bool> light_writing;
 std::mutex mutex;
-std::array<DiskLimit, 2> limits;  // By direction.
+std::array<DiskLimit, 2> limits = {DiskLimit(/*hasty=*/true), DiskLimit(/*hasty=*/false)};
 // Their rates, or 0.
 std::array<metrics::Gauge, 2> rates = {
     metrics::Gauge("underway_background_read_limit_bytes",
@@ -88,23 +87,16 @@ class Meter {
 thread_local Meter meter;
 thread_local uint64_t uncharged_read_bytes = 0;
 
-bool IsExempt(Direction direction) {
-  return direction == kWrite && light_writing && rates[kRead].value() == 0;
-}
-
 }  // namespace
 
 void ProtectUntil(Deadline until) { protected_until = until; }
-
-void SetLightWriting(bool light) { light_writing = light; }
 
 void HurryUpkeepUntil(Deadline until) { hurried_until = until; }
 bool UpkeepIsHurried() { return Clock::now() < hurried_until.load(); }
 
 std::optional<double> Limit(Direction direction) {
   const auto rate = static_cast<double>(rates[direction].value());
-  if (rate == 0 || IsExempt(direction) || Clock::now() >= protected_until.load())
-    return std::nullopt;
+  if (rate == 0 || Clock::now() >= protected_until.load()) return std::nullopt;
   return rate;
 }
 
@@ -126,7 +118,6 @@ Transfer::Outcome Transfer::End(uint64_t written_bytes) const {
     wait = std::min(gain.asleep, elapsed);
     uncharged_read_bytes += gain.read_bytes;
   }
-  if (IsExempt(direction_)) return {.wait = wait};
   const uint64_t bytes =
       direction_ == kRead ? std::exchange(uncharged_read_bytes, 0) : written_bytes;
   if (bytes == 0 && wait < kReadingInterval) return {};
@@ -134,17 +125,14 @@ Transfer::Outcome Transfer::End(uint64_t written_bytes) const {
   const std::lock_guard lock(mutex);
   const Clock::time_point now = Clock::now();
   DiskLimit& limit = limits[direction_];
-  const bool unlimited = !limit.rate();
-  limit.Waited(now, wait);
+  limit.Waited(began_, began_ + wait);
   // A job reads before it writes, and most caps go both ways. This spares the log a long stall.
-  if (const std::optional<double> rate = limit.rate(); rate && unlimited && direction_ == kRead) {
-    limits[kWrite].Suspect(now, *rate);
-  }
+  limits[kWrite].Follow(limits[kRead]);
   const Deadline until = limit.Charge(now, bytes);
   for (const Direction direction : {kRead, kWrite}) {
     rates[direction].Set(static_cast<int64_t>(limits[direction].rate().value_or(0)));
   }
-  return {wait, until};
+  return {bytes, wait, until};
 }
 
 }  // namespace underway::background_disk

@@ -14,10 +14,6 @@ enum Direction { kRead, kWrite };
 
 // There are requests to protect. Once this time has passed, nothing is measured or limited.
 void ProtectUntil(Deadline until);
-// Whether the jobs write far less than they read, as index builds do. Their writes are then limited
-// only while reads are: a shared disk stalls by accident, and they end before that could be told
-// from a cap.
-void SetLightWriting(bool light);
 // Flushes and compactions are falling behind. Until then they are charged, but need not wait.
 void HurryUpkeepUntil(Deadline until);
 bool UpkeepIsHurried();
@@ -30,6 +26,7 @@ class Transfer {
   explicit Transfer(Direction direction);
 
   struct Outcome {
+    uint64_t bytes = 0;    // Charged.
     Clock::duration wait;  // For the disk.
     Deadline resume;       // When the thread may go on.
   };

@@ -2,185 +2,150 @@
 
 #include <algorithm>
 #include <cmath>
-#include <utility>
 
 namespace underway {
 namespace {
 
+using namespace std::chrono_literals;
 using Seconds = std::chrono::duration<double>;
 
-constexpr std::chrono::milliseconds kMoment{10};
-constexpr double kRecentSeconds = 0.2;  // All the moments.
-constexpr double kCapPeriodSeconds = 0.1;
-constexpr std::chrono::milliseconds kCatchUp{15};  // Of time not used.
-constexpr std::chrono::seconds kMostDebt{1};       // Urgent work is charged but does not wait.
+// Linux's control groups and some hypervisors refill an allowance this often.
+constexpr auto kBeat = 100ms;
+constexpr auto kBeatTolerance = 7ms;
+constexpr int kMostSkippedBeats = 1;
+constexpr auto kLeastStall = 5ms;
+constexpr auto kPlainStall = 12ms;
+constexpr auto kLongStall = 45ms;
 
-// A stall is this much longer than a few usual waits, which on some disks are long.
-constexpr double kStallSeconds = 0.003;
-constexpr double kUsualWaits = 3;
-constexpr double kUsualWaitRise = 1.15;  // Steps that tend to the upper quartile.
-constexpr double kUsualWaitFall = 0.95;
-constexpr double kLeastUsualWaitSeconds = 0.0003;
-// Of the recent time, stalled.
-constexpr double kShareToBegin = 0.2;
-constexpr double kSaturatedShare = 0.6;
+constexpr Seconds kAccidentMemory{2};
+constexpr double kManyAccidents = 3;
 
-// A cap stalls again soon, and an accident does not. Two long stalls are as telling as four.
-constexpr Seconds kStreakGap{0.7};
-constexpr Seconds kLeastStallGap{0.07};  // A cap stalls once in a period.
-constexpr int kTellingStalls = 4;
-constexpr double kLongStallSeconds = 0.06;
+constexpr auto kMoment = 10ms;
+constexpr auto kCatchUp = 15ms;  // Of time not used.
+constexpr auto kMostDebt = 1s;   // Urgent work is charged but does not wait.
 
-constexpr double kLeastFirstKnee = 16 << 20;  // One stall does not prove a very slow disk.
-constexpr double kLeastKnee = 256 << 10;
-constexpr double kMostRate = 4e9;
+// In bytes a second.
+constexpr double kLeastCap = 256 << 10;
+constexpr double kLeastGuess = 16 << 20;
+constexpr double kBurstDiscount = 0.85;  // A rested cap lets more through at first.
 
-// Of the knee.
+// Of the cap.
 constexpr double kSafeShare = 0.88;
-constexpr double kNearShare = 0.94;
-constexpr double kProofShare = 0.8;  // A lower trial may have had too little to do.
-// Of the proven rate.
-constexpr double kDoubtfulShare = 0.9;
-constexpr double kFloorShare = 0.25;  // Stalls that this does not cure have another cause.
+constexpr double kAgreement = 0.2;
+constexpr double kRefutingFactor = 4;
 
-constexpr double kDeepestCut = 0.5;
-constexpr double kFastestGrowth = 1.4;  // In e-foldings a second.
-// Patience, for a knee that is a guess, one that is new or in doubt, and one that was met again.
-constexpr double kGuessedSeconds = 0.75;
-constexpr double kUnsureSeconds = 3;
-constexpr double kSureSeconds = 12;
+// Of what the limit allowed between stalls. Work that moved less did not cause them.
+constexpr double kLeastUse = 0.5;
+constexpr int kMostRetreats = 2;
 
-constexpr std::chrono::seconds kTrial{2};
-constexpr std::chrono::seconds kStale{60};
-constexpr double kNeedlessShare = 0.25;  // Of a trial's bytes, held.
+// By level: the work after which the limit passes the cap, and how long it lasts unconfirmed.
+constexpr std::array kPatienceSeconds = {0.0, 0.6, 4.0, 15.0};
+constexpr std::array<Clock::duration, 4> kLife = {0s, 4s, 20s, 10min};
 
 }  // namespace
 
 Deadline DiskLimit::Charge(Clock::time_point now, uint64_t bytes) {
   const auto amount = static_cast<double>(bytes);
-  At(now).bytes += amount;
-  if (rate_ && now - trial_.began >= kTrial) EndTrial(now);
-  if (!rate_) return now;
-  const Seconds cost(amount / *rate_);
+  const int64_t number = now.time_since_epoch() / kMoment;
+  Moment& moment = moments_[number % moments_.size()];
+  moment = {number, amount + (moment.number == number ? moment.bytes : 0)};
+  train_.bytes += amount;
+
+  if (level_ != kNone && (now > lapses_ || Rate() > kRefutingFactor * cap_)) {
+    level_ = kNone;
+    own_ = false;
+  }
+  if (level_ == kNone) return now;
+  const Seconds cost(amount / Rate());
   paid_until_ = std::clamp(paid_until_, now - kCatchUp, now + kMostDebt) +
                 std::chrono::duration_cast<Clock::duration>(cost);
-  trial_.bytes += amount;
-  if (paid_until_ > now) {
-    trial_.held_bytes += amount;
-    Grow(cost.count());
-  }
+  // A limit that holds nobody back has not been tried.
+  if (paid_until_ > now) probed_seconds_ += std::min<Seconds>(cost, kBeat).count();
   return paid_until_;
 }
 
-void DiskLimit::Waited(Clock::time_point now, Clock::duration wait) {
-  const double seconds = Seconds(wait).count();
-  const bool stall = seconds > kStallSeconds + kUsualWaits * usual_wait_seconds_;
-  usual_wait_seconds_ *= seconds > usual_wait_seconds_ ? kUsualWaitRise : kUsualWaitFall;
-  usual_wait_seconds_ = std::max(usual_wait_seconds_, kLeastUsualWaitSeconds);
-  if (stall) {
-    // Another transfer may have reported the rest.
-    const double unseen = std::min(seconds, Seconds(now - stalled_at_).count());
-    if (unseen >= kStallSeconds) Stalled(now, unseen);
-  } else if (rate_ && seconds > kStallSeconds) {
-    Grow(seconds);  // The disk itself sets the pace.
+void DiskLimit::Waited(Clock::time_point from, Clock::time_point to) {
+  const Clock::duration gap = to - train_.ended;
+  if (to - from < kLeastStall) return;
+  if (from < train_.ended && gap < kBeat / 2) return;  // Another transfer has reported it.
+  const Clock::duration stall = to - std::max(from, train_.ended);
+  const int64_t beats = (gap + kBeat / 2) / kBeat;
+  if (beats > 0 && gap - stall < (kMostSkippedBeats + 1) * kBeat &&
+      std::chrono::abs(gap - beats * kBeat) <= kBeatTolerance) {
+    ++train_.stalls;
+    train_.ended = to;
+    train_.stalled_seconds += Seconds(stall).count();
+  } else {
+    accidents_ = 1 + accidents_ * std::exp(-(Seconds(to - train_.began) / kAccidentMemory));
+    train_ = {.stalls = 1, .began = to, .ended = to};
   }
+  Judge(stall);
 }
 
-void DiskLimit::Suspect(Clock::time_point now, double knee) {
-  if (rate_) return;
-  knee_ = knee;
-  rate_ = kSafeShare * knee;
-  proven_ = 0;
-  ProbeAgain(kGuessedSeconds);
-  streak_ = {.stalls = kTellingStalls - 1};
-  trial_ = {.began = now};
-  stalled_at_ = paid_until_ = now;
-}
-
-DiskLimit::Moment& DiskLimit::At(Clock::time_point now) {
-  const int64_t number = now.time_since_epoch() / kMoment;
-  Moment& moment = moments_[number % moments_.size()];
-  if (moment.number != number) moment = {.number = number};
-  return moment;
-}
-
-DiskLimit::Moment DiskLimit::Recent(Clock::time_point now) const {
-  Moment sum;
-  for (const Moment& moment : moments_) {
-    if (now.time_since_epoch() / kMoment - moment.number >= std::ssize(moments_)) continue;
-    sum.bytes += moment.bytes;
-    sum.stalled_seconds += moment.stalled_seconds;
-  }
-  return sum;
-}
-
-void DiskLimit::EndTrial(Clock::time_point now) {
-  const Trial trial = std::exchange(trial_, {.began = now});
-  const double sustained = trial.bytes / Seconds(now - trial.began).count();
-  proven_ = std::max(proven_, sustained);
-  if (now - trial.began > kStale) ProbeAgain(kUnsureSeconds);
-  const bool idle = trial.held_bytes < kNeedlessShare * trial.bytes;
-  if (idle && sustained > knee_ && stalled_at_ < trial.began) rate_.reset();
-}
-
-void DiskLimit::Stalled(Clock::time_point now, double seconds) {
-  At(now).stalled_seconds += seconds;
-  const Moment recent = Recent(now);
-  const double share = recent.stalled_seconds / kRecentSeconds;
-  const double achieved = recent.bytes / kRecentSeconds;
-  if (rate_) {
-    if (share >= kSaturatedShare) {
-      proven_ = std::min(proven_, achieved);
-      trial_ = {.began = now};
-    }
-    if (now - stalled_at_ > kStreakGap + Seconds(seconds)) streak_ = {};
-    if (now - streak_.counted_at >= kLeastStallGap) Cut(now, seconds);
-    paid_until_ = std::max(paid_until_, now);
-  } else if (share >= kShareToBegin) {
-    Suspect(now, std::max(kLeastFirstKnee, achieved));
-  }
-  stalled_at_ = now;
-}
-
-void DiskLimit::Cut(Clock::time_point now, double stalled_seconds) {
-  const double rate = rate_.value_or(knee_);
-  const double fitting = rate * std::max(kDeepestCut, 1 - stalled_seconds / kCapPeriodSeconds);
-  streak_ = {streak_.stalls + 1, streak_.seconds + stalled_seconds, std::max(streak_.knee, fitting),
-             now};
-  if (streak_.stalls >= (streak_.seconds < kLongStallSeconds ? kTellingStalls : 2)) {
-    knee_ = std::exchange(streak_, {.counted_at = now}).knee;
-    ProbeAgain(kUnsureSeconds);
-  } else if (rate >= kNearShare * knee_ && stalled_seconds < kLongStallSeconds) {
-    knee_ = std::max(knee_, fitting);
-    const bool met = patience_seconds_ >= kUnsureSeconds && probed_seconds_ < 2 * patience_seconds_;
-    ProbeAgain(met ? kSureSeconds : kUnsureSeconds);
-  }
-  // A cap forgives a short excess, so a rising limit passes it before the stall.
-  if (proven_ > kProofShare * knee_) knee_ = std::min(knee_, proven_);
-  knee_ = std::max({knee_, kFloorShare * proven_, kLeastKnee});
-  if (knee_ < kDoubtfulShare * proven_) {
-    patience_seconds_ = std::min(patience_seconds_, kUnsureSeconds);
-  }
-  rate_ = std::clamp(fitting, kDeepestCut * Goal(), Goal());
-}
-
-void DiskLimit::ProbeAgain(double patience_seconds) {
-  patience_seconds_ = patience_seconds;
+void DiskLimit::Follow(const DiskLimit& other) {
+  if (own_ || other.level_ == kNone || lapses_ == other.lapses_) return;
+  level_ = std::max(other.level_, kMet);
+  cap_ = other.cap_;
   probed_seconds_ = 0;
-}
-
-// After this much work at the limit. One that holds nobody back has not been tried.
-void DiskLimit::Grow(double seconds) {
-  seconds = std::min(seconds, kCapPeriodSeconds);
-  probed_seconds_ += seconds;
-  const double rate = std::min(Goal(), rate_.value_or(knee_) * std::exp(kFastestGrowth * seconds));
-  rate_ = rate < kMostRate ? std::optional(rate) : std::nullopt;
+  lapses_ = other.lapses_;
 }
 
 // Nearly flat for most of the patience, and then ever steeper.
-double DiskLimit::Goal() const {
-  const double age = probed_seconds_ / patience_seconds_;
-  return kSafeShare * knee_ * std::exp((1 - kSafeShare) * (age / 3 + std::pow(age, 4)));
+double DiskLimit::Rate() const {
+  const double age = probed_seconds_ / kPatienceSeconds[level_];
+  return kSafeShare * cap_ * (1 + (1 - kSafeShare) * (age / 4 + std::pow(age, 4)));
+}
+
+double DiskLimit::RecentRate(Clock::time_point now) const {
+  double bytes = 0;
+  for (const Moment& moment : moments_) {
+    if (now.time_since_epoch() / kMoment - moment.number < std::ssize(moments_))
+      bytes += moment.bytes;
+  }
+  return bytes / Seconds(moments_.size() * kMoment).count();
+}
+
+// Stalls can fall on the beat by chance. So it takes three, one fewer where the cap is expected,
+// and two more among many accidents.
+void DiskLimit::Judge(Clock::duration stall) {
+  const double seconds = Seconds(train_.ended - train_.began).count();
+  const bool noisy = accidents_ > kManyAccidents;
+  const int telling = noisy ? 5 : 3;
+  if (level_ == kNone) {
+    const double guess = kBurstDiscount * RecentRate(train_.ended);
+    if (train_.stalls >= telling && train_.stalled_seconds >= 2 * Seconds(kPlainStall).count()) {
+      Settle(kGuessed, std::max(kLeastCap, train_.bytes / seconds));
+    } else if (hasty_ && !noisy && stall >= kLongStall && guess >= kLeastGuess) {
+      Settle(kGuessed, guess);
+    }
+    return;
+  }
+  const bool expected = Rate() > cap_ || !own_;
+  if (train_.stalls >= telling - (expected ? 1 : 0)) {
+    if (train_.bytes < kLeastUse * Rate() * (seconds - train_.stalled_seconds)) return;
+    const double cap = std::max(kLeastCap, train_.bytes / seconds);
+    // Lowering the limit has not cured these stalls, so they are somebody else's.
+    if (cap < cap_ && lowered_from_ > 0 && !expected) return Settle(kMet, lowered_from_);
+    const double before = cap_;
+    const bool again = level_ >= kMet && std::abs(cap / cap_ - 1) < kAgreement;
+    Settle(again ? kMetAgain : kMet, again ? (cap + cap_) / 2 : cap);
+    if (!again && cap < before) lowered_from_ = before;
+  } else if (expected && level_ == kMetAgain && stall >= kPlainStall && retreats_ < kMostRetreats) {
+    ++retreats_;
+    probed_seconds_ = 0;
+  }
+}
+
+void DiskLimit::Settle(Level level, double cap) {
+  level_ = level;
+  own_ = true;
+  cap_ = cap;
+  probed_seconds_ = 0;
+  retreats_ = 0;
+  lowered_from_ = 0;
+  lapses_ = train_.ended + kLife[level];
+  paid_until_ = std::max(paid_until_, train_.ended);
+  train_ = {.stalls = 1, .began = train_.ended, .ended = train_.ended};
 }
 
 }  // namespace underway

@@ -1,12 +1,11 @@
-// Learns how many bytes a second background work can move one way before the disk stalls, and
-// spaces its transfers a little under that.
+// Learns the cap on a disk's bytes a second, one way, and spaces background transfers under it.
 //
 // A capped disk is fast until a tenth of a second's allowance is spent, and then serves nobody for
-// the rest of it. So a stall's length says by how much the rate was too high. The limit stays under
-// the *knee*, where stalls began, and now and then rises past it until the next, short stall.
-// Disks also stall by accident. That lowers the limit for a moment, but not the knee.
+// the rest of it. So its stalls end on a beat, and the bytes between two of them are what the cap
+// leaves. Stalls off the beat have other causes, which a limit would not cure. Now and then the
+// limit rises until it meets the cap again, in case that has changed.
 //
-// Invariant: there is no limit until the disk has stalled for long, and it is never zero.
+// Invariant: a limit is never zero, and only stalls on the beat lower it or keep it for long.
 // No I/O and no clock; not thread-safe.
 #pragma once
 
@@ -20,57 +19,56 @@ namespace underway {
 
 class DiskLimit {
  public:
-  // All rates are in bytes a second.
-  std::optional<double> rate() const { return rate_; }
+  // A `hasty` one acts on the first long stall. That suits reads: they come steadily, so it has a
+  // rate to go by, and a mistake costs little.
+  explicit DiskLimit(bool hasty) : hasty_(hasty) {}
+
+  // In bytes a second.
+  std::optional<double> rate() const {
+    return level_ == kNone ? std::nullopt : std::optional(Rate());
+  }
 
   // Accounts for bytes that have gone to or from the disk. Returns when their mover may go on.
   Deadline Charge(Clock::time_point now, uint64_t bytes);
-  // A transfer that ended `now` had to wait this long for the disk. Transfers may overlap.
-  void Waited(Clock::time_point now, Clock::duration wait);
-  // Begins with this guess at the knee, unless there is a limit.
-  void Suspect(Clock::time_point now, double knee);
+  // A transfer waited for the disk for this time. Transfers may overlap.
+  void Waited(Clock::time_point from, Clock::time_point to);
+  // Assumes the other direction's cap, until it has met its own.
+  void Follow(const DiskLimit& other);
 
  private:
-  // What happened in a hundredth of a second.
+  // How well the cap is known.
+  enum Level { kNone, kGuessed, kMet, kMetAgain };
+  // The bytes of a hundredth of a second.
   struct Moment {
     int64_t number = 0;
     double bytes = 0;
-    double stalled_seconds = 0;
   };
-  // Stalls that came in quick succession.
-  struct Streak {
+  // Stalls on the beat.
+  struct Train {
     int stalls = 0;
-    double seconds = 0;
-    double knee = 0;  // The highest that any of them suggests.
-    Clock::time_point counted_at;
-  };
-  // A spell of work, too long for a cap to let it pass as a burst.
-  struct Trial {
-    Clock::time_point began;
-    double bytes = 0;
-    double held_bytes = 0;  // Those that had to wait for the limit.
+    Clock::time_point began;  // When the first ended.
+    Clock::time_point ended;
+    double bytes = 0;            // Since it began.
+    double stalled_seconds = 0;  // Likewise.
   };
 
-  Moment& At(Clock::time_point now);
-  Moment Recent(Clock::time_point now) const;
-  void EndTrial(Clock::time_point now);
-  void Stalled(Clock::time_point now, double seconds);
-  void Cut(Clock::time_point now, double stalled_seconds);
-  void ProbeAgain(double patience_seconds);
-  void Grow(double seconds);
-  double Goal() const;
+  double Rate() const;
+  double RecentRate(Clock::time_point now) const;
+  void Judge(Clock::duration stall);
+  void Settle(Level level, double cap);
 
-  std::optional<double> rate_;
-  double knee_ = 0;
-  double proven_ = 0;            // The best trial since the disk was last saturated.
-  double patience_seconds_ = 0;  // The work that it takes the limit to pass the knee.
-  double probed_seconds_ = 0;    // Of that.
-  double usual_wait_seconds_ = 0;
-  std::array<Moment, 20> moments_;
-  Streak streak_;
-  Trial trial_;
-  Clock::time_point stalled_at_;
+  const bool hasty_;
+  Level level_ = kNone;
+  bool own_ = false;  // Not assumed.
+  double cap_ = 0;
+  double lowered_from_ = 0;    // If the last change was a sharp fall.
+  double probed_seconds_ = 0;  // Of work at the limit, since it was lowest.
+  int retreats_ = 0;           // From single stalls, since the cap was last met.
+  Deadline lapses_;
   Clock::time_point paid_until_;
+  std::array<Moment, 20> moments_;
+  Train train_;
+  double accidents_ = 0;  // Stalls off the beat, in the last few seconds.
 };
 
 }  // namespace underway

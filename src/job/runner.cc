@@ -203,7 +203,6 @@ void Runner::ObserveBusy() {
     return task.second.work.kind != Work::Kind::kMigrate;
   };
   pacer_.ObserveBusy(Foreground::Now(), std::ranges::any_of(tasks_, builds));
-  background_disk::SetLightWriting(std::ranges::all_of(tasks_, builds));
   background_disk::ProtectUntil(pacer_.protect_disk_until());
 }
 

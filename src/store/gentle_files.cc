@@ -24,16 +24,22 @@ using rocksdb::IOOptions;
 using rocksdb::IOStatus;
 
 constexpr size_t kMostWritebackBytes = 256 << 10;
-constexpr int kManyLevel0Tables = 20;  // Half of what slows writes.
+constexpr uint64_t kPassedBytes = 3 * kMostBurstBytes;  // Behind its read-ahead, a scan is done.
+constexpr int kManyLevel0Tables = 20;                   // Half of what slows writes.
 constexpr std::chrono::seconds kHurry{10};
+
+struct Moved {
+  IOStatus status;
+  uint64_t bytes = 0;  // To or from the disk itself.
+};
 
 // Does one transfer of background work, and then waits until the disk has room for another.
 // RocksDB gives a flush or compaction the user's priority while writes are slowed for it.
-IOStatus Paced(background_disk::Direction direction, uint64_t written_bytes,
-               const IOOptions& options, const auto& transfer) {
+Moved Paced(background_disk::Direction direction, uint64_t written_bytes, const IOOptions& options,
+            const auto& transfer) {
   const background_disk::Transfer measured(direction);
   IOStatus status = transfer();
-  const auto [wait, resume] = measured.End(written_bytes);
+  const auto [bytes, wait, resume] = measured.End(written_bytes);
   if (Pace* pace = Pace::Current()) {
     pace->Transferred(wait);
     pace->SleepUntil(resume);
@@ -41,7 +47,7 @@ IOStatus Paced(background_disk::Direction direction, uint64_t written_bytes,
              !background_disk::UpkeepIsHurried()) {
     std::this_thread::sleep_until(resume);
   }
-  return status;
+  return {std::move(status), bytes};
 }
 
 // Of all readers, only a compaction has a priority.
@@ -51,7 +57,8 @@ bool IsBackground(const IOOptions& options) {
 
 class PacedReader : public rocksdb::FSRandomAccessFileOwnerWrapper {
  public:
-  using FSRandomAccessFileOwnerWrapper::FSRandomAccessFileOwnerWrapper;
+  PacedReader(std::unique_ptr<FSRandomAccessFile> file, bool scanned)
+      : FSRandomAccessFileOwnerWrapper(std::move(file)), scanned_(scanned) {}
 
   IOStatus Read(uint64_t offset, size_t size, const IOOptions& options, rocksdb::Slice* result,
                 char* scratch, IODebugContext* debug) const override {
@@ -62,9 +69,10 @@ class PacedReader : public rocksdb::FSRandomAccessFileOwnerWrapper {
     IOStatus status;
     do {
       const size_t wanted = std::min(burst, size - done);
-      status = Paced(kRead, 0, options, [&] {
-        return target()->Read(offset + done, wanted, options, result, scratch + done, debug);
-      });
+      status =
+          Paced(kRead, 0, options, [&] {
+            return target()->Read(offset + done, wanted, options, result, scratch + done, debug);
+          }).status;
       done += result->size();
       if (result->size() < wanted) break;
     } while (status.ok() && done < size);
@@ -80,21 +88,37 @@ class PacedReader : public rocksdb::FSRandomAccessFileOwnerWrapper {
   IOStatus Prefetch(uint64_t offset, size_t size, const IOOptions& options,
                     IODebugContext* debug) override {
     if (!IsBackground(options)) return target()->Prefetch(offset, size, options, debug);
-    return Paced(kRead, 0, options, [&] {
+    const bool limited = size > 0 && background_disk::Limit(kRead);
+    const Moved moved = Paced(kRead, 0, options, [&] {
       IOStatus status = target()->Prefetch(offset, size, options, debug);
-      if (!status.ok() || size == 0 || !background_disk::Limit(kRead)) return status;
+      if (!status.ok() || !limited) return status;
       // The limit must hear of a stall at once.
       char last = 0;
       rocksdb::Slice read;
       return target()->Read(offset + size - 1, 1, options, &read, &last, debug);
     });
+    if (limited && scanned_ && moved.bytes > size / 2 && offset > kPassedBytes) {
+      target()->InvalidateCache(offset - kPassedBytes, size + kPageBytes).PermitUncheckedError();
+    }
+    return moved.status;
   }
+
+ private:
+  const bool scanned_;  // A table that a job reads once, in order.
 };
 
 // Writes back as it goes, a burst at a time, and rests between bursts.
 class PacedWriter : public rocksdb::FSWritableFileOwnerWrapper {
  public:
-  using FSWritableFileOwnerWrapper::FSWritableFileOwnerWrapper;
+  PacedWriter(std::unique_ptr<FSWritableFile> file, bool run)
+      : FSWritableFileOwnerWrapper(std::move(file)), run_(run) {}
+
+  IOStatus Close(const IOOptions& options, IODebugContext* debug) override {
+    if (run_ && background_disk::Limit(kWrite)) {
+      target()->InvalidateCache(0, 0).PermitUncheckedError();
+    }
+    return target()->Close(options, debug);
+  }
 
   IOStatus Append(const rocksdb::Slice& data, const IOOptions& options,
                   IODebugContext* debug) override {
@@ -108,11 +132,12 @@ class PacedWriter : public rocksdb::FSWritableFileOwnerWrapper {
       if (size_ - sent_ < burst) continue;
       const uint64_t from = std::exchange(sent_, size_ - size_ % kPageBytes);
       IOStatus status = Paced(kWrite, sent_ - from, options, [&] {
-        IOStatus sent = target()->RangeSync(from, sent_ - from, options, debug);
-        if (!sent.ok() || !background_disk::Limit(kWrite)) return sent;
-        // Each call waits for the one before, and the limit must hear of a stall at once.
-        return target()->RangeSync(from, sent_ - from, options, debug);
-      });
+                          IOStatus sent = target()->RangeSync(from, sent_ - from, options, debug);
+                          if (!sent.ok() || !background_disk::Limit(kWrite)) return sent;
+                          // Each call waits for the one before, and the limit must hear of a stall
+                          // at once.
+                          return target()->RangeSync(from, sent_ - from, options, debug);
+                        }).status;
       if (!status.ok()) return status;
       if (pace != nullptr) pace->Rest();
     }
@@ -131,6 +156,7 @@ class PacedWriter : public rocksdb::FSWritableFileOwnerWrapper {
   }
 
  private:
+  const bool run_;
   uint64_t size_ = 0;
   uint64_t sent_ = 0;  // To the disk.
 };
@@ -167,7 +193,9 @@ class GentleFiles : public rocksdb::FileSystemWrapper {
                                std::unique_ptr<rocksdb::FSRandomAccessFile>* file,
                                IODebugContext* debug) override {
     IOStatus status = target()->NewRandomAccessFile(path, options, file, debug);
-    if (status.ok()) *file = std::make_unique<PacedReader>(std::move(*file));
+    if (status.ok())
+      *file = std::make_unique<PacedReader>(std::move(*file),
+                                            Pace::Current() != nullptr && path.ends_with(".sst"));
     return status;
   }
 
@@ -179,7 +207,7 @@ class GentleFiles : public rocksdb::FileSystemWrapper {
       *file = std::make_unique<CountedWriter>(std::move(*file), shredder_);
     }
     if (status.ok() && path.ends_with(Pace::Current() != nullptr ? ".tmp" : ".sst")) {
-      *file = std::make_unique<PacedWriter>(std::move(*file));
+      *file = std::make_unique<PacedWriter>(std::move(*file), path.ends_with(".run.tmp"));
     }
     return status;
   }

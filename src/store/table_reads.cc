@@ -65,6 +65,11 @@ class TableFile : public rocksdb::FSRandomAccessFile {
     return IOStatus::OK();
   }
 
+  IOStatus InvalidateCache(size_t offset, size_t size) override {
+    posix_fadvise(fd_, static_cast<off_t>(offset), static_cast<off_t>(size), POSIX_FADV_DONTNEED);
+    return IOStatus::OK();
+  }
+
   void Hint(AccessPattern pattern) override {
     if (pattern == kRandom) posix_fadvise(fd_, 0, 0, POSIX_FADV_RANDOM);
     if (pattern == kNormal) posix_fadvise(fd_, 0, 0, POSIX_FADV_NORMAL);

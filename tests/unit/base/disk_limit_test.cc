@@ -29,13 +29,13 @@ class DiskLimitTest : public testing::Test {
     Clock::duration stalled{};
     Outcome outcome;
     while (now_ < began + length) {
-      const double bytes = std::clamp(limit_.rate().value_or(1e9) / 200, kMiB / 32, kMiB / 2);
+      const double bytes = std::clamp(limit_->rate().value_or(1e9) / 200, kMiB / 32, kMiB / 2);
       now_ += std::chrono::duration_cast<Clock::duration>(Seconds(bytes / kMiB / able_mib_));
       const Clock::duration stall = Spend(bytes);
       const Clock::duration wait = latency_ + stall + Accident();
       now_ += wait;
-      limit_.Waited(now_, wait);
-      now_ = std::max(now_, limit_.Charge(now_, static_cast<uint64_t>(bytes)));
+      limit_->Waited(now_ - wait, now_);
+      now_ = std::max(now_, limit_->Charge(now_, static_cast<uint64_t>(bytes)));
       moved += bytes;
       stalled += stall;
       outcome.longest_stall = std::max(outcome.longest_stall, stall);
@@ -68,7 +68,7 @@ class DiskLimitTest : public testing::Test {
     next_accident_ = now_ + gap;
   }
 
-  DiskLimit limit_;
+  std::optional<DiskLimit> limit_{std::in_place, /*hasty=*/true};
   Clock::time_point now_ = Clock::time_point(1h);
   double cap_mib_ = 1e6;
   double able_mib_ = 500;  // What the thread could move.
@@ -86,7 +86,7 @@ class DiskLimitTest : public testing::Test {
 TEST_F(DiskLimitTest, LeavesAFastDiskAloneThroughShortAccidents) {
   HaveAccidents(15ms, 500ms);
   Work(60s);
-  EXPECT_FALSE(limit_.rate());
+  EXPECT_FALSE(limit_->rate());
 }
 
 TEST_F(DiskLimitTest, LongAccidentsCostAFastDiskLittle) {
@@ -97,7 +97,7 @@ TEST_F(DiskLimitTest, LongAccidentsCostAFastDiskLittle) {
 
 TEST_F(DiskLimitTest, KeepsJustUnderACap) {
   for (const double cap : {2, 8, 64, 250}) {
-    limit_ = {};
+    limit_.emplace(/*hasty=*/true);
     cap_mib_ = cap;
     Work(10s);
     const Outcome outcome = Work(120s);
@@ -130,34 +130,90 @@ TEST_F(DiskLimitTest, StallsThatItDidNotCauseLeaveMostOfTheCap) {
   EXPECT_GT(Work(300s).mib_per_second, 0.75 * cap_mib_);
 }
 
-TEST_F(DiskLimitTest, KeepsMovingHoweverOftenTheDiskStalls) {
+TEST_F(DiskLimitTest, SpellsOfSlowTransfersLeaveMostOfTheCap) {
   cap_mib_ = 64;
-  Work(10s);
-  HaveAccidents(30ms, 300ms);
-  Work(300s);
-  EXPECT_GT(Work(300s).mib_per_second, 0.1 * cap_mib_);
+  Work(30s);
+  for (int spell = 0; spell < 20; ++spell) {
+    HaveAccidents(7ms, 25ms);
+    Work(500ms);
+    HaveAccidents({}, 1h);
+    EXPECT_GT(Work(2s).mib_per_second, 0.8 * cap_mib_);
+  }
+}
+
+TEST_F(DiskLimitTest, RecoversThroughAccidentsOnceSomebodyElseHasFinishedWithTheDisk) {
+  cap_mib_ = 64;
+  Work(30s);
+  cap_mib_ = 5;
+  Work(3s);
+  cap_mib_ = 64;
+  HaveAccidents(8ms, 2s);
+  Work(20s);
+  EXPECT_GT(Work(30s).mib_per_second, 0.75 * cap_mib_);
+}
+
+TEST_F(DiskLimitTest, KeepsItsLimitWhileTheWorkIsJustUnderIt) {
+  cap_mib_ = 64;
+  Work(30s);
+  able_mib_ = 50;
+  Work(100s);
+  able_mib_ = 500;
+  EXPECT_LT(Work(10s).longest_stall, 40ms);
+}
+
+TEST_F(DiskLimitTest, ANoisyDiskThatIsNotCappedKeepsItsSpeed) {
+  for (const bool hasty : {false, true}) {
+    for (const auto length : {6ms, 15ms, 60ms}) {
+      for (const auto gap : {100ms, 200ms, 1000ms}) {
+        limit_.emplace(hasty);
+        HaveAccidents(length, gap);
+        const double share = 1 - Seconds(length) / gap;
+        EXPECT_GT(Work(120s).mib_per_second, 0.85 * 450 * share)
+            << hasty << " " << length.count() << " " << gap.count();
+      }
+    }
+  }
+}
+
+TEST_F(DiskLimitTest, DropsItsLimitOnceTheCapIsGoneHoweverNoisyTheDisk) {
+  cap_mib_ = 16;
+  Work(60s);
+  cap_mib_ = 1e6;
+  HaveAccidents(8ms, 300ms);
+  Work(60s);
+  EXPECT_GT(Work(60s).mib_per_second, 400);
 }
 
 TEST_F(DiskLimitTest, DoesNotThrottleADiskOnWhichEveryTransferIsSlow) {
   latency_ = 10ms;
-  Work(60s);
   EXPECT_GT(Work(60s).mib_per_second, 40);
 }
 
-TEST_F(DiskLimitTest, CountsAStallOnceHoweverManyThreadsMeetIt) {
-  limit_.Suspect(now_, 64 * kMiB);
-  now_ += 1s;
-  limit_.Waited(now_, 20ms);
-  const std::optional<double> once = limit_.rate();
-  EXPECT_LT(once, 48 * kMiB);
-  limit_.Waited(now_ + 1ms, 18ms);
-  EXPECT_EQ(limit_.rate(), once);
+TEST_F(DiskLimitTest, OneThatIsNotHastyWaitsForTheBeatAndCountsEachStallOnce) {
+  limit_.emplace(/*hasty=*/false);
+  limit_->Charge(now_, 10 << 20);
+  limit_->Waited(now_, now_ + 80ms);
+  limit_->Waited(now_ + 2ms, now_ + 81ms);
+  EXPECT_FALSE(limit_->rate());
+  limit_->Charge(now_ + 90ms, 5 << 20);
+  limit_->Waited(now_ + 100ms, now_ + 180ms);
+  EXPECT_FALSE(limit_->rate());
+  limit_->Charge(now_ + 190ms, 5 << 20);
+  limit_->Waited(now_ + 200ms, now_ + 280ms);
+  EXPECT_NEAR(limit_->rate().value_or(0), 44 * kMiB, kMiB);
 }
 
-TEST_F(DiskLimitTest, WorkThatDoesNotWaitLeavesABoundedDebt) {
-  limit_.Suspect(now_, 64 * kMiB);
-  for (int i = 0; i < 10'000; ++i) limit_.Charge(now_, 1 << 20);
-  EXPECT_LT(limit_.Charge(now_, 1), now_ + 2s);
+TEST_F(DiskLimitTest, FollowsTheOtherDirectionAndBoundsTheDebtOfWorkThatDoesNotWait) {
+  DiskLimit writes(/*hasty=*/false);
+  writes.Follow(*limit_);
+  EXPECT_FALSE(writes.rate());
+  cap_mib_ = 64;
+  Work(30s);
+  writes.Follow(*limit_);
+  EXPECT_NEAR(writes.rate().value_or(0), 56 * kMiB, 4 * kMiB);
+  for (int i = 0; i < 500; ++i) writes.Charge(now_, 1 << 20);
+  EXPECT_LT(writes.Charge(now_, 1), now_ + 2s);
+  EXPECT_GT(writes.Charge(now_, 1), now_ + 500ms);
 }
 
 }  // namespace
