@@ -56,8 +56,10 @@ class Traffic::Worker {
         tally_(world.tally),
         workload_(world, options.mix, clock, index),
         flights_(std::max(2, options.sessions / options.threads)),
-        links_(*traffic.topology_, flights_.size(), flights_.size() / (options.rate > 0 ? 2 : 1),
-               options.multiplex_micros != 0, options.read_from),
+        lane_flights_(options.mix.write_share == 1 ? flights_.size() : flights_.size() / 2),
+        links_(*traffic.topology_, flights_.size(),
+               options.rate > 0 ? lane_flights_ : flights_.size(), options.multiplex_micros != 0,
+               options.read_from),
         linger_(std::chrono::microseconds(options.multiplex_micros)),
         shares_{(1 - options.mix.write_share) * world.firms.share() / options.threads,
                 options.mix.write_share * world.firms.share() / options.threads},
@@ -105,7 +107,7 @@ class Traffic::Worker {
     for (const Direction direction : kDirections) {
       Lane& lane = lanes_[direction];
       // Just after a closed loop, the other direction may hold more than its half.
-      const auto has_room = [&] { return lane.in_flight < flights_.size() / 2 && !idle_.empty(); };
+      const auto has_room = [&] { return lane.in_flight < lane_flights_ && !idle_.empty(); };
       for (; has_room() && Due(direction) <= now; ++lane.turn) Begin(direction, Due(direction));
       if (has_room()) next = std::min(next, Due(direction));
     }
@@ -253,6 +255,7 @@ class Traffic::Worker {
   Tally& tally_;
   Workload workload_;
   std::vector<Flight> flights_;
+  const size_t lane_flights_;  // What one direction of an open loop may have in flight.
   Links links_;
   const Clock::duration linger_;
   const std::array<double, 2> shares_;  // Of the whole rate, by Direction.
