@@ -52,6 +52,7 @@ fault stopped reads for as long as the cache grew, with or without a job.
 
 The rows ran minutes apart on a host whose load changed, so their levels are not comparable. What counts is the log: with the
 warmer, eight builds had no slow step at all. It costs 40 MiB, and keeps the [gain from huge pages](storage-tuning.md#writes).
+It broke a job budget of 32 MiB, under which the merge purges the allocator, so it is off for small budgets.
 
 **Spare workers.** A job had up to five workers on fewer cores, so that a migration's waits for the disk left none idle. A build's
 workers only waited for each other. The watcher took that for starving, and moved them all out of the idle class. In turn, four builds each:
@@ -69,4 +70,4 @@ host's noise. Both were dropped.
 
 The first runs at 10 million took 3 s, and then 7 to 37 s on most members for minutes after one busy spell of their disks. The new
 limit for [capped disks](job-pacing.md) had taken a shared disk's accidents for a cap. We inferred that from the workers' bursts, which had
-shrunk to the least, and did not read the limit itself.
+shrunk to the least, and did not read the limit itself. `6b6eea9` exempted a build's writes; `35b9a4b` replaced that with a stricter test for a cap.

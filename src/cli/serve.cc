@@ -10,6 +10,7 @@
 #include "cli/resident_code.h"
 #include "cli/stop_signals.h"
 #include "command/service.h"
+#include "job/memory_pool.h"
 #include "member/faults.h"
 #include "member/member.h"
 #include "tls/address.h"
@@ -79,7 +80,9 @@ void Serve(ServeOptions options) {
   commons.budget_bytes = options.buffer_bytes;
   commons.patience = std::chrono::seconds(options.patience_seconds);
   if (options.member.tls.enabled()) commons.tls = tls::Context::ForServer(options.member.tls);
-  const PageWarmer warmer;
+  // Near a tight budget, jobs would give back the pages that it takes.
+  std::optional<PageWarmer> warmer;
+  if (options.member.job_memory_bytes >= 2 * job::MemoryPool::kTightBytes) warmer.emplace();
   member::Member member(options.member);
   command::Service service(member, *server, options.service);
   KeepCodeResident();

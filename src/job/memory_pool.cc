@@ -7,7 +7,6 @@ extern "C" [[gnu::weak]] int mallctl(const char* name, void* old, size_t* old_si
 namespace underway::job {
 
 void MemoryPool::ReturnFreedPages() const {
-  constexpr uint64_t kTightBytes = 128 << 20;
   // That number stands for all arenas.
   if (budget_ < kTightBytes && mallctl != nullptr) mallctl("arena.4096.purge", {}, {}, {}, 0);
 }

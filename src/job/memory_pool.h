@@ -15,8 +15,9 @@ class MemoryPool {
  public:
   explicit MemoryPool(uint64_t budget_bytes) : budget_(budget_bytes), free_(budget_bytes) {}
 
-  // The allocator keeps freed pages for seconds, which a small budget cannot afford. With one, this
-  // gives them back.
+  // The allocator keeps freed pages for seconds, which a smaller budget cannot afford. With one,
+  // this gives them back.
+  static constexpr uint64_t kTightBytes = 128 << 20;
   void ReturnFreedPages() const;
 
   class Lease {
