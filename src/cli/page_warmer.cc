@@ -8,6 +8,7 @@
 #include <cstdint>
 #include <utility>
 
+#include "base/metrics.h"
 #include "base/pages.h"
 #include "base/pool.h"
 
@@ -21,6 +22,13 @@ namespace {
 constexpr size_t kHugePageBytes = 2 << 20;
 constexpr size_t kBlocksPerArena = 5;  // What the memtables that follow a flush take at once.
 constexpr std::chrono::milliseconds kInterval{20};
+constexpr std::chrono::seconds kPeriod{1};
+constexpr int64_t kLeastEvents = 100;  // In a period. With fewer, a stall seldom meets a request.
+
+int64_t RequestsAndSyncs() {
+  return metrics::read_latency.Read().Count() + metrics::write_latency.Read().Count() +
+         metrics::log_sync_time.Read().Count();
+}
 
 bool IsResident(char* byte) {
   unsigned char flags = 0;
@@ -54,8 +62,16 @@ PageWarmer::PageWarmer() {
   if (mallctl == nullptr || mallctl("opt.narenas", &arenas, &size, nullptr, 0) != 0) return;
   thread_ = std::jthread([arenas](const std::stop_token& stop) {
     NameThread("page-warmer");
-    for (; !stop.stop_requested(); std::this_thread::sleep_for(kInterval)) {
-      for (unsigned arena = 0; arena < arenas; ++arena) Warm(arena);
+    for (int64_t events = 0; !stop.stop_requested();) {
+      const int64_t before = std::exchange(events, RequestsAndSyncs());
+      if (events - before < kLeastEvents) {
+        Sleep(stop, kPeriod);
+        continue;
+      }
+      for (const Deadline end = Clock::now() + kPeriod;
+           Clock::now() < end && Sleep(stop, kInterval);) {
+        for (unsigned arena = 0; arena < arenas; ++arena) Warm(arena);
+      }
     }
   });
 }

@@ -2,7 +2,8 @@
 //
 // A virtual machine can take 8 ms to supply one, and whichever thread touches it first waits: apply
 // after every flush, and requests for as long as a cache grows. So this keeps some memory in each
-// arena that is free but already touched, which jemalloc hands out before any other.
+// arena that is free but already touched, which jemalloc hands out before any other. A
+// member with few requests does without, since the pages would double its size.
 #pragma once
 
 #include <thread>
