@@ -9,7 +9,7 @@ first_port=${1:-27301}
 scratch=$(mktemp -d)
 pids=()
 stop() {
-  ((${#pids[@]} == 0)) || kill "${pids[@]}"
+  ((${#pids[@]} == 0)) || kill "${pids[@]}" || true
   wait
   pids=()
   rm -rf "$scratch"/member*
@@ -30,11 +30,15 @@ measure() {
   shift 2
   for address in ${members//,/ }; do
     build/underway serve --dir "$scratch/member$address" --listen "$address" --set cost \
-      --members "$members" --threads 4 --cache-mb 1024 "$@" 2>/dev/null &
+      --members "$members" --threads 4 --cache-mb 1024 "$@" 2> >(grep -v '^{' >&2) &
     pids+=($!)
   done
+  until build/underway status --uri "$uri" >/dev/null 2>&1; do
+    for pid in "${pids[@]}"; do kill -0 "$pid"; done # Fails if a member could not start.
+    sleep 0.2
+  done
   local bench=(build/underway bench --uri "$uri" --documents 200000) before report
-  "${bench[@]}" --load-only >/dev/null 2>&1
+  "${bench[@]}" --load-only >/dev/null
   before=$(ticks)
   report=$("${bench[@]}" --reuse --job none --no-audit --threads 4 --warm-up 0 --after 0 --json 2>/dev/null)
   jq -r --arg name "$name" --argjson micros $((($(ticks) - before) * 1000000 / $(getconf CLK_TCK))) \
