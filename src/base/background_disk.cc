@@ -129,6 +129,7 @@ Transfer::Outcome Transfer::End(uint64_t written_bytes) const {
   // A job reads before it writes, and most caps go both ways. This spares the log a long stall.
   limits[kWrite].Follow(limits[kRead]);
   const Deadline until = limit.Charge(now, bytes);
+  limits[direction_ == kRead ? kWrite : kRead].Charge(now, 0);  // Lets an unused limit lapse.
   for (const Direction direction : {kRead, kWrite}) {
     rates[direction].Set(static_cast<int64_t>(limits[direction].rate().value_or(0)));
   }

@@ -34,13 +34,15 @@ constexpr double kSafeShare = 0.88;
 constexpr double kAgreement = 0.2;
 constexpr double kRefutingFactor = 4;
 
-// Of what the limit allowed between stalls. Work that moved less did not cause them.
-constexpr double kLeastUse = 0.5;
+constexpr double kLeastUse = 0.75;       // Of the limit. Work that moves less does not try it.
+constexpr double kLeastExplained = 0.5;  // By stalls, of what the work fell short of the limit.
 constexpr int kMostRetreats = 2;
 
 // By level: the work after which the limit passes the cap, and how long it lasts unconfirmed.
-constexpr std::array kPatienceSeconds = {0.0, 0.6, 4.0, 15.0};
-constexpr std::array<Clock::duration, 4> kLife = {0s, 4s, 20s, 10min};
+constexpr std::array kPatienceSeconds = {0.0, 0.8, 7.0, 18.0};
+constexpr std::array<Clock::duration, 4> kLife = {0s, 5s, 3min, 10min};
+
+bool Agree(double cap, double earlier) { return std::abs(cap / earlier - 1) < kAgreement; }
 
 }  // namespace
 
@@ -59,8 +61,9 @@ Deadline DiskLimit::Charge(Clock::time_point now, uint64_t bytes) {
   const Seconds cost(amount / Rate());
   paid_until_ = std::clamp(paid_until_, now - kCatchUp, now + kMostDebt) +
                 std::chrono::duration_cast<Clock::duration>(cost);
-  // A limit that holds nobody back has not been tried.
-  if (paid_until_ > now) probed_seconds_ += std::min<Seconds>(cost, kBeat).count();
+  if (paid_until_ > now && (level_ == kGuessed || RecentRate(now) > kLeastUse * Rate())) {
+    probed_seconds_ += std::min<Seconds>(cost, kBeat).count();
+  }
   return paid_until_;
 }
 
@@ -84,9 +87,9 @@ void DiskLimit::Waited(Clock::time_point from, Clock::time_point to) {
 
 void DiskLimit::Follow(const DiskLimit& other) {
   if (own_ || other.level_ == kNone || lapses_ == other.lapses_) return;
+  if (level_ == kNone || !Agree(other.cap_, cap_)) probed_seconds_ = 0;
   level_ = std::max(other.level_, kMet);
   cap_ = other.cap_;
-  probed_seconds_ = 0;
   lapses_ = other.lapses_;
 }
 
@@ -111,23 +114,26 @@ void DiskLimit::Judge(Clock::duration stall) {
   const double seconds = Seconds(train_.ended - train_.began).count();
   const bool noisy = accidents_ > kManyAccidents;
   const int telling = noisy ? 5 : 3;
+  const double cap = train_.stalls > 1 ? std::max(kLeastCap, train_.bytes / seconds)
+                                       : kBurstDiscount * RecentRate(train_.ended);
   if (level_ == kNone) {
-    const double guess = kBurstDiscount * RecentRate(train_.ended);
     if (train_.stalls >= telling && train_.stalled_seconds >= 2 * Seconds(kPlainStall).count()) {
-      Settle(kGuessed, std::max(kLeastCap, train_.bytes / seconds));
-    } else if (hasty_ && !noisy && stall >= kLongStall && guess >= kLeastGuess) {
-      Settle(kGuessed, guess);
+      Settle(noisy ? kGuessed : kMet, cap);
+    } else if (hasty_ && !noisy && stall >= kLongStall && cap >= kLeastGuess) {
+      Settle(train_.stalls > 1 ? kMet : kGuessed, cap);
     }
     return;
   }
-  const bool expected = Rate() > cap_ || !own_;
+  const bool expected = Rate() > cap_ || !own_ || level_ == kGuessed;
   if (train_.stalls >= telling - (expected ? 1 : 0)) {
-    if (train_.bytes < kLeastUse * Rate() * (seconds - train_.stalled_seconds)) return;
-    const double cap = std::max(kLeastCap, train_.bytes / seconds);
+    const bool explained = train_.stalled_seconds / seconds >= kLeastExplained * (1 - cap / Rate());
+    if (cap < cap_ && !Agree(cap, cap_) && !explained) return;
+    // A cap gives the same every time.
+    if (noisy && level_ == kGuessed && !Agree(cap, cap_)) return;
     // Lowering the limit has not cured these stalls, so they are somebody else's.
     if (cap < cap_ && lowered_from_ > 0 && !expected) return Settle(kMet, lowered_from_);
     const double before = cap_;
-    const bool again = level_ >= kMet && std::abs(cap / cap_ - 1) < kAgreement;
+    const bool again = level_ >= kMet && Agree(cap, cap_);
     Settle(again ? kMetAgain : kMet, again ? (cap + cap_) / 2 : cap);
     if (!again && cap < before) lowered_from_ = before;
   } else if (expected && level_ == kMetAgain && stall >= kPlainStall && retreats_ < kMostRetreats) {

@@ -117,7 +117,7 @@ TEST_F(DiskLimitTest, FindsACapWithFewStalls) {
 TEST_F(DiskLimitTest, FollowsACapThatChanges) {
   for (const double cap : {64, 4, 200, 150, 16}) {
     cap_mib_ = cap;
-    Work(30s);
+    Work(60s);
     const Outcome outcome = Work(60s);
     EXPECT_GT(outcome.mib_per_second, 0.85 * cap) << cap;
     EXPECT_LT(outcome.stalled_share, 0.005) << cap;
@@ -159,6 +159,16 @@ TEST_F(DiskLimitTest, KeepsItsLimitWhileTheWorkIsJustUnderIt) {
   Work(100s);
   able_mib_ = 500;
   EXPECT_LT(Work(10s).longest_stall, 40ms);
+}
+
+TEST_F(DiskLimitTest, ShortBurstsDoNotRaiseTheLimit) {
+  cap_mib_ = 64;
+  Work(60s);
+  for (int burst = 0; burst < 2000; ++burst) {
+    Work(50ms);
+    now_ += 100ms;
+  }
+  EXPECT_LT(limit_->rate().value_or(1e9), 70 * kMiB);
 }
 
 TEST_F(DiskLimitTest, ANoisyDiskThatIsNotCappedKeepsItsSpeed) {
