@@ -1,17 +1,14 @@
 #include "base/background_disk.h"
 
-#include <fcntl.h>
-#include <sys/resource.h>
-#include <unistd.h>
-
 #include <array>
 #include <atomic>
-#include <cstdlib>
 #include <mutex>
 #include <utility>
 
 #include "base/disk_limit.h"
 #include "base/metrics.h"
+#include "base/pauses.h"
+#include "base/thread_meter.h"
 
 namespace underway::background_disk {
 namespace {
@@ -19,7 +16,6 @@ namespace {
 // A reading costs microseconds. Without a limit, a thread takes at most one in this time.
 constexpr std::chrono::milliseconds kReadingInterval{1};
 constexpr std::chrono::milliseconds kOldestReading{50};  // What was read before that is past.
-constexpr uint64_t kBlockBytes = 512;
 
 std::atomic<Deadline> protected_until;
 std::atomic<Deadline> hurried_until;
@@ -32,59 +28,7 @@ std::array<metrics::Gauge, 2> rates = {
     metrics::Gauge("underway_background_write_limit_bytes",
                    "What jobs may write to the disk in a second; 0 is unlimited.")};
 
-// What the kernel has counted for the calling thread.
-class Meter {
- public:
-  struct Gain {
-    // Not running, nor waiting for a core, as background threads often do for long.
-    Clock::duration asleep;
-    uint64_t read_bytes;
-  };
-
-  ~Meter() {
-    if (statistics_ >= 0) close(statistics_);
-  }
-
-  Clock::time_point read_at() const { return read_at_; }
-
-  // Since the last call.
-  Gain Read() {
-    rusage usage{};
-    getrusage(RUSAGE_THREAD, &usage);
-    const auto blocks = static_cast<uint64_t>(usage.ru_inblock);
-    const bool slept = std::exchange(sleeps_, usage.ru_nvcsw) != usage.ru_nvcsw;
-    const Clock::duration awake = Running() + Runnable();
-    const Clock::time_point now = Clock::now();
-    const Clock::duration asleep =
-        (now - std::exchange(read_at_, now)) - (awake - std::exchange(awake_, awake));
-    return {slept ? asleep : Clock::duration::zero(),
-            (blocks - std::exchange(blocks_, blocks)) * kBlockBytes};
-  }
-
- private:
-  static Clock::duration Running() {
-    timespec time{};
-    clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time);
-    return std::chrono::seconds(time.tv_sec) + std::chrono::nanoseconds(time.tv_nsec);
-  }
-
-  // The file's second number. Zero on a kernel without it.
-  Clock::duration Runnable() const {
-    char text[64] = {};
-    if (pread(statistics_, text, sizeof text - 1, 0) <= 0) return {};
-    char* rest = nullptr;
-    std::strtoll(text, &rest, 10);
-    return std::chrono::nanoseconds(std::strtoll(rest, nullptr, 10));
-  }
-
-  const int statistics_ = open("/proc/thread-self/schedstat", O_RDONLY | O_CLOEXEC);
-  Clock::time_point read_at_;
-  Clock::duration awake_{};
-  uint64_t blocks_ = 0;
-  int64_t sleeps_ = 0;
-};
-
-thread_local Meter meter;
+thread_local ThreadMeter meter;
 thread_local uint64_t uncharged_read_bytes = 0;
 
 }  // namespace
@@ -114,8 +58,9 @@ Transfer::Outcome Transfer::End(uint64_t written_bytes) const {
   const Clock::duration elapsed = Clock::now() - began_;
   Clock::duration wait{};
   if (elapsed >= kReadingInterval || rates[direction_].value() != 0) {
-    const Meter::Gain gain = meter.Read();
+    const ThreadMeter::Gain gain = meter.Read();
     wait = std::min(gain.asleep, elapsed);
+    if (MachinePaused(began_, wait)) wait = {};
     uncharged_read_bytes += gain.read_bytes;
   }
   const uint64_t bytes =

@@ -16,6 +16,7 @@ constexpr int kMostSkippedBeats = 1;
 constexpr auto kLeastStall = 5ms;
 constexpr auto kPlainStall = 12ms;
 constexpr auto kLongStall = 45ms;
+constexpr double kShareToBegin = 0.3;  // Of the time, stalled.
 
 constexpr Seconds kAccidentMemory{2};
 constexpr double kManyAccidents = 3;
@@ -117,7 +118,7 @@ void DiskLimit::Judge(Clock::duration stall) {
   const double cap = train_.stalls > 1 ? std::max(kLeastCap, train_.bytes / seconds)
                                        : kBurstDiscount * RecentRate(train_.ended);
   if (level_ == kNone) {
-    if (train_.stalls >= telling && train_.stalled_seconds >= 2 * Seconds(kPlainStall).count()) {
+    if (train_.stalls >= telling && train_.stalled_seconds >= kShareToBegin * seconds) {
       Settle(noisy ? kGuessed : kMet, cap);
     } else if (hasty_ && !noisy && stall >= kLongStall && cap >= kLeastGuess) {
       Settle(train_.stalls > 1 ? kMet : kGuessed, cap);
