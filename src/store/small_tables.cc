@@ -9,6 +9,7 @@ namespace {
 constexpr size_t kTablesPerMerge = 3;
 // About the size of the level below, once a family is large.
 constexpr uint64_t kUsualBaseBytes = 256 << 20;
+constexpr double kLeastPileShare = 1.0 / 64;  // Of the level below.
 
 }  // namespace
 
@@ -22,7 +23,10 @@ void SmallTables::Add(rocksdb::DB& db, rocksdb::ColumnFamilyHandle* family,
   uint64_t stored = 0;
   db.GetIntProperty(family, rocksdb::DB::Properties::kLiveSstFilesSize, &stored);
   // At this size, rewriting the pile costs as much as it saves in rewrites of the level below.
-  const double limit = std::sqrt(static_cast<double>(bytes * std::min(stored, kUsualBaseBytes)));
+  const double even = std::sqrt(static_cast<double>(bytes * std::min(stored, kUsualBaseBytes)));
+  // But a job's barriers come in pairs, and the second, nearly empty, must not end the pile.
+  const uint64_t below = std::min(stored, db.GetOptions(family).max_bytes_for_level_base);
+  const double limit = std::max(even, static_cast<double>(below) * kLeastPileShare);
 
   Pile& pile = piles_[family->GetID()];
   if (static_cast<double>(pile.bytes + bytes) > limit) pile = {};

@@ -79,6 +79,15 @@ TEST_F(SmallTablesTest, MergesSmallTablesAndLeavesALargeOneAlone) {
   EXPECT_EQ(Get("small"), "19");
 }
 
+TEST_F(SmallTablesTest, ANearlyEmptyFlushJoinsThePile) {
+  Flush("large", RandomBytes(32 << 20));
+  for (int i = 0; i < 8; ++i) {
+    Flush(std::to_string(i), RandomBytes(50 << 10));
+    Flush("small", std::to_string(i));
+  }
+  EXPECT_LE(NewestFirst().size(), 3);
+}
+
 TEST_F(SmallTablesTest, GoesOnMergingWhileACompactionHoldsOlderTables) {
   Flush("held", RandomBytes(3 << 20));
   Flush("small", "old");
