@@ -39,6 +39,10 @@ constexpr double kLeastUse = 0.75;       // Of the limit. Work that moves less d
 constexpr double kLeastExplained = 0.5;  // By stalls, of what the work fell short of the limit.
 constexpr int kMostRetreats = 2;
 
+constexpr double kFloorShare = 0.25;  // Of the peak, which on a rested disk passes the cap.
+constexpr auto kSpell = 2s;
+constexpr auto kStarvedMemory = 15s;
+
 // By level: the work after which the limit passes the cap, and how long it lasts unconfirmed.
 constexpr std::array kPatienceSeconds = {0.0, 0.8, 7.0, 18.0};
 constexpr std::array<Clock::duration, 4> kLife = {0s, 5s, 3min, 10min};
@@ -53,6 +57,8 @@ Deadline DiskLimit::Charge(Clock::time_point now, uint64_t bytes) {
   Moment& moment = moments_[number % moments_.size()];
   moment = {number, amount + (moment.number == number ? moment.bytes : 0)};
   train_.bytes += amount;
+  const double recent = RecentRate(now);
+  peak_ = std::max(peak_, recent);
 
   if (level_ != kNone && (now > lapses_ || Rate() > kRefutingFactor * cap_)) {
     level_ = kNone;
@@ -62,7 +68,7 @@ Deadline DiskLimit::Charge(Clock::time_point now, uint64_t bytes) {
   const Seconds cost(amount / Rate());
   paid_until_ = std::clamp(paid_until_, now - kCatchUp, now + kMostDebt) +
                 std::chrono::duration_cast<Clock::duration>(cost);
-  if (paid_until_ > now && (level_ == kGuessed || RecentRate(now) > kLeastUse * Rate())) {
+  if (paid_until_ > now && (level_ == kGuessed || recent > kLeastUse * Rate())) {
     probed_seconds_ += std::min<Seconds>(cost, kBeat).count();
   }
   return paid_until_;
@@ -117,6 +123,11 @@ void DiskLimit::Judge(Clock::duration stall) {
   const int telling = noisy ? 5 : 3;
   const double cap = train_.stalls > 1 ? std::max(kLeastCap, train_.bytes / seconds)
                                        : kBurstDiscount * RecentRate(train_.ended);
+  if (train_.ended < resumes_) return;
+  if (train_.stalls > 1 && cap < kFloorShare * peak_) {
+    if (train_.stalls >= telling) Starved();
+    return;
+  }
   if (level_ == kNone) {
     if (train_.stalls >= telling && train_.stalled_seconds >= kShareToBegin * seconds) {
       Settle(noisy ? kGuessed : kMet, cap);
@@ -140,6 +151,21 @@ void DiskLimit::Judge(Clock::duration stall) {
   } else if (expected && level_ == kMetAgain && stall >= kPlainStall && retreats_ < kMostRetreats) {
     ++retreats_;
     probed_seconds_ = 0;
+  }
+}
+
+// Either others fill the disk at times, and a limit that fits then would starve the work, or the
+// cap has fallen far. If it goes on, a spell without a limit tells which.
+void DiskLimit::Starved() {
+  const Clock::duration since = train_.ended - starved_at_;
+  if (since > kStarvedMemory) {
+    starved_at_ = train_.ended;
+  } else if (since > kSpell) {
+    level_ = kNone;
+    peak_ = 0;
+    moments_ = {};
+    starved_at_ = {};
+    resumes_ = train_.ended + kSpell;
   }
 }
 

@@ -5,8 +5,8 @@
 // leaves. Stalls off the beat have other causes, which a limit would not cure. Now and then the
 // limit rises until it meets the cap again, in case that has changed.
 //
-// Invariant: a limit is never zero, and only stalls on the beat lower it or keep it for long.
-// No I/O and no clock; not thread-safe.
+// Invariant: no cap is taken to be under a quarter of what the work has reached, and only stalls on
+// the beat lower it or keep it for long. No I/O and no clock; not thread-safe.
 #pragma once
 
 #include <array>
@@ -55,6 +55,7 @@ class DiskLimit {
   double Rate() const;
   double RecentRate(Clock::time_point now) const;
   void Judge(Clock::duration stall);
+  void Starved();
   void Settle(Level level, double cap);
 
   const bool hasty_;
@@ -64,6 +65,9 @@ class DiskLimit {
   double lowered_from_ = 0;    // If the last change was a sharp fall.
   double probed_seconds_ = 0;  // Of work at the limit, since it was lowest.
   int retreats_ = 0;           // From single stalls, since the cap was last met.
+  double peak_ = 0;            // Of the recent rate.
+  Clock::time_point starved_at_;
+  Deadline resumes_;  // After a spell without a limit.
   Deadline lapses_;
   Clock::time_point paid_until_;
   std::array<Moment, 20> moments_;

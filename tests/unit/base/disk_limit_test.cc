@@ -161,6 +161,26 @@ TEST_F(DiskLimitTest, KeepsItsLimitWhileTheWorkIsJustUnderIt) {
   EXPECT_LT(Work(10s).longest_stall, 40ms);
 }
 
+TEST_F(DiskLimitTest, DoesNotStarveWorkOnADiskThatRequestsOftenFill) {
+  for (const auto calm : {300ms, 1000ms, 4000ms}) {
+    limit_.emplace(/*hasty=*/true);
+    const Clock::time_point began = now_;
+    double mib = 0;
+    const auto work = [&](double cap, Clock::duration length) {
+      cap_mib_ = cap;
+      const Clock::time_point from = now_;
+      const double rate = Work(length).mib_per_second;
+      mib += rate * Seconds(now_ - from).count();
+    };
+    while (now_ < began + 10min) {
+      work(5, calm);
+      work(0.4, 500ms);
+    }
+    EXPECT_GT(mib / Seconds(now_ - began).count(), 0.4 * 5 * calm / (calm + 1500ms))
+        << calm.count();
+  }
+}
+
 TEST_F(DiskLimitTest, ShortBurstsDoNotRaiseTheLimit) {
   cap_mib_ = 64;
   Work(60s);
