@@ -1,0 +1,79 @@
+# What the fleet runs broke
+
+[docs/fleet-runs.md](../docs/fleet-runs.md) has the current figures. Documents are 200 bytes.
+
+## Earlier runs
+
+At first only 39 machines could be had. Neither run emptied a disk.
+
+| | 7 sets, a machine a member (`450e969`) | 40 sets, five or six members a machine (`f9dcdd5`) |
+|---|---|---|
+| Operations a second, in each set | 500 | 200 |
+| Index; migration, both attempts | 8 + 4 s; 51 + 43 s | 15 + 37 s; 130 + 226 s |
+| Answers checked; wrong; failed | 459,012; 0; 0 | 3,224,047; 0; 0 |
+| What fell short | One set had no traffic and no audit | The faults ended 53 s before the migration |
+
+So the faults now run until they are told to stop (`7dc96d9`). The same commit added emptied disks, and asks every member for the index and
+the format at the end: 11 times a set had counted as done while one of its members was down, as it should.
+
+## An emptied member served without its indexes
+
+On 200 machines, 20 of the 40 sets had requests that got no answer in 30 s, 789 in all. No answer was wrong.
+
+The first guesses were the tunnels, a lost wake-up after SIGCONT, and the migration, which began at about the same time. A loop over
+`currentOp` on every member settled it: plain queries for a firm's latest invoices had been running for 22 s, on members that had just been
+wiped. The slowest request on any of the 144 members that kept their disks took 3.2 s. On the median one of the other 56 it took 26 s.
+
+These sets had 210 MiB of log, so retention had trimmed nothing, and an empty member replayed the log from its first entry. It met each
+commit marker unfinished, which is allowed, and called itself a secondary. Every query that needed an index then read a million documents,
+on the one core that was also building that index. A set with over 1 GiB of history would have had the member copy a store, indexes included.
+
+| Option | |
+|---|---|
+| Serve only once the committed indexes are complete | Rejected. A member must serve to get its turn at a migration, and a build can be held behind a migration, so the two could wait for each other. A member short of disk would never serve |
+| Have the leader order a copy for an empty log | Rejected. It changes consensus, which does not know the log's size in bytes |
+| **Trim the log's beginning as soon as every member has it** (`b216d77`) | A few lines in retention, and every path that follows is already in use |
+
+The first eight sets had had 82 failures. With the same faults they now had none. All ten wiped members copied a store and served within 5 s,
+and the slowest request took 2.7 s. A member that is merely down during a build still serves while it builds that one index.
+
+## Warm pages doubled an idle member
+
+`9fc05cc` touches huge pages before requests need them. With 25 members on each machine of one core, it showed as this:
+
+| An idle member | Memory | Processor time |
+|---|---|---|
+| Before (`2d85aad`) | 64 MiB | 0.4% |
+| Always warming (`b216d77`) | 138 MiB, with 351 MiB of the machine's 4 GiB left | 0.9% |
+
+An index and a migration then took 0.23 s a set for 1,000 members, against 0.13 s for 200. Since `f4f3e6a` pages are warmed only after a
+second with 100 requests or syncs. Side by side, an idle member is then as large as one of 0.2.0: 70 MiB with one core and its default
+cache, and 100 MiB with four.
+
+## Slow members
+
+An earlier run (`0400e53`) capped both slow disks, and its five fast members shared two machines: live after 32 s, on the slow ones
+after 109 s, and 100,712 answers right. With a machine for each member, one slow disk and one busy core, it took four runs to find a load
+that the slow ones could carry. No answer was wrong in any, and nobody lagged by more than 0.4 s.
+
+| Commit | Operations a second | Queries for the index, among the reads of the capped disk; of the busy core | Live; everywhere | No answer in 30 s |
+|---|---|---|---|---|
+| 0.2.0 | 600 | 5%; 5% | 11 s; 182 s | 192, on the capped disk |
+| 0.2.0 | 200 | 5%; 5% | 6.4 s; 118 s | 64, likewise |
+| `f4f3e6a` | 200 | 1%; 10% | 5.4 s; 305 s | 22, on the busy core |
+| `234ef24` | 200 | 1%; 1% | 5.7 s; 158 s | 0 |
+
+In the first and third, the overloaded member's read p99 was already 53 and 26 s before the build. The third also showed the pacer learning
+too low a limit for the capped disk: the scan took over four minutes to reach 15%, with the disk a quarter used, before it recovered. Its audit
+of one member was cut short by the restart for the fourth.
+
+## The documents, run as written
+
+Every command in the README and the documents was run, at a small size where it is a benchmark. No machine ran systemd, so the unit was only
+verified, and its command line run by hand as its user.
+
+- `make demo` once took 372 s to migrate. The pacer had taken a busy disk for a capped one (`35b9a4b`); the next run took 33 s.
+- `tools/build_budget.py` failed under a budget of 32 MiB, because of the warm pages. A tight budget now goes without them.
+- `tools/tls-cost.sh` raced its members' start, and ended without a word when it lost.
+- `jobs list` said twice that a job was paused.
+- The runbook gave only the package's paths, not those of `make install`.
