@@ -83,8 +83,62 @@ normal. A tight target brought three faults, each of which throttled a job for n
 
 On one or two noisy cores a migration still sat at its floor, an eighth of them, so the floor is at least one worker (`e9a9470`).
 
-**Not solved:** on a disk capped at 64 MiB/s a build averages three quarters of the cap, but read p99 rises from 5 to 81 ms in the
-worst ten seconds (`35c9303`, one run). The controller finds the cap only by passing it. A steady limit in bytes, a little under the
-rate seen while stalled, is the next thing to try.
+On saturated cores a build's floor of half the cores put members seconds behind. It now drops to a migration's floor while most requests
+wait over 10 ms in the socket.
+
+## A capped disk
+
+With the allowance alone, on a disk capped at 64 MiB/s, a build took 142 s and read p99 rose from 5 to 81 ms (`35c9303`). A migration took
+404 to 414 s, twice its bound, and p99 rose from 4.5 to 46 ms (`e9a9470`). Those were three members. The controller found the cap only by passing it.
+
+### What the cap is
+
+Direct reads at a steady rate, in 128 KiB, with another thread reading 8 KiB at random, 5 s each:
+
+| Offered, MiB/s | 0 | 55 | 62 | 66 | 200 |
+|---|---|---|---|---|---|
+| The small reads' p99, ms | 0.44 | 0.27 | 0.46 | 15 | 79 |
+
+The disk passes 6.4 MiB at full speed and then nothing until the next tenth of a second; after a rest it passes twice that. Writes and syncs do
+the same, and neither direction delays the other. Bursts of 2 MiB at 55 MiB/s did little harm. So the rate matters, and the queue's depth hardly does.
+
+### Finding it
+
+One member on one core, 10 million invoices, 330 operations a second, several machines side by side. Normal p99 is 3 to 5 ms for reads.
+The machines differ by about a third in speed, so compare ranges. Some rows were steps towards a commit.
+
+| Way | Build, s | Migration, s | What went wrong |
+|---|---|---|---|
+| The allowance alone (0.2.0) | about 145 | 393 | Read p99 of 71 and 81 ms in the worst ten seconds |
+| A limit in bytes, cut at every stall | 116-121 | 395 or more | Stalls of 3 to 15 ms that the host causes drove it down to 12 MiB/s |
+| Only repeated stalls lower it | 110-120 | 277-385 | One long stall still sent the allowance to 1% for 15 s |
+| The allowance leaves a limited disk alone (`8e29b0c`) | 105-114 | 274-359 | **On uncapped, shared disks** noise kept confirming a false limit: builds of 3 s took 7 to 37 |
+| Exempt a build's writes (`6b6eea9`) | | | Migrations were still exposed; reverted |
+| Count only stalls that end 100 ms apart (`35b9a4b`) | 117-120 | 269-293, and one unfinished after 300 | The limit lapsed in the merge. **A host's quota of processor time has the same beat**: uncapped builds of 25 s took 135 |
+| Keep the limit, and raise it only while it is used (`493acd7`) | 117-122 | 266-286, and one unfinished after 290 | |
+| Ignore stalls during which a sleeping thread is late too (`234ef24`) | 120 | | No limit in two cold builds on five uncapped machines under such a quota |
+| Disbelieve a cap under a quarter of the job's peak (`5d82b1b`) | | | Before it, at 5 MiB/s with bursts of cold reads, a build ran about twenty times slower than on 0.2.0 |
+
+The lesson is that a stall is poor evidence. Three controllers that weighed stalls by length or frequency were each fooled by some noise, and each passed
+its simulation first. The beat is exact to a millisecond or two, and the bytes between two beats are the cap itself, so most of the estimating went away.
+The price is that it serves only this kind of cap.
+
+Other choices:
+
+- **Time asleep, not time passed.** A worker in the idle class often waits longer for a core than for the disk, so the kernel's count of that is subtracted.
+- **Under a limit, read-ahead and write-back are waited for.** Otherwise a merge's 64 MiB of read-ahead would hide a stall for a second.
+- **Turns, not a write-back thread.** Two workers that spill at the same moment overlap nothing. Short spills, half a turn apart, took the scan from
+  29 to about 50 MiB/s each way, together with the limit. Deferring the sync would have changed what a finished run promises.
+- **No slow start.** It would avoid the first long stall, but to keep that under 50 ms the rate may grow only a quarter each beat, which costs a fast disk seconds.
+- **No limit between jobs.** It would cure [compactions on a slow disk](scale-runs.md#compaction-does-not-yield-the-disk), but a false one would then threaten peak throughput. Not tried.
+
+### What else requests waited for
+
+| Cause | Evidence | Cure |
+|---|---|---|
+| The kernel reclaiming the job's pages | `kswapd` held the core for over 1 ms 19 to 42 times in ten seconds of a scan | Drop them behind the job. A build's typical read p99 on three machines: 5.8 to 4.7, 4.5 to 3.6, 3.6 to 3.2 ms, one pair each |
+| The kernel's read-ahead, 8 MiB on these machines | Stalls of 65 to 89 ms during a compaction | A compaction's hint is ignored; it has its own |
+| The same, for the program's own code | A network thread read 8 MiB at once | Lock the pages that have been used. Its effect was not measured alone |
+| Copying a binary to the machine | One pause of 200 ms about a minute later, in every run, old and new | None needed: sync before measuring |
 
 Handing leadership to a member that has migrated was not tried.
