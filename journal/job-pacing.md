@@ -117,7 +117,7 @@ The machines differ by about a third in speed, so compare ranges. Some rows were
 | Count only stalls that end 100 ms apart (`35b9a4b`) | 117-120 | 269-293, and one unfinished after 300 | The limit lapsed in the merge. **A host's quota of processor time has the same beat**: uncapped builds of 25 s took 135 |
 | Keep the limit, and raise it only while it is used (`493acd7`) | 117-122 | 266-286, and one unfinished after 290 | |
 | Ignore stalls during which a sleeping thread is late too (`234ef24`) | 120 | | No limit in two cold builds on five uncapped machines under such a quota |
-| Disbelieve a cap under a quarter of the job's peak (`5d82b1b`) | | | Before it, at 5 MiB/s with bursts of cold reads, a build ran about twenty times slower than on 0.2.0 |
+| Disbelieve a cap under a quarter of the job's peak (`5d82b1b`) | | | Before it, at 5 MiB/s with cold reads, a build crawled for four minutes and took 305 s (`35b9a4b`), or 157 s (`234ef24`); 0.2.0 took 70 to 90 under another load. The cure was checked only in simulation: 0.4 to 1.7 MiB/s |
 
 The lesson is that a stall is poor evidence. Three controllers that weighed stalls by length or frequency were each fooled by some noise, and each passed
 its simulation first. The beat is exact to a millisecond or two, and the bytes between two beats are the cap itself, so most of the estimating went away.
