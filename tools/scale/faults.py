@@ -23,14 +23,15 @@ class Fault:
 
 
 def long_job(length: float) -> list[Fault]:
-    """For five members: twelve kills, three more of the leader, and one long absence.
+    """For five members: fourteen kills, four more of the leader, and one long absence.
 
-    Nothing happens from 40% to 50% of the length, which leaves room for a partition.
+    Nothing happens from 40% to 50% of the length, which leaves room for a partition. The absence
+    comes first, because a copy onto a capped disk takes much of the job's length.
     """
-    kills = [3, 7, 15, 20, 31, 37, 52, 57, 68, 73, 79, 85]
+    kills = [3, 7, 15, 20, 31, 37, 52, 57, 68, 73, 79, 85, 91, 96]
     faults = [Fault(length * at / 100, i % 4, "kill", 5) for i, at in enumerate(kills)]
-    faults += [Fault(length * at / 100, None, "kill", 10) for at in (11, 34, 63)]
-    faults.append(Fault(length * 0.05, 4, "kill", length * 0.25))
+    faults += [Fault(length * at / 100, None, "kill", 10) for at in (11, 34, 63, 76)]
+    faults.append(Fault(length * 0.01, 4, "kill", length * 0.17))
     return sorted(faults, key=lambda fault: fault.at)
 
 
