@@ -115,3 +115,38 @@ to a member that has finished.
   emptied that, and with a copy running too, it fell four minutes behind until its cap was doubled.
 - These machines drop idle pages from the kernel's cache within minutes. A disk cap therefore limits
   reads even of data that fits in memory.
+
+## The second two-hour runs (`bb877c6`)
+
+The first ones were paused for an upgrade, and two of them ended short. These had one binary and no
+pause. [docs/long-runs.md](../docs/long-runs.md) has the results. We meant to keep one cap for each set, and
+could not: a job takes only what traffic leaves of the disk, so its pace swings far more than the cap does.
+
+| Set | Minute | Cap, MiB/s | Offered a second | Why |
+|---|---|---|---|---|
+| Build | 0 | 3 | 1,600 | |
+| | 34 | 3 | 2,200 | The scan was too quick. More traffic hardly slowed it, and fell behind |
+| | 52 | 3 | 1,900 | |
+| | 60 | 2.3 | 1,600 | The donor of a copy could no longer serve its reads: 890 a second were served |
+| | 71 | 3 | 1,600 | |
+| | 79 | 1.2 | 750 | The first merge was on course for 8 minutes, and we had guessed 20 |
+| | 92 | 1.4 | 750 | |
+| Migration | 0 | 16 | 7,000 | |
+| | 34 | 9 | 7,000 | The first member took 32 minutes, and we had guessed 41. At 9, a merging leader served 5,700 |
+| | 52 | 12 | 7,000 | |
+| | 60 | 10 | 6,500 | |
+| | 82 | 8.5 | 6,500 | |
+| | 85 | 7 | 5,500 | Too low: the last member all but stopped, and 3,600 were served |
+| | 92 | 9 | 5,500 | |
+| | 99 | 8 | 5,500 | |
+| Power cuts | 0 | 4 | 2,400 | A job limit of 4,100 documents a second |
+| | 32 | 4 | 2,400 | A limit of 2,500: early merges advance `percent`, and the drain is short |
+
+To aim a run, follow `docsDone` and not `percent`. The documents are the first third of a migration's merge
+by `percent`, and most of its time.
+
+- **A donor does not yield its disk.** It serves a copy as fast as the receiver asks, so at 2.3 MiB/s its reads took over
+  a second and held the generator's sessions. Its own scan ran at a third of the others' pace. Not fixed.
+- **`percent` stands still after a copy.** It never falls, so the member that went back to its donor's
+  checkpoint showed 61% for the rest of the build. Since `0c99f1f` a copying member does not work ahead.
+- `report.py` counted two kills twice, because a sample that was under way followed the kill's record.

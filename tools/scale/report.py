@@ -48,12 +48,16 @@ def redone(before: list[Record], after: list[Record]) -> Record:
 
 def with_power_cuts(records: list[Record]) -> Iterator[Record]:
     """A start that follows no kill means that the member died just after its last sample."""
-    last = None
+    last, killed = None, False
     for record in records:
-        if record["event"] == "start" and last:
-            yield last | {"event": "kill"}
-        if record["event"] in ("sample", "kill", "start"):
-            last = record if record["event"] == "sample" else None
+        if record["event"] == "start":
+            if last and not killed:
+                yield last | {"event": "kill"}
+            last, killed = None, False
+        elif record["event"] == "kill":
+            killed = True  # A sample that was under way may still follow.
+        elif record["event"] == "sample":
+            last = record
         yield record
 
 
