@@ -3,6 +3,10 @@
 At 0.2.0 a build on one machine took 1.5 to 1.7 times as long as on `first-version`, and raised p99 up to tenfold. Neither had
 been profiled. [docs/build-speed.md](../docs/build-speed.md) has today's figures.
 
+At 0.2.0, with a generator of 3 cores, five machines gave 13.2x MongoDB's speed with 8 cores (3.63 s) and 7.4x with 3 (6.69 s). Today's
+3.44 s and 8.64 s are from other machines, and from turns that each end at peak and leave compaction behind. So they neither show nor
+refute a gain at that size. The two releases were not run in turn there.
+
 ## Where the time went
 
 We suspected fixed waits. A trace of the phases cleared them: of 2.1 s, the scan took 1.55 and the merge 0.5. The two ingests, the
@@ -27,7 +31,7 @@ Decompressing documents is the same in both, so it is the unit, which takes out 
 
 In turn, nine builds each, the member used 4.10 s (3.45-4.84) of processor time before and 3.33 s (3.01-3.64) after.
 
-The table writer is 200 lines where a library call would be better. It serves only indexes, since other tables need RocksDB's
+The table writer is about 250 lines where a library call would be better. It serves only indexes, since other tables need RocksDB's
 filters. A test reads its output through RocksDB, and a review found that it had bypassed the rule for long keys (`43bfe70`).
 
 | Tried, and not kept | Result |
@@ -51,7 +55,7 @@ fault stopped reads for as long as the cache grew, with or without a job.
 | **A thread touches them ahead** (`src/cli/page_warmer.h`) | 0.35-0.47 → 0.48-0.76 | 0.8-1.3 → 1.6-3.6 |
 
 The rows ran minutes apart on a host whose load changed, so their levels are not comparable. What counts is the log: with the
-warmer, eight builds had no slow step at all. It costs 40 MiB, and keeps the [gain from huge pages](storage-tuning.md#writes).
+warmer, the member that we read had no slow step in eight builds. It costs 40 MiB, and keeps the [gain from huge pages](storage-tuning.md#writes).
 It broke a job budget of 32 MiB, under which the merge purges the allocator, so it is off for small budgets.
 
 **Spare workers.** A job had up to five workers on fewer cores, so that a migration's waits for the disk left none idle. A build's
@@ -63,7 +67,7 @@ workers only waited for each other. The watcher took that for starving, and move
 | **Two** (`d4715ea`) | 1.7-2.1 | 0.5-0.8 | 1.6-3.6 | 0-1 |
 
 **Log syncs** are what is left: 2 to 10 ms, often on all members at once, while the disk takes a flush, runs or tables. Neither leaving
-the runs unwritten and unsynced, nor bursts of 64 KiB instead of 256, made a difference that nine runs each could show through the
+the runs unwritten and unsynced, nor bursts of 64 KiB instead of 256, made a difference that nine or more runs each could show through the
 host's noise. Both were dropped.
 
 ## A false disk limit
