@@ -2,7 +2,7 @@
 
 The fault suite (`tests/faults`) was written from the promises, by a model that wrote none of the
 product. It uses only PyMongo and the command line. `docs/guarantees.md` lists its rules. The latest
-record is that of [release 0.2.0](#release-020); the runs before it are of 0.1.0.
+record is that of [release 0.3.0](#release-030), which also says what the earlier runs could not have seen. The first runs are of 0.1.0.
 
 ## How to check an answer without trusting the server
 
@@ -184,10 +184,10 @@ test for regressions, and the fix itself was judged by reading. It does not wron
 "not primary" into an unknown outcome once the request has logged an effect, and a change of the catalog parks only before it is logged.
 It loses no reply: the new branch calls `give_up` once and schedules no retry.
 
-## After 0.2.0
+## Release 0.3.0
 
 A third model, which also wrote none of the product, listed the promises again from the design, the README and `docs/`, and asked of
-each whether the recorded histories could show it broken.
+each whether the recorded histories could show it broken. It also read every change to the server from 0.2.0 to **5d82b1b**, the release.
 
 | Promise | How a history is judged | Added now |
 |---|---|---|
@@ -247,3 +247,66 @@ that led the work read the change and found it as strict.
 | The specifications of write concern, of `find`, `getMore` and `killCursors`, and of connections across a step-down; 117 commands sent to both Underway and MongoDB 7.0.34 | 30 differed. Most are refusals by name or another code for a bad request. Those that an application can meet are now in `docs/compatibility.md`. The drivers' own test suites were not run |
 | The log, the mark, copies, backups and the freeing of files, for their order of syncs, renames and links; `sync_file_range`, `readahead` and `preadv2` against their man pages | Nothing found. A `sync_file_range` that waits can use up a write error, and every caller passes it on |
 | New uses of RocksDB: tables that we write ourselves, `table_filter` in the verdict, merges of level 0 beside a compaction, whole filters, paced reads and writes | Nothing found. The verdict relies on one thing that the headers do not promise: `table_filter` is asked about a table before any key past it is returned. The level iterator does so in the three versions of its source that were read. The rest was judged from 7.8's headers and from memory of its source |
+
+### Runs on one machine
+
+Every run but those with planted bugs. The suite grew as they were made; from the run of e5f812e on it had every rule above. The machine was
+shared, with a load average of 20 to 40 on 32 cores. Runs are unaimed unless they say *sweep*.
+
+| Commit | Members | Run | Seed | Faults | Writes | Reads | Jobs | Copies | Result |
+|---|---|---|---|---|---|---|---|---|---|
+| bb877c6 | 5 | Sheets | 1830 | 42 | 53,710 | 29,852 | 69 | 17 | Passed |
+| bb877c6 | 5 | | 1831 | 92 | 17,990 | 23,089 | 74 | 12 | Passed |
+| bb877c6 | 5 | Sweep | 1 | 92 | 19,129 | 22,359 | 34 | 28 | Passed |
+| bb877c6 | 5 | Sheets; upgrade from 0.1.0 | 1832 | 101 | 40,961 | 28,612 | 97 | 39 | **Failed**: the older joiner |
+| f4dd4d0 | 5 | The same | 1833 | 122 | 52,856 | 35,551 | 97 | 52 | Passed |
+| 042fcdf | 5 | Sheets; upgrade from 0.2.0 | 1850 | 83 | 40,004 | 27,397 | 64 | 34 | Passed |
+| 042fcdf | 5 | Sweep | 1 | 96 | 16,556 | 23,440 | 26 | 29 | Passed |
+| e5f812e | 5 | 60,000 documents, 4 MiB for jobs | 1857 | 108 | 52,149 | 70,569 | 35 | 28 | Passed |
+| abbab69 | 7 | Sheets | 1910 | 121 | 42,376 | 44,607 | 70 | 29 | Passed |
+| 77526b8 | 6 | 20,000 documents | 1920 | 100 | 43,476 | 68,895 | 56 | 17 | Passed |
+| 6b6eea9 | 5 | Sweep; from here, with compressed entries | 1 | 96 | 17,661 | 25,824 | 26 | 26 | Passed |
+| fbb1c85 | 5 | ThreadSanitizer | 1935 | 84 | 21,544 | 33,334 | 43 | 16 | Passed |
+| f4f3e6a | 5 | Sheets; upgrade from 0.1.0; whole filters | 1938 | 60 | 56,755 | 44,915 | 56 | 30 | Passed |
+| f4f3e6a, altered | 5 | Stages, early pins, tables of five entries | 1947 | 79 | 21,849 | 30,179 | 29 | 9 | **Failed**: a job did not end |
+| **5d82b1b** | 5 | Sweep, then random faults | 2001 | 258 | 38,659 | 60,566 | 69 | 56 | Passed |
+| **5d82b1b** | 5 | Sheets; upgrade from 0.1.0 | 2002 | 138 | 47,412 | 40,039 | 65 | 42 | Passed |
+| **5d82b1b** | 6 | Sheets; upgrade from 0.2.0, of four members | 2003 | 110 | 40,020 | 38,186 | 85 | 23 | Passed |
+| **5d82b1b** | 7 | 40,000 documents, 4 MiB for jobs, whole filters | 2004 | 101 | 23,283 | 41,056 | 25 | 27 | Passed |
+
+The altered binary made small collections take the paths of large ones. Its run ended when a slowed migration passed the limit of five
+minutes. For 128 s of those the suite was copying one member's 4,819 files, on the busy disk, between the restarts after a power loss
+of all five, so the set rightly waited. No answer was wrong, but the last reads were never made. It was not repeated.
+
+0.1.0 was built from 1518e7d. Since the fix, in all three runs that added its last member to an upgraded set, that member got no vote. A member of
+0.2.0 reads every entry, and got one.
+
+### Runs on five machines
+
+Five members on virtual machines of one core, and a sixth machine for the clients. The suite ran with `--hosts`, `--sheets` and 6,000
+documents a collection. Beside it `underway bench` offered 2,000 operations a second on 1.2 million invoices of 200 bytes, and built two
+indexes and migrated, again and again. That saturated the members. Every 7 s one or two were killed, stopped or paused. A power loss
+dropped unsynced writes and shared memory.
+
+| | First | Second | Third | **Final** |
+|---|---|---|---|---|
+| Commit; seed | abbab69; 1912 | 6b6eea9; 1930 | f4f3e6a; 1942 | **5d82b1b**; 2000 |
+| Settings | Upgrade from 0.2.0 | 16 MiB of log | Disks capped at 24 MiB/s; 1-4 ms of delay, 0.2% loss | Defaults |
+| Minutes | 6 | 8 | 6 | 13 |
+| Power losses of all five | 1 | 2 | 1 | 6 |
+| Kills; stops; pauses | 25; 19; 25 | 38; 29; 24 | 35; 20; 14 | 72; 27; 42 |
+| Partitions, of which one-way | 0 | 0 | 0 | 2, 1 |
+| Wipes; restored backups; stores copied | 0 | 1; 1; 4 | 0 | 1; 1; 2 |
+| Writes; reads | 25,733; 51,541 | 43,131; 96,363 | 16,750; 55,708 | 44,140; 122,425 |
+| Jobs ended or aborted; backups read | 75; 4 | 96; 4 | 37; 3 | 118; 8 |
+| Answers checked by `bench` | 541,149 | 748,067 | 697,271 | 1,490,236 |
+| **Violations** | **0** | **0** | **0** | **0** |
+
+In the final run one power loss came during a partition. After another, two members returned with an empty and an old disk, and the
+next came about eight seconds later. Power losses hit scans and merges of builds and migrations, and the drain of a migration to
+format 2. None hit any other drain, or a verdict; the crash tests cut power there.
+
+`bench` audits every member after its jobs. Faults cut four of its seven such audits short on some members, so it exited with 1. None
+showed a difference. Every run but the first ended with an audit after the faults, which passed on all five.
+
+RocksDB slowed writes for a time, at 40 tables in level 0, in three of these runs: 49, 9, 0 and 2 warnings.
