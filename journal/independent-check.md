@@ -187,7 +187,7 @@ It loses no reply: the new branch calls `give_up` once and schedules no retry.
 ## Release 0.3.0
 
 A third model, which also wrote none of the product, listed the promises again from the design, the README and `docs/`, and asked of
-each whether the recorded histories could show it broken. It also read every change to the server from 0.2.0 to **5d82b1b**, the release.
+each whether the recorded histories could show it broken. It also read the changes to the server from 0.2.0 to **5d82b1b**, the release.
 
 | Promise | How a history is judged | Added now |
 |---|---|---|
