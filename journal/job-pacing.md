@@ -119,6 +119,13 @@ The machines differ by about a third in speed, so compare ranges. Some rows were
 | Ignore stalls during which a sleeping thread is late too (`234ef24`) | 120 | | No limit in two cold builds on five uncapped machines under such a quota |
 | Disbelieve a cap under a quarter of the job's peak (`5d82b1b`) | | | Before it, at 5 MiB/s with cold reads, a build crawled for four minutes and took 305 s (`35b9a4b`), or 157 s (`234ef24`); 0.2.0 took 70 to 90 under another load. The cure was checked only in simulation: 0.4 to 1.7 MiB/s |
 
+Old and new in turn on one such machine, a build, three times each:
+
+| | Seconds | Read p99 in the worst ten seconds, ms | Write p99, likewise | Longest write pause, ms |
+|---|---|---|---|---|
+| 0.2.0 | 141, 139, 142 | 71, 59, 70 | 66, 63, 66 | 48, 92, 70 |
+| `5d82b1b` | 124, 116, 119 | 30, 11, 10 | 32, 13, 15 | 85, 35, 28 |
+
 The lesson is that a stall is poor evidence. Three controllers that weighed stalls by length or frequency were each fooled by some noise, and each passed
 its simulation first. The beat is exact to a millisecond or two, and the bytes between two beats are the cap itself, so most of the estimating went away.
 The price is that it serves only this kind of cap.
@@ -140,5 +147,15 @@ Other choices:
 | The kernel's read-ahead, 8 MiB on these machines | Stalls of 65 to 89 ms during a compaction | A compaction's hint is ignored; it has its own |
 | The same, for the program's own code | A network thread read 8 MiB at once | Lock the pages that have been used. Its effect was not measured alone |
 | Copying a binary to the machine | One pause of 200 ms about a minute later, in every run, old and new | None needed: sync before measuring |
+
+### Not solved: a host's quota of processor time
+
+[Five members](../docs/jobs.md#on-a-capped-disk) fared worse than one. Replication and the network take more of the single core, a job fills the rest, and the host
+then stops the whole machine. An earlier run of five on `35b9a4b`, on the machines that later ran no job, built in 122 s with a worst p99 of 15 ms for reads
+and 24 for writes, against 6 and 9 before. Its followers migrated in 317, 359 and 602 s.
+
+The member already detects those stops. Resting the job for as long as they last is the next thing to try; it would make a migration on one core slower still.
+A status command and a probe ran on every machine late in the leaders' turns, and other programs on the machines read up to 25 MiB at once now and then. Neither was
+taken out of the figures.
 
 Handing leadership to a member that has migrated was not tried.
