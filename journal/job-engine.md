@@ -103,8 +103,8 @@ baseline after a build of one document.
 - With the work made linear, a migration under load became slower than before: a new pacer held it at an eighth
   of the cores, and a verdict crawled for 14 minutes. Only a run of 50 million documents on small machines showed it.
   The floors were raised (`ddbc57c`, `e9a9470`).
-- The verdict still reads through RocksDB's iterator. We guessed a tenth of a unique build, and it was
-  over a quarter on a loaded leader. Reading the table files, as the scan does, has not been tried.
+- The verdict read the whole index. We guessed a tenth of a unique build, and it was over a quarter on a
+  loaded leader. It now [passes over most of it](ten-times-the-data.md).
 - The verdict compared each entry with the next, and cut its ranges anywhere. In format 2 a document
   can move within its index key, so one of a pair could slip behind a cut and the index commit with
   duplicates. A review found it; ranges now end only between index keys (`a20c49e`).
