@@ -59,10 +59,14 @@ caches cold from a restart, which raised its normal read p99.
 Every second of the second run with a write p99 over 25 ms came before the leader's turn, and most matched memory that the leader
 handed back. These machines drop idle pages from the cache by themselves, and the generator had just read the whole collection there.
 
+On five members (`5d82b1b`) single pauses of 46 to 86 ms remained, each with 70 to 120 MiB handed
+back at once. A file that waits is idle, so the kernel may drop its cache before we do. That is a guess: nothing recorded
+whose pages they were.
+
 ## Under four times the writes
 
 An earlier run at peak saw a follower's reads fall 7 s behind while it drained. Three members then migrated under 15,400 writes and
-6,600 reads a second, with the new freeing. The leader buffered 4.4 million records and drained them in about 20 s. Apply lag stayed under 37 ms, and
+6,600 reads a second, with the new freeing, on a commit that could mistake these disks for capped ones (`35b9a4b` mended that). The leader buffered 4.4 million records and drained them in about 20 s. Apply lag stayed under 37 ms, and
 nothing fell behind, so that stall was not reproduced and the drain is unchanged.
 
 Latency did suffer: read p99 went 4.9 → 7.0 → 14.7 and write p99 11.0 → 23.8 → 62.0, with a longest pause of 46 ms. The worst ten
