@@ -41,6 +41,43 @@ Together with the other changes from `1518e7d` to `e64f9b9`, five members of 5 c
 212,000 operations a second to 288,000, 286,000 and 270,000, with one request in flight on each connection. The commits alternated.
 At a fixed 150,000, write p99 fell from 1,700-2,400 ms to about 20, but read p99 rose from 35-73 to 116-500, which was not traced.
 
+## The third profile
+
+It began with a control, `network_bench`, which sends the generator's schedule to a server that does nothing. One tunnel carried 40,000
+requests a second with a p99 of 4 to 8 ms, and 60,000 with 287 to 418. Beside four streams of 52 MB/s, the log's size, 40,000 took 25 to 130.
+So no server meets the target through one of these tunnels, and generators on machines of their own were not tried again. Most writes moved to
+a generator on the leader's machine.
+
+The hosts were busy, and a machine's speed changed by 2x within minutes. Effects below are shares of one profile each, not alternations.
+
+| Seen | Change | Effect |
+|---|---|---|
+| The leader's link stopped near 170 MB/s, and followers fell 2 s behind | Messages are compressed between machines (`b79366a`) | 145 to 80 MB/s, at 13% more writes. It takes 0.2 cores of the leader. Loading ten million invoices took 158 s, against 210 and 230 |
+| Each write took the sequencer's lock five times | Once: bases have their own lock, and a table of positions answers lookups (`f558ea1`). The overlay's items are chained in that table, so forgetting one costs nothing (`f2330b6`) | Submitting fell from 6.8% of the network threads' time to 4.7% |
+| Even so, 1.6 of six threads slept on that lock. A holder lost its core, and the sleepers then woke one by one, each waiting for a core | All wake at once (`52fe29e`) | 0.4 to 0.65 threads |
+| A read that missed the cache of values asked a dozen partitioned filters: 16% of the leader's network threads | Whole filters, where the cache keeps them (`f5930f7`) | 4.8% |
+| The default cache held a seventh of the invoices | It grows into free memory (`b951848`) | A read took 25 to 35 µs once it had filled, and 40 to 60 before |
+
+In three alternations with every write crossing a tunnel, 0.2.0 reached 238,000, 221,000 and 215,000 operations a second, and `b347dc6`
+267,000, 265,000 and 273,000. Both filled the leader's tunnel.
+
+| Compressing 8 MB of the log in pieces of 64 KB | Ratio | MB/s |
+|---|--:|--:|
+| LZ4 | 1.58 | 352 |
+| zstd, level -1 | 1.79 | 360 |
+| **zstd, level 1** | 2.17 | 244 |
+| zstd, level 3 | 2.22 | 127 |
+
+Logging updates as patches would also halve the bytes, but [each follower would read the old document](log-contents.md). Having followers
+pass entries on was rejected on paper: it adds a case to every failure.
+
+The first default for the cache (`d12274b`) gave half of the memory to the set's members on a machine. One member each of five sets would then
+have run out of memory after an upgrade, so the cache now watches what is available instead.
+
+Reads on one follower still stall for 150 to 200 ms now and then, while writes do not. That is the look of the unexplained read p99 above. In
+the stalls examined, that follower's apply was behind and no network thread or disk read had slept for 50 ms. One trace caught a log sync of
+100 ms, during which that member applied nothing. Slow syncs are the likely cause, but it was not shown, and the run on one machine was not repeated.
+
 ## What failed
 
 - **A wrong guess about the network.** The backlog in the table's last row looked like stalls of the tunnel's congestion control. Echoes
@@ -57,6 +94,21 @@ At a fixed 150,000, write p99 fell from 1,700-2,400 ms to about 20, but read p99
   guess was how long freed memory is kept, and `9aa2d24` says so wrongly. With four arenas in all it is 620 MB.
 - **Pinning network threads.** On those machines threads waited for a core as long as they ran, while every core was a fifth idle.
   Pinning them, in turns of 20 s, left the write p99 above 80 ms either way.
+- **Scheduling, again.** At 280,000 operations a second, variants took turns of 11 s. The table has the p99 of writes from the leader's own machine.
+  Only pinning helped, and it did not help followers. It was not kept: members that share a machine would pin to the same cores.
+
+  | Variant | Three turns, ms |
+  |---|---|
+  | As it is | 46; 30; 70 |
+  | Nice -10 for consensus, log and apply | 97; 20; 43 |
+  | Slices of 0.3 ms for them | 87; 31; 55 |
+  | `SCHED_BATCH` for network threads | 53; 40; 35 |
+  | Each network thread pinned | 26; 20; 53 |
+
+  Confining the six network threads to three or four cores saved a tenth of their time on followers, and on three it raised the leader's p99.
+- **Half an hour of runs measured the generators.** Each opened a connection to every member for every session, which passed the members' limit, so
+  they dialled without end and lacked connections where they needed them. They also began up to a minute apart, and one that overlapped the
+  next run's firms caused wrong answers there. Generators now connect before their start time, and only as they need (`ba4b821`, `c6cd6ed`).
 - **[io_uring](epoll-or-io-uring.md)** gave 5%.
 - **No compression in the upper levels** cut a flush's CPU by more than half, but compaction still took a core. It was not kept,
   since it writes more to the disk.
@@ -69,5 +121,5 @@ At a fixed 150,000, write p99 fell from 1,700-2,400 ms to about 20, but read p99
 ## Not built
 
 Batched fetches for a firm's latest ten: with the cache of values they are 7% of a network thread. Patches for large documents.
-Applying a committed entry before this member's own log has synced it: one member's slow sync now delays its reads. A sequencer that
-writers need not wait for, which the final runs showed to be the next limit.
+Applying a committed entry before this member's own log has synced it: one member's slow sync now delays its reads. Network threads that
+take one another's connections, so that one which waits for a core holds up nobody.
