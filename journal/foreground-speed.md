@@ -53,13 +53,22 @@ The hosts were busy, and a machine's speed changed by 2x within minutes. Effects
 | Seen | Change | Effect |
 |---|---|---|
 | The leader's link stopped near 170 MB/s, and followers fell 2 s behind | Messages are compressed between machines (`b79366a`) | 145 to 80 MB/s, at 13% more writes. It takes 0.2 cores of the leader. Loading ten million invoices took 158 s, against 210 and 230 |
-| Each write took the sequencer's lock five times | Once: bases have their own lock, and a table of positions answers lookups (`f558ea1`). The overlay's items are chained in that table, so forgetting one costs nothing (`f2330b6`) | Submitting fell from 6.8% of the network threads' time to 4.7% |
+| Each write took the sequencer's lock five times | Once: bases have their own lock, and a table of positions answers lookups (`f558ea1`). The overlay's items are chained in that table, so forgetting one costs nothing (`f2330b6`) | Chaining cut submitting from 8.8% of the network threads' time to 4.8% |
 | Even so, 1.6 of six threads slept on that lock. A holder lost its core, and the sleepers then woke one by one, each waiting for a core | All wake at once (`52fe29e`) | 0.4 to 0.65 threads |
-| A read that missed the cache of values asked a dozen partitioned filters: 16% of the leader's network threads | Whole filters, where the cache keeps them (`f5930f7`) | 4.8% |
+| A read that missed the cache of values asked a dozen partitioned filters: 17% of the leader's network threads | Whole filters, where the cache keeps them (`f5930f7`) | 4.9% |
 | The default cache held a seventh of the invoices | It grows into free memory (`b951848`) | A read took 25 to 35 µs once it had filled, and 40 to 60 before |
 
 In three alternations with every write crossing a tunnel, 0.2.0 reached 238,000, 221,000 and 215,000 operations a second, and `b347dc6`
 267,000, 265,000 and 273,000. Both filled the leader's tunnel.
+
+With 94% of the writes from the leader's machine and caches warm, `b951848` took the full 60,000 writes a second for 40 s, and 296,000 to 300,000 reads.
+In the median two seconds, write p99 was 51 to 78 ms and read p99 7 to 762, by generator. At 240,000 they were 16 to 25 and 1 to 10. The final runs,
+half an hour later, were [much worse](../docs/performance.md#five-machines). Release 0.2.0 had held 240,000 for ten minutes on other machines, with all
+writes remote and p99 of 103 to 291 and 15 to 303. It held 360,000 only multiplexed and with a 16 GB cache, with p99 of 266 to 356 and 15 to 47.
+
+To see whether the commits in between were to blame, `70e559f` (`b951848`, formatted) and `5d82b1b` then took turns, twice, at 180,000 with cold caches.
+The leader's network threads used 2.04 and 2.11 cores with the first, and 2.11 and 2.05 with the second. Followers' writes had medians of 13 to 32 ms and
+13 to 29. So the two do not differ, and the machines were slower: 70 µs a write, where the good run had taken 35. Release 0.2.0 was not run in this placement.
 
 | Compressing 8 MB of the log in pieces of 64 KB | Ratio | MB/s |
 |---|--:|--:|
