@@ -1,6 +1,6 @@
 # What the runs at scale broke
 
-[docs/scale.md](../docs/scale.md) has the current figures. Documents are 200 bytes throughout.
+[docs/scale.md](../docs/scale.md) and [docs/long-runs.md](../docs/long-runs.md) have the current figures. Documents are 200 bytes throughout.
 
 ## A saturated disk stopped the set (`38a760d`)
 
@@ -118,7 +118,7 @@ to a member that has finished.
 
 ## The second two-hour runs (`bb877c6`)
 
-The first ones were paused for an upgrade, and two of them ended short. These had one binary and no
+The first ones (`4a6b33f` has their table) were paused for an upgrade, and two of them ended short. These had one binary and no
 pause. [docs/long-runs.md](../docs/long-runs.md) has the results. We meant to keep one cap for each set, and
 could not: a job takes only what traffic leaves of the disk, so its pace swings far more than the cap does.
 
@@ -131,6 +131,7 @@ could not: a job takes only what traffic leaves of the disk, so its pace swings 
 | | 71 | 3 | 1,600 | |
 | | 79 | 1.2 | 750 | The first merge was on course for 8 minutes, and we had guessed 20 |
 | | 92 | 1.4 | 750 | |
+| | 119 | 2 | 1,000 | To end on time. At this cap, half of what the set sustained would have been 1,200 |
 | Migration | 0 | 16 | 7,000 | |
 | | 34 | 9 | 7,000 | The first member took 32 minutes, and we had guessed 41. At 9, a merging leader served 5,700 |
 | | 52 | 12 | 7,000 | |
@@ -139,8 +140,10 @@ could not: a job takes only what traffic leaves of the disk, so its pace swings 
 | | 85 | 7 | 5,500 | Too low: the last member all but stopped, and 3,600 were served |
 | | 92 | 9 | 5,500 | |
 | | 99 | 8 | 5,500 | |
+| | 119 | 10 | 5,500 | To end on time |
 | Power cuts | 0 | 4 | 2,400 | A job limit of 4,100 documents a second |
 | | 32 | 4 | 2,400 | A limit of 2,500: early merges advance `percent`, and the drain is short |
+| | 132 | 16 | 2,400 | No limit, to end on time |
 
 To aim a run, follow `docsDone` and not `percent`. The documents are the first third of a migration's merge
 by `percent`, and most of its time.
@@ -149,4 +152,8 @@ by `percent`, and most of its time.
   a second and held the generator's sessions. Its own scan ran at a third of the others' pace. Not fixed.
 - **`percent` stands still after a copy.** It never falls, so the member that went back to its donor's
   checkpoint showed 61% for the rest of the build. Since `0c99f1f` a copying member does not work ahead.
+- **The drain halved what the one-core set served**, from 2,400 to about 1,400 a second for seven minutes. The members used a
+  third of a core or less, and read 1 to 2 MiB/s. We did not find the cause.
+- **Checkpoints were sometimes 10 to 29 s old**: on the copying member, at the lowest caps, just after a restart, and in
+  drains. No kill fell in those moments. Not fixed.
 - `report.py` counted two kills twice, because a sample that was under way followed the kill's record.
