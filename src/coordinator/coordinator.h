@@ -61,7 +61,8 @@ Report DecodeReport(std::string_view bytes);
 // This member's report.
 Report MakeReport(const View& view);
 
-// Whether the leader should scan for duplicates now: the job is enforced and complete here.
+// Whether the leader should scan for duplicates, or keep the clean verdict that it has: the job is
+// enforced and complete here.
 bool WantsVerdict(const View& view, const catalog::Job& job);
 
 // Whether this member may work on the collection's migration now. A member that has begun keeps its

@@ -57,10 +57,11 @@ Report MakeReport(const View& view) {
 
 bool WantsVerdict(const View& view, const catalog::Job& job) {
   const auto found = view.progress.find(job.id);
-  if (!view.leading || !job.running() || !job.enforced || found == view.progress.end())
+  if (!view.leading || !job.running() || !job.enforced || found == view.progress.end()) {
     return false;
+  }
   const Progress& progress = found->second;
-  return progress.complete && !progress.objection && !progress.verdict_clean;
+  return progress.complete && !progress.objection;
 }
 
 // Once the job has committed, only members that were away are left: a minority, who need no turns.

@@ -84,6 +84,20 @@ TEST_F(CoordinatorTest, AUniqueBuildNeedsTheLeadersVerdict) {
   EXPECT_EQ(job().state, JobState::kCommitted);
 }
 
+// The engine forgets a verdict that is not wanted, and would scan again.
+TEST_F(CoordinatorTest, ACleanVerdictIsKeptUntilItCanBeCommitted) {
+  Build(true);
+  Complete({"a", "b", "c"});
+  progress_["c"].complete = false;
+  progress_["a"].verdict_clean = true;
+  Settle();
+  ASSERT_TRUE(job().enforced && job().running());
+  EXPECT_TRUE(WantsVerdict(ViewOf("a"), job()));
+  Complete({"d"});
+  EXPECT_EQ(job().state, JobState::kCommitted);
+  EXPECT_FALSE(WantsVerdict(ViewOf("a"), job()));
+}
+
 TEST_F(CoordinatorTest, ALeaderWithoutAnEnforcedIndexHandsOverAtOnce) {
   Build(true);
   Complete({"a", "c", "d"});
