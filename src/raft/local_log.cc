@@ -33,8 +33,9 @@ void LocalLog::SetKnowsCommit() {
 }
 
 void LocalLog::Add(Entry entry) {
-  if (entry.position <= last()) Truncate(entry.position - 1);
-  index_.Append(entry);
+  const bool replaces = entry.position <= last();
+  index_.Append(entry);  // First, since it may throw.
+  if (replaces) Truncate(entry.position - 1);
   cached_bytes_ += Weight(entry);
   cache_.push_back(std::move(entry));
 }

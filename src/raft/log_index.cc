@@ -31,13 +31,13 @@ LogIndex::LogIndex(LogBase base) : terms_{base.point}, last_(base.point.position
 
 void LogIndex::Append(const Entry& entry) {
   CHECK(entry.position > base().position && entry.position <= last_ + 1);
+  std::optional<Config> config;
+  if (entry.kind == EntryKind::kConfig) config = DecodeConfig(entry.payload.bytes());
   while (terms_.back().position >= entry.position) terms_.pop_back();
   while (configs_.back().position >= entry.position) configs_.pop_back();
   CHECK(entry.term >= terms_.back().term);
   if (entry.term != terms_.back().term) terms_.push_back({entry.term, entry.position});
-  if (entry.kind == EntryKind::kConfig) {
-    configs_.push_back({entry.position, DecodeConfig(entry.payload.bytes())});
-  }
+  if (config) configs_.push_back({entry.position, std::move(*config)});
   last_ = entry.position;
 }
 

@@ -29,7 +29,7 @@ class LogIndex {
   explicit LogIndex(LogBase base);
 
   // Replaces whatever is at or after the entry's position, which is in (base, last + 1].
-  // Reads the payload of kConfig entries only.
+  // Reads the payload of kConfig entries only. If it cannot, it throws and changes nothing.
   void Append(const Entry& entry);
   // Extends the log to `position` with entries of the last one's term, none a configuration.
   void ExtendTo(Position position);

@@ -1,5 +1,6 @@
 #include <gtest/gtest.h>
 
+#include "base/error.h"
 #include "catalog/change.h"
 #include "coordinator/coordinator.h"
 #include "unit/raft/cluster.h"
@@ -66,6 +67,22 @@ TEST(Replication, AHeartbeatThatOvertakesAppendsCommitsNoStaleEntry) {
   set.Heal();
   set.ReleaseHeld();
   EXPECT_EQ(set.Data('a'), "kept");
+}
+
+TEST(Replication, AnUnreadableConfigurationLeavesTheLogAsItWas) {
+  for (const bool replaces : {false, true}) {
+    Cluster set;
+    set.Found("abcde");
+    set.Isolate("ae");
+    const Position position = set.Write('a', "x");
+    const LogPoint last = set.node('e').log().last();
+    const LogPoint previous{last.term, replaces ? position - 1 : position};
+    const Entry entry{previous.position + 1, last.term + 1, EntryKind::kConfig, Payload("?")};
+    const Message message{{.term = entry.term}, Append{.previous = previous, .entries = {entry}}};
+    EXPECT_THROW(set.node('e').Step("b", message), Error);
+    EXPECT_EQ(set.node('e').log().last(), last);
+    EXPECT_EQ(set.node('e').status().durable, position);
+  }
 }
 
 TEST(Replication, AnEntryOfAnEarlierTermIsNotCommittedByCounting) {
