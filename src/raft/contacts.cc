@@ -28,8 +28,6 @@ const Contacts::Contact* Contacts::Recent(const MemberId& id) const {
 }
 
 void Contacts::Describe(MemberStatus& member) const {
-  const auto contact = contacts_.find(member.id);
-  member.silent_ticks = context_.now - (contact == contacts_.end() ? 1 : contact->second.heard);
   if (const Contact* recent = Recent(member.id); recent != nullptr && !recent->other_set) {
     member.live = true;
     member.verified = recent->sender.verified;

@@ -88,7 +88,7 @@ void Election::Force(std::vector<MemberId> voters) {
   Withdraw();
   forced_voters_ = std::move(voters);
   force_until_ = context_.now + kForceTicks;
-  abstain_until_ = timeout_at_ = 0;
+  timeout_at_ = 0;
 }
 
 bool Election::Tick() {
@@ -97,7 +97,7 @@ bool Election::Tick() {
   if (vote_ && !context_.log.vote_durable()) ++timeout_at_;
   if (context_.now < timeout_at_) return false;
   timeout_at_ = context_.now + context_.RandomIn(kRetryTicks, 2 * kRetryTicks);
-  if (context_.now >= abstain_until_ && MayStand() && context_.log.vote_durable()) {
+  if (MayStand() && context_.log.vote_durable()) {
     const Term term = context_.term();
     // Ballots are kept from one try to the next, for networks slower than the retries.
     const Term next = forcing() ? (EpochOf(term) + 1) << kEpochShift : term + 1;

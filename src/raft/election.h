@@ -39,7 +39,6 @@ class Election {
   // Stops standing and restarts the timeout.
   void Withdraw();
   void OnLeaderHeard();
-  void Abstain(uint64_t ticks) { abstain_until_ = context_.now + ticks; }
   void Force(std::vector<MemberId> voters);
 
   // True if the timeout has passed, so that the leader is presumed dead.
@@ -65,7 +64,6 @@ class Election {
 
   Context& context_;
   uint64_t timeout_at_ = 0;
-  uint64_t abstain_until_ = 0;
   uint64_t needed_until_ = 0;  // Until then it stands even without a vote of its own.
   uint64_t force_until_ = 0;
   std::vector<MemberId> forced_voters_;

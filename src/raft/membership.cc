@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "base/error.h"
+#include "base/sort_distinct.h"
 #include "raft/quorum.h"
 
 namespace underway::raft {
@@ -74,8 +75,7 @@ std::optional<std::string> SeedsProblem(const Config& config, const std::vector<
 }  // namespace
 
 std::vector<MemberId> CheckedVoters(std::vector<MemberId> voters) {
-  std::ranges::sort(voters);
-  voters.erase(std::unique(voters.begin(), voters.end()), voters.end());
+  SortDistinct(voters);
   CheckVoterCount(voters.size());
   return voters;
 }

@@ -301,7 +301,6 @@ void Node::Force(std::vector<MemberId> voters) {
   machine_->election.Force(std::move(voters));
 }
 
-void Node::Abstain(uint64_t ticks) { machine_->election.Abstain(ticks); }
 void Node::HoldBack(Objections objections) { machine_->context.objections = std::move(objections); }
 
 Role Node::role() const { return machine_->role(); }
@@ -329,8 +328,9 @@ Status Node::status() const {
                 .applied = context.applied,
                 .config = context.config(),
                 .config_committed = context.config().founded() && context.config_committed()};
-  if (!status.config.founded())
+  if (!status.config.founded()) {
     status.config.members = FoundingConfig(context.options.seeds, 0, 0).members;
+  }
   for (const ConfigMember& seated : status.config.members) {
     MemberStatus& member = status.members.emplace_back(MemberStatus{seated.id, seated.seat});
     if (member.id == context.self()) {

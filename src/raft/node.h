@@ -65,8 +65,6 @@ class Node {
   // the committed configuration has a greater time base, and lapses after 30 seconds otherwise.
   void Force(std::vector<MemberId> voters);
 
-  // Does not stand for election for this long, unless leadership is handed to it.
-  void Abstain(uint64_t ticks);
   // These joining members get no vote from this node, until a later call leaves them out.
   void HoldBack(Objections objections);
 

@@ -20,7 +20,6 @@ struct MemberStatus {
   bool installing = false;
   Position match = 0;
   Position applied = 0;
-  uint64_t silent_ticks = 0;
   Profile profile;         // Zeros until it has reported to this leader.
   std::string held_back;   // Why a joining member cannot be given its vote, if it cannot.
   MemberId awaited_voter;  // One that must learn of a joining member before it gets its vote.

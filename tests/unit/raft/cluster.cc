@@ -88,6 +88,8 @@ bool Cluster::Pump(char name) {
   Effects effects;
   member.node->TakeEffects(effects);
   for (const Outgoing& outgoing : effects.messages) {
+    const auto* request = std::get_if<VoteRequest>(&outgoing.message.body);
+    if (member.abstains && request != nullptr && request->pre_vote) continue;
     std::string bytes;
     EncodeMessage(outgoing.message, bytes);
     in_flight_.push_back({name, outgoing.to[0], DecodeMessage(Payload(std::move(bytes)))});
@@ -137,16 +139,11 @@ void Cluster::Tick(uint64_t ticks) {
 }
 
 void Cluster::Elect(char name) {
-  const auto others_abstain = [&](uint64_t ticks) {
-    for (auto& [other, member] : members_) {
-      if (member.node) member.node->Abstain(other == name ? 0 : ticks);
-    }
-  };
-  others_abstain(kPatienceTicks);
+  for (auto& [other, member] : members_) member.abstains = other != name;
   for (uint64_t tick = 0; tick < kPatienceTicks && node(name).role() != Role::kLeader; ++tick) {
     Tick();
   }
-  others_abstain(0);
+  for (auto& [other, member] : members_) member.abstains = false;
   ASSERT_EQ(node(name).role(), Role::kLeader) << name;
 }
 

@@ -25,7 +25,8 @@ struct TestMember {
   std::vector<MemberId> seeds;
   std::unique_ptr<Node> node;  // Null while it is down.
   uint64_t nonce = 0;
-  bool paused = false;  // It does not tick, and its messages are held.
+  bool paused = false;    // It does not tick, and its messages are held.
+  bool abstains = false;  // Its requests for pre-votes are lost, so it cannot stand.
   bool disk_stalled = false;
   std::deque<Write> unsynced;
   std::vector<Entry> applied;  // In this boot.

@@ -110,7 +110,7 @@ TEST(Election, AVoteLeavesOnlyOnceItIsDurable) {
   set.Found("abc");
   set.Stop("a");
   set['c'].disk_stalled = true;
-  set.node('c').Abstain(kLong);
+  set['c'].abstains = true;
   for (uint64_t tick = 0; tick < kLong && set.node('b').term() == 1; ++tick) set.Tick();
   ASSERT_EQ(set.node('b').role(), Role::kCandidate);
   set['c'].disk_stalled = false;
