@@ -19,8 +19,10 @@ constexpr int kAbsentHolderClaim = 1000;  // Above any other, since its progress
 // One look at the catalog and at the reports that still count.
 class Round {
  public:
-  Round(const View& view, std::map<MemberId, const Report*> reports, std::set<MemberId> expected)
+  Round(const View& view, std::map<MemberId, const Report*> reports, std::set<MemberId> expected,
+        bool settled)
       : view_(view),
+        counted_on_(settled ? view.reachable : view.voters),
         reports_(std::move(reports)),
         expected_(std::move(expected)),
         own_(*reports_.at(view.self)) {}
@@ -59,16 +61,15 @@ class Round {
     }
   }
 
-  void DecideMigration(const Job& job, bool settled) {
-    const auto& awaited = settled ? view_.reachable : view_.voters;
-    if (IsMajority(job.votes) && std::ranges::includes(job.votes, awaited)) {
+  void DecideMigration(const Job& job) {
+    if (IsMajority(job.votes) && std::ranges::includes(job.votes, counted_on_)) {
       out.changes.emplace_back(catalog::CommitJob{job.id});
     }
   }
 
   // Turns belong to members, across all migrations, so that a majority is never migrating.
-  void AssignTurns(const std::vector<const Job*>& migrations, bool settled) {
-    const std::set<MemberId> turns = Turns(migrations, settled);
+  void AssignTurns(const std::vector<const Job*>& migrations) {
+    const std::set<MemberId> turns = Turns(migrations);
     std::vector<catalog::Change> grants;
     bool revoking = false;
     for (const Job* job : migrations) {
@@ -139,14 +140,13 @@ class Round {
 
   // The furthest copies are finished first, so that few members hold two. Among the rest, holders
   // keep their turn, and followers come before the leader.
-  std::set<MemberId> Turns(const std::vector<const Job*>& migrations, bool settled) const {
-    const auto& awaited = settled ? view_.reachable : view_.voters;
+  std::set<MemberId> Turns(const std::vector<const Job*>& migrations) const {
     std::vector<std::pair<int, MemberId>> claims;
     bool follower_waits = false;
     for (const MemberId& member : view_.voters) {
       const std::optional<int> claim = Claim(member, migrations);
       if (!claim) continue;
-      if (member != view_.self && awaited.contains(member)) follower_waits = true;
+      if (member != view_.self && counted_on_.contains(member)) follower_waits = true;
       if (*claim > 0 || (member != view_.self && reports_.contains(member))) {
         claims.emplace_back(*claim, member);
       }
@@ -170,14 +170,16 @@ class Round {
       if (!Wants(member, *job)) continue;
       const bool holds = job->slots.contains(member);
       int strength = holds && expected_.contains(member) ? kAbsentHolderClaim : 0;
-      if (reports_.contains(member))
+      if (reports_.contains(member)) {
         strength = Of(member, *job).percent + (holds ? kHolderLead : 0);
+      }
       claim = std::max(claim.value_or(0), strength);
     }
     return claim;
   }
 
   const View& view_;
+  const std::set<MemberId>& counted_on_;  // The voters that a migration waits for.
   std::map<MemberId, const Report*> reports_;
   std::set<MemberId> expected_;  // Heard from recently enough to keep a turn.
   const Report& own_;
@@ -219,7 +221,7 @@ Decisions Coordinator::Decide(const View& view, int64_t now_ms) {
     if (now_ms - counted_ms < kTurnLifeMs) expected.insert(member);
   }
 
-  Round round(view, std::move(reports), std::move(expected));
+  Round round(view, std::move(reports), std::move(expected), settled);
   std::vector<const Job*> migrations;
   for (const auto& [id, job] : view.catalog.jobs) {
     if (!job.running()) continue;
@@ -228,10 +230,10 @@ Decisions Coordinator::Decide(const View& view, int64_t now_ms) {
     if (job.kind == JobKind::kIndex) {
       round.DecideBuild(job);
     } else {
-      round.DecideMigration(job, settled);
+      round.DecideMigration(job);
     }
   }
-  if (round.out.changes.empty()) round.AssignTurns(migrations, settled);
+  if (round.out.changes.empty()) round.AssignTurns(migrations);
 
   const std::optional<MemberId> successor = round.Successor();
   behind_since_ms_ = successor ? behind_since_ms_.value_or(now_ms) : std::optional<int64_t>();
