@@ -101,7 +101,7 @@ void Claim::Stamp(const std::string& set_name, const MemberId& self) const {
   // A directory that holds anything else keeps its mode: the files in it are private anyway.
   const bool ours_alone = std::ranges::all_of(fs::directory_iterator(directory_), [](auto& entry) {
     const fs::path name = entry.path().filename();
-    return name == kStampName || name == "lost+found" || name == "job-progress" ||
+    return name == kStampName || name == "lost+found" || name == kJobProgressName ||
            std::ranges::count(kOwnNames, name) != 0;
   });
   std::error_code not_the_owner;

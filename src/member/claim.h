@@ -8,6 +8,8 @@
 
 namespace underway::member {
 
+inline constexpr const char* kJobProgressName = "job-progress";
+
 class Claim {
  public:
   // Creates the directory if it is missing and locks it, until this object or the process ends.

@@ -5,6 +5,7 @@
 
 #include <atomic>
 #include <fstream>
+#include <limits>
 #include <mutex>
 #include <thread>
 #include <vector>
@@ -13,6 +14,7 @@
 #include "base/error.h"
 #include "base/logging.h"
 #include "log/mark.h"
+#include "log/scan.h"
 #include "member/claim.h"
 #include "replica/directory.h"
 
@@ -52,9 +54,18 @@ void StartAgain() {
 // Inside the store's directory, so that it is set aside with it.
 fs::path DamageNote(const Options& options) { return StorePath(options.directory) / "DAMAGED"; }
 
-void OnStoreFault(const Options& options, const Error& fault) {
+// A set that was shrunk or forced to one member may still have a longer `--members`.
+bool LogNamesNoOther(const replica::Directory& directory, const MemberId& self) {
+  if (!fs::exists(directory.log)) return false;
+  const log::Scanned scanned = log::Scan(
+      log::Disk::Real(), directory.log, std::numeric_limits<Position>::max(), /*from_device=*/true);
+  const raft::Config& config = scanned.contents.index.config();
+  return config.members.size() == 1 && config.Find(self) != nullptr;
+}
+
+void OnStoreFault(const Options& options, bool alone, const Error& fault) {
   if (IsDamage(fault)) {
-    if (options.members.size() == 1) {
+    if (alone || options.members.size() == 1) {
       static std::once_flag said;
       std::call_once(said, [&] {
         LogError("{}. This is the only copy, so the member serves what it can", fault.what());
@@ -83,13 +94,15 @@ void Halt(const std::exception& fault) {
   _exit(1);
 }
 
-std::unique_ptr<store::Store> OpenStore(const Options& options) {
+std::unique_ptr<store::Store> OpenStore(const Options& options, const std::atomic<bool>& alone) {
   const auto open = [&] {
-    return std::make_unique<store::Store>(store::Options{
-        .directory = StorePath(options.directory),
-        .cache_bytes = options.cache_bytes,
-        .threads = options.threads,
-        .on_fault = [options](const Error& fault) { OnStoreFault(options, fault); }});
+    return std::make_unique<store::Store>(
+        store::Options{.directory = StorePath(options.directory),
+                       .cache_bytes = options.cache_bytes,
+                       .threads = options.threads,
+                       .on_fault = [options, &alone](const Error& fault) {
+                         OnStoreFault(options, alone, fault);
+                       }});
   };
   std::string damage;
   try {
@@ -99,15 +112,15 @@ std::unique_ptr<store::Store> OpenStore(const Options& options) {
     if (!IsDamage(error)) throw;
     damage = error.what();
   }
-  if (options.members.size() == 1) {
+  // The set must verify this member anew, which also withdraws its votes for indexes.
+  log::Mark(log::Mark::PathFor(options.self)).Remove();
+  const replica::Directory directory(options.directory);
+  if (options.members.size() == 1 || LogNamesNoOther(directory, options.self)) {
     Fail(Code::kDataCorruptionDetected,
          "the store is damaged and no other member has a copy, so restore a backup: {}", damage);
   }
-  const replica::Directory directory(options.directory);
   LogError("the store is damaged: {}. It is moved to {}, and this member will catch up", damage,
            directory.damaged.string());
-  // The set must verify this member anew, which also withdraws its votes for indexes.
-  log::Mark(log::Mark::PathFor(options.self)).Remove();
   directory.SetAside(StorePath(options.directory));
   return open();
 }

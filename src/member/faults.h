@@ -4,6 +4,7 @@
 // not touched at all if no other member could hold a copy.
 #pragma once
 
+#include <atomic>
 #include <exception>
 #include <memory>
 
@@ -19,8 +20,9 @@ namespace underway::member {
 // From now on Halt does not start the process again, which would lose a signal to stop.
 void NoteStopping();
 
-// Opens the store, or a new empty one if it is damaged. Damage found later leads back here.
-std::unique_ptr<store::Store> OpenStore(const Options& options);
+// Opens the store, or a new empty one if it is damaged. Damage found later leads back here, unless
+// `alone`, which must outlive the store, then says that the set has no other member.
+std::unique_ptr<store::Store> OpenStore(const Options& options, const std::atomic<bool>& alone);
 
 std::filesystem::path StorePath(const std::filesystem::path& directory);
 

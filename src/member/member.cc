@@ -90,7 +90,8 @@ replica::Options ReplicaOptions(const Options& options) {
           .halt = Halt};
 }
 
-std::unique_ptr<store::Store> TakeOver(const Claim& claim, const Options& options) {
+std::unique_ptr<store::Store> TakeOver(const Claim& claim, const Options& options,
+                                       const std::atomic<bool>& alone) {
   claim.Check(options.set_name, options.self);
   try {
     store::Store::CheckVersion(StorePath(options.directory));
@@ -98,7 +99,7 @@ std::unique_ptr<store::Store> TakeOver(const Claim& claim, const Options& option
     if (error.code() != Code::kDataCorruptionDetected) throw;  // OpenStore deals with damage.
   }
   claim.Stamp(options.set_name, options.self);
-  return OpenStore(options);
+  return OpenStore(options, alone);
 }
 
 void KeepFilesPrivate() { umask(S_IRWXG | S_IRWXO); }
@@ -109,7 +110,7 @@ struct Member::Parts {
   Parts(Options given, replica::Options replica_options)
       : options(std::move(given)),
         claim(options.directory),
-        store(TakeOver(claim, options)),
+        store(TakeOver(claim, options, alone)),
         applier(*store, options.threads),
         machine(*store, applier, [this](const auto& install) { WithoutJobs(install); }),
         replica(std::move(replica_options), machine),
@@ -118,7 +119,15 @@ struct Member::Parts {
         jobs(*store, applier, replica, writer,
              {.memory_bytes = options.job_memory_bytes,
               .threads = options.threads,
-              .progress_file = options.directory / "job-progress"}) {}
+              .progress_file = options.directory / kJobProgressName}) {
+    NoteMembers();
+    replica.OnStatusChange([this] { NoteMembers(); });
+  }
+
+  void NoteMembers() {
+    const std::vector<replica::MemberStatus> members = replica.status().members;
+    alone = members.size() == 1 && members.front().id == options.self;
+  }
 
   void WithoutJobs(const std::function<void()>& action) {
     const std::lock_guard lock(jobs_mutex);
@@ -137,6 +146,7 @@ struct Member::Parts {
   std::mutex jobs_mutex;
   bool jobs_running = false;
   std::once_flag stopped;
+  std::atomic<bool> alone = false;
 
   Claim claim;
   const std::unique_ptr<store::Store> store;

@@ -9,7 +9,7 @@ import pymongo
 import pytest
 from harness import underway, wait_until
 from job_tools import BY_FIRM, Invoices
-from pymongo.errors import PyMongoError
+from pymongo.errors import OperationFailure, PyMongoError
 from raw_wire import ask
 from replica_tools import (
     SHORT_RETENTION,
@@ -214,6 +214,35 @@ def test_the_only_copy_is_never_set_aside(make_set):
     (members.root / "table").rename(table)
     members.start()
     invoices.check(BY_FIRM)
+
+
+def force_alone(member):
+    for other in member.set.members:
+        if other is not member:
+            other.kill()
+    wait_until(lambda: reconfigure(member, [member], force=True), "the force")
+
+
+def test_the_last_member_of_a_larger_set_serves_through_damage(make_set):
+    """Its --members still names the others."""
+    member, invoices = rot_a_serving_followers_table(make_set)
+    force_alone(member)
+    member.wait_until_serving()
+    with pytest.raises(OperationFailure):
+        list(invoices.on(member).find())
+    assert "This is the only copy" in member.log()
+
+
+def test_the_last_member_of_a_larger_set_keeps_its_damaged_store(make_set):
+    members = make_set(3)
+    indexed_invoices(members)
+    member = members.leader()
+    force_alone(member)
+    member.stop()
+    largest_table(member).unlink()
+    member.start(wait=False)
+    assert member.wait_for_exit() != 0
+    assert "restore a backup" in member.log() and not (member.dir / "damaged").exists()
 
 
 def start_with_faulty_disks(make_set, size=3):
