@@ -70,10 +70,6 @@ std::string Xor(std::string a, std::string_view b) {
   return a;
 }
 
-bool SameSecret(std::string_view a, std::string_view b) {
-  return a.size() == b.size() && CRYPTO_memcmp(a.data(), b.data(), a.size()) == 0;
-}
-
 // Takes "NAME=value" and its comma from the front of `message`.
 std::string_view TakeAttribute(std::string_view& message, char name) {
   if (message.size() < 2 || message[0] != name || message[1] != '=') Refuse();
@@ -100,13 +96,11 @@ std::string UnescapeName(std::string_view escaped) {
   return name;
 }
 
-// The salt is the same at every attempt, as a real user's is.
-Credential Decoy(std::string_view user) {
-  static const std::string secret = RandomBytes(kKeyBytes);
-  return {kIterations, Sign(secret, user).substr(0, kSaltBytes), RandomBytes(kKeyBytes), secret};
-}
-
 }  // namespace
+
+bool SameSecret(std::string_view a, std::string_view b) {
+  return a.size() == b.size() && CRYPTO_memcmp(a.data(), b.data(), a.size()) == 0;
+}
 
 Credential Credential::FromPassword(std::string_view password) {
   const auto printable = [](char c) { return c >= ' ' && c <= '~'; };
@@ -119,6 +113,16 @@ Credential Credential::FromPassword(std::string_view password) {
 Credential Credential::Derive(std::string_view password, std::string salt, int iterations) {
   const std::string key = SaltedPassword(password, salt, iterations);
   return {iterations, std::move(salt), Hash(Sign(key, "Client Key")), Sign(key, "Server Key")};
+}
+
+Credential Credential::Decoy(std::string_view secret, std::string_view user_id) {
+  static const std::string own_secret = RandomBytes(kKeyBytes);
+  return {kIterations, Sign(secret.empty() ? own_secret : secret, user_id).substr(0, kSaltBytes),
+          RandomBytes(kKeyBytes), RandomBytes(kKeyBytes)};
+}
+
+bool Credential::Matches(std::string_view password) const {
+  return SameSecret(Derive(password, salt, iterations).stored_key, stored_key);
 }
 
 ScramClient::ScramClient(std::string_view user, std::string password)
@@ -161,10 +165,9 @@ std::string ScramServer::First(std::string_view client_first, const Lookup& look
   binding_ = Base64(client_first.substr(0, 3));
   const std::string_view bare = client_first.substr(3);
   std::string_view rest = bare;
-  user_ = UnescapeName(TakeAttribute(rest, 'n'));
+  const std::string user = UnescapeName(TakeAttribute(rest, 'n'));
   nonce_.insert(0, TakeAttribute(rest, 'r'));
-  const std::optional<Credential> known = lookup(user_);
-  credential_ = known ? *known : Decoy(user_);
+  credential_ = lookup(user);
   std::string challenge =
       fmt::format("r={},s={},i={}", nonce_, Base64(credential_.salt), credential_.iterations);
   transcript_ = fmt::format("{},{},", bare, challenge);

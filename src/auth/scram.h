@@ -5,7 +5,6 @@
 #pragma once
 
 #include <functional>
-#include <optional>
 #include <string>
 #include <string_view>
 
@@ -14,11 +13,20 @@ namespace underway::auth {
 inline constexpr std::string_view kMechanism = "SCRAM-SHA-256";
 inline constexpr int kIterations = 15000;
 
+// Compares in a time that does not depend on where they differ.
+bool SameSecret(std::string_view a, std::string_view b);
+
 struct Credential {
   // Throws Code::kBadValue unless the password is printable ASCII, for which the normalization
   // that clients apply (SASLprep) changes nothing.
   static Credential FromPassword(std::string_view password);
   static Credential Derive(std::string_view password, std::string salt, int iterations);
+  // Stands in for a user that does not exist, and matches no password. Like a real user's, its salt
+  // is the same at every attempt and on every member that is given this `secret`, and differs for
+  // each `user_id`. An empty `secret` stands for one of this process's own.
+  static Credential Decoy(std::string_view secret, std::string_view user_id);
+
+  bool Matches(std::string_view password) const;
 
   int iterations = 0;
   std::string salt;
@@ -45,22 +53,18 @@ class ScramClient {
 
 class ScramServer {
  public:
-  using Lookup = std::function<std::optional<Credential>(const std::string& user)>;
+  // Gives an unknown user a Decoy, so that it fails in Final like a wrong password.
+  using Lookup = std::function<Credential(const std::string& user)>;
 
   ScramServer();
   explicit ScramServer(std::string nonce) : nonce_(std::move(nonce)) {}
 
-  // An unknown user gets a plausible challenge, and fails in Final like a wrong password.
   std::string First(std::string_view client_first, const Lookup& lookup);
-  // Returns only if the client knows the password of user().
+  // Returns only if the client knows the password of the user that it named.
   std::string Final(std::string_view client_final);
-
-  const std::string& user() const { return user_; }
-  const Credential& credential() const { return credential_; }
 
  private:
   std::string nonce_;
-  std::string user_;
   std::string binding_;
   std::string transcript_;
   Credential credential_;

@@ -25,7 +25,10 @@ void Challenge(Call& call) {
   login.skip_empty_exchange = options.Flag("skipEmptyExchange");
   const std::string challenge = login.scram.First(PayloadOf(call), [&](const std::string& name) {
     login.user = FindUser(call, login.database, name);
-    return login.user ? std::optional(login.user->credential) : std::nullopt;
+    // The set's id is random, all members know it, and only those who have logged in can read it.
+    const auth::Credential decoy = auth::Credential::Decoy(call.member().replica().status().set_id,
+                                                           auth::User::Id(login.database, name));
+    return login.user ? login.user->credential : decoy;
   });
   call.client().login = std::move(login);
   Answer(call, challenge, false);

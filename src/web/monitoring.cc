@@ -2,7 +2,6 @@
 
 #include <absl/strings/str_replace.h>
 #include <fmt/format.h>
-#include <openssl/crypto.h>
 
 #include "auth/user.h"
 #include "base/metrics.h"
@@ -14,14 +13,14 @@ namespace underway::web {
 namespace {
 
 bool MayMonitor(const store::Snapshot& snapshot, const Request& request) {
+  if (request.user.empty()) return false;
   const auto& users = snapshot.catalog().users;
   const auto found = users.find(auth::User::Id(auth::kAdminDatabase, request.user));
-  if (found == users.end()) return false;
-  const auth::User user = auth::User::Decode(found->second);
-  const auth::Credential& stored = user.credential;
-  const auto offered = auth::Credential::Derive(request.password, stored.salt, stored.iterations);
-  return CRYPTO_memcmp(offered.stored_key.data(), stored.stored_key.data(),
-                       stored.stored_key.size()) == 0 &&
+  // An unknown user takes as long to refuse as a wrong password.
+  const auth::User user = found == users.end()
+                              ? auth::User{.credential = auth::Credential::Decoy("", request.user)}
+                              : auth::User::Decode(found->second);
+  return user.credential.Matches(request.password) &&
          user.LevelOn(auth::kAdminDatabase) >= auth::Level::kRead;
 }
 

@@ -207,6 +207,21 @@ def test_a_wrong_password_and_an_unknown_user_fail_alike_on_every_member(shared_
         assert member.new_client().admin.command("serverStatus")["ok"] == 1
 
 
+def test_a_challenge_does_not_show_whether_its_user_exists(make_set, tmp_path):
+    members = make_set(3, ["--auth", *key_flags(tmp_path / "key")])
+    first = {"createUser": "root", "pwd": PASSWORD, "roles": ["admin"]}
+    assert ask(members.leader(), first, "admin")["ok"] == 1
+
+    def salt(member, name, database):
+        start = {"saslStart": 1, "mechanism": "SCRAM-SHA-256", "payload": b"n,,n=%s,r=x" % name}
+        return ask(member, start, database)["payload"].split(b",")[1]
+
+    for name in (b"root", b"nobody"):
+        salts = {salt(member, name, "admin") for member in members.members}
+        assert len(salts) == 1, name
+        assert salt(members.members[0], name, "elsewhere") not in salts, name
+
+
 def test_cursors_and_retries_belong_to_their_user(db, log_in):
     ann, bob = log_in("readWrite"), log_in("readWrite")
     with ann.client.start_session() as hers, bob.client.start_session() as his:

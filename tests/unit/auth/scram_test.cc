@@ -9,7 +9,7 @@ namespace {
 
 ScramServer::Lookup Only(const std::string& name, const Credential& credential) {
   return [=](const std::string& user) {
-    return user == name ? std::optional(credential) : std::nullopt;
+    return user == name ? credential : Credential::Decoy("", user);
   };
 }
 
@@ -17,7 +17,6 @@ void LogIn(const std::string& user, const std::string& password, const ScramServ
   ScramClient client(user, password);
   ScramServer server;
   client.Verify(server.Final(client.Final(server.First(client.First(), users))));
-  EXPECT_EQ(server.user(), user);
 }
 
 TEST(Scram, MatchesTheExampleOfRfc7677) {
@@ -38,6 +37,18 @@ TEST(Scram, AdmitsOnlyTheRightUserAndPassword) {
   LogIn("a,b=c", "secret", users);
   EXPECT_THROW(LogIn("a,b=c", "Secret", users), Error);
   EXPECT_THROW(LogIn("other", "secret", users), Error);
+}
+
+TEST(Scram, ADecoyLooksLikeACredentialAndMatchesNothing) {
+  const Credential real = Credential::FromPassword("secret");
+  const Credential decoy = Credential::Decoy("set", "admin.ann");
+  EXPECT_EQ(decoy.iterations, real.iterations);
+  EXPECT_EQ(decoy.salt.size(), real.salt.size());
+  EXPECT_EQ(decoy.salt, Credential::Decoy("set", "admin.ann").salt);
+  EXPECT_NE(decoy.salt, Credential::Decoy("set", "shop.ann").salt);
+  EXPECT_NE(decoy.salt, Credential::Decoy("another set", "admin.ann").salt);
+  EXPECT_TRUE(real.Matches("secret"));
+  EXPECT_FALSE(real.Matches("Secret") || decoy.Matches("secret") || decoy.Matches(""));
 }
 
 TEST(Scram, ClientRefusesAServerThatLacksTheCredential) {
