@@ -1,7 +1,5 @@
 #include "command/call.h"
 
-#include <bson/bson.h>
-
 #include <algorithm>
 
 #include "base/logging.h"
@@ -32,7 +30,7 @@ metrics::Counter overloads("underway_overload_refusals_total", "Requests refused
 // A message may quote any bytes that a client sent, and drivers refuse a reply that is not UTF-8.
 std::string Presentable(std::string_view message) {
   std::string text(expr::Utf8Prefix(message, kMaxErrorMessageBytes));
-  if (!bson_utf8_validate(text.data(), text.size(), true)) {
+  if (!IsText(text)) {
     std::ranges::replace_if(text, [](char byte) { return (byte & 0x80) != 0; }, '?');
   }
   return text;

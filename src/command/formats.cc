@@ -17,6 +17,7 @@ catalog::Format ParseFormat(Call& call, const bson::Element& version) {
       call.arguments().Optional("clusterBy", bson::ToString).value_or("");
   catalog::Format format{static_cast<int>(number), std::string(cluster_by)};
   catalog::CheckFormat(format);
+  CheckText(call.arguments()["clusterBy"]);
   for (const replica::MemberStatus& member : call.member().replica().status().members) {
     if (std::max(member.newest_format, kKnownToEveryRelease) < format.version) {
       Fail(Code::kUnsupportedFormat, "member {} has not reported that its binary knows format {}",

@@ -78,6 +78,7 @@ void CreateIndexes(Call& call) {
   CheckCommitQuorum(call);
   catalog::StartBuild change{call.request().Namespace(), ParseSpecs(call),
                              call.arguments().Count("docsPerSecond").value_or(0)};
+  CheckText(call.arguments()["indexes"]);
   const catalog::Collection* existing = call.snapshot()->catalog().Find(change.ns);
   const int64_t before = existing == nullptr ? 1 : std::ssize(existing->indexes) + 1;
   ChangeCatalog(call, std::move(change), [before](Call& call, const catalog::Applied& applied) {

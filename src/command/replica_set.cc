@@ -83,6 +83,7 @@ MemberId ParseMember(bson::View member) {
     }
   }
   const std::string_view host = ToString(Field(member, "host"));
+  CheckText(Field(member, "host"));
   tls::SplitAddress(host);
   return MemberId(host);
 }

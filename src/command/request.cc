@@ -124,6 +124,33 @@ bool ParseCommonField(const Element& field, Request& request) {
   return true;
 }
 
+bool HoldsOnlyText(const Element& field) {
+  if (!IsText(field.name)) return false;
+  const bson::Value value = field.value;
+  constexpr size_t kLengthBytes = sizeof(int32_t);
+  switch (value.type()) {
+    case Type::kString:
+    case Type::kCode:
+    case Type::kSymbol:
+      return IsText(value.AsString());
+    case Type::kRegex:
+      return IsText(value.bytes());
+    case Type::kDbPointer:
+      return IsText(value.bytes().substr(kLengthBytes, Load<uint32_t>(value.bytes().data())));
+    case Type::kCodeWithScope: {
+      const std::string_view code = value.bytes().substr(kLengthBytes);
+      const size_t code_bytes = kLengthBytes + Load<uint32_t>(code.data());
+      return HoldsOnlyText({"", {Type::kCode, code.substr(0, code_bytes)}}) &&
+             HoldsOnlyText({"", {Type::kDocument, code.substr(code_bytes)}});
+    }
+    case Type::kDocument:
+    case Type::kArray:
+      return std::ranges::all_of(value.AsView(), HoldsOnlyText);
+    default:
+      return true;
+  }
+}
+
 Request ParseBody(View body) {
   const std::string_view name = body.front().name;
   Request request{.command = FindCommand(name), .body = body};
@@ -204,8 +231,20 @@ std::string Request::NamespaceOf(std::string_view collection) const {
   return ns;
 }
 
+bool IsText(std::string_view text) {
+  // libbson also takes C0 80 for a zero byte, and drivers do not.
+  return text.empty() || (bson_utf8_validate(text.data(), text.size(), true) &&
+                          text.find('\xc0') == std::string_view::npos);
+}
+
 bool IsName(std::string_view name) {
   return !name.empty() && bson_utf8_validate(name.data(), name.size(), false);
+}
+
+void CheckText(const Element& field) {
+  if (!HoldsOnlyText(field)) {
+    Fail(Code::kBadValue, "field '{}' holds text that is not UTF-8", field.name);
+  }
 }
 
 void CheckDatabaseName(std::string_view name) {

@@ -49,8 +49,15 @@ struct Request {
   int64_t write_timeout_ms = 0;
 };
 
+// Whether it is UTF-8, in which a zero byte may occur.
+bool IsText(std::string_view text);
+
 // Whether drivers could read it back in a listing: UTF-8, not empty, and without a zero byte.
 bool IsName(std::string_view name);
+
+// For a value that the set keeps and lists, such as an index's definition. Drivers refuse a whole
+// reply for one byte that is not UTF-8, so this throws Code::kBadValue for any, however deep.
+void CheckText(const bson::Element& field);
 
 // Throws Code::kInvalidNamespace.
 void CheckDatabaseName(std::string_view name);

@@ -57,6 +57,9 @@ MALFORMED = {
     "a name that is not UTF-8": message(
         bson.encode({"create": "c~", "$db": "d"}).replace(b"c~", b"c\xff")
     ),
+    "a name with an overlong zero": message(
+        bson.encode({"create": "c~~", "$db": "d"}).replace(b"~~", b"\xc0\x80")
+    ),
     "empty command": message({}),
     "no database": message({"ping": 1}),
     "dotted database": message({"find": "c", "$db": "a.b"}),
@@ -87,6 +90,36 @@ def test_a_malformed_message_gets_an_error_and_the_connection_goes_on(shared_set
         reply = connection.ask(MALFORMED[name])
         assert reply["ok"] == 0 and reply["errmsg"] and reply["code"] != 1
         assert connection.command({"count": "c"}, "malformed")["n"] == 0
+
+
+def index(**options):
+    return {"createIndexes": "c", "indexes": [{"key": {"a": 1}, "name": "a"} | options]}
+
+
+def partial_index(value):
+    return index(partialFilterExpression={"a": {"$eq": value}})
+
+
+@pytest.mark.parametrize(
+    "command",
+    [
+        index(name="~~"),
+        index(key={"~~": 1}),
+        *map(partial_index, (["~~"], bson.Regex("~~"), bson.Code("~~"), bson.Code("", {"~~": 1}))),
+        {"create": "d", "storageFormat": 2, "clusterBy": "~~"},
+        {"migrate": "c", "to": 2, "clusterBy": "~~"},
+    ],
+)
+def test_a_definition_that_drivers_could_not_list_is_refused(shared_set, db, command):
+    db.c.insert_one({})
+    body = bson.encode(command | {"$db": db.name})
+    with Raw(shared_set.leader()) as connection:
+        for bad in (b"\xff\xfe", b"\xc0\x80"):
+            reply = connection.ask(message(body.replace(b"~~", bad)))
+            assert reply["ok"] == 0 and "not UTF-8" in reply["errmsg"]
+        assert connection.ask(message(body.replace(b"~~", "é".encode())))["ok"] == 1
+    assert list(db.list_collections()) and list(db.c.list_indexes())
+    assert db.client.admin.command("listJobs", all=True)["ok"] == 1
 
 
 def test_damaged_commands_never_stop_the_member(shared_set, db):
