@@ -84,8 +84,8 @@ bool Cursors::Close(int64_t id, const Match& match) {
   return true;
 }
 
-size_t Cursors::CloseAll(const Match& match) {
-  return CloseWhere([&](const Entry& entry) { return match(*entry.cursor); });
+void Cursors::CloseAll(const Match& match) {
+  CloseWhere([&](const Entry& entry) { return match(*entry.cursor); });
 }
 
 void Cursors::Expire(Clock::time_point now) {

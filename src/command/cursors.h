@@ -58,9 +58,9 @@ class Cursors {
   using Match = std::function<bool(const Cursor&)>;
   // Starts the idle time of the cursors that match anew.
   void Touch(const Match& match);
-  // These return whether, or how many, they closed. A batch in progress then fails.
+  // A batch in progress on a cursor that these close fails. Close returns whether it closed one.
   bool Close(int64_t id, const Match& match = nullptr);
-  size_t CloseAll(const Match& match);
+  void CloseAll(const Match& match);
   void Expire(Clock::time_point now);
 
   size_t open() const;
