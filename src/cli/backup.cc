@@ -60,6 +60,7 @@ SavedFile Measure(const fs::path& store, const std::string& name) {
     file.checksum = Checksum({block.data(), size}, file.checksum);
     file.bytes += size;
   }
+  if (in.bad()) FailErrno("read " + (store / name).string());
   return file;
 }
 

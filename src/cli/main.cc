@@ -74,6 +74,9 @@ int main(int argc, char** argv) {
   CLI::App app("A replicated document database that keeps serving while it changes.", "underway");
   app.set_version_flag("--version", "underway " UNDERWAY_VERSION);
   app.formatter(std::make_shared<PlainHelp>());
+  app.failure_message([](const CLI::App* command, const CLI::Error& error) {
+    return WithoutPassword(CLI::FailureMessage::simple(command, error));
+  });
   app.require_subcommand(1);
   app.option_defaults()->always_capture_default();
   app.footer("Exit codes: 0 done, 1 failed, 2 wrong command line.");
@@ -89,7 +92,7 @@ int main(int argc, char** argv) {
   } catch (const CLI::ParseError& error) {
     return app.exit(error) == 0 ? 0 : kExitUsage;
   } catch (const std::exception& error) {
-    fmt::print(stderr, "underway: {}\n", Printable(error.what()));
+    fmt::print(stderr, "underway: {}\n", Printable(WithoutPassword(error.what())));
     return kExitFailure;
   }
 }

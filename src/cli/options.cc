@@ -3,16 +3,27 @@
 #include <CLI/CLI.hpp>
 #include <cstdlib>
 #include <fstream>
+#include <system_error>
 
 #include "base/error.h"
 #include "cli/terminal.h"
 
 namespace underway::cli {
+namespace {
+
+void PrintJsonFailure(const CLI::App& command, Code code, const char* why) {
+  const CLI::Option* json = command.get_option_no_throw("--json");
+  if (json == nullptr || !*json) return;
+  bson::Builder failure = client::Command("ok", false);
+  PrintJson(failure.Add("code", CodeName(code)).Add("error", WithoutPassword(why)).Finish());
+}
+
+}  // namespace
 
 std::string ReadPassword(const std::string& path) {
   std::ifstream file(path);
   std::string password;
-  std::getline(file, password);
+  if (!file || std::getline(file, password).bad()) FailErrno("read " + path);
   if (password.ends_with('\r')) password.pop_back();
   if (password.empty()) Fail(Code::kInvalidOptions, "the first line of {} holds no password", path);
   return password;
@@ -75,11 +86,10 @@ void OnRun(CLI::App& command, std::function<bool()> work) {
     try {
       if (!work()) throw CLI::RuntimeError(1);
     } catch (const Error& error) {
-      const CLI::Option* json = command.get_option_no_throw("--json");
-      if (json != nullptr && *json) {
-        bson::Builder failure = client::Command("ok", false);
-        PrintJson(failure.Add("code", CodeName(error.code())).Add("error", error.what()).Finish());
-      }
+      PrintJsonFailure(command, error.code(), error.what());
+      throw;
+    } catch (const std::system_error& error) {  // As std::filesystem and std::thread throw.
+      PrintJsonFailure(command, Code::kOperationFailed, error.what());
       throw;
     }
   });

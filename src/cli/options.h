@@ -14,7 +14,7 @@ class App;
 
 namespace underway::cli {
 
-// The first line of the file. Throws if it is empty.
+// The first line of the file. Throws if it is empty or cannot be read.
 std::string ReadPassword(const std::string& path);
 
 // How to log in and how to print.

@@ -120,18 +120,22 @@ void AddResourceFlags(CLI::App& serve, ServeOptions& options) {
   const auto add = [&serve](const std::string& flag, auto& value, const std::string& help) {
     serve.add_option(flag, value, help)->check(CLI::Range(1, 1'000'000))->group("Resources");
   };
+  // With none, the work would never end.
+  const CLI::Range not_zero(uint32_t{1}, UINT32_MAX);
   serve.add_option("--threads", member.threads, "Cores to plan for; 0 for all")
       ->check(CLI::Range(0, 1024))
       ->group("Resources");
   AddMebibytes(serve, "--cache-mb", member.cache_bytes, "Cache; 0 for a share of the memory");
   AddMebibytes(serve, "--job-memory-mb", member.job_memory_bytes,
-               "Memory for builds and migrations");
+               "Memory for builds and migrations")
+      ->check(not_zero);
   AddMebibytes(serve, "--log-retention-mb", member.log_retention_bytes,
                "Log kept for members that fall behind. If not given, it grows while one needs it, "
                "to a fifth of the free disk")
       ->each([&member](const std::string&) { member.log_stretches = false; });
   AddMebibytes(serve, "--copy-rate-mb", member.copy_bytes_per_second,
-               "MiB a second at which a member or a backup may copy this one");
+               "MiB a second at which a member or a backup may copy this one")
+      ->check(not_zero);
   AddMebibytes(serve, "--buffer-mb", options.buffer_bytes, "Memory for large messages in flight");
   AddMebibytes(serve, "--cursor-memory-mb", options.service.cursors.max_idle_bytes,
                "Memory that open cursors may hold");

@@ -90,6 +90,12 @@ std::string Printable(std::string_view text, bool keep_newlines) {
   return printable;
 }
 
+std::string WithoutPassword(std::string message) {
+  const std::string_view password = client::PasswordIn(message);
+  if (!password.empty()) message.replace(password.data() - message.data(), password.size(), "xxx");
+  return message;
+}
+
 void PrintText(std::string_view text) { Output(Printable(text, true)); }
 
 void PrintJson(bson::View document) { Output(bson::ToJson(document) + "\n"); }

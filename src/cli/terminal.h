@@ -15,6 +15,8 @@ namespace underway::cli {
 
 // Control characters become escapes. With `keep_newlines`, all but that one.
 std::string Printable(std::string_view text, bool keep_newlines = false);
+// For an error, which may quote a URI that was given in the wrong place.
+std::string WithoutPassword(std::string message);
 void PrintText(std::string_view text);
 void PrintJson(bson::View document);
 

@@ -76,10 +76,17 @@ def flip_a_byte(backup):
     table.write_bytes(data)
 
 
+def make_a_table_unreadable(backup):
+    table = next((backup / "store").rglob("*.sst"))
+    table.unlink()
+    table.mkdir()
+
+
 @pytest.mark.parametrize(
     "harm, message",
     [
         (flip_a_byte, "is damaged"),
+        (make_a_table_unreadable, "cannot read"),
         (lambda backup: (backup / "manifest").unlink(), "not a finished backup"),
         (lambda backup: next((backup / "store").rglob("*.sst")).unlink(), "No such file"),
     ],

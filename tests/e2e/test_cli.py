@@ -265,6 +265,27 @@ def test_login_over_tls_keeps_the_password_out_of_sight(make_set, tmp_path):
     assert "mongodb://root:" in listing and password not in listing
 
 
+@pytest.mark.parametrize(
+    "arguments",
+    ["status URI", "status --url=URI", "fleet status --sets URI", "index list URI --json"],
+)
+def test_no_error_repeats_the_password_of_a_misplaced_uri(arguments):
+    ports = Ports()
+    closed = {"UNDERWAY_URI": f"mongodb://127.0.0.1:{ports.first}"}
+    words = arguments.replace("URI", f"mongodb://ops:sesame@localhost:{ports.first}").split()
+    result = underway(*words, check=False, env=closed)
+    ports.release()
+    assert result.returncode != 0 and "mongodb://ops:" in result.stderr
+    assert "sesame" not in result.stdout + result.stderr
+
+
+def test_a_file_that_cannot_be_used_is_a_failure_like_any_other(shared_set, tmp_path):
+    (tmp_path / "file").touch()
+    assert "Not a directory" in cli(shared_set, "backup", tmp_path / "file/saved", code=1)["error"]
+    create = ("user", "create", "ops", "admin", "--new-password-file", tmp_path)
+    assert "Is a directory" in cli(shared_set, *create, code=1)["error"]
+
+
 @pytest.mark.parametrize("stop", [signal.SIGINT, signal.SIGTERM])
 def test_dev_prints_its_uri_and_stops_on_a_signal(tmp_path, stop):
     ports = Ports(3)
@@ -299,6 +320,8 @@ def test_dev_prints_its_uri_and_stops_on_a_signal(tmp_path, stop):
         "jobs limit 1 -5",
         "member force 127.0.0.1:1",
         "bench --part 1",
+        "serve --dir d --listen none --set s --members none --job-memory-mb 0",
+        "serve --dir d --listen none --set s --members none --copy-rate-mb 0",
     ],
 )
 def test_a_wrong_command_line_exits_with_2(arguments):
