@@ -9,7 +9,9 @@
 #include <charconv>
 #include <cstddef>
 #include <optional>
+#include <set>
 #include <string_view>
+#include <utility>
 
 #include "bson/value.h"
 
@@ -69,21 +71,25 @@ class PathWalk {
   }
 
   bool AnyInArray(bson::View array, std::string_view path) {
+    if (visited_ && !visited_->emplace(array.bytes().data(), path.size()).second) return false;
     const auto [head, rest] = SplitPath(path);
     const std::optional<size_t> named = ArrayPosition(head);
     size_t index = 0;
     for (const auto& [name, value] : array) {
       if (value.is(bson::Type::kDocument) && Any(value.AsView(), path)) return Took(index);
-      if (named == index && AnyAtPosition(value, rest)) return true;
+      if (named == index && AnyAtPosition(value, head, rest)) return true;
       ++index;
     }
     return false;
   }
 
-  bool AnyAtPosition(bson::Value value, std::optional<std::string_view> rest) {
+  bool AnyAtPosition(bson::Value value, std::string_view head,
+                     std::optional<std::string_view> rest) {
     if (!rest) return test_(value);
-    if (value.is(bson::Type::kDocument)) return Any(value.AsView(), *rest);
-    return value.is(bson::Type::kArray) && AnyInArray(value.AsView(), *rest);
+    if (value.is(bson::Type::kArray)) return AnyInArray(value.AsView(), *rest);
+    if (!value.is(bson::Type::kDocument)) return false;
+    if (!visited_ && rest->starts_with(head)) visited_.emplace();
+    return Any(value.AsView(), *rest);
   }
 
   bool Took(size_t index) {
@@ -94,6 +100,9 @@ class PathWalk {
   Leaf leaf_;
   Test test_;
   std::optional<size_t> position_;
+  // Each array entered, with how much of the path was left. Kept only once a path such as "0.0"
+  // has met a document: both readings then lead to one field, and the routes double at each level.
+  std::optional<std::set<std::pair<const char*, size_t>>> visited_;
 };
 
 }  // namespace underway::filter

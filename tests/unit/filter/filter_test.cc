@@ -96,6 +96,20 @@ TEST(FilterTest, ReportsThePositionInTheOutermostArray) {
             std::nullopt);
 }
 
+// Each "0" may be read as a position or as a name, so 2^80 routes lead through the document.
+TEST(FilterTest, APathThatRepeatsAPositionDoesBoundedWork) {
+  bson::Document nested = FromJson(R"({"x": 1})");
+  std::string path = "0";
+  for (int i = 0; i < 80; ++i) {
+    nested = bson::Builder().OpenArray("0").Push(nested.view()).Close().Finish();
+    path += i % 2 == 0 ? ".0.0" : ".0";
+  }
+  for (const int wanted : {1, 2}) {
+    const bson::Document spec = bson::Builder().Add(path + ".x", wanted).Finish();
+    EXPECT_EQ(Filter::Parse(spec).Matches(nested), wanted == 1);
+  }
+}
+
 std::string Refusal(const bson::Document& spec, bson::View document = {}) {
   try {
     Filter::Parse(spec).Matches(document);
