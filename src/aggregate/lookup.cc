@@ -13,6 +13,7 @@
 #include "expr/arena.h"
 #include "expr/expression.h"
 #include "expr/path.h"
+#include "filter/filter.h"
 
 namespace underway::aggregate {
 namespace {
@@ -31,8 +32,11 @@ constexpr size_t kPartBytes = 1 << 20;
 constexpr int kScansBeforeHashing = 2;
 
 void AddEqualsAny(bson::Builder& filter, std::string_view path, const std::vector<Value>& values) {
-  // In $in, a regular expression would match strings.
-  if (std::ranges::count(values, Type::kRegex, &Value::type) != 0) {
+  // In $in, a regular expression would match strings, and a value such as {$gt: 1} is refused.
+  const auto needs_eq = [](Value value) {
+    return value.is(Type::kRegex) || filter::IsOperatorDocument(value);
+  };
+  if (std::ranges::any_of(values, needs_eq)) {
     filter.OpenArray("$or");
     for (const Value value : values) filter.PushOpen().Open(path).Add("$eq", value).Close().Close();
     filter.Close();

@@ -117,6 +117,17 @@ TEST_F(PipelineTest, AHashedLookupAgreesWithOneThatScans) {
   EXPECT_EQ(join(kQueryMemoryBytes), join(1));
 }
 
+TEST_F(PipelineTest, LookupTakesNoValueForAnOperator) {
+  store_.Change(catalog::CreateCollection{"d.odd"});
+  store_.Put("d.odd", {Doc("{'_id': 1, 'a': [{'$gt': 1}, 5]}"), Doc("{'_id': 2, 'b': {'$gt': 1}}"),
+                       Doc("{'_id': 3, 'b': 7}")});
+  const bson::Document stages =
+      Doc("[{'$limit': 1}, {'$lookup': {'from': 'odd', 'localField': 'a', 'foreignField': 'b', "
+          "'as': 'j'}}, {'$project': {'j': '$j._id'}}]");
+  EXPECT_EQ(Drain(*Open(store_.Current(), "d.odd", stages)),
+            Results{Exactly(Doc("{'_id': 1, 'j': [2]}"))});
+}
+
 TEST_F(PipelineTest, LookupReadsTheSnapshotThatThePipelineOpenedWith) {
   const auto pipeline = Start(
       "[{'$match': {'_id': 7}}, {'$lookup': {'from': 'invoices', 'localField': 'firm', "
