@@ -51,7 +51,7 @@ Path SplitPath(std::string_view dotted) {
 
 void CheckFieldName(std::string_view name) {
   if (name.empty()) Fail(Code{15998}, "a field name may not be empty");
-  if (name[0] == '$' && name != "$ref" && name != "$id" && name != "$db") {
+  if (name[0] == '$' && !IsReferenceField(name)) {
     Fail(Code{16410}, "the field name '{}' may not start with '$'", name);
   }
   if (name.find('\0') != name.npos) Fail(Code{16411}, "a field name may not hold a zero byte");

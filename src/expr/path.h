@@ -16,6 +16,11 @@ using Path = std::vector<std::string_view>;
 // Throws if the path has more parts than a document has levels.
 Path SplitPath(std::string_view dotted);
 
+// The fields of a DBRef, which begin with '$' and yet are not operators.
+inline bool IsReferenceField(std::string_view name) {
+  return name == "$ref" || name == "$id" || name == "$db";
+}
+
 // Throws for a name that is empty, begins with '$' (but for those of a DBRef), or holds a dot or
 // a zero byte.
 void CheckFieldName(std::string_view name);

@@ -53,4 +53,7 @@ bool Accepts(const Node& node, bson::Value value);
 // Whether a field's condition is made of operators, like {$gt: 1}, and not a literal.
 bool IsOperatorDocument(bson::Value condition);
 
+// Whether a condition of $elemMatch or $pull tests an element itself, and not the element's fields.
+bool TestsElement(bson::View condition);
+
 }  // namespace underway::filter

@@ -6,6 +6,7 @@
 
 #include "base/error.h"
 #include "bson/fields.h"
+#include "expr/path.h"
 #include "filter/clause_table.h"
 #include "filter/filter.h"
 #include "filter/operands.h"
@@ -55,10 +56,6 @@ constexpr std::array<std::string_view, 10> kPathless = {
 template <class Names>
 bool IsAmong(std::string_view name, const Names& names) {
   return std::ranges::find(names, name) != names.end();
-}
-
-bool IsReferenceField(std::string_view name) {
-  return name == "$ref" || name == "$id" || name == "$db";
 }
 
 [[noreturn]] void Refuse(std::string_view name, std::string_view kind) {
@@ -140,7 +137,7 @@ class Parser {
   Node Document(View spec) const {
     Junction all(Op::kAnd);
     for (const Element& element : spec) {
-      if (element.name.starts_with('$') && !IsReferenceField(element.name)) {
+      if (element.name.starts_with('$') && !expr::IsReferenceField(element.name)) {
         all.Add(Pathless(element));
       } else if (IsOperatorDocument(element.value)) {
         all.Add(Operators(element.name, element.value.AsView()));
@@ -239,10 +236,7 @@ class Parser {
   static Node ElemMatch(std::string_view path, Value operand) {
     if (!operand.is(Type::kDocument)) Fail(Code::kBadValue, "$elemMatch needs an Object");
     const View spec = operand.AsView();
-    const std::string_view first = spec.front().name;
-    if (first.starts_with('$') && !IsReferenceField(first) && !IsAmong(first, kPathless)) {
-      return Parent(Op::kElemMatchValue, path, Operators({}, spec));
-    }
+    if (TestsElement(spec)) return Parent(Op::kElemMatchValue, path, Operators({}, spec));
     return Parent(Op::kElemMatchObject, path, Parser(nullptr).Document(spec));
   }
 
@@ -262,6 +256,11 @@ bool IsOperatorDocument(Value condition) {
   const View fields = condition.AsView();
   return fields.front().name.starts_with('$') &&
          (fields["$ref"].missing() || fields["$id"].missing());
+}
+
+bool TestsElement(View condition) {
+  const std::string_view first = condition.front().name;
+  return first.starts_with('$') && !expr::IsReferenceField(first) && !IsAmong(first, kPathless);
 }
 
 Filter Filter::Parse(View spec, const expr::Variables& variables) {

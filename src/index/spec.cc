@@ -10,6 +10,7 @@
 #include "bson/compare.h"
 #include "bson/fields.h"
 #include "bson/json.h"
+#include "expr/path.h"
 #include "filter/filter.h"
 #include "filter/path.h"
 
@@ -44,7 +45,7 @@ void CheckPath(std::string_view path) {
   for (std::optional<std::string_view> rest = path; rest;) {
     const auto [part, more] = filter::SplitPath(*rest);
     if (part == "$**") Fail(Code::kCannotCreateIndex, "wildcard indexes ($**) are not supported");
-    const bool reference = part != path && (part == "$ref" || part == "$id" || part == "$db");
+    const bool reference = part != path && expr::IsReferenceField(part);
     if (part.empty() || (part.starts_with('$') && !reference)) {
       Fail(Code::kCannotCreateIndex,
            "cannot index '{}': a field name must not be empty or begin with '$'", path);

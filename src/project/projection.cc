@@ -89,7 +89,9 @@ class Parser {
       if (spec.empty() && !adding) {
         Fail(Code{51270}, "the projection of '{}' may not be empty", fmt::join(path_, "."));
       }
-      if (!spec.empty() && !spec.front().name.starts_with('$')) return ParseFields(spec);
+      const std::string_view first = spec.front().name;
+      const bool is_field = !first.starts_with('$') || (!adding && expr::IsReferenceField(first));
+      if (!spec.empty() && is_field) return ParseFields(spec);
       if (dialect_ == Dialect::kFind && spec.Count() == 1 && ParseFindOperator(spec)) return;
     }
     if (!adding) Decide(true, value.is(Type::kDocument) ? 31252 : 31310);

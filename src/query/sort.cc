@@ -6,6 +6,7 @@
 
 #include "base/error.h"
 #include "bson/fields.h"
+#include "expr/path.h"
 #include "filter/path.h"
 #include "index/spec.h"
 #include "query/spill.h"
@@ -39,7 +40,7 @@ void CheckSortOrder(bson::View order) {
     }
     for (std::optional<std::string_view> rest = path; rest;) {
       const auto [part, more] = filter::SplitPath(*rest);
-      if (part.empty() || part.starts_with('$')) {
+      if (part.empty() || (part.starts_with('$') && !expr::IsReferenceField(part))) {
         Fail(Code{part.empty() ? 15998 : 16410},
              "cannot sort by '{}': a field name must not be empty or begin with '$'", path);
       }

@@ -81,14 +81,6 @@ Modifier RemoveIf(std::string_view name, Predicate matches) {
   }};
 }
 
-// Whether $pull's condition tests an element itself, rather than the element's fields.
-bool TestsElement(Value condition) {
-  if (condition.is(Type::kRegex)) return true;
-  if (!filter::IsOperatorDocument(condition)) return false;
-  const std::string_view first = condition.AsView().front().name;
-  return first != "$and" && first != "$or" && first != "$nor" && first != "$expr";
-}
-
 }  // namespace
 
 Modifier ParsePush(const Element& field, const Variables&) {
@@ -137,7 +129,8 @@ Modifier ParsePop(const Element& field, const Variables&) {
 
 Modifier ParsePull(const Element& field, const Variables& variables) {
   const Value condition = field.value;
-  if (TestsElement(condition)) {
+  if (condition.is(Type::kRegex) ||
+      (condition.is(Type::kDocument) && filter::TestsElement(condition.AsView()))) {
     const auto wrap = [](Value value) { return bson::Builder().Add("element", value).Finish(); };
     const auto spec = std::make_shared<const bson::Document>(wrap(condition));
     return RemoveIf("$pull", [wrap, spec, test = filter::Filter::Parse(*spec, variables)](

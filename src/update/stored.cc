@@ -4,6 +4,7 @@
 #include "bson/builder.h"
 #include "bson/compare.h"
 #include "expr/arena.h"
+#include "expr/path.h"
 
 namespace underway::update {
 namespace {
@@ -31,7 +32,7 @@ void CheckNewId(Value id) {
     Fail(Code::kInvalidIdField, "_id may take at most {} bytes", kMaxIdBytes);
   }
   for (const auto& [name, value] : id.is(Type::kDocument) ? id.AsView() : View()) {
-    if (name.starts_with('$') && name != "$ref" && name != "$id" && name != "$db") {
+    if (name.starts_with('$') && !expr::IsReferenceField(name)) {
       Fail(Code::kDollarPrefixedFieldName, "_id may not have the field '{}'", name);
     }
   }

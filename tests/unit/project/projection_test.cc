@@ -32,6 +32,12 @@ TEST(Projection, ThePositionalOperatorCutsTheArrayButExpressionsSeeAllOfIt) {
   EXPECT_EQ(test::ThrownCode([] { Find("{'lines.$': 1}", "{'n': 7}"); }), 51246);
 }
 
+TEST(Projection, TheFieldsOfAReferenceAreNotOperators) {
+  const bson::Document spec = Doc("{'owner': {'$id': 1}}");
+  EXPECT_EQ(Exactly(Projection::ForFind(spec).Apply(Doc("{'owner': {'$ref': 'c', '$id': 7}}"))),
+            Exactly(Doc("{'owner': {'$id': 7}}")));
+}
+
 TEST(Projection, ManyFieldsAreFoundByHash) {
   std::string spec = "{'_id': 0";
   for (int i = 0; i < 50; ++i) spec += fmt::format(", 'f{}': 1", i);

@@ -70,6 +70,12 @@ TEST(SortKeyTest, AnArraySortsByItsLeastOrGreatestElement) {
   }
 }
 
+TEST(SortKeyTest, SortsByTheFieldsOfAReference) {
+  SortKey key(FromJson(R"({"owner.$id": 1})"));
+  const std::string first(key.Of(FromJson(R"({"owner": {"$ref": "b", "$id": 1}})")));
+  EXPECT_LT(first, key.Of(FromJson(R"({"owner": {"$ref": "a", "$id": 2}})")));
+}
+
 TEST(SortKeyTest, RefusesBadOrders) {
   for (const char* order : {R"({"a": 0})", R"({"a": "up"})", R"({"a.": 1})", R"({"$a": 1})",
                             R"({"a": {"$meta": "textScore"}})"}) {

@@ -66,6 +66,14 @@ TEST(Update, ArrayFiltersMayMeetButNotConflict) {
   EXPECT_EQ(Failure(old, "{'$set': {'l': 1}}", filters), 9);
 }
 
+TEST(Update, PullTellsConditionsOnFieldsFromThoseOnElements) {
+  const Document old = Doc("{'_id': 1, 'l': [{'$ref': 'c', '$id': 1}, {'q': 1}, 5]}");
+  EXPECT_EQ(Exactly(Updated(old, "{'$pull': {'l': {'$id': 1}}}")),
+            Exactly(Doc("{'_id': 1, 'l': [{'q': 1}, 5]}")));
+  EXPECT_EQ(Exactly(Updated(old, "{'$pull': {'l': {'$comment': 'all documents'}}}")),
+            Exactly(Doc("{'_id': 1, 'l': [5]}")));
+}
+
 TEST(Update, ResultsAreBounded) {
   EXPECT_EQ(Failure("{'_id': 1, 'a': []}", "{'$set': {'a.2000000000': 1}}"), 34);
   EXPECT_EQ(Failure("{'_id': 1, 'a': [[], [], [], []]}", "{'$set': {'a.$[].1400000': 1}}"), 10334);
