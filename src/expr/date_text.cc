@@ -4,6 +4,7 @@
 #include <strings.h>
 
 #include <array>
+#include <utility>
 
 #include "base/error.h"
 
@@ -17,6 +18,10 @@ constexpr std::array<std::string_view, 12> kMonths = {
 // Each is tried alone, and followed by a time of day.
 constexpr std::string_view kDayFormats[] = {"%Y-%m-%d",  "%Y/%m/%d", "%m/%d/%Y", "%Y%m%d",
                                             "%B %d, %Y", "%B %d %Y", "%d %B %Y", "%Y-%m"};
+
+// After a time these are standard time all year, although the zones of the same names are not.
+constexpr std::pair<std::string_view, std::string_view> kStandardOffsets[] = {
+    {"WET", "+00"}, {"CET", "+01"}, {"MET", "+01"}, {"EET", "+02"}};
 
 void CheckFormat(std::string_view format, std::string_view specifiers) {
   for (size_t i = 0; i < format.size(); ++i) {
@@ -151,8 +156,11 @@ class DateReader {
   }
 
   bool ReadZone() {
-    const std::string_view name = rest_.substr(0, rest_.find(' '));
+    std::string_view name = rest_.substr(0, rest_.find(' '));
     rest_.remove_prefix(name.size());
+    for (const auto& [abbreviation, offset] : kStandardOffsets) {
+      if (name == abbreviation) name = offset;
+    }
     zone_ = Zone::Find(name);
     return zone_.has_value();
   }

@@ -19,10 +19,11 @@ std::optional<Number> ParseAs(std::string_view text) {
   return number;
 }
 
-// The decimal parser turns a number out of range into an infinity.
+// The decimal parser turns a number out of range into an infinity or a zero.
 std::optional<Number> ParseDecimal(std::string_view text) {
   const std::optional<bson::Decimal> number = bson::Decimal::FromString(text);
   if (!number || (number->is_infinite() && text.find_first_of("iI") == text.npos)) return {};
+  if (number->is_zero() && text.find_first_of("123456789") < text.find_first_of("eE")) return {};
   return *number;
 }
 

@@ -4,6 +4,7 @@
 #include <algorithm>
 #include <ranges>
 
+#include "expr/array_order.h"
 #include "expr/function.h"
 #include "expr/node.h"
 #include "expr/path.h"
@@ -15,7 +16,7 @@ using bson::Type;
 using bson::Value;
 using bson::View;
 
-// Folding is done without a deadline and its results are kept, so only small values take part.
+// The results of folding are kept, so only small values take part.
 constexpr size_t kMaxFoldedBytes = 4096;
 
 Value MakeArray(const Call& call) {
@@ -73,10 +74,13 @@ std::vector<Value> NamedArguments(std::string_view owner, Value spec, std::strin
   return arguments;
 }
 
+bool IsOperator(Value spec) {
+  return spec.is(Type::kDocument) && spec.AsView().front().name.starts_with('$');
+}
+
 std::vector<Value> Arguments(const Function& function, Value spec) {
   if (function.syntax == Syntax::kNamed ||
-      (function.syntax == Syntax::kEither && spec.is(Type::kDocument) &&
-       !spec.AsView().front().name.starts_with('$'))) {
+      (function.syntax == Syntax::kEither && spec.is(Type::kDocument) && !IsOperator(spec))) {
     return NamedArguments(function.name, spec, function.names, function.required);
   }
   std::vector<Value> arguments =
@@ -197,6 +201,7 @@ class Parser {
     const std::vector<Value> arguments = Arguments(function, spec);
     if (name == "$switch") return ParseSwitch(function, arguments);
     if (name == "$let") return ParseLet(function, arguments);
+    if (name == "$sortArray") return ParseSortArray(function, arguments);
     if (name == "$reduce") {
       if (const Value more = Appended(arguments[2]); !more.missing()) {
         return ParseBinder(AppendingReduce(), {arguments[0], arguments[1]}, {"this"}, more);
@@ -265,9 +270,18 @@ class Parser {
     return ParseCall(function, flat);
   }
 
+  // An order such as {"a.b": 1} is not an expression, whose field names cannot hold dots.
+  NodePtr ParseSortArray(const Function& function, const std::vector<Value>& arguments) {
+    const Value order = arguments[1];
+    auto call = ParseOperands(function, {arguments[0]});
+    const bool literal = ArrayOrder::Parse(order) && !IsOperator(order);
+    call->operands.push_back(literal ? std::make_unique<ConstantNode>(order) : Parse(order));
+    return Fold(std::move(call));
+  }
+
   // {$getField: name} reads the current document.
   NodePtr ParseGetField(const Function& function, Value spec) {
-    if (spec.is(Type::kDocument) && !spec.AsView().front().name.starts_with('$')) {
+    if (spec.is(Type::kDocument) && !IsOperator(spec)) {
       return ParseCall(function, Arguments(function, spec));
     }
     auto call = ParseOperands(function, {spec});

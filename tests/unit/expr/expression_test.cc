@@ -132,6 +132,23 @@ TEST(Expression, AConversionToTheLeastOrGreatestTypeFallsToOnError) {
   EXPECT_EQ(Failure("{'$convert': {'input': 1, 'onError': 7, 'to': 20}}"), 9);
 }
 
+TEST(Expression, AnArraySortsByADottedPath) {
+  EXPECT_EQ(Result("{'$sortArray': {'input': [{'f': {'g': 1}}, {'f': {'g': '$a'}}], "
+                   "'sortBy': {'f.g': -1}}}"),
+            Shown(Val("[{'f': {'g': 2}}, {'f': {'g': 1}}]")));
+}
+
+TEST(Expression, AnAbbreviatedZoneInADateHasNoSummerTime) {
+  EXPECT_EQ(Result("{'$hour': {'$toDate': '2026-07-01T10:00 CET'}}"), Shown(Val("9")));
+  EXPECT_EQ(Result("{'$hour': {'$toDate': '2026-07-01T10:00 WET'}}"), Shown(Val("10")));
+}
+
+TEST(Expression, ADecimalOutOfRangeIsNotConverted) {
+  EXPECT_EQ(Failure("{'$toDecimal': '1E7000'}"), 241);
+  EXPECT_EQ(Failure("{'$toDecimal': '1E-7000'}"), 241);
+  EXPECT_EQ(Failure("{'$toDecimal': '0.0E-7000'}"), 0);
+}
+
 TEST(Expression, WhatIsNotSupportedIsNamed) {
   using testing::HasSubstr;
   EXPECT_THAT([] { Result("{'$function': {}}"); },
