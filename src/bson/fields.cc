@@ -3,14 +3,7 @@
 #include <cmath>
 
 #include "base/error.h"
-
-// Intel's decimal library, called by value with explicit flags.
-extern "C" {
-struct alignas(16) Bid128 {
-  uint64_t words[2];
-};
-long long __bid128_to_int64_xint(Bid128, unsigned* flags);  // NOLINT(bugprone-reserved-identifier)
-}
+#include "bson/decimal.h"
 
 namespace underway::bson {
 namespace {
@@ -40,10 +33,9 @@ std::optional<int64_t> ExactInteger(Value value) {
       return static_cast<int64_t>(number);
     }
     case Type::kDecimal: {
-      unsigned flags = 0;
-      const int64_t number = __bid128_to_int64_xint(Load<Bid128>(value.bytes().data()), &flags);
-      if (flags != 0) return {};
-      return number;
+      bool exact = false;
+      const auto number = Decimal::FromValue(value).ToInt64(Decimal::Rounding::kTowardZero, &exact);
+      return exact ? number : std::nullopt;
     }
     default:
       return {};

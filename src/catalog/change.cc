@@ -8,9 +8,7 @@
 namespace underway::catalog {
 namespace {
 
-bool Equal(bson::View a, bson::View b) {
-  return bson::Compare(a.AsDocument(), b.AsDocument()) == 0;
-}
+bool Equal(bson::View a, bson::View b) { return bson::Compare(a, b) == 0; }
 
 // Whether the two would hold the same entries and refuse the same writes.
 bool SameDefinition(const IndexSpec& a, const IndexSpec& b) {

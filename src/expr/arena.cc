@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/error.h"
+#include "bson/compare.h"
 
 namespace underway::expr {
 namespace {
@@ -17,13 +18,10 @@ bool IsDeeperThan(bson::View document, int levels) {
   if (levels == 0) return true;
   if (document.bytes().size() < levels * kLeastBytesPerLevel) return false;
   for (const auto& [name, value] : document) {
-    std::string_view nested = value.bytes();
-    if (value.is(Type::kCodeWithScope)) {
-      nested.remove_prefix(8 + Load<uint32_t>(nested.data() + 4));
-    } else if (!value.is(Type::kDocument) && !value.is(Type::kArray)) {
-      continue;
-    }
-    if (IsDeeperThan(bson::View(nested), levels - 1)) return true;
+    const bool code = value.is(Type::kCodeWithScope);
+    if (!code && !value.is(Type::kDocument) && !value.is(Type::kArray)) continue;
+    const bson::View nested = code ? bson::CodeWithScope(value).scope : value.AsView();
+    if (IsDeeperThan(nested, levels - 1)) return true;
   }
   return false;
 }

@@ -1,7 +1,5 @@
 #include "expr/path.h"
 
-#include <charconv>
-
 #include "base/error.h"
 #include "bson/builder.h"
 
@@ -64,13 +62,6 @@ Path ParseFieldPath(std::string_view dotted) {
   Path parts = SplitPath(dotted);
   for (const std::string_view part : parts) CheckFieldName(part);
   return parts;
-}
-
-std::optional<size_t> ParseIndex(std::string_view part) {
-  size_t index = 0;
-  const auto [end, error] = std::from_chars(part.begin(), part.end(), index);
-  if (error != std::errc() || end != part.end() || (part.size() > 1 && part[0] == '0')) return {};
-  return index;
 }
 
 Value ElementAt(View array, size_t index) {

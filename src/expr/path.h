@@ -1,6 +1,7 @@
 // Dotted paths, as expressions, projections and stages write them.
 #pragma once
 
+#include <charconv>
 #include <optional>
 #include <span>
 #include <string_view>
@@ -29,7 +30,12 @@ void CheckFieldName(std::string_view name);
 Path ParseFieldPath(std::string_view dotted);
 
 // The array index that `part` spells, without a sign or leading zeros.
-std::optional<size_t> ParseIndex(std::string_view part);
+inline std::optional<size_t> ParseIndex(std::string_view part) {
+  size_t index = 0;
+  const auto [end, error] = std::from_chars(part.begin(), part.end(), index);
+  if (error != std::errc() || end != part.end() || (part.size() > 1 && part[0] == '0')) return {};
+  return index;
+}
 
 bson::Value ElementAt(bson::View array, size_t index);
 

@@ -7,6 +7,7 @@
 #include "base/sort_distinct.h"
 #include "bson/compare.h"
 #include "bson/key.h"
+#include "expr/arena.h"
 #include "filter/path.h"
 
 namespace underway::filter {
@@ -49,7 +50,7 @@ bool IsUpperBound(const Node& node) { return node.op == Op::kLt || node.op == Op
 absl::InlinedVector<bson::Value, 4> ValuesAt(bson::View document, std::string_view path) {
   absl::InlinedVector<bson::Value, 4> values;
   PathWalk(Leaf::kElementsAndWhole, [&](bson::Value value) {
-    values.push_back(value.missing() ? bson::Value::Null() : value);
+    values.push_back(expr::OrNull(value));
     return false;
   }).Any(document, path);
   return values;

@@ -6,6 +6,7 @@
 #include "base/operation.h"
 #include "bson/compare.h"
 #include "bson/fields.h"
+#include "expr/arena.h"
 #include "filter/clause_table.h"
 #include "filter/filter.h"
 #include "filter/operands.h"
@@ -16,8 +17,6 @@ namespace {
 
 using bson::Type;
 using bson::Value;
-
-Value NullIfMissing(Value value) { return value.missing() ? Value::Null() : value; }
 
 // Values of different ranks never compare, and NaN compares only with itself. MinKey and MaxKey
 // are the exceptions: they compare with everything.
@@ -125,9 +124,9 @@ bool Accepts(const Node& node, Value value) {
     case Op::kLte:
     case Op::kGt:
     case Op::kGte:
-      return Compares(node.op, NullIfMissing(value), node.operand);
+      return Compares(node.op, expr::OrNull(value), node.operand);
     case Op::kIn:
-      if (std::ranges::binary_search(node.compiled->values, NullIfMissing(value),
+      if (std::ranges::binary_search(node.compiled->values, expr::OrNull(value),
                                      bson::ValueLess())) {
         return true;
       }

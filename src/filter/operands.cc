@@ -1,14 +1,13 @@
 #include "filter/operands.h"
 
 #include <algorithm>
-#include <cmath>
 #include <utility>
 
 #include "base/error.h"
 #include "bson/compare.h"
-#include "bson/decimal.h"
 #include "bson/fields.h"
 #include "bson/json.h"
+#include "expr/number.h"
 #include "filter/filter.h"
 
 namespace underway::filter {
@@ -65,9 +64,7 @@ Pattern MakePattern(std::string_view text, std::string_view options) {
 }  // namespace
 
 std::optional<int64_t> Truncate(Value value) {
-  if (value.is(Type::kDecimal)) return bson::Decimal::FromValue(value).ToInt64();
-  if (!value.is(Type::kDouble)) return bson::ExactInteger(value);
-  return bson::ExactInteger(bson::OwnedValue::Double(std::trunc(value.AsDouble())));
+  return value.IsNumber() ? expr::Number(value).Truncate() : std::nullopt;
 }
 
 Compiled CompileRegex(std::string_view text, std::string_view options) {

@@ -6,7 +6,6 @@
 // nothing.
 #pragma once
 
-#include <charconv>
 #include <cstddef>
 #include <optional>
 #include <set>
@@ -14,6 +13,7 @@
 #include <utility>
 
 #include "bson/value.h"
+#include "expr/path.h"
 
 namespace underway::filter {
 
@@ -26,15 +26,6 @@ inline PathSplit SplitPath(std::string_view path) {
   const size_t dot = path.find('.');
   if (dot == std::string_view::npos) return {path, std::nullopt};
   return {path.substr(0, dot), path.substr(dot + 1)};
-}
-
-// The position that a part such as "12" names. "012" names none.
-inline std::optional<size_t> ArrayPosition(std::string_view part) {
-  size_t position = 0;
-  const auto [end, error] = std::from_chars(part.begin(), part.end(), position);
-  if (error != std::errc() || end != part.end()) return std::nullopt;
-  if (part.size() > 1 && part.front() == '0') return std::nullopt;
-  return position;
 }
 
 // How to treat an array at the end of the path.
@@ -73,7 +64,7 @@ class PathWalk {
   bool AnyInArray(bson::View array, std::string_view path) {
     if (visited_ && !visited_->emplace(array.bytes().data(), path.size()).second) return false;
     const auto [head, rest] = SplitPath(path);
-    const std::optional<size_t> named = ArrayPosition(head);
+    const std::optional<size_t> named = expr::ParseIndex(head);
     size_t index = 0;
     for (const auto& [name, value] : array) {
       if (value.is(bson::Type::kDocument) && Any(value.AsView(), path)) return Took(index);

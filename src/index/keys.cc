@@ -7,6 +7,7 @@
 #include "bson/builder.h"
 #include "bson/compare.h"
 #include "bson/key.h"
+#include "expr/path.h"
 #include "filter/path.h"
 #include "index/hint.h"
 #include "index/spec.h"
@@ -26,7 +27,7 @@ KeyField ParseField(const bson::Element& element) {
   KeyField field{.path = element.name, .head = head, .descending = IsDescending(element.value)};
   while (rest) {
     const filter::PathSplit next = filter::SplitPath(*rest);
-    field.positional = field.positional || filter::ArrayPosition(next.head);
+    field.positional = field.positional || expr::ParseIndex(next.head);
     rest = next.rest;
   }
   return field;
@@ -133,7 +134,7 @@ class ArrayExpansion {
   }
 
   Value AtPosition(bson::View array, std::string_view part) {
-    const std::optional<size_t> position = filter::ArrayPosition(part);
+    const std::optional<size_t> position = expr::ParseIndex(part);
     if (!position) return {};
     Value found;
     bool also_a_name = false;

@@ -6,6 +6,7 @@
 #include "base/error.h"
 #include "bson/builder.h"
 #include "bson/key.h"
+#include "expr/path.h"
 #include "filter/path.h"
 #include "query/execution.h"
 #include "query/find.h"
@@ -33,7 +34,7 @@ class ValueSet {
       return !value.missing();
     }
     if (value.is(Type::kDocument) ||
-        (value.is(Type::kArray) && filter::ArrayPosition(filter::SplitPath(*rest).head))) {
+        (value.is(Type::kArray) && expr::ParseIndex(filter::SplitPath(*rest).head))) {
       return AddAll(value.AsView(), *rest);
     }
     if (!value.is(Type::kArray)) return false;
