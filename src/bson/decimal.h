@@ -17,7 +17,7 @@ class Decimal {
   using Coefficient = unsigned __int128;
 
   // Numbered as Intel's library numbers them.
-  enum class Rounding { kHalfEven, kDown, kUp, kTowardZero, kHalfAway };
+  enum class Rounding { kHalfEven, kDown, kUp, kTowardZero };
 
   static constexpr int kDigits = 34;
   static constexpr int kMinExponent = -6176;

@@ -16,7 +16,7 @@ namespace underway::expr {
 
 class Regex {
  public:
-  // The whole match, then each group, as parts of the subject. A group that took no part is empty.
+  // The whole match, then each group, as parts of the subject. Nothing for one that took no part.
   using Captures = std::vector<std::optional<std::string_view>>;
 
   static constexpr size_t kMaxPatternBytes = 32764;

@@ -63,7 +63,7 @@ class Binder {
     });
   }
 
-  // Whether a sparse index has: the filter needs one of its fields to be there.
+  // The same for a sparse index: it does if the filter needs one of its fields to be there.
   bool BindSparse() {
     for (size_t c = 0; c < conjuncts_.size() && !excludes_null_; ++c) {
       const Node& node = *conjuncts_[c];

@@ -43,7 +43,7 @@ struct Interval {
 
 using Intervals = absl::InlinedVector<Interval, 1>;
 
-// Makes a set of intervals that are in any order, overlap or are empty.
+// Makes a set out of intervals that may be in any order, overlap or be empty.
 void Normalize(Intervals& intervals);
 
 Intervals Intersect(const Intervals& a, const Intervals& b);

@@ -54,8 +54,6 @@ class Sorter : public Stream {
   std::optional<bson::View> Next(Operation& op) override;
   size_t Park() override;
 
-  bool spilled() const { return spill_ != nullptr; }
-
  private:
   struct Item {
     size_t offset;  // in bytes_, of the key and then the document

@@ -1,4 +1,4 @@
-// Counts the uses of indexes, for IndexUses. Thread-safe, and threads rarely meet.
+// Counts the uses of indexes, for IndexUses in find.h. Thread-safe, and threads rarely meet.
 #pragma once
 
 #include <cstdint>

@@ -21,7 +21,6 @@ TEST(DecimalTest, ArithmeticKeepsTheScale) {
 
 TEST(DecimalTest, Rounds) {
   EXPECT_EQ(Dec("2.665").Quantize(-2).ToString(), "2.66");
-  EXPECT_EQ(Dec("2.665").Quantize(-2, Rounding::kHalfAway).ToString(), "2.67");
   EXPECT_EQ(Dec("-2.5").Quantize(0, Rounding::kDown).ToString(), "-3");
   EXPECT_EQ(Dec("-2.5").ToInt64(), -2);
   EXPECT_EQ(Dec("2.1").ToInt64(Rounding::kUp), 3);

@@ -43,9 +43,6 @@ TEST(SorterTest, IsStableInMemoryAndOnDisk) {
       Sorter sorter(limit, {memory, directory.path().native()});
       AddAll(sorter, documents);
       EXPECT_TRUE(ReadAll(sorter) == expected) << memory << " bytes, limit " << limit;
-      if (limit == 0) {
-        EXPECT_EQ(sorter.spilled(), memory != kQueryMemoryBytes);
-      }
       EXPECT_TRUE(std::filesystem::is_empty(directory.path()));
     }
   }
