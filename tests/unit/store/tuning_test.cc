@@ -29,7 +29,7 @@ class SizedDb : public rocksdb::StackableDB {
 bool WantsCompaction(uint64_t family_bytes, int tombstones) {
   const test::TempDir dir;
   const Tuning tuning{Options()};
-  rocksdb::Options options(rocksdb::DBOptions(), tuning.ForFamily(Family::kSide));
+  rocksdb::Options options(tuning.ForDatabase(), tuning.ForFamily(Family::kSide));
   options.create_if_missing = true;
   options.disable_auto_compactions = true;
   rocksdb::DB* opened = nullptr;
@@ -52,7 +52,7 @@ TEST(TuningTest, ARunOfTombstonesIsCompactedOnlyIfLongForItsFamily) {
 TEST(TuningTest, FiltersAreWholeOnlyWhileTheCacheCanKeepThemAll) {
   const test::TempDir dir;
   const Tuning tuning{Options{.cache_bytes = uint64_t{3} << 30}};
-  rocksdb::Options options(rocksdb::DBOptions(), tuning.ForFamily(Family::kDocuments));
+  rocksdb::Options options(tuning.ForDatabase(), tuning.ForFamily(Family::kDocuments));
   options.create_if_missing = options.fail_if_options_file_error = true;
   int key = 0;
   for (const auto& [keys, kind] :
