@@ -7,19 +7,11 @@
 #include <functional>
 #include <memory>
 #include <span>
-#include <string_view>
 
-#include "base/types.h"
+#include "base/committed.h"
 #include "store/store.h"
 
 namespace underway::apply {
-
-// At most one of `payload` and `verified` is set. With neither, only the position advances.
-struct Committed {
-  Position position = 0;
-  std::string_view payload;   // An encoded effect::Entry.
-  std::string_view verified;  // The member that this entry verifies.
-};
 
 class Applier {
  public:
@@ -29,6 +21,7 @@ class Applier {
   ~Applier();
 
   // Applies consecutive entries, and returns once readers see them all. One thread at a time.
+  // Each payload is an encoded effect::Entry.
   // Throws if the disk fails or an entry is newer than this binary: the member must then stop.
   void Apply(std::span<const Committed> entries);
 

@@ -53,8 +53,8 @@ bool ProvesSynced(std::string_view bytes, uint64_t salt, uint64_t sequence);
 // The body of a kOpening frame. With it, the log can begin at this segment.
 struct Opening {
   uint64_t nonce = 0;  // The boot nonce of the process that wrote the segment.
-  uint64_t previous =
-      0;  // The sequence at which the segment before ends. 0 if the log begins here.
+  // The sequence at which the segment before ends. 0 if the log begins here.
+  uint64_t previous = 0;
   raft::HardState state;
   raft::LogBase base;
   std::string summary;  // Of the segment before, if any: see Contents::Summarize.

@@ -19,7 +19,7 @@ constexpr uint64_t kGrowthBytes = 128 << 10;
 size_t FrameLength(std::span<const raft::Entry> entries) {
   size_t count = 0;
   for (size_t bytes = 0; count < entries.size() && bytes < kExtentBytes; ++count) {
-    bytes += entries[count].payload.size() + sizeof(raft::Entry);
+    bytes += raft::Weight(entries[count]);
   }
   return count;
 }
@@ -220,7 +220,7 @@ std::vector<raft::Entry> Log::Read(Position first, Position last, size_t max_byt
     std::vector<raft::Entry> more = ReadExtent(first);
     if (more.empty()) break;
     for (raft::Entry& entry : more) {
-      bytes += entry.payload.size() + sizeof entry;
+      bytes += raft::Weight(entry);
       entries.push_back(std::move(entry));
       if (++first > last || bytes >= max_bytes) return entries;
     }

@@ -6,13 +6,9 @@
 
 namespace underway::member {
 
-void StoreMachine::Apply(std::span<const replica::Committed> entries) {
-  batch_.clear();
-  for (const replica::Committed& entry : entries) {
-    batch_.push_back({entry.position, entry.payload, entry.verified});
-  }
+void StoreMachine::Apply(std::span<const Committed> entries) {
   try {
-    applier_.Apply(batch_);
+    applier_.Apply(entries);
   } catch (const Error& error) {
     if (error.code() != Code::kDataCorruptionDetected) throw;
     // Damaged files are dealt with where the store finds them. This fault may lie in the entry, and

@@ -2,7 +2,6 @@
 #pragma once
 
 #include <functional>
-#include <vector>
 
 #include "apply/applier.h"
 #include "replica/state_machine.h"
@@ -19,7 +18,7 @@ class StoreMachine final : public replica::StateMachine {
   Position AppliedPosition() override { return store_.Current()->position(); }
   Position DurablePosition() override { return store_.DurablePosition(); }
   void Sync() override { store_.Barrier(); }
-  void Apply(std::span<const replica::Committed> entries) override;
+  void Apply(std::span<const Committed> entries) override;
   Position Checkpoint(const std::filesystem::path& directory) override {
     return store_.Checkpoint(directory);
   }
@@ -32,7 +31,6 @@ class StoreMachine final : public replica::StateMachine {
   store::Store& store_;
   apply::Applier& applier_;
   const Around around_install_;
-  std::vector<apply::Committed> batch_;
 };
 
 }  // namespace underway::member

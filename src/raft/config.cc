@@ -4,6 +4,10 @@
 
 namespace underway::raft {
 
+bool Contains(const std::vector<MemberId>& members, const MemberId& member) {
+  return std::ranges::find(members, member) != members.end();
+}
+
 const ConfigMember* Config::Find(std::string_view id) const {
   const auto found = std::ranges::find(members, id, &ConfigMember::id);
   return found == members.end() ? nullptr : &*found;

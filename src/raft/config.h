@@ -12,6 +12,8 @@ namespace underway::raft {
 inline constexpr size_t kMaxVoters = 7;
 inline constexpr size_t kMaxMembers = 15;
 
+bool Contains(const std::vector<MemberId>& members, const MemberId& member);
+
 // The numbers are stored and sent.
 enum class Seat : uint8_t {
   kVoter = 0,

@@ -12,10 +12,6 @@ namespace {
 constexpr uint64_t kForceTicks = 600;
 constexpr uint32_t kMaxBackoffDoublings = 3;
 
-bool Contains(const std::vector<MemberId>& members, const MemberId& member) {
-  return std::ranges::find(members, member) != members.end();
-}
-
 }  // namespace
 
 std::vector<MemberId> LostLogs(const std::vector<MemberId>& voters, const Ballots& ballots) {

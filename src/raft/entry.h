@@ -51,6 +51,9 @@ struct Entry {
   Payload payload;
 };
 
+// What an entry counts for against the byte limits, so that tiny entries are bounded too.
+inline size_t Weight(const Entry& entry) { return sizeof(Entry) + entry.payload.size(); }
+
 // Names an entry. The greater of two last points belongs to the more up-to-date log.
 struct LogPoint {
   Term term = 0;

@@ -13,9 +13,6 @@
 
 namespace underway::raft {
 
-// What an entry counts for against the byte limits, so that tiny entries are bounded too.
-inline size_t Weight(const Entry& entry) { return sizeof(Entry) + entry.payload.size(); }
-
 class LocalLog {
  public:
   LocalLog(HardState state, LogIndex index, size_t cache_bytes);

@@ -14,13 +14,6 @@ namespace {
 
 constexpr int kSecondsShift = 32;
 
-void CheckVoterCount(size_t count) {
-  if (count == 0 || count > kMaxVoters) {
-    Fail(Code::kInvalidReplicaSetConfig, "a set has 1 to {} voting members, not {}", kMaxVoters,
-         count);
-  }
-}
-
 Config NextVersion(Config config) {
   ++config.version;
   config.forced = false;
@@ -73,6 +66,13 @@ std::optional<std::string> SeedsProblem(const Config& config, const std::vector<
 }
 
 }  // namespace
+
+void CheckVoterCount(size_t count) {
+  if (count == 0 || count > kMaxVoters) {
+    Fail(Code::kInvalidReplicaSetConfig, "a set has 1 to {} voting members, not {}", kMaxVoters,
+         count);
+  }
+}
 
 std::vector<MemberId> CheckedVoters(std::vector<MemberId> voters) {
   SortDistinct(voters);

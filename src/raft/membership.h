@@ -13,7 +13,9 @@
 
 namespace underway::raft {
 
-// Sorts and removes repeats. Throws unless 1 to kMaxVoters names remain.
+// Throws unless it is 1 to kMaxVoters.
+void CheckVoterCount(size_t count);
+// Sorts, removes repeats, and checks the count.
 std::vector<MemberId> CheckedVoters(std::vector<MemberId> voters);
 
 Config FoundingConfig(const std::vector<MemberId>& seeds, uint64_t set_id, uint64_t wall_seconds);

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "raft/membership.h"
 #include "replica/waits.h"
 #include "tls/address.h"
 
@@ -13,13 +14,9 @@ using Kind = raft::MembershipChange::Kind;
 
 constexpr auto kStepDownPatience = 4s;
 constexpr auto kMembershipPatience = 30s;  // Without a change, or a new member catching up.
-constexpr auto kLeaderPatience =
-    3s;  // For a leader that has just lost its majority to be forgotten.
+// For a leader that has just lost its majority to be forgotten.
+constexpr auto kLeaderPatience = 3s;
 constexpr auto kForcePatience = 35s;
-
-bool Contains(const std::vector<MemberId>& members, const MemberId& member) {
-  return std::ranges::find(members, member) != members.end();
-}
 
 // A member that `wanted` leaves out: a silent one by preference, and the leader last.
 const MemberId* NextToRemove(const raft::Status& status, const std::vector<MemberId>& wanted) {
@@ -28,7 +25,7 @@ const MemberId* NextToRemove(const raft::Status& status, const std::vector<Membe
     return std::pair(member.id == status.leader, member.live);
   };
   for (const raft::MemberStatus& member : status.members) {
-    if (Contains(wanted, member.id)) continue;
+    if (raft::Contains(wanted, member.id)) continue;
     if (best == nullptr || rank(member) < rank(*best)) best = &member;
   }
   return best == nullptr ? nullptr : &best->id;
@@ -37,7 +34,7 @@ const MemberId* NextToRemove(const raft::Status& status, const std::vector<Membe
 const raft::MemberStatus* FindJoining(const raft::Status& status,
                                       const std::vector<MemberId>& wanted) {
   const auto found = std::ranges::find_if(status.members, [&](const raft::MemberStatus& member) {
-    return member.seat == raft::Seat::kJoining && Contains(wanted, member.id);
+    return member.seat == raft::Seat::kJoining && raft::Contains(wanted, member.id);
   });
   return found == status.members.end() ? nullptr : &*found;
 }
@@ -64,10 +61,7 @@ std::optional<raft::MembershipChange> NextChange(const raft::Status& status,
 }
 
 void CheckMembers(std::vector<MemberId> members) {
-  if (members.empty() || members.size() > raft::kMaxVoters) {
-    Fail(Code::kInvalidReplicaSetConfig, "a set has 1 to {} members, not {}", raft::kMaxVoters,
-         members.size());
-  }
+  raft::CheckVoterCount(members.size());
   std::ranges::sort(members);
   if (const auto twice = std::ranges::adjacent_find(members); twice != members.end()) {
     Fail(Code::kInvalidReplicaSetConfig, "{} is listed twice", *twice);

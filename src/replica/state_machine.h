@@ -3,18 +3,10 @@
 
 #include <filesystem>
 #include <span>
-#include <string_view>
 
-#include "base/types.h"
+#include "base/committed.h"
 
 namespace underway::replica {
-
-// At most one of `payload` and `verified` is set. With neither, only the position advances.
-struct Committed {
-  Position position = 0;
-  std::string_view payload;
-  std::string_view verified;  // The member that this entry verifies.
-};
 
 class StateMachine {
  public:

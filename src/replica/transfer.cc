@@ -6,7 +6,6 @@
 #include "base/error.h"
 #include "base/logging.h"
 #include "base/pool.h"
-#include "raft/local_log.h"
 
 namespace underway::replica {
 namespace {

@@ -21,7 +21,7 @@ AppliedStore::AppliedStore(const store::Options& options, int apply_threads)
 
 void AppliedStore::Apply(const std::vector<std::string>& payloads) {
   Position position = Current()->position();
-  std::vector<apply::Committed> entries;
+  std::vector<Committed> entries;
   entries.reserve(payloads.size());
   for (const std::string& payload : payloads) entries.push_back({++position, payload});
   applier_.Apply(entries);

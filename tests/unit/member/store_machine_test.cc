@@ -14,7 +14,7 @@ TEST(StoreMachine, AnEntryThatCannotBeAppliedIsNotReportedAsDamage) {
   store::Store store({.directory = directory.path() / "store", .cache_bytes = 16 << 20});
   apply::Applier applier(store, 1);
   StoreMachine machine(store, applier, nullptr);
-  const replica::Committed cut_short{.position = 1, .payload = "\x01"};
+  const Committed cut_short{.position = 1, .payload = "\x01"};
   try {
     machine.Apply({&cut_short, 1});
     FAIL() << "it was applied";
