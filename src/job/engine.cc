@@ -214,7 +214,7 @@ class Engine::Parts {
 
     std::vector<catalog::JobId> verdicts;
     for (const auto& [id, job] : view.catalog.jobs) {
-      if (job.running() && coordinator::WantsVerdict(view, job)) verdicts.push_back(id);
+      if (coordinator::WantsVerdict(view, job)) verdicts.push_back(id);
     }
     runner_.WantVerdicts(std::move(verdicts));
     if (!leading && replica_.CanRead()) Report(view, status);

@@ -24,7 +24,7 @@ constexpr size_t kSmallMessageBytes = 256;
 size_t RoughBytes(const raft::Message& message) {
   size_t bytes = kSmallMessageBytes;
   if (const auto* append = std::get_if<raft::Append>(&message.body)) {
-    for (const raft::Entry& entry : append->entries) bytes += sizeof entry + entry.payload.size();
+    for (const raft::Entry& entry : append->entries) bytes += raft::Weight(entry);
   }
   return bytes;
 }
@@ -143,9 +143,6 @@ void Driver::Receive(const MemberId& from, const raft::Payload& frame) {
     if (heartbeat && !standing_.readable && announced.term == node.term() &&
         node.leader() == from) {
       chase_.Hear(announced, applied_, Clock::now());
-    }
-    if (node.role() == raft::Role::kLeader && node.term() == standing_.led_term) {
-      led_commit_ = node.commit();
     }
   });
 }

@@ -82,8 +82,6 @@ std::vector<std::string> Files::List() const {
   return names;
 }
 
-bool Files::Exists(std::string_view name) const { return env_.FileExists(Path(name)).ok(); }
-
 std::string Files::ReadAll(std::string_view name) const {
   const FileReader reader(*this, name);
   std::string bytes(reader.size(), '\0');

@@ -68,7 +68,6 @@ class Files {
   Files(rocksdb::Env& env, std::filesystem::path directory);
 
   std::vector<std::string> List() const;
-  bool Exists(std::string_view name) const;
   std::string ReadAll(std::string_view name) const;
   // Does nothing if the file is missing.
   void Remove(std::string_view name);

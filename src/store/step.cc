@@ -158,16 +158,6 @@ void Step::Switch(catalog::CollectionId collection) {
   edited.live = *std::exchange(edited.next, std::nullopt);
 }
 
-Prefix Step::Restart(Prefix target) {
-  const bool live = layout(Owner(target)).live.Find(target) != nullptr;
-  Target& edited = EditTarget(target);
-  CHECK(!live || edited.kind == TargetKind::kIndex);
-  const catalog::IndexId index = edited.index;
-  edited = NewTarget(edited.kind, target.family, Mode::kBuffer);
-  edited.index = index;
-  return edited.prefix;
-}
-
 void Step::AbandonIndex(Prefix target) {
   Layout& edited = Edit(Owner(target));
   CHECK(!edited.next && edited.live.Find(target)->kind == TargetKind::kIndex);

@@ -60,8 +60,6 @@ class Step {
   // Makes the next copy live and drops the old one. All of its targets must be complete.
   void Switch(catalog::CollectionId collection);
 
-  // Replaces an unfinished target with an empty one in buffer mode, and returns its prefix.
-  Prefix Restart(Prefix target);
   // Drops an index's target from the live copy, as if it had never begun.
   void AbandonIndex(Prefix target);
   void AbandonCopy(catalog::CollectionId collection);

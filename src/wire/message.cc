@@ -152,14 +152,6 @@ size_t BeginLegacyReply(std::string& out, int32_t request_id, int32_t response_t
   return start;
 }
 
-size_t BeginSequence(std::string& out, std::string_view name) {
-  out.push_back(kSequenceSection);
-  const size_t start = out.size();
-  PutFixed<uint32_t>(out, 0);
-  out.append(name).push_back('\0');
-  return start;
-}
-
 void End(std::string& out, size_t start) {
   StoreAt(out.data() + start, static_cast<uint32_t>(out.size() - start));
 }

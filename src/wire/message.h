@@ -52,14 +52,12 @@ Message ParseMessage(std::string_view bytes);
 // The first field's name in an OP_MSG that begins with its body, or else empty. It checks nothing.
 std::string_view PeekCommandName(const Header& header, std::string_view bytes);
 
-// To write a message: Begin, append the body's bytes and any sequences, then End.
+// To write a message: Begin, append the body's bytes, then End.
 // The Begin functions return where their frame starts in `out`.
 size_t BeginMessage(std::string& out, int32_t request_id, int32_t response_to = 0,
                     uint32_t flags = 0);
 size_t BeginLegacyReply(std::string& out, int32_t request_id, int32_t response_to);
-// Append the documents' bytes after it.
-size_t BeginSequence(std::string& out, std::string_view name);
-// Ends the message or sequence that starts at `start`.
+// Ends the message that starts at `start`.
 void End(std::string& out, size_t start);
 // Replaces the flags of the OP_MSG that `message` begins with.
 void SetFlags(std::string& message, uint32_t flags);

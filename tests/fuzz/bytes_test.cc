@@ -13,6 +13,7 @@
 #include "raft/message.h"
 #include "support/applied_store.h"
 #include "support/random_log.h"
+#include "support/wire_sequence.h"
 #include "wire/message.h"
 
 namespace underway::fuzz {
@@ -63,7 +64,7 @@ std::string WireMessage(Random& random) {
   wire::BeginMessage(out, 1);
   out += command.bytes();
   if (random.Below(2) == 0) return out;
-  const size_t sequence = wire::BeginSequence(out, "documents");
+  const size_t sequence = test::BeginSequence(out, "documents");
   for (const auto& document : recorded["documents"].AsView()) out += document.value.bytes();
   wire::End(out, sequence);
   return out;

@@ -196,7 +196,7 @@ TEST_F(StoreTest, FilesAppearOnlyWhenFinished) {
   EXPECT_EQ(CodeOf([&] { files.ReadAll("abandoned"); }), Code::kDataCorruptionDetected);
   files.Remove("run");
   files.Remove("run");
-  EXPECT_FALSE(files.Exists("run"));
+  EXPECT_THAT(files.List(), IsEmpty());
 }
 
 }  // namespace

@@ -6,6 +6,7 @@
 
 #include "base/error.h"
 #include "bson/json.h"
+#include "support/wire_sequence.h"
 
 namespace underway::wire {
 namespace {
@@ -14,7 +15,7 @@ std::string Insert(size_t documents) {
   std::string out;
   const size_t message = BeginMessage(out, 7, 0, kExhaustAllowed);
   out += bson::FromJson(R"({"insert": "c", "$db": "d"})").bytes();
-  const size_t sequence = BeginSequence(out, "documents");
+  const size_t sequence = test::BeginSequence(out, "documents");
   const bson::Document document = bson::FromJson(R"({"a": [1, {"b": "text"}]})");
   for (size_t i = 0; i < documents; ++i) out += document.bytes();
   End(out, sequence);
