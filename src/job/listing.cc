@@ -76,7 +76,7 @@ void AddFinished(bson::Builder& out, const catalog::Job& job, const LocalState& 
   if (job.state == catalog::JobState::kAborted) {
     out.Add("phase", "aborted").Add("percent", high.percent);
   } else if (job.running()) {
-    out.Add("phase", local.judging ? "verdict" : "waiting");
+    out.Add("phase", local.judging && !local.verdict ? "verdict" : "waiting");
     out.Add("percent", std::max(high.percent, kCompletePercent));
   } else {
     out.Add("phase", "done").Add("percent", 100.0);
