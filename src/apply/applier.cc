@@ -4,7 +4,7 @@
 #include <mutex>
 #include <vector>
 
-#include "apply/crew.h"
+#include "apply/fan_out.h"
 #include "apply/net_changes.h"
 #include "apply/pieces.h"
 #include "apply/pins.h"
@@ -50,7 +50,7 @@ std::shared_ptr<const catalog::Catalog> Changed(const catalog::Catalog& before,
 
 struct Applier::State {
   State(store::Store& applied_to, int threads, size_t share)
-      : store(applied_to), crew(threads), least_share(share) {}
+      : store(applied_to), fan_out(threads), least_share(share) {}
 
   // Applies the run of writes gathered so far, which reaches up to `through`.
   void FinishRun(Position through) {
@@ -73,12 +73,13 @@ struct Applier::State {
   }
 
   void WriteChanges(Step& step) {
-    const size_t shares = std::min(changes.size() / least_share, crew.threads() * kSharesPerThread);
-    if (shares < 2 || crew.threads() == 1) {
+    const size_t shares =
+        std::min(changes.size() / least_share, fan_out.threads() * kSharesPerThread);
+    if (shares < 2 || fan_out.threads() == 1) {
       changes.Fill(step.batch(), 0, 1);
       return;
     }
-    crew.Run(shares, [&](size_t share) {
+    fan_out.Run(shares, [&](size_t share) {
       store::Batch batch(step.before());
       changes.Fill(batch, share, shares);
       step.WriteAhead(batch);
@@ -148,7 +149,7 @@ struct Applier::State {
   }
 
   store::Store& store;
-  Crew crew;
+  FanOut fan_out;
   const size_t least_share;
   Position applied = 0;
   std::vector<effect::Writes> run;

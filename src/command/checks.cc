@@ -21,7 +21,7 @@ constexpr auto kLongestNap = std::chrono::milliseconds(50);
 constexpr auto kShortestNap = std::chrono::milliseconds(2);
 
 // Keeps to the command's docsPerSecond, and to its time limit or kill.
-store::Pace PaceOf(Call& call) {
+store::Pacing PaceOf(Call& call) {
   const int64_t rate = call.arguments().Count("docsPerSecond").value_or(0);
   if (rate == 0) return [&op = call.op()] { op.Tick(); };
   return [&op = call.op(), rate, began = Clock::now(), done = 0.0]() mutable {
@@ -72,7 +72,7 @@ void DbHash(Call& call) {
   if (const bson::Value one = request.body.front().value; one.is(bson::Type::kString)) {
     wanted.insert(one.AsString());
   }
-  const store::Pace pace = PaceOf(call);
+  const store::Pacing pace = PaceOf(call);
   std::string all;
   call.reply().Add("host", call.member().options().self).Open("collections");
   for (const auto& [ns, definition] : call.snapshot()->catalog().collections) {

@@ -28,10 +28,10 @@ IOStatus FromErrno(const std::string& path) {
   return IOStatus::IOError(path, reason);
 }
 
-class TableFile : public rocksdb::FSRandomAccessFile {
+class ReadOnlyFile : public rocksdb::FSRandomAccessFile {
  public:
-  TableFile(std::string path, int fd) : path_(std::move(path)), fd_(fd) {}
-  ~TableFile() override { close(fd_); }
+  ReadOnlyFile(std::string path, int fd) : path_(std::move(path)), fd_(fd) {}
+  ~ReadOnlyFile() override { close(fd_); }
 
   IOStatus Read(uint64_t offset, size_t size, const rocksdb::IOOptions& /*options*/,
                 rocksdb::Slice* result, char* scratch,
@@ -96,7 +96,7 @@ class LocalFiles : public rocksdb::FileSystemWrapper {
     if (AvoidsDisk()) return Refuse();
     const int fd = open(path.c_str(), O_RDONLY | O_CLOEXEC);
     if (fd < 0) return FromErrno(path);
-    *file = std::make_unique<TableFile>(path, fd);
+    *file = std::make_unique<ReadOnlyFile>(path, fd);
     return IOStatus::OK();
   }
 };

@@ -47,7 +47,7 @@ struct Audit {
 
 class Validator {
  public:
-  Validator(const CollectionView& collection, const Pace& pace)
+  Validator(const CollectionView& collection, const Pacing& pace)
       : collection_(collection), snapshot_(collection.snapshot()), pace_(pace) {
     if (collection.format().version == 2) audits_.push_back({"_id_", &collection.targets()[1]});
     for (const IndexView& index : collection.ReadyIndexes()) {
@@ -193,7 +193,7 @@ class Validator {
 
   const CollectionView& collection_;
   const Snapshot& snapshot_;
-  const Pace& pace_;
+  const Pacing& pace_;
   std::vector<Audit> audits_;
   Validation result_;
   DocumentKey key_;
@@ -203,11 +203,11 @@ class Validator {
 
 }  // namespace
 
-Validation Validate(const CollectionView& collection, const Pace& pace) {
+Validation Validate(const CollectionView& collection, const Pacing& pace) {
   return Validator(collection, pace).Run();
 }
 
-std::string HashDocuments(const CollectionView& collection, const Pace& pace) {
+std::string HashDocuments(const CollectionView& collection, const Pacing& pace) {
   Hash sum = 0;
   for (Cursor stored = ScanAll(collection); stored.Valid(); stored.Next()) {
     pace();

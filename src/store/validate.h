@@ -12,7 +12,7 @@
 
 namespace underway::store {
 
-using Pace = std::function<void()>;
+using Pacing = std::function<void()>;
 
 struct Validation {
   bool valid() const { return errors.empty(); }
@@ -26,9 +26,9 @@ struct Validation {
 
 // Recomputes every ready index from the documents and compares both ways. Also checks each
 // document's key, the totals, multikey entries, and that unique indexes hold no duplicate.
-Validation Validate(const CollectionView& collection, const Pace& pace);
+Validation Validate(const CollectionView& collection, const Pacing& pace);
 
 // 32 hex digits that depend on the documents' bytes alone, not on their format or order.
-std::string HashDocuments(const CollectionView& collection, const Pace& pace);
+std::string HashDocuments(const CollectionView& collection, const Pacing& pace);
 
 }  // namespace underway::store

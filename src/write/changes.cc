@@ -61,8 +61,8 @@ void ChangeQueue::Run(const Task& task, Clock::time_point since) {
     entry.body = *task.change;
   }
   try {
-    outcome.position = context_.sequencer.Redefine(task.term, effect::Encode(entry),
-                                                   Redefined(snapshot->catalog(), after));
+    outcome.position = context_.sequencer.Log(task.term, effect::Encode(entry),
+                                              Redefined(snapshot->catalog(), after));
   } catch (const Wait& wait) {
     return context_.Park(
         task.term, wait, since, [this, task, since] { Run(task, since); }, give_up);

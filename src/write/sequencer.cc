@@ -69,8 +69,7 @@ Sequenced Sequencer::Submit(const Basis& basis, Submission submission) {
   return {Verdict::kAccepted, std::max(tail_, basis.snapshot->position())};
 }
 
-Position Sequencer::Redefine(Term term, std::string payload,
-                             std::span<const std::string> redefined) {
+Position Sequencer::Log(Term term, std::string payload, std::span<const std::string> redefined) {
   const std::lock_guard lock(mutex_);
   Enter(term);
   const Position position = Propose(std::move(payload));

@@ -80,7 +80,7 @@ class Sequencer {
 
   Sequencer(store::Store& store, replica::Replica& replica) : store_(store), replica_(replica) {}
 
-  // Open, Submit and Redefine throw Wait, or kNotWritablePrimary once `term` is over.
+  // Open, Submit and Log throw Wait, or kNotWritablePrimary once `term` is over.
   Basis Open(Term term, std::string_view ns);
   void Close(const Basis& basis);
 
@@ -93,7 +93,7 @@ class Sequencer {
 
   // Logs an entry that reads no document. Writes to `redefined` wait until it is applied, so that
   // their snapshots always hold the definition in force.
-  Position Redefine(Term term, std::string payload, std::span<const std::string> redefined);
+  Position Log(Term term, std::string payload, std::span<const std::string> redefined = {});
 
   // Keeps all other writers out, so that a large statement cannot lose to small ones for ever.
   std::unique_lock<Mutex> Exclude() { return std::unique_lock(mutex_); }

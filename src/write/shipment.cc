@@ -25,7 +25,7 @@ Shipment::Shipment(Context& context, const Basis& basis, Operation& operation)
 Shipment::~Shipment() {
   if (pieces_ == 0) return;
   try {
-    context_.sequencer.Redefine(term_, effect::Encode({WallMillis(), effect::Piece{}}), {});
+    context_.sequencer.Log(term_, effect::Encode({WallMillis(), effect::Piece{}}));
   } catch (const Wait& wait) {
     LogInfo("the pieces of a large write stay until the next: {}", wait.reason);
   } catch (const Error& error) {
@@ -72,7 +72,7 @@ void Shipment::Send() {
         rest.substr(0, rest.size() < most + most / 2 ? rest.size() : most);
     rest.remove_prefix(bytes.size());
     const effect::Piece piece{collection_, pieces_, rest.size(), bytes};
-    cadence_.Logged(context_.sequencer.Redefine(term_, effect::Encode({WallMillis(), piece}), {}),
+    cadence_.Logged(context_.sequencer.Log(term_, effect::Encode({WallMillis(), piece})),
                     weight * bytes.size() / part.size());
     ++pieces_;
   }

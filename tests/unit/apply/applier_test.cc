@@ -6,7 +6,7 @@
 #include <atomic>
 #include <thread>
 
-#include "apply/crew.h"
+#include "apply/fan_out.h"
 #include "apply/pins.h"
 #include "base/metrics.h"
 #include "bson/builder.h"
@@ -148,8 +148,8 @@ TEST_P(ApplierTest, ABatchThatFailsHalfwayIsNeverSeenOrFlushed) {
   EXPECT_THROW(db_.store().Barrier(), Error);
 }
 
-TEST(CrewTest, RunsEveryPieceOnceEvenIfOneThrows) {
-  Crew crew(4);
+TEST(FanOutTest, RunsEveryPieceOnceEvenIfOneThrows) {
+  FanOut fan_out(4);
   for (int round = 0; round < 200; ++round) {
     std::vector<int> runs(round % 20);
     const auto work = [&](size_t piece) {
@@ -157,9 +157,9 @@ TEST(CrewTest, RunsEveryPieceOnceEvenIfOneThrows) {
       if (piece == 10) Fail(Code::kInternalError, "piece 10");
     };
     if (runs.size() > 10) {
-      EXPECT_THROW(crew.Run(runs.size(), work), Error);
+      EXPECT_THROW(fan_out.Run(runs.size(), work), Error);
     } else {
-      crew.Run(runs.size(), work);
+      fan_out.Run(runs.size(), work);
     }
     ASSERT_THAT(runs, testing::Each(1));
   }

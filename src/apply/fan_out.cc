@@ -1,4 +1,4 @@
-#include "apply/crew.h"
+#include "apply/fan_out.h"
 
 #include <atomic>
 #include <condition_variable>
@@ -42,9 +42,9 @@ struct Round {
 
 }  // namespace
 
-Crew::Crew(int threads) : threads_(threads), helpers_("apply-helper", threads - 1) {}
+FanOut::FanOut(int threads) : threads_(threads), helpers_("apply-helper", threads - 1) {}
 
-void Crew::Run(size_t pieces, const std::function<void(size_t)>& work) {
+void FanOut::Run(size_t pieces, const std::function<void(size_t)>& work) {
   const auto round = std::make_shared<Round>(pieces, work);
   for (size_t called = 1 + helpers_.queued(); called < std::min(pieces, threads_); ++called) {
     helpers_.Post([round] { round->Work(); });

@@ -11,10 +11,10 @@
 
 namespace underway::apply {
 
-class Crew {
+class FanOut {
  public:
   // `threads` counts the caller.
-  explicit Crew(int threads);
+  explicit FanOut(int threads);
 
   size_t threads() const { return threads_; }
 
