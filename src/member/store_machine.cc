@@ -11,12 +11,8 @@ void StoreMachine::Apply(std::span<const Committed> entries) {
     applier_.Apply(entries);
   } catch (const Error& error) {
     if (error.code() != Code::kDataCorruptionDetected) throw;
-    // Damaged files are dealt with where the store finds them. This fault may lie in the entry, and
-    // then every member has it: none must set its store aside, and a restart would not help.
-    Fail(Code::kInternalError,
-         "the log does not fit the store: {}. If the other members are healthy, empty this "
-         "member's directory",
-         error.what());
+    // Damaged files are dealt with where the store finds them.
+    throw store::Misfit(error);
   }
 }
 

@@ -47,6 +47,13 @@ void RequireBuffering(const Snapshot& snapshot, Prefix prefix) {
 
 }  // namespace
 
+Error Misfit(const Error& cause) {
+  return {Code::kInternalError,
+          fmt::format("the log does not fit the store: {}. If the other members are healthy, empty "
+                      "this member's directory",
+                      cause.what())};
+}
+
 struct Store::State {
   explicit State(const Options& options) : directory(options.directory), tuning(options) {}
 
@@ -140,8 +147,10 @@ void Store::State::Run(const std::function<void(Step&)>& edit) {
   Database& database = *current->database_;
   database.ThrowIfStopped();
   Step step(current);
+  bool edited = false;
   try {
     edit(step);
+    edited = true;
     const bool adopts = database.layer() && !current->layer_;
     if (adopts ? settler->held_bytes() > kMaxHeldLayerBytes : database.LayerIsOverdue()) {
       step.Settle(kWholeLayer);
@@ -155,7 +164,10 @@ void Store::State::Run(const std::function<void(Step&)>& edit) {
   } catch (const std::exception& error) {
     if (step.begun_writing()) {
       const auto* known = dynamic_cast<const Error*>(&error);
-      database.Stop(known != nullptr ? *known : Error(Code::kInternalError, error.what()));
+      const Error fault = known != nullptr ? *known : Error(Code::kInternalError, error.what());
+      // An edit's reads have already reported any damaged file. Those of Commit have not.
+      const bool misfit = !edited && fault.code() == Code::kDataCorruptionDetected;
+      database.Stop(misfit ? Misfit(fault) : fault);
     }
     throw;
   }

@@ -44,6 +44,10 @@ struct Statistics {
   bool writes_slowed = false;  // Compaction is behind.
 };
 
+// What to report when a change finds the store inconsistent though no read met a damaged file. The
+// fault may lie in the log, and then every member has it: none must set its store aside.
+Error Misfit(const Error& cause);
+
 class Store {
  public:
   // Throws Code::kUnsupportedFormat if the directory is newer than this binary, and leaves it

@@ -148,6 +148,26 @@ TEST_P(ApplierTest, ABatchThatFailsHalfwayIsNeverSeenOrFlushed) {
   EXPECT_THROW(db_.store().Barrier(), Error);
 }
 
+// A member sets its store aside on damage, and every member would meet this entry.
+TEST_P(ApplierTest, AnEntryThatDoesNotFitIsNotReportedAsDamage) {
+  const test::TempDir directory;
+  std::vector<Code> faults;
+  const auto on_fault = [&](const Error& fault) { faults.push_back(fault.code()); };
+  test::AppliedStore db({.directory = directory.path() / "store", .on_fault = on_fault}, 3);
+  db.Change(catalog::CreateCollection{kNs, GetParam()});
+  db.CommitIndex(kNs, test::Spec("x", R"({"x": 1})"));
+  // Enough for several shares, so that some are written before the last one fails.
+  std::vector<bson::Document> documents(1000);
+  effect::Writes writes{db.Current()->Find(kNs)->definition().id};
+  for (int id = 0; bson::Document & document : documents) {
+    document = bson::Builder().Add("_id", id++).Finish();
+    writes.writes.push_back({effect::Kind::kInsert, document});
+  }
+  writes.writes.back().kind = effect::Kind::kDelete;
+  EXPECT_THROW(db.Apply({effect::Encode({.body = writes})}), Error);
+  EXPECT_THAT(faults, testing::ElementsAre(Code::kInternalError));
+}
+
 TEST(FanOutTest, RunsEveryPieceOnceEvenIfOneThrows) {
   FanOut fan_out(4);
   for (int round = 0; round < 200; ++round) {
