@@ -3,6 +3,7 @@
 #include <future>
 
 #include "base/error.h"
+#include "base/logging.h"
 #include "base/metrics.h"
 #include "replica/recovery.h"
 
@@ -25,6 +26,32 @@ std::string PlanPrefix(raft::LogPoint own_last) {
   return out;
 }
 
+struct Remains {
+  MemberId donor;
+  Manifest manifest;
+  log::Scanned spool;
+};
+
+// What an earlier download left, unless any of it is stale, damaged or missing.
+std::optional<Remains> ReadRemains(const fs::path& incoming, raft::LogPoint own_last) try {
+  const std::unique_ptr<log::File> file = log::Disk::Real().Open(incoming / "plan");
+  const std::string plan = file->Read(0, file->Size());
+  const std::string prefix = PlanPrefix(own_last);
+  if (!plan.starts_with(prefix)) return std::nullopt;
+  Reader reader(std::string_view(plan).substr(prefix.size()));
+  Remains remains{.donor = MemberId(reader.Bytes()),
+                  .manifest = ReadManifest(reader),
+                  .spool = log::Scan(log::Disk::Real(), incoming / "log", 0, true)};
+  if (!reader.done() || !remains.spool.damage.empty() ||
+      remains.spool.contents.index.base().position != remains.manifest.position) {
+    return std::nullopt;
+  }
+  return remains;
+} catch (const std::exception& error) {
+  LogWarning("the partial copy in {} is dropped: {}", incoming.string(), error.what());
+  return std::nullopt;
+}
+
 }  // namespace
 
 Download Download::Begin(Context& context, const MemberId& donor, const Checkpoints::Opened& opened,
@@ -44,21 +71,12 @@ Download Download::Begin(Context& context, const MemberId& donor, const Checkpoi
 std::optional<Download> Download::Resume(Context& context, raft::LogPoint own_last) {
   const fs::path& incoming = context.directory.incoming;
   if (!fs::exists(incoming / "plan")) return std::nullopt;
-  const std::unique_ptr<log::File> file = log::Disk::Real().Open(incoming / "plan");
-  const std::string plan = file->Read(0, file->Size());
-  const std::string prefix = PlanPrefix(own_last);
-  if (!plan.starts_with(prefix)) return std::nullopt;
-  Reader reader(std::string_view(plan).substr(prefix.size()));
-  MemberId donor(reader.Bytes());
-  Manifest manifest = ReadManifest(reader);
-
-  log::Scanned scanned = log::Scan(log::Disk::Real(), incoming / "log", 0, true);
-  if (!scanned.damage.empty() || scanned.contents.index.base().position != manifest.position) {
-    return std::nullopt;
-  }
-  std::shared_ptr<log::Log> spool = OpenLog(context.options, incoming / "log", std::move(scanned));
+  std::optional<Remains> remains = ReadRemains(incoming, own_last);
+  if (!remains) return std::nullopt;
+  auto spool = OpenLog(context.options, incoming / "log", std::move(remains->spool));
   spool->Begin(0);
-  return Download(context, std::move(donor), std::move(manifest), std::move(spool));
+  return Download(context, std::move(remains->donor), std::move(remains->manifest),
+                  std::move(spool));
 }
 
 Clock::duration Download::Age() const {

@@ -22,7 +22,7 @@ class Download {
   static Download Begin(Context& context, const MemberId& donor, const Checkpoints::Opened& opened,
                         raft::LogPoint own_last);
   // The earlier download, if this member's log has not moved since. Otherwise it may hold less than
-  // the member has acknowledged, and is discarded.
+  // the member has acknowledged, and is discarded. So is one that cannot be read.
   static std::optional<Download> Resume(Context& context, raft::LogPoint own_last);
 
   // Fetches the missing files. After each chunk it calls `go_on`, and stops if that is false.

@@ -202,6 +202,37 @@ TEST(Replica, AnInterruptedCopyResumesAndConvergesUnderWrites) {
   EXPECT_EQ(late.machine->installs, 1);
 }
 
+// Interrupts a copy, has `damage` spoil what it left in `incoming`, and expects a whole one.
+void ExpectCopyDespite(const std::function<void(const fs::path& incoming)>& damage) {
+  LocalSet set(3, [](Options& options) {
+    ShortRetention(options);
+    options.copy_bytes_per_second = 1 << 20;
+  });
+  set.Write(500, 4000);
+  set.ExpectConverged();
+  LocalMember& late = set.Follower();
+  late.Stop();
+  late.Wipe();
+  OutrunRetention(set);
+  late.Start();
+  const fs::path incoming = late.options.directory / "incoming";
+  Eventually([&] { return fs::exists(incoming / "plan"); });
+  late.Stop();
+  damage(incoming);
+  late.Start();
+  set.ExpectConverged();
+}
+
+TEST(Replica, ACopyWhosePlanIsCutShortBeginsAgain) {
+  ExpectCopyDespite([](const fs::path& incoming) {
+    fs::resize_file(incoming / "plan", fs::file_size(incoming / "plan") - 1);
+  });
+}
+
+TEST(Replica, ACopyThatLostItsLogBeginsAgain) {
+  ExpectCopyDespite([](const fs::path& incoming) { fs::remove_all(incoming / "log"); });
+}
+
 TEST(Replica, ASetOfOneWithADamagedLogWaitsForAnOperator) {
   LocalSet set(1);
   for (int i = 0; i < 100; ++i) set.Write(1, 100);
