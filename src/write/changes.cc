@@ -48,6 +48,14 @@ void ChangeQueue::Run(const Task& task, Clock::time_point since) {
     return give_up(NotPrimaryError());
   }
   const auto snapshot = context_.store.Current();
+  // A full disk fails the wait for an entry that stays in the log, and the term goes on.
+  if (task.term == logged_term_ && snapshot->position() < logged_) {
+    const auto resume = [this, task, since, give_up](std::optional<Error> error) {
+      if (error) return give_up(std::move(error));
+      context_.quick.Post([this, task, since] { Run(task, since); });
+    };
+    return context_.replica.AwaitCommitted(task.term, logged_, resume);
+  }
   ChangeOutcome outcome{.position = snapshot->position()};
   effect::Entry entry{WallMillis(), effect::Pin{}};
   catalog::Catalog after = snapshot->catalog();
@@ -69,6 +77,8 @@ void ChangeQueue::Run(const Task& task, Clock::time_point since) {
   } catch (const Error& error) {
     return give_up(error);
   }
+  logged_term_ = task.term;
+  logged_ = outcome.position;
   Reply(task, std::move(outcome), true);
 }
 

@@ -35,6 +35,10 @@ class ChangeQueue {
   std::mutex mutex_;
   std::deque<Task> waiting_;  // At most one for each connection and each job decision.
   bool busy_ = false;
+
+  // The last entry logged. Only the task that is running uses it.
+  Term logged_term_ = 0;
+  Position logged_ = 0;
 };
 
 }  // namespace underway::write
