@@ -3,7 +3,7 @@
 #include <pthread.h>
 #include <sched.h>
 
-#include "base/check.h"
+#include <algorithm>
 
 namespace underway {
 
@@ -19,9 +19,11 @@ bool Sleep(const std::stop_token& stop, Clock::duration duration) {
 }
 
 int AvailableCores() {
-  cpu_set_t cores;
-  CHECK(sched_getaffinity(0, sizeof cores, &cores) == 0);
-  return CPU_COUNT(&cores);
+  // The kernel wants a bit for each CPU that it could have, which may be more than one set holds.
+  constexpr size_t kMaxCpus = 8192;
+  cpu_set_t cores[kMaxCpus / CPU_SETSIZE];
+  if (sched_getaffinity(0, sizeof cores, cores) == 0) return CPU_COUNT_S(sizeof cores, cores);
+  return std::max<int>(std::thread::hardware_concurrency(), 1);
 }
 
 Pool::Pool(const std::string& name, int threads) {
