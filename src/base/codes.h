@@ -35,11 +35,9 @@
   X(InvalidIdField, 53) \
   X(NotSingleValueField, 54) \
   X(EmptyFieldName, 56) \
-  X(DottedFieldName, 57) \
   X(CommandNotFound, 59) \
   X(ImmutableField, 66) \
   X(CannotCreateIndex, 67) \
-  X(IndexAlreadyExists, 68) \
   X(InvalidOptions, 72) \
   X(InvalidNamespace, 73) \
   X(NodeNotFound, 74) \
@@ -54,7 +52,6 @@
   X(UnsatisfiableWriteConcern, 100) \
   X(NewReplicaSetConfigurationIncompatible, 103) \
   X(ConfigurationInProgress, 109) \
-  X(WriteConflict, 112) \
   X(CommandNotSupported, 115) \
   X(ConflictingOperationInProgress, 117) \
   X(ReadConcernMajorityNotAvailableYet, 134) \
@@ -62,7 +59,6 @@
   X(ExceededMemoryLimit, 146) \
   X(InvalidPipelineOperator, 168) \
   X(CannotIndexParallelArrays, 171) \
-  X(QueryPlanKilled, 175) \
   X(PrimarySteppedDown, 189) \
   X(InvalidIndexSpecificationOption, 197) \
   X(TransactionTooOld, 225) \
@@ -71,9 +67,7 @@
   X(SnapshotTooOld, 239) \
   X(ConversionFailure, 241) \
   X(ExceededTimeLimit, 262) \
-  X(TooManyFilesOpen, 264) \
   X(IndexBuildAborted, 276) \
-  X(NoQueryExecutionPlans, 291) \
   X(QueryExceededMemoryLimitNoDiskUseAllowed, 292) \
   X(DataCorruptionDetected, 300) \
   X(MechanismUnavailable, 334) \

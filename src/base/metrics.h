@@ -47,7 +47,6 @@ class Gauge : public Metric {
  public:
   using Metric::Metric;
   void Set(int64_t value) { value_.store(value, std::memory_order_relaxed); }
-  void Add(int64_t amount) { value_.fetch_add(amount, std::memory_order_relaxed); }
   int64_t value() const { return value_.load(std::memory_order_relaxed); }
   void Render(std::string& out) const override;
 

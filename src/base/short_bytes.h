@@ -6,6 +6,7 @@
 #include <bit>
 #include <cstdint>
 #include <cstring>
+#include <string>
 #include <string_view>
 #include <vector>
 
@@ -81,6 +82,12 @@ class Fence {
   std::string_view limit_;
   size_t fell_at_ = SIZE_MAX;
 };
+
+// Leaves `buffer` at least this long, with whatever contents.
+inline char* Room(std::string& buffer, size_t bytes) {
+  if (buffer.size() < bytes) buffer = std::string(bytes + bytes / 16, '\0');
+  return buffer.data();
+}
 
 // The part of std::string that builds a key, for a buffer that is reused.
 class ByteBuffer {

@@ -23,12 +23,6 @@ uint64_t BlockChecksum(std::string_view stored, uint64_t id, uint64_t offset, ui
   return Checksum(stored, id + offset + (raw_size << 32));
 }
 
-// Leaves `buffer` at least this long, with whatever contents.
-char* Room(std::string& buffer, size_t bytes) {
-  if (buffer.size() < bytes) buffer = std::string(bytes + bytes / 16, '\0');
-  return buffer.data();
-}
-
 }  // namespace
 
 std::string SegmentFiles::Name(uint64_t id) const {

@@ -23,11 +23,6 @@ void RequireKnown(bool known, std::string_view what) {
   if (!known) Fail(Code::kUnsupportedFormat, "a table file has an unknown {}", what);
 }
 
-char* Room(std::string& buffer, size_t bytes) {
-  if (buffer.size() < bytes) buffer = std::string(bytes + bytes / 8, '\0');
-  return buffer.data();
-}
-
 }  // namespace
 
 void TableFile::Block::Assign(std::string_view contents) {
