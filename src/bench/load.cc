@@ -25,6 +25,13 @@ bson::Document Label(const Dataset& dataset, bool complete) {
       .Finish();
 }
 
+// Whether it has a label's fields, whatever the settings.
+bool IsLabel(bson::View document) {
+  const bson::Document model = Label({}, false);
+  return document["_id"].Identical(model["_id"]) &&
+         std::ranges::equal(document, model.view(), {}, &bson::Element::name, &bson::Element::name);
+}
+
 // The one with the greatest _id. Empty if there is none.
 bson::Document LastDocument(Client& client, const World& world, const std::string& collection) {
   bson::Builder find = Command("find", collection);
@@ -147,9 +154,10 @@ void CatchUpOnce(Client& client, const client::Namespace& ns, const std::string&
 bool Prepare(Client& client, World& world, const LoadOptions& options,
              const LoadProgress& progress) {
   const bson::Document label = LastDocument(client, world, LabelCollection(world));
-  if (label.empty() && !LastDocument(client, world, world.ns.collection).empty()) {
-    Fail(Code::kNamespaceExists, "{} holds data that is not the benchmark's: choose another name",
-         world.ns.Full());
+  if (label.empty() ? !LastDocument(client, world, world.ns.collection).empty() : !IsLabel(label)) {
+    Fail(Code::kNamespaceExists,
+         "{}.{} holds data that is not the benchmark's: choose another name", world.ns.database,
+         label.empty() ? world.ns.collection : LabelCollection(world));
   }
   const bool reuses = options.reuse && bson::IsTruthy(label["complete"]);
   if (reuses && label != Label(world.invoices.dataset(), true)) {

@@ -1,7 +1,7 @@
 // Puts the dataset on the set, or finds it there, and enters it in the ledger.
 //
-// A document in COLLECTION_dataset describes what was loaded. A collection without one is somebody
-// else's, and is never dropped or written.
+// A label in COLLECTION_dataset describes what was loaded. Without one, any document in either
+// collection is somebody else's, and neither is dropped or written.
 #pragma once
 
 #include <functional>

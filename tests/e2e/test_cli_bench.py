@@ -148,10 +148,15 @@ def test_generators_share_reused_data(shared_set, db):
     )
 
 
-def test_somebody_elses_collection_is_left_alone(shared_set, db):
-    db.invoices.insert_one({"_id": 1})
-    assert "not the benchmark's" in finish(start(shared_set, db.invoices), 1)["error"]
-    assert list(db.invoices.find()) == [{"_id": 1}]
+@pytest.mark.parametrize("names", ["invoices", "invoices_dataset", "invoices invoices_dataset"])
+def test_somebody_elses_collections_are_left_alone(shared_set, db, names):
+    theirs = {"_id": 1, "version": 1}
+    for name in names.split():
+        db[name].insert_one(theirs)
+    refusal = finish(start(shared_set, db.invoices, "--job=none", "--seconds=1"), 1)
+    assert "not the benchmark's" in refusal["error"]
+    left = {name: list(db[name].find()) for name in db.list_collection_names()}
+    assert left == {name: [theirs] for name in names.split()}
 
 
 def test_timed_queries_answer_alike_in_both_formats(shared_set, db):
