@@ -311,13 +311,18 @@ void Traffic::ProbeApplyLag() {
   std::deque<Mark> marks;
   for (; !stopping_; std::this_thread::sleep_for(kChoreInterval)) {
     const uint64_t acknowledged = acknowledged_time_;
-    marks.emplace_back(acknowledged, Clock::now());
+    if (marks.empty() || marks.back().first < acknowledged) {
+      marks.emplace_back(acknowledged, Clock::now());
+    }
+    uint64_t applied_by_all = acknowledged;
     for (const client::Server& server : topology_->Current().servers) {
+      applied_by_all = std::min(applied_by_all, server.applied_time);
       if (!server.serves() || server.applied_time == 0) continue;
       const auto lacked = std::ranges::upper_bound(marks, server.applied_time, {}, &Mark::first);
       if (lacked != marks.end())
         timeline_->AddApplyLag(server.asked, server.asked - lacked->second);
     }
+    while (!marks.empty() && marks.front().first <= applied_by_all) marks.pop_front();
   }
 }
 
