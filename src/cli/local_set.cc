@@ -77,6 +77,12 @@ void LocalSet::Options::AddTo(CLI::App& command) {
 }
 
 LocalSet::LocalSet(Options options) : options_(std::move(options)) {
+  for (const std::string& flag : options_.serve_flags) {
+    if (flag.starts_with("--tls-")) {
+      Fail(Code::kInvalidOptions,
+           "a local set cannot use TLS: run `underway serve` for each member");
+    }
+  }
   for (int i = 0; i < options_.members; ++i) {
     const std::string address = fmt::format("127.0.0.1:{}", options_.port + i);
     if (IsTaken(address)) Fail(Code::kInvalidOptions, "{} is in use: pick another --port", address);

@@ -28,7 +28,7 @@ class LocalSet {
     std::vector<std::string> serve_flags;
   };
 
-  // Starts every member. Throws if a port is taken.
+  // Starts every member. Throws if a port is taken, or if a flag asks for TLS.
   explicit LocalSet(Options options);
   ~LocalSet() { Stop(); }
 

@@ -10,7 +10,7 @@ from pathlib import Path
 import pymongo
 import pytest
 from harness import BINARY, TIMEOUT, Ports, underway, wait_until
-from locked_set import ROOT, key_flags, make_locked_set, root_uri
+from locked_set import ROOT, key_flags, make_locked_set, root_uri, tls_flags
 from refusals import refused
 
 SLOW = ("--docs-per-second", 1)  # Such a job outlasts its test.
@@ -303,6 +303,16 @@ def test_dev_prints_its_uri_and_stops_on_a_signal(tmp_path, stop):
     assert "no member answers" in underway("status", "--uri", uri, check=False).stderr
     arguments[arguments.index("3")] = "2"
     assert "another size" in underway(*arguments, check=False).stderr
+    ports.release()
+
+
+@pytest.mark.parametrize("command", ["dev", "demo"])
+def test_a_local_set_refuses_tls(tmp_path, command):
+    ports = Ports(3)
+    arguments = [command, "--dir", tmp_path / "set", "--members", 3, "--port", ports.first]
+    result = underway(*arguments, "--", *tls_flags(tmp_path / "member.pem"), check=False)
+    assert result.returncode == 1 and "cannot use TLS" in result.stderr
+    assert not (tmp_path / "set").exists()
     ports.release()
 
 
