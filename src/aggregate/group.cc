@@ -53,7 +53,7 @@ Output ParseOutput(const bson::Element& field, const expr::Variables& variables)
   if (argument.is(Type::kArray)) Fail(Code{40237}, "{} of $group takes one argument", accumulator);
   if (accumulator != "$count") return {name, make, expr::Expression::Parse(argument, variables)};
   if (!argument.Identical(View().AsDocument())) Fail(Code::kTypeMismatch, "$count takes {{}}");
-  return {name, make, expr::Expression::Parse(expr::Number(1).value())};
+  return {name, make, expr::Expression::Parse(expr::Number(1).value(), variables)};
 }
 
 // MongoDB groups {a: missing} with {a: null} when `a` is the only field of the _id.

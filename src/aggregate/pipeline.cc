@@ -181,7 +181,7 @@ class Chain : public Nested {
 
 Environment Outermost(std::shared_ptr<const store::Snapshot> snapshot, const Options& options) {
   return {.snapshot = std::move(snapshot),
-          .variables = options.variables.With({}),
+          .variables = options.variables,
           .sort_options = options.sort_options};
 }
 

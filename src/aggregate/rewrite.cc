@@ -155,7 +155,8 @@ bool OnlyCompares(const filter::Node& node) {
 }
 
 // Adds a $match that drops the inputs of the groups that `match` would drop by their _id.
-void AddMatchOfInputs(bson::Builder& out, Value group, Value match) {
+void AddMatchOfInputs(bson::Builder& out, Value group, Value match,
+                      const expr::Variables& variables) {
   if (!group.is(Type::kDocument) || !match.is(Type::kDocument)) return;
   const Value id = group.AsView()["_id"];
   const Value condition = match.AsView()["_id"];
@@ -163,16 +164,16 @@ void AddMatchOfInputs(bson::Builder& out, Value group, Value match) {
   const std::string_view field = id.AsString().substr(1);
   if (field.find_first_of({"$.\0", 3}) != field.npos) return;
   const bson::Document moved = bson::Builder().Add(field, condition).Finish();
-  if (OnlyCompares(filter::Filter::Parse(moved).root())) out.Add("$match", moved.view());
+  if (OnlyCompares(filter::Filter::Parse(moved, variables).root())) out.Add("$match", moved.view());
 }
 
-bson::Document MatchBeforeGroups(View stages) {
+bson::Document MatchBeforeGroups(View stages, const expr::Variables& variables) {
   bson::Builder out;
   for (auto next = stages.begin(); next != stages.end();) {
     const Element stage = *next;
     ++next;
     if (stage.name == "$group" && next->name == "$match") {
-      AddMatchOfInputs(out, stage.value, next->value);
+      AddMatchOfInputs(out, stage.value, next->value, variables);
     }
     out.Add(stage);
   }
@@ -193,7 +194,7 @@ bool HasLateMatch(View stages) {
 bson::Document Rewrite(View stages, const expr::Variables& variables) {
   bson::Document expanded = Expand(stages);
   if (!HasLateMatch(expanded)) return expanded;
-  return Hoister(variables).Run(MatchBeforeGroups(expanded));
+  return Hoister(variables).Run(MatchBeforeGroups(expanded, variables));
 }
 
 }  // namespace underway::aggregate

@@ -85,7 +85,7 @@ std::unique_ptr<aggregate::Pipeline> OpenPipeline(Call& call, const Request& req
   const bson::View stages = ToArray(arguments["pipeline"]);
   call.op().Tick(stages.bytes().size() / kPipelineBytesPerTick);
   const aggregate::Options options{
-      .variables = expr::Variables::FromLet(arguments.Document("let")),
+      .variables = VariablesOf(arguments),
       .hint = arguments.Hint(),
       .sort_options = call.service().SortOptions(arguments.Flag("allowDiskUse", true))};
   const bson::View first = stages.empty() ? bson::View() : ToDocument(stages.front());

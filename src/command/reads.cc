@@ -102,8 +102,7 @@ bson::Document Project(const project::Projection& projection, bson::View documen
 }
 
 expr::Variables VariablesOf(const Arguments& arguments) {
-  return arguments.Has("let") ? expr::Variables::FromLet(arguments.Document("let"))
-                              : expr::Variables();
+  return expr::Variables::FromLet(arguments.Document("let"));
 }
 
 std::vector<Command> ReadCommands() {

@@ -46,7 +46,7 @@ class ConstantNode final : public Node {
 
  private:
   bson::OwnedValue copy_;
-  Variables owner_;
+  std::optional<Variables> owner_;
   bson::Value value_;
 };
 

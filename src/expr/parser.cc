@@ -171,8 +171,7 @@ class Parser {
   NodePtr ResolveConstant(std::string_view name) {
     if (name == "REMOVE") return std::make_unique<ConstantNode>(Value());
     if (name == "NOW") {
-      if (!now_) now_ = variables_.NowMillis();
-      return std::make_unique<ConstantNode>(bson::OwnedValue::Date(*now_));
+      return std::make_unique<ConstantNode>(bson::OwnedValue::Date(variables_.NowMillis()));
     }
     const std::optional<Value> value = variables_.Find(name);
     if (!value) Fail(Code{17276}, "the variable '{}' is undefined or not supported", name);
@@ -292,7 +291,6 @@ class Parser {
   const Variables& variables_;
   std::vector<Binding> scope_;
   size_t slots_ = 1;
-  std::optional<int64_t> now_;
 };
 
 }  // namespace

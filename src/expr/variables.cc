@@ -4,7 +4,6 @@
 #include <map>
 
 #include "base/error.h"
-#include "base/types.h"
 #include "expr/arena.h"
 #include "expr/expression.h"
 
@@ -13,11 +12,10 @@ namespace underway::expr {
 struct Variables::Frame {
   std::shared_ptr<const Frame> outer;
   std::map<std::string, bson::OwnedValue, std::less<>> values;
-  int64_t now_millis = 0;
 };
 
 Variables Variables::FromLet(bson::View let) {
-  Variables now = Variables().With({});
+  Variables now;
   if (let.empty()) return now;
   Arena arena;
   std::vector<bson::Element> values;
@@ -37,11 +35,10 @@ Variables Variables::FromLet(bson::View let) {
 Variables Variables::With(std::span<const bson::Element> values) const {
   auto frame = std::make_shared<Frame>();
   frame->outer = frame_;
-  frame->now_millis = NowMillis();
   for (const auto& [name, value] : values) {
     frame->values.insert_or_assign(std::string(name), bson::OwnedValue(value));
   }
-  Variables result;
+  Variables result = *this;
   result.frame_ = std::move(frame);
   return result;
 }
@@ -53,8 +50,6 @@ std::optional<bson::Value> Variables::Find(std::string_view name) const {
   }
   return std::nullopt;
 }
-
-int64_t Variables::NowMillis() const { return frame_ ? frame_->now_millis : WallMillis(); }
 
 void CheckVariableName(std::string_view name) {
   const auto may_start = [](unsigned char c) { return std::islower(c) != 0 || c >= 0x80; };

@@ -9,29 +9,31 @@
 #include <span>
 #include <string_view>
 
+#include "base/types.h"
 #include "bson/value.h"
 
 namespace underway::expr {
 
 class Variables {
  public:
-  // No variables. $$NOW is the time at which an expression is parsed.
+  // Only $$NOW, which is fixed here, so all parts of a command must be parsed with copies of one.
   Variables() = default;
 
-  // Evaluates a command's `let`, which may be empty, and fixes $$NOW.
+  // Evaluates a command's `let`, which may be empty.
   static Variables FromLet(bson::View let);
 
-  // These variables, shadowed by `values`, with $$NOW fixed. A value may be missing.
+  // These variables, shadowed by `values`. A value may be missing.
   Variables With(std::span<const bson::Element> values) const;
 
   // The value lives as long as this object.
   std::optional<bson::Value> Find(std::string_view name) const;
 
-  int64_t NowMillis() const;
+  int64_t NowMillis() const { return now_millis_; }
 
  private:
   struct Frame;
   std::shared_ptr<const Frame> frame_;
+  int64_t now_millis_ = WallMillis();
 };
 
 // Throws unless users may define a variable of this name.

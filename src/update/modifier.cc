@@ -132,9 +132,11 @@ Modifier ParseRename(const Element& field, const Variables&) {
 
 }  // namespace
 
-Modifier ParseSet(const Element& field, const Variables&) {
-  return {[value = field.value](const Site&) { return value; }};
+Modifier SetTo(Value value) {
+  return {[value](const Site&) { return value; }};
 }
+
+Modifier ParseSet(const Element& field, const Variables&) { return SetTo(field.value); }
 
 Modifier ParseUnset(const Element&, const Variables&) {
   return {[](const Site&) { return Value(); }, false};

@@ -42,6 +42,9 @@ Modifier ParsePop(const bson::Element& field, const expr::Variables& variables);
 Modifier ParsePull(const bson::Element& field, const expr::Variables& variables);
 Modifier ParsePullAll(const bson::Element& field, const expr::Variables& variables);
 
+// `value` is borrowed.
+Modifier SetTo(bson::Value value);
+
 // The modifier of the path that $rename moves a value away from.
 Modifier RenameSource();
 

@@ -81,13 +81,12 @@ void ParseOperators(View spec, const ArrayFilters& filters, const expr::Variable
 }
 
 Stages ParseStages(View specs, const expr::Variables& variables) {
-  const expr::Variables same_now = variables.With({});
   Stages stages;
   for (const auto& [index, spec] : specs) {
     if (!spec.is(Type::kDocument)) Fail(Code::kTypeMismatch, "a stage must be a document");
     if (spec.AsView().Count() != 1) Fail(Code{40323}, "a stage must have exactly one field");
     const auto [name, argument] = spec.AsView().front();
-    auto stage = project::Projection::ForStage(name, argument, same_now);
+    auto stage = project::Projection::ForStage(name, argument, variables);
     if (!stage) Fail(Code::kInvalidOptions, "an update cannot use the stage '{}'", name);
     stages.push_back(std::move(*stage));
   }
@@ -130,7 +129,7 @@ Document Seed(const filter::Filter& filter, bool only_id) {
       Fail(Code{111}, "an upserted replacement needs the whole _id, not '{}'", node.path);
     }
     if (only_id && node.path != "_id") continue;
-    tree.Insert(node.path, ParseSet({node.path, node.operand}, {}), {}, Code::kNotSingleValueField);
+    tree.Insert(node.path, SetTo(node.operand), {}, Code::kNotSingleValueField);
   }
   return tree.Apply({}, std::nullopt, true);
 }

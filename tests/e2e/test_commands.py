@@ -83,6 +83,23 @@ def test_bulk_writes_report_each_statement(db):
     assert db.c.count_documents({}) == 2
 
 
+def test_now_is_one_time_throughout_a_command(db):
+    fill(db.c, 1000)
+    db.c.bulk_write([UpdateOne({"_id": i}, [{"$set": {"at": "$$NOW"}}]) for i in range(1000)])
+    assert len(db.c.distinct("at")) == 1
+
+    fields = {f"t{i}": "$$NOW" for i in range(20_000)}  # Parsing them takes milliseconds.
+    assert len(set(db.c.find_one({}, {"_id": 0, **fields}).values())) == 1
+    [row] = db.c.aggregate([{"$limit": 1}, {"$project": {"_id": 0, **fields}}])
+    assert len(set(row.values())) == 1
+
+    odd = {"$mod": [{"$toLong": "$$NOW"}, 2]}
+    torn = {"$and": [{"$or": [{"$expr": odd}] * 5000}, {"$nor": [{"$expr": odd}] * 5000}]}
+    assert db.c.find_one({"_id": 0, **torn}) is None
+    assert db.c.distinct("n", {"_id": 0, **torn}) == []
+    assert db.c.delete_one({"_id": 0, **torn}).deleted_count == 0
+
+
 def test_a_write_concern_past_a_majority_waits_for_that_many(make_set):
     members = make_set(3)
     everyone = members.client.test.c.with_options(write_concern=WriteConcern(w=3))
