@@ -49,10 +49,12 @@ bool IsUpperBound(const Node& node) { return node.op == Op::kLt || node.op == Op
 // All that a comparison at `path` is offered.
 absl::InlinedVector<bson::Value, 4> ValuesAt(bson::View document, std::string_view path) {
   absl::InlinedVector<bson::Value, 4> values;
-  PathWalk(Leaf::kElementsAndWhole, [&](bson::Value value) {
-    values.push_back(expr::OrNull(value));
+  bool missed = false;  // Once is enough: a path can miss more often than a document has bytes.
+  const auto keep = [&](bson::Value value) {
+    if (!value.missing() || !std::exchange(missed, true)) values.push_back(expr::OrNull(value));
     return false;
-  }).Any(document, path);
+  };
+  PathWalk(Leaf::kElementsAndWhole, keep, Charge).Any(document, path);
   return values;
 }
 

@@ -77,27 +77,18 @@ std::optional<size_t> FindElement(const Node& node, Value array) {
   return std::nullopt;
 }
 
-// Thousands of conditions on one large document take seconds, and must obey the request's limits.
-void Charge(bson::View document) {
-  constexpr size_t kConditionBytes = 1 << 10;
-  constexpr size_t kBytesPerTick = 64 << 10;
-  thread_local size_t uncharged = 0;
-  uncharged += kConditionBytes + document.bytes().size();
-  if (uncharged < kBytesPerTick) return;
-  const auto ticks = static_cast<int64_t>(std::exchange(uncharged, 0) / kBytesPerTick);
-  if (Operation* const op = Operation::Current()) op->Tick(ticks);
-}
-
 bool MatchesPath(const Node& node, bson::View document, MatchDetails* details) {
   Charge(document);
   const bool element_match = node.op == Op::kElemMatchObject || node.op == Op::kElemMatchValue;
   std::optional<size_t> element;
-  PathWalk walk(element_match || node.op == Op::kSize ? Leaf::kWhole : Leaf::kElementsAndWhole,
-                [&](Value value) {
-                  if (!element_match) return Accepts(node, value);
-                  element = FindElement(node, value);
-                  return element.has_value();
-                });
+  PathWalk walk(
+      element_match || node.op == Op::kSize ? Leaf::kWhole : Leaf::kElementsAndWhole,
+      [&](Value value) {
+        if (!element_match) return Accepts(node, value);
+        element = FindElement(node, value);
+        return element.has_value();
+      },
+      Charge);
   if (!walk.Any(document, node.path)) return false;
   if (details != nullptr && (walk.position() || element)) {
     details->array_position = walk.position() ? walk.position() : element;
@@ -112,6 +103,17 @@ bool Combine(const Node& node, Test test) {
 }
 
 }  // namespace
+
+// Thousands of conditions on one large document take seconds, and must obey the request's limits.
+void Charge(bson::View document) {
+  constexpr size_t kConditionBytes = 1 << 10;
+  constexpr size_t kBytesPerTick = 64 << 10;
+  thread_local size_t uncharged = 0;
+  uncharged += kConditionBytes + document.bytes().size();
+  if (uncharged < kBytesPerTick) return;
+  const auto ticks = static_cast<int64_t>(std::exchange(uncharged, 0) / kBytesPerTick);
+  if (Operation* const op = Operation::Current()) op->Tick(ticks);
+}
 
 bool Accepts(const Node& node, Value value) {
   switch (node.op) {

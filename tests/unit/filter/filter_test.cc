@@ -4,6 +4,7 @@
 #include <gtest/gtest.h>
 
 #include "base/error.h"
+#include "base/operation.h"
 #include "bson/builder.h"
 #include "bson/json.h"
 
@@ -107,6 +108,30 @@ TEST(FilterTest, APathThatRepeatsAPositionDoesBoundedWork) {
   for (const int wanted : {1, 2}) {
     const bson::Document spec = bson::Builder().Add(path + ".x", wanted).Finish();
     EXPECT_EQ(Filter::Parse(spec).Matches(nested), wanted == 1);
+  }
+}
+
+// The document is small, but the path passes over its wide array once for each level above it.
+TEST(FilterTest, APathThatRepeatsAPositionObeysItsOperation) {
+  bson::Builder wide;
+  wide.OpenArray("0");
+  for (int i = 0; i < 2000; ++i) wide.PushOpen().OpenArray("0").Close().Close();
+  bson::Document nested = wide.Close().Finish();
+  std::string path = "0.0.0";
+  for (int i = 0; i < 80; ++i) {
+    nested = bson::Builder().OpenArray("0").Push(nested.view()).Close().Finish();
+    path += ".0.0";
+  }
+  const bson::Document one = bson::Builder().Add(path, 1).Finish();
+  bson::Builder clauses;
+  clauses.OpenArray("$or");
+  for (int i = 0; i < 100; ++i) clauses.PushOpen().Add(path, i).Close();
+  for (const bson::Document& spec : {one, clauses.Close().Finish()}) {
+    const Filter filter = Filter::Parse(spec);
+    Operation killed;
+    killed.Kill();
+    const Operation::Scope scope(killed);
+    EXPECT_THROW(filter.Matches(nested), Error);
   }
 }
 
