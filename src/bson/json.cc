@@ -8,17 +8,6 @@
 #include "bson/builder.h"
 
 namespace underway::bson {
-namespace {
-
-std::string Render(View document, char* (*render)(const bson_t*, size_t*)) {
-  bson_t wrapped;
-  CHECK(bson_init_static(&wrapped, reinterpret_cast<const uint8_t*>(document.bytes().data()),
-                         document.bytes().size()));
-  const std::unique_ptr<char, decltype(&bson_free)> json(render(&wrapped, nullptr), bson_free);
-  return json ? json.get() : R"({ "" : "<text that is not UTF-8>" })";
-}
-
-}  // namespace
 
 Document FromJson(std::string_view json) {
   bson_error_t error;
@@ -30,17 +19,20 @@ Document FromJson(std::string_view json) {
   return document;
 }
 
-std::string ToJson(View document) { return Render(document, bson_as_relaxed_extended_json); }
+std::string ToJson(View document) {
+  bson_t wrapped;
+  CHECK(bson_init_static(&wrapped, reinterpret_cast<const uint8_t*>(document.bytes().data()),
+                         document.bytes().size()));
+  const std::unique_ptr<char, decltype(&bson_free)> json(
+      bson_as_relaxed_extended_json(&wrapped, nullptr), bson_free);
+  return json ? json.get() : R"({ "" : "<text that is not UTF-8>" })";
+}
 
 std::string ToJson(Value value) {
   if (value.missing()) return "missing";
   static constexpr std::string_view kBefore = R"({ "" : )", kAfter = " }";
   const std::string json = ToJson(Builder().Add("", value).Finish());
   return json.substr(kBefore.size(), json.size() - kBefore.size() - kAfter.size());
-}
-
-std::string ToCanonicalJson(View document) {
-  return Render(document, bson_as_canonical_extended_json);
 }
 
 }  // namespace underway::bson

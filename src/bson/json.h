@@ -15,7 +15,4 @@ Document FromJson(std::string_view json);
 std::string ToJson(View document);
 std::string ToJson(Value value);
 
-// Canonical: every type is spelled out.
-std::string ToCanonicalJson(View document);
-
 }  // namespace underway::bson

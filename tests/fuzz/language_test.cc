@@ -3,13 +3,13 @@
 
 #include "aggregate/pipeline.h"
 #include "bson/compare.h"
-#include "bson/json.h"
 #include "expr/arena.h"
 #include "expr/path.h"
 #include "filter/filter.h"
 #include "fuzz/corpus.h"
 #include "project/projection.h"
 #include "support/applied_store.h"
+#include "support/literals.h"
 #include "support/temp_dir.h"
 #include "update/update.h"
 
@@ -120,7 +120,7 @@ TEST_F(FuzzWithStore, PlannedFiltersAgreeWithTheMatcher) {
     const int64_t expected = std::ranges::count_if(documents_, matches);
     Operation op;
     EXPECT_EQ(query::Count(store_.Current(), "d.c", {.filter = &filter}, op), expected)
-        << bson::ToCanonicalJson(conditions);
+        << test::Exactly(conditions);
   });
 }
 

@@ -21,7 +21,7 @@ inline bson::OwnedValue Val(const std::string& json) {
 }
 
 // Spells out types and field order, so that equal text means identical documents.
-inline std::string Exactly(bson::View document) { return bson::ToCanonicalJson(document); }
+std::string Exactly(bson::View document);
 
 // The code of the Error that `action` throws, or 0.
 template <class Action>

@@ -11,6 +11,7 @@
 
 #include "bson/json.h"
 #include "bson/key.h"
+#include "support/literals.h"
 #include "unit/query/fixture.h"
 #include "unit/query/workload.h"
 
@@ -29,7 +30,7 @@ std::string Visible(bson::View document, const expr::FieldSet* fields) {
   for (const bson::Element& field : document) {
     if (fields == nullptr || fields->names.contains(field.name)) out.Add(field);
   }
-  return bson::ToCanonicalJson(out.Finish());
+  return test::Exactly(out.Finish());
 }
 
 class Trial {
