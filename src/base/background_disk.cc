@@ -78,7 +78,7 @@ Transfer::Outcome Transfer::End(uint64_t written_bytes) const {
   for (const Direction direction : {kRead, kWrite}) {
     rates[direction].Set(static_cast<int64_t>(limits[direction].rate().value_or(0)));
   }
-  return {bytes, wait, until};
+  return {wait, until};
 }
 
 }  // namespace underway::background_disk

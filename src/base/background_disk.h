@@ -26,7 +26,6 @@ class Transfer {
   explicit Transfer(Direction direction);
 
   struct Outcome {
-    uint64_t bytes = 0;    // Charged.
     Clock::duration wait;  // For the disk.
     Deadline resume;       // When the thread may go on.
   };

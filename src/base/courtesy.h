@@ -23,6 +23,8 @@ class Pace {
   Pace(const Pace&) = delete;
   Pace& operator=(const Pace&) = delete;
 
+  // Somebody waits for this work, and it writes little beside what it reads.
+  virtual bool urgent() const = 0;
   // Sleeps as long as the work since the last call requires. Call it with no lock held.
   virtual void Rest() = 0;
   // The most to read or write between rests, and to have in flight.

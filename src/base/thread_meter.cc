@@ -27,6 +27,12 @@ ThreadMeter::~ThreadMeter() {
   if (statistics_ >= 0) close(statistics_);
 }
 
+uint64_t ThreadMeter::DiskBytes() {
+  rusage usage{};
+  getrusage(RUSAGE_THREAD, &usage);
+  return static_cast<uint64_t>(usage.ru_inblock) * kBlockBytes;
+}
+
 ThreadMeter::Gain ThreadMeter::Read() {
   rusage usage{};
   getrusage(RUSAGE_THREAD, &usage);

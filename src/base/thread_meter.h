@@ -20,6 +20,9 @@ class ThreadMeter {
   ThreadMeter(const ThreadMeter&) = delete;
   ThreadMeter& operator=(const ThreadMeter&) = delete;
 
+  // What the calling thread has ever had read from the disk itself. Much cheaper than Read.
+  static uint64_t DiskBytes();
+
   // Since the last call.
   Gain Read();
   Clock::time_point read_at() const { return read_at_; }

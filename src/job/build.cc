@@ -142,7 +142,7 @@ void Builder::Scan() {
   PinIfOutpaced();
   const RangeSet reach = ScanReach();
   RangeSet left = reach;
-  ScanRound(context_, source_, files_, *scan_cuts_, speed_, left, state_.runs);
+  ScanRound(context_, source_, files_, *scan_cuts_, speed_, buffers_, left, state_.runs);
   state_.scan_left.Remove(reach);
   state_.scan_left.Add(left);
   if (state_.scan_left.empty()) pinned_.reset();
@@ -204,7 +204,7 @@ void Builder::Consolidate() {
   if (state_.tally.rewrite_scale == 0) {
     context_.progress.Set(&Tally::rewrite_scale, state_.tally.documents * targets_.size() + 1);
   }
-  if (!pass_) pass_.emplace(context_, files_, speed_, state_.runs.consolidation->inputs);
+  if (!pass_) pass_.emplace(context_, files_, speed_, buffers_, state_.runs.consolidation->inputs);
   pass_->Consolidate(state_.runs);
   if (!state_.runs.consolidation) pass_.reset();
   Save();
@@ -215,7 +215,7 @@ void Builder::Merge() {
   if (context_.progress.Read().tally.entries == 0) {
     context_.progress.Set(&Tally::entries, EntryCount(state_.runs.runs));
   }
-  if (!pass_) pass_.emplace(context_, files_, speed_, state_.runs.runs);
+  if (!pass_) pass_.emplace(context_, files_, speed_, buffers_, state_.runs.runs);
   pass_->Merge(targets_, state_.merge_left, state_.runs);
   if (!state_.merge_left.empty()) return Save();
 

@@ -73,6 +73,7 @@ class Builder {
   // snapshot until the first barrier ends.
   bool needs_barrier_ = true;
   DiskSpeed speed_;
+  ScanBuffers buffers_;
   Stages stages_;
   Mark mark_;          // As the targets have it.
   Mark flushed_mark_;  // As a barrier has covered it. The scan stops there.

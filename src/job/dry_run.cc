@@ -54,13 +54,14 @@ class DryRun {
     RangeSet left(AllKeys());
     const std::vector<std::string> cuts = PlanScan(context_, collection, left);
     DiskSpeed speed;
+    ScanBuffers buffers;
     for (;; Check()) {
       if (runs_.NeedsConsolidation(FanInOf(context_.options), !left.empty())) {
-        MergePass pass(context_, files_, speed, runs_.consolidation->inputs);
+        MergePass pass(context_, files_, speed, buffers, runs_.consolidation->inputs);
         for (; runs_.consolidation; Check()) pass.Consolidate(runs_);
         for (const std::string& name : runs_.Unnamed(files_)) files_.files.Remove(name);
       } else if (!left.empty()) {
-        ScanRound(context_, source, files_, cuts, speed, left, runs_);
+        ScanRound(context_, source, files_, cuts, speed, buffers, left, runs_);
       } else {
         return;
       }

@@ -145,18 +145,20 @@ FanIn FanInOf(const Options& options) {
 }
 
 MergePass::MergePass(const Context& context, const SegmentFiles& files, DiskSpeed& speed,
-                     std::span<const Run> runs)
+                     ScanBuffers& buffers, std::span<const Run> runs)
     : context_(context),
       files_(files),
       speed_(speed),
+      buffers_(buffers),
       cuts_(SplitRuns(files, runs, PieceCount(runs, context.Threads(), files.compress))),
       round_bytes_(files.compress ? std::max(kLeastRoundBytes, FileBytes(runs) / kRoundsToFreeRuns)
                                   : kNoLimit) {}
 
-RoundLimits MergePass::LimitsFor(std::span<const Run> runs, uint64_t write_bytes) const {
+RoundLimits MergePass::LimitsFor(std::span<const Run> runs, uint64_t write_bytes) {
   const uint64_t least = BlockBytes(runs) + kWriterBytes;
   return {.least_worker_bytes = least,
           .most_worker_bytes = std::max(least, kMostWorkerBytes),
+          .held_bytes = buffers_.Shed(),
           .most_workers = speed_.workers().value_or(
               runs.size() > kFewRuns ? DiskSpeed::kLeastWorkers : context_.Threads()),
           .write_bytes = std::min(write_bytes, context_.WritableBytes())};

@@ -12,6 +12,7 @@
 #include "job/merger.h"
 #include "job/round.h"
 #include "job/run_set.h"
+#include "job/scan_buffers.h"
 
 namespace underway::job {
 
@@ -20,9 +21,9 @@ FanIn FanInOf(const Options& options);
 // One pass over a set of runs, which may only be trimmed meanwhile. After a throw, use another.
 class MergePass {
  public:
-  // All but `runs` must outlive it.
+  // All but `runs` must outlive it. Each round sheds some of the `buffers`.
   MergePass(const Context& context, const SegmentFiles& files, DiskSpeed& speed,
-            std::span<const Run> runs);
+            ScanBuffers& buffers, std::span<const Run> runs);
 
   // Advances the set's consolidation.
   void Consolidate(RunSet& runs);
@@ -33,13 +34,14 @@ class MergePass {
   void Merge(std::span<const store::Target> targets, RangeSet& left, RunSet& runs);
 
  private:
-  RoundLimits LimitsFor(std::span<const Run> runs, uint64_t write_bytes) const;
+  RoundLimits LimitsFor(std::span<const Run> runs, uint64_t write_bytes);
   std::unique_ptr<Merger> Open(std::span<const Run> runs, const Range& piece);
   void Park(const Range& rest, std::unique_ptr<Merger> merger);
 
   const Context& context_;
   const SegmentFiles& files_;
   DiskSpeed& speed_;
+  ScanBuffers& buffers_;
   std::vector<std::string> cuts_;
   uint64_t round_bytes_;
 

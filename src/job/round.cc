@@ -43,16 +43,20 @@ Round::Round(const Context& context, std::vector<Range> pieces, const RoundLimit
       write_limit_(limits.write_bytes),
       workers_(
           std::max<size_t>(1, std::min({context.Threads(), pieces_.size(), limits.most_workers}))),
-      lease_(context.memory, limits.least_worker_bytes, workers_ * limits.most_worker_bytes),
+      lease_(context.memory, limits.least_worker_bytes,
+             limits.held_bytes + workers_ * limits.most_worker_bytes),
+      bytes_(std::max(lease_.bytes() - std::min(lease_.bytes(), limits.held_bytes),
+                      std::min(lease_.bytes(), limits.least_worker_bytes))),
       deadline_(Clock::now() + context.options.checkpoint_interval) {
   if (limits.least_worker_bytes > 0) {
-    workers_ = std::clamp<size_t>(lease_.bytes() / limits.least_worker_bytes, 1, workers_);
+    workers_ = std::clamp<size_t>(bytes_ / limits.least_worker_bytes, 1, workers_);
   }
 }
 
 void Round::Run(const std::function<void()>& work) {
   std::exception_ptr failure;
-  Shifts shifts(context_.pacer, context_.throttle, workers_, deadline_ + kLongestOverrun);
+  Shifts shifts(context_.pacer, context_.throttle, workers_, deadline_ + kLongestOverrun,
+                /*urgent=*/!context_.migration);
   const auto guarded = [&](size_t number) {
     NameThread("job-worker");
     const Background background(Background::kJob);

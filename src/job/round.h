@@ -44,6 +44,7 @@ struct Context {
 struct RoundLimits {
   uint64_t least_worker_bytes = 0;  // Memory. There are fewer workers rather than less for each.
   uint64_t most_worker_bytes = 0;
+  uint64_t held_bytes = 0;  // Of the round's memory, the job already uses this much.
   size_t most_workers = std::numeric_limits<size_t>::max();
   uint64_t write_bytes = std::numeric_limits<uint64_t>::max();
 };
@@ -54,11 +55,12 @@ class Round {
 
   // Runs `work` on each worker, and throws the first failure.
   void Run(const std::function<void()>& work);
+  size_t workers() const { return workers_; }
   const RangeSet& done() const { return done_; }
 
   // The rest is for workers.
 
-  uint64_t worker_bytes() const { return lease_.bytes() / workers_; }
+  uint64_t worker_bytes() const { return bytes_ / workers_; }
   // The next range, unless the round is over. The first claim succeeds, so every round advances.
   std::optional<Range> Claim();
   // Records finished keys, and calls `collect`, under one lock, to hand over what they yielded.
@@ -111,6 +113,7 @@ class Round {
   const uint64_t write_limit_;
   size_t workers_;
   MemoryPool::Lease lease_;
+  const uint64_t bytes_;  // For the workers.
   const Deadline deadline_;
   std::atomic<bool> over_ = false;
   std::atomic<size_t> claimed_ = 0;

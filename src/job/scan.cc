@@ -6,7 +6,6 @@
 #include <utility>
 
 #include "base/background_disk.h"
-#include "job/sort_buffer.h"
 #include "store/flushed.h"
 
 namespace underway::job {
@@ -74,7 +73,7 @@ class Tables {
 class Scanner {
  public:
   Scanner(Round& round, const ScanSource& source, Tables& tables, const SegmentFiles& files,
-          uint64_t spill_bytes, std::vector<Run>& out)
+          SortBuffer& buffer, uint64_t spill_bytes, std::vector<Run>& out)
       : round_(round),
         source_(source),
         tables_(tables),
@@ -82,8 +81,7 @@ class Scanner {
         out_(out),
         spill_bytes_(spill_bytes),
         stride_(round, &Tally::scanned, 1),
-        // The rest is for the store's read-ahead and the segment being written.
-        buffer_(round.worker_bytes() * 3 / 4),
+        buffer_(buffer),
         multikey_(source.targets.size()) {}
 
   void Work() {
@@ -192,7 +190,7 @@ class Scanner {
   uint64_t turn_bytes_ = TurnBytes(/*first=*/true);
   uint64_t bytes_ = 0;
   Round::Stride stride_;
-  SortBuffer buffer_;
+  SortBuffer& buffer_;
   Run run_;                         // What `buffer_` will become.
   std::vector<uint32_t> multikey_;  // By slot: the multikey entries in `buffer_`.
   store::DocumentKey key_;
@@ -228,13 +226,15 @@ std::vector<std::string> PlanScan(const Context& context, const store::Collectio
 }
 
 void ScanRound(const Context& context, const ScanSource& source, const SegmentFiles& files,
-               const std::vector<std::string>& cuts, DiskSpeed& speed, RangeSet& left,
-               RunSet& runs) {
+               const std::vector<std::string>& cuts, DiskSpeed& speed, ScanBuffers& buffers,
+               RangeSet& left, RunSet& runs) {
   Round round(context, left.CutAt(cuts),
               {.least_worker_bytes = std::min(kLeastWorkerBytes, context.options.memory_bytes / 4),
                .most_worker_bytes = WorkerBytes(source),
                .most_workers = speed.workers().value_or(context.Threads()),
                .write_bytes = context.WritableBytes()});
+  // The rest is for the store's read-ahead and the segment being written.
+  buffers.Fit(round.workers(), round.worker_bytes() * 3 / 4);
   std::vector<Run> made;
   Tables tables(context.store, source);
   const uint64_t spill_bytes =
@@ -242,7 +242,8 @@ void ScanRound(const Context& context, const ScanSource& source, const SegmentFi
   std::vector<uint64_t> learned;
   speed.BeginRound();
   round.Run([&] {
-    Scanner scanner(round, source, tables, files, spill_bytes, made);
+    SortBuffer& buffer = buffers.of(Shifts::Worker::Current().number());
+    Scanner scanner(round, source, tables, files, buffer, spill_bytes, made);
     scanner.Work();
     speed.Add(scanner.bytes());
     if (scanner.bytes() > 0) round.Finish({}, [&] { learned.push_back(scanner.spill_bytes()); });

@@ -10,6 +10,7 @@
 #include "job/disk_speed.h"
 #include "job/round.h"
 #include "job/run_set.h"
+#include "job/scan_buffers.h"
 
 namespace underway::job {
 
@@ -37,9 +38,9 @@ std::vector<std::string> PlanScan(const Context& context, const store::Collectio
                                   RangeSet& left);
 
 // One round. Takes what it scanned out of `left`, and adds to `runs`; if it throws, it does
-// neither.
+// neither, and `buffers` may not be used again.
 void ScanRound(const Context& context, const ScanSource& source, const SegmentFiles& files,
-               const std::vector<std::string>& cuts, DiskSpeed& speed, RangeSet& left,
-               RunSet& runs);
+               const std::vector<std::string>& cuts, DiskSpeed& speed, ScanBuffers& buffers,
+               RangeSet& left, RunSet& runs);
 
 }  // namespace underway::job

@@ -21,13 +21,17 @@ constexpr std::chrono::seconds kDiskGrace{2};
 constexpr Seconds kStall{0.003};         // A disk with time to spare moves a burst sooner.
 constexpr double kLeastDiskShare = 0.1;  // Stalls are paid for as at this share, or a higher.
 constexpr double kBurstBytesPerCore = 2 << 20;
+// A migration that requests have pressed down to one worker still delays each sync by a burst.
+constexpr double kPatientBurstBytesPerCore = 128 << 10;
 
 }  // namespace
 
-Shifts::Shifts(const Pacer& pacer, const Throttle& throttle, size_t workers, Deadline overdue)
+Shifts::Shifts(const Pacer& pacer, const Throttle& throttle, size_t workers, Deadline overdue,
+               bool urgent)
     : pacer_(pacer),
       throttle_(throttle),
       overdue_(overdue),
+      urgent_(urgent),
       present_((uint64_t{1} << workers) - 1) {
   CHECK(workers <= kMostWorkers);
   ++pacer_.usage().rounds;
@@ -46,8 +50,9 @@ Shifts::Worker& Shifts::Worker::Current() {
 }
 
 size_t Shifts::Worker::BurstBytes() const {
-  return std::clamp(static_cast<size_t>(Share() * kBurstBytesPerCore), kLeastBurstBytes,
-                    kMostBurstBytes);
+  double bytes = Share() * kBurstBytesPerCore;
+  if (!urgent()) bytes = std::min(bytes, shifts_.pacer_.allowance() * kPatientBurstBytesPerCore);
+  return std::clamp(static_cast<size_t>(bytes), kLeastBurstBytes, kMostBurstBytes);
 }
 
 void Shifts::Worker::Transferred(Clock::duration wait) {

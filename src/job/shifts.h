@@ -23,7 +23,7 @@ class Shifts {
   // From `overdue` on nobody rests: a checkpoint waits for what they hold, and a crash would lose
   // it.
   Shifts(const Pacer& pacer, const Throttle& throttle, size_t workers,
-         Deadline overdue = kNoDeadline);
+         Deadline overdue = kNoDeadline, bool urgent = false);
   ~Shifts();
   Shifts(const Shifts&) = delete;
   Shifts& operator=(const Shifts&) = delete;
@@ -37,6 +37,7 @@ class Shifts {
     // The calling thread's.
     static Worker& Current();
 
+    bool urgent() const override { return shifts_.urgent_; }
     // Sleeps until the allowance has paid for the time since the last call, disk waits included.
     void Rest() override;
     size_t BurstBytes() const override;
@@ -59,6 +60,7 @@ class Shifts {
   const Pacer& pacer_;
   const Throttle& throttle_;
   const Deadline overdue_;
+  const bool urgent_;
   std::atomic<uint32_t> present_;  // A bit for each worker that has not left.
 };
 

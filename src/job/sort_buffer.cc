@@ -155,6 +155,18 @@ SortBuffer::SortBuffer(size_t capacity_bytes)
 
 SortBuffer::~SortBuffer() { munmap(memory_, mapped_); }
 
+void SortBuffer::Resize(size_t capacity_bytes) {
+  CHECK(count_ == 0);
+  const size_t mapped = WholePages(capacity_bytes + kHeadroomBytes);
+  if (mapped > mapped_) {
+    munmap(std::exchange(memory_, Map(mapped)), mapped_);
+  } else if (mapped < mapped_) {
+    munmap(memory_ + mapped, mapped_ - mapped);
+  }
+  mapped_ = mapped;
+  capacity_ = capacity_bytes;
+}
+
 void SortBuffer::Grow(size_t more_bytes) {
   const size_t mapped = WholePages(mapped_ + mapped_ / 4 + more_bytes + kEntryOverhead);
   char* memory = Map(mapped);

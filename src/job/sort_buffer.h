@@ -35,6 +35,10 @@ class SortBuffer {
     bytes_ += size;
   }
 
+  // Only while it is empty. Unless it grows, it keeps the pages that it has touched.
+  void Resize(size_t capacity_bytes);
+
+  size_t capacity() const { return capacity_; }
   bool full() const { return used() >= capacity_; }
   size_t bytes() const { return bytes_; }
 

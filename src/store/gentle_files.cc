@@ -11,6 +11,8 @@
 #include "base/background_disk.h"
 #include "base/courtesy.h"
 #include "base/pages.h"
+#include "base/thread_meter.h"
+#include "store/coldness.h"
 #include "store/shredder.h"
 #include "store/table_reads.h"
 
@@ -23,23 +25,28 @@ using rocksdb::IODebugContext;
 using rocksdb::IOOptions;
 using rocksdb::IOStatus;
 
-constexpr size_t kMostWritebackBytes = 256 << 10;
 constexpr uint64_t kPassedBytes = 3 * kMostBurstBytes;  // Behind its read-ahead, a scan is done.
 constexpr int kManyLevel0Tables = 20;                   // Half of what slows writes.
 constexpr std::chrono::seconds kHurry{10};
 
-struct Moved {
-  IOStatus status;
-  uint64_t bytes = 0;  // To or from the disk itself.
-};
+// Whether the calling thread works for a build, or for a migration.
+bool Building() { return Pace::Current() != nullptr && Pace::Current()->urgent(); }
+bool Migrating() { return Pace::Current() != nullptr && !Pace::Current()->urgent(); }
+
+uint64_t PageStart(uint64_t offset) { return offset - offset % kPageBytes; }
+
+// From the kernel's cache. A page that is only partly within these offsets stays.
+void Drop(auto& file, uint64_t from, uint64_t to) {
+  if (from < to) file.InvalidateCache(from, to - from).PermitUncheckedError();
+}
 
 // Does one transfer of background work, and then waits until the disk has room for another.
 // RocksDB gives a flush or compaction the user's priority while writes are slowed for it.
-Moved Paced(background_disk::Direction direction, uint64_t written_bytes, const IOOptions& options,
-            const auto& transfer) {
+IOStatus Paced(background_disk::Direction direction, uint64_t written_bytes,
+               const IOOptions& options, const auto& transfer) {
   const background_disk::Transfer measured(direction);
   IOStatus status = transfer();
-  const auto [bytes, wait, resume] = measured.End(written_bytes);
+  const auto [wait, resume] = measured.End(written_bytes);
   if (Pace* pace = Pace::Current()) {
     pace->Transferred(wait);
     pace->SleepUntil(resume);
@@ -47,7 +54,7 @@ Moved Paced(background_disk::Direction direction, uint64_t written_bytes, const 
              !background_disk::UpkeepIsHurried()) {
     std::this_thread::sleep_until(resume);
   }
-  return {std::move(status), bytes};
+  return status;
 }
 
 // Of all readers, only a compaction has a priority.
@@ -57,8 +64,11 @@ bool IsBackground(const IOOptions& options) {
 
 class PacedReader : public rocksdb::FSRandomAccessFileOwnerWrapper {
  public:
-  PacedReader(std::unique_ptr<FSRandomAccessFile> file, bool scanned)
-      : FSRandomAccessFileOwnerWrapper(std::move(file)), scanned_(scanned) {}
+  PacedReader(std::unique_ptr<FSRandomAccessFile> file, const std::string& path, Coldness& coldness)
+      : FSRandomAccessFileOwnerWrapper(std::move(file)),
+        scanned_(Pace::Current() != nullptr && path.ends_with(".sst")),
+        run_(path.ends_with(".run")),
+        coldness_(coldness) {}
 
   IOStatus Read(uint64_t offset, size_t size, const IOOptions& options, rocksdb::Slice* result,
                 char* scratch, IODebugContext* debug) const override {
@@ -69,14 +79,14 @@ class PacedReader : public rocksdb::FSRandomAccessFileOwnerWrapper {
     IOStatus status;
     do {
       const size_t wanted = std::min(burst, size - done);
-      status =
-          Paced(kRead, 0, options, [&] {
-            return target()->Read(offset + done, wanted, options, result, scratch + done, debug);
-          }).status;
+      status = Paced(kRead, 0, options, [&] {
+        return target()->Read(offset + done, wanted, options, result, scratch + done, debug);
+      });
       done += result->size();
       if (result->size() < wanted) break;
     } while (status.ok() && done < size);
     *result = {scratch, done};
+    if (run_ && Migrating() && coldness_.cold()) Drop(*target(), PageStart(offset), offset + done);
     return status;
   }
 
@@ -89,7 +99,8 @@ class PacedReader : public rocksdb::FSRandomAccessFileOwnerWrapper {
                     IODebugContext* debug) override {
     if (!IsBackground(options)) return target()->Prefetch(offset, size, options, debug);
     const bool limited = size > 0 && background_disk::Limit(kRead);
-    const Moved moved = Paced(kRead, 0, options, [&] {
+    const uint64_t disk_bytes = ThreadMeter::DiskBytes();
+    IOStatus fetched = Paced(kRead, 0, options, [&] {
       IOStatus status = target()->Prefetch(offset, size, options, debug);
       if (!status.ok() || !limited) return status;
       // The limit must hear of a stall at once.
@@ -97,26 +108,28 @@ class PacedReader : public rocksdb::FSRandomAccessFileOwnerWrapper {
       rocksdb::Slice read;
       return target()->Read(offset + size - 1, 1, options, &read, &last, debug);
     });
-    if (limited && scanned_ && moved.bytes > size / 2 && offset > kPassedBytes) {
-      target()->InvalidateCache(offset - kPassedBytes, size + kPageBytes).PermitUncheckedError();
+    const bool from_disk = ThreadMeter::DiskBytes() - disk_bytes > size / 2;
+    if (Migrating()) coldness_.Fetched(size, from_disk);
+    if ((limited || Migrating()) && scanned_ && from_disk && offset > kPassedBytes) {
+      Drop(*target(), PageStart(offset - kPassedBytes), offset - kPassedBytes + size);
     }
-    return moved.status;
+    return fetched;
   }
 
  private:
   const bool scanned_;  // A table that a job reads once, in order.
+  const bool run_;
+  Coldness& coldness_;
 };
 
 // Writes back as it goes, a burst at a time, and rests between bursts.
 class PacedWriter : public rocksdb::FSWritableFileOwnerWrapper {
  public:
-  PacedWriter(std::unique_ptr<FSWritableFile> file, bool run)
-      : FSWritableFileOwnerWrapper(std::move(file)), run_(run) {}
+  PacedWriter(std::unique_ptr<FSWritableFile> file, bool run, const Coldness& coldness)
+      : FSWritableFileOwnerWrapper(std::move(file)), run_(run), coldness_(coldness) {}
 
   IOStatus Close(const IOOptions& options, IODebugContext* debug) override {
-    if (run_ && background_disk::Limit(kWrite)) {
-      target()->InvalidateCache(0, 0).PermitUncheckedError();
-    }
+    if (Uncached()) Drop(*target(), 0, PageStart(size_) + kPageBytes);
     return target()->Close(options, debug);
   }
 
@@ -124,21 +137,23 @@ class PacedWriter : public rocksdb::FSWritableFileOwnerWrapper {
                   IODebugContext* debug) override {
     Pace* pace = Pace::Current();
     for (std::string_view rest = data.ToStringView(); !rest.empty();) {
-      const size_t burst = std::min(BurstBytes(), kMostWritebackBytes);
+      // Half, since one is still in flight while the next is written.
+      const size_t burst = std::max(BurstBytes() / 2, kLeastBurstBytes);
       const std::string_view piece = rest.substr(0, burst);
       rest.remove_prefix(piece.size());
       if (IOStatus status = target()->Append(piece, options, debug); !status.ok()) return status;
       size_ += piece.size();
       if (size_ - sent_ < burst) continue;
-      const uint64_t from = std::exchange(sent_, size_ - size_ % kPageBytes);
+      const uint64_t from = std::exchange(sent_, PageStart(size_));
       IOStatus status = Paced(kWrite, sent_ - from, options, [&] {
-                          IOStatus sent = target()->RangeSync(from, sent_ - from, options, debug);
-                          if (!sent.ok() || !background_disk::Limit(kWrite)) return sent;
-                          // Each call waits for the one before, and the limit must hear of a stall
-                          // at once.
-                          return target()->RangeSync(from, sent_ - from, options, debug);
-                        }).status;
+        IOStatus sent = target()->RangeSync(from, sent_ - from, options, debug);
+        if (!sent.ok() || !background_disk::Limit(kWrite)) return sent;
+        // Each call waits for the one before, and the limit must hear of a stall
+        // at once.
+        return target()->RangeSync(from, sent_ - from, options, debug);
+      });
       if (!status.ok()) return status;
+      if (Uncached()) Drop(*target(), 0, from);
       if (pace != nullptr) pace->Rest();
     }
     return IOStatus::OK();
@@ -156,7 +171,12 @@ class PacedWriter : public rocksdb::FSWritableFileOwnerWrapper {
   }
 
  private:
+  bool Uncached() const {
+    return (run_ && background_disk::Limit(kWrite)) || (Migrating() && coldness_.cold());
+  }
+
   const bool run_;
+  const Coldness& coldness_;
   uint64_t size_ = 0;
   uint64_t sent_ = 0;  // To the disk.
 };
@@ -193,9 +213,7 @@ class GentleFiles : public rocksdb::FileSystemWrapper {
                                std::unique_ptr<rocksdb::FSRandomAccessFile>* file,
                                IODebugContext* debug) override {
     IOStatus status = target()->NewRandomAccessFile(path, options, file, debug);
-    if (status.ok())
-      *file = std::make_unique<PacedReader>(std::move(*file),
-                                            Pace::Current() != nullptr && path.ends_with(".sst"));
+    if (status.ok()) *file = std::make_unique<PacedReader>(std::move(*file), path, coldness_);
     return status;
   }
 
@@ -203,11 +221,13 @@ class GentleFiles : public rocksdb::FileSystemWrapper {
                            std::unique_ptr<rocksdb::FSWritableFile>* file,
                            IODebugContext* debug) override {
     IOStatus status = target()->NewWritableFile(path, options, file, debug);
-    if (status.ok() && (path.ends_with(".sst") || path.ends_with(".tmp"))) {
+    // Freeing costs a disk about as much as writing, so a build leaves that for later.
+    if (status.ok() && (path.ends_with(".sst") || path.ends_with(".tmp")) && !Building()) {
       *file = std::make_unique<CountedWriter>(std::move(*file), shredder_);
     }
     if (status.ok() && path.ends_with(Pace::Current() != nullptr ? ".tmp" : ".sst")) {
-      *file = std::make_unique<PacedWriter>(std::move(*file), path.ends_with(".run.tmp"));
+      *file =
+          std::make_unique<PacedWriter>(std::move(*file), path.ends_with(".run.tmp"), coldness_);
     }
     return status;
   }
@@ -228,6 +248,7 @@ class GentleFiles : public rocksdb::FileSystemWrapper {
 
  private:
   Shredder shredder_;
+  Coldness coldness_;
 };
 
 }  // namespace
