@@ -3,8 +3,10 @@
 // A request's read or sync queues behind whatever is in flight. So a paced thread (base/courtesy.h)
 // keeps no more writes in flight than its pace allows, and files are freed in steps (shredder.h).
 // Paced threads, flushes and compactions also share the limits of base/background_disk.h.
-// Under a limit, a job does not leave its runs, or the tables that it read from the disk, in the
-// kernel's cache: they would push out what requests need, and reclaiming them takes a core.
+//
+// A migration of cold data (coldness.h) leaves nothing in the kernel's cache, and under a limit a
+// build leaves only its index. Those pages would push out what requests need, and reclaiming them
+// takes a core.
 #pragma once
 
 namespace rocksdb {

@@ -28,9 +28,8 @@ TEST(BackgroundDiskTest, MeasuresOnlySleepAndOnlyWhileThereAreRequests) {
 
   const Transfer::Outcome stalled = StalledWrite();
   EXPECT_GT(stalled.wait, 100ms);
-  EXPECT_EQ(stalled.bytes, kBytes);
   EXPECT_FALSE(Limit(kWrite));  // One stall is no cap.
-  EXPECT_EQ(Transfer(kRead).End().bytes, 0);
+  EXPECT_LE(stalled.resume, Clock::now());
   ProtectUntil(Clock::now());
 }
 

@@ -8,6 +8,7 @@
 #include <random>
 
 #include "job/merger.h"
+#include "job/scan_buffers.h"
 #include "job/sort_buffer.h"
 #include "support/temp_dir.h"
 
@@ -69,6 +70,26 @@ TEST(SortBuffer, SortsAnyKeysAndGrowsPastItsCapacity) {
     std::ranges::sort(expected);
     ASSERT_EQ(sorted, expected);
   }
+}
+
+TEST(ScanBuffers, FitEachRoundAndAreShedInParts) {
+  constexpr uint64_t kMiB = 1 << 20;
+  ScanBuffers buffers;
+  const std::string value(1000, 'v');
+  for (const uint64_t bytes : {8 * kMiB, kMiB, 2 * kMiB}) {
+    buffers.Fit(3, bytes);
+    SortBuffer& buffer = buffers.of(2);
+    size_t added = 0;
+    for (; !buffer.full(); ++added) buffer.Add(0, std::to_string(added), value);
+    EXPECT_NEAR(buffer.bytes(), bytes, bytes / 16);
+    buffer.Drain([&](std::string_view, std::string_view v) { added -= v == value; });
+    EXPECT_EQ(added, 0);
+  }
+
+  buffers.Fit(2, 40 * kMiB);
+  for (const uint64_t left : {48, 16, 0, 0}) EXPECT_EQ(buffers.Shed(), left * kMiB);
+  buffers.Fit(1, kMiB);
+  EXPECT_EQ(buffers.of(0).capacity(), kMiB);
 }
 
 class RunTest : public testing::TestWithParam<bool> {

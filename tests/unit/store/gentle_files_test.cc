@@ -1,0 +1,102 @@
+#include "store/gentle_files.h"
+
+#include <fcntl.h>
+#include <gtest/gtest.h>
+#include <sys/mman.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <vector>
+
+#include "base/courtesy.h"
+#include "base/pages.h"
+#include "store/files.h"
+#include "support/temp_dir.h"
+
+namespace underway::store {
+namespace {
+
+constexpr size_t kFileBytes = 64 << 20;
+constexpr size_t kPieceBytes = 256 << 10;
+
+class Unhurried final : public Pace {
+ public:
+  explicit Unhurried(bool urgent) : urgent_(urgent) {}
+
+  bool urgent() const override { return urgent_; }
+  void Rest() override {}
+  size_t BurstBytes() const override { return kMostBurstBytes; }
+  void Transferred(Clock::duration /*wait*/) override {}
+  void SleepUntil(Deadline /*until*/) override {}
+
+ private:
+  const bool urgent_;
+};
+
+class GentleFilesTest : public testing::Test {
+ protected:
+  void SetUp() override {
+    Write("cold.run");
+    const int fd = open(files_.Path("cold.run").c_str(), O_RDONLY);
+    posix_fadvise(fd, 0, 0, POSIX_FADV_DONTNEED);
+    close(fd);
+    if (CachedShare("cold.run") > 0.1) GTEST_SKIP() << "this file system lives in memory";
+  }
+
+  void Write(std::string_view name) {
+    FileWriter writer(files_, name);
+    while (writer.size() < kFileBytes) writer.Append(piece_);
+    writer.Finish();
+  }
+
+  void Read(std::string_view name) {
+    const FileReader reader(files_, name);
+    std::string read(kPieceBytes, '\0');
+    for (size_t offset = 0; offset < kFileBytes; offset += kPieceBytes) {
+      reader.Prefetch(offset, kPieceBytes);
+      reader.Read(offset, kPieceBytes, read.data());
+      ASSERT_TRUE(read == piece_);
+    }
+  }
+
+  double CachedShare(std::string_view name) const {
+    const int fd = open(files_.Path(name).c_str(), O_RDONLY);
+    void* mapped = mmap(nullptr, kFileBytes, PROT_READ, MAP_SHARED, fd, 0);
+    std::vector<unsigned char> pages(kFileBytes / kPageBytes);
+    EXPECT_EQ(mincore(mapped, kFileBytes, pages.data()), 0);
+    munmap(mapped, kFileBytes);
+    close(fd);
+    const auto cached = std::ranges::count_if(pages, [](int page) { return (page & 1) != 0; });
+    return static_cast<double>(cached) / static_cast<double>(pages.size());
+  }
+
+  const test::TempDir dir_;
+  Files files_{GentleEnv(), dir_.path()};
+  const std::string piece_ = std::string(kPieceBytes, 'x');
+};
+
+TEST_F(GentleFilesTest, AMigrationLeavesFilesInTheCacheOnlyIfItsInputWasThere) {
+  Write("warm.sst");
+  const Unhurried migration(/*urgent=*/false);
+  Read("warm.sst");
+  Write("first.run");
+  EXPECT_GT(CachedShare("first.run"), 0.5);
+
+  Read("cold.run");
+  Write("second.run");
+  EXPECT_LT(CachedShare("second.run"), 0.1);
+  Read("second.run");
+  EXPECT_LT(CachedShare("second.run"), 0.1);
+  EXPECT_GT(CachedShare("warm.sst"), 0.5);
+}
+
+TEST_F(GentleFilesTest, ABuildKeepsItsRunsInTheCache) {
+  const Unhurried build(/*urgent=*/true);
+  Read("cold.run");
+  Write("new.run");
+  EXPECT_GT(CachedShare("cold.run"), 0.5);
+  EXPECT_GT(CachedShare("new.run"), 0.5);
+}
+
+}  // namespace
+}  // namespace underway::store
