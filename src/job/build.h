@@ -66,6 +66,7 @@ class Builder {
   store::Store& store_;
   const Work& work_;
   const SegmentFiles files_;
+  const std::shared_ptr<void> postponement_ = store_.PostponeCompactions();
   Saver saver_;
   Checkpoint state_;
   bool complete_ = false;

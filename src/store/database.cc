@@ -6,6 +6,7 @@
 #include <rocksdb/file_system.h>
 #include <rocksdb/listener.h>
 
+#include "base/background_disk.h"
 #include "base/logging.h"
 #include "store/cache_keeper.h"
 #include "store/cursor.h"
@@ -17,6 +18,7 @@ namespace underway::store {
 namespace {
 
 constexpr uint64_t kMemtableEntryBytes = 32;  // Besides its key and value.
+constexpr std::chrono::milliseconds kPostponement{20};
 
 // Their keys are distinct: a session's begins with a letter that no prefix reaches.
 bool CachesValues(Family family) {
@@ -46,6 +48,18 @@ class Database::Listener : public rocksdb::EventListener {
     HurryIfBehind(*db, database_.handles_[flush.cf_id]);
     database_.small_tables_.OnFlushed(*db, database_.handles_[flush.cf_id], flush.file_path,
                                       flush.table_properties.data_size);
+  }
+  // RocksDB holds no lock here, and has only reserved the inputs.
+  void OnCompactionBegin(rocksdb::DB* /*db*/, const rocksdb::CompactionJobInfo& job) override {
+    if (job.compaction_reason == rocksdb::CompactionReason::kManualCompaction) return;
+    uint64_t bytes = 0;
+    for (const auto& [path, table] : job.table_properties) bytes += table->data_size;
+    while (database_.postponer_.Postpones(bytes) && !background_disk::UpkeepIsHurried()) {
+      std::this_thread::sleep_for(kPostponement);
+    }
+  }
+  void OnStallConditionsChanged(const rocksdb::WriteStallInfo& /*stall*/) override {
+    database_.postponer_.GiveUp();
   }
   void OnBackgroundError(rocksdb::BackgroundErrorReason /*reason*/,
                          rocksdb::Status* status) override {
@@ -241,7 +255,7 @@ void Database::SetLayer(std::shared_ptr<Layer> layer) {
 bool Database::LayerIsOverdue() const { return layer_ && unflushed_bytes_ >= overdue_at_bytes_; }
 
 void Database::StartFlush() {
-  unflushed_bytes_ = 0;
+  postponer_.Flushing(unflushed_bytes_.exchange(0));
   {
     const std::lock_guard lock(mutex_);
     flushing_.push_back(last_);
@@ -289,6 +303,7 @@ bool Database::AwaitDurableOrIdle(Ticket ticket) {
 
 void Database::Free(Prefix prefix) {
   ThrowIfStopped();
+  postponer_.GiveUp();  // It may have reserved some of these tables.
   const std::string first = PrefixBytes(prefix);
   // Past every section, yet short of the next prefix, whose keys may be in a memtable.
   const std::string last = first + '\xff';
@@ -317,6 +332,7 @@ void Database::RequireRead(const rocksdb::Status& status, Family family) const {
 }
 
 void Database::Stop(const Error& error) {
+  postponer_.GiveUp();
   {
     const std::lock_guard lock(mutex_);
     if (failure_) return;

@@ -22,6 +22,7 @@
 #include "store/files.h"
 #include "store/layer.h"
 #include "store/layout.h"
+#include "store/postponer.h"
 #include "store/small_tables.h"
 #include "store/tuning.h"
 #include "store/value_cache.h"
@@ -40,6 +41,7 @@ class Database {
     return handles_[static_cast<size_t>(family)];
   }
   Files& files() { return *files_; }
+  Postponer& postponer() { return postponer_; }
   // Summed over the families.
   uint64_t Property(const std::string& name) const;
 
@@ -108,6 +110,7 @@ class Database {
   const std::filesystem::path directory_;
   const uint64_t flush_bytes_;
   const std::function<void(const Error&)> on_fault_;
+  Postponer postponer_{flush_bytes_};
   std::unique_ptr<GarbageFilter> filter_;
   std::unique_ptr<rocksdb::Env> guarded_env_;
   std::unique_ptr<rocksdb::DB> db_;

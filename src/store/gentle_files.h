@@ -19,7 +19,7 @@ namespace underway::store {
 
 rocksdb::Env& GentleEnv();
 
-// After each flush. Lets flushes and compactions pass the disk's limit well before writes stall.
+// After each flush or ingest. Well before writes stall, lets flushes and compactions go at once.
 void HurryIfBehind(rocksdb::DB& db, rocksdb::ColumnFamilyHandle* family);
 
 }  // namespace underway::store

@@ -10,6 +10,7 @@
 #include "store/database.h"
 #include "store/directory.h"
 #include "store/gate.h"
+#include "store/gentle_files.h"
 #include "store/reclaimer.h"
 #include "store/rocks.h"
 #include "store/schema.h"
@@ -222,7 +223,16 @@ void Store::Ingest(std::span<TableWriter> tables) {
     ingest.options.snapshot_consistency = false;
   }
   Require(database.db().IngestExternalFiles(families), "ingest table files");
-  for (const auto& ingest : families) FitToSize(database.db(), ingest.column_family);
+  for (const auto& ingest : families) {
+    FitToSize(database.db(), ingest.column_family);
+    HurryIfBehind(database.db(), ingest.column_family);
+  }
+}
+
+std::shared_ptr<void> Store::PostponeCompactions() {
+  const std::shared_ptr<Database> held = database();
+  held->postponer().BeginJob();
+  return {nullptr, [held](void* /*nothing*/) { held->postponer().EndJob(); }};
 }
 
 Position Store::Checkpoint(const fs::path& directory) {

@@ -82,6 +82,9 @@ class Store {
   // Throws Code::kIndexBuildAborted if a target is gone.
   void Ingest(std::span<TableWriter> tables);
 
+  // While the result lives, large compactions wait, unless writes are heavy. See postponer.h.
+  [[nodiscard]] std::shared_ptr<void> PostponeCompactions();
+
   // Valid until Install.
   Files& files();
 

@@ -1,0 +1,40 @@
+// Private to the store: keeps large compactions waiting while a job needs the disk. Thread-safe.
+//
+// A job's barriers can bring on a compaction that light traffic would not need for hours. It would
+// take the job's share of the disk, and a migration would then drop its result.
+//
+// Invariant: nothing waits once traffic has filled a few memtables, so heavy writes are compacted
+// as they would be without the job. Nor does anything wait once writes have been slowed.
+#pragma once
+
+#include <atomic>
+#include <cstdint>
+
+namespace underway::store {
+
+class Postponer {
+ public:
+  explicit Postponer(uint64_t flush_bytes) : flush_bytes_(flush_bytes) {}
+
+  void BeginJob() {
+    if (jobs_++ == 0) bytes_left_ = static_cast<int64_t>(kMemtables * flush_bytes_);
+  }
+  void EndJob() { --jobs_; }
+  void Flushing(uint64_t bytes) { bytes_left_ -= static_cast<int64_t>(bytes); }
+  // Until the present jobs have ended.
+  void GiveUp() { bytes_left_ = 0; }
+
+  // A smaller one costs no more than a flush.
+  bool Postpones(uint64_t compaction_bytes) const {
+    return compaction_bytes > flush_bytes_ && jobs_ > 0 && bytes_left_ > 0;
+  }
+
+ private:
+  static constexpr uint64_t kMemtables = 4;
+
+  const uint64_t flush_bytes_;
+  std::atomic<int> jobs_ = 0;
+  std::atomic<int64_t> bytes_left_ = 0;
+};
+
+}  // namespace underway::store

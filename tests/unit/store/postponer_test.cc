@@ -1,0 +1,71 @@
+#include <thread>
+#include <utility>
+
+#include "base/background_disk.h"
+#include "unit/store/fixture.h"
+
+namespace underway::store {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr uint64_t kFlushBytes = 32 << 20;
+constexpr uint64_t kTableBytes = 3 << 20;
+
+// Makes barriers until a large compaction is due.
+class PostponerTest : public StoreTest {
+ protected:
+  void SetUp() override {
+    background_disk::HurryUpkeepUntil(Clock::now());  // Another test may have asked for that.
+    db_.reset();
+    db_.emplace(Options{.directory = path(), .cache_bytes = 4 * kFlushBytes}, 1);
+    Create();
+    postponement_ = store().PostponeCompactions();
+    for (bool due = false; !due;) {
+      ASSERT_LT(written_, 4 * kFlushBytes);
+      WriteTable();
+      store().Barrier();
+      if (!Due()) continue;
+      // A compaction would end meanwhile. So does a merge of small tables, which may spare it.
+      std::this_thread::sleep_for(500ms);
+      due = Due();
+    }
+  }
+
+  bool Due() { return store().statistics().pending_compaction_bytes > kFlushBytes; }
+
+  void WriteTable() {
+    Fill(0, 1);  // So that the tables overlap.
+    Fill(std::exchange(documents_, documents_ + 64), 64, kTableBytes / 64);
+    written_ += kTableBytes;
+  }
+
+  void AwaitCompaction() {
+    while (Due()) std::this_thread::sleep_for(10ms);
+    EXPECT_EQ(collection().count(), documents_);
+    EXPECT_THAT(db_->Errors(kNs), testing::IsEmpty());
+  }
+
+  std::shared_ptr<void> postponement_;
+  int documents_ = 1;
+  uint64_t written_ = 0;
+};
+
+TEST_F(PostponerTest, ACompactionWaitsUntilTheJobEnds) {
+  postponement_.reset();
+  AwaitCompaction();
+}
+
+TEST_F(PostponerTest, HeavyWritesEndTheWait) {
+  while (written_ < 5 * kFlushBytes) WriteTable();
+  AwaitCompaction();
+}
+
+TEST_F(PostponerTest, DroppedDataIsFreedWithoutWaitingForTheJob) {
+  db_->Change(catalog::DropCollection{kNs});
+  while (!store().FreeGarbage()) std::this_thread::sleep_for(10ms);
+  EXPECT_LT(store().statistics().table_bytes, kTableBytes);
+}
+
+}  // namespace
+}  // namespace underway::store
