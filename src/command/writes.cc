@@ -54,13 +54,15 @@ write::Statement ParseDelete(bson::View document) {
 
 // Runs `describe(call, results)` once the outcome has committed.
 template <class Describe>
-void Submit(Call& call, Verb verb, std::vector<write::Statement> statements, Describe describe) {
+void Submit(Call& call, Verb verb, std::vector<write::Statement> statements, Describe describe,
+            int64_t now_millis = WallMillis()) {
   const Request& request = call.request();
   write::Request write{.ns = request.Namespace(),
                        .verb = verb,
                        .statements = std::move(statements),
                        .ordered = call.arguments().Flag("ordered", true),
                        .let = call.arguments().Document("let"),
+                       .now_millis = now_millis,
                        .may_refuse = call.acknowledged()};
   if (request.txn_number) {
     if (std::ranges::any_of(write.statements, &write::Statement::multi)) {
@@ -155,18 +157,19 @@ void Update(Call& call) { SubmitBatch(call, Verb::kUpdate, ParseUpdate, counters
 void Delete(Call& call) { SubmitBatch(call, Verb::kDelete, ParseDelete, counters::deletes); }
 
 // Projects findAndModify's image. Without one it only checks the projection.
-bson::Document ProjectImage(const Arguments& arguments, std::optional<bson::View> image) {
+bson::Document ProjectImage(const Arguments& arguments, int64_t now_millis,
+                            std::optional<bson::View> image) {
   const bson::View spec = arguments.Document("fields");
   if (spec.empty()) return bson::Document(image.value_or(bson::View()));
   Operation brief(Clock::now() + kImageProjectionTime);
   const Operation::Scope scope(brief);
-  const expr::Variables variables = VariablesOf(arguments);
+  const auto variables = expr::Variables::FromLet(arguments.Document("let"), now_millis);
   const auto filter = filter::Filter::Parse(arguments.Document("query"), variables);
   const auto projection = project::Projection::ForFind(spec, &filter, variables);
   return image ? Project(projection, *image, brief) : bson::Document();
 }
 
-void DescribeModification(Call& call, const Results& results) {
+void DescribeModification(int64_t now_millis, Call& call, const Results& results) {
   const write::StatementResult& result = results.at(0);
   if (result.error) throw Error(*result.error);
   const bson::Value upserted = result.upserted_id;
@@ -179,7 +182,7 @@ void DescribeModification(Call& call, const Results& results) {
     return;
   }
   try {
-    reply.Add("value", ProjectImage(call.arguments(), result.image->view()).view());
+    reply.Add("value", ProjectImage(call.arguments(), now_millis, result.image->view()).view());
   } catch (const Error& error) {
     Fail(error.code(), "the write took effect, but its projection failed: {}", error.what());
   }
@@ -195,7 +198,8 @@ void FindAndModify(Call& call) {
       (arguments.Flag("new") || arguments.Flag("upsert") || arguments.Has("arrayFilters"))) {
     Fail(Code::kFailedToParse, "remove: true cannot go with new, upsert or arrayFilters");
   }
-  ProjectImage(arguments, std::nullopt);
+  const int64_t now_millis = WallMillis();
+  ProjectImage(arguments, now_millis, std::nullopt);
   const write::Statement statement{
       .filter = arguments.Document("query"),
       .update = remove ? bson::Value() : ToUpdate(arguments["update"]),
@@ -204,7 +208,8 @@ void FindAndModify(Call& call) {
       .hint = arguments.Hint(),
       .upsert = arguments.Flag("upsert"),
       .image = arguments.Flag("new") ? write::Image::kAfter : write::Image::kBefore};
-  Submit(call, remove ? Verb::kDelete : Verb::kUpdate, {statement}, DescribeModification);
+  Submit(call, remove ? Verb::kDelete : Verb::kUpdate, {statement},
+         std::bind_front(DescribeModification, now_millis), now_millis);
 }
 
 void AddWriteConcernError(Call& call, const Error& error) {

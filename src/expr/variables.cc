@@ -14,8 +14,8 @@ struct Variables::Frame {
   std::map<std::string, bson::OwnedValue, std::less<>> values;
 };
 
-Variables Variables::FromLet(bson::View let) {
-  Variables now;
+Variables Variables::FromLet(bson::View let, int64_t now_millis) {
+  Variables now(now_millis);
   if (let.empty()) return now;
   Arena arena;
   std::vector<bson::Element> values;

@@ -20,7 +20,7 @@ class Variables {
   Variables() = default;
 
   // Evaluates a command's `let`, which may be empty.
-  static Variables FromLet(bson::View let);
+  static Variables FromLet(bson::View let, int64_t now_millis = WallMillis());
 
   // These variables, shadowed by `values`. A value may be missing.
   Variables With(std::span<const bson::Element> values) const;
@@ -32,6 +32,9 @@ class Variables {
 
  private:
   struct Frame;
+
+  explicit Variables(int64_t now_millis) : now_millis_(now_millis) {}
+
   std::shared_ptr<const Frame> frame_;
   int64_t now_millis_ = WallMillis();
 };

@@ -133,9 +133,7 @@ std::unique_ptr<Action> Execution::Parse(size_t number) {
   if (statement.multi && request_.retry) {
     Fail(Code::kInvalidOptions, "a write to many documents cannot be retryable");
   }
-  if (!variables_) {
-    variables_ = request_.let.empty() ? expr::Variables() : expr::Variables::FromLet(request_.let);
-  }
+  if (!variables_) variables_ = expr::Variables::FromLet(request_.let, request_.now_millis);
   return std::make_unique<Action>(request_.verb, statement, *variables_);
 }
 

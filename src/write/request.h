@@ -43,6 +43,7 @@ struct Request {
   std::vector<Statement> statements;
   bool ordered = true;
   bson::View let;
+  int64_t now_millis = WallMillis();  // $$NOW.
   std::optional<Retry> retry;
   bool may_refuse = true;  // For overload. Not if the client will never hear of it.
 };

@@ -93,6 +93,10 @@ def test_now_is_one_time_throughout_a_command(db):
     [row] = db.c.aggregate([{"$limit": 1}, {"$project": {"_id": 0, **fields}}])
     assert len(set(row.values())) == 1
 
+    stamp = [{"$set": {"at": "$$NOW"}}, {"$set": fields}, {"$project": {"at": 1}}]
+    image = db.c.find_one_and_update({}, stamp, {"at": 1, "now": "$$NOW"}, return_document=True)
+    assert image["at"] == image["now"]
+
     odd = {"$mod": [{"$toLong": "$$NOW"}, 2]}
     torn = {"$and": [{"$or": [{"$expr": odd}] * 5000}, {"$nor": [{"$expr": odd}] * 5000}]}
     assert db.c.find_one({"_id": 0, **torn}) is None
