@@ -81,7 +81,8 @@ TEST(ScanBuffers, FitEachRoundAndAreShedInParts) {
     SortBuffer& buffer = buffers.of(2);
     size_t added = 0;
     for (; !buffer.full(); ++added) buffer.Add(0, std::to_string(added), value);
-    EXPECT_NEAR(buffer.bytes(), bytes, bytes / 16);
+    EXPECT_GT(buffer.bytes(), bytes - bytes / 16);
+    EXPECT_LE(buffer.bytes(), bytes);
     buffer.Drain([&](std::string_view, std::string_view v) { added -= v == value; });
     EXPECT_EQ(added, 0);
   }
