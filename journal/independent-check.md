@@ -2,7 +2,8 @@
 
 The fault suite (`tests/faults`) was written from the promises, by a model that wrote none of the
 product. It uses only PyMongo and the command line. `docs/guarantees.md` lists its rules. The latest
-record is that of [release 0.3.0](#release-030), which also says what the earlier runs could not have seen. The first runs are of 0.1.0.
+record is that of [release 0.3.1](#release-031). That of [0.3.0](#release-030) lists the promises, and says what the earlier runs could
+not have seen. The first runs are of 0.1.0.
 
 ## How to check an answer without trusting the server
 
@@ -310,3 +311,50 @@ format 2. None hit any other drain, or a verdict; the crash tests cut power ther
 showed a difference. Every run but the first ended with an audit after the faults, which passed on all five.
 
 RocksDB slowed writes for a time, at 40 tables in level 0, in three of these runs: 49, 9, 0 and 2 warnings.
+
+## Release 0.3.1
+
+A fourth model, which also wrote none of the product, checked **028a5b9** with the suite unchanged. All runs were on one machine, with a
+load average of up to 50 on 32 cores. **None failed.** The suite's runs were made once each, and all but the first are unaimed.
+
+| Members | Run | Seed | Faults | Writes | Reads | Jobs | Copies | Result |
+|---|---|---|---|---|---|---|---|---|
+| 5 | Sweep, then random faults | 3001 | 230 | 36,807 | 65,029 | 114 | 56 | Passed |
+| 5 | Sheets; upgrade of all five from 0.3.0 | 3002 | 81 | 30,640 | 27,263 | 62 | 35 | Passed |
+| 7 | 40,000 documents, 4 MiB for jobs | 3003 | 97 | 20,213 | 38,654 | 43 | 20 | Passed |
+| 5 | 200,000 documents, 16 MiB of cache | 3004 | 101 | 35,629 | 42,130 | 31 | 32 | Passed |
+
+`underway bench --job index,unique,migrate` also ran at 1,500 operations a second, on invoices of 500 bytes, with 32 MiB of cache and 64 for
+jobs. Every 5 to 9 s a working member was killed or stopped, and three times a second all table files were dropped from the kernel's cache.
+No request failed. Every member passed the audit, and all had one `dbHash`.
+
+| Members | Invoices | Jobs | Seed | Kills and stops | Answers checked | Wrong |
+|---|---|---|---|---|---|---|
+| 5 | 1.2 million | 100,000 documents a second | 3005 | 26 | 429,152 | 0 |
+| 3 | 2 million | No limit | 3006 | 15 | 226,502 | 0 |
+| 5 | 1.2 million | As the first | 3005 | 28 | 444,752 | 0 |
+
+The first logged 557 warnings from RocksDB, and its logs were removed unread. The third was made to explain them, beside a run of 0.3.0,
+which also passed. Both slowed writes only during the load, for want of flushes, and never during a job.
+
+**The new paths were met.** Samples of the compaction threads found them postponed 40 times under seed 3004, for up to 25 s, and 27 times
+under `bench`. Migrations went cold: late in a scan, a quarter or less of the runs' bytes were in the kernel's cache.
+
+### Reading
+
+The changes to `src/store` and `src/job` showed no way to lose data. A job that is paused, or waits for space, ends its postponement. Two
+flaws remain open, and neither was reproduced. Both arise because a job that begins alone renews the postponement, whatever had ended it.
+
+- The postponement hears of a stall only when the stall changes. If writes are already *stopped* when a job begins, as after a restart with 80
+  tables in level 0, the compaction that would release them can wait for the job, and the job for a write. No flush then comes to hurry it.
+  Writes that are only slowed still flush, and so get out.
+- A job that begins just as dropped data is being freed can make the freeing wait until that job ends.
+
+### Not covered
+
+- **No separate machines, no real power loss and no capped disk.** The suite's power fault kills a member and removes its mark, but loses no
+  unsynced write.
+- The histories judge the changes to raft's log, the verdict, the catalog, catch-up and the sort buffers only on sound files with room to
+  spare. Damage, an unreadable entry or partial copy, a full disk and a set of one are left to the other tests, which this check did not run.
+- Nothing here judged how soon space is freed, whether a verdict is repeated, or the fixes to queries, logins and the command line. No bug was
+  planted, and no sanitizer was used.
