@@ -38,6 +38,14 @@ bool HoldsAny(rocksdb::DB& db, rocksdb::ColumnFamilyHandle* family, const rocksd
 
 }  // namespace
 
+bool WritesAreSlowed(rocksdb::DB& db) {
+  uint64_t delayed = 0;
+  uint64_t stopped = 0;
+  db.GetIntProperty(rocksdb::DB::Properties::kActualDelayedWriteRate, &delayed);
+  db.GetIntProperty(rocksdb::DB::Properties::kIsWriteStopped, &stopped);
+  return delayed != 0 || stopped != 0;
+}
+
 class Database::Listener : public rocksdb::EventListener {
  public:
   explicit Listener(Database& database) : database_(database) {}
@@ -50,16 +58,14 @@ class Database::Listener : public rocksdb::EventListener {
                                       flush.table_properties.data_size);
   }
   // RocksDB holds no lock here, and has only reserved the inputs.
-  void OnCompactionBegin(rocksdb::DB* /*db*/, const rocksdb::CompactionJobInfo& job) override {
+  void OnCompactionBegin(rocksdb::DB* db, const rocksdb::CompactionJobInfo& job) override {
     if (job.compaction_reason == rocksdb::CompactionReason::kManualCompaction) return;
     uint64_t bytes = 0;
     for (const auto& [path, table] : job.table_properties) bytes += table->data_size;
-    while (database_.postponer_.Postpones(bytes) && !background_disk::UpkeepIsHurried()) {
+    while (database_.postponer_.Postpones(bytes) && !database_.stopped_ &&
+           !background_disk::UpkeepIsHurried() && !WritesAreSlowed(*db)) {
       std::this_thread::sleep_for(kPostponement);
     }
-  }
-  void OnStallConditionsChanged(const rocksdb::WriteStallInfo& /*stall*/) override {
-    database_.postponer_.GiveUp();
   }
   void OnBackgroundError(rocksdb::BackgroundErrorReason /*reason*/,
                          rocksdb::Status* status) override {
@@ -303,7 +309,7 @@ bool Database::AwaitDurableOrIdle(Ticket ticket) {
 
 void Database::Free(Prefix prefix) {
   ThrowIfStopped();
-  postponer_.GiveUp();  // It may have reserved some of these tables.
+  const Postponer::Waiver waiver(postponer_);  // A compaction may hold some of these tables.
   const std::string first = PrefixBytes(prefix);
   // Past every section, yet short of the next prefix, whose keys may be in a memtable.
   const std::string last = first + '\xff';
@@ -332,7 +338,6 @@ void Database::RequireRead(const rocksdb::Status& status, Family family) const {
 }
 
 void Database::Stop(const Error& error) {
-  postponer_.GiveUp();
   {
     const std::lock_guard lock(mutex_);
     if (failure_) return;

@@ -31,6 +31,9 @@ namespace underway::store {
 
 inline constexpr const char* kFilesDirectory = "files";
 
+// Because compaction is behind, in any family.
+bool WritesAreSlowed(rocksdb::DB& db);
+
 class Database {
  public:
   Database(const Tuning& tuning, std::filesystem::path directory, bool create);

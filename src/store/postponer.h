@@ -4,7 +4,8 @@
 // take the job's share of the disk, and a migration would then drop its result.
 //
 // Invariant: nothing waits once traffic has filled a few memtables, so heavy writes are compacted
-// as they would be without the job. Nor does anything wait once writes have been slowed.
+// as they would be without the job. Nor may anything wait while writes are slowed, since the job
+// itself writes.
 #pragma once
 
 #include <atomic>
@@ -21,12 +22,22 @@ class Postponer {
   }
   void EndJob() { --jobs_; }
   void Flushing(uint64_t bytes) { bytes_left_ -= static_cast<int64_t>(bytes); }
-  // Until the present jobs have ended.
-  void GiveUp() { bytes_left_ = 0; }
+
+  // While one exists, nothing waits.
+  class Waiver {
+   public:
+    explicit Waiver(Postponer& postponer) : count_(postponer.waivers_) { ++count_; }
+    ~Waiver() { --count_; }
+    Waiver(const Waiver&) = delete;
+    Waiver& operator=(const Waiver&) = delete;
+
+   private:
+    std::atomic<int>& count_;
+  };
 
   // A smaller one costs no more than a flush.
   bool Postpones(uint64_t compaction_bytes) const {
-    return compaction_bytes > flush_bytes_ && jobs_ > 0 && bytes_left_ > 0;
+    return compaction_bytes > flush_bytes_ && jobs_ > 0 && waivers_ == 0 && bytes_left_ > 0;
   }
 
  private:
@@ -34,6 +45,7 @@ class Postponer {
 
   const uint64_t flush_bytes_;
   std::atomic<int> jobs_ = 0;
+  std::atomic<int> waivers_ = 0;
   std::atomic<int64_t> bytes_left_ = 0;
 };
 

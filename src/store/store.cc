@@ -291,8 +291,7 @@ Statistics Store::statistics() const {
       .memtable_bytes = source->Property(Properties::kSizeAllMemTables),
       .table_bytes = source->Property(Properties::kLiveSstFilesSize),
       .pending_compaction_bytes = source->Property(Properties::kEstimatePendingCompactionBytes),
-      .writes_slowed = source->Property(Properties::kActualDelayedWriteRate) != 0 ||
-                       source->Property(Properties::kIsWriteStopped) != 0,
+      .writes_slowed = WritesAreSlowed(source->db()),
   };
 }
 

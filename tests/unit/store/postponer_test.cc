@@ -16,13 +16,15 @@ constexpr uint64_t kTableBytes = 3 << 20;
 class PostponerTest : public StoreTest {
  protected:
   void SetUp() override {
-    background_disk::HurryUpkeepUntil(Clock::now());  // Another test may have asked for that.
     db_.reset();
     db_.emplace(Options{.directory = path(), .cache_bytes = 4 * kFlushBytes}, 1);
     Create();
-    postponement_ = store().PostponeCompactions();
     for (bool due = false; !due;) {
-      ASSERT_LT(written_, 4 * kFlushBytes);
+      // The first compaction may be too small to wait, so each table comes in a job of its own.
+      ASSERT_LT(documents_, 100 * 64) << "none waited";
+      background_disk::HurryUpkeepUntil(Clock::now());  // Another test may have asked for that.
+      postponement_.reset();
+      postponement_ = store().PostponeCompactions();
       WriteTable();
       store().Barrier();
       if (!Due()) continue;
@@ -37,7 +39,6 @@ class PostponerTest : public StoreTest {
   void WriteTable() {
     Fill(0, 1);  // So that the tables overlap.
     Fill(std::exchange(documents_, documents_ + 64), 64, kTableBytes / 64);
-    written_ += kTableBytes;
   }
 
   void AwaitCompaction() {
@@ -48,7 +49,6 @@ class PostponerTest : public StoreTest {
 
   std::shared_ptr<void> postponement_;
   int documents_ = 1;
-  uint64_t written_ = 0;
 };
 
 TEST_F(PostponerTest, ACompactionWaitsUntilTheJobEnds) {
@@ -57,7 +57,7 @@ TEST_F(PostponerTest, ACompactionWaitsUntilTheJobEnds) {
 }
 
 TEST_F(PostponerTest, HeavyWritesEndTheWait) {
-  while (written_ < 5 * kFlushBytes) WriteTable();
+  for (uint64_t bytes = 0; bytes < 5 * kFlushBytes; bytes += kTableBytes) WriteTable();
   AwaitCompaction();
 }
 

@@ -3,6 +3,7 @@
 #include <future>
 #include <thread>
 
+#include "base/background_disk.h"
 #include "support/faulty_disk.h"
 #include "unit/store/fixture.h"
 
@@ -51,6 +52,26 @@ TEST(BarrierTest, ManyAtOnceNeverSlowWritesOnASlowDisk) {
       }
     });
   }
+}
+
+TEST_F(StoreTest, AJobThatBeginsWhileWritesAreSlowedPostponesNoCompaction) {
+  db_.reset();
+  db_.emplace(Options{.directory = path(), .cache_bytes = 16 << 20}, 1);
+  Create();
+  std::optional<CompactionsHeld> held(std::in_place);
+  for (int i = 1; !store().statistics().writes_slowed; ++i) {
+    Fill(0, 1);
+    Fill(i, 1, 256 << 10);
+    store().Barrier();
+    // A merge of small tables may yet end that.
+    if (store().statistics().writes_slowed) std::this_thread::sleep_for(std::chrono::seconds(1));
+  }
+  background_disk::HurryUpkeepUntil(Clock::now());  // As after a restart.
+
+  const auto postponement = store().PostponeCompactions();
+  held.reset();
+  while (store().statistics().writes_slowed) std::this_thread::yield();
+  EXPECT_THAT(db_->Errors(kNs), testing::IsEmpty());
 }
 
 TEST_F(StoreTest, IngestsAndWritesBothEndOnceAStalledCompactionResumes) {
