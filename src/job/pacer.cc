@@ -21,7 +21,7 @@ constexpr int64_t kPeriodSamples = 100;
 
 // What is slow.
 constexpr double kSlowFactor = 1.2;
-constexpr double kSlackMicros = 150;
+constexpr double kSlackMicros = 500;
 constexpr double kSlowWhenUnknownMicros = 10'000;
 constexpr double kSlowShare = 0.01;
 constexpr int64_t kMaxApplyLagMicros = 100'000;

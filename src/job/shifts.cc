@@ -21,8 +21,6 @@ constexpr std::chrono::seconds kDiskGrace{2};
 constexpr Seconds kStall{0.003};         // A disk with time to spare moves a burst sooner.
 constexpr double kLeastDiskShare = 0.1;  // Stalls are paid for as at this share, or a higher.
 constexpr double kBurstBytesPerCore = 2 << 20;
-// A migration that requests have pressed down to one worker still delays each sync by a burst.
-constexpr double kPatientBurstBytesPerCore = 128 << 10;
 
 }  // namespace
 
@@ -50,9 +48,8 @@ Shifts::Worker& Shifts::Worker::Current() {
 }
 
 size_t Shifts::Worker::BurstBytes() const {
-  double bytes = Share() * kBurstBytesPerCore;
-  if (!urgent()) bytes = std::min(bytes, shifts_.pacer_.allowance() * kPatientBurstBytesPerCore);
-  return std::clamp(static_cast<size_t>(bytes), kLeastBurstBytes, kMostBurstBytes);
+  return std::clamp(static_cast<size_t>(Share() * kBurstBytesPerCore), kLeastBurstBytes,
+                    kMostBurstBytes);
 }
 
 void Shifts::Worker::Transferred(Clock::duration wait) {

@@ -229,17 +229,6 @@ TEST_F(PacerTest, AWorkerBeyondTheAllowanceGoesOnOnceTheRoundIsOverdue) {
   EXPECT_GE(Clock::now(), overdue);
 }
 
-TEST_F(PacerTest, AMigrationHeldToOneWorkerMovesLessAtATimeThanABuild) {
-  Idle(10);
-  ASSERT_EQ(pacer_.allowance(), 1);
-  Throttle throttle;
-  for (const bool urgent : {false, true}) {
-    Shifts shifts(pacer_, throttle, 1, kNoDeadline, urgent);
-    const Shifts::Worker worker(shifts, 0);
-    EXPECT_EQ(BurstBytes(), urgent ? kMostBurstBytes : 128 << 10);
-  }
-}
-
 TEST_F(PacerTest, AtTheFloorAWorkerRestsLongAndReadsLittleUnlessInterrupted) {
   Idle(10);
   slow_disk_ = true;
