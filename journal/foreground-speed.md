@@ -87,6 +87,15 @@ Reads on one follower still stall for 150 to 200 ms now and then, while writes d
 the stalls examined, that follower's apply was behind and no network thread or disk read had slept for 50 ms. One trace caught a log sync of
 100 ms, during which that member applied nothing. Slow syncs are the likely cause, but it was not shown, and the run on one machine was not repeated.
 
+## On one faster machine
+
+Five members of 5 cores, with 10 million invoices and a generator on 7 more, reached 279,000 and then 408,000 operations a second in a closed loop (0.3.0, 20 to 25 s
+each). They held 360,000 for a minute, but not at the target's p99: writes fell up to 3 s behind twice. At 330,000, write p99 was 10 ms.
+
+Read p99 was then 778 ms, with a median of 0.1 and apply never over 4 ms behind. The generator was using 6.3 of its 7 cores, and each of its threads has
+its own schedule. So one full thread of the generator is the likely cause, here and of the unexplained read p99 above. Giving it 9 cores, and the members
+23 to share, left the set behind at 360,000: one machine of 32 cores cannot show that target.
+
 ## What failed
 
 - **A wrong guess about the network.** The backlog in the table's last row looked like stalls of the tunnel's congestion control. Echoes

@@ -89,3 +89,66 @@ from the last two runs. Latencies are read, then write, in ms.
 | `ef5c80e` | 0.58, 1.6 | 1.10 | 1.1, 3.4 | 31 | 0.83, 3.6 | 21 |
 | `1518e7d` | 2.0, 6.0 | 2.07 | 15, 48 | 23 | 21, 44 | 32 |
 | `ef5c80e` | 1.1, 3.7 | 1.36 | 6.5, 37 | 39 | 1.3, 4.5 | 41 |
+
+## Release 0.3.0
+
+Five members of `5d82b1b`, at 21,000 operations a second. No request of 39 million failed.
+
+| | Seconds | Read p99 | Its worst 10 s | Write p99 | Its worst 10 s | Write pause, ms: during; after | Apply lag, ms | Side buffer, records |
+|---|--:|---|---|---|---|---|--:|--:|
+| No job | 300 | 12.2 | 18.2 (1.50x) | 18.2 | 22.0 (1.21x) | 23 | 24 | |
+| To format 2 | 295 | 9.7 (0.80x) | 12.4 (1.02x) | 23.6 (1.30x) | **33.8 (1.86x)** | **52; 58** | 39 | 596,000 |
+| To format 1 | 236 | 8.1 (0.67x) | 10.1 (0.83x) | 25.6 (1.41x) | **44.0 (2.42x)** | **50.3**; 23 | 33 | 535,000 |
+| To format 2 | 296 | 11.7 (0.96x) | **19.7 (1.62x)** | 21.5 (1.18x) | **27.7 (1.52x)** | 36; 29 | 30 | 716,000 |
+| No job, another leader | 90 | 13.3 | 17.7 (1.33x) | 22.5 | 31.5 (1.40x) | 41 | 20 | |
+| To format 1 | 286 | 12.0 (0.90x) | 17.2 (1.29x) | 19.7 (0.87x) | 28.7 (1.27x) | **86; 54** | 74 | 728,000 |
+
+The median second's write p99, in ms, followed the time that the host took from the leader. Brackets count periods of ten seconds.
+
+| Cores that the host took from the leader | Leader not migrating | Leader migrating |
+|---|---|---|
+| Under 0.25 | 12.9 (31) | 13.8 (13) |
+| 0.25 to 0.5 | 14.0 (13) | 17.3 (4) |
+| 0.5 to 0.75 | 16.9 (13) | 20.0 (5) |
+| 0.75 to 2.1 | 22.8 (46) | 23.9 (1) |
+
+So the leader's own migration adds 5% to 25%.
+
+## Discards, on one disk
+
+Five members of 5 cores on one machine migrated 10 million invoices twice on 0.3.0. Write p99 rose from 1.0 ms to 9.5 and to 44. A trace of the
+disk's requests showed it standing still for 2 to 9 ms at a time, up to 425 times in 8 s, nearly always with a discard in flight. The file system
+discards what is freed, and each step of 2 MiB took 2 ms. Memory being handed back did not stall the disk.
+
+| Option | Outcome |
+|---|---|
+| Write new files over deleted ones, as the log does | Not built. A file's size is not known in advance, and runs are a tenth as large as the tables that replace them |
+| Steps of 128 KiB (`c8e2e28`) | Kept. With 2 million invoices, write p99 in the job was 2.9 ms against 5.5, in one noisy run each. The disk frees 450 MB/s that way, instead of 1,000 |
+| The same, with the freeing thread in the usual class | One build then stopped apply for 0.95 s. Linux serves the idle class only when no other request is in flight, so the likely cause is a starved flush. That thread is now in the idle class too |
+
+## Leaving less memory to hand back (`c8e2e28`)
+
+The machines' kernels drop pages that have been idle for a minute, at up to 128 MiB/s. Two sources were ours. Each round of a scan unmapped its sort
+buffers, up to 288 MiB, and a migration left two copies' pages idle. Buffers now last, and a migration of cold data leaves nothing cached.
+
+**It did not end the pauses.** The traffic kept most of this collection cached, so the second change did not apply. And every pause over 50 ms came
+before the leader's turn: the wrong guess was that they were the migration's at all. No control without a job ran as long as the migrations did.
+
+## Smaller bursts and less slack
+
+Over loopback the pacer's slack of 0.5 ms is half of a normal p99, and a burst of 256 KiB delays a sync by about as much. `c8e2e28` cut the slack to 0.15 ms,
+and a migration at its floor wrote 64 KiB at a time. One run had looked good: a write p99 of 1.33x normal, against 1.84x. A floor of a quarter of a
+worker made the migration longer again, with no better p99.
+
+Then the commits took turns on a machine that ran nothing else: five members of 5 cores, 4 million invoices, `tools/peak.py build build migrate --rate 21000`.
+
+| | Migration, s | Read p99, ms: before → during | Write p99, likewise | Write pause, ms | The two builds, s |
+|---|--:|---|---|--:|---|
+| 0.3.0 | 80 | 3.3 → 3.0 | 7.2 → 6.1 | 15 | 2.5; 2.1 |
+| | 72 | 0.7 → 2.1 | 4.0 → 10.6 | 34 | 2.4; 2.0 |
+| | 79 | 0.6 → 1.3 | 3.6 → 5.2 | 18 | 2.0; 2.0 |
+| `028a5b9` | 132 | 0.7 → 1.8 | 3.5 → 4.6 | 43 | 2.0; 1.9 |
+| | 150 | 0.7 → 1.5 | 4.8 → 4.3 | 23 | 3.3; 1.8 |
+| | 98 | 0.7 → 1.4 | 2.6 → 5.3 | 15 | 2.5; 7.1, with the host taking most |
+
+A migration 1.7 times as long bought a quarter off write p99, and reads still doubled. `6a8ce6f` went back to the earlier bursts and slack.

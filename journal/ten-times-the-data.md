@@ -71,3 +71,57 @@ Debian builds RocksDB with its assertions on, and its checks of each new list of
 
 Whole filters had been chosen by the size of the cache alone. At 1.2 billion documents they take 1.5 GB, and each miss would have loaded half a
 megabyte or more. A family now goes back to partitioned filters once its own would fill a quarter of the block cache (`fbb1c85`).
+
+## Release 0.3.0
+
+On `5d82b1b`, with 4 cores. The two sets had different leaders, and the migration rebuilt three indexes.
+
+| | 5 million | 50 million | Ratio |
+|---|---|---|---|
+| Build, live | 1.7; 2.4; 1.7 s | 24.6; 18.4; 20.9 s | **12.0** |
+| Build, on every member | 2.0; 3.0; 2.0 s | 24.7; 18.4; 21.0 s | 10.5 |
+| Unique build, live | 2.5; 2.5; 2.5 s | 34.5; 24.2; 23.7 s | 9.6 |
+| Migration, once: a majority; every member | 54 s; 97 s | 693 s; 1,152 s | **12.8; 11.9** |
+| Migration of one member | 22 to 36 s | 328 to 397 s | **11.7** |
+| Peak memory: build; unique; migration | 0.8; 0.8; 1.0 GiB | 1.2; 1.2; 1.9 GiB | **1.5; 1.5; 1.9** |
+| Store before the build; before the migration | 0.6; 0.7 GiB | 5.7; 7.4 GiB | 9.9 |
+| Peak store: build; unique; migration | 0.7; 0.9; 1.8 GiB | 7.8; 11.1; 16.8 GiB | **11.2; 12.5**; 9.6 |
+| Log | 0.9 GiB | 1.1 GiB | 1.3 |
+| Open files | 835 | 1,523 | 1.8 |
+| A follower's restart, without traffic: after a kill; with a cold cache and no crash mark | 0.5 s; 0.3 s | 1.1 s; 1.2 s | 4.3 at most |
+| Answers checked; wrong; failed | 1,865,003; 0; 0 | 13,726,008; 0; 0 | |
+
+The same builds on two cores (`ae816e1`), where this traffic nearly fills the leader. No answer of 9,097,943 was wrong, none failed, and every member passed its audit.
+
+| | 5 million | 50 million | Ratio |
+|---|---|---|---|
+| Build, live | 6.1; 7.8; 7.0 s | 72; 83; 85 s | **12.0** |
+| Build, on every member | 9.2; 8.9; 10.1 s | 124; 83; 131 s | **13.5** |
+| Unique build, live | 17.4; 13.9; 8.0 s | 100; 96; 109 s | 7.2 |
+| Peak memory | 0.6 GiB | 1.1 GiB | **1.7** |
+
+The smaller unique build varies by 2x, so its ratio says little. One larger one moved leadership, because the leader's copy was 10 s late.
+
+## Release 0.3.1
+
+Five members of 5 cores on one machine built in 1.0 to 1.5 s at 5 million, and in 14 to 19 s at 50, though the work was 8 s of their cores. The disk was
+full, half of it with discards: space was freed as fast as the build wrote, and only the larger size had that much waiting. A build no longer
+obliges any freeing (`c8e2e28`), and then took 11.2 s, in one run. Aiming at 256 runs instead of 32 saved 0.1 GiB of memory and took 12.5 s, so it was not kept.
+
+On five machines that commit gave 1.9, 1.5 and 1.9 s against 13.9, 16.1 and 19.0, and for a unique index 1.8, 2.0 and 3.0 s against 22.8, 23.7 and 27.1.
+The leader took up to twice as long as a follower, while its host took half a core from it. Two followers migrated in 22 and 25 s at 5 million, and 269 and 280 at 50;
+that run was stopped for the next change, and the sets were loaded again for [the current figures](../docs/scale.md).
+
+### The compaction that a job brings on
+
+On a capped disk, two members each wrote 18,400 MiB for a migration of 13,900, and took 363 s. A barrier had brought on the compaction that the load left
+due, and its result was dropped at the switch.
+
+| Option | |
+|---|---|
+| Turn compaction off with `SetOptions` | Not built. Each call writes RocksDB's options file, and stops writes meanwhile |
+| Compact when a load ends | Not built. It helps only if the job comes late enough |
+| Let a large compaction wait, as it begins, until the job ends or traffic has filled four memtables (`289565f`) | Kept. The same members wrote 13,900 MiB and took 314 s |
+
+At first a write stall, or the freeing of dropped data, ended the wait only at the moment when it began. The independent check saw that a job which began
+later could then hold the compaction that it needed. Both are now asked about throughout the wait (`73bc7a7`).
