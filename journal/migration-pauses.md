@@ -133,6 +133,7 @@ buffers, up to 288 MiB, and a migration left two copies' pages idle. Buffers now
 
 **It did not end the pauses.** The traffic kept most of this collection cached, so the second change did not apply. And every pause over 50 ms came
 before the leader's turn: the wrong guess was that they were the migration's at all. No control without a job ran as long as the migrations did.
+A first run was aborted within its first turn: the generator had two cores, its host stopped it ten times a second, and p99 was 40 ms with no job.
 
 ## Smaller bursts and less slack
 

@@ -104,9 +104,9 @@ The smaller unique build varies by 2x, so its ratio says little. One larger one 
 
 ## Release 0.3.1
 
-Five members of 5 cores on one machine built in 1.0 to 1.5 s at 5 million, and in 14 to 19 s at 50, though the work was 8 s of their cores. The disk was
-full, half of it with discards: space was freed as fast as the build wrote, and only the larger size had that much waiting. A build no longer
-obliges any freeing (`c8e2e28`), and then took 11.2 s, in one run. Aiming at 256 runs instead of 32 saved 0.1 GiB of memory and took 12.5 s, so it was not kept.
+Five members of 5 cores on one machine, already freeing files [in small steps](migration-pauses.md#discards-on-one-disk), built in 1.0 to 1.5 s at 5 million, and in 14 to 19 s at 50, though the work was 8 s of their cores. The disk was
+always busy, half of it with discards: space was freed as fast as the build wrote, and only the larger size had that much waiting. A build no longer
+obliges any freeing (`c8e2e28`), and then took 11.2 s, in one run on a quieter machine. Aiming at 256 runs instead of 32 saved 0.1 GiB of memory and took 12.5 s, so it was not kept.
 
 On five machines that commit gave 1.9, 1.5 and 1.9 s against 13.9, 16.1 and 19.0, and for a unique index 1.8, 2.0 and 3.0 s against 22.8, 23.7 and 27.1.
 The leader took up to twice as long as a follower, while its host took half a core from it. Two followers migrated in 22 and 25 s at 5 million, and 269 and 280 at 50;
