@@ -343,7 +343,8 @@ under `bench`. Migrations went cold: late in a scan, a quarter or less of the ru
 ### Reading
 
 The changes to `src/store` and `src/job` showed no way to lose data. A job that is paused, or waits for space, ends its postponement. Two
-flaws remain open, and neither was reproduced. Both arise because a job that begins alone renews the postponement, whatever had ended it.
+flaws were found, and [later closed](#the-final-source). Neither was reproduced. Both arise because a job that begins alone renews the
+postponement, whatever had ended it.
 
 - The postponement hears of a stall only when the stall changes. If writes are already *stopped* when a job begins, as after a restart with 80
   tables in level 0, the compaction that would release them can wait for the job, and the job for a write. No flush then comes to hurry it.
@@ -358,3 +359,35 @@ flaws remain open, and neither was reproduced. Both arise because a job that beg
   spare. Damage, an unreadable entry or partial copy, a full disk and a set of one are left to the other tests, which this check did not run.
 - Nothing here judged how soon space is freed, whether a verdict is repeated, or the fixes to queries, logins and the command line. No bug was
   planted, and no sanitizer was used.
+
+### The final source
+
+Another checker repeated this on **6a8ce6f**, with the suite unchanged and five members. Each run was made once. **One failed.** The limits
+above apply, and no thread was sampled to show a postponement.
+
+| Run | Seed | Faults | Writes to books | Reads | Jobs | Copies | Result |
+|---|---|---|---|---|---|---|---|
+| Sweep, then random faults | 3101 | 293 | 66,177 | 106,085 | 126 | 67 | Passed |
+| Sheets; upgrade of all five from 0.3.0 | 3102 | 169 | 30,514 | 64,512 | 84 | 49 | **Failed: unfinished** |
+| 200,000 documents, 16 MiB of cache | 3103 | 209 | 53,589 | 63,199 | 60 | 42 | Passed |
+
+**Seed 3102:** `job 162 (to 2) ended only on []`. A migration outlasted the suite's patience of 300 s. The checker found no other violation,
+but the last reading of every member never ran, so this run does not vouch for the upgrade.
+
+- The job took 336 s, through 124 faults. Members resumed it 16 to 29 times, and some fell back to a donor's progress.
+- It was not stuck at the end. After the last fault the five finished in turn, two at a time, in 72 s. The last finished within 0.2 s of the
+  failure; nothing was found to connect the two.
+- The likely cause is the suite: its slowest limit is 30 documents a second, and faults do not extend its deadline. The record does not hold
+  the limit, so that is an inference.
+
+`underway bench --job index,unique,migrate` passed under seed 3104: 1.2 million invoices of 400 bytes, 16 MiB of cache, 1,500 operations
+and 60,000 documents a second, and 32 kills, 11 of a leader. Of 434,702 answers none was wrong, and no request failed. Every member passed
+the audit, and all had one `dbHash`. All 1,374 warnings were of writes that waited for a flush during the load. No run logged an error.
+
+**Both flaws are closed**, by reading. A waiting compaction now asks every 20 ms whether writes are slowed or stopped, and freeing holds a
+waiver throughout. A job that begins can undo neither.
+
+- `stall_test.cc` only gains a test, of slowed writes. None begins a job while writes are stopped, or while data is being freed.
+- `postponer_test.cc` keeps its assertions, but is **a little weaker**. Its set-up begins a new job for each table, so it no longer shows
+  that a postponement outlasts many barriers of one job. An allowance of 4 MiB instead of 128 would now pass.
+- The test of a migration's smaller bursts went with them. The pacing constants are those of 0.3.0.
