@@ -169,6 +169,9 @@ class Operator:
             phases = {host: self._watcher.phases(host).get(job) for host in self._recorder.hosts}
             if wanted := self._slowed_rate(kind, set(phases.values())):
                 deadline = time.monotonic() + PATIENCE
+            if time.monotonic() > deadline - PATIENCE / 2:
+                # In a collection that has grown, our own limit could outlast the deadline.
+                brisk = UNLIMITED
             wanted = wanted or brisk
             if (
                 any(phases.values())

@@ -52,6 +52,13 @@ class PostponerTest : public StoreTest {
 };
 
 TEST_F(PostponerTest, ACompactionWaitsUntilTheJobEnds) {
+  for (int barrier = 0; barrier < 3; ++barrier) {
+    for (uint64_t bytes = 0; bytes < kFlushBytes * 3 / 4; bytes += kTableBytes) WriteTable();
+    store().Barrier();
+  }
+  std::this_thread::sleep_for(1s);
+  EXPECT_TRUE(Due());
+
   postponement_.reset();
   AwaitCompaction();
 }
