@@ -153,3 +153,13 @@ Then the commits took turns on a machine that ran nothing else: five members of 
 | | 98 | 0.7 → 1.4 | 2.6 → 5.3 | 15 | 2.5; 7.1, with the host taking most |
 
 A migration 1.7 times as long bought a quarter off write p99, and reads still doubled. `6a8ce6f` went back to the earlier bursts and slack.
+
+That commit then took turns with 0.3.0 likewise, with the migration straight after the load. Only two of three rounds gave figures. In the first, 0.3.0 was
+cut off at the 185 s allowed, and one member of the next run never listened, probably because its port was still held. The other runs of 0.3.0 were cut off while cleaning up.
+
+| | Migration, s | Read p99, ms: before → during | Write p99, likewise | Its worst 10 s | Write pause, ms |
+|---|--:|---|---|--:|--:|
+| 0.3.0 | 99 | 0.6 → 5.0 | 2.5 → 20.7 | 64 | 47 |
+| | 103 | 0.7 → 4.7 | 2.2 → 21.2 | 67 | 40 |
+| `6a8ce6f` | 63 | 0.6 → 1.3 | 2.9 → 7.9 | 20 | 51 |
+| | 58 | 0.6 → 1.3 | 1.9 → 7.7 | 10 | 15 |
