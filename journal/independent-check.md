@@ -391,3 +391,28 @@ waiver throughout. A job that begins can undo neither.
 - `postponer_test.cc` keeps its assertions, but is **a little weaker**. Its set-up begins a new job for each table, so it no longer shows
   that a postponement outlasts many barriers of one job. An allowance of 4 MiB instead of 128 would now pass.
 - The test of a migration's smaller bursts went with them. The pacing constants are those of 0.3.0.
+
+**After 0d4ed5a**, which lifts the suite's limit on a job half-way to its deadline, a third checker ran the upgrade once more, on the same
+binaries and with the same arguments. It **passed**, with all five upgraded and read at the end, and no error logged.
+
+| Run | Seed | Faults | Writes to books | Reads | Jobs | Copies | Result |
+|---|---|---|---|---|---|---|---|
+| Sheets; upgrade of all five from 0.3.0 | 3102 | 103 | 22,807 | 45,949 | 97 | 38 | Passed |
+
+A seed does not fix timing. The longest job took 156 s, so the change acted for 6 s at most, and the pass says little about it.
+
+**That commit's diagnosis is wrong**, in its message and its comment, and so is the figure of 30 above.
+
+- The collection had not grown. With sheets the suite reckons from 1,600 documents; the first jobs began over about 1,600, and job 162 over 1,542.
+- Its limit was 80 documents a second, by the measured pace. A turn takes about 52 s, not 150. In the new run a migration at that pace, with no
+  fault after its first 4 s, took 156 s for all three turns.
+- Faults made the difference. They lasted 255 of job 162's 336 s, and the record shows 35 installs of a donor's store, each with the donor's
+  progress. One member had finished, and fell back to 38%. The suite is still the cause: it slows a job, and allows nothing for faults.
+
+**The changed suite is somewhat weaker**, by reading. A job that stays stuck still fails at the same deadline, and `check_progress` still
+catches lost progress after a crash. Two kinds of flaw could now pass: a job that hangs only under a limit, or until an order wakes it; and
+one that keeps losing its work in copies, which `check_progress` excuses, since without a limit it can finish between two faults.
+Keeping the limit, and counting the deadline from the last fault, would still catch the first.
+
+**`postponer_test.cc` is strict again**, by reading: one job now holds a compaction through three more barriers and 72 MiB, so an allowance of
+4 MiB should fail. It passed five times of five. No build with a smaller allowance was tried.
