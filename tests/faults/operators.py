@@ -163,15 +163,13 @@ class Operator:
         seconds = self._rng.choice(WILD_SECONDS) if wild else BRISK_SECONDS
         brisk = self._rate(seconds) if seconds else UNLIMITED
         interfere_at = time.monotonic() + self._rng.uniform(0, 4 * seconds)
-        rate, ends, deadline = None, {}, time.monotonic() + PATIENCE
+        calm = self._recorder.calm_time  # Faults may delay a job, and ours is slowed too.
+        rate, ends, deadline = None, {}, calm() + PATIENCE
         while len(ends) < len(self._recorder.hosts):
-            assert time.monotonic() < deadline, f"job {job} ({kind}) ended only on {list(ends)}"
+            assert calm() < deadline, f"job {job} ({kind}) ended only on {list(ends)}"
             phases = {host: self._watcher.phases(host).get(job) for host in self._recorder.hosts}
             if wanted := self._slowed_rate(kind, set(phases.values())):
-                deadline = time.monotonic() + PATIENCE
-            if time.monotonic() > deadline - PATIENCE / 2:
-                # In a collection that has grown, our own limit could outlast the deadline.
-                brisk = UNLIMITED
+                deadline = calm() + PATIENCE
             wanted = wanted or brisk
             if (
                 any(phases.values())
@@ -181,7 +179,7 @@ class Operator:
                 rate = wanted
             if rate == brisk and time.monotonic() > interfere_at:
                 interfere()
-                interfere_at, deadline = float("inf"), time.monotonic() + PATIENCE
+                interfere_at, deadline = float("inf"), calm() + PATIENCE
             for host, phase in phases.items():
                 if phase is None and host not in ends and (end := self._end_on(host, job)):
                     ends[host] = end
