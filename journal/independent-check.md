@@ -416,3 +416,20 @@ Keeping the limit, and counting the deadline from the last fault, would still ca
 
 **`postponer_test.cc` is strict again**, by reading: one job now holds a compaction through three more barriers and 72 MiB, so an allowance of
 4 MiB should fail. It passed five times of five. No build with a smaller allowance was tried.
+
+**After f1afb78**, which undoes 0d4ed5a, keeps the limit, and leaves faults out of a job's 300 s, a fourth checker ran the upgrade once, with
+three minutes of faults. It **passed**, with every member read at the end and no error logged. Only four of the five were upgraded in that
+time. The longest job took 178 s, so the old deadline would have passed too: the run does not test the allowance.
+
+| Run | Seed | Faults | Writes to books | Reads | Jobs | Copies | Result |
+|---|---|---|---|---|---|---|---|
+| Sheets; upgrade of four of five from 0.3.0 | 3102 | 63 | 21,696 | 44,519 | 70 | 20 | Passed |
+
+**The change is correct, but not quite as strict as 6a8ce6f**, by reading. Overlapping faults count once. A job that stays stuck still fails,
+also one that hangs only under a limit. With `--hosts` the recorder hears of no fault, so the old deadline holds, and its false alarm too.
+
+- Faults lasted 152 of the 195 s from the first to the last, so 300 s can become about 22 minutes, also for members that were not struck.
+- It would miss a job that **keeps losing its work in copies**, which `check_progress` excuses, or that stalls until a later restart or until
+  faults cease, if it ends within that time. The old deadline could catch these, though it could not tell them from the delay that P5 allows.
+- A fault is left out only once it has ended (here after 19 s at most), and struck copies and changes of membership are not left out as such.
+  A false alarm is still possible close to the deadline.
