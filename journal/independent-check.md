@@ -433,3 +433,6 @@ also one that hangs only under a limit. With `--hosts` the recorder hears of no 
   faults cease, if it ends within that time. The old deadline could catch these, though it could not tell them from the delay that P5 allows.
 - A fault is left out only once it has ended (here after 19 s at most), and struck copies and changes of membership are not left out as such.
   A false alarm is still possible close to the deadline.
+
+Neither change was as strict as the suite that it replaced, so **both are undone**, and the suite is that of 6a8ce6f. It can still raise this false alarm when
+faults fill most of a slowed migration's time. In both later runs every job ended within the original 300 s.

@@ -163,13 +163,12 @@ class Operator:
         seconds = self._rng.choice(WILD_SECONDS) if wild else BRISK_SECONDS
         brisk = self._rate(seconds) if seconds else UNLIMITED
         interfere_at = time.monotonic() + self._rng.uniform(0, 4 * seconds)
-        calm = self._recorder.calm_time  # Faults may delay a job, and ours is slowed too.
-        rate, ends, deadline = None, {}, calm() + PATIENCE
+        rate, ends, deadline = None, {}, time.monotonic() + PATIENCE
         while len(ends) < len(self._recorder.hosts):
-            assert calm() < deadline, f"job {job} ({kind}) ended only on {list(ends)}"
+            assert time.monotonic() < deadline, f"job {job} ({kind}) ended only on {list(ends)}"
             phases = {host: self._watcher.phases(host).get(job) for host in self._recorder.hosts}
             if wanted := self._slowed_rate(kind, set(phases.values())):
-                deadline = calm() + PATIENCE
+                deadline = time.monotonic() + PATIENCE
             wanted = wanted or brisk
             if (
                 any(phases.values())
@@ -179,7 +178,7 @@ class Operator:
                 rate = wanted
             if rate == brisk and time.monotonic() > interfere_at:
                 interfere()
-                interfere_at, deadline = float("inf"), calm() + PATIENCE
+                interfere_at, deadline = float("inf"), time.monotonic() + PATIENCE
             for host, phase in phases.items():
                 if phase is None and host not in ends and (end := self._end_on(host, job)):
                     ends[host] = end

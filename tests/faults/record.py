@@ -43,7 +43,6 @@ class Recorder:
         self._file = gzip.open(path, "wt", compresslevel=1)
         self._lock = threading.Lock()
         self._replies = _Replies()
-        self._fault_seconds, self._fault_ended = 0.0, 0.0
         self.note("run", version=VERSION, hosts=hosts, wall=time.time())
 
     def client(self, host=None, **options):
@@ -57,13 +56,6 @@ class Recorder:
     def note(self, type_, **fields):
         now = time.monotonic()
         self._write({"type": type_, "start": now, "end": now, **fields})
-        if type_ == "fault":
-            self._fault_seconds += now - max(fields["start"], self._fault_ended)
-            self._fault_ended = now
-
-    def calm_time(self):
-        """A clock that leaves out the faults which have ended."""
-        return time.monotonic() - self._fault_seconds
 
     @contextlib.contextmanager
     def request(self, type_, timeout, **fields):
