@@ -7,6 +7,7 @@
 
 #include "auth/user.h"
 #include "base/error.h"
+#include "bson/compare.h"
 
 namespace underway::command {
 namespace {
@@ -138,10 +139,8 @@ bool HoldsOnlyText(const Element& field) {
     case Type::kDbPointer:
       return IsText(value.bytes().substr(kLengthBytes, Load<uint32_t>(value.bytes().data())));
     case Type::kCodeWithScope: {
-      const std::string_view code = value.bytes().substr(kLengthBytes);
-      const size_t code_bytes = kLengthBytes + Load<uint32_t>(code.data());
-      return HoldsOnlyText({"", {Type::kCode, code.substr(0, code_bytes)}}) &&
-             HoldsOnlyText({"", {Type::kDocument, code.substr(code_bytes)}});
+      const bson::CodeWithScope parts(value);
+      return IsText(parts.code) && std::ranges::all_of(parts.scope, HoldsOnlyText);
     }
     case Type::kDocument:
     case Type::kArray:

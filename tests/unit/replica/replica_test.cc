@@ -175,11 +175,13 @@ TEST(Replica, EveryLogStretchesForAMemberThatIsDownAndShrinksOnceItIsBack) {
   OutrunRetention(set);
 }
 
-TEST(Replica, AnInterruptedCopyResumesAndConvergesUnderWrites) {
-  LocalSet set(3, [](Options& options) {
-    ShortRetention(options);
-    options.copy_bytes_per_second = 1 << 20;
-  });
+void SlowCopies(Options& options) {
+  ShortRetention(options);
+  options.copy_bytes_per_second = 1 << 20;
+}
+
+// Fills the set, and returns a follower that has started empty and must copy a store.
+LocalMember& StartCopier(LocalSet& set) {
   set.Write(500, 4000);
   set.ExpectConverged();
   LocalMember& late = set.Follower();
@@ -187,6 +189,12 @@ TEST(Replica, AnInterruptedCopyResumesAndConvergesUnderWrites) {
   late.Wipe();
   OutrunRetention(set);
   late.Start();
+  return late;
+}
+
+TEST(Replica, AnInterruptedCopyResumesAndConvergesUnderWrites) {
+  LocalSet set(3, SlowCopies);
+  LocalMember& late = StartCopier(set);
   const fs::path plan = late.options.directory / "incoming/plan";
   Eventually([&] { return fs::exists(plan); });
   fs::create_hard_link(plan, late.options.directory / "first-plan");
@@ -204,17 +212,8 @@ TEST(Replica, AnInterruptedCopyResumesAndConvergesUnderWrites) {
 
 // Interrupts a copy, has `damage` spoil what it left in `incoming`, and expects a whole one.
 void ExpectCopyDespite(const std::function<void(const fs::path& incoming)>& damage) {
-  LocalSet set(3, [](Options& options) {
-    ShortRetention(options);
-    options.copy_bytes_per_second = 1 << 20;
-  });
-  set.Write(500, 4000);
-  set.ExpectConverged();
-  LocalMember& late = set.Follower();
-  late.Stop();
-  late.Wipe();
-  OutrunRetention(set);
-  late.Start();
+  LocalSet set(3, SlowCopies);
+  LocalMember& late = StartCopier(set);
   const fs::path incoming = late.options.directory / "incoming";
   Eventually([&] { return fs::exists(incoming / "plan"); });
   late.Stop();

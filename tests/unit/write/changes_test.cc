@@ -13,6 +13,7 @@
 #include "replica/replica.h"
 #include "store/store.h"
 #include "support/temp_dir.h"
+#include "unit/write/lone_member.h"
 #include "write/writer.h"
 
 namespace {
@@ -41,7 +42,7 @@ class ChangesTest : public testing::Test {
   ~ChangesTest() override {
     log_disk_full = false;
     member_.Stop();
-    std::filesystem::remove(log::Mark::PathFor(self_));
+    std::filesystem::remove(log::Mark::PathFor(member_.options().self));
   }
 
   std::future<ChangeOutcome> Create() {
@@ -58,14 +59,7 @@ class ChangesTest : public testing::Test {
   }
 
   test::TempDir dir_;
-  // It neither listens nor dials. The name only has to differ between test processes.
-  const MemberId self_ = fmt::format("alone-{}:1", getpid());
-  member::Member member_{{.directory = dir_.path(),
-                          .self = self_,
-                          .set_name = "test",
-                          .members = {self_},
-                          .threads = 2,
-                          .cache_bytes = 16 << 20}};
+  member::Member member_{test::LoneMember(dir_.path(), 16 << 20)};
 };
 
 TEST_F(ChangesTest, AChangeIsJudgedAfterOneThatFailedButWasLogged) {

@@ -2,7 +2,6 @@
 #include "write/sequencer.h"
 
 #include <gtest/gtest.h>
-#include <unistd.h>
 
 #include <future>
 #include <thread>
@@ -10,6 +9,7 @@
 #include "log/mark.h"
 #include "member/member.h"
 #include "support/temp_dir.h"
+#include "unit/write/lone_member.h"
 #include "write/sessions.h"
 
 namespace underway::write {
@@ -22,7 +22,7 @@ class SequencerTest : public testing::Test {
   }
   ~SequencerTest() override {
     member_.Stop();
-    std::filesystem::remove(log::Mark::PathFor(self_));
+    std::filesystem::remove(log::Mark::PathFor(member_.options().self));
   }
 
   Term term() { return member_.replica().WritableTerm(); }
@@ -49,14 +49,7 @@ class SequencerTest : public testing::Test {
   void Outrun() { Fill(18, Sequencer::kMaxOverlayBytes / 16); }
 
   test::TempDir dir_;
-  // It neither listens nor dials. The name only has to differ between test processes.
-  const MemberId self_ = fmt::format("alone-{}:1", getpid());
-  member::Member member_{{.directory = dir_.path(),
-                          .self = self_,
-                          .set_name = "test",
-                          .members = {self_},
-                          .threads = 2,
-                          .cache_bytes = 256 << 20}};
+  member::Member member_{test::LoneMember(dir_.path(), 256 << 20)};
   Sequencer sequencer_{member_.store(), member_.replica()};
 };
 
