@@ -198,7 +198,9 @@ rocksdb::ColumnFamilyOptions Tuning::ForFamily(Family family) const {
   }
   options.level0_slowdown_writes_trigger = 40;
   options.level0_stop_writes_trigger = 80;
+  // By default RocksDB rewrites each table once it is 30 days old. No data here depends on age.
   options.ttl = 0;
+  options.periodic_compaction_seconds = 0;
   options.table_properties_collector_factories.push_back(std::make_shared<Courteous>());
   // FitToSize expects this one last, and turns it on.
   options.table_properties_collector_factories.push_back(

@@ -2,8 +2,10 @@
 
 #include <fmt/format.h>
 #include <gtest/gtest.h>
+#include <rocksdb/system_clock.h>
 #include <rocksdb/utilities/stackable_db.h>
 
+#include "store/database.h"
 #include "store/store.h"
 #include "support/temp_dir.h"
 
@@ -47,6 +49,45 @@ TEST(TuningTest, ARunOfTombstonesIsCompactedOnlyIfLongForItsFamily) {
   EXPECT_TRUE(WantsCompaction(1 << 20, 20'000));
   EXPECT_FALSE(WantsCompaction(512 << 20, 20'000));
   EXPECT_TRUE(WantsCompaction(512 << 20, 70'000));
+}
+
+class LaterEnv : public rocksdb::EnvWrapper {
+ public:
+  LaterEnv() : EnvWrapper(Default()) { system_clock_ = std::make_shared<Clock>(days); }
+
+  std::atomic<int64_t> days = 0;
+
+ private:
+  struct Clock : rocksdb::SystemClockWrapper {
+    explicit Clock(const std::atomic<int64_t>& days) : SystemClockWrapper(Default()), days(days) {}
+    const char* Name() const override { return "later"; }
+    rocksdb::Status GetCurrentTime(int64_t* seconds) override {
+      *seconds = std::time(nullptr) + days * 86'400;
+      return {};
+    }
+    const std::atomic<int64_t>& days;
+  };
+};
+
+TEST(TuningTest, AgeAloneRewritesNoTable) {
+  const test::TempDir dir;
+  LaterEnv env;
+  const Tuning tuning{Options{.env = &env}};
+  const Database database(tuning, dir.path(), /*create=*/true);
+  rocksdb::DB& db = database.db();
+  for (int i = 0; i < kFamilyCount; ++i) {
+    rocksdb::ColumnFamilyHandle* family = database.handle(static_cast<Family>(i));
+    ASSERT_TRUE(db.SetOptions(family, {{"disable_auto_compactions", "true"}}).ok());
+    for (const int days : {0, 31, 4000}) {
+      env.days = days;
+      ASSERT_TRUE(db.Put({}, family, "some key", "value").ok() && db.Flush({}, family).ok());
+      uint64_t pending = 0;
+      ASSERT_TRUE(db.GetIntProperty(family, rocksdb::DB::Properties::kCompactionPending, &pending));
+      EXPECT_EQ(pending, 0) << family->GetName() << " after " << days << " days";
+    }
+    EXPECT_EQ(db.GetOptions(family).ttl, 0);
+    EXPECT_EQ(db.GetOptions(family).periodic_compaction_seconds, 0);
+  }
 }
 
 TEST(TuningTest, FiltersAreWholeOnlyWhileTheCacheCanKeepThemAll) {
