@@ -1,0 +1,67 @@
+// Reads some paths of a collection's documents, in the order of their keys: from column files where
+// it can, and else from the documents themselves.
+//
+// Invariant: for any filter, index key or expression that looks only at those paths, document() is
+// the same as the stored document. It has each path's whole value with its exact types, the order
+// of the fields, and the length and the other elements' types of every array on the way. Any other
+// field may be there or not.
+#pragma once
+
+#include <memory>
+#include <span>
+#include <string_view>
+
+#include "column/paths.h"
+#include "store/cursor.h"
+#include "store/store.h"
+
+namespace underway::store {
+
+// What scans read. It keeps tables and memtables from being freed, so do not hold it through a long
+// wait. Making one costs as much as reading a few hundred documents. Scans of neighbouring ranges
+// share work through it. Thread-safe.
+class DocumentSource {
+ public:
+  // At the collection's snapshot, which must outlive it.
+  DocumentSource(const CollectionView& collection, column::Paths paths);
+  // The same for the documents of either copy.
+  DocumentSource(const Snapshot& snapshot, Prefix documents, column::Paths paths);
+  // As the table files hold them: as of some step no earlier than the last barrier, and without
+  // what is still in memory. It is for the scan of a job, which any state since its first step
+  // serves.
+  DocumentSource(Store& store, Prefix documents, column::Paths paths);
+  ~DocumentSource();
+
+ private:
+  friend class DocumentScan;
+  struct State;
+
+  std::unique_ptr<State> state_;
+};
+
+// for (DocumentScan scan(source, range); scan.Valid(); scan.Next()). Views last until it moves.
+// Any call may wait for the disk, so it is not for a network thread, and may throw as a Cursor
+// does. One thread at a time. Give it ranges of 50,000 documents or more, if there are so many.
+class DocumentScan {
+ public:
+  DocumentScan(const DocumentSource& source, const KeyRange& range);
+  ~DocumentScan();
+
+  bool Valid() const { return valid_; }
+  void Next();
+  std::string_view key() const { return key_; }
+  bson::View document();
+  // As Paths::Plain of document(), and several times cheaper.
+  bool Plain(std::span<column::PlainValue> out);
+  // The low half of the stored document's Checksum. Cheap under Paths::Checksums.
+  uint32_t checksum();
+
+ private:
+  struct State;
+
+  std::unique_ptr<State> state_;
+  bool valid_ = false;
+  std::string_view key_;
+};
+
+}  // namespace underway::store
