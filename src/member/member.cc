@@ -8,7 +8,7 @@
 
 #include "base/logging.h"
 #include "base/pool.h"
-#include "effect/entry.h"
+#include "base/set_version.h"
 #include "job/engine.h"
 #include "log/disk.h"
 #include "member/claim.h"
@@ -86,7 +86,7 @@ replica::Options ReplicaOptions(const Options& options) {
           .shared_key = ReadKey(options.key_file),
           .tls = options.tls,
           .newest_format = catalog::kNewestFormat,
-          .entry_version = effect::kVersion,
+          .entry_version = kNewestSetVersion,
           .halt = Halt};
 }
 

@@ -15,6 +15,7 @@
 #include <vector>
 
 #include "base/error.h"
+#include "base/set_version.h"
 #include "base/types.h"
 #include "replica/manifest.h"
 #include "replica/options.h"
@@ -56,6 +57,8 @@ class Replica {
   bool Congested() const;
   // The newest version of payloads that every member reads, as last heard. One atomic load.
   int CommonEntryVersion() const;
+  // Whether every member reads the entries and messages of `version`. One atomic load.
+  bool AllMembersRead(int version) const { return CommonEntryVersion() >= version; }
   // Succeeds once the log that `term` led is applied up to `position` and readers see it. Fails
   // with kInterruptedDueToReplStateChange if leadership ends first; the outcome is then unknown.
   void AwaitCommitted(Term term, Position position, Done done);

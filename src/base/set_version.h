@@ -1,0 +1,13 @@
+// The set version says which log entries and messages every member of a set can read. A member
+// uses a new kind only once the set version has reached the release that added it.
+#pragma once
+
+namespace underway {
+
+// Release 0.4.0. Versions 2 and 3 are in effect/entry.h.
+inline constexpr int kSetVersion4 = 4;
+
+// The newest that this binary reads.
+inline constexpr int kNewestSetVersion = kSetVersion4;
+
+}  // namespace underway
