@@ -25,10 +25,9 @@ that it read, and the sequencer has one test for all three.
 - **Giving up a unique key leaves no record.** The first sketch logged releases, which is wrong between `Enforce` and the verdict,
   when a key may have several holders. Now a claim looks afresh at every document that had the key in the snapshot and at the last
   to claim it since.
-- **A large statement wins in the end.** After three lost rounds a multi-document statement holds the sequencer while it catches up
-  and submits. Otherwise one hot document among its matches starves it.
-- **The overlay is bounded** at 128 MiB. A scan that outlasts that rechecks its matches at a newer snapshot and can miss documents
-  that began to match in between. Pinning without limit would cost 60 MB a second at peak.
+- **A long statement wins in the end.** After three lost rounds it locks its collection while it catches up and submits. Otherwise one
+  hot document among its matches starves it. It first held the sequencer itself, which stopped every collection and every network thread.
+- **The overlay is bounded** at 128 MiB. Pinning without limit would cost 60 MB a second at peak.
 - **A large change is logged ahead in pieces**, which has [its own page](large-requests.md).
 - **A change of definition holds that collection's writes for one commit round.** The alternative, a second catalog at the end of
   the log, needs the overlay's unique keys recomputed at `Enforce`.
@@ -38,3 +37,29 @@ that it read, and the sequencer has one test for all three.
   expire a live one and a retry would run twice.
 - **During a hand-over, writes wait.** A driver retries once. Refusing at once spends that retry on a member that still says it is
   primary.
+
+## Missing no match
+
+Release 0.3.1 stopped looking at others' writes once the overlay was outrun, or once the filter took too long for the sequencer. With
+exactly one of two documents open at every instant, an `updateMany` with a slow `$regex` matched none in 17 of 40 tries.
+
+To miss nothing, the filter must see the last version of every document written during the statement. The options differ in when.
+
+| Option | Outcome |
+|---|---|
+| Lock the collection for the whole statement | Rejected on paper: a scan of 2 TB would stop writes for hours |
+| Start again when outrun | Rejected on paper: at peak the overlay holds two seconds, so a longer scan never ends |
+| Remember the changed keys, and look at them after the scan | Rejected on paper: 200 million keys an hour at peak |
+| Give the statement a feed of its collection's entries, and follow it on a second thread during the scan | Built |
+
+A plan can run for minutes without returning a document, so its own thread cannot follow the feed. A hook in the operation's ticks was
+rejected because it would enter the regular expression engine from within itself. If writes come faster than the filter runs, no design
+can both finish and let them all in, so the feed holds them back once it has 50 ms of work. The statement recalls 65,536 changed keys, and
+then rereads planned documents at a newer snapshot instead.
+
+A wrong guess: that only `updateMany` needed the lock. An `updateOne` with a costly filter lost to a hot document for 133 s in a test that
+now takes 2.
+
+The atomic size rose from 16 to 192 MiB. The leader holds a change three times (matches, overlay and layer), so large selections take
+turns. Pieces no longer wait for every member to say that it reads them: a dead member says nothing, and every release that can share a set
+with this one reads them.

@@ -43,7 +43,7 @@ Position Cadence::Blocker(Position applied, size_t shares) {
 }
 
 size_t Cadence::Window() const {
-  if (!company_.Present()) return kGreatestWindow;
+  if (!Yields()) return kGreatestWindow;
   return std::max<size_t>(kLeastWindow, quickest_.value_or(0s) / 1us * kWeightPerMicrosecond);
 }
 

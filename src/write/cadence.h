@@ -34,7 +34,9 @@ class Cadence {
 
   explicit Cadence(const Company& company) : company_(company) {}
 
-  size_t EntryWeight() const { return company_.Present() ? kShortEntry : kLongEntry; }
+  size_t EntryWeight() const { return Yields() ? kShortEntry : kLongEntry; }
+  // From now on it goes as if alone, since others wait for it to end.
+  void Hurry() { hurried_ = true; }
   void Logged(Position position, size_t weight);
   // The position to await before logging more, or 0. It moves faster for each of `shares`.
   Position Blocker(Position applied, size_t shares = 1);
@@ -46,9 +48,11 @@ class Cadence {
     Clock::time_point logged;
   };
 
+  bool Yields() const { return !hurried_ && company_.Present(); }
   size_t Window() const;
 
   const Company& company_;
+  bool hurried_ = false;
   std::deque<Flight> flights_;
   size_t in_flight_ = 0;
   std::optional<Clock::duration> quickest_;  // From logging an entry to seeing it applied.

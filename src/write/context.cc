@@ -35,7 +35,8 @@ void Context::Park(Term term, const Wait& wait, Clock::time_point since,
     quick.Post(retry);
   };
   if (wait.position != 0) return replica.AwaitCommitted(term, wait.position, std::move(resume));
-  replica.AwaitApplied(std::numeric_limits<Position>::max(), now + kMoment, std::move(resume));
+  const Position ends = wait.brief ? replica.applied() + 1 : std::numeric_limits<Position>::max();
+  replica.AwaitApplied(ends, now + kMoment, std::move(resume));
 }
 
 }  // namespace underway::write

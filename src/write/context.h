@@ -1,6 +1,8 @@
 // What the parts of one Writer share.
 #pragma once
 
+#include <semaphore>
+
 #include "base/pool.h"
 #include "write/cadence.h"
 #include "write/changes.h"
@@ -24,6 +26,8 @@ struct Context {
   store::Store& store;
   replica::Replica& replica;
   Pool& pool;
+  // The effects of one statement that take effect as one atomic change.
+  size_t atomic_bytes = size_t{192} << 20;
   Sequencer sequencer{store, replica};
   ChangeQueue changes{*this};
   Company company;
@@ -32,9 +36,10 @@ struct Context {
   std::atomic<uint64_t> begun = 0;
   std::atomic<uint64_t> ended = 0;
   Backlog backlog{1024, std::chrono::milliseconds(250)};
-  Pool lane{"write-large", 1};  // For shipments.
-  Pool disk{"write-disk", 16};  // For short work that must wait for the disk.
-  Pool quick{"write", 2};       // For short work, which must not queue behind scans.
+  std::binary_semaphore large_selection{1};  // The lane may hold a second.
+  Pool lane{"write-large", 1};               // For shipments.
+  Pool disk{"write-disk", 16};               // For short work that must wait for the disk.
+  Pool quick{"write", 2};                    // For short work, which must not queue behind scans.
 };
 
 }  // namespace underway::write

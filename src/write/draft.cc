@@ -170,10 +170,10 @@ Submission Draft::Seal() {
   return {.payload = std::move(payload), .batch = std::move(batch)};
 }
 
-Sequenced Draft::Submit(const Watch* watch) {
+Sequenced Draft::Submit(const Feed* feed) {
   Submission submission = has_effects() ? Seal() : Submission{};
   submission.reads = reads_;
-  submission.watch = watch;
+  submission.feed = feed;
   const Sequenced sequenced = sequencer_.Submit(basis_, std::move(submission));
   Shipment* const shipment = std::exchange(shipment_, nullptr);
   if (shipment != nullptr && sequenced.verdict == Verdict::kAccepted) shipment->Committed();

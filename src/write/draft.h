@@ -66,7 +66,7 @@ class Draft {
   void Ship(Shipment& shipment);
 
   // Leaves the draft empty, on the same basis.
-  Sequenced Submit(const Watch* watch = nullptr);
+  Sequenced Submit(const Feed* feed = nullptr);
   // Moves an empty draft to the newest snapshot.
   void Renew();
 

@@ -13,7 +13,8 @@ namespace {
 constexpr size_t kBatchBytes = 256 << 10;
 constexpr size_t kBatchStatements = 512;
 constexpr int kOptimisticRounds = 3;
-constexpr int kShippingPasses = 3;
+// Of the edits that a shipment's commit carries itself.
+constexpr size_t kMaxCommitWeight = 4 << 20;
 constexpr int kMaxLostShipments = 2;  // Then the change is logged whole, which cannot starve.
 // With more in the lane's queue, a selection is made again at its turn rather than held in memory.
 constexpr size_t kMaxWaitingSelections = 4;
@@ -61,7 +62,7 @@ void Execution::Run() {
   try {
     const Operation::Scope scope(operation_);
     while (!Finished()) {
-      large_ ? StepLarge() : sweep_ ? StepSweep() : Step();
+      large_ ? StepLarge(*std::exchange(large_, nullptr)) : sweep_ ? StepSweep() : Step();
       if (on_lane_ && !Finished()) throw TooLongForInline{};  // Others may be waiting for it.
     }
   } catch (const NeedsLane&) {
@@ -195,55 +196,59 @@ bool Execution::TakeRemembered(Draft& draft) {
   return true;
 }
 
+// A statement that keeps losing to other writers locks them out, unless it is short: then one of
+// its rivals has won each time, and a lock would only make them all wait.
 void Execution::RunPlanned(Draft& draft, Planned& planned, Shipment* shipment) {
   const bool multi = planned.action->statement().multi;
-  const std::shared_ptr<const Rules> rules = draft.basis().rules;
+  bool lock = false;
   for (int round = 0;; ++round) {
-    std::unique_lock<Sequencer::Mutex> exclusive;
-    if (!Refresh(draft, planned, multi && round >= kOptimisticRounds ? &exclusive : nullptr))
-      return;
-    if (shipment != nullptr && draft.basis().rules != rules) return;
+    if (!Refresh(draft, planned, lock)) return;
     Selection& selection = *planned.selection;
-    if (round == 0 && shipment == nullptr && selection.unshipped_weight() > kMaxDirectWeight &&
-        MayShip(draft.basis())) {
-      if (!Advance(draft, planned)) return;
-      if (on_lane_ || context_.lane.queued() < kMaxWaitingSelections) {
+    if (shipment == nullptr && selection.unshipped_weight() > kMaxDirectWeight &&
+        ((round == 0 && MayShip()) || selection.unshipped_weight() > kMaxSmallSelectionBytes)) {
+      if (on_lane_) return StepLarge(planned);
+      if (!lock && context_.lane.queued() < kMaxWaitingSelections) {
+        selection.FollowInBackground();
         large_ = std::make_unique<Planned>(std::move(planned));
       }
-      if (on_lane_) return StepLarge();
       throw NeedsLane{};
     }
-    if (planned.action->Creates() && !draft.basis().rules) return;  // Dropped meanwhile.
+    if (shipment != nullptr && selection.unshipped_weight() > kMaxCommitWeight) {
+      shipment->Hurry();
+      if (!Refresh(draft, planned, true) || !ShipPass(draft, planned, *shipment)) return;
+    }
     if (round > 0 && TakeRemembered(draft)) return;
     std::vector<StatementResult> results(1);
     results[0].error = Attempt([&] { results[0] = selection.StageIn(draft, shipment); });
-    const Verdict verdict = Submit(draft, std::move(results), &selection.watch(), !multi);
+    const Verdict verdict = Submit(draft, std::move(results), &selection.feed(), !multi);
     if (verdict == Verdict::kAccepted || verdict == Verdict::kRedefined) return;
+    if (verdict == Verdict::kOutrun) draft.Renew();
+    lock = round + 1 >= kOptimisticRounds && (multi || !operation_.is_inline());
     operation_.Check();
   }
 }
 
-// False if the statement has failed, or has become a sweep.
-bool Execution::Refresh(Draft& draft, Planned& planned,
-                        std::unique_lock<Sequencer::Mutex>* exclusive) {
+// False if the statement has failed, has become a sweep, or must begin again.
+bool Execution::Refresh(Draft& draft, Planned& planned, bool lock) {
   std::unique_ptr<Selection>& selection = planned.selection;
+  if (selection && selection->rules() != draft.basis().rules) return false;
   bool fits = true;
   auto error = Attempt([&] {
-    if (!selection)
-      selection = std::make_unique<Selection>(*planned.action, draft.basis(), operation_);
-    fits = selection->Refresh(context_.sequencer, draft);
-    if (fits && exclusive != nullptr) {
-      if (!operation_.is_inline()) operation_.SetInline(false);  // Keeps its core for a while.
-      *exclusive = context_.sequencer.Exclude();
-      fits = selection->Refresh(context_.sequencer, draft);
+    if (!selection) {
+      selection = std::make_unique<Selection>(*planned.action, draft.basis(), context_, operation_,
+                                              !on_lane_);
     }
+    fits = selection->Refresh(lock);
   });
-  // Only matches are corrected by the overlay. An error, now or in a sweep, could come of a
-  // version that an earlier statement of this request has replaced.
+  // Only matches are corrected by the feed. An error, now or in a sweep, could come of a version
+  // that an earlier statement of this request has replaced.
   if ((error || !fits) && outcome_.position > planned.planned_at) {
     throw Wait{outcome_.position, "the set is overloaded"};
   }
   if (error) {
+    selection.reset();
+    // The scan may have been long, and the error stands whatever has been logged since.
+    draft.Renew();
     if (!TakeRemembered(draft)) Submit(draft, {{.error = std::move(error)}}, nullptr, false);
     return false;
   }
@@ -254,30 +259,26 @@ bool Execution::Refresh(Draft& draft, Planned& planned,
   return fits;
 }
 
-// Moves the selection from `draft` to a new planned.draft, so that the overlay need not reach back
-// to the start of a long shipment. False if the statement has ended, or must begin again.
-bool Execution::Advance(Draft& draft, Planned& planned) {
-  // Opened first, so that the selection has seen every entry that its snapshot holds.
-  auto next = std::make_unique<Draft>(context_.sequencer, term_, request_.ns);
-  const std::shared_ptr<const Rules> rules = draft.basis().rules;
-  if (!Refresh(draft, planned, nullptr)) return false;
-  if (next->basis().rules != rules || draft.basis().rules != rules) return false;
-  planned.draft = std::move(next);
-  return true;
+// Ships a multi statement's edits, then those redone meanwhile, for as long as that halves them.
+void Execution::StepLarge(Planned& planned) {
+  Draft draft(context_.sequencer, term_, request_.ns);
+  if (!Refresh(draft, planned, false)) return;
+  Shipment shipment(context_, term_, draft.basis().collection(), operation_);
+  for (size_t last = SIZE_MAX, left = 0;
+       (left = planned.selection->unshipped_weight()) > Cadence::kShortEntry && left < last / 2;
+       last = left) {
+    if (!ShipPass(draft, planned, shipment)) return;
+  }
+  RunPlanned(draft, planned, &shipment);
 }
 
-// Ships a multi statement's edits, then those redone meanwhile. The rest go in the commit itself.
-void Execution::StepLarge() {
-  const std::unique_ptr<Planned> planned = std::move(large_);
-  Selection& selection = *planned->selection;
-  Shipment shipment(context_, planned->draft->basis(), operation_);
-  for (int pass = 0; pass < kShippingPasses && selection.unshipped_weight() > Cadence::kShortEntry;
-       ++pass) {
-    do {
-      if (!Advance(*planned->draft, *planned)) return;
-    } while (selection.ShipSome(shipment));
+// False as for Refresh. The draft moves along, so that the overlay need not reach back far.
+bool Execution::ShipPass(Draft& draft, Planned& planned, Shipment& shipment) {
+  while (planned.selection->ShipSome(shipment)) {
+    draft.Renew();
+    if (!Refresh(draft, planned, false)) return false;
   }
-  RunPlanned(*planned->draft, *planned, &shipment);
+  return true;
 }
 
 // Each document is rechecked when its turn comes, and changed at most once.
@@ -313,25 +314,29 @@ void Execution::StepSweep() {
   sweep.ids.erase(sweep.ids.begin(), sweep.ids.begin() + static_cast<ptrdiff_t>(done));
 }
 
-bool Execution::MayShip(const Basis& basis) const {
-  return basis.entry_version >= effect::kPiecesVersion && lost_shipments_ < kMaxLostShipments &&
+bool Execution::MayShip() const {
+  return lost_shipments_ < kMaxLostShipments &&
          (on_lane_ || context_.lane.queued() < kMaxWaitingShipments);
 }
 
-Verdict Execution::Submit(Draft& draft, std::vector<StatementResult> results, const Watch* watch,
+Verdict Execution::Submit(Draft& draft, std::vector<StatementResult> results, const Feed* feed,
                           bool may_ship) {
   if (request_.retry) Remember(draft, *request_.retry, outcome_.results.size(), results);
   const bool logs = draft.has_effects();
   const size_t weight = draft.weight();
   std::unique_ptr<Shipment> shipment;
-  if (may_ship && draft.LoggedBytes() > kMaxDirectWeight && MayShip(draft.basis())) {
+  if (may_ship && draft.LoggedBytes() > kMaxDirectWeight && MayShip()) {
     if (!on_lane_) throw NeedsLane{};
-    shipment = std::make_unique<Shipment>(context_, draft.basis(), operation_);
+    shipment = std::make_unique<Shipment>(context_, term_, draft.basis().collection(), operation_);
     draft.Ship(*shipment);
   }
-  const Sequenced sequenced = draft.Submit(watch);
+  const Sequenced sequenced = draft.Submit(feed);
   if (sequenced.verdict != Verdict::kAccepted) {
     if (shipment) ++lost_shipments_;
+    // A long statement waits in Selection::Refresh instead, and keeps what it has found.
+    if (sequenced.verdict == Verdict::kHeldBack && (feed == nullptr || operation_.is_inline())) {
+      throw HeldBack();
+    }
     conflicts.Add();
     batch_limit_ = std::max<size_t>(batch_limit_ / 2, 1);
     return sequenced.verdict;

@@ -34,7 +34,6 @@ class Execution : public std::enable_shared_from_this<Execution> {
     std::unique_ptr<Action> action;
     Position planned_at = 0;
     std::unique_ptr<Selection> selection;
-    std::unique_ptr<Draft> draft;  // Once it has moved to the lane.
   };
   struct MissingCollection {};
   struct NeedsLane {};
@@ -46,12 +45,12 @@ class Execution : public std::enable_shared_from_this<Execution> {
   bool Fills(size_t bytes, size_t statements) const;
   bool TakeRemembered(Draft& draft);
   void RunPlanned(Draft& draft, Planned& planned, Shipment* shipment = nullptr);
-  bool Refresh(Draft& draft, Planned& planned, std::unique_lock<Sequencer::Mutex>* exclusive);
-  bool Advance(Draft& draft, Planned& planned);
-  void StepLarge();
+  bool Refresh(Draft& draft, Planned& planned, bool lock);
+  bool ShipPass(Draft& draft, Planned& planned, Shipment& shipment);
+  void StepLarge(Planned& planned);
   void StepSweep();
-  bool MayShip(const Basis& basis) const;
-  Verdict Submit(Draft& draft, std::vector<StatementResult> results, const Watch* watch = nullptr,
+  bool MayShip() const;
+  Verdict Submit(Draft& draft, std::vector<StatementResult> results, const Feed* feed = nullptr,
                  bool may_ship = true);
   void CreateCollection();
   void Resume();

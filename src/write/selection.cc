@@ -1,35 +1,58 @@
 #include "write/selection.h"
 
+#include <absl/container/flat_hash_set.h>
+
 #include <algorithm>
+#include <ranges>
 
 #include "bson/key.h"
 
 namespace underway::write {
 namespace {
 
+using namespace std::chrono_literals;
+
 constexpr int64_t kFirstSortLimit = 8;
 constexpr size_t kMaxMatches = 1 << 20;  // Unchanged ones add no effect, but take memory.
-// Past this, edits go without their old fields, which then fit in one entry with them.
+// Past this, edits go without their old fields.
 constexpr size_t kMaxOldFieldsBytes = 32 << 20;
 // The most documents of another's entry that are looked at while other writers wait, and that a
 // short statement looks at rather than start again once the entry is applied.
 constexpr size_t kMaxJudgedDocuments = 256;
 constexpr size_t kMaxCaughtUpDocuments = 4096;
+constexpr size_t kMaxRememberedChanges = 1 << 16;
+constexpr size_t kRecordedWeight = 128 << 10;  // Of the changes that are recorded together.
+// Other writers wait while the feed holds more work than this.
+constexpr auto kLongestCatchUp = 50ms;
+constexpr auto kPollInterval = 1ms;
 
 }  // namespace
 
-Selection::Selection(const Action& action, const Basis& basis, Operation& operation)
+Selection::Selection(const Action& action, const Basis& basis, Context& context,
+                     Operation& operation, bool takes_turns)
     : action_(action),
       ns_(basis.ns),
+      rules_(basis.rules),
+      context_(context),
       operation_(operation),
       multi_(action.statement().multi),
+      sorted_(!action.statement().sort.empty()),
+      takes_turns_(takes_turns),
       planned_at_(basis.snapshot),
-      watch_{basis.snapshot->position(), [this](const Batch& batch) { return Disturbs(batch); }} {
-  if (!action.statement().sort.empty()) {
-    sort_key_.emplace(action.statement().sort);
+      checked_at_(basis.snapshot),
+      feed_(context.sequencer, basis, [this](const Batch& batch) { return Disturbs(batch); }),
+      following_(operation.deadline()) {
+  if (sorted_) {
+    plan_sort_.emplace(action.statement().sort);
+    feed_sort_.emplace(action.statement().sort);
     plan_limit_ = kFirstSortLimit;
   }
   OpenPlan();
+}
+
+Selection::~Selection() {
+  following_.Kill();
+  if (has_turn_) context_.large_selection.release();
 }
 
 void Selection::OpenPlan() {
@@ -42,44 +65,105 @@ void Selection::OpenPlan() {
   plan_returned_ = 0;
 }
 
-bool Selection::Refresh(Sequencer& sequencer, Draft& draft) {
-  const Basis& basis = draft.basis();
-  std::optional<Batches> batches;
-  while (!(batches = sequencer.CatchUp(basis, watch_.position))) {
-    draft.Renew();
-    watch_.position = basis.snapshot->position();
-    std::vector<std::string> id_keys;
-    for (const auto& [id_key, match] : matches_) id_keys.push_back(id_key);
-    for (const std::string& id_key : id_keys) Reconsider(id_key, basis);
+bool Selection::Refresh(bool lock) {
+  const auto update = [this] {
+    CatchUp(operation_);
+    Pull();
+    return !too_large_;
+  };
+  StopFollowing();
+  // A short statement would rather be told by the sequencer, and start again.
+  while (update() && (lock ? !feed_.TryLock() : !operation_.is_inline() && feed_.HeldBack())) {
+    if (operation_.is_inline()) throw HeldBack();
+    operation_.Check();
+    std::this_thread::sleep_for(kPollInterval);
   }
-  for (const auto& batch : *batches) CatchUpWith(*batch, basis);
-  Pull(basis);
+  if (lock) update();
   judging_.SetInline(true);
-  return !TooLarge();
+  return !too_large_;
 }
 
-void Selection::CatchUpWith(const Batch& batch, const Basis& basis) {
-  if (operation_.is_inline() && batch.shipped_items() > kMaxCaughtUpDocuments) {
-    throw Wait{batch.position, "a large write is committing"};
-  }
-  batch.AnyDocument([&](std::string_view key, std::optional<bson::View> document) {
-    const std::string id_key(key);
-    // By then a multi statement's plan has ended, so only a document new to it is passed over.
-    if (too_costly_ && multi_ && !matches_.contains(id_key)) return false;
-    if (!plan_ended_) superseded_.insert(id_key);
-    Consider(id_key, document, basis);
-    return false;
+void Selection::FollowInBackground() {
+  if (follower_.joinable()) return;
+  follower_ = std::jthread([this](const std::stop_token& stop) {
+    NameThread("write-follow");
+    const Operation::Scope scope(following_);
+    try {
+      while (Sleep(stop, kPollInterval)) CatchUp(following_);
+    } catch (...) {
+      feed_.Close();
+      const std::lock_guard lock(mutex_);
+      follower_error_ = std::current_exception();
+    }
   });
 }
 
-std::optional<std::pair<std::string, bson::View>> Selection::NextPlanned() {
+void Selection::StopFollowing() {
+  follower_ = {};
+  if (follower_error_) std::rethrow_exception(follower_error_);
+}
+
+// Goes from the newest entry back, so that a hot document is evaluated once.
+void Selection::CatchUp(Operation& operation) {
+  const Batches batches = feed_.Take();
+  if (batches.empty()) return;
+  const auto began = Clock::now() - catch_up_time_;
+  absl::flat_hash_set<std::string_view> seen;
+  std::vector<Change> changes;
+  size_t weight = 0;
+  for (const auto& batch : std::views::reverse(batches)) {
+    if (operation.is_inline() && batch->shipped_items() > kMaxCaughtUpDocuments) {
+      throw Wait{batch->position, "a large write is committing"};
+    }
+    const bool ended = batch->AnyDocument([&](std::string_view id_key, auto document) {
+      ++caught_up_;
+      if (!seen.insert(id_key).second) return false;
+      const auto& match =
+          changes.emplace_back(id_key, batch->position, Evaluate(document, feed_sort_)).match;
+      weight += match && match->proposal.edit ? match->proposal.edit->weight() : Weight(0, 1);
+      if (weight < kRecordedWeight) return false;
+      weight = 0;
+      return !RecordChanges(changes);
+    });
+    if (ended) return;
+    catch_up_time_ = Clock::now() - began;
+    if (catch_up_time_ > kLongestCatchUp) {
+      feed_.SetCapacity(caught_up_ * kLongestCatchUp / catch_up_time_);
+    }
+  }
+  if (RecordChanges(changes)) ForgetOldChanges();
+}
+
+// False once the statement is too large.
+bool Selection::RecordChanges(std::vector<Change>& changes) {
+  const std::lock_guard lock(mutex_);
+  for (Change& change : changes) {
+    if (too_large_) break;
+    const std::string id_key(change.id_key);
+    if (!plan_ended_) changed_[id_key] = change.position;
+    Record(id_key, std::move(change.match));
+  }
+  changes.clear();
+  return !too_large_;
+}
+
+// A newer snapshot can speak for them, so a long scan's memory does not grow with others' writes.
+void Selection::ForgetOldChanges() {
+  const std::lock_guard lock(mutex_);
+  if (changed_.size() < kMaxRememberedChanges + 2 * matches_.size()) return;
+  checked_at_ = context_.store.Current();
+  absl::erase_if(changed_, [this](const auto& change) {
+    return change.second <= checked_at_->position() && !matches_.contains(change.first);
+  });
+}
+
+std::optional<bson::View> Selection::NextPlanned() {
   while (!plan_ended_) {
-    const auto document = plan_->Next(operation_);
-    if (document) {
+    if (const auto document = plan_->Next(operation_)) {
       ++plan_returned_;
-      std::string id_key = bson::Key(document->front().value);
-      if (!superseded_.contains(id_key)) return std::pair(std::move(id_key), *document);
-    } else if (plan_limit_ > 0 && plan_returned_ == plan_limit_) {
+      return document;
+    }
+    if (plan_limit_ > 0 && plan_returned_ == plan_limit_) {
       plan_limit_ *= 8;
       OpenPlan();
     } else {
@@ -89,50 +173,76 @@ std::optional<std::pair<std::string, bson::View>> Selection::NextPlanned() {
   return std::nullopt;
 }
 
+// The follower may undo what satisfied it, so that is asked again once the follower has stopped.
+void Selection::Pull() {
+  while (!plan_ended_ && !Satisfied()) {
+    if (!operation_.is_inline()) FollowInBackground();
+    while (const auto document = NextPlanned()) {
+      std::unique_lock lock(mutex_);
+      ConsiderPlanned(*document);
+      if (follower_error_ || Satisfied()) break;
+      const bool large = totals_.weight > kMaxSmallSelectionBytes;
+      lock.unlock();
+      if (large) AwaitTurn();
+    }
+    StopFollowing();
+  }
+}
+
 // A sorted statement needs the plan's best surviving document; an unsorted one, any match.
-void Selection::Pull(const Basis& basis) {
-  const auto satisfied = [&] {
-    if (multi_) return TooLarge();
-    if (!sort_key_) return !matches_.empty();
-    return matches_.contains(planned_id_) && !superseded_.contains(planned_id_);
-  };
-  while (!satisfied()) {
-    auto next = NextPlanned();
-    if (!next) return;
-    planned_id_ = std::move(next->first);
-    if (basis.snapshot == planned_at_) {
-      Consider(planned_id_, next->second, basis);
-    } else {
-      Reconsider(planned_id_, basis);
-    }
-  }
+bool Selection::Satisfied() const {
+  if (multi_) return too_large_;
+  if (!sorted_) return !matches_.empty();
+  return matches_.contains(planned_id_) && !changed_.contains(planned_id_);
 }
 
-void Selection::Reconsider(const std::string& id_key, const Basis& basis) {
-  const store::CollectionView* collection = basis.snapshot->Find(basis.ns);
+void Selection::ConsiderPlanned(bson::View document) {
+  planned_id_ = bson::Key(document.front().value);
+  if (changed_.contains(planned_id_)) return;
+  if (checked_at_ == planned_at_) return Record(planned_id_, Evaluate(document, plan_sort_));
+  // If this version is newer than the matches, the feed holds the entry that made it.
+  const store::CollectionView* collection = checked_at_->FindCollection(rules_->collection().id);
   store::Record record;
-  const bool found = collection != nullptr && collection->FindById(id_key, record);
-  Consider(id_key, found ? std::optional(record.document()) : std::nullopt, basis);
+  if (collection != nullptr && collection->FindById(planned_id_, record)) {
+    Record(planned_id_, Evaluate(record.document(), plan_sort_));
+  }
 }
 
-void Selection::Consider(const std::string& id_key, std::optional<bson::View> document,
-                         const Basis& basis) {
-  if (const auto known = matches_.find(id_key); known != matches_.end()) Forget(known);
-  if (!document) return;
-  if (multi_) {
-    operation_.Tick();
-    auto proposal = action_.Evaluate(*document, *basis.rules);
-    if (!proposal) return;
-    if (std::optional<Edit>& edit = proposal->edit) {
-      if (totals_.old_fields_bytes > kMaxOldFieldsBytes) edit->old_fields.reset();
-      if (unshipped_) unshipped_->insert(id_key);
-    }
-    totals_.Add(*proposal, 1);
-    matches_[id_key] = {.proposal = std::move(*proposal)};
-  } else if (action_.filter().Matches(*document)) {
-    matches_[id_key] = {.old = bson::Document(*document),
-                        .sort_key = std::string(sort_key_ ? sort_key_->Of(*document) : "")};
+void Selection::AwaitTurn() {
+  while (takes_turns_ && !has_turn_) {
+    operation_.RequirePool();
+    operation_.Check();
+    has_turn_ = context_.large_selection.try_acquire_for(10 * kPollInterval);
   }
+}
+
+std::optional<Selection::Match> Selection::Evaluate(std::optional<bson::View> document,
+                                                    std::optional<query::SortKey>& sort) const {
+  if (!document) return std::nullopt;
+  Operation::Current()->Tick();
+  if (multi_) {
+    auto proposal = action_.Evaluate(*document, *rules_);
+    return proposal ? std::optional(Match{.proposal = std::move(*proposal)}) : std::nullopt;
+  }
+  if (!action_.filter().Matches(*document)) return std::nullopt;
+  return Match{.sort_key = std::string(sort ? sort->Of(*document) : "")};
+}
+
+void Selection::Record(const std::string& id_key, std::optional<Match> match) {
+  if (const auto known = matches_.find(id_key); known != matches_.end()) Forget(known);
+  if (!match) return;
+  if (std::optional<Edit>& edit = match->proposal.edit) {
+    if (totals_.old_fields_bytes > kMaxOldFieldsBytes) edit->old_fields.reset();
+    if (unshipped_) unshipped_->insert(id_key);
+  }
+  totals_.Add(match->proposal, 1);
+  matches_[id_key] = std::move(*match);
+  const bool past = totals_.effect_bytes > context_.atomic_bytes ||
+                    totals_.entry_bytes > kMaxAtomicEntryBytes || matches_.size() > kMaxMatches;
+  if (!past || matches_.size() == 1) return;
+  if (!multi_) Fail(Code::kExceededMemoryLimit, "too many documents began to match during a scan");
+  too_large_ = true;
+  feed_.Close();
 }
 
 void Selection::Forget(Matches::iterator match) {
@@ -157,26 +267,20 @@ void Selection::Totals::Add(const Proposal& proposal, int64_t times) {
   modified += times * proposal.result.modified;
 }
 
-bool Selection::TooLarge() const {
-  return multi_ && matches_.size() > 1 &&
-         (totals_.effect_bytes > kMaxAtomicBytes || totals_.entry_bytes > kMaxAtomicEntryBytes ||
-          matches_.size() > kMaxMatches);
-}
-
 Selection::Matches::const_iterator Selection::Choice() const {
-  if (!sort_key_) return matches_.begin();
+  if (!sorted_) return matches_.begin();
   return std::min_element(matches_.begin(), matches_.end(), [](const auto& a, const auto& b) {
     return a.second.sort_key < b.second.sort_key;
   });
 }
 
 bool Selection::Disturbs(const Batch& batch) {
-  const bool any_match_will_do = !multi_ && !sort_key_ && !matches_.empty();
+  const bool any_match_will_do = !multi_ && !sorted_ && !matches_.empty();
   if (batch.shipped_items() > kMaxJudgedDocuments) return true;
   return batch.AnyDocument([&](std::string_view key, std::optional<bson::View> document) {
     const std::string id_key(key);
     if (any_match_will_do) return id_key == Choice()->first;
-    return matches_.contains(id_key) || (!too_costly_ && MayMatch(document));
+    return matches_.contains(id_key) || MayMatch(document);
   });
 }
 
@@ -186,7 +290,6 @@ bool Selection::MayMatch(std::optional<bson::View> document) {
   try {
     return document && action_.filter().Matches(*document);
   } catch (const TooLongForInline&) {
-    too_costly_ = true;
     return true;
   } catch (const Error&) {
     return true;  // Refresh meets it again, and makes it the statement's error.
@@ -195,10 +298,8 @@ bool Selection::MayMatch(std::optional<bson::View> document) {
 
 StatementResult Selection::StageIn(Draft& draft, Shipment* shipment) {
   if (matches_.empty()) return RunUnmatched(draft, action_);
-  if (!multi_) {
-    auto proposal = action_.Evaluate(Choice()->second.old, *draft.basis().rules);
-    return proposal ? Stage(draft, std::move(*proposal)) : StatementResult{};  // As with $rand.
-  }
+  // If the choice no longer matches, it has changed and the feed says so, or the filter has $rand.
+  if (!multi_) return RunOn(draft, action_, Choice()->first).value_or(StatementResult{});
   std::vector<Edit> edits;
   // Claims are judged against all of the edits.
   if (unshipped_ && totals_.claims == 0) {
@@ -247,8 +348,12 @@ void Selection::WithdrawStale(Shipment& shipment) {
 
 std::optional<std::string> Selection::NextId() {
   if (matches_.empty()) {
-    auto next = NextPlanned();
-    return next ? std::optional(std::move(next->first)) : std::nullopt;
+    if (std::exchange(has_turn_, false)) context_.large_selection.release();
+    while (const auto document = NextPlanned()) {
+      std::string id_key = bson::Key(document->front().value);
+      if (!changed_.contains(id_key)) return id_key;
+    }
+    return std::nullopt;
   }
   std::string id_key = matches_.begin()->first;
   Forget(matches_.begin());

@@ -1,42 +1,54 @@
 // The documents that a filter picks at the end of the log: a plan over a snapshot, corrected by
-// the overlay.
+// every entry logged since.
 //
-// Invariant: after Refresh, the matches are those of the state at watch().position, so a statement
-// that no later entry disturbs runs as if alone, phantoms included. Two kinds of statement have
-// their matches rechecked but can miss documents that began to match meanwhile: a scan so long that
-// the overlay cannot keep up with it, and a filter too costly to run while other writers wait.
+// Invariant: after Refresh, the matches are those of the state just before the entries that wait in
+// feed(). So a statement that none of those disturbs runs as if alone, phantoms included.
+//
+// One thread uses it at a time. While that thread is away, in a long scan or in a queue, a thread
+// of the selection's own follows the feed.
 #pragma once
 
 #include <absl/container/btree_map.h>
 #include <absl/container/btree_set.h>
-#include <absl/container/flat_hash_set.h>
+#include <absl/container/flat_hash_map.h>
 
+#include <exception>
 #include <memory>
+#include <mutex>
 #include <optional>
 #include <string>
+#include <thread>
 
 #include "query/find.h"
 #include "write/action.h"
+#include "write/feed.h"
 #include "write/shipment.h"
 
 namespace underway::write {
 
-// The effects of one statement that take effect as one atomic change.
-inline constexpr size_t kMaxAtomicBytes = size_t{16} << 20;
-// And the index entries that it changes, which every member holds in memory for that one change.
+// The index entries that one atomic change may touch, which every member holds in memory.
 inline constexpr size_t kMaxAtomicEntryBytes = size_t{256} << 20;
+// Any number of statements may hold this much. Those with more take turns.
+inline constexpr size_t kMaxSmallSelectionBytes = size_t{16} << 20;
 
 class Selection {
  public:
-  // `action` and `operation` must outlive it.
-  Selection(const Action& action, const Basis& basis, Operation& operation);
+  // `action` and `operation` must outlive it. Unless it is the lane's, it `takes_turns` at being
+  // large.
+  Selection(const Action& action, const Basis& basis, Context& context, Operation& operation,
+            bool takes_turns);
+  ~Selection();
 
-  // Brings the matches up to date, renewing the draft if it is outrun. False if a multi statement
-  // is too large to be atomic: only NextId may follow.
-  bool Refresh(Sequencer& sequencer, Draft& draft);
+  // Brings the matches up to date. With `lock`, the collection's other writers then wait until the
+  // selection ends. False if a multi statement is too large to be atomic: only NextId may follow.
+  bool Refresh(bool lock);
+  // Keeps up with the feed until the next Refresh.
+  void FollowInBackground();
   // After ShipSome, it needs the same shipment.
   StatementResult StageIn(Draft& draft, Shipment* shipment);
-  const Watch& watch() const { return watch_; }
+  const Feed& feed() const { return feed_; }
+  // The definition that it was made under. It is of no use under another.
+  const std::shared_ptr<const Rules>& rules() const { return rules_; }
 
   // Of a multi statement's edits that are not shipped.
   size_t unshipped_weight() const { return totals_.weight - shipped_weight_; }
@@ -48,11 +60,14 @@ class Selection {
 
  private:
   struct Match {
-    // Of a single-document statement, which evaluates only its choice.
-    bson::Document old;
-    std::string sort_key;
-    // Of a multi statement, which keeps no old document.
-    Proposal proposal;
+    std::string sort_key;  // Of a single-document statement, which evaluates only its choice.
+    Proposal proposal;     // Of a multi statement.
+  };
+  // What the statement makes of a document that an entry has changed.
+  struct Change {
+    std::string_view id_key;
+    Position position;
+    std::optional<Match> match;
   };
   // Of the matches' edits.
   struct Totals {
@@ -68,43 +83,67 @@ class Selection {
   using Matches = absl::btree_map<std::string, Match>;
 
   void OpenPlan();
-  std::optional<std::pair<std::string, bson::View>> NextPlanned();
-  void Pull(const Basis& basis);
-  void Consider(const std::string& id_key, std::optional<bson::View> document, const Basis& basis);
-  void Reconsider(const std::string& id_key, const Basis& basis);
-  void CatchUpWith(const Batch& batch, const Basis& basis);
-  void WithdrawStale(Shipment& shipment);
+  std::optional<bson::View> NextPlanned();
+  void Pull();
+  bool Satisfied() const;
+  void ConsiderPlanned(bson::View document);
+  void AwaitTurn();
+  void StopFollowing();
+  void CatchUp(Operation& operation);
+  bool RecordChanges(std::vector<Change>& changes);
+  void ForgetOldChanges();
+  std::optional<Match> Evaluate(std::optional<bson::View> document,
+                                std::optional<query::SortKey>& sort) const;
+  void Record(const std::string& id_key, std::optional<Match> match);
   void Forget(Matches::iterator match);
+  void WithdrawStale(Shipment& shipment);
   bool Disturbs(const Batch& batch);
   bool MayMatch(std::optional<bson::View> document);
-  bool TooLarge() const;
   Matches::const_iterator Choice() const;
 
   const Action& action_;
-  std::string_view ns_;
+  const std::string_view ns_;
+  const std::shared_ptr<const Rules> rules_;
+  Context& context_;
   Operation& operation_;
   const bool multi_;
-  std::optional<query::SortKey> sort_key_;
+  const bool sorted_;
+  // One each for the plan's documents and the feed's, which two threads evaluate at once.
+  std::optional<query::SortKey> plan_sort_, feed_sort_;
+  const bool takes_turns_;
+  bool has_turn_ = false;
 
-  std::shared_ptr<const store::Snapshot> planned_at_;
+  const std::shared_ptr<const store::Snapshot> planned_at_;
   std::unique_ptr<query::Plan> plan_;
-  int64_t plan_limit_ = 0;  // Keeps a sort small. It grows when the overlay supersedes them all.
+  int64_t plan_limit_ = 0;  // Keeps a sort small. It grows when later entries supersede them all.
   int64_t plan_returned_ = 0;
   std::string planned_id_;  // The plan's last document.
+  std::atomic<bool> plan_ended_ = false;
 
+  // Guards the next group while the follower runs.
+  std::mutex mutex_;
   Matches matches_;
-  absl::flat_hash_set<std::string> superseded_;  // Whatever the plan says of these is out of date.
-  bool plan_ended_ = false;
   Totals totals_;
-  Watch watch_;
-  Operation judging_;  // The budget of the filter while the sequencer judges.
-  bool too_costly_ = false;
+  bool too_large_ = false;
+  // Where each document last changed, while the plan runs. One that is not here is as in
+  // `checked_at_`, and no match is left out if it has changed since `planned_at_`.
+  absl::flat_hash_map<std::string, Position> changed_;
+  std::shared_ptr<const store::Snapshot> checked_at_;
+  std::exception_ptr follower_error_;
 
   // From the first ShipSome on: the _id keys of edits still to ship, and of those to withdraw.
   std::optional<absl::btree_set<std::string>> unshipped_;
   std::vector<std::string> stale_;
   std::string shipped_through_;
   size_t shipped_weight_ = 0;
+
+  Operation judging_;  // The budget of the filter while the sequencer judges.
+  Clock::duration catch_up_time_{};
+  size_t caught_up_ = 0;  // Changes looked at in that time.
+
+  Feed feed_;  // It ends first, so that no writer waits while the matches are freed.
+  Operation following_;
+  std::jthread follower_;
 };
 
 }  // namespace underway::write

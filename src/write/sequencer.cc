@@ -47,13 +47,6 @@ Latest Sequencer::Find(const Basis& basis, std::string_view slot) {
   return overlay_.FindAfter(slot, basis.snapshot->position());
 }
 
-std::optional<Batches> Sequencer::CatchUp(const Basis& basis, Position& position) {
-  const std::lock_guard lock(mutex_);
-  if (floor_ > basis.snapshot->position()) return std::nullopt;
-  const Position from = std::exchange(position, std::max(position, tail_));
-  return basis.rules ? overlay_.After(basis.rules->collection().id, from) : Batches{};
-}
-
 Sequenced Sequencer::Submit(const Basis& basis, Submission submission) {
   Batches forgotten;  // Freed once the lock is.
   forgotten.reserve(kUsuallyForgotten);
@@ -65,6 +58,9 @@ Sequenced Sequencer::Submit(const Basis& basis, Submission submission) {
   if (!submission.payload.empty()) {
     submission.batch->position = Propose(std::move(submission.payload));
     overlay_.Add(submission.batch);
+    for (Feed* feed : feeds_) {
+      if (feed->collection_ == submission.batch->collection) feed->Add(submission.batch);
+    }
   }
   return {Verdict::kAccepted, std::max(tail_, basis.snapshot->position())};
 }
@@ -95,6 +91,7 @@ void Sequencer::Enter(Term term) {
   // After a forced change, the store may be at an earlier position than it was.
   floor_ = oldest_open_ = newest_open_ = 0;
   overlay_.Clear();
+  feeds_.clear();
   redefined_.clear();
   rules_.clear();
 }
@@ -129,13 +126,21 @@ Verdict Sequencer::Judge(const Basis& basis, const Submission& submission) const
       return Verdict::kConflict;
     }
   }
-  if (submission.watch != nullptr && basis.rules) {
-    const Watch& watch = *submission.watch;
-    for (const auto& batch : overlay_.After(basis.rules->collection().id, watch.position)) {
-      if (watch.disturbs(*batch)) return Verdict::kConflict;
+  if (submission.batch && HoldsBack(submission.batch->collection, submission.feed)) {
+    return Verdict::kHeldBack;
+  }
+  if (submission.feed != nullptr) {
+    for (const auto& batch : submission.feed->waiting_) {
+      if (submission.feed->disturbs_(*batch)) return Verdict::kConflict;
     }
   }
   return Verdict::kAccepted;
+}
+
+bool Sequencer::HoldsBack(catalog::CollectionId collection, const Feed* own) const {
+  return std::ranges::any_of(feeds_, [&](const Feed* feed) {
+    return feed != own && feed->collection_ == collection && feed->HoldsBackOthers();
+  });
 }
 
 Position Sequencer::RedefinedAt(std::string_view ns) const {

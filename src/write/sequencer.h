@@ -19,6 +19,7 @@
 #include "catalog/change.h"
 #include "replica/replica.h"
 #include "store/store.h"
+#include "write/feed.h"
 #include "write/overlay.h"
 #include "write/rules.h"
 
@@ -29,7 +30,10 @@ namespace underway::write {
 struct Wait {
   Position position;
   const char* reason;
+  bool brief = false;  // The moment also ends with the next entry applied.
 };
+
+inline Wait HeldBack() { return {0, "a statement with a filter holds the collection", true}; }
 
 // What an evaluator stands on. The overlay keeps every later entry until it is closed.
 struct Basis {
@@ -38,6 +42,8 @@ struct Basis {
   std::shared_ptr<const store::Snapshot> snapshot;
   std::shared_ptr<const Rules> rules;  // Null if there is no such collection.
   int entry_version = 1;               // The newest that every member reads.
+
+  catalog::CollectionId collection() const { return rules ? rules->collection().id : 0; }
 };
 
 // A slot that was read, and the position as of which its value is known.
@@ -46,16 +52,10 @@ struct Read {
   Position position;
 };
 
-// What a filter has read: the whole collection, as of `position`.
-struct Watch {
-  Position position;
-  std::function<bool(const Batch&)> disturbs;
-};
-
 struct Submission {
   std::span<const Read> reads;
-  const Watch* watch = nullptr;
-  std::string payload;  // Empty if there is nothing to log.
+  const Feed* feed = nullptr;  // Of a filter, which has read the whole collection.
+  std::string payload;         // Empty if there is nothing to log.
   std::shared_ptr<Batch> batch;
 };
 
@@ -64,6 +64,7 @@ enum class Verdict {
   kConflict,   // Something that it read has changed.
   kOutrun,     // The overlay outgrew its limit and no longer reaches back to the basis.
   kRedefined,  // The collection's definition has changed.
+  kHeldBack,   // By another statement's feed.
 };
 
 struct Sequenced {
@@ -73,8 +74,6 @@ struct Sequenced {
 
 class Sequencer {
  public:
-  using Mutex = Spinning<std::recursive_mutex>;
-
   // Past this, applied entries leave the overlay even if a slow evaluator still needs them.
   static constexpr size_t kMaxOverlayBytes = size_t{128} << 20;
 
@@ -86,8 +85,6 @@ class Sequencer {
 
   // Without a batch if the basis's snapshot holds the slot's latest value.
   Latest Find(const Basis& basis, std::string_view slot);
-  // The collection's entries after `position`, which advances. Empty if the basis is outrun.
-  std::optional<Batches> CatchUp(const Basis& basis, Position& position);
 
   Sequenced Submit(const Basis& basis, Submission submission);
 
@@ -95,15 +92,15 @@ class Sequencer {
   // their snapshots always hold the definition in force.
   Position Log(Term term, std::string payload, std::span<const std::string> redefined = {});
 
-  // Keeps all other writers out, so that a large statement cannot lose to small ones for ever.
-  std::unique_lock<Mutex> Exclude() { return std::unique_lock(mutex_); }
-
  private:
+  friend class Feed;
+
   bool Leads(Term term) const;
   void Enter(Term term);
   void Trim(Batches& forgotten);
   Position Propose(std::string payload);
   Verdict Judge(const Basis& basis, const Submission& submission) const;
+  bool HoldsBack(catalog::CollectionId collection, const Feed* own) const;
   Position RedefinedAt(std::string_view ns) const;
   std::shared_ptr<const Rules> RulesOf(const catalog::Catalog& catalog, std::string_view ns);
 
@@ -111,10 +108,11 @@ class Sequencer {
   replica::Replica& replica_;
 
   // A usual write takes this once, to submit.
-  Mutex mutex_;
+  Spinning<std::mutex> mutex_;
   Position tail_ = 0;   // Of the last entry logged here.
   Position floor_ = 0;  // The overlay holds every entry after this.
   Overlay overlay_;
+  std::vector<Feed*> feeds_;
 
   // Taken after `mutex_`, and never held while an entry is judged or logged.
   alignas(64) Spinning<std::mutex> bases_mutex_;

@@ -14,10 +14,11 @@ std::shared_ptr<Shipped> FreedIn(Pool& pool) {
 
 }  // namespace
 
-Shipment::Shipment(Context& context, const Basis& basis, Operation& operation)
+Shipment::Shipment(Context& context, Term term, catalog::CollectionId collection,
+                   Operation& operation)
     : context_(context),
-      term_(basis.term),
-      collection_(basis.rules ? basis.rules->collection().id : 0),
+      term_(term),
+      collection_(collection),
       operation_(operation),
       cadence_(context.company),
       shipped_(FreedIn(context.pool)) {}

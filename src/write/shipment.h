@@ -20,7 +20,7 @@ inline constexpr size_t kMaxDirectWeight = 512 << 10;
 
 class Shipment {
  public:
-  Shipment(Context& context, const Basis& basis, Operation& operation);
+  Shipment(Context& context, Term term, catalog::CollectionId collection, Operation& operation);
   // Tells the members to drop the pieces, unless they were committed.
   ~Shipment();
   Shipment(const Shipment&) = delete;
@@ -34,6 +34,7 @@ class Shipment {
   bool Full() const { return weight_ >= cadence_.EntryWeight(); }
   // Logs what has been added.
   void Send();
+  void Hurry() { cadence_.Hurry(); }
 
   // Makes `writes` and its `batch` the commit. The shipment may go on if that is not accepted.
   void Conclude(effect::Writes& writes, Batch& batch) const;

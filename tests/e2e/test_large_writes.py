@@ -78,6 +78,55 @@ def test_an_update_is_atomic_and_loses_no_write_that_passed_it(shared_set, db, l
     assert_members_agree(shared_set, db)
 
 
+def test_an_update_of_100_000_invoices_is_never_seen_half_done(db):
+    db.c.create_index("round")
+    db.c.insert_many({"_id": i, "round": 0, "hits": 0, "memo": "x" * 1000} for i in range(100_000))
+
+    def rewrite_and_look():
+        first = random.randrange(99_900)
+        some = {"_id": {"$gte": first, "$lt": first + 100}}
+        assert db.c.update_many(some, {"$inc": {"hits": 1}}).modified_count == 100
+        assert len(db.c.distinct("round")) == 1
+
+    with Hammer(rewrite_and_look, threads=2) as others:
+        assert db.c.update_many({}, {"$inc": {"round": 1}}).modified_count == 100_000
+    totals = db.c.aggregate([{"$group": {"_id": "$round", "hits": {"$sum": "$hits"}}}])
+    assert list(totals) == [{"_id": 1, "hits": 100 * others.calls}]
+
+
+def open_one_of_two(collection, **fields):
+    """Returns a write after which the other is the open one. They lie at both ends of a scan."""
+    collection.insert_many(
+        {"_id": key, "open": key < 0, "fees": 0, **fields} for key in (-1, 10**9)
+    )
+    swap = [{"$set": {"open": {"$not": "$open"}}}]
+    return lambda: collection.update_many({"_id": {"$in": [-1, 10**9]}}, swap)
+
+
+@pytest.mark.parametrize("verb", ["update_many", "update_one"])
+def test_a_costly_filter_misses_no_match(db, verb):
+    fill(db.c)
+    costly = {"open": True, "$expr": {"$gt": [{"$size": {"$range": [0, "$size"]}}, 0]}}
+    with Hammer(open_one_of_two(db.c, size=200_000)):
+        for _ in range(15):
+            assert getattr(db.c, verb)(costly, {"$inc": {"fees": 1}}).modified_count == 1
+
+
+def test_a_scan_misses_no_match_however_much_others_write(db):
+    """Others write more than the overlay keeps, and more documents than a scan recalls."""
+    swap = open_one_of_two(db.c, size=1)
+    db.c.insert_many({"_id": i, "size": 500_000} for i in range(300))
+    slow = {"$expr": {"$and": [{"$size": {"$range": [0, "$size"]}}, "$open"]}}
+
+    def flood():
+        db.other.insert_many({"pad": "x" * 400_000} for _ in range(40))
+        db.other.delete_many({})
+        db.c.insert_many({"size": 0} for _ in range(20_000))
+
+    with Hammer(swap, threads=1), Hammer(flood, threads=2):
+        assert db.c.update_many(slow, {"$inc": {"fees": 1}}).modified_count == 1
+
+
 def test_a_delete_takes_exactly_what_matches_at_its_commit(shared_set, db):
     fill(db.c)
     ids, spared, late = itertools.count(), [], []

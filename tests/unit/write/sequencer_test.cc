@@ -64,8 +64,7 @@ TEST_F(SequencerTest, AnAttemptThatWasOutrunDoesNotRepeatItsRetry) {
     Commit(again);
   }
   Outrun();
-  Position watched = 0;
-  ASSERT_FALSE(sequencer_.CatchUp(slow.basis(), watched));
+  ASSERT_THROW(Feed(sequencer_, slow.basis(), nullptr), Wait);
 
   slow.Renew();
   Remember(slow, retry, 0, results);
