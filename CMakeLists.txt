@@ -27,8 +27,8 @@ endif()
 
 # Every library is linked statically: the binary needs only the C runtime.
 add_library(libraries INTERFACE)
-foreach(name rocksdb snappy lz4 zstd bz2 z gflags bson-static-1.0 bidgcc000 pcre2-8 ssl crypto
-        xxhash absl_raw_hash_set absl_hash absl_city absl_low_level_hash absl_time absl_time_zone
+foreach(name rocksdb snappy lz4 zstd bz2 z gflags bson-static-1.0 bidgcc000 pcre2-8 pcre2-32
+        ssl crypto xxhash absl_raw_hash_set absl_hash absl_city absl_low_level_hash absl_time absl_time_zone
         absl_civil_time absl_strings absl_strings_internal absl_int128 absl_base
         absl_raw_logging_internal absl_spinlock_wait absl_throw_delegate)
   find_library(LIB_${name} lib${name}.a REQUIRED)

@@ -1,9 +1,12 @@
 #include "expr/date_text.h"
 
+#include <absl/strings/ascii.h>
 #include <fmt/format.h>
 #include <strings.h>
 
+#include <algorithm>
 #include <array>
+#include <span>
 #include <utility>
 
 #include "base/error.h"
@@ -16,12 +19,18 @@ constexpr std::array<std::string_view, 12> kMonths = {
     "July",    "August",   "September", "October", "November", "December"};
 
 // Each is tried alone, and followed by a time of day.
-constexpr std::string_view kDayFormats[] = {"%Y-%m-%d",  "%Y/%m/%d", "%m/%d/%Y", "%Y%m%d",
-                                            "%B %d, %Y", "%B %d %Y", "%d %B %Y", "%Y-%m"};
+constexpr std::string_view kDayFormats[] = {"%Y-%m-%d", "%Y/%m/%d", "%m/%d/%Y", "%Y%m%d",
+                                            "%d.%m.%Y", "%B %d %Y", "%d %B %Y", "%d-%B-%Y",
+                                            "%B %Y",    "%Y-%m"};
+constexpr std::string_view kWeekdays[] = {"Monday", "Tuesday",  "Wednesday", "Thursday",
+                                          "Friday", "Saturday", "Sunday"};
 
-// After a time these are standard time all year, although the zones of the same names are not.
+// After a time these are fixed offsets, although some zones of the same names are not.
 constexpr std::pair<std::string_view, std::string_view> kStandardOffsets[] = {
-    {"WET", "+00"}, {"CET", "+01"}, {"MET", "+01"}, {"EET", "+02"}};
+    {"WET", "+00"},  {"CET", "+01"}, {"MET", "+01"},  {"EET", "+02"}, {"Z", "+00"},
+    {"UTC", "+00"},  {"GMT", "+00"}, {"WEST", "+01"}, {"BST", "+01"}, {"CEST", "+02"},
+    {"EEST", "+03"}, {"EST", "-05"}, {"EDT", "-04"},  {"CST", "-06"}, {"CDT", "-05"},
+    {"MST", "-07"},  {"MDT", "-06"}, {"PST", "-08"},  {"PDT", "-07"}};
 
 void CheckFormat(std::string_view format, std::string_view specifiers) {
   for (size_t i = 0; i < format.size(); ++i) {
@@ -78,11 +87,17 @@ class DateReader {
     return true;
   }
 
-  // What may follow a day: "T10:30", " 10:30:15.250 +01:00".
+  // What may come before a day: "Sun ".
+  void ReadWeekday() {
+    weekday_ = ReadName(kWeekdays);
+    Skip(' ');
+  }
+
+  // What may follow a day: "T10", "T103015Z", " 10:30:15.250 +01:00", " 9:30 pm", " UTC".
   bool ReadTimeOfDay() {
-    if (!Skip('T') && !Skip(' ')) return true;
-    if (!Read("%H:%M") || (Skip(':') && !Read("%S")) || (Skip('.') && !Read("%L"))) return false;
-    while (!rest_.empty() && IsDigit(rest_[0])) rest_.remove_prefix(1);
+    Skip(' ');
+    const bool marked = rest_.size() > 1 && IsDigit(rest_[1]) && (Skip('T') || Skip('t'));
+    if (!rest_.empty() && IsDigit(rest_[0]) && !ReadClock(marked)) return false;
     Skip(' ');
     return rest_.empty() || ReadZone();
   }
@@ -90,8 +105,11 @@ class DateReader {
   std::optional<int64_t> Finish(const std::optional<Zone>& zone) const {
     const std::optional<absl::CivilDay> day = Day();
     if (!rest_.empty() || !day || (zone && zone_ && !zone->IsUtc())) return std::nullopt;
+    // A weekday that is not the day's own moves it forward, as on MongoDB.
+    const absl::CivilDay named =
+        weekday_ ? absl::NextWeekday(*day - 1, static_cast<absl::Weekday>(*weekday_)) : *day;
     const absl::CivilSecond time =
-        absl::CivilSecond(*day) + (hour_ * 3600 + (minute_ - offset_minutes_) * 60 + second_);
+        absl::CivilSecond(named) + (hour_ * 3600 + (minute_ - offset_minutes_) * 60 + second_);
     return (zone_ ? *zone_ : zone.value_or(Zone())).ToDate(time, millisecond_);
   }
 
@@ -101,6 +119,48 @@ class DateReader {
   bool Skip(char c) {
     if (!rest_.starts_with(c)) return false;
     rest_.remove_prefix(1);
+    return true;
+  }
+
+  bool SkipWord(std::string_view word) {
+    if (rest_.size() < word.size() || strncasecmp(rest_.data(), word.data(), word.size()) != 0) {
+      return false;
+    }
+    rest_.remove_prefix(word.size());
+    return true;
+  }
+
+  // The position of a name, given in full or by its first three letters.
+  std::optional<int> ReadName(std::span<const std::string_view> names) {
+    for (int i = 0; i < std::ssize(names); ++i) {
+      if (SkipWord(names[i]) || SkipWord(names[i].substr(0, 3))) return i;
+    }
+    return std::nullopt;
+  }
+
+  // An hour alone needs a "T" before it or an "am" or "pm" after it.
+  bool ReadClock(bool marked) {
+    if (marked && rest_.size() >= 6 && std::ranges::all_of(rest_.substr(0, 6), IsDigit)) {
+      return Read("%H%M%S") && ReadAnyFraction();
+    }
+    if (!Read("%H")) return false;
+    const bool minutes = Skip(':');
+    if (minutes && (!ReadNumber(minute_, 1, 2, 59) ||
+                    (Skip(':') && !(ReadNumber(second_, 1, 2, 59) && ReadAnyFraction())))) {
+      return false;
+    }
+    Skip(' ');
+    const bool afternoon = SkipWord("pm");
+    if (!afternoon && !SkipWord("am")) return marked || minutes;
+    if (hour_ < 1 || hour_ > 12) return false;
+    hour_ = hour_ % 12 + (afternoon ? 12 : 0);
+    return true;
+  }
+
+  bool ReadAnyFraction() {
+    if (!Skip('.')) return true;
+    if (!ReadFraction()) return false;
+    while (!rest_.empty() && IsDigit(rest_[0])) rest_.remove_prefix(1);
     return true;
   }
 
@@ -143,25 +203,20 @@ class DateReader {
   }
 
   bool ReadMonthName() {
-    for (size_t i = 0; i < kMonths.size(); ++i) {
-      for (const size_t size : {kMonths[i].size(), size_t{3}}) {
-        if (rest_.size() < size || strncasecmp(rest_.data(), kMonths[i].data(), size) != 0)
-          continue;
-        rest_.remove_prefix(size);
-        month_ = static_cast<int>(i) + 1;
-        return true;
-      }
-    }
-    return false;
+    month_ = ReadName(kMonths).value_or(-1) + 1;
+    return month_ != 0;
   }
 
   bool ReadZone() {
     std::string_view name = rest_.substr(0, rest_.find(' '));
     rest_.remove_prefix(name.size());
+    const std::string upper = absl::AsciiStrToUpper({name.data(), name.size()});
+    if (upper.starts_with("GMT+") || upper.starts_with("GMT-")) name.remove_prefix(3);
     for (const auto& [abbreviation, offset] : kStandardOffsets) {
-      if (name == abbreviation) name = offset;
+      if (upper == abbreviation) name = offset;
     }
-    zone_ = Zone::Find(name);
+    const bool one_digit = name.size() == 2 && IsDigit(name[1]);
+    zone_ = Zone::Find(one_digit ? std::string{name[0], '0', name[1]} : std::string(name));
     return zone_.has_value();
   }
 
@@ -197,8 +252,23 @@ class DateReader {
   int second_ = 0;
   int millisecond_ = 0;
   int offset_minutes_ = 0;
+  std::optional<int> weekday_;
   std::optional<Zone> zone_;
 };
+
+// Each run of white space and commas becomes one space, or nothing at either end.
+std::string WithSingleSpaces(std::string_view text) {
+  std::string spaced;
+  for (const char c : text) {
+    if (!absl::ascii_isspace(c) && c != ',') {
+      spaced += c;
+    } else if (!spaced.empty() && spaced.back() != ' ') {
+      spaced += ' ';
+    }
+  }
+  if (spaced.ends_with(' ')) spaced.pop_back();
+  return spaced;
+}
 
 }  // namespace
 
@@ -236,8 +306,10 @@ std::optional<int64_t> ParseDate(std::string_view text, std::optional<std::strin
     DateReader reader(text);
     return reader.Read(*format) ? reader.Finish(zone) : std::nullopt;
   }
+  const std::string spaced = WithSingleSpaces(text);
   for (const std::string_view day_format : kDayFormats) {
-    DateReader reader(text);
+    DateReader reader(spaced);
+    reader.ReadWeekday();
     if (reader.Read(day_format) && reader.ReadTimeOfDay()) return reader.Finish(zone);
   }
   return std::nullopt;

@@ -102,6 +102,72 @@ bool Combine(const Node& node, Test test) {
   return std::ranges::any_of(node.children, test) == (node.op == Op::kOr);
 }
 
+// An $or that MongoDB reads as one $in.
+bool ListsValuesOfOnePath(const Node& node) {
+  return node.op == Op::kOr && !node.children.empty() &&
+         std::ranges::all_of(node.children, [&](const Node& child) {
+           return (child.op == Op::kEq || child.op == Op::kIn || child.op == Op::kRegex) &&
+                  child.path == node.children.front().path;
+         });
+}
+
+// Where several conditions match in arrays, the one with the greatest precedence places `$`,
+// however the filter orders them. This is the order in which MongoDB evaluates them.
+std::pair<ptrdiff_t, std::string_view> Precedence(const Node& node) {
+  using enum Op;
+  static constexpr Op kOrder[] = {kOr,
+                                  kElemMatchObject,
+                                  kElemMatchValue,
+                                  kSize,
+                                  kEq,
+                                  kLte,
+                                  kLt,
+                                  kGt,
+                                  kGte,
+                                  kRegex,
+                                  kMod,
+                                  kExists,
+                                  kIn,
+                                  kBitsAllSet,
+                                  kBitsAllClear,
+                                  kBitsAnySet,
+                                  kBitsAnyClear,
+                                  kType};
+  const bool list = ListsValuesOfOnePath(node);
+  return {std::ranges::find(kOrder, list ? kIn : node.op) - std::begin(kOrder),
+          list ? node.children.front().path : node.path};
+}
+
+// A node that fails leaves the details as they were.
+bool MatchesAll(const Node& conjunction, bson::View document, MatchDetails& details) {
+  const Node* placing = nullptr;
+  MatchDetails placed = details;
+  for (const Node& child : conjunction.children) {
+    MatchDetails found;
+    if (!Matches(child, document, &found)) return false;
+    if (found.array_position && (placing == nullptr || Precedence(child) >= Precedence(*placing))) {
+      placing = &child;
+      placed = found;
+    }
+  }
+  details = placed;
+  return true;
+}
+
+bool MatchesFirstListed(const Node& list, bson::View document, MatchDetails& details) {
+  std::optional<MatchDetails> first;
+  for (const Node& child : list.children) {
+    MatchDetails found;
+    if (!Matches(child, document, &found)) continue;
+    if (!first ||
+        found.array_position.value_or(SIZE_MAX) < first->array_position.value_or(SIZE_MAX)) {
+      first = found;
+    }
+  }
+  if (first) details = *first;
+  return first.has_value();
+}
+
 }  // namespace
 
 // Thousands of conditions on one large document take seconds, and must obey the request's limits.
@@ -173,17 +239,12 @@ std::optional<size_t> FirstMatch(const Node& disjunction, bson::View document,
 bool Matches(const Node& node, bson::View document, MatchDetails* details) {
   if (node.has_path()) return MatchesPath(node, document, details);
   if (node.op == Op::kExpr) return node.compiled->expression->Test(document);
+  if (details != nullptr) {
+    if (node.op == Op::kAnd) return MatchesAll(node, document, *details);
+    if (ListsValuesOfOnePath(node)) return MatchesFirstListed(node, document, *details);
+  }
   if (node.op == Op::kOr) return FirstMatch(node, document, details).has_value();
-  if (details == nullptr) {
-    return Combine(node, [&](const Node& child) { return Matches(child, document); });
-  }
-  // A node that fails leaves the details as they were.
-  MatchDetails found = *details;
-  if (!Combine(node, [&](const Node& child) { return Matches(child, document, &found); })) {
-    return false;
-  }
-  *details = found;
-  return true;
+  return Combine(node, [&](const Node& child) { return Matches(child, document); });
 }
 
 bool Filter::Matches(bson::View document, MatchDetails* details) const {

@@ -26,6 +26,9 @@ size_t Find(std::string_view text, std::string_view wanted, size_t from) {
 std::string_view Coerce(const Call& call, Value value) {
   if (value.is(Type::kString) || value.is(Type::kSymbol)) return value.AsString();
   if (value.IsNullish()) return "";
+  if (value.is(Type::kDouble)) {  // To six digits, unlike $toString.
+    return call.arena().String(fmt::format("{:g}", Number(value).ToDouble())).AsString();
+  }
   if (value.IsNumber()) return call.arena().String(FormatNumber(Number(value))).AsString();
   if (!value.is(Type::kDate)) call.Reject(16007, "a string", value);
   return call.arena().String(FormatDate(value.AsDate(), kIsoFormat, {})).AsString();
@@ -104,6 +107,8 @@ Value IndexOf(const Call& call) {
     end = CodePointBytes(text, end);
     // Even an empty string is found only at a code point.
     if (begin == end && !text.empty()) return call.Make(-1);
+    // Here the end bounds where a match begins, not where it ends.
+    if (!wanted.empty()) end += wanted.size() - 1;
   }
   const size_t found = Find(text.substr(0, end), wanted, begin);
   if (found == kNotFound) return call.Make(-1);

@@ -35,6 +35,30 @@ std::string Reduce(int rounds, const std::string& initial, const std::string& bo
       initial, body);
 }
 
+// The answers are those of MongoDB 8.3.7.
+TEST(Expression, TheOlderStringOperatorsKeepTheirOwnRules) {
+  EXPECT_EQ(Result("{'$indexOfCP': ['ledger', 'dge', 0, 3]}"), Shown(Val("2")));
+  EXPECT_EQ(Result("{'$indexOfCP': ['ledger', 'dge', 0, 2]}"), Shown(Val("-1")));
+  EXPECT_EQ(Result("{'$indexOfBytes': ['ledger', 'dge', 0, 4]}"), Shown(Val("-1")));
+  EXPECT_EQ(Result("{'$substrCP': [1000000.0, 0, 5]}"), Shown(Val("'1e+06'")));
+  EXPECT_EQ(Result("{'$toUpper': 1234567.0}"), Shown(Val("'1.23457E+06'")));
+  EXPECT_EQ(Result("{'$toString': 1234567.0}"), Shown(Val("'1234567'")));
+}
+
+TEST(Expression, ADateMayBeSpelledInManyWays) {
+  for (const char* text :
+       {"2026-03-01T22:00:00Z ", " 2026-03-01  22:00\\n", "2026-03-01t22z", "20260301T220000Z",
+        "2026-03-01, 10:00 PM", "Sun, 01 Mar 2026 22:00:00 GMT", "March  1,2026 10pm",
+        "1-Mar-2026 17:00 EST", "01.03.2026 23:0:0 GMT+1", "2026-03-02 +02:00"}) {
+    EXPECT_EQ(Result(fmt::format("{{'$toString': {{'$toDate': '{}'}}}}", text)),
+              Shown(Val("'2026-03-01T22:00:00.000Z'")))
+        << text;
+  }
+  for (const char* text : {"2026-03-01 10", "2026-03-01T10:00:00,5", "2026-03-01 13:00 pm", " "}) {
+    EXPECT_EQ(Failure(fmt::format("{{'$toDate': '{}'}}", text)), 241) << text;
+  }
+}
+
 TEST(Expression, GrowthEndsInAnError) {
   EXPECT_EQ(Failure("{'$range': [0, 2000000000]}"), 146);
   EXPECT_EQ(Failure(Reduce(40, "'$s'", "{'$concat': ['$$value', '$$value']}")), 146);

@@ -97,6 +97,40 @@ TEST(FilterTest, ReportsThePositionInTheOutermostArray) {
             std::nullopt);
 }
 
+// The positions are those of MongoDB 8.3.7.
+TEST(FilterTest, TheKindOfAConditionDecidesThePositionAndNotItsPlaceInTheFilter) {
+  const char* document = R"({"a": [10, 20, 30, 40], "b": [1, 2]})";
+  for (const char* filter :
+       {R"({"a": {"$gte": 30, "$lte": 30}})", R"({"a": {"$lte": 30, "$gte": 30}})",
+        R"({"a": {"$gt": 20, "$lt": 40}})", R"({"a": {"$gte": 30}, "b": 2})",
+        R"({"$and": [{"a": {"$in": [30, 31]}}, {"a": {"$gt": 0}}]})",
+        R"({"a": 30, "b": {"$elemMatch": {"$eq": 1}}})",
+        R"({"$or": [{"a": 40}, {"a": 30}], "b": {"$gte": 1}})"}) {
+    EXPECT_EQ(Position(filter, document), 2) << filter;
+  }
+  EXPECT_EQ(Position(R"({"b": 1, "a": 40})", document), 0);
+}
+
+TEST(FilterTest, ARegularExpressionOfAnyAllowedLengthCompiles) {
+  for (const std::string part : {"a", "[ab]", "é", "a?", "\\w", "(?:a|b)"}) {
+    const size_t count = (expr::Regex::kMaxPatternBytes - 8) / part.size();
+    std::string pattern = "^";
+    std::string text;
+    for (size_t i = 0; i < count; ++i) {
+      pattern += part;
+      text += part == "é" ? "É" : "a";
+    }
+    const expr::Regex regex(pattern + "(€+)", "i");
+    const std::string subject = text + "€€\xff€";
+    EXPECT_EQ(regex.Find(subject).value().at(1), "€€") << part;
+    EXPECT_FALSE(regex.Matches("x" + subject)) << part;
+  }
+  EXPECT_THROW(expr::Regex("(?:(?:ab){1000}){1000}", ""), Error);
+  EXPECT_THROW(
+      expr::Regex("^(a+)+$|" + std::string(20'000, 'x'), "").Matches(std::string(60, 'a') + "b"),
+      Error);
+}
+
 // Each "0" may be read as a position or as a name, so 2^80 routes lead through the document.
 TEST(FilterTest, APathThatRepeatsAPositionDoesBoundedWork) {
   bson::Document nested = FromJson(R"({"x": 1})");
