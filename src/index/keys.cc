@@ -1,5 +1,9 @@
 #include "index/keys.h"
 
+#include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
+#include <absl/container/inlined_vector.h>
+
 #include <algorithm>
 #include <span>
 
@@ -9,6 +13,7 @@
 #include "bson/key.h"
 #include "expr/path.h"
 #include "filter/path.h"
+#include "index/expansion.h"
 #include "index/hint.h"
 #include "index/spec.h"
 
@@ -18,9 +23,8 @@ namespace {
 using bson::Type;
 using bson::Value;
 
-constexpr Value kEmptyArrayKey(Type::kUndefined, "");
-// Bounds the work of keys that are not kept. It is more than any one array has elements.
-constexpr size_t kMaxCombinations = 10'000'000;
+// What a pass that leaves out repeats may encode.
+constexpr size_t kMaxEncodedBytes = 4 * kMaxKeyBytesPerDocument;
 
 KeyField ParseField(const bson::Element& element) {
   auto [head, rest] = filter::SplitPath(element.name);
@@ -33,11 +37,6 @@ KeyField ParseField(const bson::Element& element) {
   return field;
 }
 
-bool IsAt(const Slot& slot, Value array) {
-  return !slot.settled && slot.value.is(Type::kArray) &&
-         slot.value.bytes().data() == array.bytes().data();
-}
-
 // A request's limits must not cut the keys of a document short.
 bool MatchesWithoutLimits(const filter::Filter& filter, bson::View document) {
   Operation unlimited;
@@ -45,130 +44,42 @@ bool MatchesWithoutLimits(const filter::Filter& filter, bson::View document) {
   return filter.Matches(document);
 }
 
-}  // namespace
+bool AllMissing(std::span<const Slot> slots) {
+  return std::ranges::all_of(slots, [](const Slot& slot) { return slot.value.missing(); });
+}
 
-// Follows dotted paths, and makes a key for each element of an array. Fields that pass through the
-// same array move through it together. Fields that reach different arrays make the document
-// unindexable, as their keys would multiply.
-//
-// The slots form a stack, with one frame of a slot for each field for each array entered.
-class ArrayExpansion {
+// The key of each field of the latest combination. A field that stays while another moves through
+// an array is not encoded again, so a long one costs its length once.
+class FieldKeys {
  public:
-  ArrayExpansion(const KeyGenerator& generator, Keys& out)
-      : generator_(generator), out_(out), slots_(out.slots_), width_(generator.fields_.size()) {}
+  FieldKeys(std::span<const KeyField> fields, ArrayExpansion& expansion)
+      : fields_(fields), expansion_(expansion), latest_(fields.size()) {}
 
-  void Run() {
-    for (size_t i = 0; i < width_; ++i) {
-      const KeyField& field = generator_.fields_[i];
-      if (field.dotted()) slots_[i].rest = field.path.substr(field.head.size() + 1);
-    }
-    Expand(0);
-    if (failed()) return out_.spans_.clear();
-    const auto bytes = [&](Keys::Span span) { return out_.At(span); };
-    std::ranges::sort(out_.spans_, {}, bytes);
-    out_.spans_.erase(std::ranges::unique(out_.spans_, {}, bytes).begin(), out_.spans_.end());
-    if (out_.multikey_ != 0) out_.hint_ = out_.size() > 1 ? kSeveralKeys : kReadDocument;
+  // Tells whether field `i` was encoded anew.
+  bool Update(size_t i, Value value) {
+    auto& [known, key] = latest_[i];
+    if (!key.empty() && known.type() == value.type() &&
+        known.bytes().data() == value.bytes().data())
+      return false;
+    known = value;
+    key.clear();
+    bson::AppendKey(key, value, fields_[i].descending);
+    bytes_ += key.size();
+    expansion_.Charge(key.size());
+    return true;
   }
+
+  const std::string& operator[](size_t i) const { return latest_[i].second; }
+  bool exhausted() const { return bytes_ > kMaxEncodedBytes; }
 
  private:
-  bool failed() const { return out_.unindexable_ != Unindexable::kNo; }
-
-  void Expand(size_t frame) {
-    const Value array = FindArray(frame);
-    if (failed()) return;
-    if (array.missing()) return Emit(frame);
-    if (!TakePositions(frame, array)) return Expand(frame);
-    if (array.AsView().empty()) return Enter(frame, array, kEmptyArrayKey);
-    for (const bson::Element& element : array.AsView()) {
-      if (failed()) return;
-      Enter(frame, array, element.value);
-    }
-  }
-
-  // Follows each path until it ends or meets an array, and returns that array.
-  Value FindArray(size_t frame) {
-    Value array;
-    for (size_t i = 0; i < width_; ++i) {
-      Slot& slot = slots_[frame + i];
-      while (slot.rest && slot.value.is(Type::kDocument)) {
-        const auto [head, rest] = filter::SplitPath(*slot.rest);
-        slot = {.value = slot.value.AsView()[head], .rest = rest};
-      }
-      if (slot.settled || !slot.value.is(Type::kArray)) {
-        if (slot.rest) slot = {};
-        continue;
-      }
-      out_.multikey_ |= 1U << i;
-      if (!array.missing() && !IsAt(slot, array)) out_.unindexable_ = Unindexable::kParallelArrays;
-      array = slot.value;
-    }
-    return array;
-  }
-
-  // Moves on each field whose path names a position in the array. Tells whether any is left there.
-  bool TakePositions(size_t frame, Value array) {
-    bool left = false;
-    for (Slot& slot : std::span(slots_).subspan(frame, width_)) {
-      if (!IsAt(slot, array)) continue;
-      const auto [head, rest] = filter::SplitPath(slot.rest.value_or(""));
-      const Value element = AtPosition(array.AsView(), head);
-      left = left || element.missing();
-      if (element.missing()) continue;
-      const bool empty = !rest && element.is(Type::kArray) && element.AsView().empty();
-      slot = {.value = empty ? kEmptyArrayKey : element, .rest = rest, .settled = !rest};
-    }
-    return left;
-  }
-
-  // Moves every field that is at the array on to one of its elements.
-  void Enter(size_t frame, Value array, Value element) {
-    const size_t next = frame + width_;
-    slots_.resize(next + width_);
-    for (size_t i = 0; i < width_; ++i) {
-      Slot& slot = slots_[next + i] = slots_[frame + i];
-      if (!IsAt(slot, array)) continue;
-      slot.value = element;
-      slot.settled = !slot.rest || !element.is(Type::kDocument);
-    }
-    Expand(next);
-  }
-
-  Value AtPosition(bson::View array, std::string_view part) {
-    const std::optional<size_t> position = expr::ParseIndex(part);
-    if (!position) return {};
-    Value found;
-    bool also_a_name = false;
-    size_t index = 0;
-    for (const auto& [name, value] : array) {
-      if (index++ == *position) found = value;
-      also_a_name = also_a_name || (value.is(Type::kDocument) && !value.AsView()[part].missing());
-    }
-    if (!found.missing() && also_a_name) out_.unindexable_ = Unindexable::kAmbiguousPosition;
-    return found;
-  }
-
-  void Emit(size_t frame) {
-    generator_.Emit(&slots_[frame], out_);
-    if (generator_.least_only_ && out_.size() == 2) {
-      if (out_[1] < out_[0]) {
-        std::memmove(out_.bytes_.data(), out_[1].data(), out_[1].size());
-        out_.spans_[0].size = out_.spans_[1].size;
-      }
-      out_.spans_.pop_back();
-      out_.bytes_.resize(out_.spans_[0].size);
-    }
-    if (++combinations_ > kMaxCombinations || out_.size() > kMaxKeysPerDocument ||
-        out_.bytes_.size() > kMaxKeyBytesPerDocument) {
-      out_.unindexable_ = Unindexable::kTooManyKeys;
-    }
-  }
-
-  const KeyGenerator& generator_;
-  Keys& out_;
-  std::vector<Slot>& slots_;
-  const size_t width_;
-  size_t combinations_ = 0;
+  std::span<const KeyField> fields_;
+  ArrayExpansion& expansion_;
+  absl::InlinedVector<std::pair<Value, std::string>, 4> latest_;
+  size_t bytes_ = 0;
 };
+
+}  // namespace
 
 Error UnindexableError(Unindexable why, std::string_view index_name) {
   switch (why) {
@@ -223,9 +134,8 @@ bool KeyGenerator::FindHeads(bson::View document, std::vector<Slot>& slots) cons
   return array;
 }
 
-void KeyGenerator::Emit(const Slot* slots, Keys& out) const {
-  const auto missing = [](const Slot& slot) { return slot.value.missing(); };
-  if (sparse_ && std::all_of(slots, slots + fields_.size(), missing)) return;
+void KeyGenerator::Emit(std::span<const Slot> slots, Keys& out) const {
+  if (sparse_ && AllMissing(slots)) return;
   const size_t start = out.bytes_.size();
   for (size_t i = 0; i < fields_.size(); ++i) {
     bson::AppendKey(out.bytes_, slots[i].value, fields_[i].descending);
@@ -234,16 +144,100 @@ void KeyGenerator::Emit(const Slot* slots, Keys& out) const {
       {static_cast<uint32_t>(start), static_cast<uint32_t>(out.bytes_.size() - start)});
 }
 
-void KeyGenerator::Generate(bson::View document, Keys& out) const {
+Unindexable KeyGenerator::EmitAll(ArrayExpansion& expansion, size_t most_bytes, Keys& out) const {
+  return expansion.Run([&](std::span<const Slot> slots) {
+    const size_t before = out.bytes_.size();
+    Emit(slots, out);
+    expansion.Charge(out.bytes_.size() - before);
+    return expansion.combinations() <= kMaxKeysPerDocument && out.bytes_.size() <= most_bytes;
+  });
+}
+
+// Numbers each field's distinct values, so that telling a repeat costs nothing for a long field.
+Unindexable KeyGenerator::EmitDistinct(ArrayExpansion& expansion, size_t most_bytes,
+                                       Keys& out) const {
+  using Numbers = absl::InlinedVector<uint32_t, 4>;
+  FieldKeys latest(fields_, expansion);
+  absl::flat_hash_map<std::string, uint32_t> numbers;
+  absl::flat_hash_set<Numbers> seen;
+  Numbers combination(fields_.size());
+  return expansion.Run([&](std::span<const Slot> slots) {
+    if (sparse_ && AllMissing(slots)) return true;
+    for (size_t i = 0; i < slots.size(); ++i) {
+      if (!latest.Update(i, slots[i].value)) continue;
+      combination[i] = numbers.try_emplace(latest[i], numbers.size()).first->second;
+    }
+    if (seen.insert(combination).second) Emit(slots, out);
+    return out.size() <= kMaxKeysPerDocument && out.bytes_.size() <= most_bytes &&
+           !latest.exhausted();
+  });
+}
+
+Unindexable KeyGenerator::EmitLeast(ArrayExpansion& expansion, Keys& out) const {
+  FieldKeys latest(fields_, expansion);
+  absl::InlinedVector<std::string, 4> least(fields_.size());
+  absl::InlinedVector<int, 4> order(fields_.size());  // Of each field of `latest` against `least`.
+  const Unindexable why = expansion.Run([&](std::span<const Slot> slots) {
+    for (size_t i = 0; i < slots.size(); ++i) {
+      if (latest.Update(i, slots[i].value))
+        order[i] = least[i].empty() ? -1 : latest[i].compare(least[i]);
+    }
+    const auto* const deciding = std::ranges::find_if(order, [](int each) { return each != 0; });
+    if (deciding != order.end() && *deciding < 0) {
+      for (size_t i = 0; i < slots.size(); ++i) {
+        if (std::exchange(order[i], 0) != 0) least[i] = latest[i];
+      }
+    }
+    return !latest.exhausted();
+  });
+  for (const std::string& field : least) out.bytes_.append(field);
+  out.spans_.push_back({0, static_cast<uint32_t>(out.bytes_.size())});
+  return why;
+}
+
+bool KeyGenerator::Expand(Keys& out, const Limits& limits) const {
+  ArrayExpansion expansion(fields_, out.slots_, limits.op);
+  if (expansion.multikey() == 0) {
+    Emit(out.slots_, out);
+    if (out.bytes_.size() <= kMaxKeyBytesPerDocument) return true;
+    out.unindexable_ = Unindexable::kTooManyKeys;
+    out.spans_.clear();
+    return true;
+  }
+  const size_t most_bytes = std::min(limits.key_bytes, kMaxKeyBytesPerDocument);
+  Unindexable why = least_only_ ? EmitLeast(expansion, out) : EmitAll(expansion, most_bytes, out);
+  if (why == Unindexable::kTooManyKeys && !least_only_) {
+    if (most_bytes < kMaxKeyBytesPerDocument) return false;
+    out.bytes_.clear();
+    out.spans_.clear();
+    out.fits_only_as_distinct_ = true;
+    why = EmitDistinct(expansion, most_bytes, out);
+  }
+  out.multikey_ = expansion.multikey();
+  out.unindexable_ = why;
+  if (why != Unindexable::kNo) {
+    out.spans_.clear();
+    return true;
+  }
+  const auto bytes = [&](Keys::Span span) { return out.At(span); };
+  std::ranges::sort(out.spans_, {}, bytes);
+  out.spans_.erase(std::ranges::unique(out.spans_, {}, bytes).begin(), out.spans_.end());
+  out.hint_ = out.size() > 1 ? kSeveralKeys : kReadDocument;
+  return true;
+}
+
+bool KeyGenerator::Generate(bson::View document, Keys& out, const Limits& limits) const {
   out.bytes_.clear();
   out.spans_.clear();
   out.hint_.clear();
   out.multikey_ = 0;
   out.unindexable_ = Unindexable::kNo;
-  if (partial_spec_ && !MatchesWithoutLimits(partial_, document)) return;
-  if (FindHeads(document, out.slots_) || dotted_) return ArrayExpansion(*this, out).Run();
-  Emit(out.slots_.data(), out);
+  out.fits_only_as_distinct_ = false;
+  if (partial_spec_ && !MatchesWithoutLimits(partial_, document)) return true;
+  if (FindHeads(document, out.slots_) || dotted_) return Expand(out, limits);
+  Emit(out.slots_, out);
   if (!least_only_) WriteHint(out.slots_, out.hint_);
+  return true;
 }
 
 bson::Document KeyGenerator::KeyValues(bson::View document, std::string_view key) const {

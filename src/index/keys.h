@@ -12,11 +12,13 @@
 #include <cstdint>
 #include <memory>
 #include <optional>
+#include <span>
 #include <string>
 #include <string_view>
 #include <vector>
 
 #include "base/error.h"
+#include "base/operation.h"
 #include "base/short_bytes.h"
 #include "bson/value.h"
 #include "catalog/catalog.h"
@@ -24,7 +26,7 @@
 
 namespace underway::index {
 
-// A document past either limit cannot be indexed.
+// A document past either limit cannot be indexed. Equal keys count once.
 inline constexpr size_t kMaxKeysPerDocument = 100'000;
 inline constexpr size_t kMaxKeyBytesPerDocument = size_t{64} << 20;
 
@@ -39,6 +41,14 @@ struct Slot {
   std::optional<std::string_view> rest;  // of the path
   bool settled = false;                  // if `value` is an array, it is not entered
   uint8_t order = 0;                     // among the indexed fields that the document has
+};
+
+class ArrayExpansion;
+
+// What a caller puts up with, short of the limits that hold for every document.
+struct Limits {
+  Operation* op = nullptr;      // Is charged for long work, and so may throw.
+  size_t key_bytes = SIZE_MAX;  // Of keys made from arrays.
 };
 
 // Reuse one object: it allocates only to grow.
@@ -57,10 +67,11 @@ class Keys {
   // Bit i is set if the path of field i met an array.
   uint32_t multikey() const { return multikey_; }
   Unindexable unindexable() const { return unindexable_; }
+  // Releases before 0.4.0 count equal keys apart, and find this document unindexable.
+  bool fits_only_as_distinct() const { return fits_only_as_distinct_; }
 
  private:
   friend class KeyGenerator;
-  friend class ArrayExpansion;
 
   struct Span {
     uint32_t offset;
@@ -75,6 +86,7 @@ class Keys {
   std::vector<Slot> slots_;  // scratch
   uint32_t multikey_ = 0;
   Unindexable unindexable_ = Unindexable::kNo;
+  bool fits_only_as_distinct_ = false;
 };
 
 struct KeyField {
@@ -93,8 +105,8 @@ class KeyGenerator {
   // For a sort order, such as {a: 1, b: -1}: keeps only the least key.
   explicit KeyGenerator(bson::View pattern);
 
-  // Replaces the contents of `out`. Never throws.
-  void Generate(bson::View document, Keys& out) const;
+  // Replaces the contents of `out`. Only `limits` can make it throw, or give up and return false.
+  bool Generate(bson::View document, Keys& out, const Limits& limits = {}) const;
 
   // The values behind one of the document's keys, such as {a: 1, "b.c": null}, for messages.
   bson::Document KeyValues(bson::View document, std::string_view key) const;
@@ -112,10 +124,12 @@ class KeyGenerator {
   const filter::Filter* partial() const { return partial_spec_ ? &partial_ : nullptr; }
 
  private:
-  friend class ArrayExpansion;
-
   bool FindHeads(bson::View document, std::vector<Slot>& slots) const;
-  void Emit(const Slot* slots, Keys& out) const;
+  bool Expand(Keys& out, const Limits& limits) const;
+  void Emit(std::span<const Slot> slots, Keys& out) const;
+  Unindexable EmitAll(ArrayExpansion& expansion, size_t most_bytes, Keys& out) const;
+  Unindexable EmitDistinct(ArrayExpansion& expansion, size_t most_bytes, Keys& out) const;
+  Unindexable EmitLeast(ArrayExpansion& expansion, Keys& out) const;
 
   std::shared_ptr<const bson::Document> pattern_;
   std::shared_ptr<const bson::Document> partial_spec_;

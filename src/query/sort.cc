@@ -52,7 +52,7 @@ void CheckSortOrder(bson::View order) {
 SortKey::SortKey(bson::View order) : generator_(Checked(order)) {}
 
 std::string_view SortKey::Of(bson::View document) {
-  generator_.Generate(document, keys_);
+  generator_.Generate(document, keys_, {.op = Operation::Current()});
   if (keys_.unindexable() == index::Unindexable::kParallelArrays) {
     Fail(Code::kBadValue, "cannot sort with keys that are parallel arrays");
   }

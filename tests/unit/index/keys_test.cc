@@ -92,6 +92,53 @@ TEST(KeysTest, RefusesParallelArraysAndTooManyKeys) {
   EXPECT_EQ(keys.size(), kMaxKeysPerDocument);
 }
 
+// {m: a long string, a: [{v: 0, n: 0}, {v: 1, n: 1}, {v: 2.0, n: 2}, {v: 0, n: 3}, ...]}
+bson::Document LongTextBesideThreeValues(int elements) {
+  bson::Builder document;
+  document.Add("m", std::string_view(std::string(1 << 20, 'x'))).OpenArray("a");
+  for (int i = 0; i < elements; ++i) {
+    document.PushOpen();
+    i % 2 == 0 ? document.Add("v", i % 3) : document.Add("v", 1.0 * (i % 3));
+    document.Add("n", i).Close();
+  }
+  return document.Close().Finish();
+}
+
+TEST(KeysTest, EqualKeysCountOnce) {
+  const KeyGenerator index = Generator(R"({"m": 1, "a.v": -1})");
+  Keys few, many;
+  index.Generate(LongTextBesideThreeValues(3), few);
+  index.Generate(LongTextBesideThreeValues(2 * kMaxKeysPerDocument), many);
+  ASSERT_EQ(many.size(), 3);
+  for (size_t i = 0; i < 3; ++i) EXPECT_TRUE(many[i] == few[i]);
+  EXPECT_TRUE(many.fits_only_as_distinct());
+  EXPECT_FALSE(few.fits_only_as_distinct());
+}
+
+TEST(KeysTest, ASortKeyEncodesALongFieldOnceAndObeysItsOperation) {
+  const bson::Document document = LongTextBesideThreeValues(200'000);
+  const KeyGenerator order(FromJson(R"({"m": 1, "a.v": -1, "a.n": -1})").view());
+  Keys keys;
+  order.Generate(document, keys);
+  ASSERT_EQ(keys.size(), 1);
+  EXPECT_EQ(bson::ToJson(order.KeyValues(keys[0]).view()["a.n"]), "199997");
+  Operation killed;
+  killed.Kill();
+  EXPECT_THROW(order.Generate(document, keys, {.op = &killed}), Error);
+}
+
+// Searching the wide element once for each of the others would pass over 200 GB.
+TEST(KeysTest, AFieldAtAPositionIsNotSearchedAgainForEachElement) {
+  bson::Builder document;
+  document.OpenArray("a").PushOpen();
+  for (int i = 0; i < 200'000; ++i) document.Add(fmt::format("f{}", i), i);
+  document.Close();
+  for (int i = 0; i < 90'000; ++i) document.PushOpen().Add("c", i).Close();
+  Keys keys;
+  Generator(R"({"a.0.b": 1, "a.c": 1})").Generate(document.Close().Finish(), keys);
+  EXPECT_EQ(keys.size(), 90'001);
+}
+
 TEST(KeysTest, KeyValuesKeepTheDocumentsTypes) {
   const KeyGenerator index = Generator(R"({"a": 1})");
   const char* document = R"({"a": {"$numberDecimal": "1.50"}})";
