@@ -242,6 +242,7 @@ void Builder::Drain() {
 }
 
 void Builder::Finish() {
+  context_.progress.Complete();
   store_.Run([&](store::Step& step) {
     ForEachTarget(step, &store::Step::Complete);
     if (migrating()) step.Switch(work_.collection);

@@ -8,8 +8,7 @@ namespace underway::job {
 namespace {
 
 constexpr uint64_t kWriterBytes = 3 << 20;  // The buffers of the file being written.
-// A table keeps its index and filter in memory until it is finished.
-constexpr uint64_t kTableBytesPerEntry = 16;
+constexpr uint64_t kWriterBlocks = 3;  // And its copies of the largest entry, in readers' sizes.
 constexpr uint64_t kMostWorkerBytes = 64 << 20;
 constexpr uint64_t kMostTableBytes = 256 << 20;
 constexpr uint64_t kLeastPieceBytes = 512 << 10;
@@ -51,7 +50,7 @@ class TableMerger {
         round_(round),
         piece_(piece),
         target_(target.prefix),
-        most_entries_(round.worker_bytes() / 2 / kTableBytesPerEntry),
+        most_held_bytes_(round.worker_bytes() / 4),
         snapshot_(context.store.Current()),
         runs_(runs),
         side_(snapshot_->Scan(target.frozen, SideRange(piece))) {
@@ -108,9 +107,13 @@ class TableMerger {
     table_->Add(key, value);
     const size_t bytes = key.size() + value.size();
     table_bytes_ += bytes;
-    if (bytes_ % kBytesPerOffer + bytes >= kBytesPerOffer) OfferCore();
+    if (bytes_ % kBytesPerOffer + bytes >= kBytesPerOffer) {
+      OfferCore();
+      if (table_bytes_ >= kMostTableBytes || table_->held_bytes() >= most_held_bytes_) {
+        FinishTable();
+      }
+    }
     bytes_ += bytes;
-    if (table_bytes_ >= kMostTableBytes || table_->entries() >= most_entries_) FinishTable();
     return bytes;
   }
 
@@ -127,7 +130,7 @@ class TableMerger {
   Round& round_;
   const Range& piece_;
   const store::Prefix target_;
-  const uint64_t most_entries_;
+  const uint64_t most_held_bytes_;
   const std::shared_ptr<const store::Snapshot> snapshot_;
   Merger& runs_;
   store::Cursor side_;
@@ -155,7 +158,9 @@ MergePass::MergePass(const Context& context, const SegmentFiles& files, DiskSpee
                                   : kNoLimit) {}
 
 RoundLimits MergePass::LimitsFor(std::span<const Run> runs, uint64_t write_bytes) {
-  const uint64_t least = BlockBytes(runs) + kWriterBytes;
+  uint64_t largest = 0;
+  for (const Run& run : runs) largest = std::max(largest, run.block_bytes());
+  const uint64_t least = BlockBytes(runs) + kWriterBytes + kWriterBlocks * largest;
   return {.least_worker_bytes = least,
           .most_worker_bytes = std::max(least, kMostWorkerBytes),
           .held_bytes = buffers_.Shed(),

@@ -9,25 +9,40 @@
 namespace underway::job {
 namespace {
 
-constexpr int kSampleDocuments = 16;
+constexpr size_t kSampleDocuments = 16;
 
-// The runs and the finished index, before compression.
+double Median(std::vector<double> values) {
+  std::ranges::sort(values);
+  return values[(values.size() - 1) / 2];
+}
+
+// The runs and the finished index, before compression. It errs low: a job that runs out of room
+// pauses, but one that is thought too large never begins. So odd documents must not sway it. The
+// sample is spread over the stored bytes, and is scaled both by documents and by their size.
 uint64_t BytesToBuild(const store::CollectionView& collection, catalog::JobId job) {
-  uint64_t sampled_bytes = 0;
-  int sampled = 0;
-  index::Keys keys;
+  std::vector<index::KeyGenerator> generators;
   for (const catalog::Index& index : collection.definition().indexes) {
-    if (index.job != job) continue;
-    const index::KeyGenerator generator(index.spec);
-    sampled = 0;
-    for (store::Cursor cursor = collection.ScanDocuments();
-         cursor.Valid() && sampled < kSampleDocuments; cursor.Next(), ++sampled) {
-      generator.Generate(cursor.document(), keys);
-      for (size_t i = 0; i < keys.size(); ++i)
-        sampled_bytes += keys[i].size() + cursor.key().size();
-    }
+    if (index.job == job) generators.emplace_back(index.spec);
   }
-  return sampled == 0 ? 0 : 2 * sampled_bytes / sampled * collection.count();
+  std::vector<std::string> places = collection.SplitPoints({}, kSampleDocuments);
+  places.emplace_back();
+  std::vector<double> per_document, per_byte;
+  index::Keys keys;
+  for (const std::string& place : places) {
+    const store::Cursor cursor = collection.ScanDocuments({place, ""});
+    if (!cursor.Valid()) continue;
+    uint64_t bytes = 0;
+    for (const index::KeyGenerator& generator : generators) {
+      generator.Generate(cursor.document(), keys);
+      for (size_t i = 0; i < keys.size(); ++i) bytes += keys[i].size() + cursor.key().size();
+    }
+    per_document.push_back(static_cast<double>(bytes));
+    per_byte.push_back(per_document.back() / static_cast<double>(cursor.value().size()));
+  }
+  if (per_document.empty()) return 0;
+  return static_cast<uint64_t>(
+      2 * std::min(Median(per_document) * static_cast<double>(collection.count()),
+                   Median(per_byte) * static_cast<double>(collection.bytes())));
 }
 
 // The new copy, and the runs that are not yet freed when it is nearly whole.

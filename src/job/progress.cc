@@ -106,6 +106,16 @@ void Progress::Checkpointed() {
   checkpointed_ = Clock::now();
 }
 
+void Progress::Reach(double percent) {
+  const std::lock_guard lock(mutex_);
+  high_.percent = std::max(high_.percent, percent);
+}
+
+void Progress::Complete() {
+  Reach(kCompletePercent);
+  keep_();
+}
+
 void Progress::Raise() {
   high_ = {.scanned = std::max(high_.scanned, tally_.scanned),
            .percent = std::max(high_.percent, tally_.Percent()),

@@ -3,10 +3,12 @@
 
 #include <cstdint>
 #include <filesystem>
+#include <functional>
 #include <map>
 #include <mutex>
 #include <optional>
 #include <string>
+#include <utility>
 
 #include "base/types.h"
 #include "catalog/catalog.h"
@@ -69,7 +71,10 @@ struct Reading {
 class Progress {
  public:
   // `earlier` is what the job had shown before this process began, if anything.
-  explicit Progress(const HighWater& earlier = {}) : high_(earlier) {}
+  // `keep` writes the high-water marks where they outlast the process.
+  explicit Progress(
+      const HighWater& earlier = {}, std::function<void()> keep = [] {})
+      : keep_(std::move(keep)), high_(earlier) {}
 
   // Goes back to a checkpoint, or to the start. The work past it counts as redone.
   void Rewind(Phase phase, const Tally& tally);
@@ -82,12 +87,17 @@ class Progress {
   // Takes the store's count of side records, which starts again whenever it is opened.
   void Buffered(uint64_t since_opened);
   void Checkpointed();
+  // For an end that no count shows.
+  void Reach(double percent);
+  // Before the step that completes the job: a listing may show it at once, and a crash undo it.
+  void Complete();
 
   Reading Read() const;
 
  private:
   void Raise();
 
+  const std::function<void()> keep_;
   mutable std::mutex mutex_;
   Phase phase_ = Phase::kQueued;
   Tally tally_;

@@ -30,7 +30,8 @@ uint64_t Run::raw_bytes() const {
 uint64_t Run::block_bytes() const {
   uint64_t largest = 0;
   for (const Segment& segment : segments) largest = std::max(largest, segment.block_bytes);
-  return largest;
+  // The reader copies each key, and a large block may be all key.
+  return largest > kBlockBytes ? 2 * largest : largest;
 }
 
 uint64_t RawBytes(std::span<const Run> runs) {

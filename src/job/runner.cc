@@ -259,12 +259,20 @@ void Runner::TrackProgress(const store::Snapshot& snapshot) {
   }
   for (const auto& [job, unfinished] : plan_.unfinished)
     progress_[job]->Buffered(unfinished.buffered);
+  // A crash can take back the commit marker and the last step, until the log is replayed.
+  for (const auto& [id, job] : snapshot.catalog().jobs) {
+    const bool shown = progress_.contains(id) || high_waters_.contains(id);
+    if (shown && job.state == catalog::JobState::kCommitted && !plan_.unfinished.contains(id)) {
+      ProgressOf(id)->Reach(100);
+    }
+  }
 }
 
 std::shared_ptr<Progress> Runner::ProgressOf(catalog::JobId job) {
   if (job == 0) return std::make_shared<Progress>();
   std::shared_ptr<Progress>& progress = progress_[job];
-  if (!progress) progress = std::make_shared<Progress>(high_waters_[job]);
+  if (!progress)
+    progress = std::make_shared<Progress>(high_waters_[job], [this] { KeepProgress(); });
   return progress;
 }
 

@@ -105,7 +105,7 @@ class Scanner {
 
   void Read(auto cursor, Range rest) {
     for (; cursor.Valid(); cursor.Next()) {
-      Add(cursor.key(), bson::View(cursor.value()));
+      Add(cursor.key(), bson::View(cursor.value()), rest.begin);
       const bool more = stride_.Step(cursor.value().size());
       bytes_ += cursor.value().size();
       if (more && !buffer_.full() && buffer_.bytes() < std::min(spill_bytes_, turn_bytes_))
@@ -118,7 +118,8 @@ class Scanner {
     run_.sources.Add(std::move(rest));
   }
 
-  void Add(std::string_view stored_key, bson::View document) {
+  // The buffer's documents of this piece are those `from` that key on.
+  void Add(std::string_view stored_key, bson::View document, std::string& from) {
     if (source_.new_copy) {
       key_.Assign(*source_.new_copy, document);
     } else {
@@ -127,7 +128,14 @@ class Scanner {
     for (size_t slot = 0; slot < source_.targets.size(); ++slot) {
       if (!source_.targets[slot]) continue;
       source_.targets[slot]->Generate(document, key_, entries_);
-      for (const store::Entry& entry : entries_) buffer_.Add(slot, entry.key, entry.value);
+      for (const store::Entry& entry : entries_) {
+        // One document's entries may fill many runs. It is among the sources of each.
+        if (buffer_.full()) {
+          run_.sources.Add({std::exchange(from, stored_key), Successor(stored_key)});
+          Spill();
+        }
+        buffer_.Add(slot, entry.key, entry.value);
+      }
       for (uint32_t bits = entries_.multikey() & ~multikey_[slot]; bits != 0; bits &= bits - 1) {
         buffer_.Add(slot, store::MultikeyKey(std::countr_zero(bits)), {});
       }

@@ -17,7 +17,8 @@ constexpr std::string_view kFileHeader("UWRN\1\0\0\0", 8);
 constexpr size_t kBlockHeaderBytes = 16;
 constexpr size_t kMaxSizesBytes = 15;  // Three varints.
 constexpr size_t kAppendBytes = 256 << 10;
-constexpr size_t kBoundBytes = 64;  // Of a key in Segment::keys, which checkpoints hold.
+constexpr size_t kBoundBytes = 64;           // Of a key in Segment::keys, which checkpoints hold.
+constexpr size_t kMostSeparatorBytes = 256;  // So the index is under 1% of the data.
 
 uint64_t BlockChecksum(std::string_view stored, uint64_t id, uint64_t offset, uint64_t raw_size) {
   return Checksum(stored, id + offset + (raw_size << 32));
@@ -51,8 +52,10 @@ void SegmentWriter::Add(std::string_view key, std::string_view value) {
   if (filled_ + most_bytes > kBlockBytes) EndBlock();
   if (filled_ == 0) {
     if (segment_.entries == 0) segment_.keys.begin = key.substr(0, kBoundBytes);
-    PutBytes(index_, key.substr(0, shared + 1));
-    PutVarint(index_, file_bytes());
+    if (shared < kMostSeparatorBytes) {
+      PutBytes(index_, key.substr(0, shared + 1));
+      PutVarint(index_, file_bytes());
+    }
     Room(block_, most_bytes);
     shared = 0;
   }

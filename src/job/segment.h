@@ -3,7 +3,8 @@
 //   "UWRN", version (4 bytes); data blocks; one index block
 //   block: stored size (4), raw size (4), checksum (8), bytes (LZ4 if the sizes differ)
 //   entry: varint sizes of the shared prefix, the rest of the key and the value; then those two
-//   index: for each data block, a key that separates it from the one before, and its offset
+//   index: for each data block, a key that separates it from the one before, and its offset. A
+//          block whose separator is long is left out, and is reached through the one before
 //
 // Each checksum is seeded with the segment's random id and the block's offset, so a checkpoint that
 // holds the id vouches for every byte. Readers keep one block in memory, and never the index.
@@ -94,7 +95,7 @@ class SegmentReader {
   SegmentReader(const SegmentFiles& files, const Segment& segment, uint64_t most_ahead_bytes = 0);
 
   std::vector<Block> ReadIndex();
-  // Makes the next block the one that would hold `key`.
+  // Makes the next block the one that would hold `key`, or an earlier one.
   void Seek(std::string_view key);
   // The next block's entries, valid until the next call. Empty at the end.
   std::string_view Next();

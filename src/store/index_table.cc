@@ -142,6 +142,7 @@ class IndexTable final : public TableBuilder {
   }
 
   uint64_t file_bytes() const override { return appended_ + output_.size(); }
+  uint64_t held_bytes() const override { return held_bytes_; }
 
  private:
   // Of the index. RocksDB expects them side by side, so they wait for the end.
@@ -167,6 +168,8 @@ class IndexTable final : public TableBuilder {
 
   void EndPartition() {
     partitions_.push_back({std::string(partition_.last_key()), std::string(partition_.Finish())});
+    // The top of the index repeats each last key, and is copied to be compressed and written.
+    held_bytes_ += 4 * partitions_.back().last_key.size() + partitions_.back().contents.size();
   }
 
   Handle WriteProperties(uint64_t data_bytes, Handle index) {
@@ -234,7 +237,7 @@ class IndexTable final : public TableBuilder {
   std::vector<Partition> partitions_;
   std::unique_ptr<rocksdb::FSWritableFile> file_;
   ByteBuffer packed_, output_;
-  uint64_t appended_ = 0;
+  uint64_t appended_ = 0, held_bytes_ = 0;
   uint64_t entries_ = 0, data_blocks_ = 0, key_bytes_ = 0, value_bytes_ = 0;
   uint64_t ended_entries_ = 0, ended_bytes_ = 0;  // Before the block being filled.
   std::string first_index_key_;

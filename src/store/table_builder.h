@@ -21,6 +21,7 @@ class TableBuilder {
   // Syncs and closes the file. It needs at least one entry.
   virtual void Finish() = 0;
   virtual uint64_t file_bytes() const = 0;
+  virtual uint64_t held_bytes() const = 0;
 };
 
 // Writes the format itself, in a fraction of the time that RocksDB takes for small entries. The

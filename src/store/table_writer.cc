@@ -31,11 +31,17 @@ class RocksTable final : public TableBuilder {
     const rocksdb::Status status = writer_->Put(key_.view(), value);
     CHECK(!status.IsInvalidArgument());  // Keys out of order.
     Require(status, "write a table file");
+    held_bytes_ += kFilterBytesPerEntry + key.size() / kEntriesPerSeparator;
   }
   void Finish() override { Require(writer_->Finish(), "finish a table file"); }
   uint64_t file_bytes() const override { return writer_->FileSize(); }
+  uint64_t held_bytes() const override { return held_bytes_; }
 
  private:
+  static constexpr uint64_t kFilterBytesPerEntry = 8;
+  static constexpr uint64_t kEntriesPerSeparator = 8;
+
+  uint64_t held_bytes_ = 0;
   std::unique_ptr<rocksdb::SstFileWriter> writer_;
   ByteBuffer key_;
 };
@@ -85,6 +91,10 @@ void TableWriter::Finish() {
 
 uint64_t TableWriter::file_bytes() const {
   return state_->builder ? state_->builder->file_bytes() : state_->finished_bytes;
+}
+
+uint64_t TableWriter::held_bytes() const {
+  return state_->builder ? state_->builder->held_bytes() : 0;
 }
 
 const std::string& TableWriter::path() const { return state_->path; }

@@ -28,6 +28,8 @@ class TableWriter {
   Prefix target() const { return target_; }
   uint64_t entries() const { return entries_; }
   uint64_t file_bytes() const;
+  // About the memory that the table's index and filter take until it is finished.
+  uint64_t held_bytes() const;
 
  private:
   friend class Store;

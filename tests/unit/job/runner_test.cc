@@ -201,6 +201,39 @@ TEST_F(RunnerTest, WaitsForSpaceGivesUpItsCopyNearAFullDiskAndBeginsAgain) {
   ExpectExact(1);
 }
 
+TEST_F(RunnerTest, AFewOddDocumentsDoNotKeepABuildFromStarting) {
+  Fill(20'000);
+  for (const int first : {-20, 20'001, 50'000}) {
+    for (int id = first; id < first + 32; id += 2) {
+      bson::Builder odd;
+      odd.Add("_id", id).OpenArray("note");
+      for (int i = 0; i < 200; ++i) odd.Push(bson::Binary{RandomBytes(200)});
+      const bson::Document document = odd.Close().Finish();
+      model_[id] = document.bytes();
+      db_->Put(kNs, {document});
+    }
+  }
+  store().Barrier();
+  env_.free_bytes = options_.reserve_disk_bytes + (20 << 20);  // The index takes 3 MiB.
+  const catalog::JobId job = StartBuild({note_});
+  AwaitIdle();
+  ASSERT_EQ(Text(job, "note"), "");
+  Commit(job);
+  ExpectExact(1);
+}
+
+TEST_F(RunnerTest, TheProgressFileHoldsEveryPercentThatIsShown) {
+  Fill(1000);
+  const catalog::JobId job = StartBuild({note_});  // With nothing to drain, the counts end at 90.
+  const auto kept = [&] { return ReadHighWaters(options_.progress_file)[job].percent; };
+  Await([&] { return Text(job, "phase") == "waiting"; });
+  EXPECT_EQ(kept(), Listed(job)["percent"].AsDouble());
+  Commit(job);
+  AwaitIdle();
+  runner_->Stop();
+  EXPECT_EQ(kept(), 100);
+}
+
 TEST_F(RunnerTest, AMemberWithoutRoomToMigrateSaysSoAndKeepsItsFormat) {
   padding_ = 1000;
   Fill(5000);
