@@ -2,7 +2,8 @@
 
 Prints the table, and leaves it in --out with a latency plot and every run's report. Each run
 starts a fresh set, fills it and warms it. With --queries, each system is loaded once and restarted.
-The fixed rate is half of MongoDB's peak, measured first.
+The fixed rate is half of MongoDB's peak, measured first. Last, one idle member builds the index
+in turn with PostgreSQL.
 """
 
 import argparse
@@ -16,12 +17,14 @@ import tempfile
 from collections.abc import Iterator
 from pathlib import Path
 
+from compare_postgresql import idle_builds
 from compare_tables import PEAK_MEASURES, Run, build_table, main_table, queries_table
 from latency_plot import Report
 from pinned_sets import Layout, System, pinned, running, scratch_directory, warm
 
 ROOT = Path(__file__).resolve().parents[1]
 MONGODB_VERSION = "7.0.34"
+POSTGRESQL_VERSION = "18"
 MIN_GENERATOR_CORES = 2
 
 
@@ -48,19 +51,29 @@ def parse_arguments() -> argparse.Namespace:
     add("--underway", type=Path, default=ROOT / "build/underway", help="also the generator")
     add("--baseline", type=Path, help="an older Underway, to run as a third system")
     add("--mongod", type=Path, help=f"by default {MONGODB_VERSION}, installed from conda-forge")
+    add("--postgres", type=Path, help=f"by default {POSTGRESQL_VERSION}, from conda-forge too")
+    add("--beside", choices=["mongodb", "postgresql"], help="only this one")
     add("--scratch", type=Path, default=tempfile.gettempdir(), help="for the members' data")
     add("--port", type=int, default=27217, help="the first member's")
     add("--out", type=Path, default=ROOT / "build/compare", help="for the results")
     return parser.parse_args()
 
 
+def installed(package: str, version: str, program: str) -> Path:
+    prefix = ROOT / "build" / package
+    if not (prefix / "bin" / program).exists():
+        create = ["micromamba", "create", "-qy", "-p", str(prefix), "-c", "conda-forge"]
+        subprocess.run([*create, f"{package}={version}"], check=True)
+    return prefix / "bin" / program
+
+
 def installed_mongod() -> Path:
-    prefix = ROOT / "build/mongodb"
-    if not (prefix / "bin/mongod").exists():
-        package = f"mongodb={MONGODB_VERSION}"
-        create = ["micromamba", "create", "-qy", "-p", str(prefix), "-c", "conda-forge", package]
-        subprocess.run(create, check=True)
-    return prefix / "bin/mongod"
+    return installed("mongodb", MONGODB_VERSION, "mongod")
+
+
+def underways(options: argparse.Namespace) -> list[System]:
+    older = [System("baseline", options.baseline)] if options.baseline else []
+    return [System("Underway", options.underway), *older]
 
 
 def version_of(system: System) -> str:
@@ -102,10 +115,8 @@ class Comparison:
         self.generator_cores = cores[used:]
         self.systems = [
             System("MongoDB", options.mongod or installed_mongod(), is_mongodb=True),
-            System("Underway", options.underway),
-            *([System("baseline", options.baseline)] if options.baseline else []),
+            *underways(options),
         ]
-        options.out.mkdir(parents=True, exist_ok=True)
 
     def bench(self, label: str, documents: int, *flags: object) -> Report:
         return run_bench(self.options, self.layout, self.generator_cores, label, documents, flags)
@@ -189,8 +200,25 @@ class Comparison:
         return all(same for _, same in sections)
 
 
+def beside_postgresql(options: argparse.Namespace) -> None:
+    postgres = options.postgres or installed("postgresql", POSTGRESQL_VERSION, "postgres")
+    cores = sorted(os.sched_getaffinity(0))[: options.cores]
+    layout = Layout(options.scratch, options.port, [cores], options.cache_gb)
+    text = idle_builds(postgres.parent, underways(options), layout, options.documents, options.runs)
+    (options.out / "postgresql.md").write_text(text)
+    print(text)
+
+
+def main() -> None:
+    options = parse_arguments()
+    options.out.mkdir(parents=True, exist_ok=True)
+    if options.beside != "postgresql":
+        with tempfile.TemporaryDirectory(prefix="compare-", dir=options.scratch) as seed_directory:
+            if not Comparison(options, Path(seed_directory)).run():
+                sys.exit("the systems' answers differ")
+    if options.beside != "mongodb" and options.job == "index" and not options.queries:
+        beside_postgresql(options)
+
+
 if __name__ == "__main__":
-    arguments = parse_arguments()
-    with tempfile.TemporaryDirectory(prefix="compare-", dir=arguments.scratch) as seed_directory:
-        agreed = Comparison(arguments, Path(seed_directory)).run()
-    sys.exit(0 if agreed else "the systems' answers differ")
+    main()
