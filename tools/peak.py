@@ -19,14 +19,17 @@ import subprocess
 import sys
 import tempfile
 import time
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pymongo
 from latency_plot import Report
 from pinned_sets import Layout, Member, System, ask, pinned, running
+from thread_times import ThreadTimes
 
 ROOT = Path(__file__).resolve().parents[1]
 MEMBERS = 5
+WARM_UP_SECONDS = 5
 TARGET_RATE = 360_000
 JOBS = {"build": "index", "kill": "index", "migrate": "migrate"}
 Process = subprocess.Popen[bytes]
@@ -44,7 +47,9 @@ def parse_arguments() -> argparse.Namespace:
     add("--multiplex", type=int, default=0, help="as for `underway bench`; stock drivers do not")
     add("--seconds", type=float, default=15, help="of other steps, or before their job")
     add("--hold-seconds", type=float, default=600)
-    add("--underway", type=Path, default=ROOT / "build/underway", help="also the generator")
+    add("--underway", type=Path, default=ROOT / "build/underway", help="the members' binary")
+    add("--generator", type=Path, help="its binary, if another")
+    add("--threads", action="store_true", help="also print the cores used by each kind of thread")
     add("--scratch", type=Path, default=tempfile.gettempdir(), help="for the members' data")
     add("--port", type=int, default=27217, help="the first member's")
     add("--out", type=Path, default=ROOT / "build/peak", help="for the reports and logs")
@@ -98,14 +103,28 @@ class Steps:
         self.layout = Layout(options.scratch, options.port, slices, options.cache_gb)
         self.generator_cores = cores[used:]
 
+    def seconds(self, step: str) -> float:
+        return float(self.options.hold_seconds if step == "hold" else self.options.seconds)
+
+    def time_threads(
+        self, step: str, members: list[Member], generator: Process, log: Path
+    ) -> list[ThreadTimes]:
+        """Of each member, within the seconds before any job."""
+        while "Starting traffic" not in log.read_text() and generator.poll() is None:
+            time.sleep(0.1)
+        time.sleep(WARM_UP_SECONDS + 1)
+        before = [ThreadTimes.read(member.process.pid) for member in members]
+        time.sleep(max(self.seconds(step) - 1.5, 0.1))
+        return [ThreadTimes.read(m.process.pid) - t for m, t in zip(members, before, strict=True)]
+
     def command(self, step: str, audit: bool) -> list[str]:
         options = self.options
         flags = {
             "--uri": self.layout.uri,
             "--documents": options.documents,
             "--threads": len(self.generator_cores),
-            "--warm-up": 5,
-            "--seconds": options.hold_seconds if step == "hold" else options.seconds,
+            "--warm-up": WARM_UP_SECONDS,
+            "--seconds": self.seconds(step),
             "--job": JOBS.get(step, "none"),
             "--after": 15 if step == "kill" else 0,
             "--sessions": 1024,
@@ -116,7 +135,13 @@ class Steps:
             flags |= {"--write-share": 1, "--sessions": 3000}
         elif step != "peak":
             flags["--rate"] = self.rate // 2 if step in ("half", "large") else self.rate
-        words = [str(options.underway), "bench", "--json", "--reuse", "--balance"]
+        words = [
+            str(options.generator or options.underway),
+            "bench",
+            "--json",
+            "--reuse",
+            "--balance",
+        ]
         words += [f"{name}={value}" for name, value in flags.items()]
         return pinned(self.generator_cores, words + ([] if audit else ["--no-audit"]))
 
@@ -158,6 +183,8 @@ class Steps:
         term, note = self.term(), ""
         with path.open("w") as out, path.with_suffix(".log").open("w") as log:
             generator = subprocess.Popen(command, stdout=out, stderr=log)
+        timer = ThreadPoolExecutor(1)
+        timing = timer.submit(self.time_threads, step, members, generator, path.with_suffix(".log"))
         if step == "kill":
             note = self.kill_leader(members, generator)
         elif step == "large":
@@ -169,7 +196,11 @@ class Steps:
         if self.rate is None:
             self.rate = min(TARGET_RATE, int(0.8 * report["before"]["perSecond"]))
         note += f"; {self.term() - term} elections; {max(map(resident_mib, members))} MiB"
-        print(f"{step}: {report_text(report)}{note}", flush=True)
+        times = sorted(timing.result(), key=ThreadTimes.cores)
+        micros = 1e6 * sum(map(ThreadTimes.cores, times)) / report["before"]["perSecond"]
+        print(f"{step}: {report_text(report)}{note}; {micros:.1f} µs an operation", flush=True)
+        if self.options.threads:
+            print(f"  busiest: {times[-1]}\n  median: {times[MEMBERS // 2]}", flush=True)
         return bool(report["ok"])
 
     def run(self) -> bool:
