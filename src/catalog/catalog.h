@@ -42,6 +42,8 @@ struct IndexSpec {
   bool sparse = false;
   bool hidden = false;
   std::optional<bson::Document> partial_filter;
+  // Options that change nothing here, kept because clients compare them with what they asked for.
+  bson::Document listed_options;
 };
 
 enum class IndexState {
@@ -55,6 +57,7 @@ struct Index {
   IndexSpec spec;
   IndexState state = IndexState::kBuilding;
   JobId job = 0;
+  int64_t changed_ms = 0;  // When it was created, or last hidden or shown.
 
   bool RefusesDuplicates() const { return spec.unique && state != IndexState::kBuilding; }
 };
@@ -65,6 +68,7 @@ struct Collection {
   Format format;               // Desired. A member's own may differ until it has migrated.
   std::vector<Index> indexes;  // In order of id. The _id index is implied, and not listed.
   JobId migration = 0;         // The latest job that set `format`, if any.
+  int64_t created_ms = 0;
 
   const Index* FindIndex(std::string_view name) const;
   const Index* FindIndex(IndexId index) const;

@@ -94,7 +94,8 @@ class Editor {
       }
       if (started == nullptr) started = &Start(JobKind::kIndex, collection, change.docs_per_second);
       started->index_names.push_back(spec.name);
-      collection.indexes.push_back({.id = catalog_.next_id++, .spec = spec, .job = started->id});
+      collection.indexes.push_back(
+          {.id = catalog_.next_id++, .spec = spec, .job = started->id, .changed_ms = wall_ms_});
       jobs.insert(started->id);
     }
     if (started != nullptr) Put(std::move(collection));
@@ -119,10 +120,10 @@ class Editor {
 
   void operator()(const HideIndex& change) {
     Collection collection = Get(change.ns);
-    if (std::exchange(GetIndex(collection, change.name).spec.hidden, change.hidden) !=
-        change.hidden) {
-      Put(std::move(collection));
-    }
+    Index& index = GetIndex(collection, change.name);
+    if (std::exchange(index.spec.hidden, change.hidden) == change.hidden) return;
+    index.changed_ms = wall_ms_;
+    Put(std::move(collection));
   }
 
   void operator()(const StartMigration& change) {
@@ -276,7 +277,7 @@ class Editor {
     if (catalog_.collections.size() == kMaxCollections) {
       Fail(Code::kIllegalOperation, "a set holds at most {} collections", kMaxCollections);
     }
-    Put({.id = catalog_.next_id++, .ns = ns, .format = format});
+    Put({.id = catalog_.next_id++, .ns = ns, .format = format, .created_ms = wall_ms_});
     result.created_collection = true;
   }
 

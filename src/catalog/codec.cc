@@ -16,6 +16,7 @@ void Fields(IndexSpec& spec, auto&& field) {
   field("sparse", spec.sparse);
   field("hidden", spec.hidden);
   field("partialFilter", spec.partial_filter);
+  field("listedOptions", spec.listed_options);
 }
 
 void Fields(Index& index, auto&& field) {
@@ -23,6 +24,7 @@ void Fields(Index& index, auto&& field) {
   field("spec", index.spec);
   field("state", index.state);
   field("job", index.job);
+  field("changed", index.changed_ms);
 }
 
 void Fields(Collection& collection, auto&& field) {
@@ -31,6 +33,7 @@ void Fields(Collection& collection, auto&& field) {
   field("format", collection.format);
   field("indexes", collection.indexes);
   field("migration", collection.migration);
+  field("created", collection.created_ms);
 }
 
 void Fields(Job& job, auto&& field) {

@@ -103,7 +103,13 @@ void ListDatabases(Call& call) {
 
 std::vector<Command> CollectionCommands() {
   return {
-      {"create", Create, Kind::kChange, Need::kWrite, {"idIndex", "storageFormat", "clusterBy"}},
+      // Dumps hold those from `flags` on. Without a validator, none changes what is stored.
+      {"create",
+       Create,
+       Kind::kChange,
+       Need::kWrite,
+       {"idIndex", "storageFormat", "clusterBy", "flags", "storageEngine", "indexOptionDefaults",
+        "validationLevel", "validationAction"}},
       {"drop", Drop, Kind::kChange, Need::kWrite},
       {"dropDatabase", DropDatabase, Kind::kChange, Need::kAdmin},
       {"listCollections",

@@ -32,10 +32,32 @@ std::vector<catalog::IndexSpec> ParseSpecs(const Call& call) {
     if (specs.size() > catalog::kMaxIndexesPerCollection) {
       Fail(Code::kCannotCreateIndex, "too many indexes in one request");
     }
-    specs.push_back(index::ParseSpec(ToDocument(definition)));
+    specs.push_back(index::ParseSpec(ToDocument(definition),
+                                     call.arguments().Flag("ignoreUnknownIndexOptions")));
   }
   if (specs.empty()) Fail(Code::kBadValue, "createIndexes needs at least one index");
   return specs;
+}
+
+// The catalog compares partial filters as written, and must go on doing so for the logs of earlier
+// releases. So a filter takes the spelling of an equal one that the collection or request has.
+void SpellFiltersAlike(std::vector<catalog::IndexSpec>& specs,
+                       const catalog::Collection* existing) {
+  std::vector<const catalog::IndexSpec*> earlier;
+  if (existing != nullptr) {
+    for (const catalog::Index& index : existing->indexes) earlier.push_back(&index.spec);
+  }
+  for (catalog::IndexSpec& spec : specs) {
+    if (!spec.partial_filter) continue;
+    for (const catalog::IndexSpec* other : earlier) {
+      if (other->partial_filter && index::SameKeyPattern(other->key, spec.key) &&
+          index::SamePartialFilter(*other->partial_filter, *spec.partial_filter)) {
+        spec.partial_filter = other->partial_filter;
+        if (other->name == spec.name) break;
+      }
+    }
+    earlier.push_back(&spec);
+  }
 }
 
 void AwaitJobs(Call& call, std::vector<catalog::JobId> jobs) {
@@ -80,6 +102,7 @@ void CreateIndexes(Call& call) {
                              call.arguments().Count("docsPerSecond").value_or(0)};
   CheckText(call.arguments()["indexes"]);
   const catalog::Collection* existing = call.snapshot()->catalog().Find(change.ns);
+  SpellFiltersAlike(change.specs, existing);
   const int64_t before = existing == nullptr ? 1 : std::ssize(existing->indexes) + 1;
   ChangeCatalog(call, std::move(change), [before](Call& call, const catalog::Applied& applied) {
     AfterStartMarker(call, applied, before);
@@ -169,26 +192,27 @@ bson::View IdIndexDefinition() {
 }
 
 std::vector<bson::Document> IndexStatistics(Call& call, const store::CollectionView& collection) {
-  const auto describe = [&call](bson::View spec, uint64_t id, bool ready) {
+  const auto describe = [&call](bson::View spec, uint64_t id, int64_t changed_ms, bool ready) {
     bson::Builder out;
     out.Add("name", spec["name"]).Add("key", spec["key"]).Add("host", call.member().options().self);
-    out.Open("accesses").Add("ops", query::IndexUses(id));
-    out.Add("since", bson::Date{call.service().started_ms()}).Close().Add("spec", spec);
+    out.Open("accesses").Add("ops", query::IndexUses(id, changed_ms));
+    out.Add("since", bson::Date{std::max(call.service().started_ms(), changed_ms)})
+        .Close()
+        .Add("spec", spec);
     if (!ready) out.Add("building", true);
     return out.Finish();
   };
-  std::vector<bson::Document> statistics{
-      describe(IdIndexDefinition(), collection.definition().id, true)};
+  std::vector<bson::Document> statistics{describe(IdIndexDefinition(), collection.definition().id,
+                                                  collection.definition().created_ms, true)};
   for (const catalog::Index& index : collection.definition().indexes) {
-    statistics.push_back(
-        describe(index::Describe(index.spec), index.id, IsReady(collection, index)));
+    statistics.push_back(describe(index::Describe(index.spec), index.id, index.changed_ms,
+                                  IsReady(collection, index)));
   }
   return statistics;
 }
 
 std::vector<Command> IndexCommands() {
   return {
-      // An unknown option of an index is refused even under ignoreUnknownIndexOptions.
       {"createIndexes",
        CreateIndexes,
        Kind::kChange,

@@ -47,6 +47,12 @@ bson::View EitherDocument(const Arguments& arguments,
   return {};
 }
 
+// `count` reads a negative limit as its size.
+int64_t LimitOf(const Request& request, const Arguments& arguments) {
+  if (request.command->name != "count") return arguments.Count("limit").value_or(0);
+  return std::abs(std::max(arguments.Optional("limit", bson::ToInteger).value_or(0), -INT64_MAX));
+}
+
 // Leaves an empty one unallocated.
 bson::Document Copy(bson::View view) {
   return view.empty() ? bson::Document() : bson::Document(view);
@@ -67,7 +73,7 @@ OpenQuery::OpenQuery(Call& call, const Request& request, const Arguments& argume
       .sort = sort_,
       .hint = hint_,
       .skip = arguments.Count("skip").value_or(0),
-      .limit = arguments.Count("limit").value_or(0),
+      .limit = LimitOf(request, arguments),
       .sort_options = call.service().SortOptions(arguments.Flag("allowDiskUse", true))};
   if (!projection_bytes_.empty()) {
     projection_ = project::Projection::ForFind(projection_bytes_, &filter_, variables);

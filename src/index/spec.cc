@@ -10,6 +10,7 @@
 #include "bson/compare.h"
 #include "bson/fields.h"
 #include "bson/json.h"
+#include "bson/key.h"
 #include "expr/path.h"
 #include "filter/filter.h"
 #include "filter/path.h"
@@ -24,22 +25,24 @@ using filter::Op;
 constexpr size_t kMaxNameBytes = 1024;
 constexpr size_t kMaxDefinitionBytes = 64 << 10;
 
-// Options of kinds of index that do not exist here.
-constexpr std::array<std::string_view, 15> kUnsupportedOptions = {"expireAfterSeconds",
-                                                                  "collation",
-                                                                  "wildcardProjection",
-                                                                  "weights",
-                                                                  "default_language",
-                                                                  "language_override",
-                                                                  "textIndexVersion",
-                                                                  "2dsphereIndexVersion",
-                                                                  "bits",
-                                                                  "min",
-                                                                  "max",
-                                                                  "bucketSize",
-                                                                  "storageEngine",
-                                                                  "clustered",
-                                                                  "prepareUnique"};
+// Options that would change what an index holds or refuses, in ways that do not exist here.
+constexpr std::array<std::string_view, 6> kUnsupportedOptions = {
+    "expireAfterSeconds", "collation",    "wildcardProjection", "weights",
+    "clustered",          "prepareUnique"};
+// MongoDB accepts these on an ordinary index, where they mean nothing. It lists the first kind.
+constexpr std::array<std::string_view, 4> kListedOptions = {"storageEngine", "default_language",
+                                                            "language_override", "bucketSize"};
+constexpr std::array<std::string_view, 11> kIgnoredOptions = {"v",
+                                                              "ns",
+                                                              "_id",
+                                                              "dropDups",
+                                                              "textIndexVersion",
+                                                              "2dsphereIndexVersion",
+                                                              "bits",
+                                                              "min",
+                                                              "max",
+                                                              "coarsestIndexedLevel",
+                                                              "finestIndexedLevel"};
 
 void CheckPath(std::string_view path) {
   for (std::optional<std::string_view> rest = path; rest;) {
@@ -106,8 +109,17 @@ void CheckName(std::string_view name) {
   }
 }
 
-void SetOption(catalog::IndexSpec& spec, const Element& option) {
+// Whether the value of an unsupported option asks for what every index does.
+bool AsksForNothing(const Element& option) {
+  if (option.name != "collation") return option.value.is(Type::kBool) && !option.value.AsBool();
+  return option.value.is(Type::kDocument) &&
+         option.value.AsView()["locale"].Identical(bson::OwnedValue::String("simple"));
+}
+
+// Returns false if there is no such option.
+bool SetOption(catalog::IndexSpec& spec, const Element& option, bson::Builder& listed) {
   const std::string_view name = option.name;
+  const auto among = [name](const auto& names) { return std::ranges::count(names, name) != 0; };
   if (name == "key") {
     spec.key = bson::Document(ToDocument(option));
   } else if (name == "name") {
@@ -117,22 +129,38 @@ void SetOption(catalog::IndexSpec& spec, const Element& option) {
     spec.unique = ToBool(option);
   } else if (name == "sparse") {
     spec.sparse = ToBool(option);
+    if (!spec.sparse) listed.Add(name, false);
   } else if (name == "hidden") {
     spec.hidden = ToBool(option);
   } else if (name == "partialFilterExpression") {
     spec.partial_filter.emplace(ToDocument(option));
     CheckPartialFilter(filter::Filter::Parse(*spec.partial_filter).root());
-  } else if (name == "collation" && option.value.is(Type::kDocument) &&
-             option.value.AsView()["locale"].Identical(bson::OwnedValue::String("simple"))) {
-    // Byte order, which every index has.
-  } else if (std::ranges::find(kUnsupportedOptions, name) != kUnsupportedOptions.end()) {
+  } else if (name == "background") {
+    listed.Add(name, IsTruthy(option.value));
+  } else if (among(kListedOptions)) {
+    listed.Add(option);
+  } else if (!among(kUnsupportedOptions)) {
+    return among(kIgnoredOptions);
+  } else if (!AsksForNothing(option)) {
     Fail(Code::kCannotCreateIndex, "the index option '{}'{} is not supported", name,
          name == "expireAfterSeconds" ? " (TTL)" : "");
-  } else if (name != "v" && name != "background" && name != "ns") {
-    // Those three say nothing about what the index holds, and every build is in the background.
-    Fail(Code::kInvalidIndexSpecificationOption,
-         "The field '{}' is not valid for an index specification", name);
   }
+  return true;
+}
+
+// Equal for partial filters that differ only in spelling and in the order of their conditions.
+std::string CanonicalForm(const filter::Node& node) {
+  std::set<std::string> parts;
+  for (const filter::Node& child : node.children) parts.insert(CanonicalForm(child));
+  if (node.op >= Op::kEq && node.op <= Op::kGte) parts.insert(bson::Key(node.operand));
+  if (node.op == Op::kType) parts.insert(node.compiled->types.to_string());
+  if (node.op == Op::kIn) {
+    for (const bson::Value value : node.compiled->values) parts.insert(bson::Key(value));
+  }
+  std::string form(1, static_cast<char>(node.op));
+  PutBytes(form, node.path);
+  for (const std::string& part : parts) PutBytes(form, part);
+  return form;
 }
 
 }  // namespace
@@ -142,7 +170,7 @@ bool IsDescending(bson::Value direction) {
   return Compare(direction, bson::OwnedValue::Int32(0)) < 0;
 }
 
-catalog::IndexSpec ParseSpec(bson::View definition) {
+catalog::IndexSpec ParseSpec(bson::View definition, bool ignore_unknown_options) {
   if (definition.bytes().size() > kMaxDefinitionBytes) {
     Fail(Code::kCannotCreateIndex, "an index definition may take {} bytes", kMaxDefinitionBytes);
   }
@@ -150,7 +178,13 @@ catalog::IndexSpec ParseSpec(bson::View definition) {
     Fail(Code::kFailedToParse, "The 'key' field is a required property of an index specification");
   }
   catalog::IndexSpec spec;
-  for (const Element& option : definition) SetOption(spec, option);
+  bson::Builder listed;
+  for (const Element& option : definition) {
+    if (SetOption(spec, option, listed) || ignore_unknown_options) continue;
+    Fail(Code::kInvalidIndexSpecificationOption,
+         "The field '{}' is not valid for an index specification", option.name);
+  }
+  spec.listed_options = listed.Finish();
   CheckKeyPattern(spec.key);
   if (spec.sparse && spec.partial_filter) {
     Fail(Code::kCannotCreateIndex, "cannot mix \"partialFilterExpression\" and \"sparse\" options");
@@ -167,14 +201,14 @@ bson::Document Describe(const catalog::IndexSpec& spec) {
   if (spec.sparse) out.Add("sparse", true);
   if (spec.hidden) out.Add("hidden", true);
   if (spec.partial_filter) out.Add("partialFilterExpression", spec.partial_filter->view());
-  return out.Finish();
+  return out.AddAll(spec.listed_options).Finish();
 }
 
-bool SameKeyPattern(bson::View a, bson::View b) {
-  return std::ranges::equal(a, b, [](const Element& x, const Element& y) {
-    return x.name == y.name && x.value.IsNumber() && y.value.IsNumber() &&
-           IsDescending(x.value) == IsDescending(y.value);
-  });
+bool SameKeyPattern(bson::View a, bson::View b) { return bson::Compare(a, b) == 0; }
+
+bool SamePartialFilter(bson::View a, bson::View b) {
+  return CanonicalForm(filter::Filter::Parse(a).root()) ==
+         CanonicalForm(filter::Filter::Parse(b).root());
 }
 
 }  // namespace underway::index

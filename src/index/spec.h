@@ -11,8 +11,9 @@ namespace underway::index {
 inline constexpr size_t kMaxFields = 32;
 
 // Checks one element of createIndexes' `indexes`, and names it if it has no name. Any kind of
-// index or option that is not supported is refused by name. The caller removes its own options.
-catalog::IndexSpec ParseSpec(bson::View definition);
+// index or option that is not supported is refused by name. Old dumps hold options that
+// MongoDB never had, which `ignore_unknown_options` leaves out.
+catalog::IndexSpec ParseSpec(bson::View definition, bool ignore_unknown_options = false);
 
 // The definition as listIndexes shows it.
 bson::Document Describe(const catalog::IndexSpec& spec);
@@ -20,7 +21,10 @@ bson::Document Describe(const catalog::IndexSpec& spec);
 // Of the number that a key pattern or a sort order gives a field.
 bool IsDescending(bson::Value direction);
 
-// Whether two key patterns have the same fields and directions, in the same order.
+// Whether two key patterns have the same fields and equal numbers, in the same order.
 bool SameKeyPattern(bson::View a, bson::View b);
+
+// Whether two partial filters have the same conditions, in whatever order and spelling.
+bool SamePartialFilter(bson::View a, bson::View b);
 
 }  // namespace underway::index

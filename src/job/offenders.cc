@@ -1,6 +1,6 @@
 #include "job/offenders.h"
 
-#include "bson/json.h"
+#include "bson/shell_text.h"
 #include "expr/utf8.h"
 #include "index/keys.h"
 
@@ -21,9 +21,9 @@ bson::View Fetch(const store::CollectionView& collection, std::string_view key,
 }
 
 std::string Shown(bson::Value value) {
-  std::string json = bson::ToJson(value);
-  if (json.size() <= kMaxShownBytes) return json;
-  return fmt::format("{}...", expr::Utf8Prefix(json, kMaxShownBytes));
+  std::string text = bson::ToShellText(value);
+  if (text.size() <= kMaxShownBytes) return text;
+  return fmt::format("{}...", expr::Utf8Prefix(text, kMaxShownBytes));
 }
 
 // {key: {...}, ids: [...]}

@@ -24,7 +24,7 @@ class IdLookup : public Plan {
   std::optional<bson::View> Next(Operation& op) override {
     if (std::exchange(done_, true)) return std::nullopt;
     op.Tick();
-    CountIndexUse(collection_.definition().id);
+    CountIdIndexUse(collection_.definition());
     if (!collection_.FindById(bson::Key(query_.filter->root().operand), record_)) {
       return std::nullopt;
     }

@@ -71,8 +71,9 @@ bson::Document Distinct(std::shared_ptr<const store::Snapshot> snapshot, std::st
                         std::string_view path, Query query, Operation& op);
 
 // How many plans in this process have read the index with this catalog id, for $indexStats. The
-// _id index goes by its collection's id.
-int64_t IndexUses(uint64_t id);
+// _id index goes by its collection's id. The count restarts whenever the catalog's time for it,
+// `since_ms`, changes.
+int64_t IndexUses(uint64_t id, int64_t since_ms);
 
 // The key of the only _id that the filter can match, if it has an equality on _id. The rest of
 // the filter still applies.

@@ -298,9 +298,9 @@ void CountUse(const Candidate& candidate, const store::CollectionView& collectio
   if (candidate.disjunction != nullptr) {
     for (const Candidate& branch : candidate.branches) CountUse(branch, collection);
   } else if (const store::IndexView* index = candidate.table.index()) {
-    CountIndexUse(index->definition->id);
+    CountIndexUse(*index->definition);
   } else if (candidate.table.by_id() && !IsCollectionScan(candidate)) {
-    CountIndexUse(collection.definition().id);
+    CountIdIndexUse(collection.definition());
   }
 }
 

@@ -4,7 +4,7 @@
 #include <ranges>
 
 #include "bson/builder.h"
-#include "bson/json.h"
+#include "bson/shell_text.h"
 
 namespace underway::write {
 namespace {
@@ -89,10 +89,11 @@ void FailDuplicate(std::string_view ns, std::string_view index_name, bson::View 
   bson::Builder details;
   details.Add("keyPattern", pattern);
   if (quote) details.Add("keyValue", values);
-  throw Error(Code::kDuplicateKey,
-              fmt::format("E11000 duplicate key error collection: {} index: {} dup key: {}", ns,
-                          index_name, quote ? bson::ToJson(values) : "(too long to show)"),
-              details.FinishBytes());
+  throw Error(
+      Code::kDuplicateKey,
+      fmt::format("E11000 duplicate key error collection: {} index: {} dup key: {}", ns, index_name,
+                  quote ? bson::ToShellText(values.AsDocument()) : "(too long to show)"),
+      details.FinishBytes());
 }
 
 }  // namespace underway::write

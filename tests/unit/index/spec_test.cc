@@ -16,7 +16,7 @@ TEST(SpecTest, NamesAndDescribesAnIndex) {
           "partialFilterExpression": {"s": {"$in": [1, 2]}}})"));
   const bson::Document described = Describe(spec);
   EXPECT_EQ(described, FromJson(R"({"v": 2, "key": {"a": 1, "b.c": -1.0}, "name": "a_1_b.c_-1",
-      "unique": true, "partialFilterExpression": {"s": {"$in": [1, 2]}}})"));
+      "unique": true, "partialFilterExpression": {"s": {"$in": [1, 2]}}, "background": true})"));
   EXPECT_EQ(Describe(ParseSpec(described)), described);
   EXPECT_TRUE(SameKeyPattern(spec.key, FromJson(R"({"a": 1.0, "b.c": -1})")));
   EXPECT_FALSE(SameKeyPattern(spec.key, FromJson(R"({"a": 1, "b.c": 1})")));

@@ -212,8 +212,8 @@ TEST_F(PlanTest, ReadinessBelongsToTheSnapshot) {
 TEST_F(PlanTest, ExplainsInMongoDbShapeAndCountsUses) {
   Load();
   AddIndex("firm_day", R"({"firm": 1, "day": -1})");
-  const catalog::IndexId id = collection_->Current()->Find(kNs)->definition().indexes[0].id;
-  const int64_t uses = IndexUses(id);
+  const catalog::Index index = collection_->Current()->Find(kNs)->definition().indexes[0];
+  const int64_t uses = IndexUses(index.id, index.changed_ms);
   const Request request(R"({"filter": {"firm": 3, "day": {"$gt": 5}, "open": false}})");
   Operation op;
   const bson::Document explained =
@@ -225,7 +225,7 @@ TEST_F(PlanTest, ExplainsInMongoDbShapeAndCountsUses) {
   EXPECT_EQ(bson::Document(scan["indexBounds"].AsView()),
             FromJson(R"json({"firm": ["[3, 3]"], "day": ["(5, inf]"]})json"));
   EXPECT_EQ(explained["executionStats"].AsView()["nReturned"].AsInt64(), 20);
-  EXPECT_EQ(IndexUses(id), uses + 1);
+  EXPECT_EQ(IndexUses(index.id, index.changed_ms), uses + 1);
 }
 
 TEST(RegexPrefixTest, KeepsOnlyWhatEveryMatchBeginsWith) {
