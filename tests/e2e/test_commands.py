@@ -192,9 +192,9 @@ def test_a_hidden_index_is_kept_and_not_used(db):
     db.c.create_index("n")
     assert uses() == 1
     assert db.command("collMod", "c", index={"keyPattern": {"n": 1}, "hidden": True})["hidden_new"]
-    assert uses() == 1
+    assert uses() == 0
     db.command("collMod", "c", index={"name": "n_1", "hidden": False})
-    assert uses() == 2
+    assert uses() == 1
     explained = db.command("explain", {"delete": "c", "deletes": [{"q": {"n": 3}, "limit": 1}]})
     assert "n_1" in str(explained["queryPlanner"]["winningPlan"])
     db.c.drop_indexes()
