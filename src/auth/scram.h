@@ -27,6 +27,7 @@ struct Credential {
   static Credential Decoy(std::string_view secret, std::string_view user_id);
 
   bool Matches(std::string_view password) const;
+  bool operator==(const Credential&) const = default;
 
   int iterations = 0;
   std::string salt;

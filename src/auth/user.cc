@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/error.h"
+#include "base/logging.h"
 #include "bson/builder.h"
 #include "bson/fields.h"
 
@@ -81,6 +82,11 @@ Level User::LevelOn(std::string_view target) const {
     if (role.every_database || role.database == target) level = std::max(level, role.level);
   }
   return level;
+}
+
+void LogFailedLogin(const User* user, std::string_view address) {
+  LogWarning("authentication failed for {} from {}",
+             user != nullptr ? User::Id(user->database, user->name) : "an unknown user", address);
 }
 
 }  // namespace underway::auth

@@ -45,4 +45,7 @@ struct User {
   std::vector<Role> roles;
 };
 
+// `user` is null if there is no such user, whose name is then left out: it may be a password.
+void LogFailedLogin(const User* user, std::string_view address);
+
 }  // namespace underway::auth

@@ -16,6 +16,7 @@
 #include "log/disk.h"
 #include "member/member.h"
 #include "replica/directory.h"
+#include "replica/log_tail.h"
 
 namespace underway::cli {
 namespace {
@@ -24,7 +25,8 @@ namespace fs = std::filesystem;
 using client::Client;
 using client::Command;
 
-constexpr int32_t kVersion = 1;
+// Since 2, a backup may hold the end of a log. One without it is still written as 1.
+constexpr int32_t kVersion = 2;
 constexpr size_t kBlockBytes = 1 << 20;
 
 struct SavedFile {
@@ -78,13 +80,20 @@ struct Backup : SetOptions {
       Fail(Code::kInvalidOptions, "{} is not empty", directory.string());
     }
     Client client(Uri());
-    if (from.empty()) from = CurrentMember(client);
+    const bool chosen = !from.empty();
+    if (!chosen) from = CurrentMember(client);
     const bson::Document opened = Ask(client, Command("openCheckpoint", 1));
+    Contents contents = bson::record::GetFields<Contents>(opened);
+    const bool unconfirmed = std::ranges::any_of(contents.files, [](const SavedFile& file) {
+      return file.name.starts_with(replica::kLogTailName);
+    });
+    if (unconfirmed && !chosen) {
+      Fail(Code::kOperationFailed, "{} has just lost its leader: try again", from);
+    }
     umask(S_IRWXG | S_IRWXO);  // It holds every database, and the users' credentials.
     fs::create_directories(directory);
     replica::MakeDirectory(directory / "store");
 
-    Contents contents = bson::record::GetFields<Contents>(opened);
     for (const SavedFile& file : contents.files) total_bytes += file.bytes;
     Board board;
     for (size_t number = 0; number < contents.files.size(); ++number) {
@@ -93,18 +102,21 @@ struct Backup : SetOptions {
       file = Measure(directory / "store", file.name);
     }
     log::Disk::Real().Replace(directory / "manifest",
-                              bson::EncodeRecord(contents, kVersion).bytes());
+                              bson::EncodeRecord(contents, unconfirmed ? kVersion : 1).bytes());
     log::Disk::Real().SyncDirectory(fs::absolute(directory) / "..");
     Ask(client, Command("closeCheckpoint", opened["id"]));
     Print(Command("ok", true)
               .Add("from", from)
               .Add("position", contents.position)
               .Add("bytes", total_bytes)
+              .Add("unconfirmed", unconfirmed)
               .Finish(),
           Printable(fmt::format("Saved {:.1f} MiB from {}, at log position {}, in {}",
                                 static_cast<double>(total_bytes) / (1 << 20), from,
                                 contents.position, directory.string())) +
-              "\n");
+              (unconfirmed ? "\nIt has no leader, so the backup includes the end of its log, where "
+                             "some writes may never have been acknowledged.\n"
+                           : "\n"));
     return true;
   }
 

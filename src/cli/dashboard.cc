@@ -29,7 +29,7 @@ struct Dashboard : SetOptions {
   }
 
   bool Run() const {
-    const StopSignals stop;
+    const StopSignals stop(tls.enabled() ? OnHangUp::kReloadCertificates : OnHangUp::kDie);
     const bool loopback = tls::IsLoopback(listen);
     std::optional<std::string> password;
     if (!page_password_file.empty()) password = ReadPassword(page_password_file);

@@ -5,11 +5,11 @@
 #include <map>
 
 #include "base/error.h"
+#include "base/text.h"
 
 namespace underway::cli {
 namespace {
 
-constexpr std::string_view kByteOrderMark = "\xef\xbb\xbf";
 constexpr std::string_view kBlanks = " \t";
 constexpr size_t kMaxSets = 1000;
 
@@ -30,8 +30,7 @@ std::string_view UriOn(std::string_view line) {
     Fail(Code::kFailedToParse, "it looks like UTF-16: save the file as UTF-8");
   }
   // On any line, as joining two files leaves it.
-  if (line.starts_with(kByteOrderMark)) line.remove_prefix(kByteOrderMark.size());
-  line = SkipBlanks(line);
+  line = SkipBlanks(WithoutByteOrderMark(line));
   if (line.starts_with('#')) return {};
   const std::string_view uri = line.substr(0, line.find_first_of(kBlanks));
   const std::string_view rest = SkipBlanks(line.substr(uri.size()));

@@ -6,6 +6,7 @@
 #include <system_error>
 
 #include "base/error.h"
+#include "base/text.h"
 #include "cli/terminal.h"
 
 namespace underway::cli {
@@ -18,13 +19,23 @@ void PrintJsonFailure(const CLI::App& command, Code code, const char* why) {
   PrintJson(failure.Add("code", CodeName(code)).Add("error", WithoutPassword(why)).Finish());
 }
 
+// The first line. A password is printable ASCII, so no mark or line end can be part of one.
+std::string PasswordIn(std::string_view text, std::string_view source) {
+  if (IsUtf16(text) || text.find('\0') != std::string_view::npos) {
+    Fail(Code::kInvalidOptions,
+         "{} looks like UTF-16, by its byte-order mark or zero bytes: save it as UTF-8", source);
+  }
+  text = WithoutByteOrderMark(text);
+  return std::string(text.substr(0, text.find_first_of("\r\n")));
+}
+
 }  // namespace
 
 std::string ReadPassword(const std::string& path) {
   std::ifstream file(path);
-  std::string password;
-  if (!file || std::getline(file, password).bad()) FailErrno("read " + path);
-  if (password.ends_with('\r')) password.pop_back();
+  std::string line;
+  if (!file || std::getline(file, line).bad()) FailErrno("read " + path);
+  std::string password = PasswordIn(line, path);
   if (password.empty()) Fail(Code::kInvalidOptions, "the first line of {} holds no password", path);
   return password;
 }
@@ -46,7 +57,7 @@ client::Uri CommonOptions::WithPassword(client::Uri uri) const {
   if (!password_file.empty()) {
     uri.password = ReadPassword(password_file);
   } else if (const char* password = std::getenv("UNDERWAY_PASSWORD")) {
-    uri.password = password;
+    uri.password = PasswordIn(password, "$UNDERWAY_PASSWORD");
   }
   if (uri.password.empty()) {
     Fail(Code::kInvalidOptions, "no password for {}: use --password-file or $UNDERWAY_PASSWORD",

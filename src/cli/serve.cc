@@ -1,4 +1,5 @@
-// `underway serve`: one member, in the foreground, until SIGINT or SIGTERM.
+// `underway serve`: one member, in the foreground, until SIGINT or SIGTERM. SIGHUP reloads its
+// certificates.
 #include <sys/stat.h>
 
 #include <CLI/CLI.hpp>
@@ -68,7 +69,7 @@ void Complete(ServeOptions& options) {
 }
 
 void Serve(ServeOptions options) {
-  const StopSignals stop;
+  const StopSignals stop(OnHangUp::kReloadCertificates);
   umask(S_IRWXG | S_IRWXO);
   CheckExposure(options, options.server.address);
   if (!options.http.empty()) CheckExposure(options, options.http);
@@ -90,7 +91,7 @@ void Serve(ServeOptions options) {
   if (const bool login = options.service.require_login; !options.http.empty()) {
     monitoring.emplace(
         web::Server::Options{options.http, commons.tls, !login && tls::IsLoopback(options.http)},
-        web::Monitoring(member, login));
+        web::Monitoring(member, login ? &service.users() : nullptr));
   }
   server->Start();
   LogInfo("underway {} serves set {} on {}", UNDERWAY_VERSION, options.member.set_name,

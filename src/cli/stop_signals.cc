@@ -1,17 +1,30 @@
 #include "cli/stop_signals.h"
 
+#include "base/error.h"
+#include "base/logging.h"
+#include "tls/context.h"
+
 namespace underway::cli {
 
-StopSignals::StopSignals() {
+StopSignals::StopSignals(OnHangUp on_hang_up) {
   sigemptyset(&signals_);
   sigaddset(&signals_, SIGINT);
   sigaddset(&signals_, SIGTERM);
+  if (on_hang_up == OnHangUp::kReloadCertificates) sigaddset(&signals_, SIGHUP);
   pthread_sigmask(SIG_BLOCK, &signals_, nullptr);
 }
 
 int StopSignals::Wait() const {
   int signal = 0;
-  sigwait(&signals_, &signal);
+  while (sigwait(&signals_, &signal) == 0 && signal == SIGHUP) {
+    try {
+      const bool any = tls::Context::ReloadAll();
+      LogInfo("SIGHUP: {}",
+              any ? "reloaded the certificates" : "there is no certificate to reload");
+    } catch (const Error& error) {
+      LogError("SIGHUP: the certificates stay as they were: {}", error.what());
+    }
+  }
   return signal;
 }
 

@@ -6,12 +6,14 @@
 
 namespace underway::cli {
 
+enum class OnHangUp { kDie, kReloadCertificates };
+
 // Holds SIGINT and SIGTERM back. Make it before any thread, so that all inherit the mask.
 class StopSignals {
  public:
-  StopSignals();
+  explicit StopSignals(OnHangUp on_hang_up = OnHangUp::kDie);
 
-  // Returns the signal.
+  // Returns the signal. Certificates are reloaded only during this wait.
   int Wait() const;
   bool CameWithin(std::chrono::milliseconds time) const;
 

@@ -64,6 +64,7 @@ void AdmitRead(Call& call) {
   const Request& request = call.request();
   const replica::Replica& replica = call.member().replica();
   if (!replica.CanRead()) {
+    if ((request.command->traits & kWhileRecovering) != 0) return call.Execute();
     Fail(Code::kNotPrimaryOrSecondary, "this member is recovering, or is not in the set");
   }
   if (request.linearizable) return ReadAsLeader(call, request.after_cluster_time);

@@ -36,7 +36,13 @@ void CloseCheckpoint(Call& call) {
 
 std::vector<Command> BackupCommands() {
   return {
-      {"openCheckpoint", OpenCheckpoint, Kind::kInspect, Need::kAdmin, {}, "", kOnAdmin},
+      {"openCheckpoint",
+       OpenCheckpoint,
+       Kind::kInspect,
+       Need::kAdmin,
+       {},
+       "",
+       kOnAdmin | kWhileRecovering},
       {"readCheckpoint",
        ReadCheckpoint,
        Kind::kLocal,

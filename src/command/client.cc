@@ -4,8 +4,6 @@
 #include <limits>
 
 #include "command/service.h"
-#include "member/member.h"
-#include "store/store.h"
 
 namespace underway::command {
 namespace {
@@ -85,23 +83,28 @@ void Client::Finish(const Call& call, std::string message, bool streaming) {
 
 std::shared_ptr<const auth::User> Client::CurrentUser() {
   if (!user_) return nullptr;
-  const auto snapshot = service_.member().store().Current();
-  const auto& users = snapshot->catalog().users;
-  const auto found = users.find(user_id_);
-  if (found == users.end()) {
-    SetUser(std::nullopt);
-  } else if (found->second != user_record_) {
-    auth::User changed = auth::User::Decode(found->second);
-    SetUser(changed.uuid == user_->uuid ? std::optional(std::move(changed)) : std::nullopt);
+  const std::shared_ptr<const bson::Document> record = service_.users().Find(user_id_);
+  if (record && *record == user_record_) return user_;
+  if (record) {
+    auth::User changed = auth::User::Decode(*record);
+    if (changed.uuid == user_->uuid && (confirmed_ || changed.credential == user_->credential)) {
+      SetUser(std::move(changed));
+      return user_;
+    }
   }
-  return user_;
+  LogOut();
+  return nullptr;
 }
 
-void Client::SetUser(std::optional<auth::User> user) {
-  if (!user) return user_.reset();
-  user_id_ = auth::User::Id(user->database, user->name);
-  user_record_ = user->Encode();
-  user_ = std::make_shared<const auth::User>(std::move(*user));
+void Client::LogIn(auth::User user, bool confirmed) {
+  confirmed_ = confirmed;
+  SetUser(std::move(user));
+}
+
+void Client::SetUser(auth::User user) {
+  user_id_ = auth::User::Id(user.database, user.name);
+  user_record_ = user.Encode();
+  user_ = std::make_shared<const auth::User>(std::move(user));
 }
 
 void Client::List(std::shared_ptr<Call> call) {

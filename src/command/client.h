@@ -25,6 +25,7 @@ class Client : public wire::Handler {
     std::optional<auth::User> user;  // Empty if there is no such user.
     bool skip_empty_exchange = false;
     bool proven = false;
+    bool confirmed = false;  // By a leader, that this member knew every change to users.
   };
 
   Client(Service& service, wire::Connection& connection);
@@ -45,7 +46,9 @@ class Client : public wire::Handler {
 
   // The user as the catalog now has it, so that a change of roles holds from the next request.
   std::shared_ptr<const auth::User> CurrentUser();
-  void SetUser(std::optional<auth::User> user);
+  // Unless it is `confirmed`, the login ends if the password turns out to have been replaced.
+  void LogIn(auth::User user, bool confirmed);
+  void LogOut() { user_.reset(); }
 
   // Makes a call visible to Inspect until it finishes.
   void List(std::shared_ptr<Call> call);
@@ -60,6 +63,8 @@ class Client : public wire::Handler {
   std::optional<int64_t> streamed_counter;
 
  private:
+  void SetUser(auth::User user);
+
   Service& service_;
   wire::Connection& connection_;
   uint32_t replies_ = 0;
@@ -68,6 +73,7 @@ class Client : public wire::Handler {
   std::shared_ptr<const auth::User> user_;
   std::string user_id_;
   bson::Document user_record_;
+  bool confirmed_ = false;
 
   struct Listed {
     std::shared_ptr<Call> call;

@@ -3,7 +3,6 @@
 #include "command/service.h"
 #include "command/users.h"
 #include "member/member.h"
-#include "store/snapshot.h"
 
 namespace underway::command {
 namespace {
@@ -19,8 +18,8 @@ void Answer(Call& call, std::string_view payload, bool done) {
   call.reply().Add("payload", bson::Binary{payload});
 }
 
-void Challenge(Call& call) {
-  Client::Login login{.database = std::string(call.request().database)};
+void Challenge(Call& call, bool confirmed) {
+  Client::Login login{.database = std::string(call.request().database), .confirmed = confirmed};
   const Arguments options("options", call.arguments().Document("options"), {"skipEmptyExchange"});
   login.skip_empty_exchange = options.Flag("skipEmptyExchange");
   const std::string challenge = login.scram.First(PayloadOf(call), [&](const std::string& name) {
@@ -34,6 +33,22 @@ void Challenge(Call& call) {
   Answer(call, challenge, false);
 }
 
+// Without a leader, this member's log has the latest word on users.
+void ChallengeFromLog(Call& call) {
+  Service& service = call.service();
+  const auto challenge = [](Call& call) { Challenge(call, false); };
+  if (service.disk_pool().queued() >= service.options().max_queued_requests) return challenge(call);
+  service.disk_pool().Post([&service, done = call.AwaitSuccess(challenge)] {
+    try {
+      service.users().ReadLog();
+    } catch (const Error& error) {
+      LogWarning("logins do without the end of the log: {}", error.what());
+    }
+    done(std::nullopt);
+  });
+  call.WakeAt(Clock::now() + kCatchUpWait, challenge);
+}
+
 void SaslStart(Call& call) {
   call.client().login.reset();
   const std::string_view mechanism = ToString(call.arguments()["mechanism"]);
@@ -42,24 +57,24 @@ void SaslStart(Call& call) {
          auth::kMechanism);
   }
   replica::Replica& replica = call.member().replica();
-  if (!replica.CanRead()) return Challenge(call);
+  if (!replica.CanRead()) return ChallengeFromLog(call);
   // So that a user made or changed a moment ago is known here.
-  replica.LeaderRead(call.Await<std::optional<Error>>(
-      [](Call& call, const std::optional<Error>& /*error*/) { Challenge(call); }));
-  call.WakeAt(Clock::now() + kCatchUpWait, Challenge);
+  replica.LeaderRead(
+      call.Await<std::optional<Error>>([](Call& call, const std::optional<Error>& error) {
+        error ? ChallengeFromLog(call) : Challenge(call, true);
+      }));
+  call.WakeAt(Clock::now() + kCatchUpWait, ChallengeFromLog);
 }
 
 std::string CheckProof(Call& call, Client::Login& login) {
   try {
     return login.scram.Final(PayloadOf(call));
   } catch (const Error&) {
+    auth::LogFailedLogin(login.user ? &*login.user : nullptr,
+                         call.client().connection().peer().address);
     if (!call.member().replica().CanRead()) {
       Fail(Code::kNotPrimaryOrSecondary, "this member is recovering, and does not know that login");
     }
-    // The name is logged only if it is a user's: a mistyped one may be a password.
-    LogWarning("authentication failed for {} from {}",
-               login.user ? auth::User::Id(login.database, login.user->name) : "an unknown user",
-               call.client().connection().peer().address);
     throw;
   }
 }
@@ -72,16 +87,21 @@ void SaslContinue(Call& call) {
   }
   const bool proven_before = std::exchange(login->proven, true);
   const std::string signature = proven_before ? "" : CheckProof(call, *login);
+  // A conversation can be kept open while the password is replaced.
+  const std::optional<auth::User> now = FindUser(call, login->database, login->user->name);
+  if (!now || now->credential != login->user->credential) {
+    Fail(Code::kAuthenticationFailed, "the user was changed during the login");
+  }
   const bool done = proven_before || login->skip_empty_exchange;
   Answer(call, signature, done);
   if (done) {
-    client.SetUser(std::move(login->user));
+    client.LogIn(std::move(*login->user), login->confirmed);
   } else {
     client.login = std::move(login);
   }
 }
 
-void Logout(Call& call) { call.client().SetUser(std::nullopt); }
+void Logout(Call& call) { call.client().LogOut(); }
 
 void ConnectionStatus(Call& call) {
   const auth::User* user = call.user();

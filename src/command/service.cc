@@ -24,6 +24,7 @@ Service::Service(member::Member& member, wire::Server& server, const Options& op
       query_pool_("query", options.query_threads),
       check_pool_("check", kCheckThreads),
       disk_pool_("disk-read", kDiskThreads) {
+  if (options.require_login) users_.ReadLog();
   member.replica().OnStatusChange([topology = topology_] { topology->Refresh(); });
   topology_->Refresh();
   wire::Commons& commons = server.commons();

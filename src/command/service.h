@@ -13,6 +13,7 @@
 #include "command/client.h"
 #include "command/cursors.h"
 #include "command/topology.h"
+#include "member/users.h"
 #include "query/sort.h"
 #include "wire/server.h"
 
@@ -43,6 +44,7 @@ class Service {
   const Options& options() const { return options_; }
   member::Member& member() { return member_; }
   const wire::Server& server() const { return server_; }
+  member::Users& users() { return users_; }
   Topology& topology() { return *topology_; }
   Cursors& cursors() { return cursors_; }
   // For checking large messages.
@@ -65,6 +67,7 @@ class Service {
 
   const Options options_;
   member::Member& member_;
+  member::Users users_{member_};
   const wire::Server& server_;
   const std::string spill_directory_;
   const int64_t started_ms_ = WallMillis();

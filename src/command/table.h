@@ -21,10 +21,11 @@ enum class Kind {
 // What a client must hold while authentication is on. Roles count in the command's database.
 enum class Need { kNothing, kLogin, kRead, kWrite, kAdmin };
 
-inline constexpr unsigned kOnAdmin = 1;    // It runs only in the `admin` database.
-inline constexpr unsigned kOwnFields = 2;  // Its handler decides which fields it takes.
-inline constexpr unsigned kHandshake = 4;  // It may come as an OP_QUERY.
-inline constexpr unsigned kSecret = 8;     // Its fields are never shown.
+inline constexpr unsigned kOnAdmin = 1;           // It runs only in the `admin` database.
+inline constexpr unsigned kOwnFields = 2;         // Its handler decides which fields it takes.
+inline constexpr unsigned kHandshake = 4;         // It may come as an OP_QUERY.
+inline constexpr unsigned kSecret = 8;            // Its fields are never shown.
+inline constexpr unsigned kWhileRecovering = 16;  // It inspects a member that answers no reads.
 
 struct Command {
   std::string_view name;

@@ -167,9 +167,8 @@ void UsersInfo(Call& call) {
 }  // namespace
 
 std::optional<User> FindUser(Call& call, std::string_view database, std::string_view name) {
-  const auto& users = call.snapshot()->catalog().users;
-  const auto found = users.find(User::Id(database, name));
-  return found == users.end() ? std::nullopt : std::optional(User::Decode(found->second));
+  const auto record = call.service().users().Find(User::Id(database, name));
+  return record ? std::optional(User::Decode(*record)) : std::nullopt;
 }
 
 void AddRoles(bson::Builder& out, std::string_view field, const std::vector<Role>& roles) {

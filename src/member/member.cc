@@ -9,6 +9,7 @@
 #include "base/logging.h"
 #include "base/pool.h"
 #include "base/set_version.h"
+#include "base/text.h"
 #include "job/engine.h"
 #include "log/disk.h"
 #include "member/claim.h"
@@ -16,6 +17,8 @@
 #include "member/store_machine.h"
 #include "raft/config.h"
 #include "replica/directory.h"
+#include "replica/log_tail.h"
+#include "replica/recovery.h"
 #include "tls/address.h"
 #include "tls/context.h"
 #include "write/writer.h"
@@ -67,6 +70,10 @@ std::string ReadKey(const fs::path& path) {
     Fail(Code::kInvalidOptions, "{} is open to every user: run chmod 600 on it", path.string());
   }
   std::erase_if(key, [](unsigned char c) { return std::isspace(c) != 0; });
+  if (IsUtf16(key)) {
+    LogWarning("{} begins with the byte-order mark of UTF-16, so it matches no key saved as UTF-8",
+               path.string());
+  }
   if (key.size() < kLeastKeyBytes) {
     Fail(Code::kInvalidOptions, "the key in {} is shorter than {} characters", path.string(),
          kLeastKeyBytes);
@@ -203,8 +210,9 @@ void Restore(const fs::path& backup, const fs::path& directory) {
     Fail(Code::kInvalidOptions, "{} is not empty", directory.string());
   }
   const replica::Directory paths(claim.directory());
+  const fs::path tail = backup / replica::kLogTailName;
   for (const fs::directory_entry& entry : fs::recursive_directory_iterator(backup)) {
-    if (!entry.is_regular_file()) continue;
+    if (!entry.is_regular_file() || entry.path().parent_path() == tail) continue;
     const fs::path copy = paths.incoming / "store" / entry.path().lexically_relative(backup);
     replica::MakeDirectory(copy.parent_path());
     fs::copy_file(entry.path(), copy);
@@ -213,6 +221,13 @@ void Restore(const fs::path& backup, const fs::path& directory) {
     log::Disk::Real().SyncDirectory(copy.parent_path());
   }
   replica::MoveDurably(paths.incoming, paths.install);
+  if (fs::exists(tail)) {
+    store::Store store({.directory = StorePath(claim.directory())});
+    apply::Applier applier(store, 0);
+    StoreMachine machine(store, applier, [](const auto& install) { install(); });
+    replica::SwitchStore(paths, machine);
+    replica::ApplyLogTail(tail, machine);
+  }
   // Until this stamp, a member refuses the directory, so half a restore is never served.
   claim.Stamp("", "");
 }

@@ -5,6 +5,7 @@
 
 #include "base/error.h"
 #include "base/logging.h"
+#include "replica/log_tail.h"
 #include "replica/recovery.h"
 #include "replica/waits.h"
 
@@ -78,7 +79,7 @@ void Checkpoints::MakeRoom(const MemberId& receiver) {
   Close(id);
 }
 
-Checkpoints::Opened Checkpoints::Open(const MemberId& receiver) {
+Checkpoints::Opened Checkpoints::Open(const MemberId& receiver, bool with_log_tail) {
   const std::lock_guard storage(context_.storage_mutex);
   CheckNotInstalling(context_.node.status());
   MakeRoom(receiver);
@@ -87,6 +88,12 @@ Checkpoints::Opened Checkpoints::Open(const MemberId& receiver) {
   try {
     MakeDirectory(context_.directory.outgoing);
     manifest.position = context_.machine.Checkpoint(path);
+    if (with_log_tail) {
+      const std::shared_ptr<const log::Log> log = context_.writer.log();
+      const raft::LogPoint last = log->index().last();
+      manifest.position = SaveLogTail(*log, manifest.position, path / kLogTailName);
+      if (!log->index().Has(last)) Fail(Code::kOperationFailed, "a leader has changed the log");
+    }
     for (const fs::directory_entry& entry : fs::recursive_directory_iterator(path)) {
       if (entry.is_regular_file()) {
         manifest.files.push_back({entry.path().lexically_relative(path), entry.file_size()});

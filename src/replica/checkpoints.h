@@ -30,7 +30,8 @@ class Checkpoints {
 
   // These block, and throw if this member is installing a copy or no longer has the checkpoint.
   // `receiver` is empty for a backup. A member has one checkpoint here at a time.
-  Opened Open(const MemberId& receiver = {});
+  // `with_log_tail` adds the entries that the store lacks, and makes the position the last one's.
+  Opened Open(const MemberId& receiver = {}, bool with_log_tail = false);
   // At most kChunkBytes, paced by Options::copy_bytes_per_second. Empty only at the end of the
   // file.
   std::string ReadFile(uint64_t id, size_t file, uint64_t offset);

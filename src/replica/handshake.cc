@@ -11,6 +11,8 @@
 #include "base/check.h"
 #include "base/coding.h"
 #include "base/error.h"
+#include "base/set_version.h"
+#include "base/text.h"
 #include "replica/replica.h"
 
 namespace underway::replica {
@@ -54,6 +56,7 @@ struct Handshake::Greeting {
     lane = reader.Fixed<Lane>();
     keyed = reader.Fixed<uint8_t>() != 0;
     reader.Take(kChallengeBytes);
+    if (!reader.done()) set_version = reader.Fixed<uint8_t>();
   }
 
   Protocols protocols;
@@ -62,6 +65,7 @@ struct Handshake::Greeting {
   MemberId to;
   Lane lane;
   bool keyed;
+  int set_version = 0;  // The newest that it reads. Sent since version 4.
 };
 
 Handshake::Handshake(const Options& options, Crew& crew, Protocols protocols)
@@ -80,7 +84,9 @@ std::string Handshake::Greet(const MemberId& peer, Lane lane) const {
   PutBytes(out, peer);
   PutFixed(out, lane);
   PutFixed<uint8_t>(out, !options_.shared_key.empty());
-  return out + RandomBytes(kChallengeBytes);
+  out += RandomBytes(kChallengeBytes);
+  PutFixed<uint8_t>(out, kNewestSetVersion);
+  return out;
 }
 
 // Both sides run this on the other's greeting, so both can say what is wrong.
@@ -106,9 +112,13 @@ int Handshake::Agree(const Greeting& theirs) const {
   return protocol;
 }
 
-std::string Handshake::Proof(char side, const std::string& transcript) const {
+std::string Handshake::Proof(char side, const std::string& transcript,
+                             const Greeting& theirs) const {
   const std::string text = side + transcript;
-  const std::string& key = options_.shared_key;
+  // Earlier releases count a byte-order mark as part of the key, and a set that has one on every
+  // member must hold together while it is upgraded.
+  std::string_view key = options_.shared_key;
+  if (theirs.set_version >= kSetVersion4) key = WithoutByteOrderMark(key);
   std::array<unsigned char, 32> digest{};
   CHECK(HMAC(EVP_sha256(), key.data(), key.size(),
              reinterpret_cast<const unsigned char*>(text.data()), text.size(), digest.data(),
@@ -117,11 +127,11 @@ std::string Handshake::Proof(char side, const std::string& transcript) const {
 }
 
 void Handshake::CheckProof(char side, const std::string& transcript, std::string_view proof,
-                           const MemberId& peer) const {
-  const std::string expected = Proof(side, transcript);
+                           const Greeting& theirs) const {
+  const std::string expected = Proof(side, transcript, theirs);
   if (proof.size() != expected.size() ||
       CRYPTO_memcmp(proof.data(), expected.data(), expected.size()) != 0) {
-    Fail(Code::kAuthenticationFailed, "{} has a different key file", peer);
+    Fail(Code::kAuthenticationFailed, "{} has a different key file", theirs.from);
   }
 }
 
@@ -144,8 +154,8 @@ Channel Handshake::Dial(const MemberId& peer, Lane lane) const {
   if (greeting.from != peer) Fail(Code::kProtocolError, "it calls itself {}", greeting.from);
 
   const std::string transcript = ours + theirs + socket->ChannelBinding();
-  WriteMessage(*socket, Proof('D', transcript), deadline);
-  CheckProof('A', transcript, ReadMessage(*socket, kGreetingLimitBytes, deadline), peer);
+  WriteMessage(*socket, Proof('D', transcript, greeting), deadline);
+  CheckProof('A', transcript, ReadMessage(*socket, kGreetingLimitBytes, deadline), greeting);
   return {socket, peer, lane, protocol};
 }
 
@@ -170,12 +180,12 @@ Channel Handshake::Accept(const std::shared_ptr<tls::Socket>& socket) const {
   const std::string transcript = theirs + ours + socket->ChannelBinding();
   const std::string proof = ReadMessage(*socket, kGreetingLimitBytes, deadline);
   try {
-    CheckProof('D', transcript, proof, greeting.from);
+    CheckProof('D', transcript, proof, greeting);
   } catch (const Error&) {
     WriteMessage(*socket, {}, deadline);
     throw;
   }
-  WriteMessage(*socket, Proof('A', transcript), deadline);
+  WriteMessage(*socket, Proof('A', transcript, greeting), deadline);
   return {socket, greeting.from, greeting.lane, protocol};
 }
 

@@ -37,9 +37,9 @@ class Handshake {
 
   std::string Greet(const MemberId& peer, Lane lane) const;
   int Agree(const Greeting& theirs) const;
-  std::string Proof(char side, const std::string& transcript) const;
+  std::string Proof(char side, const std::string& transcript, const Greeting& theirs) const;
   void CheckProof(char side, const std::string& transcript, std::string_view proof,
-                  const MemberId& peer) const;
+                  const Greeting& theirs) const;
 
   const Options& options_;
   Crew& crew_;

@@ -65,6 +65,8 @@ void Replica::AwaitApplied(Position position, Deadline deadline, Done done) {
   driver_->waits_.AwaitApplied(position, deadline, std::move(done));
 }
 
+std::shared_ptr<const log::Log> Replica::log() const { return driver_->writer_.log(); }
+
 uint64_t Replica::ClusterTime(Position position) const { return driver_->time_base_ + position; }
 
 Position Replica::PositionAt(uint64_t cluster_time) const {
@@ -105,8 +107,11 @@ void Replica::Force(std::vector<MemberId> members, Done done) {
 }
 
 Manifest Replica::OpenCheckpoint() {
-  if (!CanRead()) Fail(Code::kNotPrimaryOrSecondary, "this member is catching up");
-  return driver_->checkpoints_.Open().manifest;
+  const bool led = !status().leader.empty();
+  if (led ? !CanRead() : log()->index().last().position == 0) {
+    Fail(Code::kNotPrimaryOrSecondary, "this member is catching up");
+  }
+  return driver_->checkpoints_.Open({}, /*with_log_tail=*/!led).manifest;
 }
 
 std::string Replica::ReadCheckpoint(uint64_t id, size_t file, uint64_t offset) {

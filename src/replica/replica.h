@@ -22,6 +22,10 @@
 #include "replica/state_machine.h"
 #include "replica/status.h"
 
+namespace underway::log {
+class Log;
+}
+
 namespace underway::replica {
 
 // The first bytes that a member sends on a connection, before any TLS. As a MongoDB message length
@@ -76,6 +80,9 @@ class Replica {
   // `deadline`.
   void AwaitApplied(Position position, Deadline deadline, Done done);
 
+  // The durable log, whose end may not be committed.
+  std::shared_ptr<const log::Log> log() const;
+
   // A position plus the set's base. Founding or forcing a set puts the base above any time known.
   uint64_t ClusterTime(Position position) const;
   // The inverse. 0 for a time from before the base.
@@ -103,7 +110,8 @@ class Replica {
 
   // --- Backups. These three block on the disk, and throw. ---
 
-  // Takes one consistent checkpoint of the store. It is dropped after two idle minutes.
+  // Takes one consistent checkpoint of the store. It is dropped after two idle minutes. Without a
+  // leader it includes the end of the log; see log_tail.h.
   Manifest OpenCheckpoint();
   // Up to kChunkBytes of the manifest's file number `file`, paced. Empty only at its end.
   std::string ReadCheckpoint(uint64_t id, size_t file, uint64_t offset);

@@ -5,6 +5,9 @@
 #include <openssl/x509v3.h>
 
 #include <array>
+#include <mutex>
+#include <set>
+#include <vector>
 
 #include "base/check.h"
 #include "base/error.h"
@@ -18,12 +21,10 @@ void Require(int result, std::string_view what, const std::filesystem::path& fil
   }
 }
 
-}  // namespace
-
-Context::Context(const Options& options, bool server)
-    : native_(SSL_CTX_new(server ? TLS_server_method() : TLS_client_method()), SSL_CTX_free) {
-  CHECK(native_ != nullptr);
-  SSL_CTX* context = native();
+std::shared_ptr<SSL_CTX> Load(const Options& options, bool server) {
+  SSL_CTX* context = SSL_CTX_new(server ? TLS_server_method() : TLS_client_method());
+  CHECK(context != nullptr);
+  std::shared_ptr<SSL_CTX> loaded(context, SSL_CTX_free);
   SSL_CTX_set_min_proto_version(context, TLS1_2_VERSION);
   SSL_CTX_set_options(context, SSL_OP_NO_RENEGOTIATION | SSL_OP_IGNORE_UNEXPECTED_EOF);
   SSL_CTX_set_mode(context, SSL_MODE_ENABLE_PARTIAL_WRITE | SSL_MODE_ACCEPT_MOVING_WRITE_BUFFER);
@@ -35,21 +36,61 @@ Context::Context(const Options& options, bool server)
     Require(SSL_CTX_use_PrivateKey_file(context, file.c_str(), SSL_FILETYPE_PEM), "a key", file);
     Require(SSL_CTX_check_private_key(context), "the certificate's key", file);
     SSL_CTX_set_num_tickets(context, 0);
-    return;
+    return loaded;
   }
   SSL_CTX_set_verify(context, SSL_VERIFY_PEER, nullptr);
   const std::filesystem::path& file = options.ca_file;
   Require(file.empty() ? SSL_CTX_set_default_verify_paths(context)
                        : SSL_CTX_load_verify_file(context, file.c_str()),
           "certificate authorities", file);
+  return loaded;
+}
+
+// A signal goes to the whole process, so the process lists its contexts.
+struct Contexts {
+  std::mutex mutex;
+  std::set<Context*> all;
+};
+
+Contexts& Listed() {
+  static Contexts contexts;
+  return contexts;
+}
+
+}  // namespace
+
+Context::Context(Options options, bool server)
+    : options_(std::move(options)), server_(server), native_(Load(options_, server)) {
+  const std::lock_guard lock(Listed().mutex);
+  Listed().all.insert(this);
+}
+
+Context::~Context() {
+  const std::lock_guard lock(Listed().mutex);
+  Listed().all.erase(this);
+}
+
+std::shared_ptr<ssl_ctx_st> Context::native() const {
+  const std::lock_guard lock(Listed().mutex);
+  return native_;
+}
+
+bool Context::ReloadAll() {
+  const std::lock_guard lock(Listed().mutex);
+  std::vector<std::pair<Context*, std::shared_ptr<SSL_CTX>>> loaded;
+  for (Context* context : Listed().all) {
+    loaded.emplace_back(context, Load(context->options_, context->server_));
+  }
+  for (auto& [context, native] : loaded) context->native_ = std::move(native);
+  return !loaded.empty();
 }
 
 std::shared_ptr<const Context> Context::ForServer(const Options& options) {
-  return std::make_shared<const Context>(Context(options, true));
+  return std::shared_ptr<const Context>(new Context(options, true));
 }
 
 std::shared_ptr<const Context> Context::ForClient(const Options& options) {
-  return std::make_shared<const Context>(Context(options, false));
+  return std::shared_ptr<const Context>(new Context(options, false));
 }
 
 void ExpectHost(ssl_st* session, const std::string& host) {

@@ -25,13 +25,21 @@ class Context {
   static std::shared_ptr<const Context> ForServer(const Options& options);
   static std::shared_ptr<const Context> ForClient(const Options& options);
 
-  // OpenSSL's SSL_CTX, still owned here. Call SSL_CTX_up_ref before handing it to Asio.
-  ssl_ctx_st* native() const { return native_.get(); }
+  // Reads the files of every context of this process again, for the connections to come. If one is
+  // wrong it throws, and none changes. Returns whether there was any.
+  static bool ReloadAll();
+
+  ~Context();
+
+  // OpenSSL's SSL_CTX. Call SSL_CTX_up_ref before handing it to Asio.
+  std::shared_ptr<ssl_ctx_st> native() const;
 
  private:
-  explicit Context(const Options& options, bool server);
+  Context(Options options, bool server);
 
-  std::shared_ptr<ssl_ctx_st> native_;
+  const Options options_;
+  const bool server_;
+  std::shared_ptr<ssl_ctx_st> native_;  // Under the lock of the list of contexts.
 };
 
 // Makes a client's handshake fail unless the certificate names `host`, a DNS name or an address.

@@ -72,7 +72,7 @@ std::unique_ptr<Socket> Socket::Connect(std::string_view address, Deadline deadl
 void Socket::StartTls(const Context& context) {
   // OpenSSL writes without MSG_NOSIGNAL.
   [[maybe_unused]] static const auto kPrevious = std::signal(SIGPIPE, SIG_IGN);
-  session_ = SSL_new(context.native());
+  session_ = SSL_new(context.native().get());
   CHECK(session_ != nullptr && SSL_set_fd(session_, fd_) == 1);
   SSL_set_read_ahead(session_, 1);
 }

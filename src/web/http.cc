@@ -42,9 +42,12 @@ bool NamesLoopback(const std::string& host_header) {
   return host == "localhost" || asio::ip::make_address(host, not_an_address).is_loopback();
 }
 
-Request Parse(const Message& message) {
+Request Parse(const Message& message, const tcp::socket& socket) {
   const std::string target(message.target());
   Request request{.path = target.substr(0, target.find('?'))};
+  beast::error_code gone;
+  const tcp::endpoint peer = socket.remote_endpoint(gone);
+  request.address = peer.address().to_string() + ":" + std::to_string(peer.port());
   const std::string header(message[http::field::authorization]);
   constexpr char kScheme[] = "Basic ";
   std::string login;
@@ -57,13 +60,13 @@ Request Parse(const Message& message) {
   return request;
 }
 
-Response Answer(const Site& site, const Message& message) {
+Response Answer(const Site& site, const Message& message, const tcp::socket& socket) {
   if (message.method() != http::verb::get) return {405, "only GET is allowed\n"};
   if (site.options.only_loopback_names && !NamesLoopback(std::string(message[http::field::host]))) {
     return {421, "ask for this page as localhost, or by a loopback address\n"};
   }
   try {
-    return site.handler(Parse(message));
+    return site.handler(Parse(message, socket));
   } catch (const Error& error) {
     return {500, std::string(error.what()) + "\n"};
   }
@@ -98,7 +101,7 @@ class Exchange : public std::enable_shared_from_this<Exchange<Stream>> {
   void Read() { http::async_read(stream_, buffer_, parser_, Then(&Exchange::Write)); }
 
   void Write() {
-    Response response = Answer(site_, parser_.get());
+    Response response = Answer(site_, parser_.get(), beast::get_lowest_layer(stream_).socket());
     reply_.result(response.status);
     reply_.keep_alive(false);
     reply_.set(http::field::content_type, response.type);
@@ -137,10 +140,6 @@ class Server::Parts {
     }
     // A member that finds damage starts itself again, and must be able to bind the port again.
     fcntl(acceptor_.native_handle(), F_SETFD, FD_CLOEXEC);
-    if (options.tls) {
-      SSL_CTX_up_ref(options.tls->native());
-      tls_.emplace(options.tls->native());
-    }
     Accept();
     thread_ = std::jthread([this] {
       NameThread("http");
@@ -158,11 +157,18 @@ class Server::Parts {
       }
       if (site_.connections < kMaxConnections) {
         beast::tcp_stream stream(std::move(socket));
-        tls_ ? Begin(beast::ssl_stream<beast::tcp_stream>(std::move(stream), *tls_))
-             : Begin(std::move(stream));
+        site_.options.tls ? BeginTls(std::move(stream)) : Begin(std::move(stream));
       }
       Accept();
     });
+  }
+
+  // With the certificate of the moment. The stream keeps its own reference.
+  void BeginTls(beast::tcp_stream stream) {
+    const std::shared_ptr<SSL_CTX> native = site_.options.tls->native();
+    SSL_CTX_up_ref(native.get());
+    asio::ssl::context context(native.get());
+    Begin(beast::ssl_stream<beast::tcp_stream>(std::move(stream), context));
   }
 
   template <class Stream>
@@ -171,7 +177,6 @@ class Server::Parts {
   }
 
   Site site_;
-  std::optional<asio::ssl::context> tls_;
   asio::io_context io_;
   tcp::acceptor acceptor_{io_};
   asio::steady_timer pause_{io_};

@@ -15,6 +15,7 @@ struct Request {
   std::string path;  // Without its query.
   std::string user;  // With `password`, from Basic authentication. Empty without it.
   std::string password;
+  std::string address;  // The client's.
 };
 
 struct Response {

@@ -12,16 +12,19 @@
 namespace underway::web {
 namespace {
 
-bool MayMonitor(const store::Snapshot& snapshot, const Request& request) {
-  if (request.user.empty()) return false;
-  const auto& users = snapshot.catalog().users;
-  const auto found = users.find(auth::User::Id(auth::kAdminDatabase, request.user));
+// Empty unless the request names a user who may read `admin`, with the right password.
+std::optional<auth::User> Monitor(const member::Users& users, const Request& request) {
+  if (request.user.empty()) return std::nullopt;
+  const auto record = users.Find(auth::User::Id(auth::kAdminDatabase, request.user));
   // An unknown user takes as long to refuse as a wrong password.
-  const auth::User user = found == users.end()
-                              ? auth::User{.credential = auth::Credential::Decoy("", request.user)}
-                              : auth::User::Decode(found->second);
-  return user.credential.Matches(request.password) &&
-         user.LevelOn(auth::kAdminDatabase) >= auth::Level::kRead;
+  auth::User user = record ? auth::User::Decode(*record)
+                           : auth::User{.credential = auth::Credential::Decoy("", request.user)};
+  if (!user.credential.Matches(request.password)) {
+    auth::LogFailedLogin(record ? &user : nullptr, request.address);
+    return std::nullopt;
+  }
+  if (user.LevelOn(auth::kAdminDatabase) < auth::Level::kRead) return std::nullopt;
+  return user;
 }
 
 std::string Label(std::string_view name, std::string_view value) {
@@ -34,7 +37,9 @@ void AddHeader(std::string& out, std::string_view name, std::string_view help) {
   out += fmt::format("# HELP underway_{0} {1}\n# TYPE underway_{0} gauge\n", name, help);
 }
 
-void AddJobs(std::string& out, const std::vector<bson::Document>& jobs) {
+// A namespace is empty if `user` may not read it. Without a user, all are shown.
+void AddJobs(std::string& out, const std::vector<bson::Document>& jobs,
+             const std::optional<auth::User>& user) {
   static constexpr struct {
     std::string_view field, name, help;
   } kGauges[] = {
@@ -48,9 +53,11 @@ void AddJobs(std::string& out, const std::vector<bson::Document>& jobs) {
     for (const bson::Document& job : jobs) {
       const bson::Value value = job[gauge.field];
       if (value.missing()) continue;
+      const std::string_view ns = job["ns"].AsString();
+      const bool shown = !user || user->LevelOn(ns.substr(0, ns.find('.'))) >= auth::Level::kRead;
       out += fmt::format("underway_{}{{id=\"{}\",{},{}}} {}\n", gauge.name,
                          ToInteger(Field(job, "id")), Label("kind", job["kind"].AsString()),
-                         Label("ns", job["ns"].AsString()),
+                         Label("ns", shown ? ns : ""),
                          value.is(bson::Type::kDouble)
                              ? value.AsDouble()
                              : static_cast<double>(bson::ToInteger({gauge.field, value})));
@@ -71,18 +78,19 @@ void AddStore(std::string& out, const store::Statistics& store) {
 
 }  // namespace
 
-Server::Handler Monitoring(member::Member& member, bool require_login) {
-  return [&member, require_login](const Request& request) -> Response {
+Server::Handler Monitoring(member::Member& member, const member::Users* users) {
+  return [&member, users](const Request& request) -> Response {
     if (request.path == "/healthz") return {200, "alive\n"};
     if (request.path == "/readyz") {
       return {member.replica().CanRead() ? 200 : 503,
               fmt::format("{}\n", StateName(member.replica().status().state))};
     }
     if (request.path != "/metrics") return NotFound();
-    if (require_login && !MayMonitor(*member.store().Current(), request)) return Unauthorized();
+    const auto user = users != nullptr ? Monitor(*users, request) : std::nullopt;
+    if (users != nullptr && !user) return Unauthorized();
     std::string text = metrics::RenderAll();
     AddStore(text, member.store().statistics());
-    AddJobs(text, member.jobs().List(false));
+    AddJobs(text, member.jobs().List(false), user);
     return {200, std::move(text), "text/plain; version=0.0.4; charset=utf-8"};
   };
 }

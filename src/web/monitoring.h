@@ -2,12 +2,13 @@
 #pragma once
 
 #include "member/member.h"
+#include "member/users.h"
 #include "web/http.h"
 
 namespace underway::web {
 
-// Metrics name collections, so with `require_login` they need a user who may read `admin`. The two
+// Metrics name collections, so given `users` they need one who may read `admin`. The two
 // probes tell nothing but the member's state, and need none.
-Server::Handler Monitoring(member::Member& member, bool require_login);
+Server::Handler Monitoring(member::Member& member, const member::Users* users);
 
 }  // namespace underway::web

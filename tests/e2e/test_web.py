@@ -108,7 +108,18 @@ def test_metrics_need_a_login_when_the_member_does(make_set, tmp_path):
     assert get(port, "/readyz")[0] == 200
     for login in (None, "root:wrong", "nobody:secret"):
         assert get(port, "/metrics", login)[0] == 401
-    assert get(port, "/metrics", "root:secret")[0] == 200
+    log = members.members[0].log()
+    assert re.findall("authentication failed for (.*) from 127", log) == [
+        "admin.root",
+        "an unknown user",
+    ]
+
+    client = members.new_client(username="root", password="secret")
+    client.admin.command("createUser", "monitor", pwd="secret", roles=["read"])
+    start_slow_build(client.payroll, "salaries")
+    wait_until(lambda: 'ns="payroll.salaries"' in get(port, "/metrics", "root:secret")[1])
+    limited = get(port, "/metrics", "monitor:secret")[1]
+    assert "underway_job_percent{" in limited and "payroll" not in limited
 
 
 def test_the_page_shows_forty_sets_and_names_stay_text(make_set, tmp_path):

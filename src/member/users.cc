@@ -1,0 +1,67 @@
+#include "member/users.h"
+
+#include "effect/entry.h"
+#include "log/log.h"
+#include "store/store.h"
+
+namespace underway::member {
+namespace {
+
+constexpr size_t kReadBytes = 4 << 20;
+
+std::optional<catalog::SetUser> UserChangeIn(const raft::Entry& logged) {
+  if (logged.kind != raft::EntryKind::kData) return std::nullopt;
+  const effect::Entry entry = effect::Decode(logged.payload.bytes());
+  const auto* change = std::get_if<catalog::Change>(&entry.body);
+  const auto* user = change != nullptr ? std::get_if<catalog::SetUser>(change) : nullptr;
+  return user != nullptr ? std::optional(*user) : std::nullopt;
+}
+
+}  // namespace
+
+void Users::ReadLog() {
+  const std::lock_guard reading(reading_mutex_);
+  const std::shared_ptr<const log::Log> log = member_.replica().log();
+  const raft::LogIndex index = log->index();
+  const Position applied = member_.store().Current()->position();
+  std::vector<Logged> logged = logged_;
+  raft::LogPoint read_to = read_to_;
+  if (!index.Has(read_to) || read_to.position < applied) {
+    logged.clear();
+    read_to = {.position = applied};
+  }
+  while (read_to.position < index.last().position) {
+    const auto entries = log->Read(read_to.position + 1, index.last().position, kReadBytes);
+    if (entries.empty()) break;
+    for (const raft::Entry& entry : entries) {
+      read_to = {entry.term, entry.position};
+      if (auto change = UserChangeIn(entry)) logged.push_back({read_to, std::move(*change)});
+    }
+  }
+  read_to_ = read_to;
+  const std::lock_guard lock(mutex_);
+  logged_ = std::move(logged);
+  last_logged_ = logged_.empty() ? 0 : logged_.back().point.position;
+}
+
+std::shared_ptr<const bson::Document> Users::Find(std::string_view id) const {
+  // The lock comes first: ReadLog forgets the changes that a newer snapshot holds.
+  std::unique_lock lock(mutex_, std::defer_lock);
+  if (last_logged_ > member_.replica().applied()) lock.lock();
+  const std::shared_ptr<const store::Snapshot> snapshot = member_.store().Current();
+  const auto& stored = snapshot->catalog().users;
+  const auto found = stored.find(id);
+  std::shared_ptr<const bson::Document> record;
+  if (found != stored.end()) record = {snapshot, &found->second};
+  if (!lock) return record;
+  const raft::LogIndex index = member_.replica().log()->index();
+  for (const auto& [point, change] : logged_) {
+    if (change.id == id && point.position > snapshot->position() && index.Has(point) &&
+        (record ? change.expected == *record : !change.expected)) {
+      record = change.record ? std::make_shared<bson::Document>(*change.record) : nullptr;
+    }
+  }
+  return record;
+}
+
+}  // namespace underway::member

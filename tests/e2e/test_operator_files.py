@@ -1,0 +1,57 @@
+"""Keys, passwords and certificates, as operators save and replace them."""
+
+import signal
+import ssl
+from codecs import BOM_UTF8
+
+from harness import underway, wait_until
+from locked_set import key_flags, tls_flags
+
+
+def test_keys_and_passwords_work_however_an_editor_saved_them(make_set, tmp_path):
+    members = make_set(3, start=False)
+    key = b"0123456789abcdef" * 2
+    saved = [key, BOM_UTF8 + key + b"\r\n", key[:9] + b"\r\n" + key[9:] + b" \n\n"]
+    for member, text in zip(members.members, saved, strict=True):
+        member.flags = ["--auth", *key_flags(tmp_path / f"key{member.index}")]
+        member.flags[-1].write_bytes(text)
+    members.start().client.admin.command("createUser", "ops", pwd="a b", roles=["root"])
+
+    def status(text):
+        (tmp_path / "password").write_bytes(text)
+        uri = members.uri.replace("://", "://ops@")
+        flags = ["--uri", uri, "--password-file", tmp_path / "password"]
+        return underway("jobs", "list", *flags, check=False)
+
+    for text in (b"a b", BOM_UTF8 + b"a b\r\n", b"a b\rnote\r"):
+        assert status(text).returncode == 0
+    assert "UTF-16" in status("a b\r\n".encode("utf-16")).stderr
+
+
+def test_sighup_reloads_certificates_and_keeps_them_if_the_new_are_wrong(make_set, tmp_path):
+    path = tmp_path / "member.pem"
+    members = make_set(2, tls_flags(path), start=False, client_options={"tlsCAFile": str(path)})
+    first, second = members.members
+    http = members.reserve_port()
+    first.flags += ["--http", f"127.0.0.1:{http}"]
+    members.start()
+
+    def reload(text, outcome):
+        path.write_bytes(text)
+        first.process.send_signal(signal.SIGHUP)
+        wait_until(lambda: outcome in first.log(), outcome)
+        return {ssl.get_server_certificate(("127.0.0.1", port)) for port in (first.port, http)}
+
+    old = path.read_text()
+    (served,) = reload(b"half a file", "stay as they were")
+    assert served in old
+    tls_flags(path)
+    new = path.read_text()
+    (served,) = reload(BOM_UTF8 + new.replace("\n", "\r\n").encode(), "reloaded")
+    assert served in new
+
+    # The other member now trusts, and is trusted by, the new authority alone.
+    path.write_text(new)
+    second.stop()
+    second.start()
+    members.new_client(w=2).shop.c.insert_one({})

@@ -1,0 +1,75 @@
+"""A member that is left without a leader knows all that its log holds."""
+
+import pytest
+from harness import underway, wait_until
+from locked_set import key_flags
+from pymongo.errors import PyMongoError
+
+
+def logs_in(member, user, password):
+    with member.new_client(username=user, password=password) as client:
+        try:
+            return client.admin.command("replSetGetStatus")["ok"] == 1
+        except PyMongoError:
+            return False
+
+
+def locked_set(make_set, tmp_path, *users):
+    members = make_set(3, flags=["--auth", *key_flags(tmp_path / "key")])
+    members.client.admin.command("createUser", "ops", pwd="old", roles=["root"])
+    client = members.new_client(username="ops", password="old", w=3)
+    for user in users:
+        client.admin.command("createUser", user, pwd="old", roles=["root"], writeConcern={"w": 3})
+    return members, client
+
+
+def test_logins_and_backups_after_a_power_cut(make_set, tmp_path):
+    members, client = locked_set(make_set, tmp_path, "dropped", "changed", "demoted")
+    survivor = members.followers()[0]
+    survivor.stop()  # Its tables then hold the users as they are now.
+    survivor.start()
+    client.shop.c.insert_many([{"_id": i} for i in range(100)])
+    for change in (
+        {"dropUser": "dropped"},
+        {"updateUser": "changed", "pwd": "new"},
+        {"updateUser": "demoted", "roles": ["read"]},
+        {"createUser": "added", "pwd": "new", "roles": ["root"]},
+    ):
+        client.admin.command(change | {"writeConcern": {"w": 3}})
+    members.kill_all()
+    survivor.clear_mark()
+    survivor.start()
+
+    logins = [(user, word) for user in ("dropped", "changed", "added") for word in ("old", "new")]
+    accepted = [login for login in logins if logs_in(survivor, *login)]
+    assert accepted == [("changed", "new"), ("added", "new")]
+    with pytest.raises(PyMongoError, match="not authorized"):
+        survivor.new_client(username="demoted", password="old").admin.command("openCheckpoint")
+
+    uri = f"mongodb://added:new@{survivor.address}/"
+    saved = underway("backup", tmp_path / "backup", "--from", survivor.address, "--uri", uri)
+    assert "no leader" in saved.stdout
+    restored = make_set(1, start=False)
+    underway("restore", tmp_path / "backup", "--dir", restored.members[0].dir)
+    assert restored.start().client.shop.c.count_documents({}) == 100
+    users = restored.client.admin.command("usersInfo")["users"]
+    assert sorted(user["user"] for user in users) == ["added", "changed", "demoted", "ops"]
+
+
+def test_a_login_by_a_replaced_password_ends_when_the_member_learns_of_it(make_set, tmp_path):
+    members, client = locked_set(make_set, tmp_path, "clerk")
+    late, other = members.followers()
+    leader = members.leader()
+    late.stop()
+    client.admin.command("updateUser", "clerk", pwd="new")
+    other.stop()
+    leader.stop()
+    late.start()
+    stale = late.new_client(username="clerk", password="old", maxPoolSize=1).admin
+
+    def logged_in():
+        return stale.command("connectionStatus")["authInfo"]["authenticatedUsers"]
+
+    assert logged_in()
+    members.start()
+    wait_until(lambda: not logged_in(), "the login to end")
