@@ -130,6 +130,9 @@ void AddResourceFlags(CLI::App& serve, ServeOptions& options) {
   AddMebibytes(serve, "--job-memory-mb", member.job_memory_bytes,
                "Memory for builds and migrations")
       ->check(not_zero);
+  AddMebibytes(serve, "--atomic-write-mb", member.atomic_write_bytes,
+               "The largest statement that is atomic. A larger one runs as a job")
+      ->check(CLI::Range(uint64_t{1}, write::Options{}.atomic_bytes >> 20));
   AddMebibytes(serve, "--log-retention-mb", member.log_retention_bytes,
                "Log kept for members that fall behind. If not given, it grows while one needs it, "
                "to a fifth of the free disk")

@@ -254,8 +254,9 @@ void Call::Resume(uint64_t wait, const Step& step) {
 
 void Call::Abandon(uint64_t wait) {
   if (wait != wait_ || !waiting_ || (pooled_ && claimed_.exchange(true))) return;
-  if (request_.command->kind == Kind::kWrite && !kept_message_) {
-    kept_message_ = client_.connection().TakeRequest();
+  if (request_.command->kind == Kind::kWrite) {
+    if (member().writer().statement_jobs().Stop(op_)) return;
+    if (!kept_message_) kept_message_ = client_.connection().TakeRequest();
   }
   Finish(op_.killed() ? Error(Code::kInterrupted, "operation was interrupted")
                       : Error(Code::kMaxTimeMSExpired, "operation exceeded time limit"));

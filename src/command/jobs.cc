@@ -2,9 +2,10 @@
 #include "command/formats.h"
 #include "command/service.h"
 #include "command/writes.h"
-#include "job/engine.h"
 #include "member/member.h"
 #include "store/snapshot.h"
+#include "write/statement_record.h"
+#include "write/writer.h"
 
 namespace underway::command {
 namespace {
@@ -12,7 +13,7 @@ namespace {
 // A user sees the jobs on collections that it may read.
 void ListJobs(Call& call) {
   call.reply().OpenArray("jobs");
-  for (const bson::Document& job : call.member().jobs().List(call.arguments().Flag("all"))) {
+  for (const bson::Document& job : call.member().ListJobs(call.arguments().Flag("all"))) {
     const std::string_view ns = ToString(Field(job, "ns"));
     if (call.Allows(auth::Level::kRead, DatabaseOf(ns))) call.reply().Push(job.view());
   }
@@ -30,9 +31,21 @@ catalog::Change ParseAction(const Arguments& arguments, catalog::JobId id) {
   Fail(Code::kBadValue, "the action must be pause, resume, abort, or limit with docsPerSecond");
 }
 
+void ControlStatement(Call& call, int64_t id) {
+  const auto statements = write::ListStatements(*call.snapshot());
+  const auto job = std::ranges::find(statements, id, &write::StatementProgress::id);
+  if (job == statements.end()) Fail(Code::kNoSuchKey, "there is no job {}", id);
+  call.Require(auth::Level::kWrite, DatabaseOf(job->ns));
+  if (!std::holds_alternative<catalog::AbortJob>(ParseAction(call.arguments(), id))) {
+    Fail(Code::kIllegalOperation, "job {} is a statement, which can only be aborted", id);
+  }
+  call.member().writer().statement_jobs().Abort(id, call.AwaitSuccess([](Call&) {}));
+}
+
 // It takes the right that starting the job took.
 void ControlJob(Call& call) {
-  const catalog::JobId id = ToInteger(call.request().body.front());
+  const int64_t id = ToInteger(call.request().body.front());
+  if (id >= write::kFirstStatementJob) return ControlStatement(call, id);
   const catalog::Job* job = call.snapshot()->catalog().FindJob(id);
   if (job == nullptr) Fail(Code::kNoSuchKey, "there is no job {}", id);
   const bool build = job->kind == catalog::JobKind::kIndex;

@@ -122,7 +122,7 @@ struct Member::Parts {
         machine(*store, applier, [this](const auto& install) { WithoutJobs(install); }),
         replica(std::move(replica_options), machine),
         pool("write", options.threads > 0 ? options.threads : AvailableCores()),
-        writer(*store, replica, pool),
+        writer(*store, replica, pool, {options.atomic_write_bytes, options.directory}),
         jobs(*store, applier, replica, writer,
              {.memory_bytes = options.job_memory_bytes,
               .threads = options.threads,
@@ -188,6 +188,7 @@ void Member::Stop() {
       ended->get_future().wait();
     }
     replica().Stop();
+    writer().statement_jobs().OnTermChange();
     parts_->RunJobs(false);
     parts_->pool.Stop();
     writer().Stop();
@@ -200,6 +201,12 @@ apply::Applier& Member::applier() { return parts_->applier; }
 replica::Replica& Member::replica() { return parts_->replica; }
 write::Writer& Member::writer() { return parts_->writer; }
 job::Engine& Member::jobs() { return parts_->jobs; }
+
+std::vector<bson::Document> Member::ListJobs(bool all) {
+  std::vector<bson::Document> listed = jobs().List(all);
+  std::ranges::move(write::ListStatementJobs(*store().Current(), all), std::back_inserter(listed));
+  return listed;
+}
 
 // The copy is left as a download that was about to be installed, which the first start finishes.
 void Restore(const fs::path& backup, const fs::path& directory) {

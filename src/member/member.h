@@ -15,8 +15,10 @@
 #include <vector>
 
 #include "base/types.h"
+#include "bson/value.h"
 #include "replica/replica.h"
 #include "tls/context.h"
+#include "write/options.h"
 
 namespace underway::store {
 class Store;
@@ -42,6 +44,7 @@ struct Options {
   int threads = 0;           // For each pool. 0 means one for each core that the process may use.
   uint64_t cache_bytes = 0;  // 0 means a share of the machine's memory.
   uint64_t job_memory_bytes = uint64_t{512} << 20;
+  uint64_t atomic_write_bytes = write::Options{}.atomic_bytes;
   bool log_stretches = true;
   uint64_t log_retention_bytes = replica::Options{}.log_retention_bytes;
   uint64_t copy_bytes_per_second = replica::Options{}.copy_bytes_per_second;
@@ -67,6 +70,9 @@ class Member {
   replica::Replica& replica();
   write::Writer& writer();
   job::Engine& jobs();
+
+  // The `jobs` of listJobs: builds, migrations and large statements. With `all`, ended ones too.
+  std::vector<bson::Document> ListJobs(bool all);
 
  private:
   struct Parts;

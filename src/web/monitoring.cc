@@ -6,7 +6,6 @@
 #include "auth/user.h"
 #include "base/metrics.h"
 #include "bson/fields.h"
-#include "job/engine.h"
 #include "store/store.h"
 
 namespace underway::web {
@@ -90,7 +89,7 @@ Server::Handler Monitoring(member::Member& member, const member::Users* users) {
     if (users != nullptr && !user) return Unauthorized();
     std::string text = metrics::RenderAll();
     AddStore(text, member.store().statistics());
-    AddJobs(text, member.jobs().List(false), user);
+    AddJobs(text, member.ListJobs(false), user);
     return {200, std::move(text), "text/plain; version=0.0.4; charset=utf-8"};
   };
 }

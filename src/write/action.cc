@@ -2,6 +2,7 @@
 
 #include "bson/builder.h"
 #include "bson/key.h"
+#include "expr/utf8.h"
 #include "query/find.h"
 #include "update/stored.h"
 
@@ -10,6 +11,9 @@ namespace underway::write {
 using effect::Kind;
 
 namespace {
+
+// A message may quote a whole document, and a retryable request logs every one.
+constexpr size_t kMaxErrorMessageBytes = 4 << 10;
 
 void Adopt(Edit& edit, Rules::Checked checked) {
   edit.claims = std::move(checked.claims);
@@ -67,6 +71,24 @@ Proposal Action::Create(const Rules& rules) const {
   if (update_) result.upserted_id = bson::OwnedValue(id);
   if (statement_.image == Image::kAfter) result.image = edit.document;
   return {std::move(edit), std::move(result)};
+}
+
+bool EndsRequest(Code code) {
+  return IsRetryable(code) || code == Code::kInterrupted || code == Code::kMaxTimeMSExpired ||
+         code == Code::kTransactionTooOld || code == Code::kDataCorruptionDetected ||
+         code == Code::kFileStreamFailed || code == Code::kOutOfDiskSpace;
+}
+
+std::optional<Error> StatementErrorOf(absl::FunctionRef<void()> work) {
+  try {
+    work();
+    return std::nullopt;
+  } catch (const Error& error) {
+    if (EndsRequest(error.code())) throw;
+    const std::string_view message = error.what();
+    return Error(error.code(), std::string(expr::Utf8Prefix(message, kMaxErrorMessageBytes)),
+                 error.details());
+  }
 }
 
 StatementResult Stage(Draft& draft, Proposal proposal) {

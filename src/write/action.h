@@ -1,6 +1,8 @@
 // One parsed statement, and what it would do to a document. It reads no state.
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include <optional>
 #include <string>
 
@@ -40,6 +42,12 @@ class Action {
   std::optional<update::Update> update_;
   std::optional<std::string> id_key_;
 };
+
+// Whether the error says nothing about the statement itself, and so must not be its result.
+bool EndsRequest(Code code);
+
+// The statement's own error, if `work` throws one. Others pass.
+std::optional<Error> StatementErrorOf(absl::FunctionRef<void()> work);
 
 // Stages the proposal's edit, if any.
 StatementResult Stage(Draft& draft, Proposal proposal);

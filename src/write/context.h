@@ -6,13 +6,15 @@
 #include "base/pool.h"
 #include "write/cadence.h"
 #include "write/changes.h"
+#include "write/options.h"
 #include "write/sequencer.h"
+#include "write/statement_jobs.h"
 
 namespace underway::write {
 
 struct Context {
-  Context(store::Store& store, replica::Replica& replica, Pool& pool)
-      : store(store), replica(replica), pool(pool) {}
+  Context(store::Store& store, replica::Replica& replica, Pool& pool, Options options)
+      : store(store), replica(replica), pool(pool), options(std::move(options)) {}
 
   // Calls `done` once a reply may speak of the log that `term` led, up to `position`. Work that
   // logged nothing has no commit to prove that this member still led, so it asks a quorum.
@@ -26,10 +28,10 @@ struct Context {
   store::Store& store;
   replica::Replica& replica;
   Pool& pool;
-  // The effects of one statement that take effect as one atomic change.
-  size_t atomic_bytes = size_t{192} << 20;
+  const Options options;
   Sequencer sequencer{store, replica};
   ChangeQueue changes{*this};
+  StatementJobs statement_jobs{*this};
   Company company;
   // Requests begun and ended. Whatever slows a write, be it the cores, the log's disk, a link,
   // compaction or a majority's apply, keeps more of them between the two.

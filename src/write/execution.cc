@@ -4,7 +4,6 @@
 #include <cstring>
 
 #include "base/metrics.h"
-#include "expr/utf8.h"
 #include "write/sessions.h"
 
 namespace underway::write {
@@ -20,30 +19,8 @@ constexpr int kMaxLostShipments = 2;  // Then the change is logged whole, which 
 constexpr size_t kMaxWaitingSelections = 4;
 // With more, large writes are not rare, and are logged whole so that the lane does not limit them.
 constexpr size_t kMaxWaitingShipments = 64;
-// A message may quote a whole document, and a retryable request logs every one.
-constexpr size_t kMaxErrorMessageBytes = 4 << 10;
 
 metrics::Counter conflicts("underway_write_conflicts_total", "Evaluations that had to be redone.");
-
-// Whether the error says nothing about the statement itself, and so must not be its result.
-bool EndsRequest(Code code) {
-  return IsRetryable(code) || code == Code::kInterrupted || code == Code::kMaxTimeMSExpired ||
-         code == Code::kTransactionTooOld || code == Code::kDataCorruptionDetected ||
-         code == Code::kFileStreamFailed || code == Code::kOutOfDiskSpace;
-}
-
-// The statement's error, if `work` throws one.
-std::optional<Error> Attempt(auto&& work) {
-  try {
-    work();
-    return std::nullopt;
-  } catch (const Error& error) {
-    if (EndsRequest(error.code())) throw;
-    const std::string_view message = error.what();
-    return Error(error.code(), std::string(expr::Utf8Prefix(message, kMaxErrorMessageBytes)),
-                 error.details());
-  }
-}
 
 }  // namespace
 
@@ -62,7 +39,7 @@ void Execution::Run() {
   try {
     const Operation::Scope scope(operation_);
     while (!Finished()) {
-      large_ ? StepLarge(*std::exchange(large_, nullptr)) : sweep_ ? StepSweep() : Step();
+      large_ ? StepLarge(*std::exchange(large_, nullptr)) : Step();
       if (on_lane_ && !Finished()) throw TooLongForInline{};  // Others may be waiting for it.
     }
   } catch (const NeedsLane&) {
@@ -77,6 +54,8 @@ void Execution::Run() {
   } catch (const Wait& wait) {
     waiting_since_ = waiting_since_.value_or(Clock::now());
     return context_.Park(term_, wait, *waiting_since_, [self] { self->Resume(); }, finish);
+  } catch (const TooLarge& statement) {
+    return RunAsJob(statement.collection);
   } catch (const MissingCollection&) {
     return CreateCollection();
   } catch (const Error& error) {
@@ -106,6 +85,21 @@ void Execution::CreateCollection() {
                        });
 }
 
+void Execution::RunAsJob(catalog::CollectionId collection) {
+  context_.statement_jobs.Start(
+      term_, collection, request_, outcome_.results.size(), *variables_, operation_,
+      [self = shared_from_this()](Outcome ended) {
+        if (ended.error) return self->Finish(std::move(ended.error));
+        // If every match had gone by then, it runs afresh: it may have to upsert.
+        if (StatementResult& result = ended.results[0]; result.matched > 0 || result.error) {
+          self->outcome_.results.push_back(std::move(result));
+        }
+        self->logged_ |= ended.position != 0;
+        self->outcome_.position = std::max(self->outcome_.position, ended.position);
+        self->MoveTo(self->context_.pool);
+      });
+}
+
 void Execution::Finish(std::optional<Error> error) {
   if (error) {
     // "Not primary" would tell the client that nothing was written.
@@ -114,7 +108,6 @@ void Execution::Finish(std::optional<Error> error) {
     }
     outcome_ = {.error = std::move(error)};
   }
-  sweep_.reset();  // It borrows from the request, which ends with the callback.
   ++context_.ended;
   done_(std::move(outcome_));
 }
@@ -156,8 +149,11 @@ void Execution::Step() {
   for (size_t number = outcome_.results.size(); number < request_.statements.size(); ++number) {
     std::unique_ptr<Action> action;
     std::optional<StatementResult> result;
-    if (auto error = Attempt([&] {
+    if (auto error = StatementErrorOf([&] {
           action = Parse(number);
+          if (action->statement().multi) {
+            context_.statement_jobs.AwaitEarlier(draft.basis(), action->statement(), request_.let);
+          }
           if (action->Creates() && !draft.basis().rules) throw MissingCollection{};
           if (action->NeedsPlan()) return;
           if (action->id_key()) result = RunOn(draft, *action, *action->id_key());
@@ -219,7 +215,7 @@ void Execution::RunPlanned(Draft& draft, Planned& planned, Shipment* shipment) {
     }
     if (round > 0 && TakeRemembered(draft)) return;
     std::vector<StatementResult> results(1);
-    results[0].error = Attempt([&] { results[0] = selection.StageIn(draft, shipment); });
+    results[0].error = StatementErrorOf([&] { results[0] = selection.StageIn(draft, shipment); });
     const Verdict verdict = Submit(draft, std::move(results), &selection.feed(), !multi);
     if (verdict == Verdict::kAccepted || verdict == Verdict::kRedefined) return;
     if (verdict == Verdict::kOutrun) draft.Renew();
@@ -228,19 +224,19 @@ void Execution::RunPlanned(Draft& draft, Planned& planned, Shipment* shipment) {
   }
 }
 
-// False if the statement has failed, has become a sweep, or must begin again.
+// False if the statement has failed, or must begin again.
 bool Execution::Refresh(Draft& draft, Planned& planned, bool lock) {
   std::unique_ptr<Selection>& selection = planned.selection;
   if (selection && selection->rules() != draft.basis().rules) return false;
   bool fits = true;
-  auto error = Attempt([&] {
+  auto error = StatementErrorOf([&] {
     if (!selection) {
       selection = std::make_unique<Selection>(*planned.action, draft.basis(), context_, operation_,
                                               !on_lane_);
     }
     fits = selection->Refresh(lock);
   });
-  // Only matches are corrected by the feed. An error, now or in a sweep, could come of a version
+  // Only matches are corrected by the feed. An error, now or in a job, could come of a version
   // that an earlier statement of this request has replaced.
   if ((error || !fits) && outcome_.position > planned.planned_at) {
     throw Wait{outcome_.position, "the set is overloaded"};
@@ -252,11 +248,8 @@ bool Execution::Refresh(Draft& draft, Planned& planned, bool lock) {
     if (!TakeRemembered(draft)) Submit(draft, {{.error = std::move(error)}}, nullptr, false);
     return false;
   }
-  if (!fits) {
-    operation_.RequirePool();
-    sweep_ = std::make_unique<Sweep>(std::move(planned.action), std::move(selection));
-  }
-  return fits;
+  if (!fits) throw TooLarge{draft.basis().collection()};
+  return true;
 }
 
 // Ships a multi statement's edits, then those redone meanwhile, for as long as that halves them.
@@ -279,39 +272,6 @@ bool Execution::ShipPass(Draft& draft, Planned& planned, Shipment& shipment) {
     if (!Refresh(draft, planned, false)) return false;
   }
   return true;
-}
-
-// Each document is rechecked when its turn comes, and changed at most once.
-void Execution::StepSweep() {
-  operation_.RequirePool();
-  AwaitRoom();
-  Sweep& sweep = *sweep_;
-  if (!sweep.total.error) {
-    sweep.total.error = Attempt([&] {
-      for (std::optional<std::string> id;
-           sweep.ids.size() < kBatchStatements && (id = sweep.selection->NextId());) {
-        sweep.ids.push_back(std::move(*id));
-      }
-    });
-  }
-  if (sweep.ids.empty() || sweep.total.error) {
-    outcome_.results.push_back(std::move(sweep.total));
-    return sweep_.reset();
-  }
-
-  Draft draft(context_.sequencer, term_, request_.ns);
-  StatementResult total = sweep.total;
-  size_t done = 0;
-  total.error = Attempt([&] {
-    for (; done < sweep.ids.size() && !Fills(draft.bytes(), done); ++done) {
-      const auto result = RunOn(draft, *sweep.action, sweep.ids[done]).value_or(StatementResult{});
-      total.matched += result.matched;
-      total.modified += result.modified;
-    }
-  });
-  if (Submit(draft, {}) != Verdict::kAccepted) return;
-  sweep.total = std::move(total);
-  sweep.ids.erase(sweep.ids.begin(), sweep.ids.begin() + static_cast<ptrdiff_t>(done));
 }
 
 bool Execution::MayShip() const {

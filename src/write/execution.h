@@ -4,7 +4,6 @@
 // other work is in a Draft and can be thrown away, so any step may stop and be done again.
 #pragma once
 
-#include <deque>
 #include <functional>
 #include <memory>
 #include <optional>
@@ -22,13 +21,6 @@ class Execution : public std::enable_shared_from_this<Execution> {
   void Run();
 
  private:
-  // A statement too large to be atomic.
-  struct Sweep {
-    std::unique_ptr<Action> action;
-    std::unique_ptr<Selection> selection;
-    std::deque<std::string> ids;
-    StatementResult total;
-  };
   // A statement that needs a plan.
   struct Planned {
     std::unique_ptr<Action> action;
@@ -37,6 +29,10 @@ class Execution : public std::enable_shared_from_this<Execution> {
   };
   struct MissingCollection {};
   struct NeedsLane {};
+  // To be atomic.
+  struct TooLarge {
+    catalog::CollectionId collection;
+  };
 
   bool Finished() const;
   void AwaitRoom();
@@ -48,11 +44,11 @@ class Execution : public std::enable_shared_from_this<Execution> {
   bool Refresh(Draft& draft, Planned& planned, bool lock);
   bool ShipPass(Draft& draft, Planned& planned, Shipment& shipment);
   void StepLarge(Planned& planned);
-  void StepSweep();
   bool MayShip() const;
   Verdict Submit(Draft& draft, std::vector<StatementResult> results, const Feed* feed = nullptr,
                  bool may_ship = true);
   void CreateCollection();
+  void RunAsJob(catalog::CollectionId collection);
   void Resume();
   void MoveTo(Pool& pool);
   void Finish(std::optional<Error> error);
@@ -68,7 +64,6 @@ class Execution : public std::enable_shared_from_this<Execution> {
   bool logged_ = false;
   size_t batch_limit_;  // Statements in one entry. It halves at a conflict, so hot documents pass.
   std::optional<Clock::time_point> waiting_since_;
-  std::unique_ptr<Sweep> sweep_;
   std::unique_ptr<Planned> large_;  // On its way to the lane.
   std::optional<Cadence> cadence_;  // Once the request has shown itself to be large.
   size_t unpaced_weight_ = 0;

@@ -237,7 +237,7 @@ void Selection::Record(const std::string& id_key, std::optional<Match> match) {
   }
   totals_.Add(match->proposal, 1);
   matches_[id_key] = std::move(*match);
-  const bool past = totals_.effect_bytes > context_.atomic_bytes ||
+  const bool past = totals_.effect_bytes > context_.options.atomic_bytes ||
                     totals_.entry_bytes > kMaxAtomicEntryBytes || matches_.size() > kMaxMatches;
   if (!past || matches_.size() == 1) return;
   if (!multi_) Fail(Code::kExceededMemoryLimit, "too many documents began to match during a scan");
@@ -344,20 +344,6 @@ bool Selection::ShipSome(Shipment& shipment) {
 
 void Selection::WithdrawStale(Shipment& shipment) {
   for (const std::string& id_key : std::exchange(stale_, {})) shipment.Withdraw(id_key);
-}
-
-std::optional<std::string> Selection::NextId() {
-  if (matches_.empty()) {
-    if (std::exchange(has_turn_, false)) context_.large_selection.release();
-    while (const auto document = NextPlanned()) {
-      std::string id_key = bson::Key(document->front().value);
-      if (!changed_.contains(id_key)) return id_key;
-    }
-    return std::nullopt;
-  }
-  std::string id_key = matches_.begin()->first;
-  Forget(matches_.begin());
-  return id_key;
 }
 
 }  // namespace underway::write

@@ -40,7 +40,7 @@ class Selection {
   ~Selection();
 
   // Brings the matches up to date. With `lock`, the collection's other writers then wait until the
-  // selection ends. False if a multi statement is too large to be atomic: only NextId may follow.
+  // selection ends. False if a multi statement is too large to be atomic: nothing may follow.
   bool Refresh(bool lock);
   // Keeps up with the feed until the next Refresh.
   void FollowInBackground();
@@ -54,9 +54,6 @@ class Selection {
   size_t unshipped_weight() const { return totals_.weight - shipped_weight_; }
   // Sends the next of them. False at the end of a pass: edits redone meanwhile wait for the next.
   bool ShipSome(Shipment& shipment);
-
-  // The _id of each document picked, once.
-  std::optional<std::string> NextId();
 
  private:
   struct Match {

@@ -21,6 +21,14 @@ std::string RecordKey(const Retry& retry, size_t first) {
   return key;
 }
 
+std::string Encode(const Header& header) {
+  std::string record;
+  PutFixed(record, kVersion);
+  PutVarint(record, static_cast<uint64_t>(header.txn_number));
+  PutVarint(record, header.written_after);
+  return record;
+}
+
 Header GetHeader(Reader& in) {
   if (in.Fixed<uint8_t>() != kVersion) {
     Fail(Code::kUnsupportedFormat, "a session record is from a newer release");
@@ -80,12 +88,19 @@ std::optional<std::vector<StatementResult>> Recall(Draft& draft, const Retry& re
 
 void Remember(Draft& draft, const Retry& retry, size_t first,
               std::span<const StatementResult> results) {
-  std::string record;
-  PutFixed(record, kVersion);
-  PutVarint(record, static_cast<uint64_t>(retry.txn_number));
-  PutVarint(record, draft.basis().snapshot->position());
+  std::string record = Encode({retry.txn_number, draft.basis().snapshot->position()});
   for (const StatementResult& result : results) PutResult(record, result);
   draft.StageSession(RecordKey(retry, first), std::move(record));
+}
+
+std::string MakeRecord(Position position, std::string_view body) {
+  return Encode({0, position}).append(body);
+}
+
+std::string_view BodyOfRecord(std::string_view record) {
+  Reader in(record);
+  GetHeader(in);
+  return in.rest();
 }
 
 void ForgetSessions(Sequencer& sequencer, Term term, Position position) {

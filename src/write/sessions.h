@@ -7,6 +7,7 @@
 
 #include <chrono>
 #include <deque>
+#include <limits>
 #include <optional>
 #include <span>
 #include <vector>
@@ -21,6 +22,12 @@ std::optional<std::vector<StatementResult>> Recall(Draft& draft, const Retry& re
 
 void Remember(Draft& draft, const Retry& retry, size_t first,
               std::span<const StatementResult> results);
+
+// For other records that are stored with these. One expires with the sessions' records that were
+// written at `position`.
+inline constexpr Position kNeverExpires = std::numeric_limits<Position>::max();
+std::string MakeRecord(Position position, std::string_view body);
+std::string_view BodyOfRecord(std::string_view record);
 
 // Deletes, through the log, the records written before `position`.
 void ForgetSessions(Sequencer& sequencer, Term term, Position position);

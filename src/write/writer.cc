@@ -29,9 +29,11 @@ void ExpireSessions(const std::stop_token& stop, Context& context) {
 
 }  // namespace
 
-Writer::Writer(store::Store& store, replica::Replica& replica, Pool& pool)
-    : context_(std::make_unique<Context>(store, replica, pool)),
-      expiry_(ExpireSessions, std::ref(*context_)) {}
+Writer::Writer(store::Store& store, replica::Replica& replica, Pool& pool, Options options)
+    : context_(std::make_unique<Context>(store, replica, pool, std::move(options))),
+      expiry_(ExpireSessions, std::ref(*context_)) {
+  replica.OnStatusChange([this] { statement_jobs().OnTermChange(); });
+}
 
 Writer::~Writer() = default;
 
@@ -53,6 +55,8 @@ void Writer::Write(Request request, Operation& operation, std::function<void(Out
 }
 
 void Writer::NoteSmallRequest(Clock::time_point now) { context_->company.Note(now); }
+
+StatementJobs& Writer::statement_jobs() { return context_->statement_jobs; }
 
 void Writer::Change(catalog::Change change, std::function<void(ChangeOutcome)> done) {
   context_->changes.Add(std::move(change), std::move(done));

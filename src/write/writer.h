@@ -11,7 +11,9 @@
 
 #include "base/pool.h"
 #include "catalog/change.h"
+#include "write/options.h"
 #include "write/request.h"
+#include "write/statement_jobs.h"
 
 namespace underway::store {
 class Store;
@@ -33,7 +35,7 @@ struct ChangeOutcome {
 class Writer {
  public:
   // Long statements, and those that had to wait, continue in `pool`.
-  Writer(store::Store& store, replica::Replica& replica, Pool& pool);
+  Writer(store::Store& store, replica::Replica& replica, Pool& pool, Options options);
   ~Writer();
 
   // Ends its threads, so that no callback is left to run. Stop the replica and the pool first.
@@ -45,6 +47,8 @@ class Writer {
 
   // Large writes slow down for a while, to keep out of the way of others like it.
   void NoteSmallRequest(Clock::time_point now);
+
+  StatementJobs& statement_jobs();
 
   // Logs one catalog change. Changes run one at a time, in the order asked.
   void Change(catalog::Change change, std::function<void(ChangeOutcome)> done);

@@ -15,4 +15,4 @@ fi
 export NODE_PATH=$PWD/build/clients/node_modules
 export PATH=$NODE_PATH/.bin:$PWD/build/node/bin:$PWD/build/mongo-tools/bin:$PATH
 export PYTHONPATH=tests/e2e
-build/python/bin/python -m pytest -q -p conftest tests/clients/scenarios.py "$@"
+build/python/bin/python -m pytest -q tests/clients/scenarios.py "$@"

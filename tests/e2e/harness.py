@@ -1,4 +1,4 @@
-"""Sets of real `underway serve` processes for end-to-end tests. conftest.py has the fixtures.
+"""Sets of real `underway serve` processes for end-to-end tests. ../conftest.py has fixtures.
 
 A set that closes fails its test if a member ended by itself or a sanitizer reported anything.
 """

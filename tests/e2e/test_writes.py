@@ -98,15 +98,6 @@ def test_a_multi_update_is_atomic_and_beats_a_hot_document(db):
     assert db.c.find_one({"_id": 7}) == {"_id": 7, "round": 10, "hits": hammer.calls}
 
 
-def test_a_statement_past_the_atomic_size_changes_each_document_once(db):
-    db.c.create_index("n")
-    db.c.insert_many([{"_id": i, "n": 0, "hits": 0, "pad": "x" * 100_000} for i in range(2500)])
-    with Hammer(lambda: db.c.update_one({"_id": 2400}, {"$inc": {"hits": 1}})) as hammer:
-        assert db.c.update_many({"n": {"$gte": 0}}, {"$inc": {"n": 1}}).modified_count == 2500
-    assert db.c.distinct("n") == [1]
-    assert db.c.find_one({"_id": 2400})["hits"] == hammer.calls
-
-
 def test_a_batch_sees_its_own_writes(db):
     result = db.c.bulk_write([UpdateOne({"_id": 1}, {"$inc": {"n": 1}}, upsert=True)] * 3)
     assert (result.upserted_count, result.modified_count) == (1, 2)

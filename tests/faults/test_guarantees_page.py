@@ -10,7 +10,7 @@ def test_every_test_that_the_page_names_exists():
     page = (ROOT / "docs" / "guarantees.md").read_text()
     named = set(re.findall(r"`(test_\w+|[A-Z]\w+\.[A-Z]\w+)`", page))
     found = set()
-    for path in (ROOT / "tests" / "e2e").glob("test_*.py"):
+    for path in (ROOT / "tests").glob("*/test_*.py"):
         found.update(re.findall(r"def (test_\w+)", path.read_text()))
     for path in (ROOT / "tests").rglob("*_test.cc"):
         pairs = re.findall(r"^(?:TEST|RC_GTEST)\w*\((\w+),\s*(\w+)", path.read_text(), re.MULTILINE)

@@ -6,6 +6,7 @@ namespace underway::sim {
 namespace {
 
 constexpr Micros kAdministerEvery = 700 * kMilli;
+constexpr Micros kStatementEvery = 2 * kSecond;
 
 }  // namespace
 
@@ -38,6 +39,7 @@ void Clients::Next() {
     SessionRead(*process);
   }
   if (random.Below(kAdministerEvery) < gap) Administer(*process);
+  if (random.Below(kStatementEvery) < gap) process->statements().Start();
   process->Wake();
 }
 

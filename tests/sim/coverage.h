@@ -44,6 +44,7 @@ enum class Outcome {
   kBuildAbortedForDuplicates,
   kBuildResumed,
   kMigrationCommitted,
+  kStatementResumed,
   kElection,
   kUnverifiedLeader,
   kStaleDiskVerified,

@@ -29,6 +29,7 @@ void Process::Tick() {
   node_.Tick(kWallSeconds + world_.scheduler.now() / kSecond);
   if (!installing_) {
     jobs_.Tick();
+    statements_.Tick();
     if (world_.random.Percent(10)) Barrier();
   }
   Pump();

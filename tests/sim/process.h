@@ -22,6 +22,7 @@ class Process {
   Store& store() { return store_; }
   Service& service() { return service_; }
   Jobs& jobs() { return jobs_; }
+  Statements& statements() { return statements_; }
   // Leads, with its term's first entry applied.
   bool leading() const { return node_.term_start() != 0 && store_.position >= node_.term_start(); }
   // An unverified boot may answer only from a store that holds at least this.
@@ -57,6 +58,7 @@ class Process {
   Store store_;
   Service service_;
   Jobs jobs_;
+  Statements statements_{*this};
 
   raft::Effects effects_;
   bool pump_scheduled_ = false;

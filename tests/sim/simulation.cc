@@ -30,6 +30,7 @@ std::string Unsettled(World& world, const Clients& clients, Position healed_at) 
       return member.id + " is not promoted";
     }
   }
+  if (leader->store().rows.through) return "a large statement is half done";
   const auto& jobs = leader->store().catalog->jobs;
   const bool running = std::ranges::any_of(jobs, [](const auto& j) { return j.second.running(); });
   return running ? "a job is running" : "";

@@ -67,6 +67,7 @@ std::optional<Put> Replicated::Apply(const raft::Entry& entry) {
     data[put.collection][put.document][put.field] = put.value;
     return put;
   }
+  if (entry.kind == raft::EntryKind::kData && rows.Apply(bytes)) return {};
   if (entry.kind != raft::EntryKind::kData && entry.kind != raft::EntryKind::kVerify) return {};
   const catalog::Change change = entry.kind == raft::EntryKind::kVerify
                                      ? catalog::LapseVotes{raft::DecodeVerify(bytes).member}

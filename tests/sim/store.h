@@ -12,6 +12,7 @@
 #include "catalog/change.h"
 #include "raft/entry.h"
 #include "sim/coverage.h"
+#include "sim/statements.h"
 
 namespace underway::sim {
 
@@ -49,6 +50,7 @@ bool HasDuplicate(const IndexEntries& entries);
 struct Replicated {
   Position position = 0;
   Data data{};
+  Rows rows;
   std::shared_ptr<const catalog::Catalog> catalog = std::make_shared<catalog::Catalog>();
 
   // Returns the entry's write, if it is one.

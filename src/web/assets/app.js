@@ -51,7 +51,9 @@ const bar = (percent) => [
 
 /** @param {Job} job */
 const title = (job) =>
-  job.kind === "index" ? `index ${job.indexes?.join(", ")} on ${job.ns}` : `migration of ${job.ns}`;
+  job.kind === "index"
+    ? `index ${job.indexes?.join(", ")} on ${job.ns}`
+    : `${job.kind} of ${job.ns}`;
 
 /** @type {(headings: string[], rows: (Child | Child[])[][]) => Element} */
 const table = (headings, rows) =>

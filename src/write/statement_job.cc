@@ -1,0 +1,221 @@
+#include "write/statement_job.h"
+
+#include <algorithm>
+#include <limits>
+#include <ranges>
+
+#include "base/logging.h"
+#include "bson/builder.h"
+#include "bson/key.h"
+#include "write/context.h"
+
+namespace underway::write {
+namespace {
+
+constexpr size_t kBatchDocuments = 512;
+constexpr auto kWaitPause = std::chrono::milliseconds(10);
+constexpr auto kFaultPause = std::chrono::seconds(1);
+constexpr Code kQueryPlanKilled{175};
+
+// The filter is not run on a document that has been changed, on which it might fail. An expression
+// compares _ids of different types, and leaves the planner the filter's own indexes.
+bson::Document Within(const effect::IdRange& range, bson::View filter) {
+  bson::Builder out;
+  const auto bound = [&](std::string_view comparison, bson::View id) {
+    out.PushOpen().OpenArray(comparison).Push("$_id");
+    out.PushOpen().Add("$literal", id["_id"]).Close().Close().Close();
+  };
+  if (!range.through.view().empty()) {
+    out.Open("$expr").OpenArray("$and");
+    bound("$gt", range.through);
+    bound("$lte", range.last);
+    out.Close().Close();
+  }
+  return out.AddAll(filter).Finish();
+}
+
+std::unique_ptr<query::Plan> OpenById(std::shared_ptr<const store::Snapshot> snapshot,
+                                      std::string_view ns, query::Query query, bool ascending) {
+  static const bson::Document up = bson::Builder().Add("_id", 1).Finish();
+  static const bson::Document down = bson::Builder().Add("_id", -1).Finish();
+  static const expr::FieldSet only_id = [] {
+    expr::FieldSet fields;
+    fields.AddPath("_id");
+    return fields;
+  }();
+  query.sort = ascending ? up : down;
+  query.fields = &only_id;
+  return query::Open(std::move(snapshot), ns, query);
+}
+
+const catalog::Collection& Find(const store::Snapshot& snapshot, catalog::CollectionId id) {
+  const store::CollectionView* collection = snapshot.FindCollection(id);
+  if (collection == nullptr) Fail(kQueryPlanKilled, "the collection was dropped");
+  return collection->definition();
+}
+
+}  // namespace
+
+StatementJob::StatementJob(Context& context, Term term, StatementDefinition definition,
+                           bson::Value hint, StatementProgress progress)
+    : context_(context),
+      term_(term),
+      definition_(std::move(definition)),
+      hint_(hint),
+      statement_(definition_.ToStatement()),
+      progress_(std::move(progress)),
+      resuming_(progress_.id != 0),
+      id_(progress_.id),
+      batch_limit_(kBatchDocuments),
+      cadence_(context.company) {}
+
+void StatementJob::Start(Ended ended) {
+  ended_ = std::move(ended);
+  context_.pool.Post([self = shared_from_this()] { self->Run(); });
+}
+
+void StatementJob::Stop(const Error& reason) {
+  const std::lock_guard lock(mutex_);
+  if (!stop_) stop_ = reason;
+  operation_.Kill();
+}
+
+void StatementJob::Run() {
+  if (context_.replica.WritableTerm() != term_) return ended_(NotPrimaryError(), progress_, 0);
+  try {
+    operation_.SetInline(false);
+    const Operation::Scope scope(operation_);
+    while (!progress_.finished_ms) Step();
+  } catch (const Wait& wait) {
+    return wait.position != 0 ? RunAfter(wait.position) : RunAfter(kWaitPause);
+  } catch (const Error& error) {
+    if (context_.replica.WritableTerm() != term_) return ended_(NotPrimaryError(), progress_, 0);
+    LogWarning("a large statement on {} will try again: {}", progress_.ns, error.what());
+    plan_.reset();
+    return RunAfter(kFaultPause);
+  }
+  plan_.reset();
+  context_.Confirm(term_, position_, position_ != 0,
+                   [self = shared_from_this()](const std::optional<Error>& error) {
+                     self->ended_(error, self->progress_, self->position_);
+                   });
+}
+
+void StatementJob::RunAfter(Position position) {
+  context_.replica.AwaitCommitted(term_, position,
+                                  [self = shared_from_this()](const std::optional<Error>& error) {
+                                    // The wait fails on a full disk too, where the term goes on.
+                                    if (error) return self->RunAfter(kWaitPause);
+                                    self->context_.pool.Post([self] { self->Run(); });
+                                  });
+}
+
+void StatementJob::RunAfter(Clock::duration pause) {
+  context_.replica.AwaitApplied(std::numeric_limits<Position>::max(), Clock::now() + pause,
+                                [self = shared_from_this()](const std::optional<Error>&) {
+                                  self->context_.pool.Post([self] { self->Run(); });
+                                });
+}
+
+// The error that ends the statement, if `work` meets one.
+std::optional<Error> StatementJob::Attempt(const std::function<void()>& work) {
+  try {
+    return StatementErrorOf([&] {
+      operation_.Check();
+      work();
+    });
+  } catch (const Error&) {
+    const std::lock_guard lock(mutex_);
+    if (!stop_) throw;
+    return stop_;
+  }
+}
+
+// Logs one entry, unless it meets a conflict.
+void StatementJob::Step() {
+  if (context_.replica.Congested()) throw Wait{0, "the set is overloaded"};
+  if (const Position position = cadence_.Blocker(context_.replica.applied())) {
+    throw Wait{position, "the set is overloaded"};
+  }
+  // Before the draft is opened, since the overlay keeps all that is logged while one is.
+  std::optional<Error> error = Attempt([&] {
+    progress_.ns = Find(*context_.store.Current(), progress_.collection).ns;  // It may be renamed.
+    if (!plan_) Plan();
+    while (walk_->wants_more() && walk_->ahead().size() < kBatchDocuments) {
+      walk_->Offer(plan_->Next(operation_));
+    }
+  });
+  StatementProgress next = progress_;
+  const std::string ns = next.ns;
+  Draft draft(context_.sequencer, term_, ns);
+  if (!error && next.id != 0) {
+    const auto& rules = draft.basis().rules;
+    if (!rules || rules->collection().id != next.collection) return;
+    error = Attempt([&] { Visit(draft, next); });
+  }
+  const auto visited = static_cast<size_t>(next.visited - progress_.visited);
+  if (visited > 0) next.range = walk_->After(visited);
+  if (error || walk_->EndsAfter(visited)) {
+    next.finished_ms = WallMillis();
+    next.error = std::move(error);
+  }
+  if (next.id == 0 && next.finished_ms) {
+    progress_ = std::move(next);
+  } else if (Log(draft, std::move(next)) && visited > 0) {
+    walk_->Advance(visited);
+  }
+}
+
+void StatementJob::Plan() {
+  const auto variables = expr::Variables::FromLet(definition_.let, definition_.now_millis);
+  action_.emplace(definition_.verb, statement_, variables);
+  unvisited_spec_ = Within(progress_.range, statement_.filter);
+  unvisited_ = filter::Filter::Parse(unvisited_spec_, variables);
+  const std::shared_ptr<const store::Snapshot> snapshot = context_.store.Current();
+  const std::string_view ns = Find(*snapshot, progress_.collection).ns;
+  query::Query query{.filter = &unvisited_,
+                     .sort_options = {.spill_directory = context_.options.spill_directory}};
+  if (progress_.id == 0) {
+    query.hint = hint_;  // Later, its index may be gone.
+    progress_.total = query::Count(snapshot, ns, query, operation_);
+    const auto greatest = OpenById(snapshot, ns, {.limit = 1}, /*ascending=*/false);
+    if (const auto document = greatest->Next(operation_)) {
+      progress_.range.last = bson::Builder().Add("_id", (*document)["_id"]).Finish();
+    }
+  }
+  plan_ = OpenById(snapshot, ns, query, /*ascending=*/true);
+  walk_.emplace(progress_.range);
+}
+
+// If it throws, `next` still agrees with `draft`.
+void StatementJob::Visit(Draft& draft, StatementProgress& next) {
+  for (const bson::Document& id : walk_->ahead() | std::views::take(batch_limit_)) {
+    if (draft.weight() >= cadence_.EntryWeight()) return;
+    const auto result = RunOn(draft, *action_, bson::Key(id["_id"])).value_or(StatementResult{});
+    ++next.visited;
+    next.matched += result.matched;
+    next.modified += result.modified;
+  }
+}
+
+bool StatementJob::Log(Draft& draft, StatementProgress next) {
+  next.resumes += resuming_ ? 1 : 0;
+  next.id == 0 ? StageStart(draft, definition_, next) : StageProgress(draft, next);
+  id_ = next.id;  // Before anyone can see it in the store.
+  const size_t weight = draft.weight();
+  const Sequenced sequenced = draft.Submit();
+  if (sequenced.verdict != Verdict::kAccepted) {
+    id_ = progress_.id;
+    if (sequenced.verdict == Verdict::kHeldBack) throw HeldBack();
+    batch_limit_ = std::max<size_t>(batch_limit_ / 2, 1);
+    return false;
+  }
+  batch_limit_ = std::min(batch_limit_ * 2, kBatchDocuments);
+  cadence_.Logged(sequenced.position, weight);
+  position_ = sequenced.position;
+  progress_ = std::move(next);
+  resuming_ = false;
+  return true;
+}
+
+}  // namespace underway::write

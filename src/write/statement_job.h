@@ -1,0 +1,77 @@
+// Runs a statement that is too large to be atomic, within one term, in order of _id. It picks its
+// documents at one snapshot, and checks each again when its turn comes.
+//
+// Invariant: each entry holds the progress that its documents make, so no failure repeats or skips
+// a document. Only an error of the statement's own, or Stop, ends it early: after anything else it
+// goes on, here or on the next leader.
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <mutex>
+
+#include "query/find.h"
+#include "write/action.h"
+#include "write/statement_record.h"
+
+namespace underway::write {
+
+struct Context;
+
+class StatementJob : public std::enable_shared_from_this<StatementJob> {
+ public:
+  // With an error, the term ended first. Otherwise `progress` has committed at `position`, or has
+  // no id and was never logged.
+  using Ended = std::function<void(const std::optional<Error>& error,
+                                   const StatementProgress& progress, Position position)>;
+
+  // A `progress` without an id is yet to start. `hint` may be missing.
+  StatementJob(Context& context, Term term, StatementDefinition definition, bson::Value hint,
+               StatementProgress progress);
+
+  // `ended` runs once, on any thread.
+  void Start(Ended ended);
+
+  // These are thread-safe.
+  Term term() const { return term_; }
+  int64_t id() const { return id_; }
+  // Makes it end with `reason`, unless it finishes first.
+  void Stop(const Error& reason);
+  // Cuts a long scan short once the term is over.
+  void Interrupt() { operation_.Kill(); }
+
+ private:
+  void Run();
+  void RunAfter(Position position);
+  void RunAfter(Clock::duration pause);
+  void Step();
+  void Plan();
+  void Visit(Draft& draft, StatementProgress& next);
+  std::optional<Error> Attempt(const std::function<void()>& work);
+  bool Log(Draft& draft, StatementProgress next);
+
+  Context& context_;
+  const Term term_;
+  const StatementDefinition definition_;
+  const bson::OwnedValue hint_;
+  Statement statement_;
+  StatementProgress progress_;  // As of the end of the log.
+  Position position_ = 0;       // Of the last entry that it logged.
+  bool resuming_;
+  std::atomic<int64_t> id_;
+  Ended ended_;
+
+  Operation operation_;
+  std::optional<Action> action_;
+  bson::Document unvisited_spec_;
+  filter::Filter unvisited_;  // The statement's filter, among the documents still to visit.
+  std::unique_ptr<query::Plan> plan_;
+  std::optional<effect::IdWalk> walk_;
+  size_t batch_limit_;  // It halves at a conflict, so that hot documents pass.
+  Cadence cadence_;
+
+  std::mutex mutex_;
+  std::optional<Error> stop_;
+};
+
+}  // namespace underway::write

@@ -1,0 +1,170 @@
+#include "write/statement_jobs.h"
+
+#include <algorithm>
+
+#include "base/logging.h"
+#include "bson/builder.h"
+#include "write/context.h"
+#include "write/statement_job.h"
+
+namespace underway::write {
+namespace {
+
+// Drivers show the counts of a statement that failed only if the error itself holds them.
+Error WithCounts(const Error& error, const StatementProgress& progress) {
+  bson::Builder details;
+  if (!error.details().empty()) details.AddAll(bson::View(error.details()));
+  details.Add("n", progress.matched).Add("nModified", progress.modified);
+  return {error.code(),
+          fmt::format("{} (the statement stopped after changing {} documents)", error.what(),
+                      progress.changed()),
+          details.Finish().Release()};
+}
+
+Outcome ToOutcome(const std::optional<Error>& error, const StatementProgress& progress,
+                  Position position) {
+  if (error && progress.id == 0) return {.error = error};
+  if (error) {
+    return {.error = Error(Code::kInterruptedDueToReplStateChange,
+                           fmt::format("{}. The set finishes this statement by itself if listJobs "
+                                       "with all: true shows it, as job {}",
+                                       error->what(), progress.id))};
+  }
+  Outcome outcome{.results = {{progress.matched, progress.modified}}, .position = position};
+  if (progress.error) {
+    (EndsRequest(progress.error->code()) ? outcome.error : outcome.results[0].error) =
+        WithCounts(*progress.error, progress);
+  }
+  return outcome;
+}
+
+}  // namespace
+
+void StatementJobs::Start(Term term, catalog::CollectionId collection, const Request& request,
+                          size_t number, const expr::Variables& variables, const Operation& client,
+                          std::function<void(Outcome)> done) {
+  const Statement& statement = request.statements[number];
+  const auto job = std::make_shared<StatementJob>(
+      context_, term, StatementDefinition(request.verb, statement, request.let, variables),
+      statement.hint,
+      StatementProgress{.verb = request.verb,
+                        .ns = request.ns,
+                        .collection = collection,
+                        .digest = StatementDigest(statement, request.let),
+                        .started_ms = WallMillis()});
+  std::unique_lock lock(mutex_);
+  const auto entry = entries_.insert(entries_.end(), {job, &client});
+  lock.unlock();
+  Stop(client);  // In case it was killed before it was listed.
+  job->Start([this, entry, done = std::move(done)](const auto& error, const auto& progress,
+                                                   Position position) {
+    Remove(entry, error);
+    done(ToOutcome(error, progress, position));
+  });
+}
+
+void StatementJobs::AwaitEarlier(const Basis& basis, const Statement& statement, bson::View let) {
+  if (!basis.rules) return;
+  std::unique_lock lock(mutex_);
+  const auto inherited = [](const Entry& entry) { return entry.client == nullptr; };
+  if (resumed_ == basis.term && std::ranges::none_of(entries_, inherited)) return;
+  lock.unlock();
+  for (const StatementProgress& other : ListStatements(*basis.snapshot)) {
+    if (!other.finished_ms && other.collection == basis.rules->collection().id &&
+        other.digest == StatementDigest(statement, let)) {
+      throw Wait{0, "the set is still finishing the same statement: see listJobs"};
+    }
+  }
+}
+
+bool StatementJobs::Stop(const Operation& client) {
+  const std::lock_guard lock(mutex_);
+  const auto entry = std::ranges::find(entries_, &client, &Entry::client);
+  if (entry == entries_.end()) return false;
+  try {
+    client.Check();
+  } catch (const Error& reason) {
+    entry->job->Stop(reason);
+  }
+  return true;
+}
+
+void StatementJobs::Abort(int64_t id, Done done) {
+  const Term term = context_.replica.WritableTerm();
+  std::unique_lock lock(mutex_);
+  if (const auto entry = Find(term, id); entry != entries_.end()) {
+    entry->job->Stop({Code::kInterrupted, "the job was aborted"});
+    return entry->waiters.push_back(std::move(done));
+  }
+  const bool ended = term != 0 && resumed_ == term;
+  lock.unlock();
+  done(ended ? Error(Code::kIllegalOperation, fmt::format("job {} has ended", id))
+             : NotPrimaryError());
+}
+
+void StatementJobs::OnTermChange() {
+  const Term term = context_.replica.WritableTerm();
+  std::unique_lock lock(mutex_);
+  for (const Entry& entry : entries_) {
+    if (entry.job->term() != context_.replica.WritableTerm()) entry.job->Interrupt();
+  }
+  if (term == 0) resumed_ = 0;
+  if (term == resumed_) return;
+  lock.unlock();
+  context_.quick.Post([this, term] {
+    try {
+      Resume(term);
+    } catch (const Error& error) {
+      LogError("cannot resume the large statements: {}", error.what());
+    }
+  });
+}
+
+void StatementJobs::Resume(Term term) {
+  std::vector<Entries::iterator> resumed;
+  {
+    // A job leaves `entries_` only once the store shows its end, so this finds none twice.
+    const std::lock_guard lock(mutex_);
+    if (resumed_ == term || context_.replica.WritableTerm() != term) return;
+    const std::shared_ptr<const store::Snapshot> snapshot = context_.store.Current();
+    Entries found;
+    for (StatementProgress& progress : ListStatements(*snapshot)) {
+      if (progress.finished_ms || Find(term, progress.id) != entries_.end()) continue;
+      LogInfo("job {}: resuming a statement on {}", progress.id, progress.ns);
+      StatementDefinition definition = ReadDefinition(*snapshot, progress.id);
+      found.push_back({std::make_shared<StatementJob>(context_, term, std::move(definition),
+                                                      bson::Value(), std::move(progress))});
+      resumed.push_back(std::prev(found.end()));
+    }
+    entries_.splice(entries_.end(), found);
+    resumed_ = term;
+  }
+  for (const Entries::iterator entry : resumed) {
+    entry->job->Start(
+        [this, entry](const auto& error, const auto&, Position) { Remove(entry, error); });
+  }
+}
+
+void StatementJobs::Remove(Entries::iterator entry, const std::optional<Error>& error) {
+  std::unique_lock lock(mutex_);
+  const Entry removed = std::move(*entry);
+  entries_.erase(entry);
+  lock.unlock();
+  for (const Done& waiter : removed.waiters) waiter(error);
+}
+
+StatementJobs::Entries::iterator StatementJobs::Find(Term term, int64_t id) {
+  return std::ranges::find_if(entries_, [&](const Entry& entry) {
+    return entry.job->term() == term && entry.job->id() == id;
+  });
+}
+
+std::vector<bson::Document> ListStatementJobs(const store::Snapshot& snapshot, bool all) {
+  std::vector<bson::Document> listed;
+  for (const StatementProgress& progress : ListStatements(snapshot)) {
+    if (all || !progress.finished_ms) listed.push_back(DescribeStatement(progress));
+  }
+  return listed;
+}
+
+}  // namespace underway::write

@@ -1,0 +1,75 @@
+// The statements too large to be atomic that this member runs. Thread-safe.
+//
+// Invariant: in each term that it leads, every unfinished statement in the log has one job here.
+#pragma once
+
+#include <functional>
+#include <list>
+#include <memory>
+#include <mutex>
+#include <vector>
+
+#include "base/error.h"
+#include "base/operation.h"
+#include "catalog/catalog.h"
+#include "write/request.h"
+
+namespace underway::expr {
+class Variables;
+}
+namespace underway::store {
+class Snapshot;
+}
+
+namespace underway::write {
+
+struct Basis;
+struct Context;
+class StatementJob;
+
+class StatementJobs {
+ public:
+  explicit StatementJobs(Context& context) : context_(context) {}
+
+  // Runs statement `number` of a request. `done` gets its one result, or the request's error.
+  // `client` must live until then.
+  void Start(Term term, catalog::CollectionId collection, const Request& request, size_t number,
+             const expr::Variables& variables, const Operation& client,
+             std::function<void(Outcome)> done);
+
+  // Throws Wait while the same statement, from an earlier leader, is being finished. Its client
+  // takes it to have failed, and what it writes after a repeat must not be changed again.
+  void AwaitEarlier(const Basis& basis, const Statement& statement, bson::View let);
+
+  // If `client`, which is killed or past its deadline, is running such a statement: stops it and
+  // returns true. The request then ends by itself, and says how many documents it changed.
+  bool Stop(const Operation& client);
+
+  // Stops a job, on the leader. `done` runs once it has ended.
+  void Abort(int64_t id, Done done);
+
+  // Call it when a term begins or ends: takes over what earlier leaders left, or lets go.
+  void OnTermChange();
+
+ private:
+  struct Entry {
+    std::shared_ptr<StatementJob> job;
+    const Operation* client = nullptr;  // Null if an earlier leader began it.
+    std::vector<Done> waiters;
+  };
+  using Entries = std::list<Entry>;
+
+  void Resume(Term term);
+  void Remove(Entries::iterator entry, const std::optional<Error>& error);
+  Entries::iterator Find(Term term, int64_t id);
+
+  Context& context_;
+  std::mutex mutex_;
+  Entries entries_;
+  Term resumed_ = 0;  // The term whose unfinished statements are all in `entries_`.
+};
+
+// Their entries of listJobs, on any member. With `all`, those that ended in the last hour too.
+std::vector<bson::Document> ListStatementJobs(const store::Snapshot& snapshot, bool all);
+
+}  // namespace underway::write

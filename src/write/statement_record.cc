@@ -1,0 +1,140 @@
+#include "write/statement_record.h"
+
+#include <algorithm>
+
+#include "base/coding.h"
+#include "bson/record.h"
+#include "write/sessions.h"
+
+namespace underway::write {
+
+void Fields(StatementDefinition& d, auto&& field) {
+  field("verb", d.verb);
+  field("filter", d.filter);
+  field("update", d.update);
+  field("arrayFilters", d.array_filters);
+  field("let", d.let);
+  field("now", d.now_millis);
+}
+
+void Fields(StatementProgress& p, auto&& field) {
+  field("id", p.id);
+  field("verb", p.verb);
+  field("ns", p.ns);
+  field("collection", p.collection);
+  field("digest", p.digest);
+  field("through", p.range.through);
+  field("last", p.range.last);
+  field("total", p.total);
+  field("visited", p.visited);
+  field("matched", p.matched);
+  field("modified", p.modified);
+  field("resumes", p.resumes);
+  field("started", p.started_ms);
+  field("finished", p.finished_ms);
+  field("error", p.error);
+}
+
+namespace {
+
+constexpr int32_t kVersion = 1;
+constexpr std::string_view kDefinitionTag = "\xff\xffsd";
+constexpr std::string_view kProgressTag = "\xff\xffsp";
+// A session's key is longer: it begins with a UUID, which may begin with anything.
+constexpr size_t kKeyBytes = kProgressTag.size() + sizeof(int64_t);
+
+std::string KeyOf(std::string_view tag, int64_t id) {
+  std::string key(tag);
+  PutFixed(key, id);
+  return key;
+}
+
+template <class T>
+T Decode(std::string_view record) {
+  return bson::DecodeRecord<T>(BodyOfRecord(record), kVersion, "a large statement's record");
+}
+
+}  // namespace
+
+StatementDefinition::StatementDefinition(Verb verb, const Statement& statement, bson::View let,
+                                         const expr::Variables& variables)
+    : verb(verb),
+      filter(statement.filter),
+      update(bson::Builder().Add("u", statement.update).Finish()),
+      array_filters(statement.array_filters),
+      now_millis(variables.NowMillis()) {
+  bson::Builder values;
+  for (const bson::Element& variable : let) {
+    const bson::Value value = variables.Find(variable.name).value_or(bson::Value());
+    value.missing() ? values.Add(variable.name, "$$REMOVE")
+                    : values.Open(variable.name).Add("$literal", value).Close();
+  }
+  this->let = values.Finish();
+}
+
+Statement StatementDefinition::ToStatement() const {
+  return {.filter = filter, .update = update["u"], .array_filters = array_filters, .multi = true};
+}
+
+uint64_t StatementDigest(const Statement& statement, bson::View let) {
+  uint64_t digest = 0;
+  for (const std::string_view part : {statement.filter.bytes(), statement.update.bytes(),
+                                      statement.array_filters.bytes(), let.bytes()}) {
+    digest = Checksum(part, digest);
+  }
+  return digest;
+}
+
+void StageStart(Draft& draft, const StatementDefinition& definition, StatementProgress& progress) {
+  progress.id = kFirstStatementJob + static_cast<int64_t>(draft.basis().snapshot->position());
+  while (draft.GetSession(KeyOf(kProgressTag, progress.id))) ++progress.id;
+  draft.StageSession(KeyOf(kDefinitionTag, progress.id),
+                     MakeRecord(kNeverExpires, bson::EncodeRecord(definition, kVersion).bytes()));
+  StageProgress(draft, progress);
+}
+
+void StageProgress(Draft& draft, const StatementProgress& progress) {
+  if (progress.finished_ms) draft.StageSession(KeyOf(kDefinitionTag, progress.id), "");
+  const Position age = progress.finished_ms ? draft.basis().snapshot->position() : kNeverExpires;
+  draft.StageSession(KeyOf(kProgressTag, progress.id),
+                     MakeRecord(age, bson::EncodeRecord(progress, kVersion).bytes()));
+}
+
+StatementDefinition ReadDefinition(const store::Snapshot& snapshot, int64_t id) {
+  const auto record = snapshot.SessionRecord(KeyOf(kDefinitionTag, id));
+  if (!record) Fail(Code::kDataCorruptionDetected, "job {} has lost its statement", id);
+  return Decode<StatementDefinition>(*record);
+}
+
+std::vector<StatementProgress> ListStatements(const store::Snapshot& snapshot) {
+  std::vector<StatementProgress> statements;
+  for (auto cursor = snapshot.ScanSessionRecords(store::KeyRange::Within(kProgressTag));
+       cursor.Valid(); cursor.Next()) {
+    if (cursor.key().size() != kKeyBytes) continue;
+    statements.push_back(Decode<StatementProgress>(cursor.value()));
+  }
+  std::ranges::sort(statements, {}, &StatementProgress::id);
+  return statements;
+}
+
+bson::Document DescribeStatement(const StatementProgress& progress) {
+  const bool done = progress.finished_ms && !progress.error;
+  const int64_t total = done ? progress.visited : std::max(progress.total, progress.visited);
+  const double share = static_cast<double>(progress.visited) / std::max<double>(total, 1);
+  bson::Builder out;
+  out.Add("id", progress.id).Add("kind", progress.verb == Verb::kDelete ? "delete" : "update");
+  out.Add("ns", progress.ns).Add("started", bson::Date{progress.started_ms});
+  out.Add("phase", done ? "done" : progress.error ? "aborted" : "write");
+  out.Add("docsDone", progress.visited).Add("docsTotal", total);
+  out.Add("percent", done ? 100.0 : 100 * share);
+  out.Add("docsMatched", progress.matched).Add("docsChanged", progress.changed());
+  out.Add("docsRedone", int64_t{0}).Add("resumes", progress.resumes);
+  if (progress.finished_ms) out.Add("finished", bson::Date{*progress.finished_ms});
+  if (progress.error) {
+    out.Add("error", progress.error->what());
+    out.Add("code", static_cast<int32_t>(progress.error->code()));
+  }
+  return out.Finish();
+}
+
+}  // namespace underway::write

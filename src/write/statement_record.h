@@ -1,0 +1,74 @@
+// What the log says of a statement that is too large to be atomic: what it does, and how far it
+// has come. Both are stored among the session records, so they change with an entry's documents,
+// and travel with a copy of the store.
+//
+// Invariant: a running statement has a definition. It has visited every document that it picked up
+// to `range.through`, once, and none after it.
+#pragma once
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "effect/id_walk.h"
+#include "write/draft.h"
+#include "write/request.h"
+
+namespace underway::write {
+
+// Their ids begin here, far above those of the catalog's jobs.
+inline constexpr int64_t kFirstStatementJob = 1'000'000'000;
+
+// A multi statement that owns its bytes, and means the same on any member at any time.
+struct StatementDefinition {
+  StatementDefinition() = default;
+  StatementDefinition(Verb verb, const Statement& statement, bson::View let,
+                      const expr::Variables& variables);
+  // Borrows the definition.
+  Statement ToStatement() const;
+
+  Verb verb = Verb::kUpdate;
+  bson::Document filter;
+  bson::Document update;  // {u: operators or a pipeline}
+  bson::Document array_filters;
+  bson::Document let;  // Evaluated, since it may hold $rand.
+  int64_t now_millis = 0;
+};
+
+struct StatementProgress {
+  int64_t id = 0;
+  Verb verb = Verb::kUpdate;
+  std::string ns;
+  catalog::CollectionId collection = 0;
+  uint64_t digest = 0;  // See StatementDigest.
+  effect::IdRange range;
+  int64_t total = 0;  // The documents that matched at the start.
+  int64_t visited = 0;
+  int64_t matched = 0;
+  int64_t modified = 0;
+  int64_t resumes = 0;
+  int64_t started_ms = 0;
+  std::optional<int64_t> finished_ms;
+  std::optional<Error> error;  // Why it stopped early.
+
+  int64_t changed() const { return verb == Verb::kDelete ? matched : modified; }
+};
+
+// Equal for a statement that is sent again.
+uint64_t StatementDigest(const Statement& statement, bson::View let);
+
+// Gives `progress` an unused id, and stages both.
+void StageStart(Draft& draft, const StatementDefinition& definition, StatementProgress& progress);
+// A finished statement loses its definition, and its progress expires as a session's records do.
+void StageProgress(Draft& draft, const StatementProgress& progress);
+
+// Of a statement that is known to be running.
+StatementDefinition ReadDefinition(const store::Snapshot& snapshot, int64_t id);
+
+// The running statements, and those that ended within about an hour.
+std::vector<StatementProgress> ListStatements(const store::Snapshot& snapshot);
+
+// An entry of listJobs.
+bson::Document DescribeStatement(const StatementProgress& progress);
+
+}  // namespace underway::write

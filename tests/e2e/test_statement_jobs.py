@@ -1,0 +1,141 @@
+"""A statement too large to be atomic runs as a job. tests/faults/test_statements.py strikes it."""
+
+import datetime
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+from bson import ObjectId
+from hammer import Hammer
+from harness import underway, wait_until
+from pymongo.errors import DuplicateKeyError, ExecutionTimeout, OperationFailure
+from statement_tools import ROWS, SMALL_ATOMIC, counts, load, running, slow_increment
+
+
+@pytest.fixture(scope="module")
+def shared_set(make_module_set):
+    return make_module_set(3, SMALL_ATOMIC)
+
+
+def last_job(members):
+    return members.leader().jobs(all=True)[-1]
+
+
+def await_midway(member):
+    return wait_until(lambda: running(member, done_at_least=1), "the statement", interval=0.005)
+
+
+@pytest.mark.parametrize("clustered", [False, True])
+def test_it_changes_each_document_once(shared_set, db, clustered):
+    load(db.c).create_index("n")
+    if clustered:
+        underway("migrate", "--uri", shared_set.uri, db.c.full_name, "--to", 2, "--cluster-by", "n")
+    with Hammer(lambda: db.c.update_one({"_id": 5000}, {"$inc": {"hits": 1}})) as hammer:
+        assert db.c.update_many({"n": {"$gte": 0}}, {"$inc": {"n": 1}}).modified_count == ROWS
+    assert counts(db.c) == {1: ROWS}
+    assert db.c.find_one({"_id": 5000})["hits"] == hammer.calls
+    job = last_job(shared_set)
+    assert (job["kind"], job["phase"], job["percent"]) == ("update", "done", 100)
+    assert job["docsDone"] == job["docsTotal"] == job["docsChanged"] == ROWS
+    listing = underway("jobs", "list", "--all", "--uri", shared_set.uri).stdout
+    assert f"Job {job['id']}: update of {db.c.full_name}" in listing
+
+
+def test_a_delete_takes_ids_of_every_type(shared_set, db):
+    makers = [int, float, str, lambda i: {"k": i}, lambda i: ObjectId()]
+    ids = [None, True, *(makers[i % 5](i) for i in range(2 * ROWS))]
+    db.c.insert_many(
+        {"_id": [id_, {"long": "x" * 500, "i": i}][i % 3 == 2], "odd": i % 2}
+        for i, id_ in enumerate(ids)
+    )
+    db.c.update_many({}, {"$set": {"pad": "x" * 500}})
+    assert (
+        db.c.delete_many({"odd": {"$gte": 0}, "_id": {"$ne": None}}).deleted_count == len(ids) - 1
+    )
+    assert db.c.distinct("_id") == [None]
+    assert (last_job(shared_set)["kind"], last_job(shared_set)["docsChanged"]) == (
+        "delete",
+        len(ids) - 1,
+    )
+
+
+def test_a_duplicate_key_stops_it_with_a_count(shared_set, db):
+    load(db.c).update_one({"_id": 4000}, {"$set": {"twin": 7}})
+    db.c.create_index("code", unique=True, sparse=True)
+    with pytest.raises(DuplicateKeyError, match="after changing 4000 documents") as failure:
+        db.c.update_many({}, [{"$set": {"n": 1, "code": {"$ifNull": ["$twin", "$_id"]}}}])
+    assert failure.value.details["nModified"] == 4000
+    assert counts(db.c) == {1: 4000, 0: ROWS - 4000}
+    assert (last_job(shared_set)["phase"], last_job(shared_set)["code"]) == ("aborted", 11000)
+
+
+@pytest.mark.parametrize("how", ["killOp", "controlJob", "drop"])
+def test_an_operator_stops_it_with_a_count(shared_set, db, how):
+    load(db.c)
+    leader, admin = shared_set.leader(), shared_set.client.admin
+    with ThreadPoolExecutor(1) as pool:
+        statement = pool.submit(slow_increment, db.c)
+        job = await_midway(leader)
+        if how == "killOp":
+            (op,) = admin.command({"currentOp": 1, "command.update": "c"})["inprog"]
+            admin.command("killOp", op=op["opid"])
+        elif how == "controlJob":
+            admin.command("controlJob", job["id"], action="abort")
+        else:
+            db.c.drop()
+        error = statement.exception()
+    details = error.details if error else statement.result()["writeErrors"][0]
+    changed = details["nModified"]
+    assert details["code"] == (175 if how == "drop" else 11601)
+    assert 0 < changed < ROWS
+    assert counts(db.c) == ({} if how == "drop" else {1: changed, 0: ROWS - changed})
+    assert (last_job(shared_set)["phase"], last_job(shared_set)["docsChanged"]) == (
+        "aborted",
+        changed,
+    )
+    with pytest.raises(OperationFailure, match="can only be aborted"):
+        admin.command("controlJob", job["id"], action="pause")
+
+
+def test_its_time_limit_stops_it_with_a_count(shared_set, db):
+    load(db.c)
+    for limit_ms in (100 * 1.5**step for step in range(20)):
+        with pytest.raises(ExecutionTimeout) as failure:
+            slow_increment(db.c, maxTimeMS=int(limit_ms))
+        changed = failure.value.details.get("nModified", 0)
+        assert db.c.count_documents({"n": 1}) == changed
+        if changed:
+            break
+    assert not shared_set.leader().jobs()
+
+
+def test_a_successor_finishes_the_same_statement(make_set):
+    """With its variables, on its documents, and with no second look at those it has changed."""
+    members = make_set(3, SMALL_ATOMIC)
+    db, leader = members.client.shop, members.leader()
+    load(db.c).create_index("pad")
+    slow = {"$size": {"$map": {"input": {"$range": [0, {"$add": [8000, "$n"]}]}, "in": 0}}}
+    update = {
+        "q": {"$expr": {"$divide": [1, {"$subtract": [1, "$n"]}]}},
+        "u": [{"$set": {"n": {"$min": [1, slow]}, "at": "$$NOW", "lot": "$$lot"}}],
+        "multi": True,
+        "hint": "pad_1",
+    }
+    began = datetime.datetime.now(datetime.UTC).replace(tzinfo=None, microsecond=0)
+    with ThreadPoolExecutor(1) as pool:
+        statement = pool.submit(
+            db.command, "update", "c", updates=[update], let={"lot": {"$rand": {}}}
+        )
+        await_midway(leader)
+        db.c.insert_one({"_id": "later", "n": 0})
+        db.c.drop_index("pad_1")
+        leader.kill()
+        assert statement.exception()
+    # A repeat waits for it, and only then finds that its index is gone.
+    (error,) = wait_until(
+        lambda: db.command("update", "c", updates=[update], let={"lot": {"$rand": {}}})
+    )["writeErrors"]
+    assert "hint" in error["errmsg"]
+    assert counts(db.c) == {1: ROWS, 0: 1}
+    (at,) = db.c.distinct("at")
+    assert at >= began and len(db.c.distinct("lot")) == 1
+    assert (last_job(members)["phase"], last_job(members)["resumes"]) == ("done", 1)
