@@ -90,7 +90,8 @@ struct Job {
   bool paused = false;
   int64_t docs_per_second = 0;  // For each member, in every phase. 0 is unlimited.
   std::set<MemberId> votes;     // Complete and durable, or switched to the new format.
-  std::set<MemberId> slots;     // Whose turn it is to migrate.
+  std::set<MemberId> slots;     // Who may copy and switch, in a migration.
+  std::set<MemberId> copiers;   // Who may copy though short of space. Release 0.3.1 ignores it.
   int64_t started_ms = 0;
   int64_t finished_ms = 0;
   std::optional<Error> error;  // Why it was aborted.

@@ -153,7 +153,9 @@ class Editor {
     }
     result.changed = change.complete ? job.votes.insert(change.member).second
                                      : job.votes.erase(change.member) > 0;
-    if (result.changed) job.slots.erase(change.member);
+    if (!result.changed) return;
+    job.slots.erase(change.member);
+    job.copiers.erase(change.member);
   }
 
   void operator()(const LapseVotes& change) {
@@ -165,7 +167,10 @@ class Editor {
   }
 
   void operator()(const AssignSlots& change) {
-    result.changed = std::exchange(Running(change.job).slots, change.members) != change.members;
+    Job& job = Running(change.job);
+    result.changed = job.slots != change.members || job.copiers != change.copiers;
+    job.slots = change.members;
+    job.copiers = change.copiers;
   }
 
   void operator()(const Enforce& change) {
@@ -295,6 +300,7 @@ class Editor {
     job.state = state;
     job.finished_ms = wall_ms_;
     job.slots.clear();
+    job.copiers.clear();
     result.changed = true;
   }
 

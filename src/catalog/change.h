@@ -57,6 +57,7 @@ struct LapseVotes {
 struct AssignSlots {
   JobId job = 0;
   std::set<MemberId> members;
+  std::set<MemberId> copiers;
 };
 struct Enforce {
   JobId job = 0;

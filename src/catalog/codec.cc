@@ -50,6 +50,7 @@ void Fields(Job& job, auto&& field) {
   field("docsPerSecond", job.docs_per_second);
   field("votes", job.votes);
   field("slots", job.slots);
+  field("copiers", job.copiers);
   field("started", job.started_ms);
   field("finished", job.finished_ms);
   field("error", job.error);
@@ -108,6 +109,7 @@ void Fields(LapseVotes& change, auto&& field) { field("member", change.member); 
 void Fields(AssignSlots& change, auto&& field) {
   field("job", change.job);
   field("members", change.members);
+  field("copiers", change.copiers);
 }
 
 void Fields(Enforce& change, auto&& field) { field("job", change.job); }

@@ -1,7 +1,9 @@
-// A member's side of coordination: what it reports, and what it may do.
+#include "coordinator/report.h"
+
+#include <algorithm>
+
 #include "base/coding.h"
 #include "bson/record.h"
-#include "coordinator/coordinator.h"
 
 namespace underway::coordinator {
 
@@ -11,6 +13,8 @@ void Fields(Progress& progress, auto&& field) {
   field("verdictClean", progress.verdict_clean);
   field("stalled", progress.stalled);
   field("percent", progress.percent);
+  field("need", progress.need);
+  field("work", progress.work);
 }
 
 void Fields(Report& report, auto&& field) {
@@ -64,11 +68,27 @@ bool WantsVerdict(const View& view, const catalog::Job& job) {
   return progress.complete && !progress.objection;
 }
 
-// Once the job has committed, only members that were away are left: a minority, who need no turns.
-bool MayMigrate(const catalog::Catalog& catalog, const catalog::Collection& collection,
-                const MemberId& self) {
+// Once the job has committed, only members that were away or slow are left: a minority, who need no
+// turns.
+Turns TurnsOf(const catalog::Catalog& catalog, const catalog::Collection& collection,
+              const MemberId& self) {
   const catalog::Job* job = catalog.FindJob(collection.migration);
-  return job == nullptr || !job->running() || job->slots.contains(self);
+  if (job == nullptr || !job->running() || job->slots.contains(self)) return {};
+  return {.copy = job->copiers.contains(self), .to_switch = false};
+}
+
+const Progress& ProgressOf(const Reports& reports, const MemberId& member, catalog::JobId job) {
+  static const Progress kNone;
+  if (!reports.contains(member)) return kNone;
+  const auto& progress = reports.at(member)->progress;
+  const auto found = progress.find(job);
+  return found == progress.end() ? kNone : found->second;
+}
+
+bool IsMajority(const View& view, const std::set<MemberId>& members) {
+  const auto count =
+      std::ranges::count_if(members, [&](const MemberId& m) { return view.voters.contains(m); });
+  return 2 * static_cast<size_t>(count) > view.voters.size();
 }
 
 }  // namespace underway::coordinator

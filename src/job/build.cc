@@ -5,17 +5,23 @@
 #include <utility>
 
 #include "base/logging.h"
+#include "job/digest.h"
 #include "job/drain.h"
 
 namespace underway::job {
 
-Builder::Builder(const Context& context, const Work& work)
+Builder::Builder(const Context& context, const Work& work, AwaitSwitch await_switch)
     : context_(context),
       store_(context.store),
       work_(work),
+      await_switch_(std::move(await_switch)),
       files_(FilesOf(store_, work.record, /*compress=*/migrating())),
       saver_(context) {
   if (!Resume()) Begin();
+  Start();
+}
+
+void Builder::Start() {
   // Once this ends, the scan may read table files alone.
   saver_.Start();
   flushed_mark_ = mark_;
@@ -30,9 +36,9 @@ bool Builder::Advance() {
   } catch (const DamagedSegment& damage) {
     Redo(damage);
   } catch (const Error& error) {
-    // Past the scan, what the store finds damaged is the job's own side buffer.
+    // Past the scan, what the store finds damaged is the job's own side buffer or copy.
     if (error.code() == Code::kDataCorruptionDetected && state_.scan_left.empty()) {
-      Discard(store_, work_);
+      Abandon();
     }
     throw;
   }
@@ -48,14 +54,14 @@ void Builder::Close() {
 bool Builder::Resume() {
   const std::shared_ptr<const store::Snapshot> snapshot = store_.Current();
   const std::vector<store::Target> unfinished =
-      UnfinishedTargets(FindCollection(*snapshot, work_.collection).layout());
+      Unfinished(FindCollection(*snapshot, work_.collection));
   if (unfinished.empty()) return false;
   std::optional<Checkpoint> saved = DecodeCheckpoint(snapshot->JobRecord(work_.record));
   if (!saved || !std::ranges::all_of(unfinished, [&](const store::Target& target) {
         return std::ranges::count(saved->targets, target.prefix) == 1;
       })) {
     LogWarning("job {} has no checkpoint that this release can read, and starts again", work_.job);
-    Discard(store_, work_);
+    Abandon();
     return false;
   }
   state_ = std::move(*saved);
@@ -67,30 +73,63 @@ bool Builder::Resume() {
 
 void Builder::Begin() {
   context_.progress.Rewind(Phase::kQueued, {});
-  mark_ = stages_.First(context_, FindCollection(*store_.Current(), work_.collection), migrating());
+  const std::shared_ptr<const store::Snapshot> snapshot = store_.Current();
+  const store::CollectionView& found = FindCollection(*snapshot, work_.collection);
+  // A copy's documents decide for all of its targets what is skipped.
+  if (!migrating() || !found.layout().next) mark_ = stages_.First(context_, found, migrating());
   store_.Run([&](store::Step& step) {
     const store::CollectionView& collection = FindCollection(step.before(), work_.collection);
     const catalog::Collection& definition = collection.definition();
     if (migrating()) {
-      if (definition.migration == work_.job) step.BeginCopy(definition.id, definition.format);
+      if (definition.migration != work_.job) Fail(Code::kIndexBuildAborted, "the job has ended");
+      if (!collection.layout().next) step.BeginCopy(definition.id, definition.format);
     } else {
       for (const catalog::Index& index : definition.indexes) {
         if (index.job != work_.job || collection.CompleteIndex(index.id) != nullptr) continue;
         step.BeginIndex(definition.id, index.id);
       }
     }
-    state_ = {.job = work_.job, .scan_left = RangeSet(AllKeys())};
-    state_.tally.documents = collection.count();
-    for (const store::Target& target : UnfinishedTargets(step.layout(definition.id))) {
-      state_.merge_left.Add(SlotRange(state_.targets.size()));
-      state_.targets.push_back(target.prefix);
-    }
-    if (state_.targets.empty()) Fail(Code::kIndexBuildAborted, "the job has ended");
-    state_.drain_left = state_.merge_left;
-    SetMark(step);
-    step.PutJobRecord(work_.record, Encode(state_));
+    BeginPass(step);
   });
   LogInfo("job {} begins, over {} documents", work_.job, state_.tally.documents);
+}
+
+// Of every target that is buffering. A migration may have none, if the indexes of its last pass
+// were dropped.
+void Builder::BeginPass(store::Step& step) {
+  const store::CollectionView& collection = FindCollection(step.before(), work_.collection);
+  if (migrating()) step.ExtendCopy(work_.collection);
+  state_ = {.job = work_.job, .tally = context_.progress.Read().tally, .serial = state_.serial};
+  state_.tally.documents = collection.count();
+  for (const store::Target& target :
+       UnfinishedTargets(collection.definition(), step.layout(work_.collection), work_)) {
+    state_.merge_left.Add(SlotRange(state_.targets.size()));
+    state_.targets.push_back(target.prefix);
+  }
+  if (state_.targets.empty()) {
+    if (!migrating()) Fail(Code::kIndexBuildAborted, "the job has ended");
+    state_.phase = Phase::kDrain;
+    return;
+  }
+  state_.scan_left = RangeSet(AllKeys());
+  state_.drain_left = state_.merge_left;
+  SetMark(step);
+  step.PutJobRecord(work_.record, Encode(state_));
+}
+
+std::vector<store::Target> Builder::Unfinished(const store::CollectionView& collection) const {
+  return UnfinishedTargets(collection.definition(), collection.layout(), work_);
+}
+
+void Builder::Abandon() {
+  const std::shared_ptr<const store::Snapshot> snapshot = store_.Current();
+  const store::CollectionView& collection = FindCollection(*snapshot, work_.collection);
+  Work discard{Work::Kind::kDiscard, work_.record, work_.collection};
+  for (const store::Target& target :
+       migrating() ? collection.layout().next->targets : Unfinished(collection)) {
+    discard.discarded.push_back(target.prefix);
+  }
+  Discard(store_, discard);
 }
 
 // Finds each target as it now is, and gives up the work of those that were dropped.
@@ -103,7 +142,7 @@ void Builder::Bind() {
              .flushed = [this] { return !pinned_ && saver_.saved(); },
              .collection = work_.collection};
   source_.targets.resize(state_.targets.size());
-  source_.new_copy = collection.layout().next;
+  if (migrating()) source_.new_copy = collection.layout().next;
   for (size_t slot = 0; slot < state_.targets.size(); ++slot) {
     if (const store::BoundTarget* bound = collection.FindTarget(state_.targets[slot])) {
       targets_[slot] = bound->target;
@@ -115,7 +154,7 @@ void Builder::Bind() {
       state_.drain_left.Remove(SlotRange(slot));
     }
   }
-  if (UnfinishedTargets(collection.layout()).empty()) {
+  if (!state_.targets.empty() && Unfinished(collection).empty()) {
     Fail(Code::kIndexBuildAborted, "the job's indexes were dropped");
   }
   if (!state_.scan_left.empty() && !scan_cuts_) {
@@ -127,7 +166,7 @@ void Builder::Bind() {
 }
 
 void Builder::NextRound() {
-  if (state_.phase == Phase::kDrain) return Drain();
+  if (state_.phase == Phase::kDrain) return state_.drain_left.empty() ? Conclude() : Drain();
   const bool scanning = !state_.scan_left.empty();
   if (!scanning && state_.phase == Phase::kScan) return Freeze();
   FanIn fan_in = FanInOf(context_.options);
@@ -238,7 +277,31 @@ void Builder::Drain() {
     context_.progress.Set(&Tally::side_records, records);
   }
   DrainRound(context_, targets_, state_.drain_left);
-  state_.drain_left.empty() ? Finish() : Save();
+  state_.drain_left.empty() ? Conclude() : Save();
+}
+
+// Everything is drained.
+void Builder::Conclude() {
+  if (!migrating()) return Finish();
+  if (!FindCollection(*store_.Current(), work_.collection).layout().MissingIndexes().empty()) {
+    return NextPass();
+  }
+  if (!state_.targets.empty()) Record({});  // So that a pause does not drain again.
+  context_.progress.SetPhase(Phase::kVerify);
+  if (CompareCopies(context_, work_.collection) && await_switch_()) Finish();
+}
+
+void Builder::NextPass() {
+  context_.progress.BeginPass();
+  store_.Run([&](store::Step& step) {
+    ForEachTarget(step, &store::Step::Complete);
+    BeginPass(step);
+  });
+  store_.Barrier();  // The scan reads table files alone.
+  LogInfo("job {} copies the indexes that were built meanwhile", work_.job);
+  scan_cuts_.reset();
+  targets_.clear();
+  Start();
 }
 
 void Builder::Finish() {
@@ -301,14 +364,11 @@ void Builder::Save(const Edit& edit) {
 
 void Discard(store::Store& store, const Work& work) {
   store.Run([&](store::Step& step) {
-    if (const store::CollectionView* collection = step.before().FindCollection(work.collection)) {
-      if (collection->layout().next) {
-        step.AbandonCopy(work.collection);
-      } else {
-        for (const store::Target& target : UnfinishedTargets(collection->layout())) {
-          step.AbandonIndex(target.prefix);
-        }
-      }
+    const store::CollectionView* collection = step.before().FindCollection(work.collection);
+    for (const store::Prefix prefix : work.discarded) {
+      const store::BoundTarget* bound = collection ? collection->FindTarget(prefix) : nullptr;
+      if (bound == nullptr) continue;
+      bound->live ? step.AbandonIndex(prefix) : step.AbandonCopy(work.collection);
     }
     step.DeleteJobRecord(work.record);
   });

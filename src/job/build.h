@@ -1,4 +1,6 @@
-// Takes the targets of one build or migration through scan, merge and drain. One thread.
+// Takes the targets of one build or migration through scan, merge and drain. One thread. A
+// migration makes another pass for any index that was built meanwhile, and then compares its
+// copies.
 //
 // Why the result is exact: from the job's first step, apply keeps the latest put or delete of every
 // changed entry in a side buffer. An entry with a side record takes the newest. One without has not
@@ -27,8 +29,11 @@ namespace underway::job {
 // After a throw, use another: it resumes from the last checkpoint.
 class Builder {
  public:
-  // Begins the work, or resumes it. The arguments must outlive it.
-  Builder(const Context& context, const Work& work);
+  // Blocks until a migration whose new copy is whole may switch. False if it is interrupted first.
+  using AwaitSwitch = std::function<bool()>;
+
+  // Begins the work, or resumes it. `context` and `work` must outlive it.
+  Builder(const Context& context, const Work& work, AwaitSwitch await_switch = [] { return true; });
 
   // One round and its checkpoint. False once the result is complete and durable.
   bool Advance();
@@ -43,6 +48,10 @@ class Builder {
   bool migrating() const { return work_.kind == Work::Kind::kMigrate; }
   bool Resume();
   void Begin();
+  void BeginPass(store::Step& step);
+  std::vector<store::Target> Unfinished(const store::CollectionView& collection) const;
+  void Abandon();
+  void Start();
   void Bind();
   void NextRound();
   void Scan();
@@ -54,6 +63,8 @@ class Builder {
   void Consolidate();
   void Merge();
   void Drain();
+  void Conclude();
+  void NextPass();
   void Finish();
   void Redo(const DamagedSegment& damage);
   void ForEachTarget(store::Step& step,
@@ -65,6 +76,7 @@ class Builder {
   const Context& context_;
   store::Store& store_;
   const Work& work_;
+  const AwaitSwitch await_switch_;
   const SegmentFiles files_;
   const std::shared_ptr<void> postponement_ = store_.PostponeCompactions();
   Saver saver_;

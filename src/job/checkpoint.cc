@@ -17,6 +17,12 @@ concept Is = std::same_as<std::remove_const_t<T>, U>;
 template <class T>
 concept Number = std::integral<T> || std::is_enum_v<T>;
 
+// The first fields of a Checkpoint.
+struct Head {
+  catalog::JobId job = 0;
+  std::vector<store::Prefix> targets;
+};
+
 // The stored fields of each structure, in order. Add only at the end.
 void Fields(Is<Range> auto& r, auto visit) { visit(r.begin, r.end); }
 void Fields(Is<store::Prefix> auto& p, auto visit) { visit(p.family, p.id); }
@@ -30,6 +36,7 @@ void Fields(Is<Tally> auto& t, auto visit) {
   visit(t.documents, t.scanned, t.entries, t.merged, t.side_records, t.drained, t.redone, t.resumes,
         t.buffered, t.rewritten, t.rewrite_scale);
 }
+void Fields(Is<Head> auto& h, auto visit) { visit(h.job, h.targets); }
 void Fields(Is<Checkpoint> auto& c, auto visit) {
   visit(c.job, c.targets, c.phase, c.scan_left, c.merge_left, c.drain_left, c.runs, c.tally,
         c.serial);
@@ -103,7 +110,7 @@ std::string EncodeRecord(const T& value) {
 }
 
 template <class T>
-std::optional<T> DecodeRecord(const std::optional<std::string>& record) {
+std::optional<T> DecodeRecord(std::optional<std::string_view> record) {
   if (!record) return std::nullopt;
   try {
     Decoder decoder{Reader(*record)};
@@ -129,6 +136,10 @@ std::string Encode(const VerdictCheckpoint& checkpoint) { return EncodeRecord(ch
 
 std::optional<Checkpoint> DecodeCheckpoint(const std::optional<std::string>& record) {
   return DecodeRecord<Checkpoint>(record);
+}
+
+std::vector<store::Prefix> DecodeTargets(std::string_view record) {
+  return DecodeRecord<Head>(record).value_or(Head()).targets;
 }
 
 std::optional<VerdictCheckpoint> DecodeVerdictCheckpoint(const std::optional<std::string>& record) {

@@ -22,7 +22,7 @@
 
 namespace underway::job {
 
-// Of a build or a migration. A collection has at most one.
+// Of a build or a migration.
 struct Checkpoint {
   catalog::JobId job = 0;
   std::vector<store::Prefix> targets;  // By slot. A dropped one keeps its slot.
@@ -47,7 +47,8 @@ struct VerdictCheckpoint {
   bool operator==(const VerdictCheckpoint&) const = default;
 };
 
-// A record's key is one of these, then the id of its collection or its job.
+// A record's key is one of these, then the id of its job. A collection's first build or migration
+// takes the collection's id instead.
 enum class RecordKind : char { kBuild = 'b', kVerdict = 'v' };
 std::string RecordKey(RecordKind kind, uint64_t id);
 
@@ -55,6 +56,8 @@ std::string Encode(const Checkpoint& checkpoint);
 std::string Encode(const VerdictCheckpoint& checkpoint);
 // Empty if there is no record, or it is damaged or of an unknown version.
 std::optional<Checkpoint> DecodeCheckpoint(const std::optional<std::string>& record);
+// Likewise, and cheaply, a checkpoint's targets alone.
+std::vector<store::Prefix> DecodeTargets(std::string_view record);
 std::optional<VerdictCheckpoint> DecodeVerdictCheckpoint(const std::optional<std::string>& record);
 
 // The files of the job that has this record.

@@ -62,9 +62,9 @@ class Engine::Parts {
         writer_(writer),
         self_(replica.status().self),
         runner_(store, options,
-                {.may_migrate =
+                {.turns =
                      [this](const catalog::Catalog& catalog, const catalog::Collection& c) {
-                       return coordinator::MayMigrate(catalog, c, self_);
+                       return coordinator::TurnsOf(catalog, c, self_);
                      },
                  .copying = [this] { return copying_.load(); },
                  .on_change =
@@ -225,8 +225,15 @@ class Engine::Parts {
     for (const auto& [id, job] : view.catalog.jobs) {
       if (!job.running()) continue;
       const LocalState local = runner_.State(id);
+      if (!local.need && !IsComplete(snapshot, job)) continue;
       coordinator::Progress& progress = view.progress[id];
       progress.stalled = local.stalled;
+      progress.need = local.need.value_or(coordinator::Need::kNothing);
+      const Tally& tally = local.reading.tally;
+      if (job.kind == catalog::JobKind::kMigration) {
+        progress.work =
+            tally.scanned + tally.rewritten + tally.merged + tally.drained + tally.compared;
+      }
       if (local.begun) progress.percent = 1 + static_cast<int>(local.reading.tally.Percent());
       progress.complete = IsComplete(snapshot, job) && !local.unsettled;
       if (!progress.complete) continue;

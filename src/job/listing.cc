@@ -9,8 +9,8 @@
 namespace underway::job {
 namespace {
 
-constexpr std::array<std::string_view, 5> kPhaseNames = {"queued", "scan", "merge", "drain",
-                                                         "verdict"};
+constexpr std::array<std::string_view, 6> kPhaseNames = {"queued", "scan",    "merge",
+                                                         "drain",  "verdict", "verify"};
 
 // The catalog forgets old jobs, which a slow or new member may still have to do.
 std::map<catalog::JobId, catalog::Job> KnownJobs(const store::Snapshot& snapshot) {
@@ -40,7 +40,7 @@ std::map<catalog::JobId, catalog::Job> KnownJobs(const store::Snapshot& snapshot
 
 uint64_t Backlog(const LocalState& local) {
   const Tally& tally = local.reading.tally;
-  if (local.reading.phase == Phase::kQueued) return 0;
+  if (local.reading.phase == Phase::kQueued || local.reading.phase == Phase::kVerify) return 0;
   if (local.reading.phase != Phase::kDrain || tally.side_records == 0) return tally.buffered;
   return tally.side_records - std::min(tally.side_records, tally.drained);
 }

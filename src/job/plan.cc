@@ -45,21 +45,12 @@ uint64_t BytesToBuild(const store::CollectionView& collection, catalog::JobId jo
                    Median(per_byte) * static_cast<double>(collection.bytes())));
 }
 
-// The new copy, and the runs that are not yet freed when it is nearly whole.
-uint64_t BytesToMigrate(const store::CollectionView& collection) {
+uint64_t LiveBytes(const store::CollectionView& collection) {
   uint64_t bytes = 0;
   for (const store::Target& target : collection.layout().live.targets) {
     bytes += collection.snapshot().StoredBytes(target.prefix);
   }
-  return bytes + bytes / 2;
-}
-
-uint64_t Buffered(const store::CollectionView& collection) {
-  uint64_t records = 0;
-  for (const store::BoundTarget& bound : collection.targets()) {
-    if (bound.target.side) records += *bound.buffered;
-  }
-  return records;
+  return bytes;
 }
 
 class Planner {
@@ -67,8 +58,13 @@ class Planner {
   Planner(const store::Snapshot& snapshot, const Circumstances& circumstances)
       : snapshot_(snapshot), circumstances_(circumstances) {
     for (store::Cursor cursor = snapshot.ScanJobRecords(); cursor.Valid(); cursor.Next()) {
-      orphans_.emplace(cursor.key());
+      records_.emplace(cursor.key());
+      if (cursor.key()[0] != static_cast<char>(RecordKind::kBuild)) continue;
+      for (const store::Prefix target : DecodeTargets(cursor.value())) {
+        owners_.emplace(target, cursor.key());
+      }
     }
+    orphans_ = records_;
   }
 
   Plan Make() && {
@@ -88,77 +84,121 @@ class Planner {
   }
 
  private:
-  // The collection's unfinished jobs: the one that is begun, then builds, oldest first, then the
-  // migration.
-  std::vector<Work> Candidates(const store::CollectionView& collection, const std::string& record) {
+  struct Candidate {
+    Work work;
+    std::vector<store::Target> targets;  // Unfinished.
+    bool begun = false;
+  };
+
+  Candidate Consider(const store::CollectionView& collection, Work::Kind kind, catalog::JobId job) {
     const catalog::Collection& definition = collection.definition();
-    std::vector<Work> candidates;
-    const auto add = [&](Work::Kind kind, catalog::JobId job, bool begun) {
-      if (!plan_.unfinished.try_emplace(job, Unfinished{definition.id, begun}).second) return;
-      candidates.insert(begun ? candidates.begin() : candidates.end(),
-                        {kind, record, definition.id, job});
-    };
-    for (const catalog::Index& index : definition.indexes) {
-      if (collection.CompleteIndex(index.id) != nullptr) continue;
-      add(Work::Kind::kBuild, index.job, collection.layout().live.FindIndex(index.id) != nullptr);
+    Candidate candidate{{.kind = kind, .collection = definition.id, .job = job}};
+    candidate.targets = UnfinishedTargets(definition, collection.layout(), candidate.work);
+    candidate.begun = kind == Work::Kind::kMigrate ? collection.layout().next.has_value()
+                                                   : !candidate.targets.empty();
+    const auto owner =
+        candidate.targets.empty() ? owners_.end() : owners_.find(candidate.targets[0].prefix);
+    std::string& record = candidate.work.record;
+    if (owner != owners_.end()) {
+      record = owner->second;
+      orphans_.erase(record);
+    } else {
+      record = RecordKey(RecordKind::kBuild, definition.id);
+      if (records_.contains(record)) record = RecordKey(RecordKind::kBuild, job);
     }
-    if (collection.format() != definition.format) {
-      const std::optional<store::Copy>& next = collection.layout().next;
-      add(Work::Kind::kMigrate, definition.migration, next && next->format == definition.format);
+    return candidate;
+  }
+
+  // The collection's unfinished jobs: builds that are begun, other builds, then the migration.
+  std::vector<Candidate> Candidates(const store::CollectionView& collection) {
+    const catalog::Collection& definition = collection.definition();
+    std::set<catalog::JobId> builds;
+    for (const catalog::Index& index : definition.indexes) {
+      if (collection.CompleteIndex(index.id) == nullptr) builds.insert(index.job);
+    }
+    std::vector<Candidate> candidates;
+    candidates.reserve(builds.size() + 1);
+    for (const catalog::JobId job : builds) {
+      candidates.push_back(Consider(collection, Work::Kind::kBuild, job));
+    }
+    std::ranges::stable_partition(candidates, &Candidate::begun);
+    if (collection.format() != definition.format || collection.layout().next) {
+      candidates.push_back(Consider(collection, Work::Kind::kMigrate, definition.migration));
     }
     return candidates;
   }
 
   void Add(const store::CollectionView& collection) {
-    const std::string record = RecordKey(RecordKind::kBuild, collection.definition().id);
-    const std::vector<Work> candidates = Candidates(collection, record);
-    const bool begun = !candidates.empty() && plan_.unfinished[candidates.front().job].begun;
-    const bool recorded = orphans_.erase(record) > 0;
+    const std::optional<store::Copy>& next = collection.layout().next;
     // Below half of the reserve, the side buffer itself would soon fill the disk.
     const bool no_room = circumstances_.free_bytes < circumstances_.reserve_bytes / 2;
-    if (begun ? no_room : recorded || collection.layout().next) {
-      plan_.work.push_back({Work::Kind::kDiscard, record, collection.definition().id});
-      return;
-    }
-    catalog::JobId holder = 0;
-    for (const Work& work : candidates) {
-      Unfinished& unfinished = plan_.unfinished[work.job];
-      if (unfinished.begun) unfinished.buffered = Buffered(collection);
-      unfinished.stalled = holder != 0;
-      unfinished.note = holder != 0 ? fmt::format("held behind job {}", holder)
-                                    : Obstacle(collection, work, unfinished);
-      if (unfinished.note.empty()) plan_.work.push_back(work);
-      if (holder == 0 && (unfinished.begun || unfinished.note.empty())) holder = work.job;
+    std::optional<catalog::JobId> holder;
+    for (const auto& [work, targets, begun] : Candidates(collection)) {
+      const bool migration = work.kind == Work::Kind::kMigrate;
+      const bool unwanted = migration && next && next->format != collection.definition().format;
+      if (unwanted || (begun && no_room)) {
+        Work& discard =
+            plan_.work.emplace_back(Work{Work::Kind::kDiscard, work.record, work.collection});
+        for (const store::Target& target : migration ? next->targets : targets) {
+          discard.discarded.push_back(target.prefix);
+        }
+      }
+      if (migration && collection.format() == collection.definition().format) continue;
+      Unfinished& unfinished = plan_.unfinished[work.job] = {work.record, begun && !unwanted};
+      if (unwanted || (begun && no_room)) continue;
+      for (const store::Target& target : targets) {
+        unfinished.buffered += *collection.FindTarget(target.prefix)->buffered;
+      }
+      unfinished.note = Obstacle(collection, work, targets, unfinished);
+      if (holder && unfinished.note != kPaused) {
+        unfinished.stalled = true;
+        unfinished.note = fmt::format("held behind job {}", *holder);
+      }
+      if (!unfinished.note.empty()) continue;
+      holder = work.job;
+      // An earlier record under that key must go first.
+      if (!orphans_.contains(work.record)) plan_.work.push_back(work);
     }
   }
 
   std::string Obstacle(const store::CollectionView& collection, const Work& work,
-                       Unfinished& unfinished) const {
-    const catalog::Job* job = snapshot_.catalog().FindJob(work.job);
-    if (job != nullptr && job->paused) return "paused";
-    if (circumstances_.copying) return "waiting for the copy of another member's store";
+                       const std::vector<store::Target>& targets, Unfinished& unfinished) const {
     const bool migration = work.kind == Work::Kind::kMigrate;
+    const uint64_t free = circumstances_.free_bytes;
+    const uint64_t live = migration ? LiveBytes(collection) : 0;
     uint64_t needed = circumstances_.reserve_bytes;
-    if (!unfinished.begun) {
-      needed += migration ? BytesToMigrate(collection) : BytesToBuild(collection, work.job);
+    coordinator::Turns turns;
+    if (migration) {
+      turns = circumstances_.turns(snapshot_.catalog(), collection.definition());
+      unfinished.may_switch = turns.to_switch;
+      unfinished.short_of_space = true;
     }
+    const catalog::Job* job = snapshot_.catalog().FindJob(work.job);
+    if (job != nullptr && job->paused) return kPaused;
+    if (circumstances_.copying) return "waiting for the copy of another member's store";
+    // A migration holds the new copy, and the runs that are not yet freed when it is nearly whole.
+    if (!unfinished.begun)
+      needed += migration ? live + live / 2 : BytesToBuild(collection, work.job);
     // A drain needs no more room, and frees the side buffer.
-    const std::vector<store::Target> targets = UnfinishedTargets(collection.layout());
-    const bool draining = !targets.empty() && targets.front().mode == store::Mode::kDrain;
-    if (needed > circumstances_.free_bytes && !draining) {
+    if (unfinished.begun && (targets.empty() || targets[0].mode == store::Mode::kDrain)) return {};
+    if (needed > free) {
       unfinished.stalled = true;
       return fmt::format("waiting for disk space: it needs {} MiB, and {} MiB are free",
-                         needed >> 20, circumstances_.free_bytes >> 20);
+                         needed >> 20, free >> 20);
     }
-    if (migration && !circumstances_.may_migrate(snapshot_.catalog(), collection.definition())) {
-      return "waiting for this member's turn";
+    if (unfinished.short_of_space && !turns.copy) {
+      return "waiting for this member's turn, since it is short of disk space";
     }
     return {};
   }
 
+  static constexpr const char* kPaused = "paused";
+
   const store::Snapshot& snapshot_;
   const Circumstances& circumstances_;
-  std::set<std::string> orphans_;  // Records that nothing has claimed yet.
+  std::set<std::string> records_;
+  std::map<store::Prefix, std::string> owners_;  // The record that names each target.
+  std::set<std::string> orphans_;                // Records that nothing has claimed yet.
   Plan plan_;
 };
 
@@ -180,9 +220,15 @@ bool IsComplete(const store::Snapshot& snapshot, const catalog::Job& job) {
   });
 }
 
-std::vector<store::Target> UnfinishedTargets(const store::Layout& layout) {
-  std::vector<store::Target> targets = layout.next ? layout.next->targets : layout.live.targets;
-  std::erase_if(targets, [](const store::Target& t) { return t.mode == store::Mode::kDirect; });
+std::vector<store::Target> UnfinishedTargets(const catalog::Collection& definition,
+                                             const store::Layout& layout, const Work& work) {
+  const bool migration = work.kind == Work::Kind::kMigrate;
+  if (migration && !layout.next) return {};
+  std::vector<store::Target> targets = migration ? layout.next->targets : layout.live.targets;
+  std::erase_if(targets, [&](const store::Target& target) {
+    return target.mode == store::Mode::kDirect ||
+           (!migration && definition.FindIndex(target.index)->job != work.job);
+  });
   return targets;
 }
 

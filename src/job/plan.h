@@ -1,7 +1,8 @@
 // What this member should be doing, derived afresh from a snapshot: an index without a complete
 // copy is built, even after its commit marker, and a collection in the wrong format is migrated.
 //
-// Invariant: a collection has at most one job begun, and one that is not begun holds up no other.
+// Invariant: one job at a time works on a collection, builds before a migration. The others keep
+// what they have done, and one that cannot work holds up no other.
 #pragma once
 
 #include <cstdint>
@@ -11,6 +12,7 @@
 #include <vector>
 
 #include "catalog/catalog.h"
+#include "coordinator/report.h"
 #include "job/options.h"
 #include "store/snapshot.h"
 
@@ -21,21 +23,24 @@ struct Work {
     kBuild,
     kMigrate,
     kVerdict,
-    kDiscard,  // Drops the record, and whatever unfinished copy and files the collection has.
+    kDiscard,  // Drops the record, its files and the `discarded` targets.
   };
 
   Kind kind = Kind::kBuild;
   std::string record;  // The key of its checkpoint. No two run at once with the same.
   catalog::CollectionId collection = 0;
   catalog::JobId job = 0;
+  std::vector<store::Prefix> discarded;  // One of the next copy stands for all of it.
 
   bool operator==(const Work&) const = default;
 };
 
 // A job that is not complete on this member.
 struct Unfinished {
-  catalog::CollectionId collection = 0;
+  std::string record;
   bool begun = false;
+  bool short_of_space = false;  // It migrates only in its turn.
+  bool may_switch = false;
   bool stalled = false;   // For want of disk space, or behind another job.
   uint64_t buffered = 0;  // The side records written for it since the store was opened.
   std::string note;       // Why it is not running, if it is not.
@@ -46,11 +51,17 @@ struct Plan {
   std::map<catalog::JobId, Unfinished> unfinished;
 };
 
+using TurnsOf =
+    std::function<coordinator::Turns(const catalog::Catalog&, const catalog::Collection&)>;
+inline coordinator::Turns EveryTurn(const catalog::Catalog& /*catalog*/,
+                                    const catalog::Collection& /*collection*/) {
+  return {};
+}
+
 struct Circumstances {
   uint64_t free_bytes = 0;
   uint64_t reserve_bytes = 0;
-  // Whether it is this member's turn.
-  std::function<bool(const catalog::Catalog&, const catalog::Collection&)> may_migrate;
+  TurnsOf turns = EveryTurn;
   bool copying = false;                  // Another member's store is about to replace this one.
   std::vector<catalog::JobId> verdicts;  // Wanted, and not yet reached.
 };
@@ -60,7 +71,8 @@ Plan MakePlan(const store::Snapshot& snapshot, const Circumstances& circumstance
 // Whether the snapshot holds all of the job's indexes, or the collection in its desired format.
 bool IsComplete(const store::Snapshot& snapshot, const catalog::Job& job);
 
-// The targets that are not complete, in either copy.
-std::vector<store::Target> UnfinishedTargets(const store::Layout& layout);
+// The targets of a build or a migration that are begun and not complete.
+std::vector<store::Target> UnfinishedTargets(const catalog::Collection& definition,
+                                             const store::Layout& layout, const Work& work);
 
 }  // namespace underway::job

@@ -65,6 +65,12 @@ void Progress::Rewind(Phase phase, const Tally& tally) {
   Raise();
 }
 
+void Progress::BeginPass() {
+  const std::lock_guard lock(mutex_);
+  tally_ = {.redone = tally_.redone, .resumes = tally_.resumes, .buffered = tally_.buffered};
+  Raise();
+}
+
 void Progress::CountResume() { Add(&Tally::resumes, 1); }
 
 void Progress::CountAttempt() {

@@ -15,8 +15,8 @@
 
 namespace underway::job {
 
-// In order. A checkpoint stores the number.
-enum class Phase : uint8_t { kQueued, kScan, kMerge, kDrain, kVerdict };
+// A checkpoint stores the number.
+enum class Phase : uint8_t { kQueued, kScan, kMerge, kDrain, kVerdict, kVerify };
 
 // Of a job that is complete here, and awaits its verdict or its votes.
 inline constexpr double kCompletePercent = 98;
@@ -32,6 +32,7 @@ struct Tally {
   uint64_t buffered = 0;  // Side records written, repeats included.
   // Entries that consolidations have rewritten, and about how many make a whole pass.
   uint64_t rewritten = 0, rewrite_scale = 0;
+  uint64_t compared = 0;  // Entries of either copy of a migration. Not stored.
 
   // What one item of each phase counts for, in documents, toward the rate limit and `redone`.
   double EntryWeight() const;
@@ -78,6 +79,8 @@ class Progress {
 
   // Goes back to a checkpoint, or to the start. The work past it counts as redone.
   void Rewind(Phase phase, const Tally& tally);
+  // Starts the counts again for more targets, with nothing redone.
+  void BeginPass();
   void CountResume();
   void CountAttempt();
   void ClearAttempts();

@@ -15,6 +15,7 @@
 namespace underway::job {
 namespace {
 
+using coordinator::Need;
 using std::chrono::milliseconds;
 
 constexpr size_t kMaxTasks = 32;
@@ -36,6 +37,10 @@ uint64_t LeasableBytes(const Options& options) {
 
 bool Builds(const Work& work) {
   return work.kind == Work::Kind::kBuild || work.kind == Work::Kind::kMigrate;
+}
+
+bool Edits(const Work& work, catalog::CollectionId collection) {
+  return work.kind != Work::Kind::kVerdict && work.collection == collection && collection != 0;
 }
 
 }  // namespace
@@ -79,6 +84,7 @@ void Runner::Stop() {
   lock.lock();
   for (auto& [record, task] : tasks_) task.throttle.Interrupt();
   for (Throttle& throttle : dry_runs_) throttle.Interrupt();
+  changed_.notify_all();
   changed_.wait(lock, [&] { return dry_runs_.empty(); });
   lock.unlock();
   for (auto& [record, task] : tasks_) task.thread.join();
@@ -127,14 +133,19 @@ LocalState Runner::State(catalog::JobId job) const {
     state.note = it->second.note;
     state.begun = it->second.begun;
     state.stalled = it->second.stalled;
+    state.need = it->second.short_of_space ? Need::kCopyTurn : Need::kNothing;
   }
   for (const auto& [record, failure] : failures_) {
     if (failure.work.job != job) continue;
     state.note = failure.message;
-    state.stalled = failure.stalled;
+    state.stalled = true;
   }
   for (const auto& [record, task] : tasks_) {
-    if (task.work.job == job && Builds(task.work) && !task.settled) state.unsettled = true;
+    if (task.work.job != job || !Builds(task.work) || task.settled) continue;
+    state.unsettled = true;
+    if (!task.verified) continue;
+    state.need = Need::kSwitchTurn;
+    if (state.note.empty()) state.note = "waiting for this member's turn to switch";
   }
   return state;
 }
@@ -214,7 +225,7 @@ void Runner::Replan(std::unique_lock<std::mutex>& lock) {
   }
   const uint64_t wakes = wakes_;
   Circumstances circumstances{.reserve_bytes = options_.reserve_disk_bytes,
-                              .may_migrate = hooks_.may_migrate,
+                              .turns = hooks_.turns,
                               .copying = hooks_.copying()};
   for (const auto& [job, verdict] : verdicts_) {
     if (!verdict) circumstances.verdicts.push_back(job);
@@ -229,6 +240,7 @@ void Runner::Replan(std::unique_lock<std::mutex>& lock) {
     TrackProgress(*snapshot);
     Follow(*snapshot);
     planned_wakes_ = wakes;
+    changed_.notify_all();
   } catch (const Error& error) {
     LogError("cannot plan jobs: {}", error.what());
     if (!lock.owns_lock()) lock.lock();
@@ -249,10 +261,7 @@ void Runner::TrackProgress(const store::Snapshot& snapshot) {
     if (progress_.contains(job)) continue;
     const std::shared_ptr<Progress> progress = ProgressOf(job);
     std::optional<Checkpoint> saved;
-    if (unfinished.begun) {
-      saved = DecodeCheckpoint(
-          snapshot.JobRecord(RecordKey(RecordKind::kBuild, unfinished.collection)));
-    }
+    if (unfinished.begun) saved = DecodeCheckpoint(snapshot.JobRecord(unfinished.record));
     const bool resumed = saved || progress->Read().high.work > 0;
     progress->Rewind(saved ? saved->phase : Phase::kQueued, saved ? saved->tally : Tally());
     if (resumed) progress->CountResume();
@@ -307,6 +316,10 @@ void Runner::Follow(const store::Snapshot& snapshot) {
       if (Builds(work)) plan_.unfinished[work.job].note = "waiting for other jobs to end";
       continue;
     }
+    const auto rival = [&](const auto& entry) {
+      return entry.first != work.record && Edits(entry.second.work, work.collection);
+    };
+    if (Edits(work, work.collection) && std::ranges::any_of(tasks_, rival)) continue;
     const auto [it, added] = tasks_.try_emplace(work.record);
     Task& task = it->second;
     const catalog::Job* job = snapshot.catalog().FindJob(work.job);
@@ -351,7 +364,7 @@ void Runner::Perform(Task& task) {
     if (wanted != verdicts_.end()) wanted->second = std::move(verdict);
     return;
   }
-  Builder builder(context, task.work);
+  Builder builder(context, task.work, [&] { return AwaitSwitch(task); });
   bool more = true;
   for (int rounds = 1; more && !task.throttle.interrupted(); ++rounds) {
     more = builder.Advance();
@@ -365,6 +378,20 @@ void Runner::Perform(Task& task) {
     hooks_.on_change();
   }
   builder.Close();
+}
+
+bool Runner::AwaitSwitch(Task& task) {
+  std::unique_lock lock(mutex_);
+  task.verified = true;
+  lock.unlock();
+  hooks_.on_change();
+  lock.lock();
+  changed_.wait(lock, [&] {
+    const auto unfinished = plan_.unfinished.find(task.work.job);
+    return task.throttle.interrupted() ||
+           (unfinished != plan_.unfinished.end() && unfinished->second.may_switch);
+  });
+  return !task.throttle.interrupted();
 }
 
 void Runner::Recovered(Task& task) {
@@ -392,11 +419,8 @@ void Runner::Failed(const Work& work, const std::exception& failure) {
   store_failed_ = store_failed_ || !durable;
   Failure& record = failures_[work.record];
   const auto delay = std::clamp<Clock::duration>(2 * record.delay, kFirstRetry, kLastRetry);
-  record = {.work = work,
-            .message = failure.what(),
-            .stalled = code == Code::kOutOfDiskSpace,
-            .delay = delay,
-            .retry_at = Clock::now() + delay};
+  record = {
+      .work = work, .message = failure.what(), .delay = delay, .retry_at = Clock::now() + delay};
 }
 
 }  // namespace underway::job

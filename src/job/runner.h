@@ -23,9 +23,7 @@
 namespace underway::job {
 
 struct Hooks {
-  // Whether it is this member's turn. By default it always is.
-  std::function<bool(const catalog::Catalog&, const catalog::Collection&)> may_migrate =
-      [](const catalog::Catalog&, const catalog::Collection&) { return true; };
+  TurnsOf turns = EveryTurn;
   // Whether the store is about to be replaced, so that work on it would be wasted.
   std::function<bool()> copying = [] { return false; };
   // After a job's LocalState changes other than in its progress. No lock is held.
@@ -34,9 +32,10 @@ struct Hooks {
 
 struct LocalState {
   Reading reading;
-  std::string note;      // Why it is not advancing, if it is not.
-  bool begun = false;    // It holds an unfinished copy.
-  bool stalled = false;  // It could not use a turn to migrate.
+  std::string note;                       // Why it is not advancing, if it is not.
+  bool begun = false;                     // It holds an unfinished copy.
+  bool stalled = false;                   // It could not use a turn to migrate.
+  std::optional<coordinator::Need> need;  // None until the job is planned.
   // While this is so, a copy that is complete in a snapshot taken earlier may not be durable.
   bool unsettled = false;
   bool judging = false;  // Its verdict is wanted.
@@ -70,7 +69,8 @@ class Runner {
     Work work;
     Throttle throttle;
     std::shared_ptr<Progress> progress;
-    bool settled = false;  // It has made its result durable.
+    bool verified = false;  // Its migration lacks only the switch.
+    bool settled = false;   // It has made its result durable.
     bool ended = false;
     std::thread thread;
   };
@@ -78,7 +78,6 @@ class Runner {
   struct Failure {
     Work work;
     std::string message;
-    bool stalled = false;
     Clock::duration delay{};
     Deadline retry_at;
   };
@@ -93,6 +92,7 @@ class Runner {
   std::shared_ptr<Progress> ProgressOf(catalog::JobId job);
   void Execute(Task& task);
   void Perform(Task& task);
+  bool AwaitSwitch(Task& task);
   void Recovered(Task& task);
   void Failed(const Work& work, const std::exception& failure);
 

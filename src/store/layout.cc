@@ -21,4 +21,15 @@ const Target* Layout::Find(Prefix prefix) const {
   return found == nullptr && next ? next->Find(prefix) : found;
 }
 
+std::vector<catalog::IndexId> Layout::MissingIndexes() const {
+  std::vector<catalog::IndexId> missing;
+  for (const Target& target : live.targets) {
+    if (target.kind == TargetKind::kIndex && target.mode == Mode::kDirect &&
+        next->FindIndex(target.index) == nullptr) {
+      missing.push_back(target.index);
+    }
+  }
+  return missing;
+}
+
 }  // namespace underway::store

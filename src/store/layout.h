@@ -81,6 +81,8 @@ struct Layout {
 
   // In either copy.
   const Target* Find(Prefix prefix) const;
+  // The indexes that are complete in the live copy and absent from the next, which must exist.
+  std::vector<catalog::IndexId> MissingIndexes() const;
 };
 
 }  // namespace underway::store

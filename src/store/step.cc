@@ -90,17 +90,23 @@ void Step::AddIndex(Copy& copy, catalog::IndexId index, Mode mode) {
 Prefix Step::BeginIndex(catalog::CollectionId collection, catalog::IndexId index) {
   Layout& edited = Edit(collection);
   if (before_->FindCollection(collection)->definition().FindIndex(index) == nullptr) Gone("index");
-  RequireIdle(!edited.next && edited.live.FindIndex(index) == nullptr);
+  RequireIdle(edited.live.FindIndex(index) == nullptr);
   AddIndex(edited.live, index, Mode::kBuffer);
   return edited.live.targets.back().prefix;
 }
 
 void Step::BeginCopy(catalog::CollectionId collection, const catalog::Format& format) {
   Layout& edited = Edit(collection);
-  RequireIdle(!edited.next && IsComplete(edited.live));
+  RequireIdle(!edited.next);
   edited.next = NewCopy(format, Mode::kBuffer);
-  for (const Target& target : edited.live.targets) {
-    if (target.kind == TargetKind::kIndex) AddIndex(*edited.next, target.index, Mode::kBuffer);
+  ExtendCopy(collection);
+}
+
+void Step::ExtendCopy(catalog::CollectionId collection) {
+  Layout& edited = Edit(collection);
+  if (!edited.next) Gone("copy");
+  for (const catalog::IndexId index : edited.MissingIndexes()) {
+    AddIndex(*edited.next, index, Mode::kBuffer);
   }
 }
 
@@ -109,7 +115,8 @@ void Step::SkipFrom(Prefix target, const std::optional<std::string>& key) {
   const bool begins = before_->FindCollection(owner)->layout().Find(target) == nullptr;
   Target& edited = EditTarget(target);
   CHECK(!key || begins || (edited.skip_from && *edited.skip_from <= *key));
-  CHECK(!key || !layout(owner).next || layout(owner).live.format.version == 1);
+  const Copy& live = layout(owner).live;
+  CHECK(!key || live.Find(target) != nullptr || live.format.version == 1);
   edited.skip_from = key;
 }
 
@@ -154,13 +161,13 @@ void Step::Complete(Prefix target) {
 void Step::Switch(catalog::CollectionId collection) {
   Layout& edited = Edit(collection);
   if (!edited.next) Gone("copy");
-  CHECK(IsComplete(*edited.next));
+  CHECK(IsComplete(*edited.next) && edited.MissingIndexes().empty());
   edited.live = *std::exchange(edited.next, std::nullopt);
 }
 
 void Step::AbandonIndex(Prefix target) {
   Layout& edited = Edit(Owner(target));
-  CHECK(!edited.next && edited.live.Find(target)->kind == TargetKind::kIndex);
+  CHECK(edited.live.Find(target)->kind == TargetKind::kIndex);
   std::erase_if(edited.live.targets, [&](const Target& each) { return each.prefix == target; });
 }
 

@@ -38,8 +38,10 @@ class Step {
   // Adds a target in buffer mode to the live copy. It must not have one for that index yet.
   Prefix BeginIndex(catalog::CollectionId collection, catalog::IndexId index);
   // Adds the next copy, in buffer mode: documents, ids, and each index that the live copy has
-  // complete. Until it ends, BeginIndex is not allowed.
+  // complete.
   void BeginCopy(catalog::CollectionId collection, const catalog::Format& format);
+  // Adds to the next copy, in buffer mode, each such index that it lacks.
+  void ExtendCopy(catalog::CollectionId collection);
   // Sets Target::skip_from: in the step that begins the target, and after that only higher, or to
   // none. Each entry must belong to one live key, which a migration from format 2 does not meet.
   void SkipFrom(Prefix target, const std::optional<std::string>& key);
@@ -57,7 +59,8 @@ class Step {
   Drained Drain(Prefix target, std::string_view from, uint64_t max_records, uint64_t max_bytes);
   // Enters direct mode and drops the side buffer. Drain must have reached the end.
   void Complete(Prefix target);
-  // Makes the next copy live and drops the old one. All of its targets must be complete.
+  // Makes the next copy live and drops the old one, with any unfinished index. All of its targets
+  // must be complete, and it may lack no index.
   void Switch(catalog::CollectionId collection);
 
   // Drops an index's target from the live copy, as if it had never begun.

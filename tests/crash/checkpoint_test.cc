@@ -17,10 +17,7 @@ class Rounds {
  public:
   explicit Rounds(Node& node)
       : context_{node.store(), options_, memory_, throttle_, progress_, pacer_},
-        work_(job::MakePlan(*node.store().Current(),
-                            {.free_bytes = uint64_t{1} << 40,
-                             .may_migrate = [](const auto&, const auto&) { return true; }})
-                  .work.at(0)),
+        work_(job::MakePlan(*node.store().Current(), {.free_bytes = uint64_t{1} << 40}).work.at(0)),
         builder_(context_, work_) {
     throttle_.SetRate(10'000);  // About a hundred documents in a round.
   }
@@ -68,7 +65,8 @@ TEST_P(CheckpointTest, ACutThatLosesWritesKeepsEveryRound) {
   std::set<job::Phase> unflushed;
   std::set<job::Mark> marks;
   for (Rounds rounds(node); rounds.phase() != job::Phase::kDrain;) {
-    marks.insert(job::UnfinishedTargets(node.store().Current()->Find(kNs)->layout())[0].skip_from);
+    const store::Layout layout = node.store().Current()->Find(kNs)->layout();
+    marks.insert(layout.next.value_or(layout.live).targets.back().skip_from);
     log.Extend(30);
     node.ApplyThrough(log.last());
     ASSERT_TRUE(rounds.Advance());

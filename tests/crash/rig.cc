@@ -24,7 +24,7 @@ const std::vector<Scenario>& Scenarios() {
       {"Build", kOne, kOne, true},
       {"BuildInFormat2", kTwo, kTwo, true},
       {"MigrateBack", kTwo, kOne, false},
-      {"MigrateAndBuild", kOne, kTwo, true},
+      {"BuildAndMigrate", kOne, kTwo, true},
   };
   return scenarios;
 }
@@ -44,15 +44,15 @@ Log::Log(Scenario scenario) : scenario_(std::move(scenario)) {
   Extend(kIds);
   loaded_ = last();
 
-  if (scenario_.from != scenario_.to) {
-    jobs_.push_back(Change(catalog::StartMigration{kNs, scenario_.to}).back());
-  }
   if (scenario_.build) {
     const std::vector specs = {test::Spec("firm", R"({"firm": 1, "status": -1})"),
                                test::Spec("tags", R"({"tags": 1})")};
     jobs_.push_back(Change(catalog::StartBuild{kNs, specs}).back());
     // As if a majority had been quicker, so the indexes are ready the moment they are complete.
     Change(catalog::CommitJob{jobs_.back()});
+  }
+  if (scenario_.from != scenario_.to) {
+    jobs_.push_back(Change(catalog::StartMigration{kNs, scenario_.to}).back());
   }
 }
 
@@ -135,9 +135,9 @@ std::vector<catalog::JobId> Node::Done(const store::Snapshot& snapshot) const {
   const Scenario& scenario = log_.scenario();
   std::vector<catalog::JobId> done;
   if (scenario.from != scenario.to && collection.format() == scenario.to) {
-    done.push_back(log_.jobs().front());
+    done.push_back(log_.jobs().back());
   }
-  if (collection.ReadyIndexes().size() == 3) done.push_back(log_.jobs().back());
+  if (collection.ReadyIndexes().size() == 3) done.push_back(log_.jobs().front());
   return done;
 }
 

@@ -101,6 +101,21 @@ def test_a_migration_held_behind_a_build_blocks_no_other(make_set):
     free.check()
 
 
+def test_builds_end_beside_a_paused_or_running_migration_which_then_copies_them(make_set):
+    members = make_set(3)
+    with Invoices(members, count=2000) as invoices:
+        job = invoices.migrate(2, rate=1)
+        first = first_to_migrate(members, job)
+        invoices.build(BY_SERIAL, rate=0).await_end()
+        job.control("pause")
+        invoices.build(BY_TAG, rate=0).await_end()
+        assert job.on(first)["phase"] == "scan"
+        job.control("resume")
+        job.await_end()
+    assert [invoices.format_on(member) for member in members.members] == [2] * 3
+    invoices.check(BY_SERIAL, BY_TAG)
+
+
 def test_open_cursors_survive_the_switch_and_the_old_copy_is_then_freed(make_set):
     members = make_set(1)
     member = members.leader()

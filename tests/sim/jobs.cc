@@ -16,7 +16,14 @@ constexpr size_t kValuesPerVerdictStep = 4;
 }  // namespace
 
 Jobs::Jobs(Process& process)
-    : process_(process), speed_percent_(process.world().random.OneOf({20, 70, 100, 100})) {
+    : process_(process),
+      speed_percent_(process.world().random.OneOf({20, 70, 100, 100})),
+      condition_(process.member().number() == 1 && process.world().random.Percent(30)
+                     ? process.world().random.OneOf({Condition::kHung, Condition::kFull})
+                     : process.world().random.OneOf({Condition::kRoomy, Condition::kRoomy,
+                                                     Condition::kShortOfSpace,
+                                                     Condition::kEarlierRelease})),
+      pauses_(process.world().random.Percent(30)) {
   for (const auto& [id, index] : process.store().indexes) {
     if (index.underway()) process.world().coverage.Count(Outcome::kBuildResumed);
   }
@@ -41,20 +48,69 @@ void Jobs::Tick() {
   process_.node().SendNote(coordinator::Encode(coordinator::MakeReport(view)));
 }
 
-// One job per collection at a time; one that has not begun blocks no other.
+// One job per collection at a time, builds first.
 void Jobs::Work(size_t collection) {
   Store& store = process_.store();
-  LocalFormat& format = store.formats[collection];
   catalog::JobId job = 0;
   for (auto& [id, index] : store.indexes) {
-    if (index.collection != collection || index.complete() || format.copied > 0) continue;
+    if (index.collection != collection || index.complete()) continue;
     if (job == 0) job = index.job;
     if (index.job == job) index.Advance(store.data[collection]);
   }
-  if (job != 0 || format.version == store.DesiredFormat(collection)) return;
-  const catalog::Collection& definition = *store.catalog->Find(Namespace(collection));
-  if (!coordinator::MayMigrate(*store.catalog, definition, process_.id())) return;
-  if (++format.copied == kDocuments) format = {.version = definition.format.version};
+  if (job == 0 && store.formats[collection].version != store.DesiredFormat(collection)) {
+    Migrate(collection);
+  }
+}
+
+// Only while the others are a majority.
+bool Jobs::Hindered() const {
+  return (condition_ == Condition::kHung || condition_ == Condition::kFull) &&
+         process_.world().oracle.config().Voters().size() >= 3;
+}
+
+void Jobs::Migrate(size_t collection) {
+  const catalog::Catalog& catalog = *process_.store().catalog;
+  const catalog::Collection& definition = *catalog.Find(Namespace(collection));
+  const catalog::Job* job = catalog.FindJob(definition.migration);
+  if (job != nullptr && job->running() && (job->paused || Hindered())) return;
+  const coordinator::Turns turns = coordinator::TurnsOf(catalog, definition, process_.id());
+  LocalFormat& format = process_.store().formats[collection];
+  if (format.copied == kDocuments) {
+    if (turns.to_switch) format = {.version = definition.format.version};
+  } else if (condition_ == Condition::kEarlierRelease
+                 ? turns.to_switch
+                 : turns.copy || condition_ != Condition::kShortOfSpace) {
+    ++format.copied;
+  }
+}
+
+void Jobs::Describe(const catalog::Job& job, coordinator::Progress& progress) const {
+  using coordinator::Need;
+  const size_t collection = job.ns.back() - '0';
+  const Store& store = process_.store();
+  const size_t copied = store.formats[collection].copied;
+  progress.percent = static_cast<int>(100 * copied / kDocuments);
+  progress.stalled = (condition_ == Condition::kFull && Hindered()) ||
+                     std::ranges::any_of(store.indexes, [&](const auto& item) {
+                       return item.second.collection == collection && !item.second.complete();
+                     });
+  if (condition_ == Condition::kEarlierRelease) return;
+  progress.work = copied;
+  progress.need = condition_ == Condition::kShortOfSpace ? Need::kCopyTurn : Need::kNothing;
+  if (copied == kDocuments || store.IsComplete(job)) progress.need = Need::kSwitchTurn;
+}
+
+// So the set converges only if a build ends beside a paused migration.
+void Jobs::PauseForBuilds(const catalog::Catalog& catalog) {
+  for (const auto& [id, job] : catalog.jobs) {
+    if (!job.running() || job.kind != catalog::JobKind::kMigration) continue;
+    const auto builds = [&ns = job.ns](const auto& other) {
+      return other.second.running() && other.second.kind == catalog::JobKind::kIndex &&
+             other.second.ns == ns;
+    };
+    const bool paused = pauses_ && std::ranges::any_of(catalog.jobs, builds);
+    if (paused != job.paused) process_.service().Change(catalog::ControlJob{id, paused});
+  }
 }
 
 void Jobs::Judge(const catalog::Job& job) {
@@ -79,6 +135,7 @@ coordinator::View Jobs::Look() {
     coordinator::Progress& progress = view.progress[id];
     progress.complete = store.IsComplete(job) && durable.IsComplete(job);
     if (progress.complete) process_.world().oracle.OnDurablyComplete(process_.id(), id);
+    if (job.kind == catalog::JobKind::kMigration) Describe(job, progress);
     const auto verdict = store.verdicts.find(id);
     if (verdict == store.verdicts.end() || !verdict->second.done()) continue;
     progress.verdict_clean = !verdict->second.duplicates;
@@ -105,6 +162,7 @@ void Jobs::Lead(coordinator::View& view) {
   if (process_.service().changing()) return;
   const coordinator::Decisions decisions = coordinator_.Decide(view, NowMs());
   for (const catalog::Change& change : decisions.changes) process_.service().Change(change);
+  PauseForBuilds(view.catalog);
   if (!decisions.hand_over_to) return;
   try {
     process_.node().TransferLeadership(*decisions.hand_over_to);

@@ -24,7 +24,15 @@ class Jobs {
   bool idle() const;
 
  private:
+  // How this boot migrates. A hung member answers heartbeats and reports, and a full one says that
+  // it is full. Neither migrates while the job runs, so the set converges only by going on without.
+  enum class Condition { kRoomy, kShortOfSpace, kEarlierRelease, kHung, kFull };
+
   int64_t NowMs() const;
+  bool Hindered() const;
+  void Migrate(size_t collection);
+  void Describe(const catalog::Job& job, coordinator::Progress& progress) const;
+  void PauseForBuilds(const catalog::Catalog& catalog);
   void Work(size_t collection);
   void Judge(const catalog::Job& job);
   coordinator::View Look();
@@ -32,6 +40,8 @@ class Jobs {
 
   Process& process_;
   const uint64_t speed_percent_;
+  const Condition condition_;
+  const bool pauses_;  // As a leader, it pauses a migration while its collection has a build.
   coordinator::Coordinator coordinator_;
   uint64_t ticks_ = 0;
 };

@@ -68,7 +68,10 @@ void Oracle::Extend(const raft::Entry& entry) {
 void Oracle::CheckJobs(const catalog::Catalog& before, const catalog::Catalog& after) {
   std::set<MemberId> migrating;
   for (const auto& [id, job] : after.jobs) {
-    migrating.insert(job.slots.begin(), job.slots.end());
+    migrating.insert(job.copiers.begin(), job.copiers.end());
+    const auto switches = [&](const MemberId& member) { return !job.copiers.contains(member); };
+    Require(std::ranges::count_if(job.slots, switches) <= 1,
+            "P5: several members may switch at once in job {}", id);
     const catalog::Job* was = before.FindJob(id);
     if (was == nullptr || was->state == job.state) continue;
     Require(was->running(), "P4: job {} ended twice", id);
@@ -86,7 +89,7 @@ void Oracle::CheckJobs(const catalog::Catalog& before, const catalog::Catalog& a
                                                              : Outcome::kBuildCommitted);
   }
   Require(migrating.size() <= std::max<size_t>(1, (most_voters_ - 1) / 2),
-          "P5: {} members hold migration slots at once", migrating.size());
+          "P5: {} members hold turns to copy at once", migrating.size());
 }
 
 void Oracle::OnDurablyComplete(const MemberId& member, catalog::JobId job) {

@@ -18,7 +18,8 @@ class CoordinatorTest : public testing::Test {
     job_ = Apply(catalog_, catalog::StartBuild{"d.c", {spec}}, 0).jobs.back();
   }
 
-  void Migrate() {
+  void Migrate(Need need) {
+    for (const MemberId& member : reachable_) progress_[member].need = need;
     Apply(catalog_, catalog::CreateCollection{"d.c"}, 0);
     job_ = Apply(catalog_, catalog::StartMigration{"d.c", {2, "firm"}}, 0).jobs.back();
   }
@@ -51,6 +52,30 @@ class CoordinatorTest : public testing::Test {
   std::optional<MemberId> Complete(const Members& members) {
     for (const MemberId& member : members) progress_[member].complete = true;
     return Settle();
+  }
+
+  void Verified(const Members& members) {
+    for (const MemberId& member : members) progress_[member].need = Need::kSwitchTurn;
+    Settle();
+  }
+
+  // Lets time pass, in which only `working` advance.
+  void Pass(int64_t ms, const Members& working) {
+    for (; ms > 0; ms -= 1000) {
+      for (const MemberId& member : working) ++progress_[member].work;
+      Settle(1000);
+    }
+  }
+
+  // Has each member switch in its turn, and returns their order.
+  std::string SwitchInTurns() {
+    std::string order;
+    while (!job().slots.empty()) {
+      EXPECT_EQ(job().slots.size(), 1);
+      order += *job().slots.begin();
+      Complete(Members(job().slots));
+    }
+    return order;
   }
 
   const catalog::Job& job() const { return *catalog_.FindJob(job_); }
@@ -112,8 +137,62 @@ TEST_F(CoordinatorTest, OneObjectionAborts) {
   EXPECT_EQ(job().error.value().code(), Code::kCannotIndexParallelArrays);
 }
 
-TEST_F(CoordinatorTest, MembersMigrateAMinorityAtATimeAndTheLeaderLast) {
-  Migrate();
+TEST_F(CoordinatorTest, MembersWithRoomNeedTurnsOnlyToSwitchAndTheLeaderIsLast) {
+  Migrate(Need::kNothing);
+  Verified({"a"});
+  EXPECT_TRUE(job().slots.empty() && job().copiers.empty());
+  Verified({"c", "d", "e"});
+  EXPECT_EQ(SwitchInTurns(), "cde");
+  Verified({"b"});
+  EXPECT_EQ(SwitchInTurns(), "ba");
+  EXPECT_EQ(job().state, JobState::kCommitted);
+}
+
+TEST_F(CoordinatorTest, MembersShortOfSpaceCopyAMinorityAtATimeAndSwitchOneAtATime) {
+  Migrate(Need::kCopyTurn);
+  Settle();
+  EXPECT_EQ(job().copiers, (Members{"b", "c"}));
+  EXPECT_FALSE(TurnsOf(catalog_, *catalog_.Find("d.c"), "b").to_switch);
+  progress_["b"].need = Need::kNothing;
+  Settle();
+  EXPECT_EQ(job().copiers, (Members{"b", "c"}));
+  Verified({"b", "c"});
+  EXPECT_EQ(job().copiers, (Members{"d", "e"}));
+  EXPECT_EQ(SwitchInTurns(), "bc");
+}
+
+TEST_F(CoordinatorTest, NobodyWaitsForAFullOrHungMember) {
+  Migrate(Need::kNothing);
+  progress_["b"].stalled = true;
+  Pass(Migrations::kStuckAfterMs + 1000, {"a", "d", "e"});
+  Verified({"a", "d", "e"});
+  EXPECT_EQ(SwitchInTurns(), "dea");
+  EXPECT_EQ(job().state, JobState::kCommitted);
+}
+
+TEST_F(CoordinatorTest, AReadyMajorityWaitsForASlowMemberOnlyBriefly) {
+  Migrate(Need::kNothing);
+  Verified({"a", "c", "d", "e"});
+  EXPECT_EQ(SwitchInTurns(), "cde");
+  Pass(Migrations::kLeastPatienceMs, {"b"});
+  EXPECT_EQ(SwitchInTurns(), "a");
+  EXPECT_EQ(job().state, JobState::kCommitted);
+}
+
+TEST_F(CoordinatorTest, AHolderThatHangsLosesEitherTurn) {
+  Migrate(Need::kCopyTurn);
+  Settle();
+  progress_["b"].percent = 90;
+  Pass(3 * Migrations::kStuckAfterMs, {"c", "d"});
+  EXPECT_EQ(job().copiers, (Members{"c", "d"}));
+  Verified({"c", "d"});
+  EXPECT_EQ(job().slots, Members{"c"});
+  Pass(Migrations::kStuckAfterMs, {"b", "e"});
+  EXPECT_EQ(job().slots, Members{"d"});
+}
+
+TEST_F(CoordinatorTest, MembersOfTheEarlierReleaseMigrateAMinorityAtATimeAndTheLeaderLast) {
+  Migrate(Need::kWholeTurn);
   Settle();
   EXPECT_EQ(job().slots, (Members{"b", "c"}));
   Complete({"b", "c", "d"});
@@ -125,32 +204,32 @@ TEST_F(CoordinatorTest, MembersMigrateAMinorityAtATimeAndTheLeaderLast) {
 }
 
 TEST_F(CoordinatorTest, ATurnPassesOnFromASilentOrStalledMember) {
-  Migrate();
+  Migrate(Need::kWholeTurn);
   Settle();
   reachable_.erase("b");
   progress_["c"].stalled = true;
-  Settle(Coordinator::kTurnLifeMs);
+  Settle(Migrations::kTurnLifeMs);
   EXPECT_EQ(job().slots, (Members{"d", "e"}));
 }
 
 TEST_F(CoordinatorTest, AMemberKeepsItsTurnThroughARestart) {
-  Migrate();
+  Migrate(Need::kWholeTurn);
   Settle();
   reachable_.erase("b");
-  Settle(Coordinator::kTurnLifeMs - 1);
+  Settle(Migrations::kTurnLifeMs - 1);
   EXPECT_EQ(job().slots, (Members{"b", "c"}));
   reachable_.insert("b");
-  Settle(Coordinator::kTurnLifeMs);
+  Settle(Migrations::kTurnLifeMs);
   EXPECT_EQ(job().slots, (Members{"b", "c"}));
 }
 
 TEST_F(CoordinatorTest, AReturningMemberTakesTheTurnOfOneThatIsFarBehindIt) {
-  Migrate();
+  Migrate(Need::kWholeTurn);
   Settle();
   progress_["b"].percent = 68;
   progress_["c"].percent = 70;
   reachable_.erase("b");
-  Settle(Coordinator::kTurnLifeMs);
+  Settle(Migrations::kTurnLifeMs);
   EXPECT_EQ(job().slots, (Members{"c", "d"}));
   progress_["d"].percent = 66;
   reachable_.insert("b");
@@ -162,7 +241,7 @@ TEST_F(CoordinatorTest, AReturningMemberTakesTheTurnOfOneThatIsFarBehindIt) {
 }
 
 TEST_F(CoordinatorTest, CopiesThatAreBegunComeFirstEvenTheLeaders) {
-  Migrate();
+  Migrate(Need::kWholeTurn);
   progress_["a"].percent = 1;
   progress_["e"].percent = 1;
   Settle();

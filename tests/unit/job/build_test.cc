@@ -141,14 +141,14 @@ TEST_P(PhaseTest, ACheckpointOfAnUnknownVersionStartsTheJobAgain) {
   ExpectExact(3);
 }
 
-TEST_P(PhaseTest, AMigrationTakesADropAndHoldsABuildUntilItEnds) {
+TEST_P(PhaseTest, AMigrationTakesADropAndWaitsForABuild) {
   Commit(StartBuild(ThreeIndexes()));
   Finish();
   const catalog::JobId migration = StartMigration(kFormat2);
   AdvanceTo(GetParam());
   db_->Change(catalog::DropIndexes{kNs, {"tags"}});
   const catalog::JobId build = StartBuild({Spec("note", R"({"note": 1})")});
-  EXPECT_EQ(CurrentPlan().unfinished[build].note, fmt::format("held behind job {}", migration));
+  EXPECT_EQ(CurrentPlan().unfinished[migration].note, fmt::format("held behind job {}", build));
   Reopen();
   Finish();
   Commit(build);

@@ -103,9 +103,7 @@ class JobTest : public testing::Test {
 
   Plan CurrentPlan() {
     return MakePlan(*db_->Current(),
-                    {.free_bytes = env_.free_bytes,
-                     .reserve_bytes = options_.reserve_disk_bytes,
-                     .may_migrate = [](const auto&, const auto&) { return true; }});
+                    {.free_bytes = env_.free_bytes, .reserve_bytes = options_.reserve_disk_bytes});
   }
 
   // One round of the planned work. False once that work has ended.
@@ -146,7 +144,8 @@ class JobTest : public testing::Test {
     EXPECT_TRUE(db_->Documents(kNs) == expected);
     EXPECT_EQ(db_->Current()->Find(kNs)->ReadyIndexes().size(), indexes);
     EXPECT_THAT(db_->Errors(kNs), IsEmpty());
-    EXPECT_THAT(UnfinishedTargets(Layout()), IsEmpty());
+    EXPECT_FALSE(Layout().next);
+    for (const store::Target& target : Layout().live.targets) EXPECT_FALSE(target.side);
     EXPECT_FALSE(db_->Current()->ScanJobRecords().Valid());
     EXPECT_THAT(store().files().List(), IsEmpty());
   }

@@ -34,7 +34,7 @@ class SkippingTest : public JobTest, public testing::WithParamInterface<Case> {
   static bson::Document Last(int id) {
     return bson::Builder().Add("_id", id).Add("firm", 99).Add("note", "last").Finish();
   }
-  Mark CurrentMark() { return UnfinishedTargets(Layout()).at(0).skip_from; }
+  Mark CurrentMark() { return UnfinishedTargets(Definition(), Layout(), work_).at(0).skip_from; }
   uint64_t Buffered() { return CurrentPlan().unfinished[job_].buffered; }
 
   void FinishAndCheck() {

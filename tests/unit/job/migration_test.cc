@@ -1,0 +1,132 @@
+// Migrations beside builds, and the comparison before a switch.
+#include "unit/job/fixture.h"
+
+namespace underway::job {
+namespace {
+
+class MigrationTest : public JobTest, public testing::WithParamInterface<bool> {
+ protected:
+  MigrationTest() { Fill(1500, From()); }
+
+  static const catalog::Format& From() { return GetParam() ? kFormat1 : kFormat2; }
+  static const catalog::Format& To() { return GetParam() ? kFormat2 : kFormat1; }
+
+  void Pause(catalog::JobId job, bool paused = true) {
+    builder_.reset();
+    db_->Change(catalog::ControlJob{.job = job, .paused = paused});
+  }
+  void Build(const catalog::IndexSpec& spec) {
+    builder_.reset();
+    const catalog::JobId job = StartBuild({spec});
+    ASSERT_EQ(CurrentPlan().work.at(0).job, job);
+    while (Advance()) Churn(5);
+    Commit(job);
+  }
+  // Whether the merge has begun on that target.
+  bool Merged(size_t slot) {
+    const std::vector<Range>& left = builder_->state().merge_left.ranges();
+    return left.at(0).begin > SlotRange(slot).begin + "\3";
+  }
+  // Changes or adds one entry of a target of the next copy, which must be buffering.
+  void Spoil(size_t slot, bool add) {
+    const store::Prefix prefix = Layout().next->targets.at(slot).prefix;
+    store().Run([](store::Step&) {});  // Shows what was ingested.
+    const auto snapshot = db_->Current();
+    const store::Cursor first = snapshot->Scan(prefix, {"\3", ""});
+    ASSERT_TRUE(first.Valid());
+    std::string value(first.value());
+    if (!add) value[value.size() - 2] ^= 1;
+    store::TableWriter table(store(), prefix);
+    table.Add(std::string(first.key()) + (add ? "+" : ""), value);
+    table.Finish();
+    store().Ingest({&table, 1});
+  }
+
+  const catalog::IndexSpec note_ = Spec("note", R"({"note": 1})");
+  const catalog::IndexSpec tags_ = Spec("tags", R"({"tags": 1})");
+};
+
+TEST_P(MigrationTest, ABuildEndsInAnyPhaseAndTheNewCopyGetsItsIndex) {
+  const catalog::JobId job = StartMigration(To());
+  AdvanceTo(Phase::kScan);
+  Build(note_);
+  AdvanceTo(Phase::kMerge);
+  Pause(job);
+  Build(tags_);
+  Pause(job, false);
+  AdvanceTo(Phase::kDrain);
+  AdvanceTo(Phase::kScan);  // The second pass.
+  Reopen();
+  Build(Spec("firm", R"({"firm": -1})"));
+  Finish();
+  EXPECT_EQ(Layout().live.format, To());
+  ExpectExact(3);
+}
+
+TEST_P(MigrationTest, ItEndsThoughTheIndexOfItsSecondPassIsDropped) {
+  StartMigration(To());
+  AdvanceTo(Phase::kDrain);
+  Build(note_);
+  AdvanceTo(Phase::kScan);
+  db_->Change(catalog::DropIndexes{kNs, {"note"}});
+  Finish();
+  EXPECT_EQ(Layout().live.format, To());
+  ExpectExact(0);
+}
+
+TEST_P(MigrationTest, APausedBuildHoldsUpNeitherABuildNorAMigration) {
+  const catalog::JobId paused = StartBuild({note_});
+  AdvanceTo(Phase::kMerge);
+  Pause(paused);
+  Build(tags_);
+  StartMigration(To());
+  Finish();
+  EXPECT_EQ(Layout().live.format, To());
+  Pause(paused, false);
+  Finish();
+  Commit(paused);
+  ExpectExact(2);
+}
+
+TEST_P(MigrationTest, AnAbortLeavesTheBuildBesideItAlone) {
+  const catalog::JobId job = StartMigration(To());
+  AdvanceTo(Phase::kMerge);
+  builder_.reset();
+  const catalog::JobId build = StartBuild({note_});
+  AdvanceTo(Phase::kMerge);
+  db_->Change(catalog::AbortJob{job});
+  const store::Prefix begun = Layout().live.targets.back().prefix;
+  Finish();
+  Commit(build);
+  EXPECT_EQ(Layout().live.targets.back().prefix, begun);
+  ExpectExact(1);
+}
+
+TEST_P(MigrationTest, ACopyThatDiffersIsDiscardedAndMadeAgain) {
+  Build(note_);  // Its merge follows that of the others.
+  StartMigration(To());
+  const size_t slots = GetParam() ? 2 : 1;
+  for (size_t fault = 0; fault < 2 * slots; ++fault) {
+    do {
+      ASSERT_TRUE(Advance());
+    } while (!Merged(fault / 2));
+    Spoil(fault / 2, /*add=*/fault % 2 == 0);
+    EXPECT_THAT(
+        [&] {
+          while (Advance()) {
+          }
+        },
+        testing::ThrowsMessage<Error>(HasSubstr("differs")));
+    builder_.reset();
+    EXPECT_EQ(Layout().live.format, From());
+    ASSERT_FALSE(Layout().next);
+  }
+  Finish();
+  EXPECT_EQ(Layout().live.format, To());
+  ExpectExact(1);
+}
+
+INSTANTIATE_TEST_SUITE_P(Clusters, MigrationTest, testing::Bool());
+
+}  // namespace
+}  // namespace underway::job
