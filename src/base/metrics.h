@@ -87,11 +87,11 @@ class Histogram : public Metric {
 
 std::string RenderAll();
 
-// What jobs pace themselves by.
 extern Histogram read_latency;   // Of short reads, from arrival to reply.
 extern Histogram write_latency;  // Of short writes, likewise.
 extern Histogram request_wait;   // In the socket, of a sample of requests.
 extern Histogram log_sync_time;
-extern Gauge apply_lag_micros;  // How long the oldest committed entry has waited for apply.
+extern Histogram table_read_time;  // Of those that went to the disk, outside background work.
+extern Gauge apply_lag_micros;     // How long the oldest committed entry has waited for apply.
 
 }  // namespace underway::metrics

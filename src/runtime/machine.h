@@ -1,0 +1,42 @@
+// What the machine lets this process use: its affinity, and the limits of every control group
+// around it, of version 1 or 2. Tests give a `root` for /proc and /sys.
+#pragma once
+
+#include <array>
+#include <cstdint>
+#include <filesystem>
+#include <limits>
+
+namespace underway::runtime {
+
+inline constexpr double kUnlimited = std::numeric_limits<double>::infinity();
+
+enum Direction { kRead, kWrite };
+
+// In a second.
+struct DiskCap {
+  double bytes = kUnlimited;
+  double operations = kUnlimited;
+};
+
+struct Machine {
+  // The caps are those of the disk that holds `directory`, which need not exist yet.
+  static Machine Read(const std::filesystem::path& directory = {},
+                      const std::filesystem::path& root = "/");
+
+  // The threads that can run at once without passing the quota, rounded up.
+  int threads() const;
+
+  int cores = 1;              // That it may run on.
+  double quota = kUnlimited;  // Of processor time, in cores.
+  std::array<DiskCap, 2> disk{};
+};
+
+struct Memory {
+  static Memory Read(const std::filesystem::path& root = "/");
+
+  uint64_t total_bytes = 0;
+  uint64_t available_bytes = 0;  // Free, or caching files. 0 if that cannot be told.
+};
+
+}  // namespace underway::runtime

@@ -1,0 +1,55 @@
+// Decides when background work may go on, from what it has used and how long requests queue.
+// No clock, thread or I/O, so tests run it against a simulated machine. Not thread-safe.
+#pragma once
+
+#include <array>
+
+#include "base/metrics.h"
+#include "runtime/core_budget.h"
+#include "runtime/disk_budget.h"
+#include "runtime/queue_time.h"
+
+namespace underway::runtime {
+
+// Running totals of the time that requests have waited.
+struct Waits {
+  metrics::Distribution socket;      // For a core.
+  metrics::Distribution log_sync;    // For the disk.
+  metrics::Distribution table_read;  // Likewise.
+  Clock::duration apply_lag{};       // Of the oldest entry now.
+};
+
+class Policy {
+ public:
+  // How often to call each Observe while there is background work, and once before it begins.
+  static constexpr std::chrono::milliseconds kUseInterval{20};
+  static constexpr std::chrono::milliseconds kWaitsInterval{100};
+
+  explicit Policy(const Machine& machine);
+
+  // The whole process's, since the last call.
+  void ObserveUse(Seconds used, Seconds elapsed) { cores_.ObserveUse(used, elapsed); }
+  void ObserveWaits(const Waits& waits, Seconds elapsed);
+
+  // Both return when the thread may go on. Work that is `exempt` is counted but need not wait.
+  Deadline ChargeCore(Priority priority, Clock::time_point now, Seconds used, bool exempt = false);
+  Deadline ChargeDisk(Direction direction, Clock::time_point now, uint64_t bytes,
+                      Clock::duration waited, bool exempt = false);
+
+  double core_rate(Priority priority) const { return cores_.rate(priority); }
+  // kUnlimited while no request uses the disk.
+  double disk_rate(Direction direction) const;
+
+ private:
+  bool DiskIsShared() const;
+
+  CoreBudget cores_;
+  std::array<DiskBudget, 2> disk_;
+  QueueTime socket_;
+  QueueTime log_sync_;
+  QueueTime table_read_;
+  bool job_ran_ = false;  // Since ObserveWaits.
+  Seconds since_disk_request_{kUnlimited};
+};
+
+}  // namespace underway::runtime

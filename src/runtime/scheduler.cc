@@ -1,0 +1,68 @@
+#include "runtime/scheduler.h"
+
+#include <utility>
+
+namespace underway::runtime {
+namespace {
+
+constexpr std::chrono::seconds kHurry{10};
+
+std::array<metrics::Gauge, 2> limit_gauges = {
+    metrics::Gauge("underway_background_read_limit_bytes",
+                   "What jobs may read from the disk in a second; 0 is unlimited."),
+    metrics::Gauge("underway_background_write_limit_bytes",
+                   "What jobs may write to the disk in a second; 0 is unlimited.")};
+
+}  // namespace
+
+Waits RecordedWaits() {
+  return {.socket = metrics::request_wait.Read(),
+          .log_sync = metrics::log_sync_time.Read(),
+          .table_read = metrics::table_read_time.Read(),
+          .apply_lag = std::chrono::microseconds(metrics::apply_lag_micros.value())};
+}
+
+Seconds ProcessorTime(clockid_t clock) {
+  timespec time{};
+  clock_gettime(clock, &time);
+  return std::chrono::seconds(time.tv_sec) + std::chrono::nanoseconds(time.tv_nsec);
+}
+
+Scheduler::Scheduler(const Machine& machine, std::function<Waits()> waits)
+    : machine_(machine),
+      waits_(std::move(waits)),
+      policy_(machine),
+      used_(ProcessorTime(CLOCK_PROCESS_CPUTIME_ID)) {}
+
+void Scheduler::HurryUpkeep() { hurried_until_ = Clock::now() + kHurry; }
+
+Deadline Scheduler::ChargeCore(Priority priority, Seconds used) {
+  const std::lock_guard lock(mutex_);
+  const Clock::time_point now = Clock::now();
+  Observe(now);
+  return policy_.ChargeCore(priority, now, used, Exempt(priority));
+}
+
+Deadline Scheduler::ChargeDisk(Priority priority, Direction direction, uint64_t bytes,
+                               Clock::duration waited) {
+  const std::lock_guard lock(mutex_);
+  const Clock::time_point now = Clock::now();
+  const Deadline until = policy_.ChargeDisk(direction, now, bytes, waited, Exempt(priority));
+  Observe(now);
+  return until;
+}
+
+void Scheduler::Observe(Clock::time_point now) {
+  if (now - use_read_at_ < Policy::kUseInterval) return;
+  const Seconds before = std::exchange(used_, ProcessorTime(CLOCK_PROCESS_CPUTIME_ID));
+  policy_.ObserveUse(used_ - before, now - std::exchange(use_read_at_, now));
+
+  if (now - waits_read_at_ < Policy::kWaitsInterval) return;
+  policy_.ObserveWaits(waits_(), now - std::exchange(waits_read_at_, now));
+  for (const Direction direction : {kRead, kWrite}) {
+    const double rate = disk_rates_[direction] = policy_.disk_rate(direction);
+    limit_gauges[direction].Set(rate == kUnlimited ? 0 : static_cast<int64_t>(rate));
+  }
+}
+
+}  // namespace underway::runtime

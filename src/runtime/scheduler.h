@@ -1,0 +1,58 @@
+// The one owner of a member's cores and disk. Requests come first, and never call it. Threads that
+// do background work (task.h) report what they use, and it tells them when to go on.
+//
+// It has no thread: those calls also take its readings. Thread-safe.
+#pragma once
+
+#include <array>
+#include <atomic>
+#include <functional>
+#include <mutex>
+
+#include "runtime/policy.h"
+
+namespace underway::runtime {
+
+// Those that this process's metrics have recorded.
+Waits RecordedWaits();
+
+class Scheduler {
+ public:
+  explicit Scheduler(const Machine& machine = Machine::Read(),
+                     std::function<Waits()> waits = RecordedWaits);
+
+  const Machine& machine() const { return machine_; }
+
+  // Upkeep is falling behind the writes. For some seconds it waits for neither cores nor disk.
+  void HurryUpkeep();
+  bool upkeep_hurried() const { return Clock::now() < hurried_until_.load(); }
+
+  // In bytes a second, or kUnlimited.
+  double disk_rate(Direction direction) const { return disk_rates_[direction]; }
+
+ private:
+  friend class Task;
+
+  // As in Policy.
+  Deadline ChargeCore(Priority priority, Seconds used);
+  Deadline ChargeDisk(Priority priority, Direction direction, uint64_t bytes,
+                      Clock::duration waited);
+  bool Exempt(Priority priority) const { return priority == Priority::kUpkeep && upkeep_hurried(); }
+  void Observe(Clock::time_point now);
+
+  const Machine machine_;
+  const std::function<Waits()> waits_;
+  std::atomic<Deadline> hurried_until_;
+  std::array<std::atomic<double>, 2> disk_rates_ = {kUnlimited, kUnlimited};
+
+  std::mutex mutex_;
+  Policy policy_;
+  Clock::time_point use_read_at_ = Clock::now();
+  Clock::time_point waits_read_at_ = use_read_at_;
+  Seconds used_;
+};
+
+// Of the process (CLOCK_PROCESS_CPUTIME_ID) or the calling thread (CLOCK_THREAD_CPUTIME_ID).
+Seconds ProcessorTime(clockid_t clock);
+
+}  // namespace underway::runtime

@@ -1,0 +1,75 @@
+// Makes the calling thread's work background work, for as long as the Task exists.
+//
+// The work calls Yield, and moves file data through Transfer, which the store's files do for it.
+// Both may sleep, so it must hold nothing there that a request needs.
+#pragma once
+
+#include <cstdint>
+#include <functional>
+
+#include "runtime/scheduler.h"
+
+namespace underway::runtime {
+
+class Task {
+ public:
+  struct Options {
+    // It writes as much as it reads, as a migration does, and so could empty the kernel's cache.
+    bool copies_data = false;
+    // Once this is true it no longer sleeps, so that it ends soon.
+    std::function<bool()> cancelled;
+  };
+
+  // Inside another Task it does nothing.
+  Task(Scheduler& scheduler, Priority priority, Options options);
+  Task(Scheduler& scheduler, Priority priority) : Task(scheduler, priority, {}) {}
+  ~Task();
+  Task(const Task&) = delete;
+  Task& operator=(const Task&) = delete;
+
+  // The calling thread's, or null.
+  static Task* Current();
+
+  // While one exists the thread has no Task, so it may hold what requests need.
+  class Suspension {
+   public:
+    Suspension();
+    ~Suspension();
+    Suspension(const Suspension&) = delete;
+    Suspension& operator=(const Suspension&) = delete;
+
+   private:
+    Task* const task_;
+  };
+
+  Scheduler& scheduler() const { return scheduler_; }
+  Priority priority() const { return priority_; }
+  bool copies_data() const { return options_.copies_data; }
+  bool DiskIsLimited(Direction direction) const {
+    return scheduler_.disk_rate(direction) != kUnlimited;
+  }
+
+  // Runs one read or write, and then waits until the disk has room for another. Returns the bytes
+  // charged. The kernel says how many were read, since those in its cache are free.
+  uint64_t Transfer(Direction direction, uint64_t written_bytes, const std::function<void()>& io);
+
+ private:
+  friend void Yield();
+
+  void EndSlice(Clock::time_point now);
+  void SleepUntil(Deadline until) const;
+
+  Scheduler& scheduler_;
+  const Priority priority_;
+  const Options options_;
+  Deadline slice_ends_;
+  Seconds used_{};
+  int64_t blocks_read_ = 0;
+  int64_t sleeps_ = 0;
+};
+
+// Ends the calling thread's slice if it is due. Call it about every 30 microseconds of work, with
+// no lock held. Cheap, and does nothing outside a Task.
+void Yield();
+
+}  // namespace underway::runtime

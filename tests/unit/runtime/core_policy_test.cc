@@ -1,0 +1,122 @@
+// The policy against simulated cores, under a simulated clock.
+#include <gtest/gtest.h>
+
+#include <algorithm>
+#include <array>
+
+#include "runtime/policy.h"
+
+namespace underway::runtime {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr auto kSlice = 200us;
+
+class CorePolicyTest : public testing::Test {
+ protected:
+  // In cores.
+  struct Use {
+    double upkeep = 0;
+    double jobs = 0;
+  };
+
+  // Each thread runs a slice whenever the policy lets it.
+  Use Run(Clock::duration length, int upkeep_threads, int job_threads) {
+    std::vector<Deadline> ready(upkeep_threads + job_threads, now_);
+    const auto slices = static_cast<double>(length / kSlice);
+    Use use;
+    for (const Deadline end = now_ + length; now_ < end;) {
+      now_ += kSlice;
+      used_ += requests_ * kSlice;
+      for (int i = 0; i < std::ssize(ready); ++i) {
+        if (ready[i] >= now_) continue;
+        const bool upkeep = i < upkeep_threads;
+        ready[i] = policy_.ChargeCore(upkeep ? Priority::kUpkeep : Priority::kJob, now_, kSlice,
+                                      upkeep && hurried_);
+        (upkeep ? use.upkeep : use.jobs) += 1 / slices;
+        used_ += kSlice;
+      }
+      Observe();
+    }
+    return use;
+  }
+
+  void Observe() {
+    if (now_.time_since_epoch() % Policy::kUseInterval == 0s) {
+      policy_.ObserveUse(std::exchange(used_, {}), Policy::kUseInterval);
+    }
+    if (now_.time_since_epoch() % Policy::kWaitsInterval != 0s) return;
+    waits_.socket.counts[metrics::Distribution::BucketOf(100)] += 95;
+    waits_.socket.counts[metrics::Distribution::BucketOf(tail_ / 1us)] += 5;
+    policy_.ObserveWaits(waits_, Policy::kWaitsInterval);
+  }
+
+  Policy policy_{{.cores = 4}};
+  double requests_ = 0;  // In cores.
+  Clock::duration tail_ = 1ms;
+  bool hurried_ = false;
+  Waits waits_;
+  Deadline now_{1h};
+  Seconds used_{};
+};
+
+TEST_F(CorePolicyTest, AJobGetsWhatRequestsLeave) {
+  EXPECT_GT(Run(5s, 0, 4).jobs, 3.9);
+  for (requests_ = 1; requests_ <= 3; ++requests_) {
+    const double left = 4 - requests_;
+    const double jobs = Run(5s, 0, 4).jobs;
+    EXPECT_LT(jobs, left);
+    EXPECT_GT(jobs, left - 0.5);
+  }
+}
+
+TEST_F(CorePolicyTest, UpkeepComesBeforeJobs) {
+  requests_ = 2;
+  const Use use = Run(5s, 1, 4);
+  EXPECT_GT(use.upkeep, 0.95);
+  EXPECT_NEAR(use.jobs, 0.7, 0.1);
+}
+
+TEST_F(CorePolicyTest, OnFullCoresBothKeepTheirFloors) {
+  requests_ = 4;
+  Run(1s, 2, 4);
+  const Use use = Run(5s, 2, 4);
+  EXPECT_NEAR(use.upkeep, 0.5, 0.02);
+  EXPECT_NEAR(use.jobs, 0.25, 0.02);
+  hurried_ = true;
+  EXPECT_NEAR(Run(5s, 2, 4).upkeep, 2, 0.02);
+}
+
+TEST_F(CorePolicyTest, TheProcessStaysUnderItsQuota) {
+  policy_ = Policy({.cores = 32, .quota = 2});
+  requests_ = 1;
+  const double jobs = Run(5s, 0, 8).jobs;
+  EXPECT_LT(jobs, 0.9);
+  EXPECT_GT(jobs, 0.6);
+}
+
+TEST_F(CorePolicyTest, AJobYieldsWhileRequestsQueueLongerThanWithoutIt) {
+  requests_ = 1;
+  tail_ = 20ms;
+  Run(10s, 0, 0);
+  const double whole = Run(5s, 0, 4).jobs;
+  EXPECT_GT(whole, 2.7);
+
+  tail_ = 40ms;
+  Run(1s, 0, 4);
+  EXPECT_NEAR(Run(5s, 0, 4).jobs, whole / 4, 0.05);
+
+  tail_ = 20ms;
+  Run(2s, 0, 4);
+  EXPECT_NEAR(Run(5s, 0, 4).jobs, whole, 0.05);
+}
+
+TEST_F(CorePolicyTest, AJobYieldsWhileApplyLags) {
+  waits_.apply_lag = 1s;
+  Run(1s, 0, 4);
+  EXPECT_NEAR(Run(5s, 0, 4).jobs, 1, 0.05);
+}
+
+}  // namespace
+}  // namespace underway::runtime

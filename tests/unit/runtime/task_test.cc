@@ -1,0 +1,52 @@
+#include "runtime/task.h"
+
+#include <gtest/gtest.h>
+
+namespace underway::runtime {
+namespace {
+
+using namespace std::chrono_literals;
+
+// Returns the share of a core that the thread got.
+double Spin(Seconds work) {
+  const Clock::time_point began = Clock::now();
+  const Seconds end = ProcessorTime(CLOCK_THREAD_CPUTIME_ID) + work;
+  while (ProcessorTime(CLOCK_THREAD_CPUTIME_ID) < end) Yield();
+  return work / (Clock::now() - began);
+}
+
+TEST(Task, TheOutermostCountsExceptWhileSuspended) {
+  Scheduler scheduler;
+  {
+    const Task outer(scheduler, Priority::kJob);
+    {
+      const Task inner(scheduler, Priority::kUpkeep);
+      EXPECT_EQ(Task::Current(), &outer);
+      const Task::Suspension suspension;
+      EXPECT_EQ(Task::Current(), nullptr);
+    }
+    EXPECT_EQ(Task::Current(), &outer);
+  }
+  EXPECT_EQ(Task::Current(), nullptr);
+}
+
+TEST(Task, SleepsToStayWithinItsRate) {
+  Scheduler scheduler({.cores = 1, .quota = 0.1});
+  const Task task(scheduler, Priority::kJob);
+  EXPECT_LT(Spin(20ms), 0.11);
+}
+
+// At this quota either would otherwise take a day.
+TEST(Task, NeitherCancelledWorkNorHurriedUpkeepSleeps) {
+  Scheduler scheduler({.cores = 1, .quota = 1e-8});
+  {
+    const Task task(scheduler, Priority::kJob, {.cancelled = [] { return true; }});
+    EXPECT_GT(Spin(1ms), 1e-5);
+  }
+  scheduler.HurryUpkeep();
+  const Task task(scheduler, Priority::kUpkeep);
+  EXPECT_GT(Spin(1ms), 1e-5);
+}
+
+}  // namespace
+}  // namespace underway::runtime
