@@ -1,4 +1,4 @@
-// `underway index create|list|drop|verify`.
+// `underway index advise|create|list|drop|verify`.
 #include <fmt/format.h>
 
 #include <CLI/CLI.hpp>
@@ -6,6 +6,7 @@
 
 #include "bson/fields.h"
 #include "bson/json.h"
+#include "cli/advise.h"
 #include "cli/commands.h"
 #include "cli/tasks.h"
 #include "cli/terminal.h"
@@ -142,6 +143,7 @@ class Drop : public SetOptions {
 
 void AddIndex(CLI::App& app) {
   CLI::App& index = AddSubcommand(app, "index", "Create, list, drop and verify indexes");
+  Add<Advise>(index, "advise", "List the costliest queries with their indexes, and unused indexes");
   Add<Create>(index, "create", "Build an index, online, and wait for every reachable member");
   Add<List>(index, "list", "List a collection's indexes, and where each is ready");
   Add<Drop>(index, "drop", "Drop an index, or stop its build");

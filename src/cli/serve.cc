@@ -14,6 +14,7 @@
 #include "job/memory_pool.h"
 #include "member/faults.h"
 #include "member/member.h"
+#include "query/profile.h"
 #include "tls/address.h"
 #include "web/monitoring.h"
 #include "wire/server.h"
@@ -30,6 +31,7 @@ struct ServeOptions {
   int64_t buffer_bytes = wire::Commons().budget_bytes;
   int64_t cursor_idle_seconds = service.cursors.idle / std::chrono::seconds(1);
   int64_t patience_seconds = wire::Commons().patience / std::chrono::seconds(1);
+  int32_t slow_ms = query::kDefaultSlowThreshold.count();
   bool insecure = false;
 };
 
@@ -74,6 +76,7 @@ void Serve(ServeOptions options) {
   CheckExposure(options, options.server.address);
   if (!options.http.empty()) CheckExposure(options, options.http);
   Complete(options);
+  query::SetSlowThreshold(std::chrono::milliseconds(options.slow_ms));
 
   // The port comes first: a second process must fail before it touches anything.
   auto server = std::make_unique<wire::Server>(options.server);
@@ -191,6 +194,9 @@ void AddServe(CLI::App& app) {
   serve.add_option("--advertise", options->advertise,
                    "This member's HOST:PORT in --members, if --listen does not show which");
   serve.add_option("--http", options->http, "HOST:PORT for /metrics, /healthz and /readyz");
+  serve
+      .add_option("--slow-ms", options->slow_ms, "Log the queries and requests that take this long")
+      ->check(CLI::NonNegativeNumber);
   AddResourceFlags(serve, *options);
   AddSecurityFlags(serve, *options);
   serve.callback([options] { Serve(*options); });

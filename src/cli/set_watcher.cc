@@ -12,6 +12,8 @@ using namespace std::chrono_literals;
 constexpr auto kInterval = 1s;
 constexpr auto kHistory = 5min;
 constexpr auto kStale = 15s;
+constexpr auto kShapesInterval = 5s;
+constexpr size_t kShapes = 5;
 
 metrics::Distribution DistributionOf(bson::View buckets, std::string_view name) {
   metrics::Distribution distribution;
@@ -20,6 +22,11 @@ metrics::Distribution DistributionOf(bson::View buckets, std::string_view name) 
     if (bucket < distribution.counts.size()) distribution.counts[bucket++] = ToInteger(count);
   }
   return distribution;
+}
+
+int64_t P99(const metrics::Distribution& between) {
+  const bool restarted = std::ranges::any_of(between.counts, [](int64_t n) { return n < 0; });
+  return restarted ? 0 : between.QuantileMicros(0.99);
 }
 
 bson::Document Unknown(const client::Uri& uri, std::string_view why) {
@@ -39,41 +46,74 @@ void SetWatcher::Watch(const std::stop_token& stop) {
       const SetStatus status = SetStatus::Of(*client);
       bson::Builder out =
           client::Command("name", status.name.empty() ? SetName(uri_) : status.name);
-      Publish(out.Add("health", status.Health()).AddAll(status.ToDocument()).Finish(),
-              Measure(*client, status));
+      out.Add("health", status.Health()).AddAll(status.ToDocument());
+      const Sample sample = Measure(*client, status, out);
+      AddShapes(*client, status, out);
+      Publish(out.Finish(), sample);
     } catch (const Error& error) {
       Publish(Unknown(uri_, error.what()), {Clock::now()});
     }
   } while (Sleep(stop, kInterval));
 }
 
-SetWatcher::Sample SetWatcher::Measure(client::Client& client, const SetStatus& status) {
+SetWatcher::Sample SetWatcher::Measure(client::Client& client, const SetStatus& status,
+                                       bson::Builder& out) {
   Sample sample{Clock::now()};
-  std::map<std::string, Latency> readings;
+  std::map<std::string, Reading> readings;
+  out.OpenArray("load");
   for (const SetStatus::Member& member : status.members) {
     const std::string& address = member.server.address;
-    if (!member.server.serves()) continue;
+    if (!member.server.answers()) continue;
+    bson::Document reply;
     try {
-      const bson::Document reply =
-          client.RunOn(address, "admin", client::Command("serverStatus", 1).Finish());
-      const bson::View buckets = ToDocument(Field(reply, "latencyBuckets"));
-      readings[address] = {DistributionOf(buckets, "reads"), DistributionOf(buckets, "writes")};
+      reply = client.RunOn(address, "admin", client::Command("serverStatus", 1).Finish());
     } catch (const Error& error) {
       if (!client::MayRetry(error)) throw;
+      continue;
     }
-  }
-  for (const auto& [address, now] : readings) {
-    const auto last = last_readings_.find(address);
-    if (last == last_readings_.end()) continue;
-    const auto p99 = [](const metrics::Distribution& between) {
-      const bool restarted = std::ranges::any_of(between.counts, [](int64_t n) { return n < 0; });
-      return restarted ? 0 : between.QuantileMicros(0.99);
+    const bson::View buckets = ToDocument(Field(reply, "latencyBuckets"));
+    const bson::View storage = ToDocument(Field(reply, "storageEngine"));
+    const auto count = [&](const char* kind) {
+      return ToInteger(Field(ToDocument(Field(reply, "opcounters")), kind));
     };
-    sample.read_micros = std::max(sample.read_micros, p99(now.reads - last->second.reads));
-    sample.write_micros = std::max(sample.write_micros, p99(now.writes - last->second.writes));
+    const Reading& now = readings[address] = {
+        Clock::now(), DistributionOf(buckets, "reads"), DistributionOf(buckets, "writes"),
+        count("query") + count("getmore"), count("insert") + count("update") + count("delete")};
+    out.PushOpen().Add("address", address).Add("storedBytes", storage["tableBytes"]);
+    out.Add("freeBytes", storage["freeDiskBytes"]);
+    if (const auto found = last_readings_.find(address); found != last_readings_.end()) {
+      const Reading& last = found->second;
+      const double seconds = std::chrono::duration<double>(now.at - last.at).count();
+      const auto rate = [seconds](int64_t n) {
+        return std::max(0.0, static_cast<double>(n) / seconds);
+      };
+      out.Add("readsPerSecond", rate(now.read_count - last.read_count));
+      out.Add("writesPerSecond", rate(now.write_count - last.write_count));
+      sample.read_micros = std::max(sample.read_micros, P99(now.reads - last.reads));
+      sample.write_micros = std::max(sample.write_micros, P99(now.writes - last.writes));
+    }
+    out.Close();
   }
+  out.Close();
   last_readings_ = std::move(readings);
   return sample;
+}
+
+void SetWatcher::AddShapes(client::Client& client, const SetStatus& status, bson::Builder& out) {
+  if (Clock::now() >= shapes_due_) {
+    std::vector<std::string> serving, silent;
+    for (const SetStatus::Member& member : status.members) {
+      if (member.server.serves()) serving.push_back(member.server.address);
+    }
+    shapes_ = client::ListShapes(client, serving, "", kShapes, silent);
+    shapes_due_ = Clock::now() + kShapesInterval;
+  }
+  out.OpenArray("shapes");
+  for (const client::Shape& shape : shapes_) {
+    shape.AddTo(out.PushOpen());
+    out.Close();
+  }
+  out.Close();
 }
 
 void SetWatcher::Publish(bson::Document status, Sample sample) {

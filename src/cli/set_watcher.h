@@ -9,6 +9,7 @@
 
 #include "base/metrics.h"
 #include "cli/status.h"
+#include "client/shapes.h"
 
 namespace underway::cli {
 
@@ -16,12 +17,15 @@ class SetWatcher {
  public:
   explicit SetWatcher(client::Uri uri);
 
-  // The set's status, with `name`, `health` and `latency`. Thread-safe.
+  // The set's status, with `name`, `health`, `latency`, `load` and `shapes`. Thread-safe.
   bson::Document Describe() const;
 
  private:
-  struct Latency {
+  struct Reading {
+    Clock::time_point at;
     metrics::Distribution reads, writes;
+    int64_t read_count = 0;
+    int64_t write_count = 0;
   };
   // The p99 of the member that was slowest, or 0 without traffic.
   struct Sample {
@@ -31,11 +35,15 @@ class SetWatcher {
   };
 
   void Watch(const std::stop_token& stop);
-  Sample Measure(client::Client& client, const SetStatus& status);
+  // Adds load: [{address, readsPerSecond, writesPerSecond, storedBytes, freeBytes}].
+  Sample Measure(client::Client& client, const SetStatus& status, bson::Builder& out);
+  void AddShapes(client::Client& client, const SetStatus& status, bson::Builder& out);
   void Publish(bson::Document status, Sample sample);
 
   const client::Uri uri_;
-  std::map<std::string, Latency> last_readings_;
+  std::map<std::string, Reading> last_readings_;
+  std::vector<client::Shape> shapes_;
+  Deadline shapes_due_;
 
   mutable std::mutex mutex_;
   bson::Document status_;

@@ -69,11 +69,13 @@ void AddTraffic(bson::Builder& reply, const wire::Server::Statistics& traffic) {
   reply.Add("command", counters::commands.value()).Close();
 }
 
-void AddStorage(bson::Builder& reply, const store::Statistics& store) {
+void AddStorage(bson::Builder& reply, member::Member& member) {
+  const store::Statistics store = member.store().statistics();
   reply.Open("storageEngine").Add("name", "underway").Add("persistent", true);
   reply.Add("cacheBytes", store.cache_bytes).Add("cacheCapacityBytes", store.cache_capacity_bytes);
   reply.Add("memtableBytes", store.memtable_bytes).Add("tableBytes", store.table_bytes);
   reply.Add("pendingCompactionBytes", store.pending_compaction_bytes);
+  reply.Add("freeDiskBytes", member.store().files().FreeBytes());
   reply.Add("writesSlowed", store.writes_slowed).Close();
 }
 
@@ -94,7 +96,7 @@ void ServerStatus(Call& call) {
   reply.Add("localTime", bson::Date{WallMillis()});
   AddMemory(reply);
   AddTraffic(reply, service.server().statistics());
-  AddStorage(reply, call.member().store().statistics());
+  AddStorage(reply, call.member());
   AddLatencies(reply.Open("latencyBuckets"), "reads", metrics::read_latency);
   AddLatencies(reply, "writes", metrics::write_latency);
   reply.Close();

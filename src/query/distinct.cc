@@ -8,8 +8,8 @@
 #include "bson/key.h"
 #include "expr/path.h"
 #include "filter/path.h"
-#include "query/execution.h"
 #include "query/find.h"
+#include "query/profiled.h"
 
 namespace underway::query {
 namespace {
@@ -74,7 +74,7 @@ bson::Document Distinct(std::shared_ptr<const store::Snapshot> snapshot, std::st
   fields.AddPath(path);
   query.fields = &fields;
   query.sort = {};
-  Execution plan(std::move(snapshot), ns, query, path);
+  Profiled plan(std::move(snapshot), ns, query, path);
   ValueSet values;
   while (const std::optional<bson::View> document = plan.Next(op)) {
     // A document without the field shares its key with those where it is null.

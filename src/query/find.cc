@@ -5,6 +5,7 @@
 #include "bson/key.h"
 #include "query/execution.h"
 #include "query/planner.h"
+#include "query/profiled.h"
 #include "query/usage.h"
 
 namespace underway::query {
@@ -58,7 +59,7 @@ std::unique_ptr<Plan> Open(std::shared_ptr<const store::Snapshot> snapshot, std:
       return std::make_unique<IdLookup>(std::move(snapshot), *collection, query);
     }
   }
-  return std::make_unique<Execution>(std::move(snapshot), ns, query);
+  return std::make_unique<Profiled>(std::move(snapshot), ns, query);
 }
 
 int64_t Count(std::shared_ptr<const store::Snapshot> snapshot, std::string_view ns, Query query,
@@ -66,7 +67,7 @@ int64_t Count(std::shared_ptr<const store::Snapshot> snapshot, std::string_view 
   const expr::FieldSet none;
   query.fields = &none;
   query.sort = {};
-  return Execution(std::move(snapshot), ns, query).Count(op);
+  return Profiled(std::move(snapshot), ns, query).Count(op);
 }
 
 std::optional<std::string> IdKeyOf(const filter::Filter& filter) {
