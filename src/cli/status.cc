@@ -16,13 +16,21 @@ using client::NumberIn;
 
 void NoteLag(SetStatus& status, bson::View leaders_view) {
   std::map<std::string_view, double> applied;
+  std::map<std::string_view, int64_t> current_ms;
   for (const bson::Element& element : bson::ToArray(bson::Field(leaders_view, "members"))) {
     const bson::View member = bson::ToDocument(element);
-    applied[bson::ToString(bson::Field(member, "name"))] = NumberIn(member, "appliedPosition");
+    const std::string_view name = bson::ToString(bson::Field(member, "name"));
+    applied[name] = NumberIn(member, "appliedPosition");
+    if (member["optimeDate"].is(bson::Type::kDate))
+      current_ms[name] = member["optimeDate"].AsDate();
   }
   for (SetStatus::Member& member : status.members) {
     if (!member.server.answers() || !applied.contains(member.server.address)) continue;
     member.entries_behind = std::max(0.0, applied[status.leader] - applied[member.server.address]);
+    // It is 0 if the member is further behind than the leader remembers.
+    if (const int64_t since = current_ms[member.server.address]; since != 0) {
+      member.seconds_behind = std::max<int64_t>(0, current_ms[status.leader] - since) / 1000;
+    }
   }
 }
 
@@ -95,6 +103,7 @@ bson::Document SetStatus::ToDocument() const {
   for (const Member& member : members) {
     out.PushOpen().Add("address", member.server.address).Add("role", RoleName(member.server.role));
     if (member.entries_behind) out.Add("entriesBehind", *member.entries_behind);
+    if (member.seconds_behind) out.Add("secondsBehind", *member.seconds_behind);
     out.Add("note", member.note).Close();
   }
   DescribeJobs(out.Close(), jobs, false);

@@ -14,13 +14,15 @@ struct SetStatus {
   // One member leads, and all serve.
   bool Healthy() const;
   std::string_view Health() const;
-  // {ok, set, term, leader, waitingFor, members: [{address, role, entriesBehind, note}], jobs}
+  // {ok, set, term, leader, waitingFor, members: [{address, role, entriesBehind, secondsBehind,
+  // note}], jobs}
   bson::Document ToDocument() const;
   std::string Text() const;
 
   struct Member {
     client::Server server;
     std::optional<int64_t> entries_behind;  // In applying the log, as the leader sees it.
+    std::optional<int64_t> seconds_behind;
     std::string note;
   };
 

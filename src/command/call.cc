@@ -10,6 +10,7 @@
 #include "command/service.h"
 #include "expr/utf8.h"
 #include "member/member.h"
+#include "query/profile.h"
 #include "store/store.h"
 #include "write/writer.h"
 
@@ -22,9 +23,10 @@ constexpr size_t kMaxErrorMessageBytes = 16 << 10;
 constexpr size_t kMaxErrorDetailBytes = 1 << 20;
 // What Finish adds, which must not make a network thread move a large reply.
 constexpr size_t kReplyEndBytes = 256;
-constexpr auto kSlowRequest = std::chrono::seconds(1);
 
 metrics::Counter failures("underway_command_errors_total", "Requests answered with an error.");
+metrics::Histogram long_requests("underway_long_request_seconds",
+                                 "Reads and writes that were too long for a network thread.");
 metrics::Counter overloads("underway_overload_refusals_total", "Requests refused for overload.");
 
 // A message may quote any bytes that a client sent, and drivers refuse a reply that is not UTF-8.
@@ -329,7 +331,9 @@ void Call::Measure() const {
     (command.kind == Kind::kRead ? metrics::read_latency : metrics::write_latency).Record(elapsed);
     member().writer().NoteSmallRequest(started_ + elapsed);
   }
-  if (pooled_ && elapsed >= kSlowRequest) {
+  const bool queries = command.kind == Kind::kRead || command.kind == Kind::kWrite;
+  if ((queries || command.name == "getMore") && !op_.is_inline()) long_requests.Record(elapsed);
+  if ((queries || pooled_) && elapsed >= query::SlowThreshold()) {
     LogInfo("slow request: {} on {} from {} took {} ms", command.name, request_.database,
             client_.connection().peer().address, elapsed / std::chrono::milliseconds(1));
   }

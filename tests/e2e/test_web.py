@@ -125,6 +125,7 @@ def test_metrics_need_a_login_when_the_member_does(make_set, tmp_path):
 def test_the_page_shows_forty_sets_and_names_stay_text(make_set, tmp_path):
     members = make_set(3)
     start_slow_build(members.client.shop, MARKUP)
+    members.client.shop[MARKUP].find_one({"firm": 1999})
     members.followers()[0].kill()
     silent = [f"mongodb://127.0.0.1:{members.reserve_port()}" for _ in range(39)]
     (tmp_path / "sets").write_text("\n".join([members.uri, *silent]))
@@ -141,6 +142,8 @@ def test_the_page_shows_forty_sets_and_names_stay_text(make_set, tmp_path):
     assert len(page.find("details")) == 40
     assert "0 of 40 sets healthy, 1 running jobs" in page.texts and "degraded" in page.texts
     assert any(f"index {MARKUP} on shop.{MARKUP}" in text for text in page.texts)
+    assert "{firm: ?}" in page.texts and "0 s" in page.texts
+    assert any(text.endswith(" GiB") for text in page.texts)
     assert not page.find("img") and "run" not in page.texts
     assert len(page.find("progress")) == 3  # The set's, and each live member's.
     assert any(path["class"] == "write" and "L" in path["d"] for path in page.find("path"))

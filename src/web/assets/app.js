@@ -1,7 +1,12 @@
 // Draws sets.json once a second. Text from a server only ever becomes a text node.
 
 /**
- * @typedef {{address: string, role: string, entriesBehind?: number, note: string}} Member
+ * @typedef {{address: string, role: string, entriesBehind?: number, secondsBehind?: number,
+ *   note: string}} Member
+ * @typedef {{address: string, readsPerSecond?: number, writesPerSecond?: number,
+ *   storedBytes: number, freeBytes?: number}} Load
+ * @typedef {{ns: string, shape: string, count: number, totalMicros: number, docsExamined: number,
+ *   docsReturned: number, plans: string[], suggestedIndexes: object[]}} Shape
  * @typedef {{address: string, phase?: string, percent?: number, secondsLeft?: number,
  *   backlog?: number, checkpointAgeSeconds?: number, paused?: boolean, note?: string,
  *   unreachable?: string, resumes?: number}} Progress
@@ -9,7 +14,8 @@
  *   missingVotes?: string[]}} Job
  * @typedef {{age: number, read?: number, write?: number}} Sample Seconds ago, and p99 in ms.
  * @typedef {{name: string, health: string, error?: string, waitingFor?: string[],
- *   members?: Member[], jobs?: Job[], latency: Sample[]}} ReplicaSet
+ *   members?: Member[], jobs?: Job[], latency: Sample[], load?: Load[],
+ *   shapes?: Shape[]}} ReplicaSet
  * @typedef {Node | string} Child
  */
 
@@ -31,7 +37,10 @@ const make = (tag, attributes, ...children) => {
 };
 
 /** @param {number | undefined} value */
-const count = (value) => value?.toLocaleString("en") ?? "";
+const count = (value) => value?.toLocaleString("en", { maximumFractionDigits: 0 }) ?? "";
+
+/** @param {number | undefined} bytes */
+const gibibytes = (bytes) => (bytes === undefined ? "" : `${(bytes / 2 ** 30).toFixed(1)} GiB`);
 
 /** @param {number | undefined} ms */
 const millis = (ms) => (ms === undefined ? "–" : ms.toFixed(ms < 10 ? 1 : 0));
@@ -104,7 +113,14 @@ function jobsSummary(jobs) {
 /** @param {ReplicaSet} set */
 function summary(set) {
   const members = set.members ?? [];
-  const behind = Math.max(0, ...members.map((member) => member.entriesBehind ?? 0));
+  const behind = Math.max(0, ...members.map((member) => member.secondsBehind ?? 0));
+  const unknown = members.some(
+    (member) => member.entriesBehind && member.secondsBehind === undefined,
+  );
+  const load = set.load ?? [];
+  /** @param {"readsPerSecond" | "writesPerSecond"} rate */
+  const total = (rate) => count(load.reduce((sum, member) => sum + (member[rate] ?? 0), 0));
+  const free = load.flatMap((member) => member.freeBytes ?? []);
   const chips = members.map(({ role, address }) =>
     make("span", { class: `chip ${role}`, title: `${address}: ${role}` }, ROLE_MARKS[role] ?? "×"),
   );
@@ -113,7 +129,13 @@ function summary(set) {
     make("b", { class: "name", title: set.name }, set.name),
     make("span", { class: HEALTH_CLASSES[set.health] ?? "bad" }, set.health.toLowerCase()),
     make("span", {}, ...chips),
-    make("span", {}, members.length > 0 ? count(behind) : ""),
+    make("span", {}, members.length === 0 ? "" : unknown ? "long" : duration(behind)),
+    make(
+      "span",
+      {},
+      load.length > 0 ? `${total("readsPerSecond")}, ${total("writesPerSecond")}` : "",
+    ),
+    make("span", {}, free.length > 0 ? gibibytes(Math.min(...free)) : ""),
     make("span", {}, ...(set.error ? [set.error] : jobsSummary(set.jobs ?? []))),
     make(
       "span",
@@ -154,17 +176,68 @@ function jobDetail(job) {
   return [make("h2", {}, `Job ${job.id}: ${title(job)}`), table([...headings, ""], rows)];
 }
 
+/** @param {Shape[]} shapes */
+function shapesDetail(shapes) {
+  if (shapes.length === 0) return [];
+  const rows = shapes.map((shape) => [
+    shape.ns,
+    count(shape.count),
+    `${count(shape.totalMicros / 1000)} ms`,
+    count(shape.docsExamined),
+    count(shape.docsReturned),
+    shape.plans.join(", "),
+    shape.suggestedIndexes.map((key) => JSON.stringify(key)).join(" "),
+    shape.shape,
+  ]);
+  const headings = [
+    "Collection",
+    "Count",
+    "Time",
+    "Examined",
+    "Returned",
+    "Plan",
+    "Lacks",
+    "Shape",
+  ];
+  return [make("h2", {}, "Costliest queries"), table(headings, rows)];
+}
+
 /** @param {ReplicaSet} set */
 function detail(set) {
   const waiting = set.waitingFor?.length ? `, waiting for ${set.waitingFor.join(", ")}` : "";
-  const rows = (set.members ?? []).map((m) => [m.address, m.role, count(m.entriesBehind), m.note]);
+  const rows = (set.members ?? []).map((member) => {
+    const load = set.load?.find(({ address }) => address === member.address);
+    return [
+      member.address,
+      member.role,
+      duration(member.secondsBehind),
+      count(member.entriesBehind),
+      count(load?.readsPerSecond),
+      count(load?.writesPerSecond),
+      gibibytes(load?.storedBytes),
+      gibibytes(load?.freeBytes),
+      member.note,
+    ];
+  });
+  const headings = [
+    "Member",
+    "Role",
+    "Lag",
+    "Entries",
+    "Reads/s",
+    "Writes/s",
+    "Stored",
+    "Free",
+    "",
+  ];
   return [
     make(
       "div",
       {},
       make("h2", {}, set.error ?? `Members${waiting}`),
-      table(["Member", "Role", "Entries behind", ""], rows),
+      table(headings, rows),
       ...(set.jobs ?? []).flatMap(jobDetail),
+      ...shapesDetail(set.shapes ?? []),
     ),
     make("div", {}, make("h2", {}, "p99 latency"), plot(set.latency, 420, 170, true)),
   ];
