@@ -63,6 +63,7 @@ WHOLE_SET_COMMANDS = {
 }
 # They show no documents, or only what the user owns or may read.
 ANY_USER_COMMANDS = {
+    *("listQueryShapes", "profile"),
     *("getMore", "killCursors", "startSession", "refreshSessions", "endSessions", "killOp"),
     *("listDatabases", "listJobs", "controlJob", "usersInfo", "listCommands", "getLog"),
     *("getParameter", "serverStatus", "replSetGetStatus", "replSetGetConfig", "multiplex"),
@@ -166,6 +167,16 @@ def test_listings_show_only_what_the_user_may_read(db, log_in):
         mine.client.admin.command("controlJob", job, action="pause")
     (user,) = mine.command("usersInfo", {"forAllDBs": True})["users"]
     assert user["user"] == "ann" and "credentials" not in user
+
+
+def test_query_shapes_show_only_what_the_user_may_read(db, log_in):
+    other = db.client[db.name + "_other"]
+    for database in (db, other):
+        database.c.insert_one({})
+        database.c.find_one({"a": 1})
+    admin = log_in("read").client.admin
+    assert {shape["ns"] for shape in admin.command("listQueryShapes")["shapes"]} == {db.c.full_name}
+    assert admin.command("profile", 0, slowms=0, check=False)["code"] == 13
 
 
 def test_an_administrator_of_one_database_gains_nothing_beyond_it(db, log_in):
