@@ -40,6 +40,7 @@ void Ask(Client& client, SetStatus& status, SetStatus::Member& member) {
   status.name = bson::ToString(bson::Field(reply, "set"));
   status.term = std::max(status.term, static_cast<int64_t>(NumberIn(reply, "term")));
   member.note = bson::Optional(reply, "note", bson::ToString).value_or("");
+  member.progresses = bson::Optional(reply, "healthy", bson::ToBool).value_or(true);
   if (status.waiting_for.empty()) status.waiting_for = client::StringsIn(reply, "waitingFor");
   if (member.server.address == status.leader) NoteLag(status, reply);
 }
@@ -85,8 +86,9 @@ SetStatus SetStatus::Of(Client& client) {
 }
 
 bool SetStatus::Healthy() const {
-  return !leader.empty() &&
-         std::ranges::all_of(members, [](const Member& member) { return member.server.serves(); });
+  return !leader.empty() && std::ranges::all_of(members, [](const Member& member) {
+    return member.server.serves() && member.progresses;
+  });
 }
 
 std::string_view SetStatus::Health() const {

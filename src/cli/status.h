@@ -11,7 +11,7 @@ struct SetStatus {
   // Asks every member. It needs no leader.
   static SetStatus Of(client::Client& client);
 
-  // One member leads, and all serve.
+  // One member leads and commits, and all serve.
   bool Healthy() const;
   std::string_view Health() const;
   // {ok, set, term, leader, waitingFor, members: [{address, role, entriesBehind, secondsBehind,
@@ -24,6 +24,7 @@ struct SetStatus {
     std::optional<int64_t> entries_behind;  // In applying the log, as the leader sees it.
     std::optional<int64_t> seconds_behind;
     std::string note;
+    bool progresses = true;
   };
 
   std::string name;

@@ -60,6 +60,7 @@ void GetStatus(Call& call) {
   reply.Add("set", status.set_name).Add("setId", status.set_id);
   reply.Add("date", bson::Date{WallMillis()}).Add("myState", StateNumber(status.state));
   reply.Add("term", status.term).Add("committed", status.committed).Add("applied", status.applied);
+  reply.Add("healthy", status.healthy);
   if (!status.note.empty()) reply.Add("note", status.note);
   reply.OpenArray("waitingFor");
   for (const MemberId& member : status.waiting_for) reply.Push(member);
@@ -119,7 +120,8 @@ void HandOver(Call& call, const std::shared_ptr<const Topology::Notice>& notice,
     return call.WakeAt(served, [notice, target](Call& call) { HandOver(call, notice, target); });
   }
   call.member().replica().StepDown(
-      target, call.AwaitSuccess([notice](Call& call) { call.service().topology().Refresh(); }));
+      target, call.AwaitSuccess([notice](Call& call) { call.service().topology().Refresh(); }),
+      call.arguments().Flag("force"));
 }
 
 // A leader that has handed over stands again only if its successor fails, so the seconds that
@@ -162,7 +164,7 @@ std::vector<Command> SetCommands() {
        StepDown,
        Kind::kLocal,
        Need::kAdmin,
-       {"target", "secondaryCatchUpPeriodSecs"},
+       {"target", "force", "secondaryCatchUpPeriodSecs"},
        "",
        kOnAdmin},
   };

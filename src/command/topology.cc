@@ -85,7 +85,7 @@ std::shared_ptr<const Topology::View> Topology::Refresh() {
   if (!withdrawn_) {
     fresh.primary =
         notices_ == 0 && fresh.status.term != 0 && replica_.WritableTerm() == fresh.status.term;
-    fresh.secondary = !fresh.primary && replica_.CanRead();
+    fresh.secondary = !fresh.primary && fresh.status.healthy;
   }
   if (RoleBytes(fresh) == RoleBytes(*view_)) return view_;
   auto view = view_ = std::make_shared<const View>(std::move(fresh));

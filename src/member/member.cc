@@ -8,7 +8,6 @@
 
 #include "base/logging.h"
 #include "base/pool.h"
-#include "base/set_version.h"
 #include "base/text.h"
 #include "job/engine.h"
 #include "log/disk.h"
@@ -93,7 +92,6 @@ replica::Options ReplicaOptions(const Options& options) {
           .shared_key = ReadKey(options.key_file),
           .tls = options.tls,
           .newest_format = catalog::kNewestFormat,
-          .entry_version = kNewestSetVersion,
           .halt = Halt};
 }
 

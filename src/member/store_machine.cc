@@ -19,10 +19,11 @@ void StoreMachine::Apply(std::span<const Committed> entries) {
 bool StoreMachine::Complete() {
   const std::shared_ptr<const store::Snapshot> snapshot = store_.Current();
   return std::ranges::all_of(snapshot->collections(), [](const store::CollectionView& collection) {
-    return std::cmp_equal(
-        collection.ReadyIndexes().size(),
-        std::ranges::count(collection.definition().indexes, catalog::IndexState::kCommitted,
-                           &catalog::Index::state));
+    return collection.format() == collection.definition().format &&
+           std::cmp_equal(
+               collection.ReadyIndexes().size(),
+               std::ranges::count(collection.definition().indexes, catalog::IndexState::kCommitted,
+                                  &catalog::Index::state));
   });
 }
 

@@ -5,6 +5,7 @@
 #include <string_view>
 #include <vector>
 
+#include "base/set_version.h"
 #include "base/types.h"
 
 namespace underway::raft {
@@ -29,12 +30,16 @@ struct ConfigMember {
   bool operator==(const ConfigMember&) const = default;
 };
 
+inline constexpr int kOldestSetVersion = 3;  // Release 0.3, which does not record it.
+
 struct Config {
   uint64_t set_id = 0;     // Random, chosen at founding. Zero until then.
   uint64_t version = 0;    // 1 at founding, then one more for each change.
   uint64_t time_base = 0;  // Cluster time is this plus a position. Forcing a set raises it.
   bool forced = false;     // This version came from an operator's Force.
   std::vector<ConfigMember> members;
+  // What every member reads. A leader raises it once all have reported more, and it never falls.
+  int set_version = kOldestSetVersion;
 
   bool founded() const { return set_id != 0; }
   const ConfigMember* Find(std::string_view id) const;

@@ -18,6 +18,12 @@ inline uint64_t EpochOf(Term term) { return term >> kEpochShift; }
 // How long an unanswered request waits before it is made again.
 inline constexpr uint64_t kRetryTicks = 4;
 
+// Keeps a member that has yielded the lead from taking it back while another can lead.
+struct Backoff {
+  uint32_t yields = 0;
+  uint64_t defer_until = 0;
+};
+
 struct Context {
   Context(Options given, Recovered recovered)
       : options(std::move(given)),
@@ -39,6 +45,7 @@ struct Context {
   bool being_forced() const { return config().forced && !config_committed(); }
   // The set has been forced, and this log may hold what that lost. It must not lead or be read.
   bool log_predates_force() const { return EpochOf(index().last().term) < EpochOf(term()); }
+  bool defers() const { return now < backoff.defer_until; }
 
   Sender AsSender() const {
     const bool knows_commit = log.state().knows_commit;
@@ -49,7 +56,9 @@ struct Context {
             .empty_log = index().last().term == 0,
             .knows_commit = knows_commit};
   }
-  Profile OwnProfile() const { return {kProtocolVersion, options.storage_format, options.seeds}; }
+  Profile OwnProfile() const {
+    return {options.set_version, options.storage_format, options.seeds};
+  }
 
   template <class Body>
   void Send(const MemberId& to, Body body) {
@@ -75,7 +84,7 @@ struct Context {
   Position commit;
   Position applied;
   bool installing = false;
-  Objections objections;
+  Backoff backoff;
 
   uint64_t now = 1;  // In ticks. Zero means never.
   uint64_t wall_seconds = 0;

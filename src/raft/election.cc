@@ -11,6 +11,8 @@ namespace {
 
 constexpr uint64_t kForceTicks = 600;
 constexpr uint32_t kMaxBackoffDoublings = 3;
+// A leader asks its followers in turn, so one that defers is asked this often only if it must lead.
+constexpr uint32_t kHandoversToDecline = 2;
 
 }  // namespace
 
@@ -71,13 +73,15 @@ void Election::Withdraw() {
   pre_vote_.reset();
   vote_.reset();
   const uint64_t ticks = context_.limits().election_ticks;
-  timeout_at_ = context_.now + context_.RandomIn(ticks, ticks + ticks / 2);
+  timeout_at_ =
+      context_.now + context_.RandomIn(ticks, ticks + ticks / 2) + (context_.defers() ? ticks : 0);
 }
 
 void Election::OnLeaderHeard() {
   Withdraw();
   force_until_ = 0;
   lost_terms_ = 0;
+  vouched_last_.reset();
 }
 
 void Election::Force(std::vector<MemberId> voters) {
@@ -104,12 +108,14 @@ bool Election::Tick() {
 }
 
 void Election::StandNow() {
+  if (context_.defers() && handovers_declined_++ < kHandoversToDecline) return;
   if (context_.verified && MayStand()) Stand(context_.term() + 1);
 }
 
 void Election::Stand(Term term) {
   context_.log.SetVote(term, context_.self());
   took_part_in_force_ |= forcing();
+  handovers_declined_ = 0;
   pre_vote_.reset();
   vote_ = Poll{term};
   const uint64_t wait = kRetryTicks << std::min(lost_terms_++, kMaxBackoffDoublings);
@@ -135,7 +141,7 @@ std::vector<MemberId> Election::Asked(bool pre_vote) const {
 
 void Election::On(const MemberId& from, const Sender& sender, const VoteRequest& request,
                   bool has_leader) {
-  const bool up_to_date = request.last >= context_.index().last();
+  const bool up_to_date = request.last >= vouched_last_.value_or(context_.index().last());
   if (request.forced && !up_to_date && !has_leader && !forcing() &&
       EpochOf(sender.term) == EpochOf(context_.term()) &&
       Contains(request.voters, context_.self())) {
@@ -164,6 +170,7 @@ void Election::On(const MemberId& from, const Sender& sender, const VoteRequest&
   if (request.pre_vote || !reply.granted) return context_.Send(from, reply);
   took_part_in_force_ |= request.forced;
   context_.log.SetVote(request.term, from);
+  handovers_declined_ = 0;
   undurable_vote_ = {from, {context_.AsSender(), reply}};
   Withdraw();
 }

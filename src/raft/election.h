@@ -45,6 +45,8 @@ class Election {
   bool Tick();
   // Skips the pre-vote, at the leader's request.
   void StandNow();
+  // Until it next hears a leader or leads, it votes as if its log ended at `last`.
+  void VoteAsIf(LogPoint last) { vouched_last_ = last; }
   void On(const MemberId& from, const Sender& sender, const VoteRequest& request, bool has_leader);
   void On(const MemberId& from, const Sender& sender, const VoteReply& reply);
   // Sends what waited for the disk. True if this member has won the current term.
@@ -69,6 +71,8 @@ class Election {
   std::vector<MemberId> forced_voters_;
   bool took_part_in_force_ = false;  // In this boot: an operator has vouched for this disk.
   uint32_t lost_terms_ = 0;
+  uint32_t handovers_declined_ = 0;
+  std::optional<LogPoint> vouched_last_;
   // Both are open when a candidate polls for the next term: slow votes for this one still count.
   std::optional<Poll> pre_vote_;
   std::optional<Poll> vote_;

@@ -40,13 +40,24 @@ void Follower::On(const Heartbeat& heartbeat) {
   if (heartbeat.verify_position != 0 && heartbeat.verify_nonce == context_.nonce) {
     verify_position_ = heartbeat.verify_position;
   }
-  HeartbeatReply reply{.round = heartbeat.round,
-                       .leader_last = heartbeat.last,
-                       .durable = DurableMatch(),
-                       .applied = context_.applied,
-                       .installing = context_.installing};
+  const bool untold = context_.config().set_version < kSetVersion4;
+  const ApplyProgress apply =
+      heartbeat.apply.value_or(ApplyProgress{untold ? heartbeat.commit.position : 0});
+  health_.Hear({heartbeat.last, heartbeat.commit, apply.majority});
+  awaited_ = std::max(awaited_, apply.awaited);
+  round_ = heartbeat.round;
+  HeartbeatReply reply = Report();
+  reply.leader_last = heartbeat.last;
   if (heartbeat.wants_profile) reply.profile = context_.OwnProfile();
   context_.Send(leader_, std::move(reply));
+}
+
+HeartbeatReply Follower::Report() {
+  reported_applied_ = context_.applied;
+  return {.round = round_,
+          .durable = DurableMatch(),
+          .applied = context_.applied,
+          .installing = context_.installing};
 }
 
 void Follower::On(SnapshotOrder& order) {
@@ -74,6 +85,7 @@ void Follower::Flush() {
     context_.BecomeVerified(verify_position_);
     owes_reply_ = true;
   }
+  if (reported_applied_ < std::min(awaited_, context_.applied)) context_.Send(leader_, Report());
   if (!std::exchange(owes_reply_, false) && durable <= acknowledged_) return;
   acknowledged_ = durable;
   context_.Send(leader_, AppendReply{stream_, matched_, durable});

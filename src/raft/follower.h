@@ -5,12 +5,14 @@
 #pragma once
 
 #include "raft/context.h"
+#include "raft/health.h"
 
 namespace underway::raft {
 
 class Follower {
  public:
-  Follower(Context& context, MemberId leader) : context_(context), leader_(std::move(leader)) {}
+  Follower(Context& context, HealthMonitor& health, MemberId leader)
+      : context_(context), health_(health), leader_(std::move(leader)) {}
 
   const MemberId& leader() const { return leader_; }
 
@@ -27,13 +29,18 @@ class Follower {
   void Refuse(const Append& append);
   void LearnCommit(Position position);
   Position DurableMatch() const;
+  HeartbeatReply Report();
 
   Context& context_;
+  HealthMonitor& health_;
   const MemberId leader_;
   Position matched_ = 0;  // The log equals the leader's up to here.
   Position leader_commit_ = 0;
   Position verify_position_ = 0;
   Position acknowledged_ = 0;
+  uint64_t round_ = 0;
+  Position awaited_ = 0;
+  Position reported_applied_ = 0;
   uint64_t stream_ = 0;
   bool owes_reply_ = false;
 };

@@ -1,4 +1,4 @@
-// Replication, commitment and reads. Membership and handover are in leader_changes.cc.
+// Replication, commitment and reads. See also leader_changes.cc and leader_handover.cc.
 #include "raft/leader.h"
 
 #include <algorithm>
@@ -6,8 +6,9 @@
 
 namespace underway::raft {
 
-Leader::Leader(Context& context, ReadTickets& own_reads, const std::optional<Config>& config)
-    : context_(context), own_reads_(own_reads), elected_at_(context.now) {
+Leader::Leader(Context& context, ReadTickets& own_reads, HealthMonitor& health,
+               const std::optional<Config>& config)
+    : context_(context), own_reads_(own_reads), health_(health), elected_at_(context.now) {
   MatchPeersToConfig(config.value_or(context.config()));
   term_start_ = config ? LogConfig(*config) : Log(EntryKind::kNoop, {});
   if (!context.verified) {
@@ -17,6 +18,7 @@ Leader::Leader(Context& context, ReadTickets& own_reads, const std::optional<Con
 }
 
 Position Leader::Log(EntryKind kind, Payload payload) {
+  if (context_.commit == context_.log.last()) committed_at_ = context_.now;
   const Position position = context_.log.last() + 1;
   context_.log.Add({position, context_.term(), kind, std::move(payload)});
   return position;
@@ -90,6 +92,26 @@ void Leader::OnAppendsLost(const MemberId& id) {
   if (Peer* peer = Find(id)) peer->OnAppendsLost();
 }
 
+void Leader::OnAppendsMoving(const MemberId& id) {
+  if (Peer* peer = Find(id)) peer->OnAppendsMoving();
+}
+
+size_t Leader::CountApplied(Position position) {
+  if (position > awaited_) {
+    awaited_ = position;
+    round_wanted_ = true;
+  }
+  const auto has_it = [&](const Peer& peer) { return peer.standing().applied >= position; };
+  return std::ranges::count_if(peers_, has_it) + (context_.applied >= position ? 1 : 0);
+}
+
+Position Leader::MajorityApplied() const {
+  Tally applied;
+  for (const Peer* voter : voters_) applied.Add(voter->standing().applied);
+  if (self_votes_) applied.Add(context_.applied);
+  return applied.ReachedByMajority();
+}
+
 QuorumTally Leader::Count(Acknowledged Standing::* field, uint64_t own) const {
   QuorumTally tally;
   for (const Peer* voter : voters_) tally.Add(voter->standing().*field);
@@ -122,6 +144,10 @@ bool Leader::MajorityLostLogs() const {
 // them one by one would hide from the operator that a majority were lost.
 bool Leader::Admits(const Peer& peer) const {
   const Standing& standing = peer.standing();
+  // An older binary would stop at the first entry that it cannot read. A voter is taken for a
+  // current one until it answers, so that a new leader loses no time.
+  const bool asked = peer.profile().set_version != 0;
+  if (!peer.ReadsSetVersion() && (asked || std::ranges::count(voters_, &peer) == 0)) return false;
   if (!standing.empty_log || !context_.log.state().knows_commit || context_.being_forced()) {
     return true;
   }
@@ -140,6 +166,7 @@ void Leader::AdvanceCommit() {
         round_wanted_ |= verify > context_.commit && verify <= reached;
       }
       context_.commit = reached;
+      committed_at_ = context_.now;
     }
   }
   if (!context_.verified &&
@@ -156,8 +183,14 @@ void Leader::StartRound(bool periodic) {
   ++round_;
   round_wanted_ = false;
   if (periodic) heartbeat_at_ = context_.now + context_.limits().heartbeat_ticks;
+  Heartbeat heartbeat{.round = round_,
+                      .last = context_.log.last(),
+                      .commit = context_.commit_point(),
+                      .wants_profile = periodic};
+  if (context_.config().set_version >= kSetVersion4)
+    heartbeat.apply = {MajorityApplied(), awaited_};
   for (Peer& peer : peers_) {
-    if (periodic || peer.live()) peer.SendHeartbeat(round_, periodic);
+    if (periodic || peer.live()) peer.SendHeartbeat(heartbeat);
   }
 }
 
@@ -183,10 +216,11 @@ bool Leader::Tick() {
   const uint64_t quorum_at = std::max(elected_at_, Count(&Standing::heard, now).ReachedByQuorum());
   if (now - quorum_at > context_.limits().quorum_ticks || MajorityLostLogs()) return false;
 
-  if (DiskStalled() || (!self_votes_ && context_.config_committed())) {
+  if (!self_votes_ && context_.config_committed()) {
     if (!handover_) handover_ = {.give_up_at = now + context_.limits().election_ticks};
     handover_->must_step_down = true;
   }
+  if (!handover_) YieldIfStuck();
   if (handover_ && now >= handover_->give_up_at) {
     if (handover_->must_step_down) return false;
     handover_.reset();
@@ -198,6 +232,8 @@ bool Leader::Tick() {
 
 void Leader::Flush() {
   AdvanceCommit();
+  RaiseSetVersion();
+  health_.Hear({context_.log.last(), context_.commit_point(), MajorityApplied()});
   const bool periodic = context_.now >= heartbeat_at_;
   if (periodic || round_wanted_) StartRound(periodic);
   ServeReads();

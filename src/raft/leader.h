@@ -11,6 +11,7 @@
 #include <vector>
 
 #include "raft/context.h"
+#include "raft/health.h"
 #include "raft/peer.h"
 #include "raft/read_tickets.h"
 #include "raft/status.h"
@@ -20,14 +21,20 @@ namespace underway::raft {
 class Leader {
  public:
   // Opens the term with `config` if given, and otherwise with an empty entry.
-  Leader(Context& context, ReadTickets& own_reads, const std::optional<Config>& config);
+  Leader(Context& context, ReadTickets& own_reads, HealthMonitor& health,
+         const std::optional<Config>& config);
 
   Position term_start() const { return term_start_; }
   bool handing_over() const { return handover_.has_value(); }
+  // How long entries have waited with none committing.
+  uint64_t StalledTicks() const;
+  // Where its log ends without them, if it is giving up entries that reach no majority.
+  std::optional<LogPoint> LogWithoutAbandonedEntries() const;
 
   Position Log(EntryKind kind, Payload payload);
   Position ChangeMembership(const MembershipChange& change);
-  void TransferLeadership(const MemberId& target);
+  void TransferLeadership(const MemberId& target, bool force);
+  size_t CountApplied(Position position);
   // `from` may be this member.
   void ConfirmRead(const MemberId& from, uint64_t id);
 
@@ -35,6 +42,7 @@ class Leader {
   void Step(const MemberId& from, Message& message);
   void OnLoaded(uint64_t load_id, std::vector<Entry>& entries);
   void OnAppendsLost(const MemberId& id);
+  void OnAppendsMoving(const MemberId& id);
   // False if it must step down.
   bool Tick();
   void Flush();
@@ -52,7 +60,9 @@ class Leader {
     MemberId target;  // Empty for whichever follower is best.
     uint64_t give_up_at;
     bool must_step_down = false;
+    bool abandons_entries = false;
     uint64_t ask_at = 0;
+    std::vector<MemberId> asked;
   };
 
   Peer* Find(const MemberId& id);
@@ -63,6 +73,7 @@ class Leader {
   // What the voters have acknowledged, this member's `own` included.
   QuorumTally Count(Acknowledged Standing::* field, uint64_t own) const;
   Position ConfirmedByAll() const;
+  Position MajorityApplied() const;
   bool MajorityLostLogs() const;
   bool Admits(const Peer& peer) const;
   void AdvanceCommit();
@@ -77,15 +88,21 @@ class Leader {
   // One that holds promotions back, by preference a silent one. Empty if none does.
   MemberId VoterUnawareOfJoiners() const;
   void PromoteJoiners();
+  void RaiseSetVersion();
   std::string PromotionProblem(const MemberId& joiner) const;
 
-  bool DiskStalled() const;
   bool CanLead(const Peer& peer) const;
+  bool EntriesDoNotArrive(uint64_t ticks) const;
+  void YieldIfStuck();
+  void BeginHandover(const MemberId& target);
   void ContinueHandover();
 
   Context& context_;
   ReadTickets& own_reads_;
+  HealthMonitor& health_;
   const uint64_t elected_at_;
+  uint64_t committed_at_ = elected_at_;  // Or when it last had nothing to commit.
+  uint64_t troubled_at_ = elected_at_;
   Position term_start_ = 0;
   Position own_verify_position_ = 0;
 
@@ -97,6 +114,7 @@ class Leader {
   uint64_t round_ = 0;
   uint64_t heartbeat_at_ = 0;
   bool round_wanted_ = false;
+  Position awaited_ = 0;
   std::deque<PendingRead> reads_;
   std::optional<Handover> handover_;
 };

@@ -1,4 +1,4 @@
-// How a leader changes the membership and hands its role over.
+// How a leader changes the configuration.
 #include <algorithm>
 
 #include "base/error.h"
@@ -78,7 +78,7 @@ void Leader::PromoteJoiners() {
   for (const ConfigMember& member : context_.config().members) {
     const Peer* peer = member.seat == Seat::kJoining ? Find(member.id) : nullptr;
     if (peer == nullptr || !peer->live() || peer->standing().installing ||
-        context_.objections.contains(member.id) ||
+        !peer->ReadsSetVersion() ||
         peer->standing().match.verified < context_.index().config_position()) {
       continue;
     }
@@ -90,49 +90,26 @@ void Leader::PromoteJoiners() {
 }
 
 std::string Leader::PromotionProblem(const MemberId& joiner) const {
-  if (context_.objections.contains(joiner)) return context_.objections.at(joiner);
+  if (const Peer& peer = *Find(joiner);
+      peer.profile().set_version != 0 && !peer.ReadsSetVersion()) {
+    return joiner +
+           " runs an older release than the rest of the set, so it gets no vote: upgrade it or "
+           "remove it";
+  }
   return SeedsProblem(PromotedConfig(ConfigWithReportedSeeds(), joiner)).value_or("");
 }
 
-bool Leader::DiskStalled() const {
-  if (voters_.empty()) return false;
-  const uint64_t stalled = context_.log.StalledTicks(context_.now);
-  const uint64_t limit = context_.limits().stall_ticks;
-  const bool others_do_better = context_.commit > context_.log.durable();
-  return stalled >= (others_do_better ? limit : 5 * limit);
-}
-
-bool Leader::CanLead(const Peer& peer) const {
-  return peer.live() && peer.standing().verified && !peer.standing().installing &&
-         std::ranges::count(voters_, &peer) > 0;
-}
-
-void Leader::TransferLeadership(const MemberId& target) {
-  if (target == context_.self()) return;
-  const bool possible = std::ranges::any_of(peers_, [&](const Peer& peer) {
-    return CanLead(peer) && (target.empty() || peer.id() == target);
-  });
-  if (!possible) {
-    Fail(Code::kNodeNotFound, "cannot hand leadership over: {} a reachable, verified voter",
-         target.empty() ? "no other member is" : target + " is not");
-  }
-  if (handover_) return;
-  handover_ = {target, context_.now + uint64_t{2} * context_.limits().election_ticks};
-}
-
-// Waits until everything proposed has committed, so that no write in flight is left in doubt.
-void Leader::ContinueHandover() {
-  const Position last = context_.log.last();
-  if (context_.commit < last || context_.now < handover_->ask_at) return;
-  const Peer* best = nullptr;
-  for (const Peer& peer : peers_) {
-    if (!CanLead(peer) || peer.standing().match.any < last) continue;
-    if (!handover_->target.empty() && peer.id() != handover_->target) continue;
-    if (best == nullptr || peer.standing().applied > best->standing().applied) best = &peer;
-  }
-  if (best == nullptr) return;
-  handover_->ask_at = context_.now + kRetryTicks;
-  context_.Send(best->id(), TimeoutNow{});
+// The members stay the same, so the configuration keeps the version that drivers and operators see.
+void Leader::RaiseSetVersion() {
+  const Config& current = context_.config();
+  int common = context_.options.set_version;
+  if (current.set_version >= common || !MayChangeMembership()) return;
+  for (const Peer& peer : peers_) common = std::min(common, peer.profile().set_version);
+  if (common <= current.set_version) return;
+  Config raised = current;
+  raised.set_version = common;
+  raised.forced = false;
+  LogConfig(raised);
 }
 
 }  // namespace underway::raft

@@ -93,7 +93,8 @@ Config ForcedConfig(const Config& current, const std::vector<MemberId>& voters, 
   Config config{.set_id = current.set_id,
                 .version = current.version + 1,
                 .time_base = std::max(wall_seconds, known_seconds + 2) << kSecondsShift,
-                .forced = true};
+                .forced = true,
+                .set_version = current.set_version};
   for (const MemberId& voter : voters) {
     const ConfigMember* known = current.Find(voter);
     config.members.push_back({voter, Seat::kVoter, known ? known->seeds : std::vector<MemberId>{}});

@@ -19,7 +19,7 @@ auto Fields(T& m) {
   } else if constexpr (std::same_as<Plain, Sender>) {
     return std::tie(m.term, m.set_id, m.nonce, m.verified, m.empty_log, m.knows_commit);
   } else if constexpr (std::same_as<Plain, Profile>) {
-    return std::tie(m.protocol_version, m.storage_format, m.seeds);
+    return std::tie(m.set_version, m.storage_format, m.seeds);
   } else if constexpr (std::same_as<Plain, VoteRequest>) {
     return std::tie(m.pre_vote, m.term, m.last, m.forced, m.voters);
   } else if constexpr (std::same_as<Plain, VoteReply>) {
@@ -30,6 +30,8 @@ auto Fields(T& m) {
     return std::tie(m.stream, m.hint, m.committed);
   } else if constexpr (std::same_as<Plain, Heartbeat>) {
     return std::tie(m.round, m.last, m.commit, m.verify_position, m.verify_nonce, m.wants_profile);
+  } else if constexpr (std::same_as<Plain, ApplyProgress>) {
+    return std::tie(m.majority, m.awaited);
   } else if constexpr (std::same_as<Plain, HeartbeatReply>) {
     return std::tie(m.round, m.leader_last, m.durable, m.applied, m.installing, m.profile);
   } else if constexpr (std::same_as<Plain, SnapshotOrder>) {
@@ -66,6 +68,9 @@ class Encoder {
     } else {
       std::apply([&](const auto&... field) { (Put(field), ...); }, Fields(value));
       if constexpr (std::same_as<T, Append>) PutEntries(value.entries);
+      if constexpr (std::same_as<T, Heartbeat>) {
+        if (value.apply) Put(*value.apply);
+      }
     }
   }
 
@@ -125,6 +130,9 @@ class Decoder {
     } else {
       std::apply([&](auto&... field) { (Get(field), ...); }, Fields(value));
       if constexpr (std::same_as<T, Append>) GetEntries(value);
+      if constexpr (std::same_as<T, Heartbeat>) {
+        if (!in_.done()) Get(value.apply.emplace());
+      }
     }
   }
 

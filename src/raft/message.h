@@ -24,7 +24,7 @@ struct Sender {
 
 // What a member's binary and command line say.
 struct Profile {
-  uint32_t protocol_version = 0;
+  int set_version = 0;          // The newest that it reads. Release 0.3 says 1.
   uint32_t storage_format = 0;  // The newest that it knows.
   std::vector<MemberId> seeds;  // `--members`.
 };
@@ -65,6 +65,12 @@ struct AppendRefusal {
   LogPoint committed;  // The sender cannot rewind past this.
 };
 
+// Part of a heartbeat from set version 4 on.
+struct ApplyProgress {
+  Position majority = 0;  // A majority of the voters have applied this.
+  Position awaited = 0;   // Report each step of applying up to here, unasked.
+};
+
 struct Heartbeat {
   uint64_t round = 0;
   Position last = 0;
@@ -73,6 +79,7 @@ struct Heartbeat {
   Position verify_position = 0;
   uint64_t verify_nonce = 0;
   bool wants_profile = false;
+  std::optional<ApplyProgress> apply;
 };
 
 struct HeartbeatReply {

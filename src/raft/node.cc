@@ -39,7 +39,12 @@ class Node::Machine {
   }
   bool readable() const {
     return context.verified && context.applied >= context.verified_at &&
-           !context.log_predates_force();
+           !context.log_predates_force() && health_monitor.caught_up();
+  }
+  Health health() const {
+    if (!leader) return health_monitor.health();
+    if (leader->StalledTicks() >= context.limits().lag_ticks) return Health::kStalled;
+    return health_monitor.caught_up() ? Health::kHealthy : Health::kCatchingUp;
   }
 
   Leader& AsLeader() {
@@ -87,6 +92,7 @@ class Node::Machine {
     FlushReads();
     if (leader) leader->Flush();
     if (follower) follower->Flush();
+    health_monitor.Update();
     NoteCommit();
     feed.Flush();
     context.out.write = context.log.TakeWrite(context.now);
@@ -96,6 +102,7 @@ class Node::Machine {
                           LeaderId().empty(),
                           context.verified,
                           readable(),
+                          health(),
                           context.index().config_position(),
                           context.config_committed(),
                           leader && leader->handing_over(),
@@ -108,12 +115,13 @@ class Node::Machine {
   ReadTickets reads{context};
   Election election{context};
   Contacts contacts{context};
+  HealthMonitor health_monitor{context};
   // At most one of these, and only for the current term.
   std::optional<Leader> leader;
   std::optional<Follower> follower;
 
  private:
-  using Summary = std::tuple<Role, Term, bool, bool, bool, Position, bool, bool, bool>;
+  using Summary = std::tuple<Role, Term, bool, bool, bool, Health, Position, bool, bool, bool>;
 
   // False for another set's member, and for one that was left out when this set was forced,
   // which is told so.
@@ -130,6 +138,9 @@ class Node::Machine {
   }
 
   void LeaveRole() {
+    if (const auto last = leader ? leader->LogWithoutAbandonedEntries() : std::nullopt) {
+      election.VoteAsIf(*last);
+    }
     leader.reset();
     follower.reset();
     leader_heard_at_ = 0;
@@ -145,7 +156,7 @@ class Node::Machine {
   }
 
   Follower& Follow(const MemberId& from) {
-    if (!follower) follower.emplace(context, from);
+    if (!follower) follower.emplace(context, health_monitor, from);
     leader_heard_at_ = context.now;
     election.OnLeaderHeard();
     return *follower;
@@ -179,7 +190,7 @@ class Node::Machine {
       opening = FoundingConfig(context.options.seeds, context.random() | 1, context.wall_seconds);
     }
     election.OnLeaderHeard();
-    leader.emplace(context, reads, opening);
+    leader.emplace(context, reads, health_monitor, opening);
   }
 
   void FlushReads() {
@@ -234,6 +245,10 @@ void Node::OnAppendsLost(const MemberId& peer) {
   if (machine_->leader) machine_->leader->OnAppendsLost(peer);
 }
 
+void Node::OnAppendsMoving(const MemberId& peer) {
+  if (machine_->leader) machine_->leader->OnAppendsMoving(peer);
+}
+
 void Node::OnPersisted(uint64_t write_id) { machine_->context.log.OnPersisted(write_id); }
 
 void Node::OnLoaded(uint64_t load_id, std::vector<Entry> entries) {
@@ -256,6 +271,7 @@ void Node::OnSnapshotInstalled(LogIndex log, Position applied) {
   context.log.Replace(std::move(log));
   context.commit = context.log.last();
   machine_->feed.Restart(applied);
+  machine_->health_monitor.OnSnapshotInstalled();
   if (machine_->follower) machine_->follower->Restart();
   machine_->CatchUpWithOwnLog();
 }
@@ -268,6 +284,10 @@ std::optional<Position> Node::Propose(Payload payload) {
 }
 
 uint64_t Node::RequestRead() { return machine_->reads.Request(); }
+
+size_t Node::CountApplied(Position position) {
+  return machine_->leader ? machine_->leader->CountApplied(position) : 0;
+}
 
 void Node::SendNote(std::string text) {
   Context& context = machine_->context;
@@ -283,8 +303,8 @@ Position Node::ChangeMembership(const MembershipChange& change) {
   return machine_->AsLeader().ChangeMembership(change);
 }
 
-void Node::TransferLeadership(const MemberId& target) {
-  machine_->AsLeader().TransferLeadership(target);
+void Node::TransferLeadership(const MemberId& target, bool force) {
+  machine_->AsLeader().TransferLeadership(target, force);
 }
 
 void Node::Force(std::vector<MemberId> voters) {
@@ -301,8 +321,6 @@ void Node::Force(std::vector<MemberId> voters) {
   machine_->election.Force(std::move(voters));
 }
 
-void Node::HoldBack(Objections objections) { machine_->context.objections = std::move(objections); }
-
 Role Node::role() const { return machine_->role(); }
 Term Node::term() const { return machine_->context.term(); }
 const MemberId& Node::leader() const { return machine_->LeaderId(); }
@@ -312,6 +330,7 @@ bool Node::accepts_proposals() const {
 Position Node::term_start() const { return machine_->leader ? machine_->leader->term_start() : 0; }
 bool Node::verified() const { return machine_->context.verified; }
 bool Node::readable() const { return machine_->readable(); }
+Health Node::health() const { return machine_->health(); }
 Position Node::commit() const { return machine_->context.commit; }
 const LogIndex& Node::log() const { return machine_->context.index(); }
 
@@ -322,6 +341,7 @@ Status Node::status() const {
                 .leader = leader(),
                 .verified = context.verified,
                 .installing = context.installing,
+                .health = health(),
                 .last = log().last(),
                 .durable = context.log.durable(),
                 .commit = context.commit,

@@ -32,6 +32,8 @@ class Node {
   void Step(const MemberId& from, Message message);
   // Optional: appends to `peer` were dropped, so resend without waiting for a timeout.
   void OnAppendsLost(const MemberId& peer);
+  // Optional: many more bytes of appends have reached `peer`, so its link is at worst slow.
+  void OnAppendsMoving(const MemberId& peer);
 
   // Every Write up to `write_id` is synced. If verified(), the crash mark must cover it first.
   void OnPersisted(uint64_t write_id);
@@ -50,6 +52,9 @@ class Node {
   // Starts a linearizable read, on the leader or through it. Returns a ticket for Effects::reads;
   // tickets never fall, and reads that share a round share one.
   uint64_t RequestRead();
+  // How many members the leader knows to have applied `position`; 0 on any other member. From now
+  // on they tell it as soon as they have.
+  size_t CountApplied(Position position);
   // Best effort, also from the leader to itself. Only a verified member's notes are delivered.
   void SendNote(std::string text);
 
@@ -58,15 +63,13 @@ class Node {
   // Returns the position of the new configuration.
   Position ChangeMembership(const MembershipChange& change);
   // Pauses proposals and hands leadership to `target`, or to the best follower if that is empty.
-  // If that has not happened within two election timeouts, this leader carries on.
-  void TransferLeadership(const MemberId& target);
+  // If that has not happened within two election timeouts, this leader carries on, or with
+  // `force` steps down.
+  void TransferLeadership(const MemberId& target, bool force = false);
   // Makes `voters`, this member among them, the whole set. All of them must be running; the one
   // with the best log becomes leader. Entries that none of them holds are lost. It has worked once
   // the committed configuration has a greater time base, and lapses after 30 seconds otherwise.
   void Force(std::vector<MemberId> voters);
-
-  // These joining members get no vote from this node, until a later call leaves them out.
-  void HoldBack(Objections objections);
 
   Role role() const;
   Term term() const;
@@ -76,8 +79,9 @@ class Node {
   Position term_start() const;
   // Never reverts. The driver creates the crash mark on seeing it.
   bool verified() const;
-  // Verified, applied up to the entry that verified it, and not left behind by a forced set.
+  // Verified, caught up with a leader since it started, and not left behind by a forced set.
   bool readable() const;
+  Health health() const;
   Position commit() const;
   const LogIndex& log() const;
   Status status() const;

@@ -2,7 +2,6 @@
 #pragma once
 
 #include <chrono>
-#include <map>
 #include <string>
 #include <vector>
 
@@ -17,12 +16,11 @@ inline constexpr std::chrono::milliseconds kTickInterval{50};
 
 struct Limits {
   uint32_t heartbeat_ticks = 2;
-  uint32_t election_ticks = 16;  // A follower stands after 1 to 1.5 times this much silence.
-  uint32_t quorum_ticks = 30;    // A leader steps down after this long without a quorum.
-  // A leader steps down when a sync takes this long while the others commit without it, or five
-  // times as long in any case.
-  uint32_t stall_ticks = 40;
-  size_t append_bytes = 1 << 20;      // One Append; a larger entry travels alone.
+  uint32_t election_ticks = 16;   // A follower stands after 1 to 1.5 times this much silence.
+  uint32_t quorum_ticks = 30;     // A leader steps down after this long without a quorum.
+  uint32_t stall_ticks = 40;      // A leader that is stuck this long yields to one that is not.
+  uint32_t lag_ticks = 60;        // A member this far behind, or without a leader, is unhealthy.
+  size_t append_bytes = 1 << 20;  // One Append; a larger entry travels alone.
   size_t in_flight_bytes = 32 << 20;  // Sent to one follower and not yet durable there.
   size_t apply_bytes = 32 << 20;      // Handed out and not yet applied.
   size_t cache_bytes = 64 << 20;      // Durable entries kept in memory.
@@ -35,10 +33,8 @@ struct Options {
   // Fresh at every start, whatever the nonce. Gives timeouts, read ids and a founder's set id.
   uint64_t random_seed = 0;
   Limits limits;
+  int set_version = kNewestSetVersion;  // The newest that this binary reads.
 };
-
-// The driver's reason against each joining member. It is empty while the driver cannot yet tell.
-using Objections = std::map<MemberId, std::string>;
 
 // What the disk held at start, all of it synced.
 struct Recovered {

@@ -9,11 +9,16 @@ Peer::Peer(Context& context, MemberId id)
     : context_(context),
       id_(std::move(id)),
       next_(context.log.last() + 1),
-      probe_at_(context.now + kRetryTicks) {}
+      probe_at_(context.now + kRetryTicks),
+      fed_at_(context.now) {}
 
 bool Peer::live() const {
   return standing_.heard.any != 0 &&
          context_.now - standing_.heard.any <= context_.limits().election_ticks;
+}
+
+bool Peer::ReadsSetVersion() const {
+  return std::max(profile_.set_version, kOldestSetVersion) >= context_.config().set_version;
 }
 
 bool Peer::Hear(const Sender& sender) {
@@ -24,6 +29,7 @@ bool Peer::Hear(const Sender& sender) {
     // sure that whatever the earlier boot was credited with lapses again.
     needs_verify = rebooted || !sender.verified;
     standing_ = {.nonce = sender.nonce, .empty_log = true};
+    received_ = 0;
     if (rebooted) Rewind(context_.log.last(), 0);
   }
   standing_.verified |= sender.verified;
@@ -32,8 +38,16 @@ bool Peer::Hear(const Sender& sender) {
   return needs_verify;
 }
 
+void Peer::Receive(Position position) {
+  if (position <= received_) return;
+  received_ = position;
+  fed_at_ = context_.now;
+  losses_ = 0;
+}
+
 void Peer::Match(const Sender& sender, Position durable) {
   durable = std::min(durable, context_.log.last());
+  Receive(durable);
   if (durable > standing_.match.any && !probing_) probe_at_ = context_.now + kRetryTicks;
   standing_.match.Raise(durable, sender.verified);
   standing_.confirmed = std::max(standing_.confirmed, durable);
@@ -42,6 +56,7 @@ void Peer::Match(const Sender& sender, Position durable) {
 
 void Peer::On(const Sender& sender, const AppendReply& reply) {
   Match(sender, reply.durable);
+  Receive(std::min(reply.received, context_.log.last()));
   if (!probing_ || reply.stream != stream_) return;
   probing_ = false;
   next_ = std::min(reply.received, context_.log.last()) + 1;
@@ -75,7 +90,13 @@ std::optional<SnapshotOrder> Peer::On(const AppendRefusal& refusal) {
 }
 
 void Peer::OnAppendsLost() {
+  ++losses_;
   if (!probing_) Rewind(next_ - 1, 1);
+}
+
+// A large entry on a slow link is on its way. One that is begun again and again is not.
+void Peer::OnAppendsMoving() {
+  if (losses_ <= 1) fed_at_ = context_.now;
 }
 
 void Peer::Rewind(Position previous, uint64_t delay_ticks) {
@@ -88,11 +109,8 @@ void Peer::Rewind(Position previous, uint64_t delay_ticks) {
   load_ = 0;
 }
 
-void Peer::SendHeartbeat(uint64_t round, bool wants_profile) {
-  Heartbeat heartbeat{.round = round,
-                      .last = context_.log.last(),
-                      .commit = context_.commit_point(),
-                      .wants_profile = wants_profile};
+void Peer::SendHeartbeat(Heartbeat heartbeat) {
+  if (!ReadsSetVersion()) heartbeat.apply.reset();
   if (!standing_.verified && standing_.verify_position <= context_.commit) {
     heartbeat.verify_position = standing_.verify_position;
     heartbeat.verify_nonce = standing_.nonce;
@@ -104,6 +122,9 @@ void Peer::Flush(bool admitted) {
   const Position base = context_.index().base().position;
   if (next_ <= base) Rewind(base, 0);
   if (!probing_ && admitted) SendEntries();
+  const bool window_full = window_.bytes() >= context_.limits().in_flight_bytes;
+  const Position due = window_full ? next_ - 1 : context_.log.last();
+  if (received_ >= due || !admitted || !live() || standing_.installing) fed_at_ = context_.now;
   if (!probing_ && standing_.match.any + 1 >= next_) {
     probe_at_ = context_.now + kRetryTicks;
   } else if (context_.now >= probe_at_ && live() && !standing_.installing) {

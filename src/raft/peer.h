@@ -38,6 +38,12 @@ class Peer {
   const Standing& standing() const { return standing_; }
   const Profile& profile() const { return profile_; }
   bool live() const;
+  // Whether its binary is known to read all that this set may log and send.
+  bool ReadsSetVersion() const;
+  // Whether it holds entries that it has not synced.
+  bool syncing() const { return received_ > standing_.match.any; }
+  // How long entries have been due to it with nothing arriving.
+  uint64_t StarvedTicks() const { return context_.now - fed_at_; }
 
   // Call for every reply, first. True if the member needs a Verify entry.
   bool Hear(const Sender& sender);
@@ -49,13 +55,15 @@ class Peer {
   // False if the load was not this stream's.
   bool OnLoaded(uint64_t load_id, std::vector<Entry>& entries);
   void OnAppendsLost();
+  void OnAppendsMoving();
 
-  void SendHeartbeat(uint64_t round, bool wants_profile);
+  void SendHeartbeat(Heartbeat heartbeat);
   // Sends what is due; entries only if `admitted`.
   void Flush(bool admitted);
 
  private:
   void Match(const Sender& sender, Position durable);
+  void Receive(Position position);
   void Rewind(Position previous, uint64_t delay_ticks);
   void SendEntries();
   void Send(std::vector<Entry> entries, size_t bytes, bool probe = false);
@@ -72,6 +80,10 @@ class Peer {
   Window window_;
   uint64_t probe_at_;  // When to probe, if the member has not caught up or moved by then.
   uint64_t load_ = 0;  // In flight, if nonzero.
+
+  Position received_ = 0;
+  uint64_t fed_at_;
+  uint32_t losses_ = 0;  // Of the connection, since an entry last arrived.
 };
 
 }  // namespace underway::raft

@@ -42,6 +42,7 @@ std::string EncodeConfig(const Config& config) {
     PutFixed(out, member.seat);
     PutMembers(out, member.seeds);
   }
+  if (config.set_version > kOldestSetVersion) PutVarint(out, config.set_version);
   return out;
 }
 
@@ -56,6 +57,7 @@ Config DecodeConfig(std::string_view bytes) {
                               .seat = ReadEnum(in, Seat::kJoining, "member seat"),
                               .seeds = ReadMembers(in)});
   }
+  if (!in.done()) config.set_version = static_cast<int>(in.Varint());
   return config;
 }
 

@@ -6,6 +6,22 @@
 
 namespace underway::raft {
 
+std::string_view Describe(Health health) {
+  switch (health) {
+    case Health::kHealthy:
+      return "";
+    case Health::kCatchingUp:
+      return "catching up before it answers";
+    case Health::kLagging:
+      return "far behind the majority: its disk, its processor or its link to the leader is slow";
+    case Health::kCutOff:
+      return "cut off from the leader";
+    case Health::kStalled:
+      return "writes do not commit: a majority of the members cannot receive or sync them";
+  }
+  UNREACHABLE();
+}
+
 std::string Describe(const Wait& wait) {
   const std::string members = fmt::format("{}", fmt::join(wait.members, ", "));
   switch (wait.reason) {

@@ -11,6 +11,17 @@ namespace underway::raft {
 
 enum class Role : uint8_t { kFollower, kPreCandidate, kCandidate, kLeader };
 
+enum class Health : uint8_t {
+  kHealthy,
+  kCatchingUp,  // It has not been healthy since it started, or took a copy of a store.
+  kLagging,     // Its log or its apply is far behind the majority's.
+  kCutOff,      // It has heard of no leader, and of no election, for longer than one takes.
+  kStalled,     // It leads, and its entries do not commit.
+};
+
+// One sentence for an operator. Empty for kHealthy.
+std::string_view Describe(Health health);
+
 // The leader knows all of this. Others know `live` and `verified` for members that talk to them.
 struct MemberStatus {
   MemberId id;
@@ -51,6 +62,7 @@ struct Status {
   MemberId leader;  // Empty if unknown.
   bool verified = false;
   bool installing = false;
+  Health health = Health::kCatchingUp;
   LogPoint last;
   Position durable = 0;
   Position commit = 0;

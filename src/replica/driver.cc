@@ -33,7 +33,8 @@ raft::Options NodeOptions(const Options& options) {
   return {.self = options.self,
           .seeds = options.members,
           .storage_format = static_cast<uint32_t>(options.newest_format),
-          .random_seed = RandomNonzero()};
+          .random_seed = RandomNonzero(),
+          .set_version = options.set_version};
 }
 
 }  // namespace
@@ -93,6 +94,7 @@ void Driver::Stop() {
   loader_.Stop();
   reads_.Stop();
   goals_.Stop();
+  write_concerns_.Stop();
   waits_.Stop();
 }
 
@@ -104,6 +106,7 @@ void Driver::Run() {
       next_tick = now + raft::kTickInterval;
       Tick();
     }
+    write_concerns_.Pursue(node_);
     CarryOutEffects();
     transport_.Flush();
     Rest();
@@ -120,7 +123,14 @@ void Driver::Rest() const {
 }
 
 void Driver::Tick() {
-  node_.Use([](raft::Node& node) { node.Tick(WallMillis() / 1000); });
+  const std::vector<MemberId> moving = transport_.PeersReceivingEntries();
+  node_.Use([&](raft::Node& node) {
+    for (const MemberId& peer : moving) node.OnAppendsMoving(peer);
+    node.Tick(WallMillis() / 1000);
+  });
+  if (withdrawn_) {
+    waits_.FailReads({Code::kNotPrimaryOrSecondary, "this member is behind: ask another"});
+  }
   waits_.Expire(Clock::now());
   goals_.Pursue(node_);
   metrics::apply_lag_micros.Set(apply_.Lag() / std::chrono::microseconds(1));
@@ -136,15 +146,7 @@ void Driver::Receive(const MemberId& from, const raft::Payload& frame) {
   if (std::holds_alternative<raft::SnapshotOrder>(message.body)) {
     leaders_set_id_ = message.sender.set_id;
   }
-  const auto* heartbeat = std::get_if<raft::Heartbeat>(&message.body);
-  const raft::LogPoint announced{message.sender.term, heartbeat ? heartbeat->commit.position : 0};
-  node_.Use([&](raft::Node& node) {
-    node.Step(from, std::move(message));
-    if (heartbeat && !standing_.readable && announced.term == node.term() &&
-        node.leader() == from) {
-      chase_.Hear(announced, applied_, Clock::now());
-    }
-  });
+  node_.Use([&](raft::Node& node) { node.Step(from, std::move(message)); });
 }
 
 Driver::Standing Driver::Observe(raft::Node& node) {
@@ -158,8 +160,7 @@ Driver::Standing Driver::Observe(raft::Node& node) {
   return {
       .led_term = led_term,
       .writable_term = applied_ >= node.term_start() ? led_term : 0,
-      .readable = applied_ >= replay_to_ && node.readable() &&
-                  (standing_.readable || chase_.Reached(applied_, Clock::now())),
+      .readable = applied_ >= replay_to_ && node.readable(),
       .verified = node.verified(),
       .commit = node.commit(),
       .in_flight = static_cast<int64_t>(led_term != 0 ? node.log().last().position - applied_ : 0)};
@@ -228,29 +229,39 @@ bool Driver::MajorityLags(const raft::Status& status) const {
   return majority != 0 && writer_.log()->BytesAfter(majority) > kMajorityLagBytes;
 }
 
+// An unhealthy member still answers those who ask it directly, unless they would have to wait.
+bool Driver::CanRead(const raft::Status& status) const {
+  if (writable_term_ != 0) return true;
+  const bool removed = status.config.founded() && status.config.Find(options_.self) == nullptr;
+  // With a full disk it is bound to fall behind a set that goes on.
+  const bool stuck = writer_.disk_full() && !status.leader.empty();
+  return standing_.readable && !status.installing && !removed && !stuck;
+}
+
 State Driver::StateOf(const raft::Status& status) const {
   if (status.installing) return State::kCopying;
   if (writable_term_ != 0) return State::kPrimary;
   if (status.config.founded() && status.config.Find(options_.self) == nullptr) {
     return State::kRemoved;
   }
-  // With a full disk it falls ever further behind a set that goes on, so clients should leave it.
-  const bool stuck = writer_.disk_full() && !status.leader.empty();
-  return standing_.readable && !stuck ? State::kSecondary : State::kRecovering;
+  return CanRead(status) && status.health == raft::Health::kHealthy ? State::kSecondary
+                                                                    : State::kRecovering;
 }
 
 void Driver::Publish() {
   const raft::Status status = node_.status();
   const State state = StateOf(status);
-  if (writer_.disk_full() && status.members.size() == 1) {
+  if (writer_.disk_full() &&
+      (status.members.size() == 1 || status.health == raft::Health::kStalled)) {
     // No other member can take these writes over.
     waits_.FailWrites(
         {Code::kOutOfDiskSpace, "the disk is full: the write may take effect once there is room"});
   }
-  can_read_ = state == State::kPrimary || state == State::kSecondary;
+  set_version_ = status.config.set_version;
+  can_read_ = CanRead(status);
+  withdrawn_ = can_read_ && state == State::kRecovering;
   majority_lags_ = MajorityLags(status);
   board_.Update(status, state, context_.spooled, writer_.disk_full() ? "the disk is full" : "");
-  node_.Use([this](raft::Node& node) { node.HoldBack(board_.OutdatedJoiners()); });
   if (ticks_ == 0) return;
   for (const raft::ConfigMember& member : status.config.members) {
     if (member.id == options_.self) continue;
@@ -296,7 +307,6 @@ void Driver::OnInstalled(raft::LogIndex log, Position applied) {
   node_.Tell([&](raft::Node& node) {
     applied_ = applied;
     replay_to_ = log.last().position;
-    chase_ = {};
     node.OnSnapshotInstalled(std::move(log), applied);
   });
 }

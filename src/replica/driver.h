@@ -11,7 +11,6 @@
 
 #include "base/pool.h"
 #include "replica/catch_up.h"
-#include "replica/chase.h"
 #include "replica/goals.h"
 #include "replica/leader_reads.h"
 #include "replica/recovery.h"
@@ -49,6 +48,7 @@ class Driver {
   void CarryOutEffects();
   Standing Observe(raft::Node& node);
   void Adopt(const Standing& now);
+  bool CanRead(const raft::Status& status) const;
   State StateOf(const raft::Status& status) const;
   void Publish();
   void Load(const raft::LoadRequest& request);
@@ -72,6 +72,7 @@ class Driver {
   CatchUp catch_up_;
   LeaderReads reads_;
   Goals goals_;
+  Goals write_concerns_;  // Pursued in every round.
   StatusBoard board_;
   Retention retention_;
   std::function<void(const MemberId&, std::string_view)> on_note_;
@@ -80,6 +81,7 @@ class Driver {
   raft::Effects effects_;
   Standing standing_;
   Position led_commit_ = 0;  // The commit position when this member was last seen leading.
+  bool withdrawn_ = false;   // A follower that clients should leave.
   uint64_t ticks_ = 0;
   uint64_t leaders_set_id_ = 0;
 
@@ -87,10 +89,10 @@ class Driver {
   Position applied_ = 0;
   // Before it first reads, a member applies the log that came with its store.
   Position replay_to_ = 0;
-  Chase chase_;
   Term proposing_term_ = 0;
 
   std::atomic<Term> writable_term_ = 0;
+  std::atomic<int> set_version_ = 0;
   std::atomic<bool> can_read_ = false;
   std::atomic<uint64_t> time_base_ = 0;
   std::atomic<bool> majority_lags_ = false;

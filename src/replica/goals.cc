@@ -126,18 +126,34 @@ class ReachMembership {
 
 }  // namespace
 
-Goal StepDownGoal(MemberId target) {
-  return [target = std::move(target), deadline = kNoDeadline](raft::Node& node) mutable {
-    if (deadline == kNoDeadline) {
-      node.TransferLeadership(target);
-      deadline = Clock::now() + kStepDownPatience;
+Goal StepDownGoal(MemberId target, bool force) {
+  return [target = std::move(target), force, term = Term{0},
+          deadline = Clock::now() + kStepDownPatience](raft::Node& node) mutable {
+    const bool late = Clock::now() > deadline;
+    if (term == 0 || (node.term() == term && node.accepts_proposals() && !late)) {
+      node.TransferLeadership(target, force);
+      term = node.term();
+      if (node.accepts_proposals()) Fail(Code::kExceededTimeLimit, "this member already leads");
       return false;
     }
-    const bool late = Clock::now() > deadline;
+    const bool leads = node.role() == raft::Role::kLeader;
+    if (force && (!leads || node.term() != term)) return true;
     // The successor may need this member's vote, so stay until there is one.
-    if (node.role() != raft::Role::kLeader) return late || !node.leader().empty();
-    if (!late && !node.accepts_proposals()) return false;
-    Fail(Code::kExceededTimeLimit, "no member could take over, so this one still leads");
+    if (!leads && !node.leader().empty()) return true;
+    if (!late && !(leads && node.term() != term)) return false;
+    Fail(Code::kExceededTimeLimit, "no member could take over, so {}",
+         leads ? "this one still leads" : "the set has no leader");
+  };
+}
+
+Goal AppliedGoal(size_t members, Position position, Deadline deadline) {
+  return [=](raft::Node& node) {
+    if (node.role() != raft::Role::kLeader) {
+      Fail(Code::kPrimarySteppedDown, "a majority has the write");
+    }
+    if (node.CountApplied(position) >= members) return true;
+    if (Clock::now() < deadline) return false;
+    Fail(Code::kExceededTimeLimit, "waiting for replication timed out");
   };
 }
 

@@ -13,7 +13,9 @@ namespace underway::replica {
 // Does what it can now, under the node's lock. Returns true once it is reached, and throws to fail.
 using Goal = std::function<bool(raft::Node&)>;
 
-Goal StepDownGoal(MemberId target);
+Goal StepDownGoal(MemberId target, bool force);
+// Ends once `members` have applied `position`, or fails at `deadline` or on losing the lead.
+Goal AppliedGoal(size_t members, Position position, Deadline deadline);
 Goal MembershipGoal(std::vector<MemberId> members);
 Goal ForceGoal(std::vector<MemberId> members);
 

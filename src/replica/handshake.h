@@ -18,11 +18,11 @@
 
 namespace underway::replica {
 
-// The protocol versions that this binary speaks. Neighbouring releases overlap, so that a set can
-// be upgraded one member at a time.
+// The ways of greeting and framing that this binary speaks. What the messages may hold is up to the
+// set version.
 struct Protocols {
-  int oldest = 1;
-  int newest = 2;  // Adds packed messages.
+  int oldest = 2;
+  int newest = 2;
 };
 
 class Handshake {

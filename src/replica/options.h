@@ -5,6 +5,7 @@
 #include <string>
 #include <vector>
 
+#include "base/set_version.h"
 #include "base/types.h"
 #include "tls/context.h"
 
@@ -28,8 +29,8 @@ struct Options {
   // If enabled, all traffic between members is under TLS.
   tls::Options tls;
 
-  int newest_format = 0;  // Reported to the other members; see MemberStatus.
-  int entry_version = 1;  // Likewise.
+  int newest_format = 0;                // Reported to the other members; see MemberStatus.
+  int set_version = kNewestSetVersion;  // The newest that this binary reads.
 
   // Ends the process after a fault that the member cannot serve through. Any thread calls it.
   std::function<void(const std::exception&)> halt;

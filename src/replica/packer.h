@@ -16,8 +16,6 @@ struct ZSTD_DCtx_s;
 
 namespace underway::replica {
 
-// The first protocol version whose members unpack.
-inline constexpr int kPackingProtocol = 2;
 // No other message begins with it.
 inline constexpr char kPackedTag = '\xff';
 

@@ -46,10 +46,15 @@ bool Replica::Congested() const {
   return driver_->unapplied_bytes_ > kUnappliedLimitBytes || driver_->majority_lags_;
 }
 
-int Replica::CommonEntryVersion() const { return driver_->board_.common_entry_version(); }
+int Replica::CommonEntryVersion() const { return driver_->set_version_; }
 
 void Replica::AwaitCommitted(Term term, Position position, Done done) {
   driver_->waits_.AwaitCommitted(term, position, std::move(done));
+}
+
+void Replica::AwaitAppliedBy(size_t members, Position position, Deadline deadline, Done done) {
+  driver_->write_concerns_.Add(AppliedGoal(members, position, deadline), std::move(done));
+  driver_->transport_.Wake();
 }
 
 bool Replica::CanRead() const { return driver_->can_read_; }
@@ -94,8 +99,8 @@ void Replica::OnStatusChange(std::function<void()> listener) {
   driver_->board_.Listen(std::move(listener));
 }
 
-void Replica::StepDown(std::optional<MemberId> target, Done done) {
-  driver_->goals_.Add(StepDownGoal(std::move(target).value_or("")), std::move(done));
+void Replica::StepDown(std::optional<MemberId> target, Done done, bool force) {
+  driver_->goals_.Add(StepDownGoal(std::move(target).value_or(""), force), std::move(done));
 }
 
 void Replica::ChangeMembership(std::vector<MemberId> members, Done done) {

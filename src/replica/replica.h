@@ -59,17 +59,21 @@ class Replica {
   // Whether too much is proposed and not yet applied, because apply or a majority lags. Propose
   // still works, so the caller must hold back or refuse new writes. One atomic load.
   bool Congested() const;
-  // The newest version of payloads that every member reads, as last heard. One atomic load.
+  // The set version: what every member reads. It is replicated, and never falls. One atomic load.
   int CommonEntryVersion() const;
   // Whether every member reads the entries and messages of `version`. One atomic load.
   bool AllMembersRead(int version) const { return CommonEntryVersion() >= version; }
   // Succeeds once the log that `term` led is applied up to `position` and readers see it. Fails
   // with kInterruptedDueToReplStateChange if leadership ends first; the outcome is then unknown.
   void AwaitCommitted(Term term, Position position, Done done);
+  // On the leader: succeeds once `members` members have applied `position`. Fails with
+  // kExceededTimeLimit soon after `deadline`, and with kPrimarySteppedDown if leadership ends.
+  void AwaitAppliedBy(size_t members, Position position, Deadline deadline, Done done);
 
   // --- Reads ---
 
-  // Whether this member is verified, in the set and past replay. One atomic load.
+  // Whether this member is verified, in the set and has caught up since it started. One atomic
+  // load.
   bool CanRead() const;
   // Readers see every entry up to here. One atomic load.
   Position applied() const;
@@ -77,7 +81,7 @@ class Replica {
   // leader. Without a quorum it fails, retryably, within seconds.
   void LeaderRead(Done done);
   // Succeeds once applied() reaches `position`. Fails with kExceededTimeLimit soon after
-  // `deadline`.
+  // `deadline`, and with kNotPrimaryOrSecondary while this member is unhealthy.
   void AwaitApplied(Position position, Deadline deadline, Done done);
 
   // The durable log, whose end may not be committed.
@@ -98,9 +102,10 @@ class Replica {
   // replica thread. It may be added at any time, and must stay callable until Stop returns.
   void OnStatusChange(std::function<void()> listener);
 
-  // Hands leadership to `target`, or to the member that is furthest on. Succeeds once this member
-  // no longer leads, and fails within seconds if nobody can take over.
-  void StepDown(std::optional<MemberId> target, Done done);
+  // Hands leadership to `target`, or to the member that is furthest on. Succeeds once another
+  // member leads, and fails within seconds if none does. With `force` it is enough that this member
+  // has stepped down, which it then does even without a successor.
+  void StepDown(std::optional<MemberId> target, Done done, bool force = false);
   // On the leader: makes `members` the voters, one change at a time. New members first catch up as
   // learners. Succeeds once the last change has committed. Asking again continues the work.
   void ChangeMembership(std::vector<MemberId> members, Done done);

@@ -27,7 +27,8 @@ class StateMachine {
   virtual Position Checkpoint(const std::filesystem::path& directory) = 0;
   // Atomically and durably becomes the copy in `directory`, which it consumes. The apply thread.
   virtual void Install(const std::filesystem::path& directory) = 0;
-  // Whether every committed index is complete here, which makes this member a better donor.
+  // Whether every committed index and every migration is complete here, which makes this member a
+  // better donor.
   virtual bool Complete() = 0;
 };
 

@@ -12,8 +12,8 @@ namespace underway::replica {
 enum class State : uint8_t {
   kUnknown,     // Another member that has not been heard from lately.
   kPrimary,     // Leads, and its term's first entry is applied.
-  kSecondary,   // Verified and answering reads.
-  kRecovering,  // Unverified, or replaying its log. It answers no reads.
+  kSecondary,   // Verified, and keeping up with the majority.
+  kRecovering,  // Unverified, behind or cut off. Drivers send it no reads.
   kCopying,     // Copying another member's store. It answers no reads.
   kRemoved,     // Not in the configuration.
 };
@@ -31,7 +31,6 @@ struct MemberStatus {
   Position spooled = 0;   // Where the log of its latest copy of a store ends.
   bool heard = false;     // Since this member started.
   int newest_format = 0;  // The newest storage format that its binary knows; 0 if never heard from.
-  int entry_version = 1;  // Likewise the newest version of payloads, taken as 1 if unknown.
 };
 
 struct Status {
@@ -39,6 +38,7 @@ struct Status {
   std::string set_id;  // Hex. Empty until the set is founded.
   MemberId self;
   State state = State::kRecovering;
+  bool healthy = false;  // A secondary, or a primary whose writes commit.
   Term term = 0;
   MemberId leader;              // Empty if unknown.
   uint64_t config_version = 0;  // Rises with each change of membership.

@@ -54,31 +54,13 @@ void StatusBoard::Listen(std::function<void()> listener) {
   listeners_.push_back(std::move(listener));
 }
 
-raft::Objections StatusBoard::OutdatedJoiners() const {
-  int oldest = options_.entry_version;
-  for (const MemberStatus& member : status_.members) {
-    if (member.voter && member.heard) oldest = std::min(oldest, member.entry_version);
-  }
-  raft::Objections objections;
-  for (const MemberStatus& member : status_.members) {
-    if (member.voter || member.entry_version >= oldest) continue;
-    std::string& reason = objections[member.id];
-    if (!member.heard) continue;
-    reason = fmt::format(
-        "{} runs an older release than the rest of the set, so it gets no vote: upgrade it or "
-        "remove it",
-        member.id);
-  }
-  return objections;
-}
-
 void StatusBoard::PutPulse(std::string& out) const {
   PutFixed(out, own_.set_id);
   PutFixed(out, own_.member.state);
   PutVarint(out, own_.member.durable);
   PutVarint(out, own_.member.applied);
   PutVarint(out, own_.member.newest_format);
-  PutVarint(out, own_.member.entry_version);
+  PutVarint(out, options_.set_version);  // Only release 0.3 reads it here.
   PutVarint(out, own_.member.spooled);
 }
 
@@ -92,15 +74,15 @@ void StatusBoard::OnPulse(const MemberId& from, std::string_view pulse) {
   heard = {.member = {.state = reader.Fixed<State>(),
                       .durable = reader.Varint(),
                       .applied = reader.Varint(),
-                      .newest_format = static_cast<int>(reader.Varint()),
-                      .entry_version = reader.done() ? 1 : static_cast<int>(reader.Varint())},
+                      .newest_format = static_cast<int>(reader.Varint())},
            .set_id = set_id,
            .when = Clock::now()};
   heard.member.heard = true;
+  reader.Varint();
   // A member takes a moment to begin a copy, or to find it again after a restart. Meanwhile it
   // needs the log from about here, or from where it last said.
   const bool begins = heard.member.state == State::kCopying && spooled <= heard.member.durable;
-  const Position reported = reader.done() ? 0 : reader.Varint();
+  const Position reported = reader.Varint();
   heard.member.spooled = reported > heard.member.durable ? reported
                          : begins                        ? own_.member.applied
                                                          : spooled;
@@ -129,8 +111,9 @@ std::string StatusBoard::Explain(const raft::Status& node, State state) const {
   if (!note.empty()) return note;
   if (state == State::kCopying) return "copying the store of another member";
   if (state == State::kRemoved) return "this member is not in the set's configuration";
-  if (state != State::kRecovering) return "";
-  return node.verified ? "replaying the log" : "catching up before it votes or answers";
+  if (!node.verified) return "catching up before it votes or answers";
+  const bool replaying = state == State::kRecovering && node.health == raft::Health::kHealthy;
+  return std::string(replaying ? "replaying the log" : raft::Describe(node.health));
 }
 
 // A note is logged only once it has lasted: every election passes through several.
@@ -153,14 +136,15 @@ void StatusBoard::Update(const raft::Status& node, State state, Position spooled
                      .applied = node.applied,
                      .spooled = spooled,
                      .heard = true,
-                     .newest_format = options_.newest_format,
-                     .entry_version = options_.entry_version},
+                     .newest_format = options_.newest_format},
           .set_id = node.config.set_id,
           .when = Clock::now()};
   Status next{.set_name = options_.set_name,
               .set_id = node.config.founded() ? fmt::format("{:016x}", node.config.set_id) : "",
               .self = options_.self,
               .state = state,
+              .healthy = (state == State::kPrimary || state == State::kSecondary) &&
+                         node.health != raft::Health::kStalled,
               .term = node.term,
               .leader = node.leader,
               .config_version = node.config.version,
@@ -168,12 +152,9 @@ void StatusBoard::Update(const raft::Status& node, State state, Position spooled
               .applied = node.applied,
               .waiting_for = node.wait.members,
               .note = trouble.empty() ? Explain(node, state) : std::string(trouble)};
-  int entry_version = options_.entry_version;
   for (const raft::ConfigMember& member : node.config.members) {
     next.members.push_back(Describe(member));
-    entry_version = std::min(entry_version, next.members.back().entry_version);
   }
-  common_entry_version_ = entry_version;
   term_gauge.Set(next.term);
   state_gauge.Set(static_cast<int>(state));
   committed_gauge.Set(next.committed);

@@ -1,17 +1,15 @@
 // Keeps the Status that clients see. Followers hear nothing from one another through consensus, so
 // every member also sends every other a pulse that describes itself.
 //
-// status, common_entry_version and Listen are for any thread. The rest belong to the consensus
+// status and Listen are for any thread. The rest belong to the consensus
 // thread.
 #pragma once
 
-#include <atomic>
 #include <functional>
 #include <map>
 #include <mutex>
 #include <vector>
 
-#include "raft/options.h"
 #include "raft/status.h"
 #include "replica/options.h"
 #include "replica/status.h"
@@ -24,15 +22,10 @@ class StatusBoard {
   StatusBoard(const Options& options, const Transport& transport);
 
   Status status() const;
-  int common_entry_version() const { return common_entry_version_; }
   void Listen(std::function<void()> listener);
 
   // `trouble` is what the node cannot know, such as a full disk. Empty if there is none.
   void Update(const raft::Status& node, State state, Position spooled, std::string_view trouble);
-
-  // A joining member whose binary is older than every voter's could meet an entry that it cannot
-  // read, and stop. It must not be counted on for a quorum.
-  raft::Objections OutdatedJoiners() const;
 
   void PutPulse(std::string& out) const;
   void OnPulse(const MemberId& from, std::string_view pulse);
@@ -53,7 +46,6 @@ class StatusBoard {
   Heard own_;
   Deadline note_due_ = kNoDeadline;
   std::map<MemberId, Heard> heard_;
-  std::atomic<int> common_entry_version_ = 1;
 
   mutable std::mutex mutex_;
   Status status_;  // The consensus thread reads it without the lock.

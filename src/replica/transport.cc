@@ -1,7 +1,9 @@
 #include "replica/transport.h"
 
+#include <linux/sockios.h>
 #include <sys/epoll.h>
 #include <sys/eventfd.h>
+#include <sys/ioctl.h>
 #include <unistd.h>
 
 #include <array>
@@ -144,7 +146,7 @@ void Transport::Connect(Arrival arrival) {
   if (link.socket || !channel.socket) Close(link);
   if (!channel.socket) return;
   link.socket = std::move(channel.socket);
-  link.packs = channel.protocol >= kPackingProtocol && !tls::HasOneAddress(link.socket->fd());
+  link.packs = !tls::HasOneAddress(link.socket->fd());
   epoll_event event{.events = link.outbound ? EPOLLOUT | EPOLLRDHUP | EPOLLET : EPOLLIN,
                     .data = {.ptr = &link}};
   if (epoll_ctl(epoll_, EPOLL_CTL_ADD, link.socket->fd(), &event) != 0) Close(link);
@@ -176,6 +178,7 @@ void Transport::Write(Link& link) {
     while (link.offset < end && !link.blocked) {
       const size_t sent = link.socket->WriteSome({&link.buffer[link.offset], end - link.offset});
       link.offset += sent;
+      link.unreported_bytes += sent;
       link.blocked = sent == 0;
     }
   } catch (const Error&) {
@@ -192,6 +195,20 @@ void Transport::Write(Link& link) {
     }
   }
   if (!link.blocked && !link.buffer.empty()) Wake();
+}
+
+std::vector<MemberId> Transport::PeersReceivingEntries() {
+  constexpr int64_t kManyBytes = 16 << 10;  // Far more than probes add up to while a leader waits.
+  std::vector<MemberId> peers;
+  for (auto& [key, link] : outbound_) {
+    if (key.second != Lane::kEntries || link.unreported_bytes < kManyBytes) continue;
+    int unacknowledged = 0;
+    ioctl(link.socket->fd(), SIOCOUTQ, &unacknowledged);
+    if (link.unreported_bytes - unacknowledged < kManyBytes) continue;
+    link.unreported_bytes = unacknowledged;
+    peers.push_back(key.first);
+  }
+  return peers;
 }
 
 // One read for each wake-up, so that a busy connection cannot hold up a heartbeat.

@@ -53,6 +53,9 @@ class Transport {
   // Makes the next return from Poll come at once. Costs no system call while Poll is not asleep.
   void Wake();
 
+  // Those whose machines have taken many more bytes of entries since they were last listed.
+  std::vector<MemberId> PeersReceivingEntries();
+
   void Adopt(int fd);
   // Why a handshake with `peer` last failed, if that is more than its being down.
   std::string Problem(const MemberId& peer) const;
@@ -77,6 +80,7 @@ class Transport {
     size_t offset = 0;  // Outbound: the bytes sent. Inbound: the bytes filled.
     std::deque<Waiting> waiting;
     size_t waiting_bytes = 0;
+    int64_t unreported_bytes = 0;  // Written, and not yet counted by PeersReceivingEntries.
     bool packs = false;
     bool blocked = false;
     bool dialling = false;

@@ -105,6 +105,10 @@ void Waits::FailWrites(const Error& error) {
   FailIf(std::unique_lock(mutex_), error, [](const Wait& wait) { return wait.term != 0; });
 }
 
+void Waits::FailReads(const Error& error) {
+  FailIf(std::unique_lock(mutex_), error, [](const Wait& wait) { return wait.term == 0; });
+}
+
 void Waits::Stop() {
   std::unique_lock lock(mutex_);
   stopped_ = true;

@@ -30,6 +30,8 @@ class Waits {
   void Expire(Clock::time_point now);
   // Fails the waits that are tied to a term.
   void FailWrites(const Error& error);
+  // Fails the others.
+  void FailReads(const Error& error);
   // Fails every wait, and every later one that is not already met.
   void Stop();
 

@@ -12,6 +12,8 @@
 #include <algorithm>
 #include <csignal>
 #include <system_error>
+#include <utility>
+#include <vector>
 
 #include "base/check.h"
 #include "base/error.h"
@@ -19,6 +21,8 @@
 
 namespace underway::tls {
 namespace {
+
+constexpr std::chrono::milliseconds kAttemptDelay{100};
 
 std::string Describe(int error) { return std::generic_category().message(error); }
 
@@ -29,6 +33,36 @@ size_t PlainResult(ssize_t result) {
   if (result == 0) Closed();
   if (errno == EAGAIN || errno == EINTR) return 0;
   Fail(Code::kSocketException, "the connection failed: {}", Describe(errno));
+}
+
+[[noreturn]] void TimedOut() {
+  Fail(Code::kNetworkTimeout, "the other end did not answer in time");
+}
+
+// False if none is ready by the deadline.
+bool Poll(std::span<pollfd> waiting, Deadline deadline) {
+  while (true) {
+    const auto left = std::chrono::ceil<std::chrono::milliseconds>(deadline - Clock::now());
+    const int wait_ms = std::clamp<int64_t>(left.count(), 0, INT_MAX);
+    if (poll(waiting.data(), waiting.size(), wait_ms) > 0) return true;
+    if (wait_ms == 0) return false;
+  }
+}
+
+// Null, with the reason in `error`, if it fails at once.
+std::unique_ptr<Socket> BeginConnect(const addrinfo& address, int& error) {
+  const int fd = socket(address.ai_family, SOCK_STREAM | SOCK_CLOEXEC, 0);
+  if (fd < 0) {
+    error = errno;
+    return nullptr;
+  }
+  auto attempt = std::make_unique<Socket>(fd);
+  // The kernel may pick a stopped member's port as this end's. That member must still bind it.
+  const int on = 1;
+  setsockopt(fd, SOL_SOCKET, SO_REUSEADDR, &on, sizeof on);
+  if (connect(fd, address.ai_addr, address.ai_addrlen) == 0 || errno == EINPROGRESS) return attempt;
+  error = errno;
+  return nullptr;
 }
 
 }  // namespace
@@ -44,27 +78,30 @@ Socket::~Socket() {
   close(fd_);
 }
 
+// An address that stays silent must not use up the time, so the next is tried beside it (RFC 8305).
 std::unique_ptr<Socket> Socket::Connect(std::string_view address, Deadline deadline) {
   const AddressList found = Resolve(address);
+  const addrinfo* next = found.get();
+  std::vector<std::unique_ptr<Socket>> attempts;
+  std::vector<pollfd> waiting;  // One for each attempt.
   int error = 0;
-  for (const addrinfo* each = found.get(); each != nullptr; each = each->ai_next) {
-    const int fd = socket(each->ai_family, SOCK_STREAM | SOCK_CLOEXEC, 0);
-    if (fd < 0) {
-      error = errno;
-      continue;
+  while (next != nullptr || !attempts.empty()) {
+    if (next != nullptr) {
+      std::unique_ptr<Socket> attempt = BeginConnect(*std::exchange(next, next->ai_next), error);
+      if (!attempt) continue;
+      waiting.push_back({.fd = attempt->fd(), .events = POLLOUT});
+      attempts.push_back(std::move(attempt));
     }
-    auto connection = std::make_unique<Socket>(fd);
-    // The kernel may pick a stopped member's port as this end's. That member must still bind it.
-    const int on = 1;
-    setsockopt(fd, SOL_SOCKET, SO_REUSEADDR, &on, sizeof on);
-    error = connect(fd, each->ai_addr, each->ai_addrlen) == 0 ? 0 : errno;
-    if (error == EINPROGRESS) {
-      connection->wants_write_ = true;
-      connection->Wait(deadline);
+    const Deadline until = next ? std::min(deadline, Clock::now() + kAttemptDelay) : deadline;
+    if (!Poll(waiting, until) && next == nullptr) TimedOut();
+    for (size_t i = attempts.size(); i-- > 0;) {
+      if (waiting[i].revents == 0) continue;
       socklen_t size = sizeof error;
-      getsockopt(fd, SOL_SOCKET, SO_ERROR, &error, &size);
+      getsockopt(waiting[i].fd, SOL_SOCKET, SO_ERROR, &error, &size);
+      if (error == 0) return std::move(attempts[i]);
+      attempts.erase(attempts.begin() + i);
+      waiting.erase(waiting.begin() + i);
     }
-    if (error == 0) return connection;
   }
   Fail(Code::kHostUnreachable, "cannot connect to {}: {}", address, Describe(error));
 }
@@ -162,12 +199,7 @@ void Socket::WriteAll(std::string_view bytes, Deadline deadline) {
 
 void Socket::Wait(Deadline deadline) const {
   pollfd waiting{.fd = fd_, .events = static_cast<short>(wants_write_ ? POLLOUT : POLLIN)};
-  while (true) {
-    const auto left = std::chrono::ceil<std::chrono::milliseconds>(deadline - Clock::now());
-    const int wait_ms = std::clamp<int64_t>(left.count(), 0, INT_MAX);
-    if (poll(&waiting, 1, wait_ms) > 0) return;
-    if (wait_ms == 0) Fail(Code::kNetworkTimeout, "the other end did not answer in time");
-  }
+  if (!Poll({&waiting, 1}, deadline)) TimedOut();
 }
 
 void Socket::Interrupt() const { shutdown(fd_, SHUT_RDWR); }

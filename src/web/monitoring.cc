@@ -81,8 +81,8 @@ Server::Handler Monitoring(member::Member& member, const member::Users* users) {
   return [&member, users](const Request& request) -> Response {
     if (request.path == "/healthz") return {200, "alive\n"};
     if (request.path == "/readyz") {
-      return {member.replica().CanRead() ? 200 : 503,
-              fmt::format("{}\n", StateName(member.replica().status().state))};
+      const replica::Status status = member.replica().status();
+      return {status.healthy ? 200 : 503, fmt::format("{}\n", StateName(status.state))};
     }
     if (request.path != "/metrics") return NotFound();
     const auto user = users != nullptr ? Monitor(*users, request) : std::nullopt;

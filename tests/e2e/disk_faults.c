@@ -1,6 +1,7 @@
 // Preloaded into a member to fail its disk. While the file named by DISK_FAULT holds "sync TEXT",
 // syncs of paths that contain TEXT fail. While it holds "full TEXT", writes to them find no space.
 // While it holds "slow TEXT", their tables are out of the kernel's cache, and reading them hangs.
+// While it holds "hang TEXT", their syncs do not return.
 #define _GNU_SOURCE
 #include <dlfcn.h>
 #include <errno.h>
@@ -28,9 +29,14 @@ static int Fails(const char* kind, int fd, int error) {
   return 1;
 }
 
-int fsync(int fd) { return Fails("sync", fd, EIO) ? -1 : NEXT(fsync)(fd); }
+static int SyncFails(int fd) {
+  while (Fails("hang", fd, 0)) usleep(1000);
+  return Fails("sync", fd, EIO);
+}
 
-int fdatasync(int fd) { return Fails("sync", fd, EIO) ? -1 : NEXT(fdatasync)(fd); }
+int fsync(int fd) { return SyncFails(fd) ? -1 : NEXT(fsync)(fd); }
+
+int fdatasync(int fd) { return SyncFails(fd) ? -1 : NEXT(fdatasync)(fd); }
 
 ssize_t write(int fd, const void* bytes, size_t size) {
   return Fails("full", fd, ENOSPC) ? -1 : NEXT(write)(fd, bytes, size);

@@ -17,9 +17,12 @@ from harness import BINARY, wait_until
 from hits import FAULTS
 from installs import Installs
 from pymongo.errors import OperationFailure, PyMongoError
-from replica_tools import outrun_retention, reconfigure
+from replica_tools import FaultyDisk, outrun_retention, reconfigure, write_padding
 
 STOPPING = ("kill", "power", "wipe", "restore", "outage")
+# The member answers heartbeats through these, so only its progress shows them.
+STALLING = ("large packets", "hung disk", "full disk")
+LARGE_PACKET_BYTES = 1400
 WRITES_PER_ROUND = 30  # That the rest of the set must acknowledge while its minority is struck.
 UPGRADE_SHARE = 0.15  # Of the restarts of an older binary.
 DONOR = re.compile(r"copying the store of (\S+)")
@@ -42,8 +45,8 @@ class Network:
         )
         self.heal()
 
-    def cut(self, senders, receivers):
-        self._cuts += [(one.port, other.port) for one in senders for other in receivers]
+    def cut(self, senders, receivers, over_bytes=-1):
+        self._cuts += [(one.port, other.port, over_bytes) for one in senders for other in receivers]
         print(json.dumps(self._cuts), file=self._proxy.stdin, flush=True)
         assert self._proxy.stdout.readline(), "the proxy ended"
 
@@ -55,8 +58,14 @@ class Network:
         self._proxy.communicate()
 
 
+def faulty_disks(replica_set):
+    """Call it before the members start."""
+    return {member: FaultyDisk(member) for member in replica_set.members}
+
+
 class Nemesis:
-    def __init__(self, replica_set, network, rng, workload):
+    def __init__(self, replica_set, network, disks, rng, workload):
+        self._disks = disks
         self._set, self._network, self._rng, self._workload = replica_set, network, rng, workload
         self._recorder, self._watcher, self._aim = workload.recorder, workload.watcher, workload.aim
         self._backups = {}
@@ -65,6 +74,44 @@ class Nemesis:
     def strike_all(self, fault):
         """Kills every member at once, or cuts their power. The first time, also backs them up."""
         self._round([(f"{fault} all", member) for member in self._set.members])
+
+    def strike_stalls(self):
+        """Stalls a leader in each way, and then a follower."""
+        for fault in STALLING:
+            self._stall(fault, self._set.leader())
+        for fault in ("hung disk", "full disk", "cut off"):
+            self._stall(fault, self._rng.choice(self._set.followers()))
+
+    def _stall(self, fault, member):
+        """The fault lasts until the set has left the member out, and has gone on without it."""
+        if any(each.binary != BINARY for each in self._set.members):
+            return  # An older release does not notice.
+        began, led = time.monotonic(), member is self._set.leader()
+        places = sorted(self._watcher.places(member.address))
+        others = self._others(member)
+        if fault == "large packets":
+            self._network.cut([member], others, LARGE_PACKET_BYTES)
+        elif fault == "cut off":
+            self._network.cut([member], others)
+            self._network.cut(others, [member])
+        else:
+            self._disks[member].fail("hang" if fault == "hung disk" else "full", "log")
+        wait_until(
+            lambda: write_padding(self._set) or self._set.leader() is not member,
+            "another leader",
+            PATIENCE,
+        )
+        self._workload.await_writes(WRITES_PER_ROUND)
+        if fault != "large packets":
+            wait_until(lambda: member.role() is None, f"{member} to withdraw", PATIENCE)
+        assert self._set.leader() is not member, f"{member} won the lead back"
+        if fault.endswith("disk"):
+            self._disks[member].heal()
+        self._network.heal()
+        self._await_serving(self._set.members)
+        self._installs.count()
+        labels = {"fault": fault, "host": member.address, "leader": led}
+        self._recorder.note("fault", start=began, places=places, **labels)
 
     def strike_aimed(self):
         """Strikes where most pairs of fault and phase are still wanted, if there are any."""
@@ -94,6 +141,9 @@ class Nemesis:
             return self._remove_and_add()
         if rng.random() < 0.1 and len(self._set.members) >= 5:
             return self._strike_a_copy()
+        if rng.random() < 0.1:
+            victim = rng.choice([self._set.leader(), rng.choice(self._set.members)])
+            return self._stall(rng.choice(STALLING), victim)
         victims = rng.sample(self._set.members, (len(self._set.members) - 1) // 2)
         if rng.random() < 0.6 and (leader := self._set.leader()) not in victims:
             victims[0] = leader

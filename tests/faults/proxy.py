@@ -2,13 +2,15 @@
 
 usage: proxy.py SEED HOST:FRONT:BACK...    (an address and two ports on loopback)
 
-Each line of input is a JSON list of the [from, to] pairs of front ports that are now cut, and is
-answered by a line. Bytes on a cut path are held and arrive late, as with TCP. Clients reach every
-member, but some replies to their findAndModify are lost, so that the driver has to retry.
+Each line of input is a JSON list of the [from, to, size] paths between front ports that are now
+cut, and is answered by a line. More than `size` bytes at once are held on such a path, with all
+that follows them, and arrive late, as with TCP. Clients reach every member, but some
+replies to their findAndModify are lost, so that the driver has to retry.
 """
 
 import asyncio
 import json
+import math
 import random
 import re
 import sys
@@ -16,7 +18,7 @@ import sys
 PEER_MAGIC = b"UWPR"
 ADDRESS = re.compile(rb"127\.0\.0\.\d:(\d{5})")
 LOST_REPLY_SHARE = 0.02
-cuts = set()
+cuts = {}
 ends = set()
 
 
@@ -53,7 +55,9 @@ class End(asyncio.Protocol):
 
     def forward(self):
         other = self.other
-        if other is None or other.full and not other.closed or (self.port, other.port) in cuts:
+        if other is None or other.full and not other.closed:
+            return self.transport.pause_reading()
+        if sum(map(len, self.held)) > cuts.get((self.port, other.port), math.inf):
             return self.transport.pause_reading()
         held, self.held = b"".join(self.held), []
         if not other.transport.is_closing():
@@ -106,7 +110,7 @@ async def main(seed, *routes):
         await loop.create_server(lambda f=front, b=back: Caller(f, b), host, front)
     while line := await loop.run_in_executor(None, sys.stdin.readline):
         cuts.clear()
-        cuts.update(map(tuple, json.loads(line)))
+        cuts.update({(one, other): size for one, other, size in json.loads(line)})
         for end in list(ends):
             end.forward()
         print("done", flush=True)

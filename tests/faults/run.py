@@ -20,7 +20,7 @@ from pathlib import Path
 sys.path.append(str(Path(__file__).resolve().parents[1] / "e2e"))
 
 from harness import ReplicaSet  # noqa: E402
-from nemesis import Nemesis, Network  # noqa: E402
+from nemesis import Nemesis, Network, faulty_disks  # noqa: E402
 from record import Recorder  # noqa: E402
 from workload import Workload  # noqa: E402
 
@@ -57,6 +57,7 @@ def sweep(nemesis, aim):
     while aim.wanted:
         assert time.monotonic() < deadline, f"no fault could be aimed at {sorted(aim.wanted)}"
         nemesis.strike_aimed()
+    nemesis.strike_stalls()
 
 
 def strike(nemesis, aim, deadline):
@@ -106,10 +107,10 @@ def run_local(arguments):
     )
     for member in members.members if arguments.older else []:
         member.binary = str(arguments.older)
-    network = Network(members, arguments.seed)
+    network, disks = Network(members, arguments.seed), faulty_disks(members)
 
     def cause_faults(workload, deadline):
-        nemesis = Nemesis(members, network, random.Random(arguments.seed), workload)
+        nemesis = Nemesis(members, network, disks, random.Random(arguments.seed), workload)
         if arguments.unaimed:
             workload.start()
             strike_unaimed(nemesis, deadline)

@@ -34,7 +34,9 @@ constexpr std::array kOutcomeNames{"writes acknowledged",
                                    "voters added",
                                    "voters removed",
                                    "sets founded from a backup",
-                                   "disks restored from before the set grew"};
+                                   "disks restored from before the set grew",
+                                   "leaders replaced for making no progress",
+                                   "followers left out for making no progress"};
 static_assert(kFaultNames.size() == static_cast<size_t>(Fault::kCount));
 static_assert(kPhaseNames.size() == static_cast<size_t>(Phase::kCount));
 static_assert(kOutcomeNames.size() == static_cast<size_t>(Outcome::kCount));

@@ -53,6 +53,8 @@ enum class Outcome {
   kVoterRemoved,
   kFoundedFromBackup,
   kDiskFromBeforeGrowth,
+  kStuckLeaderReplaced,
+  kStuckFollowerLeftOut,
   kCount
 };
 

@@ -45,6 +45,7 @@ class Member {
   std::optional<Mark> mark;  // In shared memory.
   bool stale = false;        // It has lost synced data and has not been verified since.
   Micros disk_stalled_until = 0;
+  Micros apply_stalled_until = 0;
 
  private:
   World& world_;

@@ -56,6 +56,8 @@ void Network::Send(size_t from, raft::Outgoing outgoing) {
   const size_t to = receiver.number();
   Random& random = world_.random;
   if (sides_[from] != sides_[to] || (!Reaches(from, to) && !links_[from][to].holding)) return;
+  const auto* append = std::get_if<raft::Append>(&outgoing.message.body);
+  if (append != nullptr && !append->entries.empty() && Now() < loses_entries_until_[from]) return;
   if (random.Percent(weather_.loss_percent)) return receiver.Suffer(Fault::kLoss);
   if (random.Percent(kEncodedPercent)) outgoing.message = ThroughCodec(outgoing.message);
   if (random.Percent(weather_.repeat_percent)) Carry(from, to, outgoing.message);
@@ -89,7 +91,12 @@ void Network::Cut(size_t from, size_t to, Micros duration, bool holding) {
   link.holding = holding;
 }
 
+void Network::LoseEntriesFrom(size_t member, Micros duration) {
+  loses_entries_until_[member] = Now() + duration;
+}
+
 void Network::Heal() {
+  loses_entries_until_ = {};
   links_ = {};
   sides_ = {};
   weather_ = {.latency = weather_.latency};

@@ -29,6 +29,8 @@ class Network {
   void MoveTo(size_t member, bool side) { sides_[member] = side; }
   // While a link is cut, its messages are either lost or, if `holding`, delivered afterwards.
   void Cut(size_t from, size_t to, Micros duration, bool holding);
+  // Only its appends that carry entries are lost, as when a link drops large packets.
+  void LoseEntriesFrom(size_t member, Micros duration);
   void Heal();
 
  private:
@@ -47,6 +49,7 @@ class Network {
   Weather weather_;
   std::array<std::array<Link, kMaxMembers>, kMaxMembers> links_{};
   std::array<bool, kMaxMembers> sides_{};
+  std::array<Micros, kMaxMembers> loses_entries_until_{};
 };
 
 }  // namespace underway::sim

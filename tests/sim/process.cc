@@ -135,7 +135,8 @@ void Process::Perform(raft::Effects& effects) {
   }
   if (!effects.apply.empty()) {
     if (unapplied_.empty()) {
-      member_.After(random.Below(random.Percent(3) ? 400 * kMilli : 2 * kMilli),
+      member_.After(TimeUntil(member_.apply_stalled_until) +
+                        random.Below(random.Percent(3) ? 400 * kMilli : 2 * kMilli),
                     [this] { Apply(); });
     }
     std::ranges::move(effects.apply, std::back_inserter(unapplied_));
@@ -145,18 +146,22 @@ void Process::Perform(raft::Effects& effects) {
   if (effects.snapshot) FetchSnapshot(*effects.snapshot);
 }
 
+Micros Process::TimeUntil(Micros time) const {
+  const Micros now = world_.scheduler.now();
+  return std::max(now, time) - now;
+}
+
 void Process::ScheduleSync() {
   if (syncing_ || unsynced_.empty()) return;
   syncing_ = true;
-  const Micros now = world_.scheduler.now();
-  const Micros stall = std::max(now, member_.disk_stalled_until) - now;
-  member_.After(stall + world_.random.In(100, world_.settings.sync_time),
-                [this, writes = unsynced_.size()] {
-                  syncing_ = false;
-                  Sync(writes);
-                  ScheduleSync();
-                  Wake();
-                });
+  member_.After(
+      TimeUntil(member_.disk_stalled_until) + world_.random.In(100, world_.settings.sync_time),
+      [this, writes = unsynced_.size()] {
+        syncing_ = false;
+        Sync(writes);
+        ScheduleSync();
+        Wake();
+      });
 }
 
 void Process::Sync(size_t writes) {
@@ -223,7 +228,8 @@ void Process::FetchSnapshot(const raft::SnapshotNeed& need) {
     const raft::LogPoint last = copy->Index().last();
     if (last.position < need.at_least || last.term < need.least_term) copy.reset();
   }
-  member_.After(random.In(1, random.Percent(20) ? 600 : 30) * kMilli, [this, copy] {
+  const Micros stall = TimeUntil(std::max(member_.disk_stalled_until, member_.apply_stalled_until));
+  member_.After(stall + random.In(1, random.Percent(20) ? 600 : 30) * kMilli, [this, copy] {
     if (copy) {
       Install(*copy);
     } else {

@@ -42,6 +42,7 @@ class Process {
   void CheckNoRivalCanWin() const;
   void CheckPromise(const raft::Outgoing& outgoing);
   void Perform(raft::Effects& effects);
+  Micros TimeUntil(Micros time) const;
   void ScheduleSync();
   void Sync(size_t writes);
   void Apply();

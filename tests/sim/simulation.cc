@@ -4,6 +4,7 @@
 #include <array>
 
 #include "sim/clients.h"
+#include "sim/liveness.h"
 #include "sim/nemesis.h"
 
 namespace underway::sim {
@@ -11,6 +12,7 @@ namespace {
 
 constexpr std::array<size_t, 4> kSetSizes{3, 5, 6, 7};
 constexpr Micros kConvergeWithin = 90 * kSecond;
+constexpr uint64_t kLivenessPercent = 40;
 constexpr Micros kLookEvery = 200 * kMilli;
 
 // Says what keeps the set from being settled, or nothing.
@@ -73,6 +75,10 @@ Result Simulate(uint64_t seed, size_t voters, bool trace) {
     nemesis.Heal();
     clients.Stop();
     Converge(world, clients);
+    if (world.random.Percent(kLivenessPercent)) {
+      CheckLiveness(world, clients);
+      Converge(world, clients);
+    }
   } catch (const std::exception& failure) {
     result.violation = failure.what();
   }

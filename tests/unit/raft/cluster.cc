@@ -44,12 +44,14 @@ void Cluster::Boot(char name, bool under_mark) {
   TestMember& member = members_[name];
   member = {.disk = std::move(member.disk),
             .seeds = std::move(member.seeds),
-            .nonce = under_mark ? member.nonce : ++seed_};
+            .nonce = under_mark ? member.nonce : ++seed_,
+            .set_version = member.set_version};
   Recovered recovered{member.disk.state, LogIndex(member.disk.base),
                       member.disk.base.point.position, member.nonce, under_mark};
   for (const Entry& entry : member.disk.entries) recovered.log.Append(entry);
   member.node = std::make_unique<Node>(
-      Options{MemberId(1, name), member.seeds, 2, ++seed_, limits_}, std::move(recovered));
+      Options{MemberId(1, name), member.seeds, 2, ++seed_, limits_, member.set_version},
+      std::move(recovered));
 }
 
 void Cluster::Isolate(std::string side) {
@@ -102,11 +104,13 @@ bool Cluster::Pump(char name) {
     member.node->OnLoaded(load.id, {member.disk.entries.at(load.first - base - 1)});
   }
   std::ranges::copy(effects.apply, std::back_inserter(member.applied));
-  if (!effects.apply.empty()) member.node->OnApplied(effects.apply.back().position);
+  const bool applies = !member.apply_stalled && !member.applied.empty() &&
+                       member.applied.back().position > member.node->status().applied;
+  if (applies) member.node->OnApplied(member.applied.back().position);
   std::ranges::copy(effects.reads, std::back_inserter(member.reads));
   std::ranges::copy(effects.notes, std::back_inserter(member.notes));
   if (effects.snapshot) member.snapshot = effects.snapshot;
-  return syncs || !effects.loads.empty() || !effects.apply.empty() || effects.status_changed;
+  return syncs || !effects.loads.empty() || applies || effects.status_changed;
 }
 
 void Cluster::Settle() {

@@ -28,6 +28,8 @@ struct TestMember {
   bool paused = false;    // It does not tick, and its messages are held.
   bool abstains = false;  // Its requests for pre-votes are lost, so it cannot stand.
   bool disk_stalled = false;
+  bool apply_stalled = false;
+  int set_version = kNewestSetVersion;  // Of its binary.
   std::deque<Write> unsynced;
   std::vector<Entry> applied;  // In this boot.
   std::vector<ReadResult> reads;

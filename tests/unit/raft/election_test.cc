@@ -174,7 +174,7 @@ TEST(Election, TheLeaderSeesEachMembersLivenessAndVersions) {
   const Status status = set.node('a').status();
   EXPECT_TRUE(status.members[1].live);
   EXPECT_EQ(status.members[1].profile.storage_format, 2);
-  EXPECT_EQ(status.members[1].profile.protocol_version, kProtocolVersion);
+  EXPECT_EQ(status.members[1].profile.set_version, kNewestSetVersion);
   EXPECT_FALSE(status.members[2].live);
 }
 

@@ -289,14 +289,14 @@ TEST(Replica, MembersJoinAndTheLeaderLeaves) {
 }
 
 TEST(Replica, AnOlderBinaryGetsNoVoteInAnUpgradedSet) {
-  LocalSet set(3, [](Options& options) { options.entry_version = 3; });
+  LocalSet set(3);
   set.Write(10);
-  Eventually([&] { return set.Leader().replica->CommonEntryVersion() == 3; });
+  Eventually([&] { return set.Leader().replica->CommonEntryVersion() == 4; });
   std::vector<MemberId> wanted = set[0].options.members;
   LocalMember& joiner = *set.members.emplace_back(std::make_unique<LocalMember>());
   wanted.push_back(joiner.options.self);
   joiner.options.members = wanted;
-  joiner.options.entry_version = 2;
+  joiner.options.set_version = 3;
   joiner.Start();
   const auto add = [&] {
     return Await(
@@ -308,34 +308,33 @@ TEST(Replica, AnOlderBinaryGetsNoVoteInAnUpgradedSet) {
     return !error || std::string_view(error->what()).find("older release") != std::string::npos;
   });
   set.Write(10);
-  set.ExpectConverged();
   EXPECT_EQ(std::ranges::count(set.Leader().replica->status().members, true, &MemberStatus::voter),
             3);
-  EXPECT_LE(set.Leader().replica->CommonEntryVersion(), 2);
+  EXPECT_EQ(joiner.replica->applied(), 0);
 
   joiner.Stop();
-  joiner.options.entry_version = 3;
+  joiner.options.set_version = 4;
   joiner.Start();
   Eventually([&] { return !add(); });
-  Eventually([&] { return set.Leader().replica->CommonEntryVersion() == 3; });
+  set.ExpectConverged();
 }
 
 TEST(Replica, AnOlderBinaryJoinsASetThatIsPartlyUpgraded) {
-  int version = 2;
-  LocalSet set(3, [&](Options& options) { options.entry_version = std::exchange(version, 3); });
+  int version = 3;
+  LocalSet set(3, [&](Options& options) { options.set_version = std::exchange(version, 4); });
   set.Write(10);
   set.ExpectConverged();
   std::vector<MemberId> wanted = set[0].options.members;
   LocalMember& joiner = *set.members.emplace_back(std::make_unique<LocalMember>());
   wanted.push_back(joiner.options.self);
   joiner.options.members = wanted;
-  joiner.options.entry_version = 2;
+  joiner.options.set_version = 3;
   joiner.Start();
   Eventually([&] {
     return !Await(
         [&](Done done) { set.Leader().replica->ChangeMembership(wanted, std::move(done)); });
   });
-  Eventually([&] { return set.Leader().replica->CommonEntryVersion() == 2; });
+  Eventually([&] { return set.Leader().replica->CommonEntryVersion() == 3; });
 }
 
 TEST(Replica, StatusSaysWhyAMemberIsRefused) {

@@ -1,0 +1,62 @@
+// Whether this member makes progress. A heartbeat shows only that a process runs.
+//
+// A member is measured against the majority and never against a fixed speed, so a set that is slow
+// everywhere stays healthy. It takes the end of the leader's log as its target, and is late if it
+// needs much longer than a majority did to sync and apply that far. Then it takes the next target.
+#pragma once
+
+#include <optional>
+
+#include "raft/context.h"
+#include "raft/status.h"
+
+namespace underway::raft {
+
+// What the leader of the current term knows of the set.
+struct SetProgress {
+  Position last = 0;
+  LogPoint commit;
+  Position majority_applied = 0;
+};
+
+class HealthMonitor {
+ public:
+  explicit HealthMonitor(const Context& context) : context_(context) {}
+
+  // From a heartbeat, or from this member as leader.
+  void Hear(const SetProgress& set);
+  void OnSnapshotInstalled();
+  // After every batch of events.
+  void Update();
+
+  // Never kStalled, which only a leader can tell.
+  Health health() const;
+  // Whether it has been healthy since it started or took a copy. If so, it holds every write that
+  // was acknowledged before then.
+  bool caught_up() const { return caught_up_; }
+  // Whether it has not moved for `ticks`, and is that late.
+  bool Stuck(uint64_t ticks) const;
+
+ private:
+  struct Target {
+    Position position;
+    uint64_t set_at;
+    uint64_t majority_reached_at = 0;
+  };
+
+  void NoteTerm();
+  bool CutOff() const;
+  bool Late(uint64_t ticks) const;
+
+  const Context& context_;
+  Term term_ = context_.term();
+  SetProgress set_;
+  std::optional<Target> target_;  // Only while the leader of this term is heard.
+  uint64_t heard_at_ = 0;
+  Position progress_ = 0;  // Both synced and applied.
+  uint64_t moved_at_ = 0;
+  bool lagging_ = false;
+  bool caught_up_ = false;
+};
+
+}  // namespace underway::raft

@@ -1,0 +1,115 @@
+// How a leader hands its role over: on request, or because another member would do better.
+#include <algorithm>
+#include <tuple>
+
+#include "base/error.h"
+#include "raft/leader.h"
+
+namespace underway::raft {
+namespace {
+
+constexpr uint32_t kMaxPatienceDoublings = 3;
+// A member that has yielded lets others stand first for ten minutes, or until it has led for ten
+// seconds without trouble.
+constexpr uint64_t kDeferTicks = 12'000;
+constexpr uint64_t kProbationTicks = 200;
+
+}  // namespace
+
+bool Leader::CanLead(const Peer& peer) const {
+  return peer.live() && peer.standing().verified && !peer.standing().installing &&
+         std::ranges::count(voters_, &peer) > 0;
+}
+
+void Leader::TransferLeadership(const MemberId& target, bool force) {
+  if (target == context_.self()) return;
+  const bool possible = std::ranges::any_of(peers_, [&](const Peer& peer) {
+    return CanLead(peer) && (target.empty() || peer.id() == target);
+  });
+  if (!possible && !force) {
+    Fail(Code::kNodeNotFound, "cannot hand leadership over: {} a reachable, verified voter",
+         target.empty() ? "no other member is" : target + " is not");
+  }
+  if (!handover_) BeginHandover(target);
+  handover_->must_step_down |= force;
+}
+
+void Leader::BeginHandover(const MemberId& target) {
+  handover_ = {target, context_.now + uint64_t{2} * context_.limits().election_ticks};
+}
+
+uint64_t Leader::StalledTicks() const {
+  return context_.commit == context_.log.last() ? 0 : context_.now - committed_at_;
+}
+
+// Entries that a follower has and cannot sync would wait under any leader. Only those that do not
+// reach it are this one's fault, and another can use it only if a majority have working disks.
+bool Leader::EntriesDoNotArrive(uint64_t ticks) const {
+  if (StalledTicks() < ticks) return false;
+  size_t able = self_votes_ && context_.log.durable() == context_.log.last() ? 1 : 0;
+  bool starved = false;
+  for (const Peer* voter : voters_) {
+    if (!CanLead(*voter) || voter->syncing()) continue;
+    ++able;
+    starved |= voter->StarvedTicks() >= ticks;
+  }
+  return starved && able >= MajorityOf(voters_.size() + self_votes_);
+}
+
+void Leader::YieldIfStuck() {
+  Backoff& backoff = context_.backoff;
+  const uint32_t doublings = std::clamp(backoff.yields, 1U, kMaxPatienceDoublings + 1) - 1;
+  const uint64_t patience = uint64_t{context_.limits().stall_ticks} << doublings;
+  const bool unheard = EntriesDoNotArrive(patience);
+  if (unheard || health_.Stuck(patience)) {
+    BeginHandover({});
+    handover_->abandons_entries = unheard;
+    backoff = {.yields = backoff.yields + 1, .defer_until = context_.now + kDeferTicks};
+    troubled_at_ = context_.now;
+  } else if (StalledTicks() >= context_.limits().stall_ticks ||
+             health_.Stuck(context_.limits().stall_ticks)) {
+    troubled_at_ = context_.now;
+  } else if (context_.now - troubled_at_ > kProbationTicks) {
+    backoff = {};
+  }
+}
+
+// Nobody but this leader has counted its copy of its own uncommitted entries. Once it can no longer
+// commit them, it may vote as if a crash had lost them.
+std::optional<LogPoint> Leader::LogWithoutAbandonedEntries() const {
+  if (!handover_ || !handover_->abandons_entries) return std::nullopt;
+  const Position kept = std::max(context_.commit, term_start_ - 1);
+  return LogPoint{*context_.index().TermAt(kept), kept};
+}
+
+// Waits, if it can, until everything proposed has committed, so that no write is left in doubt.
+void Leader::ContinueHandover() {
+  Handover& handover = *handover_;
+  if (context_.now < handover.ask_at) return;
+  Position needed = context_.log.last();
+  if (handover.abandons_entries) {
+    needed = 0;
+    for (const Peer* voter : voters_) {
+      if (CanLead(*voter)) needed = std::max(needed, voter->standing().match.any);
+    }
+  } else if (context_.commit < needed) {
+    return;
+  }
+  // One that was asked and did not stand may be stalled, or may have yielded lately.
+  const auto rank = [&, majority = MajorityApplied()](const Peer& peer) {
+    const Position applied = peer.standing().applied;
+    return std::tuple(applied >= majority, -std::ranges::count(handover.asked, peer.id()), applied);
+  };
+  const Peer* best = nullptr;
+  for (const Peer& peer : peers_) {
+    if (!CanLead(peer) || peer.standing().match.any < needed) continue;
+    if (!handover.target.empty() && peer.id() != handover.target) continue;
+    if (best == nullptr || rank(peer) > rank(*best)) best = &peer;
+  }
+  if (best == nullptr) return;
+  handover.ask_at = context_.now + kRetryTicks;
+  handover.asked.push_back(best->id());
+  context_.Send(best->id(), TimeoutNow{});
+}
+
+}  // namespace underway::raft

@@ -1,0 +1,87 @@
+"""A member is advertised only while it makes progress, and says so truthfully."""
+
+import time
+import urllib.error
+import urllib.request
+
+import pytest
+from harness import underway, wait_until
+from locked_set import key_flags
+from pymongo import WriteConcern
+from pymongo.errors import NotPrimaryError, OperationFailure
+from raw_wire import ask
+from replica_tools import FaultyDisk, await_note
+
+ANY_MEMBER = {"$readPreference": {"mode": "secondaryPreferred"}}
+
+
+def healthy(members):
+    return underway("status", "--uri", members.uri, check=False).returncode == 0
+
+
+def test_a_follower_with_a_hung_disk_is_left_out_and_keeps_no_read_waiting(make_set):
+    members = make_set(3, start=False)
+    disks = {member: FaultyDisk(member) for member in members.members}
+    hung = members.start().followers()[0]
+    disks[hung].fail("hang", "log")
+
+    def write():
+        # More than a member may apply ahead of its own sync.
+        members.client.shop.padding.insert_many({"bytes": bytes(1 << 20)} for _ in range(8))
+
+    wait_until(lambda: write() or hung.role() is None, "the follower to withdraw")
+    await_note(hung, "far behind")
+    assert not healthy(members)
+    write()
+    with members.client.start_session() as session:
+        members.client.shop.invoices.insert_one({}, session=session)
+        concern = {"afterClusterTime": session.operation_time}
+    with pytest.raises(NotPrimaryError, match="behind"):
+        hung.client.shop.command("find", "invoices", readConcern=concern)
+    disks[hung].heal()
+    wait_until(lambda: healthy(members), "the follower to return")
+
+
+def test_a_member_without_a_leader_withdraws_and_once_restarted_answers_nothing(make_set):
+    members = make_set(3)
+    members.client.shop.c.with_options(write_concern=WriteConcern(w=3)).insert_one({"_id": 1})
+    alone = members.followers()[0]
+    for member in set(members.members) - {alone}:
+        member.pause()
+    wait_until(lambda: alone.role() is None, "the follower to withdraw")
+    assert ask(alone, {"find": "c"} | ANY_MEMBER, "shop")["cursor"]["firstBatch"] == [{"_id": 1}]
+    alone.restart()
+    await_note(alone, "waiting for")
+    assert ask(alone, {"find": "c"} | ANY_MEMBER, "shop")["codeName"] == "NotPrimaryOrSecondary"
+
+
+def test_a_member_with_another_key_fails_status_and_readyz(make_set, tmp_path):
+    members = make_set(3, key_flags(tmp_path / "old"))
+    wait_until(lambda: healthy(members), "a healthy set")
+    odd, port = members.followers()[0], members.reserve_port()
+    odd.stop()
+    odd.flags = [*map(str, key_flags(tmp_path / "new")), "--http", f"127.0.0.1:{port}"]
+    odd.start()
+    await_note(odd, "different key file")
+    assert not healthy(members)
+    with pytest.raises(urllib.error.HTTPError, match="503"):
+        urllib.request.urlopen(f"http://127.0.0.1:{port}/readyz")
+
+
+def test_a_step_down_fails_without_a_successor_unless_it_is_forced(make_set):
+    members = make_set(3, start=False)
+    disks = {member: FaultyDisk(member) for member in members.members}
+    leader = members.start().leader()
+    members.wait_until_caught_up()
+    time.sleep(0.5)
+    for follower in members.followers():
+        disks[follower].fail("hang", "log")  # They stand, and cannot sync a vote.
+    with pytest.raises(OperationFailure, match="no member could take over"):
+        leader.client.admin.command("replSetStepDown", 5)
+
+    alone = make_set(1).leader()
+    with pytest.raises(OperationFailure, match="cannot hand leadership over"):
+        alone.client.admin.command("replSetStepDown", 5)
+    term = alone.client.admin.command("replSetGetStatus")["term"]
+    alone.client.admin.command("replSetStepDown", 5, force=True)
+    wait_until(lambda: alone.client.admin.command("replSetGetStatus")["term"] > term, "a new term")

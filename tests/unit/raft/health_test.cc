@@ -1,0 +1,242 @@
+// Members that answer heartbeats and do nothing else.
+#include <gtest/gtest.h>
+
+#include "unit/raft/cluster.h"
+
+namespace underway::raft {
+namespace {
+
+constexpr Limits kLimits;
+constexpr uint64_t kFiveSeconds = 100;
+
+void LoseEntriesFrom(Cluster& set, std::string senders, std::string receivers = "abcde") {
+  set.fate = [=](const Packet& packet) {
+    const auto* append = std::get_if<Append>(&packet.message.body);
+    const bool lost = append != nullptr && !append->entries.empty() &&
+                      senders.find(packet.from) != std::string::npos &&
+                      receivers.find(packet.to) != std::string::npos;
+    return lost ? Fate::kDrop : Fate::kDeliver;
+  };
+}
+
+// Whether whoever leads commits a new write.
+bool Commits(Cluster& set, std::string_view names) {
+  const char leader = set.LeaderAmong(names);
+  if (leader == 0 || !set.node(leader).accepts_proposals()) return false;
+  const Position position = set.Write(leader, "w");
+  return set.node(leader).commit() >= position;
+}
+
+TEST(Health, ALeaderWhoseEntriesAreLostYieldsAndDoesNotWinBack) {
+  for (uint64_t seed = 1; seed <= 20; ++seed) {
+    Cluster set({}, seed);
+    set.Found("abcde");
+    LoseEntriesFrom(set, "a");
+    set.Write('a', "x");
+    set.Tick(kLimits.stall_ticks + 5);
+    ASSERT_TRUE(Commits(set, "bcde")) << seed;
+    set.Tick(kFiveSeconds);
+
+    set.node(set.LeaderAmong("bcde")).TransferLeadership({});
+    set.Tick(10);
+    ASSERT_TRUE(Commits(set, "bcde")) << seed;
+    set.Stop(std::string(1, set.LeaderAmong("bcde")));
+    set.Tick(uint64_t{2} * kLimits.election_ticks);
+    EXPECT_TRUE(Commits(set, "bcde")) << seed;
+  }
+}
+
+TEST(Health, ALeaderYieldsEvenIfItsSuccessorNeedsItsVote) {
+  Cluster set;
+  set.Found("abc");
+  set.Write('a', "x");
+  set.Stop("c");
+  LoseEntriesFrom(set, "a");
+  set.Write('a', "lost");
+  set.Tick(kFiveSeconds);
+  ASSERT_TRUE(Commits(set, "b"));
+  EXPECT_EQ(set.Data('a'), "xw");
+}
+
+TEST(Health, AMemberThatYieldedLeadsAgainIfNobodyElseCan) {
+  Cluster set;
+  set.Found("abc");
+  set.Stop("c");
+  LoseEntriesFrom(set, "a");
+  set.Write('a', "x");
+  set.Tick(kFiveSeconds);
+  set.Heal();
+  set.node('b').TransferLeadership({});
+  set.Tick(kLimits.election_ticks);
+  EXPECT_TRUE(Commits(set, "a"));
+}
+
+TEST(Health, LeadersThatAllFailYieldEverMoreSlowly) {
+  Cluster set;
+  set.Found("abc");
+  LoseEntriesFrom(set, "abc");
+  set.Write('a', "x");
+  set.Tick(50 * kFiveSeconds);
+  EXPECT_LT(set.node('a').term(), 30);  // One every 16 s at most, after the first ten.
+  set.Heal();
+  set.Tick(kFiveSeconds);
+  EXPECT_TRUE(Commits(set, "abc"));
+}
+
+TEST(Health, ALeaderWhoseApplyHangsYields) {
+  Cluster set;
+  set.Found("abc");
+  set['a'].apply_stalled = true;
+  set.Write('a', "x");
+  set.Tick(kFiveSeconds);
+  EXPECT_TRUE(Commits(set, "bc"));
+  set.Tick(kFiveSeconds);
+  EXPECT_EQ(set.node('a').health(), Health::kLagging);
+}
+
+TEST(Health, ALeaderStaysIfNobodyCouldDoBetter) {
+  Cluster set;
+  set.Found("abc");
+  set['b'].disk_stalled = set['c'].disk_stalled = true;
+  set.Write('a', "x");
+  LoseEntriesFrom(set, "a", "b");
+  set.Write('a', "y");
+  set.Tick(10 * kFiveSeconds);
+  EXPECT_TRUE(set.node('a').accepts_proposals());
+  EXPECT_EQ(set.node('a').term(), 1);
+  EXPECT_EQ(set.node('a').health(), Health::kStalled);
+}
+
+TEST(Health, ALargeEntryOnASlowLinkIsProgress) {
+  Cluster set;
+  set.Found("abc");
+  set.fate = [](const Packet& p) { return IsBulk(p.message) ? Fate::kHold : Fate::kDeliver; };
+  set.Write('a', "x");
+  for (uint64_t tick = 0; tick < 4 * kFiveSeconds; ++tick) {
+    set.node('a').OnAppendsMoving("b");
+    set.node('a').OnAppendsMoving("c");
+    set.Tick();
+  }
+  set.ReleaseHeld();
+  EXPECT_EQ(set.node('a').term(), 1);
+  EXPECT_EQ(set.Data('a'), "x");
+}
+
+TEST(Health, ASetThatIsSlowEverywhereKeepsItsLeaderAndReaders) {
+  constexpr uint64_t kSyncTicks = 90;
+  Cluster set;
+  set.Found("abcde");
+  set.Tick(kLimits.heartbeat_ticks);
+  const std::string names = "abcde";
+  std::map<char, size_t> syncing;
+  for (const char name : names) set[name].disk_stalled = true;
+  for (uint64_t tick = 0; tick < 20 * kSyncTicks; ++tick) {
+    set.Write('a', "x");
+    set.Tick();
+    for (const char name : names) {
+      if ((tick + uint64_t{17} * name) % kSyncTicks == 0) {
+        for (; syncing[name] > 0; --syncing[name]) set.SyncOne(name);
+        syncing[name] = set[name].unsynced.size();
+      }
+      ASSERT_TRUE(name == 'a' || set.node(name).health() == Health::kHealthy) << name << tick;
+    }
+  }
+  EXPECT_EQ(set.node('a').term(), 1);
+}
+
+TEST(Health, AFollowerThatMakesNoProgressIsUnhealthyUntilItCatchesUp) {
+  const std::function<void(Cluster&)> faults[] = {
+      [](Cluster& set) { set['c'].disk_stalled = true; },
+      [](Cluster& set) { set['c'].apply_stalled = true; },
+      [](Cluster& set) { LoseEntriesFrom(set, "a", "c"); }, [](Cluster& set) { set.Isolate("c"); }};
+  for (const auto& fault : faults) {
+    Cluster set;
+    set.Found("abc");
+    set.Tick(kLimits.heartbeat_ticks);
+    fault(set);
+    set.Write('a', "x");
+    set.Tick(kLimits.lag_ticks / 2);
+    EXPECT_EQ(set.node('c').health(), Health::kHealthy);
+    set.Tick(kLimits.lag_ticks);
+    EXPECT_NE(set.node('c').health(), Health::kHealthy);
+    EXPECT_EQ(set.node('b').health(), Health::kHealthy);
+    EXPECT_EQ(set.node('a').term(), 1);
+
+    set.Heal();
+    set['c'].disk_stalled = set['c'].apply_stalled = false;
+    set.Tick(10);
+    EXPECT_EQ(set.node('c').health(), Health::kHealthy);
+  }
+}
+
+TEST(Health, FollowersStayHealthyThroughAnElection) {
+  Cluster set;
+  set.Found("abc");
+  set.Tick(kLimits.heartbeat_ticks);
+  set.Stop("a");
+  for (uint64_t tick = 0; tick < kFiveSeconds; ++tick) {
+    set.Tick();
+    ASSERT_EQ(set.node('b').health(), Health::kHealthy);
+    ASSERT_EQ(set.node('c').health(), Health::kHealthy);
+  }
+  EXPECT_TRUE(Commits(set, "bc"));
+}
+
+TEST(Health, ARestartedFollowerAnswersOnlyOnceItHasWhatItMissed) {
+  Cluster set;
+  set.Found("abc");
+  set.Stop("c");
+  set.Write('a', "x");
+  set.Isolate("c");
+  set.RestartUnderMark('c');
+  set.Tick(kFiveSeconds);
+  EXPECT_FALSE(set.node('c').readable());
+  LoseEntriesFrom(set, "a", "c");
+  set.Tick(kFiveSeconds);
+  EXPECT_FALSE(set.node('c').readable());
+  set.Heal();
+  set.Tick(10);
+  EXPECT_TRUE(set.node('c').readable());
+  EXPECT_EQ(set.Data('c'), "x");
+}
+
+TEST(Health, TheLeaderHearsAtOnceWhenAnAwaitedEntryIsApplied) {
+  Cluster set;
+  set.Found("abc");
+  set.Tick(kLimits.heartbeat_ticks);
+  set['c'].apply_stalled = true;
+  const Position position = set.Write('a', "x");
+  set.node('a').CountApplied(position);
+  set.Settle();
+  EXPECT_EQ(set.node('a').CountApplied(position), 2);
+  set['c'].apply_stalled = false;
+  set.Settle();
+  EXPECT_EQ(set.node('a').CountApplied(position), 3);
+}
+
+TEST(SetVersion, RisesOnlyOnceEveryMemberReadsItAndThenStays) {
+  Cluster set;
+  set['c'].set_version = 1;
+  set.Found("abc");
+  bool extended = false;
+  set.fate = [&](const Packet& packet) {
+    const auto* heartbeat = std::get_if<Heartbeat>(&packet.message.body);
+    extended |= heartbeat != nullptr && heartbeat->apply;
+    return Fate::kDeliver;
+  };
+  set.Tick(10);
+  EXPECT_EQ(set.node('b').log().config().set_version, kOldestSetVersion);
+  EXPECT_FALSE(extended);
+
+  set['c'].set_version = kNewestSetVersion;
+  set.RestartUnderMark('c');
+  set.Tick(10);
+  set.Stop("a");
+  set.RestartUnderMark('b');
+  EXPECT_EQ(set.node('b').log().config().set_version, kNewestSetVersion);
+  EXPECT_EQ(set.node('b').log().config().version, 1);
+  EXPECT_TRUE(extended);
+}
+
+}  // namespace
+}  // namespace underway::raft
