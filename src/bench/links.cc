@@ -1,8 +1,5 @@
 #include "bench/links.h"
 
-#include <unistd.h>
-
-#include "base/check.h"
 #include "base/error.h"
 #include "bson/builder.h"
 
@@ -23,17 +20,13 @@ auto Dial(const client::Dialer& dialer, const std::string& address, size_t count
 }  // namespace
 
 Links::Links(const client::Topology& topology, size_t sessions, size_t most_writes, bool multiplex,
-             std::string read_from)
+             std::string read_from, Link::Receiver receive)
     : topology_(topology),
       multiplex_(multiplex),
       sessions_(sessions),
       most_writes_(most_writes),
       read_from_(std::move(read_from)),
-      epoll_fd_(epoll_create1(EPOLL_CLOEXEC)) {
-  if (epoll_fd_ < 0) FailErrno("create an epoll set");
-}
-
-Links::~Links() { close(epoll_fd_); }
+      receive_(std::move(receive)) {}
 
 void Links::Refresh(bool wait) {
   picture_ = topology_.Current();
@@ -73,9 +66,11 @@ void Links::BeginOpening(size_t server, bool all) {
 void Links::Adopt(size_t server, Batch batch) {
   Pool& pool = *pools_[server];
   for (auto& connection : batch) {
-    Link& link = pool.links.emplace_back(Link{std::move(connection), server});
-    epoll_event event{.events = EPOLLIN, .data = {.ptr = &link}};
-    CHECK(epoll_ctl(epoll_fd_, EPOLL_CTL_ADD, link.connection->fd(), &event) == 0);
+    Link& link = pool.links.emplace_back();
+    link.connection = std::move(connection);
+    link.server = server;
+    link.receive = &receive_;
+    loop_.Watch(link.connection->fd(), link, EPOLLIN);
     pool.idle.push_back(&link);
   }
 }
@@ -111,18 +106,10 @@ void Links::Release(Link& link) {
 
 void Links::Close(Link& link) {
   // Closing alone would not do while a child process, not yet past exec, shares the socket.
-  epoll_ctl(epoll_fd_, EPOLL_CTL_DEL, link.connection->fd(), nullptr);
+  loop_.Forget(link.connection->fd());
   Pool& pool = *pools_[link.server];
   std::erase(pool.idle, &link);
   pool.links.remove_if([gone = &link](const Link& other) { return &other == gone; });
-}
-
-std::span<const epoll_event> Links::Wait(Clock::duration timeout) {
-  const int64_t nanos = std::max<int64_t>(std::chrono::nanoseconds(timeout).count(), 0);
-  const timespec limit{nanos / 1'000'000'000, nanos % 1'000'000'000};
-  const int ready = epoll_pwait2(epoll_fd_, events_.data(), events_.size(), &limit, nullptr);
-  CHECK(ready >= 0 || errno == EINTR);
-  return std::span(events_).first(std::max(ready, 0));
 }
 
 }  // namespace underway::bench

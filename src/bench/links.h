@@ -1,24 +1,27 @@
-// One traffic thread's connections to every member, under one epoll set. Not thread-safe.
+// One traffic thread's connections to every member, under one event loop. Not thread-safe.
 //
 // Nothing here blocks but Wait: connections are opened on other threads, so a member that hangs
 // delays no request to another.
 #pragma once
 
-#include <sys/epoll.h>
-
+#include <functional>
 #include <future>
 #include <list>
-#include <span>
 
 #include "bench/random.h"
 #include "client/topology.h"
+#include "runtime/event_loop.h"
 
 namespace underway::bench {
 
-struct Link {
+struct Link : runtime::EventLoop::Watcher {
+  using Receiver = std::function<void(Link&)>;
+  void OnEvents(uint32_t /*epoll_events*/) override { (*receive)(*this); }
+
   std::unique_ptr<client::Connection> connection;
-  size_t server;
+  size_t server = 0;
   std::string unsent;
+  const Receiver* receive = nullptr;
 };
 
 class Links {
@@ -27,8 +30,7 @@ class Links {
   // empty, what needs no leader goes to that member alone, and the others get links for
   // `most_writes`: half of them until they lead.
   Links(const client::Topology& topology, size_t sessions, size_t most_writes, bool multiplex,
-        std::string read_from);
-  ~Links();
+        std::string read_from, Link::Receiver receive);
 
   // Follows the topology, and opens what is missing. Call it often. With `wait`, it also waits for
   // the new connections.
@@ -42,8 +44,8 @@ class Links {
   void Release(Link& link);
   void Close(Link& link);
 
-  // The links with something to read, each in `data.ptr`.
-  std::span<const epoll_event> Wait(Clock::duration timeout);
+  // Calls `receive` for each link with something to read.
+  void Wait(Deadline until) { loop_.Turn(until); }
 
  private:
   using Batch = std::vector<std::unique_ptr<client::Connection>>;
@@ -63,11 +65,11 @@ class Links {
   const size_t sessions_;
   const size_t most_writes_;
   const std::string read_from_;
-  const int epoll_fd_;
+  const Link::Receiver receive_;
+  runtime::EventLoop loop_{runtime::EventLoop::Timing::kExact};
   client::Picture picture_;
   std::vector<std::unique_ptr<Pool>> pools_;  // By server index.
   std::vector<Pool*> candidates_;
-  std::array<epoll_event, 64> events_;
 };
 
 }  // namespace underway::bench

@@ -59,7 +59,7 @@ class Traffic::Worker {
         lane_flights_(options.mix.write_share == 1 ? flights_.size() : flights_.size() / 2),
         links_(*traffic.topology_, flights_.size(),
                options.rate > 0 ? lane_flights_ : flights_.size(), options.multiplex_micros != 0,
-               options.read_from),
+               options.read_from, [this](Link& link) { Receive(link); }),
         linger_(std::chrono::microseconds(options.multiplex_micros)),
         shares_{(1 - options.mix.write_share) * world.firms.share() / options.threads,
                 options.mix.write_share * world.firms.share() / options.threads},
@@ -119,9 +119,7 @@ class Traffic::Worker {
     if (!sending_.empty()) until = std::min(until, Clock::now() + kShortestPause);
     if (linger_ != Clock::duration::zero()) until = std::max(until, next_send_);
     do {
-      for (const epoll_event& event : links_.Wait(std::min(until, next_chores_) - Clock::now())) {
-        Receive(*static_cast<Link*>(event.data.ptr));
-      }
+      links_.Wait(std::min(until, next_chores_));
       until = next_send_;
     } while (Clock::now() < std::min(next_send_, next_chores_));
     if (Clock::now() >= next_chores_) DoChores();

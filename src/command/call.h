@@ -20,7 +20,7 @@
 #include "base/pool.h"
 #include "bson/builder.h"
 #include "command/request.h"
-#include "wire/event_loop.h"
+#include "runtime/event_loop.h"
 #include "wire/message.h"
 
 namespace underway::member {
@@ -118,7 +118,7 @@ class Call : public std::enable_shared_from_this<Call> {
 
   Client& client_;  // Valid until the reply.
   Service& service_;
-  wire::EventLoop& loop_;
+  runtime::EventLoop& loop_;
   const wire::Header header_;
   const Clock::time_point started_ = Clock::now();
   const int32_t reply_id_;
@@ -134,7 +134,7 @@ class Call : public std::enable_shared_from_this<Call> {
   bool pooled_ = false;
   bool streaming_ = false;
   std::atomic<bool> claimed_ = false;  // By the pool's thread to run, or this one to give up.
-  std::optional<wire::EventLoop::AlarmId> alarm_;
+  std::optional<runtime::EventLoop::AlarmId> alarm_;
   std::unique_ptr<char[]> kept_message_;  // If it overlaps, or goes on after its reply.
 };
 

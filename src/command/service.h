@@ -82,7 +82,7 @@ class Service {
   Pool query_pool_;
   Pool check_pool_;
   Pool disk_pool_;
-  wire::EventLoop tidying_;
+  runtime::EventLoop tidying_;
 };
 
 }  // namespace underway::command

@@ -62,8 +62,8 @@ bool Commons::MayDrop(size_t bytes) {
          dropping_until.compare_exchange_strong(until, std::max(until, now) + takes);
 }
 
-Connection::Connection(int fd, Peer peer, EventLoop& loop, Commons& commons, Traffic& traffic,
-                       EventLoop::Task on_end)
+Connection::Connection(int fd, Peer peer, runtime::EventLoop& loop, Commons& commons,
+                       Traffic& traffic, runtime::EventLoop::Task on_end)
     : fd_(fd),
       peer_(std::move(peer)),
       loop_(loop),

@@ -16,9 +16,9 @@
 #include <string_view>
 
 #include "base/error.h"
+#include "runtime/event_loop.h"
 #include "tls/context.h"
 #include "tls/socket.h"
-#include "wire/event_loop.h"
 #include "wire/message.h"
 
 namespace underway::wire {
@@ -76,7 +76,7 @@ struct Traffic {
   std::atomic<uint64_t> bytes_out = 0;
 };
 
-class Connection : public EventLoop::Watcher {
+class Connection : public runtime::EventLoop::Watcher {
  public:
   struct Peer {
     int64_t number = 0;  // Counts from 1 in the order of arrival.
@@ -86,8 +86,8 @@ class Connection : public EventLoop::Watcher {
   };
 
   // Owns `fd`. Posts `on_end` once it may be destroyed.
-  Connection(int fd, Peer peer, EventLoop& loop, Commons& commons, Traffic& traffic,
-             EventLoop::Task on_end);
+  Connection(int fd, Peer peer, runtime::EventLoop& loop, Commons& commons, Traffic& traffic,
+             runtime::EventLoop::Task on_end);
   ~Connection() override;
 
   // Empty at the start of a request. Left empty, nothing is sent.
@@ -103,7 +103,7 @@ class Connection : public EventLoop::Watcher {
   bool hung_up() const { return hung_up_; }
   // Whether the request waited long in its socket, behind a standing queue of others.
   bool late() const { return late_ && !sent_ahead_; }
-  EventLoop& loop() { return loop_; }
+  runtime::EventLoop& loop() { return loop_; }
   const Peer& peer() const { return peer_; }
   const Commons& commons() const { return commons_; }
 
@@ -132,10 +132,10 @@ class Connection : public EventLoop::Watcher {
 
   const int fd_;
   const Peer peer_;
-  EventLoop& loop_;
+  runtime::EventLoop& loop_;
   Commons& commons_;
   Traffic& traffic_;
-  EventLoop::Task on_end_;
+  runtime::EventLoop::Task on_end_;
   std::unique_ptr<tls::Socket> socket_;  // Null until the first bytes show that this is a client.
   std::unique_ptr<Handler> handler_;
 

@@ -9,12 +9,12 @@
 #include <unordered_map>
 #include <vector>
 
+#include "runtime/event_loop.h"
 #include "wire/connection.h"
-#include "wire/event_loop.h"
 
 namespace underway::wire {
 
-class Server : private EventLoop::Watcher {
+class Server : private runtime::EventLoop::Watcher {
  public:
   struct Options {
     std::string address;  // "host:port". Port 0 picks a free one.
@@ -47,7 +47,7 @@ class Server : private EventLoop::Watcher {
 
  private:
   struct Shard {
-    EventLoop loop;
+    runtime::EventLoop loop;
     Traffic traffic;
     std::atomic<int64_t> open = 0;
     std::unordered_map<int64_t, std::unique_ptr<Connection>> connections;

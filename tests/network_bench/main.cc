@@ -1,21 +1,19 @@
 // A control for latencies: the load generator's schedule and connections, with no database behind
 // them. What it measures is the network's and the machines' own.
 #include <fmt/format.h>
-#include <sys/epoll.h>
 #include <sys/prctl.h>
 #include <sys/socket.h>
 
 #include <CLI/CLI.hpp>
-#include <array>
 #include <csignal>
 #include <deque>
 #include <future>
 #include <thread>
 
-#include "base/check.h"
 #include "base/coding.h"
 #include "base/error.h"
 #include "bench/histogram.h"
+#include "runtime/event_loop.h"
 #include "tls/address.h"
 #include "tls/socket.h"
 
@@ -38,33 +36,20 @@ struct Settings {
   uint32_t reply_bytes = 1024;
 };
 
-struct Link {
+using runtime::EventLoop;
+
+struct Link : EventLoop::Watcher {
+  void OnEvents(uint32_t /*epoll_events*/) override { readable(); }
+
   std::unique_ptr<tls::Socket> socket;
+  std::function<void()> readable;
   uint32_t missing = 0;  // Bytes of the message that is arriving.
   uint32_t reply_bytes = 0;
   Deadline due;
 };
 
-class Poller {
- public:
-  void Add(Link& link) const {
-    epoll_event event{.events = EPOLLIN, .data = {.ptr = &link}};
-    CHECK(epoll_ctl(epoll_, EPOLL_CTL_ADD, link.socket->fd(), &event) == 0);
-  }
-
-  void Wait(Clock::duration timeout, auto readable) {
-    const int64_t nanos = std::max<int64_t>(timeout / 1ns, 0);
-    const timespec limit{nanos / 1'000'000'000, nanos % 1'000'000'000};
-    const int ready = epoll_pwait2(epoll_, events_.data(), events_.size(), &limit, nullptr);
-    for (int i = 0; i < ready; ++i) readable(*static_cast<Link*>(events_[i].data.ptr));
-  }
-
- private:
-  const int epoll_ = epoll_create1(EPOLL_CLOEXEC);
-  std::array<epoll_event, 64> events_{};
-};
-
-void Answer(Link& link, std::string& buffer) {
+void Answer(Link& link) {
+  thread_local std::string buffer(kMaxBytes, '\0');
   try {
     const size_t size = link.socket->ReadSome(buffer);
     if (size == 0) return;
@@ -88,30 +73,27 @@ void Answer(Link& link, std::string& buffer) {
   if (bind(listener, chosen.ai_addr, chosen.ai_addrlen) != 0 || listen(listener, SOMAXCONN) != 0) {
     FailErrno("listen on " + settings.address);
   }
-  std::vector<Poller> pollers(settings.threads);
-  for (Poller& poller : pollers) {
-    std::thread([&poller] {
-      std::string buffer(kMaxBytes, '\0');
-      for (;;) poller.Wait(1s, [&](Link& link) { Answer(link, buffer); });
-    }).detach();
-  }
+  std::vector<EventLoop> loops(settings.threads);
+  for (EventLoop& loop : loops) loop.Start("network");
   for (std::deque<Link> links;;) {
     const int fd = accept(listener, nullptr, nullptr);
     if (fd < 0) FailErrno("accept");
-    Link& link = links.emplace_back(Link{std::make_unique<tls::Socket>(fd)});
-    pollers[links.size() % pollers.size()].Add(link);
+    Link& link = links.emplace_back();
+    link.socket = std::make_unique<tls::Socket>(fd);
+    link.readable = [&link] { Answer(link); };
+    loops[links.size() % loops.size()].Watch(fd, link, EPOLLIN);
   }
 }
 
 // One thread's share. Latency counts from the time due, and the first second is left out.
 bench::Histogram Ask(const Settings& settings) {
   prctl(PR_SET_TIMERSLACK, 1000);
-  Poller poller;
+  EventLoop loop(EventLoop::Timing::kExact);
   std::vector<Link> links(std::max(1, settings.connections / settings.threads));
   std::vector<Link*> idle;
   for (Link& link : links) {
     link.socket = tls::Socket::Connect(settings.address, Clock::now() + 10s);
-    poller.Add(link);
+    loop.Watch(link.socket->fd(), link, EPOLLIN);
     idle.push_back(&link);
   }
   std::string request;
@@ -123,19 +105,22 @@ bench::Histogram Ask(const Settings& settings) {
   const Deadline begin = Clock::now() + 1s;
   const Deadline end = begin + std::chrono::round<Clock::duration>(1s * settings.seconds);
   bench::Histogram latency;
+  for (Link& link : links) {
+    link.readable = [&] {
+      const size_t size = link.socket->ReadSome(buffer);
+      link.missing -= size;
+      if (size == 0 || link.missing != 0) return;
+      if (const Deadline now = Clock::now(); now >= begin) latency.Add((now - link.due) / 1us);
+      idle.push_back(&link);
+    };
+  }
   for (Deadline due = begin - 1s; Clock::now() < end;) {
     for (; !idle.empty() && due <= Clock::now(); due += interval, idle.pop_back()) {
       idle.back()->due = due;
       idle.back()->missing = settings.reply_bytes;
       idle.back()->socket->WriteAll(request, end + 10s);
     }
-    poller.Wait((idle.empty() ? end : due) - Clock::now(), [&](Link& link) {
-      const size_t size = link.socket->ReadSome(buffer);
-      link.missing -= size;
-      if (size == 0 || link.missing != 0) return;
-      if (const Deadline now = Clock::now(); now >= begin) latency.Add((now - link.due) / 1us);
-      idle.push_back(&link);
-    });
+    loop.Turn(idle.empty() ? end : due);
   }
   return latency;
 }
