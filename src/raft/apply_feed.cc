@@ -8,44 +8,44 @@
 namespace underway::raft {
 
 void ApplyFeed::Flush() {
-  const Position limit = std::min(context_.commit, context_.log.durable());
-  if (context_.installing || load_ != 0) return;
+  const Position limit = std::min(node_.commit, node_.log.durable());
+  if (node_.installing || load_ != 0) return;
   // In batches, so that the next one is on its way while one is applied.
-  const size_t batch_bytes = context_.limits().apply_bytes / 4 + 1;
-  while (handed_ < limit && window_.bytes() < context_.limits().apply_bytes) {
-    if (handed_ + 1 < context_.log.first_cached()) {
-      load_ = context_.RequestLoad(handed_ + 1, limit, batch_bytes);
+  const size_t batch_bytes = node_.limits().apply_bytes / 4 + 1;
+  while (handed_ < limit && window_.bytes() < node_.limits().apply_bytes) {
+    if (handed_ + 1 < node_.log.first_cached()) {
+      load_ = node_.RequestLoad(handed_ + 1, limit, batch_bytes);
       return;
     }
-    Hand(context_.log.Copy(handed_ + 1, limit, batch_bytes, context_.out.apply));
+    Hand(node_.log.Copy(handed_ + 1, limit, batch_bytes, node_.out.apply));
   }
 }
 
 bool ApplyFeed::OnLoaded(uint64_t load_id, std::vector<Entry>& entries) {
   if (load_id != load_) return false;
   load_ = 0;
-  const size_t bytes = context_.log.KeepCurrent(handed_ + 1, entries);
-  if (entries.empty() || context_.installing) return true;
-  CHECK(entries.back().position <= context_.commit);
-  std::ranges::move(entries, std::back_inserter(context_.out.apply));
+  const size_t bytes = node_.log.KeepCurrent(handed_ + 1, entries);
+  if (entries.empty() || node_.installing) return true;
+  CHECK(entries.back().position <= node_.commit);
+  std::ranges::move(entries, std::back_inserter(node_.out.apply));
   Hand(bytes);
   return true;
 }
 
 void ApplyFeed::Hand(size_t bytes) {
-  handed_ = context_.out.apply.back().position;
+  handed_ = node_.out.apply.back().position;
   window_.Add(handed_, bytes);
 }
 
 void ApplyFeed::OnApplied(Position position) {
   CHECK(position <= handed_);
-  context_.applied = std::max(context_.applied, position);
+  node_.applied = std::max(node_.applied, position);
   window_.Acknowledge(position);
 }
 
 void ApplyFeed::Restart(Position applied) {
-  context_.applied = handed_ = applied;
-  context_.out.apply.clear();
+  node_.applied = handed_ = applied;
+  node_.out.apply.clear();
   window_.Clear();
   load_ = 0;
 }

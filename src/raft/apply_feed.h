@@ -5,14 +5,14 @@
 
 #include <vector>
 
-#include "raft/context.h"
+#include "raft/node_state.h"
 #include "raft/window.h"
 
 namespace underway::raft {
 
 class ApplyFeed {
  public:
-  explicit ApplyFeed(Context& context) : context_(context), handed_(context.applied) {}
+  explicit ApplyFeed(NodeState& state) : node_(state), handed_(state.applied) {}
 
   void Flush();
   // False if the load was not this feed's.
@@ -24,7 +24,7 @@ class ApplyFeed {
  private:
   void Hand(size_t bytes);
 
-  Context& context_;
+  NodeState& node_;
   Position handed_;
   Window window_;
   uint64_t load_ = 0;  // In flight, if nonzero.

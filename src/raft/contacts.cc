@@ -12,7 +12,7 @@ constexpr size_t kMaxContacts = 4 * kMaxMembers;  // Past this, all are forgotte
 void Contacts::Hear(const MemberId& from, const Message& message, bool other_set) {
   if (contacts_.size() > kMaxContacts) contacts_.clear();
   Contact& contact = contacts_[from];
-  contact.heard = context_.now;
+  contact.heard = node_.now;
   contact.sender = message.sender;
   contact.other_set = other_set;
   if (const auto* reply = std::get_if<VoteReply>(&message.body)) {
@@ -23,7 +23,7 @@ void Contacts::Hear(const MemberId& from, const Message& message, bool other_set
 const Contacts::Contact* Contacts::Recent(const MemberId& id) const {
   const auto contact = contacts_.find(id);
   const bool recent = contact != contacts_.end() &&
-                      context_.now - contact->second.heard <= context_.limits().election_ticks;
+                      node_.now - contact->second.heard <= node_.limits().election_ticks;
   return recent ? &contact->second : nullptr;
 }
 
@@ -37,7 +37,7 @@ void Contacts::Describe(MemberStatus& member) const {
 std::vector<MemberId> Contacts::Absent(std::vector<MemberId> members) const {
   std::erase_if(members, [&](const MemberId& member) {
     const Contact* contact = Recent(member);
-    return member == context_.self() || (contact != nullptr && !contact->other_set);
+    return member == node_.self() || (contact != nullptr && !contact->other_set);
   });
   return members;
 }
@@ -50,8 +50,8 @@ Wait Contacts::Explain(const Election& election) const {
   std::vector<MemberId> other_set, other_seeds;
   size_t verified = 0;
   for (const MemberId& voter : voters) {
-    const Contact own{.sender = context_.AsSender()};
-    const Contact* contact = voter == context_.self() ? &own : Recent(voter);
+    const Contact own{.sender = node_.AsSender()};
+    const Contact* contact = voter == node_.self() ? &own : Recent(voter);
     if (contact == nullptr) continue;
     if (contact->other_set) {
       other_set.push_back(voter);
@@ -63,7 +63,7 @@ Wait Contacts::Explain(const Election& election) const {
   }
   if (!forcing && verified >= MajorityOf(voters.size())) return {Reason::kElection};
   if (!other_set.empty()) return {Reason::kOtherSet, other_set};
-  if (!forcing && !context_.being_forced()) {
+  if (!forcing && !node_.being_forced()) {
     if (auto lost = LostLogs(voters, present); !lost.empty()) return {Reason::kOperator, lost};
     if (!other_seeds.empty()) return {Reason::kOtherSeeds, other_seeds};
   }

@@ -5,15 +5,15 @@
 #include <map>
 #include <vector>
 
-#include "raft/context.h"
 #include "raft/election.h"
+#include "raft/node_state.h"
 #include "raft/status.h"
 
 namespace underway::raft {
 
 class Contacts {
  public:
-  explicit Contacts(const Context& context) : context_(context) {}
+  explicit Contacts(const NodeState& state) : node_(state) {}
 
   void Hear(const MemberId& from, const Message& message, bool other_set);
   void Describe(MemberStatus& member) const;
@@ -30,7 +30,7 @@ class Contacts {
   const Contact* Recent(const MemberId& id) const;
   std::vector<MemberId> Absent(std::vector<MemberId> members) const;
 
-  const Context& context_;
+  const NodeState& node_;
   std::map<MemberId, Contact> contacts_;
 };
 

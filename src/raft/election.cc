@@ -27,10 +27,10 @@ std::vector<MemberId> LostLogs(const std::vector<MemberId>& voters, const Ballot
   return empty;
 }
 
-Election::Election(Context& context) : context_(context) {
+Election::Election(NodeState& state) : node_(state) {
   if (Voters().size() > 1) {
     // A pre-vote disturbs no leader, so the first need not wait a whole timeout.
-    timeout_at_ = context.now + context.RandomIn(1, 2 * kRetryTicks);
+    timeout_at_ = state.now + state.RandomIn(1, 2 * kRetryTicks);
   }
 }
 
@@ -41,40 +41,39 @@ Role Election::role() const {
 
 std::vector<MemberId> Election::Voters() const {
   if (forcing()) return forced_voters_;
-  return context_.config().founded() ? context_.config().Voters() : context_.options.seeds;
+  return node_.config().founded() ? node_.config().Voters() : node_.options.seeds;
 }
 
 std::vector<MemberId> Election::Everyone() const {
-  const Config& config = context_.config();
+  const Config& config = node_.config();
   const bool near_growth = !forcing() && config.founded() && PromotionRaisesBound(config);
   return near_growth ? config.EventualVoters() : Voters();
 }
 
 std::vector<MemberId> Election::Witnesses() const {
   // A verified voter knows of every joiner that has raised the bound.
-  if ((context_.verified && HasVote()) || forcing() || took_part_in_force_) return {};
+  if ((node_.verified && HasVote()) || forcing() || took_part_in_force_) return {};
   // The seeds name a majority of the true set, so fewer disks than that are stale.
-  std::vector<MemberId> seeds = context_.options.seeds;
+  std::vector<MemberId> seeds = node_.options.seeds;
   if (Voters().size() >= std::min(seeds.size(), MajorityOf(kMaxVoters))) return {};
   const std::vector<MemberId> everyone = Everyone();
   std::erase_if(seeds, [&](const MemberId& seed) { return Contains(everyone, seed); });
   return seeds;
 }
 
-bool Election::HasVote() const { return Contains(Voters(), context_.self()); }
+bool Election::HasVote() const { return Contains(Voters(), node_.self()); }
 
 bool Election::MayStand() const {
-  return !context_.installing && (HasVote() || context_.now < needed_until_) &&
-         (forcing() || !context_.log_predates_force()) &&
-         context_.log.StalledTicks(context_.now) < context_.limits().stall_ticks;
+  return !node_.installing && (HasVote() || node_.now < needed_until_) &&
+         (forcing() || !node_.log_predates_force()) &&
+         node_.log.StalledTicks(node_.now) < node_.limits().stall_ticks;
 }
 
 void Election::Withdraw() {
   pre_vote_.reset();
   vote_.reset();
-  const uint64_t ticks = context_.limits().election_ticks;
-  timeout_at_ =
-      context_.now + context_.RandomIn(ticks, ticks + ticks / 2) + (context_.defers() ? ticks : 0);
+  const uint64_t ticks = node_.limits().election_ticks;
+  timeout_at_ = node_.now + node_.RandomIn(ticks, ticks + ticks / 2) + (node_.defers() ? ticks : 0);
 }
 
 void Election::OnLeaderHeard() {
@@ -87,18 +86,18 @@ void Election::OnLeaderHeard() {
 void Election::Force(std::vector<MemberId> voters) {
   Withdraw();
   forced_voters_ = std::move(voters);
-  force_until_ = context_.now + kForceTicks;
+  force_until_ = node_.now + kForceTicks;
   timeout_at_ = 0;
 }
 
 bool Election::Tick() {
-  if (context_.now == force_until_) Withdraw();  // Its ballots must not count for another set.
+  if (node_.now == force_until_) Withdraw();  // Its ballots must not count for another set.
   // The others' votes take about as long to sync as this member's own.
-  if (vote_ && !context_.log.vote_durable()) ++timeout_at_;
-  if (context_.now < timeout_at_) return false;
-  timeout_at_ = context_.now + context_.RandomIn(kRetryTicks, 2 * kRetryTicks);
-  if (MayStand() && context_.log.vote_durable()) {
-    const Term term = context_.term();
+  if (vote_ && !node_.log.vote_durable()) ++timeout_at_;
+  if (node_.now < timeout_at_) return false;
+  timeout_at_ = node_.now + node_.RandomIn(kRetryTicks, 2 * kRetryTicks);
+  if (MayStand() && node_.log.vote_durable()) {
+    const Term term = node_.term();
     // Ballots are kept from one try to the next, for networks slower than the retries.
     const Term next = forcing() ? (EpochOf(term) + 1) << kEpochShift : term + 1;
     if (!pre_vote_ || pre_vote_->term != next) pre_vote_ = Poll{next};
@@ -108,27 +107,27 @@ bool Election::Tick() {
 }
 
 void Election::StandNow() {
-  if (context_.defers() && handovers_declined_++ < kHandoversToDecline) return;
-  if (context_.verified && MayStand()) Stand(context_.term() + 1);
+  if (node_.defers() && handovers_declined_++ < kHandoversToDecline) return;
+  if (node_.verified && MayStand()) Stand(node_.term() + 1);
 }
 
 void Election::Stand(Term term) {
-  context_.log.SetVote(term, context_.self());
+  node_.log.SetVote(term, node_.self());
   took_part_in_force_ |= forcing();
   handovers_declined_ = 0;
   pre_vote_.reset();
   vote_ = Poll{term};
   const uint64_t wait = kRetryTicks << std::min(lost_terms_++, kMaxBackoffDoublings);
-  timeout_at_ = context_.now + context_.RandomIn(wait, 2 * wait);
+  timeout_at_ = node_.now + node_.RandomIn(wait, 2 * wait);
   Ask(false, term);
 }
 
 void Election::Ask(bool pre_vote, Term term) {
-  VoteRequest request{pre_vote, term, context_.index().last(), forcing()};
-  if (forcing() || !context_.config().founded()) request.voters = Voters();
-  (pre_vote ? pre_vote_ : vote_)->granted[context_.self()] = context_.AsSender();
+  VoteRequest request{pre_vote, term, node_.index().last(), forcing()};
+  if (forcing() || !node_.config().founded()) request.voters = Voters();
+  (pre_vote ? pre_vote_ : vote_)->granted[node_.self()] = node_.AsSender();
   for (const MemberId& member : Asked(pre_vote)) {
-    if (member != context_.self()) context_.Send(member, request);
+    if (member != node_.self()) node_.Send(member, request);
   }
 }
 
@@ -141,43 +140,42 @@ std::vector<MemberId> Election::Asked(bool pre_vote) const {
 
 void Election::On(const MemberId& from, const Sender& sender, const VoteRequest& request,
                   bool has_leader) {
-  const bool up_to_date = request.last >= vouched_last_.value_or(context_.index().last());
+  const bool up_to_date = request.last >= vouched_last_.value_or(node_.index().last());
   if (request.forced && !up_to_date && !has_leader && !forcing() &&
-      EpochOf(sender.term) == EpochOf(context_.term()) &&
-      Contains(request.voters, context_.self())) {
+      EpochOf(sender.term) == EpochOf(node_.term()) && Contains(request.voters, node_.self())) {
     Force(request.voters);  // The best log among the survivors must lead.
   }
   // The candidate counts this member as a voter and cannot have its vote. While a change is
   // uncommitted, a member with no vote in its own configuration may hold the only log that can win.
   if (!up_to_date && request.last.term != 0) {
-    needed_until_ = context_.now + uint64_t{2} * context_.limits().election_ticks;
+    needed_until_ = node_.now + uint64_t{2} * node_.limits().election_ticks;
   }
   // A better log outside this member's voters would have no say in their election, and shows that
   // their configuration may be an old one.
-  if (!context_.verified && !forcing() && request.last > context_.index().last() &&
+  if (!node_.verified && !forcing() && request.last > node_.index().last() &&
       request.last.term != 0 && !Contains(Voters(), from)) {
     Withdraw();
   }
   VoteReply reply{request.pre_vote, request.term, sender.nonce};
-  reply.other_seeds = !request.forced && !request.voters.empty() && !context_.config().founded() &&
-                      request.voters != context_.options.seeds;
-  const bool wants_election = !has_leader && context_.log.vote_durable();
+  reply.other_seeds = !request.forced && !request.voters.empty() && !node_.config().founded() &&
+                      request.voters != node_.options.seeds;
+  const bool wants_election = !has_leader && node_.log.vote_durable();
   const bool free = request.pre_vote
-                        ? request.term > context_.term() && wants_election
-                        : request.term == context_.term() && context_.log.state().vote.empty();
-  const bool fenced = !request.forced && EpochOf(request.last.term) < EpochOf(context_.term());
+                        ? request.term > node_.term() && wants_election
+                        : request.term == node_.term() && node_.log.state().vote.empty();
+  const bool fenced = !request.forced && EpochOf(request.last.term) < EpochOf(node_.term());
   reply.granted = free && up_to_date && !fenced && !reply.other_seeds;
-  if (request.pre_vote || !reply.granted) return context_.Send(from, reply);
+  if (request.pre_vote || !reply.granted) return node_.Send(from, reply);
   took_part_in_force_ |= request.forced;
-  context_.log.SetVote(request.term, from);
+  node_.log.SetVote(request.term, from);
   handovers_declined_ = 0;
-  undurable_vote_ = {from, {context_.AsSender(), reply}};
+  undurable_vote_ = {from, {node_.AsSender(), reply}};
   Withdraw();
 }
 
 void Election::On(const MemberId& from, const Sender& sender, const VoteReply& reply) {
   std::optional<Poll>& poll = reply.pre_vote ? pre_vote_ : vote_;
-  if (!poll || poll->term != reply.term || reply.candidate_nonce != context_.nonce) return;
+  if (!poll || poll->term != reply.term || reply.candidate_nonce != node_.nonce) return;
   if (reply.granted) {
     poll->granted[from] = sender;
   } else if (reply.pre_vote) {
@@ -196,16 +194,16 @@ bool Election::Carries(const Poll& poll, bool pre_vote) const {
     tally.Add(vote);
   }
   if (forcing()) return tally.ReachedByAll() != 0;
-  if (context_.verified && tally.ReachedByVerifiedMajority() != 0) return true;
+  if (node_.verified && tally.ReachedByVerifiedMajority() != 0) return true;
   const auto granted = [&](const MemberId& member) { return poll.granted.contains(member); };
   return std::ranges::all_of(Asked(pre_vote), granted) &&
-         (context_.being_forced() || LostLogs(voters, poll.granted).empty());
+         (node_.being_forced() || LostLogs(voters, poll.granted).empty());
 }
 
 bool Election::Flush() {
-  const bool durable = context_.log.vote_durable();
+  const bool durable = node_.log.vote_durable();
   if (undurable_vote_ && durable) {
-    context_.out.messages.push_back(*std::exchange(undurable_vote_, std::nullopt));
+    node_.out.messages.push_back(*std::exchange(undurable_vote_, std::nullopt));
   }
   if (vote_ && durable && Carries(*vote_, false)) return true;
   if (pre_vote_ && Carries(*pre_vote_, true)) Stand(pre_vote_->term);

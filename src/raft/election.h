@@ -12,7 +12,7 @@
 #include <optional>
 #include <vector>
 
-#include "raft/context.h"
+#include "raft/node_state.h"
 #include "raft/status.h"
 
 namespace underway::raft {
@@ -24,7 +24,7 @@ std::vector<MemberId> LostLogs(const std::vector<MemberId>& voters, const Ballot
 
 class Election {
  public:
-  explicit Election(Context& context);
+  explicit Election(NodeState& state);
 
   Role role() const;  // Never kLeader.
   // Whose votes count: a forced set, else the configuration, else the seeds.
@@ -33,7 +33,7 @@ class Election {
   std::vector<MemberId> Everyone() const;
   // Others whose pre-votes it needs, since all the voters that this disk remembers may be stale.
   std::vector<MemberId> Witnesses() const;
-  bool forcing() const { return context_.now < force_until_; }
+  bool forcing() const { return node_.now < force_until_; }
   bool HasVote() const;
 
   // Stops standing and restarts the timeout.
@@ -64,7 +64,7 @@ class Election {
   void Stand(Term term);
   bool Carries(const Poll& poll, bool pre_vote) const;
 
-  Context& context_;
+  NodeState& node_;
   uint64_t timeout_at_ = 0;
   uint64_t needed_until_ = 0;  // Until then it stands even without a vote of its own.
   uint64_t force_until_ = 0;

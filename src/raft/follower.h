@@ -4,15 +4,15 @@
 // the term is durable too. Heartbeats are answered at once, whatever the disk is doing.
 #pragma once
 
-#include "raft/context.h"
 #include "raft/health.h"
+#include "raft/node_state.h"
 
 namespace underway::raft {
 
 class Follower {
  public:
-  Follower(Context& context, HealthMonitor& health, MemberId leader)
-      : context_(context), health_(health), leader_(std::move(leader)) {}
+  Follower(NodeState& state, HealthMonitor& health, MemberId leader)
+      : node_(state), health_(health), leader_(std::move(leader)) {}
 
   const MemberId& leader() const { return leader_; }
 
@@ -31,7 +31,7 @@ class Follower {
   Position DurableMatch() const;
   HeartbeatReply Report();
 
-  Context& context_;
+  NodeState& node_;
   HealthMonitor& health_;
   const MemberId leader_;
   Position matched_ = 0;  // The log equals the leader's up to here.

@@ -15,14 +15,14 @@ constexpr uint64_t kMaxAllowanceInLimits = 10;
 void HealthMonitor::Hear(const SetProgress& set) {
   NoteTerm();
   set_ = set;
-  heard_at_ = context_.now;
-  if (!target_) target_ = {set.last, context_.now};
+  heard_at_ = node_.now;
+  if (!target_) target_ = {set.last, node_.now};
 }
 
 // A term begins only if a quorum wanted an election, so the silence is not this member's fault.
 void HealthMonitor::NoteTerm() {
-  if (std::exchange(term_, context_.term()) == context_.term()) return;
-  heard_at_ = context_.now;
+  if (std::exchange(term_, node_.term()) == node_.term()) return;
+  heard_at_ = node_.now;
   target_.reset();
 }
 
@@ -33,32 +33,30 @@ void HealthMonitor::OnSnapshotInstalled() {
 
 void HealthMonitor::Update() {
   NoteTerm();
-  const Position progress = std::min(context_.applied, context_.log.durable());
-  if (std::exchange(progress_, progress) != progress) moved_at_ = context_.now;
+  const Position progress = std::min(node_.applied, node_.log.durable());
+  if (std::exchange(progress_, progress) != progress) moved_at_ = node_.now;
   if (CutOff()) {
     lagging_ = true;
     target_.reset();
   }
   if (!target_) return;
   if (target_->majority_reached_at == 0 && set_.majority_applied >= target_->position) {
-    target_->majority_reached_at = context_.now;
+    target_->majority_reached_at = node_.now;
   }
-  const uint64_t limit = context_.limits().lag_ticks;
+  const uint64_t limit = node_.limits().lag_ticks;
   const bool reached = progress >= target_->position;
   // A leader knows of every earlier commit only once it has committed an entry of its own.
-  const bool has_all = set_.commit.term == context_.term() && progress >= set_.commit.position;
+  const bool has_all = set_.commit.term == node_.term() && progress >= set_.commit.position;
   if (has_all || (reached && !Late(limit / kRecoveryFactor))) {
     lagging_ = false;
     caught_up_ = true;
   } else if (Late(limit)) {
     lagging_ = true;
   }
-  if (reached) target_ = {set_.last, context_.now};
+  if (reached) target_ = {set_.last, node_.now};
 }
 
-bool HealthMonitor::CutOff() const {
-  return context_.now - heard_at_ > context_.limits().lag_ticks;
-}
+bool HealthMonitor::CutOff() const { return node_.now - heard_at_ > node_.limits().lag_ticks; }
 
 // On equal disks one member may need twice as long as another: an entry that just misses one sync
 // waits for two.
@@ -66,13 +64,12 @@ bool HealthMonitor::Late(uint64_t ticks) const {
   if (!target_ || target_->majority_reached_at == 0) return false;
   const uint64_t majority_took = target_->majority_reached_at - target_->set_at;
   const uint64_t allowance =
-      std::min(2 * majority_took, kMaxAllowanceInLimits * context_.limits().lag_ticks);
-  return context_.now >=
-         std::max(target_->set_at + ticks, target_->majority_reached_at + allowance);
+      std::min(2 * majority_took, kMaxAllowanceInLimits * node_.limits().lag_ticks);
+  return node_.now >= std::max(target_->set_at + ticks, target_->majority_reached_at + allowance);
 }
 
 bool HealthMonitor::Stuck(uint64_t ticks) const {
-  return context_.now - moved_at_ >= ticks && Late(ticks);
+  return node_.now - moved_at_ >= ticks && Late(ticks);
 }
 
 Health HealthMonitor::health() const {

@@ -7,7 +7,7 @@
 
 #include <optional>
 
-#include "raft/context.h"
+#include "raft/node_state.h"
 #include "raft/status.h"
 
 namespace underway::raft {
@@ -21,7 +21,7 @@ struct SetProgress {
 
 class HealthMonitor {
  public:
-  explicit HealthMonitor(const Context& context) : context_(context) {}
+  explicit HealthMonitor(const NodeState& state) : node_(state) {}
 
   // From a heartbeat, or from this member as leader.
   void Hear(const SetProgress& set);
@@ -48,8 +48,8 @@ class HealthMonitor {
   bool CutOff() const;
   bool Late(uint64_t ticks) const;
 
-  const Context& context_;
-  Term term_ = context_.term();
+  const NodeState& node_;
+  Term term_ = node_.term();
   SetProgress set_;
   std::optional<Target> target_;  // Only while the leader of this term is heard.
   uint64_t heard_at_ = 0;

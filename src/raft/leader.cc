@@ -6,21 +6,21 @@
 
 namespace underway::raft {
 
-Leader::Leader(Context& context, ReadTickets& own_reads, HealthMonitor& health,
+Leader::Leader(NodeState& state, ReadTickets& own_reads, HealthMonitor& health,
                const std::optional<Config>& config)
-    : context_(context), own_reads_(own_reads), health_(health), elected_at_(context.now) {
-  MatchPeersToConfig(config.value_or(context.config()));
+    : node_(state), own_reads_(own_reads), health_(health), elected_at_(state.now) {
+  MatchPeersToConfig(config.value_or(state.config()));
   term_start_ = config ? LogConfig(*config) : Log(EntryKind::kNoop, {});
-  if (!context.verified) {
+  if (!state.verified) {
     own_verify_position_ =
-        Log(EntryKind::kVerify, Payload(EncodeVerify({context.self(), context.nonce})));
+        Log(EntryKind::kVerify, Payload(EncodeVerify({state.self(), state.nonce})));
   }
 }
 
 Position Leader::Log(EntryKind kind, Payload payload) {
-  if (context_.commit == context_.log.last()) committed_at_ = context_.now;
-  const Position position = context_.log.last() + 1;
-  context_.log.Add({position, context_.term(), kind, std::move(payload)});
+  if (node_.commit == node_.log.last()) committed_at_ = node_.now;
+  const Position position = node_.log.last() + 1;
+  node_.log.Add({position, node_.term(), kind, std::move(payload)});
   return position;
 }
 
@@ -51,7 +51,7 @@ void Leader::Step(const MemberId& from, Message& message) {
                  [&](ReadRequest& request) { ConfirmRead(from, request.id); },
                  [&](Note& note) {
                    if (!sender.verified || sender.nonce != peer->standing().nonce) return;
-                   context_.out.notes.push_back({from, std::move(note.text)});
+                   node_.out.notes.push_back({from, std::move(note.text)});
                  },
                  [](auto&) {},
              },
@@ -78,8 +78,8 @@ void Leader::OrderSnapshot(const Peer& peer, SnapshotOrder order) {
   std::ranges::sort(donors, std::greater{},
                     [](const Peer* donor) { return donor->standing().applied; });
   for (const Peer* donor : donors) order.donors.push_back(donor->id());
-  order.donors.push_back(context_.self());
-  context_.Send(peer.id(), std::move(order));
+  order.donors.push_back(node_.self());
+  node_.Send(peer.id(), std::move(order));
 }
 
 void Leader::OnLoaded(uint64_t load_id, std::vector<Entry>& entries) {
@@ -102,20 +102,20 @@ size_t Leader::CountApplied(Position position) {
     round_wanted_ = true;
   }
   const auto has_it = [&](const Peer& peer) { return peer.standing().applied >= position; };
-  return std::ranges::count_if(peers_, has_it) + (context_.applied >= position ? 1 : 0);
+  return std::ranges::count_if(peers_, has_it) + (node_.applied >= position ? 1 : 0);
 }
 
 Position Leader::MajorityApplied() const {
   Tally applied;
   for (const Peer* voter : voters_) applied.Add(voter->standing().applied);
-  if (self_votes_) applied.Add(context_.applied);
+  if (self_votes_) applied.Add(node_.applied);
   return applied.ReachedByMajority();
 }
 
 QuorumTally Leader::Count(Acknowledged Standing::* field, uint64_t own) const {
   QuorumTally tally;
   for (const Peer* voter : voters_) tally.Add(voter->standing().*field);
-  if (self_votes_) tally.Add({own, context_.verified ? own : 0});
+  if (self_votes_) tally.Add({own, node_.verified ? own : 0});
   return tally;
 }
 
@@ -123,7 +123,7 @@ QuorumTally Leader::Count(Acknowledged Standing::* field, uint64_t own) const {
 // the Verify entry of each unverified voter: confirmations from before such a boot say nothing
 // about votes that the previous boot went on to cast and this one has forgotten.
 Position Leader::ConfirmedByAll() const {
-  Position confirmed = context_.log.last();
+  Position confirmed = node_.log.last();
   Position last_boot = 0;
   for (const Peer* voter : voters_) {
     const Standing& standing = voter->standing();
@@ -134,7 +134,7 @@ Position Leader::ConfirmedByAll() const {
 }
 
 bool Leader::MajorityLostLogs() const {
-  if (!context_.log.state().knows_commit || context_.being_forced()) return false;
+  if (!node_.log.state().knows_commit || node_.being_forced()) return false;
   const size_t empty =
       std::ranges::count_if(voters_, [](const Peer* voter) { return voter->standing().empty_log; });
   return empty >= MajorityOf(voters_.size() + self_votes_);
@@ -148,47 +148,45 @@ bool Leader::Admits(const Peer& peer) const {
   // current one until it answers, so that a new leader loses no time.
   const bool asked = peer.profile().set_version != 0;
   if (!peer.ReadsSetVersion() && (asked || std::ranges::count(voters_, &peer) == 0)) return false;
-  if (!standing.empty_log || !context_.log.state().knows_commit || context_.being_forced()) {
+  if (!standing.empty_log || !node_.log.state().knows_commit || node_.being_forced()) {
     return true;
   }
-  return standing.verify_position <= context_.commit ||
+  return standing.verify_position <= node_.commit ||
          (standing.verify_position <= ConfirmedByAll() && !MajorityLostLogs());
 }
 
 void Leader::AdvanceCommit() {
-  if (context_.commit < context_.log.last()) {
-    const QuorumTally held = Count(&Standing::match, context_.log.durable());
+  if (node_.commit < node_.log.last()) {
+    const QuorumTally held = Count(&Standing::match, node_.log.durable());
     const Position reached = std::max(held.ReachedByVerifiedMajority(),
                                       std::min(held.ReachedByAnyMajority(), ConfirmedByAll()));
-    if (reached >= term_start_ && reached > context_.commit) {
+    if (reached >= term_start_ && reached > node_.commit) {
       for (const Peer& peer : peers_) {
         const Position verify = peer.standing().verify_position;
-        round_wanted_ |= verify > context_.commit && verify <= reached;
+        round_wanted_ |= verify > node_.commit && verify <= reached;
       }
-      context_.commit = reached;
-      committed_at_ = context_.now;
+      node_.commit = reached;
+      committed_at_ = node_.now;
     }
   }
-  if (!context_.verified &&
-      std::min(context_.commit, context_.log.durable()) >= own_verify_position_) {
-    context_.BecomeVerified(own_verify_position_);
+  if (!node_.verified && std::min(node_.commit, node_.log.durable()) >= own_verify_position_) {
+    node_.BecomeVerified(own_verify_position_);
   }
 }
 
 void Leader::ConfirmRead(const MemberId& from, uint64_t id) {
-  reads_.push_back({from, id, round_ + 1, std::max(context_.commit, term_start_)});
+  reads_.push_back({from, id, round_ + 1, std::max(node_.commit, term_start_)});
 }
 
 void Leader::StartRound(bool periodic) {
   ++round_;
   round_wanted_ = false;
-  if (periodic) heartbeat_at_ = context_.now + context_.limits().heartbeat_ticks;
+  if (periodic) heartbeat_at_ = node_.now + node_.limits().heartbeat_ticks;
   Heartbeat heartbeat{.round = round_,
-                      .last = context_.log.last(),
-                      .commit = context_.commit_point(),
+                      .last = node_.log.last(),
+                      .commit = node_.commit_point(),
                       .wants_profile = periodic};
-  if (context_.config().set_version >= kSetVersion4)
-    heartbeat.apply = {MajorityApplied(), awaited_};
+  if (node_.config().set_version >= kSetVersion4) heartbeat.apply = {MajorityApplied(), awaited_};
   for (Peer& peer : peers_) {
     if (periodic || peer.live()) peer.SendHeartbeat(heartbeat);
   }
@@ -199,25 +197,25 @@ void Leader::ServeReads() {
   if (reads_.empty()) return;
   const auto confirmed = [&] { return Count(&Standing::round, round_).ReachedByQuorum(); };
   if (reads_.back().round > round_ && confirmed() >= round_) StartRound(false);
-  if (context_.commit < term_start_) return;
+  if (node_.commit < term_start_) return;
   for (const uint64_t round = confirmed(); !reads_.empty() && reads_.front().round <= round;
        reads_.pop_front()) {
     const PendingRead& read = reads_.front();
-    if (read.from == context_.self()) {
+    if (read.from == node_.self()) {
       own_reads_.OnAnswer(read.id, read.position);
     } else {
-      context_.Send(read.from, ReadReply{read.id, read.position});
+      node_.Send(read.from, ReadReply{read.id, read.position});
     }
   }
 }
 
 bool Leader::Tick() {
-  const uint64_t now = context_.now;
+  const uint64_t now = node_.now;
   const uint64_t quorum_at = std::max(elected_at_, Count(&Standing::heard, now).ReachedByQuorum());
-  if (now - quorum_at > context_.limits().quorum_ticks || MajorityLostLogs()) return false;
+  if (now - quorum_at > node_.limits().quorum_ticks || MajorityLostLogs()) return false;
 
-  if (!self_votes_ && context_.config_committed()) {
-    if (!handover_) handover_ = {.give_up_at = now + context_.limits().election_ticks};
+  if (!self_votes_ && node_.config_committed()) {
+    if (!handover_) handover_ = {.give_up_at = now + node_.limits().election_ticks};
     handover_->must_step_down = true;
   }
   if (!handover_) YieldIfStuck();
@@ -233,8 +231,8 @@ bool Leader::Tick() {
 void Leader::Flush() {
   AdvanceCommit();
   RaiseSetVersion();
-  health_.Hear({context_.log.last(), context_.commit_point(), MajorityApplied()});
-  const bool periodic = context_.now >= heartbeat_at_;
+  health_.Hear({node_.log.last(), node_.commit_point(), MajorityApplied()});
+  const bool periodic = node_.now >= heartbeat_at_;
   if (periodic || round_wanted_) StartRound(periodic);
   ServeReads();
   for (Peer& peer : peers_) peer.Flush(Admits(peer));

@@ -10,8 +10,8 @@
 #include <optional>
 #include <vector>
 
-#include "raft/context.h"
 #include "raft/health.h"
+#include "raft/node_state.h"
 #include "raft/peer.h"
 #include "raft/read_tickets.h"
 #include "raft/status.h"
@@ -21,7 +21,7 @@ namespace underway::raft {
 class Leader {
  public:
   // Opens the term with `config` if given, and otherwise with an empty entry.
-  Leader(Context& context, ReadTickets& own_reads, HealthMonitor& health,
+  Leader(NodeState& state, ReadTickets& own_reads, HealthMonitor& health,
          const std::optional<Config>& config);
 
   Position term_start() const { return term_start_; }
@@ -97,7 +97,7 @@ class Leader {
   void BeginHandover(const MemberId& target);
   void ContinueHandover();
 
-  Context& context_;
+  NodeState& node_;
   ReadTickets& own_reads_;
   HealthMonitor& health_;
   const uint64_t elected_at_;

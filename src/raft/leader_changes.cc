@@ -15,38 +15,38 @@ constexpr uint64_t kFarewellTicks = 100;
 
 Position Leader::LogConfig(const Config& config) {
   MatchPeersToConfig(config);
-  config_logged_at_ = context_.now;
+  config_logged_at_ = node_.now;
   return Log(EntryKind::kConfig, Payload(EncodeConfig(config)));
 }
 
 void Leader::MatchPeersToConfig(const Config& config) {
   voters_.clear();
-  self_votes_ = config.IsVoter(context_.self());
+  self_votes_ = config.IsVoter(node_.self());
   for (const ConfigMember& member : config.members) {
-    if (member.id == context_.self()) continue;
+    if (member.id == node_.self()) continue;
     const Peer* peer = Find(member.id);
-    if (peer == nullptr) peer = &peers_.emplace_back(context_, member.id);
+    if (peer == nullptr) peer = &peers_.emplace_back(node_, member.id);
     if (member.seat == Seat::kVoter) voters_.push_back(peer);
   }
 }
 
 void Leader::ForgetRemovedPeers() {
-  const bool overdue = context_.now - config_logged_at_ > kFarewellTicks;
+  const bool overdue = node_.now - config_logged_at_ > kFarewellTicks;
   std::erase_if(peers_, [&](const Peer& peer) {
-    return context_.config().Find(peer.id()) == nullptr &&
-           (overdue || peer.standing().applied >= context_.index().config_position());
+    return node_.config().Find(peer.id()) == nullptr &&
+           (overdue || peer.standing().applied >= node_.index().config_position());
   });
 }
 
 bool Leader::MayChangeMembership() const {
-  return context_.config_committed() && context_.commit >= term_start_ && !handover_;
+  return node_.config_committed() && node_.commit >= term_start_ && !handover_;
 }
 
 Config Leader::ConfigWithReportedSeeds() const {
-  Config config = context_.config();
+  Config config = node_.config();
   for (ConfigMember& member : config.members) {
-    if (member.id == context_.self()) {
-      member.seeds = context_.options.seeds;
+    if (member.id == node_.self()) {
+      member.seeds = node_.options.seeds;
     } else if (const Profile& profile = Find(member.id)->profile(); !profile.seeds.empty()) {
       member.seeds = profile.seeds;
     }
@@ -63,9 +63,9 @@ Position Leader::ChangeMembership(const MembershipChange& change) {
 }
 
 MemberId Leader::VoterUnawareOfJoiners() const {
-  if (!PromotionRaisesBound(context_.config())) return {};
-  const Position seated = std::max(context_.index().config_position(), term_start_);
-  MemberId unaware = context_.log.durable() < seated ? context_.self() : MemberId{};
+  if (!PromotionRaisesBound(node_.config())) return {};
+  const Position seated = std::max(node_.index().config_position(), term_start_);
+  MemberId unaware = node_.log.durable() < seated ? node_.self() : MemberId{};
   for (const Peer* voter : voters_) {
     if (voter->standing().match.any >= seated) continue;
     if (unaware.empty() || !voter->live()) unaware = voter->id();
@@ -75,11 +75,11 @@ MemberId Leader::VoterUnawareOfJoiners() const {
 
 void Leader::PromoteJoiners() {
   if (!MayChangeMembership() || !VoterUnawareOfJoiners().empty()) return;
-  for (const ConfigMember& member : context_.config().members) {
+  for (const ConfigMember& member : node_.config().members) {
     const Peer* peer = member.seat == Seat::kJoining ? Find(member.id) : nullptr;
     if (peer == nullptr || !peer->live() || peer->standing().installing ||
         !peer->ReadsSetVersion() ||
-        peer->standing().match.verified < context_.index().config_position()) {
+        peer->standing().match.verified < node_.index().config_position()) {
       continue;
     }
     const Config promoted = PromotedConfig(ConfigWithReportedSeeds(), member.id);
@@ -101,8 +101,8 @@ std::string Leader::PromotionProblem(const MemberId& joiner) const {
 
 // The members stay the same, so the configuration keeps the version that drivers and operators see.
 void Leader::RaiseSetVersion() {
-  const Config& current = context_.config();
-  int common = context_.options.set_version;
+  const Config& current = node_.config();
+  int common = node_.options.set_version;
   if (current.set_version >= common || !MayChangeMembership()) return;
   for (const Peer& peer : peers_) common = std::min(common, peer.profile().set_version);
   if (common <= current.set_version) return;

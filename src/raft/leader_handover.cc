@@ -22,7 +22,7 @@ bool Leader::CanLead(const Peer& peer) const {
 }
 
 void Leader::TransferLeadership(const MemberId& target, bool force) {
-  if (target == context_.self()) return;
+  if (target == node_.self()) return;
   const bool possible = std::ranges::any_of(peers_, [&](const Peer& peer) {
     return CanLead(peer) && (target.empty() || peer.id() == target);
   });
@@ -35,18 +35,18 @@ void Leader::TransferLeadership(const MemberId& target, bool force) {
 }
 
 void Leader::BeginHandover(const MemberId& target) {
-  handover_ = {target, context_.now + uint64_t{2} * context_.limits().election_ticks};
+  handover_ = {target, node_.now + uint64_t{2} * node_.limits().election_ticks};
 }
 
 uint64_t Leader::StalledTicks() const {
-  return context_.commit == context_.log.last() ? 0 : context_.now - committed_at_;
+  return node_.commit == node_.log.last() ? 0 : node_.now - committed_at_;
 }
 
 // Entries that a follower has and cannot sync would wait under any leader. Only those that do not
 // reach it are this one's fault, and another can use it only if a majority have working disks.
 bool Leader::EntriesDoNotArrive(uint64_t ticks) const {
   if (StalledTicks() < ticks) return false;
-  size_t able = self_votes_ && context_.log.durable() == context_.log.last() ? 1 : 0;
+  size_t able = self_votes_ && node_.log.durable() == node_.log.last() ? 1 : 0;
   bool starved = false;
   for (const Peer* voter : voters_) {
     if (!CanLead(*voter) || voter->syncing()) continue;
@@ -57,19 +57,19 @@ bool Leader::EntriesDoNotArrive(uint64_t ticks) const {
 }
 
 void Leader::YieldIfStuck() {
-  Backoff& backoff = context_.backoff;
+  Backoff& backoff = node_.backoff;
   const uint32_t doublings = std::clamp(backoff.yields, 1U, kMaxPatienceDoublings + 1) - 1;
-  const uint64_t patience = uint64_t{context_.limits().stall_ticks} << doublings;
+  const uint64_t patience = uint64_t{node_.limits().stall_ticks} << doublings;
   const bool unheard = EntriesDoNotArrive(patience);
   if (unheard || health_.Stuck(patience)) {
     BeginHandover({});
     handover_->abandons_entries = unheard;
-    backoff = {.yields = backoff.yields + 1, .defer_until = context_.now + kDeferTicks};
-    troubled_at_ = context_.now;
-  } else if (StalledTicks() >= context_.limits().stall_ticks ||
-             health_.Stuck(context_.limits().stall_ticks)) {
-    troubled_at_ = context_.now;
-  } else if (context_.now - troubled_at_ > kProbationTicks) {
+    backoff = {.yields = backoff.yields + 1, .defer_until = node_.now + kDeferTicks};
+    troubled_at_ = node_.now;
+  } else if (StalledTicks() >= node_.limits().stall_ticks ||
+             health_.Stuck(node_.limits().stall_ticks)) {
+    troubled_at_ = node_.now;
+  } else if (node_.now - troubled_at_ > kProbationTicks) {
     backoff = {};
   }
 }
@@ -78,21 +78,21 @@ void Leader::YieldIfStuck() {
 // commit them, it may vote as if a crash had lost them.
 std::optional<LogPoint> Leader::LogWithoutAbandonedEntries() const {
   if (!handover_ || !handover_->abandons_entries) return std::nullopt;
-  const Position kept = std::max(context_.commit, term_start_ - 1);
-  return LogPoint{*context_.index().TermAt(kept), kept};
+  const Position kept = std::max(node_.commit, term_start_ - 1);
+  return LogPoint{*node_.index().TermAt(kept), kept};
 }
 
 // Waits, if it can, until everything proposed has committed, so that no write is left in doubt.
 void Leader::ContinueHandover() {
   Handover& handover = *handover_;
-  if (context_.now < handover.ask_at) return;
-  Position needed = context_.log.last();
+  if (node_.now < handover.ask_at) return;
+  Position needed = node_.log.last();
   if (handover.abandons_entries) {
     needed = 0;
     for (const Peer* voter : voters_) {
       if (CanLead(*voter)) needed = std::max(needed, voter->standing().match.any);
     }
-  } else if (context_.commit < needed) {
+  } else if (node_.commit < needed) {
     return;
   }
   // One that was asked and did not stand may be stalled, or may have yielded lately.
@@ -107,9 +107,9 @@ void Leader::ContinueHandover() {
     if (best == nullptr || rank(peer) > rank(*best)) best = &peer;
   }
   if (best == nullptr) return;
-  handover.ask_at = context_.now + kRetryTicks;
+  handover.ask_at = node_.now + kRetryTicks;
   handover.asked.push_back(best->id());
-  context_.Send(best->id(), TimeoutNow{});
+  node_.Send(best->id(), TimeoutNow{});
 }
 
 }  // namespace underway::raft

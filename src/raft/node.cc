@@ -19,9 +19,8 @@ namespace underway::raft {
 
 class Node::Machine {
  public:
-  Machine(Options options, Recovered recovered)
-      : context(std::move(options), std::move(recovered)) {
-    CHECK(context.nonce != 0 && context.index().TermAt(context.applied).has_value());
+  Machine(Options options, Recovered recovered) : state(std::move(options), std::move(recovered)) {
+    CHECK(state.nonce != 0 && state.index().TermAt(state.applied).has_value());
     CatchUpWithOwnLog();
     NoteCommit();
   }
@@ -29,21 +28,21 @@ class Node::Machine {
   Role role() const { return leader ? Role::kLeader : election.role(); }
   const MemberId& LeaderId() const {
     static const MemberId kNobody;
-    if (leader) return context.self();
+    if (leader) return state.self();
     return follower && leader_heard_at_ != 0 ? follower->leader() : kNobody;
   }
   // Shorter than an election timeout, so the first member to time out finds the others free.
   bool HasLiveLeader() const {
     return leader || (!LeaderId().empty() &&
-                      context.now - leader_heard_at_ < context.limits().election_ticks * 3 / 4);
+                      state.now - leader_heard_at_ < state.limits().election_ticks * 3 / 4);
   }
   bool readable() const {
-    return context.verified && context.applied >= context.verified_at &&
-           !context.log_predates_force() && health_monitor.caught_up();
+    return state.verified && state.applied >= state.verified_at && !state.log_predates_force() &&
+           health_monitor.caught_up();
   }
   Health health() const {
     if (!leader) return health_monitor.health();
-    if (leader->StalledTicks() >= context.limits().lag_ticks) return Health::kStalled;
+    if (leader->StalledTicks() >= state.limits().lag_ticks) return Health::kStalled;
     return health_monitor.caught_up() ? Health::kHealthy : Health::kCatchingUp;
   }
 
@@ -53,7 +52,7 @@ class Node::Machine {
   }
 
   void Tick() {
-    ++context.now;
+    ++state.now;
     reads.FailOverdue();
     if (leader) {
       if (!leader->Tick()) LeaveRole();
@@ -66,15 +65,15 @@ class Node::Machine {
     if (!Screen(from, message)) return;
     const Sender& sender = message.sender;
     const auto* request = std::get_if<VoteRequest>(&message.body);
-    if (sender.term > context.term() && !(request && request->pre_vote)) EnterTerm(sender.term);
+    if (sender.term > state.term() && !(request && request->pre_vote)) EnterTerm(sender.term);
 
     if (request != nullptr) {
       election.On(from, sender, *request, HasLiveLeader());
     } else if (const auto* reply = std::get_if<VoteReply>(&message.body)) {
       election.On(from, sender, *reply);
-    } else if (sender.term < context.term()) {
+    } else if (sender.term < state.term()) {
       // The reply's term deposes the sender.
-      if (std::holds_alternative<Heartbeat>(message.body)) context.Send(from, HeartbeatReply{});
+      if (std::holds_alternative<Heartbeat>(message.body)) state.Send(from, HeartbeatReply{});
     } else if (leader) {
       leader->Step(from, message);
     } else {
@@ -84,7 +83,7 @@ class Node::Machine {
 
   // A snapshot may hold entries of a term that this member has not heard of.
   void CatchUpWithOwnLog() {
-    if (context.index().last().term > context.term()) EnterTerm(context.index().last().term);
+    if (state.index().last().term > state.term()) EnterTerm(state.index().last().term);
   }
 
   void Flush() {
@@ -95,27 +94,27 @@ class Node::Machine {
     health_monitor.Update();
     NoteCommit();
     feed.Flush();
-    context.out.write = context.log.TakeWrite(context.now);
+    state.out.write = state.log.TakeWrite(state.now);
 
     const Summary summary{role(),
-                          context.term(),
+                          state.term(),
                           LeaderId().empty(),
-                          context.verified,
+                          state.verified,
                           readable(),
                           health(),
-                          context.index().config_position(),
-                          context.config_committed(),
+                          state.index().config_position(),
+                          state.config_committed(),
                           leader && leader->handing_over(),
-                          context.installing};
-    context.out.status_changed = std::exchange(summary_, summary) != summary;
+                          state.installing};
+    state.out.status_changed = std::exchange(summary_, summary) != summary;
   }
 
-  Context context;
-  ApplyFeed feed{context};
-  ReadTickets reads{context};
-  Election election{context};
-  Contacts contacts{context};
-  HealthMonitor health_monitor{context};
+  NodeState state;
+  ApplyFeed feed{state};
+  ReadTickets reads{state};
+  Election election{state};
+  Contacts contacts{state};
+  HealthMonitor health_monitor{state};
   // At most one of these, and only for the current term.
   std::optional<Leader> leader;
   std::optional<Follower> follower;
@@ -126,14 +125,14 @@ class Node::Machine {
   // False for another set's member, and for one that was left out when this set was forced,
   // which is told so.
   bool Screen(const MemberId& from, const Message& message) {
-    const uint64_t own_set = context.AsSender().set_id;
+    const uint64_t own_set = state.AsSender().set_id;
     const Sender& sender = message.sender;
     const bool other_set = own_set != 0 && sender.set_id != 0 && sender.set_id != own_set;
     contacts.Hear(from, message, other_set);
-    if (other_set || from == context.self()) return false;
-    const bool left_out = EpochOf(sender.term) < EpochOf(context.term()) &&
-                          context.config().founded() && context.config().Find(from) == nullptr;
-    if (left_out && !std::holds_alternative<LeftOut>(message.body)) context.Send(from, LeftOut{});
+    if (other_set || from == state.self()) return false;
+    const bool left_out = EpochOf(sender.term) < EpochOf(state.term()) &&
+                          state.config().founded() && state.config().Find(from) == nullptr;
+    if (left_out && !std::holds_alternative<LeftOut>(message.body)) state.Send(from, LeftOut{});
     return !left_out;
   }
 
@@ -152,12 +151,12 @@ class Node::Machine {
     // A follower keeps its timeout: a candidate that cannot win must not hold back one that can.
     if (role() != Role::kFollower) LeaveRole();
     follower.reset();
-    context.log.SetVote(term, {});
+    state.log.SetVote(term, {});
   }
 
   Follower& Follow(const MemberId& from) {
-    if (!follower) follower.emplace(context, health_monitor, from);
-    leader_heard_at_ = context.now;
+    if (!follower) follower.emplace(state, health_monitor, from);
+    leader_heard_at_ = state.now;
     election.OnLeaderHeard();
     return *follower;
   }
@@ -183,14 +182,14 @@ class Node::Machine {
     if (!won) return;
     std::optional<Config> opening;
     if (election.forcing()) {
-      opening = ForcedConfig(context.config(), election.Voters(), context.log.last(),
-                             context.wall_seconds);
-      if (!opening->founded()) opening->set_id = context.random() | 1;
-    } else if (!context.config().founded()) {
-      opening = FoundingConfig(context.options.seeds, context.random() | 1, context.wall_seconds);
+      opening =
+          ForcedConfig(state.config(), election.Voters(), state.log.last(), state.wall_seconds);
+      if (!opening->founded()) opening->set_id = state.random() | 1;
+    } else if (!state.config().founded()) {
+      opening = FoundingConfig(state.options.seeds, state.random() | 1, state.wall_seconds);
     }
     election.OnLeaderHeard();
-    leader.emplace(context, reads, health_monitor, opening);
+    leader.emplace(state, reads, health_monitor, opening);
   }
 
   void FlushReads() {
@@ -198,16 +197,16 @@ class Node::Machine {
     const std::optional<uint64_t> id = reads.TakeQuestion(!leader);
     if (!id) return;
     if (leader) {
-      leader->ConfirmRead(context.self(), *id);
+      leader->ConfirmRead(state.self(), *id);
     } else {
-      context.Send(follower->leader(), ReadRequest{*id});
+      state.Send(follower->leader(), ReadRequest{*id});
     }
   }
 
   void NoteCommit() {
-    if (!context.log.state().knows_commit &&
-        context.index().ConfigAt(std::min(context.commit, context.log.durable())).founded()) {
-      context.log.SetKnowsCommit();
+    if (!state.log.state().knows_commit &&
+        state.index().ConfigAt(std::min(state.commit, state.log.durable())).founded()) {
+      state.log.SetKnowsCommit();
     }
   }
 
@@ -231,11 +230,11 @@ void Node::TakeEffects(Effects& effects) {
   effects.reads.clear();
   effects.notes.clear();
   effects.snapshot.reset();
-  std::swap(effects, machine_->context.out);
+  std::swap(effects, machine_->state.out);
 }
 
 void Node::Tick(uint64_t wall_seconds) {
-  machine_->context.wall_seconds = wall_seconds;
+  machine_->state.wall_seconds = wall_seconds;
   machine_->Tick();
 }
 
@@ -249,7 +248,7 @@ void Node::OnAppendsMoving(const MemberId& peer) {
   if (machine_->leader) machine_->leader->OnAppendsMoving(peer);
 }
 
-void Node::OnPersisted(uint64_t write_id) { machine_->context.log.OnPersisted(write_id); }
+void Node::OnPersisted(uint64_t write_id) { machine_->state.log.OnPersisted(write_id); }
 
 void Node::OnLoaded(uint64_t load_id, std::vector<Entry> entries) {
   if (!machine_->feed.OnLoaded(load_id, entries) && machine_->leader) {
@@ -260,23 +259,23 @@ void Node::OnLoaded(uint64_t load_id, std::vector<Entry> entries) {
 void Node::OnApplied(Position position) { machine_->feed.OnApplied(position); }
 
 void Node::Compact(Position position) {
-  CHECK(position <= machine_->context.applied);
-  machine_->context.log.Compact(position);
+  CHECK(position <= machine_->state.applied);
+  machine_->state.log.Compact(position);
 }
 
 void Node::OnSnapshotInstalled(LogIndex log, Position applied) {
-  Context& context = machine_->context;
-  CHECK(context.installing && log.TermAt(applied).has_value());
-  context.installing = false;
-  context.log.Replace(std::move(log));
-  context.commit = context.log.last();
+  NodeState& state = machine_->state;
+  CHECK(state.installing && log.TermAt(applied).has_value());
+  state.installing = false;
+  state.log.Replace(std::move(log));
+  state.commit = state.log.last();
   machine_->feed.Restart(applied);
   machine_->health_monitor.OnSnapshotInstalled();
   if (machine_->follower) machine_->follower->Restart();
   machine_->CatchUpWithOwnLog();
 }
 
-void Node::OnSnapshotAbandoned() { machine_->context.installing = false; }
+void Node::OnSnapshotAbandoned() { machine_->state.installing = false; }
 
 std::optional<Position> Node::Propose(Payload payload) {
   if (!accepts_proposals()) return std::nullopt;
@@ -290,12 +289,12 @@ size_t Node::CountApplied(Position position) {
 }
 
 void Node::SendNote(std::string text) {
-  Context& context = machine_->context;
-  if (!context.verified || leader().empty()) return;
+  NodeState& state = machine_->state;
+  if (!state.verified || leader().empty()) return;
   if (machine_->leader) {
-    context.out.notes.push_back({context.self(), std::move(text)});
+    state.out.notes.push_back({state.self(), std::move(text)});
   } else {
-    context.Send(leader(), Note{std::move(text)});
+    state.Send(leader(), Note{std::move(text)});
   }
 }
 
@@ -309,7 +308,7 @@ void Node::TransferLeadership(const MemberId& target, bool force) {
 
 void Node::Force(std::vector<MemberId> voters) {
   voters = CheckedVoters(std::move(voters));
-  const MemberId& self = machine_->context.self();
+  const MemberId& self = machine_->state.self();
   if (std::ranges::count(voters, self) == 0) {
     Fail(Code::kInvalidReplicaSetConfig, "a forced set must include this member, {}", self);
   }
@@ -322,44 +321,44 @@ void Node::Force(std::vector<MemberId> voters) {
 }
 
 Role Node::role() const { return machine_->role(); }
-Term Node::term() const { return machine_->context.term(); }
+Term Node::term() const { return machine_->state.term(); }
 const MemberId& Node::leader() const { return machine_->LeaderId(); }
 bool Node::accepts_proposals() const {
   return machine_->leader && !machine_->leader->handing_over();
 }
 Position Node::term_start() const { return machine_->leader ? machine_->leader->term_start() : 0; }
-bool Node::verified() const { return machine_->context.verified; }
+bool Node::verified() const { return machine_->state.verified; }
 bool Node::readable() const { return machine_->readable(); }
 Health Node::health() const { return machine_->health(); }
-Position Node::commit() const { return machine_->context.commit; }
-const LogIndex& Node::log() const { return machine_->context.index(); }
+Position Node::commit() const { return machine_->state.commit; }
+const LogIndex& Node::log() const { return machine_->state.index(); }
 
 Status Node::status() const {
-  const Context& context = machine_->context;
+  const NodeState& state = machine_->state;
   Status status{.role = role(),
                 .term = term(),
                 .leader = leader(),
-                .verified = context.verified,
-                .installing = context.installing,
+                .verified = state.verified,
+                .installing = state.installing,
                 .health = health(),
                 .last = log().last(),
-                .durable = context.log.durable(),
-                .commit = context.commit,
-                .applied = context.applied,
-                .config = context.config(),
-                .config_committed = context.config().founded() && context.config_committed()};
+                .durable = state.log.durable(),
+                .commit = state.commit,
+                .applied = state.applied,
+                .config = state.config(),
+                .config_committed = state.config().founded() && state.config_committed()};
   if (!status.config.founded()) {
-    status.config.members = FoundingConfig(context.options.seeds, 0, 0).members;
+    status.config.members = FoundingConfig(state.options.seeds, 0, 0).members;
   }
   for (const ConfigMember& seated : status.config.members) {
     MemberStatus& member = status.members.emplace_back(MemberStatus{seated.id, seated.seat});
-    if (member.id == context.self()) {
+    if (member.id == state.self()) {
       member.live = true;
       member.verified = status.verified;
       member.installing = status.installing;
       member.match = status.durable;
       member.applied = status.applied;
-      member.profile = context.OwnProfile();
+      member.profile = state.OwnProfile();
       continue;
     }
     machine_->contacts.Describe(member);
@@ -367,7 +366,7 @@ Status Node::status() const {
   }
   if (status.leader.empty()) {
     const Election& election = machine_->election;
-    if (context.log_predates_force() && status.last.term != 0 && !election.forcing()) {
+    if (state.log_predates_force() && status.last.term != 0 && !election.forcing()) {
       status.wait = {Wait::Reason::kForced};
     } else {
       status.wait = election.HasVote() ? machine_->contacts.Explain(election)

@@ -5,20 +5,20 @@
 
 namespace underway::raft {
 
-Peer::Peer(Context& context, MemberId id)
-    : context_(context),
+Peer::Peer(NodeState& state, MemberId id)
+    : node_(state),
       id_(std::move(id)),
-      next_(context.log.last() + 1),
-      probe_at_(context.now + kRetryTicks),
-      fed_at_(context.now) {}
+      next_(state.log.last() + 1),
+      probe_at_(state.now + kRetryTicks),
+      fed_at_(state.now) {}
 
 bool Peer::live() const {
   return standing_.heard.any != 0 &&
-         context_.now - standing_.heard.any <= context_.limits().election_ticks;
+         node_.now - standing_.heard.any <= node_.limits().election_ticks;
 }
 
 bool Peer::ReadsSetVersion() const {
-  return std::max(profile_.set_version, kOldestSetVersion) >= context_.config().set_version;
+  return std::max(profile_.set_version, kOldestSetVersion) >= node_.config().set_version;
 }
 
 bool Peer::Hear(const Sender& sender) {
@@ -30,25 +30,25 @@ bool Peer::Hear(const Sender& sender) {
     needs_verify = rebooted || !sender.verified;
     standing_ = {.nonce = sender.nonce, .empty_log = true};
     received_ = 0;
-    if (rebooted) Rewind(context_.log.last(), 0);
+    if (rebooted) Rewind(node_.log.last(), 0);
   }
   standing_.verified |= sender.verified;
   standing_.empty_log &= sender.empty_log;
-  standing_.heard.Raise(context_.now, sender.verified);
+  standing_.heard.Raise(node_.now, sender.verified);
   return needs_verify;
 }
 
 void Peer::Receive(Position position) {
   if (position <= received_) return;
   received_ = position;
-  fed_at_ = context_.now;
+  fed_at_ = node_.now;
   losses_ = 0;
 }
 
 void Peer::Match(const Sender& sender, Position durable) {
-  durable = std::min(durable, context_.log.last());
+  durable = std::min(durable, node_.log.last());
   Receive(durable);
-  if (durable > standing_.match.any && !probing_) probe_at_ = context_.now + kRetryTicks;
+  if (durable > standing_.match.any && !probing_) probe_at_ = node_.now + kRetryTicks;
   standing_.match.Raise(durable, sender.verified);
   standing_.confirmed = std::max(standing_.confirmed, durable);
   window_.Acknowledge(durable);
@@ -56,10 +56,10 @@ void Peer::Match(const Sender& sender, Position durable) {
 
 void Peer::On(const Sender& sender, const AppendReply& reply) {
   Match(sender, reply.durable);
-  Receive(std::min(reply.received, context_.log.last()));
+  Receive(std::min(reply.received, node_.log.last()));
   if (!probing_ || reply.stream != stream_) return;
   probing_ = false;
-  next_ = std::min(reply.received, context_.log.last()) + 1;
+  next_ = std::min(reply.received, node_.log.last()) + 1;
 }
 
 void Peer::On(const Sender& sender, HeartbeatReply& reply) {
@@ -75,7 +75,7 @@ void Peer::On(const Sender& sender, HeartbeatReply& reply) {
 
 std::optional<SnapshotOrder> Peer::On(const AppendRefusal& refusal) {
   if (refusal.stream != stream_) return std::nullopt;
-  const LogIndex& log = context_.index();
+  const LogIndex& log = node_.index();
   const bool shares_commit = log.Has(refusal.committed);
   const bool diverged = !shares_commit && refusal.committed.position >= log.base().position;
   const std::optional<LogPoint> guess = log.LastPossibleMatch(refusal.hint);
@@ -96,7 +96,7 @@ void Peer::OnAppendsLost() {
 
 // A large entry on a slow link is on its way. One that is begun again and again is not.
 void Peer::OnAppendsMoving() {
-  if (losses_ <= 1) fed_at_ = context_.now;
+  if (losses_ <= 1) fed_at_ = node_.now;
 }
 
 void Peer::Rewind(Position previous, uint64_t delay_ticks) {
@@ -105,42 +105,42 @@ void Peer::Rewind(Position previous, uint64_t delay_ticks) {
   next_ = previous + 1;
   commit_sent_ = 0;
   window_.Clear();
-  probe_at_ = context_.now + delay_ticks;
+  probe_at_ = node_.now + delay_ticks;
   load_ = 0;
 }
 
 void Peer::SendHeartbeat(Heartbeat heartbeat) {
   if (!ReadsSetVersion()) heartbeat.apply.reset();
-  if (!standing_.verified && standing_.verify_position <= context_.commit) {
+  if (!standing_.verified && standing_.verify_position <= node_.commit) {
     heartbeat.verify_position = standing_.verify_position;
     heartbeat.verify_nonce = standing_.nonce;
   }
-  context_.Send(id_, heartbeat);
+  node_.Send(id_, heartbeat);
 }
 
 void Peer::Flush(bool admitted) {
-  const Position base = context_.index().base().position;
+  const Position base = node_.index().base().position;
   if (next_ <= base) Rewind(base, 0);
   if (!probing_ && admitted) SendEntries();
-  const bool window_full = window_.bytes() >= context_.limits().in_flight_bytes;
-  const Position due = window_full ? next_ - 1 : context_.log.last();
-  if (received_ >= due || !admitted || !live() || standing_.installing) fed_at_ = context_.now;
+  const bool window_full = window_.bytes() >= node_.limits().in_flight_bytes;
+  const Position due = window_full ? next_ - 1 : node_.log.last();
+  if (received_ >= due || !admitted || !live() || standing_.installing) fed_at_ = node_.now;
   if (!probing_ && standing_.match.any + 1 >= next_) {
-    probe_at_ = context_.now + kRetryTicks;
-  } else if (context_.now >= probe_at_ && live() && !standing_.installing) {
+    probe_at_ = node_.now + kRetryTicks;
+  } else if (node_.now >= probe_at_ && live() && !standing_.installing) {
     // A probe follows the entries on their connection, so a refusal proves that some were lost.
-    probe_at_ = context_.now + kRetryTicks;
+    probe_at_ = node_.now + kRetryTicks;
     Send({}, 0, true);
   }
-  if (!probing_ && commit_sent_ < std::min(context_.commit, next_ - 1)) Send({}, 0);
+  if (!probing_ && commit_sent_ < std::min(node_.commit, next_ - 1)) Send({}, 0);
 }
 
 void Peer::SendEntries() {
-  const LocalLog& log = context_.log;
-  const Limits& limits = context_.limits();
+  const LocalLog& log = node_.log;
+  const Limits& limits = node_.limits();
   while (next_ <= log.last() && load_ == 0 && window_.bytes() < limits.in_flight_bytes) {
     if (next_ < log.first_cached()) {
-      if (live()) load_ = context_.RequestLoad(next_, log.last(), limits.append_bytes);
+      if (live()) load_ = node_.RequestLoad(next_, log.last(), limits.append_bytes);
       return;
     }
     std::vector<Entry> entries;
@@ -153,8 +153,8 @@ void Peer::SendEntries() {
 bool Peer::OnLoaded(uint64_t load_id, std::vector<Entry>& entries) {
   if (load_id != load_) return false;
   load_ = 0;
-  if (next_ <= context_.index().base().position) return true;
-  const size_t bytes = context_.log.KeepCurrent(next_, entries);
+  if (next_ <= node_.index().base().position) return true;
+  const size_t bytes = node_.log.KeepCurrent(next_, entries);
   if (entries.empty()) {
     Rewind(next_ - 1, kRetryTicks);
   } else {
@@ -164,11 +164,11 @@ bool Peer::OnLoaded(uint64_t load_id, std::vector<Entry>& entries) {
 }
 
 void Peer::Send(std::vector<Entry> entries, size_t bytes, bool probe) {
-  const LogPoint previous{*context_.index().TermAt(next_ - 1), next_ - 1};
+  const LogPoint previous{*node_.index().TermAt(next_ - 1), next_ - 1};
   next_ += entries.size();
   if (!entries.empty()) window_.Add(next_ - 1, bytes);
-  commit_sent_ = context_.commit;
-  context_.Send(id_, Append{stream_, probe, previous, context_.commit, std::move(entries)});
+  commit_sent_ = node_.commit;
+  node_.Send(id_, Append{stream_, probe, previous, node_.commit, std::move(entries)});
 }
 
 }  // namespace underway::raft

@@ -10,7 +10,7 @@
 #include <optional>
 #include <vector>
 
-#include "raft/context.h"
+#include "raft/node_state.h"
 #include "raft/quorum.h"
 #include "raft/window.h"
 
@@ -32,7 +32,7 @@ struct Standing {
 
 class Peer {
  public:
-  Peer(Context& context, MemberId id);
+  Peer(NodeState& state, MemberId id);
 
   const MemberId& id() const { return id_; }
   const Standing& standing() const { return standing_; }
@@ -43,7 +43,7 @@ class Peer {
   // Whether it holds entries that it has not synced.
   bool syncing() const { return received_ > standing_.match.any; }
   // How long entries have been due to it with nothing arriving.
-  uint64_t StarvedTicks() const { return context_.now - fed_at_; }
+  uint64_t StarvedTicks() const { return node_.now - fed_at_; }
 
   // Call for every reply, first. True if the member needs a Verify entry.
   bool Hear(const Sender& sender);
@@ -68,7 +68,7 @@ class Peer {
   void SendEntries();
   void Send(std::vector<Entry> entries, size_t bytes, bool probe = false);
 
-  Context& context_;
+  NodeState& node_;
   const MemberId id_;
   Standing standing_;
   Profile profile_;

@@ -5,11 +5,10 @@
 namespace underway::raft {
 
 std::optional<uint64_t> ReadTickets::TakeQuestion(bool remote) {
-  const bool ask = remote && !questions_.empty()
-                       ? context_.now - questions_.back().asked >= kRetryTicks
-                       : wanted_;
+  const bool ask =
+      remote && !questions_.empty() ? node_.now - questions_.back().asked >= kRetryTicks : wanted_;
   if (!ask) return std::nullopt;
-  questions_.push_back({open_ticket_, context_.now, std::exchange(wanted_, false)});
+  questions_.push_back({open_ticket_, node_.now, std::exchange(wanted_, false)});
   return id_base_ + open_ticket_++;
 }
 
@@ -21,7 +20,7 @@ void ReadTickets::OnAnswer(uint64_t id, Position position) {
 
 void ReadTickets::FailOverdue() {
   while (!questions_.empty() &&
-         context_.now - questions_.front().asked > context_.limits().quorum_ticks) {
+         node_.now - questions_.front().asked > node_.limits().quorum_ticks) {
     Settle(questions_.front().ticket, std::nullopt);
   }
 }
@@ -31,7 +30,7 @@ void ReadTickets::FailAll() {
 }
 
 void ReadTickets::Settle(uint64_t ticket, std::optional<Position> position) {
-  context_.out.reads.push_back({ticket, position});
+  node_.out.reads.push_back({ticket, position});
   while (!questions_.empty() &&
          (questions_.front().ticket <= ticket || !questions_.front().has_reads)) {
     questions_.pop_front();

@@ -7,13 +7,13 @@
 #include <deque>
 #include <optional>
 
-#include "raft/context.h"
+#include "raft/node_state.h"
 
 namespace underway::raft {
 
 class ReadTickets {
  public:
-  explicit ReadTickets(Context& context) : context_(context), id_base_(context.random()) {}
+  explicit ReadTickets(NodeState& state) : node_(state), id_base_(state.random()) {}
 
   uint64_t Request() {
     wanted_ = true;
@@ -35,7 +35,7 @@ class ReadTickets {
 
   void Settle(uint64_t ticket, std::optional<Position> position);
 
-  Context& context_;
+  NodeState& node_;
   const uint64_t id_base_;
   uint64_t open_ticket_ = 1;
   bool wanted_ = false;

@@ -43,16 +43,16 @@ Driver::Driver(Options options, StateMachine& machine)
     : options_(std::move(options)),
       mark_(log::Mark::PathFor(options_.self)),
       recovery_(Recover(options_, mark_, machine)),
-      handshake_(options_, crew_),
+      handshake_(options_, threads_),
       transport_(
-          handshake_, crew_,
+          handshake_, threads_,
           {.received = [this](auto& from, const auto& frame) { Receive(from, frame); },
            .entries_lost =
                [this](const MemberId& peer) {
                  node_.Tell([&](raft::Node& node) { node.OnAppendsLost(peer); });
                },
            .copy_requested =
-               [this](const Channel& channel) { ServeCopies(channel, checkpoints_, context_); }}),
+               [this](const Channel& channel) { ServeCopies(channel, checkpoints_, resources_); }}),
       node_(NodeOptions(options_), recovery_.node, transport_),
       writer_(std::move(recovery_.log), mark_,
               {.persisted =
@@ -63,13 +63,13 @@ Driver::Driver(Options options, StateMachine& machine)
       apply_(machine,
              {.applied = [this](auto entries) { OnApplied(entries); }, .failed = options_.halt}),
       loader_("log-read", 2),
-      context_{options_, Directory(options_.directory), machine, node_, writer_, crew_},
-      checkpoints_(context_),
-      catch_up_(context_, handshake_, apply_,
+      resources_{options_, Directory(options_.directory), machine, node_, writer_, threads_},
+      checkpoints_(resources_),
+      catch_up_(resources_, handshake_, apply_,
                 [this](auto log, Position applied) { OnInstalled(std::move(log), applied); }),
       reads_(waits_),
       board_(options_, transport_),
-      retention_(context_, checkpoints_, board_),
+      retention_(resources_, checkpoints_, board_),
       applied_(recovery_.node.applied),
       replay_to_(recovery_.node.log.last().position),
       time_base_(recovery_.node.log.ConfigAt(applied_).time_base) {
@@ -79,7 +79,7 @@ Driver::Driver(Options options, StateMachine& machine)
 
 void Driver::Start() {
   thread_ = std::thread([this] { Run(); });
-  crew_.Spawn("retention", [this] { retention_.Run(); });
+  threads_.Spawn("retention", [this] { retention_.Run(); });
 }
 
 void Driver::Stop() {
@@ -90,7 +90,7 @@ void Driver::Stop() {
   can_read_ = false;
   writer_.Stop();
   apply_.Stop();
-  crew_.Stop();
+  threads_.Stop();
   loader_.Stop();
   reads_.Stop();
   goals_.Stop();
@@ -214,7 +214,7 @@ void Driver::CarryOutEffects() {
   const auto copy = [this, need = *effects_.snapshot, set_id = leaders_set_id_] {
     catch_up_.Run(need, set_id);
   };
-  if (!crew_.Spawn("catch-up", copy)) node_.Tell([](auto& node) { node.OnSnapshotAbandoned(); });
+  if (!threads_.Spawn("catch-up", copy)) node_.Tell([](auto& node) { node.OnSnapshotAbandoned(); });
 }
 
 bool Driver::MajorityLags(const raft::Status& status) const {
@@ -261,7 +261,7 @@ void Driver::Publish() {
   can_read_ = CanRead(status);
   withdrawn_ = can_read_ && state == State::kRecovering;
   majority_lags_ = MajorityLags(status);
-  board_.Update(status, state, context_.spooled, writer_.disk_full() ? "the disk is full" : "");
+  board_.Update(status, state, resources_.spooled, writer_.disk_full() ? "the disk is full" : "");
   if (ticks_ == 0) return;
   for (const raft::ConfigMember& member : status.config.members) {
     if (member.id == options_.self) continue;

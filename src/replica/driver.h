@@ -10,7 +10,7 @@
 #include <thread>
 
 #include "base/pool.h"
-#include "replica/catch_up.h"
+#include "replica/copy/catch_up.h"
 #include "replica/goals.h"
 #include "replica/leader_reads.h"
 #include "replica/recovery.h"
@@ -60,14 +60,14 @@ class Driver {
   log::Mark mark_;
   Recovery recovery_;
   Waits waits_;
-  Crew crew_;
+  TaskThreads threads_;
   Handshake handshake_;
   Transport transport_;
   SharedNode node_;
   log::Writer writer_;
   ApplyThread apply_;
   Pool loader_;
-  Context context_;
+  Resources resources_;
   Checkpoints checkpoints_;
   CatchUp catch_up_;
   LeaderReads reads_;

@@ -2,8 +2,8 @@
 
 #include "raft/coding.h"
 #include "replica/apply_thread.h"
+#include "replica/copy/manifest.h"
 #include "replica/directory.h"
-#include "replica/manifest.h"
 
 namespace underway::replica {
 namespace {

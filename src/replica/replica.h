@@ -17,7 +17,7 @@
 #include "base/error.h"
 #include "base/set_version.h"
 #include "base/types.h"
-#include "replica/manifest.h"
+#include "replica/copy/manifest.h"
 #include "replica/options.h"
 #include "replica/state_machine.h"
 #include "replica/status.h"

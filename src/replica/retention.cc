@@ -21,16 +21,16 @@ metrics::Gauge log_bytes("underway_log_bytes", "Bytes of entries that the log ho
 }  // namespace
 
 void Retention::Run() try {
-  while (context_.crew.Sleep(kInterval)) {
+  while (resources_.threads.Sleep(kInterval)) {
     const Position needed = checkpoints_.Tidy();
-    const std::lock_guard storage(context_.storage_mutex);
-    const raft::Status status = context_.node.status();
+    const std::lock_guard storage(resources_.storage_mutex);
+    const raft::Status status = resources_.node.status();
     if (status.installing) continue;
     Trim(status, needed);
     Sweep(status);
   }
 } catch (const std::exception& error) {
-  context_.options.halt(error);
+  resources_.options.halt(error);
 }
 
 // The position after which the others need this log. One that is behind `base` is past its help.
@@ -38,7 +38,7 @@ Position Retention::NeededByMembers(Position base) const {
   Position needed = std::numeric_limits<Position>::max();
   for (const MemberStatus& member : board_.status().members) {
     const bool copying = member.spooled > member.durable;
-    if (!member.reachable && !copying && !context_.options.log_stretches) continue;
+    if (!member.reachable && !copying && !resources_.options.log_stretches) continue;
     const Position reached = member.heard ? std::max(member.durable, member.spooled) : base;
     if (reached >= base) needed = std::min(needed, reached);
   }
@@ -52,17 +52,17 @@ Position Retention::HeldByAll() const {
 }
 
 uint64_t Retention::LimitBytes(uint64_t held_bytes) const {
-  const uint64_t least = context_.options.log_retention_bytes + kGraceBytes;
-  if (!context_.options.log_stretches) return least;
-  const uint64_t room = std::filesystem::space(context_.directory.root).available + held_bytes;
+  const uint64_t least = resources_.options.log_retention_bytes + kGraceBytes;
+  if (!resources_.options.log_stretches) return least;
+  const uint64_t room = std::filesystem::space(resources_.directory.root).available + held_bytes;
   const uint64_t openable = sysconf(_SC_OPEN_MAX) * kBytesPerDescriptor;
   return std::max(least, std::min({room / kDiskShare, openable, kStretchLimitBytes}));
 }
 
 void Retention::Trim(const raft::Status& status, Position needed) {
-  const std::shared_ptr<const log::Log> log = context_.writer.log();
-  const uint64_t keep = context_.options.log_retention_bytes;
-  StateMachine& machine = context_.machine;
+  const std::shared_ptr<const log::Log> log = resources_.writer.log();
+  const uint64_t keep = resources_.options.log_retention_bytes;
+  StateMachine& machine = resources_.machine;
   const uint64_t held_bytes = log->BytesAfter(0);
   log_bytes.Set(held_bytes);
   const uint64_t unflushed = log->BytesAfter(machine.DurablePosition());
@@ -76,14 +76,14 @@ void Retention::Trim(const raft::Status& status, Position needed) {
     base = log->TrimPoint(std::min(needed, HeldByAll()), kShortHistoryBytes);
   }
   if (!base) return;
-  context_.node.Tell([&](raft::Node& node) {
+  resources_.node.Tell([&](raft::Node& node) {
     if (*base > node.log().base().position) node.Compact(*base);
   });
-  context_.writer.Change([&](std::shared_ptr<log::Log>& changing) { changing->Trim(*base, 0); });
+  resources_.writer.Change([&](std::shared_ptr<log::Log>& changing) { changing->Trim(*base, 0); });
 }
 
 void Retention::Sweep(const raft::Status& status) {
-  const Directory& directory = context_.directory;
+  const Directory& directory = resources_.directory;
   std::error_code ignored;
   // A partial copy can be resumed only until this member's own log moves.
   if (std::exchange(last_, status.last).value_or(status.last) != status.last) {

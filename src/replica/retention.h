@@ -8,8 +8,8 @@
 // If it replayed the set's whole history instead, it would serve while it built every index again.
 #pragma once
 
-#include "replica/checkpoints.h"
-#include "replica/context.h"
+#include "replica/copy/checkpoints.h"
+#include "replica/resources.h"
 #include "replica/status_board.h"
 
 namespace underway::replica {
@@ -23,10 +23,10 @@ class Retention {
   // The most log that a restart replays, give or take one flush.
   static constexpr uint64_t kReplayBytes = uint64_t{384} << 20;
 
-  Retention(Context& context, Checkpoints& checkpoints, const StatusBoard& board)
-      : context_(context), checkpoints_(checkpoints), board_(board) {}
+  Retention(Resources& resources, Checkpoints& checkpoints, const StatusBoard& board)
+      : resources_(resources), checkpoints_(checkpoints), board_(board) {}
 
-  // Blocks until the crew stops.
+  // Blocks until task threads stops.
   void Run();
 
  private:
@@ -36,7 +36,7 @@ class Retention {
   void Trim(const raft::Status& status, Position needed);
   void Sweep(const raft::Status& status);
 
-  Context& context_;
+  Resources& resources_;
   Checkpoints& checkpoints_;
   const StatusBoard& board_;
   std::optional<raft::LogPoint> last_;

@@ -6,7 +6,7 @@
 
 #include "base/spinning.h"
 #include "raft/node.h"
-#include "replica/transport.h"
+#include "replica/peer/transport.h"
 
 namespace underway::replica {
 

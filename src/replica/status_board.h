@@ -12,8 +12,8 @@
 
 #include "raft/status.h"
 #include "replica/options.h"
+#include "replica/peer/transport.h"
 #include "replica/status.h"
-#include "replica/transport.h"
 
 namespace underway::replica {
 

@@ -4,9 +4,9 @@ import json
 import shutil
 import time
 
-from crew import PATIENCE
 from harness import ReplicaSet, underway, wait_until
 from readers import EVERY_INVOICE
+from workers import PATIENCE
 from writers import DATABASE
 
 EPOCH_BITS = 32  # A cluster time is a log position, plus a multiple of 2 to this power.

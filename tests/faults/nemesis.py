@@ -12,12 +12,12 @@ from functools import partial
 from pathlib import Path
 
 import pymongo
-from crew import PATIENCE
 from harness import BINARY, wait_until
 from hits import FAULTS
 from installs import Installs
 from pymongo.errors import OperationFailure, PyMongoError
 from replica_tools import FaultyDisk, outrun_retention, reconfigure, write_padding
+from workers import PATIENCE
 
 STOPPING = ("kill", "power", "wipe", "restore", "outage")
 # The member answers heartbeats through these, so only its progress shows them.

@@ -6,13 +6,13 @@ A job crawls while some member is in a phase that a fault has yet to hit.
 import contextlib
 import time
 
-from crew import PATIENCE
 from harness import wait_until
 from hits import PHASES
 from pymongo import ReadPreference
 from pymongo.errors import OperationFailure, PyMongoError
 from readers import WHOLE, Reader
 from twins import Twins
+from workers import PATIENCE
 from writers import DATABASE, Sender
 
 BY_SERIAL = {"name": "by_serial", "key": {"serial": 1}, "unique": True}

@@ -10,8 +10,8 @@ import time
 import uuid
 
 from bson import Binary, Int64
-from crew import PATIENCE
 from record import EXPECTED_CODES
+from workers import PATIENCE
 from writers import DATABASE
 
 ROWS = 1000  # Enough for a statement that changes them all to be logged in pieces.

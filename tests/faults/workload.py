@@ -5,7 +5,6 @@ from functools import partial
 
 from audits import Auditor
 from connections import Pipes
-from crew import PATIENCE, Crew
 from flood import Flood
 from harness import wait_until
 from hits import PHASES, Aim
@@ -15,6 +14,7 @@ from pymongo import ReadPreference
 from readers import EVERY_INVOICE, Reader
 from sheets import ROWS, SheetReader, SheetWriter, load_sheet
 from watcher import Watcher
+from workers import PATIENCE, Workers
 from writers import BOOKS, Book, Lists, Sender
 
 APPENDERS = 3
@@ -32,7 +32,7 @@ class Workload:
         self.aim = Aim()
         self._seeds, self._rest = random.Random(seed), rest
         self._failures = []
-        self._traffic, self._jobs = Crew(self._failures), Crew(self._failures)
+        self._traffic, self._jobs = Workers(self._failures), Workers(self._failures)
         client = self._client = recorder.client(**QUICK)
         size = documents + ROWS * sheets
         self._operators = [

@@ -9,8 +9,8 @@ import itertools
 import time
 
 from bson import Int64
-from crew import PATIENCE
 from record import EXPECTED_CODES
+from workers import PATIENCE
 
 DATABASE = "faults"
 BOOKS = 2  # In each collection.

@@ -1,9 +1,9 @@
-#include "replica/handshake.h"
+#include "replica/peer/handshake.h"
 
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
-#include "replica/manifest.h"
+#include "replica/copy/manifest.h"
 #include "unit/replica/local_set.h"
 
 namespace underway::replica {
@@ -28,15 +28,15 @@ class HandshakeTest : public testing::Test {
     const Listener listener([&](int fd) {
       const auto socket = std::make_shared<tls::Socket>(fd);
       accepted.set_value(
-          Outcome([&] { return Handshake(acceptor_, crew_, accepts).Accept(socket); }));
+          Outcome([&] { return Handshake(acceptor_, threads_, accepts).Accept(socket); }));
     });
     if (acceptor_.self.empty()) acceptor_.self = listener.address();
-    const Handshake dialler(dialler_, crew_, dials);
+    const Handshake dialler(dialler_, threads_, dials);
     return {Outcome([&] { return dialler.Dial(listener.address(), Lane::kControl); }),
             accepted.get_future().get()};
   }
 
-  Crew crew_;
+  TaskThreads threads_;
   Options dialler_{.self = "dialler:1", .set_name = "set", .shared_key = "key"};
   Options acceptor_{.set_name = "set", .shared_key = "key"};
 };

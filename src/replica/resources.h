@@ -5,21 +5,21 @@
 #include <mutex>
 
 #include "log/writer.h"
-#include "replica/crew.h"
 #include "replica/directory.h"
 #include "replica/options.h"
 #include "replica/shared_node.h"
 #include "replica/state_machine.h"
+#include "replica/task_threads.h"
 
 namespace underway::replica {
 
-struct Context {
+struct Resources {
   const Options& options;
   const Directory directory;
   StateMachine& machine;
   SharedNode& node;
   log::Writer& writer;
-  Crew& crew;
+  TaskThreads& threads;
   // Held to trim, to take a checkpoint or to install one: each needs the log and store in step.
   std::mutex storage_mutex;
   // Where the log of the latest copy ends. The others keep what follows.

@@ -9,14 +9,14 @@
 #include <set>
 #include <vector>
 
-#include "replica/download.h"
-#include "replica/handshake.h"
+#include "replica/copy/download.h"
+#include "replica/peer/handshake.h"
 
 namespace underway::replica {
 
 class Transfer {
  public:
-  Transfer(Context& context, const Handshake& handshake, const Download& download,
+  Transfer(Resources& resources, const Handshake& handshake, const Download& download,
            const raft::SnapshotNeed& need);
 
   // Blocks. True once the download is whole and meets the need; false if it cannot be. Throws if
@@ -38,7 +38,7 @@ class Transfer {
   bool SpoolLog();
   bool SpoolFrom(const Source& source);
 
-  Context& context_;
+  Resources& resources_;
   const Handshake& handshake_;
   const Download& download_;
   const raft::SnapshotNeed& need_;

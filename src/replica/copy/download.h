@@ -11,19 +11,19 @@
 #include <optional>
 
 #include "log/log.h"
-#include "replica/context.h"
-#include "replica/copy_protocol.h"
+#include "replica/copy/protocol.h"
+#include "replica/resources.h"
 
 namespace underway::replica {
 
 class Download {
  public:
   // Discards any earlier download. `own_last` is the end of this member's own log.
-  static Download Begin(Context& context, const MemberId& donor, const Checkpoints::Opened& opened,
-                        raft::LogPoint own_last);
+  static Download Begin(Resources& resources, const MemberId& donor,
+                        const Checkpoints::Opened& opened, raft::LogPoint own_last);
   // The earlier download, if this member's log has not moved since. Otherwise it may hold less than
   // the member has acknowledged, and is discarded. So is one that cannot be read.
-  static std::optional<Download> Resume(Context& context, raft::LogPoint own_last);
+  static std::optional<Download> Resume(Resources& resources, raft::LogPoint own_last);
 
   // Fetches the missing files. After each chunk it calls `go_on`, and stops if that is false.
   bool FetchFiles(RemoteCheckpoints& remote, const std::function<bool()>& go_on) const;
@@ -38,8 +38,8 @@ class Download {
  private:
   static constexpr uint64_t kSyncBytes = 16 << 20;
 
-  Download(Context& context, MemberId donor, Manifest manifest, std::shared_ptr<log::Log> spool)
-      : context_(&context),
+  Download(Resources& resources, MemberId donor, Manifest manifest, std::shared_ptr<log::Log> spool)
+      : resources_(&resources),
         donor_(std::move(donor)),
         manifest_(std::move(manifest)),
         spool_(std::move(spool)) {}
@@ -47,7 +47,7 @@ class Download {
   std::filesystem::path PathOf(const Manifest::File& file) const;
   bool FetchFile(RemoteCheckpoints& remote, size_t index, const std::function<bool()>& go_on) const;
 
-  Context* context_;
+  Resources* resources_;
   MemberId donor_;
   Manifest manifest_;
   std::shared_ptr<log::Log> spool_;

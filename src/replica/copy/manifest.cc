@@ -1,4 +1,4 @@
-#include "replica/manifest.h"
+#include "replica/copy/manifest.h"
 
 #include <algorithm>
 #include <filesystem>

@@ -1,4 +1,4 @@
-#include "replica/channel.h"
+#include "replica/peer/channel.h"
 
 #include <array>
 

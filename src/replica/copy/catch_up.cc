@@ -1,9 +1,9 @@
-#include "replica/catch_up.h"
+#include "replica/copy/catch_up.h"
 
 #include "base/error.h"
 #include "base/logging.h"
+#include "replica/copy/transfer.h"
 #include "replica/recovery.h"
-#include "replica/transfer.h"
 
 namespace underway::replica {
 namespace {
@@ -21,23 +21,23 @@ void CatchUp::Run(const raft::SnapshotNeed& need, uint64_t set_id) {
   } catch (const std::exception& error) {
     LogError("cannot copy a store, and will try again: {}", error.what());
   }
-  context_.crew.Sleep(kRetryInterval);
-  context_.node.Tell([](raft::Node& node) { node.OnSnapshotAbandoned(); });
+  resources_.threads.Sleep(kRetryInterval);
+  resources_.node.Tell([](raft::Node& node) { node.OnSnapshotAbandoned(); });
 }
 
 std::optional<Download> CatchUp::Obtain(const raft::SnapshotNeed& need, uint64_t set_id) {
   // Wait for a sweep that began before the node was installing, and for the log's last write.
-  context_.storage_mutex.lock();
-  context_.storage_mutex.unlock();
-  if (!context_.writer.Change([](auto&) {})) return std::nullopt;
-  const raft::LogPoint own_last = context_.writer.log()->index().last();
-  if (std::optional<Download> download = Download::Resume(context_, own_last)) {
+  resources_.storage_mutex.lock();
+  resources_.storage_mutex.unlock();
+  if (!resources_.writer.Change([](auto&) {})) return std::nullopt;
+  const raft::LogPoint own_last = resources_.writer.log()->index().last();
+  if (std::optional<Download> download = Download::Resume(resources_, own_last)) {
     LogInfo("resuming the copy of the store of {}", download->donor());
-    if (Transfer(context_, handshake_, *download, need).Run()) return download;
+    if (Transfer(resources_, handshake_, *download, need).Run()) return download;
   }
   for (const bool only_complete : {true, false}) {
     for (const MemberId& donor : need.donors) {
-      if (!context_.crew.Sleep(0s)) return std::nullopt;
+      if (!resources_.threads.Sleep(0s)) return std::nullopt;
       Checkpoints::Opened opened;
       try {
         opened = RemoteCheckpoints(handshake_.Dial(donor, Lane::kCopy))
@@ -47,17 +47,17 @@ std::optional<Download> CatchUp::Obtain(const raft::SnapshotNeed& need, uint64_t
         continue;
       }
       LogInfo("copying the store of {} at position {}", donor, opened.manifest.position);
-      Download download = Download::Begin(context_, donor, opened, own_last);
-      if (Transfer(context_, handshake_, download, need).Run()) return download;
+      Download download = Download::Begin(resources_, donor, opened, own_last);
+      if (Transfer(resources_, handshake_, download, need).Run()) return download;
     }
   }
   return std::nullopt;
 }
 
 bool CatchUp::Install(const Download& download) {
-  const Directory& directory = context_.directory;
+  const Directory& directory = resources_.directory;
   const std::shared_ptr<log::Log>& spool = download.spool();
-  const std::lock_guard storage(context_.storage_mutex);
+  const std::lock_guard storage(resources_.storage_mutex);
   const auto switch_log = [&](std::shared_ptr<log::Log>& log) {
     spool->Succeed(*log);
     MoveDurably(directory.incoming, directory.install);
@@ -66,13 +66,13 @@ bool CatchUp::Install(const Download& download) {
     log = spool;
   };
   const auto switch_store = [&] {
-    SwitchStore(directory, context_.machine);
-    const Position applied = context_.machine.AppliedPosition();
+    SwitchStore(directory, resources_.machine);
+    const Position applied = resources_.machine.AppliedPosition();
     LogInfo("installed the store of {} at position {}, with its log up to {}", download.donor(),
             applied, spool->index().last().position);
     installed_(spool->index(), applied);
   };
-  return context_.writer.Change(switch_log) && apply_.Run(switch_store);
+  return resources_.writer.Change(switch_log) && apply_.Run(switch_store);
 }
 
 }  // namespace underway::replica

@@ -1,4 +1,4 @@
-#include "replica/checkpoints.h"
+#include "replica/copy/checkpoints.h"
 
 #include <algorithm>
 #include <limits>
@@ -29,13 +29,13 @@ void CheckNotInstalling(const raft::Status& status) {
 }  // namespace
 
 fs::path Checkpoints::PathOf(uint64_t id) const {
-  return context_.directory.outgoing / fmt::format("{:016x}", id);
+  return resources_.directory.outgoing / fmt::format("{:016x}", id);
 }
 
 fs::path Checkpoints::RecordOf(uint64_t id) const { return PathOf(id) += kRecordSuffix; }
 
-Checkpoints::Checkpoints(Context& context) : context_(context) {
-  const fs::path& outgoing = context.directory.outgoing;
+Checkpoints::Checkpoints(Resources& resources) : resources_(resources) {
+  const fs::path& outgoing = resources.directory.outgoing;
   if (!fs::exists(outgoing)) return;
   const std::vector<std::string> names = log::Disk::Real().List(outgoing);
   for (const std::string& name : names) {
@@ -80,16 +80,16 @@ void Checkpoints::MakeRoom(const MemberId& receiver) {
 }
 
 Checkpoints::Opened Checkpoints::Open(const MemberId& receiver, bool with_log_tail) {
-  const std::lock_guard storage(context_.storage_mutex);
-  CheckNotInstalling(context_.node.status());
+  const std::lock_guard storage(resources_.storage_mutex);
+  CheckNotInstalling(resources_.node.status());
   MakeRoom(receiver);
   Manifest manifest{.id = RandomNonzero() >> 1};  // It fits BSON's signed integers.
   const fs::path path = PathOf(manifest.id);
   try {
-    MakeDirectory(context_.directory.outgoing);
-    manifest.position = context_.machine.Checkpoint(path);
+    MakeDirectory(resources_.directory.outgoing);
+    manifest.position = resources_.machine.Checkpoint(path);
     if (with_log_tail) {
-      const std::shared_ptr<const log::Log> log = context_.writer.log();
+      const std::shared_ptr<const log::Log> log = resources_.writer.log();
       const raft::LogPoint last = log->index().last();
       manifest.position = SaveLogTail(*log, manifest.position, path / kLogTailName);
       if (!log->index().Has(last)) Fail(Code::kOperationFailed, "a leader has changed the log");
@@ -112,7 +112,7 @@ Checkpoints::Opened Checkpoints::Open(const MemberId& receiver, bool with_log_ta
   }
   const std::lock_guard lock(mutex_);
   held_[manifest.id] = {manifest, receiver};
-  return {manifest, context_.writer.log()->index().BaseAt(manifest.position)};
+  return {manifest, resources_.writer.log()->index().BaseAt(manifest.position)};
 }
 
 Checkpoints::Held& Checkpoints::FindLocked(uint64_t id) {
@@ -134,14 +134,14 @@ std::string Checkpoints::ReadFile(uint64_t id, size_t file, uint64_t offset) {
   const bool frees = !held.receiver.empty() && file > 0 && offset == 0;
   const fs::path fetched = frees ? PathOf(id) / files[file - 1].name : "";
   // A slow pace makes smaller chunks, so that the peer is answered often.
-  const uint64_t pace = std::max<uint64_t>(context_.options.copy_bytes_per_second, 1 << 10);
+  const uint64_t pace = std::max<uint64_t>(resources_.options.copy_bytes_per_second, 1 << 10);
   const size_t size = std::min({chunk_bytes_, pace / 8, files[file].bytes - offset});
   const Clock::time_point turn = std::max(next_send_, Clock::now());
   next_send_ = turn + std::chrono::microseconds(size * 1'000'000 / pace);
   lock.unlock();
 
   if (frees) log::Disk::Real().Remove(fetched);
-  if (!context_.crew.Sleep(turn - Clock::now())) throw ShutdownError();
+  if (!resources_.threads.Sleep(turn - Clock::now())) throw ShutdownError();
   const Clock::time_point began = Clock::now();
   std::string bytes = log::Disk::Real().Open(path)->Read(offset, size);
   const bool slow = Clock::now() - began > kSlowRead;
@@ -163,20 +163,20 @@ std::vector<raft::Entry> Checkpoints::ReadLog(uint64_t id, raft::LogPoint after)
 }
 
 std::vector<raft::Entry> Checkpoints::ReadCommitted(raft::LogPoint after) {
-  const std::shared_ptr<const log::Log> log = context_.writer.log();
-  const raft::Status status = context_.node.status();
+  const std::shared_ptr<const log::Log> log = resources_.writer.log();
+  const raft::Status status = resources_.node.status();
   CheckNotInstalling(status);
   const raft::LogIndex index = log->index();
   if (after.position < index.base().position) {
     Fail(Code::kNoSuchKey, "the log no longer holds entry {}", after.position);
   }
-  if (!index.Has(after) || log != context_.writer.log()) {
+  if (!index.Has(after) || log != resources_.writer.log()) {
     Fail(Code::kOperationFailed, "its log does not reach entry {}", after.position);
   }
   try {
     return log->Read(after.position + 1, std::min(status.commit, status.durable), kChunkBytes);
   } catch (const Error& error) {
-    context_.options.halt(error);
+    resources_.options.halt(error);
     throw;
   }
 }

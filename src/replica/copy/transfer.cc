@@ -1,4 +1,4 @@
-#include "replica/transfer.h"
+#include "replica/copy/transfer.h"
 
 #include <algorithm>
 #include <future>
@@ -34,12 +34,12 @@ bool FillsChunk(const std::vector<raft::Entry>& entries) {
 
 }  // namespace
 
-Transfer::Transfer(Context& context, const Handshake& handshake, const Download& download,
+Transfer::Transfer(Resources& resources, const Handshake& handshake, const Download& download,
                    const raft::SnapshotNeed& need)
-    : context_(context), handshake_(handshake), download_(download), need_(need) {
+    : resources_(resources), handshake_(handshake), download_(download), need_(need) {
   sources_.push_back({download.donor(), true});
   const auto add = [&](const MemberId& member) {
-    if (member == context.options.self) return;
+    if (member == resources.options.self) return;
     if (std::find_if(sources_.begin() + 1, sources_.end(), [&](const Source& source) {
           return source.member == member;
         }) == sources_.end()) {
@@ -49,7 +49,7 @@ Transfer::Transfer(Context& context, const Handshake& handshake, const Download&
   for (const MemberId& member : need.donors) add(member);
   const raft::LogIndex index = download.spool()->index();
   for (const raft::ConfigMember& member : index.config().members) add(member.id);
-  context.spooled = index.last().position;
+  resources.spooled = index.last().position;
 }
 
 // Whichever half fails stops the other.
@@ -81,7 +81,9 @@ bool Transfer::Run() {
   return true;
 }
 
-bool Transfer::Rest(Clock::duration duration) { return context_.crew.Sleep(duration) && !failed_; }
+bool Transfer::Rest(Clock::duration duration) {
+  return resources_.threads.Sleep(duration) && !failed_;
+}
 
 bool Transfer::Persist(Deadline& give_up_at) {
   if (give_up_at == kNoDeadline) {
@@ -127,7 +129,7 @@ bool Transfer::SpoolLog() {
       }
     }
   } while (2 * trimmed_.size() < sources_.size() && Persist(give_up_log_at_));
-  if (Rest(0s)) LogWarning("no member can send the log after entry {}", context_.spooled.load());
+  if (Rest(0s)) LogWarning("no member can send the log after entry {}", resources_.spooled.load());
   return false;
 }
 
@@ -153,7 +155,7 @@ bool Transfer::SpoolFrom(const Source& source) {
     const bool more = FillsChunk(write.entries);
     next = std::async(more ? std::launch::async : std::launch::deferred, fetch, last);
     if (!write.entries.empty()) spool.Commit({&write, 1});
-    context_.spooled = last.position;
+    resources_.spooled = last.position;
     full_chunks = more ? full_chunks + 1 : 0;
     log_lags_ = full_chunks >= kLaggingChunks;
     if (!more && has_files_) {

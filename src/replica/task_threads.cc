@@ -1,4 +1,4 @@
-#include "replica/crew.h"
+#include "replica/task_threads.h"
 
 #include <thread>
 #include <utility>
@@ -7,7 +7,7 @@
 
 namespace underway::replica {
 
-bool Crew::Spawn(const char* name, std::function<void()> task, size_t limit) {
+bool TaskThreads::Spawn(const char* name, std::function<void()> task, size_t limit) {
   const std::lock_guard lock(mutex_);
   if (stopping_ || running_ >= limit) return false;
   try {
@@ -24,19 +24,19 @@ bool Crew::Spawn(const char* name, std::function<void()> task, size_t limit) {
   return true;
 }
 
-void Crew::Watch(const std::shared_ptr<tls::Socket>& socket) {
+void TaskThreads::Watch(const std::shared_ptr<tls::Socket>& socket) {
   const std::lock_guard lock(mutex_);
   if (stopping_) socket->Interrupt();
   std::erase_if(sockets_, [](const auto& each) { return each.expired(); });
   sockets_.push_back(socket);
 }
 
-bool Crew::Sleep(Clock::duration duration) {
+bool TaskThreads::Sleep(Clock::duration duration) {
   std::unique_lock lock(mutex_);
   return !changed_.wait_for(lock, duration, [this] { return stopping_; });
 }
 
-void Crew::Stop() {
+void TaskThreads::Stop() {
   std::unique_lock lock(mutex_);
   stopping_ = true;
   for (const auto& each : sockets_) {

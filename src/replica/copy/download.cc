@@ -1,4 +1,4 @@
-#include "replica/download.h"
+#include "replica/copy/download.h"
 
 #include <future>
 
@@ -54,38 +54,38 @@ std::optional<Remains> ReadRemains(const fs::path& incoming, raft::LogPoint own_
 
 }  // namespace
 
-Download Download::Begin(Context& context, const MemberId& donor, const Checkpoints::Opened& opened,
-                         raft::LogPoint own_last) {
-  const fs::path& incoming = context.directory.incoming;
+Download Download::Begin(Resources& resources, const MemberId& donor,
+                         const Checkpoints::Opened& opened, raft::LogPoint own_last) {
+  const fs::path& incoming = resources.directory.incoming;
   log::Disk::Real().Remove(incoming / "plan");
   fs::remove_all(incoming);
-  std::shared_ptr<log::Log> spool = OpenLog(context.options, incoming / "log", {});
+  std::shared_ptr<log::Log> spool = OpenLog(resources.options, incoming / "log", {});
   spool->Reset(0, opened.base);
   std::string plan = PlanPrefix(own_last);
   PutBytes(plan, donor);
   PutManifest(plan, opened.manifest);
   log::Disk::Real().Replace(incoming / "plan", plan);
-  return {context, donor, opened.manifest, std::move(spool)};
+  return {resources, donor, opened.manifest, std::move(spool)};
 }
 
-std::optional<Download> Download::Resume(Context& context, raft::LogPoint own_last) {
-  const fs::path& incoming = context.directory.incoming;
+std::optional<Download> Download::Resume(Resources& resources, raft::LogPoint own_last) {
+  const fs::path& incoming = resources.directory.incoming;
   if (!fs::exists(incoming / "plan")) return std::nullopt;
   std::optional<Remains> remains = ReadRemains(incoming, own_last);
   if (!remains) return std::nullopt;
-  auto spool = OpenLog(context.options, incoming / "log", std::move(remains->spool));
+  auto spool = OpenLog(resources.options, incoming / "log", std::move(remains->spool));
   spool->Begin(0);
-  return Download(context, std::move(remains->donor), std::move(remains->manifest),
+  return Download(resources, std::move(remains->donor), std::move(remains->manifest),
                   std::move(spool));
 }
 
 Clock::duration Download::Age() const {
   return fs::file_time_type::clock::now() -
-         fs::last_write_time(context_->directory.incoming / "plan");
+         fs::last_write_time(resources_->directory.incoming / "plan");
 }
 
 fs::path Download::PathOf(const Manifest::File& file) const {
-  return context_->directory.incoming / "store" / file.name;
+  return resources_->directory.incoming / "store" / file.name;
 }
 
 bool Download::HasFiles() const {

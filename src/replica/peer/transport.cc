@@ -1,4 +1,4 @@
-#include "replica/transport.h"
+#include "replica/peer/transport.h"
 
 #include <linux/sockios.h>
 #include <sys/epoll.h>
@@ -21,7 +21,7 @@ using namespace std::chrono_literals;
 
 constexpr auto kRedialInterval = 100ms;
 constexpr auto kRefusalLogInterval = 10s;
-constexpr size_t kMaxAcceptingThreads = Crew::kMaxThreads / 2;
+constexpr size_t kMaxAcceptingThreads = TaskThreads::kMaxThreads / 2;
 constexpr size_t kMaxInboundLinks = 256;
 constexpr size_t kReadBufferBytes = 256 << 10;
 constexpr size_t kKeptBufferBytes = 4 << 20;
@@ -38,9 +38,9 @@ bool MerelyDown(const std::exception& error) {
 
 }  // namespace
 
-Transport::Transport(const Handshake& handshake, Crew& crew, Listener listener)
+Transport::Transport(const Handshake& handshake, TaskThreads& threads, Listener listener)
     : handshake_(handshake),
-      crew_(crew),
+      threads_(threads),
       listener_(std::move(listener)),
       epoll_(epoll_create1(EPOLL_CLOEXEC)),
       event_(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK)) {
@@ -78,7 +78,7 @@ void Transport::Frame(Link& link, const Encoder& encode) {
 
 void Transport::Dial(Link& link) {
   if (Clock::now() < link.next_dial) return;
-  link.dialling = crew_.Spawn("dial", [this, key = *link.key] {
+  link.dialling = threads_.Spawn("dial", [this, key = *link.key] {
     Channel channel{.peer = key.first, .lane = key.second};
     try {
       channel = handshake_.Dial(key.first, key.second);
@@ -105,7 +105,7 @@ void Transport::Adopt(int fd) {
     if (channel.lane == Lane::kCopy) return listener_.copy_requested(std::move(channel));
     Arrive({std::move(channel), false});
   };
-  crew_.Spawn("accept", accept, kMaxAcceptingThreads);
+  threads_.Spawn("accept", accept, kMaxAcceptingThreads);
 }
 
 void Transport::Report(const MemberId& peer, const std::exception* error) {

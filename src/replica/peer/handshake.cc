@@ -1,4 +1,4 @@
-#include "replica/handshake.h"
+#include "replica/peer/handshake.h"
 
 #include <netinet/in.h>
 #include <netinet/tcp.h>
@@ -68,8 +68,8 @@ struct Handshake::Greeting {
   int set_version = 0;  // The newest that it reads. Sent since version 4.
 };
 
-Handshake::Handshake(const Options& options, Crew& crew, Protocols protocols)
-    : options_(options), crew_(crew), protocols_(protocols) {
+Handshake::Handshake(const Options& options, TaskThreads& threads, Protocols protocols)
+    : options_(options), threads_(threads), protocols_(protocols) {
   if (!options.tls.enabled()) return;
   server_ = tls::Context::ForServer(options.tls);
   client_ = tls::Context::ForClient(options.tls);
@@ -137,7 +137,7 @@ void Handshake::CheckProof(char side, const std::string& transcript, std::string
 
 Channel Handshake::Dial(const MemberId& peer, Lane lane) const {
   const std::shared_ptr socket = tls::Socket::Connect(peer, Clock::now() + kConnectTimeout);
-  crew_.Watch(socket);
+  threads_.Watch(socket);
   FailFast(*socket);
   const Deadline deadline = Clock::now() + kHandshakeTimeout;
   char mode = Mode(client_ != nullptr);
@@ -160,7 +160,7 @@ Channel Handshake::Dial(const MemberId& peer, Lane lane) const {
 }
 
 Channel Handshake::Accept(const std::shared_ptr<tls::Socket>& socket) const {
-  crew_.Watch(socket);
+  threads_.Watch(socket);
   FailFast(*socket);
   const Deadline deadline = Clock::now() + kHandshakeTimeout;
   std::string preface(kPeerMagic.size() + 1, '\0');

@@ -2,7 +2,7 @@
 //
 // Each member dials each other one, once for each lane that it sends on. Sending never blocks: a
 // message is dropped if its peer is down or its queue is full. Dialling and handshakes run on the
-// crew, so a dead peer or a slow name server delays nobody.
+// threads, so a dead peer or a slow name server delays nobody.
 //
 // Wake, Adopt and Problem are for any thread. The rest belong to the consensus thread.
 #pragma once
@@ -16,8 +16,8 @@
 #include <vector>
 
 #include "raft/entry.h"
-#include "replica/handshake.h"
-#include "replica/packer.h"
+#include "replica/peer/handshake.h"
+#include "replica/peer/packer.h"
 
 namespace underway::replica {
 
@@ -28,11 +28,11 @@ class Transport {
     std::function<void(const MemberId& from, raft::Payload message)> received;
     // The entries lane is connected again, after messages may have been lost.
     std::function<void(const MemberId& peer)> entries_lost;
-    // On a crew thread, which it may keep.
+    // On a task thread, which it may keep.
     std::function<void(Channel)> copy_requested;
   };
 
-  Transport(const Handshake& handshake, Crew& crew, Listener listener);
+  Transport(const Handshake& handshake, TaskThreads& threads, Listener listener);
   ~Transport();
 
   // Queues the message, of about `bytes`, that `encode` appends to its argument. Behind a backlog,
@@ -107,7 +107,7 @@ class Transport {
   void Report(const MemberId& peer, const std::exception* error);
 
   const Handshake& handshake_;
-  Crew& crew_;
+  TaskThreads& threads_;
   const Listener listener_;
   const int epoll_;
   const int event_;

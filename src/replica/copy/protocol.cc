@@ -1,4 +1,4 @@
-#include "replica/copy_protocol.h"
+#include "replica/copy/protocol.h"
 
 #include "base/error.h"
 #include "base/logging.h"
@@ -39,11 +39,11 @@ void CheckSet(uint64_t set_id, const raft::Status& status) {
 }
 
 std::string Open(const CopyWish& wish, const MemberId& receiver, Checkpoints& checkpoints,
-                 Context& context) {
-  const raft::Status status = context.node.status();
+                 Resources& resources) {
+  const raft::Status status = resources.node.status();
   CheckSet(wish.set_id, status);
   if (status.applied < wish.at_least) Fail(Code::kOperationFailed, "it is too far behind");
-  if (wish.only_complete && !context.machine.Complete()) {
+  if (wish.only_complete && !resources.machine.Complete()) {
     Fail(Code::kOperationFailed, "it is still building a committed index");
   }
   const Checkpoints::Opened opened = checkpoints.Open(receiver);
@@ -54,7 +54,7 @@ std::string Open(const CopyWish& wish, const MemberId& receiver, Checkpoints& ch
 }
 
 std::string Answer(std::string_view request, const MemberId& receiver, Checkpoints& checkpoints,
-                   Context& context) {
+                   Resources& resources) {
   Reader reader(request);
   const auto verb = reader.Fixed<Verb>();
   const uint64_t first = reader.Varint();
@@ -63,14 +63,14 @@ std::string Answer(std::string_view request, const MemberId& receiver, Checkpoin
   std::string out;
   switch (verb) {
     case Verb::kOpen:
-      return Open({first, second, third != 0}, receiver, checkpoints, context);
+      return Open({first, second, third != 0}, receiver, checkpoints, resources);
     case Verb::kReadFile:
       return checkpoints.ReadFile(first, second, third);
     case Verb::kReadLog:
       log::PutEntries(out, checkpoints.ReadLog(first, {second, third}));
       return out;
     case Verb::kReadCommitted:
-      CheckSet(first, context.node.status());
+      CheckSet(first, resources.node.status());
       log::PutEntries(out, checkpoints.ReadCommitted({second, third}));
       return out;
     case Verb::kClose:
@@ -82,14 +82,14 @@ std::string Answer(std::string_view request, const MemberId& receiver, Checkpoin
 
 }  // namespace
 
-void ServeCopies(const Channel& channel, Checkpoints& checkpoints, Context& context) try {
+void ServeCopies(const Channel& channel, Checkpoints& checkpoints, Resources& resources) try {
   while (true) {
     const std::string request =
         ReadMessage(*channel.socket, kRequestLimitBytes, Clock::now() + Checkpoints::kIdleLimit);
     std::string answer;
     Code code{};
     try {
-      answer = Answer(request, channel.peer, checkpoints, context);
+      answer = Answer(request, channel.peer, checkpoints, resources);
     } catch (const std::exception& error) {
       const auto* known = dynamic_cast<const Error*>(&error);
       code = known != nullptr ? known->code() : Code::kOperationFailed;

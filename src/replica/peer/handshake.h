@@ -12,9 +12,9 @@
 #include <memory>
 #include <string>
 
-#include "replica/channel.h"
-#include "replica/crew.h"
 #include "replica/options.h"
+#include "replica/peer/channel.h"
+#include "replica/task_threads.h"
 
 namespace underway::replica {
 
@@ -27,7 +27,7 @@ struct Protocols {
 
 class Handshake {
  public:
-  Handshake(const Options& options, Crew& crew, Protocols protocols = {});
+  Handshake(const Options& options, TaskThreads& threads, Protocols protocols = {});
 
   Channel Dial(const MemberId& peer, Lane lane) const;
   Channel Accept(const std::shared_ptr<tls::Socket>& socket) const;
@@ -42,7 +42,7 @@ class Handshake {
                   const Greeting& theirs) const;
 
   const Options& options_;
-  Crew& crew_;
+  TaskThreads& threads_;
   const Protocols protocols_;
   std::shared_ptr<const tls::Context> server_;
   std::shared_ptr<const tls::Context> client_;

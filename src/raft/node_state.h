@@ -24,8 +24,8 @@ struct Backoff {
   uint64_t defer_until = 0;
 };
 
-struct Context {
-  Context(Options given, Recovered recovered)
+struct NodeState {
+  NodeState(Options given, Recovered recovered)
       : options(std::move(given)),
         log(std::move(recovered.state), std::move(recovered.log), options.limits.cache_bytes),
         nonce(recovered.nonce),

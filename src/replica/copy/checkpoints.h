@@ -9,8 +9,8 @@
 #include <optional>
 #include <string>
 
-#include "replica/context.h"
-#include "replica/manifest.h"
+#include "replica/copy/manifest.h"
+#include "replica/resources.h"
 
 namespace underway::replica {
 
@@ -26,7 +26,7 @@ class Checkpoints {
   };
 
   // Takes up those that an earlier run kept for members, and removes the rest.
-  explicit Checkpoints(Context& context);
+  explicit Checkpoints(Resources& resources);
 
   // These block, and throw if this member is installing a copy or no longer has the checkpoint.
   // `receiver` is empty for a backup. A member has one checkpoint here at a time.
@@ -60,7 +60,7 @@ class Checkpoints {
   std::filesystem::path PathOf(uint64_t id) const;
   std::filesystem::path RecordOf(uint64_t id) const;
 
-  Context& context_;
+  Resources& resources_;
   std::mutex mutex_;
   std::map<uint64_t, Held> held_;
   Clock::time_point next_send_;

@@ -7,7 +7,7 @@ import traceback
 PATIENCE = 300  # Seconds for anything that must happen. Only a stuck set needs this long.
 
 
-class Crew:
+class Workers:
     def __init__(self, failures):
         self.stopping = threading.Event()
         self._failures = failures

@@ -12,11 +12,11 @@
 
 namespace underway::replica {
 
-class Crew {
+class TaskThreads {
  public:
   static constexpr size_t kMaxThreads = 128;
 
-  ~Crew() { Stop(); }
+  ~TaskThreads() { Stop(); }
 
   // Runs `task`, which must not throw, unless `limit` threads are running or Stop has been called.
   bool Spawn(const char* name, std::function<void()> task, size_t limit = kMaxThreads);

@@ -6,8 +6,8 @@
 #include <string>
 #include <vector>
 
-#include "replica/channel.h"
-#include "replica/checkpoints.h"
+#include "replica/copy/checkpoints.h"
+#include "replica/peer/channel.h"
 
 namespace underway::replica {
 
@@ -18,7 +18,7 @@ struct CopyWish {
 };
 
 // Answers requests until the connection ends.
-void ServeCopies(const Channel& channel, Checkpoints& checkpoints, Context& context);
+void ServeCopies(const Channel& channel, Checkpoints& checkpoints, Resources& resources);
 
 // The calls of Checkpoints, on another member. A refusal is thrown as the donor threw it.
 class RemoteCheckpoints {

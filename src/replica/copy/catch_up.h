@@ -7,9 +7,9 @@
 #include <functional>
 
 #include "replica/apply_thread.h"
-#include "replica/context.h"
-#include "replica/download.h"
-#include "replica/handshake.h"
+#include "replica/copy/download.h"
+#include "replica/peer/handshake.h"
+#include "replica/resources.h"
 
 namespace underway::replica {
 
@@ -18,8 +18,11 @@ class CatchUp {
   // Runs on the apply thread once the switch is complete, and must tell the node.
   using Installed = std::function<void(raft::LogIndex log, Position applied)>;
 
-  CatchUp(Context& context, const Handshake& handshake, ApplyThread& apply, Installed installed)
-      : context_(context), handshake_(handshake), apply_(apply), installed_(std::move(installed)) {}
+  CatchUp(Resources& resources, const Handshake& handshake, ApplyThread& apply, Installed installed)
+      : resources_(resources),
+        handshake_(handshake),
+        apply_(apply),
+        installed_(std::move(installed)) {}
 
   // Blocks until the copy is installed, or tells the node that it was abandoned. A partial copy
   // stays on disk for the next call.
@@ -29,7 +32,7 @@ class CatchUp {
   std::optional<Download> Obtain(const raft::SnapshotNeed& need, uint64_t set_id);
   bool Install(const Download& download);
 
-  Context& context_;
+  Resources& resources_;
   const Handshake& handshake_;
   ApplyThread& apply_;
   const Installed installed_;

@@ -1,4 +1,4 @@
-#include "replica/packer.h"
+#include "replica/peer/packer.h"
 
 #include <zstd.h>
 
