@@ -91,3 +91,20 @@ only how much CPU it got. The benchmark now waits for compaction after each barr
 Clustering gives the whole gain. zstd saves a quarter of the disk but adds half to reads by `_id`, which are most of the traffic,
 so format 2 uses LZ4 and 8 KB blocks. Documents stay plain BSON, which queries read in place. The compression is not part of the
 format, so a later release can change it without a migration.
+
+## Flushes among thousands of tables
+
+At 4,000 tables a flush paused writes. The guess was RocksDB's new list of tables. A profile of `tables_bench` showed that most of it was
+ours: `CompactFiles`, which merges small tables, first copies the description of every table in the family, under the lock that each step
+needs for its snapshot. A family of over 500 tables now merges none. Its flushes are small only during a job's drain at light load.
+
+| Longest write during 20 flushes, ms | Three alternating runs |
+|---|---|
+| 4,000 tables, merging small ones | 10.9; 12.4; 10.8 |
+| 4,000 tables, merging none | 4.5; 4.0; 4.5 |
+| 100 tables | 1.2; 1.2; 1.2 |
+
+These ran in memory and at real-time priority, on a busy 32-core EPYC machine. What remains is RocksDB building and checking its new list.
+
+Not built: steps without that lock. A reader needs no registered snapshot until a later flush drops its versions, but RocksDB can register
+one only for the present, so a cursor that outlived a flush would read wrongly.

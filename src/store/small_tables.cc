@@ -10,6 +10,20 @@ constexpr size_t kTablesPerMerge = 3;
 // About the size of the level below, once a family is large.
 constexpr uint64_t kUsualBaseBytes = 256 << 20;
 constexpr double kLeastPileShare = 1.0 / 64;  // Of the level below.
+// To begin a merge, RocksDB lists all of the family's tables under the lock that each step needs.
+// That takes about 2 µs for each.
+constexpr uint64_t kMostTables = 500;
+
+uint64_t CountTables(rocksdb::DB& db, rocksdb::ColumnFamilyHandle* family) {
+  uint64_t tables = 0;
+  for (int level = 0; level < db.NumberLevels(family); ++level) {
+    std::string count;
+    db.GetProperty(family, rocksdb::DB::Properties::kNumFilesAtLevelPrefix + std::to_string(level),
+                   &count);
+    tables += std::stoull(count);
+  }
+  return tables;
+}
 
 }  // namespace
 
@@ -20,6 +34,11 @@ void SmallTables::OnFlushed(rocksdb::DB& db, rocksdb::ColumnFamilyHandle* family
 
 void SmallTables::Add(rocksdb::DB& db, rocksdb::ColumnFamilyHandle* family,
                       const std::string& table, uint64_t bytes) {
+  Pile& pile = piles_[family->GetID()];
+  if (CountTables(db, family) > kMostTables) {
+    pile = {};
+    return;
+  }
   uint64_t stored = 0;
   db.GetIntProperty(family, rocksdb::DB::Properties::kLiveSstFilesSize, &stored);
   // At this size, rewriting the pile costs as much as it saves in rewrites of the level below.
@@ -28,7 +47,6 @@ void SmallTables::Add(rocksdb::DB& db, rocksdb::ColumnFamilyHandle* family,
   const uint64_t below = std::min(stored, db.GetOptions(family).max_bytes_for_level_base);
   const double limit = std::max(even, static_cast<double>(below) * kLeastPileShare);
 
-  Pile& pile = piles_[family->GetID()];
   if (static_cast<double>(pile.bytes + bytes) > limit) pile = {};
   pile.tables.push_back(table);
   pile.bytes += bytes;
