@@ -19,6 +19,10 @@ struct PlainValue {
   uint32_t rank = 0;  // Orders the top-level fields of one document. Only if `value` is present.
 };
 
+inline uint32_t DocumentChecksum(bson::View document) {
+  return static_cast<uint32_t>(Checksum(document.bytes()));
+}
+
 class Paths {
  public:
   using Parts = std::vector<std::string>;

@@ -9,6 +9,7 @@
 #include "base/background_disk.h"
 #include "base/logging.h"
 #include "store/cache_keeper.h"
+#include "store/column_collector.h"
 #include "store/cursor.h"
 #include "store/directory.h"
 #include "store/rocks.h"
@@ -163,6 +164,8 @@ Database::Database(const Tuning& tuning, std::filesystem::path directory, bool c
   }
   files_.emplace(env_, directory_ / kFilesDirectory);
   files_->RemoveUnfinished();
+  options.listeners.push_back(
+      NewColumnListener(columns_.emplace(env_, directory_, tuning.columns)));
 
   rocksdb::DB* opened = nullptr;
   const rocksdb::Status status =
@@ -174,6 +177,15 @@ Database::Database(const Tuning& tuning, std::filesystem::path directory, bool c
   Require(incomplete ? rocksdb::Status::Corruption(status.ToString()) : status,
           "open the store in " + directory_.string());
   for (uint32_t id = 0; id < handles_.size(); ++id) CHECK(handles_[id]->GetID() == id);
+  columns_->RemoveOrphans();
+  for (const Family family : {Family::kDocuments, Family::kClustered}) {
+    const PinnedFamily pinned = Pin(family);
+    for (const rocksdb::LevelMetaData& level : pinned.tables->levels) {
+      for (const rocksdb::SstFileMetaData& table : level.files) {
+        columns_->Add(ColumnFiles::Table::At(table.relative_filename, table.size));
+      }
+    }
+  }
 }
 
 Database::~Database() {

@@ -18,10 +18,12 @@
 
 #include "base/error.h"
 #include "base/types.h"
+#include "store/column_files.h"
 #include "store/cursor.h"
 #include "store/files.h"
 #include "store/layer.h"
 #include "store/layout.h"
+#include "store/pinned_family.h"
 #include "store/postponer.h"
 #include "store/small_tables.h"
 #include "store/tuning.h"
@@ -44,6 +46,10 @@ class Database {
     return handles_[static_cast<size_t>(family)];
   }
   Files& files() { return *files_; }
+  ColumnFiles& columns() { return *columns_; }
+  PinnedFamily Pin(Family family) {
+    return pinners_[static_cast<size_t>(family)].Pin(*db_, handle(family));
+  }
   Postponer& postponer() { return postponer_; }
   // Summed over the families.
   uint64_t Property(const std::string& name) const;
@@ -91,6 +97,7 @@ class Database {
   void RequireRead(const rocksdb::Status& status, Family family) const;
 
   void Stop(const Error& error);
+  bool stopped() const { return stopped_; }
   void ThrowIfStopped() const;
   // Stops it, and has its directory removed when the last snapshot closes.
   void Retire();
@@ -116,9 +123,11 @@ class Database {
   Postponer postponer_{flush_bytes_};
   std::unique_ptr<GarbageFilter> filter_;
   std::unique_ptr<rocksdb::Env> guarded_env_;
+  std::optional<ColumnFiles> columns_;
   std::unique_ptr<rocksdb::DB> db_;
   std::vector<rocksdb::ColumnFamilyHandle*> handles_;
   std::optional<Files> files_;
+  std::array<FamilyPinner, kFamilyCount> pinners_;
 
   ValueCache values_;
   std::jthread cache_keeper_;

@@ -1,17 +1,67 @@
 #include "store/document_scan.h"
 
-#include <optional>
+#include <algorithm>
+#include <deque>
+#include <vector>
 
-#include "store/flushed.h"
+#include "store/database.h"
+#include "store/key_order.h"
+#include "store/level.h"
 #include "store/rocks.h"
 
 namespace underway::store {
 
 struct DocumentSource::State {
-  column::Paths paths;
-  const Snapshot* snapshot = nullptr;
-  Prefix documents;
-  std::optional<Flushed> flushed;
+  // Without a snapshot, it reads all that the tables hold and nothing else.
+  State(std::shared_ptr<Database> held, const Snapshot* snapshot, Prefix documents,
+        column::Paths wanted)
+      : database(std::move(held)),
+        snapshot(snapshot),
+        family(documents.family),
+        base(PrefixBytes(documents) + static_cast<char>(Section::kData)),
+        paths(std::move(wanted)),
+        sequence(snapshot != nullptr ? snapshot->version_->GetSequenceNumber() : UINT64_MAX),
+        pinned(database->Pin(family)) {
+    const KeyRange own = KeyRange::Within(base);
+    for (const rocksdb::LevelMetaData& level : pinned.tables->levels) {
+      bool first = true;
+      for (const Level::Table& table : level.files) {
+        if (table.largestkey < own.begin || table.smallestkey >= own.end) continue;
+        // Only this says when a table was ingested: its own records all have sequence number 0.
+        if (table.smallest_seqno > sequence) continue;
+        // Level 0 lists its tables newest first, and they may overlap.
+        if (std::exchange(first, false) || level.level == 0) {
+          levels.emplace_back(*database, family, paths);
+        }
+        levels.back().Add(table);
+      }
+    }
+  }
+
+  // Of two versions of a key, the earlier input holds the newer.
+  std::vector<std::unique_ptr<ScanInput>> Read(const ScanBounds& bounds) {
+    std::vector<std::unique_ptr<ScanInput>> inputs;
+    if (snapshot != nullptr) {
+      if (snapshot->layer_) {
+        inputs.push_back(ReadLayer(snapshot->layer_->index(family), snapshot->epoch_, bounds));
+      }
+      for (const EntryTree* memtable : pinned.memtables) {
+        inputs.push_back(ReadMemtable(*memtable, bounds));
+      }
+    }
+    for (Level& level : levels) inputs.push_back(level.Read(bounds));
+    return inputs;
+  }
+
+  const std::shared_ptr<Database> database;
+  const Snapshot* const snapshot;
+  const Family family;
+  const std::string base;
+  const column::Paths paths;
+  const uint64_t sequence;
+  // Taken after the snapshot. Whatever was flushed or compacted between has kept what that sees.
+  const PinnedFamily pinned;
+  std::deque<Level> levels;
 };
 
 DocumentSource::DocumentSource(const CollectionView& collection, column::Paths paths)
@@ -19,59 +69,116 @@ DocumentSource::DocumentSource(const CollectionView& collection, column::Paths p
                      std::move(paths)) {}
 
 DocumentSource::DocumentSource(const Snapshot& snapshot, Prefix documents, column::Paths paths)
-    : state_(new State{std::move(paths), &snapshot, documents}) {}
+    : state_(std::make_unique<State>(snapshot.database_, &snapshot, documents, std::move(paths))) {}
 
 DocumentSource::DocumentSource(Store& store, Prefix documents, column::Paths paths)
-    : state_(new State{std::move(paths)}) {
-  state_->flushed.emplace(store, documents);
-}
+    : state_(std::make_unique<State>(store.Current()->database_, nullptr, documents,
+                                     std::move(paths))) {}
 
 DocumentSource::~DocumentSource() = default;
 
+// Merges the inputs. One of them holds most keys, so a sorted list beats a heap: the first usually
+// stays first, which one comparison shows.
 struct DocumentScan::State {
-  void Load(DocumentScan& scan) {
-    const auto load = [&](const auto& rows) {
-      scan.valid_ = rows.Valid();
-      if (!scan.valid_) return;
-      scan.key_ = rows.key();
-      document = bson::View(rows.value());
-    };
-    cursor ? load(*cursor) : load(*flushed);
+  struct Head {
+    ScanInput* input;
+    size_t age;
+  };
+
+  State(DocumentSource::State& source, const KeyRange& range)
+      : paths(source.paths),
+        base_size(source.base.size()),
+        bounds{source.base + range.begin,
+               range.end.empty() ? PrefixEnd(source.base) : source.base + range.end,
+               source.sequence} {
+    if (bounds.begin < bounds.end) inputs = source.Read(bounds);
+    for (size_t age = 0; age < inputs.size(); ++age) {
+      heads.insert(heads.begin(), {inputs[age].get(), age});
+      Move(0);
+    }
+  }
+
+  ScanInput& first() const { return *heads[0].input; }
+  int Compare(size_t a, size_t b) const {
+    return CompareBytes(heads[a].input->key(), heads[b].input->key());
+  }
+
+  // Moves one input on, and back into order. Tells whether it is in the same place, and alone at
+  // its key.
+  bool Move(size_t place) {
+    if (!heads[place].input->Next()) {
+      heads.erase(heads.begin() + static_cast<ptrdiff_t>(place));
+      return false;
+    }
+    for (size_t at = place; at + 1 < heads.size(); ++at) {
+      const int order = Compare(at, at + 1);
+      if (order < 0) return at == place;
+      if (order == 0 && heads[at].age < heads[at + 1].age) return false;
+      std::swap(heads[at], heads[at + 1]);
+    }
+    return false;
+  }
+
+  // To the newest version of the next key.
+  void Advance() {
+    while (!alone && heads.size() > 1 && Compare(0, 1) == 0) Move(1);
+    alone = Move(0);
+  }
+
+  void Show(DocumentScan& scan) {
+    while (!heads.empty() && first().deleted()) Advance();
+    scan.valid_ = !heads.empty();
+    if (scan.valid_) scan.key_ = first().key().substr(base_size);
+    document.reset();
   }
 
   const column::Paths& paths;
-  std::optional<Cursor> cursor;
-  std::optional<Flushed::Scan> flushed;
-  bson::View document;
+  const size_t base_size;
+  const ScanBounds bounds;
+  std::vector<std::unique_ptr<ScanInput>> inputs;
+  std::vector<Head> heads;  // The inputs that have a key, by key and then newest first.
+  bool alone = false;       // No other input is at the first one's key.
+  std::optional<bson::View> document;
+  ByteBuffer assembled;
 };
 
 DocumentScan::DocumentScan(const DocumentSource& source, const KeyRange& range)
-    : state_(new State{source.state_->paths}) {
-  if (const Snapshot* snapshot = source.state_->snapshot) {
-    const Prefix prefix = source.state_->documents;
-    state_->cursor.emplace(*snapshot, prefix.family,
-                           PrefixBytes(prefix) + static_cast<char>(Section::kData), range,
-                           Direction::kForward, Access::kBulk);
-  } else {
-    state_->flushed.emplace(*source.state_->flushed,
-                            KeyRange{range.begin, range.end.empty() ? "\xff\xff" : range.end});
-  }
-  state_->Load(*this);
+    : state_(std::make_unique<State>(*source.state_, range)) {
+  state_->Show(*this);
 }
 
 DocumentScan::~DocumentScan() = default;
 
 void DocumentScan::Next() {
-  state_->cursor ? state_->cursor->Next() : state_->flushed->Next();
-  state_->Load(*this);
+  CHECK(valid_);
+  state_->Advance();
+  state_->Show(*this);
 }
 
-bson::View DocumentScan::document() { return state_->document; }
-
-uint32_t DocumentScan::checksum() { return static_cast<uint32_t>(Checksum(document().bytes())); }
+bson::View DocumentScan::document() {
+  State& s = *state_;
+  if (!s.document) {
+    const column::Group* group = s.first().group();
+    const bool assembled = group != nullptr && group->Assemble(s.first().row(), s.assembled);
+    s.document = assembled ? bson::View(s.assembled.view()) : s.first().StoredDocument();
+  }
+  return *s.document;
+}
 
 bool DocumentScan::Plain(std::span<column::PlainValue> out) {
-  return state_->paths.Plain(state_->document, out);
+  const ScanInput& input = state_->first();
+  if (input.group() != nullptr) {
+    if (const std::optional<bool> plain = input.group()->Plain(input.row(), out)) return *plain;
+  }
+  return state_->paths.Plain(document(), out);
+}
+
+uint32_t DocumentScan::checksum() {
+  ScanInput& input = state_->first();
+  if (input.group() != nullptr) {
+    if (const std::optional<uint32_t> stored = input.group()->checksum(input.row())) return *stored;
+  }
+  return column::DocumentChecksum(input.StoredDocument());
 }
 
 }  // namespace underway::store

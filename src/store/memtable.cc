@@ -1,5 +1,6 @@
 #include "store/memtable.h"
 
+#include <absl/cleanup/cleanup.h>
 #include <rocksdb/memtablerep.h>
 
 #include <utility>
@@ -13,6 +14,8 @@ namespace {
 
 using rocksdb::MemTableRep;
 using rocksdb::Slice;
+
+thread_local std::vector<const EntryTree*>* opened = nullptr;
 
 VersionedKey Sought(const Slice& internal_key, const char* entry) {
   return entry != nullptr ? VersionedKey::FromEntry(entry)
@@ -92,7 +95,10 @@ class TreeMemtable : public MemTableRep {
   Iterator* GetDynamicPrefixIterator(rocksdb::Arena* arena) override {
     return lent_ != nullptr ? lent_ : GetIterator(arena);
   }
-  Iterator* GetIterator(rocksdb::Arena* /*arena*/) override { return new HeapIterator(tree_); }
+  Iterator* GetIterator(rocksdb::Arena* /*arena*/) override {
+    if (opened != nullptr) opened->push_back(&tree_);
+    return new HeapIterator(tree_);
+  }
 
   uint64_t ApproximateNumEntries(const Slice& begin, const Slice& end) override {
     const uint64_t before = tree_.EstimateEntriesBefore(Sought(begin, nullptr));
@@ -121,6 +127,14 @@ class Factory : public rocksdb::MemTableRepFactory {
 };
 
 }  // namespace
+
+std::vector<const EntryTree*> OpenedMemtables(const std::function<void()>& make_iterator) {
+  std::vector<const EntryTree*> trees;
+  opened = &trees;
+  const absl::Cleanup stop = [] { opened = nullptr; };
+  make_iterator();
+  return trees;
+}
 
 std::shared_ptr<rocksdb::MemTableRepFactory> NewMemtableFactory() {
   return std::make_shared<Factory>();

@@ -21,6 +21,7 @@ class Postponer {
     if (jobs_++ == 0) bytes_left_ = static_cast<int64_t>(kMemtables * flush_bytes_);
   }
   void EndJob() { --jobs_; }
+  bool has_jobs() const { return jobs_ > 0; }
   void Flushing(uint64_t bytes) { bytes_left_ -= static_cast<int64_t>(bytes); }
 
   // While one exists, nothing waits.

@@ -146,6 +146,7 @@ class Snapshot {
   friend class Batch;
   friend class CollectionView;
   friend class Cursor;
+  friend class DocumentSource;
   friend class Layer;
   friend class Reclaimer;
   friend class Step;

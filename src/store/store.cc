@@ -7,6 +7,7 @@
 #include <mutex>
 
 #include "base/logging.h"
+#include "store/column_upkeep.h"
 #include "store/database.h"
 #include "store/directory.h"
 #include "store/gate.h"
@@ -84,6 +85,7 @@ struct Store::State {
 
   std::optional<Reclaimer> reclaimer;
   std::optional<Settler> settler;
+  std::jthread column_upkeep;
 };
 
 Store::Store(const Options& options) : state_(std::make_unique<State>(options)) {
@@ -95,9 +97,11 @@ Store::Store(const Options& options) : state_(std::make_unique<State>(options)) 
   if (found == 0) WriteMarker(s.tuning.env, s.directory, s.generation);
   s.settler.emplace(*this, options.settle_pause);
   s.reclaimer.emplace(*this).Observe(*s.current);
+  s.column_upkeep = KeepColumns([this] { return database(); }, options.columns.upkeep_interval);
 }
 
 Store::~Store() {
+  state_->column_upkeep = {};
   state_->reclaimer->Stop();
   try {
     Barrier();
@@ -292,6 +296,7 @@ Statistics Store::statistics() const {
       .table_bytes = source->Property(Properties::kLiveSstFilesSize),
       .pending_compaction_bytes = source->Property(Properties::kEstimatePendingCompactionBytes),
       .writes_slowed = WritesAreSlowed(source->db()),
+      .columns = source->columns().coverage(),
   };
 }
 

@@ -17,6 +17,7 @@
 
 #include "base/error.h"
 #include "base/types.h"
+#include "store/column_options.h"
 #include "store/files.h"
 #include "store/snapshot.h"
 #include "store/step.h"
@@ -33,6 +34,7 @@ struct Options {
   // Called, on any thread and perhaps often, when the store stops or a read meets a damaged table.
   // It must not call the store. A damaged side buffer is left to its job.
   std::function<void(const Error&)> on_fault = [](const Error&) {};
+  ColumnOptions columns;
 };
 
 struct Statistics {
@@ -42,6 +44,7 @@ struct Statistics {
   uint64_t table_bytes = 0;
   uint64_t pending_compaction_bytes = 0;
   bool writes_slowed = false;  // Compaction is behind.
+  ColumnCoverage columns;
 };
 
 // What to report when a change finds the store inconsistent though no read met a damaged file. The

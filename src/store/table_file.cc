@@ -103,10 +103,8 @@ TableFile::TableFile(rocksdb::FileSystem& files, std::string path, uint64_t size
   ReadBlock(index, partitioned_ ? top_ : index_);
 
   valid_ = NextDataBlock(begin);
-  if (!valid_) return;
-  do {
-    Next();
-  } while (valid_ && key() < begin);
+  if (valid_) Next();
+  SkipTo(begin);
 }
 
 TableFile::~TableFile() = default;
@@ -149,17 +147,21 @@ void TableFile::ReadBlock(Handle handle, Block& block) {
 void TableFile::ReadData(Handle handle) {
   const uint64_t bytes = handle.size + sst::kTrailerBytes;
   if (handle.offset < window_offset_ || handle.offset + bytes > window_offset_ + window_.size()) {
-    // Not before the second window: many scans need only a little of a file.
+    // The window grows only while reads follow each other: some need a block here and there.
+    const bool follows = handle.offset < window_offset_ + window_.size() + kWindowBytes / 2;
     const uint64_t ahead = BurstBytes();
-    if (!window_.empty() && ahead > kWindowBytes && handle.offset + ahead / 2 > prefetched_) {
+    const uint64_t grown = follows ? std::min({2 * window_.size(), kWindowBytes, ahead}) : 0;
+    if (follows && window_.size() >= kWindowBytes && ahead > kWindowBytes &&
+        handle.offset + ahead / 2 > prefetched_) {
       const uint64_t from = std::max(prefetched_, handle.offset);
       prefetched_ = handle.offset + ahead;
       file_->Prefetch(from, prefetched_ - from, {}, nullptr).PermitUncheckedError();
     }
     window_offset_ = handle.offset;
-    const uint64_t wanted = std::max(bytes, std::min({kWindowBytes, ahead, size_ - handle.offset}));
+    const uint64_t wanted = std::max(bytes, std::min(grown, size_ - handle.offset));
     window_ = Read({handle.offset, wanted}, window_buffer_);
   }
+  offset_ = handle.offset;
   Unpack(handle, window_.substr(handle.offset - window_offset_), data_, /*borrow=*/true);
 }
 
@@ -190,10 +192,14 @@ void TableFile::ReadProperties(Handle directory) {
 }
 
 // An index entry's key is at or above every key of its block.
+std::string_view TableFile::LastKey(const Block& index) const {
+  return index.key().substr(0, index.key().size() - index_tag_bytes_);
+}
+
 std::optional<TableFile::Handle> TableFile::Find(Block& index, std::string_view begin) const {
   while (!index.done()) {
     const Handle handle = index.NextHandle();
-    if (index.key().substr(0, index.key().size() - index_tag_bytes_) >= begin) return handle;
+    if (LastKey(index) >= begin) return handle;
   }
   return std::nullopt;
 }
@@ -208,6 +214,14 @@ bool TableFile::NextDataBlock(std::string_view begin) {
     if (!partition) return false;
     ReadBlock(*partition, index_);
   }
+}
+
+void TableFile::SkipTo(std::string_view key) {
+  if (valid_ && LastKey(index_) < key) {
+    valid_ = NextDataBlock(key);
+    if (valid_) Next();
+  }
+  while (valid_ && this->key() < key) Next();
 }
 
 void TableFile::Next() {

@@ -30,6 +30,8 @@ class TableFile {
   // Versions of one key come newest first.
   bool valid() const { return valid_; }
   void Next();
+  // To the first key at or after `key`, unless it is already past that.
+  void SkipTo(std::string_view key);
   std::string_view key() const {
     return data_.key().substr(0, data_.key().size() - sst::kTagBytes);
   }
@@ -37,6 +39,10 @@ class TableFile {
   size_t shared() const { return shared_; }
   std::string_view value() const { return value_; }
   bool deleted() const { return deleted_; }
+  // 0 in a table that was ingested.
+  uint64_t sequence() const { return sst::SequenceOf(Load<uint64_t>(key().end())); }
+  // Of the block that holds the key.
+  uint64_t offset() const { return offset_; }
 
  private:
   using Handle = sst::Handle;
@@ -71,6 +77,7 @@ class TableFile {
   void ReadBlock(Handle handle, Block& block);
   void ReadData(Handle handle);
   void ReadProperties(Handle directory);
+  std::string_view LastKey(const Block& index) const;
   std::optional<Handle> Find(Block& index, std::string_view begin) const;
   bool NextDataBlock(std::string_view begin);
 
@@ -85,6 +92,7 @@ class TableFile {
   std::string_view window_;  // Data blocks read ahead, from `window_offset_`.
   uint64_t window_offset_ = 0;
   uint64_t prefetched_ = 0;
+  uint64_t offset_ = 0;
   bool valid_ = true;
   size_t shared_ = 0;
   bool deleted_ = false;

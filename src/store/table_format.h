@@ -30,6 +30,8 @@ inline constexpr size_t kTagBytes = 8;
 inline constexpr char kDeletion = 0;
 inline constexpr char kValue = 1;
 inline constexpr char kSingleDeletion = 7;
+inline char KindOf(uint64_t tag) { return static_cast<char>(tag); }
+inline uint64_t SequenceOf(uint64_t tag) { return tag >> 8; }
 
 inline constexpr std::string_view kPropertiesBlock = "rocksdb.properties";
 inline constexpr std::string_view kIndexTypeProperty = "rocksdb.block.based.table.index.type";

@@ -15,6 +15,7 @@
 #include "base/pool.h"
 #include "store/block_ends.h"
 #include "store/cache_keeper.h"
+#include "store/column_collector.h"
 #include "store/courteous.h"
 #include "store/filter_choice.h"
 #include "store/gentle_files.h"
@@ -119,7 +120,8 @@ Tuning::Tuning(const Options& options)
       value_cache_bytes(options.cache_bytes != 0
                             ? least_value_bytes
                             : MostValueBytes(least_value_bytes, Memory::Read().total_bytes)),
-      flush_bytes(std::clamp(CacheBytes(options) / 4, 4 * kMiB, 256 * kMiB)) {}
+      flush_bytes(std::clamp(CacheBytes(options) / 4, 4 * kMiB, 256 * kMiB)),
+      columns(options.columns) {}
 
 rocksdb::DBOptions Tuning::ForDatabase() const {
   rocksdb::DBOptions options;
@@ -195,6 +197,7 @@ rocksdb::ColumnFamilyOptions Tuning::ForFamily(Family family) const {
     // halve the bytes rewritten, and filters keep the extra tables cheap for reads.
     options.level0_file_num_compaction_trigger = 12;
     options.max_bytes_for_level_base = std::max(options.max_bytes_for_level_base, 8 * flush_bytes);
+    options.table_properties_collector_factories.push_back(NewColumnCollectors());
   }
   options.level0_slowdown_writes_trigger = 40;
   options.level0_stop_writes_trigger = 80;

@@ -10,6 +10,7 @@
 #include <memory>
 
 #include "base/error.h"
+#include "store/column_options.h"
 #include "store/layout.h"
 
 namespace underway::store {
@@ -30,6 +31,7 @@ struct Tuning {
   uint64_t least_value_bytes;
   uint64_t value_cache_bytes;  // If more than the least, only while the machine has room.
   uint64_t flush_bytes;        // Written to all memtables together before they are flushed.
+  ColumnOptions columns;
 };
 
 const char* FamilyName(Family family);

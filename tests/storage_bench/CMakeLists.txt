@@ -1,7 +1,8 @@
 # Measurements, not tests: see docs/storage-performance.md and docs/capacity.md.
 add_executable(storage_bench EXCLUDE_FROM_ALL main.cc)
 add_executable(tables_bench EXCLUDE_FROM_ALL many_tables.cc)
-foreach(bench storage_bench tables_bench)
+add_executable(columns_bench EXCLUDE_FROM_ALL columns.cc shapes.cc)
+foreach(bench storage_bench tables_bench columns_bench)
   target_link_libraries(${bench} support uw_apply uw_bench)
   if(NOT SANITIZE)
     target_link_libraries(${bench} "$<LINK_LIBRARY:WHOLE_ARCHIVE,${LIB_jemalloc}>")

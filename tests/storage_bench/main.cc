@@ -8,11 +8,15 @@
 
 #include "bench/invoices.h"
 #include "bson/key.h"
+#include "meter.h"
 #include "support/applied_store.h"
 #include "support/temp_dir.h"
 
 namespace underway {
 namespace {
+
+using test::CpuSeconds;
+using test::IoCount;
 
 constexpr const char* kNs = "bench.invoices";
 constexpr uint64_t kSessions = 1000;
@@ -27,21 +31,6 @@ struct Settings {
   size_t barrier_every = 0;
   double seconds = 2;
 };
-
-double CpuSeconds(clockid_t clock) {
-  timespec now{};
-  clock_gettime(clock, &now);
-  return static_cast<double>(now.tv_sec) + static_cast<double>(now.tv_nsec) / 1e9;
-}
-
-// A line of /proc/self/io, such as the bytes fetched from the disk.
-double IoCount(std::string_view name) {
-  std::ifstream file("/proc/self/io");
-  std::string label;
-  double count = 0;
-  while (file >> label >> count && label != name) continue;
-  return count;
-}
 
 // Prints what was used since its creation, for each of `count` operations.
 class Meter {
@@ -82,9 +71,11 @@ class Bench {
     Repeat("firm's total", [&](const auto& c) { Total(c); });
     Scan();
     DropCaches();
-    Repeat("cold _id", [&](const auto& c) { FindOne(c, 1 + random_.Below(Count())); }, 2000);
+    Repeat(
+        "cold _id", [&](const auto& c) { FindOne(c, 1 + random_.Below(Count())); }, 2000);
     DropCaches();
-    Repeat("cold firm's total", [&](const auto& c) { Total(c); }, 10);
+    Repeat(
+        "cold firm's total", [&](const auto& c) { Total(c); }, 10);
     DeleteOldest(Count() / 10);
     Repeat("first, after deletes", [](const auto& c) { CHECK(c.ScanDocuments().Valid()); });
   }

@@ -1,0 +1,164 @@
+#include "column/column.h"
+
+#include <bit>
+#include <span>
+
+#include "column/format.h"
+#include "column/packing.h"
+
+namespace underway::column {
+namespace {
+
+using bson::Type;
+
+// A list of integers that is used up from the front.
+class Integers {
+ public:
+  explicit Integers(Reader& in) : all_(TakeIntegers(in)) {}
+
+  size_t size() const { return all_.size(); }
+  int64_t Next() { return *Take(1); }
+  const int64_t* Take(size_t count) {
+    if (count > all_.size() - taken_) Damaged();
+    taken_ += count;
+    return all_.data() + taken_ - count;
+  }
+
+ private:
+  std::vector<int64_t> all_;
+  size_t taken_ = 0;
+};
+
+// Turns the lists that ColumnWriter::Encode wrote after its runs back into BSON values.
+class Decoder {
+ public:
+  Decoder(Reader& in, Column& column)
+      : column_(column),
+        numbers_(in),
+        wide_(in),
+        sizes_(in),
+        text_(TakeCompressed(in)),
+        choices_(in),
+        unread_(text_) {
+    constexpr size_t kFramingBytes = 5;
+    column.bytes.reserve((numbers_.size() + wide_.size()) * sizeof(int64_t) + text_.size() +
+                         sizes_.size() * kFramingBytes + 1);
+    if (choices_.size() == 0) return;
+    dictionary_.resize(sizes_.size());
+    for (Entry& entry : dictionary_) entry.stored = unread_.Take(sizes_.Next());
+  }
+
+  // `like` has the type and the rank of the run.
+  void Fill(std::span<Slot> run, Slot like) {
+    switch (static_cast<int>(like.type)) {
+      case static_cast<int>(Type::kDocument):
+        for (Slot& slot : run) slot = {column_.documents++, like.rank, like.type};
+        return;
+      case static_cast<int>(Type::kArray):
+        for (Slot& slot : run) {
+          slot = {column_.elements, like.rank, like.type, static_cast<uint8_t>(numbers_.Next())};
+          column_.elements += slot.size;
+        }
+        return;
+      case static_cast<int>(Type::kBool):
+        return FillFixed(run, like, numbers_, [](int64_t n) { return static_cast<char>(n); });
+      case static_cast<int>(Type::kInt32):
+        return FillFixed(run, like, numbers_, [](int64_t n) { return static_cast<int32_t>(n); });
+      case static_cast<int>(Type::kInt64):
+      case static_cast<int>(Type::kDate):
+      case static_cast<int>(Type::kTimestamp):
+        return FillFixed(run, like, numbers_, std::identity());
+      case static_cast<int>(Type::kDouble):
+        return FillFixed(run, like, wide_, std::identity());
+      case static_cast<int>(kHundredths):
+        like.type = Type::kDouble;
+        return FillFixed(run, like, numbers_, FromHundredths);
+      case static_cast<int>(Type::kDecimal):
+        return FillFixed(run, like, numbers_, [&](int64_t low) {
+          return std::array{low, wide_.Next()};
+        });
+      case static_cast<int>(kUnfit):
+      case static_cast<int>(Type::kNull):
+      case static_cast<int>(Type::kUndefined):
+      case static_cast<int>(Type::kMinKey):
+      case static_cast<int>(Type::kMaxKey):
+        std::ranges::fill(run, like);
+        return;
+      default:
+        return FillBytes(run, like);
+    }
+  }
+
+ private:
+  struct Entry {
+    std::string_view stored;
+    Slot made;  // As the type that last chose it.
+  };
+
+  void FillFixed(std::span<Slot> run, Slot like, Integers& from, const auto& convert) {
+    const int64_t* number = from.Take(run.size());
+    like.at = column_.bytes.size();
+    like.size = sizeof(convert(*number));
+    column_.bytes.resize(like.at + run.size() * like.size);
+    char* bytes = column_.bytes.data();
+    for (Slot& slot : run) {
+      StoreAt(bytes + like.at, convert(*number++));
+      slot = like;
+      like.at += like.size;
+    }
+  }
+
+  void FillBytes(std::span<Slot> run, Slot like) {
+    if (dictionary_.empty()) {
+      for (Slot& slot : run) slot = Make(like, unread_.Take(sizes_.Next()));
+      return;
+    }
+    for (Slot& slot : run) {
+      const uint64_t choice = choices_.Next();
+      if (choice >= dictionary_.size()) Damaged();
+      Entry& entry = dictionary_[choice];
+      if (entry.made.type != like.type) entry.made = Make(like, entry.stored);
+      slot = {entry.made.at, like.rank, like.type, entry.made.size};
+    }
+  }
+
+  Slot Make(Slot like, std::string_view stored) {
+    ByteBuffer& bytes = column_.bytes;
+    const size_t at = bytes.size();
+    if (like.type == Type::kString) PutFixed<uint32_t>(bytes, stored.size() + 1);
+    if (like.type == Type::kBinary) PutFixed<uint32_t>(bytes, stored.size() - 1);
+    bytes.append(stored);
+    if (like.type == Type::kString) bytes.push_back('\0');
+    return {static_cast<uint32_t>(at), like.rank, like.type,
+            static_cast<uint8_t>(bytes.size() - at)};
+  }
+
+  Column& column_;
+  Integers numbers_, wide_, sizes_;
+  const std::string text_;
+  Integers choices_;
+  Reader unread_;
+  std::vector<Entry> dictionary_;
+};
+
+}  // namespace
+
+Column::Column(std::string_view stored, size_t slot_count) : slots(slot_count) {
+  Reader in(stored);
+  Integers gaps(in);
+  Integers types(in);
+  Integers ranks(in);
+  Integers lengths(in);
+  Decoder decoder(in, *this);
+  std::span<Slot> rest(slots);
+  for (size_t run = 0; run < gaps.size(); ++run) {
+    const uint64_t gap = gaps.Next();
+    const uint64_t length = lengths.Next();
+    if (gap > rest.size() || length > rest.size() - gap) Damaged();
+    decoder.Fill(rest.subspan(gap, length), {.rank = static_cast<uint16_t>(ranks.Next()),
+                                             .type = static_cast<Type>(types.Next())});
+    rest = rest.subspan(gap + length);
+  }
+}
+
+}  // namespace underway::column

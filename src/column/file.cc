@@ -1,0 +1,168 @@
+#include "column/file.h"
+
+#include <algorithm>
+#include <array>
+
+#include "column/packing.h"
+
+namespace underway::column {
+namespace {
+
+// A column as the directory lists it.
+struct Entry {
+  explicit Entry(Reader& in) : name(in.Bytes()), extent(Extent::Take(in)) {
+    for (uint64_t count = in.Varint(); count > 0; --count) children.emplace_back(in);
+  }
+
+  std::string_view name;
+  Extent extent;
+  std::vector<Entry> children;
+};
+
+// What is left of each path that has led to a column. If nothing is, it wants all that lies below.
+using Wants = std::vector<std::span<const std::string>>;
+
+bool IsNumber(std::string_view part) {
+  return part.find_first_not_of("0123456789") == std::string_view::npos;
+}
+
+Wants WantsOfChild(const Wants& wants, std::string_view name) {
+  Wants below;
+  for (const auto& rest : wants) {
+    if (rest.empty()) return {rest};
+    if (name == kElementsName) below.push_back(rest);
+    if (name == kElementsName ? IsNumber(rest[0]) : name == rest[0])
+      below.push_back(rest.subspan(1));
+  }
+  return below;
+}
+
+// The columns to read at and below one entry.
+struct Plan {
+  const Entry* entry;
+  std::vector<Plan> children;
+  const Entry* others = nullptr;  // If it can hold a field that is wanted.
+  std::vector<uint16_t> sought;   // The hashes of those. None stands for every field.
+};
+
+Plan MakePlan(const Entry& entry, const Wants& wants) {
+  Plan plan{&entry};
+  for (const Entry& child : entry.children) {
+    if (child.name == kOthersName) {
+      plan.others = &child;
+    } else if (const Wants below = WantsOfChild(wants, child.name); !below.empty()) {
+      plan.children.push_back(MakePlan(child, below));
+    }
+  }
+  if (plan.others == nullptr || std::ranges::any_of(wants, &Wants::value_type::empty)) return plan;
+  for (const auto& rest : wants) {
+    if (std::ranges::count(entry.children, rest[0], &Entry::name) == 0) {
+      plan.sought.push_back(NameHash(rest[0]));
+    }
+  }
+  if (plan.sought.empty()) plan.others = nullptr;
+  return plan;
+}
+
+void ListExtents(const Plan& plan, std::vector<Extent>& out) {
+  out.push_back(plan.entry->extent);
+  if (plan.others != nullptr) out.push_back(plan.others->extent);
+  for (const Plan& child : plan.children) ListExtents(child, out);
+}
+
+bool MayHold(const Column& others, Slot slot, std::span<const uint16_t> sought) {
+  if (slot.type == bson::Type::kMissing) return false;
+  if (slot.type == kUnfit || sought.empty()) return true;
+  for (Reader hashes(others.scalar(slot).AsBinary()); !hashes.done();) {
+    if (std::ranges::count(sought, hashes.Fixed<uint16_t>()) != 0) return true;
+  }
+  return false;
+}
+
+Group::Node Decode(const Plan& plan, size_t slots, const auto& read) {
+  Group::Node node{std::string(plan.entry->name), Column(read(plan.entry->extent), slots)};
+  for (const Plan& child : plan.children) {
+    if (child.entry->name == kElementsName) {
+      node.elements = std::make_unique<Group::Node>(Decode(child, node.column.elements, read));
+    } else {
+      node.fields.push_back(Decode(child, node.column.documents, read));
+    }
+  }
+  if (node.column.elements != 0 && !node.elements) Damaged();
+  if (plan.others != nullptr) {
+    const Column others(read(plan.others->extent), node.column.documents);
+    for (Slot& slot : node.column.slots) {
+      if (slot.type == bson::Type::kDocument &&
+          MayHold(others, others.slots[slot.at], plan.sought)) {
+        slot.type = kUnfit;
+      }
+    }
+  }
+  return node;
+}
+
+}  // namespace
+
+File::File(std::unique_ptr<const Input> input, uint64_t identity) : input_(std::move(input)) {
+  if (input_->size() < kTrailerBytes) Damaged();
+  const uint64_t end = input_->size() - kTrailerBytes;
+  std::array<char, kTrailerBytes> bytes;
+  input_->Read(end, kTrailerBytes, bytes.data());
+  Reader trailer({bytes.data(), bytes.size()});
+  const auto size = trailer.Fixed<uint64_t>();
+  const auto checksum = trailer.Fixed<uint64_t>();
+  if (trailer.rest() != kMagic) Damaged();
+  for (Reader index(Read({end - size, size, checksum}, index_, identity)); !index.done();) {
+    first_keys_.push_back(index.Bytes());
+    directories_.push_back(Extent::Take(index));
+  }
+}
+
+std::string_view File::Read(const Extent& extent, std::string& buffer, uint64_t seed) const {
+  if (extent.offset > input_->size() || extent.size > input_->size() - extent.offset) Damaged();
+  input_->Read(extent.offset, extent.size, Room(buffer, extent.size + kPaddingBytes));
+  const std::string_view bytes(buffer.data(), extent.size);
+  if (Checksum(bytes, seed) != extent.checksum) Damaged();
+  return bytes;
+}
+
+size_t File::Find(std::string_view key) const {
+  return std::max<ptrdiff_t>(std::ranges::upper_bound(first_keys_, key) - first_keys_.begin(), 1) -
+         1;
+}
+
+std::unique_ptr<const Group> File::Load(size_t group, const Paths& paths) const {
+  CHECK(!paths.whole());
+  if (directories_[group].size == 0) return nullptr;
+  std::string directory;
+  Reader in(Read(directories_[group], directory));
+  const Extent keys_extent = Extent::Take(in);
+  const Entry root(in);
+
+  const std::array checksum{std::string(kChecksumName)};
+  Wants wants;
+  for (size_t i = 0; i < paths.size(); ++i) {
+    // Such a part names no field, and must not be taken for the name of another kind of column.
+    const auto odd = [](const std::string& part) { return part.find('\0') != std::string::npos; };
+    if (std::ranges::any_of(paths[i], odd)) return nullptr;
+    wants.emplace_back(paths[i]);
+  }
+  if (paths.checksums()) wants.emplace_back(checksum);
+  const Plan plan = MakePlan(root, wants);
+  std::vector<Extent> extents{keys_extent};
+  ListExtents(plan, extents);
+  if (std::ranges::count(extents, 0, &Extent::size) != 0) return nullptr;
+
+  // A cold disk then has all of these in flight at once, and the next directory as well.
+  if (group + 1 < groups()) extents.push_back(directories_[group + 1]);
+  for (const Extent& extent : extents) {
+    if (extent.size != 0) input_->Prefetch(extent.offset, extent.size);
+  }
+  std::string buffer;
+  const auto read = [&](const Extent& extent) { return Read(extent, buffer); };
+  Keys keys(read(keys_extent));
+  Group::Node tree = Decode(plan, keys.size(), read);
+  return std::make_unique<Group>(std::move(keys), std::move(tree), paths);
+}
+
+}  // namespace underway::column

@@ -1,0 +1,168 @@
+#include "column/writer.h"
+
+#include <algorithm>
+#include <vector>
+
+#include "column/format.h"
+#include "column/tree.h"
+
+namespace underway::column {
+namespace {
+
+constexpr uint64_t kMaxGroupBytes = 8 << 20;  // In memory.
+// A tree's first group records every path, so it is short. The groups after it skip what did not
+// fit, which saves most of the work. Shapes drift, so a tree does not last.
+constexpr uint32_t kFirstGroupDivisor = 8;
+constexpr uint32_t kGroupsPerTree = 32;
+constexpr uint64_t kTableBlockBytes = 8 << 10;  // A row's place in the table is known to this.
+constexpr uint64_t kEntryBytes = 16;            // In the directory, besides the name.
+
+// A column of the group that is being written.
+struct Candidate {
+  Tree::Node* node;
+  size_t parent;  // The root is its own.
+  size_t children = 0;
+  std::string stored;  // Empty if it cannot be kept.
+  bool kept = false;
+  Extent extent;
+
+  // Low for the columns that are cheap and most likely to be asked for. A sparse one counts as if
+  // every row had it.
+  double Cost(uint32_t rows) const {
+    const double uses = std::max(node->uses, 1U);
+    const double value_bytes = static_cast<double>(node->column.value_bytes()) / uses;
+    return static_cast<double>(stored.size()) / std::min<double>(uses, rows) * (1 + value_bytes);
+  }
+};
+
+// Parents come before their children.
+void List(Tree::Node& node, size_t parent, std::vector<Candidate>& out) {
+  const size_t own = out.size();
+  out.push_back({&node, parent});
+  // Fetching that many documents one by one is no faster than reading them all.
+  if (node.column.unfit() > node.uses / 2) node.skipped = true;
+  if (node.skipped || node.repeated) return;
+  out[own].stored = node.column.Encode();
+  for (auto& [name, child] : node.children) {
+    if (child->uses == 0) continue;
+    ++out[own].children;
+    List(*child, own, out);
+  }
+}
+
+void Choose(std::vector<Candidate>& all, uint32_t rows, uint64_t spent, uint64_t budget) {
+  std::vector<std::pair<double, size_t>> order;
+  for (size_t i = 0; i < all.size(); ++i) {
+    spent += kEntryBytes + all[i].node->name.size();
+    if (!all[i].stored.empty()) order.emplace_back(all[i].Cost(rows), i);
+  }
+  // Ties go by name, so that the tables of a collection tend to keep the same columns.
+  std::ranges::sort(order, {}, [&](const auto& entry) {
+    return std::tie(entry.first, all[entry.second].node->name);
+  });
+  for (const auto& [cost, chosen] : order) {
+    std::vector<size_t> chain;  // It needs its ancestors.
+    uint64_t bytes = 0;
+    for (size_t i = chosen; !all[i].kept; i = all[i].parent) {
+      chain.push_back(i);
+      bytes += all[i].stored.size();
+      if (i == 0) break;
+    }
+    if (spent + bytes > budget) continue;
+    spent += bytes;
+    for (const size_t i : chain) all[i].kept = true;
+  }
+}
+
+}  // namespace
+
+Writer::Writer(std::function<void(std::string_view)> append, Limits limits)
+    : append_(std::move(append)), limits_(limits) {}
+
+Writer::~Writer() = default;
+
+void Writer::Add(std::string_view key, std::optional<bson::View> document, uint64_t table_bytes) {
+  if (rows_ != 0 &&
+      (new_collection_ || rows_ == most_rows_ || key_bytes_ + tree_->bytes() > kMaxGroupBytes)) {
+    EndGroup(table_bytes);
+  }
+  if (rows_ == 0) {
+    table_start_ = table_bytes;
+    StartGroup(key);
+  }
+  keys_.Add(key);
+  key_bytes_ += key.size();
+  if (document) tree_->Add(rows_, *document);
+  ++rows_;
+}
+
+void Writer::StartGroup(std::string_view key) {
+  PutBytes(index_, key);
+  most_rows_ = limits_.group_rows;
+  if (std::exchange(new_collection_, false) || ++groups_of_tree_ == kGroupsPerTree) {
+    tree_ = std::make_unique<Tree>();
+    groups_of_tree_ = 0;
+    most_rows_ = std::max(most_rows_ / kFirstGroupDivisor, 1U);
+  }
+}
+
+void Writer::EndGroup(uint64_t table_bytes) {
+  WriteGroup(std::max(table_bytes, table_start_) - table_start_).Put(index_);
+  tree_->NextGroup(rows_);
+  keys_ = {};
+  key_bytes_ = rows_ = 0;
+}
+
+// Returns where its directory is.
+Extent Writer::WriteGroup(uint64_t table_bytes) {
+  if (tree_->root().skipped) return {};
+  const std::string keys = keys_.Encode();
+  std::vector<Candidate> all;
+  List(tree_->root(), 0, all);
+  const double budget =
+      static_cast<double>(table_bytes + kTableBlockBytes / 2) * limits_.table_share;
+  Choose(all, rows_, keys.size(), static_cast<uint64_t>(budget));
+  // A group that is tiny, or mostly tombstones, says little about the next one.
+  if (table_bytes >= 4 * kTableBlockBytes && tree_->root().uses > rows_ / 2) {
+    for (const Candidate& column : all) {
+      if (!column.stored.empty()) column.node->skipped = !column.kept;
+    }
+  }
+  if (!all[0].kept) return {};
+
+  std::string bytes;
+  const auto place = [&](std::string_view part) {
+    bytes.append(part);
+    return Extent{file_bytes_ + bytes.size() - part.size(), part.size(), Checksum(part)};
+  };
+  // The smallest lie last, in the pages that every scan reads for the keys and the directory.
+  std::vector<Candidate*> by_size;
+  for (Candidate& column : all) {
+    if (column.kept) by_size.push_back(&column);
+  }
+  std::ranges::sort(by_size, std::greater(), [](const Candidate* c) { return c->stored.size(); });
+  for (Candidate* column : by_size) column->extent = place(column->stored);
+
+  std::string directory;
+  place(keys).Put(directory);
+  for (const Candidate& column : all) {
+    PutBytes(directory, column.node->name);
+    column.extent.Put(directory);
+    PutVarint(directory, column.children);
+  }
+  const Extent extent = place(directory);
+  append_(bytes);
+  file_bytes_ += bytes.size();
+  return extent;
+}
+
+void Writer::Finish(uint64_t identity, uint64_t table_bytes) {
+  if (rows_ != 0) EndGroup(table_bytes);
+  const uint64_t size = index_.size();
+  const uint64_t checksum = Checksum(index_, identity);
+  PutFixed(index_, size);
+  PutFixed(index_, checksum);
+  append_(index_.append(kMagic));
+}
+
+}  // namespace underway::column

@@ -1,0 +1,167 @@
+#include "store/column_files.h"
+
+#include <rocksdb/env.h>
+
+#include "base/logging.h"
+#include "base/metrics.h"
+#include "store/directory.h"
+#include "store/rocks.h"
+
+namespace underway::store {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr const char* kDirectory = "columns";
+constexpr const char* kExtension = ".col";
+constexpr const char* kTableExtension = ".sst";
+// It covers a table's properties, which hold a random number of its writer's and the table's own.
+constexpr uint64_t kIdentityBytes = 4096;
+
+metrics::Counter discarded("underway_column_files_discarded_total",
+                           "Column files that were found missing or damaged.");
+
+class FileInput : public column::Input {
+ public:
+  FileInput(const Files& files, std::string_view name) : reader_(files, name) {}
+
+  uint64_t size() const override { return reader_.size(); }
+  void Read(uint64_t offset, size_t size, char* out) const override {
+    reader_.Read(offset, size, out);
+  }
+  void Prefetch(uint64_t offset, size_t size) const override { reader_.Prefetch(offset, size); }
+
+ private:
+  const FileReader reader_;
+};
+
+}  // namespace
+
+ColumnFiles::ColumnFiles(rocksdb::Env& env, const fs::path& directory, ColumnOptions options)
+    : env_(env), options_(options), tables_(env, directory), files_(env, directory / kDirectory) {
+  for (const std::string& name : ListDirectory(env, directory / kDirectory)) {
+    if (!name.ends_with(kExtension)) RemoveFile(name);
+  }
+}
+
+void ColumnFiles::RemoveOrphans() {
+  for (const std::string& name : files_.List()) {
+    if (name.ends_with(kExtension) && !Exists(fs::path(name).stem())) RemoveFile(name);
+  }
+}
+
+fs::path ColumnFiles::TablePath(const Table& table) const {
+  return tables_.Path(table.name + kTableExtension);
+}
+
+bool ColumnFiles::Exists(const std::string& table) const {
+  return !env_.FileExists(TablePath({table})).IsNotFound();
+}
+
+uint64_t ColumnFiles::Identity(const fs::path& table) const {
+  const FileReader reader(tables_, fs::absolute(table).native());
+  std::string tail(std::min(reader.size(), kIdentityBytes), '\0');
+  reader.Read(reader.size() - tail.size(), tail.size(), tail.data());
+  return Checksum(tail, reader.size());
+}
+
+void ColumnFiles::RemoveFile(const std::string& name) {
+  try {
+    files_.Remove(name);
+  } catch (const Error& error) {
+    LogWarning("a column file stays until the next start: {}", error.what());
+  }
+}
+
+bool ColumnFiles::IsCovered(const std::string& table) const {
+  const std::lock_guard lock(mutex_);
+  const auto known = known_.find(table);
+  return known != known_.end() && known->second.column_bytes != 0;
+}
+
+void ColumnFiles::SetColumnBytes(const std::string& table, uint64_t bytes) {
+  const std::lock_guard lock(mutex_);
+  if (const auto known = known_.find(table); known != known_.end())
+    known->second.column_bytes = bytes;
+}
+
+void ColumnFiles::Add(const Table& table, const std::optional<std::string>& written) {
+  if (!IsWorthwhile(table)) return;
+  Known known{table.bytes};
+  if (written) {
+    // If a crash undoes the new name, the next start removes the file.
+    const fs::path path = files_.Path(table.name + kExtension);
+    if (env_.RenameFile(files_.Path(*written), path).ok()) {
+      env_.GetFileSize(path, &known.column_bytes).PermitUncheckedError();
+    }
+  }
+  {
+    const std::lock_guard lock(mutex_);
+    known_[table.name] = known;
+  }
+  if (!Exists(table.name)) Remove(table.name);  // A compaction was quicker.
+}
+
+void ColumnFiles::Remove(const std::string& table) {
+  {
+    const std::lock_guard lock(mutex_);
+    known_.erase(table);
+  }
+  RemoveFile(table + kExtension);
+}
+
+std::shared_ptr<const column::File> ColumnFiles::Open(const Table& table) {
+  if (!IsWorthwhile(table)) return nullptr;
+  try {
+    auto input = std::make_unique<FileInput>(files_, table.name + kExtension);
+    const uint64_t bytes = input->size();
+    auto file = std::make_shared<column::File>(std::move(input), Identity(TablePath(table)));
+    SetColumnBytes(table.name, bytes);
+    return file;
+  } catch (const Error& error) {
+    Discard(table, error);
+    return nullptr;
+  }
+}
+
+void ColumnFiles::Discard(const Table& table, const Error& cause) {
+  if (!IsCovered(table.name)) return;
+  discarded.Add();
+  LogWarning("the columns of table {} will be written again: {}", table.name, cause.what());
+  // Removed first, or upkeep could find its index sound and count it as covered again.
+  RemoveFile(table.name + kExtension);
+  SetColumnBytes(table.name, 0);
+}
+
+std::vector<ColumnFiles::Table> ColumnFiles::Uncovered() const {
+  const std::lock_guard lock(mutex_);
+  std::vector<Table> tables;
+  for (const auto& [name, known] : known_) {
+    if (known.column_bytes == 0) tables.push_back({name, known.table_bytes});
+  }
+  return tables;
+}
+
+void ColumnFiles::Survey() {
+  std::unique_lock lock(mutex_);
+  const std::map<std::string, Known> tables = known_;
+  lock.unlock();
+  for (const auto& [name, known] : tables) {
+    if (known.column_bytes != 0 && env_.FileExists(files_.Path(name + kExtension)).IsNotFound()) {
+      Discard({name}, {Code::kDataCorruptionDetected, "the file is missing"});
+    }
+  }
+}
+
+ColumnCoverage ColumnFiles::coverage() const {
+  const std::lock_guard lock(mutex_);
+  ColumnCoverage sum;
+  for (const auto& [name, known] : known_) {
+    sum.table_bytes += known.table_bytes;
+    sum.covered_bytes += known.column_bytes != 0 ? known.table_bytes : 0;
+    sum.column_bytes += known.column_bytes;
+  }
+  return sum;
+}
+
+}  // namespace underway::store

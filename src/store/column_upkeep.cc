@@ -1,0 +1,98 @@
+#include "store/column_upkeep.h"
+
+#include <condition_variable>
+
+#include "base/courtesy.h"
+#include "base/logging.h"
+#include "base/pool.h"
+#include "store/column_output.h"
+#include "store/database.h"
+#include "store/table_file.h"
+
+namespace underway::store {
+namespace {
+
+// In intervals.
+constexpr int kSurveyEvery = 10;
+constexpr int kPauseAfterFailure = 60;
+// A column file must never be what fills the disk.
+constexpr uint64_t kLeastFreeBytes = uint64_t{1} << 30;
+
+class Upkeep {
+ public:
+  Upkeep(std::stop_token stop, Clock::duration interval)
+      : stop_(std::move(stop)), interval_(interval) {}
+
+  // False if the store is closing.
+  bool Wait(int intervals) {
+    std::mutex unshared;
+    std::unique_lock lock(unshared);
+    std::condition_variable_any().wait_for(lock, stop_, intervals * interval_,
+                                           [] { return false; });
+    return !stop_.stop_requested();
+  }
+
+  // False if it should not be tried again soon.
+  bool CoverAll(Database& database) {
+    ColumnFiles& columns = database.columns();
+    std::vector<ColumnFiles::Table> tables = columns.Uncovered();
+    std::erase_if(tables, [&](const auto& table) { return columns.Open(table) != nullptr; });
+    bool all = true;
+    for (const ColumnFiles::Table& table : tables) {
+      if (Interrupted(database)) break;
+      try {
+        if (database.files().FreeBytes() < kLeastFreeBytes + table.bytes) return false;
+        all = Cover(database, table) && all;
+      } catch (const Error& error) {
+        if (!columns.Exists(table.name)) continue;  // A compaction has replaced it.
+        LogWarning("table {} has no columns yet: {}", table.name, error.what());
+        all = false;
+      }
+    }
+    return all;
+  }
+
+ private:
+  bool Interrupted(const Database& database) const {
+    return stop_.stop_requested() || database.stopped();
+  }
+
+  bool Cover(Database& database, const ColumnFiles::Table& table) {
+    ColumnFiles& columns = database.columns();
+    ColumnOutput output(columns);
+    const std::string path = columns.TablePath(table);
+    for (TableFile rows(*database.db().GetFileSystem(), path, table.bytes, {}); rows.valid();
+         rows.Next()) {
+      output.Add(rows.key(), rows.deleted() ? std::nullopt : std::optional(rows.value()),
+                 rows.offset());
+      OfferCore();
+      // A job is finished sooner if it has the disk to itself.
+      while (database.postponer().has_jobs() && !Interrupted(database)) Wait(1);
+      if (Interrupted(database)) return true;
+    }
+    if (!columns.Exists(table.name)) return true;
+    output.Finish(path, table.bytes);
+    columns.Add(table, output.written());
+    return output.written().has_value();
+  }
+
+  const std::stop_token stop_;
+  const Clock::duration interval_;
+};
+
+}  // namespace
+
+std::jthread KeepColumns(std::function<std::shared_ptr<Database>()> current,
+                         Clock::duration interval) {
+  return std::jthread([current = std::move(current), interval](std::stop_token stop) {
+    NameThread("columns");
+    Upkeep upkeep(std::move(stop), interval);
+    for (int round = 1, pause = 0; upkeep.Wait(pause); ++round) {
+      const std::shared_ptr<Database> database = current();
+      if (round % kSurveyEvery == 0) database->columns().Survey();
+      pause = upkeep.CoverAll(*database) ? 1 : kPauseAfterFailure;
+    }
+  });
+}
+
+}  // namespace underway::store

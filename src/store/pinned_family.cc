@@ -1,0 +1,57 @@
+#include "store/pinned_family.h"
+
+#include <thread>
+
+#include "store/memtable.h"
+#include "store/rocks.h"
+
+namespace underway::store {
+namespace {
+
+// Changes with each memtable, flush, compaction and ingest, once readers are shown it.
+uint64_t Version(rocksdb::DB& db, rocksdb::ColumnFamilyHandle* family) {
+  uint64_t number = 0;
+  CHECK(db.GetIntProperty(family, rocksdb::DB::Properties::kCurrentSuperVersionNumber, &number));
+  return number;
+}
+
+// Of the tables that readers are shown. For whole tables RocksDB's estimate is exact.
+uint64_t ShownBytes(rocksdb::DB& db, rocksdb::ColumnFamilyHandle* family) {
+  const std::string past_all(kPrefixBytes + 1, '\xff');
+  const rocksdb::Range all({}, past_all);
+  uint64_t bytes = 0;
+  Require(db.GetApproximateSizes(rocksdb::SizeApproximationOptions(), family, &all, 1, &bytes),
+          "estimate a size");
+  return bytes;
+}
+
+}  // namespace
+
+PinnedFamily FamilyPinner::Pin(rocksdb::DB& db, rocksdb::ColumnFamilyHandle* family) {
+  rocksdb::ReadOptions options = BaseReadOptions();
+  options.read_tier = rocksdb::kMemtableTier;
+  for (;; std::this_thread::yield()) {
+    const uint64_t version = Version(db, family);
+    PinnedFamily pinned;
+    // The iterator is never moved. It keeps what readers were shown when it was made.
+    pinned.memtables = OpenedMemtables([&] { pinned.pin.reset(db.NewIterator(options, family)); });
+    CHECK(!pinned.memtables.empty());
+    std::unique_lock lock(mutex_);
+    if (version == version_) pinned.tables = tables_;
+    lock.unlock();
+    if (!pinned.tables) {
+      auto listed = std::make_shared<rocksdb::ColumnFamilyMetaData>();
+      db.GetColumnFamilyMetaData(family, listed.get());
+      // A change of tables is listed a moment before it is shown, and the iterator would miss it.
+      if (listed->size != ShownBytes(db, family)) continue;
+      pinned.tables = std::move(listed);
+    }
+    if (Version(db, family) != version) continue;
+    lock.lock();
+    version_ = version;
+    tables_ = pinned.tables;
+    return pinned;
+  }
+}
+
+}  // namespace underway::store

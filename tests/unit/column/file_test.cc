@@ -1,0 +1,235 @@
+#include "column/file.h"
+
+#include <fmt/format.h>
+#include <gtest/gtest.h>
+
+#include <set>
+
+#include "bson/json.h"
+#include "column/writer.h"
+#include "filter/filter.h"
+#include "index/keys.h"
+#include "support/random_documents.h"
+
+namespace underway::column {
+namespace {
+
+constexpr uint64_t kIdentity = 77;
+constexpr double kUnlimitedShare = 1000;
+using Rows = std::vector<std::optional<bson::Document>>;  // None is a tombstone.
+using Dotted = std::vector<std::string>;
+
+class StringInput : public Input {
+ public:
+  explicit StringInput(std::string bytes) : bytes_(std::move(bytes)) {}
+  uint64_t size() const override { return bytes_.size(); }
+  void Read(uint64_t offset, size_t size, char* out) const override {
+    CHECK(bytes_.copy(out, size, offset) == size);
+  }
+  void Prefetch(uint64_t /*offset*/, size_t /*size*/) const override {}
+
+ private:
+  const std::string bytes_;
+};
+
+std::string KeyOf(size_t row) { return fmt::format("{:06}{}", row, std::string(row % 41, 'k')); }
+
+uint64_t TableBytes(const std::optional<bson::Document>& row) {
+  return 20 + (row ? row->bytes().size() : 0);
+}
+
+std::string Write(const Rows& rows, Limits limits) {
+  std::string bytes;
+  Writer writer([&](std::string_view more) { bytes += more; }, limits);
+  uint64_t table_bytes = 0;
+  for (size_t i = 0; i < rows.size(); ++i) {
+    writer.Add(KeyOf(i), rows[i] ? std::optional(rows[i]->view()) : std::nullopt, table_bytes);
+    table_bytes += TableBytes(rows[i]);
+  }
+  writer.Finish(kIdentity, table_bytes);
+  return bytes;
+}
+
+File Open(std::string bytes) {
+  return {std::make_unique<StringInput>(std::move(bytes)), kIdentity};
+}
+
+// All that an index over the paths makes of a document, and whether some filters match.
+class Meaning {
+ public:
+  explicit Meaning(const Dotted& paths) {
+    bson::Builder pattern;
+    for (const std::string& path : std::set(paths.begin(), paths.end())) {
+      pattern.Add(path, 1);
+      for (const char* test : {"null", R"({"$exists": true})", R"({"$gt": 0})", R"({"$size": 2})",
+                               R"({"$elemMatch": {"a": null}})"}) {
+        specs_.push_back(bson::FromJson(fmt::format(R"({{"{}": {}}})", path, test)));
+        filters_.push_back(filter::Filter::Parse(specs_.back()));
+      }
+    }
+    generator_.emplace(catalog::IndexSpec{.key = pattern.Finish(), .sparse = true});
+  }
+
+  std::string Of(bson::View document) {
+    generator_->Generate(document, keys_);
+    std::string all = fmt::format("{} {} {} ", keys_.multikey(),
+                                  static_cast<int>(keys_.unindexable()), keys_.hint());
+    for (size_t i = 0; i < keys_.size(); ++i) PutBytes(all, keys_[i]);
+    for (const filter::Filter& filter : filters_) all += filter.Matches(document) ? 'y' : 'n';
+    return all;
+  }
+
+ private:
+  std::vector<bson::Document> specs_;
+  std::vector<filter::Filter> filters_;
+  std::optional<index::KeyGenerator> generator_;
+  index::Keys keys_;
+};
+
+void ExpectSamePlain(const Group& group, uint32_t row, const Paths& paths, bson::View stored) {
+  std::vector<PlainValue> got(paths.size());
+  std::vector<PlainValue> want(paths.size());
+  const std::optional<bool> plain = group.Plain(row, got);
+  if (!plain) return;
+  ASSERT_EQ(*plain, paths.Plain(stored, want));
+  for (size_t i = 0; *plain && i < got.size(); ++i) {
+    ASSERT_TRUE(got[i].value.Identical(want[i].value));
+    for (size_t j = 0; j < got.size(); ++j) {
+      if (got[i].value.missing() || got[j].value.missing()) continue;
+      ASSERT_EQ(got[i].rank < got[j].rank, want[i].rank < want[j].rank);
+    }
+  }
+}
+
+// Checks every row that the columns answer for, and returns how many those are.
+size_t Check(const File& file, const Rows& rows, const Dotted& dotted) {
+  const Paths paths(dotted);
+  Meaning meaning(dotted);
+  size_t answered = 0;
+  ByteBuffer assembled;
+  for (size_t number = 0; number < file.groups() && !testing::Test::HasFailure(); ++number) {
+    const std::unique_ptr<const Group> group = file.Load(number, paths);
+    if (!group) continue;
+    const size_t first = std::stoul(std::string(file.first_key(number)));
+    const bool last = number + 1 == file.groups();
+    EXPECT_EQ(KeyOf(first + group->keys().size()),
+              last ? KeyOf(rows.size()) : file.first_key(number + 1));
+    for (uint32_t row = 0; row < group->keys().size() && !testing::Test::HasFailure(); ++row) {
+      const std::optional<bson::Document>& stored = rows[first + row];
+      EXPECT_EQ(group->keys()[row], KeyOf(first + row));
+      EXPECT_EQ(group->deleted(row), !stored);
+      if (!stored) continue;
+      ExpectSamePlain(*group, row, paths, *stored);
+      if (!group->Assemble(row, assembled)) continue;
+      ++answered;
+      const bson::View got = bson::Validate(assembled.view());
+      EXPECT_TRUE(test::Pruned(got, dotted) == test::Pruned(*stored, dotted))
+          << bson::ToJson(got) << " from " << bson::ToJson(*stored);
+      EXPECT_EQ(meaning.Of(got), meaning.Of(*stored));
+    }
+  }
+  return answered;
+}
+
+Rows RandomRows(test::RandomDocuments& documents, int count) {
+  Rows rows(count);
+  for (int i = 0; i < count; ++i) {
+    if (!documents.random().OneIn(20)) rows[i] = documents.Next(bson::OwnedValue::Int32(i));
+  }
+  return rows;
+}
+
+// GTEST_REPEAT with GTEST_SHUFFLE tries other seeds.
+TEST(ColumnFileTest, ColumnsMeanWhatDocumentsMean) {
+  const uint64_t first =
+      GTEST_FLAG_GET(shuffle) ? testing::UnitTest::GetInstance()->random_seed() * 100 : 0;
+  size_t answered = 0;
+  size_t asked = 0;
+  for (uint64_t seed = first; seed < first + 60 && !HasFailure(); ++seed) {
+    test::RandomDocuments documents(seed);
+    const Rows rows = RandomRows(documents, 600);
+    const File file = Open(Write(rows, {documents.random().Pick({3U, 64U, 400U}),
+                                        documents.random().Pick({0.3, kUnlimitedShare})}));
+    for (int round = 0; round < 12; ++round, asked += rows.size()) {
+      const Dotted paths = documents.Paths();
+      SCOPED_TRACE(fmt::format("seed {}, paths {}", seed, fmt::join(paths, " ")));
+      answered += Check(file, rows, paths);
+    }
+  }
+  EXPECT_GT(answered, asked / 2);
+}
+
+TEST(ColumnFileTest, EachRowHasItsDocumentsChecksum) {
+  test::RandomDocuments documents(1);
+  const Rows rows = RandomRows(documents, 100);
+  const auto group = Open(Write(rows, {800, kUnlimitedShare})).Load(0, Paths::Checksums());
+  for (uint32_t row = 0; row < rows.size(); ++row) {
+    if (!rows[row]) continue;
+    EXPECT_EQ(group->checksum(row), DocumentChecksum(*rows[row]));
+  }
+}
+
+TEST(ColumnFileTest, AFileStaysWithinItsShareByLeavingOutLongValuesFirst) {
+  std::mt19937_64 random(1);
+  Rows rows;
+  uint64_t table_bytes = 0;
+  for (int i = 0; i < 20'000; ++i) {
+    bson::Builder out;
+    out.Add("hash", bson::Binary{RandomBytes(64)}).Add("uuid", bson::Binary{RandomBytes(16), 4});
+    out.Add("text", bson::Binary{RandomBytes(200)}).Add("n", static_cast<int>(random() % 1000));
+    table_bytes += TableBytes(rows.emplace_back(out.Finish()));
+  }
+  const std::string bytes = Write(rows, {});
+  EXPECT_LT(bytes.size(), table_bytes * 12 / 100);
+  EXPECT_EQ(Check(Open(bytes), rows, {"uuid", "n", "absent"}), rows.size());
+  EXPECT_EQ(Check(Open(bytes), rows, {"hash"}), 0);
+}
+
+TEST(ColumnFileTest, AMapOfManyKeysKeepsItsCommonOnesAndSaysWhichRowsHoldTheRest) {
+  std::mt19937_64 random(1);
+  Rows rows;
+  for (int i = 0; i < 30'000; ++i) {
+    bson::Builder out;
+    out.Open("map");
+    for (int k = 0; k < 8; ++k) out.Add(fmt::format("key-{}-{}", k, random() % 10'000), k);
+    if (i > 500) out.Add("common", i % 7);
+    rows.emplace_back(out.Close().Add("after", i).Finish());
+  }
+  const File file = Open(Write(rows, {.table_share = 0.2}));
+  EXPECT_EQ(Check(file, rows, {"after"}), rows.size());
+  EXPECT_GT(Check(file, rows, {"map.common"}), rows.size() * 9 / 10);
+  EXPECT_GT(Check(file, rows, {"map.key-3-77"}), rows.size() * 99 / 100);
+}
+
+TEST(ColumnFileTest, ANameRepeatedPastAnyCountLeavesTheOrderOfTheOthers) {
+  bson::Builder out;
+  out.Add("z", 0).Add("a", 1);
+  for (int i = 0; i < 65'534; ++i) out.Add("x", true);
+  const Rows rows{out.Add("b", 2).Finish()};
+  EXPECT_EQ(Check(Open(Write(rows, {})), rows, {"a", "b"}), 1);
+  EXPECT_EQ(Check(Open(Write(rows, {})), rows, {"x"}), 0);
+}
+
+TEST(ColumnFileTest, NoDamageGoesUnnoticed) {
+  Rows rows;
+  for (int i = 0; i < 40; ++i) {
+    rows.emplace_back(bson::FromJson(fmt::format(R"({{"a": [{0}, "x"], "b": {{"c": {0}}}}})", i)));
+  }
+  const std::string bytes = Write(rows, {16, kUnlimitedShare});
+  const auto read_all = [](const File& file) {
+    for (size_t i = 0; i < file.groups(); ++i) {
+      for (const Paths& paths : {Paths(Dotted{"a", "b"}), Paths::Checksums()}) file.Load(i, paths);
+    }
+  };
+  read_all(Open(bytes));
+  EXPECT_THROW(File(std::make_unique<StringInput>(bytes), kIdentity + 1), Error);
+  for (size_t at = 0; at < bytes.size(); ++at) {
+    std::string damaged = bytes;
+    damaged[at] = static_cast<char>(damaged[at] ^ 1 << at % 8);
+    EXPECT_THROW(read_all(Open(damaged)), Error) << at;
+    EXPECT_THROW(Open(bytes.substr(0, at)), Error) << at;
+  }
+}
+
+}  // namespace
+}  // namespace underway::column

@@ -1,0 +1,336 @@
+#include "store/document_scan.h"
+
+#include <fmt/format.h>
+
+#include <fstream>
+#include <thread>
+
+#include "base/metrics.h"
+#include "store/layer.h"
+#include "store/rocks.h"
+#include "support/faulty_disk.h"
+#include "support/random_documents.h"
+#include "unit/store/fixture.h"
+
+namespace underway::store {
+namespace {
+
+namespace fs = std::filesystem;
+using Dotted = std::vector<std::string>;
+
+int64_t Metric(const std::string& name) {
+  const std::string all = metrics::RenderAll();
+  return std::stoll(all.substr(all.find("\n" + name + " ") + name.size() + 2));
+}
+
+// Against RocksDB's own reading of the snapshot.
+void ExpectSame(const DocumentSource& source, const CollectionView& collection,
+                const Dotted& dotted, const KeyRange& range = {}) {
+  const column::Paths paths(dotted);
+  std::vector<column::PlainValue> got(paths.size());
+  std::vector<column::PlainValue> want(paths.size());
+  DocumentScan scan(source, range);
+  for (Cursor cursor = collection.ScanDocuments(range); cursor.Valid();
+       cursor.Next(), scan.Next()) {
+    ASSERT_TRUE(scan.Valid());
+    ASSERT_EQ(scan.key(), cursor.key());
+    const bool plain = scan.Plain(got);
+    ASSERT_EQ(plain, paths.Plain(cursor.document(), want));
+    for (size_t i = 0; plain && i < got.size(); ++i)
+      ASSERT_TRUE(got[i].value.Identical(want[i].value));
+    ASSERT_TRUE(test::Pruned(scan.document(), dotted) == test::Pruned(cursor.document(), dotted));
+  }
+  ASSERT_FALSE(scan.Valid());
+}
+
+void ExpectSame(const CollectionView& collection, const Dotted& dotted) {
+  ExpectSame(DocumentSource(collection, column::Paths(dotted)), collection, dotted);
+}
+
+class DocumentScanTest : public StoreTest, public testing::WithParamInterface<catalog::Format> {
+ protected:
+  DocumentScanTest() { Open(path()); }
+
+  // Every table gets columns, in many groups, and layers stay until they are told to settle.
+  void Open(const fs::path& directory, rocksdb::Env* env = nullptr,
+            uint64_t least_table_bytes = 0) {
+    held_.reset();
+    db_.emplace(Options{.directory = directory,
+                        .cache_bytes = 16 << 20,
+                        .threads = 2,
+                        .env = env,
+                        .settle_pause = std::chrono::hours(1),
+                        .columns = {least_table_bytes, {96, 0.8}, std::chrono::milliseconds(5)}},
+                2);
+  }
+
+  void Write(test::RandomDocuments& documents, int count, int ids, const std::string& ns = kNs) {
+    std::map<int, bson::Document> batch;
+    while (std::ssize(batch) < count) {
+      const int id = documents.random().Below(ids);
+      batch[id] = documents.Next(bson::OwnedValue::Int32(id));
+    }
+    std::vector<bson::Document> list;
+    for (auto& [id, document] : batch) list.push_back(std::move(document));
+    db_->Put(ns, list);
+  }
+
+  void DeleteSome(int first, int count) {
+    Record record;
+    for (int id = first; id < first + count; ++id) {
+      if (collection().FindById(IntKey(id), record)) db_->Delete(kNs, std::to_string(id));
+    }
+  }
+
+  // As a job does it, in three tables to a target.
+  void Migrate() {
+    const catalog::Format to = collection().format() == kFormat1 ? kFormat2 : kFormat1;
+    store().Run([&](Step& step) { step.BeginCopy(id(), to); });
+    const CollectionView& from = collection();
+    for (const Target& target : from.layout().next->targets) {
+      std::map<std::string, std::string> sorted;
+      DocumentKey key;
+      Entries entries;
+      for (Cursor cursor = from.ScanDocuments(); cursor.Valid(); cursor.Next()) {
+        key.Assign(*from.layout().next, cursor.document());
+        from.FindTarget(target.prefix)->function->Generate(cursor.document(), key, entries);
+        for (const Entry& entry : entries) sorted[std::string(entry.key)] = entry.value;
+        if (entries.multikey() != 0) sorted[MultikeyKey(0)];
+      }
+      std::vector<TableWriter> tables;
+      for (const auto& [entry, value] : sorted) {
+        if (tables.empty() || tables.back().entries() > sorted.size() / 3)
+          tables.emplace_back(store(), target.prefix);
+        tables.back().Add(entry, value);
+      }
+      for (TableWriter& table : tables) table.Finish();
+      store().Ingest(tables);
+      store().Run([&](Step& step) { step.BeginDrain(target.prefix); });
+      store().Run([&](Step& step) { step.Complete(target.prefix); });
+    }
+    store().Run([&](Step& step) { step.Switch(id()); });
+  }
+
+  std::vector<fs::path> Listed(const fs::path& root, std::string_view extension) const {
+    std::vector<fs::path> found;
+    for (const auto& file : fs::recursive_directory_iterator(root)) {
+      if (file.path().extension() == extension) found.push_back(file.path());
+    }
+    return found;
+  }
+
+  void AwaitCoverage() {
+    const Deadline deadline = Clock::now() + std::chrono::seconds(60);
+    for (ColumnCoverage now; now.covered_bytes == 0 || now.covered_bytes < now.table_bytes;
+         now = store().statistics().columns) {
+      ASSERT_LT(Clock::now(), deadline);
+      std::this_thread::sleep_for(std::chrono::milliseconds(2));
+    }
+  }
+
+  // Of a scan of `firm`, which must be right.
+  int64_t RowsFromTables() {
+    const int64_t before = Metric("underway_scan_table_rows_total");
+    ExpectSame(collection(), {"firm"});
+    return Metric("underway_scan_table_rows_total") - before;
+  }
+};
+
+void Flip(const fs::path& path, uint64_t offset) {
+  std::fstream file(path, std::ios::binary | std::ios::in | std::ios::out);
+  const int byte = file.seekg(static_cast<std::streamoff>(offset)).get();
+  file.seekp(static_cast<std::streamoff>(offset)).put(static_cast<char>(byte ^ 4));
+}
+
+// GTEST_REPEAT with GTEST_SHUFFLE tries other seeds.
+TEST_P(DocumentScanTest, AgreesWithACursorWhateverHappensToTheStore) {
+  const int seed = GTEST_FLAG_GET(shuffle) ? testing::UnitTest::GetInstance()->random_seed() : 0;
+  constexpr int kIds = 1500;
+  const std::string other = "db.other";
+  Create(GetParam());
+  db_->Change(catalog::CreateCollection{other, GetParam()});
+  std::vector<std::shared_ptr<const Snapshot>> snapshots(3, db_->Current());
+  const int64_t column_rows = Metric("underway_scan_column_rows_total");
+  std::optional<test::RandomDocuments> documents;
+  for (int round = 0; round < 60 && !HasFailure(); ++round) {
+    if (round % 6 == 0) documents.emplace(seed * 1000 + round * 2 + GetParam().version);
+    test::RandomBson& random = documents->random();
+    Write(*documents, round == 0 ? 1000 : random.Pick({5, 200, 600}), kIds);
+    snapshots[random.Below(3)] = db_->Current();
+    Write(*documents, 10, 20);
+    Write(*documents, 30, kIds, other);
+    DeleteSome(random.Below(kIds), random.Pick({0, 5, 150}));
+    if (!random.OneIn(4)) store().Barrier();
+    if (round % 25 == 24) Migrate();
+    if (round % 20 == 10) {
+      db_->Change(catalog::DropCollection{other});
+      db_->Change(catalog::CreateCollection{other, collection().format()});
+      std::ranges::fill(snapshots, db_->Current());
+      held_.reset();
+      store().FreeGarbage();
+    }
+    const Dotted paths = documents->Paths();
+    SCOPED_TRACE(fmt::format("round {}, paths {}", round, fmt::join(paths, " ")));
+    ExpectSame(*snapshots[random.Below(3)]->Find(kNs), paths);
+
+    const bool flushed = random.OneIn(3);
+    if (flushed) store().Barrier();
+    const CollectionView& now = collection();
+    const auto source =
+        flushed ? std::make_unique<DocumentSource>(store(), now.layout().live.documents().prefix,
+                                                   column::Paths(paths))
+                : std::make_unique<DocumentSource>(now, column::Paths(paths));
+    Write(*documents, 50, kIds);  // The source must not see this, nor lose what it replaces.
+    if (random.OneIn(2)) store().Barrier();
+    KeyRange range;
+    for (Cursor cursor = now.ScanDocuments(); cursor.Valid(); cursor.Next()) {
+      if (!random.OneIn(150)) continue;
+      range.end = std::string(cursor.key()).append(random.Below(2), '\0');
+      ExpectSame(*source, now, paths, range);
+      range.begin = std::exchange(range.end, "");
+    }
+    ExpectSame(*source, now, paths, range);
+  }
+  EXPECT_GT(Metric("underway_scan_column_rows_total") - column_rows, 50 * kIds);
+}
+
+TEST_F(DocumentScanTest, SeesALayerUntilItHasSettled) {
+  Create();
+  Fill(0, 300, 100);
+  store().Barrier();
+  Fill(250, 100, 100);
+  const CollectionView& before = collection();
+  const Prefix prefix = before.layout().live.documents().prefix;
+  const auto layer = std::make_shared<Layer>(before.snapshot(), id());
+  int row = 0;
+  for (Cursor cursor = before.snapshot().Scan(prefix); cursor.Valid(); cursor.Next(), ++row) {
+    const bson::Document changed = bson::Builder().Add("_id", row).Add("firm", -row).Finish();
+    const std::string key = std::string(cursor.key()).append(row % 4 == 2 ? 1 : 0, '\0');
+    if (row % 4 == 3) continue;
+    layer->Set(prefix.family, PrefixBytes(prefix), key,
+               row % 4 == 0 ? std::nullopt : std::optional(changed.bytes()), {});
+  }
+  store().Run([&](Step& step) { step.Adopt(layer); });
+  const auto adopted = db_->Current();
+  do {
+    ExpectSame(collection(), {"firm"});
+    ExpectSame(*adopted->Find(kNs), {"firm"});
+    Fill(row -= 10, 10);  // Ahead of the settling, these retire items.
+  } while (!store().Settle(4000));
+}
+
+TEST_P(DocumentScanTest, TablesWithoutColumnsGetThemAndCopiesHaveNone) {
+  Open(path(), nullptr, ColumnOptions::kNoTable);
+  Create(GetParam());
+  Fill(0, 1000, 200);
+  store().Barrier();
+  EXPECT_EQ(RowsFromTables(), 1000);
+  Open(path());
+  AwaitCoverage();
+  EXPECT_EQ(RowsFromTables(), 0);
+
+  store().Checkpoint(dir_.path() / "copy");
+  EXPECT_THAT(Listed(dir_.path() / "copy", ".col"), testing::IsEmpty());
+  store().Install(dir_.path() / "copy");
+  AwaitCoverage();
+  EXPECT_EQ(RowsFromTables(), 0);
+}
+
+TEST_P(DocumentScanTest, AFileThatIsDamagedLostOrAnothersCostsOnlyTimeAndIsWrittenAgain) {
+  Create(GetParam());
+  Fill(0, 1000, 200);
+  store().Barrier();
+  const fs::path file = Listed(path(), ".col").at(0);
+  const uint64_t size = fs::file_size(file);
+  for (uint64_t at = 0; at < size; at += size - at < 30 ? 7 : (size - at) / 10) {
+    Flip(file, at);
+    ExpectSame(collection(), {"_id", "firm"});
+    const DocumentSource sums(collection(), column::Paths::Checksums());
+    DocumentScan scan(sums, {});
+    for (Cursor cursor = held_->Find(kNs)->ScanDocuments(); cursor.Valid();
+         cursor.Next(), scan.Next()) {
+      ASSERT_EQ(scan.checksum(), column::DocumentChecksum(cursor.document()));
+    }
+    AwaitCoverage();
+    ASSERT_EQ(RowsFromTables(), 0) << at;
+  }
+
+  fs::remove_all(file.parent_path());  // No scan is needed to notice this.
+  for (int waits = 0; !fs::exists(file); ++waits) {
+    ASSERT_LT(waits, 30'000);
+    std::this_thread::sleep_for(std::chrono::milliseconds(2));
+  }
+  DeleteSome(0, 300);
+  store().Barrier();
+  for (const fs::path& newer : Listed(path(), ".col")) {
+    if (newer != file) fs::copy_file(file, newer, fs::copy_options::overwrite_existing);
+  }
+  ExpectSame(collection(), {"firm"});
+}
+
+TEST_P(DocumentScanTest, APowerCutAtAnyStepOfWritingColumnsLosesOnlyThem) {
+  const test::TempDir root;
+  test::FaultyDisk disk(root.path());
+  Open(root.path() / "store", disk.env());
+  Create(GetParam());
+  Fill(0, 500, 200);
+  store().Barrier();
+  std::vector<test::DiskImage> images;
+  disk.SetHook([&](test::DiskOp /*op*/, const std::string& file) {
+    if (file.find("-1/columns") == std::string::npos) return false;
+    for (const test::Crash crash : {test::Crash::kSyncedOnly, test::Crash::kNamesAhead}) {
+      const test::DiskImage image = disk.Image(crash);
+      if (std::ranges::count(images, image) == 0) images.push_back(image);
+    }
+    return false;
+  });
+  // A flush writes one file, and upkeep another.
+  const fs::path first = Listed(root.path(), ".col").at(0);
+  DeleteSome(0, 100);
+  Fill(400, 300, 200);
+  store().Barrier();
+  Require(disk.env()->DeleteFile(first), "remove a column file");
+  RowsFromTables();
+  AwaitCoverage();
+  disk.SetHook(nullptr);
+  Open(path());
+
+  EXPECT_GT(images.size(), 8);
+  for (size_t i = 0; i < images.size(); ++i) {
+    const fs::path image = dir_.path() / std::to_string(i);
+    images[i].WriteTo(image);
+    Open(image / "store");
+    ExpectSame(collection(), {"firm"});
+    AwaitCoverage();
+    EXPECT_EQ(RowsFromTables(), 0);
+    const auto columns = fs::directory_iterator(image / "store/generation-1/columns");
+    EXPECT_EQ(std::distance(columns, {}), collection().count() == 500 ? 1 : 2);
+  }
+}
+
+TEST_P(DocumentScanTest, AFailureToWriteColumnsStopsNothing) {
+  const test::TempDir root;
+  test::FaultyDisk disk(root.path());
+  Open(root.path() / "store", disk.env());
+  Create(GetParam());
+  int next = 0;
+  for (const test::DiskOp failing :
+       {test::DiskOp::kCreate, test::DiskOp::kAppend, test::DiskOp::kSync, test::DiskOp::kRename,
+        test::DiskOp::kSyncDirectory}) {
+    disk.SetHook([=](test::DiskOp op, const std::string& file) {
+      return op == failing && file.find("-1/columns") != std::string::npos;
+    });
+    Fill(next++ * 100, 300, 200);
+    store().Barrier();
+    EXPECT_GE(RowsFromTables(), 300);
+    disk.SetHook(nullptr);
+    AwaitCoverage();
+    EXPECT_EQ(RowsFromTables(), 0);
+  }
+  Open(path());
+}
+
+INSTANTIATE_TEST_SUITE_P(Formats, DocumentScanTest, testing::Values(kFormat1, kFormat2));
+
+}  // namespace
+}  // namespace underway::store
