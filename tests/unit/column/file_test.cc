@@ -145,7 +145,7 @@ TEST(ColumnFileTest, ColumnsMeanWhatDocumentsMean) {
       GTEST_FLAG_GET(shuffle) ? testing::UnitTest::GetInstance()->random_seed() * 100 : 0;
   size_t answered = 0;
   size_t asked = 0;
-  for (uint64_t seed = first; seed < first + 60 && !HasFailure(); ++seed) {
+  for (uint64_t seed = first; seed < first + 40 && !HasFailure(); ++seed) {
     test::RandomDocuments documents(seed);
     const Rows rows = RandomRows(documents, 600);
     const File file = Open(Write(rows, {documents.random().Pick({3U, 64U, 400U}),

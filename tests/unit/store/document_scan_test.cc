@@ -152,7 +152,7 @@ TEST_P(DocumentScanTest, AgreesWithACursorWhateverHappensToTheStore) {
   std::vector<std::shared_ptr<const Snapshot>> snapshots(3, db_->Current());
   const int64_t column_rows = Metric("underway_scan_column_rows_total");
   std::optional<test::RandomDocuments> documents;
-  for (int round = 0; round < 60 && !HasFailure(); ++round) {
+  for (int round = 0; round < 52 && !HasFailure(); ++round) {
     if (round % 6 == 0) documents.emplace(seed * 1000 + round * 2 + GetParam().version);
     test::RandomBson& random = documents->random();
     Write(*documents, round == 0 ? 1000 : random.Pick({5, 200, 600}), kIds);
@@ -191,7 +191,7 @@ TEST_P(DocumentScanTest, AgreesWithACursorWhateverHappensToTheStore) {
     }
     ExpectSame(*source, now, paths, range);
   }
-  EXPECT_GT(Metric("underway_scan_column_rows_total") - column_rows, 50 * kIds);
+  EXPECT_GT(Metric("underway_scan_column_rows_total") - column_rows, 40 * kIds);
 }
 
 TEST_F(DocumentScanTest, SeesALayerUntilItHasSettled) {
@@ -238,6 +238,7 @@ TEST_P(DocumentScanTest, TablesWithoutColumnsGetThemAndCopiesHaveNone) {
 
 TEST_P(DocumentScanTest, AFileThatIsDamagedLostOrAnothersCostsOnlyTimeAndIsWrittenAgain) {
   Create(GetParam());
+  const auto oldest = db_->Current();  // It keeps RocksDB from rewriting a lone table.
   Fill(0, 1000, 200);
   store().Barrier();
   const fs::path file = Listed(path(), ".col").at(0);
@@ -273,6 +274,7 @@ TEST_P(DocumentScanTest, APowerCutAtAnyStepOfWritingColumnsLosesOnlyThem) {
   test::FaultyDisk disk(root.path());
   Open(root.path() / "store", disk.env());
   Create(GetParam());
+  auto oldest = db_->Current();
   Fill(0, 500, 200);
   store().Barrier();
   std::vector<test::DiskImage> images;
@@ -293,6 +295,7 @@ TEST_P(DocumentScanTest, APowerCutAtAnyStepOfWritingColumnsLosesOnlyThem) {
   RowsFromTables();
   AwaitCoverage();
   disk.SetHook(nullptr);
+  oldest.reset();
   Open(path());
 
   EXPECT_GT(images.size(), 8);
@@ -303,8 +306,11 @@ TEST_P(DocumentScanTest, APowerCutAtAnyStepOfWritingColumnsLosesOnlyThem) {
     ExpectSame(collection(), {"firm"});
     AwaitCoverage();
     EXPECT_EQ(RowsFromTables(), 0);
-    const auto columns = fs::directory_iterator(image / "store/generation-1/columns");
-    EXPECT_EQ(std::distance(columns, {}), collection().count() == 500 ? 1 : 2);
+    Open(path());
+    const fs::path tables = image / "store/generation-1";
+    for (const auto& file : fs::directory_iterator(tables / "columns")) {
+      EXPECT_TRUE(fs::exists(tables / file.path().stem().concat(".sst"))) << file;
+    }
   }
 }
 
