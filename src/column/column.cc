@@ -60,6 +60,12 @@ class Decoder {
           column_.elements += slot.size;
         }
         return;
+      case static_cast<int>(kCutArray):
+        for (Slot& slot : run) {
+          slot = {.rank = like.rank, .type = kUnfit};
+          column_.elements += static_cast<uint8_t>(numbers_.Next());
+        }
+        return;
       case static_cast<int>(Type::kBool):
         return FillFixed(run, like, numbers_, [](int64_t n) { return static_cast<char>(n); });
       case static_cast<int>(Type::kInt32):

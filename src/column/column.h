@@ -17,6 +17,8 @@
 namespace underway::column {
 
 inline constexpr auto kUnfit = static_cast<bson::Type>(32);
+// Only as stored: an unfit array, some of whose elements have slots.
+inline constexpr auto kCutArray = static_cast<bson::Type>(34);
 inline constexpr size_t kMaxElements = 255;
 inline constexpr size_t kMaxValueBytes = 255;
 
@@ -47,77 +49,74 @@ struct Column {
 // Slots are given in ascending order. Those left out are missing, and cost nothing.
 class ColumnWriter {
  public:
-  // `value` has at most kMaxValueBytes.
-  void AddScalar(uint32_t slot, uint16_t rank, bson::Value value) {
-    value_bytes_ += value.bytes().size();
-    switch (value.type()) {
-      case bson::Type::kInt32:
-        numbers_.push_back(value.AsInt32());
-        break;
-      case bson::Type::kInt64:
-      case bson::Type::kDate:
-      case bson::Type::kTimestamp:
-        numbers_.push_back(value.AsInt64());
-        break;
-      case bson::Type::kString:
-        AddBytes(value.AsString());
-        break;
-      default:
-        return AddOtherScalar(slot, rank, value);
-    }
-    Mark(slot, rank, value.type());
+  // A value of a type that is one signed integer.
+  void AddNumber(uint32_t slot, uint16_t rank, bson::Type type, int64_t number) {
+    Mark(slot, rank, type);
+    numbers_.push_back(number);
   }
-  // Each returns Slot::at.
+  void AddString(uint32_t slot, uint16_t rank, std::string_view text) {
+    Mark(slot, rank, bson::Type::kString);
+    AddBytes(text);
+  }
+  // Of any other type, and at most kMaxValueBytes.
+  void AddScalar(uint32_t slot, uint16_t rank, bson::Value value);
+  // Returns its slot in the columns of its fields.
   uint32_t AddDocument(uint32_t slot, uint16_t rank) {
     Mark(slot, rank, bson::Type::kDocument);
     return documents_++;
   }
-  uint32_t AddArray(uint32_t slot, uint16_t rank, uint32_t elements) {
-    Mark(slot, rank, bson::Type::kArray);
-    numbers_.push_back(elements);
-    elements_ += elements;
-    return elements_ - elements;
+  // It has taken `count` slots from next_element() on. Unless it is `whole`, it is unfit.
+  void AddArray(uint32_t slot, uint16_t rank, uint32_t count, bool whole) {
+    AddNumber(slot, rank, whole ? bson::Type::kArray : kCutArray, count);
+    elements_ += count;
+    unfit_ += whole ? 0 : 1;
   }
   void AddUnfit(uint32_t slot, uint16_t rank) {
     Mark(slot, rank, kUnfit);
     ++unfit_;
   }
 
+  uint32_t next_element() const { return elements_; }
   uint32_t unfit() const { return unfit_; }
-  uint64_t value_bytes() const { return value_bytes_; }
+  uint64_t value_bytes() const {
+    return (numbers_.size() + wide_.size() + sizes_.size()) * sizeof(int64_t) + bytes_.size();
+  }
+  uint64_t held_bytes() const { return value_bytes() + runs_.size() * sizeof(Run); }
 
   std::string Encode() const;
+  // It keeps its memory, unless much of that was not used.
+  void Clear();
 
  private:
+  // Adjacent slots of one type and rank. Each field holds a slot above those two.
+  struct Run {
+    uint64_t first;
+    uint64_t previous_end;
+  };
+
   void Mark(uint32_t slot, uint16_t rank, bson::Type type) {
-    const int64_t tag = rank << 8 | static_cast<int>(type);
-    if (slot != next_slot_ || tag != tag_) [[unlikely]] {
-      StartRun(slot, tag);
+    const uint64_t mark = uint64_t{slot} << 32 | uint64_t{rank} << 8 | static_cast<uint8_t>(type);
+    if (mark != run_end_) [[unlikely]] {
+      StartRun(mark);
     }
-    ++run_lengths_.back();
-    next_slot_ = slot + 1;
+    run_end_ = mark + (uint64_t{1} << 32);
   }
   void AddBytes(std::string_view bytes) {
     sizes_.push_back(static_cast<int64_t>(bytes.size()));
     bytes_.append(bytes);
   }
-  void StartRun(uint32_t slot, int64_t tag);
-  void AddOtherScalar(uint32_t slot, uint16_t rank, bson::Value value);
+  void StartRun(uint64_t mark);
+  void PutRuns(std::string& out) const;
 
-  // A run is a number of adjacent slots of one type and rank, after a gap of missing ones.
-  std::vector<int64_t> run_gaps_, run_types_, run_ranks_, run_lengths_;
-  int64_t tag_ = 0;
-  uint32_t next_slot_ = 0;
-
+  uint64_t run_end_ = 0;
   std::vector<int64_t> numbers_;
-  std::vector<int64_t> wide_;  // Kept apart, as they would widen the blocks of `numbers_`.
-  std::vector<int64_t> sizes_;
-  ByteBuffer bytes_;
-
   uint32_t documents_ = 0;
   uint32_t elements_ = 0;
+  std::vector<int64_t> sizes_;
+  ByteBuffer bytes_;
+  std::vector<int64_t> wide_;  // Kept apart, as they would widen the blocks of `numbers_`.
+  std::vector<Run> runs_;
   uint32_t unfit_ = 0;
-  uint64_t value_bytes_ = 0;
 };
 
 }  // namespace underway::column

@@ -47,16 +47,27 @@ bool PutDictionary(std::string& out, std::span<const int64_t> sizes, std::string
 
 }  // namespace
 
-void ColumnWriter::StartRun(uint32_t slot, int64_t tag) {
-  CHECK(slot >= next_slot_);
-  run_gaps_.push_back(slot - next_slot_);
-  run_types_.push_back(tag & 0xff);
-  run_ranks_.push_back(tag >> 8);
-  run_lengths_.push_back(0);
-  tag_ = tag;
+void ColumnWriter::StartRun(uint64_t mark) {
+  CHECK(mark >> 32 >= run_end_ >> 32);
+  runs_.push_back({mark, run_end_});
 }
 
-void ColumnWriter::AddOtherScalar(uint32_t slot, uint16_t rank, bson::Value value) {
+void ColumnWriter::PutRuns(std::string& out) const {
+  std::vector<int64_t> list(runs_.size());
+  const auto put = [&](const auto& field) {
+    for (size_t i = 0; i < runs_.size(); ++i) {
+      const uint64_t end = i + 1 < runs_.size() ? runs_[i + 1].previous_end : run_end_;
+      list[i] = static_cast<int64_t>(field(runs_[i], end));
+    }
+    PutIntegers(out, list);
+  };
+  put([](Run run, uint64_t /*end*/) { return (run.first >> 32) - (run.previous_end >> 32); });
+  put([](Run run, uint64_t /*end*/) { return static_cast<uint8_t>(run.first); });
+  put([](Run run, uint64_t /*end*/) { return static_cast<uint16_t>(run.first >> 8); });
+  put([](Run run, uint64_t end) { return (end - run.first) >> 32; });
+}
+
+void ColumnWriter::AddScalar(uint32_t slot, uint16_t rank, bson::Value value) {
   const std::string_view bytes = value.bytes();
   Type type = value.type();
   if (type == Type::kDouble) {
@@ -78,16 +89,27 @@ void ColumnWriter::AddOtherScalar(uint32_t slot, uint16_t rank, bson::Value valu
 
 std::string ColumnWriter::Encode() const {
   std::string out;
-  for (const auto* list :
-       {&run_gaps_, &run_types_, &run_ranks_, &run_lengths_, &numbers_, &wide_}) {
-    PutIntegers(out, *list);
-  }
+  PutRuns(out);
+  PutIntegers(out, numbers_);
+  PutIntegers(out, wide_);
   if (!PutDictionary(out, sizes_, bytes_.view())) {
     PutIntegers(out, sizes_);
     PutCompressed(out, bytes_.view());
     PutIntegers(out, {});
   }
   return out;
+}
+
+void ColumnWriter::Clear() {
+  const auto clear = [](auto& list) {
+    if (list.capacity() > 4 * list.size()) list = std::remove_reference_t<decltype(list)>();
+    list.clear();
+  };
+  if (sizes_.capacity() > 4 * sizes_.size()) bytes_ = {};
+  bytes_.clear();
+  for (std::vector<int64_t>* list : {&numbers_, &wide_, &sizes_}) clear(*list);
+  clear(runs_);
+  run_end_ = documents_ = elements_ = unfit_ = 0;
 }
 
 }  // namespace underway::column

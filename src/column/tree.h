@@ -7,6 +7,7 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include <array>
 #include <cstdint>
 #include <memory>
 #include <string>
@@ -20,25 +21,29 @@ namespace underway::column {
 
 class Tree {
  public:
+  // What each value touches comes first.
   struct Node {
-    std::string name;
-    Node* parent = nullptr;
-    int depth = 0;
-    uint32_t uses = 0;  // In this group.
+    Node(std::string_view name, int depth);
+    // Whether this is the name at `text`, of which only `room` bytes may be read.
+    bool IsNamed(const char* text, size_t room) const;
+
+    std::array<uint64_t, 2> head{}, head_mask{};  // The start of the name, with its zero byte.
+    Node* follower = nullptr;                     // The sibling that last came after it.
     uint32_t last_slot = UINT32_MAX;
+    uint32_t uses = 0;      // In this group.
+    uint16_t rank = 0;      // As last used.
     bool skipped = false;   // Neither it nor anything below is recorded. It outlasts the group.
     bool repeated = false;  // A document of this group has the name twice, which no slot can say.
-    uint16_t rank = 0;      // As last used.
-    Node* follower =
-        nullptr;  // The sibling that last came after it, and the child that came first.
-    Node* first = nullptr;
-    Node* elements = nullptr;
+    const int depth;
+    const std::string name;
     ColumnWriter column;
+    Node* first = nullptr;  // The child that last came first.
+    Node* elements = nullptr;
     absl::flat_hash_map<std::string_view, std::unique_ptr<Node>> children;
   };
 
   Node& root() { return root_; }
-  // What the group holds in memory, roughly.
+  // What the group held in memory a few documents ago.
   uint64_t bytes() const { return bytes_; }
 
   // Rows that are left out are tombstones.
@@ -49,15 +54,23 @@ class Tree {
  private:
   Node& Child(Node& parent, std::string_view name);
   Node* FindField(Node& parent, std::string_view name);
-  void AddValue(Node& node, uint32_t slot, uint16_t rank, bson::Value value);
-  void AddFields(Node& node, uint32_t slot, bson::View document);
+  const char* AddValue(Node& node, uint32_t slot, uint16_t rank, bson::Type type,
+                       const char* value);
+  void AddNested(Node& node, uint32_t slot, uint16_t rank, bson::Type type, const char* value);
+  void AddFields(Node& node, uint32_t slot, const char* document);
   void AddOthers(Node& node, uint32_t slot, std::string_view hashes);
-  void AddArray(Node& node, uint32_t slot, uint16_t rank, bson::View array);
+  void AddArray(Node& node, uint32_t slot, uint16_t rank, const char* array);
   void Reset(Node& node, uint32_t least_uses);
 
-  Node root_;
+  Node root_{"", 0};
+  Node* checksums_ = nullptr;
   size_t nodes_ = 0;
   uint64_t bytes_ = 0;
+  uint64_t unmeasured_bytes_ = 0;  // Of documents.
+
+  // Of the document that is being added.
+  const char* end_ = nullptr;
+  uint32_t elements_left_ = 0;
 };
 
 }  // namespace underway::column
