@@ -75,6 +75,9 @@ void AddStorage(bson::Builder& reply, member::Member& member) {
   reply.Add("cacheBytes", store.cache_bytes).Add("cacheCapacityBytes", store.cache_capacity_bytes);
   reply.Add("memtableBytes", store.memtable_bytes).Add("tableBytes", store.table_bytes);
   reply.Add("pendingCompactionBytes", store.pending_compaction_bytes);
+  reply.Open("columns").Add("bytes", store.columns.column_bytes);
+  reply.Add("coveredBytes", store.columns.covered_bytes);
+  reply.Add("uncoveredBytes", store.columns.uncovered_bytes).Close();
   reply.Add("freeDiskBytes", member.store().files().FreeBytes());
   reply.Add("writesSlowed", store.writes_slowed).Close();
 }

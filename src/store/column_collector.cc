@@ -1,5 +1,6 @@
 #include "store/column_collector.h"
 
+#include <rocksdb/db.h>
 #include <rocksdb/listener.h>
 #include <rocksdb/table_properties.h>
 
@@ -40,6 +41,16 @@ class Listener : public rocksdb::EventListener {
     }
     files_.Add(ColumnFiles::Table::At(table.file_path, table.file_size),
                output ? output->written() : std::nullopt);
+  }
+  // TableWriter names the columns after its table.
+  void OnExternalFileIngested(rocksdb::DB* db,
+                              const rocksdb::ExternalFileIngestionInfo& table) override {
+    uint64_t bytes = 0;
+    if (HoldsDocuments(table.cf_name) &&
+        db->GetEnv()->GetFileSize(table.internal_file_path, &bytes).ok()) {
+      files_.Add(ColumnFiles::Table::At(table.internal_file_path, bytes),
+                 std::filesystem::path(table.external_file_path).stem());
+    }
   }
   void OnTableFileDeleted(const rocksdb::TableFileDeletionInfo& table) override {
     files_.Remove(ColumnFiles::Table::At(table.file_path, 0).name);

@@ -157,8 +157,7 @@ ColumnCoverage ColumnFiles::coverage() const {
   const std::lock_guard lock(mutex_);
   ColumnCoverage sum;
   for (const auto& [name, known] : known_) {
-    sum.table_bytes += known.table_bytes;
-    sum.covered_bytes += known.column_bytes != 0 ? known.table_bytes : 0;
+    (known.column_bytes != 0 ? sum.covered_bytes : sum.uncovered_bytes) += known.table_bytes;
     sum.column_bytes += known.column_bytes;
   }
   return sum;

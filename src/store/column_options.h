@@ -19,8 +19,8 @@ struct ColumnOptions {
 };
 
 struct ColumnCoverage {
-  uint64_t table_bytes = 0;    // Of the tables of documents that should have a column file.
-  uint64_t covered_bytes = 0;  // Of those that have.
+  uint64_t covered_bytes = 0;    // Of the tables of documents that have a column file.
+  uint64_t uncovered_bytes = 0;  // Of those that are to get one.
   uint64_t column_bytes = 0;
 };
 

@@ -12,14 +12,15 @@ namespace {
 
 constexpr size_t kWriteBytes = 256 << 10;
 
-std::string NewName() {
+}  // namespace
+
+std::string ColumnOutput::NewName() {
   static std::atomic<uint64_t> next_number = 0;
   return fmt::format("new-{}", next_number++);
 }
 
-}  // namespace
-
-ColumnOutput::ColumnOutput(ColumnFiles& files) : files_(files), name_(NewName()) {
+ColumnOutput::ColumnOutput(ColumnFiles& files, std::string name)
+    : files_(files), name_(std::move(name)) {
   if (files.options_.least_table_bytes == ColumnOptions::kNoTable) return;
   writer_.emplace([this](std::string_view bytes) { unwritten_.append(bytes); },
                   files.options_.limits);

@@ -17,7 +17,8 @@ namespace underway::store {
 
 class ColumnOutput {
  public:
-  explicit ColumnOutput(ColumnFiles& files);
+  // `name` is the file's until ColumnFiles::Add takes it. By default it is a new one.
+  explicit ColumnOutput(ColumnFiles& files, std::string name = NewName());
   // Removes the file unless ColumnFiles::Add has taken it.
   ~ColumnOutput();
 
@@ -31,6 +32,7 @@ class ColumnOutput {
   uint64_t records() const { return records_; }
 
  private:
+  static std::string NewName();
   void Flush();
   void Abandon(const Error& cause);
 

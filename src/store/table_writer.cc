@@ -3,6 +3,7 @@
 #include <rocksdb/sst_file_writer.h>
 
 #include "base/short_bytes.h"
+#include "store/column_output.h"
 #include "store/database.h"
 #include "store/rocks.h"
 #include "store/store.h"
@@ -58,6 +59,8 @@ struct TableWriter::State {
   std::string path;
   std::unique_ptr<TableBuilder> builder;  // From the first entry until Finish.
   uint64_t finished_bytes = 0;
+  std::optional<ColumnOutput> columns;  // For a table of documents.
+  ByteBuffer whole_key;
 };
 
 TableWriter::TableWriter(Store& store, Prefix target)
@@ -65,6 +68,11 @@ TableWriter::TableWriter(Store& store, Prefix target)
   static std::atomic<uint64_t> next_number = 0;
   state_->database = store.database();
   state_->path = state_->database->files().Path(fmt::format("table-{}.tmp", next_number++));
+  if (target.family == Family::kDocuments || target.family == Family::kClustered) {
+    state_->columns.emplace(state_->database->columns(),
+                            std::filesystem::path(state_->path).stem());
+    state_->whole_key.assign(PrefixBytes(target));
+  }
 }
 
 TableWriter::~TableWriter() = default;
@@ -78,6 +86,11 @@ void TableWriter::Add(std::string_view key, std::string_view value) {
                     ? NewIndexTable(*s.database, target_, s.path)
                     : std::make_unique<RocksTable>(*s.database, target_, s.path);
   }
+  if (s.columns) {
+    s.whole_key.resize(kPrefixBytes);
+    s.whole_key.append(key);
+    s.columns->Add(s.whole_key.view(), value, s.builder->file_bytes());
+  }
   s.builder->Add(key, value);
   ++entries_;
 }
@@ -87,6 +100,7 @@ void TableWriter::Finish() {
   state_->builder->Finish();
   state_->finished_bytes = state_->builder->file_bytes();
   state_->builder.reset();
+  if (state_->columns) state_->columns->Finish(state_->path, state_->finished_bytes);
 }
 
 uint64_t TableWriter::file_bytes() const {

@@ -73,6 +73,11 @@ void AddStore(std::string& out, const store::Statistics& store) {
   add("memtable_bytes", "Applied writes not yet flushed.", store.memtable_bytes);
   add("table_bytes", "The store's files.", store.table_bytes);
   add("pending_compaction_bytes", "Compaction still to do.", store.pending_compaction_bytes);
+  add("column_bytes", "Column files.", store.columns.column_bytes);
+  add("column_covered_bytes", "Tables of documents that have their column file.",
+      store.columns.covered_bytes);
+  add("column_uncovered_bytes", "Tables of documents that wait for one.",
+      store.columns.uncovered_bytes);
 }
 
 }  // namespace

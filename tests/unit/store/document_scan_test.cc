@@ -121,7 +121,7 @@ class DocumentScanTest : public StoreTest, public testing::WithParamInterface<ca
 
   void AwaitCoverage() {
     const Deadline deadline = Clock::now() + std::chrono::seconds(60);
-    for (ColumnCoverage now; now.covered_bytes == 0 || now.covered_bytes < now.table_bytes;
+    for (ColumnCoverage now; now.covered_bytes == 0 || now.uncovered_bytes != 0;
          now = store().statistics().columns) {
       ASSERT_LT(Clock::now(), deadline);
       std::this_thread::sleep_for(std::chrono::milliseconds(2));
@@ -233,6 +233,15 @@ TEST_P(DocumentScanTest, TablesWithoutColumnsGetThemAndCopiesHaveNone) {
   EXPECT_THAT(Listed(dir_.path() / "copy", ".col"), testing::IsEmpty());
   store().Install(dir_.path() / "copy");
   AwaitCoverage();
+  EXPECT_EQ(RowsFromTables(), 0);
+}
+
+TEST_P(DocumentScanTest, AMigrationWritesColumnsWithItsTables) {
+  Create(GetParam());
+  Fill(0, 1000, 200);
+  const auto postponed = store().PostponeCompactions();  // As a job does. Upkeep then waits.
+  Migrate();
+  EXPECT_EQ(store().statistics().columns.uncovered_bytes, 0);
   EXPECT_EQ(RowsFromTables(), 0);
 }
 
