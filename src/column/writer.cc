@@ -14,7 +14,7 @@ constexpr uint64_t kMaxGroupBytes = 8 << 20;  // In memory.
 // fit, which saves most of the work. Shapes drift, so a tree does not last.
 constexpr uint32_t kFirstGroupDivisor = 8;
 constexpr uint32_t kGroupsPerTree = 32;
-constexpr uint64_t kTableBlockBytes = 8 << 10;  // A row's place in the table is known to this.
+constexpr uint64_t kUsualErrorBytes = 4 << 10;  // A row's place in the table is known to a block.
 constexpr uint64_t kEntryBytes = 16;            // In the directory, besides the name.
 
 // A column of the group that is being written.
@@ -119,11 +119,10 @@ Extent Writer::WriteGroup(uint64_t table_bytes) {
   const std::string keys = keys_.Encode();
   std::vector<Candidate> all;
   List(tree_->root(), 0, all);
-  const double budget =
-      static_cast<double>(table_bytes + kTableBlockBytes / 2) * limits_.table_share;
+  const double budget = static_cast<double>(table_bytes + kUsualErrorBytes) * limits_.table_share;
   Choose(all, rows_, keys.size(), static_cast<uint64_t>(budget));
   // A group that is tiny, or mostly tombstones, says little about the next one.
-  if (table_bytes >= 4 * kTableBlockBytes && tree_->root().uses > rows_ / 2) {
+  if (table_bytes >= 8 * kUsualErrorBytes && tree_->root().uses > rows_ / 2) {
     for (const Candidate& column : all) {
       if (!column.stored.empty()) column.node->skipped = !column.kept;
     }

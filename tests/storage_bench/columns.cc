@@ -69,6 +69,7 @@ class Bench {
       std::set<uint32_t> numbers;
       while (numbers.size() < kBatch) numbers.insert(pick());
       std::vector<bson::Document> batch;
+      batch.reserve(kBatch);
       for (const uint32_t number : numbers) batch.push_back(shape_.make(number, revision));
       db_.Put(kNs, batch);
     }

@@ -71,6 +71,7 @@ class DocumentScanTest : public StoreTest, public testing::WithParamInterface<ca
       batch[id] = documents.Next(bson::OwnedValue::Int32(id));
     }
     std::vector<bson::Document> list;
+    list.reserve(count);
     for (auto& [id, document] : batch) list.push_back(std::move(document));
     db_->Put(ns, list);
   }
