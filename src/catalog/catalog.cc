@@ -2,7 +2,24 @@
 
 #include <algorithm>
 
+#include "base/coding.h"
+
 namespace underway::catalog {
+namespace {
+
+// Members compare the sum of these over all collections.
+uint64_t DigestOf(const Collection& collection) {
+  std::string states;
+  for (const Index& index : collection.indexes) {
+    if (index.state == IndexState::kBuilding) continue;
+    PutFixed(states, index.id);
+    PutFixed<uint8_t>(states, index.state == IndexState::kCommitted);
+    PutFixed<uint8_t>(states, index.RefusesDuplicates());
+  }
+  return states.empty() ? 0 : Checksum(states);
+}
+
+}  // namespace
 
 const Index* Collection::FindIndex(std::string_view name) const {
   const auto found = std::ranges::find(
@@ -10,20 +27,41 @@ const Index* Collection::FindIndex(std::string_view name) const {
   return found == indexes.end() ? nullptr : &*found;
 }
 
-const Index* Collection::FindIndex(IndexId index) const {
-  const auto found = std::ranges::find(indexes, index, &Index::id);
+const Index* Collection::FindSuccessor(std::string_view name) const {
+  const Index* first = FindIndex(name);
+  const auto found = std::ranges::find_if(
+      indexes, [&](const Index& index) { return index.spec.name == name && &index != first; });
   return found == indexes.end() ? nullptr : &*found;
 }
 
-const Collection* Catalog::Find(std::string_view ns) const {
-  const auto found = collections.find(ns);
-  return found == collections.end() ? nullptr : found->second.get();
+const Index* Collection::FindIndex(IndexId index) const {
+  for (const std::vector<Index>* list : {&indexes, &retired}) {
+    const auto found = std::ranges::find(*list, index, &Index::id);
+    if (found != list->end()) return &*found;
+  }
+  return nullptr;
 }
 
-const Job* Catalog::FindJob(JobId id) const {
-  const auto found = jobs.find(id);
-  return found == jobs.end() ? nullptr : &found->second;
+void Catalog::Put(const std::shared_ptr<const Collection>& collection) {
+  if (const Collection* old = Find(collection->ns)) indexes_digest -= DigestOf(*old);
+  indexes_digest += DigestOf(*collection);
+  collections.Put(collection->ns, collection);
+  retiring.Erase(collection->ns);
+  if (!collection->retired.empty()) retiring.Put(collection->ns, collection);
 }
+
+void Catalog::Erase(const std::string& ns) {
+  if (const Collection* old = Find(ns)) indexes_digest -= DigestOf(*old);
+  retiring.Erase(ns);
+  collections.Erase(ns);
+}
+
+const Collection* Catalog::Find(std::string_view ns) const {
+  const auto* found = collections.Find(ns);
+  return found == nullptr ? nullptr : found->get();
+}
+
+const Job* Catalog::FindJob(JobId id) const { return jobs.Find(id); }
 
 uint64_t Catalog::Verifications(const MemberId& member) const {
   const auto found = verifications.find(member);

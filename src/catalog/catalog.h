@@ -5,6 +5,7 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
 #include <map>
 #include <memory>
 #include <optional>
@@ -13,6 +14,7 @@
 #include <vector>
 
 #include "base/error.h"
+#include "base/persistent_map.h"
 #include "base/types.h"
 #include "bson/value.h"
 
@@ -58,8 +60,12 @@ struct Index {
   IndexState state = IndexState::kBuilding;
   JobId job = 0;
   int64_t changed_ms = 0;  // When it was created, or last hidden or shown.
+  // While it is not unique, yet refuses new duplicates: a number that no other such period has.
+  uint64_t preparation = 0;
 
-  bool RefusesDuplicates() const { return spec.unique && state != IndexState::kBuilding; }
+  bool RefusesDuplicates() const {
+    return preparation != 0 || (spec.unique && state != IndexState::kBuilding);
+  }
 };
 
 struct Collection {
@@ -69,9 +75,14 @@ struct Collection {
   std::vector<Index> indexes;  // In order of id. The _id index is implied, and not listed.
   JobId migration = 0;         // The latest job that set `format`, if any.
   int64_t created_ms = 0;
+  // Indexes that were replaced, and are not unique any more. A member maintains and uses its copy
+  // of one until it has the index that now bears the name. None is built.
+  std::vector<Index> retired;
 
   const Index* FindIndex(std::string_view name) const;
-  const Index* FindIndex(IndexId index) const;
+  // The uncommitted index that is to take the name over.
+  const Index* FindSuccessor(std::string_view name) const;
+  const Index* FindIndex(IndexId index) const;  // It may be retired.
 };
 
 enum class JobKind { kIndex, kMigration };
@@ -99,15 +110,23 @@ struct Job {
   bool running() const { return state == JobState::kRunning; }
 };
 
-// Copying one shares its collections, which are immutable: an unchanged collection keeps its
-// address.
+// Copies share what they have in common, so a change costs the same among any number of
+// collections, and an unchanged collection keeps its address.
 struct Catalog {
-  std::map<std::string, std::shared_ptr<const Collection>, std::less<>> collections;  // By ns.
-  std::map<JobId, Job> jobs;
-  std::map<std::string, bson::Document, std::less<>> users;  // By "database.name". Opaque here.
-  Format default_format;                                     // Of new collections.
-  std::map<MemberId, uint64_t> verifications;  // How often each member has been verified.
+  using Collections = PersistentMap<std::string, std::shared_ptr<const Collection>>;
+
+  Collections collections;  // By ns. Only Put and Erase change it.
+  PersistentMap<JobId, Job> jobs;
+  PersistentMap<std::string, bson::Document> users;  // By "database.name". Opaque here.
+  Format default_format;                             // Of new collections.
+  std::map<MemberId, uint64_t> verifications;        // How often each member has been verified.
   uint64_t next_id = 1;
+  // These two follow from the collections.
+  Collections retiring;         // Those with retired indexes.
+  uint64_t indexes_digest = 0;  // Of the indexes that are committed or refuse duplicates.
+
+  void Put(const std::shared_ptr<const Collection>& collection);
+  void Erase(const std::string& ns);
 
   const Collection* Find(std::string_view ns) const;
   const Job* FindJob(JobId id) const;  // Null for one that finished long ago.
@@ -117,5 +136,14 @@ struct Catalog {
 // The stored form: versioned BSON.
 std::string Encode(const Catalog& catalog);
 Catalog Decode(std::string_view bytes);
+
+// The same in parts, so that storing a change costs only as much as the change. Each collection,
+// job and user is a part, and the rest is the head, which Decode reads too.
+std::string EncodeHead(const Catalog& catalog);
+bool IsHead(std::string_view bytes);
+using PartSink = std::function<void(const std::string& key, std::optional<std::string_view> bytes)>;
+// Gives `sink` the parts that differ, without bytes for one that is gone.
+void EncodeParts(const Catalog& before, const Catalog& after, const PartSink& sink);
+void DecodePart(std::string_view key, std::string_view bytes, Catalog& catalog);
 
 }  // namespace underway::catalog

@@ -22,21 +22,49 @@ bool IsIdIndex(const IndexSpec& spec) {
   return Equal(spec.key, kKey);
 }
 
-// The index that already serves `spec`, if any. Throws if one conflicts with it.
-const Index* Existing(const Collection& collection, const IndexSpec& spec) {
-  const Index* named = collection.FindIndex(spec.name);
-  if (named != nullptr && SameDefinition(named->spec, spec)) return named;
-  if (named != nullptr || spec.name == "_id_") {
-    Fail(Code::kIndexKeySpecsConflict, "an index named '{}' exists with another definition",
-         spec.name);
-  }
+void RefuseSecondName(const Collection& collection, const IndexSpec& spec) {
   for (const Index& index : collection.indexes) {
-    if (SameDefinition(index.spec, spec)) {
+    if (index.spec.name != spec.name && SameDefinition(index.spec, spec)) {
       Fail(Code::kIndexOptionsConflict, "Index already exists with a different name: {}",
            index.spec.name);
     }
   }
+}
+
+// The index that already serves `spec`, if any. Throws if one conflicts with it.
+const Index* Existing(const Collection& collection, const IndexSpec& spec) {
+  const Index* named = collection.FindIndex(spec.name);
+  for (const Index* index : {named, collection.FindSuccessor(spec.name)}) {
+    if (index != nullptr && SameDefinition(index->spec, spec)) return index;
+  }
+  if (named != nullptr || spec.name == "_id_") {
+    Fail(Code::kIndexKeySpecsConflict, "an index named '{}' exists with another definition",
+         spec.name);
+  }
+  RefuseSecondName(collection, spec);
   return nullptr;
+}
+
+size_t EraseNamed(std::vector<Index>& indexes, const std::string& name) {
+  return std::erase_if(indexes, [&](const Index& index) { return index.spec.name == name; });
+}
+
+// Retires each index whose successor has committed.
+void RetireReplaced(Collection& collection) {
+  for (size_t i = collection.indexes.size(); i-- > 0;) {
+    Index& index = collection.indexes[i];
+    const Index* successor = collection.FindSuccessor(index.spec.name);
+    if (successor == nullptr || successor == &index) continue;
+    if (successor->state != IndexState::kCommitted) continue;
+    index.spec.unique = false;
+    index.preparation = 0;
+    collection.retired.push_back(std::move(index));
+    collection.indexes.erase(collection.indexes.begin() + static_cast<ptrdiff_t>(i));
+  }
+  // They pile up only while a member stays away, and it can do without the oldest.
+  if (collection.retired.size() > kMaxIndexesPerCollection) {
+    collection.retired.erase(collection.retired.begin());
+  }
 }
 
 int64_t CheckRate(int64_t docs_per_second) {
@@ -50,6 +78,7 @@ class Editor {
   Editor(Catalog& catalog, int64_t wall_ms) : catalog_(catalog), wall_ms_(wall_ms) {}
 
   Applied result;
+  bool finished_job = false;
 
   void operator()(const CreateCollection& change) {
     const Collection* existing = catalog_.Find(change.ns);
@@ -61,11 +90,16 @@ class Editor {
   }
 
   void operator()(const DropCollection& change) {
-    if (catalog_.collections.erase(change.ns) == 0) return;
-    result.changed = true;
-    for (auto& [id, job] : catalog_.jobs) {
-      if (job.running() && job.ns == change.ns) Abort(job, "the collection was dropped");
+    const Collection* collection = catalog_.Find(change.ns);
+    if (collection == nullptr) return;
+    std::set<JobId> jobs = {collection->migration};
+    for (const Index& index : collection->indexes) jobs.insert(index.job);
+    for (const JobId id : jobs) {
+      const Job* job = catalog_.FindJob(id);
+      if (job != nullptr && job->running()) Abort(GetJob(id), "the collection was dropped");
     }
+    catalog_.Erase(change.ns);
+    result.changed = true;
   }
 
   void operator()(const DropDatabase& change) {
@@ -88,14 +122,8 @@ class Editor {
         if (index->state != IndexState::kCommitted) jobs.insert(index->job);
         continue;
       }
-      if (collection.indexes.size() == kMaxIndexesPerCollection) {
-        Fail(Code::kCannotCreateIndex, "a collection has at most {} indexes besides _id",
-             kMaxIndexesPerCollection);
-      }
       if (started == nullptr) started = &Start(JobKind::kIndex, collection, change.docs_per_second);
-      started->index_names.push_back(spec.name);
-      collection.indexes.push_back(
-          {.id = catalog_.next_id++, .spec = spec, .job = started->id, .changed_ms = wall_ms_});
+      AddIndex(collection, spec, *started);
       jobs.insert(started->id);
     }
     if (started != nullptr) Put(std::move(collection));
@@ -105,8 +133,10 @@ class Editor {
   void operator()(const DropIndexes& change) {
     Collection collection = Get(change.ns);
     for (const std::string& name : change.names) {
-      const Index dropped = GetIndex(collection, name);
-      std::erase_if(collection.indexes, [&](const Index& index) { return index.id == dropped.id; });
+      const Index* successor = collection.FindSuccessor(name);
+      const Index dropped = successor != nullptr ? *successor : GetIndex(collection, name);
+      EraseNamed(collection.indexes, name);
+      EraseNamed(collection.retired, name);
       if (dropped.state == IndexState::kCommitted) continue;
       Job& job = Running(dropped.job);
       if (job.index_names.size() == 1) {
@@ -120,9 +150,66 @@ class Editor {
 
   void operator()(const HideIndex& change) {
     Collection collection = Get(change.ns);
-    Index& index = GetIndex(collection, change.name);
-    if (std::exchange(index.spec.hidden, change.hidden) == change.hidden) return;
-    index.changed_ms = wall_ms_;
+    if (GetIndex(collection, change.name).spec.hidden == change.hidden) return;
+    for (std::vector<Index>* list : {&collection.indexes, &collection.retired}) {
+      for (Index& index : *list) {
+        if (index.spec.name != change.name) continue;
+        index.spec.hidden = change.hidden;
+        index.changed_ms = wall_ms_;
+      }
+    }
+    Put(std::move(collection));
+  }
+
+  void operator()(const ReplaceIndex& change) {
+    Collection collection = Get(change.ns);
+    const IndexSpec& spec = change.spec;
+    const Index& old = GetIndex(collection, spec.name);
+    const Index* successor = collection.FindSuccessor(spec.name);
+    const Index& newest = successor != nullptr ? *successor : old;
+    if (newest.state != IndexState::kCommitted) {
+      if (!SameDefinition(newest.spec, spec)) {
+        Fail(Code::kConflictingOperationInProgress,
+             "job {} is building '{}' with another definition: wait for it or abort it", newest.job,
+             spec.name);
+      }
+      result.jobs = {newest.job};
+      return;
+    }
+    if (IsIdIndex(spec)) Fail(Code::kIndexOptionsConflict, "that key is the _id index's");
+    RefuseSecondName(collection, spec);
+    Job& job = Start(JobKind::kIndex, collection, change.docs_per_second);
+    AddIndex(collection, spec, job);
+    Put(std::move(collection));
+    result.jobs = {job.id};
+  }
+
+  void operator()(const ForgetRetired& change) {
+    Collection collection = Get(change.ns);
+    const auto successor = std::ranges::find(collection.indexes, change.successor, &Index::id);
+    if (successor != collection.indexes.end() &&
+        EraseNamed(collection.retired, successor->spec.name) != 0) {
+      Put(std::move(collection));
+    }
+  }
+
+  void operator()(const SetUniqueness& change) {
+    Collection collection = Get(change.ns);
+    const auto index = std::ranges::find(collection.indexes, change.index, &Index::id);
+    if (index == collection.indexes.end() || index->state != IndexState::kCommitted) {
+      Fail(Code::kIndexNotFound, "the index was dropped or replaced, or is still being built");
+    }
+    const Uniqueness from = index->spec.unique        ? Uniqueness::kUnique
+                            : index->preparation != 0 ? Uniqueness::kPrepared
+                                                      : Uniqueness::kNone;
+    if (from == change.to || (index->spec.unique && change.to == Uniqueness::kPrepared)) return;
+    index->spec.unique = change.to == Uniqueness::kUnique;
+    if (index->spec.unique &&
+        (from == Uniqueness::kNone || index->preparation != change.preparation)) {
+      Fail(Code::kInvalidOptions, "prepareUnique was turned off during the search for duplicates");
+    }
+    RefuseSecondName(collection, index->spec);
+    index->preparation = change.to == Uniqueness::kPrepared ? catalog_.next_id++ : 0;
     Put(std::move(collection));
   }
 
@@ -160,8 +247,8 @@ class Editor {
 
   void operator()(const LapseVotes& change) {
     ++catalog_.verifications[change.member];
-    for (auto& [id, job] : catalog_.jobs) {
-      if (job.running()) job.votes.erase(change.member);
+    for (const auto& [id, job] : PersistentMap(catalog_.jobs)) {
+      if (job.running() && job.votes.contains(change.member)) GetJob(id).votes.erase(change.member);
     }
     result.changed = true;
   }
@@ -193,6 +280,7 @@ class Editor {
       }
       index.state = IndexState::kCommitted;
     }
+    RetireReplaced(collection);
     Put(std::move(collection));
     Finish(job, JobState::kCommitted);
   }
@@ -237,9 +325,9 @@ class Editor {
       Fail(Code::kConflictingOperationInProgress, "user '{}' has just been changed", change.id);
     }
     if (change.record) {
-      catalog_.users.insert_or_assign(change.id, *change.record);
+      catalog_.users.Put(change.id, *change.record);
     } else {
-      catalog_.users.erase(change.id);
+      catalog_.users.Erase(change.id);
     }
     result.changed = true;
   }
@@ -252,16 +340,17 @@ class Editor {
   }
 
   static Index& GetIndex(Collection& collection, const std::string& name) {
-    if (name == "_id_") Fail(Code::kInvalidOptions, "the _id index cannot be dropped or hidden");
+    if (name == "_id_") Fail(Code::kInvalidOptions, "the _id index cannot be dropped or changed");
     const Index* index = collection.FindIndex(name);
     if (index == nullptr) Fail(Code::kIndexNotFound, "index not found with name [{}]", name);
     return collection.indexes[index - collection.indexes.data()];
   }
 
+  // This catalog's own copy, to change. It lasts until the next call for the same job.
   Job& GetJob(JobId id) {
-    const auto found = catalog_.jobs.find(id);
-    if (found == catalog_.jobs.end()) Fail(Code::kNoSuchKey, "there is no job {}", id);
-    return found->second;
+    const Job* job = catalog_.FindJob(id);
+    if (job == nullptr) Fail(Code::kNoSuchKey, "there is no job {}", id);
+    return catalog_.jobs.Put(id, *job);
   }
 
   Job& Running(JobId id) {
@@ -271,9 +360,18 @@ class Editor {
   }
 
   void Put(Collection collection) {
-    auto stored = std::make_shared<const Collection>(std::move(collection));
-    catalog_.collections.insert_or_assign(stored->ns, stored);
+    catalog_.Put(std::make_shared<const Collection>(std::move(collection)));
     result.changed = true;
+  }
+
+  void AddIndex(Collection& collection, const IndexSpec& spec, Job& job) {
+    if (collection.indexes.size() == kMaxIndexesPerCollection) {
+      Fail(Code::kCannotCreateIndex, "a collection has at most {} indexes besides _id",
+           kMaxIndexesPerCollection);
+    }
+    job.index_names.push_back(spec.name);
+    collection.indexes.push_back(
+        {.id = catalog_.next_id++, .spec = spec, .job = job.id, .changed_ms = wall_ms_});
   }
 
   void Create(const std::string& ns, const Format& format) {
@@ -288,15 +386,16 @@ class Editor {
 
   Job& Start(JobKind kind, const Collection& collection, int64_t docs_per_second) {
     const JobId id = catalog_.next_id++;
-    return catalog_.jobs[id] = {.id = id,
-                                .kind = kind,
-                                .collection = collection.id,
-                                .ns = collection.ns,
-                                .docs_per_second = CheckRate(docs_per_second),
-                                .started_ms = wall_ms_};
+    return catalog_.jobs.Put(id, {.id = id,
+                                  .kind = kind,
+                                  .collection = collection.id,
+                                  .ns = collection.ns,
+                                  .docs_per_second = CheckRate(docs_per_second),
+                                  .started_ms = wall_ms_});
   }
 
   void Finish(Job& job, JobState state) {
+    finished_job = true;
     job.state = state;
     job.finished_ms = wall_ms_;
     job.slots.clear();
@@ -322,7 +421,7 @@ void ForgetOldJobs(Catalog& catalog) {
   }
   std::ranges::sort(finished, std::greater());
   for (size_t i = kFinishedJobsKept; i < finished.size(); ++i)
-    catalog.jobs.erase(finished[i].second);
+    catalog.jobs.Erase(finished[i].second);
 }
 
 }  // namespace
@@ -332,7 +431,7 @@ Applied Apply(Catalog& catalog, const Change& change, int64_t wall_ms) {
   Editor editor(scratch, wall_ms);
   std::visit(editor, change);
   if (editor.result.changed) {
-    ForgetOldJobs(scratch);
+    if (editor.finished_job) ForgetOldJobs(scratch);
     catalog = std::move(scratch);
   }
   return editor.result;

@@ -87,10 +87,35 @@ struct SetUser {
   bool only_if_first = false;  // Refused once any user exists.
 };
 
+// The rest need set version 4.
+
+// Starts or joins the build of an index that takes over the name of a committed one. That one is
+// retired at the commit, and until then its rules hold too.
+struct ReplaceIndex {
+  std::string ns;
+  IndexSpec spec;
+  int64_t docs_per_second = 0;
+};
+// Every member has `successor` ready, so none needs the retired indexes of that name.
+struct ForgetRetired {
+  std::string ns;
+  IndexId successor = 0;
+};
+enum class Uniqueness { kNone, kPrepared, kUnique };
+// Of a committed index. It becomes unique only if `preparation` is still its own: the leader found
+// no duplicate in that period, and none can have been added.
+struct SetUniqueness {
+  std::string ns;
+  IndexId index = 0;
+  Uniqueness to = Uniqueness::kNone;
+  uint64_t preparation = 0;
+};
+
 // The order is stored in logs: add only at the end.
-using Change = std::variant<CreateCollection, DropCollection, DropDatabase, StartBuild, DropIndexes,
-                            HideIndex, StartMigration, Vote, LapseVotes, AssignSlots, Enforce,
-                            CommitJob, AbortJob, ControlJob, SetDefaultFormat, SetUser>;
+using Change =
+    std::variant<CreateCollection, DropCollection, DropDatabase, StartBuild, DropIndexes, HideIndex,
+                 StartMigration, Vote, LapseVotes, AssignSlots, Enforce, CommitJob, AbortJob,
+                 ControlJob, SetDefaultFormat, SetUser, ReplaceIndex, ForgetRetired, SetUniqueness>;
 
 struct Applied {
   bool changed = false;

@@ -1,4 +1,6 @@
 // The stored form of the catalog and of its changes. These names are on disk: never change one.
+#include <fmt/format.h>
+
 #include "bson/record.h"
 #include "catalog/change.h"
 
@@ -25,6 +27,7 @@ void Fields(Index& index, auto&& field) {
   field("state", index.state);
   field("job", index.job);
   field("changed", index.changed_ms);
+  field("preparation", index.preparation);
 }
 
 void Fields(Collection& collection, auto&& field) {
@@ -34,6 +37,7 @@ void Fields(Collection& collection, auto&& field) {
   field("indexes", collection.indexes);
   field("migration", collection.migration);
   field("created", collection.created_ms);
+  field("retired", collection.retired);
 }
 
 void Fields(Job& job, auto&& field) {
@@ -136,9 +140,42 @@ void Fields(SetUser& change, auto&& field) {
   field("onlyIfFirst", change.only_if_first);
 }
 
+void Fields(ReplaceIndex& change, auto&& field) {
+  field("ns", change.ns);
+  field("spec", change.spec);
+  field("docsPerSecond", change.docs_per_second);
+}
+
+void Fields(ForgetRetired& change, auto&& field) {
+  field("ns", change.ns);
+  field("successor", change.successor);
+}
+
+void Fields(SetUniqueness& change, auto&& field) {
+  field("ns", change.ns);
+  field("index", change.index);
+  field("to", change.to);
+  field("preparation", change.preparation);
+}
+
 namespace {
 
 constexpr int32_t kVersion = 1;
+constexpr int32_t kHeadVersion = 2;  // Of a catalog without its parts.
+
+// The first byte of a part's key.
+constexpr char kCollectionPart = 'c';
+constexpr char kJobPart = 'j';
+constexpr char kUserPart = 'u';
+
+template <class Map>
+void EncodeChanged(char kind, const Map& before, const Map& after, const PartSink& sink,
+                   const auto& encode) {
+  Map::Diff(before, after, [&](const auto& key, const auto* /*old*/, const auto* value) {
+    const std::string part = fmt::format("{}{}", kind, key);
+    value != nullptr ? sink(part, encode(*value).bytes()) : sink(part, std::nullopt);
+  });
+}
 
 template <size_t kKind = 0>
 Change DecodeKind(int64_t kind, bson::View body) {
@@ -158,7 +195,46 @@ std::string Encode(const Catalog& catalog) {
 }
 
 Catalog Decode(std::string_view bytes) {
-  return bson::DecodeRecord<Catalog>(bytes, kVersion, "the catalog");
+  auto catalog = bson::DecodeRecord<Catalog>(bytes, kHeadVersion, "the catalog");
+  for (const auto& [ns, collection] : std::exchange(catalog.collections, {})) {
+    catalog.Put(collection);
+  }
+  return catalog;
+}
+
+std::string EncodeHead(const Catalog& catalog) {
+  Catalog head = catalog;
+  head.collections = {};
+  head.jobs = {};
+  head.users = {};
+  return bson::EncodeRecord(head, kHeadVersion).Release();
+}
+
+bool IsHead(std::string_view bytes) {
+  return bson::ToInteger(bson::Field(bson::View(bytes), "v")) == kHeadVersion;
+}
+
+void EncodeParts(const Catalog& before, const Catalog& after, const PartSink& sink) {
+  EncodeChanged(kCollectionPart, before.collections, after.collections, sink,
+                [](const auto& collection) { return bson::EncodeRecord(*collection, kVersion); });
+  EncodeChanged(kJobPart, before.jobs, after.jobs, sink,
+                [](const Job& job) { return bson::EncodeRecord(job, kVersion); });
+  EncodeChanged(kUserPart, before.users, after.users, sink, std::identity());
+}
+
+void DecodePart(std::string_view key, std::string_view bytes, Catalog& catalog) {
+  if (key.starts_with(kCollectionPart)) {
+    catalog.Put(std::make_shared<Collection>(
+        bson::DecodeRecord<Collection>(bytes, kVersion, "a collection's definition")));
+  } else if (key.starts_with(kJobPart)) {
+    const auto job = bson::DecodeRecord<Job>(bytes, kVersion, "a job's definition");
+    catalog.jobs.Put(job.id, job);
+  } else if (key.starts_with(kUserPart)) {
+    catalog.users.Put(std::string(key.substr(1)),
+                      bson::Document(bson::Validate(bytes, bson::kMaxMessageDepth)));
+  } else {
+    Fail(Code::kUnsupportedFormat, "the catalog has a part from a newer release");
+  }
 }
 
 bson::Document EncodeChange(const Change& change) {

@@ -1,4 +1,4 @@
-// `underway fleet status|index create|migrate`: the same work on every set of a file.
+// `underway fleet status|index create|index replace|migrate`: the same work on every set of a file.
 #include <fmt/format.h>
 
 #include <CLI/CLI.hpp>
@@ -232,8 +232,11 @@ struct FleetTask : FleetOptions {
 void AddFleet(CLI::App& app) {
   CLI::App& fleet = AddSubcommand(app, "fleet", "Work on many sets: a canary first, then the rest");
   Add<FleetStatus>(fleet, "status", "Show every set; fails unless all are healthy");
-  Add<FleetTask<IndexTask>>(AddSubcommand(fleet, "index", "Indexes on every set"), "create",
+  CLI::App& index = AddSubcommand(fleet, "index", "Indexes on every set");
+  Add<FleetTask<IndexTask>>(index, "create",
                             "Build an index on every set, stopping at the first failure");
+  Add<FleetTask<ReplaceTask>>(index, "replace",
+                              "Replace an index on every set, stopping at the first failure");
   Add<FleetTask<MigrationTask>>(fleet, "migrate",
                                 "Migrate every set, stopping at the first failure");
 }

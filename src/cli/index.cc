@@ -1,4 +1,4 @@
-// `underway index advise|create|list|drop|verify`.
+// `underway index advise|create|replace|list|drop|verify`.
 #include <fmt/format.h>
 
 #include <CLI/CLI.hpp>
@@ -19,23 +19,25 @@ using client::Client;
 using client::Command;
 using client::Namespace;
 
-class Create : public TaskCommand<IndexTask> {
+template <class Task>
+class Build : public TaskCommand<Task> {
  public:
   void AddTo(CLI::App& command) {
-    TaskCommand::AddTo(command);
+    TaskCommand<Task>::AddTo(command);
     command
         .add_flag("--dry-run", dry_run_, "Build nothing; list the duplicates that would abort it")
         ->needs("--unique");
   }
 
-  bool Run() const { return dry_run_ ? DryRun() : TaskCommand::Run(); }
+  bool Run() const { return dry_run_ ? DryRun() : TaskCommand<Task>::Run(); }
 
  private:
   bool DryRun() const {
-    const Namespace ns = task.ns();
-    const auto command =
-        Command("findDuplicates", ns.collection).Add("index", task.Definition().view()).Finish();
-    const bson::Document reply = Client(Uri()).Run(ns.database, command);
+    const Namespace ns = this->task.ns();
+    const auto command = Command("findDuplicates", ns.collection)
+                             .Add("index", this->task.Definition().view())
+                             .Finish();
+    const bson::Document reply = Client(this->Uri()).Run(ns.database, command);
     const int64_t count = bson::ToInteger(bson::Field(reply, "duplicateKeys"));
     const bson::View duplicates = bson::ToArray(bson::Field(reply, "duplicates"));
     std::vector<Row> rows = {{"KEY", "DOCUMENTS"}};
@@ -43,13 +45,13 @@ class Create : public TaskCommand<IndexTask> {
       const bson::View duplicate = bson::ToDocument(element);
       rows.push_back({bson::ToJson(duplicate["key"]), bson::ToJson(duplicate["ids"])});
     }
-    Print(Command("ok", count == 0)
-              .Add("duplicateKeys", count)
-              .Add("duplicates", duplicates.AsArray())
-              .Finish(),
-          count == 0 ? "No duplicates.\n"
-                     : fmt::format("{}Duplicated keys: {}, with {} listed.\n", Table(rows), count,
-                                   rows.size() - 1));
+    this->Print(Command("ok", count == 0)
+                    .Add("duplicateKeys", count)
+                    .Add("duplicates", duplicates.AsArray())
+                    .Finish(),
+                count == 0 ? "No duplicates.\n"
+                           : fmt::format("{}Duplicated keys: {}, with {} listed.\n", Table(rows),
+                                         count, rows.size() - 1));
     return count == 0;
   }
 
@@ -142,9 +144,12 @@ class Drop : public SetOptions {
 }  // namespace
 
 void AddIndex(CLI::App& app) {
-  CLI::App& index = AddSubcommand(app, "index", "Create, list, drop and verify indexes");
+  CLI::App& index = AddSubcommand(app, "index", "Create, replace, list, drop and verify indexes");
   Add<Advise>(index, "advise", "List the costliest queries with their indexes, and unused indexes");
-  Add<Create>(index, "create", "Build an index, online, and wait for every reachable member");
+  Add<Build<IndexTask>>(index, "create",
+                        "Build an index, online, and wait for every reachable member");
+  Add<Build<ReplaceTask>>(index, "replace",
+                          "Build an index anew, and use the old one until it is ready");
   Add<List>(index, "list", "List a collection's indexes, and where each is ready");
   Add<Drop>(index, "drop", "Drop an index, or stop its build");
   Add<Verify>(index, "verify", "Check indexes against documents, and members against each other");

@@ -58,6 +58,10 @@ bson::Document Pursue(Client& client, const Namespace& ns, std::optional<int64_t
   return entry.Add("id", *id).Add("done", false).Finish();
 }
 
+bson::Document OnlyJob(bson::View entry) {
+  return bson::Builder().OpenArray("jobs").Push(entry).Close().Finish();
+}
+
 bool Exists(Client& client, const Namespace& ns) {
   bson::Builder list = Command("listCollections", 1);
   list.Add("nameOnly", true).Open("filter").Add("name", ns.collection).Close();
@@ -81,9 +85,13 @@ std::string EntryText(bson::View entry) {
 
 void IndexTask::AddTo(CLI::App& command) {
   command.add_option("collection", ns_, "DATABASE.COLLECTION")->required();
-  command.add_option("key", key_, R"(Such as firm,due:-1 or '{"firm": 1, "due": -1}')")->required();
+  AddDefinition(command);
   command.add_option("--name", name_,
                      "By default the one that drivers give, such as firm_1_due_-1");
+}
+
+void IndexTask::AddDefinition(CLI::App& command) {
+  command.add_option("key", key_, R"(Such as firm,due:-1 or '{"firm": 1, "due": -1}')")->required();
   command.add_flag("--unique", unique_, "Refuse duplicates; the build aborts if there are any");
   command.add_flag("--sparse", sparse_, "Leave out documents that lack the fields");
   command.add_flag("--hidden", hidden_, "Keep queries from using it");
@@ -111,9 +119,22 @@ bson::Document IndexTask::Run(Client& client, const TaskObserver& observer, bool
   }
   const auto id = client::StartBuild(client, ns(), index, docs_per_second_);
   const std::string goal = fmt::format("the index {}", index["name"].AsString());
-  bson::Builder result;
-  result.OpenArray("jobs").Push(Pursue(client, ns(), id, goal, observer, wait).view());
-  return result.Close().Finish();
+  return OnlyJob(Pursue(client, ns(), id, goal, observer, wait));
+}
+
+void ReplaceTask::AddTo(CLI::App& command) {
+  command.add_option("collection", ns_, "DATABASE.COLLECTION")->required();
+  command.add_option("name", name_, "The index to replace; the new one takes its name")->required();
+  AddDefinition(command);
+  command.add_flag("--if-different", if_different_,
+                   "Do nothing where the index has this definition; else it is built again");
+}
+
+bson::Document ReplaceTask::Run(Client& client, const TaskObserver& observer, bool wait) const {
+  if (name_.empty()) Fail(Code::kInvalidOptions, "name the index to replace");
+  const auto id =
+      client::StartReplacement(client, ns(), Definition(), docs_per_second_, if_different_);
+  return OnlyJob(Pursue(client, ns(), id, fmt::format("the new {}", name_), observer, wait));
 }
 
 void MigrationTask::AddTo(CLI::App& command) {

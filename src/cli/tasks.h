@@ -28,7 +28,9 @@ class IndexTask {
   client::Namespace ns() const { return client::Namespace::Parse(ns_); }
   bson::Document Definition() const;
 
- private:
+ protected:
+  void AddDefinition(CLI::App& command);
+
   std::string ns_;
   std::string key_;
   std::string name_;
@@ -37,6 +39,16 @@ class IndexTask {
   bool sparse_ = false;
   bool hidden_ = false;
   int64_t docs_per_second_ = 0;
+};
+
+// Gives the name of an index to a new one, and leaves no member without either meanwhile.
+class ReplaceTask : public IndexTask {
+ public:
+  void AddTo(CLI::App& command);
+  bson::Document Run(client::Client& client, const TaskObserver& observer, bool wait) const;
+
+ private:
+  bool if_different_ = false;
 };
 
 class MigrationTask {

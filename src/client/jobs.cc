@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "bson/compare.h"
 #include "bson/fields.h"
 
 namespace underway::client {
@@ -18,6 +19,26 @@ std::optional<int64_t> JobToAwait(Client& client, bson::View reply,
     if (matches(job)) return id;
   }
   return std::nullopt;
+}
+
+bson::Builder BuildCommand(const Namespace& ns, bson::View index, int64_t docs_per_second) {
+  bson::Builder command = Command("createIndexes", ns.collection);
+  command.OpenArray("indexes").Push(index).Close().Add("wait", false);
+  if (docs_per_second > 0) command.Add("docsPerSecond", docs_per_second);
+  return command;
+}
+
+std::function<bool(bson::View)> BuildsIndex(const Namespace& ns, bson::View index) {
+  return [&ns, name = bson::ToString(bson::Field(index, "name"))](bson::View job) {
+    return IsOf(job, "index", ns) && std::ranges::count(StringsIn(job, "indexes"), name) > 0;
+  };
+}
+
+bool SameOptions(bson::View a, bson::View b) {
+  const auto same_value = [&](const char* name) { return bson::Compare(a[name], b[name]) == 0; };
+  const auto same_flag = [&](const char* name) { return IsTruthy(a[name]) == IsTruthy(b[name]); };
+  return same_value("key") && same_value("partialFilterExpression") && same_flag("unique") &&
+         same_flag("sparse") && same_flag("hidden");
 }
 
 void ThrowIfAborted(const SetJobs& members, int64_t id) {
@@ -86,13 +107,25 @@ size_t CountIn(std::string_view phase, const SetJobs& members, int64_t id) {
 
 std::optional<int64_t> StartBuild(Client& client, const Namespace& ns, bson::View index,
                                   int64_t docs_per_second) {
-  bson::Builder command = Command("createIndexes", ns.collection);
-  command.OpenArray("indexes").Push(index).Close().Add("wait", false);
-  if (docs_per_second > 0) command.Add("docsPerSecond", docs_per_second);
-  const std::string_view name = bson::ToString(bson::Field(index, "name"));
-  return JobToAwait(client, client.Run(ns.database, command.Finish()), [&](bson::View job) {
-    return IsOf(job, "index", ns) && std::ranges::count(StringsIn(job, "indexes"), name) > 0;
+  const bson::Document command = BuildCommand(ns, index, docs_per_second).Finish();
+  return JobToAwait(client, client.Run(ns.database, command), BuildsIndex(ns, index));
+}
+
+std::optional<int64_t> StartReplacement(Client& client, const Namespace& ns, bson::View index,
+                                        int64_t docs_per_second, bool if_different) {
+  bool exists = false;
+  client.ForEach(ns.database, Command("listIndexes", ns.collection).Finish(), [&](bson::View row) {
+    exists = exists || (row["name"].Identical(index["name"]) && SameOptions(row, index));
   });
+  if (exists) {
+    const std::optional<int64_t> job = JobToAwait(client, {}, [&](bson::View job) {
+      return BuildsIndex(ns, index)(job) && IsTruthy(job["committed"]);
+    });
+    if (job || if_different) return job;
+  }
+  const bson::Document command =
+      BuildCommand(ns, index, docs_per_second).Add("replace", true).Finish();
+  return bson::ToInteger(bson::Field(client.Run(ns.database, command), "jobId"));
 }
 
 std::optional<int64_t> StartMigration(Client& client, const Namespace& ns, int format,

@@ -38,6 +38,10 @@ size_t CountIn(std::string_view phase, const SetJobs& members, int64_t id);
 // A rate of 0 is unlimited.
 std::optional<int64_t> StartBuild(Client& client, const Namespace& ns, bson::View index,
                                   int64_t docs_per_second);
+// Joins a build of that definition that some member has yet to finish. With `if_different`, an
+// index that has that definition already is not built again.
+std::optional<int64_t> StartReplacement(Client& client, const Namespace& ns, bson::View index,
+                                        int64_t docs_per_second, bool if_different);
 std::optional<int64_t> StartMigration(Client& client, const Namespace& ns, int format,
                                       const std::string& cluster_by, int64_t docs_per_second);
 

@@ -1,4 +1,4 @@
-// Building, listing, hiding and dropping indexes.
+// Building, replacing, listing and dropping indexes.
 #include <algorithm>
 
 #include "bson/json.h"
@@ -15,15 +15,13 @@
 namespace underway::command {
 namespace {
 
-// Every build commits at a majority, which satisfies any smaller quorum too.
-void CheckCommitQuorum(Call& call) {
-  if (!call.arguments().Has("commitQuorum")) return;
-  const bson::Element quorum = call.arguments()["commitQuorum"];
-  const int64_t members = std::ssize(call.service().topology().Current()->status.members);
-  const bool met = quorum.value.is(bson::Type::kString)
-                       ? quorum.value.AsString() == "majority"
-                       : *call.arguments().Count("commitQuorum") <= members / 2 + 1;
-  if (!met) Unsupported("a commitQuorum of more than a majority");
+// An index and its successor count as one.
+std::vector<std::string> IndexNames(const catalog::Collection& collection) {
+  std::vector<std::string> names;
+  for (const catalog::Index& index : collection.indexes) {
+    if (collection.FindIndex(index.spec.name) == &index) names.push_back(index.spec.name);
+  }
+  return names;
 }
 
 std::vector<catalog::IndexSpec> ParseSpecs(const Call& call) {
@@ -60,77 +58,79 @@ void SpellFiltersAlike(std::vector<catalog::IndexSpec>& specs,
   }
 }
 
-void AwaitJobs(Call& call, std::vector<catalog::JobId> jobs) {
+void AwaitJobs(Call& call, std::vector<catalog::JobId> jobs, const Call::Step& next) {
   if (jobs.empty()) {
     call.set_position(call.member().store().Current()->position());
-    return AwaitWriteConcern(call);
+    return next(call);
   }
   const catalog::JobId job = jobs.back();
   jobs.pop_back();
-  call.member().jobs().AwaitLive(
-      job, call.AwaitSuccess([jobs = std::move(jobs)](Call& call) { AwaitJobs(call, jobs); }));
+  call.member().jobs().AwaitLive(job, call.AwaitSuccess([jobs = std::move(jobs), next](Call& call) {
+    AwaitJobs(call, jobs, next);
+  }));
 }
 
-void AfterStartMarker(Call& call, const catalog::Applied& applied, int64_t indexes_before) {
+void AfterStartMarker(Call& call, const catalog::Applied& applied, int64_t indexes_before,
+                      int64_t quorum) {
   const store::CollectionView* collection = call.snapshot()->Find(call.request().Namespace());
   if (collection == nullptr) Fail(Code::kIndexBuildAborted, "the collection was dropped");
+  const bool replaces = call.arguments().Flag("replace");
   bson::Builder& reply = call.reply();
   AddCount(reply, "numIndexesBefore", indexes_before);
-  AddCount(reply, "numIndexesAfter", std::ssize(collection->definition().indexes) + 1);
+  AddCount(reply, "numIndexesAfter", std::ssize(IndexNames(collection->definition())) + 1);
   reply.Add("createdCollectionAutomatically", applied.created_collection);
-  reply.Add("commitQuorum", "majority");
-  std::vector<catalog::JobId> jobs = applied.jobs;
-  // An index may have committed while this member's copy is unfinished.
+  const bson::Value asked = call.arguments()["commitQuorum"].value;
+  asked.IsNullish() ? reply.Add("commitQuorum", "majority") : reply.Add("commitQuorum", asked);
+  std::vector<catalog::JobId> unfinished = applied.jobs;
+  std::vector<catalog::JobId> all = applied.jobs;
+  // An index may have committed while this member's copy, or another's, is unfinished.
   for (const catalog::IndexSpec& spec : ParseSpecs(call)) {
     const catalog::Index* index = collection->definition().FindIndex(spec.name);
-    if (index != nullptr && !IsReady(*collection, *index) &&
-        std::ranges::count(jobs, index->job) == 0) {
-      jobs.insert(jobs.begin(), index->job);
-    }
+    if (replaces || index == nullptr || std::ranges::count(all, index->job) != 0) continue;
+    all.push_back(index->job);
+    if (!IsReady(*collection, *index)) unfinished.insert(unfinished.begin(), index->job);
   }
-  if (jobs.empty()) {
-    reply.Add("note", "all indexes already exist");
-    return;
-  }
-  reply.Add("jobId", jobs.back());
-  if (call.arguments().Flag("wait", true)) AwaitJobs(call, std::move(jobs));
+  unfinished.empty() ? reply.Add("note", "all indexes already exist")
+                     : reply.Add("jobId", unfinished.back());
+  if (!call.arguments().Flag("wait", true)) return;
+  AwaitJobs(call, std::move(unfinished),
+            [all, quorum](Call& call) { AwaitCommitQuorum(call, all, quorum); });
 }
 
 void CreateIndexes(Call& call) {
-  CheckCommitQuorum(call);
-  catalog::StartBuild change{call.request().Namespace(), ParseSpecs(call),
-                             call.arguments().Count("docsPerSecond").value_or(0)};
+  const int64_t quorum = ParseCommitQuorum(call);
+  const std::string ns = call.request().Namespace();
+  std::vector<catalog::IndexSpec> specs = ParseSpecs(call);
+  const int64_t rate = call.arguments().Count("docsPerSecond").value_or(0);
   CheckText(call.arguments()["indexes"]);
-  const catalog::Collection* existing = call.snapshot()->catalog().Find(change.ns);
-  SpellFiltersAlike(change.specs, existing);
-  const int64_t before = existing == nullptr ? 1 : std::ssize(existing->indexes) + 1;
-  ChangeCatalog(call, std::move(change), [before](Call& call, const catalog::Applied& applied) {
-    AfterStartMarker(call, applied, before);
+  const catalog::Collection* existing = call.snapshot()->catalog().Find(ns);
+  SpellFiltersAlike(specs, existing);
+  const int64_t before = existing == nullptr ? 1 : std::ssize(IndexNames(*existing)) + 1;
+  catalog::Change change = catalog::StartBuild{ns, specs, rate};
+  if (call.arguments().Flag("replace")) {
+    RequireSetVersion4(call, "replacing an index");
+    if (specs.size() != 1) Fail(Code::kBadValue, "replace takes one index");
+    change = catalog::ReplaceIndex{ns, specs.front(), rate};
+  }
+  ChangeCatalog(call, std::move(change), [=](Call& call, const catalog::Applied& applied) {
+    AfterStartMarker(call, applied, before, quorum);
   });
+}
+
+bson::Document Describe(const catalog::Index& index) {
+  bson::Builder out;
+  out.AddAll(index::Describe(index.spec));
+  if (index.preparation != 0) out.Add("prepareUnique", true);
+  return out.Finish();
 }
 
 void ListIndexes(Call& call) {
   const std::string ns = call.request().Namespace();
   std::vector<bson::Document> definitions{bson::Document(IdIndexDefinition())};
   for (const store::IndexView& ready : call.Collection(ns).ReadyIndexes()) {
-    definitions.push_back(index::Describe(ready.definition->spec));
+    definitions.push_back(Describe(*ready.definition));
   }
   ReplyWithList(call, ns, std::move(definitions));
-}
-
-// `which` is an index's name or key.
-std::string NameOf(const catalog::Collection& collection, const bson::Element& which) {
-  if (which.value.is(bson::Type::kString)) return std::string(which.value.AsString());
-  const bson::View key = ToDocument(which);
-  if (index::SameKeyPattern(key, IdIndexDefinition()["key"].AsView())) return "_id_";
-  std::optional<std::string> name;
-  for (const catalog::Index& index : collection.indexes) {
-    if (!index::SameKeyPattern(index.spec.key, key)) continue;
-    if (name) Fail(Code{181}, "several indexes have that key: give the name");
-    name = index.spec.name;
-  }
-  if (!name) Fail(Code::kIndexNotFound, "no index has the key {}", bson::ToJson(key));
-  return *name;
 }
 
 void DropIndexes(Call& call) {
@@ -140,44 +140,50 @@ void DropIndexes(Call& call) {
   if (which.value.is(bson::Type::kArray)) {
     for (const bson::Element& name : which.value.AsView())
       change.names.emplace_back(ToString(name));
-  } else if (std::string name = NameOf(collection, which); name != "*") {
+  } else if (std::string name = IndexNameOf(collection, which); name != "*") {
     change.names.push_back(std::move(name));
   } else {
-    for (const catalog::Index& index : collection.indexes) change.names.push_back(index.spec.name);
+    change.names = IndexNames(collection);
   }
-  AddCount(call.reply(), "nIndexesWas", std::ssize(collection.indexes) + 1);
+  AddCount(call.reply(), "nIndexesWas", std::ssize(IndexNames(collection)) + 1);
   ChangeCatalog(call, std::move(change));
 }
 
-void CollMod(Call& call) {
-  const catalog::Collection& collection = call.Collection(call.request().Namespace()).definition();
-  if (!call.arguments().Has("index")) return;
-  const Arguments index("collMod.index", call.arguments().Document("index"),
-                        {"name", "keyPattern", "hidden"});
-  if (index.Has("name") == index.Has("keyPattern")) {
-    Fail(Code::kInvalidOptions, "collMod.index needs either a name or a keyPattern");
-  }
-  const bool hidden = ToBool(index["hidden"]);
-  const std::string name = NameOf(collection, index[index.Has("name") ? "name" : "keyPattern"]);
-  ChangeCatalog(call, catalog::HideIndex{collection.ns, name, hidden},
-                [hidden](Call& call, const catalog::Applied& applied) {
-                  if (applied.changed)
-                    call.reply().Add("hidden_old", !hidden).Add("hidden_new", hidden);
-                });
-}
-
+// An index that has committed may still have a caller who waits for more members.
 void SetIndexCommitQuorum(Call& call) {
-  CheckCommitQuorum(call);
+  const int64_t quorum = ParseCommitQuorum(call);
   const catalog::Collection& collection = call.Collection(call.request().Namespace()).definition();
-  for (const bson::Element& name : ToArray(call.arguments()["indexNames"])) {
-    const catalog::Index* index = collection.FindIndex(ToString(name));
-    if (index == nullptr || index->state == catalog::IndexState::kCommitted) {
-      Fail(Code::kIndexNotFound, "no index named '{}' is being built", ToString(name));
-    }
+  for (const bson::Element& element : ToArray(call.arguments()["indexNames"])) {
+    const std::string_view name = ToString(element);
+    const catalog::Index* index = collection.FindSuccessor(name);
+    if (index == nullptr) index = collection.FindIndex(name);
+    if (index == nullptr) Fail(Code::kIndexNotFound, "no index named '{}' is being built", name);
+    call.service().commit_quorums().Set(index->job, quorum);
   }
 }
 
 }  // namespace
+
+std::string IndexNameOf(const catalog::Collection& collection, const bson::Element& which) {
+  if (which.value.is(bson::Type::kString)) return std::string(which.value.AsString());
+  const bson::View key = ToDocument(which);
+  if (index::SameKeyPattern(key, IdIndexDefinition()["key"].AsView())) return "_id_";
+  std::optional<std::string> name;
+  for (const catalog::Index& index : collection.indexes) {
+    if (!index::SameKeyPattern(index.spec.key, key)) continue;
+    if (name && name != index.spec.name)
+      Fail(Code{181}, "several indexes have that key: give the name");
+    name = index.spec.name;
+  }
+  if (!name) Fail(Code::kIndexNotFound, "no index has the key {}", bson::ToJson(key));
+  return *name;
+}
+
+void RequireSetVersion4(Call& call, std::string_view feature) {
+  if (call.member().replica().AllMembersRead(kSetVersion4)) return;
+  Fail(Code::kIllegalOperation, "{} needs every member to have run release 0.4.0 or later",
+       feature);
+}
 
 bool IsReady(const store::CollectionView& collection, const catalog::Index& index) {
   return std::ranges::any_of(collection.ReadyIndexes(), [&](const store::IndexView& ready) {
@@ -205,8 +211,8 @@ std::vector<bson::Document> IndexStatistics(Call& call, const store::CollectionV
   std::vector<bson::Document> statistics{describe(IdIndexDefinition(), collection.definition().id,
                                                   collection.definition().created_ms, true)};
   for (const catalog::Index& index : collection.definition().indexes) {
-    statistics.push_back(describe(index::Describe(index.spec), index.id, index.changed_ms,
-                                  IsReady(collection, index)));
+    statistics.push_back(
+        describe(Describe(index), index.id, index.changed_ms, IsReady(collection, index)));
   }
   return statistics;
 }
@@ -217,10 +223,10 @@ std::vector<Command> IndexCommands() {
        CreateIndexes,
        Kind::kChange,
        Need::kWrite,
-       {"indexes", "commitQuorum", "docsPerSecond", "wait", "ignoreUnknownIndexOptions"}},
+       {"indexes", "commitQuorum", "docsPerSecond", "wait", "replace",
+        "ignoreUnknownIndexOptions"}},
       {"listIndexes", ListIndexes, Kind::kInspect, Need::kRead, {"cursor"}},
       {"dropIndexes", DropIndexes, Kind::kChange, Need::kWrite, {"index"}},
-      {"collMod", CollMod, Kind::kChange, Need::kAdmin, {"index"}},
       {"setIndexCommitQuorum",
        SetIndexCommitQuorum,
        Kind::kChange,

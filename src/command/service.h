@@ -11,6 +11,7 @@
 
 #include "base/pool.h"
 #include "command/client.h"
+#include "command/commit_quorum.h"
 #include "command/cursors.h"
 #include "command/topology.h"
 #include "member/users.h"
@@ -47,6 +48,7 @@ class Service {
   member::Users& users() { return users_; }
   Topology& topology() { return *topology_; }
   Cursors& cursors() { return cursors_; }
+  CommitQuorums& commit_quorums() { return commit_quorums_; }
   // For checking large messages.
   Pool& parse_pool() { return parse_pool_; }
   // For short reads that must wait for the disk.
@@ -74,6 +76,7 @@ class Service {
   std::atomic<bool> stopping_ = false;
   const std::shared_ptr<Topology> topology_;  // Shared with the replica's listener.
   Cursors cursors_;
+  CommitQuorums commit_quorums_;
 
   mutable std::mutex clients_mutex_;
   std::unordered_set<Client*> clients_;

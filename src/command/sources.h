@@ -29,6 +29,12 @@ Footprint StoredBytes(const store::CollectionView& collection);
 // Whether queries on this member may use `index`.
 bool IsReady(const store::CollectionView& collection, const catalog::Index& index);
 
+// The name of the index that `which` gives by its name or key.
+std::string IndexNameOf(const catalog::Collection& collection, const bson::Element& which);
+
+// Throws, naming `feature`, until every member runs a release that has it.
+void RequireSetVersion4(Call& call, std::string_view feature);
+
 // $indexStats.
 std::vector<bson::Document> IndexStatistics(Call& call, const store::CollectionView& collection);
 

@@ -48,6 +48,7 @@ std::vector<Command> AggregateCommands();
 std::vector<Command> BackupCommands();
 std::vector<Command> CheckCommands();
 std::vector<Command> CollectionCommands();
+std::vector<Command> CollModCommands();
 std::vector<Command> CursorCommands();
 std::vector<Command> ExplainCommands();
 std::vector<Command> HandshakeCommands();

@@ -50,6 +50,21 @@ class Round {
     }
   }
 
+  // A member that is away may return, and use a retired index while it builds the successor.
+  void ForgetRetired() {
+    for (const auto& [ns, collection] : view_.catalog.retiring) {
+      for (const catalog::Index& retired : collection->retired) {
+        const catalog::Index& successor = *collection->FindIndex(retired.spec.name);
+        const auto has_it = [&](const MemberId& member) {
+          return reports_.contains(member) && reports_.at(member)->HasReady(successor.job);
+        };
+        if (!std::ranges::all_of(view_.voters, has_it)) continue;
+        out.changes.emplace_back(catalog::ForgetRetired{ns, successor.id});
+        break;
+      }
+    }
+  }
+
   // A member that can do what this leader cannot, if the leader lacks anything.
   std::optional<MemberId> Successor() const {
     if (own_.has_all_enforced && own_.has_all_committed && awaited_ == nullptr) return {};
@@ -121,6 +136,7 @@ Decisions Coordinator::Decide(const View& view, int64_t now_ms) {
     if (job.running() && round.Tally(job) && job.kind == JobKind::kIndex) round.DecideBuild(job);
   }
   if (round.out.changes.empty()) round.out.changes = migrations_.Decide(view, reports, now_ms);
+  round.ForgetRetired();
 
   const std::optional<MemberId> successor = round.Successor();
   behind_since_ms_ = successor ? behind_since_ms_.value_or(now_ms) : std::optional<int64_t>();

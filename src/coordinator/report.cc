@@ -24,13 +24,16 @@ void Fields(Report& report, auto&& field) {
   field("hasAllCommitted", report.has_all_committed);
   field("indexesDigest", report.indexes_digest);
   field("verifications", report.verifications);
+  field("unready", report.unready);
+  field("nextId", report.next_id);
 }
 
 namespace {
 
 constexpr int32_t kVersion = 1;
 
-uint64_t IndexesDigest(const catalog::Catalog& catalog) {
+// As release 0.3.1 computes it, from every collection.
+uint64_t OlderDigest(const catalog::Catalog& catalog) {
   std::string states;
   for (const auto& [ns, collection] : catalog.collections) {
     for (const catalog::Index& index : collection->indexes) {
@@ -51,12 +54,19 @@ Report DecodeReport(std::string_view bytes) {
 }
 
 Report MakeReport(const View& view) {
-  return {.member = view.self,
-          .progress = view.progress,
-          .has_all_enforced = view.has_all_enforced,
-          .has_all_committed = view.has_all_committed,
-          .indexes_digest = IndexesDigest(view.catalog),
-          .verifications = view.catalog.Verifications(view.self)};
+  Report report{.member = view.self,
+                .progress = view.progress,
+                .has_all_enforced = view.has_all_enforced,
+                .has_all_committed = view.has_all_committed,
+                .indexes_digest =
+                    view.set_version_4 ? view.catalog.indexes_digest : OlderDigest(view.catalog),
+                .verifications = view.catalog.Verifications(view.self),
+                .unready = view.unready,
+                .next_id = view.catalog.next_id};
+  for (const auto& [id, job] : view.catalog.jobs) {
+    if (job.running() && job.kind == catalog::JobKind::kIndex) report.unready.insert(id);
+  }
+  return report;
 }
 
 bool WantsVerdict(const View& view, const catalog::Job& job) {

@@ -42,7 +42,9 @@ struct View {
   std::map<catalog::JobId, Progress> progress;  // An absent job has made none.
   // Whether every index that refuses duplicates, in any collection, is complete here.
   bool has_all_enforced = true;
-  bool has_all_committed = true;  // Likewise for every committed index.
+  bool has_all_committed = true;     // Likewise for every committed index.
+  std::set<catalog::JobId> unready;  // The builds with an index that is incomplete here.
+  bool set_version_4 = true;         // Whether the set has reached it.
 
   // The rest matters only on a leader whose term's first entry is applied.
   bool leading = false;
@@ -56,8 +58,12 @@ struct Report {
   std::map<catalog::JobId, Progress> progress;
   bool has_all_enforced = true;
   bool has_all_committed = true;
-  uint64_t indexes_digest = 0;  // Of the indexes that those two speak of.
-  uint64_t verifications = 0;   // Of this member, in its catalog.
+  uint64_t indexes_digest = 0;       // Of the indexes that those two speak of.
+  uint64_t verifications = 0;        // Of this member, in its catalog.
+  std::set<catalog::JobId> unready;  // The builds that are running, or incomplete there.
+  uint64_t next_id = 0;              // Of its catalog: it has not heard of later jobs.
+
+  bool HasReady(catalog::JobId build) const { return build < next_id && !unready.contains(build); }
 };
 
 std::string Encode(const Report& report);

@@ -45,7 +45,9 @@ struct Inbox {
   std::condition_variable changed;
   bool woken = false;
   bool running = false;
-  std::map<MemberId, coordinator::Report> reports;  // The latest from each member.
+  std::map<MemberId, coordinator::Report>
+      reports;  // The latest from each member, until it is taken.
+  std::map<MemberId, coordinator::Report> latest;
   int changes_in_flight = 0;
   Deadline quiet_until;  // After a refused change, so that the same is not asked in a tight loop.
   bool handing_over = false;
@@ -124,6 +126,16 @@ class Engine::Parts {
     EndWaits();
   }
 
+  int64_t CountReady(catalog::JobId build) const {
+    const std::vector<replica::MemberStatus> members = replica_.status().members;
+    const std::lock_guard lock(inbox_->mutex);
+    return std::ranges::count_if(members, [&](const replica::MemberStatus& member) {
+      const auto report = inbox_->latest.find(member.id);
+      return member.voter && (member.id == self_ ||
+                              (report != inbox_->latest.end() && report->second.HasReady(build)));
+    });
+  }
+
   Runner& runner() { return runner_; }
 
  private:
@@ -179,6 +191,7 @@ class Engine::Parts {
     while (inbox_->running) {
       inbox_->woken = false;
       for (auto& [member, report] : std::exchange(inbox_->reports, {})) {
+        inbox_->latest[member] = report;
         coordinator_.OnReport(std::move(report), NowMillis());
       }
       const bool quiet = Clock::now() < inbox_->quiet_until;
@@ -203,6 +216,7 @@ class Engine::Parts {
     if (copying_.exchange(copying) != copying) runner_.Wake();
     const std::shared_ptr<const store::Snapshot> snapshot = store_.Current();
     coordinator::View view{.catalog = snapshot->catalog(), .self = self_, .leading = leading};
+    view.set_version_4 = replica_.AllMembersRead(kSetVersion4);
     for (const replica::MemberStatus& member : status.members) {
       if (!member.voter) continue;
       view.voters.insert(member.id);
@@ -242,9 +256,10 @@ class Engine::Parts {
       progress.objection = local.verdict->duplicates;
       progress.verdict_clean = !local.verdict->duplicates;
     }
-    for (const store::CollectionView& collection : snapshot.collections()) {
+    for (const store::CollectionView& collection : snapshot.unfinished()) {
       for (const catalog::Index& index : collection.definition().indexes) {
         if (collection.CompleteIndex(index.id) != nullptr) continue;
+        view.unready.insert(index.job);
         if (index.RefusesDuplicates()) view.has_all_enforced = false;
         if (index.state == catalog::IndexState::kCommitted) view.has_all_committed = false;
       }
@@ -315,6 +330,7 @@ Engine::~Engine() = default;
 void Engine::Start() { parts_->Start(); }
 void Engine::Stop() { parts_->Stop(); }
 std::vector<bson::Document> Engine::List(bool all) const { return parts_->List(all); }
+int64_t Engine::CountReady(catalog::JobId build) const { return parts_->CountReady(build); }
 void Engine::AwaitLive(catalog::JobId id, Done done) { parts_->AwaitLive(id, std::move(done)); }
 
 bson::Document Engine::FindDuplicates(std::string_view ns, const catalog::IndexSpec& spec,

@@ -53,6 +53,9 @@ class Engine {
   // start marker is applied here. `done` must not block.
   void AwaitLive(catalog::JobId id, Done done);
 
+  // On a leader that has the build's indexes ready: how many voters have, as they last reported.
+  int64_t CountReady(catalog::JobId build) const;
+
   // The dry run of a unique index, over one snapshot, in bounded memory. Blocks. Returns
   // {duplicateKeys: N, duplicates: [{key: {...}, ids: [...]}]}, listing the first hundred keys.
   bson::Document FindDuplicates(std::string_view ns, const catalog::IndexSpec& spec, Operation& op);

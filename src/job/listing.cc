@@ -14,8 +14,9 @@ constexpr std::array<std::string_view, 6> kPhaseNames = {"queued", "scan",    "m
 
 // The catalog forgets old jobs, which a slow or new member may still have to do.
 std::map<catalog::JobId, catalog::Job> KnownJobs(const store::Snapshot& snapshot) {
-  std::map<catalog::JobId, catalog::Job> jobs = snapshot.catalog().jobs;
-  for (const store::CollectionView& collection : snapshot.collections()) {
+  std::map<catalog::JobId, catalog::Job> jobs(snapshot.catalog().jobs.begin(),
+                                              snapshot.catalog().jobs.end());
+  for (const store::CollectionView& collection : snapshot.unfinished()) {
     const catalog::Collection& definition = collection.definition();
     const auto recall = [&](catalog::JobId id) -> catalog::Job& {
       const catalog::Job job{.id = id,

@@ -68,7 +68,7 @@ class Planner {
   }
 
   Plan Make() && {
-    for (const store::CollectionView& collection : snapshot_.collections()) Add(collection);
+    for (const store::CollectionView& collection : snapshot_.unfinished()) Add(collection);
     for (const auto& [id, job] : snapshot_.catalog().jobs) {
       if (!job.running()) continue;
       const std::string record = RecordKey(RecordKind::kVerdict, id);

@@ -18,12 +18,12 @@ void StoreMachine::Apply(std::span<const Committed> entries) {
 
 bool StoreMachine::Complete() {
   const std::shared_ptr<const store::Snapshot> snapshot = store_.Current();
-  return std::ranges::all_of(snapshot->collections(), [](const store::CollectionView& collection) {
+  return std::ranges::all_of(snapshot->unfinished(), [](const store::CollectionView& collection) {
+    const auto lacks = [&](const catalog::Index& index) {
+      return index.state == catalog::IndexState::kCommitted && !collection.CompleteIndex(index.id);
+    };
     return collection.format() == collection.definition().format &&
-           std::cmp_equal(
-               collection.ReadyIndexes().size(),
-               std::ranges::count(collection.definition().indexes, catalog::IndexState::kCommitted,
-                                  &catalog::Index::state));
+           std::ranges::none_of(collection.definition().indexes, lacks);
   });
 }
 

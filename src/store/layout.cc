@@ -16,6 +16,11 @@ const Target* Copy::FindIndex(catalog::IndexId index) const {
   return found == targets.end() ? nullptr : &*found;
 }
 
+bool Copy::Completes(catalog::IndexId index) const {
+  const Target* target = FindIndex(index);
+  return target != nullptr && target->mode == Mode::kDirect;
+}
+
 const Target* Layout::Find(Prefix prefix) const {
   const Target* found = live.Find(prefix);
   return found == nullptr && next ? next->Find(prefix) : found;

@@ -73,6 +73,7 @@ struct Copy {
   const Target& documents() const { return targets.front(); }
   const Target* Find(Prefix prefix) const;
   const Target* FindIndex(catalog::IndexId index) const;
+  bool Completes(catalog::IndexId index) const;  // Whether it has that index, in direct mode.
 };
 
 struct Layout {

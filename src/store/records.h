@@ -14,6 +14,7 @@ namespace underway::store::records {
 
 inline constexpr std::string_view kPositionKey = "position";
 inline constexpr std::string_view kCatalogKey = "catalog";
+inline constexpr std::string_view kCatalogPartBase = "catalog/";
 inline constexpr std::string_view kPrefixesKey = "prefixes";
 inline constexpr std::string_view kJobBase = "job/";
 inline constexpr std::string_view kSessionBase = "s";  // In Family::kSessions.

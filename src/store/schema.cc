@@ -8,17 +8,25 @@
 namespace underway::store {
 namespace {
 
-uint32_t ReadMultikey(const Database& database, Prefix target) {
-  const std::string base = PrefixBytes(target) + static_cast<char>(Section::kMultikey);
+// Calls `visit(rest_of_key, value)` for the present state.
+void ForEachUnder(const Database& database, Family family, std::string_view base,
+                  const auto& visit) {
   const std::string limit = PrefixEnd(base);
   const rocksdb::Slice bound(limit);
   rocksdb::ReadOptions options = BaseReadOptions();
   options.iterate_upper_bound = &bound;
   const std::unique_ptr<rocksdb::Iterator> entry(
-      database.db().NewIterator(options, database.handle(target.family)));
+      database.db().NewIterator(options, database.handle(family)));
+  for (entry->Seek(base); entry->Valid(); entry->Next()) {
+    visit(entry->key().ToStringView().substr(base.size()), entry->value().ToStringView());
+  }
+  Require(entry->status(), "read the store's records");
+}
+
+uint32_t ReadMultikey(const Database& database, Prefix target) {
   uint32_t bits = 0;
-  for (entry->Seek(base); entry->Valid(); entry->Next()) bits |= 1U << entry->key()[base.size()];
-  Require(entry->status(), "read an index's multikey fields");
+  ForEachUnder(database, target.family, PrefixBytes(target) + static_cast<char>(Section::kMultikey),
+               [&](std::string_view field, std::string_view /*value*/) { bits |= 1U << field[0]; });
   return bits;
 }
 
@@ -66,49 +74,79 @@ CollectionSchema::CollectionSchema(std::shared_ptr<const catalog::Collection> de
     }
   };
   bind_copy(layout.live, true);
-  for (const catalog::Index& index : definition->indexes) {
+  const auto add = [&](const catalog::Index& index) {
     const auto bound = std::ranges::find(targets, index.id,
                                          [](const BoundTarget& each) { return each.target.index; });
-    if (bound == targets.end() || bound->target.mode != Mode::kDirect) continue;
+    if (bound == targets.end() || bound->target.mode != Mode::kDirect) return;
     complete.push_back(
         {&index, bound->target.prefix, bound->multikey, bound->function->generator()});
     if (index.state == catalog::IndexState::kCommitted) ready.push_back(complete.back());
-  }
+  };
+  std::ranges::for_each(definition->indexes, add);
+  std::ranges::for_each(definition->retired, add);
   if (layout.next) bind_copy(*layout.next, false);
 }
 
-void Schema::BuildLookups() {
-  for (size_t i = 0; i < collections.size(); ++i) {
-    by_ns.emplace(collections[i]->definition->ns, i);
-    by_id.emplace(collections[i]->definition->id, i);
+void Schema::Put(const std::shared_ptr<const CollectionSchema>& collection) {
+  const catalog::Collection& definition = *collection->definition;
+  if (const CollectionSchema* old = Find(definition.id)) {
+    for (const BoundTarget& bound : old->targets) {
+      if (!collection->layout.Find(bound.target.prefix)) owners.Erase(bound.target.prefix.id);
+    }
+  }
+  for (const BoundTarget& bound : collection->targets) {
+    if (!owners.contains(bound.target.prefix.id)) owners.Put(bound.target.prefix.id, definition.id);
+  }
+  collections.Put(definition.id, collection);
+  const Layout& layout = collection->layout;
+  const auto complete = [&](const catalog::Index& index) {
+    return layout.live.Completes(index.id);
+  };
+  if (layout.next || layout.live.format != definition.format ||
+      !std::ranges::all_of(definition.indexes, complete)) {
+    unfinished.Put(definition.id, {});
+  } else {
+    unfinished.Erase(definition.id);
   }
 }
 
+void Schema::Erase(catalog::CollectionId id) {
+  for (const BoundTarget& bound : Find(id)->targets) owners.Erase(bound.target.prefix.id);
+  collections.Erase(id);
+  unfinished.Erase(id);
+}
+
 const CollectionSchema* Schema::Find(catalog::CollectionId id) const {
-  const auto found = by_id.find(id);
-  return found == by_id.end() ? nullptr : collections[found->second].get();
+  const auto* found = collections.Find(id);
+  return found == nullptr ? nullptr : found->get();
 }
 
 std::shared_ptr<const Snapshot> LoadSnapshot(const std::shared_ptr<Database>& database) {
   const auto read = [&](std::string_view key) { return ReadRecord(*database, key); };
   const auto schema = std::make_shared<Schema>();
-  const std::optional<std::string> catalog = read(records::kCatalogKey);
-  schema->catalog =
-      std::make_shared<catalog::Catalog>(catalog ? catalog::Decode(*catalog) : catalog::Catalog());
+  const auto catalog = std::make_shared<catalog::Catalog>();
+  if (const std::optional<std::string> stored = read(records::kCatalogKey)) {
+    *catalog = catalog::Decode(*stored);
+    if (catalog::IsHead(*stored)) {
+      schema->catalog_form = CatalogForm::kParts;
+      ForEachUnder(*database, Family::kMeta, records::kCatalogPartBase,
+                   [&](auto key, auto bytes) { catalog::DecodePart(key, bytes, *catalog); });
+    }
+  }
+  schema->catalog = catalog;
   if (const auto stored = read(records::kPrefixesKey)) {
     schema->prefixes = records::DecodePrefixes(*stored);
   }
 
-  std::vector<Totals> totals;
+  TotalsMap totals;
   for (const auto& [ns, definition] : schema->catalog->collections) {
     const std::optional<std::string> layout = read(records::LayoutKey(definition->id));
     if (!layout) Fail(Code::kDataCorruptionDetected, "the store has no layout for {}", ns);
-    schema->collections.push_back(std::make_shared<CollectionSchema>(
-        definition, records::DecodeLayout(*layout), *database, nullptr, MultikeyBits()));
+    schema->Put(std::make_shared<CollectionSchema>(definition, records::DecodeLayout(*layout),
+                                                   *database, nullptr, MultikeyBits()));
     const std::optional<std::string> stored = read(records::TotalsKey(definition->id));
-    totals.push_back(stored ? records::DecodeTotals(*stored) : Totals());
+    if (stored) totals.Put(definition->id, records::DecodeTotals(*stored));
   }
-  schema->BuildLookups();
 
   const std::optional<std::string> stored = read(records::kPositionKey);
   const Position position = stored ? records::DecodePosition(*stored) : 0;

@@ -2,10 +2,9 @@
 // shared from one snapshot to the next.
 #pragma once
 
-#include <absl/container/flat_hash_map.h>
-
 #include <memory>
 #include <string_view>
+#include <variant>
 #include <vector>
 
 #include "store/records.h"
@@ -29,16 +28,22 @@ struct CollectionSchema {
   std::vector<IndexView> ready;
 };
 
+// How the catalog is stored. A change is written as parts, but a copy of the store needs the whole
+// catalog in one record, which every release reads. Beside a whole record alone, parts are stale.
+enum class CatalogForm : uint8_t { kWhole, kParts, kBoth };
+
 struct Schema {
-  // Call once `collections` is filled.
-  void BuildLookups();
+  void Put(const std::shared_ptr<const CollectionSchema>& collection);
+  void Erase(catalog::CollectionId id);
   const CollectionSchema* Find(catalog::CollectionId id) const;
 
   std::shared_ptr<const catalog::Catalog> catalog;
+  CatalogForm catalog_form = CatalogForm::kWhole;
   records::Prefixes prefixes;
-  std::vector<std::shared_ptr<const CollectionSchema>> collections;
-  absl::flat_hash_map<std::string_view, size_t> by_ns;
-  absl::flat_hash_map<catalog::CollectionId, size_t> by_id;
+  // Only Put and Erase change these.
+  PersistentMap<catalog::CollectionId, std::shared_ptr<const CollectionSchema>> collections;
+  PersistentMap<catalog::CollectionId, std::monostate> unfinished;
+  PersistentMap<uint32_t, catalog::CollectionId> owners;  // By the id of a target's prefix.
 };
 
 // The state that a newly opened database holds.

@@ -3,6 +3,7 @@
 #include <absl/container/inlined_vector.h>
 
 #include <algorithm>
+#include <array>
 
 #include "store/database.h"
 #include "store/rocks.h"
@@ -86,36 +87,77 @@ const BoundTarget* CollectionView::FindTarget(Prefix prefix) const {
   return found == schema_->targets.end() ? nullptr : &*found;
 }
 
+// A node of a search tree by the digits of the id. Nodes are only added, so it needs no lock.
+struct Snapshot::ViewNode {
+  static constexpr size_t kFanOut = 4;
+
+  ~ViewNode() {
+    for (const auto& child : children) delete child.load(std::memory_order_relaxed);
+  }
+
+  catalog::CollectionId id = 0;
+  CollectionView view;
+  std::array<std::atomic<ViewNode*>, kFanOut> children{};
+};
+
 Snapshot::Snapshot(std::shared_ptr<Database> database, std::shared_ptr<const Schema> schema,
-                   Position position, std::span<const Totals> totals)
+                   Position position, TotalsMap totals)
     : database_(std::move(database)),
       version_(database_->db().GetSnapshot()),
       epoch_(database_->epoch()),
       layer_(database_->layer()),
       schema_(std::move(schema)),
       position_(position),
-      collections_(totals.size()) {
-  CHECK(totals.size() == schema_->collections.size());
-  for (size_t i = 0; i < totals.size(); ++i) {
-    collections_[i].snapshot_ = this;
-    collections_[i].schema_ = schema_->collections[i].get();
-    collections_[i].totals_ = totals[i];
-  }
-}
+      totals_(std::move(totals)) {}
 
-Snapshot::~Snapshot() { database_->db().ReleaseSnapshot(version_); }
+Snapshot::~Snapshot() {
+  delete views_.load(std::memory_order_relaxed);
+  database_->db().ReleaseSnapshot(version_);
+}
 
 const catalog::Catalog& Snapshot::catalog() const { return *schema_->catalog; }
 std::span<const Prefix> Snapshot::garbage() const { return schema_->prefixes.garbage; }
 
 const CollectionView* Snapshot::Find(std::string_view ns) const {
-  const auto found = schema_->by_ns.find(ns);
-  return found == schema_->by_ns.end() ? nullptr : &collections_[found->second];
+  const catalog::Collection* definition = catalog().Find(ns);
+  return definition == nullptr ? nullptr : FindCollection(definition->id);
 }
 
 const CollectionView* Snapshot::FindCollection(catalog::CollectionId id) const {
-  const auto found = schema_->by_id.find(id);
-  return found == schema_->by_id.end() ? nullptr : &collections_[found->second];
+  std::atomic<ViewNode*>* link = &views_;
+  for (uint64_t digits = id;; digits /= ViewNode::kFanOut) {
+    ViewNode* node = link->load(std::memory_order_acquire);
+    if (node == nullptr) {
+      auto made = std::make_unique<ViewNode>();
+      made->id = id;
+      made->view.snapshot_ = this;
+      made->view.schema_ = schema_->Find(id);
+      if (made->view.schema_ == nullptr) return nullptr;
+      if (const Totals* totals = totals_.Find(id)) made->view.totals_ = *totals;
+      if (link->compare_exchange_strong(node, made.get())) node = made.release();
+    }
+    if (node->id == id) return &node->view;
+    link = &node->children[digits % ViewNode::kFanOut];
+  }
+}
+
+const CollectionView* Snapshot::FindOwner(Prefix target) const {
+  const catalog::CollectionId* owner = schema_->owners.Find(target.id);
+  return owner == nullptr ? nullptr : FindCollection(*owner);
+}
+
+Snapshot::Views Snapshot::collections() const {
+  Views views;
+  for (const auto& [ns, definition] : catalog().collections) {
+    views.emplace_back(*FindCollection(definition->id));
+  }
+  return views;
+}
+
+Snapshot::Views Snapshot::unfinished() const {
+  Views views;
+  for (const auto& [id, nothing] : schema_->unfinished) views.emplace_back(*FindCollection(id));
+  return views;
 }
 
 std::optional<std::string> Snapshot::ReadCopy(Family family, std::string_view base,

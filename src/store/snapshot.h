@@ -7,6 +7,7 @@
 
 #include <atomic>
 #include <cstdint>
+#include <functional>
 #include <memory>
 #include <optional>
 #include <span>
@@ -55,6 +56,9 @@ struct Totals {
 
   bool operator==(const Totals&) const = default;
 };
+
+// A collection that was never written to has no entry.
+using TotalsMap = PersistentMap<catalog::CollectionId, Totals>;
 
 class CollectionView {
  public:
@@ -106,9 +110,9 @@ class CollectionView {
 
 class Snapshot {
  public:
-  // Made by the store. `totals` follow the order of the schema's collections.
+  // Made by the store.
   Snapshot(std::shared_ptr<Database> database, std::shared_ptr<const Schema> schema,
-           Position position, std::span<const Totals> totals);
+           Position position, TotalsMap totals);
   ~Snapshot();
   Snapshot(const Snapshot&) = delete;
   Snapshot& operator=(const Snapshot&) = delete;
@@ -119,7 +123,14 @@ class Snapshot {
   // Null if there is no such collection.
   const CollectionView* Find(std::string_view ns) const;
   const CollectionView* FindCollection(catalog::CollectionId id) const;
-  std::span<const CollectionView> collections() const { return collections_; }
+  // The collection that has this target.
+  const CollectionView* FindOwner(Prefix target) const;
+  // In order of namespace. Its cost grows with their number, so it is not for every step or
+  // request.
+  using Views = std::vector<std::reference_wrapper<const CollectionView>>;
+  Views collections() const;
+  // In order of id: those that lack an index or their format here, or hold a second copy.
+  Views unfinished() const;
 
   std::optional<std::string> SessionRecord(std::string_view key) const;
   Cursor ScanSessionRecords(const KeyRange& range = {}) const;
@@ -151,6 +162,7 @@ class Snapshot {
   friend class Reclaimer;
   friend class Step;
   friend class Store;
+  struct ViewNode;
 
   bool Read(Family family, std::string_view base, std::string_view key, Record& record,
             Access access) const;
@@ -163,7 +175,8 @@ class Snapshot {
   std::shared_ptr<const Layer> layer_;  // Usually null. Every read must look here first.
   std::shared_ptr<const Schema> schema_;
   Position position_;
-  std::vector<CollectionView> collections_;
+  TotalsMap totals_;
+  mutable std::atomic<ViewNode*> views_ = nullptr;  // Each is made when it is first asked for.
 };
 
 }  // namespace underway::store

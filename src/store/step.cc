@@ -50,9 +50,12 @@ Layout& Step::Edit(catalog::CollectionId collection) {
 }
 
 catalog::CollectionId Step::Owner(Prefix target) const {
-  for (const CollectionView& collection : before_->collections()) {
-    const catalog::CollectionId id = collection.definition().id;
-    if (layout(id).Find(target) != nullptr) return id;
+  for (const auto& [id, edited] : edits_->layouts) {
+    if (edited.Find(target) != nullptr) return id;
+  }
+  const CollectionView* owner = before_->FindOwner(target);
+  if (owner != nullptr && !edits_->layouts.contains(owner->definition().id)) {
+    return owner->definition().id;
   }
   Gone("index or copy");
 }
@@ -184,12 +187,14 @@ void Step::DeleteJobRecord(std::string_view key) {
 void Step::SetCatalog(std::shared_ptr<const catalog::Catalog> catalog) {
   CHECK(!edits_->catalog && edits_->totals.empty());
   edits_->catalog = std::move(catalog);
-  for (const auto& [ns, definition] : edits_->catalog->collections) {
-    const CollectionView* before = before_->FindCollection(definition->id);
-    if (before == nullptr || &before->definition() != definition.get()) {
-      FollowDefinition(*definition, before);
-    }
-  }
+  const auto follow = [this](const std::string& /*ns*/, const auto* old, const auto* now) {
+    if (old != nullptr) edits_->definitions[(*old)->id] = nullptr;
+    if (now == nullptr) return;
+    edits_->definitions[(*now)->id] = *now;
+    FollowDefinition(**now, before_->FindCollection((*now)->id));
+  };
+  catalog::Catalog::Collections::Diff(before_->catalog().collections, edits_->catalog->collections,
+                                      follow);
 }
 
 void Step::FollowDefinition(const catalog::Collection& definition, const CollectionView* before) {
@@ -197,12 +202,6 @@ void Step::FollowDefinition(const catalog::Collection& definition, const Collect
     edits_->layouts[definition.id].live = NewCopy(definition.format, Mode::kDirect);
   }
   Layout& edited = Edit(definition.id);
-  const auto dropped = [&](const Target& target) {
-    return target.kind == TargetKind::kIndex && definition.FindIndex(target.index) == nullptr;
-  };
-  std::erase_if(edited.live.targets, dropped);
-  if (edited.next) std::erase_if(edited.next->targets, dropped);
-
   if (edited.next || (before != nullptr && before->count() != 0)) return;
   for (const catalog::Index& index : definition.indexes) {
     if (edited.live.FindIndex(index.id) == nullptr) AddIndex(edited.live, index.id, Mode::kDirect);

@@ -99,9 +99,11 @@ class Step {
   // Writes about this much of the layer, counting each key's cost as bytes too.
   void Settle(uint64_t max_bytes);
   void SetRecord(std::string_view key, std::optional<std::string_view> value);
+  std::shared_ptr<const catalog::Collection> DefinitionOf(catalog::CollectionId collection) const;
   void RecordLayouts();
+  void RecordCatalog();
   std::shared_ptr<const Schema> NextSchema() const;
-  std::vector<Totals> NextTotals(const Schema& schema) const;
+  TotalsMap NextTotals() const;
 
   Layout& Edit(catalog::CollectionId collection);
   catalog::CollectionId Owner(Prefix target) const;

@@ -24,8 +24,21 @@ std::set<Prefix> PrefixesOf(const Layout& layout) {
   return prefixes;
 }
 
-bool Touches(const MultikeyBits& added, const Layout& layout) {
-  return std::ranges::any_of(added, [&](const auto& bits) { return layout.Find(bits.first); });
+// Takes out the indexes that were dropped, and the retired ones that are of no use here.
+void DropObsoleteIndexes(const catalog::Collection& definition, Layout& layout) {
+  std::set<catalog::IndexId> wanted;
+  for (const catalog::Index& index : definition.indexes) wanted.insert(index.id);
+  for (const catalog::Index& index : definition.retired) {
+    if (layout.live.Completes(index.id) &&
+        !layout.live.Completes(definition.FindIndex(index.spec.name)->id)) {
+      wanted.insert(index.id);
+    }
+  }
+  const auto obsolete = [&](const Target& target) {
+    return target.kind == TargetKind::kIndex && !wanted.contains(target.index);
+  };
+  std::erase_if(layout.live.targets, obsolete);
+  if (layout.next) std::erase_if(layout.next->targets, obsolete);
 }
 
 }  // namespace
@@ -85,66 +98,93 @@ void Step::SetRecord(std::string_view key, std::optional<std::string_view> value
   batch_->Set(Family::kMeta, {}, key, value);
 }
 
+std::shared_ptr<const catalog::Collection> Step::DefinitionOf(
+    catalog::CollectionId collection) const {
+  const auto changed = edits_->definitions.find(collection);
+  return changed != edits_->definitions.end() ? changed->second
+                                              : before_->schema_->Find(collection)->definition;
+}
+
 // Whatever leaves a layout becomes garbage in the same write, so nothing can leak.
 void Step::RecordLayouts() {
   const Schema& schema = *before_->schema_;
-  for (const auto& collection : schema.collections) {
-    const catalog::Collection& definition = *collection->definition;
-    const catalog::Collection* now =
-        edits_->catalog ? edits_->catalog->Find(definition.ns) : &definition;
-    std::set<Prefix> kept;
-    if (now == nullptr || now->id != definition.id) {
-      SetRecord(records::LayoutKey(definition.id), std::nullopt);
-      SetRecord(records::TotalsKey(definition.id), std::nullopt);
-    } else if (edits_->layouts.contains(definition.id)) {
-      kept = PrefixesOf(layout(definition.id));
-    } else {
-      continue;
+  const auto keep_only = [&](catalog::CollectionId id, const std::set<Prefix>& kept) {
+    const CollectionSchema* known = schema.Find(id);
+    if (known == nullptr) return;
+    for (const Prefix prefix : PrefixesOf(known->layout)) {
+      if (!kept.contains(prefix)) edits_->Prefixes(schema).garbage.push_back(prefix);
     }
-    std::ranges::set_difference(PrefixesOf(collection->layout), kept,
-                                std::back_inserter(edits_->Prefixes(schema).garbage));
+  };
+  for (const auto& [id, definition] : edits_->definitions) {
+    if (definition) continue;
+    edits_->layouts.erase(id);
+    keep_only(id, {});
+    SetRecord(records::LayoutKey(id), std::nullopt);
+    SetRecord(records::TotalsKey(id), std::nullopt);
   }
-  for (const auto& [id, edited] : edits_->layouts) {
+  for (auto& [id, edited] : edits_->layouts) {
+    DropObsoleteIndexes(*DefinitionOf(id), edited);
+    keep_only(id, PrefixesOf(edited));
     SetRecord(records::LayoutKey(id), records::EncodeLayout(edited));
   }
-  if (edits_->catalog) SetRecord(records::kCatalogKey, catalog::Encode(*edits_->catalog));
   if (edits_->prefixes) SetRecord(records::kPrefixesKey, EncodePrefixes(*edits_->prefixes));
+}
+
+void Step::RecordCatalog() {
+  const catalog::Catalog& catalog = *edits_->catalog;
+  const auto set_part = [this](std::string_view key, std::optional<std::string_view> bytes) {
+    batch_->Set(Family::kMeta, records::kCatalogPartBase, key, bytes);
+  };
+  if (before_->schema_->catalog_form == CatalogForm::kWhole) {
+    Cursor stale(*before_, Family::kMeta, records::kCatalogPartBase, {}, Direction::kForward,
+                 Access::kCached);
+    for (; stale.Valid(); stale.Next()) set_part(stale.key(), std::nullopt);
+    catalog::EncodeParts({}, catalog, set_part);
+  } else {
+    catalog::EncodeParts(before_->catalog(), catalog, set_part);
+  }
+  SetRecord(records::kCatalogKey,
+            edits_->keep_catalog_whole ? catalog::Encode(catalog) : catalog::EncodeHead(catalog));
 }
 
 std::shared_ptr<const Schema> Step::NextSchema() const {
   const Schema& earlier = *before_->schema_;
-  auto schema = std::make_shared<Schema>();
-  schema->catalog = edits_->catalog ? edits_->catalog : earlier.catalog;
-  schema->prefixes = edits_->prefixes.value_or(earlier.prefixes);
-  for (const auto& [ns, definition] : schema->catalog->collections) {
-    const CollectionSchema* known = earlier.Find(definition->id);
-    if (edits_->layouts.contains(definition->id) || Touches(edits_->multikey, known->layout)) {
-      schema->collections.push_back(std::make_shared<CollectionSchema>(
-          definition, layout(definition->id), *before_->database_, known, edits_->multikey));
+  auto schema = std::make_shared<Schema>(earlier);
+  if (edits_->catalog) {
+    schema->catalog = edits_->catalog;
+    schema->catalog_form = edits_->keep_catalog_whole ? CatalogForm::kBoth : CatalogForm::kParts;
+  }
+  if (edits_->prefixes) schema->prefixes = *edits_->prefixes;
+  std::set<catalog::CollectionId> changed;
+  for (const auto& [id, definition] : edits_->definitions) changed.insert(id);
+  for (const auto& [id, edited] : edits_->layouts) changed.insert(id);
+  for (const auto& [target, bits] : edits_->multikey) {
+    if (const auto* owner = earlier.owners.Find(target.id)) changed.insert(*owner);
+  }
+  for (const catalog::CollectionId id : changed) {
+    if (const auto definition = DefinitionOf(id)) {
+      schema->Put(std::make_shared<CollectionSchema>(definition, layout(id), *before_->database_,
+                                                     earlier.Find(id), edits_->multikey));
     } else {
-      schema->collections.push_back(earlier.collections[earlier.by_id.at(definition->id)]);
+      schema->Erase(id);
     }
   }
-  schema->BuildLookups();
   return schema;
 }
 
-std::vector<Totals> Step::NextTotals(const Schema& schema) const {
-  const bool same_order = &schema == before_->schema_.get();
-  std::vector<Totals> totals(schema.collections.size());
-  for (size_t i = 0; i < totals.size(); ++i) {
-    const CollectionView* known =
-        same_order ? &before_->collections()[i]
-                   : before_->FindCollection(schema.collections[i]->definition->id);
-    if (known != nullptr) totals[i] = {known->count(), known->bytes()};
+TotalsMap Step::NextTotals() const {
+  TotalsMap totals = before_->totals_;
+  for (const auto& [id, changed] : edits_->totals) totals.Put(id, changed);
+  for (const auto& [id, definition] : edits_->definitions) {
+    if (!definition) totals.Erase(id);
   }
-  for (const auto& [id, changed] : edits_->totals) totals[schema.by_id.at(id)] = changed;
   return totals;
 }
 
 std::shared_ptr<const Snapshot> Step::Commit() {
   const bool reshaped = edits_->catalog || edits_->prefixes || !edits_->layouts.empty();
   if (reshaped) RecordLayouts();
+  if (edits_->catalog) RecordCatalog();
   for (const auto& [id, totals] : edits_->totals) {
     SetRecord(records::TotalsKey(id), records::EncodeTotals(totals));
   }
@@ -157,7 +197,7 @@ std::shared_ptr<const Snapshot> Step::Commit() {
   before_->database_->EndStep(*batch_->writes_, position_);
 
   const auto schema = reshaped || !multikey.empty() ? NextSchema() : before_->schema_;
-  return std::make_shared<Snapshot>(before_->database_, schema, position_, NextTotals(*schema));
+  return std::make_shared<Snapshot>(before_->database_, schema, position_, NextTotals());
 }
 
 }  // namespace underway::store

@@ -18,6 +18,9 @@ struct Step::Edits {
   }
 
   std::shared_ptr<const catalog::Catalog> catalog;
+  // Of the collections that `catalog` changes. Null for one that it drops.
+  std::map<catalog::CollectionId, std::shared_ptr<const catalog::Collection>> definitions;
+  bool keep_catalog_whole = false;
   std::map<catalog::CollectionId, Layout> layouts;
   std::optional<records::Prefixes> prefixes;
   absl::InlinedVector<std::pair<catalog::CollectionId, Totals>, 4> totals;  // The new ones.

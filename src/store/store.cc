@@ -1,5 +1,6 @@
 #include "store/store.h"
 
+#include <absl/cleanup/cleanup.h>
 #include <rocksdb/utilities/checkpoint.h>
 
 #include <algorithm>
@@ -16,6 +17,7 @@
 #include "store/rocks.h"
 #include "store/schema.h"
 #include "store/settler.h"
+#include "store/step_edits.h"
 
 namespace underway::store {
 namespace {
@@ -38,13 +40,9 @@ Position ReadPosition(const Tuning& tuning, const fs::path& checkpoint) {
 }
 
 void RequireBuffering(const Snapshot& snapshot, Prefix prefix) {
-  for (const CollectionView& collection : snapshot.collections()) {
-    if (const Target* target = collection.layout().Find(prefix)) {
-      CHECK(target->mode == Mode::kBuffer);
-      return;
-    }
-  }
-  Fail(Code::kIndexBuildAborted, "the job's index or copy was dropped");
+  const CollectionView* owner = snapshot.FindOwner(prefix);
+  if (owner == nullptr) Fail(Code::kIndexBuildAborted, "the job's index or copy was dropped");
+  CHECK(owner->layout().Find(prefix)->mode == Mode::kBuffer);
 }
 
 }  // namespace
@@ -78,6 +76,7 @@ struct Store::State {
 
   Gate gate;  // Held by a step, and by whatever must fall between two.
   uint64_t generation = 0;
+  std::atomic<int> checkpoints = 0;                   // Being taken.
   std::atomic<Database::Ticket> prefixes_ticket = 0;  // Of the last step that made a prefix.
 
   mutable std::mutex current_mutex;  // Changing `current` takes both locks; reading it, either.
@@ -152,6 +151,7 @@ void Store::State::Run(const std::function<void(Step&)>& edit) {
   Database& database = *current->database_;
   database.ThrowIfStopped();
   Step step(current);
+  step.edits_->keep_catalog_whole = checkpoints > 0;
   bool edited = false;
   try {
     edit(step);
@@ -243,6 +243,12 @@ Position Store::Checkpoint(const fs::path& directory) {
   rocksdb::Env& env = state_->tuning.env;
   const std::shared_ptr<Database> source = database();
   const std::lock_guard keep_files(source->files().removals_);
+  ++state_->checkpoints;
+  const absl::Cleanup taken = [this] { --state_->checkpoints; };
+  if (const std::lock_guard gate(state_->gate);
+      state_->current->schema_->catalog_form == CatalogForm::kParts) {
+    state_->Run([](Step& step) { step.SetCatalog(step.before().schema_->catalog); });
+  }
   Barrier();
   rocksdb::Checkpoint* created = nullptr;
   Require(rocksdb::Checkpoint::Create(&source->db(), &created), "begin a checkpoint");

@@ -8,12 +8,9 @@ namespace {
 
 std::vector<std::string> Redefined(const catalog::Catalog& before, const catalog::Catalog& after) {
   std::vector<std::string> names;
-  for (const auto& [ns, collection] : before.collections) {
-    if (after.Find(ns) != collection.get()) names.push_back(ns);
-  }
-  for (const auto& [ns, collection] : after.collections) {
-    if (before.Find(ns) == nullptr) names.push_back(ns);
-  }
+  catalog::Catalog::Collections::Diff(before.collections, after.collections,
+                                      [&](const std::string& ns, const auto* /*old*/,
+                                          const auto* /*now*/) { names.push_back(ns); });
   return names;
 }
 

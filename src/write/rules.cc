@@ -29,12 +29,14 @@ bool Rule::Holds(bson::View document, std::string_view key) const {
 
 Rules::Rules(std::shared_ptr<const catalog::Collection> collection)
     : collection_(std::move(collection)) {
-  for (const catalog::Index& index : collection_->indexes) {
+  const auto add = [this](const catalog::Index& index) {
     rules_.push_back({&index, index::KeyGenerator(index.spec)});
     for (const bson::Element& field : index.spec.key.view()) keyed_.AddPath(field.name);
     if (const filter::Filter* partial = rules_.back().generator.partial())
       partial->AddFields(keyed_);
-  }
+  };
+  std::ranges::for_each(collection_->indexes, add);
+  std::ranges::for_each(collection_->retired, add);  // Some member may still maintain them.
   if (collection_->format.version == 2) keyed_.AddPath(collection_->format.cluster_by);
   if (!keyed_.names.empty()) keyed_.AddPath("_id");
 }

@@ -44,7 +44,7 @@ def fill(collection, count):
         ({"create": "c", "viewOn": "d"}, "views"),
         ({"create": "c", "timeseries": {"timeField": "t"}}, "time series"),
         ({"aggregate": "c", "pipeline": [{"$changeStream": {}}], "cursor": {}}, "change streams"),
-        ({"createIndexes": "c", "indexes": [{"key": {"a": 1}}], "commitQuorum": 3}, "commitQuorum"),
+        ({"createIndexes": "c", "indexes": [{"key": {"a": 1}}], "commitQuorum": 4}, "commitQuorum"),
         ({"mapReduce": "c"}, "mapReduce"),
     ],
 )

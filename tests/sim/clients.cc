@@ -91,7 +91,8 @@ void Clients::Administer(Process& process) {
   const std::string ns = Namespace(random.Below(kCollections));
   const catalog::Collection* collection = catalog.Find(ns);
   const catalog::IndexSpec spec = SpecFor(random.Below(kFields), random.Percent(50));
-  const catalog::Job* newest = catalog.jobs.empty() ? nullptr : &catalog.jobs.rbegin()->second;
+  const catalog::Job* newest = nullptr;
+  for (const auto& [id, job] : catalog.jobs) newest = &job;
 
   if (newest != nullptr && newest->running() && random.Percent(8)) {
     service.Change(catalog::AbortJob{newest->id});

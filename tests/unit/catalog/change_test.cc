@@ -15,10 +15,22 @@ class CatalogTest : public testing::Test {
  protected:
   // Every change and every state also goes through its stored form.
   Applied Do(const Change& change) {
+    const Catalog before = catalog_;
     Applied applied = Apply(catalog_, DecodeChange(EncodeChange(change)), ++now_);
+    parts_written_ = 0;
+    EncodeParts(before, catalog_, [&](const std::string& key, auto bytes) {
+      ++parts_written_;
+      parts_.erase(key);
+      if (bytes) parts_[key] = *bytes;
+    });
+    Catalog joined = Decode(EncodeHead(catalog_));
+    for (const auto& [key, bytes] : parts_) DecodePart(key, bytes, joined);
     const std::string stored = Encode(catalog_);
-    catalog_ = Decode(stored);
-    EXPECT_EQ(Encode(catalog_), stored);
+    for (const Catalog& decoded : {joined, Decode(stored)}) {
+      EXPECT_EQ(Encode(decoded), stored);
+      EXPECT_EQ(decoded.indexes_digest, catalog_.indexes_digest);
+      EXPECT_EQ(decoded.retiring.size(), catalog_.retiring.size());
+    }
     return applied;
   }
 
@@ -38,6 +50,8 @@ class CatalogTest : public testing::Test {
 
   Catalog catalog_;
   int64_t now_ = 0;
+  std::map<std::string, std::string> parts_;
+  int parts_written_ = 0;
 };
 
 TEST_F(CatalogTest, TheSameRequestJoinsItsBuild) {
@@ -139,8 +153,54 @@ TEST_F(CatalogTest, OnlyOneUserIsTheFirst) {
   EXPECT_TRUE(catalog_.users.empty());
 }
 
+TEST_F(CatalogTest, AChangeWritesOnlyWhatItTouches) {
+  for (int i = 0; i < 50; ++i) Do(StartBuild{fmt::format("d.c{}", i), {Spec("a", R"({"a": 1})")}});
+  const JobId job = Build(Spec("a", R"({"a": 1})"));
+  EXPECT_EQ(parts_written_, 2);
+  Do(Vote{job, "m"});
+  EXPECT_EQ(parts_written_, 1);
+  Do(DropDatabase{"d"});
+  EXPECT_EQ(parts_.size(), 51);  // The aborted jobs.
+}
+
+TEST_F(CatalogTest, ReplacedIndexesStayUntilEveryMemberHasTheLatest) {
+  const JobId first = Build(Spec("n", R"({"a": 1})", true));
+  EXPECT_EQ(Refusal(ReplaceIndex{"d.c", Spec("n", R"({"b": 1})")}),
+            Code::kConflictingOperationInProgress);
+  Do(Enforce{first});
+  Do(CommitJob{first});
+  Do(AbortJob{Do(ReplaceIndex{"d.c", Spec("n", R"({"b": 1})")}).jobs.back()});
+  EXPECT_TRUE(collection().FindIndex("n")->RefusesDuplicates());
+
+  Do(CommitJob{Do(ReplaceIndex{"d.c", Spec("n", R"({"b": 1})")}).jobs.back()});
+  const IndexId second = collection().FindIndex("n")->id;
+  Do(CommitJob{Do(ReplaceIndex{"d.c", Spec("n", R"({"b": 1})")}).jobs.back()});
+  EXPECT_FALSE(Do(ForgetRetired{"d.c", second}).changed);
+  Do(HideIndex{"d.c", "n"});
+  ASSERT_EQ(collection().retired.size(), 2);
+  EXPECT_FALSE(collection().retired[0].RefusesDuplicates());
+  EXPECT_TRUE(collection().retired[0].spec.hidden);
+
+  Do(ForgetRetired{"d.c", collection().FindIndex("n")->id});
+  EXPECT_EQ(collection().indexes.size(), 1);
+  EXPECT_TRUE(catalog_.retiring.empty());
+}
+
+TEST_F(CatalogTest, ASearchForDuplicatesCountsOnlyInItsOwnPreparation) {
+  Do(CommitJob{Build(Spec("a", R"({"a": 1})"))});
+  const IndexId id = collection().indexes[0].id;
+  EXPECT_EQ(Refusal(SetUniqueness{"d.c", id, Uniqueness::kUnique}), Code::kInvalidOptions);
+  Do(SetUniqueness{"d.c", id, Uniqueness::kPrepared});
+  const SetUniqueness stale{"d.c", id, Uniqueness::kUnique, collection().indexes[0].preparation};
+  Do(SetUniqueness{"d.c", id, Uniqueness::kNone});
+  Do(SetUniqueness{"d.c", id, Uniqueness::kPrepared});
+  EXPECT_EQ(Refusal(stale), Code::kInvalidOptions);
+  Do(SetUniqueness{"d.c", id, Uniqueness::kUnique, collection().indexes[0].preparation});
+  EXPECT_TRUE(collection().indexes[0].spec.unique);
+}
+
 TEST(CatalogCodec, RefusesWhatANewerReleaseWrote) {
-  EXPECT_THROW(Decode(bson::FromJson(R"({"v": 2})").bytes()), Error);
+  EXPECT_THROW(Decode(bson::FromJson(R"({"v": 3})").bytes()), Error);
   EXPECT_THROW(DecodeChange(bson::FromJson(R"({"kind": 99, "body": {"v": 1}})")), Error);
 }
 

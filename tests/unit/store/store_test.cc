@@ -51,7 +51,7 @@ TEST_F(StoreTest, BecomesDurableAtABarrierOrWhenMemtablesFill) {
 TEST_F(StoreTest, RefusesANewerDirectoryUntouched) {
   Create();
   db_.reset();
-  std::ofstream(path() / "VERSION") << "underway-store 4\nwhatever comes next\n";
+  std::ofstream(path() / "VERSION") << "underway-store 5\nwhatever comes next\n";
   fs::create_directory(path() / "generation-9");
   const auto before = Listing(path());
   EXPECT_EQ(CodeOf([&] { Store::CheckVersion(path()); }), Code::kUnsupportedFormat);
@@ -169,6 +169,27 @@ TEST_F(StoreTest, InstallsACheckpointUnderOpenSnapshots) {
   db_->Put(kNs, R"({"_id": "c"})");
   Reopen();
   EXPECT_EQ(collection().count(), 3);
+}
+
+// The parts in a copy go stale under a release that keeps the catalog whole.
+TEST_F(StoreTest, TheCatalogSurvivesGoingBetweenWholeAndParts) {
+  const auto names = [this] {
+    std::string all;
+    const auto snapshot = db_->Current();
+    for (const CollectionView& each : snapshot->collections()) all += each.definition().ns;
+    return all;
+  };
+  for (const char* ns : {"d.a", "d.b", "d.c"}) db_->Change(catalog::CreateCollection{ns});
+  store().Checkpoint(dir_.path() / "copy");
+  db_->Change(catalog::DropCollection{"d.a"});
+  Reopen();
+  EXPECT_EQ(names(), "d.bd.c");
+
+  store().Install(dir_.path() / "copy");
+  EXPECT_EQ(names(), "d.ad.bd.c");
+  db_->Change(catalog::DropCollection{"d.b"});
+  Reopen();
+  EXPECT_EQ(names(), "d.ad.c");
 }
 
 TEST_F(StoreTest, RefusesADamagedCheckpointAndGoesOn) {

@@ -1,0 +1,142 @@
+// collMod: hiding an index, and making one unique without building it again.
+#include "command/service.h"
+#include "command/sources.h"
+#include "command/writes.h"
+#include "job/offenders.h"
+#include "job/scan.h"
+#include "member/member.h"
+#include "store/duplicate_scan.h"
+
+namespace underway::command {
+namespace {
+
+using catalog::Uniqueness;
+
+constexpr Code kCannotConvertIndexToUnique{359};
+constexpr size_t kMaxViolationBytes = 256 << 10;
+
+// Lists the first documents that share a key, as MongoDB's `violations`.
+void RefuseDuplicates(const store::CollectionView& collection, const store::IndexView& index,
+                      Operation& op) {
+  bson::Builder details;
+  details.OpenArray("violations");
+  size_t violations = 0;
+  store::Record record;
+  const job::Range all = job::AllKeys();
+  store::DuplicateScan scan(collection, index, {all.begin, all.end},
+                            store::DuplicateScan::Visit::kEveryKey);
+  while (violations < job::kMaxOffenders && details.size() < kMaxViolationBytes && scan.Next()) {
+    op.Tick();
+    if (!scan.duplicated()) continue;
+    ++violations;
+    details.PushOpen().OpenArray("ids");
+    for (auto entry = collection.ScanIndex(index, store::KeyRange::Within(scan.index_key()));
+         entry.Valid() && details.size() < kMaxViolationBytes; entry.Next()) {
+      if (collection.Fetch(entry.doc_key(), record)) details.Push(record.document()["_id"]);
+    }
+    details.Close().Close();
+  }
+  if (violations == 0) return;
+  throw Error(kCannotConvertIndexToUnique,
+              "the index cannot become unique: change the documents that share a key first",
+              details.Close().FinishBytes());
+}
+
+// `fields` are added to the reply if it changes anything.
+void Change(Call& call, catalog::Change change, bson::Document fields) {
+  ChangeCatalog(call, std::move(change),
+                [fields = std::move(fields)](Call& call, const catalog::Applied& applied) {
+                  if (applied.changed) call.reply().AddAll(fields);
+                });
+}
+
+bson::Document Switched(const std::string& option, bool to) {
+  return bson::Builder().Add(option + "_old", !to).Add(option + "_new", to).Finish();
+}
+
+// No duplicate has been added since the preparation began, so one clean snapshot proves it for
+// good.
+void MakeUnique(Call& call, const store::CollectionView& collection, const catalog::Index& index) {
+  if (index.spec.unique) return;
+  if (index.preparation == 0) {
+    Fail(Code::kInvalidOptions, "set prepareUnique on the index first");
+  }
+  const catalog::SetUniqueness change{collection.definition().ns, index.id, Uniqueness::kUnique,
+                                      index.preparation};
+  const Done done = call.AwaitSuccess([change](Call& call) {
+    if (call.arguments().Flag("dryRun")) return;
+    Change(call, change, bson::Builder().Add("unique_new", true).Finish());
+  });
+  call.op().SetInline(false);
+  // `done` keeps the call, and the snapshot keeps the collection.
+  call.service().check_pool().Post(
+      [snapshot = call.snapshot(), &collection, id = index.id, &op = call.op(), done] {
+        try {
+          RefuseDuplicates(collection, *collection.CompleteIndex(id), op);
+          done(std::nullopt);
+        } catch (const Error& error) {
+          done(error);
+        }
+      });
+}
+
+void ChangeUniqueness(Call& call, const store::CollectionView& collection, const std::string& name,
+                      const Arguments& options) {
+  RequireSetVersion4(call, "changing whether an index is unique");
+  const catalog::Index* index = collection.definition().FindIndex(name);
+  if (name == "_id_") Fail(Code::kInvalidOptions, "the _id index is always unique");
+  // A leader that refuses duplicates by an index that it lacks would hold every write.
+  if (index == nullptr || !IsReady(collection, *index)) {
+    Fail(Code::kIndexNotFound, "the leader has no ready index named '{}'", name);
+  }
+  const auto set = [&](Uniqueness to, bson::Document fields) {
+    Change(call, catalog::SetUniqueness{collection.definition().ns, index->id, to},
+           std::move(fields));
+  };
+  if (options.Flag("unique")) return MakeUnique(call, collection, *index);
+  if (options.Has("prepareUnique")) {
+    const bool on = options.Flag("prepareUnique");
+    if (index->spec.unique) return;
+    return set(on ? Uniqueness::kPrepared : Uniqueness::kNone, Switched("prepareUnique", on));
+  }
+  if (!options.Flag("forceNonUnique")) {
+    Fail(Code::kBadValue, "unique and forceNonUnique can only be true");
+  }
+  if (!index->spec.unique) return;
+  set(Uniqueness::kNone, bson::Builder().Add("forceNonUnique_new", true).Finish());
+}
+
+void CollMod(Call& call) {
+  const store::CollectionView& collection = call.Collection(call.request().Namespace());
+  if (!call.arguments().Has("index")) return;
+  const Arguments index(
+      "collMod.index", call.arguments().Document("index"),
+      {"name", "keyPattern", "hidden", "prepareUnique", "unique", "forceNonUnique"});
+  const auto has_one_of = [&index](std::initializer_list<std::string_view> names) {
+    return std::ranges::count_if(names, [&](std::string_view name) { return index.Has(name); }) ==
+           1;
+  };
+  if (!has_one_of({"name", "keyPattern"}) ||
+      !has_one_of({"hidden", "prepareUnique", "unique", "forceNonUnique"})) {
+    Fail(Code::kInvalidOptions,
+         "collMod.index needs a name or a keyPattern, and one of hidden, prepareUnique, unique and "
+         "forceNonUnique");
+  }
+  if (call.arguments().Flag("dryRun") && !index.Has("unique")) {
+    Fail(Code::kInvalidOptions, "dryRun goes only with unique");
+  }
+  const catalog::Collection& definition = collection.definition();
+  const std::string name =
+      IndexNameOf(definition, index[index.Has("name") ? "name" : "keyPattern"]);
+  if (!index.Has("hidden")) return ChangeUniqueness(call, collection, name, index);
+  const bool hidden = index.Flag("hidden");
+  Change(call, catalog::HideIndex{definition.ns, name, hidden}, Switched("hidden", hidden));
+}
+
+}  // namespace
+
+std::vector<Command> CollModCommands() {
+  return {{"collMod", CollMod, Kind::kChange, Need::kAdmin, {"index", "dryRun"}}};
+}
+
+}  // namespace underway::command

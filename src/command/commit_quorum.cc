@@ -1,0 +1,71 @@
+#include "command/commit_quorum.h"
+
+#include <algorithm>
+
+#include "command/service.h"
+#include "command/sources.h"
+#include "command/writes.h"
+#include "job/engine.h"
+#include "member/member.h"
+
+namespace underway::command {
+namespace {
+
+constexpr Code kUnsatisfiableCommitQuorum{278};
+constexpr auto kPollInterval = std::chrono::milliseconds(10);
+
+int64_t Voters(Call& call) {
+  return std::ranges::count_if(call.member().replica().status().members,
+                               &replica::MemberStatus::voter);
+}
+
+}  // namespace
+
+int64_t ParseCommitQuorum(Call& call) {
+  const Arguments& arguments = call.arguments();
+  if (!arguments.Has("commitQuorum")) return 0;
+  const int64_t voters = Voters(call);
+  int64_t members = voters;
+  if (const bson::Value quorum = arguments["commitQuorum"].value; !quorum.is(bson::Type::kString)) {
+    members = *arguments.Count("commitQuorum");
+  } else if (quorum.AsString() == "majority") {
+    members = 0;
+  } else if (quorum.AsString() != "votingMembers") {
+    Fail(kUnsatisfiableCommitQuorum, "commitQuorum is a number, majority or votingMembers");
+  }
+  if (members > voters) {
+    Fail(kUnsatisfiableCommitQuorum, "commitQuorum is more than the set's {} members", voters);
+  }
+  if (members <= voters / 2 + 1) return 0;
+  RequireSetVersion4(call, "a commitQuorum of more than a majority");
+  return members;
+}
+
+void AwaitCommitQuorum(Call& call, std::vector<catalog::JobId> jobs, int64_t asked) {
+  std::erase_if(jobs, [&](catalog::JobId job) {
+    const int64_t wanted = call.service().commit_quorums().Get(job, asked, call.started());
+    // Removing a member that is gone for good ends the wait for it.
+    return wanted == 0 || call.member().jobs().CountReady(job) >= std::min(wanted, Voters(call));
+  });
+  if (jobs.empty()) return AwaitWriteConcern(call);
+  if (call.member().replica().WritableTerm() == 0) {
+    Fail(Code::kInterruptedDueToReplStateChange,
+         "this member no longer leads; the indexes are committed, and asking again waits for them");
+  }
+  call.WakeAt(Clock::now() + kPollInterval,
+              [jobs, asked](Call& call) { AwaitCommitQuorum(call, jobs, asked); });
+}
+
+void CommitQuorums::Set(catalog::JobId job, int64_t members) {
+  const std::lock_guard lock(mutex_);
+  if (set_.size() == catalog::kMaxCollections) set_.erase(set_.begin());
+  set_[job] = {members, Clock::now()};
+}
+
+int64_t CommitQuorums::Get(catalog::JobId job, int64_t asked, Clock::time_point since) const {
+  const std::lock_guard lock(mutex_);
+  const auto found = set_.find(job);
+  return found != set_.end() && found->second.second > since ? found->second.first : asked;
+}
+
+}  // namespace underway::command

@@ -1,0 +1,137 @@
+"""Replacing an index, making it unique, and waiting for more than a majority."""
+
+import json
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+from harness import underway, wait_until
+from pymongo import IndexModel, ReadPreference
+from pymongo.errors import DuplicateKeyError, ExecutionTimeout
+
+
+def keys(collection):
+    return {i["name"]: dict(i["key"]) for i in collection.list_indexes() if i["name"] != "_id_"}
+
+
+def replace(db, index, **options):
+    return db.command("createIndexes", "c", indexes=[index], replace=True, check=False, **options)
+
+
+def test_a_member_uses_the_old_index_until_it_has_the_new(make_set):
+    members = make_set(3)
+    db = members.client.shop
+    db.c.insert_many({"_id": i, "a": i, "b": i % 7} for i in range(3000))
+    db.c.create_indexes([IndexModel("a", name="main", unique=True)], commitQuorum="votingMembers")
+    late = members.followers()[0]
+    late.stop()
+    job = replace(db, {"key": {"b": 1, "c": 1}, "name": "main"})["jobId"]
+    members.client.admin.command("controlJob", job, action="pause")
+    assert keys(db.c) == {"main": {"b": 1, "c": 1}}
+    db.c.insert_one({"_id": "twin", "a": 5})
+    db.c.update_one({"_id": 6}, {"$set": {"a": 5}})
+    db.c.delete_one({"_id": 7})
+
+    late.start()
+    for _ in range(2):
+        members.wait_until_caught_up()
+        behind = late.client.shop
+        assert keys(behind.c) == {"main": {"a": 1}}
+        query = {"find": "c", "filter": {"a": {"$in": [5, 6, 7]}}}
+        explained = behind.command("explain", query, read_preference=ReadPreference.NEAREST)
+        stats = explained["executionStats"]
+        assert (stats["nReturned"], stats["totalDocsExamined"]) == (3, 3)
+        assert behind.command("validate", "c")["valid"]
+        late.restart()
+
+    members.client.admin.command("controlJob", job, action="resume")
+    wait_until(lambda: keys(late.client.shop.c) == {"main": {"b": 1, "c": 1}}, "the new index")
+    checked = late.client.shop.command("validate", "c")
+    assert checked["valid"] and checked["keysPerIndex"]["main"] == 3000
+
+
+def test_the_old_rules_hold_until_the_commit_and_are_then_forgotten(db):
+    db.c.insert_many({"a": i, "b": i // 2} for i in range(100))
+    db.c.create_index([("a", 1), ("z", 1)], name="main", unique=True)
+    assert replace(db, {"key": {"b": 1}, "name": "main", "unique": True})["code"] == 11000
+    assert replace(db, {"key": {"b": 1}, "name": "other"})["code"] == 27
+
+    slowly = {"docsPerSecond": 1, "wait": False}
+    job = replace(db, {"key": {"b": 1}, "name": "main"}, **slowly)["jobId"]
+    assert replace(db, {"key": {"b": 1}, "name": "main"}, **slowly)["jobId"] == job
+    assert replace(db, {"key": {"b": -1}, "name": "main"})["code"] == 117
+    assert keys(db.c) == {"main": {"a": 1, "z": 1}}
+    with pytest.raises(DuplicateKeyError):
+        db.c.insert_one({"a": 1})
+
+    db.client.admin.command("controlJob", job, action="limit", docsPerSecond=0)
+    wait_until(lambda: db.c.insert_one({"a": [1], "z": [1]}), "the old index to be forgotten")
+    replace(db, {"key": {"a": 1}, "name": "main"}, **slowly)
+    db.c.drop_indexes()
+    assert keys(db.c) == {} and not db.client.admin.command("listJobs")["jobs"]
+
+
+def test_the_command_line_replaces_and_rebuilds_on_a_set_and_a_fleet(shared_set, db, tmp_path):
+    db.c.insert_many({"a": i, "b": i} for i in range(100))
+    db.c.create_index("a")
+    (tmp_path / "sets").write_text(shared_set.uri)
+    what = ["index", "replace", f"{db.name}.c", "a_1", "a,b:-1", "--unique", "--json"]
+
+    def job(*flags):
+        return json.loads(underway(*what, "--uri", shared_set.uri, *flags).stdout)["jobs"][0]
+
+    underway("fleet", *what, "--sets", tmp_path / "sets")
+    for member in shared_set.members:
+        listed = member.client[db.name].c.index_information()["a_1"]
+        assert listed["key"] == [("a", 1), ("b", -1)] and listed["unique"]
+    assert job()["id"] < job()["id"]
+    assert "id" not in job("--if-different")
+    underway("index", "verify", f"{db.name}.c", "--uri", shared_set.uri)
+
+
+def test_a_commit_quorum_makes_only_its_caller_wait(make_set):
+    members = make_set(3)
+    db = members.client.shop
+    db.c.insert_one({"a": 1})
+    away = members.followers()[0]
+    away.stop()
+    with pytest.raises(ExecutionTimeout):
+        db.c.create_indexes([IndexModel("a")], commitQuorum=3, maxTimeMS=1000)
+    with ThreadPoolExecutor() as pool:
+        lowered = pool.submit(db.c.create_indexes, [IndexModel("b")], commitQuorum="votingMembers")
+        kept = pool.submit(db.c.create_indexes, [IndexModel("a")], commitQuorum=3)
+        wait_until(lambda: len(keys(db.c)) == 2, "both to commit")
+        assert not lowered.done()
+        db.command("setIndexCommitQuorum", "c", indexNames=["b_1"], commitQuorum="majority")
+        assert lowered.result() == ["b_1"] and not kept.done()
+        away.start()
+        kept.result()
+    assert "a_1" in keys(away.client.shop.c)
+
+
+def test_an_index_becomes_unique_in_two_steps(db):
+    def modify(dry_run=False, **change):
+        return db.command(
+            "collMod", "c", index={"name": "a_1", **change}, dryRun=dry_run, check=False
+        )
+
+    def options():
+        return {name for name in db.c.index_information()["a_1"] if name not in ("v", "key")}
+
+    db.c.insert_many([{"_id": 1, "a": 1}, {"_id": 2, "a": [1, 2]}, {"_id": 3, "a": [3, 3]}])
+    db.c.create_index("a")
+    assert modify(unique=True)["code"] == 72
+    assert modify(prepareUnique=True)["prepareUnique_new"] and options() == {"prepareUnique"}
+    with pytest.raises(DuplicateKeyError):
+        db.c.insert_one({"a": 3})
+    db.c.update_many({}, {"$set": {"note": "old duplicates can still change"}})
+    refusal = modify(unique=True)
+    assert (refusal["code"], refusal["violations"]) == (359, [{"ids": [1, 2]}])
+
+    db.c.delete_one({"_id": 1})
+    assert modify(dry_run=True, unique=True)["ok"] and options() == {"prepareUnique"}
+    assert modify(unique=True)["unique_new"] and options() == {"unique"}
+    with pytest.raises(DuplicateKeyError):
+        db.c.insert_one({"a": 2})
+    assert modify(forceNonUnique=True)["ok"] and options() == set()
+    db.c.insert_one({"a": 2})
+    assert db.c.count_documents({"a": 2}) == 2 and db.command("validate", "c")["valid"]
