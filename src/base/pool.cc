@@ -4,8 +4,46 @@
 #include <sched.h>
 
 #include <algorithm>
+#include <atomic>
+#include <exception>
+#include <memory>
+#include <system_error>
+#include <utility>
 
 namespace underway {
+namespace {
+
+// A late helper may hold it after the call has returned, but then finds no piece and leaves `work`
+// alone.
+struct ParallelLoop {
+  ParallelLoop(size_t count, const std::function<void(size_t)>& function)
+      : pieces(count), work(function), unfinished(count) {}
+
+  void Work() {
+    for (size_t piece = next++; piece < pieces; piece = next++) {
+      try {
+        work(piece);
+      } catch (...) {
+        if (!failed.exchange(true)) failure = std::current_exception();
+      }
+      if (--unfinished == 0) {
+        const std::lock_guard lock(mutex);
+        finished.notify_one();
+      }
+    }
+  }
+
+  const size_t pieces;
+  const std::function<void(size_t)>& work;
+  std::atomic<size_t> next = 0;
+  std::atomic<size_t> unfinished;
+  std::mutex mutex;
+  std::condition_variable finished;
+  std::atomic<bool> failed = false;
+  std::exception_ptr failure;
+};
+
+}  // namespace
 
 void NameThread(const std::string& name) {
   pthread_setname_np(pthread_self(), name.substr(0, 15).c_str());
@@ -26,18 +64,13 @@ int AvailableCores() {
   return std::max<int>(std::thread::hardware_concurrency(), 1);
 }
 
-Pool::Pool(const std::string& name, int threads) {
-  for (int i = 0; i < threads; ++i) {
-    threads_.emplace_back([this, name] {
-      NameThread(name);
-      Work();
-    });
-  }
-}
+Pool::Pool(std::string name, int threads, Clock::duration linger)
+    : name_(std::move(name)), most_threads_(threads), linger_(linger) {}
 
 void Pool::Post(std::function<void()> task) {
   std::unique_lock lock(mutex_);
-  if (stopping_) {
+  const bool wants_thread = tasks_.size() >= idle_threads_ && threads_.size() < most_threads_;
+  if (stopping_ || (wants_thread && !StartThread() && threads_.empty())) {
     lock.unlock();
     task();
     return;
@@ -45,6 +78,28 @@ void Pool::Post(std::function<void()> task) {
   tasks_.push_back(std::move(task));
   lock.unlock();
   wake_.notify_one();
+}
+
+bool Pool::StartThread() {
+  const auto thread = threads_.emplace(threads_.end());
+  try {
+    *thread = std::thread([this, thread] { Work(thread); });
+    return true;
+  } catch (const std::system_error&) {  // The process may have no more.
+    threads_.erase(thread);
+    return false;
+  }
+}
+
+void Pool::ParallelFor(size_t pieces, const std::function<void(size_t)>& work) {
+  const auto loop = std::make_shared<ParallelLoop>(pieces, work);
+  for (size_t helpers = queued(); helpers < most_threads_ && helpers + 1 < pieces; ++helpers) {
+    Post([loop] { loop->Work(); });
+  }
+  loop->Work();
+  std::unique_lock lock(loop->mutex);
+  loop->finished.wait(lock, [&] { return loop->unfinished == 0; });
+  if (loop->failed) std::rethrow_exception(std::exchange(loop->failure, nullptr));
 }
 
 size_t Pool::queued() const {
@@ -60,24 +115,35 @@ bool Pool::Overloaded() {
 void Pool::Stop() {
   {
     const std::lock_guard lock(mutex_);
-    stopping_ = true;
+    stopping_ = true;  // From here on no thread changes the list.
   }
   wake_.notify_all();
-  for (std::thread& thread : threads_) thread.join();
-  threads_.clear();
+  for (std::thread& thread : threads_) {
+    if (thread.joinable()) thread.join();
+  }
+  if (ended_.joinable()) ended_.join();
 }
 
-void Pool::Work() {
+void Pool::Work(Threads::iterator self) {
+  NameThread(name_);
+  std::unique_lock lock(mutex_);
   for (;;) {
-    std::unique_lock lock(mutex_);
-    wake_.wait(lock, [this] { return stopping_ || !tasks_.empty(); });
-    if (tasks_.empty()) return;
-    const std::function<void()> task = std::move(tasks_.front());
+    ++idle_threads_;
+    wake_.wait_for(lock, linger_, [this] { return stopping_ || !tasks_.empty(); });
+    --idle_threads_;
+    if (tasks_.empty()) break;
+    std::function<void()> task = std::move(tasks_.front());
     tasks_.pop_front();
     ++begun_;
     lock.unlock();
-    task();
+    std::exchange(task, nullptr)();
+    lock.lock();
   }
+  if (stopping_) return;
+  std::thread earlier = std::exchange(ended_, std::move(*self));
+  threads_.erase(self);
+  lock.unlock();
+  if (earlier.joinable()) earlier.join();
 }
 
 }  // namespace underway

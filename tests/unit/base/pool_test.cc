@@ -1,44 +1,62 @@
 #include "base/pool.h"
 
-#include <gtest/gtest.h>
-#include <sched.h>
-#include <sys/syscall.h>
-#include <unistd.h>
+#include <gmock/gmock.h>
 
-#include <cerrno>
-#include <cstring>
+#include <filesystem>
+#include <fstream>
+#include <latch>
 
-namespace {
-
-thread_local size_t possible_cpus = 0;
-
-}  // namespace
-
-// Replaces the C library's in this program. The kernel refuses a mask without a bit for each CPU.
-int sched_getaffinity(pid_t pid, size_t bytes, cpu_set_t* mask) noexcept {
-  if (bytes * 8 < possible_cpus) {
-    errno = EINVAL;
-    return -1;
-  }
-  std::memset(mask, 0, bytes);
-  return syscall(SYS_sched_getaffinity, pid, bytes, mask) < 0 ? -1 : 0;
-}
+#include "base/error.h"
 
 namespace underway {
 namespace {
 
-int CoresAmong(size_t cpus) {
-  possible_cpus = cpus;
-  const int cores = AvailableCores();
-  possible_cpus = 0;
-  return cores;
+int ThreadsNamed(std::string_view wanted) {
+  int count = 0;
+  for (const auto& thread : std::filesystem::directory_iterator("/proc/self/task")) {
+    std::string name;
+    std::ifstream(thread.path() / "comm") >> name;
+    count += name == wanted ? 1 : 0;
+  }
+  return count;
 }
 
-TEST(AvailableCores, FollowsAffinityOnTheLargestKernel) {
-  EXPECT_EQ(CoresAmong(8192), AvailableCores());
+TEST(Pool, HasThreadsOnlyWhileThereIsWork) {
+  Pool pool("lingering", 3, std::chrono::milliseconds(1));
+  for (int round = 0; round < 20; ++round) {
+    std::latch running(3);
+    std::latch counted(1);
+    for (int i = 0; i < 3; ++i) {
+      pool.Post([&] {
+        running.count_down();
+        counted.wait();
+      });
+    }
+    pool.Post([] {});
+    running.wait();
+    EXPECT_EQ(ThreadsNamed("lingering"), 3);
+    counted.count_down();
+    while (ThreadsNamed("lingering") > 0) std::this_thread::yield();
+    EXPECT_EQ(pool.queued(), 0);
+  }
 }
 
-TEST(AvailableCores, IsPositiveIfTheKernelDoesNotSay) { EXPECT_GE(CoresAmong(SIZE_MAX), 1); }
+TEST(Pool, ParallelForRunsEveryPieceOnceEvenIfOneThrows) {
+  Pool pool("helper", 3);
+  for (int round = 0; round < 200; ++round) {
+    std::vector<int> runs(round % 20);
+    const auto work = [&](size_t piece) {
+      ++runs[piece];
+      if (piece == 10) Fail(Code::kInternalError, "piece 10");
+    };
+    if (runs.size() > 10) {
+      EXPECT_THROW(pool.ParallelFor(runs.size(), work), Error);
+    } else {
+      pool.ParallelFor(runs.size(), work);
+    }
+    ASSERT_THAT(runs, testing::Each(1));
+  }
+}
 
 }  // namespace
 }  // namespace underway
