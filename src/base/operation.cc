@@ -1,13 +1,26 @@
 #include "base/operation.h"
 
-#include "base/courtesy.h"
+#include <sched.h>
+
 #include "base/error.h"
 
 namespace underway {
 namespace {
 
-constexpr int64_t kRefillsBeforeCourtesy = 16;
-constexpr int64_t kTicksPerOffer = 64;
+constexpr int64_t kRefillsBeforeYielding = 16;
+constexpr int64_t kTicksPerYield = 64;
+constexpr std::chrono::microseconds kLeastSlice{100};
+
+// A woken thread may wait out the running one's time slice, which is milliseconds. On cores that
+// others keep full, a long request keeps a sixth of the time.
+void YieldToShortRequests() {
+  thread_local Clock::time_point due;
+  const Clock::time_point now = Clock::now();
+  if (now < due) return;
+  sched_yield();
+  const Clock::time_point back = Clock::now();
+  due = back + std::max<Clock::duration>(kLeastSlice, (back - now) / 5);
+}
 
 }  // namespace
 
@@ -21,9 +34,9 @@ void Operation::Check() const {
 void Operation::Refill() {
   RequirePool();
   Check();
-  const bool courteous = ++refills_ > kRefillsBeforeCourtesy;
-  ticks_left_ = courteous ? kTicksPerOffer : kInlineTicks;
-  if (courteous) OfferCore();
+  const bool yields = ++refills_ > kRefillsBeforeYielding;
+  ticks_left_ = yields ? kTicksPerYield : kInlineTicks;
+  if (yields) YieldToShortRequests();
 }
 
 }  // namespace underway

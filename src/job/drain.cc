@@ -4,6 +4,7 @@
 #include <memory>
 
 #include "job/run_set.h"
+#include "runtime/task.h"
 
 namespace underway::job {
 namespace {
@@ -24,7 +25,7 @@ void ReadAhead(const store::Snapshot& snapshot, store::Prefix side, std::string 
        cursor.Valid() && records-- > 0 && bytes < most_bytes; cursor.Next()) {
     bytes += cursor.key().size() + cursor.value().size();
   }
-  OfferCore();
+  runtime::Yield();
 }
 
 }  // namespace
@@ -33,7 +34,7 @@ uint64_t CountSideRecords(const store::Snapshot& snapshot, store::Prefix side) {
   uint64_t count = 0;
   for (store::Cursor cursor = snapshot.Scan(side); cursor.Valid() && count < kMostCounted;
        cursor.Next()) {
-    if (++count % kStepRecords == 0) OfferCore();
+    if (++count % kStepRecords == 0) runtime::Yield();
   }
   return count;
 }
@@ -41,8 +42,7 @@ uint64_t CountSideRecords(const store::Snapshot& snapshot, store::Prefix side) {
 void DrainRound(const Context& context, std::span<const store::Target> targets, RangeSet& left) {
   const Deadline deadline = Clock::now() + context.options.checkpoint_interval;
   const double weight = context.progress.Read().tally.SideRecordWeight();
-  Shifts shifts(context.pacer, context.throttle, 1);
-  Shifts::Worker worker(shifts, 0);
+  const runtime::Task task = context.BeginTask();
   for (int64_t scale = 1; !left.empty();) {
     const Range range = left.ranges().front();
     const auto slot = static_cast<uint8_t>(range.begin[0]);
@@ -54,7 +54,6 @@ void DrainRound(const Context& context, std::span<const store::Target> targets, 
     const Clock::time_point asked = Clock::now();
     Clock::time_point began;
     context.store.Run([&](store::Step& step) {
-      const Unpaced unpaced;
       began = Clock::now();
       drained = step.Drain(targets[slot].prefix, from, records, scale * kStepBytes);
     });
@@ -63,9 +62,7 @@ void DrainRound(const Context& context, std::span<const store::Target> targets, 
 
     left.Remove({range.begin, drained.next ? range.begin[0] + *drained.next : SlotRange(slot).end});
     context.progress.Add(&Tally::drained, drained.records);
-    worker.Rest();
     if (!context.throttle.Pass(static_cast<double>(drained.records) * weight, deadline)) return;
-    worker.Resume();
   }
 }
 

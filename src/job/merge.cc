@@ -4,6 +4,8 @@
 #include <optional>
 #include <utility>
 
+#include "runtime/task.h"
+
 namespace underway::job {
 namespace {
 
@@ -21,7 +23,7 @@ constexpr uint64_t kRoundsToFreeRuns = 12;
 constexpr uint64_t kLeastRoundBytes = 1 << 20;
 // Opening more than this on every worker at once could take a slow disk many rounds.
 constexpr size_t kFewRuns = 64;
-constexpr uint64_t kBytesPerOffer = 8 << 10;
+constexpr uint64_t kBytesPerYield = 8 << 10;
 constexpr size_t kTablesPerIngest = 16;  // Apply pauses for each ingest, and longer for more.
 
 constexpr uint64_t kNoLimit = std::numeric_limits<uint64_t>::max();
@@ -107,8 +109,8 @@ class TableMerger {
     table_->Add(key, value);
     const size_t bytes = key.size() + value.size();
     table_bytes_ += bytes;
-    if (bytes_ % kBytesPerOffer + bytes >= kBytesPerOffer) {
-      OfferCore();
+    if (bytes_ % kBytesPerYield + bytes >= kBytesPerYield) {
+      runtime::Yield();
       if (table_bytes_ >= kMostTableBytes || table_->held_bytes() >= most_held_bytes_) {
         FinishTable();
       }

@@ -5,25 +5,30 @@
 #include <thread>
 #include <utility>
 
-#include "base/background.h"
 #include "base/pool.h"
 
 namespace underway::job {
 namespace {
 
 constexpr int64_t kMaxStride = 512;
-constexpr size_t kUsualItemBytes = 1024;
 constexpr int64_t kDocsPerSecondPerThread = 200'000;
 constexpr int kLeastThreads = 2;
 constexpr int kFewThreads = 5;
 constexpr int kMaxThreads = 16;
-constexpr std::chrono::seconds kLongestOverrun{2};  // At the allowance, past the round's deadline.
+
+thread_local size_t worker_number = 0;
 
 }  // namespace
 
+runtime::Task Context::BeginTask() const {
+  return {store.scheduler(),
+          runtime::Priority::kJob,
+          {.copies_data = migration, .cancelled = [this] { return throttle.interrupted(); }}};
+}
+
 size_t Context::Threads() const {
   // A migration's worker often waits for the disk, which on few cores leaves much of the machine
-  // idle. Others seldom do, and one that only waits for a core looks starved to base/background.h.
+  // idle.
   const int cores = options.threads > 0 ? options.threads : AvailableCores();
   const int64_t all = std::clamp(migration ? std::min(2 * cores, kFewThreads) : kLeastThreads,
                                  std::min(cores, kMaxThreads), kMaxThreads);
@@ -55,14 +60,11 @@ Round::Round(const Context& context, std::vector<Range> pieces, const RoundLimit
 
 void Round::Run(const std::function<void()>& work) {
   std::exception_ptr failure;
-  Shifts shifts(context_.pacer, context_.throttle, workers_, deadline_ + kLongestOverrun,
-                /*urgent=*/!context_.migration);
   const auto guarded = [&](size_t number) {
     NameThread("job-worker");
-    const Background background(Background::kJob);
-    Shifts::Worker worker(shifts, number);
+    worker_number = number;
+    const runtime::Task task = context_.BeginTask();
     try {
-      worker.Rest();
       work();
     } catch (...) {
       End();
@@ -77,6 +79,8 @@ void Round::Run(const std::function<void()>& work) {
   }
   if (failure) std::rethrow_exception(failure);
 }
+
+size_t Round::WorkerNumber() { return worker_number; }
 
 std::optional<Range> Round::Claim() {
   const size_t next = claimed_++;
@@ -99,8 +103,7 @@ Round::Stride::Stride(Round& round, uint64_t Tally::* count, double weight)
     : round_(round), count_(count), weight_(weight), left_(Length()) {}
 
 int64_t Round::Stride::Length() const {
-  const auto burst = static_cast<int64_t>(worker_.BurstBytes() / kUsualItemBytes);
-  return round_.context_.throttle.Stride(weight_, std::min(kMaxStride, burst));
+  return round_.context_.throttle.Stride(weight_, kMaxStride);
 }
 
 bool Round::Stride::Report() {
@@ -110,9 +113,7 @@ bool Round::Stride::Report() {
 }
 
 bool Round::Stride::Pass() {
-  Rest();
   if (!Report()) round_.End();
-  worker_.Resume();  // Waiting for the rate limit is not work.
   left_ = Length();
   return !round_.over_;
 }

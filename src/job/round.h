@@ -13,14 +13,12 @@
 #include <optional>
 #include <vector>
 
-#include "base/courtesy.h"
 #include "job/memory_pool.h"
 #include "job/options.h"
-#include "job/pacer.h"
 #include "job/progress.h"
 #include "job/ranges.h"
-#include "job/shifts.h"
 #include "job/throttle.h"
+#include "runtime/task.h"
 #include "store/store.h"
 
 namespace underway::job {
@@ -32,9 +30,10 @@ struct Context {
   MemoryPool& memory;
   Throttle& throttle;
   Progress& progress;
-  const Pacer& pacer;
   bool migration = false;
 
+  // Makes the calling thread one of the job's, while the result lasts.
+  [[nodiscard]] runtime::Task BeginTask() const;
   // As many as the options and the rate limit call for.
   size_t Threads() const;
   // What may be written before the disk is down to its reserve. Throws kOutOfDiskSpace if nothing.
@@ -60,6 +59,8 @@ class Round {
 
   // The rest is for workers.
 
+  // The calling worker's, from 0.
+  static size_t WorkerNumber();
   uint64_t worker_bytes() const { return bytes_ / workers_; }
   // The next range, unless the round is over. The first claim succeeds, so every round advances.
   std::optional<Range> Claim();
@@ -84,16 +85,14 @@ class Round {
     }
     bool StepUncounted(size_t bytes) {
       const auto cost = 1 + static_cast<int64_t>(bytes / kBytesPerItem);
-      if (left_ % kItemsPerOffer < cost) OfferCore();
+      if (left_ % kItemsPerYield < cost) runtime::Yield();
       left_ -= cost;
       return left_ > 0 || Pass();
     }
-    // Sleeps as long as the pacer asks for the work since the last call. Step calls it.
-    void Rest() { worker_.Rest(); }
 
    private:
     static constexpr size_t kBytesPerItem = 4096;
-    static constexpr int64_t kItemsPerOffer = 32;
+    static constexpr int64_t kItemsPerYield = 32;
 
     int64_t Length() const;
     bool Pass();
@@ -103,7 +102,6 @@ class Round {
     uint64_t Tally::* count_;
     double weight_;
     uint64_t items_ = 0;
-    Shifts::Worker& worker_ = Shifts::Worker::Current();
     int64_t left_;
   };
 

@@ -5,7 +5,6 @@
 #include <algorithm>
 #include <utility>
 
-#include "base/background_disk.h"
 #include "base/logging.h"
 #include "base/pool.h"
 #include "job/build.h"
@@ -50,7 +49,6 @@ Runner::Runner(store::Store& store, Options options, Hooks hooks)
       options_(std::move(options)),
       hooks_(std::move(hooks)),
       memory_(LeasableBytes(options_)),
-      pacer_(options_.threads),
       high_waters_(ReadHighWaters(options_.progress_file)) {}
 
 Runner::~Runner() { Stop(); }
@@ -179,42 +177,24 @@ bson::Document Runner::FindDuplicates(std::string_view ns, const catalog::IndexS
     changed_.notify_all();
   };
   Progress progress;
-  return job::FindDuplicates({store_, options_, memory_, *throttle, progress, pacer_}, ns, spec,
-                             op);
+  return job::FindDuplicates({store_, options_, memory_, *throttle, progress}, ns, spec, op);
 }
 
 void Runner::Supervise() {
   NameThread("job-supervisor");
   std::unique_lock lock(mutex_);
   const auto woken = [&] { return !running_ || wakes_ != planned_wakes_; };
-  Deadline next_calm_reading;
   for (uint64_t tick = 1; running_; ++tick) {
     const bool idle = plan_.unfinished.empty() && plan_.work.empty();
     changed_.wait_for(lock, idle ? kIdleTick : kTick, woken);
     if (!running_) return;
-    if (!tasks_.empty()) {
-      ObserveBusy();
-    } else if (Clock::now() >= next_calm_reading) {
-      pacer_.ObserveIdle(Foreground::Now());
-      background_disk::ProtectUntil(pacer_.protect_disk_until());
-      next_calm_reading = Clock::now() + kIdleTick;
-    }
     const bool plan = woken() || (!idle && tick % kTicksPerPlan == 0) || !failures_.empty();
     if (plan) Replan(lock);
-    if (plan && !tasks_.empty()) ObserveBusy();  // A new build need not wait for the next tick.
     lock.unlock();
     if (plan) hooks_.on_change();
     KeepProgress();
     lock.lock();
   }
-}
-
-void Runner::ObserveBusy() {
-  const auto builds = [](const auto& task) {
-    return task.second.work.kind != Work::Kind::kMigrate;
-  };
-  pacer_.ObserveBusy(Foreground::Now(), std::ranges::any_of(tasks_, builds));
-  background_disk::ProtectUntil(pacer_.protect_disk_until());
 }
 
 void Runner::Replan(std::unique_lock<std::mutex>& lock) {
@@ -349,13 +329,8 @@ void Runner::Execute(Task& task) {
 }
 
 void Runner::Perform(Task& task) {
-  const Context context{store_,
-                        options_,
-                        memory_,
-                        task.throttle,
-                        *task.progress,
-                        pacer_,
-                        task.work.kind == Work::Kind::kMigrate};
+  const Context context{store_,        options_,       memory_,
+                        task.throttle, *task.progress, task.work.kind == Work::Kind::kMigrate};
   if (task.work.kind == Work::Kind::kDiscard) return Discard(store_, task.work);
   if (task.work.kind == Work::Kind::kVerdict) {
     std::optional<Verdict> verdict = ReachVerdict(context, task.work);

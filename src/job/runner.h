@@ -84,7 +84,6 @@ class Runner {
 
   void Supervise();
   void KeepProgress();
-  void ObserveBusy();
   void Replan(std::unique_lock<std::mutex>& lock);
   void TrackProgress(const store::Snapshot& snapshot);
   void HoldIfDeadly(const Work& work);
@@ -100,7 +99,6 @@ class Runner {
   const Options options_;
   const Hooks hooks_;
   MemoryPool memory_;
-  Pacer pacer_;
   std::mutex lifecycle_;      // Orders Start and Stop.
   std::mutex progress_file_;  // Taken before `mutex_`.
   std::thread supervisor_;

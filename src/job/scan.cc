@@ -5,7 +5,6 @@
 #include <iterator>
 #include <utility>
 
-#include "base/background_disk.h"
 #include "store/flushed.h"
 
 namespace underway::job {
@@ -18,7 +17,6 @@ constexpr uint64_t kWantedRuns = 32;
 constexpr uint64_t kUsualEntryBytes = 100;
 constexpr int64_t kLeastPieceBytes = 4 << 20;
 constexpr int64_t kPiecesPerThread = 32;
-constexpr uint64_t kBytesPerRest = 512 << 10;
 // A migration's runs are as large as the collection. Cut in this many segments, at most one of
 // which is partly merged at any time, they shrink as fast as the new copy grows.
 constexpr uint64_t kSegmentsPerRun = 8;
@@ -42,10 +40,10 @@ uint64_t NextSpillBytes(uint64_t limit, uint64_t spilled, Clock::duration took) 
 // A disk that is limited each way is kept busy by one worker writing while another reads. So they
 // take short turns, and every other one begins with half of one.
 uint64_t TurnBytes(bool first) {
-  const std::optional<double> rate = background_disk::Limit(background_disk::kWrite);
-  if (!rate) return std::numeric_limits<uint64_t>::max();
-  const uint64_t bytes = std::max(kLeastTurnBytes, static_cast<uint64_t>(*rate * kTurnSeconds));
-  return first && Shifts::Worker::Current().number() % 2 == 0 ? bytes / 2 : bytes;
+  const double rate = runtime::Task::Current()->scheduler().disk_rate(runtime::kWrite);
+  if (rate == runtime::kUnlimited) return std::numeric_limits<uint64_t>::max();
+  const uint64_t bytes = std::max(kLeastTurnBytes, static_cast<uint64_t>(rate * kTurnSeconds));
+  return first && Round::WorkerNumber() % 2 == 0 ? bytes / 2 : bytes;
 }
 
 // The table files of one round, listed when a worker first wants them.
@@ -159,12 +157,10 @@ class Scanner {
                          : std::numeric_limits<uint64_t>::max();
     std::optional<SegmentWriter> writer;
     bool documents = source_.new_copy.has_value();
-    uint64_t rested_at = 0;
     const auto finish = [&] {
       run_.segments.push_back(writer->Finish());
       round_.Wrote(writer->file_bytes());
       writer.reset();
-      rested_at = 0;
     };
     buffer_.Drain([&](std::string_view key, std::string_view value) {
       // The documents come first, and are freed without waiting for the indexes.
@@ -174,10 +170,6 @@ class Scanner {
       }
       if (!writer) writer.emplace(files_);
       writer->Add(key, value);
-      if (writer->file_bytes() >= rested_at + kBytesPerRest) {
-        rested_at = writer->file_bytes();
-        stride_.Rest();
-      }
       if (writer->raw_bytes() >= segment_bytes) finish();
     });
     if (writer) finish();
@@ -250,14 +242,14 @@ void ScanRound(const Context& context, const ScanSource& source, const SegmentFi
   std::vector<uint64_t> learned;
   speed.BeginRound();
   round.Run([&] {
-    SortBuffer& buffer = buffers.of(Shifts::Worker::Current().number());
+    SortBuffer& buffer = buffers.of(Round::WorkerNumber());
     Scanner scanner(round, source, tables, files, buffer, spill_bytes, made);
     scanner.Work();
     speed.Add(scanner.bytes());
     if (scanner.bytes() > 0) round.Finish({}, [&] { learned.push_back(scanner.spill_bytes()); });
   });
   speed.EndRound();
-  // The median: the pacer may have put some workers to sleep.
+  // The median: some workers may have had little time.
   std::ranges::sort(learned);
   if (!learned.empty()) speed.spill_bytes = learned[learned.size() / 2];
   left.Remove(round.done());

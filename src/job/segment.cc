@@ -7,7 +7,6 @@
 
 #include "base/check.h"
 #include "base/coding.h"
-#include "base/courtesy.h"
 #include "store/cursor.h"
 
 namespace underway::job {
@@ -218,7 +217,8 @@ std::string_view SegmentReader::Next() {
 // No further than it has come, since a range may end at any block.
 void SegmentReader::ReadAhead(const File& file) {
   if (first_end_ == 0) first_end_ = offset_;
-  const uint64_t bytes = std::min({most_ahead_bytes_, BurstBytes(), offset_ - first_end_});
+  const uint64_t bytes =
+      std::min({most_ahead_bytes_, store::kReadAheadBytes, offset_ - first_end_});
   const uint64_t end = std::min(offset_ + bytes, segment_.index_offset);
   const uint64_t from = std::max(offset_, asked_until_);
   if (from >= end || from > offset_ + bytes / 2) return;

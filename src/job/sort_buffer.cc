@@ -11,6 +11,7 @@
 #include "base/check.h"
 #include "base/error.h"
 #include "base/pages.h"
+#include "runtime/task.h"
 
 namespace underway::job {
 namespace {
@@ -50,7 +51,7 @@ class SortBuffer::Sorter {
 
  private:
   static constexpr size_t kFewRefs = 24;
-  static constexpr size_t kRefsPerOffer = 4096;
+  static constexpr size_t kRefsPerYield = 4096;
   static constexpr int kMaxRadixBits = 11;
 
   // References whose keys agree in their first `depth` bytes.
@@ -62,13 +63,13 @@ class SortBuffer::Sorter {
   template <class Visit>
   void ForEach(std::span<Ref> refs, Visit visit) {
     while (!refs.empty()) {
-      const size_t count = std::min(refs.size(), kRefsPerOffer);
+      const size_t count = std::min(refs.size(), kRefsPerYield);
       for (Ref& ref : refs.first(count)) visit(ref);
       refs = refs.subspan(count);
       visited_ += count;
-      if (visited_ < kRefsPerOffer) return;
+      if (visited_ < kRefsPerYield) return;
       visited_ = 0;
-      OfferCore();
+      runtime::Yield();
     }
   }
 

@@ -7,8 +7,8 @@
 #include <string_view>
 
 #include "base/coding.h"
-#include "base/courtesy.h"
 #include "base/short_bytes.h"
+#include "runtime/task.h"
 
 namespace underway::job {
 
@@ -60,9 +60,9 @@ class SortBuffer {
       const std::string_view value(size + sizeof(uint32_t), Load<uint32_t>(size));
       visit(key, value);
       visited += key.size() + value.size();
-      if (visited >= kBytesPerOffer) {
+      if (visited >= kBytesPerYield) {
         visited = 0;
-        OfferCore();
+        runtime::Yield();
       }
     }
     bytes_ = 0;
@@ -81,7 +81,7 @@ class SortBuffer {
   static constexpr size_t kPrefetch = 16;
   static constexpr size_t kLineBytes = 64;
   static constexpr size_t kMostPrefetchBytes = 2048;
-  static constexpr size_t kBytesPerOffer = 16 << 10;
+  static constexpr size_t kBytesPerYield = 16 << 10;
 
   // Entries fill the memory from its start, and references from its end.
   Ref* refs() const { return reinterpret_cast<Ref*>(memory_ + mapped_) - count_; }

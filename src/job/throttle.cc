@@ -6,8 +6,6 @@ namespace underway::job {
 namespace {
 
 constexpr double kStridesPerSecond = 100;
-// How much of a pause, such as for a checkpoint, may be made up afterwards.
-constexpr std::chrono::milliseconds kCatchUp{100};
 
 }  // namespace
 
@@ -15,7 +13,7 @@ void Throttle::SetRate(int64_t docs_per_second) {
   if (rate() == docs_per_second) return;
   const std::lock_guard lock(mutex_);
   rate_ = docs_per_second;
-  paid_until_ = Clock::now();
+  bucket_.Reset(Clock::now());
   changed_.notify_all();
 }
 
@@ -35,11 +33,8 @@ int64_t Throttle::Stride(double weight, int64_t most) const {
 bool Throttle::Pass(double documents, Deadline deadline) {
   if (const auto limit = static_cast<double>(rate()); limit > 0) {
     std::unique_lock lock(mutex_);
-    const std::chrono::duration<double> cost(documents / limit);
-    paid_until_ = std::max(paid_until_, Clock::now() - kCatchUp) +
-                  std::chrono::duration_cast<Clock::duration>(cost);
-    const Deadline until = std::min(paid_until_, deadline);
-    changed_.wait_until(lock, until, [&] { return interrupted() || paid_until_ < until; });
+    const Deadline until = std::min(bucket_.Take(Clock::now(), documents, limit), deadline);
+    changed_.wait_until(lock, until, [&] { return interrupted() || bucket_.paid_until() < until; });
   }
   return !interrupted() && Clock::now() < deadline;
 }

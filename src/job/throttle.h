@@ -7,6 +7,7 @@
 #include <mutex>
 
 #include "base/types.h"
+#include "runtime/token_bucket.h"
 
 namespace underway::job {
 
@@ -31,7 +32,8 @@ class Throttle {
   std::atomic<bool> interrupted_ = false;
   std::mutex mutex_;
   std::condition_variable changed_;
-  Clock::time_point paid_until_;
+  // A pause, such as for a checkpoint, may be made up afterwards.
+  runtime::TokenBucket bucket_{std::chrono::milliseconds(100)};
 };
 
 }  // namespace underway::job

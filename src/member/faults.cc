@@ -10,7 +10,6 @@
 #include <thread>
 #include <vector>
 
-#include "base/background.h"
 #include "base/error.h"
 #include "base/logging.h"
 #include "log/mark.h"
@@ -35,7 +34,6 @@ bool IsDamage(const std::exception& fault) {
 
 // Returns only if it fails, or the member is meant to stop.
 void StartAgain() {
-  Background::Leave();
   std::vector<std::string> arguments;
   std::ifstream command_line("/proc/self/cmdline");
   for (std::string each; std::getline(command_line, each, '\0');) arguments.push_back(each);
@@ -96,13 +94,15 @@ void Halt(const std::exception& fault) {
 
 std::unique_ptr<store::Store> OpenStore(const Options& options, const std::atomic<bool>& alone) {
   const auto open = [&] {
-    return std::make_unique<store::Store>(
-        store::Options{.directory = StorePath(options.directory),
-                       .cache_bytes = options.cache_bytes,
-                       .threads = options.threads,
-                       .on_fault = [options, &alone](const Error& fault) {
-                         OnStoreFault(options, alone, fault);
-                       }});
+    return std::make_unique<store::Store>(store::Options{
+        .directory = StorePath(options.directory),
+        .cache_bytes = options.cache_bytes,
+        .threads = options.threads,
+        .scheduler =
+            std::make_shared<runtime::Scheduler>(runtime::Machine::Read(options.directory)),
+        .on_fault = [options, &alone](const Error& fault) {
+          OnStoreFault(options, alone, fault);
+        }});
   };
   std::string damage;
   try {

@@ -21,7 +21,7 @@ uint64_t MostValueBytes(uint64_t least_bytes, uint64_t memory_bytes) {
   return std::max(least_bytes, std::min(half - std::min(half, kReservedBytes), kMostBytes));
 }
 
-uint64_t NextAllowance(uint64_t allowed_bytes, uint64_t held_bytes, const Memory& memory) {
+uint64_t NextAllowance(uint64_t allowed_bytes, uint64_t held_bytes, const runtime::Memory& memory) {
   const uint64_t half = memory.total_bytes / 2;
   if (memory.available_bytes > half) {
     return held_bytes + (memory.available_bytes - half) / kGrowthShare;
@@ -36,7 +36,7 @@ std::jthread KeepCache(ValueCache& cache, uint64_t least_bytes) {
     for (uint64_t allowed = least_bytes; Sleep(stop, kInterval);) {
       const uint64_t held = cache.bytes();
       if (held <= least_bytes) continue;
-      allowed = std::max(least_bytes, NextAllowance(allowed, held, Memory::Read()));
+      allowed = std::max(least_bytes, NextAllowance(allowed, held, runtime::Memory::Read()));
       if (held > allowed) cache.Evict(held - allowed);
     }
   });

@@ -7,7 +7,7 @@
 
 #include <thread>
 
-#include "base/memory.h"
+#include "runtime/machine.h"
 #include "store/value_cache.h"
 
 namespace underway::store {
@@ -17,7 +17,7 @@ namespace underway::store {
 uint64_t MostValueBytes(uint64_t least_bytes, uint64_t memory_bytes);
 
 // What a cache that holds `held_bytes` may hold next, if it was allowed `allowed_bytes`.
-uint64_t NextAllowance(uint64_t allowed_bytes, uint64_t held_bytes, const Memory& memory);
+uint64_t NextAllowance(uint64_t allowed_bytes, uint64_t held_bytes, const runtime::Memory& memory);
 
 // Keeps `cache` within its allowance until the result is destroyed.
 std::jthread KeepCache(ValueCache& cache, uint64_t least_bytes);

@@ -2,9 +2,9 @@
 
 #include <condition_variable>
 
-#include "base/courtesy.h"
 #include "base/logging.h"
 #include "base/pool.h"
+#include "runtime/task.h"
 #include "store/column_output.h"
 #include "store/database.h"
 #include "store/table_file.h"
@@ -65,7 +65,7 @@ class Upkeep {
          rows.Next()) {
       output.Add(rows.key(), rows.deleted() ? std::nullopt : std::optional(rows.value()),
                  rows.offset());
-      OfferCore();
+      runtime::Yield();
       // A job is finished sooner if it has the disk to itself.
       while (database.postponer().has_jobs() && !Interrupted(database)) Wait(1);
       if (Interrupted(database)) return true;

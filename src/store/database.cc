@@ -1,12 +1,10 @@
 #include "store/database.h"
-#include "store/gentle_files.h"
 
 #include <rocksdb/compaction_filter.h>
 #include <rocksdb/convenience.h>
 #include <rocksdb/file_system.h>
 #include <rocksdb/listener.h>
 
-#include "base/background_disk.h"
 #include "base/logging.h"
 #include "store/cache_keeper.h"
 #include "store/column_collector.h"
@@ -20,6 +18,7 @@ namespace {
 
 constexpr uint64_t kMemtableEntryBytes = 32;  // Besides its key and value.
 constexpr std::chrono::milliseconds kPostponement{20};
+constexpr int kManyLevel0Tables = 20;  // Half of what slows writes.
 
 // Their keys are distinct: a session's begins with a letter that no prefix reaches.
 bool CachesValues(Family family) {
@@ -54,7 +53,7 @@ class Database::Listener : public rocksdb::EventListener {
   void OnFlushCompleted(rocksdb::DB* db, const rocksdb::FlushJobInfo& flush) override {
     if (flush.cf_name == FamilyName(Family::kMeta)) database_.OnFlushed(flush.largest_seqno);
     FitToSize(*db, database_.handles_[flush.cf_id]);
-    HurryIfBehind(*db, database_.handles_[flush.cf_id]);
+    database_.HurryUpkeepIfBehind(database_.handles_[flush.cf_id]);
     database_.small_tables_.OnFlushed(*db, database_.handles_[flush.cf_id], flush.file_path,
                                       flush.table_properties.data_size);
   }
@@ -64,7 +63,7 @@ class Database::Listener : public rocksdb::EventListener {
     uint64_t bytes = 0;
     for (const auto& [path, table] : job.table_properties) bytes += table->data_size;
     while (database_.postponer_.Postpones(bytes) && !database_.stopped_ &&
-           !background_disk::UpkeepIsHurried() && !WritesAreSlowed(*db)) {
+           !database_.scheduler_->upkeep_hurried() && !WritesAreSlowed(*db)) {
       std::this_thread::sleep_for(kPostponement);
     }
   }
@@ -143,6 +142,7 @@ class Database::CacheUpdater : public rocksdb::WriteBatch::Handler {
 
 Database::Database(const Tuning& tuning, std::filesystem::path directory, bool create)
     : env_(tuning.env),
+      scheduler_(tuning.scheduler),
       directory_(std::move(directory)),
       flush_bytes_(tuning.flush_bytes),
       on_fault_(tuning.on_fault),
@@ -202,6 +202,15 @@ Database::~Database() {
   } catch (const Error& error) {
     LogWarning("the replaced store stays until the next start: {}", error.what());
   }
+}
+
+void Database::HurryUpkeepIfBehind(rocksdb::ColumnFamilyHandle* family) {
+  using Properties = rocksdb::DB::Properties;
+  uint64_t unflushed = 0;
+  std::string tables = "0";
+  db_->GetIntProperty(family, Properties::kNumImmutableMemTable, &unflushed);
+  db_->GetProperty(family, Properties::kNumFilesAtLevelPrefix + "0", &tables);
+  if (unflushed > 0 || std::stoi(tables) >= kManyLevel0Tables) scheduler_->HurryUpkeep();
 }
 
 uint64_t Database::Property(const std::string& name) const {

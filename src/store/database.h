@@ -51,6 +51,8 @@ class Database {
     return pinners_[static_cast<size_t>(family)].Pin(*db_, handle(family));
   }
   Postponer& postponer() { return postponer_; }
+  // After each flush or ingest. Well before writes stall, lets flushes and compactions go at once.
+  void HurryUpkeepIfBehind(rocksdb::ColumnFamilyHandle* family);
   // Summed over the families.
   uint64_t Property(const std::string& name) const;
 
@@ -117,6 +119,7 @@ class Database {
   void OnFlushed(rocksdb::SequenceNumber newest);
 
   rocksdb::Env& env_;
+  const std::shared_ptr<runtime::Scheduler> scheduler_;
   const std::filesystem::path directory_;
   const uint64_t flush_bytes_;
   const std::function<void(const Error&)> on_fault_;

@@ -10,7 +10,6 @@
 #include <thread>
 #include <utility>
 
-#include "base/background.h"
 #include "base/types.h"
 
 namespace underway::store {
@@ -87,8 +86,6 @@ int64_t Shredder::waiting_bytes() const {
 }
 
 void Shredder::Shred(int fd, int64_t bytes) {
-  // Linux gives the idle class its own queue at the disk, so any other would starve jobs there.
-  const Background background(Background::kUpkeep);
   const bool alone = IsOursAlone(fd);
   while (alone && bytes > 0 && AwaitStep(fd)) {
     const Clock::time_point began = Clock::now();

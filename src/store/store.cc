@@ -8,11 +8,11 @@
 #include <mutex>
 
 #include "base/logging.h"
+#include "runtime/task.h"
 #include "store/column_upkeep.h"
 #include "store/database.h"
 #include "store/directory.h"
 #include "store/gate.h"
-#include "store/gentle_files.h"
 #include "store/reclaimer.h"
 #include "store/rocks.h"
 #include "store/schema.h"
@@ -120,11 +120,13 @@ std::shared_ptr<const Snapshot> Store::Current() const {
 }
 
 std::shared_ptr<Database> Store::database() const { return Current()->database_; }
+runtime::Scheduler& Store::scheduler() const { return *state_->tuning.scheduler; }
 Files& Store::files() { return database()->files(); }
 Position Store::DurablePosition() const { return database()->durable_position(); }
 bool Store::FreeGarbage() { return state_->reclaimer->FreeGarbage(); }
 
 void Store::Run(const std::function<void(Step&)>& edit) {
+  const runtime::Task::Suspension holds_up_apply;
   const std::lock_guard gate(state_->gate);
   state_->Run(edit);
 }
@@ -229,7 +231,7 @@ void Store::Ingest(std::span<TableWriter> tables) {
   Require(database.db().IngestExternalFiles(families), "ingest table files");
   for (const auto& ingest : families) {
     FitToSize(database.db(), ingest.column_family);
-    HurryIfBehind(database.db(), ingest.column_family);
+    database.HurryUpkeepIfBehind(ingest.column_family);
   }
 }
 

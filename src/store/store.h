@@ -17,6 +17,7 @@
 
 #include "base/error.h"
 #include "base/types.h"
+#include "runtime/scheduler.h"
 #include "store/column_options.h"
 #include "store/files.h"
 #include "store/snapshot.h"
@@ -29,7 +30,8 @@ struct Options {
   std::filesystem::path directory;  // The store's alone. Created if missing.
   uint64_t cache_bytes = 0;         // 0: by the machine's memory. Memtables follow it.
   int threads = 0;                  // For flushes and compactions. 0: by the number of cores.
-  rocksdb::Env* env = nullptr;      // Tests put their faults here.
+  std::shared_ptr<runtime::Scheduler> scheduler = std::make_shared<runtime::Scheduler>();
+  rocksdb::Env* env = nullptr;                                    // Tests put their faults here.
   Clock::duration settle_pause = std::chrono::microseconds(300);  // Before each slice of a layer.
   // Called, on any thread and perhaps often, when the store stops or a read meets a damaged table.
   // It must not call the store. A damaged side buffer is left to its job.
@@ -87,6 +89,8 @@ class Store {
 
   // While the result lives, large compactions wait, unless writes are heavy. See postponer.h.
   [[nodiscard]] std::shared_ptr<void> PostponeCompactions();
+
+  runtime::Scheduler& scheduler() const;
 
   // Valid until Install.
   Files& files();

@@ -5,7 +5,7 @@
 
 #include <algorithm>
 
-#include "base/courtesy.h"
+#include "store/files.h"
 #include "store/rocks.h"
 
 namespace underway::store {
@@ -149,12 +149,11 @@ void TableFile::ReadData(Handle handle) {
   if (handle.offset < window_offset_ || handle.offset + bytes > window_offset_ + window_.size()) {
     // The window grows only while reads follow each other: some need a block here and there.
     const bool follows = handle.offset < window_offset_ + window_.size() + kWindowBytes / 2;
-    const uint64_t ahead = BurstBytes();
-    const uint64_t grown = follows ? std::min({2 * window_.size(), kWindowBytes, ahead}) : 0;
-    if (follows && window_.size() >= kWindowBytes && ahead > kWindowBytes &&
-        handle.offset + ahead / 2 > prefetched_) {
+    const uint64_t grown = follows ? std::min(2 * window_.size(), kWindowBytes) : 0;
+    if (follows && window_.size() >= kWindowBytes &&
+        handle.offset + kReadAheadBytes / 2 > prefetched_) {
       const uint64_t from = std::max(prefetched_, handle.offset);
-      prefetched_ = handle.offset + ahead;
+      prefetched_ = handle.offset + kReadAheadBytes;
       file_->Prefetch(from, prefetched_ - from, {}, nullptr).PermitUncheckedError();
     }
     window_offset_ = handle.offset;

@@ -16,12 +16,12 @@
 #include "store/block_ends.h"
 #include "store/cache_keeper.h"
 #include "store/column_collector.h"
-#include "store/courteous.h"
 #include "store/filter_choice.h"
-#include "store/gentle_files.h"
 #include "store/memtable.h"
+#include "store/paced_files.h"
 #include "store/rocks.h"
 #include "store/store.h"
+#include "store/upkeep_collector.h"
 
 namespace underway::store {
 namespace {
@@ -71,7 +71,7 @@ class WarningLogger : public rocksdb::Logger {
 
 // Five members fit on one machine, and the kernel caches compressed blocks in what they leave.
 uint64_t CacheBytes(const Options& options) {
-  return options.cache_bytes != 0 ? options.cache_bytes : Memory::Read().total_bytes / 12;
+  return options.cache_bytes != 0 ? options.cache_bytes : runtime::Memory::Read().total_bytes / 12;
 }
 
 std::shared_ptr<rocksdb::Cache> NewBlockCache(uint64_t bytes) {
@@ -112,14 +112,16 @@ void FitToSize(rocksdb::DB& db, rocksdb::ColumnFamilyHandle* family) {
 }
 
 Tuning::Tuning(const Options& options)
-    : env(options.env != nullptr ? *options.env : GentleEnv()),
+    : env(options.env != nullptr ? *options.env : PacedEnv()),
+      scheduler(options.scheduler),
       on_fault(options.on_fault),
       threads(options.threads != 0 ? options.threads : std::clamp(AvailableCores() / 2, 2, 8)),
       cache(NewBlockCache(CacheBytes(options) / 3)),
       least_value_bytes(CacheBytes(options) / 3 * 2),
-      value_cache_bytes(options.cache_bytes != 0
-                            ? least_value_bytes
-                            : MostValueBytes(least_value_bytes, Memory::Read().total_bytes)),
+      value_cache_bytes(
+          options.cache_bytes != 0
+              ? least_value_bytes
+              : MostValueBytes(least_value_bytes, runtime::Memory::Read().total_bytes)),
       flush_bytes(std::clamp(CacheBytes(options) / 4, 4 * kMiB, 256 * kMiB)),
       columns(options.columns) {}
 
@@ -204,7 +206,8 @@ rocksdb::ColumnFamilyOptions Tuning::ForFamily(Family family) const {
   // By default RocksDB rewrites each table once it is 30 days old. No data here depends on age.
   options.ttl = 0;
   options.periodic_compaction_seconds = 0;
-  options.table_properties_collector_factories.push_back(std::make_shared<Courteous>());
+  options.table_properties_collector_factories.push_back(
+      std::make_shared<UpkeepCollectorFactory>(scheduler));
   // FitToSize expects this one last, and turns it on.
   options.table_properties_collector_factories.push_back(
       rocksdb::NewCompactOnDeletionCollectorFactory(0, 0));

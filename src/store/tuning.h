@@ -10,6 +10,7 @@
 #include <memory>
 
 #include "base/error.h"
+#include "runtime/scheduler.h"
 #include "store/column_options.h"
 #include "store/layout.h"
 
@@ -25,6 +26,7 @@ struct Tuning {
   rocksdb::ColumnFamilyOptions ForFamily(Family family) const;
 
   rocksdb::Env& env;
+  std::shared_ptr<runtime::Scheduler> scheduler;
   std::function<void(const Error&)> on_fault;
   int threads;
   std::shared_ptr<rocksdb::Cache> cache;

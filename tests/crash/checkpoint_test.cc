@@ -16,7 +16,7 @@ using test::Crash;
 class Rounds {
  public:
   explicit Rounds(Node& node)
-      : context_{node.store(), options_, memory_, throttle_, progress_, pacer_},
+      : context_{node.store(), options_, memory_, throttle_, progress_},
         work_(job::MakePlan(*node.store().Current(), {.free_bytes = uint64_t{1} << 40}).work.at(0)),
         builder_(context_, work_) {
     throttle_.SetRate(10'000);  // About a hundred documents in a round.
@@ -35,7 +35,6 @@ class Rounds {
   job::MemoryPool memory_{options_.memory_bytes};
   job::Throttle throttle_;
   job::Progress progress_;
-  job::Pacer pacer_;
   const job::Context context_;
   const job::Work work_;
   job::Builder builder_;

@@ -43,7 +43,7 @@ class JobTest : public testing::Test {
   void Reopen() {
     builder_.reset();
     db_.emplace(dir_.path() / "store", &env_);
-    context_.emplace(store(), options_, memory_, throttle_, progress_, pacer_);
+    context_.emplace(store(), options_, memory_, throttle_, progress_);
   }
   store::Store& store() { return db_->store(); }
   catalog::Collection Definition() { return db_->Current()->Find(kNs)->definition(); }
@@ -163,7 +163,6 @@ class JobTest : public testing::Test {
   MemoryPool memory_{options_.memory_bytes};
   Throttle throttle_;
   Progress progress_;
-  Pacer pacer_;
   std::optional<Context> context_;
   Work work_;
   std::optional<Builder> builder_;

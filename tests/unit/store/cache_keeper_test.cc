@@ -26,7 +26,7 @@ class CacheKeeperTest : public testing::Test {
       for (uint64_t& held : held_) {
         held = std::min(held + kGrowthBytes, MostValueBytes(kLeast, kTotal));
       }
-      const Memory memory{kTotal, kTotal - std::min(kTotal, others_bytes + Held())};
+      const runtime::Memory memory{kTotal, kTotal - std::min(kTotal, others_bytes + Held())};
       for (size_t i = 0; i < members; ++i) {
         allowed_[i] = std::max(kLeast, NextAllowance(allowed_[i], held_[i], memory));
         held_[i] = std::min(held_[i], allowed_[i]);

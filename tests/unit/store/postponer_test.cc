@@ -1,7 +1,6 @@
 #include <thread>
 #include <utility>
 
-#include "base/background_disk.h"
 #include "unit/store/fixture.h"
 
 namespace underway::store {
@@ -22,7 +21,6 @@ class PostponerTest : public StoreTest {
     for (bool due = false; !due;) {
       // The first compaction may be too small to wait, so each table comes in a job of its own.
       ASSERT_LT(documents_, 100 * 64) << "none waited";
-      background_disk::HurryUpkeepUntil(Clock::now());  // Another test may have asked for that.
       postponement_.reset();
       postponement_ = store().PostponeCompactions();
       WriteTable();

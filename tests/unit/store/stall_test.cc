@@ -3,7 +3,6 @@
 #include <future>
 #include <thread>
 
-#include "base/background_disk.h"
 #include "support/faulty_disk.h"
 #include "unit/store/fixture.h"
 
@@ -66,7 +65,6 @@ TEST_F(StoreTest, AJobThatBeginsWhileWritesAreSlowedPostponesNoCompaction) {
     // A merge of small tables may yet end that.
     if (store().statistics().writes_slowed) std::this_thread::sleep_for(std::chrono::seconds(1));
   }
-  background_disk::HurryUpkeepUntil(Clock::now());  // As after a restart.
 
   const auto postponement = store().PostponeCompactions();
   held.reset();

@@ -1,54 +1,60 @@
-// Private to the store: makes flushes and compactions give way to requests. RocksDB has no
-// hook for that, but it shows a collector of table properties every key that it writes.
+// Private to the store: runs flushes and compactions as the scheduler's upkeep. RocksDB has no hook
+// for that, but it shows a collector of table properties every key that it writes.
 #pragma once
 
 #include <rocksdb/table_properties.h>
 
+#include <memory>
 #include <optional>
 
-#include "base/background.h"
-#include "base/courtesy.h"
+#include "runtime/task.h"
 
 namespace underway::store {
 
-class Courteous : public rocksdb::TablePropertiesCollectorFactory {
+class UpkeepCollectorFactory : public rocksdb::TablePropertiesCollectorFactory {
  public:
+  explicit UpkeepCollectorFactory(std::shared_ptr<runtime::Scheduler> scheduler)
+      : scheduler_(std::move(scheduler)) {}
+
   const char* Name() const override { return kName; }
   rocksdb::TablePropertiesCollector* CreateTablePropertiesCollector(Context /*context*/) override {
-    return new Collector;
+    return new Collector(*scheduler_);
   }
 
  private:
-  static constexpr const char* kName = "underway.courteous";
-  static constexpr size_t kBytesPerOffer = 8 << 10;
+  static constexpr const char* kName = "underway.upkeep";
+  static constexpr size_t kBytesPerYield = 8 << 10;
   static constexpr size_t kBytesPerKey = 64;
-  // Writes stall if this work falls behind, so on saturated cores it takes its full share.
-  static constexpr double kKeep = 1;
 
   class Collector : public rocksdb::TablePropertiesCollector {
    public:
+    explicit Collector(runtime::Scheduler& scheduler) : scheduler_(scheduler) {}
+
     const char* Name() const override { return kName; }
     rocksdb::Status AddUserKey(const rocksdb::Slice& /*key*/, const rocksdb::Slice& value,
                                rocksdb::EntryType /*type*/, rocksdb::SequenceNumber /*sequence*/,
                                uint64_t /*file_size*/) override {
       bytes_ += kBytesPerKey + value.size();
-      if (bytes_ >= kBytesPerOffer) {
+      if (bytes_ >= kBytesPerYield) {
         bytes_ = 0;
-        if (!background_) background_.emplace(Background::kUpkeep);
-        OfferCore(kKeep);
+        if (!task_) task_.emplace(scheduler_, runtime::Priority::kUpkeep);
+        runtime::Yield();
       }
       return {};
     }
     rocksdb::Status Finish(rocksdb::UserCollectedProperties* /*properties*/) override {
-      background_.reset();
+      task_.reset();
       return {};
     }
     rocksdb::UserCollectedProperties GetReadableProperties() const override { return {}; }
 
    private:
+    runtime::Scheduler& scheduler_;
     size_t bytes_ = 0;
-    std::optional<Background> background_;
+    std::optional<runtime::Task> task_;
   };
+
+  const std::shared_ptr<runtime::Scheduler> scheduler_;
 };
 
 }  // namespace underway::store

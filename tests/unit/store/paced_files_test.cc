@@ -1,4 +1,4 @@
-#include "store/gentle_files.h"
+#include "store/paced_files.h"
 
 #include <fcntl.h>
 #include <gtest/gtest.h>
@@ -8,8 +8,8 @@
 #include <algorithm>
 #include <vector>
 
-#include "base/courtesy.h"
 #include "base/pages.h"
+#include "runtime/task.h"
 #include "store/files.h"
 #include "support/temp_dir.h"
 
@@ -19,21 +19,7 @@ namespace {
 constexpr size_t kFileBytes = 64 << 20;
 constexpr size_t kPieceBytes = 256 << 10;
 
-class Unhurried final : public Pace {
- public:
-  explicit Unhurried(bool urgent) : urgent_(urgent) {}
-
-  bool urgent() const override { return urgent_; }
-  void Rest() override {}
-  size_t BurstBytes() const override { return kMostBurstBytes; }
-  void Transferred(Clock::duration /*wait*/) override {}
-  void SleepUntil(Deadline /*until*/) override {}
-
- private:
-  const bool urgent_;
-};
-
-class GentleFilesTest : public testing::Test {
+class PacedFilesTest : public testing::Test {
  protected:
   void SetUp() override {
     Write("cold.run");
@@ -70,14 +56,15 @@ class GentleFilesTest : public testing::Test {
     return static_cast<double>(cached) / static_cast<double>(pages.size());
   }
 
+  runtime::Scheduler scheduler_;
   const test::TempDir dir_;
-  Files files_{GentleEnv(), dir_.path()};
+  Files files_{PacedEnv(), dir_.path()};
   const std::string piece_ = std::string(kPieceBytes, 'x');
 };
 
-TEST_F(GentleFilesTest, AMigrationLeavesFilesInTheCacheOnlyIfItsInputWasThere) {
+TEST_F(PacedFilesTest, AMigrationLeavesFilesInTheCacheOnlyIfItsInputWasThere) {
   Write("warm.sst");
-  const Unhurried migration(/*urgent=*/false);
+  const runtime::Task migration(scheduler_, runtime::Priority::kJob, {.copies_data = true});
   Read("warm.sst");
   Write("first.run");
   EXPECT_GT(CachedShare("first.run"), 0.5);
@@ -90,8 +77,8 @@ TEST_F(GentleFilesTest, AMigrationLeavesFilesInTheCacheOnlyIfItsInputWasThere) {
   EXPECT_GT(CachedShare("warm.sst"), 0.5);
 }
 
-TEST_F(GentleFilesTest, ABuildKeepsItsRunsInTheCache) {
-  const Unhurried build(/*urgent=*/true);
+TEST_F(PacedFilesTest, ABuildKeepsItsRunsInTheCache) {
+  const runtime::Task build(scheduler_, runtime::Priority::kJob);
   Read("cold.run");
   Write("new.run");
   EXPECT_GT(CachedShare("cold.run"), 0.5);

@@ -1,0 +1,239 @@
+#include "store/paced_files.h"
+
+#include <rocksdb/env.h>
+#include <rocksdb/file_system.h>
+
+#include <algorithm>
+#include <atomic>
+#include <cmath>
+#include <memory>
+
+#include "base/metrics.h"
+#include "base/pages.h"
+#include "runtime/task.h"
+#include "store/files.h"
+#include "store/shredder.h"
+#include "store/table_reads.h"
+
+namespace underway::store {
+namespace {
+
+using rocksdb::IODebugContext;
+using rocksdb::IOOptions;
+using rocksdb::IOStatus;
+using runtime::kRead;
+using runtime::kTransferBytes;
+using runtime::kWrite;
+using runtime::Task;
+
+constexpr uint64_t kPassedBytes = 3 * kReadAheadBytes;  // This far behind, a scan is done.
+constexpr std::chrono::microseconds kLeastDiskRead{100};
+
+bool InJob() {
+  return Task::Current() != nullptr && Task::Current()->priority() == runtime::Priority::kJob;
+}
+bool InMigration() { return Task::Current() != nullptr && Task::Current()->copies_data(); }
+
+uint64_t PageStart(uint64_t offset) { return offset - offset % kPageBytes; }
+
+// From the kernel's cache. A page that is only partly within these offsets stays.
+void Drop(auto& file, uint64_t from, uint64_t to) {
+  if (from < to) file.InvalidateCache(from, to - from).PermitUncheckedError();
+}
+
+// The share of a migration's recent input that was not in the kernel's cache. Thread-safe; a lost
+// update does no harm.
+class MissRate {
+ public:
+  void Record(uint64_t bytes, bool missed) {
+    const double weight = std::min(1.0, static_cast<double>(bytes) / kRememberedBytes);
+    share_ = std::lerp(share_.load(), missed ? 1.0 : 0.0, weight);
+  }
+  // Then the collection does not live in memory, and its copy need not either.
+  bool MigrationBypassesCache() const { return InMigration() && share_ > 0.5; }
+
+ private:
+  static constexpr double kRememberedBytes = 64 << 20;
+
+  std::atomic<double> share_ = 0;
+};
+
+class PacedReader : public rocksdb::FSRandomAccessFileOwnerWrapper {
+ public:
+  PacedReader(std::unique_ptr<FSRandomAccessFile> file, const std::string& path, MissRate& misses)
+      : FSRandomAccessFileOwnerWrapper(std::move(file)),
+        scanned_(InJob() && path.ends_with(".sst")),
+        run_(path.ends_with(".run")),
+        misses_(misses) {}
+
+  IOStatus Read(uint64_t offset, size_t size, const IOOptions& options, rocksdb::Slice* result,
+                char* scratch, IODebugContext* debug) const override {
+    IOStatus status;
+    Task* task = Task::Current();
+    if (task == nullptr) {
+      const Clock::time_point began = Clock::now();
+      status = target()->Read(offset, size, options, result, scratch, debug);
+      const Clock::duration took = Clock::now() - began;
+      if (took >= kLeastDiskRead) metrics::table_read_time.Record(took);
+      return status;
+    }
+    const size_t most = task->DiskIsLimited(kRead) ? kTransferBytes : size;
+    size_t done = 0;
+    do {
+      const size_t wanted = std::min(most, size - done);
+      task->Transfer(kRead, 0, [&] {
+        status = target()->Read(offset + done, wanted, options, result, scratch + done, debug);
+      });
+      done += result->size();
+      if (result->size() < wanted) break;
+    } while (status.ok() && done < size);
+    *result = {scratch, done};
+    if (run_ && misses_.MigrationBypassesCache()) Drop(*target(), PageStart(offset), offset + done);
+    return status;
+  }
+
+  // A compaction asks for the kernel's read-ahead, which comes megabytes at a time. It has its own.
+  void Hint(AccessPattern pattern) override {
+    if (pattern == kRandom) target()->Hint(pattern);
+  }
+
+  IOStatus Prefetch(uint64_t offset, size_t size, const IOOptions& options,
+                    IODebugContext* debug) override {
+    Task* task = Task::Current();
+    if (task == nullptr || size == 0) return target()->Prefetch(offset, size, options, debug);
+    const bool limited = task->DiskIsLimited(kRead);
+    IOStatus status;
+    const uint64_t disk_bytes = task->Transfer(kRead, 0, [&] {
+      status = target()->Prefetch(offset, size, options, debug);
+      if (!status.ok() || !limited) return;
+      // Waits for it, since the scheduler must hear of a stall at once.
+      char last = 0;
+      rocksdb::Slice read;
+      status = target()->Read(offset + size - 1, 1, options, &read, &last, debug);
+    });
+    const bool missed = disk_bytes > size / 2;
+    if (InMigration()) misses_.Record(size, missed);
+    if ((limited || InMigration()) && scanned_ && missed && offset > kPassedBytes) {
+      Drop(*target(), PageStart(offset - kPassedBytes), offset - kPassedBytes + size);
+    }
+    return status;
+  }
+
+ private:
+  const bool scanned_;  // A table that a job reads once, in order.
+  const bool run_;
+  MissRate& misses_;
+};
+
+// Writes back as it goes, one transfer at a time.
+class PacedWriter : public rocksdb::FSWritableFileOwnerWrapper {
+ public:
+  PacedWriter(std::unique_ptr<FSWritableFile> file, const MissRate& misses, Shredder& shredder)
+      : FSWritableFileOwnerWrapper(std::move(file)), misses_(misses), shredder_(shredder) {}
+
+  IOStatus Close(const IOOptions& options, IODebugContext* debug) override {
+    if (misses_.MigrationBypassesCache()) Drop(*target(), 0, PageStart(size_) + kPageBytes);
+    return target()->Close(options, debug);
+  }
+
+  IOStatus Append(const rocksdb::Slice& data, const IOOptions& options,
+                  IODebugContext* debug) override {
+    // Freeing costs a disk about as much as writing, so a build leaves that for later.
+    if (!InJob() || InMigration()) shredder_.Wrote(static_cast<int64_t>(data.size()));
+    for (std::string_view rest = data.ToStringView(); !rest.empty();) {
+      const std::string_view piece = rest.substr(0, sent_ + kTransferBytes - size_);
+      rest.remove_prefix(piece.size());
+      IOStatus status = target()->Append(piece, options, debug);
+      size_ += piece.size();
+      if (status.ok() && size_ == sent_ + kTransferBytes) status = WriteBack(options, debug);
+      if (!status.ok()) return status;
+    }
+    return IOStatus::OK();
+  }
+
+  IOStatus Append(const rocksdb::Slice& data, const IOOptions& options,
+                  const rocksdb::DataVerificationInfo& /*checksum*/,
+                  IODebugContext* debug) override {
+    return Append(data, options, debug);
+  }
+
+  IOStatus RangeSync(uint64_t /*offset*/, uint64_t /*size*/, const IOOptions& /*options*/,
+                     IODebugContext* /*debug*/) override {
+    return IOStatus::OK();
+  }
+
+ private:
+  // Each RangeSync waits for the one before, so a second one waits for the first.
+  IOStatus WriteBack(const IOOptions& options, IODebugContext* debug) {
+    const uint64_t from = std::exchange(sent_, size_);
+    const auto send = [&] { return target()->RangeSync(from, kTransferBytes, options, debug); };
+    Task* task = Task::Current();
+    if (task == nullptr) return send();
+    IOStatus status;
+    task->Transfer(kWrite, kTransferBytes, [&] {
+      status = send();
+      if (status.ok() && task->DiskIsLimited(kWrite)) status = send();
+    });
+    if (misses_.MigrationBypassesCache()) Drop(*target(), 0, from);
+    return status;
+  }
+
+  const MissRate& misses_;
+  Shredder& shredder_;
+  uint64_t size_ = 0;
+  uint64_t sent_ = 0;  // To the disk.
+};
+
+class PacedFiles : public rocksdb::FileSystemWrapper {
+ public:
+  PacedFiles() : FileSystemWrapper(LocalEnv().GetFileSystem()) {}
+
+  const char* Name() const override { return "underway.paced"; }
+
+  IOStatus NewRandomAccessFile(const std::string& path, const rocksdb::FileOptions& options,
+                               std::unique_ptr<rocksdb::FSRandomAccessFile>* file,
+                               IODebugContext* debug) override {
+    IOStatus status = target()->NewRandomAccessFile(path, options, file, debug);
+    if (status.ok()) *file = std::make_unique<PacedReader>(std::move(*file), path, misses_);
+    return status;
+  }
+
+  IOStatus NewWritableFile(const std::string& path, const rocksdb::FileOptions& options,
+                           std::unique_ptr<rocksdb::FSWritableFile>* file,
+                           IODebugContext* debug) override {
+    IOStatus status = target()->NewWritableFile(path, options, file, debug);
+    if (status.ok() && (path.ends_with(".sst") || path.ends_with(".tmp"))) {
+      *file = std::make_unique<PacedWriter>(std::move(*file), misses_, shredder_);
+    }
+    return status;
+  }
+
+  IOStatus DeleteFile(const std::string& path, const IOOptions& options,
+                      IODebugContext* debug) override {
+    IOStatus status;
+    shredder_.Remove(path, [&] { status = target()->DeleteFile(path, options, debug); });
+    return status;
+  }
+
+  IOStatus GetFreeSpace(const std::string& path, const IOOptions& options, uint64_t* bytes,
+                        IODebugContext* debug) override {
+    IOStatus status = target()->GetFreeSpace(path, options, bytes, debug);
+    *bytes += shredder_.waiting_bytes();
+    return status;
+  }
+
+ private:
+  Shredder shredder_;
+  MissRate misses_;
+};
+
+}  // namespace
+
+rocksdb::Env& PacedEnv() {
+  // Never destroyed, like the one that it wraps.
+  static rocksdb::Env* const env =
+      rocksdb::NewCompositeEnv(std::make_shared<PacedFiles>()).release();
+  return *env;
+}
+
+}  // namespace underway::store

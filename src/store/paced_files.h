@@ -1,0 +1,20 @@
+// Private to the store: the local disk, used so that background work does not hold up requests.
+//
+// A request's read or sync queues behind whatever is in flight. So each file keeps one transfer in
+// flight, a runtime::Task's transfers are charged to the scheduler, and files are freed in steps
+// (shredder.h).
+//
+// A migration of data that was not in the kernel's cache leaves nothing there, and on a limited
+// disk a build drops the tables that it has read from it. Those pages would push out what requests
+// need.
+#pragma once
+
+namespace rocksdb {
+class Env;
+}  // namespace rocksdb
+
+namespace underway::store {
+
+rocksdb::Env& PacedEnv();
+
+}  // namespace underway::store
