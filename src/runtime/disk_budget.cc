@@ -12,7 +12,8 @@ constexpr double kClearShare = 0.9;  // Below this, stalls have other causes.
 constexpr double kNearShare = 0.96;
 constexpr double kLiftedAt = 4;  // Times the capacity.
 constexpr double kSameWithin = 0.2;
-constexpr double kFullUse = 0.8;  // Of the limit. Work that moves less does not test it.
+constexpr double kOperationsShare = 0.6;  // If smaller transfers leave less, operations are capped.
+constexpr double kFullUse = 0.8;          // Of the limit. Work that moves less does not test it.
 constexpr Seconds kLeastPatience{0.5};
 constexpr Seconds kMostPatience{32};
 constexpr double kPatienceGrowth = 8;
@@ -28,14 +29,21 @@ constexpr size_t kPeriodsKept = 3;
 constexpr Seconds kLongestPeriod{1};  // A longer one had no work for most of its time.
 
 constexpr double kFloorShare = 0.25;  // Of the peak.
-constexpr double kLeastCapacity = 1 << 20;
+constexpr double kLeastCapacity = 256 << 10;
 constexpr Seconds kShortMemory{1};
 constexpr Seconds kPeakMemory{30};
+
+size_t TransferBytesAt(double rate) {
+  constexpr double kVerySlow = 32 << 20;
+  return rate < kVerySlow ? kTransferBytes / 8 : kTransferBytes;
+}
 
 }  // namespace
 
 DiskBudget::DiskBudget(const DiskCap& cap)
-    : ceiling_(kSafeShare * std::min(cap.bytes, cap.operations * kTransferBytes)) {}
+    : ceiling_(kSafeShare * std::min(cap.bytes, cap.operations * kTransferBytes)),
+      transfer_bytes_(cap.operations == kUnlimited ? TransferBytesAt(cap.bytes) : kTransferBytes),
+      counts_operations_(cap.operations != kUnlimited) {}
 
 double DiskBudget::Growth() const {
   return capacity_ == kUnlimited ? 1 : std::pow(kSafeShare, 1 - std::pow(worked_ / patience_, 2));
@@ -68,7 +76,10 @@ void DiskBudget::Observe(Seconds elapsed, bool requests_queued) {
     if (Growth() < kClearShare)
       usual_stalls_ = std::lerp(usual_stalls_, period.stalled / elapsed, weight);
     worked_ += elapsed;
-    if (Growth() > kLiftedAt) capacity_ = kUnlimited;
+    if (Growth() > kLiftedAt) {
+      capacity_ = kUnlimited;
+      if (!counts_operations_) transfer_bytes_ = TransferBytesAt(ceiling_);
+    }
   }
 
   recent_.push_back(period);
@@ -98,7 +109,18 @@ void DiskBudget::LowerIfCongested() {
                         std::abs(moved / capacity_ - 1) < kSameWithin;
   const bool congested = periods_over(kSteadyStalls) >= 3 || periods_over(kHeavyStalls) >= 2 ||
                          (expected && periods_over(kSlightStalls) >= 2);
-  if (!congested) return;
+  if (congested) Lower(moved, expected);
+}
+
+void DiskBudget::Lower(double moved, bool expected) {
+  const bool limited = capacity_ != kUnlimited;
+  if (limited && transfer_bytes_ < kTransferBytes && moved < kOperationsShare * capacity_) {
+    counts_operations_ = true;
+    transfer_bytes_ = kTransferBytes;
+    moved = capacity_;
+  } else if (limited && !counts_operations_) {
+    transfer_bytes_ = TransferBytesAt(moved);
+  }
   patience_ = expected ? std::min(kPatienceGrowth * patience_, kMostPatience) : kLeastPatience;
   capacity_ = std::max({moved, kFloorShare * peak_, kLeastCapacity});
   worked_ = {};

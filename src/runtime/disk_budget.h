@@ -18,7 +18,7 @@
 
 namespace underway::runtime {
 
-// Background work moves this much at a time. A request waits little behind it, and a disk that
+// The most that background work moves at a time. A request waits little behind it, and a disk that
 // counts operations still moves many bytes.
 inline constexpr size_t kTransferBytes = 256 << 10;
 
@@ -35,6 +35,8 @@ class DiskBudget {
 
   // In bytes a second, or kUnlimited.
   double rate() const;
+  // Less than kTransferBytes on a very slow disk, unless that has proved to lower its capacity.
+  size_t transfer_bytes() const { return transfer_bytes_; }
   // Whether any transfer has stalled since Observe.
   bool stalled() const { return current_.stalled > Seconds::zero(); }
 
@@ -48,6 +50,7 @@ class DiskBudget {
 
   double Growth() const;
   void LowerIfCongested();
+  void Lower(double moved, bool expected);
 
   double ceiling_;
   TokenBucket bucket_{std::chrono::milliseconds(10)};
@@ -59,6 +62,8 @@ class DiskBudget {
   Seconds patience_{};            // The work at the limit after which it passes the capacity.
   Seconds worked_{};              // At the limit, since the capacity was found.
   double usual_stalls_ = 0;       // The share of the time, while the limit is below the capacity.
+  size_t transfer_bytes_;
+  bool counts_operations_;
   double throughput_ = 0;
   double peak_ = 0;  // Of the throughput.
 };

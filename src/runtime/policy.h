@@ -39,6 +39,7 @@ class Policy {
   double core_rate(Priority priority) const { return cores_.rate(priority); }
   // kUnlimited while no request uses the disk.
   double disk_rate(Direction direction) const;
+  size_t transfer_bytes(Direction direction) const { return disk_[direction].transfer_bytes(); }
 
  private:
   bool DiskIsShared() const;

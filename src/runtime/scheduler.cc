@@ -60,6 +60,7 @@ void Scheduler::Observe(Clock::time_point now) {
   if (now - waits_read_at_ < Policy::kWaitsInterval) return;
   policy_.ObserveWaits(waits_(), now - std::exchange(waits_read_at_, now));
   for (const Direction direction : {kRead, kWrite}) {
+    transfer_bytes_[direction] = policy_.transfer_bytes(direction);
     const double rate = disk_rates_[direction] = policy_.disk_rate(direction);
     limit_gauges[direction].Set(rate == kUnlimited ? 0 : static_cast<int64_t>(rate));
   }

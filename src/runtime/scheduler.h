@@ -29,6 +29,7 @@ class Scheduler {
 
   // In bytes a second, or kUnlimited.
   double disk_rate(Direction direction) const { return disk_rates_[direction]; }
+  size_t transfer_bytes(Direction direction) const { return transfer_bytes_[direction]; }
 
  private:
   friend class Task;
@@ -44,6 +45,7 @@ class Scheduler {
   const std::function<Waits()> waits_;
   std::atomic<Deadline> hurried_until_;
   std::array<std::atomic<double>, 2> disk_rates_ = {kUnlimited, kUnlimited};
+  std::array<std::atomic<size_t>, 2> transfer_bytes_ = {kTransferBytes, kTransferBytes};
 
   std::mutex mutex_;
   Policy policy_;

@@ -34,6 +34,10 @@ bool InJob() {
 }
 bool InMigration() { return Task::Current() != nullptr && Task::Current()->copies_data(); }
 
+size_t MostRead(const Task& task, size_t size) {
+  return task.DiskIsLimited(kRead) ? std::min(size, task.scheduler().transfer_bytes(kRead)) : size;
+}
+
 uint64_t PageStart(uint64_t offset) { return offset - offset % kPageBytes; }
 
 // From the kernel's cache. A page that is only partly within these offsets stays.
@@ -77,7 +81,7 @@ class PacedReader : public rocksdb::FSRandomAccessFileOwnerWrapper {
       if (took >= kLeastDiskRead) metrics::table_read_time.Record(took);
       return status;
     }
-    const size_t most = task->DiskIsLimited(kRead) ? kTransferBytes : size;
+    const size_t most = MostRead(*task, size);
     size_t done = 0;
     do {
       const size_t wanted = std::min(most, size - done);
@@ -100,10 +104,21 @@ class PacedReader : public rocksdb::FSRandomAccessFileOwnerWrapper {
   IOStatus Prefetch(uint64_t offset, size_t size, const IOOptions& options,
                     IODebugContext* debug) override {
     Task* task = Task::Current();
-    if (task == nullptr || size == 0) return target()->Prefetch(offset, size, options, debug);
-    const bool limited = task->DiskIsLimited(kRead);
+    if (task == nullptr) return target()->Prefetch(offset, size, options, debug);
     IOStatus status;
-    const uint64_t disk_bytes = task->Transfer(kRead, 0, [&] {
+    for (size_t piece = 0; status.ok() && size > 0; offset += piece, size -= piece) {
+      piece = MostRead(*task, size);
+      status = PrefetchPiece(*task, offset, piece, options, debug);
+    }
+    return status;
+  }
+
+ private:
+  IOStatus PrefetchPiece(Task& task, uint64_t offset, size_t size, const IOOptions& options,
+                         IODebugContext* debug) {
+    const bool limited = task.DiskIsLimited(kRead);
+    IOStatus status;
+    const uint64_t disk_bytes = task.Transfer(kRead, 0, [&] {
       status = target()->Prefetch(offset, size, options, debug);
       if (!status.ok() || !limited) return;
       // Waits for it, since the scheduler must hear of a stall at once.
@@ -119,7 +134,6 @@ class PacedReader : public rocksdb::FSRandomAccessFileOwnerWrapper {
     return status;
   }
 
- private:
   const bool scanned_;  // A table that a job reads once, in order.
   const bool run_;
   MissRate& misses_;
@@ -141,11 +155,15 @@ class PacedWriter : public rocksdb::FSWritableFileOwnerWrapper {
     // Freeing costs a disk about as much as writing, so a build leaves that for later.
     if (!InJob() || InMigration()) shredder_.Wrote(static_cast<int64_t>(data.size()));
     for (std::string_view rest = data.ToStringView(); !rest.empty();) {
-      const std::string_view piece = rest.substr(0, sent_ + kTransferBytes - size_);
+      const Task* task = Task::Current();
+      if (size_ == sent_)
+        due_ =
+            size_ + (task != nullptr ? task->scheduler().transfer_bytes(kWrite) : kTransferBytes);
+      const std::string_view piece = rest.substr(0, due_ - size_);
       rest.remove_prefix(piece.size());
       IOStatus status = target()->Append(piece, options, debug);
       size_ += piece.size();
-      if (status.ok() && size_ == sent_ + kTransferBytes) status = WriteBack(options, debug);
+      if (status.ok() && size_ == due_) status = WriteBack(options, debug);
       if (!status.ok()) return status;
     }
     return IOStatus::OK();
@@ -166,11 +184,11 @@ class PacedWriter : public rocksdb::FSWritableFileOwnerWrapper {
   // Each RangeSync waits for the one before, so a second one waits for the first.
   IOStatus WriteBack(const IOOptions& options, IODebugContext* debug) {
     const uint64_t from = std::exchange(sent_, size_);
-    const auto send = [&] { return target()->RangeSync(from, kTransferBytes, options, debug); };
+    const auto send = [&] { return target()->RangeSync(from, size_ - from, options, debug); };
     Task* task = Task::Current();
     if (task == nullptr) return send();
     IOStatus status;
-    task->Transfer(kWrite, kTransferBytes, [&] {
+    task->Transfer(kWrite, size_ - from, [&] {
       status = send();
       if (status.ok() && task->DiskIsLimited(kWrite)) status = send();
     });
@@ -182,6 +200,7 @@ class PacedWriter : public rocksdb::FSWritableFileOwnerWrapper {
   Shredder& shredder_;
   uint64_t size_ = 0;
   uint64_t sent_ = 0;  // To the disk.
+  uint64_t due_ = 0;   // The size at which to send more.
 };
 
 class PacedFiles : public rocksdb::FileSystemWrapper {

@@ -18,7 +18,7 @@ constexpr double kMiB = 1 << 20;
 constexpr double kFastBytes = 2000 * kMiB;
 constexpr double kLatency = 0.0005;
 constexpr double kBeat = 0.1;
-constexpr double kSyncBytes = 16 << 10;
+constexpr double kSyncBytes = 4 << 10;
 
 // Serves transfers in order. Times are in seconds.
 struct Disk {
@@ -91,11 +91,12 @@ class Simulation {
   void Write(double time, double end) {
     if (time >= end) return;
     At(time, [=, this] {
-      At(disk.Submit(time, kTransferBytes), [=, this] {
+      const size_t size = policy_.transfer_bytes(kWrite);
+      At(disk.Submit(time, static_cast<double>(size)), [=, this] {
         const Deadline now(Span(now_));
-        bytes_ += kTransferBytes;
+        bytes_ += static_cast<double>(size);
         policy_.ChargeCore(Priority::kJob, now, {});
-        const Deadline until = policy_.ChargeDisk(kWrite, now, kTransferBytes, Span(now_ - time));
+        const Deadline until = policy_.ChargeDisk(kWrite, now, size, Span(now_ - time));
         Observe();
         Write(std::max(now_, Seconds(until.time_since_epoch()).count()) + kWorkPerTransfer, end);
       });
@@ -134,11 +135,11 @@ Outcome RunJob(Simulation& simulation, double seconds = 120) {
 }
 
 TEST(DiskPolicy, StaysJustUnderACapOnBytesThatBeats) {
-  for (const double cap : {64 * kMiB, 125 * kMiB, 300 * kMiB}) {
+  for (const double cap : {4 * kMiB, 16 * kMiB, 64 * kMiB, 125 * kMiB, 300 * kMiB}) {
     Simulation simulation({.cap = {.bytes = cap}, .beats = true});
     const Outcome outcome = RunJob(simulation);
     EXPECT_GT(outcome.bytes_per_second, 0.8 * (cap - 100 * kSyncBytes)) << cap;
-    EXPECT_LT(outcome.sync_p99, 0.003) << cap;
+    EXPECT_LT(outcome.sync_p99, cap < 16 * kMiB ? 0.02 : 0.003) << cap;
   }
 }
 
@@ -149,6 +150,11 @@ TEST(DiskPolicy, StaysJustUnderACapOnOperationsThatBeats) {
     EXPECT_GT(outcome.bytes_per_second, 0.75 * (cap - 100) * kTransferBytes) << cap;
     EXPECT_LT(outcome.sync_p99, 0.003) << cap;
   }
+}
+
+TEST(DiskPolicy, ReturnsToLargeTransfersIfFewOperationsAreLeft) {
+  Simulation simulation({.cap = {.operations = 200}, .beats = true});
+  EXPECT_GT(RunJob(simulation).bytes_per_second, 75 * kTransferBytes);
 }
 
 TEST(DiskPolicy, KeepsTheQueueOfASmoothDiskShort) {
