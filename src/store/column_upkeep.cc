@@ -59,6 +59,7 @@ class Upkeep {
 
   bool Cover(Database& database, const ColumnFiles::Table& table) {
     ColumnFiles& columns = database.columns();
+    const runtime::Task task(database.scheduler(), runtime::Priority::kUpkeep);
     ColumnOutput output(columns);
     const std::string path = columns.TablePath(table);
     for (TableFile rows(*database.db().GetFileSystem(), path, table.bytes, {}); rows.valid();

@@ -51,6 +51,7 @@ class Database {
     return pinners_[static_cast<size_t>(family)].Pin(*db_, handle(family));
   }
   Postponer& postponer() { return postponer_; }
+  runtime::Scheduler& scheduler() const { return *scheduler_; }
   // After each flush or ingest. Well before writes stall, lets flushes and compactions go at once.
   void HurryUpkeepIfBehind(rocksdb::ColumnFamilyHandle* family);
   // Summed over the families.
