@@ -7,6 +7,7 @@
 #include "base/logging.h"
 #include "job/digest.h"
 #include "job/drain.h"
+#include "job/warm_up.h"
 
 namespace underway::job {
 
@@ -48,6 +49,8 @@ bool Builder::Advance() {
 void Builder::Close() {
   saver_.Wait();
   if (!complete_) return;
+  if (warmer_) WarmAfterSwitch(context_, *warmer_);
+  warmer_.reset();
   for (const std::string& name : files_.List()) store_.files().Remove(name);
 }
 
@@ -288,7 +291,12 @@ void Builder::Conclude() {
   }
   if (!state_.targets.empty()) Record({});  // So that a pause does not drain again.
   context_.progress.SetPhase(Phase::kVerify);
-  if (CompareCopies(context_, work_.collection) && await_switch_()) Finish();
+  if (!CompareCopies(context_, work_.collection)) return;
+  WarmBeforeSwitch(context_, work_.collection);
+  if (!await_switch_()) return;
+  const std::shared_ptr<const store::Snapshot> before = store_.Current();
+  warmer_.emplace(before, FindCollection(*before, work_.collection));
+  Finish();
 }
 
 void Builder::NextPass() {

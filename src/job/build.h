@@ -23,6 +23,7 @@
 #include "job/saver.h"
 #include "job/scan.h"
 #include "job/stages.h"
+#include "store/warmer.h"
 
 namespace underway::job {
 
@@ -37,7 +38,7 @@ class Builder {
 
   // One round and its checkpoint. False once the result is complete and durable.
   bool Advance();
-  // Waits for the last checkpoint, and removes the files that it does not need.
+  // Waits for the last checkpoint, removes the files that it does not need, and warms a new copy.
   void Close();
 
   const Checkpoint& state() const { return state_; }
@@ -100,6 +101,7 @@ class Builder {
   ScanSource source_;
   std::optional<std::vector<std::string>> scan_cuts_;
   std::optional<MergePass> pass_;
+  std::optional<store::Warmer> warmer_;  // From the switch until Close.
 };
 
 // Carries out Work::Kind::kDiscard.

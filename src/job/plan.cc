@@ -171,7 +171,8 @@ class Planner {
     if (migration) {
       turns = circumstances_.turns(snapshot_.catalog(), collection.definition());
       unfinished.may_switch = turns.to_switch;
-      unfinished.short_of_space = true;
+      // With less room than this, a heavy burst of writes could fill every member's disk at once.
+      unfinished.short_of_space = free < needed + (unfinished.begun ? live / 2 : 2 * live);
     }
     const catalog::Job* job = snapshot_.catalog().FindJob(work.job);
     if (job != nullptr && job->paused) return kPaused;

@@ -60,6 +60,7 @@ class Database {
   // A value as of a snapshot, from the cache of values if it can.
   bool Get(Family family, std::string_view key, const rocksdb::Snapshot* version, Epoch epoch,
            Access access, rocksdb::PinnableSlice& value);
+  ValueCache& values() { return values_; }
   uint64_t cached_value_bytes() const { return values_.bytes(); }
   // The number of steps that have ended.
   Epoch epoch() const { return epoch_; }

@@ -162,6 +162,7 @@ class Snapshot {
   friend class Reclaimer;
   friend class Step;
   friend class Store;
+  friend class Warmer;
   struct ViewNode;
 
   bool Read(Family family, std::string_view base, std::string_view key, Record& record,

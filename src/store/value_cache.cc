@@ -114,7 +114,7 @@ bool ValueCache::Get(std::string_view key, Epoch snapshot, std::string& value) {
   return true;
 }
 
-void ValueCache::Offer(std::string_view key, Epoch snapshot, std::string_view value) {
+void ValueCache::Offer(std::string_view key, Epoch snapshot, std::string_view value, bool read) {
   Item::Owner item = Item::Make(key, value, snapshot);
   if (!item) return;
   const uint64_t hash = Checksum(key);
@@ -122,7 +122,7 @@ void ValueCache::Offer(std::string_view key, Epoch snapshot, std::string_view va
   const std::unique_lock lock(bucket, std::try_to_lock);
   if (!lock || bucket.last_write > snapshot || bucket.Find(hash, key) != kWays) return;
   item->since = bucket.last_write;
-  bucket.Add(hash, std::move(item), false);
+  bucket.Add(hash, std::move(item), read);
 }
 
 void ValueCache::Write(std::string_view key, Epoch step, std::optional<std::string_view> value) {
@@ -136,6 +136,24 @@ void ValueCache::Write(std::string_view key, Epoch step, std::optional<std::stri
   if (way != kWays) bucket.Remove(way);
   if (item) bucket.Add(hash, std::move(item), way != kWays);
 }
+
+std::vector<ValueCache::Handed> ValueCache::Hand(size_t number, std::string_view prefix,
+                                                 Epoch snapshot, bool take) {
+  std::vector<Handed> handed;
+  Bucket& bucket = buckets_[number];
+  const std::lock_guard lock(bucket);
+  for (size_t way = 0; way < kWays; ++way) {
+    const Item* item = bucket.items[way].get();
+    const bool read = (bucket.read >> way & 1) != 0;
+    if (item == nullptr || !(take || read) || !item->key().starts_with(prefix)) continue;
+    if (item->since <= snapshot) handed.push_back({std::string(item->value()), read});
+    bucket.read &= ~(1 << way);
+    if (take) bucket.Remove(way);
+  }
+  return handed;
+}
+
+size_t ValueCache::bucket_count() const { return buckets_.size(); }
 
 void ValueCache::Evict(uint64_t bytes) {
   uint64_t dropped = 0;

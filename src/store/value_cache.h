@@ -25,9 +25,18 @@ class ValueCache {
   ~ValueCache();
 
   bool Get(std::string_view key, Epoch snapshot, std::string& value);
-  void Offer(std::string_view key, Epoch snapshot, std::string_view value);
+  void Offer(std::string_view key, Epoch snapshot, std::string_view value, bool read = false);
   // No value deletes.
   void Write(std::string_view key, Epoch step, std::optional<std::string_view> value);
+
+  // For a caller that will offer them under other keys: one bucket's values whose keys begin with
+  // `prefix`. It takes all of them out, or copies those read lately, which then count as unread.
+  struct Handed {
+    std::string value;
+    bool read = false;
+  };
+  std::vector<Handed> Hand(size_t number, std::string_view prefix, Epoch snapshot, bool take);
+  size_t bucket_count() const;
 
   // Drops about this much of what was read least lately. One thread at a time may call it.
   void Evict(uint64_t bytes);

@@ -39,22 +39,25 @@ def test_a_migration_resumes_after_a_kill_in_every_phase_both_ways(make_set):
         invoices.check(BY_FIRM, BY_TAG, BY_SERIAL)
 
 
-def test_members_take_turns_followers_first_and_answer_alike_in_any_format(make_set):
+def test_members_migrate_at_once_the_leader_switches_last_and_all_answer_alike(make_set):
     members = make_set(3)
     invoices = Invoices(members, count=3000)
     invoices.collection.create_indexes([BY_FIRM, BY_TAG])
     leader = members.leader()
+    first, late = (member for member in members.members if member is not leader)
+    late.kill()
     job = invoices.migrate(2, rate=1)
-    first = first_to_migrate(members, job)
-    assert first is not leader
-    for waiting in set(members.members) - {first}:
-        job.wait(waiting, lambda job: "turn" in job.get("note", ""), "a note")
-        assert job.on(waiting)["phase"] == "queued" and job.on(waiting)["backlog"] == 0
+    for member in (first, leader):
+        job.await_phase(member, "scan")
     with invoices:
+        job.hold(first, "merge")
+        members.start()
+        job.await_phase(late, "scan")
         job.limit(1000)
         job.await_phase(first, "waiting")
+        job.wait(leader, lambda job: "turn to switch" in job.get("note", ""), "a note")
         job.control("pause")
-    assert (invoices.format_on(first), invoices.format_on(leader)) == (2, 1)
+    assert [invoices.format_on(member) for member in (first, late, leader)] == [2, 1, 1]
     invoices.check(BY_FIRM, BY_TAG)
 
     # The member that has switched goes back.
@@ -63,7 +66,7 @@ def test_members_take_turns_followers_first_and_answer_alike_in_any_format(make_
     invoices.check(BY_FIRM, BY_TAG)
 
 
-def test_a_set_migrates_through_a_lost_turn_a_failover_a_build_and_a_drop(make_set):
+def test_a_set_migrates_through_a_kill_a_failover_a_build_and_a_drop(make_set):
     members = make_set(5)
     with Invoices(members) as invoices:
         invoices.collection.create_indexes([BY_FIRM, BY_TAG])

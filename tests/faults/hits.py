@@ -6,7 +6,7 @@ import time
 FAULTS = ("kill", "power", "pause", "partition", "one-way", "wipe", "restore", "outage")
 BUILD = ("scan", "merge", "drain")
 UNIQUE = (*BUILD, "verdict", "waiting")
-MIGRATION = ("queued", *BUILD, "waiting")
+MIGRATION = (*BUILD, "verify", "waiting")
 PHASES = {
     "plain": BUILD,
     "multikey": BUILD,

@@ -247,6 +247,33 @@ TEST_F(RunnerTest, AMemberWithoutRoomToMigrateSaysSoAndKeepsItsFormat) {
   ExpectExact(0);
 }
 
+TEST_F(RunnerTest, AMigrationNeedsATurnToCopyOnlyIfSpaceIsShortAndAlwaysOneToSwitch) {
+  padding_ = 1000;
+  Fill(5000);
+  store().Barrier();
+  const auto may_switch = std::make_shared<std::atomic<bool>>(false);
+  const auto turns = [may_switch](const auto&, const auto&) {
+    return coordinator::Turns{.copy = false, .to_switch = *may_switch};
+  };
+  runner_.emplace(store(), options_, Hooks{.turns = turns});
+  runner_->Start();
+  env_.free_bytes = options_.reserve_disk_bytes + (9 << 20);
+  const catalog::JobId job = StartMigration(kFormat2);
+  AwaitIdle();
+  EXPECT_EQ(runner_->State(job).need, coordinator::Need::kCopyTurn);
+  EXPECT_FALSE(Layout().next);
+
+  env_.free_bytes += 9 << 20;
+  Await([&] { return runner_->State(job).need == coordinator::Need::kSwitchTurn; });
+  Churn(100);
+  EXPECT_EQ(Text(job, "phase"), "verify");
+  EXPECT_EQ(Layout().live.format, kFormat1);
+  *may_switch = true;
+  AwaitIdle();
+  EXPECT_EQ(Layout().live.format, kFormat2);
+  ExpectExact(0);
+}
+
 TEST_F(RunnerTest, TheVerdictListsDuplicatesOfEveryIndexButNotMendedOnes) {
   Fill(3000);
   db_->Put(kNs, R"({"_id": "twin", "serial": 10.0, "note": "x"})");

@@ -1,0 +1,37 @@
+#include "job/warm_up.h"
+
+#include "job/scan.h"
+
+namespace underway::job {
+namespace {
+
+// Each hot document may cost a read of the disk for every target, so only a sample gets those.
+constexpr std::chrono::seconds kBlockReadingTime{1};
+constexpr size_t kPartBytes = 32 << 10;  // Roughly.
+
+void RunParts(const Context& context, const std::function<bool()>& part) {
+  for (bool more = true; more && !context.throttle.interrupted();) {
+    Round round(context, {AllKeys()}, {});
+    round.Run([&] {
+      Round::Stride stride(round, &Tally::compared, 0);
+      do {
+        more = part();
+      } while (more && stride.Step(kPartBytes));
+    });
+  }
+}
+
+}  // namespace
+
+void WarmBeforeSwitch(const Context& context, catalog::CollectionId collection) {
+  std::shared_ptr<const store::Snapshot> snapshot = context.store.Current();
+  store::Warmer warmer(snapshot, FindCollection(*snapshot, collection));
+  const Deadline deadline = Clock::now() + kBlockReadingTime;
+  RunParts(context, [&] { return warmer.CopyHot(/*read_blocks=*/Clock::now() < deadline); });
+}
+
+void WarmAfterSwitch(const Context& context, store::Warmer& warmer) {
+  RunParts(context, [&] { return warmer.MoveAll(); });
+}
+
+}  // namespace underway::job

@@ -1,0 +1,41 @@
+// Carries what is cached of a collection's live copy over to its next one, so that a migration's
+// switch leaves no hot document cold. One thread.
+//
+// Both copies hold the same documents at the warmer's snapshot, and the cache of values takes
+// nothing whose key has been written since. So the snapshot may be old, even from before the
+// switch.
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <vector>
+
+#include "store/store.h"
+
+namespace underway::store {
+
+class Warmer {
+ public:
+  // The collection must have a next copy with nothing left to drain.
+  Warmer(std::shared_ptr<const Snapshot> snapshot, const CollectionView& collection);
+
+  // Each takes the next part of the cache, and returns whether there is more.
+
+  // For before the switch: copies the documents that were read lately. With `read_blocks`, it also
+  // reads their places in every target, which may wait for the disk.
+  bool CopyHot(bool read_blocks);
+  // For after it: moves every document.
+  bool MoveAll();
+
+ private:
+  bool Next(bool move, const std::function<void(bson::View)>& visit);
+
+  const std::shared_ptr<const Snapshot> snapshot_;
+  const CollectionView& collection_;
+  size_t bucket_ = 0;
+  DocumentKey key_;
+  Entries entries_;
+  std::vector<Cursor> cursors_;  // By target of the next copy.
+};
+
+}  // namespace underway::store
