@@ -3,8 +3,10 @@
 import os
 from itertools import islice
 
+import pytest
 from harness import wait_until
 from job_tools import BY_FIRM, BY_SERIAL, BY_TAG, Invoices, run_files
+from replica_tools import FaultyDisk
 
 
 def first_to_migrate(members, job):
@@ -85,6 +87,25 @@ def test_a_set_migrates_through_a_kill_a_failover_a_build_and_a_drop(make_set):
         build.await_end()
     assert [invoices.format_on(member) for member in members.members] == [2] * 5
     invoices.check(BY_FIRM, BY_SERIAL)
+
+
+@pytest.mark.parametrize("fault", ["hang", "full"])
+def test_a_follower_whose_job_cannot_write_holds_up_neither_way(make_set, fault):
+    members = make_set(3, start=False)
+    disks = {member: FaultyDisk(member) for member in members.members}
+    invoices = Invoices(members.start(), count=500)
+    faulty = members.followers()[0]
+    disks[faulty].fail(fault, "/files/")
+    for to in (2, 1, 2):
+        job = invoices.migrate(to, rate=0)
+        for member in set(members.members) - {faulty}:
+            job.await_phase(member, "done")
+            assert invoices.format_on(member) == to
+    assert invoices.format_on(faulty) == 1
+    disks[faulty].heal()
+    job.await_end()
+    assert invoices.format_on(faulty) == 2
+    invoices.check()
 
 
 def test_a_migration_held_behind_a_build_blocks_no_other(make_set):
