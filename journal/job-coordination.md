@@ -32,3 +32,36 @@ holder keeps its turn for 20 s: without that, every restart would still begin on
 slot that long, counted again by each new leader. A member of release 0.2.0 reports no percent, and ranks as not begun.
 
 A member that copies a store now holds its jobs (`0c99f1f`). It keeps their checkpoints, since the copy may be given up.
+
+## Waiting only for members that advance
+
+Release 0.3.1 waited for every reachable member. A follower whose disk hung still answered heartbeats, so it kept its turn for ever. One
+with a full disk gave up its turn, but the commit waited for its vote, and until the commit a migration back is refused. `35f4c8e` changed
+what the leader waits for.
+
+| Option | Outcome |
+|---|---|
+| Judge by the member's health alone | Not enough. A member whose job files hang applies its log as fast as any, and a slow one is healthy |
+| Judge by the percent that reports already carry | At 2 TB one percent takes minutes, so a working member would look stuck |
+| A count of work in each report; stuck after 10 s without a change | Built. It covers hung members |
+| A limit on how long a ready majority waits | Built. It covers slow members, and those of 0.3.1, which report no count |
+
+A stuck member first lost its turn, was then "waiting for a turn" and so no longer stuck, and won the turn back by its percent. It now
+stays stuck until its count changes, and gets only a turn that nobody else wants.
+
+Copying and switching are now separate turns. They needed no new kind of log entry: a slot still means "copy and switch", as 0.3.1 reads
+it, and a second list, which 0.3.1 ignores, means "copy only". A new member under an old leader copies at once and switches in its slot.
+The simulator found two members allowed to switch at once in about one seed in 4,000, when a member's kind of turn changed while it held one.
+
+## A build beside a migration
+
+A collection had one checkpoint, so a build waited for a migration that had begun, even a paused one.
+
+| Option | Outcome |
+|---|---|
+| Discard the migration's copy | Loses hours for a build of minutes |
+| Add the index to the migration's scan | The ranges already scanned lack it, and the build would end only with the migration |
+| Switch without the index, and build it again | A ready index would become unready, and a unique one could not be enforced |
+| Build in the live copy, and give the new copy the index in a second pass | Built, in `35f4c8e`. It costs one more build |
+
+Each job now has a checkpoint of its own, found by the targets that it names, so those of earlier releases still resume.
