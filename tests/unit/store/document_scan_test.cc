@@ -246,6 +246,49 @@ TEST_P(DocumentScanTest, AMigrationWritesColumnsWithItsTables) {
   EXPECT_EQ(RowsFromTables(), 0);
 }
 
+TEST_F(DocumentScanTest, ATableIngestedOverAnotherIsNotSeenByAnEarlierSnapshot) {
+  Create();
+  store().Run([&](Step& step) { step.BeginCopy(id(), kFormat2); });
+  const Prefix next = collection().layout().next->documents().prefix;
+  std::vector<std::shared_ptr<const Snapshot>> snapshots;
+  for (int version = 0; version < 3; ++version) {
+    TableWriter table(store(), next);
+    table.Add("\3key", bson::Builder().Add("firm", version).FinishBytes());
+    table.Finish();
+    store().Ingest({&table, 1});
+    Fill(version, 1);
+    snapshots.push_back(db_->Current());
+  }
+  for (int version = 0; version < 3; ++version) {
+    const DocumentSource source(*snapshots[version], next, column::Paths(Dotted{"firm"}));
+    EXPECT_EQ(DocumentScan(source, {}).document()["firm"].AsInt32(), version);
+  }
+}
+
+TEST_F(DocumentScanTest, ThreadsShareASourceWhileWritesFlushesAndCompactionsGoOn) {
+  Create();
+  Fill(0, 1200, 100);
+  std::atomic<bool> done = false;
+  const std::jthread writer([&] {
+    for (int round = 0; round < 40; ++round) {
+      Fill(round * 37 % 1000, 300, 100);
+      if (round % 2 == 0) store().Barrier();
+    }
+    done = true;
+  });
+  while (!done) {
+    const auto snapshot = db_->Current();
+    const Dotted paths{"firm", "pad"};
+    const DocumentSource source(*snapshot->Find(kNs), column::Paths(paths));
+    std::vector<std::jthread> readers;
+    for (int first = 0; first < 1500; first += 500) {
+      readers.emplace_back([&, first] {
+        ExpectSame(source, *snapshot->Find(kNs), paths, {IntKey(first), IntKey(first + 500)});
+      });
+    }
+  }
+}
+
 TEST_P(DocumentScanTest, AFileThatIsDamagedLostOrAnothersCostsOnlyTimeAndIsWrittenAgain) {
   Create(GetParam());
   const auto oldest = db_->Current();  // It keeps RocksDB from rewriting a lone table.
