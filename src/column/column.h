@@ -78,10 +78,13 @@ class ColumnWriter {
 
   uint32_t next_element() const { return elements_; }
   uint32_t unfit() const { return unfit_; }
-  uint64_t value_bytes() const {
-    return (numbers_.size() + wide_.size() + sizes_.size()) * sizeof(int64_t) + bytes_.size();
+  uint64_t held_bytes() const {
+    return (numbers_.size() + wide_.size() + sizes_.size()) * sizeof(int64_t) + bytes_.size() +
+           runs_.size() * sizeof(Run);
   }
-  uint64_t held_bytes() const { return value_bytes() + runs_.size() * sizeof(Run); }
+  // 1 for numbers and identifiers. It grows with the length of other values and with their words:
+  // prose and hashes are seldom indexed or grouped by.
+  double Wordiness() const;
 
   std::string Encode() const;
   // It keeps its memory, unless much of that was not used.

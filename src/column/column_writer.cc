@@ -2,6 +2,7 @@
 
 #include <bit>
 #include <cmath>
+#include <numeric>
 #include <optional>
 
 #include "column/column.h"
@@ -14,6 +15,7 @@ namespace {
 using bson::Type;
 
 constexpr size_t kSampledValues = 128;
+constexpr double kIdentifierBytes = 17;  // A UUID and its subtype.
 constexpr size_t kMaxDictionaryEntries = 1024;
 
 std::optional<int64_t> Hundredths(double value) {
@@ -85,6 +87,18 @@ void ColumnWriter::AddScalar(uint32_t slot, uint16_t rank, bson::Value value) {
     AddBytes(bytes);
   }
   Mark(slot, rank, type);
+}
+
+double ColumnWriter::Wordiness() const {
+  if (sizes_.empty()) return 1;
+  const size_t count = std::min(sizes_.size(), kSampledValues);
+  const std::string_view sample = bytes_.view().substr(
+      0, std::reduce(sizes_.begin(), sizes_.begin() + static_cast<ptrdiff_t>(count)));
+  const auto mean = [count](auto sum) {
+    return static_cast<double>(sum) / static_cast<double>(count);
+  };
+  return std::max(1.0, mean(sample.size()) / kIdentifierBytes) *
+         (1 + mean(std::ranges::count(sample, ' ')));
 }
 
 std::string ColumnWriter::Encode() const {

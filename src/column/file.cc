@@ -4,6 +4,7 @@
 #include <array>
 
 #include "column/packing.h"
+#include "runtime/task.h"
 
 namespace underway::column {
 namespace {
@@ -159,7 +160,10 @@ std::unique_ptr<const Group> File::Load(size_t group, const Paths& paths) const 
     if (extent.size != 0) input_->Prefetch(extent.offset, extent.size);
   }
   std::string buffer;
-  const auto read = [&](const Extent& extent) { return Read(extent, buffer); };
+  const auto read = [&](const Extent& extent) {
+    runtime::Yield();
+    return Read(extent, buffer);
+  };
   Keys keys(read(keys_extent));
   Group::Node tree = Decode(plan, keys.size(), read);
   return std::make_unique<Group>(std::move(keys), std::move(tree), paths);

@@ -9,6 +9,7 @@
 
 #include "base/check.h"
 #include "base/error.h"
+#include "runtime/task.h"
 
 namespace underway::column {
 namespace {
@@ -17,6 +18,7 @@ constexpr size_t kBlockValues = 128;
 constexpr int kMostPackedBits = 56;  // A value and its offset within a byte fit one word.
 constexpr int kCompressionLevel = 1;
 constexpr size_t kLeastCompressedBytes = 64;
+constexpr size_t kBytesPerYield = 32 << 10;
 // Dates are often whole seconds or days.
 constexpr std::array<int64_t, 3> kScales = {1, 1000, 86'400'000};
 
@@ -135,6 +137,7 @@ void PutIntegers(std::string& out, std::span<const int64_t> values) {
   for (size_t at = 0; at < values.size(); at += kBlockValues) {
     PutBlock(out, values.subspan(at, std::min(kBlockValues, values.size() - at)));
   }
+  runtime::Yield();
 }
 
 std::vector<int64_t> TakeIntegers(Reader& in) {
@@ -153,10 +156,18 @@ void PutCompressed(std::string& out, std::string_view bytes) {
   if (bytes.size() < kLeastCompressedBytes) return PutBytes(out, bytes);
   thread_local const std::unique_ptr<ZSTD_CCtx, size_t (*)(ZSTD_CCtx*)> context(ZSTD_createCCtx(),
                                                                                 ZSTD_freeCCtx);
-  std::string packed(ZSTD_compressBound(bytes.size()), '\0');
-  const size_t size = ZSTD_compressCCtx(context.get(), packed.data(), packed.size(), bytes.data(),
-                                        bytes.size(), kCompressionLevel);
-  CHECK(ZSTD_isError(size) == 0);
+  ZSTD_CCtx_reset(context.get(), ZSTD_reset_session_only);
+  ZSTD_CCtx_setParameter(context.get(), ZSTD_c_compressionLevel, kCompressionLevel);
+  ZSTD_CCtx_setPledgedSrcSize(context.get(), bytes.size());
+  std::string packed(bytes.size(), '\0');
+  ZSTD_outBuffer to{packed.data(), packed.size(), 0};
+  for (ZSTD_inBuffer from{bytes.data(), 0, 0}; from.size < bytes.size() && to.pos < to.size;) {
+    from.size = std::min(bytes.size(), from.size + kBytesPerYield);
+    const ZSTD_EndDirective step = from.size == bytes.size() ? ZSTD_e_end : ZSTD_e_flush;
+    CHECK(ZSTD_isError(ZSTD_compressStream2(context.get(), &to, &from, step)) == 0);
+    runtime::Yield();
+  }
+  const size_t size = to.pos;  // zstd stops short of a step's end only when `to` is full.
   PutBytes(out, size < bytes.size() ? std::string_view(packed).substr(0, size) : bytes);
 }
 

@@ -19,6 +19,7 @@ constexpr uint32_t kMaxElementsPerDocument = 4096;
 constexpr size_t kMaxScalarBytes = 160;  // Longer values are prose or payload.
 constexpr size_t kBinaryHeadBytes = 5;
 constexpr uint32_t kRowsPerRareUse = 128;
+constexpr uint32_t kRowsPerCommonUse = 16;
 constexpr uint64_t kBytesPerMeasurement = 256 << 10;
 
 uint64_t HeldBytes(const Tree::Node& node) {
@@ -191,14 +192,18 @@ void Tree::AddArray(Node& node, uint32_t slot, uint16_t rank, const char* array)
 void Tree::NextGroup(uint32_t rows) {
   checksums_ = nullptr;
   bytes_ = nodes_ = 0;
-  Reset(root_, rows / kRowsPerRareUse);
+  Reset(root_, rows);
 }
 
-void Tree::Reset(Node& node, uint32_t least_uses) {
+void Tree::Reset(Node& node, uint32_t rows) {
+  // Where fields have found no room, only common ones keep theirs.
+  const auto others = node.children.find(kOthersName);
+  const bool crowded = others != node.children.end() && others->second->uses != 0;
+  const uint32_t least_uses = rows / (crowded ? kRowsPerCommonUse : kRowsPerRareUse);
   absl::erase_if(node.children, [&](const auto& child) {
     return node.skipped || child.second->uses <= least_uses;
   });
-  for (auto& [name, child] : node.children) Reset(*child, least_uses);
+  for (auto& [name, child] : node.children) Reset(*child, rows);
   node.column.Clear();
   node.follower = node.first = node.elements = nullptr;
   node.uses = 0;

@@ -60,7 +60,7 @@ class Tree {
   void AddFields(Node& node, uint32_t slot, const char* document);
   void AddOthers(Node& node, uint32_t slot, std::string_view hashes);
   void AddArray(Node& node, uint32_t slot, uint16_t rank, const char* array);
-  void Reset(Node& node, uint32_t least_uses);
+  void Reset(Node& node, uint32_t rows);
 
   Node root_{"", 0};
   Node* checksums_ = nullptr;

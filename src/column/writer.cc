@@ -29,9 +29,8 @@ struct Candidate {
   // Low for the columns that are cheap and most likely to be asked for. A sparse one counts as if
   // every row had it.
   double Cost(uint32_t rows) const {
-    const double uses = std::max(node->uses, 1U);
-    const double value_bytes = static_cast<double>(node->column.value_bytes()) / uses;
-    return static_cast<double>(stored.size()) / std::min<double>(uses, rows) * (1 + value_bytes);
+    const double rows_with_it = std::clamp(node->uses, 1U, rows);
+    return static_cast<double>(stored.size()) / rows_with_it * node->column.Wordiness();
   }
 };
 

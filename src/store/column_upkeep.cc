@@ -59,7 +59,10 @@ class Upkeep {
 
   bool Cover(Database& database, const ColumnFiles::Table& table) {
     ColumnFiles& columns = database.columns();
-    const runtime::Task task(database.scheduler(), runtime::Priority::kUpkeep);
+    // No write waits for this, so it takes only what requests leave, and spares the kernel's cache.
+    const runtime::Task task(
+        database.scheduler(), runtime::Priority::kJob,
+        {.copies_data = true, .cancelled = [&] { return Interrupted(database); }});
     ColumnOutput output(columns);
     const std::string path = columns.TablePath(table);
     for (TableFile rows(*database.db().GetFileSystem(), path, table.bytes, {}); rows.valid();

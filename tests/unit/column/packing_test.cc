@@ -37,6 +37,19 @@ TEST(PackingTest, IntegersOfEveryWidthComeBack) {
   RoundTrip({INT64_MIN, INT64_MAX, INT64_MIN, 0, -1});
 }
 
+TEST(PackingTest, BytesComeBackHoweverLittleTheyShrink) {
+  for (const size_t size : {0, 63, 64, 1000, 32 << 10, 100'000}) {
+    for (size_t zeros = 0; zeros <= size; zeros += 1 + zeros / 8) {
+      const std::string bytes = RandomBytes(size - zeros) + std::string(zeros, '\0');
+      std::string packed;
+      PutCompressed(packed, bytes);
+      EXPECT_LE(packed.size(), size + 6);
+      Reader in(packed);
+      ASSERT_EQ(TakeCompressed(in), bytes);
+    }
+  }
+}
+
 TEST(PackingTest, SerialNumbersAndDaysTakeFewBits) {
   std::vector<int64_t> serial;
   std::vector<int64_t> days;
