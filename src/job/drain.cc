@@ -42,7 +42,8 @@ uint64_t CountSideRecords(const store::Snapshot& snapshot, store::Prefix side) {
 void DrainRound(const Context& context, std::span<const store::Target> targets, RangeSet& left) {
   const Deadline deadline = Clock::now() + context.options.checkpoint_interval;
   const double weight = context.progress.Read().tally.SideRecordWeight();
-  const runtime::Task task = context.BeginTask();
+  const runtime::Task task(context.store.scheduler(), runtime::Priority::kJob,
+                           context.TaskOptions());
   for (int64_t scale = 1; !left.empty();) {
     const Range range = left.ranges().front();
     const auto slot = static_cast<uint8_t>(range.begin[0]);

@@ -2,10 +2,9 @@
 
 #include <algorithm>
 #include <exception>
-#include <thread>
 #include <utility>
 
-#include "base/pool.h"
+#include "runtime/workers.h"
 
 namespace underway::job {
 namespace {
@@ -20,16 +19,14 @@ thread_local size_t worker_number = 0;
 
 }  // namespace
 
-runtime::Task Context::BeginTask() const {
-  return {store.scheduler(),
-          runtime::Priority::kJob,
-          {.copies_data = migration, .cancelled = [this] { return throttle.interrupted(); }}};
+runtime::Task::Options Context::TaskOptions() const {
+  return {.copies_data = migration, .cancelled = [this] { return throttle.interrupted(); }};
 }
 
 size_t Context::Threads() const {
   // A migration's worker often waits for the disk, which on few cores leaves much of the machine
   // idle.
-  const int cores = options.threads > 0 ? options.threads : AvailableCores();
+  const int cores = options.threads > 0 ? options.threads : store.scheduler().machine().threads();
   const int64_t all = std::clamp(migration ? std::min(2 * cores, kFewThreads) : kLeastThreads,
                                  std::min(cores, kMaxThreads), kMaxThreads);
   const int64_t rate = throttle.rate();
@@ -61,9 +58,7 @@ Round::Round(const Context& context, std::vector<Range> pieces, const RoundLimit
 void Round::Run(const std::function<void()>& work) {
   std::exception_ptr failure;
   const auto guarded = [&](size_t number) {
-    NameThread("job-worker");
     worker_number = number;
-    const runtime::Task task = context_.BeginTask();
     try {
       work();
     } catch (...) {
@@ -72,11 +67,8 @@ void Round::Run(const std::function<void()>& work) {
       if (!failure) failure = std::current_exception();
     }
   };
-  {
-    std::vector<std::jthread> threads;
-    threads.reserve(workers_);
-    for (size_t i = 0; i < workers_; ++i) threads.emplace_back(guarded, i);
-  }
+  runtime::RunWorkers(context_.store.scheduler(), context_.TaskOptions(), workers_, guarded,
+                      [this] { End(); });
   if (failure) std::rethrow_exception(failure);
 }
 

@@ -32,8 +32,7 @@ struct Context {
   Progress& progress;
   bool migration = false;
 
-  // Makes the calling thread one of the job's, while the result lasts.
-  [[nodiscard]] runtime::Task BeginTask() const;
+  runtime::Task::Options TaskOptions() const;
   // As many as the options and the rate limit call for.
   size_t Threads() const;
   // What may be written before the disk is down to its reserve. Throws kOutOfDiskSpace if nothing.

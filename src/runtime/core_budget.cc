@@ -9,12 +9,10 @@ namespace {
 
 // A process that uses up its quota is stopped, requests and all, until the next period.
 constexpr double kQuotaShare = 0.9;
-// Of what requests use. On cores that are never idle, their threads wait behind one another.
+// Of what requests use. Upkeep runs in their class, and on cores that never look idle their threads
+// wait behind one another.
 constexpr double kHeadroom = 0.15;
 constexpr Seconds kUseMemory{0.05};
-// Of all cores.
-constexpr double kUpkeepFloor = 1.0 / 8;
-constexpr double kJobFloor = 1.0 / 16;
 
 constexpr double kLeastShare = 0.25;
 constexpr double kMostPressure = 8;
@@ -44,9 +42,10 @@ void CoreBudget::ObserveQueue(double pressure, Seconds elapsed) {
 }
 
 double CoreBudget::rate(Priority priority) const {
-  const double spare = share_ * (cores_ - (1 + kHeadroom) * std::max(0.0, requests_use_));
-  if (priority == Priority::kUpkeep) return std::max(spare, kUpkeepFloor * cores_);
-  return std::max(spare - upkeep_use_, kJobFloor * cores_);
+  const double spare = cores_ - std::max(0.0, requests_use_);
+  if (priority == Priority::kJob)
+    return std::max(share_ * (spare - upkeep_use_), kJobFloor * cores_);
+  return std::max(share_ * (spare - kHeadroom * requests_use_), kUpkeepFloor * cores_);
 }
 
 }  // namespace underway::runtime

@@ -14,6 +14,10 @@ namespace underway::runtime {
 // Of background work. Requests, with the log and apply, come before both.
 enum class Priority { kUpkeep, kJob };
 
+// Of all cores.
+inline constexpr double kUpkeepFloor = 1.0 / 8;
+inline constexpr double kJobFloor = 1.0 / 16;
+
 class CoreBudget {
  public:
   explicit CoreBudget(const Machine& machine);

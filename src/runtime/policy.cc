@@ -13,10 +13,11 @@ constexpr Seconds kDiskSharedFor{3};
 Policy::Policy(const Machine& machine)
     : cores_(machine), disk_{DiskBudget(machine.disk[kRead]), DiskBudget(machine.disk[kWrite])} {}
 
-void Policy::ObserveWaits(const Waits& waits, Seconds elapsed) {
+void Policy::ObserveWaits(const Waits& waits, Seconds elapsed, bool starved) {
   const bool job_ran = std::exchange(job_ran_, false);
   socket_.Observe(waits.socket, elapsed, job_ran);
-  const double pressure = waits.apply_lag > kMostApplyLag ? kUnlimited : socket_.pressure();
+  const double pressure =
+      starved || waits.apply_lag > kMostApplyLag ? kUnlimited : socket_.pressure();
   // After a time without background work, the waits are not its doing.
   cores_.ObserveQueue(elapsed > 10 * kWaitsInterval ? 0 : pressure, elapsed);
 

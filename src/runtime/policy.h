@@ -29,7 +29,8 @@ class Policy {
 
   // The whole process's, since the last call.
   void ObserveUse(Seconds used, Seconds elapsed) { cores_.ObserveUse(used, elapsed); }
-  void ObserveWaits(const Waits& waits, Seconds elapsed);
+  // `starved`: the cores are so full that jobs have had to leave the idle class.
+  void ObserveWaits(const Waits& waits, Seconds elapsed, bool starved = false);
 
   // Both return when the thread may go on. Work that is `exempt` is counted but need not wait.
   Deadline ChargeCore(Priority priority, Clock::time_point now, Seconds used, bool exempt = false);

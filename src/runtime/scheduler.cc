@@ -6,6 +6,7 @@ namespace underway::runtime {
 namespace {
 
 constexpr std::chrono::seconds kHurry{10};
+constexpr std::chrono::seconds kStarvedFor{10};
 
 std::array<metrics::Gauge, 2> limit_gauges = {
     metrics::Gauge("underway_background_read_limit_bytes",
@@ -35,6 +36,7 @@ Scheduler::Scheduler(const Machine& machine, std::function<Waits()> waits)
       used_(ProcessorTime(CLOCK_PROCESS_CPUTIME_ID)) {}
 
 void Scheduler::HurryUpkeep() { hurried_until_ = Clock::now() + kHurry; }
+void Scheduler::NoteJobsStarved() { starved_until_ = Clock::now() + kStarvedFor; }
 
 Deadline Scheduler::ChargeCore(Priority priority, Seconds used) {
   const std::lock_guard lock(mutex_);
@@ -58,7 +60,7 @@ void Scheduler::Observe(Clock::time_point now) {
   policy_.ObserveUse(used_ - before, now - std::exchange(use_read_at_, now));
 
   if (now - waits_read_at_ < Policy::kWaitsInterval) return;
-  policy_.ObserveWaits(waits_(), now - std::exchange(waits_read_at_, now));
+  policy_.ObserveWaits(waits_(), now - std::exchange(waits_read_at_, now), jobs_starved());
   for (const Direction direction : {kRead, kWrite}) {
     transfer_bytes_[direction] = policy_.transfer_bytes(direction);
     const double rate = disk_rates_[direction] = policy_.disk_rate(direction);

@@ -27,6 +27,10 @@ class Scheduler {
   void HurryUpkeep();
   bool upkeep_hurried() const { return Clock::now() < hurried_until_.load(); }
 
+  // Jobs got too little in the idle class (workers.h). For some seconds they do without it.
+  void NoteJobsStarved();
+  bool jobs_starved() const { return Clock::now() < starved_until_.load(); }
+
   // In bytes a second, or kUnlimited.
   double disk_rate(Direction direction) const { return disk_rates_[direction]; }
   size_t transfer_bytes(Direction direction) const { return transfer_bytes_[direction]; }
@@ -44,6 +48,7 @@ class Scheduler {
   const Machine machine_;
   const std::function<Waits()> waits_;
   std::atomic<Deadline> hurried_until_;
+  std::atomic<Deadline> starved_until_;
   std::array<std::atomic<double>, 2> disk_rates_ = {kUnlimited, kUnlimited};
   std::array<std::atomic<size_t>, 2> transfer_bytes_ = {kTransferBytes, kTransferBytes};
 
@@ -54,7 +59,7 @@ class Scheduler {
   Seconds used_;
 };
 
-// Of the process (CLOCK_PROCESS_CPUTIME_ID) or the calling thread (CLOCK_THREAD_CPUTIME_ID).
+// By the clock of a process or a thread, such as CLOCK_THREAD_CPUTIME_ID.
 Seconds ProcessorTime(clockid_t clock);
 
 }  // namespace underway::runtime

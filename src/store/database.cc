@@ -6,6 +6,7 @@
 #include <rocksdb/listener.h>
 
 #include "base/logging.h"
+#include "runtime/workers.h"
 #include "store/cache_keeper.h"
 #include "store/column_collector.h"
 #include "store/cursor.h"
@@ -145,7 +146,10 @@ Database::Database(const Tuning& tuning, std::filesystem::path directory, bool c
       scheduler_(tuning.scheduler),
       directory_(std::move(directory)),
       flush_bytes_(tuning.flush_bytes),
-      on_fault_(tuning.on_fault),
+      on_fault_([report = tuning.on_fault](const Error& fault) {
+        // It may start the program again.
+        runtime::RunInUsualClass([report, fault] { report(fault); });
+      }),
       filter_(std::make_unique<GarbageFilter>()),
       guarded_env_(rocksdb::NewCompositeEnv(std::make_shared<KeepAfterFailure>(*this))),
       values_(tuning.value_cache_bytes) {

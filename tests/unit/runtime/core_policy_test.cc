@@ -66,8 +66,8 @@ TEST_F(CorePolicyTest, AJobGetsWhatRequestsLeave) {
   for (requests_ = 1; requests_ <= 3; ++requests_) {
     const double left = 4 - requests_;
     const double jobs = Run(5s, 0, 4).jobs;
-    EXPECT_LT(jobs, left);
-    EXPECT_GT(jobs, left - 0.5);
+    EXPECT_LT(jobs, left + 0.1);
+    EXPECT_GT(jobs, left - 0.1);
   }
 }
 
@@ -75,7 +75,7 @@ TEST_F(CorePolicyTest, UpkeepComesBeforeJobs) {
   requests_ = 2;
   const Use use = Run(5s, 1, 4);
   EXPECT_GT(use.upkeep, 0.95);
-  EXPECT_NEAR(use.jobs, 0.7, 0.1);
+  EXPECT_NEAR(use.jobs, 1, 0.1);
 }
 
 TEST_F(CorePolicyTest, OnFullCoresBothKeepTheirFloors) {
