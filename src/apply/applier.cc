@@ -4,11 +4,11 @@
 #include <mutex>
 #include <vector>
 
-#include "apply/fan_out.h"
 #include "apply/net_changes.h"
 #include "apply/pieces.h"
 #include "apply/pins.h"
 #include "base/metrics.h"
+#include "base/pool.h"
 #include "catalog/change.h"
 #include "effect/entry.h"
 
@@ -50,7 +50,7 @@ std::shared_ptr<const catalog::Catalog> Changed(const catalog::Catalog& before,
 
 struct Applier::State {
   State(store::Store& applied_to, int threads, size_t share)
-      : store(applied_to), fan_out(threads), least_share(share) {}
+      : store(applied_to), helpers("apply-helper", threads - 1), least_share(share) {}
 
   // Applies the run of writes gathered so far, which reaches up to `through`.
   void FinishRun(Position through) {
@@ -74,12 +74,12 @@ struct Applier::State {
 
   void WriteChanges(Step& step) {
     const size_t shares =
-        std::min(changes.size() / least_share, fan_out.threads() * kSharesPerThread);
-    if (shares < 2 || fan_out.threads() == 1) {
+        std::min(changes.size() / least_share, (helpers.most_threads() + 1) * kSharesPerThread);
+    if (shares < 2 || helpers.most_threads() == 0) {
       changes.Fill(step.batch(), 0, 1);
       return;
     }
-    fan_out.Run(shares, [&](size_t share) {
+    helpers.ParallelFor(shares, [&](size_t share) {
       store::Batch batch(step.before());
       changes.Fill(batch, share, shares);
       step.WriteAhead(batch);
@@ -149,7 +149,7 @@ struct Applier::State {
   }
 
   store::Store& store;
-  FanOut fan_out;
+  Pool helpers;
   const size_t least_share;
   Position applied = 0;
   std::vector<effect::Writes> run;
@@ -164,8 +164,9 @@ struct Applier::State {
 };
 
 Applier::Applier(store::Store& store, int threads, size_t least_share)
-    : state_(std::make_unique<State>(store, std::min(threads != 0 ? threads : AvailableCores(), 8),
-                                     least_share)) {}
+    : state_(std::make_unique<State>(
+          store, std::min(threads != 0 ? threads : store.scheduler().machine().threads(), 8),
+          least_share)) {}
 
 Applier::~Applier() = default;
 

@@ -5,7 +5,6 @@
 #include <CLI/CLI.hpp>
 
 #include "base/logging.h"
-#include "base/pool.h"
 #include "cli/commands.h"
 #include "cli/page_warmer.h"
 #include "cli/resident_code.h"
@@ -15,6 +14,7 @@
 #include "member/faults.h"
 #include "member/member.h"
 #include "query/profile.h"
+#include "runtime/machine.h"
 #include "tls/address.h"
 #include "web/monitoring.h"
 #include "wire/server.h"
@@ -64,7 +64,8 @@ std::string OwnName(const ServeOptions& options) {
 // Fills in what follows from the flags.
 void Complete(ServeOptions& options) {
   options.member.self = OwnName(options);
-  const int cores = options.member.threads > 0 ? options.member.threads : AvailableCores();
+  const int cores =
+      options.member.threads > 0 ? options.member.threads : runtime::Machine::Read().threads();
   options.server.threads = std::clamp(cores - cores / 4, 1, 24);
   options.service.query_threads = std::clamp(cores, 4, 16);
   options.service.cursors.idle = std::chrono::seconds(options.cursor_idle_seconds);

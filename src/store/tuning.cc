@@ -12,7 +12,6 @@
 #include <cstdio>
 
 #include "base/logging.h"
-#include "base/pool.h"
 #include "store/block_ends.h"
 #include "store/cache_keeper.h"
 #include "store/column_collector.h"
@@ -115,7 +114,8 @@ Tuning::Tuning(const Options& options)
     : env(options.env != nullptr ? *options.env : PacedEnv()),
       scheduler(options.scheduler),
       on_fault(options.on_fault),
-      threads(options.threads != 0 ? options.threads : std::clamp(AvailableCores() / 2, 2, 8)),
+      threads(options.threads != 0 ? options.threads
+                                   : std::clamp(scheduler->machine().threads() / 2, 2, 8)),
       cache(NewBlockCache(CacheBytes(options) / 3)),
       least_value_bytes(CacheBytes(options) / 3 * 2),
       value_cache_bytes(

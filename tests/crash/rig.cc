@@ -4,7 +4,7 @@
 
 #include <thread>
 
-#include "apply/fan_out.h"
+#include "base/pool.h"
 #include "bson/key.h"
 
 namespace underway::crash {
@@ -249,7 +249,7 @@ void WaitUntil(const std::function<bool()>& condition) {
 }
 
 void InParallel(size_t count, const std::function<void(size_t)>& work) {
-  apply::FanOut(std::min(AvailableCores(), 8)).Run(count, [&](size_t i) {
+  Pool("cases", 7).ParallelFor(count, [&](size_t i) {
     if (!testing::Test::HasFailure()) work(i);
   });
 }

@@ -6,7 +6,6 @@
 #include <atomic>
 #include <thread>
 
-#include "apply/fan_out.h"
 #include "apply/pins.h"
 #include "base/metrics.h"
 #include "bson/builder.h"
@@ -166,23 +165,6 @@ TEST_P(ApplierTest, AnEntryThatDoesNotFitIsNotReportedAsDamage) {
   writes.writes.back().kind = effect::Kind::kDelete;
   EXPECT_THROW(db.Apply({effect::Encode({.body = writes})}), Error);
   EXPECT_THAT(faults, testing::ElementsAre(Code::kInternalError));
-}
-
-TEST(FanOutTest, RunsEveryPieceOnceEvenIfOneThrows) {
-  FanOut fan_out(4);
-  for (int round = 0; round < 200; ++round) {
-    std::vector<int> runs(round % 20);
-    const auto work = [&](size_t piece) {
-      ++runs[piece];
-      if (piece == 10) Fail(Code::kInternalError, "piece 10");
-    };
-    if (runs.size() > 10) {
-      EXPECT_THROW(fan_out.Run(runs.size(), work), Error);
-    } else {
-      fan_out.Run(runs.size(), work);
-    }
-    ASSERT_THAT(runs, testing::Each(1));
-  }
 }
 
 }  // namespace
