@@ -57,14 +57,13 @@ def test_a_build_outlives_its_client_and_the_same_request_joins_it(shared_set):
     assert shared_set.leader().jobs() == []
 
 
-def test_a_paused_build_stands_still_and_holds_the_next_one(shared_set):
+def test_a_paused_build_stands_still_and_holds_up_no_other(shared_set):
     leader = shared_set.leader()
     with Invoices(shared_set, "paused") as invoices:
         first = invoices.build(BY_FIRM)
         first.wait(leader, lambda job: job["docsDone"] > 0, "progress")
         first.control("pause")
-        second = invoices.build(BY_TAG, rate=0)
-        second.wait(leader, lambda job: f"behind job {first.id}" in job.get("note", ""), "a note")
+        invoices.build(BY_TAG, rate=0).await_end()
         invoices.await_writes(500)
         paused = first.on(leader)
         time.sleep(0.5)
@@ -72,7 +71,6 @@ def test_a_paused_build_stands_still_and_holds_the_next_one(shared_set):
         assert paused["paused"] and paused["backlog"] > 0
         first.control("resume")
         first.await_end()
-        second.await_end()
     invoices.check(BY_FIRM, BY_TAG)
 
 
