@@ -121,7 +121,8 @@ void HandOver(Call& call, const std::shared_ptr<const Topology::Notice>& notice,
   }
   call.member().replica().StepDown(
       target, call.AwaitSuccess([notice](Call& call) { call.service().topology().Refresh(); }),
-      call.arguments().Flag("force"));
+      call.arguments().Flag("force") ? replica::StepDownMode::kForced
+                                     : replica::StepDownMode::kIfReplaced);
 }
 
 // A leader that has handed over stands again only if its successor fails, so the seconds that

@@ -15,7 +15,7 @@ namespace {
 using write::Verb;
 
 constexpr Code kWriteConcernFailed{64};
-constexpr auto kWriteConcernPoll = std::chrono::milliseconds(5);
+constexpr auto kWriteConcernSlice = std::chrono::milliseconds(100);
 // Parsing more statements would hold up the other connections of a network thread.
 constexpr size_t kMaxInlineStatements = 1000;
 // A projection after a write runs on the network thread: a pool could refuse it.
@@ -217,23 +217,24 @@ void AddWriteConcernError(Call& call, const Error& error) {
   call.reply().Open("errInfo").Add("wtimeout", error.code() == kWriteConcernFailed).Close().Close();
 }
 
-void PollMembers(Call& call, Deadline give_up) {
-  const replica::Status status = call.member().replica().status();
-  const int64_t wanted = call.request().write_members;
-  const auto has_it = [&](const replica::MemberStatus& m) { return m.applied >= call.position(); };
-  const auto voters = std::ranges::count_if(status.members, &replica::MemberStatus::voter);
-  if (wanted <= voters / 2 + 1 || std::ranges::count_if(status.members, has_it) >= wanted) return;
-  if (status.state != replica::State::kPrimary || call.service().stopping()) {
-    AddWriteConcernError(call, {Code::kPrimarySteppedDown, "a majority has the write"});
-    if (call.request().txn_number) {
-      call.reply().OpenArray("errorLabels").Push("RetryableWriteError").Close();
+// In slices, to notice a client that has left or a member that stops.
+void AwaitMembers(Call& call, Deadline give_up) {
+  const auto next = [give_up](Call& call, const std::optional<Error>& error) {
+    if (!error) return;
+    if (error->code() != Code::kExceededTimeLimit || call.service().stopping()) {
+      AddWriteConcernError(call, {Code::kPrimarySteppedDown, "a majority has the write"});
+      if (call.request().txn_number) {
+        call.reply().OpenArray("errorLabels").Push("RetryableWriteError").Close();
+      }
+    } else if (Clock::now() >= give_up || call.client().connection().hung_up()) {
+      AddWriteConcernError(call, {kWriteConcernFailed, "waiting for replication timed out"});
+    } else {
+      AwaitMembers(call, give_up);
     }
-  } else if (Clock::now() >= give_up || call.client().connection().hung_up()) {
-    AddWriteConcernError(call, {kWriteConcernFailed, "waiting for replication timed out"});
-  } else {
-    call.WakeAt(Clock::now() + kWriteConcernPoll,
-                [give_up](Call& call) { PollMembers(call, give_up); });
-  }
+  };
+  call.member().replica().AwaitAppliedBy(call.request().write_members, call.position(),
+                                         std::min(give_up, Clock::now() + kWriteConcernSlice),
+                                         call.Await<std::optional<Error>>(next));
 }
 
 }  // namespace
@@ -251,9 +252,13 @@ void ChangeCatalog(Call& call, catalog::Change change, AfterChange next) {
 }
 
 void AwaitWriteConcern(Call& call) {
-  if (call.request().write_members <= 1) return;
+  const int64_t wanted = call.request().write_members;
+  if (wanted <= 1) return;
+  const auto view = call.service().topology().Current();
+  if (wanted <= std::ranges::count_if(view->status.members, &replica::MemberStatus::voter) / 2 + 1)
+    return;
   const std::chrono::milliseconds timeout(call.request().write_timeout_ms);
-  PollMembers(call, timeout.count() == 0 ? kNoDeadline : Clock::now() + timeout);
+  AwaitMembers(call, timeout.count() == 0 ? kNoDeadline : Clock::now() + timeout);
 }
 
 Arguments UpdateStatement(bson::View statement) {

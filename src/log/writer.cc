@@ -61,9 +61,9 @@ void Writer::Work() {
       {
         std::unique_lock lock(mutex_);
         wake_.wait(lock, [this] { return stopping_ || !writes_.empty() || !tasks_.empty(); });
-        if (stopping_) break;
+        if (stopping_ && writes_.empty()) break;
         writes.swap(writes_);
-        tasks.swap(tasks_);
+        if (!stopping_) tasks.swap(tasks_);
       }
       if (!writes.empty() && !Commit(writes)) break;
       writes.clear();

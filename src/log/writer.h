@@ -37,7 +37,7 @@ class Writer {
   std::shared_ptr<const Log> log() const;
   bool disk_full() const { return disk_full_; }
 
-  // Drops what has not been written.
+  // First writes what was submitted, unless the disk is full.
   void Stop();
 
  private:

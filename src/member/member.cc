@@ -179,10 +179,13 @@ void Member::Stop() {
     const replica::Status status = replica().status();
     if (status.leader == status.self && status.members.size() > 1) {
       const auto ended = std::make_shared<std::promise<void>>();
-      replica().StepDown(std::nullopt, [ended](const std::optional<Error>& error) {
-        if (error) LogWarning("stopping without a successor: {}", error->what());
-        ended->set_value();
-      });
+      replica().StepDown(
+          std::nullopt,
+          [ended](const std::optional<Error>& error) {
+            if (error) LogWarning("stopping without a successor: {}", error->what());
+            ended->set_value();
+          },
+          replica::StepDownMode::kBeforeStop);
       ended->get_future().wait();
     }
     replica().Stop();

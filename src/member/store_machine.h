@@ -18,6 +18,7 @@ class StoreMachine final : public replica::StateMachine {
   Position AppliedPosition() override { return store_.Current()->position(); }
   Position DurablePosition() override { return store_.DurablePosition(); }
   void Sync() override { store_.Barrier(); }
+  void OnLogSynced(Position position, bool last) override { store_.LimitFlushes(position, last); }
   void Apply(std::span<const Committed> entries) override;
   Position Checkpoint(const std::filesystem::path& directory) override {
     return store_.Checkpoint(directory);

@@ -8,11 +8,15 @@
 namespace underway::raft {
 
 void ApplyFeed::Flush() {
-  const Position limit = std::min(node_.commit, node_.log.durable());
+  const Limits& limits = node_.limits();
+  unsynced_.Acknowledge(node_.log.durable());
   if (node_.installing || load_ != 0) return;
   // In batches, so that the next one is on its way while one is applied.
-  const size_t batch_bytes = node_.limits().apply_bytes / 4 + 1;
-  while (handed_ < limit && window_.bytes() < node_.limits().apply_bytes) {
+  const size_t batch_bytes = limits.apply_bytes / 4 + 1;
+  while (window_.bytes() < limits.apply_bytes) {
+    const bool runs_ahead = unsynced_.bytes() < limits.unsynced_apply_bytes;
+    const Position limit = runs_ahead ? node_.commit : node_.durable_commit();
+    if (handed_ >= limit) return;
     if (handed_ + 1 < node_.log.first_cached()) {
       load_ = node_.RequestLoad(handed_ + 1, limit, batch_bytes);
       return;
@@ -35,6 +39,7 @@ bool ApplyFeed::OnLoaded(uint64_t load_id, std::vector<Entry>& entries) {
 void ApplyFeed::Hand(size_t bytes) {
   handed_ = node_.out.apply.back().position;
   window_.Add(handed_, bytes);
+  if (handed_ > node_.log.durable()) unsynced_.Add(handed_, bytes);
 }
 
 void ApplyFeed::OnApplied(Position position) {
@@ -47,6 +52,7 @@ void ApplyFeed::Restart(Position applied) {
   node_.applied = handed_ = applied;
   node_.out.apply.clear();
   window_.Clear();
+  unsynced_.Clear();
   load_ = 0;
 }
 

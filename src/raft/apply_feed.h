@@ -1,6 +1,7 @@
 // Hands out entries to apply.
 //
-// Invariant: each is handed out once, in order, and only when it is committed and durable here.
+// Invariant: each is handed out once, in order, and only when it is committed. Little of what is
+// handed out is not yet durable here, so a slow sync delays no read and a hung one ends applying.
 #pragma once
 
 #include <vector>
@@ -27,6 +28,7 @@ class ApplyFeed {
   NodeState& node_;
   Position handed_;
   Window window_;
+  Window unsynced_;
   uint64_t load_ = 0;  // In flight, if nonzero.
 };
 

@@ -69,8 +69,8 @@ struct Effects {
   std::vector<Outgoing> messages;  // May be dropped when a peer is down or its queue is full.
   std::optional<Write> write;
   std::vector<LoadRequest> loads;
-  // Consecutive, committed and durable here, so a store is never ahead of its log. Answered by
-  // Node::OnApplied.
+  // Consecutive and committed. Answered by Node::OnApplied. A store must not flush one before
+  // Node::durable_commit reaches it, or a crash would leave the store ahead of its log.
   std::vector<Entry> apply;
   std::vector<ReadResult> reads;
   std::vector<ReceivedNote> notes;  // On the leader only.

@@ -53,10 +53,10 @@ void Follower::On(const Heartbeat& heartbeat) {
 }
 
 HeartbeatReply Follower::Report() {
-  reported_applied_ = node_.applied;
+  reported_applied_ = node_.durable_applied();
   return {.round = round_,
           .durable = DurableMatch(),
-          .applied = node_.applied,
+          .applied = node_.durable_applied(),
           .installing = node_.installing};
 }
 
@@ -85,7 +85,8 @@ void Follower::Flush() {
     node_.BecomeVerified(verify_position_);
     owes_reply_ = true;
   }
-  if (reported_applied_ < std::min(awaited_, node_.applied)) node_.Send(leader_, Report());
+  if (reported_applied_ < std::min(awaited_, node_.durable_applied()))
+    node_.Send(leader_, Report());
   if (!std::exchange(owes_reply_, false) && durable <= acknowledged_) return;
   acknowledged_ = durable;
   node_.Send(leader_, AppendReply{stream_, matched_, durable});

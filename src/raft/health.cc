@@ -33,7 +33,7 @@ void HealthMonitor::OnSnapshotInstalled() {
 
 void HealthMonitor::Update() {
   NoteTerm();
-  const Position progress = std::min(node_.applied, node_.log.durable());
+  const Position progress = node_.durable_applied();
   if (std::exchange(progress_, progress) != progress) moved_at_ = node_.now;
   if (CutOff()) {
     lagging_ = true;

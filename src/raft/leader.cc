@@ -102,13 +102,13 @@ size_t Leader::CountApplied(Position position) {
     round_wanted_ = true;
   }
   const auto has_it = [&](const Peer& peer) { return peer.standing().applied >= position; };
-  return std::ranges::count_if(peers_, has_it) + (node_.applied >= position ? 1 : 0);
+  return std::ranges::count_if(peers_, has_it) + (node_.durable_applied() >= position ? 1 : 0);
 }
 
 Position Leader::MajorityApplied() const {
   Tally applied;
   for (const Peer* voter : voters_) applied.Add(voter->standing().applied);
-  if (self_votes_) applied.Add(node_.applied);
+  if (self_votes_) applied.Add(node_.durable_applied());
   return applied.ReachedByMajority();
 }
 
@@ -169,7 +169,7 @@ void Leader::AdvanceCommit() {
       committed_at_ = node_.now;
     }
   }
-  if (!node_.verified && std::min(node_.commit, node_.log.durable()) >= own_verify_position_) {
+  if (!node_.verified && node_.durable_commit() >= own_verify_position_) {
     node_.BecomeVerified(own_verify_position_);
   }
 }

@@ -205,7 +205,7 @@ class Node::Machine {
 
   void NoteCommit() {
     if (!state.log.state().knows_commit &&
-        state.index().ConfigAt(std::min(state.commit, state.log.durable())).founded()) {
+        state.index().ConfigAt(state.durable_commit()).founded()) {
       state.log.SetKnowsCommit();
     }
   }
@@ -331,6 +331,7 @@ bool Node::verified() const { return machine_->state.verified; }
 bool Node::readable() const { return machine_->readable(); }
 Health Node::health() const { return machine_->health(); }
 Position Node::commit() const { return machine_->state.commit; }
+Position Node::durable_commit() const { return machine_->state.durable_commit(); }
 const LogIndex& Node::log() const { return machine_->state.index(); }
 
 Status Node::status() const {

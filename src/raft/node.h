@@ -40,7 +40,8 @@ class Node {
   // `entries` may be short, or empty if they have been trimmed or replaced meanwhile.
   void OnLoaded(uint64_t load_id, std::vector<Entry> entries);
   void OnApplied(Position position);
-  // Forgets the log up to `position`, which is applied. Take log().BaseAt(position) to the disk.
+  // Forgets the log up to `position`, which is applied and durable. Take log().BaseAt(position) to
+  // the disk.
   void Compact(Position position);
   // The store is now at `applied` and the durable log is `log`, which holds committed entries only.
   // Before switching, the driver finishes the writes and the applying that it was given.
@@ -83,6 +84,7 @@ class Node {
   bool readable() const;
   Health health() const;
   Position commit() const;
+  Position durable_commit() const;  // Committed, and synced in this log.
   const LogIndex& log() const;
   Status status() const;
 

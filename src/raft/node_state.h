@@ -41,6 +41,9 @@ struct NodeState {
   const Config& config() const { return index().config(); }
   bool config_committed() const { return index().config_position() <= commit; }
   LogPoint commit_point() const { return {*index().TermAt(commit), commit}; }
+  Position durable_commit() const { return std::min(commit, log.durable()); }
+  // What other members are told, and what health is judged by.
+  Position durable_applied() const { return std::min(applied, log.durable()); }
   // An operator has accepted whatever a forced set lost.
   bool being_forced() const { return config().forced && !config_committed(); }
   // The set has been forced, and this log may hold what that lost. It must not lead or be read.

@@ -21,9 +21,10 @@ struct Limits {
   uint32_t stall_ticks = 40;      // A leader that is stuck this long yields to one that is not.
   uint32_t lag_ticks = 60;        // A member this far behind, or without a leader, is unhealthy.
   size_t append_bytes = 1 << 20;  // One Append; a larger entry travels alone.
-  size_t in_flight_bytes = 32 << 20;  // Sent to one follower and not yet durable there.
-  size_t apply_bytes = 32 << 20;      // Handed out and not yet applied.
-  size_t cache_bytes = 64 << 20;      // Durable entries kept in memory.
+  size_t in_flight_bytes = 32 << 20;       // Sent to one follower and not yet durable there.
+  size_t apply_bytes = 32 << 20;           // Handed out and not yet applied.
+  size_t unsynced_apply_bytes = 16 << 20;  // Handed out and not yet durable here.
+  size_t cache_bytes = 64 << 20;           // Durable entries kept in memory.
 };
 
 struct Options {

@@ -73,6 +73,7 @@ Driver::Driver(Options options, StateMachine& machine)
       applied_(recovery_.node.applied),
       replay_to_(recovery_.node.log.last().position),
       time_base_(recovery_.node.log.ConfigAt(applied_).time_base) {
+  machine.OnLogSynced(applied_, false);
   waits_.OnApplied(applied_);
   Publish();
 }
@@ -89,6 +90,7 @@ void Driver::Stop() {
   writable_term_ = 0;
   can_read_ = false;
   writer_.Stop();
+  resources_.machine.OnLogSynced(node_.Use([](auto& node) { return node.durable_commit(); }), true);
   apply_.Stop();
   threads_.Stop();
   loader_.Stop();
@@ -163,11 +165,14 @@ Driver::Standing Driver::Observe(raft::Node& node) {
       .readable = applied_ >= replay_to_ && node.readable(),
       .verified = node.verified(),
       .commit = node.commit(),
+      .durable_commit = node.durable_commit(),
       .in_flight = static_cast<int64_t>(led_term != 0 ? node.log().last().position - applied_ : 0)};
 }
 
 void Driver::Adopt(const Standing& now) {
   const Standing before = std::exchange(standing_, now);
+  if (now.durable_commit != before.durable_commit)
+    resources_.machine.OnLogSynced(now.durable_commit, false);
   if (now.verified && !before.verified) mark_.Publish(recovery_.node.nonce);
   const bool changed = effects_.status_changed || now.readable != before.readable ||
                        now.writable_term != before.writable_term;

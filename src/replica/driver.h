@@ -38,6 +38,7 @@ class Driver {
     bool readable = false;
     bool verified = false;
     Position commit = 0;
+    Position durable_commit = 0;
     int64_t in_flight = 0;  // Entries that this leader has logged and not applied.
   };
 

@@ -126,23 +126,29 @@ class ReachMembership {
 
 }  // namespace
 
-Goal StepDownGoal(MemberId target, bool force) {
-  return [target = std::move(target), force, term = Term{0},
+Goal StepDownGoal(MemberId target, StepDownMode mode) {
+  const bool force = mode == StepDownMode::kForced;
+  const bool persists = mode == StepDownMode::kBeforeStop;
+  return [target = std::move(target), force, persists, term = Term{0},
           deadline = Clock::now() + kStepDownPatience](raft::Node& node) mutable {
     const bool late = Clock::now() > deadline;
-    if (term == 0 || (node.term() == term && node.accepts_proposals() && !late)) {
-      node.TransferLeadership(target, force);
-      term = node.term();
-      if (node.accepts_proposals()) Fail(Code::kExceededTimeLimit, "this member already leads");
-      return false;
-    }
     const bool leads = node.role() == raft::Role::kLeader;
-    if (force && (!leads || node.term() != term)) return true;
+    const bool begun = term != 0 || persists;
+    if (begun && force && (!leads || node.term() != term)) return true;
     // The successor may need this member's vote, so stay until there is one.
-    if (!leads && !node.leader().empty()) return true;
-    if (!late && !(leads && node.term() != term)) return false;
-    Fail(Code::kExceededTimeLimit, "no member could take over, so {}",
-         leads ? "this one still leads" : "the set has no leader");
+    if (begun && !leads && !node.leader().empty()) return true;
+    if (late || (begun && !persists && node.accepts_proposals())) {
+      Fail(Code::kExceededTimeLimit, "no member could take over, so {}",
+           leads ? "this one still leads" : "the set has no leader");
+    }
+    if (begun && !node.accepts_proposals()) return false;
+    term = node.term();
+    try {
+      node.TransferLeadership(target, force);
+    } catch (const Error&) {
+      if (!persists) throw;  // Else the others may only be short of processor time.
+    }
+    return false;
   };
 }
 

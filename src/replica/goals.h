@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "base/error.h"
+#include "replica/options.h"
 #include "replica/shared_node.h"
 
 namespace underway::replica {
@@ -13,7 +14,7 @@ namespace underway::replica {
 // Does what it can now, under the node's lock. Returns true once it is reached, and throws to fail.
 using Goal = std::function<bool(raft::Node&)>;
 
-Goal StepDownGoal(MemberId target, bool force);
+Goal StepDownGoal(MemberId target, StepDownMode mode);
 // Ends once `members` have applied `position`, or fails at `deadline` or on losing the lead.
 Goal AppliedGoal(size_t members, Position position, Deadline deadline);
 Goal MembershipGoal(std::vector<MemberId> members);

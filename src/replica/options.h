@@ -11,6 +11,12 @@
 
 namespace underway::replica {
 
+enum class StepDownMode : uint8_t {
+  kIfReplaced,
+  kForced,      // It steps down even without a successor, and that is success.
+  kBeforeStop,  // It has no more writes to take, so it goes on trying for longer.
+};
+
 struct Options {
   std::filesystem::path directory;
   MemberId self;

@@ -90,7 +90,6 @@ Status Replica::status() const {
   for (MemberStatus& member : status.members) {
     if (member.id != status.self) continue;
     member.applied = status.applied;
-    member.durable = std::max(member.durable, status.applied);
   }
   return status;
 }
@@ -99,8 +98,8 @@ void Replica::OnStatusChange(std::function<void()> listener) {
   driver_->board_.Listen(std::move(listener));
 }
 
-void Replica::StepDown(std::optional<MemberId> target, Done done, bool force) {
-  driver_->goals_.Add(StepDownGoal(std::move(target).value_or(""), force), std::move(done));
+void Replica::StepDown(std::optional<MemberId> target, Done done, StepDownMode mode) {
+  driver_->goals_.Add(StepDownGoal(std::move(target).value_or(""), mode), std::move(done));
 }
 
 void Replica::ChangeMembership(std::vector<MemberId> members, Done done) {

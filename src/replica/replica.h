@@ -103,9 +103,9 @@ class Replica {
   void OnStatusChange(std::function<void()> listener);
 
   // Hands leadership to `target`, or to the member that is furthest on. Succeeds once another
-  // member leads, and fails within seconds if none does. With `force` it is enough that this member
-  // has stepped down, which it then does even without a successor.
-  void StepDown(std::optional<MemberId> target, Done done, bool force = false);
+  // member leads, and fails within seconds if none does.
+  void StepDown(std::optional<MemberId> target, Done done,
+                StepDownMode mode = StepDownMode::kIfReplaced);
   // On the leader: makes `members` the voters, one change at a time. New members first catch up as
   // learners. Succeeds once the last change has committed. Asking again continues the work.
   void ChangeMembership(std::vector<MemberId> members, Done done);

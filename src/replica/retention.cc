@@ -30,6 +30,7 @@ void Retention::Run() try {
     Sweep(status);
   }
 } catch (const std::exception& error) {
+  if (!resources_.threads.Sleep({})) return;  // A flush is refused if the log closed unsynced.
   resources_.options.halt(error);
 }
 

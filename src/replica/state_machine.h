@@ -19,6 +19,10 @@ class StateMachine {
   // Makes all that has been applied durable. Any thread.
   virtual void Sync() = 0;
 
+  // Entries may be applied before the log has synced them. The state must not become durable past
+  // `position` until a later call allows it. After the call with `last`, none will. Any thread.
+  virtual void OnLogSynced(Position position, bool last) = 0;
+
   // Applies consecutive entries, and returns once readers see them all. The apply thread.
   virtual void Apply(std::span<const Committed> entries) = 0;
 

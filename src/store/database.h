@@ -86,6 +86,7 @@ class Database {
   // Both only between steps. Neither waits for the disk, or flushes while a layer settles.
   void FlushIfIdle(Ticket wanted);
   void FlushIfFull();
+  bool IsFull() const { return unflushed_bytes_ >= flush_bytes_ && !layer_; }
 
   bool IsDurable(Ticket ticket) const;
   // False if no flush is under way and it is not durable.

@@ -60,6 +60,13 @@ struct Store::State {
   // The caller of each holds `gate`.
   void Run(const std::function<void(Step&)>& edit);
   bool Settle(std::unique_lock<Gate>& held, uint64_t max_bytes);  // It may let go meanwhile.
+  bool AwaitFlushAllowed() const {
+    for (Position limit = flush_limit;; limit = flush_limit) {
+      if (current->position() <= (limit & ~kLastLimit)) return true;
+      if ((limit & kLastLimit) != 0) return false;
+      flush_limit.wait(limit);
+    }
+  }
   void Publish(std::shared_ptr<const Snapshot> next) {
     const bool news = !current || current->database_ != next->database_ ||
                       (current->schema_ != next->schema_ &&
@@ -75,6 +82,8 @@ struct Store::State {
   const Tuning tuning;
 
   Gate gate;  // Held by a step, and by whatever must fall between two.
+  static constexpr Position kLastLimit = Position{1} << 63;
+  std::atomic<Position> flush_limit = ~kLastLimit;
   uint64_t generation = 0;
   std::atomic<int> checkpoints = 0;                   // Being taken.
   std::atomic<Database::Ticket> prefixes_ticket = 0;  // Of the last step that made a prefix.
@@ -124,6 +133,11 @@ runtime::Scheduler& Store::scheduler() const { return *state_->tuning.scheduler;
 Files& Store::files() { return database()->files(); }
 Position Store::DurablePosition() const { return database()->durable_position(); }
 bool Store::FreeGarbage() { return state_->reclaimer->FreeGarbage(); }
+
+void Store::LimitFlushes(Position position, bool last) {
+  state_->flush_limit = position | (last ? State::kLastLimit : 0);
+  state_->flush_limit.notify_all();
+}
 
 void Store::Run(const std::function<void(Step&)>& edit) {
   const runtime::Task::Suspension holds_up_apply;
@@ -178,7 +192,7 @@ void Store::State::Run(const std::function<void(Step&)>& edit) {
     }
     throw;
   }
-  database.FlushIfFull();
+  if (database.IsFull() && AwaitFlushAllowed()) database.FlushIfFull();
 }
 
 // Callers share flushes, one at a time: each sealed memtable brings RocksDB nearer to stalling.
@@ -192,6 +206,9 @@ void Store::Barrier() {
              !state_->Settle(gate, Settler::kSliceBytes)) {
         gate.unlock();  // Other steps go between.
         gate.lock();
+      }
+      if (flushed == database() && !flushed->IsDurable(ticket) && !state_->AwaitFlushAllowed()) {
+        Fail(Code::kInterruptedAtShutdown, "the log closed before it had synced what is applied");
       }
       flushed->FlushIfIdle(ticket);
       gate.unlock();

@@ -322,6 +322,7 @@ def test_a_follower_whose_log_is_behind_tells_drivers_that_it_is_stale(make_set)
         return (ahead - own).total_seconds()
 
     disks[behind].fail("full", "log")
+    write_padding(members, 17)  # More than it applies ahead of its log.
     wait_until(lambda: staleness() > 3, "it to look stale")
     disks[behind].heal()
     wait_until(lambda: staleness() < 2, "it to look current")

@@ -1,16 +1,19 @@
 """A member is advertised only while it makes progress, and says so truthfully."""
 
+import re
 import time
 import urllib.error
 import urllib.request
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 from harness import underway, wait_until
+from job_tools import BY_FIRM, Invoices
 from locked_set import key_flags
 from pymongo import WriteConcern
 from pymongo.errors import NotPrimaryError, OperationFailure
 from raw_wire import ask
-from replica_tools import FaultyDisk, await_note
+from replica_tools import FaultyDisk, await_note, status
 
 ANY_MEMBER = {"$readPreference": {"mode": "secondaryPreferred"}}
 
@@ -40,6 +43,39 @@ def test_a_follower_with_a_hung_disk_is_left_out_and_keeps_no_read_waiting(make_
         hung.client.shop.command("find", "invoices", readConcern=concern)
     disks[hung].heal()
     wait_until(lambda: healthy(members), "the follower to return")
+
+
+@pytest.mark.parametrize("fault, end", [("hang", "kill"), ("full", "stop")])
+def test_a_member_applies_ahead_of_its_log_and_never_flushes_ahead(make_set, fault, end):
+    members = make_set(3, start=False)
+    disks = {member: FaultyDisk(member) for member in members.members}
+    slow = members.start().followers()[0]
+    invoices = Invoices(members, count=100)
+    members.wait_until_caught_up()
+    disks[slow].fail(fault, "log")
+    invoices.write_batch()
+    wait_until(lambda: status(slow)["applied"] >= status(members.leader())["applied"], "apply")
+    invoices.collection.create_indexes([BY_FIRM])  # Its build asks every member for a flush.
+    getattr(slow, end)()
+    disks[slow].heal()
+    members.start()
+    invoices.check(BY_FIRM)
+    assert "starts afresh" not in slow.log()
+
+
+def test_a_leader_that_stops_waits_for_followers_that_are_slow_to_answer(make_set):
+    members = make_set(3)
+    leader, followers = members.leader(), members.followers()
+    for follower in followers:
+        follower.pause()
+    time.sleep(0.8)  # An election timeout, as on starved cores.
+    with ThreadPoolExecutor(1) as pool:
+        stopped = pool.submit(leader.stop)
+        time.sleep(0.5)
+        for follower in followers:
+            follower.resume()
+        stopped.result()
+    assert re.findall(r"leader (127\S+?)\"", leader.log())[-1] != leader.address
 
 
 def test_a_member_without_a_leader_withdraws_and_once_restarted_answers_nothing(make_set):

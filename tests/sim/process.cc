@@ -199,6 +199,9 @@ void Process::Apply() {
 }
 
 void Process::Barrier() {
+  if (store_.position > node_.durable_commit()) return;
+  Require(member_.disk.TermAt(store_.position) == node_.log().TermAt(store_.position),
+          "P1: {} flushes entry {}, which is not in its durable log", id(), store_.position);
   world_.oracle.CheckStore(id(), store_);
   member_.disk.store = store_;
   Trim();

@@ -31,7 +31,7 @@ class Process {
   void Step(const MemberId& from, raft::Message message);
   // Takes the node's effects, now or after more events have joined the batch.
   void Wake();
-  // Makes the store durable.
+  // Makes the store durable, unless it is ahead of the log.
   void Barrier();
   void SpillUnsyncedWrites();
 

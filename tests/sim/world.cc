@@ -32,6 +32,7 @@ Settings Settings::Draw(Random& random, size_t voters) {
     s.limits.append_bytes = random.OneOf({1, 200, 1000});
     s.limits.in_flight_bytes = random.OneOf({200, 2000});
     s.limits.apply_bytes = random.OneOf({100, 4000});
+    s.limits.unsynced_apply_bytes = random.OneOf({0, 300, 4000});
     s.limits.cache_bytes = random.OneOf({0, 500, 5000});
   }
   s.backup_position = random.Percent(10) ? 1000 : 0;

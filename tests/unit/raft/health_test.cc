@@ -214,6 +214,22 @@ TEST(Health, TheLeaderHearsAtOnceWhenAnAwaitedEntryIsApplied) {
   EXPECT_EQ(set.node('a').CountApplied(position), 3);
 }
 
+TEST(Health, AMemberAppliesAheadOfItsOwnSyncByABoundedAmount) {
+  Cluster set({.unsynced_apply_bytes = 2000});
+  set.Found("abc");
+  set.Tick(kLimits.heartbeat_ticks);
+  set['c'].disk_stalled = true;
+  const Position first = set.Write('a', std::string(1000, 'x'));
+  for (int more = 0; more < 4; ++more) set.Write('a', std::string(1000, 'x'));
+  EXPECT_EQ(set.Data('c').size(), 2000);
+  EXPECT_LT(set.node('c').durable_commit(), first);
+  set.Tick(kLimits.heartbeat_ticks);
+  EXPECT_EQ(set.node('a').CountApplied(first), 2);
+  set['c'].disk_stalled = false;
+  set.Settle();
+  EXPECT_EQ(set.Data('c').size(), 5000);
+}
+
 TEST(SetVersion, RisesOnlyOnceEveryMemberReadsItAndThenStays) {
   Cluster set;
   set['c'].set_version = 1;

@@ -17,7 +17,8 @@ TEST(Replication, TheLeaderReplicatesDuringItsOwnSyncAndPushesTheCommit) {
   const Position position = set.Write('a', "x");
   EXPECT_EQ(set.node('a').commit(), position);
   EXPECT_EQ(set.Data('b'), "x");  // With no tick, and so no heartbeat.
-  EXPECT_EQ(set.Data('a'), "");   // Its store must not pass its log.
+  EXPECT_EQ(set.Data('a'), "x");
+  EXPECT_LT(set.node('a').durable_commit(), position);  // Its store must not flush past its log.
 }
 
 TEST(Replication, AnUnsyncedCopyDoesNotCount) {

@@ -40,6 +40,7 @@ void ListMachine::Load() {
 
 Position ListMachine::Save(const fs::path& file) {
   const std::lock_guard lock(mutex_);
+  Eventually([&] { return entries_.size() <= log_synced_; });
   std::string bytes;
   for (const std::string& entry : entries_) PutBytes(bytes, entry);
   log::Disk::Real().Replace(file, bytes);

@@ -25,6 +25,9 @@ class ListMachine final : public StateMachine {
   Position AppliedPosition() override;
   Position DurablePosition() override { return durable_; }
   void Sync() override { durable_ = Save(file_); }
+  void OnLogSynced(Position position, bool last) override {
+    log_synced_ = last ? UINT64_MAX : position;
+  }
   void Apply(std::span<const Committed> entries) override;
   Position Checkpoint(const std::filesystem::path& directory) override;
   void Install(const std::filesystem::path& directory) override;
@@ -43,6 +46,7 @@ class ListMachine final : public StateMachine {
   std::mutex mutex_;
   std::vector<std::string> entries_;
   std::atomic<Position> durable_ = 0;
+  std::atomic<Position> log_synced_ = UINT64_MAX;
 };
 
 // Accepts loopback connections on a free port. Its address is not the one that they come from, so
