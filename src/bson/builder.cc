@@ -5,14 +5,13 @@
 namespace underway::bson {
 
 Builder& Builder::Add(std::string_view name, std::string_view text) {
-  PutFixed(Field(Type::kString, name), static_cast<uint32_t>(text.size() + 1));
+  Field(Type::kString, name, static_cast<uint32_t>(text.size() + 1));
   out_.append(text).push_back('\0');
   return *this;
 }
 
 Builder& Builder::Add(std::string_view name, Binary binary) {
-  PutFixed(Field(Type::kBinary, name), static_cast<uint32_t>(binary.bytes.size()));
-  PutFixed(out_, binary.subtype);
+  Field(Type::kBinary, name, static_cast<uint32_t>(binary.bytes.size()), binary.subtype);
   out_.append(binary.bytes);
   return *this;
 }
@@ -23,8 +22,8 @@ Builder& Builder::AddAll(View fields) {
 }
 
 Builder& Builder::OpenAs(Type type, std::string_view name) {
-  Field(type, name);
-  Begin();
+  Field(type, name, uint32_t{0});
+  levels_.push_back({out_.size() - sizeof(uint32_t), 0});
   return *this;
 }
 

@@ -81,14 +81,26 @@ class Builder {
     uint32_t next_index;
   };
 
-  std::string& Field(Type type, std::string_view name) {
-    out_.push_back(static_cast<char>(type));
-    out_.append(name).push_back('\0');
-    return out_;
+  // Appends the type, the name and a value of fixed size. Usually that is a single append, and the
+  // compiler lays out the bytes of a constant name.
+  template <class... T>
+  std::string& Field(Type type, std::string_view name, T... value) {
+    constexpr size_t kUsualNameBytes = 22;
+    char bytes[1 + kUsualNameBytes + 1 + (sizeof value + ... + 0)];
+    char* end = bytes;
+    if (name.size() <= kUsualNameBytes) {
+      *end++ = static_cast<char>(type);
+      end += name.copy(end, name.size());
+    } else {
+      out_.append(1, static_cast<char>(type)).append(name);
+    }
+    *end++ = '\0';
+    ((StoreAt(end, value), end += sizeof value), ...);
+    return out_.append(bytes, end - bytes);
   }
   template <class T>
   Builder& Scalar(Type type, std::string_view name, T value) {
-    PutFixed(Field(type, name), value);
+    Field(type, name, value);
     return *this;
   }
   Builder& OpenAs(Type type, std::string_view name);

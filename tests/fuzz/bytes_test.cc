@@ -1,4 +1,5 @@
 // Wire messages, log frames, effects and consensus messages: damaged bytes.
+#include <bson/bson.h>
 #include <gtest/gtest.h>
 
 #include "bson/compare.h"
@@ -12,6 +13,7 @@
 #include "raft/config.h"
 #include "raft/message.h"
 #include "support/applied_store.h"
+#include "support/random_bson.h"
 #include "support/random_log.h"
 #include "support/wire_sequence.h"
 #include "wire/message.h"
@@ -81,6 +83,47 @@ TEST(Fuzz, WireMessages) {
     for (const wire::Sequence& sequence : message.sequences) {
       for (const bson::View document : sequence.documents) ReadAll(document);
     }
+  });
+}
+
+// By its checked iterator, which ends early and silently at a zero in place of a type.
+bool LibbsonAccepts(std::string_view bytes) {
+  bson_iter_t iter;
+  if (bytes.size() < 5 || Load<uint32_t>(bytes.data()) != bytes.size() || bytes.back() != 0 ||
+      !bson_iter_init_from_data(&iter, reinterpret_cast<const uint8_t*>(bytes.data()),
+                                bytes.size())) {
+    return false;
+  }
+  size_t end = sizeof(uint32_t);
+  while (bson_iter_next(&iter)) {
+    const size_t begin = end + 2 + bson_iter_key_len(&iter);
+    end = iter.next_off;
+    std::string_view value = bytes.substr(begin, end - begin);
+    if (BSON_ITER_HOLDS_CODEWSCOPE(&iter)) {
+      const size_t scope = 8 + size_t{Load<uint32_t>(value.data() + 4)};
+      if (scope < 9 || scope > value.size() || value[scope - 1] != 0) return false;
+      value.remove_prefix(scope);
+    } else if (!BSON_ITER_HOLDS_DOCUMENT(&iter) && !BSON_ITER_HOLDS_ARRAY(&iter)) {
+      continue;
+    }
+    if (!LibbsonAccepts(value)) return false;
+  }
+  return end == bytes.size() - 1;
+}
+
+TEST(Fuzz, ValidationAgreesWithLibbson) {
+  fuzz::Run([](Random& random) {
+    const bson::Document document = test::RandomBson(random.Below(SIZE_MAX)).Document();
+    std::string bytes = MutateBytes(std::string(document.bytes()), random);
+    if (bytes.size() >= sizeof(uint32_t)) StoreAt<uint32_t>(bytes.data(), bytes.size());
+    const Exact exact(bytes);
+    try {
+      bson::Validate(exact.view());
+    } catch (const Error&) {
+      EXPECT_FALSE(LibbsonAccepts(exact.view())) << Hex(bytes);
+      throw;
+    }
+    EXPECT_TRUE(LibbsonAccepts(exact.view())) << Hex(bytes);
   });
 }
 
