@@ -122,6 +122,7 @@ class Database::GarbageFilter : public rocksdb::CompactionFilter {
 class Database::CacheUpdater : public rocksdb::WriteBatch::Handler {
  public:
   explicit CacheUpdater(Database& database) : database_(database) {}
+  void Finish() { database_.values_.Write(cached_, database_.epoch_ + 1); }
 
   rocksdb::Status PutCF(uint32_t family, const rocksdb::Slice& key,
                         const rocksdb::Slice& value) override {
@@ -132,13 +133,17 @@ class Database::CacheUpdater : public rocksdb::WriteBatch::Handler {
   }
 
  private:
-  rocksdb::Status Update(uint32_t family, const rocksdb::Slice& key,
+  rocksdb::Status Update(uint32_t family_id, const rocksdb::Slice& slice,
                          std::optional<std::string_view> value) {
-    database_.NoteWrite(static_cast<Family>(family), key.ToStringView(), value);
+    const auto family = static_cast<Family>(family_id);
+    const std::string_view key = slice.ToStringView();
+    if (CachesValues(family)) cached_.push_back({key, value});
+    if (database_.layer_) database_.layer_->Retire(family, key, database_.epoch_ + 1);
     return rocksdb::Status::OK();
   }
 
   Database& database_;
+  std::vector<ValueCache::Change> cached_;
 };
 
 Database::Database(const Tuning& tuning, std::filesystem::path directory, bool create)
@@ -251,6 +256,7 @@ void Database::NoteWrite(Family family, std::string_view key,
 void Database::Write(rocksdb::WriteBatch& batch) {
   CacheUpdater updater(*this);
   CHECK(batch.Iterate(&updater).ok());
+  updater.Finish();
   WriteToMemtables(batch);
 }
 

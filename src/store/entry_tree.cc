@@ -90,8 +90,8 @@ struct EntryTree::Node {
       first += head < sought;
       last += head <= sought;
     }
-    while (first < last) {
-      const int middle = (first + last) / 2;
+    // Ties are mostly versions of one key, and both readers and writers want the newest.
+    for (int middle = first; first < last; middle = (first + last) / 2) {
       search.IsPast(entries[middle]) ? first = middle + 1 : last = middle;
     }
     return first;

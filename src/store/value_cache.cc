@@ -14,6 +14,8 @@ namespace {
 
 constexpr size_t kWays = 5;
 constexpr size_t kBucketBytes = 6144;  // Of its items together.
+constexpr size_t kOverlappedWrites = 16;
+constexpr size_t kPrefetchedBytes = 1024;  // Of an item, before its size is known.
 
 }  // namespace
 
@@ -56,6 +58,15 @@ struct alignas(64) ValueCache::Bucket {
     size_t way = 0;
     while (way < kWays && !(tags[way] == tag && items[way] && items[way]->key() == key)) ++way;
     return way;
+  }
+
+  // The first `bytes` of each item that may be the one sought.
+  void Prefetch(uint8_t tag, size_t bytes) const {
+    for (size_t way = 0; way < kWays; ++way) {
+      if (tags[way] != tag || !items[way]) continue;
+      const char* item = reinterpret_cast<const char*>(items[way].get());
+      for (size_t at = 0; at < bytes; at += alignof(Bucket)) __builtin_prefetch(item + at);
+    }
   }
 
   void Remove(size_t way) {
@@ -107,6 +118,7 @@ bool ValueCache::Get(std::string_view key, Epoch snapshot, std::string& value) {
   Bucket& bucket = BucketOf(hash);
   const std::unique_lock lock(bucket, std::try_to_lock);
   if (!lock) return false;
+  bucket.Prefetch(hash, std::min(bucket.Bytes(), kPrefetchedBytes));
   const size_t way = bucket.Find(hash, key);
   if (way == kWays || bucket.items[way]->since > snapshot) return false;
   bucket.read |= 1 << way;
@@ -125,16 +137,31 @@ void ValueCache::Offer(std::string_view key, Epoch snapshot, std::string_view va
   bucket.Add(hash, std::move(item), read);
 }
 
-void ValueCache::Write(std::string_view key, Epoch step, std::optional<std::string_view> value) {
-  const uint64_t hash = Checksum(key);
-  Bucket& bucket = BucketOf(hash);
-  __builtin_prefetch(&bucket, 1);
-  Item::Owner item = value ? Item::Make(key, *value, step) : nullptr;
-  const std::lock_guard lock(bucket);
-  bucket.last_write = step;
-  const size_t way = bucket.Find(hash, key);
-  if (way != kWays) bucket.Remove(way);
-  if (item) bucket.Add(hash, std::move(item), way != kWays);
+void ValueCache::Write(std::span<const Change> changes, Epoch step) {
+  std::array<uint64_t, kOverlappedWrites> hashes;
+  while (!changes.empty()) {
+    const size_t count = std::min(changes.size(), hashes.size());
+    for (size_t i = 0; i < count; ++i) {
+      hashes[i] = Checksum(changes[i].key);
+      __builtin_prefetch(&BucketOf(hashes[i]), 1);
+    }
+    for (size_t i = 0; i < count; ++i) {
+      Bucket& bucket = BucketOf(hashes[i]);
+      if (const std::unique_lock lock(bucket, std::try_to_lock); lock)
+        bucket.Prefetch(hashes[i], 1);
+    }
+    for (size_t i = 0; i < count; ++i) {
+      const auto& [key, value] = changes[i];
+      Item::Owner item = value ? Item::Make(key, *value, step) : nullptr;
+      Bucket& bucket = BucketOf(hashes[i]);
+      const std::lock_guard lock(bucket);
+      bucket.last_write = step;
+      const size_t way = bucket.Find(hashes[i], key);
+      if (way != kWays) bucket.Remove(way);
+      if (item) bucket.Add(hashes[i], std::move(item), way != kWays);
+    }
+    changes = changes.subspan(count);
+  }
 }
 
 std::vector<ValueCache::Handed> ValueCache::Hand(size_t number, std::string_view prefix,

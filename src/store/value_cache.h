@@ -6,9 +6,11 @@
 // its snapshot. Thread-safe; readers never wait.
 #pragma once
 
+#include <array>
 #include <atomic>
 #include <cstdint>
 #include <optional>
+#include <span>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -21,13 +23,21 @@ class ValueCache {
  public:
   static constexpr size_t kMaxItemBytes = 4096;  // Key and value.
 
+  struct Change {
+    std::string_view key;
+    std::optional<std::string_view> value;  // None deletes.
+  };
+
   explicit ValueCache(uint64_t capacity_bytes);
   ~ValueCache();
 
   bool Get(std::string_view key, Epoch snapshot, std::string& value);
   void Offer(std::string_view key, Epoch snapshot, std::string_view value, bool read = false);
-  // No value deletes.
-  void Write(std::string_view key, Epoch step, std::optional<std::string_view> value);
+  // Several at a time, so that their misses of the processor's cache overlap.
+  void Write(std::span<const Change> changes, Epoch step);
+  void Write(std::string_view key, Epoch step, std::optional<std::string_view> value) {
+    Write(std::array{Change{key, value}}, step);
+  }
 
   // For a caller that will offer them under other keys: one bucket's values whose keys begin with
   // `prefix`. It takes all of them out, or copies those read lately, which then count as unread.
