@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <limits>
+#include <map>
 
 namespace underway::replica {
 namespace {
@@ -64,7 +65,14 @@ void Waits::OnApplied(Position position) {
     met.assign(make_move_iterator(waits_.begin()), make_move_iterator(end));
     waits_.erase(waits_.begin(), end);
   }
-  for (const Wait& wait : met) wait.done(std::nullopt);
+  std::map<runtime::EventLoop*, std::vector<Done>> by_loop;
+  for (Wait& wait : met) by_loop[wait.loop].push_back(std::move(wait.done));
+  for (auto& [loop, callbacks] : by_loop) {
+    auto run = [callbacks = std::move(callbacks)] {
+      for (const Done& done : callbacks) done(std::nullopt);
+    };
+    loop != nullptr ? loop->Post(std::move(run)) : run();
+  }
 }
 
 template <class Predicate>

@@ -3,7 +3,8 @@
 // Invariant: a wait tied to a term succeeds only if its position was committed while this member
 // led that term. Another leader may put a different entry at any later position.
 //
-// Thread-safe. Callbacks run with no lock held.
+// Thread-safe. Callbacks run with no lock held. Those of an event loop that succeed run on that
+// loop, all in one task, so that the apply thread touches nothing of theirs.
 #pragma once
 
 #include <atomic>
@@ -13,6 +14,7 @@
 #include "base/error.h"
 #include "base/spinning.h"
 #include "base/types.h"
+#include "runtime/event_loop.h"
 
 namespace underway::replica {
 
@@ -41,6 +43,7 @@ class Waits {
     Term term;  // 0 if any entry will do.
     Deadline deadline;
     Done done;
+    runtime::EventLoop* loop = runtime::EventLoop::Current();
   };
 
   using Mutex = Spinning<std::mutex>;

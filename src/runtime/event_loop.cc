@@ -74,6 +74,17 @@ void EventLoop::Wake() {
   if (!woken_.exchange(true) && asleep_) eventfd_write(wake_fd_, 1);
 }
 
+void EventLoop::WakeSoon() {
+  if (current_loop == nullptr) return Wake();
+  std::vector<EventLoop*>& to_wake = current_loop->to_wake_;
+  if (std::ranges::find(to_wake, this) == to_wake.end()) to_wake.push_back(this);
+}
+
+void EventLoop::WakeOthers() {
+  for (EventLoop* other : to_wake_) other->Wake();
+  to_wake_.clear();
+}
+
 void EventLoop::Post(Task task) {
   if (current_loop == this) return queued_.push_back(std::move(task));
   if (stopping_) return;
@@ -127,10 +138,12 @@ void EventLoop::RunPosted() {
     std::ranges::move(posted_, std::back_inserter(queued_));
     posted_.clear();
   }
+  WakeOthers();
   for (int round = 0; round < kTaskRounds && !queued_.empty(); ++round) {
     running_.swap(queued_);
     for (const Task& task : running_) task();
     running_.clear();
+    WakeOthers();
   }
 }
 

@@ -1,7 +1,7 @@
 // Waits for sockets, alarms and work posted by other threads.
 //
 // Invariant: watchers, alarms and posted tasks all run on the loop's thread, one at a time. Only
-// Post, Wake and Stop may be called from another.
+// Post, Wake, WakeSoon and Stop may be called from another.
 //
 // Tasks posted while the loop is busy share one wake-up, or need none.
 #pragma once
@@ -54,6 +54,9 @@ class EventLoop {
   void Turn(Deadline until);
   // Ends the sleep of this turn or the next. Costs no system call unless the loop is asleep.
   void Wake();
+  // The same, but another loop's thread first ends its present round of work, so that one wake-up
+  // serves all of it and comes with no lock held. This loop must outlive that round.
+  void WakeSoon();
 
   void Post(Task task);
   // Such tasks run one to a turn, so however many wait, they delay others little.
@@ -70,6 +73,7 @@ class EventLoop {
   void Poll(Deadline until);
   void RingAlarms();
   void RunPosted();
+  void WakeOthers();
 
   const Timing timing_;
   const int epoll_fd_;
@@ -79,6 +83,7 @@ class EventLoop {
   std::vector<Task> queued_;  // Posted by the loop's own thread, which needs no lock for that.
   std::vector<Task> running_;
   std::deque<Task> bulk_;  // One for each connection at most.
+  std::vector<EventLoop*> to_wake_;
   std::thread thread_;
 
   alignas(64) std::atomic<bool> asleep_ = false;

@@ -1,12 +1,7 @@
 #include "replica/peer/transport.h"
 
 #include <linux/sockios.h>
-#include <sys/epoll.h>
-#include <sys/eventfd.h>
 #include <sys/ioctl.h>
-#include <unistd.h>
-
-#include <array>
 
 #include "base/check.h"
 #include "base/coding.h"
@@ -39,22 +34,11 @@ bool MerelyDown(const std::exception& error) {
 }  // namespace
 
 Transport::Transport(const Handshake& handshake, TaskThreads& threads, Listener listener)
-    : handshake_(handshake),
-      threads_(threads),
-      listener_(std::move(listener)),
-      epoll_(epoll_create1(EPOLL_CLOEXEC)),
-      event_(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK)) {
-  epoll_event event{.events = EPOLLIN | EPOLLET, .data = {.ptr = nullptr}};
-  if (epoll_ctl(epoll_, EPOLL_CTL_ADD, event_, &event) != 0) FailErrno("create an event queue");
-}
-
-Transport::~Transport() {
-  close(event_);
-  close(epoll_);
-}
+    : handshake_(handshake), threads_(threads), listener_(std::move(listener)) {}
 
 Transport::Link& Transport::LinkFor(const MemberId& peer, Lane lane, bool outbound) {
   auto& [key, link] = *(outbound ? outbound_ : inbound_).try_emplace({peer, lane}).first;
+  link.transport = this;
   link.key = &key;
   link.outbound = outbound;
   return link;
@@ -123,12 +107,7 @@ std::string Transport::Problem(const MemberId& peer) const {
 }
 
 void Transport::Arrive(Arrival arrival) {
-  {
-    const std::lock_guard lock(mutex_);
-    arrivals_.push_back(std::move(arrival));
-    has_arrivals_ = true;
-  }
-  Wake();
+  loop_.Post([this, arrival = std::move(arrival)]() mutable { Connect(std::move(arrival)); });
 }
 
 void Transport::Connect(Arrival arrival) {
@@ -147,18 +126,17 @@ void Transport::Connect(Arrival arrival) {
   if (!channel.socket) return;
   link.socket = std::move(channel.socket);
   link.packs = !tls::HasOneAddress(link.socket->fd());
-  epoll_event event{.events = link.outbound ? EPOLLOUT | EPOLLRDHUP | EPOLLET : EPOLLIN,
-                    .data = {.ptr = &link}};
-  if (epoll_ctl(epoll_, EPOLL_CTL_ADD, link.socket->fd(), &event) != 0) Close(link);
+  try {
+    loop_.Watch(link.socket->fd(), link, link.outbound ? EPOLLOUT | EPOLLRDHUP | EPOLLET : EPOLLIN);
+  } catch (const Error&) {
+    Close(link);
+  }
 }
 
 void Transport::Close(Link& link) {
-  if (link.socket) epoll_ctl(epoll_, EPOLL_CTL_DEL, link.socket->fd(), nullptr);
+  if (link.socket) loop_.Forget(link.socket->fd());
   std::string().swap(link.buffer);
-  link = {.key = link.key,
-          .outbound = link.outbound,
-          .lost = true,
-          .next_dial = Clock::now() + kRedialInterval};
+  static_cast<LinkState&>(link) = {.lost = true, .next_dial = Clock::now() + kRedialInterval};
 }
 
 void Transport::Flush() {
@@ -258,36 +236,14 @@ void Transport::Hand(const MemberId& peer, std::string_view message) {
   listener_.received(peer, raft::Payload(std::move(bytes)));
 }
 
-void Transport::Wake() {
-  if (!woken_.exchange(true) && asleep_) eventfd_write(event_, 1);
-}
-
-void Transport::Poll(Deadline deadline) {
-  std::array<epoll_event, 32> events{};
-  const auto left = std::chrono::ceil<std::chrono::milliseconds>(deadline - Clock::now());
-  asleep_ = true;
-  const int wait_ms = woken_ ? 0 : std::max<int>(left.count(), 0);
-  const int count = epoll_wait(epoll_, events.data(), events.size(), wait_ms);
-  asleep_ = false;
-  for (const epoll_event& event : std::span(events).first(std::max(count, 0))) {
-    auto* link = static_cast<Link*>(event.data.ptr);
-    if (link == nullptr) continue;
-    if (!link->outbound) {
-      Read(*link);
-    } else if ((event.events & (EPOLLRDHUP | EPOLLHUP | EPOLLERR)) != 0) {
-      Close(*link);
-    } else {
-      link->blocked = false;
-    }
+void Transport::Link::OnEvents(uint32_t epoll_events) {
+  if (!outbound) {
+    transport->Read(*this);
+  } else if ((epoll_events & (EPOLLRDHUP | EPOLLHUP | EPOLLERR)) != 0) {
+    transport->Close(*this);
+  } else {
+    blocked = false;
   }
-  // The caller now looks at everything that a Wake before this point announced.
-  woken_ = false;
-  if (!has_arrivals_) return;
-  std::unique_lock lock(mutex_);
-  has_arrivals_ = false;
-  std::vector<Arrival> arrivals = std::exchange(arrivals_, {});
-  lock.unlock();
-  for (Arrival& arrival : arrivals) Connect(std::move(arrival));
 }
 
 }  // namespace underway::replica

@@ -7,7 +7,6 @@
 // Wake, Adopt and Problem are for any thread. The rest belong to the consensus thread.
 #pragma once
 
-#include <atomic>
 #include <deque>
 #include <functional>
 #include <map>
@@ -18,6 +17,7 @@
 #include "raft/entry.h"
 #include "replica/peer/handshake.h"
 #include "replica/peer/packer.h"
+#include "runtime/event_loop.h"
 
 namespace underway::replica {
 
@@ -33,7 +33,6 @@ class Transport {
   };
 
   Transport(const Handshake& handshake, TaskThreads& threads, Listener listener);
-  ~Transport();
 
   // Queues the message, of about `bytes`, that `encode` appends to its argument. Behind a backlog,
   // `encode` is kept until the message's turn comes.
@@ -49,9 +48,9 @@ class Transport {
   // Gives each connection one turn.
   void Flush();
   // Sleeps until something arrives, Wake is called or `deadline` passes, and delivers what came.
-  void Poll(Deadline deadline);
-  // Makes the next return from Poll come at once. Costs no system call while Poll is not asleep.
-  void Wake();
+  void Poll(Deadline deadline) { loop_.Turn(deadline); }
+  // Makes the next return from Poll come at once, as EventLoop::WakeSoon does.
+  void Wake() { loop_.WakeSoon(); }
 
   // Those whose machines have taken many more bytes of entries since they were last listed.
   std::vector<MemberId> PeersReceivingEntries();
@@ -72,9 +71,8 @@ class Transport {
     size_t bytes = 0;
   };
 
-  struct Link {
-    const Key* key = nullptr;
-    bool outbound = false;
+  // What closing a link resets.
+  struct LinkState {
     std::shared_ptr<tls::Socket> socket;
     std::string buffer;
     size_t offset = 0;  // Outbound: the bytes sent. Inbound: the bytes filled.
@@ -86,6 +84,13 @@ class Transport {
     bool dialling = false;
     bool lost = false;
     Deadline next_dial;
+  };
+  struct Link : LinkState, runtime::EventLoop::Watcher {
+    void OnEvents(uint32_t epoll_events) override;
+
+    Transport* transport = nullptr;
+    const Key* key = nullptr;
+    bool outbound = false;
   };
 
   struct Arrival {
@@ -109,17 +114,12 @@ class Transport {
   const Handshake& handshake_;
   TaskThreads& threads_;
   const Listener listener_;
-  const int epoll_;
-  const int event_;
-  std::atomic<bool> asleep_ = false;
-  std::atomic<bool> woken_ = false;
+  runtime::EventLoop loop_;
   std::map<Key, Link> inbound_;
   std::map<Key, Link> outbound_;
   Packer packer_;
 
   mutable std::mutex mutex_;
-  std::vector<Arrival> arrivals_;
-  std::atomic<bool> has_arrivals_ = false;
   std::map<MemberId, std::string> problems_;
   Deadline next_refusal_logged_;
 };
