@@ -56,7 +56,7 @@ Call::Call(Client& client, const wire::Header& header)
       loop_(client.connection().loop()),
       header_(header),
       reply_id_(client.NextReplyId()) {
-  StartReply(std::move(client.connection().reply()));
+  StartReply(wire::Connection::TakeBuffer());
   op_.SetInline(true);
 }
 
@@ -229,7 +229,7 @@ std::optional<Error> Call::Attempt(const Step& step) {
 uint64_t Call::Park() {
   CHECK(!waiting_ && loop_.OnThisThread());
   waiting_ = true;
-  if (wait_ == 0) client_.List(shared_from_this());
+  if (wait_ == 0) listing_ = client_.List(shared_from_this());
   if (op_.deadline() != kNoDeadline) SetAlarm(op_.deadline(), nullptr);
   return wait_;
 }
@@ -299,6 +299,7 @@ void Call::Finish(std::optional<Error> error) {
   }
   snapshot_.reset();
   if (request_.command != nullptr) Measure();
+  if (listing_) client_.Unlist(*listing_);
   client_.Finish(*this, std::move(message), streaming_);
 }
 

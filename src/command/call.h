@@ -10,6 +10,7 @@
 
 #include <atomic>
 #include <functional>
+#include <list>
 #include <memory>
 #include <optional>
 #include <string_view>
@@ -33,8 +34,12 @@ class Snapshot;
 
 namespace underway::command {
 
+class Call;
 class Client;
 class Service;
+
+// A connection's calls that have had to wait, each with its number in `currentOp`.
+using ListedCalls = std::list<std::pair<int32_t, std::shared_ptr<Call>>>;
 
 class Call : public std::enable_shared_from_this<Call> {
  public:
@@ -130,6 +135,7 @@ class Call : public std::enable_shared_from_this<Call> {
   bson::Builder reply_;
 
   uint64_t wait_ = 0;  // Counts the waits that have ended, so that a late result is recognized.
+  std::optional<ListedCalls::iterator> listing_;
   bool waiting_ = false;
   bool pooled_ = false;
   bool streaming_ = false;

@@ -11,8 +11,12 @@ namespace {
 // Enough for a handshake and a login, so that a stranger cannot claim the shared buffers.
 constexpr size_t kMaxBytesBeforeLogin = 16 << 10;
 
+// Each thread takes a block of them, so that threads share no counter.
 int32_t NextOperationId() {
-  static std::atomic<uint32_t> last = 0;
+  constexpr uint32_t kBlock = 1024;
+  static std::atomic<uint32_t> taken = 0;
+  thread_local uint32_t last = 0;
+  if (last % kBlock == 0) last = taken.fetch_add(kBlock);
   return static_cast<int32_t>(++last & std::numeric_limits<int32_t>::max());
 }
 
@@ -67,14 +71,10 @@ void Client::OnOverlapping(const wire::Header& header, std::string_view message)
 }
 
 void Client::OnHangUp() {
-  for (const auto& [address, listed] : listed_) LeaveUnattended(*listed.call);
+  for (const auto& [operation_id, call] : listed_) LeaveUnattended(*call);
 }
 
 void Client::Finish(const Call& call, std::string message, bool streaming) {
-  if (const auto found = listed_.find(&call); found != listed_.end()) {
-    const std::lock_guard lock(mutex_);
-    listed_.erase(found);
-  }
   streaming_ = streaming;
   if (!streaming) streamed_counter.reset();
   connection_.reply() = std::move(message);
@@ -107,16 +107,20 @@ void Client::SetUser(auth::User user) {
   user_ = std::make_shared<const auth::User>(std::move(user));
 }
 
-void Client::List(std::shared_ptr<Call> call) {
+ListedCalls::iterator Client::List(std::shared_ptr<Call> call) {
   if (connection_.hung_up()) LeaveUnattended(*call);
-  const Call* address = call.get();
   const std::lock_guard lock(mutex_);
-  listed_[address] = {std::move(call), NextOperationId()};
+  return listed_.emplace(listed_.end(), NextOperationId(), std::move(call));
+}
+
+void Client::Unlist(ListedCalls::iterator listing) {
+  const std::lock_guard lock(mutex_);
+  listed_.erase(listing);
 }
 
 void Client::Inspect(const Visitor& visit) const {
   const std::lock_guard lock(mutex_);
-  for (const auto& [address, listed] : listed_) visit(listed.operation_id, *listed.call);
+  for (const auto& [operation_id, call] : listed_) visit(operation_id, *call);
 }
 
 }  // namespace underway::command

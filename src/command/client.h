@@ -1,8 +1,6 @@
 // What a member remembers about one connection. Used on the connection's thread, except Inspect.
 #pragma once
 
-#include <absl/container/flat_hash_map.h>
-
 #include <functional>
 #include <memory>
 #include <mutex>
@@ -50,8 +48,9 @@ class Client : public wire::Handler {
   void LogIn(auth::User user, bool confirmed);
   void LogOut() { user_.reset(); }
 
-  // Makes a call visible to Inspect until it finishes.
-  void List(std::shared_ptr<Call> call);
+  // Makes a call visible to Inspect until Unlist.
+  ListedCalls::iterator List(std::shared_ptr<Call> call);
+  void Unlist(ListedCalls::iterator listing);
   // From any thread. The call cannot finish while `visit` runs.
   using Visitor = std::function<void(int32_t operation_id, Call& call)>;
   void Inspect(const Visitor& visit) const;
@@ -75,12 +74,8 @@ class Client : public wire::Handler {
   bson::Document user_record_;
   bool confirmed_ = false;
 
-  struct Listed {
-    std::shared_ptr<Call> call;
-    int32_t operation_id;
-  };
   mutable std::mutex mutex_;  // Held to change `listed_`, or to read it from another thread.
-  absl::flat_hash_map<const Call*, Listed> listed_;
+  ListedCalls listed_;
 };
 
 }  // namespace underway::command

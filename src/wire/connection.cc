@@ -39,6 +39,21 @@ void Add(std::atomic<uint64_t>& only_this_thread_writes, uint64_t amount) {
 
 int64_t Excess(size_t bytes) { return bytes > kOwnBufferBytes ? static_cast<int64_t>(bytes) : 0; }
 
+// The buffer that a thread has sent last is still in its processor's cache, unlike the
+// connection's.
+thread_local std::vector<std::string> spare_buffers;
+
+// Leaves `buffer` empty.
+void Recycle(std::string& buffer) {
+  constexpr size_t kMaxSpares = 128;
+  std::string spare;
+  spare.swap(buffer);
+  if (spare.empty() || spare.capacity() > kOwnBufferBytes || spare_buffers.size() == kMaxSpares)
+    return;
+  spare.clear();
+  spare_buffers.push_back(std::move(spare));
+}
+
 const bson::Document& OverloadDetails() {
   static const bson::Document details = bson::Builder().Add("overloaded", true).Finish();
   return details;
@@ -82,13 +97,26 @@ Connection::~Connection() {
   if (!closed_ && !socket_) close(fd_);
 }
 
+std::string Connection::TakeBuffer() {
+  if (spare_buffers.empty()) return {};
+  std::string buffer = std::move(spare_buffers.back());
+  spare_buffers.pop_back();
+  return buffer;
+}
+
 void Connection::OnEvents(uint32_t epoll_events) {
   if (closed_) return;
   // TLS may have to write in order to read, so any edge is a reason to try.
   readable_ = true;
   hung_up_ |= (epoll_events & (EPOLLRDHUP | EPOLLHUP | EPOLLERR)) != 0;
   if (!idle() && hung_up_) handler_->OnHangUp();
-  Pump();
+  if (!ExpectsRequest()) return Pump();
+  try {
+    Receive();
+    PumpLater();
+  } catch (const Error&) {
+    Close();
+  }
 }
 
 void Connection::Finish(bool repeat) {
@@ -100,7 +128,8 @@ void Connection::Finish(bool repeat) {
     refusal_.reset();
   }
   QueueReply();
-  Pump();
+  replied_ = pumping_ && !output_.empty();
+  PumpLater();
 }
 
 void Connection::FinishOverlapping(const Header& header) {
@@ -108,8 +137,7 @@ void Connection::FinishOverlapping(const Header& header) {
   --overlapping_;
   overlapping_bytes_ -= header.length + kRequestOverheadBytes;
   QueueReply();
-  // Others may finish in this turn of the loop too.
-  overlapping_ > 0 ? PumpLater() : Pump();
+  PumpLater();
 }
 
 void Connection::QueueReply() {
@@ -120,8 +148,7 @@ void Connection::QueueReply() {
   } else {
     output_ += reply_;
   }
-  if (reply_.capacity() > kOwnBufferBytes) std::string().swap(reply_);
-  reply_.clear();
+  Recycle(reply_);
   if (output_.size() > kOwnBufferBytes) Account();
 }
 
@@ -151,12 +178,13 @@ void Connection::Pump() {
   pumping_ = true;
   int steps = 0;
   try {
-    while (steps < kStepsPerTurn && Identify() && Step()) ++steps;
+    while (steps < kStepsPerTurn && !replied_ && Identify() && Step()) ++steps;
   } catch (const Error&) {
     Close();
   }
   pumping_ = false;
   has_slice_ = false;
+  const bool replied = std::exchange(replied_, false);
   const bool postponed = std::exchange(postponed_, false);
   if (std::exchange(wants_slice_, false) && !closed_) {
     yielded_ = true;
@@ -172,7 +200,7 @@ void Connection::Pump() {
       yielded_ = false;
       Pump();
     });
-  } else if (steps == kStepsPerTurn) {
+  } else if (steps == kStepsPerTurn || replied) {
     PumpLater();
   }
 }
@@ -229,8 +257,7 @@ bool Connection::Send() {
     Add(traffic_.bytes_out, size);
   }
   if (sent_ != 0 && sent_ == output_.size()) {
-    if (output_.capacity() > kOwnBufferBytes) std::string().swap(output_);
-    output_.clear();
+    Recycle(output_);
     sent_ = 0;
     impatient_at_ = kNoDeadline;
   }

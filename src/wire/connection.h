@@ -4,6 +4,10 @@
 // overlap with others of its like. So only replies to those can change their order. Replies that
 // are ready together leave together, and no request begins while 32 KiB of them are unsent.
 //
+// A loop reads all its connections' requests, then runs them all, then sends all the replies. Each
+// kind of code then stays in the processor's caches, and a client is woken once for several
+// replies.
+//
 // Until its last request has finished, the Connection and its Handler stay alive. A request that
 // runs alone keeps its bytes until Finish, and reply() belongs to whichever thread runs it. All
 // else happens on the loop's thread.
@@ -90,6 +94,8 @@ class Connection : public runtime::EventLoop::Watcher {
              runtime::EventLoop::Task on_end);
   ~Connection() override;
 
+  // An empty string to build a reply in.
+  static std::string TakeBuffer();
   // Empty at the start of a request. Left empty, nothing is sent.
   std::string& reply() { return reply_; }
   // Sends reply(). With `repeat`, the same request is then delivered again: a stream of replies.
@@ -113,6 +119,10 @@ class Connection : public runtime::EventLoop::Watcher {
 
  private:
   bool idle() const { return !busy_ && overlapping_ == 0; }
+  bool ExpectsRequest() const {
+    return socket_ && idle() && !yielded_ && !dismissed_ && !header_ && begin_ == end_ &&
+           output_.empty();
+  }
   bool IsWhole() const { return (refusal_ ? dropped_ : end_ - begin_) >= header_->length; }
   void QueueReply();
   void PumpLater();
@@ -163,6 +173,7 @@ class Connection : public runtime::EventLoop::Watcher {
   bool has_slice_ = false;   // A large message moves only in slices, which the loop hands out.
   bool wants_slice_ = false;
   bool postponed_ = false;  // The next message is left unread: there is no room to take or drop it.
+  bool replied_ = false;    // Within Pump, which leaves the sending to the loop's next round.
   bool pumping_ = false;
   bool yielded_ = false;
   bool dismissed_ = false;

@@ -2,6 +2,7 @@
 #include <bson/bson.h>
 #include <gtest/gtest.h>
 
+#include "bson/builder.h"
 #include "bson/compare.h"
 #include "bson/json.h"
 #include "bson/key.h"
@@ -113,7 +114,10 @@ bool LibbsonAccepts(std::string_view bytes) {
 
 TEST(Fuzz, ValidationAgreesWithLibbson) {
   fuzz::Run([](Random& random) {
-    const bson::Document document = test::RandomBson(random.Below(SIZE_MAX)).Document();
+    const bson::Document document = [&] {
+      test::RandomBson values(random.Below(SIZE_MAX));
+      return bson::Builder().Add("a", values.Any().value()).Add("b", values.Any().value()).Finish();
+    }();
     std::string bytes = MutateBytes(std::string(document.bytes()), random);
     if (bytes.size() >= sizeof(uint32_t)) StoreAt<uint32_t>(bytes.data(), bytes.size());
     const Exact exact(bytes);
