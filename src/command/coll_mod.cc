@@ -22,7 +22,7 @@ void RefuseDuplicates(const store::CollectionView& collection, const store::Inde
   details.OpenArray("violations");
   size_t violations = 0;
   store::Record record;
-  const job::Range all = job::AllKeys();
+  const Range all = job::AllKeys();
   store::DuplicateScan scan(collection, index, {all.begin, all.end},
                             store::DuplicateScan::Visit::kEveryKey);
   while (violations < job::kMaxOffenders && details.size() < kMaxViolationBytes && scan.Next()) {

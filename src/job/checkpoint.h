@@ -17,7 +17,7 @@
 
 #include "catalog/catalog.h"
 #include "job/progress.h"
-#include "job/run_set.h"
+#include "job/runs.h"
 #include "store/store.h"
 
 namespace underway::job {

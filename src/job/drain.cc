@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <memory>
 
-#include "job/run_set.h"
+#include "job/runs.h"
 #include "runtime/task.h"
 
 namespace underway::job {

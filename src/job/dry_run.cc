@@ -1,7 +1,6 @@
 #include "job/dry_run.h"
 
 #include "job/merge.h"
-#include "job/merger.h"
 #include "job/offenders.h"
 #include "job/scan.h"
 

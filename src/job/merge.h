@@ -9,10 +9,8 @@
 #include <vector>
 
 #include "job/disk_speed.h"
-#include "job/merger.h"
 #include "job/round.h"
-#include "job/run_set.h"
-#include "job/scan_buffers.h"
+#include "job/runs.h"
 
 namespace underway::job {
 

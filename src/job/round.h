@@ -13,10 +13,10 @@
 #include <optional>
 #include <vector>
 
+#include "base/ranges.h"
 #include "job/memory_pool.h"
 #include "job/options.h"
 #include "job/progress.h"
-#include "job/ranges.h"
 #include "job/throttle.h"
 #include "runtime/task.h"
 #include "store/store.h"

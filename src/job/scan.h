@@ -9,8 +9,7 @@
 
 #include "job/disk_speed.h"
 #include "job/round.h"
-#include "job/run_set.h"
-#include "job/scan_buffers.h"
+#include "job/runs.h"
 
 namespace underway::job {
 

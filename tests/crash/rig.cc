@@ -184,7 +184,7 @@ void Node::CheckRuns() {
   for (const job::Run& run : runs) {
     for (const job::Segment& segment : run.segments) {
       // The index comes last in its file.
-      EXPECT_NO_THROW(job::SegmentReader(files, segment).ReadIndex());
+      EXPECT_NO_THROW(sort::SegmentReader(files, segment).ReadIndex());
     }
   }
 }

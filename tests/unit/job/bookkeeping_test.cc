@@ -12,7 +12,7 @@ namespace {
 
 std::string Number(uint64_t n) { return fmt::format("{:012}", n); }
 
-Run MakeRun(uint64_t n, uint64_t bytes, uint64_t block_bytes = kBlockBytes) {
+Run MakeRun(uint64_t n, uint64_t bytes, uint64_t block_bytes = sort::kBlockBytes) {
   return {.segments = {{.id = n,
                         .entries = 1,
                         .raw_bytes = bytes,

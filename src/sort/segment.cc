@@ -1,4 +1,4 @@
-#include "job/segment.h"
+#include "sort/segment.h"
 
 #include <lz4.h>
 
@@ -9,7 +9,7 @@
 #include "base/coding.h"
 #include "store/cursor.h"
 
-namespace underway::job {
+namespace underway::sort {
 namespace {
 
 constexpr std::string_view kFileHeader("UWRN\1\0\0\0", 8);
@@ -226,4 +226,4 @@ void SegmentReader::ReadAhead(const File& file) {
   asked_until_ = end;
 }
 
-}  // namespace underway::job
+}  // namespace underway::sort

@@ -1,4 +1,4 @@
-#include "job/run_set.h"
+#include "sort/run_set.h"
 
 #include <algorithm>
 #include <iterator>
@@ -6,7 +6,7 @@
 
 #include "base/check.h"
 
-namespace underway::job {
+namespace underway::sort {
 namespace {
 
 constexpr uint64_t kLargeRunBytes = 8 << 20;
@@ -128,4 +128,4 @@ std::vector<std::string> RunSet::Unnamed(const SegmentFiles& files) const {
   return names;
 }
 
-}  // namespace underway::job
+}  // namespace underway::sort

@@ -7,12 +7,12 @@
 #include <map>
 #include <random>
 
-#include "job/merger.h"
-#include "job/scan_buffers.h"
-#include "job/sort_buffer.h"
+#include "sort/merger.h"
+#include "sort/scan_buffers.h"
+#include "sort/sort_buffer.h"
 #include "support/temp_dir.h"
 
-namespace underway::job {
+namespace underway::sort {
 namespace {
 
 using Map = std::map<std::string, std::string>;
@@ -95,8 +95,8 @@ TEST(ScanBuffers, FitEachRoundAndAreShedInParts) {
 
 class RunTest : public testing::TestWithParam<bool> {
  protected:
-  job::Run Write(const Map& entries, size_t segments = 1) {
-    job::Run run;
+  sort::Run Write(const Map& entries, size_t segments = 1) {
+    sort::Run run;
     auto entry = entries.begin();
     while (entry != entries.end()) {
       SegmentWriter writer(files_);
@@ -108,7 +108,7 @@ class RunTest : public testing::TestWithParam<bool> {
     return run;
   }
 
-  Pairs Read(const std::vector<job::Run>& runs, const Range& range = AllSlots()) {
+  Pairs Read(const std::vector<sort::Run>& runs, const Range& range = AllSlots()) {
     Pairs read;
     for (Merger merger(files_, runs, range); merger.Valid(); merger.Next()) {
       read.emplace_back(merger.key(), merger.value());
@@ -124,7 +124,7 @@ class RunTest : public testing::TestWithParam<bool> {
 TEST_P(RunTest, MergesAnyRangeOfAnyNumberOfRunsWithoutRepeats) {
   std::mt19937 random(3);
   Map all;
-  std::vector<job::Run> runs;
+  std::vector<sort::Run> runs;
   for (int count = 1; count <= 9; ++count) {
     Map entries;
     for (size_t i = 1 + random() % 6000; i > 0; --i) {
@@ -145,7 +145,7 @@ TEST_P(RunTest, MergesAnyRangeOfAnyNumberOfRunsWithoutRepeats) {
 TEST_P(RunTest, FindsADamagedByteAnywhereAndAShortOrMissingFile) {
   Map entries;
   for (int i = 0; i < 9000; ++i) entries[fmt::format("\1{:08}", i)] = "value";
-  const std::vector<job::Run> runs = {Write(entries)};
+  const std::vector<sort::Run> runs = {Write(entries)};
   const Segment& segment = runs[0].segments[0];
   const std::filesystem::path path = directory_.Path(files_.Name(segment.id));
   const auto read_all = [&] {
@@ -171,7 +171,7 @@ TEST_P(RunTest, FindsADamagedByteAnywhereAndAShortOrMissingFile) {
 }
 
 TEST_P(RunTest, SplitsEvenlyWhenOneValueHasMostEntries) {
-  std::vector<job::Run> runs;
+  std::vector<sort::Run> runs;
   for (int run = 0; run < 4; ++run) {
     Map entries;
     for (int i = run * 50'000; i < (run + 1) * 50'000; ++i) {
@@ -187,4 +187,4 @@ TEST_P(RunTest, SplitsEvenlyWhenOneValueHasMostEntries) {
 INSTANTIATE_TEST_SUITE_P(Compression, RunTest, testing::Bool());
 
 }  // namespace
-}  // namespace underway::job
+}  // namespace underway::sort

@@ -10,7 +10,7 @@
 #include "base/short_bytes.h"
 #include "runtime/task.h"
 
-namespace underway::job {
+namespace underway::sort {
 
 class SortBuffer {
  public:
@@ -103,4 +103,4 @@ class SortBuffer {
   size_t count_ = 0;
 };
 
-}  // namespace underway::job
+}  // namespace underway::sort

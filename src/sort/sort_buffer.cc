@@ -1,4 +1,4 @@
-#include "job/sort_buffer.h"
+#include "sort/sort_buffer.h"
 
 #include <sys/mman.h>
 
@@ -13,7 +13,7 @@
 #include "base/pages.h"
 #include "runtime/task.h"
 
-namespace underway::job {
+namespace underway::sort {
 namespace {
 
 constexpr size_t kHeadroomBytes = 64 << 10;  // For the document that fills the buffer.
@@ -178,4 +178,4 @@ void SortBuffer::Grow(size_t more_bytes) {
 
 void SortBuffer::Sort() { Sorter(memory_, refs() - count_).Sort({refs(), count_}); }
 
-}  // namespace underway::job
+}  // namespace underway::sort

@@ -1,8 +1,8 @@
-#include "job/ranges.h"
+#include "base/ranges.h"
 
 #include <algorithm>
 
-namespace underway::job {
+namespace underway {
 
 void RangeSet::Add(Range range) {
   if (range.empty()) return;
@@ -54,4 +54,4 @@ std::vector<Range> RangeSet::CutAt(const std::vector<std::string>& cuts) const {
   return pieces;
 }
 
-}  // namespace underway::job
+}  // namespace underway

@@ -10,9 +10,9 @@
 #include <vector>
 
 #include "base/short_bytes.h"
-#include "job/run_set.h"
+#include "sort/run_set.h"
 
-namespace underway::job {
+namespace underway::sort {
 
 class RunReader {
  public:
@@ -85,4 +85,4 @@ class Merger {
 std::vector<std::string> SplitRuns(const SegmentFiles& files, std::span<const Run> runs,
                                    size_t parts);
 
-}  // namespace underway::job
+}  // namespace underway::sort

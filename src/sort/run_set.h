@@ -9,10 +9,10 @@
 #include <span>
 #include <vector>
 
-#include "job/ranges.h"
-#include "job/segment.h"
+#include "base/ranges.h"
+#include "sort/segment.h"
 
-namespace underway::job {
+namespace underway::sort {
 
 // A run holds the entries of all targets: each key is a target's slot, one byte, and its entry key.
 inline Range AllSlots() { return {"", "\xff"}; }
@@ -73,4 +73,4 @@ uint64_t RawBytes(std::span<const Run> runs);
 uint64_t BlockBytes(std::span<const Run> runs);
 uint64_t EntryCount(std::span<const Run> runs);
 
-}  // namespace underway::job
+}  // namespace underway::sort

@@ -10,9 +10,9 @@
 #include <memory>
 #include <vector>
 
-#include "job/sort_buffer.h"
+#include "sort/sort_buffer.h"
 
-namespace underway::job {
+namespace underway::sort {
 
 class ScanBuffers {
  public:
@@ -47,4 +47,4 @@ class ScanBuffers {
   std::vector<std::unique_ptr<SortBuffer>> buffers_;
 };
 
-}  // namespace underway::job
+}  // namespace underway::sort

@@ -1,9 +1,9 @@
-#include "job/merger.h"
+#include "sort/merger.h"
 
 #include <algorithm>
 #include <limits>
 
-namespace underway::job {
+namespace underway::sort {
 namespace {
 
 constexpr uint64_t kRepeat = 0;
@@ -181,4 +181,4 @@ std::vector<std::string> SplitRuns(const SegmentFiles& files, std::span<const Ru
   return cuts;
 }
 
-}  // namespace underway::job
+}  // namespace underway::sort

@@ -5,7 +5,7 @@
 #include <string_view>
 #include <vector>
 
-namespace underway::job {
+namespace underway {
 
 // The keys from `begin` up to, but not including, `end`.
 struct Range {
@@ -42,4 +42,4 @@ class RangeSet {
   std::vector<Range> ranges_;
 };
 
-}  // namespace underway::job
+}  // namespace underway

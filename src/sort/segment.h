@@ -16,11 +16,11 @@
 #include <vector>
 
 #include "base/error.h"
+#include "base/ranges.h"
 #include "base/short_bytes.h"
-#include "job/ranges.h"
 #include "store/files.h"
 
-namespace underway::job {
+namespace underway::sort {
 
 inline constexpr size_t kBlockBytes = 32 << 10;
 
@@ -119,4 +119,4 @@ class SegmentReader {
   uint64_t asked_until_ = 0;
 };
 
-}  // namespace underway::job
+}  // namespace underway::sort
