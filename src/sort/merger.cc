@@ -1,14 +1,22 @@
 #include "sort/merger.h"
 
 #include <algorithm>
-#include <limits>
+
+#include "base/check.h"
 
 namespace underway::sort {
 namespace {
 
+// From the high end, a code has 16 bits that fall with the number of 4-byte words that the key
+// shares with its base, the key's next word, and 16 bits left for a reader's number.
+constexpr size_t kWordBytes = 4;
+constexpr int kReaderBits = 16;
+constexpr int kOffsetShift = 48;
+constexpr uint64_t kReaderMask = (uint64_t{1} << kReaderBits) - 1;
 constexpr uint64_t kRepeat = 0;
-constexpr uint64_t kExhausted = std::numeric_limits<uint64_t>::max();
-constexpr uint64_t kMaxOffset = std::numeric_limits<uint32_t>::max();
+constexpr uint64_t kExhausted = ~kReaderMask;
+constexpr uint64_t kMostWords = 0xfffd;  // Keys that share more have equal codes.
+constexpr size_t kPrefetchBytes = 48;
 constexpr size_t kSamplesPerPart = 64;
 constexpr size_t kMostSampledSegments = 512;
 
@@ -18,16 +26,27 @@ uint64_t ReadAheadBytes(size_t runs) {
   return std::clamp<uint64_t>(kAllRunsBytes / runs, 2 * kBlockBytes, 16 * kBlockBytes);
 }
 
-// The code of a key that shares `shared` bytes with a base that is not greater.
-uint64_t CodeOf(std::string_view key, size_t shared) {
-  if (shared == key.size()) return kRepeat;
-  return (kMaxOffset - shared) << 8 | static_cast<uint8_t>(key[shared]);
+// `word` is what the key has at the word that holds byte `shared`, and is cut to `key_size` here.
+uint64_t Code(size_t shared, size_t key_size, uint32_t word) {
+  const uint64_t words = shared / kWordBytes;
+  if (words >= kMostWords) [[unlikely]] {
+    return uint64_t{1} << kOffsetShift;
+  }
+  const size_t held = std::min(key_size - words * kWordBytes, kWordBytes);
+  const uint64_t cut = word & ~(uint64_t{UINT32_MAX} >> 8 * held);
+  return (kMostWords + 1 - words) << kOffsetShift | cut << kReaderBits;
 }
 
-size_t SharedIn(uint64_t code) { return kMaxOffset - (code >> 8); }
+// Of a padded key that shares `shared` bytes with a base that is not greater.
+uint64_t CodeOf(std::string_view key, size_t shared) {
+  if (shared == key.size()) return kRepeat;
+  return Code(shared, key.size(), LoadBigEndian32(&key[shared - shared % kWordBytes]));
+}
+
+size_t SharedIn(uint64_t code) { return (kMostWords + 1 - (code >> kOffsetShift)) * kWordBytes; }
 
 // The block's checksum has vouched for the bytes.
-size_t ReadVarint(const char*& at) {
+[[gnu::always_inline]] inline size_t ReadVarint(const char*& at) {
   size_t value = static_cast<uint8_t>(*at++);
   if (value < 0x80) [[likely]] {
     return value;
@@ -41,20 +60,6 @@ size_t ReadVarint(const char*& at) {
 }
 
 }  // namespace
-
-RunReader::RunReader(const SegmentFiles& files, const Run& run, const Range& range,
-                     uint64_t ahead_bytes)
-    : files_(files), ahead_bytes_(ahead_bytes), begin_(range.begin) {
-  for (const Segment& segment : run.segments) {
-    if (segment.keys.end > range.begin && segment.keys.begin < range.end) {
-      segments_.push_back(segment);
-    }
-  }
-  do {
-    Next();
-  } while (valid_ && key() < range.begin);
-  begin_ = {};
-}
 
 bool RunReader::NextBlock() {
   for (;;) {
@@ -71,27 +76,58 @@ bool RunReader::NextBlock() {
   }
 }
 
-void RunReader::Next() {
-  const bool new_block = at_ == block_end_;
-  if (new_block && !NextBlock()) {
-    valid_ = false;
-    return;
-  }
-  const size_t kept = ReadVarint(at_);
-  const size_t added = ReadVarint(at_);
+// A block's first key is stored whole.
+uint64_t RunReader::FirstOfNextBlock() {
+  valid_ = NextBlock();
+  if (!valid_) return kExhausted;
+  ReadVarint(at_);
+  const size_t key_size = ReadVarint(at_);
   const size_t value_size = ReadVarint(at_);
-  // A block's first key is stored whole.
-  shared_ = new_block ? SharedPrefix(key(), {at_, added}) : kept;
-  key_.resize(kept);
-  key_.append({at_, added});
-  value_ = {at_ + added, value_size};
-  at_ += added + value_size;
+  const size_t shared = key_.Shared({at_, key_size});
+  key_.Set({at_, key_size});
+  value_ = {at_ + key_size, value_size};
+  at_ = value_.end();
+  return CodeOf(key(), shared);
+}
+
+[[gnu::always_inline]] inline uint64_t RunReader::Next() {
+  if (at_ == block_end_) [[unlikely]] {
+    return FirstOfNextBlock();
+  }
+  const char* at = at_;
+  const size_t kept = ReadVarint(at);
+  const size_t added = ReadVarint(at);
+  const size_t value_size = ReadVarint(at);
+  // From both sources, since a load of what was just copied in parts would stall.
+  const size_t old_bytes = kept % kWordBytes;
+  const uint32_t new_mask = UINT32_MAX >> 8 * old_bytes;
+  const uint32_t word = (LoadBigEndian32(key().data() + kept - old_bytes) & ~new_mask) |
+                        (LoadBigEndian32(at - old_bytes) & new_mask);
+  key_.Follow(kept, at, added);
+  value_ = {at + added, value_size};
+  at_ = at + added + value_size;
   // Many runs take turns, more than the processor can follow.
-  __builtin_prefetch(at_);
+  __builtin_prefetch(at_ + kPrefetchBytes);
+  return Code(kept, kept + added, word);
+}
+
+RunReader::RunReader(const SegmentFiles& files, const Run& run, const Range& range,
+                     uint64_t ahead_bytes)
+    : files_(files), ahead_bytes_(ahead_bytes), begin_(range.begin) {
+  for (const Segment& segment : run.segments) {
+    if (segment.keys.end > range.begin && segment.keys.begin < range.end) {
+      segments_.push_back(segment);
+    }
+  }
+  do {
+    Next();
+  } while (valid_ && key() < range.begin);
+  begin_ = {};
 }
 
 Merger::Merger(const SegmentFiles& files, std::span<const Run> runs, const Range& range)
     : end_(range.end) {
+  CHECK(runs.size() <= kReaderMask);
   readers_.reserve(runs.size());
   for (const Run& run : runs) {
     if (!readers_.emplace_back(files, run, range, ReadAheadBytes(runs.size())).valid())
@@ -99,60 +135,63 @@ Merger::Merger(const SegmentFiles& files, std::span<const Run> runs, const Range
   }
   if (readers_.empty()) return;
   losers_.resize(readers_.size());
-  winner_ = Build(1);
-  CheckEnd();
+  SetWinner(Build(1));
 }
 
 Merger::Player Merger::Build(size_t node) {
   if (node >= readers_.size()) {
     const size_t reader = node - readers_.size();
-    return {CodeOf(readers_[reader].key(), 0), reader};
+    return CodeOf(readers_[reader].key(), 0) | reader;
   }
   losers_[node] = Build(2 * node);
-  Player rises = Build(2 * node + 1);
-  Play(losers_[node], rises);
+  return Play(losers_[node], Build(2 * node + 1));
+}
+
+// Returns the lesser key, and leaves the other in `stays` with a code relative to the lesser.
+inline Merger::Player Merger::Play(Player& stays, Player rises) const {
+  const Player both = stays ^ rises;
+  if (both <= kReaderMask) [[unlikely]] {
+    return BreakTie(stays, rises);
+  }
+  // Without a branch: the outcome is a coin toss.
+  const Player lesser = std::min(stays, rises);
+  stays = both ^ lesser;
+  return lesser;
+}
+
+Merger::Player Merger::BreakTie(Player& stays, Player rises) const {
+  const uint64_t code = stays & ~kReaderMask;
+  if (code == kRepeat || code == kExhausted) return rises;
+  std::string_view greater = readers_[stays & kReaderMask].key();
+  std::string_view lesser = readers_[rises & kReaderMask].key();
+  const size_t shared = SharedPrefix(greater, lesser, SharedIn(code));
+  if (IsBefore(greater, lesser, shared)) {
+    std::swap(stays, rises);
+    std::swap(greater, lesser);
+  }
+  stays = CodeOf(greater, shared) | (stays & kReaderMask);
   return rises;
 }
 
-// Leaves the lesser key in `rises`, and the other in `stays` with a code relative to the lesser.
-inline void Merger::Play(Player& stays, Player& rises) const {
-  if (stays.code == rises.code) return BreakTie(stays, rises);
-  // Without a branch: the outcome is a coin toss.
-  const uint64_t swap = -static_cast<uint64_t>(stays.code < rises.code);
-  const uint64_t codes = (stays.code ^ rises.code) & swap;
-  const uint64_t readers = (stays.reader ^ rises.reader) & swap;
-  stays = {stays.code ^ codes, stays.reader ^ readers};
-  rises = {rises.code ^ codes, rises.reader ^ readers};
-}
-
-void Merger::BreakTie(Player& stays, Player& rises) const {
-  if (stays.code == kRepeat || stays.code == kExhausted) return;
-  std::string_view greater = readers_[stays.reader].key();
-  std::string_view lesser = readers_[rises.reader].key();
-  const size_t shared = SharedPrefix(greater, lesser, SharedIn(stays.code));
-  if (CodeOf(greater, shared) < CodeOf(lesser, shared)) {
-    std::swap(stays.reader, rises.reader);
-    std::swap(greater, lesser);
-  }
-  stays.code = CodeOf(greater, shared);
-}
-
 void Merger::Next() {
+  Player* const losers = losers_.data();
+  const size_t leaves = losers_.size();
   Player rises = winner_;
   do {
-    RunReader& reader = readers_[rises.reader];
-    reader.Next();
-    rises.code = reader.valid() ? CodeOf(reader.key(), reader.shared()) : kExhausted;
-    for (size_t node = (losers_.size() + rises.reader) / 2; node > 0; node /= 2) {
-      Play(losers_[node], rises);
-    }
-  } while (rises.code == kRepeat);
-  winner_ = rises;
-  shared_ = SharedIn(rises.code);
-  CheckEnd();
+    const size_t reader = rises & kReaderMask;
+    rises = readers_[reader].Next() | reader;
+    for (size_t node = (leaves + reader) / 2; node > 0; node /= 2)
+      rises = Play(losers[node], rises);
+  } while (rises <= kReaderMask);
+  SetWinner(rises);
 }
 
-void Merger::CheckEnd() { valid_ = winner_.code != kExhausted && fence_.Admits(key(), shared_); }
+inline void Merger::SetWinner(Player winner) {
+  winner_ = winner & kReaderMask;
+  winning_ = &readers_[winner_];
+  shared_ = SharedIn(winner);
+  valid_ = winner < kExhausted && fence_.Admits(key(), shared_);
+}
 
 std::vector<std::string> SplitRuns(const SegmentFiles& files, std::span<const Run> runs,
                                    size_t parts) {

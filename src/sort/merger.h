@@ -9,7 +9,7 @@
 #include <string_view>
 #include <vector>
 
-#include "base/short_bytes.h"
+#include "base/last_key.h"
 #include "sort/run_set.h"
 
 namespace underway::sort {
@@ -20,28 +20,27 @@ class RunReader {
   RunReader(const SegmentFiles& files, const Run& run, const Range& range, uint64_t ahead_bytes);
 
   bool valid() const { return valid_; }
-  void Next();
+  // Returns the code of the next key, from the last.
+  uint64_t Next();
 
   std::string_view key() const { return key_.view(); }
   std::string_view value() const { return value_; }
-  // The bytes that key() shares with the key before it.
-  size_t shared() const { return shared_; }
 
  private:
   bool NextBlock();
+  uint64_t FirstOfNextBlock();
 
+  const char* at_ = nullptr;
+  const char* block_end_ = nullptr;
+  LastKey key_;
+  std::string_view value_;
+  bool valid_ = true;
   const SegmentFiles& files_;
   uint64_t ahead_bytes_;
   std::vector<Segment> segments_;  // Those that meet the range.
   size_t opened_ = 0;
   std::string_view begin_;  // Of the range, until the reader has reached it.
   std::unique_ptr<SegmentReader> segment_;
-  const char* at_ = nullptr;
-  const char* block_end_ = nullptr;
-  bool valid_ = true;
-  ByteBuffer key_;
-  size_t shared_ = 0;
-  std::string_view value_;
 };
 
 // A tree of losers with offset-value codes: each entry carries where and how it first differs from
@@ -55,27 +54,27 @@ class Merger {
 
   bool Valid() const { return valid_; }
   void Next();
-  std::string_view key() const { return readers_[winner_.reader].key(); }
-  std::string_view value() const { return readers_[winner_.reader].value(); }
+  std::string_view key() const { return winning_->key(); }
+  std::string_view value() const { return winning_->value(); }
   // At least this many bytes of key() are those of the key before it.
   size_t shared() const { return shared_; }
 
  private:
-  struct Player {
-    uint64_t code;  // Of two with the same base, the lesser key has the lesser or an equal code.
-    size_t reader;
-  };
+  // A code, and in its low bits the reader's number. Of two with the same base, the lesser key has
+  // the lesser or an equal code.
+  using Player = uint64_t;
 
   Player Build(size_t node);
-  void Play(Player& stays, Player& rises) const;
-  void BreakTie(Player& stays, Player& rises) const;
-  void CheckEnd();
+  Player Play(Player& stays, Player rises) const;
+  Player BreakTie(Player& stays, Player rises) const;
+  void SetWinner(Player winner);
 
   const std::string end_;
   Fence fence_{end_};
   std::vector<RunReader> readers_;
   std::vector<Player> losers_;  // Node i has children 2i and 2i + 1; reader r is leaf size() + r.
-  Player winner_{};
+  size_t winner_ = 0;
+  RunReader* winning_ = nullptr;
   size_t shared_ = 0;
   bool valid_ = false;
 };

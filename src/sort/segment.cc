@@ -41,12 +41,14 @@ SegmentWriter::SegmentWriter(const SegmentFiles& files)
     : segment_{.id = Load<uint64_t>(RandomBytes(sizeof(uint64_t)).data())},
       compress_(files.compress),
       file_(files.files, files.Name(segment_.id)),
-      block_(kBlockBytes, '\0'),
+      block_(kBlockBytes + kPaddingBytes, '\0'),
       output_(kFileHeader) {}
 
 void SegmentWriter::Add(std::string_view key, std::string_view value) {
-  size_t shared = SharedPrefix(last_key_.view(), key);
+  size_t shared = last_key_.Shared(key);
   if (shared == key.size()) return;
+  CHECK(IsBefore(last_key_.view(), key, shared));
+  last_key_.Set(key);
   const size_t most_bytes = kMaxSizesBytes + key.size() + value.size();
   if (filled_ + most_bytes > kBlockBytes) EndBlock();
   if (filled_ == 0) {
@@ -55,16 +57,15 @@ void SegmentWriter::Add(std::string_view key, std::string_view value) {
       PutBytes(index_, key.substr(0, shared + 1));
       PutVarint(index_, file_bytes());
     }
-    Room(block_, most_bytes);
+    Room(block_, most_bytes + kPaddingBytes);
     shared = 0;
   }
   char* at = block_.data() + filled_;
   at = WriteVarint(at, shared);
   at = WriteVarint(at, key.size() - shared);
   at = WriteVarint(at, value.size());
-  at = CopyBytes(at, key.substr(shared));
+  at = last_key_.CopyTo(at, shared);
   filled_ = CopyBytes(at, value) - block_.data();
-  last_key_.assign(key);
   ++segment_.entries;
 }
 
@@ -159,13 +160,14 @@ std::string_view SegmentReader::ReadBlock(const File& file, bool last) {
 
   thread_local std::string packed;
   const size_t ahead = last ? 0 : kBlockHeaderBytes;
-  char* stored = Room(stored_size == raw_size ? block_ : packed, stored_size + ahead);
+  char* stored =
+      Room(stored_size == raw_size ? block_ : packed, stored_size + ahead + kPaddingBytes);
   file.Read(offset_ + kBlockHeaderBytes, stored_size + ahead, stored);
   const uint64_t checksum = BlockChecksum({stored, stored_size}, segment_.id, offset_, raw_size);
   if (checksum != Load<uint64_t>(header_ + 8)) throw damaged();
   if (stored_size != raw_size) {
     const int size = static_cast<int>(raw_size);
-    char* raw = Room(block_, raw_size);
+    char* raw = Room(block_, raw_size + kPaddingBytes);
     if (LZ4_decompress_safe(stored, raw, static_cast<int>(stored_size), size) != size) {
       throw damaged();
     }

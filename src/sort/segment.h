@@ -16,8 +16,8 @@
 #include <vector>
 
 #include "base/error.h"
+#include "base/last_key.h"
 #include "base/ranges.h"
-#include "base/short_bytes.h"
 #include "store/files.h"
 
 namespace underway::sort {
@@ -78,7 +78,7 @@ class SegmentWriter {
   store::FileWriter file_;
   std::string block_;  // Its first `filled_` bytes count.
   size_t filled_ = 0;
-  ByteBuffer last_key_;
+  LastKey last_key_;
   std::string index_;
   std::string output_;
 };
@@ -97,7 +97,7 @@ class SegmentReader {
   std::vector<Block> ReadIndex();
   // Makes the next block the one that would hold `key`, or an earlier one.
   void Seek(std::string_view key);
-  // The next block's entries, valid until the next call. Empty at the end.
+  // The next block's entries, followed by padding and valid until the next call. Empty at the end.
   std::string_view Next();
 
  private:

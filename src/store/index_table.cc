@@ -1,11 +1,11 @@
-#include <lz4.h>
 #include <rocksdb/file_system.h>
 #include <rocksdb/table.h>
 
 #include <map>
 #include <vector>
 
-#include "base/short_bytes.h"
+#include "base/last_key.h"
+#include "store/block_compressor.h"
 #include "store/block_ends.h"
 #include "store/database.h"
 #include "store/rocks.h"
@@ -36,43 +36,46 @@ std::string Varint(uint64_t value) {
 
 std::string Encode(Handle handle) { return Varint(handle.offset) + Varint(handle.size); }
 
-// Each key that it stores is `prefix`, the key given and `tag`.
+// Each key that it stores is `prefix`, the key given and, if `tagged`, the tag of a value.
 class BlockBuilder {
  public:
-  BlockBuilder(int restart_interval, std::string prefix = {}, std::string tag = {})
-      : restart_interval_(restart_interval), prefix_(std::move(prefix)), tag_(std::move(tag)) {}
+  BlockBuilder(int restart_interval, std::string prefix = {}, bool tagged = false)
+      : restart_interval_(restart_interval),
+        prefix_(std::move(prefix)),
+        tag_bytes_(tagged ? sst::kTagBytes : 0) {}
 
-  // `shared` counts the bytes that `key` shares with last_key().
-  void Add(std::string_view key, std::string_view value, size_t shared) {
-    last_key_.resize(shared);
-    last_key_.append(key.substr(shared));
-    std::string_view prefix;
-    if (until_restart_-- == 0) {
+  size_t Shared(std::string_view key) const { return last_key_.Shared(key); }
+
+  // `shared` is Shared(key). Returns where the entry's tag is.
+  [[gnu::always_inline]] uint32_t Add(std::string_view key, std::string_view value, size_t shared) {
+    last_key_.Set(key);
+    const size_t start = bytes_.size();
+    bytes_.resize(start + 3 * kMaxVarintBytes + kPrefixBytes + key.size() + sst::kTagBytes +
+                  value.size() + kPaddingBytes);
+    char* at = bytes_.data() + start;
+    const bool restarts = until_restart_-- == 0;
+    if (restarts) {
       until_restart_ = restart_interval_ - 1;
-      restarts_.push_back(bytes_.size());
-      prefix = prefix_;
+      restarts_.push_back(start);
       shared = 0;
     }
-    const size_t start = bytes_.size();
-    const size_t added = prefix.size() + key.size() - shared + tag_.size();
-    bytes_.resize(start + 3 * kMaxVarintBytes + added + value.size());
-    char* at = bytes_.data() + start;
-    at = WriteVarint(at, prefix_.size() - prefix.size() + shared);
-    at = WriteVarint(at, added);
+    const size_t whole_prefix = restarts ? prefix_.size() : 0;
+    at = WriteVarint(at, prefix_.size() - whole_prefix + shared);
+    at = WriteVarint(at, whole_prefix + key.size() - shared + tag_bytes_);
     at = WriteVarint(at, value.size());
-    at = CopyBytes(at, prefix);
-    at = CopyBytes(at, key.substr(shared));
-    at = CopyBytes(at, tag_);
-    bytes_.resize(CopyBytes(at, value) - bytes_.data());
+    if (restarts) at = CopyBytes(at, prefix_);
+    at = last_key_.CopyTo(at, shared);
+    StoreAt(at, uint64_t{sst::kValue});
+    bytes_.resize(CopyBytes(at + tag_bytes_, value) - bytes_.data());
+    return at - bytes_.data();
   }
-  void Add(std::string_view key, std::string_view value) {
-    Add(key, value, SharedPrefix(last_key(), key));
-  }
+  void Add(std::string_view key, std::string_view value) { Add(key, value, Shared(key)); }
 
-  // Valid until the next entry, which begins another block.
+  // Valid until the next entry, which begins another block. Padding follows it.
   std::string_view Finish() {
     for (const uint32_t restart : restarts_) PutFixed(bytes_, restart);
     PutFixed(bytes_, static_cast<uint32_t>(restarts_.size()));
+    bytes_.reserve(bytes_.size() + kPaddingBytes);
     const std::string_view contents = bytes_.view();
     bytes_.clear();
     restarts_.clear();
@@ -85,11 +88,12 @@ class BlockBuilder {
 
  private:
   const int restart_interval_;
-  const std::string prefix_, tag_;
+  const std::string prefix_;
+  const size_t tag_bytes_;
   int until_restart_ = 0;
   ByteBuffer bytes_;
   std::vector<uint32_t> restarts_;
-  ByteBuffer last_key_;
+  LastKey last_key_;
 };
 
 class IndexTable final : public TableBuilder {
@@ -99,7 +103,7 @@ class IndexTable final : public TableBuilder {
       : family_(target.family),
         block_bytes_(options.block_size),
         partition_bytes_(options.metadata_block_size),
-        data_(options.block_restart_interval, PrefixBytes(target), Fixed<uint64_t>(sst::kValue)),
+        data_(options.block_restart_interval, PrefixBytes(target), /*tagged=*/true),
         partition_(options.index_block_restart_interval, PrefixBytes(target)),
         top_(options.index_block_restart_interval, PrefixBytes(target)) {
     rocksdb::FileOptions file_options;
@@ -109,7 +113,7 @@ class IndexTable final : public TableBuilder {
 
   void Add(std::string_view key, std::string_view value) override {
     const std::string_view last = data_.last_key();
-    const size_t shared = SharedPrefix(last, key);
+    const size_t shared = data_.Shared(key);
     CHECK(entries_ == 0 || IsBefore(last, key, shared));
     // A block's key in the index is at or above its last, and below the next block's first.
     if (data_.size() >= block_bytes_ &&
@@ -117,7 +121,7 @@ class IndexTable final : public TableBuilder {
                            key_bytes_ + value_bytes_ - ended_bytes_)) {
       EndDataBlock(shared + 1 < key.size() ? key.substr(0, shared + 1) : last);
     }
-    data_.Add(key, value, shared);
+    tags_.push_back(data_.Add(key, value, shared));
     if (distinct_ && key.starts_with(static_cast<char>(Section::kData)))
       NoteIndexKey(key, value, shared);
     ++entries_;
@@ -159,7 +163,8 @@ class IndexTable final : public TableBuilder {
   }
 
   void EndDataBlock(std::string_view separator) {
-    partition_.Add(separator, Encode(WriteCompressed(data_.Finish())));
+    partition_.Add(separator, Encode(WriteCompressed(data_.Finish(), tags_)));
+    tags_.clear();
     ++data_blocks_;
     ended_entries_ = entries_;
     ended_bytes_ = key_bytes_ + value_bytes_;
@@ -206,13 +211,11 @@ class IndexTable final : public TableBuilder {
     output_.append(footer);
   }
 
-  Handle WriteCompressed(std::string_view contents) {
-    const auto size = static_cast<int>(contents.size());
-    packed_.resize(kMaxVarintBytes + LZ4_compressBound(size));
-    char* at = WriteVarint(packed_.data(), size);
-    const int packed = LZ4_compress_default(contents.data(), at, size, LZ4_compressBound(size));
-    packed_.resize(at + packed - packed_.data());
-    if (packed == 0 || packed_.size() >= contents.size()) return Write(contents);
+  Handle WriteCompressed(std::string_view contents, std::span<const uint32_t> tags = {}) {
+    packed_.clear();
+    PutVarint(packed_, contents.size());
+    tags.empty() ? AppendLz4(contents, packed_) : compressor_.Append(contents, tags, packed_);
+    if (packed_.size() >= contents.size()) return Write(contents);
     return Write(packed_.view(), sst::kLz4);
   }
 
@@ -234,6 +237,8 @@ class IndexTable final : public TableBuilder {
   const Family family_;
   const size_t block_bytes_, partition_bytes_;
   BlockBuilder data_, partition_, top_;
+  std::vector<uint32_t> tags_;  // Of `data_`.
+  BlockCompressor compressor_;
   std::vector<Partition> partitions_;
   std::unique_ptr<rocksdb::FSWritableFile> file_;
   ByteBuffer packed_, output_;

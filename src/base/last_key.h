@@ -1,0 +1,76 @@
+// The latest of a series of keys, for writing each as what it adds to the one before.
+//
+// The sizes of those parts change from key to key, so a branch on them is often mispredicted. This
+// copies a fixed number of bytes instead, past the end if need be.
+#pragma once
+
+#include <cstring>
+#include <string_view>
+
+#include "base/short_bytes.h"
+
+namespace underway {
+
+// What CopyPadded may read and write past the end.
+inline constexpr size_t kPaddingBytes = 32;
+
+// Returns the end of the copy.
+[[gnu::always_inline]] inline char* CopyPadded(char* to, const char* from, size_t size) {
+  if (size <= kPaddingBytes) [[likely]] {
+    std::memcpy(to, from, kPaddingBytes);
+  } else {
+    std::memcpy(to, from, size);
+  }
+  return to + size;
+}
+
+class LastKey {
+ public:
+  LastKey() { bytes_.resize(kPaddingBytes); }
+
+  std::string_view view() const { return {bytes_.view().data(), size_}; }
+
+  // How many leading bytes `key` shares with it.
+  size_t Shared(std::string_view key) const {
+    const size_t limit = std::min(size_, key.size());
+    if (limit < kPair || limit > 2 * kPair) return SharedPrefix(view(), key);
+    const size_t head = SharedOfPair(key, 0);
+    const size_t tail = limit - kPair + SharedOfPair(key, limit - kPair);
+    return head < kPair ? head : tail;
+  }
+
+  void Set(std::string_view key) {
+    size_ = key.size();
+    bytes_.resize(size_ + kPaddingBytes);
+    CopyBytes(bytes_.data(), key);
+  }
+  // Keeps `kept` bytes and adds `added` more, which must be followed by padding.
+  void Follow(size_t kept, const char* from, size_t added) {
+    size_ = kept + added;
+    bytes_.resize(size_ + kPaddingBytes);
+    CopyPadded(bytes_.data() + kept, from, added);
+  }
+  // Writes it from byte `from` on, and perhaps padding. Returns the end.
+  char* CopyTo(char* to, size_t from) const {
+    return CopyPadded(to, view().data() + from, size_ - from);
+  }
+
+ private:
+  using Pair = char __attribute__((vector_size(16)));
+  static constexpr size_t kPair = sizeof(Pair);
+
+  size_t SharedOfPair(std::string_view key, size_t at) const {
+    const char* own = view().data() + at;
+#ifdef __SSE2__
+    return std::countr_one(static_cast<unsigned>(
+        __builtin_ia32_pmovmskb128(Pair(Load<Pair>(own) == Load<Pair>(&key[at])))));
+#else
+    return SharedPrefix({own, kPair}, key.substr(at));
+#endif
+  }
+
+  ByteBuffer bytes_;
+  size_t size_ = 0;
+};
+
+}  // namespace underway

@@ -1,0 +1,97 @@
+#include "store/block_compressor.h"
+
+#include <lz4.h>
+
+#include <algorithm>
+#include <array>
+#include <bit>
+#include <utility>
+
+#include "base/last_key.h"
+#include "store/table_format.h"
+
+namespace underway::store {
+namespace {
+
+// Of LZ4's format.
+constexpr size_t kLeastMatchBytes = 4;
+constexpr size_t kLongLength = 15;  // From here on, a length goes on in further bytes.
+constexpr size_t kLastLiteralBytes = 5;
+constexpr size_t kMostOffset = 65535;
+
+constexpr size_t kMostMatchBytes = kLeastMatchBytes + kLongLength - 1;
+constexpr int kHashBits = 7;
+constexpr uint32_t kOdd = 0x9e3779b1;
+constexpr uint64_t kBlocksPerTrial = 32;
+constexpr size_t kToleratedPercent = 106;
+
+[[gnu::always_inline]] inline char* WriteLiterals(char* at, const char* from, size_t size,
+                                                  size_t match_code) {
+  *at++ = static_cast<char>(std::min(size, kLongLength) << 4 | match_code);
+  if (size >= kLongLength) {
+    size_t rest = size - kLongLength;
+    for (; rest >= 255; rest -= 255) *at++ = static_cast<char>(255);
+    *at++ = static_cast<char>(rest);
+  }
+  return CopyPadded(at, from, size);
+}
+
+}  // namespace
+
+void AppendLz4(std::string_view block, ByteBuffer& out) {
+  const size_t start = out.size();
+  const auto size = static_cast<int>(block.size());
+  const int bound = LZ4_compressBound(size);
+  out.resize(start + bound);
+  out.resize(start + LZ4_compress_default(block.data(), out.data() + start, size, bound));
+}
+
+void AppendLz4(std::string_view block, std::span<const uint32_t> tags, ByteBuffer& out) {
+  const size_t start = out.size();
+  out.resize(start + LZ4_compressBound(static_cast<int>(block.size())) + kPaddingBytes);
+  char* at = out.data() + start;
+  const char* const bytes = block.data();
+  const auto differing = [&](size_t a, size_t b) {
+    return Load<uint64_t>(bytes + a) ^ Load<uint64_t>(bytes + b);
+  };
+  // By a hash of the four bytes that follow it: usually a value, and the next entry's sizes.
+  std::array<uint16_t, 1 << kHashBits> latest;
+  latest.fill(tags[0]);
+  size_t written = 0;
+  for (size_t i = 1; i < tags.size(); ++i) {
+    const size_t tag = tags[i];
+    const size_t after = tag + sst::kTagBytes;
+    const auto following = Load<uint32_t>(bytes + after);
+    const size_t alike = std::exchange(latest[following * kOdd >> (32 - kHashBits)], tag);
+    const size_t earlier =
+        Load<uint32_t>(bytes + alike + sst::kTagBytes) == following ? alike : tags[i - 1];
+    const size_t same_before =
+        earlier < 8 ? 0 : std::countl_zero(differing(tag - 8, earlier - 8)) / 8;
+    const size_t begin = std::max(written, tag - same_before);
+    const size_t same_after = std::countr_zero(differing(after, earlier + sst::kTagBytes)) / 8;
+    const size_t limit = i + 1 < tags.size() ? tags[i + 1] : block.size() - kLastLiteralBytes;
+    const size_t end = std::min({after + same_after, begin + kMostMatchBytes, limit});
+    at = WriteLiterals(at, bytes + written, begin - written, end - begin - kLeastMatchBytes);
+    StoreAt(at, static_cast<uint16_t>(tag - earlier));
+    at += sizeof(uint16_t);
+    written = end;
+  }
+  at = WriteLiterals(at, bytes + written, block.size() - written, 0);
+  out.resize(at - out.data());
+}
+
+void BlockCompressor::Append(std::string_view block, std::span<const uint32_t> tags,
+                             ByteBuffer& out) {
+  if (block.size() > kMostOffset) return AppendLz4(block, out);
+  if (blocks_++ % kBlocksPerTrial != 0) {
+    return by_tags_ ? AppendLz4(block, tags, out) : AppendLz4(block, out);
+  }
+  const size_t start = out.size();
+  AppendLz4(block, tags, out);
+  const size_t own_bytes = out.size() - start;
+  out.resize(start);
+  AppendLz4(block, out);
+  by_tags_ = own_bytes * 100 <= (out.size() - start) * kToleratedPercent;
+}
+
+}  // namespace underway::store
