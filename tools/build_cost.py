@@ -8,6 +8,7 @@ then checked with `validate`. With --updates, what the same time costs with no b
 import argparse
 import contextlib
 import dataclasses
+import multiprocessing
 import os
 import re
 import statistics
@@ -42,6 +43,11 @@ class Cost:
     def less(self, other: "Cost", times: float = 1) -> "Cost":
         pairs = zip(dataclasses.astuple(self), dataclasses.astuple(other), strict=True)
         return Cost(*(own - times * others for own, others in pairs))
+
+
+def process_pool() -> ProcessPoolExecutor:
+    """Not forked, since a client's threads may be running."""
+    return ProcessPoolExecutor(mp_context=multiprocessing.get_context("spawn"))
 
 
 def insert_shape(uri: str, shape: str, numbers: range) -> None:
@@ -84,7 +90,7 @@ class Server:
             return
         self.client.bench.drop_collection(collection)
         numbers = range(documents)
-        with ProcessPoolExecutor() as pool:
+        with process_pool() as pool:
             batches = (numbers[first : first + LOAD_BATCH] for first in numbers[::LOAD_BATCH])
             for load in [pool.submit(insert_shape, self.uri, collection, b) for b in batches]:
                 load.result()

@@ -13,12 +13,11 @@ import statistics
 import subprocess
 import time
 from collections.abc import Iterator
-from concurrent.futures import ProcessPoolExecutor
 from dataclasses import dataclass
 from pathlib import Path
 
 import pymongo
-from build_cost import INVOICE_INDEX, serving
+from build_cost import INVOICE_INDEX, process_pool, serving
 from compare_tables import markdown, number, ratio
 from pinned_sets import START_SECONDS, Layout, System, pinned, scratch_directory
 from shapes import Document
@@ -61,7 +60,7 @@ class PostgreSQL:
     def load(self, uri: str, documents: int) -> None:
         columns = ", ".join(f'"{name}" {kind}' for name, kind in COLUMNS.items())
         self.sql(f"CREATE TABLE invoices ({columns}, PRIMARY KEY (_id))")
-        with ProcessPoolExecutor() as pool:
+        with process_pool() as pool:
             for copy in [
                 pool.submit(self.copy, uri, i) for i in range(0, documents + 1, COPY_BATCH)
             ]:

@@ -32,10 +32,9 @@ void Flip(auto& bytes, size_t from) {
 
 // `first`, then the low `size` bytes of `bits`, high byte first.
 void PutTagged(auto& out, int first, uint64_t bits, int size) {
-  char bytes[9] = {static_cast<char>(first)};
-  StoreAt(bytes + 1, __builtin_bswap64(bits << (64 - 8 * size)));
   const size_t end = out.size() + 1 + size;
-  out.append(std::string_view(bytes, sizeof bytes));
+  Put(out, first);
+  PutBigEndian64(out, bits << (64 - 8 * size));
   out.resize(end);
 }
 
@@ -217,6 +216,25 @@ void PutValue(auto& out, Value value) {
   }
 }
 
+// Memory that is known to have room.
+class Unchecked {
+ public:
+  explicit Unchecked(char* begin) : begin_(begin) {}
+
+  char* data() const { return begin_; }
+  size_t size() const { return size_; }
+  void resize(size_t size) { size_ = size; }
+  void push_back(char byte) { begin_[size_++] = byte; }
+  [[gnu::always_inline]] void append(std::string_view bytes) {
+    CopyBytes(begin_ + size_, bytes);
+    size_ += bytes.size();
+  }
+
+ private:
+  char* const begin_;
+  size_t size_ = 0;
+};
+
 void PutKey(auto& out, Value value, bool descending) {
   const size_t start = out.size();
   PutValue(out, value);
@@ -227,6 +245,12 @@ void PutKey(auto& out, Value value, bool descending) {
 
 void AppendKey(std::string& out, Value value, bool descending) { PutKey(out, value, descending); }
 void AppendKey(ByteBuffer& out, Value value, bool descending) { PutKey(out, value, descending); }
+
+[[gnu::flatten]] char* WriteKey(char* at, Value value, bool descending) {
+  Unchecked out(at);
+  PutKey(out, value, descending);
+  return at + out.size();
+}
 
 std::string Key(Value value) {
   std::string key;

@@ -7,6 +7,7 @@
 #include "base/logging.h"
 #include "job/digest.h"
 #include "job/drain.h"
+#include "job/sample.h"
 #include "job/warm_up.h"
 
 namespace underway::job {
@@ -36,6 +37,9 @@ bool Builder::Advance() {
     NextRound();
   } catch (const DamagedSegment& damage) {
     Redo(damage);
+  } catch (const WrongColumns& wrong) {
+    LogError("job {} scans again, and reads whole documents: {}", work_.job, wrong.what());
+    DistrustColumns();
   } catch (const Error& error) {
     // Past the scan, what the store finds damaged is the job's own side buffer or copy.
     if (error.code() == Code::kDataCorruptionDetected && state_.scan_left.empty()) {
@@ -144,12 +148,12 @@ void Builder::Bind() {
   source_ = {.snapshot = [this] { return pinned_ ? pinned_ : store_.Current(); },
              .flushed = [this] { return !pinned_ && saver_.saved(); },
              .collection = work_.collection};
-  source_.targets.resize(state_.targets.size());
-  if (migrating()) source_.new_copy = collection.layout().next;
+  source_.targets.functions.resize(state_.targets.size());
+  if (migrating()) source_.targets.new_copy = collection.layout().next;
   for (size_t slot = 0; slot < state_.targets.size(); ++slot) {
     if (const store::BoundTarget* bound = collection.FindTarget(state_.targets[slot])) {
       targets_[slot] = bound->target;
-      source_.targets[slot] = bound->function;
+      source_.targets.functions[slot] = bound->function;
     } else if (earlier.empty() || earlier[slot].prefix) {
       needs_barrier_ = true;
       pass_.reset();
@@ -160,6 +164,7 @@ void Builder::Bind() {
   if (!state_.targets.empty() && Unfinished(collection).empty()) {
     Fail(Code::kIndexBuildAborted, "the job's indexes were dropped");
   }
+  if (!state_.whole_documents) source_.paths = source_.targets.Paths();
   if (!state_.scan_left.empty() && !scan_cuts_) {
     RangeSet left = state_.scan_left;
     scan_cuts_ = PlanScan(context_, collection, left);
@@ -328,8 +333,23 @@ void Builder::Finish() {
 void Builder::Redo(const DamagedSegment& damage) {
   const Run lost = state_.runs.Lose(damage.id());
   LogWarning("job {} scans {} documents again: {}", work_.job, lost.documents, damage.what());
-  state_.scan_left.Add(lost.sources);
-  state_.tally.scanned -= std::min(state_.tally.scanned, lost.documents);
+  ScanAgain(lost.sources, lost.documents);
+}
+
+void Builder::DistrustColumns() {
+  if (state_.phase != Phase::kScan) {  // Tables may have been ingested.
+    Abandon();
+    throw WrongColumns();
+  }
+  state_.whole_documents = true;
+  state_.runs = {};
+  buffers_ = {};
+  ScanAgain(RangeSet(AllKeys()), state_.tally.scanned);
+}
+
+void Builder::ScanAgain(const RangeSet& keys, uint64_t documents) {
+  state_.scan_left.Add(keys);
+  state_.tally.scanned -= std::min(state_.tally.scanned, documents);
   context_.progress.Rewind(Phase::kScan, state_.tally);
   scan_cuts_.reset();
   pass_.reset();

@@ -41,6 +41,10 @@ class Builder {
   // Waits for the last checkpoint, removes the files that it does not need, and warms a new copy.
   void Close();
 
+  // Gives up all that was scanned, and goes on from whole documents. Past the scan, it discards the
+  // job's work and throws.
+  void DistrustColumns();
+
   const Checkpoint& state() const { return state_; }
 
  private:
@@ -68,6 +72,7 @@ class Builder {
   void NextPass();
   void Finish();
   void Redo(const DamagedSegment& damage);
+  void ScanAgain(const RangeSet& keys, uint64_t documents);
   void ForEachTarget(store::Step& step,
                      const std::function<void(store::Step&, store::Prefix)>& change) const;
   void SetMark(store::Step& step) const;

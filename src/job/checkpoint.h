@@ -32,7 +32,8 @@ struct Checkpoint {
   RangeSet drain_left;  // The same.
   RunSet runs;
   Tally tally;
-  uint64_t serial = 0;  // Rises with each checkpoint.
+  uint64_t serial = 0;           // Rises with each checkpoint.
+  bool whole_documents = false;  // The scan found its columns wrong.
 
   bool operator==(const Checkpoint&) const = default;
 };

@@ -1,7 +1,9 @@
 #include "job/dry_run.h"
 
+#include "base/logging.h"
 #include "job/merge.h"
 #include "job/offenders.h"
+#include "job/sample.h"
 #include "job/scan.h"
 
 namespace underway::job {
@@ -29,7 +31,14 @@ class DryRun {
   bson::Document Run(std::string_view ns) {
     const store::CollectionView* collection = snapshot_->Find(ns);
     if (collection == nullptr) Fail(Code::kNamespaceNotFound, "{} does not exist", ns);
-    Sort(*collection);
+    try {
+      Sort(*collection, /*columns=*/true);
+    } catch (const WrongColumns& wrong) {
+      LogError("the search for duplicates in {} starts again, from documents: {}", ns,
+               wrong.what());
+      runs_ = {};
+      Sort(*collection, /*columns=*/false);
+    }
     Search();
     bson::Builder out;
     out.Add("duplicateKeys", duplicate_keys_);
@@ -45,11 +54,12 @@ class DryRun {
     }
   }
 
-  void Sort(const store::CollectionView& collection) {
-    const ScanSource source{
+  void Sort(const store::CollectionView& collection, bool columns) {
+    ScanSource source{
         .snapshot = [this] { return snapshot_; },
         .collection = collection.definition().id,
-        .targets = {std::make_shared<store::TargetFunction>(store::TargetKind::kIndex, &spec_)}};
+        .targets = {{std::make_shared<store::TargetFunction>(store::TargetKind::kIndex, &spec_)}}};
+    if (columns) source.paths = source.targets.Paths();
     RangeSet left(AllKeys());
     const std::vector<std::string> cuts = PlanScan(context_, collection, left);
     DiskSpeed speed;

@@ -5,7 +5,7 @@
 #include <iterator>
 #include <utility>
 
-#include "store/flushed.h"
+#include "job/sample.h"
 
 namespace underway::job {
 namespace {
@@ -16,6 +16,10 @@ constexpr uint64_t kMostWorkerBytes = 256 << 20;
 constexpr uint64_t kWantedRuns = 32;
 constexpr uint64_t kUsualEntryBytes = 100;
 constexpr int64_t kLeastPieceBytes = 4 << 20;
+constexpr int64_t kLeastPieceDocuments = 50'000;  // Of columns: each piece opens them anew.
+constexpr uint64_t kLargeKeysPerWorker = 8;
+// What a document counts for, when only a few of its values were seen.
+constexpr size_t kLeastDocumentBytes = 128;
 constexpr int64_t kPiecesPerThread = 32;
 // A migration's runs are as large as the collection. Cut in this many segments, at most one of
 // which is partly merged at any time, they shrink as fast as the new copy grows.
@@ -46,41 +50,58 @@ uint64_t TurnBytes(bool first) {
   return first && Round::WorkerNumber() % 2 == 0 ? bytes / 2 : bytes;
 }
 
-// The table files of one round, listed when a worker first wants them.
-class Tables {
+// What the workers of one round read, opened when one first wants it.
+class Documents {
  public:
-  Tables(store::Store& store, const ScanSource& source) : store_(store), source_(source) {}
+  Documents(store::Store& store, const ScanSource& source)
+      : store_(store),
+        source_(source),
+        paths_(source.paths ? column::Paths(*source.paths) : column::Paths::Whole()) {}
 
-  const store::Flushed& Get() {
+  const column::Paths& paths() const { return paths_; }
+
+  const store::DocumentSource& Get() {
     const std::lock_guard lock(mutex_);
-    if (!flushed_) {
-      const std::shared_ptr<const store::Snapshot> snapshot = source_.snapshot();
-      const store::Layout& layout = FindCollection(*snapshot, source_.collection).layout();
-      flushed_.emplace(store_, layout.live.documents().prefix);
-    }
+    if (!snapshot_) snapshot_ = source_.snapshot();
+    const store::CollectionView& collection = FindCollection(*snapshot_, source_.collection);
+    if (!source_.flushed()) return current_ ? *current_ : current_.emplace(collection, paths_);
+    if (!flushed_) flushed_.emplace(store_, collection.layout().live.documents().prefix, paths_);
     return *flushed_;
   }
 
  private:
   store::Store& store_;
   const ScanSource& source_;
+  const column::Paths paths_;
   std::mutex mutex_;
-  std::optional<store::Flushed> flushed_;
+  std::shared_ptr<const store::Snapshot> snapshot_;
+  std::optional<store::DocumentSource> current_, flushed_;
 };
 
+// What the workers of one round share.
+struct Shared {
+  const Context& context;
+  Round& round;
+  const ScanSource& source;
+  const SegmentFiles& files;
+  Documents documents{context.store, source};
+  LargeKeys large_keys{round.worker_bytes() / kLargeKeysPerWorker};
+  std::vector<Run> made;
+};
+
+// One worker, and its maker's sink.
 class Scanner {
  public:
-  Scanner(Round& round, const ScanSource& source, Tables& tables, const SegmentFiles& files,
-          SortBuffer& buffer, uint64_t spill_bytes, std::vector<Run>& out)
-      : round_(round),
-        source_(source),
-        tables_(tables),
-        files_(files),
-        out_(out),
+  Scanner(Shared& shared, SortBuffer& buffer, uint64_t spill_bytes)
+      : shared_(shared),
+        round_(shared.round),
+        copying_(!shared.source.paths && shared.source.targets.new_copy),
         spill_bytes_(spill_bytes),
-        stride_(round, &Tally::scanned, 1),
+        stride_(round_, &Tally::scanned, 1),
         buffer_(buffer),
-        multikey_(source.targets.size()) {}
+        multikey_(shared.source.targets.functions.size()),
+        maker_(shared.source.targets, shared.documents.paths(), shared.large_keys),
+        sample_(shared.context.store, shared.source.collection, shared.documents.paths(), maker_) {}
 
   void Work() {
     while (const std::optional<Range> piece = round_.Claim()) Scan(*piece);
@@ -91,55 +112,52 @@ class Scanner {
   // Of the documents read and the entries made.
   uint64_t bytes() const { return bytes_; }
 
+  char* Reserve(size_t bytes) {
+    if (buffer_.full()) [[unlikely]] {
+      Release();
+    }
+    return buffer_.Reserve(bytes);
+  }
+  void Commit(size_t key_size, size_t value_size, sort::Fields fields) {
+    buffer_.Commit(key_size, value_size, fields);
+  }
+  void AddMultikey(size_t slot, uint32_t fields) {
+    for (uint32_t bits = fields & ~multikey_[slot]; bits != 0; bits &= bits - 1) {
+      const std::string key = static_cast<char>(slot) + store::MultikeyKey(std::countr_zero(bits));
+      CopyBytes(buffer_.Reserve(key.size()), key);
+      buffer_.Commit(key.size(), 0);
+    }
+    multikey_[slot] |= fields;
+  }
+  // One document's entries may fill many runs. It is among the sources of each.
+  void Release() {
+    run_.sources.Add({std::exchange(from_, scan_->key()), Successor(scan_->key())});
+    Spill();
+  }
+
  private:
   void Scan(const Range& piece) {
-    const store::KeyRange range{piece.begin, piece.end};
-    if (source_.flushed()) return Read(store::Flushed::Scan(tables_.Get(), range), piece);
-    const std::shared_ptr<const store::Snapshot> snapshot = source_.snapshot();
-    Read(FindCollection(*snapshot, source_.collection)
-             .ScanDocuments(range, store::Direction::kForward, store::Access::kBulk),
-         piece);
-  }
-
-  void Read(auto cursor, Range rest) {
-    for (; cursor.Valid(); cursor.Next()) {
-      Add(cursor.key(), bson::View(cursor.value()), rest.begin);
-      const bool more = stride_.Step(cursor.value().size());
-      bytes_ += cursor.value().size();
-      if (more && !buffer_.full() && buffer_.bytes() < std::min(spill_bytes_, turn_bytes_))
-        continue;
-      const std::string next = Successor(cursor.key());
-      run_.sources.Add({std::exchange(rest.begin, next), next});
-      if (!more) return;
-      Spill();
-    }
-    run_.sources.Add(std::move(rest));
-  }
-
-  // The buffer's documents of this piece are those `from` that key on.
-  void Add(std::string_view stored_key, bson::View document, std::string& from) {
-    if (source_.new_copy) {
-      key_.Assign(*source_.new_copy, document);
-    } else {
-      key_.Assign(stored_key, 0);
-    }
-    for (size_t slot = 0; slot < source_.targets.size(); ++slot) {
-      if (!source_.targets[slot]) continue;
-      source_.targets[slot]->Generate(document, key_, entries_);
-      for (const store::Entry& entry : entries_) {
-        // One document's entries may fill many runs. It is among the sources of each.
-        if (buffer_.full()) {
-          run_.sources.Add({std::exchange(from, stored_key), Successor(stored_key)});
-          Spill();
-        }
-        buffer_.Add(slot, entry.key, entry.value);
+    from_ = piece.begin;
+    std::string end = piece.end;
+    store::DocumentScan& scan =
+        scan_.emplace(shared_.documents.Get(), store::KeyRange{piece.begin, piece.end});
+    for (; scan.Valid(); scan.Next()) {
+      sample_.Visit(scan);
+      const size_t bytes = std::max(maker_.Make(scan, *this), kLeastDocumentBytes);
+      ++run_.documents;
+      bytes_ += bytes;
+      if (!stride_.Step(bytes)) {
+        end = Successor(scan.key());
+        break;
       }
-      for (uint32_t bits = entries_.multikey() & ~multikey_[slot]; bits != 0; bits &= bits - 1) {
-        buffer_.Add(slot, store::MultikeyKey(std::countr_zero(bits)), {});
+      if (buffer_.full() || buffer_.bytes() >= std::min(spill_bytes_, turn_bytes_)) {
+        const std::string next = Successor(scan.key());
+        run_.sources.Add({std::exchange(from_, next), next});
+        Spill();
       }
-      multikey_[slot] |= entries_.multikey();
     }
-    ++run_.documents;
+    sample_.End();
+    run_.sources.Add({from_, end});
   }
 
   void Spill() {
@@ -148,15 +166,15 @@ class Scanner {
     WriteRun();
     turn_bytes_ = TurnBytes(/*first=*/false);
     spill_bytes_ = NextSpillBytes(spill_bytes_, spilled, Clock::now() - began);
-    if (!source_.new_copy) bytes_ += spilled;
+    if (!copying_) bytes_ += spilled;
   }
 
   void WriteRun() {
     const uint64_t segment_bytes =
-        source_.new_copy ? std::max(kLeastSegmentBytes, buffer_.bytes() / kSegmentsPerRun)
-                         : std::numeric_limits<uint64_t>::max();
+        copying_ ? std::max(kLeastSegmentBytes, buffer_.bytes() / kSegmentsPerRun)
+                 : std::numeric_limits<uint64_t>::max();
     std::optional<SegmentWriter> writer;
-    bool documents = source_.new_copy.has_value();
+    bool documents = copying_;
     const auto finish = [&] {
       run_.segments.push_back(writer->Finish());
       round_.Wrote(writer->file_bytes());
@@ -168,40 +186,40 @@ class Scanner {
         documents = false;
         if (writer && writer->raw_bytes() >= kLeastSegmentBytes) finish();
       }
-      if (!writer) writer.emplace(files_);
+      if (!writer) writer.emplace(shared_.files);
       writer->Add(key, value);
       if (writer->raw_bytes() >= segment_bytes) finish();
     });
     if (writer) finish();
     round_.Finish(run_.sources, [&] {
-      if (!run_.segments.empty()) out_.push_back(std::move(run_));
+      if (!run_.segments.empty()) shared_.made.push_back(std::move(run_));
     });
     run_ = {};
     // Each run stands alone, since any other may be lost.
     std::ranges::fill(multikey_, 0);
   }
 
+  Shared& shared_;
   Round& round_;
-  const ScanSource& source_;
-  Tables& tables_;
-  const SegmentFiles& files_;
-  std::vector<Run>& out_;
+  const bool copying_;  // Whether the documents themselves are among the entries.
   uint64_t spill_bytes_;
   uint64_t turn_bytes_ = TurnBytes(/*first=*/true);
   uint64_t bytes_ = 0;
   Round::Stride stride_;
   SortBuffer& buffer_;
   Run run_;                         // What `buffer_` will become.
+  std::string from_;                // Of this piece, the first key that is not among its sources.
   std::vector<uint32_t> multikey_;  // By slot: the multikey entries in `buffer_`.
-  store::DocumentKey key_;
-  store::Entries entries_;
+  EntryMaker maker_;
+  Sample sample_;
+  std::optional<store::DocumentScan> scan_;
 };
 
 uint64_t WorkerBytes(const ScanSource& source) {
   const std::shared_ptr<const store::Snapshot> snapshot = source.snapshot();
   const store::CollectionView& collection = FindCollection(*snapshot, source.collection);
-  const uint64_t bytes = collection.count() * source.targets.size() * kUsualEntryBytes +
-                         (source.new_copy ? collection.bytes() : 0);
+  const uint64_t bytes = collection.count() * source.targets.functions.size() * kUsualEntryBytes +
+                         (source.targets.new_copy && !source.paths ? collection.bytes() : 0);
   return std::clamp(bytes / kWantedRuns, 2 * kLeastWorkerBytes, kMostWorkerBytes);
 }
 
@@ -219,8 +237,11 @@ std::vector<std::string> PlanScan(const Context& context, const store::Collectio
   // Whatever appears past the last key is written while the job buffers, so the scan can end.
   const store::Cursor last = collection.ScanDocuments({}, store::Direction::kBackward);
   left.Remove({last.Valid() ? Successor(last.key()) : "", AllKeys().end});
-  const int64_t parts = std::min(collection.bytes() / kLeastPieceBytes,
-                                 kPiecesPerThread * static_cast<int64_t>(context.Threads()));
+  const auto threads = static_cast<int64_t>(context.Threads());
+  int64_t parts = std::min(collection.bytes() / kLeastPieceBytes, kPiecesPerThread * threads);
+  if (!context.migration) {
+    parts = std::min(parts, std::max(collection.count() / kLeastPieceDocuments, 2 * threads));
+  }
   if (left.empty() || parts <= 1) return {};
   return collection.SplitPoints({left.ranges().front().begin, left.ranges().back().end}, parts);
 }
@@ -235,15 +256,14 @@ void ScanRound(const Context& context, const ScanSource& source, const SegmentFi
                .write_bytes = context.WritableBytes()});
   // The rest is for the store's read-ahead and the segment being written.
   buffers.Fit(round.workers(), round.worker_bytes() * 3 / 4);
-  std::vector<Run> made;
-  Tables tables(context.store, source);
+  Shared shared{context, round, source, files};
   const uint64_t spill_bytes =
       speed.spill_bytes != 0 ? speed.spill_bytes : kFirstSpillsBytes / context.Threads();
   std::vector<uint64_t> learned;
   speed.BeginRound();
   round.Run([&] {
     SortBuffer& buffer = buffers.of(Round::WorkerNumber());
-    Scanner scanner(round, source, tables, files, buffer, spill_bytes, made);
+    Scanner scanner(shared, buffer, spill_bytes);
     scanner.Work();
     speed.Add(scanner.bytes());
     if (scanner.bytes() > 0) round.Finish({}, [&] { learned.push_back(scanner.spill_bytes()); });
@@ -253,7 +273,7 @@ void ScanRound(const Context& context, const ScanSource& source, const SegmentFi
   std::ranges::sort(learned);
   if (!learned.empty()) speed.spill_bytes = learned[learned.size() / 2];
   left.Remove(round.done());
-  std::ranges::move(made, std::back_inserter(runs.runs));
+  std::ranges::move(shared.made, std::back_inserter(runs.runs));
 }
 
 }  // namespace underway::job

@@ -8,21 +8,21 @@
 #include <vector>
 
 #include "job/disk_speed.h"
+#include "job/entry_maker.h"
 #include "job/round.h"
 #include "job/runs.h"
 
 namespace underway::job {
 
 struct ScanSource {
-  // Asked once for each range. A job passes the store's current one, so it pins none for long.
+  // Asked once for each round. A job passes the store's current one, so it pins none for long.
   std::function<std::shared_ptr<const store::Snapshot>()> snapshot;
   // Whether the table files alone, which are faster to read, hold a state that will serve.
   std::function<bool()> flushed = [] { return false; };
   catalog::CollectionId collection = 0;
-  // By slot. Null for a target that was dropped.
-  std::vector<std::shared_ptr<const store::TargetFunction>> targets;
-  // The targets' copy, if it is not the documents' own.
-  std::optional<store::Copy> new_copy;
+  Targets targets;
+  // Targets::Paths, to read from columns. With none it reads whole documents.
+  std::optional<std::vector<std::string>> paths;
 };
 
 // Above every document key and entry key.
@@ -37,7 +37,7 @@ std::vector<std::string> PlanScan(const Context& context, const store::Collectio
                                   RangeSet& left);
 
 // One round. Takes what it scanned out of `left`, and adds to `runs`; if it throws, it does
-// neither, and `buffers` may not be used again.
+// neither, and `buffers` may not be used again. After WrongColumns, neither may `runs`.
 void ScanRound(const Context& context, const ScanSource& source, const SegmentFiles& files,
                const std::vector<std::string>& cuts, DiskSpeed& speed, ScanBuffers& buffers,
                RangeSet& left, RunSet& runs);

@@ -8,10 +8,10 @@ namespace {
 constexpr size_t kStages = 8;
 // A new mark's barrier takes a round, and the next round may be faster.
 constexpr uint64_t kRoundsAhead = 3;
-// What an idle core needs to scan for a build, roughly, and how much longer a migration takes.
-constexpr double kSecondsPerDocument = 0.5e-6;
-constexpr double kSecondsPerByte = 0.3e-9;
-constexpr double kMigrationFactor = 8;
+// What an idle core needs to scan, roughly. A build reads columns, whatever the documents' size.
+constexpr double kBuildSecondsPerDocument = 0.25e-6;
+constexpr double kMigrationSecondsPerDocument = 4e-6;
+constexpr double kMigrationSecondsPerByte = 2.4e-9;
 
 }  // namespace
 
@@ -19,9 +19,11 @@ Mark Stages::First(const Context& context, const store::CollectionView& collecti
                    bool migration) {
   // An update can move a document of format 2 across the mark, and leave its new key as it is.
   if (migration && collection.format().version != 1) return std::nullopt;
-  const double work = (static_cast<double>(collection.count()) * kSecondsPerDocument +
-                       static_cast<double>(collection.bytes()) * kSecondsPerByte) *
-                      (migration ? kMigrationFactor : 1);
+  const auto count = static_cast<double>(collection.count());
+  const double work = migration
+                          ? count * kMigrationSecondsPerDocument +
+                                static_cast<double>(collection.bytes()) * kMigrationSecondsPerByte
+                          : count * kBuildSecondsPerDocument;
   const double round = std::chrono::duration<double>(context.options.checkpoint_interval).count() *
                        static_cast<double>(context.Threads());
   return round >= work ? std::nullopt : Beyond(collection, round / work);

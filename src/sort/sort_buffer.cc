@@ -3,10 +3,7 @@
 #include <sys/mman.h>
 
 #include <algorithm>
-#include <array>
-#include <bit>
 #include <utility>
-#include <vector>
 
 #include "base/check.h"
 #include "base/error.h"
@@ -31,123 +28,6 @@ char* Map(size_t bytes) {
 }
 
 }  // namespace
-
-// A radix sort from the most significant end, eight key bytes at a time. Index keys share long
-// prefixes, so each pass starts at the first bit in which its keys differ.
-class SortBuffer::Sorter {
- public:
-  Sorter(const char* keys, Ref* scratch) : keys_(keys), scratch_(scratch) {}
-
-  void Sort(std::span<Ref> all) {
-    pending_.push_back({all, 0});
-    while (!pending_.empty()) {
-      const auto [refs, depth] = pending_.back();
-      pending_.pop_back();
-      LoadWords(refs, depth);
-      SortByWord(refs);
-      QueueTies(refs, depth + sizeof(uint64_t));
-    }
-  }
-
- private:
-  static constexpr size_t kFewRefs = 24;
-  static constexpr size_t kRefsPerYield = 4096;
-  static constexpr int kMaxRadixBits = 11;
-
-  // References whose keys agree in their first `depth` bytes.
-  struct Group {
-    std::span<Ref> refs;
-    size_t depth;
-  };
-
-  template <class Visit>
-  void ForEach(std::span<Ref> refs, Visit visit) {
-    while (!refs.empty()) {
-      const size_t count = std::min(refs.size(), kRefsPerYield);
-      for (Ref& ref : refs.first(count)) visit(ref);
-      refs = refs.subspan(count);
-      visited_ += count;
-      if (visited_ < kRefsPerYield) return;
-      visited_ = 0;
-      runtime::Yield();
-    }
-  }
-
-  void LoadWords(std::span<Ref> refs, size_t depth) {
-    ForEach(refs, [&](Ref& ref) {
-      if (&ref + kPrefetch < std::to_address(refs.end()))
-        __builtin_prefetch(keys_ + (&ref)[kPrefetch].offset + depth);
-      const size_t left = ref.key_size - depth;
-      ref.word = LoadBigEndian64(keys_ + ref.offset + depth);
-      if (left < sizeof(uint64_t)) ref.word &= ~(~uint64_t{0} >> (8 * left));
-    });
-  }
-
-  static void InsertionSort(std::span<Ref> refs) {
-    for (size_t i = 1; i < refs.size(); ++i) {
-      const Ref ref = refs[i];
-      size_t at = i;
-      for (; at > 0 && refs[at - 1].word > ref.word; --at) refs[at] = refs[at - 1];
-      refs[at] = ref;
-    }
-  }
-
-  void SortByWord(std::span<Ref> refs) {
-    if (refs.size() <= kFewRefs) return InsertionSort(refs);
-    uint64_t differing = 0;
-    ForEach(refs, [&, first = refs[0].word](const Ref& ref) { differing |= ref.word ^ first; });
-    if (differing == 0) return;
-
-    const int width = static_cast<int>(std::bit_width(differing));
-    const int bits =
-        std::min({kMaxRadixBits, static_cast<int>(std::bit_width(refs.size())), width});
-    const int shift = width - bits;
-    const size_t buckets = size_t{1} << bits;
-    const auto bucket = [&](const Ref& ref) { return (ref.word >> shift) & (buckets - 1); };
-
-    std::array<uint32_t, size_t{1} << kMaxRadixBits> next;
-    std::fill_n(next.begin(), buckets, 0);
-    ForEach(refs, [&](const Ref& ref) { ++next[bucket(ref)]; });
-    uint32_t start = 0;
-    for (size_t i = 0; i < buckets; ++i) start += std::exchange(next[i], start);
-    ForEach(refs, [&](const Ref& ref) { scratch_[next[bucket(ref)]++] = ref; });
-    ForEach(refs, [from = scratch_](Ref& ref) mutable { ref = *from++; });
-
-    start = 0;
-    for (size_t i = 0; i < buckets; start = next[i++]) {
-      if (next[i] - start > 1) SortByWord(refs.subspan(start, next[i] - start));
-    }
-  }
-
-  // Among equal words, keys that end by `depth` come first, shortest first. The rest go deeper.
-  void QueueTies(std::span<Ref> refs, size_t depth) {
-    for (auto first = refs.begin(); first != refs.end();) {
-      const auto last =
-          std::find_if(first + 1, refs.end(), [&](const Ref& r) { return r.word != first->word; });
-      if (last - first > 1) {
-        const auto longer =
-            std::partition(first, last, [&](const Ref& r) { return r.key_size <= depth; });
-        std::ranges::sort(first, longer, {}, &Ref::key_size);
-        if (last - longer > static_cast<ptrdiff_t>(kFewTies)) {
-          pending_.push_back({{longer, last}, depth});
-        } else {
-          std::ranges::sort(longer, last, {}, [&](const Ref& r) {
-            return std::string_view(keys_ + r.offset + depth, r.key_size - depth);
-          });
-        }
-      }
-      first = last;
-    }
-  }
-
-  // Larger groups wait in `pending_`, which so stays small beside the buffer.
-  static constexpr size_t kFewTies = 4;
-
-  const char* keys_;
-  Ref* scratch_;
-  std::vector<Group> pending_;
-  size_t visited_ = 0;
-};
 
 SortBuffer::SortBuffer(size_t capacity_bytes)
     : capacity_(capacity_bytes),
@@ -176,6 +56,11 @@ void SortBuffer::Grow(size_t more_bytes) {
   munmap(std::exchange(memory_, memory), std::exchange(mapped_, mapped));
 }
 
-void SortBuffer::Sort() { Sorter(memory_, refs() - count_).Sort({refs(), count_}); }
+void SortBuffer::Sort() {
+  const std::span<Ref> all(refs(), count_);
+  ForEach(all.first(count_ / 2),
+          [last = all.rbegin()](Ref& ref) mutable { std::swap(ref, *last++); });
+  RadixSort(memory_, all, refs() - count_, any_fields_);
+}
 
 }  // namespace underway::sort

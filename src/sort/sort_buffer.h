@@ -8,7 +8,7 @@
 
 #include "base/coding.h"
 #include "base/short_bytes.h"
-#include "runtime/task.h"
+#include "sort/radix.h"
 
 namespace underway::sort {
 
@@ -20,19 +20,22 @@ class SortBuffer {
   SortBuffer(const SortBuffer&) = delete;
   SortBuffer& operator=(const SortBuffer&) = delete;
 
-  // Adds an entry whose key is `slot` followed by `key`. It grows past the capacity if it must, so
-  // that a caller can always finish one document's entries before it checks full().
-  void Add(uint8_t slot, std::string_view key, std::string_view value) {
-    const size_t size = 1 + key.size() + sizeof(uint32_t) + value.size();
-    if (used() + size + kEntryOverhead > mapped_) Grow(size);
-    char* at = memory_ + bytes_;
-    at[0] = static_cast<char>(slot);
-    at = CopyBytes(at + 1, key);
-    StoreAt(at, static_cast<uint32_t>(value.size()));
-    CopyBytes(at + sizeof(uint32_t), value);
+  // Where to write the next entry's key and then its value, of at most `bytes` together. It grows
+  // past the capacity if it must, until the next Drain.
+  char* Reserve(size_t bytes) {
+    if (used() + sizeof(Header) + bytes + kEntryOverhead > mapped_) [[unlikely]] {
+      Grow(sizeof(Header) + bytes);
+    }
+    return memory_ + bytes_ + sizeof(Header);
+  }
+  // Adds the entry that was written there.
+  void Commit(size_t key_size, size_t value_size, Fields fields = {}) {
+    StoreAt(memory_ + bytes_, Header{static_cast<uint32_t>(value_size), fields});
     ++count_;
-    refs()[0] = {0, static_cast<uint32_t>(bytes_), static_cast<uint32_t>(1 + key.size())};
-    bytes_ += size;
+    refs()[0] = {0, static_cast<uint32_t>(bytes_ + sizeof(Header)),
+                 static_cast<uint32_t>(key_size)};
+    bytes_ += sizeof(Header) + key_size + value_size;
+    any_fields_ |= !fields.empty();
   }
 
   // Only while it is empty. Unless it grows, it keeps the pages that it has touched.
@@ -51,13 +54,14 @@ class SortBuffer {
     for (size_t i = 0; i < sorted.size(); ++i) {
       if (i + kPrefetch < sorted.size()) {
         const Ref& ahead = sorted[i + kPrefetch];
-        __builtin_prefetch(memory_ + ahead.offset);
+        __builtin_prefetch(memory_ + ahead.offset - sizeof(Header));
         __builtin_prefetch(memory_ + ahead.offset + ahead.key_size);
       }
-      if (i + kPrefetch / 2 < sorted.size()) PrefetchValue(sorted[i + kPrefetch / 2]);
       const std::string_view key(memory_ + sorted[i].offset, sorted[i].key_size);
-      const char* size = key.data() + key.size();
-      const std::string_view value(size + sizeof(uint32_t), Load<uint32_t>(size));
+      const std::string_view value(key.end(), HeaderOf(memory_, sorted[i]).value_size);
+      if (value.size() > kLineBytes && i + kValuePrefetch < sorted.size()) {
+        PrefetchValue(sorted[i + kValuePrefetch]);
+      }
       visit(key, value);
       visited += key.size() + value.size();
       if (visited >= kBytesPerYield) {
@@ -67,18 +71,14 @@ class SortBuffer {
     }
     bytes_ = 0;
     count_ = 0;
+    any_fields_ = false;
+    Resize(capacity_);
   }
 
  private:
-  struct Ref {
-    uint64_t word;  // Eight bytes of the key, at the depth being sorted.
-    uint32_t offset;
-    uint32_t key_size;
-  };
-  class Sorter;
-
   static constexpr size_t kEntryOverhead = 2 * sizeof(Ref);  // Sorting copies the references.
-  static constexpr size_t kPrefetch = 16;
+  static constexpr size_t kPrefetch = 24;
+  static constexpr size_t kValuePrefetch = 8;
   static constexpr size_t kLineBytes = 64;
   static constexpr size_t kMostPrefetchBytes = 2048;
   static constexpr size_t kBytesPerYield = 16 << 10;
@@ -87,10 +87,10 @@ class SortBuffer {
   Ref* refs() const { return reinterpret_cast<Ref*>(memory_ + mapped_) - count_; }
   size_t used() const { return bytes_ + (count_ + 1) * kEntryOverhead; }
   void PrefetchValue(const Ref& ref) const {
-    const char* size = memory_ + ref.offset + ref.key_size;
-    const size_t bytes = std::min<size_t>(Load<uint32_t>(size), kMostPrefetchBytes);
+    const char* value = memory_ + ref.offset + ref.key_size;
+    const size_t bytes = std::min<size_t>(HeaderOf(memory_, ref).value_size, kMostPrefetchBytes);
     for (size_t at = kLineBytes; at < bytes + kLineBytes / 2; at += kLineBytes) {
-      __builtin_prefetch(size + at);
+      __builtin_prefetch(value + at);
     }
   }
   void Grow(size_t more_bytes);
@@ -101,6 +101,7 @@ class SortBuffer {
   char* memory_;
   size_t bytes_ = 0;
   size_t count_ = 0;
+  bool any_fields_ = false;
 };
 
 }  // namespace underway::sort

@@ -7,6 +7,7 @@
 #include <map>
 #include <random>
 
+#include "bson/key.h"
 #include "sort/merger.h"
 #include "sort/scan_buffers.h"
 #include "sort/sort_buffer.h"
@@ -23,6 +24,11 @@ std::string RandomKey(std::mt19937& random) {
   std::string key(random() % 4 == 0 ? 70 + random() % 3 : 0, 'p');
   for (size_t size = random() % 20; size > 0; --size) key.push_back("\0\1a\xff"[random() % 4]);
   return key;
+}
+
+void Add(SortBuffer& buffer, std::string_view key, std::string_view value, Fields fields = {}) {
+  CopyBytes(CopyBytes(buffer.Reserve(key.size() + value.size()), key), value);
+  buffer.Commit(key.size(), value.size(), fields);
 }
 
 TEST(RangeSet, AgreesWithABitmap) {
@@ -62,13 +68,66 @@ TEST(SortBuffer, SortsAnyKeysAndGrowsPastItsCapacity) {
     for (size_t i = 0; i < count; ++i) {
       const std::string key = RandomKey(random);
       const auto slot = static_cast<char>(random() % 2);
-      buffer.Add(slot, key, key + "value");
+      Add(buffer, slot + key, key + "value");
       expected.emplace_back(slot + key, key + "value");
     }
     EXPECT_EQ(buffer.full(), count == 50'000);
     buffer.Drain([&](std::string_view k, std::string_view v) { sorted.emplace_back(k, v); });
     std::ranges::sort(expected);
     ASSERT_EQ(sorted, expected);
+  }
+}
+
+// Values of which none is a prefix of another: of any number, size and likeness.
+std::vector<std::string> FieldValues(std::mt19937& random) {
+  const size_t least = std::array{0, 0, 5, 7, 14, 30}[random() % 6];
+  const size_t spread = std::array{1, 2, 4, 9}[random() % 4];
+  const size_t alphabet = std::array{2, 16, 254}[random() % 3];
+  const size_t noise_from = random() % (least + 1);
+  const bool descending = random() % 2 == 0;
+  std::vector<std::string> values(std::array{1, 2, 7, 300, 6000}[random() % 5]);
+  for (std::string& value : values) {
+    value.assign(least + random() % spread, 'p');
+    for (char& byte : std::span(value).subspan(noise_from)) {
+      byte = static_cast<char>(1 + random() % alphabet);
+    }
+    value.push_back('\0');
+    if (descending) bson::Invert(value);
+  }
+  return values;
+}
+
+TEST(SortBuffer, PackedFieldsSortAsTheirBytesDo) {
+  SortBuffer buffer(1 << 20);
+  for (int seed = 0; seed < 300; ++seed) {
+    std::mt19937 random(seed);
+    std::vector<std::vector<std::vector<std::string>>> heads(1 + random() % 2);
+    for (auto& fields : heads) {
+      fields.resize(1 + random() % 5);
+      for (auto& values : fields) values = FieldValues(random);
+    }
+    const bool some_lack_fields = seed % 8 == 0;
+    Pairs expected;
+    for (uint32_t number = 0, count = std::array{3, 200, 9000}[seed % 3]; number < count;
+         ++number) {
+      const size_t head = random() % heads.size();
+      std::string key = {static_cast<char>(head), 3};
+      Fields fields;
+      for (size_t i = 0; i < heads[head].size(); ++i) {
+        key += heads[head][i][random() % heads[head][i].size()];
+        fields.SetEnd(i, key.size());
+      }
+      PutBigEndian32(key, number);
+      if (number % 1000 == 1)
+        key = {static_cast<char>(head), 1, static_cast<char>(9 - number / 1000)};
+      if (key[1] == 1 || (some_lack_fields && number % 150 == 2)) fields = {};
+      Add(buffer, key, std::to_string(number), fields);
+      expected.emplace_back(key, std::to_string(number));
+    }
+    Pairs sorted;
+    buffer.Drain([&](std::string_view k, std::string_view v) { sorted.emplace_back(k, v); });
+    std::ranges::sort(expected);
+    ASSERT_TRUE(sorted == expected) << "seed " << seed;
   }
 }
 
@@ -80,7 +139,7 @@ TEST(ScanBuffers, FitEachRoundAndAreShedInParts) {
     buffers.Fit(3, bytes);
     SortBuffer& buffer = buffers.of(2);
     size_t added = 0;
-    for (; !buffer.full(); ++added) buffer.Add(0, std::to_string(added), value);
+    for (; !buffer.full(); ++added) Add(buffer, std::to_string(added), value);
     EXPECT_GT(buffer.bytes(), bytes - bytes / 16);
     EXPECT_LE(buffer.bytes(), bytes);
     buffer.Drain([&](std::string_view, std::string_view v) { added -= v == value; });
@@ -140,6 +199,25 @@ TEST_P(RunTest, MergesAnyRangeOfAnyNumberOfRunsWithoutRepeats) {
       ASSERT_EQ(Read(runs, {begin, end}), expected);
     }
   }
+}
+
+TEST_P(RunTest, MergesKeysThatShareMoreThanACodeCanCount) {
+  std::mt19937 random(4);
+  Map all;
+  std::vector<sort::Run> runs;
+  while (runs.size() < 5) {
+    Map entries;
+    while (entries.size() < 12) {
+      entries['\1' + std::string(262'125 + random() % 3 * 6, 'p') + RandomKey(random)] = "v";
+    }
+    runs.push_back(Write(entries));
+    all.merge(entries);
+  }
+  EXPECT_TRUE(Read(runs) == Pairs(all.begin(), all.end()));
+  const auto middle = std::next(all.begin(), 20);
+  EXPECT_TRUE(Read(runs, {middle->first, "\2"}) == Pairs(middle, all.end()));
+  EXPECT_LT(std::filesystem::file_size(directory_.Path(files_.Name(runs[0].segments[0].id))),
+            runs[0].segments[0].index_offset + 100);  // No long key is in the index.
 }
 
 TEST_P(RunTest, FindsADamagedByteAnywhereAndAShortOrMissingFile) {

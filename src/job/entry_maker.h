@@ -1,0 +1,125 @@
+// Turns the documents of a scan into the entries of all of a job's targets. One thread.
+//
+// Each entry goes to a sink, with its slot as the first byte of its key:
+//
+//   char* Reserve(size_t bytes)                        as in SortBuffer
+//   void Commit(size_t key, size_t value, Fields)      likewise
+//   void AddMultikey(size_t slot, uint32_t fields)
+//   void Release()                                     give back what a large document took
+#pragma once
+
+#include <memory>
+#include <mutex>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "sort/radix.h"
+#include "store/document_scan.h"
+#include "store/plain_entry.h"
+
+namespace underway::job {
+
+struct Targets {
+  // By slot. Null for a target that was dropped.
+  std::vector<std::shared_ptr<const store::TargetFunction>> functions;
+  // Their copy, if it is not the documents' own.
+  std::optional<store::Copy> new_copy;
+
+  // What they read of a document: first the fields of each index in turn. None if they need it all.
+  std::optional<std::vector<std::string>> Paths() const;
+};
+
+// Keys can be far larger than a worker's memory, so only one worker at a time makes such keys.
+struct LargeKeys {
+  size_t least_bytes;
+  std::mutex mutex;
+};
+
+class EntryMaker {
+ public:
+  // `paths` are Targets::Paths, or whole. The other arguments must outlive it.
+  EntryMaker(const Targets& targets, const column::Paths& paths, LargeKeys& large);
+
+  // Returns the size of the document, if it had to look at that.
+  size_t Make(store::DocumentScan& scan, auto& sink) {
+    const bool plain = !values_.empty() && scan.Plain(values_);
+    size_t bytes = 0;
+    for (Slot& slot : slots_) {
+      if (plain && slot.plain && MakePlain(slot, scan.key(), sink)) continue;
+      const bson::View document = scan.document();
+      if (bytes == 0) AssignKey(scan.key(), document);
+      bytes = document.bytes().size();
+      Make(slot, document, sink);
+    }
+    return bytes;
+  }
+
+  // By the targets' own definition alone.
+  void Make(std::string_view key, bson::View document, auto& sink) {
+    AssignKey(key, document);
+    for (const Slot& slot : slots_) Make(slot, document, sink);
+  }
+
+ private:
+  struct Slot {
+    uint8_t number;
+    const store::TargetFunction& function;
+    bool in_order;  // Whether entries with equal index keys come in order.
+    std::optional<store::PlainEntry> plain;
+    store::PlainEntry::Values values;
+  };
+
+  bool MakePlain(Slot& slot, std::string_view document_key, auto& sink) {
+    if (slot.plain->LeavesOut(slot.values)) return true;
+    const size_t room = 1 + store::PlainEntry::MostBytes(slot.values, document_key);
+    if (room > large_.least_bytes) return false;
+    char* const at = sink.Reserve(room);
+    at[0] = static_cast<char>(slot.number);
+    sort::Fields fields;
+    const auto [key, value] =
+        slot.plain->Write(slot.values, document_key, at + 1,
+                          [&](size_t i, size_t end) { fields.SetEnd(i, 1 + end); });
+    sink.Commit(1 + key, value, key < sort::Fields::kMostKeyBytes ? fields : sort::Fields());
+    return true;
+  }
+
+  void Make(const Slot& slot, bson::View document, auto& sink) {
+    const bool small =
+        slot.function.generator() == nullptr || document.bytes().size() < large_.least_bytes;
+    if (small) {
+      slot.function.Generate(document, key_, entries_);
+      return Pour(slot, entries_, sink);
+    }
+    sink.Reserve(0);  // A full buffer is written before others have to wait for that.
+    const std::lock_guard lock(large_.mutex);
+    store::Entries entries;
+    slot.function.Generate(document, key_, entries);
+    Pour(slot, entries, sink);
+    if (entries.size() > 0 && (*entries.begin()).key.size() >= large_.least_bytes) sink.Release();
+  }
+
+  void Pour(const Slot& slot, const store::Entries& entries, auto& sink) const {
+    for (const store::Entry& entry : entries) {
+      char* const at = sink.Reserve(1 + entry.key.size() + entry.value.size());
+      at[0] = static_cast<char>(slot.number);
+      CopyBytes(CopyBytes(at + 1, entry.key), entry.value);
+      sink.Commit(1 + entry.key.size(), entry.value.size(), FieldsOf(slot, entry.key));
+    }
+    if (entries.multikey() != 0) sink.AddMultikey(slot.number, entries.multikey());
+  }
+
+  void AssignKey(std::string_view key, bson::View document) {
+    targets_.new_copy ? key_.Assign(*targets_.new_copy, document) : key_.Assign(key, 0);
+  }
+  sort::Fields FieldsOf(const Slot& slot, std::string_view key) const;
+
+  const Targets& targets_;
+  LargeKeys& large_;
+  std::vector<Slot> slots_;
+  std::vector<column::PlainValue> values_;  // By path. Empty unless a slot has a use for them.
+  store::DocumentKey key_;
+  store::Entries entries_;
+};
+
+}  // namespace underway::job

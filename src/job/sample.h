@@ -1,0 +1,69 @@
+// Checks, at random places of a scan, that the entries made from columns are those of the whole
+// documents. Each check reads the disk, so they are frequent at first and then rare. One thread.
+#pragma once
+
+#include <cstdint>
+#include <random>
+#include <string>
+
+#include "base/error.h"
+#include "job/entry_maker.h"
+
+namespace underway::job {
+
+// Nothing that the scan has made from columns may be trusted.
+class WrongColumns : public Error {
+ public:
+  WrongColumns() : Error(Code::kInternalError, "columns and documents give different entries") {}
+};
+
+class Sample {
+ public:
+  // The arguments must outlive it. With whole `paths` it checks nothing.
+  Sample(store::Store& store, catalog::CollectionId collection, const column::Paths& paths,
+         EntryMaker& maker);
+
+  // Call it at each document of a scan, and End after the last. Both may throw WrongColumns.
+  void Visit(store::DocumentScan& scan) {
+    if (--gap_ < 0) [[unlikely]] {
+      Take(scan);
+    }
+  }
+  void End();
+
+ private:
+  // A sink that keeps a checksum of all that it is given.
+  class Digest {
+   public:
+    char* Reserve(size_t bytes) { return Room(entry_, bytes); }
+    void Commit(size_t key_size, size_t value_size, sort::Fields /*fields*/) {
+      value_ = Checksum({entry_.data(), key_size + value_size}, value_ + key_size);
+    }
+    void AddMultikey(size_t slot, uint32_t fields) { value_ += slot << 32 | fields; }
+    void Release() { std::string().swap(entry_); }
+    void AddKey(std::string_view document_key) { value_ = Checksum(document_key, value_); }
+
+    uint64_t value() const { return value_; }
+
+   private:
+    std::string entry_;
+    uint64_t value_ = 0;
+  };
+
+  void Take(store::DocumentScan& scan);
+  void Add(store::DocumentScan& scan, Digest& digest);
+  bool IsRight();
+  void DrawGap();
+
+  store::Store& store_;
+  const catalog::CollectionId collection_;
+  const column::Paths& paths_;
+  EntryMaker& maker_;
+  std::minstd_rand random_{std::random_device()()};
+  int64_t longest_gap_;
+  int64_t gap_ = INT64_MAX;  // Documents before the next stretch. Negative within one.
+  store::KeyRange stretch_;
+  Digest digest_;
+};
+
+}  // namespace underway::job

@@ -1,0 +1,79 @@
+// Sorts references to keys by radix, from the most significant end. One thread.
+//
+// Keys that come with their Fields are first packed into one word each (packing.h), which often
+// decides the whole order. Other keys, and ties, go eight bytes at a time.
+#pragma once
+
+#include <algorithm>
+#include <bit>
+#include <cstdint>
+#include <span>
+#include <vector>
+
+#include "base/coding.h"
+#include "runtime/task.h"
+
+namespace underway::sort {
+
+// Keys are packed together only if they agree in this many bytes: a slot, and a section.
+inline constexpr size_t kHeadBytes = 2;
+
+// Where the fields of a short key end. The first begins after the head.
+//
+// Giving them is a promise about the keys of one head: that they have equally many fields, that no
+// value of a field is a prefix of another, and that keys with equal fields are added in order.
+class Fields {
+ public:
+  static constexpr size_t kMost = 4;  // Any more are joined to the last.
+  static constexpr size_t kMostKeyBytes = 255;
+
+  // `end` is at most kMostKeyBytes, and is given for each field in turn.
+  void SetEnd(size_t field, size_t end) {
+    const size_t shift = 8 * std::min(field, kMost - 1);
+    ends_ = (ends_ & ~(0xffU << shift)) | static_cast<uint32_t>(end) << shift;
+  }
+  bool empty() const { return ends_ == 0; }
+  size_t size() const { return (std::bit_width(ends_) + 7) / 8; }
+  size_t begin(size_t field) const { return (ends_ << 8 | kHeadBytes) >> 8 * field & 0xff; }
+  size_t end(size_t field) const { return ends_ >> 8 * field & 0xff; }
+
+ private:
+  uint32_t ends_ = 0;
+};
+
+// Stored before each key.
+struct Header {
+  uint32_t value_size;
+  Fields fields;
+};
+
+struct Ref {
+  uint64_t word;  // What is being sorted by.
+  uint32_t offset;
+  uint32_t key_size;
+};
+
+inline Header HeaderOf(const char* keys, const Ref& ref) {
+  return Load<Header>(keys + ref.offset - sizeof(Header));
+}
+
+// Up to eight of `size` bytes, from the word's high end. It reads all eight.
+inline uint64_t WordAt(const char* bytes, size_t size) {
+  const size_t half_bits = 4 * std::min(size, sizeof(uint64_t));
+  return LoadBigEndian64(bytes) & ~(~uint64_t{0} >> half_bits >> half_bits);
+}
+
+// Visits each in turn, and yields between thousands.
+void ForEach(std::span<Ref> refs, auto visit) {
+  constexpr size_t kRefsPerYield = 4096;
+  for (; refs.size() > kRefsPerYield; refs = refs.subspan(kRefsPerYield)) {
+    for (Ref& ref : refs.first(kRefsPerYield)) visit(ref);
+    runtime::Yield();
+  }
+  for (Ref& ref : refs) visit(ref);
+}
+
+// `refs` are in the order in which the keys were added, and `scratch` has room for as many.
+void RadixSort(const char* keys, std::span<Ref> refs, Ref* scratch, bool any_fields);
+
+}  // namespace underway::sort

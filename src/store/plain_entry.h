@@ -1,0 +1,85 @@
+// A shorter way to an index's entry, for a document whose indexed paths are all plain.
+//
+// Invariant: it makes exactly what TargetFunction::Generate does. One thread.
+#pragma once
+
+#include <span>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "base/short_bytes.h"
+#include "bson/key.h"
+#include "column/paths.h"
+#include "index/hint.h"
+#include "store/target.h"
+
+namespace underway::store {
+
+class PlainEntry {
+ public:
+  using Values = std::span<const column::PlainValue>;  // One for each of the index's fields.
+
+  struct Sizes {
+    size_t key = 0;
+    size_t value = 0;
+  };
+
+  // Of an index that is not partial. It must outlive this.
+  explicit PlainEntry(const index::KeyGenerator& generator)
+      : generator_(generator), slots_(generator.fields().size()) {
+    CHECK(generator.partial() == nullptr);
+  }
+
+  // The room that Write needs. It serves only up to index::kMaxKeyBytesPerDocument.
+  static size_t MostBytes(Values values, std::string_view document_key) {
+    constexpr size_t kHintBytesPerField = 3;
+    size_t bytes = 1 + document_key.size() + kMaxVarintBytes;
+    for (const column::PlainValue& plain : values) {
+      bytes += bson::MostKeyBytes(plain.value) + kHintBytesPerField;
+    }
+    return bytes;
+  }
+
+  bool LeavesOut(Values values) const {
+    return generator_.sparse() &&
+           std::ranges::all_of(values, [](const auto& plain) { return plain.value.missing(); });
+  }
+
+  // Writes the key and then the value, and calls `ended(i, size)` after field i of the key.
+  Sizes Write(Values values, std::string_view document_key, char* const begin, auto ended) {
+    char* at = begin;
+    *at++ = static_cast<char>(Section::kData);
+    const index::KeyField* const fields = generator_.fields().data();
+    for (size_t i = 0; i < values.size(); ++i) {
+      at = bson::WriteKey(at, values[i].value, fields[i].descending);
+      ended(i, at - begin);
+    }
+    char* const value = CopyBytes(at, document_key);
+    at = WriteVarint(value, document_key.size());
+    if (!generator_.dotted()) at = CopyBytes(at, Hint(values));
+    return {static_cast<size_t>(value - begin), static_cast<size_t>(at - value)};
+  }
+
+ private:
+  std::string_view Hint(Values values) {
+    for (size_t i = 0; i < values.size(); ++i) {
+      uint8_t order = 0;
+      for (const column::PlainValue& other : values) {
+        order += static_cast<int>(!other.value.missing()) &
+                 static_cast<int>(other.rank < values[i].rank);
+      }
+      slots_[i].value = values[i].value;
+      slots_[i].order = values[i].value.missing() ? 0 : order;
+    }
+    hint_.clear();
+    index::WriteHint(slots_, hint_);
+    return hint_;
+  }
+
+  const index::KeyGenerator& generator_;
+  std::vector<index::Slot> slots_;
+  std::string hint_;
+};
+
+}  // namespace underway::store

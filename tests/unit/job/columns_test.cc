@@ -1,0 +1,189 @@
+// Builds that read only the paths that they need make what whole documents would.
+#include "bson/json.h"
+#include "job/sample.h"
+#include "support/random_bson.h"
+#include "unit/job/fixture.h"
+
+namespace underway::job {
+namespace {
+
+// Mostly plain values, as applications store them, but any field may hold anything.
+bson::OwnedValue AnyField(test::RandomBson& random, int depth) {
+  if (depth == 0 || !random.OneIn(4)) {
+    return random.OneIn(2) ? random.Any(random.OneIn(6) ? 1 : 0)
+                           : bson::OwnedValue::Int32(random.Below(3));
+  }
+  const bool array = random.OneIn(3);
+  bson::Builder out;
+  int position = 0;
+  for (const char* name : {"b", "0", "a"}) {
+    if (random.OneIn(4)) continue;
+    out.Add(array ? std::to_string(position++) : name, AnyField(random, depth - 1).value());
+  }
+  const bson::Document made = out.Finish();
+  return bson::OwnedValue(array ? made.view().AsArray() : made.view().AsDocument());
+}
+
+bson::Document AnyDocument(test::RandomBson& random, int id) {
+  std::vector<std::string> names = {"a", "b", "c", "d", "e"};
+  if (random.OneIn(4)) std::swap(names[random.Below(5)], names[random.Below(5)]);
+  bson::Builder out;
+  out.Add("_id", id);
+  for (const std::string& name : names) {
+    if (!random.OneIn(5)) out.Add(name, AnyField(random, 2).value());
+  }
+  if (random.OneIn(50)) out.Add("long", std::string(random.Below(600), '\1'));
+  return out.Finish();
+}
+
+catalog::IndexSpec AnySpec(test::RandomBson& random, int number) {
+  std::vector<std::string> paths = {"a", "b", "c", "d", "e", "long", "_id"};
+  const bool dotted = random.OneIn(3);
+  if (dotted) paths.insert(paths.end(), {"a.a", "a.b", "a.0", "b.a.b", "c.0.a"});
+  bson::Builder key;
+  for (int fields = random.Pick({1, 1, 2, 3, 6}); fields > 0; --fields) {
+    const auto path = paths.begin() + random.Below(paths.size());
+    key.Add(*path, random.Pick({1, -1}));
+    paths.erase(path);
+  }
+  catalog::IndexSpec spec = Spec(std::to_string(number), "{}");
+  spec.key = key.Add(std::string(number + 1, 'z'), 1).Finish();  // So that no two are the same.
+  if (random.OneIn(4)) {
+    spec.partial_filter =
+        Spec("", random.Pick({R"({"b": {"$gte": 1}})", R"({"a.b": {"$exists": true}})",
+                              R"({"$or": [{"e": 2}, {"d.0": {"$type": "string"}}]})"}))
+            .key;
+  } else {
+    spec.sparse = random.OneIn(3);
+  }
+  return spec;
+}
+
+class ColumnsTest : public JobTest {
+ protected:
+  ColumnsTest() { options_.checkpoint_interval = std::chrono::seconds(1); }
+
+  void Write(test::RandomBson& random, int first, int step) {
+    std::vector<bson::Document> documents;
+    for (int id = first; id < kDocuments; id += step) {
+      documents.push_back(AnyDocument(random, id));
+    }
+    db_->Put(kNs, documents);
+  }
+
+  // With their values, and those that mark a field as multikey or a document as unindexable.
+  void ExpectTheDefinitionsEntries(catalog::JobId job) {
+    const auto snapshot = db_->Current();
+    const store::CollectionView& collection = *snapshot->Find(kNs);
+    for (const catalog::Index& index : collection.definition().indexes) {
+      if (index.job != job) continue;
+      const store::TargetFunction function(store::TargetKind::kIndex, &index.spec);
+      std::map<std::string, std::string> expected, built;
+      store::DocumentKey key;
+      store::Entries entries;
+      for (store::Cursor all = collection.ScanDocuments(); all.Valid(); all.Next()) {
+        key.Assign(all.key(), 0);
+        function.Generate(all.document(), key, entries);
+        for (const store::Entry& entry : entries) expected.emplace(entry.key, entry.value);
+        for (int field = 0; field < 32; ++field) {
+          if ((entries.multikey() >> field & 1) != 0) expected[store::MultikeyKey(field)];
+        }
+      }
+      const store::Prefix prefix = collection.CompleteIndex(index.id)->prefix;
+      for (store::Cursor all = snapshot->Scan(prefix); all.Valid(); all.Next()) {
+        built.emplace(all.key(), all.value());
+      }
+      EXPECT_TRUE(built == expected) << bson::ToJson(index.spec.key.view().AsDocument());
+    }
+  }
+
+  static constexpr int kDocuments = 3000;
+};
+
+TEST_F(ColumnsTest, AnyIndexOverAnyDocumentsIsTheOneThatWholeDocumentsGive) {
+  for (int seed = 0; seed < 16; ++seed) {
+    SCOPED_TRACE(seed);
+    test::RandomBson random(seed);
+    db_->Change(catalog::CreateCollection{kNs, seed % 4 == 3 ? catalog::Format{2, "e"} : kFormat1});
+    Write(random, 0, 1);
+    store().Barrier();
+    Write(random, 1, 7);
+    for (int number = 0; number < 4;) {
+      std::vector<catalog::IndexSpec> specs = {AnySpec(random, number++)};
+      if (random.OneIn(3)) specs.push_back(AnySpec(random, number++));
+      const catalog::JobId job = StartBuild(std::move(specs));
+      while (Advance()) ASSERT_FALSE(builder_->state().whole_documents);
+      ExpectTheDefinitionsEntries(job);
+      db_->Change(catalog::AbortJob{job});
+      Write(random, number, 31);
+    }
+    db_->Change(catalog::DropCollection{kNs});
+  }
+}
+
+TEST_F(ColumnsTest, TheSampleNoticesValuesThatAreNotTheDocuments) {
+  Fill(2000);
+  const catalog::IndexSpec spec = Spec("firm", R"({"firm": 1})");
+  ScanSource source{
+      .snapshot = [this] { return db_->Current(); },
+      .collection = Definition().id,
+      .targets = {{std::make_shared<store::TargetFunction>(store::TargetKind::kIndex, &spec)}}};
+  const auto scan = [&](const std::string& path) {
+    source.paths = {path};
+    DiskSpeed speed;
+    ScanBuffers buffers;
+    RunSet runs;
+    for (RangeSet left(AllKeys()); !left.empty();) {
+      ScanRound(*context_, source, {store().files(), "test"}, {}, speed, buffers, left, runs);
+    }
+    return EntryCount(runs.runs);
+  };
+  EXPECT_EQ(scan("firm"), 2000);
+  EXPECT_THROW(scan("serial"), WrongColumns);
+}
+
+TEST_F(JobTest, AfterWrongColumnsTheScanStartsAgainFromDocumentsAndKeepsToThem) {
+  Fill(5000);
+  const catalog::JobId job = StartBuild({Spec("tags", R"({"tags": 1, "firm": -1})")});
+  for (int round = 0; round < 3; ++round) ASSERT_TRUE(Advance());
+  ASSERT_GT(builder_->state().tally.scanned, 0);
+  builder_->DistrustColumns();
+  EXPECT_EQ(builder_->state().tally.scanned, 0);
+  EXPECT_THAT(builder_->state().runs.runs, IsEmpty());
+  Churn(50);
+  Reopen();
+  ASSERT_TRUE(Advance());
+  EXPECT_TRUE(builder_->state().whole_documents);
+  Finish();
+  Commit(job);
+  ExpectExact(1);
+}
+
+TEST_F(JobTest, OneDocumentsEntriesAreSplitAmongRunsThatFitTheBudget) {
+  constexpr uint64_t kBudget = 4 << 20;
+  MemoryPool memory(kBudget);
+  options_.checkpoint_interval = std::chrono::minutes(1);
+  options_.max_fan_in = 100;
+  context_.emplace(store(), options_, memory, throttle_, progress_, pacer_);
+  Fill(10);
+  bson::Builder huge;
+  huge.Add("_id", 7).Add("note", Hex(RandomBytes(5000))).OpenArray("tags");
+  for (int i = 0; i < 3000; ++i) huge.Push(i);
+  const bson::Document document = huge.Close().Finish();
+  model_[7] = document.bytes();
+  db_->Put(kNs, {document});
+
+  const catalog::JobId job = StartBuild({Spec("both", R"({"tags": 1, "note": 1})")});
+  ASSERT_TRUE(Advance());
+  const std::vector<sort::Run> runs = builder_->state().runs.runs;
+  ASSERT_GT(runs.size(), 7);
+  for (const sort::Run& run : runs) EXPECT_LT(run.raw_bytes(), kBudget);
+  store().files().Remove(FilesOf(store(), work_.record).Name(runs[3].segments[0].id));
+  while (Advance()) {
+  }
+  Commit(job);
+  ExpectExact(1);
+}
+
+}  // namespace
+}  // namespace underway::job
