@@ -51,6 +51,7 @@ bool Builder::Advance() {
 }
 
 void Builder::Close() {
+  if (HeldBytes(state_.runs.runs) > 0) Save();
   saver_.Wait();
   if (!complete_) return;
   if (warmer_) WarmAfterSwitch(context_, *warmer_);
@@ -189,6 +190,9 @@ void Builder::Scan() {
   PinIfOutpaced();
   const RangeSet reach = ScanReach();
   RangeSet left = reach;
+  source_.hold =
+      !migrating() && state_.tally.scanned == 0 && context_.throttle.rate() == 0 &&
+      FirstRoundShare(context_, FindCollection(*store_.Current(), work_.collection), false) >= 1;
   ScanRound(context_, source_, files_, *scan_cuts_, speed_, buffers_, left, state_.runs);
   state_.scan_left.Remove(reach);
   state_.scan_left.Add(left);
@@ -244,7 +248,10 @@ void Builder::SetMark(store::Step& step) const {
 void Builder::Freeze() {
   state_.phase = Phase::kMerge;
   context_.progress.Set(&Tally::documents, context_.progress.Read().tally.scanned);
-  Save([&](store::Step& step) { ForEachTarget(step, &store::Step::Freeze); });
+  const Edit freeze = [&](store::Step& step) { ForEachTarget(step, &store::Step::Freeze); };
+  if (HeldBytes(state_.runs.runs) == 0) return Save(freeze);
+  Record(freeze);
+  saver_.FollowWithBarrier();
 }
 
 void Builder::Consolidate() {
@@ -369,7 +376,7 @@ void Builder::ForEachTarget(store::Step& step,
 std::string Builder::Record(const Edit& edit) {
   state_.tally = context_.progress.Read().tally;
   ++state_.serial;
-  std::string encoded = Encode(state_);
+  std::string encoded = Encode(state_.WithoutHeldRuns());
   store_.Run([&](store::Step& step) {
     if (edit) edit(step);
     step.PutJobRecord(work_.record, encoded);
@@ -378,6 +385,7 @@ std::string Builder::Record(const Edit& edit) {
 }
 
 void Builder::Save(const Edit& edit) {
+  if (state_.runs.WriteOut(files_)) pass_.reset();  // Its readers hold them too.
   std::string encoded = Record(edit);
   saver_.Wait();  // So that the last checkpoint's file is among the unnamed.
   if (!edit) flushed_mark_ = mark_;

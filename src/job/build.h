@@ -7,6 +7,9 @@
 // changed since then, so whichever snapshot scanned it saw it right. The same holds for a range
 // that is scanned again, at any time before the drain. stages.h has the one exception.
 //
+// A build whose scan ends within its first round holds its runs in memory, and writes them only if
+// the merge then takes more than a round. A crash until then costs those two rounds, as any does.
+//
 // Why most checkpoints need no barrier: the scan reads table files and the merge a frozen buffer,
 // so their output rests on nothing that a crash can take back. Whatever else the job learns from
 // the store, and every edit of a layout, is followed by one.

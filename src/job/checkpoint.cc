@@ -125,6 +125,17 @@ std::optional<T> DecodeRecord(std::optional<std::string_view> record) {
 
 }  // namespace
 
+Checkpoint Checkpoint::WithoutHeldRuns() const {
+  Checkpoint kept = *this;
+  std::erase_if(kept.runs.runs, [&](const Run& run) {
+    if (run.held_bytes() == 0) return false;
+    kept.scan_left.Add(run.sources);
+    kept.tally.scanned -= std::min(kept.tally.scanned, run.documents);
+    return true;
+  });
+  return kept;
+}
+
 std::string RecordKey(RecordKind kind, uint64_t id) {
   std::string key(1, static_cast<char>(kind));
   PutBigEndian64(key, id);

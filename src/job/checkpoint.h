@@ -35,6 +35,8 @@ struct Checkpoint {
   uint64_t serial = 0;           // Rises with each checkpoint.
   bool whole_documents = false;  // The scan found its columns wrong.
 
+  // What a crash would leave: the documents of held runs are still to scan.
+  Checkpoint WithoutHeldRuns() const;
   bool operator==(const Checkpoint&) const = default;
 };
 

@@ -70,6 +70,7 @@ class DryRun {
         for (; runs_.consolidation; Check()) pass.Consolidate(runs_);
         for (const std::string& name : runs_.Unnamed(files_)) files_.files.Remove(name);
       } else if (!left.empty()) {
+        source.hold = runs_.runs.empty();
         ScanRound(context_, source, files_, cuts, speed, buffers, left, runs_);
       } else {
         return;

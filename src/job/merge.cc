@@ -165,7 +165,7 @@ RoundLimits MergePass::LimitsFor(std::span<const Run> runs, uint64_t write_bytes
   const uint64_t least = BlockBytes(runs) + kWriterBytes + kWriterBlocks * largest;
   return {.least_worker_bytes = least,
           .most_worker_bytes = std::max(least, kMostWorkerBytes),
-          .held_bytes = buffers_.Shed(),
+          .held_bytes = buffers_.Shed() + HeldBytes(runs),
           .most_workers = speed_.workers().value_or(
               runs.size() > kFewRuns ? DiskSpeed::kLeastWorkers : context_.Threads()),
           .write_bytes = std::min(write_bytes, context_.WritableBytes())};

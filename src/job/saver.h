@@ -32,6 +32,14 @@ class Saver {
                           });
   }
 
+  // Adds a barrier to the outstanding save, without waiting for that. It saves no work.
+  void FollowWithBarrier() {
+    pending_ = std::async(std::launch::async, [this, last = std::move(pending_)]() mutable {
+      if (last.valid()) last.get();
+      context_.store.Barrier();
+    });
+  }
+
   // Whether any save has ended. Any thread.
   bool saved() const { return saved_; }
 

@@ -84,6 +84,7 @@ struct Shared {
   Round& round;
   const ScanSource& source;
   const SegmentFiles& files;
+  std::atomic<int64_t> holdable_bytes;
   Documents documents{context.store, source};
   LargeKeys large_keys{round.worker_bytes() / kLargeKeysPerWorker};
   std::vector<Run> made;
@@ -173,6 +174,9 @@ class Scanner {
     const uint64_t segment_bytes =
         copying_ ? std::max(kLeastSegmentBytes, buffer_.bytes() / kSegmentsPerRun)
                  : std::numeric_limits<uint64_t>::max();
+    // A run is smaller than its buffer, and the difference is given back.
+    const auto most_bytes = static_cast<int64_t>(buffer_.bytes());
+    const bool hold = shared_.holdable_bytes.fetch_sub(most_bytes) >= most_bytes;
     std::optional<SegmentWriter> writer;
     bool documents = copying_;
     const auto finish = [&] {
@@ -186,11 +190,12 @@ class Scanner {
         documents = false;
         if (writer && writer->raw_bytes() >= kLeastSegmentBytes) finish();
       }
-      if (!writer) writer.emplace(shared_.files);
+      if (!writer) writer.emplace(shared_.files, hold);
       writer->Add(key, value);
       if (writer->raw_bytes() >= segment_bytes) finish();
     });
     if (writer) finish();
+    shared_.holdable_bytes += most_bytes - static_cast<int64_t>(run_.held_bytes());
     round_.Finish(run_.sources, [&] {
       if (!run_.segments.empty()) shared_.made.push_back(std::move(run_));
     });
@@ -249,14 +254,20 @@ std::vector<std::string> PlanScan(const Context& context, const store::Collectio
 void ScanRound(const Context& context, const ScanSource& source, const SegmentFiles& files,
                const std::vector<std::string>& cuts, DiskSpeed& speed, ScanBuffers& buffers,
                RangeSet& left, RunSet& runs) {
+  const uint64_t wanted_bytes = WorkerBytes(source);
   Round round(context, left.CutAt(cuts),
               {.least_worker_bytes = std::min(kLeastWorkerBytes, context.options.memory_bytes / 4),
-               .most_worker_bytes = WorkerBytes(source),
+               .most_worker_bytes = wanted_bytes * (source.hold ? kWantedRuns : 1),
+               .held_bytes = HeldBytes(runs.runs),
                .most_workers = speed.workers().value_or(context.Threads()),
                .write_bytes = context.WritableBytes()});
+  const bool hold = source.hold && round.worker_bytes() >= 2 * kLeastWorkerBytes;
+  const uint64_t holdable_bytes = hold ? round.worker_bytes() / 2 : 0;
   // The rest is for the store's read-ahead and the segment being written.
-  buffers.Fit(round.workers(), round.worker_bytes() * 3 / 4);
-  Shared shared{context, round, source, files};
+  buffers.Fit(round.workers(),
+              std::min(wanted_bytes, round.worker_bytes() - holdable_bytes) * 3 / 4);
+  Shared shared{context, round, source, files,
+                static_cast<int64_t>(holdable_bytes * round.workers())};
   const uint64_t spill_bytes =
       speed.spill_bytes != 0 ? speed.spill_bytes : kFirstSpillsBytes / context.Threads();
   std::vector<uint64_t> learned;

@@ -23,6 +23,8 @@ struct ScanSource {
   Targets targets;
   // Targets::Paths, to read from columns. With none it reads whole documents.
   std::optional<std::vector<std::string>> paths;
+  // Whether runs may stay in memory, as far as there is room.
+  bool hold = false;
 };
 
 // Above every document key and entry key.

@@ -15,10 +15,8 @@ constexpr double kMigrationSecondsPerByte = 2.4e-9;
 
 }  // namespace
 
-Mark Stages::First(const Context& context, const store::CollectionView& collection,
-                   bool migration) {
-  // An update can move a document of format 2 across the mark, and leave its new key as it is.
-  if (migration && collection.format().version != 1) return std::nullopt;
+double FirstRoundShare(const Context& context, const store::CollectionView& collection,
+                       bool migration) {
   const auto count = static_cast<double>(collection.count());
   const double work = migration
                           ? count * kMigrationSecondsPerDocument +
@@ -26,7 +24,15 @@ Mark Stages::First(const Context& context, const store::CollectionView& collecti
                           : count * kBuildSecondsPerDocument;
   const double round = std::chrono::duration<double>(context.options.checkpoint_interval).count() *
                        static_cast<double>(context.Threads());
-  return round >= work ? std::nullopt : Beyond(collection, round / work);
+  return work == 0 ? 1 : round / work;
+}
+
+Mark Stages::First(const Context& context, const store::CollectionView& collection,
+                   bool migration) {
+  // An update can move a document of format 2 across the mark, and leave its new key as it is.
+  if (migration && collection.format().version != 1) return std::nullopt;
+  const double share = FirstRoundShare(context, collection, migration);
+  return share >= 1 ? std::nullopt : Beyond(collection, share);
 }
 
 Mark Stages::Next(const store::CollectionView& collection, const std::string& mark,

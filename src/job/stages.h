@@ -21,6 +21,10 @@ namespace underway::job {
 
 using Mark = std::optional<std::string>;  // None: everything is buffered.
 
+// The share of the collection that a scan can expect to read in a round. It may be above 1.
+double FirstRoundShare(const Context& context, const store::CollectionView& collection,
+                       bool migration);
+
 class Stages {
  public:
   // The mark to begin with. A scan that may end in its first round has none: each stage costs a

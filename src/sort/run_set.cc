@@ -11,6 +11,12 @@ namespace {
 
 constexpr uint64_t kLargeRunBytes = 8 << 20;
 
+uint64_t Sum(std::span<const Run> runs, uint64_t (Run::*bytes)() const) {
+  uint64_t total = 0;
+  for (const Run& run : runs) total += (run.*bytes)();
+  return total;
+}
+
 void TrimRuns(std::vector<Run>& runs, const RangeSet& left) {
   for (Run& run : runs) {
     std::erase_if(run.segments,
@@ -27,6 +33,12 @@ uint64_t Run::raw_bytes() const {
   return total;
 }
 
+uint64_t Run::held_bytes() const {
+  uint64_t total = 0;
+  for (const Segment& segment : segments) total += segment.held ? segment.held->size() : 0;
+  return total;
+}
+
 uint64_t Run::block_bytes() const {
   uint64_t largest = 0;
   for (const Segment& segment : segments) largest = std::max(largest, segment.block_bytes);
@@ -34,17 +46,9 @@ uint64_t Run::block_bytes() const {
   return largest > kBlockBytes ? 2 * largest : largest;
 }
 
-uint64_t RawBytes(std::span<const Run> runs) {
-  uint64_t total = 0;
-  for (const Run& run : runs) total += run.raw_bytes();
-  return total;
-}
-
-uint64_t BlockBytes(std::span<const Run> runs) {
-  uint64_t total = 0;
-  for (const Run& run : runs) total += run.block_bytes();
-  return total;
-}
+uint64_t RawBytes(std::span<const Run> runs) { return Sum(runs, &Run::raw_bytes); }
+uint64_t BlockBytes(std::span<const Run> runs) { return Sum(runs, &Run::block_bytes); }
+uint64_t HeldBytes(std::span<const Run> runs) { return Sum(runs, &Run::held_bytes); }
 
 uint64_t EntryCount(std::span<const Run> runs) {
   uint64_t total = 0;
@@ -105,6 +109,20 @@ Run RunSet::Lose(uint64_t segment) {
   lost = std::move(consolidation->output);
   consolidation.reset();
   return lost;
+}
+
+bool RunSet::WriteOut(const SegmentFiles& files) {
+  bool any = false;
+  const auto write = [&](Run& run) {
+    for (Segment& segment : run.segments) {
+      if (!segment.held) continue;
+      sort::WriteOut(files, segment);
+      any = true;
+    }
+  };
+  std::ranges::for_each(runs, write);
+  if (consolidation) std::ranges::for_each(consolidation->inputs, write);
+  return any;
 }
 
 std::vector<uint64_t> RunSet::SegmentIds() const {

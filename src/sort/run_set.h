@@ -26,6 +26,8 @@ struct Run {
   uint64_t documents = 0;
 
   uint64_t raw_bytes() const;
+  // Of the segments that have no file.
+  uint64_t held_bytes() const;
   // What a reader holds in memory.
   uint64_t block_bytes() const;
   bool operator==(const Run&) const = default;
@@ -63,6 +65,9 @@ struct RunSet {
   // Forgets the run that holds a segment, and returns it.
   Run Lose(uint64_t segment);
 
+  // Gives every segment a file, and tells whether any was held.
+  bool WriteOut(const SegmentFiles& files);
+
   std::vector<uint64_t> SegmentIds() const;
   // Those of the files that hold none of these runs.
   std::vector<std::string> Unnamed(const SegmentFiles& files) const;
@@ -71,6 +76,7 @@ struct RunSet {
 
 uint64_t RawBytes(std::span<const Run> runs);
 uint64_t BlockBytes(std::span<const Run> runs);
+uint64_t HeldBytes(std::span<const Run> runs);
 uint64_t EntryCount(std::span<const Run> runs);
 
 }  // namespace underway::sort

@@ -37,12 +37,13 @@ std::vector<std::string> SegmentFiles::List() const {
   return names;
 }
 
-SegmentWriter::SegmentWriter(const SegmentFiles& files)
+SegmentWriter::SegmentWriter(const SegmentFiles& files, bool hold)
     : segment_{.id = Load<uint64_t>(RandomBytes(sizeof(uint64_t)).data())},
       compress_(files.compress),
-      file_(files.files, files.Name(segment_.id)),
       block_(kBlockBytes + kPaddingBytes, '\0'),
-      output_(kFileHeader) {}
+      output_(kFileHeader) {
+  if (!hold) file_.emplace(files.files, files.Name(segment_.id));
+}
 
 void SegmentWriter::Add(std::string_view key, std::string_view value) {
   size_t shared = last_key_.Shared(key);
@@ -90,8 +91,12 @@ void SegmentWriter::WriteBlock(std::string_view raw) {
   PutFixed(output_, static_cast<uint32_t>(raw.size()));
   PutFixed(output_, checksum);
   output_.append(stored);
-  if (output_.size() < kAppendBytes) return;
-  file_.Append(output_);
+  if (output_.size() >= kAppendBytes) Append();
+}
+
+void SegmentWriter::Append() {
+  file_ ? file_->Append(output_) : held_.Append(output_);
+  appended_ += output_.size();
   output_.clear();
 }
 
@@ -104,15 +109,27 @@ Segment SegmentWriter::Finish() {
       last.size() <= kBoundBytes ? Successor(last) : store::PrefixEnd(last.substr(0, kBoundBytes));
   compress_ = false;
   WriteBlock(index_);
-  file_.Append(output_);
-  output_.clear();
-  file_.Finish();
+  Append();
+  if (file_) {
+    file_->Finish();
+  } else {
+    segment_.held = std::make_shared<HeldFile>(std::move(held_));
+  }
   return segment_;
+}
+
+void WriteOut(const SegmentFiles& files, Segment& segment) {
+  store::FileWriter file(files.files, files.Name(segment.id));
+  for (const std::string& piece : segment.held->pieces()) file.Append(piece);
+  file.Finish();
+  segment.held.reset();
 }
 
 class SegmentReader::File {
  public:
-  explicit File(const SegmentReader& reader) : id_(reader.segment_.id) {
+  explicit File(const SegmentReader& reader)
+      : id_(reader.segment_.id), held_(reader.segment_.held.get()) {
+    if (held_ != nullptr) return;
     try {
       file_.emplace(reader.files_, reader.name_);
     } catch (const Error& error) {
@@ -124,16 +141,19 @@ class SegmentReader::File {
   // A bad sector fails every read, so a failed read counts as damage too.
   void Read(uint64_t offset, size_t size, char* out) const {
     try {
-      file_->Read(offset, size, out);
+      file_ ? file_->Read(offset, size, out) : held_->Read(offset, size, out);
     } catch (const Error& error) {
       throw DamagedSegment(id_, error.what());
     }
   }
-  void Prefetch(uint64_t offset, size_t size) const { file_->Prefetch(offset, size); }
-  uint64_t size() const { return file_->size(); }
+  void Prefetch(uint64_t offset, size_t size) const {
+    if (file_) file_->Prefetch(offset, size);
+  }
+  uint64_t size() const { return file_ ? file_->size() : held_->size(); }
 
  private:
   uint64_t id_;
+  const HeldFile* held_;
   std::optional<store::FileReader> file_;
 };
 

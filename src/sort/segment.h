@@ -11,6 +11,8 @@
 #pragma once
 
 #include <cstdint>
+#include <memory>
+#include <optional>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -18,6 +20,7 @@
 #include "base/error.h"
 #include "base/last_key.h"
 #include "base/ranges.h"
+#include "sort/held_file.h"
 #include "store/files.h"
 
 namespace underway::sort {
@@ -28,9 +31,10 @@ struct Segment {
   uint64_t id = 0;
   uint64_t index_offset = 0;
   uint64_t entries = 0;
-  uint64_t raw_bytes = 0;    // Of its data blocks, uncompressed.
-  uint64_t block_bytes = 0;  // Of the largest.
-  Range keys;                // Holds all of its keys, and perhaps more.
+  uint64_t raw_bytes = 0;                // Of its data blocks, uncompressed.
+  uint64_t block_bytes = 0;              // Of the largest.
+  Range keys;                            // Holds all of its keys, and perhaps more.
+  std::shared_ptr<const HeldFile> held;  // If so it has no file, and no checkpoint may name it.
 
   bool operator==(const Segment&) const = default;
 };
@@ -59,29 +63,35 @@ struct SegmentFiles {
 
 class SegmentWriter {
  public:
-  explicit SegmentWriter(const SegmentFiles& files);
+  explicit SegmentWriter(const SegmentFiles& files, bool hold = false);
 
   // Keys ascend. One that equals the last is dropped.
   void Add(std::string_view key, std::string_view value);
-  // Syncs the file. It needs at least one entry.
+  // Syncs the file, unless it is held. It needs at least one entry.
   Segment Finish();
 
   uint64_t raw_bytes() const { return segment_.raw_bytes + filled_; }
-  uint64_t file_bytes() const { return file_.size() + output_.size(); }
+  uint64_t file_bytes() const { return appended_ + output_.size(); }
 
  private:
   void EndBlock();
   void WriteBlock(std::string_view raw);
+  void Append();
 
   Segment segment_;
   bool compress_;
-  store::FileWriter file_;
+  std::optional<store::FileWriter> file_;
+  HeldFile held_;  // Without a file.
+  uint64_t appended_ = 0;
   std::string block_;  // Its first `filled_` bytes count.
   size_t filled_ = 0;
   LastKey last_key_;
   std::string index_;
   std::string output_;
 };
+
+// Gives a held segment its file.
+void WriteOut(const SegmentFiles& files, Segment& segment);
 
 // Throws DamagedSegment. It opens the file for each block, so a merge may have thousands of these.
 class SegmentReader {

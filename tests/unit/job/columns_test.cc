@@ -159,12 +159,47 @@ TEST_F(JobTest, AfterWrongColumnsTheScanStartsAgainFromDocumentsAndKeepsToThem) 
   ExpectExact(1);
 }
 
+TEST_F(JobTest, AShortBuildWritesNoRunAndScansAgainAfterACrashInItsMerge) {
+  options_.checkpoint_interval = std::chrono::minutes(1);
+  options_.max_fan_in = 100;
+  Fill(5000);
+  const catalog::JobId job = StartBuild({Spec("tags", R"({"tags": 1})")});
+  for (const Phase crash_in : {Phase::kMerge, Phase::kDrain}) {
+    work_ = CurrentPlan().work.at(0);
+    builder_.emplace(*context_, work_);
+    while (builder_->state().phase != crash_in || !builder_->state().scan_left.empty()) {
+      ASSERT_TRUE(builder_->Advance());
+      Churn(50);
+    }
+    if (crash_in == Phase::kMerge) {
+      EXPECT_GT(HeldBytes(builder_->state().runs.runs), 0);
+      EXPECT_THAT(store().files().List(), IsEmpty());
+    }
+    Reopen();
+  }
+  Finish();
+  Commit(job);
+  ExpectExact(1);
+}
+
+TEST_F(JobTest, AShortBuildThatIsPausedKeepsItsScan) {
+  options_.checkpoint_interval = std::chrono::minutes(1);
+  Fill(5000);
+  const catalog::JobId job = StartBuild({Spec("tags", R"({"tags": 1})")});
+  ASSERT_TRUE(Advance());
+  Reopen();
+  Finish();
+  EXPECT_EQ(progress_.Read().tally.redone, 0);
+  Commit(job);
+  ExpectExact(1);
+}
+
 TEST_F(JobTest, OneDocumentsEntriesAreSplitAmongRunsThatFitTheBudget) {
   constexpr uint64_t kBudget = 4 << 20;
   MemoryPool memory(kBudget);
   options_.checkpoint_interval = std::chrono::minutes(1);
   options_.max_fan_in = 100;
-  context_.emplace(store(), options_, memory, throttle_, progress_, pacer_);
+  context_.emplace(store(), options_, memory, throttle_, progress_);
   Fill(10);
   bson::Builder huge;
   huge.Add("_id", 7).Add("note", Hex(RandomBytes(5000))).OpenArray("tags");
