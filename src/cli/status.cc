@@ -34,6 +34,18 @@ void NoteLag(SetStatus& status, bson::View leaders_view) {
   }
 }
 
+// None from a release without columns.
+std::optional<int64_t> ColumnsPercent(Client& client, const std::string& address) {
+  const bson::Document reply =
+      client.RunOn(address, "admin", client::Command("serverStatus", 1).Finish());
+  const bson::View storage = bson::ToDocument(bson::Field(reply, "storageEngine"));
+  const auto columns = bson::Optional(storage, "columns", bson::ToDocument);
+  if (!columns) return std::nullopt;
+  const double covered = NumberIn(*columns, "coveredBytes");
+  const double uncovered = NumberIn(*columns, "uncoveredBytes");
+  return uncovered == 0 ? 100 : static_cast<int64_t>(100 * covered / (covered + uncovered));
+}
+
 void Ask(Client& client, SetStatus& status, SetStatus::Member& member) {
   const bson::Document reply =
       client.RunOn(member.server.address, "admin", client::Command("replSetGetStatus", 1).Finish());
@@ -41,6 +53,7 @@ void Ask(Client& client, SetStatus& status, SetStatus::Member& member) {
   status.term = std::max(status.term, static_cast<int64_t>(NumberIn(reply, "term")));
   member.note = bson::Optional(reply, "note", bson::ToString).value_or("");
   member.progresses = bson::Optional(reply, "healthy", bson::ToBool).value_or(true);
+  member.columns_percent = ColumnsPercent(client, member.server.address);
   if (status.waiting_for.empty()) status.waiting_for = client::StringsIn(reply, "waitingFor");
   if (member.server.address == status.leader) NoteLag(status, reply);
 }
@@ -106,6 +119,7 @@ bson::Document SetStatus::ToDocument() const {
     out.PushOpen().Add("address", member.server.address).Add("role", RoleName(member.server.role));
     if (member.entries_behind) out.Add("entriesBehind", *member.entries_behind);
     if (member.seconds_behind) out.Add("secondsBehind", *member.seconds_behind);
+    if (member.columns_percent) out.Add("columnsPercent", *member.columns_percent);
     out.Add("note", member.note).Close();
   }
   DescribeJobs(out.Close(), jobs, false);
@@ -115,10 +129,11 @@ bson::Document SetStatus::ToDocument() const {
 std::string SetStatus::Text() const {
   std::string title = fmt::format("Set {}, term {}: {}", name, term, Health());
   if (!waiting_for.empty()) title += fmt::format(", waiting for {}", fmt::join(waiting_for, ", "));
-  std::vector<Row> rows = {{"MEMBER", "ROLE", "ENTRIES BEHIND", ""}};
+  std::vector<Row> rows = {{"MEMBER", "ROLE", "ENTRIES BEHIND", "COLUMNS", ""}};
   for (const Member& member : members) {
     rows.push_back({member.server.address, std::string(RoleName(member.server.role)),
                     member.entries_behind ? fmt::to_string(*member.entries_behind) : "?",
+                    member.columns_percent ? fmt::format("{}%", *member.columns_percent) : "?",
                     member.note});
   }
   const std::string running = JobsText(jobs, false);

@@ -15,7 +15,7 @@ struct SetStatus {
   bool Healthy() const;
   std::string_view Health() const;
   // {ok, set, term, leader, waitingFor, members: [{address, role, entriesBehind, secondsBehind,
-  // note}], jobs}
+  // columnsPercent, note}], jobs}
   bson::Document ToDocument() const;
   std::string Text() const;
 
@@ -23,6 +23,7 @@ struct SetStatus {
     client::Server server;
     std::optional<int64_t> entries_behind;  // In applying the log, as the leader sees it.
     std::optional<int64_t> seconds_behind;
+    std::optional<int64_t> columns_percent;  // Of its documents, those that have column files.
     std::string note;
     bool progresses = true;
   };

@@ -20,10 +20,14 @@ constexpr size_t kMaxScalarBytes = 160;  // Longer values are prose or payload.
 constexpr size_t kBinaryHeadBytes = 5;
 constexpr uint32_t kRowsPerRareUse = 128;
 constexpr uint32_t kRowsPerCommonUse = 16;
+constexpr uint64_t kMaxGroupBytes = 8 << 20;
+constexpr uint64_t kMaxColumnBytes = 1 << 20;
 constexpr uint64_t kBytesPerMeasurement = 256 << 10;
 
+// A column that is too large counts as a whole group.
 uint64_t HeldBytes(const Tree::Node& node) {
   uint64_t bytes = node.column.held_bytes();
+  if (bytes > kMaxColumnBytes) return kMaxGroupBytes;
   for (const auto& [name, child] : node.children) bytes += HeldBytes(*child);
   return bytes;
 }
@@ -122,7 +126,7 @@ void Tree::Add(uint32_t row, bson::View document) {
   }
   unmeasured_bytes_ += document.bytes().size();
   if (unmeasured_bytes_ < kBytesPerMeasurement) return;
-  bytes_ = HeldBytes(root_);
+  full_ = HeldBytes(root_) >= kMaxGroupBytes;
   unmeasured_bytes_ = 0;
 }
 
@@ -191,7 +195,8 @@ void Tree::AddArray(Node& node, uint32_t slot, uint16_t rank, const char* array)
 
 void Tree::NextGroup(uint32_t rows) {
   checksums_ = nullptr;
-  bytes_ = nodes_ = 0;
+  full_ = false;
+  nodes_ = 0;
   Reset(root_, rows);
 }
 

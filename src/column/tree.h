@@ -43,8 +43,8 @@ class Tree {
   };
 
   Node& root() { return root_; }
-  // What the group held in memory a few documents ago.
-  uint64_t bytes() const { return bytes_; }
+  // Whether the group, or one column that a reader would load, has grown too large for memory.
+  bool full() const { return full_; }
 
   // Rows that are left out are tombstones.
   void Add(uint32_t row, bson::View document);
@@ -65,7 +65,7 @@ class Tree {
   Node root_{"", 0};
   Node* checksums_ = nullptr;
   size_t nodes_ = 0;
-  uint64_t bytes_ = 0;
+  bool full_ = false;
   uint64_t unmeasured_bytes_ = 0;  // Of documents.
 
   // Of the document that is being added.

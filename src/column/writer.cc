@@ -9,7 +9,7 @@
 namespace underway::column {
 namespace {
 
-constexpr uint64_t kMaxGroupBytes = 8 << 20;  // In memory.
+constexpr uint64_t kMaxKeyBytes = 512 << 10;  // Of a group.
 // A tree's first group records every path, so it is short. The groups after it skip what did not
 // fit, which saves most of the work. Shapes drift, so a tree does not last.
 constexpr uint32_t kFirstGroupDivisor = 8;
@@ -82,7 +82,7 @@ Writer::~Writer() = default;
 
 void Writer::Add(std::string_view key, std::optional<bson::View> document, uint64_t table_bytes) {
   if (rows_ != 0 &&
-      (new_collection_ || rows_ == most_rows_ || key_bytes_ + tree_->bytes() > kMaxGroupBytes)) {
+      (new_collection_ || rows_ == most_rows_ || key_bytes_ > kMaxKeyBytes || tree_->full())) {
     EndGroup(table_bytes);
   }
   if (rows_ == 0) {

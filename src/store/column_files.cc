@@ -2,6 +2,8 @@
 
 #include <rocksdb/env.h>
 
+#include <algorithm>
+
 #include "base/logging.h"
 #include "base/metrics.h"
 #include "store/directory.h"
@@ -17,9 +19,10 @@ constexpr const char* kExtension = ".col";
 constexpr const char* kTableExtension = ".sst";
 // It covers a table's properties, which hold a random number of its writer's and the table's own.
 constexpr uint64_t kIdentityBytes = 4096;
+constexpr uint64_t kTableBytesPerReserved = 20;
 
 metrics::Counter discarded("underway_column_files_discarded_total",
-                           "Column files that were found missing or damaged.");
+                           "Column files that were missing, damaged, or removed for space.");
 
 class FileInput : public column::Input {
  public:
@@ -150,6 +153,31 @@ void ColumnFiles::Survey() {
     if (known.column_bytes != 0 && env_.FileExists(files_.Path(name + kExtension)).IsNotFound()) {
       Discard({name}, {Code::kDataCorruptionDetected, "the file is missing"});
     }
+  }
+}
+
+double ColumnFiles::FreeShareOfReserve() const {
+  const ColumnCoverage all = coverage();
+  const uint64_t reserve =
+      options_.reserve_bytes + (all.covered_bytes + all.uncovered_bytes) / kTableBytesPerReserved;
+  try {
+    return static_cast<double>(tables_.FreeBytes()) / static_cast<double>(reserve);
+  } catch (const Error&) {
+    return 1;  // Whoever writes next finds out.
+  }
+}
+
+bool ColumnFiles::HasRoom() const { return FreeShareOfReserve() >= 1; }
+
+void ColumnFiles::MakeRoom() {
+  while (FreeShareOfReserve() < 0.5) {
+    std::unique_lock lock(mutex_);
+    const auto largest = std::ranges::max_element(
+        known_, {}, [](const auto& table) { return table.second.column_bytes; });
+    if (largest == known_.end() || largest->second.column_bytes == 0) return;
+    const Table table{largest->first};
+    lock.unlock();
+    Discard(table, {Code::kOutOfDiskSpace, "the disk is nearly full"});
   }
 }
 

@@ -52,6 +52,9 @@ class ColumnFiles {
   std::vector<Table> Uncovered() const;
   // Notices files that somebody removed.
   void Survey();
+  // Data comes first: see ColumnOptions::reserve_bytes.
+  bool HasRoom() const;
+  void MakeRoom();
   ColumnCoverage coverage() const;
   std::filesystem::path TablePath(const Table& table) const;
   bool Exists(const std::string& table) const;
@@ -64,6 +67,7 @@ class ColumnFiles {
   };
 
   bool IsWorthwhile(const Table& table) const { return table.bytes >= options_.least_table_bytes; }
+  double FreeShareOfReserve() const;
   bool IsCovered(const std::string& table) const;
   void SetColumnBytes(const std::string& table, uint64_t bytes);
   uint64_t Identity(const std::filesystem::path& table) const;

@@ -21,7 +21,7 @@ std::string ColumnOutput::NewName() {
 
 ColumnOutput::ColumnOutput(ColumnFiles& files, std::string name)
     : files_(files), name_(std::move(name)) {
-  if (files.options_.least_table_bytes == ColumnOptions::kNoTable) return;
+  if (files.options_.least_table_bytes == ColumnOptions::kNoTable || !files.HasRoom()) return;
   writer_.emplace([this](std::string_view bytes) { unwritten_.append(bytes); },
                   files.options_.limits);
 }

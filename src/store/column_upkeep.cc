@@ -15,8 +15,6 @@ namespace {
 // In intervals.
 constexpr int kSurveyEvery = 10;
 constexpr int kPauseAfterFailure = 60;
-// A column file must never be what fills the disk.
-constexpr uint64_t kLeastFreeBytes = uint64_t{1} << 30;
 
 class Upkeep {
  public:
@@ -24,11 +22,10 @@ class Upkeep {
       : stop_(std::move(stop)), interval_(interval) {}
 
   // False if the store is closing.
-  bool Wait(int intervals) {
+  bool Wait() {
     std::mutex unshared;
     std::unique_lock lock(unshared);
-    std::condition_variable_any().wait_for(lock, stop_, intervals * interval_,
-                                           [] { return false; });
+    std::condition_variable_any().wait_for(lock, stop_, interval_, [] { return false; });
     return !stop_.stop_requested();
   }
 
@@ -39,9 +36,8 @@ class Upkeep {
     std::erase_if(tables, [&](const auto& table) { return columns.Open(table) != nullptr; });
     bool all = true;
     for (const ColumnFiles::Table& table : tables) {
-      if (Interrupted(database)) break;
+      if (Interrupted(database) || !columns.HasRoom()) break;
       try {
-        if (database.files().FreeBytes() < kLeastFreeBytes + table.bytes) return false;
         all = Cover(database, table) && all;
       } catch (const Error& error) {
         if (!columns.Exists(table.name)) continue;  // A compaction has replaced it.
@@ -71,7 +67,10 @@ class Upkeep {
                  rows.offset());
       runtime::Yield();
       // A job is finished sooner if it has the disk to itself.
-      while (database.postponer().has_jobs() && !Interrupted(database)) Wait(1);
+      while (database.postponer().has_jobs() && !Interrupted(database)) {
+        columns.MakeRoom();
+        Wait();
+      }
       if (Interrupted(database)) return true;
     }
     if (!columns.Exists(table.name)) return true;
@@ -91,10 +90,11 @@ std::jthread KeepColumns(std::function<std::shared_ptr<Database>()> current,
   return std::jthread([current = std::move(current), interval](std::stop_token stop) {
     NameThread("columns");
     Upkeep upkeep(std::move(stop), interval);
-    for (int round = 1, pause = 0; upkeep.Wait(pause); ++round) {
+    for (int64_t round = 0, next_try = 0; round == 0 || upkeep.Wait(); ++round) {
       const std::shared_ptr<Database> database = current();
       if (round % kSurveyEvery == 0) database->columns().Survey();
-      pause = upkeep.CoverAll(*database) ? 1 : kPauseAfterFailure;
+      if (round >= next_try && !upkeep.CoverAll(*database)) next_try = round + kPauseAfterFailure;
+      database->columns().MakeRoom();
     }
   });
 }

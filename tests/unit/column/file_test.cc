@@ -210,6 +210,16 @@ TEST(ColumnFileTest, ANameRepeatedPastAnyCountLeavesTheOrderOfTheOthers) {
   EXPECT_EQ(Check(Open(Write(rows, {})), rows, {"x"}), 0);
 }
 
+TEST(ColumnFileTest, AGroupEndsEarlyRatherThanGrowLarge) {
+  bson::Builder out;
+  out.OpenArray("a");
+  for (int i = 0; i < 200; ++i) out.Push(i);
+  const Rows rows(4000, out.Close().Finish());
+  const File file = Open(Write(rows, {}));
+  EXPECT_GE(file.groups(), 5);
+  EXPECT_LT(file.Load(1, Paths(Dotted{"a"}))->keys().size(), 1000);
+}
+
 TEST(ColumnFileTest, NoDamageGoesUnnoticed) {
   Rows rows;
   for (int i = 0; i < 40; ++i) {

@@ -23,6 +23,13 @@ int64_t Metric(const std::string& name) {
   return std::stoll(all.substr(all.find("\n" + name + " ") + name.size() + 2));
 }
 
+void Await(const std::function<bool()>& condition) {
+  const Deadline deadline = Clock::now() + std::chrono::seconds(60);
+  for (; !condition(); std::this_thread::sleep_for(std::chrono::milliseconds(2))) {
+    ASSERT_LT(Clock::now(), deadline);
+  }
+}
+
 // Against RocksDB's own reading of the snapshot.
 void ExpectSame(const DocumentSource& source, const CollectionView& collection,
                 const Dotted& dotted, const KeyRange& range = {}) {
@@ -52,16 +59,18 @@ class DocumentScanTest : public StoreTest, public testing::WithParamInterface<ca
   DocumentScanTest() { Open(path()); }
 
   // Every table gets columns, in many groups, and layers stay until they are told to settle.
-  void Open(const fs::path& directory, rocksdb::Env* env = nullptr,
-            uint64_t least_table_bytes = 0) {
+  void Open(const fs::path& directory, rocksdb::Env* env = nullptr, uint64_t least_table_bytes = 0,
+            uint64_t reserve_bytes = 0) {
     held_.reset();
-    db_.emplace(Options{.directory = directory,
-                        .cache_bytes = 16 << 20,
-                        .threads = 2,
-                        .env = env,
-                        .settle_pause = std::chrono::hours(1),
-                        .columns = {least_table_bytes, {96, 0.8}, std::chrono::milliseconds(5)}},
-                2);
+    db_.emplace(
+        Options{
+            .directory = directory,
+            .cache_bytes = 16 << 20,
+            .threads = 2,
+            .env = env,
+            .settle_pause = std::chrono::hours(1),
+            .columns = {least_table_bytes, {96, 0.8}, reserve_bytes, std::chrono::milliseconds(5)}},
+        2);
   }
 
   void Write(test::RandomDocuments& documents, int count, int ids, const std::string& ns = kNs) {
@@ -121,12 +130,10 @@ class DocumentScanTest : public StoreTest, public testing::WithParamInterface<ca
   }
 
   void AwaitCoverage() {
-    const Deadline deadline = Clock::now() + std::chrono::seconds(60);
-    for (ColumnCoverage now; now.covered_bytes == 0 || now.uncovered_bytes != 0;
-         now = store().statistics().columns) {
-      ASSERT_LT(Clock::now(), deadline);
-      std::this_thread::sleep_for(std::chrono::milliseconds(2));
-    }
+    Await([&] {
+      const ColumnCoverage now = store().statistics().columns;
+      return now.covered_bytes != 0 && now.uncovered_bytes == 0;
+    });
   }
 
   // Of a scan of `firm`, which must be right.
@@ -237,6 +244,20 @@ TEST_P(DocumentScanTest, TablesWithoutColumnsGetThemAndCopiesHaveNone) {
   EXPECT_EQ(RowsFromTables(), 0);
 }
 
+TEST_F(DocumentScanTest, ColumnsGiveWayOnADiskThatIsNearlyFull) {
+  Create();
+  Fill(0, 1000, 200);
+  store().Barrier();
+  Open(path(), nullptr, 0, /*reserve_bytes=*/10 * store().files().FreeBytes());
+  Fill(1000, 500, 200);
+  store().Barrier();
+  Await([&] { return fs::is_empty(path() / "generation-1/columns"); });
+  EXPECT_EQ(RowsFromTables(), 1500);
+  Open(path());
+  AwaitCoverage();
+  EXPECT_EQ(RowsFromTables(), 0);
+}
+
 TEST_P(DocumentScanTest, AMigrationWritesColumnsWithItsTables) {
   Create(GetParam());
   Fill(0, 1000, 200);
@@ -310,10 +331,7 @@ TEST_P(DocumentScanTest, AFileThatIsDamagedLostOrAnothersCostsOnlyTimeAndIsWritt
   }
 
   fs::remove_all(file.parent_path());  // No scan is needed to notice this.
-  for (int waits = 0; !fs::exists(file); ++waits) {
-    ASSERT_LT(waits, 30'000);
-    std::this_thread::sleep_for(std::chrono::milliseconds(2));
-  }
+  Await([&] { return fs::exists(file); });
   DeleteSome(0, 300);
   store().Barrier();
   for (const fs::path& newer : Listed(path(), ".col")) {
