@@ -344,6 +344,7 @@ void Builder::Redo(const DamagedSegment& damage) {
 }
 
 void Builder::DistrustColumns() {
+  store_.DiscardColumns({Code::kDataCorruptionDetected, "a build found wrong columns"});
   if (state_.phase != Phase::kScan) {  // Tables may have been ingested.
     Abandon();
     throw WrongColumns();

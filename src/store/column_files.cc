@@ -136,22 +136,23 @@ void ColumnFiles::Discard(const Table& table, const Error& cause) {
   SetColumnBytes(table.name, 0);
 }
 
-std::vector<ColumnFiles::Table> ColumnFiles::Uncovered() const {
+void ColumnFiles::DiscardAll(const Error& cause) {
+  for (const Table& table : List(/*covered=*/true)) Discard(table, cause);
+}
+
+std::vector<ColumnFiles::Table> ColumnFiles::List(bool covered) const {
   const std::lock_guard lock(mutex_);
   std::vector<Table> tables;
   for (const auto& [name, known] : known_) {
-    if (known.column_bytes == 0) tables.push_back({name, known.table_bytes});
+    if ((known.column_bytes != 0) == covered) tables.push_back({name, known.table_bytes});
   }
   return tables;
 }
 
 void ColumnFiles::Survey() {
-  std::unique_lock lock(mutex_);
-  const std::map<std::string, Known> tables = known_;
-  lock.unlock();
-  for (const auto& [name, known] : tables) {
-    if (known.column_bytes != 0 && env_.FileExists(files_.Path(name + kExtension)).IsNotFound()) {
-      Discard({name}, {Code::kDataCorruptionDetected, "the file is missing"});
+  for (const Table& table : List(/*covered=*/true)) {
+    if (env_.FileExists(files_.Path(table.name + kExtension)).IsNotFound()) {
+      Discard(table, {Code::kDataCorruptionDetected, "the file is missing"});
     }
   }
 }

@@ -47,9 +47,10 @@ class ColumnFiles {
   std::shared_ptr<const column::File> Open(const Table& table);
   // A part of the table's file could not be read.
   void Discard(const Table& table, const Error& cause);
+  void DiscardAll(const Error& cause);
 
   // Oldest first.
-  std::vector<Table> Uncovered() const;
+  std::vector<Table> Uncovered() const { return List(/*covered=*/false); }
   // Notices files that somebody removed.
   void Survey();
   // Data comes first: see ColumnOptions::reserve_bytes.
@@ -67,6 +68,7 @@ class ColumnFiles {
   };
 
   bool IsWorthwhile(const Table& table) const { return table.bytes >= options_.least_table_bytes; }
+  std::vector<Table> List(bool covered) const;
   double FreeShareOfReserve() const;
   bool IsCovered(const std::string& table) const;
   void SetColumnBytes(const std::string& table, uint64_t bytes);

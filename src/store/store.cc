@@ -310,6 +310,8 @@ void Store::Install(const fs::path& directory) {
   replaced->Retire();
 }
 
+void Store::DiscardColumns(const Error& cause) { database()->columns().DiscardAll(cause); }
+
 Statistics Store::statistics() const {
   using Properties = rocksdb::DB::Properties;
   const std::shared_ptr<Database> source = database();

@@ -110,10 +110,12 @@ class Store {
   // the store's own calls it when there is work, and after a restart.
   bool FreeGarbage();
 
+  // Has every column file written again, for a caller that found one to disagree with its table.
+  void DiscardColumns(const Error& cause);
+
   Statistics statistics() const;
 
  private:
-  friend class Flushed;
   friend class TableWriter;
   struct State;
 

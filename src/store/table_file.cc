@@ -61,7 +61,6 @@ inline std::string_view TableFile::Block::Take(uint64_t size) {
 inline void TableFile::Block::TakeKey(uint64_t shared, uint64_t added) {
   const std::string_view suffix = Take(added);
   if (shared > key_.size()) Damaged();
-  shared_ = shared;
   key_.resize(shared);
   key_.append(suffix);
 }
@@ -226,10 +225,8 @@ void TableFile::SkipTo(std::string_view key) {
 void TableFile::Next() {
   valid_ = !data_.done() || NextDataBlock({});
   if (!valid_) return;
-  const size_t last_size = std::max(data_.key().size(), sst::kTagBytes);
   value_ = data_.NextValue();
   if (data_.key().size() < sst::kTagBytes) Damaged();
-  shared_ = std::min({data_.shared(), last_size - sst::kTagBytes, key().size()});
   const char kind = data_.key()[data_.key().size() - sst::kTagBytes];
   deleted_ = kind != sst::kValue;
   if (deleted_)

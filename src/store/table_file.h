@@ -35,8 +35,6 @@ class TableFile {
   std::string_view key() const {
     return data_.key().substr(0, data_.key().size() - sst::kTagBytes);
   }
-  // At least this many bytes of key() are those of the key before it.
-  size_t shared() const { return shared_; }
   std::string_view value() const { return value_; }
   bool deleted() const { return deleted_; }
   // 0 in a table that was ingested.
@@ -53,7 +51,6 @@ class TableFile {
     void Assign(std::string_view contents);
     bool done() const { return at_ == end_; }
     std::string_view key() const { return key_.view(); }
-    size_t shared() const { return shared_; }
     std::string_view NextValue();
     // In an index, whose values have no length and may be deltas.
     Handle NextHandle();
@@ -68,7 +65,6 @@ class TableFile {
     const char* at_ = nullptr;
     const char* end_ = nullptr;
     ByteBuffer key_;
-    size_t shared_ = 0;
     Handle last_;
   };
 
@@ -94,7 +90,6 @@ class TableFile {
   uint64_t prefetched_ = 0;
   uint64_t offset_ = 0;
   bool valid_ = true;
-  size_t shared_ = 0;
   bool deleted_ = false;
   std::string_view value_;
 };

@@ -2,7 +2,7 @@
 #include <CLI/CLI.hpp>
 #include <thread>
 
-#include "store/flushed.h"
+#include "store/document_scan.h"
 #include "support/applied_store.h"
 #include "support/temp_dir.h"
 
@@ -33,7 +33,8 @@ class Bench {
   void Run() {
     Time("ingest", kRepeats, [&] { Ingest(); });
     Time("barrier", kRepeats, [&] { store().Barrier(); });
-    Time("list for a scan", kRepeats, [&] { const store::Flushed flushed(store(), target_); });
+    Time("list for a scan", kRepeats,
+         [&] { const store::DocumentSource source(store(), target_, column::Paths::Whole()); });
     Time("split in 256", 1, [&] { db_->Current()->SplitPoints(target_, {}, 256); });
     Time("statistics", kRepeats, [&] { store().statistics(); });
     Time("checkpoint", 1, [&] { store().Checkpoint(dir_.path() / "checkpoint"); });

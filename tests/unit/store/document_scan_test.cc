@@ -237,6 +237,11 @@ TEST_P(DocumentScanTest, TablesWithoutColumnsGetThemAndCopiesHaveNone) {
   AwaitCoverage();
   EXPECT_EQ(RowsFromTables(), 0);
 
+  const int64_t discarded = Metric("underway_column_files_discarded_total");
+  store().DiscardColumns({Code::kDataCorruptionDetected, "a test distrusts them"});
+  EXPECT_GT(Metric("underway_column_files_discarded_total"), discarded);
+  AwaitCoverage();
+
   store().Checkpoint(dir_.path() / "copy");
   EXPECT_THAT(Listed(dir_.path() / "copy", ".col"), testing::IsEmpty());
   store().Install(dir_.path() / "copy");

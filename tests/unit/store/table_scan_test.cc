@@ -1,8 +1,8 @@
-#include "store/flushed.h"
-
+// A DocumentScan of whole documents, from the tables alone.
 #include <fstream>
 #include <random>
 
+#include "store/document_scan.h"
 #include "unit/store/fixture.h"
 
 namespace underway::store {
@@ -13,13 +13,15 @@ using Pairs = std::vector<std::pair<std::string, std::string>>;
 template <class Scan>
 Pairs Collect(Scan&& scan) {
   Pairs pairs;
-  for (; scan.Valid(); scan.Next()) pairs.emplace_back(scan.key(), scan.value());
+  for (; scan.Valid(); scan.Next()) pairs.emplace_back(scan.key(), scan.document().bytes());
   return pairs;
 }
 
-class FlushedTest : public StoreTest, public testing::WithParamInterface<catalog::Format> {
+class TableScanTest : public StoreTest, public testing::WithParamInterface<catalog::Format> {
  protected:
-  Prefix documents() { return collection().layout().live.documents().prefix; }
+  DocumentSource Tables() {
+    return {store(), collection().layout().live.documents().prefix, column::Paths::Whole()};
+  }
 
   // Of any size from tiny to several blocks, compressible or not.
   void Write(int id) {
@@ -30,15 +32,15 @@ class FlushedTest : public StoreTest, public testing::WithParamInterface<catalog
     db_->Put(kNs, {out.Finish()});
   }
 
-  const KeyRange all_{"", "\xff\xff"};
+  const KeyRange all_;
   std::mt19937 random_{7};
 };
 
-TEST_P(FlushedTest, AgreesWithACursorThroughFlushesAndCompactions) {
+TEST_P(TableScanTest, AgreesWithACursorThroughFlushesAndCompactions) {
   db_->Change(catalog::CreateCollection{"db.before", GetParam()});
   Create(GetParam());
   db_->Change(catalog::CreateCollection{"db.after", GetParam()});
-  EXPECT_FALSE(Flushed::Scan(Flushed(store(), documents()), all_).Valid());
+  EXPECT_FALSE(DocumentScan(Tables(), all_).Valid());
   for (int id = 0; id < 8000; ++id) Write(id);
   std::vector<std::shared_ptr<const Snapshot>> old;  // They keep several versions in one file.
   for (int round = 0; round < 12; ++round) {
@@ -50,24 +52,24 @@ TEST_P(FlushedTest, AgreesWithACursorThroughFlushesAndCompactions) {
       if (i % 3 == 0) db_->Delete(kNs, std::to_string(id));
     }
     store().Barrier();
-    const Flushed flushed(store(), documents());
+    const DocumentSource flushed = Tables();
     const Pairs expected = Collect(collection().ScanDocuments());
     Write(-1 - round);
     store().Barrier();
 
-    ASSERT_TRUE(Collect(Flushed::Scan(flushed, all_)) == expected);
+    ASSERT_TRUE(Collect(DocumentScan(flushed, all_)) == expected);
     for (int i = 0; i < 20; ++i) {
       const auto first = expected.begin() + static_cast<int>(random_() % (expected.size() - 300));
       const auto last = first + static_cast<int>(random_() % 300);
-      ASSERT_TRUE(Collect(Flushed::Scan(flushed, {first->first, last->first})) ==
+      ASSERT_TRUE(Collect(DocumentScan(flushed, {first->first, last->first})) ==
                   Pairs(first, last));
-      ASSERT_TRUE(Collect(Flushed::Scan(flushed, {first->first + '\0', last->first + '\0'})) ==
+      ASSERT_TRUE(Collect(DocumentScan(flushed, {first->first + '\0', last->first + '\0'})) ==
                   Pairs(first + 1, last + 1));
     }
   }
 }
 
-TEST_P(FlushedTest, DamageIsNeverTakenForTheEnd) {
+TEST_P(TableScanTest, DamageIsNeverTakenForTheEnd) {
   Create(GetParam());
   Fill(0, 1000, 500);
   store().Barrier();
@@ -75,11 +77,11 @@ TEST_P(FlushedTest, DamageIsNeverTakenForTheEnd) {
   for (const auto& file : std::filesystem::recursive_directory_iterator(path())) {
     if (file.path().extension() == ".sst" && file.file_size() > 400'000) largest = file.path();
   }
-  const Flushed flushed(store(), documents());
-  const Pairs expected = Collect(Flushed::Scan(flushed, all_));
+  const DocumentSource flushed = Tables();
+  const Pairs expected = Collect(DocumentScan(flushed, all_));
   const auto size = static_cast<std::streamoff>(std::filesystem::file_size(largest));
   int found = 0;
-  for (std::streamoff at = 0; at < size; at += size - at > 100 ? (size - at) / 20 : 1) {
+  for (std::streamoff at = 0; at<size; at += size - at> 100 ? (size - at) / 20 : 1) {
     const auto flip = [&] {
       std::fstream file(largest, std::ios::binary | std::ios::in | std::ios::out);
       const int byte = file.seekg(at).get();
@@ -87,14 +89,14 @@ TEST_P(FlushedTest, DamageIsNeverTakenForTheEnd) {
     };
     flip();
     found += CodeOf([&] {
-               EXPECT_TRUE(Collect(Flushed::Scan(flushed, all_)) == expected) << at;
+               EXPECT_TRUE(Collect(DocumentScan(flushed, all_)) == expected) << at;
              }).has_value();
     flip();
   }
   EXPECT_GT(found, 100);
 }
 
-INSTANTIATE_TEST_SUITE_P(Formats, FlushedTest, testing::Values(kFormat1, kFormat2));
+INSTANTIATE_TEST_SUITE_P(Formats, TableScanTest, testing::Values(kFormat1, kFormat2));
 
 }  // namespace
 }  // namespace underway::store
