@@ -42,6 +42,7 @@ def parse_arguments() -> argparse.Namespace:
     add("steps", nargs="+", choices=["peak", "hold", *JOBS, "half", "large", "flood"])
     add("--documents", type=int, default=10_000_000, help="invoices of 1 KB")
     add("--cores", type=int, default=5, help="for each member; the generator gets the rest")
+    add("--shared-cores", type=int, default=0, help="further ones, which all members may use")
     add("--cache-gb", type=float, default=0, help="for each member; 0 for its default")
     add("--rate", type=int, help="operations a second, one in six a write")
     add("--multiplex", type=int, default=0, help="as for `underway bench`; stock drivers do not")
@@ -56,7 +57,7 @@ def parse_arguments() -> argparse.Namespace:
     options = parser.parse_args()
     if options.rate is None and options.steps[0] != "peak":
         parser.error("give --rate, or begin with peak")
-    if len(os.sched_getaffinity(0)) <= MEMBERS * options.cores:
+    if len(os.sched_getaffinity(0)) <= MEMBERS * options.cores + options.shared_cores:
         parser.error(f"{MEMBERS} members of {options.cores} cores leave none for the generator")
     return options
 
@@ -99,9 +100,10 @@ class Steps:
         self.rate = options.rate
         cores = sorted(os.sched_getaffinity(0))
         used = MEMBERS * options.cores
-        slices = [cores[i : i + options.cores] for i in range(0, used, options.cores)]
+        shared = cores[used : used + options.shared_cores]
+        slices = [cores[i : i + options.cores] + shared for i in range(0, used, options.cores)]
         self.layout = Layout(options.scratch, options.port, slices, options.cache_gb)
-        self.generator_cores = cores[used:]
+        self.generator_cores = cores[used + options.shared_cores :]
 
     def seconds(self, step: str) -> float:
         return float(self.options.hold_seconds if step == "hold" else self.options.seconds)

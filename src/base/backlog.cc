@@ -4,14 +4,17 @@
 
 namespace underway {
 
-bool Backlog::Admits(size_t length, uint64_t drained, Clock::time_point now) {
+bool Backlog::Admits(ClientId client, size_t length, uint64_t drained, Clock::time_point now) {
   const Deadline review_at = review_at_.load(std::memory_order_relaxed);
   if (length <= harmless_ / 2) {
     if (review_at != kNoDeadline) review_at_ = kNoDeadline;
     return true;
   }
   if (review_at == kNoDeadline || now >= review_at) Review(drained, now);
-  return length < limit_.load(std::memory_order_relaxed);
+  const size_t limit = limit_.load(std::memory_order_relaxed);
+  if (length < limit / 2) return true;
+  const std::lock_guard lock(mutex_);
+  return shares_.Admits(client, length < limit, now);
 }
 
 void Backlog::Review(uint64_t drained, Clock::time_point now) {

@@ -2,7 +2,8 @@
 //
 // Invariant: nothing is refused until the queue has stood for a whole second, so a burst is never
 // refused. By then its rate is the capacity, and it is held to what that rate clears in the delay
-// allowed. Refusals end as soon as the queue is short. Thread-safe.
+// allowed. Refusals fall on the clients that have had the most, and end as soon as the queue is
+// short. Thread-safe.
 #pragma once
 
 #include <atomic>
@@ -10,6 +11,7 @@
 #include <cstdint>
 #include <mutex>
 
+#include "base/fair_shares.h"
 #include "base/types.h"
 
 namespace underway {
@@ -22,7 +24,8 @@ class Backlog {
   Backlog(size_t harmless, Clock::duration delay) : harmless_(harmless), delay_(delay) {}
 
   // Ask at each arrival. `drained` counts all that have ever left the queue.
-  bool Admits(size_t length, uint64_t drained, Clock::time_point now = Clock::now());
+  bool Admits(ClientId client, size_t length, uint64_t drained,
+              Clock::time_point now = Clock::now());
 
  private:
   void Review(uint64_t drained, Clock::time_point now);
@@ -32,6 +35,7 @@ class Backlog {
   std::atomic<size_t> limit_ = SIZE_MAX;
   std::atomic<Deadline> review_at_ = kNoDeadline;  // None while the queue is short.
   std::mutex mutex_;
+  FairShares shares_;
   uint64_t drained_before_ = 0;  // At the last review.
 };
 

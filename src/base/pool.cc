@@ -107,9 +107,9 @@ size_t Pool::queued() const {
   return tasks_.size();
 }
 
-bool Pool::Overloaded() {
+bool Pool::Overloaded(ClientId client) {
   const std::lock_guard lock(mutex_);
-  return !backlog_.Admits(tasks_.size(), begun_);
+  return !backlog_.Admits(client, tasks_.size(), begun_);
 }
 
 void Pool::Stop() {

@@ -40,7 +40,7 @@ class Pool {
   size_t most_threads() const { return most_threads_; }
   size_t queued() const;
   // Whether one more task would join a standing queue that is too long. Ask at each arrival.
-  bool Overloaded();
+  bool Overloaded(ClientId client);
 
   // Runs what is queued, then joins the threads.
   void Stop();

@@ -1,6 +1,7 @@
 #include "client/connection.h"
 
 #include <poll.h>
+#include <unistd.h>
 
 #include <algorithm>
 #include <cstring>
@@ -92,7 +93,13 @@ std::unique_ptr<Connection> Dialer::DialAnonymously(const std::string& address) 
 
 std::unique_ptr<Connection> Dialer::Dial(const std::string& address) const {
   auto connection = DialAnonymously(address);
-  const auto hello = bson::Builder().Add("hello", 1).Add("$db", "admin").Finish();
+  // The process's id makes it a client of its own when an overloaded member shares out its places.
+  bson::Builder greeting;
+  greeting.Add("hello", 1).Open("client");
+  greeting.Open("application").Add("name", fmt::format("underway {}", getpid())).Close();
+  greeting.Open("driver").Add("name", "underway").Add("version", UNDERWAY_VERSION).Close();
+  greeting.Open("os").Add("type", "Linux").Close().Close();
+  const bson::Document hello = greeting.Add("$db", "admin").Finish();
   ThrowIfFailed(connection->Exchange(hello, Clock::now() + uri_.connect_timeout));
   if (!uri_.user.empty()) Authenticate(*connection);
   return connection;

@@ -55,6 +55,7 @@ Call::Call(Client& client, const wire::Header& header)
       service_(client.service()),
       loop_(client.connection().loop()),
       header_(header),
+      client_id_(client.connection().client_id()),
       reply_id_(client.NextReplyId()) {
   StartReply(wire::Connection::TakeBuffer());
   op_.SetInline(true);
@@ -158,7 +159,7 @@ void Call::Enter(Pool& pool, Step step, bool brief) {
 
 void Call::CheckRoom(Pool& pool) const {
   // A getMore that is refused wastes all the work of its cursor.
-  const bool delayed = pool.Overloaded() && request_.command->name != "getMore";
+  const bool delayed = pool.Overloaded(client_id_) && request_.command->name != "getMore";
   if (delayed || pool.queued() >= service_.options().max_queued_requests) {
     throw wire::OverloadError("too many long requests are waiting");
   }

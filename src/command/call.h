@@ -62,6 +62,7 @@ class Call : public std::enable_shared_from_this<Call> {
   Service& service() const { return service_; }
   member::Member& member() const;
   Client& client() const { return client_; }
+  ClientId client_id() const { return client_id_; }
   Operation& op() { return op_; }
   Clock::time_point started() const { return started_; }
   bson::Builder& reply() { return reply_; }
@@ -126,6 +127,7 @@ class Call : public std::enable_shared_from_this<Call> {
   runtime::EventLoop& loop_;
   const wire::Header header_;
   const Clock::time_point started_ = Clock::now();
+  const ClientId client_id_;
   const int32_t reply_id_;
   Request request_;
   std::shared_ptr<const auth::User> user_;

@@ -50,6 +50,8 @@ void Hello(Call& call) {
   }
   Topology& topology = call.service().topology();
   Client& client = call.client();
+  if (const bson::Value self = body["client"]; !self.missing())
+    client.connection().NameClient(self.bytes());
   const bool same_process =
       known && (*known)["processId"].Identical(topology.Current()->process_id);
   if (!same_process && !client.streamed_counter) return AnswerHello(call);

@@ -63,6 +63,7 @@ void Submit(Call& call, Verb verb, std::vector<write::Statement> statements, Des
                        .ordered = call.arguments().Flag("ordered", true),
                        .let = call.arguments().Document("let"),
                        .now_millis = now_millis,
+                       .client = call.client_id(),
                        .may_refuse = call.acknowledged()};
   if (request.txn_number) {
     if (std::ranges::any_of(write.statements, &write::Statement::multi)) {

@@ -6,6 +6,7 @@
 #include <array>
 #include <chrono>
 #include <cstring>
+#include <memory>
 #include <optional>
 #include <utility>
 
@@ -45,7 +46,7 @@ void StampArrivals(int fd) {
   setsockopt(fd, SOL_SOCKET, SO_TIMESTAMPNS, &on, sizeof on);
 }
 
-bool SampleWait(int fd) {
+bool SampleWait(int fd, ClientId client) {
   thread_local unsigned reads = 0;
   thread_local Deadline standing_since = kNoDeadline;
   thread_local Clock::time_point last_wait_seen;
@@ -60,8 +61,9 @@ bool SampleWait(int fd) {
   standing_since = *waited < kStandingWait ? kNoDeadline
                    : gap                   ? now
                                            : std::min(standing_since, now);
-  return *waited > kLongestWait && now - standing_since >= Backlog::kStanding &&
-         reads % kServeOneIn != 0;
+  if (*waited <= kLongestWait || now - standing_since < Backlog::kStanding) return false;
+  thread_local const auto shares = std::make_unique<FairShares>();
+  return !shares->Admits(client, reads % kServeOneIn == 0, now);
 }
 
 }  // namespace underway::wire

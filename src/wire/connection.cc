@@ -9,6 +9,7 @@
 #include <cstring>
 
 #include "base/check.h"
+#include "base/coding.h"
 #include "base/pages.h"
 #include "bson/builder.h"
 #include "wire/arrival.h"
@@ -85,6 +86,7 @@ Connection::Connection(int fd, Peer peer, runtime::EventLoop& loop, Commons& com
       commons_(commons),
       traffic_(traffic),
       on_end_(std::move(on_end)) {
+  NameClient({});
   try {
     loop_.Watch(fd_, *this);
   } catch (const Error&) {
@@ -95,6 +97,11 @@ Connection::Connection(int fd, Peer peer, runtime::EventLoop& loop, Commons& com
 Connection::~Connection() {
   commons_.buffered_bytes -= accounted_;
   if (!closed_ && !socket_) close(fd_);
+}
+
+void Connection::NameClient(std::string_view description) {
+  const std::string_view host = std::string_view(peer_.address).substr(0, peer_.address.rfind(':'));
+  client_id_ = Checksum(description, Checksum(host));
 }
 
 std::string Connection::TakeBuffer() {
@@ -277,7 +284,7 @@ bool Connection::Receive() {
     end_ -= std::exchange(begin_, 0);
   }
   const size_t room = std::min(capacity_ - end_, kSliceBytes);
-  if (!header_ && !sent_ahead_) late_ = SampleWait(fd_);
+  if (!header_ && !sent_ahead_) late_ = SampleWait(fd_, client_id_);
   const size_t size = socket_->ReadSome({input_.get() + end_, room});
   end_ += size;
   moved_ += size;

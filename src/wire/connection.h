@@ -20,6 +20,7 @@
 #include <string_view>
 
 #include "base/error.h"
+#include "base/fair_shares.h"
 #include "runtime/event_loop.h"
 #include "tls/context.h"
 #include "tls/socket.h"
@@ -110,6 +111,9 @@ class Connection : public runtime::EventLoop::Watcher {
   // Whether the request waited long in its socket, behind a standing queue of others.
   bool late() const { return late_ && !sent_ahead_; }
   runtime::EventLoop& loop() { return loop_; }
+  // Its machine, and what the client has told of itself. Overload is shared out by it.
+  ClientId client_id() const { return client_id_; }
+  void NameClient(std::string_view description);
   const Peer& peer() const { return peer_; }
   const Commons& commons() const { return commons_; }
 
@@ -142,6 +146,7 @@ class Connection : public runtime::EventLoop::Watcher {
 
   const int fd_;
   const Peer peer_;
+  ClientId client_id_ = 0;
   runtime::EventLoop& loop_;
   Commons& commons_;
   Traffic& traffic_;

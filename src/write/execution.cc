@@ -49,7 +49,7 @@ void Execution::Run() {
     return context_.disk.Post([self] { self->Run(); });
   } catch (const TooLongForInline&) {
     outcome_.overloaded =
-        request_.may_refuse && outcome_.position == 0 && context_.pool.Overloaded();
+        request_.may_refuse && outcome_.position == 0 && context_.pool.Overloaded(request_.client);
     return outcome_.overloaded ? Finish(std::nullopt) : MoveTo(context_.pool);
   } catch (const Wait& wait) {
     waiting_since_ = waiting_since_.value_or(Clock::now());

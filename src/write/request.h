@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "base/error.h"
+#include "base/fair_shares.h"
 #include "base/operation.h"
 #include "base/types.h"
 #include "bson/value.h"
@@ -45,6 +46,7 @@ struct Request {
   bson::View let;
   int64_t now_millis = WallMillis();  // $$NOW.
   std::optional<Retry> retry;
+  ClientId client = 0;
   bool may_refuse = true;  // For overload. Not if the client will never hear of it.
 };
 

@@ -46,7 +46,8 @@ void Writer::Stop() {
 
 void Writer::Write(Request request, Operation& operation, std::function<void(Outcome)> done) {
   const uint64_t ended = context_->ended;
-  if (!context_->backlog.Admits(context_->begun - ended, ended) && request.may_refuse) {
+  if (!context_->backlog.Admits(request.client, context_->begun - ended, ended) &&
+      request.may_refuse) {
     return done({.overloaded = true});
   }
   ++context_->begun;

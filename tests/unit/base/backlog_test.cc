@@ -14,7 +14,7 @@ struct Queue {
     size_t refused = 0;
     for (const auto end = now + duration; now < end; now += 1ms) {
       for (size_t i = 0; i < arriving; ++i)
-        ++(backlog.Admits(length, drained, now) ? length : refused);
+        ++(backlog.Admits(0, length, drained, now) ? length : refused);
       const size_t served = std::min(length, capacity);
       length -= served;
       drained += served;
@@ -35,6 +35,26 @@ TEST(Backlog, RefusesNothingAtCapacityOrInBursts) {
     EXPECT_EQ(queue.Run(100ms, 80, 10) + queue.Run(1s, 1, 10), 0);
   }
   EXPECT_EQ(queue.Run(900ms, 5, 0) + queue.Run(90ms, 5, 100), 0) << "a short stall";
+}
+
+TEST(Backlog, AFloodLeavesAnotherClientItsShare) {
+  for (const auto& [wanted, least] : {std::pair(1, 1), {10, 10}, {400, 14}}) {
+    Queue queue;
+    queue.Run(20s, 400, 40);
+    int admitted = 0;
+    for (int millis = 0; millis < 10'000; ++millis) {
+      queue.Run(1ms, 400, 0);  // It asks first, and takes every place that has come free.
+      for (int i = 0; i < wanted; ++i) {
+        if (!queue.backlog.Admits(1, queue.length, queue.drained, queue.now)) continue;
+        ++queue.length;
+        ++admitted;
+      }
+      ASSERT_LT(queue.length, 40 * 500) << "the delay is not held";
+      queue.length -= 40;
+      queue.drained += 40;
+    }
+    EXPECT_GE(admitted, least * 10'000) << "of " << wanted;
+  }
 }
 
 TEST(Backlog, HoldsTheDelayAndLosesNoCapacityUnderAFlood) {
