@@ -18,8 +18,7 @@ constexpr Code kWriteConcernFailed{64};
 constexpr auto kWriteConcernSlice = std::chrono::milliseconds(100);
 // Parsing more statements would hold up the other connections of a network thread.
 constexpr size_t kMaxInlineStatements = 1000;
-// A projection after a write runs on the network thread: a pool could refuse it.
-constexpr auto kImageProjectionTime = std::chrono::seconds(1);
+constexpr size_t kMaxInlineQueryBytes = 16 << 10;
 // Past this much, a reply's write errors carry only their codes.
 constexpr size_t kMaxWriteErrorBytes = 1 << 20;
 
@@ -78,7 +77,6 @@ void Submit(Call& call, Verb verb, std::vector<write::Statement> statements, Des
         if (outcome.error) throw Error(*outcome.error);
         call.set_position(outcome.position);
         describe(call, outcome.results);
-        AwaitWriteConcern(call);
       }));
 }
 
@@ -144,8 +142,10 @@ void SubmitBatch(Call& call, Verb verb, Parse parse, metrics::Counter& counter) 
   const auto submit = [verb, &counter](Call& call, Parsed parsed) {
     if (parsed.error) throw Error(*parsed.error);
     counter.Add(std::ssize(parsed.statements));
-    Submit(call, verb, std::move(parsed.statements),
-           verb == Verb::kUpdate ? DescribeUpdates : DescribeBatch);
+    Submit(call, verb, std::move(parsed.statements), [verb](Call& call, const Results& results) {
+      verb == Verb::kUpdate ? DescribeUpdates(call, results) : DescribeBatch(call, results);
+      AwaitWriteConcern(call);
+    });
   };
   const std::vector<bson::View>& batch = call.request().batch;
   if (batch.size() <= kMaxInlineStatements) return submit(call, ParseBatch(batch, parse));
@@ -157,17 +157,49 @@ void Insert(Call& call) { SubmitBatch(call, Verb::kInsert, ParseInsert, counters
 void Update(Call& call) { SubmitBatch(call, Verb::kUpdate, ParseUpdate, counters::updates); }
 void Delete(Call& call) { SubmitBatch(call, Verb::kDelete, ParseDelete, counters::deletes); }
 
-// Projects findAndModify's image. Without one it only checks the projection.
-bson::Document ProjectImage(const Arguments& arguments, int64_t now_millis,
-                            std::optional<bson::View> image) {
-  const bson::View spec = arguments.Document("fields");
-  if (spec.empty()) return bson::Document(image.value_or(bson::View()));
-  Operation brief(Clock::now() + kImageProjectionTime);
-  const Operation::Scope scope(brief);
-  const auto variables = expr::Variables::FromLet(arguments.Document("let"), now_millis);
-  const auto filter = filter::Filter::Parse(arguments.Document("query"), variables);
-  const auto projection = project::Projection::ForFind(spec, &filter, variables);
-  return image ? Project(projection, *image, brief) : bson::Document();
+// findAndModify's image, or why it could not be projected.
+struct Projected {
+  bson::Document image;
+  std::optional<Error> error;
+};
+
+// Without an image it only checks the projection.
+Projected TryProjection(const Call& call, int64_t now_millis,
+                        const std::optional<bson::Document>& image, Operation& op) {
+  const Arguments& arguments = call.arguments();
+  const Operation::Scope scope(op);
+  try {
+    if (call.request().body.bytes().size() > kMaxInlineQueryBytes) op.RequirePool();
+    const auto variables = expr::Variables::FromLet(arguments.Document("let"), now_millis);
+    const auto filter = filter::Filter::Parse(arguments.Document("query"), variables);
+    const auto projection =
+        project::Projection::ForFind(arguments.Document("fields"), &filter, variables);
+    return {image ? Project(projection, *image, op) : bson::Document()};
+  } catch (const Error& error) {
+    return {.error = error};
+  }
+}
+
+// Runs `next(call, projected)`. A long projection moves to a pool, even an overloaded one, since
+// the write may have been made.
+template <class Next>
+void ProjectImage(Call& call, int64_t now_millis, std::optional<bson::Document> image, Next next) {
+  if (call.arguments().Document("fields").empty()) {
+    return next(call, Projected{std::move(image).value_or(bson::Document())});
+  }
+  Projected projected;
+  try {
+    Operation brief;
+    brief.SetInline(true);
+    projected = TryProjection(call, now_millis, image, brief);
+  } catch (const TooLongForInline&) {
+    call.op().SetInline(false);
+    return call.service().query_pool().Post(
+        [&call, now_millis, image = std::move(image), resume = call.Await<Projected>(next)] {
+          resume(TryProjection(call, now_millis, image, call.op()));
+        });
+  }
+  next(call, std::move(projected));
 }
 
 void DescribeModification(int64_t now_millis, Call& call, const Results& results) {
@@ -180,13 +212,15 @@ void DescribeModification(int64_t now_millis, Call& call, const Results& results
   reply.Add("upserted", upserted).Close();
   if (!result.image) {
     reply.Add("value", bson::Value::Null());
-    return;
+    return AwaitWriteConcern(call);
   }
-  try {
-    reply.Add("value", ProjectImage(call.arguments(), now_millis, result.image->view()).view());
-  } catch (const Error& error) {
-    Fail(error.code(), "the write took effect, but its projection failed: {}", error.what());
-  }
+  ProjectImage(call, now_millis, result.image, [](Call& call, const Projected& projected) {
+    if (const std::optional<Error>& error = projected.error) {
+      Fail(error->code(), "the write took effect, but its projection failed: {}", error->what());
+    }
+    call.reply().Add("value", projected.image.view());
+    AwaitWriteConcern(call);
+  });
 }
 
 void FindAndModify(Call& call) {
@@ -200,7 +234,6 @@ void FindAndModify(Call& call) {
     Fail(Code::kFailedToParse, "remove: true cannot go with new, upsert or arrayFilters");
   }
   const int64_t now_millis = WallMillis();
-  ProjectImage(arguments, now_millis, std::nullopt);
   const write::Statement statement{
       .filter = arguments.Document("query"),
       .update = remove ? bson::Value() : ToUpdate(arguments["update"]),
@@ -209,8 +242,11 @@ void FindAndModify(Call& call) {
       .hint = arguments.Hint(),
       .upsert = arguments.Flag("upsert"),
       .image = arguments.Flag("new") ? write::Image::kAfter : write::Image::kBefore};
-  Submit(call, remove ? Verb::kDelete : Verb::kUpdate, {statement},
-         std::bind_front(DescribeModification, now_millis), now_millis);
+  ProjectImage(call, now_millis, std::nullopt, [=](Call& call, const Projected& checked) {
+    if (checked.error) throw Error(*checked.error);
+    Submit(call, remove ? Verb::kDelete : Verb::kUpdate, {statement},
+           std::bind_front(DescribeModification, now_millis), now_millis);
+  });
 }
 
 void AddWriteConcernError(Call& call, const Error& error) {

@@ -21,9 +21,12 @@ constexpr uint64_t kFreeBytesLeft = 512 << 20;
 
 }  // namespace
 
-Spill::Spill(std::string_view directory)
-    : file_(open(std::string(directory).c_str(), O_TMPFILE | O_RDWR | O_CLOEXEC, 0600)) {
+// Not O_TMPFILE, which many file systems lack. A crash before the unlink leaves an empty file.
+Spill::Spill(std::string_view directory) {
+  std::string path = fmt::format("{}/sort-XXXXXX", directory);
+  file_ = mkostemp(path.data(), O_CLOEXEC);
   if (file_ < 0) FailErrno("create a file for a large sort");
+  unlink(path.c_str());
 }
 
 Spill::~Spill() { close(file_); }
