@@ -4,6 +4,7 @@
 #include <mutex>
 #include <vector>
 
+#include "apply/leftover_thread.h"
 #include "apply/net_changes.h"
 #include "apply/pieces.h"
 #include "apply/pins.h"
@@ -26,13 +27,13 @@ metrics::Counter applied_writes("underway_applied_writes_total", "Documents writ
 metrics::Histogram step_time("underway_apply_step_seconds", "Time to apply one run of writes.");
 
 // What a write may cost in index entries, beyond its place in the log. A delete is small, but must
-// take its whole document out of every index. And a compound index repeats a long field for each
-// element of a long array, so entries can grow with the square of a document's size.
-size_t IndexWeight(const effect::Write& write) {
-  constexpr size_t kSquareFromBytes = 2560;  // At worst, entries then weigh 64 times this estimate.
+// take its whole document out of every index. And an index repeats the document key, or a long
+// field, for each element of an array, so its entries can take a 24th of a document's size squared.
+size_t IndexWeight(const effect::Write& write, size_t indexes) {
+  constexpr size_t kWorstToWeight = store::kMaxEntryBytes * 4 / kStepBytes;
   const size_t logged = write.document.bytes().size();
   const size_t size = std::max<size_t>(write.old_bytes, logged);
-  return size - logged + size * (size / kSquareFromBytes);
+  return size - logged + indexes * size * size / 24 / kWorstToWeight;
 }
 
 // Null if the change is refused or changes nothing.
@@ -50,7 +51,10 @@ std::shared_ptr<const catalog::Catalog> Changed(const catalog::Catalog& before,
 
 struct Applier::State {
   State(store::Store& applied_to, int threads, size_t share)
-      : store(applied_to), helpers("apply-helper", threads - 1), least_share(share) {}
+      : store(applied_to),
+        helpers("apply-helper", threads - 1),
+        least_share(share),
+        leftovers(applied_to) {}
 
   // Applies the run of writes gathered so far, which reaches up to `through`.
   void FinishRun(Position through) {
@@ -67,9 +71,11 @@ struct Applier::State {
       step.SetPosition(through);
     });
     step_time.Record(Clock::now() - start);
+    leftovers.Observe();
     applied = through;
     run.clear();
     run_bytes = 0;
+    before_run.reset();
   }
 
   void WriteChanges(Step& step) {
@@ -114,14 +120,19 @@ struct Applier::State {
       FinishRun(position - 1);
       store.Settle();
     }
+    if (leftovers.Conflicts(writes)) leftovers.Finish();
+    if (run.empty()) before_run = store.Current();
+    const store::CollectionView* collection = before_run->FindCollection(writes.collection);
+    const size_t indexes = collection != nullptr ? collection->definition().indexes.size() : 0;
     run_bytes += logged_bytes;
-    for (const effect::Write& write : writes.writes) run_bytes += IndexWeight(write);
+    for (const effect::Write& write : writes.writes) run_bytes += IndexWeight(write, indexes);
     run.push_back(std::move(writes));
     if (commits_pieces || run_bytes >= kStepBytes) FinishRun(position);
   }
 
   void TakePiece(Position position, const effect::Piece& piece, std::string_view payload) {
     FinishRun(position - 1);
+    leftovers.Finish();  // A piece does not show which documents it inserts.
     store.Run([&](Step& step) {
       pieces.Add(piece, payload, step);
       step.SetPosition(position);
@@ -154,8 +165,10 @@ struct Applier::State {
   Position applied = 0;
   std::vector<effect::Writes> run;
   size_t run_bytes = 0;
+  std::shared_ptr<const store::Snapshot> before_run;
   NetChanges changes;
   Pieces pieces;
+  LeftoverThread leftovers;
 
   std::mutex pinning_mutex;
   Pins pins;
@@ -174,6 +187,7 @@ void Applier::Apply(std::span<const Committed> entries) {
   State& s = *state_;
   s.run.clear();
   s.run_bytes = 0;
+  s.leftovers.Observe();  // The store may have been installed anew.
   Position position = s.applied = s.store.Current()->position();
   for (const Committed& committed : entries) {
     CHECK(committed.position == ++position);

@@ -23,6 +23,7 @@ namespace {
 using bson::Type;
 using bson::Value;
 
+constexpr size_t kLeastComparedBytes = 1024;
 // What a pass that leaves out repeats may encode.
 constexpr size_t kMaxEncodedBytes = 4 * kMaxKeyBytesPerDocument;
 
@@ -113,7 +114,28 @@ KeyGenerator::KeyGenerator(const catalog::IndexSpec& spec) : KeyGenerator(spec.k
   if (spec.partial_filter) {
     partial_spec_ = std::make_shared<const bson::Document>(*spec.partial_filter);
     partial_ = filter::Filter::Parse(*partial_spec_);
+    partial_.AddFields(read_);
   }
+  for (const KeyField& field : fields_) read_.AddPath(field.path);
+}
+
+size_t Keys::bytes() const {
+  size_t bytes = 0;
+  for (const Span& span : spans_) bytes += span.size;
+  return bytes;
+}
+
+bool KeyGenerator::KeepsKeys(bson::View before, bson::View after) const {
+  CHECK(!least_only_);
+  if (after.bytes().size() < kLeastComparedBytes || read_.whole_document) return false;
+  const auto read = [&](bson::View document) {
+    absl::InlinedVector<std::tuple<std::string_view, Type, std::string_view>, 4> fields;
+    for (const auto& [name, value] : document) {
+      if (read_.names.contains(name)) fields.emplace_back(name, value.type(), value.bytes());
+    }
+    return fields;
+  };
+  return read(before) == read(after);
 }
 
 // One pass over the document, which stops at the last field needed. Tells whether one is an array.
@@ -207,12 +229,14 @@ bool KeyGenerator::Expand(Keys& out, const Limits& limits) const {
   const size_t most_bytes = std::min(limits.key_bytes, kMaxKeyBytesPerDocument);
   Unindexable why = least_only_ ? EmitLeast(expansion, out) : EmitAll(expansion, most_bytes, out);
   if (why == Unindexable::kTooManyKeys && !least_only_) {
-    if (most_bytes < kMaxKeyBytesPerDocument) return false;
+    if (out.bytes_.size() > limits.key_bytes) return false;
     out.bytes_.clear();
     out.spans_.clear();
     out.fits_only_as_distinct_ = true;
     why = EmitDistinct(expansion, most_bytes, out);
+    if (out.bytes_.size() > limits.key_bytes) return false;
   }
+  out.combinations_ = expansion.combinations();
   out.multikey_ = expansion.multikey();
   out.unindexable_ = why;
   if (why != Unindexable::kNo) {
@@ -230,6 +254,7 @@ bool KeyGenerator::Generate(bson::View document, Keys& out, const Limits& limits
   out.bytes_.clear();
   out.spans_.clear();
   out.hint_.clear();
+  out.combinations_ = 0;
   out.multikey_ = 0;
   out.unindexable_ = Unindexable::kNo;
   out.fits_only_as_distinct_ = false;

@@ -59,6 +59,9 @@ class Keys {
   size_t size() const { return spans_.size(); }
   bool empty() const { return spans_.empty(); }
   std::string_view operator[](size_t i) const { return At(spans_[i]); }
+  size_t bytes() const;  // Of them all.
+  // How many were made from arrays, equal ones included.
+  size_t combinations() const { return combinations_; }
 
   // To be stored as the value of each of the document's entries (see index/hint.h). It is usually
   // empty, and can change while the keys stay the same.
@@ -84,6 +87,7 @@ class Keys {
   std::vector<Span> spans_;
   std::string hint_;
   std::vector<Slot> slots_;  // scratch
+  size_t combinations_ = 0;
   uint32_t multikey_ = 0;
   Unindexable unindexable_ = Unindexable::kNo;
   bool fits_only_as_distinct_ = false;
@@ -107,6 +111,10 @@ class KeyGenerator {
 
   // Replaces the contents of `out`. Only `limits` can make it throw, or give up and return false.
   bool Generate(bson::View document, Keys& out, const Limits& limits = {}) const;
+
+  // True only if the keys and the hint of both are the same. Small documents are not compared:
+  // making their keys costs as little.
+  bool KeepsKeys(bson::View before, bson::View after) const;
 
   // The values behind one of the document's keys, such as {a: 1, "b.c": null}, for messages.
   bson::Document KeyValues(bson::View document, std::string_view key) const;
@@ -135,6 +143,7 @@ class KeyGenerator {
   std::shared_ptr<const bson::Document> partial_spec_;
   std::vector<KeyField> fields_;
   filter::Filter partial_;
+  expr::FieldSet read_;
   bool sparse_ = false;
   bool dotted_ = false;
   bool least_only_ = true;

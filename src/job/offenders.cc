@@ -87,7 +87,10 @@ std::optional<Error> FindUnindexable(const store::Snapshot& snapshot, const cata
     const bson::View document = Fetch(*collection, cursor.key(), record);
     index::Keys keys;
     index::KeyGenerator(index.spec).Generate(document, keys);
-    const Error why = index::UnindexableError(keys.unindexable(), index.spec.name);
+    // An earlier release may have scanned it.
+    const Error why = index::UnindexableError(
+        keys.fits_only_as_distinct() ? index::Unindexable::kTooManyKeys : keys.unindexable(),
+        index.spec.name);
     return Error(why.code(),
                  fmt::format("{}, in _id {}", why.what(), Shown(document.front().value)));
   }

@@ -55,14 +55,35 @@ void Batch::Change(const DocumentChange& change) {
 
   const bool moved = old_.document && new_.document && old_.key.bytes() != new_.key.bytes();
   for (const BoundTarget& bound : targets) {
+    if (bound.target.kind == TargetKind::kDocuments) removed_bytes_ = 0;
     if (!bound.live && bound.target.kind == TargetKind::kDocuments) {
       // All targets of a copy skip alike, and only in format 1, where an id is a key.
-      if (Skips(bound.target, change.id_key)) return;
+      if (Skips(bound.target, change.id_key)) break;
       assign_key(old_, *collection.layout().next);
       assign_key(new_, *collection.layout().next);
     }
     Diff(bound, moved);
   }
+  if (left_over_.empty()) return;
+  SetLeftover(
+      {collection.definition().id, std::string(change.id_key), std::exchange(left_over_, {})},
+      old_.document);
+}
+
+// A layer can be withdrawn, so it holds a change whole. The leader bounds what goes into one.
+bool Batch::LeavesOver(const BoundTarget& bound) {
+  if (new_.document || layer_ != nullptr || old_.entries.size() <= 1) return false;
+  removed_bytes_ += old_.entries.bytes();
+  if (removed_bytes_ <= kMaxEntryBytes) return false;
+  left_over_.push_back({bound.target.prefix, std::string(old_.key.bytes())});
+  return true;
+}
+
+void Batch::SetLeftover(const Leftover& leftover, std::optional<bson::View> document) {
+  const std::string value = document ? leftover.Value(*document) : "";
+  Set(Family::kMeta, {}, leftover.Key(),
+      document ? std::optional<std::string_view>(value) : std::nullopt);
+  leftovers_changed_ = true;
 }
 
 void Batch::ReadOld(const DocumentChange& change) {
@@ -81,11 +102,18 @@ void Batch::ReadOld(const DocumentChange& change) {
 }
 
 void Batch::Diff(const BoundTarget& bound, bool moved) {
+  const index::KeyGenerator* generator = bound.function->generator();
+  if (generator != nullptr && old_.document && new_.document && !moved &&
+      old_.key.bytes() == new_.key.bytes() &&
+      generator->KeepsKeys(*old_.document, *new_.document)) {
+    return;
+  }
   for (Version* version : {&old_, &new_}) {
     version->entries.Clear();
     if (!version->document || (bound.live && Skips(bound.target, version->key.bytes()))) continue;
     bound.function->Generate(*version->document, version->key, version->entries);
   }
+  if (LeavesOver(bound)) return;
   const Target& target = bound.target;
   // A document that moves may slip behind a scan unseen, so even its unchanged entries are
   // buffered.
@@ -93,15 +121,20 @@ void Batch::Diff(const BoundTarget& bound, bool moved) {
   const bool keep_unchanged =
       (moved && target.mode == Mode::kBuffer) || target.kind == TargetKind::kDocuments;
 
-  const Entry* old = old_.entries.begin();
-  const Entry* const old_end = old_.entries.end();
+  size_t next_old = 0;
   for (const Entry& entry : new_.entries) {
-    for (; old != old_end && old->key < entry.key; ++old) Route(bound, old->key, std::nullopt);
     bool unchanged = false;
-    if (old != old_end && old->key == entry.key) unchanged = (old++)->value == entry.value;
+    for (; next_old < old_.entries.size(); ++next_old) {
+      const Entry old = old_.entries[next_old];
+      const int order = old.key.compare(entry.key);
+      if (order > 0) break;
+      if (order < 0) Route(bound, old.key, std::nullopt);
+      unchanged = order == 0 && old.value == entry.value;
+    }
     if (!unchanged || keep_unchanged) Route(bound, entry.key, entry.value);
   }
-  for (; old != old_end; ++old) Route(bound, old->key, std::nullopt);
+  for (; next_old < old_.entries.size(); ++next_old)
+    Route(bound, old_.entries[next_old].key, std::nullopt);
 
   const std::pair added(target.prefix, new_.entries.multikey() & ~bound.multikey);
   if (added.second == 0 || std::ranges::find(multikey_, added) != multikey_.end()) return;

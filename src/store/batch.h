@@ -11,6 +11,7 @@
 #include <vector>
 
 #include "bson/value.h"
+#include "store/leftovers.h"
 #include "store/snapshot.h"
 
 namespace rocksdb {
@@ -47,15 +48,22 @@ class Batch {
   void Divert(Layer* layer) { layer_ = layer; }
 
  private:
+  friend class LeftoverRemover;
   friend class Step;
+  friend const Leftovers& LeftoversOf(const Snapshot& snapshot);
   struct Version {
     std::optional<bson::View> document;
     DocumentKey key;
     Entries entries;
   };
 
+  static const Schema& SchemaOf(const Snapshot& snapshot) { return *snapshot.schema_; }
+
   void ReadOld(const DocumentChange& change);
   void Diff(const BoundTarget& bound, bool moved);
+  bool LeavesOver(const BoundTarget& bound);
+  // No document deletes.
+  void SetLeftover(const Leftover& leftover, std::optional<bson::View> document);
   // No value deletes.
   void Route(const BoundTarget& bound, std::string_view key, std::optional<std::string_view> value);
   void Set(Prefix prefix, std::string_view key, std::optional<std::string_view> value);
@@ -66,6 +74,10 @@ class Batch {
   std::unique_ptr<rocksdb::WriteBatch> writes_;
   std::vector<std::pair<Prefix, uint32_t>> multikey_;  // Bits that their targets did not have.
   Layer* layer_ = nullptr;
+  bool leftovers_changed_ = false;
+  // Of the change at hand, if it is a delete.
+  size_t removed_bytes_ = 0;
+  std::vector<Leftover::Place> left_over_;
   Record stored_;
   Version old_;
   Version new_;

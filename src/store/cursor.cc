@@ -1,8 +1,11 @@
 #include "store/cursor.h"
 
+#include <algorithm>
+
 #include "store/database.h"
 #include "store/layer_iterator.h"
 #include "store/rocks.h"
+#include "store/schema.h"
 #include "store/snapshot.h"
 #include "store/table_reads.h"
 
@@ -39,6 +42,14 @@ struct Cursor::State {
     return *iterator;
   }
   bool OutgrewLimit() const { return options.max_skippable_internal_keys != 0 && !IsInline(); }
+  bool AtLeftover() const {
+    const std::string_view key = iterator->key().ToStringView();
+    return static_cast<Section>(key[sizeof(Prefix::id)]) == Section::kData &&
+           std::ranges::any_of(hidden, [&](std::string_view doc_key) {
+             return key.ends_with(doc_key) &&
+                    Reader(iterator->value().ToStringView()).Varint() == doc_key.size();
+           });
+  }
   bool Empty() const { return begin >= end; }
 
   const Database* database;
@@ -50,6 +61,7 @@ struct Cursor::State {
   std::string begin, end;  // With the base.
   rocksdb::Slice lower, upper;
   rocksdb::ReadOptions options = BaseReadOptions();
+  std::vector<std::string_view> hidden;  // The document keys of an index's leftovers.
   std::string parked_at;
   std::unique_ptr<rocksdb::Iterator> iterator;  // Null while parked.
 };
@@ -70,6 +82,12 @@ Cursor::Cursor(const Snapshot& snapshot, Family family, std::string_view base,
   options.table_filter = std::move(filter);
   options.fill_cache = access == Access::kCached;
   if (access == Access::kBulk && state_->forward) options.readahead_size = kBulkReadaheadBytes;
+  for (const auto& leftover : snapshot.schema_->leftovers) {
+    for (const Leftover::Place& place : leftover->places) {
+      if (family == place.index.family && base.starts_with(PrefixBytes(place.index)))
+        state_->hidden.push_back(place.doc_key);
+    }
+  }
   Reset(range);
 }
 
@@ -131,7 +149,12 @@ void Cursor::Park() {
 
 void Cursor::Load() {
   ThrowIfDiskAvoided();
-  const rocksdb::Iterator& iterator = *state_->iterator;
+  rocksdb::Iterator& iterator = *state_->iterator;
+  while (!state_->hidden.empty() && iterator.Valid() && state_->AtLeftover()) {
+    if (Operation* const op = Operation::Current()) op->Tick();
+    state_->forward ? iterator.Next() : iterator.Prev();
+    ThrowIfDiskAvoided();
+  }
   valid_ = iterator.Valid();
   if (!valid_) {
     if (iterator.status().IsIncomplete()) throw TooLongForInline{};

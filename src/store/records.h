@@ -17,6 +17,7 @@ inline constexpr std::string_view kCatalogKey = "catalog";
 inline constexpr std::string_view kCatalogPartBase = "catalog/";
 inline constexpr std::string_view kPrefixesKey = "prefixes";
 inline constexpr std::string_view kJobBase = "job/";
+inline constexpr std::string_view kLeftoverBase = "leftover/";
 inline constexpr std::string_view kSessionBase = "s";  // In Family::kSessions.
 inline constexpr std::string_view kPieceBase = "t";    // Likewise.
 std::string LayoutKey(catalog::CollectionId collection);

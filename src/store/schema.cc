@@ -137,6 +137,7 @@ std::shared_ptr<const Snapshot> LoadSnapshot(const std::shared_ptr<Database>& da
   if (const auto stored = read(records::kPrefixesKey)) {
     schema->prefixes = records::DecodePrefixes(*stored);
   }
+  schema->leftovers = LoadLeftovers(*database);
 
   TotalsMap totals;
   for (const auto& [ns, definition] : schema->catalog->collections) {

@@ -7,6 +7,7 @@
 #include <variant>
 #include <vector>
 
+#include "store/leftovers.h"
 #include "store/records.h"
 #include "store/snapshot.h"
 
@@ -40,6 +41,7 @@ struct Schema {
   std::shared_ptr<const catalog::Catalog> catalog;
   CatalogForm catalog_form = CatalogForm::kWhole;
   records::Prefixes prefixes;
+  Leftovers leftovers;
   // Only Put and Erase change these.
   PersistentMap<catalog::CollectionId, std::shared_ptr<const CollectionSchema>> collections;
   PersistentMap<catalog::CollectionId, std::monostate> unfinished;

@@ -11,7 +11,6 @@ namespace {
 
 // Below the first byte of session keys, with which prefixes share the cache of values.
 constexpr uint32_t kPrefixLimit = uint32_t{records::kSessionBase[0]} << 24;
-constexpr uint32_t kMaxClusterBytes = 1024;
 
 [[noreturn]] void Gone(std::string_view what) {
   Fail(Code::kIndexBuildAborted, "the job's {} was dropped", what);

@@ -56,6 +56,7 @@ void Step::WriteAhead(Batch& batch) {
       database.Write(mark);
     }
     edits_->multikey.insert(edits_->multikey.end(), batch.multikey_.begin(), batch.multikey_.end());
+    edits_->leftovers_changed |= std::exchange(batch.leftovers_changed_, false);
   }
   database.Write(*batch.writes_);
   batch.writes_->Clear();
@@ -155,6 +156,9 @@ std::shared_ptr<const Schema> Step::NextSchema() const {
     schema->catalog_form = edits_->keep_catalog_whole ? CatalogForm::kBoth : CatalogForm::kParts;
   }
   if (edits_->prefixes) schema->prefixes = *edits_->prefixes;
+  if (edits_->leftovers_changed) {
+    schema->leftovers = LoadLeftovers(*before_->database_, earlier.leftovers);
+  }
   std::set<catalog::CollectionId> changed;
   for (const auto& [id, definition] : edits_->definitions) changed.insert(id);
   for (const auto& [id, edited] : edits_->layouts) changed.insert(id);
@@ -192,11 +196,13 @@ std::shared_ptr<const Snapshot> Step::Commit() {
             records::EncodePosition(position_, !before_->database_->layer()));
   MultikeyBits& multikey = edits_->multikey;
   multikey.insert(multikey.end(), batch_->multikey_.begin(), batch_->multikey_.end());
+  edits_->leftovers_changed |= batch_->leftovers_changed_;
 
   edits_->begun_writing = true;
   before_->database_->EndStep(*batch_->writes_, position_);
 
-  const auto schema = reshaped || !multikey.empty() ? NextSchema() : before_->schema_;
+  const auto schema =
+      reshaped || !multikey.empty() || edits_->leftovers_changed ? NextSchema() : before_->schema_;
   return std::make_shared<Snapshot>(before_->database_, schema, position_, NextTotals());
 }
 

@@ -25,8 +25,9 @@ struct Step::Edits {
   std::optional<records::Prefixes> prefixes;
   absl::InlinedVector<std::pair<catalog::CollectionId, Totals>, 4> totals;  // The new ones.
 
-  std::mutex ahead_mutex;  // Guards the next two while batches are written ahead.
+  std::mutex ahead_mutex;  // Guards the next three while batches are written ahead.
   MultikeyBits multikey;
+  bool leftovers_changed = false;
   bool begun_writing = false;
 };
 

@@ -17,16 +17,6 @@ bson::Value ClusterValue(bson::View document, std::string_view path) {
   }
 }
 
-// `out` must have room, or earlier views would dangle.
-std::string_view AppendEntryKey(ByteBuffer& out, Section section, std::string_view first,
-                                std::string_view second = {}) {
-  const size_t start = out.size();
-  out.push_back(static_cast<char>(section));
-  out.append(first);
-  out.append(second);
-  return out.view().substr(start);
-}
-
 }  // namespace
 
 std::string_view ArrayClusterKey() {
@@ -52,10 +42,16 @@ void DocumentKey::Assign(std::string_view key, size_t cluster_size) {
   cluster_size_ = cluster_size;
 }
 
-void Entries::Clear() {
-  entries_.clear();
-  bytes_.clear();
-  multikey_ = 0;
+void Entries::Compose(Section section, std::string_view first, std::string_view second) const {
+  key_.clear();
+  key_.push_back(static_cast<char>(section));
+  key_.append(first);
+  key_.append(second);
+}
+
+size_t Entries::bytes() const {
+  if (size_ <= 1) return size_ * (key_.size() + kEntryOverheadBytes);
+  return keys_.bytes() + size_ * (1 + doc_key_.size() + kEntryOverheadBytes);
 }
 
 std::string MultikeyKey(int field) {
@@ -67,52 +63,46 @@ TargetFunction::TargetFunction(TargetKind kind, const catalog::IndexSpec* spec) 
   generator_ = std::make_unique<index::KeyGenerator>(*spec);
 }
 
-void TargetFunction::Generate(bson::View document, const DocumentKey& key, Entries& out) const {
+bool TargetFunction::Generate(bson::View document, const DocumentKey& key, Entries& out,
+                              size_t most_key_bytes) const {
   out.Clear();
   switch (kind_) {
     case TargetKind::kDocuments:
-      out.entries_.push_back(
-          {AppendEntryKey(out.bytes_, Section::kData, key.bytes()), document.bytes()});
+      out.size_ = 1;
+      out.Compose(Section::kData, key.bytes());
+      out.value_ = document.bytes();
       out.multikey_ = key.cluster() == ArrayClusterKey();
-      return;
+      break;
     case TargetKind::kIds:
-      out.bytes_.reserve(1 + key.bytes().size());
-      out.bytes_.append(key.cluster());
-      out.entries_.push_back({AppendEntryKey(out.bytes_, Section::kData, key.id()),
-                              {out.bytes_.data(), key.cluster().size()}});
-      return;
+      out.size_ = 1;
+      out.Compose(Section::kData, key.id());
+      out.own_value_.assign(key.cluster());
+      out.value_ = out.own_value_.view();
+      break;
     case TargetKind::kIndex:
-      GenerateIndex(document, key, out);
-      return;
+      if (!generator_->Generate(document, out.keys_, {.key_bytes = most_key_bytes})) return false;
+      FillIndex(key, out);
+      break;
   }
+  return true;
 }
 
-void TargetFunction::GenerateIndex(bson::View document, const DocumentKey& key,
-                                   Entries& out) const {
+void TargetFunction::FillIndex(const DocumentKey& key, Entries& out) {
   const index::Keys& keys = out.keys_;
-  generator_->Generate(document, out.keys_);
   out.multikey_ = keys.multikey();
-  const bool unindexable = keys.unindexable() != index::Unindexable::kNo;
-
-  // All entries share one value, which comes first.
-  ByteBuffer& bytes = out.bytes_;
-  if (unindexable) {
-    bytes.push_back(static_cast<char>(keys.unindexable()));
+  out.own_value_.clear();
+  if (keys.unindexable() != index::Unindexable::kNo) {
+    out.size_ = 1;
+    out.Compose(Section::kUnindexable, key.bytes());
+    out.own_value_.push_back(static_cast<char>(keys.unindexable()));
   } else {
-    PutVarint(bytes, key.bytes().size());
-    bytes.append(keys.hint());
+    out.size_ = keys.size();
+    if (keys.size() == 1) out.Compose(Section::kData, keys[0], key.bytes());
+    if (keys.size() > 1) out.doc_key_.assign(key.bytes());
+    PutVarint(out.own_value_, key.bytes().size());
+    out.own_value_.append(keys.hint());
   }
-  size_t room = bytes.size() + (keys.size() + 1) * (1 + key.bytes().size());
-  for (size_t i = 0; i < keys.size(); ++i) room += keys[i].size();
-  bytes.reserve(room);
-  const std::string_view value = bytes.view();
-
-  if (unindexable) {
-    out.entries_.push_back({AppendEntryKey(bytes, Section::kUnindexable, key.bytes()), value});
-  }
-  for (size_t i = 0; i < keys.size(); ++i) {
-    out.entries_.push_back({AppendEntryKey(bytes, Section::kData, keys[i], key.bytes()), value});
-  }
+  out.value_ = out.own_value_.view();
 }
 
 SideRecord SideRecord::Decode(std::string_view stored) {

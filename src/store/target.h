@@ -34,23 +34,55 @@ struct Entry {
   std::string_view value;
 };
 
+// About the memory that applying an entry takes besides its key.
+inline constexpr size_t kEntryOverheadBytes = 48;
+// What the index entries of one document may take in all, in one copy. The leader refuses to write
+// a document past this, and apply removes the entries of a stored one gradually (leftovers.h).
+inline constexpr size_t kMaxEntryBytes = size_t{64} << 20;
+
 // The entries of one document for one target, in key order, apart from its multikey entries.
 // Reusable, and free of allocation once warm. Values may borrow the document's bytes.
+//
+// Every entry of an index repeats the document key, so only one entry is put together at a time:
+// its key lasts until the next is read.
 class Entries {
  public:
-  const Entry* begin() const { return entries_.data(); }
-  const Entry* end() const { return entries_.data() + entries_.size(); }
-  size_t size() const { return entries_.size(); }
+  class Iterator {
+   public:
+    Iterator(const Entries& entries, size_t index) : entries_(&entries), index_(index) {}
+    Entry operator*() const { return (*entries_)[index_]; }
+    void operator++() { ++index_; }
+    bool operator==(const Iterator&) const = default;
+
+   private:
+    const Entries* entries_;
+    size_t index_;
+  };
+
+  Iterator begin() const { return {*this, 0}; }
+  Iterator end() const { return {*this, size_}; }
+  Entry operator[](size_t i) const {
+    if (size_ > 1) Compose(Section::kData, keys_[i], doc_key_.view());
+    return {key_.view(), value_};
+  }
+  size_t size() const { return size_; }
+  // Of all their keys, with kEntryOverheadBytes for each.
+  size_t bytes() const;
   // Bit i asks for the entry MultikeyKey(i). Once for each run or side buffer is enough.
   uint32_t multikey() const { return multikey_; }
 
-  void Clear();
+  void Clear() { size_ = multikey_ = 0; }
 
  private:
   friend class TargetFunction;
 
-  std::vector<Entry> entries_;
-  ByteBuffer bytes_;
+  void Compose(Section section, std::string_view first, std::string_view second = {}) const;
+
+  size_t size_ = 0;
+  mutable ByteBuffer key_;
+  std::string_view value_;  // All entries share one.
+  ByteBuffer own_value_;
+  ByteBuffer doc_key_;  // If there are several entries.
   uint32_t multikey_ = 0;
   index::Keys keys_;
 };
@@ -76,6 +108,9 @@ class DocumentKey {
   size_t cluster_size_ = 0;
 };
 
+// Copy::max_cluster_bytes of a new copy.
+inline constexpr uint32_t kMaxClusterBytes = 1024;
+
 // The key of an empty array.
 std::string_view ArrayClusterKey();
 
@@ -86,12 +121,14 @@ class TargetFunction {
   TargetFunction(TargetKind kind, const catalog::IndexSpec* spec);
 
   // `key` is the document's key in the format of the copy that the target belongs to.
-  void Generate(bson::View document, const DocumentKey& key, Entries& out) const;
+  // Gives up, and returns false, once index keys made from arrays pass `most_key_bytes`.
+  bool Generate(bson::View document, const DocumentKey& key, Entries& out,
+                size_t most_key_bytes = SIZE_MAX) const;
   // Null unless it is an index.
   const index::KeyGenerator* generator() const { return generator_.get(); }
 
  private:
-  void GenerateIndex(bson::View document, const DocumentKey& key, Entries& out) const;
+  static void FillIndex(const DocumentKey& key, Entries& out);
 
   TargetKind kind_;
   std::unique_ptr<const index::KeyGenerator> generator_;

@@ -186,9 +186,10 @@ class Validator {
                                     : std::string(stored.doc_key());
     if (!collection_.Fetch(doc_key, record_, Access::kBulk)) return false;
     key_.Assign(collection_.layout().live, record_.document());
-    return std::ranges::any_of(Generate(audit, record_.document()), [&](const Entry& entry) {
-      return entry.key == stored.key() && entry.value == stored.value();
-    });
+    for (const Entry& entry : Generate(audit, record_.document())) {
+      if (entry.key == stored.key()) return entry.value == stored.value();
+    }
+    return false;
   }
 
   const CollectionView& collection_;

@@ -24,7 +24,7 @@ bool Warmer::CopyHot(bool read_blocks) {
     for (const BoundTarget& bound : collection_.targets()) {
       if (bound.live) continue;
       bound.function->Generate(document, key_, entries_);
-      if (entries_.size() > 0) cursor->Seek(entries_.begin()->key);
+      if (entries_.size() > 0) cursor->Seek(entries_[0].key);
       ++cursor;
     }
   });

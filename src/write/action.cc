@@ -18,6 +18,7 @@ constexpr size_t kMaxErrorMessageBytes = 4 << 10;
 void Adopt(Edit& edit, Rules::Checked checked) {
   edit.claims = std::move(checked.claims);
   edit.entry_bytes = checked.entry_bytes;
+  edit.repeats_keys = checked.repeats_keys;
 }
 
 }  // namespace
@@ -55,7 +56,7 @@ std::optional<Proposal> Action::Evaluate(bson::View old, const Rules& rules) con
     proposal.result.modified = 1;
   }
   const auto document = update_ ? std::optional(edit.document.view()) : std::nullopt;
-  Adopt(edit, rules.Check(old, document, statement_.multi));
+  Adopt(edit, rules.Check(old, document));
   edit.old_fields = rules.KeyFields(old);
   proposal.edit = std::move(edit);
   return proposal;

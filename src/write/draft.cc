@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "base/set_version.h"
 #include "bson/builder.h"
 #include "bson/key.h"
 #include "write/shipment.h"
@@ -56,6 +57,9 @@ std::optional<std::string> Draft::GetSession(std::string_view key) {
 
 void Draft::Stage(std::span<Edit> edits) {
   for (const Edit& edit : edits) {
+    if (edit.repeats_keys && basis_.entry_version < kSetVersion4) {
+      Fail(Code::kBadValue, "equal index keys count as one only once every member runs 0.4.0");
+    }
     if (edit.kind == Kind::kInsert && Get(edit.id_key)) {
       FailDuplicate(basis_.ns, "_id_", bson::Builder().Add("_id", 1).Finish(),
                     bson::Builder().Add(edit.document.view().front()).Finish());

@@ -26,6 +26,7 @@ struct Edit {
   std::vector<Claim> claims;
   std::optional<bson::Document> old_fields;  // See effect::Write.
   size_t entry_bytes = 0;                    // See Rules::Checked.
+  bool repeats_keys = false;                 // Likewise.
   bool shipped = false;                      // Then a draft only checks and records its claims.
 
   // About what it adds to an entry.

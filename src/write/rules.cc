@@ -10,13 +10,26 @@ namespace underway::write {
 namespace {
 
 constexpr size_t kMaxKeyFieldsBytes = 1024;
-// A compound index repeats a long field for each element of an array, so a document's entries can
-// grow with the square of its size. Up to this size they weigh at most about 100 times as much.
-constexpr size_t kMaxUnmeasuredBytes = 2560;
+// Making an index key that turns out equal to another takes about as long as writing this much.
+constexpr size_t kRepeatBytes = 8;
 
 bool Contains(const index::Keys& keys, std::string_view key) {
   return std::ranges::binary_search(std::views::iota(size_t{0}, keys.size()), key, {},
                                     [&](size_t i) { return keys[i]; });
+}
+
+size_t Cost(const index::Keys& keys, const store::DocumentKey& key) {
+  return keys.bytes() + keys.size() * (key.bytes().size() + store::kEntryOverheadBytes) +
+         (std::max(keys.combinations(), keys.size()) - keys.size()) * kRepeatBytes;
+}
+
+[[noreturn]] void FailTooCostly(bool stored) {
+  Fail(Code::kBadValue,
+       "the index entries of a document may take at most {} MiB in all, and each repeats its _id{}",
+       store::kMaxEntryBytes >> 20,
+       stored ? ". The stored document is past that, so its indexed fields cannot change: delete "
+                "it instead"
+              : "");
 }
 
 }  // namespace
@@ -28,7 +41,8 @@ bool Rule::Holds(bson::View document, std::string_view key) const {
 }
 
 Rules::Rules(std::shared_ptr<const catalog::Collection> collection)
-    : collection_(std::move(collection)) {
+    : collection_(std::move(collection)),
+      copy_{.format = collection_->format, .max_cluster_bytes = store::kMaxClusterBytes} {
   const auto add = [this](const catalog::Index& index) {
     rules_.push_back({&index, index::KeyGenerator(index.spec)});
     for (const bson::Element& field : index.spec.key.view()) keyed_.AddPath(field.name);
@@ -54,33 +68,41 @@ std::optional<bson::Document> Rules::KeyFields(bson::View document) const {
   return fields.Finish();
 }
 
-Rules::Checked Rules::Check(std::optional<bson::View> old, std::optional<bson::View> document,
-                            bool measure) const {
-  constexpr size_t kOverheadBytes = 48;
+Rules::Checked Rules::Check(std::optional<bson::View> old,
+                            std::optional<bson::View> document) const {
+  if (rules_.empty()) return {};
   thread_local index::Keys keys, old_keys;
-  const bson::View either = old ? *old : *document;
-  const size_t besides_key = either.front().value.bytes().size() + kOverheadBytes;
-  measure = measure || either.bytes().size() > kMaxUnmeasuredBytes ||
-            (document && document->bytes().size() > kMaxUnmeasuredBytes);
+  thread_local store::DocumentKey key, old_key;
+  if (document) key.Assign(copy_, *document);
+  if (old) old_key.Assign(copy_, *old);
+  const bool stays = old && document && key.bytes() == old_key.bytes();
+  const index::Limits limits{.op = Operation::Current()};
   Checked checked;
+  size_t new_bytes = 0;
+  size_t old_bytes = 0;
+  size_t unchanged_bytes = 0;
   for (const Rule& rule : rules_) {
-    if (document) rule.generator.Generate(*document, keys);
-    if (document && keys.unindexable() != index::Unindexable::kNo) {
+    if (stays && rule.generator.KeepsKeys(*old, *document)) continue;
+    if (old) rule.generator.Generate(*old, old_keys, limits);
+    if (old) old_bytes += Cost(old_keys, old_key);
+    if (!document) continue;
+    rule.generator.Generate(*document, keys, limits);
+    if (keys.unindexable() != index::Unindexable::kNo) {
       throw index::UnindexableError(keys.unindexable(), rule.index->spec.name);
     }
-    const bool unique = rule.index->RefusesDuplicates();
-    if (!measure && !(unique && document)) continue;
-    if (old) rule.generator.Generate(*old, old_keys);
-    for (size_t i = 0; document && i < keys.size(); ++i) {
-      if (old && Contains(old_keys, keys[i])) continue;
-      if (unique) checked.claims.push_back({&rule, std::string(keys[i])});
-      if (measure) checked.entry_bytes += keys[i].size() + besides_key;
-    }
-    for (size_t i = 0; measure && old && i < old_keys.size(); ++i) {
-      if (document && Contains(keys, old_keys[i])) continue;
-      checked.entry_bytes += old_keys[i].size() + besides_key;
+    checked.repeats_keys = checked.repeats_keys || keys.fits_only_as_distinct();
+    new_bytes += Cost(keys, key);
+    if (std::max(old_bytes, new_bytes) > store::kMaxEntryBytes)
+      FailTooCostly(new_bytes < old_bytes);
+    for (size_t i = 0; i < keys.size(); ++i) {
+      const bool kept = old && Contains(old_keys, keys[i]);
+      if (kept && stays)
+        unchanged_bytes += keys[i].size() + key.bytes().size() + store::kEntryOverheadBytes;
+      if (!kept && rule.index->RefusesDuplicates())
+        checked.claims.push_back({&rule, std::string(keys[i])});
     }
   }
+  checked.entry_bytes = old_bytes + new_bytes - 2 * unchanged_bytes;
   return checked;
 }
 

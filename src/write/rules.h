@@ -9,6 +9,7 @@
 #include "catalog/catalog.h"
 #include "expr/field_set.h"
 #include "index/keys.h"
+#include "store/target.h"
 
 namespace underway::write {
 
@@ -33,13 +34,13 @@ class Rules {
     // Keys that the old document had are not claims, so a duplicate from before Enforce blocks no
     // other update.
     std::vector<Claim> claims;
-    // If measured: about the memory that apply takes for the index entries added and removed.
+    // About the memory that apply takes for the index entries added and removed.
     size_t entry_bytes = 0;
+    bool repeats_keys = false;  // See index::Keys::fits_only_as_distinct.
   };
-  // Throws if any index, even an unfinished one, cannot hold `document`. Needs one of the two.
-  // Large documents are always measured.
-  Checked Check(std::optional<bson::View> old, std::optional<bson::View> document,
-                bool measure = false) const;
+  // Throws if any index, even an unfinished one, cannot hold `document`, or if its entries or those
+  // that it replaces pass store::kMaxEntryBytes. A delete is never refused. Needs one of the two.
+  Checked Check(std::optional<bson::View> old, std::optional<bson::View> document) const;
 
   // The fields of `document` that decide its keys. None if they are large, or if only _id does.
   std::optional<bson::Document> KeyFields(bson::View document) const;
@@ -48,6 +49,7 @@ class Rules {
 
  private:
   std::shared_ptr<const catalog::Collection> collection_;
+  store::Copy copy_;  // Gives document keys as in the desired format.
   std::vector<Rule> rules_;
   expr::FieldSet keyed_;
 };

@@ -115,6 +115,45 @@ def test_regular_expression_work(start):
         collection.find_one({"text": {"$regex": "a" * 40_000}})
 
 
+def test_index_entries_of_one_document(start):
+    collection = start().client.test.c
+    collection.create_index("tags")
+    with refused(2):
+        collection.insert_one({"_id": "x" * 8000, "tags": list(range(99_000))})
+    collection.insert_one({"_id": "x" * 8000, "tags": [1] * 100_001})
+    assert collection.count_documents({"tags": 1}, hint="tags_1") == 1
+
+
+def test_document_that_a_later_index_puts_past_the_limit_is_still_deleted(start):
+    db = start().client.test
+    db.c.insert_many([{"_id": "x" * 8000, "tags": list(range(20_000))}, {"_id": 1, "tags": [7]}])
+    db.c.create_index("tags")
+    assert db.c.update_many({"tags": 7}, {"$set": {"seen": True}}).modified_count == 2
+    with refused(2):
+        db.c.update_one({"tags": 8}, {"$push": {"tags": -1}})
+    assert db.c.delete_one({"tags": 8}).deleted_count == 1
+    assert db.c.distinct("tags") == [7]
+    assert db.command("validate", "c")["valid"]
+
+
+def test_long_projection_of_find_and_modify_obeys_the_time_limit(start):
+    member = start("--threads", 1)
+    collection = member.client.test.c
+    collection.insert_one({"x": 1})
+
+    def added(times, term):
+        step = {"$add": ["$$value", term]}
+        return {"$reduce": {"input": {"$range": [0, times]}, "initialValue": "$x", "in": step}}
+
+    def project(expression, **options):
+        fields = {"_id": 0, "y": expression}
+        return collection.find_one_and_update({}, {"$inc": {"z": 1}}, fields, **options)
+
+    assert project(added(100_000, 1)) == {"y": 100_001}
+    with refused(50):  # On the network thread, the time limit could not end it.
+        project(added(5000, added(5000, 1)), maxTimeMS=100)
+
+
 def test_memory_of_regular_expressions(start):
     collection = start().client.test.c
     collection.insert_one({"text": "ab" * 600})

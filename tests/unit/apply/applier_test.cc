@@ -60,6 +60,7 @@ TEST_P(ApplierTest, DocumentsThatMayHaveHugeIndexEntriesDoNotShareAStep) {
     const std::string name = "underway_apply_step_seconds_count ";
     return std::stoi(text.substr(text.find(name) + name.size()));
   };
+  AddIndexes();
   const catalog::CollectionId collection = db_.Current()->Find(kNs)->definition().id;
   std::vector<std::string> entries;
   for (int id = 0; id < 10; ++id) {

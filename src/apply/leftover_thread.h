@@ -1,0 +1,33 @@
+// Removes a store's leftovers (store/leftovers.h) in short steps between those of apply.
+#pragma once
+
+#include <atomic>
+#include <thread>
+
+#include "effect/entry.h"
+#include "store/leftovers.h"
+#include "store/store.h"
+
+namespace underway::apply {
+
+// For the apply thread. Its own thread exists only while there is work.
+class LeftoverThread {
+ public:
+  explicit LeftoverThread(store::Store& store) : store_(store) { Observe(); }
+
+  // Call after each step that may have deleted documents.
+  void Observe();
+  // Whether `writes` could insert a document again whose entries are still being removed.
+  bool Conflicts(const effect::Writes& writes) const;
+  // Removes all that are left, on the calling thread.
+  void Finish();
+
+ private:
+  store::Store& store_;
+  store::Leftovers observed_;
+  store::LeftoverRemover remover_;  // Used only inside steps.
+  std::atomic<bool> running_ = false;
+  std::jthread thread_;
+};
+
+}  // namespace underway::apply

@@ -1,0 +1,81 @@
+#include "store/leftovers.h"
+
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include <thread>
+
+#include "bson/builder.h"
+#include "support/applied_store.h"
+#include "support/temp_dir.h"
+
+namespace underway::apply {
+namespace {
+
+using testing::IsEmpty;
+
+const std::string kNs = "db.c";
+const std::string kLongId(8000, 'x');
+
+bson::Document Tagged(std::string_view id, int tags) {
+  bson::Builder document;
+  document.Add("_id", id).OpenArray("tags");
+  for (int i = 0; i < tags; ++i) document.Push(i);
+  return document.Close().Finish();
+}
+
+// Begins just after the delete of a document with 72 MB of entries, beside one with three entries.
+class LeftoversTest : public testing::TestWithParam<catalog::Format> {
+ protected:
+  LeftoversTest() {
+    db_->Change(catalog::CreateCollection{kNs, GetParam()});
+    db_->CommitIndex(kNs, test::Spec("tags", R"({"tags": 1})"));
+    db_->Put(kNs, {Tagged("small", 3), Tagged(kLongId, 9000)});
+    db_->Delete(kNs, fmt::format("\"{}\"", kLongId));
+  }
+
+  static int CountEntries(const store::Snapshot& snapshot,
+                          store::Direction direction = store::Direction::kForward) {
+    const store::CollectionView& collection = *snapshot.Find(kNs);
+    int count = 0;
+    for (auto entry = collection.ScanIndex(collection.ReadyIndexes()[0], {}, direction);
+         entry.Valid(); entry.Next()) {
+      ++count;
+    }
+    return count;
+  }
+
+  void AwaitRemoval() {
+    while (!store::LeftoversOf(*db_->Current()).empty())
+      std::this_thread::sleep_for(std::chrono::milliseconds(10));
+  }
+
+  test::TempDir dir_;
+  std::optional<test::AppliedStore> db_{std::in_place, dir_.path()};
+};
+
+TEST_P(LeftoversTest, AreHiddenUntilRemovedAndThroughARestart) {
+  {
+    const auto snapshot = db_->Current();
+    ASSERT_EQ(store::LeftoversOf(*snapshot).size(), 1);
+    EXPECT_EQ(CountEntries(*snapshot), 3);
+    EXPECT_EQ(CountEntries(*snapshot, store::Direction::kBackward), 3);
+  }
+  db_.emplace(dir_.path());
+  EXPECT_THAT(db_->Errors(kNs), IsEmpty());
+  AwaitRemoval();
+  EXPECT_EQ(CountEntries(*db_->Current()), 3);
+}
+
+TEST_P(LeftoversTest, DoNotTakeTheEntriesOfALaterDocumentWithTheSameId) {
+  db_->Put(kNs, {Tagged(kLongId, 5)});
+  EXPECT_THAT(store::LeftoversOf(*db_->Current()), IsEmpty());
+  EXPECT_EQ(CountEntries(*db_->Current()), 8);
+  EXPECT_THAT(db_->Errors(kNs), IsEmpty());
+}
+
+INSTANTIATE_TEST_SUITE_P(Formats, LeftoversTest,
+                         testing::Values(catalog::Format{}, catalog::Format{2, "firm"}));
+
+}  // namespace
+}  // namespace underway::apply
