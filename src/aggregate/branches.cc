@@ -61,11 +61,7 @@ class Facet : public Stage {
   }
 
   bool AddFields(expr::FieldSet& fields) const override {
-    for (const Branch& branch : branches_) {
-      const expr::FieldSet& read = branch.pipeline->fields();
-      fields.whole_document |= read.whole_document;
-      fields.names.insert(read.names.begin(), read.names.end());
-    }
+    for (const Branch& branch : branches_) fields.Add(branch.pipeline->fields());
     return false;
   }
 

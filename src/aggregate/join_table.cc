@@ -2,8 +2,13 @@
 
 #include <algorithm>
 
+#include "base/coding.h"
 #include "base/sort_distinct.h"
+#include "bson/builder.h"
 #include "bson/key.h"
+#include "expr/arena.h"
+#include "filter/path.h"
+#include "query/find.h"
 
 namespace underway::aggregate {
 namespace {
@@ -13,7 +18,19 @@ using bson::Type;
 using bson::Value;
 using bson::View;
 
-constexpr size_t kEntryBytes = 96;
+constexpr size_t kBlockBytes = 2048;
+
+uint64_t HashOf(Value value) { return Checksum(bson::Key(value)); }
+
+struct Record {
+  static Record Take(Reader& reader) {
+    return {reader.Fixed<uint64_t>(), reader.Varint(), reader.Bytes()};
+  }
+
+  uint64_t hash;
+  uint64_t place;  // Of the document in the scan.
+  std::string_view id_key;
+};
 
 void CollectValues(Value value, std::span<const std::string_view> path, std::vector<Value>& found) {
   if (path.empty() && !value.is(Type::kArray)) {
@@ -34,23 +51,6 @@ void CollectValues(Value value, std::span<const std::string_view> path, std::vec
   }
 }
 
-class Selection : public query::Stream {
- public:
-  Selection(const std::vector<bson::Document>& documents, std::vector<size_t> places)
-      : documents_(documents), places_(std::move(places)) {}
-
-  std::optional<View> Next(Operation& op) override {
-    if (returned_ == places_.size()) return std::nullopt;
-    op.Tick();
-    return documents_[places_[returned_++]].view();
-  }
-
- private:
-  const std::vector<bson::Document>& documents_;
-  std::vector<size_t> places_;
-  size_t returned_ = 0;
-};
-
 }  // namespace
 
 std::vector<Value> ValuesAt(View document, const expr::Path& path) {
@@ -59,39 +59,136 @@ std::vector<Value> ValuesAt(View document, const expr::Path& path) {
   return found;
 }
 
-std::optional<JoinTable> JoinTable::Build(query::Stream& collection, const expr::Path& path,
-                                          size_t max_bytes, Operation& op) {
-  for (const std::string_view part : path) {
-    if (part.find_first_not_of("0123456789") == part.npos) return std::nullopt;
-  }
-  JoinTable table;
-  while (const std::optional<View> document = collection.Next(op)) {
-    for (const Value value : ValuesAt(*document, path)) {
-      table.places_[bson::Key(value)].push_back(table.documents_.size());
-      table.bytes_ += kEntryBytes + value.bytes().size();
+// Merges the records of each hash, a block at a time.
+class JoinTable::Selection : public query::Stream {
+ public:
+  Selection(const JoinTable& table, std::vector<uint64_t> hashes)
+      : table_(table), hashes_(std::move(hashes)) {}
+
+  std::optional<View> Next(Operation& op) override {
+    for (const uint64_t hash : std::exchange(hashes_, {})) {
+      const auto after = std::ranges::lower_bound(table_.blocks_, hash, {}, &Block::first_hash);
+      Refill({.hash = hash,
+              .next_block =
+                  static_cast<size_t>(std::max<ptrdiff_t>(after - table_.blocks_.begin() - 1, 0))},
+             op);
     }
-    table.documents_.emplace_back(*document);
-    table.bytes_ += kEntryBytes + document->bytes().size();
-    if (table.bytes_ > max_bytes) return std::nullopt;
+    while (!heap_.empty()) {
+      std::ranges::pop_heap(heap_, std::greater(), &Run::place);
+      Run run = std::move(heap_.back());
+      heap_.pop_back();
+      const auto [place, id_key] = std::move(run.found.back());
+      run.found.pop_back();
+      Refill(std::move(run), op);
+      if (std::exchange(latest_, place) == place) continue;
+      CHECK(table_.collection_->FindById(id_key, document_));
+      op.Tick(1 + std::ssize(document_.bytes()) / 4096);
+      return document_.document();
+    }
+    return std::nullopt;
   }
+
+ private:
+  struct Run {
+    uint64_t place() const { return found.back().first; }
+
+    uint64_t hash;
+    size_t next_block;
+    std::vector<std::pair<uint64_t, std::string>> found;  // The earliest last.
+  };
+
+  // Puts the run on the heap unless it has ended.
+  void Refill(Run run, Operation& op) {
+    const std::vector<Block>& blocks = table_.blocks_;
+    while (run.found.empty()) {
+      if (run.next_block == blocks.size() || blocks[run.next_block].first_hash > run.hash) return;
+      op.Tick();
+      const std::string block = table_.ReadBlock(run.next_block++);
+      for (Reader reader(block); !reader.done();) {
+        const Record record = Record::Take(reader);
+        if (record.hash == run.hash) run.found.emplace_back(record.place, record.id_key);
+      }
+      std::ranges::reverse(run.found);
+    }
+    heap_.push_back(std::move(run));
+    std::ranges::push_heap(heap_, std::greater(), &Run::place);
+  }
+
+  const JoinTable& table_;
+  std::vector<uint64_t> hashes_;  // Not yet sought.
+  std::vector<Run> heap_;
+  std::optional<uint64_t> latest_;
+  store::Record document_;
+};
+
+std::unique_ptr<JoinTable> JoinTable::Build(const std::shared_ptr<const store::Snapshot>& snapshot,
+                                            std::string_view ns, std::string_view path,
+                                            const query::SortOptions& options, Operation& op) {
+  expr::FieldSet fields;
+  fields.AddPath("_id");
+  fields.AddPath(path);
+  const auto documents = query::Open(snapshot, ns, {.fields = &fields});
+  query::Sorter sorter(0, options);
+  std::string record;
+  std::string boxed;
+  try {
+    for (uint64_t place = 0; const std::optional<View> document = documents->Next(op); ++place) {
+      const std::string id_key = bson::Key((*document)["_id"]);
+      // These are the values that a filter's equality tries.
+      filter::PathWalk(filter::Leaf::kElementsAndWhole, [&](Value value) {
+        const uint64_t hash = HashOf(expr::OrNull(value));
+        record.clear();
+        PutFixed(record, hash);
+        PutVarint(record, place);
+        PutBytes(record, id_key);
+        std::string key(record, 0, sizeof hash);
+        std::ranges::reverse(key);
+        boxed.clear();
+        boxed = bson::Builder(std::move(boxed)).Add("", bson::Binary{record}).FinishBytes();
+        sorter.Add(key, View(boxed));
+        op.Tick();
+        return false;
+      }).Any(*document, path);
+    }
+  } catch (const Error& error) {
+    if (error.code() != Code::kQueryExceededMemoryLimitNoDiskUseAllowed) throw;
+    return nullptr;
+  }
+  auto table = std::make_unique<JoinTable>();
+  table->collection_ = snapshot->Find(ns);
+  while (const std::optional<View> sorted = sorter.Next(op))
+    table->Append(sorted->front().value.AsBinary(), options);
   return table;
 }
 
+void JoinTable::Append(std::string_view record, const query::SortOptions& options) {
+  const uint64_t end = written() + unwritten_.size();
+  if (blocks_.empty() || end - blocks_.back().offset >= kBlockBytes) {
+    blocks_.push_back({Load<uint64_t>(record.data()), end});
+    if (unwritten_.size() > options.memory_bytes / 2 && !options.spill_directory.empty()) {
+      if (!file_) file_.emplace(options.spill_directory);
+      file_->Append(unwritten_);
+      unwritten_.clear();
+    }
+  }
+  unwritten_ += record;
+}
+
+std::string JoinTable::ReadBlock(size_t block) const {
+  const uint64_t begin = blocks_[block].offset;
+  const uint64_t end =
+      block + 1 < blocks_.size() ? blocks_[block + 1].offset : written() + unwritten_.size();
+  if (begin >= written()) return unwritten_.substr(begin - written(), end - begin);
+  std::string bytes(end - begin, '\0');
+  file_->Read(begin, bytes);
+  return bytes;
+}
+
 std::unique_ptr<query::Stream> JoinTable::Candidates(std::span<const Value> values) const {
-  if (values.empty()) return nullptr;
-  std::vector<std::string> keys;
-  for (const Value value : values) {
-    if (value.IsNullish() || value.is(Type::kArray)) return nullptr;
-    keys.push_back(bson::Key(value));
-  }
-  SortDistinct(keys);
-  std::vector<size_t> places;
-  for (const std::string& key : keys) {
-    const auto found = places_.find(key);
-    if (found != places_.end()) std::ranges::copy(found->second, std::back_inserter(places));
-  }
-  SortDistinct(places);
-  return std::make_unique<Selection>(documents_, std::move(places));
+  std::vector<uint64_t> hashes(values.size());
+  std::ranges::transform(values, hashes.begin(), HashOf);
+  SortDistinct(hashes);
+  return std::make_unique<Selection>(*this, std::move(hashes));
 }
 
 }  // namespace underway::aggregate

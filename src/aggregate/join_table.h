@@ -1,10 +1,9 @@
-// A collection held in memory and hashed by one field, for a $lookup that no index serves.
+// The `_id`s of a collection's documents, in the order of the hash of one field, for a $lookup that
+// no index serves. It moves to disk when it outgrows its memory.
 //
 // Invariant: the candidates for some values include every document whose field equals one of them,
 // each once and in the order of the scan. The caller still applies its filter.
 #pragma once
-
-#include <absl/container/flat_hash_map.h>
 
 #include <cstddef>
 #include <memory>
@@ -15,7 +14,10 @@
 
 #include "bson/value.h"
 #include "expr/path.h"
+#include "query/sort.h"
 #include "query/stream.h"
+#include "query/temporary_file.h"
+#include "store/snapshot.h"
 
 namespace underway::aggregate {
 
@@ -25,20 +27,31 @@ std::vector<bson::Value> ValuesAt(bson::View document, const expr::Path& path);
 
 class JoinTable {
  public:
-  // Nothing if it would take more than `max_bytes`, or if the path holds a number.
-  static std::optional<JoinTable> Build(query::Stream& collection, const expr::Path& path,
-                                        size_t max_bytes, Operation& op);
+  // Null if it does not fit in memory and may not use the disk.
+  static std::unique_ptr<JoinTable> Build(const std::shared_ptr<const store::Snapshot>& snapshot,
+                                          std::string_view ns, std::string_view path,
+                                          const query::SortOptions& options, Operation& op);
 
-  // Null for values whose rules of equality a hash cannot follow: none, null and arrays.
   // The stream borrows the table.
   std::unique_ptr<query::Stream> Candidates(std::span<const bson::Value> values) const;
 
-  size_t bytes() const { return bytes_; }
+  size_t bytes() const { return unwritten_.size() + blocks_.size() * sizeof(Block); }
 
  private:
-  std::vector<bson::Document> documents_;
-  absl::flat_hash_map<std::string, std::vector<size_t>> places_;  // by key, in documents_
-  size_t bytes_ = 0;
+  class Selection;
+  struct Block {
+    uint64_t first_hash;
+    uint64_t offset;  // In the file, which `unwritten_` continues.
+  };
+
+  void Append(std::string_view record, const query::SortOptions& options);
+  uint64_t written() const { return file_ ? file_->size() : 0; }
+  std::string ReadBlock(size_t block) const;
+
+  const store::CollectionView* collection_ = nullptr;
+  std::vector<Block> blocks_;
+  std::optional<query::TemporaryFile> file_;
+  std::string unwritten_;
 };
 
 }  // namespace underway::aggregate

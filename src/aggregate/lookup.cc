@@ -29,7 +29,28 @@ constexpr size_t kCacheBytes = 16 << 20;
 // Before an $unwind, matches are handed on in parts of about this size.
 constexpr size_t kPartBytes = 1 << 20;
 
-constexpr int kScansBeforeHashing = 2;
+// A path that a pipeline's first stage holds to one value.
+struct Probe {
+  std::string path;
+  bson::OwnedValue value;
+};
+
+std::vector<Probe> ProbesOf(View stages, const expr::Variables& variables) {
+  std::vector<Probe> probes;
+  const Value match = stages.empty() ? Value() : stages.front().value.AsView()["$match"];
+  if (match.missing()) return probes;
+  const filter::Filter filter = filter::Filter::Parse(match.AsView(), variables);
+  for (const filter::Node& node : filter.root().conjuncts()) {
+    if (node.op != filter::Op::kExpr) continue;
+    for (auto& [path, value, below, equal, above] : node.compiled->expression->Comparisons()) {
+      // An expression reads arrays and missing fields otherwise than a filter does.
+      if (below || above || value.is(Type::kArray) || value.missing() || value.is(Type::kUndefined))
+        continue;
+      probes.push_back({std::move(path), bson::OwnedValue(value)});
+    }
+  }
+  return probes;
+}
 
 void AddEqualsAny(bson::Builder& filter, std::string_view path, const std::vector<Value>& values) {
   // In $in, a regular expression would match strings, and a value such as {$gt: 1} is refused.
@@ -61,7 +82,7 @@ class Lookup : public Stage {
       Fail(Code::kFailedToParse, "'let' of $lookup needs 'pipeline'");
     }
     repeatable_ = stages_.bytes().find("$rand") == std::string_view::npos;
-    OpenJoin({}, StagesFor({}));  // Checks the stages.
+    OpenNested(from_, StagesFor({}), Inner());  // Checks the stages.
   }
 
   std::optional<View> Next(Operation& op) override {
@@ -80,7 +101,7 @@ class Lookup : public Stage {
   void Precede(Stage& next) override { parts_ = next.TakeInParts(as_); }
 
   bool AddFields(expr::FieldSet& fields) const override {
-    if (!local_.empty()) fields.AddPath(local_[0]);
+    if (!local_.empty()) fields.AddPath(fmt::format("{}", fmt::join(local_, ".")));
     for (const expr::Expression& expression : let_) expression.AddFields(fields);
     return true;
   }
@@ -132,18 +153,41 @@ class Lookup : public Stage {
     return stages.Finish();
   }
 
-  std::unique_ptr<Pipeline> OpenJoin(std::span<const Value> values, View stages) const {
+  Environment Inner() const {
     Environment inner = environment_;
     if (!variables_.empty()) inner.variables = inner.variables.With(variables_);
-    auto candidates = table_ ? table_->Candidates(values) : nullptr;
-    return candidates ? OverNested(std::move(candidates), stages, inner)
-                      : OpenNested(from_, stages, inner);
+    return inner;
   }
 
-  void CountScan(Operation& op) {
-    if (local_.empty() || ++scans_ != kScansBeforeHashing) return;
-    table_ = JoinTable::Build(*OpenNested(from_, {}, environment_), expr::SplitPath(foreign_),
-                              environment_.sort_options.memory_bytes, op);
+  std::unique_ptr<Pipeline> OpenJoin(std::vector<Value> values, View stages, Operation& op) {
+    const Environment inner = Inner();
+    if (scans_ == 0) return OpenNested(from_, stages, inner);
+    const std::vector<Probe> probes =
+        local_.empty() ? ProbesOf(stages, inner.variables) : std::vector<Probe>();
+    if (hashed_path_.empty()) HashIfItHelps(probes, op);
+    if (const auto probe = std::ranges::find(probes, hashed_path_, &Probe::path);
+        probe != probes.end()) {
+      values = {probe->value};
+    } else if (values.empty() && !local_.empty()) {
+      values = {Value::Null()};
+    }
+    return table_ && !values.empty() ? OverNested(table_->Candidates(values), stages, inner)
+                                     : OpenNested(from_, stages, inner);
+  }
+
+  // By the foreign field, or by a path whose value is seen to differ from one input to the next.
+  void HashIfItHelps(const std::vector<Probe>& probes, Operation& op) {
+    hashed_path_ = foreign_;
+    for (const Probe& probe : probes) {
+      const auto first = std::ranges::find(first_probes_, probe.path, &Probe::path);
+      if (first != first_probes_.end() && !first->value.value().Identical(probe.value))
+        hashed_path_ = probe.path;
+    }
+    if (first_probes_.empty()) first_probes_ = probes;
+    if (hashed_path_.empty()) return;
+    table_ =
+        JoinTable::Build(environment_.snapshot, fmt::format("{}.{}", environment_.database, from_),
+                         hashed_path_, environment_.sort_options, op);
   }
 
   // The document's matches, or the first part of them. Valid until the next call.
@@ -165,7 +209,7 @@ class Lookup : public Stage {
       return found->second;
     }
     op.Tick();
-    join_ = OpenJoin(values, stages);
+    join_ = OpenJoin(values, stages, op);
     joined_ = 0;
     ReadMatches(op);
     return join_ ? matches_.view() : Remember(key);
@@ -177,9 +221,8 @@ class Lookup : public Stage {
     while (parts_ == nullptr || matches.size() < kPartBytes) {
       const std::optional<View> match = join_->Next(op);
       if (!match) {
-        const bool scanned = join_->Summary().starts_with("COLLSCAN");
+        scans_ += join_->Summary().starts_with("COLLSCAN") ? 1 : 0;
         join_.reset();
-        if (scanned) CountScan(op);
         break;
       }
       ++joined_;
@@ -220,7 +263,9 @@ class Lookup : public Stage {
   absl::flat_hash_map<std::string, bson::Document> cache_;
   size_t cached_bytes_ = 0;
   int64_t scans_ = 0;
-  std::optional<JoinTable> table_;
+  std::vector<Probe> first_probes_;  // of an early input
+  std::string hashed_path_;          // set once, even if the table then does not fit
+  std::unique_ptr<JoinTable> table_;
 
   ArrayParts* parts_ = nullptr;     // null if the next stage needs all matches at once
   std::unique_ptr<Pipeline> join_;  // while the current document has further parts

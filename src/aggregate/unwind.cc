@@ -57,7 +57,9 @@ class Unwind : public Stage {
   }
 
   bool AddFields(expr::FieldSet& fields) const override {
-    fields.AddPath(path_[0]);
+    // Only the way to the elements matters here. Whoever reads them asks for more.
+    fields.AddPath(fmt::format("{}.$", fmt::join(path_, ".")));
+    if (!index_path_.empty()) fields.AddPath(index_path_[0]);
     return true;
   }
 

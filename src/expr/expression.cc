@@ -9,18 +9,25 @@
 namespace underway::expr {
 namespace {
 
-void AddEqualities(const Node& node, std::vector<Expression::Equality>& found) {
+void AddComparisons(const Node& node, std::vector<Expression::Comparison>& found) {
   const auto* call = dynamic_cast<const CallNode*>(&node);
   if (call == nullptr) return;
   if (call->function.name == "$and") {
-    for (const NodePtr& operand : call->operands) AddEqualities(*operand, found);
+    for (const NodePtr& operand : call->operands) AddComparisons(*operand, found);
   }
-  if (call->function.name != "$eq") return;
+  const std::string_view name = call->function.name;
+  const bool less = name == "$lt" || name == "$lte";
+  const bool greater = name == "$gt" || name == "$gte";
+  const bool equal = name == "$eq" || name == "$lte" || name == "$gte";
+  if (!less && !greater && !equal) return;
   for (const size_t side : {0, 1}) {
     const auto* field = dynamic_cast<const PathNode*>(call->operands[side].get());
     const std::optional<bson::Value> value = call->operands[1 - side]->constant();
     if (field == nullptr || !value) continue;
-    if (auto path = field->RootPath()) found.push_back({std::move(*path), *value});
+    if (auto path = field->RootPath()) {
+      found.push_back({std::move(*path), *value, side == 0 ? less : greater, equal,
+                       side == 0 ? greater : less});
+    }
   }
 }
 
@@ -45,9 +52,9 @@ bool Expression::Test(bson::View root) const {
 
 void Expression::AddFields(FieldSet& fields) const { root_->AddFields(fields); }
 
-std::vector<Expression::Equality> Expression::Equalities() const {
-  std::vector<Equality> found;
-  AddEqualities(*root_, found);
+std::vector<Expression::Comparison> Expression::Comparisons() const {
+  std::vector<Comparison> found;
+  AddComparisons(*root_, found);
   return found;
 }
 

@@ -19,10 +19,14 @@ class Node;
 
 class Expression {
  public:
-  // The value at the dotted `path` equals `value`, which lives as long as the expression.
-  struct Equality {
+  // The value at the dotted `path` may be below, equal to or above `value`, in the order of all
+  // types. `value` lives as long as the expression.
+  struct Comparison {
     std::string path;
     bson::Value value;
+    bool below;
+    bool equal;
+    bool above;
   };
 
   static Expression Parse(bson::Value spec, const Variables& variables = {});
@@ -35,8 +39,8 @@ class Expression {
 
   void AddFields(FieldSet& fields) const;
 
-  // Equalities that hold in every document for which Test is true.
-  std::vector<Equality> Equalities() const;
+  // Comparisons that hold in every document for which Test is true.
+  std::vector<Comparison> Comparisons() const;
 
  private:
   Expression(std::shared_ptr<const Node> root, size_t slots)

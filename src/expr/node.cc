@@ -34,7 +34,7 @@ void PathNode::AddFields(FieldSet& fields) const {
   if (path_.empty()) {
     fields.whole_document = true;
   } else {
-    fields.AddPath(path_[0]);
+    fields.AddPath(*RootPath());
   }
 }
 

@@ -157,10 +157,18 @@ void Shape::AddFields(expr::FieldSet& fields, bool keep_others) const {
   AddComputedFields(fields);
   for (const Shape& child : children_) {
     if (std::holds_alternative<Drop>(child.action_)) continue;
-    if (keep_others || !std::holds_alternative<expr::Expression>(child.action_)) {
+    if (!keep_others && !child.computes_) {
+      child.AddKeptPaths(fields, std::string(child.name_));
+    } else if (keep_others || !std::holds_alternative<expr::Expression>(child.action_)) {
       fields.AddPath(child.name_);
     }
   }
+}
+
+void Shape::AddKeptPaths(expr::FieldSet& fields, const std::string& path) const {
+  if (children_.empty()) fields.AddPath(path);
+  for (const Shape& child : children_)
+    child.AddKeptPaths(fields, path + "." + std::string(child.name_));
 }
 
 bool Shape::Preserves(std::string_view name, bool keep_others) const {

@@ -54,6 +54,7 @@ class Shape {
   static constexpr size_t kMaxUnindexedChildren = 8;
 
   std::optional<size_t> Find(std::string_view name) const;
+  void AddKeptPaths(expr::FieldSet& fields, const std::string& path) const;
   void AddComputedFields(expr::FieldSet& fields) const;
 
   std::string_view name_;

@@ -171,14 +171,21 @@ std::optional<Bounds> NotBounds(const Node& negated, const Field& field) {
   return Bounds{Complement(bounds->intervals), true};
 }
 
-// An expression's path gives a value that is not an array only if it met no array.
+// An expression's path gives one value, which is the key unless it is an array or missing. Missing
+// lies just below null, and has its key.
 std::optional<Bounds> ExprBounds(const expr::Expression& expression, const Field& field) {
-  for (const auto& [path, value] : expression.Equalities()) {
-    if (path == field.path && !value.is(Type::kArray) && !value.IsNullish()) {
-      return Bounds{{Interval::Point(value)}};
-    }
+  std::optional<Bounds> bounds;
+  for (const auto& [path, value, below, equal, above] : expression.Comparisons()) {
+    if (path != field.path || value.IsNullish() || value.is(Type::kMinKey)) continue;
+    Intervals allowed = {Interval::Point(value)};
+    if (below) allowed = {{Edge::Lowest(), equal ? Edge::After(value) : Edge::Before(value)}};
+    if (above) allowed = {{equal ? Edge::Before(value) : Edge::After(value), Edge::Highest()}};
+    Normalize(allowed);
+    bounds = Bounds{bounds ? Intersect(bounds->intervals, allowed) : std::move(allowed)};
   }
-  return std::nullopt;
+  if (bounds && field.many() && !Intersect(bounds->intervals, {Interval::Of(Rank::kArray)}).empty())
+    bounds.reset();
+  return bounds;
 }
 
 std::optional<Bounds> Derive(const Node& node, const Field& field) {

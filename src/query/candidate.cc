@@ -150,7 +150,20 @@ bool IsConstant(const TableOrder& order, std::string_view path) {
   });
 }
 
-// A multikey field gives no order: a document sorts by its least element, within the bounds or not.
+// A document sorts by its least element, within the bounds or not. So a multikey field gives the
+// order only if the scan meets all of a document's keys there: it is then returned at the first.
+bool MeetsEveryElement(const Candidate& candidate, size_t field) {
+  const Table& table = candidate.table;
+  if (table.index() == nullptr || field >= table.fields().size() || IsSparse(table)) return false;
+  for (size_t i = 0; i < table.fields().size(); ++i) {
+    if (table.fields()[i].head != table.fields()[field].head) continue;
+    if (table.fields()[i].positional) return false;
+    if (i < candidate.bounds.size() && !IsSubset({Interval::All()}, candidate.bounds[i]))
+      return false;
+  }
+  return true;
+}
+
 void FitOrder(const Goal& goal, Candidate& out) {
   TableOrder order;
   AddOrder(order, out.table, out.bounds);
@@ -171,7 +184,7 @@ void FitOrder(const Goal& goal, Candidate& out) {
       if (scans * goal.filter_bytes > kMaxCopiedFilterBytes) return;
       merged_fields = i + 1;
     }
-    if (i == order.size() || order[i].multikey) return;
+    if (i == order.size() || (order[i].multikey && !MeetsEveryElement(out, i))) return;
     const bool against = order[i++].field->descending != index::IsDescending(direction);
     if (backward.value_or(against) != against) return;
     backward = against;

@@ -1,11 +1,8 @@
 #include "query/collection_scan.h"
 
 #include <algorithm>
-#include <atomic>
 #include <deque>
 #include <exception>
-#include <functional>
-#include <latch>
 #include <optional>
 #include <string>
 #include <utility>
@@ -13,6 +10,8 @@
 #include "base/coding.h"
 #include "base/pool.h"
 #include "expr/field_picker.h"
+#include "runtime/machine.h"
+#include "store/document_scan.h"
 
 namespace underway::query {
 namespace {
@@ -20,45 +19,63 @@ namespace {
 // A piece is at most about this large, and takes a few milliseconds.
 constexpr int64_t kPieceDocuments = 16'384;
 constexpr int64_t kPieceBytes = 16 << 20;
+constexpr int64_t kColumnPieceDocuments = 65'536;
 constexpr int64_t kMinPieces = 8;
 // A scan reads this many documents alone, so that a short one pays nothing.
 constexpr int64_t kDocumentsBeforeSplit = 4096;
 // Past this much of results, a piece waits for the scan's own thread.
-constexpr size_t kReadAheadBytes = 1 << 20;
+constexpr size_t kReadAheadBytes = 3 << 20;
 constexpr size_t kPiecesPerThread = 2;
+// If fewer documents than one in this many match, columns find them and each is then fetched.
+constexpr int64_t kExaminedPerFetch = 16;
+// With more paths, putting a document together from columns costs as much as reading it.
+constexpr size_t kMaxColumnPaths = 12;
 
 // Shared by all scans, which leaves half of the cores or more to other work.
-size_t SpareThreads() {
-  static const size_t count = std::clamp(AvailableCores() / 2, 1, 3);
-  return count;
+Pool& SpareThreads() {
+  static Pool pool("scan", std::clamp(runtime::Machine::Read().threads() / 2, 1, 3));
+  return pool;
 }
 
-// Calls `work(i)`, which must not throw, for each i below `count`. The caller takes whatever the
-// spare threads have not begun, so it never waits for another scan.
-void RunTogether(size_t count, const std::function<void(size_t)>& work) {
-  struct Round {
-    explicit Round(size_t count) : done(static_cast<ptrdiff_t>(count)) {}
-    std::atomic<size_t> next = 0;
-    std::latch done;
-  };
-  static Pool pool("scan", static_cast<int>(SpareThreads()));
-  const auto round = std::make_shared<Round>(count);
-  const auto take_part = [round, count, work = &work] {
-    for (size_t i = round->next++; i < count; i = round->next++) {
-      (*work)(i);
-      round->done.count_down();
-    }
-  };
-  for (size_t i = pool.queued(); i < SpareThreads(); ++i) pool.Post(take_part);
-  take_part();
-  round->done.wait();
-}
+// The columns that a scan reads, if it can do without whole documents.
+class Columns {
+ public:
+  explicit Columns(const SourceContext& context) : collection_(*context.collection) {
+    expr::FieldSet read;
+    context.filter->AddFields(read);
+    expr::FieldSet all = read;
+    all.Add(context.fields);
+    has_results_ = !all.whole_document && all.paths.size() <= kMaxColumnPaths;
+    if (has_results_) read = std::move(all);
+    has_filter_ = !read.whole_document && read.paths.size() <= kMaxColumnPaths;
+    paths_.assign(read.paths.begin(), read.paths.end());
+  }
+
+  bool has_filter() const { return has_filter_; }
+  // Else they only find the matching documents.
+  bool has_results() const { return has_results_; }
+
+  // Only the scan's own thread may make the first call after Park.
+  const store::DocumentSource& source() {
+    if (!source_) source_.emplace(collection_, column::Paths(paths_));
+    return *source_;
+  }
+  void Park() { source_.reset(); }
+
+ private:
+  const store::CollectionView& collection_;
+  std::vector<std::string> paths_;
+  bool has_filter_;
+  bool has_results_;
+  std::optional<store::DocumentSource> source_;
+};
 
 // The matching documents of a range of keys: those read ahead, and then the rest.
 class Piece {
  public:
-  Piece(const SourceContext& context, store::KeyRange range)
-      : context_(context), range_(std::move(range)) {}
+  // Without `columns` it reads whole documents.
+  Piece(const SourceContext& context, store::KeyRange range, Columns* columns = nullptr)
+      : context_(context), range_(std::move(range)), columns_(columns) {}
 
   std::optional<bson::View> Next(Operation& op, int64_t examine_at_most = INT64_MAX) {
     if (taken_ == ahead_.size()) return Read(op, examine_at_most);
@@ -76,7 +93,7 @@ class Piece {
     size_t whole_bytes = 0;
     try {
       while (!ended_ && whole_bytes < kReadAheadBytes && !request.killed()) {
-        if (const auto document = Read(op, 1)) picker.Append(*document, ahead_);
+        if (const auto document = Read(op, 64)) picker.Append(*document, ahead_);
         whole_bytes = ahead_.size();
       }
     } catch (...) {
@@ -94,6 +111,9 @@ class Piece {
 
   size_t Park() {
     if (cursor_ && !error_) cursor_->Park();
+    if (scan_ && !error_) range_.begin = std::string(scan_->key()) + '\0';
+    scan_.reset();
+    fetched_ = {};
     return ahead_.capacity();
   }
 
@@ -101,28 +121,45 @@ class Piece {
   std::optional<bson::View> Read(Operation& op, int64_t examine_at_most) {
     if (error_) std::rethrow_exception(error_);
     for (; !ended_ && examine_at_most > 0; --examine_at_most) {
-      if (cursor_) {
-        cursor_->Next();
-      } else {
-        cursor_ = context_.collection->ScanDocuments(range_, store::Direction::kForward,
-                                                     WholeScanAccess(context_));
-      }
-      if (!cursor_->Valid()) {
-        cursor_.reset();
-        ended_ = true;
-        break;
-      }
+      ended_ = columns_ != nullptr ? !MoveInColumns() : !MoveInRows();
+      if (ended_) break;
       ++examined_;
-      const bson::View document = cursor_->document();
+      const bson::View document = scan_ ? scan_->document() : cursor_->document();
       op.Tick(1 + TicksFor(document));
-      if (context_.filter->Matches(document)) return document;
+      if (!context_.filter->Matches(document)) continue;
+      if (!scan_ || columns_->has_results()) return document;
+      if (!context_.collection->Fetch(scan_->key(), fetched_, WholeScanAccess(context_))) {
+        Fail(Code::kDataCorruptionDetected, "the columns of {} name a missing document",
+             context_.collection->definition().ns);
+      }
+      return fetched_.document();
     }
     return std::nullopt;
   }
 
+  bool MoveInRows() {
+    if (cursor_) {
+      cursor_->Next();
+    } else {
+      cursor_ = context_.collection->ScanDocuments(range_, store::Direction::kForward,
+                                                   WholeScanAccess(context_));
+    }
+    if (!cursor_->Valid()) cursor_.reset();
+    return cursor_.has_value();
+  }
+
+  bool MoveInColumns() {
+    scan_ ? scan_->Next() : void(scan_.emplace(columns_->source(), range_));
+    if (!scan_->Valid()) scan_.reset();
+    return scan_.has_value();
+  }
+
   const SourceContext& context_;
-  const store::KeyRange range_;
+  store::KeyRange range_;
+  Columns* const columns_;
   std::optional<store::Cursor> cursor_;
+  std::optional<store::DocumentScan> scan_;
+  store::Record fetched_;
   bool ended_ = false;
   int64_t examined_ = 0;
 
@@ -144,8 +181,10 @@ class CollectionScan : public Source {
       const int64_t examined = piece.TakeExamined();
       context_.stats.documents_examined += examined;
       until_split_ -= examined;
-      if (until_split_ == 0) Split(piece.EndHere());
+      recently_examined_ += examined;
+      if (until_split_ == 0) Split(piece.EndHere(), op);
       if (document) {
+        ++recently_matched_;
         current_ = *document;
         return true;
       }
@@ -161,24 +200,40 @@ class CollectionScan : public Source {
     size_t bytes = 0;
     for (const std::string& cut : cuts_) bytes += sizeof(std::string) + cut.size();
     for (Piece& piece : pieces_) bytes += piece.Park();
+    if (columns_) columns_->Park();
     return bytes;
   }
 
  private:
-  void Split(std::string begin);
+  void Split(std::string begin, const Operation& op);
+  bool PrefersColumns() const;
   void ReadAhead(const Operation& op);
 
   SourceContext& context_;
   int64_t until_split_ = kDocumentsBeforeSplit;
+  int64_t recently_examined_ = 0;
+  int64_t recently_matched_ = 0;
+  size_t round_pieces_ = 0;  // Under a limit it starts small, as the end may be near.
+  std::optional<Columns> columns_;
   std::deque<Piece> pieces_;
   std::deque<std::string> cuts_;  // where each later piece begins
   bson::View current_;
 };
 
-void CollectionScan::Split(std::string begin) {
+bool CollectionScan::PrefersColumns() const {
+  return columns_->has_results() ||
+         (columns_->has_filter() && recently_matched_ * kExaminedPerFetch < recently_examined_);
+}
+
+void CollectionScan::Split(std::string begin, const Operation& op) {
+  op.RequirePool();
+  columns_.emplace(context_);
   const store::CollectionView& collection = *context_.collection;
-  const int64_t parts = std::max(
-      {collection.count() / kPieceDocuments, collection.bytes() / kPieceBytes, kMinPieces});
+  const int64_t parts = PrefersColumns()
+                            ? std::max({collection.count() / kColumnPieceDocuments,
+                                        collection.bytes() / kPieceBytes / 8, kMinPieces})
+                            : std::max({collection.count() / kPieceDocuments,
+                                        collection.bytes() / kPieceBytes, kMinPieces});
   cuts_.push_back(begin);
   for (std::string& cut : collection.SplitPoints({.begin = std::move(begin)}, parts)) {
     if (cut > cuts_.back()) cuts_.push_back(std::move(cut));
@@ -187,15 +242,21 @@ void CollectionScan::Split(std::string begin) {
 }
 
 void CollectionScan::ReadAhead(const Operation& op) {
-  while (!cuts_.empty() && pieces_.size() < (SpareThreads() + 1) * kPiecesPerThread) {
+  if (cuts_.empty()) return;
+  const size_t most = (SpareThreads().most_threads() + 1) * kPiecesPerThread;
+  round_pieces_ = context_.bulk ? most : std::clamp<size_t>(2 * round_pieces_, 1, most);
+  Columns* const columns = PrefersColumns() ? &*columns_ : nullptr;
+  if (columns != nullptr) columns->source();
+  recently_examined_ = recently_matched_ = 0;
+  while (!cuts_.empty() && pieces_.size() < round_pieces_) {
     store::KeyRange range{.begin = std::move(cuts_.front())};
     cuts_.pop_front();
     if (!cuts_.empty()) range.end = cuts_.front();
-    pieces_.emplace_back(context_, std::move(range));
+    pieces_.emplace_back(context_, std::move(range), columns);
   }
   if (pieces_.size() < 2) return;
   const expr::FieldPicker picker(context_.fields);
-  RunTogether(pieces_.size(), [&](size_t i) { pieces_[i].ReadAhead(op, picker); });
+  SpareThreads().ParallelFor(pieces_.size(), [&](size_t i) { pieces_[i].ReadAhead(op, picker); });
   op.Check();
 }
 

@@ -1,5 +1,5 @@
 // Reads a whole collection forward. Once the scan has proved long, spare threads filter the pieces
-// ahead of it.
+// ahead of it, from columns if it needs few fields or few documents.
 //
 // Invariant: documents and errors come in the order that one thread would give them. No other
 // thread touches the scan between calls.

@@ -10,6 +10,7 @@
 #include "query/collection_scan.h"
 #include "query/explain.h"
 #include "query/planner.h"
+#include "query/race.h"
 
 namespace underway::query {
 namespace {
@@ -63,23 +64,33 @@ bool Execution::NeedsSort(const Candidate& candidate) const {
   return !goal_.sort.empty() && !candidate.ordered;
 }
 
-void Execution::Pick(Operation& op) {
-  if (!picked_ && !candidates_.empty()) Choose(candidates_, goal_, wanted(), op);
+// A query that is short so far does not pay for a race against reading everything.
+void Execution::Pick(Operation& op, bool thorough) {
+  if (picked_) return;
+  if (thorough && !candidates_.empty() && !HasHint(query_.hint) &&
+      MayScanInstead(candidates_, goal_, wanted())) {
+    candidates_.push_back(NaturalScan(goal_, bson::OwnedValue::Int32(1)));
+  }
+  if (candidates_.size() > 1) {
+    Winner winner = Race(candidates_, goal_, wanted(), context_, op);
+    winner_ = winner.index;
+    source_ = std::move(winner.source);
+  }
   picked_ = true;
 }
 
 void Execution::Start(Operation& op) {
-  Pick(op);
+  Pick(op, !op.is_inline());
   started_ = true;
   if (candidates_.empty()) return;
-  const Candidate& winner = candidates_.front();
+  const Candidate& winner = candidates_[winner_];
   CountUse(winner, *goal_.collection);
+  if (source_ != nullptr) return;
   const bool whole = IsCollectionScan(winner) && winner.direction == store::Direction::kForward;
   if (whole || NeedsSort(winner)) NoteFieldsRead(winner);
   // Reading ahead copies its results, so it pays only if they are less than what is read.
   const bool reduces = !goal_.conjuncts.empty() || !context_.fields.whole_document;
-  source_ = whole && context_.bulk && reduces ? OpenCollectionScan(context_)
-                                              : OpenSource(winner, context_);
+  source_ = whole && reduces ? OpenCollectionScan(context_) : OpenSource(winner, context_);
   if (!NeedsSort(winner)) return;
   sorter_ = std::make_unique<Sorter>(wanted(), query_.sort_options);
   winner.covers_sort && !winner.covers_output ? SortEntries(op) : SortDocuments(op);
@@ -91,7 +102,8 @@ void Execution::NoteFieldsRead(const Candidate& winner) {
   if (!whole && wanted() != 0 && wanted() < kMinTrimmedSort) return;
   if (whole && NeedsSort(winner) && query_.limit != 0 &&
       query_.limit < goal_.collection->count() / kScannedPerRefetch) {
-    context_.fields = {.names = {"_id"}};
+    context_.fields = {};
+    context_.fields.AddPath("_id");
     sorted_as_ = Sorted::kIds;
   } else if (query_.fields != nullptr) {
     context_.fields = *query_.fields;
@@ -184,14 +196,16 @@ int64_t Execution::Count(Operation& op) {
 
 bson::Document Execution::Explain(Operation& op, Verbosity verbosity) {
   const Deadline start = Clock::now();
-  Pick(op);
+  Pick(op, true);
+  std::vector<Candidate> ranked = candidates_;
+  if (winner_ != 0) std::swap(ranked.front(), ranked[winner_]);
   Explanation explanation{
       .ns = goal_.collection != nullptr ? goal_.collection->definition().ns : missing_ns_,
       .filter = context_.filter->spec(),
       .sort = goal_.sort,
       .skip = query_.skip,
       .limit = query_.limit,
-      .candidates = candidates_};
+      .candidates = ranked};
   if (verbosity == Verbosity::kExecutionStats) {
     while (Next(op)) {
     }
@@ -203,7 +217,7 @@ bson::Document Execution::Explain(Operation& op, Verbosity verbosity) {
 
 std::string Execution::Summary() const {
   if (!picked_) return "";
-  return candidates_.empty() ? "EOF" : Summarize(candidates_.front());
+  return candidates_.empty() ? "EOF" : Summarize(candidates_[winner_]);
 }
 
 }  // namespace underway::query

@@ -36,7 +36,7 @@ class Execution : public Plan {
   // How many results must be found, those skipped included, or 0 for all.
   int64_t wanted() const;
   bool NeedsSort(const Candidate& candidate) const;
-  void Pick(Operation& op);
+  void Pick(Operation& op, bool thorough);
   void Start(Operation& op);
   void NoteFieldsRead(const Candidate& winner);
   void SortDocuments(Operation& op);
@@ -51,7 +51,8 @@ class Execution : public Plan {
   std::string missing_ns_;  // if there is no such collection
   Goal goal_;
   SourceContext context_;
-  std::vector<Candidate> candidates_;  // once picked, the winner is first
+  std::vector<Candidate> candidates_;
+  size_t winner_ = 0;  // once picked
   bool picked_ = false;
   bool started_ = false;
   bool skips_values_ = false;  // for Query::first_of_each

@@ -1,5 +1,6 @@
 #include "query/key_scan.h"
 
+#include <algorithm>
 #include <utility>
 
 #include "bson/key.h"
@@ -22,6 +23,14 @@ store::Cursor OpenCursor(const store::CollectionView& collection, const Table& t
       return collection.ScanIndex(*table.index(), range, direction, access);
   }
   UNREACHABLE();
+}
+
+FieldBounds StoredBounds(const Table& table, const FieldBounds& bounds) {
+  FieldBounds stored;
+  for (size_t i = 0; i < bounds.size(); ++i) {
+    stored.push_back(table.fields()[i].descending ? Flip(bounds[i]) : bounds[i]);
+  }
+  return stored;
 }
 
 // From the first key within `bounds` to the last. `tight` tells whether all between are within.
@@ -61,13 +70,39 @@ size_t FieldsSize(const Table& table, std::string_view key, size_t count) {
   return size;
 }
 
+uint64_t StoredBytes(const store::CollectionView& collection, const Table& table,
+                     const FieldBounds& bounds, std::string_view before) {
+  constexpr size_t kMaxRanges = 64;
+  const store::Copy& copy = collection.layout().live;
+  const store::Prefix prefix = table.index() != nullptr
+                                   ? table.index()->prefix
+                                   : copy.targets[table.kind() == Table::Kind::kIds ? 1 : 0].prefix;
+  const std::string section(1, static_cast<char>(store::Section::kData));
+  FieldBounds stored = StoredBounds(table, bounds);
+  if (stored.empty()) stored.push_back({Interval::All()});
+  const auto bytes = [&] {
+    bool tight = false;
+    const store::KeyRange hull = Hull(stored, tight);
+    const std::string_view end =
+        before.empty() ? hull.end : std::min<std::string_view>(hull.end, before);
+    return collection.snapshot().StoredBytes(prefix,
+                                             {section + hull.begin, section + std::string(end)});
+  };
+  auto* const split = std::ranges::find_if_not(stored, OnePoint);
+  if (split == stored.end() || split->size() > kMaxRanges) return bytes();
+  uint64_t sum = 0;
+  for (const Interval& interval : Intervals(*split)) {
+    *split = {interval};
+    sum += bytes();
+  }
+  return sum;
+}
+
 KeyScan::KeyScan(const store::CollectionView& collection, const Table& table,
                  const FieldBounds& bounds, store::Direction direction, store::Access access)
     : table_(&table), direction_(direction) {
-  for (size_t i = 0; i < bounds.size(); ++i) {
-    if (bounds[i].empty()) return;
-    checked_.push_back(table.fields()[i].descending ? Flip(bounds[i]) : bounds[i]);
-  }
+  if (std::ranges::any_of(bounds, &Intervals::empty)) return;
+  checked_ = StoredBounds(table, bounds);
   bool tight = false;
   cursor_ = OpenCursor(collection, table, Hull(checked_, tight), direction, access);
   if (tight) checked_.clear();

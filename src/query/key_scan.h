@@ -19,6 +19,11 @@ bool IsWithin(const Table& table, const FieldBounds& bounds, std::string_view ke
 // The size of the first `count` fields of `key`.
 size_t FieldsSize(const Table& table, std::string_view key, size_t count);
 
+// About the bytes that the entries within `bounds` take on disk: all of them, or those before a
+// key.
+uint64_t StoredBytes(const store::CollectionView& collection, const Table& table,
+                     const FieldBounds& bounds, std::string_view before = {});
+
 class KeyScan {
  public:
   // Borrows `table`.

@@ -2,7 +2,6 @@
 
 #include <algorithm>
 #include <bit>
-#include <cmath>
 #include <iterator>
 #include <tuple>
 #include <utility>
@@ -12,7 +11,6 @@
 #include "bson/fields.h"
 #include "bson/json.h"
 #include "index/spec.h"
-#include "query/key_scan.h"
 
 namespace underway::query {
 namespace {
@@ -22,9 +20,6 @@ using filter::Node;
 
 constexpr size_t kMaxCandidates = 6;
 constexpr size_t kMaxUnionBranches = 10'000;
-// Counting a key costs about a twentieth of reading a document.
-constexpr int64_t kMaxCountedKeys = 20'000;
-constexpr int64_t kCountedKeysPerResult = 32;
 
 bool IsAtMostOne(const Candidate& candidate) {
   if (std::ranges::any_of(candidate.bounds, &Intervals::empty)) return true;
@@ -42,8 +37,11 @@ auto Merit(const Candidate& c) {
 
 // Given that `better` has the greater merit.
 bool Dominates(const Candidate& better, const Candidate& other) {
-  return IsAtMostOne(better) ||
-         ((other.narrows_scan & ~better.narrows_scan) == 0 && (better.ordered || !other.ordered));
+  const bool reads_less =
+      other.narrows_scan != 0 && ((other.narrows_reads & ~better.narrows_reads) != 0 ||
+                                  (other.covers_output && !better.covers_output));
+  return IsAtMostOne(better) || ((other.narrows_scan & ~better.narrows_scan) == 0 &&
+                                 (better.ordered || !other.ordered) && !reads_less);
 }
 
 void Prune(std::vector<Candidate>& candidates) {
@@ -132,46 +130,6 @@ std::optional<Candidate> FollowHint(const Goal& goal, bson::Value hint) {
   return std::nullopt;
 }
 
-// Counts the entries within a candidate's bounds, one at a time.
-class KeyCounter {
- public:
-  KeyCounter(const store::CollectionView& collection, const Candidate& candidate)
-      : collection_(collection),
-        rest_(candidate.disjunction != nullptr ? std::span(candidate.branches)
-                                               : std::span(&candidate, 1)) {}
-
-  bool Next(Operation& op) {
-    while (!scan_ || !scan_->Next(op, stats_)) {
-      if (rest_.empty()) return false;
-      scan_.emplace(collection_, rest_.front().table, rest_.front().bounds);
-      rest_ = rest_.subspan(1);
-    }
-    return true;
-  }
-
- private:
-  const store::CollectionView& collection_;
-  std::span<const Candidate> rest_;
-  std::optional<KeyScan> scan_;
-  Stats stats_;
-};
-
-// The first candidate to run out of entries, if one does within `budget`.
-std::optional<size_t> Race(const std::vector<Candidate>& candidates, const Goal& goal,
-                           int64_t budget, Operation& op) {
-  std::vector<std::pair<size_t, KeyCounter>> runners;
-  for (size_t i = 0; i < candidates.size(); ++i) {
-    if (candidates[i].narrows_scan == 0) continue;
-    runners.emplace_back(i, KeyCounter(*goal.collection, candidates[i]));
-  }
-  for (int64_t step = 0; step <= budget; ++step) {
-    for (auto& [i, counter] : runners) {
-      if (!counter.Next(op)) return i;
-    }
-  }
-  return std::nullopt;
-}
-
 }  // namespace
 
 Candidate NaturalScan(const Goal& goal, bson::Value direction) {
@@ -197,25 +155,6 @@ std::vector<Candidate> ListCandidates(const Goal& goal, bson::Value hint) {
   if (candidates.empty()) candidates.push_back(NaturalScan(goal, bson::OwnedValue::Int32(1)));
   if (candidates.size() > 1) Prune(candidates);
   return candidates;
-}
-
-void Choose(std::vector<Candidate>& candidates, const Goal& goal, int64_t wanted, Operation& op) {
-  if (candidates.size() == 1) return;
-  auto best = candidates.begin();
-  int64_t budget = kMaxCountedKeys;
-  if (wanted > 0 && goal.sort.empty()) {
-    budget = std::min(wanted, budget) * kCountedKeysPerResult;
-  } else if (const auto ordered = std::ranges::find_if(candidates, &Candidate::ordered);
-             wanted > 0 && ordered != candidates.end()) {
-    // With m of n documents matching, the ordered scan reads about wanted * n / m and the other m.
-    best = ordered;
-    budget = static_cast<int64_t>(
-        std::sqrt(static_cast<double>(wanted) * static_cast<double>(goal.collection->count())));
-  }
-  if (const auto winner = Race(candidates, goal, std::min(budget, kMaxCountedKeys), op)) {
-    best = candidates.begin() + static_cast<ptrdiff_t>(*winner);
-  }
-  std::rotate(candidates.begin(), best, best + 1);
 }
 
 }  // namespace underway::query

@@ -1,14 +1,9 @@
-// Lists the candidates for a query and picks one.
-//
-// It keeps no statistics and no cache. Most queries have one candidate that is at least as good as
-// all others in every way. Where several remain, it counts their keys in step: the first to run
-// out wins.
+// Lists the candidates for a query. Most queries have one that is at least as good as all others in
+// every way. Where several remain, they race: see race.h.
 #pragma once
 
-#include <cstdint>
 #include <vector>
 
-#include "base/operation.h"
 #include "bson/value.h"
 #include "query/candidate.h"
 
@@ -24,8 +19,5 @@ std::vector<Candidate> ListCandidates(const Goal& goal, bson::Value hint);
 
 // A scan of everything in stored order. `direction` is the value of $natural.
 Candidate NaturalScan(const Goal& goal, bson::Value direction);
-
-// Moves the best candidate to the front. `wanted` is how many results will be read, or 0 for all.
-void Choose(std::vector<Candidate>& candidates, const Goal& goal, int64_t wanted, Operation& op);
 
 }  // namespace underway::query

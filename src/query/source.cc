@@ -33,7 +33,7 @@ class IdSource : public Source {
   bool Advance(Operation& op) override {
     const Intervals& ids = candidate_.bounds.front();
     const bool forward = candidate_.direction == store::Direction::kForward;
-    while (done_ < ids.size()) {
+    while (done_ < ids.size() && !context_.Pauses()) {
       const Interval& id = ids[forward ? done_ : ids.size() - 1 - done_];
       ++done_;
       op.Tick();
@@ -154,7 +154,7 @@ class ScanSource : public Source {
   }
 
   bool Advance(Operation& op) override {
-    while (scans_.Next(op)) {
+    while (!context_.Pauses() && scans_.Next(op)) {
       whole_.reset();
       rebuilt_ = false;
       if (may_repeat_ && cursor().hint() == index::kSeveralKeys && IsRepeat(op)) continue;
@@ -214,7 +214,7 @@ class ScanSource : public Source {
   }
 
   // Documents are remembered while there is room. One that is first met after that counts only at
-  // the least of its keys within the bounds, which needs no memory.
+  // the first of its keys within the bounds, which needs no memory.
   bool IsRepeat(Operation& op) {
     const std::string_view document = cursor().doc_key();
     if (seen_.contains(std::string(document))) return true;
@@ -226,8 +226,11 @@ class ScanSource : public Source {
     index::Keys keys;
     candidate_.table.index()->generator->Generate(Read(false, op), keys);
     op.Tick(static_cast<int64_t>(keys.size()));
-    for (size_t i = 0; i < keys.size() && keys[i] < cursor().index_key(); ++i) {
-      if (IsWithin(candidate_.table, candidate_.bounds, keys[i])) return true;
+    const bool forward = candidate_.direction == store::Direction::kForward;
+    for (size_t i = 0; i < keys.size(); ++i) {
+      const bool earlier =
+          forward ? keys[i] < cursor().index_key() : keys[i] > cursor().index_key();
+      if (earlier && IsWithin(candidate_.table, candidate_.bounds, keys[i])) return true;
     }
     return false;
   }
@@ -259,6 +262,7 @@ class UnionSource : public Source {
       while (source_->Advance(op)) {
         if (FirstMatch(*candidate_.disjunction, source_->Current(op)) == branch_) return true;
       }
+      if (context_.paused) return false;
     }
     return false;
   }

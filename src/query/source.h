@@ -13,6 +13,12 @@ namespace underway::query {
 
 // What the sources of one plan share. It outlives them.
 struct SourceContext {
+  // Whether a source must stop for now, in a race of candidates. It goes on at the next Advance.
+  bool Pauses() {
+    paused = stats.keys_examined + stats.documents_examined >= pause_at;
+    return paused;
+  }
+
   const store::CollectionView* collection = nullptr;
   const filter::Filter* filter = nullptr;
   size_t memory_bytes = 0;  // for remembering which documents were seen
@@ -20,6 +26,8 @@ struct SourceContext {
   // What is read of each document, sort keys included. Set only for a scan that gains by it.
   expr::FieldSet fields{.whole_document = true};
   Stats stats;
+  int64_t pause_at = INT64_MAX;  // keys and documents examined
+  bool paused = false;
 };
 
 // Beyond the one that every document costs. Reading and matching take time by the byte.
@@ -31,7 +39,8 @@ class Source {
  public:
   virtual ~Source() = default;
 
-  // Moves to the next matching document, without reading it if it need not. False at the end.
+  // Moves to the next matching document, without reading it if it need not. False at the end,
+  // or if the context is paused.
   virtual bool Advance(Operation& op) = 0;
   // The current document, or as much of it as the goal's fields. Valid until the next Advance.
   virtual bson::View Current(Operation& op) = 0;

@@ -1,7 +1,4 @@
 // Sorted runs of (key, document) records in one unnamed file, and their merge.
-//
-// The file has no name, so it is gone with its descriptor, also after a crash. Nothing else ever
-// reads it, so it carries no version.
 #pragma once
 
 #include <cstddef>
@@ -12,6 +9,7 @@
 #include <vector>
 
 #include "bson/value.h"
+#include "query/temporary_file.h"
 
 namespace underway::query {
 
@@ -20,10 +18,7 @@ class Spill {
   // The merge holds a record and a buffer for each run, so runs are limited too.
   static constexpr size_t kMaxRuns = 256;
 
-  explicit Spill(std::string_view directory);
-  ~Spill();
-  Spill(const Spill&) = delete;
-  Spill& operator=(const Spill&) = delete;
+  explicit Spill(std::string_view directory) : file_(directory) {}
 
   // In order of key within a run.
   void Add(std::string_view key, std::string_view document);
@@ -48,8 +43,7 @@ class Spill {
   void Fill(Run& run, size_t bytes) const;
   bool Read(Run& run) const;
 
-  int file_;
-  uint64_t size_ = 0;
+  TemporaryFile file_;
   std::string pending_;
   std::vector<Run> runs_;
   std::vector<Run*> heap_;

@@ -204,14 +204,14 @@ TEST(Expression, ReplacingTheEmptyStringKeepsCharactersWhole) {
             Shown(Val("'-é-a-'")));
 }
 
-TEST(Expression, ReportsFieldsAndEqualities) {
+TEST(Expression, ReportsFieldsAndComparisons) {
   const Expression expression = Expression::Parse(
       Val("{'$and': [{'$eq': [{'$add': [1, 2]}, '$a.b']}, {'$or': [{'$eq': ['$c', 1]}, '$d']}]}"));
   FieldSet fields;
   expression.AddFields(fields);
   EXPECT_THAT(fields.names, testing::ElementsAre("a", "c", "d"));
   EXPECT_FALSE(fields.whole_document);
-  const auto equalities = expression.Equalities();
+  const auto equalities = expression.Comparisons();
   ASSERT_EQ(equalities.size(), 1u);
   EXPECT_EQ(equalities[0].path, "a.b");
   EXPECT_EQ(Shown(equalities[0].value), Shown(Val("3")));

@@ -62,12 +62,12 @@ void TestCollection::AddIndex(std::string_view definition_json) {
   CommitIndex(spec.name);
 }
 
-std::vector<bson::Document> ReadAll(Stream& stream) {
+std::vector<bson::Document> ReadAll(Stream& stream, size_t park_every) {
   Operation op;
   std::vector<bson::Document> documents;
   while (const std::optional<bson::View> document = stream.Next(op)) {
     documents.emplace_back(*document);
-    if (documents.size() % 3 == 0) stream.Park();
+    if (documents.size() % park_every == 0) stream.Park();
   }
   return documents;
 }

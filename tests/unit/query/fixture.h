@@ -48,6 +48,6 @@ class TestCollection {
   std::map<std::string, Build> builds_;
 };
 
-std::vector<bson::Document> ReadAll(Stream& stream);
+std::vector<bson::Document> ReadAll(Stream& stream, size_t park_every = 3);
 
 }  // namespace underway::query

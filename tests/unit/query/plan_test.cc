@@ -110,6 +110,37 @@ TEST_F(PlanTest, CountsKeysToChooseAmongIndexes) {
               HasSubstr("IXSCAN day: 5 results, 9 keys"));
 }
 
+TEST_F(PlanTest, FindsTheCheapPlanUnderSkew) {
+  collection_.emplace();
+  AddIndex("status", R"({"status": 1})");
+  AddIndex("day", R"({"day": 1})");
+  std::vector<bson::Document> documents(60'000);
+  for (int i = 0; i < std::ssize(documents); ++i) {
+    documents[i] =
+        bson::Builder().Add("_id", i).Add("status", int{i % 50 == 49}).Add("day", i / 60).Finish();
+  }
+  collection_->Put(documents);
+  EXPECT_EQ(Run(R"({"filter": {"status": 0, "day": 999}, "limit": 1})"),
+            "IXSCAN day: 1 results, 1 keys, 1 documents");
+  EXPECT_THAT(Run(R"({"filter": {"status": 0, "day": {"$gte": 620}}})"), HasSubstr("IXSCAN day"));
+  // The smaller index has its first match last.
+  EXPECT_THAT(Run(R"({"filter": {"status": 1, "day": {"$gte": 900}}, "limit": 1})"),
+              HasSubstr("IXSCAN day"));
+  EXPECT_THAT(Run(R"({"filter": {"status": 0, "note": "x"}})"), HasSubstr("COLLSCAN"));
+  EXPECT_THAT(Run(R"({"filter": {"status": 1, "note": "x"}})"), HasSubstr("IXSCAN status"));
+}
+
+TEST_F(PlanTest, UsesRangesOfExpressionsAndTheOrderOfArrays) {
+  Load();
+  AddIndex("day", R"({"day": 1})");
+  AddIndex("tags", R"({"tags": 1})");
+  EXPECT_EQ(
+      Run(R"({"filter": {"$expr": {"$and": [{"$gte": ["$day", 10]}, {"$gt": [15, "$day"]}]}}})"),
+      "IXSCAN day: 5 results, 5 keys, 5 documents");
+  EXPECT_EQ(Run(R"({"sort": {"tags": -1}, "limit": 3})"),
+            "IXSCAN tags: 3 results, 3 keys, 3 documents");
+}
+
 TEST_F(PlanTest, UsesUnionsPrefixesAndElements) {
   Load();
   AddIndex("number", R"({"number": 1})");

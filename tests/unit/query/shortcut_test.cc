@@ -4,6 +4,7 @@
 #include <algorithm>
 
 #include "aggregate/pipeline.h"
+#include "base/metrics.h"
 #include "bson/json.h"
 #include "bson/key.h"
 #include "support/literals.h"
@@ -149,6 +150,102 @@ TEST(ShortcutTest, APipelineGivesWhatItsStagesGiveOneAtATime) {
       ASSERT_EQ(SortedKeys(ReadAll(*aggregate::Open(collection.Current(), kNs, stages))),
                 SortedKeys(OneStageAtATime(all, stages)))
           << "seed " << seed << ": " << bson::ToJson(stages.view());
+    }
+  }
+}
+
+int64_t RowsFromColumns() {
+  const std::string text = metrics::RenderAll();
+  const std::string name = "\nunderway_scan_column_rows_total ";
+  return std::stoll(text.substr(text.find(name) + name.size()));
+}
+
+// Most documents share a few shapes, as columns need, and some have a shape of their own.
+void FillForColumns(TestCollection& collection, Workload& workload, int first, int step) {
+  Documents shapes(40);
+  for (Document& shape : shapes) shape = workload.NewDocument(bson::OwnedValue::Int32(0));
+  Documents documents;
+  for (int id = first; id < 7000; id += step) {
+    const Document like = workload.random().OneIn(20)
+                              ? workload.NewDocument(bson::OwnedValue::Int32(0))
+                              : shapes[workload.random().Below(shapes.size())];
+    bson::Builder document;
+    document.Add("_id", id);
+    for (const bson::Element& field : like) {
+      if (field.name != "_id") document.Add(field);
+    }
+    std::string noise(600, '\0');
+    for (char& byte : noise) byte = static_cast<char>(workload.random().Below(256));
+    documents.push_back(document.Add("pad", bson::Binary{noise}).Finish());
+  }
+  collection.Put(documents);
+}
+
+TEST(ShortcutTest, ColumnsGiveWhatDocumentsGive) {
+  const char* wanted = std::getenv("UNDERWAY_QUERY_SEEDS");
+  for (int seed = 0; seed < (wanted != nullptr ? std::atoi(wanted) : 3); ++seed) {
+    Workload workload(seed);
+    TestCollection collection(seed % 2 == 0 ? catalog::Format() : catalog::Format{2, "c"});
+    workload.Index("i");
+    FillForColumns(collection, workload, 0, 1);
+    collection.db().store().Barrier();
+    FillForColumns(collection, workload, 1, 3);
+    for (int id = 0; id < 7000; id += 97) collection.Delete(bson::OwnedValue::Int32(id));
+    collection.db().store().Barrier();
+    FillForColumns(collection, workload, 2, 50);
+    const Documents all = Everything(collection);
+    const int64_t rows_before = RowsFromColumns();
+    for (int i = 0; i < 40; ++i) {
+      bson::Builder stages;
+      if (i % 2 == 0) stages.AddAll(RandomPipeline(workload));
+      if (i % 4 == 1) stages.PushOpen().Add("$match", workload.Filter().view()).Close();
+      if (i % 8 == 3)
+        stages.Push(Doc("{'$unwind': {'path': '$a', 'includeArrayIndex': 'c'}}").view());
+      stages.Push(Doc(workload.random().Pick<const char*>(
+                          {"{'$unset': 'pad'}", "{'$project': {'a.x': 1, 'b': 1}}",
+                           "{'$project': {'a.x.y': 1, 'a.y': 1, 'b.0': 1}}",
+                           "{'$project': {'v': '$a.y', 'w': {'$type': '$b.x'}}}",
+                           "{'$project': {'c': 1}}", "{'$sortByCount': '$a.x'}"}))
+                      .view());
+      const Document pipeline = stages.Finish();
+      const auto exactly = [](const Documents& documents) {
+        std::multiset<std::string_view> bytes;
+        for (const Document& document : documents) bytes.insert(document.bytes());
+        return bytes;
+      };
+      ASSERT_TRUE(exactly(ReadAll(*aggregate::Open(collection.Current(), kNs, pipeline), 500)) ==
+                  exactly(OneStageAtATime(all, pipeline)))
+          << "seed " << seed << ": " << bson::ToJson(pipeline.view());
+    }
+    EXPECT_GT(RowsFromColumns() - rows_before, 20'000) << "seed " << seed;
+  }
+}
+
+TEST(ShortcutTest, AnUnindexedLookupGivesWhatItsQueriesGiveInAnyMemory) {
+  const test::TempDir spills;
+  for (int seed = 0; seed < 8; ++seed) {
+    Workload workload(seed);
+    TestCollection collection;
+    Documents documents(400);
+    for (int id = 0; id < 400; ++id)
+      documents[id] = workload.NewDocument(bson::OwnedValue::Int32(id));
+    collection.Put(documents);
+    const std::string lookup =
+        fmt::format(fmt::runtime(seed % 2 == 0 ? "'localField': 'c', 'foreignField': '{}'"
+                                               : "'let': {{'c': '$c'}}, 'pipeline': [{{'$match': "
+                                                 "{{'$expr': {{'$eq': ['${}', '$$c']}}}}}}]"),
+                    workload.random().Pick<const char*>({"a", "b.x", "a.0"}));
+    const auto join = [&](const std::string& filter) {
+      const Document stages = Doc(fmt::format(
+          "[{{'$match': {}}}, {{'$lookup': {{'from': 'c', 'as': 'j', {}}}}}]", filter, lookup));
+      return ReadAll(*aggregate::Open(
+          collection.Current(), kNs, stages,
+          {.sort_options = {seed < 4 ? 4096 : kQueryMemoryBytes, spills.path().native()}}));
+    };
+    for (const Document& joined :
+         join("{'_id': {'$lt': 80}, 'c': {'$not': {'$type': 'undefined'}}}")) {
+      ASSERT_TRUE(joined == join(fmt::format("{{'_id': {}}}", joined["_id"].AsInt32())).at(0))
+          << lookup;
     }
   }
 }

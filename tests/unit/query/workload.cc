@@ -175,9 +175,16 @@ bson::Document Workload::Filter(int depth) {
         out.Push(Filter(depth - 1).view());
       }
       out.Close();
-    } else if (random_.OneIn(30)) {
+    } else if (random_.OneIn(15)) {
       const std::string path = "$" + std::string(Path());
-      out.Open("$expr").OpenArray("$eq").Push(Name(path)).Push(Operand().value()).Close().Close();
+      out.Open("$expr").OpenArray("$and");
+      for (int comparisons = 1 + random_.Below(2); comparisons > 0; --comparisons) {
+        out.PushOpen().OpenArray(random_.Pick<Name>({"$eq", "$lt", "$lte", "$gt", "$gte"}));
+        random_.OneIn(3) ? out.Push(Operand().value()).Push(Name(path))
+                         : out.Push(Name(path)).Push(Operand().value());
+        out.Close().Close();
+      }
+      out.Close().Close();
     } else if (random_.OneIn(15)) {
       AddElemMatch(out.Open("a"), 2);
       out.Close();

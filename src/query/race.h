@@ -1,0 +1,28 @@
+// Picks the cheapest of a query's candidates by trying them in step. There are no statistics to go
+// stale and no cache, and the race costs a small multiple of the winner's own cost at most.
+//
+// A candidate that can stop early, under a limit, really runs, since only that shows where its
+// matches lie. Any other must read all its entries, so they are counted, which is far cheaper.
+#pragma once
+
+#include <memory>
+#include <vector>
+
+#include "query/source.h"
+
+namespace underway::query {
+
+// Whether reading the whole collection is worth a place beside these candidates.
+bool MayScanInstead(const std::vector<Candidate>& candidates, const Goal& goal, int64_t wanted);
+
+struct Winner {
+  size_t index = 0;
+  std::unique_ptr<Source> source;  // Null unless it has begun. It gives all results from the first.
+};
+
+// `wanted` is how many results will be read, or 0 for all. The source borrows its candidate and
+// `context`, whose statistics are then the winner's.
+Winner Race(const std::vector<Candidate>& candidates, const Goal& goal, int64_t wanted,
+            SourceContext& context, Operation& op);
+
+}  // namespace underway::query

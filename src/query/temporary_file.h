@@ -1,0 +1,28 @@
+// What a query keeps on disk. The file has no name, so it is gone with its descriptor, also after a
+// crash. Nothing else ever reads it, so it carries no version.
+#pragma once
+
+#include <cstdint>
+#include <span>
+#include <string_view>
+
+namespace underway::query {
+
+class TemporaryFile {
+ public:
+  explicit TemporaryFile(std::string_view directory);
+  ~TemporaryFile();
+  TemporaryFile(const TemporaryFile&) = delete;
+  TemporaryFile& operator=(const TemporaryFile&) = delete;
+
+  // Throws before it takes the last of the disk, which the log needs.
+  void Append(std::string_view bytes);
+  void Read(uint64_t offset, std::span<char> out) const;
+  uint64_t size() const { return size_; }
+
+ private:
+  int file_;
+  uint64_t size_ = 0;
+};
+
+}  // namespace underway::query
