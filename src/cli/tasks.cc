@@ -62,6 +62,22 @@ bson::Document OnlyJob(bson::View entry) {
   return bson::Builder().OpenArray("jobs").Push(entry).Close().Finish();
 }
 
+// How many of the first collections migrate together. Small ones share their flushes. A large one
+// goes alone, which bounds the extra space.
+size_t GroupSize(Client& client, std::span<const Namespace> collections) {
+  constexpr size_t kMaxCollections = 32;
+  constexpr double kMaxBytes = 64 << 20;
+  double bytes = 0;
+  size_t size = 0;
+  for (; collections.size() > 1 && size < std::min(collections.size(), kMaxCollections); ++size) {
+    const Namespace& ns = collections[size];
+    bytes += client::NumberIn(client.Run(ns.database, Command("collStats", ns.collection).Finish()),
+                              "size");
+    if (bytes > kMaxBytes) break;
+  }
+  return std::max<size_t>(size, 1);
+}
+
 bool Exists(Client& client, const Namespace& ns) {
   bson::Builder list = Command("listCollections", 1);
   list.Add("nameOnly", true).Open("filter").Add("name", ns.collection).Close();
@@ -164,10 +180,17 @@ bson::Document MigrationTask::Run(Client& client, const TaskObserver& observer, 
   const std::string goal = fmt::format("format {}", format_);
   bson::Builder result;
   result.OpenArray("jobs");
-  // One at a time when waiting, which bounds the extra space by the largest collection.
-  for (const Namespace& ns : CollectionsIn(client, scope_)) {
-    const auto id = client::StartMigration(client, ns, format_, cluster_by_, docs_per_second_);
-    result.Push(Pursue(client, ns, id, goal, observer, wait).view());
+  const std::vector<Namespace> collections = CollectionsIn(client, scope_);
+  for (std::span rest(collections); !rest.empty();) {
+    const std::span group = rest.first(docs_per_second_ != 0 ? 1 : GroupSize(client, rest));
+    rest = rest.subspan(group.size());
+    std::vector<std::optional<int64_t>> ids;
+    for (const Namespace& ns : group) {
+      ids.push_back(client::StartMigration(client, ns, format_, cluster_by_, docs_per_second_));
+    }
+    for (size_t i = 0; i < group.size(); ++i) {
+      result.Push(Pursue(client, group[i], ids[i], goal, observer, wait).view());
+    }
   }
   return result.Close().Finish();
 }

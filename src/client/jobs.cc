@@ -8,6 +8,7 @@
 namespace underway::client {
 namespace {
 
+constexpr std::chrono::milliseconds kFirstPollInterval{5};
 constexpr std::chrono::milliseconds kPollInterval{100};
 
 // The leader may have nothing left to do while a slower member is still at work.
@@ -147,7 +148,13 @@ void ControlJob(Client& client, int64_t id, std::string_view action, int64_t doc
 
 void AwaitJob(Client& client, int64_t id, const std::function<void(const SetJobs&)>& show) {
   const auto patience = client.topology()->uri().selection_timeout;
-  for (Deadline give_up = Clock::now() + patience;; std::this_thread::sleep_for(kPollInterval)) {
+  const Clock::time_point began = Clock::now();
+  // A short job is seen to end soon, and a long one is not asked about often.
+  const auto pause = [began] {
+    std::this_thread::sleep_for(
+        std::clamp<Clock::duration>((Clock::now() - began) / 4, kFirstPollInterval, kPollInterval));
+  };
+  for (Deadline give_up = began + patience;; pause()) {
     const SetJobs members = ListJobs(client, true);
     show(members);
     ThrowIfAborted(members, id);

@@ -25,7 +25,7 @@ Builder::Builder(const Context& context, const Work& work, AwaitSwitch await_swi
 
 void Builder::Start() {
   // Once this ends, the scan may read table files alone.
-  saver_.Start();
+  if (state_.phase != Phase::kDrain) saver_.Start();
   flushed_mark_ = mark_;
   outpaced_at_ = state_.tally.documents + state_.tally.documents / 4;
   context_.progress.Rewind(state_.phase, state_.tally);
@@ -98,6 +98,7 @@ void Builder::Begin() {
       }
     }
     BeginPass(step);
+    if (migrating()) FillIfSmall(step);
   });
   LogInfo("job {} begins, over {} documents", work_.job, state_.tally.documents);
 }
@@ -122,6 +123,22 @@ void Builder::BeginPass(store::Step& step) {
   state_.scan_left = RangeSet(AllKeys());
   state_.drain_left = state_.merge_left;
   SetMark(step);
+  step.PutJobRecord(work_.record, Encode(state_));
+}
+
+// Apply does the same for a small collection's index, so no job meets one.
+void Builder::FillIfSmall(store::Step& step) {
+  const catalog::Collection& definition =
+      FindCollection(step.before(), work_.collection).definition();
+  const store::Layout& layout = step.layout(work_.collection);
+  if (mark_ || state_.targets.empty() || context_.throttle.rate() != 0 ||
+      !step.Fill(definition, *layout.next, UnfinishedTargets(definition, layout, work_))) {
+    return;
+  }
+  ForEachTarget(step, &store::Step::BeginDrain);
+  state_.phase = Phase::kDrain;
+  state_.scan_left = state_.merge_left = state_.drain_left = {};
+  state_.tally.scanned = state_.tally.documents;
   step.PutJobRecord(work_.record, Encode(state_));
 }
 

@@ -57,6 +57,7 @@ class Builder {
   bool Resume();
   void Begin();
   void BeginPass(store::Step& step);
+  void FillIfSmall(store::Step& step);
   std::vector<store::Target> Unfinished(const store::CollectionView& collection) const;
   void Abandon();
   void Start();

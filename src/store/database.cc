@@ -5,6 +5,9 @@
 #include <rocksdb/file_system.h>
 #include <rocksdb/listener.h>
 
+#include <deque>
+#include <map>
+
 #include "base/logging.h"
 #include "runtime/workers.h"
 #include "store/cache_keeper.h"
@@ -25,6 +28,28 @@ constexpr int kManyLevel0Tables = 20;  // Half of what slows writes.
 bool CachesValues(Family family) {
   return family == Family::kSessions || family == Family::kDocuments ||
          family == Family::kClustered || family == Family::kIds;
+}
+
+// The keys of a prefix that is to be freed.
+struct Doomed {
+  explicit Doomed(Prefix prefix) : id(prefix.id), first(PrefixBytes(prefix)) {}
+  Doomed(const Doomed&) = delete;
+
+  const uint32_t id;
+  const std::string first;
+  // Past every section, yet short of the next prefix, whose keys may be in a memtable.
+  const std::string last = first + '\xff';
+  const rocksdb::Slice begin{first};
+  const rocksdb::Slice end{last};
+};
+
+// It may, though every key is deleted.
+bool TakesSpace(rocksdb::DB& db, rocksdb::ColumnFamilyHandle* family, const Doomed& keys) {
+  constexpr uint64_t kNegligibleBytes = 64 << 10;
+  const rocksdb::Range range(keys.begin, keys.end);
+  uint64_t bytes = 0;
+  Require(db.GetApproximateSizes({}, family, &range, 1, &bytes), "look for dropped data");
+  return bytes > kNegligibleBytes;
 }
 
 bool HoldsAny(rocksdb::DB& db, rocksdb::ColumnFamilyHandle* family, const rocksdb::Slice& begin,
@@ -338,25 +363,35 @@ bool Database::AwaitDurableOrIdle(Ticket ticket) {
   return durable_ >= ticket;
 }
 
-void Database::Free(Prefix prefix) {
+void Database::Free(std::span<const Prefix> prefixes) {
   ThrowIfStopped();
   const Postponer::Waiver waiver(postponer_);  // A compaction may hold some of these tables.
-  const std::string first = PrefixBytes(prefix);
-  // Past every section, yet short of the next prefix, whose keys may be in a memtable.
-  const std::string last = first + '\xff';
-  const rocksdb::Slice begin(first);
-  const rocksdb::Slice end(last);
-  rocksdb::ColumnFamilyHandle* family = handle(prefix.family);
   rocksdb::CompactRangeOptions options;
   options.exclusive_manual_compaction = false;
   options.allow_write_stall = true;
   options.bottommost_level_compaction = rocksdb::BottommostLevelCompaction::kForce;
-  filter_->garbage = prefix.id;
-  // A compaction that was already running can carry keys past both steps, so look again.
-  do {
-    Require(rocksdb::DeleteFilesInRange(db_.get(), family, &begin, &end), "free dropped data");
-    Require(db_->CompactRange(options, family, &begin, &end), "free dropped data");
-  } while (HoldsAny(*db_, family, begin, end));
+  std::map<Family, std::deque<Doomed>> by_family;
+  for (const Prefix prefix : prefixes) by_family[prefix.family].emplace_back(prefix);
+  for (const auto& [which, all] : by_family) {
+    rocksdb::ColumnFamilyHandle* family = handle(which);
+    std::vector<rocksdb::RangePtr> ranges;
+    for (const Doomed& each : all) ranges.emplace_back(&each.begin, &each.end);
+    // All at once: each edit of the set of tables costs time for every table that stays.
+    const auto unlink = [&] {
+      Require(rocksdb::DeleteFilesInRanges(db_.get(), family, ranges.data(), ranges.size()),
+              "free dropped data");
+    };
+    unlink();
+    for (const Doomed& each : all) {
+      filter_->garbage = each.id;
+      // A compaction that was already running can carry keys past both steps, so look again.
+      for (bool large = TakesSpace(*db_, family, each);
+           large || HoldsAny(*db_, family, each.begin, each.end); large = false) {
+        Require(db_->CompactRange(options, family, &each.begin, &each.end), "free dropped data");
+        unlink();
+      }
+    }
+  }
 }
 
 void Database::RequireRead(const rocksdb::Status& status, Family family) const {

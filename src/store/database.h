@@ -94,9 +94,9 @@ class Database {
   Position durable_position() const { return durable_position_.load(); }
   void SetOpenedAt(Position position) { durable_position_ = position; }
 
-  // Gives back the disk space of a prefix that is in no memtable, and that nothing reads or writes.
-  // One call at a time.
-  void Free(Prefix prefix);
+  // Gives back the disk space of prefixes that are in no memtable, and that nothing reads or
+  // writes. One call at a time.
+  void Free(std::span<const Prefix> prefixes);
 
   // Throws for a read that failed, after reporting any damage.
   void RequireRead(const rocksdb::Status& status, Family family) const;

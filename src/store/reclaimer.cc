@@ -57,7 +57,7 @@ bool Reclaimer::FreeGarbage() {
   const std::vector<Prefix> unseen = Unseen(*database);
   if (!unseen.empty()) {
     store_.Barrier();
-    for (const Prefix prefix : unseen) database->Free(prefix);
+    database->Free(unseen);
     store_.Run([&](Step& step) {
       if (step.before().database_ != database) return;
       for (const Prefix prefix : unseen) step.Forget(prefix);

@@ -201,10 +201,19 @@ void Step::FollowDefinition(const catalog::Collection& definition, const Collect
     edits_->layouts[definition.id].live = NewCopy(definition.format, Mode::kDirect);
   }
   Layout& edited = Edit(definition.id);
-  if (edited.next || (before != nullptr && before->count() != 0)) return;
+  if (edited.next) return;
+  const bool empty = before == nullptr || before->count() == 0;
+  std::vector<Target>& targets = edited.live.targets;
+  const size_t known = targets.size();
   for (const catalog::Index& index : definition.indexes) {
-    if (edited.live.FindIndex(index.id) == nullptr) AddIndex(edited.live, index.id, Mode::kDirect);
+    const catalog::Job* job = edits_->catalog->FindJob(index.job);
+    const bool held = job != nullptr && (job->paused || job->docs_per_second != 0);
+    if (edited.live.FindIndex(index.id) == nullptr && (empty || !held)) {
+      AddIndex(edited.live, index.id, Mode::kDirect);
+    }
   }
+  if (!empty && !Fill(definition, edited.live, std::span(targets).subspan(known)))
+    targets.resize(known);
 }
 
 void Step::AddTotals(catalog::CollectionId collection, Totals change) {

@@ -9,6 +9,7 @@
 #include <cstdint>
 #include <memory>
 #include <optional>
+#include <span>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -45,6 +46,10 @@ class Step {
   // Sets Target::skip_from: in the step that begins the target, and after that only higher, or to
   // none. Each entry must belong to one live key, which a migration from format 2 does not meet.
   void SkipFrom(Prefix target, const std::optional<std::string>& key);
+  // Writes every entry of `targets`, which this step has added to `copy`, if the collection is
+  // small. Otherwise it returns false, and writes nothing.
+  bool Fill(const catalog::Collection& definition, const Copy& copy,
+            std::span<const Target> targets);
   // Makes the open side generation the frozen one, and opens another.
   void Freeze(Prefix target);
   // Enters drain mode and drops the frozen generation. Every ingest must have returned.
@@ -73,7 +78,8 @@ class Step {
   // The rest is for apply.
 
   // Layouts follow the catalog. A new collection gets its targets, and whatever was dropped loses
-  // them. An empty collection that is not migrating gets each missing index complete at once.
+  // them. A small collection that is not migrating gets each missing index complete at once, unless
+  // its job is paused or limited. That needs no barrier: replay does it again.
   void SetCatalog(std::shared_ptr<const catalog::Catalog> catalog);
   void SetPosition(Position position) { position_ = position; }
   void AddTotals(catalog::CollectionId collection, Totals change);

@@ -80,6 +80,7 @@ struct Store::State {
 
   const fs::path directory;
   const Tuning tuning;
+  bool may_fill = false;
 
   Gate gate;  // Held by a step, and by whatever must fall between two.
   static constexpr Position kLastLimit = Position{1} << 63;
@@ -98,6 +99,7 @@ struct Store::State {
 
 Store::Store(const Options& options) : state_(std::make_unique<State>(options)) {
   State& s = *state_;
+  s.may_fill = options.fills_small_collections;
   const uint64_t found = PrepareDirectory(s.tuning.env, s.directory);
   s.generation = std::max<uint64_t>(found, 1);
   s.current = LoadSnapshot(std::make_shared<Database>(
@@ -168,6 +170,7 @@ void Store::State::Run(const std::function<void(Step&)>& edit) {
   database.ThrowIfStopped();
   Step step(current);
   step.edits_->keep_catalog_whole = checkpoints > 0;
+  step.edits_->may_fill = may_fill;
   bool edited = false;
   try {
     edit(step);

@@ -33,6 +33,8 @@ struct Options {
   std::shared_ptr<runtime::Scheduler> scheduler = std::make_shared<runtime::Scheduler>();
   rocksdb::Env* env = nullptr;                                    // Tests put their faults here.
   Clock::duration settle_pause = std::chrono::microseconds(300);  // Before each slice of a layer.
+  bool fills_small_collections =
+      true;  // See Step::Fill. Tests turn it off to run jobs on few data.
   // Called, on any thread and perhaps often, when the store stops or a read meets a damaged table.
   // It must not call the store. A damaged side buffer is left to its job.
   std::function<void(const Error&)> on_fault = [](const Error&) {};

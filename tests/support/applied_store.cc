@@ -8,6 +8,16 @@
 
 namespace underway::test {
 
+namespace {
+
+// So that jobs take all their steps over a few documents.
+store::Options WithoutFilling(store::Options options) {
+  options.fills_small_collections = false;
+  return options;
+}
+
+}  // namespace
+
 catalog::IndexSpec Spec(std::string name, std::string_view key_json, bool unique) {
   return {.name = std::move(name), .key = bson::FromJson(key_json), .unique = unique};
 }
@@ -17,7 +27,7 @@ AppliedStore::AppliedStore(const std::filesystem::path& directory, rocksdb::Env*
 }
 
 AppliedStore::AppliedStore(const store::Options& options, int apply_threads)
-    : store_(options), applier_(store_, apply_threads, /*least_share=*/24) {}
+    : store_(WithoutFilling(options)), applier_(store_, apply_threads, /*least_share=*/24) {}
 
 void AppliedStore::Apply(const std::vector<std::string>& payloads) {
   Position position = Current()->position();
