@@ -1,5 +1,6 @@
 #include "store/database.h"
 
+#include <absl/cleanup/cleanup.h>
 #include <rocksdb/compaction_filter.h>
 #include <rocksdb/convenience.h>
 #include <rocksdb/file_system.h>
@@ -7,6 +8,7 @@
 
 #include <deque>
 #include <map>
+#include <set>
 
 #include "base/logging.h"
 #include "runtime/workers.h"
@@ -127,7 +129,7 @@ class Database::KeepAfterFailure : public rocksdb::FileSystemWrapper {
   const Database& database_;
 };
 
-// Drops the prefix that is being freed. Unlike a range tombstone it costs readers nothing.
+// Drops the prefixes that are being freed. Unlike a range tombstone it costs readers nothing.
 class Database::GarbageFilter : public rocksdb::CompactionFilter {
  public:
   const char* Name() const override { return "underway.garbage"; }
@@ -136,12 +138,28 @@ class Database::GarbageFilter : public rocksdb::CompactionFilter {
                     const rocksdb::Slice& /*value*/, std::string* /*changed*/,
                     std::string* skip_until) const override {
     const uint32_t id = LoadBigEndian32(key.data());
-    if (id != garbage.load(std::memory_order_relaxed)) return Decision::kKeep;
+    if (!IsGarbage(id)) return Decision::kKeep;
     *skip_until = PrefixEnd({key.data(), kPrefixBytes});
     return Decision::kRemoveAndSkipUntil;
   }
 
-  std::atomic<uint32_t> garbage = 0;
+  void Set(std::span<const Prefix> prefixes) {
+    const std::lock_guard lock(mutex_);
+    garbage_.clear();
+    for (const Prefix prefix : prefixes) garbage_.insert(prefix.id);
+    any_ = !garbage_.empty();
+  }
+
+ private:
+  bool IsGarbage(uint32_t id) const {
+    if (!any_.load(std::memory_order_relaxed)) return false;
+    const std::lock_guard lock(mutex_);
+    return garbage_.contains(id);
+  }
+
+  mutable std::mutex mutex_;
+  std::set<uint32_t> garbage_;
+  std::atomic<bool> any_ = false;
 };
 
 class Database::CacheUpdater : public rocksdb::WriteBatch::Handler {
@@ -370,6 +388,8 @@ void Database::Free(std::span<const Prefix> prefixes) {
   options.exclusive_manual_compaction = false;
   options.allow_write_stall = true;
   options.bottommost_level_compaction = rocksdb::BottommostLevelCompaction::kForce;
+  filter_->Set(prefixes);
+  const absl::Cleanup done = [this] { filter_->Set({}); };
   std::map<Family, std::deque<Doomed>> by_family;
   for (const Prefix prefix : prefixes) by_family[prefix.family].emplace_back(prefix);
   for (const auto& [which, all] : by_family) {
@@ -383,7 +403,6 @@ void Database::Free(std::span<const Prefix> prefixes) {
     };
     unlink();
     for (const Doomed& each : all) {
-      filter_->garbage = each.id;
       // A compaction that was already running can carry keys past both steps, so look again.
       for (bool large = TakesSpace(*db_, family, each);
            large || HoldsAny(*db_, family, each.begin, each.end); large = false) {

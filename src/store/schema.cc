@@ -91,10 +91,12 @@ void Schema::Put(const std::shared_ptr<const CollectionSchema>& collection) {
   const catalog::Collection& definition = *collection->definition;
   if (const CollectionSchema* old = Find(definition.id)) {
     for (const BoundTarget& bound : old->targets) {
+      buffering.Erase(bound.target.prefix.id);
       if (!collection->layout.Find(bound.target.prefix)) owners.Erase(bound.target.prefix.id);
     }
   }
   for (const BoundTarget& bound : collection->targets) {
+    if (bound.target.mode == Mode::kBuffer) buffering.Put(bound.target.prefix.id, {});
     if (!owners.contains(bound.target.prefix.id)) owners.Put(bound.target.prefix.id, definition.id);
   }
   collections.Put(definition.id, collection);
@@ -111,7 +113,10 @@ void Schema::Put(const std::shared_ptr<const CollectionSchema>& collection) {
 }
 
 void Schema::Erase(catalog::CollectionId id) {
-  for (const BoundTarget& bound : Find(id)->targets) owners.Erase(bound.target.prefix.id);
+  for (const BoundTarget& bound : Find(id)->targets) {
+    owners.Erase(bound.target.prefix.id);
+    buffering.Erase(bound.target.prefix.id);
+  }
   collections.Erase(id);
   unfinished.Erase(id);
 }

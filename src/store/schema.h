@@ -46,6 +46,7 @@ struct Schema {
   PersistentMap<catalog::CollectionId, std::shared_ptr<const CollectionSchema>> collections;
   PersistentMap<catalog::CollectionId, std::monostate> unfinished;
   PersistentMap<uint32_t, catalog::CollectionId> owners;  // By the id of a target's prefix.
+  PersistentMap<uint32_t, std::monostate> buffering;      // Likewise: the targets in buffer mode.
 };
 
 // The state that a newly opened database holds.

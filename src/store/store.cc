@@ -71,6 +71,8 @@ struct Store::State {
     const bool news = !current || current->database_ != next->database_ ||
                       (current->schema_ != next->schema_ &&
                        !std::ranges::equal(current->garbage(), next->garbage()));
+    if (current->schema_ != next->schema_)
+      tuning.partitioning->SetBuilding(next->schema_->buffering);
     {
       const std::lock_guard lock(current_mutex);
       current.swap(next);
@@ -104,6 +106,7 @@ Store::Store(const Options& options) : state_(std::make_unique<State>(options)) 
   s.generation = std::max<uint64_t>(found, 1);
   s.current = LoadSnapshot(std::make_shared<Database>(
       s.tuning, GenerationPath(s.directory, s.generation), /*create=*/found == 0));
+  s.tuning.partitioning->SetBuilding(s.current->schema_->buffering);
   if (found == 0) WriteMarker(s.tuning.env, s.directory, s.generation);
   s.settler.emplace(*this, options.settle_pause);
   s.reclaimer.emplace(*this).Observe(*s.current);

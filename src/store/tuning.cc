@@ -2,7 +2,6 @@
 
 #include <rocksdb/env.h>
 #include <rocksdb/filter_policy.h>
-#include <rocksdb/sst_partitioner.h>
 #include <rocksdb/table.h>
 #include <rocksdb/utilities/table_properties_collectors.h>
 #include <sys/resource.h>
@@ -211,10 +210,7 @@ rocksdb::ColumnFamilyOptions Tuning::ForFamily(Family family) const {
   // FitToSize expects this one last, and turns it on.
   options.table_properties_collector_factories.push_back(
       rocksdb::NewCompactOnDeletionCollectorFactory(0, 0));
-  if (HasPrefixes(family)) {
-    // No file below level 0 spans a prefix: ingests reach the last level, and freeing unlinks.
-    options.sst_partitioner_factory = rocksdb::NewSstPartitionerFixedPrefixFactory(kPrefixBytes);
-  }
+  if (HasPrefixes(family)) options.sst_partitioner_factory = partitioning;
   return options;
 }
 

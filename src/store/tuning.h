@@ -13,6 +13,7 @@
 #include "runtime/scheduler.h"
 #include "store/column_options.h"
 #include "store/layout.h"
+#include "store/partitioner.h"
 
 namespace underway::store {
 
@@ -34,6 +35,7 @@ struct Tuning {
   uint64_t value_cache_bytes;  // If more than the least, only while the machine has room.
   uint64_t flush_bytes;        // Written to all memtables together before they are flushed.
   ColumnOptions columns;
+  std::shared_ptr<Partitioning> partitioning = std::make_shared<Partitioning>();
 };
 
 const char* FamilyName(Family family);

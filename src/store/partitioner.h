@@ -1,0 +1,34 @@
+// Private to the store: where compactions end a table, besides at its full size.
+//
+// A table ends with its prefix, so that freeing a prefix unlinks tables. But every flush costs time
+// for every table, so small prefixes share one. None spans a target that is being built, whose
+// ingests must reach the last level.
+#pragma once
+
+#include <rocksdb/sst_partitioner.h>
+
+#include <mutex>
+#include <variant>
+
+#include "base/persistent_map.h"
+
+namespace underway::store {
+
+// Thread-safe.
+class Partitioning final : public rocksdb::SstPartitionerFactory {
+ public:
+  using PrefixIds = PersistentMap<uint32_t, std::monostate>;
+
+  // A later target has a greater prefix than any key of a compaction that has begun.
+  void SetBuilding(PrefixIds building);
+
+  const char* Name() const override { return "underway.partitioning"; }
+  std::unique_ptr<rocksdb::SstPartitioner> CreatePartitioner(
+      const rocksdb::SstPartitioner::Context& context) const override;
+
+ private:
+  mutable std::mutex mutex_;
+  PrefixIds building_;
+};
+
+}  // namespace underway::store
