@@ -44,6 +44,8 @@ struct IndexSpec {
   bool sparse = false;
   bool hidden = false;
   std::optional<bson::Document> partial_filter;
+  // Of a TTL index: a document is deleted this long after the earliest date in its one field.
+  std::optional<int64_t> expire_after_seconds;
   // Options that change nothing here, kept because clients compare them with what they asked for.
   bson::Document listed_options;
 };
@@ -121,8 +123,9 @@ struct Catalog {
   Format default_format;                             // Of new collections.
   std::map<MemberId, uint64_t> verifications;        // How often each member has been verified.
   uint64_t next_id = 1;
-  // These two follow from the collections.
+  // These three follow from the collections.
   Collections retiring;         // Those with retired indexes.
+  Collections expiring;         // Those with a TTL index.
   uint64_t indexes_digest = 0;  // Of the indexes that are committed or refuse duplicates.
 
   void Put(const std::shared_ptr<const Collection>& collection);

@@ -17,6 +17,10 @@ bool SameDefinition(const IndexSpec& a, const IndexSpec& b) {
          (!a.partial_filter || Equal(*a.partial_filter, *b.partial_filter));
 }
 
+bool SameDefinitionAndExpiry(const IndexSpec& a, const IndexSpec& b) {
+  return SameDefinition(a, b) && a.expire_after_seconds == b.expire_after_seconds;
+}
+
 bool IsIdIndex(const IndexSpec& spec) {
   static const bson::Document kKey = bson::FromJson(R"({"_id": 1})");
   return Equal(spec.key, kKey);
@@ -35,7 +39,12 @@ void RefuseSecondName(const Collection& collection, const IndexSpec& spec) {
 const Index* Existing(const Collection& collection, const IndexSpec& spec) {
   const Index* named = collection.FindIndex(spec.name);
   for (const Index* index : {named, collection.FindSuccessor(spec.name)}) {
-    if (index != nullptr && SameDefinition(index->spec, spec)) return index;
+    if (index != nullptr && SameDefinitionAndExpiry(index->spec, spec)) return index;
+  }
+  if (named != nullptr && SameDefinition(named->spec, spec)) {
+    Fail(Code::kIndexOptionsConflict,
+         "the index '{}' exists with another expireAfterSeconds: change that with collMod",
+         spec.name);
   }
   if (named != nullptr || spec.name == "_id_") {
     Fail(Code::kIndexKeySpecsConflict, "an index named '{}' exists with another definition",
@@ -168,7 +177,7 @@ class Editor {
     const Index* successor = collection.FindSuccessor(spec.name);
     const Index& newest = successor != nullptr ? *successor : old;
     if (newest.state != IndexState::kCommitted) {
-      if (!SameDefinition(newest.spec, spec)) {
+      if (!SameDefinitionAndExpiry(newest.spec, spec)) {
         Fail(Code::kConflictingOperationInProgress,
              "job {} is building '{}' with another definition: wait for it or abort it", newest.job,
              spec.name);
@@ -189,6 +198,20 @@ class Editor {
     const auto successor = std::ranges::find(collection.indexes, change.successor, &Index::id);
     if (successor != collection.indexes.end() &&
         EraseNamed(collection.retired, successor->spec.name) != 0) {
+      Put(std::move(collection));
+    }
+  }
+
+  void operator()(const SetExpiry& change) {
+    Collection collection = Get(change.ns);
+    const auto index = std::ranges::find(collection.indexes, change.index, &Index::id);
+    if (index == collection.indexes.end()) {
+      Fail(Code::kIndexNotFound, "the index was dropped or replaced");
+    }
+    if (collection.FindSuccessor(index->spec.name) != nullptr) {
+      Fail(Code::kConflictingOperationInProgress, "the index is being replaced: wait for that");
+    }
+    if (std::exchange(index->spec.expire_after_seconds, change.seconds) != change.seconds) {
       Put(std::move(collection));
     }
   }

@@ -110,12 +110,18 @@ struct SetUniqueness {
   Uniqueness to = Uniqueness::kNone;
   uint64_t preparation = 0;
 };
+// Makes an index of one field a TTL index, or changes its period.
+struct SetExpiry {
+  std::string ns;
+  IndexId index = 0;
+  int64_t seconds = 0;
+};
 
 // The order is stored in logs: add only at the end.
-using Change =
-    std::variant<CreateCollection, DropCollection, DropDatabase, StartBuild, DropIndexes, HideIndex,
-                 StartMigration, Vote, LapseVotes, AssignSlots, Enforce, CommitJob, AbortJob,
-                 ControlJob, SetDefaultFormat, SetUser, ReplaceIndex, ForgetRetired, SetUniqueness>;
+using Change = std::variant<CreateCollection, DropCollection, DropDatabase, StartBuild, DropIndexes,
+                            HideIndex, StartMigration, Vote, LapseVotes, AssignSlots, Enforce,
+                            CommitJob, AbortJob, ControlJob, SetDefaultFormat, SetUser,
+                            ReplaceIndex, ForgetRetired, SetUniqueness, SetExpiry>;
 
 struct Applied {
   bool changed = false;

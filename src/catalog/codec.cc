@@ -18,6 +18,7 @@ void Fields(IndexSpec& spec, auto&& field) {
   field("sparse", spec.sparse);
   field("hidden", spec.hidden);
   field("partialFilter", spec.partial_filter);
+  field("expireAfterSeconds", spec.expire_after_seconds);
   field("listedOptions", spec.listed_options);
 }
 
@@ -149,6 +150,12 @@ void Fields(ReplaceIndex& change, auto&& field) {
 void Fields(ForgetRetired& change, auto&& field) {
   field("ns", change.ns);
   field("successor", change.successor);
+}
+
+void Fields(SetExpiry& change, auto&& field) {
+  field("ns", change.ns);
+  field("index", change.index);
+  field("seconds", change.seconds);
 }
 
 void Fields(SetUniqueness& change, auto&& field) {

@@ -19,7 +19,7 @@ using client::Command;
 struct Usage {
   int64_t uses = 0;
   int64_t since_ms = 0;  // Every member has counted for at least this long.
-  bool needed = false;   // It refuses duplicates, or is too new to judge.
+  bool needed = false;   // It refuses duplicates, expires documents, or is too new to judge.
   bool hidden = false;
 };
 using Usages = std::map<std::pair<std::string, std::string>, Usage>;  // By namespace and name.
@@ -39,7 +39,8 @@ void AddUses(Client& client, const std::string& address, const client::Namespace
                      }
                      usage.hidden = IsTruthy(spec["hidden"]);
                      usage.needed = usage.needed || name == "_id_" || IsTruthy(spec["unique"]) ||
-                                    IsTruthy(spec["prepareUnique"]) || IsTruthy(row["building"]);
+                                    IsTruthy(spec["prepareUnique"]) || IsTruthy(row["building"]) ||
+                                    !spec["expireAfterSeconds"].missing();
                    });
 }
 
@@ -124,7 +125,7 @@ bool Advise::Run() const {
   AddStrings(result.Close(), "notCounted", silent);
 
   std::string text = ShapesText(shapes) + "\n";
-  text += unused.size() == 1 ? "Every index is used, or refuses duplicates.\n"
+  text += unused.size() == 1 ? "Every index is in use.\n"
                              : "The indexes that no query has used:\n" + Table(unused);
   if (!silent.empty()) {
     text += Printable(fmt::format("The queries of {} are not counted, and may use any index.",

@@ -111,6 +111,10 @@ void IndexTask::AddDefinition(CLI::App& command) {
   command.add_flag("--unique", unique_, "Refuse duplicates; the build aborts if there are any");
   command.add_flag("--sparse", sparse_, "Leave out documents that lack the fields");
   command.add_flag("--hidden", hidden_, "Keep queries from using it");
+  command
+      .add_option("--expire-after-seconds", expire_after_seconds_,
+                  "Delete each document this long after the date in the index's one field")
+      ->check(CLI::NonNegativeNumber);
   command.add_option("--partial", partial_filter_, "Index only what matches this JSON filter");
   AddRateLimit(command, docs_per_second_);
 }
@@ -122,6 +126,7 @@ bson::Document IndexTask::Definition() const {
   if (unique_) index.Add("unique", true);
   if (sparse_) index.Add("sparse", true);
   if (hidden_) index.Add("hidden", true);
+  if (expire_after_seconds_) index.Add("expireAfterSeconds", *expire_after_seconds_);
   if (!partial_filter_.empty()) {
     index.Add("partialFilterExpression", bson::FromJson(partial_filter_).view());
   }

@@ -4,6 +4,7 @@
 #pragma once
 
 #include <functional>
+#include <optional>
 #include <string>
 
 #include "cli/options.h"
@@ -38,6 +39,7 @@ class IndexTask {
   bool unique_ = false;
   bool sparse_ = false;
   bool hidden_ = false;
+  std::optional<int32_t> expire_after_seconds_;
   int64_t docs_per_second_ = 0;
 };
 

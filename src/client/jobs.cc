@@ -38,8 +38,9 @@ std::function<bool(bson::View)> BuildsIndex(const Namespace& ns, bson::View inde
 bool SameOptions(bson::View a, bson::View b) {
   const auto same_value = [&](const char* name) { return bson::Compare(a[name], b[name]) == 0; };
   const auto same_flag = [&](const char* name) { return IsTruthy(a[name]) == IsTruthy(b[name]); };
-  return same_value("key") && same_value("partialFilterExpression") && same_flag("unique") &&
-         same_flag("sparse") && same_flag("hidden");
+  return same_value("key") && same_value("expireAfterSeconds") &&
+         same_value("partialFilterExpression") && same_flag("unique") && same_flag("sparse") &&
+         same_flag("hidden");
 }
 
 void ThrowIfAborted(const SetJobs& members, int64_t id) {

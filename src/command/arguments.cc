@@ -20,7 +20,7 @@ constexpr std::pair<std::string_view, std::string_view> kLacking[] = {
     {"clusteredIndex", "clustered indexes; see clusterBy"},
     {"collation", "collations"},
     {"encryptedFields", "queryable encryption"},
-    {"expireAfterSeconds", "TTL indexes"},
+    {"expireAfterSeconds", "expiry of a whole collection; use a TTL index"},
     {"max", "index bounds and capped collections"},
     {"min", "index bounds"},
     {"oplogReplay", "the oplog"},

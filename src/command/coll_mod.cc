@@ -1,7 +1,8 @@
-// collMod: hiding an index, and making one unique without building it again.
+// collMod: hiding an index, changing its expiry, and making one unique without building it again.
 #include "command/service.h"
 #include "command/sources.h"
 #include "command/writes.h"
+#include "index/spec.h"
 #include "job/offenders.h"
 #include "job/scan.h"
 #include "member/member.h"
@@ -106,21 +107,34 @@ void ChangeUniqueness(Call& call, const store::CollectionView& collection, const
   set(Uniqueness::kNone, bson::Builder().Add("forceNonUnique_new", true).Finish());
 }
 
+void ChangeExpiry(Call& call, const catalog::Collection& collection, const std::string& name,
+                  bson::Value value) {
+  RequireSetVersion4(call, "a TTL index");
+  if (name == "_id_") Fail(Code::kInvalidOptions, "the _id index cannot expire documents");
+  const catalog::Index* index = collection.FindIndex(name);
+  if (index == nullptr) Fail(Code::kIndexNotFound, "index not found with name [{}]", name);
+  const int64_t seconds = index::ParseExpiry(value, index->spec.key, Code::kInvalidOptions);
+  bson::Builder fields;
+  if (const auto old = index->spec.expire_after_seconds) fields.Add("expireAfterSeconds_old", *old);
+  Change(call, catalog::SetExpiry{collection.ns, index->id, seconds},
+         fields.Add("expireAfterSeconds_new", seconds).Finish());
+}
+
 void CollMod(Call& call) {
   const store::CollectionView& collection = call.Collection(call.request().Namespace());
   if (!call.arguments().Has("index")) return;
-  const Arguments index(
-      "collMod.index", call.arguments().Document("index"),
-      {"name", "keyPattern", "hidden", "prepareUnique", "unique", "forceNonUnique"});
+  const Arguments index("collMod.index", call.arguments().Document("index"),
+                        {"name", "keyPattern", "hidden", "prepareUnique", "unique",
+                         "forceNonUnique", "expireAfterSeconds"});
   const auto has_one_of = [&index](std::initializer_list<std::string_view> names) {
     return std::ranges::count_if(names, [&](std::string_view name) { return index.Has(name); }) ==
            1;
   };
   if (!has_one_of({"name", "keyPattern"}) ||
-      !has_one_of({"hidden", "prepareUnique", "unique", "forceNonUnique"})) {
+      !has_one_of({"hidden", "prepareUnique", "unique", "forceNonUnique", "expireAfterSeconds"})) {
     Fail(Code::kInvalidOptions,
-         "collMod.index needs a name or a keyPattern, and one of hidden, prepareUnique, unique and "
-         "forceNonUnique");
+         "collMod.index needs a name or a keyPattern, and one of hidden, expireAfterSeconds, "
+         "prepareUnique, unique and forceNonUnique");
   }
   if (call.arguments().Flag("dryRun") && !index.Has("unique")) {
     Fail(Code::kInvalidOptions, "dryRun goes only with unique");
@@ -128,6 +142,9 @@ void CollMod(Call& call) {
   const catalog::Collection& definition = collection.definition();
   const std::string name =
       IndexNameOf(definition, index[index.Has("name") ? "name" : "keyPattern"]);
+  if (index.Has("expireAfterSeconds")) {
+    return ChangeExpiry(call, definition, name, index["expireAfterSeconds"].value);
+  }
   if (!index.Has("hidden")) return ChangeUniqueness(call, collection, name, index);
   const bool hidden = index.Flag("hidden");
   Change(call, catalog::HideIndex{definition.ns, name, hidden}, Switched("hidden", hidden));

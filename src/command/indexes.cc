@@ -105,6 +105,9 @@ void CreateIndexes(Call& call) {
   CheckText(call.arguments()["indexes"]);
   const catalog::Collection* existing = call.snapshot()->catalog().Find(ns);
   SpellFiltersAlike(specs, existing);
+  for (const catalog::IndexSpec& spec : specs) {
+    if (spec.expire_after_seconds) RequireSetVersion4(call, "a TTL index");
+  }
   const int64_t before = existing == nullptr ? 1 : std::ssize(IndexNames(*existing)) + 1;
   catalog::Change change = catalog::StartBuild{ns, specs, rate};
   if (call.arguments().Flag("replace")) {

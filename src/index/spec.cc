@@ -8,6 +8,7 @@
 #include "base/error.h"
 #include "bson/builder.h"
 #include "bson/compare.h"
+#include "bson/decimal.h"
 #include "bson/fields.h"
 #include "bson/json.h"
 #include "bson/key.h"
@@ -26,9 +27,8 @@ constexpr size_t kMaxNameBytes = 1024;
 constexpr size_t kMaxDefinitionBytes = 64 << 10;
 
 // Options that would change what an index holds or refuses, in ways that do not exist here.
-constexpr std::array<std::string_view, 6> kUnsupportedOptions = {
-    "expireAfterSeconds", "collation",    "wildcardProjection", "weights",
-    "clustered",          "prepareUnique"};
+constexpr std::array<std::string_view, 5> kUnsupportedOptions = {
+    "collation", "wildcardProjection", "weights", "clustered", "prepareUnique"};
 // MongoDB accepts these on an ordinary index, where they mean nothing. It lists the first kind.
 constexpr std::array<std::string_view, 4> kListedOptions = {"storageEngine", "default_language",
                                                             "language_override", "bucketSize"};
@@ -135,6 +135,8 @@ bool SetOption(catalog::IndexSpec& spec, const Element& option, bson::Builder& l
   } else if (name == "partialFilterExpression") {
     spec.partial_filter.emplace(ToDocument(option));
     CheckPartialFilter(filter::Filter::Parse(*spec.partial_filter).root());
+  } else if (name == "expireAfterSeconds") {
+    // ParseSpec reads it, once the key is known.
   } else if (name == "background") {
     listed.Add(name, IsTruthy(option.value));
   } else if (among(kListedOptions)) {
@@ -142,8 +144,7 @@ bool SetOption(catalog::IndexSpec& spec, const Element& option, bson::Builder& l
   } else if (!among(kUnsupportedOptions)) {
     return among(kIgnoredOptions);
   } else if (!AsksForNothing(option)) {
-    Fail(Code::kCannotCreateIndex, "the index option '{}'{} is not supported", name,
-         name == "expireAfterSeconds" ? " (TTL)" : "");
+    Fail(Code::kCannotCreateIndex, "the index option '{}' is not supported", name);
   }
   return true;
 }
@@ -170,6 +171,17 @@ bool IsDescending(bson::Value direction) {
   return Compare(direction, bson::OwnedValue::Int32(0)) < 0;
 }
 
+int64_t ParseExpiry(bson::Value seconds, bson::View key, Code refusal) {
+  if (key.Count() != 1 || key.front().name == "_id") {
+    Fail(refusal, "expireAfterSeconds needs an index of one field, other than _id");
+  }
+  if (!seconds.IsNumber() || Compare(seconds, bson::OwnedValue::Int32(0)) < 0 ||
+      Compare(seconds, bson::OwnedValue::Int32(INT32_MAX)) > 0) {
+    Fail(refusal, "expireAfterSeconds must be a number from 0 to {}", INT32_MAX);
+  }
+  return *bson::Decimal::FromValue(seconds).ToInt64();
+}
+
 catalog::IndexSpec ParseSpec(bson::View definition, bool ignore_unknown_options) {
   if (definition.bytes().size() > kMaxDefinitionBytes) {
     Fail(Code::kCannotCreateIndex, "an index definition may take {} bytes", kMaxDefinitionBytes);
@@ -186,6 +198,9 @@ catalog::IndexSpec ParseSpec(bson::View definition, bool ignore_unknown_options)
   }
   spec.listed_options = listed.Finish();
   CheckKeyPattern(spec.key);
+  if (const bson::Value expiry = definition["expireAfterSeconds"]; !expiry.missing()) {
+    spec.expire_after_seconds = ParseExpiry(expiry, spec.key, Code::kCannotCreateIndex);
+  }
   if (spec.sparse && spec.partial_filter) {
     Fail(Code::kCannotCreateIndex, "cannot mix \"partialFilterExpression\" and \"sparse\" options");
   }
@@ -201,6 +216,9 @@ bson::Document Describe(const catalog::IndexSpec& spec) {
   if (spec.sparse) out.Add("sparse", true);
   if (spec.hidden) out.Add("hidden", true);
   if (spec.partial_filter) out.Add("partialFilterExpression", spec.partial_filter->view());
+  if (spec.expire_after_seconds) {
+    out.Add("expireAfterSeconds", static_cast<int32_t>(*spec.expire_after_seconds));
+  }
   return out.AddAll(spec.listed_options).Finish();
 }
 

@@ -15,6 +15,9 @@ inline constexpr size_t kMaxFields = 32;
 // MongoDB never had, which `ignore_unknown_options` leaves out.
 catalog::IndexSpec ParseSpec(bson::View definition, bool ignore_unknown_options = false);
 
+// The `expireAfterSeconds` of an index with this key, without any fraction. Throws `refusal`.
+int64_t ParseExpiry(bson::Value seconds, bson::View key, Code refusal);
+
 // The definition as listIndexes shows it.
 bson::Document Describe(const catalog::IndexSpec& spec);
 

@@ -143,6 +143,10 @@ void Execution::AwaitRoom() {
 void Execution::Step() {
   AwaitRoom();
   Draft draft(context_.sequencer, term_, request_.ns);
+  const std::shared_ptr<const Rules>& rules = draft.basis().rules;
+  if (request_.only_under && (!rules || &rules->collection() != request_.only_under.get())) {
+    Fail(Code::kConflictingOperationInProgress, "the collection's definition has changed");
+  }
   if (TakeRemembered(draft)) return;
   std::vector<StatementResult> results;
   size_t error_bytes = 0;

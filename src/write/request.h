@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstdint>
+#include <memory>
 #include <optional>
 #include <string>
 #include <vector>
@@ -11,6 +12,7 @@
 #include "base/operation.h"
 #include "base/types.h"
 #include "bson/value.h"
+#include "catalog/catalog.h"
 
 namespace underway::write {
 
@@ -48,6 +50,8 @@ struct Request {
   std::optional<Retry> retry;
   ClientId client = 0;
   bool may_refuse = true;  // For overload. Not if the client will never hear of it.
+  // If set, no statement takes effect once the collection has another definition.
+  std::shared_ptr<const catalog::Collection> only_under;
 };
 
 struct StatementResult {

@@ -1,0 +1,149 @@
+#include "member/expiry.h"
+
+#include <future>
+
+#include "base/logging.h"
+#include "base/metrics.h"
+#include "bson/builder.h"
+#include "bson/key.h"
+#include "index/spec.h"
+#include "runtime/task.h"
+
+namespace underway::member {
+namespace {
+
+constexpr auto kPassInterval = std::chrono::seconds(1);
+// One batch is in flight at a time, so expiry goes no faster than the set commits.
+constexpr size_t kBatchDocuments = 500;
+constexpr size_t kBatchBytes = 4 << 20;
+
+metrics::Counter expired("underway_expired_documents_total", "Documents that TTL indexes deleted.");
+
+// The keys of the dates before `cutoff_ms`.
+store::KeyRange DatesBefore(int64_t cutoff_ms, bool descending) {
+  const auto key = [descending](int64_t ms) {
+    std::string bytes;
+    bson::AppendKey(bytes, bson::Builder().Add("", bson::Date{ms}).Finish()[""], descending);
+    return bytes;
+  };
+  if (!descending) return {key(INT64_MIN), key(cutoff_ms)};
+  return {key(cutoff_ms - 1), store::PrefixEnd(key(INT64_MIN))};
+}
+
+bson::Document FilterFor(bson::Value id, const catalog::IndexSpec& spec, int64_t cutoff_ms) {
+  bson::Builder filter;
+  filter.Add("_id", id).OpenArray("$and").PushOpen();
+  filter.Open(spec.key.view().front().name).Add("$lt", bson::Date{cutoff_ms}).Close().Close();
+  if (spec.partial_filter) filter.Push(spec.partial_filter->view());
+  return filter.Close().Finish();
+}
+
+class Expiry {
+ public:
+  Expiry(store::Store& store, replica::Replica& replica, write::Writer& writer)
+      : store_(store), replica_(replica), writer_(writer) {}
+
+  void operator()(const std::stop_token& stop) {
+    NameThread("expiry");
+    while (Sleep(stop, resume_at_.empty() ? kPassInterval : Clock::duration::zero())) {
+      try {
+        Round(stop);
+      } catch (const Error& error) {
+        resume_at_.clear();
+        LogInfo("documents expire later: {}", error.what());
+      }
+    }
+  }
+
+ private:
+  // One batch for each index, so that a long backlog in one delays no other. Those without a
+  // backlog are looked at once in each interval.
+  void Round(const std::stop_token& stop) {
+    const catalog::Catalog::Collections expiring = store_.Current()->catalog().expiring;
+    const std::map<catalog::IndexId, std::string> backlog = std::exchange(resume_at_, {});
+    const bool all = backlog.empty() || Clock::now() >= next_pass_;
+    if (all) next_pass_ = Clock::now() + kPassInterval;
+    if (expiring.empty() || replica_.WritableTerm() == 0) return;
+    const runtime::Task task(store_.scheduler(), runtime::Priority::kUpkeep,
+                             {.cancelled = [&stop] { return stop.stop_requested(); }});
+    for (const auto& [ns, definition] : expiring) {
+      for (const catalog::Index& index : definition->indexes) {
+        if (stop.stop_requested()) return;
+        if (!index.spec.expire_after_seconds || index.state != catalog::IndexState::kCommitted)
+          continue;
+        const auto behind = backlog.find(index.id);
+        if (behind == backlog.end() && !all) continue;
+        Delete(definition,
+               Choose(*definition, index, behind == backlog.end() ? "" : behind->second));
+      }
+    }
+  }
+
+  // The filters of the next batch, which begins no earlier than the entry `from`.
+  std::vector<bson::Document> Choose(const catalog::Collection& definition,
+                                     const catalog::Index& index, const std::string& from) {
+    const std::shared_ptr<const store::Snapshot> snapshot = store_.Current();
+    const store::CollectionView* collection = snapshot->FindCollection(definition.id);
+    const store::IndexView* view =
+        collection != nullptr ? collection->CompleteIndex(index.id) : nullptr;
+    if (view == nullptr) return {};
+    const int64_t cutoff_ms = WallMillis() - *index.spec.expire_after_seconds * 1000;
+    store::KeyRange range =
+        DatesBefore(cutoff_ms, index::IsDescending(index.spec.key.view().front().value));
+    range.begin = std::max(range.begin, from);
+    std::vector<bson::Document> filters;
+    store::Record record;
+    size_t bytes = 0;
+    for (store::Cursor entry = collection->ScanIndex(*view, range); entry.Valid(); entry.Next()) {
+      if (filters.size() == kBatchDocuments || bytes >= kBatchBytes) {
+        resume_at_[index.id] = entry.key();
+        break;
+      }
+      runtime::Yield();
+      if (!collection->Fetch(entry.doc_key(), record)) continue;
+      bytes += record.bytes().size();
+      bytes += filters.emplace_back(FilterFor(record.document()["_id"], index.spec, cutoff_ms))
+                   .bytes()
+                   .size();
+    }
+    runtime::Yield();
+    return filters;
+  }
+
+  void Delete(const std::shared_ptr<const catalog::Collection>& definition,
+              const std::vector<bson::Document>& filters) {
+    if (filters.empty()) return;
+    const runtime::Task::Suspension writes;
+    write::Request request{.ns = definition->ns,
+                           .verb = write::Verb::kDelete,
+                           .ordered = false,
+                           .only_under = definition};
+    for (const bson::Document& filter : filters) request.statements.push_back({.filter = filter});
+    Operation operation;
+    const auto done = std::make_shared<std::promise<write::Outcome>>();
+    writer_.Write(std::move(request), operation,
+                  [done](write::Outcome outcome) { done->set_value(std::move(outcome)); });
+    const write::Outcome outcome = done->get_future().get();
+    for (const write::StatementResult& result : outcome.results) expired.Add(result.matched);
+    if (outcome.overloaded) Fail(Code::kOperationFailed, "too many writes are waiting");
+    // A change to one collection is no reason for the others to wait.
+    if (outcome.error && outcome.error->code() != Code::kConflictingOperationInProgress) {
+      throw Error(*outcome.error);
+    }
+  }
+
+  store::Store& store_;
+  replica::Replica& replica_;
+  write::Writer& writer_;
+  std::map<catalog::IndexId, std::string> resume_at_;  // Of the indexes with a backlog.
+  Deadline next_pass_;
+};
+
+}  // namespace
+
+std::jthread ExpireDocuments(store::Store& store, replica::Replica& replica,
+                             write::Writer& writer) {
+  return std::jthread(Expiry(store, replica, writer));
+}
+
+}  // namespace underway::member

@@ -1,0 +1,76 @@
+"""TTL indexes."""
+
+import time
+from datetime import UTC, datetime, timedelta
+
+import pytest
+from bson import Timestamp
+from harness import underway, wait_until
+from pymongo import UpdateOne
+
+
+def ago(seconds):
+    return datetime.now(UTC) - timedelta(seconds=seconds)
+
+
+def ids(collection):
+    return {row["_id"] for row in collection.find()}
+
+
+@pytest.mark.parametrize("direction", [1, -1])
+def test_only_old_dates_inside_the_filter_expire(db, direction):
+    gone = {"old": ago(200), "ancient": datetime(1900, 1, 1), "array": [ago(0), ago(200), ago(300)]}
+    kept = {"new": ago(0), "number": 5, "text": "2001", "null": None, "stamp": Timestamp(1, 1)}
+    db.c.insert_many({"_id": k, "a": {"at": v}, "draft": True} for k, v in (gone | kept).items())
+    db.c.insert_many([{"_id": "issued", "a": {"at": ago(200)}}, {"_id": "none", "draft": True}])
+    options = {"partialFilterExpression": {"draft": True}, "hidden": direction < 0}
+    db.c.create_index([("a.at", direction)], name="ttl", expireAfterSeconds=100.5, **options)
+    assert db.c.index_information()["ttl"]["expireAfterSeconds"] == 100
+    wait_until(lambda: not ids(db.c) & set(gone), "expiry")
+    assert ids(db.c) == {*kept, "issued", "none"}
+
+
+def test_coll_mod_sets_and_changes_the_period(db):
+    def modify(seconds):
+        return db.command("collMod", "c", index={"name": "at_1", "expireAfterSeconds": seconds})
+
+    db.c.insert_many({"_id": age, "at": ago(age)} for age in (0, 1000, 3000))
+    db.c.create_index("at")
+    assert modify(2000)["expireAfterSeconds_new"] == 2000
+    wait_until(lambda: ids(db.c) == {0, 1000}, "expiry")
+    again = {"key": {"at": 1}, "expireAfterSeconds": 1}
+    assert db.command("createIndexes", "c", indexes=[again], check=False)["code"] == 85
+    assert modify(500)["expireAfterSeconds_old"] == 2000
+    wait_until(lambda: ids(db.c) == {0}, "expiry")
+
+
+def test_a_document_that_was_renewed_or_a_period_that_was_lengthened_holds(db):
+    count = 40_000
+    db.c.insert_many({"_id": i, "at": ago(10**6 - i)} for i in range(count))
+    db.c.create_index("at", expireAfterSeconds=1000)
+    wait_until(lambda: not db.c.find_one({"_id": 0}), "expiry to begin", interval=0)
+    renewed = 0
+    for _ in range(20):  # Each races with the batch that is being deleted.
+        oldest = db.c.find({"at": {"$lt": ago(1000)}}).sort("at").limit(600)
+        renewals = [UpdateOne({"_id": row["_id"]}, {"$set": {"at": ago(0)}}) for row in oldest]
+        renewed += db.c.bulk_write(renewals[::-20]).modified_count if renewals else 0
+    db.command("collMod", "c", index={"name": "at_1", "expireAfterSeconds": 10**7})
+    left = db.c.count_documents({})
+    time.sleep(1.5)
+    assert db.c.count_documents({}) == left
+    db.command("collMod", "c", index={"name": "at_1", "expireAfterSeconds": 1000})
+    wait_until(lambda: not db.c.find_one({"at": {"$lt": ago(1000)}}), "expiry to end")
+    assert db.c.count_documents({}) == renewed > 0
+
+
+def test_a_new_leader_goes_on_and_every_member_follows(make_set):
+    members = make_set(3)
+    sessions = members.client.shop.sessions
+    sessions.insert_many([{"_id": "soon", "at": ago(-2)}, {"_id": "later", "at": ago(-1000)}])
+    underway(
+        "index", "create", "shop.sessions", "at", "--expire-after-seconds", 0, "--uri", members.uri
+    )
+    members.leader().restart()
+    for member in members.members:
+        wait_until(lambda m=member: ids(m.client.shop.sessions) == {"later"}, "expiry")
+    underway("index", "verify", "--uri", members.uri)
