@@ -3,6 +3,7 @@
 #include "base/logging.h"
 #include "write/context.h"
 #include "write/execution.h"
+#include "write/expiry.h"
 #include "write/sessions.h"
 
 namespace underway::write {
@@ -31,7 +32,8 @@ void ExpireSessions(const std::stop_token& stop, Context& context) {
 
 Writer::Writer(store::Store& store, replica::Replica& replica, Pool& pool, Options options)
     : context_(std::make_unique<Context>(store, replica, pool, std::move(options))),
-      expiry_(ExpireSessions, std::ref(*context_)) {
+      expiry_(ExpireSessions, std::ref(*context_)),
+      document_expiry_(ExpireDocuments(store, replica, *this)) {
   replica.OnStatusChange([this] { statement_jobs().OnTermChange(); });
 }
 
@@ -39,6 +41,7 @@ Writer::~Writer() = default;
 
 void Writer::Stop() {
   expiry_ = {};
+  document_expiry_ = {};
   context_->lane.Stop();
   context_->disk.Stop();
   context_->quick.Stop();

@@ -59,6 +59,7 @@ class Writer {
  private:
   std::unique_ptr<Context> context_;
   std::jthread expiry_;
+  std::jthread document_expiry_;
 };
 
 }  // namespace underway::write

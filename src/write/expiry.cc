@@ -1,4 +1,4 @@
-#include "member/expiry.h"
+#include "write/expiry.h"
 
 #include <future>
 
@@ -9,7 +9,7 @@
 #include "index/spec.h"
 #include "runtime/task.h"
 
-namespace underway::member {
+namespace underway::write {
 namespace {
 
 constexpr auto kPassInterval = std::chrono::seconds(1);
@@ -40,7 +40,7 @@ bson::Document FilterFor(bson::Value id, const catalog::IndexSpec& spec, int64_t
 
 class Expiry {
  public:
-  Expiry(store::Store& store, replica::Replica& replica, write::Writer& writer)
+  Expiry(store::Store& store, replica::Replica& replica, Writer& writer)
       : store_(store), replica_(replica), writer_(writer) {}
 
   void operator()(const std::stop_token& stop) {
@@ -114,17 +114,15 @@ class Expiry {
               const std::vector<bson::Document>& filters) {
     if (filters.empty()) return;
     const runtime::Task::Suspension writes;
-    write::Request request{.ns = definition->ns,
-                           .verb = write::Verb::kDelete,
-                           .ordered = false,
-                           .only_under = definition};
+    Request request{
+        .ns = definition->ns, .verb = Verb::kDelete, .ordered = false, .only_under = definition};
     for (const bson::Document& filter : filters) request.statements.push_back({.filter = filter});
     Operation operation;
-    const auto done = std::make_shared<std::promise<write::Outcome>>();
+    const auto done = std::make_shared<std::promise<Outcome>>();
     writer_.Write(std::move(request), operation,
-                  [done](write::Outcome outcome) { done->set_value(std::move(outcome)); });
-    const write::Outcome outcome = done->get_future().get();
-    for (const write::StatementResult& result : outcome.results) expired.Add(result.matched);
+                  [done](Outcome outcome) { done->set_value(std::move(outcome)); });
+    const Outcome outcome = done->get_future().get();
+    for (const StatementResult& result : outcome.results) expired.Add(result.matched);
     if (outcome.overloaded) Fail(Code::kOperationFailed, "too many writes are waiting");
     // A change to one collection is no reason for the others to wait.
     if (outcome.error && outcome.error->code() != Code::kConflictingOperationInProgress) {
@@ -134,16 +132,15 @@ class Expiry {
 
   store::Store& store_;
   replica::Replica& replica_;
-  write::Writer& writer_;
+  Writer& writer_;
   std::map<catalog::IndexId, std::string> resume_at_;  // Of the indexes with a backlog.
   Deadline next_pass_;
 };
 
 }  // namespace
 
-std::jthread ExpireDocuments(store::Store& store, replica::Replica& replica,
-                             write::Writer& writer) {
+std::jthread ExpireDocuments(store::Store& store, replica::Replica& replica, Writer& writer) {
   return std::jthread(Expiry(store, replica, writer));
 }
 
-}  // namespace underway::member
+}  // namespace underway::write

@@ -11,9 +11,9 @@
 #include "store/store.h"
 #include "write/writer.h"
 
-namespace underway::member {
+namespace underway::write {
 
-// End the thread after the replica has stopped, and before the writer does.
-std::jthread ExpireDocuments(store::Store& store, replica::Replica& replica, write::Writer& writer);
+// End the thread after the replica has stopped, which ends its wait for a commit.
+std::jthread ExpireDocuments(store::Store& store, replica::Replica& replica, Writer& writer);
 
-}  // namespace underway::member
+}  // namespace underway::write
