@@ -98,8 +98,8 @@ std::unique_ptr<store::Store> OpenStore(const Options& options, const std::atomi
         .directory = StorePath(options.directory),
         .cache_bytes = options.cache_bytes,
         .threads = options.threads,
-        .scheduler =
-            std::make_shared<runtime::Scheduler>(runtime::Machine::Read(options.directory)),
+        .scheduler = std::make_shared<runtime::Scheduler>(
+            [directory = options.directory] { return runtime::Machine::Read(directory); }),
         .on_fault = [options, &alone](const Error& fault) {
           OnStoreFault(options, alone, fault);
         }});

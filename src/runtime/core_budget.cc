@@ -12,6 +12,11 @@ constexpr double kQuotaShare = 0.9;
 // Of what requests use. Upkeep runs in their class, and on cores that never look idle their threads
 // wait behind one another.
 constexpr double kHeadroom = 0.15;
+// A job in the idle class uses only what upkeep leaves, so upkeep makes room for it to use more.
+constexpr double kJobLead = 2;
+// Of all cores.
+constexpr double kUrgentFloor = 1.0 / 3;
+constexpr double kUpkeepFloor = 1.0 / 16;
 constexpr Seconds kUseMemory{0.05};
 
 constexpr double kLeastShare = 0.25;
@@ -19,20 +24,23 @@ constexpr double kMostPressure = 8;
 
 }  // namespace
 
-CoreBudget::CoreBudget(const Machine& machine)
-    : cores_(machine.quota < machine.cores ? kQuotaShare * machine.quota : machine.cores) {}
+void CoreBudget::SetCeiling(const Machine& machine) {
+  cores_ = machine.quota < machine.cores ? kQuotaShare * machine.quota : machine.cores;
+}
 
-Deadline CoreBudget::Charge(Priority priority, Clock::time_point now, Seconds used, bool exempt) {
-  account(priority).used += used;
-  return exempt ? now : account(priority).bucket.Take(now, used.count(), rate(priority));
+Deadline CoreBudget::Charge(Priority priority, Clock::time_point now, Seconds used) {
+  Account& account = accounts_[static_cast<size_t>(priority)];
+  account.used += used;
+  return account.bucket.Take(now, used.count(), rate(priority));
 }
 
 void CoreBudget::ObserveUse(Seconds used, Seconds elapsed) {
-  const Seconds upkeep = std::exchange(account(Priority::kUpkeep).used, {});
-  const Seconds jobs = std::exchange(account(Priority::kJob).used, {});
   const double weight = std::min(1.0, elapsed / kUseMemory);
-  requests_use_ = std::lerp(requests_use_, (used - upkeep - jobs) / elapsed, weight);
-  upkeep_use_ = std::lerp(upkeep_use_, upkeep / elapsed, weight);
+  for (Account& account : accounts_) {
+    used -= account.used;
+    account.use = std::lerp(account.use, std::exchange(account.used, {}) / elapsed, weight);
+  }
+  requests_use_ = std::lerp(requests_use_, std::max(0.0, used / elapsed), weight);
 }
 
 // The share doubles in a second without pressure, and halves in one for each unit past 1.
@@ -42,10 +50,13 @@ void CoreBudget::ObserveQueue(double pressure, Seconds elapsed) {
 }
 
 double CoreBudget::rate(Priority priority) const {
-  const double spare = cores_ - std::max(0.0, requests_use_);
-  if (priority == Priority::kJob)
-    return std::max(share_ * (spare - upkeep_use_), kJobFloor * cores_);
-  return std::max(share_ * (spare - kHeadroom * requests_use_), kUpkeepFloor * cores_);
+  const double spare = cores_ - requests_use_;
+  const double headroom = kHeadroom * requests_use_;
+  if (priority == Priority::kUrgentUpkeep) return std::max(spare - headroom, kUrgentFloor * cores_);
+  const double left = spare - use(Priority::kUrgentUpkeep);
+  if (priority == Priority::kJob) return std::max(share_ * left, kJobFloor * cores_);
+  return std::max(share_ * (left - headroom) - kJobLead * use(Priority::kJob),
+                  kUpkeepFloor * cores_);
 }
 
 }  // namespace underway::runtime

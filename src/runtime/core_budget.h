@@ -1,6 +1,6 @@
-// Divides processor time: upkeep gets what requests leave, and jobs get what upkeep leaves.
+// Divides processor time. Each priority gets what requests and the ones before it leave.
 //
-// Invariant: neither rate falls below its floor, so all work ends. Requests can queue for reasons
+// Invariant: no rate falls below its floor, so all work ends. Requests can queue for reasons
 // of their own, so that takes away only a part of what they leave. No clock; not thread-safe.
 #pragma once
 
@@ -11,19 +11,22 @@
 
 namespace underway::runtime {
 
-// Of background work. Requests, with the log and apply, come before both.
-enum class Priority { kUpkeep, kJob };
+// Of background work. Requests, with the log and apply, come before all of it.
+enum class Priority {
+  kUrgentUpkeep,  // Writes or jobs will soon wait for it.
+  kJob,
+  kUpkeep,
+};
 
 // Of all cores.
-inline constexpr double kUpkeepFloor = 1.0 / 8;
 inline constexpr double kJobFloor = 1.0 / 16;
 
 class CoreBudget {
  public:
-  explicit CoreBudget(const Machine& machine);
+  void SetCeiling(const Machine& machine);
 
   // Accounts for processor time that a thread has used. Returns when it may go on.
-  Deadline Charge(Priority priority, Clock::time_point now, Seconds used, bool exempt = false);
+  Deadline Charge(Priority priority, Clock::time_point now, Seconds used);
   // The whole process has used this much since the last call.
   void ObserveUse(Seconds used, Seconds elapsed);
   // See QueueTime::pressure.
@@ -36,14 +39,13 @@ class CoreBudget {
   struct Account {
     TokenBucket bucket{std::chrono::milliseconds(1)};
     Seconds used{};  // Since ObserveUse.
+    double use = 0;  // In cores, of late.
   };
-  Account& account(Priority priority) { return accounts_[static_cast<size_t>(priority)]; }
+  double use(Priority priority) const { return accounts_[static_cast<size_t>(priority)].use; }
 
-  double cores_;
-  std::array<Account, 2> accounts_;
-  // In cores, of late.
+  double cores_ = 1;
+  std::array<Account, 3> accounts_;
   double requests_use_ = 0;
-  double upkeep_use_ = 0;
   double share_ = 1;  // Of what requests leave.
 };
 

@@ -29,21 +29,22 @@ constexpr size_t kPeriodsKept = 3;
 constexpr Seconds kLongestPeriod{1};  // A longer one had no work for most of its time.
 
 constexpr double kFloorShare = 0.25;  // Of the peak.
+constexpr double kVerySlow = 20 << 20;
 constexpr double kLeastCapacity = 256 << 10;
 constexpr Seconds kShortMemory{1};
 constexpr Seconds kPeakMemory{30};
 
-size_t TransferBytesAt(double rate) {
-  constexpr double kVerySlow = 32 << 20;
-  return rate < kVerySlow ? kTransferBytes / 8 : kTransferBytes;
-}
-
 }  // namespace
 
-DiskBudget::DiskBudget(const DiskCap& cap)
-    : ceiling_(kSafeShare * std::min(cap.bytes, cap.operations * kTransferBytes)),
-      transfer_bytes_(cap.operations == kUnlimited ? TransferBytesAt(cap.bytes) : kTransferBytes),
-      counts_operations_(cap.operations != kUnlimited) {}
+void DiskBudget::SetCeiling(const DiskCap& cap) {
+  ceiling_ = kSafeShare * std::min(cap.bytes, cap.operations * kTransferBytes);
+  counts_operations_ = counts_operations_ || cap.operations != kUnlimited;
+}
+
+size_t DiskBudget::transfer_bytes() const {
+  const bool small = !counts_operations_ && (very_slow_ || ceiling_ < kVerySlow);
+  return small ? kTransferBytes / 8 : kTransferBytes;
+}
 
 double DiskBudget::Growth() const {
   return capacity_ == kUnlimited ? 1 : std::pow(kSafeShare, 1 - std::pow(worked_ / patience_, 2));
@@ -78,7 +79,7 @@ void DiskBudget::Observe(Seconds elapsed, bool requests_queued) {
     worked_ += elapsed;
     if (Growth() > kLiftedAt) {
       capacity_ = kUnlimited;
-      if (!counts_operations_) transfer_bytes_ = TransferBytesAt(ceiling_);
+      very_slow_ = false;
     }
   }
 
@@ -114,13 +115,11 @@ void DiskBudget::LowerIfCongested() {
 
 void DiskBudget::Lower(double moved, bool expected) {
   const bool limited = capacity_ != kUnlimited;
-  if (limited && transfer_bytes_ < kTransferBytes && moved < kOperationsShare * capacity_) {
+  if (limited && transfer_bytes() < kTransferBytes && moved < kOperationsShare * capacity_) {
     counts_operations_ = true;
-    transfer_bytes_ = kTransferBytes;
     moved = capacity_;
-  } else if (limited && !counts_operations_) {
-    transfer_bytes_ = TransferBytesAt(moved);
   }
+  very_slow_ = limited && moved < kVerySlow;
   patience_ = expected ? std::min(kPatienceGrowth * patience_, kMostPatience) : kLeastPatience;
   capacity_ = std::max({moved, kFloorShare * peak_, kLeastCapacity});
   worked_ = {};

@@ -24,7 +24,8 @@ inline constexpr size_t kTransferBytes = 256 << 10;
 
 class DiskBudget {
  public:
-  explicit DiskBudget(const DiskCap& cap = {});
+  // What the machine states. Requests use some of that too, which is found as for any other disk.
+  void SetCeiling(const DiskCap& cap);
 
   // Accounts for a transfer that has just ended after waiting this long for the disk. Transfers may
   // overlap. Returns when the thread may go on.
@@ -36,7 +37,7 @@ class DiskBudget {
   // In bytes a second, or kUnlimited.
   double rate() const;
   // Less than kTransferBytes on a very slow disk, unless that has proved to lower its capacity.
-  size_t transfer_bytes() const { return transfer_bytes_; }
+  size_t transfer_bytes() const;
   // Whether any transfer has stalled since Observe.
   bool stalled() const { return current_.stalled > Seconds::zero(); }
 
@@ -52,7 +53,7 @@ class DiskBudget {
   void LowerIfCongested();
   void Lower(double moved, bool expected);
 
-  double ceiling_;
+  double ceiling_ = kUnlimited;
   TokenBucket bucket_{std::chrono::milliseconds(10)};
   Clock::time_point stalled_until_;
   Period current_;
@@ -62,8 +63,8 @@ class DiskBudget {
   Seconds patience_{};            // The work at the limit after which it passes the capacity.
   Seconds worked_{};              // At the limit, since the capacity was found.
   double usual_stalls_ = 0;       // The share of the time, while the limit is below the capacity.
-  size_t transfer_bytes_;
-  bool counts_operations_;
+  bool very_slow_ = false;
+  bool counts_operations_ = false;
   double throughput_ = 0;
   double peak_ = 0;  // Of the throughput.
 };

@@ -10,8 +10,10 @@ constexpr Seconds kDiskSharedFor{3};
 
 }  // namespace
 
-Policy::Policy(const Machine& machine)
-    : cores_(machine), disk_{DiskBudget(machine.disk[kRead]), DiskBudget(machine.disk[kWrite])} {}
+void Policy::SetCeilings(const Machine& machine) {
+  cores_.SetCeiling(machine);
+  for (const Direction way : {kRead, kWrite}) disk_[way].SetCeiling(machine.disk[way]);
+}
 
 void Policy::ObserveWaits(const Waits& waits, Seconds elapsed, bool starved) {
   const bool job_ran = std::exchange(job_ran_, false);
@@ -30,9 +32,9 @@ void Policy::ObserveWaits(const Waits& waits, Seconds elapsed, bool starved) {
   for (DiskBudget& budget : disk_) budget.Observe(elapsed, queued);
 }
 
-Deadline Policy::ChargeCore(Priority priority, Clock::time_point now, Seconds used, bool exempt) {
+Deadline Policy::ChargeCore(Priority priority, Clock::time_point now, Seconds used) {
   job_ran_ = job_ran_ || priority == Priority::kJob;
-  return cores_.Charge(priority, now, used, exempt);
+  return cores_.Charge(priority, now, used);
 }
 
 Deadline Policy::ChargeDisk(Direction direction, Clock::time_point now, uint64_t bytes,

@@ -25,15 +25,17 @@ class Policy {
   static constexpr std::chrono::milliseconds kUseInterval{20};
   static constexpr std::chrono::milliseconds kWaitsInterval{100};
 
-  explicit Policy(const Machine& machine);
+  explicit Policy(const Machine& machine) { SetCeilings(machine); }
+  void SetCeilings(const Machine& machine);
 
   // The whole process's, since the last call.
   void ObserveUse(Seconds used, Seconds elapsed) { cores_.ObserveUse(used, elapsed); }
   // `starved`: the cores are so full that jobs have had to leave the idle class.
   void ObserveWaits(const Waits& waits, Seconds elapsed, bool starved = false);
 
-  // Both return when the thread may go on. Work that is `exempt` is counted but need not wait.
-  Deadline ChargeCore(Priority priority, Clock::time_point now, Seconds used, bool exempt = false);
+  // Both return when the thread may go on. A transfer that is `exempt` is counted but need not
+  // wait.
+  Deadline ChargeCore(Priority priority, Clock::time_point now, Seconds used);
   Deadline ChargeDisk(Direction direction, Clock::time_point now, uint64_t bytes,
                       Clock::duration waited, bool exempt = false);
 

@@ -7,6 +7,7 @@ namespace {
 
 constexpr std::chrono::seconds kHurry{10};
 constexpr std::chrono::seconds kStarvedFor{10};
+constexpr std::chrono::seconds kMachineInterval{3};
 
 std::array<metrics::Gauge, 2> limit_gauges = {
     metrics::Gauge("underway_background_read_limit_bytes",
@@ -29,10 +30,10 @@ Seconds ProcessorTime(clockid_t clock) {
   return std::chrono::seconds(time.tv_sec) + std::chrono::nanoseconds(time.tv_nsec);
 }
 
-Scheduler::Scheduler(const Machine& machine, std::function<Waits()> waits)
-    : machine_(machine),
+Scheduler::Scheduler(std::function<Machine()> machine, std::function<Waits()> waits)
+    : read_machine_(std::move(machine)),
       waits_(std::move(waits)),
-      policy_(machine),
+      policy_(machine_),
       used_(ProcessorTime(CLOCK_PROCESS_CPUTIME_ID)) {}
 
 void Scheduler::HurryUpkeep() { hurried_until_ = Clock::now() + kHurry; }
@@ -42,14 +43,16 @@ Deadline Scheduler::ChargeCore(Priority priority, Seconds used) {
   const std::lock_guard lock(mutex_);
   const Clock::time_point now = Clock::now();
   Observe(now);
-  return policy_.ChargeCore(priority, now, used, Exempt(priority));
+  if (priority == Priority::kUpkeep && upkeep_hurried()) priority = Priority::kUrgentUpkeep;
+  return policy_.ChargeCore(priority, now, used);
 }
 
 Deadline Scheduler::ChargeDisk(Priority priority, Direction direction, uint64_t bytes,
                                Clock::duration waited) {
   const std::lock_guard lock(mutex_);
   const Clock::time_point now = Clock::now();
-  const Deadline until = policy_.ChargeDisk(direction, now, bytes, waited, Exempt(priority));
+  const bool exempt = priority != Priority::kJob && upkeep_hurried();
+  const Deadline until = policy_.ChargeDisk(direction, now, bytes, waited, exempt);
   Observe(now);
   return until;
 }
@@ -60,6 +63,10 @@ void Scheduler::Observe(Clock::time_point now) {
   policy_.ObserveUse(used_ - before, now - std::exchange(use_read_at_, now));
 
   if (now - waits_read_at_ < Policy::kWaitsInterval) return;
+  if (now - machine_read_at_ >= kMachineInterval) {
+    machine_read_at_ = now;
+    policy_.SetCeilings(read_machine_());
+  }
   policy_.ObserveWaits(waits_(), now - std::exchange(waits_read_at_, now), jobs_starved());
   for (const Direction direction : {kRead, kWrite}) {
     transfer_bytes_[direction] = policy_.transfer_bytes(direction);

@@ -18,12 +18,16 @@ Waits RecordedWaits();
 
 class Scheduler {
  public:
-  explicit Scheduler(const Machine& machine = Machine::Read(),
-                     std::function<Waits()> waits = RecordedWaits);
+  // The machine's limits can change, so it reads them again now and then.
+  explicit Scheduler(
+      std::function<Machine()> machine = [] { return Machine::Read(); },
+      std::function<Waits()> waits = RecordedWaits);
 
+  // As it was at the start.
   const Machine& machine() const { return machine_; }
 
-  // Upkeep is falling behind the writes. For some seconds it waits for neither cores nor disk.
+  // Upkeep is falling behind the writes. For some seconds all of it is urgent, and passes the
+  // disk's limit.
   void HurryUpkeep();
   bool upkeep_hurried() const { return Clock::now() < hurried_until_.load(); }
 
@@ -42,10 +46,10 @@ class Scheduler {
   Deadline ChargeCore(Priority priority, Seconds used);
   Deadline ChargeDisk(Priority priority, Direction direction, uint64_t bytes,
                       Clock::duration waited);
-  bool Exempt(Priority priority) const { return priority == Priority::kUpkeep && upkeep_hurried(); }
   void Observe(Clock::time_point now);
 
-  const Machine machine_;
+  const std::function<Machine()> read_machine_;
+  const Machine machine_ = read_machine_();
   const std::function<Waits()> waits_;
   std::atomic<Deadline> hurried_until_;
   std::atomic<Deadline> starved_until_;
@@ -56,6 +60,7 @@ class Scheduler {
   Policy policy_;
   Clock::time_point use_read_at_ = Clock::now();
   Clock::time_point waits_read_at_ = use_read_at_;
+  Clock::time_point machine_read_at_ = use_read_at_;
   Seconds used_;
 };
 

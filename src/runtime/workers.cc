@@ -21,7 +21,7 @@ namespace underway::runtime {
 namespace {
 
 constexpr std::chrono::milliseconds kLookInterval{30};
-constexpr int kLooksToStarve = 4;  // In a row.
+constexpr int kLooksToStarve = 15;  // In a row.
 
 bool SetClass(pid_t thread, int policy) {
   const sched_param none{};

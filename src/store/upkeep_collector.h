@@ -17,8 +17,11 @@ class UpkeepCollectorFactory : public rocksdb::TablePropertiesCollectorFactory {
       : scheduler_(std::move(scheduler)) {}
 
   const char* Name() const override { return kName; }
-  rocksdb::TablePropertiesCollector* CreateTablePropertiesCollector(Context /*context*/) override {
-    return new Collector(*scheduler_);
+  rocksdb::TablePropertiesCollector* CreateTablePropertiesCollector(Context context) override {
+    // Level 0 takes flushes, which barriers wait for.
+    return new Collector(*scheduler_, context.level_at_creation == 0
+                                          ? runtime::Priority::kUrgentUpkeep
+                                          : runtime::Priority::kUpkeep);
   }
 
  private:
@@ -28,7 +31,8 @@ class UpkeepCollectorFactory : public rocksdb::TablePropertiesCollectorFactory {
 
   class Collector : public rocksdb::TablePropertiesCollector {
    public:
-    explicit Collector(runtime::Scheduler& scheduler) : scheduler_(scheduler) {}
+    Collector(runtime::Scheduler& scheduler, runtime::Priority priority)
+        : scheduler_(scheduler), priority_(priority) {}
 
     const char* Name() const override { return kName; }
     rocksdb::Status AddUserKey(const rocksdb::Slice& /*key*/, const rocksdb::Slice& value,
@@ -37,7 +41,7 @@ class UpkeepCollectorFactory : public rocksdb::TablePropertiesCollectorFactory {
       bytes_ += kBytesPerKey + value.size();
       if (bytes_ >= kBytesPerYield) {
         bytes_ = 0;
-        if (!task_) task_.emplace(scheduler_, runtime::Priority::kUpkeep);
+        if (!task_) task_.emplace(scheduler_, priority_);
         runtime::Yield();
       }
       return {};
@@ -50,6 +54,7 @@ class UpkeepCollectorFactory : public rocksdb::TablePropertiesCollectorFactory {
 
    private:
     runtime::Scheduler& scheduler_;
+    const runtime::Priority priority_;
     size_t bytes_ = 0;
     std::optional<runtime::Task> task_;
   };

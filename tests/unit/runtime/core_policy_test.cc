@@ -32,8 +32,7 @@ class CorePolicyTest : public testing::Test {
       for (int i = 0; i < std::ssize(ready); ++i) {
         if (ready[i] >= now_) continue;
         const bool upkeep = i < upkeep_threads;
-        ready[i] = policy_.ChargeCore(upkeep ? Priority::kUpkeep : Priority::kJob, now_, kSlice,
-                                      upkeep && hurried_);
+        ready[i] = policy_.ChargeCore(upkeep ? upkeep_ : Priority::kJob, now_, kSlice);
         (upkeep ? use.upkeep : use.jobs) += 1 / slices;
         used_ += kSlice;
       }
@@ -55,7 +54,7 @@ class CorePolicyTest : public testing::Test {
   Policy policy_{{.cores = 4}};
   double requests_ = 0;  // In cores.
   Clock::duration tail_ = 1ms;
-  bool hurried_ = false;
+  Priority upkeep_ = Priority::kUpkeep;
   Waits waits_;
   Deadline now_{1h};
   Seconds used_{};
@@ -71,8 +70,11 @@ TEST_F(CorePolicyTest, AJobGetsWhatRequestsLeave) {
   }
 }
 
-TEST_F(CorePolicyTest, UpkeepComesBeforeJobs) {
+TEST_F(CorePolicyTest, OnlyUrgentUpkeepComesBeforeJobs) {
   requests_ = 2;
+  Run(1s, 1, 4);
+  EXPECT_NEAR(Run(5s, 1, 4).upkeep, 0.25, 0.02);
+  upkeep_ = Priority::kUrgentUpkeep;
   const Use use = Run(5s, 1, 4);
   EXPECT_GT(use.upkeep, 0.95);
   EXPECT_NEAR(use.jobs, 1, 0.1);
@@ -82,14 +84,14 @@ TEST_F(CorePolicyTest, OnFullCoresBothKeepTheirFloors) {
   requests_ = 4;
   Run(1s, 2, 4);
   const Use use = Run(5s, 2, 4);
-  EXPECT_NEAR(use.upkeep, 0.5, 0.02);
+  EXPECT_NEAR(use.upkeep, 0.25, 0.02);
   EXPECT_NEAR(use.jobs, 0.25, 0.02);
-  hurried_ = true;
-  EXPECT_NEAR(Run(5s, 2, 4).upkeep, 2, 0.02);
+  upkeep_ = Priority::kUrgentUpkeep;
+  EXPECT_NEAR(Run(5s, 2, 4).upkeep, 4.0 / 3, 0.02);
 }
 
 TEST_F(CorePolicyTest, TheProcessStaysUnderItsQuota) {
-  policy_ = Policy({.cores = 32, .quota = 2});
+  policy_.SetCeilings({.cores = 32, .quota = 2});
   requests_ = 1;
   const double jobs = Run(5s, 0, 8).jobs;
   EXPECT_LT(jobs, 0.9);

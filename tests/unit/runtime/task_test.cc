@@ -31,20 +31,15 @@ TEST(Task, TheOutermostCountsExceptWhileSuspended) {
 }
 
 TEST(Task, SleepsToStayWithinItsRate) {
-  Scheduler scheduler({.cores = 1, .quota = 0.1});
+  Scheduler scheduler([] { return Machine{.quota = 0.1}; });
   const Task task(scheduler, Priority::kJob);
   EXPECT_LT(Spin(20ms), 0.11);
 }
 
-// At this quota either would otherwise take a day.
-TEST(Task, NeitherCancelledWorkNorHurriedUpkeepSleeps) {
-  Scheduler scheduler({.cores = 1, .quota = 1e-8});
-  {
-    const Task task(scheduler, Priority::kJob, {.cancelled = [] { return true; }});
-    EXPECT_GT(Spin(1ms), 1e-5);
-  }
-  scheduler.HurryUpkeep();
-  const Task task(scheduler, Priority::kUpkeep);
+// At this quota it would otherwise take a day.
+TEST(Task, CancelledWorkDoesNotSleep) {
+  Scheduler scheduler([] { return Machine{.quota = 1e-8}; });
+  const Task task(scheduler, Priority::kJob, {.cancelled = [] { return true; }});
   EXPECT_GT(Spin(1ms), 1e-5);
 }
 
