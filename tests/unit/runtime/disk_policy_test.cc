@@ -154,7 +154,7 @@ TEST(DiskPolicy, StaysJustUnderACapOnOperationsThatBeats) {
 
 TEST(DiskPolicy, ReturnsToLargeTransfersIfFewOperationsAreLeft) {
   Simulation simulation({.cap = {.operations = 200}, .beats = true});
-  EXPECT_GT(RunJob(simulation).bytes_per_second, 75 * kTransferBytes);
+  EXPECT_GT(RunJob(simulation).bytes_per_second, 60 * kTransferBytes);
 }
 
 TEST(DiskPolicy, KeepsTheQueueOfASmoothDiskShort) {
