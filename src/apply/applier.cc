@@ -107,11 +107,11 @@ struct Applier::State {
   }
 
   // Under the lock, so that whoever sees the position also finds the pin.
-  void Pin(Position position) {
+  void Pin(Position position, const effect::Pin& pin) {
     FinishRun(position - 1);
     const std::lock_guard lock(pinning_mutex);
     FinishRun(position);
-    pins.Add(store.Current());
+    pins.Add(pin, store.Current());
   }
 
   void TakeWrites(Position position, effect::Writes writes, size_t logged_bytes) {
@@ -120,14 +120,24 @@ struct Applier::State {
       FinishRun(position - 1);
       store.Settle();
     }
+    run_bytes += logged_bytes;
+    Gather(std::move(writes));
+    if (commits_pieces || run_bytes >= kStepBytes) FinishRun(position);
+  }
+
+  void TakeTransaction(Position position, effect::Transaction transaction, size_t logged_bytes) {
+    run_bytes += logged_bytes;
+    for (effect::Writes& part : transaction.parts) Gather(std::move(part));
+    if (run_bytes >= kStepBytes) FinishRun(position);
+  }
+
+  void Gather(effect::Writes writes) {
     if (leftovers.Conflicts(writes)) leftovers.Finish();
     if (run.empty()) before_run = store.Current();
     const store::CollectionView* collection = before_run->FindCollection(writes.collection);
     const size_t indexes = collection != nullptr ? collection->definition().indexes.size() : 0;
-    run_bytes += logged_bytes;
     for (const effect::Write& write : writes.writes) run_bytes += IndexWeight(write, indexes);
     run.push_back(std::move(writes));
-    if (commits_pieces || run_bytes >= kStepBytes) FinishRun(position);
   }
 
   void TakePiece(Position position, const effect::Piece& piece, std::string_view payload) {
@@ -154,7 +164,10 @@ struct Applier::State {
                    },
                    [&](effect::Piece& piece) { TakePiece(position, piece, committed.payload); },
                    [&](catalog::Change& change) { ChangeCatalog(position, change, entry.wall_ms); },
-                   [&](effect::Pin&) { Pin(position); },
+                   [&](effect::Pin& pin) { Pin(position, pin); },
+                   [&](effect::Transaction& transaction) {
+                     TakeTransaction(position, std::move(transaction), committed.payload.size());
+                   },
                },
                entry.body);
   }
@@ -204,6 +217,10 @@ void Applier::OnCatalogChange(Listener listener) {
 std::shared_ptr<const store::Snapshot> Applier::Pinned(Position position) const {
   const std::lock_guard lock(state_->pinning_mutex);
   return state_->pins.Find(position);
+}
+
+std::shared_ptr<const store::Snapshot> Applier::PinnedSince(Position position) const {
+  return state_->pins.FindSince(position);
 }
 
 }  // namespace underway::apply

@@ -32,6 +32,8 @@ class Applier {
 
   // The snapshot at an effect::Pin entry, or null if it is not applied yet or no longer kept.
   std::shared_ptr<const store::Snapshot> Pinned(Position position) const;
+  // The newest one for snapshot sessions, or null if there is no fresh one from `position` on.
+  std::shared_ptr<const store::Snapshot> PinnedSince(Position position) const;
 
  private:
   struct State;

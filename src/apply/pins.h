@@ -1,8 +1,9 @@
-// Snapshots kept for a while at Pin entries, so that members can be compared at one position.
+// Snapshots kept for a while at Pin entries, so that all members can be read at one position.
 // Thread-safe. A pin holds back compaction and freeing, hence the limits; a reader that has taken
 // one keeps it for as long as it needs.
 #pragma once
 
+#include <array>
 #include <chrono>
 #include <condition_variable>
 #include <deque>
@@ -10,31 +11,40 @@
 #include <mutex>
 #include <thread>
 
+#include "effect/entry.h"
 #include "store/snapshot.h"
 
 namespace underway::apply {
 
 class Pins {
  public:
-  static constexpr size_t kMaxPins = 16;  // Past it, the oldest goes.
+  // Past the most, the oldest goes.
+  static constexpr size_t kMaxPins = 16;
   static constexpr auto kLifetime = std::chrono::seconds(60);
+  static constexpr size_t kMaxSessionPins = 16'384;
+  static constexpr auto kSessionLifetime = std::chrono::seconds(310);
 
   Pins();
 
-  void Add(std::shared_ptr<const store::Snapshot> snapshot);
+  void Add(const effect::Pin& pin, std::shared_ptr<const store::Snapshot> snapshot);
   std::shared_ptr<const store::Snapshot> Find(Position position) const;
+  // The newest for sessions, if it is at or after `position` and has five minutes left.
+  std::shared_ptr<const store::Snapshot> FindSince(Position position) const;
 
  private:
   struct Pin {
+    Position position() const { return snapshot->position(); }
+
     std::shared_ptr<const store::Snapshot> snapshot;
     Deadline expiry;
   };
 
   void Expire(const std::stop_token& stop);
+  Deadline NextExpiry() const;
 
   mutable std::mutex mutex_;
   std::condition_variable_any added_;
-  std::deque<Pin> pins_;
+  std::array<std::deque<Pin>, 2> pins_;  // By effect::Pin::for_sessions, in order of position.
   std::jthread expirer_;
 };
 

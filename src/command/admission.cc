@@ -4,7 +4,10 @@
 
 #include "apply/applier.h"
 #include "command/service.h"
+#include "command/transactions.h"
 #include "member/member.h"
+#include "write/transactions.h"
+#include "write/writer.h"
 
 namespace underway::command {
 namespace {
@@ -29,7 +32,11 @@ void Authorize(const Call& call) {
 }
 
 void Read(Call& call) {
-  if (const Position position = call.request().at_position; position != 0) {
+  if (call.request().in_transaction) {
+    call.set_snapshot(call.member().writer().transactions().Read(TransactionOf(call)));
+  } else if (call.request().snapshot_read) {
+    return ReadAtSnapshot(call);
+  } else if (const Position position = call.request().at_position; position != 0) {
     auto pinned = call.member().applier().Pinned(position);
     if (!pinned) Fail(Code::kSnapshotTooOld, "no snapshot is pinned at position {}", position);
     call.set_snapshot(std::move(pinned));
@@ -51,7 +58,8 @@ void ReadAsLeader(Call& call, uint64_t wanted_time) {
 void ReadAsFollower(Call& call) {
   const Request& request = call.request();
   replica::Replica& replica = call.member().replica();
-  const uint64_t time = std::max(request.after_cluster_time, request.gossiped_time);
+  const uint64_t time =
+      std::max({request.after_cluster_time, request.at_cluster_time, request.gossiped_time});
   const Position wanted = std::max(replica.PositionAt(time), request.at_position);
   if (replica.applied() >= wanted) return Read(call);
   replica.AwaitApplied(wanted, Clock::now() + kFollowerWait,
@@ -67,7 +75,8 @@ void AdmitRead(Call& call) {
     if ((request.command->traits & kWhileRecovering) != 0) return call.Execute();
     Fail(Code::kNotPrimaryOrSecondary, "this member is recovering, or is not in the set");
   }
-  if (request.linearizable) return ReadAsLeader(call, request.after_cluster_time);
+  if (request.linearizable || request.in_transaction)
+    return ReadAsLeader(call, request.after_cluster_time);
   if (request.read_preference == ReadPreference::kAnyMember) return ReadAsFollower(call);
   if (replica.WritableTerm() == 0) {
     if (request.command->kind == Kind::kInspect) return ReadAsFollower(call);
@@ -101,6 +110,7 @@ void AdmitChange(Call& call) {
 void Admit(Call& call) {
   call.service().CheckRunning();
   Authorize(call);
+  if (call.request().in_transaction) JoinTransaction(call);
   const Kind kind = call.request().command->kind;
   if ((kind == Kind::kRead || kind == Kind::kWrite) && call.acknowledged() &&
       call.client().connection().late()) {

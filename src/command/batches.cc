@@ -6,6 +6,7 @@
 
 #include "command/counters.h"
 #include "command/service.h"
+#include "command/transactions.h"
 
 namespace underway::command {
 namespace {
@@ -61,7 +62,9 @@ bool FillBatch(Call& call, Cursor& cursor, int64_t count, bool may_shrink) {
 }
 
 void EndCursorField(Call& call, int64_t id, std::string_view ns) {
-  call.reply().Close().Add("id", id).Add("ns", ns).Close();
+  call.reply().Close().Add("id", id).Add("ns", ns);
+  AddSnapshotTime(call);
+  call.reply().Close();
 }
 
 // Returns whether more may follow.
@@ -132,8 +135,11 @@ Cursors::Match InListedSessions(Call& call) {
   };
 }
 
-// A session holds nothing here but its cursors. Its retry records expire through the log.
-void EndSessions(Call& call) { call.service().cursors().CloseAll(InListedSessions(call)); }
+// A session's retry records expire through the log.
+void EndSessions(Call& call) {
+  call.service().cursors().CloseAll(InListedSessions(call));
+  EndListedTransactions(call);
+}
 
 void RefreshSessions(Call& call) { call.service().cursors().Touch(InListedSessions(call)); }
 

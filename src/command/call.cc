@@ -8,6 +8,7 @@
 #include "command/client.h"
 #include "command/counters.h"
 #include "command/service.h"
+#include "command/transactions.h"
 #include "expr/utf8.h"
 #include "member/member.h"
 #include "query/profile.h"
@@ -308,11 +309,18 @@ void Call::DescribeFailure(const Error& error) {
   failures.Add();
   StartReply({});
   AddError(reply_, error);
-  if (!IsRetryable(error.code())) return;
+  // A message that was dropped unread may have been a retryable write.
+  const bool may_retry = request_.txn_number || request_.command == nullptr;
+  const std::string_view label = request_.in_transaction ? FailTransaction(*this, error)
+                                 : may_retry && IsRetryable(error.code()) ? "RetryableWriteError"
+                                                                          : "";
+  if (!IsRetryable(error.code())) {
+    if (!label.empty()) reply_.OpenArray("errorLabels").Push(label).Close();
+    return;
+  }
   const bool overload = wire::IsOverload(error);
   reply_.OpenArray("errorLabels");
-  // A message that was dropped unread may have been a retryable write.
-  if (request_.txn_number || request_.command == nullptr) reply_.Push("RetryableWriteError");
+  if (!label.empty()) reply_.Push(label);
   if (overload) reply_.Push("SystemOverloadedError").Push("RetryableError");
   // If this was a retry, the driver reports the first attempt's error, whose outcome is unknown.
   const bool refused = overload || error.code() == Code::kNotWritablePrimary;

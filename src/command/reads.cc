@@ -3,6 +3,7 @@
 #include "command/batches.h"
 #include "command/counters.h"
 #include "command/service.h"
+#include "command/transactions.h"
 #include "expr/arena.h"
 
 namespace underway::command {
@@ -36,6 +37,7 @@ void Distinct(Call& call) {
       query::Distinct(call.snapshot(), call.request().Namespace(), ToString(arguments["key"]),
                       {.filter = &filter, .hint = arguments.Hint()}, call.op());
   call.reply().Add("values", values.view().AsArray());
+  AddSnapshotTime(call);
 }
 
 // The commands spell one field in several ways, and each accepts only its own.

@@ -22,14 +22,33 @@ constexpr Code kNotRetryable{50768};
 constexpr Code kApiVersionError{322};
 constexpr Code kApiStrictError{323};
 
-constexpr std::string_view kStableApi[] = {
-    "aggregate",     "collMod",         "count",         "create",
-    "createIndexes", "delete",          "drop",          "dropDatabase",
-    "dropIndexes",   "endSessions",     "explain",       "find",
-    "findAndModify", "getMore",         "hello",         "insert",
-    "killCursors",   "listCollections", "listDatabases", "listIndexes",
-    "ping",          "refreshSessions", "saslContinue",  "saslStart",
-    "update"};
+constexpr std::string_view kStableApi[] = {"aggregate",
+                                           "collMod",
+                                           "count",
+                                           "create",
+                                           "createIndexes",
+                                           "delete",
+                                           "drop",
+                                           "dropDatabase",
+                                           "dropIndexes",
+                                           "endSessions",
+                                           "explain",
+                                           "find",
+                                           "findAndModify",
+                                           "getMore",
+                                           "hello",
+                                           "insert",
+                                           "killCursors",
+                                           "listCollections",
+                                           "listDatabases",
+                                           "listIndexes",
+                                           "ping",
+                                           "refreshSessions",
+                                           "saslContinue",
+                                           "saslStart",
+                                           "update",
+                                           "abortTransaction",
+                                           "commitTransaction"};
 
 uint64_t ToTimestamp(const Element& field) {
   if (!field.value.is(Type::kTimestamp)) {
@@ -61,12 +80,16 @@ ReadPreference ParseReadPreference(View preference) {
 void ParseReadConcern(View document, Request& request) {
   const Arguments concern("readConcern", document, {"level", "afterClusterTime", "atClusterTime"});
   const std::string_view level = concern.Optional("level", bson::ToString).value_or("local");
-  if (level == "snapshot" || concern.Has("atClusterTime")) {
-    Unsupported("read concern 'snapshot' (snapshot sessions)");
-  }
+  request.snapshot_read = level == "snapshot";
   request.linearizable = level == "linearizable";
-  if (level != "majority" && level != "local" && level != "available" && !request.linearizable) {
+  if (level != "majority" && level != "local" && level != "available" && !request.linearizable &&
+      !request.snapshot_read) {
     Fail(Code::kFailedToParse, "unknown read concern level '{}'", level);
+  }
+  request.at_cluster_time = concern.Optional("atClusterTime", ToTimestamp).value_or(0);
+  if (concern.Has("atClusterTime") && (!request.snapshot_read || request.at_cluster_time == 0)) {
+    Fail(Code::kInvalidOptions,
+         "atClusterTime needs the level 'snapshot', and a time other than 0");
   }
   request.after_cluster_time = concern.Optional("afterClusterTime", ToTimestamp).value_or(0);
 }
@@ -115,8 +138,12 @@ bool ParseCommonField(const Element& field, Request& request) {
   } else if (name == "atPosition" && (kind == Kind::kRead || kind == Kind::kInspect)) {
     if (ToInteger(field) < 1) Fail(Code::kBadValue, "atPosition must be positive");
     request.at_position = ToInteger(field);
-  } else if (name == "startTransaction" || name == "autocommit") {
-    Unsupported("a multi-document transaction");
+  } else if (name == "autocommit") {
+    if (ToBool(field)) Fail(Code::kInvalidOptions, "autocommit can only be false");
+    request.in_transaction = true;
+  } else if (name == "startTransaction") {
+    if (!ToBool(field)) Fail(Code::kInvalidOptions, "startTransaction can only be true");
+    request.starts_transaction = true;
   } else if (name == "apiVersion" || name == "apiStrict" || name == "apiDeprecationErrors") {
     CheckApiField(field, *request.command);
   } else {
@@ -162,6 +189,22 @@ Request ParseBody(View body) {
   return request;
 }
 
+void CheckTransactionFields(const Request& request) {
+  const std::string_view name = request.command->name;
+  if (!request.in_transaction) {
+    if (request.starts_transaction)
+      Fail(Code::kInvalidOptions, "startTransaction needs autocommit: false");
+    if (request.snapshot_read && name != "find" && name != "aggregate" && name != "distinct") {
+      Fail(Code::kInvalidOptions, "{} takes the read concern 'snapshot' only in a transaction",
+           name);
+    }
+  } else if (!request.txn_number) {
+    Fail(Code::kInvalidOptions, "a transaction needs a txnNumber");
+  } else if (request.linearizable || request.at_cluster_time != 0 || request.at_position != 0) {
+    Fail(Code::kInvalidOptions, "a transaction reads at a snapshot of its own");
+  }
+}
+
 void GatherBatch(std::vector<wire::Sequence> sequences, Request& request) {
   const Command& command = *request.command;
   for (const wire::Sequence& sequence : sequences) {
@@ -200,11 +243,13 @@ Request Request::Parse(wire::Message message) {
     Fail(Code::kUnauthorized, "{} may only be run against the admin database", command.name);
   }
   if (request.txn_number) {
-    if (command.kind != Kind::kWrite) Fail(kNotRetryable, "{} takes no txnNumber", command.name);
+    if (command.kind != Kind::kWrite && !request.in_transaction)
+      Fail(kNotRetryable, "{} takes no txnNumber", command.name);
     if (request.session.empty() || *request.txn_number < 0) {
       Fail(Code::kInvalidOptions, "txnNumber needs an lsid, and must not be negative");
     }
   }
+  CheckTransactionFields(request);
   GatherBatch(std::move(message.sequences), request);
   return request;
 }

@@ -37,13 +37,17 @@ struct Request {
 
   std::string_view session;  // The UUID of `lsid`, or empty.
   std::optional<int64_t> txn_number;
+  bool in_transaction = false;
+  bool starts_transaction = false;
   int64_t max_time_ms = 0;  // 0 for none.
 
   ReadPreference read_preference = ReadPreference::kPrimary;
   bool linearizable = false;
   uint64_t gossiped_time = 0;       // $clusterTime
   uint64_t after_cluster_time = 0;  // Of the read concern.
-  Position at_position = 0;         // Read the snapshot pinned there. 0 for the newest.
+  bool snapshot_read = false;
+  uint64_t at_cluster_time = 0;  // Of a snapshot read. 0 if this member is to choose it.
+  Position at_position = 0;      // Read the snapshot pinned there. 0 for the newest.
 
   int64_t write_members = 0;  // A numeric `w`. Every write waits for a majority besides.
   int64_t write_timeout_ms = 0;

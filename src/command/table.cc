@@ -13,7 +13,7 @@ const std::vector<Command>& AllCommands() {
          {AggregateCommands, BackupCommands, CheckCommands, CollectionCommands, CollModCommands,
           CursorCommands, ExplainCommands, HandshakeCommands, IndexCommands, JobCommands,
           LoginCommands, OperationCommands, ProfileCommands, ReadCommands, SetCommands,
-          StatisticsCommands, UserCommands, WriteCommands}) {
+          StatisticsCommands, TransactionCommands, UserCommands, WriteCommands}) {
       std::ranges::move(topic(), std::back_inserter(commands));
     }
     return commands;

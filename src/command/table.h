@@ -60,6 +60,7 @@ std::vector<Command> ProfileCommands();
 std::vector<Command> ReadCommands();
 std::vector<Command> SetCommands();
 std::vector<Command> StatisticsCommands();
+std::vector<Command> TransactionCommands();
 std::vector<Command> UserCommands();
 std::vector<Command> WriteCommands();
 

@@ -5,8 +5,10 @@
 #include "command/counters.h"
 #include "command/reads.h"
 #include "command/service.h"
+#include "command/transactions.h"
 #include "member/member.h"
 #include "store/store.h"
+#include "write/transactions.h"
 #include "write/writer.h"
 
 namespace underway::command {
@@ -65,19 +67,21 @@ void Submit(Call& call, Verb verb, std::vector<write::Statement> statements, Des
                        .client = call.client_id(),
                        .may_refuse = call.acknowledged()};
   if (request.txn_number) {
-    if (std::ranges::any_of(write.statements, &write::Statement::multi)) {
+    if (!request.in_transaction &&
+        std::ranges::any_of(write.statements, &write::Statement::multi)) {
       Fail(Code::kInvalidOptions, "a write to many documents cannot have a txnNumber");
     }
-    write.retry = {std::string(request.session).append(call.owner()), *request.txn_number};
+    write.retry = TransactionOf(call);
   }
-  call.member().writer().Write(
-      std::move(write), call.op(),
-      call.Await<write::Outcome>([describe](Call& call, const write::Outcome& outcome) {
-        if (outcome.overloaded) throw wire::OverloadError("too many writes are waiting");
-        if (outcome.error) throw Error(*outcome.error);
-        call.set_position(outcome.position);
-        describe(call, outcome.results);
-      }));
+  auto done = call.Await<write::Outcome>([describe](Call& call, const write::Outcome& outcome) {
+    if (outcome.overloaded) throw wire::OverloadError("too many writes are waiting");
+    if (outcome.error) throw Error(*outcome.error);
+    call.set_position(outcome.position);
+    describe(call, outcome.results);
+  });
+  write::Writer& writer = call.member().writer();
+  request.in_transaction ? writer.transactions().Write(std::move(write), call.op(), std::move(done))
+                         : writer.Write(std::move(write), call.op(), std::move(done));
 }
 
 using Results = std::vector<write::StatementResult>;

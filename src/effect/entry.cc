@@ -7,7 +7,14 @@
 namespace underway::effect {
 namespace {
 
-enum class Body : uint8_t { kWrites = 1, kChange = 2, kPin = 3, kPiece = 4 };
+enum class Body : uint8_t {
+  kWrites = 1,
+  kChange = 2,
+  kPin = 3,
+  kPiece = 4,
+  kTransaction = 5,
+  kSessionPin = 6
+};
 
 constexpr uint8_t kHasOldFields = 0x80;  // In a write's kind.
 constexpr uint64_t kMaxPartBytes = 256 << 20;
@@ -24,9 +31,8 @@ void PutWrites(std::string& out, const Writes& body) {
             kOverhead;
   }
   for (const SessionRecord& r : body.sessions) size += r.key.size() + r.value.size() + kOverhead;
-  out.reserve(size);
+  out.reserve(out.size() + size);
 
-  PutFixed(out, Body::kWrites);
   PutVarint(out, body.collection);
   PutVarint(out, body.writes.size());
   for (const Write& write : body.writes) {
@@ -45,6 +51,15 @@ void PutWrites(std::string& out, const Writes& body) {
   PutVarint(out, body.pieces);
   PutVarint(out, body.withdrawn.size());
   for (const uint64_t number : body.withdrawn) PutVarint(out, number);
+}
+
+void PutTransaction(std::string& out, const Transaction& transaction) {
+  PutFixed(out, Body::kTransaction);
+  PutVarint(out, transaction.parts.size());
+  for (const Writes& part : transaction.parts) {
+    CHECK(!RefersToPieces(part));
+    PutWrites(out, part);
+  }
 }
 
 void PutPiece(std::string& out, const Piece& piece) {
@@ -90,7 +105,19 @@ Writes GetWrites(Reader& in, uint8_t version) {
   return body;
 }
 
+Transaction GetTransaction(Reader& in) {
+  Transaction transaction;
+  for (uint64_t left = in.Varint(); left > 0; --left) {
+    transaction.parts.push_back(GetWrites(in, kOldFieldsVersion));
+  }
+  return transaction;
+}
+
 uint8_t VersionOf(const Entry& entry) {
+  const auto* pin = std::get_if<Pin>(&entry.body);
+  if (pin != nullptr ? pin->for_sessions : std::holds_alternative<Transaction>(entry.body)) {
+    return kSetVersion4;
+  }
   const auto* body = std::get_if<Writes>(&entry.body);
   if (body != nullptr ? RefersToPieces(*body) : std::holds_alternative<Piece>(entry.body)) {
     return kPiecesVersion;
@@ -106,13 +133,19 @@ std::string Encode(const Entry& entry) {
   std::string out;
   PutFixed(out, VersionOf(entry));
   PutFixed(out, entry.wall_ms);
-  std::visit(Overloaded{[&](const Writes& writes) { PutWrites(out, writes); },
+  std::visit(Overloaded{[&](const Writes& writes) {
+                          PutFixed(out, Body::kWrites);
+                          PutWrites(out, writes);
+                        },
+                        [&](const Transaction& transaction) { PutTransaction(out, transaction); },
                         [&](const catalog::Change& change) {
                           PutFixed(out, Body::kChange);
                           PutBytes(out, catalog::EncodeChange(change).bytes());
                         },
                         [&](const Piece& piece) { PutPiece(out, piece); },
-                        [&](const Pin&) { PutFixed(out, Body::kPin); }},
+                        [&](const Pin& pin) {
+                          PutFixed(out, pin.for_sessions ? Body::kSessionPin : Body::kPin);
+                        }},
              entry.body);
   return out;
 }
@@ -133,6 +166,12 @@ Entry Decode(std::string_view payload) {
       break;
     case Body::kPin:
       entry.body = Pin{};
+      break;
+    case Body::kSessionPin:
+      entry.body = Pin{.for_sessions = true};
+      break;
+    case Body::kTransaction:
+      entry.body = GetTransaction(in);
       break;
     case Body::kPiece:
       entry.body = GetPiece(in);

@@ -11,13 +11,14 @@
 #include <variant>
 #include <vector>
 
+#include "base/set_version.h"
 #include "bson/value.h"
 #include "catalog/change.h"
 
 namespace underway::effect {
 
 // The newest version that this binary reads. An entry has the oldest that can express it.
-inline constexpr uint8_t kVersion = 3;
+inline constexpr uint8_t kVersion = kSetVersion4;
 inline constexpr uint8_t kOldFieldsVersion = 2;
 inline constexpr uint8_t kPiecesVersion = 3;
 
@@ -63,12 +64,21 @@ struct Piece {
   std::string_view bytes;
 };
 
-// Every member keeps its snapshot at exactly this position for a while, to compare them.
-struct Pin {};
+// The writes of one transaction, to distinct collections. None of them refers to pieces.
+struct Transaction {
+  std::vector<Writes> parts;
+};
+
+// Every member keeps its snapshot at exactly this position for a while.
+struct Pin {
+  bool for_sessions = false;  // Otherwise to compare the members, or to back one up.
+};
+// The note by which a member asks the leader for a pin for sessions.
+inline constexpr std::string_view kPinRequest = "pin";
 
 struct Entry {
   int64_t wall_ms = 0;
-  std::variant<Writes, catalog::Change, Pin, Piece> body;
+  std::variant<Writes, catalog::Change, Pin, Piece, Transaction> body;
 };
 
 std::string Encode(const Entry& entry);

@@ -1,4 +1,5 @@
 #include "job/engine.h"
+#include "effect/entry.h"
 
 #include <algorithm>
 #include <atomic>
@@ -177,6 +178,7 @@ class Engine::Parts {
   }
 
   void Receive(const MemberId& from, std::string_view note) {
+    if (note == effect::kPinRequest) return;
     try {
       coordinator::Report report = coordinator::DecodeReport(note);
       inbox_->Post([&] { inbox_->reports.insert_or_assign(from, std::move(report)); });

@@ -213,7 +213,7 @@ void Driver::CarryOutEffects() {
   for (const raft::LoadRequest& load : effects_.loads) loader_.Post([this, load] { Load(load); });
   for (const raft::ReadResult& result : effects_.reads) reads_.Settle(result);
   for (const raft::ReceivedNote& note : effects_.notes) {
-    if (on_note_) on_note_(note.from, note.text);
+    for (const auto& handler : on_note_) handler(note.from, note.text);
   }
   if (!effects_.snapshot) return;
   const auto copy = [this, need = *effects_.snapshot, set_id = leaders_set_id_] {

@@ -76,7 +76,7 @@ class Driver {
   Goals write_concerns_;  // Pursued in every round.
   StatusBoard board_;
   Retention retention_;
-  std::function<void(const MemberId&, std::string_view)> on_note_;
+  std::vector<std::function<void(const MemberId&, std::string_view)>> on_note_;
 
   // The consensus thread's own.
   raft::Effects effects_;

@@ -19,7 +19,7 @@ Replica::Replica(Options options, StateMachine& machine) {
 Replica::~Replica() = default;
 
 void Replica::OnNote(std::function<void(const MemberId&, std::string_view)> handler) {
-  driver_->on_note_ = std::move(handler);
+  driver_->on_note_.push_back(std::move(handler));
 }
 
 void Replica::Start() { driver_->Start(); }

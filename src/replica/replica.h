@@ -42,7 +42,7 @@ class Replica {
   Replica(Options options, StateMachine& machine);
   ~Replica();
 
-  // Call these before Start.
+  // Before Start. Every handler gets every note.
   void OnNote(std::function<void(const MemberId& from, std::string_view note)> handler);
 
   void Start();

@@ -48,6 +48,7 @@ class Batch {
   void Divert(Layer* layer) { layer_ = layer; }
 
  private:
+  friend class Branch;
   friend class LeftoverRemover;
   friend class Step;
   friend const Leftovers& LeftoversOf(const Snapshot& snapshot);

@@ -36,8 +36,10 @@ struct Cursor::State {
     if (!iterator || OutgrewLimit()) {
       options.max_skippable_internal_keys = IsInline() ? kMaxInlineSkips : 0;
       iterator.reset(database->db().NewIterator(options, database->handle(family)));
-      if (layer != nullptr)
-        iterator = OverLayer(std::move(iterator), *layer, family, epoch, options);
+      for (const Layer* layer : layers) {
+        if (layer != nullptr)
+          iterator = OverLayer(std::move(iterator), *layer, family, epoch, options);
+      }
     }
     return *iterator;
   }
@@ -53,7 +55,7 @@ struct Cursor::State {
   bool Empty() const { return begin >= end; }
 
   const Database* database;
-  const Layer* layer;
+  std::array<const Layer*, 2> layers;  // The lower first.
   Epoch epoch;
   Family family;
   bool forward;
@@ -69,7 +71,7 @@ struct Cursor::State {
 Cursor::Cursor(const Snapshot& snapshot, Family family, std::string_view base,
                const KeyRange& range, Direction direction, Access access, TableFilter filter)
     : state_(new State{.database = snapshot.database_.get(),
-                       .layer = snapshot.layer_.get(),
+                       .layers = {snapshot.layer_.get(), snapshot.changes_.get()},
                        .epoch = snapshot.epoch_,
                        .family = family,
                        .forward = direction == Direction::kForward,

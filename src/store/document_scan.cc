@@ -42,8 +42,9 @@ struct DocumentSource::State {
   std::vector<std::unique_ptr<ScanInput>> Read(const ScanBounds& bounds) {
     std::vector<std::unique_ptr<ScanInput>> inputs;
     if (snapshot != nullptr) {
-      if (snapshot->layer_) {
-        inputs.push_back(ReadLayer(snapshot->layer_->index(family), snapshot->epoch_, bounds));
+      for (const Layer* layer : {snapshot->changes_.get(), snapshot->layer_.get()}) {
+        if (layer != nullptr)
+          inputs.push_back(ReadLayer(layer->index(family), snapshot->epoch_, bounds));
       }
       for (const EntryTree* memtable : pinned.memtables) {
         inputs.push_back(ReadMemtable(*memtable, bounds));

@@ -110,9 +110,21 @@ Snapshot::Snapshot(std::shared_ptr<Database> database, std::shared_ptr<const Sch
       position_(position),
       totals_(std::move(totals)) {}
 
+Snapshot::Snapshot(std::shared_ptr<const Snapshot> base, std::shared_ptr<const Layer> changes,
+                   std::shared_ptr<const Schema> schema, TotalsMap totals)
+    : database_(base->database_),
+      version_(base->version_),
+      epoch_(base->epoch_),
+      layer_(base->layer_),
+      changes_(std::move(changes)),
+      base_(std::move(base)),
+      schema_(std::move(schema)),
+      position_(base_->position_),
+      totals_(std::move(totals)) {}
+
 Snapshot::~Snapshot() {
   delete views_.load(std::memory_order_relaxed);
-  database_->db().ReleaseSnapshot(version_);
+  if (!base_) database_->db().ReleaseSnapshot(version_);
 }
 
 const catalog::Catalog& Snapshot::catalog() const { return *schema_->catalog; }
@@ -215,8 +227,9 @@ bool Snapshot::Read(Family family, std::string_view base, std::string_view key, 
   // Copied first: `key` may borrow from `record`.
   absl::InlinedVector<char, 128> full(base.begin(), base.end());
   full.insert(full.end(), key.begin(), key.end());
-  if (const auto* item =
-          layer_ ? layer_->Find(family, {full.data(), full.size()}, epoch_) : nullptr) {
+  for (const Layer* layer : {changes_.get(), layer_.get()}) {
+    const auto* item = layer ? layer->Find(family, {full.data(), full.size()}, epoch_) : nullptr;
+    if (item == nullptr) continue;
     record.slice_->Reset();
     if (item->value) record.slice_->PinSlice(*item->value, nullptr);
     return item->value.has_value();

@@ -113,6 +113,9 @@ class Snapshot {
   // Made by the store.
   Snapshot(std::shared_ptr<Database> database, std::shared_ptr<const Schema> schema,
            Position position, TotalsMap totals);
+  // Made by a branch: `base` with `changes` on top.
+  Snapshot(std::shared_ptr<const Snapshot> base, std::shared_ptr<const Layer> changes,
+           std::shared_ptr<const Schema> schema, TotalsMap totals);
   ~Snapshot();
   Snapshot(const Snapshot&) = delete;
   Snapshot& operator=(const Snapshot&) = delete;
@@ -155,6 +158,7 @@ class Snapshot {
 
  private:
   friend class Batch;
+  friend class Branch;
   friend class CollectionView;
   friend class Cursor;
   friend class DocumentSource;
@@ -173,7 +177,9 @@ class Snapshot {
   std::shared_ptr<Database> database_;
   const rocksdb::Snapshot* version_;
   uint64_t epoch_;
-  std::shared_ptr<const Layer> layer_;  // Usually null. Every read must look here first.
+  std::shared_ptr<const Layer> layer_;    // Usually null. Every read must look here first.
+  std::shared_ptr<const Layer> changes_;  // A branch's, above `layer_`.
+  std::shared_ptr<const Snapshot> base_;  // A branch's, which owns `version_`.
   std::shared_ptr<const Schema> schema_;
   Position position_;
   TotalsMap totals_;

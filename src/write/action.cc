@@ -74,6 +74,26 @@ Proposal Action::Create(const Rules& rules) const {
   return {std::move(edit), std::move(result)};
 }
 
+Edit MakeEdit(std::optional<bson::View> old, std::optional<bson::Document> document,
+              const Rules& rules) {
+  Edit edit{.kind = !old ? Kind::kInsert : document ? Kind::kUpdate : Kind::kDelete};
+  Adopt(edit, rules.Check(old, document ? std::optional(document->view()) : std::nullopt));
+  edit.document = document ? std::move(*document) : bson::Builder().Add(old->front()).Finish();
+  edit.id_key = bson::Key(edit.document.view().front().value);
+  if (old) {
+    edit.old_bytes = static_cast<uint32_t>(old->bytes().size());
+    edit.old_fields = rules.KeyFields(*old);
+  }
+  return edit;
+}
+
+int64_t TicksToParse(const Statement& statement) {
+  const int64_t parsed_bytes = std::ssize(statement.filter.bytes()) +
+                               std::ssize(statement.update.bytes()) +
+                               std::ssize(statement.array_filters.bytes());
+  return 4 + std::ssize(statement.document.bytes()) / 1024 + parsed_bytes / 64;
+}
+
 bool EndsRequest(Code code) {
   return IsRetryable(code) || code == Code::kInterrupted || code == Code::kMaxTimeMSExpired ||
          code == Code::kTransactionTooOld || code == Code::kDataCorruptionDetected ||

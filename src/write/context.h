@@ -7,8 +7,10 @@
 #include "write/cadence.h"
 #include "write/changes.h"
 #include "write/options.h"
+#include "write/pinner.h"
 #include "write/sequencer.h"
 #include "write/statement_jobs.h"
+#include "write/transactions.h"
 
 namespace underway::write {
 
@@ -32,6 +34,8 @@ struct Context {
   Sequencer sequencer{store, replica};
   ChangeQueue changes{*this};
   StatementJobs statement_jobs{*this};
+  Transactions transactions{*this};
+  Pinner pinner{*this};
   Company company;
   // Requests begun and ended. Whatever slows a write, be it the cores, the log's disk, a link,
   // compaction or a majority's apply, keeps more of them between the two.

@@ -61,8 +61,7 @@ void Draft::Stage(std::span<Edit> edits) {
       Fail(Code::kBadValue, "equal index keys count as one only once every member runs 0.4.0");
     }
     if (edit.kind == Kind::kInsert && Get(edit.id_key)) {
-      FailDuplicate(basis_.ns, "_id_", bson::Builder().Add("_id", 1).Finish(),
-                    bson::Builder().Add(edit.document.view().front()).Finish());
+      FailDuplicateId(basis_.ns, edit.document);
     }
   }
   if (std::ranges::any_of(edits, [](const Edit& edit) { return !edit.claims.empty(); })) {
@@ -149,11 +148,9 @@ void Draft::Ship(Shipment& shipment) {
   Conclude(shipment);
 }
 
-Submission Draft::Seal() {
+// Borrows the edits.
+effect::Writes Draft::Describe() const {
   effect::Writes writes{.collection = edits_.empty() ? 0 : collection_->definition().id};
-  auto batch = std::make_shared<Batch>();
-  batch->collection = writes.collection;
-  if (shipment_ != nullptr) shipment_->Conclude(writes, *batch);
   writes.writes.reserve(edits_.size());
   const bool all_read_old_fields = basis_.entry_version >= effect::kOldFieldsVersion;
   for (const Edit& edit : edits_) {
@@ -161,17 +158,45 @@ Submission Draft::Seal() {
     if (all_read_old_fields) writes.writes.back().old_fields = edit.old_fields;
   }
   for (const auto& [key, value] : sessions_) writes.sessions.push_back({key, value});
-  std::string payload = effect::Encode({WallMillis(), std::move(writes)});
+  return writes;
+}
 
-  batch->items.reserve(edits_.size() + claims_.size() + sessions_.size());
+void Draft::MoveInto(Batch& batch) {
+  if (!edits_.empty()) batch.collection = collection_->definition().id;
+  batch.bytes += LoggedBytes();
+  batch.items.reserve(edits_.size() + claims_.size() + sessions_.size());
   for (Edit& edit : edits_) {
-    batch->items.push_back({DocumentSlot(batch->collection, edit.id_key),
-                            edit.kind == Kind::kDelete ? "" : std::move(edit.document).Release()});
+    batch.items.push_back({DocumentSlot(batch.collection, edit.id_key),
+                           edit.kind == Kind::kDelete ? "" : std::move(edit.document).Release()});
   }
-  for (auto& [slot, id_key] : claims_) batch->items.push_back({slot, std::move(id_key)});
-  for (auto& [key, value] : sessions_) batch->items.push_back({SessionSlot(key), std::move(value)});
-  batch->bytes += payload.size() + batch->items.size() * kItemOverheadBytes;
+  for (auto& [slot, id_key] : claims_) batch.items.push_back({slot, std::move(id_key)});
+  for (auto& [key, value] : sessions_) batch.items.push_back({SessionSlot(key), std::move(value)});
+  batch.bytes += batch.items.size() * kItemOverheadBytes;
+}
+
+Submission Draft::Seal() {
+  effect::Writes writes = Describe();
+  auto batch = std::make_shared<Batch>();
+  if (shipment_ != nullptr) shipment_->Conclude(writes, *batch);
+  std::string payload = effect::Encode({WallMillis(), std::move(writes)});
+  MoveInto(*batch);
   return {.payload = std::move(payload), .batch = std::move(batch)};
+}
+
+Sequenced Draft::SubmitTogether(std::deque<Draft>& drafts) {
+  effect::Transaction transaction;
+  for (const Draft& draft : drafts) transaction.parts.push_back(draft.Describe());
+  std::string payload = effect::Encode({WallMillis(), std::move(transaction)});
+  // The overlay keeps an entry's items alive through any one of its batches.
+  const auto batches = std::make_shared<std::vector<Batch>>(drafts.size());
+  std::vector<Sequencer::Part> parts;
+  for (Draft& draft : drafts) {
+    Batch& batch = (*batches)[parts.size()];
+    draft.MoveInto(batch);
+    parts.push_back({&draft.basis_, {.reads = draft.reads_, .batch = {batches, &batch}}});
+  }
+  parts.front().submission.payload = std::move(payload);
+  return drafts.front().sequencer_.Submit(parts);
 }
 
 Sequenced Draft::Submit(const Feed* feed) {

@@ -4,6 +4,7 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include <deque>
 #include <optional>
 #include <span>
 #include <string>
@@ -68,6 +69,8 @@ class Draft {
 
   // Leaves the draft empty, on the same basis.
   Sequenced Submit(const Feed* feed = nullptr);
+  // Logs all their changes, to distinct collections, as one entry. They are of no use afterwards.
+  static Sequenced SubmitTogether(std::deque<Draft>& drafts);
   // Moves an empty draft to the newest snapshot.
   void Renew();
 
@@ -78,6 +81,8 @@ class Draft {
   void CheckUnique(std::span<const Edit> edits);
   bool Taken(const Claim& claim, const Edit& edit, const Incoming& incoming);
   void Merge(Edit edit);
+  effect::Writes Describe() const;
+  void MoveInto(Batch& batch);
   Submission Seal();
 
   Sequencer& sequencer_;

@@ -120,10 +120,7 @@ bool Execution::Finished() const {
 
 std::unique_ptr<Action> Execution::Parse(size_t number) {
   const Statement& statement = request_.statements[number];
-  const int64_t parsed_bytes = std::ssize(statement.filter.bytes()) +
-                               std::ssize(statement.update.bytes()) +
-                               std::ssize(statement.array_filters.bytes());
-  operation_.Tick(4 + std::ssize(statement.document.bytes()) / 1024 + parsed_bytes / 64);
+  operation_.Tick(TicksToParse(statement));
   if (statement.multi && request_.retry) {
     Fail(Code::kInvalidOptions, "a write to many documents cannot be retryable");
   }

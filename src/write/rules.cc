@@ -120,4 +120,9 @@ void FailDuplicate(std::string_view ns, std::string_view index_name, bson::View 
       details.FinishBytes());
 }
 
+void FailDuplicateId(std::string_view ns, bson::View document) {
+  FailDuplicate(ns, "_id_", bson::Builder().Add("_id", 1).Finish(),
+                bson::Builder().Add(document.front()).Finish());
+}
+
 }  // namespace underway::write

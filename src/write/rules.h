@@ -57,4 +57,6 @@ class Rules {
 [[noreturn]] void FailDuplicate(std::string_view ns, std::string_view index_name,
                                 bson::View pattern, bson::View values);
 
+[[noreturn]] void FailDuplicateId(std::string_view ns, bson::View document);
+
 }  // namespace underway::write

@@ -48,21 +48,39 @@ Latest Sequencer::Find(const Basis& basis, std::string_view slot) {
 }
 
 Sequenced Sequencer::Submit(const Basis& basis, Submission submission) {
+  Part part{&basis, std::move(submission)};
+  return Submit({&part, 1});
+}
+
+Sequenced Sequencer::Submit(std::span<Part> parts) {
   Batches forgotten;  // Freed once the lock is.
   forgotten.reserve(kUsuallyForgotten);
   const std::lock_guard lock(mutex_);
-  Enter(basis.term);
-  const Verdict verdict = Judge(basis, submission);
-  Trim(forgotten);
+  Enter(parts.front().basis->term);
+  Verdict verdict = Verdict::kAccepted;
+  for (const Part& part : parts) {
+    if (verdict == Verdict::kAccepted) verdict = Judge(*part.basis, part.submission);
+  }
+  Trim(forgotten, parts.size());
   if (verdict != Verdict::kAccepted) return {verdict};
-  if (!submission.payload.empty()) {
-    submission.batch->position = Propose(std::move(submission.payload));
-    overlay_.Add(submission.batch);
-    for (Feed* feed : feeds_) {
-      if (feed->collection_ == submission.batch->collection) feed->Add(submission.batch);
+  if (std::string& payload = parts.front().submission.payload; !payload.empty()) {
+    const Position position = Propose(std::move(payload));
+    for (const Part& part : parts) {
+      const std::shared_ptr<Batch>& batch = part.submission.batch;
+      batch->position = position;
+      overlay_.Add(batch);
+      for (Feed* feed : feeds_) {
+        if (feed->collection_ == batch->collection) feed->Add(batch);
+      }
     }
   }
-  return {Verdict::kAccepted, std::max(tail_, basis.snapshot->position())};
+  return {Verdict::kAccepted, std::max(tail_, parts.front().basis->snapshot->position())};
+}
+
+std::shared_ptr<const Rules> Sequencer::RulesFor(const catalog::Catalog& catalog,
+                                                 std::string_view ns) {
+  const std::lock_guard lock(bases_mutex_);
+  return RulesOf(catalog, ns);
 }
 
 Position Sequencer::Log(Term term, std::string payload, std::span<const std::string> redefined) {
@@ -96,10 +114,10 @@ void Sequencer::Enter(Term term) {
   rules_.clear();
 }
 
-void Sequencer::Trim(Batches& forgotten) {
+void Sequencer::Trim(Batches& forgotten, size_t added) {
   const auto full = [this] { return overlay_.bytes() > kMaxOverlayBytes; };
   floor_ = std::max<Position>(floor_, oldest_open_);
-  overlay_.Trim(floor_, full() ? SIZE_MAX : kUsuallyForgotten, forgotten);
+  overlay_.Trim(floor_, full() ? SIZE_MAX : added * kUsuallyForgotten, forgotten);
   if (full()) {
     floor_ = std::max<Position>(floor_, newest_open_);
     overlay_.Trim(floor_, SIZE_MAX, forgotten);

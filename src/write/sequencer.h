@@ -87,6 +87,15 @@ class Sequencer {
   Latest Find(const Basis& basis, std::string_view slot);
 
   Sequenced Submit(const Basis& basis, Submission submission);
+  // One entry for several collections, accepted only if every part is. The first has its payload.
+  struct Part {
+    const Basis* basis;
+    Submission submission;
+  };
+  Sequenced Submit(std::span<Part> parts);
+
+  // Null if there is no such collection.
+  std::shared_ptr<const Rules> RulesFor(const catalog::Catalog& catalog, std::string_view ns);
 
   // Logs an entry that reads no document. Writes to `redefined` wait until it is applied, so that
   // their snapshots always hold the definition in force.
@@ -97,7 +106,7 @@ class Sequencer {
 
   bool Leads(Term term) const;
   void Enter(Term term);
-  void Trim(Batches& forgotten);
+  void Trim(Batches& forgotten, size_t added);
   Position Propose(std::string payload);
   Verdict Judge(const Basis& basis, const Submission& submission) const;
   bool HoldsBack(catalog::CollectionId collection, const Feed* own) const;

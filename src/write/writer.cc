@@ -62,6 +62,10 @@ void Writer::NoteSmallRequest(Clock::time_point now) { context_->company.Note(no
 
 StatementJobs& Writer::statement_jobs() { return context_->statement_jobs; }
 
+Transactions& Writer::transactions() { return context_->transactions; }
+
+Pinner& Writer::pinner() { return context_->pinner; }
+
 void Writer::Change(catalog::Change change, std::function<void(ChangeOutcome)> done) {
   context_->changes.Add(std::move(change), std::move(done));
 }

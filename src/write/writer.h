@@ -25,6 +25,8 @@ class Replica;
 namespace underway::write {
 
 struct Context;
+class Pinner;
+class Transactions;
 
 struct ChangeOutcome {
   catalog::Applied applied;
@@ -49,6 +51,8 @@ class Writer {
   void NoteSmallRequest(Clock::time_point now);
 
   StatementJobs& statement_jobs();
+  Transactions& transactions();
+  Pinner& pinner();
 
   // Logs one catalog change. Changes run one at a time, in the order asked.
   void Change(catalog::Change change, std::function<void(ChangeOutcome)> done);

@@ -34,7 +34,7 @@ def fill(collection, count):
         ({"find": "c", "tailable": True}, "tailable"),
         ({"find": "c", "min": {"a": 1}}, "min"),
         ({"find": "c", "limit": -1}, "limit"),
-        ({"find": "c", "readConcern": {"level": "snapshot"}}, "snapshot"),
+        ({"count": "c", "readConcern": {"level": "snapshot"}}, "snapshot"),
         ({"update": "c", "updates": [{"q": {}, "u": {}, "collation": {"locale": "fr"}}]}, "collat"),
         ({"delete": "c", "deletes": [{"q": {}, "limit": 2}]}, "limit"),
         ({"insert": "c", "documents": [{}], "writeConcern": {"w": "east"}}, "east"),
@@ -52,14 +52,6 @@ def test_what_is_not_supported_is_refused_by_name(db, command, naming):
     with refused(naming=naming):
         db.command(command)
     assert db.list_collection_names() == []
-
-
-def test_transactions_and_snapshot_sessions_are_refused(db):
-    with refused(naming="transaction"), db.client.start_session() as session:
-        session.with_transaction(lambda session: db.c.insert_one({}, session=session))
-    with refused(naming="snapshot"), db.client.start_session(snapshot=True) as session:
-        db.c.find_one(session=session)
-    assert db.c.count_documents({}) == 0
 
 
 def test_bulk_writes_report_each_statement(db):

@@ -15,6 +15,7 @@ from record import EXPECTED_CODES, read_record
 from sheet_rules import Sheets
 from snapshots import check_reads
 from timelines import BookTimeline, ListTimeline, check_tickets
+from transfer_rules import TRANSACTION_CODES, check_transfers
 
 BAD_HINT = 2  # The index has been dropped.
 NOT_PINNED = 239  # The member has restarted, or copied a store.
@@ -48,6 +49,8 @@ class History:
             expected = EXPECTED_CODES | ({BAD_HINT} if event.get("hint") else set())
             if event.get("name") == "migrate":
                 expected.add(STILL_MIGRATING)
+            if type_ in ("transfer", "report"):
+                expected |= TRANSACTION_CODES
             if type_ == "hash":
                 expected.add(NOT_PINNED)
             if event["code"] not in expected:
@@ -172,6 +175,15 @@ class History:
         for backup in self.events["backup"]:
             self.counts["backups read" if backup["taken"] else "backups that failed"] += 1
 
+    def _check_transfers(self):
+        transfers, reports, lasts = (self.events[t] for t in ("transfer", "report", "receipts"))
+        check_transfers(transfers, reports, lasts, self.report)
+        self.counts["transfers committed"] = len(transfers)
+        self.counts["reports in a transaction"] = sum(read["leader"] for read in reports)
+        self.counts["reports in a snapshot session"] = sum(not read["leader"] for read in reports)
+        if lasts and not (transfers and {read["leader"] for read in reports} == {False, True}):
+            self.report("coverage", "no transfer, or no report of some kind", None)
+
     def _boots(self, faults):
         times = defaultdict(list)
         for boot in sorted(self.events["boot"], key=lambda boot: boot["start"]):
@@ -204,6 +216,7 @@ class History:
         self._check_reads()
         self._check_floods()
         self._check_audits()
+        self._check_transfers()
         self._check_jobs()
         if not self.events["finished"]:
             self.report("unfinished", "the run ended before every member was read", None)

@@ -40,6 +40,7 @@ def parse_arguments():
     add("--rest", type=float, default=0.05, help="seconds between each client's requests")
     add("--unaimed", action="store_true", help="only random faults: large data makes sweeps slow")
     add("--sheets", action="store_true", help="adds large writes, floods and shared connections")
+    add("--transfers", action="store_true", help="adds transactions and snapshot sessions")
     add("--older", type=Path, help="a binary that members run until a fault upgrades them")
     add("--hosts", type=lambda text: text.split(","), help="HOST:PORT,... of a running set")
     add("--set", default="faults", help="the set's name")
@@ -47,6 +48,8 @@ def parse_arguments():
     arguments = parser.parse_args()
     if arguments.sheets and not (arguments.unaimed or arguments.hosts):
         parser.error("--sheets needs --unaimed: a crawling job would take hours to drain them")
+    if arguments.transfers and arguments.older:
+        parser.error("--transfers needs every member on this release")
     return arguments
 
 
@@ -81,7 +84,7 @@ def strike_unaimed(nemesis, deadline):
 def drive(arguments, hosts, run):
     recorder = Recorder(arguments.dir / RECORD, hosts, arguments.set)
     try:
-        sizes = (arguments.documents, arguments.rest, arguments.sheets)
+        sizes = (arguments.documents, arguments.rest, arguments.sheets, arguments.transfers)
         workload = Workload(recorder, arguments.seed, *sizes)
         workload.load()
         run(workload, time.monotonic() + 60 * arguments.minutes)

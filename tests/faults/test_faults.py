@@ -7,7 +7,16 @@ from pathlib import Path
 import pytest
 
 
+def run(tmp_path, *flags):
+    command = [sys.executable, Path(__file__).with_name("run.py"), "--dir", tmp_path / "run"]
+    return subprocess.call(["setpriv", "--pdeathsig", "KILL", *command, "--seed", "1", *flags])
+
+
 @pytest.mark.timeout(2400)
 def test_every_promise_holds_when_every_fault_hits_every_phase(tmp_path):
-    run = [sys.executable, Path(__file__).with_name("run.py"), "--dir", tmp_path / "run"]
-    assert subprocess.call(["setpriv", "--pdeathsig", "KILL", *run, "--seed", "1"]) == 0
+    assert run(tmp_path) == 0
+
+
+@pytest.mark.timeout(2400)
+def test_transfers_balance_in_every_snapshot(tmp_path):
+    assert run(tmp_path, "--transfers", "--unaimed", "--minutes", "0.75") == 0

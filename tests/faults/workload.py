@@ -13,6 +13,7 @@ from operators import Operator
 from pymongo import ReadPreference
 from readers import EVERY_INVOICE, Reader
 from sheets import ROWS, SheetReader, SheetWriter, load_sheet
+from transfers import Transfers
 from watcher import Watcher
 from workers import PATIENCE, Workers
 from writers import BOOKS, Book, Lists, Sender
@@ -20,11 +21,12 @@ from writers import BOOKS, Book, Lists, Sender
 APPENDERS = 3
 AUDIT_SECONDS = 90  # An audit pins a snapshot for a minute, and nothing that it shows is freed.
 SHEET_READERS = 4
+TRANSFERRERS = 3
 QUICK = {"heartbeatFrequencyMS": 500, "localThresholdMS": 10_000}
 
 
 class Workload:
-    def __init__(self, recorder, seed, documents, rest, sheets):
+    def __init__(self, recorder, seed, documents, rest, sheets, transfers):
         """Each collection has about `documents`. Each client sleeps `rest` between requests."""
         self._sheets = sheets
         self.recorder = recorder
@@ -46,6 +48,7 @@ class Workload:
             for book in range(BOOKS)
         ]
         self._lists = Lists(recorder, self._collections)
+        self._transfers = Transfers(recorder, self._collections) if transfers else None
         self._auditor = Auditor(recorder, self.watcher, client, self._collections)
         self._pipes = [Pipes(recorder.hosts, multiplex) for multiplex in (True, True, False)]
 
@@ -67,6 +70,8 @@ class Workload:
         for collection in self._collections * self._sheets:
             load_sheet(Sender(self.recorder, self._client, self._rng()), collection)
             self.recorder.note("sheet", rows=ROWS)
+        if self._transfers:
+            self._transfers.load(Sender(self.recorder, self._client, self._rng()))
 
     def start(self):
         for book in self._books:
@@ -77,6 +82,8 @@ class Workload:
         self._start_readers()
         if self._sheets:
             self._start_sheets()
+        if self._transfers:
+            self._start_transfers()
         for host in self.recorder.hosts:
             self._traffic.repeat(partial(self.watcher.sample, host), 0.1)
             self._traffic.repeat(Newcomer(self.recorder, host, self._collections).step, 0.01)
@@ -121,6 +128,15 @@ class Workload:
         for number in range(SHEET_READERS):
             self._traffic.repeat(self._sheet_reader(number).step, self._rest / 2)
 
+    def _start_transfers(self):
+        client = self.recorder.client(**QUICK)
+        for _ in range(TRANSFERRERS):
+            self._traffic.repeat(partial(self._transfers.transfer, client, self._rng()), self._rest)
+        for in_transaction in (False, True):
+            self._traffic.repeat(
+                partial(self._transfers.report, client, in_transaction), self._rest
+            )
+
     def _validate_any(self, host, rng):
         self.watcher.validate(host, rng.choice(self._collections))
 
@@ -144,6 +160,8 @@ class Workload:
         for host, client in self.watcher.clients.items():
             reader = self._reader(f"last at {host}")
             steps = [partial(self._lists.read_all, client)]
+            if self._transfers:
+                steps.append(partial(self._transfers.read_receipts, client))
             for name in self._collections:
                 whole = (client, ReadPreference.PRIMARY, name, EVERY_INVOICE, "find")
                 steps.append(partial(reader.read, *whole, timeout=PATIENCE))

@@ -1,0 +1,34 @@
+# Transactions
+
+## Reading one's own writes
+
+The choice was between merging the writes into each plan, and giving plans a snapshot that already holds them. Every plan, `$lookup`, `count`
+and the column scan would need the merge. The store already had a *layer*, a sorted set of entries above RocksDB, for large writes. So a
+`store::Branch` runs the transaction's changes through the same `Batch` that apply uses, into a private layer, and the query code did not change.
+The layer is changed in place unless a cursor still reads it, so a statement costs what it changes. A branch leaves out targets that a job is
+still making, so nothing uncommitted can reach a side buffer.
+
+## The commit
+
+It compares each written document at the end of the log with the snapshot's bytes. That needs no history in the overlay, so a transaction can be
+older than anything the overlay holds. A document that was changed and changed back counts as unchanged, which no read can tell from a transaction
+that began later. The keys are made again at the commit, under the definitions in force then.
+
+## Hot counters
+
+Locks only order the rivals; the commit's check is what makes answers right. So a lock can be dropped or taken from a silent client at any time.
+
+| Option | Why or why not |
+|---|---|
+| Fail at once, as MongoDB does | Every rival but one backs off and starts again, and the unlucky ones wait longest. MongoDB's figures show this |
+| Wait, then fail because the document has changed | The queue only delays the aborts. Not built alone |
+| Wait, then move the snapshot forward | Built. Right only if no earlier reply depended on anything but documents that the transaction holds |
+| For the rest: fail, and keep the session's place for its next try | Built. A transaction that reads first takes two tries |
+
+A client that uses two sessions on one thread would wait for itself, so a wait on one holder ends after 0.5 s.
+
+## Snapshot sessions
+
+A session's second read can go to another member, which applies entries in batches and so has no snapshot at the first member's position. Keeping
+one at every position would undo batching. A logged marker gives all members the same one, at the cost of a round through the leader for the first
+read.

@@ -1,0 +1,179 @@
+#include "command/transactions.h"
+
+#include <algorithm>
+#include <set>
+
+#include "apply/applier.h"
+#include "command/service.h"
+#include "command/writes.h"
+#include "member/member.h"
+#include "write/pinner.h"
+#include "write/transactions.h"
+#include "write/writer.h"
+
+namespace underway::command {
+namespace {
+
+constexpr Code kSnapshotUnavailable{246};
+constexpr Code kNotSupportedInTransaction{263};
+constexpr auto kPinPoll = std::chrono::milliseconds(1);
+constexpr auto kPinRequestInterval = std::chrono::milliseconds(200);
+constexpr auto kLongestPinWait = std::chrono::seconds(5);
+
+constexpr std::string_view kAllowed[] = {"abortTransaction",
+                                         "aggregate",
+                                         "commitTransaction",
+                                         "count",
+                                         "delete",
+                                         "distinct",
+                                         "find",
+                                         "findAndModify",
+                                         "getMore",
+                                         "hello",
+                                         "insert",
+                                         "killCursors",
+                                         "update"};
+
+write::Transactions& TransactionsOf(const Call& call) {
+  return call.member().writer().transactions();
+}
+
+bool EndsTransaction(const Request& request) {
+  return request.command->name == "commitTransaction" ||
+         request.command->name == "abortTransaction";
+}
+
+void RequireTransaction(const Call& call) {
+  if (!call.request().in_transaction) {
+    Fail(Code::kInvalidOptions, "{} must be run within a transaction",
+         call.request().command->name);
+  }
+}
+
+void Commit(Call& call) {
+  RequireTransaction(call);
+  TransactionsOf(call).Commit(
+      TransactionOf(call), call.op(),
+      call.Await<write::Outcome>([](Call& call, const write::Outcome& outcome) {
+        if (outcome.error) throw Error(*outcome.error);
+        call.set_position(outcome.position);
+        AwaitWriteConcern(call);
+      }));
+}
+
+void Abort(Call& call) {
+  RequireTransaction(call);
+  if (!TransactionsOf(call).Abort(TransactionOf(call))) {
+    Fail(write::kNoSuchTransaction, "transaction {} is not open", *call.request().txn_number);
+  }
+}
+
+// An administrator may name anyone's. An empty list means all of the caller's own.
+void Kill(Call& call, bool everyone) {
+  std::set<std::string_view> listed;
+  for (const bson::Element& element : ToArray(call.request().body.front())) {
+    if (everyone) Unsupported("killAllSessions for named users");
+    listed.insert(ToSessionId(element));
+  }
+  const bool any_owner =
+      everyone || (!listed.empty() && call.Allows(auth::Level::kAdmin, auth::kAdminDatabase));
+  const auto matches = [&](std::string_view session, std::string_view owner) {
+    return !session.empty() && (any_owner || owner == call.owner()) &&
+           (listed.empty() || listed.contains(session));
+  };
+  TransactionsOf(call).AbortAll([&](std::string_view session) {
+    return matches(session.substr(0, kUuidBytes), session.substr(kUuidBytes));
+  });
+  call.service().cursors().CloseAll(
+      [&](const Cursor& cursor) { return matches(cursor.session, cursor.owner); });
+  call.service().ForEachCall([&](int32_t /*operation_id*/, Call& other) {
+    if (&other != &call && matches(other.request().session, other.owner())) other.Interrupt();
+  });
+}
+
+void KillSessions(Call& call) { Kill(call, /*everyone=*/false); }
+void KillAllSessions(Call& call) { Kill(call, /*everyone=*/true); }
+
+// Any member can serve a session's later reads only at a position that all of them keep.
+void AwaitPin(Call& call, Position wanted, Clock::time_point asked) {
+  if (auto pinned = call.member().applier().PinnedSince(wanted)) {
+    call.set_snapshot(std::move(pinned));
+    return call.Execute();
+  }
+  const Clock::time_point now = Clock::now();
+  if (now - call.started() > kLongestPinWait) {
+    Fail(kSnapshotUnavailable, "no leader has given this member a snapshot");
+  }
+  if (now - asked > kPinRequestInterval) {
+    call.member().writer().pinner().Request();
+    asked = now;
+  }
+  call.WakeAt(now + kPinPoll, [wanted, asked](Call& call) { AwaitPin(call, wanted, asked); });
+}
+
+}  // namespace
+
+write::Retry TransactionOf(const Call& call) {
+  return {std::string(call.request().session).append(call.owner()), *call.request().txn_number};
+}
+
+void JoinTransaction(Call& call) {
+  const Request& request = call.request();
+  if (std::ranges::find(kAllowed, request.command->name) == std::end(kAllowed)) {
+    Fail(kNotSupportedInTransaction, "{} cannot run in a transaction", request.command->name);
+  }
+  if (call.member().replica().WritableTerm() == 0) throw NotPrimaryError();
+  if (request.starts_transaction && !EndsTransaction(request)) {
+    TransactionsOf(call).Begin(TransactionOf(call));
+  } else if (request.command->name == "getMore") {
+    TransactionsOf(call).Read(TransactionOf(call));  // Its cursor ends with the transaction.
+  }
+}
+
+std::string_view FailTransaction(Call& call, const Error& error) {
+  const Code code = error.code();
+  const bool ends = EndsTransaction(call.request());
+  if (!ends) TransactionsOf(call).Abort(TransactionOf(call));
+  if (ends && IsRetryable(code)) return "RetryableWriteError";
+  const bool transient =
+      IsRetryable(code) || code == write::kWriteConflict || code == write::kNoSuchTransaction;
+  return transient ? "TransientTransactionError" : "";
+}
+
+void ReadAtSnapshot(Call& call) {
+  const replica::Replica& replica = call.member().replica();
+  const uint64_t time = call.request().at_cluster_time;
+  if (time == 0) return AwaitPin(call, call.snapshot()->position(), {});
+  if (const Position position = replica.PositionAt(time); call.snapshot()->position() != position) {
+    auto pinned = call.member().applier().Pinned(position);
+    if (!pinned) Fail(Code::kSnapshotTooOld, "this member no longer keeps the session's snapshot");
+    call.set_snapshot(std::move(pinned));
+  }
+  call.Execute();
+}
+
+void AddSnapshotTime(Call& call) {
+  if (!call.request().snapshot_read || call.request().in_transaction) return;
+  const uint64_t time = call.member().replica().ClusterTime(call.position());
+  call.reply().Add("atClusterTime", bson::Timestamp{time});
+}
+
+void EndListedTransactions(Call& call) {
+  std::set<std::string> sessions;
+  for (const bson::Element& element : ToArray(call.request().body.front())) {
+    sessions.insert(std::string(ToSessionId(element)).append(call.owner()));
+  }
+  TransactionsOf(call).AbortAll(
+      [&](std::string_view session) { return sessions.contains(std::string(session)); });
+}
+
+std::vector<Command> TransactionCommands() {
+  return {
+      {"commitTransaction", Commit, Kind::kWrite, Need::kLogin, {"recoveryToken"}, "", kOnAdmin},
+      {"abortTransaction", Abort, Kind::kWrite, Need::kLogin, {"recoveryToken"}, "", kOnAdmin},
+      {"killSessions", KillSessions, Kind::kLocal, Need::kLogin},
+      {"killAllSessions", KillAllSessions, Kind::kLocal, Need::kAdmin, {}, "", kOnAdmin},
+  };
+}
+
+}  // namespace underway::command

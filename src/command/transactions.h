@@ -1,0 +1,27 @@
+// A request's part in a transaction, or in a snapshot session.
+#pragma once
+
+#include "command/call.h"
+#include "write/request.h"
+
+namespace underway::command {
+
+// The request's session and its txnNumber.
+write::Retry TransactionOf(const Call& call);
+
+// Before a command of a transaction is admitted: begins the transaction if it is the first.
+void JoinTransaction(Call& call);
+
+// For a command of a transaction that has failed: aborts it, unless it was the commit. Returns the
+// error's label, or an empty one.
+std::string_view FailTransaction(Call& call, const Error& error);
+
+// Runs a read with the read concern `snapshot`, once this member may serve it.
+void ReadAtSnapshot(Call& call);
+// Adds `atClusterTime` to the reply of such a read.
+void AddSnapshotTime(Call& call);
+
+// Aborts the transactions of the caller's sessions that the command lists.
+void EndListedTransactions(Call& call);
+
+}  // namespace underway::command

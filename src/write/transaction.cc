@@ -1,0 +1,274 @@
+#include "write/transaction.h"
+
+#include <algorithm>
+#include <array>
+#include <deque>
+
+#include "bson/builder.h"
+#include "bson/key.h"
+#include "query/find.h"
+#include "write/context.h"
+#include "write/selection.h"
+#include "write/sessions.h"
+
+namespace underway::write {
+namespace {
+
+using Version = std::optional<bson::View>;
+
+Version ViewOf(const std::optional<bson::Document>& document) {
+  return document ? Version(document->view()) : std::nullopt;
+}
+
+bool Same(Version a, Version b) { return a && b ? a->bytes() == b->bytes() : !a && !b; }
+
+Version Fetch(const store::CollectionView* collection, std::string_view id_key,
+              store::Record& record) {
+  return collection != nullptr && collection->FindById(id_key, record) ? Version(record.document())
+                                                                       : std::nullopt;
+}
+
+[[noreturn]] void FailConflict(std::string_view why) {
+  Fail(kWriteConflict, "write conflict: {}. Run the transaction again", why);
+}
+
+[[noreturn]] void FailTooLarge() {
+  Fail(
+      kTransactionTooLarge,
+      "a transaction may change {} documents, of {} MiB, and write {} MiB with their index entries",
+      Transaction::kMaxDocuments, Transaction::kMaxBytes >> 20,
+      Transaction::kMaxWrittenBytes >> 20);
+}
+
+// The commit checks an index that this snapshot lacks.
+void CheckUnique(const store::CollectionView& collection, const Claim& claim, bson::View document) {
+  const store::IndexView* index = collection.CompleteIndex(claim.rule->index->id);
+  if (index == nullptr) return;
+  int holders = 0;
+  for (auto cursor = collection.ScanIndex(*index, store::KeyRange::Within(claim.key));
+       cursor.Valid(); cursor.Next()) {
+    if (++holders == 1) continue;
+    const catalog::IndexSpec& spec = claim.rule->index->spec;
+    FailDuplicate(collection.definition().ns, spec.name, spec.key,
+                  claim.rule->generator.KeyValues(document, claim.key));
+  }
+}
+
+void WriteTo(store::Branch& branch, catalog::CollectionId id, const auto& documents) {
+  std::vector<store::Branch::Change> changes;
+  for (const auto& [id_key, versions] : documents) {
+    if (!versions.before && !versions.after) continue;
+    changes.push_back({id_key, ViewOf(versions.before), ViewOf(versions.after)});
+  }
+  branch.Write(id, changes);
+}
+
+}  // namespace
+
+void Transaction::Size::Add(const Versions& versions, int64_t times) {
+  old_bytes += versions.before ? times * versions.before->bytes().size() : 0;
+  new_bytes += versions.after ? times * versions.after->bytes().size() : 0;
+  documents += times;
+  if (std::max(old_bytes, new_bytes) > kMaxBytes || documents > kMaxDocuments) FailTooLarge();
+}
+
+Transaction::Transaction(Context& context, Term term)
+    : context_(context), term_(term), snapshot_(context.store.Current()) {}
+
+std::shared_ptr<const store::Snapshot> Transaction::Read() {
+  movable_ = false;
+  return branch().view();
+}
+
+store::Branch& Transaction::branch() {
+  if (branch_) return *branch_;
+  store::Branch made(snapshot_);
+  for (const auto& [id, newer] : newer_) made.AddCollection(*newer->FindCollection(id));
+  for (const auto& [id, documents] : writes_) WriteTo(made, id, documents);
+  return branch_.emplace(std::move(made));
+}
+
+// Null if there is none, which `create` rules out.
+const store::CollectionView* Transaction::Find(std::string_view ns, bool create) {
+  const store::CollectionView* collection = branch().view()->Find(ns);
+  if (collection != nullptr || !create) return collection;
+  std::shared_ptr<const store::Snapshot> current = context_.store.Current();
+  const store::CollectionView* made = current->Find(ns);
+  if (made == nullptr) throw MissingCollection{};
+  const catalog::CollectionId id = made->definition().id;
+  if (branch_->view()->FindCollection(id) != nullptr) FailConflict("a collection was renamed");
+  branch_->AddCollection(*made);
+  newer_[id] = std::move(current);
+  return branch_->view()->Find(ns);
+}
+
+StatementResult Transaction::Run(std::string_view ns, const Action& action, Operation& operation,
+                                 Lock lock) {
+  for (;;) {
+    const store::CollectionView* collection = Find(ns, action.Creates());
+    if (collection == nullptr) {
+      movable_ = false;
+      return {};
+    }
+    const catalog::CollectionId id = collection->definition().id;
+    const auto rules = context_.sequencer.RulesFor(branch().view()->catalog(), ns);
+    Effects effects = Evaluate(ns, action, *rules, operation);
+    for (const auto& [id_key, versions] : effects.documents) lock(DocumentSlot(id, id_key));
+    if (auto current = context_.store.Current(); !IsCurrent(*current, id, effects.documents)) {
+      MoveTo(std::move(current));
+      continue;
+    }
+    // Such a reply depends on one document, which must still be the same if the snapshot moves.
+    const bool names_its_write = !action.NeedsPlan() && !effects.documents.empty();
+    Keep(id, effects);
+    movable_ = movable_ && names_its_write;
+    return std::move(effects.result);
+  }
+}
+
+Transaction::Effects Transaction::Evaluate(std::string_view ns, const Action& action,
+                                           const Rules& rules, Operation& operation) {
+  const std::shared_ptr<const store::Snapshot>& view = branch().view();
+  Effects effects;
+  Size size;
+  const auto add = [&](Version before, Proposal proposal) {
+    proposal.result.matched += effects.result.matched;
+    proposal.result.modified += effects.result.modified;
+    effects.result = std::move(proposal.result);
+    if (!proposal.edit) return;
+    Edit& edit = *proposal.edit;
+    effects.written_bytes += edit.bytes() + edit.entry_bytes;
+    if (written_bytes_ + effects.written_bytes > kMaxWrittenBytes) FailTooLarge();
+    for (Claim& claim : edit.claims) effects.claims.emplace_back(edit.id_key, std::move(claim));
+    Versions& versions = effects.documents[edit.id_key];
+    if (before) versions.before.emplace(*before);
+    if (edit.kind != effect::Kind::kDelete) versions.after = std::move(edit.document);
+    size.Add(versions, 1);
+  };
+  const auto consider = [&](Version document) {
+    if (!document) return;
+    operation.Tick(1 + std::ssize(document->bytes()) / 1024);
+    if (auto proposal = action.Evaluate(*document, rules)) add(document, std::move(*proposal));
+  };
+
+  store::Record record;
+  if (action.NeedsPlan()) {
+    const Statement& statement = action.statement();
+    const auto plan = query::Open(view, ns,
+                                  {.filter = &action.filter(),
+                                   .sort = statement.sort,
+                                   .hint = statement.hint,
+                                   .limit = statement.multi ? 0 : 1});
+    while (const auto document = plan->Next(operation)) consider(document);
+  } else if (action.id_key()) {
+    consider(Fetch(view->Find(ns), *action.id_key(), record));
+  }
+  if (effects.result.matched == 0 && action.Creates()) {
+    Proposal proposal = action.Create(rules);
+    if (Fetch(view->Find(ns), proposal.edit->id_key, record)) {
+      FailDuplicateId(ns, proposal.edit->document);
+    }
+    add(std::nullopt, std::move(proposal));
+  }
+  return effects;
+}
+
+// Whether `current` still holds the versions that the snapshot does. Own writes are passed over.
+bool Transaction::IsCurrent(const store::Snapshot& current, catalog::CollectionId id,
+                            const Documents& documents) const {
+  if (&current == snapshot_.get()) return true;
+  const store::CollectionView* collection = current.FindCollection(id);
+  if (collection == nullptr) FailConflict("a collection was dropped");
+  const auto own = writes_.find(id);
+  const bool passes_own = own != writes_.end() && &own->second != &documents;
+  store::Record record;
+  return std::ranges::all_of(documents, [&](const auto& item) {
+    return (passes_own && own->second.contains(item.first)) ||
+           Same(Fetch(collection, item.first, record), ViewOf(item.second.before));
+  });
+}
+
+void Transaction::MoveTo(std::shared_ptr<const store::Snapshot> snapshot) {
+  const auto unchanged = [&](const auto& item) {
+    return IsCurrent(*snapshot, item.first, item.second);
+  };
+  if (!movable_ || !std::ranges::all_of(writes_, unchanged)) {
+    FailConflict("another write has changed a document since the transaction began");
+  }
+  snapshot_ = std::move(snapshot);
+  newer_.clear();
+  branch_.reset();
+}
+
+void Transaction::Keep(catalog::CollectionId id, Effects& effects) {
+  if (effects.documents.empty()) return;
+  // Until the end, a throw leaves no branch, and so no part of the statement.
+  store::Branch changed = std::move(branch());
+  branch_.reset();
+  WriteTo(changed, id, effects.documents);
+  for (const auto& [id_key, claim] : effects.claims) {
+    CheckUnique(*changed.view()->FindCollection(id), claim, *effects.documents[id_key].after);
+  }
+  Documents& documents = writes_[id];
+  Size size = size_;
+  for (auto& [id_key, versions] : effects.documents) {
+    if (const auto earlier = documents.find(id_key); earlier != documents.end()) {
+      size.Add(earlier->second, -1);
+      versions.before = earlier->second.before;
+    }
+    size.Add(versions, 1);
+  }
+  for (auto& [id_key, versions] : effects.documents) documents[id_key] = std::move(versions);
+  size_ = size;
+  written_bytes_ += effects.written_bytes;
+  branch_.emplace(std::move(changed));
+}
+
+std::optional<Position> Transaction::Commit(const Retry& retry, Operation& operation) const {
+  std::deque<std::string> names;
+  std::deque<Draft> drafts;
+  Draft& record = drafts.emplace_back(context_.sequencer, term_, "");
+  if (Recall(record, retry, 0)) {
+    Fail(Code::kConflictingOperationInProgress, "txnNumber {} was used before", retry.txn_number);
+  }
+  Remember(record, retry, 0, std::array<StatementResult, 1>{});
+  size_t entry_bytes = 0;
+  for (const auto& [id, documents] : writes_) {
+    const store::CollectionView* then =
+        (newer_.contains(id) ? newer_.at(id) : snapshot_)->FindCollection(id);
+    Draft& draft =
+        drafts.emplace_back(context_.sequencer, term_, names.emplace_back(then->definition().ns));
+    if (draft.basis().collection() != id) FailConflict("a collection was dropped or renamed");
+    entry_bytes += StageIn(draft, documents, operation);
+    if (entry_bytes > kMaxAtomicEntryBytes) FailTooLarge();
+  }
+  const Sequenced sequenced = Draft::SubmitTogether(drafts);
+  if (sequenced.verdict == Verdict::kHeldBack) throw HeldBack();
+  return sequenced.verdict == Verdict::kAccepted ? std::optional(sequenced.position) : std::nullopt;
+}
+
+// Judges the documents by the end of the log, and by the indexes in force there. Returns the size
+// of their index entries.
+size_t Transaction::StageIn(Draft& draft, const Documents& documents, Operation& operation) {
+  size_t entry_bytes = 0;
+  const std::optional<Error> error = StatementErrorOf([&] {
+    std::vector<Edit> edits;
+    for (const auto& [id_key, versions] : documents) {
+      const Version before = ViewOf(versions.before);
+      const Version after = ViewOf(versions.after);
+      operation.Tick(2 + std::ssize(after.value_or(bson::View()).bytes()) / 1024);
+      if (!Same(draft.Get(id_key), before)) {
+        Fail(kWriteConflict, "another write has changed a document since the transaction began");
+      }
+      if (Same(before, after)) continue;
+      entry_bytes +=
+          edits.emplace_back(MakeEdit(before, versions.after, *draft.basis().rules)).entry_bytes;
+    }
+    draft.Stage(edits);
+  });
+  // Its statements passed at its snapshot, so a duplicate key too comes of what happened since.
+  if (error) FailConflict(error->what());
+  return entry_bytes;
+}
+
+}  // namespace underway::write

@@ -1,0 +1,95 @@
+// One open transaction: its snapshot and its writes, which nobody else sees until the commit.
+//
+// Invariant: all that it has told its client is true of one snapshot plus its own writes. The
+// snapshot moves forward only while that would have changed no reply. One thread at a time.
+#pragma once
+
+#include <absl/container/btree_map.h>
+#include <absl/functional/function_ref.h>
+
+#include <map>
+#include <memory>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "store/branch.h"
+#include "write/action.h"
+
+namespace underway::write {
+
+struct Context;
+
+class Transaction {
+ public:
+  // Of the documents that it leaves, and of those that they replace.
+  static constexpr size_t kMaxBytes = size_t{16} << 20;
+  static constexpr size_t kMaxDocuments = 100'000;
+  // Of every version that it has written, with their index entries: its branch keeps them all.
+  static constexpr size_t kMaxWrittenBytes = size_t{128} << 20;
+
+  // Returns once the transaction holds the lock of this slot, or throws.
+  using Lock = absl::FunctionRef<void(const std::string& slot)>;
+  // A statement would make this collection, which must exist first.
+  struct MissingCollection {};
+
+  Transaction(Context& context, Term term);
+
+  // For a read. The snapshot then stays where it is.
+  std::shared_ptr<const store::Snapshot> Read();
+
+  // Throws the statement's error, or kWriteConflict if another has changed one of its documents.
+  // Whatever it throws, the statement has changed nothing.
+  StatementResult Run(std::string_view ns, const Action& action, Operation& operation, Lock lock);
+
+  // Logs the writes and the session's record as one entry. Returns its position, or nothing if it
+  // must be tried again. Throws Wait, or kWriteConflict.
+  std::optional<Position> Commit(const Retry& retry, Operation& operation) const;
+
+  size_t bytes() const { return size_.old_bytes + size_.new_bytes + written_bytes_; }
+
+ private:
+  // None is a document that does not exist.
+  struct Versions {
+    std::optional<bson::Document> before;  // In the snapshot.
+    std::optional<bson::Document> after;
+  };
+  using Documents = absl::btree_map<std::string, Versions>;  // By _id key.
+  struct Size {
+    void Add(const Versions& versions, int64_t times);
+
+    size_t old_bytes = 0;
+    size_t new_bytes = 0;
+    size_t documents = 0;
+  };
+  // What one statement would do. Here `before` is the document as the transaction sees it.
+  struct Effects {
+    StatementResult result;
+    Documents documents;
+    size_t written_bytes = 0;
+    std::vector<std::pair<std::string, Claim>> claims;  // With the _id key.
+  };
+
+  store::Branch& branch();
+  const store::CollectionView* Find(std::string_view ns, bool create);
+  Effects Evaluate(std::string_view ns, const Action& action, const Rules& rules,
+                   Operation& operation);
+  bool IsCurrent(const store::Snapshot& current, catalog::CollectionId id,
+                 const Documents& documents) const;
+  void MoveTo(std::shared_ptr<const store::Snapshot> snapshot);
+  void Keep(catalog::CollectionId id, Effects& effects);
+  static size_t StageIn(Draft& draft, const Documents& documents, Operation& operation);
+
+  Context& context_;
+  const Term term_;
+  std::shared_ptr<const store::Snapshot> snapshot_;
+  bool movable_ = true;
+  // Snapshots that hold a collection which is newer than `snapshot_`.
+  std::map<catalog::CollectionId, std::shared_ptr<const store::Snapshot>> newer_;
+  std::map<catalog::CollectionId, Documents> writes_;
+  Size size_;
+  size_t written_bytes_ = 0;
+  std::optional<store::Branch> branch_;  // Follows from the above. Empty if it must be made again.
+};
+
+}  // namespace underway::write

@@ -1,0 +1,373 @@
+#include "write/transactions.h"
+
+#include <limits>
+#include <ranges>
+
+#include "base/metrics.h"
+#include "base/set_version.h"
+#include "write/context.h"
+#include "write/sessions.h"
+#include "write/transaction.h"
+
+namespace underway::write {
+namespace {
+
+using std::chrono::milliseconds;
+
+// A wait for a lock ends in a conflict once one holder has kept it this long.
+constexpr milliseconds kLockPatience{500};
+// A holder that is silent this long while others wait is taken to have lost its client.
+constexpr std::chrono::seconds kMaxIdleHolder{5};
+// After a conflict a session keeps its locks this long, so that its next try passes.
+constexpr milliseconds kKeptPlace{100};
+constexpr milliseconds kExpiryInterval{50};
+
+metrics::Counter commits("underway_transaction_commits_total", "Transactions that committed.");
+metrics::Counter aborts("underway_transaction_aborts_total", "Transactions that did not.");
+
+struct Queued {};  // For a lock.
+
+Error NoSuchTransaction(const Retry& id) {
+  return {
+      kNoSuchTransaction,
+      fmt::format("transaction {} has been aborted, or never began on this leader", id.txn_number)};
+}
+
+}  // namespace
+
+struct Transactions::Session {
+  enum class State { kIdle, kBusy, kCommitting, kEnded };
+
+  bool abortable() const { return state == State::kIdle || state == State::kBusy; }
+
+  const Retry id;
+  const Term term;
+  Transaction transaction;  // Used outside the lock, by whoever made it busy.
+  const Clock::time_point began = Clock::now();
+
+  State state = State::kIdle;
+  Clock::time_point used = began;
+  bool committed = false;
+  size_t bytes = 0;
+  TaskPtr queued;
+};
+
+struct Transactions::Task {
+  void (Transactions::* const work)(const TaskPtr&);
+  const Request request;
+  Operation& operation;
+  const std::function<void(Outcome)> done;
+
+  SessionPtr session;  // Null for a commit that was sent again.
+  Term term = 0;
+  std::optional<expr::Variables> variables;
+  Outcome outcome;
+  std::optional<Error> refusal;  // Of the lock that it was queued for.
+  Clock::time_point began = Clock::now();
+};
+
+// Holds the lock, and afterwards does what must not be done under it.
+class Transactions::Guard {
+ public:
+  explicit Guard(Transactions& owner) : owner_(owner), lock_(owner.mutex_) {}
+  ~Guard() {
+    const bool expire = !owner_.sessions_.empty() && !std::exchange(owner_.expiring_, true);
+    lock_.unlock();
+    for (const TaskPtr& task : woken_) owner_.Resume(task);
+    if (expire) owner_.ExpireLater();
+  }
+  Guard(const Guard&) = delete;
+  Guard& operator=(const Guard&) = delete;
+
+  void Wake(Session& session, std::optional<Error> refusal = {}) {
+    if (!session.queued) return;
+    session.queued->refusal = std::move(refusal);
+    woken_.push_back(std::move(session.queued));
+  }
+  void Free(SessionPtr session) { freed_.push_back(std::move(session)); }
+
+ private:
+  Transactions& owner_;
+  std::vector<SessionPtr> freed_;
+  std::vector<TaskPtr> woken_;
+  std::unique_lock<std::mutex> lock_;
+};
+
+void Transactions::Begin(const Retry& id) {
+  const Term term = context_.replica.WritableTerm();
+  if (term == 0) throw NotPrimaryError();
+  if (!context_.replica.AllMembersRead(kSetVersion4)) {
+    Fail(Code::kIllegalOperation, "transactions need every member to run release 0.4.0 or later");
+  }
+  auto session = std::make_shared<Session>(id, term, Transaction(context_, term));
+  Guard guard(*this);
+  if (const auto found = sessions_.find(id.session); found != sessions_.end()) {
+    Session& earlier = *found->second;
+    if (earlier.id.txn_number > id.txn_number) {
+      Fail(Code::kTransactionTooOld, "txnNumber {} is less than the session's last, {}",
+           id.txn_number, earlier.id.txn_number);
+    }
+    if (earlier.state == Session::State::kCommitting) {
+      Fail(kWriteConflict, "the session's last transaction is still committing");
+    }
+    End(guard, earlier, /*keeps_place=*/true);
+    guard.Free(found->second);
+  } else if (sessions_.size() >= kMaxOpen) {
+    Fail(Code::kExceededTimeLimit, "the set is overloaded: {} transactions are open", kMaxOpen);
+  }
+  sessions_[id.session] = std::move(session);
+}
+
+// Null only for a commit, if the transaction is not open here.
+Transactions::SessionPtr Transactions::Enter(const Retry& id, bool commits) {
+  Guard guard(*this);
+  const auto found = sessions_.find(id.session);
+  if (found != sessions_.end() && found->second->id.txn_number == id.txn_number) {
+    const SessionPtr session = found->second;
+    const bool current = session->term == context_.replica.WritableTerm();
+    if (session->state == Session::State::kIdle && current) {
+      session->state = commits ? Session::State::kCommitting : Session::State::kBusy;
+      return session;
+    }
+    if (session->state == Session::State::kCommitting) {
+      if (commits) throw Wait{0, "the transaction is still committing", true};
+      Fail(Code::kConflictingOperationInProgress, "the transaction is committing");
+    }
+    // A client that sends two commands at once has given up on the first.
+    if (session->state != Session::State::kEnded) End(guard, *session, /*keeps_place=*/false);
+  }
+  if (!commits) throw NoSuchTransaction(id);
+  return nullptr;
+}
+
+std::shared_ptr<const store::Snapshot> Transactions::Read(const Retry& id) {
+  const SessionPtr session = Enter(id, /*commits=*/false);
+  auto view = session->transaction.Read();
+  const Guard guard(*this);
+  if (session->state == Session::State::kBusy) session->state = Session::State::kIdle;
+  session->used = Clock::now();
+  return view;
+}
+
+void Transactions::Write(Request request, Operation& operation, std::function<void(Outcome)> done) {
+  if (operation.is_inline()) operation.AvoidDisk();
+  Run(std::make_shared<Task>(&Transactions::RunStatements, std::move(request), operation,
+                             std::move(done)));
+}
+
+void Transactions::Commit(Retry id, Operation& operation, std::function<void(Outcome)> done) {
+  if (operation.is_inline()) operation.AvoidDisk();
+  Run(std::make_shared<Task>(&Transactions::RunCommit, Request{.retry = std::move(id)}, operation,
+                             std::move(done)));
+}
+
+void Transactions::Run(const TaskPtr& task) {
+  const auto finish = [this, task](std::optional<Error> error) { Finish(task, std::move(error)); };
+  const auto again = [this, task] { Run(task); };
+  if (task->term == 0) task->term = context_.replica.WritableTerm();
+  try {
+    const Operation::Scope scope(task->operation);
+    task->operation.Check();
+    if (task->refusal) throw Error(*task->refusal);
+    (this->*task->work)(task);
+  } catch (const Queued&) {
+    // Only now may another thread take the task up. Its wait may be over already.
+    Guard guard(*this);
+    Session& session = *task->session;
+    session.queued = task;
+    if (session.state == Session::State::kEnded || !locks_.Blocker(session.id.session)) {
+      guard.Wake(session);
+    }
+  } catch (const NeedsDisk&) {
+    task->operation.SetInline(true);
+    context_.disk.Post(again);
+  } catch (const TooLongForInline&) {
+    task->operation.SetInline(false);
+    context_.pool.Post(again);
+  } catch (const Wait& wait) {
+    context_.Park(task->term, wait, task->began, [this, task] { Resume(task); }, finish);
+  } catch (const Transaction::MissingCollection&) {
+    context_.changes.Add(catalog::CreateCollection{task->request.ns},
+                         [this, task](const ChangeOutcome& created) {
+                           created.error ? Finish(task, created.error) : Resume(task);
+                         });
+  } catch (const Error& error) {
+    Finish(task, error);
+  }
+}
+
+void Transactions::Resume(const TaskPtr& task) {
+  context_.quick.Post([this, task] {
+    task->operation.SetInline(true);
+    task->operation.AvoidDisk();
+    Run(task);
+  });
+}
+
+void Transactions::RunStatements(const TaskPtr& task) {
+  const Request& request = task->request;
+  if (!task->session) task->session = Enter(*request.retry, /*commits=*/false);
+  Transaction& transaction = task->session->transaction;
+  std::vector<StatementResult>& results = task->outcome.results;
+  while (results.size() < request.statements.size()) {
+    const Statement& statement = request.statements[results.size()];
+    StatementResult result;
+    result.error = StatementErrorOf([&] {
+      task->operation.Tick(TicksToParse(statement));
+      if (!task->variables) {
+        task->variables = expr::Variables::FromLet(request.let, request.now_millis);
+      }
+      result = transaction.Run(request.ns, Action(request.verb, statement, *task->variables),
+                               task->operation, [&](const std::string& slot) { Lock(task, slot); });
+    });
+    if (result.error && IsTransactionError(result.error->code())) throw Error(*result.error);
+    if (results.emplace_back(std::move(result)).error) break;
+  }
+  Finish(task, std::nullopt);
+}
+
+void Transactions::Lock(const TaskPtr& task, const std::string& slot) {
+  Session& session = *task->session;
+  const Guard guard(*this);
+  if (session.state == Session::State::kEnded) throw NoSuchTransaction(session.id);
+  switch (locks_.Acquire(session.id.session, slot, Clock::now())) {
+    case DocumentLocks::Result::kHeld:
+      return;
+    case DocumentLocks::Result::kQueued:
+      throw Queued{};
+    case DocumentLocks::Result::kDeadlock:
+      task->refusal.emplace(kWriteConflict, "write conflict: two transactions wait for each other");
+      throw Error(*task->refusal);
+  }
+}
+
+void Transactions::RunCommit(const TaskPtr& task) {
+  const Retry& id = *task->request.retry;
+  if (context_.replica.Congested()) throw Wait{0, "the set is overloaded"};
+  if (!task->session) task->session = Enter(id, /*commits=*/true);
+  for (;; task->operation.Tick()) {
+    std::optional<Error> error;
+    std::optional<Position> position;
+    if (task->session) {
+      position = task->session->transaction.Commit(id, task->operation);
+    } else {
+      Draft draft(context_.sequencer, task->term, "");
+      if (!Recall(draft, id, 0)) error = NoSuchTransaction(id);
+      const Sequenced sequenced = draft.Submit();
+      if (sequenced.verdict == Verdict::kAccepted) position = sequenced.position;
+    }
+    if (!position) continue;
+    task->outcome.position = *position;
+    return context_.Confirm(task->term, *position, task->session != nullptr,
+                            [this, task, error](const std::optional<Error>& failure) {
+                              Finish(task, failure ? failure : error);
+                            });
+  }
+}
+
+void Transactions::Finish(const TaskPtr& task, std::optional<Error> error) {
+  if (const SessionPtr session = std::move(task->session)) {
+    const std::vector<StatementResult>& results = task->outcome.results;
+    Guard guard(*this);
+    session->used = Clock::now();
+    if (session->state == Session::State::kEnded && !error) {
+      error = NoSuchTransaction(session->id);
+    }
+    if (session->state == Session::State::kBusy) {
+      bytes_ += session->transaction.bytes() - session->bytes;
+      const bool grew = session->transaction.bytes() > session->bytes;
+      session->bytes = session->transaction.bytes();
+      if (!error && grew && bytes_ > kMaxOpenBytes) {
+        error.emplace(Code::kExceededTimeLimit,
+                      "the set is overloaded: open transactions fill its memory");
+      }
+    }
+    if (session->state == Session::State::kCommitting && !error) {
+      commits.Add();
+      session->committed = true;
+    }
+    if (error || session->committed || results.back().error) {
+      // One that lost a race for a lock must not keep others from theirs.
+      const bool stale = error && error->code() == kWriteConflict && !task->refusal;
+      if (session->state != Session::State::kEnded) End(guard, *session, /*keeps_place=*/stale);
+    } else {
+      session->state = Session::State::kIdle;
+    }
+    guard.Free(session);
+  }
+  task->done(error ? Outcome{.error = std::move(error)} : std::move(task->outcome));
+}
+
+bool Transactions::Abort(const Retry& id) {
+  Guard guard(*this);
+  const auto found = sessions_.find(id.session);
+  if (found == sessions_.end() || found->second->id.txn_number != id.txn_number) return false;
+  if (!found->second->abortable()) return false;
+  End(guard, *found->second, /*keeps_place=*/false);
+  return true;
+}
+
+void Transactions::AbortAll(const std::function<bool(std::string_view session)>& matches) {
+  Guard guard(*this);
+  for (const SessionPtr& session : All()) {
+    if (session->abortable() && matches(session->id.session)) End(guard, *session, false);
+  }
+}
+
+std::vector<Transactions::SessionPtr> Transactions::All() const {
+  const auto sessions = sessions_ | std::views::values;
+  return {sessions.begin(), sessions.end()};
+}
+
+// One that keeps its place stays listed, and its locks pass to the session's next transaction.
+void Transactions::End(Guard& guard, Session& session, bool keeps_place) {
+  if (std::exchange(session.state, Session::State::kEnded) != Session::State::kEnded) {
+    if (!session.committed) aborts.Add();
+    bytes_ -= std::exchange(session.bytes, 0);
+    session.used = Clock::now();
+    locks_.Withdraw(session.id.session);
+    guard.Wake(session);
+  }
+  if (keeps_place) return;
+  for (const std::string& next : locks_.Release(session.id.session, Clock::now())) {
+    guard.Wake(*sessions_.at(next));
+  }
+  guard.Free(sessions_.extract(session.id.session).mapped());
+}
+
+void Transactions::Expire(Guard& guard) {
+  const Clock::time_point now = Clock::now();
+  const Term term = context_.replica.WritableTerm();
+  for (const SessionPtr& session : All()) {
+    if (!sessions_.contains(session->id.session)) continue;
+    if (session->state == Session::State::kEnded) {
+      if (session->term != term || now - session->used > kKeptPlace) End(guard, *session, false);
+    } else if (session->abortable() &&
+               (session->term != term || now - session->began > kLifetime)) {
+      End(guard, *session, /*keeps_place=*/false);
+    } else if (const auto blocker = locks_.Blocker(session->id.session);
+               blocker && session->queued) {
+      Session& holder = *sessions_.at(blocker->owner);
+      if (holder.state == Session::State::kIdle && now - holder.used > kMaxIdleHolder) {
+        End(guard, holder, /*keeps_place=*/false);
+      } else if (now - std::max(blocker->since, session->queued->began) > kLockPatience) {
+        locks_.Withdraw(session->id.session);
+        guard.Wake(*session, Error(kWriteConflict,
+                                   "write conflict: another transaction is changing the document"));
+      }
+    }
+  }
+}
+
+void Transactions::ExpireLater() {
+  context_.replica.AwaitApplied(
+      std::numeric_limits<Position>::max(), Clock::now() + kExpiryInterval,
+      [this](const std::optional<Error>& error) {
+        Guard guard(*this);
+        Expire(guard);
+        // After shutdown every wait fails at once, so none may follow.
+        expiring_ = error && error->code() == Code::kInterruptedAtShutdown;
+      });
+}
+
+}  // namespace underway::write

@@ -1,0 +1,86 @@
+// The leader's open transactions, one for each session at most. Thread-safe.
+//
+// Invariant: a transaction lives only here until its commit is logged, so a change of leader aborts
+// it, and the log alone says whether one committed. A command that fails aborts its transaction.
+// A callback runs once, on any thread, possibly before the call returns, and must not block.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <functional>
+#include <memory>
+#include <mutex>
+#include <string>
+#include <vector>
+
+#include "base/operation.h"
+#include "write/document_locks.h"
+#include "write/request.h"
+
+namespace underway::store {
+class Snapshot;
+}
+
+namespace underway::write {
+
+struct Context;
+
+inline constexpr Code kWriteConflict{112};
+inline constexpr Code kNoSuchTransaction{251};
+inline constexpr Code kTransactionTooLarge{257};
+
+// Whether the error is the whole transaction's, and not one statement's.
+inline bool IsTransactionError(Code code) {
+  return code == kWriteConflict || code == kNoSuchTransaction || code == kTransactionTooLarge;
+}
+
+class Transactions {
+ public:
+  static constexpr std::chrono::seconds kLifetime{60};
+  static constexpr size_t kMaxOpen = 10'000;
+  static constexpr size_t kMaxOpenBytes = size_t{256} << 20;
+
+  explicit Transactions(Context& context) : context_(context) {}
+
+  // Aborts the session's earlier transaction, if it is still open.
+  void Begin(const Retry& id);
+  // The snapshot with the transaction's writes. Throws kNoSuchTransaction unless it is open.
+  std::shared_ptr<const store::Snapshot> Read(const Retry& id);
+  // As Writer::Write. `request.retry` names the transaction.
+  void Write(Request request, Operation& operation, std::function<void(Outcome)> done);
+  // It may be sent again, to any leader.
+  void Commit(Retry id, Operation& operation, std::function<void(Outcome)> done);
+  // False if it is not open, or its commit has begun.
+  bool Abort(const Retry& id);
+  void AbortAll(const std::function<bool(std::string_view session)>& matches);
+
+ private:
+  struct Session;
+  struct Task;
+  using SessionPtr = std::shared_ptr<Session>;
+  using TaskPtr = std::shared_ptr<Task>;
+  class Guard;
+
+  SessionPtr Enter(const Retry& id, bool commits);
+  void Run(const TaskPtr& task);
+  void Resume(const TaskPtr& task);
+  void RunStatements(const TaskPtr& task);
+  void RunCommit(const TaskPtr& task);
+  void Lock(const TaskPtr& task, const std::string& slot);
+  void Finish(const TaskPtr& task, std::optional<Error> error);
+  void ExpireLater();
+
+  // These need the lock.
+  void End(Guard& guard, Session& session, bool keeps_place);
+  void Expire(Guard& guard);
+  std::vector<SessionPtr> All() const;
+
+  Context& context_;
+  std::mutex mutex_;
+  absl::flat_hash_map<std::string, SessionPtr> sessions_;
+  DocumentLocks locks_;
+  size_t bytes_ = 0;
+  bool expiring_ = false;
+};
+
+}  // namespace underway::write
