@@ -15,7 +15,7 @@ namespace {
 constexpr int64_t kMaxDocuments = 1000;
 constexpr int64_t kMaxDocumentBytes = 1 << 20;
 constexpr size_t kMaxEntries = 8000;
-constexpr size_t kMaxEntryBytes = 2 << 20;
+constexpr size_t kMaxFilledBytes = 2 << 20;
 
 }  // namespace
 
@@ -40,7 +40,7 @@ bool Step::Fill(const catalog::Collection& definition, const Copy& copy,
       multikey |= entries.multikey();
       for (const Entry& entry : entries) {
         bytes += entry.key.size() + entry.value.size();
-        if (made.size() >= kMaxEntries || bytes > kMaxEntryBytes) return false;
+        if (made.size() >= kMaxEntries || bytes > kMaxFilledBytes) return false;
         made.emplace_back(target.prefix, entry.key, entry.value);
       }
     }
