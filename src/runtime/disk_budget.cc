@@ -11,10 +11,10 @@ constexpr double kSafeShare = 0.86;  // Of the capacity.
 constexpr double kClearShare = 0.9;  // Below this, stalls have other causes.
 constexpr double kNearShare = 0.96;
 constexpr double kLiftedAt = 4;  // Times the capacity.
-constexpr double kSameWithin = 0.3;
+constexpr double kSameWithin = 0.2;
 constexpr double kOperationsShare = 0.6;  // If smaller transfers leave less, operations are capped.
 constexpr double kFullUse = 0.8;          // Of the limit. Work that moves less does not test it.
-constexpr Seconds kLeastPatience{1};
+constexpr Seconds kLeastPatience{0.5};
 constexpr Seconds kMostPatience{32};
 constexpr double kPatienceGrowth = 8;
 
@@ -120,8 +120,7 @@ void DiskBudget::Lower(double moved, bool expected) {
     moved = capacity_;
   }
   very_slow_ = limited && moved < kVerySlow;
-  patience_ = std::clamp(expected ? patience_ * kPatienceGrowth : patience_ / kPatienceGrowth,
-                         kLeastPatience, kMostPatience);
+  patience_ = expected ? std::min(kPatienceGrowth * patience_, kMostPatience) : kLeastPatience;
   capacity_ = std::max({moved, kFloorShare * peak_, kLeastCapacity});
   worked_ = {};
   recent_.clear();
