@@ -1,5 +1,7 @@
 #include "store/cursor.h"
 
+#include <rocksdb/perf_context.h>
+
 #include <algorithm>
 
 #include "store/database.h"
@@ -15,6 +17,11 @@ namespace {
 constexpr size_t kBulkReadaheadBytes = 512 << 10;
 // One move steps over any number of deleted keys, unseen by Operation::Tick.
 constexpr uint64_t kMaxInlineSkips = 1024;
+
+// Stepping over fewer tombstones costs less than reporting them as a gap.
+constexpr uint64_t kLeastGapTombstones = 64;
+
+uint64_t TombstonesSkipped() { return rocksdb::get_perf_context()->internal_delete_skipped_count; }
 
 bool IsInline() { return Operation::Current() != nullptr && Operation::Current()->is_inline(); }
 
@@ -54,6 +61,57 @@ struct Cursor::State {
   }
   bool Empty() const { return begin >= end; }
 
+  // Forward, to the first key at or after `edge`. Backward, to the last key before it.
+  void SeekTo(std::string_view edge) {
+    const uint64_t before = TombstonesSkipped();
+    std::string_view target = edge;
+    while (const Gaps::Gap* gap = GapAt(target)) target = forward ? gap->end : gap->begin;
+    rocksdb::Iterator& moved = Iterator();
+    if (forward) {
+      moved.Seek(target);
+    } else {
+      moved.SeekForPrev(target);
+      if (moved.Valid() && moved.key() == target) moved.Prev();
+    }
+    if (PassedGap(before)) ReportGap(edge);
+  }
+
+  void Step() {
+    if (gaps != nullptr) {
+      last_edge.assign(iterator->key().ToStringView());
+      if (forward) last_edge.push_back('\0');
+      if (GapAt(last_edge) != nullptr) return SeekTo(last_edge);
+    }
+    const uint64_t before = TombstonesSkipped();
+    forward ? iterator->Next() : iterator->Prev();
+    if (!PassedGap(before)) return;
+    gaps != nullptr ? ReportGap(last_edge) : database->gaps().Watch(begin);
+  }
+
+  const Gaps::Gap* GapAt(std::string_view edge) const {
+    if (gaps == nullptr) return nullptr;
+    const auto gap = std::ranges::find_if(*gaps, [&](const Gaps::Gap& each) {
+      return each.since <= epoch && (forward ? each.begin <= edge && edge < each.end
+                                             : each.begin < edge && edge <= each.end);
+    });
+    return gap == gaps->end() ? nullptr : &*gap;
+  }
+
+  bool PassedGap(uint64_t skipped_before) const {
+    return uses_gaps && TombstonesSkipped() - skipped_before >= kLeastGapTombstones;
+  }
+
+  // From `edge` to where the iterator has come.
+  void ReportGap(std::string_view edge) const {
+    ThrowIfDiskAvoided();
+    if (!iterator->status().ok()) return;
+    const bool found = iterator->Valid();
+    database->gaps().Report(
+        forward ? Gaps::Gap{std::string(edge), found ? iterator->key().ToString() : end, epoch}
+                : Gaps::Gap{found ? iterator->key().ToString() + '\0' : begin, std::string(edge),
+                            epoch});
+  }
+
   const Database* database;
   std::array<const Layer*, 2> layers;  // The lower first.
   Epoch epoch;
@@ -64,6 +122,9 @@ struct Cursor::State {
   rocksdb::Slice lower, upper;
   rocksdb::ReadOptions options = BaseReadOptions();
   std::vector<std::string_view> hidden;  // The document keys of an index's leftovers.
+  bool uses_gaps = false;
+  Gaps::List gaps;
+  std::string last_edge;  // Kept only while there are `gaps`.
   std::string parked_at;
   std::unique_ptr<rocksdb::Iterator> iterator;  // Null while parked.
 };
@@ -81,6 +142,11 @@ Cursor::Cursor(const Snapshot& snapshot, Family family, std::string_view base,
   options.snapshot = snapshot.version_;
   options.iterate_lower_bound = &state_->lower;
   options.iterate_upper_bound = &state_->upper;
+  // Only over a section of a complete target, which no ingest or layer can fill unnoticed.
+  state_->uses_gaps = HasPrefixes(family) && family != Family::kSide &&
+                      base.size() > sizeof(Prefix::id) && access == Access::kCached && !filter &&
+                      state_->layer == nullptr;
+  if (state_->uses_gaps) state_->gaps = state_->database->gaps().Near(base);
   options.table_filter = std::move(filter);
   options.fill_cache = access == Access::kCached;
   if (access == Access::kBulk && state_->forward) options.readahead_size = kBulkReadaheadBytes;
@@ -110,7 +176,7 @@ void Cursor::Reset(const KeyRange& range) {
   s.upper = s.end;
   valid_ = false;
   if (s.Empty()) return;
-  s.forward ? s.Iterator().Seek(s.lower) : s.Iterator().SeekForPrev(s.upper);
+  s.SeekTo(s.forward ? s.begin : s.end);
   Load();
 }
 
@@ -119,13 +185,7 @@ void Cursor::Seek(std::string_view key) {
   const std::string full = s.begin.substr(0, s.base_size).append(key);
   valid_ = false;
   if (s.Empty() || (s.forward ? full >= s.end : full <= s.begin)) return;
-  rocksdb::Iterator& iterator = s.Iterator();
-  if (s.forward) {
-    iterator.Seek(full);
-  } else {
-    iterator.SeekForPrev(full);
-    if (iterator.Valid() && iterator.key() == full) iterator.Prev();
-  }
+  s.SeekTo(std::clamp(full, s.begin, s.end));
   Load();
 }
 
@@ -138,7 +198,7 @@ void Cursor::Next() {
     Seek(s.forward ? s.parked_at + '\0' : s.parked_at);
     return;
   }
-  s.forward ? s.iterator->Next() : s.iterator->Prev();
+  s.Step();
   Load();
 }
 

@@ -181,7 +181,7 @@ class Database::CacheUpdater : public rocksdb::WriteBatch::Handler {
     const auto family = static_cast<Family>(family_id);
     const std::string_view key = slice.ToStringView();
     if (CachesValues(family)) cached_.push_back({key, value});
-    if (database_.layer_) database_.layer_->Retire(family, key, database_.epoch_ + 1);
+    database_.NoteKey(family, key, value.has_value());
     return rocksdb::Status::OK();
   }
 
@@ -293,6 +293,11 @@ bool Database::Get(Family family, std::string_view key, const rocksdb::Snapshot*
 void Database::NoteWrite(Family family, std::string_view key,
                          std::optional<std::string_view> value) {
   if (CachesValues(family)) values_.Write(key, epoch_ + 1, value);
+  NoteKey(family, key, value.has_value());
+}
+
+void Database::NoteKey(Family family, std::string_view key, bool put) {
+  if (put && HasPrefixes(family)) gaps_->NotePut(key, epoch_ + 1);
   if (layer_) layer_->Retire(family, key, epoch_ + 1);
 }
 

@@ -21,6 +21,7 @@
 #include "store/column_files.h"
 #include "store/cursor.h"
 #include "store/files.h"
+#include "store/gaps.h"
 #include "store/layer.h"
 #include "store/layout.h"
 #include "store/pinned_family.h"
@@ -101,6 +102,8 @@ class Database {
   // Throws for a read that failed, after reporting any damage.
   void RequireRead(const rocksdb::Status& status, Family family) const;
 
+  Gaps& gaps() const { return *gaps_; }
+
   void Stop(const Error& error);
   bool stopped() const { return stopped_; }
   void ThrowIfStopped() const;
@@ -117,6 +120,8 @@ class Database {
     Position position = 0;
   };
 
+  // Every put and delete must pass here before a snapshot can show it.
+  void NoteKey(Family family, std::string_view key, bool put);
   void WriteToMemtables(rocksdb::WriteBatch& batch);
   void StartFlush();
   void OnFlushed(rocksdb::SequenceNumber newest);
@@ -136,6 +141,7 @@ class Database {
   std::array<FamilyPinner, kFamilyCount> pinners_;
 
   ValueCache values_;
+  const std::unique_ptr<Gaps> gaps_ = std::make_unique<Gaps>();
   std::jthread cache_keeper_;
   SmallTables small_tables_;
   Epoch epoch_ = 0;

@@ -1,3 +1,7 @@
+#include <random>
+#include <set>
+
+#include "base/operation.h"
 #include "unit/store/fixture.h"
 
 namespace underway::store {
@@ -25,6 +29,45 @@ class CursorTest : public StoreTest, public testing::WithParamInterface<bool> {
 };
 
 INSTANTIATE_TEST_SUITE_P(Flushed, CursorTest, testing::Bool());
+
+TEST_P(CursorTest, JumpsOverDeletedKeysAndMissesNoneThatComeBack) {
+  constexpr int kIds = 3000;
+  std::mt19937 random(GetParam() ? 1 : 2);
+  std::set<int> live = {0, 1, 2, 3, 4, 5};
+  const auto remove = [&](int first, int end) {
+    for (auto id = live.lower_bound(first); id != live.end() && *id < end; id = live.erase(id)) {
+      db_->Delete(kNs, std::to_string(*id));
+    }
+  };
+  std::vector<std::pair<std::shared_ptr<const Snapshot>, std::set<int>>> states;
+  for (int round = 0; round < 300; ++round) {
+    const int first = static_cast<int>(random() % kIds);
+    const int count = round % 20 == 0 ? 500 : 1;
+    Fill(first, count);
+    for (int id = first; id < first + count; ++id) live.insert(id);
+    const int from = static_cast<int>(random() % kIds);
+    if (round % 3 == 0) remove(from, from + 900);
+    if (round == 150 && GetParam()) store().Barrier();
+    states.emplace_back(db_->Current(), live);
+    for (int read = 0; read < 4; ++read) {  // Old snapshots too both report gaps and meet them.
+      const auto& [snapshot, ids] = states[round - random() % std::min(round + 1, 6)];
+      const int low = random() % 2 == 0 ? 0 : static_cast<int>(random() % kIds);
+      const int high = random() % 2 == 0 ? 2 * kIds : low + static_cast<int>(random() % kIds);
+      const bool forward = random() % 2 == 0;
+      Cursor cursor = snapshot->Find(kNs)->ScanDocuments(
+          {IntKey(low), IntKey(high)}, forward ? Direction::kForward : Direction::kBackward);
+      std::vector<int> expected(ids.lower_bound(low), ids.lower_bound(high));
+      if (!forward) std::ranges::reverse(expected);
+      ASSERT_EQ(Ids(cursor), expected) << round;
+    }
+  }
+  remove(0, 2 * kIds);
+  EXPECT_FALSE(collection().ScanDocuments().Valid());
+  Operation brief;  // It may not step over so many.
+  brief.SetInline(true);
+  const Operation::Scope scope(brief);
+  EXPECT_FALSE(collection().ScanDocuments().Valid());
+}
 
 TEST_P(CursorTest, StaysWithinItsRangeInBothDirections) {
   const CollectionView& c = collection();
