@@ -10,13 +10,13 @@ namespace underway::query {
 namespace {
 
 // Costs, in steps along an index. They are times in memory, from journal/query-planner.md.
-constexpr int64_t kFetchCost = 12;
+constexpr int64_t kFetchCost = 16;
 constexpr int64_t kNextDocumentCost = 3;
 constexpr int64_t kSortCost = 2;
-// A scan uses several threads, and columns if it can. It must win by about twice, since it takes
-// more of the machine than an index does.
-constexpr int64_t kScanFieldsCost = 2;
-constexpr int64_t kScanWholeCost = 5;
+// A scan uses several threads, and columns if it can. These are nearer its processor time than
+// its latency, since it takes more of the machine than an index does.
+constexpr int64_t kScanFieldsCost = 1;
+constexpr int64_t kScanWholeCost = 2;
 constexpr int64_t kLeastScannedDocuments = 50'000;
 
 constexpr int64_t kFirstRoundCost = 6 * kFetchCost;
@@ -104,8 +104,8 @@ class Trial : public Source {
         wanted_(std::min<size_t>(wanted, kMaxTrialResults)),
         context_(context) {}
 
-  // As Counter::Run.
-  std::optional<int64_t> Run(int64_t budget, Operation& op) {
+  // Goes on until its cost reaches `budget`. Tells whether it has found enough, or all.
+  bool Run(int64_t budget, Operation& op) {
     if (source_ == nullptr) source_ = OpenSource(candidate_, context_);
     context_.stats = stats_;
     bool done = false;
@@ -122,10 +122,11 @@ class Trial : public Source {
     }
     context_.pause_at = INT64_MAX;
     stats_ = context_.stats;
-    return done ? std::optional(Cost()) : std::nullopt;
+    return done;
   }
 
   const Stats& stats() const { return stats_; }
+  int64_t found() const { return std::ssize(results_); }
 
   bool Advance(Operation& op) override {
     if (std::exchange(replaying_, true) && !results_.empty()) results_.pop_front();
@@ -186,22 +187,31 @@ Winner Race(const std::vector<Candidate>& candidates, const Goal& goal, int64_t 
     }
   }
   const auto known_cost = [](const Lane& lane) { return lane.cost.value_or(INT64_MAX); };
+  const auto trials =
+      std::ranges::count_if(lanes, [](const Lane& lane) { return lane.trial != nullptr; });
+  int64_t most_found = 0;
   for (int64_t budget = kFirstRoundCost;; budget += std::max(kFirstRoundCost, budget / 8)) {
+    // What the trials spend is lost if a counted candidate wins, so it wins sooner against several.
+    const int64_t counted_budget = budget * (std::max<int64_t>(trials, 1) + 1) / 2;
+    bool undecided = false;
     for (size_t i = 0; i < lanes.size(); ++i) {
       Lane& lane = lanes[i];
-      if (lane.cost) continue;
-      lane.cost = lane.trial ? lane.trial->Run(budget, op) : lane.counter->Run(budget, op);
-      if (!lane.cost || !lane.trial) continue;
-      context.stats = lane.trial->stats();
-      return {i, std::move(lane.trial)};
+      if (lane.counter) {
+        lane.cost = lane.counter->Run(counted_budget, op);
+      } else {
+        // One that lags gets less, but keeps a share: its matches may lie together further on.
+        const int64_t share =
+            std::max(budget * (lane.trial->found() + 1) / (most_found + 1), budget / 3);
+        if (lane.trial->Run(share, op)) {
+          context.stats = lane.trial->stats();
+          return {i, std::move(lane.trial)};
+        }
+        most_found = std::max(most_found, lane.trial->found());
+      }
+      undecided = undecided || !lane.cost;
     }
-    // A trial's cost so far is spent whatever happens, so it gets half of a counted one's.
     const auto best = std::ranges::min_element(lanes, {}, known_cost);
-    const bool counting =
-        std::ranges::any_of(lanes, [](const Lane& lane) { return lane.counter && !lane.cost; });
-    const bool trying =
-        std::ranges::any_of(lanes, [](const Lane& lane) { return lane.trial != nullptr; });
-    if (known_cost(*best) / (counting ? 1 : 2) > budget && (counting || trying)) continue;
+    if (undecided && known_cost(*best) > counted_budget) continue;
     context.stats = {};
     return {static_cast<size_t>(best - lanes.begin())};
   }

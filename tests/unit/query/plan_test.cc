@@ -122,7 +122,7 @@ TEST_F(PlanTest, FindsTheCheapPlanUnderSkew) {
   collection_->Put(documents);
   EXPECT_EQ(Run(R"({"filter": {"status": 0, "day": 999}, "limit": 1})"),
             "IXSCAN day: 1 results, 1 keys, 1 documents");
-  EXPECT_THAT(Run(R"({"filter": {"status": 0, "day": {"$gte": 620}}})"), HasSubstr("IXSCAN day"));
+  EXPECT_THAT(Run(R"({"filter": {"status": 0, "day": {"$gte": 950}}})"), HasSubstr("IXSCAN day"));
   // The smaller index has its first match last.
   EXPECT_THAT(Run(R"({"filter": {"status": 1, "day": {"$gte": 900}}, "limit": 1})"),
               HasSubstr("IXSCAN day"));
