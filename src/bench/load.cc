@@ -49,14 +49,6 @@ void WriteLabel(Client& client, const World& world, bool complete) {
   client.Write(world.ns.database, update.Close().Close().Finish());
 }
 
-void RunAllowing(Code harmless, Client& client, const client::Namespace& ns, bson::View command) {
-  try {
-    client.Run(ns.database, command);
-  } catch (const Error& error) {
-    if (error.code() != harmless) throw;
-  }
-}
-
 void InsertAll(Client& client, const World& world, int threads, const LoadProgress& progress) {
   const Dataset& dataset = world.invoices.dataset();
   const uint64_t batch = std::max(1, kBatchBytes / dataset.document_bytes);
@@ -181,6 +173,14 @@ bool Prepare(Client& client, World& world, const LoadOptions& options,
 
 void CatchUp(Client& client, const client::Namespace& ns, const std::string& address) {
   client.Retry([&] { CatchUpOnce(client, ns, address); });
+}
+
+void RunAllowing(Code harmless, Client& client, const client::Namespace& ns, bson::View command) {
+  try {
+    client.Run(ns.database, command);
+  } catch (const Error& error) {
+    if (error.code() != harmless) throw;
+  }
 }
 
 void CreateIndex(Client& client, const client::Namespace& ns, bson::View index) {

@@ -26,6 +26,10 @@ bool Prepare(client::Client& client, World& world, const LoadOptions& options,
 // Returns once the member can answer with everything acknowledged so far.
 void CatchUp(client::Client& client, const client::Namespace& ns, const std::string& address);
 
+// Runs `command` in the database of `ns`, and ignores one error.
+void RunAllowing(Code harmless, client::Client& client, const client::Namespace& ns,
+                 bson::View command);
+
 // Builds {name, key, unique} with a majority commit quorum, or joins its build.
 void CreateIndex(client::Client& client, const client::Namespace& ns, bson::View index);
 // Returns once every reachable member can use it.

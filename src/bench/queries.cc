@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "bench/side_tables.h"
 #include "bson/fields.h"
 #include "bson/json.h"
 
@@ -25,6 +26,7 @@ enum class Guarantee {
 
 // In a command, @C is the collection, @ID a loaded invoice, @END one a hundred later, @NUMBER the
 // first one's number and @FIRM a firm of middle size. @OWN is this run's scratch invoice.
+// The tables of side_tables.h are @ROWS, @QUEUE, @SPARSE and @WIDE.
 struct QueryKind {
   std::string_view name;
   int runs;
@@ -82,6 +84,28 @@ constexpr QueryKind kReadKinds[] = {
      R"({"find": @C, "sort": {"total": -1, "_id": 1}, "limit": 10})"},
     {"every firm's total", kWhole, R"({"aggregate": @C, "cursor": {}, "pipeline": [
         {"$group": {"_id": "$firm", "sum": {"$sum": "$total"}}}, {"$sort": {"_id": 1}}]})"},
+    {"total by status", kWhole, R"({"aggregate": @C, "cursor": {}, "pipeline": [
+        {"$group": {"_id": "$status", "sum": {"$sum": "$total"}}}, {"$sort": {"_id": 1}}]})"},
+    {"total by month", kWhole, R"({"aggregate": @C, "cursor": {}, "pipeline": [
+        {"$group": {"_id": {"$month": "$issued"}, "sum": {"$sum": "$total"}}},
+        {"$sort": {"_id": 1}}]})"},
+    {"one under skew", kMedium, R"({"find": @ROWS, "filter": {"status": 0, "day": 999},
+        "projection": {"_id": 0, "day": 1}, "limit": 1})"},
+    {"count under skew", kWhole,
+     R"({"count": @ROWS, "query": {"status": 0, "day": {"$gte": 970}}})"},
+    {"first ten by an array", kWhole, R"({"find": @ROWS, "sort": {"due": 1}, "limit": 10})"},
+    {"$lookup of a range", kWhole, R"({"aggregate": @ROWS, "cursor": {}, "pipeline": [
+        {"$sort": {"_id": 1}}, {"$limit": 20},
+        {"$lookup": {"from": @ROWS, "let": {"at": "$at"}, "as": "near", "pipeline": [
+          {"$match": {"$expr": {"$and": [{"$gte": ["$at", "$$at"]},
+                                         {"$lt": ["$at", {"$add": ["$$at", 20]}]}]}}}]}},
+        {"$project": {"sum": {"$sum": "$near.code"}}}]})"},
+    {"$lookup with no index", 1, R"({"aggregate": @ROWS, "cursor": {}, "pipeline": [
+        {"$sort": {"_id": 1}}, {"$limit": 20},
+        {"$lookup": {"from": @ROWS, "localField": "code", "foreignField": "code", "as": "same"}},
+        {"$project": {"same.day": 1}}]})"},
+    {"poll of a drained queue", kMedium,
+     R"({"find": @QUEUE, "filter": {"status": 0}, "sort": {"_id": 1}, "limit": 1})"},
 };
 
 // In this order: the first makes the scratch invoices, and the last removes them.
@@ -110,13 +134,22 @@ constexpr QueryKind kWriteKinds[] = {
         "u": {"firm": 0, "number": @OWN, "total": 20}}]})"},
     {"upsert", kQuick, R"({"update": @C, "updates": [{"q": {"_id": @OWN.5}, "upsert": true,
         "u": {"$set": {"firm": 0, "number": @OWN.5}}}]})"},
+    {"$set beside a long array", kMedium,
+     R"({"update": @WIDE, "updates": [{"q": {"_id": 0}, "u": {"$set": {"n": @OWN}}}]})"},
+    {"build after mass deletes", 1, R"({"createIndexes": @SPARSE, 
+        "indexes": [{"name": "code", "key": {"code": 1}}]})"},
     {"delete", kQuick, R"({"delete": @C, "deletes": [{"q": {"_id": @OWN}, "limit": 1}]})"},
     {"delete of 200", 1, R"({"delete": @C, "deletes": [{"q": {"firm": 0}, "limit": 0}]})"},
 };
 
+std::string Quoted(const client::Namespace& ns) {
+  return bson::ToJson(bson::OwnedValue::String(ns.collection).value());
+}
+
 class Timer {
  public:
-  Timer(Client& client, const World& world) : client_(client), world_(world) {}
+  Timer(Client& client, const World& world, const SideTables& side)
+      : client_(client), world_(world), side_(side) {}
 
   // Each different read is sent once beforehand, to warm the caches.
   bson::Document Time(const QueryKind& kind, bool writes) {
@@ -162,7 +195,11 @@ class Timer {
         {"@NUMBER", fmt::format("\"{}\"", Invoices::Number(id))},
         {"@FIRM", fmt::to_string(std::min<int>(dataset.firms, 90 + random.Below(20)))},
         {"@OWN", fmt::to_string(-1 - run)},
-        {"@C", bson::ToJson(bson::OwnedValue::String(world_.ns.collection).value())}};
+        {"@ROWS", Quoted(side_.rows)},
+        {"@QUEUE", Quoted(side_.queue)},
+        {"@SPARSE", Quoted(side_.sparse)},
+        {"@WIDE", Quoted(side_.wide)},
+        {"@C", Quoted(world_.ns)}};
     std::string text(kind.command);
     for (const auto& [blank, value] : blanks) {
       for (size_t at = 0; (at = text.find(blank, at)) != std::string::npos; at += value.size()) {
@@ -206,6 +243,7 @@ class Timer {
 
   Client& client_;
   const World& world_;
+  const SideTables& side_;
   uint64_t digest_ = 0;
   int64_t rows_ = 0;
 };
@@ -215,7 +253,9 @@ class Timer {
 bson::Document TimeQueries(Client& client, const Options& options, const Hooks& hooks) {
   World world(options.ns, options.dataset, {});
   SetUp(client, world, options.load, hooks);
-  Timer timer(client, world);
+  hooks.say("Loading skewed rows and a queue");
+  const SideTables side = LoadSideTables(client, world.ns, options.dataset.documents);
+  Timer timer(client, world, side);
   timer.RemoveScratch();  // Of a run that was interrupted.
   const auto index = bson::FromJson(R"({"name": "number", "key": {"number": 1}, "unique": true})");
   CreateIndex(client, world.ns, index);
@@ -227,6 +267,7 @@ bson::Document TimeQueries(Client& client, const Options& options, const Hooks& 
   for (const QueryKind& kind : kReadKinds) report.Push(timer.Time(kind, false).view());
   for (const QueryKind& kind : kWriteKinds) report.Push(timer.Time(kind, true).view());
   DropIndexIfPresent(client, world.ns, index);
+  DropSideTables(client, side);
   return report.Close().Finish();
 }
 
