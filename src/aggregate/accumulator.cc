@@ -33,6 +33,11 @@ class Total : public Accumulator {
     sum_.Add(value);
     return static_cast<ptrdiff_t>(sum_.HeapBytes() - before);
   }
+  ptrdiff_t Merge(Accumulator& other) override {
+    const size_t before = sum_.HeapBytes();
+    sum_.Merge(static_cast<Total&>(other).sum_);
+    return static_cast<ptrdiff_t>(sum_.HeapBytes() - before);
+  }
   Value Finish(expr::Arena& arena) override {
     if (!kAverage) return arena.Make(sum_.Total());
     return sum_.count() == 0 ? Value::Null() : arena.Make(sum_.Average());
@@ -121,6 +126,10 @@ std::unique_ptr<Accumulator> Make() {
 }
 
 }  // namespace
+
+bool Commutes(std::string_view name) {
+  return name == "$sum" || name == "$count" || name == "$avg" || name == "$min" || name == "$max";
+}
 
 AccumulatorFactory FindAccumulator(std::string_view name) {
   static constexpr std::pair<std::string_view, AccumulatorFactory> kAccumulators[] = {

@@ -129,7 +129,7 @@ class CountingGroup : public Stage {
   bson::Document result_;
 };
 
-class GroupStage : public Stage {
+class GroupStage : public Stage, public query::Reducer {
  public:
   GroupStage(View spec, const Environment& environment)
       : spec_(spec),
@@ -167,7 +167,32 @@ class GroupStage : public Stage {
 
   size_t Park() override { return table_bytes_ + bytes_ + (overflow_ ? overflow_->Park() : 0); }
 
+  Reducer* AsReducer() override {
+    return AllAccumulators(spec_, [](const bson::Element& call) { return Commutes(call.name); })
+               ? this
+               : nullptr;
+  }
+
+  std::unique_ptr<Part> NewPart() override;
+
  private:
+  class Subtotals;
+
+  // With an empty table of its own, which has no limit.
+  explicit GroupStage(const GroupStage* whole)
+      : spec_(whole->spec_),
+        id_(whole->id_),
+        outputs_(whole->outputs_),
+        options_{.memory_bytes = SIZE_MAX} {}
+
+  // Into the table, even if the overflow has other inputs of the group: see TakeGroup.
+  void Merge(Group& from) {
+    const auto [place, added] = places_.try_emplace(bson::Key(from.id), groups_.size());
+    if (added) groups_.push_back(NewGroup(from.id));
+    for (size_t i = 0; i < outputs_.size(); ++i)
+      Grow(groups_[place->second].accumulators[i]->Merge(*from.accumulators[i]));
+  }
+
   void Add(View document, Operation& op) {
     expr::Arena arena(&op);
     const Value id = expr::OrNull(id_.Evaluate(document, arena));
@@ -234,9 +259,9 @@ class GroupStage : public Stage {
     return Finish(std::move(group));
   }
 
-  // Out of the table, if its first inputs went there. It leaves a group without an id behind.
+  // Out of the table, if some of its inputs went there. It leaves a group without an id behind.
   Group TakeGroup(Value id) {
-    const auto found = frozen_ ? places_.find(bson::Key(id)) : places_.end();
+    const auto found = places_.find(bson::Key(id));
     return found != places_.end() ? std::exchange(groups_[found->second], {}) : NewGroup(id);
   }
 
@@ -271,6 +296,34 @@ class GroupStage : public Stage {
   bson::Document held_;  // the first inputs of the overflow's next group
   bson::Document result_;
 };
+
+class GroupStage::Subtotals : public Part {
+ public:
+  explicit Subtotals(GroupStage& whole)
+      : whole_(whole), own_(&whole), most_bytes_(whole.options_.memory_bytes / kPartsInMemory) {}
+
+  bool Add(View document, Operation& op) override {
+    own_.Add(document, op);
+    return own_.bytes_ < most_bytes_;
+  }
+  void Merge() override {
+    for (Group& group : own_.groups_) whole_.Merge(group);
+  }
+
+ private:
+  // A scan has eight at once, which must fit in the quarter of the memory that a frozen table
+  // leaves.
+  static constexpr size_t kPartsInMemory = 48;
+
+  GroupStage& whole_;
+  GroupStage own_;
+  const size_t most_bytes_;
+};
+
+// With many groups, a part would fill before it had reduced much.
+std::unique_ptr<query::Reducer::Part> GroupStage::NewPart() {
+  return bytes_ < options_.memory_bytes / 8 ? std::make_unique<Subtotals>(*this) : nullptr;
+}
 
 }  // namespace
 

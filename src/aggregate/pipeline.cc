@@ -71,7 +71,10 @@ class Chain : public Nested {
     TakeOverWindow(query);
     ParseStages();
     if (!fields_.whole_document) query.fields = &fields_;
-    if (!stages_.empty()) query.first_of_each = stages_.front()->FirstOfEach();
+    if (!stages_.empty()) {
+      query.first_of_each = stages_.front()->FirstOfEach();
+      query.reducer = stages_.front()->AsReducer();
+    }
     auto plan = query::Open(environment_.snapshot, ns_, query);
     plan_ = plan.get();
     Connect(std::move(plan));

@@ -9,6 +9,7 @@
 #include "bson/value.h"
 #include "expr/field_set.h"
 #include "expr/path.h"
+#include "query/reducer.h"
 #include "query/stream.h"
 
 namespace underway::aggregate {
@@ -41,6 +42,8 @@ class Stage : public query::Stream {
   virtual bool CopiesDocuments() const { return false; }
   // The path, if only the first document with each value there matters.
   virtual std::string_view FirstOfEach() const { return {}; }
+  // Null unless the stage can take its input in parts and in any order.
+  virtual query::Reducer* AsReducer() { return nullptr; }
   // Null unless the stage can take the array at `path` in parts.
   virtual ArrayParts* TakeInParts(const expr::Path& /*path*/) { return nullptr; }
   virtual void Precede(Stage& /*next*/) {}

@@ -87,6 +87,17 @@ void Sum::Add(bson::Value value) {
   ++count_;
 }
 
+void Sum::Merge(const Sum& other) {
+  integers_ += other.integers_;
+  doubles_.Add(other.doubles_);
+  decimals_.Add(other.decimals_);
+  special_ += other.special_;
+  count_ += other.count_;
+  has_int64_ = has_int64_ || other.has_int64_;
+  has_double_ = has_double_ || other.has_double_;
+  has_decimal_ = has_decimal_ || other.has_decimal_;
+}
+
 void Sum::AddDouble(double value) {
   has_double_ = true;
   if (std::isfinite(value)) {

@@ -17,6 +17,7 @@ class Sum {
  public:
   // Ignores what is not a number.
   void Add(bson::Value value);
+  void Merge(const Sum& other);
 
   // Has the widest type that was added, or a wider one if it would overflow.
   Number Total() const;

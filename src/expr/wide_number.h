@@ -30,6 +30,10 @@ class WideNumber {
     }
   }
 
+  void Add(const WideNumber& other) {
+    for (const Column& column : other.columns_) Add(column.place, column.amount);
+  }
+
   // `first_place` is the lowest place ever added to.
   Digits Read(int64_t base) const;
 

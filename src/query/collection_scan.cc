@@ -92,6 +92,12 @@ class Piece {
     const Operation::Scope scope(op);
     size_t whole_bytes = 0;
     try {
+      for (bool room = part_ != nullptr; room && !ended_ && !request.killed();) {
+        const std::optional<bson::View> document = Read(op, 64);
+        if (!document) continue;
+        ++reduced_;
+        room = part_->Add(*document, op);
+      }
       while (!ended_ && whole_bytes < kReadAheadBytes && !request.killed()) {
         if (const auto document = Read(op, 64)) picker.Append(*document, ahead_);
         whole_bytes = ahead_.size();
@@ -100,6 +106,15 @@ class Piece {
       ahead_.resize(whole_bytes);
       error_ = std::current_exception();
     }
+  }
+
+  // ReadAhead then gives its first results to `part`.
+  void ReduceInto(std::unique_ptr<Reducer::Part> part) { part_ = std::move(part); }
+  // Returns how many they were. Call before Next.
+  int64_t MergeReduced() {
+    if (part_ != nullptr && !error_) part_->Merge();
+    part_.reset();
+    return std::exchange(reduced_, 0);
   }
 
   int64_t TakeExamined() { return std::exchange(examined_, 0); }
@@ -163,6 +178,8 @@ class Piece {
   bool ended_ = false;
   int64_t examined_ = 0;
 
+  std::unique_ptr<Reducer::Part> part_;
+  int64_t reduced_ = 0;
   std::string ahead_;
   size_t taken_ = 0;          // bytes of ahead_
   std::exception_ptr error_;  // comes after ahead_
@@ -177,6 +194,9 @@ class CollectionScan : public Source {
   bool Advance(Operation& op) override {
     while (!pieces_.empty()) {
       Piece& piece = pieces_.front();
+      const int64_t reduced = piece.MergeReduced();
+      context_.stats.returned += reduced;
+      recently_matched_ += reduced;
       const std::optional<bson::View> document = piece.Next(op, until_split_);
       const int64_t examined = piece.TakeExamined();
       context_.stats.documents_examined += examined;
@@ -255,6 +275,9 @@ void CollectionScan::ReadAhead(const Operation& op) {
     pieces_.emplace_back(context_, std::move(range), columns);
   }
   if (pieces_.size() < 2) return;
+  for (Piece& piece : pieces_) {
+    if (context_.reducer != nullptr) piece.ReduceInto(context_.reducer->NewPart());
+  }
   const expr::FieldPicker picker(context_.fields);
   SpareThreads().ParallelFor(pieces_.size(), [&](size_t i) { pieces_[i].ReadAhead(op, picker); });
   op.Check();

@@ -34,6 +34,7 @@ Execution::Execution(std::shared_ptr<const store::Snapshot> snapshot, std::strin
               .filter = query.filter != nullptr ? query.filter : &everything,
               .memory_bytes = query.sort_options.memory_bytes / 4,
               .bulk = query.limit == 0 || !query.sort.empty()};
+  if (query.sort.empty() && query.skip == 0 && query.limit == 0) context_.reducer = query.reducer;
   if (context_.collection == nullptr) {
     missing_ns_ = ns;
     return;
@@ -196,6 +197,7 @@ int64_t Execution::Count(Operation& op) {
 
 bson::Document Execution::Explain(Operation& op, Verbosity verbosity) {
   const Deadline start = Clock::now();
+  context_.reducer = nullptr;
   Pick(op, true);
   std::vector<Candidate> ranked = candidates_;
   if (winner_ != 0) std::swap(ranked.front(), ranked[winner_]);

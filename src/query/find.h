@@ -15,6 +15,7 @@
 #include "bson/value.h"
 #include "expr/field_set.h"
 #include "filter/filter.h"
+#include "query/reducer.h"
 #include "query/sort.h"
 #include "query/stream.h"
 
@@ -38,6 +39,8 @@ struct Query {
   // If not empty, a plan may leave out each result that has an earlier one's value at this path.
   // It is ignored together with `skip` or `limit`.
   std::string_view first_of_each;
+  // If set, a plan with no sort, skip or limit may give it any of the results instead.
+  Reducer* reducer = nullptr;
 };
 
 struct Stats {

@@ -25,6 +25,7 @@ struct SourceContext {
   bool bulk = false;        // the whole result will be read
   // What is read of each document, sort keys included. Set only for a scan that gains by it.
   expr::FieldSet fields{.whole_document = true};
+  Reducer* reducer = nullptr;
   Stats stats;
   int64_t pause_at = INT64_MAX;  // keys and documents examined
   bool paused = false;

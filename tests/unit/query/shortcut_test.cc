@@ -294,6 +294,26 @@ TEST_F(LongScanTest, KeepsItsOrderAcrossPiecesAndWaits) {
   }
 }
 
+TEST_F(LongScanTest, TotalsInPartsEqualThoseMadeInTurn) {
+  const test::TempDir spills;
+  const Documents all = Everything(collection_);
+  // In the last, the groups are few at first, and then outgrow the memory while parts are pending.
+  for (const char* id : {"null", "'$firm'", "{'$max': [9000, '$_id']}"}) {
+    const Document stages =
+        Doc(fmt::format("[{{'$group': {{'_id': {}, 'n': {{'$count': {{}}}}, 'sum': {{'$sum': "
+                        "{{'$divide': ['$day', 7]}}}}, "
+                        "'mean': {{'$avg': {{'$toDecimal': '$day'}}}}, 'least': {{'$min': "
+                        "'$day'}}, 'none': {{'$max': '$absent'}}}}}}]",
+                        id));
+    const auto pipeline = aggregate::Open(collection_.Current(), kNs, stages,
+                                          {.sort_options = {4 << 20, spills.path().native()}});
+    EXPECT_TRUE(SortedKeys(ReadAll(*pipeline)) == SortedKeys(OneStageAtATime(all, stages))) << id;
+  }
+  EXPECT_THROW(
+      ReadAll(*Start("[{'$group': {'_id': {'$divide': [0, {'$subtract': ['$_id', 20000]}]}}}]")),
+      Error);
+}
+
 TEST_F(LongScanTest, AnErrorComesAfterEveryEarlierDocument) {
   const auto pipeline = Start(
       "[{'$match': {'$expr': {'$divide': [1, {'$subtract': ['$_id', 20000]}]}}}, "
