@@ -15,7 +15,7 @@ constexpr int64_t kNextDocumentCost = 3;
 constexpr int64_t kSortCost = 2;
 // A scan uses several threads, and columns if it can. These are nearer its processor time than
 // its latency, since it takes more of the machine than an index does.
-constexpr int64_t kScanFieldsCost = 1;
+constexpr int64_t kScanFieldsCost = 1;  // Also to find a few whole documents.
 constexpr int64_t kScanWholeCost = 2;
 constexpr int64_t kLeastScannedDocuments = 50'000;
 
@@ -44,13 +44,14 @@ int64_t ReadCost(const Candidate& scan) {
 // Counts the entries within a candidate's bounds.
 class Counter {
  public:
-  Counter(const Candidate& candidate, const Goal& goal)
+  Counter(const Candidate& candidate, const Goal& goal, int64_t wanted)
       : collection_(*goal.collection),
         rest_(candidate.disjunction != nullptr ? std::span(candidate.branches)
                                                : std::span(&candidate, 1)),
         sort_cost_(Sorts(candidate, goal) ? kSortCost : 0) {
     if (candidate.narrows_scan != 0 || candidate.distinct_fields != 0) return;
-    const int64_t scan_cost = ReadsFewFields(goal) ? kScanFieldsCost : kScanWholeCost;
+    const int64_t scan_cost =
+        ReadsFewFields(goal) || wanted != 0 ? kScanFieldsCost : kScanWholeCost;
     cost_ =
         collection_.count() * (IsCollectionScan(candidate) ? scan_cost : 1 + ReadCost(candidate));
     rest_ = {};
@@ -183,7 +184,7 @@ Winner Race(const std::vector<Candidate>& candidates, const Goal& goal, int64_t 
     if (wanted != 0 && !Sorts(candidates[i], goal) && !IsCollectionScan(candidates[i])) {
       lanes[i].trial = std::make_unique<Trial>(candidates[i], wanted, context);
     } else {
-      lanes[i].counter.emplace(candidates[i], goal);
+      lanes[i].counter.emplace(candidates[i], goal, wanted);
     }
   }
   const auto known_cost = [](const Lane& lane) { return lane.cost.value_or(INT64_MAX); };
