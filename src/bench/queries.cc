@@ -89,7 +89,7 @@ constexpr QueryKind kReadKinds[] = {
     {"total by month", kWhole, R"({"aggregate": @C, "cursor": {}, "pipeline": [
         {"$group": {"_id": {"$month": "$issued"}, "sum": {"$sum": "$total"}}},
         {"$sort": {"_id": 1}}]})"},
-    {"one under skew", kMedium, R"({"find": @ROWS, "filter": {"status": 0, "day": 999},
+    {"one under skew", kWhole, R"({"find": @ROWS, "filter": {"status": 0, "day": 999},
         "projection": {"_id": 0, "day": 1}, "limit": 1})"},
     {"count under skew", kWhole,
      R"({"count": @ROWS, "query": {"status": 0, "day": {"$gte": 970}}})"},

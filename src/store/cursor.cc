@@ -145,7 +145,7 @@ Cursor::Cursor(const Snapshot& snapshot, Family family, std::string_view base,
   // Only over a section of a complete target, which no ingest or layer can fill unnoticed.
   state_->uses_gaps = HasPrefixes(family) && family != Family::kSide &&
                       base.size() > sizeof(Prefix::id) && access == Access::kCached && !filter &&
-                      state_->layers.empty();
+                      state_->layers == decltype(state_->layers){};
   if (state_->uses_gaps) state_->gaps = state_->database->gaps().Near(base);
   options.table_filter = std::move(filter);
   options.fill_cache = access == Access::kCached;
