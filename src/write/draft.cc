@@ -215,4 +215,10 @@ Sequenced Draft::Submit(const Feed* feed) {
   return sequenced;
 }
 
+Sequencer::Part Draft::TakeSubmission() {
+  Sequencer::Part part{&basis_, Seal()};
+  part.submission.reads = reads_;
+  return part;
+}
+
 }  // namespace underway::write

@@ -73,6 +73,8 @@ class Draft {
   static Sequenced SubmitTogether(std::deque<Draft>& drafts);
   // Moves an empty draft to the newest snapshot.
   void Renew();
+  // For Sequencer::SubmitEach. The draft must outlive the result, and is of no further use.
+  Sequencer::Part TakeSubmission();
 
  private:
   using Incoming = absl::flat_hash_map<std::string_view, bson::View>;

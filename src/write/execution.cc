@@ -4,6 +4,7 @@
 #include <cstring>
 
 #include "base/metrics.h"
+#include "runtime/event_loop.h"
 #include "write/sessions.h"
 
 namespace underway::write {
@@ -19,6 +20,9 @@ constexpr int kMaxLostShipments = 2;  // Then the change is logged whole, which 
 constexpr size_t kMaxWaitingSelections = 4;
 // With more, large writes are not rare, and are logged whole so that the lane does not limit them.
 constexpr size_t kMaxWaitingShipments = 64;
+
+// The short requests that this event loop has evaluated in its present round.
+thread_local std::vector<std::shared_ptr<Execution>> group;
 
 metrics::Counter conflicts("underway_write_conflicts_total", "Evaluations that had to be redone.");
 
@@ -40,6 +44,7 @@ void Execution::Run() {
     const Operation::Scope scope(operation_);
     while (!Finished()) {
       large_ ? StepLarge(*std::exchange(large_, nullptr)) : Step();
+      if (grouped_) return JoinGroup();
       if (on_lane_ && !Finished()) throw TooLongForInline{};  // Others may be waiting for it.
     }
   } catch (const NeedsLane&) {
@@ -139,7 +144,8 @@ void Execution::AwaitRoom() {
 // Runs of statements that name their _id share an entry. One that needs a plan has its own.
 void Execution::Step() {
   AwaitRoom();
-  Draft draft(context_.sequencer, term_, request_.ns);
+  auto owned = std::make_unique<Draft>(context_.sequencer, term_, request_.ns);
+  Draft& draft = *owned;
   const std::shared_ptr<const Rules>& rules = draft.basis().rules;
   if (request_.only_under && (!rules || &rules->collection() != request_.only_under.get())) {
     Fail(Code::kConflictingOperationInProgress, "the collection's definition has changed");
@@ -172,7 +178,45 @@ void Execution::Step() {
     results.push_back(std::move(*result));
     if (stop || Fills(draft.bytes() + error_bytes, results.size())) break;
   }
-  Submit(draft, std::move(results));
+  if (!MayJoinGroup(draft, results.size())) {
+    Submit(draft, std::move(results));
+    return;
+  }
+  if (request_.retry) Remember(draft, *request_.retry, 0, results);
+  outcome_.results = std::move(results);
+  grouped_ = std::move(owned);
+}
+
+// A group's members do not see each other's writes. So one that has lost goes alone, or a hot
+// document would take one write a round.
+bool Execution::MayJoinGroup(const Draft& draft, size_t statements) const {
+  return !was_grouped_ && statements == request_.statements.size() && draft.has_effects() &&
+         draft.weight() < Cadence::kShortEntry && runtime::EventLoop::Current() != nullptr;
+}
+
+void Execution::JoinGroup() {
+  was_grouped_ = true;
+  if (group.empty()) runtime::EventLoop::Current()->Post(SubmitGroup);
+  group.push_back(shared_from_this());
+}
+
+void Execution::SubmitGroup() {
+  const auto members = std::exchange(group, {});
+  std::vector<Sequencer::Part> submissions;
+  submissions.reserve(members.size());
+  for (const auto& member : members) submissions.push_back(member->grouped_->TakeSubmission());
+  const auto results = members.front()->context_.sequencer.SubmitEach(submissions);
+  for (size_t i = 0; i < members.size(); ++i) {
+    Execution& member = *members[i];
+    member.grouped_.reset();
+    member.logged_ = results[i].verdict == Verdict::kAccepted;
+    member.outcome_.position = results[i].position;
+    if (!member.logged_) {
+      conflicts.Add();
+      member.outcome_.results.clear();
+    }
+    member.Run();
+  }
 }
 
 bool Execution::Fills(size_t bytes, size_t statements) const {

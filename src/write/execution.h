@@ -1,7 +1,8 @@
 // Runs one request to its end, on whichever thread it is given next.
 //
-// Invariant: `outcome_.results` covers exactly the statements that the sequencer has accepted. All
-// other work is in a Draft and can be thrown away, so any step may stop and be done again.
+// Invariant: whenever it runs, `outcome_.results` covers exactly the statements that the sequencer
+// has accepted. All other work is in a Draft and can be thrown away, so any step may stop and be
+// done again.
 #pragma once
 
 #include <functional>
@@ -37,6 +38,9 @@ class Execution : public std::enable_shared_from_this<Execution> {
   bool Finished() const;
   void AwaitRoom();
   void Step();
+  bool MayJoinGroup(const Draft& draft, size_t statements) const;
+  void JoinGroup();
+  static void SubmitGroup();
   std::unique_ptr<Action> Parse(size_t number);
   bool Fills(size_t bytes, size_t statements) const;
   bool TakeRemembered(Draft& draft);
@@ -67,6 +71,8 @@ class Execution : public std::enable_shared_from_this<Execution> {
   std::unique_ptr<Planned> large_;  // On its way to the lane.
   std::optional<Cadence> cadence_;  // Once the request has shown itself to be large.
   size_t unpaced_weight_ = 0;
+  std::unique_ptr<Draft> grouped_;  // All its work, while that waits for SubmitGroup.
+  bool was_grouped_ = false;
   bool on_lane_ = false;
   int lost_shipments_ = 0;  // Of this statement.
 };

@@ -56,6 +56,26 @@ Sequenced Sequencer::Submit(std::span<Part> parts) {
   Batches forgotten;  // Freed once the lock is.
   forgotten.reserve(kUsuallyForgotten);
   const std::lock_guard lock(mutex_);
+  return Sequence(parts, forgotten);
+}
+
+std::vector<Sequenced> Sequencer::SubmitEach(std::span<Part> entries) {
+  std::vector<Sequenced> results;
+  results.reserve(entries.size());
+  Batches forgotten;
+  forgotten.reserve(entries.size() * kUsuallyForgotten);
+  try {
+    const std::lock_guard lock(mutex_);
+    for (Part& entry : entries) results.push_back(Sequence({&entry, 1}, forgotten));
+  } catch (const Wait&) {
+    results.resize(entries.size(), {Verdict::kConflict});
+  } catch (const Error&) {
+    results.resize(entries.size(), {Verdict::kConflict});
+  }
+  return results;
+}
+
+Sequenced Sequencer::Sequence(std::span<Part> parts, Batches& forgotten) {
   Enter(parts.front().basis->term);
   Verdict verdict = Verdict::kAccepted;
   for (const Part& part : parts) {

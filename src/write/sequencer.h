@@ -101,6 +101,10 @@ class Sequencer {
   // their snapshots always hold the definition in force.
   Position Log(Term term, std::string payload, std::span<const std::string> redefined = {});
 
+  // Submits each as an entry of its own, under one hold of the lock. Where Submit would throw, this
+  // and all later ones have a conflict.
+  std::vector<Sequenced> SubmitEach(std::span<Part> entries);
+
  private:
   friend class Feed;
 
@@ -110,6 +114,7 @@ class Sequencer {
   Position Propose(std::string payload);
   Verdict Judge(const Basis& basis, const Submission& submission) const;
   bool HoldsBack(catalog::CollectionId collection, const Feed* own) const;
+  Sequenced Sequence(std::span<Part> parts, Batches& forgotten);
   Position RedefinedAt(std::string_view ns) const;
   std::shared_ptr<const Rules> RulesOf(const catalog::Catalog& catalog, std::string_view ns);
 

@@ -83,6 +83,22 @@ TEST_F(SequencerTest, EntriesThatNobodyNeedsDoNotCountAgainstADraft) {
   EXPECT_EQ(slow.Submit().verdict, Verdict::kAccepted);
 }
 
+TEST_F(SequencerTest, EachOfAGroupIsJudgedAfterThoseBeforeIt) {
+  std::deque<Draft> drafts;
+  std::vector<Sequencer::Part> group;
+  for (const char* key : {"a", "a", "b"}) {
+    Draft& draft = drafts.emplace_back(sequencer_, term(), "db.c");
+    ASSERT_FALSE(draft.GetSession(key));
+    draft.StageSession(key, "x");
+    group.push_back(draft.TakeSubmission());
+  }
+  const std::vector<Sequenced> results = sequencer_.SubmitEach(group);
+  EXPECT_EQ(results[0].verdict, Verdict::kAccepted);
+  EXPECT_EQ(results[1].verdict, Verdict::kConflict);
+  EXPECT_EQ(results[2].verdict, Verdict::kAccepted);
+  EXPECT_EQ(results[2].position, results[0].position + 1);
+}
+
 TEST_F(SequencerTest, ConcurrentIncrementsAreNotLost) {
   constexpr int kThreads = 4;
   constexpr int kIncrements = 3000;
