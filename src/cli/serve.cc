@@ -28,9 +28,9 @@ struct ServeOptions {
   wire::Server::Options server;
   std::string advertise;
   std::string http;
-  int64_t buffer_bytes = wire::Commons().budget_bytes;
+  int64_t buffer_bytes = wire::SharedState().budget_bytes;
   int64_t cursor_idle_seconds = service.cursors.idle / std::chrono::seconds(1);
-  int64_t patience_seconds = wire::Commons().patience / std::chrono::seconds(1);
+  int64_t patience_seconds = wire::SharedState().patience / std::chrono::seconds(1);
   int32_t slow_ms = query::kDefaultSlowThreshold.count();
   bool insecure = false;
 };
@@ -81,10 +81,10 @@ void Serve(ServeOptions options) {
 
   // The port comes first: a second process must fail before it touches anything.
   auto server = std::make_unique<wire::Server>(options.server);
-  wire::Commons& commons = server->commons();
-  commons.budget_bytes = options.buffer_bytes;
-  commons.patience = std::chrono::seconds(options.patience_seconds);
-  if (options.member.tls.enabled()) commons.tls = tls::Context::ForServer(options.member.tls);
+  wire::SharedState& shared = server->shared();
+  shared.budget_bytes = options.buffer_bytes;
+  shared.patience = std::chrono::seconds(options.patience_seconds);
+  if (options.member.tls.enabled()) shared.tls = tls::Context::ForServer(options.member.tls);
   // Near a tight budget, jobs would give back the pages that it takes.
   std::optional<PageWarmer> warmer;
   if (options.member.job_memory_bytes >= 2 * job::MemoryPool::kTightBytes) warmer.emplace();
@@ -94,7 +94,7 @@ void Serve(ServeOptions options) {
   std::optional<web::Server> monitoring;
   if (const bool login = options.service.require_login; !options.http.empty()) {
     monitoring.emplace(
-        web::Server::Options{options.http, commons.tls, !login && tls::IsLoopback(options.http)},
+        web::Server::Options{options.http, shared.tls, !login && tls::IsLoopback(options.http)},
         web::Monitoring(member, login ? &service.users() : nullptr));
   }
   server->Start();

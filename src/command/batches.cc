@@ -47,7 +47,7 @@ bool FillBatch(Call& call, Cursor& cursor, int64_t count, bool may_shrink) {
     const auto document = added == 0 && held ? held->view() : cursor.stream->Next(call.op());
     if (!document) return false;
     const size_t size = reply.size() + document->bytes().size();
-    const bool lean = size > kLeanBatchBytes && call.service().server().commons().OverBudget();
+    const bool lean = size > kLeanBatchBytes && call.service().server().shared().OverBudget();
     if (lean && (added == 0 || !may_shrink)) {
       throw wire::OverloadError("too many large messages are in flight");
     }

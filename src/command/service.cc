@@ -27,12 +27,12 @@ Service::Service(member::Member& member, wire::Server& server, const Options& op
   if (options.require_login) users_.ReadLog();
   member.replica().OnStatusChange([topology = topology_] { topology->Refresh(); });
   topology_->Refresh();
-  wire::Commons& commons = server.commons();
-  commons.make_handler = [this](wire::Connection& connection) {
+  wire::SharedState& shared = server.shared();
+  shared.make_handler = [this](wire::Connection& connection) {
     return std::make_unique<Client>(*this, connection);
   };
-  commons.peer_magic = replica::kPeerMagic;
-  commons.adopt_peer = [&member](int fd) { member.replica().AdoptPeer(fd); };
+  shared.peer_magic = replica::kPeerMagic;
+  shared.adopt_peer = [&member](int fd) { member.replica().AdoptPeer(fd); };
   tidying_.Post([this] { Tidy(); });
   tidying_.Start("tidy");
 }

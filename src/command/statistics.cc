@@ -110,7 +110,7 @@ void ServerStatus(Call& call) {
   reply.Open("open").Add("total", service.cursors().open()).Close().Close().Close();
   reply.Open("queues").Add("longRequests", service.query_pool().queued());
   reply.Add("checks", service.check_pool().queued());
-  reply.Add("bufferedBytes", service.server().commons().buffered_bytes.load()).Close();
+  reply.Add("bufferedBytes", service.server().shared().buffered_bytes.load()).Close();
 }
 
 }  // namespace

@@ -70,7 +70,7 @@ Error OverloadError(std::string_view why) {
 
 bool IsOverload(const Error& error) { return error.details() == OverloadDetails().bytes(); }
 
-bool Commons::MayDrop(size_t bytes) {
+bool SharedState::MayDrop(size_t bytes) {
   const Clock::time_point now = Clock::now();
   Clock::time_point until = dropping_until;
   const auto takes = std::chrono::microseconds(bytes / kDroppedBytesPerMicrosecond);
@@ -78,12 +78,12 @@ bool Commons::MayDrop(size_t bytes) {
          dropping_until.compare_exchange_strong(until, std::max(until, now) + takes);
 }
 
-Connection::Connection(int fd, Peer peer, runtime::EventLoop& loop, Commons& commons,
+Connection::Connection(int fd, Peer peer, runtime::EventLoop& loop, SharedState& shared,
                        Traffic& traffic, runtime::EventLoop::Task on_end)
     : fd_(fd),
       peer_(std::move(peer)),
       loop_(loop),
-      commons_(commons),
+      shared_(shared),
       traffic_(traffic),
       on_end_(std::move(on_end)) {
   NameClient({});
@@ -95,7 +95,7 @@ Connection::Connection(int fd, Peer peer, runtime::EventLoop& loop, Commons& com
 }
 
 Connection::~Connection() {
-  commons_.buffered_bytes -= accounted_;
+  shared_.buffered_bytes -= accounted_;
   if (!closed_ && !socket_) close(fd_);
 }
 
@@ -167,7 +167,7 @@ void Connection::CheckPatience(Clock::time_point now) {
     impatient_at_ = kNoDeadline;
   }
   impatient_at_ =
-      std::min(impatient_at_, now + (peer_.surplus ? kSurplusPatience : commons_.patience));
+      std::min(impatient_at_, now + (peer_.surplus ? kSurplusPatience : shared_.patience));
   if (now >= impatient_at_ && !yielded_) Close();
 }
 
@@ -236,9 +236,9 @@ bool Connection::Identify() {
     if (hung_up_) Close();
     return false;
   }
-  if (std::string_view(first.data(), first.size()) == commons_.peer_magic) {
+  if (std::string_view(first.data(), first.size()) == shared_.peer_magic) {
     loop_.Forget(fd_);
-    commons_.adopt_peer(fd_);
+    shared_.adopt_peer(fd_);
     closed_ = true;
     loop_.Post(std::move(on_end_));
     return false;
@@ -249,8 +249,8 @@ bool Connection::Identify() {
   }
   socket_ = std::make_unique<tls::Socket>(fd_);
   StampArrivals(fd_);
-  if (commons_.tls) socket_->BeginAcceptTls(*commons_.tls);
-  handler_ = commons_.make_handler(*this);
+  if (shared_.tls) socket_->BeginAcceptTls(*shared_.tls);
+  handler_ = shared_.make_handler(*this);
   return true;
 }
 
@@ -290,7 +290,7 @@ bool Connection::Receive() {
   moved_ += size;
   Add(traffic_.bytes_in, size);
   // A short plain read has emptied the socket, which saves the read that would say so.
-  if (size == 0 || (size < room && !commons_.tls && !hung_up_)) readable_ = false;
+  if (size == 0 || (size < room && !shared_.tls && !hung_up_)) readable_ = false;
   return size != 0;
 }
 
@@ -322,7 +322,7 @@ bool Connection::Deliver() {
 }
 
 bool Connection::DeliverOverlapping() {
-  if (overlapping_ >= (commons_.OverBudget() ? 1 : kMaxOverlappingRequests)) return false;
+  if (overlapping_ >= (shared_.OverBudget() ? 1 : kMaxOverlappingRequests)) return false;
   const Header header = *std::exchange(header_, std::nullopt);
   ++overlapping_;
   overlapping_bytes_ += header.length + kRequestOverheadBytes;
@@ -342,9 +342,9 @@ bool Connection::ReadHeader() {
   dropped_ = 0;
   refusal_ = handler_->Screen(header);
   if (refusal_ || header.length <= capacity_) return true;
-  if (!commons_.OverBudget()) {
+  if (!shared_.OverBudget()) {
     ReplaceInput(header.length);
-  } else if (header.length <= kSliceBytes || hung_up_ || commons_.MayDrop(header.length)) {
+  } else if (header.length <= kSliceBytes || hung_up_ || shared_.MayDrop(header.length)) {
     refusal_ = OverloadError("too many large messages are in flight");
   } else {
     header_.reset();
@@ -372,7 +372,7 @@ std::unique_ptr<char[]> Connection::ReplaceInput(size_t bytes) {
 
 void Connection::Account() {
   const int64_t held = Excess(capacity_) + Excess(output_.capacity()) + Excess(overlapping_bytes_);
-  if (held != accounted_) commons_.buffered_bytes += held - std::exchange(accounted_, held);
+  if (held != accounted_) shared_.buffered_bytes += held - std::exchange(accounted_, held);
 }
 
 void Connection::Close() {

@@ -54,7 +54,7 @@ class Handler {
 };
 
 // What all connections of a server share.
-struct Commons {
+struct SharedState {
   // Counts the buffers larger than a connection always has.
   bool OverBudget() const { return buffered_bytes.load(std::memory_order_relaxed) > budget_bytes; }
   // A refused message must still be read to its end. This keeps that from filling the link.
@@ -91,7 +91,7 @@ class Connection : public runtime::EventLoop::Watcher {
   };
 
   // Owns `fd`. Posts `on_end` once it may be destroyed.
-  Connection(int fd, Peer peer, runtime::EventLoop& loop, Commons& commons, Traffic& traffic,
+  Connection(int fd, Peer peer, runtime::EventLoop& loop, SharedState& shared, Traffic& traffic,
              runtime::EventLoop::Task on_end);
   ~Connection() override;
 
@@ -115,10 +115,10 @@ class Connection : public runtime::EventLoop::Watcher {
   ClientId client_id() const { return client_id_; }
   void NameClient(std::string_view description);
   const Peer& peer() const { return peer_; }
-  const Commons& commons() const { return commons_; }
+  const SharedState& shared() const { return shared_; }
 
   void OnEvents(uint32_t epoll_events) override;
-  // Call about once a second. Closes a connection that has outlasted Commons::patience.
+  // Call about once a second. Closes a connection that has outlasted SharedState::patience.
   void CheckPatience(Clock::time_point now);
 
  private:
@@ -148,7 +148,7 @@ class Connection : public runtime::EventLoop::Watcher {
   const Peer peer_;
   ClientId client_id_ = 0;
   runtime::EventLoop& loop_;
-  Commons& commons_;
+  SharedState& shared_;
   Traffic& traffic_;
   runtime::EventLoop::Task on_end_;
   std::unique_ptr<tls::Socket> socket_;  // Null until the first bytes show that this is a client.

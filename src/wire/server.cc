@@ -132,7 +132,7 @@ void Server::Assign(int fd, Connection::Peer peer) {
       --shard.open;
     };
     shard.connections[peer.number] =
-        std::make_unique<Connection>(fd, peer, shard.loop, commons_, shard.traffic, on_end);
+        std::make_unique<Connection>(fd, peer, shard.loop, shared_, shard.traffic, on_end);
   });
 }
 

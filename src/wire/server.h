@@ -36,8 +36,8 @@ class Server : private runtime::EventLoop::Watcher {
   ~Server() override;
 
   // Fill this in before Start.
-  Commons& commons() { return commons_; }
-  const Commons& commons() const { return commons_; }
+  SharedState& shared() { return shared_; }
+  const SharedState& shared() const { return shared_; }
   void Start();
   // Ends the threads. Unfinished requests stay valid until destruction, and are never answered.
   void Stop();
@@ -61,7 +61,7 @@ class Server : private runtime::EventLoop::Watcher {
 
   const int64_t max_connections_;
   const int listen_fd_;
-  Commons commons_;
+  SharedState shared_;
   std::vector<std::unique_ptr<Shard>> shards_;  // The first also accepts.
   size_t assigned_ = 0;
   std::atomic<int64_t> accepted_ = 0;

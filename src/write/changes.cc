@@ -1,7 +1,7 @@
 #include "write/changes.h"
 
 #include "effect/entry.h"
-#include "write/context.h"
+#include "write/services.h"
 
 namespace underway::write {
 namespace {
@@ -20,7 +20,7 @@ void ChangeQueue::Add(std::optional<catalog::Change> change,
                       std::function<void(ChangeOutcome)> done) {
   {
     const std::lock_guard lock(mutex_);
-    waiting_.push_back({context_.replica.WritableTerm(), std::move(change), std::move(done)});
+    waiting_.push_back({services_.replica.WritableTerm(), std::move(change), std::move(done)});
     if (std::exchange(busy_, true)) return;
   }
   Next();
@@ -33,7 +33,7 @@ void ChangeQueue::Next() {
   auto run = [this, task = std::move(waiting_.front())] { Run(task, Clock::now()); };
   waiting_.pop_front();
   lock.unlock();
-  context_.quick.Post(std::move(run));
+  services_.quick.Post(std::move(run));
 }
 
 void ChangeQueue::Run(const Task& task, Clock::time_point since) {
@@ -41,17 +41,17 @@ void ChangeQueue::Run(const Task& task, Clock::time_point since) {
     Next();
     task.done({.error = std::move(error)});
   };
-  if (task.term == 0 || task.term != context_.replica.WritableTerm()) {
+  if (task.term == 0 || task.term != services_.replica.WritableTerm()) {
     return give_up(NotPrimaryError());
   }
-  const auto snapshot = context_.store.Current();
+  const auto snapshot = services_.store.Current();
   // A full disk fails the wait for an entry that stays in the log, and the term goes on.
   if (task.term == logged_term_ && snapshot->position() < logged_) {
     const auto resume = [this, task, since, give_up](std::optional<Error> error) {
       if (error) return give_up(std::move(error));
-      context_.quick.Post([this, task, since] { Run(task, since); });
+      services_.quick.Post([this, task, since] { Run(task, since); });
     };
-    return context_.replica.AwaitCommitted(task.term, logged_, resume);
+    return services_.replica.AwaitCommitted(task.term, logged_, resume);
   }
   ChangeOutcome outcome{.position = snapshot->position()};
   effect::Entry entry{WallMillis(), effect::Pin{}};
@@ -66,10 +66,10 @@ void ChangeQueue::Run(const Task& task, Clock::time_point since) {
     entry.body = *task.change;
   }
   try {
-    outcome.position = context_.sequencer.Log(task.term, effect::Encode(entry),
-                                              Redefined(snapshot->catalog(), after));
+    outcome.position = services_.sequencer.Log(task.term, effect::Encode(entry),
+                                               Redefined(snapshot->catalog(), after));
   } catch (const Wait& wait) {
-    return context_.Park(
+    return services_.Park(
         task.term, wait, since, [this, task, since] { Run(task, since); }, give_up);
   } catch (const Error& error) {
     return give_up(error);
@@ -82,7 +82,7 @@ void ChangeQueue::Run(const Task& task, Clock::time_point since) {
 void ChangeQueue::Reply(const Task& task, ChangeOutcome outcome, bool logged) {
   if (!logged) Next();
   const Position position = outcome.position;
-  context_.Confirm(
+  services_.Confirm(
       task.term, position, logged,
       [this, logged, done = task.done, outcome = std::move(outcome)](std::optional<Error> error) {
         if (logged) Next();

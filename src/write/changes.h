@@ -15,7 +15,7 @@ namespace underway::write {
 
 class ChangeQueue {
  public:
-  explicit ChangeQueue(Context& context) : context_(context) {}
+  explicit ChangeQueue(Services& services) : services_(services) {}
 
   // Without a change, logs effect::Pin.
   void Add(std::optional<catalog::Change> change, std::function<void(ChangeOutcome)> done);
@@ -31,7 +31,7 @@ class ChangeQueue {
   void Reply(const Task& task, ChangeOutcome outcome, bool logged);
   void Next();
 
-  Context& context_;
+  Services& services_;
   std::mutex mutex_;
   std::deque<Task> waiting_;  // At most one for each connection and each job decision.
   bool busy_ = false;

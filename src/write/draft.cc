@@ -7,7 +7,7 @@
 #include "base/set_version.h"
 #include "bson/builder.h"
 #include "bson/key.h"
-#include "write/shipment.h"
+#include "write/piece_writer.h"
 
 namespace underway::write {
 
@@ -116,7 +116,7 @@ void Draft::Merge(Edit edit) {
   for (const Claim& claim : edit.claims) {
     claims_[ClaimSlot(claim.rule->index->id, claim.key)] = edit.id_key;
   }
-  if (edit.shipped) return;
+  if (edit.sent) return;
   bytes_ += std::max<size_t>({edit.bytes(), edit.old_bytes, edit.entry_bytes / kEntryDiscount});
   const auto [place, added] = edited_.try_emplace(edit.id_key, edits_.size());
   if (added) {
@@ -139,13 +139,13 @@ size_t Draft::LoggedBytes() const {
   return bytes;
 }
 
-void Draft::Ship(Shipment& shipment) {
-  for (const Edit& edit : edits_) shipment.Add(edit);
-  for (const auto& [key, value] : sessions_) shipment.AddSession(key, value);
-  shipment.Send();
+void Draft::SendAhead(PieceWriter& piece_writer) {
+  for (const Edit& edit : edits_) piece_writer.Add(edit);
+  for (const auto& [key, value] : sessions_) piece_writer.AddSession(key, value);
+  piece_writer.Send();
   edits_.clear();
   sessions_.clear();
-  Conclude(shipment);
+  Conclude(piece_writer);
 }
 
 // Borrows the edits.
@@ -177,7 +177,7 @@ void Draft::MoveInto(Batch& batch) {
 Submission Draft::Seal() {
   effect::Writes writes = Describe();
   auto batch = std::make_shared<Batch>();
-  if (shipment_ != nullptr) shipment_->Conclude(writes, *batch);
+  if (piece_writer_ != nullptr) piece_writer_->Conclude(writes, *batch);
   std::string payload = effect::Encode({WallMillis(), std::move(writes)});
   MoveInto(*batch);
   return {.payload = std::move(payload), .batch = std::move(batch)};
@@ -204,8 +204,8 @@ Sequenced Draft::Submit(const Feed* feed) {
   submission.reads = reads_;
   submission.feed = feed;
   const Sequenced sequenced = sequencer_.Submit(basis_, std::move(submission));
-  Shipment* const shipment = std::exchange(shipment_, nullptr);
-  if (shipment != nullptr && sequenced.verdict == Verdict::kAccepted) shipment->Committed();
+  PieceWriter* const piece_writer = std::exchange(piece_writer_, nullptr);
+  if (piece_writer != nullptr && sequenced.verdict == Verdict::kAccepted) piece_writer->Committed();
   reads_.clear();
   edits_.clear();
   edited_.clear();

@@ -11,12 +11,12 @@
 #include <vector>
 
 #include "effect/entry.h"
-#include "write/cadence.h"
+#include "write/pacer.h"
 #include "write/sequencer.h"
 
 namespace underway::write {
 
-class Shipment;
+class PieceWriter;
 
 // A change to one document.
 struct Edit {
@@ -28,7 +28,7 @@ struct Edit {
   std::optional<bson::Document> old_fields;  // See effect::Write.
   size_t entry_bytes = 0;                    // See Rules::Checked.
   bool repeats_keys = false;                 // Likewise.
-  bool shipped = false;                      // Then a draft only checks and records its claims.
+  bool sent = false;  // In a piece. A draft only checks and records its claims.
 
   // About what it adds to an entry.
   size_t bytes() const { return document.bytes().size() + 8; }
@@ -58,14 +58,16 @@ class Draft {
   void Stage(std::span<Edit> edits);
   // An empty value deletes.
   void StageSession(std::string key, std::string value);
-  bool has_effects() const { return !edits_.empty() || !sessions_.empty() || shipment_ != nullptr; }
+  bool has_effects() const {
+    return !edits_.empty() || !sessions_.empty() || piece_writer_ != nullptr;
+  }
   // About the size of its entry.
   size_t LoggedBytes() const;
 
-  // Makes the entry commit the shipment's pieces too.
-  void Conclude(Shipment& shipment) { shipment_ = &shipment; }
-  // Sends all that is staged ahead, and concludes the shipment. Only Submit may follow.
-  void Ship(Shipment& shipment);
+  // Makes the entry commit the writer's pieces too.
+  void Conclude(PieceWriter& piece_writer) { piece_writer_ = &piece_writer; }
+  // Sends all that is staged ahead, and concludes the pieces. Only Submit may follow.
+  void SendAhead(PieceWriter& piece_writer);
 
   // Leaves the draft empty, on the same basis.
   Sequenced Submit(const Feed* feed = nullptr);
@@ -97,7 +99,7 @@ class Draft {
   absl::flat_hash_map<std::string, std::string> claims_;  // From slot to _id key.
   std::vector<std::pair<std::string, std::string>> sessions_;
   size_t bytes_ = 0;
-  Shipment* shipment_ = nullptr;
+  PieceWriter* piece_writer_ = nullptr;
 
   Latest latest_;  // With record_, what the last Get's view points into.
   store::Record record_;

@@ -13,13 +13,14 @@ namespace {
 constexpr size_t kBatchBytes = 256 << 10;
 constexpr size_t kBatchStatements = 512;
 constexpr int kOptimisticRounds = 3;
-// Of the edits that a shipment's commit carries itself.
+// Of the edits that the commit of pieces carries itself.
 constexpr size_t kMaxCommitWeight = 4 << 20;
-constexpr int kMaxLostShipments = 2;  // Then the change is logged whole, which cannot starve.
-// With more in the lane's queue, a selection is made again at its turn rather than held in memory.
+constexpr int kMaxLostCommits = 2;  // Then the change is logged whole, which cannot starve.
+// With more large writes waiting, a selection is made again at its turn rather than held in memory.
 constexpr size_t kMaxWaitingSelections = 4;
-// With more, large writes are not rare, and are logged whole so that the lane does not limit them.
-constexpr size_t kMaxWaitingShipments = 64;
+// With more, large writes are not rare, and are logged whole so that one thread does not limit
+// them.
+constexpr size_t kMaxWaitingLargeWrites = 64;
 
 // The short requests that this event loop has evaluated in its present round.
 thread_local std::vector<std::shared_ptr<Execution>> group;
@@ -28,13 +29,13 @@ metrics::Counter conflicts("underway_write_conflicts_total", "Evaluations that h
 
 }  // namespace
 
-Execution::Execution(Context& context, Request request, Operation& operation,
+Execution::Execution(Services& services, Request request, Operation& operation,
                      std::function<void(Outcome)> done)
-    : context_(context),
+    : services_(services),
       request_(std::move(request)),
       operation_(operation),
       done_(std::move(done)),
-      term_(context.replica.WritableTerm()),
+      term_(services.replica.WritableTerm()),
       batch_limit_(kBatchStatements) {}
 
 void Execution::Run() {
@@ -45,20 +46,20 @@ void Execution::Run() {
     while (!Finished()) {
       large_ ? StepLarge(*std::exchange(large_, nullptr)) : Step();
       if (grouped_) return JoinGroup();
-      if (on_lane_ && !Finished()) throw TooLongForInline{};  // Others may be waiting for it.
+      if (in_large_pool_ && !Finished()) throw TooLongForInline{};  // Others may be waiting for it.
     }
-  } catch (const NeedsLane&) {
-    return MoveTo(context_.lane);
+  } catch (const NeedsLargePool&) {
+    return MoveTo(services_.large_pool);
   } catch (const NeedsDisk&) {
     operation_.SetInline(true);
-    return context_.disk.Post([self] { self->Run(); });
+    return services_.disk.Post([self] { self->Run(); });
   } catch (const TooLongForInline&) {
     outcome_.overloaded =
-        request_.may_refuse && outcome_.position == 0 && context_.pool.Overloaded(request_.client);
-    return outcome_.overloaded ? Finish(std::nullopt) : MoveTo(context_.pool);
+        request_.may_refuse && outcome_.position == 0 && services_.pool.Overloaded(request_.client);
+    return outcome_.overloaded ? Finish(std::nullopt) : MoveTo(services_.pool);
   } catch (const Wait& wait) {
     waiting_since_ = waiting_since_.value_or(Clock::now());
-    return context_.Park(term_, wait, *waiting_since_, [self] { self->Resume(); }, finish);
+    return services_.Park(term_, wait, *waiting_since_, [self] { self->Resume(); }, finish);
   } catch (const TooLarge& statement) {
     return RunAsJob(statement.collection);
   } catch (const MissingCollection&) {
@@ -66,32 +67,32 @@ void Execution::Run() {
   } catch (const Error& error) {
     return Finish(error);
   }
-  context_.Confirm(term_, outcome_.position, logged_, finish);
+  services_.Confirm(term_, outcome_.position, logged_, finish);
 }
 
 void Execution::MoveTo(Pool& pool) {
-  on_lane_ = &pool == &context_.lane;
+  in_large_pool_ = &pool == &services_.large_pool;
   operation_.SetInline(false);
   pool.Post([self = shared_from_this()] { self->Run(); });
 }
 
 void Execution::Resume() {
-  if (cadence_ || on_lane_) return MoveTo(context_.pool);
+  if (pacer_ || in_large_pool_) return MoveTo(services_.pool);
   operation_.SetInline(true);
   operation_.AvoidDisk();
   Run();
 }
 
 void Execution::CreateCollection() {
-  context_.changes.Add(catalog::CreateCollection{request_.ns},
-                       [self = shared_from_this()](const ChangeOutcome& created) {
-                         if (created.error) return self->Finish(created.error);
-                         self->context_.quick.Post([self] { self->Resume(); });
-                       });
+  services_.changes.Add(catalog::CreateCollection{request_.ns},
+                        [self = shared_from_this()](const ChangeOutcome& created) {
+                          if (created.error) return self->Finish(created.error);
+                          self->services_.quick.Post([self] { self->Resume(); });
+                        });
 }
 
 void Execution::RunAsJob(catalog::CollectionId collection) {
-  context_.statement_jobs.Start(
+  services_.statement_jobs.Start(
       term_, collection, request_, outcome_.results.size(), *variables_, operation_,
       [self = shared_from_this()](Outcome ended) {
         if (ended.error) return self->Finish(std::move(ended.error));
@@ -101,7 +102,7 @@ void Execution::RunAsJob(catalog::CollectionId collection) {
         }
         self->logged_ |= ended.position != 0;
         self->outcome_.position = std::max(self->outcome_.position, ended.position);
-        self->MoveTo(self->context_.pool);
+        self->MoveTo(self->services_.pool);
       });
 }
 
@@ -113,7 +114,7 @@ void Execution::Finish(std::optional<Error> error) {
     }
     outcome_ = {.error = std::move(error)};
   }
-  ++context_.ended;
+  ++services_.ended;
   done_(std::move(outcome_));
 }
 
@@ -135,8 +136,8 @@ std::unique_ptr<Action> Execution::Parse(size_t number) {
 
 void Execution::AwaitRoom() {
   operation_.Check();
-  if (context_.replica.Congested()) throw Wait{0, "the set is overloaded"};
-  if (const Position position = cadence_ ? cadence_->Blocker(context_.replica.applied()) : 0) {
+  if (services_.replica.Congested()) throw Wait{0, "the set is overloaded"};
+  if (const Position position = pacer_ ? pacer_->Blocker(services_.replica.applied()) : 0) {
     throw Wait{position, "the set is overloaded"};
   }
 }
@@ -144,7 +145,7 @@ void Execution::AwaitRoom() {
 // Runs of statements that name their _id share an entry. One that needs a plan has its own.
 void Execution::Step() {
   AwaitRoom();
-  auto owned = std::make_unique<Draft>(context_.sequencer, term_, request_.ns);
+  auto owned = std::make_unique<Draft>(services_.sequencer, term_, request_.ns);
   Draft& draft = *owned;
   const std::shared_ptr<const Rules>& rules = draft.basis().rules;
   if (request_.only_under && (!rules || &rules->collection() != request_.only_under.get())) {
@@ -159,7 +160,7 @@ void Execution::Step() {
     if (auto error = StatementErrorOf([&] {
           action = Parse(number);
           if (action->statement().multi) {
-            context_.statement_jobs.AwaitEarlier(draft.basis(), action->statement(), request_.let);
+            services_.statement_jobs.AwaitEarlier(draft.basis(), action->statement(), request_.let);
           }
           if (action->Creates() && !draft.basis().rules) throw MissingCollection{};
           if (action->NeedsPlan()) return;
@@ -191,7 +192,7 @@ void Execution::Step() {
 // document would take one write a round.
 bool Execution::MayJoinGroup(const Draft& draft, size_t statements) const {
   return !was_grouped_ && statements == request_.statements.size() && draft.has_effects() &&
-         draft.weight() < Cadence::kShortEntry && runtime::EventLoop::Current() != nullptr;
+         draft.weight() < Pacer::kShortEntry && runtime::EventLoop::Current() != nullptr;
 }
 
 void Execution::JoinGroup() {
@@ -205,7 +206,7 @@ void Execution::SubmitGroup() {
   std::vector<Sequencer::Part> submissions;
   submissions.reserve(members.size());
   for (const auto& member : members) submissions.push_back(member->grouped_->TakeSubmission());
-  const auto results = members.front()->context_.sequencer.SubmitEach(submissions);
+  const auto results = members.front()->services_.sequencer.SubmitEach(submissions);
   for (size_t i = 0; i < members.size(); ++i) {
     Execution& member = *members[i];
     member.grouped_.reset();
@@ -221,7 +222,7 @@ void Execution::SubmitGroup() {
 
 bool Execution::Fills(size_t bytes, size_t statements) const {
   return statements >= batch_limit_ || bytes >= kBatchBytes ||
-         (Weight(bytes, statements) >= Cadence::kShortEntry && context_.company.Present());
+         (Weight(bytes, statements) >= Pacer::kShortEntry && services_.small_requests.Recent());
 }
 
 bool Execution::TakeRemembered(Draft& draft) {
@@ -239,28 +240,29 @@ bool Execution::TakeRemembered(Draft& draft) {
 
 // A statement that keeps losing to other writers locks them out, unless it is short: then one of
 // its rivals has won each time, and a lock would only make them all wait.
-void Execution::RunPlanned(Draft& draft, Planned& planned, Shipment* shipment) {
+void Execution::RunPlanned(Draft& draft, Planned& planned, PieceWriter* piece_writer) {
   const bool multi = planned.action->statement().multi;
   bool lock = false;
   for (int round = 0;; ++round) {
     if (!Refresh(draft, planned, lock)) return;
     Selection& selection = *planned.selection;
-    if (shipment == nullptr && selection.unshipped_weight() > kMaxDirectWeight &&
-        ((round == 0 && MayShip()) || selection.unshipped_weight() > kMaxSmallSelectionBytes)) {
-      if (on_lane_) return StepLarge(planned);
-      if (!lock && context_.lane.queued() < kMaxWaitingSelections) {
+    if (piece_writer == nullptr && selection.unsent_weight() > kMaxDirectWeight &&
+        ((round == 0 && MayUsePieces()) || selection.unsent_weight() > kMaxSmallSelectionBytes)) {
+      if (in_large_pool_) return StepLarge(planned);
+      if (!lock && services_.large_pool.queued() < kMaxWaitingSelections) {
         selection.FollowInBackground();
         large_ = std::make_unique<Planned>(std::move(planned));
       }
-      throw NeedsLane{};
+      throw NeedsLargePool{};
     }
-    if (shipment != nullptr && selection.unshipped_weight() > kMaxCommitWeight) {
-      shipment->Hurry();
-      if (!Refresh(draft, planned, true) || !ShipPass(draft, planned, *shipment)) return;
+    if (piece_writer != nullptr && selection.unsent_weight() > kMaxCommitWeight) {
+      piece_writer->Hurry();
+      if (!Refresh(draft, planned, true) || !SendPass(draft, planned, *piece_writer)) return;
     }
     if (round > 0 && TakeRemembered(draft)) return;
     std::vector<StatementResult> results(1);
-    results[0].error = StatementErrorOf([&] { results[0] = selection.StageIn(draft, shipment); });
+    results[0].error =
+        StatementErrorOf([&] { results[0] = selection.StageIn(draft, piece_writer); });
     const Verdict verdict = Submit(draft, std::move(results), &selection.feed(), !multi);
     if (verdict == Verdict::kAccepted || verdict == Verdict::kRedefined) return;
     if (verdict == Verdict::kOutrun) draft.Renew();
@@ -276,8 +278,8 @@ bool Execution::Refresh(Draft& draft, Planned& planned, bool lock) {
   bool fits = true;
   auto error = StatementErrorOf([&] {
     if (!selection) {
-      selection = std::make_unique<Selection>(*planned.action, draft.basis(), context_, operation_,
-                                              !on_lane_);
+      selection = std::make_unique<Selection>(*planned.action, draft.basis(), services_, operation_,
+                                              !in_large_pool_);
     }
     fits = selection->Refresh(lock);
   });
@@ -297,47 +299,48 @@ bool Execution::Refresh(Draft& draft, Planned& planned, bool lock) {
   return true;
 }
 
-// Ships a multi statement's edits, then those redone meanwhile, for as long as that halves them.
+// Sends a multi statement's edits, then those redone meanwhile, for as long as that halves them.
 void Execution::StepLarge(Planned& planned) {
-  Draft draft(context_.sequencer, term_, request_.ns);
+  Draft draft(services_.sequencer, term_, request_.ns);
   if (!Refresh(draft, planned, false)) return;
-  Shipment shipment(context_, term_, draft.basis().collection(), operation_);
+  PieceWriter piece_writer(services_, term_, draft.basis().collection(), operation_);
   for (size_t last = SIZE_MAX, left = 0;
-       (left = planned.selection->unshipped_weight()) > Cadence::kShortEntry && left < last / 2;
+       (left = planned.selection->unsent_weight()) > Pacer::kShortEntry && left < last / 2;
        last = left) {
-    if (!ShipPass(draft, planned, shipment)) return;
+    if (!SendPass(draft, planned, piece_writer)) return;
   }
-  RunPlanned(draft, planned, &shipment);
+  RunPlanned(draft, planned, &piece_writer);
 }
 
 // False as for Refresh. The draft moves along, so that the overlay need not reach back far.
-bool Execution::ShipPass(Draft& draft, Planned& planned, Shipment& shipment) {
-  while (planned.selection->ShipSome(shipment)) {
+bool Execution::SendPass(Draft& draft, Planned& planned, PieceWriter& piece_writer) {
+  while (planned.selection->SendSome(piece_writer)) {
     draft.Renew();
     if (!Refresh(draft, planned, false)) return false;
   }
   return true;
 }
 
-bool Execution::MayShip() const {
-  return lost_shipments_ < kMaxLostShipments &&
-         (on_lane_ || context_.lane.queued() < kMaxWaitingShipments);
+bool Execution::MayUsePieces() const {
+  return lost_commits_ < kMaxLostCommits &&
+         (in_large_pool_ || services_.large_pool.queued() < kMaxWaitingLargeWrites);
 }
 
 Verdict Execution::Submit(Draft& draft, std::vector<StatementResult> results, const Feed* feed,
-                          bool may_ship) {
+                          bool may_use_pieces) {
   if (request_.retry) Remember(draft, *request_.retry, outcome_.results.size(), results);
   const bool logs = draft.has_effects();
   const size_t weight = draft.weight();
-  std::unique_ptr<Shipment> shipment;
-  if (may_ship && draft.LoggedBytes() > kMaxDirectWeight && MayShip()) {
-    if (!on_lane_) throw NeedsLane{};
-    shipment = std::make_unique<Shipment>(context_, term_, draft.basis().collection(), operation_);
-    draft.Ship(*shipment);
+  std::unique_ptr<PieceWriter> piece_writer;
+  if (may_use_pieces && draft.LoggedBytes() > kMaxDirectWeight && MayUsePieces()) {
+    if (!in_large_pool_) throw NeedsLargePool{};
+    piece_writer =
+        std::make_unique<PieceWriter>(services_, term_, draft.basis().collection(), operation_);
+    draft.SendAhead(*piece_writer);
   }
   const Sequenced sequenced = draft.Submit(feed);
   if (sequenced.verdict != Verdict::kAccepted) {
-    if (shipment) ++lost_shipments_;
+    if (piece_writer) ++lost_commits_;
     // A long statement waits in Selection::Refresh instead, and keeps what it has found.
     if (sequenced.verdict == Verdict::kHeldBack && (feed == nullptr || operation_.is_inline())) {
       throw HeldBack();
@@ -348,7 +351,7 @@ Verdict Execution::Submit(Draft& draft, std::vector<StatementResult> results, co
   }
   batch_limit_ = std::min(batch_limit_ * 2, kBatchStatements);
   waiting_since_.reset();
-  lost_shipments_ = 0;
+  lost_commits_ = 0;
   logged_ |= logs;
   outcome_.position = sequenced.position;
   if (outcome_.results.empty()) {
@@ -357,9 +360,9 @@ Verdict Execution::Submit(Draft& draft, std::vector<StatementResult> results, co
     std::ranges::move(results, std::back_inserter(outcome_.results));
   }
   unpaced_weight_ += weight;
-  if (!cadence_ && unpaced_weight_ >= Cadence::kShortEntry && !Finished())
-    cadence_.emplace(context_.company);
-  if (cadence_) cadence_->Logged(sequenced.position, std::exchange(unpaced_weight_, 0));
+  if (!pacer_ && unpaced_weight_ >= Pacer::kShortEntry && !Finished())
+    pacer_.emplace(services_.small_requests);
+  if (pacer_) pacer_->Logged(sequenced.position, std::exchange(unpaced_weight_, 0));
   return Verdict::kAccepted;
 }
 

@@ -9,14 +9,14 @@
 #include <memory>
 #include <optional>
 
-#include "write/context.h"
 #include "write/selection.h"
+#include "write/services.h"
 
 namespace underway::write {
 
 class Execution : public std::enable_shared_from_this<Execution> {
  public:
-  Execution(Context& context, Request request, Operation& operation,
+  Execution(Services& services, Request request, Operation& operation,
             std::function<void(Outcome)> done);
 
   void Run();
@@ -29,7 +29,7 @@ class Execution : public std::enable_shared_from_this<Execution> {
     std::unique_ptr<Selection> selection;
   };
   struct MissingCollection {};
-  struct NeedsLane {};
+  struct NeedsLargePool {};
   // To be atomic.
   struct TooLarge {
     catalog::CollectionId collection;
@@ -44,20 +44,20 @@ class Execution : public std::enable_shared_from_this<Execution> {
   std::unique_ptr<Action> Parse(size_t number);
   bool Fills(size_t bytes, size_t statements) const;
   bool TakeRemembered(Draft& draft);
-  void RunPlanned(Draft& draft, Planned& planned, Shipment* shipment = nullptr);
+  void RunPlanned(Draft& draft, Planned& planned, PieceWriter* piece_writer = nullptr);
   bool Refresh(Draft& draft, Planned& planned, bool lock);
-  bool ShipPass(Draft& draft, Planned& planned, Shipment& shipment);
+  bool SendPass(Draft& draft, Planned& planned, PieceWriter& piece_writer);
   void StepLarge(Planned& planned);
-  bool MayShip() const;
+  bool MayUsePieces() const;
   Verdict Submit(Draft& draft, std::vector<StatementResult> results, const Feed* feed = nullptr,
-                 bool may_ship = true);
+                 bool may_use_pieces = true);
   void CreateCollection();
   void RunAsJob(catalog::CollectionId collection);
   void Resume();
   void MoveTo(Pool& pool);
   void Finish(std::optional<Error> error);
 
-  Context& context_;
+  Services& services_;
   const Request request_;
   Operation& operation_;
   std::function<void(Outcome)> done_;
@@ -68,13 +68,13 @@ class Execution : public std::enable_shared_from_this<Execution> {
   bool logged_ = false;
   size_t batch_limit_;  // Statements in one entry. It halves at a conflict, so hot documents pass.
   std::optional<Clock::time_point> waiting_since_;
-  std::unique_ptr<Planned> large_;  // On its way to the lane.
-  std::optional<Cadence> cadence_;  // Once the request has shown itself to be large.
+  std::unique_ptr<Planned> large_;  // On its way to the pool of large writes.
+  std::optional<Pacer> pacer_;      // Once the request has shown itself to be large.
   size_t unpaced_weight_ = 0;
   std::unique_ptr<Draft> grouped_;  // All its work, while that waits for SubmitGroup.
   bool was_grouped_ = false;
-  bool on_lane_ = false;
-  int lost_shipments_ = 0;  // Of this statement.
+  bool in_large_pool_ = false;
+  int lost_commits_ = 0;  // Of this statement.
 };
 
 }  // namespace underway::write

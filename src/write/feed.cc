@@ -39,7 +39,7 @@ void Feed::Close() {
 
 void Feed::Add(const std::shared_ptr<const Batch>& batch) {
   waiting_.push_back(batch);
-  items_ += batch->items.size() + batch->shipped_items();
+  items_ += batch->items.size() + batch->piece_item_count();
   bytes_ += batch->bytes;
 }
 

@@ -39,7 +39,8 @@ bool Batch::AnyDocument(const Visit& visit) const {
   const auto ahead = [&](const auto& item) {
     return VisitDocument(item.first, item.second.first, visit);
   };
-  return std::ranges::any_of(items, own) || (shipped && std::ranges::any_of(*shipped, ahead));
+  return std::ranges::any_of(items, own) ||
+         (piece_items && std::ranges::any_of(*piece_items, ahead));
 }
 
 void Overlay::Add(const std::shared_ptr<const Batch>& batch) {
@@ -54,9 +55,9 @@ void Overlay::Add(const std::shared_ptr<const Batch>& batch) {
     cell.item = &item;
     cell.position.store(batch->position, std::memory_order_release);
   }
-  if (batch->shipped) {
-    with_shipped_.push_back(batch);
-    shipped_ = batch->position;
+  if (batch->piece_items) {
+    with_pieces_.push_back(batch);
+    last_with_pieces_ = batch->position;
   }
   bytes_ += batch->bytes;
   batches_.push_back(batch);
@@ -67,24 +68,24 @@ void Overlay::Trim(Position position, size_t most, Batches& forgotten) {
     const auto& batch = forgotten.emplace_back(std::move(batches_.front()));
     batches_.pop_front();
     forgotten_ = batch->position;
-    if (batch->shipped) with_shipped_.erase(with_shipped_.begin());
+    if (batch->piece_items) with_pieces_.erase(with_pieces_.begin());
     bytes_ -= batch->bytes;
   }
 }
 
 void Overlay::Clear() {
   batches_ = {};
-  with_shipped_ = {};
+  with_pieces_ = {};
   bytes_ = 0;
   forgotten_ = 0;
   for (Cell& cell : cells_) cell.position.store(0, std::memory_order_relaxed);
-  shipped_ = 0;
+  last_with_pieces_ = 0;
 }
 
 size_t Overlay::CellOf(std::string_view slot) { return Checksum(slot) % kCells; }
 
 bool Overlay::MayHoldAfter(std::string_view slot, Position position) const {
-  return cells_[CellOf(slot)].position > position || shipped_ > position;
+  return cells_[CellOf(slot)].position > position || last_with_pieces_ > position;
 }
 
 Latest Overlay::FindAfter(std::string_view slot, Position position) const {
@@ -93,11 +94,11 @@ Latest Overlay::FindAfter(std::string_view slot, Position position) const {
   Item::Link link{cell.position, cell.item};
   while (link.position > oldest && link.item->slot != slot) link = link.item->older;
   const Position since = std::max(link.position, oldest);
-  for (auto batch = with_shipped_.rbegin();
-       batch != with_shipped_.rend() && (*batch)->position > since; ++batch) {
-    const Shipped& shipped = *(*batch)->shipped;
-    const auto item = shipped.find(absl::string_view(slot.data(), slot.size()));
-    if (item != shipped.end()) return {*batch, item->second.first};
+  for (auto batch = with_pieces_.rbegin();
+       batch != with_pieces_.rend() && (*batch)->position > since; ++batch) {
+    const PieceItems& piece_items = *(*batch)->piece_items;
+    const auto item = piece_items.find(absl::string_view(slot.data(), slot.size()));
+    if (item != piece_items.end()) return {*batch, item->second.first};
   }
   if (link.position <= oldest) return {};
   return {*std::ranges::lower_bound(batches_, link.position, {}, &Batch::position),

@@ -44,19 +44,20 @@ inline constexpr size_t kItemOverheadBytes = 160;
 
 // What went ahead of an entry: from slot to value, and a document's number among the pieces'
 // writes.
-using Shipped = absl::flat_hash_map<std::string, std::pair<std::string, uint64_t>>;
+using PieceItems = absl::flat_hash_map<std::string, std::pair<std::string, uint64_t>>;
 
 // One log entry.
 struct Batch {
   using Visit = std::function<bool(std::string_view id_key, std::optional<bson::View> document)>;
   // Whether `visit` returns true for any document that it changes. One that is deleted is absent.
   bool AnyDocument(const Visit& visit) const;
-  size_t shipped_items() const { return shipped ? shipped->size() : 0; }
+  size_t piece_item_count() const { return piece_items ? piece_items->size() : 0; }
 
   Position position = 0;
   catalog::CollectionId collection = 0;
   std::vector<Item> items;
-  std::shared_ptr<const Shipped> shipped;  // More items, in slots of their own. Usually null.
+  std::shared_ptr<const PieceItems>
+      piece_items;  // More items, in slots of their own. Usually null.
   size_t bytes = 0;
 };
 
@@ -98,10 +99,10 @@ class Overlay {
 
   std::vector<Cell> cells_{kCells};
   alignas(64) std::deque<std::shared_ptr<const Batch>> batches_;
-  Batches with_shipped_;  // Searched where they are: indexing them would hold up other writers.
+  Batches with_pieces_;  // Searched where they are: indexing them would hold up other writers.
   Position forgotten_ = 0;
   size_t bytes_ = 0;
-  alignas(64) std::atomic<Position> shipped_ = 0;  // The last entry that had any.
+  alignas(64) std::atomic<Position> last_with_pieces_ = 0;  // The last entry that had any.
 };
 
 }  // namespace underway::write

@@ -5,7 +5,7 @@
 #include "base/logging.h"
 #include "base/set_version.h"
 #include "effect/entry.h"
-#include "write/context.h"
+#include "write/services.h"
 
 namespace underway::write {
 namespace {
@@ -14,17 +14,17 @@ constexpr auto kLeastInterval = std::chrono::milliseconds(20);
 
 }  // namespace
 
-Pinner::Pinner(Context& context) : context_(context) {
-  context.replica.OnNote([this](const MemberId&, std::string_view note) {
+Pinner::Pinner(Services& services) : services_(services) {
+  services.replica.OnNote([this](const MemberId&, std::string_view note) {
     if (note == effect::kPinRequest) OnRequest();
   });
 }
 
 void Pinner::Request() {
-  if (!context_.replica.AllMembersRead(kSetVersion4)) {
+  if (!services_.replica.AllMembersRead(kSetVersion4)) {
     Fail(Code::kIllegalOperation, "snapshot reads need every member to run release 0.4.0 or later");
   }
-  context_.replica.SendToLeader(std::string(effect::kPinRequest));
+  services_.replica.SendToLeader(std::string(effect::kPinRequest));
 }
 
 void Pinner::OnRequest() {
@@ -32,9 +32,9 @@ void Pinner::OnRequest() {
   if (std::exchange(due_, true)) return;
   const Deadline when = logged_ + kLeastInterval;
   lock.unlock();
-  const auto log = [this](const std::optional<Error>&) { context_.quick.Post([this] { Log(); }); };
+  const auto log = [this](const std::optional<Error>&) { services_.quick.Post([this] { Log(); }); };
   if (Clock::now() >= when) return log(std::nullopt);
-  context_.replica.AwaitApplied(std::numeric_limits<Position>::max(), when, log);
+  services_.replica.AwaitApplied(std::numeric_limits<Position>::max(), when, log);
 }
 
 void Pinner::Log() {
@@ -44,8 +44,8 @@ void Pinner::Log() {
     logged_ = Clock::now();
   }
   try {
-    context_.sequencer.Log(context_.replica.WritableTerm(),
-                           effect::Encode({WallMillis(), effect::Pin{.for_sessions = true}}));
+    services_.sequencer.Log(services_.replica.WritableTerm(),
+                            effect::Encode({WallMillis(), effect::Pin{.for_sessions = true}}));
   } catch (const Wait& wait) {
     LogInfo("a snapshot read waits: {}", wait.reason);
   } catch (const Error& error) {

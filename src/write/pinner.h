@@ -10,11 +10,11 @@
 
 namespace underway::write {
 
-struct Context;
+struct Services;
 
 class Pinner {
  public:
-  explicit Pinner(Context& context);
+  explicit Pinner(Services& services);
 
   // On any member. Best effort: ask again if no pin arrives.
   void Request();
@@ -23,7 +23,7 @@ class Pinner {
   void OnRequest();
   void Log();
 
-  Context& context_;
+  Services& services_;
   std::mutex mutex_;
   bool due_ = false;
   Clock::time_point logged_;

@@ -28,19 +28,19 @@ constexpr auto kPollInterval = 1ms;
 
 }  // namespace
 
-Selection::Selection(const Action& action, const Basis& basis, Context& context,
+Selection::Selection(const Action& action, const Basis& basis, Services& services,
                      Operation& operation, bool takes_turns)
     : action_(action),
       ns_(basis.ns),
       rules_(basis.rules),
-      context_(context),
+      services_(services),
       operation_(operation),
       multi_(action.statement().multi),
       sorted_(!action.statement().sort.empty()),
       takes_turns_(takes_turns),
       planned_at_(basis.snapshot),
       checked_at_(basis.snapshot),
-      feed_(context.sequencer, basis, [this](const Batch& batch) { return Disturbs(batch); }),
+      feed_(services.sequencer, basis, [this](const Batch& batch) { return Disturbs(batch); }),
       following_(operation.deadline()) {
   if (sorted_) {
     plan_sort_.emplace(action.statement().sort);
@@ -52,7 +52,7 @@ Selection::Selection(const Action& action, const Basis& basis, Context& context,
 
 Selection::~Selection() {
   following_.Kill();
-  if (has_turn_) context_.large_selection.release();
+  if (has_turn_) services_.large_selection.release();
 }
 
 void Selection::OpenPlan() {
@@ -112,7 +112,7 @@ void Selection::CatchUp(Operation& operation) {
   std::vector<Change> changes;
   size_t weight = 0;
   for (const auto& batch : std::views::reverse(batches)) {
-    if (operation.is_inline() && batch->shipped_items() > kMaxCaughtUpDocuments) {
+    if (operation.is_inline() && batch->piece_item_count() > kMaxCaughtUpDocuments) {
       throw Wait{batch->position, "a large write is committing"};
     }
     const bool ended = batch->AnyDocument([&](std::string_view id_key, auto document) {
@@ -151,7 +151,7 @@ bool Selection::RecordChanges(std::vector<Change>& changes) {
 void Selection::ForgetOldChanges() {
   const std::lock_guard lock(mutex_);
   if (changed_.size() < kMaxRememberedChanges + 2 * matches_.size()) return;
-  checked_at_ = context_.store.Current();
+  checked_at_ = services_.store.Current();
   absl::erase_if(changed_, [this](const auto& change) {
     return change.second <= checked_at_->position() && !matches_.contains(change.first);
   });
@@ -212,7 +212,7 @@ void Selection::AwaitTurn() {
   while (takes_turns_ && !has_turn_) {
     operation_.RequirePool();
     operation_.Check();
-    has_turn_ = context_.large_selection.try_acquire_for(10 * kPollInterval);
+    has_turn_ = services_.large_selection.try_acquire_for(10 * kPollInterval);
   }
 }
 
@@ -233,11 +233,11 @@ void Selection::Record(const std::string& id_key, std::optional<Match> match) {
   if (!match) return;
   if (std::optional<Edit>& edit = match->proposal.edit) {
     if (totals_.old_fields_bytes > kMaxOldFieldsBytes) edit->old_fields.reset();
-    if (unshipped_) unshipped_->insert(id_key);
+    if (unsent_) unsent_->insert(id_key);
   }
   totals_.Add(match->proposal, 1);
   matches_[id_key] = std::move(*match);
-  const bool past = totals_.effect_bytes > context_.options.atomic_bytes ||
+  const bool past = totals_.effect_bytes > services_.options.atomic_bytes ||
                     totals_.entry_bytes > kMaxAtomicEntryBytes || matches_.size() > kMaxMatches;
   if (!past || matches_.size() == 1) return;
   if (!multi_) Fail(Code::kExceededMemoryLimit, "too many documents began to match during a scan");
@@ -248,11 +248,11 @@ void Selection::Record(const std::string& id_key, std::optional<Match> match) {
 void Selection::Forget(Matches::iterator match) {
   const Proposal& proposal = match->second.proposal;
   totals_.Add(proposal, -1);
-  if (proposal.edit && proposal.edit->shipped) {
-    shipped_weight_ -= proposal.edit->weight();
+  if (proposal.edit && proposal.edit->sent) {
+    sent_weight_ -= proposal.edit->weight();
     stale_.push_back(match->first);
   }
-  if (unshipped_) unshipped_->erase(match->first);
+  if (unsent_) unsent_->erase(match->first);
   matches_.erase(match);
 }
 
@@ -276,7 +276,7 @@ Selection::Matches::const_iterator Selection::Choice() const {
 
 bool Selection::Disturbs(const Batch& batch) {
   const bool any_match_will_do = !multi_ && !sorted_ && !matches_.empty();
-  if (batch.shipped_items() > kMaxJudgedDocuments) return true;
+  if (batch.piece_item_count() > kMaxJudgedDocuments) return true;
   return batch.AnyDocument([&](std::string_view key, std::optional<bson::View> document) {
     const std::string id_key(key);
     if (any_match_will_do) return id_key == Choice()->first;
@@ -296,54 +296,53 @@ bool Selection::MayMatch(std::optional<bson::View> document) {
   }
 }
 
-StatementResult Selection::StageIn(Draft& draft, Shipment* shipment) {
+StatementResult Selection::StageIn(Draft& draft, PieceWriter* piece_writer) {
   if (matches_.empty()) return RunUnmatched(draft, action_);
   // If the choice no longer matches, it has changed and the feed says so, or the filter has $rand.
   if (!multi_) return RunOn(draft, action_, Choice()->first).value_or(StatementResult{});
   std::vector<Edit> edits;
   // Claims are judged against all of the edits.
-  if (unshipped_ && totals_.claims == 0) {
-    for (const std::string& id_key : *unshipped_)
-      edits.push_back(*matches_.at(id_key).proposal.edit);
+  if (unsent_ && totals_.claims == 0) {
+    for (const std::string& id_key : *unsent_) edits.push_back(*matches_.at(id_key).proposal.edit);
   } else {
     for (const auto& [id_key, match] : matches_) {
       if (match.proposal.edit) edits.push_back(*match.proposal.edit);
     }
   }
   draft.Stage(edits);
-  if (shipped_weight_ != 0) {
-    WithdrawStale(*shipment);
-    draft.Conclude(*shipment);
+  if (sent_weight_ != 0) {
+    WithdrawStale(*piece_writer);
+    draft.Conclude(*piece_writer);
   }
   return {.matched = std::ssize(matches_), .modified = totals_.modified};
 }
 
-bool Selection::ShipSome(Shipment& shipment) {
-  if (!unshipped_) {
-    unshipped_.emplace();
+bool Selection::SendSome(PieceWriter& piece_writer) {
+  if (!unsent_) {
+    unsent_.emplace();
     for (const auto& [id_key, match] : matches_) {
-      if (match.proposal.edit) unshipped_->insert(unshipped_->end(), id_key);
+      if (match.proposal.edit) unsent_->insert(unsent_->end(), id_key);
     }
   }
-  auto next = unshipped_->upper_bound(shipped_through_);
-  if (next == unshipped_->end()) {
-    shipped_through_.clear();
+  auto next = unsent_->upper_bound(sent_through_);
+  if (next == unsent_->end()) {
+    sent_through_.clear();
     return false;
   }
-  WithdrawStale(shipment);
-  for (; next != unshipped_->end() && !shipment.Full(); next = unshipped_->erase(next)) {
+  WithdrawStale(piece_writer);
+  for (; next != unsent_->end() && !piece_writer.Full(); next = unsent_->erase(next)) {
     Edit& edit = *matches_.at(*next).proposal.edit;
-    shipment.Add(edit);
-    edit.shipped = true;
-    shipped_weight_ += edit.weight();
-    shipped_through_ = *next;
+    piece_writer.Add(edit);
+    edit.sent = true;
+    sent_weight_ += edit.weight();
+    sent_through_ = *next;
   }
-  shipment.Send();
+  piece_writer.Send();
   return true;
 }
 
-void Selection::WithdrawStale(Shipment& shipment) {
-  for (const std::string& id_key : std::exchange(stale_, {})) shipment.Withdraw(id_key);
+void Selection::WithdrawStale(PieceWriter& piece_writer) {
+  for (const std::string& id_key : std::exchange(stale_, {})) piece_writer.Withdraw(id_key);
 }
 
 }  // namespace underway::write

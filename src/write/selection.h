@@ -22,7 +22,7 @@
 #include "query/find.h"
 #include "write/action.h"
 #include "write/feed.h"
-#include "write/shipment.h"
+#include "write/piece_writer.h"
 
 namespace underway::write {
 
@@ -33,9 +33,9 @@ inline constexpr size_t kMaxSmallSelectionBytes = size_t{16} << 20;
 
 class Selection {
  public:
-  // `action` and `operation` must outlive it. Unless it is the lane's, it `takes_turns` at being
-  // large.
-  Selection(const Action& action, const Basis& basis, Context& context, Operation& operation,
+  // `action` and `operation` must outlive it. Unless it is in the pool of large writes, it
+  // `takes_turns` at being large.
+  Selection(const Action& action, const Basis& basis, Services& services, Operation& operation,
             bool takes_turns);
   ~Selection();
 
@@ -44,16 +44,16 @@ class Selection {
   bool Refresh(bool lock);
   // Keeps up with the feed until the next Refresh.
   void FollowInBackground();
-  // After ShipSome, it needs the same shipment.
-  StatementResult StageIn(Draft& draft, Shipment* shipment);
+  // After SendSome, it needs the same writer.
+  StatementResult StageIn(Draft& draft, PieceWriter* piece_writer);
   const Feed& feed() const { return feed_; }
   // The definition that it was made under. It is of no use under another.
   const std::shared_ptr<const Rules>& rules() const { return rules_; }
 
-  // Of a multi statement's edits that are not shipped.
-  size_t unshipped_weight() const { return totals_.weight - shipped_weight_; }
+  // Of a multi statement's edits that are not in pieces yet.
+  size_t unsent_weight() const { return totals_.weight - sent_weight_; }
   // Sends the next of them. False at the end of a pass: edits redone meanwhile wait for the next.
-  bool ShipSome(Shipment& shipment);
+  bool SendSome(PieceWriter& piece_writer);
 
  private:
   struct Match {
@@ -93,7 +93,7 @@ class Selection {
                                 std::optional<query::SortKey>& sort) const;
   void Record(const std::string& id_key, std::optional<Match> match);
   void Forget(Matches::iterator match);
-  void WithdrawStale(Shipment& shipment);
+  void WithdrawStale(PieceWriter& piece_writer);
   bool Disturbs(const Batch& batch);
   bool MayMatch(std::optional<bson::View> document);
   Matches::const_iterator Choice() const;
@@ -101,7 +101,7 @@ class Selection {
   const Action& action_;
   const std::string_view ns_;
   const std::shared_ptr<const Rules> rules_;
-  Context& context_;
+  Services& services_;
   Operation& operation_;
   const bool multi_;
   const bool sorted_;
@@ -128,11 +128,11 @@ class Selection {
   std::shared_ptr<const store::Snapshot> checked_at_;
   std::exception_ptr follower_error_;
 
-  // From the first ShipSome on: the _id keys of edits still to ship, and of those to withdraw.
-  std::optional<absl::btree_set<std::string>> unshipped_;
+  // From the first SendSome on: the _id keys of edits still to send, and of those to withdraw.
+  std::optional<absl::btree_set<std::string>> unsent_;
   std::vector<std::string> stale_;
-  std::string shipped_through_;
-  size_t shipped_weight_ = 0;
+  std::string sent_through_;
+  size_t sent_weight_ = 0;
 
   Operation judging_;  // The budget of the filter while the sequencer judges.
   Clock::duration catch_up_time_{};

@@ -7,7 +7,7 @@
 #include "base/logging.h"
 #include "bson/builder.h"
 #include "bson/key.h"
-#include "write/context.h"
+#include "write/services.h"
 
 namespace underway::write {
 namespace {
@@ -56,9 +56,9 @@ const catalog::Collection& Find(const store::Snapshot& snapshot, catalog::Collec
 
 }  // namespace
 
-StatementJob::StatementJob(Context& context, Term term, StatementDefinition definition,
+StatementJob::StatementJob(Services& services, Term term, StatementDefinition definition,
                            bson::Value hint, StatementProgress progress)
-    : context_(context),
+    : services_(services),
       term_(term),
       definition_(std::move(definition)),
       hint_(hint),
@@ -67,11 +67,11 @@ StatementJob::StatementJob(Context& context, Term term, StatementDefinition defi
       resuming_(progress_.id != 0),
       id_(progress_.id),
       batch_limit_(kBatchDocuments),
-      cadence_(context.company) {}
+      pacer_(services.small_requests) {}
 
 void StatementJob::Start(Ended ended) {
   ended_ = std::move(ended);
-  context_.pool.Post([self = shared_from_this()] { self->Run(); });
+  services_.pool.Post([self = shared_from_this()] { self->Run(); });
 }
 
 void StatementJob::Stop(const Error& reason) {
@@ -81,7 +81,7 @@ void StatementJob::Stop(const Error& reason) {
 }
 
 void StatementJob::Run() {
-  if (context_.replica.WritableTerm() != term_) return ended_(NotPrimaryError(), progress_, 0);
+  if (services_.replica.WritableTerm() != term_) return ended_(NotPrimaryError(), progress_, 0);
   try {
     operation_.SetInline(false);
     const Operation::Scope scope(operation_);
@@ -89,32 +89,32 @@ void StatementJob::Run() {
   } catch (const Wait& wait) {
     return wait.position != 0 ? RunAfter(wait.position) : RunAfter(kWaitPause);
   } catch (const Error& error) {
-    if (context_.replica.WritableTerm() != term_) return ended_(NotPrimaryError(), progress_, 0);
+    if (services_.replica.WritableTerm() != term_) return ended_(NotPrimaryError(), progress_, 0);
     LogWarning("a large statement on {} will try again: {}", progress_.ns, error.what());
     plan_.reset();
     return RunAfter(kFaultPause);
   }
   plan_.reset();
-  context_.Confirm(term_, position_, position_ != 0,
-                   [self = shared_from_this()](const std::optional<Error>& error) {
-                     self->ended_(error, self->progress_, self->position_);
-                   });
+  services_.Confirm(term_, position_, position_ != 0,
+                    [self = shared_from_this()](const std::optional<Error>& error) {
+                      self->ended_(error, self->progress_, self->position_);
+                    });
 }
 
 void StatementJob::RunAfter(Position position) {
-  context_.replica.AwaitCommitted(term_, position,
-                                  [self = shared_from_this()](const std::optional<Error>& error) {
-                                    // The wait fails on a full disk too, where the term goes on.
-                                    if (error) return self->RunAfter(kWaitPause);
-                                    self->context_.pool.Post([self] { self->Run(); });
-                                  });
+  services_.replica.AwaitCommitted(term_, position,
+                                   [self = shared_from_this()](const std::optional<Error>& error) {
+                                     // The wait fails on a full disk too, where the term goes on.
+                                     if (error) return self->RunAfter(kWaitPause);
+                                     self->services_.pool.Post([self] { self->Run(); });
+                                   });
 }
 
 void StatementJob::RunAfter(Clock::duration pause) {
-  context_.replica.AwaitApplied(std::numeric_limits<Position>::max(), Clock::now() + pause,
-                                [self = shared_from_this()](const std::optional<Error>&) {
-                                  self->context_.pool.Post([self] { self->Run(); });
-                                });
+  services_.replica.AwaitApplied(std::numeric_limits<Position>::max(), Clock::now() + pause,
+                                 [self = shared_from_this()](const std::optional<Error>&) {
+                                   self->services_.pool.Post([self] { self->Run(); });
+                                 });
 }
 
 // The error that ends the statement, if `work` meets one.
@@ -133,13 +133,13 @@ std::optional<Error> StatementJob::Attempt(const std::function<void()>& work) {
 
 // Logs one entry, unless it meets a conflict.
 void StatementJob::Step() {
-  if (context_.replica.Congested()) throw Wait{0, "the set is overloaded"};
-  if (const Position position = cadence_.Blocker(context_.replica.applied())) {
+  if (services_.replica.Congested()) throw Wait{0, "the set is overloaded"};
+  if (const Position position = pacer_.Blocker(services_.replica.applied())) {
     throw Wait{position, "the set is overloaded"};
   }
   // Before the draft is opened, since the overlay keeps all that is logged while one is.
   std::optional<Error> error = Attempt([&] {
-    progress_.ns = Find(*context_.store.Current(), progress_.collection).ns;  // It may be renamed.
+    progress_.ns = Find(*services_.store.Current(), progress_.collection).ns;  // It may be renamed.
     if (!plan_) Plan();
     while (walk_->wants_more() && walk_->ahead().size() < kBatchDocuments) {
       walk_->Offer(plan_->Next(operation_));
@@ -147,7 +147,7 @@ void StatementJob::Step() {
   });
   StatementProgress next = progress_;
   const std::string ns = next.ns;
-  Draft draft(context_.sequencer, term_, ns);
+  Draft draft(services_.sequencer, term_, ns);
   if (!error && next.id != 0) {
     const auto& rules = draft.basis().rules;
     if (!rules || rules->collection().id != next.collection) return;
@@ -171,10 +171,10 @@ void StatementJob::Plan() {
   action_.emplace(definition_.verb, statement_, variables);
   unvisited_spec_ = Within(progress_.range, statement_.filter);
   unvisited_ = filter::Filter::Parse(unvisited_spec_, variables);
-  const std::shared_ptr<const store::Snapshot> snapshot = context_.store.Current();
+  const std::shared_ptr<const store::Snapshot> snapshot = services_.store.Current();
   const std::string_view ns = Find(*snapshot, progress_.collection).ns;
   query::Query query{.filter = &unvisited_,
-                     .sort_options = {.spill_directory = context_.options.spill_directory}};
+                     .sort_options = {.spill_directory = services_.options.spill_directory}};
   if (progress_.id == 0) {
     query.hint = hint_;  // Later, its index may be gone.
     progress_.total = query::Count(snapshot, ns, query, operation_);
@@ -190,7 +190,7 @@ void StatementJob::Plan() {
 // If it throws, `next` still agrees with `draft`.
 void StatementJob::Visit(Draft& draft, StatementProgress& next) {
   for (const bson::Document& id : walk_->ahead() | std::views::take(batch_limit_)) {
-    if (draft.weight() >= cadence_.EntryWeight()) return;
+    if (draft.weight() >= pacer_.EntryWeight()) return;
     const auto result = RunOn(draft, *action_, bson::Key(id["_id"])).value_or(StatementResult{});
     ++next.visited;
     next.matched += result.matched;
@@ -211,7 +211,7 @@ bool StatementJob::Log(Draft& draft, StatementProgress next) {
     return false;
   }
   batch_limit_ = std::min(batch_limit_ * 2, kBatchDocuments);
-  cadence_.Logged(sequenced.position, weight);
+  pacer_.Logged(sequenced.position, weight);
   position_ = sequenced.position;
   progress_ = std::move(next);
   resuming_ = false;

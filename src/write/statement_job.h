@@ -16,7 +16,7 @@
 
 namespace underway::write {
 
-struct Context;
+struct Services;
 
 class StatementJob : public std::enable_shared_from_this<StatementJob> {
  public:
@@ -26,7 +26,7 @@ class StatementJob : public std::enable_shared_from_this<StatementJob> {
                                    const StatementProgress& progress, Position position)>;
 
   // A `progress` without an id is yet to start. `hint` may be missing.
-  StatementJob(Context& context, Term term, StatementDefinition definition, bson::Value hint,
+  StatementJob(Services& services, Term term, StatementDefinition definition, bson::Value hint,
                StatementProgress progress);
 
   // `ended` runs once, on any thread.
@@ -50,7 +50,7 @@ class StatementJob : public std::enable_shared_from_this<StatementJob> {
   std::optional<Error> Attempt(const std::function<void()>& work);
   bool Log(Draft& draft, StatementProgress next);
 
-  Context& context_;
+  Services& services_;
   const Term term_;
   const StatementDefinition definition_;
   const bson::OwnedValue hint_;
@@ -68,7 +68,7 @@ class StatementJob : public std::enable_shared_from_this<StatementJob> {
   std::unique_ptr<query::Plan> plan_;
   std::optional<effect::IdWalk> walk_;
   size_t batch_limit_;  // It halves at a conflict, so that hot documents pass.
-  Cadence cadence_;
+  Pacer pacer_;
 
   std::mutex mutex_;
   std::optional<Error> stop_;

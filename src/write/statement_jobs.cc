@@ -4,7 +4,7 @@
 
 #include "base/logging.h"
 #include "bson/builder.h"
-#include "write/context.h"
+#include "write/services.h"
 #include "write/statement_job.h"
 
 namespace underway::write {
@@ -45,7 +45,7 @@ void StatementJobs::Start(Term term, catalog::CollectionId collection, const Req
                           std::function<void(Outcome)> done) {
   const Statement& statement = request.statements[number];
   const auto job = std::make_shared<StatementJob>(
-      context_, term, StatementDefinition(request.verb, statement, request.let, variables),
+      services_, term, StatementDefinition(request.verb, statement, request.let, variables),
       statement.hint,
       StatementProgress{.verb = request.verb,
                         .ns = request.ns,
@@ -90,7 +90,7 @@ bool StatementJobs::Stop(const Operation& client) {
 }
 
 void StatementJobs::Abort(int64_t id, Done done) {
-  const Term term = context_.replica.WritableTerm();
+  const Term term = services_.replica.WritableTerm();
   std::unique_lock lock(mutex_);
   if (const auto entry = Find(term, id); entry != entries_.end()) {
     entry->job->Stop({Code::kInterrupted, "the job was aborted"});
@@ -103,15 +103,15 @@ void StatementJobs::Abort(int64_t id, Done done) {
 }
 
 void StatementJobs::OnTermChange() {
-  const Term term = context_.replica.WritableTerm();
+  const Term term = services_.replica.WritableTerm();
   std::unique_lock lock(mutex_);
   for (const Entry& entry : entries_) {
-    if (entry.job->term() != context_.replica.WritableTerm()) entry.job->Interrupt();
+    if (entry.job->term() != services_.replica.WritableTerm()) entry.job->Interrupt();
   }
   if (term == 0) resumed_ = 0;
   if (term == resumed_) return;
   lock.unlock();
-  context_.quick.Post([this, term] {
+  services_.quick.Post([this, term] {
     try {
       Resume(term);
     } catch (const Error& error) {
@@ -125,14 +125,14 @@ void StatementJobs::Resume(Term term) {
   {
     // A job leaves `entries_` only once the store shows its end, so this finds none twice.
     const std::lock_guard lock(mutex_);
-    if (resumed_ == term || context_.replica.WritableTerm() != term) return;
-    const std::shared_ptr<const store::Snapshot> snapshot = context_.store.Current();
+    if (resumed_ == term || services_.replica.WritableTerm() != term) return;
+    const std::shared_ptr<const store::Snapshot> snapshot = services_.store.Current();
     Entries found;
     for (StatementProgress& progress : ListStatements(*snapshot)) {
       if (progress.finished_ms || Find(term, progress.id) != entries_.end()) continue;
       LogInfo("job {}: resuming a statement on {}", progress.id, progress.ns);
       StatementDefinition definition = ReadDefinition(*snapshot, progress.id);
-      found.push_back({std::make_shared<StatementJob>(context_, term, std::move(definition),
+      found.push_back({std::make_shared<StatementJob>(services_, term, std::move(definition),
                                                       bson::Value(), std::move(progress))});
       resumed.push_back(std::prev(found.end()));
     }

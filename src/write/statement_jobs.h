@@ -24,12 +24,12 @@ class Snapshot;
 namespace underway::write {
 
 struct Basis;
-struct Context;
+struct Services;
 class StatementJob;
 
 class StatementJobs {
  public:
-  explicit StatementJobs(Context& context) : context_(context) {}
+  explicit StatementJobs(Services& services) : services_(services) {}
 
   // Runs statement `number` of a request. `done` gets its one result, or the request's error.
   // `client` must live until then.
@@ -63,7 +63,7 @@ class StatementJobs {
   void Remove(Entries::iterator entry, const std::optional<Error>& error);
   Entries::iterator Find(Term term, int64_t id);
 
-  Context& context_;
+  Services& services_;
   std::mutex mutex_;
   Entries entries_;
   Term resumed_ = 0;  // The term whose unfinished statements are all in `entries_`.

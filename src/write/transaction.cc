@@ -7,8 +7,8 @@
 #include "bson/builder.h"
 #include "bson/key.h"
 #include "query/find.h"
-#include "write/context.h"
 #include "write/selection.h"
+#include "write/services.h"
 #include "write/sessions.h"
 
 namespace underway::write {
@@ -72,8 +72,8 @@ void Transaction::Size::Add(const Versions& versions, int64_t times) {
   if (std::max(old_bytes, new_bytes) > kMaxBytes || documents > kMaxDocuments) FailTooLarge();
 }
 
-Transaction::Transaction(Context& context, Term term)
-    : context_(context), term_(term), snapshot_(context.store.Current()) {}
+Transaction::Transaction(Services& services, Term term)
+    : services_(services), term_(term), snapshot_(services.store.Current()) {}
 
 std::shared_ptr<const store::Snapshot> Transaction::Read() {
   movable_ = false;
@@ -92,7 +92,7 @@ store::Branch& Transaction::branch() {
 const store::CollectionView* Transaction::Find(std::string_view ns, bool create) {
   const store::CollectionView* collection = branch().view()->Find(ns);
   if (collection != nullptr || !create) return collection;
-  std::shared_ptr<const store::Snapshot> current = context_.store.Current();
+  std::shared_ptr<const store::Snapshot> current = services_.store.Current();
   const store::CollectionView* made = current->Find(ns);
   if (made == nullptr) throw MissingCollection{};
   const catalog::CollectionId id = made->definition().id;
@@ -111,10 +111,10 @@ StatementResult Transaction::Run(std::string_view ns, const Action& action, Oper
       return {};
     }
     const catalog::CollectionId id = collection->definition().id;
-    const auto rules = context_.sequencer.RulesFor(branch().view()->catalog(), ns);
+    const auto rules = services_.sequencer.RulesFor(branch().view()->catalog(), ns);
     Effects effects = Evaluate(ns, action, *rules, operation);
     for (const auto& [id_key, versions] : effects.documents) lock(DocumentSlot(id, id_key));
-    if (auto current = context_.store.Current(); !IsCurrent(*current, id, effects.documents)) {
+    if (auto current = services_.store.Current(); !IsCurrent(*current, id, effects.documents)) {
       MoveTo(std::move(current));
       continue;
     }
@@ -227,7 +227,7 @@ void Transaction::Keep(catalog::CollectionId id, Effects& effects) {
 std::optional<Position> Transaction::Commit(const Retry& retry, Operation& operation) const {
   std::deque<std::string> names;
   std::deque<Draft> drafts;
-  Draft& record = drafts.emplace_back(context_.sequencer, term_, "");
+  Draft& record = drafts.emplace_back(services_.sequencer, term_, "");
   if (Recall(record, retry, 0)) {
     Fail(Code::kConflictingOperationInProgress, "txnNumber {} was used before", retry.txn_number);
   }
@@ -237,7 +237,7 @@ std::optional<Position> Transaction::Commit(const Retry& retry, Operation& opera
     const store::CollectionView* then =
         (newer_.contains(id) ? newer_.at(id) : snapshot_)->FindCollection(id);
     Draft& draft =
-        drafts.emplace_back(context_.sequencer, term_, names.emplace_back(then->definition().ns));
+        drafts.emplace_back(services_.sequencer, term_, names.emplace_back(then->definition().ns));
     if (draft.basis().collection() != id) FailConflict("a collection was dropped or renamed");
     entry_bytes += StageIn(draft, documents, operation);
     if (entry_bytes > kMaxAtomicEntryBytes) FailTooLarge();

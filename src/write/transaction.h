@@ -18,7 +18,7 @@
 
 namespace underway::write {
 
-struct Context;
+struct Services;
 
 class Transaction {
  public:
@@ -33,7 +33,7 @@ class Transaction {
   // A statement would make this collection, which must exist first.
   struct MissingCollection {};
 
-  Transaction(Context& context, Term term);
+  Transaction(Services& services, Term term);
 
   // For a read. The snapshot then stays where it is.
   std::shared_ptr<const store::Snapshot> Read();
@@ -80,7 +80,7 @@ class Transaction {
   void Keep(catalog::CollectionId id, Effects& effects);
   static size_t StageIn(Draft& draft, const Documents& documents, Operation& operation);
 
-  Context& context_;
+  Services& services_;
   const Term term_;
   std::shared_ptr<const store::Snapshot> snapshot_;
   bool movable_ = true;

@@ -5,7 +5,7 @@
 
 #include "base/metrics.h"
 #include "base/set_version.h"
-#include "write/context.h"
+#include "write/services.h"
 #include "write/sessions.h"
 #include "write/transaction.h"
 
@@ -94,12 +94,12 @@ class Transactions::Guard {
 };
 
 void Transactions::Begin(const Retry& id) {
-  const Term term = context_.replica.WritableTerm();
+  const Term term = services_.replica.WritableTerm();
   if (term == 0) throw NotPrimaryError();
-  if (!context_.replica.AllMembersRead(kSetVersion4)) {
+  if (!services_.replica.AllMembersRead(kSetVersion4)) {
     Fail(Code::kIllegalOperation, "transactions need every member to run release 0.4.0 or later");
   }
-  auto session = std::make_shared<Session>(id, term, Transaction(context_, term));
+  auto session = std::make_shared<Session>(id, term, Transaction(services_, term));
   Guard guard(*this);
   if (const auto found = sessions_.find(id.session); found != sessions_.end()) {
     Session& earlier = *found->second;
@@ -124,7 +124,7 @@ Transactions::SessionPtr Transactions::Enter(const Retry& id, bool commits) {
   const auto found = sessions_.find(id.session);
   if (found != sessions_.end() && found->second->id.txn_number == id.txn_number) {
     const SessionPtr session = found->second;
-    const bool current = session->term == context_.replica.WritableTerm();
+    const bool current = session->term == services_.replica.WritableTerm();
     if (session->state == Session::State::kIdle && current) {
       session->state = commits ? Session::State::kCommitting : Session::State::kBusy;
       return session;
@@ -164,7 +164,7 @@ void Transactions::Commit(Retry id, Operation& operation, std::function<void(Out
 void Transactions::Run(const TaskPtr& task) {
   const auto finish = [this, task](std::optional<Error> error) { Finish(task, std::move(error)); };
   const auto again = [this, task] { Run(task); };
-  if (task->term == 0) task->term = context_.replica.WritableTerm();
+  if (task->term == 0) task->term = services_.replica.WritableTerm();
   try {
     const Operation::Scope scope(task->operation);
     task->operation.Check();
@@ -180,24 +180,24 @@ void Transactions::Run(const TaskPtr& task) {
     }
   } catch (const NeedsDisk&) {
     task->operation.SetInline(true);
-    context_.disk.Post(again);
+    services_.disk.Post(again);
   } catch (const TooLongForInline&) {
     task->operation.SetInline(false);
-    context_.pool.Post(again);
+    services_.pool.Post(again);
   } catch (const Wait& wait) {
-    context_.Park(task->term, wait, task->began, [this, task] { Resume(task); }, finish);
+    services_.Park(task->term, wait, task->began, [this, task] { Resume(task); }, finish);
   } catch (const Transaction::MissingCollection&) {
-    context_.changes.Add(catalog::CreateCollection{task->request.ns},
-                         [this, task](const ChangeOutcome& created) {
-                           created.error ? Finish(task, created.error) : Resume(task);
-                         });
+    services_.changes.Add(catalog::CreateCollection{task->request.ns},
+                          [this, task](const ChangeOutcome& created) {
+                            created.error ? Finish(task, created.error) : Resume(task);
+                          });
   } catch (const Error& error) {
     Finish(task, error);
   }
 }
 
 void Transactions::Resume(const TaskPtr& task) {
-  context_.quick.Post([this, task] {
+  services_.quick.Post([this, task] {
     task->operation.SetInline(true);
     task->operation.AvoidDisk();
     Run(task);
@@ -243,7 +243,7 @@ void Transactions::Lock(const TaskPtr& task, const std::string& slot) {
 
 void Transactions::RunCommit(const TaskPtr& task) {
   const Retry& id = *task->request.retry;
-  if (context_.replica.Congested()) throw Wait{0, "the set is overloaded"};
+  if (services_.replica.Congested()) throw Wait{0, "the set is overloaded"};
   if (!task->session) task->session = Enter(id, /*commits=*/true);
   for (;; task->operation.Tick()) {
     std::optional<Error> error;
@@ -251,17 +251,17 @@ void Transactions::RunCommit(const TaskPtr& task) {
     if (task->session) {
       position = task->session->transaction.Commit(id, task->operation);
     } else {
-      Draft draft(context_.sequencer, task->term, "");
+      Draft draft(services_.sequencer, task->term, "");
       if (!Recall(draft, id, 0)) error = NoSuchTransaction(id);
       const Sequenced sequenced = draft.Submit();
       if (sequenced.verdict == Verdict::kAccepted) position = sequenced.position;
     }
     if (!position) continue;
     task->outcome.position = *position;
-    return context_.Confirm(task->term, *position, task->session != nullptr,
-                            [this, task, error](const std::optional<Error>& failure) {
-                              Finish(task, failure ? failure : error);
-                            });
+    return services_.Confirm(task->term, *position, task->session != nullptr,
+                             [this, task, error](const std::optional<Error>& failure) {
+                               Finish(task, failure ? failure : error);
+                             });
   }
 }
 
@@ -337,7 +337,7 @@ void Transactions::End(Guard& guard, Session& session, bool keeps_place) {
 
 void Transactions::Expire(Guard& guard) {
   const Clock::time_point now = Clock::now();
-  const Term term = context_.replica.WritableTerm();
+  const Term term = services_.replica.WritableTerm();
   for (const SessionPtr& session : All()) {
     if (!sessions_.contains(session->id.session)) continue;
     if (session->state == Session::State::kEnded) {
@@ -360,7 +360,7 @@ void Transactions::Expire(Guard& guard) {
 }
 
 void Transactions::ExpireLater() {
-  context_.replica.AwaitApplied(
+  services_.replica.AwaitApplied(
       std::numeric_limits<Position>::max(), Clock::now() + kExpiryInterval,
       [this](const std::optional<Error>& error) {
         Guard guard(*this);

@@ -23,7 +23,7 @@ class Snapshot;
 
 namespace underway::write {
 
-struct Context;
+struct Services;
 
 inline constexpr Code kWriteConflict{112};
 inline constexpr Code kNoSuchTransaction{251};
@@ -40,7 +40,7 @@ class Transactions {
   static constexpr size_t kMaxOpen = 10'000;
   static constexpr size_t kMaxOpenBytes = size_t{256} << 20;
 
-  explicit Transactions(Context& context) : context_(context) {}
+  explicit Transactions(Services& services) : services_(services) {}
 
   // Aborts the session's earlier transaction, if it is still open.
   void Begin(const Retry& id);
@@ -75,7 +75,7 @@ class Transactions {
   void Expire(Guard& guard);
   std::vector<SessionPtr> All() const;
 
-  Context& context_;
+  Services& services_;
   std::mutex mutex_;
   absl::flat_hash_map<std::string, SessionPtr> sessions_;
   DocumentLocks locks_;

@@ -24,7 +24,7 @@ class Replica;
 
 namespace underway::write {
 
-struct Context;
+struct Services;
 class Pinner;
 class Transactions;
 
@@ -61,7 +61,7 @@ class Writer {
   void Pin(std::function<void(ChangeOutcome)> done);
 
  private:
-  std::unique_ptr<Context> context_;
+  std::unique_ptr<Services> services_;
   std::jthread expiry_;
   std::jthread document_expiry_;
 };

@@ -83,10 +83,10 @@ class ServerTest : public testing::Test {
   static constexpr int kMaxConnections = 8;
 
   ServerTest() {
-    Commons& commons = server_.commons();
-    commons.make_handler = [this](Connection& c) { return std::make_unique<Echo>(c, pool_); };
-    commons.peer_magic = "UWPR";
-    commons.adopt_peer = [this](int fd) { adopted_.set_value(fd); };
+    SharedState& shared = server_.shared();
+    shared.make_handler = [this](Connection& c) { return std::make_unique<Echo>(c, pool_); };
+    shared.peer_magic = "UWPR";
+    shared.adopt_peer = [this](int fd) { adopted_.set_value(fd); };
   }
 
   std::unique_ptr<tls::Socket> Connect(std::string_view first_bytes) {
@@ -110,7 +110,7 @@ TEST_F(ServerTest, AnswersPipelinedRequestsOfAnySizeInOrder) {
     for (const std::string& request : requests) sending.WriteAll(request, Soon());
   });
   for (const std::string& request : requests) ASSERT_TRUE(Receive(*socket) == request);
-  EXPECT_TRUE(Eventually([&] { return server_.commons().buffered_bytes == 0; }));
+  EXPECT_TRUE(Eventually([&] { return server_.shared().buffered_bytes == 0; }));
 }
 
 TEST_F(ServerTest, AnswersARequestThatArrivesByteByByte) {
@@ -139,7 +139,7 @@ TEST_F(ServerTest, ClosesAStreamThatItCannotFollow) {
 }
 
 TEST_F(ServerTest, ClosesAStalledClientAndKeepsAnIdleOne) {
-  server_.commons().patience = 1s;
+  server_.shared().patience = 1s;
   server_.Start();
   const auto idle = Connect(Request(1));
   Receive(*idle);
@@ -151,15 +151,15 @@ TEST_F(ServerTest, ClosesAStalledClientAndKeepsAnIdleOne) {
 }
 
 TEST_F(ServerTest, OverItsBudgetRefusesOnlyLargeMessages) {
-  server_.commons().budget_bytes = 1 << 20;
+  server_.shared().budget_bytes = 1 << 20;
   server_.Start();
   auto hoarder = Connect(Request(1, 2 << 20).substr(0, 100));
-  ASSERT_TRUE(Eventually([&] { return server_.commons().OverBudget(); }));
+  ASSERT_TRUE(Eventually([&] { return server_.shared().OverBudget(); }));
   const auto socket = Connect(Request(1, 1 << 20) + Request(3));
   EXPECT_EQ(Receive(*socket), Request(0));
   EXPECT_EQ(Receive(*socket), Request(3));
   hoarder.reset();
-  ASSERT_TRUE(Eventually([&] { return !server_.commons().OverBudget(); }));
+  ASSERT_TRUE(Eventually([&] { return !server_.shared().OverBudget(); }));
   socket->WriteAll(Request(5, 1 << 20), Soon());
   EXPECT_TRUE(Receive(*socket) == Request(5, 1 << 20));
 }

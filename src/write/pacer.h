@@ -16,23 +16,23 @@ namespace underway::write {
 inline size_t Weight(size_t bytes, size_t documents) { return bytes + 512 * documents; }
 
 // Whether this member has lately answered a small request. Thread-safe.
-class Company {
+class SmallRequests {
  public:
   void Note(Clock::time_point now);
-  bool Present() const;
+  bool Recent() const;
 
  private:
   std::atomic<Clock::time_point> last_seen_{};
 };
 
 // Of one request.
-class Cadence {
+class Pacer {
  public:
-  // The weight of an entry, in company and alone.
+  // The weight of an entry, beside small requests and alone.
   static constexpr size_t kShortEntry = 64 << 10;
   static constexpr size_t kLongEntry = 512 << 10;
 
-  explicit Cadence(const Company& company) : company_(company) {}
+  explicit Pacer(const SmallRequests& small_requests) : small_requests_(small_requests) {}
 
   size_t EntryWeight() const { return Yields() ? kShortEntry : kLongEntry; }
   // From now on it goes as if alone, since others wait for it to end.
@@ -48,10 +48,10 @@ class Cadence {
     Clock::time_point logged;
   };
 
-  bool Yields() const { return !hurried_ && company_.Present(); }
+  bool Yields() const { return !hurried_ && small_requests_.Recent(); }
   size_t Window() const;
 
-  const Company& company_;
+  const SmallRequests& small_requests_;
   bool hurried_ = false;
   std::deque<Flight> flights_;
   size_t in_flight_ = 0;

@@ -1,4 +1,4 @@
-#include "write/shipment.h"
+#include "write/piece_writer.h"
 
 #include <future>
 
@@ -8,25 +8,26 @@ namespace underway::write {
 namespace {
 
 // Freeing it takes too long for whoever holds the sequencer.
-std::shared_ptr<Shipped> FreedIn(Pool& pool) {
-  return {new Shipped, [&pool](Shipped* shipped) { pool.Post([shipped] { delete shipped; }); }};
+std::shared_ptr<PieceItems> FreedIn(Pool& pool) {
+  return {new PieceItems,
+          [&pool](PieceItems* piece_items) { pool.Post([piece_items] { delete piece_items; }); }};
 }
 
 }  // namespace
 
-Shipment::Shipment(Context& context, Term term, catalog::CollectionId collection,
-                   Operation& operation)
-    : context_(context),
+PieceWriter::PieceWriter(Services& services, Term term, catalog::CollectionId collection,
+                         Operation& operation)
+    : services_(services),
       term_(term),
       collection_(collection),
       operation_(operation),
-      cadence_(context.company),
-      shipped_(FreedIn(context.pool)) {}
+      pacer_(services.small_requests),
+      items_(FreedIn(services.pool)) {}
 
-Shipment::~Shipment() {
+PieceWriter::~PieceWriter() {
   if (pieces_ == 0) return;
   try {
-    context_.sequencer.Log(term_, effect::Encode({WallMillis(), effect::Piece{}}));
+    services_.sequencer.Log(term_, effect::Encode({WallMillis(), effect::Piece{}}));
   } catch (const Wait& wait) {
     LogInfo("the pieces of a large write stay until the next: {}", wait.reason);
   } catch (const Error& error) {
@@ -34,7 +35,7 @@ Shipment::~Shipment() {
   }
 }
 
-void Shipment::Add(const Edit& edit) {
+void PieceWriter::Add(const Edit& edit) {
   part_.writes.push_back({edit.kind, edit.document, edit.old_bytes, edit.old_fields});
   weight_ += edit.weight();
   Remember(DocumentSlot(collection_, edit.id_key),
@@ -42,48 +43,48 @@ void Shipment::Add(const Edit& edit) {
   ++writes_;
 }
 
-void Shipment::AddSession(std::string_view key, std::string_view value) {
+void PieceWriter::AddSession(std::string_view key, std::string_view value) {
   part_.sessions.push_back({key, value});
   weight_ += value.size();
   Remember(SessionSlot(key), value);
 }
 
-void Shipment::Remember(const std::string& slot, std::string_view value) {
-  shipped_bytes_ += value.size() + kItemOverheadBytes;
-  CHECK(shipped_->try_emplace(slot, std::string(value), writes_).second);
+void PieceWriter::Remember(const std::string& slot, std::string_view value) {
+  item_bytes_ += value.size() + kItemOverheadBytes;
+  CHECK(items_->try_emplace(slot, std::string(value), writes_).second);
 }
 
-void Shipment::Withdraw(std::string_view id_key) {
-  const auto found = shipped_->find(DocumentSlot(collection_, id_key));
-  CHECK(found != shipped_->end());
+void PieceWriter::Withdraw(std::string_view id_key) {
+  const auto found = items_->find(DocumentSlot(collection_, id_key));
+  CHECK(found != items_->end());
   part_.withdrawn.push_back(found->second.second);
-  shipped_bytes_ -= found->second.first.size() + kItemOverheadBytes;
-  shipped_->erase(found);
+  item_bytes_ -= found->second.first.size() + kItemOverheadBytes;
+  items_->erase(found);
 }
 
-void Shipment::Send() {
+void PieceWriter::Send() {
   part_.collection = collection_;
   const std::string part = effect::Encode({0, std::exchange(part_, {})});
   const size_t weight = std::exchange(weight_, 0);
   for (std::string_view rest = part; !rest.empty();) {
     AwaitRoom();
     // A part of many documents ends a little past the weight of an entry, and is not cut for that.
-    const size_t most = cadence_.EntryWeight();
+    const size_t most = pacer_.EntryWeight();
     const std::string_view bytes =
         rest.substr(0, rest.size() < most + most / 2 ? rest.size() : most);
     rest.remove_prefix(bytes.size());
     const effect::Piece piece{collection_, pieces_, rest.size(), bytes};
-    cadence_.Logged(context_.sequencer.Log(term_, effect::Encode({WallMillis(), piece})),
-                    weight * bytes.size() / part.size());
+    pacer_.Logged(services_.sequencer.Log(term_, effect::Encode({WallMillis(), piece})),
+                  weight * bytes.size() / part.size());
     ++pieces_;
   }
 }
 
-void Shipment::AwaitRoom() {
-  replica::Replica& replica = context_.replica;
+void PieceWriter::AwaitRoom() {
+  replica::Replica& replica = services_.replica;
   operation_.Check();
   while (const Position position =
-             cadence_.Blocker(replica.applied(), 1 + context_.lane.queued())) {
+             pacer_.Blocker(replica.applied(), 1 + services_.large_pool.queued())) {
     const auto ended = std::make_shared<std::promise<std::optional<Error>>>();
     replica.AwaitCommitted(term_, position,
                            [ended](const auto& error) { ended->set_value(error); });
@@ -91,13 +92,13 @@ void Shipment::AwaitRoom() {
   }
 }
 
-void Shipment::Conclude(effect::Writes& writes, Batch& batch) const {
+void PieceWriter::Conclude(effect::Writes& writes, Batch& batch) const {
   CHECK(pieces_ != 0 && part_.writes.empty() && part_.sessions.empty());
   writes.collection = batch.collection = collection_;
   writes.pieces = pieces_;
   writes.withdrawn = part_.withdrawn;
-  batch.shipped = shipped_;
-  batch.bytes += shipped_bytes_;
+  batch.piece_items = items_;
+  batch.bytes += item_bytes_;
 }
 
 }  // namespace underway::write

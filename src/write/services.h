@@ -4,9 +4,9 @@
 #include <semaphore>
 
 #include "base/pool.h"
-#include "write/cadence.h"
 #include "write/changes.h"
 #include "write/options.h"
+#include "write/pacer.h"
 #include "write/pinner.h"
 #include "write/sequencer.h"
 #include "write/statement_jobs.h"
@@ -14,8 +14,8 @@
 
 namespace underway::write {
 
-struct Context {
-  Context(store::Store& store, replica::Replica& replica, Pool& pool, Options options)
+struct Services {
+  Services(store::Store& store, replica::Replica& replica, Pool& pool, Options options)
       : store(store), replica(replica), pool(pool), options(std::move(options)) {}
 
   // Calls `done` once a reply may speak of the log that `term` led, up to `position`. Work that
@@ -36,14 +36,14 @@ struct Context {
   StatementJobs statement_jobs{*this};
   Transactions transactions{*this};
   Pinner pinner{*this};
-  Company company;
+  SmallRequests small_requests;
   // Requests begun and ended. Whatever slows a write, be it the cores, the log's disk, a link,
   // compaction or a majority's apply, keeps more of them between the two.
   std::atomic<uint64_t> begun = 0;
   std::atomic<uint64_t> ended = 0;
   Backlog backlog{1024, std::chrono::milliseconds(250)};
-  std::binary_semaphore large_selection{1};  // The lane may hold a second.
-  Pool lane{"write-large", 1};               // For shipments.
+  std::binary_semaphore large_selection{1};  // `large_pool` may hold a second.
+  Pool large_pool{"write-large", 1};         // For changes in pieces.
   Pool disk{"write-disk", 16};               // For short work that must wait for the disk.
   Pool quick{"write", 2};                    // For short work, which must not queue behind scans.
 };

@@ -1,4 +1,4 @@
-#include "write/context.h"
+#include "write/services.h"
 
 #include <limits>
 
@@ -10,7 +10,7 @@ constexpr auto kLongestWait = std::chrono::seconds(10);
 
 }  // namespace
 
-void Context::Confirm(Term term, Position position, bool logged, Done done) {
+void Services::Confirm(Term term, Position position, bool logged, Done done) {
   if (logged) return replica.AwaitCommitted(term, position, std::move(done));
   replica.LeaderRead([this, term, position, done = std::move(done)](std::optional<Error> error) {
     // A deposed leader's read succeeds too, by asking its successor.
@@ -20,8 +20,8 @@ void Context::Confirm(Term term, Position position, bool logged, Done done) {
   });
 }
 
-void Context::Park(Term term, const Wait& wait, Clock::time_point since,
-                   std::function<void()> retry, const Done& give_up) {
+void Services::Park(Term term, const Wait& wait, Clock::time_point since,
+                    std::function<void()> retry, const Done& give_up) {
   // Once the term is over every wait fails at once, and a stopped pool would retry on this stack.
   if (term == 0 || replica.WritableTerm() != term) {
     return give_up(NotPrimaryError());

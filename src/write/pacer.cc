@@ -1,4 +1,4 @@
-#include "write/cadence.h"
+#include "write/pacer.h"
 
 #include <algorithm>
 
@@ -7,11 +7,11 @@ namespace {
 
 using namespace std::chrono_literals;
 
-constexpr auto kCompanyLasts = 250ms;
+constexpr auto kRecent = 250ms;
 constexpr auto kNoteInterval = 10ms;  // Keeps the cache line shared.
 
 // The weight in flight.
-constexpr size_t kLeastWindow = 2 * Cadence::kShortEntry;
+constexpr size_t kLeastWindow = 2 * Pacer::kShortEntry;
 constexpr size_t kGreatestWindow = 8 << 20;
 // Members far apart get the window that this rate needs. It goes by the quickest round, which a
 // queue cannot lengthen, so a slow disk or link is never given more.
@@ -19,21 +19,21 @@ constexpr size_t kWeightPerMicrosecond = 32;
 
 }  // namespace
 
-void Company::Note(Clock::time_point now) {
+void SmallRequests::Note(Clock::time_point now) {
   if (now - last_seen_.load(std::memory_order_relaxed) < kNoteInterval) return;
   last_seen_.store(now, std::memory_order_relaxed);
 }
 
-bool Company::Present() const {
-  return Clock::now() - last_seen_.load(std::memory_order_relaxed) < kCompanyLasts;
+bool SmallRequests::Recent() const {
+  return Clock::now() - last_seen_.load(std::memory_order_relaxed) < kRecent;
 }
 
-void Cadence::Logged(Position position, size_t weight) {
+void Pacer::Logged(Position position, size_t weight) {
   flights_.push_back({position, weight, Clock::now()});
   in_flight_ += weight;
 }
 
-Position Cadence::Blocker(Position applied, size_t shares) {
+Position Pacer::Blocker(Position applied, size_t shares) {
   for (; !flights_.empty() && flights_.front().position <= applied; flights_.pop_front()) {
     const Clock::duration round = Clock::now() - flights_.front().logged;
     quickest_ = std::min(quickest_.value_or(round), round);
@@ -42,7 +42,7 @@ Position Cadence::Blocker(Position applied, size_t shares) {
   return in_flight_ < std::min(Window() * shares, kGreatestWindow) ? 0 : flights_.front().position;
 }
 
-size_t Cadence::Window() const {
+size_t Pacer::Window() const {
   if (!Yields()) return kGreatestWindow;
   return std::max<size_t>(kLeastWindow, quickest_.value_or(0s) / 1us * kWeightPerMicrosecond);
 }
