@@ -18,4 +18,7 @@ inline void PreferSmallPages(char* buffer, size_t bytes) {
   madvise(buffer + skipped, (bytes - skipped) / kPageBytes * kPageBytes, MADV_NOHUGEPAGE);
 }
 
+// Gives the system the freed pages that the allocator would keep for minutes.
+void ReturnFreedPages();
+
 }  // namespace underway

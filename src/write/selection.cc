@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <ranges>
 
+#include "base/pages.h"
 #include "bson/key.h"
 
 namespace underway::write {
@@ -22,6 +23,7 @@ constexpr size_t kMaxJudgedDocuments = 256;
 constexpr size_t kMaxCaughtUpDocuments = 4096;
 constexpr size_t kMaxRememberedChanges = 1 << 16;
 constexpr size_t kRecordedWeight = 128 << 10;  // Of the changes that are recorded together.
+constexpr size_t kPurgedWeight = 64 << 20;
 // Other writers wait while the feed holds more work than this.
 constexpr auto kLongestCatchUp = 50ms;
 constexpr auto kPollInterval = 1ms;
@@ -52,7 +54,13 @@ Selection::Selection(const Action& action, const Basis& basis, Services& service
 
 Selection::~Selection() {
   following_.Kill();
-  if (has_turn_) services_.large_selection.release();
+  if (!has_turn_) return;
+  follower_ = {};
+  feed_.Close();
+  matches_.clear();
+  // The next may run on another thread, whose allocations would not reuse these pages.
+  if (totals_.weight > kPurgedWeight) ReturnFreedPages();
+  services_.large_selection.release();
 }
 
 void Selection::OpenPlan() {
