@@ -47,6 +47,7 @@ def parse_arguments() -> argparse.Namespace:
     add("--warm-up", type=float, default=10, help="seconds of traffic before each")
     add("--sessions", type=numbers, default="64,256,1024", help="to try for the peak")
     add("--rate", type=int, help="the fixed rate, if MongoDB's peak is known")
+    add("--no-peak", action="store_true", help="time only the builds")
     add("--job", choices=["index", "unique", "none"], default="index", help="the build, if any")
     add("--underway", type=Path, default=ROOT / "build/underway", help="also the generator")
     add("--baseline", type=Path, help="an older Underway, to run as a third system")
@@ -174,7 +175,7 @@ class Comparison:
             with self.loaded(system, label):
                 # The build comes first: at its peak, the faster system would insert more.
                 build = self.bench(f"{label}-build", options.documents, *flags)
-                runs[system.name].append(Run(build, self.peak(label)))
+                runs[system.name].append(Run(build, {} if options.no_peak else self.peak(label)))
         return build_table(runs, options.out / "latency.svg")
 
     def queries(self, documents: int) -> tuple[str, bool]:

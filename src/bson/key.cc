@@ -115,14 +115,17 @@ void PutDecimal(auto& out, Decimal value) {
 }
 
 void PutEscaped(auto& out, std::string_view text) {
-  const auto special = [](char c) { return static_cast<uint8_t>(c) <= tag::kEscape; };
-  for (;;) {
-    const size_t plain = std::ranges::find_if(text, special) - text.begin();
-    out.append(text.substr(0, plain));
-    if (plain == text.size()) return;
-    Put(out, tag::kEscape);
-    Put(out, text[plain] + 1);
-    text.remove_prefix(plain + 1);
+  constexpr uint64_t kOnes = 0x0101010101010101;
+  const auto none_special = [](uint64_t word) {
+    return ((word - kOnes * (tag::kEscape + 1)) & ~word & kOnes << 7) == 0;
+  };
+  size_t plain = 0;
+  while (plain + 8 <= text.size() && none_special(Load<uint64_t>(&text[plain]))) plain += 8;
+  if (plain > 0) out.append(text.substr(0, plain));
+  for (const char byte : text.substr(plain)) {
+    const bool special = static_cast<uint8_t>(byte) <= tag::kEscape;
+    if (special) Put(out, tag::kEscape);
+    Put(out, byte + int{special});
   }
 }
 

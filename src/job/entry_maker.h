@@ -87,8 +87,7 @@ class EntryMaker {
   void Make(const Slot& slot, bson::View document, auto& sink) {
     const bool small =
         slot.function.generator() == nullptr || document.bytes().size() < large_.least_bytes;
-    if (small) {
-      slot.function.Generate(document, key_, entries_);
+    if (small && slot.function.Generate(document, key_, entries_, large_.least_bytes)) {
       return Pour(slot, entries_, sink);
     }
     sink.Reserve(0);  // A full buffer is written before others have to wait for that.
@@ -96,7 +95,7 @@ class EntryMaker {
     store::Entries entries;
     slot.function.Generate(document, key_, entries);
     Pour(slot, entries, sink);
-    if (entries.size() > 0 && (*entries.begin()).key.size() >= large_.least_bytes) sink.Release();
+    if (entries.bytes() >= large_.least_bytes) sink.Release();
   }
 
   void Pour(const Slot& slot, const store::Entries& entries, auto& sink) const {

@@ -126,17 +126,19 @@ class Packer {
 
   Spread LoadBytes(std::span<Ref> refs, size_t field, size_t skipped) {
     Spread spread;
-    uint64_t* const codes = codes_;
-    ForEach(refs, [&, keys = keys_, to = codes](const Ref& ref) mutable {
+    uint64_t all = UINT64_MAX;  // The bits that every one has.
+    ForEach(refs, [&, keys = keys_, to = codes_](const Ref& ref) mutable {
       const Fields fields = HeaderOf(keys, ref).fields;
       const size_t begin = fields.begin(field);
       const size_t end = fields.end(field);
       const size_t from = std::min(begin + skipped, end);
       const uint64_t word = *to++ = WordAt(keys + ref.offset + from, end - from);
-      spread = {std::min(spread.least, word),         std::max(spread.most, word),
-                spread.differing | (word ^ codes[0]), std::min(spread.least_begin, begin),
-                std::min(spread.least_end, end),      std::max(spread.most_bytes, end - begin)};
+      all &= word;
+      spread = {std::min(spread.least, word),    std::max(spread.most, word),
+                spread.differing | word,         std::min(spread.least_begin, begin),
+                std::min(spread.least_end, end), std::max(spread.most_bytes, end - begin)};
     });
+    spread.differing &= ~all;
     return spread;
   }
 

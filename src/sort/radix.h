@@ -64,13 +64,15 @@ inline uint64_t WordAt(const char* bytes, size_t size) {
 }
 
 // Visits each in turn, and yields between thousands.
-void ForEach(std::span<Ref> refs, auto visit) {
+[[gnu::always_inline]] inline void ForEach(std::span<Ref> refs, auto visit) {
   constexpr size_t kRefsPerYield = 4096;
-  for (; refs.size() > kRefsPerYield; refs = refs.subspan(kRefsPerYield)) {
-    for (Ref& ref : refs.first(kRefsPerYield)) visit(ref);
+  for (;;) {
+    const size_t count = std::min(refs.size(), kRefsPerYield);
+    for (Ref& ref : refs.first(count)) visit(ref);
+    refs = refs.subspan(count);
+    if (refs.empty()) return;
     runtime::Yield();
   }
-  for (Ref& ref : refs) visit(ref);
 }
 
 // `refs` are in the order in which the keys were added, and `scratch` has room for as many.

@@ -62,7 +62,19 @@ class PlainEntry {
   }
 
  private:
+  // Whether its key surely decodes to the same value.
+  static bool SurvivesKey(bson::Value value) {
+    using enum bson::Type;
+    return value.is(kInt32) || value.is(kString) || value.is(kDate) || value.is(kObjectId) ||
+           value.is(kBinary) || value.is(kBool) || value.is(kNull);
+  }
+
   std::string_view Hint(Values values) {
+    bool needless = SurvivesKey(values[0].value);
+    for (size_t i = 1; i < values.size(); ++i) {
+      needless = needless && SurvivesKey(values[i].value) && values[i - 1].rank < values[i].rank;
+    }
+    if (needless) return {};
     for (size_t i = 0; i < values.size(); ++i) {
       uint8_t order = 0;
       for (const column::PlainValue& other : values) {
