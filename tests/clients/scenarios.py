@@ -56,7 +56,7 @@ def test_invoicing_across_a_killed_primary(members, command):
     assert members.client.shop.command("validate", "invoices")["valid"]
 
 
-def test_a_web_application_whose_sessions_and_drafts_expire(members):
+def test_a_web_application_with_transactions_and_sessions_that_expire(members):
     run("node", HERE / "web_app.js", env=os.environ | {"URI": members.full_uri})
     assert members.client.shop.sessions.index_information()["expires_1"]["expireAfterSeconds"] == 0
 

@@ -1,5 +1,5 @@
 // A small web application, unchanged from how it would be written for MongoDB: Express, with its
-// sessions in connect-mongo, and drafts that expire.
+// sessions in connect-mongo, drafts that expire, and invoices that are issued in transactions.
 const assert = require("node:assert/strict");
 const { once } = require("node:events");
 const { setTimeout: sleep } = require("node:timers/promises");
@@ -18,6 +18,27 @@ const Draft = mongoose.model(
   }),
 );
 
+const Firm = mongoose.model("Firm", new mongoose.Schema({ _id: String, issued: Number }));
+const Invoice = mongoose.model(
+  "Invoice",
+  new mongoose.Schema({ number: { type: Number, unique: true }, total: Number }),
+);
+const Line = mongoose.model(
+  "Line",
+  new mongoose.Schema({ invoice: Number, amount: { type: Number, max: 1000 } }),
+);
+
+// The number, the invoice and its ledger lines commit together, or not at all.
+function issue(total) {
+  return mongoose.connection.transaction(async (session) => {
+    const options = { session, upsert: true, returnDocument: "after" };
+    const { issued } = await Firm.findByIdAndUpdate("acme", { $inc: { issued: 1 } }, options);
+    await Invoice.create([{ number: issued, total }], { session });
+    const lines = [-total, total].map((amount) => ({ invoice: issued, amount }));
+    await Line.create(lines, { session, ordered: true });
+  });
+}
+
 function application(client) {
   const app = express();
   const store = MongoStore.create({ client, dbName: "shop" });
@@ -34,6 +55,12 @@ function application(client) {
     await Draft.updateOne({ clerk }, { saved: new Date() }, { upsert: true });
     response.end();
   });
+  app.post("/invoice/:total", (request, response) =>
+    issue(Number(request.params.total)).then(
+      () => response.end(),
+      (error) => response.sendStatus(error.name === "ValidationError" ? 400 : 500),
+    ),
+  );
   return app;
 }
 
@@ -48,7 +75,27 @@ async function logIn(port, clerk) {
   return async (path) => (await post(path, { cookie })).status;
 }
 
-async function scenario(port) {
+async function invoicing(port) {
+  const post = await logIn(port, "issuer");
+  const totals = Array.from({ length: 40 }, (_, i) => (i % 4 === 0 ? 5000 : i));
+  const statuses = await Promise.all(totals.map((total) => post(`/invoice/${total}`)));
+  assert.deepEqual(
+    statuses,
+    totals.map((total) => (total > 1000 ? 400 : 200)),
+  );
+  assert.deepEqual(
+    await Invoice.distinct("number"),
+    Array.from({ length: 30 }, (_, i) => i + 1),
+  );
+  const [{ sum, count }] = await Line.aggregate().group({
+    _id: 0,
+    sum: { $sum: "$amount" },
+    count: { $sum: 1 },
+  });
+  assert.deepEqual([sum, count], [0, 60]);
+}
+
+async function expiry(port) {
   const sessions = mongoose.connection.collection("sessions");
   const [busy, idle] = [await logIn(port, "busy"), await logIn(port, "idle")];
   assert.equal(await idle("/draft"), 200);
@@ -64,10 +111,15 @@ async function scenario(port) {
 
 async function main() {
   await mongoose.connect(process.env.URI, { dbName: "shop" });
-  await Draft.init();
+  await Promise.all([Draft, Firm, Invoice, Line].map((model) => model.init()));
   const server = application(mongoose.connection.getClient()).listen(0, "127.0.0.1");
   await once(server, "listening");
-  await scenario(server.address().port).finally(() => server.close());
+  try {
+    await invoicing(server.address().port);
+    await expiry(server.address().port);
+  } finally {
+    server.close();
+  }
 }
 
 main().finally(() => mongoose.disconnect());
