@@ -36,7 +36,7 @@ bool Step::Fill(const catalog::Collection& definition, const Copy& copy,
     uint32_t multikey = 0;
     for (Cursor cursor = collection->ScanDocuments(); cursor.Valid(); cursor.Next()) {
       key.Assign(copy, cursor.document());
-      function.Generate(cursor.document(), key, entries);
+      if (!function.Generate(cursor.document(), key, entries, kMaxFilledBytes)) return false;
       multikey |= entries.multikey();
       for (const Entry& entry : entries) {
         bytes += entry.key.size() + entry.value.size();

@@ -1,0 +1,22 @@
+# Counting shapes of query
+
+A slow request was logged as `find on tf took 1499 ms`, which names neither the query nor its plan.
+
+| Where to count | Verdict |
+|---|---|
+| Each request, from its BSON | Not built. It misses `$lookup` and the statements of a batch, and needs a second parser to see that two spellings are one shape |
+| Each plan, from its parsed filter (`51ff7f2`) | Chosen. Reads, pipelines and writes all open plans in one place |
+
+The price is that time covers the open plan, not the whole request, so a slow read logs two lines.
+
+The first version described the shape when the plan ended. A write's plan can outlive the bytes of its request, so that would have read
+freed memory. The shape is now taken when the plan opens, from a small table of each thread's own, and costs a hash of the filter's paths.
+That also spares 9,000 collections with the same queries from describing each shape again.
+
+A request that gives up on its network thread runs again in a pool. Only the second attempt counts.
+
+## Cost
+
+A lookup by `_id` has its own plan, which is left alone. For `find_one` by a secondary index from one PyMongo client, the functions
+that count took 0.75% of the member's processor samples (10,818 reads, one run, not counting the clock and allocator that they call). One client pays a
+wake-up for each request, so the share at peak load is higher. It has not been measured there.
