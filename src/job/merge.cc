@@ -216,7 +216,9 @@ void MergePass::Consolidate(RunSet& runs) {
   runs.Consolidated(std::move(made), round.done());
 }
 
-void MergePass::Merge(std::span<const store::Target> targets, RangeSet& left, RunSet& runs) {
+void MergePass::Merge(
+    std::span<const store::Target> targets, RangeSet& left, RunSet& runs,
+    const std::function<void(const RangeSet&, std::span<const store::TableWriter>)>& offer) {
   std::vector<std::string> cuts = cuts_;
   for (size_t slot = 0; slot < targets.size(); ++slot) cuts.push_back(SlotRange(slot).end);
   std::ranges::sort(cuts);
@@ -236,6 +238,7 @@ void MergePass::Merge(std::span<const store::Target> targets, RangeSet& left, Ru
     }
   });
   speed_.EndRound();
+  offer(round.done(), tables);
   for (std::span rest(tables); !rest.empty();) {
     const size_t count = std::min(rest.size(), kTablesPerIngest);
     context_.store.Ingest(rest.first(count));
