@@ -12,13 +12,11 @@
 
 namespace underway::job {
 
-Builder::Builder(const Context& context, const Work& work, AwaitSwitch await_switch,
-                 Sharing sharing)
+Builder::Builder(const Context& context, const Work& work, AwaitSwitch await_switch)
     : context_(context),
       store_(context.store),
       work_(work),
       await_switch_(std::move(await_switch)),
-      sharing_(std::move(sharing)),
       files_(FilesOf(store_, work.record, /*compress=*/migrating())),
       saver_(context) {
   if (!Resume()) Begin();
@@ -87,34 +85,21 @@ void Builder::Begin() {
   const store::CollectionView& found = FindCollection(*snapshot, work_.collection);
   // A copy's documents decide for all of its targets what is skipped.
   if (!migrating() || !found.layout().next) mark_ = stages_.First(context_, found, migrating());
-  bool shares = false;
   store_.Run([&](store::Step& step) {
     const store::CollectionView& collection = FindCollection(step.before(), work_.collection);
     const catalog::Collection& definition = collection.definition();
     if (migrating()) {
       if (definition.migration != work_.job) Fail(Code::kIndexBuildAborted, "the job has ended");
-      if (!collection.layout().next) {
-        step.BeginCopy(definition.id, definition.format);
-        shares = (sharing_.offers != nullptr || sharing_.ask) &&
-                 step.ShareCopy(definition.id, work_.job);
-      }
+      if (!collection.layout().next) step.BeginCopy(definition.id, definition.format);
     } else {
       for (const catalog::Index& index : definition.indexes) {
         if (index.job != work_.job || collection.CompleteIndex(index.id) != nullptr) continue;
         step.BeginIndex(definition.id, index.id);
       }
     }
-    if (shares && sharing_.ask) mark_.reset();
     BeginPass(step);
     if (migrating()) FillIfSmall(step);
-    if (!shares || !sharing_.ask) return;
-    // With nothing frozen, the drain has every change.
-    receiver_.emplace(context_, work_.job, step.before().position(), sharing_.ask);
-    state_.phase = Phase::kMerge;
-    for (const store::Prefix target : state_.targets) step.Freeze(target);
-    step.PutJobRecord(work_.record, Encode(state_));
   });
-  if (shares && !receiver_) offering_ = sharing_.offers->Open(work_.job, context_.progress);
   LogInfo("job {} begins, over {} documents", work_.job, state_.tally.documents);
 }
 
@@ -186,8 +171,7 @@ void Builder::Bind() {
   for (size_t slot = 0; slot < state_.targets.size(); ++slot) {
     if (const store::BoundTarget* bound = collection.FindTarget(state_.targets[slot])) {
       targets_[slot] = bound->target;
-      if (state_.merge_left.Overlaps(SlotRange(slot)))
-        source_.targets.functions[slot] = bound->function;
+      source_.targets.functions[slot] = bound->function;
     } else if (earlier.empty() || earlier[slot].prefix) {
       needs_barrier_ = true;
       pass_.reset();
@@ -209,7 +193,6 @@ void Builder::Bind() {
 
 void Builder::NextRound() {
   if (state_.phase == Phase::kDrain) return state_.drain_left.empty() ? Conclude() : Drain();
-  if (receiver_) return Receive();
   const bool scanning = !state_.scan_left.empty();
   if (!scanning && state_.phase == Phase::kScan) return Freeze();
   FanIn fan_in = FanInOf(context_.options);
@@ -217,22 +200,6 @@ void Builder::NextRound() {
   if (!scanning && state_.tally.entries != 0) fan_in.small_runs = fan_in.runs;
   if (state_.runs.NeedsConsolidation(fan_in, scanning)) return Consolidate();
   scanning ? Scan() : Merge();
-}
-
-size_t Builder::SharedSlots() const {
-  return std::ranges::count_if(state_.targets, [](store::Prefix target) {
-    return target.family != store::Family::kIndexes;
-  });
-}
-
-void Builder::Receive() {
-  const RangeSet before = state_.merge_left;
-  if (!receiver_->Receive(targets_, state_.merge_left) ||
-      !state_.merge_left.Overlaps({"", SlotRange(SharedSlots()).begin})) {
-    receiver_.reset();
-  }
-  if (state_.merge_left.empty()) state_.scan_left = {};
-  if (state_.merge_left != before) Save();
 }
 
 void Builder::Scan() {
@@ -298,10 +265,7 @@ void Builder::SetMark(store::Step& step) const {
 void Builder::Freeze() {
   state_.phase = Phase::kMerge;
   context_.progress.Set(&Tally::documents, context_.progress.Read().tally.scanned);
-  const Edit freeze = [&](store::Step& step) {
-    frozen_at_ = step.before().position();
-    ForEachTarget(step, &store::Step::Freeze);
-  };
+  const Edit freeze = [&](store::Step& step) { ForEachTarget(step, &store::Step::Freeze); };
   if (HeldBytes(state_.runs.runs) == 0) return Save(freeze);
   Record(freeze);
   saver_.FollowWithBarrier();
@@ -323,12 +287,9 @@ void Builder::Merge() {
     context_.progress.Set(&Tally::entries, EntryCount(state_.runs.runs));
   }
   if (!pass_) pass_.emplace(context_, files_, speed_, buffers_, state_.runs.runs);
-  pass_->Merge(targets_, state_.merge_left, state_.runs, [&](const RangeSet& done, auto tables) {
-    if (offering_) sharing_.offers->Add(work_.job, frozen_at_, done, SharedSlots(), tables);
-  });
+  pass_->Merge(targets_, state_.merge_left, state_.runs);
   if (!state_.merge_left.empty()) return Save();
 
-  offering_.reset();
   state_.phase = Phase::kDrain;
   state_.runs = {};
   pass_.reset();

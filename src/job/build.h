@@ -22,7 +22,6 @@
 
 #include "job/checkpoint.h"
 #include "job/merge.h"
-#include "job/parcels.h"
 #include "job/plan.h"
 #include "job/saver.h"
 #include "job/scan.h"
@@ -38,9 +37,7 @@ class Builder {
   using AwaitSwitch = std::function<bool()>;
 
   // Begins the work, or resumes it. `context` and `work` must outlive it.
-  Builder(
-      const Context& context, const Work& work, AwaitSwitch await_switch = [] { return true; },
-      Sharing sharing = {});
+  Builder(const Context& context, const Work& work, AwaitSwitch await_switch = [] { return true; });
 
   // One round and its checkpoint. False once the result is complete and durable.
   bool Advance();
@@ -66,8 +63,6 @@ class Builder {
   void Start();
   void Bind();
   void NextRound();
-  size_t SharedSlots() const;
-  void Receive();
   void Scan();
   bool Outpaced() const;
   void PinIfOutpaced();
@@ -92,10 +87,6 @@ class Builder {
   store::Store& store_;
   const Work& work_;
   const AwaitSwitch await_switch_;
-  const Sharing sharing_;
-  std::shared_ptr<void> offering_;
-  Position frozen_at_ = 0;
-  std::optional<Receiver> receiver_;
   const SegmentFiles files_;
   const std::shared_ptr<void> postponement_ = store_.PostponeCompactions();
   Saver saver_;

@@ -69,7 +69,6 @@ class Engine::Parts {
                      [this](const catalog::Catalog& catalog, const catalog::Collection& c) {
                        return coordinator::TurnsOf(catalog, c, self_);
                      },
-                 .sharing = [this](const Work& work) { return Share(work); },
                  .copying = [this] { return copying_.load(); },
                  .on_change =
                      [this] {
@@ -85,7 +84,6 @@ class Engine::Parts {
       EndWaits();
       inbox_->Wake();
     });
-    replica.OnJobRequest(std::bind_front(&Offers::Answer, &offers_));
     replica.OnNote([this](const MemberId& from, std::string_view note) { Receive(from, note); });
   }
 
@@ -189,28 +187,6 @@ class Engine::Parts {
     }
   }
 
-  // The donor is the first healthy follower. Members that disagree only lose time.
-  Sharing Share(const Work& work) {
-    constexpr int64_t kLeastSharedBytes = 128 << 20;
-    const std::shared_ptr<const store::Snapshot> snapshot = store_.Current();
-    const store::CollectionView* collection = snapshot->FindCollection(work.collection);
-    if (work.kind != Work::Kind::kMigrate || collection == nullptr || collection->layout().next ||
-        collection->bytes() < kLeastSharedBytes || !replica_.AllMembersRead(kSetVersion4)) {
-      return {};
-    }
-    for (const replica::MemberStatus& member : replica_.status().members) {
-      if (!member.reachable || member.state != replica::State::kSecondary) continue;
-      if (member.id == self_) return {.offers = &offers_};
-      try {
-        return {.ask = replica_.DialJob(member.id)};
-      } catch (const Error& error) {
-        LogInfo("job {} has no donor: {}", work.job, error.what());
-        break;
-      }
-    }
-    return {};
-  }
-
   void Drive() {
     NameThread("job-driver");
     std::unique_lock lock(inbox_->mutex);
@@ -251,7 +227,6 @@ class Engine::Parts {
       if (member.reachable && verified) view.reachable.insert(member.id);
     }
     AddProgress(*snapshot, view);
-    offers_.Tidy();
 
     std::vector<catalog::JobId> verdicts;
     for (const auto& [id, job] : view.catalog.jobs) {
@@ -338,7 +313,6 @@ class Engine::Parts {
   std::mutex waits_mutex_;
   std::vector<Wait> waits_;
   std::atomic<bool> copying_ = false;
-  Offers offers_{store_};
   Runner runner_;
   std::mutex lifecycle_;
   std::thread driver_;

@@ -216,9 +216,7 @@ void MergePass::Consolidate(RunSet& runs) {
   runs.Consolidated(std::move(made), round.done());
 }
 
-void MergePass::Merge(
-    std::span<const store::Target> targets, RangeSet& left, RunSet& runs,
-    const std::function<void(const RangeSet&, std::span<const store::TableWriter>)>& offer) {
+void MergePass::Merge(std::span<const store::Target> targets, RangeSet& left, RunSet& runs) {
   std::vector<std::string> cuts = cuts_;
   for (size_t slot = 0; slot < targets.size(); ++slot) cuts.push_back(SlotRange(slot).end);
   std::ranges::sort(cuts);
@@ -238,7 +236,6 @@ void MergePass::Merge(
     }
   });
   speed_.EndRound();
-  offer(round.done(), tables);
   for (std::span rest(tables); !rest.empty();) {
     const size_t count = std::min(rest.size(), kTablesPerIngest);
     context_.store.Ingest(rest.first(count));

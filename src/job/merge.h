@@ -29,9 +29,7 @@ class MergePass {
   // Merges the runs with each target's frozen side buffer, whose record wins, and ingests the
   // result. `targets` go by slot; `left` must hold nothing of one that was dropped. Takes what it
   // merged out of `left` and `runs`.
-  void Merge(
-      std::span<const store::Target> targets, RangeSet& left, RunSet& runs,
-      const std::function<void(const RangeSet&, std::span<const store::TableWriter>)>& offer);
+  void Merge(std::span<const store::Target> targets, RangeSet& left, RunSet& runs);
 
  private:
   RoundLimits LimitsFor(std::span<const Run> runs, uint64_t write_bytes);

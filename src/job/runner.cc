@@ -339,7 +339,7 @@ void Runner::Perform(Task& task) {
     if (wanted != verdicts_.end()) wanted->second = std::move(verdict);
     return;
   }
-  Builder builder(context, task.work, [&] { return AwaitSwitch(task); }, hooks_.sharing(task.work));
+  Builder builder(context, task.work, [&] { return AwaitSwitch(task); });
   bool more = true;
   for (int rounds = 1; more && !task.throttle.interrupted(); ++rounds) {
     more = builder.Advance();

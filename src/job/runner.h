@@ -16,7 +16,6 @@
 #include <vector>
 
 #include "base/operation.h"
-#include "job/parcels.h"
 #include "job/plan.h"
 #include "job/round.h"
 #include "job/verdict.h"
@@ -25,8 +24,6 @@ namespace underway::job {
 
 struct Hooks {
   TurnsOf turns = EveryTurn;
-  // For a migration that is beginning. It may block.
-  std::function<Sharing(const Work&)> sharing = [](const Work&) { return Sharing(); };
   // Whether the store is about to be replaced, so that work on it would be wasted.
   std::function<bool()> copying = [] { return false; };
   // After a job's LocalState changes other than in its progress. No lock is held.

@@ -1,7 +1,6 @@
 #include "replica/replica.h"
 
 #include "base/check.h"
-#include "replica/copy/protocol.h"
 #include "replica/driver.h"
 
 namespace underway::replica {
@@ -21,16 +20,6 @@ Replica::~Replica() = default;
 
 void Replica::OnNote(std::function<void(const MemberId&, std::string_view)> handler) {
   driver_->on_note_.push_back(std::move(handler));
-}
-
-void Replica::OnJobRequest(JobRequest handler) {
-  driver_->resources_.answer_job = std::move(handler);
-}
-
-Replica::JobRequest Replica::DialJob(const MemberId& member) {
-  return std::bind_front(
-      &RemoteCheckpoints::AskJob,
-      std::make_shared<RemoteCheckpoints>(driver_->handshake_.Dial(member, Lane::kCopy)));
 }
 
 void Replica::Start() { driver_->Start(); }

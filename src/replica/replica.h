@@ -45,10 +45,6 @@ class Replica {
   // Before Start. Every handler gets every note.
   void OnNote(std::function<void(const MemberId& from, std::string_view note)> handler);
 
-  // A job's request of another member: three numbers in, bytes out. It blocks, and may throw.
-  using JobRequest = std::function<std::string(uint64_t, uint64_t, uint64_t)>;
-  void OnJobRequest(JobRequest handler);
-
   void Start();
   // Fails every wait with kInterruptedAtShutdown, as it does later ones, and ends every thread.
   void Stop();
@@ -100,9 +96,6 @@ class Replica {
 
   // Best effort. The leader's OnNote handler gets it, also if this member leads.
   void SendToLeader(std::string note);
-
-  // Blocks, and throws. Only once every member reads kSetVersion4.
-  JobRequest DialJob(const MemberId& member);
 
   Status status() const;
   // Calls `listener` after each change of state, term, leader, WritableTerm or membership, on a

@@ -24,8 +24,6 @@ struct Resources {
   std::mutex storage_mutex;
   // Where the log of the latest copy ends. The others keep what follows.
   std::atomic<Position> spooled = 0;
-  // See Replica::OnJobRequest.
-  std::function<std::string(uint64_t, uint64_t, uint64_t)> answer_job;
 };
 
 }  // namespace underway::replica

@@ -29,7 +29,6 @@ class ColumnOutput {
   void Finish(const std::filesystem::path& table, uint64_t table_bytes);
 
   const std::optional<std::string>& written() const { return written_; }
-  std::filesystem::path path() const { return files_.files_.Path(name_); }
   uint64_t records() const { return records_; }
 
  private:

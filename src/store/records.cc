@@ -37,7 +37,6 @@ namespace records {
 void Fields(Prefixes& prefixes, auto&& field) {
   field("next", prefixes.next);
   field("garbage", prefixes.garbage);
-  field("lastShared", prefixes.last_shared);
 }
 
 namespace {

@@ -40,7 +40,6 @@ Layout DecodeLayout(std::string_view bytes);
 struct Prefixes {
   uint32_t next = 1;
   std::vector<Prefix> garbage;
-  catalog::JobId last_shared = 0;  // The latest job whose reserved prefixes were used.
 
   bool operator==(const Prefixes&) const = default;
 };

@@ -104,18 +104,6 @@ void Step::BeginCopy(catalog::CollectionId collection, const catalog::Format& fo
   ExtendCopy(collection);
 }
 
-bool Step::ShareCopy(catalog::CollectionId collection, catalog::JobId job) {
-  constexpr uint32_t kFirstShared = uint32_t{1} << 30;
-  catalog::JobId& last = edits_->Prefixes(*before_->schema_).last_shared;
-  if (job <= last || kFirstShared + 2 * job + 1 >= kPrefixLimit) return false;
-  last = job;
-  auto id = static_cast<uint32_t>(kFirstShared + 2 * job);
-  for (Target& target : Edit(collection).next->targets) {
-    if (target.kind != TargetKind::kIndex) target.prefix.id = id++;
-  }
-  return true;
-}
-
 void Step::ExtendCopy(catalog::CollectionId collection) {
   Layout& edited = Edit(collection);
   if (!edited.next) Gone("copy");

@@ -41,9 +41,6 @@ class Step {
   // Adds the next copy, in buffer mode: documents, ids, and each index that the live copy has
   // complete.
   void BeginCopy(catalog::CollectionId collection, const catalog::Format& format);
-  // Gives the documents and ids of a copy that this step began the prefixes that every member
-  // derives from `job`. False if this member has used them before.
-  bool ShareCopy(catalog::CollectionId collection, catalog::JobId job);
   // Adds to the next copy, in buffer mode, each such index that it lacks.
   void ExtendCopy(catalog::CollectionId collection);
   // Sets Target::skip_from: in the step that begins the target, and after that only higher, or to

@@ -5,7 +5,6 @@
 #include "base/short_bytes.h"
 #include "store/column_output.h"
 #include "store/database.h"
-#include "store/directory.h"
 #include "store/rocks.h"
 #include "store/store.h"
 #include "store/table_builder.h"
@@ -102,29 +101,6 @@ void TableWriter::Finish() {
   state_->finished_bytes = state_->builder->file_bytes();
   state_->builder.reset();
   if (state_->columns) state_->columns->Finish(state_->path, state_->finished_bytes);
-}
-
-std::pair<uint64_t, uint64_t> TableWriter::Link(const std::string& table,
-                                                const std::string& columns) const {
-  rocksdb::Env& env = *state_->database->db().GetEnv();
-  const Files& files = state_->database->files();
-  Require(env.LinkFile(state_->path, files.Path(table)), "link a table file");
-  uint64_t column_bytes = 0;
-  if (state_->columns && env.LinkFile(state_->columns->path(), files.Path(columns)).ok()) {
-    Require(env.GetFileSize(files.Path(columns), &column_bytes), "examine a column file");
-  }
-  return {file_bytes(), column_bytes};
-}
-
-void TableWriter::Adopt(const std::string& table, const std::string& columns, uint64_t entries) {
-  rocksdb::Env& env = *state_->database->db().GetEnv();
-  const Files& files = state_->database->files();
-  Require(env.RenameFile(files.Path(table), state_->path), "take a table file");
-  if (!columns.empty()) {
-    MakeDirectory(env, state_->columns->path().parent_path());
-    Require(env.RenameFile(files.Path(columns), state_->columns->path()), "take a column file");
-  }
-  entries_ = entries;
 }
 
 uint64_t TableWriter::file_bytes() const {

@@ -25,13 +25,6 @@ class TableWriter {
   // Syncs the file. An empty table is allowed.
   void Finish();
 
-  // Gives the finished table and any columns these further names among the store's files, and
-  // returns their sizes.
-  std::pair<uint64_t, uint64_t> Link(const std::string& table, const std::string& columns) const;
-  // Instead of Add and Finish: takes those two files, as another member wrote them. `columns` may
-  // be empty.
-  void Adopt(const std::string& table, const std::string& columns, uint64_t entries);
-
   Prefix target() const { return target_; }
   uint64_t entries() const { return entries_; }
   uint64_t file_bytes() const;

@@ -19,8 +19,7 @@ enum class Verb : uint8_t {
   kReadFile = 2,
   kReadLog = 3,
   kClose = 4,
-  kReadCommitted = 5,
-  kAskJob = 6,
+  kReadCommitted = 5
 };
 
 // A request is a verb and three numbers. An answer is its body, an error code or 0, and a checksum.
@@ -74,8 +73,6 @@ std::string Answer(std::string_view request, const MemberId& receiver, Checkpoin
       CheckSet(first, resources.node.status());
       log::PutEntries(out, checkpoints.ReadCommitted({second, third}));
       return out;
-    case Verb::kAskJob:
-      return resources.answer_job(first, second, third);
     case Verb::kClose:
       checkpoints.Close(first);
       return out;
@@ -140,10 +137,6 @@ std::vector<raft::Entry> RemoteCheckpoints::ReadLog(uint64_t id, raft::LogPoint 
 std::vector<raft::Entry> RemoteCheckpoints::ReadCommitted(uint64_t set_id, raft::LogPoint after) {
   const std::string request = Request(Verb::kReadCommitted, set_id, after.term, after.position);
   return log::DecodeEntries(raft::Payload(Call(request, kReadPatience)));
-}
-
-std::string RemoteCheckpoints::AskJob(uint64_t job, uint64_t item, uint64_t offset) {
-  return Call(Request(Verb::kAskJob, job, item, offset), kReadPatience);
 }
 
 void RemoteCheckpoints::Close(uint64_t id) { Call(Request(Verb::kClose, id), kReadPatience); }

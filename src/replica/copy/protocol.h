@@ -30,7 +30,6 @@ class RemoteCheckpoints {
   std::vector<raft::Entry> ReadLog(uint64_t id, raft::LogPoint after);
   std::vector<raft::Entry> ReadCommitted(uint64_t set_id, raft::LogPoint after);
   void Close(uint64_t id);
-  std::string AskJob(uint64_t job, uint64_t item, uint64_t offset);
 
  private:
   std::string Call(const std::string& request, Clock::duration patience);
