@@ -127,7 +127,9 @@ LocalState Runner::State(catalog::JobId job) const {
     state.judging = true;
     state.verdict = it->second;
   }
+  bool may_switch = true;
   if (const auto it = plan_.unfinished.find(job); it != plan_.unfinished.end()) {
+    may_switch = it->second.may_switch;
     state.note = it->second.note;
     state.begun = it->second.begun;
     state.stalled = it->second.stalled;
@@ -143,7 +145,7 @@ LocalState Runner::State(catalog::JobId job) const {
     state.unsettled = true;
     if (!task.verified) continue;
     state.need = Need::kSwitchTurn;
-    if (state.note.empty()) state.note = "waiting for this member's turn to switch";
+    if (state.note.empty() && !may_switch) state.note = "waiting for this member's turn to switch";
   }
   return state;
 }
