@@ -15,6 +15,9 @@ namespace {
 constexpr std::string_view kFileHeader("UWRN\1\0\0\0", 8);
 constexpr size_t kBlockHeaderBytes = 16;
 constexpr size_t kMaxSizesBytes = 15;  // Three varints.
+// Half of LZ4's usual time, for runs that are no larger than the tables that they came from. With
+// no compression a migration would pass its peak of 2.5 times the collection.
+constexpr int kAcceleration = 8;
 constexpr size_t kAppendBytes = 256 << 10;
 constexpr size_t kBoundBytes = 64;           // Of a key in Segment::keys, which checkpoints hold.
 constexpr size_t kMostSeparatorBytes = 256;  // So the index is under 1% of the data.
@@ -83,7 +86,8 @@ void SegmentWriter::WriteBlock(std::string_view raw) {
   if (compress_) {
     thread_local std::string packed;
     const int limit = static_cast<int>(raw.size()) - 1;
-    const int size = LZ4_compress_default(raw.data(), Room(packed, limit), limit + 1, limit);
+    const int size =
+        LZ4_compress_fast(raw.data(), Room(packed, limit), limit + 1, limit, kAcceleration);
     if (size > 0) stored = {packed.data(), static_cast<size_t>(size)};
   }
   const uint64_t checksum = BlockChecksum(stored, segment_.id, file_bytes(), raw.size());
