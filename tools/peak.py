@@ -77,6 +77,8 @@ def report_text(report: Report) -> str:
     for job in report["jobs"]:
         text += f"; live {job['liveSeconds']:.1f} s, everywhere {job['everywhereSeconds']:.1f} s"
         text += f", backlog {job['peakBacklog']}: {period_text(job['during'])}"
+        if job["name"].startswith("migration"):
+            text += f"; clean-up: {period_text(job['after'])}"
         pause = max(second["longestWritePauseMs"] for second in report["series"])
         text += f"; longest pause of all {pause:.0f}"
     counts = [f"{n} {report[n]}" for n in ("wrong", "failed", "retried", "unsent") if report[n]]
@@ -128,7 +130,7 @@ class Steps:
             "--warm-up": WARM_UP_SECONDS,
             "--seconds": self.seconds(step),
             "--job": JOBS.get(step, "none"),
-            "--after": 15 if step == "kill" else 0,
+            "--after": {"kill": 15, "migrate": 10}.get(step, 0),
             "--sessions": 1024,
         }
         if options.multiplex:
