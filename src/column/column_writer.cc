@@ -27,7 +27,7 @@ std::optional<int64_t> Hundredths(double value) {
 
 // Writes each distinct value once, and then which one each slot holds. False if few repeat.
 bool PutDictionary(std::string& out, std::span<const int64_t> sizes, std::string_view bytes) {
-  absl::flat_hash_map<std::string_view, int64_t> known;
+  absl::flat_hash_map<std::string_view, int64_t, BytesHash> known;
   std::vector<int64_t> choices;
   std::vector<int64_t> entry_sizes;
   std::string entries;

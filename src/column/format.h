@@ -28,6 +28,11 @@ inline constexpr std::string_view kChecksumName{"\0c", 2};  // Below the root on
 
 inline uint16_t NameHash(std::string_view name) { return static_cast<uint16_t>(Checksum(name)); }
 
+// For maps by name or value. Abseil would use std::hash, which takes twice as long.
+struct BytesHash {
+  size_t operator()(std::string_view bytes) const { return Checksum(bytes); }
+};
+
 // Where a part of the file is. Whatever names a part vouches for its contents.
 struct Extent {
   static Extent Take(Reader& in) { return {in.Varint(), in.Varint(), in.Fixed<uint64_t>()}; }

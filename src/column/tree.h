@@ -16,6 +16,7 @@
 
 #include "bson/value.h"
 #include "column/column.h"
+#include "column/format.h"
 
 namespace underway::column {
 
@@ -39,7 +40,7 @@ class Tree {
     ColumnWriter column;
     Node* first = nullptr;  // The child that last came first.
     Node* elements = nullptr;
-    absl::flat_hash_map<std::string_view, std::unique_ptr<Node>> children;
+    absl::flat_hash_map<std::string_view, std::unique_ptr<Node>, BytesHash> children;
   };
 
   Node& root() { return root_; }

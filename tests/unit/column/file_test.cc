@@ -16,6 +16,11 @@ namespace {
 
 constexpr uint64_t kIdentity = 77;
 constexpr double kUnlimitedShare = 1000;
+#ifdef __SANITIZE_ADDRESS__
+constexpr uint64_t kSeeds = 10;
+#else
+constexpr uint64_t kSeeds = 40;
+#endif
 using Rows = std::vector<std::optional<bson::Document>>;  // None is a tombstone.
 using Dotted = std::vector<std::string>;
 
@@ -145,7 +150,7 @@ TEST(ColumnFileTest, ColumnsMeanWhatDocumentsMean) {
       GTEST_FLAG_GET(shuffle) ? testing::UnitTest::GetInstance()->random_seed() * 100 : 0;
   size_t answered = 0;
   size_t asked = 0;
-  for (uint64_t seed = first; seed < first + 40 && !HasFailure(); ++seed) {
+  for (uint64_t seed = first; seed < first + kSeeds && !HasFailure(); ++seed) {
     test::RandomDocuments documents(seed);
     const Rows rows = RandomRows(documents, 600);
     const File file = Open(Write(rows, {documents.random().Pick({3U, 64U, 400U}),
