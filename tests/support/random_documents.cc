@@ -120,14 +120,15 @@ void RandomDocuments::Add(bson::Builder& out, const std::string& name, const Sha
       break;
     case Kind::kArray: {
       out.OpenArray(name);
-      const bool lengthy = shape.children[0].kind == Kind::kScalar && Strays();
+      const bool lengthy = shape.children[0].kind == Kind::kScalar && Bulges();
       const int count = lengthy ? 250 + random_.Below(10) : random_.Below(4);
       const int misnumbered = Strays() && random_.OneIn(4) ? 1 : 0;
       for (int i = 0; i < count; ++i) Add(out, std::to_string(i + misnumbered), shape.children[0]);
       break;
     }
     case Kind::kMap: {
-      std::vector<std::string> keys(Strays() && random_.OneIn(4) ? 400 : random_.Below(6));
+      std::vector<std::string> keys(
+          shape.children[0].kind == Kind::kScalar && Bulges() ? 400 : random_.Below(6));
       std::ranges::generate(keys, [&] { return MapKey(); });
       std::ranges::sort(keys);
       keys.erase(std::ranges::unique(keys).begin(), keys.end());

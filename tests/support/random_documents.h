@@ -6,6 +6,7 @@
 
 #include <cstdint>
 #include <string>
+#include <utility>
 #include <vector>
 
 #include "bson/builder.h"
@@ -35,6 +36,10 @@ class RandomDocuments {
 
   Shape NewShape(std::string name, int depth);
   bool Strays() { return random_.OneIn(stray_one_in_); }
+  // At most once in a document, or they would multiply.
+  bool Bulges() {
+    return Strays() && random_.OneIn(3) && std::exchange(bulged_at_, serial_) != serial_;
+  }
   void AddFields(bson::Builder& out, const Shape& shape);
   void Add(bson::Builder& out, const std::string& name, const Shape& shape);
   bson::OwnedValue Scalar(int flavour);
@@ -44,6 +49,7 @@ class RandomDocuments {
   const int stray_one_in_;
   Shape root_;
   int64_t serial_ = 0;
+  int64_t bulged_at_ = 0;
 };
 
 // What `paths` can see of a document, by the plainest reading of column/paths.h.

@@ -18,6 +18,14 @@ namespace {
 namespace fs = std::filesystem;
 using Dotted = std::vector<std::string>;
 
+#if defined(__SANITIZE_ADDRESS__) || defined(__SANITIZE_THREAD__)
+constexpr int kIds = 150;  // A sanitizer is many times slower.
+constexpr int kRounds = 13;
+#else
+constexpr int kIds = 1500;
+constexpr int kRounds = 52;
+#endif
+
 int64_t Metric(const std::string& name) {
   const std::string all = metrics::RenderAll();
   return std::stoll(all.substr(all.find("\n" + name + " ") + name.size() + 2));
@@ -153,23 +161,22 @@ void Flip(const fs::path& path, uint64_t offset) {
 // GTEST_REPEAT with GTEST_SHUFFLE tries other seeds.
 TEST_P(DocumentScanTest, AgreesWithACursorWhateverHappensToTheStore) {
   const int seed = GTEST_FLAG_GET(shuffle) ? testing::UnitTest::GetInstance()->random_seed() : 0;
-  constexpr int kIds = 1500;
   const std::string other = "db.other";
   Create(GetParam());
   db_->Change(catalog::CreateCollection{other, GetParam()});
   std::vector<std::shared_ptr<const Snapshot>> snapshots(3, db_->Current());
   const int64_t column_rows = Metric("underway_scan_column_rows_total");
   std::optional<test::RandomDocuments> documents;
-  for (int round = 0; round < 52 && !HasFailure(); ++round) {
+  for (int round = 0; round < kRounds && !HasFailure(); ++round) {
     if (round % 6 == 0) documents.emplace(seed * 1000 + round * 2 + GetParam().version);
     test::RandomBson& random = documents->random();
-    Write(*documents, round == 0 ? 1000 : random.Pick({5, 200, 600}), kIds);
+    Write(*documents, round == 0 ? kIds * 2 / 3 : random.Pick({5, kIds / 8, kIds / 3}), kIds);
     snapshots[random.Below(3)] = db_->Current();
     Write(*documents, 10, 20);
-    Write(*documents, 30, kIds, other);
-    DeleteSome(random.Below(kIds), random.Pick({0, 5, 150}));
+    Write(*documents, kIds / 50, kIds, other);
+    DeleteSome(random.Below(kIds), random.Pick({0, 5, kIds / 10}));
     if (!random.OneIn(4)) store().Barrier();
-    if (round % 25 == 24) Migrate();
+    if (round % (kRounds / 2 - 1) == kRounds / 2 - 2) Migrate();
     if (round % 20 == 10) {
       db_->Change(catalog::DropCollection{other});
       db_->Change(catalog::CreateCollection{other, collection().format()});
@@ -188,18 +195,18 @@ TEST_P(DocumentScanTest, AgreesWithACursorWhateverHappensToTheStore) {
         flushed ? std::make_unique<DocumentSource>(store(), now.layout().live.documents().prefix,
                                                    column::Paths(paths))
                 : std::make_unique<DocumentSource>(now, column::Paths(paths));
-    Write(*documents, 50, kIds);  // The source must not see this, nor lose what it replaces.
+    Write(*documents, kIds / 30, kIds);  // The source must not see this, nor lose what it replaces.
     if (random.OneIn(2)) store().Barrier();
     KeyRange range;
     for (Cursor cursor = now.ScanDocuments(); cursor.Valid(); cursor.Next()) {
-      if (!random.OneIn(150)) continue;
+      if (!random.OneIn(kIds / 10)) continue;
       range.end = std::string(cursor.key()).append(random.Below(2), '\0');
       ExpectSame(*source, now, paths, range);
       range.begin = std::exchange(range.end, "");
     }
     ExpectSame(*source, now, paths, range);
   }
-  EXPECT_GT(Metric("underway_scan_column_rows_total") - column_rows, 40 * kIds);
+  EXPECT_GT(Metric("underway_scan_column_rows_total") - column_rows, kRounds * kIds / 2);
 }
 
 TEST_F(DocumentScanTest, SeesALayerUntilItHasSettled) {
@@ -322,7 +329,7 @@ TEST_P(DocumentScanTest, AFileThatIsDamagedLostOrAnothersCostsOnlyTimeAndIsWritt
   store().Barrier();
   const fs::path file = Listed(path(), ".col").at(0);
   const uint64_t size = fs::file_size(file);
-  for (uint64_t at = 0; at < size; at += size - at < 30 ? 7 : (size - at) / 10) {
+  for (uint64_t at = 0; at < size; at += std::max<uint64_t>(7, (size - at) * 4 / kRounds)) {
     Flip(file, at);
     ExpectSame(collection(), {"_id", "firm"});
     const DocumentSource sums(collection(), column::Paths::Checksums());

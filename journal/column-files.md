@@ -1,0 +1,72 @@
+# Column files
+
+## The problem
+
+A build read 750 bytes of each invoice to get about 12, and spent 0.6 µs or more on decompressing them. On data larger than memory that read was
+the whole build: 88 s for 14 million invoices on a capped disk, where one pass over the store takes 81.
+
+Earlier prototypes had compared places to keep columns. Inside the table's blocks they made point reads 70% slower, and a second column family
+made puts 70% slower. A file beside each table left point reads alone, so that is what was built (`5ed3789`). Those prototypes covered only
+top-level scalars of one shape. What follows is what real shapes needed.
+
+The roofline for a scan of three fields is their entropy, about 6 bytes, and some 10 ns to unpack. The rest is the merge and the calls for each row.
+
+## Decisions
+
+**A scan gives a document.** It could have given typed vectors, but then index keys, filters and expressions would each need a second definition
+for arrays, positions and missing fields. Instead a scan rebuilds the document, cut down to its paths, and the existing code reads that. `Plain` is
+the one shortcut, for rows that meet no array. It is two to four times cheaper than rebuilding.
+
+**A tree of columns, not a dictionary of shapes.** One skeleton for each distinct shape is simple, but twenty optional fields make every row its own
+shape. So each path has runs of types, and a missing field costs nothing to write. The order of fields still matters, to equality of subdocuments and
+to index hints. Storing each field's position would change with every optional field before it. A field keeps its *rank* instead for as long as that
+stays above the previous field's, and ranks settle after a few rows.
+
+**No sequence numbers.** The plan was to store every version with its sequence number. But a table is either wholly older than a snapshot, and then
+only its newest versions matter, or it was written during the scan, which is rare. The second kind is read as rows. This also settles ingested tables,
+whose records all say 0: the table's own metadata says whether a snapshot sees it. The store has no range deletions.
+
+**A budget, not every path.** By their sizes, an invoice's short values would come to over a quarter of its table, and the limit was 12%. So each group
+keeps the cheapest columns that fit 12% of its own table bytes. Cost is weighted by length and by the number of words, so that a UUID or an e-mail
+address outranks a street. What did not fit is not even walked in the next 31 groups. The price is visible in the benchmark: `lines.sku`, five random
+codes of 41 bytes in all, has no column, and neither has the temperature of an 86-byte reading.
+
+**Maps.** A column for each of thousands of keys would cost more in directories than in data, and storing the rest verbatim would break the budget.
+Each field without a column leaves two bytes of hash instead. A scan for a rare key then fetches only the documents that may hold it: 80 bytes a
+document on the events, against 1,290 for rows.
+
+**Memtables are read directly.** RocksDB can iterate over memtables alone, but hides their tombstones, which must hide rows of columns. The memtable
+is our own tree, so the scan notes which trees an iterator opens and keeps that iterator as its pin.
+
+**The pin is now exact.** RocksDB lists a new table a moment before it shows it to iterators, so the earlier scan could list a table that it had not
+pinned. Its size estimate uses what iterators see, and is exact for whole tables. The listing is retried until the two sums agree, and is then kept,
+since listing 4,000 tables holds the lock that apply needs.
+
+**Groups are shared between ranges.** One group of a young table spans many of a build's ranges, and there are up to twelve such tables. Each range
+would decode all twelve again, so a source keeps the last three groups of each level that a range has cut.
+
+
+## Wrong guesses and bugs
+
+- The first budget came from the table's offset, which moves a block at a time. A short group saw no bytes at all, dropped everything, and that choice
+  stuck for 31 groups. A choice now sticks only if it rests on 32 KiB or more.
+- Discarding a damaged file first marked its table uncovered and then removed the file. Upkeep slipped between, found the index sound, and counted the
+  table as covered again. The damage test caught it.
+- Orphans were removed before RocksDB opened. It then deletes tables that a crash left unlisted without telling its listeners, so their columns stayed.
+  The power-cut test caught it.
+- Encoding a group held a core for milliseconds, where other upkeep yields every 200 µs. It now yields between lists and every 32 KiB of text (`51050ac`).
+- Upkeep first stopped only at 1 GiB of free disk. After an upgrade that could have left a member of 2 TB no room to compact (`bc2be8a`).
+
+## Planted bugs
+
+Each was planted alone, in a build that was never committed. All 16 were caught.
+
+| Planted | Caught by |
+|---|---|
+| Ranks ignored; −0.0 stored as hundredths; fields without a column taken for absent; positions in arrays not followed; a cut array taken for whole; a repeated name unmarked; a dictionary entry keeps its first type | `ColumnsMeanWhatDocumentsMean` |
+| A column's checksum is not checked | `NoDamageGoesUnnoticed`, by a crash |
+| Columns of a table newer than the snapshot are used; tombstones are left out of columns | `AgreesWithACursorWhateverHappensToTheStore` |
+| A memtable's later writes are seen; a scan forgets where its last group ended | `ThreadsShareASourceWhileWritesFlushesAndCompactionsGoOn` |
+| A retired item of a layer is shown; the older version wins a tie | `SeesALayerUntilItHasSettled` |
+| A file is not bound to its table | `AFileThatIsDamagedLostOrAnothersCostsOnlyTimeAndIsWrittenAgain` |
+| A table that was ingested after the snapshot is seen | `ATableIngestedOverAnotherIsNotSeenByAnEarlierSnapshot`, written for it |
