@@ -1,7 +1,6 @@
 #include "base/pool.h"
 
 #include <pthread.h>
-#include <sched.h>
 
 #include <algorithm>
 #include <atomic>
@@ -54,14 +53,6 @@ bool Sleep(const std::stop_token& stop, Clock::duration duration) {
   std::unique_lock lock(mutex);
   const auto stopped = [&] { return stop.stop_requested(); };
   return !std::condition_variable_any().wait_for(lock, stop, duration, stopped);
-}
-
-int AvailableCores() {
-  // The kernel wants a bit for each CPU that it could have, which may be more than one set holds.
-  constexpr size_t kMaxCpus = 8192;
-  cpu_set_t cores[kMaxCpus / CPU_SETSIZE];
-  if (sched_getaffinity(0, sizeof cores, cores) == 0) return CPU_COUNT_S(sizeof cores, cores);
-  return std::max<int>(std::thread::hardware_concurrency(), 1);
 }
 
 Pool::Pool(std::string name, int threads, Clock::duration linger)

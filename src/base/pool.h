@@ -23,9 +23,6 @@ void NameThread(const std::string& name);
 // Returns false, at once, if a stop is requested.
 bool Sleep(const std::stop_token& stop, Clock::duration duration);
 
-// The cores that this process may run on.
-int AvailableCores();
-
 class Pool {
  public:
   Pool(std::string name, int threads, Clock::duration linger = std::chrono::seconds(10));

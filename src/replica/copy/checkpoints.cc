@@ -136,8 +136,8 @@ std::string Checkpoints::ReadFile(uint64_t id, size_t file, uint64_t offset) {
   // A slow pace makes smaller chunks, so that the peer is answered often.
   const uint64_t pace = std::max<uint64_t>(resources_.options.copy_bytes_per_second, 1 << 10);
   const size_t size = std::min({chunk_bytes_, pace / 8, files[file].bytes - offset});
-  const Clock::time_point turn = std::max(next_send_, Clock::now());
-  next_send_ = turn + std::chrono::microseconds(size * 1'000'000 / pace);
+  const Deadline turn = std::max(sends_.paid_until(), Clock::now());
+  sends_.Take(turn, static_cast<double>(size), static_cast<double>(pace));
   lock.unlock();
 
   if (frees) log::Disk::Real().Remove(fetched);

@@ -11,6 +11,7 @@
 
 #include "replica/copy/manifest.h"
 #include "replica/resources.h"
+#include "runtime/token_bucket.h"
 
 namespace underway::replica {
 
@@ -63,7 +64,7 @@ class Checkpoints {
   Resources& resources_;
   std::mutex mutex_;
   std::map<uint64_t, Held> held_;
-  Clock::time_point next_send_;
+  runtime::TokenBucket sends_;
   size_t chunk_bytes_ = kChunkBytes;  // Less while the disk is slow.
 };
 

@@ -14,6 +14,7 @@ namespace {
 constexpr int kLevel = 1;
 constexpr size_t kHeadBytes = 128;  // More than the fields that come before a message's entries.
 constexpr std::chrono::milliseconds kBurst{40};
+constexpr double kMostShare = 0.5;  // Of the time.
 
 }  // namespace
 
@@ -27,7 +28,7 @@ void Packer::Pack(std::string& buffer, size_t start, Clock::time_point now) {
   const std::string_view message = std::string_view(buffer).substr(start);
   if (message.size() < kLeastBytes || message.size() > kMostBytes) return;
   if (message.size() > rest_.size() + 2 * kHeadBytes || !message.ends_with(rest_)) {
-    if (paid_until_ > now + kBurst) return;
+    if (time_.paid_until() > now + kBurst) return;
     Compress(message.substr(kHeadBytes), now);
   }
   if (packed_.size() > rest_.size() / 8 * 7) return;
@@ -47,7 +48,7 @@ void Packer::Compress(std::string_view rest, Clock::time_point now) {
                                         rest.data(), rest.size(), kLevel);
   CHECK(ZSTD_isError(size) == 0);
   packed_.resize(size);
-  paid_until_ = std::max(paid_until_, now) + 2 * (Clock::now() - began);
+  time_.Take(now, runtime::Seconds(Clock::now() - began).count(), kMostShare);
 }
 
 std::string Packer::Unpack(std::string_view message) {

@@ -10,6 +10,7 @@
 #include <string_view>
 
 #include "base/types.h"
+#include "runtime/token_bucket.h"
 
 struct ZSTD_CCtx_s;
 struct ZSTD_DCtx_s;
@@ -42,7 +43,7 @@ class Packer {
   // The followers' messages mostly differ only in their first bytes, so they share this.
   std::string rest_;
   std::string packed_;
-  Clock::time_point paid_until_;
+  runtime::TokenBucket time_;  // Spent compressing.
 };
 
 }  // namespace underway::replica
