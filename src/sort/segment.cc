@@ -7,6 +7,7 @@
 
 #include "base/check.h"
 #include "base/coding.h"
+#include "engine/paced_files.h"
 #include "store/cursor.h"
 
 namespace underway::sort {
@@ -244,7 +245,7 @@ std::string_view SegmentReader::Next() {
 void SegmentReader::ReadAhead(const File& file) {
   if (first_end_ == 0) first_end_ = offset_;
   const uint64_t bytes =
-      std::min({most_ahead_bytes_, store::kReadAheadBytes, offset_ - first_end_});
+      std::min({most_ahead_bytes_, engine::kReadAheadBytes, offset_ - first_end_});
   const uint64_t end = std::min(offset_ + bytes, segment_.index_offset);
   const uint64_t from = std::max(offset_, asked_until_);
   if (from >= end || from > offset_ + bytes / 2) return;

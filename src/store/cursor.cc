@@ -4,12 +4,12 @@
 
 #include <algorithm>
 
+#include "engine/table_reads.h"
 #include "store/database.h"
 #include "store/layer_iterator.h"
 #include "store/rocks.h"
 #include "store/schema.h"
 #include "store/snapshot.h"
-#include "store/table_reads.h"
 
 namespace underway::store {
 namespace {
@@ -103,7 +103,7 @@ struct Cursor::State {
 
   // From `edge` to where the iterator has come.
   void ReportGap(std::string_view edge) const {
-    ThrowIfDiskAvoided();
+    engine::ThrowIfDiskAvoided();
     if (!iterator->status().ok()) return;
     const bool found = iterator->Valid();
     database->gaps().Report(
@@ -210,12 +210,12 @@ void Cursor::Park() {
 }
 
 void Cursor::Load() {
-  ThrowIfDiskAvoided();
+  engine::ThrowIfDiskAvoided();
   rocksdb::Iterator& iterator = *state_->iterator;
   while (!state_->hidden.empty() && iterator.Valid() && state_->AtLeftover()) {
     if (Operation* const op = Operation::Current()) op->Tick();
     state_->forward ? iterator.Next() : iterator.Prev();
-    ThrowIfDiskAvoided();
+    engine::ThrowIfDiskAvoided();
   }
   valid_ = iterator.Valid();
   if (!valid_) {

@@ -11,13 +11,13 @@
 #include <set>
 
 #include "base/logging.h"
+#include "engine/cache_keeper.h"
+#include "engine/table_reads.h"
 #include "runtime/workers.h"
-#include "store/cache_keeper.h"
 #include "store/column_collector.h"
 #include "store/cursor.h"
 #include "store/directory.h"
 #include "store/rocks.h"
-#include "store/table_reads.h"
 
 namespace underway::store {
 namespace {
@@ -186,7 +186,7 @@ class Database::CacheUpdater : public rocksdb::WriteBatch::Handler {
   }
 
   Database& database_;
-  std::vector<ValueCache::Change> cached_;
+  std::vector<engine::ValueCache::Change> cached_;
 };
 
 Database::Database(const Tuning& tuning, std::filesystem::path directory, bool create)
@@ -202,7 +202,7 @@ Database::Database(const Tuning& tuning, std::filesystem::path directory, bool c
       guarded_env_(rocksdb::NewCompositeEnv(std::make_shared<KeepAfterFailure>(*this))),
       values_(tuning.value_cache_bytes) {
   if (tuning.value_cache_bytes > tuning.least_value_bytes) {
-    cache_keeper_ = KeepCache(values_, tuning.least_value_bytes);
+    cache_keeper_ = engine::KeepCache(values_, tuning.least_value_bytes);
   }
   rocksdb::DBOptions options = tuning.ForDatabase();
   options.env = guarded_env_.get();
@@ -283,7 +283,7 @@ bool Database::Get(Family family, std::string_view key, const rocksdb::Snapshot*
   options.snapshot = version;
   options.fill_cache = access == Access::kCached;
   const rocksdb::Status status = db_->Get(options, handle(family), key, &value);
-  ThrowIfDiskAvoided();
+  engine::ThrowIfDiskAvoided();
   if (status.IsNotFound()) return false;
   RequireRead(status, family);
   if (cached) values_.Offer(key, epoch, value.ToStringView());
@@ -388,7 +388,8 @@ bool Database::AwaitDurableOrIdle(Ticket ticket) {
 
 void Database::Free(std::span<const Prefix> prefixes) {
   ThrowIfStopped();
-  const Postponer::Waiver waiver(postponer_);  // A compaction may hold some of these tables.
+  const engine::Postponer::Waiver waiver(
+      postponer_);  // A compaction may hold some of these tables.
   rocksdb::CompactRangeOptions options;
   options.exclusive_manual_compaction = false;
   options.allow_write_stall = true;

@@ -18,6 +18,8 @@
 
 #include "base/error.h"
 #include "base/types.h"
+#include "engine/postponer.h"
+#include "engine/value_cache.h"
 #include "store/column_files.h"
 #include "store/cursor.h"
 #include "store/files.h"
@@ -25,10 +27,8 @@
 #include "store/layer.h"
 #include "store/layout.h"
 #include "store/pinned_family.h"
-#include "store/postponer.h"
 #include "store/small_tables.h"
 #include "store/tuning.h"
-#include "store/value_cache.h"
 
 namespace underway::store {
 
@@ -51,7 +51,7 @@ class Database {
   PinnedFamily Pin(Family family) {
     return pinners_[static_cast<size_t>(family)].Pin(*db_, handle(family));
   }
-  Postponer& postponer() { return postponer_; }
+  engine::Postponer& postponer() { return postponer_; }
   runtime::Scheduler& scheduler() const { return *scheduler_; }
   // After each flush or ingest. Well before writes stall, lets flushes and compactions go at once.
   void HurryUpkeepIfBehind(rocksdb::ColumnFamilyHandle* family);
@@ -61,7 +61,7 @@ class Database {
   // A value as of a snapshot, from the cache of values if it can.
   bool Get(Family family, std::string_view key, const rocksdb::Snapshot* version, Epoch epoch,
            Access access, rocksdb::PinnableSlice& value);
-  ValueCache& values() { return values_; }
+  engine::ValueCache& values() { return values_; }
   uint64_t cached_value_bytes() const { return values_.bytes(); }
   // The number of steps that have ended.
   Epoch epoch() const { return epoch_; }
@@ -131,7 +131,7 @@ class Database {
   const std::filesystem::path directory_;
   const uint64_t flush_bytes_;
   const std::function<void(const Error&)> on_fault_;
-  Postponer postponer_{flush_bytes_};
+  engine::Postponer postponer_{flush_bytes_};
   std::unique_ptr<GarbageFilter> filter_;
   std::unique_ptr<rocksdb::Env> guarded_env_;
   std::optional<ColumnFiles> columns_;
@@ -140,7 +140,7 @@ class Database {
   std::optional<Files> files_;
   std::array<FamilyPinner, kFamilyCount> pinners_;
 
-  ValueCache values_;
+  engine::ValueCache values_;
   const std::unique_ptr<Gaps> gaps_ = std::make_unique<Gaps>();
   std::jthread cache_keeper_;
   SmallTables small_tables_;

@@ -46,7 +46,7 @@ struct DocumentSource::State {
         if (layer != nullptr)
           inputs.push_back(ReadLayer(layer->index(family), snapshot->epoch_, bounds));
       }
-      for (const EntryTree* memtable : pinned.memtables) {
+      for (const engine::EntryTree* memtable : pinned.memtables) {
         inputs.push_back(ReadMemtable(*memtable, bounds));
       }
     }

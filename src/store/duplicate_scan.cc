@@ -4,8 +4,8 @@
 
 #include <utility>
 
+#include "engine/table_format.h"
 #include "store/rocks.h"
-#include "store/table_format.h"
 
 namespace underway::store {
 
@@ -22,7 +22,8 @@ DuplicateScan::DuplicateScan(const CollectionView& collection, const IndexView& 
 
 // RocksDB asks about a table before it yields any key past the table's first.
 bool DuplicateScan::MustRead(const rocksdb::TableProperties& table) {
-  const auto mark = table.user_collected_properties.find(std::string(sst::kDistinctProperty));
+  const auto mark =
+      table.user_collected_properties.find(std::string(engine::sst::kDistinctProperty));
   if (mark == table.user_collected_properties.end()) return true;
   skipped_ = true;
   const std::string& first = mark->second;

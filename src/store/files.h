@@ -24,9 +24,6 @@ namespace underway::store {
 
 class Files;
 
-// How far ahead of itself a scan asks the kernel to read.
-inline constexpr size_t kReadAheadBytes = 512 << 10;
-
 // Unbuffered: append large pieces.
 class FileWriter {
  public:

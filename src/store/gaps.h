@@ -15,9 +15,11 @@
 #include <string_view>
 #include <vector>
 
-#include "store/value_cache.h"
+#include "engine/value_cache.h"
 
 namespace underway::store {
+
+using engine::Epoch;
 
 // Every key here begins with a Prefix.
 class Gaps {

@@ -5,18 +5,18 @@
 #include <vector>
 
 #include "base/last_key.h"
-#include "store/block_compressor.h"
-#include "store/block_ends.h"
+#include "engine/block_compressor.h"
+#include "engine/block_ends.h"
+#include "engine/table_format.h"
 #include "store/database.h"
 #include "store/rocks.h"
 #include "store/table_builder.h"
-#include "store/table_format.h"
 #include "store/target.h"
 
 namespace underway::store {
 namespace {
 
-using sst::Handle;
+using engine::sst::Handle;
 
 constexpr size_t kAppendBytes = 256 << 10;
 constexpr uint32_t kExternalFileVersion = 2;
@@ -42,7 +42,7 @@ class BlockBuilder {
   BlockBuilder(int restart_interval, std::string prefix = {}, bool tagged = false)
       : restart_interval_(restart_interval),
         prefix_(std::move(prefix)),
-        tag_bytes_(tagged ? sst::kTagBytes : 0) {}
+        tag_bytes_(tagged ? engine::sst::kTagBytes : 0) {}
 
   size_t Shared(std::string_view key) const { return last_key_.Shared(key); }
 
@@ -50,7 +50,7 @@ class BlockBuilder {
   [[gnu::always_inline]] uint32_t Add(std::string_view key, std::string_view value, size_t shared) {
     last_key_.Set(key);
     const size_t start = bytes_.size();
-    bytes_.resize(start + 3 * kMaxVarintBytes + kPrefixBytes + key.size() + sst::kTagBytes +
+    bytes_.resize(start + 3 * kMaxVarintBytes + kPrefixBytes + key.size() + engine::sst::kTagBytes +
                   value.size() + kPaddingBytes);
     char* at = bytes_.data() + start;
     const bool restarts = until_restart_-- == 0;
@@ -65,7 +65,7 @@ class BlockBuilder {
     at = WriteVarint(at, value.size());
     if (restarts) at = CopyBytes(at, prefix_);
     at = last_key_.CopyTo(at, shared);
-    StoreAt(at, uint64_t{sst::kValue});
+    StoreAt(at, uint64_t{engine::sst::kValue});
     bytes_.resize(CopyBytes(at + tag_bytes_, value) - bytes_.data());
     return at - bytes_.data();
   }
@@ -117,8 +117,8 @@ class IndexTable final : public TableBuilder {
     CHECK(entries_ == 0 || IsBefore(last, key, shared));
     // A block's key in the index is at or above its last, and below the next block's first.
     if (data_.size() >= block_bytes_ &&
-        !BlockEnds::RunsOn(shared, entries_ - ended_entries_,
-                           key_bytes_ + value_bytes_ - ended_bytes_)) {
+        !engine::BlockEnds::RunsOn(shared, entries_ - ended_entries_,
+                                   key_bytes_ + value_bytes_ - ended_bytes_)) {
       EndDataBlock(shared + 1 < key.size() ? key.substr(0, shared + 1) : last);
     }
     tags_.push_back(data_.Add(key, value, shared));
@@ -138,7 +138,7 @@ class IndexTable final : public TableBuilder {
     }
     const Handle index = WriteCompressed(top_.Finish());
     BlockBuilder directory(1);
-    directory.Add(sst::kPropertiesBlock, Encode(WriteProperties(data_bytes, index)));
+    directory.Add(engine::sst::kPropertiesBlock, Encode(WriteProperties(data_bytes, index)));
     WriteFooter(Write(directory.Finish()), index);
     Append();
     Require(file_->Sync({}, nullptr), "sync a table file");
@@ -179,9 +179,9 @@ class IndexTable final : public TableBuilder {
 
   Handle WriteProperties(uint64_t data_bytes, Handle index) {
     std::map<std::string_view, std::string> properties = {
-        {sst::kIndexTypeProperty, Fixed(sst::kTwoLevelIndex)},
-        {sst::kUntaggedIndexProperty, Varint(1)},
-        {sst::kDeltaIndexProperty, Varint(0)},
+        {engine::sst::kIndexTypeProperty, Fixed(engine::sst::kTwoLevelIndex)},
+        {engine::sst::kUntaggedIndexProperty, Varint(1)},
+        {engine::sst::kDeltaIndexProperty, Varint(0)},
         {"rocksdb.column.family.id", Varint(static_cast<uint64_t>(family_))},
         {"rocksdb.comparator", rocksdb::BytewiseComparator()->Name()},
         {"rocksdb.compression", "LZ4"},
@@ -192,11 +192,12 @@ class IndexTable final : public TableBuilder {
         {"rocksdb.index.size", Varint(file_bytes() - data_bytes)},
         {"rocksdb.num.data.blocks", Varint(data_blocks_)},
         {"rocksdb.num.entries", Varint(entries_)},
-        {"rocksdb.raw.key.size", Varint(key_bytes_ + entries_ * (kPrefixBytes + sst::kTagBytes))},
+        {"rocksdb.raw.key.size",
+         Varint(key_bytes_ + entries_ * (kPrefixBytes + engine::sst::kTagBytes))},
         {"rocksdb.raw.value.size", Varint(value_bytes_)},
         {"rocksdb.top-level.index.size", Varint(index.size)}};
     if (distinct_ && !first_index_key_.empty()) {
-      properties.emplace(sst::kDistinctProperty, first_index_key_);
+      properties.emplace(engine::sst::kDistinctProperty, first_index_key_);
     }
     BlockBuilder block(static_cast<int>(properties.size()));
     for (const auto& [name, value] : properties) block.Add(name, value);
@@ -204,26 +205,27 @@ class IndexTable final : public TableBuilder {
   }
 
   void WriteFooter(Handle directory, Handle index) {
-    std::string footer = sst::kXxh3 + Encode(directory) + Encode(index);
-    footer.resize(sst::kVersionOffset);
-    PutFixed(footer, sst::kFormatVersion);
-    PutFixed(footer, sst::kMagic);
+    std::string footer = engine::sst::kXxh3 + Encode(directory) + Encode(index);
+    footer.resize(engine::sst::kVersionOffset);
+    PutFixed(footer, engine::sst::kFormatVersion);
+    PutFixed(footer, engine::sst::kMagic);
     output_.append(footer);
   }
 
   Handle WriteCompressed(std::string_view contents, std::span<const uint32_t> tags = {}) {
     packed_.clear();
     PutVarint(packed_, contents.size());
-    tags.empty() ? AppendLz4(contents, packed_) : compressor_.Append(contents, tags, packed_);
+    tags.empty() ? engine::AppendLz4(contents, packed_)
+                 : compressor_.Append(contents, tags, packed_);
     if (packed_.size() >= contents.size()) return Write(contents);
-    return Write(packed_.view(), sst::kLz4);
+    return Write(packed_.view(), engine::sst::kLz4);
   }
 
-  Handle Write(std::string_view stored, uint8_t compression = sst::kUncompressed) {
+  Handle Write(std::string_view stored, uint8_t compression = engine::sst::kUncompressed) {
     const Handle handle{file_bytes(), stored.size()};
     output_.append(stored);
     PutFixed(output_, compression);
-    PutFixed(output_, sst::BlockChecksum(stored, compression));
+    PutFixed(output_, engine::sst::BlockChecksum(stored, compression));
     if (output_.size() >= kAppendBytes) Append();
     return handle;
   }
@@ -238,7 +240,7 @@ class IndexTable final : public TableBuilder {
   const size_t block_bytes_, partition_bytes_;
   BlockBuilder data_, partition_, top_;
   std::vector<uint32_t> tags_;  // Of `data_`.
-  BlockCompressor compressor_;
+  engine::BlockCompressor compressor_;
   std::vector<Partition> partitions_;
   std::unique_ptr<rocksdb::FSWritableFile> file_;
   ByteBuffer packed_, output_;

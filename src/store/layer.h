@@ -22,10 +22,12 @@
 #include <string_view>
 #include <vector>
 
+#include "engine/value_cache.h"
 #include "store/layout.h"
-#include "store/value_cache.h"
 
 namespace underway::store {
+
+using engine::Epoch;
 
 class Database;
 class Snapshot;

@@ -2,7 +2,7 @@
 
 #include <thread>
 
-#include "store/memtable.h"
+#include "engine/memtable.h"
 #include "store/rocks.h"
 
 namespace underway::store {
@@ -34,7 +34,8 @@ PinnedFamily FamilyPinner::Pin(rocksdb::DB& db, rocksdb::ColumnFamilyHandle* fam
     const uint64_t version = Version(db, family);
     PinnedFamily pinned;
     // The iterator is never moved. It keeps what readers were shown when it was made.
-    pinned.memtables = OpenedMemtables([&] { pinned.pin.reset(db.NewIterator(options, family)); });
+    pinned.memtables =
+        engine::OpenedMemtables([&] { pinned.pin.reset(db.NewIterator(options, family)); });
     CHECK(!pinned.memtables.empty());
     std::unique_lock lock(mutex_);
     if (version == version_) pinned.tables = tables_;

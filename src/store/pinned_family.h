@@ -8,13 +8,12 @@
 #include <memory>
 #include <mutex>
 #include <vector>
+#include "engine/entry_tree.h"
 
 namespace underway::store {
 
-class EntryTree;
-
 struct PinnedFamily {
-  std::vector<const EntryTree*> memtables;  // Newest first.
+  std::vector<const engine::EntryTree*> memtables;  // Newest first.
   std::shared_ptr<const rocksdb::ColumnFamilyMetaData> tables;
   std::unique_ptr<rocksdb::Iterator> pin;
 };

@@ -1,21 +1,21 @@
 #include "store/scan_input.h"
 
-#include "store/entry_tree.h"
-#include "store/table_format.h"
+#include "engine/entry_tree.h"
+#include "engine/table_format.h"
 
 namespace underway::store {
 namespace {
 
 class MemtableInput : public ScanInput {
  public:
-  MemtableInput(const EntryTree& memtable, const ScanBounds& bounds)
+  MemtableInput(const engine::EntryTree& memtable, const ScanBounds& bounds)
       : entries_(memtable), bounds_(bounds) {
     entries_.SeekAtOrAfter({bounds.begin, UINT64_MAX});
   }
 
   // The value's size follows the key and its version.
   bson::View StoredDocument() override {
-    const char* size = key_.end() + sst::kTagBytes;
+    const char* size = key_.end() + engine::sst::kTagBytes;
     Reader reader({size, kMaxVarintBytes});
     const uint64_t bytes = reader.Varint();
     return bson::View({reader.rest().data(), bytes});
@@ -24,11 +24,11 @@ class MemtableInput : public ScanInput {
  private:
   bool Advance() override {
     for (; entries_.Valid(); entries_.Next()) {
-      const VersionedKey entry = VersionedKey::FromEntry(entries_.entry());
+      const engine::VersionedKey entry = engine::VersionedKey::FromEntry(entries_.entry());
       if (entry.key >= bounds_.end) break;
-      if (sst::SequenceOf(entry.version) > bounds_.sequence || entry.key == key_) continue;
+      if (engine::sst::SequenceOf(entry.version) > bounds_.sequence || entry.key == key_) continue;
       key_ = entry.key;
-      deleted_ = sst::KindOf(entry.version) != sst::kValue;
+      deleted_ = engine::sst::KindOf(entry.version) != engine::sst::kValue;
       // Entries lie in the order written, so each is a miss in the processor's cache.
       entries_.Next();
       if (entries_.Valid()) PrefetchEntry(entries_.entry());
@@ -42,7 +42,7 @@ class MemtableInput : public ScanInput {
     for (int line = 0; line < 4; ++line) __builtin_prefetch(entry + line * kLineBytes);
   }
 
-  EntryTree::Iterator entries_;
+  engine::EntryTree::Iterator entries_;
   const ScanBounds& bounds_;
 };
 
@@ -74,7 +74,8 @@ class LayerInput : public ScanInput {
 
 }  // namespace
 
-std::unique_ptr<ScanInput> ReadMemtable(const EntryTree& memtable, const ScanBounds& bounds) {
+std::unique_ptr<ScanInput> ReadMemtable(const engine::EntryTree& memtable,
+                                        const ScanBounds& bounds) {
   return std::make_unique<MemtableInput>(memtable, bounds);
 }
 

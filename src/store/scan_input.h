@@ -9,11 +9,10 @@
 
 #include "bson/value.h"
 #include "column/group.h"
+#include "engine/entry_tree.h"
 #include "store/layer.h"
 
 namespace underway::store {
-
-class EntryTree;
 
 struct ScanBounds {
   std::string begin, end;  // Whole keys.
@@ -56,7 +55,8 @@ class ScanInput {
 };
 
 // Each borrows its arguments.
-std::unique_ptr<ScanInput> ReadMemtable(const EntryTree& memtable, const ScanBounds& bounds);
+std::unique_ptr<ScanInput> ReadMemtable(const engine::EntryTree& memtable,
+                                        const ScanBounds& bounds);
 std::unique_ptr<ScanInput> ReadLayer(const Layer::Index& items, Epoch snapshot,
                                      const ScanBounds& bounds);
 

@@ -12,7 +12,7 @@
 #include <string_view>
 
 #include "base/short_bytes.h"
-#include "store/table_format.h"
+#include "engine/table_format.h"
 
 namespace rocksdb {
 class FileSystem;
@@ -33,17 +33,17 @@ class TableFile {
   // To the first key at or after `key`, unless it is already past that.
   void SkipTo(std::string_view key);
   std::string_view key() const {
-    return data_.key().substr(0, data_.key().size() - sst::kTagBytes);
+    return data_.key().substr(0, data_.key().size() - engine::sst::kTagBytes);
   }
   std::string_view value() const { return value_; }
   bool deleted() const { return deleted_; }
   // 0 in a table that was ingested.
-  uint64_t sequence() const { return sst::SequenceOf(Load<uint64_t>(key().end())); }
+  uint64_t sequence() const { return engine::sst::SequenceOf(Load<uint64_t>(key().end())); }
   // Of the block that holds the key.
   uint64_t offset() const { return offset_; }
 
  private:
-  using Handle = sst::Handle;
+  using Handle = engine::sst::Handle;
 
   // The entries of one block.
   class Block {

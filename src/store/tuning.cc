@@ -11,15 +11,15 @@
 #include <cstdio>
 
 #include "base/logging.h"
-#include "store/block_ends.h"
-#include "store/cache_keeper.h"
+#include "engine/block_ends.h"
+#include "engine/cache_keeper.h"
+#include "engine/filter_choice.h"
+#include "engine/memtable.h"
+#include "engine/paced_files.h"
+#include "engine/upkeep_collector.h"
 #include "store/column_collector.h"
-#include "store/filter_choice.h"
-#include "store/memtable.h"
-#include "store/paced_files.h"
 #include "store/rocks.h"
 #include "store/store.h"
-#include "store/upkeep_collector.h"
 
 namespace underway::store {
 namespace {
@@ -102,7 +102,7 @@ void FitToSize(rocksdb::DB& db, rocksdb::ColumnFamilyHandle* family) {
   collector->SetDeletionTrigger(run * 9 / 10);
   collector->SetWindowSize(run);
 
-  if (auto* filters = dynamic_cast<FilterChoice*>(options.table_factory.get())) {
+  if (auto* filters = dynamic_cast<engine::FilterChoice*>(options.table_factory.get())) {
     uint64_t keys = 0;
     db.GetIntProperty(family, rocksdb::DB::Properties::kEstimateNumKeys, &keys);
     filters->SetKeyCount(keys);
@@ -110,7 +110,7 @@ void FitToSize(rocksdb::DB& db, rocksdb::ColumnFamilyHandle* family) {
 }
 
 Tuning::Tuning(const Options& options)
-    : env(options.env != nullptr ? *options.env : PacedEnv()),
+    : env(options.env != nullptr ? *options.env : engine::PacedEnv()),
       scheduler(options.scheduler),
       on_fault(options.on_fault),
       threads(options.threads != 0 ? options.threads
@@ -120,7 +120,7 @@ Tuning::Tuning(const Options& options)
       value_cache_bytes(
           options.cache_bytes != 0
               ? least_value_bytes
-              : MostValueBytes(least_value_bytes, runtime::Memory::Read().total_bytes)),
+              : engine::MostValueBytes(least_value_bytes, runtime::Memory::Read().total_bytes)),
       flush_bytes(std::clamp(CacheBytes(options) / 4, 4 * kMiB, 256 * kMiB)),
       columns(options.columns) {}
 
@@ -166,7 +166,7 @@ rocksdb::ColumnFamilyOptions Tuning::ForFamily(Family family) const {
   // Index keys can be long and alike, and the top of each table's index is pinned in the cache.
   if (!traits.point_reads) {
     table.index_block_restart_interval = 8;
-    table.flush_block_policy_factory = std::make_shared<BlockEnds>();
+    table.flush_block_policy_factory = std::make_shared<engine::BlockEnds>();
   }
 
   rocksdb::ColumnFamilyOptions options;
@@ -178,11 +178,11 @@ rocksdb::ColumnFamilyOptions Tuning::ForFamily(Family family) const {
         static_cast<double>(flush_bytes) / 256 / static_cast<double>(kNeverFullBytes);
   }
   if (traits.point_reads && family != Family::kIds && cache->GetCapacity() >= kWholeFiltersBytes) {
-    options.table_factory = std::make_shared<FilterChoice>(table);
+    options.table_factory = std::make_shared<engine::FilterChoice>(table);
   } else {
     options.table_factory.reset(rocksdb::NewBlockBasedTableFactory(table));
   }
-  options.memtable_factory = NewMemtableFactory();
+  options.memtable_factory = engine::NewMemtableFactory();
   options.write_buffer_size = kNeverFullBytes;
   options.arena_block_size = kMiB;
   options.max_write_buffer_number = 4;
@@ -206,7 +206,7 @@ rocksdb::ColumnFamilyOptions Tuning::ForFamily(Family family) const {
   options.ttl = 0;
   options.periodic_compaction_seconds = 0;
   options.table_properties_collector_factories.push_back(
-      std::make_shared<UpkeepCollectorFactory>(scheduler));
+      std::make_shared<engine::UpkeepCollectorFactory>(scheduler));
   // FitToSize expects this one last, and turns it on.
   options.table_properties_collector_factories.push_back(
       rocksdb::NewCompactOnDeletionCollectorFactory(0, 0));

@@ -10,10 +10,10 @@
 #include <memory>
 
 #include "base/error.h"
+#include "engine/partitioner.h"
 #include "runtime/scheduler.h"
 #include "store/column_options.h"
 #include "store/layout.h"
-#include "store/partitioner.h"
 
 namespace underway::store {
 
@@ -35,7 +35,7 @@ struct Tuning {
   uint64_t value_cache_bytes;  // If more than the least, only while the machine has room.
   uint64_t flush_bytes;        // Written to all memtables together before they are flushed.
   ColumnOptions columns;
-  std::shared_ptr<Partitioning> partitioning = std::make_shared<Partitioning>();
+  std::shared_ptr<engine::Partitioning> partitioning = std::make_shared<engine::Partitioning>();
 };
 
 const char* FamilyName(Family family);

@@ -37,7 +37,7 @@ bool Warmer::MoveAll() {
 bool Warmer::Next(bool move, const std::function<void(bson::View)>& visit) {
   // While a layer settles, the cache may hold a change under one copy's key and not the other's.
   if (snapshot_->layer_) return false;
-  ValueCache& cache = snapshot_->database_->values();
+  engine::ValueCache& cache = snapshot_->database_->values();
   const Copy& next = *collection_.layout().next;
   const auto base = [](const Target& target) {
     return PrefixBytes(target.prefix) + static_cast<char>(Section::kData);

@@ -1,4 +1,4 @@
-#include "store/paced_files.h"
+#include "engine/paced_files.h"
 
 #include <fcntl.h>
 #include <gtest/gtest.h>
@@ -58,7 +58,7 @@ class PacedFilesTest : public testing::Test {
 
   runtime::Scheduler scheduler_;
   const test::TempDir dir_;
-  Files files_{PacedEnv(), dir_.path()};
+  Files files_{engine::PacedEnv(), dir_.path()};
   const std::string piece_ = std::string(kPieceBytes, 'x');
 };
 

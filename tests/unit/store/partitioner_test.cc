@@ -1,4 +1,4 @@
-#include "store/partitioner.h"
+#include "engine/partitioner.h"
 
 #include <gtest/gtest.h>
 
@@ -8,8 +8,8 @@ namespace underway::store {
 namespace {
 
 TEST(PartitioningTest, SmallPrefixesShareATableButNoneSpansABuild) {
-  Partitioning partitioning;
-  Partitioning::PrefixIds building;
+  engine::Partitioning partitioning;
+  engine::Partitioning::PrefixIds building;
   building.Put(5, {});
   partitioning.SetBuilding(building);
   const auto partitioner = partitioning.CreatePartitioner({});

@@ -1,4 +1,4 @@
-#include "store/value_cache.h"
+#include "engine/value_cache.h"
 
 #include <atomic>
 #include <thread>
@@ -8,22 +8,23 @@
 namespace underway::store {
 namespace {
 
-std::optional<std::string> Get(ValueCache& cache, std::string_view key, Epoch snapshot) {
+std::optional<std::string> Get(engine::ValueCache& cache, std::string_view key,
+                               engine::Epoch snapshot) {
   std::string value;
   return cache.Get(key, snapshot, value) ? std::optional(value) : std::nullopt;
 }
 
 TEST(ValueCacheTest, ServesOnlySnapshotsThatSeeTheWrite) {
-  ValueCache cache(1 << 20);
+  engine::ValueCache cache(1 << 20);
   cache.Write("k", 5, "five");
   EXPECT_EQ(Get(cache, "k", 4), std::nullopt);
   EXPECT_EQ(Get(cache, "k", 5), "five");
-  cache.Write("k", 6, std::string(ValueCache::kMaxItemBytes, 'x'));
+  cache.Write("k", 6, std::string(engine::ValueCache::kMaxItemBytes, 'x'));
   EXPECT_EQ(Get(cache, "k", 6), std::nullopt);
 }
 
 TEST(ValueCacheTest, RefusesWhatAnOlderSnapshotRead) {
-  ValueCache cache(1 << 20);
+  engine::ValueCache cache(1 << 20);
   cache.Write("k", 5, std::nullopt);
   cache.Offer("k", 4, "deleted since");
   EXPECT_EQ(Get(cache, "k", 5), std::nullopt);
@@ -32,7 +33,7 @@ TEST(ValueCacheTest, RefusesWhatAnOlderSnapshotRead) {
 }
 
 TEST(ValueCacheTest, StaysWithinItsCapacityAndKeepsWhatIsRead) {
-  ValueCache cache(64 << 10);
+  engine::ValueCache cache(64 << 10);
   cache.Write("hot", 1, "value");
   for (int i = 0; i < 10'000; ++i) {
     ASSERT_EQ(Get(cache, "hot", 1), "value");

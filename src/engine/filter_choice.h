@@ -1,4 +1,4 @@
-// Private to the store: gives new tables whole filters while the cache can keep all of a family's,
+// Gives new tables whole filters while the cache can keep all of a family's,
 // and partitioned ones after that. Tables of both kinds read alike.
 //
 // A read that misses the cache of values asks a dozen filters, and a whole one in a third of the
@@ -11,7 +11,7 @@
 #include <atomic>
 #include <memory>
 
-namespace underway::store {
+namespace underway::engine {
 
 class FilterChoice : public rocksdb::TableFactory {
  public:
@@ -51,4 +51,4 @@ class FilterChoice : public rocksdb::TableFactory {
   std::atomic<bool> fit_ = false;
 };
 
-}  // namespace underway::store
+}  // namespace underway::engine

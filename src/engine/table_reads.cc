@@ -1,4 +1,4 @@
-#include "store/table_reads.h"
+#include "engine/table_reads.h"
 
 #include <fcntl.h>
 #include <rocksdb/file_system.h>
@@ -7,7 +7,7 @@
 
 #include <system_error>
 
-namespace underway::store {
+namespace underway::engine {
 namespace {
 
 using rocksdb::IOStatus;
@@ -116,4 +116,4 @@ rocksdb::Env& LocalEnv() {
   return *env;
 }
 
-}  // namespace underway::store
+}  // namespace underway::engine

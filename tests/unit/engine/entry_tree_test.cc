@@ -1,4 +1,4 @@
-#include "store/entry_tree.h"
+#include "engine/entry_tree.h"
 
 #include <gtest/gtest.h>
 
@@ -10,7 +10,7 @@
 
 #include "base/coding.h"
 
-namespace underway::store {
+namespace underway::engine {
 namespace {
 
 class Arena {
@@ -132,4 +132,4 @@ TEST(EntryTreeTest, ReadersMissNothingWhileOthersInsert) {
 }
 
 }  // namespace
-}  // namespace underway::store
+}  // namespace underway::engine

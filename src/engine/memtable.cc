@@ -1,4 +1,4 @@
-#include "store/memtable.h"
+#include "engine/memtable.h"
 
 #include <absl/cleanup/cleanup.h>
 #include <rocksdb/memtablerep.h>
@@ -6,10 +6,10 @@
 #include <utility>
 
 #include "base/coding.h"
-#include "store/entry_tree.h"
-#include "store/table_reads.h"
+#include "engine/entry_tree.h"
+#include "engine/table_reads.h"
 
-namespace underway::store {
+namespace underway::engine {
 namespace {
 
 using rocksdb::MemTableRep;
@@ -140,4 +140,4 @@ std::shared_ptr<rocksdb::MemTableRepFactory> NewMemtableFactory() {
   return std::make_shared<Factory>();
 }
 
-}  // namespace underway::store
+}  // namespace underway::engine

@@ -1,4 +1,4 @@
-// Private to the store: runs flushes and compactions as the scheduler's upkeep. RocksDB has no hook
+// Runs flushes and compactions as the scheduler's upkeep. RocksDB has no hook
 // for that, but it shows a collector of table properties every key that it writes.
 #pragma once
 
@@ -9,7 +9,7 @@
 
 #include "runtime/task.h"
 
-namespace underway::store {
+namespace underway::engine {
 
 class UpkeepCollectorFactory : public rocksdb::TablePropertiesCollectorFactory {
  public:
@@ -62,4 +62,4 @@ class UpkeepCollectorFactory : public rocksdb::TablePropertiesCollectorFactory {
   const std::shared_ptr<runtime::Scheduler> scheduler_;
 };
 
-}  // namespace underway::store
+}  // namespace underway::engine

@@ -1,4 +1,4 @@
-#include "store/shredder.h"
+#include "engine/shredder.h"
 
 #include <fcntl.h>
 #include <sys/stat.h>
@@ -12,7 +12,7 @@
 
 #include "base/types.h"
 
-namespace underway::store {
+namespace underway::engine {
 namespace {
 
 // A log sync may wait for a whole step. They are larger only when far behind, and then cheaper.
@@ -132,4 +132,4 @@ bool Shredder::Freed(int64_t bytes) {
 
 bool Shredder::Crowded() const { return waiting_files_ > MostWaitingFiles() / 2; }
 
-}  // namespace underway::store
+}  // namespace underway::engine

@@ -1,11 +1,11 @@
-#include "store/cache_keeper.h"
+#include "engine/cache_keeper.h"
 
 #include <gtest/gtest.h>
 
 #include <algorithm>
 #include <numeric>
 
-namespace underway::store {
+namespace underway::engine {
 namespace {
 
 constexpr uint64_t kGiB = uint64_t{1} << 30;
@@ -80,4 +80,4 @@ TEST(CacheKeeper, EvictionSparesWhatWasRead) {
 }
 
 }  // namespace
-}  // namespace underway::store
+}  // namespace underway::engine

@@ -1,4 +1,4 @@
-#include "store/block_compressor.h"
+#include "engine/block_compressor.h"
 
 #include <lz4.h>
 
@@ -8,9 +8,9 @@
 #include <utility>
 
 #include "base/last_key.h"
-#include "store/table_format.h"
+#include "engine/table_format.h"
 
-namespace underway::store {
+namespace underway::engine {
 namespace {
 
 // Of LZ4's format.
@@ -94,4 +94,4 @@ void BlockCompressor::Append(std::string_view block, std::span<const uint32_t> t
   by_tags_ = own_bytes * 100 <= (out.size() - start) * kToleratedPercent;
 }
 
-}  // namespace underway::store
+}  // namespace underway::engine

@@ -1,8 +1,8 @@
-#include "store/partitioner.h"
+#include "engine/partitioner.h"
 
 #include "base/coding.h"
 
-namespace underway::store {
+namespace underway::engine {
 namespace {
 
 constexpr uint64_t kSharedTableBytes = 1 << 20;
@@ -44,4 +44,4 @@ std::unique_ptr<rocksdb::SstPartitioner> Partitioning::CreatePartitioner(
   return std::make_unique<Partitioner>(building_);
 }
 
-}  // namespace underway::store
+}  // namespace underway::engine

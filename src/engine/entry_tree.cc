@@ -1,4 +1,4 @@
-#include "store/entry_tree.h"
+#include "engine/entry_tree.h"
 
 #include <algorithm>
 #include <memory>
@@ -6,7 +6,7 @@
 
 #include "base/coding.h"
 
-namespace underway::store {
+namespace underway::engine {
 namespace {
 
 constexpr size_t kCacheLineBytes = 64;
@@ -305,4 +305,4 @@ void EntryTree::Iterator::Prev() {
   --at_;
 }
 
-}  // namespace underway::store
+}  // namespace underway::engine

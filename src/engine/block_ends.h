@@ -1,4 +1,4 @@
-// Private to the store: where the blocks of a table with index keys end.
+// Where the blocks of a table with index keys end.
 //
 // A table's index holds, for each block, a key as long as what the neighbours at its end share. It
 // is built in memory, several times over, and its top is pinned there. So a block runs on while
@@ -10,7 +10,7 @@
 #include <memory>
 #include <string>
 
-namespace underway::store {
+namespace underway::engine {
 
 class BlockEnds final : public rocksdb::FlushBlockPolicyFactory {
  public:
@@ -59,4 +59,4 @@ class BlockEnds final : public rocksdb::FlushBlockPolicyFactory {
   };
 };
 
-}  // namespace underway::store
+}  // namespace underway::engine

@@ -1,4 +1,4 @@
-// Private to the store: keeps network threads from waiting for the disk.
+// Keeps network threads from waiting for the disk.
 //
 // For an Operation that avoids the disk, a table's bytes come from the kernel's cache or not at
 // all: the read fails, and the operation records it. RocksDB overlooks some failed reads, so
@@ -9,7 +9,7 @@
 
 #include "base/operation.h"
 
-namespace underway::store {
+namespace underway::engine {
 
 // The machine's own files, read that way.
 rocksdb::Env& LocalEnv();
@@ -21,4 +21,4 @@ inline void ThrowIfDiskAvoided() {
 // Whether copying this much would hold up a network thread. It then counts as avoiding the disk.
 bool TooLargeToRead(size_t bytes);
 
-}  // namespace underway::store
+}  // namespace underway::engine

@@ -1,4 +1,4 @@
-#include "store/value_cache.h"
+#include "engine/value_cache.h"
 
 #include <algorithm>
 #include <array>
@@ -9,7 +9,7 @@
 
 #include "base/coding.h"
 
-namespace underway::store {
+namespace underway::engine {
 namespace {
 
 constexpr size_t kWays = 5;
@@ -205,4 +205,4 @@ uint64_t ValueCache::bytes() const {
   return total * buckets_.size() / sampled;
 }
 
-}  // namespace underway::store
+}  // namespace underway::engine

@@ -1,4 +1,4 @@
-// Private to the store: a B+ tree that orders the entries of one memtable.
+// A B+ tree that orders the entries of one memtable.
 //
 // RocksDB's skip list misses the processor's cache at most of its thirty or so comparisons. Here
 // each node holds eight telling bytes of every key, so a search reads a few nodes and rarely a key.
@@ -14,7 +14,7 @@
 #include <functional>
 #include <string_view>
 
-namespace underway::store {
+namespace underway::engine {
 
 // Ordered by `key`, then newest first.
 struct VersionedKey {
@@ -87,4 +87,4 @@ class EntryTree {
   std::atomic<uint64_t> splits_ = 0;
 };
 
-}  // namespace underway::store
+}  // namespace underway::engine

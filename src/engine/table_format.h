@@ -1,4 +1,4 @@
-// Private to the store: RocksDB's block-based table of format version 5, as Tuning sets it up.
+// RocksDB's block-based table of format version 5, as Tuning sets it up.
 //
 //   data blocks; index blocks; properties; a directory that names those; the footer
 //   block:   entries, restart offsets, an optional hash index, the number of restarts; a trailer
@@ -13,7 +13,7 @@
 
 #include "base/coding.h"
 
-namespace underway::store::sst {
+namespace underway::engine::sst {
 
 inline constexpr size_t kFooterBytes = 53;
 inline constexpr size_t kVersionOffset = 41;
@@ -54,4 +54,4 @@ inline uint32_t BlockChecksum(std::string_view stored, uint8_t compression) {
   return static_cast<uint32_t>(Checksum(stored)) ^ (compression * kLastBytePrime);
 }
 
-}  // namespace underway::store::sst
+}  // namespace underway::engine::sst

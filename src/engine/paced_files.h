@@ -1,4 +1,4 @@
-// Private to the store: the local disk, used so that background work does not hold up requests.
+// The local disk, used so that background work does not hold up requests.
 //
 // A request's read or sync queues behind whatever is in flight. So each file keeps one transfer in
 // flight, a runtime::Task's transfers are charged to the scheduler, and files are freed in steps
@@ -9,12 +9,17 @@
 // need.
 #pragma once
 
+#include <cstddef>
+
 namespace rocksdb {
 class Env;
 }  // namespace rocksdb
 
-namespace underway::store {
+namespace underway::engine {
+
+// How far ahead of itself a scan asks the kernel to read.
+inline constexpr size_t kReadAheadBytes = 512 << 10;
 
 rocksdb::Env& PacedEnv();
 
-}  // namespace underway::store
+}  // namespace underway::engine

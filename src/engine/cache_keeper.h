@@ -1,4 +1,4 @@
-// Private to the store: lets the cache of values outgrow its least size only into memory that
+// Lets the cache of values outgrow its least size only into memory that
 // nothing else on the machine uses.
 //
 // The heap returns freed items to the system only over minutes. So growth stops early, with half of
@@ -7,10 +7,10 @@
 
 #include <thread>
 
+#include "engine/value_cache.h"
 #include "runtime/machine.h"
-#include "store/value_cache.h"
 
-namespace underway::store {
+namespace underway::engine {
 
 // The capacity for a cache of values that is sure of `least_bytes`. Small machines add nothing:
 // there the kernel's cache of compressed blocks is the better use.
@@ -22,4 +22,4 @@ uint64_t NextAllowance(uint64_t allowed_bytes, uint64_t held_bytes, const runtim
 // Keeps `cache` within its allowance until the result is destroyed.
 std::jthread KeepCache(ValueCache& cache, uint64_t least_bytes);
 
-}  // namespace underway::store
+}  // namespace underway::engine

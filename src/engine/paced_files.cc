@@ -1,4 +1,4 @@
-#include "store/paced_files.h"
+#include "engine/paced_files.h"
 
 #include <rocksdb/env.h>
 #include <rocksdb/file_system.h>
@@ -10,12 +10,11 @@
 
 #include "base/metrics.h"
 #include "base/pages.h"
+#include "engine/shredder.h"
+#include "engine/table_reads.h"
 #include "runtime/task.h"
-#include "store/files.h"
-#include "store/shredder.h"
-#include "store/table_reads.h"
 
-namespace underway::store {
+namespace underway::engine {
 namespace {
 
 using rocksdb::IODebugContext;
@@ -255,4 +254,4 @@ rocksdb::Env& PacedEnv() {
   return *env;
 }
 
-}  // namespace underway::store
+}  // namespace underway::engine

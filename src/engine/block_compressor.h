@@ -1,4 +1,4 @@
-// Private to the store: compresses the data blocks of an index table into LZ4's format.
+// Compresses the data blocks of an index table into LZ4's format.
 //
 // What repeats in short entries is mostly each key's tag and the bytes around it. Their places are
 // known, so pointing each at an earlier one takes a fraction of the time of the library's search.
@@ -11,7 +11,7 @@
 
 #include "base/short_bytes.h"
 
-namespace underway::store {
+namespace underway::engine {
 
 // Appends the compressed `block`, by the library.
 void AppendLz4(std::string_view block, ByteBuffer& out);
@@ -29,4 +29,4 @@ class BlockCompressor {
   bool by_tags_ = false;
 };
 
-}  // namespace underway::store
+}  // namespace underway::engine

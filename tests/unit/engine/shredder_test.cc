@@ -1,4 +1,4 @@
-#include "store/shredder.h"
+#include "engine/shredder.h"
 
 #include <fcntl.h>
 #include <gtest/gtest.h>
@@ -10,7 +10,7 @@
 
 #include "support/temp_dir.h"
 
-namespace underway::store {
+namespace underway::engine {
 namespace {
 
 namespace fs = std::filesystem;
@@ -85,4 +85,4 @@ TEST_F(ShredderTest, SparesAFileThatKeptItsName) {
 }
 
 }  // namespace
-}  // namespace underway::store
+}  // namespace underway::engine

@@ -1,4 +1,4 @@
-// Private to the store: keeps large compactions waiting while a job needs the disk. Thread-safe.
+// Keeps large compactions waiting while a job needs the disk. Thread-safe.
 //
 // A job's barriers can bring on a compaction that light traffic would not need for hours. It would
 // take the job's share of the disk, and a migration would then drop its result.
@@ -11,7 +11,7 @@
 #include <atomic>
 #include <cstdint>
 
-namespace underway::store {
+namespace underway::engine {
 
 class Postponer {
  public:
@@ -50,4 +50,4 @@ class Postponer {
   std::atomic<int64_t> bytes_left_ = 0;
 };
 
-}  // namespace underway::store
+}  // namespace underway::engine

@@ -1,10 +1,10 @@
-#include "store/cache_keeper.h"
+#include "engine/cache_keeper.h"
 
 #include <algorithm>
 
 #include "base/pool.h"
 
-namespace underway::store {
+namespace underway::engine {
 namespace {
 
 constexpr std::chrono::milliseconds kInterval{200};
@@ -42,4 +42,4 @@ std::jthread KeepCache(ValueCache& cache, uint64_t least_bytes) {
   });
 }
 
-}  // namespace underway::store
+}  // namespace underway::engine

@@ -1,4 +1,4 @@
-// Private to the store: the latest values of much-read keys. A hit costs a tenth of RocksDB's.
+// The latest values of much-read keys. A hit costs a tenth of RocksDB's.
 //
 // Invariant: an item is its key's latest value, and has been since its epoch, which counts steps. A
 // snapshot may use it only if it is no older. Every write passes through here before its step is
@@ -15,7 +15,7 @@
 #include <string_view>
 #include <vector>
 
-namespace underway::store {
+namespace underway::engine {
 
 using Epoch = uint64_t;
 
@@ -63,4 +63,4 @@ class ValueCache {
   size_t hand_ = 0;  // Where Evict goes on.
 };
 
-}  // namespace underway::store
+}  // namespace underway::engine

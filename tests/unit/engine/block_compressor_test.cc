@@ -1,4 +1,4 @@
-#include "store/block_compressor.h"
+#include "engine/block_compressor.h"
 
 #include <gtest/gtest.h>
 #include <lz4.h>
@@ -7,9 +7,9 @@
 #include <vector>
 
 #include "base/last_key.h"
-#include "store/table_format.h"
+#include "engine/table_format.h"
 
-namespace underway::store {
+namespace underway::engine {
 namespace {
 
 TEST(BlockCompressor, TheLibraryReadsWhatItMakesFromTags) {
@@ -43,4 +43,4 @@ TEST(BlockCompressor, TheLibraryReadsWhatItMakesFromTags) {
 }
 
 }  // namespace
-}  // namespace underway::store
+}  // namespace underway::engine

@@ -1,4 +1,4 @@
-// Private to the store: gives back the space of large files a little at a time.
+// Gives back the space of large files a little at a time.
 //
 // Freeing a whole table at once holds up the log's syncs for tens of milliseconds: the kernel drops
 // its pages, and may have the disk discard its blocks. Even in steps, a virtual machine may hand
@@ -17,7 +17,7 @@
 
 #include "base/pool.h"
 
-namespace underway::store {
+namespace underway::engine {
 
 // Thread-safe.
 class Shredder {
@@ -52,4 +52,4 @@ class Shredder {
   Pool thread_{"shredder", 1};
 };
 
-}  // namespace underway::store
+}  // namespace underway::engine

@@ -1,4 +1,4 @@
-// Private to the store: where compactions end a table, besides at its full size.
+// Where compactions end a table, besides at its full size.
 //
 // A table ends with its prefix, so that freeing a prefix unlinks tables. But every flush costs time
 // for every table, so small prefixes share one. None spans a target that is being built, whose
@@ -12,7 +12,7 @@
 
 #include "base/persistent_map.h"
 
-namespace underway::store {
+namespace underway::engine {
 
 // Thread-safe.
 class Partitioning final : public rocksdb::SstPartitionerFactory {
@@ -31,4 +31,4 @@ class Partitioning final : public rocksdb::SstPartitionerFactory {
   PrefixIds building_;
 };
 
-}  // namespace underway::store
+}  // namespace underway::engine

@@ -1,4 +1,4 @@
-// Private to the store: makes RocksDB order its memtables with an EntryTree.
+// Makes RocksDB order its memtables with an EntryTree.
 #pragma once
 
 #include <functional>
@@ -9,7 +9,7 @@ namespace rocksdb {
 class MemTableRepFactory;
 }
 
-namespace underway::store {
+namespace underway::engine {
 
 class EntryTree;
 
@@ -19,4 +19,4 @@ std::shared_ptr<rocksdb::MemTableRepFactory> NewMemtableFactory();
 // Those that `make_iterator` opens, in order. RocksDB's own iterators hide their tombstones.
 std::vector<const EntryTree*> OpenedMemtables(const std::function<void()>& make_iterator);
 
-}  // namespace underway::store
+}  // namespace underway::engine
