@@ -15,6 +15,8 @@ class ApplyFeed {
  public:
   explicit ApplyFeed(NodeState& state) : node_(state), handed_(state.applied) {}
 
+  bool has_more() const { return handed_ < node_.commit; }
+
   void Flush();
   // False if the load was not this feed's.
   bool OnLoaded(uint64_t load_id, std::vector<Entry>& entries);

@@ -15,6 +15,7 @@ class Follower {
       : node_(state), health_(health), leader_(std::move(leader)) {}
 
   const MemberId& leader() const { return leader_; }
+  Position awaited() const { return awaited_; }
 
   void On(Append& append);
   void On(const Heartbeat& heartbeat);

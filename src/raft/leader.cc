@@ -155,11 +155,15 @@ bool Leader::Admits(const Peer& peer) const {
          (standing.verify_position <= ConfirmedByAll() && !MajorityLostLogs());
 }
 
+Position Leader::HeldByQuorum() const {
+  const QuorumTally held = Count(&Standing::match, node_.log.durable());
+  return std::max(held.ReachedByVerifiedMajority(),
+                  std::min(held.ReachedByAnyMajority(), ConfirmedByAll()));
+}
+
 void Leader::AdvanceCommit() {
   if (node_.commit < node_.log.last()) {
-    const QuorumTally held = Count(&Standing::match, node_.log.durable());
-    const Position reached = std::max(held.ReachedByVerifiedMajority(),
-                                      std::min(held.ReachedByAnyMajority(), ConfirmedByAll()));
+    const Position reached = HeldByQuorum();
     if (reached >= term_start_ && reached > node_.commit) {
       for (const Peer& peer : peers_) {
         const Position verify = peer.standing().verify_position;

@@ -26,6 +26,8 @@ class Leader {
 
   Position term_start() const { return term_start_; }
   bool handing_over() const { return handover_.has_value(); }
+  Position awaited() const { return awaited_; }
+  bool CommitCanAdvance() const { return HeldByQuorum() > node_.commit; }
   // How long entries have waited with none committing.
   uint64_t StalledTicks() const;
   // Where its log ends without them, if it is giving up entries that reach no majority.
@@ -73,6 +75,7 @@ class Leader {
   // What the voters have acknowledged, this member's `own` included.
   QuorumTally Count(Acknowledged Standing::* field, uint64_t own) const;
   Position ConfirmedByAll() const;
+  Position HeldByQuorum() const;
   Position MajorityApplied() const;
   bool MajorityLostLogs() const;
   bool Admits(const Peer& peer) const;

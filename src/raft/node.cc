@@ -248,7 +248,13 @@ void Node::OnAppendsMoving(const MemberId& peer) {
   if (machine_->leader) machine_->leader->OnAppendsMoving(peer);
 }
 
-void Node::OnPersisted(uint64_t write_id) { machine_->state.log.OnPersisted(write_id); }
+bool Node::OnPersisted(uint64_t write_id) {
+  NodeState& state = machine_->state;
+  const Position before = state.log.durable();
+  state.log.OnPersisted(write_id);
+  // A leader's sync usually ends before its followers' replies, and then decides nothing.
+  return !machine_->leader || state.commit > before || machine_->leader->CommitCanAdvance();
+}
 
 void Node::OnLoaded(uint64_t load_id, std::vector<Entry> entries) {
   if (!machine_->feed.OnLoaded(load_id, entries) && machine_->leader) {
@@ -256,7 +262,16 @@ void Node::OnLoaded(uint64_t load_id, std::vector<Entry> entries) {
   }
 }
 
-void Node::OnApplied(Position position) { machine_->feed.OnApplied(position); }
+bool Node::OnApplied(Position position) {
+  Machine& machine = *machine_;
+  const Position awaited = machine.leader     ? machine.leader->awaited()
+                           : machine.follower ? machine.follower->awaited()
+                                              : 0;
+  const bool eventful = machine.state.applied < std::max(awaited, term_start()) ||
+                        machine.feed.has_more() || !readable();
+  machine.feed.OnApplied(position);
+  return eventful;
+}
 
 void Node::Compact(Position position) {
   CHECK(position <= machine_->state.applied);

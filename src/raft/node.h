@@ -36,10 +36,12 @@ class Node {
   void OnAppendsMoving(const MemberId& peer);
 
   // Every Write up to `write_id` is synced. If verified(), the crash mark must cover it first.
-  void OnPersisted(uint64_t write_id);
+  // This and OnApplied return whether effects may follow. If not, taking them can wait for the next
+  // event, which saves waking a thread.
+  bool OnPersisted(uint64_t write_id);
   // `entries` may be short, or empty if they have been trimmed or replaced meanwhile.
   void OnLoaded(uint64_t load_id, std::vector<Entry> entries);
-  void OnApplied(Position position);
+  bool OnApplied(Position position);
   // Forgets the log up to `position`, which is applied and durable. Take log().BaseAt(position) to
   // the disk.
   void Compact(Position position);

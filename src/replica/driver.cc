@@ -57,7 +57,7 @@ Driver::Driver(Options options, StateMachine& machine)
       writer_(std::move(recovery_.log), mark_,
               {.persisted =
                    [this](uint64_t id) {
-                     node_.Tell([id](raft::Node& node) { node.OnPersisted(id); });
+                     node_.TellIf([id](raft::Node& node) { return node.OnPersisted(id); });
                    },
                .failed = options_.halt}),
       apply_(machine,
@@ -292,10 +292,8 @@ void Driver::OnApplied(std::span<const raft::Entry> entries) {
     time_base_ = raft::DecodeConfig(entries.back().payload.bytes()).time_base;
   }
   waits_.OnApplied(last);
-  node_.Tell([&](raft::Node& node) {
+  node_.TellIf([&](raft::Node& node) {
     applied_ = last;
-    node.OnApplied(last);
-    if (entries.back().term != proposing_term_) return;
     int64_t bytes = 0;
     for (const raft::Entry& entry : entries) {
       if (entry.term == proposing_term_ && entry.kind == raft::EntryKind::kData) {
@@ -303,6 +301,7 @@ void Driver::OnApplied(std::span<const raft::Entry> entries) {
       }
     }
     unapplied_bytes_ -= bytes;
+    return node.OnApplied(last) || !can_read_;
   });
 }
 

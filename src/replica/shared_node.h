@@ -29,6 +29,12 @@ class SharedNode {
     transport_.Wake();
   }
 
+  // Likewise, if `call` returns that there may be any.
+  template <class Call>
+  void TellIf(Call call) {
+    if (Use(std::move(call))) transport_.Wake();
+  }
+
   raft::Status status() {
     return Use([](raft::Node& node) { return node.status(); });
   }

@@ -193,9 +193,9 @@ void Process::Apply() {
     service_.OnApplied(entry);
   }
   unapplied_.clear();
-  node_.OnApplied(store_.position);
+  const bool eventful = node_.OnApplied(store_.position);
   service_.AnswerWaitingReads();
-  Wake();
+  if (eventful) Wake();
 }
 
 void Process::Barrier() {
