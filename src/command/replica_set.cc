@@ -45,7 +45,7 @@ void AddMember(Call& call, const replica::Status& status, const replica::MemberS
   reply.Add("name", member.id).Add("health", member.reachable ? 1.0 : 0.0);
   reply.Add("state", StateNumber(member.state)).Add("stateStr", StateName(member.state));
   const bson::Timestamp applied{call.member().replica().ClusterTime(member.applied)};
-  reply.Open("optime").Add("ts", applied).Add("t", status.term).Close();
+  reply.Open("optime").Add("ts", applied).Add("t", status.term.number()).Close();
   reply.Add("optimeDate", bson::Date{call.service().topology().CurrentAsOf(member.applied)});
   reply.Add("appliedPosition", member.applied)
       .Add("durablePosition", member.durable)
@@ -59,7 +59,9 @@ void GetStatus(Call& call) {
   bson::Builder& reply = call.reply();
   reply.Add("set", status.set_name).Add("setId", status.set_id);
   reply.Add("date", bson::Date{WallMillis()}).Add("myState", StateNumber(status.state));
-  reply.Add("term", status.term).Add("committed", status.committed).Add("applied", status.applied);
+  reply.Add("term", status.term.number())
+      .Add("committed", status.committed)
+      .Add("applied", status.applied);
   reply.Add("healthy", status.healthy);
   if (!status.note.empty()) reply.Add("note", status.note);
   reply.OpenArray("waitingFor");
@@ -144,7 +146,7 @@ bson::Document SetConfiguration(Call& call) {
   const replica::Status status = call.member().replica().status();
   bson::Builder config;
   config.Add("_id", status.set_name).Add("version", static_cast<int32_t>(status.config_version));
-  config.Add("term", status.term).Add("protocolVersion", int64_t{1}).OpenArray("members");
+  config.Add("term", status.term.number()).Add("protocolVersion", int64_t{1}).OpenArray("members");
   for (int32_t i = 0; i < std::ssize(status.members); ++i) {
     config.PushOpen()
         .Add("_id", i)

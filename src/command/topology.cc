@@ -22,7 +22,7 @@ std::string RoleBytes(const Topology::View& view) {
 bson::OwnedValue ElectionId(Term term) {
   std::string id;
   PutBigEndian32(id, 0x7fffffff);
-  PutBigEndian64(id, term);
+  PutBigEndian64(id, term.number());
   return {bson::Type::kObjectId, std::move(id)};
 }
 

@@ -92,7 +92,7 @@ void PutEntries(std::string& out, std::span<const raft::Entry> entries) {
   if (entries.empty()) return;
   PutVarint(out, entries.front().position);
   for (const raft::Entry& entry : entries) {
-    PutVarint(out, entry.term);
+    PutVarint(out, entry.term.number());
     PutFixed(out, entry.kind);
     PutBytes(out, entry.payload.bytes());
   }
@@ -104,7 +104,7 @@ std::vector<raft::Entry> DecodeEntries(const raft::Payload& body) {
   if (reader.done()) return entries;
   for (Position position = reader.Varint(); !reader.done(); ++position) {
     entries.push_back({.position = position,
-                       .term = reader.Varint(),
+                       .term = Term(reader.Varint()),
                        .kind = reader.Fixed<raft::EntryKind>(),
                        .payload = body.Share(reader.Bytes())});
   }

@@ -99,7 +99,7 @@ bool Election::Tick() {
   if (MayStand() && node_.log.vote_durable()) {
     const Term term = node_.term();
     // Ballots are kept from one try to the next, for networks slower than the retries.
-    const Term next = forcing() ? (EpochOf(term) + 1) << kEpochShift : term + 1;
+    const Term next = forcing() ? FirstTermOfNextEpoch(term) : term.Next();
     if (!pre_vote_ || pre_vote_->term != next) pre_vote_ = Poll{next};
     Ask(true, next);
   }
@@ -108,7 +108,7 @@ bool Election::Tick() {
 
 void Election::StandNow() {
   if (node_.defers() && handovers_declined_++ < kHandoversToDecline) return;
-  if (node_.verified && MayStand()) Stand(node_.term() + 1);
+  if (node_.verified && MayStand()) Stand(node_.term().Next());
 }
 
 void Election::Stand(Term term) {

@@ -55,6 +55,7 @@ class Encoder {
   explicit Encoder(std::string& out) : out_(out) {}
 
   void Put(const std::string& text) { PutBytes(out_, text); }
+  void Put(Term term) { Put(term.number()); }
   void Put(const std::vector<MemberId>& members) { PutMembers(out_, members); }
   template <class T>
   void Put(const std::optional<T>& value) {
@@ -82,7 +83,7 @@ class Encoder {
     out_.reserve(size);
     PutVarint(out_, entries.size());
     for (const Entry& entry : entries) {
-      PutVarint(out_, entry.term);
+      Put(entry.term);
       PutFixed(out_, entry.kind);
       PutBytes(out_, entry.payload.bytes());
     }
@@ -118,6 +119,7 @@ class Decoder {
   }
 
   void Get(std::string& text) { text = in_.Bytes(); }
+  void Get(Term& term) { term = Term(in_.Varint()); }
   void Get(std::vector<MemberId>& members) { members = ReadMembers(in_); }
   template <class T>
   void Get(std::optional<T>& value) {
@@ -142,7 +144,7 @@ class Decoder {
     append.entries.reserve(std::min(count, kMaxReservedEntries));
     Term least_term = std::max<Term>(append.previous.term, 1);
     for (uint64_t i = 1; i <= count; ++i) {
-      const Term term = in_.Varint();
+      const Term term(in_.Varint());
       if (term < least_term) Fail(Code::kProtocolError, "a peer sent entries whose terms fall");
       least_term = term;
       append.entries.push_back({.position = append.previous.position + i,

@@ -13,7 +13,8 @@ namespace underway::raft {
 // Forcing a set moves it to the first term of the next epoch, past any term that the members left
 // out can reach.
 inline constexpr int kEpochShift = 32;
-inline uint64_t EpochOf(Term term) { return term >> kEpochShift; }
+inline uint64_t EpochOf(Term term) { return term.number() >> kEpochShift; }
+inline Term FirstTermOfNextEpoch(Term term) { return Term((EpochOf(term) + 1) << kEpochShift); }
 
 // How long an unanswered request waits before it is made again.
 inline constexpr uint64_t kRetryTicks = 4;

@@ -63,7 +63,7 @@ Config DecodeConfig(std::string_view bytes) {
 
 std::string EncodeLogBase(const LogBase& base) {
   std::string out = BeginRecord();
-  PutVarint(out, base.point.term);
+  PutVarint(out, base.point.term.number());
   PutVarint(out, base.point.position);
   PutBytes(out, EncodeConfig(base.config));
   return out;
@@ -71,13 +71,13 @@ std::string EncodeLogBase(const LogBase& base) {
 
 LogBase DecodeLogBase(std::string_view bytes) {
   Reader in = OpenRecord(bytes, "the log's base");
-  return {.point = {.term = in.Varint(), .position = in.Varint()},
+  return {.point = {.term = Term(in.Varint()), .position = in.Varint()},
           .config = DecodeConfig(in.Bytes())};
 }
 
 std::string EncodeHardState(const HardState& state) {
   std::string out = BeginRecord();
-  PutVarint(out, state.term);
+  PutVarint(out, state.term.number());
   PutBytes(out, state.vote);
   PutVarint(out, state.knows_commit);
   return out;
@@ -85,7 +85,8 @@ std::string EncodeHardState(const HardState& state) {
 
 HardState DecodeHardState(std::string_view bytes) {
   Reader in = OpenRecord(bytes, "the term and vote");
-  return {.term = in.Varint(), .vote = MemberId(in.Bytes()), .knows_commit = in.Varint() != 0};
+  return {
+      .term = Term(in.Varint()), .vote = MemberId(in.Bytes()), .knows_commit = in.Varint() != 0};
 }
 
 }  // namespace underway::raft

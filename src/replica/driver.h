@@ -92,7 +92,7 @@ class Driver {
   Position replay_to_ = 0;
   Term proposing_term_ = 0;
 
-  std::atomic<Term> writable_term_ = 0;
+  std::atomic<Term> writable_term_;
   std::atomic<int> set_version_ = 0;
   std::atomic<bool> can_read_ = false;
   std::atomic<uint64_t> time_base_ = 0;

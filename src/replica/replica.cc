@@ -46,7 +46,7 @@ bool Replica::Congested() const {
   return driver_->unapplied_bytes_ > kUnappliedLimitBytes || driver_->majority_lags_;
 }
 
-int Replica::CommonEntryVersion() const { return driver_->set_version_; }
+int Replica::set_version() const { return driver_->set_version_; }
 
 void Replica::AwaitCommitted(Term term, Position position, Done done) {
   driver_->waits_.AwaitCommitted(term, position, std::move(done));

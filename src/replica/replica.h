@@ -60,9 +60,9 @@ class Replica {
   // still works, so the caller must hold back or refuse new writes. One atomic load.
   bool Congested() const;
   // The set version: what every member reads. It is replicated, and never falls. One atomic load.
-  int CommonEntryVersion() const;
+  int set_version() const;
   // Whether every member reads the entries and messages of `version`. One atomic load.
-  bool AllMembersRead(int version) const { return CommonEntryVersion() >= version; }
+  bool AllMembersRead(int version) const { return set_version() >= version; }
   // Succeeds once the log that `term` led is applied up to `position` and readers see it. Fails
   // with kInterruptedDueToReplStateChange if leadership ends first; the outcome is then unknown.
   void AwaitCommitted(Term term, Position position, Done done);

@@ -120,7 +120,7 @@ std::string StatusBoard::Explain(const raft::Status& node, State state) const {
 void StatusBoard::Log(const Status& next, bool changed) {
   if (changed) {
     LogInfo("{} in term {} of configuration {}, applied {}, leader {}", StateName(next.state),
-            next.term, next.config_version, next.applied,
+            next.term.number(), next.config_version, next.applied,
             next.leader.empty() ? "unknown" : next.leader);
   }
   if (next.note != status_.note) note_due_ = own_.when + kNoteDelay;
@@ -155,7 +155,7 @@ void StatusBoard::Update(const raft::Status& node, State state, Position spooled
   for (const raft::ConfigMember& member : node.config.members) {
     next.members.push_back(Describe(member));
   }
-  term_gauge.Set(next.term);
+  term_gauge.Set(next.term.number());
   state_gauge.Set(static_cast<int>(state));
   committed_gauge.Set(next.committed);
   applied_gauge.Set(next.applied);

@@ -152,10 +152,8 @@ void Draft::SendAhead(PieceWriter& piece_writer) {
 effect::Writes Draft::Describe() const {
   effect::Writes writes{.collection = edits_.empty() ? 0 : collection_->definition().id};
   writes.writes.reserve(edits_.size());
-  const bool all_read_old_fields = basis_.entry_version >= effect::kOldFieldsVersion;
   for (const Edit& edit : edits_) {
-    writes.writes.push_back({edit.kind, edit.document, edit.old_bytes});
-    if (all_read_old_fields) writes.writes.back().old_fields = edit.old_fields;
+    writes.writes.push_back({edit.kind, edit.document, edit.old_bytes, edit.old_fields});
   }
   for (const auto& [key, value] : sessions_) writes.sessions.push_back({key, value});
   return writes;

@@ -22,10 +22,12 @@ std::string Show(const raft::Message& message) {
   const std::string body = std::visit(
       Overloaded{
           [](const VoteRequest& m) {
-            return fmt::format("vote? pre={} term={} last={}", m.pre_vote, m.term, m.last.position);
+            return fmt::format("vote? pre={} term={} last={}", m.pre_vote, m.term.number(),
+                               m.last.position);
           },
           [](const VoteReply& m) {
-            return fmt::format("vote pre={} term={} granted={}", m.pre_vote, m.term, m.granted);
+            return fmt::format("vote pre={} term={} granted={}", m.pre_vote, m.term.number(),
+                               m.granted);
           },
           [](const Append& m) {
             return fmt::format("append {}+{} commit={}", m.previous.position, m.entries.size(),
@@ -39,7 +41,7 @@ std::string Show(const raft::Message& message) {
       },
       message.body);
   const Sender& sender = message.sender;
-  return fmt::format("term={} nonce={:x} verified={} empty={}: {}", sender.term,
+  return fmt::format("term={} nonce={:x} verified={} empty={}: {}", sender.term.number(),
                      sender.nonce & 0xffff, sender.verified, sender.empty_log, body);
 }
 

@@ -11,10 +11,12 @@ void Oracle::OnElected(const MemberId& member, const raft::Node& node) {
   coverage_.Count(Outcome::kElection);
   if (!node.verified()) coverage_.Count(Outcome::kUnverifiedLeader);
   const auto [first, is_first] = leaders_.emplace(node.term(), member);
-  Require(is_first, "P1: {} won term {}, which {} had won", member, node.term(), first->second);
+  Require(is_first, "P1: {} won term {}, which {} had won", member, node.term().number(),
+          first->second);
   // Slow votes may elect a leader whose term is already over. It can do no harm.
   Require(node.term() <= committed_in_ || node.log().Has({terms_.back(), committed()}),
-          "P1: {} leads term {} without committed entry {}", member, node.term(), committed());
+          "P1: {} leads term {} without committed entry {}", member, node.term().number(),
+          committed());
 }
 
 void Oracle::OnCommit(const MemberId& member, const raft::Node& node, Position before) {

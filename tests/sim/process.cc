@@ -59,8 +59,9 @@ void Process::Pump() {
 void Process::Observe() {
   if (effects_.status_changed) {
     world_.Trace("{} role={} term={} leader={} verified={} last={} commit={} config={}", id(),
-                 static_cast<int>(node_.role()), node_.term(), node_.leader(), node_.verified(),
-                 node_.log().last().position, node_.commit(), node_.log().config().version);
+                 static_cast<int>(node_.role()), node_.term().number(), node_.leader(),
+                 node_.verified(), node_.log().last().position, node_.commit(),
+                 node_.log().config().version);
   }
   if (node_.role() == raft::Role::kLeader && node_.term() != led_term_) {
     led_term_ = node_.term();

@@ -21,7 +21,7 @@ metrics::Counter copied_bytes("underway_copied_bytes_total",
 std::string PlanPrefix(raft::LogPoint own_last) {
   std::string out;
   PutFixed(out, kPlanVersion);
-  PutFixed(out, own_last.term);
+  PutFixed(out, own_last.term.number());
   PutFixed(out, own_last.position);
   return out;
 }

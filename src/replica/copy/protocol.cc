@@ -67,11 +67,11 @@ std::string Answer(std::string_view request, const MemberId& receiver, Checkpoin
     case Verb::kReadFile:
       return checkpoints.ReadFile(first, second, third);
     case Verb::kReadLog:
-      log::PutEntries(out, checkpoints.ReadLog(first, {second, third}));
+      log::PutEntries(out, checkpoints.ReadLog(first, {Term(second), third}));
       return out;
     case Verb::kReadCommitted:
       CheckSet(first, resources.node.status());
-      log::PutEntries(out, checkpoints.ReadCommitted({second, third}));
+      log::PutEntries(out, checkpoints.ReadCommitted({Term(second), third}));
       return out;
     case Verb::kClose:
       checkpoints.Close(first);
@@ -130,12 +130,13 @@ std::string RemoteCheckpoints::ReadFile(uint64_t id, size_t file, uint64_t offse
 }
 
 std::vector<raft::Entry> RemoteCheckpoints::ReadLog(uint64_t id, raft::LogPoint after) {
-  return log::DecodeEntries(
-      raft::Payload(Call(Request(Verb::kReadLog, id, after.term, after.position), kReadPatience)));
+  return log::DecodeEntries(raft::Payload(
+      Call(Request(Verb::kReadLog, id, after.term.number(), after.position), kReadPatience)));
 }
 
 std::vector<raft::Entry> RemoteCheckpoints::ReadCommitted(uint64_t set_id, raft::LogPoint after) {
-  const std::string request = Request(Verb::kReadCommitted, set_id, after.term, after.position);
+  const std::string request =
+      Request(Verb::kReadCommitted, set_id, after.term.number(), after.position);
   return log::DecodeEntries(raft::Payload(Call(request, kReadPatience)));
 }
 

@@ -18,7 +18,7 @@ constexpr uint64_t kSegmentBytes = 8 << 10;
 constexpr uint64_t kNonce = 7;
 
 std::string PayloadOf(Term term, Position position) {
-  return fmt::format("{}/{}{}", term, position, std::string(position * 37 % 900, '.'));
+  return fmt::format("{}/{}{}", term.number(), position, std::string(position * 37 % 900, '.'));
 }
 
 raft::Write Entries(Term term, Position first, Position last) {
@@ -107,7 +107,7 @@ TEST_F(LogTest, NeverBeginsAtAnEntryThatWasReplaced) {
   log_->Trim(22, 0);
   Reopen();
   EXPECT_LT(log_->index().base().position, 20);
-  EXPECT_EQ(Terms().back(), 2);
+  EXPECT_EQ(Terms().back(), Term{2});
 }
 
 TEST_F(LogTest, ResetKeepsTheVote) {
@@ -116,7 +116,7 @@ TEST_F(LogTest, ResetKeepsTheVote) {
   log_->Reset(kNonce, {.point = {4, 500}});
   Commit(Entries(5, 501, 501));
   Reopen();
-  EXPECT_EQ(Terms(), std::vector<Term>{5});
+  EXPECT_EQ(Terms(), std::vector{Term{5}});
   EXPECT_EQ(log_->state().vote, "a:1");
 }
 
@@ -148,7 +148,7 @@ TEST_F(LogTest, DamageAheadOfTheStoreKeepsThePrefixAndTheLatestTerm) {
   EXPECT_TRUE(Look().lost_tail);
   Reopen();
   EXPECT_THAT(Terms().size(), testing::AllOf(testing::Gt(0), testing::Lt(100)));
-  EXPECT_EQ(log_->state().term, 9);
+  EXPECT_EQ(log_->state().term, Term{9});
   EXPECT_EQ(Look().damage, "");
 }
 
@@ -229,10 +229,10 @@ TEST_F(LogTest, PowerCutsKeepEverythingCommitted) {
         const Position last = log_->index().last().position;
         const bool rewinds = last > committed && random() % 8 == 0;
         const Position first = rewinds ? committed + 1 + random() % (last - committed) : last + 1;
-        write = Entries(term + rewinds, first, first + random() % 6);
-        if (rewinds) write.state = raft::HardState{term + 1};
+        write = Entries(rewinds ? term.Next() : term, first, first + random() % 6);
+        if (rewinds) write.state = raft::HardState{term.Next()};
         Commit(write);
-        term += rewinds;
+        if (rewinds) term = term.Next();
         model.erase(model.lower_bound(first), model.end());
         for (const raft::Entry& entry : write.entries) model[entry.position] = entry.term;
         write = {};

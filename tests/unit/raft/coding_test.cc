@@ -80,7 +80,7 @@ TEST(Codec, RecordsSurviveARoundTripAndRefuseNewerVersions) {
 // Terms 1 1 2 2 4, with a configuration at position 4.
 LogIndex FiveEntries() {
   LogIndex log;
-  for (const Term term : {1, 1, 2}) log.Append({log.last().position + 1, term});
+  for (const Term term : {Term{1}, Term{1}, Term{2}}) log.Append({log.last().position + 1, term});
   log.Append({4, 2, EntryKind::kConfig, Payload(EncodeConfig(kConfig))});
   log.Append({5, 4});
   return log;
@@ -91,7 +91,7 @@ TEST(LogIndex, ReplacingEntriesUndoesTheirTermsAndConfigurations) {
   EXPECT_EQ(log.config(), kConfig);
   log.Append({4, 3});
   EXPECT_EQ(log.last(), (LogPoint{3, 4}));
-  EXPECT_EQ(log.TermAt(3), 2);
+  EXPECT_EQ(log.TermAt(3), Term{2});
   EXPECT_FALSE(log.config().founded());
 }
 

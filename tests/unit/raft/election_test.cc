@@ -80,7 +80,7 @@ TEST(Election, SlowDisksEverywhereCauseNoElection) {
   set.Write('a', "x");
   set.Tick(uint64_t{3} * Limits{}.stall_ticks);
   EXPECT_TRUE(set.node('a').accepts_proposals());
-  EXPECT_EQ(set.node('b').term(), 1);
+  EXPECT_EQ(set.node('b').term(), Term{1});
 }
 
 // Each member's sync takes longer than an election timeout, and some take longer than others.

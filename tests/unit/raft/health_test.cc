@@ -77,7 +77,7 @@ TEST(Health, LeadersThatAllFailYieldEverMoreSlowly) {
   LoseEntriesFrom(set, "abc");
   set.Write('a', "x");
   set.Tick(50 * kFiveSeconds);
-  EXPECT_LT(set.node('a').term(), 30);  // One every 16 s at most, after the first ten.
+  EXPECT_LT(set.node('a').term(), Term{30});  // One every 16 s at most, after the first ten.
   set.Heal();
   set.Tick(kFiveSeconds);
   EXPECT_TRUE(Commits(set, "abc"));
@@ -103,7 +103,7 @@ TEST(Health, ALeaderStaysIfNobodyCouldDoBetter) {
   set.Write('a', "y");
   set.Tick(10 * kFiveSeconds);
   EXPECT_TRUE(set.node('a').accepts_proposals());
-  EXPECT_EQ(set.node('a').term(), 1);
+  EXPECT_EQ(set.node('a').term(), Term{1});
   EXPECT_EQ(set.node('a').health(), Health::kStalled);
 }
 
@@ -118,7 +118,7 @@ TEST(Health, ALargeEntryOnASlowLinkIsProgress) {
     set.Tick();
   }
   set.ReleaseHeld();
-  EXPECT_EQ(set.node('a').term(), 1);
+  EXPECT_EQ(set.node('a').term(), Term{1});
   EXPECT_EQ(set.Data('a'), "x");
 }
 
@@ -141,7 +141,7 @@ TEST(Health, ASetThatIsSlowEverywhereKeepsItsLeaderAndReaders) {
       ASSERT_TRUE(name == 'a' || set.node(name).health() == Health::kHealthy) << name << tick;
     }
   }
-  EXPECT_EQ(set.node('a').term(), 1);
+  EXPECT_EQ(set.node('a').term(), Term{1});
 }
 
 TEST(Health, AFollowerThatMakesNoProgressIsUnhealthyUntilItCatchesUp) {
@@ -160,7 +160,7 @@ TEST(Health, AFollowerThatMakesNoProgressIsUnhealthyUntilItCatchesUp) {
     set.Tick(kLimits.lag_ticks);
     EXPECT_NE(set.node('c').health(), Health::kHealthy);
     EXPECT_EQ(set.node('b').health(), Health::kHealthy);
-    EXPECT_EQ(set.node('a').term(), 1);
+    EXPECT_EQ(set.node('a').term(), Term{1});
 
     set.Heal();
     set['c'].disk_stalled = set['c'].apply_stalled = false;

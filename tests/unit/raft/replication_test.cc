@@ -78,7 +78,7 @@ TEST(Replication, AnUnreadableConfigurationLeavesTheLogAsItWas) {
     const Position position = set.Write('a', "x");
     const LogPoint last = set.node('e').log().last();
     const LogPoint previous{last.term, replaces ? position - 1 : position};
-    const Entry entry{previous.position + 1, last.term + 1, EntryKind::kConfig, Payload("?")};
+    const Entry entry{previous.position + 1, last.term.Next(), EntryKind::kConfig, Payload("?")};
     const Message message{{.term = entry.term}, Append{.previous = previous, .entries = {entry}}};
     EXPECT_THROW(set.node('e').Step("b", message), Error);
     EXPECT_EQ(set.node('e').log().last(), last);

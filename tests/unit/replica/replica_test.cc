@@ -291,7 +291,7 @@ TEST(Replica, MembersJoinAndTheLeaderLeaves) {
 TEST(Replica, AnOlderBinaryGetsNoVoteInAnUpgradedSet) {
   LocalSet set(3);
   set.Write(10);
-  Eventually([&] { return set.Leader().replica->CommonEntryVersion() == 4; });
+  Eventually([&] { return set.Leader().replica->set_version() == 4; });
   std::vector<MemberId> wanted = set[0].options.members;
   LocalMember& joiner = *set.members.emplace_back(std::make_unique<LocalMember>());
   wanted.push_back(joiner.options.self);
@@ -334,7 +334,7 @@ TEST(Replica, AnOlderBinaryJoinsASetThatIsPartlyUpgraded) {
     return !Await(
         [&](Done done) { set.Leader().replica->ChangeMembership(wanted, std::move(done)); });
   });
-  Eventually([&] { return set.Leader().replica->CommonEntryVersion() == 3; });
+  Eventually([&] { return set.Leader().replica->set_version() == 3; });
 }
 
 TEST(Replica, StatusSaysWhyAMemberIsRefused) {
