@@ -13,7 +13,7 @@ from locked_set import key_flags
 from pymongo import WriteConcern
 from pymongo.errors import NotPrimaryError, OperationFailure
 from raw_wire import ask
-from replica_tools import FaultyDisk, await_note, status
+from replica_tools import SHORT_RETENTION, FaultyDisk, await_note, outrun_retention, status
 
 ANY_MEMBER = {"$readPreference": {"mode": "secondaryPreferred"}}
 
@@ -61,6 +61,25 @@ def test_a_member_applies_ahead_of_its_log_and_never_flushes_ahead(make_set, fau
     members.start()
     invoices.check(BY_FIRM)
     assert "starts afresh" not in slow.log()
+
+
+def test_a_copy_comes_from_a_member_that_has_migrated(make_set):
+    members = make_set(3, SHORT_RETENTION)
+    invoices = Invoices(members, count=500)
+    leader, (slow, wiped) = members.leader(), members.followers()
+    members.wait_until_caught_up()
+    slow.kill()
+    job = invoices.migrate(2, rate=0)
+    for member in members.running():
+        job.await_phase(member, "done")
+    job.limit(1)
+    members.start()
+    wiped.kill()
+    wiped.wipe()
+    outrun_retention(members)
+    members.start()
+    assert f"installed the store of {leader.address}" in wiped.log()
+    assert wiped.client.shop.command("collStats", "invoices")["storageFormat"] == 2
 
 
 def test_a_leader_that_stops_waits_for_followers_that_are_slow_to_answer(make_set):

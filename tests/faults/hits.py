@@ -50,7 +50,7 @@ class Aim:
 def table(hits):
     """`hits` counts (fault, (kind, phase)) pairs."""
     faults = list(dict.fromkeys([*FAULTS, *(fault for fault, _ in hits)]))
-    lines = [" " * 18 + "".join(f"{fault:>10}" for fault in faults)]
+    lines = [" " * 18 + "".join(f"{fault[:9]:>10}" for fault in faults)]
     for place in dict.fromkeys([*PLACES, *(place for _, place in hits)]):
         cells = "".join(f"{hits[fault, place]:>10}" for fault in faults)
         lines.append(f"{' '.join(place):<18}{cells}")
