@@ -5,6 +5,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 from harness import underway, wait_until
+from job_tools import BY_FIRM, Invoices, Job
 from pymongo import IndexModel, ReadPreference
 from pymongo.errors import DuplicateKeyError, ExecutionTimeout
 
@@ -47,6 +48,25 @@ def test_a_member_uses_the_old_index_until_it_has_the_new(make_set):
     wait_until(lambda: keys(late.client.shop.c) == {"main": {"b": 1, "c": 1}}, "the new index")
     checked = late.client.shop.command("validate", "c")
     assert checked["valid"] and checked["keysPerIndex"]["main"] == 3000
+
+
+def test_replacements_stay_exact_under_writes_kills_and_a_migration(make_set):
+    members = make_set(3)
+    with Invoices(members, count=3000) as invoices:
+        invoices.collection.create_indexes([BY_FIRM])
+        for turn, key in enumerate([{"tags": 1}, {"serial": 1}, {"firm": 1, "total": -1}]):
+            index = {"key": key, "name": "by_firm", "unique": "serial" in key}
+            command = {"createIndexes": "invoices", "indexes": [index], "replace": True}
+            reply = invoices.database.command(command | {"docsPerSecond": 4000, "wait": False})
+            migration = invoices.migrate(2, rate=0) if turn == 1 else None
+            invoices.await_writes(200)
+            members.members[turn].restart()
+            Job(members, reply["jobId"]).await_end()
+            if migration:
+                migration.await_end()
+            for member in members.members:
+                assert keys(invoices.on(member)) == {"by_firm": key}
+    invoices.check(BY_FIRM)
 
 
 def test_the_old_rules_hold_until_the_commit_and_are_then_forgotten(db):

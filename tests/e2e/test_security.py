@@ -59,11 +59,12 @@ BY_ROLE = [
 ]
 WHOLE_SET_COMMANDS = {
     *("replSetInitiate", "replSetReconfig", "replSetStepDown", "setDefaultFormat", "currentOp"),
-    *("openCheckpoint", "readCheckpoint", "closeCheckpoint"),
+    *("openCheckpoint", "readCheckpoint", "closeCheckpoint", "killAllSessions"),
 }
 # They show no documents, or only what the user owns or may read.
 ANY_USER_COMMANDS = {
     *("listQueryShapes", "profile"),
+    *("commitTransaction", "abortTransaction", "killSessions"),
     *("getMore", "killCursors", "startSession", "refreshSessions", "endSessions", "killOp"),
     *("listDatabases", "listJobs", "controlJob", "usersInfo", "listCommands", "getLog"),
     *("getParameter", "serverStatus", "replSetGetStatus", "replSetGetConfig", "multiplex"),
