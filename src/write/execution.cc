@@ -44,12 +44,16 @@ void Execution::Run() {
   try {
     const Operation::Scope scope(operation_);
     while (!Finished()) {
-      large_ ? StepLarge(*std::exchange(large_, nullptr)) : Step();
+      StepWithPermit();
       if (grouped_) return JoinGroup();
       if (in_large_pool_ && !Finished()) throw TooLongForInline{};  // Others may be waiting for it.
     }
   } catch (const NeedsLargePool&) {
     return MoveTo(services_.large_pool);
+  } catch (const Selection::NeedsPermit&) {
+    // It waits with no selection, which others' changes would make grow meanwhile.
+    needs_permit_ = true;
+    return MoveTo(services_.pool);
   } catch (const NeedsDisk&) {
     operation_.SetInline(true);
     return services_.disk.Post([self] { self->Run(); });
@@ -68,6 +72,20 @@ void Execution::Run() {
     return Finish(error);
   }
   services_.Confirm(term_, outcome_.position, logged_, finish);
+}
+
+// It keeps the permit only on its way to the pool of large writes, where nothing waits for one.
+void Execution::StepWithPermit() {
+  try {
+    if (std::exchange(needs_permit_, false)) permit_.Take(operation_);
+    large_ ? StepLarge(*std::exchange(large_, nullptr)) : Step();
+  } catch (const NeedsLargePool&) {
+    throw;
+  } catch (...) {
+    permit_.Release();
+    throw;
+  }
+  permit_.Release();
 }
 
 void Execution::MoveTo(Pool& pool) {
@@ -279,7 +297,7 @@ bool Execution::Refresh(Draft& draft, Planned& planned, bool lock) {
   auto error = StatementErrorOf([&] {
     if (!selection) {
       selection = std::make_unique<Selection>(*planned.action, draft.basis(), services_, operation_,
-                                              !in_large_pool_);
+                                              permit_);
     }
     fits = selection->Refresh(lock);
   });

@@ -37,6 +37,7 @@ class Execution : public std::enable_shared_from_this<Execution> {
 
   bool Finished() const;
   void AwaitRoom();
+  void StepWithPermit();
   void Step();
   bool MayJoinGroup(const Draft& draft, size_t statements) const;
   void JoinGroup();
@@ -68,6 +69,8 @@ class Execution : public std::enable_shared_from_this<Execution> {
   bool logged_ = false;
   size_t batch_limit_;  // Statements in one entry. It halves at a conflict, so hot documents pass.
   std::optional<Clock::time_point> waiting_since_;
+  Permit permit_{services_.large_selection};
+  bool needs_permit_ = false;
   std::unique_ptr<Planned> large_;  // On its way to the pool of large writes.
   std::optional<Pacer> pacer_;      // Once the request has shown itself to be large.
   size_t unpaced_weight_ = 0;

@@ -31,7 +31,7 @@ constexpr auto kPollInterval = 1ms;
 }  // namespace
 
 Selection::Selection(const Action& action, const Basis& basis, Services& services,
-                     Operation& operation, bool takes_turns)
+                     Operation& operation, Permit& permit)
     : action_(action),
       ns_(basis.ns),
       rules_(basis.rules),
@@ -39,7 +39,7 @@ Selection::Selection(const Action& action, const Basis& basis, Services& service
       operation_(operation),
       multi_(action.statement().multi),
       sorted_(!action.statement().sort.empty()),
-      takes_turns_(takes_turns),
+      permit_(permit),
       planned_at_(basis.snapshot),
       checked_at_(basis.snapshot),
       feed_(services.sequencer, basis, [this](const Batch& batch) { return Disturbs(batch); }),
@@ -54,13 +54,12 @@ Selection::Selection(const Action& action, const Basis& basis, Services& service
 
 Selection::~Selection() {
   following_.Kill();
-  if (!has_turn_) return;
   follower_ = {};
+  if (totals_.weight < kPurgedWeight) return;
   feed_.Close();
   matches_.clear();
   // The next may run on another thread, whose allocations would not reuse these pages.
-  if (totals_.weight > kPurgedWeight) ReturnFreedPages();
-  services_.large_selection.release();
+  ReturnFreedPages();
 }
 
 void Selection::OpenPlan() {
@@ -186,12 +185,9 @@ void Selection::Pull() {
   while (!plan_ended_ && !Satisfied()) {
     if (!operation_.is_inline()) FollowInBackground();
     while (const auto document = NextPlanned()) {
-      std::unique_lock lock(mutex_);
+      const std::lock_guard lock(mutex_);
       ConsiderPlanned(*document);
       if (follower_error_ || Satisfied()) break;
-      const bool large = totals_.weight > kMaxSmallSelectionBytes;
-      lock.unlock();
-      if (large) AwaitTurn();
     }
     StopFollowing();
   }
@@ -216,14 +212,6 @@ void Selection::ConsiderPlanned(bson::View document) {
   }
 }
 
-void Selection::AwaitTurn() {
-  while (takes_turns_ && !has_turn_) {
-    operation_.RequirePool();
-    operation_.Check();
-    has_turn_ = services_.large_selection.try_acquire_for(10 * kPollInterval);
-  }
-}
-
 std::optional<Selection::Match> Selection::Evaluate(std::optional<bson::View> document,
                                                     std::optional<query::SortKey>& sort) const {
   if (!document) return std::nullopt;
@@ -245,6 +233,7 @@ void Selection::Record(const std::string& id_key, std::optional<Match> match) {
   }
   totals_.Add(match->proposal, 1);
   matches_[id_key] = std::move(*match);
+  if (totals_.weight > kMaxSmallSelectionBytes && !permit_.TryTake()) throw NeedsPermit{};
   const bool past = totals_.effect_bytes > services_.options.atomic_bytes ||
                     totals_.entry_bytes > kMaxAtomicEntryBytes || matches_.size() > kMaxMatches;
   if (!past || matches_.size() == 1) return;

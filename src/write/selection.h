@@ -22,6 +22,7 @@
 #include "query/find.h"
 #include "write/action.h"
 #include "write/feed.h"
+#include "write/permit.h"
 #include "write/piece_writer.h"
 
 namespace underway::write {
@@ -33,10 +34,12 @@ inline constexpr size_t kMaxSmallSelectionBytes = size_t{16} << 20;
 
 class Selection {
  public:
-  // `action` and `operation` must outlive it. Unless it is in the pool of large writes, it
-  // `takes_turns` at being large.
+  // Thrown by Refresh if it would outgrow kMaxSmallSelectionBytes and another has the permit.
+  struct NeedsPermit {};
+
+  // `action`, `operation` and `permit` must outlive it.
   Selection(const Action& action, const Basis& basis, Services& services, Operation& operation,
-            bool takes_turns);
+            Permit& permit);
   ~Selection();
 
   // Brings the matches up to date. With `lock`, the collection's other writers then wait until the
@@ -84,7 +87,6 @@ class Selection {
   void Pull();
   bool Satisfied() const;
   void ConsiderPlanned(bson::View document);
-  void AwaitTurn();
   void StopFollowing();
   void CatchUp(Operation& operation);
   bool RecordChanges(std::vector<Change>& changes);
@@ -107,8 +109,7 @@ class Selection {
   const bool sorted_;
   // One each for the plan's documents and the feed's, which two threads evaluate at once.
   std::optional<query::SortKey> plan_sort_, feed_sort_;
-  const bool takes_turns_;
-  bool has_turn_ = false;
+  Permit& permit_;
 
   const std::shared_ptr<const store::Snapshot> planned_at_;
   std::unique_ptr<query::Plan> plan_;

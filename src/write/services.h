@@ -42,10 +42,10 @@ struct Services {
   std::atomic<uint64_t> begun = 0;
   std::atomic<uint64_t> ended = 0;
   Backlog backlog{1024, std::chrono::milliseconds(250)};
-  std::binary_semaphore large_selection{1};  // `large_pool` may hold a second.
-  Pool large_pool{"write-large", 1};         // For changes in pieces.
-  Pool disk{"write-disk", 16};               // For short work that must wait for the disk.
-  Pool quick{"write", 2};                    // For short work, which must not queue behind scans.
+  std::binary_semaphore large_selection{1};
+  Pool large_pool{"write-large", 1};  // For changes in pieces.
+  Pool disk{"write-disk", 16};        // For short work that must wait for the disk.
+  Pool quick{"write", 2};             // For short work, which must not queue behind scans.
 };
 
 }  // namespace underway::write

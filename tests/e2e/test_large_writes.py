@@ -3,6 +3,7 @@
 import contextlib
 import itertools
 import random
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 from hammer import Hammer
@@ -92,6 +93,15 @@ def test_an_update_of_100_000_invoices_is_never_seen_half_done(db):
         assert db.c.update_many({}, {"$inc": {"round": 1}}).modified_count == 100_000
     totals = db.c.aggregate([{"$group": {"_id": "$round", "hits": {"$sum": "$hits"}}}])
     assert list(totals) == [{"_id": 1, "hits": 100 * others.calls}]
+
+
+def test_more_large_updates_than_threads_take_turns(make_set):
+    db = make_set(1, ["--threads", 1]).client.shop
+    db.c.insert_many({"n": 0, "pad": "x" * 100_000} for _ in range(200))
+    with ThreadPoolExecutor(12) as pool:
+        results = pool.map(lambda _: db.c.update_many({}, {"$inc": {"n": 1}}), range(12))
+        assert [result.modified_count for result in results] == [200] * 12
+    assert db.c.distinct("n") == [12]
 
 
 def open_one_of_two(collection, **fields):
