@@ -203,7 +203,7 @@ void Builder::NextRound() {
 }
 
 void Builder::Scan() {
-  context_.progress.SetPhase(Phase::kScan);
+  if (state_.phase == Phase::kScan) context_.progress.SetPhase(Phase::kScan);
   PinIfOutpaced();
   const RangeSet reach = ScanReach();
   RangeSet left = reach;
@@ -288,7 +288,8 @@ void Builder::Merge() {
   }
   if (!pass_) pass_.emplace(context_, files_, speed_, buffers_, state_.runs.runs);
   pass_->Merge(targets_, state_.merge_left, state_.runs);
-  if (!state_.merge_left.empty()) return Save();
+  // Under a limit, scanning held runs again would take longer than a crash may cost.
+  if (!state_.merge_left.empty()) return context_.throttle.rate() == 0 ? SaveAsItIs() : Save();
 
   state_.phase = Phase::kDrain;
   state_.runs = {};
@@ -404,6 +405,11 @@ std::string Builder::Record(const Edit& edit) {
 
 void Builder::Save(const Edit& edit) {
   if (state_.runs.WriteOut(files_)) pass_.reset();  // Its readers hold them too.
+  SaveAsItIs(edit);
+}
+
+// Held runs stay in memory.
+void Builder::SaveAsItIs(const Edit& edit) {
   std::string encoded = Record(edit);
   saver_.Wait();  // So that the last checkpoint's file is among the unnamed.
   if (!edit) flushed_mark_ = mark_;

@@ -7,8 +7,8 @@
 // changed since then, so whichever snapshot scanned it saw it right. The same holds for a range
 // that is scanned again, at any time before the drain. stages.h has the one exception.
 //
-// A build whose scan ends within its first round holds its runs in memory, and writes them only if
-// the merge then takes more than a round. A crash until then costs those two rounds, as any does.
+// A build whose scan ends within its first round holds its runs in memory. Its checkpoints list
+// their documents as still to scan, so a crash costs that one round more.
 //
 // Why most checkpoints need no barrier: the scan reads table files and the merge a frozen buffer,
 // so their output rests on nothing that a crash can take back. Whatever else the job learns from
@@ -82,6 +82,7 @@ class Builder {
   void SetMark(store::Step& step) const;
   std::string Record(const Edit& edit);
   void Save(const Edit& edit = {});
+  void SaveAsItIs(const Edit& edit = {});
 
   const Context& context_;
   store::Store& store_;

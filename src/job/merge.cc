@@ -14,6 +14,7 @@ constexpr uint64_t kWriterBlocks = 3;  // And its copies of the largest entry, i
 constexpr uint64_t kMostWorkerBytes = 64 << 20;
 constexpr uint64_t kMostTableBytes = 256 << 20;
 constexpr uint64_t kLeastPieceBytes = 512 << 10;
+constexpr uint64_t kLeastPiecesPerThread = 3;
 constexpr uint64_t kPiecesPerThread = 6;
 // A migration needs more, to free its runs in small steps. But each wastes a block of every run.
 constexpr uint64_t kMigrationPiecesPerThread = 24;
@@ -39,8 +40,9 @@ uint64_t FileBytes(std::span<const Run> runs) {
 size_t PieceCount(std::span<const Run> runs, size_t threads, bool migration) {
   const uint64_t bytes = RawBytes(runs);
   const uint64_t cheap = bytes / (BlockBytes(runs) * kBlocksPerRunAndPiece + 1);
+  const uint64_t least = threads * (migration ? kPiecesPerThread : kLeastPiecesPerThread);
   const uint64_t most = threads * (migration ? kMigrationPiecesPerThread : kPiecesPerThread);
-  return std::min(std::clamp(cheap, threads * kPiecesPerThread, most), bytes / kLeastPieceBytes);
+  return std::min(std::clamp(cheap, least, most), bytes / kLeastPieceBytes);
 }
 
 // Merges one range of one target.

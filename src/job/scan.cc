@@ -13,6 +13,7 @@ namespace {
 constexpr uint64_t kLeastWorkerBytes = 4 << 20;
 constexpr uint64_t kMostWorkerBytes = 256 << 20;
 // Small buffers sort within the processor's cache, so they grow only to keep the runs this few.
+// Short entries gain more from the cache, and cost less to merge, so they may have twice as many.
 constexpr uint64_t kWantedRuns = 32;
 constexpr uint64_t kUsualEntryBytes = 100;
 constexpr int64_t kLeastPieceBytes = 4 << 20;
@@ -225,7 +226,8 @@ uint64_t WorkerBytes(const ScanSource& source) {
   const store::CollectionView& collection = FindCollection(*snapshot, source.collection);
   const uint64_t bytes = collection.count() * source.targets.functions.size() * kUsualEntryBytes +
                          (source.targets.new_copy && !source.paths ? collection.bytes() : 0);
-  return std::clamp(bytes / kWantedRuns, 2 * kLeastWorkerBytes, kMostWorkerBytes);
+  return std::clamp(bytes / (source.paths ? 2 * kWantedRuns : kWantedRuns), 2 * kLeastWorkerBytes,
+                    kMostWorkerBytes);
 }
 
 }  // namespace
@@ -257,19 +259,24 @@ void ScanRound(const Context& context, const ScanSource& source, const SegmentFi
   const uint64_t wanted_bytes = WorkerBytes(source);
   Round round(context, left.CutAt(cuts),
               {.least_worker_bytes = std::min(kLeastWorkerBytes, context.options.memory_bytes / 4),
-               .most_worker_bytes = wanted_bytes * (source.hold ? kWantedRuns : 1),
+               .most_worker_bytes = wanted_bytes * (source.hold ? 2 * kWantedRuns : 1),
                .held_bytes = HeldBytes(runs.runs),
                .most_workers = speed.workers().value_or(context.Threads()),
                .write_bytes = context.WritableBytes()});
   const bool hold = source.hold && round.worker_bytes() >= 2 * kLeastWorkerBytes;
-  const uint64_t holdable_bytes = hold ? round.worker_bytes() / 2 : 0;
+  // If the scan does not end in this round, what it holds must be written in time.
+  const double writable_bytes = context.store.scheduler().disk_rate(runtime::kWrite) *
+                                kSpillTime.count() / static_cast<double>(round.workers());
+  const auto holdable_bytes = static_cast<uint64_t>(
+      hold ? std::min(static_cast<double>(round.worker_bytes()) / 2, writable_bytes) : 0);
   // The rest is for the store's read-ahead and the segment being written.
   buffers.Fit(round.workers(),
               std::min(wanted_bytes, round.worker_bytes() - holdable_bytes) * 3 / 4);
   Shared shared{context, round, source, files,
                 static_cast<int64_t>(holdable_bytes * round.workers())};
   const uint64_t spill_bytes =
-      speed.spill_bytes != 0 ? speed.spill_bytes : kFirstSpillsBytes / context.Threads();
+      speed.spill_bytes != 0 ? speed.spill_bytes
+                             : std::max(kFirstSpillsBytes / context.Threads(), holdable_bytes / 4);
   std::vector<uint64_t> learned;
   speed.BeginRound();
   round.Run([&] {

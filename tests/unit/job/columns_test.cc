@@ -182,6 +182,31 @@ TEST_F(JobTest, AShortBuildWritesNoRunAndScansAgainAfterACrashInItsMerge) {
   ExpectExact(1);
 }
 
+TEST_F(JobTest, AMergeOfHeldRunsKeepsWhatItMergedThroughACrash) {
+  options_.checkpoint_interval = std::chrono::minutes(1);
+  options_.max_fan_in = 100;
+  Fill(20'000);
+  const catalog::JobId job =
+      StartBuild({Spec("tags", R"({"tags": 1})"), Spec("note", R"({"note": 1})")});
+  work_ = CurrentPlan().work.at(0);
+  builder_.emplace(*context_, work_);
+  ASSERT_TRUE(builder_->Advance());
+  Churn(100);
+  options_.checkpoint_interval = {};
+  ASSERT_TRUE(builder_->Advance());
+  const Checkpoint before = builder_->state();
+  ASSERT_EQ(before.phase, Phase::kMerge);
+  ASSERT_GT(before.tally.merged, 0);
+  ASSERT_GT(HeldBytes(before.runs.runs), 0);
+  Churn(100);
+  Reopen();
+  ASSERT_TRUE(Advance());
+  EXPECT_EQ(builder_->state().merge_left, before.merge_left);
+  Finish();
+  Commit(job);
+  ExpectExact(2);
+}
+
 TEST_F(JobTest, AShortBuildThatIsPausedKeepsItsScan) {
   options_.checkpoint_interval = std::chrono::minutes(1);
   Fill(5000);
