@@ -92,7 +92,9 @@ class Database::Listener : public rocksdb::EventListener {
     for (const auto& [path, table] : job.table_properties) bytes += table->data_size;
     while (database_.postponer_.Postpones(bytes) && !database_.stopped_ &&
            !database_.scheduler_->upkeep_hurried() && !WritesAreSlowed(*db)) {
+      ++database_.postponed_compactions_;
       std::this_thread::sleep_for(kPostponement);
+      --database_.postponed_compactions_;
     }
   }
   void OnBackgroundError(rocksdb::BackgroundErrorReason /*reason*/,
@@ -258,11 +260,9 @@ Database::~Database() {
 
 void Database::HurryUpkeepIfBehind(rocksdb::ColumnFamilyHandle* family) {
   using Properties = rocksdb::DB::Properties;
-  uint64_t unflushed = 0;
   std::string tables = "0";
-  db_->GetIntProperty(family, Properties::kNumImmutableMemTable, &unflushed);
   db_->GetProperty(family, Properties::kNumFilesAtLevelPrefix + "0", &tables);
-  if (unflushed > 0 || std::stoi(tables) >= kManyLevel0Tables) scheduler_->HurryUpkeep();
+  if (std::stoi(tables) >= kManyLevel0Tables) scheduler_->HurryUpkeep();
 }
 
 uint64_t Database::Property(const std::string& name) const {
@@ -362,7 +362,10 @@ void Database::FlushIfIdle(Ticket wanted) {
 }
 
 void Database::FlushIfFull() {
-  if (unflushed_bytes_ >= flush_bytes_ && !layer_) StartFlush();
+  if (unflushed_bytes_ < flush_bytes_ || layer_) return;
+  StartFlush();
+  const std::lock_guard lock(mutex_);
+  if (flushing_.size() > 1) scheduler_->HurryUpkeep();  // A memtable has filled during a flush.
 }
 
 void Database::OnFlushed(rocksdb::SequenceNumber newest) {

@@ -52,6 +52,7 @@ class Database {
     return pinners_[static_cast<size_t>(family)].Pin(*db_, handle(family));
   }
   engine::Postponer& postponer() { return postponer_; }
+  int postponed_compactions() const { return postponed_compactions_; }
   runtime::Scheduler& scheduler() const { return *scheduler_; }
   // After each flush or ingest. Well before writes stall, lets flushes and compactions go at once.
   void HurryUpkeepIfBehind(rocksdb::ColumnFamilyHandle* family);
@@ -150,6 +151,7 @@ class Database {
   uint64_t overdue_at_bytes_ = 0;
   std::atomic<uint64_t> unflushed_bytes_ = 0;
   std::atomic<Position> durable_position_ = 0;
+  std::atomic<int> postponed_compactions_ = 0;
   std::atomic<bool> stopped_ = false;
   std::atomic<bool> retired_ = false;
 

@@ -329,6 +329,7 @@ Statistics Store::statistics() const {
       .table_bytes = source->Property(Properties::kLiveSstFilesSize),
       .pending_compaction_bytes = source->Property(Properties::kEstimatePendingCompactionBytes),
       .writes_slowed = WritesAreSlowed(source->db()),
+      .postponed_compactions = source->postponed_compactions(),
       .columns = source->columns().coverage(),
   };
 }

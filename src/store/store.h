@@ -48,6 +48,7 @@ struct Statistics {
   uint64_t table_bytes = 0;
   uint64_t pending_compaction_bytes = 0;
   bool writes_slowed = false;  // Compaction is behind.
+  int postponed_compactions = 0;
   ColumnCoverage columns;
 };
 

@@ -25,10 +25,11 @@ class PostponerTest : public StoreTest {
       postponement_ = store().PostponeCompactions();
       WriteTable();
       store().Barrier();
-      if (!Due()) continue;
-      // A compaction would end meanwhile. So does a merge of small tables, which may spare it.
-      std::this_thread::sleep_for(500ms);
-      due = Due();
+      // One that is due either waits or ends. A merge of small tables may also spare it.
+      while (Due() && !due) {
+        std::this_thread::sleep_for(50ms);  // One that the last job held has begun by now.
+        due = store().statistics().postponed_compactions > 0;
+      }
     }
   }
 
