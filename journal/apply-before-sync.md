@@ -13,8 +13,9 @@ take the log for damaged and start it afresh. There were three places to wait:
 | **Before a flush starts** | Apply waits for one sync at each flush. At a stop the flush is skipped, and the log is replayed |
 
 What a member reports as applied is only what is also durable, so `w: 5` still means five disks, and a hung log still makes a member unhealthy.
+With the wait before a flush removed, `test_a_member_applies_ahead_of_its_log_and_never_flushes_ahead` fails in its case of a full disk.
 
-**Fewer wake-ups** (WAKE). A profile of the consensus and log threads had 76% of their time in system calls, and no function of ours above 1%. The cost is
+**Fewer wake-ups** (c633ff6). A profile of the consensus and log threads had 76% of their time in system calls, and no function of ours above 1%. The cost is
 in rounds, and not in entries. So an apply, or a leader's own sync, now wakes the consensus thread only if it can have an effect.
 
 Five members of 4 cores on a quiet 32-core machine, 500,000 invoices, 120,000 operations a second for 15 s, in turn, three times

@@ -47,7 +47,7 @@ in any case, is gone. Three details took thought:
   the third request comes only if nobody else will do. Refusing outright would break `step-down --to` for ten minutes after one slow sync.
 
 The simulator's first run of its new liveness check failed 22 seeds of 5,000. In the one that showed it, a member with a hung disk installed a copy of a
-store, which the simulated disk allowed. With copies waiting for the disk too, none failed.
+store, which the simulated disk allowed. With copies waiting for the disk too, none failed. With yielding switched off, 79 seeds of 500 fail.
 
 ## The set version
 

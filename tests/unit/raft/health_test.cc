@@ -1,6 +1,8 @@
 // Members that answer heartbeats and do nothing else.
 #include <gtest/gtest.h>
 
+#include <cstring>
+
 #include "unit/raft/cluster.h"
 
 namespace underway::raft {
@@ -9,12 +11,12 @@ namespace {
 constexpr Limits kLimits;
 constexpr uint64_t kFiveSeconds = 100;
 
-void LoseEntriesFrom(Cluster& set, std::string senders, std::string receivers = "abcde") {
+void LoseEntriesFrom(Cluster& set, const char* senders, const char* receivers = "abcde") {
   set.fate = [=](const Packet& packet) {
     const auto* append = std::get_if<Append>(&packet.message.body);
     const bool lost = append != nullptr && !append->entries.empty() &&
-                      senders.find(packet.from) != std::string::npos &&
-                      receivers.find(packet.to) != std::string::npos;
+                      std::strchr(senders, packet.from) != nullptr &&
+                      std::strchr(receivers, packet.to) != nullptr;
     return lost ? Fate::kDrop : Fate::kDeliver;
   };
 }
