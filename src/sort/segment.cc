@@ -1,6 +1,7 @@
 #include "sort/segment.h"
 
 #include <lz4.h>
+#include <zstd.h>
 
 #include <algorithm>
 #include <optional>
@@ -8,6 +9,7 @@
 #include "base/check.h"
 #include "base/coding.h"
 #include "engine/paced_files.h"
+#include "runtime/task.h"
 #include "store/cursor.h"
 
 namespace underway::sort {
@@ -25,6 +27,29 @@ constexpr size_t kMostSeparatorBytes = 256;  // So the index is under 1% of the 
 
 uint64_t BlockChecksum(std::string_view stored, uint64_t id, uint64_t offset, uint64_t raw_size) {
   return Checksum(stored, id + offset + (raw_size << 32));
+}
+
+// Empty if it does not shrink. Where the disk is the limit, fewer bytes are worth more time.
+std::string_view Compress(std::string_view raw) {
+  thread_local std::string packed;
+  const size_t limit = raw.size() - 1;
+  char* out = Room(packed, limit);
+  const runtime::Task* task = runtime::Task::Current();
+  if (task != nullptr && task->DiskIsLimited(runtime::kWrite)) {
+    const size_t size = ZSTD_compress(out, limit, raw.data(), raw.size(), /*compressionLevel=*/1);
+    return {out, ZSTD_isError(size) != 0 ? 0 : size};
+  }
+  const int size = LZ4_compress_fast(raw.data(), out, static_cast<int>(raw.size()),
+                                     static_cast<int>(limit), kAcceleration);
+  return {out, static_cast<size_t>(size)};
+}
+
+bool Decompress(std::string_view stored, char* raw, size_t size) {
+  if (stored.size() >= sizeof(uint32_t) && Load<uint32_t>(stored.data()) == ZSTD_MAGICNUMBER) {
+    return ZSTD_decompress(raw, size, stored.data(), stored.size()) == size;
+  }
+  const int wanted = static_cast<int>(size);
+  return LZ4_decompress_safe(stored.data(), raw, static_cast<int>(stored.size()), wanted) == wanted;
 }
 
 }  // namespace
@@ -83,14 +108,8 @@ void SegmentWriter::EndBlock() {
 }
 
 void SegmentWriter::WriteBlock(std::string_view raw) {
-  std::string_view stored = raw;
-  if (compress_) {
-    thread_local std::string packed;
-    const int limit = static_cast<int>(raw.size()) - 1;
-    const int size =
-        LZ4_compress_fast(raw.data(), Room(packed, limit), limit + 1, limit, kAcceleration);
-    if (size > 0) stored = {packed.data(), static_cast<size_t>(size)};
-  }
+  std::string_view stored = compress_ ? Compress(raw) : "";
+  if (stored.empty()) stored = raw;
   const uint64_t checksum = BlockChecksum(stored, segment_.id, file_bytes(), raw.size());
   PutFixed(output_, static_cast<uint32_t>(stored.size()));
   PutFixed(output_, static_cast<uint32_t>(raw.size()));
@@ -190,12 +209,9 @@ std::string_view SegmentReader::ReadBlock(const File& file, bool last) {
   file.Read(offset_ + kBlockHeaderBytes, stored_size + ahead, stored);
   const uint64_t checksum = BlockChecksum({stored, stored_size}, segment_.id, offset_, raw_size);
   if (checksum != Load<uint64_t>(header_ + 8)) throw damaged();
-  if (stored_size != raw_size) {
-    const int size = static_cast<int>(raw_size);
-    char* raw = Room(block_, raw_size + kPaddingBytes);
-    if (LZ4_decompress_safe(stored, raw, static_cast<int>(stored_size), size) != size) {
-      throw damaged();
-    }
+  if (stored_size != raw_size &&
+      !Decompress({stored, stored_size}, Room(block_, raw_size + kPaddingBytes), raw_size)) {
+    throw damaged();
   }
   std::copy_n(stored + stored_size, ahead, header_);
   offset_ += kBlockHeaderBytes + stored_size;

@@ -1,7 +1,8 @@
 // A segment is an immutable file of sorted, distinct entries:
 //
 //   "UWRN", version (4 bytes); data blocks; one index block
-//   block: stored size (4), raw size (4), checksum (8), bytes (LZ4 if the sizes differ)
+//   block: stored size (4), raw size (4), checksum (8), bytes. If the sizes differ they are a
+//          zstd frame, or else LZ4, which cannot begin with zstd's magic number
 //   entry: varint sizes of the shared prefix, the rest of the key and the value; then those two
 //   index: for each data block, a key that separates it from the one before, and its offset. A
 //          block whose separator is long is left out, and is reached through the one before

@@ -8,6 +8,7 @@
 #include <random>
 
 #include "bson/key.h"
+#include "runtime/task.h"
 #include "sort/merger.h"
 #include "sort/scan_buffers.h"
 #include "sort/sort_buffer.h"
@@ -246,6 +247,25 @@ TEST_P(RunTest, FindsADamagedByteAnywhereAndAShortOrMissingFile) {
   EXPECT_THROW(Read(runs), DamagedSegment);
   std::filesystem::remove(path);
   EXPECT_THROW(Read(runs), DamagedSegment);
+}
+
+TEST_P(RunTest, IsCompressedHarderOnALimitedDisk) {
+  std::mt19937 random(5);
+  Map entries;
+  while (entries.size() < 20'000) entries[RandomKey(random) + "!"] = std::to_string(random());
+  const sort::Run usual = Write(entries);
+  runtime::Machine machine;
+  machine.disk[runtime::kWrite].bytes = 1e9;
+  runtime::Scheduler scheduler([=] { return machine; });
+  const runtime::Task task(scheduler, runtime::Priority::kJob);
+  // A limit holds once the scheduler has seen requests use the disk.
+  while (!task.DiskIsLimited(runtime::kWrite)) {
+    metrics::table_read_time.Record(std::chrono::microseconds(100));
+    runtime::Yield();
+  }
+  const sort::Run limited = Write(entries);
+  EXPECT_EQ(limited.segments[0].index_offset < usual.segments[0].index_offset * 9 / 10, GetParam());
+  EXPECT_EQ(Read({limited}), Read({usual}));
 }
 
 TEST_P(RunTest, SplitsEvenlyWhenOneValueHasMostEntries) {
