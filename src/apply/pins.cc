@@ -1,12 +1,11 @@
 #include "apply/pins.h"
 
 #include <algorithm>
+#include <functional>
 
 #include "base/pool.h"
 
 namespace underway::apply {
-
-Pins::Pins() : expirer_([this](const std::stop_token& stop) { Expire(stop); }) {}
 
 void Pins::Add(const effect::Pin& pin, std::shared_ptr<const store::Snapshot> snapshot) {
   const std::lock_guard lock(mutex_);
@@ -18,6 +17,7 @@ void Pins::Add(const effect::Pin& pin, std::shared_ptr<const store::Snapshot> sn
   pins.push_back(
       {std::move(snapshot), Clock::now() + (pin.for_sessions ? kSessionLifetime : kLifetime)});
   if (pins.size() > (pin.for_sessions ? kMaxSessionPins : kMaxPins)) pins.pop_front();
+  if (!expirer_.joinable()) expirer_ = std::jthread(std::bind_front(&Pins::Expire, this));
   added_.notify_all();
 }
 

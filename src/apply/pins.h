@@ -24,8 +24,6 @@ class Pins {
   static constexpr size_t kMaxSessionPins = 16'384;
   static constexpr auto kSessionLifetime = std::chrono::seconds(310);
 
-  Pins();
-
   void Add(const effect::Pin& pin, std::shared_ptr<const store::Snapshot> snapshot);
   std::shared_ptr<const store::Snapshot> Find(Position position) const;
   // The newest for sessions, if it is at or after `position` and has five minutes left.

@@ -14,7 +14,7 @@ constexpr auto kRetryInterval = std::chrono::seconds(10);
 
 }  // namespace
 
-Reclaimer::Reclaimer(Store& store) : store_(store), thread_([this] { Work(); }) {}
+Reclaimer::Reclaimer(Store& store) : store_(store) {}
 
 void Reclaimer::Stop() {
   {
@@ -23,7 +23,7 @@ void Reclaimer::Stop() {
   }
   wake_.notify_all();
   store_.Current()->database_->db().DisableManualCompaction();
-  thread_.join();
+  if (thread_.joinable()) thread_.join();
 }
 
 void Reclaimer::Observe(const Snapshot& published) {
@@ -37,6 +37,9 @@ void Reclaimer::Observe(const Snapshot& published) {
         known != garbage_since_.end() ? known->second : published.version_->GetSequenceNumber();
   }
   garbage_since_ = std::move(since);
+  if (!garbage_since_.empty() && !stopping_ && !thread_.joinable()) {
+    thread_ = std::thread([this] { Work(); });
+  }
   wake_.notify_all();
 }
 

@@ -1,6 +1,7 @@
 #include "store/settler.h"
 
 #include <algorithm>
+#include <functional>
 
 #include "base/pool.h"
 #include "store/store.h"
@@ -12,14 +13,14 @@ constexpr std::chrono::milliseconds kFreeInterval{100};
 
 }  // namespace
 
-Settler::Settler(Store& store, Clock::duration pause)
-    : store_(store), pause_(pause), thread_([this](const std::stop_token& stop) { Work(stop); }) {}
+Settler::Settler(Store& store, Clock::duration pause) : store_(store), pause_(pause) {}
 
 void Settler::Watch(std::shared_ptr<const Layer> layer) {
   const std::lock_guard lock(mutex_);
   held_bytes_ += layer->bytes();
   layers_.push_back(std::move(layer));
   news_ = true;
+  if (!thread_.joinable()) thread_ = std::jthread(std::bind_front(&Settler::Work, this));
   wake_.notify_one();
 }
 

@@ -134,7 +134,7 @@ rocksdb::DBOptions Tuning::ForDatabase() const {
   options.max_bgerror_resume_count = 0;
   // Safe, since snapshots are taken only while nothing writes what they can see.
   options.unordered_write = true;
-  options.max_background_flushes = 2;
+  options.max_background_flushes = std::min(2, scheduler->machine().threads());
   options.max_background_compactions = threads;
   options.max_open_files = TableFileLimit();
   options.max_manifest_file_size = 64 * kMiB;
