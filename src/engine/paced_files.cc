@@ -12,7 +12,6 @@
 #include "base/pages.h"
 #include "engine/shredder.h"
 #include "engine/table_reads.h"
-#include "runtime/fiber.h"
 #include "runtime/task.h"
 
 namespace underway::engine {
@@ -152,7 +151,6 @@ class PacedWriter : public rocksdb::FSWritableFileOwnerWrapper {
 
   IOStatus Append(const rocksdb::Slice& data, const IOOptions& options,
                   IODebugContext* debug) override {
-    runtime::ReturnToThread();
     // Freeing costs a disk about as much as writing, so a build leaves that for later.
     if (!InJob() || InMigration()) shredder_.Wrote(static_cast<int64_t>(data.size()));
     for (std::string_view rest = data.ToStringView(); !rest.empty();) {
@@ -221,7 +219,6 @@ class PacedFiles : public rocksdb::FileSystemWrapper {
   IOStatus NewWritableFile(const std::string& path, const rocksdb::FileOptions& options,
                            std::unique_ptr<rocksdb::FSWritableFile>* file,
                            IODebugContext* debug) override {
-    runtime::ReturnToThread();
     IOStatus status = target()->NewWritableFile(path, options, file, debug);
     if (status.ok() && (path.ends_with(".sst") || path.ends_with(".tmp"))) {
       *file = std::make_unique<PacedWriter>(std::move(*file), misses_, shredder_);

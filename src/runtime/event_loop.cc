@@ -9,7 +9,6 @@
 
 #include "base/check.h"
 #include "base/error.h"
-#include "runtime/fiber.h"
 
 namespace underway::runtime {
 namespace {
@@ -110,12 +109,6 @@ EventLoop::AlarmId EventLoop::SetAlarm(Deadline when, Task task) {
 void EventLoop::Poll(Deadline until) {
   std::array<epoll_event, kEventsPerWait> events;
   const Deadline now = Clock::now();
-  thread_local const bool takes_jobs = [] {
-    char name[16] = {};
-    pthread_getname_np(pthread_self(), name, sizeof name);
-    return std::string_view(name).starts_with("network");
-  }();
-  if (takes_jobs && FibersExist()) until = std::min(until, FiberIsReady() ? now : now + 1ms);
   asleep_ = true;
   const Clock::duration sleep = woken_ ? 0s : std::clamp(until, now, now + kLongestSleep) - now;
   const timespec exact{sleep / 1s, sleep % 1s / 1ns};
@@ -125,7 +118,6 @@ void EventLoop::Poll(Deadline until) {
                         : epoll_wait(epoll_fd_, events.data(), kEventsPerWait, millis);
   CHECK(count >= 0 || errno == EINTR);
   asleep_ = false;
-  if (takes_jobs && count == 0 && !woken_ && queued_.empty()) RunFiberSlice();
   for (int i = 0; i < count; ++i) {
     auto* watcher = static_cast<Watcher*>(events[i].data.ptr);
     if (watcher != nullptr) watcher->OnEvents(events[i].events);

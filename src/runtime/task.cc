@@ -7,8 +7,6 @@
 #include <thread>
 #include <utility>
 
-#include "runtime/fiber.h"
-
 namespace underway::runtime {
 namespace {
 
@@ -45,12 +43,7 @@ Task::~Task() {
   if (current == this) current = nullptr;
 }
 
-[[gnu::noinline]] Task* ExchangeTask(Task* task) {
-  asm volatile("" ::: "memory");
-  return std::exchange(current, task);
-}
-
-[[gnu::noinline]] Task* Task::Current() { return current; }
+Task* Task::Current() { return current; }
 
 Task::Suspension::Suspension() : task_(std::exchange(current, nullptr)) {}
 Task::Suspension::~Suspension() { current = task_; }
@@ -62,11 +55,6 @@ void Yield() {
 }
 
 void Task::EndSlice(Clock::time_point now) {
-  if (InFiber()) {
-    YieldToLoop();
-    slice_ends_ = Clock::now() + kSlice;
-    return;
-  }
   const Seconds before = std::exchange(used_, ProcessorTime(CLOCK_THREAD_CPUTIME_ID));
   const Deadline until = scheduler_.ChargeCore(priority_, used_ - before);
   if (until > now) {
@@ -86,7 +74,7 @@ uint64_t Task::Transfer(Direction direction, uint64_t written_bytes,
   const Clock::time_point began = Clock::now();
   io();
   const Clock::duration elapsed = Clock::now() - began;
-  if (direction == kRead && (elapsed < kCachedRead || InFiber())) return 0;
+  if (direction == kRead && elapsed < kCachedRead) return 0;
   const rusage usage = ThreadUsage();
   const uint64_t bytes =
       direction == kRead

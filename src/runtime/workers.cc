@@ -16,7 +16,6 @@
 #include <vector>
 
 #include "base/pool.h"
-#include "runtime/fiber.h"
 
 namespace underway::runtime {
 namespace {
@@ -113,8 +112,7 @@ thread_local Group* own_group = nullptr;
 
 void RunWorkers(Scheduler& scheduler, const Task::Options& options, size_t count,
                 const std::function<void(size_t)>& work, const std::function<void()>& wind_up) {
-  const bool on_loops = true;
-  const bool idle = !on_loops && !scheduler.jobs_starved();
+  const bool idle = !scheduler.jobs_starved();
   Group group(count);
   std::vector<std::jthread> threads;
   threads.reserve(count);
@@ -125,7 +123,7 @@ void RunWorkers(Scheduler& scheduler, const Task::Options& options, size_t count
       group.Join();
       const Task task(scheduler, Priority::kJob, options);
       if (idle) EnterIdleClass();
-      on_loops ? RunAsFiber([&] { work(number); }) : work(number);
+      work(number);
       SetClass(0, SCHED_OTHER);  // Nobody watches it end.
       group.Leave();
     });
