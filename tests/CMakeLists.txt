@@ -1,6 +1,20 @@
 find_package(GTest REQUIRED)
 find_library(LIB_rapidcheck rapidcheck REQUIRED)
 
+# A suite that takes minutes runs as several processes, each with a share of its tests.
+set(LONG_SUITES apply crash job query replica sort store)
+function(add_suite name)
+  if(NOT name IN_LIST LONG_SUITES)
+    add_test(NAME ${name} COMMAND ${name}_test)
+    return()
+  endif()
+  foreach(shard RANGE 3)
+    add_test(NAME ${name}_${shard} COMMAND ${name}_test)
+    set_tests_properties(${name}_${shard} PROPERTIES COST 10 ENVIRONMENT
+                         "GTEST_TOTAL_SHARDS=4;GTEST_SHARD_INDEX=${shard}")
+  endforeach()
+endfunction()
+
 # MODULE_test is built from unit/MODULE/, with the helpers of support/ that it includes.
 get_property(modules GLOBAL PROPERTY MODULES)
 foreach(name ${modules})
@@ -10,7 +24,7 @@ foreach(name ${modules})
     target_include_directories(${name}_test PRIVATE .)
     target_link_libraries(${name}_test support uw_${name} GTest::gtest_main GTest::gmock
                           ${LIB_rapidcheck})
-    add_test(NAME ${name} COMMAND ${name}_test)
+    add_suite(${name})
   endif()
 endforeach()
 

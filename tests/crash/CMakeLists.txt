@@ -1,4 +1,4 @@
 file(GLOB sources CONFIGURE_DEPENDS *.cc)
 add_executable(crash_test ${sources})
 target_link_libraries(crash_test support uw_job GTest::gtest_main GTest::gmock)
-add_test(NAME crash COMMAND crash_test)
+add_suite(crash)

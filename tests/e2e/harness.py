@@ -162,7 +162,7 @@ class Member:
     def _listens(self):
         assert self.running, f"{self} ended by itself:\n{self.log_tail()}"
         with socket.socket() as probe:
-            return probe.connect_ex(("127.0.0.1", self.port)) == 0
+            return probe.connect_ex((self.address.split(":")[0], self.port)) == 0
 
     def _signal(self, number):
         assert self.running, f"{self} is not running:\n{self.log_tail()}"
