@@ -23,6 +23,28 @@ A write with `w: 0` is never refused for delay, since its client would not hear 
 [The docs](../docs/large-requests.md#measured) have the runs. `test_overload.py` floods a member through PyMongo while its disk hangs, and
 checks that each refused write had no effect and that nothing is refused afterwards.
 
+## Fair shares
+
+Refusals first fell on whoever asked. On disks capped at 5 MiB/s, 8,192 sessions that retried every 10 ms took nearly every place that came
+free, and a steady client's writes waited 9 to 12 s.
+
+| Option | Outcome |
+|---|---|
+| A share for each connection or session | Rejected on paper: a flood is many connections, each with one request |
+| Count each client's requests in flight | Rejected on paper: it costs every request two shared counters, and a socket's queue cannot be counted |
+| Count recent admissions by client, only while a queue is nearly full | Built (c37b9f3). One class serves writes, pools and sockets |
+
+One member on one core of a busy machine took a flood of writes from 6,000 sessions, beside eight PyMongo threads that retried after 50 ms.
+One run each, of 8 s:
+
+| | Steady attempts refused | Steady writes done | Their median and longest, s | The flood's writes a second |
+|---|---|--:|---|--:|
+| 0.3.1 | 146 of 190 | 44 | 1.57, 4.63 | 5,380 |
+| With shares | 0 of 160 | 160 | 0.44, 0.49 | 4,410 |
+
+The last column moves by more than that with the machine's other load. A first try with 12,000 sessions showed nothing: it passed the limit
+on connections, so the flood never formed.
+
 ## What failed
 
 - **Reading refused messages at full speed.** A driver reads no reply until it has sent all, so a refused message must be drained. With
@@ -34,8 +56,7 @@ checks that each refused write had no effect and that nothing is refused afterwa
 
 ## What is still poor
 
-- **Refusals are not fair.** On disks capped at 5 MiB/s, 8,192 sessions that retry every 10 ms take nearly every place that comes free.
-  The steady client's writes then waited 9 to 12 s. A share for each client would need a notion of who a client is.
+- **Programs that describe themselves alike, on one machine, share one share.**
 - **Recovery was slow in one of two such runs.** The leader changed as the flood ended, with no fault, and steady writes were still
   seconds late in the 11 s that followed. The cause was not found. The likeliest is a sync that stalled behind a flush, at which a leader
   hands over. In the other run p99 was normal within 3 s.

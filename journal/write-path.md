@@ -61,5 +61,13 @@ A wrong guess: that only `updateMany` needed the lock. An `updateOne` with a cos
 now takes 2.
 
 The atomic size rose from 16 to 192 MiB. The leader holds a change three times (matches, overlay and layer), so large selections take
-turns. Pieces no longer wait for every member to say that it reads them: a dead member says nothing, and every release that can share a set
+turns. That looked like enough on paper. Four statements at once, over 185,000 documents of 1 KB, said otherwise:
+
+| | The leader's peak, MiB |
+|---|--:|
+| Taking turns (524b90c) | 3,870 |
+| Freed pages are given back (c7bf137). They were the first suspect, and the smaller cause | 3,564 |
+| A statement waits for its turn with no selection (1ebffae). The waiting ones had followed the feed, and each grew to full size | 2,442 |
+
+Pieces no longer wait for every member to say that it reads them: a dead member says nothing, and every release that can share a set
 with this one reads them.

@@ -1,0 +1,67 @@
+# Serving requests in rounds
+
+## The problem
+
+The aim was twice the peak of 0.3.1 on five 4-core members, at half the processor time for each operation.
+[Performance](../docs/performance.md#peak) has the result and the roofline.
+
+`tools/peak.py --threads` on a quiet 32-core machine showed three things about the code of 0.3.1:
+
+- **The leader limits the peak.** With data in memory it used 3.7 of its 4 cores, and its three network threads were full. Most
+  sessions were waiting for a write.
+- **The profile is flat.** The kernel has about half of the network threads' time. No function of ours has over 5%,
+  and those at the top wait for memory that another core wrote last.
+- **Light load costs twice as much.** An operation took 49 to 54 µs at the peak and 100 to 114 at 120,000 a second, where nearly every
+  request wakes a thread.
+
+So the work went into doing like things together, and into keeping memory on one core.
+
+## The changes
+
+One binary switched between the variants every 3 s under a closed loop of 1,024 sessions, three times round. The table gives thousands of
+operations a second for each turn, and the median µs that the leader's and the followers' network threads spent for each of the set's
+operations. Each row adds to or takes from *all but groups*. Compactions come and go, so only neighbouring turns compare well.
+
+| Variant | Data in memory | Leader, followers | On disk | Leader, followers |
+|---|---|---|---|---|
+| Neither rounds nor fewer wake-ups | 337; 397; 328 | 7.2, 26.5 | 319; 247; 252 | 8.0, 30.5 |
+| Fewer wake-ups alone (5019048) | 366; 362; 290 | 7.3, 25.7 | 340; 232; 245 | 8.1, 31.4 |
+| All but groups: also three passes (98c81b0) | 432; 422; 300 | 6.4, 24.1 | 320; 261; 304 | 7.6, 26.9 |
+| With groups (e4ebe12) | 480; 467; 315 | 6.2, 21.8 | 189; 279; 251 | 7.9, 28.4 |
+| Apply steps of 128 entries, not 2,048 | 332; 381; 347 | 6.9, 25.2 | 244; 231; 326 | 7.9, 28.2 |
+| The leader rests at most 0.2 ms, not 0.75 | 305; 478; 385 | 6.8, 23.9 | 283; 278; 258 | 8.0, 27.4 |
+| 16 sockets to a round, not 64 | 317; 421; 358 | 7.0, 25.5 | 231; 311; 345 | 7.5, 26.5 |
+
+- **Three passes** gained most. A loop reads every ready socket, then runs every request, then sends every reply.
+- **Fewer wake-ups** gained nothing that shows through the noise. A proposal used to wake the consensus thread while it held the sequencer's
+  lock, and the apply thread ran every write's callback. The guess was that this caused the sleeps on that lock. It stays because groups
+  need it.
+- **The last three rows** were not kept.
+
+Two smaller changes were in every variant, and were not timed alone. BSON is validated without libbson's iterator (eb12d41), which took the
+generator's validation from about 6% of its time to 3%. Apply overlaps its misses in the cache of values (0c7544b), which took them from 11%
+of apply to 7%. Both shares come from profiles on a busy machine.
+
+## Sequencing one by one, or in groups
+
+| Design | Outcome |
+|---|---|
+| Each write takes the sequencer's lock (98c81b0) | The leader's requests waited 3.3 ms in their sockets with data in memory, and 2.2 on disk |
+| A loop submits its round's writes under one hold (e4ebe12) | 2.0 and 1.2 ms. In memory it was 5% to 11% faster in each turn. On disk one turn met syncs twice as slow, and the others disagree |
+| One thread sequences for all, so network threads share no lock | Rejected on paper: it adds a hand-off to every write, on the member that has no core to spare |
+| One log entry for a whole group | Rejected on paper: consensus and the log cost by the round and the byte, not by the entry |
+
+Groups stay. Their members cannot see each other's writes, so the second write to a document in one round is evaluated twice.
+
+## What failed
+
+- **Napping for 0.1 ms after a short round**, again. At 120,000 a second an operation took 92 µs with it and 90 without. A timer costs a
+  virtual machine as much as the wake-ups that it saves.
+- **A build that mixed optimization levels** misled the first profiles. The linker took `std::string`'s functions from the one unoptimized
+  library, for RocksDB too.
+
+## Not built
+
+- **Fewer network threads at light load.** With one thread instead of three, followers spent 29 µs instead of 41 on each operation at 120,000 a
+  second, but the leader fell behind. It needs connections that move between loops.
+- **Session records kept out of the memtable until a flush.** They are two in five of its insertions.
