@@ -97,7 +97,7 @@ def test_a_follower_whose_job_cannot_write_holds_up_neither_way(make_set, fault)
     faulty = members.followers()[0]
     disks[faulty].fail(fault, "/files/")
     for to in (2, 1, 2):
-        job = invoices.migrate(to, rate=0)
+        job = invoices.migrate(to, rate=10**6)  # With no limit, so few would need no files.
         for member in set(members.members) - {faulty}:
             job.await_phase(member, "done")
             assert invoices.format_on(member) == to
