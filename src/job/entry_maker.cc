@@ -38,7 +38,7 @@ EntryMaker::EntryMaker(const Targets& targets, const column::Paths& paths, Large
     const index::KeyGenerator* generator = targets.functions[number]->generator();
     Slot& slot = slots_.emplace_back(Slot{static_cast<uint8_t>(number), *targets.functions[number],
                                           generator != nullptr && !targets.new_copy});
-    if (!slot.in_order || paths.whole()) continue;
+    if (generator == nullptr || targets.new_copy || paths.whole()) continue;
     slot.values = std::span(values_).subspan(first, generator->fields().size());
     first += slot.values.size();
     if (generator->partial() == nullptr) slot.plain.emplace(*generator);
