@@ -112,7 +112,6 @@ void Pool::Stop() {
   for (std::thread& thread : threads_) {
     if (thread.joinable()) thread.join();
   }
-  if (ended_.joinable()) ended_.join();
 }
 
 void Pool::Work(Threads::iterator self) {
@@ -131,10 +130,8 @@ void Pool::Work(Threads::iterator self) {
     lock.lock();
   }
   if (stopping_) return;
-  std::thread earlier = std::exchange(ended_, std::move(*self));
+  self->detach();  // It touches the pool no more.
   threads_.erase(self);
-  lock.unlock();
-  if (earlier.joinable()) earlier.join();
 }
 
 }  // namespace underway

@@ -59,7 +59,6 @@ class Pool {
   bool stopping_ = false;
   Threads threads_;
   size_t idle_threads_ = 0;
-  std::thread ended_;  // The last one to end, which the next joins.
 };
 
 }  // namespace underway
