@@ -1,0 +1,46 @@
+# One collection for each firm
+
+On 0.3.1, creating 9,000 collections took 731 s where 900 took 13. The goal is at most 12 times the cost for ten times as many.
+
+The floor is a few commits for each collection: one to create it, and about five for an index on three members. None of that depends on
+their number. All figures here are single runs on a shared machine, whose load moved a time by 2x within minutes. Runs of one size after the
+other therefore misled: an index on each of 900 and then 9,000 gave 13.5x while the load rose, and 10.5x with the two sets taking turns.
+
+## Work that grew with the catalog
+
+Every catalog change copied the catalog twice and encoded all of it, every step copied each collection's totals into the new snapshot, and
+the job driver walked all collections at each wake.
+
+| Option | Verdict |
+|---|---|
+| Encode the catalog only before a flush | Not built. It keeps the stored form, but a job flushes several times, so each would still pay for all collections |
+| Persistent maps, with the catalog stored in parts (`ac1b7d8`) | Chosen |
+
+The map is a treap with hashed priorities. One set of keys has one shape, so two versions are compared by skipping the subtrees that they
+share. That comparison tells the store which parts to write, and the sequencer which collections changed. A snapshot makes a collection's
+view on first use. The digest of indexes that members compare became a sum, kept up at each change; the old one is used until the set
+has upgraded. A copy of a store still gets the whole catalog in one record, so 0.3.1 can install it.
+
+## Work that grew with the tables
+
+That made creating linear, but not indexing. A job on 20 documents took 85 ms, and left a table of its own. RocksDB builds a new list of
+all tables at every flush and ingest: at 2,800 tables its consistency check and key comparisons led the profile.
+
+| Step, with 20 documents in each collection | Index 300 | Index 3,000 | Migrate 300 | Migrate 3,000 | Tables on a member |
+|---|---|---|---|---|---|
+| Persistent maps alone | 26 s | Stopped unfinished | | | 2,837 by then |
+| Small collections filled in one step, garbage unlinked in batches, 32 migrations together (`cc28104`) | 3.4 s | 50 s | 10 s | Stopped unfinished | Over 5,000 when stopped |
+| Small prefixes share a table (`391a975`) | 5.1 s | 44 s | 11 s | 121 s | 360 |
+
+The first plan for small collections was a job that skips its flushes. But then a crash would take back an index that a member had listed,
+until the job ran again. Filling the index in apply needs no flush either, and replay restores it before the member serves. A migration
+keeps its last flush, its comparison and its turn to switch, and shares the flush with those that run beside it.
+
+Shared tables must not span an index that is being built, or its ingests would land above the last level and be rewritten. So the
+partitioner is told which targets are buffering.
+
+## What remains
+
+[The figures at 9,000](../docs/scale.md#ten-times-the-collections) meet the goal in time for creating, indexing and migrating. In processor time
+migrating is 12.7x and dropping 16.8x. A profile of dropping shows apply going over the list of garbage, which each step rewrites and which
+grows while a round of freeing runs. Storing it in parts too has not been tried. Collections too large for one step still add a table each.
