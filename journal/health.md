@@ -12,6 +12,9 @@
 a1ed740 defines health once, in `raft/health.h`. On loopback with real packet loss, the whole test of the first fault, with the start of the
 set, now takes 2.5 s. That of a cut-off follower takes 3.4 s, and that of a frozen file system 4.7 s (one run each, on a busy machine).
 
+The fault suite now stalls a leader and a follower after each sweep. On f3dbfd6 it passed, and each stall took 1.2 to 5.3 s from the fault until the
+member was back. The longest was a leader's hung disk: it hands over after 2 s, and is then judged afresh as a follower.
+
 ## A follower
 
 A member takes the end of the leader's log as a target, and notes when a majority has applied it. It is late if it needs over 3 s and over
