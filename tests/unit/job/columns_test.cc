@@ -33,11 +33,14 @@ bson::Document AnyDocument(test::RandomBson& random, int id) {
     if (!random.OneIn(5)) out.Add(name, AnyField(random, 2).value());
   }
   if (random.OneIn(50)) out.Add("long", std::string(random.Below(600), '\1'));
-  return out.Finish();
+  // A small table has no columns, and they may take only a share of a large one's size.
+  std::string padding;
+  while (padding.size() < 1500) PutFixed(padding, random.Bits());
+  return out.Add("padding", bson::Binary{padding}).Finish();
 }
 
 catalog::IndexSpec AnySpec(test::RandomBson& random, int number) {
-  std::vector<std::string> paths = {"a", "b", "c", "d", "e", "long", "_id"};
+  std::vector<std::string> paths = {"a", "b", "c", "d", "e", "long"};
   const bool dotted = random.OneIn(3);
   if (dotted) paths.insert(paths.end(), {"a.a", "a.b", "a.0", "b.a.b", "c.0.a"});
   bson::Builder key;
@@ -46,8 +49,9 @@ catalog::IndexSpec AnySpec(test::RandomBson& random, int number) {
     key.Add(*path, random.Pick({1, -1}));
     paths.erase(path);
   }
+  if (random.OneIn(8)) key.Add("_id", 1);
   catalog::IndexSpec spec = Spec(std::to_string(number), "{}");
-  spec.key = key.Add(std::string(number + 1, 'z'), 1).Finish();  // So that no two are the same.
+  spec.key = key.Finish();
   if (random.OneIn(4)) {
     spec.partial_filter =
         Spec("", random.Pick({R"({"b": {"$gte": 1}})", R"({"a.b": {"$exists": true}})",
@@ -110,7 +114,9 @@ TEST_F(ColumnsTest, AnyIndexOverAnyDocumentsIsTheOneThatWholeDocumentsGive) {
     Write(random, 1, 7);
     for (int number = 0; number < 4;) {
       std::vector<catalog::IndexSpec> specs = {AnySpec(random, number++)};
-      if (random.OneIn(3)) specs.push_back(AnySpec(random, number++));
+      catalog::IndexSpec second = AnySpec(random, number);
+      if (random.OneIn(3) && second.key != specs[0].key) specs.push_back(std::move(second));
+      number += static_cast<int>(specs.size()) - 1;
       const catalog::JobId job = StartBuild(std::move(specs));
       while (Advance()) ASSERT_FALSE(builder_->state().whole_documents);
       ExpectTheDefinitionsEntries(job);
