@@ -41,6 +41,15 @@ int64_t ReadCost(const Candidate& scan) {
   return scan.exact ? 0 : 1;
 }
 
+// By sizes on disk, which spares most long queries a count of their keys.
+bool IsPlainlyNarrow(const Candidate& scan, const store::CollectionView& collection) {
+  constexpr uint64_t kShare = 4 * kFetchCost / kScanFieldsCost;
+  if (scan.disjunction != nullptr) return false;
+  return std::ranges::any_of(scan.bounds, &Intervals::empty) ||
+         StoredBytes(collection, scan.table, scan.bounds) * kShare <
+             StoredBytes(collection, scan.table, {});
+}
+
 // Counts the entries within a candidate's bounds.
 class Counter {
  public:
@@ -168,7 +177,7 @@ bool MayScanInstead(const std::vector<Candidate>& candidates, const Goal& goal, 
     const bool cheap = candidate.disjunction == nullptr && candidate.narrows_scan != 0 &&
                        ReadCost(candidate) < kFetchCost;
     return IsCollectionScan(candidate) || candidate.distinct_fields != 0 || must_sort || all_sent ||
-           cheap;
+           cheap || IsPlainlyNarrow(candidate, *goal.collection);
   });
 }
 
