@@ -38,6 +38,34 @@ machine under load.
 Fetching documents one by one from RocksDB is nearly all of an indexed read. Batching the fetches is
 untried.
 
+## Choosing under skew
+
+Counting stopped at 20,000 keys, or at 32 for each result wanted, and then the planner guessed. With
+98% of the documents under one key, it guessed that index: 336 ms for a `findOne` that MongoDB
+answers in 0.36. Counts also cannot see where matches lie, and that is what a limit pays for. A
+collection scan was never a candidate, though columns now make it cheaper than fetching a tenth of
+the documents.
+
+`tools/plan_quality.py` gives each generated query's time over that of its best hinted plan.
+
+| Design | Commit | Queries | Median | Worst | Past 3x |
+|---|---|---|---|---|---|
+| Count to 20,000, then guess | abe72cc | 150, quiet machine | 1.45 | 456 | 35 |
+| Run the plans that can stop early in equal shares; count the others to the end; add the scan | 3479f73 | 120, busy machine | 1.48 | 7.3 | 11 |
+| A plan that lags gets down to a third of a share; the scan costs 1 or 2 index steps a document, not 2 or 5 | 8e3b032 | The same | 1.49 | 7.1 | 7 |
+| Under a limit the scan costs 1, as it then reads columns | 2249cdd | 450, quiet machine | 1.30-1.39 | 3.8 | 6 |
+
+The target of 3x is missed by 6 queries in 450. The floor of a race is the number of plans that
+run: with three indexes and no match yet, each has spent what the winner did. The worst queries have
+three conditions or a sort. Statistics would remove that factor, but cannot see where matches lie.
+
+A fetch costs 16 index steps in the model. The first guess of 12, with a scan at 5, came from rows.
+A scan of columns took 0.06 to 0.15 µs a document, against about 3 µs for a fetch at a random place.
+
+Racing the scan walks an index's keys twice, and one firm's queries were about a quarter slower (0.85
+to 1.07 ms for its total). Since a10fca1, two estimates of size skip that race when the range is under
+a 64th of its index. That was not timed again on a quiet machine.
+
 ## Regular expressions
 
 PCRE2's match limit restarts at each position of the subject and ignores the bytes that a repeat runs

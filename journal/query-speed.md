@@ -75,3 +75,52 @@ of five turns, then the fastest and the slowest.
 
 `distinct` over empty arrays stays as it is. Their index entries are stored exactly like those of
 `undefined`, so telling them apart needs a new storage format.
+
+## Totals from columns
+
+A total by status over 1.5 million invoices, on a busy machine, three runs each:
+
+| Design | Commit | Time | Processor time | Bytes read a document |
+|---|---|---|---|---|
+| Rows, filtered on four threads | abe72cc | 949-1,072 ms | 2,110-2,460 ms | 738 |
+| Columns, grouped on one thread | 3479f73 | 339-437 ms | 430-510 ms | 7 |
+| Columns, each piece grouped where it is read | 1692596 | 139-171 ms | 410-490 ms | 7 |
+
+With columns alone, the profile was led by the one thread that evaluated and grouped. Sums are exact,
+so their parts merge to the same answer in any order; `$first`, `$push` and the like stay on one
+thread. On a quiet machine with 500,000 invoices, in turn with abe72cc, the total by status fell from
+266 to 47 ms and by month from 256 to 55. What remains is putting each row together as a document and
+interpreting the expressions over it.
+
+`$unwind` asks only for the way to its array, so that `lines.qty` does not read all of `lines`. A
+path that names a position asks for the whole array, since an earlier stage may have moved it.
+
+## An unindexed `$lookup`
+
+The hash table held whole documents and gave up at 100 MiB, after which each input scanned the
+collection. It now holds a hash and an `_id` for each value, sorted in blocks that can move to disk
+(3479f73). Over 500,000 rows, 20 inputs took 1,333 ms and now take 413. Over 3,000 rows one run was
+slower, 14.6 ms against 8.9.
+
+## A drained queue
+
+A poll stepped over every tombstone before the first live key.
+
+| Option | Verdict |
+|---|---|
+| Compact when a reader skips many | Not built. A flush must fall between steps, each compaction rewrites a level, and the cost returns with the next deletes |
+| Remember the empty ranges that cursors find, and split them at each put | Chosen (9f6a85c, 4c5a431). No I/O, and only a watched prefix's puts take a lock |
+
+The first poll after a restart still pays once. The benchmark does not show the gain at its two
+sizes, where abe72cc was quick too (0.115 against 0.135 ms), probably because the loads that follow
+had the tombstones compacted. At 3,000 jobs a poll fell from 0.97 to 0.085 ms in one run.
+
+The first version noted puts in only one of the store's two write paths, and lost documents from
+scans. The test that compares cursors with a model over old and new snapshots found it at once.
+
+## `$set` beside an indexed array
+
+A large document's indexed fields are now compared before any key is made (e8a2819). With 50,000
+elements, an update fell from 80 ms to 4.3, and MongoDB takes 1.3. The log here carries the whole
+document of 550 KB, and changing that needs a new kind of entry. No second design was built, and the
+rest was not profiled.
