@@ -52,6 +52,10 @@ in any case, is gone. Three details took thought:
 The simulator's first run of its new liveness check failed 22 seeds of 5,000. In the one that showed it, a member with a hung disk installed a copy of a
 store, which the simulated disk allowed. With copies waiting for the disk too, none failed. With yielding switched off, 79 seeds of 500 fail.
 
+A run of 100,000 seeds then failed six. In four a leader yielded without a fault, since its wait for the commit counted as time stuck; it no longer does.
+In two the simulated donor read its log past what was durable, which had been safe only while apply waited for the sync. The shipped donor stops there.
+With both mended, all 100,000 pass.
+
 ## The set version
 
 Release 0.3.1 had three gates: the version of entries, from each member's last status report; the protocol's, for packed messages; and objections to

@@ -34,7 +34,9 @@ void HealthMonitor::OnSnapshotInstalled() {
 void HealthMonitor::Update() {
   NoteTerm();
   const Position progress = node_.durable_applied();
-  if (std::exchange(progress_, progress) != progress) moved_at_ = node_.now;
+  // Time spent waiting for a commit is not this member's.
+  const bool was_idle = std::exchange(idle_, progress >= node_.commit);
+  if (std::exchange(progress_, progress) != progress || was_idle) moved_at_ = node_.now;
   if (CutOff()) {
     lagging_ = true;
     target_.reset();
@@ -69,7 +71,7 @@ bool HealthMonitor::Late(uint64_t ticks) const {
 }
 
 bool HealthMonitor::Stuck(uint64_t ticks) const {
-  return node_.now - moved_at_ >= ticks && Late(ticks);
+  return node_.durable_applied() == progress_ && node_.now - moved_at_ >= ticks && Late(ticks);
 }
 
 Health HealthMonitor::health() const {

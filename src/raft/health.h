@@ -34,7 +34,7 @@ class HealthMonitor {
   // Whether it has been healthy since it started or took a copy. If so, it holds every write that
   // was acknowledged before then.
   bool caught_up() const { return caught_up_; }
-  // Whether it has not moved for `ticks`, and is that late.
+  // Whether committed entries have waited `ticks` with no move, and it is that late.
   bool Stuck(uint64_t ticks) const;
 
  private:
@@ -55,6 +55,7 @@ class HealthMonitor {
   uint64_t heard_at_ = 0;
   Position progress_ = 0;  // Both synced and applied.
   uint64_t moved_at_ = 0;
+  bool idle_ = true;  // It has all that it knows to be committed.
   bool lagging_ = false;
   bool caught_up_ = false;
 };

@@ -225,10 +225,12 @@ void Process::FetchSnapshot(const raft::SnapshotNeed& need) {
   std::optional<Disk> copy;
   if (source != nullptr && world_.network.Reaches(donor.number(), member_.number())) {
     // An old checkpoint comes with the committed entries after it, as a spool would give them.
-    copy = {.store = random.Percent(50) ? source->store_ : donor.disk.store};
+    // Neither goes past the durable log, which may still hold a deposed leader's entries there.
+    const Position end = std::min(source->store_.position, source->node_.durable_commit());
+    const bool fresh = random.Percent(50) && end == source->store_.position;
+    copy = {.store = fresh ? source->store_ : donor.disk.store};
     copy->base = source->node_.log().BaseAt(copy->store.position);
-    copy->entries =
-        donor.disk.Load({0, copy->store.position + 1, source->store_.position, SIZE_MAX});
+    copy->entries = donor.disk.Load({0, copy->store.position + 1, end, SIZE_MAX});
     const raft::LogPoint last = copy->Index().last();
     if (last.position < need.at_least || last.term < need.least_term) copy.reset();
   }
