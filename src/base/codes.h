@@ -52,6 +52,7 @@
   X(UnsatisfiableWriteConcern, 100) \
   X(NewReplicaSetConfigurationIncompatible, 103) \
   X(ConfigurationInProgress, 109) \
+  X(WriteConflict, 112) \
   X(CommandNotSupported, 115) \
   X(ConflictingOperationInProgress, 117) \
   X(ReadConcernMajorityNotAvailableYet, 134) \
@@ -59,6 +60,7 @@
   X(ExceededMemoryLimit, 146) \
   X(InvalidPipelineOperator, 168) \
   X(CannotIndexParallelArrays, 171) \
+  X(QueryPlanKilled, 175) \
   X(PrimarySteppedDown, 189) \
   X(InvalidIndexSpecificationOption, 197) \
   X(TransactionTooOld, 225) \
@@ -66,7 +68,11 @@
   X(NotImplemented, 238) \
   X(SnapshotTooOld, 239) \
   X(ConversionFailure, 241) \
+  X(SnapshotUnavailable, 246) \
+  X(NoSuchTransaction, 251) \
+  X(TransactionTooLarge, 257) \
   X(ExceededTimeLimit, 262) \
+  X(OperationNotSupportedInTransaction, 263) \
   X(IndexBuildAborted, 276) \
   X(QueryExceededMemoryLimitNoDiskUseAllowed, 292) \
   X(DataCorruptionDetected, 300) \

@@ -14,8 +14,6 @@
 namespace underway::command {
 namespace {
 
-constexpr Code kSnapshotUnavailable{246};
-constexpr Code kNotSupportedInTransaction{263};
 constexpr auto kPinPoll = std::chrono::milliseconds(1);
 constexpr auto kPinRequestInterval = std::chrono::milliseconds(200);
 constexpr auto kLongestPinWait = std::chrono::seconds(5);
@@ -64,7 +62,7 @@ void Commit(Call& call) {
 void Abort(Call& call) {
   RequireTransaction(call);
   if (!TransactionsOf(call).Abort(TransactionOf(call))) {
-    Fail(write::kNoSuchTransaction, "transaction {} is not open", *call.request().txn_number);
+    Fail(Code::kNoSuchTransaction, "transaction {} is not open", *call.request().txn_number);
   }
 }
 
@@ -102,7 +100,7 @@ void AwaitPin(Call& call, Position wanted, Clock::time_point asked) {
   }
   const Clock::time_point now = Clock::now();
   if (now - call.started() > kLongestPinWait) {
-    Fail(kSnapshotUnavailable, "no leader has given this member a snapshot");
+    Fail(Code::kSnapshotUnavailable, "no leader has given this member a snapshot");
   }
   if (now - asked > kPinRequestInterval) {
     call.member().writer().pinner().Request();
@@ -120,7 +118,8 @@ write::Retry TransactionOf(const Call& call) {
 void JoinTransaction(Call& call) {
   const Request& request = call.request();
   if (std::ranges::find(kAllowed, request.command->name) == std::end(kAllowed)) {
-    Fail(kNotSupportedInTransaction, "{} cannot run in a transaction", request.command->name);
+    Fail(Code::kOperationNotSupportedInTransaction, "{} cannot run in a transaction",
+         request.command->name);
   }
   if (call.member().replica().WritableTerm() == 0) throw NotPrimaryError();
   if (request.starts_transaction && !EndsTransaction(request)) {
@@ -136,7 +135,7 @@ std::string_view FailTransaction(Call& call, const Error& error) {
   if (!ends) TransactionsOf(call).Abort(TransactionOf(call));
   if (ends && IsRetryable(code)) return "RetryableWriteError";
   const bool transient =
-      IsRetryable(code) || code == write::kWriteConflict || code == write::kNoSuchTransaction;
+      IsRetryable(code) || code == Code::kWriteConflict || code == Code::kNoSuchTransaction;
   return transient ? "TransientTransactionError" : "";
 }
 

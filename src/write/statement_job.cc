@@ -15,7 +15,6 @@ namespace {
 constexpr size_t kBatchDocuments = 512;
 constexpr auto kWaitPause = std::chrono::milliseconds(10);
 constexpr auto kFaultPause = std::chrono::seconds(1);
-constexpr Code kQueryPlanKilled{175};
 
 // The filter is not run on a document that has been changed, on which it might fail. An expression
 // compares _ids of different types, and leaves the planner the filter's own indexes.
@@ -50,7 +49,7 @@ std::unique_ptr<query::Plan> OpenById(std::shared_ptr<const store::Snapshot> sna
 
 const catalog::Collection& Find(const store::Snapshot& snapshot, catalog::CollectionId id) {
   const store::CollectionView* collection = snapshot.FindCollection(id);
-  if (collection == nullptr) Fail(kQueryPlanKilled, "the collection was dropped");
+  if (collection == nullptr) Fail(Code::kQueryPlanKilled, "the collection was dropped");
   return collection->definition();
 }
 

@@ -29,12 +29,12 @@ Version Fetch(const store::CollectionView* collection, std::string_view id_key,
 }
 
 [[noreturn]] void FailConflict(std::string_view why) {
-  Fail(kWriteConflict, "write conflict: {}. Run the transaction again", why);
+  Fail(Code::kWriteConflict, "write conflict: {}. Run the transaction again", why);
 }
 
 [[noreturn]] void FailTooLarge() {
   Fail(
-      kTransactionTooLarge,
+      Code::kTransactionTooLarge,
       "a transaction may change {} documents, of {} MiB, and write {} MiB with their index entries",
       Transaction::kMaxDocuments, Transaction::kMaxBytes >> 20,
       Transaction::kMaxWrittenBytes >> 20);
@@ -258,7 +258,8 @@ size_t Transaction::StageIn(Draft& draft, const Documents& documents, Operation&
       const Version after = ViewOf(versions.after);
       operation.Tick(2 + std::ssize(after.value_or(bson::View()).bytes()) / 1024);
       if (!Same(draft.Get(id_key), before)) {
-        Fail(kWriteConflict, "another write has changed a document since the transaction began");
+        Fail(Code::kWriteConflict,
+             "another write has changed a document since the transaction began");
       }
       if (Same(before, after)) continue;
       entry_bytes +=

@@ -29,7 +29,7 @@ struct Queued {};  // For a lock.
 
 Error NoSuchTransaction(const Retry& id) {
   return {
-      kNoSuchTransaction,
+      Code::kNoSuchTransaction,
       fmt::format("transaction {} has been aborted, or never began on this leader", id.txn_number)};
 }
 
@@ -108,7 +108,7 @@ void Transactions::Begin(const Retry& id) {
            id.txn_number, earlier.id.txn_number);
     }
     if (earlier.state == Session::State::kCommitting) {
-      Fail(kWriteConflict, "the session's last transaction is still committing");
+      Fail(Code::kWriteConflict, "the session's last transaction is still committing");
     }
     End(guard, earlier, /*keeps_place=*/true);
     guard.Free(found->second);
@@ -236,7 +236,8 @@ void Transactions::Lock(const TaskPtr& task, const std::string& slot) {
     case DocumentLocks::Result::kQueued:
       throw Queued{};
     case DocumentLocks::Result::kDeadlock:
-      task->refusal.emplace(kWriteConflict, "write conflict: two transactions wait for each other");
+      task->refusal.emplace(Code::kWriteConflict,
+                            "write conflict: two transactions wait for each other");
       throw Error(*task->refusal);
   }
 }
@@ -288,7 +289,7 @@ void Transactions::Finish(const TaskPtr& task, std::optional<Error> error) {
     }
     if (error || session->committed || results.back().error) {
       // One that lost a race for a lock must not keep others from theirs.
-      const bool stale = error && error->code() == kWriteConflict && !task->refusal;
+      const bool stale = error && error->code() == Code::kWriteConflict && !task->refusal;
       if (session->state != Session::State::kEnded) End(guard, *session, /*keeps_place=*/stale);
     } else {
       session->state = Session::State::kIdle;
@@ -352,7 +353,7 @@ void Transactions::Expire(Guard& guard) {
         End(guard, holder, /*keeps_place=*/false);
       } else if (now - std::max(blocker->since, session->queued->began) > kLockPatience) {
         locks_.Withdraw(session->id.session);
-        guard.Wake(*session, Error(kWriteConflict,
+        guard.Wake(*session, Error(Code::kWriteConflict,
                                    "write conflict: another transaction is changing the document"));
       }
     }

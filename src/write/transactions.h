@@ -25,13 +25,10 @@ namespace underway::write {
 
 struct Services;
 
-inline constexpr Code kWriteConflict{112};
-inline constexpr Code kNoSuchTransaction{251};
-inline constexpr Code kTransactionTooLarge{257};
-
 // Whether the error is the whole transaction's, and not one statement's.
 inline bool IsTransactionError(Code code) {
-  return code == kWriteConflict || code == kNoSuchTransaction || code == kTransactionTooLarge;
+  return code == Code::kWriteConflict || code == Code::kNoSuchTransaction ||
+         code == Code::kTransactionTooLarge;
 }
 
 class Transactions {
