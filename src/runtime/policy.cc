@@ -6,6 +6,8 @@ namespace underway::runtime {
 namespace {
 
 constexpr std::chrono::milliseconds kMostApplyLag{100};
+// Jobs in the idle class seldom make requests wait for a core, and a noisy machine often does.
+constexpr double kSocketTolerance = 4;
 constexpr Seconds kDiskSharedFor{3};
 
 }  // namespace
@@ -18,8 +20,9 @@ void Policy::SetCeilings(const Machine& machine) {
 void Policy::ObserveWaits(const Waits& waits, Seconds elapsed, bool starved) {
   const bool job_ran = std::exchange(job_ran_, false);
   socket_.Observe(waits.socket, elapsed, job_ran);
-  const double pressure =
-      starved || waits.apply_lag > kMostApplyLag ? kUnlimited : socket_.pressure();
+  const double pressure = starved || waits.apply_lag > kMostApplyLag
+                              ? kUnlimited
+                              : socket_.pressure() / kSocketTolerance;
   // After a time without background work, the waits are not its doing.
   cores_.ObserveQueue(elapsed > 10 * kWaitsInterval ? 0 : pressure, elapsed);
 

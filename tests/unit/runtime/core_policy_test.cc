@@ -46,8 +46,8 @@ class CorePolicyTest : public testing::Test {
       policy_.ObserveUse(std::exchange(used_, {}), Policy::kUseInterval);
     }
     if (now_.time_since_epoch() % Policy::kWaitsInterval != 0s) return;
-    waits_.socket.counts[metrics::Distribution::BucketOf(100)] += 95;
-    waits_.socket.counts[metrics::Distribution::BucketOf(tail_ / 1us)] += 5;
+    waits_.socket.counts[metrics::Distribution::BucketOf(100)] += 80;
+    waits_.socket.counts[metrics::Distribution::BucketOf(tail_ / 1us)] += 20;
     policy_.ObserveWaits(waits_, Policy::kWaitsInterval);
   }
 
