@@ -3,6 +3,7 @@
 peak     closed loop; unless --rate is given, later steps run at 80% of it, or 360,000 if less
 hold     --rate for --hold-seconds
 build    an index build at that rate
+unique   the same, of a unique index
 migrate  a migration at that rate
 kill     a build whose leader is killed, and restarted at once
 half     half of that rate
@@ -31,7 +32,7 @@ ROOT = Path(__file__).resolve().parents[1]
 MEMBERS = 5
 WARM_UP_SECONDS = 5
 TARGET_RATE = 360_000
-JOBS = {"build": "index", "kill": "index", "migrate": "migrate"}
+JOBS = {"build": "index", "unique": "unique", "kill": "index", "migrate": "migrate"}
 Process = subprocess.Popen[bytes]
 
 
