@@ -3,6 +3,102 @@
 A build wants every core and the whole disk, and requests must not notice. Unpaced, it raised read p99 eightfold.
 [docs/pacing.md](../docs/pacing.md) describes the result.
 
+## One scheduler (0.4.0)
+
+The sections after this one describe 0.3.1, whose parts this design replaced.
+
+### The problem
+
+At 120,000 operations a second on five members of four cores, a build raised read p99 from about 3 ms to 75, and write p99 from 18 to 187. Its floor was
+four workers, and one hungry worker lifted all of them out of the idle class for a second. Without `CAP_SYS_NICE` they never entered it.
+
+**Roofline.** The leader's requests use 2.1 to 2.3 of its four cores, and upkeep 0.3 to 1.3. That leaves a job about 1.3. A build of 4 to 7 million invoices
+cost 6.2 to 8.1 core-seconds from rows and costs 1.9 to 2.9 from columns. So the bound was about 5 s, and is now 1.5 to 2.2.
+
+### Where a job's slices run
+
+Each cell is one build, as *before → during*, on a quiet 32-core machine. One set ran the ways in turn, so the collection grew from 4 to about 7 million invoices, and
+compactions came and went. These builds read rows. The ways were switches on the code of `291ccfc`, and the cooperative one is kept in `233fba9`.
+
+| Way | Live after, s | Read p99, ms | Write p99, ms |
+|---|---|---|---|
+| **On the network loops**, as fibers, whenever a loop finds no event | 4.6; 5.3 | 19 → 9.3; 4.2 → 19 | 14 → 20; 52 → 125 |
+| Threads in the usual class that yield every 0.2 ms, and take all spare time | 3.2; 3.5 | 1.6 → 21; 2.0 → 14 | 8.3 → 336; 4.9 → 150 |
+| The same, sleeping instead of yielding | 5.0; 5.2 | 3.2 → 22; 35 → 17 | 7.7 → 332; 15 → 137 |
+| The same at nice 10 | 7.5; 4.2 | 7.4 → 72; 2.2 → 72 | 43 → 287; 12 → 201 |
+| The same at nice 19 | 4.1; 6.1 | 4.8 → 12; 2.1 → 16 | 26 → 89; 22 → 270 |
+| The usual class, leaving requests 15% of headroom | 4.6; 4.7 | 2.1 → 25; 1.8 → 8.3 | 7.4 → 55; 6.3 → 34 |
+| The same with feedback | 16.5; 7.3; 6.7 | 7.2 → 9.1; 2.2 → 5.3; 29 → 2.6 | 28 → 27; 11 → 28; 15 → 17 |
+| **Threads in the idle class**, upkeep too | 13.9; 13.3; 9.6 | 5.1 → 6.2; 4.5 → 3.6; 32 → 4.7 | 12 → 15; 9.5 → 11; 16 → 9.6 |
+| Only jobs in the idle class, with the usual class at the disk (`2418602`), in calm spells | 8.9; 9.3 | 1.8 → 2.8; 3.4 → 3.3 | 6.4 → 9.9; 42 → 22 |
+| The same beside heavy compaction | 15.0; 9.1 | 10 → 19; 7.0 → 13 | 109 → 287; 20 → 299 |
+
+The first guess was that a budget and short slices would make kernel priorities unnecessary. It was wrong. With job threads in the usual class, at any nice value, the leader's
+network threads waited for a core 0.6 to 1.3 seconds a second, against 0.2 to 0.3 before; with the idle class, 0.2. The likely cause is that only the idle class makes a core
+count as free when the kernel places a woken thread. On the loops a slice cannot be interrupted, and the loops never sleep, so they compete with apply and consensus. That way
+also has to move a fiber back to a thread for each file operation. It was faster, but its worse p99 passed 1.5x in one run of two. Threads in the idle class stayed.
+
+Pinning one worker to each core (9.6 and 11.5 s), and not yielding in the idle class (7.6 and 10.1 s), gained nothing.
+
+**No privilege.** Any thread may enter the idle class; only leaving needs a right. So workers last one round and never have to leave. RocksDB's threads last for ever, so
+upkeep stays in the usual class under a budget. The thread that waits for a round also watches it for starvation, so there is no watcher thread.
+
+**Inversions.** A step never runs in the idle class, and is never paced. The idle class brings the disk's idle class with it, which `mq-deadline` does not serve while a log
+is busy, so workers ask for the lowest ordinary level. A worker that finds damage hands the restart to the round's thread, since the class survives `exec`.
+
+**Three mistakes found by measuring.**
+
+- Starvation was declared after 120 ms, and upkeep that had fallen behind had no limit. Together they put everything in the usual class, and write p99 reached 1.4 s. Now it
+  takes half a second, and urgent upkeep has a third of the cores or what is spare (`7baf68b`).
+- Two barriers in a row passed for falling behind, so nearly every job ended the postponement of compactions (`df3107e`).
+- Feedback at one slow request in a hundred held builds on noisy two-core machines at a quarter of their share, with 40% of the cores idle. It is now one in 25 (`9ad24d1`).
+
+### The disk without a beat
+
+0.3.1 recognised a cap by stalls that end 100 ms apart, which serves only that kind. Now a stated cap is read from the control group, and any other is found from two facts
+together: requests are slow at the disk, and background transfers stall. In simulation (`tests/unit/runtime/disk_policy_test.cc`), over two minutes:
+
+| Disk | The job's MiB/s | Sync p99, ms (0.6 alone) |
+|---|--:|--:|
+| 4; 16; 64; 125; 300 MiB/s, in beats | 3.2; 14; 58; 114; 273 | 14; 0.5; 0.6; 0.6; 0.6 |
+| 200; 500; 1,000 operations a second, in beats, of which the log takes 100 | 22; 89; 201 | **55**; 0.9; 0.6 |
+| 64 MiB/s; 400 operations a second, smooth | 57; 52 | 4.5; 14 |
+
+The first version took any two slight stalls for a cap. On an uncapped disk that five members shared, a build then took 21 s. Slight stalls now count only near a capacity
+that was found before, and a capacity found once lapses in two seconds. Small transfers keep a slow disk's queue short but waste a cap on operations, so they are tried
+only under 20 MiB/s, and given up if the capacity falls with them.
+
+Real disks are less regular. One member with 3 million invoices on two cores, at 300 operations a second, on `2418602`, which had not seen the caps because they were set
+after its start. Two machines each:
+
+| A migration | Seconds | Write p99 before → during, ms |
+|---|---|---|
+| 64 MiB/s, 0.3.1 | 102; 79 | 4.5 → 11; 3.6 → 4.1 |
+| 64 MiB/s, cap not stated | 78; 97 | 5.1 → **40**; 4.7 → **74** |
+| 800 operations a second, 0.3.1 | 86; 91 | 2.9 → 53; 4.4 → 36 |
+| 800 operations a second, cap not stated | 89; **243** | 4.6 → 55; 7.9 → 29 |
+
+So on a cap with a beat, the beat was the better evidence. A job's writes come in bursts with pauses, and a capacity found during one burst lapses or drifts before the next.
+`7baf68b` reads the caps again every three seconds, and `090b23b` tried to hold a capacity longer, which cost a smooth disk too much and was taken back.
+
+### The remaining mechanisms, each alone
+
+Builds from columns at 120,000 operations a second, on `99e77f7` with a switch, in turn on one growing set:
+
+| | Live after, s | Read p99, ms | Write p99, ms | Longest write pause during, ms |
+|---|---|---|---|---|
+| All on | 3.2; 13.2; 3.8; 5.2 | 2.2 → 2.6; 2.4 → 5.2; 24 → 3.3; 2.3 → 3.0 | 7.8 → 8.3; 27 → 231; 13 → 11; 8.6 → 25 | 8; 48; 10; 13 |
+| No limit on the disk | 10.1; 3.0 | 3.8 → 5.5; 1.8 → 1.6 | 21 → 64; 6.8 → 7.3 | 100; 8 |
+| No page warmer | 7.6; 5.5 | 3.5 → 2.8; 1.7 → 2.8 | 37 → 25; 16 → 14 | 27; 13 |
+| Files freed at once | 3.9; 5.8 | 1.5 → 2.5; 2.1 → 3.4 | 8.3 → 14; 16 → 32 | 25; 16 |
+
+Compactions move these figures more than any switch does, so two runs decide little. Write p99 before the build was on the high side without the warmer, and it rose 1.7x and 2x
+without the shredder. Both stayed. The search for a beat and the watch for a paused machine were deleted. Locking the code in memory, and dropping a cold migration's pages,
+matter only when the data is larger than memory, and were not measured again.
+
+The parts that were replaced had 1,821 lines, and the scheduler with its file wrappers has 1,553, including what reads the control groups. An idle member on one core has 18
+threads. What is left above a dozen is one thread for each of six periodic chores.
+
 ## Feedback or operating-system priorities
 
 **Priorities for the cores, feedback for the disk.** The idle class costs a job no speed and removes many waits for a core. It does
