@@ -80,9 +80,8 @@ class Decoder {
         like.type = Type::kDouble;
         return FillFixed(run, like, numbers_, FromHundredths);
       case static_cast<int>(Type::kDecimal):
-        return FillFixed(run, like, numbers_, [&](int64_t low) {
-          return std::array{low, wide_.Next()};
-        });
+        return FillFixed(run, like, numbers_,
+                         [&](int64_t low) { return std::array{low, wide_.Next()}; });
       case static_cast<int>(kUnfit):
       case static_cast<int>(Type::kNull):
       case static_cast<int>(Type::kUndefined):

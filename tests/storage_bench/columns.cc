@@ -36,11 +36,9 @@ class Bench {
 
   void Run() {
     db_.Change(catalog::CreateCollection{kNs});
-    Write(
-        "load", settings_.documents, [next = 0U]() mutable { return next++; }, 0);
+    Write("load", settings_.documents, [next = 0U]() mutable { return next++; }, 0);
     Scan(shape_.indexes[0]);
-    Write(
-        "update", settings_.updates, [&] { return random_.Below(settings_.documents); }, 1);
+    Write("update", settings_.updates, [&] { return random_.Below(settings_.documents); }, 1);
     const store::Statistics sizes = db_.store().statistics();
     fmt::print("{} B of BSON; tables {} B, columns {:.1f}% more\n",
                db_.Current()->Find(kNs)->bytes() / settings_.documents,

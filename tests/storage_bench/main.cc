@@ -71,11 +71,9 @@ class Bench {
     Repeat("firm's total", [&](const auto& c) { Total(c); });
     Scan();
     DropCaches();
-    Repeat(
-        "cold _id", [&](const auto& c) { FindOne(c, 1 + random_.Below(Count())); }, 2000);
+    Repeat("cold _id", [&](const auto& c) { FindOne(c, 1 + random_.Below(Count())); }, 2000);
     DropCaches();
-    Repeat(
-        "cold firm's total", [&](const auto& c) { Total(c); }, 10);
+    Repeat("cold firm's total", [&](const auto& c) { Total(c); }, 10);
     DeleteOldest(Count() / 10);
     Repeat("first, after deletes", [](const auto& c) { CHECK(c.ScanDocuments().Valid()); });
   }

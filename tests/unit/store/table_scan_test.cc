@@ -81,7 +81,7 @@ TEST_P(TableScanTest, DamageIsNeverTakenForTheEnd) {
   const Pairs expected = Collect(DocumentScan(flushed, all_));
   const auto size = static_cast<std::streamoff>(std::filesystem::file_size(largest));
   int found = 0;
-  for (std::streamoff at = 0; at<size; at += size - at> 100 ? (size - at) / 20 : 1) {
+  for (std::streamoff at = 0; at < size; at += size - at > 100 ? (size - at) / 20 : 1) {
     const auto flip = [&] {
       std::fstream file(largest, std::ios::binary | std::ios::in | std::ios::out);
       const int byte = file.seekg(at).get();
