@@ -27,6 +27,7 @@ void Find(Call& call) {
 void Count(Call& call) {
   const int64_t count = OpenQuery(call, call.request(), call.arguments()).plan().Count(call.op());
   AddCount(call.reply(), "n", count);
+  AddSnapshotTime(call);
 }
 
 void Distinct(Call& call) {

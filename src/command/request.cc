@@ -50,6 +50,10 @@ constexpr std::string_view kStableApi[] = {"aggregate",
                                            "abortTransaction",
                                            "commitTransaction"};
 
+// A cursor keeps the snapshot that it began with.
+constexpr std::string_view kSnapshotReads[] = {"aggregate", "count",   "distinct",
+                                               "find",      "getMore", "killCursors"};
+
 uint64_t ToTimestamp(const Element& field) {
   if (!field.value.is(Type::kTimestamp)) {
     Fail(Code::kTypeMismatch, "field '{}' must be a timestamp", field.name);
@@ -194,7 +198,7 @@ void CheckTransactionFields(const Request& request) {
   if (!request.in_transaction) {
     if (request.starts_transaction)
       Fail(Code::kInvalidOptions, "startTransaction needs autocommit: false");
-    if (request.snapshot_read && name != "find" && name != "aggregate" && name != "distinct") {
+    if (request.snapshot_read && std::ranges::count(kSnapshotReads, name) == 0) {
       Fail(Code::kInvalidOptions, "{} takes the read concern 'snapshot' only in a transaction",
            name);
     }

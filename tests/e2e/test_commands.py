@@ -34,7 +34,7 @@ def fill(collection, count):
         ({"find": "c", "tailable": True}, "tailable"),
         ({"find": "c", "min": {"a": 1}}, "min"),
         ({"find": "c", "limit": -1}, "limit"),
-        ({"count": "c", "readConcern": {"level": "snapshot"}}, "snapshot"),
+        ({"listIndexes": "c", "readConcern": {"level": "snapshot"}}, "snapshot"),
         ({"update": "c", "updates": [{"q": {}, "u": {}, "collation": {"locale": "fr"}}]}, "collat"),
         ({"delete": "c", "deletes": [{"q": {}, "limit": 2}]}, "limit"),
         ({"insert": "c", "documents": [{}], "writeConcern": {"w": "east"}}, "east"),
