@@ -305,9 +305,9 @@ def test_a_snapshot_session_keeps_its_snapshot_through_cursors_and_counts(db):
     db.c.insert_many({"_id": i} for i in range(300))
     with db.client.start_session(snapshot=True) as session:
         assert db.c.count_documents({}, session=session) == 300
+        concern = {"level": "snapshot", "atClusterTime": session.operation_time}
         db.c.delete_many({})
         assert len(list(db.c.find(session=session))) == 300
         with db.c.find(session=session) as cursor:
             assert next(cursor) == {"_id": 0}
-        concern = {"level": "snapshot", "atClusterTime": session.operation_time}
     assert db.command("count", "c", readConcern=concern)["n"] == 300

@@ -6,8 +6,8 @@ from transfer_rules import check_transfers
 
 def history():
     receipts = [
-        {"_id": 1, "token": "x", "ends": ["a", "b"], "amount": 5},
-        {"_id": 2, "token": "y", "ends": ["b", "a"], "amount": 2},
+        {"number": 1, "token": "x", "ends": ["a", "b"], "amount": 5},
+        {"number": 2, "token": "y", "ends": ["b", "a"], "amount": 2},
     ]
     read = {"number": 1, "balances": {"a": -5, "b": 5}, "receipts": 1, "leader": True, "start": 2}
     return {
@@ -26,7 +26,7 @@ def history():
         ("reports", {"receipts": 2}, {"isolation"}),
         ("reports", {"start": 4}, {"stale"}),
         ("transfers", {"token": "lost"}, {"lost write"}),
-        ("receipts", {"_id": 3}, {"gap", "lost write"}),
+        ("receipts", {"number": 3}, {"gap", "lost write"}),
         ("receipts", {"token": "x"}, {"retry", "lost write"}),
     ],
 )

@@ -13,9 +13,9 @@ def check_transfers(transfers, reports, lasts, report):
     receipts = lasts[0]["receipts"]
     if any(last["receipts"] != receipts for last in lasts):
         report("lost write", "the members end with different receipts", None)
-    if [receipt["_id"] for receipt in receipts] != list(range(1, len(receipts) + 1)):
+    if [receipt["number"] for receipt in receipts] != list(range(1, len(receipts) + 1)):
         report("gap", "the receipts' numbers have a gap", None)
-    numbers = {receipt["token"]: receipt["_id"] for receipt in receipts}
+    numbers = {receipt["token"]: receipt["number"] for receipt in receipts}
     if len(numbers) < len(receipts):
         report("retry", "a transaction committed twice", None)
     for transfer in transfers:

@@ -1,6 +1,6 @@
 """Transactions that move money between accounts, which lie among the invoices that jobs work on.
 
-Each takes the next number from one counter and leaves a *receipt* under it. So receipts give the
+Each takes the next number from one counter and leaves a *receipt* with it. So receipts give the
 balances after every number, and a snapshot that shows the counter must show exactly those.
 """
 
@@ -39,7 +39,8 @@ class Transfers:
                 COUNTER, {"$inc": {"n": 1}}, return_document=ReturnDocument.AFTER, session=session
             )["n"]
             names = ["/".join(end) for end in ends]
-            receipt = {"_id": number, "token": token, "ends": names, "amount": amount}
+            # Not under its number: that key would make every two transfers conflict, bug or no bug.
+            receipt = {"number": number, "token": token, "ends": names, "amount": amount}
             database.receipts.insert_one(receipt, session=session)
             return number
 
@@ -65,6 +66,6 @@ class Transfers:
 
     def read_receipts(self, client):
         with self._recorder.request("receipts", 60) as event:
-            event["receipts"] = list(client[DATABASE].receipts.find().sort("_id"))
+            event["receipts"] = list(client[DATABASE].receipts.find({}, {"_id": 0}).sort("number"))
             event["accounts"] = len(self._collections) * len(ACCOUNTS)
         return "error" not in event
