@@ -32,3 +32,9 @@ A client that uses two sessions on one thread would wait for itself, so a wait o
 A session's second read can go to another member, which applies entries in batches and so has no snapshot at the first member's position. Keeping
 one at every position would undo batching. A logged marker gives all members the same one, at the cost of a round through the leader for the first
 read.
+
+## Does the checker see a bug?
+
+The planted bug left out both comparisons with the snapshot, so that updates were lost. The first workload passed with it: each receipt was stored
+under its number, and that key alone made any two concurrent transfers conflict. With the number as an ordinary field, the same bug gave a gap and
+459 snapshots that did not add up in 45 s.
