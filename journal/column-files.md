@@ -46,6 +46,36 @@ since listing 4,000 tables holds the lock that apply needs.
 would decode all twelve again, so a source keeps the last three groups of each level that a range has cut.
 
 
+## The price
+
+The target was peak throughput within 5%, disk within 12%, and point reads unchanged. [The manual](../docs/columns.md#what-they-save-and-cost) has the
+figures for four shapes, at `63c194a`. Disk is met by construction. Reads by `_id` took 8 to 20 µs with and without columns, in no consistent order.
+
+The prototypes had suggested 7% to 16% more time for flushes and compactions. It is 20% to 60% on 1 KB documents, since they walked ten top-level values
+and an invoice has over fifty. The floor is one pass over every value, where LZ4 makes one over every byte. In profiles of flushes, with LZ4's time as 1:
+
+| Design | Taking documents apart | Each change |
+|---|--:|---|
+| The library's iterator, and two passes over each array (`5ed3789`) | 0.70 | |
+| Compare each name with the expected one in two words, branch on the type once, one pass (`4803bf8`) | 0.31 | On two quiet machines, a load's upkeep fell from 15.2 to 11.3 µs and from 12.8 to 12.0 |
+| XXH3 in place of `std::hash` for names and dictionaries | | Hashing fell from 0.13 to 0.07 on the events |
+
+Encoding adds about 0.25 for invoices, most of it zstd.
+
+**Peak throughput is not established.** Two attempts failed:
+
+- Five members on each of six 8-core machines, with and without columns in turn. Every set ended early with about 7.8 GB on its disk, with columns or
+  without, and gave no rate. The likely cause is that the disks were full.
+- Two sets side by side on one oversubscribed machine, 300,000 invoices, 96 MiB of cache, closed loop for 60 s, three times. They served 14,973, 14,607
+  and 15,888 operations a second with columns, and 14,587, 15,213 and 15,007 without, at 194, 200 and 194 µs against 202, 193 and 197. Each set used
+  only three of its twelve cores, so this was no peak. It does give the disk: 2,280, 2,270 and 2,254 MB against 2,145, 2,115 and 2,139.
+
+The best evidence is a profile of five such members at 8,000 operations a second. Columns and zstd were 3.5% of all samples, and flushes and compactions
+17%. Requests get cheaper as the rate rises, so at a true peak the share may pass 5%. The next step would be to stop filling spare budget with prose.
+
+Weighting by words (`51050ac`) had a cost that showed only here. Before it, the readings' `sensor` and `at` fitted their budget of 5 bytes, and took 56 ns.
+Since then other columns take that room.
+
 ## Wrong guesses and bugs
 
 - The first budget came from the table's offset, which moves a block at a time. A short group saw no bytes at all, dropped everything, and that choice
