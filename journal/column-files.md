@@ -51,8 +51,8 @@ would decode all twelve again, so a source keeps the last three groups of each l
 The target was peak throughput within 5%, disk within 12%, and point reads unchanged. [The manual](../docs/columns.md#what-they-save-and-cost) has the
 figures for four shapes, at `63c194a`. Disk is met by construction. Reads by `_id` took 8 to 20 µs with and without columns, in no consistent order.
 
-The prototypes had suggested 7% to 16% more time for flushes and compactions. It is 20% to 60% on 1 KB documents, since they walked ten top-level values
-and an invoice has over fifty. The floor is one pass over every value, where LZ4 makes one over every byte. In profiles of flushes, with LZ4's time as 1:
+The prototypes had suggested 7% to 16% more time for flushes and compactions. It is 20% to 60% on 1 KB documents, probably because they walked only top-level
+values, and an invoice has about fifty in all. The floor is one pass over every value, where LZ4 makes one over every byte. In profiles of flushes, with LZ4's time as 1:
 
 | Design | Taking documents apart | Each change |
 |---|--:|---|
@@ -73,8 +73,8 @@ Encoding adds about 0.25 for invoices, most of it zstd.
 The best evidence is a profile of five such members at 8,000 operations a second. Columns and zstd were 3.5% of all samples, and flushes and compactions
 17%. Requests get cheaper as the rate rises, so at a true peak the share may pass 5%. The next step would be to stop filling spare budget with prose.
 
-Weighting by words (`51050ac`) had a cost that showed only here. Before it, the readings' `sensor` and `at` fitted their budget of 5 bytes, and took 56 ns.
-Since then other columns take that room.
+In the first version the readings' `sensor` and `at` fitted their budget of 5 bytes, and took 56 ns. At `63c194a` they do not. The likely cause is the new
+weighting (`51050ac`), which no longer puts short numbers ahead of identifiers, but that was not isolated.
 
 ## Wrong guesses and bugs
 
