@@ -155,7 +155,8 @@ uint8_t RankTag(Value value) { return kRankTags[static_cast<size_t>(RankOf(value
 
 void PutValue(auto& out, Value value);
 
-void PutFields(auto& out, View fields, bool named) {
+// Never inlined, or flattening WriteKey would unfold the recursion.
+[[gnu::noinline]] void PutFields(auto& out, View fields, bool named) {
   for (const Element& field : fields) {
     if (named) {
       Put(out, RankTag(field.value));
