@@ -65,7 +65,8 @@ void PutDigits(auto& out, Decimal decimal) {
 
 // Places a magnitude among all others: the greatest double at or below it and, if it is a decimal
 // that lies above that double, its digits.
-void PutTail(auto& out, bool negative, double below, const Decimal* above = nullptr) {
+[[gnu::noinline]] void PutTail(auto& out, bool negative, double below,
+                               const Decimal* above = nullptr) {
   const size_t start = out.size();
   PutBigEndian64(out, std::bit_cast<uint64_t>(below));
   if (above == nullptr) {
@@ -103,7 +104,7 @@ void PutInteger(auto& out, int64_t value) {
   PutWhole(out, value < 0, std::abs(value), /*fraction=*/false);
 }
 
-void PutDecimal(auto& out, Decimal value) {
+[[gnu::noinline]] void PutDecimal(auto& out, Decimal value) {
   if (value.is_nan()) return Put(out, tag::kNaN);
   if (value.is_zero()) return Put(out, tag::kZero);
   const Decimal magnitude = value.Abs();
