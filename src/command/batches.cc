@@ -11,6 +11,7 @@
 namespace underway::command {
 namespace {
 
+constexpr Code kTransactionEnded{50740};
 constexpr int64_t kDefaultFirstBatch = 101;
 constexpr int64_t kUnlimited = std::numeric_limits<int64_t>::max();
 // While the buffers of all connections are over their budget, batches shrink to this.
@@ -69,6 +70,9 @@ void EndCursorField(Call& call, int64_t id, std::string_view ns) {
 
 // Returns whether more may follow.
 bool NextBatch(Call& call, Cursor& cursor) {
+  if (cursor.transaction && cursor.transaction != call.request().txn_number) {
+    Fail(kTransactionEnded, "the cursor's transaction has ended");
+  }
   const Clock::time_point began = Clock::now();
   if (cursor.time_left) {
     call.op().set_deadline(std::min(call.op().deadline(), began + *cursor.time_left));
@@ -163,6 +167,7 @@ void ReplyWithCursor(Call& call, std::string_view ns, std::unique_ptr<query::Str
   cursor.ns = ns;
   cursor.owner = call.owner();
   cursor.session = call.request().session;
+  cursor.transaction = call.request().txn_number;
   cursor.position = call.position();
   cursor.patient = first.patient;
   if (call.op().deadline() != kNoDeadline) cursor.time_left = call.op().deadline() - Clock::now();

@@ -25,6 +25,7 @@ struct Cursor {
   std::string ns;
   std::string owner;
   std::string session;
+  std::optional<int64_t> transaction;  // Whose writes it shows.
   Position position = 0;
   bool patient = false;  // noCursorTimeout: it may idle as long as a session does.
 

@@ -213,6 +213,16 @@ def test_ending_its_session_aborts_it(db, begin, command):
     assert db.c.count_documents({}) == 0
 
 
+def test_a_cursor_ends_with_its_transaction(db, begin):
+    session = begin()
+    db.c.insert_many(({} for _ in range(5)), session=session)
+    cursor = db.c.find(session=session, batch_size=2)
+    next(cursor)
+    session.abort_transaction()
+    with pytest.raises(OperationFailure, match="transaction has ended"):
+        list(cursor)
+
+
 def test_what_it_may_not_do_is_refused(db, begin):
     session = begin()
     with pytest.raises((BulkWriteError, OperationFailure)) as failure:
