@@ -4,7 +4,13 @@
 namespace underway::store {
 namespace {
 
-TEST_F(StoreTest, ALongRunOfDeletedKeysIsLeftToAPool) {
+// A store for each direction: one that has met the run before jumps over it.
+class InlineCursorTest : public StoreTest, public testing::WithParamInterface<Direction> {};
+
+INSTANTIATE_TEST_SUITE_P(Directions, InlineCursorTest,
+                         testing::Values(Direction::kForward, Direction::kBackward));
+
+TEST_P(InlineCursorTest, ALongRunOfDeletedKeysIsLeftToAPool) {
   constexpr int kLast = 3000;
   Create();
   Fill(0, kLast + 1);
@@ -13,17 +19,15 @@ TEST_F(StoreTest, ALongRunOfDeletedKeysIsLeftToAPool) {
   Operation operation;
   const Operation::Scope scope(operation);
 
-  for (const Direction direction : {Direction::kForward, Direction::kBackward}) {
-    operation.SetInline(true);
-    Cursor stays = c.ScanDocuments({}, direction);
-    Cursor moves = c.ScanDocuments({}, direction);
-    EXPECT_THROW(stays.Next(), TooLongForInline);
+  operation.SetInline(true);
+  Cursor stays = c.ScanDocuments({}, GetParam());
+  Cursor moves = c.ScanDocuments({}, GetParam());
+  EXPECT_THROW(stays.Next(), TooLongForInline);
 
-    operation.SetInline(false);
-    moves.Next();
-    ASSERT_TRUE(moves.Valid());
-    EXPECT_EQ(moves.key(), IntKey(direction == Direction::kForward ? kLast : 0));
-  }
+  operation.SetInline(false);
+  moves.Next();
+  ASSERT_TRUE(moves.Valid());
+  EXPECT_EQ(moves.key(), IntKey(GetParam() == Direction::kForward ? kLast : 0));
 }
 
 }  // namespace
