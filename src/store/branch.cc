@@ -74,7 +74,7 @@ void Branch::Write(catalog::CollectionId id, std::span<const Change> changes) {
 // Leaves the layer to any view that a cursor still reads, and goes on with a copy.
 void Branch::Unshare() {
   // Counted on copies, since making one orders this after the last reader's release.
-  const auto owners = [](auto pointer) { return pointer.use_count() - 1; };
+  const auto owners = [](const auto& pointer) { return std::shared_ptr(pointer).use_count() - 1; };
   if (layer_ && owners(view_) == 1 && owners(layer_) == 2) return;
   auto copy = std::make_shared<Layer>(*base_, 0);
   for (size_t family = 0; layer_ && family < kFamilyCount; ++family) {

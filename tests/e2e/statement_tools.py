@@ -1,7 +1,11 @@
 """Statements that are too large to be atomic, on members whose limit is small."""
 
+import math
+import time
+
 SMALL_ATOMIC = ["--atomic-write-mb", "1"]
 ROWS = 6000
+SAMPLE, MOST_STEPS, SECONDS = 20, 8000, 6
 
 
 def load(collection):
@@ -9,14 +13,25 @@ def load(collection):
     return collection
 
 
+def slow_one(collection):
+    """An expression for 1 that makes a statement last some seconds, in which a test can act. It
+    is timed on the member, since a sanitizer can make it a hundred times slower."""
+
+    def one(steps):
+        numbers = {"$range": [0, {"$add": [steps, "$n"]}]}
+        return {"$min": [1, {"$size": {"$map": {"input": numbers, "in": 0}}}]}
+
+    def trial():
+        began = time.monotonic()
+        list(collection.aggregate([{"$limit": SAMPLE}, {"$project": {"one": one(MOST_STEPS)}}]))
+        return time.monotonic() - began
+
+    whole = min(trial() for _ in range(3)) * ROWS / SAMPLE
+    return one(math.ceil(MOST_STEPS * min(1, SECONDS / whole)))
+
+
 def slow_increment(collection, **options):
-    """Takes a second or so, in which a test can act."""
-    one = {
-        "$min": [
-            1,
-            {"$size": {"$map": {"input": {"$range": [0, {"$add": [8000, "$n"]}]}, "in": 0}}},
-        ]
-    }
+    one = slow_one(collection)
     update = {"q": {}, "u": [{"$set": {"n": {"$add": ["$n", one]}}}], "multi": True}
     return collection.database.command("update", collection.name, updates=[update], **options)
 

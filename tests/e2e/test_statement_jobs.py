@@ -8,7 +8,7 @@ from bson import ObjectId
 from hammer import Hammer
 from harness import underway, wait_until
 from pymongo.errors import DuplicateKeyError, ExecutionTimeout, OperationFailure
-from statement_tools import ROWS, SMALL_ATOMIC, counts, load, running, slow_increment
+from statement_tools import ROWS, SMALL_ATOMIC, counts, load, running, slow_increment, slow_one
 
 
 @pytest.fixture(scope="module")
@@ -113,10 +113,9 @@ def test_a_successor_finishes_the_same_statement(make_set):
     members = make_set(3, SMALL_ATOMIC)
     db, leader = members.client.shop, members.leader()
     load(db.c).create_index("pad")
-    slow = {"$size": {"$map": {"input": {"$range": [0, {"$add": [8000, "$n"]}]}, "in": 0}}}
     update = {
         "q": {"$expr": {"$divide": [1, {"$subtract": [1, "$n"]}]}},
-        "u": [{"$set": {"n": {"$min": [1, slow]}, "at": "$$NOW", "lot": "$$lot"}}],
+        "u": [{"$set": {"n": slow_one(db.c), "at": "$$NOW", "lot": "$$lot"}}],
         "multi": True,
         "hint": "pad_1",
     }

@@ -70,7 +70,7 @@ void Statements::Tick() {
   if (!Lead() || !walk_) return;
   const size_t count = std::min<size_t>(process_.world().random.In(1, 4), walk_->ahead().size());
   Step step{.through = RowOf(walk_->After(count).through), .last = walk_->EndsAfter(count)};
-  for (size_t i = 0; i < count; ++i) step.rows |= uint32_t{1} << RowOf(walk_->ahead()[i]);
+  for (size_t i = 0; i < count; ++i) step.rows |= uint32_t{1} << walk_->ahead()[i]["_id"].AsInt32();
   Propose(process_, step);
   walk_->Advance(count);
   if (step.last != 0) walk_.reset();
