@@ -65,7 +65,7 @@ def test_a_member_applies_ahead_of_its_log_and_never_flushes_ahead(make_set, fau
 
 def test_a_copy_comes_from_a_member_that_has_migrated(make_set):
     members = make_set(3, SHORT_RETENTION)
-    invoices = Invoices(members, count=500)
+    invoices = Invoices(members, count=3000)  # Too many to migrate in one step, before the limit.
     leader, (slow, wiped) = members.leader(), members.followers()
     members.wait_until_caught_up()
     slow.kill()
@@ -78,6 +78,7 @@ def test_a_copy_comes_from_a_member_that_has_migrated(make_set):
     wiped.wipe()
     outrun_retention(members)
     members.start()
+    assert slow.client.shop.command("collStats", "invoices")["storageFormat"] == 1
     assert f"installed the store of {leader.address}" in wiped.log()
     assert wiped.client.shop.command("collStats", "invoices")["storageFormat"] == 2
 
