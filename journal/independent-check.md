@@ -436,3 +436,41 @@ also one that hangs only under a limit. With `--hosts` the recorder hears of no 
 
 Neither change was as strict as the suite that it replaced, so **both are undone**, and the suite is that of 6a8ce6f. It can still raise this false alarm when
 faults fill most of a slowed migration's time. In both later runs every job ended within the original 300 s.
+
+## Release 0.4.0
+
+A checker who wrote none of the code ran `a814033` on five machines of two cores, with a workload and a model of its own. Later commits were not
+run there. The set held 160,000 to 230,000 documents of about 700 bytes, and the atomic size was lowered to 32 MiB. Each run was made once.
+**No answer was wrong, no acknowledged write was lost, and no set was stuck.**
+
+| | Upgrade from 0.3.1, then faults | Random faults, a machine replaced | Power cuts and slow disks |
+|---|---|---|---|
+| Seconds | 242 | 403 | 194 |
+| Starts after real power loss; after a wipe | 7; 2 | 19; 1 | 17; 1 |
+| Small writes; reads checked against the model | 72,125; 23,096 | 71,373; 29,065 | 49,231; 17,800 |
+| Atomic updates of 14,000 documents or more; those that failed | 39; 8 | 58; 24 | 36; 13 |
+| Updates past the atomic size; those finished after the client's error | 7; 4 | None | 13; 7 |
+| Transactions committed; snapshot sessions | 2,228; 215 | 5,373; 394 | 3,532; 296 |
+| Builds; of those, replacements that committed; migrations | 28; 2; 29 | 47; 5; 42 | 39; 4; 25 |
+| Documents under a TTL index | 2,190 | 5,808 | 3,682 |
+
+There were also kills, pauses and partitions, and 681 column files were damaged or removed on stopped members. In the second run the fault suite,
+with transfers and sheets, drove another set with default settings on the same machines. It passed, with 51,627 reads, 2,020 transfers and 174 jobs.
+A leader whose disk was capped at ten operations a second handed over both times that it was left to, within 4 s.
+
+The checker's first small trial failed by its own mistake: it took an insert that was refused during a unique build's verdict for one already made.
+
+**Findings**, none of which changes an answer:
+
+- The `percent` of a large statement fell after a plain kill, 12 times, on the member that restarted. The page on jobs says that it does not.
+- A member shows `waiting` before its copy is durable. One showed it for 5 s, lost power, and resumed in the merge.
+- With its default settings PyMongo wrote nothing for 15 to 22 s, three times, after a machine lost power without closing its connections. The set
+  had a leader within 3 s, and answered leader reads on direct connections. With a heartbeat of 1 s and a connect timeout of 2 s, no pause passed 3.5 s.
+
+**Changed tests**, by reading. The tests of a stale follower, of a leader's own sync and of an older joiner were rightly replaced, and the harness's probe is as
+strict. The simulator's donor now stops at the durable log, as the shipped one does. The fault suite gained stalls and transfers. Two things are weaker:
+
+- The crash tests now start the build before the migration. So their power cuts never meet a migration's second pass, for an index built meanwhile.
+- The sweep aims at a migration's `verify` in place of `queued`, though a migration can still be queued.
+
+**Not covered:** a delete past the atomic size, the default atomic size, turns for members short of space, and a leader that loses only large packets.
