@@ -87,6 +87,63 @@ TEST_P(CheckpointTest, ACutThatLosesWritesKeepsEveryRound) {
   });
 }
 
+// A build interrupts a migration, which then makes a second pass for its indexes.
+class SecondPassTest : public testing::TestWithParam<Scenario> {};
+
+INSTANTIATE_TEST_SUITE_P(Jobs, SecondPassTest,
+                         testing::Values(Scenario{"ToFormat2", {}, {2, "firm"}},
+                                         Scenario{"ToFormat1", {2, "firm"}, {}}),
+                         testing::PrintToStringParamName());
+
+TEST_P(SecondPassTest, ACutInTheBuildOrEitherPassRecoversExactly) {
+  constexpr size_t kCutsWithinRounds = 40;
+  Log log(GetParam());
+  Node node(log, LoadedDisk(log));
+  node.Open();
+  const auto write = [&] {
+    log.Extend(10);
+    node.ApplyThrough(log.last());
+  };
+  // After a round, a cut must keep the migration's checkpoint as it is.
+  std::vector<std::pair<test::DiskImage, std::optional<Stage>>> cuts;
+  const auto cut = [&](std::optional<Stage> stage) {
+    cuts.emplace_back(node.disk().Image(Crash::kSyncedOnly), stage);
+  };
+  write();
+  for (Rounds rounds(node); rounds.phase() != job::Phase::kMerge; write()) rounds.Advance();
+  log.AddBuild();
+  write();
+  int round = 0;
+  for (Rounds build(node); build.Advance(); write()) {
+    if (round++ % 8 == 0) cut(node.stage());
+  }
+  for (Rounds rounds(node); rounds.phase() != job::Phase::kDrain; write()) rounds.Advance();
+  std::set<job::Phase> in_second_pass;
+  const std::vector<test::DiskImage> within = node.ImagesDuring([&] {
+    for (Rounds rounds(node); rounds.Advance(); write()) {
+      if (rounds.phase() == job::Phase::kDrain || round++ % 4 != 0) continue;
+      cut(node.stage());
+      in_second_pass.insert(rounds.phase());
+    }
+  });
+  EXPECT_THAT(in_second_pass, testing::IsSupersetOf({job::Phase::kScan, job::Phase::kMerge}));
+  for (size_t i = 0; i < within.size(); i += within.size() / kCutsWithinRounds + 1) {
+    cuts.emplace_back(within[i], std::nullopt);
+  }
+
+  cuts = Affordable(std::move(cuts));
+  InParallel(cuts.size(), [&](size_t i) {
+    Node restarted(log, cuts[i].first);
+    restarted.Open();
+    job::RecoverRuns(restarted.store());
+    EXPECT_EQ(restarted.stage(), cuts[i].second.value_or(restarted.stage()));
+    restarted.CheckContents();
+    restarted.CheckRuns();
+    restarted.StartJobs();
+    restarted.FinishAndCheck(log.last());
+  });
+}
+
 // The job leaves out a dropped index. A cut that forgets the drop must forget that too.
 TEST(LostDropTest, NoCheckpointOutlivesTheDropThatItRestsOn) {
   const Log log(Scenarios().front());

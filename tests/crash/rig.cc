@@ -44,16 +44,18 @@ Log::Log(Scenario scenario) : scenario_(std::move(scenario)) {
   Extend(kIds);
   loaded_ = last();
 
-  if (scenario_.build) {
-    const std::vector specs = {test::Spec("firm", R"({"firm": 1, "status": -1})"),
-                               test::Spec("tags", R"({"tags": 1})")};
-    jobs_.push_back(Change(catalog::StartBuild{kNs, specs}).back());
-    // As if a majority had been quicker, so the indexes are ready the moment they are complete.
-    Change(catalog::CommitJob{jobs_.back()});
-  }
+  if (scenario_.build) AddBuild();
   if (scenario_.from != scenario_.to) {
     jobs_.push_back(Change(catalog::StartMigration{kNs, scenario_.to}).back());
   }
+}
+
+void Log::AddBuild() {
+  const std::vector specs = {test::Spec("firm", R"({"firm": 1, "status": -1})"),
+                             test::Spec("tags", R"({"tags": 1})")};
+  jobs_.insert(jobs_.begin(), Change(catalog::StartBuild{kNs, specs}).back());
+  // As if a majority had been quicker, so the indexes are ready the moment they are complete.
+  Change(catalog::CommitJob{jobs_.front()});
 }
 
 std::vector<catalog::JobId> Log::Change(const catalog::Change& change) {

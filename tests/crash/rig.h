@@ -37,6 +37,8 @@ class Log {
   explicit Log(Scenario scenario);
 
   void Extend(size_t entries);
+  // For a scenario without one: adds the build, which goes ahead of a migration that has begun.
+  void AddBuild();
 
   const Scenario& scenario() const { return scenario_; }
   Position last() const { return payloads_.size(); }
