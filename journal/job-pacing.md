@@ -81,6 +81,21 @@ after its start. Two machines each:
 So on a cap with a beat, the beat was the better evidence. A job's writes come in bursts with pauses, and a capacity found during one burst lapses or drifts before the next.
 `7baf68b` reads the caps again every three seconds, and `090b23b` tried to hold a capacity longer, which cost a smooth disk too much and was taken back.
 
+The final code was not measured on a capped disk again, with the cap stated or not.
+
+### Where it stands
+
+[The paired runs](../docs/pacing.md#a-build-at-peak-traffic) meet the target for reads in two of three, and miss it for writes and for time. Each began 15 s after a load of
+4 million invoices. Builds later in a set's life did better: 3.2, 3.8 and 5.2 s, with write p99 at 1.1x, 0.8x and 2.9x (the table below).
+
+- **Time.** A build needs 1.9 to 2.9 core-seconds, and the leader's workers got 0.6 to 0.9 of a core while they ran. Requests still use 2.1 to 2.3 cores. In the slowest
+  build of that table, 6.6 of 13.2 s lay between and after the rounds, where a job waits for flushes and ingests.
+- **Writes.** In the first paired run their median rose from 2 to 14 ms while reads were unchanged and apply did not lag. That points at the log's syncs on the one shared
+  disk, behind five members' flushes and compactions, and not at cores. No trace confirms it. Upkeep is paced now, so a load may also leave more of it undone than it did.
+- Two of the three paired runs saw one election between the start of the load and the end of the build, and 0.3.1 none. Its cause was not found.
+
+The next things to try are a build that needs no flush at its start, and a control with a disk for each member.
+
 ### The remaining mechanisms, each alone
 
 Builds from columns at 120,000 operations a second, on `99e77f7` with a switch, in turn on one growing set:
