@@ -32,7 +32,7 @@ test-unit: programs
 
 test-e2e: underway python
 	@tools/install-packages.sh browser
-	$(PYTHON) -m pytest -q -n $(TEST_JOBS) --durations=10 $(TESTS)
+	$(PYTHON) -m pytest -q -n $(TEST_JOBS) --dist worksteal --durations=10 $(TESTS)
 
 lint: configure python
 	@tools/install-packages.sh lint

@@ -21,8 +21,9 @@ struct Digest {
 // Of one target's documents or ids.
 class Digester {
  public:
-  Digester(const store::CollectionView& collection, const store::Target& target)
-      : collection_(collection), prefix_(target.prefix) {
+  // Under a limit, each entry counts as `weight` documents.
+  Digester(const store::CollectionView& collection, const store::Target& target, double weight)
+      : collection_(collection), prefix_(target.prefix), weight_(weight) {
     if (target.kind != store::TargetKind::kDocuments) return;
     documents_.emplace(collection.snapshot(), prefix_, column::Paths::Checksums());
   }
@@ -52,7 +53,7 @@ class Digester {
   }
 
   void Read(Round& round, Range piece) {
-    Round::Stride stride(round, &Tally::compared, 0);
+    Round::Stride stride(round, &Tally::compared, weight_);
     Digest digest;
     const auto read = [&](auto cursor, const auto& add) {
       for (bool more = true; more && cursor.Valid(); cursor.Next()) {
@@ -88,6 +89,7 @@ class Digester {
 
   const store::CollectionView& collection_;
   const store::Prefix prefix_;
+  const double weight_;
   std::optional<store::DocumentSource> documents_;
   Digest total_;
 };
@@ -97,10 +99,11 @@ class Digester {
 bool CompareCopies(const Context& context, catalog::CollectionId id) {
   const std::shared_ptr<const store::Snapshot> snapshot = context.store.Current();
   const store::CollectionView& collection = FindCollection(*snapshot, id);
-  const auto digest = [&](const store::Target& target) {
-    return Digester(collection, target).Run(context);
-  };
   const store::Copy& next = *collection.layout().next;
+  const double passes = next.format.version == 2 ? 3 : 2;
+  const auto digest = [&](const store::Target& target) {
+    return Digester(collection, target, 1 / passes).Run(context);
+  };
   const Digest old = digest(collection.layout().live.documents());
   const Digest copy = digest(next.documents());
   const Digest ids = next.format.version == 2 ? digest(next.targets[1]) : copy;
