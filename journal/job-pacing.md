@@ -53,6 +53,12 @@ is busy, so workers ask for the lowest ordinary level. A worker that finds damag
 - Two barriers in a row passed for falling behind, so nearly every job ended the postponement of compactions (`df3107e`).
 - Feedback at one slow request in a hundred held builds on noisy two-core machines at a quarter of their share, with 40% of the cores idle. It is now one in 25 (`9ad24d1`).
 
+### A control without the disk
+
+Write p99 still rose in a build, and the suspect was log syncs behind five members' writes. With all data in a memory file system the normal p99 fell
+(to 3-5 ms) but the rise stayed: 2x to 9x for writes, and 3x to 6x for reads ([figures](../docs/pacing.md#a-build-at-peak-traffic)). So the disk is not
+the whole cause. Not yet separated: the side buffer's cost to apply, the flushes that a job's barriers force, and the drain's steps.
+
 ### The disk without a beat
 
 0.3.1 recognised a cap by stalls that end 100 ms apart, which serves only that kind. Now a stated cap is read from the control group, and any other is found from two facts
