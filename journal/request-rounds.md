@@ -55,6 +55,10 @@ Groups stay. Their members cannot see each other's writes, so the second write t
 
 ## What failed
 
+- **The gains of the table did not add up to a higher peak.** Against 0.3.1, on disk and in whole runs, the medians were 345,000 and 337,000 a
+  second, with 8% less processor time and a read p99 of 4.7 ms instead of 7.6. The leader then had half a core to spare, and a write still took
+  12 ms. Writes probably move through evaluation, sync and apply in one convoy, but that was not shown. Flushes had also grown by a third,
+  with column files.
 - **Napping for 0.1 ms after a short round**, again. At 120,000 a second an operation took 92 µs with it and 90 without. A timer costs a
   virtual machine as much as the wake-ups that it saves.
 - **A build that mixed optimization levels** misled the first profiles. The linker took `std::string`'s functions from the one unoptimized
