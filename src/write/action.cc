@@ -15,12 +15,6 @@ namespace {
 // A message may quote a whole document, and a retryable request logs every one.
 constexpr size_t kMaxErrorMessageBytes = 4 << 10;
 
-void Adopt(Edit& edit, Rules::Checked checked) {
-  edit.claims = std::move(checked.claims);
-  edit.entry_bytes = checked.entry_bytes;
-  edit.repeats_keys = checked.repeats_keys;
-}
-
 }  // namespace
 
 Action::Action(Verb verb, const Statement& statement, const expr::Variables& variables)
@@ -42,34 +36,26 @@ std::optional<Proposal> Action::Evaluate(bson::View old, const Rules& rules) con
   if (!filter_.Matches(old, update_ && update_->NeedsMatchDetails() ? &details : nullptr))
     return {};
   Proposal proposal{.result = {.matched = 1}};
-  Edit edit{.kind = update_ ? Kind::kUpdate : Kind::kDelete,
-            .id_key = bson::Key(old.front().value),
-            .document =
-                update_ ? update_->Apply(old, details) : bson::Builder().Add(old.front()).Finish(),
-            .old_bytes = static_cast<uint32_t>(old.bytes().size())};
+  std::optional<bson::Document> document;
+  if (update_) document = update_->Apply(old, details);
   if (statement_.image != Image::kNone) {
-    const bool after = update_ && statement_.image == Image::kAfter;
-    proposal.result.image = after ? edit.document : bson::Document(old);
+    const bool after = document && statement_.image == Image::kAfter;
+    proposal.result.image = after ? *document : bson::Document(old);
   }
-  if (update_) {
-    if (edit.document.bytes() == old.bytes()) return proposal;
+  if (document) {
+    if (document->bytes() == old.bytes()) return proposal;
     proposal.result.modified = 1;
   }
-  const auto document = update_ ? std::optional(edit.document.view()) : std::nullopt;
-  Adopt(edit, rules.Check(old, document));
-  edit.old_fields = rules.KeyFields(old);
-  proposal.edit = std::move(edit);
+  proposal.edit = MakeEdit(old, std::move(document), rules);
   return proposal;
 }
 
 Proposal Action::Create(const Rules& rules) const {
-  Edit edit{.document =
-                update_ ? update_->Upsert(filter_) : update::ForInsert(statement_.document)};
-  const bson::Value id = edit.document.view().front().value;
-  edit.id_key = bson::Key(id);
-  Adopt(edit, rules.Check(std::nullopt, edit.document.view()));
+  Edit edit =
+      MakeEdit(std::nullopt,
+               update_ ? update_->Upsert(filter_) : update::ForInsert(statement_.document), rules);
   StatementResult result{.matched = update_ ? 0 : 1};
-  if (update_) result.upserted_id = bson::OwnedValue(id);
+  if (update_) result.upserted_id = bson::OwnedValue(edit.document.view().front().value);
   if (statement_.image == Image::kAfter) result.image = edit.document;
   return {std::move(edit), std::move(result)};
 }
@@ -77,7 +63,11 @@ Proposal Action::Create(const Rules& rules) const {
 Edit MakeEdit(std::optional<bson::View> old, std::optional<bson::Document> document,
               const Rules& rules) {
   Edit edit{.kind = !old ? Kind::kInsert : document ? Kind::kUpdate : Kind::kDelete};
-  Adopt(edit, rules.Check(old, document ? std::optional(document->view()) : std::nullopt));
+  Rules::Checked checked =
+      rules.Check(old, document ? std::optional(document->view()) : std::nullopt);
+  edit.claims = std::move(checked.claims);
+  edit.entry_bytes = checked.entry_bytes;
+  edit.repeats_keys = checked.repeats_keys;
   edit.document = document ? std::move(*document) : bson::Builder().Add(old->front()).Finish();
   edit.id_key = bson::Key(edit.document.view().front().value);
   if (old) {
