@@ -50,7 +50,7 @@ struct Dashboard : SetOptions {
       return bson::ToJson(out.Close().Finish());
     };
     const web::Server server({.address = listen,
-                              .tls = tls.enabled() ? tls::Context::ForServer(tls) : nullptr,
+                              .tls = tls.enabled() ? tls::Config::ForServer(tls) : nullptr,
                               .only_loopback_names = loopback && !password},
                              web::Dashboard(sets_json, password));
     PrintDone(fmt::format("{}://{}/", tls.enabled() ? "https" : "http", listen));

@@ -84,7 +84,7 @@ void Serve(ServeOptions options) {
   wire::SharedState& shared = server->shared();
   shared.budget_bytes = options.buffer_bytes;
   shared.patience = std::chrono::seconds(options.patience_seconds);
-  if (options.member.tls.enabled()) shared.tls = tls::Context::ForServer(options.member.tls);
+  if (options.member.tls.enabled()) shared.tls = tls::Config::ForServer(options.member.tls);
   // Near a tight budget, jobs would give back the pages that it takes.
   std::optional<PageWarmer> warmer;
   if (options.member.job_memory_bytes >= 2 * job::MemoryPool::kTightBytes) warmer.emplace();

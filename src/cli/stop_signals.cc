@@ -2,7 +2,7 @@
 
 #include "base/error.h"
 #include "base/logging.h"
-#include "tls/context.h"
+#include "tls/config.h"
 
 namespace underway::cli {
 
@@ -18,7 +18,7 @@ int StopSignals::Wait() const {
   int signal = 0;
   while (sigwait(&signals_, &signal) == 0 && signal == SIGHUP) {
     try {
-      const bool any = tls::Context::ReloadAll();
+      const bool any = tls::Config::ReloadAll();
       LogInfo("SIGHUP: {}",
               any ? "reloaded the certificates" : "there is no certificate to reload");
     } catch (const Error& error) {

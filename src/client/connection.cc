@@ -81,7 +81,7 @@ bson::View Connection::Exchange(bson::View command, Deadline deadline, const Pat
 }
 
 Dialer::Dialer(Uri uri) : uri_(std::move(uri)) {
-  if (uri_.tls) tls_ = tls::Context::ForClient({.ca_file = uri_.ca_file});
+  if (uri_.tls) tls_ = tls::Config::ForClient({.ca_file = uri_.ca_file});
 }
 
 std::unique_ptr<Connection> Dialer::DialAnonymously(const std::string& address) const {

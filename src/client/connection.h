@@ -65,7 +65,7 @@ class Dialer {
   void Authenticate(Connection& connection) const;
 
   Uri uri_;
-  std::shared_ptr<const tls::Context> tls_;
+  std::shared_ptr<const tls::Config> tls_;
 };
 
 // Throws the failure that a reply reports: its own, a statement's or its write concern's.

@@ -41,8 +41,8 @@ Expression Expression::Parse(bson::Value spec, const Variables& variables) {
 bson::Value Expression::Evaluate(bson::View root, Arena& arena) const {
   absl::InlinedVector<bson::Value, 4> slots(slots_);
   slots[0] = root.AsDocument();
-  Context context{arena, slots, ArrayPlaces(root)};
-  return root_->Evaluate(context);
+  Evaluation evaluation{arena, slots, ArrayPlaces(root)};
+  return root_->Evaluate(evaluation);
 }
 
 bool Expression::Test(bson::View root) const {

@@ -53,10 +53,10 @@ const Function& AppendingReduce();
 // One evaluation of an operator. Operands are lazy: each use of [] evaluates one.
 class Call {
  public:
-  Call(const CallNode& node, Context& context) : node_(node), context_(context) {}
+  Call(const CallNode& node, Evaluation& evaluation) : node_(node), evaluation_(evaluation) {}
 
   std::string_view name() const { return node_.function.name; }
-  Arena& arena() const { return context_.arena; }
+  Arena& arena() const { return evaluation_.arena; }
 
   size_t size() const { return node_.operands.size(); }
   bool has(size_t index) const { return index < size() && node_.operands[index] != nullptr; }
@@ -69,13 +69,13 @@ class Call {
   }
 
   // For an operator that counts its own work on an operand that must have been given.
-  bson::Value Uncharged(size_t index) const { return node_.operands[index]->Evaluate(context_); }
+  bson::Value Uncharged(size_t index) const { return node_.operands[index]->Evaluate(evaluation_); }
   bson::Value ElementOf(bson::View array, int64_t index) const {
-    return context_.places.At(array, index, arena());
+    return evaluation_.places.At(array, index, arena());
   }
 
   void Bind(size_t variable, bson::Value value) const {
-    context_.slots[node_.first_slot + variable] = value;
+    evaluation_.slots[node_.first_slot + variable] = value;
   }
 
   bson::Value Make(const Number& number) const { return arena().Make(number); }
@@ -92,7 +92,7 @@ class Call {
 
  private:
   const CallNode& node_;
-  Context& context_;
+  Evaluation& evaluation_;
 };
 
 }  // namespace underway::expr

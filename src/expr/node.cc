@@ -9,8 +9,9 @@ namespace underway::expr {
 using bson::Type;
 using bson::Value;
 
-Value PathNode::Evaluate(Context& context) const {
-  return Follow(start_ ? start_->Evaluate(context) : context.slots[slot_], 0, context.arena);
+Value PathNode::Evaluate(Evaluation& evaluation) const {
+  return Follow(start_ ? start_->Evaluate(evaluation) : evaluation.slots[slot_], 0,
+                evaluation.arena);
 }
 
 Value PathNode::Follow(Value value, size_t depth, Arena& arena) const {
@@ -43,7 +44,9 @@ std::optional<std::string> PathNode::RootPath() const {
   return fmt::format("{}", fmt::join(path_, "."));
 }
 
-Value CallNode::Evaluate(Context& context) const { return function.evaluate(Call(*this, context)); }
+Value CallNode::Evaluate(Evaluation& evaluation) const {
+  return function.evaluate(Call(*this, evaluation));
+}
 
 void CallNode::AddFields(FieldSet& fields) const {
   for (const NodePtr& operand : operands) {

@@ -20,7 +20,7 @@ struct Function;
 class Node;
 using NodePtr = std::unique_ptr<const Node>;
 
-struct Context {
+struct Evaluation {
   Arena& arena;
   std::span<bson::Value> slots;  // the root document, then the variables that the tree binds
   ArrayPlaces places;
@@ -29,7 +29,7 @@ struct Context {
 class Node {
  public:
   virtual ~Node() = default;
-  virtual bson::Value Evaluate(Context& context) const = 0;
+  virtual bson::Value Evaluate(Evaluation& evaluation) const = 0;
   virtual void AddFields(FieldSet& fields) const = 0;
   virtual std::optional<bson::Value> constant() const { return std::nullopt; }
 };
@@ -40,7 +40,7 @@ class ConstantNode final : public Node {
   // For a value that `owner` holds.
   ConstantNode(bson::Value value, Variables owner) : owner_(std::move(owner)), value_(value) {}
 
-  bson::Value Evaluate(Context&) const override { return value_; }
+  bson::Value Evaluate(Evaluation&) const override { return value_; }
   void AddFields(FieldSet&) const override {}
   std::optional<bson::Value> constant() const override { return value_; }
 
@@ -57,7 +57,7 @@ class PathNode final : public Node {
   PathNode(NodePtr start, size_t slot, std::span<const std::string_view> path)
       : start_(std::move(start)), slot_(slot), path_(path.begin(), path.end()) {}
 
-  bson::Value Evaluate(Context& context) const override;
+  bson::Value Evaluate(Evaluation& evaluation) const override;
   void AddFields(FieldSet& fields) const override;
 
   // The dotted path, if this names a field of the root document.
@@ -76,7 +76,7 @@ class CallNode final : public Node {
  public:
   explicit CallNode(const Function& called) : function(called) {}
 
-  bson::Value Evaluate(Context& context) const override;
+  bson::Value Evaluate(Evaluation& evaluation) const override;
   void AddFields(FieldSet& fields) const override;
 
   const Function& function;

@@ -102,9 +102,9 @@ NodePtr Fold(std::unique_ptr<CallNode> call) {
   }
   if (bytes > kMaxFoldedBytes) return call;
   Arena arena;
-  Context context{arena, {}, ArrayPlaces()};
+  Evaluation evaluation{arena, {}, ArrayPlaces()};
   try {
-    const Value value = call->Evaluate(context);
+    const Value value = call->Evaluate(evaluation);
     if (value.bytes().size() > kMaxFoldedBytes) return call;
     return std::make_unique<ConstantNode>(value);
   } catch (const Error&) {

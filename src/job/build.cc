@@ -12,13 +12,13 @@
 
 namespace underway::job {
 
-Builder::Builder(const Context& context, const Work& work, AwaitSwitch await_switch)
-    : context_(context),
-      store_(context.store),
+Builder::Builder(const Environment& env, const Work& work, AwaitSwitch await_switch)
+    : env_(env),
+      store_(env.store),
       work_(work),
       await_switch_(std::move(await_switch)),
       files_(FilesOf(store_, work.record, /*compress=*/migrating())),
-      saver_(context) {
+      saver_(env) {
   if (!Resume()) Begin();
   Start();
 }
@@ -28,7 +28,7 @@ void Builder::Start() {
   if (state_.phase != Phase::kDrain) saver_.Start();
   flushed_mark_ = mark_;
   outpaced_at_ = state_.tally.documents + state_.tally.documents / 4;
-  context_.progress.Rewind(state_.phase, state_.tally);
+  env_.progress.Rewind(state_.phase, state_.tally);
 }
 
 bool Builder::Advance() {
@@ -54,7 +54,7 @@ void Builder::Close() {
   if (HeldBytes(state_.runs.runs) > 0) Save();
   saver_.Wait();
   if (!complete_) return;
-  if (warmer_) WarmAfterSwitch(context_, *warmer_);
+  if (warmer_) WarmAfterSwitch(env_, *warmer_);
   warmer_.reset();
   for (const std::string& name : files_.List()) store_.files().Remove(name);
 }
@@ -80,11 +80,11 @@ bool Builder::Resume() {
 }
 
 void Builder::Begin() {
-  context_.progress.Rewind(Phase::kQueued, {});
+  env_.progress.Rewind(Phase::kQueued, {});
   const std::shared_ptr<const store::Snapshot> snapshot = store_.Current();
   const store::CollectionView& found = FindCollection(*snapshot, work_.collection);
   // A copy's documents decide for all of its targets what is skipped.
-  if (!migrating() || !found.layout().next) mark_ = stages_.First(context_, found, migrating());
+  if (!migrating() || !found.layout().next) mark_ = stages_.First(env_, found, migrating());
   store_.Run([&](store::Step& step) {
     const store::CollectionView& collection = FindCollection(step.before(), work_.collection);
     const catalog::Collection& definition = collection.definition();
@@ -108,7 +108,7 @@ void Builder::Begin() {
 void Builder::BeginPass(store::Step& step) {
   const store::CollectionView& collection = FindCollection(step.before(), work_.collection);
   if (migrating()) step.ExtendCopy(work_.collection);
-  state_ = {.job = work_.job, .tally = context_.progress.Read().tally, .serial = state_.serial};
+  state_ = {.job = work_.job, .tally = env_.progress.Read().tally, .serial = state_.serial};
   state_.tally.documents = collection.count();
   for (const store::Target& target :
        UnfinishedTargets(collection.definition(), step.layout(work_.collection), work_)) {
@@ -131,7 +131,7 @@ void Builder::FillIfSmall(store::Step& step) {
   const catalog::Collection& definition =
       FindCollection(step.before(), work_.collection).definition();
   const store::Layout& layout = step.layout(work_.collection);
-  if (mark_ || state_.targets.empty() || context_.throttle.rate() != 0 ||
+  if (mark_ || state_.targets.empty() || env_.throttle.rate() != 0 ||
       !step.Fill(definition, *layout.next, UnfinishedTargets(definition, layout, work_))) {
     return;
   }
@@ -185,7 +185,7 @@ void Builder::Bind() {
   if (!state_.whole_documents) source_.paths = source_.targets.Paths();
   if (!state_.scan_left.empty() && !scan_cuts_) {
     RangeSet left = state_.scan_left;
-    scan_cuts_ = PlanScan(context_, collection, left);
+    scan_cuts_ = PlanScan(env_, collection, left);
     if (!mark_) state_.scan_left = std::move(left);
     needs_barrier_ = true;
   }
@@ -195,7 +195,7 @@ void Builder::NextRound() {
   if (state_.phase == Phase::kDrain) return state_.drain_left.empty() ? Conclude() : Drain();
   const bool scanning = !state_.scan_left.empty();
   if (!scanning && state_.phase == Phase::kScan) return Freeze();
-  FanIn fan_in = FanInOf(context_.options);
+  FanIn fan_in = FanInOf(env_.options);
   // The merge trims its runs, and that is no reason to rewrite them.
   if (!scanning && state_.tally.entries != 0) fan_in.small_runs = fan_in.runs;
   if (state_.runs.NeedsConsolidation(fan_in, scanning)) return Consolidate();
@@ -203,25 +203,25 @@ void Builder::NextRound() {
 }
 
 void Builder::Scan() {
-  if (state_.phase == Phase::kScan) context_.progress.SetPhase(Phase::kScan);
+  if (state_.phase == Phase::kScan) env_.progress.SetPhase(Phase::kScan);
   PinIfOutpaced();
   const RangeSet reach = ScanReach();
   RangeSet left = reach;
   source_.hold =
-      !migrating() && state_.tally.scanned == 0 && context_.throttle.rate() == 0 &&
-      FirstRoundShare(context_, FindCollection(*store_.Current(), work_.collection), false) >= 1;
-  ScanRound(context_, source_, files_, *scan_cuts_, speed_, buffers_, left, state_.runs);
+      !migrating() && state_.tally.scanned == 0 && env_.throttle.rate() == 0 &&
+      FirstRoundShare(env_, FindCollection(*store_.Current(), work_.collection), false) >= 1;
+  ScanRound(env_, source_, files_, *scan_cuts_, speed_, buffers_, left, state_.runs);
   state_.scan_left.Remove(reach);
   state_.scan_left.Add(left);
   if (state_.scan_left.empty()) pinned_.reset();
-  if (mark_) return RaiseMark(context_.progress.Read().tally.scanned - state_.tally.scanned);
+  if (mark_) return RaiseMark(env_.progress.Read().tally.scanned - state_.tally.scanned);
   if (state_.scan_left.empty() && state_.phase == Phase::kScan) return Freeze();
   Save();
   // An ingest outlives a crash, so the snapshots that its entries came from must too.
   if (state_.phase == Phase::kMerge) saver_.Wait();
 }
 
-bool Builder::Outpaced() const { return context_.progress.Read().tally.scanned > outpaced_at_; }
+bool Builder::Outpaced() const { return env_.progress.Read().tally.scanned > outpaced_at_; }
 
 // Not while there is a mark: the snapshot would lack later changes past it, as the buffer does.
 void Builder::PinIfOutpaced() {
@@ -246,11 +246,11 @@ void Builder::RaiseMark(uint64_t round_documents) {
   const std::shared_ptr<const store::Snapshot> snapshot = store_.Current();
   const store::CollectionView& collection = FindCollection(*snapshot, work_.collection);
   // What was inserted past the mark is the scan's to read.
-  context_.progress.Set(&Tally::documents,
-                        std::max<uint64_t>(state_.tally.documents, collection.count()));
+  env_.progress.Set(&Tally::documents,
+                    std::max<uint64_t>(state_.tally.documents, collection.count()));
   Mark next = Outpaced() ? Mark()
                          : stages_.Next(collection, *mark_, state_.scan_left,
-                                        context_.progress.Read().tally, round_documents);
+                                        env_.progress.Read().tally, round_documents);
   if (next == mark_) return Save();
   Mark earlier = std::exchange(mark_, std::move(next));
   Save([&](store::Step& step) { SetMark(step); });
@@ -264,7 +264,7 @@ void Builder::SetMark(store::Step& step) const {
 
 void Builder::Freeze() {
   state_.phase = Phase::kMerge;
-  context_.progress.Set(&Tally::documents, context_.progress.Read().tally.scanned);
+  env_.progress.Set(&Tally::documents, env_.progress.Read().tally.scanned);
   const Edit freeze = [&](store::Step& step) { ForEachTarget(step, &store::Step::Freeze); };
   if (HeldBytes(state_.runs.runs) == 0) return Save(freeze);
   Record(freeze);
@@ -273,43 +273,43 @@ void Builder::Freeze() {
 
 void Builder::Consolidate() {
   if (state_.tally.rewrite_scale == 0) {
-    context_.progress.Set(&Tally::rewrite_scale, state_.tally.documents * targets_.size() + 1);
+    env_.progress.Set(&Tally::rewrite_scale, state_.tally.documents * targets_.size() + 1);
   }
-  if (!pass_) pass_.emplace(context_, files_, speed_, buffers_, state_.runs.consolidation->inputs);
+  if (!pass_) pass_.emplace(env_, files_, speed_, buffers_, state_.runs.consolidation->inputs);
   pass_->Consolidate(state_.runs);
   if (!state_.runs.consolidation) pass_.reset();
   Save();
 }
 
 void Builder::Merge() {
-  context_.progress.SetPhase(Phase::kMerge);
-  if (context_.progress.Read().tally.entries == 0) {
-    context_.progress.Set(&Tally::entries, EntryCount(state_.runs.runs));
+  env_.progress.SetPhase(Phase::kMerge);
+  if (env_.progress.Read().tally.entries == 0) {
+    env_.progress.Set(&Tally::entries, EntryCount(state_.runs.runs));
   }
-  if (!pass_) pass_.emplace(context_, files_, speed_, buffers_, state_.runs.runs);
+  if (!pass_) pass_.emplace(env_, files_, speed_, buffers_, state_.runs.runs);
   pass_->Merge(targets_, state_.merge_left, state_.runs);
   // Under a limit, scanning held runs again would take longer than a crash may cost.
-  if (!state_.merge_left.empty()) return context_.throttle.rate() == 0 ? SaveAsItIs() : Save();
+  if (!state_.merge_left.empty()) return env_.throttle.rate() == 0 ? SaveAsItIs() : Save();
 
   state_.phase = Phase::kDrain;
   state_.runs = {};
   pass_.reset();
-  context_.progress.Set(&Tally::merged, context_.progress.Read().tally.entries);
+  env_.progress.Set(&Tally::merged, env_.progress.Read().tally.entries);
   // No barrier yet: most drains end within a round, and the one at the end serves both.
   Record([&](store::Step& step) { ForEachTarget(step, &store::Step::BeginDrain); });
 }
 
 void Builder::Drain() {
-  context_.progress.SetPhase(Phase::kDrain);
-  if (context_.progress.Read().tally.side_records == 0) {
+  env_.progress.SetPhase(Phase::kDrain);
+  if (env_.progress.Read().tally.side_records == 0) {
     const std::shared_ptr<const store::Snapshot> snapshot = store_.Current();
     uint64_t records = 0;
     for (const store::Target& target : targets_) {
       if (target.side) records += CountSideRecords(*snapshot, target.side);
     }
-    context_.progress.Set(&Tally::side_records, records);
+    env_.progress.Set(&Tally::side_records, records);
   }
-  DrainRound(context_, targets_, state_.drain_left);
+  DrainRound(env_, targets_, state_.drain_left);
   state_.drain_left.empty() ? Conclude() : Save();
 }
 
@@ -320,9 +320,9 @@ void Builder::Conclude() {
     return NextPass();
   }
   if (!state_.targets.empty()) Record({});  // So that a pause does not drain again.
-  context_.progress.SetPhase(Phase::kVerify);
-  if (!CompareCopies(context_, work_.collection)) return;
-  WarmBeforeSwitch(context_, work_.collection);
+  env_.progress.SetPhase(Phase::kVerify);
+  if (!CompareCopies(env_, work_.collection)) return;
+  WarmBeforeSwitch(env_, work_.collection);
   if (!await_switch_()) return;
   const std::shared_ptr<const store::Snapshot> before = store_.Current();
   warmer_.emplace(before, FindCollection(*before, work_.collection));
@@ -330,7 +330,7 @@ void Builder::Conclude() {
 }
 
 void Builder::NextPass() {
-  context_.progress.BeginPass();
+  env_.progress.BeginPass();
   store_.Run([&](store::Step& step) {
     ForEachTarget(step, &store::Step::Complete);
     BeginPass(step);
@@ -343,7 +343,7 @@ void Builder::NextPass() {
 }
 
 void Builder::Finish() {
-  context_.progress.Complete();
+  env_.progress.Complete();
   store_.Run([&](store::Step& step) {
     ForEachTarget(step, &store::Step::Complete);
     if (migrating()) step.Switch(work_.collection);
@@ -376,7 +376,7 @@ void Builder::DistrustColumns() {
 void Builder::ScanAgain(const RangeSet& keys, uint64_t documents) {
   state_.scan_left.Add(keys);
   state_.tally.scanned -= std::min(state_.tally.scanned, documents);
-  context_.progress.Rewind(Phase::kScan, state_.tally);
+  env_.progress.Rewind(Phase::kScan, state_.tally);
   scan_cuts_.reset();
   pass_.reset();
   Save();
@@ -393,7 +393,7 @@ void Builder::ForEachTarget(store::Step& step,
 
 // Stores the checkpoint, in one step with `edit`, and returns it encoded.
 std::string Builder::Record(const Edit& edit) {
-  state_.tally = context_.progress.Read().tally;
+  state_.tally = env_.progress.Read().tally;
   ++state_.serial;
   std::string encoded = Encode(state_.WithoutHeldRuns());
   store_.Run([&](store::Step& step) {

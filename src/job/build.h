@@ -36,8 +36,8 @@ class Builder {
   // Blocks until a migration whose new copy is whole may switch. False if it is interrupted first.
   using AwaitSwitch = std::function<bool()>;
 
-  // Begins the work, or resumes it. `context` and `work` must outlive it.
-  Builder(const Context& context, const Work& work, AwaitSwitch await_switch = [] { return true; });
+  // Begins the work, or resumes it. `env` and `work` must outlive it.
+  Builder(const Environment& env, const Work& work, AwaitSwitch await_switch = [] { return true; });
 
   // One round and its checkpoint. False once the result is complete and durable.
   bool Advance();
@@ -84,7 +84,7 @@ class Builder {
   void Save(const Edit& edit = {});
   void SaveAsItIs(const Edit& edit = {});
 
-  const Context& context_;
+  const Environment& env_;
   store::Store& store_;
   const Work& work_;
   const AwaitSwitch await_switch_;

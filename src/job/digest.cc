@@ -29,10 +29,10 @@ class Digester {
   }
 
   // Incomplete if the job is interrupted.
-  Digest Run(const Context& context) {
-    const std::vector<std::string> cuts = Cuts(context);
-    for (RangeSet left(AllKeys()); !left.empty() && !context.throttle.interrupted();) {
-      Round round(context, left.CutAt(cuts), {});
+  Digest Run(const Environment& env) {
+    const std::vector<std::string> cuts = Cuts(env);
+    for (RangeSet left(AllKeys()); !left.empty() && !env.throttle.interrupted();) {
+      Round round(env, left.CutAt(cuts), {});
       round.Run([&] {
         while (const std::optional<Range> piece = round.Claim()) Read(round, *piece);
       });
@@ -42,9 +42,9 @@ class Digester {
   }
 
  private:
-  std::vector<std::string> Cuts(const Context& context) const {
+  std::vector<std::string> Cuts(const Environment& env) const {
     const int64_t pieces = std::min(collection_.count() / kLeastPieceDocuments,
-                                    kPiecesPerThread * static_cast<int64_t>(context.Threads()));
+                                    kPiecesPerThread * static_cast<int64_t>(env.Threads()));
     if (pieces <= 1) return {};
     std::vector<std::string> cuts = collection_.snapshot().SplitPoints(
         prefix_, store::KeyRange::Within(std::string(1, kData)), pieces);
@@ -96,18 +96,18 @@ class Digester {
 
 }  // namespace
 
-bool CompareCopies(const Context& context, catalog::CollectionId id) {
-  const std::shared_ptr<const store::Snapshot> snapshot = context.store.Current();
+bool CompareCopies(const Environment& env, catalog::CollectionId id) {
+  const std::shared_ptr<const store::Snapshot> snapshot = env.store.Current();
   const store::CollectionView& collection = FindCollection(*snapshot, id);
   const store::Copy& next = *collection.layout().next;
   const double passes = next.format.version == 2 ? 3 : 2;
   const auto digest = [&](const store::Target& target) {
-    return Digester(collection, target, 1 / passes).Run(context);
+    return Digester(collection, target, 1 / passes).Run(env);
   };
   const Digest old = digest(collection.layout().live.documents());
   const Digest copy = digest(next.documents());
   const Digest ids = next.format.version == 2 ? digest(next.targets[1]) : copy;
-  if (context.throttle.interrupted()) return false;
+  if (env.throttle.interrupted()) return false;
   if (old.count != copy.count || old.documents != copy.documents || ids.count != copy.count ||
       ids.keys != copy.keys) {
     Fail(Code::kDataCorruptionDetected,

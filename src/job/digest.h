@@ -11,6 +11,6 @@ namespace underway::job {
 
 // No target of the next copy may be buffering, or have anything left to drain. False if the job is
 // interrupted first. Throws kDataCorruptionDetected unless both copies hold the same documents.
-bool CompareCopies(const Context& context, catalog::CollectionId id);
+bool CompareCopies(const Environment& env, catalog::CollectionId id);
 
 }  // namespace underway::job

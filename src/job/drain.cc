@@ -39,22 +39,21 @@ uint64_t CountSideRecords(const store::Snapshot& snapshot, store::Prefix side) {
   return count;
 }
 
-void DrainRound(const Context& context, std::span<const store::Target> targets, RangeSet& left) {
-  const Deadline deadline = Clock::now() + context.options.checkpoint_interval;
-  const double weight = context.progress.Read().tally.SideRecordWeight();
-  const runtime::Task task(context.store.scheduler(), runtime::Priority::kJob,
-                           context.TaskOptions());
+void DrainRound(const Environment& env, std::span<const store::Target> targets, RangeSet& left) {
+  const Deadline deadline = Clock::now() + env.options.checkpoint_interval;
+  const double weight = env.progress.Read().tally.SideRecordWeight();
+  const runtime::Task task(env.store.scheduler(), runtime::Priority::kJob, env.TaskOptions());
   for (int64_t scale = 1; !left.empty();) {
     const Range range = left.ranges().front();
     const auto slot = static_cast<uint8_t>(range.begin[0]);
     const std::string from = range.begin.substr(1);
-    const int64_t records = context.throttle.Stride(weight, scale * kStepRecords);
-    const std::shared_ptr<const store::Snapshot> snapshot = context.store.Current();
+    const int64_t records = env.throttle.Stride(weight, scale * kStepRecords);
+    const std::shared_ptr<const store::Snapshot> snapshot = env.store.Current();
     ReadAhead(*snapshot, targets[slot].side, from, records, scale * kStepBytes);
     store::Step::Drained drained;
     const Clock::time_point asked = Clock::now();
     Clock::time_point began;
-    context.store.Run([&](store::Step& step) {
+    env.store.Run([&](store::Step& step) {
       began = Clock::now();
       drained = step.Drain(targets[slot].prefix, from, records, scale * kStepBytes);
     });
@@ -62,8 +61,8 @@ void DrainRound(const Context& context, std::span<const store::Target> targets, 
     scale = std::clamp<int64_t>(starved ? 2 * scale : scale / 2, 1, kMostScale);
 
     left.Remove({range.begin, drained.next ? range.begin[0] + *drained.next : SlotRange(slot).end});
-    context.progress.Add(&Tally::drained, drained.records);
-    if (!context.throttle.Pass(static_cast<double>(drained.records) * weight, deadline)) return;
+    env.progress.Add(&Tally::drained, drained.records);
+    if (!env.throttle.Pass(static_cast<double>(drained.records) * weight, deadline)) return;
   }
 }
 

@@ -13,6 +13,6 @@ namespace underway::job {
 uint64_t CountSideRecords(const store::Snapshot& snapshot, store::Prefix side);
 
 // One round of short steps. `targets` go by slot. Takes what it drained out of `left`.
-void DrainRound(const Context& context, std::span<const store::Target> targets, RangeSet& left);
+void DrainRound(const Environment& env, std::span<const store::Target> targets, RangeSet& left);
 
 }  // namespace underway::job

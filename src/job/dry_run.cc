@@ -13,12 +13,12 @@ constexpr uint64_t kEntriesPerCheck = 4096;
 
 class DryRun {
  public:
-  DryRun(const Context& context, const catalog::IndexSpec& spec, Operation& op)
-      : context_(context),
+  DryRun(const Environment& env, const catalog::IndexSpec& spec, Operation& op)
+      : env_(env),
         spec_(spec),
         op_(op),
-        snapshot_(context.store.Current()),
-        files_{context.store.files(), "dry" + Hex(RandomBytes(8))} {}
+        snapshot_(env.store.Current()),
+        files_{env.store.files(), "dry" + Hex(RandomBytes(8))} {}
 
   // What stays behind goes at the next start.
   ~DryRun() {
@@ -49,7 +49,7 @@ class DryRun {
  private:
   void Check() const {
     op_.Check();
-    if (context_.throttle.interrupted()) {
+    if (env_.throttle.interrupted()) {
       Fail(Code::kInterruptedDueToReplStateChange, "this member has stopped its jobs");
     }
   }
@@ -61,17 +61,17 @@ class DryRun {
         .targets = {{std::make_shared<store::TargetFunction>(store::TargetKind::kIndex, &spec_)}}};
     if (columns) source.paths = source.targets.Paths();
     RangeSet left(AllKeys());
-    const std::vector<std::string> cuts = PlanScan(context_, collection, left);
+    const std::vector<std::string> cuts = PlanScan(env_, collection, left);
     DiskSpeed speed;
     ScanBuffers buffers;
     for (;; Check()) {
-      if (runs_.NeedsConsolidation(FanInOf(context_.options), !left.empty())) {
-        MergePass pass(context_, files_, speed, buffers, runs_.consolidation->inputs);
+      if (runs_.NeedsConsolidation(FanInOf(env_.options), !left.empty())) {
+        MergePass pass(env_, files_, speed, buffers, runs_.consolidation->inputs);
         for (; runs_.consolidation; Check()) pass.Consolidate(runs_);
         for (const std::string& name : runs_.Unnamed(files_)) files_.files.Remove(name);
       } else if (!left.empty()) {
         source.hold = runs_.runs.empty();
-        ScanRound(context_, source, files_, cuts, speed, buffers, left, runs_);
+        ScanRound(env_, source, files_, cuts, speed, buffers, left, runs_);
       } else {
         return;
       }
@@ -79,7 +79,7 @@ class DryRun {
   }
 
   void Search() {
-    const MemoryPool::Lease lease(context_.memory, BlockBytes(runs_.runs), 0);
+    const MemoryPool::Lease lease(env_.memory, BlockBytes(runs_.runs), 0);
     const std::string data{0, static_cast<char>(store::Section::kData)};
     const Range range{data, store::PrefixEnd(data)};
     Offender group;
@@ -106,7 +106,7 @@ class DryRun {
     group.document_keys.clear();
   }
 
-  const Context& context_;
+  const Environment& env_;
   const catalog::IndexSpec& spec_;
   Operation& op_;
   const std::shared_ptr<const store::Snapshot> snapshot_;
@@ -118,9 +118,9 @@ class DryRun {
 
 }  // namespace
 
-bson::Document FindDuplicates(const Context& context, std::string_view ns,
+bson::Document FindDuplicates(const Environment& env, std::string_view ns,
                               const catalog::IndexSpec& spec, Operation& op) {
-  return DryRun(context, spec, op).Run(ns);
+  return DryRun(env, spec, op).Run(ns);
 }
 
 }  // namespace underway::job

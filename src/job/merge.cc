@@ -48,14 +48,14 @@ size_t PieceCount(std::span<const Run> runs, size_t threads, bool migration) {
 // Merges one range of one target.
 class TableMerger {
  public:
-  TableMerger(const Context& context, Round& round, Merger& runs, const store::Target& target,
+  TableMerger(const Environment& env, Round& round, Merger& runs, const store::Target& target,
               const Range& piece)
-      : context_(context),
+      : env_(env),
         round_(round),
         piece_(piece),
         target_(target.prefix),
         most_held_bytes_(round.worker_bytes() / 4),
-        snapshot_(context.store.Current()),
+        snapshot_(env.store.Current()),
         runs_(runs),
         side_(snapshot_->Scan(target.frozen, SideRange(piece))) {
     if (side_.Valid()) before_side_ = Fence(side_.key());
@@ -107,7 +107,7 @@ class TableMerger {
   }
 
   size_t Put(std::string_view key, std::string_view value) {
-    if (!table_) table_.emplace(context_.store, target_);
+    if (!table_) table_.emplace(env_.store, target_);
     table_->Add(key, value);
     const size_t bytes = key.size() + value.size();
     table_bytes_ += bytes;
@@ -127,10 +127,10 @@ class TableMerger {
     round_.Wrote(table_->file_bytes());
     finished_.push_back(*std::exchange(table_, std::nullopt));
     table_bytes_ = 0;
-    context_.memory.ReturnFreedPages();
+    env_.memory.ReturnFreedPages();
   }
 
-  const Context& context_;
+  const Environment& env_;
   Round& round_;
   const Range& piece_;
   const store::Prefix target_;
@@ -151,13 +151,13 @@ FanIn FanInOf(const Options& options) {
   return {.runs = options.max_fan_in, .bytes = options.memory_bytes / 4};
 }
 
-MergePass::MergePass(const Context& context, const SegmentFiles& files, DiskSpeed& speed,
+MergePass::MergePass(const Environment& env, const SegmentFiles& files, DiskSpeed& speed,
                      ScanBuffers& buffers, std::span<const Run> runs)
-    : context_(context),
+    : env_(env),
       files_(files),
       speed_(speed),
       buffers_(buffers),
-      cuts_(SplitRuns(files, runs, PieceCount(runs, context.Threads(), files.compress))),
+      cuts_(SplitRuns(files, runs, PieceCount(runs, env.Threads(), files.compress))),
       round_bytes_(files.compress ? std::max(kLeastRoundBytes, FileBytes(runs) / kRoundsToFreeRuns)
                                   : kNoLimit) {}
 
@@ -169,8 +169,8 @@ RoundLimits MergePass::LimitsFor(std::span<const Run> runs, uint64_t write_bytes
           .most_worker_bytes = std::max(least, kMostWorkerBytes),
           .held_bytes = buffers_.Shed() + HeldBytes(runs),
           .most_workers = speed_.workers().value_or(
-              runs.size() > kFewRuns ? DiskSpeed::kLeastWorkers : context_.Threads()),
-          .write_bytes = std::min(write_bytes, context_.WritableBytes())};
+              runs.size() > kFewRuns ? DiskSpeed::kLeastWorkers : env_.Threads()),
+          .write_bytes = std::min(write_bytes, env_.WritableBytes())};
 }
 
 std::unique_ptr<Merger> MergePass::Open(std::span<const Run> runs, const Range& piece) {
@@ -188,7 +188,7 @@ void MergePass::Park(const Range& rest, std::unique_ptr<Merger> merger) {
 
 void MergePass::Consolidate(RunSet& runs) {
   const std::vector<Run>& inputs = runs.consolidation->inputs;
-  Round round(context_, runs.consolidation->left.CutAt(cuts_), LimitsFor(inputs, kNoLimit));
+  Round round(env_, runs.consolidation->left.CutAt(cuts_), LimitsFor(inputs, kNoLimit));
   std::vector<Segment> made;
   speed_.BeginRound();
   round.Run([&] {
@@ -210,7 +210,7 @@ void MergePass::Consolidate(RunSet& runs) {
       Park({segment.keys.end, piece->end}, std::move(merger));
       speed_.Add(segment.raw_bytes);
       round.Wrote(writer.file_bytes());
-      context_.memory.ReturnFreedPages();
+      env_.memory.ReturnFreedPages();
       round.Finish(RangeSet(segment.keys), [&] { made.push_back(std::move(segment)); });
     }
   });
@@ -222,8 +222,8 @@ void MergePass::Merge(std::span<const store::Target> targets, RangeSet& left, Ru
   std::vector<std::string> cuts = cuts_;
   for (size_t slot = 0; slot < targets.size(); ++slot) cuts.push_back(SlotRange(slot).end);
   std::ranges::sort(cuts);
-  Round round(context_, left.CutAt(cuts), LimitsFor(runs.runs, round_bytes_));
-  const double weight = context_.progress.Read().tally.EntryWeight();
+  Round round(env_, left.CutAt(cuts), LimitsFor(runs.runs, round_bytes_));
+  const double weight = env_.progress.Read().tally.EntryWeight();
   std::vector<store::TableWriter> tables;
   speed_.BeginRound();
   round.Run([&] {
@@ -231,7 +231,7 @@ void MergePass::Merge(std::span<const store::Target> targets, RangeSet& left, Ru
     while (const std::optional<Range> piece = round.Claim()) {
       std::unique_ptr<Merger> merger = Open(runs.runs, *piece);
       const store::Target& target = targets[static_cast<uint8_t>(piece->begin[0])];
-      TableMerger table(context_, round, *merger, target, *piece);
+      TableMerger table(env_, round, *merger, target, *piece);
       table.Merge(stride, tables);
       speed_.Add(table.bytes());
       Park({table.FirstUnmerged(), piece->end}, std::move(merger));
@@ -240,8 +240,8 @@ void MergePass::Merge(std::span<const store::Target> targets, RangeSet& left, Ru
   speed_.EndRound();
   for (std::span rest(tables); !rest.empty();) {
     const size_t count = std::min(rest.size(), kTablesPerIngest);
-    context_.store.Ingest(rest.first(count));
-    context_.memory.ReturnFreedPages();
+    env_.store.Ingest(rest.first(count));
+    env_.memory.ReturnFreedPages();
     rest = rest.subspan(count);
   }
   left.Remove(round.done());

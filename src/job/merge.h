@@ -20,7 +20,7 @@ FanIn FanInOf(const Options& options);
 class MergePass {
  public:
   // All but `runs` must outlive it. Each round sheds some of the `buffers`.
-  MergePass(const Context& context, const SegmentFiles& files, DiskSpeed& speed,
+  MergePass(const Environment& env, const SegmentFiles& files, DiskSpeed& speed,
             ScanBuffers& buffers, std::span<const Run> runs);
 
   // Advances the set's consolidation.
@@ -36,7 +36,7 @@ class MergePass {
   std::unique_ptr<Merger> Open(std::span<const Run> runs, const Range& piece);
   void Park(const Range& rest, std::unique_ptr<Merger> merger);
 
-  const Context& context_;
+  const Environment& env_;
   const SegmentFiles& files_;
   DiskSpeed& speed_;
   ScanBuffers& buffers_;

@@ -19,11 +19,11 @@ thread_local size_t worker_number = 0;
 
 }  // namespace
 
-runtime::Task::Options Context::TaskOptions() const {
+runtime::Task::Options Environment::TaskOptions() const {
   return {.copies_data = migration, .cancelled = [this] { return throttle.interrupted(); }};
 }
 
-size_t Context::Threads() const {
+size_t Environment::Threads() const {
   // A migration's worker often waits for the disk, which on few cores leaves much of the machine
   // idle.
   const int cores = options.threads > 0 ? options.threads : store.scheduler().machine().threads();
@@ -33,23 +33,22 @@ size_t Context::Threads() const {
   return rate == 0 ? all : std::min(all, rate / kDocsPerSecondPerThread + 1);
 }
 
-uint64_t Context::WritableBytes() const {
+uint64_t Environment::WritableBytes() const {
   const uint64_t free = store.files().FreeBytes();
   if (free > options.reserve_disk_bytes) return free - options.reserve_disk_bytes;
   Fail(Code::kOutOfDiskSpace, "waiting for disk space: only {} MiB are free", free >> 20);
 }
 
-Round::Round(const Context& context, std::vector<Range> pieces, const RoundLimits& limits)
-    : context_(context),
+Round::Round(const Environment& env, std::vector<Range> pieces, const RoundLimits& limits)
+    : env_(env),
       pieces_(std::move(pieces)),
       write_limit_(limits.write_bytes),
-      workers_(
-          std::max<size_t>(1, std::min({context.Threads(), pieces_.size(), limits.most_workers}))),
-      lease_(context.memory, limits.least_worker_bytes,
+      workers_(std::max<size_t>(1, std::min({env.Threads(), pieces_.size(), limits.most_workers}))),
+      lease_(env.memory, limits.least_worker_bytes,
              limits.held_bytes + workers_ * limits.most_worker_bytes),
       bytes_(std::max(lease_.bytes() - std::min(lease_.bytes(), limits.held_bytes),
                       std::min(lease_.bytes(), limits.least_worker_bytes))),
-      deadline_(Clock::now() + context.options.checkpoint_interval) {
+      deadline_(Clock::now() + env.options.checkpoint_interval) {
   if (limits.least_worker_bytes > 0) {
     workers_ = std::clamp<size_t>(bytes_ / limits.least_worker_bytes, 1, workers_);
   }
@@ -67,7 +66,7 @@ void Round::Run(const std::function<void()>& work) {
       if (!failure) failure = std::current_exception();
     }
   };
-  runtime::RunWorkers(context_.store.scheduler(), context_.TaskOptions(), workers_, guarded,
+  runtime::RunWorkers(env_.store.scheduler(), env_.TaskOptions(), workers_, guarded,
                       [this] { End(); });
   if (failure) std::rethrow_exception(failure);
 }
@@ -94,14 +93,12 @@ void Round::Wrote(uint64_t bytes) {
 Round::Stride::Stride(Round& round, uint64_t Tally::* count, double weight)
     : round_(round), count_(count), weight_(weight), left_(Length()) {}
 
-int64_t Round::Stride::Length() const {
-  return round_.context_.throttle.Stride(weight_, kMaxStride);
-}
+int64_t Round::Stride::Length() const { return round_.env_.throttle.Stride(weight_, kMaxStride); }
 
 bool Round::Stride::Report() {
   const uint64_t items = std::exchange(items_, 0);
-  if (count_ != nullptr) round_.context_.progress.Add(count_, items);
-  return round_.context_.throttle.Pass(static_cast<double>(items) * weight_, round_.deadline_);
+  if (count_ != nullptr) round_.env_.progress.Add(count_, items);
+  return round_.env_.throttle.Pass(static_cast<double>(items) * weight_, round_.deadline_);
 }
 
 bool Round::Stride::Pass() {

@@ -24,7 +24,7 @@
 namespace underway::job {
 
 // What a job works with.
-struct Context {
+struct Environment {
   store::Store& store;
   const Options& options;
   MemoryPool& memory;
@@ -49,7 +49,7 @@ struct RoundLimits {
 
 class Round {
  public:
-  Round(const Context& context, std::vector<Range> pieces, const RoundLimits& limits);
+  Round(const Environment& env, std::vector<Range> pieces, const RoundLimits& limits);
 
   // Runs `work` on each worker, and throws the first failure.
   void Run(const std::function<void()>& work);
@@ -105,7 +105,7 @@ class Round {
   };
 
  private:
-  const Context& context_;
+  const Environment& env_;
   const std::vector<Range> pieces_;
   const uint64_t write_limit_;
   size_t workers_;

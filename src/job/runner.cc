@@ -331,17 +331,17 @@ void Runner::Execute(Task& task) {
 }
 
 void Runner::Perform(Task& task) {
-  const Context context{store_,        options_,       memory_,
+  const Environment env{store_,        options_,       memory_,
                         task.throttle, *task.progress, task.work.kind == Work::Kind::kMigrate};
   if (task.work.kind == Work::Kind::kDiscard) return Discard(store_, task.work);
   if (task.work.kind == Work::Kind::kVerdict) {
-    std::optional<Verdict> verdict = ReachVerdict(context, task.work);
+    std::optional<Verdict> verdict = ReachVerdict(env, task.work);
     const std::lock_guard lock(mutex_);
     const auto wanted = verdicts_.find(task.work.job);
     if (wanted != verdicts_.end()) wanted->second = std::move(verdict);
     return;
   }
-  Builder builder(context, task.work, [&] { return AwaitSwitch(task); });
+  Builder builder(env, task.work, [&] { return AwaitSwitch(task); });
   bool more = true;
   for (int rounds = 1; more && !task.throttle.interrupted(); ++rounds) {
     more = builder.Advance();

@@ -16,7 +16,7 @@ namespace underway::job {
 
 class Saver {
  public:
-  explicit Saver(const Context& context) : context_(context) {}
+  explicit Saver(const Environment& env) : env_(env) {}
 
   // Waits for the last save and starts another, which is a barrier unless `write` is given. After
   // it the `unnamed` files are removed.
@@ -24,11 +24,10 @@ class Saver {
     Wait();
     pending_ = std::async(std::launch::async,
                           [this, unnamed = std::move(unnamed), write = std::move(write)] {
-                            write ? write() : context_.store.Barrier();
+                            write ? write() : env_.store.Barrier();
                             saved_ = true;
-                            context_.progress.Checkpointed();
-                            for (const std::string& name : unnamed)
-                              context_.store.files().Remove(name);
+                            env_.progress.Checkpointed();
+                            for (const std::string& name : unnamed) env_.store.files().Remove(name);
                           });
   }
 
@@ -36,7 +35,7 @@ class Saver {
   void FollowWithBarrier() {
     pending_ = std::async(std::launch::async, [this, last = std::move(pending_)]() mutable {
       if (last.valid()) last.get();
-      context_.store.Barrier();
+      env_.store.Barrier();
     });
   }
 
@@ -49,7 +48,7 @@ class Saver {
   }
 
  private:
-  const Context& context_;
+  const Environment& env_;
   std::atomic<bool> saved_ = false;
   std::future<void> pending_;
 };

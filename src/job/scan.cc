@@ -81,12 +81,12 @@ class Documents {
 
 // What the workers of one round share.
 struct Shared {
-  const Context& context;
+  const Environment& env;
   Round& round;
   const ScanSource& source;
   const SegmentFiles& files;
   std::atomic<int64_t> holdable_bytes;
-  Documents documents{context.store, source};
+  Documents documents{env.store, source};
   LargeKeys large_keys{round.worker_bytes() / kLargeKeysPerWorker};
   std::vector<Run> made;
 };
@@ -103,7 +103,7 @@ class Scanner {
         buffer_(buffer),
         multikey_(shared.source.targets.functions.size()),
         maker_(shared.source.targets, shared.documents.paths(), shared.large_keys),
-        sample_(shared.context.store, shared.source.collection, shared.documents.paths(), maker_) {}
+        sample_(shared.env.store, shared.source.collection, shared.documents.paths(), maker_) {}
 
   void Work() {
     while (const std::optional<Range> piece = round_.Claim()) Scan(*piece);
@@ -239,44 +239,43 @@ const store::CollectionView& FindCollection(const store::Snapshot& snapshot,
   return *collection;
 }
 
-std::vector<std::string> PlanScan(const Context& context, const store::CollectionView& collection,
+std::vector<std::string> PlanScan(const Environment& env, const store::CollectionView& collection,
                                   RangeSet& left) {
   // Whatever appears past the last key is written while the job buffers, so the scan can end.
   const store::Cursor last = collection.ScanDocuments({}, store::Direction::kBackward);
   left.Remove({last.Valid() ? Successor(last.key()) : "", AllKeys().end});
-  const auto threads = static_cast<int64_t>(context.Threads());
+  const auto threads = static_cast<int64_t>(env.Threads());
   int64_t parts = std::min(collection.bytes() / kLeastPieceBytes, kPiecesPerThread * threads);
-  if (!context.migration) {
+  if (!env.migration) {
     parts = std::min(parts, std::max(collection.count() / kLeastPieceDocuments, 2 * threads));
   }
   if (left.empty() || parts <= 1) return {};
   return collection.SplitPoints({left.ranges().front().begin, left.ranges().back().end}, parts);
 }
 
-void ScanRound(const Context& context, const ScanSource& source, const SegmentFiles& files,
+void ScanRound(const Environment& env, const ScanSource& source, const SegmentFiles& files,
                const std::vector<std::string>& cuts, DiskSpeed& speed, ScanBuffers& buffers,
                RangeSet& left, RunSet& runs) {
   const uint64_t wanted_bytes = WorkerBytes(source);
-  Round round(context, left.CutAt(cuts),
-              {.least_worker_bytes = std::min(kLeastWorkerBytes, context.options.memory_bytes / 4),
+  Round round(env, left.CutAt(cuts),
+              {.least_worker_bytes = std::min(kLeastWorkerBytes, env.options.memory_bytes / 4),
                .most_worker_bytes = wanted_bytes * (source.hold ? 2 * kWantedRuns : 1),
                .held_bytes = HeldBytes(runs.runs),
-               .most_workers = speed.workers().value_or(context.Threads()),
-               .write_bytes = context.WritableBytes()});
+               .most_workers = speed.workers().value_or(env.Threads()),
+               .write_bytes = env.WritableBytes()});
   const bool hold = source.hold && round.worker_bytes() >= 2 * kLeastWorkerBytes;
   // If the scan does not end in this round, what it holds must be written in time.
-  const double writable_bytes = context.store.scheduler().disk_rate(runtime::kWrite) *
+  const double writable_bytes = env.store.scheduler().disk_rate(runtime::kWrite) *
                                 kSpillTime.count() / static_cast<double>(round.workers());
   const auto holdable_bytes = static_cast<uint64_t>(
       hold ? std::min(static_cast<double>(round.worker_bytes()) / 2, writable_bytes) : 0);
   // The rest is for the store's read-ahead and the segment being written.
   buffers.Fit(round.workers(),
               std::min(wanted_bytes, round.worker_bytes() - holdable_bytes) * 3 / 4);
-  Shared shared{context, round, source, files,
-                static_cast<int64_t>(holdable_bytes * round.workers())};
+  Shared shared{env, round, source, files, static_cast<int64_t>(holdable_bytes * round.workers())};
   const uint64_t spill_bytes =
       speed.spill_bytes != 0 ? speed.spill_bytes
-                             : std::max(kFirstSpillsBytes / context.Threads(), holdable_bytes / 4);
+                             : std::max(kFirstSpillsBytes / env.Threads(), holdable_bytes / 4);
   std::vector<uint64_t> learned;
   speed.BeginRound();
   round.Run([&] {

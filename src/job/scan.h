@@ -35,12 +35,12 @@ const store::CollectionView& FindCollection(const store::Snapshot& snapshot,
                                             catalog::CollectionId id);
 
 // Takes out of `left` the keys past the collection's last, and returns where to cut the rest.
-std::vector<std::string> PlanScan(const Context& context, const store::CollectionView& collection,
+std::vector<std::string> PlanScan(const Environment& env, const store::CollectionView& collection,
                                   RangeSet& left);
 
 // One round. Takes what it scanned out of `left`, and adds to `runs`; if it throws, it does
 // neither, and `buffers` may not be used again. After WrongColumns, neither may `runs`.
-void ScanRound(const Context& context, const ScanSource& source, const SegmentFiles& files,
+void ScanRound(const Environment& env, const ScanSource& source, const SegmentFiles& files,
                const std::vector<std::string>& cuts, DiskSpeed& speed, ScanBuffers& buffers,
                RangeSet& left, RunSet& runs);
 

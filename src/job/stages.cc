@@ -15,23 +15,23 @@ constexpr double kMigrationSecondsPerByte = 2.4e-9;
 
 }  // namespace
 
-double FirstRoundShare(const Context& context, const store::CollectionView& collection,
+double FirstRoundShare(const Environment& env, const store::CollectionView& collection,
                        bool migration) {
   const auto count = static_cast<double>(collection.count());
   const double work = migration
                           ? count * kMigrationSecondsPerDocument +
                                 static_cast<double>(collection.bytes()) * kMigrationSecondsPerByte
                           : count * kBuildSecondsPerDocument;
-  const double round = std::chrono::duration<double>(context.options.checkpoint_interval).count() *
-                       static_cast<double>(context.Threads());
+  const double round = std::chrono::duration<double>(env.options.checkpoint_interval).count() *
+                       static_cast<double>(env.Threads());
   return work == 0 ? 1 : round / work;
 }
 
-Mark Stages::First(const Context& context, const store::CollectionView& collection,
+Mark Stages::First(const Environment& env, const store::CollectionView& collection,
                    bool migration) {
   // An update can move a document of format 2 across the mark, and leave its new key as it is.
   if (migration && collection.format().version != 1) return std::nullopt;
-  const double share = FirstRoundShare(context, collection, migration);
+  const double share = FirstRoundShare(env, collection, migration);
   return share >= 1 ? std::nullopt : Beyond(collection, share);
 }
 

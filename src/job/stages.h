@@ -22,14 +22,14 @@ namespace underway::job {
 using Mark = std::optional<std::string>;  // None: everything is buffered.
 
 // The share of the collection that a scan can expect to read in a round. It may be above 1.
-double FirstRoundShare(const Context& context, const store::CollectionView& collection,
+double FirstRoundShare(const Environment& env, const store::CollectionView& collection,
                        bool migration);
 
 class Stages {
  public:
   // The mark to begin with. A scan that may end in its first round has none: each stage costs a
   // barrier.
-  Mark First(const Context& context, const store::CollectionView& collection, bool migration);
+  Mark First(const Environment& env, const store::CollectionView& collection, bool migration);
   // The mark that should follow `mark`, after a round that scanned `round_documents`. It is higher
   // if the scan has nothing left before `mark`.
   Mark Next(const store::CollectionView& collection, const std::string& mark, const RangeSet& left,

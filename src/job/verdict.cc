@@ -17,13 +17,12 @@ constexpr int64_t kPiecesPerThread = 8;
 
 class Judge {
  public:
-  Judge(const Context& context, const Work& work)
-      : context_(context), work_(work), saver_(context) {}
+  Judge(const Environment& env, const Work& work) : env_(env), work_(work), saver_(env) {}
 
   std::optional<Verdict> Run() {
-    context_.progress.SetPhase(Phase::kVerdict);
+    env_.progress.SetPhase(Phase::kVerdict);
     Load();
-    while (!context_.throttle.interrupted()) {
+    while (!env_.throttle.interrupted()) {
       if (!Bind()) return Verdict{};
       SearchRound();
       if (suspects_.empty()) {
@@ -40,28 +39,28 @@ class Judge {
 
  private:
   void Load() {
-    state_ = DecodeVerdictCheckpoint(context_.store.Current()->JobRecord(work_.record))
+    state_ = DecodeVerdictCheckpoint(env_.store.Current()->JobRecord(work_.record))
                  .value_or(VerdictCheckpoint());
-    context_.progress.Set(&Tally::checked, state_.checked);
+    env_.progress.Set(&Tally::checked, state_.checked);
     suspects_.clear();
     cuts_.reset();
   }
 
   void Save() {
-    state_.checked = context_.progress.Read().tally.checked;
-    context_.store.Run([&](store::Step& step) { step.PutJobRecord(work_.record, Encode(state_)); });
+    state_.checked = env_.progress.Read().tally.checked;
+    env_.store.Run([&](store::Step& step) { step.PutJobRecord(work_.record, Encode(state_)); });
     saver_.Start();
   }
 
   // Moves on to the first index that is not yet found clean. False if there is none.
   bool Bind() {
-    const std::shared_ptr<const store::Snapshot> snapshot = context_.store.Current();
+    const std::shared_ptr<const store::Snapshot> snapshot = env_.store.Current();
     const store::CollectionView& collection = FindCollection(*snapshot, work_.collection);
     std::vector<catalog::IndexId> ids;
     for (const catalog::Index& index : collection.definition().indexes) {
       if (index.job == work_.job && index.spec.unique) ids.push_back(index.id);
     }
-    context_.progress.Set(&Tally::verdict_entries, ids.size() * collection.count());
+    env_.progress.Set(&Tally::verdict_entries, ids.size() * collection.count());
     const auto next = std::ranges::lower_bound(ids, state_.index + (state_.left.empty() ? 1 : 0));
     if (next == ids.end()) return false;
     const store::Prefix target = IndexOf(collection, *next).prefix;
@@ -83,7 +82,7 @@ class Judge {
 
   std::vector<std::string> Cuts(const store::CollectionView& collection) const {
     const int64_t parts = std::min(collection.count() / kLeastPieceEntries,
-                                   kPiecesPerThread * static_cast<int64_t>(context_.Threads()));
+                                   kPiecesPerThread * static_cast<int64_t>(env_.Threads()));
     if (parts <= 1) return {};
     const std::string data(1, static_cast<char>(store::Section::kData));
     std::vector<std::string> cuts;
@@ -97,7 +96,7 @@ class Judge {
   }
 
   void SearchRound() {
-    Round round(context_, state_.left.CutAt(*cuts_), {});
+    Round round(env_, state_.left.CutAt(*cuts_), {});
     round.Run([&] {
       Round::Stride stride(round, &Tally::checked, 1);
       while (const std::optional<Range> piece = round.Claim()) Search(*piece, round, stride);
@@ -106,13 +105,13 @@ class Judge {
   }
 
   void Search(Range piece, Round& round, Round::Stride& stride) {
-    const std::shared_ptr<const store::Snapshot> snapshot = context_.store.Current();
+    const std::shared_ptr<const store::Snapshot> snapshot = env_.store.Current();
     const store::CollectionView& collection = FindCollection(*snapshot, work_.collection);
     const store::IndexView& index = IndexOf(collection, state_.index);
     if (index.prefix != state_.target) return round.End();
     // A limit counts documents, and the phase keeps to it like any other.
     using Visit = store::DuplicateScan::Visit;
-    const Visit visit = context_.throttle.rate() == 0 ? Visit::kSuspects : Visit::kEveryKey;
+    const Visit visit = env_.throttle.rate() == 0 ? Visit::kSuspects : Visit::kEveryKey;
     for (store::DuplicateScan scan(collection, index, {piece.begin, piece.end}, visit);
          scan.Next();) {
       if (scan.duplicated()) {
@@ -130,7 +129,7 @@ class Judge {
 
   // The suspects that are duplicates at one snapshot. Others were mended meanwhile.
   std::optional<Error> Confirm() const {
-    const std::shared_ptr<const store::Snapshot> snapshot = context_.store.Current();
+    const std::shared_ptr<const store::Snapshot> snapshot = env_.store.Current();
     const store::CollectionView& collection = FindCollection(*snapshot, work_.collection);
     const store::IndexView& index = IndexOf(collection, state_.index);
     std::vector<Offender> offenders;
@@ -146,7 +145,7 @@ class Judge {
     return DuplicateKeyError(collection, index.definition->spec, offenders);
   }
 
-  const Context& context_;
+  const Environment& env_;
   const Work& work_;
   Saver saver_;
   VerdictCheckpoint state_;
@@ -156,8 +155,8 @@ class Judge {
 
 }  // namespace
 
-std::optional<Verdict> ReachVerdict(const Context& context, const Work& work) {
-  return Judge(context, work).Run();
+std::optional<Verdict> ReachVerdict(const Environment& env, const Work& work) {
+  return Judge(env, work).Run();
 }
 
 }  // namespace underway::job

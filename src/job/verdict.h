@@ -17,6 +17,6 @@ struct Verdict {
 };
 
 // The job's indexes must be complete here. Empty if it was interrupted.
-std::optional<Verdict> ReachVerdict(const Context& context, const Work& work);
+std::optional<Verdict> ReachVerdict(const Environment& env, const Work& work);
 
 }  // namespace underway::job

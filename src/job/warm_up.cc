@@ -9,9 +9,9 @@ namespace {
 constexpr std::chrono::seconds kBlockReadingTime{1};
 constexpr size_t kPartBytes = 32 << 10;  // Roughly.
 
-void RunParts(const Context& context, const std::function<bool()>& part) {
-  for (bool more = true; more && !context.throttle.interrupted();) {
-    Round round(context, {AllKeys()}, {});
+void RunParts(const Environment& env, const std::function<bool()>& part) {
+  for (bool more = true; more && !env.throttle.interrupted();) {
+    Round round(env, {AllKeys()}, {});
     round.Run([&] {
       Round::Stride stride(round, &Tally::compared, 0);
       do {
@@ -23,15 +23,15 @@ void RunParts(const Context& context, const std::function<bool()>& part) {
 
 }  // namespace
 
-void WarmBeforeSwitch(const Context& context, catalog::CollectionId collection) {
-  std::shared_ptr<const store::Snapshot> snapshot = context.store.Current();
+void WarmBeforeSwitch(const Environment& env, catalog::CollectionId collection) {
+  std::shared_ptr<const store::Snapshot> snapshot = env.store.Current();
   store::Warmer warmer(snapshot, FindCollection(*snapshot, collection));
   const Deadline deadline = Clock::now() + kBlockReadingTime;
-  RunParts(context, [&] { return warmer.CopyHot(/*read_blocks=*/Clock::now() < deadline); });
+  RunParts(env, [&] { return warmer.CopyHot(/*read_blocks=*/Clock::now() < deadline); });
 }
 
-void WarmAfterSwitch(const Context& context, store::Warmer& warmer) {
-  RunParts(context, [&] { return warmer.MoveAll(); });
+void WarmAfterSwitch(const Environment& env, store::Warmer& warmer) {
+  RunParts(env, [&] { return warmer.MoveAll(); });
 }
 
 }  // namespace underway::job

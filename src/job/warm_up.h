@@ -7,7 +7,7 @@
 namespace underway::job {
 
 // Each ends early if the job is interrupted.
-void WarmBeforeSwitch(const Context& context, catalog::CollectionId collection);
-void WarmAfterSwitch(const Context& context, store::Warmer& warmer);
+void WarmBeforeSwitch(const Environment& env, catalog::CollectionId collection);
+void WarmAfterSwitch(const Environment& env, store::Warmer& warmer);
 
 }  // namespace underway::job

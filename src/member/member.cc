@@ -19,7 +19,7 @@
 #include "replica/log_tail.h"
 #include "replica/recovery.h"
 #include "tls/address.h"
-#include "tls/context.h"
+#include "tls/config.h"
 #include "write/writer.h"
 
 namespace underway::member {
@@ -56,8 +56,8 @@ void CheckOptions(const Options& options) {
          options.members.size());
   }
   if (options.tls.enabled()) {
-    tls::Context::ForServer(options.tls);
-    tls::Context::ForClient(options.tls);
+    tls::Config::ForServer(options.tls);
+    tls::Config::ForClient(options.tls);
   }
 }
 

@@ -17,7 +17,7 @@
 #include "base/types.h"
 #include "bson/value.h"
 #include "replica/replica.h"
-#include "tls/context.h"
+#include "tls/config.h"
 #include "write/options.h"
 
 namespace underway::store {

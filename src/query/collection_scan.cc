@@ -40,11 +40,11 @@ Pool& SpareThreads() {
 // The columns that a scan reads, if it can do without whole documents.
 class Columns {
  public:
-  explicit Columns(const SourceContext& context) : collection_(*context.collection) {
+  explicit Columns(const SharedState& shared) : collection_(*shared.collection) {
     expr::FieldSet read;
-    context.filter->AddFields(read);
+    shared.filter->AddFields(read);
     expr::FieldSet all = read;
-    all.Add(context.fields);
+    all.Add(shared.fields);
     has_results_ = !all.whole_document && all.paths.size() <= kMaxColumnPaths;
     if (has_results_) read = std::move(all);
     has_filter_ = !read.whole_document && read.paths.size() <= kMaxColumnPaths;
@@ -74,8 +74,8 @@ class Columns {
 class Piece {
  public:
   // Without `columns` it reads whole documents.
-  Piece(const SourceContext& context, store::KeyRange range, Columns* columns = nullptr)
-      : context_(context), range_(std::move(range)), columns_(columns) {}
+  Piece(const SharedState& shared, store::KeyRange range, Columns* columns = nullptr)
+      : shared_(shared), range_(std::move(range)), columns_(columns) {}
 
   std::optional<bson::View> Next(Operation& op, int64_t examine_at_most = INT64_MAX) {
     if (taken_ == ahead_.size()) return Read(op, examine_at_most);
@@ -141,11 +141,11 @@ class Piece {
       ++examined_;
       const bson::View document = scan_ ? scan_->document() : cursor_->document();
       op.Tick(1 + TicksFor(document));
-      if (!context_.filter->Matches(document)) continue;
+      if (!shared_.filter->Matches(document)) continue;
       if (!scan_ || columns_->has_results()) return document;
-      if (!context_.collection->Fetch(scan_->key(), fetched_, WholeScanAccess(context_))) {
+      if (!shared_.collection->Fetch(scan_->key(), fetched_, WholeScanAccess(shared_))) {
         Fail(Code::kDataCorruptionDetected, "the columns of {} name a missing document",
-             context_.collection->definition().ns);
+             shared_.collection->definition().ns);
       }
       return fetched_.document();
     }
@@ -156,8 +156,8 @@ class Piece {
     if (cursor_) {
       cursor_->Next();
     } else {
-      cursor_ = context_.collection->ScanDocuments(range_, store::Direction::kForward,
-                                                   WholeScanAccess(context_));
+      cursor_ = shared_.collection->ScanDocuments(range_, store::Direction::kForward,
+                                                  WholeScanAccess(shared_));
     }
     if (!cursor_->Valid()) cursor_.reset();
     return cursor_.has_value();
@@ -169,7 +169,7 @@ class Piece {
     return scan_.has_value();
   }
 
-  const SourceContext& context_;
+  const SharedState& shared_;
   store::KeyRange range_;
   Columns* const columns_;
   std::optional<store::Cursor> cursor_;
@@ -187,19 +187,19 @@ class Piece {
 
 class CollectionScan : public Source {
  public:
-  explicit CollectionScan(SourceContext& context) : context_(context) {
-    pieces_.emplace_back(context, store::KeyRange());
+  explicit CollectionScan(SharedState& shared) : shared_(shared) {
+    pieces_.emplace_back(shared, store::KeyRange());
   }
 
   bool Advance(Operation& op) override {
     while (!pieces_.empty()) {
       Piece& piece = pieces_.front();
       const int64_t reduced = piece.MergeReduced();
-      context_.stats.returned += reduced;
+      shared_.stats.returned += reduced;
       recently_matched_ += reduced;
       const std::optional<bson::View> document = piece.Next(op, until_split_);
       const int64_t examined = piece.TakeExamined();
-      context_.stats.documents_examined += examined;
+      shared_.stats.documents_examined += examined;
       until_split_ -= examined;
       recently_examined_ += examined;
       if (until_split_ == 0) Split(piece.EndHere(), op);
@@ -229,7 +229,7 @@ class CollectionScan : public Source {
   bool PrefersColumns() const;
   void ReadAhead(const Operation& op);
 
-  SourceContext& context_;
+  SharedState& shared_;
   int64_t until_split_ = kDocumentsBeforeSplit;
   int64_t recently_examined_ = 0;
   int64_t recently_matched_ = 0;
@@ -247,8 +247,8 @@ bool CollectionScan::PrefersColumns() const {
 
 void CollectionScan::Split(std::string begin, const Operation& op) {
   op.RequirePool();
-  columns_.emplace(context_);
-  const store::CollectionView& collection = *context_.collection;
+  columns_.emplace(shared_);
+  const store::CollectionView& collection = *shared_.collection;
   const int64_t parts = PrefersColumns()
                             ? std::max({collection.count() / kColumnPieceDocuments,
                                         collection.bytes() / kPieceBytes / 8, kMinPieces})
@@ -264,7 +264,7 @@ void CollectionScan::Split(std::string begin, const Operation& op) {
 void CollectionScan::ReadAhead(const Operation& op) {
   if (cuts_.empty()) return;
   const size_t most = (SpareThreads().most_threads() + 1) * kPiecesPerThread;
-  round_pieces_ = context_.bulk ? most : std::clamp<size_t>(2 * round_pieces_, 1, most);
+  round_pieces_ = shared_.bulk ? most : std::clamp<size_t>(2 * round_pieces_, 1, most);
   Columns* const columns = PrefersColumns() ? &*columns_ : nullptr;
   if (columns != nullptr) columns->source();
   recently_examined_ = recently_matched_ = 0;
@@ -272,21 +272,21 @@ void CollectionScan::ReadAhead(const Operation& op) {
     store::KeyRange range{.begin = std::move(cuts_.front())};
     cuts_.pop_front();
     if (!cuts_.empty()) range.end = cuts_.front();
-    pieces_.emplace_back(context_, std::move(range), columns);
+    pieces_.emplace_back(shared_, std::move(range), columns);
   }
   if (pieces_.size() < 2) return;
   for (Piece& piece : pieces_) {
-    if (context_.reducer != nullptr) piece.ReduceInto(context_.reducer->NewPart());
+    if (shared_.reducer != nullptr) piece.ReduceInto(shared_.reducer->NewPart());
   }
-  const expr::FieldPicker picker(context_.fields);
+  const expr::FieldPicker picker(shared_.fields);
   SpareThreads().ParallelFor(pieces_.size(), [&](size_t i) { pieces_[i].ReadAhead(op, picker); });
   op.Check();
 }
 
 }  // namespace
 
-std::unique_ptr<Source> OpenCollectionScan(SourceContext& context) {
-  return std::make_unique<CollectionScan>(context);
+std::unique_ptr<Source> OpenCollectionScan(SharedState& shared) {
+  return std::make_unique<CollectionScan>(shared);
 }
 
 }  // namespace underway::query

@@ -11,7 +11,7 @@
 
 namespace underway::query {
 
-// Borrows `context`.
-std::unique_ptr<Source> OpenCollectionScan(SourceContext& context);
+// Borrows `shared`.
+std::unique_ptr<Source> OpenCollectionScan(SharedState& shared);
 
 }  // namespace underway::query

@@ -30,18 +30,18 @@ Execution::Execution(std::shared_ptr<const store::Snapshot> snapshot, std::strin
   const bool natural = query.sort.front().name == "$natural" && query.sort.Count() == 1;
   if (!natural && !query.sort.empty()) CheckSortOrder(query.sort);
 
-  context_ = {.collection = snapshot_->Find(ns),
-              .filter = query.filter != nullptr ? query.filter : &everything,
-              .memory_bytes = query.sort_options.memory_bytes / 4,
-              .bulk = query.limit == 0 || !query.sort.empty()};
-  if (query.sort.empty() && query.skip == 0 && query.limit == 0) context_.reducer = query.reducer;
-  if (context_.collection == nullptr) {
+  shared_ = {.collection = snapshot_->Find(ns),
+             .filter = query.filter != nullptr ? query.filter : &everything,
+             .memory_bytes = query.sort_options.memory_bytes / 4,
+             .bulk = query.limit == 0 || !query.sort.empty()};
+  if (query.sort.empty() && query.skip == 0 && query.limit == 0) shared_.reducer = query.reducer;
+  if (shared_.collection == nullptr) {
     missing_ns_ = ns;
     return;
   }
-  goal_.collection = context_.collection;
-  goal_.filter_bytes = context_.filter->spec().bytes().size();
-  for (const filter::Node& node : context_.filter->root().conjuncts()) {
+  goal_.collection = shared_.collection;
+  goal_.filter_bytes = shared_.filter->spec().bytes().size();
+  for (const filter::Node& node : shared_.filter->root().conjuncts()) {
     goal_.conjuncts.push_back(&node);
   }
   if (natural) {
@@ -73,7 +73,7 @@ void Execution::Pick(Operation& op, bool thorough) {
     candidates_.push_back(NaturalScan(goal_, bson::OwnedValue::Int32(1)));
   }
   if (candidates_.size() > 1) {
-    Winner winner = Race(candidates_, goal_, wanted(), context_, op);
+    Winner winner = Race(candidates_, goal_, wanted(), shared_, op);
     winner_ = winner.index;
     source_ = std::move(winner.source);
   }
@@ -90,8 +90,8 @@ void Execution::Start(Operation& op) {
   const bool whole = IsCollectionScan(winner) && winner.direction == store::Direction::kForward;
   if (whole || NeedsSort(winner)) NoteFieldsRead(winner);
   // Reading ahead copies its results, so it pays only if they are less than what is read.
-  const bool reduces = !goal_.conjuncts.empty() || !context_.fields.whole_document;
-  source_ = whole && reduces ? OpenCollectionScan(context_) : OpenSource(winner, context_);
+  const bool reduces = !goal_.conjuncts.empty() || !shared_.fields.whole_document;
+  source_ = whole && reduces ? OpenCollectionScan(shared_) : OpenSource(winner, shared_);
   if (!NeedsSort(winner)) return;
   sorter_ = std::make_unique<Sorter>(wanted(), query_.sort_options);
   winner.covers_sort && !winner.covers_output ? SortEntries(op) : SortDocuments(op);
@@ -103,22 +103,22 @@ void Execution::NoteFieldsRead(const Candidate& winner) {
   if (!whole && wanted() != 0 && wanted() < kMinTrimmedSort) return;
   if (whole && NeedsSort(winner) && query_.limit != 0 &&
       query_.limit < goal_.collection->count() / kScannedPerRefetch) {
-    context_.fields = {};
-    context_.fields.AddPath("_id");
+    shared_.fields = {};
+    shared_.fields.AddPath("_id");
     sorted_as_ = Sorted::kIds;
   } else if (query_.fields != nullptr) {
-    context_.fields = *query_.fields;
+    shared_.fields = *query_.fields;
   }
-  for (const bson::Element& key : goal_.sort) context_.fields.AddPath(key.name);
+  for (const bson::Element& key : goal_.sort) shared_.fields.AddPath(key.name);
 }
 
 void Execution::SortDocuments(Operation& op) {
   SortKey key(goal_.sort);
-  const expr::FieldPicker picker(context_.fields);
+  const expr::FieldPicker picker(shared_.fields);
   std::string picked;
   while (source_->Advance(op)) {
     bson::View document = source_->Current(op);
-    if (!context_.fields.whole_document) {
+    if (!shared_.fields.whole_document) {
       picked.clear();
       document = picker.Append(document, picked);
     }
@@ -147,7 +147,7 @@ bson::View Execution::FetchSorted(Operation& op) {
     Fail(Code::kDataCorruptionDetected, "an index of {} disagrees with its documents",
          collection.definition().ns);
   }
-  if (!by_id) ++context_.stats.documents_examined;
+  if (!by_id) ++shared_.stats.documents_examined;
   op.Tick(1 + TicksFor(fetched_->document()));
   return fetched_->document();
 }
@@ -155,7 +155,7 @@ bson::View Execution::FetchSorted(Operation& op) {
 bool Execution::Advance(Operation& op) {
   if (!started_) Start(op);
   if (candidates_.empty()) return false;
-  if (query_.limit != 0 && context_.stats.returned == query_.limit) return false;
+  if (query_.limit != 0 && shared_.stats.returned == query_.limit) return false;
   for (;; ++skipped_) {
     if (sorter_ != nullptr) {
       const std::optional<bson::View> next = sorter_->Next(op);
@@ -166,7 +166,7 @@ bool Execution::Advance(Operation& op) {
     }
     if (skipped_ == query_.skip) break;
   }
-  ++context_.stats.returned;
+  ++shared_.stats.returned;
   return true;
 }
 
@@ -188,7 +188,7 @@ int64_t Execution::Count(Operation& op) {
     const int64_t left = std::max<int64_t>(goal_.collection->count() - query_.skip, 0);
     candidates_.clear();
     started_ = true;
-    return context_.stats.returned = query_.limit == 0 ? left : std::min(left, query_.limit);
+    return shared_.stats.returned = query_.limit == 0 ? left : std::min(left, query_.limit);
   }
   int64_t count = 0;
   while (Advance(op)) ++count;
@@ -197,13 +197,13 @@ int64_t Execution::Count(Operation& op) {
 
 bson::Document Execution::Explain(Operation& op, Verbosity verbosity) {
   const Deadline start = Clock::now();
-  context_.reducer = nullptr;
+  shared_.reducer = nullptr;
   Pick(op, true);
   std::vector<Candidate> ranked = candidates_;
   if (winner_ != 0) std::swap(ranked.front(), ranked[winner_]);
   Explanation explanation{
       .ns = goal_.collection != nullptr ? goal_.collection->definition().ns : missing_ns_,
-      .filter = context_.filter->spec(),
+      .filter = shared_.filter->spec(),
       .sort = goal_.sort,
       .skip = query_.skip,
       .limit = query_.limit,
@@ -211,7 +211,7 @@ bson::Document Execution::Explain(Operation& op, Verbosity verbosity) {
   if (verbosity == Verbosity::kExecutionStats) {
     while (Next(op)) {
     }
-    explanation.stats = &context_.stats;
+    explanation.stats = &shared_.stats;
     explanation.elapsed = Clock::now() - start;
   }
   return Describe(explanation);

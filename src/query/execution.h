@@ -23,7 +23,7 @@ class Execution : public Plan {
   size_t Park() override;
   bson::Document Explain(Operation& op, Verbosity verbosity) override;
   int64_t Count(Operation& op) override;
-  const Stats& stats() const override { return context_.stats; }
+  const Stats& stats() const override { return shared_.stats; }
   std::string Summary() const override;
 
   // See Source::SkipValue.
@@ -50,7 +50,7 @@ class Execution : public Plan {
   const Query query_;
   std::string missing_ns_;  // if there is no such collection
   Goal goal_;
-  SourceContext context_;
+  SharedState shared_;
   std::vector<Candidate> candidates_;
   size_t winner_ = 0;  // once picked
   bool picked_ = false;

@@ -109,29 +109,29 @@ class Counter {
 // Runs a candidate and keeps its results. If it wins, it gives those and then goes on.
 class Trial : public Source {
  public:
-  Trial(const Candidate& candidate, int64_t wanted, SourceContext& context)
+  Trial(const Candidate& candidate, int64_t wanted, SharedState& shared)
       : candidate_(candidate),
         wanted_(std::min<size_t>(wanted, kMaxTrialResults)),
-        context_(context) {}
+        shared_(shared) {}
 
   // Goes on until its cost reaches `budget`. Tells whether it has found enough, or all.
   bool Run(int64_t budget, Operation& op) {
-    if (source_ == nullptr) source_ = OpenSource(candidate_, context_);
-    context_.stats = stats_;
+    if (source_ == nullptr) source_ = OpenSource(candidate_, shared_);
+    shared_.stats = stats_;
     bool done = false;
     while (!done && Cost() < budget) {
-      const Stats& stats = context_.stats;
-      context_.pause_at =
+      const Stats& stats = shared_.stats;
+      shared_.pause_at =
           stats.keys_examined + stats.documents_examined + 1 + (budget - Cost()) / kFetchCost;
       if (source_->Advance(op)) {
         bytes_ += results_.emplace_back(source_->Current(op)).bytes().size();
         done = results_.size() == wanted_ || bytes_ >= kMaxTrialBytes;
       } else {
-        done = !context_.paused;
+        done = !shared_.paused;
       }
     }
-    context_.pause_at = INT64_MAX;
-    stats_ = context_.stats;
+    shared_.pause_at = INT64_MAX;
+    stats_ = shared_.stats;
     return done;
   }
 
@@ -151,13 +151,13 @@ class Trial : public Source {
   int64_t Cost() const {
     const bool sequential =
         candidate_.disjunction == nullptr && candidate_.table.kind() == Table::Kind::kDocuments;
-    return context_.stats.keys_examined +
-           context_.stats.documents_examined * (sequential ? kNextDocumentCost : kFetchCost);
+    return shared_.stats.keys_examined +
+           shared_.stats.documents_examined * (sequential ? kNextDocumentCost : kFetchCost);
   }
 
   const Candidate& candidate_;
   const size_t wanted_;
-  SourceContext& context_;
+  SharedState& shared_;
   std::unique_ptr<Source> source_;
   Stats stats_;
   std::deque<bson::Document> results_;
@@ -182,7 +182,7 @@ bool MayScanInstead(const std::vector<Candidate>& candidates, const Goal& goal, 
 }
 
 Winner Race(const std::vector<Candidate>& candidates, const Goal& goal, int64_t wanted,
-            SourceContext& context, Operation& op) {
+            SharedState& shared, Operation& op) {
   struct Lane {
     std::optional<Counter> counter;
     std::unique_ptr<Trial> trial;
@@ -191,7 +191,7 @@ Winner Race(const std::vector<Candidate>& candidates, const Goal& goal, int64_t 
   std::vector<Lane> lanes(candidates.size());
   for (size_t i = 0; i < lanes.size(); ++i) {
     if (wanted != 0 && !Sorts(candidates[i], goal) && !IsCollectionScan(candidates[i])) {
-      lanes[i].trial = std::make_unique<Trial>(candidates[i], wanted, context);
+      lanes[i].trial = std::make_unique<Trial>(candidates[i], wanted, shared);
     } else {
       lanes[i].counter.emplace(candidates[i], goal, wanted);
     }
@@ -213,7 +213,7 @@ Winner Race(const std::vector<Candidate>& candidates, const Goal& goal, int64_t 
         const int64_t share =
             std::max(budget * (lane.trial->found() + 1) / (most_found + 1), budget / 3);
         if (lane.trial->Run(share, op)) {
-          context.stats = lane.trial->stats();
+          shared.stats = lane.trial->stats();
           return {i, std::move(lane.trial)};
         }
         most_found = std::max(most_found, lane.trial->found());
@@ -222,7 +222,7 @@ Winner Race(const std::vector<Candidate>& candidates, const Goal& goal, int64_t 
     }
     const auto best = std::ranges::min_element(lanes, {}, known_cost);
     if (undecided && known_cost(*best) > counted_budget) continue;
-    context.stats = {};
+    shared.stats = {};
     return {static_cast<size_t>(best - lanes.begin())};
   }
 }

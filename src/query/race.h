@@ -21,8 +21,8 @@ struct Winner {
 };
 
 // `wanted` is how many results will be read, or 0 for all. The source borrows its candidate and
-// `context`, whose statistics are then the winner's.
+// `shared`, whose statistics are then the winner's.
 Winner Race(const std::vector<Candidate>& candidates, const Goal& goal, int64_t wanted,
-            SourceContext& context, Operation& op);
+            SharedState& shared, Operation& op);
 
 }  // namespace underway::query

@@ -27,21 +27,21 @@ constexpr size_t kOpenCursorBytes = 64 << 10;
 // A list of _id values. Looking one up is cheaper than seeking to it.
 class IdSource : public Source {
  public:
-  IdSource(const Candidate& candidate, SourceContext& context)
-      : candidate_(candidate), context_(context) {}
+  IdSource(const Candidate& candidate, SharedState& shared)
+      : candidate_(candidate), shared_(shared) {}
 
   bool Advance(Operation& op) override {
     const Intervals& ids = candidate_.bounds.front();
     const bool forward = candidate_.direction == store::Direction::kForward;
-    while (done_ < ids.size() && !context_.Pauses()) {
+    while (done_ < ids.size() && !shared_.Pauses()) {
       const Interval& id = ids[forward ? done_ : ids.size() - 1 - done_];
       ++done_;
       op.Tick();
-      if (!context_.collection->FindById(id.begin.key, record_)) continue;
-      ++context_.stats.keys_examined;
-      ++context_.stats.documents_examined;
+      if (!shared_.collection->FindById(id.begin.key, record_)) continue;
+      ++shared_.stats.keys_examined;
+      ++shared_.stats.documents_examined;
       op.Tick(TicksFor(record_.document()));
-      if (candidate_.exact || context_.filter->Matches(record_.document())) return true;
+      if (candidate_.exact || shared_.filter->Matches(record_.document())) return true;
     }
     return false;
   }
@@ -50,7 +50,7 @@ class IdSource : public Source {
 
  private:
   const Candidate& candidate_;
-  SourceContext& context_;
+  SharedState& shared_;
   store::Record record_;
   size_t done_ = 0;
 };
@@ -58,13 +58,13 @@ class IdSource : public Source {
 // The entries of several scans, in the order of what follows the fields in which they differ.
 class MergedScans {
  public:
-  MergedScans(const Candidate& candidate, SourceContext& context)
-      : candidate_(candidate), context_(context) {
+  MergedScans(const Candidate& candidate, SharedState& shared)
+      : candidate_(candidate), shared_(shared) {
     if (candidate.merged_fields == 0) {
       const bool whole = candidate.narrows_scan == 0 && !candidate.ordered;
-      current_ = &single_.emplace(*context.collection, candidate.table, candidate.bounds,
+      current_ = &single_.emplace(*shared.collection, candidate.table, candidate.bounds,
                                   candidate.direction,
-                                  whole ? WholeScanAccess(context) : store::Access::kCached);
+                                  whole ? WholeScanAccess(shared) : store::Access::kCached);
     } else {
       FieldBounds bounds = candidate.bounds;
       AddScans(bounds, 0, 0);
@@ -72,7 +72,7 @@ class MergedScans {
   }
 
   bool Next(Operation& op) {
-    if (single_) return single_->Next(op, context_.stats);
+    if (single_) return single_->Next(op, shared_.stats);
     if (current_ != nullptr) {
       Refill(op);
     } else {
@@ -105,7 +105,7 @@ class MergedScans {
   void AddScans(FieldBounds& bounds, size_t field, size_t prefix_size) {
     if (field == candidate_.merged_fields) {
       heap_.push_back({scans_.size(), prefix_size});
-      scans_.emplace_back(*context_.collection, candidate_.table, bounds, candidate_.direction);
+      scans_.emplace_back(*shared_.collection, candidate_.table, bounds, candidate_.direction);
       return;
     }
     for (const Interval& point : candidate_.bounds[field]) {
@@ -126,7 +126,7 @@ class MergedScans {
 
   // Advances the scan whose head lies just past the heap, and puts it back unless it has ended.
   void Refill(Operation& op) {
-    if (scans_[heap_.back().scan].Next(op, context_.stats)) {
+    if (scans_[heap_.back().scan].Next(op, shared_.stats)) {
       std::ranges::push_heap(heap_, Later());
     } else {
       heap_.pop_back();
@@ -134,7 +134,7 @@ class MergedScans {
   }
 
   const Candidate& candidate_;
-  SourceContext& context_;
+  SharedState& shared_;
   std::optional<KeyScan> single_;
   std::vector<KeyScan> scans_;
   std::vector<Head> heap_;
@@ -143,10 +143,10 @@ class MergedScans {
 
 class ScanSource : public Source {
  public:
-  ScanSource(const Candidate& candidate, SourceContext& context)
+  ScanSource(const Candidate& candidate, SharedState& shared)
       : candidate_(candidate),
-        context_(context),
-        scans_(candidate, context),
+        shared_(shared),
+        scans_(candidate, shared),
         distinct_elements_(candidate.distinct_fields == 1 && candidate.table.multikey(0)),
         may_repeat_(candidate.table.index() != nullptr && candidate.table.any_multikey() &&
                     !distinct_elements_ &&
@@ -154,11 +154,11 @@ class ScanSource : public Source {
   }
 
   bool Advance(Operation& op) override {
-    while (!context_.Pauses() && scans_.Next(op)) {
+    while (!shared_.Pauses() && scans_.Next(op)) {
       whole_.reset();
       rebuilt_ = false;
       if (may_repeat_ && cursor().hint() == index::kSeveralKeys && IsRepeat(op)) continue;
-      if (candidate_.exact || context_.filter->Matches(Read(candidate_.covers_filter, op))) {
+      if (candidate_.exact || shared_.filter->Matches(Read(candidate_.covers_filter, op))) {
         return true;
       }
     }
@@ -205,10 +205,10 @@ class ScanSource : public Source {
                                      ? cursor().doc_key()
                                      : bytes_.assign(cursor().value()).append(cursor().key());
     op.Tick();
-    ++context_.stats.documents_examined;
-    if (!context_.collection->Fetch(key, record_)) {
+    ++shared_.stats.documents_examined;
+    if (!shared_.collection->Fetch(key, record_)) {
       Fail(Code::kDataCorruptionDetected, "an index of {} has an entry for no document",
-           context_.collection->definition().ns);
+           shared_.collection->definition().ns);
     }
     return record_.document();
   }
@@ -218,7 +218,7 @@ class ScanSource : public Source {
   bool IsRepeat(Operation& op) {
     const std::string_view document = cursor().doc_key();
     if (seen_.contains(std::string(document))) return true;
-    if (seen_bytes_ < context_.memory_bytes) {
+    if (seen_bytes_ < shared_.memory_bytes) {
       seen_.emplace(document);
       seen_bytes_ += document.size() + kSeenOverheadBytes;
       return false;
@@ -236,7 +236,7 @@ class ScanSource : public Source {
   }
 
   const Candidate& candidate_;
-  SourceContext& context_;
+  SharedState& shared_;
   MergedScans scans_;
   const bool distinct_elements_;
   const bool may_repeat_;
@@ -252,17 +252,17 @@ class ScanSource : public Source {
 // A document belongs to the first branch of the $or that it matches, so nothing need be remembered.
 class UnionSource : public Source {
  public:
-  UnionSource(const Candidate& candidate, SourceContext& context)
-      : candidate_(candidate), context_(context) {}
+  UnionSource(const Candidate& candidate, SharedState& shared)
+      : candidate_(candidate), shared_(shared) {}
 
   bool Advance(Operation& op) override {
     const std::vector<filter::Node>& clauses = candidate_.disjunction->children;
     for (; branch_ < clauses.size(); ++branch_, source_.reset()) {
-      if (source_ == nullptr) source_ = OpenSource(candidate_.branches[branch_], context_);
+      if (source_ == nullptr) source_ = OpenSource(candidate_.branches[branch_], shared_);
       while (source_->Advance(op)) {
         if (FirstMatch(*candidate_.disjunction, source_->Current(op)) == branch_) return true;
       }
-      if (context_.paused) return false;
+      if (shared_.paused) return false;
     }
     return false;
   }
@@ -273,24 +273,24 @@ class UnionSource : public Source {
 
  private:
   const Candidate& candidate_;
-  SourceContext& context_;
+  SharedState& shared_;
   size_t branch_ = 0;
   std::unique_ptr<Source> source_;
 };
 
 }  // namespace
 
-std::unique_ptr<Source> OpenSource(const Candidate& candidate, SourceContext& context) {
-  if (candidate.disjunction != nullptr) return std::make_unique<UnionSource>(candidate, context);
+std::unique_ptr<Source> OpenSource(const Candidate& candidate, SharedState& shared) {
+  if (candidate.disjunction != nullptr) return std::make_unique<UnionSource>(candidate, shared);
   if (candidate.table.by_id() && candidate.only_points()) {
-    return std::make_unique<IdSource>(candidate, context);
+    return std::make_unique<IdSource>(candidate, shared);
   }
-  return std::make_unique<ScanSource>(candidate, context);
+  return std::make_unique<ScanSource>(candidate, shared);
 }
 
-store::Access WholeScanAccess(const SourceContext& context) {
-  return context.bulk && context.collection->bytes() > kBulkScanBytes ? store::Access::kBulk
-                                                                      : store::Access::kCached;
+store::Access WholeScanAccess(const SharedState& shared) {
+  return shared.bulk && shared.collection->bytes() > kBulkScanBytes ? store::Access::kBulk
+                                                                    : store::Access::kCached;
 }
 
 bool IsCollectionScan(const Candidate& candidate) {

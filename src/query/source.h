@@ -12,7 +12,7 @@
 namespace underway::query {
 
 // What the sources of one plan share. It outlives them.
-struct SourceContext {
+struct SharedState {
   // Whether a source must stop for now, in a race of candidates. It goes on at the next Advance.
   bool Pauses() {
     paused = stats.keys_examined + stats.documents_examined >= pause_at;
@@ -34,14 +34,14 @@ struct SourceContext {
 // Beyond the one that every document costs. Reading and matching take time by the byte.
 inline int64_t TicksFor(bson::View document) { return std::ssize(document.bytes()) / 4096; }
 
-store::Access WholeScanAccess(const SourceContext& context);
+store::Access WholeScanAccess(const SharedState& shared);
 
 class Source {
  public:
   virtual ~Source() = default;
 
   // Moves to the next matching document, without reading it if it need not. False at the end,
-  // or if the context is paused.
+  // or if `shared` is paused.
   virtual bool Advance(Operation& op) = 0;
   // The current document, or as much of it as the goal's fields. Valid until the next Advance.
   virtual bson::View Current(Operation& op) = 0;
@@ -60,7 +60,7 @@ class Source {
 };
 
 // Borrows both arguments.
-std::unique_ptr<Source> OpenSource(const Candidate& candidate, SourceContext& context);
+std::unique_ptr<Source> OpenSource(const Candidate& candidate, SharedState& shared);
 
 // Counts a use of the candidate's indexes.
 void CountUse(const Candidate& candidate, const store::CollectionView& collection);

@@ -7,7 +7,7 @@
 
 #include "base/set_version.h"
 #include "base/types.h"
-#include "tls/context.h"
+#include "tls/config.h"
 
 namespace underway::replica {
 

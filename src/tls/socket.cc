@@ -106,28 +106,28 @@ std::unique_ptr<Socket> Socket::Connect(std::string_view address, Deadline deadl
   Fail(Code::kHostUnreachable, "cannot connect to {}: {}", address, Describe(error));
 }
 
-void Socket::StartTls(const Context& context) {
+void Socket::StartTls(const Config& config) {
   // OpenSSL writes without MSG_NOSIGNAL.
   [[maybe_unused]] static const auto kPrevious = std::signal(SIGPIPE, SIG_IGN);
-  session_ = SSL_new(context.native().get());
+  session_ = SSL_new(config.native().get());
   CHECK(session_ != nullptr && SSL_set_fd(session_, fd_) == 1);
   SSL_set_read_ahead(session_, 1);
 }
 
-void Socket::ConnectTls(const Context& context, std::string_view address, Deadline deadline) {
-  StartTls(context);
+void Socket::ConnectTls(const Config& config, std::string_view address, Deadline deadline) {
+  StartTls(config);
   ExpectHost(session_, SplitAddress(address).first);
   SSL_set_connect_state(session_);
   Handshake(deadline);
 }
 
-void Socket::BeginAcceptTls(const Context& context) {
-  StartTls(context);
+void Socket::BeginAcceptTls(const Config& config) {
+  StartTls(config);
   SSL_set_accept_state(session_);
 }
 
-void Socket::AcceptTls(const Context& context, Deadline deadline) {
-  BeginAcceptTls(context);
+void Socket::AcceptTls(const Config& config, Deadline deadline) {
+  BeginAcceptTls(config);
   Handshake(deadline);
 }
 

@@ -10,7 +10,7 @@
 #include <utility>
 
 #include "base/types.h"
-#include "tls/context.h"
+#include "tls/config.h"
 
 namespace underway::tls {
 
@@ -24,10 +24,10 @@ class Socket {
 
   static std::unique_ptr<Socket> Connect(std::string_view address, Deadline deadline);
 
-  void ConnectTls(const Context& context, std::string_view address, Deadline deadline);
-  void AcceptTls(const Context& context, Deadline deadline);
+  void ConnectTls(const Config& config, std::string_view address, Deadline deadline);
+  void AcceptTls(const Config& config, Deadline deadline);
   // Never blocks: the handshake runs inside later reads and writes.
-  void BeginAcceptTls(const Context& context);
+  void BeginAcceptTls(const Config& config);
   // A secret that only the two ends of this TLS session share. Empty without TLS.
   std::string ChannelBinding() const;
 
@@ -47,7 +47,7 @@ class Socket {
   int fd() const { return fd_; }
 
  private:
-  void StartTls(const Context& context);
+  void StartTls(const Config& config);
   void Handshake(Deadline deadline);
   size_t TlsResult(int result);
   void Wait(Deadline deadline) const;

@@ -7,7 +7,7 @@
 #include <memory>
 #include <string>
 
-#include "tls/context.h"
+#include "tls/config.h"
 
 namespace underway::web {
 
@@ -30,8 +30,8 @@ Response Unauthorized();
 class Server {
  public:
   struct Options {
-    std::string address;                      // "host:port"
-    std::shared_ptr<const tls::Context> tls;  // Null for plain HTTP.
+    std::string address;                     // "host:port"
+    std::shared_ptr<const tls::Config> tls;  // Null for plain HTTP.
     // Refuses a Host header that names anything else, so that a page from elsewhere cannot reach
     // an open loopback server by pointing its own name there.
     bool only_loopback_names = false;

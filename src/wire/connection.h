@@ -22,7 +22,7 @@
 #include "base/error.h"
 #include "base/fair_shares.h"
 #include "runtime/event_loop.h"
-#include "tls/context.h"
+#include "tls/config.h"
 #include "tls/socket.h"
 #include "wire/message.h"
 
@@ -64,7 +64,7 @@ struct SharedState {
   // A connection that opens with these four bytes is another member's. They are left unread.
   std::string_view peer_magic;
   std::function<void(int fd)> adopt_peer;
-  std::shared_ptr<const tls::Context> tls;  // If set, clients must use it.
+  std::shared_ptr<const tls::Config> tls;  // If set, clients must use it.
 
   int64_t budget_bytes = int64_t{512} << 20;
   // How long a client may stall: before its first bytes, within a message, or taking a reply.

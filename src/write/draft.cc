@@ -57,7 +57,7 @@ std::optional<std::string> Draft::GetSession(std::string_view key) {
 
 void Draft::Stage(std::span<Edit> edits) {
   for (const Edit& edit : edits) {
-    if (edit.repeats_keys && basis_.entry_version < kSetVersion4) {
+    if (edit.repeats_keys && basis_.set_version < kSetVersion4) {
       Fail(Code::kBadValue, "equal index keys count as one only once every member runs 0.4.0");
     }
     if (edit.kind == Kind::kInsert && Get(edit.id_key)) {

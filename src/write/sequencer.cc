@@ -20,10 +20,8 @@ Basis Sequencer::Open(Term term, std::string_view ns) {
     }
     lock.lock();
   }
-  Basis basis{.term = term,
-              .ns = ns,
-              .snapshot = store_.Current(),
-              .entry_version = replica_.set_version()};
+  Basis basis{
+      .term = term, .ns = ns, .snapshot = store_.Current(), .set_version = replica_.set_version()};
   const Position position = basis.snapshot->position();
   if (const Position changed = RedefinedAt(ns); changed > position) {
     throw Wait{changed, "the collection's definition is changing"};

@@ -41,7 +41,7 @@ struct Basis {
   std::string_view ns;
   std::shared_ptr<const store::Snapshot> snapshot;
   std::shared_ptr<const Rules> rules;  // Null if there is no such collection.
-  int entry_version = 1;               // The newest that every member reads.
+  int set_version = 1;                 // The newest that every member reads.
 
   catalog::CollectionId collection() const { return rules ? rules->collection().id : 0; }
 };

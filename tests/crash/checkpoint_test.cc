@@ -16,9 +16,9 @@ using test::Crash;
 class Rounds {
  public:
   explicit Rounds(Node& node)
-      : context_{node.store(), options_, memory_, throttle_, progress_},
+      : env_{node.store(), options_, memory_, throttle_, progress_},
         work_(job::MakePlan(*node.store().Current(), {.free_bytes = uint64_t{1} << 40}).work.at(0)),
-        builder_(context_, work_) {
+        builder_(env_, work_) {
     throttle_.SetRate(10'000);  // About a hundred documents in a round.
   }
 
@@ -35,7 +35,7 @@ class Rounds {
   job::MemoryPool memory_{options_.memory_bytes};
   job::Throttle throttle_;
   job::Progress progress_;
-  const job::Context context_;
+  const job::Environment env_;
   const job::Work work_;
   job::Builder builder_;
 };

@@ -80,12 +80,12 @@ bson::Document RandomLog::NewVersion(bson::Value id, const bson::Document* old) 
 }
 
 std::string RandomLog::NextEntry() {
-  if (!shipment_ && random_() % 50 == 0)
-    shipment_ = {.parts_left = 1 + static_cast<int>(random_() % 3)};
-  if (!shipment_ || random_() % 2 == 0) return NextWrites(false);
-  if (shipment_->parts_left > 0 || !shipment_->unsent.empty()) return NextPiece();
+  if (!large_write_ && random_() % 50 == 0)
+    large_write_ = {.parts_left = 1 + static_cast<int>(random_() % 3)};
+  if (!large_write_ || random_() % 2 == 0) return NextWrites(false);
+  if (large_write_->parts_left > 0 || !large_write_->unsent.empty()) return NextPiece();
   if (random_() % 5 != 0) return NextWrites(true);
-  shipment_.reset();  // Given up, or cut short by an election.
+  large_write_.reset();  // Given up, or cut short by an election.
   return random_() % 2 == 0 ? effect::Encode({.body = effect::Piece{}}) : NextWrites(false);
 }
 
@@ -109,9 +109,9 @@ std::optional<bson::Document> RandomLog::AddWrite(int number, effect::Writes& to
 }
 
 void RandomLog::Withdraw(int number) {
-  if (!shipment_) return;
-  if (const auto pending = shipment_->pending.extract(number)) {
-    shipment_->withdrawn.push_back(pending.mapped().first);
+  if (!large_write_) return;
+  if (const auto pending = large_write_->pending.extract(number)) {
+    large_write_->withdrawn.push_back(pending.mapped().first);
   }
 }
 
@@ -133,10 +133,10 @@ std::string RandomLog::NextWrites(bool commits) {
   const std::string result = random_() % 5 == 0 ? "" : std::to_string(random_());
   entry.sessions.push_back({session, result});
   if (commits) {
-    Shipment shipment = *std::exchange(shipment_, std::nullopt);
-    entry.pieces = shipment.pieces;
-    entry.withdrawn = shipment.withdrawn;
-    for (auto& [number, pending] : shipment.pending) Set(number, std::move(pending.second));
+    LargeWrite large_write = *std::exchange(large_write_, std::nullopt);
+    entry.pieces = large_write.pieces;
+    entry.withdrawn = large_write.withdrawn;
+    for (auto& [number, pending] : large_write.pending) Set(number, std::move(pending.second));
   }
   return effect::Encode({.body = entry});
 }
@@ -150,20 +150,20 @@ void RandomLog::MakePart() {
   std::deque<bson::Document> held;
   for (const int number : numbers) {
     std::optional<bson::Document> document = AddWrite(number, part, held);
-    shipment_->pending[number] = {shipment_->writes++, std::move(document)};
+    large_write_->pending[number] = {large_write_->writes++, std::move(document)};
   }
-  part.withdrawn = std::exchange(shipment_->withdrawn, {});
-  shipment_->unsent = effect::Encode({.body = part});
-  --shipment_->parts_left;
+  part.withdrawn = std::exchange(large_write_->withdrawn, {});
+  large_write_->unsent = effect::Encode({.body = part});
+  --large_write_->parts_left;
 }
 
 std::string RandomLog::NextPiece() {
-  std::string& unsent = shipment_->unsent;
+  std::string& unsent = large_write_->unsent;
   if (unsent.empty()) MakePart();
   const std::string bytes = unsent.substr(0, 1 + random_() % (2 * unsent.size()));
   unsent.erase(0, bytes.size());
   return effect::Encode(
-      {.body = effect::Piece{collection_, shipment_->pieces++, unsent.size(), bytes}});
+      {.body = effect::Piece{collection_, large_write_->pieces++, unsent.size(), bytes}});
 }
 
 namespace {

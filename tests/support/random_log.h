@@ -28,7 +28,7 @@ class RandomLog {
   std::vector<std::string> Next(size_t entries, bool plain = false);
 
  private:
-  struct Shipment {
+  struct LargeWrite {
     int parts_left = 0;
     uint64_t pieces = 0;
     uint64_t writes = 0;
@@ -53,7 +53,7 @@ class RandomLog {
   catalog::CollectionId collection_;
   int ids_;
   std::map<int, bson::Document> documents_;
-  std::optional<Shipment> shipment_;
+  std::optional<LargeWrite> large_write_;
 };
 
 struct Model {

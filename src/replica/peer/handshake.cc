@@ -71,8 +71,8 @@ struct Handshake::Greeting {
 Handshake::Handshake(const Options& options, TaskThreads& threads, Protocols protocols)
     : options_(options), threads_(threads), protocols_(protocols) {
   if (!options.tls.enabled()) return;
-  server_ = tls::Context::ForServer(options.tls);
-  client_ = tls::Context::ForClient(options.tls);
+  server_ = tls::Config::ForServer(options.tls);
+  client_ = tls::Config::ForClient(options.tls);
 }
 
 std::string Handshake::Greet(const MemberId& peer, Lane lane) const {

@@ -44,8 +44,8 @@ class Handshake {
   const Options& options_;
   TaskThreads& threads_;
   const Protocols protocols_;
-  std::shared_ptr<const tls::Context> server_;
-  std::shared_ptr<const tls::Context> client_;
+  std::shared_ptr<const tls::Config> server_;
+  std::shared_ptr<const tls::Config> client_;
 };
 
 }  // namespace underway::replica

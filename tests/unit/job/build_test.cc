@@ -122,7 +122,7 @@ TEST_P(PhaseTest, ACopyOfTheStoreGoesOnFromTheDonorsProgress) {
   model_ = model;
   RecoverRuns(store());
   work_ = CurrentPlan().work.at(0);
-  EXPECT_EQ(Builder(*context_, work_).state(), donors);
+  EXPECT_EQ(Builder(*env_, work_).state(), donors);
   const uint64_t redone = progress_.Read().tally.redone;
   Finish();
   EXPECT_EQ(progress_.Read().tally.redone, redone);
@@ -268,7 +268,7 @@ TEST_F(BuildTest, AMigrationFreesItsRunsAsTheNewCopyGrows) {
   StartMigration(kFormat2);
   // What a round writes comes on top of what the one before it had not yet freed.
   work_ = CurrentPlan().work.at(0);
-  for (Builder builder(*context_, work_); builder.Advance();) {
+  for (Builder builder(*env_, work_); builder.Advance();) {
     ASSERT_LT(disk_bytes(), 2.5 * collection);
   }
 }

@@ -140,7 +140,7 @@ TEST_F(ColumnsTest, TheSampleNoticesValuesThatAreNotTheDocuments) {
     ScanBuffers buffers;
     RunSet runs;
     for (RangeSet left(AllKeys()); !left.empty();) {
-      ScanRound(*context_, source, {store().files(), "test"}, {}, speed, buffers, left, runs);
+      ScanRound(*env_, source, {store().files(), "test"}, {}, speed, buffers, left, runs);
     }
     return EntryCount(runs.runs);
   };
@@ -172,7 +172,7 @@ TEST_F(JobTest, AShortBuildWritesNoRunAndScansAgainAfterACrashInItsMerge) {
   const catalog::JobId job = StartBuild({Spec("tags", R"({"tags": 1})")});
   for (const Phase crash_in : {Phase::kMerge, Phase::kDrain}) {
     work_ = CurrentPlan().work.at(0);
-    builder_.emplace(*context_, work_);
+    builder_.emplace(*env_, work_);
     while (builder_->state().phase != crash_in || !builder_->state().scan_left.empty()) {
       ASSERT_TRUE(builder_->Advance());
       Churn(50);
@@ -195,7 +195,7 @@ TEST_F(JobTest, AMergeOfHeldRunsKeepsWhatItMergedThroughACrash) {
   const catalog::JobId job =
       StartBuild({Spec("tags", R"({"tags": 1})"), Spec("note", R"({"note": 1})")});
   work_ = CurrentPlan().work.at(0);
-  builder_.emplace(*context_, work_);
+  builder_.emplace(*env_, work_);
   ASSERT_TRUE(builder_->Advance());
   Churn(100);
   options_.checkpoint_interval = {};
@@ -230,7 +230,7 @@ TEST_F(JobTest, OneDocumentsEntriesAreSplitAmongRunsThatFitTheBudget) {
   MemoryPool memory(kBudget);
   options_.checkpoint_interval = std::chrono::minutes(1);
   options_.max_fan_in = 100;
-  context_.emplace(store(), options_, memory, throttle_, progress_);
+  env_.emplace(store(), options_, memory, throttle_, progress_);
   Fill(10);
   bson::Builder huge;
   huge.Add("_id", 7).Add("note", Hex(RandomBytes(5000))).OpenArray("tags");

@@ -89,7 +89,7 @@ TEST_P(DuplicatesTest, AVerdictVisitsLittleMoreThanWhatChangedSinceTheMergeEvenA
   Reopen();
   const Work work{Work::Kind::kVerdict, RecordKey(RecordKind::kVerdict, job_), Definition().id,
                   job_};
-  EXPECT_FALSE(ReachVerdict(*context_, work).value().duplicates);
+  EXPECT_FALSE(ReachVerdict(*env_, work).value().duplicates);
   EXPECT_THAT(progress_.Read().tally.checked, testing::AllOf(testing::Ge(20), testing::Lt(100)));
   EXPECT_EQ(Search(Visit::kEveryKey).visited, kDocuments + 20);
 }

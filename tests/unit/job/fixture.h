@@ -42,8 +42,8 @@ class JobTest : public testing::Test {
 
   void Reopen() {
     builder_.reset();
-    db_.emplace(dir_.path() / "store", &env_);
-    context_.emplace(store(), options_, memory_, throttle_, progress_);
+    db_.emplace(dir_.path() / "store", &disk_);
+    env_.emplace(store(), options_, memory_, throttle_, progress_);
   }
   store::Store& store() { return db_->store(); }
   catalog::Collection Definition() { return db_->Current()->Find(kNs)->definition(); }
@@ -103,7 +103,7 @@ class JobTest : public testing::Test {
 
   Plan CurrentPlan() {
     return MakePlan(*db_->Current(),
-                    {.free_bytes = env_.free_bytes, .reserve_bytes = options_.reserve_disk_bytes});
+                    {.free_bytes = disk_.free_bytes, .reserve_bytes = options_.reserve_disk_bytes});
   }
 
   // One round of the planned work. False once that work has ended.
@@ -114,7 +114,7 @@ class JobTest : public testing::Test {
         Discard(store(), work_);
         return false;
       }
-      builder_.emplace(*context_, work_);
+      builder_.emplace(*env_, work_);
     }
     const bool more = builder_->Advance();
     builder_->Close();
@@ -151,7 +151,7 @@ class JobTest : public testing::Test {
   }
 
   test::TempDir dir_;
-  FreeSpaceEnv env_;
+  FreeSpaceEnv disk_;
   std::optional<test::AppliedStore> db_;
   std::mt19937 random_{42};
   std::map<int, std::string> model_;
@@ -163,7 +163,7 @@ class JobTest : public testing::Test {
   MemoryPool memory_{options_.memory_bytes};
   Throttle throttle_;
   Progress progress_;
-  std::optional<Context> context_;
+  std::optional<Environment> env_;
   Work work_;
   std::optional<Builder> builder_;
 };

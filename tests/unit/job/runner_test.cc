@@ -177,24 +177,24 @@ TEST_F(RunnerTest, OnlyAJobThatHasBegunHoldsUpAnother) {
 TEST_F(RunnerTest, WaitsForSpaceGivesUpItsCopyNearAFullDiskAndBeginsAgain) {
   Fill(3000);
   const uint64_t reserve = options_.reserve_disk_bytes;
-  env_.free_bytes = reserve + 1000;
+  disk_.free_bytes = reserve + 1000;
   const catalog::JobId job = StartBuild({note_}, /*rate=*/20);
   AwaitIdle();
   EXPECT_THAT(Text(job, "note"), HasSubstr("disk space"));
   EXPECT_EQ(Layout().live.targets.size(), 1);
 
-  env_.free_bytes = 2 * reserve;
+  disk_.free_bytes = 2 * reserve;
   AwaitScanned(job, 5);
-  env_.free_bytes = reserve - 1;
+  disk_.free_bytes = reserve - 1;
   Await([&] { return runner_->Idle() && runner_->State(job).stalled; });
   EXPECT_EQ(Layout().live.targets.size(), 2);
 
-  env_.free_bytes = reserve / 4;
+  disk_.free_bytes = reserve / 4;
   Await([&] { return runner_->Idle() && Layout().live.targets.size() == 1; });
   EXPECT_THAT(Text(job, "note"), HasSubstr("disk space"));
   EXPECT_THAT(store().files().List(), IsEmpty());
 
-  env_.free_bytes = 2 * reserve;
+  disk_.free_bytes = 2 * reserve;
   Limit(job, 0);
   AwaitIdle();
   Commit(job);
@@ -214,7 +214,7 @@ TEST_F(RunnerTest, AFewOddDocumentsDoNotKeepABuildFromStarting) {
     }
   }
   store().Barrier();
-  env_.free_bytes = options_.reserve_disk_bytes + (20 << 20);  // The index takes 3 MiB.
+  disk_.free_bytes = options_.reserve_disk_bytes + (20 << 20);  // The index takes 3 MiB.
   const catalog::JobId job = StartBuild({note_});
   AwaitIdle();
   ASSERT_EQ(Text(job, "note"), "");
@@ -238,7 +238,7 @@ TEST_F(RunnerTest, AMemberWithoutRoomToMigrateSaysSoAndKeepsItsFormat) {
   padding_ = 1000;
   Fill(5000);
   store().Barrier();
-  env_.free_bytes = options_.reserve_disk_bytes + (6 << 20);
+  disk_.free_bytes = options_.reserve_disk_bytes + (6 << 20);
   const catalog::JobId job = StartMigration(kFormat2);
   AwaitIdle();
   EXPECT_THAT(Text(job, "note"), HasSubstr("it needs"));
@@ -257,13 +257,13 @@ TEST_F(RunnerTest, AMigrationNeedsATurnToCopyOnlyIfSpaceIsShortAndAlwaysOneToSwi
   };
   runner_.emplace(store(), options_, Hooks{.turns = turns});
   runner_->Start();
-  env_.free_bytes = options_.reserve_disk_bytes + (9 << 20);
+  disk_.free_bytes = options_.reserve_disk_bytes + (9 << 20);
   const catalog::JobId job = StartMigration(kFormat2);
   AwaitIdle();
   EXPECT_EQ(runner_->State(job).need, coordinator::Need::kCopyTurn);
   EXPECT_FALSE(Layout().next);
 
-  env_.free_bytes += 9 << 20;
+  disk_.free_bytes += 9 << 20;
   Await([&] { return runner_->State(job).need == coordinator::Need::kSwitchTurn; });
   Churn(100);
   EXPECT_EQ(Text(job, "phase"), "verify");

@@ -1,4 +1,4 @@
-#include "tls/context.h"
+#include "tls/config.h"
 
 #include <openssl/err.h>
 #include <openssl/ssl.h>
@@ -46,51 +46,51 @@ std::shared_ptr<SSL_CTX> Load(const Options& options, bool server) {
   return loaded;
 }
 
-// A signal goes to the whole process, so the process lists its contexts.
-struct Contexts {
+// A signal goes to the whole process, so the process lists its configs.
+struct Configs {
   std::mutex mutex;
-  std::set<Context*> all;
+  std::set<Config*> all;
 };
 
-Contexts& Listed() {
-  static Contexts contexts;
-  return contexts;
+Configs& Listed() {
+  static Configs configs;
+  return configs;
 }
 
 }  // namespace
 
-Context::Context(Options options, bool server)
+Config::Config(Options options, bool server)
     : options_(std::move(options)), server_(server), native_(Load(options_, server)) {
   const std::lock_guard lock(Listed().mutex);
   Listed().all.insert(this);
 }
 
-Context::~Context() {
+Config::~Config() {
   const std::lock_guard lock(Listed().mutex);
   Listed().all.erase(this);
 }
 
-std::shared_ptr<ssl_ctx_st> Context::native() const {
+std::shared_ptr<ssl_ctx_st> Config::native() const {
   const std::lock_guard lock(Listed().mutex);
   return native_;
 }
 
-bool Context::ReloadAll() {
+bool Config::ReloadAll() {
   const std::lock_guard lock(Listed().mutex);
-  std::vector<std::pair<Context*, std::shared_ptr<SSL_CTX>>> loaded;
-  for (Context* context : Listed().all) {
-    loaded.emplace_back(context, Load(context->options_, context->server_));
+  std::vector<std::pair<Config*, std::shared_ptr<SSL_CTX>>> loaded;
+  for (Config* config : Listed().all) {
+    loaded.emplace_back(config, Load(config->options_, config->server_));
   }
-  for (auto& [context, native] : loaded) context->native_ = std::move(native);
+  for (auto& [config, native] : loaded) config->native_ = std::move(native);
   return !loaded.empty();
 }
 
-std::shared_ptr<const Context> Context::ForServer(const Options& options) {
-  return std::shared_ptr<const Context>(new Context(options, true));
+std::shared_ptr<const Config> Config::ForServer(const Options& options) {
+  return std::shared_ptr<const Config>(new Config(options, true));
 }
 
-std::shared_ptr<const Context> Context::ForClient(const Options& options) {
-  return std::shared_ptr<const Context>(new Context(options, false));
+std::shared_ptr<const Config> Config::ForClient(const Options& options) {
+  return std::shared_ptr<const Config>(new Config(options, false));
 }
 
 void ExpectHost(ssl_st* session, const std::string& host) {

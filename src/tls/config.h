@@ -20,26 +20,26 @@ struct Options {
 };
 
 // Thread-safe. The factories throw Code::kInvalidOptions, naming the file that is wrong.
-class Context {
+class Config {
  public:
-  static std::shared_ptr<const Context> ForServer(const Options& options);
-  static std::shared_ptr<const Context> ForClient(const Options& options);
+  static std::shared_ptr<const Config> ForServer(const Options& options);
+  static std::shared_ptr<const Config> ForClient(const Options& options);
 
-  // Reads the files of every context of this process again, for the connections to come. If one is
+  // Reads the files of every config of this process again, for the connections to come. If one is
   // wrong it throws, and none changes. Returns whether there was any.
   static bool ReloadAll();
 
-  ~Context();
+  ~Config();
 
   // OpenSSL's SSL_CTX. Call SSL_CTX_up_ref before handing it to Asio.
   std::shared_ptr<ssl_ctx_st> native() const;
 
  private:
-  Context(Options options, bool server);
+  Config(Options options, bool server);
 
   const Options options_;
   const bool server_;
-  std::shared_ptr<ssl_ctx_st> native_;  // Under the lock of the list of contexts.
+  std::shared_ptr<ssl_ctx_st> native_;  // Under the lock of the list of configs.
 };
 
 // Makes a client's handshake fail unless the certificate names `host`, a DNS name or an address.
