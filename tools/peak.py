@@ -78,6 +78,9 @@ def report_text(report: Report) -> str:
     for job in report["jobs"]:
         text += f"; live {job['liveSeconds']:.1f} s, everywhere {job['everywhereSeconds']:.1f} s"
         text += f", backlog {job['peakBacklog']}: {period_text(job['during'])}"
+        normal = job["normalP99Ms"]
+        growth = [f"{job['during'][way]['p99Ms'] / normal[way]:.2f}x" for way in normal]
+        text += f"; p99 {' and '.join(growth)} of {normal['read']:.1f} and {normal['write']:.1f}"
         if job["name"].startswith("migration"):
             text += f"; clean-up: {period_text(job['after'])}"
         pause = max(second["longestWritePauseMs"] for second in report["series"])

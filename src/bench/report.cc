@@ -23,17 +23,25 @@ void AddPeriod(bson::Builder& out, std::string_view name, const Timeline& timeli
   out.Open("worstTenSecondsP99Ms");
   for (const Direction direction : kDirections) {
     out.Add(kDirectionNames[direction],
-            Millis(timeline.WorstP99(direction, from, to, kWorstWindow)));
+            Millis(timeline.P99s(direction, from, to, kWorstWindow).back()));
   }
   out.Close().Close();
 }
 
-void AddJob(bson::Builder& out, const Timeline& timeline, const JobTimes& job) {
+void AddJob(bson::Builder& out, const Timeline& timeline, const Results& results, const JobTimes& job) {
   out.PushOpen().Add("name", job.name);
   out.Add("startSecond", Seconds(job.began - timeline.start()).count());
   out.Add("liveSeconds", Seconds(job.live - job.began).count());
   out.Add("everywhereSeconds", Seconds(job.everywhere - job.began).count());
   out.Add("peakBacklog", job.peak_backlog);
+  // A p99 depends on its window's length, so a job is judged against windows as long as itself.
+  out.Open("normalP99Ms");
+  for (const Direction direction : kDirections) {
+    const std::vector<uint64_t> normal =
+        timeline.P99s(direction, results.warm, results.before_end, job.everywhere - job.began);
+    out.Add(kDirectionNames[direction], Millis(normal[(normal.size() - 1) / 2]));
+  }
+  out.Close();
   AddPeriod(out, "during", timeline, job.began, job.everywhere);
   AddPeriod(out, "after", timeline, job.everywhere, job.after_end);
   out.Close();
@@ -139,7 +147,7 @@ bson::Document Report(const Options& options, const World& world, const Traffic&
   for (const std::string& problem : problems) out.Push(problem);
   AddPeriod(out.Close(), "before", timeline, results.warm, results.before_end);
   out.OpenArray("jobs");
-  for (const JobTimes& job : results.jobs) AddJob(out, timeline, job);
+  for (const JobTimes& job : results.jobs) AddJob(out, timeline, results, job);
   out.Close().OpenArray("audit");
   for (const MemberAudit& audit : results.audits) AddAudit(out, audit);
   out.Close().OpenArray("series");

@@ -54,18 +54,19 @@ Window Timeline::Between(Deadline from, Deadline to) const {
   return window;
 }
 
-uint64_t Timeline::WorstP99(Direction direction, Deadline from, Deadline to,
+std::vector<uint64_t> Timeline::P99s(Direction direction, Deadline from, Deadline to,
                             Clock::duration length) const {
   const auto p99 = [&](Deadline begin) {
     return Between(std::max(begin, from), std::min(begin + length, to))
         .latency[direction]
         .Percentile(0.99);
   };
-  uint64_t worst = p99(to - length);
+  std::vector<uint64_t> all = {p99(to - length)};
   for (Deadline begin = from; begin + length < to; begin += 5 * kTick) {
-    worst = std::max(worst, p99(begin));
+    all.push_back(p99(begin));
   }
-  return worst;
+  std::ranges::sort(all);
+  return all;
 }
 
 }  // namespace underway::bench

@@ -9,6 +9,7 @@
 #include <mutex>
 #include <optional>
 #include <span>
+#include <vector>
 
 #include "base/types.h"
 #include "bench/histogram.h"
@@ -50,8 +51,10 @@ class Timeline {
 
   // The whole ticks that overlap [from, to).
   Window Between(Deadline from, Deadline to) const;
-  // The highest p99, in microseconds, of any window of this length. If [from, to) is shorter, its.
-  uint64_t WorstP99(Direction direction, Deadline from, Deadline to, Clock::duration length) const;
+  // The p99s, in microseconds and in rising order, of the windows of this length that begin every
+  // half second. If [from, to) is shorter, only its own.
+  std::vector<uint64_t> P99s(Direction direction, Deadline from, Deadline to,
+                             Clock::duration length) const;
 
   Deadline start() const { return start_; }
 

@@ -29,9 +29,9 @@ TEST(Timeline, FindsAStallThatTheWholeRunHides) {
   const Window whole = timeline.Between(start, start + 100s);
   EXPECT_EQ(whole.answered[kWrite], 10'000);
   EXPECT_LT(whole.latency[kWrite].Percentile(0.99), 1100);
-  EXPECT_EQ(timeline.WorstP99(kWrite, start, start + 100s, 10s), 600'000);
-  EXPECT_EQ(timeline.WorstP99(kWrite, start + 49s, start + 51s, 10s), 600'000);
-  EXPECT_EQ(timeline.WorstP99(kWrite, start + 51s, start + 52s, 10s), 1000);
+  EXPECT_EQ(timeline.P99s(kWrite, start, start + 100s, 10s).back(), 600'000);
+  EXPECT_EQ(timeline.P99s(kWrite, start + 49s, start + 51s, 10s).back(), 600'000);
+  EXPECT_EQ(timeline.P99s(kWrite, start + 51s, start + 52s, 10s).back(), 1000);
   EXPECT_EQ(timeline.Between(start + 50200ms, start + 60s).longest_write_pause, 500ms);
   EXPECT_EQ(timeline.Between(start, start + 50s).longest_write_pause, 0ms);
 }
