@@ -1,7 +1,7 @@
 # Making a build cheaper and quieter
 
 At 0.2.0 a build on one machine took 1.5 to 1.7 times as long as on `first-version`, and raised p99 up to tenfold. Neither had
-been profiled. [docs/build-speed.md](../docs/build-speed.md) has today's figures.
+been profiled. [Performance](../docs/performance.md) has today's figures.
 
 At 0.2.0, with a generator of 3 cores, five machines gave 13.2x MongoDB's speed with 8 cores (3.63 s) and 7.4x with 3 (6.69 s). Today's
 3.44 s and 8.64 s are from other machines, and from turns that each end at peak and leave compaction behind. So they neither show nor
@@ -75,3 +75,30 @@ host's noise. Both were dropped.
 The first runs at 10 million took 3 s, and then 7 to 37 s on most members for minutes after one busy spell of their disks. The new
 limit for [capped disks](job-pacing.md) had taken a shared disk's accidents for a cap. We inferred that from the workers' bursts, which had
 shrunk to the least, and did not read the limit itself. `6b6eea9` exempted a build's writes; `35b9a4b` replaced that with a stricter test for a cap.
+
+## On five large machines
+
+These figures are from `6b6eea9` and `29d3e3c`, before builds read columns. Each member has its own machine and
+10 million invoices, under half of MongoDB's peak load. Each machine runs its part of
+`compare --generators 6 --cores 8,3 --sessions 384,1536 --seconds 10 --warm-up 5`.
+
+| Three runs each | 8 cores, 17,243 a second | 3 cores, 8,128 a second |
+|---|---|---|
+| MongoDB: live, s | 53.5; 61.0; 43.9 | 63.9; 190; 73.6 |
+| Underway: live, s | 4.07; 2.78; 3.44 | 8.91; 8.64; 8.06 |
+| Its read p99; write p99, during over before | 0.94x-1.37x; 0.89x-1.46x | 0.63x-1.09x; 0.94x-1.12x |
+| Its longest write pause, ms | 13-19 | 16-41 |
+
+## Peak throughput beside MongoDB, on 0.3.0
+
+Thousands of operations a second over 10 s in a closed loop, one in six of them a write: the median, and each run.
+
+| | MongoDB | `first-version` | Underway | Ratio |
+|---|--:|--:|--:|--:|
+| Five machines, 8 cores | 34.5 (34.5; 28.3; 35.8) | | 209 (187; 331; 209) | 6.1x |
+| The same, after the fresh load | | 107 (145; 107; 105) | 197 (193; 197; 197) | 1.8x |
+| Five machines, 3 cores | 16.3 (16.3; 11.5; 19.2) | | 177 (181; 122; 177) | 10.9x |
+| One machine, 3 cores | 20.2 (19.7; 21.1; 20.2) | 109 (109; 123; 100) | 229 (233; 229; 211) | 11.3x; 2.1x |
+
+One tunnel cannot carry Underway's peak. So on five machines a further generator runs beside each member, for both systems alike, and reads
+only from it. With 8 cores it shares the member's. MongoDB did best with 384 sessions and Underway with 1,536; on one machine each has 1,024.

@@ -2,7 +2,7 @@
 
 At 0.3.1 a build cost 1.1 µs and 793 bytes for each invoice. A patch that fed the same code from ready-made columns still cost 670 ns, and a
 stand-alone prototype with no side buffer, checkpoints or ingest cost 140. So reading less was not enough: making keys, sorting, merging and
-writing tables had to halve too. [docs/build-speed.md](../docs/build-speed.md) has today's figures.
+writing tables had to halve too. [Performance](../docs/performance.md) has today's figures.
 
 ## Each change alone
 
@@ -86,3 +86,69 @@ A document's entries may now fill several runs, and only one worker at a time ma
 | Ties are left alone one byte too early | `SortBuffer.PackedFieldsSortAsTheirBytesDo` |
 | A checkpoint forgets the documents of held runs | Two tests of crashes in `columns_test.cc` |
 | A document that fills several runs is a source of the last alone | `OneDocumentsEntriesAreSplit…` |
+
+## Release 0.4.0 beside 0.3.1
+
+At `7f47788`, on a 32-core AMD EPYC virtual machine, with the releases in turn.
+
+### The cost for each document
+
+One member of 4 cores, with 4 million invoices. `tools/build_cost.py` counts the whole process's
+processor time and its bytes read and written. Every index passed `validate`. Cells give the median and the range of three builds.
+
+| | 0.3.1: µs | Bytes | Live, s | 0.4.0: µs | Bytes | Live, s |
+|---|--:|--:|--:|--:|--:|--:|
+| Idle | 1.16 (0.89-1.21) | 793 | 1.26 | 0.338 (0.333-0.341) | 20 | 0.41 |
+| `--updates 5000` | 0.91 (0.83-1.21) | 820 | 3.37 | 0.62 (0.34-0.85) | 52 | 2.20 |
+
+- The second row is rough. It takes off the cost of the traffic, 30,000 operations a second, as measured in the five seconds before. One
+  build's bytes so came out below zero. Its data was in a memory file system, and other benchmarks ran on other cores.
+- A build of this size keeps its runs in memory. One whose scan takes over three seconds writes them and reads them back, for about 60 bytes in all.
+- Other virtual machines gave less, at `d9fad24`. With 2 million invoices, two took 0.34 and 0.51 µs where 0.3.1 took 0.84 and 1.28. With 1.2
+  million, a third took 0.43.
+- Ten times the size is **not measured** for this release: its loads filled the disk or passed the time limit. Release 0.3.1 took 1.08 µs at 20
+  million. The nearest figure is that idle members of 2 cores built `{firm, issued}` over 14 million in 2.1 to 2.9 s, which is at most 0.42 µs.
+
+### Ten indexes over other shapes
+
+`--shapes --documents 1000000`, with the data in a memory file system and other benchmarks on other cores. Medians of three builds, each
+of which passed `validate`. Orders and events have ObjectIds as `_id`, and users UUIDs.
+
+| Index | What it has | 0.3.1: µs | Bytes | 0.4.0: µs | Bytes |
+|---|---|--:|--:|--:|--:|
+| Orders `{customerId, createdAt}` | ObjectIds; descending dates | 1.11 | 826 | 0.57 | 41 |
+| Orders `{items.sku}` | 3.5 keys a document | 2.59 | 922 | 2.11 | 59 |
+| Orders `{total}` | Decimal128 | 1.30 | 815 | 0.52 | 22 |
+| Orders `{coupon}` | Sparse | 0.72 | 739 | 0.15 | 6 |
+| Orders `{createdAt}` | Partial | 0.68 | 735 | 0.21 | 7 |
+| Users `{email}` | Unique; long strings | 1.42 | 1,092 | 0.76 | 75 |
+| Users `{address.country, address.city, age}` | Nested fields; mixed types | 1.26 | 1,018 | 0.50 | 52 |
+| Users `{interests, lastLogin}` | 3 keys a document; nulls | 2.95 | 1,209 | 1.95 | 112 |
+| Events `{tenant, type, at}` | Beside a free-form map | 1.04 | 968 | 0.44 | 25 |
+| Events `{session}` | UUIDs | 0.92 | 951 | 0.36 | 19 |
+| **Geometric mean** | | **1.25** | **916** | **0.55** | **29** |
+
+An index over an array gains little processor time. Most of its cost is for each key, and its keys are made the general way.
+
+### Five small machines with capped disks
+
+Each member has a virtual machine of 2 cores and 8 GiB, 14 million invoices, and a disk capped at 125 MiB/s each way. The column files were
+dropped from the kernel's cache every ten seconds. Release 0.3.1 ran at the same time on five other machines. Underway is at `d9fad24`.
+
+```sh
+underway bench --uri URI --documents 14000000 --reuse --balance --rate 4000 --warm-up 10 --seconds 20 --job index --after 3 --no-audit
+```
+
+| | Live, s | The leader, s | Followers, s | Read p99 before → worst 10 s, ms | Write p99, ms | Longest write pause, ms |
+|---|--:|--:|---|--:|--:|--:|
+| 0.3.1, run 1 | 74.2 | 74 | 61, 66, 67, 71 | 19.2 → 50.2 | 36.9 → 111 | 51 → 64 |
+| 0.3.1, run 2 | 75.7 | 89 | 65, 66, 66, 66 | 20.0 → 25.3 | 58.9 → 102 | 50 → 123 |
+| Underway 1 | 18.5 | 44 | 7, 8, 8, 9 | 6.8 → 11.4 | 18.7 → 43.5 | 38 → 59 |
+| Underway 2 | 20.7 | 21 | 9, 13, 16, 38 | 14.1 → 15.5 | 38.9 → 42.5 | 46 → 50 |
+| Underway 3 | 19.2 | 20 | 8, 8, 9, 29 | 13.3 → 16.6 | 38.9 → 42.5 | 37 → 51 |
+
+No answer was wrong and no request failed. These indexes were not checked with `validate`.
+
+In two runs a majority had the index within 10 s. But the leader's cores are the busiest, so pacing leaves its build the least.
+An index is live only once the leader has it, or has handed over after waiting 10 s more. With no traffic and no cap, the followers built
+another index in 2 to 3 s.

@@ -48,7 +48,7 @@ would decode all twelve again, so a source keeps the last three groups of each l
 
 ## The price
 
-The target was peak throughput within 5%, disk within 12%, and point reads unchanged. [The manual](../docs/columns.md#what-they-save-and-cost) has the
+The target was peak throughput within 5%, disk within 12%, and point reads unchanged. [The last section](#what-they-save-and-cost) has the
 figures for four shapes, at `63c194a`. Disk is met by construction. Reads by `_id` took 8 to 20 µs with and without columns, in no consistent order.
 
 The prototypes had suggested 7% to 16% more time for flushes and compactions. It is 20% to 60% on 1 KB documents, probably because they walked only top-level
@@ -100,3 +100,32 @@ Each was planted alone, in a build that was never committed. All 16 were caught.
 | A retired item of a layer is shown; the older version wins a tie | `SeesALayerUntilItHasSettled` |
 | A file is not bound to its table | `AFileThatIsDamagedLostOrAnothersCostsOnlyTimeAndIsWrittenAgain` |
 | A table that was ingested after the snapshot is seen | `ATableIngestedOverAnotherIsNotSeenByAnEarlierSnapshot`, written for it |
+
+## What they save and cost
+
+```sh
+make programs && cmake --build build --target columns_bench
+TMPDIR=/a/disk build/columns_bench --shape orders --documents 1000000 --updates 600000   # and with --no-columns
+```
+
+This drives one store, with no network or log, on AMD EPYC virtual machines of two cores. Scans run after the random updates, so many documents have
+two versions. Figures are for each document, and ranges are over one to three machines.
+
+| Shape | Paths | From tables | From columns | Disk for tables | Processor for flushes and compactions |
+|---|---|---|---|---|---|
+| Invoices, 1 KB | `firm`, `status`, `due` | 610-630 ns, 1,039 B | 101-105 ns, 10 B | +10.4% | +30% to +49% |
+| Orders, 1 KB, with ObjectIds, UUIDs and decimals | `tenant`, `state`, `createdAt` | 890 ns, 1,166 B | 114-148 ns, 7 B | +9.9% | +60% |
+| Events, 1 KB, with random ids and a map of 5,000 keys | `user`, `at` | 720-1,020 ns, 1,455 B | 149-177 ns, 31 B | +9.6% | +22% to +63% |
+| Readings, 86 B | `sensor`, `at` | 180-230 ns, 59 B | No gain: they do not fit | +9.0% | +4% to +40% |
+
+Before the updates, the invoices' scan takes 47 ns and 7 bytes. A path through an array takes 110 to 270 ns. The invoices' `lines.sku` does not fit, and
+is read from the tables. Reads by `_id` never touch a column file.
+
+Flushes and compactions are a small part of a member's work. In a set of five under the benchmark's mix, writing columns took 3.5% of the processor
+time, and the members' directories were 5% to 7% larger.
+
+At peak they cost 3% in the median, and 11% in the worst of three pairs of runs. Five members of 4 cores served 332,000, 386,000 and 368,000
+operations a second with columns, and 373,000, 397,000 and 380,000 when built with `ColumnOptions::kNoTable`. That is
+`tools/peak.py peak --cores 4 --documents 1000000 --seconds 20` on a 32-core EPYC machine, too short a run for compaction to settle.
+
+After an upgrade, an idle member of two cores wrote the columns of 4 million invoices (3.2 GB) in 7 s.

@@ -1,6 +1,6 @@
 # What the fleet runs broke
 
-[docs/fleet-runs.md](../docs/fleet-runs.md) has the current figures. Documents are 200 bytes.
+[Performance](../docs/performance.md) has the current figures. Documents are 200 bytes.
 
 ## Earlier runs
 
@@ -77,3 +77,78 @@ verified, and its command line run by hand as its user.
 - `tools/tls-cost.sh` raced its members' start, and ended without a word when it lost.
 - `jobs list` said twice that a job was paused.
 - The runbook gave only the package's paths, not those of `make install`.
+
+## The runs of release 0.3
+
+Each column is one run on AMD EPYC virtual machines, with default settings and every answer checked.
+
+### Forty sets on 200 machines
+
+Each member has a machine of one core. Each set has a million documents, serves 1,000 operations a second, and suffers a fault about every
+25 s. A member, the leader more often than not, is paused or killed for 1 to 10 s; one fault in ten also empties its disk. Each command
+has `--parallel 8`, is interrupted when a quarter of the sets are done, and is run again. Traffic and faults outlast both commands.
+
+| | 40 sets, `fb71cde` | Its first 8 sets again, with the same faults, `b216d77` |
+|---|---|---|
+| `fleet index create`, both attempts | 11 + 31 s | 3 + 8 s |
+| `fleet migrate`, both attempts | 66 + 152 s | 48 + 18 s |
+| Then until every member, asked directly, has the index and the format | 56 s | 4 s |
+| Length of the traffic | 314 s | 320 s |
+| Pauses; kills; of those, with an emptied disk | 199; 275; 63 | 38; 55; 10 |
+| Answers checked; wrong | 12,567,664; 0 | 2,560,005; 0 |
+| Requests without an answer after 30 s | **789**, of which 82 in the first 8 sets | 0 |
+| Longest pause in writes | 1.3 s | 1.3 s |
+| The median set's p50 and p99, reads; writes | 2.1 and 45 ms; 5.5 and 514 ms | 2.1 and 20 ms; 5.3 and 573 ms |
+| Peak memory of a member | 473 MiB | 550 MiB |
+| Members whose totals match and whose indexes validate | 200 of 200 | 40 of 40 |
+
+The failed requests met a [defect](fleet-runs.md#an-emptied-member-served-without-its-indexes) that `b216d77` fixed: a member
+with an emptied disk served while it built every index again. **The fix has run on 40 machines, not on 200.** The p99s include the faults.
+
+### A thousand members
+
+Sets of five with 10,000 documents each, and the same two commands. Members of one set never share a machine.
+
+**Idle**, on ten machines of 4 cores, `f4f3e6a`:
+
+| | 200 members | 1,000 members |
+|---|---|---|
+| The median member's memory; processor time | 130 MiB; 0.5% of a core | 130 MiB; 0.5% of a core |
+| Its threads; open files | 95; 50 | 95; 50 |
+| `fleet status`, for each set; median of three | 3.7 ms | 4.3 ms |
+| An index and a migration, for each set | 0.12 s | 0.12 s |
+
+**With 20 operations a second in each set, and a fault every 35 s**, on 40 machines of one core, `fb71cde`:
+
+| | 200 members | 1,000 members |
+|---|---|---|
+| The median member's peak memory; processor time | 81 MiB; 0.9% of a core | 77 MiB; 0.8% of a core |
+| Its threads; open files | 86; 75 | 86; 78 |
+| An index and a migration, for each set | 0.33 s | **0.74 s** |
+| Faults | 74 | 1,043 |
+| Answers checked; wrong; failed | 64,040; 0; 0 | 800,200; 0; 0 |
+| Members audited and valid | 200 | 1,000 |
+
+What a member costs does not depend on the size of the fleet. In the last run 25 members, their tunnels and the driver shared each core,
+the slowest machines fell behind, and a command waits for every reachable member.
+
+### Seven members, two of them slow
+
+Each member has a machine of one core, and the set has 5 million documents. One slow member has its disk capped at 5 MiB/s, with the
+kernel's cache emptied. The other shares its core with seven busy loops. **Every read goes to a slow member**, half to each. On one of
+them, half of the queries for the new index are hinted to it.
+
+| | A load that they can carry, `234ef24` | More than the capped disk can, 0.2.0 |
+|---|---|---|
+| Operations a second; reads that are such queries | 200; 1% | 600; 5% |
+| The index is live after | 5.7 s | 11 s |
+| It is on both slow members after | 158 s (the busy core, 66 s) | 182 s |
+| Any member lags by at most | 0.11 s | 0.26 s |
+| Write p99; longest pause in writes | 13 ms; 82 ms | 20 ms; 78 ms |
+| Read p99, the worse member | 91 ms | 42 s |
+| Answers checked; of those, such queries; wrong | 40,693; 269; 0 | 136,522; 4,925; 0 |
+| Requests without an answer after 30 s | 0 | **192** |
+| Members whose totals match and whose indexes validate | 7 | 7 |
+
+Until a member has the index, such a query reads a whole firm. In the second column that was more than the capped disk could give, even
+before the build, and its reads caught up once it had the index. [Two runs between these](fleet-runs.md#slow-members) had 64 and 22 such failures.

@@ -63,7 +63,7 @@ In three alternations with every write crossing a tunnel, 0.2.0 reached 238,000,
 
 With 94% of the writes from the leader's machine and caches warm, `b951848` took the full 60,000 writes a second for 40 s, and 296,000 to 300,000 reads.
 In the median two seconds, write p99 was 51 to 78 ms and read p99 7 to 762, by generator. At 240,000 they were 16 to 25 and 1 to 10. The final runs,
-half an hour later, were [much worse](../docs/performance.md#five-machines). Release 0.2.0 had held 240,000 for ten minutes on other machines, with all
+half an hour later, were [much worse](#ten-minutes-on-five-machines). Release 0.2.0 had held 240,000 for ten minutes on other machines, with all
 writes remote and p99 of 103 to 291 and 15 to 303. It held 360,000 only multiplexed and with a 16 GB cache, with p99 of 266 to 356 and 15 to 47.
 
 To see whether the commits in between were to blame, `70e559f` (`b951848`, formatted) and `5d82b1b` then took turns, twice, at 180,000 with cold caches.
@@ -141,3 +141,95 @@ its own schedule. So one full thread of the generator is the likely cause, here 
 Batched fetches for a firm's latest ten: with the cache of values they are 7% of a network thread. Patches for large documents.
 Applying a committed entry before this member's own log has synced it: one member's slow sync now delays its reads. Network threads that
 take one another's connections, so that one which waits for a core holds up nobody.
+
+## A control with no database
+
+`network_bench` sends the generator's schedule to a server that does no work. Here it had the shape of row 4: 75,000 reads a second within
+each follower's machine, 60,000 writes to the leader's, and 24 MB/s from there to each follower. Ranges span the machines and two runs of 20 s.
+
+| With no database | p50 | p99 |
+|---|---|---|
+| Between idle machines | 1.6-2.1 | 2.6-6.6 |
+| Reads, within a machine | 0.1-0.3 | **1.0-73** |
+| Writes, all from other machines | 27-1,245 | **410-4,391** |
+| Writes, 94% from the leader's machine: those | 0.1 | 0.8-1.0 |
+| The other 6% | 1.5-2.4 | 3.6-6.1 |
+
+So one tunnel cannot carry the target's writes, and half of these machines miss its read p99 with no database.
+
+```sh
+cmake --build build --target network_bench
+build/network_bench 0.0.0.0:7100 --serve --threads 6 &
+build/network_bench HOST:7100 --rate 75000 --connections 640 --request-bytes 350 --reply-bytes 3000 --seconds 20
+```
+
+## Ten minutes on five machines
+
+Ten million invoices with inserts and deletes balanced, and default settings but for `--log-retention-mb 1024`. Commit `5d82b1b`, one run each.
+Because of the tunnels, **a generator runs on each member's machine. The leader's sends 94% of the writes. Each follower's reads from its own
+member and sends the rest.** Each has a fifth of the firms and takes 1 to 1.7 cores. Latency counts from when a request was due, so seconds
+are a backlog. A range spans the generators.
+
+| Offered for 10 minutes | Writes a second | Reads a second | Write p50 | Write p99 | Read p50 | Read p99 | Longest write pause |
+|---|--:|--:|---|---|---|---|--:|
+| 360,000 a second | 50,400 | 294,000 | 72 to 51 s | 156 to 103 s | 0.8 to 72 s | 223 to 79 s | 102 |
+| 240,000 a second, on five other machines | 40,000 | 200,000 | 70-418 | 178-6,357 | 0.2-0.9 | 70-250 | 109 |
+
+No answer was wrong, no request failed or was retried, no election happened, and the audit passed on every member. Apply lag stayed under
+170 ms, and a member took at most 12.1 GiB. The slowest writes were those of the leader's own generator.
+
+Results vary widely from hour to hour. [The journal](foreground-speed.md#the-third-profile) has 40 s at the full rate on an
+earlier commit, with a write p99 of 50 to 80 in a typical two seconds.
+
+```sh
+run() { underway bench --uri URI --documents 10000000 --reuse --balance --job none --warm-up 60 --seconds 600 \
+    --threads 2 --parts 5 --read-from OWN_MEMBER --start-at TIME "$@"; }
+run --part 4 --sessions 3800 --rate 282000 --write-share 1           # On the leader. Each part sends a fifth of its --rate.
+run --part I --sessions 1280 --rate 379500 --write-share 0.011858    # On each follower.
+```
+
+### Jobs and a killed leader
+
+The updates change the indexed fields. Each p99 is that of the follower's generator that ran the job: before it → in its worst ten seconds.
+The migrations have five million invoices, since these disks lack room for ten million beside such a side buffer.
+
+| Job | Offered | Live; everywhere, s | Read p99 | Write p99 | Longest write pause | Largest side buffer, records |
+|---|--:|---|---|---|--:|--:|
+| Build | 240,000 | 15.1; 15.2 | 124 → 211 | 137 → 197 | 76 | 768,000 |
+| Build | 360,000 | 19.2; 19.3 | 176 → 373 | 160 → 186 | 81 | 1,097,000 |
+| Build, leader killed after 4 s | 360,000 | 11.6; 11.7 | 59 → 266 | 156 → 1,065 | 950-1,124 | 716,000 |
+| Migration to format 2 | 240,000 | 152; 297 | 135 → 186 | 87 → 240 | 110 | 5,169,000 |
+| Migration to format 2 | 360,000 | 122; 325 | 240 → 2,326 | 158 → 227 | 110 | 6,561,000 |
+
+Every job ended, and no answer was wrong. Apply lag stayed under 160 ms, and under 400 with the kill. The ratios flatter the jobs, since the
+set was already near or past its limit. At 240,000, the leader's own generator fell up to 1.1 s behind in the build and 3.3 s in the migration. At
+360,000 it was behind before each job began, and the set took about 46,000 writes a second through the build and 47,000 through the migration.
+
+The killed leader's process was gone after 1.6 s and was started again at once. It served reads 3.2 s after the kill, and resumed its build at
+31%. No request failed, there was no other election, and the audit passed. Its generator's writes then had to cross a tunnel, and fell 16 s behind.
+
+## Why those runs missed the target
+
+Cores used over the 10 minutes with 360,000 operations a second offered:
+
+| | Leader | Followers |
+|---|--:|--:|
+| Network threads: reading, evaluating and answering requests | 2.4 | 2.0-2.6 |
+| Apply | 0.6 | 0.4-0.6 |
+| Flushes and compaction | 0.8 | 0.7-0.8 |
+| Log, consensus and compressing entries | 0.5 | 0.2 |
+| The generator | 1.0 | 1.6-1.7 |
+| The tunnel and the rest | 1.4 | 0.7-0.9 |
+| Idle | 1.3 | 1.3-2.4 |
+| *Network threads that were ready, and waiting for a core* | 2.7 | 0.9-1.7 |
+
+- **The leader's network threads wait for a core longer than they run**, though cores are idle. They also sleep on the sequencer's lock
+  for 15% of the time, when its holder has lost its core. Only pinning them helped, which is unsafe where members share a machine.
+- **A write costs them 47 µs.** Sending and receiving take 38% of that, reading the old document 11%, and the rest of evaluating and sequencing 22%.
+- **A backlog probably feeds itself.** Once a reply takes over 40 ms, TCP acknowledges requests separately. Receiving took 16% of the time in a
+  backlog, and 7% in a shorter one.
+- **A read costs 27 to 37 µs.** Sending and receiving take 39% of that, the index scan of a firm's latest ten 17%, and fetching documents 15%.
+- **The tail is mostly not the network's.** In a backlog, requests that do no work had a p99 of 3 to 7 ms within these machines, and 23 to 42
+  through the leader's tunnel. Ours wait in their sockets for a network thread.
+- **A follower's read waits for the newest write that its client has seen**, so it inherits the tails of the leader's link, of its own log
+  sync and of apply.

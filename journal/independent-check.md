@@ -1,7 +1,7 @@
 # The independent check
 
 The fault suite (`tests/faults`) was written from the promises, by a model that wrote none of the
-product. It uses only PyMongo and the command line. `docs/guarantees.md` lists its rules. The latest
+product. It uses only PyMongo and the command line. `tests/README.md` lists its rules. The latest
 record is that of [release 0.3.1](#release-031). That of [0.3.0](#release-030) lists the promises, and says what the earlier runs could
 not have seen. The first runs are of 0.1.0.
 
@@ -89,7 +89,7 @@ matching the bug catalogue against the tests:
 | A new leader refused to start a migration while a member was down | An error that no fault explained | Fixed, with a test |
 | A migration held behind a build kept the set's turns, and so held up every other migration | A long run that was slow to end | Fixed, with a test |
 | Damage found by apply restarted the member for ever, without repair | A planted bug | Fixed: it stops, and says why |
-| PyMongo refuses sessions on a connection that it opened while the member was catching up | The changed test below | Open; stated in `docs/guarantees.md` |
+| PyMongo refuses sessions on a connection that it opened while the member was catching up | The changed test below | Open; stated in `docs/compatibility.md` |
 
 ## A changed test
 
@@ -155,7 +155,7 @@ No run lost a write or gave a wrong answer. The last was not repeated.
 
 1. ada4990 raised the store's version, so a 0.1.0 member that copied an upgraded member's store stopped. 4d74738 fixes it.
 2. The last 0.1.0 member was removed. The others, all upgraded, then logged pieces, and it stopped at the first when it was added
-   again. It says why, and serves once it is upgraded. This is open, and stated in `docs/guarantees.md`: the set does not refuse the
+   again. It says why, and serves once it is upgraded. This was left open: the set does not refuse the
    addition.
 3. The checker reported a job that went back past a checkpoint. The member's log shows that it had switched to a copied store, whose
    progress it rightly took, and was killed before the line by which the suite learns of copies. This blind spot of the suite is open.
@@ -204,9 +204,9 @@ each whether the recorded histories could show it broken. It also read the chang
 | Members agree at a pinned position | | `dbHash` on each |
 | Upgrades one at a time; an older joiner gets no vote | All of the above, under `--older` | The last older member is always removed and added again |
 
-These are not judged from histories, and rest on the tests that `docs/guarantees.md` names: a minority migrating at a time, a copy
+These are not judged from histories, and rest on the tests that `tests/README.md` names: a minority migrating at a time, a copy
 continuing from its donor's progress, commit without a slow minority, damage and failed syncs, forced sets, a second founding, the
-handover's notice, and everything in `docs/security.md` and `docs/limits.md`. Speeds are for the benchmarks.
+handover's notice, and everything in `docs/security.md` and the limits of `docs/compatibility.md`. Speeds are for the benchmarks.
 
 ### Blind spots of the suite
 

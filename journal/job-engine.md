@@ -90,8 +90,8 @@ format, which is pinned to version 5 and tested against a cursor.
 
 ## Memory and redone work
 
-`tools/build_budget.py` measures both from outside; [the figures](../docs/jobs.md#measured) are in
-the docs. With a budget of 32 MiB the resident set first rose by 122 MiB, then 94, 45 and 38, though
+`tools/build_budget.py` measures both from outside; [the figures](#memory-and-crashes) are
+below. With a budget of 32 MiB the resident set first rose by 122 MiB, then 94, 45 and 38, though
 the job's live memory was 13. Finished table writers kept their buffers; the allocator keeps a huge
 page or more for each thread; and it holds freed pages for ten seconds. Now the writers are freed,
 20 MiB of the budget are left to the allocator, and under a small budget the merge purges it after
@@ -114,3 +114,14 @@ baseline after a build of one document.
   steps now grow to keep a fifth of the time.
 - Jobs resumed before the set had a leader, so one that killed its member could never be aborted.
   After three such deaths it waits.
+
+## Memory and crashes
+
+`tools/build_budget.py` measures both, with `--migrate` for the last row below. A build raises the resident set by
+296 MiB under the default budget, and by 21 MiB under a budget of 32. After SIGKILL just before a
+checkpoint, a slowed job is past the point of the crash this long after its restart:
+
+| Job | In the scan | In the merge | In the drain |
+|---|---|---|---|
+| A build of 155 s | 3.1 s | 3.2 s | 3.4 s |
+| A migration of 233 s | 3.4 s | 3.5 s | 3.2 s |

@@ -1,7 +1,7 @@
 # Pacing a job
 
 A build wants every core and the whole disk, and requests must not notice. Unpaced, it raised read p99 eightfold.
-[docs/pacing.md](../docs/pacing.md) describes the result.
+[The manual](../docs/jobs.md#sharing-the-machine) describes the result.
 
 ## One scheduler (0.4.0)
 
@@ -56,7 +56,7 @@ is busy, so workers ask for the lowest ordinary level. A worker that finds damag
 ### A control without the disk
 
 Write p99 still rose in a build, and the suspect was log syncs behind five members' writes. With all data in a memory file system the normal p99 fell
-(to 3-5 ms) but the rise stayed: 2x to 9x for writes, and 3x to 6x for reads ([figures](../docs/pacing.md#a-build-at-peak-traffic)). So the disk is not
+(to 3-5 ms) but the rise stayed: 2x to 9x for writes, and 3x to 6x for reads ([figures](#release-040-at-peak)). So the disk is not
 the whole cause. Not yet separated: the side buffer's cost to apply, the flushes that a job's barriers force, and the drain's steps.
 
 ### The disk without a beat
@@ -91,7 +91,7 @@ The final code was not measured on a capped disk again, with the cap stated or n
 
 ### Where it stands
 
-[The paired runs](../docs/pacing.md#a-build-at-peak-traffic) meet the target for reads in two of three, and miss it for writes and for time. Each began 15 s after a load of
+[The paired runs](#release-040-at-peak) meet the target for reads in two of three, and miss it for writes and for time. Each began 15 s after a load of
 4 million invoices. Builds later in a set's life did better: 3.2, 3.8 and 5.2 s, with write p99 at 1.1x, 0.8x and 2.9x (the table below).
 
 - **Time.** A build needs 1.9 to 2.9 core-seconds, and the leader's workers got 0.6 to 0.9 of a core while they ran. Requests still use 2.1 to 2.3 cores. In the slowest
@@ -267,7 +267,7 @@ Other choices:
 
 ### Not solved: a host's quota of processor time
 
-[Five members](../docs/jobs.md#on-a-capped-disk) fared worse than one. Replication and the network take more of the single core, a job fills the rest, and the host
+[Five members](#five-members-on-capped-disks) fared worse than one. Replication and the network take more of the single core, a job fills the rest, and the host
 then stops the whole machine. An earlier run of five on `35b9a4b`, on the machines that later ran no job, built in 122 s with a worst p99 of 15 ms for reads
 and 24 for writes, against 6 and 9 before. Its followers migrated in 317, 359 and 602 s.
 
@@ -276,3 +276,122 @@ A status command and a probe ran on every machine late in the leaders' turns, an
 taken out of the figures.
 
 Handing leadership to a member that has migrated was not tried.
+
+## Five members on capped disks
+
+Each member has its own machine, 6.8 GiB of data, and a disk capped at 64 MiB/s each way.
+
+```sh
+underway bench --uri URI --documents 10000000 --reuse --balance --rate 600 --threads 1 --sessions 128 \
+    --warm-up 20 --seconds 120 --job index --after 30
+```
+
+The *bound* is the time that a member's reads and writes take, both at once, in the 63 MiB/s that the traffic leaves.
+
+**On one core and 4 GiB** (`5d82b1b`, before columns and the scheduler), cells list three sets. A fourth ran the same traffic at the same time for 20 minutes, with no job.
+
+| One core | Build | No job |
+|---|---|---|
+| A member reads; writes, MiB | 6,650; 270 | |
+| The bound | 105 s | |
+| Seconds | Live after 120, 121, 126; on every member after 126, 124, 131 | |
+| Over the bound | 1.14x to 1.20x; 1.18x to 1.24x | |
+| Normal read p99, ms | 7.7, 7.8, 7.8 | 7.5 |
+| In the worst 10 s | **20, 21, 25** | 15 |
+| Normal write p99, ms | 12, 19, 15 | 15 |
+| In the worst 10 s | **41, 38, 38** | 29 |
+| Longest write pause, ms | **57, 59, 56** | 74 |
+| Longest apply lag, ms | 5, 1, 16 | 27 |
+
+No request failed and no answer was wrong. The first set was also audited, and passed.
+
+The build meets its goal of 1.3x. **It does not keep p99 within 1.5 times normal, or pauses under 50 ms**; on these machines the set without a job
+does not either.
+
+## Release 0.4.0 at peak
+
+Five members of 4 cores share one 32-core AMD EPYC virtual machine and its disk. Releases ran in turn, each time on a freshly loaded set.
+Cells give the ten seconds before the build, and then the build. No request failed, and every audit passed.
+
+```sh
+tools/peak.py build --rate 120000 --cores 4 --documents 4000000 --seconds 10
+```
+
+| | Live after, s | Read p99, ms | Write p99, ms | Longest write pause, ms |
+|---|--:|---|---|---|
+| 0.3.1 | 4.2 | 8.7 → 852 | 25 → 254 | 9 → 25 |
+| | 9.8 | 4.0 → 20 | 8.1 → 201 | 6 → 34 |
+| | 5.7 | 11 → 60 | 18 → 471 | 47 → 35 |
+| 0.4.0 (`2485192`) | 4.8 | 2.0 → 2.2 | 9.6 → **162** | 10 → 24 |
+| Without `CAP_SYS_NICE` | 7.6 | 2.8 → 3.3 | 32 → **126** | 19 → **70** |
+| Likewise | 7.9 | 2.2 → **5.8** | 109 → **182** | 50 → **103** |
+| Likewise, a unique index after the first build | 7.4 | 2.2 → 2.5 | 7.7 → **18** | 7 → 7 |
+
+The shared disk explains the level of write p99, but not its rise. On another such machine, with all data in a memory file system, three builds on one
+set were live after 2.9, 3.6 and 5.7 s. Read p99 went from 0.6-0.7 ms to 1.7-4.0, and write p99 from 2.8-5.2 to 10-25. On that machine's disk, two builds took
+3.5 and 3.0 s, and write p99 went from 46 to 73 and from 15 to 43.
+
+In one more build the leader was killed. Writes resumed after 1.8 s, the index was live after 9.7 s, and p99 was back to normal after 6 s.
+
+## The policy's thresholds in release 0.4.0
+
+A wait is *slow* if it is a quarter longer than the p99 without background work, plus 0.5 ms. Upkeep has *fallen behind* when a memtable fills
+during a flush, or level 0 has 20 tables.
+
+### Cores
+
+Background work runs in slices of 0.2 ms. After each slice it sleeps if it is ahead of its share, and otherwise offers its core. Under a quota,
+the whole process aims at 90% of it, because a process that uses up its quota is stopped with its requests.
+
+A job's workers also run in Linux's idle class. The kernel counts their cores as free, and gives one to a request at once.
+
+While more than one request in 25 is slow in its socket, or apply lags by over 100 ms, jobs and other upkeep get less, down to a quarter
+of their share.
+
+On cores that are always full, the idle class would get almost nothing. After half a second of that, jobs run in the usual class for ten seconds,
+at a quarter of their share or at their floor. With `CAP_SYS_NICE` or `ulimit -e 20`, which the packaged service has, the workers change class at
+once. Without, they first write out what they hold, which on such cores can take minutes, and new workers follow.
+
+### The disk
+
+- Background work reads and writes 256 KiB at a time and keeps little in flight, so a request waits behind little.
+- Deleted tables and runs give back their space in steps of 128 KiB, as fast as flushes, compactions and migrations take new space.
+  Otherwise the pace is 8 MiB/s, or a 900th of what waits if that is more. So `df` trails `du` by about a quarter of an hour after a job or
+  a drop. With under 2 GiB free they go at once.
+- A compaction larger than a memtable does not begin until the member's jobs end. It stops waiting once traffic has written four memtables,
+  upkeep has fallen behind, or dropped data is to be freed.
+
+### Limits on transfers
+
+A slow or capped disk makes requests wait behind background transfers. So the scheduler limits those, for reads and for writes separately, while
+requests use the disk. Reads from the kernel's cache are free, and upkeep that has fallen behind passes the limit.
+
+- If the control group states a cap, the limit is at most 86% of it.
+- When requests are slow at the disk and background transfers stall too, the scheduler takes what those transfers moved as the disk's spare
+  capacity, and sets the limit to 86% of that. This works whether the cap is on bytes or on operations, and whether or not it is stated.
+- The limit then rises until the disk queues again. If that never happens, the limit is gone in two seconds. Each time that the same capacity
+  is found, it rises more slowly, until a test comes about every 30 seconds.
+- Others may fill the disk however little a job does. So the capacity is never taken to be under a quarter of what the job has lately reached.
+- Under 20 MiB/s, transfers are 32 KiB, unless the cap is on operations.
+
+The metrics `underway_background_read_limit_bytes` and `underway_background_write_limit_bytes` give the last limits, or 0.
+`underway_request_wait_seconds`, `underway_log_sync_seconds` and `underway_table_read_seconds` are the three waits.
+
+Its weak points:
+
+- A cap that is not stated is found by meeting it, with stalls of up to 0.1 s, and may be lost again between a job's bursts of writes. On such a disk of
+  64 MiB/s a migration raised write p99 from 5 ms to 40 and 74, where 0.3.1 kept it under 11.
+- Under a cap on operations, the syncs of a job's files and of the log cost more than their bytes show, and writes still notice a migration.
+- A host's quota for a virtual machine is not visible inside it. The scheduler sees only that requests wait.
+
+### Memory
+
+A migration drops from the kernel's cache the tables that it had to read from the disk. If most of its input comes from there, it also drops its
+runs and its new tables, which would push out what requests need. So a collection that was in memory stays there, and another is cold after the
+switch. Under a limit on reads, a build too drops the tables that it read from the disk.
+
+A scan keeps its sort buffers from round to round, and the merge gives them back 32 MiB a round. A virtual machine that hands freed memory
+back to its host then pauses less.
+
+A member locks its own code in memory as it uses it, up to 25 MiB, since the kernel would read megabytes to bring back one page. That needs
+`CAP_IPC_LOCK` or a larger `ulimit -l`, which the packaged service has.

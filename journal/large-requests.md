@@ -4,7 +4,7 @@
 
 A mix of 15 MB writes, 15 MB reads and scans raised the p99 of small requests fivefold, and nobody knew which part did it.
 `tools/large_requests.py` sends one kind at a time. On three machines at `1518e7d`, a small write's p99 of 6 ms became 200 to 520 ms
-beside each kind of large write, and 10 to 23 ms beside large reads. [The docs](../docs/large-requests.md#measured) have the table. So
+beside each kind of large write, and 10 to 23 ms beside large reads. [The last section](#measured) has the table. So
 the cause was the log: an entry is sent, synced and applied whole, and a batch could put 64 MiB of entries ahead of a small write.
 
 ## Options for one large atomic change
@@ -56,3 +56,53 @@ that member was up or down, and began to use pieces once it was upgraded.
 ## Not built
 
 Pacing of large replies. A layer that outlives a change of layout, so that a large write during a job's scan is prepared ahead too.
+
+## When small writes still wait
+
+One change is in pieces at a time, and others wait their turn. A large write still holds up small ones in these cases:
+
+| Case | What happens |
+|---|---|
+| 64 large writes are waiting, and this one weighs under 16 MiB | It is one entry |
+| A huge document is changed by others twice while its pieces are on their way | It is one entry |
+| The member restarted, or a job on the collection moved on, since the first piece | That member prepares it all at the commit |
+| The last layer has not settled, or cursors keep 512 MiB of earlier ones | That layer, or this one, settles in one step |
+
+Writes to the collection of a statement with a filter wait in three cases, and fail retryably after 10 s:
+
+| Case | Writes wait |
+|---|---|
+| They come faster than the filter can run on them, as with a slow `$regex` | About 50 ms at a time, so that they keep to the filter's speed |
+| They have changed its result three times just before its commit | While it catches up, checks its unique keys and commits |
+| They rewrite its documents about as fast as it logs them | While it logs those again, at full speed |
+
+One statement at a time holds more than 16 MiB of changes, and further ones wait their turn. With the cache of a 4 GiB member, a series of
+statements of the full atomic size took the leader to 2.4 GiB and followers to 1.5.
+
+## Measured
+
+Three members on separate virtual machines of 2 cores and 8 GB, with a round trip of about 2 ms and 200,000 invoices. The clients share
+a follower's machine, which adds to every figure.
+
+Underway is at `bdd6b0c`. The *baseline* is `1518e7d`, which logs each change whole and refuses nothing for delay.
+
+```sh
+build/python/bin/python tools/large_requests.py --uri URI --documents 200000 --rate 3000 --seconds 9
+```
+
+It sends 3,000 small requests a second, and one large request every 3 s. The table gives the p99 of the small ones in ms: the
+median of three alternating runs, then their range.
+
+| Large request | Small writes: baseline | Underway | Small reads: baseline | Underway | The large one, s: baseline, Underway |
+|---|---|---|---|---|---|
+| None | 6.3 (5.0-7.2) | 4.9 (4.8-6.0) | 2.5 (2.2-3.2) | 2.4 (2.1-2.9) | |
+| Replace a 15 MB document | 414 (283-442) | 11 (7.4-12) | 28 (17-33) | 3.7 (3.3-4.4) | 0.9, 0.8 |
+| `insertMany` of 100,000 | 199 (101-207) | 17 (12-17) | 91 (83-95) | 10 (8.3-11) | 1.7, 3.2 |
+| `updateMany` of 30,000, atomic | 430 (225-455) | 8.8 (7.7-10) | 22 (15-52) | 4.2 (3.7-5.6) | 0.6, 0.7 |
+| `deleteMany` of 100,000, atomic | 516 (201-623) | 11 (11-16) | 80 (73-84) | 7.9 (4.5-9.7) | 0.8, 1.3 |
+| Find the 15 MB document | 15 (12-15) | 13 (9.2-14) | 9.1 (9.0-11) | 9.1 (2.8-10) | 0.3, 0.3 |
+| Find 100,000 invoices | 23 (16-26) | 18 (17-24) | 18 (13-19) | 13 (10-22) | 2.4, 2.5 |
+| Total every firm's invoices | 10 (6.5-19) | 6.7 (6.1-8.0) | 3.2 (3.0-5.6) | 3.1 (2.7-3.9) | 0.4, 0.3 |
+
+Beside a large write, p99 is two to four times normal. Beside a large reply it is up to five times normal, as in the baseline: replies
+share the link and two cores with the log, and nothing paces them.

@@ -41,6 +41,23 @@ partitioner is told which targets are buffering.
 
 ## What remains
 
-[The figures at 9,000](../docs/scale.md#ten-times-the-collections) meet the goal in time for creating, indexing and migrating. In processor time
+[The figures at 9,000](#ten-times-the-collections) meet the goal in time for creating, indexing and migrating. In processor time
 migrating is 12.7x and dropping 16.8x. A profile of dropping shows apply going over the list of garbage, which each step rewrites and which
 grows while a round of freeing runs. Storing it in parts too has not been tried. Collections too large for one step still add a table each.
+
+## Ten times the collections
+
+`tools/many_collections.py` on `f54f9d1`: two sets of three members, with 20 documents in each collection. The sets take turns on one
+32-core machine that was busy with other work (load average 60 to 115), so trust the ratios more than the times. One run.
+
+| For each collection in turn | 900 | 9,000 | Ratio | Ratio of processor time |
+|---|---|---|---|---|
+| Create | 4.3 s | 42 s | 9.8 | 11.9 |
+| Build an index | 16 s | 166 s | 10.5 | 11.5 |
+| Migrate, by `underway migrate DATABASE` | 30 s | 310 s | 10.3 | **12.7** |
+| Drop | 3.5 s | 35 s | 10.0 | **16.8** |
+| 5,000 single inserts into one collection | 21 s | 21 s | 1.0 | 1.0 |
+
+The goal is at most 12 times. A collection of over 1,000 documents or 1 MiB takes a whole job, which adds a table, and each flush costs
+time for every table. With 1,100 documents in each, an index on 400 took 19 s and on 4,000 took 196 s (10.4 times, and 11.6 in
+processor time). More of those, and their migration, have not been measured.

@@ -16,7 +16,7 @@ there to protect requests, and the scheduler now does that on every member.
 In B both sides used key prefixes derived from the job's id. A receiver buffered every change from the start, took a table only if the donor had read
 it later than that, and applied the donor's position before it ingested. Without its donor it sorted the rest alone.
 
-Both ran at the same time on like machines, built from the changes that became `2da6408`. The [manual](../docs/migration-speed.md) has the commands. Each figure is one run.
+Both ran at the same time on like machines, built from the changes that became `2da6408`. [The runs below](#release-040-beside-031) have the commands. Each figure is one run.
 
 | | A | B |
 |---|---|---|
@@ -82,3 +82,66 @@ No snapshot outlives a crash, so the comparison begins again after one. At 2 TB 
 The cache of values is keyed by copy, so a switch emptied it in effect. Keying it by collection and `_id` would have touched every read and write.
 Instead the documents that were read lately are offered under their new keys before the switch, and the rest after it. The cache already refuses a value
 whose key was written since the offering snapshot, so this needs no lock.
+
+## Release 0.4.0 beside 0.3.1
+
+### Five machines
+
+Each member has an AMD EPYC virtual machine of 8 cores and 32 GiB, with default settings, and the generator has a sixth. Hosts are shared,
+their speeds differ by up to 2x, and traffic goes through tunnels that use the machines' cores. The two releases ran on different machines.
+
+```sh
+underway bench --uri URI --documents 10000000 --reuse --balance --rate 21000 --sessions 1024 --threads 2 \
+    --warm-up 20 --seconds 35 --job migrate --after 20
+```
+
+Each cell of p99 has ms before the migration, during it, and in the 20 s of clean-up after it.
+
+| | Seconds | Read p99 | Write p99 | Longest write pause, ms | Side buffer, records |
+|---|--:|---|---|--:|--:|
+| 0.3.1, to format 2 | 334 | 10.8; 14.5; 13.2 | 16.0; 17.2; 16.6 | 115 | 1,081,000 |
+| `414b71c`, to format 2 | 51 | 11.3; 12.3; 9.6 | 16.3; 17.9; 13.4 | 24 | 290,000 |
+| `2da6408`, to format 2 | 70 | 11.6; 10.8; 10.8 | 13.1; 15.9; 12.5 | 38 | 387,000 |
+| `2da6408`, to format 1 | 69 | 11.5; 13.7; 8.4 | 18.7; 17.7; 9.7 | 38 | 311,000 |
+| 0.3.1, 1 million | 30 | 8.6; 7.0; 7.0 | 11.6; 11.1; 12.5 | 33 | 111,000 |
+| `2da6408`, 1 million | 15 | 15.2; 23.0; 20.0 | 15.7; 18.4; 16.6 | 20 | 74,000 |
+
+The earlier commit compressed its runs more slowly. At 1 million its read p99 rose 1.51x. In the run of 51 s the followers switched after 39 to 44 s.
+
+### With fewer cores
+
+Each of these is one run of `985544d`, and **misses the targets**.
+
+| | Seconds | |
+|---|---|---|
+| Five machines of 4 cores, 3 million invoices, 60,000 operations a second | 36 to 47 on the followers, and 110 on the leader | The leader buffered 1.5 million records. The run was cut short in its audit, so it has no p99 |
+| Five members and the generator sharing 8 cores, 1.5 million invoices, 12,000 a second | 44 | Read p99 rose from 1.1 ms to 664, and write p99 from 3.3 to 99. Writes paused for 71 ms |
+
+The run on one machine is `tools/peak.py migrate --rate 60000 --cores 4 --documents 3000000 --seconds 10`, on 32 cores and one disk. The followers switched after 30 s.
+Read p99 went from 0.8 to 2.6 ms, and write p99 from 3.1 to 29.
+
+### Processor time
+
+One idle member of 4 cores migrated 3 million invoices both ways, on two of those machines. A document cost it 13.4 µs (11.9 to 14.9 in eight
+runs), against 14.5 for 0.3.1 (12.5 to 16.4 in four). The time now includes writing the
+column files and comparing the copies. Under the traffic above a document cost each member 14 to 16 µs.
+
+Compressing the new tables alone takes half of the 5 µs that the target leaves a member. Sorting on one member and sending its tables to the others
+costs less, but took four times as long. `tools/migration_cost.py` measures a whole idle set.
+
+### Capped disks
+
+Each member has 2 cores, 8 GiB and a disk capped at 64 MiB/s each way, and holds 10 million invoices. The *bound* is the time in which one member can
+write its runs and its new copy: 220 s.
+
+```sh
+underway bench --uri URI --documents 10000000 --reuse --balance --rate 600 --threads 1 --sessions 128 \
+    --warm-up 20 --seconds 40 --job migrate --after 20
+```
+
+| | Seconds: the set; each member | Read p99 | Write p99 | Longest write pause, ms: before; during |
+|---|---|---|---|---|
+| 0.3.1 | 958; 293 to 358 | 13.8; 20.0; 9.5 | 13.1; 13.4; 12.7 | 58; 103 |
+| `2da6408` | 334; 299 to 334 | 31.2; 25.1; 7.5 | 38.4; 30.0; 10.2 | 62; 74 |
+
+Runs on a capped disk have since been compressed harder, and that has not been measured.

@@ -1,6 +1,6 @@
 # What requests noticed during a migration
 
-[docs/migration-speed.md](../docs/migration-speed.md) has the current figures. Everything here has 10 million invoices of 1 KB, and
+[Performance](../docs/performance.md) has the current figures. Everything here has 10 million invoices of 1 KB, and
 members on separate virtual machines of 8 cores. Each p99 is in ms: before the job → over all of it → in its worst 10 seconds.
 
 ## The problem

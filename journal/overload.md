@@ -20,7 +20,7 @@ since a refusal costs nearly as much as a small read.
 
 A write with `w: 0` is never refused for delay, since its client would not hear of it. Nor is a `getMore`, which would lose its cursor.
 
-[The docs](../docs/large-requests.md#measured) have the runs. `test_overload.py` floods a member through PyMongo while its disk hangs, and
+[The last section](#floods) has the runs. `test_overload.py` floods a member through PyMongo while its disk hangs, and
 checks that each refused write had no effect and that nothing is refused afterwards.
 
 ## Fair shares
@@ -61,3 +61,28 @@ on connections, so the flood never formed.
   seconds late in the 11 s that followed. The cause was not found. The likeliest is a sync that stalled behind a flush, at which a leader
   hands over. In the other run p99 was normal within 3 s.
 - **Compaction debt is not refused early.** It counts only once RocksDB slows apply.
+
+## Floods
+
+The machines and the baseline are those of [large requests](large-requests.md#measured).
+
+```sh
+build/python/bin/python tools/overload.py --uri URI --documents 200000 --rate 2000 --seconds 12 --connections 1000 --sessions 8192 writes huge slow
+```
+
+It floods the leader beside 2,000 steady requests a second. The figures are the steady requests' p99 in their worst second, as
+read/write in ms, with retries included. *After* begins 3 s after the flood and lasts 8 s. Each row is one run.
+
+| Flood | Its requests | Before | During | After | The leader's memory, MiB |
+|---|---|---|---|---|---|
+| 8,192 sessions of small writes | 23,100 a second, none refused | 4/7 | 61/124 | 4/11 | 852 to 1,096 |
+| The same for 15 s, on disks capped at 5 MiB/s | 5,600 a second, 600,000 refusals | 4/7 | 877/8,520 | 7/9 | 1,035 to 1,038 |
+| Another such run, in which the leader changed as the flood ended | 4,600 a second, 338,000 refusals | 4/10 | 1,311/11,893 | 242/9,619 | 1,053 to 1,111 |
+| 1,000 connections sending 16 to 47 MB | 7 served, 10 refused | 4/8 | 319/1,016 | 17/25 | 829 to 1,550 |
+| The same on the baseline | None served or refused | 3/8 | 1,835/9,568 | 12/34 | 850 to 943 |
+| 1,000 slow readers of a 15 MB document | 22 begun, 11,400 refusals | 4/9 | 9/17 | 3/9 | 1,032 to 1,344 |
+| The same on the baseline | 73 begun, 5,100 refusals | 3/8 | 1,024/2,851 | 37/117 | 831 to 2,051 |
+
+No answer was wrong. These runs predate the sharing of queues among clients, which is why the steady writes waited for seconds. A flood of
+huge requests fills the link, which small requests share. A flood that is short of cores, and arrives on a few multiplexed connections,
+is not refused: it waits in its own sockets while other connections take their turns.

@@ -124,3 +124,112 @@ A large document's indexed fields are now compared before any key is made (e8a28
 elements, an update fell from 80 ms to 4.3, and MongoDB takes 1.3. The log here carries the whole
 document of 550 KB, and changing that needs a new kind of entry. No second design was built, and the
 rest was not profiled.
+
+## Every kind beside MongoDB
+
+```sh
+build/python/bin/python tools/compare.py --queries 10000 --members 3 --cores 2 --cache-gb 4
+build/python/bin/python tools/compare.py --queries 10000000 --members 1 --cores 6 --cache-gb 15
+```
+
+- Each system is loaded once, and restarted for each of three runs. A run sends a kind 200 times, or
+  30 for a firm's invoices and 3 for a scan, after warming the cache, and keeps the median.
+- Both systems give the same guarantee. Writes are majority and journaled. Reads have read concern
+  `majority` and go to the leader with a read preference that any member could serve.
+- The row "defaults" sets neither, and so compares different guarantees: Underway's leader confirms
+  with a majority that it still leads, and MongoDB's answers at once.
+- Each size has one virtual machine with 8 AMD EPYC cores and 32 GiB, on a shared host. The set and
+  the client talk over loopback. The large size has one member, since the disk holds no more, so
+  compare systems within a size, and not the sizes' writes with each other.
+
+### Results
+
+Milliseconds: the median run, then the fastest and the slowest. All answers agree.
+
+| Kind | 10,000: MongoDB | Underway | Gain | 10 million: MongoDB | Underway | Gain |
+|---|---|---|---|---|---|---|
+| find by \_id | 0.193 (0.135-0.199) | 0.108 (0.098-0.118) | 1.79x | 0.165 (0.163-0.171) | 0.104 (0.074-0.112) | 1.59x |
+| find by \_id, linearizable | 3.04 (1.77-3.87) | 0.399 (0.371-0.419) | 7.62x | 101 (101-101) | 0.177 (0.139-0.199) | 572.74x |
+| find by \_id, defaults | 0.193 (0.139-0.251) | 0.375 (0.371-0.391) | **0.51x** | 0.181 (0.163-0.181) | 0.165 (0.151-0.205) | 1.10x |
+| find by \_id, projected | 0.221 (0.167-0.227) | 0.137 (0.103-0.141) | 1.61x | 0.185 (0.179-0.213) | 0.103 (0.084-0.115) | 1.80x |
+| \_id range of 100 | 0.695 (0.495-0.719) | 0.371 (0.355-0.387) | 1.87x | 0.583 (0.511-0.607) | 0.339 (0.319-0.359) | 1.72x |
+| unique index | 0.267 (0.191-0.279) | 0.139 (0.133-0.145) | 1.92x | 0.211 (0.197-0.213) | 0.113 (0.083-0.117) | 1.87x |
+| latest ten | 0.299 (0.243-0.363) | 0.145 (0.145-0.171) | 2.06x | 0.271 (0.233-0.299) | 0.131 (0.09-0.145) | 2.07x |
+| skip and limit | 0.245 (0.193-0.271) | 0.141 (0.122-0.145) | 1.74x | 0.299 (0.275-0.315) | 0.114 (0.113-0.157) | 2.62x |
+| covered | 0.259 (0.215-0.295) | 0.149 (0.137-0.165) | 1.74x | 0.319 (0.311-0.323) | 0.129 (0.127-0.173) | 2.47x |
+| \$in, merged sort | 0.319 (0.251-0.335) | 0.157 (0.151-0.167) | 2.03x | 0.291 (0.283-0.299) | 0.121 (0.108-0.191) | 2.40x |
+| \$or of two indexes | 0.395 (0.311-0.423) | 0.153 (0.131-0.155) | 2.58x | 0.347 (0.335-0.375) | 0.103 (0.084-0.104) | 3.37x |
+| anchored \$regex | 0.299 (0.225-0.343) | 0.175 (0.173-0.183) | 1.71x | 0.235 (0.225-0.267) | 0.117 (0.108-0.121) | 2.01x |
+| firm's top ten, sorted | 0.411 (0.363-0.439) | 0.177 (0.167-0.181) | 2.32x | 46.6 (42.5-51.7) | 11.1 (10.9-12) | 4.18x |
+| firm's \$elemMatch | 0.359 (0.319-0.407) | 0.167 (0.165-0.169) | 2.15x | 63.5 (51.2-63.5) | 16.4 (15.9-16.9) | 3.88x |
+| firm's \$expr | 0.335 (0.267-0.391) | 0.159 (0.149-0.163) | 2.11x | 54.3 (45.6-60.9) | 15.2 (13.6-17.2) | 3.56x |
+| firm's count | 0.231 (0.181-0.283) | 0.151 (0.141-0.151) | 1.53x | 2.98 (1.92-3.58) | 3.13 (2.75-3.36) | **0.95x** |
+| firm's distinct | 0.311 (0.249-0.351) | 0.151 (0.147-0.161) | 2.06x | 56.3 (49.2-57.9) | 11.9 (10.9-15) | 4.73x |
+| firm's total | 0.407 (0.339-0.423) | 0.159 (0.147-0.177) | 2.56x | 56.3 (50.7-65) | 12.2 (10.5-13.2) | 4.63x |
+| firm's \$unwind and \$group | 0.559 (0.483-0.559) | 0.217 (0.207-0.225) | 2.58x | 99.3 (91.1-100) | 29.4 (29.4-32.5) | 3.37x |
+| \$lookup of ten | 0.927 (0.887-0.951) | 0.259 (0.259-0.267) | 3.58x | 0.847 (0.823-0.919) | 0.247 (0.237-0.251) | 3.43x |
+| estimated count | 0.159 (0.137-0.167) | 0.125 (0.107-0.135) | 1.27x | 0.151 (0.143-0.175) | 0.109 (0.095-0.114) | 1.39x |
+| insert | 2.5 (2.27-2.94) | 1.05 (1.01-1.28) | 2.36x | 1.1 (0.887-1.28) | 0.911 (0.671-1.01) | 1.21x |
+| \$set | 2.85 (2.33-2.85) | 0.983 (0.919-1.05) | 2.90x | 1.15 (0.903-3.39) | 0.679 (0.671-0.863) | 1.70x |
+| \$set of an indexed field | 2.53 (2.4-3.42) | 0.911 (0.863-1.28) | 2.77x | 1.26 (0.919-3.42) | 0.895 (0.735-0.919) | 1.41x |
+| \$inc by a unique index | 2.72 (2.24-3.36) | 1.05 (0.927-1.26) | 2.58x | 1.81 (1.31-2.81) | 0.967 (0.871-1.1) | 1.87x |
+| \$push | 2.65 (2.11-2.88) | 0.999 (0.983-1.2) | 2.66x | 1.2 (0.895-2.72) | 0.927 (0.815-1.01) | 1.29x |
+| positional | 2.46 (2.43-3.26) | 1.04 (1.01-1.07) | 2.37x | 1.87 (1.77-3.62) | 0.903 (0.879-0.975) | 2.07x |
+| arrayFilters | 2.24 (2.21-3.17) | 1.09 (1.04-1.12) | 2.06x | 1.05 (0.999-3.04) | 0.839 (0.727-0.847) | 1.26x |
+| pipeline update | 2.11 (2.02-2.98) | 0.927 (0.919-0.991) | 2.28x | 1.29 (1.09-3.23) | 0.815 (0.807-0.903) | 1.59x |
+| findAndModify | 2.21 (1.97-3.33) | 0.951 (0.839-0.959) | 2.32x | 1.15 (1.01-2.88) | 0.815 (0.743-1.07) | 1.41x |
+| update of 200 | 10.1 (9.6-13.1) | 3.87 (3.58-4.16) | 2.61x | 6.97 (5.18-8.57) | 3.01 (2.21-4.61) | 2.32x |
+| replace | 2.3 (2.21-3.68) | 1.01 (1.01-1.15) | 2.27x | 1.2 (1.01-3.17) | 0.759 (0.727-0.895) | 1.58x |
+| upsert | 2.62 (1.98-3.26) | 1.1 (1.05-1.2) | 2.38x | 1.28 (1.09-2.85) | 0.815 (0.807-0.943) | 1.57x |
+| delete | 2.85 (1.92-3.26) | 0.999 (0.839-1.1) | 2.85x | 1.49 (0.951-3.52) | 0.759 (0.751-0.783) | 1.96x |
+| delete of 200 | 11.4 (10.5-12.8) | 4.01 (3.95-4.08) | 2.83x | 7.28 (5.26-7.92) | 3.12 (2.49-4.14) | 2.33x |
+
+A firm has about 1,000 times as many invoices at the large size. No kind grows by more than its work.
+A lone MongoDB member waits for its journal's timer in a linearizable read, so that row says little.
+
+#### Scans, skew, joins and queues
+
+These were measured on one member with 6 AMD EPYC cores and its data in memory, with
+`--queries 50000,500000 --members 1 --cores 6 --cache-gb 8`. The rows from "one under skew" on use
+collections of their own, of the same number of documents.
+
+| Kind | 50,000: MongoDB | Underway | 500,000: MongoDB | Underway | Gain |
+|---|---|---|---|---|---|
+| scan with a filter | 32.3 (30.5-38.4) | 6.85 (6.33-8.32) | 319 (315-324) | 29.2 (27.6-30) | 11x |
+| scan with a \$regex | 49.2 (47.1-50.7) | 11.3 (10.4-14.1) | 483 (467-492) | 53.2 (52.7-53.8) | 9.1x |
+| scan for the top ten | 34.8 (33.1-35.3) | 11.9 (11.8-14.7) | 328 (324-332) | 86 (80.9-87) | 3.8x |
+| every firm's total | 71.7 (64-72.5) | 21.8 (19.7-23.8) | 655 (565-721) | 93.2 (93.2-99.3) | 7.0x |
+| total by status | 60.4 (56.8-64) | 11.6 (9.34-11.9) | 631 (496-680) | 47.1 (45.1-55.8) | 13x |
+| total by month | 55.8 (54.8-57.3) | 11.3 (10.9-12) | 549 (541-573) | 54.8 (44.5-57.9) | 10x |
+| one under skew | 0.323 (0.311-0.339) | 0.199 (0.189-0.211) | 0.355 (0.327-0.399) | 0.215 (0.191-0.225) | 1.7x |
+| count under skew | 2.21 (2.08-2.4) | 2.65 (1.95-3.33) | 19.7 (19.5-20.5) | 16.6 (16.3-18.9) | 1.2x |
+| first ten by an array | 0.322 (0.291-0.331) | 0.195 (0.193-0.203) | 0.367 (0.323-0.379) | 0.211 (0.203-0.213) | 1.7x |
+| \$lookup of a range | 3.49 (3.39-3.62) | 2.59 (1.52-2.91) | 3.68 (3.55-4.09) | 1.76 (1.57-2.3) | 2.1x |
+| \$lookup with no index | 516 (506-584) | 52.9 (33.1-53.4) | 4,413 (4,395-4,710) | 413 (373-442) | 11x |
+| poll of a drained queue | 7.81 (5.25-8.32) | 0.153 (0.111-0.157) | 0.807 (0.679-2.17) | 0.135 (0.118-0.143) | 6.0x |
+| \$set beside a long array | 1.07 (0.991-1.12) | 0.791 (0.559-0.975) | 1.28 (1.2-1.6) | 4.29 (4.16-5.7) | **0.30x** |
+| build after mass deletes | 114 (113-120) | 2.57 (2.1-3.2) | 175 (121-193) | 18.1 (17.2-19.3) | 9.7x |
+
+Underway's scans use up to four threads and MongoDB's one, so part of that gain is only in latency.
+A total reads about 7 bytes of columns for each invoice, where the invoices themselves take 738.
+
+### What is slower
+
+| Request | Gain | Why |
+|---|---|---|
+| A read with the driver's defaults, on three members | 0.51x | The round that confirms the leader. Any read preference but `primary` or `primaryPreferred` avoids it |
+| `$set` of one field in a document of 550 KB | 0.30x | The log carries the whole new document |
+| A count of 10,000 index entries | 0.95x | A step of RocksDB's iterator for each entry |
+
+These are not in the benchmark. They were timed with PyMongo on the same hardware, three times
+each, on one member with 200,000 invoices.
+
+| Request | Gain | Why |
+|---|---|---|
+| `distinct` on an indexed array that is empty in a quarter of the documents | 0.03x | It reads those documents. MongoDB does not, and adds `undefined` to its answer |
+| `$setDifference` of 50,000 and 20,000 elements | 0.68x | Not profiled |
+| 5,000 uses of `$arrayElemAt` on 50,000 elements | 0.86x | The whole array is indexed first |
+| A count of 100,000 index entries, a `$in` of 50,000 strings, a backward index scan | 0.87-0.94x | Steps and seeks of the iterator |
+
+A `$reduce` that builds an array takes time in the square of its length, unless its body is exactly
+`{$concatArrays: ["$$value", MORE]}`.

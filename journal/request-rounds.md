@@ -3,7 +3,7 @@
 ## The problem
 
 The aim was twice the peak of 0.3.1 on five 4-core members, at half the processor time for each operation.
-[Performance](../docs/performance.md#peak) has the result and the roofline.
+[The last section](#release-040-beside-031) has the result and the roofline.
 
 `tools/peak.py --threads` on a quiet 32-core machine showed three things about the code of 0.3.1:
 
@@ -69,3 +69,29 @@ Groups stay. Their members cannot see each other's writes, so the second write t
 - **Fewer network threads at light load.** With one thread instead of three, followers spent 29 µs instead of 41 on each operation at 120,000 a
   second, but the leader fell behind. It needs connections that move between loops.
 - **Session records kept out of the memtable until a flush.** They are two in five of its insertions.
+
+## Release 0.4.0 beside 0.3.1
+
+Five members of 4 cores on one machine, with 2 million invoices and 1,024 sessions in a closed loop. Each run measures 12 s after a fresh
+load. The two versions took turns, under the same generator. The aim was twice the peak at half the processor time, and both are **missed**.
+
+| Each run | 0.3.1 | `d36acf1` |
+|---|---|---|
+| Thousands of operations a second | 282; 343; 337 | 345; 368; 325 |
+| Processor time of all members for each, µs | 57; 49; 49 | 44; 46; 45 |
+| Read p99 | 8.8; 7.6; 7.6 | 4.6; 5.8; 4.7 |
+| Write p99 | 37; 26; 27 | 30; 25; 40 |
+| Longest write pause | 34; 11; 9 | 20; 11; 61 |
+
+The peaks' ranges overlap. Of the 45 µs, network threads take about 34, and the log, apply and flushes about 11. A server that does no work
+(`network_bench`, three threads, flat out) takes 11 µs for a request the size of a read or a write. So half of 0.3.1's time would leave about
+2 µs to parse, plan and read. Runs this short meet little compaction.
+
+Offered 360,000 a second for a minute, with three more cores that all members shared, the set served 338,000. It fell behind, to a read p99 of
+2.3 s and a write p99 of 22 s, with no wrong answer or failed request. That was one run, on a busy host. The generator used 8 of its 9 cores.
+The disk was not at its limit: it takes 1.8 GB/s from five writers.
+
+```sh
+tools/peak.py peak --threads --documents 2000000 --cores 4 --seconds 12
+tools/peak.py hold --threads --documents 2000000 --cores 4 --shared-cores 3 --rate 360000 --hold-seconds 60
+```

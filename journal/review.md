@@ -73,7 +73,7 @@ specifications. The change log was the most useful, since it lists the bugs that
 | RocksDB 8.7's fixes | A scan loses the error if it steps into a level's next table and cannot read the first block. With six bytes damaged, a count through an index gave 61,411 of 200,000, and nothing was repaired. The one test of damage had spoilt the middle of a lone table | Fixed: reads skip the code for range tombstones, where the fault is. `DamagedTableTest.AScanThatStepsIntoItFails` |
 | Retryable writes | No error had the label `NoWritesPerformed`. If a first attempt committed and its retry met a follower, the application was told "not primary" | Fixed, with a test |
 | Max staleness | A follower whose log was behind called itself current, since its commit position stops at its own log | Fixed; the test covers a stuck disk only |
-| Max staleness | `lastWriteDate` should be by the leader's clock, and is by each member's own | Open; stated in `docs/guarantees.md` |
+| Max staleness | `lastWriteDate` should be by the leader's clock, and is by each member's own | Open; stated in `docs/compatibility.md` |
 | `fsync(2)` | An error is reported once. If a start met one left by a killed process, the crash mark stayed, and the next start trusted the cache | Fixed, with a test |
 | `shm_overview(7)` | The mark belongs to one machine and user. A run elsewhere does not remove it | Open; stated in `docs/guarantees.md` |
 

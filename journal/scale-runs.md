@@ -1,6 +1,6 @@
 # What the runs at scale broke
 
-[docs/scale.md](../docs/scale.md) and [docs/long-runs.md](../docs/long-runs.md) have the current figures. Documents are 200 bytes throughout.
+[Performance](../docs/performance.md) has the current figures. Documents are 200 bytes throughout.
 
 ## A saturated disk stopped the set (`38a760d`)
 
@@ -119,7 +119,7 @@ to a member that has finished.
 ## The second two-hour runs (`bb877c6`)
 
 The first ones (`4a6b33f` has their table) were paused for an upgrade, and two of them ended short. These had one binary and no
-pause. [docs/long-runs.md](../docs/long-runs.md) has the results. We meant to keep one cap for each set, and
+pause. [The next section](#two-hours-on-capped-disks) has the results. We meant to keep one cap for each set, and
 could not: a job takes only what traffic leaves of the disk, so its pace swings far more than the cap does.
 
 | Set | Minute | Cap, MiB/s | Offered a second | Why |
@@ -157,3 +157,51 @@ by `percent`, and most of its time.
 - **Checkpoints were sometimes 10 to 29 s old**: on the copying member, at the lowest caps, just after a restart, and in
   drains. No kill fell in those moments. Not fixed.
 - `report.py` counted two kills twice, because a sample that was under way followed the kill's record.
+
+## Two hours on capped disks
+
+Three sets of five ran side by side through faults: an index build, a migration, and a build under power cuts. Each figure
+is one run of **release 0.2.0** (`bb877c6`).
+[tools/scale](../tools/scale/README.md#the-long-job) has the commands.
+
+Each member had an AMD EPYC virtual machine with 4 GiB a core, 256 MiB of cache and 16 MiB of log retention. Documents are
+**200 bytes**. `underway bench` checked every answer; a sixth of its operations are writes. No job was paused. A set's five disks
+always had the same cap, which was [adjusted along the way](scale-runs.md#the-second-two-hour-runs-bb877c6) to aim at two hours.
+
+| | Build | Migration | Build under power cuts |
+|---|---|---|---|
+| Documents; cores a member | 50 million; 2 | 50 million; 2 | 10 million; 1 |
+| Cap, MiB/s each way | 1.2 to 3 | 7 to 16 | 4, and a job limit of 4,100, then 2,500, documents a second |
+| Complete on a majority after | 2 h 04 min | 1 h 16 min | 2 h 12 min |
+| Complete on every member after | 2 h 06 min | 2 h 02 min | 2 h 12 min |
+| Operations a second flat out, for 4 to 6 minutes before the job, from a cold cache | 2,900 at a cap of 3 | 12,400 at 16 | 4,000 at 4 |
+| The same for 90 s after it | 2,400 at 2 | 8,300 at 10 | 3,200 at 16 |
+| Offered | 1,600 to 2,200; from minute 79, 750 to 1,000 | 5,500 to 7,000 | 2,400 |
+| Share of the offered that was served | 99.0% | 99.7% | 97.6% |
+| Furthest behind schedule; share of the time over 10 s behind | **135 s; 29%** | **158 s; 23%** | **212 s; 21%** |
+| Longest pause in writes | 6.3 s | 1.7 s | 24 s, when all five lost power |
+| Kills and power cuts; of the leader | 19; 9 | 19; 6 | 1 kill and 19 cuts; 10 |
+| Two members, the leader among them, cut off for | 60 s | 60 s | 60 s |
+| A member down past retention for; its one copy of a store took | 20 min; 60 min | 20 min; 9 min | 10 min; 9 min |
+| Most work redone by a crash | 7.3 s | 7.5 s | 4.4 s |
+| Oldest checkpoint of an advancing job | **29 s** | **17 s** | **18 s** |
+| Peak memory of a member | 640 MiB | 810 MiB | 434 MiB |
+| Answers checked; wrong; failed | 11,571,672; 0; 0 | 52,130,038; 0; 0 | 19,948,265; 0; 0 |
+| Totals match, and every index validates | All five | All five | All five |
+
+No crash made a job start over. A power cut dropped unsynced writes and shared memory; one hit all five machines, and one hit two.
+The generator could reach both sides of the partition. Work redone is `docsRedone`, at the member's pace over the 30 s before.
+Seven of the migration's kills hit a member that was working on it; the others hit one that was waiting or done.
+
+### What fell short
+
+- **A crash at the worst moment could have redone more than 10 s.** Of 71,000 samples, a second or so apart, in which a job advanced,
+  55 had an older checkpoint.
+- **The copying member of the build went back from 61% to its donor's 24%.** Since 0.3.0 a member holds its jobs while it copies.
+  It and its donor finished after the index was live, with the caps off.
+- **Traffic fell minutes behind its schedule** when a cap was too low for it, while a donor served a copy, after all five lost power,
+  and during the drain of the third run. What was still unsent at a change of rate was dropped.
+- **The build's last 45 minutes carried about 40 to 50% of what the set sustains**, not half or more. That share is scaled from the
+  reading at a cap of 2, when two members were still building. Readings also rise as caches fill: the best ten seconds were 4,100, 17,200 and 4,800.
+- **The migration committed after 1 h 28 min**, when the only unfinished member was killed. That member then worked alone.
+- **The third run owes its length to the job limit**, since its data fits in memory. For its last 20 s the limit was off and the cap was 16.

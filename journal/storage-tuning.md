@@ -108,3 +108,58 @@ These ran in memory and at real-time priority, on a busy 32-core EPYC machine. W
 
 Not built: steps without that lock. A reader needs no registered snapshot until a later flush drops its versions, but RocksDB can register
 one only for the present, so a cursor that outlived a flush would read wrongly.
+
+## The store alone, on 0.1.0
+
+These figures are for one member's store and apply, without network, log or queries. They were taken on release 0.1.0; a batch
+of under 400 changes now stays on one thread.
+
+```sh
+make programs && cmake --build build --target storage_bench
+TMPDIR=/a/disk build/storage_bench --documents 2000000 --cache-mb 2048 --batches 16 128 512 2048 --threads 8
+```
+
+The benchmark loads 1 KB invoices with two indexes. Half of its writes are inserts and half change an indexed field, each with a
+session record. CPU time includes flushes and compactions. Half of the skewed picks fall on the newest 6% of the invoices.
+
+### Data that fits in memory
+
+The command above, on an 8-core AMD EPYC virtual machine, one run for each column. The machine's speed drifts by up to 2x, and was
+lower during the first.
+
+| | 4 threads | 8 threads |
+|---|---|---|
+| Writes a second in batches of 16 | 48,000 | 97,000 |
+| In batches of 128 | 95,000 | 149,000 |
+| In batches of 512 | 131,000 | 253,000 |
+| In batches of 2,048 | 152,000 | 265,000 |
+| CPU for each write | 45 to 55 µs | 24 to 45 µs |
+| Read by a skewed `_id` | 9.3 µs | 5.5 µs |
+| A firm's latest ten | 30 µs | 12 µs |
+| Bulk scan, for each document | 1.3 µs | 0.7 µs |
+
+A batch is whatever has committed since the last one, so batches grow as apply falls behind. The benchmark spreads a batch over threads
+from 48 writes, and a member only from 400.
+
+### Format 2, on data larger than memory
+
+Ten million invoices (8 GB on disk) with `--cache-mb 340 --threads 1`, on two virtual machines of one core and 4 GiB, one run each.
+Cold means that the store was reopened and the kernel's cache emptied. The firms have about 15,000 invoices each.
+
+| | Format 1 | Format 2 |
+|---|---|---|
+| A firm's total, cold: time | About 2.5 s | 19 ms |
+| CPU | 1,830 ms | 16 ms |
+| Read from the disk | 148 MB | 6 MB |
+| Read by `_id`, cold: time | 276 µs | 383 µs |
+| Read from the disk | 25 KB | 39 KB |
+| Disk for each document, with its indexes | 767 B | 779 B |
+
+Format 2 reads one range where format 1 reads a block for each invoice. It pays with a second lookup for each read by `_id`, and one
+more entry for each insert. Side by side on one machine, with five million invoices, that cost:
+
+| | Format 1 | Format 2 |
+|---|---|---|
+| CPU for a read by a skewed `_id` | 10 µs | 15 µs |
+| CPU for each write | 44 µs | 55 µs |
+| Bytes written for each write | 1,800 | 3,200 |

@@ -1,7 +1,7 @@
 # What grew faster than the data
 
 On `e9a9470`, ten times the documents took 11.9x as long to index under traffic, and 14x for a unique index, against 8.6x in processor time without
-traffic (one member of 8 threads: 5.6 and 48 s; for a migration 29 and 264 s). [docs/scale.md](../docs/scale.md) has the method and the current figures. Times here are until the index is live, on five machines.
+traffic (one member of 8 threads: 5.6 and 48 s; for a migration 29 and 264 s). [A later section](#ten-times-the-documents) has the method. Times here are until the index is live, on five machines.
 
 | Commit | Cores | Build, s: 5 million | 50 million | Unique, s: 5 million | 50 million | Verdict at 50 million, s |
 |---|--:|---|---|---|---|---|
@@ -65,7 +65,7 @@ stopping the whole machine. `234ef24` discounts such pauses, and no limit appear
 ## For 2 TB
 
 `tables_bench` showed that each flush, ingest and listing of tables holds RocksDB's lock, and so apply, for a time that grows with the number of
-tables. [Capacity](../docs/capacity.md#many-tables) has the figures. Tables now double in size at each level (`4d6bd76`). In `storage_bench`, with
+tables. [A later section](#many-tables) has the figures. Tables now double in size at each level (`4d6bd76`). In `storage_bench`, with
 6 million invoices, that changed the bytes written for each write from 2,254, 2,923 and 2,363 to 2,141, 3,530 and 1,961: 1% more in all.
 Debian builds RocksDB with its assertions on, and its checks of each new list of tables are part of that time.
 
@@ -110,7 +110,7 @@ obliges any freeing (`c8e2e28`), and then took 11.2 s, in one run on a quieter m
 
 On five machines that commit gave 1.9, 1.5 and 1.9 s against 13.9, 16.1 and 19.0, and for a unique index 1.8, 2.0 and 3.0 s against 22.8, 23.7 and 27.1.
 The leader took up to twice as long as a follower, while its host took half a core from it. Two followers migrated in 22 and 25 s at 5 million, and 269 and 280 at 50;
-that run was stopped for the next change, and the sets were loaded again for [the current figures](../docs/scale.md).
+that run was stopped for the next change, and the sets were loaded again for [the figures below](#ten-times-the-documents).
 
 ### The compaction that a job brings on
 
@@ -125,3 +125,125 @@ due, and its result was dropped at the switch.
 
 At first a write stall, or the freeing of dropped data, ended the wait only at the moment when it began. The independent check saw that a job which began
 later could then hold the compaction that it needed. Both are now asked about throughout the wait (`73bc7a7`).
+
+## Ten times the documents
+
+Members have 4 cores and default settings, on `028a5b9`. Both sets are on the same machines with the same leader, and take turns at this:
+
+```sh
+underway bench --uri URI --documents N --document-bytes 200 --balance --reuse --sessions 512 \
+    --rate 10000 --threads 2 --job index,unique --after 5 --no-audit
+```
+
+Then each runs `--job migrate`, which also rebuilds one index, and audits every member. That commit held a migration back
+[more than 0.3.1 does](migration-pauses.md#smaller-bursts-and-less-slack). Peaks are of the worst member in the worst turn,
+and ratios of times are between medians.
+
+| | 5 million | 50 million | Ratio |
+|---|---|---|---|
+| Build, live | 3.1; 2.4; 1.8 s | 24.6; 26.4; 19.9 s | 10.3 |
+| Build, on every member | 3.1; 2.7; 2.4 s | 24.7; 26.4; 20.0 s | 9.1 |
+| Unique build, live | 3.1; 3.2; 2.8 s | 28.6; 29.8; 25.0 s | 9.4 |
+| Peak memory: build; unique; migration | 1.6; 1.6; 1.7 GiB | 2.0; 2.0; 2.1 GiB | **1.3** |
+| Store before a job | 0.6 GiB | 5.7 GiB | 9.9 |
+| Peak store: build; unique; migration | 0.7; 0.9; 1.3 GiB | 6.9; 10.2; 12.7 GiB | 9.9; **11.5**; 9.6 |
+| Log | 0.9 GiB | 1.1 GiB | 1.3 |
+| Open files | 843 | 1,576 | 1.9 |
+| A follower's restart, without traffic: after a kill; with a cold cache and no crash mark | 0.5 s; 0.5 s | 1.1 s; 0.9 s | 2.2 at most |
+| Answers checked; wrong; failed | 1,815,012; 0; 0 | 10,466,046; 0; 0 | |
+
+Totals matched and every index validated on every member. The longest pause in writes was 48 ms in a build, and 115 in a migration.
+Memory includes caches that the load had filled. The store's size leaves out deleted files whose space is still being freed.
+
+The goal is at most 11 times the time, in the same memory. Both builds meet the first, but narrowly: the machines' speed
+moves one run by a third. The same turns [twenty minutes earlier](ten-times-the-data.md#release-031) gave 8.4x for the build and 12.1x for the unique one.
+
+| What grows faster, or at all | Measured |
+|---|---|
+| The unique build's peak store | One member compacted during one build. The other fourteen peaked at 8.8 GiB, or 9.9x |
+| Memory | A build adds under 0.1 GiB at 5 million, and at 50 million up to the 512 MiB that jobs may use at any size. Caches fill up to their limits |
+
+On two cores, where this traffic nearly fills the leader, a build of an earlier commit grew [12.0 times](ten-times-the-data.md#release-030).
+
+## Estimates for 2 TB
+
+**Nothing in this section has been run at this size.** It extends runs that are 24 times
+smaller in documents and 200 times smaller in bytes. Expect errors of 2x or more.
+
+The set has five members of 8 cores, and 1.2 billion documents of 1,670 bytes with two secondary
+indexes. Peak load is 60,000 writes and 300,000 reads a second, which is a target. The disk is assumed to move 500 MB/s.
+
+### Jobs
+
+| | Estimate | From |
+|---|---|---|
+| Store | 1.5 TB | Such a document takes 1,211 bytes in a table, and an index entry about 12 |
+| Build, light load | 1 hour | Reading the store once takes 50 minutes. The work is 0.7 µs for a document of 200 bytes. At 2 µs for these, it is 40 core-minutes |
+| Build, peak load | 1 to 8 hours | It gets what requests leave, and at least a sixteenth of the cores |
+| A unique index's verdict | Seconds at light load; about 5 minutes at peak | It looks up what was written since the merge began, and at worst reads the index once, which is about 25 GB |
+| Migration of one member, light load | 5 hours | It reads and writes 1.9 times the store, and at this size once more. The work is about 5 µs for a document of 200 bytes. At 17 µs for these, and with that pass, it is 9 core-hours |
+| Migration of the set, light load | 5 hours | All members at once, if each has twice the store free. Otherwise they take three turns |
+| Migration of the set, peak load | 9 hours on one spare core; 2 days with a tenth of the disk | It gets what requests leave |
+| Column files | Up to 240 GB | 12% of the documents. They are not written, or are removed, when the disk runs short |
+| Spare disk for a build | 30 to 65 GB | Runs and index peaked at 26 bytes a document, and 52 for a wider key |
+| Spare disk for a migration | 2.3 TB, and up to 250 GB for each hour at peak | A member wants 1.5 times the store free before it begins, and used 1.3 to 1.4. The side buffer holds each changed document once |
+| Memory | `--cache-mb` and about 1.5 GiB | Jobs share a fixed budget, and memtables have a limit |
+| `--cache-mb` | 32,768 or more | A third is for blocks. Table indexes and filters take 5.5 bytes a document in format 1 and 7.2 in format 2, so 7 to 9 GB |
+
+### Outages
+
+The rates of replay are from [runs](catch-up.md#at-peak) of under a minute, at 43,000 to
+60,000 writes a second.
+
+| | Estimate | From |
+|---|---|---|
+| Log | Up to 105 MB/s at peak | Each write carries its whole document |
+| Outage that the log covers, by default | 11 minutes at peak; 2 hours at a tenth of it | The log grows to 64 GiB, given 320 GiB of free disk. Set `--log-retention-mb` for more |
+| Catch-up after such an outage, at peak | 2 to 5 minutes | 39 million writes, replayed at 190,000 to 450,000 a second while more arrive |
+| Catch-up past retention, at peak | 2 to 2.5 hours | 93 minutes at `--copy-rate-mb` 256, then the replay of 335 million writes. It needs 375 MB/s of network and disk |
+| Spare disk for that catch-up | 2.1 TB | The copy and 590 GB of spooled log, beside the old store |
+| Spare disk on its donor | Up to 1.5 TB | Files that are compacted away stay until they have been copied |
+| Restart | A few seconds | It reads under 110 MiB of log, replays up to 384 MiB, and opens many tables in under a second |
+
+A disk of 6 TB covers the store, the log, and either a copy or a migration that meets a few hours of peak.
+
+### What stays bounded
+
+| | At 2 TB |
+|---|---|
+| Merge fan-in | 2,048 runs. A migration makes about 40,000, and rewrites each byte about once before the final merge. `RunSet.StaysSmallThroughTwoTerabytes` checks that |
+| A job's checkpoint | About 3 MB late in a scan, written every 3 s |
+| A job's open files | A few for each worker |
+| The store's tables | About 4,000, since they double in size at each level. A migration leaves about 10,000, until compactions rewrite them |
+| The store's open files | At most half of the process's limit |
+| The log's open files | 1,024 at 64 GiB, and 9,000 at the end of a copy at peak. Allow the process 65,536 or more in all |
+| Table indexes | Partitioned, and held in the block cache. Their top levels, which stay there, take about 30 MB |
+| Filters | In the block cache too. New ones are partitioned once whole ones would fill a quarter of it |
+| Work that a fault costs a copy | 16 MiB, if its donor is back within 10 minutes. A younger copy waits only as long as it has run |
+
+### Many tables
+
+Some of RocksDB's work holds up apply for a time that grows with the number of tables. This was measured, on tables of one entry each:
+
+```sh
+make programs && cmake --build build --target tables_bench && TMPDIR=/a/disk build/tables_bench --tables 4000
+```
+
+| ms | 100 tables | 4,000 | 10,000 | 25,000 |
+|---|--:|--:|--:|--:|
+| Opening the store | 35; 39 | 81; 132 | 122; 198 | 351 |
+| Linking it for a copy or a backup | 32; 50 | 151; 195 | 288; 339 | 839 |
+| Longest write during 20 ingests | 9; 18 | 8; 9 | 10; 21 | 34 |
+| During 20 flushes | 3; 5 | 35; 15 | 73; 38 | 189 |
+| During 20 listings, of which a scan makes one every 3 s | 4; 1 | 8; 16 | 59; 31 | 99 |
+
+Each figure is one run of `77526b8`, on an AMD EPYC virtual machine of 2 cores that was also loading a set.
+
+### What does not hold up
+
+| Limit | At 2 TB | What to do |
+|---|---|---|
+| Writes pause for longer with more tables | For tens of milliseconds at each flush. A migration on a saturated disk ends a table every 3 s, and could leave 50,000 | Give a migration room on the disk |
+| A copy starts over if its donor stays away, since members' files differ | Up to 93 minutes are lost | Bring the donor back within 10 minutes |
+| A copy ends only if one connection outruns the log | That is 105 MB/s at peak. Only loopback has shown a copy keeping up, with about half of that | On a slower network, replace members off peak |
+| Requests on a saturated disk can notice a job | Data far larger than memory makes that likely: see pacing | Give the disk room, or migrate off peak |

@@ -38,3 +38,21 @@ read.
 The planted bug left out both comparisons with the snapshot, so that updates were lost. The first workload passed with it: each receipt was stored
 under its number, and that key alone made any two concurrent transfers conflict. With the number as an ordinary field, the same bug gave a gap and
 459 snapshots that did not add up in 45 s.
+
+## Speed on 0.4.0
+
+```sh
+make && cmake --build build --target transaction_bench && build/python/bin/python tools/compare_transactions.py --seconds 8
+```
+
+Each transaction takes its firm's next number, and inserts an invoice of 1 KB and two ledger lines. There are 64 sessions and 9,000 firms, of
+which the busiest has a tenth of the invoices. Five members of 4 cores share a 32-core AMD EPYC virtual machine. The systems ran in turn, and each
+run's totals were checked.
+
+| Three runs | Commits a second | p50, ms | p99, ms | Tries for each |
+|---|---|---|---|---|
+| MongoDB 7.0.34 | 1,101; 1,219; 1,268 | 17-20 | 860-901 | 1.6-1.7 |
+| Underway (`9991492`) | 4,010; 4,769; 4,929 | 1.9-2.4 | 124-160 | 1.0 |
+
+Requests outside transactions did not slow down. The peak of the usual traffic was 309,000 to 323,000 operations a second just before
+transactions were added, and 316,000 to 358,000 just after, in three alternating runs each.

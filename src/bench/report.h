@@ -1,5 +1,5 @@
 // A benchmark's results as one document, which is printed as JSON or as text.
-// docs/benchmarks.md lists its fields.
+// tools/README.md lists its fields.
 #pragma once
 
 #include <optional>

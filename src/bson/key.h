@@ -1,4 +1,4 @@
-// Encodes values as bytes that order as the values do. docs/key-encoding.md gives the format,
+// Encodes values as bytes that order as the values do. docs/formats.md gives the format,
 // which is stored on disk.
 //
 // Invariants: memcmp on two keys agrees with Compare on their values, so equal numbers of any

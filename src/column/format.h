@@ -1,5 +1,5 @@
 // Private to this module: what the writer and the reader of a column file agree on.
-// docs/storage-format.md specifies the file.
+// docs/formats.md specifies the file.
 #pragma once
 
 #include <array>

@@ -1,4 +1,4 @@
-// The unit of a segment file; docs/log-format.md has the layout.
+// The unit of a segment file; docs/formats.md has the layout.
 //
 // Every frame of a segment opens with that segment's random salt, which also seeds its checksum. So
 // neither what a recycled file held before nor a user's bytes can pass for a frame.

@@ -1,4 +1,4 @@
-// Private to the store: its own records, in Family::kMeta. docs/storage-format.md lists them.
+// Private to the store: its own records, in Family::kMeta. docs/formats.md lists them.
 // Readers ignore BSON fields and trailing bytes that they do not know, so records can grow.
 #pragma once
 

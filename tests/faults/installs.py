@@ -1,7 +1,7 @@
 """Notices when a member takes another's store, and with it that one's progress.
 
 It reads the disk, since a member may die between the switch and its report of it. The switch is the
-rename that makes a store's next generation, and nothing else makes one (docs/storage-format.md).
+rename that makes a store's next generation, and nothing else makes one (docs/formats.md).
 """
 
 import time

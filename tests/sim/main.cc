@@ -1,4 +1,4 @@
-// Runs the deterministic simulator over a range of seeds. docs/replication.md describes it.
+// Runs the deterministic simulator over a range of seeds. tests/README.md describes it.
 #include <fmt/core.h>
 #include <unistd.h>
 
