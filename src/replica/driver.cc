@@ -145,6 +145,9 @@ void Driver::Receive(const MemberId& from, const raft::Payload& frame) {
   if (topic == Topic::kPulse) board_.OnPulse(from, reader.rest());
   if (topic != Topic::kConsensus) return;
   raft::Message message = raft::DecodeMessage(frame.Share(reader.rest()));
+  // The leader takes them for lost, and sends them again.
+  const auto* append = std::get_if<raft::Append>(&message.body);
+  if (append != nullptr && !append->entries.empty() && !retention_.TakesEntries()) return;
   if (std::holds_alternative<raft::SnapshotOrder>(message.body)) {
     leaders_set_id_ = message.sender.set_id;
   }

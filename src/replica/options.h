@@ -38,6 +38,10 @@ struct Options {
   int newest_format = 0;                // Reported to the other members; see MemberStatus.
   int set_version = kNewestSetVersion;  // The newest that this binary reads.
 
+  // On the disk that holds a directory. Tests put a small disk here.
+  std::function<uint64_t(const std::filesystem::path&)> free_bytes = [](const auto& path) {
+    return std::filesystem::space(path).available;
+  };
   // Ends the process after a fault that the member cannot serve through. Any thread calls it.
   std::function<void(const std::exception&)> halt;
 };

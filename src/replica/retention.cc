@@ -20,18 +20,34 @@ metrics::Gauge log_bytes("underway_log_bytes", "Bytes of entries that the log ho
 
 }  // namespace
 
-void Retention::Run() try {
-  while (resources_.threads.Sleep(kInterval)) {
-    const Position needed = checkpoints_.Tidy();
-    const std::lock_guard storage(resources_.storage_mutex);
-    const raft::Status status = resources_.node.status();
-    if (status.installing) continue;
-    Trim(status, needed);
-    Sweep(status);
-  }
+void Retention::Run() {
+  Guard([this] {
+    while (resources_.threads.Sleep(kInterval)) {
+      const Position needed = checkpoints_.Tidy();
+      const std::lock_guard storage(resources_.storage_mutex);
+      const raft::Status status = resources_.node.status();
+      if (status.installing) continue;
+      Trim(status, needed);
+      Sweep(status);
+    }
+  });
+}
+
+void Retention::Guard(const std::function<void()>& work) try {
+  work();
 } catch (const std::exception& error) {
   if (!resources_.threads.Sleep({})) return;  // A flush is refused if the log closed unsynced.
   resources_.options.halt(error);
+}
+
+// It can wait long behind other flushes, and each of those frees some of the log.
+void Retention::FlushInBackground() {
+  if (flushing_.exchange(true)) return;
+  const auto flush = [this] {
+    Guard([this] { resources_.machine.Sync(); });
+    flushing_ = false;
+  };
+  if (!resources_.threads.Spawn("retention-sync", flush)) flushing_ = false;
 }
 
 // The position after which the others need this log. One that is behind `base` is past its help.
@@ -55,7 +71,7 @@ Position Retention::HeldByAll() const {
 uint64_t Retention::LimitBytes(uint64_t held_bytes) const {
   const uint64_t least = resources_.options.log_retention_bytes + kGraceBytes;
   if (!resources_.options.log_stretches) return least;
-  const uint64_t room = std::filesystem::space(resources_.directory.root).available + held_bytes;
+  const uint64_t room = resources_.options.free_bytes(resources_.directory.root) + held_bytes;
   const uint64_t openable = sysconf(_SC_OPEN_MAX) * kBytesPerDescriptor;
   return std::max(least, std::min({room / kDiskShare, openable, kStretchLimitBytes}));
 }
@@ -67,7 +83,12 @@ void Retention::Trim(const raft::Status& status, Position needed) {
   const uint64_t held_bytes = log->BytesAfter(0);
   log_bytes.Set(held_bytes);
   const uint64_t unflushed = log->BytesAfter(machine.DurablePosition());
-  if (unflushed > log->BytesAfter(status.applied) + std::min(keep, kReplayBytes)) machine.Sync();
+  const uint64_t unapplied = log->BytesAfter(status.applied);
+  if (unflushed > unapplied + std::min(keep, kReplayBytes)) FlushInBackground();
+  // Entries that are not committed do not count: committing them may take more entries.
+  takes_entries_ =
+      unapplied <= log->BytesAfter(status.commit) +
+                       std::max(keep, resources_.options.free_bytes(resources_.directory.root));
 
   const Position durable = std::min(machine.DurablePosition(), status.applied);
   needed = std::min({needed, durable, NeededByMembers(log->index().base().position)});

@@ -4,6 +4,9 @@
 // Options::log_retention_bytes, and more, up to a limit, while another member still needs it. Every
 // member keeps that, since any may be the next to lead.
 //
+// Trimming never waits for a flush, so what is not yet flushed is bounded by the store's memtables.
+// What is not yet applied is bounded by refusing writes on a leader, and entries on a follower.
+//
 // The log's beginning goes early, once every member has it, so that an empty member copies a store.
 // If it replayed the set's whole history instead, it would serve while it built every index again.
 #pragma once
@@ -26,13 +29,18 @@ class Retention {
   Retention(Resources& resources, Checkpoints& checkpoints, const StatusBoard& board)
       : resources_(resources), checkpoints_(checkpoints), board_(board) {}
 
-  // Blocks until task threads stops.
+  // Blocks until the task threads stop.
   void Run();
+  // False while the entries that wait for apply take more room than the disk has left. The store
+  // will need that room for them. Any thread.
+  bool TakesEntries() const { return takes_entries_; }
 
  private:
   Position NeededByMembers(Position base) const;
   Position HeldByAll() const;
   uint64_t LimitBytes(uint64_t held_bytes) const;
+  void Guard(const std::function<void()>& work);
+  void FlushInBackground();
   void Trim(const raft::Status& status, Position needed);
   void Sweep(const raft::Status& status);
 
@@ -41,6 +49,8 @@ class Retention {
   const StatusBoard& board_;
   std::optional<raft::LogPoint> last_;
   bool swept_ = false;
+  std::atomic<bool> flushing_ = false;
+  std::atomic<bool> takes_entries_ = true;
 };
 
 }  // namespace underway::replica

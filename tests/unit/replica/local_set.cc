@@ -32,7 +32,6 @@ ListMachine::ListMachine(fs::path file) : file_(std::move(file)) { Load(); }
 void ListMachine::Load() {
   const auto file = log::Disk::Real().Open(file_);
   const std::string bytes = file->Read(0, file->Size());
-  const std::lock_guard lock(mutex_);
   entries_.clear();
   for (Reader reader(bytes); !reader.done();) entries_.emplace_back(reader.Bytes());
   durable_ = entries_.size();
@@ -44,7 +43,13 @@ Position ListMachine::Save(const fs::path& file) {
   std::string bytes;
   for (const std::string& entry : entries_) PutBytes(bytes, entry);
   log::Disk::Real().Replace(file, bytes);
+  if (file == file_) durable_ = entries_.size();
   return entries_.size();
+}
+
+void ListMachine::Sync() {
+  Save(file_);
+  const std::lock_guard wait(slow_sync);
 }
 
 Position ListMachine::AppliedPosition() {
@@ -66,6 +71,7 @@ Position ListMachine::Checkpoint(const fs::path& directory) {
 }
 
 void ListMachine::Install(const fs::path& directory) {
+  const std::lock_guard lock(mutex_);
   fs::rename(directory / "data" / "list", file_);
   fs::remove_all(directory);
   Load();

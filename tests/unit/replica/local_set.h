@@ -24,7 +24,7 @@ class ListMachine final : public StateMachine {
 
   Position AppliedPosition() override;
   Position DurablePosition() override { return durable_; }
-  void Sync() override { durable_ = Save(file_); }
+  void Sync() override;
   void OnLogSynced(Position position, bool last) override {
     log_synced_ = last ? UINT64_MAX : position;
   }
@@ -36,7 +36,8 @@ class ListMachine final : public StateMachine {
   std::vector<std::string> payloads();
 
   std::atomic<int> installs = 0;
-  std::mutex pause;  // Held to keep Apply waiting.
+  std::mutex pause;      // Held to keep Apply waiting.
+  std::mutex slow_sync;  // Held to keep Sync from returning, as later flushes would.
 
  private:
   Position Save(const std::filesystem::path& file);

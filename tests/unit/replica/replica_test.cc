@@ -8,6 +8,7 @@ namespace underway::replica {
 namespace {
 
 namespace fs = std::filesystem;
+using namespace std::chrono_literals;
 using testing::HasSubstr;
 
 void ShortRetention(Options& options) {
@@ -134,6 +135,39 @@ TEST(Replica, StepDownHandsOverToTheTarget) {
         [&](Done done) { set.Leader().replica->StepDown(target.options.self, std::move(done)); });
   });
   Eventually([&] { return target.replica->WritableTerm() != 0; });
+}
+
+TEST(Replica, TrimsWhatIsFlushedWhileAFlushWaits) {
+  LocalSet set(1, ShortRetention);
+  const std::lock_guard waiting(set[0].machine->slow_sync);
+  OutrunRetention(set);
+}
+
+TEST(Replica, AFollowerThatCannotApplyStopsTakingEntriesBeforeItsDiskFills) {
+  LocalSet set(3, [](Options& options) {
+    ShortRetention(options);
+    options.free_bytes = [](const fs::path&) { return 256 << 10; };
+  });
+  set.ExpectConverged();
+  LocalMember& slow = set.Follower();
+  const auto log_bytes = [&] {
+    uint64_t bytes = 0;
+    for (const auto& file : fs::directory_iterator(slow.options.directory / "log")) {
+      bytes += file.file_size();
+    }
+    return bytes;
+  };
+  {
+    const std::lock_guard paused(slow.machine->pause);
+    int rounds = 0;
+    for (uint64_t before = 0; before != log_bytes(); std::this_thread::sleep_for(250ms)) {
+      ASSERT_LT(++rounds, 40) << "its log keeps growing";
+      before = log_bytes();
+      set.Write(100, 4000);
+    }
+  }
+  set.ExpectConverged();
+  EXPECT_EQ(slow.machine->installs, 0);
 }
 
 TEST(Replica, AMemberPastRetentionCopiesAStore) {
