@@ -5,7 +5,6 @@
 #include <utility>
 
 #include "base/logging.h"
-#include "job/digest.h"
 #include "job/drain.h"
 #include "job/sample.h"
 #include "job/warm_up.h"
@@ -56,6 +55,7 @@ void Builder::Close() {
   if (!complete_) return;
   if (warmer_) WarmAfterSwitch(env_, *warmer_);
   warmer_.reset();
+  if (migrating()) DropComparison();
   for (const std::string& name : files_.List()) store_.files().Remove(name);
 }
 
@@ -154,6 +154,7 @@ void Builder::Abandon() {
        migrating() ? collection.layout().next->targets : Unfinished(collection)) {
     discard.discarded.push_back(target.prefix);
   }
+  if (migrating()) DropComparison();
   Discard(store_, discard);
 }
 
@@ -319,9 +320,12 @@ void Builder::Conclude() {
   if (!FindCollection(*store_.Current(), work_.collection).layout().MissingIndexes().empty()) {
     return NextPass();
   }
-  if (!state_.targets.empty()) Record({});  // So that a pause does not drain again.
-  env_.progress.SetPhase(Phase::kVerify);
-  if (!CompareCopies(env_, work_.collection)) return;
+  if (!comparison_) {
+    if (!state_.targets.empty()) Record({});  // So that it does not drain again.
+    env_.progress.SetPhase(Phase::kVerify);
+    comparison_.emplace(env_, work_.collection);
+  }
+  if (comparison_->Advance()) return;
   WarmBeforeSwitch(env_, work_.collection);
   if (!await_switch_()) return;
   const std::shared_ptr<const store::Snapshot> before = store_.Current();
@@ -329,7 +333,13 @@ void Builder::Conclude() {
   Finish();
 }
 
+void Builder::DropComparison() {
+  comparison_.reset();
+  store::DurableSnapshot::Remove(store_, work_.collection);
+}
+
 void Builder::NextPass() {
+  DropComparison();
   env_.progress.BeginPass();
   store_.Run([&](store::Step& step) {
     ForEachTarget(step, &store::Step::Complete);

@@ -21,6 +21,7 @@
 #include <vector>
 
 #include "job/checkpoint.h"
+#include "job/digest.h"
 #include "job/merge.h"
 #include "job/plan.h"
 #include "job/saver.h"
@@ -73,6 +74,7 @@ class Builder {
   void Merge();
   void Drain();
   void Conclude();
+  void DropComparison();
   void NextPass();
   void Finish();
   void Redo(const DamagedSegment& damage);
@@ -111,6 +113,7 @@ class Builder {
   ScanSource source_;
   std::optional<std::vector<std::string>> scan_cuts_;
   std::optional<MergePass> pass_;
+  std::optional<Comparison> comparison_;
   std::optional<store::Warmer> warmer_;  // From the switch until Close.
 };
 

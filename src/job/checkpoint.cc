@@ -44,6 +44,8 @@ void Fields(Is<Checkpoint> auto& c, auto visit) {
 void Fields(Is<VerdictCheckpoint> auto& c, auto visit) {
   visit(c.index, c.target, c.left, c.checked);
 }
+void Fields(Is<Digest> auto& d, auto visit) { visit(d.count, d.documents, d.keys); }
+void Fields(Is<ComparisonCheckpoint> auto& c, auto visit) { visit(c.targets, c.left, c.digests); }
 
 struct Encoder {
   void Put(Number auto number) { PutVarint(out, static_cast<uint64_t>(number)); }
@@ -136,6 +138,12 @@ Checkpoint Checkpoint::WithoutHeldRuns() const {
   return kept;
 }
 
+uint64_t ComparisonCheckpoint::compared() const {
+  uint64_t entries = 0;
+  for (const Digest& digest : digests) entries += digest.count;
+  return entries;
+}
+
 std::string RecordKey(RecordKind kind, uint64_t id) {
   std::string key(1, static_cast<char>(kind));
   PutBigEndian64(key, id);
@@ -144,6 +152,7 @@ std::string RecordKey(RecordKind kind, uint64_t id) {
 
 std::string Encode(const Checkpoint& checkpoint) { return EncodeRecord(checkpoint); }
 std::string Encode(const VerdictCheckpoint& checkpoint) { return EncodeRecord(checkpoint); }
+std::string Encode(const ComparisonCheckpoint& checkpoint) { return EncodeRecord(checkpoint); }
 
 std::optional<Checkpoint> DecodeCheckpoint(const std::optional<std::string>& record) {
   return DecodeRecord<Checkpoint>(record);
@@ -157,17 +166,16 @@ std::optional<VerdictCheckpoint> DecodeVerdictCheckpoint(const std::optional<std
   return DecodeRecord<VerdictCheckpoint>(record);
 }
 
+std::optional<ComparisonCheckpoint> DecodeComparison(const std::optional<std::string>& record) {
+  return DecodeRecord<ComparisonCheckpoint>(record);
+}
+
 SegmentFiles FilesOf(store::Store& store, std::string_view record, bool compress) {
   return {store.files(), Hex(record), compress};
 }
 
 void FileCheckpoint(const SegmentFiles& files, uint64_t serial, std::string_view encoded) {
-  std::string bytes;
-  PutFixed(bytes, Checksum(encoded));
-  store::FileWriter file(files.files,
-                         fmt::format("{}{}{:016x}.run", files.owner, kFileMark, serial));
-  file.Append(bytes.append(encoded));
-  file.Finish();
+  files.files.WriteChecked(fmt::format("{}{}{:016x}.run", files.owner, kFileMark, serial), encoded);
 }
 
 std::optional<Checkpoint> FiledCheckpoint(const SegmentFiles& files) {
@@ -175,13 +183,8 @@ std::optional<Checkpoint> FiledCheckpoint(const SegmentFiles& files) {
   std::ranges::sort(names, std::greater());
   for (const std::string& name : names) {
     if (name.find(kFileMark) == std::string::npos) continue;
-    try {
-      const std::string bytes = files.files.ReadAll(name);
-      Reader in(bytes);
-      const auto checksum = in.Fixed<uint64_t>();
-      if (checksum == Checksum(in.rest())) return DecodeCheckpoint(std::string(in.rest()));
-    } catch (const Error&) {  // NOLINT(bugprone-empty-catch): an earlier one costs only time.
-    }
+    // If it is damaged, an earlier one costs only time.
+    if (const auto encoded = files.files.ReadChecked(name)) return DecodeCheckpoint(encoded);
   }
   return std::nullopt;
 }

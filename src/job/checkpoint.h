@@ -50,6 +50,24 @@ struct VerdictCheckpoint {
   bool operator==(const VerdictCheckpoint&) const = default;
 };
 
+// Sums over some entries of one target, which do not depend on their order.
+struct Digest {
+  uint64_t count = 0;
+  uint64_t documents = 0;  // Their checksums.
+  uint64_t keys = 0;       // Checksums of the documents' keys, which format 2's ids must also name.
+
+  bool operator==(const Digest&) const = default;
+};
+
+// Of the comparison of a migration's copies. It is kept with the snapshot that it speaks of.
+struct ComparisonCheckpoint {
+  std::vector<store::Prefix> targets;  // By slot: the old documents, the new, and any new ids.
+  RangeSet left;                       // Slots and keys.
+  std::vector<Digest> digests;         // By slot, of the rest.
+
+  uint64_t compared() const;  // Entries.
+};
+
 // A record's key is one of these, then the id of its job. A collection's first build or migration
 // takes the collection's id instead.
 enum class RecordKind : char { kBuild = 'b', kVerdict = 'v' };
@@ -57,15 +75,17 @@ std::string RecordKey(RecordKind kind, uint64_t id);
 
 std::string Encode(const Checkpoint& checkpoint);
 std::string Encode(const VerdictCheckpoint& checkpoint);
+std::string Encode(const ComparisonCheckpoint& checkpoint);
 // Empty if there is no record, or it is damaged or of an unknown version.
 std::optional<Checkpoint> DecodeCheckpoint(const std::optional<std::string>& record);
 // Likewise, and cheaply, a checkpoint's targets alone.
 std::vector<store::Prefix> DecodeTargets(std::string_view record);
 std::optional<VerdictCheckpoint> DecodeVerdictCheckpoint(const std::optional<std::string>& record);
+std::optional<ComparisonCheckpoint> DecodeComparison(const std::optional<std::string>& record);
 
 // The files of the job that has this record.
 SegmentFiles FilesOf(store::Store& store, std::string_view record, bool compress = false);
-// Writes and syncs an encoded checkpoint among them: its checksum, then its bytes. The name is like
+// Writes and syncs an encoded checkpoint among them. The name is like
 // a run's, so whatever removes the runs that a later checkpoint does not name removes it too.
 void FileCheckpoint(const SegmentFiles& files, uint64_t serial, std::string_view encoded);
 // The latest checkpoint that the job's files hold, if any is whole.

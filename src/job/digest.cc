@@ -2,8 +2,8 @@
 
 #include <algorithm>
 
+#include "base/logging.h"
 #include "job/scan.h"
-#include "store/document_scan.h"
 
 namespace underway::job {
 namespace {
@@ -11,111 +11,107 @@ namespace {
 constexpr int64_t kLeastPieceDocuments = 50'000;
 constexpr int64_t kPiecesPerThread = 8;
 constexpr char kData = static_cast<char>(store::Section::kData);
-
-struct Digest {
-  uint64_t count = 0;
-  uint64_t documents = 0;
-  uint64_t keys = 0;  // Of the documents, which format 2's ids must also name.
-};
-
-// Of one target's documents or ids.
-class Digester {
- public:
-  // Under a limit, each entry counts as `weight` documents.
-  Digester(const store::CollectionView& collection, const store::Target& target, double weight)
-      : collection_(collection), prefix_(target.prefix), weight_(weight) {
-    if (target.kind != store::TargetKind::kDocuments) return;
-    documents_.emplace(collection.snapshot(), prefix_, column::Paths::Checksums());
-  }
-
-  // Incomplete if the job is interrupted.
-  Digest Run(const Environment& env) {
-    const std::vector<std::string> cuts = Cuts(env);
-    for (RangeSet left(AllKeys()); !left.empty() && !env.throttle.interrupted();) {
-      Round round(env, left.CutAt(cuts), {});
-      round.Run([&] {
-        while (const std::optional<Range> piece = round.Claim()) Read(round, *piece);
-      });
-      left.Remove(round.done());
-    }
-    return total_;
-  }
-
- private:
-  std::vector<std::string> Cuts(const Environment& env) const {
-    const int64_t pieces = std::min(collection_.count() / kLeastPieceDocuments,
-                                    kPiecesPerThread * static_cast<int64_t>(env.Threads()));
-    if (pieces <= 1) return {};
-    std::vector<std::string> cuts = collection_.snapshot().SplitPoints(
-        prefix_, store::KeyRange::Within(std::string(1, kData)), pieces);
-    for (std::string& cut : cuts) cut.erase(0, 1);
-    return cuts;
-  }
-
-  void Read(Round& round, Range piece) {
-    Round::Stride stride(round, &Tally::compared, weight_);
-    Digest digest;
-    const auto read = [&](auto cursor, const auto& add) {
-      for (bool more = true; more && cursor.Valid(); cursor.Next()) {
-        const std::string_view key = add(cursor);
-        ++digest.count;
-        more = stride.Step(0);
-        if (!more) piece.end = Successor(key);
-      }
-    };
-    if (documents_) {
-      read(store::DocumentScan(*documents_, {piece.begin, piece.end}), [&](auto& scan) {
-        digest.documents += scan.checksum();
-        digest.keys += Checksum(scan.key());
-        return scan.key();
-      });
-    } else {
-      ByteBuffer key;
-      const store::KeyRange range{kData + piece.begin, kData + piece.end};
-      read(collection_.snapshot().Scan(prefix_, range), [&](const store::Cursor& entry) {
-        const std::string_view id = entry.key().substr(1);
-        key.assign(entry.value());
-        key.append(id);
-        digest.keys += Checksum(key.view());
-        return id;
-      });
-    }
-    round.Finish(RangeSet(std::move(piece)), [&] {
-      total_.count += digest.count;
-      total_.documents += digest.documents;
-      total_.keys += digest.keys;
-    });
-  }
-
-  const store::CollectionView& collection_;
-  const store::Prefix prefix_;
-  const double weight_;
-  std::optional<store::DocumentSource> documents_;
-  Digest total_;
-};
+constexpr size_t kOldSlot = 0, kNewSlot = 1, kIdsSlot = 2;
 
 }  // namespace
 
-bool CompareCopies(const Environment& env, catalog::CollectionId id) {
-  const std::shared_ptr<const store::Snapshot> snapshot = env.store.Current();
-  const store::CollectionView& collection = FindCollection(*snapshot, id);
+Comparison::Comparison(const Environment& env, catalog::CollectionId id) : env_(env), id_(id) {
+  const std::shared_ptr<const store::Snapshot> current = env.store.Current();
+  const store::CollectionView& collection = FindCollection(*current, id);
   const store::Copy& next = *collection.layout().next;
-  const double passes = next.format.version == 2 ? 3 : 2;
-  const auto digest = [&](const store::Target& target) {
-    return Digester(collection, target, 1 / passes).Run(env);
-  };
-  const Digest old = digest(collection.layout().live.documents());
-  const Digest copy = digest(next.documents());
-  const Digest ids = next.format.version == 2 ? digest(next.targets[1]) : copy;
-  if (env.throttle.interrupted()) return false;
+  ns_ = collection.definition().ns;
+  state_.targets = {collection.layout().live.documents().prefix, next.documents().prefix};
+  if (next.format.version == 2) state_.targets.push_back(next.targets[1].prefix);
+  if (!Resume()) {
+    snapshot_ = store::DurableSnapshot::Take(env.store, id, state_.targets);
+    env.progress.Checkpointed();
+    state_.left = RangeSet({SlotRange(0).begin, SlotRange(state_.targets.size()).begin});
+    state_.digests.resize(state_.targets.size());
+  }
+  if (!state_.left.empty()) Prepare(collection);
+}
+
+bool Comparison::Resume() {
+  snapshot_ = store::DurableSnapshot::Open(env_.store, id_);
+  std::optional<ComparisonCheckpoint> saved;
+  if (snapshot_) saved = DecodeComparison(snapshot_->Note());
+  if (!saved || saved->targets != state_.targets) return false;
+  state_ = std::move(*saved);
+  LogInfo("the comparison of the copies of {} resumes after {} entries", ns_, state_.compared());
+  return true;
+}
+
+void Comparison::Prepare(const store::CollectionView& collection) {
+  const int64_t pieces = std::min(collection.count() / kLeastPieceDocuments,
+                                  kPiecesPerThread * static_cast<int64_t>(env_.Threads()));
+  for (size_t slot = 0; slot < state_.targets.size(); ++slot) {
+    sources_.emplace_back(*snapshot_, state_.targets[slot],
+                          slot == kIdsSlot ? column::Paths::Whole() : column::Paths::Checksums());
+    for (const std::string& cut : collection.snapshot().SplitPoints(
+             state_.targets[slot], store::KeyRange::Within(std::string(1, kData)), pieces)) {
+      cuts_.push_back(SlotRange(slot).begin + cut.substr(1));
+    }
+    cuts_.push_back(SlotRange(slot).end);
+  }
+}
+
+bool Comparison::Advance() {
+  if (!state_.left.empty()) {
+    Round round(env_, state_.left.CutAt(cuts_), {});
+    round.Run([&] {
+      while (const std::optional<Range> piece = round.Claim()) Read(round, *piece, state_.digests);
+    });
+    state_.left.Remove(round.done());
+    snapshot_->SetNote(Encode(state_));
+    env_.progress.Checkpointed();
+    if (!state_.left.empty()) return true;
+  }
+  // The turn to switch may be long in coming.
+  sources_.clear();
+  snapshot_->ReleaseTables();
+  Judge();
+  return false;
+}
+
+void Comparison::Read(Round& round, Range piece, std::vector<Digest>& digests) const {
+  const auto slot = static_cast<uint8_t>(piece.begin[0]);
+  Round::Stride stride(round, &Tally::compared, 1.0 / static_cast<double>(digests.size()));
+  Digest digest;
+  ByteBuffer key;
+  for (store::DocumentScan scan(sources_[slot], sort::EntryRange(piece)); scan.Valid();
+       scan.Next()) {
+    ++digest.count;
+    if (slot == kIdsSlot) {
+      key.assign(scan.document().bytes());
+      key.append(scan.key());
+      digest.keys += Checksum(key.view());
+    } else {
+      digest.documents += scan.checksum();
+      if (slot == kNewSlot) digest.keys += Checksum(scan.key());
+    }
+    if (!stride.Step(0)) {
+      piece.end = piece.begin[0] + Successor(scan.key());
+      break;
+    }
+  }
+  round.Finish(RangeSet(std::move(piece)), [&] {
+    digests[slot].count += digest.count;
+    digests[slot].documents += digest.documents;
+    digests[slot].keys += digest.keys;
+  });
+}
+
+void Comparison::Judge() const {
+  const Digest& old = state_.digests[kOldSlot];
+  const Digest& copy = state_.digests[kNewSlot];
+  const Digest& ids = state_.digests.back();
   if (old.count != copy.count || old.documents != copy.documents || ids.count != copy.count ||
       ids.keys != copy.keys) {
     Fail(Code::kDataCorruptionDetected,
          "the new copy of {} differs from the old one, and is discarded: it has {} documents and "
          "{} ids for {}",
-         collection.definition().ns, copy.count, ids.count, old.count);
+         ns_, copy.count, ids.count, old.count);
   }
-  return true;
 }
 
 }  // namespace underway::job

@@ -1,16 +1,44 @@
 // Compares a migration's two copies at one snapshot, by sums of hashes that do not depend on the
-// order of the documents.
+// order of the documents. It reads each document's checksum from the column files where it can.
 //
-// It reads each document's checksum from the column files where there are any. It keeps no
-// checkpoint, since no snapshot outlives a crash, and so it does not obey the job's rate limit.
+// The copies are in different orders, so no part of one can be compared with a part of the other,
+// and sums from two snapshots do not add up. So the snapshot is durable, with the sums beside it.
 #pragma once
 
+#include <deque>
+#include <memory>
+
+#include "job/checkpoint.h"
 #include "job/round.h"
+#include "store/document_scan.h"
+#include "store/durable_snapshot.h"
 
 namespace underway::job {
 
-// No target of the next copy may be buffering, or have anything left to drain. False if the job is
-// interrupted first. Throws kDataCorruptionDetected unless both copies hold the same documents.
-bool CompareCopies(const Environment& env, catalog::CollectionId id);
+// One thread. After a throw, use another.
+class Comparison {
+ public:
+  // Begins, or resumes. No target of the next copy may be buffering, or have anything left to
+  // drain.
+  Comparison(const Environment& env, catalog::CollectionId id);
+
+  // One round and its checkpoint. False once it has ended, and then it throws
+  // kDataCorruptionDetected unless both copies hold the same documents.
+  bool Advance();
+
+ private:
+  bool Resume();
+  void Prepare(const store::CollectionView& collection);
+  void Read(Round& round, Range piece, std::vector<Digest>& digests) const;
+  void Judge() const;
+
+  const Environment& env_;
+  const catalog::CollectionId id_;
+  std::string ns_;
+  std::unique_ptr<store::DurableSnapshot> snapshot_;
+  ComparisonCheckpoint state_;
+  std::deque<store::DocumentSource> sources_;  // By slot.
+  std::vector<std::string> cuts_;
+};
 
 }  // namespace underway::job

@@ -57,7 +57,7 @@ class TableMerger {
         most_held_bytes_(round.worker_bytes() / 4),
         snapshot_(env.store.Current()),
         runs_(runs),
-        side_(snapshot_->Scan(target.frozen, SideRange(piece))) {
+        side_(snapshot_->Scan(target.frozen, sort::EntryRange(piece))) {
     if (side_.Valid()) before_side_ = Fence(side_.key());
   }
 
@@ -82,10 +82,6 @@ class TableMerger {
   uint64_t bytes() const { return bytes_; }
 
  private:
-  static store::KeyRange SideRange(const Range& piece) {
-    return {piece.begin.substr(1), piece.end[0] == piece.begin[0] ? piece.end.substr(1) : ""};
-  }
-
   std::string_view run_key() const { return runs_.key().substr(1); }
 
   // Of the runs' key and the side buffer's. What has ended comes last.

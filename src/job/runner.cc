@@ -212,11 +212,15 @@ void Runner::Replan(std::unique_lock<std::mutex>& lock) {
   for (const auto& [job, verdict] : verdicts_) {
     if (!verdict) circumstances.verdicts.push_back(job);
   }
+  std::vector<Work> wanted;
+  for (const auto& [record, task] : tasks_) wanted.push_back(task.work);
   try {
     lock.unlock();
     const std::shared_ptr<const store::Snapshot> snapshot = store_.Current();
     circumstances.free_bytes = store_.files().FreeBytes();
     Plan plan = MakePlan(*snapshot, circumstances);
+    wanted.insert(wanted.end(), plan.work.begin(), plan.work.end());
+    DropComparisons(wanted);
     lock.lock();
     plan_ = std::move(plan);
     TrackProgress(*snapshot);
@@ -228,6 +232,20 @@ void Runner::Replan(std::unique_lock<std::mutex>& lock) {
     if (!lock.owns_lock()) lock.lock();
     changed_.wait_for(lock, kLastRetry, [&] { return !running_; });
     ++wakes_;
+  }
+}
+
+// The snapshot of a migration that has ended or waits, as in a pause, would take ever more space.
+void Runner::DropComparisons(const std::vector<Work>& wanted) {
+  try {
+    for (const catalog::CollectionId id : store::DurableSnapshot::List(store_)) {
+      const auto migrates = [&](const Work& work) {
+        return work.kind == Work::Kind::kMigrate && work.collection == id;
+      };
+      if (std::ranges::none_of(wanted, migrates)) store::DurableSnapshot::Remove(store_, id);
+    }
+  } catch (const Error& error) {
+    LogWarning("cannot remove the snapshot of an earlier migration: {}", error.what());
   }
 }
 

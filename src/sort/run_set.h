@@ -11,6 +11,7 @@
 
 #include "base/ranges.h"
 #include "sort/segment.h"
+#include "store/cursor.h"
 
 namespace underway::sort {
 
@@ -18,6 +19,10 @@ namespace underway::sort {
 inline Range AllSlots() { return {"", "\xff"}; }
 inline Range SlotRange(size_t slot) {
   return {std::string(1, static_cast<char>(slot)), std::string(1, static_cast<char>(slot + 1))};
+}
+// A range within one slot, without that.
+inline store::KeyRange EntryRange(const Range& range) {
+  return {range.begin.substr(1), range.end[0] == range.begin[0] ? range.end.substr(1) : ""};
 }
 
 struct Run {

@@ -113,6 +113,13 @@ void ColumnFiles::Remove(const std::string& table) {
   RemoveFile(table + kExtension);
 }
 
+void ColumnFiles::Link(const ColumnFiles& from, const std::string& table) {
+  const std::string name = table + kExtension;
+  env_.LinkFile(from.files_.Path(name), files_.Path(name)).PermitUncheckedError();
+}
+
+void ColumnFiles::Sync() { SyncDirectory(env_, tables_.Path(kDirectory)); }
+
 std::shared_ptr<const column::File> ColumnFiles::Open(const Table& table) {
   if (!IsWorthwhile(table)) return nullptr;
   try {

@@ -42,6 +42,9 @@ class ColumnFiles {
   // `written` names its columns, if a ColumnOutput finished them.
   void Add(const Table& table, const std::optional<std::string>& written = {});
   void Remove(const std::string& table);
+  // Shares the table's file with `from`, if that has one. Durable after Sync.
+  void Link(const ColumnFiles& from, const std::string& table);
+  void Sync();
 
   // Null unless the table has a file whose index is sound.
   std::shared_ptr<const column::File> Open(const Table& table);
@@ -57,6 +60,7 @@ class ColumnFiles {
   bool HasRoom() const;
   void MakeRoom();
   ColumnCoverage coverage() const;
+  const ColumnOptions& options() const { return options_; }
   std::filesystem::path TablePath(const Table& table) const;
   bool Exists(const std::string& table) const;
 

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "store/database.h"
+#include "store/durable_snapshot.h"
 #include "store/key_order.h"
 #include "store/level.h"
 #include "store/rocks.h"
@@ -13,15 +14,20 @@ namespace underway::store {
 
 struct DocumentSource::State {
   // Without a snapshot, it reads all that the tables hold and nothing else.
-  State(std::shared_ptr<Database> held, const Snapshot* snapshot, Prefix documents,
+  State(const std::shared_ptr<Database>& held, const Snapshot* snapshot, Prefix documents,
         column::Paths wanted)
+      : State(held, snapshot, documents, std::move(wanted), held->Pin(documents.family),
+              held->columns()) {}
+
+  State(std::shared_ptr<Database> held, const Snapshot* snapshot, Prefix documents,
+        column::Paths wanted, PinnedFamily inputs, ColumnFiles& columns)
       : database(std::move(held)),
         snapshot(snapshot),
         family(documents.family),
         base(PrefixBytes(documents) + static_cast<char>(Section::kData)),
         paths(std::move(wanted)),
         sequence(snapshot != nullptr ? snapshot->version_->GetSequenceNumber() : UINT64_MAX),
-        pinned(database->Pin(family)) {
+        pinned(std::move(inputs)) {
     const KeyRange own = KeyRange::Within(base);
     for (const rocksdb::LevelMetaData& level : pinned.tables->levels) {
       bool first = true;
@@ -31,7 +37,7 @@ struct DocumentSource::State {
         if (table.smallest_seqno > sequence) continue;
         // Level 0 lists its tables newest first, and they may overlap.
         if (std::exchange(first, false) || level.level == 0) {
-          levels.emplace_back(*database, family, paths);
+          levels.emplace_back(*database, columns, family, paths);
         }
         levels.back().Add(table);
       }
@@ -71,6 +77,10 @@ DocumentSource::DocumentSource(const CollectionView& collection, column::Paths p
 
 DocumentSource::DocumentSource(const Snapshot& snapshot, Prefix documents, column::Paths paths)
     : state_(std::make_unique<State>(snapshot.database_, &snapshot, documents, std::move(paths))) {}
+
+DocumentSource::DocumentSource(DurableSnapshot& snapshot, Prefix target, column::Paths paths)
+    : state_(std::make_unique<State>(snapshot.database_, nullptr, target, std::move(paths),
+                                     snapshot.TablesOf(target), snapshot.columns_)) {}
 
 DocumentSource::DocumentSource(Store& store, Prefix documents, column::Paths paths)
     : state_(std::make_unique<State>(store.Current()->database_, nullptr, documents,

@@ -17,6 +17,8 @@
 
 namespace underway::store {
 
+class DurableSnapshot;
+
 // What scans read. It keeps tables and memtables from being freed, so do not hold it through a long
 // wait. Making one costs as much as reading a few hundred documents. Scans of neighbouring ranges
 // share work through it. Thread-safe.
@@ -26,6 +28,9 @@ class DocumentSource {
   DocumentSource(const CollectionView& collection, column::Paths paths);
   // The same for the documents of either copy.
   DocumentSource(const Snapshot& snapshot, Prefix documents, column::Paths paths);
+  // Of one of the snapshot's targets. With whole paths it may be ids, whose cluster keys are then
+  // the bytes of document(). The snapshot must outlive it.
+  DocumentSource(DurableSnapshot& snapshot, Prefix target, column::Paths paths);
   // As the table files hold them: as of some step no earlier than the last barrier, and without
   // what is still in memory. It is for the scan of a job, which any state since its first step
   // serves.

@@ -5,6 +5,7 @@
 
 #include <mutex>
 
+#include "base/coding.h"
 #include "store/directory.h"
 #include "store/rocks.h"
 
@@ -87,6 +88,26 @@ std::string Files::ReadAll(std::string_view name) const {
   std::string bytes(reader.size(), '\0');
   reader.Read(0, bytes.size(), bytes.data());
   return bytes;
+}
+
+void Files::WriteChecked(std::string_view name, std::string_view bytes) const {
+  std::string checked;
+  PutFixed(checked, Checksum(bytes));
+  FileWriter file(*this, name);
+  file.Append(checked.append(bytes));
+  file.Finish();
+}
+
+std::optional<std::string> Files::ReadChecked(std::string_view name) const {
+  try {
+    const std::string checked = ReadAll(name);
+    Reader in(checked);
+    const auto checksum = in.Fixed<uint64_t>();
+    if (checksum != Checksum(in.rest())) return std::nullopt;
+    return std::string(in.rest());
+  } catch (const Error&) {
+    return std::nullopt;
+  }
 }
 
 void Files::Remove(std::string_view name) {

@@ -9,6 +9,7 @@
 #include <cstdint>
 #include <filesystem>
 #include <memory>
+#include <optional>
 #include <shared_mutex>
 #include <string>
 #include <string_view>
@@ -69,6 +70,9 @@ class Files {
 
   std::vector<std::string> List() const;
   std::string ReadAll(std::string_view name) const;
+  // A small file with a checksum before its bytes. It reads as none if it is missing or damaged.
+  void WriteChecked(std::string_view name, std::string_view bytes) const;
+  std::optional<std::string> ReadChecked(std::string_view name) const;
   // Does nothing if the file is missing.
   void Remove(std::string_view name);
   void RemoveUnfinished();

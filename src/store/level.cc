@@ -159,7 +159,7 @@ std::shared_ptr<const column::File> Level::Open(const Table& table) {
   std::unique_lock lock(mutex_);
   if (last_table_ == &table) return last_file_;
   lock.unlock();
-  std::shared_ptr<const column::File> file = database_.columns().Open(NameOf(table));
+  std::shared_ptr<const column::File> file = columns_.Open(NameOf(table));
   lock.lock();
   last_table_ = &table;
   return last_file_ = std::move(file);
@@ -176,7 +176,7 @@ std::shared_ptr<const column::Group> Level::Load(const Table& table, const colum
   try {
     group = file.Load(number, paths_);
   } catch (const Error& error) {
-    database_.columns().Discard(NameOf(table), error);
+    columns_.Discard(NameOf(table), error);
   }
   if (group && group->keys()[group->keys().size() - 1] >= bounds.end) {
     lock.lock();

@@ -16,6 +16,7 @@
 
 namespace underway::store {
 
+class ColumnFiles;
 class Database;
 
 class Level {
@@ -23,8 +24,8 @@ class Level {
   using Table = rocksdb::SstFileMetaData;
 
   // Borrows its arguments.
-  Level(Database& database, Family family, const column::Paths& paths)
-      : database_(database), family_(family), paths_(paths) {}
+  Level(Database& database, ColumnFiles& columns, Family family, const column::Paths& paths)
+      : database_(database), columns_(columns), family_(family), paths_(paths) {}
 
   // In the order of their keys, before any Read.
   void Add(const Table& table) { tables_.push_back(&table); }
@@ -44,6 +45,7 @@ class Level {
                                             size_t number, const ScanBounds& bounds);
 
   Database& database_;
+  ColumnFiles& columns_;
   const Family family_;
   const column::Paths& paths_;
   std::vector<const Table*> tables_;

@@ -119,6 +119,7 @@ class Store {
   Statistics statistics() const;
 
  private:
+  friend class DurableSnapshot;
   friend class TableWriter;
   struct State;
 

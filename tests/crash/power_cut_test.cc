@@ -21,6 +21,7 @@ struct Cut {
   // Found on recovery.
   Position position = 0;
   Stage stage;
+  uint64_t compared = 0;
 };
 
 class PowerCutTest : public testing::TestWithParam<Scenario> {
@@ -69,6 +70,7 @@ class PowerCutTest : public testing::TestWithParam<Scenario> {
     cut.position = node.store().Current()->position();
     ASSERT_GE(cut.position, cut.durable);
     cut.stage = node.stage();
+    cut.compared = node.Compared();
     EXPECT_GE(cut.stage.jobs_done, cut.votes);
     node.CheckContents();
     node.CheckRuns();
@@ -99,12 +101,19 @@ TEST_P(PowerCutTest, EveryCutRecoversExactlyAndLosesNoProgress) {
 
   const Cut* floor = &cuts_.front();
   std::map<std::pair<int, job::Phase>, int> hits;
+  int comparing = 0;
   for (const Cut& cut : cuts_) {
     EXPECT_GE(cut.position, floor->position) << cut.where;
     EXPECT_GE(cut.stage, floor->stage) << cut.where;
+    const bool migrating = cut.stage.jobs_done < std::ssize(log_.jobs());
+    if (migrating) {
+      EXPECT_GE(cut.compared, floor->compared) << cut.where;
+    }
     if (cut.crash == Crash::kSyncedOnly) floor = &cut;
     ++hits[{cut.stage.jobs_done, cut.stage.phase}];
+    comparing += migrating && cut.compared > 0 ? 1 : 0;
   }
+  EXPECT_EQ(comparing > 0, GetParam().from != GetParam().to);
   for (int job = 0; job < std::ssize(log_.jobs()); ++job) {
     const int scan = hits[{job, job::Phase::kScan}];
     const int merge = hits[{job, job::Phase::kMerge}];

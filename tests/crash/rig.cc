@@ -1,4 +1,5 @@
 #include "rig.h"
+#include "store/durable_snapshot.h"
 
 #include <gmock/gmock.h>
 
@@ -153,6 +154,12 @@ Stage Node::stage() const {
   return stage;
 }
 
+uint64_t Node::Compared() {
+  const auto snapshot = store::DurableSnapshot::Open(store(), log_.collection());
+  const auto saved = job::DecodeComparison(snapshot ? snapshot->Note() : std::nullopt);
+  return saved ? saved->compared() : 0;
+}
+
 int Node::Votes() const {
   const auto settled = [&](catalog::JobId job) { return !runner_->State(job).unsettled; };
   return static_cast<int>(std::ranges::count_if(Done(*db_->Current()), settled));
@@ -201,6 +208,7 @@ void Node::FinishAndCheck(Position last) {
 void Node::CheckNothingIsLeft() {
   WaitUntil([&] { return store().FreeGarbage(); });
   EXPECT_THAT(store().files().List(), IsEmpty());
+  EXPECT_THAT(store::DurableSnapshot::List(store()), IsEmpty());
   const auto snapshot = db_->Current();
   EXPECT_FALSE(snapshot->ScanJobRecords().Valid());
   const store::CollectionView* collection = snapshot->Find(kNs);

@@ -94,6 +94,8 @@ class Node {
   std::vector<test::DiskImage> ImagesDuring(const std::function<void()>& action);
 
   Stage stage() const;
+  // The entries that a migration's comparison would not read again. No job may be running.
+  uint64_t Compared();
   // Of the latest checkpoint, and of the latest that has a file. 0 if there is none.
   uint64_t Serial() const;
   uint64_t FiledSerial() const;

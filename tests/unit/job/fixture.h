@@ -148,6 +148,7 @@ class JobTest : public testing::Test {
     for (const store::Target& target : Layout().live.targets) EXPECT_FALSE(target.side);
     EXPECT_FALSE(db_->Current()->ScanJobRecords().Valid());
     EXPECT_THAT(store().files().List(), IsEmpty());
+    EXPECT_THAT(store::DurableSnapshot::List(store()), IsEmpty());
   }
 
   test::TempDir dir_;

@@ -116,6 +116,7 @@ TEST_P(MigrationTest, ACopyThatDiffersIsDiscardedAndMadeAgain) {
     EXPECT_THAT(
         [&] {
           while (Advance()) {
+            if (progress_.Read().phase == Phase::kVerify) Reopen();
           }
         },
         testing::ThrowsMessage<Error>(HasSubstr("differs")));
@@ -126,6 +127,49 @@ TEST_P(MigrationTest, ACopyThatDiffersIsDiscardedAndMadeAgain) {
   Finish();
   EXPECT_EQ(Layout().live.format, To());
   ExpectExact(1);
+}
+
+TEST_P(MigrationTest, TheComparisonResumesAtItsOwnSnapshotAndReadsNoEntryTwice) {
+  StartMigration(To());
+  AdvanceTo(Phase::kDrain);
+  while (progress_.Read().phase != Phase::kVerify) ASSERT_TRUE(Advance());
+  const size_t entries = model_.size() * (GetParam() ? 3 : 2);
+  uint64_t compared = 0;
+  int restarts = 0;
+  for (bool more = true; more; ++restarts) {
+    compared += progress_.Read().tally.compared;
+    ASSERT_LE(compared, entries);
+    // Enough flushes that compactions replace the snapshot's tables.
+    for (int flushes = 0; flushes < 4; ++flushes) {
+      Churn(10);
+      store().Barrier();
+    }
+    Reopen();
+    more = Advance();
+  }
+  EXPECT_GE(restarts, 4);
+  EXPECT_EQ(Layout().live.format, To());
+  ExpectExact(0);
+}
+
+TEST_P(MigrationTest, TheComparisonBeginsAgainWithoutAnyPartOfItsSnapshot) {
+  StartMigration(To());
+  while (progress_.Read().phase != Phase::kVerify) ASSERT_TRUE(Advance());
+  for (const char* lost : {"note", "tables", ".sst"}) {
+    Churn(100);
+    Reopen();
+    const auto files =
+        dir_.path() / "store/generation-1/snapshots" / std::to_string(Definition().id);
+    int removed = 0;
+    for (const auto& file : std::filesystem::directory_iterator(files)) {
+      if (file.path().string().ends_with(lost)) removed += std::filesystem::remove(file) ? 1 : 0;
+    }
+    ASSERT_GT(removed, 0);
+    ASSERT_TRUE(Advance());
+  }
+  Finish();
+  EXPECT_EQ(Layout().live.format, To());
+  ExpectExact(0);
 }
 
 TEST_P(MigrationTest, DocumentsThatWereCachedAreCachedAfterTheSwitch) {
