@@ -161,6 +161,11 @@ void AddSecurityFlags(CLI::App& serve, ServeOptions& options) {
   CLI::Option* key_file =
       serve.add_option("--key-file", member.key_file, "Holds the secret that members share")
           ->group(group);
+  serve
+      .add_option("--second-key-file", member.second_key_file,
+                  "Also accept members that hold this secret, while the key is being changed")
+      ->needs(key_file)
+      ->group(group);
   serve.add_flag("--auth", options.service.require_login, "Clients must log in")
       ->needs(key_file)
       ->group(group);

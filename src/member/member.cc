@@ -90,6 +90,7 @@ replica::Options ReplicaOptions(const Options& options) {
           .log_stretches = options.log_stretches,
           .copy_bytes_per_second = options.copy_bytes_per_second,
           .shared_key = ReadKey(options.key_file),
+          .second_key = ReadKey(options.second_key_file),
           .tls = options.tls,
           .newest_format = catalog::kNewestFormat,
           .halt = Halt};

@@ -49,7 +49,8 @@ struct Options {
   uint64_t log_retention_bytes = replica::Options{}.log_retention_bytes;
   uint64_t copy_bytes_per_second = replica::Options{}.copy_bytes_per_second;
 
-  std::filesystem::path key_file;  // Holds the secret that members share. Empty for none.
+  std::filesystem::path key_file;         // Holds the secret that members share. Empty for none.
+  std::filesystem::path second_key_file;  // See replica::Options::second_key.
   tls::Options tls;
 };
 

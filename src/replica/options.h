@@ -32,6 +32,8 @@ struct Options {
 
   // If set, members prove to one another that they hold this secret, which is never sent.
   std::string shared_key;
+  // Also accepted from a member that dials this one, so that a running set can change its key.
+  std::string second_key;
   // If enabled, all traffic between members is under TLS.
   tls::Options tls;
 

@@ -55,3 +55,23 @@ def test_sighup_reloads_certificates_and_keeps_them_if_the_new_are_wrong(make_se
     second.stop()
     second.start()
     members.new_client(w=2).shop.c.insert_one({})
+
+
+def test_the_key_is_changed_with_every_member_in_touch_throughout(make_set, tmp_path):
+    old, new = (key_flags(tmp_path / name)[1] for name in ("old", "new"))
+    members = make_set(3, ["--key-file", old]).start()
+    invoices = members.new_client(w=3).shop.invoices
+    for keys in ([old, new], [new, old], [new]):
+        for member in members.members:
+            member.stop()
+            pairs = zip(("--key-file", "--second-key-file"), keys, strict=False)
+            member.flags = [str(word) for pair in pairs for word in pair]
+            members.start()
+            invoices.insert_one({})
+    assert invoices.count_documents({}) == 9
+    assert not any("different key" in member.log() for member in members.members)
+
+    member.stop()
+    member.flags = ["--key-file", old]
+    member.start()
+    wait_until(lambda: "different key" in member.log(), "the old key to be refused")

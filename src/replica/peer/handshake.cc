@@ -112,12 +112,10 @@ int Handshake::Agree(const Greeting& theirs) const {
   return protocol;
 }
 
-std::string Handshake::Proof(char side, const std::string& transcript,
-                             const Greeting& theirs) const {
-  const std::string text = side + transcript;
+std::string Handshake::Proof(std::string_view key, const std::string& text,
+                             const Greeting& theirs) {
   // Earlier releases count a byte-order mark as part of the key, and a set that has one on every
   // member must hold together while it is upgraded.
-  std::string_view key = options_.shared_key;
   if (theirs.set_version >= kSetVersion4) key = WithoutByteOrderMark(key);
   std::array<unsigned char, 32> digest{};
   CHECK(HMAC(EVP_sha256(), key.data(), key.size(),
@@ -126,13 +124,18 @@ std::string Handshake::Proof(char side, const std::string& transcript,
   return {digest.begin(), digest.end()};
 }
 
-void Handshake::CheckProof(char side, const std::string& transcript, std::string_view proof,
-                           const Greeting& theirs) const {
-  const std::string expected = Proof(side, transcript, theirs);
-  if (proof.size() != expected.size() ||
-      CRYPTO_memcmp(proof.data(), expected.data(), expected.size()) != 0) {
-    Fail(Code::kAuthenticationFailed, "{} has a different key file", theirs.from);
+std::string_view Handshake::ProvenKey(std::initializer_list<std::string_view> keys,
+                                      const std::string& text, std::string_view proof,
+                                      const Greeting& theirs) {
+  for (const std::string_view key : keys) {
+    if (theirs.keyed && key.empty()) continue;  // Anyone could prove a key that was not given.
+    const std::string expected = Proof(key, text, theirs);
+    if (proof.size() == expected.size() &&
+        CRYPTO_memcmp(proof.data(), expected.data(), expected.size()) == 0) {
+      return key;
+    }
   }
+  Fail(Code::kAuthenticationFailed, "{} has a different key file", theirs.from);
 }
 
 Channel Handshake::Dial(const MemberId& peer, Lane lane) const {
@@ -154,8 +157,9 @@ Channel Handshake::Dial(const MemberId& peer, Lane lane) const {
   if (greeting.from != peer) Fail(Code::kProtocolError, "it calls itself {}", greeting.from);
 
   const std::string transcript = ours + theirs + socket->ChannelBinding();
-  WriteMessage(*socket, Proof('D', transcript, greeting), deadline);
-  CheckProof('A', transcript, ReadMessage(*socket, kGreetingLimitBytes, deadline), greeting);
+  WriteMessage(*socket, Proof(options_.shared_key, 'D' + transcript, greeting), deadline);
+  ProvenKey({options_.shared_key}, 'A' + transcript,
+            ReadMessage(*socket, kGreetingLimitBytes, deadline), greeting);
   return {socket, peer, lane, protocol};
 }
 
@@ -179,13 +183,14 @@ Channel Handshake::Accept(const std::shared_ptr<tls::Socket>& socket) const {
   // Only a dialler that has proved itself gets a proof, which could be used to guess a weak key.
   const std::string transcript = theirs + ours + socket->ChannelBinding();
   const std::string proof = ReadMessage(*socket, kGreetingLimitBytes, deadline);
+  std::string_view key;
   try {
-    CheckProof('D', transcript, proof, greeting);
+    key = ProvenKey({options_.shared_key, options_.second_key}, 'D' + transcript, proof, greeting);
   } catch (const Error&) {
     WriteMessage(*socket, {}, deadline);
     throw;
   }
-  WriteMessage(*socket, Proof('A', transcript, greeting), deadline);
+  WriteMessage(*socket, Proof(key, 'A' + transcript, greeting), deadline);
   return {socket, greeting.from, greeting.lane, protocol};
 }
 

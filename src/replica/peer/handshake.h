@@ -2,6 +2,7 @@
 //
 // Invariant: a Channel exists only between members of the same set name that share a protocol
 // version, agree on TLS, reached the address that they meant to, and hold the same key or none.
+// The dialler uses its first key. The acceptor also takes its second, and answers with the same.
 //
 // Each side proves that it holds the key with an HMAC over both greetings, which carry fresh random
 // bytes, and over the TLS session's own secret. So a proof can be neither replayed nor relayed.
@@ -37,9 +38,10 @@ class Handshake {
 
   std::string Greet(const MemberId& peer, Lane lane) const;
   int Agree(const Greeting& theirs) const;
-  std::string Proof(char side, const std::string& transcript, const Greeting& theirs) const;
-  void CheckProof(char side, const std::string& transcript, std::string_view proof,
-                  const Greeting& theirs) const;
+  static std::string Proof(std::string_view key, const std::string& text, const Greeting& theirs);
+  static std::string_view ProvenKey(std::initializer_list<std::string_view> keys,
+                                    const std::string& text, std::string_view proof,
+                                    const Greeting& theirs);
 
   const Options& options_;
   TaskThreads& threads_;

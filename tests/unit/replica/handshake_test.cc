@@ -55,6 +55,17 @@ TEST_F(HandshakeTest, BothSidesRefuseAnotherKey) {
   EXPECT_THAT(Meet(), testing::Each(HasSubstr("different key")));
 }
 
+TEST_F(HandshakeTest, TheAcceptorAlsoTakesItsSecondKey) {
+  acceptor_.shared_key = "other";
+  acceptor_.second_key = "key";
+  EXPECT_THAT(Meet(), testing::Each("protocol 2"));
+}
+
+TEST_F(HandshakeTest, AMissingSecondKeyIsNotAnEmptyKey) {
+  dialler_.shared_key = "\xEF\xBB\xBF";  // It counts as a key, and is empty without its mark.
+  EXPECT_THAT(Meet(), testing::Each(HasSubstr("different key")));
+}
+
 TEST_F(HandshakeTest, AMemberUnderAnotherNameIsRefused) {
   acceptor_.self = "elsewhere:1";
   EXPECT_THAT(Meet(), ElementsAre(HasSubstr("calls itself elsewhere:1"), HasSubstr("elsewhere:1")));
