@@ -14,6 +14,7 @@
 #include <type_traits>
 
 #include "base/error.h"
+#include "base/types.h"
 #include "bson/builder.h"
 #include "bson/fields.h"
 
@@ -39,6 +40,8 @@ void Put(Builder& out, std::string_view name, const T& value) {
   if constexpr (std::is_same_v<T, bool> || std::is_same_v<T, std::string> ||
                 std::is_same_v<T, Document>) {
     out.Add(name, value);
+  } else if constexpr (std::is_same_v<T, Position>) {
+    out.Add(name, value.number());
   } else if constexpr (std::is_integral_v<T> || std::is_enum_v<T>) {
     out.Add(name, static_cast<int64_t>(value));
   } else if constexpr (kIs<T, std::optional> || kIs<T, std::shared_ptr>) {
@@ -83,6 +86,8 @@ T Get(const Element& field) {
     return T(ToString(field));
   } else if constexpr (std::is_same_v<T, Document>) {
     return T(ToDocument(field));
+  } else if constexpr (std::is_same_v<T, Position>) {
+    return T(Get<uint64_t>(field));
   } else if constexpr (std::is_integral_v<T> || std::is_enum_v<T>) {
     return static_cast<T>(ToInteger(field));
   } else if constexpr (kIs<T, std::optional>) {

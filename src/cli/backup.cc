@@ -107,7 +107,7 @@ struct Backup : SetOptions {
     Ask(client, Command("closeCheckpoint", opened["id"]));
     Print(Command("ok", true)
               .Add("from", from)
-              .Add("position", contents.position)
+              .Add("position", contents.position.number())
               .Add("bytes", total_bytes)
               .Add("unconfirmed", unconfirmed)
               .Finish(),

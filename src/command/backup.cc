@@ -12,7 +12,7 @@ void OpenCheckpoint(Call& call) {
   const replica::Manifest manifest = call.member().replica().OpenCheckpoint();
   call.set_position(manifest.position);
   bson::Builder& reply = call.reply();
-  reply.Add("id", manifest.id).Add("position", manifest.position).OpenArray("files");
+  reply.Add("id", manifest.id).Add("position", manifest.position.number()).OpenArray("files");
   for (const replica::Manifest::File& file : manifest.files) {
     reply.PushOpen().Add("name", file.name).Add("bytes", file.bytes).Close();
   }

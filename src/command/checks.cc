@@ -40,7 +40,7 @@ void Validate(Call& call) {
   const std::string ns = call.request().Namespace();
   const store::Validation result = store::Validate(call.Collection(ns), PaceOf(call));
   bson::Builder& reply = call.reply();
-  reply.Add("ns", ns).Add("valid", result.valid()).Add("position", call.position());
+  reply.Add("ns", ns).Add("valid", result.valid()).Add("position", call.position().number());
   AddCount(reply, "nrecords", result.documents);
   AddCount(reply, "nIndexes", std::ssize(result.keys_per_index));
   reply.Open("keysPerIndex");
@@ -82,7 +82,7 @@ void DbHash(Call& call) {
     call.reply().Add(name, hash);
     all.append(name).append(1, '\0').append(hash);
   }
-  call.reply().Close().Add("md5", Md5(all)).Add("position", call.position());
+  call.reply().Close().Add("md5", Md5(all)).Add("position", call.position().number());
 }
 
 void FindDuplicates(Call& call) {
@@ -101,7 +101,7 @@ void PinSnapshot(Call& call) {
       call.Await<write::ChangeOutcome>([](Call& call, const write::ChangeOutcome& outcome) {
         if (outcome.error) throw Error(*outcome.error);
         call.set_position(outcome.position);
-        call.reply().Add("position", outcome.position);
+        call.reply().Add("position", outcome.position.number());
       }));
 }
 

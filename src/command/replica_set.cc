@@ -47,8 +47,8 @@ void AddMember(Call& call, const replica::Status& status, const replica::MemberS
   const bson::Timestamp applied{call.member().replica().ClusterTime(member.applied)};
   reply.Open("optime").Add("ts", applied).Add("t", status.term.number()).Close();
   reply.Add("optimeDate", bson::Date{call.service().topology().CurrentAsOf(member.applied)});
-  reply.Add("appliedPosition", member.applied)
-      .Add("durablePosition", member.durable)
+  reply.Add("appliedPosition", member.applied.number())
+      .Add("durablePosition", member.durable.number())
       .Add("voter", member.voter);
   reply.Add("newestFormat", member.newest_format);
   if (member.id == status.self) reply.Add("self", true);
@@ -60,8 +60,8 @@ void GetStatus(Call& call) {
   reply.Add("set", status.set_name).Add("setId", status.set_id);
   reply.Add("date", bson::Date{WallMillis()}).Add("myState", StateNumber(status.state));
   reply.Add("term", status.term.number())
-      .Add("committed", status.committed)
-      .Add("applied", status.applied);
+      .Add("committed", status.committed.number())
+      .Add("applied", status.applied.number());
   reply.Add("healthy", status.healthy);
   if (!status.note.empty()) reply.Add("note", status.note);
   reply.OpenArray("waitingFor");

@@ -141,7 +141,7 @@ bool ParseCommonField(const Element& field, Request& request) {
     request.max_time_ms = field.value.IsNullish() ? 0 : ToMillis(field);
   } else if (name == "atPosition" && (kind == Kind::kRead || kind == Kind::kInspect)) {
     if (ToInteger(field) < 1) Fail(Code::kBadValue, "atPosition must be positive");
-    request.at_position = ToInteger(field);
+    request.at_position = Position(static_cast<uint64_t>(ToInteger(field)));
   } else if (name == "autocommit") {
     if (ToBool(field)) Fail(Code::kInvalidOptions, "autocommit can only be false");
     request.in_transaction = true;

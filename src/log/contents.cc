@@ -69,7 +69,7 @@ std::string Contents::Summarize() const {
   std::string out;
   for (const uint64_t number : {segment.number, segment.bytes, own.size()}) PutVarint(out, number);
   if (own.empty()) return out;
-  PutVarint(out, own.front().first);
+  PutVarint(out, own.front().first.number());
   for (const Extent& extent : own) {
     for (const uint64_t number : {extent.end - extent.first, extent.offset, extent.bytes}) {
       PutVarint(out, number);
@@ -89,7 +89,7 @@ bool Contents::AddSummary(std::string_view summary) {
   segments.back().bytes = head.bytes;
   const uint64_t count = reader.Varint();
   if (count == 0) return true;
-  Position next = reader.Varint();
+  Position next(reader.Varint());
   if (!CutAt(next)) return false;
   for (uint64_t i = 0; i < count; ++i, next = extents_.back().end) {
     extents_.push_back(

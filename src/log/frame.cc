@@ -90,7 +90,7 @@ Opening DecodeOpening(std::string_view body) {
 
 void PutEntries(std::string& out, std::span<const raft::Entry> entries) {
   if (entries.empty()) return;
-  PutVarint(out, entries.front().position);
+  PutVarint(out, entries.front().position.number());
   for (const raft::Entry& entry : entries) {
     PutVarint(out, entry.term.number());
     PutFixed(out, entry.kind);
@@ -102,7 +102,7 @@ std::vector<raft::Entry> DecodeEntries(const raft::Payload& body) {
   std::vector<raft::Entry> entries;
   Reader reader(body.bytes());
   if (reader.done()) return entries;
-  for (Position position = reader.Varint(); !reader.done(); ++position) {
+  for (Position position(reader.Varint()); !reader.done(); ++position) {
     entries.push_back({.position = position,
                        .term = Term(reader.Varint()),
                        .kind = reader.Fixed<raft::EntryKind>(),

@@ -55,8 +55,8 @@ fs::path DamageNote(const Options& options) { return StorePath(options.directory
 // A set that was shrunk or forced to one member may still have a longer `--members`.
 bool LogNamesNoOther(const replica::Directory& directory, const MemberId& self) {
   if (!fs::exists(directory.log)) return false;
-  const log::Scanned scanned = log::Scan(
-      log::Disk::Real(), directory.log, std::numeric_limits<Position>::max(), /*from_device=*/true);
+  const log::Scanned scanned =
+      log::Scan(log::Disk::Real(), directory.log, kMaxPosition, /*from_device=*/true);
   const raft::Config& config = scanned.contents.index.config();
   return config.members.size() == 1 && config.Find(self) != nullptr;
 }

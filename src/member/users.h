@@ -41,7 +41,7 @@ class Users {
 
   mutable std::mutex mutex_;
   std::vector<Logged> logged_;  // In log order. Changing it takes both locks.
-  std::atomic<Position> last_logged_ = 0;
+  std::atomic<Position> last_logged_;
 };
 
 }  // namespace underway::member

@@ -185,9 +185,9 @@ void Election::On(const MemberId& from, const Sender& sender, const VoteReply& r
 
 bool Election::Carries(const Poll& poll, bool pre_vote) const {
   const std::vector<MemberId> voters = Voters();
-  QuorumTally tally;
+  QuorumTally<uint64_t> tally;
   for (const MemberId& voter : voters) {
-    Acknowledged vote;
+    Acknowledged<uint64_t> vote;
     if (const auto ballot = poll.granted.find(voter); ballot != poll.granted.end()) {
       vote.Raise(1, ballot->second.verified);
     }

@@ -106,16 +106,17 @@ size_t Leader::CountApplied(Position position) {
 }
 
 Position Leader::MajorityApplied() const {
-  Tally applied;
+  Tally<Position> applied;
   for (const Peer* voter : voters_) applied.Add(voter->standing().applied);
   if (self_votes_) applied.Add(node_.durable_applied());
   return applied.ReachedByMajority();
 }
 
-QuorumTally Leader::Count(Acknowledged Standing::* field, uint64_t own) const {
-  QuorumTally tally;
+template <class T>
+QuorumTally<T> Leader::Count(Acknowledged<T> Standing::* field, T own) const {
+  QuorumTally<T> tally;
   for (const Peer* voter : voters_) tally.Add(voter->standing().*field);
-  if (self_votes_) tally.Add({own, node_.verified ? own : 0});
+  if (self_votes_) tally.Add({own, node_.verified ? own : T()});
   return tally;
 }
 

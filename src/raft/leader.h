@@ -73,7 +73,8 @@ class Leader {
   void OrderSnapshot(const Peer& peer, SnapshotOrder order);
 
   // What the voters have acknowledged, this member's `own` included.
-  QuorumTally Count(Acknowledged Standing::* field, uint64_t own) const;
+  template <class T>
+  QuorumTally<T> Count(Acknowledged<T> Standing::* field, T own) const;
   Position ConfirmedByAll() const;
   Position HeldByQuorum() const;
   Position MajorityApplied() const;

@@ -89,7 +89,7 @@ Config FoundingConfig(const std::vector<MemberId>& seeds, uint64_t set_id, uint6
 
 Config ForcedConfig(const Config& current, const std::vector<MemberId>& voters, Position last,
                     uint64_t wall_seconds) {
-  const uint64_t known_seconds = (current.time_base + last) >> kSecondsShift;
+  const uint64_t known_seconds = (current.time_base + last.number()) >> kSecondsShift;
   Config config{.set_id = current.set_id,
                 .version = current.version + 1,
                 .time_base = std::max(wall_seconds, known_seconds + 2) << kSecondsShift,

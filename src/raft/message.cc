@@ -56,6 +56,7 @@ class Encoder {
 
   void Put(const std::string& text) { PutBytes(out_, text); }
   void Put(Term term) { Put(term.number()); }
+  void Put(Position position) { Put(position.number()); }
   void Put(const std::vector<MemberId>& members) { PutMembers(out_, members); }
   template <class T>
   void Put(const std::optional<T>& value) {
@@ -120,6 +121,7 @@ class Decoder {
 
   void Get(std::string& text) { text = in_.Bytes(); }
   void Get(Term& term) { term = Term(in_.Varint()); }
+  void Get(Position& position) { position = Position(in_.Varint()); }
   void Get(std::vector<MemberId>& members) { members = ReadMembers(in_); }
   template <class T>
   void Get(std::optional<T>& value) {

@@ -165,7 +165,7 @@ bool Peer::OnLoaded(uint64_t load_id, std::vector<Entry>& entries) {
 
 void Peer::Send(std::vector<Entry> entries, size_t bytes, bool probe) {
   const LogPoint previous{*node_.index().TermAt(next_ - 1), next_ - 1};
-  next_ += entries.size();
+  next_ = next_ + entries.size();
   if (!entries.empty()) window_.Add(next_ - 1, bytes);
   commit_sent_ = node_.commit;
   node_.Send(id_, Append{stream_, probe, previous, node_.commit, std::move(entries)});

@@ -22,10 +22,10 @@ struct Standing {
   bool verified = false;
   bool empty_log = false;
   bool installing = false;
-  Acknowledged match;  // Its durable log equals the leader's up to here.
-  Acknowledged round;
-  Acknowledged heard;      // A tick.
-  Position confirmed = 0;  // It was still in this term after this entry was appended.
+  Acknowledged<Position> match;  // Its durable log equals the leader's up to here.
+  Acknowledged<uint64_t> round;
+  Acknowledged<uint64_t> heard;  // A tick.
+  Position confirmed = 0;        // It was still in this term after this entry was appended.
   Position applied = 0;
   Position verify_position = 0;  // Of the Verify entry for this boot, if this leader logged one.
 };

@@ -4,7 +4,6 @@
 
 #include <algorithm>
 #include <array>
-#include <cstdint>
 #include <functional>
 
 #include "base/check.h"
@@ -14,22 +13,24 @@ namespace underway::raft {
 
 inline size_t MajorityOf(size_t voters) { return voters / 2 + 1; }
 
-// The greatest number that one boot of a member has acknowledged. A reply counts with the status
-// that the member had when it sent it.
+// The greatest position, round or time that one boot of a member has acknowledged. A reply counts
+// with the status that the member had when it sent it.
+template <class T>
 struct Acknowledged {
-  uint64_t any = 0;
-  uint64_t verified = 0;
+  T any{};
+  T verified{};
 
-  void Raise(uint64_t value, bool sender_verified) {
+  void Raise(T value, bool sender_verified) {
     any = std::max(any, value);
     if (sender_verified) verified = std::max(verified, value);
   }
 };
 
-// One number from every voter.
+// One value from every voter.
+template <class T>
 class Tally {
  public:
-  void Add(uint64_t value) {
+  void Add(T value) {
     CHECK(count_ < kMaxVoters);
     size_t slot = count_++;
     for (; slot > 0 && descending_[slot - 1] < value; --slot) {
@@ -37,29 +38,30 @@ class Tally {
     }
     descending_[slot] = value;
   }
-  uint64_t ReachedByMajority() const { return descending_[MajorityOf(count_) - 1]; }
-  uint64_t ReachedByAll() const { return descending_[count_ - 1]; }
+  T ReachedByMajority() const { return descending_[MajorityOf(count_) - 1]; }
+  T ReachedByAll() const { return descending_[count_ - 1]; }
 
  private:
-  std::array<uint64_t, kMaxVoters> descending_{};
+  std::array<T, kMaxVoters> descending_{};
   size_t count_ = 0;
 };
 
 // One Acknowledged from every voter.
+template <class T>
 class QuorumTally {
  public:
-  void Add(Acknowledged value) {
+  void Add(Acknowledged<T> value) {
     any_.Add(value.any);
     verified_.Add(value.verified);
   }
-  uint64_t ReachedByVerifiedMajority() const { return verified_.ReachedByMajority(); }
-  uint64_t ReachedByAnyMajority() const { return any_.ReachedByMajority(); }
-  uint64_t ReachedByAll() const { return any_.ReachedByAll(); }
-  uint64_t ReachedByQuorum() const { return std::max(ReachedByVerifiedMajority(), ReachedByAll()); }
+  T ReachedByVerifiedMajority() const { return verified_.ReachedByMajority(); }
+  T ReachedByAnyMajority() const { return any_.ReachedByMajority(); }
+  T ReachedByAll() const { return any_.ReachedByAll(); }
+  T ReachedByQuorum() const { return std::max(ReachedByVerifiedMajority(), ReachedByAll()); }
 
  private:
-  Tally any_;
-  Tally verified_;
+  Tally<T> any_;
+  Tally<T> verified_;
 };
 
 }  // namespace underway::raft

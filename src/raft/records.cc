@@ -64,14 +64,14 @@ Config DecodeConfig(std::string_view bytes) {
 std::string EncodeLogBase(const LogBase& base) {
   std::string out = BeginRecord();
   PutVarint(out, base.point.term.number());
-  PutVarint(out, base.point.position);
+  PutVarint(out, base.point.position.number());
   PutBytes(out, EncodeConfig(base.config));
   return out;
 }
 
 LogBase DecodeLogBase(std::string_view bytes) {
   Reader in = OpenRecord(bytes, "the log's base");
-  return {.point = {.term = Term(in.Varint()), .position = in.Varint()},
+  return {.point = {.term = Term(in.Varint()), .position = Position(in.Varint())},
           .config = DecodeConfig(in.Bytes())};
 }
 

@@ -14,7 +14,7 @@ constexpr uint8_t kVersion = 1;
 
 // A file is named after its first entry, and holds each entry's kind and payload.
 fs::path FileAfter(Position position, const fs::path& directory) {
-  return directory / std::to_string(position + 1);
+  return directory / std::to_string(position.number() + 1);
 }
 
 }  // namespace

@@ -72,11 +72,13 @@ void Replica::AwaitApplied(Position position, Deadline deadline, Done done) {
 
 std::shared_ptr<const log::Log> Replica::log() const { return driver_->writer_.log(); }
 
-uint64_t Replica::ClusterTime(Position position) const { return driver_->time_base_ + position; }
+uint64_t Replica::ClusterTime(Position position) const {
+  return driver_->time_base_ + position.number();
+}
 
 Position Replica::PositionAt(uint64_t cluster_time) const {
   const uint64_t base = driver_->time_base_;
-  return cluster_time > base ? cluster_time - base : 0;
+  return Position(cluster_time > base ? cluster_time - base : 0);
 }
 
 void Replica::SendToLeader(std::string note) {

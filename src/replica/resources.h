@@ -23,7 +23,7 @@ struct Resources {
   // Held to trim, to take a checkpoint or to install one: each needs the log and store in step.
   std::mutex storage_mutex;
   // Where the log of the latest copy ends. The others keep what follows.
-  std::atomic<Position> spooled = 0;
+  std::atomic<Position> spooled;
 };
 
 }  // namespace underway::replica

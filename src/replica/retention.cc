@@ -52,7 +52,7 @@ void Retention::FlushInBackground() {
 
 // The position after which the others need this log. One that is behind `base` is past its help.
 Position Retention::NeededByMembers(Position base) const {
-  Position needed = std::numeric_limits<Position>::max();
+  Position needed = kMaxPosition;
   for (const MemberStatus& member : board_.status().members) {
     const bool copying = member.spooled > member.durable;
     if (!member.reachable && !copying && !resources_.options.log_stretches) continue;
@@ -63,7 +63,7 @@ Position Retention::NeededByMembers(Position base) const {
 }
 
 Position Retention::HeldByAll() const {
-  Position held = std::numeric_limits<Position>::max();
+  Position held = kMaxPosition;
   for (const MemberStatus& member : board_.status().members) held = std::min(held, member.durable);
   return held;
 }

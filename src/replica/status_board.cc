@@ -57,11 +57,11 @@ void StatusBoard::Listen(std::function<void()> listener) {
 void StatusBoard::PutPulse(std::string& out) const {
   PutFixed(out, own_.set_id);
   PutFixed(out, own_.member.state);
-  PutVarint(out, own_.member.durable);
-  PutVarint(out, own_.member.applied);
+  PutVarint(out, own_.member.durable.number());
+  PutVarint(out, own_.member.applied.number());
   PutVarint(out, own_.member.newest_format);
   PutVarint(out, options_.set_version);  // Only release 0.3 reads it here.
-  PutVarint(out, own_.member.spooled);
+  PutVarint(out, own_.member.spooled.number());
 }
 
 // Later versions may add fields at the end.
@@ -72,8 +72,8 @@ void StatusBoard::OnPulse(const MemberId& from, std::string_view pulse) {
   Heard& heard = heard_[from];
   const Position spooled = heard.member.spooled;
   heard = {.member = {.state = reader.Fixed<State>(),
-                      .durable = reader.Varint(),
-                      .applied = reader.Varint(),
+                      .durable = Position(reader.Varint()),
+                      .applied = Position(reader.Varint()),
                       .newest_format = static_cast<int>(reader.Varint())},
            .set_id = set_id,
            .when = Clock::now()};
@@ -82,7 +82,7 @@ void StatusBoard::OnPulse(const MemberId& from, std::string_view pulse) {
   // A member takes a moment to begin a copy, or to find it again after a restart. Meanwhile it
   // needs the log from about here, or from where it last said.
   const bool begins = heard.member.state == State::kCopying && spooled <= heard.member.durable;
-  const Position reported = reader.Varint();
+  const Position reported(reader.Varint());
   heard.member.spooled = reported > heard.member.durable ? reported
                          : begins                        ? own_.member.applied
                                                          : spooled;
@@ -157,8 +157,8 @@ void StatusBoard::Update(const raft::Status& node, State state, Position spooled
   }
   term_gauge.Set(next.term.number());
   state_gauge.Set(static_cast<int>(state));
-  committed_gauge.Set(next.committed);
-  applied_gauge.Set(next.applied);
+  committed_gauge.Set(next.committed.number());
+  applied_gauge.Set(next.applied.number());
 
   const bool changed = Landmarks(next) != Landmarks(status_);
   Log(next, changed);

@@ -88,7 +88,7 @@ void Waits::FailIf(std::unique_lock<Mutex> lock, const Error& error, Predicate f
 void Waits::BeginLeading(Term term) {
   const std::lock_guard lock(mutex_);
   led_term_ = term;
-  led_through_ = std::numeric_limits<Position>::max();
+  led_through_ = kMaxPosition;
   led_until_ = kNoDeadline;
 }
 

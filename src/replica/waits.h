@@ -54,7 +54,7 @@ class Waits {
   template <class Predicate>
   void FailIf(std::unique_lock<Mutex> lock, const Error& error, Predicate fails);
 
-  std::atomic<Position> applied_ = 0;
+  std::atomic<Position> applied_;
   Mutex mutex_;
   std::deque<Wait> waits_;  // By position. They mostly come in that order.
   Term led_term_ = 0;

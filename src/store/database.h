@@ -150,7 +150,7 @@ class Database {
   std::shared_ptr<Layer> layer_;
   uint64_t overdue_at_bytes_ = 0;
   std::atomic<uint64_t> unflushed_bytes_ = 0;
-  std::atomic<Position> durable_position_ = 0;
+  std::atomic<Position> durable_position_;
   std::atomic<int> postponed_compactions_ = 0;
   std::atomic<bool> stopped_ = false;
   std::atomic<bool> retired_ = false;

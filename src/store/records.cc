@@ -66,14 +66,14 @@ std::string TotalsKey(catalog::CollectionId collection) {
 
 std::string EncodePosition(Position position, bool whole) {
   std::string bytes;
-  PutFixed(bytes, position);
+  PutFixed(bytes, position.number());
   PutFixed<uint8_t>(bytes, whole);
   return bytes;
 }
 
 Position DecodePosition(std::string_view bytes) {
   Reader reader(bytes);
-  const auto position = reader.Fixed<Position>();
+  const Position position(reader.Fixed<uint64_t>());
   if (reader.Fixed<uint8_t>() == 0) {
     Fail(Code::kDataCorruptionDetected, "the store holds part of a change after position {}",
          position);

@@ -61,8 +61,8 @@ struct Store::State {
   void Run(const std::function<void(Step&)>& edit);
   bool Settle(std::unique_lock<Gate>& held, uint64_t max_bytes);  // It may let go meanwhile.
   bool AwaitFlushAllowed() const {
-    for (Position limit = flush_limit;; limit = flush_limit) {
-      if (current->position() <= (limit & ~kLastLimit)) return true;
+    for (uint64_t limit = flush_limit;; limit = flush_limit) {
+      if (current->position() <= Position(limit & ~kLastLimit)) return true;
       if ((limit & kLastLimit) != 0) return false;
       flush_limit.wait(limit);
     }
@@ -85,8 +85,8 @@ struct Store::State {
   bool may_fill = false;
 
   Gate gate;  // Held by a step, and by whatever must fall between two.
-  static constexpr Position kLastLimit = Position{1} << 63;
-  std::atomic<Position> flush_limit = ~kLastLimit;
+  static constexpr uint64_t kLastLimit = uint64_t{1} << 63;
+  std::atomic<uint64_t> flush_limit = ~kLastLimit;  // A position, and that flag.
   uint64_t generation = 0;
   std::atomic<int> checkpoints = 0;                   // Being taken.
   std::atomic<Database::Ticket> prefixes_ticket = 0;  // Of the last step that made a prefix.
@@ -140,7 +140,7 @@ Position Store::DurablePosition() const { return database()->durable_position();
 bool Store::FreeGarbage() { return state_->reclaimer->FreeGarbage(); }
 
 void Store::LimitFlushes(Position position, bool last) {
-  state_->flush_limit = position | (last ? State::kLastLimit : 0);
+  state_->flush_limit = position.number() | (last ? State::kLastLimit : 0);
   state_->flush_limit.notify_all();
 }
 

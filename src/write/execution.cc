@@ -155,8 +155,8 @@ std::unique_ptr<Action> Execution::Parse(size_t number) {
 void Execution::AwaitRoom() {
   operation_.Check();
   if (services_.replica.Congested()) throw Wait{0, "the set is overloaded"};
-  if (const Position position = pacer_ ? pacer_->Blocker(services_.replica.applied()) : 0) {
-    throw Wait{position, "the set is overloaded"};
+  if (const auto position = pacer_ ? pacer_->Blocker(services_.replica.applied()) : std::nullopt) {
+    throw Wait{*position, "the set is overloaded"};
   }
 }
 

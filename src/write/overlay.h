@@ -90,7 +90,7 @@ class Overlay {
   // Chains the newest item of each slot that hashes to it, newest first. A chain ends at the first
   // forgotten position, so forgetting an entry touches none of its items.
   struct Cell {
-    std::atomic<Position> position = 0;
+    std::atomic<Position> position;
     const Item* item = nullptr;
   };
 
@@ -102,7 +102,7 @@ class Overlay {
   Batches with_pieces_;  // Searched where they are: indexing them would hold up other writers.
   Position forgotten_ = 0;
   size_t bytes_ = 0;
-  alignas(64) std::atomic<Position> last_with_pieces_ = 0;  // The last entry that had any.
+  alignas(64) std::atomic<Position> last_with_pieces_;  // The last entry that had any.
 };
 
 }  // namespace underway::write

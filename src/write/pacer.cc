@@ -33,13 +33,14 @@ void Pacer::Logged(Position position, size_t weight) {
   in_flight_ += weight;
 }
 
-Position Pacer::Blocker(Position applied, size_t shares) {
+std::optional<Position> Pacer::Blocker(Position applied, size_t shares) {
   for (; !flights_.empty() && flights_.front().position <= applied; flights_.pop_front()) {
     const Clock::duration round = Clock::now() - flights_.front().logged;
     quickest_ = std::min(quickest_.value_or(round), round);
     in_flight_ -= flights_.front().weight;
   }
-  return in_flight_ < std::min(Window() * shares, kGreatestWindow) ? 0 : flights_.front().position;
+  if (in_flight_ < std::min(Window() * shares, kGreatestWindow)) return std::nullopt;
+  return flights_.front().position;
 }
 
 size_t Pacer::Window() const {

@@ -38,8 +38,8 @@ class Pacer {
   // From now on it goes as if alone, since others wait for it to end.
   void Hurry() { hurried_ = true; }
   void Logged(Position position, size_t weight);
-  // The position to await before logging more, or 0. It moves faster for each of `shares`.
-  Position Blocker(Position applied, size_t shares = 1);
+  // The position to await before logging more, if any. It moves faster for each of `shares`.
+  std::optional<Position> Blocker(Position applied, size_t shares = 1);
 
  private:
   struct Flight {

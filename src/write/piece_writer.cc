@@ -83,10 +83,10 @@ void PieceWriter::Send() {
 void PieceWriter::AwaitRoom() {
   replica::Replica& replica = services_.replica;
   operation_.Check();
-  while (const Position position =
+  while (const auto position =
              pacer_.Blocker(replica.applied(), 1 + services_.large_pool.queued())) {
     const auto ended = std::make_shared<std::promise<std::optional<Error>>>();
-    replica.AwaitCommitted(term_, position,
+    replica.AwaitCommitted(term_, *position,
                            [ended](const auto& error) { ended->set_value(error); });
     if (const auto error = ended->get_future().get()) throw Error(*error);
   }

@@ -34,7 +34,7 @@ void Pinner::OnRequest() {
   lock.unlock();
   const auto log = [this](const std::optional<Error>&) { services_.quick.Post([this] { Log(); }); };
   if (Clock::now() >= when) return log(std::nullopt);
-  services_.replica.AwaitApplied(std::numeric_limits<Position>::max(), when, log);
+  services_.replica.AwaitApplied(kMaxPosition, when, log);
 }
 
 void Pinner::Log() {

@@ -133,8 +133,8 @@ class Sequencer {
   absl::btree_map<Position, int> open_;  // How many bases stand at each position.
   absl::flat_hash_map<std::string, std::shared_ptr<const Rules>> rules_;
   // As of the last Open. No later basis stands before either.
-  std::atomic<Position> oldest_open_ = 0;
-  std::atomic<Position> newest_open_ = 0;
+  std::atomic<Position> oldest_open_;
+  std::atomic<Position> newest_open_;
 
   // Changing these takes both locks; reading them, either.
   Term term_ = 0;

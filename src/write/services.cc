@@ -35,7 +35,7 @@ void Services::Park(Term term, const Wait& wait, Clock::time_point since,
     quick.Post(retry);
   };
   if (wait.position != 0) return replica.AwaitCommitted(term, wait.position, std::move(resume));
-  const Position ends = wait.brief ? replica.applied() + 1 : std::numeric_limits<Position>::max();
+  const Position ends = wait.brief ? replica.applied() + 1 : kMaxPosition;
   replica.AwaitApplied(ends, now + kMoment, std::move(resume));
 }
 

@@ -25,7 +25,7 @@ std::string Encode(const Header& header) {
   std::string record;
   PutFixed(record, kVersion);
   PutVarint(record, static_cast<uint64_t>(header.txn_number));
-  PutVarint(record, header.written_after);
+  PutVarint(record, header.written_after.number());
   return record;
 }
 
@@ -33,7 +33,7 @@ Header GetHeader(Reader& in) {
   if (in.Fixed<uint8_t>() != kVersion) {
     Fail(Code::kUnsupportedFormat, "a session record is from a newer release");
   }
-  return {static_cast<int64_t>(in.Varint()), in.Varint()};
+  return {static_cast<int64_t>(in.Varint()), Position(in.Varint())};
 }
 
 // A retryable statement touches one document at most, so its counts are flags.

@@ -25,7 +25,7 @@ void Remember(Draft& draft, const Retry& retry, size_t first,
 
 // For other records that are stored with these. One expires with the sessions' records that were
 // written at `position`.
-inline constexpr Position kNeverExpires = std::numeric_limits<Position>::max();
+inline constexpr Position kNeverExpires = kMaxPosition;
 std::string MakeRecord(Position position, std::string_view body);
 std::string_view BodyOfRecord(std::string_view record);
 

@@ -110,7 +110,7 @@ void StatementJob::RunAfter(Position position) {
 }
 
 void StatementJob::RunAfter(Clock::duration pause) {
-  services_.replica.AwaitApplied(std::numeric_limits<Position>::max(), Clock::now() + pause,
+  services_.replica.AwaitApplied(kMaxPosition, Clock::now() + pause,
                                  [self = shared_from_this()](const std::optional<Error>&) {
                                    self->services_.pool.Post([self] { self->Run(); });
                                  });
@@ -133,8 +133,8 @@ std::optional<Error> StatementJob::Attempt(const std::function<void()>& work) {
 // Logs one entry, unless it meets a conflict.
 void StatementJob::Step() {
   if (services_.replica.Congested()) throw Wait{0, "the set is overloaded"};
-  if (const Position position = pacer_.Blocker(services_.replica.applied())) {
-    throw Wait{position, "the set is overloaded"};
+  if (const auto position = pacer_.Blocker(services_.replica.applied())) {
+    throw Wait{*position, "the set is overloaded"};
   }
   // Before the draft is opened, since the overlay keeps all that is logged while one is.
   std::optional<Error> error = Attempt([&] {

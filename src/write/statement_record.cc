@@ -86,7 +86,8 @@ uint64_t StatementDigest(const Statement& statement, bson::View let) {
 }
 
 void StageStart(Draft& draft, const StatementDefinition& definition, StatementProgress& progress) {
-  progress.id = kFirstStatementJob + static_cast<int64_t>(draft.basis().snapshot->position());
+  progress.id =
+      kFirstStatementJob + static_cast<int64_t>(draft.basis().snapshot->position().number());
   while (draft.GetSession(KeyOf(kProgressTag, progress.id))) ++progress.id;
   draft.StageSession(KeyOf(kDefinitionTag, progress.id),
                      MakeRecord(kNeverExpires, bson::EncodeRecord(definition, kVersion).bytes()));

@@ -362,8 +362,7 @@ void Transactions::Expire(Guard& guard) {
 
 void Transactions::ExpireLater() {
   services_.replica.AwaitApplied(
-      std::numeric_limits<Position>::max(), Clock::now() + kExpiryInterval,
-      [this](const std::optional<Error>& error) {
+      kMaxPosition, Clock::now() + kExpiryInterval, [this](const std::optional<Error>& error) {
         Guard guard(*this);
         Expire(guard);
         // After shutdown every wait fails at once, so none may follow.

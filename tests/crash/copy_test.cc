@@ -121,7 +121,8 @@ TEST(InstallTest, APowerCutLeavesTheOldStoreOrTheNew) {
     EXPECT_TRUE(positions[i] == log.loaded() || fs::exists(restarted.path() / "incoming"));
     EXPECT_EQ(std::distance(fs::directory_iterator(restarted.path() / "store"), {}), 2);
   });
-  EXPECT_THAT(std::set(positions.begin(), positions.end()), testing::ElementsAre(20, log.loaded()));
+  EXPECT_THAT(std::set(positions.begin(), positions.end()),
+              testing::ElementsAre(Position(20), log.loaded()));
   EXPECT_EQ(positions.back(), log.loaded());
 }
 

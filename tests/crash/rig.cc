@@ -93,7 +93,7 @@ void Node::Close() {
 void Node::StartJobs() { runner_->Start(); }
 
 void Node::ApplyThrough(Position last) {
-  const auto missing = log_.Through(last).subspan(db_->Current()->position());
+  const auto missing = log_.Through(last).subspan(db_->Current()->position().number());
   db_->Apply({missing.begin(), missing.end()});
 }
 

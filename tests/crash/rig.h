@@ -41,10 +41,12 @@ class Log {
   void AddBuild();
 
   const Scenario& scenario() const { return scenario_; }
-  Position last() const { return payloads_.size(); }
+  Position last() const { return Position(payloads_.size()); }
   // The last position before the markers.
   Position loaded() const { return loaded_; }
-  std::span<const std::string> Through(Position last) const { return {payloads_.data(), last}; }
+  std::span<const std::string> Through(Position last) const {
+    return {payloads_.data(), last.number()};
+  }
   catalog::CollectionId collection() const { return catalog_.Find(kNs)->id; }
   const std::vector<catalog::JobId>& jobs() const { return jobs_; }
 

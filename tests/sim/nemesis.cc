@@ -193,7 +193,8 @@ void Nemesis::LoseDisk(Fault fault, Member& victim) {
   const std::vector<Disk>& backups = backups_[victim.number()];
   Disk& disk = victim.disk;
   if (fault == Fault::kDamagedLog) {
-    disk.LoseEntriesAfter(world_.random.In(disk.base.point.position, disk.last()));
+    disk.LoseEntriesAfter(
+        Position(world_.random.In(disk.base.point.position.number(), disk.last().number())));
   } else if (fault == Fault::kOldDisk && !backups.empty()) {
     disk = backups[world_.random.Below(backups.size())];
   } else {

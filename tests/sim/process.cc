@@ -209,7 +209,7 @@ void Process::Barrier() {
 }
 
 void Process::Trim() {
-  const Position retention = world_.settings.retention;
+  const uint64_t retention = world_.settings.retention;
   if (store_.position <= node_.log().base().position + retention) return;
   const Position position = store_.position - retention;
   member_.disk.Trim(node_.log().BaseAt(position));

@@ -74,7 +74,7 @@ std::optional<Put> Replicated::Apply(const raft::Entry& entry) {
                                      : catalog::DecodeChange(bson::View(bytes));
   auto next = std::make_shared<catalog::Catalog>(*catalog);
   try {
-    catalog::Apply(*next, change, static_cast<int64_t>(position));
+    catalog::Apply(*next, change, static_cast<int64_t>(position.number()));
   } catch (const Error&) {
     return {};  // A refused change is a no-op on every member.
   }

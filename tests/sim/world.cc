@@ -35,7 +35,7 @@ Settings Settings::Draw(Random& random, size_t voters) {
     s.limits.unsynced_apply_bytes = random.OneOf({0, 300, 4000});
     s.limits.cache_bytes = random.OneOf({0, 500, 5000});
   }
-  s.backup_position = random.Percent(10) ? 1000 : 0;
+  s.backup_position = random.Percent(10) ? Position(1000) : Position();
   s.retention = random.OneOf({0, 10, 40, 100'000});
   s.sync_time = random.OneOf({1, 5, 40}) * kMilli;
   s.request_gap = random.OneOf({20, 50, 200}) * kMilli;

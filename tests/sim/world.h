@@ -28,7 +28,7 @@ struct Settings {
   bool grows = false;
   raft::Limits limits;
   Position backup_position = 0;  // If nonzero, the set is founded from a backup.
-  Position retention = 0;        // Entries kept behind the store.
+  uint64_t retention = 0;        // Entries kept behind the store.
   Micros sync_time = 0;
   Micros request_gap = 0;
   Micros fault_gap = 0;

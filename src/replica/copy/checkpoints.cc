@@ -189,7 +189,7 @@ void Checkpoints::Close(uint64_t id) {
 }
 
 Position Checkpoints::Tidy() {
-  Position needed = std::numeric_limits<Position>::max();
+  Position needed = kMaxPosition;
   std::vector<uint64_t> idle;
   {
     const std::lock_guard lock(mutex_);

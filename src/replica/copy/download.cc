@@ -22,7 +22,7 @@ std::string PlanPrefix(raft::LogPoint own_last) {
   std::string out;
   PutFixed(out, kPlanVersion);
   PutFixed(out, own_last.term.number());
-  PutFixed(out, own_last.position);
+  PutFixed(out, own_last.position.number());
   return out;
 }
 

@@ -17,7 +17,7 @@ void CheckFileName(std::string_view name) {
 
 void PutManifest(std::string& out, const Manifest& manifest) {
   PutVarint(out, manifest.id);
-  PutVarint(out, manifest.position);
+  PutVarint(out, manifest.position.number());
   PutVarint(out, manifest.files.size());
   for (const Manifest::File& file : manifest.files) {
     PutBytes(out, file.name);
@@ -26,7 +26,7 @@ void PutManifest(std::string& out, const Manifest& manifest) {
 }
 
 Manifest ReadManifest(Reader& reader) {
-  Manifest manifest{.id = reader.Varint(), .position = reader.Varint()};
+  Manifest manifest{.id = reader.Varint(), .position = Position(reader.Varint())};
   for (uint64_t left = reader.Varint(); left > 0; --left) {
     manifest.files.push_back({std::string(reader.Bytes()), reader.Varint()});
     CheckFileName(manifest.files.back().name);

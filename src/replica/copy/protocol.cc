@@ -63,15 +63,15 @@ std::string Answer(std::string_view request, const MemberId& receiver, Checkpoin
   std::string out;
   switch (verb) {
     case Verb::kOpen:
-      return Open({first, second, third != 0}, receiver, checkpoints, resources);
+      return Open({first, Position(second), third != 0}, receiver, checkpoints, resources);
     case Verb::kReadFile:
       return checkpoints.ReadFile(first, second, third);
     case Verb::kReadLog:
-      log::PutEntries(out, checkpoints.ReadLog(first, {Term(second), third}));
+      log::PutEntries(out, checkpoints.ReadLog(first, {Term(second), Position(third)}));
       return out;
     case Verb::kReadCommitted:
       CheckSet(first, resources.node.status());
-      log::PutEntries(out, checkpoints.ReadCommitted({Term(second), third}));
+      log::PutEntries(out, checkpoints.ReadCommitted({Term(second), Position(third)}));
       return out;
     case Verb::kClose:
       checkpoints.Close(first);
@@ -119,8 +119,8 @@ std::string RemoteCheckpoints::Call(const std::string& request, Clock::duration 
 }
 
 Checkpoints::Opened RemoteCheckpoints::Open(const CopyWish& wish) {
-  const std::string answer =
-      Call(Request(Verb::kOpen, wish.set_id, wish.at_least, wish.only_complete), kOpenPatience);
+  const std::string answer = Call(
+      Request(Verb::kOpen, wish.set_id, wish.at_least.number(), wish.only_complete), kOpenPatience);
   Reader reader(answer);
   return {ReadManifest(reader), raft::DecodeLogBase(reader.Bytes())};
 }
@@ -130,13 +130,13 @@ std::string RemoteCheckpoints::ReadFile(uint64_t id, size_t file, uint64_t offse
 }
 
 std::vector<raft::Entry> RemoteCheckpoints::ReadLog(uint64_t id, raft::LogPoint after) {
-  return log::DecodeEntries(raft::Payload(
-      Call(Request(Verb::kReadLog, id, after.term.number(), after.position), kReadPatience)));
+  return log::DecodeEntries(raft::Payload(Call(
+      Request(Verb::kReadLog, id, after.term.number(), after.position.number()), kReadPatience)));
 }
 
 std::vector<raft::Entry> RemoteCheckpoints::ReadCommitted(uint64_t set_id, raft::LogPoint after) {
   const std::string request =
-      Request(Verb::kReadCommitted, set_id, after.term.number(), after.position);
+      Request(Verb::kReadCommitted, set_id, after.term.number(), after.position.number());
   return log::DecodeEntries(raft::Payload(Call(request, kReadPatience)));
 }
 

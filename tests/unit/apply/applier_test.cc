@@ -120,8 +120,8 @@ TEST_P(ApplierTest, RefusedChangesAndEmptyEntriesOnlyAdvanceThePosition) {
   const auto change = [](catalog::Change body) { return effect::Encode({.body = body}); };
   db_.Apply({"", change(catalog::DropIndexes{kNs, {"absent"}}),
              change(catalog::CreateCollection{"db.other"}), ""});
-  EXPECT_EQ(db_.Current()->position(), 5);
-  EXPECT_THAT(heard, testing::ElementsAre(4));
+  EXPECT_EQ(db_.Current()->position(), Position(5));
+  EXPECT_THAT(heard, testing::ElementsAre(Position(4)));
 }
 
 TEST_P(ApplierTest, VerifyLapsesTheMembersVotes) {

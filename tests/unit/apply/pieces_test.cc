@@ -178,7 +178,7 @@ TEST_P(PiecesTest, AFullMemtableIsNotFlushedWithPartOfALayer) {
   const std::string filler(1 << 20, 'x');
   int steps = 0;
   for (; !db_->store().Settle(0); ++steps) {
-    EXPECT_EQ(db_->store().DurablePosition(), 0);
+    EXPECT_EQ(db_->store().DurablePosition(), Position(0));
     db_->Apply({effect::Encode({.body = effect::Writes{.sessions = {{"filler", filler}}}})});
   }
   EXPECT_LT(steps, 10) << "the layer holds the flush back for ever";

@@ -81,7 +81,7 @@ TEST(FilterTest, FollowsMongoDbRules) {
   }
 }
 
-std::optional<size_t> Position(const char* filter, const char* document) {
+std::optional<size_t> MatchedIndex(const char* filter, const char* document) {
   const bson::Document spec = FromJson(filter);
   MatchDetails details;
   EXPECT_TRUE(Filter::Parse(spec).Matches(FromJson(document), &details));
@@ -89,11 +89,11 @@ std::optional<size_t> Position(const char* filter, const char* document) {
 }
 
 TEST(FilterTest, ReportsThePositionInTheOutermostArray) {
-  EXPECT_EQ(Position(R"({"a": 5})", R"({"a": [4, 5]})"), 1);
-  EXPECT_EQ(Position(R"({"a.b": 5, "c": 1})", R"({"a": [{}, {}, {"b": [5]}], "c": 1})"), 2);
-  EXPECT_EQ(Position(R"({"a": {"$elemMatch": {"b": 5}}})", R"({"a": [{}, {"b": 5}]})"), 1);
-  EXPECT_EQ(Position(R"({"a": {"$ne": 5}})", R"({"a": [4]})"), std::nullopt);
-  EXPECT_EQ(Position(R"({"$or": [{"a": 4, "b": 1}, {"c": 1}]})", R"({"a": [4], "c": 1})"),
+  EXPECT_EQ(MatchedIndex(R"({"a": 5})", R"({"a": [4, 5]})"), 1);
+  EXPECT_EQ(MatchedIndex(R"({"a.b": 5, "c": 1})", R"({"a": [{}, {}, {"b": [5]}], "c": 1})"), 2);
+  EXPECT_EQ(MatchedIndex(R"({"a": {"$elemMatch": {"b": 5}}})", R"({"a": [{}, {"b": 5}]})"), 1);
+  EXPECT_EQ(MatchedIndex(R"({"a": {"$ne": 5}})", R"({"a": [4]})"), std::nullopt);
+  EXPECT_EQ(MatchedIndex(R"({"$or": [{"a": 4, "b": 1}, {"c": 1}]})", R"({"a": [4], "c": 1})"),
             std::nullopt);
 }
 
@@ -106,9 +106,9 @@ TEST(FilterTest, TheKindOfAConditionDecidesThePositionAndNotItsPlaceInTheFilter)
         R"({"$and": [{"a": {"$in": [30, 31]}}, {"a": {"$gt": 0}}]})",
         R"({"a": 30, "b": {"$elemMatch": {"$eq": 1}}})",
         R"({"$or": [{"a": 40}, {"a": 30}], "b": {"$gte": 1}})"}) {
-    EXPECT_EQ(Position(filter, document), 2) << filter;
+    EXPECT_EQ(MatchedIndex(filter, document), 2) << filter;
   }
-  EXPECT_EQ(Position(R"({"b": 1, "a": 40})", document), 0);
+  EXPECT_EQ(MatchedIndex(R"({"b": 1, "a": 40})", document), 0);
 }
 
 TEST(FilterTest, ARegularExpressionOfAnyAllowedLengthCompiles) {

@@ -18,11 +18,12 @@ constexpr uint64_t kSegmentBytes = 8 << 10;
 constexpr uint64_t kNonce = 7;
 
 std::string PayloadOf(Term term, Position position) {
-  return fmt::format("{}/{}{}", term.number(), position, std::string(position * 37 % 900, '.'));
+  return fmt::format("{}/{}{}", term.number(), position,
+                     std::string(position.number() * 37 % 900, '.'));
 }
 
 raft::Write Entries(Term term, Position first, Position last) {
-  raft::Write write{.id = last};
+  raft::Write write{.id = last.number()};
   for (Position position = first; position <= last; ++position) {
     write.entries.push_back(
         {position, term, raft::EntryKind::kData, raft::Payload(PayloadOf(term, position))});
@@ -49,7 +50,7 @@ class LogTest : public testing::Test {
   std::vector<Term> Terms() {
     const raft::LogIndex index = log_->index();
     std::vector<Term> terms;
-    for (const raft::Entry& entry : log_->Read(index.base().position + 1, ~0ULL, ~0ULL)) {
+    for (const raft::Entry& entry : log_->Read(index.base().position + 1, kMaxPosition, ~0ULL)) {
       EXPECT_EQ(entry.position, index.base().position + 1 + terms.size());
       EXPECT_EQ(entry.payload.bytes(), PayloadOf(entry.term, entry.position));
       EXPECT_EQ(index.TermAt(entry.position), entry.term);
@@ -88,7 +89,7 @@ TEST_F(LogTest, ReadStopsAtItsLimits) {
 }
 
 TEST_F(LogTest, RecyclingBoundsTheDiskAndNeverRevivesOldEntries) {
-  for (Position last = 50; last <= 3000; last += 50) {
+  for (Position last = 50; last <= 3000; last = last + 50) {
     Fill(last);
     log_->Trim(last - 10, 2 * kSegmentBytes);
     EXPECT_LE(log_->index().base().position, last - 10);
@@ -97,7 +98,7 @@ TEST_F(LogTest, RecyclingBoundsTheDiskAndNeverRevivesOldEntries) {
     EXPECT_EQ(scanned.damage, "");
     EXPECT_EQ(scanned.contents.index.last().position, last);
   }
-  EXPECT_GT(log_->index().base().position, 2900);
+  EXPECT_GT(log_->index().base().position, Position(2900));
   EXPECT_TRUE(log_->Read(1, 10, ~0ULL).empty());
 }
 
@@ -106,7 +107,7 @@ TEST_F(LogTest, NeverBeginsAtAnEntryThatWasReplaced) {
   Commit(Entries(2, 20, 22));
   log_->Trim(22, 0);
   Reopen();
-  EXPECT_LT(log_->index().base().position, 20);
+  EXPECT_LT(log_->index().base().position, Position(20));
   EXPECT_EQ(Terms().back(), Term{2});
 }
 
@@ -127,7 +128,7 @@ TEST_F(LogTest, DamageIsNotMistakenForATornTail) {
   EXPECT_THAT(scanned.damage, HasSubstr(SegmentName(1)));
   EXPECT_TRUE(scanned.lost_tail);
   EXPECT_TRUE(scanned.contents.state.knows_commit);
-  EXPECT_LT(scanned.contents.index.last().position, 10);
+  EXPECT_LT(scanned.contents.index.last().position, Position(10));
   EXPECT_THROW(log_->Read(1, 10, ~0ULL), Error);
 }
 
@@ -136,7 +137,7 @@ TEST_F(LogTest, DamageBehindTheStoreCostsNothing) {
   disk_.FlipByte(SegmentName(2), 1000);
   EXPECT_FALSE(Look(150).lost_tail);
   Reopen(150);
-  EXPECT_EQ(log_->index().last().position, 200);
+  EXPECT_EQ(log_->index().last().position, Position(200));
   EXPECT_EQ(Look().damage, "");
 }
 
@@ -171,7 +172,7 @@ TEST_F(LogTest, SummariesGiveWhatReadingWould) {
     EXPECT_EQ(summed.BytesAfter(position), read.BytesAfter(position));
     EXPECT_EQ(summed.Droppable(position, 0), read.Droppable(position, 0));
   }
-  EXPECT_EQ(summed.index.config_position(), 101);
+  EXPECT_EQ(summed.index.config_position(), Position(101));
 }
 
 TEST_F(LogTest, DamageThatAStartDoesNotReadIsFoundByTheFirstReadAndThenRepaired) {
@@ -260,7 +261,7 @@ TEST_F(LogTest, PowerCutsKeepEverythingCommitted) {
     for (const auto& [position, entry_term] : model) expected.push_back(entry_term);
     ASSERT_EQ(Terms(), expected) << "after cut " << cut;
   }
-  EXPECT_GT(log_->index().base().position, 1000);
+  EXPECT_GT(log_->index().base().position, Position(1000));
 }
 
 class WriterTest : public LogTest {

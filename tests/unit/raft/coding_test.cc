@@ -47,7 +47,7 @@ TEST(Codec, EveryKindOfMessageSurvivesARoundTrip) {
 TEST(Codec, EntriesShareTheFrame) {
   const Payload frame(OneOfEachKind()[2]);
   const Entry entry = std::get<Append>(DecodeMessage(frame).body).entries.at(0);
-  EXPECT_EQ(entry.position, 10);
+  EXPECT_EQ(entry.position, Position(10));
   EXPECT_EQ(entry.payload.bytes(), "text");
   EXPECT_EQ(entry.payload.bytes().end(), frame.bytes().end());
 }

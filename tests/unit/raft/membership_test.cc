@@ -152,7 +152,7 @@ TEST(Force, TheSurvivorWithTheBestLogLeadsAndClusterTimeRises) {
   set.Found("abcde");
   set.Isolate("d");
   const Position position = set.Write('a', "x");
-  const uint64_t time = set.node('a').log().config().time_base + position;
+  const uint64_t time = set.node('a').log().config().time_base + position.number();
   set.Stop("abc");
   set.Heal();
   set.wall_seconds -= 1000;

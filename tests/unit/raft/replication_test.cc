@@ -173,7 +173,7 @@ TEST(Replication, ASetIsFoundedFromABackupOnOneMember) {
   set.Install('a', 'b');
   set.Install('c', 'b');
   set.Tick(10);
-  EXPECT_GT(set.Write('b', "x"), 500);
+  EXPECT_GT(set.Write('b', "x"), Position(500));
   EXPECT_EQ(set.Data('c'), "x");
   EXPECT_TRUE(set.node('c').readable());
 }

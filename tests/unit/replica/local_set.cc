@@ -34,17 +34,17 @@ void ListMachine::Load() {
   const std::string bytes = file->Read(0, file->Size());
   entries_.clear();
   for (Reader reader(bytes); !reader.done();) entries_.emplace_back(reader.Bytes());
-  durable_ = entries_.size();
+  durable_ = Position(entries_.size());
 }
 
 Position ListMachine::Save(const fs::path& file) {
   const std::lock_guard lock(mutex_);
-  Eventually([&] { return entries_.size() <= log_synced_; });
+  Eventually([&] { return Position(entries_.size()) <= log_synced_; });
   std::string bytes;
   for (const std::string& entry : entries_) PutBytes(bytes, entry);
   log::Disk::Real().Replace(file, bytes);
-  if (file == file_) durable_ = entries_.size();
-  return entries_.size();
+  if (file == file_) durable_ = Position(entries_.size());
+  return Position(entries_.size());
 }
 
 void ListMachine::Sync() {
@@ -54,14 +54,14 @@ void ListMachine::Sync() {
 
 Position ListMachine::AppliedPosition() {
   const std::lock_guard lock(mutex_);
-  return entries_.size();
+  return Position(entries_.size());
 }
 
 void ListMachine::Apply(std::span<const Committed> entries) {
   const std::scoped_lock lock(pause, mutex_);
   for (const Committed& entry : entries) {
     entries_.emplace_back(entry.payload);
-    CHECK(entry.position == entries_.size());
+    CHECK(entry.position.number() == entries_.size());
   }
 }
 

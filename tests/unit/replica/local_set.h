@@ -26,7 +26,7 @@ class ListMachine final : public StateMachine {
   Position DurablePosition() override { return durable_; }
   void Sync() override;
   void OnLogSynced(Position position, bool last) override {
-    log_synced_ = last ? UINT64_MAX : position;
+    log_synced_ = last ? kMaxPosition : position;
   }
   void Apply(std::span<const Committed> entries) override;
   Position Checkpoint(const std::filesystem::path& directory) override;
@@ -46,8 +46,8 @@ class ListMachine final : public StateMachine {
   const std::filesystem::path file_;
   std::mutex mutex_;
   std::vector<std::string> entries_;
-  std::atomic<Position> durable_ = 0;
-  std::atomic<Position> log_synced_ = UINT64_MAX;
+  std::atomic<Position> durable_;
+  std::atomic<Position> log_synced_ = kMaxPosition;
 };
 
 // Accepts loopback connections on a free port. Its address is not the one that they come from, so

@@ -50,7 +50,7 @@ TEST(Replica, WritesSurviveTheLeader) {
   set.Write(1000);
   old.Start();
   set.ExpectConverged();
-  EXPECT_GT(old.replica->PositionAt(time), 1000);
+  EXPECT_GT(old.replica->PositionAt(time), Position(1000));
   EXPECT_LE(old.replica->PositionAt(time), old.replica->applied());
 }
 
@@ -344,7 +344,7 @@ TEST(Replica, AnOlderBinaryGetsNoVoteInAnUpgradedSet) {
   set.Write(10);
   EXPECT_EQ(std::ranges::count(set.Leader().replica->status().members, true, &MemberStatus::voter),
             3);
-  EXPECT_EQ(joiner.replica->applied(), 0);
+  EXPECT_EQ(joiner.replica->applied(), Position(0));
 
   joiner.Stop();
   joiner.options.set_version = 4;

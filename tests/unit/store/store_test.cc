@@ -40,9 +40,9 @@ TEST_F(StoreTest, KeepsEverythingAcrossARestart) {
 
 TEST_F(StoreTest, BecomesDurableAtABarrierOrWhenMemtablesFill) {
   Create();
-  EXPECT_EQ(store().DurablePosition(), 0);
+  EXPECT_EQ(store().DurablePosition(), Position(0));
   store().Barrier();
-  EXPECT_EQ(store().DurablePosition(), 1);
+  EXPECT_EQ(store().DurablePosition(), Position(1));
   store().Barrier();
   Fill(0, 5000, 1000);
   while (store().DurablePosition() != 2) std::this_thread::yield();
@@ -151,7 +151,7 @@ TEST_F(StoreTest, InstallsACheckpointUnderOpenSnapshots) {
   run.Append("sorted");
   run.Finish();
   const FileWriter unfinished(donor.store().files(), "unfinished");
-  EXPECT_EQ(donor.store().Checkpoint(dir_.path() / "copy"), 3);
+  EXPECT_EQ(donor.store().Checkpoint(dir_.path() / "copy"), Position(3));
   const std::vector<std::string> copied = donor.Documents(kNs);
   donor.Delete(kNs, R"("a")");
   donor.store().files().Remove("run");
@@ -159,7 +159,7 @@ TEST_F(StoreTest, InstallsACheckpointUnderOpenSnapshots) {
   auto old = db_->Current();
   store().Install(dir_.path() / "copy");
   EXPECT_EQ(db_->Documents(kNs), copied);
-  EXPECT_EQ(store().DurablePosition(), 3);
+  EXPECT_EQ(store().DurablePosition(), Position(3));
   EXPECT_THAT(store().files().List(), ElementsAre("run"));
   EXPECT_EQ(store().files().ReadAll("run"), "sorted");
   EXPECT_EQ(Validate(*old->Find(kNs), [] {}).documents, 10);

@@ -24,10 +24,10 @@ TEST(Overlay, FindsWhatAMapOfTheLatestWritesDoes) {
       for (int i = 0; i < 200; ++i) {
         const std::string slot = any_slot();
         if (std::exchange(written[slot], position) == position) continue;
-        batch->items.push_back({slot, std::to_string(position)});
+        batch->items.push_back({slot, fmt::to_string(position)});
       }
       overlay.Add(batch);
-      if (random() % 200 == 0) floor += random() % (position - floor);
+      if (random() % 200 == 0) floor = floor + random() % (position - floor);
       Batches forgotten;
       overlay.Trim(floor, random() % 8, forgotten);
 
@@ -40,7 +40,7 @@ TEST(Overlay, FindsWhatAMapOfTheLatestWritesDoes) {
         ++found;
         ASSERT_TRUE(overlay.MayHoldAfter(slot, after));
         ASSERT_EQ(latest.batch->position, written[slot]);
-        ASSERT_EQ(latest.value, std::to_string(written[slot]));
+        ASSERT_EQ(latest.value, fmt::to_string(written[slot]));
       }
     }
     EXPECT_GT(found, 10'000);
