@@ -4,6 +4,7 @@
 #include "base/logging.h"
 #include "base/metrics.h"
 #include "base/pool.h"
+#include "runtime/time_slice.h"
 
 namespace underway::log {
 namespace {
@@ -54,6 +55,7 @@ void Writer::Stop() {
 
 void Writer::Work() {
   NameThread("log");
+  runtime::UseShortTimeSlices();
   std::vector<raft::Write> writes;
   std::vector<Task> tasks;
   try {

@@ -2,6 +2,7 @@
 
 #include "base/error.h"
 #include "base/pool.h"
+#include "runtime/time_slice.h"
 
 namespace underway::replica {
 namespace {
@@ -91,6 +92,7 @@ void ApplyThread::Stop() {
 
 void ApplyThread::Work() {
   NameThread("apply");
+  runtime::UseShortTimeSlices();
   std::vector<raft::Entry> entries;
   try {
     while (true) {

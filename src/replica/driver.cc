@@ -4,6 +4,7 @@
 
 #include "base/coding.h"
 #include "base/metrics.h"
+#include "runtime/time_slice.h"
 
 namespace underway::replica {
 namespace {
@@ -102,6 +103,7 @@ void Driver::Stop() {
 
 void Driver::Run() {
   NameThread("consensus");
+  runtime::UseShortTimeSlices();
   Deadline next_tick = Clock::now();
   while (!stopping_) {
     if (const auto now = Clock::now(); now >= next_tick) {
