@@ -237,9 +237,9 @@ function detail(set) {
       make("h2", {}, set.error ?? `Members${waiting}`),
       table(headings, rows),
       ...(set.jobs ?? []).flatMap(jobDetail),
-      ...shapesDetail(set.shapes ?? []),
     ),
     make("div", {}, make("h2", {}, "p99 latency"), plot(set.latency, 420, 170, true)),
+    make("div", { class: "wide" }, ...shapesDetail(set.shapes ?? [])),
   ];
 }
 
