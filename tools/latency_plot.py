@@ -1,8 +1,11 @@
 """Draws p99 latency through a build, from `underway bench --json` reports, as SVG."""
 
+import argparse
 import html
+import json
 import math
 from dataclasses import dataclass
+from pathlib import Path
 from typing import Any
 
 Report = dict[str, Any]
@@ -78,3 +81,16 @@ def draw(reports: dict[str, Report]) -> str:
     parts.append(text(WIDTH / 2, height - 12, caption, "middle"))
     style = f'viewBox="0 0 {WIDTH} {height}" font-family="sans-serif" font-size="13"'
     return "\n".join([f'<svg xmlns="http://www.w3.org/2000/svg" {style}>', *parts, "</svg>\n"])
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("reports", nargs="+", type=Path, help="each is labelled by its file's name")
+    paths = parser.parse_args().reports
+    if len(paths) > len(COLORS):
+        parser.error(f"give at most {len(COLORS)} reports")
+    print(draw({path.stem: json.loads(path.read_text()) for path in paths}), end="")
+
+
+if __name__ == "__main__":
+    main()
