@@ -10,6 +10,7 @@ import contextlib
 import dataclasses
 import multiprocessing
 import os
+import random
 import re
 import statistics
 import subprocess
@@ -20,6 +21,7 @@ from collections.abc import Iterator
 from concurrent.futures import ProcessPoolExecutor
 from pathlib import Path
 
+import odd_shapes
 import pymongo
 import shapes
 from compare_tables import markdown, number
@@ -51,8 +53,9 @@ def process_pool() -> ProcessPoolExecutor:
 
 
 def insert_shape(uri: str, shape: str, numbers: range) -> None:
+    make = (shapes.SHAPES | odd_shapes.SHAPES)[shape]
     with pymongo.MongoClient[Document](uri) as client:
-        client.bench[shape].insert_many(shapes.documents(shape, numbers))
+        client.bench[shape].insert_many(make(random.Random(n), n) for n in numbers)
 
 
 @dataclasses.dataclass
@@ -172,6 +175,7 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=formatter)
     add = parser.add_argument
     add("--shapes", action="store_true", help="the ten indexes of shapes.py, not the invoices' one")
+    add("--odd-shapes", action="store_true", help="likewise those of odd_shapes.py")
     add("--documents", type=int, default=4_000_000, help="in each collection")
     add("--updates", type=int, default=0, help="writes to the invoices a second, beside reads")
     add("--update-seconds", type=float, default=20, help="of those before each build")
@@ -183,9 +187,10 @@ def main() -> None:
     add("--scratch", type=Path, help="for the members' data")
     add("--port", type=int, default=27217)
     options = parser.parse_args()
-    if options.shapes and options.updates:
+    indexes = shapes.INDEXES * options.shapes + odd_shapes.INDEXES * options.odd_shapes
+    if indexes and options.updates:
         parser.error("--updates is for the invoices")
-    indexes = shapes.INDEXES if options.shapes else [INVOICE_INDEX]
+    indexes = indexes or [INVOICE_INDEX]
     systems = [System("baseline", options.baseline)] if options.baseline else []
     systems.append(System("Underway", options.underway))
     cores = sorted(os.sched_getaffinity(0))[-options.cores :]

@@ -126,10 +126,6 @@ SHAPES: dict[str, Callable[[random.Random, int], Document]] = {
 }
 
 
-def documents(shape: str, numbers: range) -> list[Document]:
-    return [SHAPES[shape](random.Random(number), number) for number in numbers]
-
-
 @dataclass(frozen=True)
 class Index:
     collection: str
