@@ -14,6 +14,22 @@ namespace underway {
 // What CopyPadded may read and write past the end.
 inline constexpr size_t kPaddingBytes = 32;
 
+// Hides where a value came from, so that the compiler keeps a choice of it free of branches.
+template <class T>
+[[gnu::always_inline]] inline T Opaque(T value) {
+  asm("" : "+r"(value));
+  return value;
+}
+
+// A key that may be read for kPaddingBytes past its end.
+struct PaddedKey {
+  std::string_view bytes;
+
+  size_t size() const { return bytes.size(); }
+  // Writes it from byte `from` on, and perhaps padding. Returns the end.
+  char* CopyTo(char* to, size_t from) const;
+};
+
 // Returns the end of the copy.
 [[gnu::always_inline]] inline char* CopyPadded(char* to, const char* from, size_t size) {
   if (size <= kPaddingBytes) [[likely]] {
@@ -22,6 +38,10 @@ inline constexpr size_t kPaddingBytes = 32;
     std::memcpy(to, from, size);
   }
   return to + size;
+}
+
+[[gnu::always_inline]] inline char* PaddedKey::CopyTo(char* to, size_t from) const {
+  return CopyPadded(to, bytes.data() + from, bytes.size() - from);
 }
 
 class LastKey {
@@ -35,7 +55,7 @@ class LastKey {
     const size_t limit = std::min(size_, key.size());
     if (limit < kPair || limit > 2 * kPair) return SharedPrefix(view(), key);
     const size_t head = SharedOfPair(key, 0);
-    const size_t tail = limit - kPair + SharedOfPair(key, limit - kPair);
+    const size_t tail = Opaque(limit - kPair + SharedOfPair(key, limit - kPair));
     return head < kPair ? head : tail;
   }
 
@@ -50,10 +70,8 @@ class LastKey {
     bytes_.resize(size_ + kPaddingBytes);
     CopyPadded(bytes_.data() + kept, from, added);
   }
-  // Writes it from byte `from` on, and perhaps padding. Returns the end.
-  char* CopyTo(char* to, size_t from) const {
-    return CopyPadded(to, view().data() + from, size_ - from);
-  }
+  // Reading it just after Set stalls the processor, so prefer a source that is padded itself.
+  PaddedKey padded() const { return {view()}; }
 
  private:
   using Pair = char __attribute__((vector_size(16)));

@@ -63,8 +63,9 @@ void AppendLz4(std::string_view block, std::span<const uint32_t> tags, ByteBuffe
     const size_t after = tag + sst::kTagBytes;
     const auto following = Load<uint32_t>(bytes + after);
     const size_t alike = std::exchange(latest[following * kOdd >> (32 - kHashBits)], tag);
+    const size_t previous = Opaque(tags[i - 1]);
     const size_t earlier =
-        Load<uint32_t>(bytes + alike + sst::kTagBytes) == following ? alike : tags[i - 1];
+        Opaque(Load<uint32_t>(bytes + alike + sst::kTagBytes) == following ? alike : previous);
     const size_t same_before =
         earlier < 8 ? 0 : std::countl_zero(differing(tag - 8, earlier - 8)) / 8;
     const size_t begin = std::max(written, tag - same_before);

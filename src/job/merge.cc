@@ -64,7 +64,7 @@ class TableMerger {
   void Merge(Round::Stride& stride, std::vector<store::TableWriter>& out) {
     for (bool more = true; more && (runs_.Valid() || side_.Valid());) {
       const int order = Order();
-      const size_t bytes = order < 0 ? Put(run_key(), runs_.value()) : PutSideRecord();
+      const size_t bytes = order < 0 ? Put(PaddedKey{run_key()}, runs_.value()) : PutSideRecord();
       more = order <= 0 ? stride.Step(bytes) : stride.StepUncounted(bytes);
       if (order <= 0) runs_.Next();
       if (order >= 0) NextSideRecord();
@@ -102,7 +102,7 @@ class TableMerger {
     return record.put ? Put(side_.key(), record.value) : 0;
   }
 
-  size_t Put(std::string_view key, std::string_view value) {
+  size_t Put(auto key, std::string_view value) {
     if (!table_) table_.emplace(env_.store, target_);
     table_->Add(key, value);
     const size_t bytes = key.size() + value.size();
@@ -197,7 +197,7 @@ void MergePass::Consolidate(RunSet& runs) {
       }
       SegmentWriter writer(files_);
       for (bool more = true; more && merger->Valid(); merger->Next()) {
-        writer.Add(merger->key(), merger->value());
+        writer.Add(PaddedKey{merger->key()}, merger->value());
         more = stride.Step(merger->value().size());
       }
       Segment segment = writer.Finish();

@@ -185,9 +185,9 @@ class Scanner {
       round_.Wrote(writer->file_bytes());
       writer.reset();
     };
-    buffer_.Drain([&](std::string_view key, std::string_view value) {
+    buffer_.Drain([&](PaddedKey key, std::string_view value) {
       // The documents come first, and are freed without waiting for the indexes.
-      if (documents && key[0] != 0) {
+      if (documents && key.bytes[0] != 0) {
         documents = false;
         if (writer && writer->raw_bytes() >= kLeastSegmentBytes) finish();
       }

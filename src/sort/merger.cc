@@ -153,8 +153,8 @@ inline Merger::Player Merger::Play(Player& stays, Player rises) const {
   if (both <= kReaderMask) [[unlikely]] {
     return BreakTie(stays, rises);
   }
-  // Without a branch: the outcome is a coin toss.
-  const Player lesser = std::min(stays, rises);
+  // The outcome is a coin toss, so it must not become a branch.
+  const Player lesser = Opaque(std::min(stays, rises));
   stays = both ^ lesser;
   return lesser;
 }

@@ -54,7 +54,7 @@ class Merger {
 
   bool Valid() const { return valid_; }
   void Next();
-  std::string_view key() const { return winning_->key(); }
+  std::string_view key() const { return winning_->key(); }  // It is padded.
   std::string_view value() const { return winning_->value(); }
   // At least this many bytes of key() are those of the key before it.
   size_t shared() const { return shared_; }

@@ -3,6 +3,7 @@
 #include <array>
 #include <bit>
 #include <numeric>
+#include <optional>
 #include <string_view>
 #include <vector>
 
@@ -13,29 +14,32 @@ namespace {
 
 constexpr int kWordBits = 64;
 constexpr size_t kWordBytes = 8;
+constexpr ptrdiff_t kRefsPerYield = 4096;
 
 // Numbers the distinct values of a field, unless they are too many to sort in a moment.
 class Dictionary {
  public:
   bool full() const { return values_.size() == kMostValues; }
 
-  // Not while it is full. It reads eight bytes even of a shorter value.
-  [[gnu::always_inline]] uint64_t Number(std::string_view bytes) {
-    const size_t tail = std::max(bytes.size(), kWordBytes) - kWordBytes;
-    const Value value{WordAt(bytes.data(), bytes.size()), WordAt(bytes.data() + tail, bytes.size()),
-                      bytes};
+  // Not while it is full. It reads sixteen bytes even of a shorter value.
+  [[gnu::always_inline]] uint64_t Number(const char* bytes, size_t size) {
+    const Value value{WordAt(bytes, size),
+                      WordAt(bytes + kWordBytes, std::max(size, kWordBytes) - kWordBytes),
+                      {bytes, size}};
     constexpr uint64_t kOdd = 0x9e3779b97f4a7c15;
-    uint64_t hash = (value.first ^ value.first >> 32) * kOdd ^ value.last;
-    for (size_t at = kWordBytes; at < tail; at += kWordBytes) {
-      hash = std::rotl(hash, 23) * kOdd ^ Load<uint64_t>(&bytes[at]);
+    uint64_t hash = __builtin_bswap64(value.first) * kOdd ^ __builtin_bswap64(value.second);
+    for (size_t at = 2 * kWordBytes; at < size; at += kWordBytes) {
+      hash = std::rotl(hash, 23) * kOdd ^ WordAt(bytes + at, size - at);
     }
-    for (size_t at = (hash ^ hash >> 32) * kOdd >> (kWordBits - kSlotBits);; ++at) {
+    for (size_t at = hash * kOdd >> (kWordBits - kSlotBits);; ++at) {
       uint16_t& slot = slots_[at % slots_.size()];
-      if (slot == 0) {
+      if (slot == 0) [[unlikely]] {
         values_.push_back(value);
         slot = values_.size();
       }
-      if (values_[slot - 1] == value) return slot - 1;
+      if (values_[slot - 1] == value) [[likely]] {
+        return slot - 1;
+      }
     }
   }
 
@@ -54,12 +58,11 @@ class Dictionary {
   static constexpr int kSlotBits = 13;
 
   struct Value {
-    uint64_t first, last;  // Eight bytes each, which may overlap.
+    uint64_t first, second;  // As no value is a prefix of another, these tell short ones apart.
     std::string_view bytes;
 
     bool operator==(const Value& other) const {
-      return ((first ^ other.first) | (last ^ other.last) | (bytes.size() ^ other.bytes.size())) ==
-                 0 &&
+      return ((first ^ other.first) | (second ^ other.second)) == 0 &&
              (bytes.size() <= 2 * kWordBytes || SameBytes(bytes, other.bytes));
     }
     bool operator<(const Value& other) const {
@@ -77,84 +80,116 @@ class Packer {
       : keys_(keys), refs_(refs), codes_(codes) {}
 
   Packed Pack() {
-    bool all = true;
-    ForEach(refs_, [&](Ref& ref) {
+    // For each field at once.
+    Sizes least_ends = ~Sizes{}, most_ends{}, most_sizes{};
+    ForEach(refs_, [&, keys = keys_](Ref& ref) {
       ref.word = 0;
-      all &= !HeaderOf(keys_, ref).fields.empty();
+      const Fields fields = HeaderOf(keys, ref).fields;
+      const Sizes ends = ToSizes(fields.ends());
+      const Sizes sizes = ends - ToSizes(fields.begins());
+      least_ends = least_ends < ends ? least_ends : ends;
+      most_ends = most_ends > ends ? most_ends : ends;
+      most_sizes = most_sizes > sizes ? most_sizes : sizes;
     });
-    if (!all) return {};
+    if (least_ends[0] == 0) return {};
     const size_t fields = HeaderOf(keys_, refs_[0]).fields.size();
+    Extent extent{.least_end = kHeadBytes, .fixed_end = true};
     for (size_t field = 0; field < fields; ++field) {
-      if (!AppendField(field, /*last=*/field + 1 == fields))
+      extent = {extent.least_end, least_ends[field], most_sizes[field], extent.fixed_end,
+                least_ends[field] == most_ends[field]};
+      if (!AppendField(field, extent, /*last=*/field + 1 == fields))
         return {.fields = true, .depth = depth_};
     }
     return {.fields = true, .exact = true};
   }
 
  private:
+  using Sizes = uint8_t __attribute__((vector_size(16)));  // A byte for each field.
+  static Sizes ToSizes(uint32_t bytes) {
+    using Words = uint32_t __attribute__((vector_size(16)));
+    return Sizes(Words{bytes});
+  }
+
+  // Where a field lies, over all keys.
+  struct Extent {
+    size_t least_begin, least_end, most_bytes;
+    bool fixed_begin, fixed_end;
+  };
+
   // Of eight bytes of a field, over all keys.
   struct Spread {
-    uint64_t least = UINT64_MAX, most = 0, differing = 0;
-    size_t least_begin = SIZE_MAX, least_end = SIZE_MAX, most_bytes = 0;  // Of the whole field.
+    uint64_t least, most, differing;
 
     int shift() const { return differing == 0 ? 0 : std::countr_zero(differing); }
     int bits() const { return static_cast<int>(std::bit_width((most - least) >> shift())); }
   };
 
   // False unless the words took all of it.
-  bool AppendField(size_t field, bool last) {
+  bool AppendField(size_t field, const Extent& extent, bool last) {
     constexpr int kFewBits = 24;
     for (size_t skipped = 0; free_bits_ > 0; skipped += kWordBytes) {
-      const Spread spread = LoadBytes(refs_, field, skipped);
-      const bool ends = spread.most_bytes <= skipped + kWordBytes;
+      const bool ends = extent.most_bytes <= skipped + kWordBytes;
+      std::optional<Spread> spread;
+      if (ends) spread = LoadBytes(field, extent, skipped);
       // A short string's range is far wider than its ranks, which leave room for later fields.
-      if (skipped == 0 && (!ends || (!last && spread.bits() > kFewBits))) {
+      if (skipped == 0 && (!ends || (!last && spread->bits() > kFewBits))) {
         if (const std::vector<uint16_t> ranks = LoadNumbers(field); !ranks.empty()) {
           const auto bits = static_cast<int>(std::bit_width(ranks.size() - 1));
-          return Append(bits, spread.least_end, [&](uint64_t number) { return ranks[number]; });
+          return Append(bits, extent.least_end,
+                        [of = ranks.data()](uint64_t number) { return of[number]; });
         }
+        spread.reset();
       }
-      const size_t depth = std::min(spread.least_end, spread.least_begin + skipped + kWordBytes);
-      const auto code = [least = spread.least, shift = spread.shift()](uint64_t bytes) {
+      if (!spread) spread = LoadBytes(field, extent, skipped);
+      const size_t depth = std::min(extent.least_end, extent.least_begin + skipped + kWordBytes);
+      const auto code = [least = spread->least, shift = spread->shift()](uint64_t bytes) {
         return (bytes - least) >> shift;
       };
-      if (!Append(spread.bits(), depth, code)) return false;
+      if (!Append(spread->bits(), depth, code)) return false;
       if (ends) return true;
     }
     return false;
   }
 
-  Spread LoadBytes(std::span<Ref> refs, size_t field, size_t skipped) {
-    Spread spread;
-    uint64_t all = UINT64_MAX;  // The bits that every one has.
-    ForEach(refs, [&, keys = keys_, to = codes_](const Ref& ref) mutable {
+  Spread LoadBytes(size_t field, const Extent& extent, size_t skipped) {
+    if (extent.fixed_begin && extent.fixed_end) {
+      return LoadWords([keys = keys_ + extent.least_begin + skipped,
+                        size = extent.most_bytes - skipped](const Ref& ref) {
+        return WordAt(keys + ref.offset, size);
+      });
+    }
+    return LoadWords([keys = keys_, field, skipped](const Ref& ref) {
       const Fields fields = HeaderOf(keys, ref).fields;
-      const size_t begin = fields.begin(field);
       const size_t end = fields.end(field);
-      const size_t from = std::min(begin + skipped, end);
-      const uint64_t word = *to++ = WordAt(keys + ref.offset + from, end - from);
-      all &= word;
-      spread = {std::min(spread.least, word),    std::max(spread.most, word),
-                spread.differing | word,         std::min(spread.least_begin, begin),
-                std::min(spread.least_end, end), std::max(spread.most_bytes, end - begin)};
+      const size_t from = std::min(fields.begin(field) + skipped, end);
+      return WordAt(keys + ref.offset + from, end - from);
     });
-    spread.differing &= ~all;
-    return spread;
   }
 
-  // Returns their ranks. With too many values it returns none, and leaves the field's first bytes.
-  std::vector<uint16_t> LoadNumbers(size_t field) {
-    Dictionary dictionary;
-    size_t loaded = 0;
-    ForEach(refs_, [&](const Ref& ref) {
-      if (dictionary.full()) return;
-      const Fields fields = HeaderOf(keys_, ref).fields;
-      codes_[loaded++] = dictionary.Number(
-          {keys_ + ref.offset + fields.begin(field), keys_ + ref.offset + fields.end(field)});
+  [[gnu::noinline]] Spread LoadWords(auto word_of) {
+    uint64_t least = UINT64_MAX, most = 0, differing = 0;
+    ForEach(refs_, [&, word_of, first = word_of(refs_[0]), to = codes_](const Ref& ref) mutable {
+      const uint64_t word = *to++ = word_of(ref);
+      least = std::min(least, word);
+      most = std::max(most, word);
+      differing |= word ^ first;
     });
-    if (loaded == refs_.size()) return dictionary.Ranks();
-    LoadBytes(refs_.first(loaded), field, 0);
-    return {};
+    return {least, most, differing};
+  }
+
+  // Returns their ranks, or none if there are too many values.
+  [[gnu::noinline]] std::vector<uint16_t> LoadNumbers(size_t field) {
+    Dictionary dictionary;
+    const char* const keys = keys_;
+    uint64_t* to = codes_;
+    for (const Ref& ref : refs_) {
+      if (dictionary.full()) return {};
+      if ((to - codes_) % kRefsPerYield == 0) runtime::Yield();
+      const Fields fields = HeaderOf(keys, ref).fields;
+      const size_t begin = fields.begin(field);
+      *to++ = dictionary.Number(keys + ref.offset + begin, fields.end(field) - begin);
+    }
+    return dictionary.Ranks();
   }
 
   // Adds as many of each code's high bits as fit. If all do, equal words agree up to `depth`.

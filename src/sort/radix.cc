@@ -27,7 +27,6 @@ class Sorter {
   }
 
   void SortByFields(std::span<Ref> all) {
-    LoadWords(all, 0, kHeadBytes);
     SortByWord(all);
     while (!all.empty()) {
       const std::span<Ref> refs(all.begin(),
@@ -52,7 +51,7 @@ class Sorter {
     while (!pending_.empty()) {
       const auto [refs, depth] = pending_.back();
       pending_.pop_back();
-      LoadWords(refs, depth, sizeof(uint64_t));
+      LoadWords(refs, depth);
       SortByWord(refs);
       QueueTies(refs, depth + sizeof(uint64_t));
     }
@@ -65,10 +64,10 @@ class Sorter {
     runtime::Yield();
   }
 
-  void LoadWords(std::span<Ref> refs, size_t depth, size_t bytes) const {
-    ForEach(refs, [keys = keys_ + depth, end = std::to_address(refs.end()), depth, bytes](Ref& r) {
+  void LoadWords(std::span<Ref> refs, size_t depth) const {
+    ForEach(refs, [keys = keys_ + depth, end = std::to_address(refs.end()), depth](Ref& r) {
       if (&r + kPrefetch < end) __builtin_prefetch(keys + (&r)[kPrefetch].offset);
-      r.word = WordAt(keys + r.offset, std::min(bytes, r.key_size - depth));
+      r.word = WordAt(keys + r.offset, r.key_size - depth);
     });
   }
 

@@ -5,12 +5,14 @@
 #pragma once
 
 #include <algorithm>
+#include <array>
 #include <bit>
 #include <cstdint>
 #include <span>
 #include <vector>
 
 #include "base/coding.h"
+#include "base/last_key.h"
 #include "runtime/task.h"
 
 namespace underway::sort {
@@ -34,7 +36,10 @@ class Fields {
   }
   bool empty() const { return ends_ == 0; }
   size_t size() const { return (std::bit_width(ends_) + 7) / 8; }
-  size_t begin(size_t field) const { return (ends_ << 8 | kHeadBytes) >> 8 * field & 0xff; }
+  // A byte for each field.
+  uint32_t begins() const { return ends_ << 8 | kHeadBytes; }
+  uint32_t ends() const { return ends_; }
+  size_t begin(size_t field) const { return begins() >> 8 * field & 0xff; }
   size_t end(size_t field) const { return ends_ >> 8 * field & 0xff; }
 
  private:
@@ -59,8 +64,12 @@ inline Header HeaderOf(const char* keys, const Ref& ref) {
 
 // Up to eight of `size` bytes, from the word's high end. It reads all eight.
 inline uint64_t WordAt(const char* bytes, size_t size) {
-  const size_t half_bits = 4 * std::min(size, sizeof(uint64_t));
-  return LoadBigEndian64(bytes) & ~(~uint64_t{0} >> half_bits >> half_bits);
+  static constexpr auto kMasks = [] {
+    std::array<uint64_t, sizeof(uint64_t) + 1> masks{};
+    for (size_t i = 1; i < masks.size(); ++i) masks[i] = ~uint64_t{0} << (64 - 8 * i);
+    return masks;
+  }();
+  return LoadBigEndian64(bytes) & kMasks[std::min(size, sizeof(uint64_t))];
 }
 
 // Visits each in turn, and yields between thousands.
@@ -73,6 +82,13 @@ inline uint64_t WordAt(const char* bytes, size_t size) {
     if (refs.empty()) return;
     runtime::Yield();
   }
+}
+
+// A key's first Ref::word. It reads byte by byte, since they may have just been stored so.
+inline uint64_t HeadOf(const char* key, size_t size) {
+  static_assert(kHeadBytes == 2);
+  const uint64_t first = size > 0 ? Opaque<uint64_t>(static_cast<uint8_t>(key[0])) : 0;
+  return first << 8 | (size > 1 ? static_cast<uint8_t>(key[1]) : 0);
 }
 
 // `refs` are in the order in which the keys were added, and `scratch` has room for as many.

@@ -74,7 +74,8 @@ SegmentWriter::SegmentWriter(const SegmentFiles& files, bool hold)
   if (!hold) file_.emplace(files.files, files.Name(segment_.id));
 }
 
-void SegmentWriter::Add(std::string_view key, std::string_view value) {
+void SegmentWriter::Add(PaddedKey padded, std::string_view value) {
+  const std::string_view key = padded.bytes;
   size_t shared = last_key_.Shared(key);
   if (shared == key.size()) return;
   CHECK(IsBefore(last_key_.view(), key, shared));
@@ -94,7 +95,7 @@ void SegmentWriter::Add(std::string_view key, std::string_view value) {
   at = WriteVarint(at, shared);
   at = WriteVarint(at, key.size() - shared);
   at = WriteVarint(at, value.size());
-  at = last_key_.CopyTo(at, shared);
+  at = padded.CopyTo(at, shared);
   filled_ = CopyBytes(at, value) - block_.data();
   ++segment_.entries;
 }

@@ -67,7 +67,7 @@ class SegmentWriter {
   explicit SegmentWriter(const SegmentFiles& files, bool hold = false);
 
   // Keys ascend. One that equals the last is dropped.
-  void Add(std::string_view key, std::string_view value);
+  void Add(PaddedKey padded, std::string_view value);
   // Syncs the file, unless it is held. It needs at least one entry.
   Segment Finish();
 

@@ -7,7 +7,7 @@
 #include <string_view>
 
 #include "base/coding.h"
-#include "base/short_bytes.h"
+#include "base/last_key.h"
 #include "sort/radix.h"
 
 namespace underway::sort {
@@ -32,8 +32,8 @@ class SortBuffer {
   void Commit(size_t key_size, size_t value_size, Fields fields = {}) {
     StoreAt(memory_ + bytes_, Header{static_cast<uint32_t>(value_size), fields});
     ++count_;
-    refs()[0] = {0, static_cast<uint32_t>(bytes_ + sizeof(Header)),
-                 static_cast<uint32_t>(key_size)};
+    refs()[0] = {HeadOf(memory_ + bytes_ + sizeof(Header), key_size),
+                 static_cast<uint32_t>(bytes_ + sizeof(Header)), static_cast<uint32_t>(key_size)};
     bytes_ += sizeof(Header) + key_size + value_size;
     any_fields_ |= !fields.empty();
   }
@@ -56,13 +56,14 @@ class SortBuffer {
         const Ref& ahead = sorted[i + kPrefetch];
         __builtin_prefetch(memory_ + ahead.offset - sizeof(Header));
         __builtin_prefetch(memory_ + ahead.offset + ahead.key_size);
+        __builtin_prefetch(memory_ + ahead.offset + ahead.key_size + kPaddingBytes);
       }
       const std::string_view key(memory_ + sorted[i].offset, sorted[i].key_size);
       const std::string_view value(key.end(), HeaderOf(memory_, sorted[i]).value_size);
       if (value.size() > kLineBytes && i + kValuePrefetch < sorted.size()) {
         PrefetchValue(sorted[i + kValuePrefetch]);
       }
-      visit(key, value);
+      visit(PaddedKey{key}, value);  // The references follow the entries.
       visited += key.size() + value.size();
       if (visited >= kBytesPerYield) {
         visited = 0;

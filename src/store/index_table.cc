@@ -47,7 +47,8 @@ class BlockBuilder {
   size_t Shared(std::string_view key) const { return last_key_.Shared(key); }
 
   // `shared` is Shared(key). Returns where the entry's tag is.
-  [[gnu::always_inline]] uint32_t Add(std::string_view key, std::string_view value, size_t shared) {
+  [[gnu::always_inline]] uint32_t Add(PaddedKey padded, std::string_view value, size_t shared) {
+    const std::string_view key = padded.bytes;
     last_key_.Set(key);
     const size_t start = bytes_.size();
     bytes_.resize(start + 3 * kMaxVarintBytes + kPrefixBytes + key.size() + engine::sst::kTagBytes +
@@ -64,12 +65,16 @@ class BlockBuilder {
     at = WriteVarint(at, whole_prefix + key.size() - shared + tag_bytes_);
     at = WriteVarint(at, value.size());
     if (restarts) at = CopyBytes(at, prefix_);
-    at = last_key_.CopyTo(at, shared);
+    at = padded.CopyTo(at, shared);
     StoreAt(at, uint64_t{engine::sst::kValue});
     bytes_.resize(CopyBytes(at + tag_bytes_, value) - bytes_.data());
     return at - bytes_.data();
   }
-  void Add(std::string_view key, std::string_view value) { Add(key, value, Shared(key)); }
+  void Add(std::string_view key, std::string_view value) {
+    LastKey copy;
+    copy.Set(key);
+    Add(copy.padded(), value, Shared(key));
+  }
 
   // Valid until the next entry, which begins another block. Padding follows it.
   std::string_view Finish() {
@@ -112,6 +117,12 @@ class IndexTable final : public TableBuilder {
   }
 
   void Add(std::string_view key, std::string_view value) override {
+    copy_.Set(key);
+    AddPadded(copy_.padded(), value);
+  }
+
+  void AddPadded(PaddedKey padded, std::string_view value) override {
+    const std::string_view key = padded.bytes;
     const std::string_view last = data_.last_key();
     const size_t shared = data_.Shared(key);
     CHECK(entries_ == 0 || IsBefore(last, key, shared));
@@ -121,7 +132,7 @@ class IndexTable final : public TableBuilder {
                                    key_bytes_ + value_bytes_ - ended_bytes_)) {
       EndDataBlock(shared + 1 < key.size() ? key.substr(0, shared + 1) : last);
     }
-    tags_.push_back(data_.Add(key, value, shared));
+    tags_.push_back(data_.Add(padded, value, shared));
     if (distinct_ && key.starts_with(static_cast<char>(Section::kData)))
       NoteIndexKey(key, value, shared);
     ++entries_;
@@ -239,6 +250,7 @@ class IndexTable final : public TableBuilder {
   const Family family_;
   const size_t block_bytes_, partition_bytes_;
   BlockBuilder data_, partition_, top_;
+  LastKey copy_;
   std::vector<uint32_t> tags_;  // Of `data_`.
   engine::BlockCompressor compressor_;
   std::vector<Partition> partitions_;

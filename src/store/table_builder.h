@@ -6,6 +6,7 @@
 #include <string>
 #include <string_view>
 
+#include "base/last_key.h"
 #include "store/layout.h"
 
 namespace underway::store {
@@ -18,6 +19,7 @@ class TableBuilder {
 
   // Keys follow the target's prefix, and strictly ascend.
   virtual void Add(std::string_view key, std::string_view value) = 0;
+  virtual void AddPadded(PaddedKey key, std::string_view value) { Add(key.bytes, value); }
   // Syncs and closes the file. It needs at least one entry.
   virtual void Finish() = 0;
   virtual uint64_t file_bytes() const = 0;

@@ -95,6 +95,12 @@ void TableWriter::Add(std::string_view key, std::string_view value) {
   ++entries_;
 }
 
+void TableWriter::Add(PaddedKey key, std::string_view value) {
+  if (!state_->builder || state_->columns) return Add(key.bytes, value);
+  ++entries_;
+  state_->builder->AddPadded(key, value);
+}
+
 void TableWriter::Finish() {
   if (!state_->builder) return;
   state_->builder->Finish();

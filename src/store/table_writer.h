@@ -7,6 +7,7 @@
 #include <string>
 #include <string_view>
 
+#include "base/last_key.h"
 #include "store/layout.h"
 
 namespace underway::store {
@@ -22,6 +23,7 @@ class TableWriter {
 
   // Entry keys, strictly ascending.
   void Add(std::string_view key, std::string_view value);
+  void Add(PaddedKey key, std::string_view value);  // A little faster.
   // Syncs the file. An empty table is allowed.
   void Finish();
 

@@ -73,7 +73,7 @@ TEST(SortBuffer, SortsAnyKeysAndGrowsPastItsCapacity) {
       expected.emplace_back(slot + key, key + "value");
     }
     EXPECT_EQ(buffer.full(), count == 50'000);
-    buffer.Drain([&](std::string_view k, std::string_view v) { sorted.emplace_back(k, v); });
+    buffer.Drain([&](PaddedKey k, std::string_view v) { sorted.emplace_back(k.bytes, v); });
     std::ranges::sort(expected);
     ASSERT_EQ(sorted, expected);
   }
@@ -126,7 +126,7 @@ TEST(SortBuffer, PackedFieldsSortAsTheirBytesDo) {
       expected.emplace_back(key, std::to_string(number));
     }
     Pairs sorted;
-    buffer.Drain([&](std::string_view k, std::string_view v) { sorted.emplace_back(k, v); });
+    buffer.Drain([&](PaddedKey k, std::string_view v) { sorted.emplace_back(k.bytes, v); });
     std::ranges::sort(expected);
     ASSERT_TRUE(sorted == expected) << "seed " << seed;
   }
@@ -143,7 +143,7 @@ TEST(ScanBuffers, FitEachRoundAndAreShedInParts) {
     for (; !buffer.full(); ++added) Add(buffer, std::to_string(added), value);
     EXPECT_GT(buffer.bytes(), bytes - bytes / 16);
     EXPECT_LE(buffer.bytes(), bytes);
-    buffer.Drain([&](std::string_view, std::string_view v) { added -= v == value; });
+    buffer.Drain([&](PaddedKey, std::string_view v) { added -= v == value; });
     EXPECT_EQ(added, 0);
   }
 
@@ -161,7 +161,9 @@ class RunTest : public testing::TestWithParam<bool> {
     while (entry != entries.end()) {
       SegmentWriter writer(files_);
       for (size_t i = 0; i <= entries.size() / segments && entry != entries.end(); ++i, ++entry) {
-        writer.Add(entry->first, entry->second);
+        LastKey key;
+        key.Set(entry->first);
+        writer.Add(key.padded(), entry->second);
       }
       run.segments.push_back(writer.Finish());
     }
