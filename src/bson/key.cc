@@ -5,16 +5,19 @@
 #include <algorithm>
 #include <array>
 #include <bit>
+#include <charconv>
 #include <cmath>
 #include <cstdint>
 #include <optional>
 #include <span>
 
 #include "bson/decimal.h"
-#include "bson/key_tags.h"
+#include "bson/key_writer.h"
 
 namespace underway::bson {
 namespace {
+
+using namespace key_parts;
 
 // The least tag of each rank, and then one above them all.
 constexpr std::array<uint8_t, 18> kRankTags = {
@@ -23,36 +26,12 @@ constexpr std::array<uint8_t, 18> kRankTags = {
     tag::kEarlyDate,     tag::kTimestamp, tag::kRegex,     tag::kDbPointer, tag::kCode,
     tag::kCodeWithScope, tag::kMaxKey,    tag::kMaxKey + 1};
 
-void Put(auto& out, int byte) { out.push_back(static_cast<char>(byte)); }
-
-void Flip(auto& bytes, size_t from) {
-  for (char& byte : std::span(bytes.data(), bytes.size()).subspan(from))
-    byte = static_cast<char>(~byte);
-}
-
-// `first`, then the low `size` bytes of `bits`, high byte first.
-void PutTagged(auto& out, int first, uint64_t bits, int size) {
-  const size_t end = out.size() + 1 + size;
-  Put(out, first);
-  PutBigEndian64(out, bits << (64 - 8 * size));
-  out.resize(end);
-}
-
-int NumberTag(bool negative, int magnitude_class) {
-  return negative ? tag::kZero - magnitude_class : tag::kZero + magnitude_class;
-}
-
-// For 1 <= whole < 2^63. The lowest bit tells whether a fraction follows.
-void PutWhole(auto& out, bool negative, uint64_t whole, bool fraction) {
-  const uint64_t bits = whole << 1 | uint64_t{fraction};
-  const int size = (static_cast<int>(std::bit_width(bits)) + 7) / 8;
-  PutTagged(out, NumberTag(negative, tag::kBelowOne + size), negative ? ~bits : bits, size);
-}
-
 // The exponent of the first digit, then the digits in pairs. All but the last byte are odd.
 void PutDigits(auto& out, Decimal decimal) {
   char digits[Decimal::kDigits + 1];
-  char* end = fmt::format_to(digits, "{}", decimal.coefficient());
+  const Decimal::Coefficient all = decimal.coefficient();
+  char* end = all <= UINT64_MAX ? std::to_chars(digits, std::end(digits), uint64_t(all)).ptr
+                                : fmt::format_to(digits, "{}", all);
   const int exponent = decimal.exponent() + static_cast<int>(end - digits) - 1 + tag::kExponentBias;
   Put(out, exponent >> 8);
   Put(out, exponent);
@@ -104,41 +83,33 @@ void PutInteger(auto& out, int64_t value) {
   PutWhole(out, value < 0, std::abs(value), /*fraction=*/false);
 }
 
+// The greatest double at or below a positive decimal, if that is a quotient of two doubles, as any
+// amount of money is. The library takes ten times as long.
+std::optional<double> QuotientBelow(Decimal value, bool& exact) {
+  static constexpr std::array kPowers = {1e0, 1e1, 1e2, 1e3, 1e4, 1e5, 1e6, 1e7, 1e8, 1e9};
+  if (!value.is_finite() || value.coefficient() >> 53 != 0) return std::nullopt;
+  const auto places = static_cast<size_t>(-value.exponent());
+  if (places >= kPowers.size()) return std::nullopt;
+  const auto coefficient = static_cast<double>(static_cast<int64_t>(value.coefficient()));
+  const double nearest = coefficient / kPowers[places];
+  const double excess = std::fma(nearest, kPowers[places], -coefficient);  // Its sign is exact.
+  exact = excess == 0;
+  return std::bit_cast<double>(std::bit_cast<int64_t>(nearest) - int{excess > 0});
+}
+
 [[gnu::noinline]] void PutDecimal(auto& out, Decimal value) {
   if (value.is_nan()) return Put(out, tag::kNaN);
   if (value.is_zero()) return Put(out, tag::kZero);
   const Decimal magnitude = value.Abs();
   bool exact = false;
-  const std::optional<int64_t> whole = magnitude.ToInt64(Decimal::Rounding::kTowardZero, &exact);
-  if (!PutHead(out, value.is_negative(), whole, !exact)) return;
-  const double below = magnitude.ToDouble(Decimal::Rounding::kTowardZero, &exact);
-  PutTail(out, value.is_negative(), below, exact ? nullptr : &magnitude);
-}
-
-void PutEscaped(auto& out, std::string_view text) {
-  constexpr uint64_t kOnes = 0x0101010101010101;
-  const auto none_special = [](uint64_t word) {
-    return ((word - kOnes * (tag::kEscape + 1)) & ~word & kOnes << 7) == 0;
-  };
-  size_t plain = 0;
-  while (plain + 8 <= text.size() && none_special(Load<uint64_t>(&text[plain]))) plain += 8;
-  if (plain > 0) out.append(text.substr(0, plain));
-  for (const char byte : text.substr(plain)) {
-    const bool special = static_cast<uint8_t>(byte) <= tag::kEscape;
-    if (special) Put(out, tag::kEscape);
-    Put(out, byte + int{special});
-  }
-}
-
-void PutString(auto& out, std::string_view text) {
-  PutEscaped(out, text);
-  Put(out, tag::kEnd);
-}
-
-void PutDate(auto& out, int64_t millis) {
-  if (millis < 0) return PutTagged(out, tag::kEarlyDate, millis, 8);
-  if (millis >> (8 * tag::kDateBytes) != 0) return PutTagged(out, tag::kLateDate, millis, 8);
-  PutTagged(out, tag::kDate, millis, tag::kDateBytes);
+  std::optional<double> below = QuotientBelow(magnitude, exact);
+  bool no_fraction = below && exact && *below == std::trunc(*below);
+  const std::optional<int64_t> whole =
+      below ? static_cast<int64_t>(*below)
+            : magnitude.ToInt64(Decimal::Rounding::kTowardZero, &no_fraction);
+  if (!PutHead(out, value.is_negative(), whole, !no_fraction)) return;
+  if (!below) below = magnitude.ToDouble(Decimal::Rounding::kTowardZero, &exact);
+  PutTail(out, value.is_negative(), *below, exact ? nullptr : &magnitude);
 }
 
 // A value that begins with a 4-byte size, by which it orders first.
@@ -156,7 +127,7 @@ uint8_t RankTag(Value value) { return kRankTags[static_cast<size_t>(RankOf(value
 
 void PutValue(auto& out, Value value);
 
-// Never inlined, or flattening WriteKey would unfold the recursion.
+// Never inlined, or flattening WriteAnyKey would unfold the recursion.
 [[gnu::noinline]] void PutFields(auto& out, View fields, bool named) {
   for (const Element& field : fields) {
     if (named) {
@@ -221,25 +192,6 @@ void PutValue(auto& out, Value value) {
   }
 }
 
-// Memory that is known to have room.
-class Unchecked {
- public:
-  explicit Unchecked(char* begin) : begin_(begin) {}
-
-  char* data() const { return begin_; }
-  size_t size() const { return size_; }
-  void resize(size_t size) { size_ = size; }
-  void push_back(char byte) { begin_[size_++] = byte; }
-  [[gnu::always_inline]] void append(std::string_view bytes) {
-    CopyBytes(begin_ + size_, bytes);
-    size_ += bytes.size();
-  }
-
- private:
-  char* const begin_;
-  size_t size_ = 0;
-};
-
 void PutKey(auto& out, Value value, bool descending) {
   const size_t start = out.size();
   PutValue(out, value);
@@ -251,9 +203,9 @@ void PutKey(auto& out, Value value, bool descending) {
 void AppendKey(std::string& out, Value value, bool descending) { PutKey(out, value, descending); }
 void AppendKey(ByteBuffer& out, Value value, bool descending) { PutKey(out, value, descending); }
 
-[[gnu::flatten]] char* WriteKey(char* at, Value value, bool descending) {
+[[gnu::flatten]] char* key_parts::WriteAnyKey(char* at, Type type, std::string_view bytes) {
   Unchecked out(at);
-  PutKey(out, value, descending);
+  PutValue(out, {type, bytes});
   return at + out.size();
 }
 

@@ -20,9 +20,6 @@ namespace underway::bson {
 void AppendKey(std::string& out, Value value, bool descending = false);
 void AppendKey(ByteBuffer& out, Value value, bool descending = false);
 std::string Key(Value value);
-// The same into memory with room for MostKeyBytes, all of which it may change. Returns the end.
-char* WriteKey(char* at, Value value, bool descending);
-inline size_t MostKeyBytes(Value value) { return 3 * value.bytes().size() + 32; }
 
 // The size of the key at the start of `bytes`. Throws if it is cut short or is not a key.
 size_t KeySize(std::string_view bytes, bool descending = false);

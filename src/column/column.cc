@@ -11,6 +11,8 @@ namespace {
 
 using bson::Type;
 
+static_assert(offsetof(Slot, at) == 0, "adding to a slot's bits adds to `at`");
+
 // A list of integers that is used up from the front.
 class Integers {
  public:
@@ -52,7 +54,10 @@ class Decoder {
   void Fill(std::span<Slot> run, Slot like) {
     switch (static_cast<int>(like.type)) {
       case static_cast<int>(Type::kDocument):
-        for (Slot& slot : run) slot = {column_.documents++, like.rank, like.type};
+        like.at = std::exchange(column_.documents, column_.documents + run.size());
+        for (auto bits = std::bit_cast<uint64_t>(like); Slot & slot : run) {
+          slot = std::bit_cast<Slot>(bits++);
+        }
         return;
       case static_cast<int>(Type::kArray):
         for (Slot& slot : run) {
@@ -97,7 +102,7 @@ class Decoder {
  private:
   struct Entry {
     std::string_view stored;
-    Slot made;  // As the type that last chose it.
+    Slot made{};  // As the type that last chose it.
   };
 
   void FillFixed(std::span<Slot> run, Slot like, Integers& from, const auto& convert) {
@@ -105,11 +110,13 @@ class Decoder {
     like.at = column_.bytes.size();
     like.size = sizeof(convert(*number));
     column_.bytes.resize(like.at + run.size() * like.size);
-    char* bytes = column_.bytes.data();
+    char* bytes = column_.bytes.data() + like.at;
+    auto bits = std::bit_cast<uint64_t>(like);
     for (Slot& slot : run) {
-      StoreAt(bytes + like.at, convert(*number++));
-      slot = like;
-      like.at += like.size;
+      StoreAt(bytes, convert(*number++));
+      slot = std::bit_cast<Slot>(bits);
+      bytes += sizeof(convert(*number));
+      bits += sizeof(convert(*number));
     }
   }
 
@@ -118,12 +125,14 @@ class Decoder {
       for (Slot& slot : run) slot = Make(like, unread_.Take(sizes_.Next()));
       return;
     }
+    const std::span<Entry> entries(dictionary_);
+    const int64_t* choice = choices_.Take(run.size());
     for (Slot& slot : run) {
-      const uint64_t choice = choices_.Next();
-      if (choice >= dictionary_.size()) Damaged();
-      Entry& entry = dictionary_[choice];
+      if (static_cast<uint64_t>(*choice) >= entries.size()) Damaged();
+      Entry& entry = entries[*choice++];
       if (entry.made.type != like.type) entry.made = Make(like, entry.stored);
-      slot = {entry.made.at, like.rank, like.type, entry.made.size};
+      slot = entry.made;
+      slot.rank = like.rank;
     }
   }
 

@@ -22,13 +22,14 @@ inline constexpr auto kCutArray = static_cast<bson::Type>(34);
 inline constexpr size_t kMaxElements = 255;
 inline constexpr size_t kMaxValueBytes = 255;
 
-struct Slot {
+// All zeros if it is missing.
+struct alignas(uint64_t) Slot {
   // A scalar's offset in the column's bytes, a document's slot in the columns of its fields, or an
   // array's first slot in the column of elements.
-  uint32_t at = 0;
-  uint16_t rank = 0;  // Ascends with the order of the fields in one document.
-  bson::Type type = bson::Type::kMissing;
-  uint8_t size = 0;  // A scalar's bytes, or an array's elements.
+  uint32_t at;
+  uint16_t rank;  // Ascends with the order of the fields in one document.
+  bson::Type type;
+  uint8_t size;  // A scalar's bytes, or an array's elements.
 };
 
 struct Column {

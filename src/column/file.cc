@@ -23,10 +23,6 @@ struct Entry {
 // What is left of each path that has led to a column. If nothing is, it wants all that lies below.
 using Wants = std::vector<std::span<const std::string>>;
 
-bool IsNumber(std::string_view part) {
-  return part.find_first_not_of("0123456789") == std::string_view::npos;
-}
-
 Wants WantsOfChild(const Wants& wants, std::string_view name) {
   Wants below;
   for (const auto& rest : wants) {

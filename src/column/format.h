@@ -26,6 +26,11 @@ inline constexpr std::string_view kElementsName{"\0e", 2};
 inline constexpr std::string_view kOthersName{"\0o", 2};
 inline constexpr std::string_view kChecksumName{"\0c", 2};  // Below the root only.
 
+// Such a part of a path may name a position.
+inline bool IsNumber(std::string_view part) {
+  return part.find_first_not_of("0123456789") == std::string_view::npos;
+}
+
 inline uint16_t NameHash(std::string_view name) { return static_cast<uint16_t>(Checksum(name)); }
 
 // For maps by name or value. Abseil would use std::hash, which takes twice as long.

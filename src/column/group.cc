@@ -83,47 +83,36 @@ void Arrange(Node& node) {
 }  // namespace
 
 Group::Group(Keys keys, Node root, const Paths& paths)
-    : keys_(std::move(keys)), root_(std::move(root)), ways_(paths.size()) {
+    : keys_(std::move(keys)), root_(std::move(root)) {
   if (const auto found = std::ranges::find(root_.fields, kChecksumName, &Node::name);
       found != root_.fields.end()) {
     checksums_ = std::move(found->column);
     root_.fields.erase(found);
   }
   Arrange(root_);
-  for (size_t i = 0; i < paths.size(); ++i) {
-    const Node* node = &root_;
-    for (const std::string& part : paths[i]) {
-      const auto field = std::ranges::find(node->fields, part, &Node::name);
-      if (field == node->fields.end()) break;
-      node = &*field;
-      ways_[i].columns.push_back(&node->column);
-    }
-    ways_[i].whole = ways_[i].columns.size() == paths[i].size();
+  for (size_t i = 0; i < paths.size(); ++i) roots_.push_back(AddSteps(&root_, paths[i], false));
+}
+
+const Group::Step* Group::AddSteps(const Node* node, std::span<const std::string> rest,
+                                   bool in_array) {
+  static constexpr Slot kMissing{};
+  static constexpr Step kAbsent{.slots = &kMissing};
+  if (node == nullptr) return &kAbsent;
+  Step step{node->column.slots.data(), UINT32_MAX, rest.empty(), node->column.bytes.view().data()};
+  if (!step.last) {
+    const auto field = std::ranges::find(node->fields, rest[0], &Node::name);
+    step.field = AddSteps(field == node->fields.end() ? nullptr : &*field, rest.subspan(1), false);
   }
+  if (!in_array && (step.last || !IsNumber(rest[0]))) {
+    step.element = AddSteps(node->elements.get(), rest, true);
+  }
+  return &steps_.emplace_back(step);
 }
 
 bool Group::Assemble(uint32_t row, ByteBuffer& out) const {
   out.clear();
   const Slot slot = root_.column.slots[row];
   return slot.type != kUnfit && AppendContents(root_, slot, out);
-}
-
-std::optional<bool> Group::Plain(uint32_t row, std::span<PlainValue> out) const {
-  const Slot top = root_.column.slots[row];
-  PlainValue* plain = out.data();
-  for (const Way& way : ways_) {
-    Slot slot = top;
-    size_t depth = 0;
-    for (; depth < way.columns.size() && slot.type == Type::kDocument; ++depth) {
-      slot = way.columns[depth]->slots[slot.at];
-      if (depth == 0) plain->rank = slot.rank;
-    }
-    if (slot.type == kUnfit) return std::nullopt;
-    const bool arrived = way.whole && depth == way.columns.size();
-    if (slot.type == Type::kArray || (arrived && slot.type == Type::kDocument)) return false;
-    (plain++)->value = arrived ? way.columns.back()->scalar(slot) : bson::Value();
-  }
-  return true;
 }
 
 std::optional<uint32_t> Group::checksum(uint32_t row) const {

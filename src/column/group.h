@@ -4,6 +4,7 @@
 #pragma once
 
 #include <cstdint>
+#include <deque>
 #include <memory>
 #include <optional>
 #include <span>
@@ -26,6 +27,37 @@ class Group {
     std::unique_ptr<Node> elements;
   };
 
+  // One column on the way of a path.
+  struct Step {
+    Slot operator[](uint32_t slot) const { return slots[slot & mask]; }
+    // Of a slot that is neither unfit, an array nor a document.
+    bson::Value value(Slot slot) const {
+      return last ? bson::Value(slot.type, {bytes + slot.at, slot.size}) : bson::Value();
+    }
+
+    const Slot* slots;
+    uint32_t mask;  // 0 if no document has the field. Then there is one slot, which is missing.
+    bool last;      // The path ends here.
+    const char* bytes;
+    const Step* field;  // Where a document leads, unless it is the last.
+    // Where an array leads. Null for an array in an array, or if the path may name a position.
+    const Step* element;
+  };
+
+  // How far a path has been followed in one row.
+  struct Place {
+    // On through documents, as far as they lead.
+    void Follow() {
+      while (slot.type == bson::Type::kDocument && !step->last) {
+        step = step->field;
+        slot = (*step)[slot.at];
+      }
+    }
+
+    const Step* step;
+    Slot slot;
+  };
+
   Group(Keys keys, Node root, const Paths& paths);
 
   const Keys& keys() const { return keys_; }
@@ -37,19 +69,35 @@ class Group {
   bool Assemble(uint32_t row, ByteBuffer& out) const;
   // As Paths::Plain.
   std::optional<bool> Plain(uint32_t row, std::span<PlainValue> out) const;
+  // At the whole document.
+  Place Begin(uint32_t row, size_t path) const { return {roots_[path], root_.column.slots[row]}; }
   std::optional<uint32_t> checksum(uint32_t row) const;
 
  private:
-  // The columns of a path's parts, as far as the group has them.
-  struct Way {
-    std::vector<const Column*> columns;
-    bool whole = false;
-  };
+  const Step* AddSteps(const Node* node, std::span<const std::string> rest, bool in_array);
 
   const Keys keys_;
   Node root_;
-  std::vector<Way> ways_;
+  std::deque<Step> steps_;
+  std::vector<const Step*> roots_;  // By path.
   std::optional<Column> checksums_;
 };
+
+inline std::optional<bool> Group::Plain(uint32_t row, std::span<PlainValue> out) const {
+  const Slot top = root_.column.slots[row];
+  if (top.type == kUnfit) return std::nullopt;
+  PlainValue* plain = out.data();
+  for (const Step* root : roots_) {
+    Place place{root->field, (*root->field)[top.at]};
+    plain->rank = place.slot.rank;
+    place.Follow();
+    if (place.slot.type == kUnfit) return std::nullopt;
+    if (place.slot.type == bson::Type::kArray || place.slot.type == bson::Type::kDocument) {
+      return false;
+    }
+    (plain++)->value = place.step->value(place.slot);
+  }
+  return true;
+}
 
 }  // namespace underway::column

@@ -17,6 +17,17 @@ void CopyWords(char* to, const char* from, size_t size) {
   }
 }
 
+// Keys are short, and loading one that was just stored in parts would stall. So the first words of
+// the latest key stay in registers.
+using Word = int8_t __attribute__((vector_size(kWordBytes)));
+constexpr size_t kHeldBytes = 2 * kWordBytes;
+constexpr Word kPlaces = {0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15};
+
+// The first `kept` bytes of `old`, if any, and then those at `from`.
+Word Follow(Word old, int8_t kept, const char* from) {
+  return kPlaces < kept ? old : Load<Word>(from);
+}
+
 }  // namespace
 
 void KeysWriter::Add(std::string_view key) {
@@ -44,21 +55,31 @@ Keys::Keys(std::string_view stored) {
       std::reduce(added.begin(), added.end()) != std::ssize(additions)) {
     Damaged();
   }
-  bytes_.resize(std::reduce(shared.begin(), shared.end()) + additions.size() + kWordBytes);
-  additions.append(kWordBytes, '\0');
+  bytes_.resize(std::reduce(shared.begin(), shared.end()) + additions.size() + kHeldBytes);
+  additions.insert(0, kHeldBytes, '\0').append(kHeldBytes, '\0');
   starts_.resize(shared.size() + 1);
 
   char* const first = bytes_.data();
-  const char* addition = additions.data();
+  const char* addition = additions.data() + kHeldBytes;
   char* last = first;
   char* at = first;
-  for (size_t row = 0; row < shared.size(); ++row) {
-    CopyWords(at, last, shared[row]);
-    CopyWords(at + shared[row], addition, added[row]);
-    addition += added[row];
+  uint32_t* start = starts_.data();
+  Word low{}, high{};
+  for (const int64_t* adds = added.data(); const size_t kept : shared) {
+    const size_t size = kept + *adds;
+    const auto held = static_cast<int8_t>(std::min(kept, kHeldBytes));
+    low = Follow(low, held, addition - held);
+    high = Follow(high, static_cast<int8_t>(held - kWordBytes), addition - held + kWordBytes);
+    StoreAt(at, low);
+    StoreAt(at + kWordBytes, high);
+    if (size > kHeldBytes) {
+      CopyWords(at + kHeldBytes, last + kHeldBytes, kept - held);
+      CopyWords(at + kept, addition, size - kept);
+    }
+    addition += *adds++;
     last = at;
-    at += shared[row] + added[row];
-    starts_[row + 1] = at - first;
+    at += size;
+    *++start = at - first;
   }
 }
 

@@ -3,7 +3,7 @@
 // Each entry goes to a sink, with its slot as the first byte of its key:
 //
 //   char* Reserve(size_t bytes)                        as in SortBuffer
-//   void Commit(size_t key, size_t value, Fields)      likewise
+//   void Commit(size_t key, size_t value, Fields)      likewise. An entry may come twice
 //   void AddMultikey(size_t slot, uint32_t fields)
 //   void Release()                                     give back what a large document took
 #pragma once
@@ -46,7 +46,11 @@ class EntryMaker {
     const bool plain = !values_.empty() && scan.Plain(values_);
     size_t bytes = 0;
     for (Slot& slot : slots_) {
-      if (plain && slot.plain && MakePlain(slot, scan.key(), sink)) continue;
+      if (slot.plain) {
+        const filter::Filter* partial = slot.function.generator()->partial();
+        if (partial != nullptr && !partial->Matches(scan.document())) continue;
+        if (plain ? MakePlain(slot, scan.key(), sink) : MakeExpanded(slot, scan, sink)) continue;
+      }
       const bson::View document = scan.document();
       if (bytes == 0) AssignKey(scan.key(), document);
       bytes = document.bytes().size();
@@ -67,21 +71,45 @@ class EntryMaker {
     const store::TargetFunction& function;
     bool in_order;  // Whether entries with equal index keys come in order.
     std::optional<store::PlainEntry> plain;
-    store::PlainEntry::Values values;
+    store::PlainEntry::Values values;  // Within `values_`.
   };
 
-  bool MakePlain(Slot& slot, std::string_view document_key, auto& sink) {
+  [[gnu::always_inline]] bool MakePlain(Slot& slot, std::string_view document_key, auto& sink) {
     if (slot.plain->LeavesOut(slot.values)) return true;
     const size_t room = 1 + store::PlainEntry::MostBytes(slot.values, document_key);
     if (room > large_.least_bytes) return false;
+    Write(slot, slot.values, document_key, slot.plain->Hint(slot.values), room, sink);
+    return true;
+  }
+
+  // Columns hold only short values, and few enough for any limit on a document's keys.
+  bool MakeExpanded(const Slot& slot, const store::DocumentScan& scan, auto& sink) {
+    const size_t first = slot.values.data() - values_.data();
+    if (scan.group() == nullptr ||
+        !expansion_.Run(*scan.group(), scan.row(), first, slot.values.size())) {
+      return false;
+    }
+    const std::string_view hint = slot.plain->Hint(expansion_);
+    for (size_t i = 0, count = expansion_.size(); i < count; ++i) {
+      const store::PlainEntry::Values values = expansion_[i];
+      if (slot.plain->LeavesOut(values)) continue;
+      Write(slot, values, scan.key(), hint, 1 + store::PlainEntry::MostBytes(values, scan.key()),
+            sink);
+    }
+    sink.AddMultikey(slot.number, expansion_.multikey());
+    return true;
+  }
+
+  [[gnu::always_inline]] static void Write(const Slot& slot, store::PlainEntry::Values values,
+                                           std::string_view document_key, std::string_view hint,
+                                           size_t room, auto& sink) {
     char* const at = sink.Reserve(room);
     at[0] = static_cast<char>(slot.number);
     sort::Fields fields;
     const auto [key, value] =
-        slot.plain->Write(slot.values, document_key, at + 1,
+        slot.plain->Write(values, document_key, hint, at + 1,
                           [&](size_t i, size_t end) { fields.SetEnd(i, 1 + end); });
     sink.Commit(1 + key, value, key < sort::Fields::kMostKeyBytes ? fields : sort::Fields());
-    return true;
   }
 
   void Make(const Slot& slot, bson::View document, auto& sink) {
@@ -117,6 +145,7 @@ class EntryMaker {
   LargeKeys& large_;
   std::vector<Slot> slots_;
   std::vector<column::PlainValue> values_;  // By path. Empty unless a slot has a use for them.
+  store::ColumnExpansion expansion_;
   store::DocumentKey key_;
   store::Entries entries_;
 };

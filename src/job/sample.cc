@@ -1,6 +1,7 @@
 #include "job/sample.h"
 
 #include <algorithm>
+#include <numeric>
 
 #include "job/scan.h"
 
@@ -24,6 +25,13 @@ Sample::Sample(store::Store& store, catalog::CollectionId collection, const colu
   if (!paths.whole()) DrawGap();
 }
 
+void Sample::Digest::EndDocument(std::string_view key) {
+  std::ranges::sort(entries_);
+  const auto distinct_end = std::ranges::unique(entries_).begin();
+  value_ = Checksum(key, std::reduce(entries_.begin(), distinct_end, value_));
+  entries_.clear();
+}
+
 void Sample::DrawGap() {
   gap_ = static_cast<int64_t>(random_()) % longest_gap_;
   longest_gap_ = std::min(longest_gap_ * kGapGrowth, kLongestGap);
@@ -37,8 +45,8 @@ void Sample::Take(store::DocumentScan& scan) {
 }
 
 void Sample::Add(store::DocumentScan& scan, Digest& digest) {
-  digest.AddKey(scan.key());
   maker_.Make(scan, digest);
+  digest.EndDocument(scan.key());
 }
 
 void Sample::End() {
@@ -54,8 +62,8 @@ bool Sample::IsRight() {
   Digest whole;
   int64_t left = 2 * kStretchDocuments;  // Any number may have been inserted between.
   for (store::Cursor cursor = collection.ScanDocuments(stretch_); cursor.Valid(); cursor.Next()) {
-    whole.AddKey(cursor.key());
     maker_.Make(cursor.key(), cursor.document(), whole);
+    whole.EndDocument(cursor.key());
     if (--left > 0) continue;
     stretch_.end = Successor(cursor.key());
     break;

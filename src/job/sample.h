@@ -5,6 +5,7 @@
 #include <cstdint>
 #include <random>
 #include <string>
+#include <vector>
 
 #include "base/error.h"
 #include "job/entry_maker.h"
@@ -32,21 +33,22 @@ class Sample {
   void End();
 
  private:
-  // A sink that keeps a checksum of all that it is given.
+  // A sink that keeps a checksum of the distinct entries of each document, in whatever order.
   class Digest {
    public:
     char* Reserve(size_t bytes) { return Room(entry_, bytes); }
     void Commit(size_t key_size, size_t value_size, sort::Fields /*fields*/) {
-      value_ = Checksum({entry_.data(), key_size + value_size}, value_ + key_size);
+      entries_.push_back(Checksum({entry_.data(), key_size + value_size}, key_size));
     }
     void AddMultikey(size_t slot, uint32_t fields) { value_ += slot << 32 | fields; }
     void Release() { std::string().swap(entry_); }
-    void AddKey(std::string_view document_key) { value_ = Checksum(document_key, value_); }
+    void EndDocument(std::string_view key);
 
     uint64_t value() const { return value_; }
 
    private:
     std::string entry_;
+    std::vector<uint64_t> entries_;
     uint64_t value_ = 0;
   };
 

@@ -138,8 +138,8 @@ struct DocumentScan::State {
 
   void Show(DocumentScan& scan) {
     while (!heads.empty() && first().deleted()) Advance();
-    scan.valid_ = !heads.empty();
-    if (scan.valid_) scan.key_ = first().key().substr(base_size);
+    scan.input_ = heads.empty() ? nullptr : &first();
+    if (scan.Valid()) scan.key_ = {first().key().data() + base_size, first().key().end()};
     document.reset();
   }
 
@@ -160,8 +160,8 @@ DocumentScan::DocumentScan(const DocumentSource& source, const KeyRange& range)
 
 DocumentScan::~DocumentScan() = default;
 
-void DocumentScan::Next() {
-  CHECK(valid_);
+[[gnu::flatten]] void DocumentScan::Next() {
+  CHECK(Valid());
   state_->Advance();
   state_->Show(*this);
 }
@@ -176,11 +176,7 @@ bson::View DocumentScan::document() {
   return *s.document;
 }
 
-bool DocumentScan::Plain(std::span<column::PlainValue> out) {
-  const ScanInput& input = state_->first();
-  if (input.group() != nullptr) {
-    if (const std::optional<bool> plain = input.group()->Plain(input.row(), out)) return *plain;
-  }
+bool DocumentScan::PlainOfDocument(std::span<column::PlainValue> out) {
   return state_->paths.Plain(document(), out);
 }
 

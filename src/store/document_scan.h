@@ -13,6 +13,7 @@
 
 #include "column/paths.h"
 #include "store/cursor.h"
+#include "store/scan_input.h"
 #include "store/store.h"
 
 namespace underway::store {
@@ -52,20 +53,28 @@ class DocumentScan {
   DocumentScan(const DocumentSource& source, const KeyRange& range);
   ~DocumentScan();
 
-  bool Valid() const { return valid_; }
+  bool Valid() const { return input_ != nullptr; }
   void Next();
   std::string_view key() const { return key_; }
   bson::View document();
   // As Paths::Plain of document(), and several times cheaper.
-  bool Plain(std::span<column::PlainValue> out);
+  bool Plain(std::span<column::PlainValue> out) {
+    const std::optional<bool> plain = group() ? group()->Plain(row(), out) : std::nullopt;
+    return plain ? *plain : PlainOfDocument(out);
+  }
+  // Where columns hold the document. Null if it is read whole.
+  const column::Group* group() const { return input_->group(); }
+  uint32_t row() const { return input_->row(); }
   // The low half of the stored document's Checksum. Cheap under Paths::Checksums.
   uint32_t checksum();
 
  private:
   struct State;
 
+  bool PlainOfDocument(std::span<column::PlainValue> out);
+
   std::unique_ptr<State> state_;
-  bool valid_ = false;
+  const ScanInput* input_ = nullptr;
   std::string_view key_;
 };
 

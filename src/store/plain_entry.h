@@ -1,4 +1,4 @@
-// A shorter way to an index's entry, for a document whose indexed paths are all plain.
+// A shorter way to an index's entries, from the plain values of its fields.
 //
 // Invariant: it makes exactly what TargetFunction::Generate does. One thread.
 #pragma once
@@ -9,9 +9,11 @@
 #include <vector>
 
 #include "base/short_bytes.h"
-#include "bson/key.h"
+#include "bson/compare.h"
+#include "bson/key_writer.h"
 #include "column/paths.h"
 #include "index/hint.h"
+#include "store/column_expansion.h"
 #include "store/target.h"
 
 namespace underway::store {
@@ -25,11 +27,9 @@ class PlainEntry {
     size_t value = 0;
   };
 
-  // Of an index that is not partial. It must outlive this.
+  // It must outlive this. A partial index's filter is left to the caller.
   explicit PlainEntry(const index::KeyGenerator& generator)
-      : generator_(generator), slots_(generator.fields().size()) {
-    CHECK(generator.partial() == nullptr);
-  }
+      : generator_(generator), slots_(generator.fields().size()) {}
 
   // The room that Write needs. It serves only up to index::kMaxKeyBytesPerDocument.
   static size_t MostBytes(Values values, std::string_view document_key) {
@@ -47,7 +47,8 @@ class PlainEntry {
   }
 
   // Writes the key and then the value, and calls `ended(i, size)` after field i of the key.
-  Sizes Write(Values values, std::string_view document_key, char* const begin, auto ended) {
+  [[gnu::always_inline]] Sizes Write(Values values, std::string_view document_key,
+                                     std::string_view hint, char* const begin, auto ended) const {
     char* at = begin;
     *at++ = static_cast<char>(Section::kData);
     const index::KeyField* const fields = generator_.fields().data();
@@ -57,8 +58,35 @@ class PlainEntry {
     }
     char* const value = CopyBytes(at, document_key);
     at = WriteVarint(value, document_key.size());
-    if (!generator_.dotted()) at = CopyBytes(at, Hint(values));
+    at = CopyBytes(at, hint);
     return {static_cast<size_t>(value - begin), static_cast<size_t>(at - value)};
+  }
+
+  // Of a document whose paths meet no array. It lasts until the next.
+  [[gnu::always_inline]] std::string_view Hint(Values values) {
+    if (generator_.dotted()) return {};
+    bool needless = SurvivesKey(values[0].value);
+    for (size_t i = 1; i < values.size(); ++i) {
+      needless = needless && SurvivesKey(values[i].value) && values[i - 1].rank < values[i].rank;
+    }
+    return needless ? std::string_view() : MakeHint(values);
+  }
+
+  std::string_view Hint(const ColumnExpansion& combinations) const {
+    const auto same_key = [](const column::PlainValue& a, const column::PlainValue& b) {
+      const auto keyed = [](bson::Value v) { return v.missing() ? bson::Value::Null() : v; };
+      return bson::Compare(keyed(a.value), keyed(b.value)) == 0;
+    };
+    Values first;
+    for (size_t i = 0; i < combinations.size(); ++i) {
+      if (LeavesOut(combinations[i])) continue;
+      if (first.empty()) {
+        first = combinations[i];
+      } else if (!std::ranges::equal(first, combinations[i], same_key)) {
+        return index::kSeveralKeys;
+      }
+    }
+    return index::kReadDocument;
   }
 
  private:
@@ -69,12 +97,7 @@ class PlainEntry {
            value.is(kBinary) || value.is(kBool) || value.is(kNull);
   }
 
-  std::string_view Hint(Values values) {
-    bool needless = SurvivesKey(values[0].value);
-    for (size_t i = 1; i < values.size(); ++i) {
-      needless = needless && SurvivesKey(values[i].value) && values[i - 1].rank < values[i].rank;
-    }
-    if (needless) return {};
+  std::string_view MakeHint(Values values) {
     for (size_t i = 0; i < values.size(); ++i) {
       uint8_t order = 0;
       for (const column::PlainValue& other : values) {

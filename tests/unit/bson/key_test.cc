@@ -8,6 +8,7 @@
 
 #include "base/error.h"
 #include "bson/decimal.h"
+#include "bson/key_writer.h"
 #include "support/random_bson.h"
 
 namespace underway::bson {
@@ -164,6 +165,38 @@ TEST(KeyTest, KeysOfNearlyEqualNumbersOrderAsTheNumbers) {
 }
 
 // These bytes are on disk. A change here needs a new storage format.
+TEST(KeyTest, ShortDecimalsHaveTheKeysOfEqualLongOnes) {
+  test::RandomBson random(1);
+  for (int i = 0; i < kPairs; ++i) {
+    const uint64_t digits = random.Bits() >> (10 + random.Below(54));
+    const int exponent = -static_cast<int>(random.Below(11));
+    const Decimal value = Decimal::FromParts(random.OneIn(2), digits, exponent);
+    ASSERT_EQ(Key(value.ToValue()), Key(value.Quantize(exponent - 16).ToValue()))
+        << value.ToString();
+  }
+}
+
+TEST(KeyTest, WriteKeyMakesWhatAppendKeyDoes) {
+  test::RandomBson random(2);
+  for (int i = 0; i < kPairs; ++i) {
+    const OwnedValue value = random.Any(1);
+    const bool descending = random.OneIn(2);
+    std::vector<char> room(MostKeyBytes(value));
+    const std::string_view written(room.data(), WriteKey(room.data(), value, descending));
+    ASSERT_EQ(written, descending ? Descending(value) : Key(value));
+  }
+}
+
+TEST(KeyTest, AByteIsEscapedWhereverItIs) {
+  for (size_t size = 1; size < 40; ++size) {
+    for (size_t at = 0; at < size; ++at) {
+      std::string text(size, 'a');
+      text[at] = static_cast<char>(at % 2);
+      ASSERT_EQ(Key(OwnedValue::String(text)).size(), size + 3) << at;
+    }
+  }
+}
+
 TEST(KeyTest, TheEncodingIsFrozen) {
   const std::vector<std::pair<const char*, const char*>> golden = {
       {R"({"$minKey": 1})", "08"},

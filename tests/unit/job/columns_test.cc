@@ -24,6 +24,13 @@ bson::OwnedValue AnyField(test::RandomBson& random, int depth) {
   return bson::OwnedValue(array ? made.view().AsArray() : made.view().AsDocument());
 }
 
+// A small table has no columns, and they may take only a share of a large one's size.
+std::string Padding(test::RandomBson& random) {
+  std::string padding;
+  while (padding.size() < 1500) PutFixed(padding, random.Bits());
+  return padding;
+}
+
 bson::Document AnyDocument(test::RandomBson& random, int id) {
   std::vector<std::string> names = {"a", "b", "c", "d", "e"};
   if (random.OneIn(4)) std::swap(names[random.Below(5)], names[random.Below(5)]);
@@ -33,10 +40,7 @@ bson::Document AnyDocument(test::RandomBson& random, int id) {
     if (!random.OneIn(5)) out.Add(name, AnyField(random, 2).value());
   }
   if (random.OneIn(50)) out.Add("long", std::string(random.Below(600), '\1'));
-  // A small table has no columns, and they may take only a share of a large one's size.
-  std::string padding;
-  while (padding.size() < 1500) PutFixed(padding, random.Bits());
-  return out.Add("padding", bson::Binary{padding}).Finish();
+  return out.Add("padding", bson::Binary{Padding(random)}).Finish();
 }
 
 catalog::IndexSpec AnySpec(test::RandomBson& random, int number) {
@@ -124,6 +128,49 @@ TEST_F(ColumnsTest, AnyIndexOverAnyDocumentsIsTheOneThatWholeDocumentsGive) {
       Write(random, number, 31);
     }
     db_->Change(catalog::DropCollection{kNs});
+  }
+}
+
+// Few names and values, so that fields often pass through one array and keys often repeat.
+bson::OwnedValue ArrayField(test::RandomBson& random, int depth) {
+  if (depth == 0 || random.OneIn(6)) {
+    return test::JsonValue(random.Pick({"1", "1.0", "2", "null", R"("x")", "[]", "[]", "[[1]]"}));
+  }
+  const bool array = depth % 2 == 1 || random.OneIn(8);
+  bson::Builder out;
+  int position = 0;
+  for (const char* name : {"a", "b", "0"}) {
+    if (random.OneIn(*name == '0' ? 1 + depth % 2 : 4)) continue;
+    const int below = random.OneIn(3) ? 0 : depth - 1;
+    out.Add(array ? std::to_string(position++) : name, ArrayField(random, below).value());
+  }
+  const bson::Document made = out.Finish();
+  return bson::OwnedValue(array ? made.view().AsArray() : made.view().AsDocument());
+}
+
+TEST_F(ColumnsTest, ArraysInColumnsGiveTheKeysThatWholeDocumentsDo) {
+  test::RandomBson random(1);
+  db_->Change(catalog::CreateCollection{kNs, kFormat1});
+  std::vector<bson::Document> documents;
+  for (int id = 0; id < kDocuments; ++id) {
+    bson::Builder out;
+    out.Add("_id", id).Add("a", ArrayField(random, 3).value());
+    if (random.OneIn(2)) out.Add("b", ArrayField(random, random.Below(2)).value());
+    documents.push_back(out.Add("padding", bson::Binary{Padding(random)}).Finish());
+  }
+  db_->Put(kNs, documents);
+  store().Barrier();
+  for (const char* key :
+       {R"({"b": 1})", R"({"a.a": -1})", R"({"a.a": 1, "a.b": 1})", R"({"b": 1, "a.b": -1})",
+        R"({"a.0": 1, "a.a": 1})", R"({"a.z": 1})", R"({"a.a.b": 1, "a.b": 1})"}) {
+    for (const bool sparse : {false, true}) {
+      catalog::IndexSpec spec = Spec("arrays", key);
+      spec.sparse = sparse;
+      const catalog::JobId job = StartBuild({spec});
+      while (Advance()) ASSERT_FALSE(builder_->state().whole_documents) << key;
+      ExpectTheDefinitionsEntries(job);
+      db_->Change(catalog::AbortJob{job});
+    }
   }
 }
 
