@@ -19,9 +19,8 @@ class UpkeepCollectorFactory : public rocksdb::TablePropertiesCollectorFactory {
   const char* Name() const override { return kName; }
   rocksdb::TablePropertiesCollector* CreateTablePropertiesCollector(Context context) override {
     // Level 0 takes flushes, which barriers wait for.
-    return new Collector(*scheduler_, context.level_at_creation == 0
-                                          ? runtime::Priority::kUrgentUpkeep
-                                          : runtime::Priority::kUpkeep);
+    return new Collector(*scheduler_, context.level_at_creation == 0 ? runtime::Priority::kFlush
+                                                                     : runtime::Priority::kUpkeep);
   }
 
  private:

@@ -12,10 +12,13 @@ constexpr double kQuotaShare = 0.9;
 // Of what requests use. Upkeep runs in their class, and on cores that never look idle their threads
 // wait behind one another.
 constexpr double kHeadroom = 0.15;
+// A flush at full speed also fills the disk's queue, and a barrier starts one on every member.
+constexpr double kFlushHeadroom = 1;
 // A job in the idle class uses only what upkeep leaves, so upkeep makes room for it to use more.
 constexpr double kJobLead = 2;
 // Of all cores.
 constexpr double kUrgentFloor = 1.0 / 3;
+constexpr double kFlushFloor = 1.0 / 8;
 constexpr double kUpkeepFloor = 1.0 / 16;
 constexpr Seconds kUseMemory{0.05};
 
@@ -53,7 +56,10 @@ double CoreBudget::rate(Priority priority) const {
   const double spare = cores_ - requests_use_;
   const double headroom = kHeadroom * requests_use_;
   if (priority == Priority::kUrgentUpkeep) return std::max(spare - headroom, kUrgentFloor * cores_);
-  const double left = spare - use(Priority::kUrgentUpkeep);
+  if (priority == Priority::kFlush) {
+    return std::max(spare - kFlushHeadroom * requests_use_, kFlushFloor * cores_);
+  }
+  const double left = spare - use(Priority::kUrgentUpkeep) - use(Priority::kFlush);
   if (priority == Priority::kJob) return std::max(share_ * left, kJobFloor * cores_);
   return std::max(share_ * (left - headroom) - kJobLead * use(Priority::kJob),
                   kUpkeepFloor * cores_);

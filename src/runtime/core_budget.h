@@ -13,7 +13,8 @@ namespace underway::runtime {
 
 // Of background work. Requests, with the log and apply, come before all of it.
 enum class Priority {
-  kUrgentUpkeep,  // Writes or jobs will soon wait for it.
+  kUrgentUpkeep,  // It has fallen behind, and writes will soon wait for it.
+  kFlush,         // Jobs may wait for it.
   kJob,
   kUpkeep,
 };
@@ -44,7 +45,7 @@ class CoreBudget {
   double use(Priority priority) const { return accounts_[static_cast<size_t>(priority)].use; }
 
   double cores_ = 1;
-  std::array<Account, 3> accounts_;
+  std::array<Account, 4> accounts_;
   double requests_use_ = 0;
   double share_ = 1;  // Of what requests leave.
 };

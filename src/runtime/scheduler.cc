@@ -43,7 +43,7 @@ Deadline Scheduler::ChargeCore(Priority priority, Seconds used) {
   const std::lock_guard lock(mutex_);
   const Clock::time_point now = Clock::now();
   Observe(now);
-  if (priority == Priority::kUpkeep && upkeep_hurried()) priority = Priority::kUrgentUpkeep;
+  if (priority != Priority::kJob && upkeep_hurried()) priority = Priority::kUrgentUpkeep;
   return policy_.ChargeCore(priority, now, used);
 }
 

@@ -80,6 +80,17 @@ TEST_F(CorePolicyTest, OnlyUrgentUpkeepComesBeforeJobs) {
   EXPECT_NEAR(use.jobs, 1, 0.1);
 }
 
+TEST_F(CorePolicyTest, AFlushSlowsDownAsRequestsGrow) {
+  upkeep_ = Priority::kFlush;
+  for (const auto& [requests, flush] : {std::pair(0.5, 1.0), {1.6, 0.8}, {3.0, 0.5}}) {
+    requests_ = requests;
+    Run(1s, 1, 4);
+    const Use use = Run(5s, 1, 4);
+    EXPECT_NEAR(use.upkeep, flush, 0.05);
+    EXPECT_NEAR(use.jobs, 4 - requests - flush, 0.1);
+  }
+}
+
 TEST_F(CorePolicyTest, OnFullCoresBothKeepTheirFloors) {
   requests_ = 4;
   Run(1s, 2, 4);
