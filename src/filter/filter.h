@@ -44,8 +44,7 @@ class Filter {
 bool Matches(const Node& node, bson::View document, MatchDetails* details = nullptr);
 
 // The position of the first child of a kOr that matches.
-std::optional<size_t> FirstMatch(const Node& disjunction, bson::View document,
-                                 MatchDetails* details = nullptr);
+std::optional<size_t> FirstMatch(const Node& disjunction, bson::View document);
 
 // Whether `node` would accept `value` at its path. An array's elements are not tried in its place.
 bool Accepts(const Node& node, bson::Value value);

@@ -11,6 +11,7 @@
 #include "filter/filter.h"
 #include "filter/operands.h"
 #include "filter/path.h"
+#include "filter/precedence.h"
 
 namespace underway::filter {
 namespace {
@@ -102,42 +103,6 @@ bool Combine(const Node& node, Test test) {
   return std::ranges::any_of(node.children, test) == (node.op == Op::kOr);
 }
 
-// An $or that MongoDB reads as one $in.
-bool ListsValuesOfOnePath(const Node& node) {
-  return node.op == Op::kOr && !node.children.empty() &&
-         std::ranges::all_of(node.children, [&](const Node& child) {
-           return (child.op == Op::kEq || child.op == Op::kIn || child.op == Op::kRegex) &&
-                  child.path == node.children.front().path;
-         });
-}
-
-// Where several conditions match in arrays, the one with the greatest precedence places `$`,
-// however the filter orders them. This is the order in which MongoDB evaluates them.
-std::pair<ptrdiff_t, std::string_view> Precedence(const Node& node) {
-  using enum Op;
-  static constexpr Op kOrder[] = {kOr,
-                                  kElemMatchObject,
-                                  kElemMatchValue,
-                                  kSize,
-                                  kEq,
-                                  kLte,
-                                  kLt,
-                                  kGt,
-                                  kGte,
-                                  kRegex,
-                                  kMod,
-                                  kExists,
-                                  kIn,
-                                  kBitsAllSet,
-                                  kBitsAllClear,
-                                  kBitsAnySet,
-                                  kBitsAnyClear,
-                                  kType};
-  const bool list = ListsValuesOfOnePath(node);
-  return {std::ranges::find(kOrder, list ? kIn : node.op) - std::begin(kOrder),
-          list ? node.children.front().path : node.path};
-}
-
 // A node that fails leaves the details as they were.
 bool MatchesAll(const Node& conjunction, bson::View document, MatchDetails& details) {
   const Node* placing = nullptr;
@@ -145,7 +110,7 @@ bool MatchesAll(const Node& conjunction, bson::View document, MatchDetails& deta
   for (const Node& child : conjunction.children) {
     MatchDetails found;
     if (!Matches(child, document, &found)) return false;
-    if (found.array_position && (placing == nullptr || Precedence(child) >= Precedence(*placing))) {
+    if (found.array_position && (placing == nullptr || !Precedes(child, *placing))) {
       placing = &child;
       placed = found;
     }
@@ -224,11 +189,10 @@ bool Accepts(const Node& node, Value value) {
   UNREACHABLE();
 }
 
-std::optional<size_t> FirstMatch(const Node& disjunction, bson::View document,
-                                 MatchDetails* details) {
+std::optional<size_t> FirstMatch(const Node& disjunction, bson::View document) {
   const auto first_of = [&](const auto& positions) -> std::optional<size_t> {
     for (const size_t i : positions) {
-      if (Matches(disjunction.children[i], document, details)) return i;
+      if (Matches(disjunction.children[i], document)) return i;
     }
     return std::nullopt;
   };
@@ -243,7 +207,7 @@ bool Matches(const Node& node, bson::View document, MatchDetails* details) {
     if (node.op == Op::kAnd) return MatchesAll(node, document, *details);
     if (ListsValuesOfOnePath(node)) return MatchesFirstListed(node, document, *details);
   }
-  if (node.op == Op::kOr) return FirstMatch(node, document, details).has_value();
+  if (node.op == Op::kOr) return FirstMatch(node, document).has_value();
   return Combine(node, [&](const Node& child) { return Matches(child, document); });
 }
 

@@ -64,33 +64,35 @@ bool IsAmong(std::string_view name, const Names& names) {
 }
 
 // Joins nodes by kAnd or kOr, keeping the shapes that node.h promises. One node needs no vector.
+// The parts of a nested junction come last, as on MongoDB, where that can decide `$`.
 class Junction {
  public:
   explicit Junction(Op op) : op_(op), node_{.op = op} {}
 
   void Add(Node child) {
-    if (node_.op == op_ && node_.children.empty()) {
-      node_ = std::move(child);
-      return;
-    }
-    if (node_.op != op_) {
+    if (child.op == op_) {
+      std::ranges::move(child.children, std::back_inserter(nested_));
+    } else if (node_.op != op_) {
       Node first = std::exchange(node_, Node{.op = op_});
-      if (child.op == op_ && child.children.empty()) return void(node_ = std::move(first));
       node_.children.reserve(4);
       node_.children.push_back(std::move(first));
-    }
-    if (child.op == op_) {
-      std::ranges::move(child.children, std::back_inserter(node_.children));
+      node_.children.push_back(std::move(child));
+    } else if (node_.children.empty()) {
+      node_ = std::move(child);
     } else {
       node_.children.push_back(std::move(child));
     }
   }
 
-  Node Finish() { return std::move(node_); }
+  Node Finish() {
+    for (Node& child : nested_) Add(std::move(child));
+    return std::move(node_);
+  }
 
  private:
   Op op_;
   Node node_;
+  std::vector<Node> nested_;
 };
 
 Node Parent(Op op, std::string_view path, Node child) {
@@ -140,7 +142,7 @@ class Parser {
       if (element.name.starts_with('$') && !expr::IsReferenceField(element.name)) {
         all.Add(Pathless(element));
       } else if (IsOperatorDocument(element.value)) {
-        all.Add(Operators(element.name, element.value.AsView()));
+        AddOperators(element.name, element.value.AsView(), all);
       } else {
         all.Add(Literal(element.name, element.value));
       }
@@ -183,6 +185,11 @@ class Parser {
 
   static Node Operators(std::string_view path, View operators) {
     Junction all(Op::kAnd);
+    AddOperators(path, operators, all);
+    return all.Finish();
+  }
+
+  static void AddOperators(std::string_view path, View operators, Junction& all) {
     const Value options = operators["$options"];
     if (!options.missing() && operators["$regex"].missing()) {
       Fail(Code::kBadValue, "$options needs a $regex");
@@ -194,7 +201,6 @@ class Parser {
         all.Add(OneOperator(path, element));
       }
     }
-    return all.Finish();
   }
 
   static Node OneOperator(std::string_view path, const Element& element) {

@@ -218,6 +218,41 @@ class Generator:
             statement |= {"q": {"_id": 9, self.path(): self.pick(CONDITIONS)}, "upsert": True}
         return {"documents": self.documents(1), "command": {"update": "c", "updates": [statement]}}
 
+    def array_test(self):
+        number = self.random.randrange(5)
+        numbers = self.several(lambda: self.random.randrange(5))
+        return self.pick(
+            [
+                *[{name: number} for name in ("$eq", "$eq", "$gt", "$gte", "$lt", "$lte", "$ne")],
+                *[{name: numbers} for name in ("$in", "$all")],
+                *[{"$mod": [2, number % 2]}, {"$exists": True}, {"$type": "int"}],
+                {"$elemMatch": {self.pick(["$gt", "$lte"]): number}},
+            ]
+        )
+
+    def array_filter(self, depth):
+        def condition():
+            if depth and self.chance(0.4):
+                clauses = self.several(lambda: self.array_filter(depth - 1))
+                return self.pick(["$and", "$or"]), clauses
+            if self.chance(0.1):
+                tests = self.several(lambda: {"$elemMatch": {"x": self.array_test()}}, 1, 2)
+                return "c", {"$all": tests}
+            return self.pick(["a", "a", "a", "b", "c.x"]), {
+                name: operand
+                for test in self.several(self.array_test, 1, 2)
+                for name, operand in test.items()
+            }
+
+        return dict(self.several(condition, 1, 2))
+
+    def position(self):
+        """Several conditions that each match in an array: which of them places `$`?"""
+        a, b, c = (self.random.sample(range(5), 5) for _ in range(3))
+        document = {"_id": 0, "a": a, "b": b, "c": [{"x": x} for x in c]}
+        statement = {"q": self.array_filter(self.pick([0, 1, 2])), "u": {"$set": {"a.$": -1}}}
+        return {"documents": [document], "command": {"update": "c", "updates": [statement]}}
+
     def reshape(self):
         computed = ["$a", "$b.c", "$a.b", {"$literal": 1}, "$$REMOVE", {"a": "$c"}, ["$b"]]
         return self.pick(
@@ -279,7 +314,7 @@ def aggregate(documents, pipeline):
     }
 
 
-TOPICS = ["expression", "projection", "update", "pipeline"]
+TOPICS = ["expression", "projection", "update", "position", "pipeline"]
 
 
 def generate(topic, seed):
