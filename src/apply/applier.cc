@@ -68,6 +68,7 @@ struct Applier::State {
         applied_writes.Add(static_cast<int64_t>(writes.writes.size()));
       }
       WriteChanges(step);
+      changes.Clear();  // Its records must not outlive their snapshot.
       step.SetPosition(through);
     });
     step_time.Record(Clock::now() - start);

@@ -1,6 +1,7 @@
 #include "apply/net_changes.h"
 
 #include "bson/key.h"
+#include "effect/patch.h"
 
 namespace underway::apply {
 
@@ -38,27 +39,41 @@ void NetChanges::Add(const effect::Writes& writes, store::Step& step) {
   }
   store::Totals change;
   for (const effect::Write& write : writes.writes) {
-    AddWrite(*collection, write);
-    const store::Totals own = TotalsOf(write);
+    const store::Totals own = AddWrite(*collection, write);
     change.count += own.count;
     change.bytes += own.bytes;
   }
   step.AddTotals(writes.collection, change);
 }
 
-void NetChanges::AddWrite(const store::CollectionView& collection, const effect::Write& write) {
+store::Totals NetChanges::AddWrite(const store::CollectionView& collection, effect::Write write) {
   std::string& id_key = id_keys_.emplace_back();
   bson::AppendKey(id_key, write.id());
   const auto [slot, fresh] = document_slots_.try_emplace({&collection, id_key}, documents_.size());
-  const store::DocumentChange change = ChangeOf(collection, id_key, write);
-  if (fresh) documents_.push_back(change);
-  documents_[slot->second].document = change.document;
+  if (fresh) documents_.push_back(ChangeOf(collection, id_key, write));
+  store::DocumentChange& change = documents_[slot->second];
+  if (!write.patch.empty()) write.document = Patched(change, fresh, write.patch);
+  change.document = ChangeOf(collection, id_key, write).document;
+  return TotalsOf(write);
+}
+
+// `change` holds what the run has made of the document so far, unless it is `fresh`.
+bson::View NetChanges::Patched(store::DocumentChange& change, bool fresh, std::string_view patch) {
+  if (fresh) {
+    store::Record& stored = unpatched_.emplace_back();
+    const bool found = change.collection->FindById(change.id_key, stored);
+    change.document = change.old_fields = found ? std::optional(stored.document()) : std::nullopt;
+  }
+  const bson::View old = change.document.value_or(bson::View());
+  return bson::View(patched_.emplace_back(effect::ApplyPatch(old.bytes(), patch)));
 }
 
 void NetChanges::Clear() {
   documents_.clear();
   document_slots_.clear();
   id_keys_.clear();
+  unpatched_.clear();
+  patched_.clear();
   sessions_.clear();
   session_slots_.clear();
 }

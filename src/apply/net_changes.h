@@ -34,10 +34,13 @@ class NetChanges {
   void Fill(store::Batch& batch, size_t first, size_t stride) const;
 
  private:
-  void AddWrite(const store::CollectionView& collection, const effect::Write& write);
+  store::Totals AddWrite(const store::CollectionView& collection, effect::Write write);
+  bson::View Patched(store::DocumentChange& change, bool fresh, std::string_view patch);
 
   std::vector<store::DocumentChange> documents_;
   std::deque<std::string> id_keys_;
+  std::deque<store::Record> unpatched_;
+  std::deque<std::string> patched_;
   absl::flat_hash_map<std::pair<const store::CollectionView*, std::string_view>, size_t>
       document_slots_;
   std::vector<effect::SessionRecord> sessions_;

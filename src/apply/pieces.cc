@@ -89,6 +89,7 @@ class Pieces::Prepared {
       step.batch().SetSessionRecord(record.key, record.value);
     }
     for (const effect::Write& write : part.writes) {
+      RequireFit(write.patch.empty());
       const size_t first_item = layer_->size();
       const bool doomed = !Change(write, step);
       writes_.push_back({first_item, layer_->size(), TotalsOf(write), doomed});

@@ -6,8 +6,10 @@ namespace underway {
 
 // Release 0.4.0. Versions 2 and 3 are in effect/entry.h.
 inline constexpr int kSetVersion4 = 4;
+// Release 0.4.1.
+inline constexpr int kSetVersion5 = 5;
 
 // The newest that this binary reads.
-inline constexpr int kNewestSetVersion = kSetVersion4;
+inline constexpr int kNewestSetVersion = kSetVersion5;
 
 }  // namespace underway

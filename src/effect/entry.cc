@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/coding.h"
+#include "bson/builder.h"
 
 namespace underway::effect {
 namespace {
@@ -17,6 +18,7 @@ enum class Body : uint8_t {
 };
 
 constexpr uint8_t kHasOldFields = 0x80;  // In a write's kind.
+constexpr uint8_t kHasPatch = 0x40;  // Likewise.
 constexpr uint64_t kMaxPartBytes = 256 << 20;
 
 [[noreturn]] void Damaged() { Fail(Code::kDataCorruptionDetected, "a log entry is malformed"); }
@@ -27,8 +29,8 @@ void PutWrites(std::string& out, const Writes& body) {
   constexpr size_t kOverhead = 16;  // Ample for the numbers beside each item.
   size_t size = 4 * kOverhead;
   for (const Write& write : body.writes) {
-    size += write.document.bytes().size() + write.old_fields.value_or(bson::View()).bytes().size() +
-            kOverhead;
+    size += (write.patch.empty() ? write.document.bytes() : write.patch).size() +
+            write.old_fields.value_or(bson::View()).bytes().size() + kOverhead;
   }
   for (const SessionRecord& r : body.sessions) size += r.key.size() + r.value.size() + kOverhead;
   out.reserve(out.size() + size);
@@ -37,9 +39,14 @@ void PutWrites(std::string& out, const Writes& body) {
   PutVarint(out, body.writes.size());
   for (const Write& write : body.writes) {
     PutFixed<uint8_t>(out,
-                      static_cast<uint8_t>(write.kind) | (write.old_fields ? kHasOldFields : 0));
+                      static_cast<uint8_t>(write.kind) | (write.old_fields ? kHasOldFields : 0) | (write.patch.empty() ? 0 : kHasPatch));
     PutVarint(out, write.old_bytes);
-    PutBytes(out, write.document.bytes());
+    if (write.patch.empty()) {
+      PutBytes(out, write.document.bytes());
+    } else {
+      PutBytes(out, bson::Builder().Add(write.document.front()).Finish().bytes());
+      PutBytes(out, write.patch);
+    }
     if (write.old_fields) PutBytes(out, write.old_fields->bytes());
   }
   PutVarint(out, body.sessions.size());
@@ -47,7 +54,9 @@ void PutWrites(std::string& out, const Writes& body) {
     PutBytes(out, record.key);
     PutBytes(out, record.value);
   }
-  if (!RefersToPieces(body)) return;
+}
+
+void PutPieceReferences(std::string& out, const Writes& body) {
   PutVarint(out, body.pieces);
   PutVarint(out, body.withdrawn.size());
   for (const uint64_t number : body.withdrawn) PutVarint(out, number);
@@ -89,10 +98,11 @@ Writes GetWrites(Reader& in, uint8_t version) {
   for (uint64_t left = in.Varint(); left > 0; --left) {
     const auto flags = in.Fixed<uint8_t>();
     Write& write = body.writes.emplace_back();
-    write.kind = static_cast<Kind>(flags & ~kHasOldFields);
+    write.kind = static_cast<Kind>(flags & ~(kHasOldFields | kHasPatch));
     if (write.kind < Kind::kInsert || write.kind > Kind::kDelete) Damaged();
     write.old_bytes = static_cast<uint32_t>(in.Varint());
     write.document = GetDocument(in);
+    if ((flags & kHasPatch) != 0) write.patch = in.Bytes();
     if ((flags & kHasOldFields) != 0) write.old_fields = GetDocument(in);
   }
   for (uint64_t left = in.Varint(); left > 0; --left) {
@@ -113,12 +123,18 @@ Transaction GetTransaction(Reader& in) {
   return transaction;
 }
 
+bool HasPatch(const Writes& body) {
+  return !std::ranges::all_of(body.writes, &std::string_view::empty, &Write::patch);
+}
+
 uint8_t VersionOf(const Entry& entry) {
-  const auto* pin = std::get_if<Pin>(&entry.body);
-  if (pin != nullptr ? pin->for_sessions : std::holds_alternative<Transaction>(entry.body)) {
-    return kSetVersion4;
-  }
   const auto* body = std::get_if<Writes>(&entry.body);
+  if (const auto* transaction = std::get_if<Transaction>(&entry.body)) {
+    return std::ranges::any_of(transaction->parts, HasPatch) ? kSetVersion5 : kSetVersion4;
+  }
+  if (body != nullptr && HasPatch(*body)) return kSetVersion5;
+  const auto* pin = std::get_if<Pin>(&entry.body);
+  if (pin != nullptr && pin->for_sessions) return kSetVersion4;
   if (body != nullptr ? RefersToPieces(*body) : std::holds_alternative<Piece>(entry.body)) {
     return kPiecesVersion;
   }
@@ -131,11 +147,13 @@ uint8_t VersionOf(const Entry& entry) {
 
 std::string Encode(const Entry& entry) {
   std::string out;
-  PutFixed(out, VersionOf(entry));
+  const uint8_t version = VersionOf(entry);
+  PutFixed(out, version);
   PutFixed(out, entry.wall_ms);
   std::visit(Overloaded{[&](const Writes& writes) {
                           PutFixed(out, Body::kWrites);
                           PutWrites(out, writes);
+                          if (version >= kPiecesVersion) PutPieceReferences(out, writes);
                         },
                         [&](const Transaction& transaction) { PutTransaction(out, transaction); },
                         [&](const catalog::Change& change) {

@@ -18,7 +18,7 @@
 namespace underway::effect {
 
 // The newest version that this binary reads. An entry has the oldest that can express it.
-inline constexpr uint8_t kVersion = kSetVersion4;
+inline constexpr uint8_t kVersion = kSetVersion5;
 inline constexpr uint8_t kOldFieldsVersion = 2;
 inline constexpr uint8_t kPiecesVersion = 3;
 
@@ -32,6 +32,9 @@ struct Write {
   // Optional: that document's _id, and every top-level field that an index or the desired format
   // names at this position. They give its keys, so that applying the entry need not read it.
   std::optional<bson::View> old_fields;
+  // If not empty, this gives the new document of an update (patch.h), and the log holds only the
+  // {_id} of `document`. Never in a piece.
+  std::string_view patch;
 
   bson::Value id() const { return document.front().value; }
 };

@@ -2,6 +2,7 @@
 
 #include "bson/builder.h"
 #include "bson/key.h"
+#include "effect/patch.h"
 #include "expr/utf8.h"
 #include "query/find.h"
 #include "update/stored.h"
@@ -73,6 +74,7 @@ Edit MakeEdit(std::optional<bson::View> old, std::optional<bson::Document> docum
   if (old) {
     edit.old_bytes = static_cast<uint32_t>(old->bytes().size());
     edit.old_fields = rules.KeyFields(*old);
+    edit.patch = effect::MakePatch(old->bytes(), edit.document.bytes());
   }
   return edit;
 }

@@ -117,6 +117,7 @@ void Draft::Merge(Edit edit) {
     claims_[ClaimSlot(claim.rule->index->id, claim.key)] = edit.id_key;
   }
   if (edit.sent) return;
+  if (basis_.set_version < kSetVersion5) edit.patch.clear();
   bytes_ += std::max<size_t>({edit.bytes(), edit.old_bytes, edit.entry_bytes / kEntryDiscount});
   const auto [place, added] = edited_.try_emplace(edit.id_key, edits_.size());
   if (added) {
@@ -126,6 +127,7 @@ void Draft::Merge(Edit edit) {
   // A request has one verb, so only an update can meet a document twice.
   CHECK(edit.kind == Kind::kUpdate);
   edits_[place->second].document = std::move(edit.document);
+  edits_[place->second].patch.clear();
 }
 
 void Draft::StageSession(std::string key, std::string value) {
@@ -134,7 +136,7 @@ void Draft::StageSession(std::string key, std::string value) {
 
 size_t Draft::LoggedBytes() const {
   size_t bytes = 0;
-  for (const Edit& edit : edits_) bytes += edit.bytes();
+  for (const Edit& edit : edits_) bytes += edit.patch.empty() ? edit.bytes() : edit.patch.size();
   for (const auto& [key, value] : sessions_) bytes += value.size();
   return bytes;
 }
@@ -153,7 +155,7 @@ effect::Writes Draft::Describe() const {
   effect::Writes writes{.collection = edits_.empty() ? 0 : collection_->definition().id};
   writes.writes.reserve(edits_.size());
   for (const Edit& edit : edits_) {
-    writes.writes.push_back({edit.kind, edit.document, edit.old_bytes, edit.old_fields});
+    writes.writes.push_back({edit.kind, edit.document, edit.old_bytes, edit.old_fields, edit.patch});
   }
   for (const auto& [key, value] : sessions_) writes.sessions.push_back({key, value});
   return writes;
@@ -164,6 +166,7 @@ void Draft::MoveInto(Batch& batch) {
   batch.bytes += LoggedBytes();
   batch.items.reserve(edits_.size() + claims_.size() + sessions_.size());
   for (Edit& edit : edits_) {
+    if (!edit.patch.empty()) batch.bytes += edit.bytes();
     batch.items.push_back({DocumentSlot(batch.collection, edit.id_key),
                            edit.kind == Kind::kDelete ? "" : std::move(edit.document).Release()});
   }

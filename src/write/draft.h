@@ -26,11 +26,12 @@ struct Edit {
   uint32_t old_bytes = 0;
   std::vector<Claim> claims;
   std::optional<bson::Document> old_fields;  // See effect::Write.
+  std::string patch;  // Likewise.
   size_t entry_bytes = 0;                    // See Rules::Checked.
   bool repeats_keys = false;                 // Likewise.
   bool sent = false;  // In a piece. A draft only checks and records its claims.
 
-  // About what it adds to an entry.
+  // About what it adds to an entry, if it is logged whole.
   size_t bytes() const { return document.bytes().size() + 8; }
   size_t weight() const { return Weight(bytes() + entry_bytes, 1); }
 };

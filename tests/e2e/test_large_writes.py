@@ -57,6 +57,13 @@ def hits(collection):
     return sum(document["hits"] for document in collection.find())
 
 
+def test_small_changes_to_a_large_document_are_logged_alone(db):
+    db.c.insert_one({"_id": 1, "state": "new", "text": HUGE, "notes": []})
+    change = {"$set": {"state": "paid in full"}, "$push": {"notes": "thanks"}}
+    assert entries_logged(db, lambda session: db.c.update_one({}, change, session=session)) < 5
+    assert db.c.find_one() == {"_id": 1, "state": "paid in full", "text": HUGE, "notes": ["thanks"]}
+
+
 def test_large_changes_take_many_entries(db):
     fill(db.c)
     for write in (

@@ -1,0 +1,16 @@
+// The difference between two versions of a large document, so that the log need not carry all of
+// it: the new size and checksum, then new bytes in turn with ranges of the old version.
+#pragma once
+
+#include <string>
+#include <string_view>
+
+namespace underway::effect {
+
+// Empty unless the document is large and little of it has changed.
+std::string MakePatch(std::string_view old, std::string_view now);
+
+// Throws kDataCorruptionDetected unless it gives what MakePatch was given.
+std::string ApplyPatch(std::string_view old, std::string_view patch);
+
+}  // namespace underway::effect
