@@ -55,7 +55,7 @@ std::string Outline(const Node& node) {
 bool ListsValuesOfOnePath(const Node& node) {
   return node.op == kOr && !node.children.empty() &&
          std::ranges::all_of(node.children, [&](const Node& child) {
-           return (child.op == kEq || child.op == kIn || child.op == kRegex) &&
+           return (child.op == kEq || child.op == kRegex) &&
                   child.path == node.children.front().path;
          });
 }
