@@ -18,8 +18,8 @@ bool Contains(const index::Keys& keys, std::string_view key) {
                                     [&](size_t i) { return keys[i]; });
 }
 
-size_t Cost(const index::Keys& keys, const store::DocumentKey& key) {
-  return keys.bytes() + keys.size() * (key.bytes().size() + store::kEntryOverheadBytes) +
+size_t Cost(const index::Keys& keys, size_t doc_key_bytes) {
+  return keys.bytes() + keys.size() * (doc_key_bytes + store::kEntryOverheadBytes) +
          (std::max(keys.combinations(), keys.size()) - keys.size()) * kRepeatBytes;
 }
 
@@ -40,9 +40,10 @@ bool Rule::Holds(bson::View document, std::string_view key) const {
   return Contains(keys, key);
 }
 
-Rules::Rules(std::shared_ptr<const catalog::Collection> collection)
+Rules::Rules(std::shared_ptr<const catalog::Collection> collection, const catalog::Format* earlier)
     : collection_(std::move(collection)),
       copy_{.format = collection_->format, .max_cluster_bytes = store::kMaxClusterBytes} {
+  if (earlier != nullptr) earlier_ = {.format = *earlier, .max_cluster_bytes = store::kMaxClusterBytes};
   const auto add = [this](const catalog::Index& index) {
     rules_.push_back({&index, index::KeyGenerator(index.spec)});
     for (const bson::Element& field : index.spec.key.view()) keyed_.AddPath(field.name);
@@ -68,36 +69,52 @@ std::optional<bson::Document> Rules::KeyFields(bson::View document) const {
   return fields.Finish();
 }
 
+Rules::Place Rules::PlaceOf(std::optional<bson::View> old, std::optional<bson::View> document) const {
+  thread_local store::DocumentKey key, old_key;
+  Place place;
+  const auto add = [&](const store::Copy& copy) {
+    if (document) {
+      key.Assign(copy, *document);
+      place.new_bytes = std::max(place.new_bytes, key.bytes().size());
+    }
+    if (old) {
+      old_key.Assign(copy, *old);
+      place.old_bytes = std::max(place.old_bytes, old_key.bytes().size());
+    }
+    place.stays = place.stays && old && document && key.bytes() == old_key.bytes();
+  };
+  add(copy_);
+  if (earlier_) add(*earlier_);
+  return place;
+}
+
 Rules::Checked Rules::Check(std::optional<bson::View> old,
                             std::optional<bson::View> document) const {
   if (rules_.empty()) return {};
   thread_local index::Keys keys, old_keys;
-  thread_local store::DocumentKey key, old_key;
-  if (document) key.Assign(copy_, *document);
-  if (old) old_key.Assign(copy_, *old);
-  const bool stays = old && document && key.bytes() == old_key.bytes();
+  const Place place = PlaceOf(old, document);
   const index::Limits limits{.op = Operation::Current()};
   Checked checked;
   size_t new_bytes = 0;
   size_t old_bytes = 0;
   size_t unchanged_bytes = 0;
   for (const Rule& rule : rules_) {
-    if (stays && rule.generator.KeepsKeys(*old, *document)) continue;
+    if (place.stays && rule.generator.KeepsKeys(*old, *document)) continue;
     if (old) rule.generator.Generate(*old, old_keys, limits);
-    if (old) old_bytes += Cost(old_keys, old_key);
+    if (old) old_bytes += Cost(old_keys, place.old_bytes);
     if (!document) continue;
     rule.generator.Generate(*document, keys, limits);
     if (keys.unindexable() != index::Unindexable::kNo) {
       throw index::UnindexableError(keys.unindexable(), rule.index->spec.name);
     }
     checked.repeats_keys = checked.repeats_keys || keys.fits_only_as_distinct();
-    new_bytes += Cost(keys, key);
+    new_bytes += Cost(keys, place.new_bytes);
     if (std::max(old_bytes, new_bytes) > store::kMaxEntryBytes)
       FailTooCostly(new_bytes < old_bytes);
     for (size_t i = 0; i < keys.size(); ++i) {
       const bool kept = old && Contains(old_keys, keys[i]);
-      if (kept && stays)
-        unchanged_bytes += keys[i].size() + key.bytes().size() + store::kEntryOverheadBytes;
+      if (kept && place.stays)
+        unchanged_bytes += keys[i].size() + place.new_bytes + store::kEntryOverheadBytes;
       if (!kept && rule.index->RefusesDuplicates())
         checked.claims.push_back({&rule, std::string(keys[i])});
     }

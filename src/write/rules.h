@@ -28,7 +28,8 @@ struct Claim {
 
 class Rules {
  public:
-  explicit Rules(std::shared_ptr<const catalog::Collection> collection);
+  // `earlier` is a clustered format that some member may still keep the collection in.
+  Rules(std::shared_ptr<const catalog::Collection> collection, const catalog::Format* earlier);
 
   struct Checked {
     // Keys that the old document had are not claims, so a duplicate from before Enforce blocks no
@@ -48,8 +49,17 @@ class Rules {
   const catalog::Collection& collection() const { return *collection_; }
 
  private:
+  // The size of a document's longest key in any copy, and whether a change keeps all those keys.
+  struct Place {
+    size_t old_bytes = 0;
+    size_t new_bytes = 0;
+    bool stays = true;
+  };
+  Place PlaceOf(std::optional<bson::View> old, std::optional<bson::View> document) const;
+
   std::shared_ptr<const catalog::Collection> collection_;
   store::Copy copy_;  // Gives document keys as in the desired format.
+  std::optional<store::Copy> earlier_;
   std::vector<Rule> rules_;
   expr::FieldSet keyed_;
 };

@@ -188,11 +188,16 @@ std::shared_ptr<const Rules> Sequencer::RulesOf(const catalog::Catalog& catalog,
                                                 std::string_view ns) {
   const auto collection = catalog.collections.find(ns);
   if (collection == catalog.collections.end()) return nullptr;
-  auto& rules = rules_[collection->first];
-  if (!rules || &rules->collection() != collection->second.get()) {
-    rules = std::make_shared<const Rules>(collection->second);
-  }
-  return rules;
+  auto& [rules, migrating] = rules_[collection->first];
+  const bool current = rules && &rules->collection() == collection->second.get();
+  if (current && !migrating) return rules;
+  const catalog::Job* job = catalog.FindJob(collection->second->migration);
+  migrating = job != nullptr && job->running();
+  if (current && migrating) return rules;
+  // A migration can commit without the slowest members, which keep their old copies for a while.
+  const bool earlier = job != nullptr && job->from.version == 2 &&
+                       (migrating || job->votes.size() < replica_.status().members.size());
+  return rules = std::make_shared<const Rules>(collection->second, earlier ? &job->from : nullptr);
 }
 
 }  // namespace underway::write

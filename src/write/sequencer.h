@@ -131,7 +131,8 @@ class Sequencer {
   // Taken after `mutex_`, and never held while an entry is judged or logged.
   alignas(64) Spinning<std::mutex> bases_mutex_;
   absl::btree_map<Position, int> open_;  // How many bases stand at each position.
-  absl::flat_hash_map<std::string, std::shared_ptr<const Rules>> rules_;
+  // With whether they were made while the collection migrated.
+  absl::flat_hash_map<std::string, std::pair<std::shared_ptr<const Rules>, bool>> rules_;
   // As of the last Open. No later basis stands before either.
   std::atomic<Position> oldest_open_;
   std::atomic<Position> newest_open_;

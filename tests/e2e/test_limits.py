@@ -124,6 +124,31 @@ def test_index_entries_of_one_document(start):
     assert collection.count_documents({"tags": 1}, hint="tags_1") == 1
 
 
+def test_index_entries_count_in_the_format_that_a_migration_leaves(start):
+    db = start().client.test
+    db.c.create_index("tags")
+    db.c.insert_many({"_id": i, "firm": i} for i in range(2000))
+
+    def migrate(**options):
+        return db.command("migrate", "c", **options)["jobId"]
+
+    def await_format(version):
+        wait_until(lambda: not db.client.admin.command("listJobs")["jobs"])
+        assert db.command("collStats", "c")["storageFormat"] == version
+
+    migrate(to=2, clusterBy="firm")
+    await_format(2)
+    db.c.insert_one({"_id": "wide", "firm": 1, "tags": list(range(70_000))})
+    job = migrate(to=1, docsPerSecond=1)
+    with refused(2):
+        db.c.insert_one({"firm": "x" * 1000, "tags": list(range(70_000))})
+    with refused(2):
+        db.c.update_one({"_id": "wide"}, {"$set": {"firm": "x" * 1000}})
+    db.client.admin.command("controlJob", job, action="limit", docsPerSecond=0)
+    await_format(1)
+    wait_until(lambda: db.c.update_one({"_id": "wide"}, {"$set": {"firm": "x" * 1000}}))
+
+
 def test_document_that_a_later_index_puts_past_the_limit_is_still_deleted(start):
     db = start().client.test
     db.c.insert_many([{"_id": "x" * 8000, "tags": list(range(20_000))}, {"_id": 1, "tags": [7]}])
