@@ -127,6 +127,7 @@ struct Member::Parts {
              {.memory_bytes = options.job_memory_bytes,
               .threads = options.threads,
               .progress_file = options.directory / kJobProgressName}) {
+    applier.FollowSetVersion([this] { return replica.set_version(); });
     NoteMembers();
     replica.OnStatusChange([this] { NoteMembers(); });
   }

@@ -66,7 +66,7 @@ void Batch::Change(const DocumentChange& change) {
   }
   if (left_over_.empty()) return;
   SetLeftover(
-      {collection.definition().id, std::string(change.id_key), std::exchange(left_over_, {})},
+      NewLeftover(collection, change.id_key, std::exchange(left_over_, {})),
       old_.document);
 }
 
@@ -81,7 +81,7 @@ bool Batch::LeavesOver(const BoundTarget& bound) {
 
 void Batch::SetLeftover(const Leftover& leftover, std::optional<bson::View> document) {
   const std::string value = document ? leftover.Value(*document) : "";
-  Set(Family::kMeta, {}, leftover.Key(),
+  Set(Family::kMeta, {}, leftover.key,
       document ? std::optional<std::string_view>(value) : std::nullopt);
   leftovers_changed_ = true;
 }

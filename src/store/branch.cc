@@ -45,13 +45,6 @@ void Branch::Write(catalog::CollectionId id, std::span<const Change> changes) {
       layout.next || std::ranges::any_of(layout.live.targets, Unfinished)) {
     Publish(rebind({}), view_->totals_);
   }
-  for (const auto& leftover : view_->schema_->leftovers) {
-    if (leftover->collection == id &&
-        std::ranges::count(changes, leftover->id_key, &Change::id_key) > 0) {
-      Fail(Code::kExceededTimeLimit,
-           "the index entries of a deleted document with this _id are still being removed");
-    }
-  }
   Unshare();
 
   const CollectionView& collection = *view_->FindCollection(id);

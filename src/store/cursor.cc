@@ -39,6 +39,12 @@ Record& Record::operator=(Record&&) noexcept = default;
 std::string_view Record::bytes() const { return slice_->ToStringView(); }
 
 struct Cursor::State {
+  struct Hidden {
+    const Leftover* leftover;
+    const Leftover::Place* place;
+    std::unique_ptr<LiveEntries> live;  // Made at its first entry.
+  };
+
   rocksdb::Iterator& Iterator() {
     if (!iterator || OutgrewLimit()) {
       options.max_skippable_internal_keys = IsInline() ? kMaxInlineSkips : 0;
@@ -51,13 +57,19 @@ struct Cursor::State {
     return *iterator;
   }
   bool OutgrewLimit() const { return options.max_skippable_internal_keys != 0 && !IsInline(); }
-  bool AtLeftover() const {
-    const std::string_view key = iterator->key().ToStringView();
-    return static_cast<Section>(key[sizeof(Prefix::id)]) == Section::kData &&
-           std::ranges::any_of(hidden, [&](std::string_view doc_key) {
-             return key.ends_with(doc_key) &&
-                    Reader(iterator->value().ToStringView()).Varint() == doc_key.size();
-           });
+  bool AtLeftover() {
+    const std::string_view key = iterator->key().ToStringView().substr(sizeof(Prefix::id));
+    if (static_cast<Section>(key.front()) != Section::kData) return false;
+    for (Hidden& each : hidden) {
+      const std::string& doc_key = each.place->doc_key;
+      if (!key.ends_with(doc_key) ||
+          Reader(iterator->value().ToStringView()).Varint() != doc_key.size()) {
+        continue;
+      }
+      if (!each.live) each.live = std::make_unique<LiveEntries>(*snapshot, *each.leftover, each.place->index);
+      return !each.live->Contains(key);
+    }
+    return false;
   }
   bool Empty() const { return begin >= end; }
 
@@ -112,6 +124,7 @@ struct Cursor::State {
                             epoch});
   }
 
+  const Snapshot* snapshot;
   const Database* database;
   std::array<const Layer*, 2> layers;  // The lower first.
   Epoch epoch;
@@ -121,7 +134,7 @@ struct Cursor::State {
   std::string begin, end;  // With the base.
   rocksdb::Slice lower, upper;
   rocksdb::ReadOptions options = BaseReadOptions();
-  std::vector<std::string_view> hidden;  // The document keys of an index's leftovers.
+  std::vector<Hidden> hidden;  // An index's leftovers.
   bool uses_gaps = false;
   Gaps::List gaps;
   std::string last_edge;  // Kept only while there are `gaps`.
@@ -131,7 +144,7 @@ struct Cursor::State {
 
 Cursor::Cursor(const Snapshot& snapshot, Family family, std::string_view base,
                const KeyRange& range, Direction direction, Access access, TableFilter filter)
-    : state_(new State{.database = snapshot.database_.get(),
+    : state_(new State{.snapshot = &snapshot, .database = snapshot.database_.get(),
                        .layers = {snapshot.layer_.get(), snapshot.changes_.get()},
                        .epoch = snapshot.epoch_,
                        .family = family,
@@ -153,7 +166,7 @@ Cursor::Cursor(const Snapshot& snapshot, Family family, std::string_view base,
   for (const auto& leftover : snapshot.schema_->leftovers) {
     for (const Leftover::Place& place : leftover->places) {
       if (family == place.index.family && base.starts_with(PrefixBytes(place.index)))
-        state_->hidden.push_back(place.doc_key);
+        state_->hidden.push_back({leftover.get(), &place});
     }
   }
   Reset(range);

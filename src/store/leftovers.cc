@@ -1,8 +1,10 @@
 #include "store/leftovers.h"
 
 #include <algorithm>
+#include <ranges>
 
 #include "base/coding.h"
+#include "base/operation.h"
 #include "store/batch.h"
 #include "store/database.h"
 #include "store/rocks.h"
@@ -26,10 +28,42 @@ Leftover Decode(Reader& reader) {
   return leftover;
 }
 
+// Empty if there is none.
+std::string PresentDocument(const Snapshot& snapshot, const Leftover& leftover) {
+  Record record;
+  const bool found = snapshot.FindCollection(leftover.collection)->FindById(leftover.id_key, record);
+  return std::string(found ? record.bytes() : "");
+}
+
 }  // namespace
 
-std::string Leftover::Key() const {
-  return fmt::format("{}{}/{}", records::kLeftoverBase, collection, id_key);
+Leftover NewLeftover(const CollectionView& collection, std::string_view id_key,
+                     std::vector<Leftover::Place> places) {
+  const catalog::CollectionId id = collection.definition().id;
+  std::string key = fmt::format("{}{}/{}", records::kLeftoverBase, id, id_key);
+  while (std::ranges::count(LeftoversOf(collection.snapshot()), key, &Leftover::key) > 0) key += '+';
+  return {id, std::string(id_key), std::move(places), std::move(key)};
+}
+
+LiveEntries::LiveEntries(const Snapshot& snapshot, const Leftover& leftover, Prefix index)
+    : document_(PresentDocument(snapshot, leftover)) {
+  const CollectionView* collection = snapshot.FindOwner(index);
+  if (collection == nullptr || document_.empty()) return;
+  if (Operation* const op = Operation::Current()) op->Tick(std::ssize(document_) / 64);
+  const BoundTarget& bound = *collection->FindTarget(index);
+  const Layout& layout = collection->layout();
+  DocumentKey key;
+  key.Assign(bound.live ? layout.live : *layout.next, bson::View(document_));
+  bound.function->Generate(bson::View(document_), key, entries_);
+}
+
+bool LiveEntries::Contains(std::string_view entry_key) const {
+  return std::ranges::binary_search(std::views::iota(size_t{0}, entries_.size()), entry_key, {},
+                                    [this](size_t i) { return entries_[i].key; });
+}
+
+bool LiveEntries::HoldIn(const Snapshot& snapshot, const Leftover& leftover) const {
+  return PresentDocument(snapshot, leftover) == document_;
 }
 
 std::string Leftover::Value(bson::View document) const {
@@ -50,10 +84,12 @@ Leftovers LoadLeftovers(const Database& database, const Leftovers& earlier) {
   Leftovers leftovers;
   for (record->Seek(records::kLeftoverBase);
        record->Valid() && record->key().starts_with(records::kLeftoverBase); record->Next()) {
-    const auto known = std::ranges::find(earlier, record->key().ToStringView(), &Leftover::Key);
+    const auto known = std::ranges::find(earlier, record->key().ToStringView(), &Leftover::key);
     Reader reader(record->value().ToStringView());
+    Leftover leftover = Decode(reader);
+    leftover.key = record->key().ToString();
     leftovers.push_back(known != earlier.end() ? *known
-                                               : std::make_shared<Leftover>(Decode(reader)));
+                                               : std::make_shared<Leftover>(std::move(leftover)));
   }
   Require(record->status(), "read the store's records");
   return leftovers;
@@ -68,7 +104,7 @@ bool LeftoverRemover::RemoveSome(Step& step) {
   if (all.empty()) return false;
   if (std::ranges::find(all, leftover_) == all.end()) {
     leftover_ = all.front();
-    const Cursor record(step.before(), Family::kMeta, leftover_->Key(), {}, Direction::kForward,
+    const Cursor record(step.before(), Family::kMeta, leftover_->key, {}, Direction::kForward,
                         Access::kBulk);
     Reader reader(record.value());
     Decode(reader);
@@ -88,10 +124,13 @@ bool LeftoverRemover::RemoveSome(Step& step) {
     key.Assign(place.doc_key, 0);
     index->function->Generate(bson::View(document_), key, entries_);
   }
+  if (removed_ == 0 || !live_->HoldIn(step.before(), *leftover_)) {
+    live_ = std::make_unique<LiveEntries>(step.before(), *leftover_, place.index);
+  }
   for (size_t bytes = 0; index != nullptr && removed_ < entries_.size(); ++removed_) {
     if (bytes >= kSliceBytes) return true;
     const std::string_view key = entries_[removed_].key;
-    step.batch().Route(*index, key, std::nullopt);
+    if (!live_->Contains(key)) step.batch().Route(*index, key, std::nullopt);
     bytes += key.size() + kEntryOverheadBytes;
   }
   ++place_;

@@ -2,7 +2,7 @@
 // A document can have gigabytes of them if it is older than its indexes or than kMaxEntryBytes.
 //
 // Invariant: that step records the document, and cursors hide its entries for as long as the record
-// lasts. No document with the same `_id` may be inserted meanwhile.
+// lasts. Those that a later document with the same `_id` has too are neither hidden nor removed.
 #pragma once
 
 #include <memory>
@@ -15,6 +15,7 @@
 
 namespace underway::store {
 
+class CollectionView;
 class Database;
 class Snapshot;
 class Step;
@@ -25,12 +26,30 @@ struct Leftover {
     std::string doc_key;
   };
 
-  std::string Key() const;  // In Family::kMeta.
   std::string Value(bson::View document) const;
 
   catalog::CollectionId collection = 0;
   std::string id_key;
   std::vector<Place> places;
+  std::string key;  // Of its record, in Family::kMeta.
+};
+
+// Gives it a key that no leftover of the snapshot has.
+Leftover NewLeftover(const CollectionView& collection, std::string_view id_key,
+                     std::vector<Leftover::Place> places);
+
+// The entries that one index has for the present document with a leftover's `_id`, if any.
+class LiveEntries {
+ public:
+  LiveEntries(const Snapshot& snapshot, const Leftover& leftover, Prefix index);
+
+  bool Contains(std::string_view entry_key) const;
+  // Whether that document is the same in `snapshot`.
+  bool HoldIn(const Snapshot& snapshot, const Leftover& leftover) const;
+
+ private:
+  std::string document_;
+  Entries entries_;
 };
 
 using Leftovers = std::vector<std::shared_ptr<const Leftover>>;
@@ -51,6 +70,7 @@ class LeftoverRemover {
   size_t place_ = 0;
   Entries entries_;
   size_t removed_ = 0;  // Of `entries_`, which are those of `place_` unless this is 0.
+  std::unique_ptr<LiveEntries> live_;  // Likewise.
 };
 
 }  // namespace underway::store

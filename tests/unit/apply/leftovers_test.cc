@@ -74,6 +74,27 @@ TEST_P(LeftoversTest, DoNotTakeTheEntriesOfALaterDocumentWithTheSameId) {
   EXPECT_THAT(db_->Errors(kNs), IsEmpty());
 }
 
+TEST_P(LeftoversTest, DoNotHoldUpALaterDocumentWithTheSameId) {
+  db_->applier().FollowSetVersion([] { return kSetVersion5; });
+  for (const int tags : {5, 8000, 2}) {
+    db_->Put(kNs, {Tagged(kLongId, tags)});
+    const auto snapshot = db_->Current();
+    if (tags == 5) {
+      EXPECT_EQ(store::LeftoversOf(*snapshot).size(), 1);
+    }
+    EXPECT_EQ(CountEntries(*snapshot), 3 + tags);
+    EXPECT_EQ(CountEntries(*snapshot, store::Direction::kBackward), 3 + tags);
+  }
+  db_->Put(kNs, {Tagged(kLongId, 9000)});
+  db_->Delete(kNs, fmt::format("\"{}\"", kLongId));
+  db_->Put(kNs, {Tagged(kLongId, 4000)});
+  db_.emplace(dir_.path());
+  EXPECT_THAT(db_->Errors(kNs), IsEmpty());
+  AwaitRemoval();
+  EXPECT_EQ(CountEntries(*db_->Current()), 4003);
+  EXPECT_THAT(db_->Errors(kNs), IsEmpty());
+}
+
 INSTANTIATE_TEST_SUITE_P(Formats, LeftoversTest,
                          testing::Values(catalog::Format{}, catalog::Format{2, "firm"}));
 
