@@ -18,7 +18,7 @@ enum class Body : uint8_t {
 };
 
 constexpr uint8_t kHasOldFields = 0x80;  // In a write's kind.
-constexpr uint8_t kHasPatch = 0x40;  // Likewise.
+constexpr uint8_t kHasPatch = 0x40;      // Likewise.
 constexpr uint64_t kMaxPartBytes = 256 << 20;
 
 [[noreturn]] void Damaged() { Fail(Code::kDataCorruptionDetected, "a log entry is malformed"); }
@@ -38,8 +38,9 @@ void PutWrites(std::string& out, const Writes& body) {
   PutVarint(out, body.collection);
   PutVarint(out, body.writes.size());
   for (const Write& write : body.writes) {
-    PutFixed<uint8_t>(out,
-                      static_cast<uint8_t>(write.kind) | (write.old_fields ? kHasOldFields : 0) | (write.patch.empty() ? 0 : kHasPatch));
+    PutFixed<uint8_t>(out, static_cast<uint8_t>(write.kind) |
+                               (write.old_fields ? kHasOldFields : 0) |
+                               (write.patch.empty() ? 0 : kHasPatch));
     PutVarint(out, write.old_bytes);
     if (write.patch.empty()) {
       PutBytes(out, write.document.bytes());

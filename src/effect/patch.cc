@@ -20,7 +20,9 @@ constexpr size_t kSearchBytes = 2 << 10;
 // Where `block` is in `old`: best at `expected`, else as far from the end as in the new version.
 std::optional<size_t> Find(std::string_view old, std::string_view block, size_t expected,
                            size_t from_end) {
-  const auto is_at = [&](size_t at) { return at < old.size() && old.substr(at).starts_with(block); };
+  const auto is_at = [&](size_t at) {
+    return at < old.size() && old.substr(at).starts_with(block);
+  };
   if (is_at(expected)) return expected;
   if (from_end <= old.size() && is_at(old.size() - from_end)) return old.size() - from_end;
   const size_t first = std::min(expected - std::min(expected, kSearchBytes), old.size());
@@ -48,7 +50,8 @@ std::string MakePatch(std::string_view old, std::string_view now) {
   for (size_t at = 0; at < now.size();) {
     size_t length = block(at).size();
     if (const std::optional<size_t> from = Find(old, block(at), expected, now.size() - at)) {
-      while (at + length < now.size() && old.substr(*from + length).starts_with(block(at + length))) {
+      while (at + length < now.size() &&
+             old.substr(*from + length).starts_with(block(at + length))) {
         length += block(at + length).size();
       }
       add(at, *from, length);

@@ -65,9 +65,7 @@ void Batch::Change(const DocumentChange& change) {
     Diff(bound, moved);
   }
   if (left_over_.empty()) return;
-  SetLeftover(
-      NewLeftover(collection, change.id_key, std::exchange(left_over_, {})),
-      old_.document);
+  SetLeftover(NewLeftover(collection, change.id_key, std::exchange(left_over_, {})), old_.document);
 }
 
 // A layer can be withdrawn, so it holds a change whole. The leader bounds what goes into one.

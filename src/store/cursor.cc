@@ -66,7 +66,8 @@ struct Cursor::State {
           Reader(iterator->value().ToStringView()).Varint() != doc_key.size()) {
         continue;
       }
-      if (!each.live) each.live = std::make_unique<LiveEntries>(*snapshot, *each.leftover, each.place->index);
+      if (!each.live)
+        each.live = std::make_unique<LiveEntries>(*snapshot, *each.leftover, each.place->index);
       return !each.live->Contains(key);
     }
     return false;
@@ -144,7 +145,8 @@ struct Cursor::State {
 
 Cursor::Cursor(const Snapshot& snapshot, Family family, std::string_view base,
                const KeyRange& range, Direction direction, Access access, TableFilter filter)
-    : state_(new State{.snapshot = &snapshot, .database = snapshot.database_.get(),
+    : state_(new State{.snapshot = &snapshot,
+                       .database = snapshot.database_.get(),
                        .layers = {snapshot.layer_.get(), snapshot.changes_.get()},
                        .epoch = snapshot.epoch_,
                        .family = family,

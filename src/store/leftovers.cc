@@ -31,7 +31,8 @@ Leftover Decode(Reader& reader) {
 // Empty if there is none.
 std::string PresentDocument(const Snapshot& snapshot, const Leftover& leftover) {
   Record record;
-  const bool found = snapshot.FindCollection(leftover.collection)->FindById(leftover.id_key, record);
+  const bool found =
+      snapshot.FindCollection(leftover.collection)->FindById(leftover.id_key, record);
   return std::string(found ? record.bytes() : "");
 }
 
@@ -41,7 +42,8 @@ Leftover NewLeftover(const CollectionView& collection, std::string_view id_key,
                      std::vector<Leftover::Place> places) {
   const catalog::CollectionId id = collection.definition().id;
   std::string key = fmt::format("{}{}/{}", records::kLeftoverBase, id, id_key);
-  while (std::ranges::count(LeftoversOf(collection.snapshot()), key, &Leftover::key) > 0) key += '+';
+  while (std::ranges::count(LeftoversOf(collection.snapshot()), key, &Leftover::key) > 0)
+    key += '+';
   return {id, std::string(id_key), std::move(places), std::move(key)};
 }
 

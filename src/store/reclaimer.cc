@@ -28,18 +28,20 @@ void Reclaimer::Stop() {
 
 void Reclaimer::Observe(const Snapshot& published) {
   const std::lock_guard lock(mutex_);
-  if (database_ != published.database_.get()) garbage_since_.clear();
-  database_ = published.database_.get();
-  std::map<Prefix, uint64_t> since;
-  for (const Prefix prefix : published.garbage()) {
-    const auto known = garbage_since_.find(prefix);
-    since[prefix] =
-        known != garbage_since_.end() ? known->second : published.version_->GetSequenceNumber();
+  if (std::exchange(database_, published.database_.get()) != published.database_.get()) {
+    garbage_since_.clear();
+    observed_ = {};
   }
-  garbage_since_ = std::move(since);
-  if (!garbage_since_.empty() && !stopping_ && !thread_.joinable()) {
-    thread_ = std::thread([this] { Work(); });
-  }
+  const bool idle = garbage_since_.empty();
+  Garbage::Diff(observed_, published.garbage(),
+                [&](uint32_t id, const Family* old, const Family* now) {
+                  if (now == nullptr) garbage_since_.erase({*old, id});
+                  if (old == nullptr)
+                    garbage_since_[{*now, id}] = published.version_->GetSequenceNumber();
+                });
+  observed_ = published.garbage();
+  if (!idle || garbage_since_.empty()) return;
+  if (!stopping_ && !thread_.joinable()) thread_ = std::thread([this] { Work(); });
   wake_.notify_all();
 }
 

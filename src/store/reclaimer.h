@@ -24,7 +24,7 @@ class Reclaimer {
   // Before the store closes.
   void Stop();
 
-  // For each snapshot whose garbage or database differs from the last one's, in order.
+  // For each snapshot whose schema differs from the last one's, in order.
   void Observe(const Snapshot& published);
   // See Store::FreeGarbage.
   bool FreeGarbage();
@@ -38,6 +38,7 @@ class Reclaimer {
   std::mutex mutex_;
   std::condition_variable wake_;
   const Database* database_ = nullptr;
+  Garbage observed_;
   std::map<Prefix, uint64_t> garbage_since_;  // RocksDB's sequence number.
   bool stopping_ = false;
   std::thread thread_;

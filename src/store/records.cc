@@ -64,6 +64,18 @@ std::string TotalsKey(catalog::CollectionId collection) {
   return CollectionKey("totals/", collection);
 }
 
+std::string GarbageKey(Prefix prefix) {
+  std::string key(kGarbageBase);
+  PutFixed(key, prefix.family);
+  PutFixed(key, prefix.id);
+  return key;
+}
+
+Prefix DecodeGarbage(std::string_view after_base) {
+  Reader reader(after_base);
+  return {reader.Fixed<Family>(), reader.Fixed<uint32_t>()};
+}
+
 std::string EncodePosition(Position position, bool whole) {
   std::string bytes;
   PutFixed(bytes, position.number());

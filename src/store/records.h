@@ -16,12 +16,15 @@ inline constexpr std::string_view kPositionKey = "position";
 inline constexpr std::string_view kCatalogKey = "catalog";
 inline constexpr std::string_view kCatalogPartBase = "catalog/";
 inline constexpr std::string_view kPrefixesKey = "prefixes";
+inline constexpr std::string_view kGarbageBase = "garbage/";
 inline constexpr std::string_view kJobBase = "job/";
 inline constexpr std::string_view kLeftoverBase = "leftover/";
 inline constexpr std::string_view kSessionBase = "s";  // In Family::kSessions.
 inline constexpr std::string_view kPieceBase = "t";    // Likewise.
 std::string LayoutKey(catalog::CollectionId collection);
 std::string TotalsKey(catalog::CollectionId collection);
+std::string GarbageKey(Prefix prefix);
+Prefix DecodeGarbage(std::string_view after_base);
 
 // `whole` is false between the first write of a step and its last, and while a layer settles. No
 // flush should ever catch that, so decoding throws if one did.
@@ -39,7 +42,7 @@ Layout DecodeLayout(std::string_view bytes);
 
 struct Prefixes {
   uint32_t next = 1;
-  std::vector<Prefix> garbage;
+  std::vector<Prefix> garbage;  // Left by 0.4.0 or earlier. Later garbage has a record each.
 
   bool operator==(const Prefixes&) const = default;
 };

@@ -142,6 +142,10 @@ std::shared_ptr<const Snapshot> LoadSnapshot(const std::shared_ptr<Database>& da
   if (const auto stored = read(records::kPrefixesKey)) {
     schema->prefixes = records::DecodePrefixes(*stored);
   }
+  const auto add_garbage = [&](Prefix prefix) { schema->garbage.Put(prefix.id, prefix.family); };
+  std::ranges::for_each(schema->prefixes.garbage, add_garbage);
+  ForEachUnder(*database, Family::kMeta, records::kGarbageBase,
+               [&](auto key, auto /*value*/) { add_garbage(records::DecodeGarbage(key)); });
   schema->leftovers = LoadLeftovers(*database);
 
   TotalsMap totals;

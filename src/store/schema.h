@@ -41,6 +41,7 @@ struct Schema {
   std::shared_ptr<const catalog::Catalog> catalog;
   CatalogForm catalog_form = CatalogForm::kWhole;
   records::Prefixes prefixes;
+  Garbage garbage;
   Leftovers leftovers;
   // Only Put and Erase change these.
   PersistentMap<catalog::CollectionId, std::shared_ptr<const CollectionSchema>> collections;

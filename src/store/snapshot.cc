@@ -128,7 +128,7 @@ Snapshot::~Snapshot() {
 }
 
 const catalog::Catalog& Snapshot::catalog() const { return *schema_->catalog; }
-std::span<const Prefix> Snapshot::garbage() const { return schema_->prefixes.garbage; }
+const Garbage& Snapshot::garbage() const { return schema_->garbage; }
 
 const CollectionView* Snapshot::Find(std::string_view ns) const {
   const catalog::Collection* definition = catalog().Find(ns);

@@ -60,6 +60,9 @@ struct Totals {
 // A collection that was never written to has no entry.
 using TotalsMap = PersistentMap<catalog::CollectionId, Totals>;
 
+// By the id of a prefix.
+using Garbage = PersistentMap<uint32_t, Family>;
+
 class CollectionView {
  public:
   const catalog::Collection& definition() const;
@@ -154,7 +157,7 @@ class Snapshot {
   std::vector<std::string> SplitPoints(Prefix prefix, const KeyRange& range, size_t parts) const;
 
   // Prefixes that have left the layouts and are not yet freed.
-  std::span<const Prefix> garbage() const;
+  const Garbage& garbage() const;
 
  private:
   friend class Batch;

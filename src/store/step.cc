@@ -230,6 +230,8 @@ void Step::AddTotals(catalog::CollectionId collection, Totals change) {
 
 void Step::Forget(Prefix garbage) {
   std::erase(edits_->Prefixes(*before_->schema_).garbage, garbage);
+  edits_->GarbageOf(*before_->schema_).Erase(garbage.id);
+  SetRecord(records::GarbageKey(garbage), std::nullopt);
 }
 
 }  // namespace underway::store

@@ -113,7 +113,9 @@ void Step::RecordLayouts() {
     const CollectionSchema* known = schema.Find(id);
     if (known == nullptr) return;
     for (const Prefix prefix : PrefixesOf(known->layout)) {
-      if (!kept.contains(prefix)) edits_->Prefixes(schema).garbage.push_back(prefix);
+      if (kept.contains(prefix)) continue;
+      edits_->GarbageOf(schema).Put(prefix.id, prefix.family);
+      SetRecord(records::GarbageKey(prefix), "");
     }
   };
   for (const auto& [id, definition] : edits_->definitions) {
@@ -156,6 +158,7 @@ std::shared_ptr<const Schema> Step::NextSchema() const {
     schema->catalog_form = edits_->keep_catalog_whole ? CatalogForm::kBoth : CatalogForm::kParts;
   }
   if (edits_->prefixes) schema->prefixes = *edits_->prefixes;
+  if (edits_->garbage) schema->garbage = *edits_->garbage;
   if (edits_->leftovers_changed) {
     schema->leftovers = LoadLeftovers(*before_->database_, earlier.leftovers);
   }

@@ -16,6 +16,9 @@ struct Step::Edits {
   records::Prefixes& Prefixes(const Schema& before) {
     return prefixes ? *prefixes : prefixes.emplace(before.prefixes);
   }
+  Garbage& GarbageOf(const Schema& before) {
+    return garbage ? *garbage : garbage.emplace(before.garbage);
+  }
 
   std::shared_ptr<const catalog::Catalog> catalog;
   // Of the collections that `catalog` changes. Null for one that it drops.
@@ -24,6 +27,7 @@ struct Step::Edits {
   bool may_fill = false;
   std::map<catalog::CollectionId, Layout> layouts;
   std::optional<records::Prefixes> prefixes;
+  std::optional<Garbage> garbage;
   absl::InlinedVector<std::pair<catalog::CollectionId, Totals>, 4> totals;  // The new ones.
 
   std::mutex ahead_mutex;  // Guards the next three while batches are written ahead.

@@ -68,11 +68,8 @@ struct Store::State {
     }
   }
   void Publish(std::shared_ptr<const Snapshot> next) {
-    const bool news = !current || current->database_ != next->database_ ||
-                      (current->schema_ != next->schema_ &&
-                       !std::ranges::equal(current->garbage(), next->garbage()));
-    if (current->schema_ != next->schema_)
-      tuning.partitioning->SetBuilding(next->schema_->buffering);
+    const bool news = !current || current->schema_ != next->schema_;
+    if (news) tuning.partitioning->SetBuilding(next->schema_->buffering);
     {
       const std::lock_guard lock(current_mutex);
       current.swap(next);

@@ -155,7 +155,8 @@ effect::Writes Draft::Describe() const {
   effect::Writes writes{.collection = edits_.empty() ? 0 : collection_->definition().id};
   writes.writes.reserve(edits_.size());
   for (const Edit& edit : edits_) {
-    writes.writes.push_back({edit.kind, edit.document, edit.old_bytes, edit.old_fields, edit.patch});
+    writes.writes.push_back(
+        {edit.kind, edit.document, edit.old_bytes, edit.old_fields, edit.patch});
   }
   for (const auto& [key, value] : sessions_) writes.sessions.push_back({key, value});
   return writes;

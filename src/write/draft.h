@@ -26,7 +26,7 @@ struct Edit {
   uint32_t old_bytes = 0;
   std::vector<Claim> claims;
   std::optional<bson::Document> old_fields;  // See effect::Write.
-  std::string patch;  // Likewise.
+  std::string patch;                         // Likewise.
   size_t entry_bytes = 0;                    // See Rules::Checked.
   bool repeats_keys = false;                 // Likewise.
   bool sent = false;  // In a piece. A draft only checks and records its claims.

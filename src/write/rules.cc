@@ -43,7 +43,8 @@ bool Rule::Holds(bson::View document, std::string_view key) const {
 Rules::Rules(std::shared_ptr<const catalog::Collection> collection, const catalog::Format* earlier)
     : collection_(std::move(collection)),
       copy_{.format = collection_->format, .max_cluster_bytes = store::kMaxClusterBytes} {
-  if (earlier != nullptr) earlier_ = {.format = *earlier, .max_cluster_bytes = store::kMaxClusterBytes};
+  if (earlier != nullptr)
+    earlier_ = {.format = *earlier, .max_cluster_bytes = store::kMaxClusterBytes};
   const auto add = [this](const catalog::Index& index) {
     rules_.push_back({&index, index::KeyGenerator(index.spec)});
     for (const bson::Element& field : index.spec.key.view()) keyed_.AddPath(field.name);
@@ -69,7 +70,8 @@ std::optional<bson::Document> Rules::KeyFields(bson::View document) const {
   return fields.Finish();
 }
 
-Rules::Place Rules::PlaceOf(std::optional<bson::View> old, std::optional<bson::View> document) const {
+Rules::Place Rules::PlaceOf(std::optional<bson::View> old,
+                            std::optional<bson::View> document) const {
   thread_local store::DocumentKey key, old_key;
   Place place;
   const auto add = [&](const store::Copy& copy) {
