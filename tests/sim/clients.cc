@@ -101,7 +101,11 @@ void Clients::Administer(Process& process) {
         collection->format.version == 1 ? catalog::Format{2, "f0"} : catalog::Format{};
     service.Change(catalog::StartMigration{ns, other});
   } else if (collection != nullptr && collection->FindIndex(spec.name) != nullptr) {
-    if (random.Percent(30)) service.Change(catalog::DropIndexes{ns, {spec.name}});
+    if (random.Percent(30)) {
+      service.Change(catalog::DropIndexes{ns, {spec.name}});
+    } else if (random.Percent(60)) {
+      service.Change(catalog::ReplaceIndex{ns, spec});
+    }
   } else if (collection == nullptr && random.Percent(30)) {
     service.Change(catalog::StartBuild{ns, {SpecFor(0, false), SpecFor(1, spec.unique)}});
   } else {

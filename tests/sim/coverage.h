@@ -38,6 +38,8 @@ enum class Outcome {
   kSessionRead,
   kAnswerByIndex,
   kAnswerDespiteUnfinishedIndex,
+  kAnswerByRetiredIndex,
+  kRetiredIndexForgotten,
   kDuplicateRefused,
   kBuildCommitted,
   kUniqueBuildCommitted,

@@ -57,6 +57,7 @@ void Jobs::Work(size_t collection) {
     if (job == 0) job = index.job;
     if (index.job == job) index.Advance(store.data[collection]);
   }
+  if (job != 0 && !store.catalog->retiring.empty()) store.FollowCatalog();
   if (job == 0 && store.formats[collection].version != store.DesiredFormat(collection)) {
     Migrate(collection);
   }
@@ -142,7 +143,8 @@ coordinator::View Jobs::Look() {
     if (!progress.verdict_clean) progress.objection = Error(Code::kDuplicateKey, "duplicates");
   }
   store.ForEachIndex([&](size_t, const catalog::Index& index) {
-    if (store.IsComplete(index.id)) return;
+    if (store.IsComplete(index.id)) return process_.world().oracle.OnReady(process_.id(), index.id);
+    view.unready.insert(index.job);
     if (index.RefusesDuplicates()) view.has_all_enforced = false;
     if (index.state == catalog::IndexState::kCommitted) view.has_all_committed = false;
   });

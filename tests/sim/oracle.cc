@@ -44,7 +44,10 @@ void Oracle::Extend(const raft::Entry& entry) {
   payloads_.push_back(entry.payload);
   Replicated next = latest();
   next.Apply(entry);
-  if (next.catalog != latest().catalog) CheckJobs(*latest().catalog, *next.catalog);
+  if (next.catalog != latest().catalog) {
+    CheckJobs(*latest().catalog, *next.catalog);
+    CheckReplacements(*latest().catalog, *next.catalog);
+  }
   next.ForEachIndex([&](size_t collection, const catalog::Index& index) {
     Require(!index.spec.unique || index.state != catalog::IndexState::kCommitted ||
                 !HasDuplicate(EntriesOf(next.data[collection], FieldOf(index))),
@@ -92,6 +95,32 @@ void Oracle::CheckJobs(const catalog::Catalog& before, const catalog::Catalog& a
   }
   Require(migrating.size() <= std::max<size_t>(1, (most_voters_ - 1) / 2),
           "P5: {} members hold turns to copy at once", migrating.size());
+}
+
+// A name passes from one committed index to the next, and the old one stays until no voter needs
+// it.
+void Oracle::CheckReplacements(const catalog::Catalog& before, const catalog::Catalog& after) {
+  for (const auto& [ns, was] : before.collections) {
+    const catalog::Collection& now = *after.Find(ns);
+    for (const catalog::Index& index : was->indexes) {
+      const catalog::Index* named = now.FindIndex(index.spec.name);
+      if (index.state != catalog::IndexState::kCommitted || named == nullptr) continue;
+      Require(named->state == catalog::IndexState::kCommitted && now.FindIndex(index.id) != nullptr,
+              "P5: index {} was not kept for its successor", index.id);
+    }
+    for (const catalog::Index& retired : was->retired) {
+      const catalog::Index* successor = now.FindIndex(retired.spec.name);
+      if (successor == nullptr || now.FindIndex(retired.id) != nullptr) continue;
+      Require(ready_[successor->id].size() >= fewest_voters_,
+              "P5: index {} was forgotten when only {} members had its successor", retired.id,
+              ready_[successor->id].size());
+      coverage_.Count(Outcome::kRetiredIndexForgotten);
+    }
+  }
+}
+
+void Oracle::OnReady(const MemberId& member, catalog::IndexId index) {
+  ready_[index].insert(member);
 }
 
 void Oracle::OnDurablyComplete(const MemberId& member, catalog::JobId job) {

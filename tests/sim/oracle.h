@@ -37,6 +37,7 @@ class Oracle {
   // The member's commit position has risen from `before`.
   void OnCommit(const MemberId& member, const raft::Node& node, Position before);
   void OnApply(const MemberId& member, const raft::Entry& entry);
+  void OnReady(const MemberId& member, catalog::IndexId index);
   void OnDurablyComplete(const MemberId& member, catalog::JobId job);
 
   void CheckAnswer(const MemberId& member, Position position, const Put& query,
@@ -47,6 +48,7 @@ class Oracle {
  private:
   const Replicated& At(Position position) const { return states_.at(position - origin_); }
   void Extend(const raft::Entry& entry);
+  void CheckReplacements(const catalog::Catalog& before, const catalog::Catalog& after);
   void CheckJobs(const catalog::Catalog& before, const catalog::Catalog& after);
 
   Coverage& coverage_;
@@ -61,6 +63,7 @@ class Oracle {
   raft::Config config_;
   size_t fewest_voters_ = raft::kMaxVoters;
   size_t most_voters_ = 0;
+  std::map<catalog::IndexId, std::set<MemberId>> ready_;
   std::map<catalog::JobId, std::set<MemberId>> completed_;
 };
 

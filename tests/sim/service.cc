@@ -101,6 +101,13 @@ void Service::Answer(const Read& read) {
     if (ready) entries = store.indexes.at(index.id).entries;
     world.coverage.Count(ready ? Outcome::kAnswerByIndex : Outcome::kAnswerDespiteUnfinishedIndex);
   });
+  if (const catalog::Collection* collection = store.catalog->Find(Namespace(query.collection))) {
+    for (const catalog::Index& retired : collection->retired) {
+      if (FieldOf(retired) != query.field || !store.IsComplete(retired.id)) continue;
+      entries = store.indexes.at(retired.id).entries;
+      world.coverage.Count(Outcome::kAnswerByRetiredIndex);
+    }
+  }
   world.oracle.CheckAnswer(process_.id(), store.position, query, Lookup(entries, query.value));
   world.coverage.Count(read.kind);
   read.reply(store.position);

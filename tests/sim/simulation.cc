@@ -33,6 +33,7 @@ std::string Unsettled(World& world, const Clients& clients, Position healed_at) 
     }
   }
   if (leader->store().rows.through) return "a large statement is half done";
+  if (!leader->store().catalog->retiring.empty()) return "a replaced index is not forgotten";
   const auto& jobs = leader->store().catalog->jobs;
   const bool running = std::ranges::any_of(jobs, [](const auto& j) { return j.second.running(); });
   return running ? "a job is running" : "";

@@ -117,8 +117,18 @@ void Store::ApplyAndMaintain(const raft::Entry& entry) {
       index.Record(put->document, put->value, true);
     }
   }
-  if (catalog.get() == catalog_before) return;
+  if (catalog.get() != catalog_before) FollowCatalog();
+}
+
+void Store::FollowCatalog() {
   std::map<catalog::IndexId, LocalIndex> kept;
+  for (const auto& [ns, collection] : catalog->retiring) {
+    for (const catalog::Index& index : collection->retired) {
+      if (IsComplete(index.id) && !IsComplete(collection->FindIndex(index.spec.name)->id)) {
+        kept.insert(indexes.extract(index.id));
+      }
+    }
+  }
   ForEachIndex([&](size_t collection, const catalog::Index& index) {
     if (!kept.insert(indexes.extract(index.id)).inserted) {
       kept[index.id] = {collection, FieldOf(index), index.job};

@@ -100,6 +100,8 @@ struct Store : Replicated {
   std::map<catalog::JobId, Verdict> verdicts;
 
   void ApplyAndMaintain(const raft::Entry& entry);
+  // Starts a copy of each new index, and keeps a retired one only until its successor is complete.
+  void FollowCatalog();
   bool IsComplete(catalog::IndexId id) const;
   int DesiredFormat(size_t collection) const;
   // Whether this member has done all of its work for the job.
