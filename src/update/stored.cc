@@ -1,5 +1,7 @@
 #include "update/stored.h"
 
+#include <optional>
+
 #include "base/error.h"
 #include "bson/builder.h"
 #include "bson/compare.h"
@@ -56,9 +58,24 @@ Document WithIdFirst(View document, Value id) {
   return out.Finish();
 }
 
-Document WithinLimits(Document document) {
+// Without its large fields that `old` has too: a walk through those can be most of an update's
+// work.
+std::optional<Document> ChangedPart(View document, View old) {
+  constexpr size_t kLargeBytes = 64 << 10;
+  if (old.bytes().size() < kLargeBytes) return std::nullopt;
+  bson::Builder changed;
+  for (const bson::Element& field : document) {
+    if (field.value.bytes().size() < kLargeBytes || !field.value.Identical(old[field.name])) {
+      changed.Add(field);
+    }
+  }
+  return changed.Finish();
+}
+
+Document WithinLimits(Document document, View old = {}) {
   expr::CheckSize(document.bytes().size(), bson::kMaxDocumentBytes);
-  expr::CheckDepth(document, bson::kMaxDocumentDepth);
+  const std::optional<Document> changed = ChangedPart(document, old);
+  expr::CheckDepth(changed ? *changed : document, bson::kMaxDocumentDepth);
   return document;
 }
 
@@ -71,15 +88,16 @@ Document ForInsert(View document) {
   return WithinLimits(StartsWithId(document) ? Document(document) : WithIdFirst(document, id));
 }
 
-Document ForReplacement(Document document, Value old_id) {
-  if (OnlyId(document).missing()) document = WithIdFirst(document, old_id);
-  return ForEdit(std::move(document), old_id);
+Document ForReplacement(Document document, View old) {
+  if (OnlyId(document).missing()) document = WithIdFirst(document, old["_id"]);
+  return ForEdit(std::move(document), old);
 }
 
-Document ForEdit(Document document, Value old_id) {
+Document ForEdit(Document document, View old) {
   const Value id = document["_id"];
-  CheckSameId(id, old_id);
-  return WithinLimits(StartsWithId(document) ? std::move(document) : WithIdFirst(document, id));
+  CheckSameId(id, old["_id"]);
+  return WithinLimits(StartsWithId(document) ? std::move(document) : WithIdFirst(document, id),
+                      old);
 }
 
 }  // namespace underway::update

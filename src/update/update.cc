@@ -114,10 +114,9 @@ Document Run(const Program& program, View old, std::optional<size_t> position, b
                  [&](View replacement) { return Replace(replacement); },
                  [&](const Stages& stages) { return RunStages(stages, old); }},
       program.form);
-  const Value old_id = old["_id"];
-  if (old_id.missing()) return result;
-  return std::holds_alternative<EditTree>(program.form) ? ForEdit(std::move(result), old_id)
-                                                        : ForReplacement(std::move(result), old_id);
+  if (old["_id"].missing()) return result;
+  return std::holds_alternative<EditTree>(program.form) ? ForEdit(std::move(result), old)
+                                                        : ForReplacement(std::move(result), old);
 }
 
 // The fields that `filter` fixes by equality, or of those only `_id`.

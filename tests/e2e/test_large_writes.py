@@ -8,7 +8,7 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 from hammer import Hammer
 from harness import underway, wait_until
-from pymongo import ReadPreference, ReturnDocument
+from pymongo import ReadPreference, ReturnDocument, UpdateOne
 from pymongo.errors import DuplicateKeyError, PyMongoError
 
 DOCUMENTS = 4000
@@ -62,6 +62,37 @@ def test_small_changes_to_a_large_document_are_logged_alone(db):
     change = {"$set": {"state": "paid in full"}, "$push": {"notes": "thanks"}}
     assert entries_logged(db, lambda session: db.c.update_one({}, change, session=session)) < 5
     assert db.c.find_one() == {"_id": 1, "state": "paid in full", "text": HUGE, "notes": ["thanks"]}
+
+
+def test_members_agree_on_a_large_document_that_every_kind_of_write_changes(make_set):
+    members = make_set(3)
+    db = members.client.test
+    db.c.create_index("hits")
+    db.c.insert_one({"_id": 1, "hits": 0, "skus": list(range(9000)), "seen": []})
+    change = {"$inc": {"hits": 1}, "$push": {"seen": "x"}}
+
+    def in_transaction():
+        with members.client.start_session() as session:
+            session.with_transaction(lambda s: db.c.update_one({"_id": 1}, change, session=s))
+
+    writes = [
+        lambda: db.c.update_one({"_id": 1}, change),
+        lambda: db.c.update_many({"hits": {"$gte": 0}}, change),
+        lambda: db.c.find_one_and_update({}, change, sort=[("hits", 1)]),
+        lambda: db.c.bulk_write([UpdateOne({"_id": 1}, change)] * 2),
+        in_transaction,
+    ]
+    with ThreadPoolExecutor(5) as pool:
+        list(pool.map(lambda write: write(), writes * 30))
+    members.followers()[0].restart()
+    members.wait_until_healthy()
+    assert db.c.find_one() == {
+        "_id": 1,
+        "hits": 180,
+        "skus": list(range(9000)),
+        "seen": ["x"] * 180,
+    }
+    assert_members_agree(members, db)
 
 
 def test_large_changes_take_many_entries(db):
