@@ -114,21 +114,21 @@ TEST(FilterTest, TheKindOfAConditionDecidesThePositionAndNotItsPlaceInTheFilter)
 // Likewise.
 TEST(FilterTest, AmongConditionsOfOneKindTheNestedAndThenTheLastDecideThePosition) {
   const char* document = R"({"a": [10, 20, 30, 40], "c": [{"x": 1}, {"x": 2}]})";
-  EXPECT_EQ(Position(R"({"a": {"$all": [10, 30], "$eq": 20}})", document), 2);
-  EXPECT_EQ(Position(R"({"$and": [{"a": 10}, {"a": 30}], "a": 20})", document), 2);
-  EXPECT_EQ(Position(R"({"$and": [{"a": 30}], "a": 20})", document), 1);
-  EXPECT_EQ(Position(R"({"c": {"$all": [{"$elemMatch": {"x": {"$ne": 1}}},
+  EXPECT_EQ(MatchedIndex(R"({"a": {"$all": [10, 30], "$eq": 20}})", document), 2);
+  EXPECT_EQ(MatchedIndex(R"({"$and": [{"a": 10}, {"a": 30}], "a": 20})", document), 2);
+  EXPECT_EQ(MatchedIndex(R"({"$and": [{"a": 30}], "a": 20})", document), 1);
+  EXPECT_EQ(MatchedIndex(R"({"c": {"$all": [{"$elemMatch": {"x": {"$ne": 1}}},
                                         {"$elemMatch": {"x": 1}}]}})",
-                     document),
+                         document),
             1);
 }
 
 // Its branches may name different arrays, so a guess could change the wrong element.
 TEST(FilterTest, AnOrGivesAPositionOnlyIfItListsValuesOfOnePath) {
   const char* document = R"({"a": [10, 20, 30], "b": [1, 2]})";
-  EXPECT_EQ(Position(R"({"$or": [{"b": 2}, {"a": 30}]})", document), std::nullopt);
-  EXPECT_EQ(Position(R"({"$or": [{"a": {"$gt": 20}}, {"a": 5}]})", document), std::nullopt);
-  EXPECT_EQ(Position(R"({"$or": [{"a": 30}, {"a": 5}]})", document), 2);
+  EXPECT_EQ(MatchedIndex(R"({"$or": [{"b": 2}, {"a": 30}]})", document), std::nullopt);
+  EXPECT_EQ(MatchedIndex(R"({"$or": [{"a": {"$gt": 20}}, {"a": 5}]})", document), std::nullopt);
+  EXPECT_EQ(MatchedIndex(R"({"$or": [{"a": 30}, {"a": 5}]})", document), 2);
 }
 
 TEST(FilterTest, ARegularExpressionOfAnyAllowedLengthCompiles) {
