@@ -3,6 +3,7 @@
 #include <thread>
 
 #include "member/member.h"
+#include "store/store.h"
 
 namespace underway::command {
 namespace {
@@ -33,8 +34,10 @@ Service::Service(member::Member& member, wire::Server& server, const Options& op
   };
   shared.peer_magic = replica::kPeerMagic;
   shared.adopt_peer = [&member](int fd) { member.replica().AdoptPeer(fd); };
-  tidying_.Post([this] { Tidy(); });
-  tidying_.Start("tidy");
+  tidying_.emplace(member.store().scheduler(), "tidy", kTidyPeriod, [this](const std::stop_token&) {
+    cursors_.Expire(Clock::now());
+    topology_->Tick();
+  });
 }
 
 Service::~Service() { Stop(); }
@@ -52,7 +55,7 @@ void Service::Stop() {
   disk_pool_.Stop();
   query_pool_.Stop();
   check_pool_.Stop();
-  tidying_.Stop();
+  tidying_.reset();
 }
 
 void Service::CheckRunning() const {
@@ -76,12 +79,6 @@ void Service::Unregister(Client& client) {
 void Service::ForEachCall(const Client::Visitor& visit) const {
   const std::lock_guard lock(clients_mutex_);
   for (const Client* client : clients_) client->Inspect(visit);
-}
-
-void Service::Tidy() {
-  cursors_.Expire(Clock::now());
-  topology_->Tick();
-  tidying_.SetAlarm(Clock::now() + kTidyPeriod, [this] { Tidy(); });
 }
 
 }  // namespace underway::command

@@ -6,6 +6,7 @@
 #include <atomic>
 #include <memory>
 #include <mutex>
+#include <optional>
 #include <string>
 #include <unordered_set>
 
@@ -16,6 +17,7 @@
 #include "command/topology.h"
 #include "member/users.h"
 #include "query/sort.h"
+#include "runtime/timer.h"
 #include "wire/server.h"
 
 namespace underway::command {
@@ -65,8 +67,6 @@ class Service {
   void ForEachCall(const Client::Visitor& visit) const;
 
  private:
-  void Tidy();
-
   const Options options_;
   member::Member& member_;
   member::Users users_{member_};
@@ -85,7 +85,7 @@ class Service {
   Pool query_pool_;
   Pool check_pool_;
   Pool disk_pool_;
-  runtime::EventLoop tidying_;
+  std::optional<runtime::Periodic> tidying_;
 };
 
 }  // namespace underway::command

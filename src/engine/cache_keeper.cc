@@ -2,8 +2,6 @@
 
 #include <algorithm>
 
-#include "base/pool.h"
-
 namespace underway::engine {
 namespace {
 
@@ -30,16 +28,15 @@ uint64_t NextAllowance(uint64_t allowed_bytes, uint64_t held_bytes, const runtim
   return memory.available_bytes < memory.total_bytes / 3 ? kept - kept / kShrinkShare : kept;
 }
 
-std::jthread KeepCache(ValueCache& cache, uint64_t least_bytes) {
-  return std::jthread([&cache, least_bytes](const std::stop_token& stop) {
-    NameThread("cache");
-    for (uint64_t allowed = least_bytes; Sleep(stop, kInterval);) {
-      const uint64_t held = cache.bytes();
-      if (held <= least_bytes) continue;
-      allowed = std::max(least_bytes, NextAllowance(allowed, held, runtime::Memory::Read()));
-      if (held > allowed) cache.Evict(held - allowed);
-    }
-  });
+std::unique_ptr<runtime::Periodic> KeepCache(runtime::Scheduler& scheduler, ValueCache& cache,
+                                             uint64_t least_bytes) {
+  const auto work = [&cache, least_bytes, allowed = least_bytes](const std::stop_token&) mutable {
+    const uint64_t held = cache.bytes();
+    if (held <= least_bytes) return;
+    allowed = std::max(least_bytes, NextAllowance(allowed, held, runtime::Memory::Read()));
+    if (held > allowed) cache.Evict(held - allowed);
+  };
+  return std::make_unique<runtime::Periodic>(scheduler, "cache", kInterval, work);
 }
 
 }  // namespace underway::engine

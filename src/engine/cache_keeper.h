@@ -5,10 +5,11 @@
 // the memory still available.
 #pragma once
 
-#include <thread>
+#include <memory>
 
 #include "engine/value_cache.h"
 #include "runtime/machine.h"
+#include "runtime/timer.h"
 
 namespace underway::engine {
 
@@ -20,6 +21,7 @@ uint64_t MostValueBytes(uint64_t least_bytes, uint64_t memory_bytes);
 uint64_t NextAllowance(uint64_t allowed_bytes, uint64_t held_bytes, const runtime::Memory& memory);
 
 // Keeps `cache` within its allowance until the result is destroyed.
-std::jthread KeepCache(ValueCache& cache, uint64_t least_bytes);
+std::unique_ptr<runtime::Periodic> KeepCache(runtime::Scheduler& scheduler, ValueCache& cache,
+                                             uint64_t least_bytes);
 
 }  // namespace underway::engine

@@ -1,7 +1,6 @@
 #include "replica/waits.h"
 
 #include <algorithm>
-#include <limits>
 #include <map>
 
 namespace underway::replica {

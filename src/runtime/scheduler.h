@@ -1,17 +1,20 @@
 // The one owner of a member's cores and disk. Requests come first, and never call it. Threads that
 // do background work (task.h) report what they use, and it tells them when to go on.
 //
-// It has no thread: those calls also take its readings. Thread-safe.
+// Those calls also take its readings. Its one thread serves timers (timer.h). Thread-safe.
 #pragma once
 
 #include <array>
 #include <atomic>
 #include <functional>
+#include <memory>
 #include <mutex>
 
 #include "runtime/policy.h"
 
 namespace underway::runtime {
+
+class EventLoop;
 
 // Those that this process's metrics have recorded.
 Waits RecordedWaits();
@@ -41,6 +44,9 @@ class Scheduler {
 
  private:
   friend class Task;
+  friend class Timer;
+
+  EventLoop& timer_loop();
 
   // As in Policy.
   Deadline ChargeCore(Priority priority, Seconds used);
@@ -55,6 +61,9 @@ class Scheduler {
   std::atomic<Deadline> starved_until_;
   std::array<std::atomic<double>, 2> disk_rates_ = {kUnlimited, kUnlimited};
   std::array<std::atomic<size_t>, 2> transfer_bytes_ = {kTransferBytes, kTransferBytes};
+
+  std::once_flag timer_loop_started_;
+  std::shared_ptr<EventLoop> timer_loop_;
 
   std::mutex mutex_;
   Policy policy_;

@@ -1,7 +1,5 @@
 #include "store/column_upkeep.h"
 
-#include <condition_variable>
-
 #include "base/logging.h"
 #include "base/pool.h"
 #include "runtime/task.h"
@@ -20,14 +18,6 @@ class Upkeep {
  public:
   Upkeep(std::stop_token stop, Clock::duration interval)
       : stop_(std::move(stop)), interval_(interval) {}
-
-  // False if the store is closing.
-  bool Wait() {
-    std::mutex unshared;
-    std::unique_lock lock(unshared);
-    std::condition_variable_any().wait_for(lock, stop_, interval_, [] { return false; });
-    return !stop_.stop_requested();
-  }
 
   // False if it should not be tried again soon.
   bool CoverAll(Database& database) {
@@ -69,7 +59,7 @@ class Upkeep {
       // A job is finished sooner if it has the disk to itself.
       while (database.postponer().has_jobs() && !Interrupted(database)) {
         columns.MakeRoom();
-        Wait();
+        Sleep(stop_, interval_);
       }
       if (Interrupted(database)) return true;
     }
@@ -85,18 +75,18 @@ class Upkeep {
 
 }  // namespace
 
-std::jthread KeepColumns(std::function<std::shared_ptr<Database>()> current,
-                         Clock::duration interval) {
-  return std::jthread([current = std::move(current), interval](std::stop_token stop) {
-    NameThread("columns");
-    Upkeep upkeep(std::move(stop), interval);
-    for (int64_t round = 0, next_try = 0; round == 0 || upkeep.Wait(); ++round) {
-      const std::shared_ptr<Database> database = current();
-      if (round % kSurveyEvery == 0) database->columns().Survey();
-      if (round >= next_try && !upkeep.CoverAll(*database)) next_try = round + kPauseAfterFailure;
-      database->columns().MakeRoom();
-    }
-  });
+std::unique_ptr<runtime::Periodic> KeepColumns(std::function<std::shared_ptr<Database>()> current,
+                                               Clock::duration interval) {
+  const auto work = [current, interval, round = int64_t{0},
+                     next_try = int64_t{0}](const std::stop_token& stop) mutable {
+    const std::shared_ptr<Database> database = current();
+    if (round % kSurveyEvery == 0) database->columns().Survey();
+    if (round >= next_try && !Upkeep(stop, interval).CoverAll(*database))
+      next_try = round + kPauseAfterFailure;
+    database->columns().MakeRoom();
+    ++round;
+  };
+  return std::make_unique<runtime::Periodic>(current()->scheduler(), "columns", interval, work);
 }
 
 }  // namespace underway::store

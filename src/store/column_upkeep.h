@@ -1,19 +1,18 @@
-// Private to the store: a thread that writes the column files that are lacking. Those are of tables
+// Private to the store: writes the column files that are lacking. Those are of tables
 // from an earlier release or another member, and any that were lost or damaged.
 #pragma once
 
 #include <functional>
 #include <memory>
-#include <thread>
 
-#include "base/types.h"
+#include "runtime/timer.h"
 
 namespace underway::store {
 
 class Database;
 
 // `current` gives the generation in use.
-std::jthread KeepColumns(std::function<std::shared_ptr<Database>()> current,
-                         Clock::duration interval);
+std::unique_ptr<runtime::Periodic> KeepColumns(std::function<std::shared_ptr<Database>()> current,
+                                               Clock::duration interval);
 
 }  // namespace underway::store

@@ -204,7 +204,7 @@ Database::Database(const Tuning& tuning, std::filesystem::path directory, bool c
       guarded_env_(rocksdb::NewCompositeEnv(std::make_shared<KeepAfterFailure>(*this))),
       values_(tuning.value_cache_bytes) {
   if (tuning.value_cache_bytes > tuning.least_value_bytes) {
-    cache_keeper_ = engine::KeepCache(values_, tuning.least_value_bytes);
+    cache_keeper_ = engine::KeepCache(*scheduler_, values_, tuning.least_value_bytes);
   }
   rocksdb::DBOptions options = tuning.ForDatabase();
   options.env = guarded_env_.get();

@@ -14,12 +14,12 @@
 #include <memory>
 #include <mutex>
 #include <optional>
-#include <thread>
 
 #include "base/error.h"
 #include "base/types.h"
 #include "engine/postponer.h"
 #include "engine/value_cache.h"
+#include "runtime/timer.h"
 #include "store/column_files.h"
 #include "store/cursor.h"
 #include "store/files.h"
@@ -143,7 +143,7 @@ class Database {
 
   engine::ValueCache values_;
   const std::unique_ptr<Gaps> gaps_ = std::make_unique<Gaps>();
-  std::jthread cache_keeper_;
+  std::unique_ptr<runtime::Periodic> cache_keeper_;
   SmallTables small_tables_;
   Epoch epoch_ = 0;
   Boundary last_;

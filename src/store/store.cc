@@ -93,7 +93,7 @@ struct Store::State {
 
   std::optional<Reclaimer> reclaimer;
   std::optional<Settler> settler;
-  std::jthread column_upkeep;
+  std::unique_ptr<runtime::Periodic> column_upkeep;
 };
 
 Store::Store(const Options& options) : state_(std::make_unique<State>(options)) {

@@ -44,15 +44,14 @@ class Expiry {
       : store_(store), replica_(replica), writer_(writer) {}
 
   void operator()(const std::stop_token& stop) {
-    NameThread("expiry");
-    while (Sleep(stop, resume_at_.empty() ? kPassInterval : Clock::duration::zero())) {
+    do {
       try {
         Round(stop);
       } catch (const Error& error) {
         resume_at_.clear();
         LogInfo("documents expire later: {}", error.what());
       }
-    }
+    } while (!resume_at_.empty() && !stop.stop_requested());
   }
 
  private:
@@ -139,8 +138,10 @@ class Expiry {
 
 }  // namespace
 
-std::jthread ExpireDocuments(store::Store& store, replica::Replica& replica, Writer& writer) {
-  return std::jthread(Expiry(store, replica, writer));
+std::unique_ptr<runtime::Periodic> ExpireDocuments(store::Store& store, replica::Replica& replica,
+                                                   Writer& writer) {
+  return std::make_unique<runtime::Periodic>(store.scheduler(), "expiry", kPassInterval,
+                                             Expiry(store, replica, writer));
 }
 
 }  // namespace underway::write

@@ -5,7 +5,7 @@
 // changed or dropped, before the delete's place in the log is not deleted.
 #pragma once
 
-#include <thread>
+#include <memory>
 
 #include "replica/replica.h"
 #include "store/store.h"
@@ -13,7 +13,8 @@
 
 namespace underway::write {
 
-// End the thread after the replica has stopped, which ends its wait for a commit.
-std::jthread ExpireDocuments(store::Store& store, replica::Replica& replica, Writer& writer);
+// Destroy it after the replica has stopped, which ends its wait for a commit.
+std::unique_ptr<runtime::Periodic> ExpireDocuments(store::Store& store, replica::Replica& replica,
+                                                   Writer& writer);
 
 }  // namespace underway::write

@@ -1,7 +1,5 @@
 #include "write/pinner.h"
 
-#include <limits>
-
 #include "base/logging.h"
 #include "base/set_version.h"
 #include "effect/entry.h"
@@ -30,11 +28,9 @@ void Pinner::Request() {
 void Pinner::OnRequest() {
   std::unique_lock lock(mutex_);
   if (std::exchange(due_, true)) return;
-  const Deadline when = logged_ + kLeastInterval;
+  const Clock::duration delay = logged_ + kLeastInterval - Clock::now();
   lock.unlock();
-  const auto log = [this](const std::optional<Error>&) { services_.quick.Post([this] { Log(); }); };
-  if (Clock::now() >= when) return log(std::nullopt);
-  services_.replica.AwaitApplied(kMaxPosition, when, log);
+  services_.timer.After(delay, [this] { services_.quick.Post([this] { Log(); }); });
 }
 
 void Pinner::Log() {

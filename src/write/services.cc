@@ -1,7 +1,5 @@
 #include "write/services.h"
 
-#include <limits>
-
 namespace underway::write {
 namespace {
 
@@ -35,8 +33,9 @@ void Services::Park(Term term, const Wait& wait, Clock::time_point since,
     quick.Post(retry);
   };
   if (wait.position != 0) return replica.AwaitCommitted(term, wait.position, std::move(resume));
-  const Position ends = wait.brief ? replica.applied() + 1 : kMaxPosition;
-  replica.AwaitApplied(ends, now + kMoment, std::move(resume));
+  if (wait.brief)
+    return replica.AwaitApplied(replica.applied() + 1, now + kMoment, std::move(resume));
+  timer.After(kMoment, std::bind_front(std::move(resume), std::nullopt));
 }
 
 }  // namespace underway::write

@@ -4,6 +4,7 @@
 #include <semaphore>
 
 #include "base/pool.h"
+#include "runtime/timer.h"
 #include "write/changes.h"
 #include "write/options.h"
 #include "write/pacer.h"
@@ -46,6 +47,7 @@ struct Services {
   Pool large_pool{"write-large", 1};  // For changes in pieces.
   Pool disk{"write-disk", 16};        // For short work that must wait for the disk.
   Pool quick{"write", 2};             // For short work, which must not queue behind scans.
+  runtime::Timer timer{store.scheduler()};
 };
 
 }  // namespace underway::write

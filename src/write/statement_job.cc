@@ -1,7 +1,6 @@
 #include "write/statement_job.h"
 
 #include <algorithm>
-#include <limits>
 #include <ranges>
 
 #include "base/logging.h"
@@ -110,10 +109,8 @@ void StatementJob::RunAfter(Position position) {
 }
 
 void StatementJob::RunAfter(Clock::duration pause) {
-  services_.replica.AwaitApplied(kMaxPosition, Clock::now() + pause,
-                                 [self = shared_from_this()](const std::optional<Error>&) {
-                                   self->services_.pool.Post([self] { self->Run(); });
-                                 });
+  services_.timer.After(
+      pause, [self = shared_from_this()] { self->services_.pool.Post([self] { self->Run(); }); });
 }
 
 // The error that ends the statement, if `work` meets one.

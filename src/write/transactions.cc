@@ -1,6 +1,5 @@
 #include "write/transactions.h"
 
-#include <limits>
 #include <ranges>
 
 #include "base/metrics.h"
@@ -361,13 +360,11 @@ void Transactions::Expire(Guard& guard) {
 }
 
 void Transactions::ExpireLater() {
-  services_.replica.AwaitApplied(
-      kMaxPosition, Clock::now() + kExpiryInterval, [this](const std::optional<Error>& error) {
-        Guard guard(*this);
-        Expire(guard);
-        // After shutdown every wait fails at once, so none may follow.
-        expiring_ = error && error->code() == Code::kInterruptedAtShutdown;
-      });
+  services_.timer.After(kExpiryInterval, [this] {
+    Guard guard(*this);
+    Expire(guard);
+    expiring_ = services_.timer.stopped();  // Then another would run at once, for ever.
+  });
 }
 
 }  // namespace underway::write

@@ -11,20 +11,16 @@ namespace {
 
 constexpr auto kExpiryInterval = std::chrono::minutes(5);
 
-void ExpireSessions(const std::stop_token& stop, Services& services) {
-  NameThread("sessions");
-  SessionClock clock;
-  while (Sleep(stop, kExpiryInterval)) {
-    const Position expired = clock.Advance(Clock::now(), services.replica.applied());
-    const Term term = services.replica.WritableTerm();
-    if (expired == 0 || term == 0) continue;
-    try {
-      ForgetSessions(services.sequencer, term, expired);
-    } catch (const Wait& wait) {
-      LogInfo("old sessions expire later: {}", wait.reason);
-    } catch (const Error& error) {
-      LogInfo("old sessions expire later: {}", error.what());
-    }
+void ExpireSessions(Services& services, SessionClock& clock) {
+  const Position expired = clock.Advance(Clock::now(), services.replica.applied());
+  const Term term = services.replica.WritableTerm();
+  if (expired == 0 || term == 0) return;
+  try {
+    ForgetSessions(services.sequencer, term, expired);
+  } catch (const Wait& wait) {
+    LogInfo("old sessions expire later: {}", wait.reason);
+  } catch (const Error& error) {
+    LogInfo("old sessions expire later: {}", error.what());
   }
 }
 
@@ -32,7 +28,11 @@ void ExpireSessions(const std::stop_token& stop, Services& services) {
 
 Writer::Writer(store::Store& store, replica::Replica& replica, Pool& pool, Options options)
     : services_(std::make_unique<Services>(store, replica, pool, std::move(options))),
-      expiry_(ExpireSessions, std::ref(*services_)),
+      expiry_(std::make_unique<runtime::Periodic>(
+          store.scheduler(), "sessions", kExpiryInterval,
+          [this, clock = SessionClock()](const std::stop_token&) mutable {
+            ExpireSessions(*services_, clock);
+          })),
       document_expiry_(ExpireDocuments(store, replica, *this)) {
   replica.OnStatusChange([this] { statement_jobs().OnTermChange(); });
 }
@@ -42,6 +42,7 @@ Writer::~Writer() = default;
 void Writer::Stop() {
   expiry_ = {};
   document_expiry_ = {};
+  services_->timer.Stop();
   services_->large_pool.Stop();
   services_->disk.Stop();
   services_->quick.Stop();

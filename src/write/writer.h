@@ -7,10 +7,10 @@
 
 #include <functional>
 #include <memory>
-#include <thread>
 
 #include "base/pool.h"
 #include "catalog/change.h"
+#include "runtime/timer.h"
 #include "write/options.h"
 #include "write/request.h"
 #include "write/statement_jobs.h"
@@ -62,8 +62,8 @@ class Writer {
 
  private:
   std::unique_ptr<Services> services_;
-  std::jthread expiry_;
-  std::jthread document_expiry_;
+  std::unique_ptr<runtime::Periodic> expiry_;
+  std::unique_ptr<runtime::Periodic> document_expiry_;
 };
 
 }  // namespace underway::write
