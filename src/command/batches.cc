@@ -130,11 +130,7 @@ void KillCursors(Call& call) {
 
 // Matches the caller's cursors in the sessions that the command lists.
 Cursors::Match InListedSessions(Call& call) {
-  std::set<std::string_view> sessions;
-  for (const bson::Element& element : ToArray(call.request().body.front())) {
-    sessions.insert(ToSessionId(element));
-  }
-  return [&call, sessions = std::move(sessions)](const Cursor& cursor) {
+  return [&call, sessions = ListedSessions(call.request())](const Cursor& cursor) {
     return cursor.owner == call.owner() && sessions.contains(cursor.session);
   };
 }

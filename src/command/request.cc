@@ -316,4 +316,10 @@ std::string_view ToSessionId(const Element& field) {
   return id;
 }
 
+std::set<std::string_view> ListedSessions(const Request& request) {
+  std::set<std::string_view> sessions;
+  for (const Element& listed : ToArray(request.body.front())) sessions.insert(ToSessionId(listed));
+  return sessions;
+}
+
 }  // namespace underway::command

@@ -4,6 +4,7 @@
 
 #include <cstdint>
 #include <optional>
+#include <set>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -71,6 +72,8 @@ bool IsCommonField(const bson::Element& field, const Command& command);
 
 // The UUID in an `lsid`.
 std::string_view ToSessionId(const bson::Element& field);
+// Those of the array that is the command's value.
+std::set<std::string_view> ListedSessions(const Request& request);
 
 // The parts of "database.collection".
 inline std::string_view DatabaseOf(std::string_view ns) { return ns.substr(0, ns.find('.')); }

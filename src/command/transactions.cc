@@ -68,11 +68,9 @@ void Abort(Call& call) {
 
 // An administrator may name anyone's. An empty list means all of the caller's own.
 void Kill(Call& call, bool everyone) {
-  std::set<std::string_view> listed;
-  for (const bson::Element& element : ToArray(call.request().body.front())) {
-    if (everyone) Unsupported("killAllSessions for named users");
-    listed.insert(ToSessionId(element));
-  }
+  if (everyone && !ToArray(call.request().body.front()).empty())
+    Unsupported("killAllSessions for named users");
+  const std::set<std::string_view> listed = ListedSessions(call.request());
   const bool any_owner =
       everyone || (!listed.empty() && call.Allows(auth::Level::kAdmin, auth::kAdminDatabase));
   const auto matches = [&](std::string_view session, std::string_view owner) {
@@ -158,12 +156,11 @@ void AddSnapshotTime(Call& call) {
 }
 
 void EndListedTransactions(Call& call) {
-  std::set<std::string> sessions;
-  for (const bson::Element& element : ToArray(call.request().body.front())) {
-    sessions.insert(std::string(ToSessionId(element)).append(call.owner()));
-  }
-  TransactionsOf(call).AbortAll(
-      [&](std::string_view session) { return sessions.contains(std::string(session)); });
+  const std::set<std::string_view> listed = ListedSessions(call.request());
+  TransactionsOf(call).AbortAll([&](std::string_view session) {
+    return listed.contains(session.substr(0, kUuidBytes)) &&
+           session.substr(kUuidBytes) == call.owner();
+  });
 }
 
 std::vector<Command> TransactionCommands() {

@@ -31,47 +31,37 @@ metrics::Counter conflicts("underway_write_conflicts_total", "Evaluations that h
 
 Execution::Execution(Services& services, Request request, Operation& operation,
                      std::function<void(Outcome)> done)
-    : services_(services),
-      request_(std::move(request)),
-      operation_(operation),
+    : Resumable(services, std::move(request), operation),
       done_(std::move(done)),
-      term_(services.replica.WritableTerm()),
       batch_limit_(kBatchStatements) {}
 
-void Execution::Run() {
-  const auto self = shared_from_this();
-  const auto finish = [self](std::optional<Error> error) { self->Finish(std::move(error)); };
-  try {
-    const Operation::Scope scope(operation_);
+void Execution::Run() try {
+  const bool ended = Attempt([this] {
     while (!Finished()) {
       StepWithPermit();
-      if (grouped_) return JoinGroup();
+      if (grouped_) return;
       if (in_large_pool_ && !Finished()) throw TooLongForInline{};  // Others may be waiting for it.
     }
-  } catch (const NeedsLargePool&) {
-    return MoveTo(services_.large_pool);
-  } catch (const Selection::NeedsPermit&) {
-    // It waits with no selection, which others' changes would make grow meanwhile.
-    needs_permit_ = true;
-    return MoveTo(services_.pool);
-  } catch (const NeedsDisk&) {
-    operation_.SetInline(true);
-    return services_.disk.Post([self] { self->Run(); });
-  } catch (const TooLongForInline&) {
-    outcome_.overloaded =
-        request_.may_refuse && outcome_.position == 0 && services_.pool.Overloaded(request_.client);
-    return outcome_.overloaded ? Finish(std::nullopt) : MoveTo(services_.pool);
-  } catch (const Wait& wait) {
-    waiting_since_ = waiting_since_.value_or(Clock::now());
-    return services_.Park(term_, wait, *waiting_since_, [self] { self->Resume(); }, finish);
-  } catch (const TooLarge& statement) {
-    return RunAsJob(statement.collection);
-  } catch (const MissingCollection&) {
-    return CreateCollection();
-  } catch (const Error& error) {
-    return Finish(error);
-  }
-  services_.Confirm(term_, outcome_.position, logged_, finish);
+  });
+  if (!ended) return;
+  if (grouped_) return JoinGroup();
+  services_.Confirm(
+      term_, outcome_.position, logged_,
+      [self = Share()](std::optional<Error> error) { self->Finish(std::move(error)); });
+} catch (const NeedsLargePool&) {
+  MoveTo(services_.large_pool);
+} catch (const Selection::NeedsPermit&) {
+  // It waits with no selection, which others' changes would make grow meanwhile.
+  needs_permit_ = true;
+  MoveTo(services_.pool);
+} catch (const TooLarge& statement) {
+  RunAsJob(statement.collection);
+}
+
+void Execution::OnLong() {
+  outcome_.overloaded =
+      request_.may_refuse && outcome_.position == 0 && services_.pool.Overloaded(request_.client);
+  outcome_.overloaded ? Finish(std::nullopt) : MoveTo(services_.pool);
 }
 
 // It keeps the permit only on its way to the pool of large writes, where nothing waits for one.
@@ -90,29 +80,17 @@ void Execution::StepWithPermit() {
 
 void Execution::MoveTo(Pool& pool) {
   in_large_pool_ = &pool == &services_.large_pool;
-  operation_.SetInline(false);
-  pool.Post([self = shared_from_this()] { self->Run(); });
+  RunIn(pool);
 }
 
 void Execution::Resume() {
-  if (pacer_ || in_large_pool_) return MoveTo(services_.pool);
-  operation_.SetInline(true);
-  operation_.AvoidDisk();
-  Run();
-}
-
-void Execution::CreateCollection() {
-  services_.changes.Add(catalog::CreateCollection{request_.ns},
-                        [self = shared_from_this()](const ChangeOutcome& created) {
-                          if (created.error) return self->Finish(created.error);
-                          self->services_.quick.Post([self] { self->Resume(); });
-                        });
+  pacer_ || in_large_pool_ ? MoveTo(services_.pool) : Resumable::Resume();
 }
 
 void Execution::RunAsJob(catalog::CollectionId collection) {
   services_.statement_jobs.Start(
       term_, collection, request_, outcome_.results.size(), *variables_, operation_,
-      [self = shared_from_this()](Outcome ended) {
+      [self = Share()](Outcome ended) {
         if (ended.error) return self->Finish(std::move(ended.error));
         // If every match had gone by then, it runs afresh: it may have to upsert.
         if (StatementResult& result = ended.results[0]; result.matched > 0 || result.error) {
@@ -216,7 +194,7 @@ bool Execution::MayJoinGroup(const Draft& draft, size_t statements) const {
 void Execution::JoinGroup() {
   was_grouped_ = true;
   if (group.empty()) runtime::EventLoop::Current()->Post(SubmitGroup);
-  group.push_back(shared_from_this());
+  group.push_back(Share());
 }
 
 void Execution::SubmitGroup() {

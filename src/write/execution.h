@@ -9,17 +9,17 @@
 #include <memory>
 #include <optional>
 
+#include "write/resumable.h"
 #include "write/selection.h"
-#include "write/services.h"
 
 namespace underway::write {
 
-class Execution : public std::enable_shared_from_this<Execution> {
+class Execution final : public Resumable {
  public:
   Execution(Services& services, Request request, Operation& operation,
             std::function<void(Outcome)> done);
 
-  void Run();
+  void Run() override;
 
  private:
   // A statement that needs a plan.
@@ -28,7 +28,6 @@ class Execution : public std::enable_shared_from_this<Execution> {
     Position planned_at = 0;
     std::unique_ptr<Selection> selection;
   };
-  struct MissingCollection {};
   struct NeedsLargePool {};
   // To be atomic.
   struct TooLarge {
@@ -52,23 +51,21 @@ class Execution : public std::enable_shared_from_this<Execution> {
   bool MayUsePieces() const;
   Verdict Submit(Draft& draft, std::vector<StatementResult> results, const Feed* feed = nullptr,
                  bool may_use_pieces = true);
-  void CreateCollection();
   void RunAsJob(catalog::CollectionId collection);
-  void Resume();
+  void Resume() override;
+  void OnLong() override;
   void MoveTo(Pool& pool);
-  void Finish(std::optional<Error> error);
+  void Finish(std::optional<Error> error) override;
+  std::shared_ptr<Execution> Share() {
+    return std::static_pointer_cast<Execution>(shared_from_this());
+  }
 
-  Services& services_;
-  const Request request_;
-  Operation& operation_;
   std::function<void(Outcome)> done_;
-  const Term term_;
 
   std::optional<expr::Variables> variables_;
   Outcome outcome_;
   bool logged_ = false;
   size_t batch_limit_;  // Statements in one entry. It halves at a conflict, so hot documents pass.
-  std::optional<Clock::time_point> waiting_since_;
   Permit permit_{services_.large_selection};
   bool needs_permit_ = false;
   std::unique_ptr<Planned> large_;  // On its way to the pool of large writes.

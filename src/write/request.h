@@ -73,4 +73,7 @@ struct Outcome {
   bool overloaded = false;  // It was refused before anything ran.
 };
 
+// Thrown by a statement that would make its collection, which must exist first.
+struct MissingCollection {};
+
 }  // namespace underway::write

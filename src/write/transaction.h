@@ -30,8 +30,6 @@ class Transaction {
 
   // Returns once the transaction holds the lock of this slot, or throws.
   using Lock = absl::FunctionRef<void(const std::string& slot)>;
-  // A statement would make this collection, which must exist first.
-  struct MissingCollection {};
 
   Transaction(Services& services, Term term);
 

@@ -4,7 +4,7 @@
 
 #include "base/metrics.h"
 #include "base/set_version.h"
-#include "write/services.h"
+#include "write/resumable.h"
 #include "write/sessions.h"
 #include "write/transaction.h"
 
@@ -51,18 +51,34 @@ struct Transactions::Session {
   TaskPtr queued;
 };
 
-struct Transactions::Task {
-  void (Transactions::* const work)(const TaskPtr&);
-  const Request request;
-  Operation& operation;
+struct Transactions::Task final : Resumable {
+  using Work = void (Transactions::*)(const TaskPtr&);
+
+  Task(Transactions& owner, Work work, Request request, Operation& operation,
+       std::function<void(Outcome)> done)
+      : Resumable(owner.services_, std::move(request), operation),
+        owner(owner),
+        work(work),
+        done(std::move(done)) {
+    waiting_since_ = began;
+  }
+
+  void Run() override;
+  void Finish(std::optional<Error> error) override { owner.Finish(Share(), std::move(error)); }
+  TaskPtr Share() { return std::static_pointer_cast<Task>(shared_from_this()); }
+  const Request& request() const { return request_; }
+  Operation& operation() const { return operation_; }
+  Term term() const { return term_; }
+
+  Transactions& owner;
+  const Work work;
   const std::function<void(Outcome)> done;
 
   SessionPtr session;  // Null for a commit that was sent again.
-  Term term = 0;
   std::optional<expr::Variables> variables;
   Outcome outcome;
   std::optional<Error> refusal;  // Of the lock that it was queued for.
-  Clock::time_point began = Clock::now();
+  const Clock::time_point began = Clock::now();
 };
 
 // Holds the lock, and afterwards does what must not be done under it.
@@ -72,7 +88,7 @@ class Transactions::Guard {
   ~Guard() {
     const bool expire = !owner_.sessions_.empty() && !std::exchange(owner_.expiring_, true);
     lock_.unlock();
-    for (const TaskPtr& task : woken_) owner_.Resume(task);
+    for (const TaskPtr& task : woken_) owner_.services_.quick.Post([task] { task->Resume(); });
     if (expire) owner_.ExpireLater();
   }
   Guard(const Guard&) = delete;
@@ -150,61 +166,36 @@ std::shared_ptr<const store::Snapshot> Transactions::Read(const Retry& id) {
 
 void Transactions::Write(Request request, Operation& operation, std::function<void(Outcome)> done) {
   if (operation.is_inline()) operation.AvoidDisk();
-  Run(std::make_shared<Task>(&Transactions::RunStatements, std::move(request), operation,
-                             std::move(done)));
+  std::make_shared<Task>(*this, &Transactions::RunStatements, std::move(request), operation,
+                         std::move(done))
+      ->Run();
 }
 
 void Transactions::Commit(Retry id, Operation& operation, std::function<void(Outcome)> done) {
   if (operation.is_inline()) operation.AvoidDisk();
-  Run(std::make_shared<Task>(&Transactions::RunCommit, Request{.retry = std::move(id)}, operation,
-                             std::move(done)));
+  std::make_shared<Task>(*this, &Transactions::RunCommit, Request{.retry = std::move(id)},
+                         operation, std::move(done))
+      ->Run();
 }
 
-void Transactions::Run(const TaskPtr& task) {
-  const auto finish = [this, task](std::optional<Error> error) { Finish(task, std::move(error)); };
-  const auto again = [this, task] { Run(task); };
-  if (task->term == 0) task->term = services_.replica.WritableTerm();
-  try {
-    const Operation::Scope scope(task->operation);
-    task->operation.Check();
-    if (task->refusal) throw Error(*task->refusal);
-    (this->*task->work)(task);
-  } catch (const Queued&) {
-    // Only now may another thread take the task up. Its wait may be over already.
-    Guard guard(*this);
-    Session& session = *task->session;
-    session.queued = task;
-    if (session.state == Session::State::kEnded || !locks_.Blocker(session.id.session)) {
-      guard.Wake(session);
-    }
-  } catch (const NeedsDisk&) {
-    task->operation.SetInline(true);
-    services_.disk.Post(again);
-  } catch (const TooLongForInline&) {
-    task->operation.SetInline(false);
-    services_.pool.Post(again);
-  } catch (const Wait& wait) {
-    services_.Park(task->term, wait, task->began, [this, task] { Resume(task); }, finish);
-  } catch (const Transaction::MissingCollection&) {
-    services_.changes.Add(catalog::CreateCollection{task->request.ns},
-                          [this, task](const ChangeOutcome& created) {
-                            created.error ? Finish(task, created.error) : Resume(task);
-                          });
-  } catch (const Error& error) {
-    Finish(task, error);
+void Transactions::Task::Run() try {
+  if (term_ == 0) term_ = services_.replica.WritableTerm();
+  Attempt([this] {
+    operation_.Check();
+    if (refusal) throw Error(*refusal);
+    (owner.*work)(Share());
+  });
+} catch (const Queued&) {
+  // Only now may another thread take the task up. Its wait may be over already.
+  Guard guard(owner);
+  session->queued = Share();
+  if (session->state == Session::State::kEnded || !owner.locks_.Blocker(session->id.session)) {
+    guard.Wake(*session);
   }
 }
 
-void Transactions::Resume(const TaskPtr& task) {
-  services_.quick.Post([this, task] {
-    task->operation.SetInline(true);
-    task->operation.AvoidDisk();
-    Run(task);
-  });
-}
-
 void Transactions::RunStatements(const TaskPtr& task) {
-  const Request& request = task->request;
+  const Request& request = task->request();
   if (!task->session) task->session = Enter(*request.retry, /*commits=*/false);
   Transaction& transaction = task->session->transaction;
   std::vector<StatementResult>& results = task->outcome.results;
@@ -212,12 +203,13 @@ void Transactions::RunStatements(const TaskPtr& task) {
     const Statement& statement = request.statements[results.size()];
     StatementResult result;
     result.error = StatementErrorOf([&] {
-      task->operation.Tick(TicksToParse(statement));
+      task->operation().Tick(TicksToParse(statement));
       if (!task->variables) {
         task->variables = expr::Variables::FromLet(request.let, request.now_millis);
       }
-      result = transaction.Run(request.ns, Action(request.verb, statement, *task->variables),
-                               task->operation, [&](const std::string& slot) { Lock(task, slot); });
+      result =
+          transaction.Run(request.ns, Action(request.verb, statement, *task->variables),
+                          task->operation(), [&](const std::string& slot) { Lock(task, slot); });
     });
     if (result.error && IsTransactionError(result.error->code())) throw Error(*result.error);
     if (results.emplace_back(std::move(result)).error) break;
@@ -242,23 +234,23 @@ void Transactions::Lock(const TaskPtr& task, const std::string& slot) {
 }
 
 void Transactions::RunCommit(const TaskPtr& task) {
-  const Retry& id = *task->request.retry;
+  const Retry& id = *task->request().retry;
   if (services_.replica.Congested()) throw Wait{0, "the set is overloaded"};
   if (!task->session) task->session = Enter(id, /*commits=*/true);
-  for (;; task->operation.Tick()) {
+  for (;; task->operation().Tick()) {
     std::optional<Error> error;
     std::optional<Position> position;
     if (task->session) {
-      position = task->session->transaction.Commit(id, task->operation);
+      position = task->session->transaction.Commit(id, task->operation());
     } else {
-      Draft draft(services_.sequencer, task->term, "");
+      Draft draft(services_.sequencer, task->term(), "");
       if (!Recall(draft, id, 0)) error = NoSuchTransaction(id);
       const Sequenced sequenced = draft.Submit();
       if (sequenced.verdict == Verdict::kAccepted) position = sequenced.position;
     }
     if (!position) continue;
     task->outcome.position = *position;
-    return services_.Confirm(task->term, *position, task->session != nullptr,
+    return services_.Confirm(task->term(), *position, task->session != nullptr,
                              [this, task, error](const std::optional<Error>& failure) {
                                Finish(task, failure ? failure : error);
                              });

@@ -59,8 +59,6 @@ class Transactions {
   class Guard;
 
   SessionPtr Enter(const Retry& id, bool commits);
-  void Run(const TaskPtr& task);
-  void Resume(const TaskPtr& task);
   void RunStatements(const TaskPtr& task);
   void RunCommit(const TaskPtr& task);
   void Lock(const TaskPtr& task, const std::string& slot);

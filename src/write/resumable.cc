@@ -1,0 +1,26 @@
+#include "write/resumable.h"
+
+namespace underway::write {
+
+void Resumable::RunIn(Pool& pool, bool is_short) {
+  operation_.SetInline(is_short);
+  pool.Post([self = shared_from_this()] { self->Run(); });
+}
+
+void Resumable::Park(const Wait& wait) {
+  const auto self = shared_from_this();
+  waiting_since_ = waiting_since_.value_or(Clock::now());
+  services_.Park(
+      term_, wait, *waiting_since_, [self] { self->Resume(); },
+      [self](std::optional<Error> error) { self->Finish(std::move(error)); });
+}
+
+void Resumable::CreateCollection() {
+  services_.changes.Add(catalog::CreateCollection{request_.ns},
+                        [self = shared_from_this()](const ChangeOutcome& created) {
+                          if (created.error) return self->Finish(created.error);
+                          self->services_.quick.Post([self] { self->Resume(); });
+                        });
+}
+
+}  // namespace underway::write

@@ -1,0 +1,65 @@
+// A request that begins on a network thread, and goes on elsewhere whenever it must wait or proves
+// long. One thread at a time runs it.
+#pragma once
+
+#include <memory>
+#include <optional>
+
+#include "write/services.h"
+
+namespace underway::write {
+
+class Resumable : public std::enable_shared_from_this<Resumable> {
+ public:
+  virtual ~Resumable() = default;
+
+  // Begins the work, or does again what was cut short.
+  virtual void Run() = 0;
+  virtual void Finish(std::optional<Error> error) = 0;
+  // In Services::quick, after a wait.
+  virtual void Resume() {
+    operation_.SetInline(true);
+    operation_.AvoidDisk();
+    Run();
+  }
+
+ protected:
+  Resumable(Services& services, Request request, Operation& operation)
+      : services_(services), request_(std::move(request)), operation_(operation) {}
+
+  // Returns whether `work` ended. Otherwise Run, Resume or Finish is due, and may have begun on
+  // another thread. What only the caller knows how to handle passes through.
+  bool Attempt(const auto& work) {
+    try {
+      const Operation::Scope scope(operation_);
+      work();
+      return true;
+    } catch (const NeedsDisk&) {
+      RunIn(services_.disk, /*is_short=*/true);
+    } catch (const TooLongForInline&) {
+      OnLong();
+    } catch (const Wait& wait) {
+      Park(wait);
+    } catch (const MissingCollection&) {
+      CreateCollection();
+    } catch (const Error& error) {
+      Finish(error);
+    }
+    return false;
+  }
+
+  virtual void OnLong() { RunIn(services_.pool); }
+  void RunIn(Pool& pool, bool is_short = false);
+
+  Services& services_;
+  const Request request_;
+  Operation& operation_;
+  Term term_ = services_.replica.WritableTerm();
+  std::optional<Clock::time_point> waiting_since_;
+
+ private:
+  void Park(const Wait& wait);
+  void CreateCollection();
+};
+
+}  // namespace underway::write
