@@ -2,10 +2,10 @@
 
 #include "base/logging.h"
 #include "base/pool.h"
+#include "engine/table_file.h"
 #include "runtime/task.h"
 #include "store/column_output.h"
 #include "store/database.h"
-#include "store/table_file.h"
 
 namespace underway::store {
 namespace {
@@ -51,8 +51,8 @@ class Upkeep {
         {.copies_data = true, .cancelled = [&] { return Interrupted(database); }});
     ColumnOutput output(columns);
     const std::string path = columns.TablePath(table);
-    for (TableFile rows(*database.db().GetFileSystem(), path, table.bytes, {}); rows.valid();
-         rows.Next()) {
+    for (engine::TableFile rows(*database.db().GetFileSystem(), path, table.bytes, {});
+         rows.valid(); rows.Next()) {
       output.Add(rows.key(), rows.deleted() ? std::nullopt : std::optional(rows.value()),
                  rows.offset());
       runtime::Yield();

@@ -1,17 +1,15 @@
 #include "store/database.h"
 
-#include <absl/cleanup/cleanup.h>
-#include <rocksdb/compaction_filter.h>
 #include <rocksdb/convenience.h>
-#include <rocksdb/file_system.h>
 #include <rocksdb/listener.h>
 
-#include <deque>
 #include <map>
 #include <set>
 
 #include "base/logging.h"
 #include "engine/cache_keeper.h"
+#include "engine/keep_after_failure.h"
+#include "engine/properties.h"
 #include "engine/table_reads.h"
 #include "runtime/workers.h"
 #include "store/column_collector.h"
@@ -32,47 +30,7 @@ bool CachesValues(Family family) {
          family == Family::kClustered || family == Family::kIds;
 }
 
-// The keys of a prefix that is to be freed.
-struct Doomed {
-  explicit Doomed(Prefix prefix) : id(prefix.id), first(PrefixBytes(prefix)) {}
-  Doomed(const Doomed&) = delete;
-
-  const uint32_t id;
-  const std::string first;
-  // Past every section, yet short of the next prefix, whose keys may be in a memtable.
-  const std::string last = first + '\xff';
-  const rocksdb::Slice begin{first};
-  const rocksdb::Slice end{last};
-};
-
-// It may, though every key is deleted.
-bool TakesSpace(rocksdb::DB& db, rocksdb::ColumnFamilyHandle* family, const Doomed& keys) {
-  constexpr uint64_t kNegligibleBytes = 64 << 10;
-  const rocksdb::Range range(keys.begin, keys.end);
-  uint64_t bytes = 0;
-  Require(db.GetApproximateSizes({}, family, &range, 1, &bytes), "look for dropped data");
-  return bytes > kNegligibleBytes;
-}
-
-bool HoldsAny(rocksdb::DB& db, rocksdb::ColumnFamilyHandle* family, const rocksdb::Slice& begin,
-              const rocksdb::Slice& end) {
-  rocksdb::ReadOptions options = BaseReadOptions();
-  options.iterate_upper_bound = &end;
-  const std::unique_ptr<rocksdb::Iterator> key(db.NewIterator(options, family));
-  key->Seek(begin);
-  Require(key->status(), "look for dropped data");
-  return key->Valid();
-}
-
 }  // namespace
-
-bool WritesAreSlowed(rocksdb::DB& db) {
-  uint64_t delayed = 0;
-  uint64_t stopped = 0;
-  db.GetIntProperty(rocksdb::DB::Properties::kActualDelayedWriteRate, &delayed);
-  db.GetIntProperty(rocksdb::DB::Properties::kIsWriteStopped, &stopped);
-  return delayed != 0 || stopped != 0;
-}
 
 class Database::Listener : public rocksdb::EventListener {
  public:
@@ -91,7 +49,7 @@ class Database::Listener : public rocksdb::EventListener {
     uint64_t bytes = 0;
     for (const auto& [path, table] : job.table_properties) bytes += table->data_size;
     while (database_.postponer_.Postpones(bytes) && !database_.stopped_ &&
-           !database_.scheduler_->upkeep_hurried() && !WritesAreSlowed(*db)) {
+           !database_.scheduler_->upkeep_hurried() && !engine::WritesAreSlowed(*db)) {
       ++database_.postponed_compactions_;
       std::this_thread::sleep_for(kPostponement);
       --database_.postponed_compactions_;
@@ -109,59 +67,6 @@ class Database::Listener : public rocksdb::EventListener {
 
  private:
   Database& database_;
-};
-
-// When a manifest write fails, its record may still reach the disk. RocksDB 7.8 then deletes the
-// files that it was ingesting, which leaves a store that cannot open. The next start tidies
-// instead.
-class Database::KeepAfterFailure : public rocksdb::FileSystemWrapper {
- public:
-  explicit KeepAfterFailure(const Database& database)
-      : FileSystemWrapper(database.env_.GetFileSystem()), database_(database) {}
-
-  const char* Name() const override { return "underway.keep"; }
-
-  rocksdb::IOStatus DeleteFile(const std::string& path, const rocksdb::IOOptions& options,
-                               rocksdb::IODebugContext* debug) override {
-    if (database_.stopped_ && path.ends_with(".sst")) return rocksdb::IOStatus::OK();
-    return target()->DeleteFile(path, options, debug);
-  }
-
- private:
-  const Database& database_;
-};
-
-// Drops the prefixes that are being freed. Unlike a range tombstone it costs readers nothing.
-class Database::GarbageFilter : public rocksdb::CompactionFilter {
- public:
-  const char* Name() const override { return "underway.garbage"; }
-
-  Decision FilterV2(int /*level*/, const rocksdb::Slice& key, ValueType /*type*/,
-                    const rocksdb::Slice& /*value*/, std::string* /*changed*/,
-                    std::string* skip_until) const override {
-    const uint32_t id = LoadBigEndian32(key.data());
-    if (!IsGarbage(id)) return Decision::kKeep;
-    *skip_until = PrefixEnd({key.data(), kPrefixBytes});
-    return Decision::kRemoveAndSkipUntil;
-  }
-
-  void Set(std::span<const Prefix> prefixes) {
-    const std::lock_guard lock(mutex_);
-    garbage_.clear();
-    for (const Prefix prefix : prefixes) garbage_.insert(prefix.id);
-    any_ = !garbage_.empty();
-  }
-
- private:
-  bool IsGarbage(uint32_t id) const {
-    if (!any_.load(std::memory_order_relaxed)) return false;
-    const std::lock_guard lock(mutex_);
-    return garbage_.contains(id);
-  }
-
-  mutable std::mutex mutex_;
-  std::set<uint32_t> garbage_;
-  std::atomic<bool> any_ = false;
 };
 
 class Database::CacheUpdater : public rocksdb::WriteBatch::Handler {
@@ -200,8 +105,8 @@ Database::Database(const Tuning& tuning, std::filesystem::path directory, bool c
         // It may start the program again.
         runtime::RunInUsualClass([report, fault] { report(fault); });
       }),
-      filter_(std::make_unique<GarbageFilter>()),
-      guarded_env_(rocksdb::NewCompositeEnv(std::make_shared<KeepAfterFailure>(*this))),
+      guarded_env_(
+          rocksdb::NewCompositeEnv(std::make_shared<engine::KeepAfterFailure>(env_, stopped_))),
       values_(tuning.value_cache_bytes) {
   if (tuning.value_cache_bytes > tuning.least_value_bytes) {
     cache_keeper_ = engine::KeepCache(*scheduler_, values_, tuning.least_value_bytes);
@@ -214,7 +119,7 @@ Database::Database(const Tuning& tuning, std::filesystem::path directory, bool c
   for (int i = 0; i < kFamilyCount; ++i) {
     const auto family = static_cast<Family>(i);
     families.emplace_back(FamilyName(family), tuning.ForFamily(family));
-    if (HasPrefixes(family)) families.back().options.compaction_filter = filter_.get();
+    if (HasPrefixes(family)) families.back().options.compaction_filter = &remover_;
   }
   files_.emplace(env_, directory_ / kFilesDirectory);
   files_->RemoveUnfinished();
@@ -233,7 +138,7 @@ Database::Database(const Tuning& tuning, std::filesystem::path directory, bool c
   for (uint32_t id = 0; id < handles_.size(); ++id) CHECK(handles_[id]->GetID() == id);
   columns_->RemoveOrphans();
   for (const Family family : {Family::kDocuments, Family::kClustered}) {
-    const PinnedFamily pinned = Pin(family);
+    const engine::PinnedFamily pinned = Pin(family);
     for (const rocksdb::LevelMetaData& level : pinned.tables->levels) {
       for (const rocksdb::SstFileMetaData& table : level.files) {
         columns_->Add(ColumnFiles::Table::At(table.relative_filename, table.size));
@@ -259,11 +164,10 @@ Database::~Database() {
 }
 
 void Database::HurryUpkeepIfBehind(rocksdb::ColumnFamilyHandle* family) {
-  using Properties = rocksdb::DB::Properties;
-  std::string tables = "0";
-  db_->GetProperty(family, Properties::kNumFilesAtLevelPrefix + "0", &tables);
-  if (std::stoi(tables) >= kManyLevel0Tables) scheduler_->HurryUpkeep();
+  if (engine::CountTables(*db_, family, 0) >= kManyLevel0Tables) scheduler_->HurryUpkeep();
 }
+
+bool Database::WritesAreSlowed() const { return engine::WritesAreSlowed(*db_); }
 
 uint64_t Database::Property(const std::string& name) const {
   uint64_t value = 0;
@@ -391,35 +295,11 @@ bool Database::AwaitDurableOrIdle(Ticket ticket) {
 
 void Database::Free(std::span<const Prefix> prefixes) {
   ThrowIfStopped();
-  const engine::Postponer::Waiver waiver(
-      postponer_);  // A compaction may hold some of these tables.
-  rocksdb::CompactRangeOptions options;
-  options.exclusive_manual_compaction = false;
-  options.allow_write_stall = true;
-  options.bottommost_level_compaction = rocksdb::BottommostLevelCompaction::kForce;
-  filter_->Set(prefixes);
-  const absl::Cleanup done = [this] { filter_->Set({}); };
-  std::map<Family, std::deque<Doomed>> by_family;
-  for (const Prefix prefix : prefixes) by_family[prefix.family].emplace_back(prefix);
-  for (const auto& [which, all] : by_family) {
-    rocksdb::ColumnFamilyHandle* family = handle(which);
-    std::vector<rocksdb::RangePtr> ranges;
-    for (const Doomed& each : all) ranges.emplace_back(&each.begin, &each.end);
-    // All at once: each edit of the set of tables costs time for every table that stays.
-    const auto unlink = [&] {
-      Require(rocksdb::DeleteFilesInRanges(db_.get(), family, ranges.data(), ranges.size()),
-              "free dropped data");
-    };
-    unlink();
-    for (const Doomed& each : all) {
-      // A compaction that was already running can carry keys past both steps, so look again.
-      for (bool large = TakesSpace(*db_, family, each);
-           large || HoldsAny(*db_, family, each.begin, each.end); large = false) {
-        Require(db_->CompactRange(options, family, &each.begin, &each.end), "free dropped data");
-        unlink();
-      }
-    }
-  }
+  // A compaction that waits may hold some of these tables.
+  const engine::Postponer::Waiver waiver(postponer_);
+  std::map<Family, std::set<uint32_t>> by_family;
+  for (const Prefix prefix : prefixes) by_family[prefix.family].insert(prefix.id);
+  for (const auto& [family, ids] : by_family) remover_.Remove(*db_, handle(family), ids);
 }
 
 void Database::RequireRead(const rocksdb::Status& status, Family family) const {

@@ -17,7 +17,10 @@
 
 #include "base/error.h"
 #include "base/types.h"
+#include "engine/pinned_family.h"
 #include "engine/postponer.h"
+#include "engine/prefix_remover.h"
+#include "engine/small_tables.h"
 #include "engine/value_cache.h"
 #include "runtime/timer.h"
 #include "store/column_files.h"
@@ -26,16 +29,11 @@
 #include "store/gaps.h"
 #include "store/layer.h"
 #include "store/layout.h"
-#include "store/pinned_family.h"
-#include "store/small_tables.h"
 #include "store/tuning.h"
 
 namespace underway::store {
 
 inline constexpr const char* kFilesDirectory = "files";
-
-// Because compaction is behind, in any family.
-bool WritesAreSlowed(rocksdb::DB& db);
 
 class Database {
  public:
@@ -48,7 +46,7 @@ class Database {
   }
   Files& files() { return *files_; }
   ColumnFiles& columns() { return *columns_; }
-  PinnedFamily Pin(Family family) {
+  engine::PinnedFamily Pin(Family family) {
     return pinners_[static_cast<size_t>(family)].Pin(*db_, handle(family));
   }
   engine::Postponer& postponer() { return postponer_; }
@@ -56,6 +54,7 @@ class Database {
   runtime::Scheduler& scheduler() const { return *scheduler_; }
   // After each flush or ingest. Well before writes stall, lets flushes and compactions go at once.
   void HurryUpkeepIfBehind(rocksdb::ColumnFamilyHandle* family);
+  bool WritesAreSlowed() const;
   // Summed over the families.
   uint64_t Property(const std::string& name) const;
 
@@ -113,8 +112,6 @@ class Database {
 
  private:
   class Listener;
-  class GarbageFilter;
-  class KeepAfterFailure;
   class CacheUpdater;
   struct Boundary {
     Ticket ticket = 0;
@@ -133,18 +130,18 @@ class Database {
   const uint64_t flush_bytes_;
   const std::function<void(const Error&)> on_fault_;
   engine::Postponer postponer_{flush_bytes_};
-  std::unique_ptr<GarbageFilter> filter_;
+  engine::PrefixRemover remover_;
   std::unique_ptr<rocksdb::Env> guarded_env_;
   std::optional<ColumnFiles> columns_;
   std::unique_ptr<rocksdb::DB> db_;
   std::vector<rocksdb::ColumnFamilyHandle*> handles_;
   std::optional<Files> files_;
-  std::array<FamilyPinner, kFamilyCount> pinners_;
+  std::array<engine::FamilyPinner, kFamilyCount> pinners_;
 
   engine::ValueCache values_;
   const std::unique_ptr<Gaps> gaps_ = std::make_unique<Gaps>();
   std::unique_ptr<runtime::Periodic> cache_keeper_;
-  SmallTables small_tables_;
+  engine::SmallTables small_tables_;
   Epoch epoch_ = 0;
   Boundary last_;
   std::shared_ptr<Layer> layer_;

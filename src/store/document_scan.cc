@@ -20,7 +20,7 @@ struct DocumentSource::State {
               held->columns()) {}
 
   State(std::shared_ptr<Database> held, const Snapshot* snapshot, Prefix documents,
-        column::Paths wanted, PinnedFamily inputs, ColumnFiles& columns)
+        column::Paths wanted, engine::PinnedFamily inputs, ColumnFiles& columns)
       : database(std::move(held)),
         snapshot(snapshot),
         family(documents.family),
@@ -67,7 +67,7 @@ struct DocumentSource::State {
   const column::Paths paths;
   const uint64_t sequence;
   // Taken after the snapshot. Whatever was flushed or compacted between has kept what that sees.
-  const PinnedFamily pinned;
+  const engine::PinnedFamily pinned;
   std::deque<Level> levels;
 };
 

@@ -96,7 +96,7 @@ void DurableSnapshot::Remove(Store& store, catalog::CollectionId collection) {
   RemoveTree(*database->db().GetEnv(), DirectoryOf(*database, collection));
 }
 
-PinnedFamily DurableSnapshot::TablesOf(Prefix target) const {
+engine::PinnedFamily DurableSnapshot::TablesOf(Prefix target) const {
   std::vector<std::vector<rocksdb::SstFileMetaData>> levels;
   for (const Table& table : tables_) {
     if (table.target != target) continue;

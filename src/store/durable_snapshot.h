@@ -12,8 +12,8 @@
 #include <string>
 #include <vector>
 
+#include "engine/pinned_family.h"
 #include "store/column_files.h"
-#include "store/pinned_family.h"
 #include "store/store.h"
 
 namespace underway::store {
@@ -51,7 +51,7 @@ class DurableSnapshot {
   DurableSnapshot(std::shared_ptr<Database> database, const std::filesystem::path& directory);
 
   // The target's tables, as RocksDB would list them.
-  PinnedFamily TablesOf(Prefix target) const;
+  engine::PinnedFamily TablesOf(Prefix target) const;
   void Link(std::span<const Prefix> targets);
   void WriteList();
   bool ReadList();

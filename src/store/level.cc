@@ -5,9 +5,9 @@
 #include <span>
 
 #include "base/metrics.h"
+#include "engine/table_file.h"
 #include "store/database.h"
 #include "store/key_order.h"
-#include "store/table_file.h"
 
 namespace underway::store {
 namespace {
@@ -81,7 +81,7 @@ class Level::Input : public ScanInput {
   }
 
   bool ShowStoredRow() {
-    for (TableFile& rows = *rows_; rows.valid(); rows.Next()) {
+    for (engine::TableFile& rows = *rows_; rows.valid(); rows.Next()) {
       if (rows.sequence() > bounds_.sequence || CompareBytes(rows.key(), from_.view()) < 0)
         continue;
       if (CompareBytes(rows.key(), limit_) >= 0) break;
@@ -144,7 +144,7 @@ class Level::Input : public ScanInput {
   size_t number_ = 0;  // Of the group.
   std::shared_ptr<const column::Group> loaded_;
 
-  std::optional<TableFile> rows_;
+  std::optional<engine::TableFile> rows_;
   bool reads_rows_ = false;
   std::string_view limit_;
   int64_t table_rows_ = 0;

@@ -325,7 +325,7 @@ Statistics Store::statistics() const {
       .memtable_bytes = source->Property(Properties::kSizeAllMemTables),
       .table_bytes = source->Property(Properties::kLiveSstFilesSize),
       .pending_compaction_bytes = source->Property(Properties::kEstimatePendingCompactionBytes),
-      .writes_slowed = WritesAreSlowed(source->db()),
+      .writes_slowed = source->WritesAreSlowed(),
       .postponed_compactions = source->postponed_compactions(),
       .columns = source->columns().coverage(),
   };

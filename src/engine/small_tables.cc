@@ -1,9 +1,11 @@
-#include "store/small_tables.h"
+#include "engine/small_tables.h"
 
 #include <algorithm>
 #include <cmath>
 
-namespace underway::store {
+#include "engine/properties.h"
+
+namespace underway::engine {
 namespace {
 
 constexpr size_t kTablesPerMerge = 3;
@@ -12,16 +14,12 @@ constexpr uint64_t kUsualBaseBytes = 256 << 20;
 constexpr double kLeastPileShare = 1.0 / 64;  // Of the level below.
 // To begin a merge, RocksDB lists all of the family's tables under the lock that each step needs.
 // That takes about 2 µs for each.
-constexpr uint64_t kMostTables = 500;
+constexpr int kMostTables = 500;
 
-uint64_t CountTables(rocksdb::DB& db, rocksdb::ColumnFamilyHandle* family) {
-  uint64_t tables = 0;
-  for (int level = 0; level < db.NumberLevels(family); ++level) {
-    std::string count;
-    db.GetProperty(family, rocksdb::DB::Properties::kNumFilesAtLevelPrefix + std::to_string(level),
-                   &count);
-    tables += std::stoull(count);
-  }
+int CountAllTables(rocksdb::DB& db, rocksdb::ColumnFamilyHandle* family) {
+  int tables = 0;
+  for (int level = 0; level < db.NumberLevels(family); ++level)
+    tables += CountTables(db, family, level);
   return tables;
 }
 
@@ -35,7 +33,7 @@ void SmallTables::OnFlushed(rocksdb::DB& db, rocksdb::ColumnFamilyHandle* family
 void SmallTables::Add(rocksdb::DB& db, rocksdb::ColumnFamilyHandle* family,
                       const std::string& table, uint64_t bytes) {
   Pile& pile = piles_[family->GetID()];
-  if (CountTables(db, family) > kMostTables) {
+  if (CountAllTables(db, family) > kMostTables) {
     pile = {};
     return;
   }
@@ -64,4 +62,4 @@ void SmallTables::Add(rocksdb::DB& db, rocksdb::ColumnFamilyHandle* family,
   }
 }
 
-}  // namespace underway::store
+}  // namespace underway::engine

@@ -1,4 +1,4 @@
-// Private to the store: merges small tables of level 0 with one another.
+// Merges small tables of level 0 with one another.
 //
 // RocksDB rewrites the whole level below for every few tables that are flushed, however small.
 // Barriers make many small ones, and an index's are small beside its documents'. Merging them first
@@ -9,14 +9,13 @@
 
 #include <rocksdb/db.h>
 
-#include <array>
+#include <map>
 #include <string>
 #include <vector>
 
 #include "base/pool.h"
-#include "store/layout.h"
 
-namespace underway::store {
+namespace underway::engine {
 
 class SmallTables {
  public:
@@ -36,9 +35,9 @@ class SmallTables {
   void Add(rocksdb::DB& db, rocksdb::ColumnFamilyHandle* family, const std::string& table,
            uint64_t bytes);
 
-  std::array<Pile, kFamilyCount> piles_;
+  std::map<uint32_t, Pile> piles_;  // By family.
   // If it falls behind, RocksDB takes the tables itself, and what is queued ends at once.
   Pool thread_{"small-tables", 1};
 };
 
-}  // namespace underway::store
+}  // namespace underway::engine

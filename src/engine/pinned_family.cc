@@ -1,11 +1,12 @@
-#include "store/pinned_family.h"
+#include "engine/pinned_family.h"
 
 #include <thread>
 
+#include "base/check.h"
 #include "engine/memtable.h"
-#include "store/rocks.h"
+#include "engine/status.h"
 
-namespace underway::store {
+namespace underway::engine {
 namespace {
 
 // Changes with each memtable, flush, compaction and ingest, once readers are shown it.
@@ -17,7 +18,7 @@ uint64_t Version(rocksdb::DB& db, rocksdb::ColumnFamilyHandle* family) {
 
 // Of the tables that readers are shown. For whole tables RocksDB's estimate is exact.
 uint64_t ShownBytes(rocksdb::DB& db, rocksdb::ColumnFamilyHandle* family) {
-  const std::string past_all(kPrefixBytes + 1, '\xff');
+  const std::string past_all(8, '\xff');
   const rocksdb::Range all({}, past_all);
   uint64_t bytes = 0;
   Require(db.GetApproximateSizes(rocksdb::SizeApproximationOptions(), family, &all, 1, &bytes),
@@ -34,8 +35,7 @@ PinnedFamily FamilyPinner::Pin(rocksdb::DB& db, rocksdb::ColumnFamilyHandle* fam
     const uint64_t version = Version(db, family);
     PinnedFamily pinned;
     // The iterator is never moved. It keeps what readers were shown when it was made.
-    pinned.memtables =
-        engine::OpenedMemtables([&] { pinned.pin.reset(db.NewIterator(options, family)); });
+    pinned.memtables = OpenedMemtables([&] { pinned.pin.reset(db.NewIterator(options, family)); });
     CHECK(!pinned.memtables.empty());
     std::unique_lock lock(mutex_);
     if (version == version_) pinned.tables = tables_;
@@ -55,4 +55,4 @@ PinnedFamily FamilyPinner::Pin(rocksdb::DB& db, rocksdb::ColumnFamilyHandle* fam
   }
 }
 
-}  // namespace underway::store
+}  // namespace underway::engine

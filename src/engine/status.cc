@@ -1,6 +1,6 @@
-#include "store/rocks.h"
+#include "engine/status.h"
 
-namespace underway::store {
+namespace underway::engine {
 
 Error ToError(const rocksdb::Status& status, std::string_view action) {
   Code code = Code::kFileStreamFailed;
@@ -11,4 +11,4 @@ Error ToError(const rocksdb::Status& status, std::string_view action) {
   return {code, fmt::format("cannot {}: {}", action, status.ToString())};
 }
 
-}  // namespace underway::store
+}  // namespace underway::engine

@@ -1,4 +1,4 @@
-// Private to the store: reads one of RocksDB's table files forward, without its cache or locks.
+// Reads one of RocksDB's table files forward, without its cache or locks.
 //
 // It knows block-based tables of format version 5 as Tuning writes them: XXH3 checksums, LZ4 or no
 // compression, and an index of one or two levels. Anything else is Code::kUnsupportedFormat, and
@@ -11,6 +11,7 @@
 #include <string>
 #include <string_view>
 
+#include "base/coding.h"
 #include "base/short_bytes.h"
 #include "engine/table_format.h"
 
@@ -19,7 +20,7 @@ class FileSystem;
 class FSRandomAccessFile;
 }  // namespace rocksdb
 
-namespace underway::store {
+namespace underway::engine {
 
 class TableFile {
  public:
@@ -33,17 +34,17 @@ class TableFile {
   // To the first key at or after `key`, unless it is already past that.
   void SkipTo(std::string_view key);
   std::string_view key() const {
-    return data_.key().substr(0, data_.key().size() - engine::sst::kTagBytes);
+    return data_.key().substr(0, data_.key().size() - sst::kTagBytes);
   }
   std::string_view value() const { return value_; }
   bool deleted() const { return deleted_; }
   // 0 in a table that was ingested.
-  uint64_t sequence() const { return engine::sst::SequenceOf(Load<uint64_t>(key().end())); }
+  uint64_t sequence() const { return sst::SequenceOf(Load<uint64_t>(key().end())); }
   // Of the block that holds the key.
   uint64_t offset() const { return offset_; }
 
  private:
-  using Handle = engine::sst::Handle;
+  using Handle = sst::Handle;
 
   // The entries of one block.
   class Block {
@@ -94,4 +95,4 @@ class TableFile {
   std::string_view value_;
 };
 
-}  // namespace underway::store
+}  // namespace underway::engine

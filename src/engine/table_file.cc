@@ -1,4 +1,4 @@
-#include "store/table_file.h"
+#include "engine/table_file.h"
 
 #include <lz4.h>
 #include <rocksdb/file_system.h>
@@ -6,10 +6,9 @@
 #include <algorithm>
 
 #include "engine/paced_files.h"
-#include "store/files.h"
-#include "store/rocks.h"
+#include "engine/status.h"
 
-namespace underway::store {
+namespace underway::engine {
 namespace {
 
 constexpr uint32_t kHasHashIndex = uint32_t{1} << 31;
@@ -80,7 +79,7 @@ TableFile::Handle TableFile::Block::NextHandle() {
   if (shared == 0) return last_ = {Varint(), Varint()};
   const uint64_t zigzag = Varint();
   const uint64_t growth = (zigzag >> 1) ^ -(zigzag & 1);
-  return last_ = {last_.offset + last_.size + engine::sst::kTrailerBytes, last_.size + growth};
+  return last_ = {last_.offset + last_.size + sst::kTrailerBytes, last_.size + growth};
 }
 
 TableFile::TableFile(rocksdb::FileSystem& files, std::string path, uint64_t size,
@@ -92,14 +91,10 @@ TableFile::TableFile(rocksdb::FileSystem& files, std::string path, uint64_t size
     Fail(Code::kFileStreamFailed, "cannot open {}: {}", path_, status.ToString());
   }
   file_->Hint(rocksdb::FSRandomAccessFile::kRandom);  // The kernel would take megabytes at once.
-  const std::string_view footer =
-      Read({size - engine::sst::kFooterBytes, engine::sst::kFooterBytes}, scratch_);
-  if (Load<uint64_t>(&footer[engine::sst::kVersionOffset + sizeof(uint32_t)]) !=
-      engine::sst::kMagic)
-    Damaged();
-  RequireKnown(Load<uint32_t>(&footer[engine::sst::kVersionOffset]) == engine::sst::kFormatVersion,
-               "version");
-  RequireKnown(footer[0] == engine::sst::kXxh3, "checksum");
+  const std::string_view footer = Read({size - sst::kFooterBytes, sst::kFooterBytes}, scratch_);
+  if (Load<uint64_t>(&footer[sst::kVersionOffset + sizeof(uint32_t)]) != sst::kMagic) Damaged();
+  RequireKnown(Load<uint32_t>(&footer[sst::kVersionOffset]) == sst::kFormatVersion, "version");
+  RequireKnown(footer[0] == sst::kXxh3, "checksum");
   Reader handles(footer.substr(1));
   const Handle directory{handles.Varint(), handles.Varint()};
   const Handle index{handles.Varint(), handles.Varint()};
@@ -123,17 +118,16 @@ std::string_view TableFile::Read(Handle extent, std::string& buffer) const {
 }
 
 void TableFile::Unpack(Handle handle, std::string_view stored, Block& block, bool borrow) const {
-  if (handle.size > stored.size() || stored.size() - handle.size < engine::sst::kTrailerBytes)
-    Damaged();
+  if (handle.size > stored.size() || stored.size() - handle.size < sst::kTrailerBytes) Damaged();
   const auto compression = static_cast<uint8_t>(stored[handle.size]);
   const auto checksum = Load<uint32_t>(&stored[handle.size + 1]);
   stored = stored.substr(0, handle.size);
-  if (engine::sst::BlockChecksum(stored, compression) != checksum) {
+  if (sst::BlockChecksum(stored, compression) != checksum) {
     Fail(Code::kDataCorruptionDetected, "{} is damaged at byte {}", path_, handle.offset);
   }
-  if (compression == engine::sst::kUncompressed)
+  if (compression == sst::kUncompressed)
     return block.Assign(borrow ? stored : block.buffer = stored);
-  RequireKnown(compression == engine::sst::kLz4, "compression");
+  RequireKnown(compression == sst::kLz4, "compression");
   Reader packed(stored);
   const auto size = static_cast<int>(packed.Varint());
   char* contents = Room(block.buffer, size);
@@ -145,21 +139,20 @@ void TableFile::Unpack(Handle handle, std::string_view stored, Block& block, boo
 }
 
 void TableFile::ReadBlock(Handle handle, Block& block) {
-  const std::string_view stored =
-      Read({handle.offset, handle.size + engine::sst::kTrailerBytes}, scratch_);
+  const std::string_view stored = Read({handle.offset, handle.size + sst::kTrailerBytes}, scratch_);
   Unpack(handle, stored, block, /*borrow=*/false);
 }
 
 void TableFile::ReadData(Handle handle) {
-  const uint64_t bytes = handle.size + engine::sst::kTrailerBytes;
+  const uint64_t bytes = handle.size + sst::kTrailerBytes;
   if (handle.offset < window_offset_ || handle.offset + bytes > window_offset_ + window_.size()) {
     // The window grows only while reads follow each other: some need a block here and there.
     const bool follows = handle.offset < window_offset_ + window_.size() + kWindowBytes / 2;
     const uint64_t grown = follows ? std::min(2 * window_.size(), kWindowBytes) : 0;
     if (follows && window_.size() >= kWindowBytes &&
-        handle.offset + engine::kReadAheadBytes / 2 > prefetched_) {
+        handle.offset + kReadAheadBytes / 2 > prefetched_) {
       const uint64_t from = std::max(prefetched_, handle.offset);
-      prefetched_ = handle.offset + engine::kReadAheadBytes;
+      prefetched_ = handle.offset + kReadAheadBytes;
       file_->Prefetch(from, prefetched_ - from, {}, nullptr).PermitUncheckedError();
     }
     window_offset_ = handle.offset;
@@ -175,7 +168,7 @@ void TableFile::ReadProperties(Handle directory) {
   Block properties;
   for (ReadBlock(directory, blocks); !blocks.done();) {
     Reader handle(blocks.NextValue());
-    if (blocks.key() == engine::sst::kPropertiesBlock)
+    if (blocks.key() == sst::kPropertiesBlock)
       ReadBlock({handle.Varint(), handle.Varint()}, properties);
     RequireKnown(blocks.key() != "rocksdb.range_del" && blocks.key() != "rocksdb.compression_dict",
                  "kind of block");
@@ -183,15 +176,14 @@ void TableFile::ReadProperties(Handle directory) {
   bool deltas = false;
   while (!properties.done()) {
     Reader value(properties.NextValue());
-    if (properties.key() == engine::sst::kUntaggedIndexProperty) {
-      index_tag_bytes_ = value.Varint() != 0 ? 0 : engine::sst::kTagBytes;
-    } else if (properties.key() == engine::sst::kDeltaIndexProperty) {
+    if (properties.key() == sst::kUntaggedIndexProperty) {
+      index_tag_bytes_ = value.Varint() != 0 ? 0 : sst::kTagBytes;
+    } else if (properties.key() == sst::kDeltaIndexProperty) {
       deltas = value.Varint() != 0;
-    } else if (properties.key() == engine::sst::kIndexTypeProperty) {
+    } else if (properties.key() == sst::kIndexTypeProperty) {
       const auto type = value.Fixed<uint32_t>();
-      RequireKnown(type == engine::sst::kOneLevelIndex || type == engine::sst::kTwoLevelIndex,
-                   "kind of index");
-      partitioned_ = type == engine::sst::kTwoLevelIndex;
+      RequireKnown(type == sst::kOneLevelIndex || type == sst::kTwoLevelIndex, "kind of index");
+      partitioned_ = type == sst::kTwoLevelIndex;
     }
   }
   RequireKnown(deltas, "index encoding");
@@ -234,12 +226,11 @@ void TableFile::Next() {
   valid_ = !data_.done() || NextDataBlock({});
   if (!valid_) return;
   value_ = data_.NextValue();
-  if (data_.key().size() < engine::sst::kTagBytes) Damaged();
-  const char kind = data_.key()[data_.key().size() - engine::sst::kTagBytes];
-  deleted_ = kind != engine::sst::kValue;
+  if (data_.key().size() < sst::kTagBytes) Damaged();
+  const char kind = data_.key()[data_.key().size() - sst::kTagBytes];
+  deleted_ = kind != sst::kValue;
   if (deleted_)
-    RequireKnown(kind == engine::sst::kDeletion || kind == engine::sst::kSingleDeletion,
-                 "kind of record");
+    RequireKnown(kind == sst::kDeletion || kind == sst::kSingleDeletion, "kind of record");
 }
 
-}  // namespace underway::store
+}  // namespace underway::engine

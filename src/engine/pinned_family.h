@@ -1,4 +1,4 @@
-// Private to the store: the memtables and the tables of one family at one moment. None of them is
+// The memtables and the tables of one family at one moment. None of them is
 // freed while it lives. Immutable.
 #pragma once
 
@@ -8,12 +8,13 @@
 #include <memory>
 #include <mutex>
 #include <vector>
+
 #include "engine/entry_tree.h"
 
-namespace underway::store {
+namespace underway::engine {
 
 struct PinnedFamily {
-  std::vector<const engine::EntryTree*> memtables;  // Newest first.
+  std::vector<const EntryTree*> memtables;  // Newest first.
   std::shared_ptr<const rocksdb::ColumnFamilyMetaData> tables;
   std::unique_ptr<rocksdb::Iterator> pin;
 };
@@ -30,4 +31,4 @@ class FamilyPinner {
   std::shared_ptr<const rocksdb::ColumnFamilyMetaData> tables_;
 };
 
-}  // namespace underway::store
+}  // namespace underway::engine

@@ -1,4 +1,4 @@
-#include "store/small_tables.h"
+#include "engine/small_tables.h"
 
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
@@ -12,7 +12,7 @@
 #include "base/coding.h"
 #include "support/temp_dir.h"
 
-namespace underway::store {
+namespace underway::engine {
 namespace {
 
 // Holds the first compaction that meets the key "held".
@@ -104,4 +104,4 @@ TEST_F(SmallTablesTest, GoesOnMergingWhileACompactionHoldsOlderTables) {
 }
 
 }  // namespace
-}  // namespace underway::store
+}  // namespace underway::engine

@@ -1,0 +1,100 @@
+#include "engine/prefix_remover.h"
+
+#include <absl/cleanup/cleanup.h>
+#include <rocksdb/convenience.h>
+
+#include <deque>
+
+#include "base/coding.h"
+#include "engine/status.h"
+
+namespace underway::engine {
+namespace {
+
+std::string PrefixBytes(uint32_t prefix) {
+  std::string bytes;
+  PutBigEndian32(bytes, prefix);
+  return bytes;
+}
+
+struct KeysOfPrefix {
+  explicit KeysOfPrefix(uint32_t prefix) : first(PrefixBytes(prefix)) {}
+  KeysOfPrefix(const KeysOfPrefix&) = delete;
+
+  const std::string first;
+  // Past every section, yet short of the next prefix, whose keys may be in a memtable.
+  const std::string last = first + '\xff';
+  const rocksdb::Slice begin{first};
+  const rocksdb::Slice end{last};
+};
+
+// It may, though every key is deleted.
+bool TakesSpace(rocksdb::DB& db, rocksdb::ColumnFamilyHandle* family, const KeysOfPrefix& keys) {
+  constexpr uint64_t kNegligibleBytes = 64 << 10;
+  const rocksdb::Range range(keys.begin, keys.end);
+  uint64_t bytes = 0;
+  Require(db.GetApproximateSizes({}, family, &range, 1, &bytes), "look for dropped data");
+  return bytes > kNegligibleBytes;
+}
+
+bool HoldsAny(rocksdb::DB& db, rocksdb::ColumnFamilyHandle* family, const rocksdb::Slice& begin,
+              const rocksdb::Slice& end) {
+  rocksdb::ReadOptions options = BaseReadOptions();
+  options.iterate_upper_bound = &end;
+  const std::unique_ptr<rocksdb::Iterator> key(db.NewIterator(options, family));
+  key->Seek(begin);
+  Require(key->status(), "look for dropped data");
+  return key->Valid();
+}
+
+}  // namespace
+
+void PrefixRemover::Remove(rocksdb::DB& db, rocksdb::ColumnFamilyHandle* family,
+                           const std::set<uint32_t>& prefixes) {
+  rocksdb::CompactRangeOptions options;
+  options.exclusive_manual_compaction = false;
+  options.allow_write_stall = true;
+  options.bottommost_level_compaction = rocksdb::BottommostLevelCompaction::kForce;
+  SetGarbage(prefixes);
+  const absl::Cleanup done = [this] { SetGarbage({}); };
+  std::deque<KeysOfPrefix> all;
+  std::vector<rocksdb::RangePtr> ranges;
+  for (const uint32_t prefix : prefixes) {
+    const KeysOfPrefix& keys = all.emplace_back(prefix);
+    ranges.emplace_back(&keys.begin, &keys.end);
+  }
+  // All at once: each edit of the set of tables costs time for every table that stays.
+  const auto unlink = [&] {
+    Require(rocksdb::DeleteFilesInRanges(&db, family, ranges.data(), ranges.size()),
+            "free dropped data");
+  };
+  unlink();
+  for (const KeysOfPrefix& each : all) {
+    // A compaction that was already running can carry keys past both steps, so look again.
+    for (bool large = TakesSpace(db, family, each);
+         large || HoldsAny(db, family, each.begin, each.end); large = false) {
+      Require(db.CompactRange(options, family, &each.begin, &each.end), "free dropped data");
+      unlink();
+    }
+  }
+}
+
+PrefixRemover::Decision PrefixRemover::FilterV2(int /*level*/, const rocksdb::Slice& key,
+                                                ValueType /*type*/, const rocksdb::Slice& /*value*/,
+                                                std::string* /*changed*/,
+                                                std::string* skip_until) const {
+  if (!any_.load(std::memory_order_relaxed)) return Decision::kKeep;
+  const uint32_t prefix = LoadBigEndian32(key.data());
+  const std::lock_guard lock(mutex_);
+  if (!garbage_.contains(prefix)) return Decision::kKeep;
+  *skip_until = PrefixBytes(prefix + 1);
+  return Decision::kRemoveAndSkipUntil;
+}
+
+void PrefixRemover::SetGarbage(std::set<uint32_t> prefixes) {
+  const std::lock_guard lock(mutex_);
+  garbage_ = std::move(prefixes);
+  any_ = !garbage_.empty();
+}
+
+}  // namespace underway::engine
