@@ -91,17 +91,32 @@ class Exchange : public std::enable_shared_from_this<Exchange<Stream>> {
   }
 
  private:
-  // Any failure simply drops the connection.
+  // A failure drops the connection.
   auto Then(void (Exchange::*next)()) {
     return [self = this->shared_from_this(), next](beast::error_code error, auto&&...) {
       if (!error) ((*self).*next)();
     };
   }
 
-  void Read() { http::async_read(stream_, buffer_, parser_, Then(&Exchange::Write)); }
+  void Read() {
+    http::async_read(stream_, buffer_, parser_,
+                     [self = this->shared_from_this()](beast::error_code error, size_t) {
+                       self->OnRead(error);
+                     });
+  }
 
-  void Write() {
-    Response response = Answer(site_, parser_.get(), beast::get_lowest_layer(stream_).socket());
+  void OnRead(beast::error_code error) {
+    if (!error)
+      return Write(Answer(site_, parser_.get(), beast::get_lowest_layer(stream_).socket()));
+    if (error == http::error::header_limit)
+      return Write({431, "the request's headers are too long\n"});
+    // To a client that has gone, this write just fails.
+    if (parser_.got_some() || buffer_.size() > 0)
+      Write({400, "this is not an HTTP request without a body\n"});
+  }
+
+  void Write(Response response) {
+    beast::get_lowest_layer(stream_).expires_after(kPatience);  // The page may have taken long.
     reply_.result(response.status);
     reply_.keep_alive(false);
     reply_.set(http::field::content_type, response.type);
@@ -115,7 +130,17 @@ class Exchange : public std::enable_shared_from_this<Exchange<Stream>> {
     http::async_write(stream_, reply_, Then(&Exchange::Close));
   }
 
-  void Close() { beast::get_lowest_layer(stream_).close(); }
+  // Closing with bytes unread would reset the connection, and the client could lose the reply.
+  void Close() {
+    beast::error_code gone;
+    beast::get_lowest_layer(stream_).socket().shutdown(tcp::socket::shutdown_send, gone);
+    Discard();
+  }
+  void Discard() {
+    buffer_.clear();
+    beast::get_lowest_layer(stream_).async_read_some(buffer_.prepare(kMaxHeaderBytes),
+                                                     Then(&Exchange::Discard));
+  }
 
   Site& site_;
   Stream stream_;
@@ -149,18 +174,20 @@ class Server::Parts {
   ~Parts() { io_.stop(); }
 
  private:
+  // Past the limit, clients wait in the kernel's queue.
   void Accept() {
+    if (site_.connections >= kMaxConnections) return AcceptLater();
     acceptor_.async_accept([this](beast::error_code error, tcp::socket socket) {
-      if (error) {  // Most likely out of descriptors.
-        pause_.expires_after(std::chrono::milliseconds(100));
-        return pause_.async_wait([this](beast::error_code) { Accept(); });
-      }
-      if (site_.connections < kMaxConnections) {
-        beast::tcp_stream stream(std::move(socket));
-        site_.options.tls ? BeginTls(std::move(stream)) : Begin(std::move(stream));
-      }
+      if (error) return AcceptLater();  // Most likely out of descriptors.
+      beast::tcp_stream stream(std::move(socket));
+      site_.options.tls ? BeginTls(std::move(stream)) : Begin(std::move(stream));
       Accept();
     });
+  }
+
+  void AcceptLater() {
+    pause_.expires_after(std::chrono::milliseconds(100));
+    pause_.async_wait([this](beast::error_code) { Accept(); });
   }
 
   // With the certificate of the moment. The stream keeps its own reference.

@@ -168,3 +168,17 @@ def test_no_page_is_served_beyond_loopback_unasked(shared_set, tmp_path, command
     }
     refused = underway(command, *flags[command], everywhere, check=False)
     assert refused.returncode == 1 and "--insecure" in refused.stderr
+
+
+def test_every_request_gets_a_reply(make_set):
+    members = make_set(1, start=False)
+    (port,) = start_with_http(members)
+    members.start()
+    assert get(port, "/metrics", Cookie="a=" + "b" * 100_000)[0] == 431
+    assert get(port, "/metrics", **{"Content-Length": "many"})[0] == 400
+    with contextlib.closing(http.client.HTTPConnection("127.0.0.1", port, timeout=TIMEOUT)) as link:
+        with contextlib.ExitStack() as silent:
+            for _ in range(130):
+                silent.enter_context(socket.create_connection(("127.0.0.1", port)))
+            link.request("GET", "/metrics")
+        assert link.getresponse().status == 200
