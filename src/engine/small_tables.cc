@@ -4,6 +4,7 @@
 #include <cmath>
 
 #include "engine/properties.h"
+#include "runtime/task.h"
 
 namespace underway::engine {
 namespace {
@@ -50,6 +51,8 @@ void SmallTables::Add(rocksdb::DB& db, rocksdb::ColumnFamilyHandle* family,
   pile.bytes += bytes;
   if (pile.tables.size() < kTablesPerMerge) return;
 
+  // It writes level 0, and would otherwise be as urgent as a flush.
+  const runtime::Task task(scheduler_, runtime::Priority::kUpkeep);
   rocksdb::CompactionOptions options;
   options.compression = rocksdb::kDisableCompressionOption;  // As the family's.
   std::vector<std::string> merged;

@@ -14,11 +14,14 @@
 #include <vector>
 
 #include "base/pool.h"
+#include "runtime/scheduler.h"
 
 namespace underway::engine {
 
 class SmallTables {
  public:
+  explicit SmallTables(runtime::Scheduler& scheduler) : scheduler_(scheduler) {}
+
   // Returns at once.
   void OnFlushed(rocksdb::DB& db, rocksdb::ColumnFamilyHandle* family, std::string table,
                  uint64_t bytes);
@@ -35,6 +38,7 @@ class SmallTables {
   void Add(rocksdb::DB& db, rocksdb::ColumnFamilyHandle* family, const std::string& table,
            uint64_t bytes);
 
+  runtime::Scheduler& scheduler_;
   std::map<uint32_t, Pile> piles_;  // By family.
   // If it falls behind, RocksDB takes the tables itself, and what is queued ends at once.
   Pool thread_{"small-tables", 1};

@@ -65,7 +65,8 @@ class SmallTablesTest : public testing::Test {
   const test::TempDir dir_;
   Hold hold_;
   std::unique_ptr<rocksdb::DB> db_;
-  SmallTables small_;
+  runtime::Scheduler scheduler_;
+  SmallTables small_{scheduler_};
 };
 
 TEST_F(SmallTablesTest, MergesSmallTablesAndLeavesALargeOneAlone) {
