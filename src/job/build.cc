@@ -10,6 +10,12 @@
 #include "job/warm_up.h"
 
 namespace underway::job {
+namespace {
+
+// What a round may take past its interval, to write its output.
+constexpr runtime::Seconds kSaveTime{1.5};
+
+}  // namespace
 
 Builder::Builder(const Environment& env, const Work& work, AwaitSwitch await_switch)
     : env_(env),
@@ -197,14 +203,19 @@ void Builder::NextRound() {
   const bool scanning = !state_.scan_left.empty();
   if (!scanning && state_.phase == Phase::kScan) return Freeze();
   FanIn fan_in = FanInOf(env_.options);
-  // The merge trims its runs, and that is no reason to rewrite them.
-  if (!scanning && state_.tally.entries != 0) fan_in.small_runs = fan_in.runs;
+  if (!scanning && state_.tally.entries != 0) {
+    // The merge trims its runs, and that is no reason to rewrite them.
+    fan_in.small_runs = fan_in.runs;
+  } else if (env_.throttle.rate() == 0) {  // Under a limit, the pace says nothing of the disk.
+    fan_in.runs = std::min(fan_in.runs, speed_.most_runs().value_or(fan_in.runs));
+  }
   if (state_.runs.NeedsConsolidation(fan_in, scanning)) return Consolidate();
   scanning ? Scan() : Merge();
 }
 
 void Builder::Scan() {
   if (state_.phase == Phase::kScan) env_.progress.SetPhase(Phase::kScan);
+  SaveIfOverdue();
   PinIfOutpaced();
   const RangeSet reach = ScanReach();
   RangeSet left = reach;
@@ -277,6 +288,7 @@ void Builder::Consolidate() {
     env_.progress.Set(&Tally::rewrite_scale, state_.tally.documents * targets_.size() + 1);
   }
   if (!pass_) pass_.emplace(env_, files_, speed_, buffers_, state_.runs.consolidation->inputs);
+  SaveIfOverdue();
   pass_->Consolidate(state_.runs);
   if (!state_.runs.consolidation) pass_.reset();
   Save();
@@ -288,6 +300,7 @@ void Builder::Merge() {
     env_.progress.Set(&Tally::entries, EntryCount(state_.runs.runs));
   }
   if (!pass_) pass_.emplace(env_, files_, speed_, buffers_, state_.runs.runs);
+  SaveIfOverdue();
   pass_->Merge(targets_, state_.merge_left, state_.runs);
   // Under a limit, scanning held runs again would take longer than a crash may cost.
   if (!state_.merge_left.empty()) return env_.throttle.rate() == 0 ? SaveAsItIs() : Save();
@@ -310,6 +323,7 @@ void Builder::Drain() {
     }
     env_.progress.Set(&Tally::side_records, records);
   }
+  SaveIfOverdue();
   DrainRound(env_, targets_, state_.drain_left);
   state_.drain_left.empty() ? Conclude() : Save();
 }
@@ -430,6 +444,18 @@ void Builder::SaveAsItIs(const Edit& edit) {
   saver_.Start(std::move(unnamed), [this, serial = state_.serial, encoded = std::move(encoded)] {
     FileCheckpoint(files_, serial, encoded);
   });
+}
+
+// A round does not add to work that has long been unsaved, as after a slow save or slow planning.
+void Builder::SaveIfOverdue() {
+  const auto overdue = [&] {
+    const runtime::Seconds age(env_.progress.Read().checkpoint_age_seconds.value_or(0));
+    return age > env_.options.checkpoint_interval + kSaveTime;
+  };
+  if (overdue()) saver_.Wait();
+  if (!overdue()) return;
+  SaveAsItIs();
+  saver_.Wait();
 }
 
 void Discard(store::Store& store, const Work& work) {

@@ -85,6 +85,7 @@ class Builder {
   std::string Record(const Edit& edit);
   void Save(const Edit& edit = {});
   void SaveAsItIs(const Edit& edit = {});
+  void SaveIfOverdue();
 
   const Environment& env_;
   store::Store& store_;

@@ -22,13 +22,18 @@ Comparison::Comparison(const Environment& env, catalog::CollectionId id) : env_(
   ns_ = collection.definition().ns;
   state_.targets = {collection.layout().live.documents().prefix, next.documents().prefix};
   if (next.format.version == 2) state_.targets.push_back(next.targets[1].prefix);
+  Cut(collection);  // First, since on a slow disk it would age the checkpoint.
   if (!Resume()) {
     snapshot_ = store::DurableSnapshot::Take(env.store, id, state_.targets);
     env.progress.Checkpointed();
     state_.left = RangeSet({SlotRange(0).begin, SlotRange(state_.targets.size()).begin});
     state_.digests.resize(state_.targets.size());
   }
-  if (!state_.left.empty()) Prepare(collection);
+  if (state_.left.empty()) return;
+  for (size_t slot = 0; slot < state_.targets.size(); ++slot) {
+    sources_.emplace_back(*snapshot_, state_.targets[slot],
+                          slot == kIdsSlot ? column::Paths::Whole() : column::Paths::Checksums());
+  }
 }
 
 bool Comparison::Resume() {
@@ -41,12 +46,10 @@ bool Comparison::Resume() {
   return true;
 }
 
-void Comparison::Prepare(const store::CollectionView& collection) {
+void Comparison::Cut(const store::CollectionView& collection) {
   const int64_t pieces = std::min(collection.count() / kLeastPieceDocuments,
                                   kPiecesPerThread * static_cast<int64_t>(env_.Threads()));
   for (size_t slot = 0; slot < state_.targets.size(); ++slot) {
-    sources_.emplace_back(*snapshot_, state_.targets[slot],
-                          slot == kIdsSlot ? column::Paths::Whole() : column::Paths::Checksums());
     for (const std::string& cut : collection.snapshot().SplitPoints(
              state_.targets[slot], store::KeyRange::Within(std::string(1, kData)), pieces)) {
       cuts_.push_back(SlotRange(slot).begin + cut.substr(1));

@@ -28,7 +28,7 @@ class Comparison {
 
  private:
   bool Resume();
-  void Prepare(const store::CollectionView& collection);
+  void Cut(const store::CollectionView& collection);
   void Read(Round& round, Range piece, std::vector<Digest>& digests) const;
   void Judge() const;
 

@@ -80,6 +80,36 @@ TEST(RunSet, MergesManyRunsAtOnceOnlyIfTheyAreLarge) {
   }
 }
 
+// After this many rounds of three seconds.
+std::optional<size_t> MostRuns(uint64_t bytes_per_second, int rounds = 10) {
+  DiskSpeed speed;
+  for (Clock::time_point now; rounds > 0; --rounds) {
+    speed.BeginRound(now);
+    speed.Add(3 * bytes_per_second);
+    speed.EndRound(now += std::chrono::seconds(3));
+  }
+  return speed.most_runs();
+}
+
+TEST(DiskSpeed, LimitsAMergeToTheRunsThatASlowDiskOpensInTwoSeconds) {
+  EXPECT_NEAR(MostRuns(2 << 20).value(), 64, 1);
+  EXPECT_EQ(MostRuns(100 << 10), 32);
+  EXPECT_EQ(MostRuns(200 << 20), std::nullopt);
+  EXPECT_EQ(MostRuns(2 << 20, /*rounds=*/1), std::nullopt);
+}
+
+TEST(RunSet, RewritesLittleAtTheFanInOfTheSlowestDisk) {
+  constexpr uint64_t kRuns = 5000;
+  const FanIn limit{.runs = MostRuns(0).value(), .bytes = 128 << 20};
+  RunSet set;
+  uint64_t rewritten = 0;
+  for (uint64_t n = 0; n < kRuns; ++n) {
+    set.runs.push_back(MakeRun(n, 1));
+    rewritten += Consolidate(set, limit, /*scanning=*/true);
+  }
+  EXPECT_LE(rewritten + Consolidate(set, limit, /*scanning=*/false), 3 * kRuns);
+}
+
 TEST(RunSet, MergesFewerRunsAtOnceWhenDocumentsAreHuge) {
   RunSet set;
   for (uint64_t n = 0; n < 20; ++n) set.runs.push_back(MakeRun(n, 16 << 20, 16 << 20));

@@ -1,4 +1,5 @@
 #include <set>
+#include <thread>
 
 #include "bson/json.h"
 #include "unit/job/fixture.h"
@@ -164,6 +165,19 @@ TEST_P(PhaseTest, AnAbortedMigrationKeepsTheOldCopy) {
   Finish();
   EXPECT_EQ(Layout().live.targets, before.live.targets);
   ExpectExact(0);
+}
+
+TEST_P(PhaseTest, ARoundBeginsWithACheckpointIfTheLastIsOverdue) {
+  const catalog::JobId job = StartBuild(ThreeIndexes());
+  AdvanceTo(GetParam());
+  const uint64_t serial = builder_->state().serial;
+  std::this_thread::sleep_for(std::chrono::milliseconds(1600));
+  ASSERT_TRUE(Advance());
+  EXPECT_EQ(builder_->state().serial, serial + 2);
+  Reopen();
+  Finish();
+  Commit(job);
+  ExpectExact(3);
 }
 
 INSTANTIATE_TEST_SUITE_P(Phases, PhaseTest,
