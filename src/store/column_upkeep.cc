@@ -75,8 +75,8 @@ class Upkeep {
 
 }  // namespace
 
-std::unique_ptr<runtime::Periodic> KeepColumns(std::function<std::shared_ptr<Database>()> current,
-                                               Clock::duration interval) {
+std::unique_ptr<runtime::Periodic> KeepColumns(
+    const std::function<std::shared_ptr<Database>()>& current, Clock::duration interval) {
   const auto work = [current, interval, round = int64_t{0},
                      next_try = int64_t{0}](const std::stop_token& stop) mutable {
     const std::shared_ptr<Database> database = current();

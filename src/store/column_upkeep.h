@@ -12,7 +12,7 @@ namespace underway::store {
 class Database;
 
 // `current` gives the generation in use.
-std::unique_ptr<runtime::Periodic> KeepColumns(std::function<std::shared_ptr<Database>()> current,
-                                               Clock::duration interval);
+std::unique_ptr<runtime::Periodic> KeepColumns(
+    const std::function<std::shared_ptr<Database>()>& current, Clock::duration interval);
 
 }  // namespace underway::store
