@@ -48,12 +48,14 @@ class Database::Listener : public rocksdb::EventListener {
     if (job.compaction_reason == rocksdb::CompactionReason::kManualCompaction) return;
     uint64_t bytes = 0;
     for (const auto& [path, table] : job.table_properties) bytes += table->data_size;
-    while (database_.postponer_.Postpones(bytes) && !database_.stopped_ &&
-           !database_.scheduler_->upkeep_hurried() && !engine::WritesAreSlowed(*db)) {
-      ++database_.postponed_compactions_;
-      std::this_thread::sleep_for(kPostponement);
-      --database_.postponed_compactions_;
-    }
+    const auto waits = [&] {
+      return database_.postponer_.Postpones(bytes) && !database_.stopped_ &&
+             !database_.scheduler_->upkeep_hurried() && !engine::WritesAreSlowed(*db);
+    };
+    if (!waits()) return;
+    ++database_.postponed_compactions_;
+    while (waits()) std::this_thread::sleep_for(kPostponement);
+    --database_.postponed_compactions_;
   }
   void OnBackgroundError(rocksdb::BackgroundErrorReason /*reason*/,
                          rocksdb::Status* status) override {

@@ -28,12 +28,15 @@ class PostponerTest : public StoreTest {
       // One that is due either waits or ends. A merge of small tables may also spare it.
       while (Due() && !due) {
         std::this_thread::sleep_for(50ms);  // One that the last job held has begun by now.
-        due = store().statistics().postponed_compactions > 0;
+        due = Waits();
       }
     }
   }
 
   bool Due() { return store().statistics().pending_compaction_bytes > kFlushBytes; }
+
+  // Unlike Due, this stays true when a late merge of small tables leaves fewer of them.
+  bool Waits() { return store().statistics().postponed_compactions > 0; }
 
   void WriteTable() {
     Fill(0, 1);  // So that the tables overlap.
@@ -41,7 +44,7 @@ class PostponerTest : public StoreTest {
   }
 
   void AwaitCompaction() {
-    while (Due()) std::this_thread::sleep_for(10ms);
+    while (Due() || Waits()) std::this_thread::sleep_for(10ms);
     EXPECT_EQ(collection().count(), documents_);
     EXPECT_THAT(db_->Errors(kNs), testing::IsEmpty());
   }
@@ -56,7 +59,7 @@ TEST_F(PostponerTest, ACompactionWaitsUntilTheJobEnds) {
     store().Barrier();
   }
   std::this_thread::sleep_for(1s);
-  EXPECT_TRUE(Due());
+  EXPECT_TRUE(Waits());
 
   postponement_.reset();
   AwaitCompaction();
