@@ -27,6 +27,8 @@ using runtime::Task;
 
 constexpr uint64_t kPassedBytes = 3 * kReadAheadBytes;  // This far behind, a scan is done.
 constexpr std::chrono::microseconds kLeastDiskRead{100};
+// The shredder frees as much as is written, and a file lies in several pieces.
+constexpr double kOperationsToFreeTransfer = 0.3;
 
 bool InJob() {
   return Task::Current() != nullptr && Task::Current()->priority() == runtime::Priority::kJob;
@@ -84,7 +86,7 @@ class PacedReader : public rocksdb::FSRandomAccessFileOwnerWrapper {
     size_t done = 0;
     do {
       const size_t wanted = std::min(most, size - done);
-      task->Transfer(kRead, 0, [&] {
+      task->Transfer(kRead, {}, [&] {
         status = target()->Read(offset + done, wanted, options, result, scratch + done, debug);
       });
       done += result->size();
@@ -117,10 +119,10 @@ class PacedReader : public rocksdb::FSRandomAccessFileOwnerWrapper {
                          IODebugContext* debug) {
     const bool limited = task.DiskIsLimited(kRead);
     IOStatus status;
-    const uint64_t disk_bytes = task.Transfer(kRead, 0, [&] {
+    const uint64_t disk_bytes = task.Transfer(kRead, {}, [&] {
       status = target()->Prefetch(offset, size, options, debug);
-      if (!status.ok() || !limited) return;
-      // Waits for it, since the scheduler must hear of a stall at once.
+      if (!status.ok() || !limited || size < task.scheduler().transfer_bytes(kRead)) return;
+      // Waits for it, since the scheduler must hear of a stall at once. A short one is read soon.
       char last = 0;
       rocksdb::Slice read;
       status = target()->Read(offset + size - 1, 1, options, &read, &last, debug);
@@ -174,6 +176,16 @@ class PacedWriter : public rocksdb::FSWritableFileOwnerWrapper {
     return Append(data, options, debug);
   }
 
+  IOStatus Sync(const IOOptions& options, IODebugContext* debug) override {
+    const auto sync = [&] { return target()->Sync(options, debug); };
+    Task* task = Task::Current();
+    if (task == nullptr) return sync();
+    IOStatus status;
+    const auto rest = static_cast<double>(size_ - std::exchange(sent_, size_));
+    task->Transfer(kWrite, {rest, runtime::kOperationsPerFile}, [&] { status = sync(); });
+    return status;
+  }
+
   IOStatus RangeSync(uint64_t /*offset*/, uint64_t /*size*/, const IOOptions& /*options*/,
                      IODebugContext* /*debug*/) override {
     return IOStatus::OK();
@@ -187,7 +199,8 @@ class PacedWriter : public rocksdb::FSWritableFileOwnerWrapper {
     Task* task = Task::Current();
     if (task == nullptr) return send();
     IOStatus status;
-    task->Transfer(kWrite, size_ - from, [&] {
+    const double operations = 1 + (shredder_.waiting_bytes() > 0 ? kOperationsToFreeTransfer : 0);
+    task->Transfer(kWrite, {static_cast<double>(size_ - from), operations}, [&] {
       status = send();
       if (status.ok() && task->DiskIsLimited(kWrite)) status = send();
     });

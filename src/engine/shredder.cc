@@ -15,9 +15,9 @@
 namespace underway::engine {
 namespace {
 
-// A log sync may wait for a whole step. They are larger only when far behind, and then cheaper.
-constexpr int64_t kLeastStepBytes = 128 << 10;
-constexpr int64_t kMostStepBytes = 2 << 20;
+// A log sync may wait for a whole step. But each can be an operation, of which a disk may have few.
+constexpr int64_t kStepBytes = 2 << 20;
+constexpr int64_t kSmallFileBytes = 64 << 10;  // These go at once.
 constexpr int kRestPerStep = 4;
 constexpr Clock::duration kLongestRest = std::chrono::milliseconds(20);
 constexpr int64_t kMostWaitSeconds = 900;
@@ -61,7 +61,7 @@ void Shredder::Remove(const std::string& path, const std::function<void()>& unli
   unlink();
   if (fd < 0) return;
   const int64_t bytes = lseek(fd, 0, SEEK_END);
-  const bool gently = bytes > kLeastStepBytes && HasNoName(fd) && HasRoom(fd);
+  const bool gently = bytes > kSmallFileBytes && HasNoName(fd) && HasRoom(fd);
   std::unique_lock lock(mutex_);
   if (!gently || waiting_files_ >= MostWaitingFiles()) {
     lock.unlock();
@@ -89,8 +89,7 @@ void Shredder::Shred(int fd, int64_t bytes) {
   const bool alone = IsOursAlone(fd);
   while (alone && bytes > 0 && AwaitStep(fd)) {
     const Clock::time_point began = Clock::now();
-    const int64_t step = StepBytes();
-    const int64_t kept = (bytes - 1) / step * step;
+    const int64_t kept = (bytes - 1) / kStepBytes * kStepBytes;
     if (ftruncate(fd, kept) != 0) break;
     const Clock::duration took = Clock::now() - began;
     if (Freed(std::exchange(bytes, kept) - kept)) continue;
@@ -115,18 +114,11 @@ bool Shredder::AwaitStep(int fd) {
   return false;
 }
 
-int64_t Shredder::StepBytes() const {
-  const std::lock_guard lock(mutex_);
-  if (stopping_ || Crowded()) return kMostStepBytes;
-  return std::clamp(owed_bytes_ / kMostOwedBytes * kLeastStepBytes, kLeastStepBytes,
-                    kMostStepBytes);
-}
-
 // Returns whether it is behind.
 bool Shredder::Freed(int64_t bytes) {
   const std::lock_guard lock(mutex_);
   waiting_bytes_ -= bytes;
-  owed_bytes_ = std::clamp(owed_bytes_ - bytes, -kLeastStepBytes, waiting_bytes_);
+  owed_bytes_ = std::clamp(owed_bytes_ - bytes, -kStepBytes, waiting_bytes_);
   return owed_bytes_ > kMostOwedBytes || Crowded();
 }
 

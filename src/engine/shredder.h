@@ -38,7 +38,6 @@ class Shredder {
  private:
   void Shred(int fd, int64_t bytes);
   bool AwaitStep(int fd);
-  int64_t StepBytes() const;
   bool Freed(int64_t bytes);
   bool Crowded() const;  // The caller holds the lock.
 

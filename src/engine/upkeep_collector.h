@@ -46,6 +46,11 @@ class UpkeepCollectorFactory : public rocksdb::TablePropertiesCollectorFactory {
       return {};
     }
     rocksdb::Status Finish(rocksdb::UserCollectedProperties* /*properties*/) override {
+      // The table is synced after the task has ended. A job's own task lasts, and pays then.
+      if (!task_) task_.emplace(scheduler_, priority_);
+      if (runtime::Task::Current() == &*task_) {
+        task_->Transfer(runtime::kWrite, {.operations = runtime::kOperationsPerFile}, [] {});
+      }
       task_.reset();
       return {};
     }

@@ -26,6 +26,7 @@ constexpr uint64_t kLeastRoundBytes = 1 << 20;
 constexpr size_t kFewRuns = 64;
 constexpr uint64_t kBytesPerYield = 8 << 10;
 constexpr size_t kTablesPerIngest = 16;  // Apply pauses for each ingest, and longer for more.
+constexpr size_t kTablesPerPacedIngest = 4;
 
 constexpr uint64_t kNoLimit = std::numeric_limits<uint64_t>::max();
 
@@ -43,6 +44,22 @@ size_t PieceCount(std::span<const Run> runs, size_t threads, bool migration) {
   const uint64_t least = threads * (migration ? kPiecesPerThread : kLeastPiecesPerThread);
   const uint64_t most = threads * (migration ? kMigrationPiecesPerThread : kPiecesPerThread);
   return std::min(std::clamp(cheap, least, most), bytes / kLeastPieceBytes);
+}
+
+// An ingest syncs each table again, and the manifest, all at once. So a disk with few operations
+// takes a few tables at a time.
+void Ingest(const Environment& env, std::span<store::TableWriter> tables) {
+  runtime::Scheduler& scheduler = env.store.scheduler();
+  while (!tables.empty()) {
+    const bool few = scheduler.disk_rate(runtime::kWrite) != runtime::kUnlimited;
+    const size_t count = std::min(tables.size(), few ? kTablesPerPacedIngest : kTablesPerIngest);
+    runtime::Task(scheduler, runtime::Priority::kJob, env.TaskOptions())
+        .Transfer(runtime::kWrite, {0, static_cast<double>(count) * runtime::kOperationsPerFile},
+                  [] {});
+    env.store.Ingest(tables.first(count));
+    env.memory.ReturnFreedPages();
+    tables = tables.subspan(count);
+  }
 }
 
 // Merges one range of one target.
@@ -234,12 +251,7 @@ void MergePass::Merge(std::span<const store::Target> targets, RangeSet& left, Ru
     }
   });
   speed_.EndRound();
-  for (std::span rest(tables); !rest.empty();) {
-    const size_t count = std::min(rest.size(), kTablesPerIngest);
-    env_.store.Ingest(rest.first(count));
-    env_.memory.ReturnFreedPages();
-    rest = rest.subspan(count);
-  }
+  Ingest(env_, tables);
   left.Remove(round.done());
   runs.Trim(left);
 }

@@ -7,123 +7,138 @@
 namespace underway::runtime {
 namespace {
 
-constexpr double kSafeShare = 0.86;  // Of the capacity.
-constexpr double kClearShare = 0.9;  // Below this, stalls have other causes.
-constexpr double kNearShare = 0.96;
-constexpr double kLiftedAt = 4;  // Times the capacity.
+// Of the capacity.
+// Operations come in bursts that nobody paces, from the log and from the file system.
+constexpr DiskUse kSafeShare{.bytes = 0.85, .operations = 0.75};
+constexpr double kNearShare = 0.95;  // Below this, slight stalls have other causes.
+constexpr double kLiftedAt = 4;
 constexpr double kSameWithin = 0.2;
-constexpr double kOperationsShare = 0.6;  // If smaller transfers leave less, operations are capped.
-constexpr double kFullUse = 0.8;          // Of the limit. Work that moves less does not test it.
-constexpr Seconds kLeastPatience{0.5};
-constexpr Seconds kMostPatience{32};
-constexpr double kPatienceGrowth = 8;
+constexpr double kRepeatedWithin = 0.1;
+constexpr double kFullUse = 0.8;  // Of the limit. Work that moves less does not test it.
+constexpr Seconds kLeastPatience{0.6};
+constexpr Seconds kMostPatience{40};
 
-// A transfer stalls if it waits for longer than this and its own time at the limit.
-constexpr Seconds kPromptWait{0.001};
+// A transfer stalls if it waits for longer than this for each operation, and its own time.
+constexpr Seconds kPromptWait{0.003};
 constexpr double kFastDiskBytes = 128 << 20;  // In a second. No disk is expected to be faster.
-// Shares of the time that transfers stall.
-constexpr double kSlightStalls = 0.02;
-constexpr double kSteadyStalls = 0.1;
-constexpr double kHeavyStalls = 0.4;
-constexpr size_t kPeriodsKept = 3;
-constexpr Seconds kLongestPeriod{1};  // A longer one had no work for most of its time.
+constexpr double kHeavyStalls = 0.3;          // Of the time.
+constexpr double kNeverUsual = 0.6;
+constexpr double kNoisy = 0.06;
+constexpr double kUnusual = 4;         // Times the usual share.
+constexpr Seconds kLongestRest{0.15};  // After a longer one, a disk has capacity in hand.
+constexpr Seconds kLeastInterval{0.08};
+constexpr double kLeastOperations = 12;  // In an interval.
 
 constexpr double kFloorShare = 0.25;  // Of the peak.
 constexpr double kVerySlow = 20 << 20;
-constexpr double kLeastCapacity = 256 << 10;
 constexpr Seconds kShortMemory{1};
 constexpr Seconds kPeakMemory{30};
 
 }  // namespace
 
-void DiskBudget::SetCeiling(const DiskCap& cap) {
-  ceiling_ = kSafeShare * std::min(cap.bytes, cap.operations * kTransferBytes);
-  counts_operations_ = counts_operations_ || cap.operations != kUnlimited;
+double DiskBudget::Growth() const {
+  const double growth = std::pow(kSafeShare.*unit_, 1 - std::pow(worked_ / patience_, 2));
+  return growth < kLiftedAt ? growth : kUnlimited;
+}
+
+Seconds DiskBudget::TimeAtLimit(DiskUse use) const {
+  const double operations =
+      std::max(kSafeShare.operations * ceiling_.operations - requests_operations_,
+               kFloorShare * ceiling_.operations);
+  const double growth = Growth();
+  return Seconds(
+      std::max({use.bytes / (kSafeShare.bytes * ceiling_.bytes), use.operations / operations,
+                growth == kUnlimited ? 0 : use.*unit_ / (capacity_.*unit_ * growth)}));
+}
+
+double DiskBudget::rate() const {
+  const auto bytes = static_cast<double>(transfer_bytes());
+  const Seconds time = TimeAtLimit({bytes, 1});
+  return time > Seconds::zero() ? bytes / time.count() : kUnlimited;
 }
 
 size_t DiskBudget::transfer_bytes() const {
-  const bool small = !counts_operations_ && (very_slow_ || ceiling_ < kVerySlow);
-  return small ? kTransferBytes / 8 : kTransferBytes;
-}
-
-double DiskBudget::Growth() const {
-  return capacity_ == kUnlimited ? 1 : std::pow(kSafeShare, 1 - std::pow(worked_ / patience_, 2));
-}
-
-double DiskBudget::rate() const { return std::min(ceiling_, capacity_ * Growth()); }
-
-Deadline DiskBudget::Charge(Clock::time_point now, uint64_t bytes, Clock::duration waited,
-                            bool exempt) {
-  const auto amount = static_cast<double>(bytes);
-  const double limit = rate();
-  current_.bytes += amount;
-  if (waited > kPromptWait + Seconds(amount / std::min(limit, kFastDiskBytes))) {
-    current_.stalled += std::min(waited, now - std::exchange(stalled_until_, now));
+  if (unit_ != &DiskUse::bytes || ceiling_.operations * kTransferBytes < 8 * ceiling_.bytes) {
+    return kTransferBytes;
   }
-  return exempt || bytes == 0 ? now : bucket_.Take(now, amount, limit);
+  const bool found_slow = Growth() != kUnlimited && capacity_.bytes < kVerySlow;
+  return found_slow || ceiling_.bytes < kVerySlow ? kTransferBytes / 8 : kTransferBytes;
 }
 
-void DiskBudget::Observe(Seconds elapsed, bool requests_queued) {
-  Period period = std::exchange(current_, {});
-  period.length = elapsed;
-  period.requests_queued = requests_queued;
-  const double moved = period.bytes / elapsed.count();
+Deadline DiskBudget::Charge(Clock::time_point now, DiskUse use, Clock::duration waited,
+                            bool exempt) {
+  const Seconds time = TimeAtLimit(use);
+  moved_ += use.*unit_;
+  interval_.use.bytes += use.bytes;
+  interval_.use.operations += use.operations;
+  const Seconds own = std::max(time, Seconds(use.bytes / kFastDiskBytes));
+  if (waited > std::max(use.operations, 1.0) * kPromptWait + own) OnStall(now, waited);
+  return exempt || use.operations == 0 ? now : bucket_.Take(now, time.count(), 1);
+}
+
+void DiskBudget::OnStall(Clock::time_point now, Clock::duration waited) {
+  const Clock::duration since = now - std::exchange(stalled_until_, now);
+  stalled_ += std::min(waited, since);
+  DiskUse moved;
+  if (since - waited <= kLongestRest) {
+    interval_.stalled += std::min(waited, since);
+    const Seconds length = now - interval_.began;
+    if (length < kLeastInterval || interval_.use.operations < kLeastOperations) return;
+    moved = {interval_.use.bytes / length.count(), interval_.use.operations / length.count()};
+    Judge(moved, interval_.stalled / length);
+  }
+  interval_ = {.before = moved, .began = now};
+}
+
+// `moved` is in a second. Any disk stalls now and then, but only a cap gives the same rate twice.
+void DiskBudget::Judge(DiskUse moved, double stalled_share) {
+  const auto same = [&](double DiskUse::* unit, const DiskUse& earlier, double within) {
+    return std::abs(moved.*unit - earlier.*unit) < within * earlier.*unit;
+  };
+  const auto other = unit_ == &DiskUse::bytes ? &DiskUse::operations : &DiskUse::bytes;
+  const bool limited = Growth() != kUnlimited;
+  const bool unusual = stalled_share > std::min(kUnusual * usual_stalls_, kNeverUsual);
+  const bool heavy = unusual && stalled_share > kHeavyStalls;
+  const bool testing = unusual && Growth() >= kNearShare;
+  const bool repeated = same(unit_, interval_.before, kRepeatedWithin);
+  const bool known = same(unit_, capacity_, kSameWithin);
+  if (known && testing && (limited || heavy)) {
+    moved.*unit_ = (moved.*unit_ + capacity_.*unit_) / 2;
+    patience_ = kMostPatience;
+  } else if (heavy && !known && same(other, capacity_, kSameWithin)) {
+    unit_ = other;
+    moved_ = throughput_ = peak_ = 0;
+  } else if (heavy ? repeated || !limited || moved.*unit_ > capacity_.*unit_
+                   : repeated && testing) {
+    patience_ = kLeastPatience;
+  } else {
+    return;
+  }
+  capacity_ = moved;
+  capacity_.*unit_ = std::max(moved.*unit_, kFloorShare * peak_);
+  worked_ = {};
+}
+
+void DiskBudget::Observe(Seconds elapsed, double requests_operations) {
+  const double moved = std::exchange(moved_, 0) / elapsed.count();
   const double weight = std::min(1.0, elapsed / kShortMemory);
+  requests_operations_ =
+      std::lerp(requests_operations_, requests_operations / elapsed.count(), weight);
   throughput_ = std::lerp(throughput_, moved, weight);
   if (moved > 0) peak_ = std::max(throughput_, peak_ * std::exp(-elapsed / kPeakMemory));
-
-  // A capacity that was found only once may be an accident, so it lapses even if it is not tested.
-  if (capacity_ != kUnlimited && (patience_ == kLeastPatience || moved >= kFullUse * rate())) {
-    if (Growth() < kClearShare)
-      usual_stalls_ = std::lerp(usual_stalls_, period.stalled / elapsed, weight);
-    worked_ += elapsed;
-    if (Growth() > kLiftedAt) {
-      capacity_ = kUnlimited;
-      very_slow_ = false;
+  const double stalled = std::exchange(stalled_, {}) / elapsed;
+  usual_stalls_ *= std::exp(-elapsed / kPeakMemory);
+  if (Growth() < kNearShare && worked_ > kLongestRest) {  // By then the queue has drained.
+    usual_stalls_ = std::lerp(usual_stalls_, stalled, weight / 2);
+    // The limit has not cured them.
+    if (usual_stalls_ > kNoisy && std::exchange(patience_, kLeastPatience) != kLeastPatience) {
+      worked_ = {};
     }
   }
-
-  recent_.push_back(period);
-  if (elapsed - period.stalled > kLongestPeriod) recent_.clear();
-  while (recent_.size() > kPeriodsKept ||
-         (!recent_.empty() && recent_.front().stalled == Seconds::zero())) {
-    recent_.pop_front();
+  // A capacity that was found only once may be an accident, so it lapses even if it is not tested.
+  if (patience_ == kLeastPatience || moved >= kFullUse * capacity_.*unit_ * Growth()) {
+    worked_ += elapsed;
   }
-  if (std::ranges::any_of(recent_, &Period::requests_queued)) LowerIfCongested();
-}
-
-// Any disk stalls now and then. So slight stalls count only where the capacity is expected.
-void DiskBudget::LowerIfCongested() {
-  const auto periods_over = [&](double share) {
-    return std::ranges::count_if(recent_, [&](const Period& period) {
-      return period.stalled / period.length > std::min(kHeavyStalls, share + 2 * usual_stalls_);
-    });
-  };
-  double bytes = 0;
-  Seconds length{};
-  for (const Period& period : recent_) {
-    bytes += period.bytes;
-    length += period.length;
-  }
-  const double moved = bytes / length.count();
-  const bool expected = capacity_ != kUnlimited && Growth() >= kNearShare &&
-                        std::abs(moved / capacity_ - 1) < kSameWithin;
-  const bool congested = periods_over(kSteadyStalls) >= 3 || periods_over(kHeavyStalls) >= 2 ||
-                         (expected && periods_over(kSlightStalls) >= 2);
-  if (congested) Lower(moved, expected);
-}
-
-void DiskBudget::Lower(double moved, bool expected) {
-  const bool limited = capacity_ != kUnlimited;
-  if (limited && transfer_bytes() < kTransferBytes && moved < kOperationsShare * capacity_) {
-    counts_operations_ = true;
-    moved = capacity_;
-  }
-  very_slow_ = limited && moved < kVerySlow;
-  patience_ = expected ? std::min(kPatienceGrowth * patience_, kMostPatience) : kLeastPatience;
-  capacity_ = std::max({moved, kFloorShare * peak_, kLeastCapacity});
-  worked_ = {};
-  recent_.clear();
 }
 
 }  // namespace underway::runtime

@@ -1,17 +1,16 @@
 // Spaces background transfers, one way, under the rate at which the disk begins to queue.
 //
-// When requests queue for the disk and background transfers stall too, what those transfers moved
-// is what requests leave of the disk's capacity, however the disk is capped. The limit is set just
-// under that. It then rises, ever faster, until the disk queues again or the limit is lifted. Each
-// time that the same capacity is found, it rises more slowly.
+// A disk has no capacity in hand when a stall ends. So what background work moves from the end of
+// one stall to the end of the next is what requests leave it, however the disk is capped. The limit
+// is set just under that, and rises while it holds work back, until the disk stalls again. A cap
+// then gives the same rate, in bytes or in operations, and is tested seldom from then on. Stalls
+// with other causes do not, and their limit is gone in two seconds.
 //
-// Invariant: the limit stays above a quarter of what the work has lately reached, since others may
+// Invariant: the limit stays above a sixth of what the work has lately reached, since others may
 // fill the disk however little this work does. No clock; not thread-safe.
 #pragma once
 
 #include <cstddef>
-#include <cstdint>
-#include <deque>
 
 #include "runtime/machine.h"
 #include "runtime/token_bucket.h"
@@ -22,51 +21,61 @@ namespace underway::runtime {
 // counts operations still moves many bytes.
 inline constexpr size_t kTransferBytes = 256 << 10;
 
+// A file's last bytes, its metadata and the disk's cache.
+inline constexpr double kOperationsPerSync = 3;
+// A new file's sync, its directory's, and the blocks that record where it lies.
+inline constexpr double kOperationsPerFile = 3 * kOperationsPerSync;
+
+struct DiskUse {
+  double bytes = 0;
+  double operations = 0;
+};
+
 class DiskBudget {
  public:
-  // What the machine states. Requests use some of that too, which is found as for any other disk.
-  void SetCeiling(const DiskCap& cap);
+  // What the machine states.
+  void SetCeiling(const DiskCap& cap) { ceiling_ = cap; }
 
   // Accounts for a transfer that has just ended after waiting this long for the disk. Transfers may
   // overlap. Returns when the thread may go on.
-  Deadline Charge(Clock::time_point now, uint64_t bytes, Clock::duration waited,
-                  bool exempt = false);
+  Deadline Charge(Clock::time_point now, DiskUse use, Clock::duration waited, bool exempt);
   // Call it about ten times a second while there is work.
-  void Observe(Seconds elapsed, bool requests_queued);
+  void Observe(Seconds elapsed, double requests_operations);
 
-  // In bytes a second, or kUnlimited.
+  // In bytes a second of whole transfers, or kUnlimited.
   double rate() const;
-  // Less than kTransferBytes on a very slow disk, unless that has proved to lower its capacity.
+  // Less than kTransferBytes on a very slow disk, unless operations are capped.
   size_t transfer_bytes() const;
-  // Whether any transfer has stalled since Observe.
-  bool stalled() const { return current_.stalled > Seconds::zero(); }
 
  private:
-  struct Period {
-    Seconds length{};
-    double bytes = 0;
+  // From the end of a stall.
+  struct Interval {
+    DiskUse before;  // In a second, in the interval that this one follows, if any.
+    Clock::time_point began;
+    DiskUse use;
     Seconds stalled{};
-    bool requests_queued = false;
   };
 
   double Growth() const;
-  void LowerIfCongested();
-  void Lower(double moved, bool expected);
+  Seconds TimeAtLimit(DiskUse use) const;
+  void OnStall(Clock::time_point now, Clock::duration waited);
+  void Judge(DiskUse moved, double stalled_share);
 
-  double ceiling_ = kUnlimited;
+  DiskCap ceiling_;
+  double requests_operations_ = 0;  // In a second, of late.
   TokenBucket bucket_{std::chrono::milliseconds(10)};
   Clock::time_point stalled_until_;
-  Period current_;
-  std::deque<Period> recent_;  // From the first that stalled.
+  Interval interval_;
+  Seconds stalled_{};        // Since Observe.
+  double usual_stalls_ = 0;  // The share of the time, while the limit is below the capacity.
 
-  double capacity_ = kUnlimited;  // As last found.
-  Seconds patience_{};            // The work at the limit after which it passes the capacity.
-  Seconds worked_{};              // At the limit, since the capacity was found.
-  double usual_stalls_ = 0;       // The share of the time, while the limit is below the capacity.
-  bool very_slow_ = false;
-  bool counts_operations_ = false;
+  DiskUse capacity_;                          // In a second, as last found.
+  double DiskUse::* unit_ = &DiskUse::bytes;  // In which it is capped.
+  Seconds patience_{1};         // The work at the limit after which that passes the capacity.
+  Seconds worked_{kUnlimited};  // At the limit, since the capacity was found.
+  double moved_ = 0;            // Since Observe. This and the next two are in that unit.
   double throughput_ = 0;
-  double peak_ = 0;  // Of the throughput.
+  double peak_ = 0;
 };
 
 }  // namespace underway::runtime

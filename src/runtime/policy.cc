@@ -26,13 +26,11 @@ void Policy::ObserveWaits(const Waits& waits, Seconds elapsed, bool starved) {
   // After a time without background work, the waits are not its doing.
   cores_.ObserveQueue(elapsed > 10 * kWaitsInterval ? 0 : pressure, elapsed);
 
-  const bool disturbed = job_ran || disk_[kRead].stalled() || disk_[kWrite].stalled();
-  log_sync_.Observe(waits.log_sync, elapsed, disturbed);
-  table_read_.Observe(waits.table_read, elapsed, disturbed);
-  since_disk_request_ =
-      log_sync_.any() || table_read_.any() ? Seconds::zero() : since_disk_request_ + elapsed;
-  const bool queued = log_sync_.pressure() > 1 || table_read_.pressure() > 1;
-  for (DiskBudget& budget : disk_) budget.Observe(elapsed, queued);
+  const int64_t syncs = waits.log_syncs - std::exchange(log_syncs_, waits.log_syncs);
+  const int64_t reads = waits.table_reads - std::exchange(table_reads_, waits.table_reads);
+  since_disk_request_ = syncs + reads > 0 ? Seconds::zero() : since_disk_request_ + elapsed;
+  disk_[kRead].Observe(elapsed, static_cast<double>(reads));
+  disk_[kWrite].Observe(elapsed, kOperationsPerSync * static_cast<double>(syncs));
 }
 
 Deadline Policy::ChargeCore(Priority priority, Clock::time_point now, Seconds used) {
@@ -40,9 +38,9 @@ Deadline Policy::ChargeCore(Priority priority, Clock::time_point now, Seconds us
   return cores_.Charge(priority, now, used);
 }
 
-Deadline Policy::ChargeDisk(Direction direction, Clock::time_point now, uint64_t bytes,
+Deadline Policy::ChargeDisk(Direction direction, Clock::time_point now, DiskUse use,
                             Clock::duration waited, bool exempt) {
-  return disk_[direction].Charge(now, bytes, waited, exempt || !DiskIsShared());
+  return disk_[direction].Charge(now, use, waited, exempt || !DiskIsShared());
 }
 
 double Policy::disk_rate(Direction direction) const {

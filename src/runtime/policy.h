@@ -13,10 +13,10 @@ namespace underway::runtime {
 
 // Running totals of the time that requests have waited.
 struct Waits {
-  metrics::Distribution socket;      // For a core.
-  metrics::Distribution log_sync;    // For the disk.
-  metrics::Distribution table_read;  // Likewise.
-  Clock::duration apply_lag{};       // Of the oldest entry now.
+  metrics::Distribution socket;  // For a core.
+  int64_t log_syncs = 0;         // How often, for the disk.
+  int64_t table_reads = 0;       // Likewise.
+  Clock::duration apply_lag{};   // Of the oldest entry now.
 };
 
 class Policy {
@@ -36,7 +36,7 @@ class Policy {
   // Both return when the thread may go on. A transfer that is `exempt` is counted but need not
   // wait.
   Deadline ChargeCore(Priority priority, Clock::time_point now, Seconds used);
-  Deadline ChargeDisk(Direction direction, Clock::time_point now, uint64_t bytes,
+  Deadline ChargeDisk(Direction direction, Clock::time_point now, DiskUse use,
                       Clock::duration waited, bool exempt = false);
 
   double core_rate(Priority priority) const { return cores_.rate(priority); }
@@ -50,8 +50,8 @@ class Policy {
   CoreBudget cores_;
   std::array<DiskBudget, 2> disk_;
   QueueTime socket_;
-  QueueTime log_sync_;
-  QueueTime table_read_;
+  int64_t log_syncs_ = 0;
+  int64_t table_reads_ = 0;
   bool job_ran_ = false;  // Since ObserveWaits.
   Seconds since_disk_request_{kUnlimited};
 };

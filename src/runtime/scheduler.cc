@@ -19,8 +19,8 @@ std::array<metrics::Gauge, 2> limit_gauges = {
 
 Waits RecordedWaits() {
   return {.socket = metrics::request_wait.Read(),
-          .log_sync = metrics::log_sync_time.Read(),
-          .table_read = metrics::table_read_time.Read(),
+          .log_syncs = metrics::log_sync_time.Read().Count(),
+          .table_reads = metrics::table_read_time.Read().Count(),
           .apply_lag = std::chrono::microseconds(metrics::apply_lag_micros.value())};
 }
 
@@ -47,12 +47,12 @@ Deadline Scheduler::ChargeCore(Priority priority, Seconds used) {
   return policy_.ChargeCore(priority, now, used);
 }
 
-Deadline Scheduler::ChargeDisk(Priority priority, Direction direction, uint64_t bytes,
+Deadline Scheduler::ChargeDisk(Priority priority, Direction direction, DiskUse use,
                                Clock::duration waited) {
   const std::lock_guard lock(mutex_);
   const Clock::time_point now = Clock::now();
   const bool exempt = priority != Priority::kJob && upkeep_hurried();
-  const Deadline until = policy_.ChargeDisk(direction, now, bytes, waited, exempt);
+  const Deadline until = policy_.ChargeDisk(direction, now, use, waited, exempt);
   Observe(now);
   return until;
 }

@@ -50,8 +50,7 @@ class Scheduler {
 
   // As in Policy.
   Deadline ChargeCore(Priority priority, Seconds used);
-  Deadline ChargeDisk(Priority priority, Direction direction, uint64_t bytes,
-                      Clock::duration waited);
+  Deadline ChargeDisk(Priority priority, Direction direction, DiskUse use, Clock::duration waited);
   void Observe(Clock::time_point now);
 
   const std::function<Machine()> read_machine_;

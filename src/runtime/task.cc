@@ -1,9 +1,12 @@
 #include "runtime/task.h"
 
+#include <fcntl.h>
 #include <sched.h>
 #include <sys/resource.h>
+#include <unistd.h>
 
 #include <algorithm>
+#include <charconv>
 #include <thread>
 #include <utility>
 
@@ -18,7 +21,7 @@ constexpr double kJobSliceShare = 0.1;
 constexpr double kUpkeepSliceShare = 0.5;
 constexpr auto kLongestSleep = 20ms;  // A cancellation is noticed this soon.
 constexpr auto kCachedRead = 20us;    // A read that is quicker did not go to the disk.
-constexpr uint64_t kBlockBytes = 512;
+constexpr double kBlockBytes = 512;
 
 thread_local Task* current = nullptr;
 
@@ -41,6 +44,7 @@ Task::Task(Scheduler& scheduler, Priority priority, Options options)
 
 Task::~Task() {
   if (current == this) current = nullptr;
+  if (schedule_file_ >= 0) close(schedule_file_);
 }
 
 Task* Task::Current() { return current; }
@@ -69,21 +73,34 @@ void Task::EndSlice(Clock::time_point now) {
   slice_ends_ = back + std::max<Clock::duration>(kSlice, earned);
 }
 
-uint64_t Task::Transfer(Direction direction, uint64_t written_bytes,
-                        const std::function<void()>& io) {
+uint64_t Task::Transfer(Direction direction, DiskUse written, const std::function<void()>& io) {
   const Clock::time_point began = Clock::now();
   io();
   const Clock::duration elapsed = Clock::now() - began;
   if (direction == kRead && elapsed < kCachedRead) return 0;
   const rusage usage = ThreadUsage();
-  const uint64_t bytes =
-      direction == kRead
-          ? (usage.ru_inblock - std::exchange(blocks_read_, usage.ru_inblock)) * kBlockBytes
-          : written_bytes;
-  // A thread that did not sleep waited for a core, not for the disk.
+  DiskUse use = written;
+  if (direction == kRead) {
+    const int64_t blocks = usage.ru_inblock - std::exchange(blocks_read_, usage.ru_inblock);
+    use = {static_cast<double>(blocks) * kBlockBytes, blocks > 0 ? 1.0 : 0.0};
+  }
+  // On busy cores a thread waits far longer for one of them than for the disk.
   const bool slept = std::exchange(sleeps_, usage.ru_nvcsw) != usage.ru_nvcsw;
-  SleepUntil(scheduler_.ChargeDisk(priority_, direction, bytes, slept ? elapsed : 0s));
-  return bytes;
+  const Clock::duration waited = slept ? elapsed - WaitedForCore() : 0s;
+  SleepUntil(scheduler_.ChargeDisk(priority_, direction, use, waited));
+  return static_cast<uint64_t>(use.bytes);
+}
+
+// Since the last call, or zero if the kernel does not say.
+Clock::duration Task::WaitedForCore() {
+  if (schedule_file_ < 0)
+    schedule_file_ = open("/proc/thread-self/schedstat", O_RDONLY | O_CLOEXEC);
+  std::array<char, 64> text{};  // The nanoseconds on a core, a space, and those waiting for one.
+  if (pread(schedule_file_, text.data(), text.size() - 1, 0) <= 0) return {};
+  int64_t total = 0;
+  std::from_chars(std::find(text.begin(), text.end() - 1, ' ') + 1, text.end(), total);
+  return std::chrono::nanoseconds(total) -
+         std::exchange(core_wait_, std::chrono::nanoseconds(total));
 }
 
 void Task::SleepUntil(Deadline until) const {

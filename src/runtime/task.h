@@ -51,12 +51,13 @@ class Task {
 
   // Runs one read or write, and then waits until the disk has room for another. Returns the bytes
   // charged. The kernel says how many were read, since those in its cache are free.
-  uint64_t Transfer(Direction direction, uint64_t written_bytes, const std::function<void()>& io);
+  uint64_t Transfer(Direction direction, DiskUse written, const std::function<void()>& io);
 
  private:
   friend void Yield();
 
   void EndSlice(Clock::time_point now);
+  Clock::duration WaitedForCore();
   void SleepUntil(Deadline until) const;
 
   Scheduler& scheduler_;
@@ -66,6 +67,8 @@ class Task {
   Seconds used_{};
   int64_t blocks_read_ = 0;
   int64_t sleeps_ = 0;
+  int schedule_file_ = -1;  // The kernel's account of the thread, once it is needed.
+  Clock::duration core_wait_{};
 };
 
 // Ends the calling thread's slice if it is due. Call it about every 30 microseconds of work, with

@@ -12,26 +12,27 @@
 namespace underway::runtime {
 namespace {
 
-using namespace std::chrono_literals;
-
 constexpr double kMiB = 1 << 20;
 constexpr double kFastBytes = 2000 * kMiB;
 constexpr double kLatency = 0.0005;
 constexpr double kBeat = 0.1;
 constexpr double kSyncBytes = 4 << 10;
+constexpr double kSyncsPerSecond = 50;
+constexpr double kSyncOperations = kSyncsPerSecond * kOperationsPerSync;
 
 // Serves transfers in order. Times are in seconds.
 struct Disk {
   // Returns when it ends.
-  double Submit(double now, double bytes) {
-    const double cost = std::max(bytes / cap.bytes, 1 / cap.operations);
+  double Submit(double now, double bytes, double operations) {
+    const double cost = std::max(bytes / cap.bytes, operations / cap.operations);
     free_at = std::max(free_at, now);
     for (; accident_at < free_at; accident_at += Exponential(accident_gap)) {
       free_at = std::max(free_at, accident_at + Exponential(0.015));
     }
     if (!beats) return (free_at += std::max(cost, bytes / kFastBytes)) + kLatency;
-    // Fast until a beat's allowance is spent, and then stopped until the next.
-    spent_until = std::max(spent_until, std::floor(free_at / kBeat) * kBeat) + cost;
+    // Fast until a beat's allowance is spent, and then stopped until the next. What one beat
+    // leaves, the next may use.
+    spent_until = std::max(spent_until, std::floor(free_at / kBeat - 1) * kBeat) + cost;
     free_at = std::max(free_at, std::floor((spent_until - 1e-9) / kBeat) * kBeat);
     return (free_at += bytes / kFastBytes) + kLatency;
   }
@@ -51,7 +52,7 @@ struct Outcome {
   double sync_p99 = 0;
 };
 
-// Four workers that write, beside a log that syncs a hundred times a second.
+// Four workers that write, beside a log that syncs fifty times a second.
 class Simulation {
  public:
   explicit Simulation(const Disk& given, const Machine& machine = {})
@@ -74,6 +75,8 @@ class Simulation {
   }
 
   Disk disk;
+  double most_bytes = kTransferBytes;  // Of a transfer.
+  double working_share = 1;            // The workers write for this part of each 1.7 seconds.
 
  private:
   struct Event {
@@ -82,6 +85,7 @@ class Simulation {
     bool operator<(const Event& other) const { return time > other.time; }
   };
   static constexpr double kWorkPerTransfer = 0.002;
+  static constexpr double kCycle = 1.7;
 
   static Clock::duration Span(double seconds) {
     return std::chrono::duration_cast<Clock::duration>(Seconds(seconds));
@@ -89,14 +93,15 @@ class Simulation {
   void At(double time, std::function<void()> action) { events_.push({time, std::move(action)}); }
 
   void Write(double time, double end) {
+    if (std::fmod(time, kCycle) > working_share * kCycle) time = std::ceil(time / kCycle) * kCycle;
     if (time >= end) return;
     At(time, [=, this] {
-      const size_t size = policy_.transfer_bytes(kWrite);
-      At(disk.Submit(time, static_cast<double>(size)), [=, this] {
+      const double size = std::min(most_bytes, static_cast<double>(policy_.transfer_bytes(kWrite)));
+      At(disk.Submit(time, size, 1), [=, this] {
         const Deadline now(Span(now_));
-        bytes_ += static_cast<double>(size);
+        bytes_ += size;
         policy_.ChargeCore(Priority::kJob, now, {});
-        const Deadline until = policy_.ChargeDisk(kWrite, now, size, Span(now_ - time));
+        const Deadline until = policy_.ChargeDisk(kWrite, now, {size, 1}, Span(now_ - time));
         Observe();
         Write(std::max(now_, Seconds(until.time_since_epoch()).count()) + kWorkPerTransfer, end);
       });
@@ -106,12 +111,12 @@ class Simulation {
   void Sync(double time, double end) {
     if (time >= end) return;
     At(time, [=, this] {
-      At(disk.Submit(time, kSyncBytes), [=, this] {
+      At(disk.Submit(time, kSyncBytes, kOperationsPerSync), [=, this] {
         syncs_.push_back(now_ - time);
-        ++waits_.log_sync.counts[metrics::Distribution::BucketOf(Span(now_ - time) / 1us)];
+        ++waits_.log_syncs;
         if (bytes_ == 0) Observe();
       });
-      Sync(time + disk.Exponential(0.01), end);
+      Sync(time + disk.Exponential(1 / kSyncsPerSecond), end);
     });
   }
 
@@ -138,27 +143,54 @@ TEST(DiskPolicy, StaysJustUnderACapOnBytesThatBeats) {
   for (const double cap : {4 * kMiB, 16 * kMiB, 64 * kMiB, 125 * kMiB, 300 * kMiB}) {
     Simulation simulation({.cap = {.bytes = cap}, .beats = true});
     const Outcome outcome = RunJob(simulation);
-    EXPECT_GT(outcome.bytes_per_second, 0.8 * (cap - 100 * kSyncBytes)) << cap;
+    EXPECT_GT(outcome.bytes_per_second, 0.8 * (cap - kSyncsPerSecond * kSyncBytes)) << cap;
     EXPECT_LT(outcome.sync_p99, cap < 16 * kMiB ? 0.02 : 0.003) << cap;
   }
 }
 
 TEST(DiskPolicy, StaysJustUnderACapOnOperationsThatBeats) {
-  for (const double cap : {500.0, 1000.0}) {
+  for (const double cap : {600.0, 1000.0}) {
     Simulation simulation({.cap = {.operations = cap}, .beats = true});
     const Outcome outcome = RunJob(simulation);
-    EXPECT_GT(outcome.bytes_per_second, 0.75 * (cap - 100) * kTransferBytes) << cap;
+    EXPECT_GT(outcome.bytes_per_second, 0.75 * (cap - kSyncOperations) * kTransferBytes) << cap;
     EXPECT_LT(outcome.sync_p99, 0.003) << cap;
   }
 }
 
+TEST(DiskPolicy, FindsACapSoonEnoughForAShortJobThatWritesInBursts) {
+  for (const DiskCap cap : {DiskCap{.bytes = 64 * kMiB}, DiskCap{.operations = 800}}) {
+    for (const double share : {0.3, 0.5, 0.8, 1.0}) {
+      Simulation simulation({.cap = cap, .beats = true});
+      simulation.working_share = share;
+      const Outcome outcome = RunJob(simulation, 45);
+      const double left = std::min(cap.bytes, (cap.operations - kSyncOperations) * kTransferBytes);
+      EXPECT_GT(outcome.bytes_per_second, 0.75 * share * left) << share;
+      EXPECT_LT(outcome.sync_p99, 0.003) << share;
+    }
+  }
+}
+
+TEST(DiskPolicy, LearnsWhichIsCappedWhenTransfersChangeSize) {
+  for (const DiskCap cap : {DiskCap{.bytes = 30 * kMiB}, DiskCap{.operations = 600}}) {
+    Simulation simulation({.cap = cap, .beats = true});
+    RunJob(simulation, 20);
+    for (const double size : {kTransferBytes / 8, kTransferBytes, kTransferBytes / 4}) {
+      simulation.most_bytes = size;
+      const Outcome outcome = simulation.Run(60, 4);
+      const double left = std::min(cap.bytes, (cap.operations - kSyncOperations) * size);
+      EXPECT_GT(outcome.bytes_per_second, 0.75 * left) << size;
+      EXPECT_LT(outcome.sync_p99, 0.003) << size;
+    }
+  }
+}
+
 TEST(DiskPolicy, ReturnsToLargeTransfersIfFewOperationsAreLeft) {
-  Simulation simulation({.cap = {.operations = 200}, .beats = true});
+  Simulation simulation({.cap = {.operations = kSyncOperations + 100}, .beats = true});
   EXPECT_GT(RunJob(simulation).bytes_per_second, 60 * kTransferBytes);
 }
 
 TEST(DiskPolicy, KeepsTheQueueOfASmoothDiskShort) {
-  for (const DiskCap cap : {DiskCap{.bytes = 64 * kMiB}, DiskCap{.operations = 400}}) {
+  for (const DiskCap cap : {DiskCap{.bytes = 64 * kMiB}, DiskCap{.operations = 1200}}) {
     Simulation simulation({.cap = cap});
     const double transfer = std::max(kTransferBytes / cap.bytes, 1 / cap.operations);
     const Outcome outcome = RunJob(simulation);
@@ -168,11 +200,12 @@ TEST(DiskPolicy, KeepsTheQueueOfASmoothDiskShort) {
 }
 
 TEST(DiskPolicy, NeverMeetsACapThatTheMachineStates) {
-  const DiskCap cap{.bytes = 64 * kMiB};
-  Simulation simulation({.cap = cap, .beats = true}, {.disk = {cap, cap}});
-  const Outcome outcome = RunJob(simulation, 2);
-  EXPECT_GT(outcome.bytes_per_second, 0.8 * cap.bytes);
-  EXPECT_LT(outcome.sync_p99, 0.003);
+  for (const DiskCap cap : {DiskCap{.bytes = 64 * kMiB}, DiskCap{.operations = 600}}) {
+    Simulation simulation({.cap = cap, .beats = true}, {.disk = {cap, cap}});
+    const Outcome outcome = RunJob(simulation, 2);
+    EXPECT_GT(outcome.bytes_per_second, 0.8 * std::min(cap.bytes, 64 * kMiB));
+    EXPECT_LT(outcome.sync_p99, 0.003);
+  }
 }
 
 TEST(DiskPolicy, StallsWithOtherCausesCostAJobLittle) {
