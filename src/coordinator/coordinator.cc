@@ -116,7 +116,7 @@ void Coordinator::OnReport(Report report, int64_t now_ms) {
 
 Decisions Coordinator::Decide(const View& view, int64_t now_ms) {
   if (!view.leading) {
-    behind_since_ms_.reset();
+    building_since_ms_ = behind_since_ms_ = std::nullopt;
     migrations_ = {};
     return {};
   }
@@ -140,8 +140,13 @@ Decisions Coordinator::Decide(const View& view, int64_t now_ms) {
 
   const std::optional<MemberId> successor = round.Successor();
   behind_since_ms_ = successor ? behind_since_ms_.value_or(now_ms) : std::optional<int64_t>();
+  building_since_ms_ =
+      view.seconds_left > 0 ? building_since_ms_.value_or(now_ms) : std::optional<int64_t>();
+  const bool far_behind =
+      view.seconds_left > kMostSecondsLeft && now_ms - *building_since_ms_ >= kPaceKnownAfterMs;
   // Without an enforced index the leader holds writes, so it does not wait.
-  if (successor && (!view.has_all_enforced || now_ms - *behind_since_ms_ >= kHandOverAfterMs)) {
+  if (successor &&
+      (!view.has_all_enforced || far_behind || now_ms - *behind_since_ms_ >= kHandOverAfterMs)) {
     round.out.hand_over_to = successor;
   }
   return std::move(round.out);

@@ -25,6 +25,9 @@ class Coordinator {
  public:
   // A leader without a copy of a committed index hands over after this long.
   static constexpr int64_t kHandOverAfterMs = 10'000;
+  // Or at once, if it has built for long enough to know that it needs more than these seconds.
+  static constexpr int64_t kPaceKnownAfterMs = 5'000;
+  static constexpr double kMostSecondsLeft = 2;
   // A report this old says nothing.
   static constexpr int64_t kReportLifeMs = 10'000;
 
@@ -42,6 +45,7 @@ class Coordinator {
 
   std::map<MemberId, Heard> heard_;
   Migrations migrations_;
+  std::optional<int64_t> building_since_ms_;
   std::optional<int64_t> behind_since_ms_;
 };
 

@@ -262,6 +262,9 @@ class Engine::Parts {
       for (const catalog::Index& index : collection.definition().indexes) {
         if (collection.CompleteIndex(index.id) != nullptr) continue;
         view.unready.insert(index.job);
+        if (const Reading own = runner_.State(index.job).reading; own.phase <= Phase::kMerge) {
+          view.seconds_left = std::max(view.seconds_left, own.seconds_left.value_or(0));
+        }
         if (index.RefusesDuplicates()) view.has_all_enforced = false;
         if (index.state == catalog::IndexState::kCommitted) view.has_all_committed = false;
       }

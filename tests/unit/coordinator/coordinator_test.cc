@@ -31,6 +31,7 @@ class CoordinatorTest : public testing::Test {
             .progress = {{job_, progress}},
             .has_all_enforced = !job().enforced || progress.complete,
             .has_all_committed = job().running() || progress.complete,
+            .seconds_left = seconds_left_,
             .leading = member == "a",
             .voters = {"a", "b", "c", "d", "e"},
             .reachable = reachable_};
@@ -86,6 +87,7 @@ class CoordinatorTest : public testing::Test {
   Members reachable_{"a", "b", "c", "d", "e"};
   Coordinator coordinator_;
   int64_t now_ms_ = 0;
+  double seconds_left_ = 0;
 };
 
 TEST_F(CoordinatorTest, CommitsAtAMajorityAndThenALateLeaderHandsOver) {
@@ -95,6 +97,16 @@ TEST_F(CoordinatorTest, CommitsAtAMajorityAndThenALateLeaderHandsOver) {
   EXPECT_EQ(Complete({"d"}), std::nullopt);
   EXPECT_EQ(job().state, JobState::kCommitted);
   EXPECT_EQ(Settle(Coordinator::kHandOverAfterMs), "b");
+}
+
+TEST_F(CoordinatorTest, ALeaderThatKnowsItIsFarBehindHandsOverAtOnce) {
+  Build(false);
+  seconds_left_ = 60;
+  EXPECT_EQ(Complete({"b", "c", "d"}), std::nullopt);
+  seconds_left_ = 1;
+  EXPECT_EQ(Settle(Coordinator::kPaceKnownAfterMs), std::nullopt);
+  seconds_left_ = 60;
+  EXPECT_EQ(Settle(), "b");
 }
 
 TEST_F(CoordinatorTest, AUniqueBuildNeedsTheLeadersVerdict) {
