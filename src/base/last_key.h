@@ -44,6 +44,20 @@ struct PaddedKey {
   return CopyPadded(to, bytes.data() + from, bytes.size() - from);
 }
 
+inline constexpr size_t kVectorBytes = 16;
+
+// A bit for each of kVectorBytes, from the lowest.
+[[gnu::always_inline]] inline unsigned EqualBytes(const char* a, const char* b) {
+#ifdef __SSE2__
+  using Vector = char __attribute__((vector_size(kVectorBytes)));
+  return __builtin_ia32_pmovmskb128(Vector(Load<Vector>(a) == Load<Vector>(b)));
+#else
+  unsigned equal = 0;
+  for (size_t i = 0; i < kVectorBytes; ++i) equal |= unsigned{a[i] == b[i]} << i;
+  return equal;
+#endif
+}
+
 class LastKey {
  public:
   LastKey() { bytes_.resize(kPaddingBytes); }
@@ -74,17 +88,10 @@ class LastKey {
   PaddedKey padded() const { return {view()}; }
 
  private:
-  using Pair = char __attribute__((vector_size(16)));
-  static constexpr size_t kPair = sizeof(Pair);
+  static constexpr size_t kPair = kVectorBytes;
 
   size_t SharedOfPair(std::string_view key, size_t at) const {
-    const char* own = view().data() + at;
-#ifdef __SSE2__
-    return std::countr_one(static_cast<unsigned>(
-        __builtin_ia32_pmovmskb128(Pair(Load<Pair>(own) == Load<Pair>(&key[at])))));
-#else
-    return SharedPrefix({own, kPair}, key.substr(at));
-#endif
+    return std::countr_one(EqualBytes(view().data() + at, &key[at]));
   }
 
   ByteBuffer bytes_;

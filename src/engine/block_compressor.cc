@@ -8,45 +8,21 @@
 #include <utility>
 
 #include "base/last_key.h"
+#include "engine/lz4_format.h"
 #include "engine/table_format.h"
 
 namespace underway::engine {
 namespace {
 
-// Of LZ4's format.
-constexpr size_t kLeastMatchBytes = 4;
-constexpr size_t kLongLength = 15;  // From here on, a length goes on in further bytes.
-constexpr size_t kLastLiteralBytes = 5;
-constexpr size_t kMostOffset = 65535;
-
-constexpr size_t kMostMatchBytes = kLeastMatchBytes + kLongLength - 1;
+constexpr size_t kMostMatchBytes = lz4::kLeastMatchBytes + lz4::kLongLength - 1;
 constexpr int kHashBits = 7;
 constexpr uint32_t kOdd = 0x9e3779b1;
 constexpr uint64_t kBlocksPerTrial = 32;
 constexpr size_t kToleratedPercent = 106;
 
-[[gnu::always_inline]] inline char* WriteLiterals(char* at, const char* from, size_t size,
-                                                  size_t match_code) {
-  *at++ = static_cast<char>(std::min(size, kLongLength) << 4 | match_code);
-  if (size >= kLongLength) {
-    size_t rest = size - kLongLength;
-    for (; rest >= 255; rest -= 255) *at++ = static_cast<char>(255);
-    *at++ = static_cast<char>(rest);
-  }
-  return CopyPadded(at, from, size);
-}
-
 }  // namespace
 
-void AppendLz4(std::string_view block, ByteBuffer& out) {
-  const size_t start = out.size();
-  const auto size = static_cast<int>(block.size());
-  const int bound = LZ4_compressBound(size);
-  out.resize(start + bound);
-  out.resize(start + LZ4_compress_default(block.data(), out.data() + start, size, bound));
-}
-
-void AppendLz4(std::string_view block, std::span<const uint32_t> tags, ByteBuffer& out) {
+void AppendLz4ByTags(std::string_view block, std::span<const uint32_t> tags, ByteBuffer& out) {
   const size_t start = out.size();
   out.resize(start + LZ4_compressBound(static_cast<int>(block.size())) + kPaddingBytes);
   char* at = out.data() + start;
@@ -70,29 +46,39 @@ void AppendLz4(std::string_view block, std::span<const uint32_t> tags, ByteBuffe
         earlier < 8 ? 0 : std::countl_zero(differing(tag - 8, earlier - 8)) / 8;
     const size_t begin = std::max(written, tag - same_before);
     const size_t same_after = std::countr_zero(differing(after, earlier + sst::kTagBytes)) / 8;
-    const size_t limit = i + 1 < tags.size() ? tags[i + 1] : block.size() - kLastLiteralBytes;
+    const size_t limit = i + 1 < tags.size() ? tags[i + 1] : block.size() - lz4::kLastLiteralBytes;
     const size_t end = std::min({after + same_after, begin + kMostMatchBytes, limit});
-    at = WriteLiterals(at, bytes + written, begin - written, end - begin - kLeastMatchBytes);
+    at = lz4::WriteLiterals(at, bytes + written, begin - written,
+                            end - begin - lz4::kLeastMatchBytes);
     StoreAt(at, static_cast<uint16_t>(tag - earlier));
     at += sizeof(uint16_t);
     written = end;
   }
-  at = WriteLiterals(at, bytes + written, block.size() - written, 0);
+  at = lz4::WriteLiterals(at, bytes + written, block.size() - written, 0);
   out.resize(at - out.data());
 }
 
-void BlockCompressor::Append(std::string_view block, std::span<const uint32_t> tags,
+void BlockCompressor::Append(std::string_view block, std::span<const uint32_t> places,
                              ByteBuffer& out) {
-  if (block.size() > kMostOffset) return AppendLz4(block, out);
+  if (places.empty() || block.size() > lz4::kMostOffset) return AppendByLibrary(block, out);
   if (blocks_++ % kBlocksPerTrial != 0) {
-    return by_tags_ ? AppendLz4(block, tags, out) : AppendLz4(block, out);
+    return by_places_ ? way_(block, places, out) : AppendByLibrary(block, out);
   }
   const size_t start = out.size();
-  AppendLz4(block, tags, out);
+  way_(block, places, out);
   const size_t own_bytes = out.size() - start;
   out.resize(start);
-  AppendLz4(block, out);
-  by_tags_ = own_bytes * 100 <= (out.size() - start) * kToleratedPercent;
+  AppendByLibrary(block, out);
+  by_places_ = own_bytes * 100 <= (out.size() - start) * kToleratedPercent;
+}
+
+void BlockCompressor::AppendByLibrary(std::string_view block, ByteBuffer& out) const {
+  const size_t start = out.size();
+  const auto size = static_cast<int>(block.size());
+  const int bound = LZ4_compressBound(size);
+  out.resize(start + bound);
+  out.resize(start +
+             LZ4_compress_fast(block.data(), out.data() + start, size, bound, acceleration_));
 }
 
 }  // namespace underway::engine

@@ -21,6 +21,7 @@ class FilterChoice : public rocksdb::TableFactory {
         most_keys_(options.block_cache->GetCapacity() / kCacheBytesPerKey) {}
 
   void SetKeyCount(uint64_t keys) { fit_ = keys <= most_keys_; }
+  const TableFactory& chosen() const { return fit_ ? *whole_ : *partitioned_; }
 
   const char* Name() const override { return "underway.filters"; }
   const Customizable* Inner() const override { return whole_.get(); }
@@ -35,7 +36,7 @@ class FilterChoice : public rocksdb::TableFactory {
   }
   rocksdb::TableBuilder* NewTableBuilder(const rocksdb::TableBuilderOptions& options,
                                          rocksdb::WritableFileWriter* file) const override {
-    return (fit_ ? whole_ : partitioned_)->NewTableBuilder(options, file);
+    return chosen().NewTableBuilder(options, file);
   }
 
  private:

@@ -1,14 +1,15 @@
 // RocksDB's block-based table of format version 5, as Tuning sets it up.
 //
-//   data blocks; index blocks; properties; a directory that names those; the footer
-//   block:   entries, restart offsets, an optional hash index, the number of restarts; a trailer
-//   entry:   varint sizes of the shared prefix, the rest of the key and the value; then those two
-//   trailer: the block's compression, and a checksum that covers that too
-//   footer:  the kind of checksum, two handles, padding, the version and the magic number
+//   data blocks; any filter blocks; index blocks; properties; a directory that names those; the
+//   footer block:   entries, restart offsets, an optional hash index, the number of restarts; a
+//   trailer entry:   varint sizes of the shared prefix, the rest of the key and the value; then
+//   those two trailer: the block's compression, and a checksum that covers that too footer:  the
+//   kind of checksum, two handles, padding, the version and the magic number
 #pragma once
 
 #include <cstddef>
 #include <cstdint>
+#include <string>
 #include <string_view>
 
 #include "base/coding.h"
@@ -34,6 +35,9 @@ inline char KindOf(uint64_t tag) { return static_cast<char>(tag); }
 inline uint64_t SequenceOf(uint64_t tag) { return tag >> 8; }
 
 inline constexpr std::string_view kPropertiesBlock = "rocksdb.properties";
+inline constexpr std::string_view kFilterBlock = "fullfilter.rocksdb.BuiltinBloomFilter";
+inline constexpr std::string_view kPartitionedFilterBlock =
+    "partitionedfilter.rocksdb.BuiltinBloomFilter";
 inline constexpr std::string_view kIndexTypeProperty = "rocksdb.block.based.table.index.type";
 inline constexpr std::string_view kUntaggedIndexProperty = "rocksdb.index.key.is.user.key";
 inline constexpr std::string_view kDeltaIndexProperty = "rocksdb.index.value.is.delta.encoded";
@@ -47,6 +51,13 @@ inline constexpr std::string_view kDistinctProperty = "underway.distinct.from";
 struct Handle {
   uint64_t offset = 0;
   uint64_t size = 0;
+
+  std::string Encode() const {
+    std::string bytes;
+    PutVarint(bytes, offset);
+    PutVarint(bytes, size);
+    return bytes;
+  }
 };
 
 inline uint32_t BlockChecksum(std::string_view stored, uint8_t compression) {

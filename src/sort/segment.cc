@@ -18,8 +18,9 @@ namespace {
 constexpr std::string_view kFileHeader("UWRN\1\0\0\0", 8);
 constexpr size_t kBlockHeaderBytes = 16;
 constexpr size_t kMaxSizesBytes = 15;  // Three varints.
-// Half of LZ4's usual time, for runs that are no larger than the tables that they came from. With
-// no compression a migration would pass its peak of 2.5 times the collection.
+// For blocks that fall to the library: half of its usual time, for runs that are no larger than the
+// tables that they came from. With no compression a migration would pass its peak of 2.5 times the
+// collection.
 constexpr int kAcceleration = 8;
 constexpr size_t kAppendBytes = 256 << 10;
 constexpr size_t kBoundBytes = 64;           // Of a key in Segment::keys, which checkpoints hold.
@@ -27,21 +28,6 @@ constexpr size_t kMostSeparatorBytes = 256;  // So the index is under 1% of the 
 
 uint64_t BlockChecksum(std::string_view stored, uint64_t id, uint64_t offset, uint64_t raw_size) {
   return Checksum(stored, id + offset + (raw_size << 32));
-}
-
-// Empty if it does not shrink. Where the disk is the limit, fewer bytes are worth more time.
-std::string_view Compress(std::string_view raw) {
-  thread_local std::string packed;
-  const size_t limit = raw.size() - 1;
-  char* out = Room(packed, limit);
-  const runtime::Task* task = runtime::Task::Current();
-  if (task != nullptr && task->DiskIsLimited(runtime::kWrite)) {
-    const size_t size = ZSTD_compress(out, limit, raw.data(), raw.size(), /*compressionLevel=*/1);
-    return {out, ZSTD_isError(size) != 0 ? 0 : size};
-  }
-  const int size = LZ4_compress_fast(raw.data(), out, static_cast<int>(raw.size()),
-                                     static_cast<int>(limit), kAcceleration);
-  return {out, static_cast<size_t>(size)};
 }
 
 bool Decompress(std::string_view stored, char* raw, size_t size) {
@@ -70,7 +56,8 @@ SegmentWriter::SegmentWriter(const SegmentFiles& files, bool hold)
     : segment_{.id = Load<uint64_t>(RandomBytes(sizeof(uint64_t)).data())},
       compress_(files.compress),
       block_(kBlockBytes + kPaddingBytes, '\0'),
-      output_(kFileHeader) {
+      compressor_(engine::AppendLz4ByFields, kAcceleration) {
+  output_.assign(kFileHeader);
   if (!hold) file_.emplace(files.files, files.Name(segment_.id));
 }
 
@@ -96,6 +83,7 @@ void SegmentWriter::Add(PaddedKey padded, std::string_view value) {
   at = WriteVarint(at, key.size() - shared);
   at = WriteVarint(at, value.size());
   at = padded.CopyTo(at, shared);
+  if (compress_ && engine::IsSized(value)) documents_.push_back(at - block_.data());
   filled_ = CopyBytes(at, value) - block_.data();
   ++segment_.entries;
 }
@@ -106,21 +94,41 @@ void SegmentWriter::EndBlock() {
   segment_.raw_bytes += filled_;
   segment_.block_bytes = std::max<uint64_t>(segment_.block_bytes, filled_);
   filled_ = 0;
+  documents_.clear();
 }
 
 void SegmentWriter::WriteBlock(std::string_view raw) {
-  std::string_view stored = compress_ ? Compress(raw) : "";
-  if (stored.empty()) stored = raw;
-  const uint64_t checksum = BlockChecksum(stored, segment_.id, file_bytes(), raw.size());
-  PutFixed(output_, static_cast<uint32_t>(stored.size()));
-  PutFixed(output_, static_cast<uint32_t>(raw.size()));
-  PutFixed(output_, checksum);
-  output_.append(stored);
+  const uint64_t offset = file_bytes();
+  const size_t header = output_.size();
+  const size_t start = header + kBlockHeaderBytes;
+  output_.resize(start);
+  if (compress_) Compress(raw);
+  if (!compress_ || output_.size() - start >= raw.size()) {
+    output_.resize(start);
+    output_.append(raw);
+  }
+  const std::string_view stored = output_.view().substr(start);
+  StoreAt(output_.data() + header, static_cast<uint32_t>(stored.size()));
+  StoreAt(output_.data() + header + 4, static_cast<uint32_t>(raw.size()));
+  StoreAt(output_.data() + header + 8, BlockChecksum(stored, segment_.id, offset, raw.size()));
   if (output_.size() >= kAppendBytes) Append();
 }
 
+// Onto the output. Where the disk is the limit, fewer bytes are worth more time.
+void SegmentWriter::Compress(std::string_view raw) {
+  const runtime::Task* task = runtime::Task::Current();
+  if (task == nullptr || !task->DiskIsLimited(runtime::kWrite)) {
+    return compressor_.Append(raw, documents_, output_);
+  }
+  const size_t start = output_.size();
+  output_.resize(start + raw.size());
+  const size_t size = ZSTD_compress(output_.data() + start, raw.size(), raw.data(), raw.size(),
+                                    /*compressionLevel=*/1);
+  if (ZSTD_isError(size) == 0) output_.resize(start + size);
+}
+
 void SegmentWriter::Append() {
-  file_ ? file_->Append(output_) : held_.Append(output_);
+  file_ ? file_->Append(output_.view()) : held_.Append(std::string(output_.view()));
   appended_ += output_.size();
   output_.clear();
 }

@@ -21,6 +21,7 @@
 #include "base/error.h"
 #include "base/last_key.h"
 #include "base/ranges.h"
+#include "engine/block_compressor.h"
 #include "sort/held_file.h"
 #include "store/files.h"
 
@@ -77,6 +78,7 @@ class SegmentWriter {
  private:
   void EndBlock();
   void WriteBlock(std::string_view raw);
+  void Compress(std::string_view raw);
   void Append();
 
   Segment segment_;
@@ -86,9 +88,11 @@ class SegmentWriter {
   uint64_t appended_ = 0;
   std::string block_;  // Its first `filled_` bytes count.
   size_t filled_ = 0;
+  std::vector<uint32_t> documents_;  // Where they begin in it.
+  engine::BlockCompressor compressor_;
   LastKey last_key_;
   std::string index_;
-  std::string output_;
+  ByteBuffer output_;
 };
 
 // Gives a held segment its file.

@@ -1,12 +1,19 @@
-// Private to the store: the two ways in which a TableWriter makes its file. One thread.
+// Private to the store: writes one target's entries in RocksDB's table format, in a fraction of the
+// time that RocksDB takes. The table is like those that Tuning makes for its family. One thread.
 #pragma once
+
+#include <rocksdb/file_system.h>
+#include <rocksdb/table.h>
 
 #include <cstdint>
 #include <memory>
 #include <string>
 #include <string_view>
+#include <vector>
 
-#include "base/last_key.h"
+#include "engine/block_builder.h"
+#include "engine/block_compressor.h"
+#include "engine/bloom_filter.h"
 #include "store/layout.h"
 
 namespace underway::store {
@@ -15,20 +22,54 @@ class Database;
 
 class TableBuilder {
  public:
-  virtual ~TableBuilder() = default;
+  TableBuilder(Database& database, Prefix target, const std::string& path);
 
   // Keys follow the target's prefix, and strictly ascend.
-  virtual void Add(std::string_view key, std::string_view value) = 0;
-  virtual void AddPadded(PaddedKey key, std::string_view value) { Add(key.bytes, value); }
+  void Add(PaddedKey key, std::string_view value);
   // Syncs and closes the file. It needs at least one entry.
-  virtual void Finish() = 0;
-  virtual uint64_t file_bytes() const = 0;
-  virtual uint64_t held_bytes() const = 0;
-};
+  void Finish();
 
-// Writes the format itself, in a fraction of the time that RocksDB takes for small entries. The
-// table has no filter, which only a family with point reads would miss.
-std::unique_ptr<TableBuilder> NewIndexTable(Database& database, Prefix target,
-                                            const std::string& path);
+  uint64_t file_bytes() const { return appended_ + output_.size(); }
+  uint64_t held_bytes() const { return held_bytes_ + filter_.keys() * sizeof(uint64_t); }
+
+ private:
+  using Handle = engine::sst::Handle;
+  // Of the index or the filter. RocksDB expects them side by side, so they wait for the end.
+  struct Partition {
+    std::string last_key;
+    std::string contents;
+  };
+
+  void NoteIndexKey(std::string_view key, std::string_view value, size_t shared);
+  void AddToFilter(std::string_view key);
+  void EndDataBlock(std::string_view separator);
+  void Hold(std::vector<Partition>& partitions, Partition partition);
+  Handle WriteFilter();
+  Handle WritePartitions(const std::vector<Partition>& partitions, bool compress);
+  Handle WriteProperties(uint64_t data_bytes, uint64_t filter_bytes, Handle index);
+  void WriteFooter(Handle directory, Handle index);
+  Handle WriteCompressed(std::string_view contents, std::span<const uint32_t> places = {});
+  Handle Write(std::string_view contents);
+  Handle EndBlock(size_t start, uint8_t compression);
+  void Append();
+
+  const Prefix target_;
+  const bool of_documents_;
+  const rocksdb::BlockBasedTableOptions options_;
+  const bool filtered_;
+  engine::BlockBuilder data_, index_;
+  std::vector<uint32_t> places_;  // In `data_`, for the compressor.
+  engine::BlockCompressor compressor_;
+  engine::BloomFilter filter_;
+  ByteBuffer whole_key_;
+  std::vector<Partition> index_partitions_, filter_partitions_;
+  std::unique_ptr<rocksdb::FSWritableFile> file_;
+  ByteBuffer output_;
+  uint64_t appended_ = 0, held_bytes_ = 0;
+  uint64_t entries_ = 0, data_blocks_ = 0, key_bytes_ = 0, value_bytes_ = 0;
+  uint64_t ended_entries_ = 0, ended_bytes_ = 0;  // Before the block being filled.
+  std::string first_index_key_;
+  bool distinct_;
+};
 
 }  // namespace underway::store

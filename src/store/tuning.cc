@@ -12,6 +12,7 @@
 
 #include "base/logging.h"
 #include "engine/block_ends.h"
+#include "engine/bloom_filter.h"
 #include "engine/cache_keeper.h"
 #include "engine/filter_choice.h"
 #include "engine/memtable.h"
@@ -171,7 +172,7 @@ rocksdb::ColumnFamilyOptions Tuning::ForFamily(Family family) const {
 
   rocksdb::ColumnFamilyOptions options;
   if (traits.point_reads) {
-    table.filter_policy.reset(rocksdb::NewBloomFilterPolicy(10));
+    table.filter_policy.reset(rocksdb::NewBloomFilterPolicy(engine::BloomFilter::kBitsPerKey));
     table.partition_filters = true;
     options.memtable_whole_key_filtering = true;
     options.memtable_prefix_bloom_size_ratio =
@@ -193,7 +194,7 @@ rocksdb::ColumnFamilyOptions Tuning::ForFamily(Family family) const {
   // tables. With larger ones at each level, 1.5 TB takes about 4,000 instead of 24,000.
   options.target_file_size_multiplier = 2;
   options.level0_file_num_compaction_trigger = 6;  // Room for SmallTables to work.
-  if (family == Family::kDocuments || family == Family::kClustered) {
+  if (HoldsDocuments(family)) {
     // Updates fall everywhere, so each compaction of level 0 rewrites the whole level below. These
     // halve the bytes rewritten, and filters keep the extra tables cheap for reads.
     options.level0_file_num_compaction_trigger = 12;

@@ -39,6 +39,9 @@ struct Tuning {
 };
 
 const char* FamilyName(Family family);
+inline bool HoldsDocuments(Family family) {
+  return family == Family::kDocuments || family == Family::kClustered;
+}
 
 // Sets what depends on the size of a family. Call it once the family is open, and as it grows.
 void FitToSize(rocksdb::DB& db, rocksdb::ColumnFamilyHandle* family);

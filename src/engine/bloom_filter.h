@@ -1,0 +1,25 @@
+// Makes the Bloom filters of a table, as RocksDB stores them: lines of 64 bytes, in one of which
+// each key sets all of its bits, and then five bytes that name that layout.
+#pragma once
+
+#include <cstdint>
+#include <string>
+#include <string_view>
+#include <vector>
+
+namespace underway::engine {
+
+class BloomFilter {
+ public:
+  static constexpr int kBitsPerKey = 10;
+
+  void Add(std::string_view key);
+  size_t keys() const { return hashes_.size(); }
+  // Of the keys since the last call, of which there must be some.
+  std::string Finish();
+
+ private:
+  std::vector<uint64_t> hashes_;
+};
+
+}  // namespace underway::engine

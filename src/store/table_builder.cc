@@ -1,0 +1,228 @@
+#include "store/table_builder.h"
+
+#include <map>
+
+#include "engine/block_ends.h"
+#include "engine/filter_choice.h"
+#include "store/database.h"
+#include "store/rocks.h"
+#include "store/target.h"
+
+namespace underway::store {
+namespace {
+
+namespace sst = engine::sst;
+
+constexpr size_t kAppendBytes = 256 << 10;
+constexpr uint32_t kExternalFileVersion = 2;
+constexpr size_t kNonceBytes = 16;
+
+template <class T>
+std::string Fixed(T value) {
+  std::string bytes;
+  PutFixed(bytes, value);
+  return bytes;
+}
+
+std::string Varint(uint64_t value) {
+  std::string bytes;
+  PutVarint(bytes, value);
+  return bytes;
+}
+
+rocksdb::BlockBasedTableOptions OptionsOf(Database& database, Family family) {
+  const auto factory = database.db().GetOptions(database.handle(family)).table_factory;
+  const auto* choice = dynamic_cast<const engine::FilterChoice*>(factory.get());
+  return *(choice != nullptr ? choice->chosen() : *factory)
+              .GetOptions<rocksdb::BlockBasedTableOptions>();
+}
+
+}  // namespace
+
+TableBuilder::TableBuilder(Database& database, Prefix target, const std::string& path)
+    : target_(target),
+      of_documents_(HoldsDocuments(target.family)),
+      options_(OptionsOf(database, target.family)),
+      filtered_(options_.filter_policy != nullptr),
+      data_(options_.block_restart_interval, PrefixBytes(target), /*tagged=*/true),
+      index_(options_.index_block_restart_interval, PrefixBytes(target)),
+      compressor_(of_documents_ ? engine::AppendLz4ByFields : engine::AppendLz4ByTags),
+      distinct_(target.family == Family::kIndexes) {
+  whole_key_.assign(PrefixBytes(target));
+  rocksdb::FileOptions file_options;
+  file_options.strict_bytes_per_sync = true;  // Each writeback waits for the one before.
+  Require(database.db().GetFileSystem()->NewWritableFile(path, file_options, &file_, nullptr),
+          "create a table file");
+}
+
+void TableBuilder::Add(PaddedKey padded, std::string_view value) {
+  const std::string_view key = padded.bytes;
+  const std::string_view last = data_.last_key();
+  const size_t shared = data_.Shared(key);
+  CHECK(entries_ == 0 || IsBefore(last, key, shared));
+  // A block's key in the index is at or above its last, and below the next block's first.
+  if (data_.size() >= options_.block_size &&
+      (filtered_ || !engine::BlockEnds::RunsOn(shared, entries_ - ended_entries_,
+                                               key_bytes_ + value_bytes_ - ended_bytes_))) {
+    EndDataBlock(shared + 1 < key.size() ? key.substr(0, shared + 1) : last);
+  }
+  if (filtered_) AddToFilter(key);
+  const uint32_t tag = data_.Add(padded, value, shared);
+  if (!of_documents_) {
+    places_.push_back(tag);
+  } else if (engine::IsSized(value)) {
+    places_.push_back(tag + sst::kTagBytes);
+  }
+  if (distinct_ && key.starts_with(static_cast<char>(Section::kData))) {
+    NoteIndexKey(key, value, shared);
+  }
+  ++entries_;
+  key_bytes_ += key.size();
+  value_bytes_ += value.size();
+}
+
+void TableBuilder::Finish() {
+  EndDataBlock(data_.last_key());
+  if (index_.size() != 0) {
+    Hold(index_partitions_, {std::string(index_.last_key()), std::string(index_.Finish())});
+  }
+  const uint64_t data_bytes = file_bytes();
+  engine::BlockBuilder directory(1);
+  if (filtered_) {
+    const Handle filter = WriteFilter();
+    directory.Add(options_.partition_filters ? sst::kPartitionedFilterBlock : sst::kFilterBlock,
+                  filter.Encode());
+  }
+  const uint64_t filter_bytes = file_bytes() - data_bytes;
+  const Handle index = WritePartitions(index_partitions_, /*compress=*/true);
+  directory.Add(sst::kPropertiesBlock, WriteProperties(data_bytes, filter_bytes, index).Encode());
+  WriteFooter(Write(directory.Finish()), index);
+  Append();
+  Require(file_->Sync({}, nullptr), "sync a table file");
+  Require(file_->Close({}, nullptr), "close a table file");
+}
+
+// A mark is optional, so this gives up on a document key whose size takes more than one byte.
+inline void TableBuilder::NoteIndexKey(std::string_view key, std::string_view value,
+                                       size_t shared) {
+  const size_t doc_key_bytes = value.empty() ? 0x80 : static_cast<uint8_t>(value[0]);
+  distinct_ = doc_key_bytes < 0x80 && shared + doc_key_bytes < key.size();
+  if (first_index_key_.empty()) first_index_key_ = key.substr(1, key.size() - doc_key_bytes - 1);
+}
+
+// Before the key is in a data block.
+void TableBuilder::AddToFilter(std::string_view key) {
+  if (options_.partition_filters &&
+      filter_.keys() * engine::BloomFilter::kBitsPerKey / 8 >= options_.metadata_block_size) {
+    Hold(filter_partitions_, {std::string(data_.last_key()), filter_.Finish()});
+  }
+  whole_key_.resize(kPrefixBytes);
+  whole_key_.append(key);
+  filter_.Add(whole_key_.view());
+}
+
+void TableBuilder::EndDataBlock(std::string_view separator) {
+  index_.Add(separator, WriteCompressed(data_.Finish(), places_));
+  places_.clear();
+  ++data_blocks_;
+  ended_entries_ = entries_;
+  ended_bytes_ = key_bytes_ + value_bytes_;
+  if (index_.size() < options_.metadata_block_size) return;
+  Hold(index_partitions_, {std::string(index_.last_key()), std::string(index_.Finish())});
+}
+
+void TableBuilder::Hold(std::vector<Partition>& partitions, Partition partition) {
+  // The top of the index repeats each last key, and is copied to be compressed and written.
+  held_bytes_ += 4 * partition.last_key.size() + partition.contents.size();
+  partitions.push_back(std::move(partition));
+}
+
+TableBuilder::Handle TableBuilder::WriteFilter() {
+  if (!options_.partition_filters) return Write(filter_.Finish());
+  Hold(filter_partitions_, {std::string(data_.last_key()), filter_.Finish()});
+  return WritePartitions(filter_partitions_, /*compress=*/false);
+}
+
+// Returns the block that lists them.
+TableBuilder::Handle TableBuilder::WritePartitions(const std::vector<Partition>& partitions,
+                                                   bool compress) {
+  const auto write = [&](std::string_view contents) {
+    return compress ? WriteCompressed(contents) : Write(contents);
+  };
+  engine::BlockBuilder top(options_.index_block_restart_interval, PrefixBytes(target_));
+  for (const Partition& partition : partitions)
+    top.Add(partition.last_key, write(partition.contents));
+  return write(top.Finish());
+}
+
+TableBuilder::Handle TableBuilder::WriteProperties(uint64_t data_bytes, uint64_t filter_bytes,
+                                                   Handle index) {
+  std::map<std::string_view, std::string> properties = {
+      {sst::kIndexTypeProperty, Fixed(sst::kTwoLevelIndex)},
+      {sst::kUntaggedIndexProperty, Varint(1)},
+      {sst::kDeltaIndexProperty, Varint(1)},
+      {"rocksdb.column.family.id", Varint(static_cast<uint64_t>(target_.family))},
+      {"rocksdb.comparator", rocksdb::BytewiseComparator()->Name()},
+      {"rocksdb.compression", "LZ4"},
+      {"rocksdb.data.size", Varint(data_bytes)},
+      {"rocksdb.external_sst_file.global_seqno", Fixed<uint64_t>(0)},
+      {"rocksdb.external_sst_file.version", Fixed(kExternalFileVersion)},
+      {"rocksdb.filter.size", Varint(filter_bytes)},
+      {"rocksdb.index.partitions", Varint(index_partitions_.size())},
+      {"rocksdb.index.size", Varint(file_bytes() - data_bytes - filter_bytes)},
+      {"rocksdb.num.data.blocks", Varint(data_blocks_)},
+      {"rocksdb.num.entries", Varint(entries_)},
+      {"rocksdb.raw.key.size", Varint(key_bytes_ + entries_ * (kPrefixBytes + sst::kTagBytes))},
+      {"rocksdb.raw.value.size", Varint(value_bytes_)},
+      {"rocksdb.top-level.index.size", Varint(index.size)}};
+  if (distinct_ && !first_index_key_.empty()) {
+    properties.emplace(sst::kDistinctProperty, first_index_key_);
+  }
+  // A column file is bound to the end of its table.
+  if (of_documents_) properties.emplace("underway.nonce", RandomBytes(kNonceBytes));
+  engine::BlockBuilder block(static_cast<int>(properties.size()));
+  for (const auto& [name, value] : properties) block.Add(name, value);
+  return Write(block.Finish());
+}
+
+void TableBuilder::WriteFooter(Handle directory, Handle index) {
+  std::string footer = sst::kXxh3 + directory.Encode() + index.Encode();
+  footer.resize(sst::kVersionOffset);
+  PutFixed(footer, sst::kFormatVersion);
+  PutFixed(footer, sst::kMagic);
+  output_.append(footer);
+}
+
+TableBuilder::Handle TableBuilder::WriteCompressed(std::string_view contents,
+                                                   std::span<const uint32_t> places) {
+  const size_t start = output_.size();
+  PutVarint(output_, contents.size());
+  compressor_.Append(contents, places, output_);
+  if (output_.size() - start < contents.size()) return EndBlock(start, sst::kLz4);
+  output_.resize(start);
+  return Write(contents);
+}
+
+TableBuilder::Handle TableBuilder::Write(std::string_view contents) {
+  const size_t start = output_.size();
+  output_.append(contents);
+  return EndBlock(start, sst::kUncompressed);
+}
+
+// The block is the output from `start` on.
+TableBuilder::Handle TableBuilder::EndBlock(size_t start, uint8_t compression) {
+  const Handle handle{appended_ + start, output_.size() - start};
+  const uint32_t checksum = sst::BlockChecksum(output_.view().substr(start), compression);
+  PutFixed(output_, compression);
+  PutFixed(output_, checksum);
+  if (output_.size() >= kAppendBytes) Append();
+  return handle;
+}
+
+void TableBuilder::Append() {
+  Require(file_->Append(output_.view(), {}, nullptr), "write a table file");
+  appended_ += output_.size();
+  output_.clear();
+}
+
+}  // namespace underway::store
