@@ -17,11 +17,11 @@ constexpr runtime::Seconds kSaveTime{1.5};
 
 }  // namespace
 
-Builder::Builder(const Environment& env, const Work& work, AwaitSwitch await_switch)
+Builder::Builder(const Environment& env, const Work& work, SwitchTurn turn)
     : env_(env),
       store_(env.store),
       work_(work),
-      await_switch_(std::move(await_switch)),
+      turn_(std::move(turn)),
       files_(FilesOf(store_, work.record, /*compress=*/migrating())),
       saver_(env) {
   if (!Resume()) Begin();
@@ -59,8 +59,7 @@ void Builder::Close() {
   if (HeldBytes(state_.runs.runs) > 0) Save();
   saver_.Wait();
   if (!complete_) return;
-  if (warmer_) WarmAfterSwitch(env_, *warmer_);
-  warmer_.reset();
+  if (warming_.valid()) warming_.get();
   if (migrating()) DropComparison();
   for (const std::string& name : files_.List()) store_.files().Remove(name);
 }
@@ -341,10 +340,12 @@ void Builder::Conclude() {
   }
   if (comparison_->Advance()) return;
   WarmBeforeSwitch(env_, work_.collection);
-  if (!await_switch_()) return;
-  const std::shared_ptr<const store::Snapshot> before = store_.Current();
-  warmer_.emplace(before, FindCollection(*before, work_.collection));
-  Finish();
+  if (!turn_.await()) return;
+  Finish([this, before = store_.Current()] {
+    warming_ =
+        std::async(std::launch::async, WarmAfterSwitch, std::cref(env_), before, work_.collection);
+    turn_.end();
+  });
 }
 
 void Builder::DropComparison() {
@@ -366,13 +367,14 @@ void Builder::NextPass() {
   Start();
 }
 
-void Builder::Finish() {
+void Builder::Finish(const std::function<void()>& before_barrier) {
   env_.progress.Complete();
   store_.Run([&](store::Step& step) {
     ForEachTarget(step, &store::Step::Complete);
     if (migrating()) step.Switch(work_.collection);
     step.DeleteJobRecord(work_.record);
   });
+  before_barrier();
   store_.Barrier();
   complete_ = true;
   LogInfo("job {} is complete on this member", work_.job);

@@ -16,6 +16,7 @@
 #pragma once
 
 #include <functional>
+#include <future>
 #include <optional>
 #include <string>
 #include <vector>
@@ -27,22 +28,26 @@
 #include "job/saver.h"
 #include "job/scan.h"
 #include "job/stages.h"
-#include "store/warmer.h"
 
 namespace underway::job {
+
+// A migration's turn to switch to its new copy.
+struct SwitchTurn {
+  // Blocks until it begins. False if the job is interrupted first.
+  std::function<bool()> await = [] { return true; };
+  // The switch shows, though it is not yet durable.
+  std::function<void()> end = [] {};
+};
 
 // After a throw, use another: it resumes from the last checkpoint.
 class Builder {
  public:
-  // Blocks until a migration whose new copy is whole may switch. False if it is interrupted first.
-  using AwaitSwitch = std::function<bool()>;
-
   // Begins the work, or resumes it. `env` and `work` must outlive it.
-  Builder(const Environment& env, const Work& work, AwaitSwitch await_switch = [] { return true; });
+  Builder(const Environment& env, const Work& work, SwitchTurn turn = {});
 
   // One round and its checkpoint. False once the result is complete and durable.
   bool Advance();
-  // Waits for the last checkpoint, removes the files that it does not need, and warms a new copy.
+  // Waits for the last checkpoint, removes the files that it does not need, and awaits a warm-up.
   void Close();
 
   // Gives up all that was scanned, and goes on from whole documents. Past the scan, it discards the
@@ -76,7 +81,7 @@ class Builder {
   void Conclude();
   void DropComparison();
   void NextPass();
-  void Finish();
+  void Finish(const std::function<void()>& before_barrier = [] {});
   void Redo(const DamagedSegment& damage);
   void ScanAgain(const RangeSet& keys, uint64_t documents);
   void ForEachTarget(store::Step& step,
@@ -90,7 +95,7 @@ class Builder {
   const Environment& env_;
   store::Store& store_;
   const Work& work_;
-  const AwaitSwitch await_switch_;
+  const SwitchTurn turn_;
   const SegmentFiles files_;
   const std::shared_ptr<void> postponement_ = store_.PostponeCompactions();
   Saver saver_;
@@ -115,7 +120,7 @@ class Builder {
   std::optional<std::vector<std::string>> scan_cuts_;
   std::optional<MergePass> pass_;
   std::optional<Comparison> comparison_;
-  std::optional<store::Warmer> warmer_;  // From the switch until Close.
+  std::future<void> warming_;  // From the switch until Close.
 };
 
 // Carries out Work::Kind::kDiscard.

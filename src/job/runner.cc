@@ -143,7 +143,7 @@ LocalState Runner::State(catalog::JobId job) const {
   for (const auto& [record, task] : tasks_) {
     if (task.work.job != job || !Builds(task.work) || task.settled) continue;
     state.unsettled = true;
-    if (!task.verified) continue;
+    if (!task.verified || !plan_.unfinished.contains(job)) continue;
     state.need = Need::kSwitchTurn;
     if (state.note.empty() && !may_switch) state.note = "waiting for this member's turn to switch";
   }
@@ -306,6 +306,9 @@ void Runner::Follow(const store::Snapshot& snapshot) {
   const auto planned = [&](const Work& work) { return std::ranges::count(plan_.work, work) > 0; };
   std::erase_if(failures_, [&](const auto& entry) { return !planned(entry.second.work); });
   for (auto& [record, task] : tasks_) {
+    // After its switch a migration is in no plan, and warms the new copy unless other work waits.
+    const auto waits = [&task](const Work& work) { return Edits(work, task.work.collection); };
+    if (task.switching && std::ranges::none_of(plan_.work, waits)) continue;
     if (!planned(task.work)) task.throttle.Interrupt();
   }
   for (const Work& work : plan_.work) {
@@ -359,7 +362,8 @@ void Runner::Perform(Task& task) {
     if (wanted != verdicts_.end()) wanted->second = std::move(verdict);
     return;
   }
-  Builder builder(env, task.work, [&] { return AwaitSwitch(task); });
+  Builder builder(env, task.work,
+                  {.await = [&] { return AwaitSwitch(task); }, .end = [this] { Wake(); }});
   bool more = true;
   for (int rounds = 1; more && !task.throttle.interrupted(); ++rounds) {
     more = builder.Advance();
@@ -386,7 +390,8 @@ bool Runner::AwaitSwitch(Task& task) {
     return task.throttle.interrupted() ||
            (unfinished != plan_.unfinished.end() && unfinished->second.may_switch);
   });
-  return !task.throttle.interrupted();
+  task.switching = !task.throttle.interrupted();
+  return task.switching;
 }
 
 void Runner::Recovered(Task& task) {

@@ -69,8 +69,9 @@ class Runner {
     Work work;
     Throttle throttle;
     std::shared_ptr<Progress> progress;
-    bool verified = false;  // Its migration lacks only the switch.
-    bool settled = false;   // It has made its result durable.
+    bool verified = false;   // Its migration lacks only the switch.
+    bool switching = false;  // It has had its turn.
+    bool settled = false;    // It has made its result durable.
     bool ended = false;
     std::thread thread;
   };

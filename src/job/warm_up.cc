@@ -1,6 +1,7 @@
 #include "job/warm_up.h"
 
 #include "job/scan.h"
+#include "store/warmer.h"
 
 namespace underway::job {
 namespace {
@@ -30,7 +31,9 @@ void WarmBeforeSwitch(const Environment& env, catalog::CollectionId collection) 
   RunParts(env, [&] { return warmer.CopyHot(/*read_blocks=*/Clock::now() < deadline); });
 }
 
-void WarmAfterSwitch(const Environment& env, store::Warmer& warmer) {
+void WarmAfterSwitch(const Environment& env, const std::shared_ptr<const store::Snapshot>& before,
+                     catalog::CollectionId collection) {
+  store::Warmer warmer(before, FindCollection(*before, collection));
   RunParts(env, [&] { return warmer.MoveAll(); });
 }
 

@@ -2,12 +2,12 @@
 #pragma once
 
 #include "job/round.h"
-#include "store/warmer.h"
 
 namespace underway::job {
 
 // Each ends early if the job is interrupted.
 void WarmBeforeSwitch(const Environment& env, catalog::CollectionId collection);
-void WarmAfterSwitch(const Environment& env, store::Warmer& warmer);
+void WarmAfterSwitch(const Environment& env, const std::shared_ptr<const store::Snapshot>& before,
+                     catalog::CollectionId collection);
 
 }  // namespace underway::job

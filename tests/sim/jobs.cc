@@ -98,7 +98,8 @@ void Jobs::Describe(const catalog::Job& job, coordinator::Progress& progress) co
   if (condition_ == Condition::kEarlierRelease) return;
   progress.work = copied;
   progress.need = condition_ == Condition::kShortOfSpace ? Need::kCopyTurn : Need::kNothing;
-  if (copied == kDocuments || store.IsComplete(job)) progress.need = Need::kSwitchTurn;
+  if (copied == kDocuments) progress.need = Need::kSwitchTurn;
+  if (store.IsComplete(job)) progress.need = Need::kNothing;
 }
 
 // So the set converges only if a build ends beside a paused migration.

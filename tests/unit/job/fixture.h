@@ -4,6 +4,7 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 #include <rocksdb/env.h>
+#include <rocksdb/perf_context.h>
 
 #include <atomic>
 #include <map>
@@ -133,6 +134,18 @@ class JobTest : public testing::Test {
     while (!CurrentPlan().work.empty()) {
       while (Advance()) Churn(5);
     }
+  }
+
+  // By `_id`. What the cache of values answers does not count.
+  uint64_t BytesFromTablesToReadAll() {
+    rocksdb::get_perf_context()->Reset();
+    const auto snapshot = db_->Current();
+    store::Record record;
+    for (const auto& [id, bytes] : model_) {
+      EXPECT_TRUE(snapshot->Find(kNs)->FindById(bson::Key(bson::View(bytes)["_id"]), record) &&
+                  record.bytes() == bytes);
+    }
+    return rocksdb::get_perf_context()->get_read_bytes;
   }
 
   // The documents are the model's, `indexes` are ready and exact, and nothing is left over.

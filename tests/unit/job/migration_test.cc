@@ -1,6 +1,4 @@
 // Migrations beside builds, and the comparison before a switch.
-#include <rocksdb/perf_context.h>
-
 #include "unit/job/fixture.h"
 
 namespace underway::job {
@@ -173,21 +171,11 @@ TEST_P(MigrationTest, TheComparisonBeginsAgainWithoutAnyPartOfItsSnapshot) {
 }
 
 TEST_P(MigrationTest, DocumentsThatWereCachedAreCachedAfterTheSwitch) {
-  const auto read_all = [&] {
-    const auto snapshot = db_->Current();
-    store::Record record;
-    for (const auto& [id, bytes] : model_) {
-      ASSERT_TRUE(snapshot->Find(kNs)->FindById(bson::Key(bson::View(bytes)["_id"]), record));
-      ASSERT_EQ(record.bytes(), bytes);
-    }
-  };
-  read_all();
+  BytesFromTablesToReadAll();
   StartMigration(To());
   Finish();
-  rocksdb::get_perf_context()->Reset();
-  read_all();
   // A twentieth of their bytes, of which RocksDB would return all to a cold cache.
-  EXPECT_LT(rocksdb::get_perf_context()->get_read_bytes, model_.size() * 5);
+  EXPECT_LT(BytesFromTablesToReadAll(), model_.size() * 5);
 }
 
 INSTANTIATE_TEST_SUITE_P(Clusters, MigrationTest, testing::Bool());

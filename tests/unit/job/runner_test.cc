@@ -274,6 +274,13 @@ TEST_F(RunnerTest, AMigrationNeedsATurnToCopyOnlyIfSpaceIsShortAndAlwaysOneToSwi
   ExpectExact(0);
 }
 
+TEST_F(RunnerTest, ThePlanAfterASwitchLetsTheWholeCacheMoveToTheNewCopy) {
+  Fill(1500);  // Which caches them, but not as read lately.
+  StartMigration(kFormat2);
+  AwaitIdle();
+  EXPECT_LT(BytesFromTablesToReadAll(), model_.size() * 5);
+}
+
 TEST_F(RunnerTest, TheVerdictListsDuplicatesOfEveryIndexButNotMendedOnes) {
   Fill(3000);
   db_->Put(kNs, R"({"_id": "twin", "serial": 10.0, "note": "x"})");
