@@ -73,11 +73,7 @@ std::string_view TableFile::Block::NextValue() {
   return Take(value_size);
 }
 
-TableFile::Handle TableFile::Block::NextHandle(bool deltas) {
-  if (!deltas) {
-    Reader value(NextValue());
-    return {value.Varint(), value.Varint()};
-  }
+TableFile::Handle TableFile::Block::NextHandle() {
   const uint64_t shared = Varint();
   TakeKey(shared, Varint());
   if (shared == 0) return last_ = {Varint(), Varint()};
@@ -177,18 +173,20 @@ void TableFile::ReadProperties(Handle directory) {
     RequireKnown(blocks.key() != "rocksdb.range_del" && blocks.key() != "rocksdb.compression_dict",
                  "kind of block");
   }
+  bool deltas = false;
   while (!properties.done()) {
     Reader value(properties.NextValue());
     if (properties.key() == sst::kUntaggedIndexProperty) {
       index_tag_bytes_ = value.Varint() != 0 ? 0 : sst::kTagBytes;
     } else if (properties.key() == sst::kDeltaIndexProperty) {
-      deltas_ = value.Varint() != 0;
+      deltas = value.Varint() != 0;
     } else if (properties.key() == sst::kIndexTypeProperty) {
       const auto type = value.Fixed<uint32_t>();
       RequireKnown(type == sst::kOneLevelIndex || type == sst::kTwoLevelIndex, "kind of index");
       partitioned_ = type == sst::kTwoLevelIndex;
     }
   }
+  RequireKnown(deltas, "index encoding");
 }
 
 // An index entry's key is at or above every key of its block.
@@ -198,7 +196,7 @@ std::string_view TableFile::LastKey(const Block& index) const {
 
 std::optional<TableFile::Handle> TableFile::Find(Block& index, std::string_view begin) const {
   while (!index.done()) {
-    const Handle handle = index.NextHandle(deltas_);
+    const Handle handle = index.NextHandle();
     if (LastKey(index) >= begin) return handle;
   }
   return std::nullopt;

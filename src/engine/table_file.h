@@ -54,7 +54,7 @@ class TableFile {
     std::string_view key() const { return key_.view(); }
     std::string_view NextValue();
     // In an index, whose values have no length and may be deltas.
-    Handle NextHandle(bool deltas);
+    Handle NextHandle();
 
     std::string buffer;  // For the contents.
 
@@ -82,7 +82,6 @@ class TableFile {
   const uint64_t size_;
   std::unique_ptr<rocksdb::FSRandomAccessFile> file_;
   bool partitioned_ = false;
-  bool deltas_ = false;
   size_t index_tag_bytes_ = 0;
   Block top_, index_, data_;
   std::string scratch_;

@@ -5,7 +5,6 @@
 #include <iterator>
 #include <utility>
 
-#include "job/covering_index.h"
 #include "job/sample.h"
 
 namespace underway::job {
@@ -87,7 +86,6 @@ struct Shared {
   const ScanSource& source;
   const SegmentFiles& files;
   std::atomic<int64_t> holdable_bytes;
-  bool covered;
   Documents documents{env.store, source};
   LargeKeys large_keys{round.worker_bytes() / kLargeKeysPerWorker};
   std::vector<Run> made;
@@ -109,22 +107,6 @@ class Scanner {
 
   void Work() {
     while (const std::optional<Range> piece = round_.Claim()) Scan(*piece);
-    Spill();
-  }
-
-  // Here the round's keys are the index's.
-  void Work(CoveringIndex cover, const store::DocumentSource& entries) {
-    while (const std::optional<Range> piece = round_.Claim()) {
-      store::DocumentScan& scan = scan_.emplace(entries, store::KeyRange{piece->begin, piece->end});
-      for (; scan.Valid(); scan.Next()) {
-        cover.Make(scan.key(), scan.document().bytes(), maker_, *this);
-        ++run_.documents;
-        bytes_ += kLeastDocumentBytes;
-        if (!stride_.Step(kLeastDocumentBytes)) return;
-        if (buffer_.full()) Spill();
-      }
-      run_.sources.Add(*piece);
-    }
     Spill();
   }
 
@@ -151,9 +133,7 @@ class Scanner {
   }
   // One document's entries may fill many runs. It is among the sources of each.
   void Release() {
-    if (!shared_.covered) {
-      run_.sources.Add({std::exchange(from_, scan_->key()), Successor(scan_->key())});
-    }
+    run_.sources.Add({std::exchange(from_, scan_->key()), Successor(scan_->key())});
     Spill();
   }
 
@@ -277,19 +257,7 @@ void ScanRound(const Environment& env, const ScanSource& source, const SegmentFi
                const std::vector<std::string>& cuts, DiskSpeed& speed, ScanBuffers& buffers,
                RangeSet& left, RunSet& runs) {
   const uint64_t wanted_bytes = WorkerBytes(source);
-  // Only a scan that should end in one round can read an index.
-  const std::shared_ptr<const store::Snapshot> snapshot = source.hold ? source.snapshot() : nullptr;
-  std::optional<CoveringIndex> cover;
-  if (snapshot)
-    cover = CoveringIndex::Find(FindCollection(*snapshot, source.collection), source.targets);
-  std::optional<store::DocumentSource> entries;
-  std::vector<std::string> index_cuts;
-  if (cover) {
-    entries.emplace(*snapshot, cover->prefix(), column::Paths::Whole());
-    index_cuts = snapshot->SplitPoints(cover->prefix(), {}, cuts.size() / 4 + 1);
-    for (std::string& cut : index_cuts) cut.erase(0, 1);
-  }
-  Round round(env, cover ? RangeSet(AllKeys()).CutAt(index_cuts) : left.CutAt(cuts),
+  Round round(env, left.CutAt(cuts),
               {.least_worker_bytes = std::min(kLeastWorkerBytes, env.options.memory_bytes / 4),
                .most_worker_bytes = wanted_bytes * (source.hold ? 2 * kWantedRuns : 1),
                .held_bytes = HeldBytes(runs.runs),
@@ -304,12 +272,7 @@ void ScanRound(const Environment& env, const ScanSource& source, const SegmentFi
   // The rest is for the store's read-ahead and the segment being written.
   buffers.Fit(round.workers(),
               std::min(wanted_bytes, round.worker_bytes() - holdable_bytes) * 3 / 4);
-  Shared shared{env,
-                round,
-                source,
-                files,
-                static_cast<int64_t>(holdable_bytes * round.workers()),
-                cover.has_value()};
+  Shared shared{env, round, source, files, static_cast<int64_t>(holdable_bytes * round.workers())};
   const uint64_t spill_bytes =
       speed.spill_bytes != 0 ? speed.spill_bytes
                              : std::max(kFirstSpillsBytes / env.Threads(), holdable_bytes / 4);
@@ -318,7 +281,7 @@ void ScanRound(const Environment& env, const ScanSource& source, const SegmentFi
   round.Run([&] {
     SortBuffer& buffer = buffers.of(Round::WorkerNumber());
     Scanner scanner(shared, buffer, spill_bytes);
-    cover ? scanner.Work(*cover, *entries) : scanner.Work();
+    scanner.Work();
     speed.Add(scanner.bytes());
     if (scanner.bytes() > 0) round.Finish({}, [&] { learned.push_back(scanner.spill_bytes()); });
   });
@@ -326,10 +289,6 @@ void ScanRound(const Environment& env, const ScanSource& source, const SegmentFi
   // The median: some workers may have had little time.
   std::ranges::sort(learned);
   if (!learned.empty()) speed.spill_bytes = learned[learned.size() / 2];
-  if (cover) {
-    if (round.done() != RangeSet(AllKeys())) return;  // Later rounds read the documents.
-    for (Run& run : shared.made) run.sources = left;
-  }
   left.Remove(round.done());
   std::ranges::move(shared.made, std::back_inserter(runs.runs));
 }
