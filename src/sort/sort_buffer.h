@@ -30,7 +30,8 @@ class SortBuffer {
   }
   // Adds the entry that was written there.
   void Commit(size_t key_size, size_t value_size, Fields fields = {}) {
-    StoreAt(memory_ + bytes_, Header{static_cast<uint32_t>(value_size), fields});
+    StoreAt(memory_ + bytes_ + offsetof(Header, value_size), static_cast<uint32_t>(value_size));
+    StoreAt(memory_ + bytes_ + offsetof(Header, fields), fields.ends());
     ++count_;
     refs()[0] = {HeadOf(memory_ + bytes_ + sizeof(Header), key_size),
                  static_cast<uint32_t>(bytes_ + sizeof(Header)), static_cast<uint32_t>(key_size)};

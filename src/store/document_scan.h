@@ -58,7 +58,7 @@ class DocumentScan {
   std::string_view key() const { return key_; }
   bson::View document();
   // As Paths::Plain of document(), and several times cheaper.
-  bool Plain(std::span<column::PlainValue> out) {
+  [[gnu::always_inline]] bool Plain(std::span<column::PlainValue> out) {
     const std::optional<bool> plain = group() ? group()->Plain(row(), out) : std::nullopt;
     return plain ? *plain : PlainOfDocument(out);
   }
