@@ -83,7 +83,8 @@ class Group {
   std::optional<Column> checksums_;
 };
 
-[[gnu::always_inline]] inline std::optional<bool> Group::Plain(uint32_t row, std::span<PlainValue> out) const {
+[[gnu::always_inline]] inline std::optional<bool> Group::Plain(uint32_t row,
+                                                               std::span<PlainValue> out) const {
   const Slot top = root_.column.slots[row];
   if (top.type == kUnfit) return std::nullopt;
   PlainValue* plain = out.data();

@@ -98,7 +98,6 @@ struct DocumentScan::State {
 
   State(DocumentSource::State& source, const KeyRange& range)
       : paths(source.paths),
-        base_size(source.base.size()),
         bounds{source.base + range.begin,
                range.end.empty() ? PrefixEnd(source.base) : source.base + range.end,
                source.sequence} {
@@ -136,44 +135,54 @@ struct DocumentScan::State {
     alone = Move(0);
   }
 
-  void Show(DocumentScan& scan) {
-    while (!heads.empty() && first().deleted()) Advance();
-    scan.input_ = heads.empty() ? nullptr : &first();
-    if (scan.Valid()) scan.key_ = {first().key().data() + base_size, first().key().end()};
-    document.reset();
+  uint32_t ClearEnd() const {
+    if (!alone || first().group() == nullptr) return 0;
+    const uint32_t end = first().end_row();
+    if (heads.size() == 1) return end;
+    const column::Keys& keys = first().group()->keys();
+    const std::string_view other = heads[1].input->key();
+    uint32_t row = first().row() + 1;
+    while (row < end && CompareBytes(keys[row], other) < 0) ++row;
+    return row;
   }
 
   const column::Paths& paths;
-  const size_t base_size;
   const ScanBounds bounds;
   std::vector<std::unique_ptr<ScanInput>> inputs;
   std::vector<Head> heads;  // The inputs that have a key, by key and then newest first.
   bool alone = false;       // No other input is at the first one's key.
-  std::optional<bson::View> document;
   ByteBuffer assembled;
 };
 
 DocumentScan::DocumentScan(const DocumentSource& source, const KeyRange& range)
-    : state_(std::make_unique<State>(*source.state_, range)) {
-  state_->Show(*this);
+    : state_(std::make_unique<State>(*source.state_, range)),
+      base_size_(source.state_->base.size()) {
+  Show();
 }
 
 DocumentScan::~DocumentScan() = default;
 
-[[gnu::flatten]] void DocumentScan::Next() {
-  CHECK(Valid());
+[[gnu::flatten]] void DocumentScan::Merge() {
   state_->Advance();
-  state_->Show(*this);
+  Show();
+}
+
+void DocumentScan::Show() {
+  State& s = *state_;
+  while (!s.heads.empty() && s.first().deleted()) s.Advance();
+  input_ = s.heads.empty() ? nullptr : &s.first();
+  if (!Valid()) return;
+  clear_end_ = s.ClearEnd();
+  ShowKey();
 }
 
 bson::View DocumentScan::document() {
-  State& s = *state_;
-  if (!s.document) {
-    const column::Group* group = s.first().group();
-    const bool assembled = group != nullptr && group->Assemble(s.first().row(), s.assembled);
-    s.document = assembled ? bson::View(s.assembled.view()) : s.first().StoredDocument();
+  if (!document_) {
+    ByteBuffer& room = state_->assembled;
+    const bool assembled = group() != nullptr && group()->Assemble(row(), room);
+    document_ = assembled ? bson::View(room.view()) : input_->StoredDocument();
   }
-  return *s.document;
+  return *document_;
 }
 
 bool DocumentScan::PlainOfDocument(std::span<column::PlainValue> out) {

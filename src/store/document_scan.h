@@ -8,6 +8,7 @@
 #pragma once
 
 #include <memory>
+#include <optional>
 #include <span>
 #include <string_view>
 
@@ -54,7 +55,13 @@ class DocumentScan {
   ~DocumentScan();
 
   bool Valid() const { return input_ != nullptr; }
-  void Next();
+  void Next() {
+    CHECK(Valid());
+    document_.reset();
+    if (input_->row() + 1 >= clear_end_) return Merge();
+    input_->Next();
+    input_->deleted() ? Merge() : ShowKey();
+  }
   std::string_view key() const { return key_; }
   bson::View document();
   // As Paths::Plain of document(), and several times cheaper.
@@ -71,11 +78,17 @@ class DocumentScan {
  private:
   struct State;
 
+  void Merge();
+  void Show();
+  void ShowKey() { key_ = {input_->key().data() + base_size_, input_->key().size() - base_size_}; }
   bool PlainOfDocument(std::span<column::PlainValue> out);
 
   std::unique_ptr<State> state_;
-  const ScanInput* input_ = nullptr;
+  const size_t base_size_;
+  ScanInput* input_ = nullptr;
+  uint32_t clear_end_ = 0;  // No other input has a key before this row of the group.
   std::string_view key_;
+  std::optional<bson::View> document_;
 };
 
 }  // namespace underway::store

@@ -34,6 +34,7 @@ class ScanInput {
   // Null unless the key was read from columns.
   const column::Group* group() const { return group_; }
   uint32_t row() const { return row_; }
+  uint32_t end_row() const { return end_row_; }
   // With a group, this reads the table.
   virtual bson::View StoredDocument() = 0;
 
