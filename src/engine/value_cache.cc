@@ -15,6 +15,7 @@ namespace {
 constexpr size_t kWays = 5;
 constexpr size_t kBucketBytes = 6144;  // Of its items together.
 constexpr size_t kOverlappedWrites = 16;
+constexpr size_t kHandAhead = 4;           // Buckets.
 constexpr size_t kPrefetchedBytes = 1024;  // Of an item, before its size is known.
 
 }  // namespace
@@ -63,10 +64,13 @@ struct alignas(64) ValueCache::Bucket {
   // The first `bytes` of each item that may be the one sought.
   void Prefetch(uint8_t tag, size_t bytes) const {
     for (size_t way = 0; way < kWays; ++way) {
-      if (tags[way] != tag || !items[way]) continue;
-      const char* item = reinterpret_cast<const char*>(items[way].get());
-      for (size_t at = 0; at < bytes; at += alignof(Bucket)) __builtin_prefetch(item + at);
+      if (tags[way] == tag) PrefetchWay(way, bytes);
     }
+  }
+  void PrefetchWay(size_t way, size_t bytes) const {
+    if (!items[way]) return;
+    const char* item = reinterpret_cast<const char*>(items[way].get());
+    for (size_t at = 0; at < bytes; at += alignof(Bucket)) __builtin_prefetch(item + at);
   }
 
   void Remove(size_t way) {
@@ -137,6 +141,8 @@ void ValueCache::Offer(std::string_view key, Epoch snapshot, std::string_view va
   bucket.Add(hash, std::move(item), read);
 }
 
+void ValueCache::Prefetch(std::string_view key) { __builtin_prefetch(&BucketOf(Checksum(key)), 1); }
+
 void ValueCache::Write(std::span<const Change> changes, Epoch step) {
   std::array<uint64_t, kOverlappedWrites> hashes;
   while (!changes.empty()) {
@@ -166,6 +172,15 @@ void ValueCache::Write(std::span<const Change> changes, Epoch step) {
 
 std::vector<ValueCache::Handed> ValueCache::Hand(size_t number, std::string_view prefix,
                                                  Epoch snapshot, bool take) {
+  // The heads of a later bucket's items, and once their sizes are known, the rest.
+  for (const size_t ahead : {2 * kHandAhead, kHandAhead}) {
+    Bucket& next = buckets_[std::min(number + ahead, buckets_.size() - 1)];
+    const std::unique_lock lock(next, std::try_to_lock);
+    for (size_t way = 0; lock && way < kWays; ++way) {
+      if (!next.items[way] || !(take || (next.read >> way & 1) != 0)) continue;
+      next.PrefetchWay(way, ahead == kHandAhead ? next.items[way]->size() : 1);
+    }
+  }
   std::vector<Handed> handed;
   Bucket& bucket = buckets_[number];
   const std::lock_guard lock(bucket);

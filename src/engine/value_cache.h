@@ -33,6 +33,8 @@ class ValueCache {
 
   bool Get(std::string_view key, Epoch snapshot, std::string& value);
   void Offer(std::string_view key, Epoch snapshot, std::string_view value, bool read = false);
+  // Makes an Offer of that key, some time later, quicker.
+  void Prefetch(std::string_view key);
   // Several at a time, so that their misses of the processor's cache overlap.
   void Write(std::span<const Change> changes, Epoch step);
   void Write(std::string_view key, Epoch step, std::optional<std::string_view> value) {
@@ -41,6 +43,7 @@ class ValueCache {
 
   // For a caller that will offer them under other keys: one bucket's values whose keys begin with
   // `prefix`. It takes all of them out, or copies those read lately, which then count as unread.
+  // It is quickest for ascending numbers.
   struct Handed {
     std::string value;
     bool read = false;

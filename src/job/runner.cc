@@ -213,6 +213,7 @@ void Runner::Replan(std::unique_lock<std::mutex>& lock) {
     if (!verdict) circumstances.verdicts.push_back(job);
   }
   std::vector<Work> wanted;
+  wanted.reserve(tasks_.size());
   for (const auto& [record, task] : tasks_) wanted.push_back(task.work);
   try {
     lock.unlock();

@@ -45,17 +45,25 @@ bool Warmer::Next(bool move, const std::function<void(bson::View)>& visit) {
   const std::string old_base = base(collection_.layout().live.documents());
   const Epoch epoch = snapshot_->epoch_;
   const size_t end = std::min(bucket_ + kBucketsPerPart, cache.bucket_count());
+  // Each offer waits until the rest of the part is taken, so that misses of the processor's cache
+  // overlap.
+  std::vector<std::pair<std::string, engine::ValueCache::Handed>> offers;
+  const auto offer = [&](std::string key, engine::ValueCache::Handed handed) {
+    cache.Prefetch(key);
+    offers.emplace_back(std::move(key), std::move(handed));
+  };
   for (; bucket_ < end; ++bucket_) {
-    for (const auto& [value, read] : cache.Hand(bucket_, old_base, epoch, move)) {
-      const bson::View document(value);
+    for (engine::ValueCache::Handed& handed : cache.Hand(bucket_, old_base, epoch, move)) {
+      const bson::View document(handed.value);
       key_.Assign(next, document);
-      cache.Offer(base(next.documents()).append(key_.bytes()), epoch, value, read);
-      if (next.format.version == 2) {
-        cache.Offer(base(next.targets[1]).append(key_.id()), epoch, key_.cluster(), read);
-      }
       visit(document);
+      if (next.format.version == 2) {
+        offer(base(next.targets[1]).append(key_.id()), {std::string(key_.cluster()), handed.read});
+      }
+      offer(base(next.documents()).append(key_.bytes()), std::move(handed));
     }
   }
+  for (const auto& [key, handed] : offers) cache.Offer(key, epoch, handed.value, handed.read);
   return bucket_ < cache.bucket_count();
 }
 
