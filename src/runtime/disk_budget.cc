@@ -7,24 +7,28 @@
 namespace underway::runtime {
 namespace {
 
-// Of the capacity.
-// Operations come in bursts that nobody paces, from the log and from the file system.
+// Of the capacity. Operations also come in bursts that nobody paces, as from the log.
 constexpr DiskUse kSafeShare{.bytes = 0.85, .operations = 0.75};
 constexpr double kNearShare = 0.95;  // Below this, slight stalls have other causes.
 constexpr double kLiftedAt = 4;
 constexpr double kSameWithin = 0.2;
-constexpr double kRepeatedWithin = 0.1;
-constexpr double kFullUse = 0.8;  // Of the limit. Work that moves less does not test it.
+constexpr double kRepeatedWithin = 0.1;  // From one interval to the next.
+constexpr double kFullUse = 0.8;         // Of the limit. Work that moves less does not test it.
 constexpr Seconds kLeastPatience{0.6};
 constexpr Seconds kMostPatience{40};
+// A capacity that was found only once may be an accident, so it lapses slowly even if untested.
+constexpr double kUntestedPace = 0.15;
 
 // A transfer stalls if it waits for longer than this for each operation, and its own time.
 constexpr Seconds kPromptWait{0.003};
 constexpr double kFastDiskBytes = 128 << 20;  // In a second. No disk is expected to be faster.
-constexpr double kHeavyStalls = 0.3;          // Of the time.
+// Shares of the time that transfers stall.
+constexpr double kNoisy = 0.06;  // Under the limit, so much shows that it cures nothing.
+constexpr double kPlainStalls = 0.15;
+constexpr double kHeavyStalls = 0.3;
 constexpr double kNeverUsual = 0.6;
-constexpr double kNoisy = 0.06;
-constexpr double kUnusual = 4;         // Times the usual share.
+constexpr double kUnusual = 4;  // Times the usual share.
+
 constexpr Seconds kLongestRest{0.15};  // After a longer one, a disk has capacity in hand.
 constexpr Seconds kLeastInterval{0.08};
 constexpr double kLeastOperations = 12;  // In an interval.
@@ -102,15 +106,17 @@ void DiskBudget::Judge(DiskUse moved, double stalled_share) {
   const bool testing = unusual && Growth() >= kNearShare;
   const bool repeated = same(unit_, interval_.before, kRepeatedWithin);
   const bool known = same(unit_, capacity_, kSameWithin);
-  if (known && testing && (limited || heavy)) {
+  if (known && testing && (limited || stalled_share > kPlainStalls)) {
     moved.*unit_ = (moved.*unit_ + capacity_.*unit_) / 2;
     patience_ = kMostPatience;
   } else if (heavy && !known && same(other, capacity_, kSameWithin)) {
+    // The mix of transfers has changed, which shows what is capped.
     unit_ = other;
+    patience_ = kMostPatience;
     moved_ = throughput_ = peak_ = 0;
   } else if (heavy ? repeated || !limited || moved.*unit_ > capacity_.*unit_
                    : repeated && testing) {
-    patience_ = kLeastPatience;
+    patience_ = kLeastPatience;  // A new capacity, or an accident.
   } else {
     return;
   }
@@ -130,14 +136,14 @@ void DiskBudget::Observe(Seconds elapsed, double requests_operations) {
   usual_stalls_ *= std::exp(-elapsed / kPeakMemory);
   if (Growth() < kNearShare && worked_ > kLongestRest) {  // By then the queue has drained.
     usual_stalls_ = std::lerp(usual_stalls_, stalled, weight / 2);
-    // The limit has not cured them.
     if (usual_stalls_ > kNoisy && std::exchange(patience_, kLeastPatience) != kLeastPatience) {
       worked_ = {};
     }
   }
-  // A capacity that was found only once may be an accident, so it lapses even if it is not tested.
-  if (patience_ == kLeastPatience || moved >= kFullUse * capacity_.*unit_ * Growth()) {
+  if (moved >= kFullUse * capacity_.*unit_ * Growth()) {
     worked_ += elapsed;
+  } else if (patience_ == kLeastPatience) {
+    worked_ += kUntestedPace * elapsed;
   }
 }
 
