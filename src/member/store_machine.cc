@@ -3,8 +3,14 @@
 #include <algorithm>
 
 #include "base/error.h"
+#include "runtime/task.h"
 
 namespace underway::member {
+namespace {
+
+constexpr std::chrono::seconds kLongestPacedRead{4};  // Well within the receiver's patience.
+
+}  // namespace
 
 void StoreMachine::Apply(std::span<const Committed> entries) {
   try {
@@ -14,6 +20,19 @@ void StoreMachine::Apply(std::span<const Committed> entries) {
     // Damaged files are dealt with where the store finds them.
     throw store::Misfit(error);
   }
+}
+
+std::string StoreMachine::ReadCheckpoint(const std::filesystem::path& file, uint64_t offset,
+                                         size_t size) try {
+  const Deadline due = Clock::now() + kLongestPacedRead;
+  const runtime::Task task(store_.scheduler(), runtime::Priority::kUpkeep,
+                           {.cancelled = [due] { return Clock::now() > due; }});
+  std::string bytes(size, '\0');
+  store::FileReader(store_.files(), std::filesystem::absolute(file).string())
+      .Read(offset, size, bytes.data());
+  return bytes;
+} catch (const Error& error) {
+  Fail(Code::kNoSuchKey, "the checkpoint has lost a file: {}", error.what());
 }
 
 bool StoreMachine::Complete() {

@@ -23,6 +23,8 @@ class StoreMachine final : public replica::StateMachine {
   Position Checkpoint(const std::filesystem::path& directory) override {
     return store_.Checkpoint(directory);
   }
+  std::string ReadCheckpoint(const std::filesystem::path& file, uint64_t offset,
+                             size_t size) override;
   void Install(const std::filesystem::path& directory) override {
     around_install_([&] { store_.Install(directory); });
   }

@@ -3,6 +3,7 @@
 
 #include <filesystem>
 #include <span>
+#include <string>
 
 #include "base/committed.h"
 
@@ -29,6 +30,10 @@ class StateMachine {
   // Creates `directory`, a consistent copy made of hard links, and returns its position. Any
   // thread.
   virtual Position Checkpoint(const std::filesystem::path& directory) = 0;
+  // Exactly `size` bytes of one of its files, with the disk time that requests leave. It throws
+  // Code::kNoSuchKey if they cannot be read, and the member goes on. Any thread.
+  virtual std::string ReadCheckpoint(const std::filesystem::path& file, uint64_t offset,
+                                     size_t size) = 0;
   // Atomically and durably becomes the copy in `directory`, which it consumes. The apply thread.
   virtual void Install(const std::filesystem::path& directory) = 0;
   // Whether every committed index and every migration is complete here, which makes this member a

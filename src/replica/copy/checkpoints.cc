@@ -143,12 +143,11 @@ std::string Checkpoints::ReadFile(uint64_t id, size_t file, uint64_t offset) {
   if (frees) log::Disk::Real().Remove(fetched);
   if (!resources_.threads.Sleep(turn - Clock::now())) throw ShutdownError();
   const Clock::time_point began = Clock::now();
-  std::string bytes = log::Disk::Real().Open(path)->Read(offset, size);
+  std::string bytes = resources_.machine.ReadCheckpoint(path, offset, size);
   const bool slow = Clock::now() - began > kSlowRead;
   lock.lock();
   chunk_bytes_ = std::clamp(slow ? chunk_bytes_ / 2 : chunk_bytes_ + kLeastChunkBytes,
                             kLeastChunkBytes, kChunkBytes);
-  if (bytes.size() != size) Fail(Code::kNoSuchKey, "{} is shorter than it was", path.string());
   return bytes;
 }
 

@@ -1,8 +1,15 @@
 #include "member/store_machine.h"
 
+#include <fcntl.h>
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
+#include <sys/resource.h>
+#include <unistd.h>
 
+#include <thread>
+
+#include "base/coding.h"
+#include "log/disk.h"
 #include "support/temp_dir.h"
 
 namespace underway::member {
@@ -22,6 +29,49 @@ TEST(StoreMachine, AnEntryThatCannotBeAppliedIsNotReportedAsDamage) {
     EXPECT_EQ(error.code(), Code::kInternalError);
     EXPECT_THAT(error.what(), testing::HasSubstr("does not fit the store"));
   }
+}
+
+int64_t BlocksRead() {
+  rusage usage{};
+  getrusage(RUSAGE_THREAD, &usage);
+  return usage.ru_inblock;
+}
+
+// The disk has a stated cap of 4 MiB a second, and requests use it all the time.
+TEST(StoreMachine, ACheckpointIsReadWithinTheLimitOfBackgroundWork) {
+  const auto capped = [] {
+    runtime::Machine machine;
+    machine.disk[runtime::kRead].bytes = 4 << 20;
+    return machine;
+  };
+  const auto busy = [waits = runtime::Waits()]() mutable {
+    ++waits.log_sync.counts[0];
+    return waits;
+  };
+  const test::TempDir directory;
+  store::Store store({.directory = directory.path() / "store",
+                      .cache_bytes = 16 << 20,
+                      .scheduler = std::make_shared<runtime::Scheduler>(capped, busy)});
+  apply::Applier applier(store, 1);
+  StoreMachine machine(store, applier, nullptr);
+  const std::filesystem::path path = directory.path() / "1.sst";
+  const std::string bytes = RandomBytes(2 << 20);
+  log::Disk::Real().Replace(path, bytes);
+  const int file = open(path.c_str(), O_RDONLY | O_CLOEXEC);
+  posix_fadvise(file, 0, 0, POSIX_FADV_DONTNEED);
+  close(file);
+  std::this_thread::sleep_for(runtime::Policy::kWaitsInterval);
+
+  const int64_t blocks = BlocksRead();
+  const Clock::time_point began = Clock::now();
+  EXPECT_TRUE(machine.ReadCheckpoint(path, 1, bytes.size() - 1) == bytes.substr(1));
+  const Clock::duration took = Clock::now() - began;
+  for (const auto& lost : {path, directory.path() / "2.sst"}) {
+    EXPECT_THAT([&] { machine.ReadCheckpoint(lost, 1, bytes.size()); },
+                testing::Throws<Error>(testing::Property(&Error::code, Code::kNoSuchKey)));
+  }
+  if (BlocksRead() - blocks < 4000) GTEST_SKIP() << "the directory is in memory";
+  EXPECT_GT(took, std::chrono::milliseconds(400));
 }
 
 }  // namespace

@@ -70,6 +70,13 @@ Position ListMachine::Checkpoint(const fs::path& directory) {
   return Save(directory / "data" / "list");
 }
 
+std::string ListMachine::ReadCheckpoint(const std::filesystem::path& file, uint64_t offset,
+                                        size_t size) {
+  std::string bytes = log::Disk::Real().Open(file)->Read(offset, size);
+  if (bytes.size() != size) Fail(Code::kNoSuchKey, "{} is shorter than it was", file.string());
+  return bytes;
+}
+
 void ListMachine::Install(const fs::path& directory) {
   const std::lock_guard lock(mutex_);
   fs::rename(directory / "data" / "list", file_);

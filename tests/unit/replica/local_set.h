@@ -30,6 +30,8 @@ class ListMachine final : public StateMachine {
   }
   void Apply(std::span<const Committed> entries) override;
   Position Checkpoint(const std::filesystem::path& directory) override;
+  std::string ReadCheckpoint(const std::filesystem::path& file, uint64_t offset,
+                             size_t size) override;
   void Install(const std::filesystem::path& directory) override;
   bool Complete() override { return true; }
 
