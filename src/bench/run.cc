@@ -143,7 +143,8 @@ bson::Document Run(Client& client, const Options& options, const Hooks& hooks) {
   Results results{.load = SetUp(client, world, options.load, hooks)};
   const bool first = options.part.index == 0;
   for (const JobKind kind : {JobKind::kIndex, JobKind::kUnique}) {
-    if (first) DropIndexIfPresent(client, world.ns, IndexOf(kind));
+    // Without a job of its own, it may be joining a build that another command began.
+    if (first && !options.jobs.empty()) DropIndexIfPresent(client, world.ns, IndexOf(kind));
   }
 
   hooks.say(options.traffic.rate == 0
