@@ -7,7 +7,6 @@
 #include "base/logging.h"
 #include "cli/commands.h"
 #include "cli/page_warmer.h"
-#include "cli/resident_code.h"
 #include "cli/stop_signals.h"
 #include "command/service.h"
 #include "job/memory_pool.h"
@@ -90,7 +89,6 @@ void Serve(ServeOptions options) {
   if (options.member.job_memory_bytes >= 2 * job::MemoryPool::kTightBytes) warmer.emplace();
   member::Member member(options.member);
   command::Service service(member, *server, options.service);
-  KeepCodeResident();
   std::optional<web::Server> monitoring;
   if (const bool login = options.service.require_login; !options.http.empty()) {
     monitoring.emplace(
