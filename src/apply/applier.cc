@@ -12,6 +12,7 @@
 #include "base/pool.h"
 #include "catalog/change.h"
 #include "effect/entry.h"
+#include "store/finished_indexes.h"
 
 namespace underway::apply {
 namespace {
@@ -160,7 +161,10 @@ struct Applier::State {
       ChangeCatalog(position, catalog::LapseVotes{MemberId(committed.verified)}, 0);
     }
     // A new term begins with such an entry, and never commits the last one's pieces.
-    if (committed.payload.empty()) return pieces.Forget();
+    if (committed.payload.empty()) {
+      store.finished_indexes().OnTermStart(position);
+      return pieces.Forget();
+    }
     effect::Entry entry = effect::Decode(committed.payload);
     std::visit(Overloaded{
                    [&](effect::Writes& writes) {
@@ -210,10 +214,14 @@ void Applier::Apply(std::span<const Committed> entries) {
   s.run.clear();
   s.run_bytes = 0;
   s.leftovers.Observe();  // The store may have been installed anew.
+  store::FinishedIndexes& finished = s.store.finished_indexes();
   Position position = s.applied = s.store.Current()->position();
   for (const Committed& committed : entries) {
     CHECK(committed.position == ++position);
     s.Take(committed);
+    if (position != finished.awaited()) continue;
+    s.FinishRun(position);
+    finished.Restore();
   }
   s.FinishRun(position);
 }

@@ -8,6 +8,7 @@
 #include "job/drain.h"
 #include "job/sample.h"
 #include "job/warm_up.h"
+#include "store/finished_indexes.h"
 
 namespace underway::job {
 namespace {
@@ -29,8 +30,9 @@ Builder::Builder(const Environment& env, const Work& work, SwitchTurn turn)
 }
 
 void Builder::Start() {
+  unflushed_ = MayHoldRuns();
   // Once this ends, the scan may read table files alone.
-  if (state_.phase != Phase::kDrain) saver_.Start();
+  if (state_.phase != Phase::kDrain && !unflushed_) saver_.Start();
   flushed_mark_ = mark_;
   outpaced_at_ = state_.tally.documents + state_.tally.documents / 4;
   env_.progress.Rewind(state_.phase, state_.tally);
@@ -74,6 +76,13 @@ bool Builder::Resume() {
         return std::ranges::count(saved->targets, target.prefix) == 1;
       })) {
     LogWarning("job {} has no checkpoint that this release can read, and starts again", work_.job);
+    Abandon();
+    return false;
+  }
+  if (saved->phase == Phase::kScan && std::ranges::any_of(unfinished, [&](const auto& target) {
+        return snapshot->Scan(target.prefix).Valid();
+      })) {
+    LogInfo("job {} starts again, since a crash took back what its tables rest on", work_.job);
     Abandon();
     return false;
   }
@@ -212,15 +221,19 @@ void Builder::NextRound() {
   scanning ? Scan() : Merge();
 }
 
+bool Builder::MayHoldRuns() const {
+  return !migrating() && state_.phase == Phase::kScan && state_.tally.scanned == 0 &&
+         env_.throttle.rate() == 0 &&
+         FirstRoundShare(env_, FindCollection(*store_.Current(), work_.collection), false) >= 1;
+}
+
 void Builder::Scan() {
   if (state_.phase == Phase::kScan) env_.progress.SetPhase(Phase::kScan);
   SaveIfOverdue();
   PinIfOutpaced();
   const RangeSet reach = ScanReach();
   RangeSet left = reach;
-  source_.hold =
-      !migrating() && state_.tally.scanned == 0 && env_.throttle.rate() == 0 &&
-      FirstRoundShare(env_, FindCollection(*store_.Current(), work_.collection), false) >= 1;
+  source_.hold = MayHoldRuns();
   ScanRound(env_, source_, files_, *scan_cuts_, speed_, buffers_, left, state_.runs);
   state_.scan_left.Remove(reach);
   state_.scan_left.Add(left);
@@ -276,10 +289,13 @@ void Builder::SetMark(store::Step& step) const {
 void Builder::Freeze() {
   state_.phase = Phase::kMerge;
   env_.progress.Set(&Tally::documents, env_.progress.Read().tally.scanned);
-  const Edit freeze = [&](store::Step& step) { ForEachTarget(step, &store::Step::Freeze); };
+  const Edit freeze = [&](store::Step& step) {
+    ForEachTarget(step, &store::Step::Freeze);
+    if (!step.has_leftovers()) exact_at_ = step.before().position();
+  };
   if (HeldBytes(state_.runs.runs) == 0) return Save(freeze);
   Record(freeze);
-  saver_.FollowWithBarrier();
+  if (!unflushed_) saver_.FollowWithBarrier();
 }
 
 void Builder::Consolidate() {
@@ -300,7 +316,8 @@ void Builder::Merge() {
   }
   if (!pass_) pass_.emplace(env_, files_, speed_, buffers_, state_.runs.runs);
   SaveIfOverdue();
-  pass_->Merge(targets_, state_.merge_left, state_.runs);
+  pass_->Merge(targets_, state_.merge_left, state_.runs,
+               unflushed_ ? store::Store::Flush::kSkip : store::Store::Flush::kFirst);
   // Under a limit, scanning held runs again would take longer than a crash may cost.
   if (!state_.merge_left.empty()) return env_.throttle.rate() == 0 ? SaveAsItIs() : Save();
 
@@ -375,7 +392,10 @@ void Builder::Finish(const std::function<void()>& before_barrier) {
     step.DeleteJobRecord(work_.record);
   });
   before_barrier();
-  store_.Barrier();
+  if (!unflushed_ || !exact_at_ ||
+      !store_.finished_indexes().Save(work_.collection, state_.targets, *exact_at_)) {
+    store_.Barrier();
+  }
   complete_ = true;
   LogInfo("job {} is complete on this member", work_.job);
 }
@@ -440,7 +460,9 @@ void Builder::SaveAsItIs(const Edit& edit) {
   saver_.Wait();  // So that the last checkpoint's file is among the unnamed.
   if (!edit) flushed_mark_ = mark_;
   std::vector<std::string> unnamed = state_.runs.Unnamed(files_);
-  if (std::exchange(needs_barrier_, false) || edit || state_.phase == Phase::kDrain) {
+  // The round after a first barrier that began so late may also read the memtables.
+  const bool first = std::exchange(unflushed_, false);
+  if (std::exchange(needs_barrier_, first) || edit || state_.phase == Phase::kDrain) {
     return saver_.Start(std::move(unnamed));
   }
   saver_.Start(std::move(unnamed), [this, serial = state_.serial, encoded = std::move(encoded)] {

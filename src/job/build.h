@@ -8,7 +8,8 @@
 // that is scanned again, at any time before the drain. stages.h has the one exception.
 //
 // A build whose scan ends within its first round holds its runs in memory. Its checkpoints list
-// their documents as still to scan, so a crash costs that one round more.
+// their documents as still to scan, so a crash costs that one round more. If each later phase
+// ends within a round too, it causes no flush at all: see store/finished_indexes.h.
 //
 // Why most checkpoints need no barrier: the scan reads table files and the merge a frozen buffer,
 // so their output rests on nothing that a crash can take back. Whatever else the job learns from
@@ -69,6 +70,7 @@ class Builder {
   void Start();
   void Bind();
   void NextRound();
+  bool MayHoldRuns() const;
   void Scan();
   bool Outpaced() const;
   void PinIfOutpaced();
@@ -104,6 +106,8 @@ class Builder {
   // Whether `state_` may rest on a step that is not yet durable. The first round's may: it reads a
   // snapshot until the first barrier ends.
   bool needs_barrier_ = true;
+  bool unflushed_ = false;            // It has put off its first barrier.
+  std::optional<Position> exact_at_;  // The merge yields exactly the index at this position.
   DiskSpeed speed_;
   ScanBuffers buffers_;
   Stages stages_;

@@ -48,7 +48,8 @@ size_t PieceCount(std::span<const Run> runs, size_t threads, bool migration) {
 
 // An ingest syncs each table again, and the manifest, all at once. So a disk with few operations
 // takes a few tables at a time.
-void Ingest(const Environment& env, std::span<store::TableWriter> tables) {
+void Ingest(const Environment& env, std::span<store::TableWriter> tables,
+            store::Store::Flush flush) {
   runtime::Scheduler& scheduler = env.store.scheduler();
   while (!tables.empty()) {
     const bool few = scheduler.disk_rate(runtime::kWrite) != runtime::kUnlimited;
@@ -56,7 +57,7 @@ void Ingest(const Environment& env, std::span<store::TableWriter> tables) {
     runtime::Task(scheduler, runtime::Priority::kJob, env.TaskOptions())
         .Transfer(runtime::kWrite, {0, static_cast<double>(count) * runtime::kOperationsPerFile},
                   [] {});
-    env.store.Ingest(tables.first(count));
+    env.store.Ingest(tables.first(count), flush);
     env.memory.ReturnFreedPages();
     tables = tables.subspan(count);
   }
@@ -231,7 +232,8 @@ void MergePass::Consolidate(RunSet& runs) {
   runs.Consolidated(std::move(made), round.done());
 }
 
-void MergePass::Merge(std::span<const store::Target> targets, RangeSet& left, RunSet& runs) {
+void MergePass::Merge(std::span<const store::Target> targets, RangeSet& left, RunSet& runs,
+                      store::Store::Flush flush) {
   std::vector<std::string> cuts = cuts_;
   for (size_t slot = 0; slot < targets.size(); ++slot) cuts.push_back(SlotRange(slot).end);
   std::ranges::sort(cuts);
@@ -251,7 +253,7 @@ void MergePass::Merge(std::span<const store::Target> targets, RangeSet& left, Ru
     }
   });
   speed_.EndRound();
-  Ingest(env_, tables);
+  Ingest(env_, tables, flush);
   left.Remove(round.done());
   runs.Trim(left);
 }

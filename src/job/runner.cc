@@ -10,6 +10,7 @@
 #include "job/build.h"
 #include "job/checkpoint.h"
 #include "job/dry_run.h"
+#include "store/finished_indexes.h"
 
 namespace underway::job {
 namespace {
@@ -217,11 +218,13 @@ void Runner::Replan(std::unique_lock<std::mutex>& lock) {
   for (const auto& [record, task] : tasks_) wanted.push_back(task.work);
   try {
     lock.unlock();
+    const bool replaying = store_.finished_indexes().awaited() != kMaxPosition;
     const std::shared_ptr<const store::Snapshot> snapshot = store_.Current();
     circumstances.free_bytes = store_.files().FreeBytes();
     Plan plan = MakePlan(*snapshot, circumstances);
     wanted.insert(wanted.end(), plan.work.begin(), plan.work.end());
     DropComparisons(wanted);
+    if (replaying) plan.work.clear();
     lock.lock();
     plan_ = std::move(plan);
     TrackProgress(*snapshot);

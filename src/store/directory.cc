@@ -14,8 +14,9 @@ namespace {
 namespace fs = std::filesystem;
 
 // Since 2, a layout may limit the cluster key. Since 3, a store may hold the pieces of a large
-// change, and a job's checkpoint may be in a file. Since 4, the catalog may be in parts.
-constexpr uint64_t kVersion = 4;
+// change, and a job's checkpoint may be in a file. Since 4, the catalog may be in parts. Since 5,
+// garbage has records of its own, and tables may be ingested before their prefix is durable.
+constexpr uint64_t kVersion = 5;
 // A copy, which has no generation, follows a barrier, and holds pieces only once every member reads
 // them. So a member that is yet to be upgraded can install it.
 constexpr uint64_t kCopyVersion = 2;

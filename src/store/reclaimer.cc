@@ -10,6 +10,8 @@ namespace {
 
 // A round costs a barrier, so drops that come together share one.
 constexpr auto kRoundInterval = std::chrono::milliseconds(500);
+// Side buffers are small, and busy memtables are soon flushed anyway. So those wait for a flush.
+constexpr auto kSideBufferPatience = std::chrono::seconds(15);
 constexpr auto kRetryInterval = std::chrono::seconds(10);
 
 }  // namespace
@@ -33,12 +35,12 @@ void Reclaimer::Observe(const Snapshot& published) {
     observed_ = {};
   }
   const bool idle = garbage_since_.empty();
-  Garbage::Diff(observed_, published.garbage(),
-                [&](uint32_t id, const Family* old, const Family* now) {
-                  if (now == nullptr) garbage_since_.erase({*old, id});
-                  if (old == nullptr)
-                    garbage_since_[{*now, id}] = published.version_->GetSequenceNumber();
-                });
+  Garbage::Diff(
+      observed_, published.garbage(), [&](uint32_t id, const Family* old, const Family* now) {
+        if (now == nullptr) garbage_since_.erase({*old, id});
+        if (old == nullptr)
+          garbage_since_[{*now, id}] = newest_garbage_ = published.version_->GetSequenceNumber();
+      });
   observed_ = published.garbage();
   if (!idle || garbage_since_.empty()) return;
   if (!stopping_ && !thread_.joinable()) thread_ = std::thread([this] { Work(); });
@@ -61,7 +63,7 @@ bool Reclaimer::FreeGarbage() {
   const std::shared_ptr<Database> database = store_.Current()->database_;
   const std::vector<Prefix> unseen = Unseen(*database);
   if (!unseen.empty()) {
-    store_.Barrier();
+    if (!database->IsDurable(NewestGarbage())) store_.Barrier();
     database->Free(unseen);
     store_.Run([&](Step& step) {
       if (step.before().database_ != database) return;
@@ -71,13 +73,27 @@ bool Reclaimer::FreeGarbage() {
   return store_.Current()->garbage().empty();
 }
 
+uint64_t Reclaimer::NewestGarbage() const {
+  const std::lock_guard lock(mutex_);
+  return newest_garbage_;
+}
+
+bool Reclaimer::OnlySideBuffersAwaitFlush() const {
+  const auto side = [](const auto& entry) { return entry.first.family == Family::kSide; };
+  return std::ranges::all_of(garbage_since_, side) &&
+         !store_.Current()->database_->IsDurable(newest_garbage_);
+}
+
 void Reclaimer::Work() {
   NameThread("reclaim");
   std::unique_lock lock(mutex_);
   Clock::duration pause = kRoundInterval;
   while (true) {
     wake_.wait(lock, [&] { return stopping_ || !garbage_since_.empty(); });
-    if (wake_.wait_for(lock, pause, [&] { return stopping_; })) return;
+    const Deadline patient_until = Clock::now() + kSideBufferPatience;
+    do {
+      if (wake_.wait_for(lock, pause, [&] { return stopping_; })) return;
+    } while (Clock::now() < patient_until && OnlySideBuffersAwaitFlush());
     lock.unlock();
     try {
       FreeGarbage();

@@ -31,15 +31,18 @@ class Reclaimer {
 
  private:
   void Work();
+  uint64_t NewestGarbage() const;
+  bool OnlySideBuffersAwaitFlush() const;
   std::vector<Prefix> Unseen(const Database& database);
 
   Store& store_;
   std::mutex freeing_;  // Held throughout FreeGarbage.
-  std::mutex mutex_;
+  mutable std::mutex mutex_;
   std::condition_variable wake_;
   const Database* database_ = nullptr;
   Garbage observed_;
   std::map<Prefix, uint64_t> garbage_since_;  // RocksDB's sequence number.
+  uint64_t newest_garbage_ = 0;               // The greatest of those.
   bool stopping_ = false;
   std::thread thread_;
 };

@@ -89,11 +89,12 @@ void Step::AddIndex(Copy& copy, catalog::IndexId index, Mode mode) {
   copy.targets.back().index = index;
 }
 
-Prefix Step::BeginIndex(catalog::CollectionId collection, catalog::IndexId index) {
+Prefix Step::BeginIndex(catalog::CollectionId collection, catalog::IndexId index, Prefix reserved) {
   Layout& edited = Edit(collection);
   if (before_->FindCollection(collection)->definition().FindIndex(index) == nullptr) Gone("index");
   RequireIdle(edited.live.FindIndex(index) == nullptr);
   AddIndex(edited.live, index, Mode::kBuffer);
+  if (reserved) edited.live.targets.back().prefix = reserved;
   return edited.live.targets.back().prefix;
 }
 
@@ -174,6 +175,18 @@ void Step::AbandonIndex(Prefix target) {
 }
 
 void Step::AbandonCopy(catalog::CollectionId collection) { Edit(collection).next.reset(); }
+
+void Step::Reserve(Prefix prefix) {
+  uint32_t& next = edits_->Prefixes(*before_->schema_).next;
+  next = std::max(next, prefix.id + 1);
+}
+
+void Step::Discard(Prefix prefix) {
+  edits_->GarbageOf(*before_->schema_).Put(prefix.id, prefix.family);
+  SetRecord(records::GarbageKey(prefix), "");
+}
+
+bool Step::has_leftovers() const { return !before_->schema_->leftovers.empty(); }
 
 void Step::PutJobRecord(std::string_view key, std::string_view value) {
   batch_->Set(Family::kMeta, records::kJobBase, key, value);

@@ -37,7 +37,8 @@ class Step {
   // The life of a target, in order. Each returns or takes the target's prefix.
 
   // Adds a target in buffer mode to the live copy. It must not have one for that index yet.
-  Prefix BeginIndex(catalog::CollectionId collection, catalog::IndexId index);
+  // It gets a new prefix, unless a reserved one is given.
+  Prefix BeginIndex(catalog::CollectionId collection, catalog::IndexId index, Prefix reserved = {});
   // Adds the next copy, in buffer mode: documents, ids, and each index that the live copy has
   // complete.
   void BeginCopy(catalog::CollectionId collection, const catalog::Format& format);
@@ -71,6 +72,12 @@ class Step {
   // Drops an index's target from the live copy, as if it had never begun.
   void AbandonIndex(Prefix target);
   void AbandonCopy(catalog::CollectionId collection);
+
+  // For a prefix that no layout has: keeps it from being handed out, and makes it garbage.
+  void Reserve(Prefix prefix);
+  void Discard(Prefix prefix);
+  // Whether the indexes still hold entries of deleted documents. See leftovers.h.
+  bool has_leftovers() const;
 
   void PutJobRecord(std::string_view key, std::string_view value);
   void DeleteJobRecord(std::string_view key);

@@ -113,9 +113,7 @@ void Step::RecordLayouts() {
     const CollectionSchema* known = schema.Find(id);
     if (known == nullptr) return;
     for (const Prefix prefix : PrefixesOf(known->layout)) {
-      if (kept.contains(prefix)) continue;
-      edits_->GarbageOf(schema).Put(prefix.id, prefix.family);
-      SetRecord(records::GarbageKey(prefix), "");
+      if (!kept.contains(prefix)) Discard(prefix);
     }
   };
   for (const auto& [id, definition] : edits_->definitions) {
@@ -189,7 +187,8 @@ TotalsMap Step::NextTotals() const {
 }
 
 std::shared_ptr<const Snapshot> Step::Commit() {
-  const bool reshaped = edits_->catalog || edits_->prefixes || !edits_->layouts.empty();
+  const bool reshaped =
+      edits_->catalog || edits_->prefixes || edits_->garbage || !edits_->layouts.empty();
   if (reshaped) RecordLayouts();
   if (edits_->catalog) RecordCatalog();
   for (const auto& [id, totals] : edits_->totals) {

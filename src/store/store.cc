@@ -12,6 +12,7 @@
 #include "store/column_upkeep.h"
 #include "store/database.h"
 #include "store/directory.h"
+#include "store/finished_indexes.h"
 #include "store/gate.h"
 #include "store/reclaimer.h"
 #include "store/rocks.h"
@@ -91,6 +92,7 @@ struct Store::State {
   mutable std::mutex current_mutex;  // Changing `current` takes both locks; reading it, either.
   std::shared_ptr<const Snapshot> current;
 
+  std::optional<FinishedIndexes> finished_indexes;
   std::optional<Reclaimer> reclaimer;
   std::optional<Settler> settler;
   std::unique_ptr<runtime::Periodic> column_upkeep;
@@ -107,6 +109,10 @@ Store::Store(const Options& options) : state_(std::make_unique<State>(options)) 
   if (found == 0) WriteMarker(s.tuning.env, s.directory, s.generation);
   s.settler.emplace(*this, options.settle_pause);
   s.reclaimer.emplace(*this).Observe(*s.current);
+  absl::Cleanup failed = [&] { s.reclaimer->Stop(); };
+  s.finished_indexes.emplace(*this).Open(s.tuning.env, GenerationPath(s.directory, s.generation),
+                                         Current()->schema_->prefixes.next);
+  std::move(failed).Cancel();
   s.column_upkeep = KeepColumns([this] { return database(); }, options.columns.upkeep_interval);
 }
 
@@ -133,6 +139,7 @@ std::shared_ptr<const Snapshot> Store::Current() const {
 std::shared_ptr<Database> Store::database() const { return Current()->database_; }
 runtime::Scheduler& Store::scheduler() const { return *state_->tuning.scheduler; }
 Files& Store::files() { return database()->files(); }
+FinishedIndexes& Store::finished_indexes() { return *state_->finished_indexes; }
 Position Store::DurablePosition() const { return database()->durable_position(); }
 bool Store::FreeGarbage() { return state_->reclaimer->FreeGarbage(); }
 
@@ -223,7 +230,7 @@ void Store::Barrier() {
   }
 }
 
-void Store::Ingest(std::span<TableWriter> tables) {
+void Store::Ingest(std::span<TableWriter> tables, Flush flush) {
   // While it is open, a target that is dropped meanwhile is not freed ahead of its ingest.
   const std::shared_ptr<const Snapshot> snapshot = Current();
   Database& database = *snapshot->database_;
@@ -233,8 +240,10 @@ void Store::Ingest(std::span<TableWriter> tables) {
     if (table.entries() != 0) paths[table.target().family].push_back(table.path());
   }
   if (paths.empty()) return;
-  // Else a crash could forget the prefix, keep its files, and hand it out again.
-  if (!database.IsDurable(state_->prefixes_ticket)) Barrier();
+  // A checkpoint may go to a release that would hand out a forgotten prefix again.
+  const bool flush_first = flush == Flush::kFirst || state_->checkpoints > 0;
+  CHECK(flush == Flush::kFirst || (paths.size() == 1 && paths.contains(Family::kIndexes)));
+  if (flush_first && !database.IsDurable(state_->prefixes_ticket)) Barrier();
   database.ThrowIfStopped();
 
   std::vector<rocksdb::IngestExternalFileArg> families;
@@ -295,7 +304,7 @@ void Store::Install(const fs::path& directory) {
   }
   LoadSnapshot(std::make_shared<Database>(s.tuning, directory, /*create=*/false));
 
-  const std::lock_guard gate(s.gate);
+  std::unique_lock gate(s.gate);
   const std::shared_ptr<Database> replaced = database();
   const fs::path path = GenerationPath(s.directory, ++s.generation);
   Require(env.RenameFile(directory, path), "move " + directory.string());
@@ -311,6 +320,8 @@ void Store::Install(const fs::path& directory) {
   s.prefixes_ticket = 0;
   s.Publish(std::move(installed));
   replaced->Retire();
+  gate.unlock();
+  s.finished_indexes->Open(env, path, Current()->schema_->prefixes.next);
 }
 
 void Store::DiscardColumns(const Error& cause) { database()->columns().DiscardAll(cause); }

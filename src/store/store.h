@@ -26,6 +26,8 @@
 
 namespace underway::store {
 
+class FinishedIndexes;
+
 struct Options {
   std::filesystem::path directory;  // The store's alone. Created if missing.
   uint64_t cache_bytes = 0;         // 0: by the machine's memory. Memtables follow it.
@@ -91,7 +93,12 @@ class Store {
   // one. It never waits for a memtable; steps pause for one manifest write, so pass many at once.
   // A repeat with the same entries is harmless. Snapshots show them from the next step on.
   // Throws Code::kIndexBuildAborted if a target is gone.
-  void Ingest(std::span<TableWriter> tables);
+  //
+  // With kSkip, which is for indexes, a crash can leave the tables ahead of the store. They are
+  // then freed if their target is lost too. If it is not, its job must notice them.
+  enum class Flush { kFirst, kSkip };
+  void Ingest(std::span<TableWriter> tables, Flush flush = Flush::kFirst);
+  FinishedIndexes& finished_indexes();
 
   // While the result lives, large compactions wait, unless writes are heavy. See postponer.h.
   [[nodiscard]] std::shared_ptr<void> PostponeCompactions();
@@ -120,6 +127,7 @@ class Store {
 
  private:
   friend class DurableSnapshot;
+  friend class FinishedIndexes;
   friend class TableWriter;
   struct State;
 

@@ -85,6 +85,7 @@ class Node {
   void StartJobs();
 
   test::FaultyDisk& disk() { return *disk_; }
+  test::AppliedStore& db() { return *db_; }
   store::Store& store() { return db_->store(); }
   job::Runner& runner() { return *runner_; }
   const std::filesystem::path& path() const { return dir_.path(); }

@@ -41,7 +41,7 @@ def test_an_old_directory_answers_the_same(make_set, name, written_in):
 
     assert answers(member) == expected
     assert (member.dir / "UNDERWAY").read_text().startswith("underway directory format 2\n")
-    assert (member.dir / "store" / "VERSION").read_text().startswith("underway-store 4\n")
+    assert (member.dir / "store" / "VERSION").read_text().startswith("underway-store 5\n")
     [paused] = member.jobs()
     assert paused["docsDone"] > 0
     admin.command("controlJob", paused["id"], action="limit", docsPerSecond=0)
