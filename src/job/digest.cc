@@ -12,6 +12,23 @@ constexpr int64_t kLeastPieceDocuments = 50'000;
 constexpr int64_t kPiecesPerThread = 8;
 constexpr char kData = static_cast<char>(store::Section::kData);
 constexpr size_t kOldSlot = 0, kNewSlot = 1, kIdsSlot = 2;
+// Such a collection is read again sooner than a durable snapshot is taken, which lists every table.
+constexpr int64_t kMostSmallDocuments = 1000;
+constexpr int64_t kMostSmallBytes = 1 << 20;
+
+void AddDocument(Digest& digest, size_t slot, std::string_view key, uint32_t checksum) {
+  ++digest.count;
+  digest.documents += checksum;
+  if (slot == kNewSlot) digest.keys += Checksum(key);
+}
+
+void AddId(Digest& digest, std::string_view id_key, std::string_view cluster_key) {
+  ByteBuffer key;
+  key.assign(cluster_key);
+  key.append(id_key);
+  ++digest.count;
+  digest.keys += Checksum(key.view());
+}
 
 }  // namespace
 
@@ -22,6 +39,10 @@ Comparison::Comparison(const Environment& env, catalog::CollectionId id) : env_(
   ns_ = collection.definition().ns;
   state_.targets = {collection.layout().live.documents().prefix, next.documents().prefix};
   if (next.format.version == 2) state_.targets.push_back(next.targets[1].prefix);
+  if (collection.count() <= kMostSmallDocuments && collection.bytes() <= kMostSmallBytes) {
+    ReadAtOnce(*current);
+    return;
+  }
   Cut(collection);  // First, since on a slow disk it would age the checkpoint.
   if (!Resume()) {
     snapshot_ = store::DurableSnapshot::Take(env.store, id, state_.targets);
@@ -33,6 +54,19 @@ Comparison::Comparison(const Environment& env, catalog::CollectionId id) : env_(
   for (size_t slot = 0; slot < state_.targets.size(); ++slot) {
     sources_.emplace_back(*snapshot_, state_.targets[slot],
                           slot == kIdsSlot ? column::Paths::Whole() : column::Paths::Checksums());
+  }
+}
+
+void Comparison::ReadAtOnce(const store::Snapshot& snapshot) {
+  const store::KeyRange data = store::KeyRange::Within({&kData, 1});
+  for (size_t slot = 0; slot < state_.targets.size(); ++slot) {
+    Digest& digest = state_.digests.emplace_back();
+    for (auto entry = snapshot.Scan(state_.targets[slot], data); entry.Valid(); entry.Next()) {
+      const std::string_view key = entry.key().substr(1);
+      slot == kIdsSlot
+          ? AddId(digest, key, entry.value())
+          : AddDocument(digest, slot, key, static_cast<uint32_t>(Checksum(entry.value())));
+    }
   }
 }
 
@@ -71,7 +105,7 @@ bool Comparison::Advance() {
   }
   // The turn to switch may be long in coming.
   sources_.clear();
-  snapshot_->ReleaseTables();
+  if (snapshot_) snapshot_->ReleaseTables();
   Judge();
   return false;
 }
@@ -80,18 +114,10 @@ void Comparison::Read(Round& round, Range piece, std::vector<Digest>& digests) c
   const auto slot = static_cast<uint8_t>(piece.begin[0]);
   Round::Stride stride(round, &Tally::compared, 1.0 / static_cast<double>(digests.size()));
   Digest digest;
-  ByteBuffer key;
   for (store::DocumentScan scan(sources_[slot], sort::EntryRange(piece)); scan.Valid();
        scan.Next()) {
-    ++digest.count;
-    if (slot == kIdsSlot) {
-      key.assign(scan.document().bytes());
-      key.append(scan.key());
-      digest.keys += Checksum(key.view());
-    } else {
-      digest.documents += scan.checksum();
-      if (slot == kNewSlot) digest.keys += Checksum(scan.key());
-    }
+    slot == kIdsSlot ? AddId(digest, scan.key(), scan.document().bytes())
+                     : AddDocument(digest, slot, scan.key(), scan.checksum());
     if (!stride.Step(0)) {
       piece.end = piece.begin[0] + Successor(scan.key());
       break;

@@ -27,6 +27,7 @@ class Comparison {
   bool Advance();
 
  private:
+  void ReadAtOnce(const store::Snapshot& snapshot);
   bool Resume();
   void Cut(const store::CollectionView& collection);
   void Read(Round& round, Range piece, std::vector<Digest>& digests) const;
@@ -35,7 +36,7 @@ class Comparison {
   const Environment& env_;
   const catalog::CollectionId id_;
   std::string ns_;
-  std::unique_ptr<store::DurableSnapshot> snapshot_;
+  std::unique_ptr<store::DurableSnapshot> snapshot_;  // Null for a small collection.
   ComparisonCheckpoint state_;
   std::deque<store::DocumentSource> sources_;  // By slot.
   std::vector<std::string> cuts_;
