@@ -7,6 +7,7 @@ Prints each step's seconds and the members' processor seconds, with the ratio be
 
 import argparse
 import contextlib
+import math
 import os
 import subprocess
 import tempfile
@@ -22,6 +23,7 @@ from pymongo.database import Database
 ROOT = Path(__file__).resolve().parents[1]
 TURNS = 10  # Each has a database of its own.
 INSERTS_PER_TURN = 500
+IDLE_SECONDS = 0.03  # Of processor time that a member may use in a second, and count as idle.
 
 Document = dict[str, Any]
 
@@ -48,6 +50,13 @@ class Subject:
         stats = [Path(f"/proc/{member.process.pid}/stat").read_text() for member in self.members]
         ticks = sum(int(word) for stat in stats for word in stat.rpartition(")")[2].split()[11:13])
         return ticks / os.sysconf("SC_CLK_TCK")
+
+    def settle(self) -> None:
+        """Waits for what a step left to the background, such as freeing dropped data."""
+        before = -math.inf
+        while (now := self.processor_seconds()) - before > IDLE_SECONDS * len(self.members):
+            before = now
+            time.sleep(1)
 
     def run(self, step: str, db: Database[Document]) -> None:
         migrate = ["migrate", db.name, "--to", "2", "--cluster-by", "day", "--uri", self.uri]
@@ -78,6 +87,7 @@ def compare(step: str, subjects: list[Subject]) -> None:
             began, before = time.monotonic(), subject.processor_seconds()
             subject.run(step, subject.client[f"region{turn}"])
             seconds[i] += time.monotonic() - began
+            subject.settle()
             used[i] += subject.processor_seconds() - before
     cells = (f"{a:9.2f} {b:9.2f} {b / max(a, 0.01):6.1f}x" for a, b in (seconds, used))
     print(f"{step:8}", *cells, flush=True)
