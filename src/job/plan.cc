@@ -10,6 +10,7 @@ namespace underway::job {
 namespace {
 
 constexpr size_t kSampleDocuments = 16;
+constexpr int64_t kSmallCollectionBytes = 256 << 20;
 
 double Median(std::vector<double> values) {
   std::ranges::sort(values);
@@ -19,7 +20,7 @@ double Median(std::vector<double> values) {
 // The runs and the finished index, before compression. It errs low: a job that runs out of room
 // pauses, but one that is thought too large never begins. So odd documents must not sway it. The
 // sample is spread over the stored bytes, and is scaled both by documents and by their size.
-uint64_t BytesToBuild(const store::CollectionView& collection, catalog::JobId job) {
+uint64_t EstimateBuild(const store::CollectionView& collection, catalog::JobId job) {
   std::vector<index::KeyGenerator> generators;
   for (const catalog::Index& index : collection.definition().indexes) {
     if (index.job == job) generators.emplace_back(index.spec);
@@ -43,6 +44,19 @@ uint64_t BytesToBuild(const store::CollectionView& collection, catalog::JobId jo
   return static_cast<uint64_t>(
       2 * std::min(Median(per_document) * static_cast<double>(collection.count()),
                    Median(per_byte) * static_cast<double>(collection.bytes())));
+}
+
+// A small collection is taken to fit if its sample lies behind many tombstones: after mass deletes,
+// stepping over them would take longer than the build.
+uint64_t BytesToBuild(const store::CollectionView& collection, catalog::JobId job) {
+  Operation short_reads;
+  short_reads.SetInline(collection.bytes() < kSmallCollectionBytes);
+  const Operation::Scope scope(short_reads);
+  try {
+    return EstimateBuild(collection, job);
+  } catch (const TooLongForInline&) {
+    return 0;
+  }
 }
 
 uint64_t LiveBytes(const store::CollectionView& collection) {
