@@ -86,6 +86,15 @@ bool Exists(Client& client, const Namespace& ns) {
   return found;
 }
 
+bson::Document ListedIndex(Client& client, const Namespace& ns, std::string_view name) {
+  std::optional<bson::Document> found;
+  client.ForEach(ns.database, Command("listIndexes", ns.collection).Finish(), [&](bson::View row) {
+    if (row["name"].AsString() == name) found.emplace(row);
+  });
+  if (!found) Fail(Code::kIndexNotFound, "{} has no ready index named {}", ns.Full(), name);
+  return *found;
+}
+
 std::string EntryText(bson::View entry) {
   const std::string_view ns = entry["ns"].AsString();
   if (!entry["done"].AsBool())
@@ -147,14 +156,20 @@ void ReplaceTask::AddTo(CLI::App& command) {
   command.add_option("collection", ns_, "DATABASE.COLLECTION")->required();
   command.add_option("name", name_, "The index to replace; the new one takes its name")->required();
   AddDefinition(command);
+  CLI::Option* key = command.get_option("key")->required(false);
+  key->description(key->get_description() + "; without it, the index is rebuilt as it is");
+  for (const char* option :
+       {"--unique", "--sparse", "--hidden", "--expire-after-seconds", "--partial"}) {
+    command.get_option(option)->needs(key);
+  }
   command.add_flag("--if-different", if_different_,
                    "Do nothing where the index has this definition; else it is built again");
 }
 
 bson::Document ReplaceTask::Run(Client& client, const TaskObserver& observer, bool wait) const {
   if (name_.empty()) Fail(Code::kInvalidOptions, "name the index to replace");
-  const auto id =
-      client::StartReplacement(client, ns(), Definition(), docs_per_second_, if_different_);
+  const bson::Document index = key_.empty() ? ListedIndex(client, ns(), name_) : Definition();
+  const auto id = client::StartReplacement(client, ns(), index, docs_per_second_, if_different_);
   return OnlyJob(Pursue(client, ns(), id, fmt::format("the new {}", name_), observer, wait));
 }
 

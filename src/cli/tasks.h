@@ -48,6 +48,7 @@ class ReplaceTask : public IndexTask {
  public:
   void AddTo(CLI::App& command);
   bson::Document Run(client::Client& client, const TaskObserver& observer, bool wait) const;
+  void Check() const { key_.empty() ? void(ns()) : IndexTask::Check(); }
 
  private:
   bool if_different_ = false;

@@ -105,6 +105,10 @@ def test_the_command_line_replaces_and_rebuilds_on_a_set_and_a_fleet(shared_set,
         assert listed["key"] == [("a", 1), ("b", -1)] and listed["unique"]
     assert job()["id"] < job()["id"]
     assert "id" not in job("--if-different")
+    before = db.c.index_information()
+    assert "Job" in underway(*what[:4], "--uri", shared_set.uri).stderr
+    assert db.c.index_information() == before
+    assert underway(*what[:4], "--sparse", "--uri", shared_set.uri, check=False).returncode == 2
     underway("index", "verify", f"{db.name}.c", "--uri", shared_set.uri)
 
 
