@@ -2,6 +2,7 @@
 
 #include <absl/container/flat_hash_map.h>
 #include <absl/container/inlined_vector.h>
+#include <absl/functional/function_ref.h>
 #include <fmt/format.h>
 
 #include <algorithm>
@@ -70,11 +71,21 @@ std::string_view NameOf(Op op) {
   return {};
 }
 
+// Visits a node's children, or for $expr the comparisons that an index could serve.
+void ForEachPart(const Node& node, absl::FunctionRef<void(const Node&)> visit) {
+  std::ranges::for_each(node.children, visit);
+  if (node.op != Op::kExpr) return;
+  for (const auto& [path, value, below, equal, above] : node.compiled->expression->Comparisons()) {
+    const Op range = below ? (equal ? Op::kLte : Op::kLt) : (equal ? Op::kGte : Op::kGt);
+    visit({.op = below || above ? range : Op::kEq, .path = path});
+  }
+}
+
 uint64_t Hash(const Node& node) {
   const uint64_t own = Checksum(node.path, static_cast<uint64_t>(node.op));
-  if (node.children.empty()) return own;
+  if (node.children.empty() && node.op != Op::kExpr) return own;
   absl::InlinedVector<uint64_t, 8> children;
-  for (const Node& child : node.children) children.push_back(Hash(child));
+  ForEachPart(node, [&](const Node& child) { children.push_back(Hash(child)); });
   SortDistinct(children);
   return Checksum({reinterpret_cast<const char*>(children.data()), children.size() * sizeof own},
                   own);
@@ -83,13 +94,14 @@ uint64_t Hash(const Node& node) {
 // Without the braces around it.
 std::string Text(const Node& node) {
   std::set<std::string> children;
-  for (const Node& child : node.children) children.insert(Text(child));
+  ForEachPart(node, [&](const Node& child) { children.insert(Text(child)); });
   if (node.op == Op::kAnd) return fmt::to_string(fmt::join(children, ", "));
   if (node.op == Op::kOr || node.op == Op::kNor) {
     return fmt::format("{}: [{{{}}}]", NameOf(node.op), fmt::join(children, "}, {"));
   }
-  std::string test = fmt::format("{}: {}", NameOf(node.op),
-                                 children.empty() ? "?" : "{" + *children.begin() + "}");
+  std::string test =
+      fmt::format("{}: {}", NameOf(node.op),
+                  children.empty() ? "?" : fmt::format("{{{}}}", fmt::join(children, ", ")));
   if (node.path.empty()) return test;
   return fmt::format("{}: {}", node.path, node.op == Op::kEq ? "?" : "{" + test + "}");
 }
@@ -102,8 +114,9 @@ struct Paths {
     for (const Node& node : root.conjuncts()) {
       const std::string path =
           outer + (outer.empty() || node.path.empty() ? "" : ".") + std::string(node.path);
-      if (node.op == Op::kElemMatchObject || node.op == Op::kElemMatchValue) {
-        Add(node.children.front(), path);
+      if (node.op == Op::kElemMatchObject || node.op == Op::kElemMatchValue ||
+          node.op == Op::kExpr) {
+        ForEachPart(node, [&](const Node& part) { Add(part, path); });
       } else if (node.op == Op::kEq || node.op == Op::kIn) {
         fixed.insert(path);
       } else if (node.op > Op::kEq && node.op <= Op::kRegex) {
