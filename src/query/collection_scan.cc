@@ -192,7 +192,7 @@ class CollectionScan : public Source {
   }
 
   bool Advance(Operation& op) override {
-    while (!pieces_.empty()) {
+    while (!pieces_.empty() || (!shared_.Pauses() && ReadAhead(op))) {
       Piece& piece = pieces_.front();
       const int64_t reduced = piece.MergeReduced();
       shared_.stats.returned += reduced;
@@ -209,7 +209,6 @@ class CollectionScan : public Source {
         return true;
       }
       pieces_.pop_front();
-      if (pieces_.empty()) ReadAhead(op);
     }
     return false;
   }
@@ -227,7 +226,7 @@ class CollectionScan : public Source {
  private:
   void Split(std::string begin, const Operation& op);
   bool PrefersColumns() const;
-  void ReadAhead(const Operation& op);
+  bool ReadAhead(const Operation& op);  // False at the end.
 
   SharedState& shared_;
   int64_t until_split_ = kDocumentsBeforeSplit;
@@ -261,8 +260,8 @@ void CollectionScan::Split(std::string begin, const Operation& op) {
   until_split_ = INT64_MAX;
 }
 
-void CollectionScan::ReadAhead(const Operation& op) {
-  if (cuts_.empty()) return;
+bool CollectionScan::ReadAhead(const Operation& op) {
+  if (cuts_.empty()) return false;
   const size_t most = (SpareThreads().most_threads() + 1) * kPiecesPerThread;
   round_pieces_ = shared_.bulk ? most : std::clamp<size_t>(2 * round_pieces_, 1, most);
   Columns* const columns = PrefersColumns() ? &*columns_ : nullptr;
@@ -274,13 +273,18 @@ void CollectionScan::ReadAhead(const Operation& op) {
     if (!cuts_.empty()) range.end = cuts_.front();
     pieces_.emplace_back(shared_, std::move(range), columns);
   }
-  if (pieces_.size() < 2) return;
+  if (pieces_.size() < 2) return true;
   for (Piece& piece : pieces_) {
     if (shared_.reducer != nullptr) piece.ReduceInto(shared_.reducer->NewPart());
   }
   const expr::FieldPicker picker(shared_.fields);
   SpareThreads().ParallelFor(pieces_.size(), [&](size_t i) { pieces_[i].ReadAhead(op, picker); });
+  if (op.killed() || Clock::now() >= op.deadline()) {
+    // The log of slow queries then shows what it had examined.
+    for (Piece& piece : pieces_) shared_.stats.documents_examined += piece.TakeExamined();
+  }
   op.Check();
+  return true;
 }
 
 }  // namespace

@@ -4,22 +4,21 @@
 #include <deque>
 #include <optional>
 
+#include "query/collection_scan.h"
+#include "query/cost.h"
 #include "query/key_scan.h"
 
 namespace underway::query {
 namespace {
 
-// Costs, in steps along an index. They are times in memory, from journal/query-planner.md.
-constexpr int64_t kFetchCost = 16;
-constexpr int64_t kNextDocumentCost = 3;
-constexpr int64_t kSortCost = 2;
-// A scan uses several threads, and columns if it can. These are nearer its processor time than
-// its latency, since it takes more of the machine than an index does.
-constexpr int64_t kScanFieldsCost = 1;  // Also to find a few whole documents.
-constexpr int64_t kScanWholeCost = 2;
 constexpr int64_t kLeastScannedDocuments = 50'000;
 
 constexpr int64_t kFirstRoundCost = 6 * kFetchCost;
+// A trial that has spent this has paid for estimates of size.
+constexpr int64_t kEstimateAtCost = 32 * kFetchCost;
+constexpr double kLeastShare = 0.2;
+// A tick is the time of a document, in which this many keys are counted.
+constexpr int64_t kKeysPerTick = 8;
 // A counter then estimates the rest from its size on disk.
 constexpr int64_t kMaxCountedKeys = 50'000;
 // A trial ends once it has this much to keep.
@@ -30,24 +29,9 @@ bool Sorts(const Candidate& candidate, const Goal& goal) {
   return !goal.sort.empty() && !candidate.ordered;
 }
 
-bool ReadsFewFields(const Goal& goal) {
-  return goal.fields != nullptr && !goal.fields->whole_document;
-}
-
-// Of reading what one entry leads to.
-int64_t ReadCost(const Candidate& scan) {
-  if (scan.table.kind() == Table::Kind::kDocuments) return kNextDocumentCost - 1;
-  if (!scan.covers_output || scan.table.any_multikey()) return kFetchCost;
-  return scan.exact ? 0 : 1;
-}
-
-// By sizes on disk, which spares most long queries a count of their keys.
-bool IsPlainlyNarrow(const Candidate& scan, const store::CollectionView& collection) {
-  constexpr uint64_t kShare = 4 * kFetchCost / kScanFieldsCost;
-  if (scan.disjunction != nullptr) return false;
-  return std::ranges::any_of(scan.bounds, &Intervals::empty) ||
-         StoredBytes(collection, scan.table, scan.bounds) * kShare <
-             StoredBytes(collection, scan.table, {});
+// It skips past a value only at a match, so its keys do not show how far it must read.
+bool SkipsUnlessFiltered(const Candidate& candidate) {
+  return candidate.distinct_fields != 0 && !candidate.exact;
 }
 
 // Counts the entries within a candidate's bounds.
@@ -55,14 +39,11 @@ class Counter {
  public:
   Counter(const Candidate& candidate, const Goal& goal, int64_t wanted)
       : collection_(*goal.collection),
-        rest_(candidate.disjunction != nullptr ? std::span(candidate.branches)
-                                               : std::span(&candidate, 1)),
+        rest_(ScansOf(candidate)),
         sort_cost_(Sorts(candidate, goal) ? kSortCost : 0) {
     if (candidate.narrows_scan != 0 || candidate.distinct_fields != 0) return;
-    const int64_t scan_cost =
-        ReadsFewFields(goal) || wanted != 0 ? kScanFieldsCost : kScanWholeCost;
-    cost_ =
-        collection_.count() * (IsCollectionScan(candidate) ? scan_cost : 1 + ReadCost(candidate));
+    cost_ = IsCollectionScan(candidate) ? ScanCost(goal, wanted)
+                                        : collection_.count() * (1 + ReadCost(candidate));
     rest_ = {};
   }
 
@@ -88,7 +69,8 @@ class Counter {
     if (!more) return false;
     scan_cost_ += ReadCost(scan) + sort_cost_;
     if (scan.distinct_fields != 0) scan_->SkipFields(scan.distinct_fields);
-    if (++counted_ % kMaxCountedKeys != 0) return true;
+    if (++counted_ % kKeysPerTick == 0) op.Tick(1 - kKeysPerTick);
+    if (counted_ % kMaxCountedKeys != 0) return true;
     const uint64_t done = StoredBytes(collection_, scan.table, scan.bounds, scan_->cursor().key());
     // Sizes count whole blocks, so one of under a byte for each key says nothing.
     if (std::cmp_less(done, counted_)) return true;
@@ -106,7 +88,8 @@ class Counter {
   int64_t cost_ = 0;       // Of the earlier scans.
 };
 
-// Runs a candidate and keeps its results. If it wins, it gives those and then goes on.
+// Runs a candidate and keeps its results. If it wins, it gives those and then goes on. With none
+// `wanted`, it skips from value to value to the end, and keeps nothing.
 class Trial : public Source {
  public:
   Trial(const Candidate& candidate, int64_t wanted, SharedState& shared)
@@ -116,27 +99,38 @@ class Trial : public Source {
 
   // Goes on until its cost reaches `budget`. Tells whether it has found enough, or all.
   bool Run(int64_t budget, Operation& op) {
-    if (source_ == nullptr) source_ = OpenSource(candidate_, shared_);
+    if (source_ == nullptr) {
+      source_ = IsCollectionScan(candidate_) ? OpenCollectionScan(shared_)
+                                             : OpenSource(candidate_, shared_);
+    }
     shared_.stats = stats_;
     bool done = false;
     while (!done && Cost() < budget) {
       const Stats& stats = shared_.stats;
       shared_.pause_at =
           stats.keys_examined + stats.documents_examined + 1 + (budget - Cost()) / kFetchCost;
-      if (source_->Advance(op)) {
+      if (!source_->Advance(op)) {
+        done = !shared_.paused;
+      } else if (wanted_ == 0) {
+        source_->SkipValue();
+      } else {
         bytes_ += results_.emplace_back(source_->Current(op)).bytes().size();
         done = results_.size() == wanted_ || bytes_ >= kMaxTrialBytes;
-      } else {
-        done = !shared_.paused;
       }
     }
     shared_.pause_at = INT64_MAX;
+    shared_.paused = false;
     stats_ = shared_.stats;
     return done;
   }
 
   const Stats& stats() const { return stats_; }
   int64_t found() const { return std::ssize(results_); }
+  // Half of its entries match, so no other plan could be more than twice as fast.
+  bool Dense() const {
+    return found() > 0 && stats_.keys_examined + stats_.documents_examined <= 4 * found();
+  }
+  int64_t missing() const { return std::max<int64_t>(static_cast<int64_t>(wanted_) - found(), 1); }
 
   bool Advance(Operation& op) override {
     if (std::exchange(replaying_, true) && !results_.empty()) results_.pop_front();
@@ -149,6 +143,12 @@ class Trial : public Source {
 
  private:
   int64_t Cost() const {
+    // A scan cannot pause within a round of pieces, and each round doubles what it has read. So
+    // this includes half of the next.
+    if (const int64_t read = shared_.stats.documents_examined; IsCollectionScan(candidate_)) {
+      return kScanStartCost +
+             (read == 0 ? 0 : kScanPieceCost + (read + read / 2) / kFieldsScannedPerStep);
+    }
     const bool sequential =
         candidate_.disjunction == nullptr && candidate_.table.kind() == Table::Kind::kDocuments;
     return shared_.stats.keys_examined +
@@ -165,66 +165,143 @@ class Trial : public Source {
   bool replaying_ = false;
 };
 
+class Racer {
+ public:
+  Racer(const std::vector<Candidate>& candidates, const Goal& goal, int64_t wanted,
+        SharedState& shared)
+      : candidates_(candidates),
+        goal_(goal),
+        wanted_(wanted),
+        shared_(shared),
+        lanes_(candidates.size()) {
+    for (size_t i = 0; i < lanes_.size(); ++i) {
+      const bool may_stop = wanted != 0 || SkipsUnlessFiltered(candidates[i]);
+      if (may_stop && !Sorts(candidates[i], goal)) {
+        lanes_[i].trial = std::make_unique<Trial>(candidates[i], wanted, shared);
+        ++trials_;
+      } else {
+        lanes_[i].counter.emplace(candidates[i], goal, wanted);
+      }
+    }
+  }
+
+  Winner Run(Operation& op) {
+    // Equal shares keep two indexes within twice the better one.
+    bool weighed = trials_ < (IsCollectionScan(candidates_.back()) ? 2 : 3);
+    for (int64_t budget = kFirstRoundCost;; budget += std::max(kFirstRoundCost, budget / 8)) {
+      if (budget >= kEstimateAtCost && !std::exchange(weighed, true)) Weigh();
+      std::optional<size_t> winner = RunTrials(budget, op);
+      if (!winner && !AnyDense()) winner = RunCounters(budget, op);
+      if (!winner) continue;
+      std::unique_ptr<Trial> trial = wanted_ != 0 ? std::move(lanes_[*winner].trial) : nullptr;
+      shared_.stats = trial ? trial->stats() : Stats();
+      return {*winner, std::move(trial)};
+    }
+  }
+
+ private:
+  struct Lane {
+    double Promise() const { return trial ? weight + static_cast<double>(trial->found()) : 0; }
+    // What a trial has left over what it has spent. Matches may not lie evenly, hence the limits.
+    double Outlook() const {
+      constexpr double kLeast = 0.75, kMost = 3;
+      if (!trial) return kMost;
+      const auto found = static_cast<double>(trial->found());
+      return std::clamp(static_cast<double>(trial->missing()) / (found + 0.5), kLeast, kMost);
+    }
+    bool Dense() const { return trial && trial->Dense(); }
+
+    std::optional<Counter> counter;
+    std::optional<int64_t> cost;
+    std::unique_ptr<Trial> trial;
+    double weight = 1;  // What its size says of a trial, as a part of one result.
+  };
+
+  bool AnyDense() const { return std::ranges::any_of(lanes_, &Lane::Dense); }
+
+  // Chance alone can favour a candidate twice the size of the least. A scan gets no such allowance,
+  // since it takes several threads.
+  void Weigh() {
+    std::vector<double> costs;
+    costs.reserve(candidates_.size());
+    for (const Candidate& each : candidates_) costs.push_back(EstimatedCost(each, goal_, wanted_));
+    const double least = std::ranges::min(costs);
+    for (size_t i = 0; i < lanes_.size(); ++i) {
+      const double ratio = least / costs[i];
+      lanes_[i].weight =
+          IsCollectionScan(candidates_[i]) ? ratio * ratio : std::min(2 * ratio, 1.0);
+    }
+  }
+
+  // A dense trial runs alone. Otherwise one that lags gets less, but keeps a share: its matches may
+  // lie together further on.
+  std::optional<size_t> RunTrials(int64_t budget, Operation& op) {
+    const auto first_dense = [this] { return std::ranges::find_if(lanes_, &Lane::Dense); };
+    for (auto lane = lanes_.begin(); lane != lanes_.end(); ++lane) {
+      if (!lane->trial || (AnyDense() && lane != first_dense())) continue;
+      const double most = std::ranges::max_element(lanes_, {}, &Lane::Promise)->Promise();
+      const double share = std::max(lane->Promise() / most, kLeastShare * (1 + lane->weight));
+      if (lane->trial->Run(Part(budget, share), op)) return lane - lanes_.begin();
+    }
+    return std::nullopt;
+  }
+
+  // A counted candidate wins once it costs less than any trial seems to have left.
+  std::optional<size_t> RunCounters(int64_t budget, Operation& op) {
+    if (trials_ > 0)
+      budget = Part(budget, std::ranges::min_element(lanes_, {}, &Lane::Outlook)->Outlook());
+    bool all_known = true;
+    for (Lane& lane : lanes_) {
+      if (lane.counter) lane.cost = lane.counter->Run(budget, op);
+      all_known = all_known && lane.cost;
+    }
+    const auto known_cost = [](const Lane& lane) { return lane.cost.value_or(INT64_MAX); };
+    const auto best = std::ranges::min_element(lanes_, {}, known_cost);
+    if (!all_known && known_cost(*best) > budget) return std::nullopt;
+    // A trial that has found little may yet be near the end of its entries.
+    for (size_t i = 0; wanted_ != 0 && i < lanes_.size(); ++i) {
+      if (lanes_[i].trial &&
+          Counter(candidates_[i], goal_, wanted_).Run(*best->cost, op).value_or(INT64_MAX) <=
+              *best->cost) {
+        return i;
+      }
+    }
+    return best - lanes_.begin();
+  }
+
+  static int64_t Part(int64_t budget, double share) {
+    return static_cast<int64_t>(share * static_cast<double>(budget));
+  }
+
+  const std::vector<Candidate>& candidates_;
+  const Goal& goal_;
+  const int64_t wanted_;
+  SharedState& shared_;
+  std::vector<Lane> lanes_;
+  size_t trials_ = 0;
+};
+
 }  // namespace
 
 bool MayScanInstead(const std::vector<Candidate>& candidates, const Goal& goal, int64_t wanted) {
   if (goal.collection->count() < kLeastScannedDocuments) return false;
   return std::ranges::none_of(candidates, [&](const Candidate& candidate) {
     // A sort might pass its memory, and whole documents that all match cost most to send.
-    const bool must_sort =
-        candidate.ordered && (wanted == 0 || std::cmp_greater(wanted, kMaxTrialResults));
+    const bool must_sort = candidate.ordered && !goal.sort.empty() &&
+                           (wanted == 0 || std::cmp_greater(wanted, kMaxTrialResults));
     const bool all_sent = candidate.exact && goal.sort.empty() && !ReadsFewFields(goal);
     const bool cheap = candidate.disjunction == nullptr && candidate.narrows_scan != 0 &&
                        ReadCost(candidate) < kFetchCost;
-    return IsCollectionScan(candidate) || candidate.distinct_fields != 0 || must_sort || all_sent ||
-           cheap || IsPlainlyNarrow(candidate, *goal.collection);
+    const bool skips =
+        candidate.distinct_fields != 0 && (candidate.covers_filter || candidate.exact);
+    return IsCollectionScan(candidate) || skips || must_sort || all_sent || cheap ||
+           IsPlainlyNarrow(candidate, *goal.collection);
   });
 }
 
 Winner Race(const std::vector<Candidate>& candidates, const Goal& goal, int64_t wanted,
             SharedState& shared, Operation& op) {
-  struct Lane {
-    std::optional<Counter> counter;
-    std::unique_ptr<Trial> trial;
-    std::optional<int64_t> cost;
-  };
-  std::vector<Lane> lanes(candidates.size());
-  for (size_t i = 0; i < lanes.size(); ++i) {
-    if (wanted != 0 && !Sorts(candidates[i], goal) && !IsCollectionScan(candidates[i])) {
-      lanes[i].trial = std::make_unique<Trial>(candidates[i], wanted, shared);
-    } else {
-      lanes[i].counter.emplace(candidates[i], goal, wanted);
-    }
-  }
-  const auto known_cost = [](const Lane& lane) { return lane.cost.value_or(INT64_MAX); };
-  const auto trials =
-      std::ranges::count_if(lanes, [](const Lane& lane) { return lane.trial != nullptr; });
-  int64_t most_found = 0;
-  for (int64_t budget = kFirstRoundCost;; budget += std::max(kFirstRoundCost, budget / 8)) {
-    // What the trials spend is lost if a counted candidate wins, so it wins sooner against several.
-    const int64_t counted_budget = budget * (std::max<int64_t>(trials, 1) + 1) / 2;
-    bool undecided = false;
-    for (size_t i = 0; i < lanes.size(); ++i) {
-      Lane& lane = lanes[i];
-      if (lane.counter) {
-        lane.cost = lane.counter->Run(counted_budget, op);
-      } else {
-        // One that lags gets less, but keeps a share: its matches may lie together further on.
-        const int64_t share =
-            std::max(budget * (lane.trial->found() + 1) / (most_found + 1), budget / 3);
-        if (lane.trial->Run(share, op)) {
-          shared.stats = lane.trial->stats();
-          return {i, std::move(lane.trial)};
-        }
-        most_found = std::max(most_found, lane.trial->found());
-      }
-      undecided = undecided || !lane.cost;
-    }
-    const auto best = std::ranges::min_element(lanes, {}, known_cost);
-    if (undecided && known_cost(*best) > counted_budget) continue;
-    shared.stats = {};
-    return {static_cast<size_t>(best - lanes.begin())};
-  }
+  return Racer(candidates, goal, wanted, shared).Run(op);
 }
 
 }  // namespace underway::query

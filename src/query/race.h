@@ -1,5 +1,5 @@
 // Picks the cheapest of a query's candidates by trying them in step. There are no statistics to go
-// stale and no cache, and the race costs a small multiple of the winner's own cost at most.
+// stale and no cache, and the race costs a small multiple of the winner's own cost.
 //
 // A candidate that can stop early, under a limit, really runs, since only that shows where its
 // matches lie. Any other must read all its entries, so they are counted, which is far cheaper.

@@ -25,6 +25,7 @@ def test_every_use_of_a_shape_counts_once_and_shows_no_value(db):
     shape = listed["{firm: ?, name: ?}"]
     assert (shape["count"], shape["docsReturned"], shape["plan"]) == (3, 300, "COLLSCAN")
     assert shape["docsExamined"] == 3000 and shape["totalMicros"] >= shape["maxMicros"] > 0
+    assert listed["{$expr: {name: ?}}"]["count"] == 1
     assert SECRET not in str(listed)
 
 
@@ -32,6 +33,11 @@ def test_every_use_of_a_shape_counts_once_and_shows_no_value(db):
     ("query", "sort", "keys"),
     [
         ({"n": {"$gt": 5}, "firm": 1}, [("due", -1)], [[("firm", 1), ("due", -1), ("n", 1)]]),
+        (
+            {"$expr": {"$and": [{"$gt": [90, "$n"]}, {"$eq": ["$firm", 1]}]}},
+            None,
+            [[("firm", 1), ("n", 1)]],
+        ),
         ({"lines": {"$elemMatch": {"sku": 7}}}, None, [[("lines.sku", 1)]]),
         ({"$or": [{"firm": 1}, {"n": {"$lt": 3}}, {"firm": 2}]}, None, [[("firm", 1)], [("n", 1)]]),
     ],
@@ -48,6 +54,16 @@ def test_the_advised_index_is_then_used(db, query, sort, keys):
     (after,) = shapes(db).values()
     assert all("existing" in index for index in after["indexes"]) and after["plan"] != "COLLSCAN"
     assert after["docsExamined"] - shape["docsExamined"] <= 2 * found
+
+
+def test_distinct_leaves_its_own_index_for_one_that_serves_the_filter(db):
+    db.c.insert_many({"state": i % 3, "firm": i // 2} for i in range(2000))
+    db.c.create_index("state")
+    db.c.create_index("firm")
+    assert db.c.distinct("state", {"firm": 900}) == [0, 1]
+    assert db.c.distinct("state", {"firm": {"$gte": 0}}) == [0, 1, 2]
+    plans = {text: shape["plan"] for text, shape in shapes(db).items()}
+    assert plans == {"{firm: ?}": "IXSCAN firm_1", "{firm: {$gte: ?}}": "DISTINCT_SCAN state_1"}
 
 
 def test_advise_sums_the_members_and_finds_unused_indexes(shared_set, db):

@@ -116,8 +116,12 @@ TEST_F(PlanTest, FindsTheCheapPlanUnderSkew) {
   AddIndex("day", R"({"day": 1})");
   std::vector<bson::Document> documents(60'000);
   for (int i = 0; i < std::ssize(documents); ++i) {
-    documents[i] =
-        bson::Builder().Add("_id", i).Add("status", int{i % 50 == 49}).Add("day", i / 60).Finish();
+    documents[i] = bson::Builder()
+                       .Add("_id", i)
+                       .Add("status", int{i % 50 == 49})
+                       .Add("day", i / 60)
+                       .Add(i % 3000 == 7 ? "note" : "memo", "")
+                       .Finish();
   }
   collection_->Put(documents);
   EXPECT_EQ(Run(R"({"filter": {"status": 0, "day": 999}, "limit": 1})"),
@@ -128,6 +132,11 @@ TEST_F(PlanTest, FindsTheCheapPlanUnderSkew) {
               HasSubstr("IXSCAN day"));
   EXPECT_THAT(Run(R"({"filter": {"status": 0, "note": "x"}})"), HasSubstr("COLLSCAN"));
   EXPECT_THAT(Run(R"({"filter": {"status": 1, "note": "x"}})"), HasSubstr("IXSCAN status"));
+  // A scan that races under a limit pauses and goes on, and loses no match.
+  EXPECT_THAT(Run(R"({"filter": {"status": 0, "note": {"$exists": true}}, "limit": 100})"),
+              HasSubstr("COLLSCAN: 20 results"));
+  EXPECT_THAT(Run(R"({"filter": {"status": 0, "note": {"$exists": true}}, "limit": 15})"),
+              HasSubstr(": 15 results"));
 }
 
 TEST_F(PlanTest, UsesRangesOfExpressionsAndTheOrderOfArrays) {
