@@ -325,7 +325,7 @@ TEST(Replica, MembersJoinAndTheLeaderLeaves) {
 TEST(Replica, AnOlderBinaryGetsNoVoteInAnUpgradedSet) {
   LocalSet set(3);
   set.Write(10);
-  Eventually([&] { return set.Leader().replica->set_version() == 4; });
+  Eventually([&] { return set.Leader().replica->set_version() == kNewestSetVersion; });
   std::vector<MemberId> wanted = set[0].options.members;
   LocalMember& joiner = *set.members.emplace_back(std::make_unique<LocalMember>());
   wanted.push_back(joiner.options.self);
@@ -347,7 +347,7 @@ TEST(Replica, AnOlderBinaryGetsNoVoteInAnUpgradedSet) {
   EXPECT_EQ(joiner.replica->applied(), Position(0));
 
   joiner.Stop();
-  joiner.options.set_version = 4;
+  joiner.options.set_version = kNewestSetVersion;
   joiner.Start();
   Eventually([&] { return !add(); });
   set.ExpectConverged();
