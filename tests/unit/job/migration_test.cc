@@ -6,7 +6,7 @@ namespace {
 
 class MigrationTest : public JobTest, public testing::WithParamInterface<bool> {
  protected:
-  MigrationTest() { Fill(1500, From()); }
+  explicit MigrationTest(int documents = 1500) { Fill(documents, From()); }
 
   static const catalog::Format& From() { return GetParam() ? kFormat1 : kFormat2; }
   static const catalog::Format& To() { return GetParam() ? kFormat2 : kFormat1; }
@@ -41,6 +41,7 @@ class MigrationTest : public JobTest, public testing::WithParamInterface<bool> {
     table.Finish();
     store().Ingest({&table, 1});
   }
+  void ExpectSpoiledCopiesDiscarded();
 
   const catalog::IndexSpec note_ = Spec("note", R"({"note": 1})");
   const catalog::IndexSpec tags_ = Spec("tags", R"({"tags": 1})");
@@ -102,7 +103,7 @@ TEST_P(MigrationTest, AnAbortLeavesTheBuildBesideItAlone) {
   ExpectExact(1);
 }
 
-TEST_P(MigrationTest, ACopyThatDiffersIsDiscardedAndMadeAgain) {
+void MigrationTest::ExpectSpoiledCopiesDiscarded() {
   Build(note_);  // Its merge follows that of the others.
   StartMigration(To());
   const size_t slots = GetParam() ? 2 : 1;
@@ -125,6 +126,18 @@ TEST_P(MigrationTest, ACopyThatDiffersIsDiscardedAndMadeAgain) {
   Finish();
   EXPECT_EQ(Layout().live.format, To());
   ExpectExact(1);
+}
+
+TEST_P(MigrationTest, ACopyThatDiffersIsDiscardedAndMadeAgain) { ExpectSpoiledCopiesDiscarded(); }
+
+class SmallMigrationTest : public MigrationTest {
+ protected:
+  SmallMigrationTest() : MigrationTest(800) {}
+};
+
+TEST_P(SmallMigrationTest, ACopyThatDiffersIsDiscardedToo) {
+  ExpectSpoiledCopiesDiscarded();
+  EXPECT_LE(model_.size(), 1000);
 }
 
 TEST_P(MigrationTest, TheComparisonResumesAtItsOwnSnapshotAndReadsNoEntryTwice) {
@@ -179,6 +192,7 @@ TEST_P(MigrationTest, DocumentsThatWereCachedAreCachedAfterTheSwitch) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Clusters, MigrationTest, testing::Bool());
+INSTANTIATE_TEST_SUITE_P(Clusters, SmallMigrationTest, testing::Bool());
 
 }  // namespace
 }  // namespace underway::job
