@@ -136,11 +136,13 @@ constexpr QueryKind kWriteKinds[] = {
         "u": {"$set": {"firm": 0, "number": @OWN.5}}}]})"},
     {"$set beside a long array", kMedium,
      R"({"update": @WIDE, "updates": [{"q": {"_id": 0}, "u": {"$set": {"n": @OWN}}}]})"},
-    {"build after mass deletes", 1, R"({"createIndexes": @SPARSE, 
-        "indexes": [{"name": "code", "key": {"code": 1}}]})"},
     {"delete", kQuick, R"({"delete": @C, "deletes": [{"q": {"_id": @OWN}, "limit": 1}]})"},
     {"delete of 200", 1, R"({"delete": @C, "deletes": [{"q": {"firm": 0}, "limit": 0}]})"},
 };
+
+constexpr QueryKind kBuildAfterDeletes = {"build after mass deletes", 1,
+                                          R"({"createIndexes": @SPARSE,
+    "indexes": [{"name": "code", "key": {"code": 1}}]})"};
 
 std::string Quoted(const client::Namespace& ns) {
   return bson::ToJson(bson::OwnedValue::String(ns.collection).value());
@@ -266,6 +268,8 @@ bson::Document TimeQueries(Client& client, const Options& options, const Hooks& 
   report.Add("ok", true).Add("documents", int64_t{options.dataset.documents}).OpenArray("kinds");
   for (const QueryKind& kind : kReadKinds) report.Push(timer.Time(kind, false).view());
   for (const QueryKind& kind : kWriteKinds) report.Push(timer.Time(kind, true).view());
+  LoadSparseTable(client, side, options.dataset.documents);
+  report.Push(timer.Time(kBuildAfterDeletes, true).view());
   DropIndexIfPresent(client, world.ns, index);
   DropSideTables(client, side);
   return report.Close().Finish();

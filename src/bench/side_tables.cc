@@ -16,6 +16,8 @@ constexpr int kMaxRows = 2'000'000;
 constexpr int kBatchRows = 5000;
 constexpr int kMaxElements = 50'000;
 
+int RowsFor(int64_t documents) { return static_cast<int>(std::min<int64_t>(documents, kMaxRows)); }
+
 void AddIndex(Client& client, const Namespace& ns, std::string_view field) {
   CreateIndex(client, ns, Command("name", field).Open("key").Add(field, 1).Close().Finish());
 }
@@ -59,13 +61,11 @@ SideTables LoadSideTables(Client& client, const Namespace& beside, int64_t docum
   };
   SideTables tables{named("rows"), named("queue"), named("sparse"), named("wide")};
   DropSideTables(client, tables);
-  const auto count = static_cast<int>(std::min<int64_t>(documents, kMaxRows));
+  const int count = RowsFor(documents);
   for (const char* field : {"status", "day", "at", "due"}) AddIndex(client, tables.rows, field);
   InsertRows(client, tables.rows, count, 400);
   InsertRows(client, tables.queue, count, 100);
   DeleteRows(client, tables.queue, count);
-  InsertRows(client, tables.sparse, count, 100);
-  DeleteRows(client, tables.sparse, count - count / 100);
 
   AddIndex(client, tables.wide, "skus");
   bson::Builder insert = Command("insert", tables.wide.collection);
@@ -73,6 +73,12 @@ SideTables LoadSideTables(Client& client, const Namespace& beside, int64_t docum
   for (int i = 0; i < std::min(count / 10, kMaxElements); ++i) insert.Push(i);
   client.Write(beside.database, insert.Close().Close().Close().Finish());
   return tables;
+}
+
+void LoadSparseTable(Client& client, const SideTables& tables, int64_t documents) {
+  const int count = RowsFor(documents);
+  InsertRows(client, tables.sparse, count, 100);
+  DeleteRows(client, tables.sparse, count - count / 100);
 }
 
 void DropSideTables(Client& client, const SideTables& tables) {

@@ -19,6 +19,8 @@ struct SideTables {
 // Their names begin with that of `beside`. It replaces those of an earlier run.
 SideTables LoadSideTables(client::Client& client, const client::Namespace& beside,
                           int64_t documents);
+// Apart from the others, since compaction soon removes what the deletes leave.
+void LoadSparseTable(client::Client& client, const SideTables& tables, int64_t documents);
 void DropSideTables(client::Client& client, const SideTables& tables);
 
 }  // namespace underway::bench
