@@ -54,6 +54,11 @@ class Group {
       }
     }
 
+    bool plain() const {
+      using enum bson::Type;
+      return slot.type != kArray && slot.type != kDocument && slot.type != kUnfit;
+    }
+
     const Step* step;
     Slot slot;
   };
@@ -69,8 +74,16 @@ class Group {
   bool Assemble(uint32_t row, ByteBuffer& out) const;
   // As Paths::Plain.
   std::optional<bool> Plain(uint32_t row, std::span<PlainValue> out) const;
-  // At the whole document.
-  Place Begin(uint32_t row, size_t path) const { return {roots_[path], root_.column.slots[row]}; }
+  // The whole document, and where each path begins in it.
+  Slot top(uint32_t row) const { return root_.column.slots[row]; }
+  const Step* const* roots() const { return roots_.data(); }
+  // Follows a path from a top that is a document. Sets the rank of its first part.
+  [[gnu::always_inline]] static Place Reach(const Step& root, Slot top, uint32_t& rank) {
+    Place place{root.field, (*root.field)[top.at]};
+    rank = place.slot.rank;
+    place.Follow();
+    return place;
+  }
   std::optional<uint32_t> checksum(uint32_t row) const;
 
  private:
@@ -89,13 +102,9 @@ class Group {
   if (top.type == kUnfit) return std::nullopt;
   PlainValue* plain = out.data();
   for (const Step* root : roots_) {
-    Place place{root->field, (*root->field)[top.at]};
-    plain->rank = place.slot.rank;
-    place.Follow();
+    const Place place = Reach(*root, top, plain->rank);
     if (place.slot.type == kUnfit) return std::nullopt;
-    if (place.slot.type == bson::Type::kArray || place.slot.type == bson::Type::kDocument) {
-      return false;
-    }
+    if (!place.plain()) return false;
     (plain++)->value = place.step->value(place.slot);
   }
   return true;

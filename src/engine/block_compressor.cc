@@ -18,7 +18,7 @@ constexpr size_t kMostMatchBytes = lz4::kLeastMatchBytes + lz4::kLongLength - 1;
 constexpr int kHashBits = 7;
 constexpr uint32_t kOdd = 0x9e3779b1;
 constexpr uint64_t kBlocksPerTrial = 32;
-constexpr size_t kToleratedPercent = 106;
+constexpr size_t kToleratedPercent = 115;
 
 }  // namespace
 

@@ -46,6 +46,8 @@ EntryMaker::EntryMaker(const Targets& targets, const column::Paths& paths, Large
   if (std::ranges::none_of(slots_, [](const Slot& slot) { return slot.plain.has_value(); })) {
     values_.clear();
   }
+  takes_rows_ =
+      slots_.size() == 1 && slots_[0].plain && slots_[0].function.generator()->partial() == nullptr;
 }
 
 sort::Fields EntryMaker::FieldsOf(const Slot& slot, std::string_view key) const {

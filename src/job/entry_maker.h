@@ -4,6 +4,7 @@
 //
 //   char* Reserve(size_t bytes)                        as in SortBuffer
 //   void Commit(size_t key, size_t value, Fields)      likewise. An entry may come twice
+//   bool full()
 //   void AddMultikey(size_t slot, uint32_t fields)
 //   void Release()                                     give back what a large document took
 #pragma once
@@ -43,13 +44,17 @@ class EntryMaker {
 
   // Returns the size of the document, if it had to look at that.
   size_t Make(store::DocumentScan& scan, auto& sink) {
-    const bool plain = !values_.empty() && scan.Plain(values_);
+    const bool plain = scan.group() == nullptr && !values_.empty() && scan.Plain(values_);
     size_t bytes = 0;
     for (Slot& slot : slots_) {
       if (slot.plain) {
         const filter::Filter* partial = slot.function.generator()->partial();
         if (partial != nullptr && !partial->Matches(scan.document())) continue;
-        if (plain ? MakePlain(slot, scan.key(), sink) : MakeExpanded(slot, scan, sink)) continue;
+        if (plain && MakePlain(slot, scan.key(), sink)) continue;
+        if (scan.group() &&
+            (MakeRows(slot, scan, 1, sink) != 0 || MakeExpanded(slot, scan, sink))) {
+          continue;
+        }
       }
       const bson::View document = scan.document();
       if (bytes == 0) AssignKey(scan.key(), document);
@@ -57,6 +62,15 @@ class EntryMaker {
       Make(slot, document, sink);
     }
     return bytes;
+  }
+
+  // The same for up to `most` documents from the scan's on, while they are rows of plain values.
+  // Returns how many. The scan is left at the last, so none but the first may find the sink full.
+  uint32_t MakeRows(store::DocumentScan& scan, uint32_t most, auto& sink) {
+    if (!takes_rows_ || scan.group() == nullptr || most == 0) return 0;
+    const uint32_t made = MakeRows(slots_[0], scan, std::min(most, scan.rows_in_turn()), sink);
+    if (made > 1) scan.Skip(made - 1);
+    return made;
   }
 
   // By the targets' own definition alone.
@@ -71,7 +85,7 @@ class EntryMaker {
     const store::TargetFunction& function;
     bool in_order;  // Whether entries with equal index keys come in order.
     std::optional<store::PlainEntry> plain;
-    store::PlainEntry::Values values;  // Within `values_`.
+    std::span<column::PlainValue> values;  // Within `values_`.
   };
 
   [[gnu::always_inline]] bool MakePlain(Slot& slot, std::string_view document_key, auto& sink) {
@@ -82,13 +96,32 @@ class EntryMaker {
     return true;
   }
 
+  [[gnu::noinline]] uint32_t MakeRows(Slot& slot, const store::DocumentScan& scan, uint32_t most,
+                                      auto& sink) {
+    const column::Group& group = *scan.group();
+    const auto* const roots = group.roots() + (slot.values.data() - values_.data());
+    const uint32_t first = scan.row();
+    const size_t base_size = group.keys()[first].size() - scan.key().size();
+    uint32_t row = first;
+    do {
+      std::string_view document_key = group.keys()[row];
+      document_key.remove_prefix(base_size);
+      char* const at = sink.Reserve(1 + slot.plain->MostRowBytes(document_key));
+      at[0] = static_cast<char>(slot.number);
+      sort::Fields fields;
+      const auto sizes =
+          slot.plain->WriteRow(roots, group.top(row), slot.values, document_key, at + 1,
+                               [&](size_t i, size_t end) { fields.SetEnd(i, 1 + end); });
+      if (!sizes) break;
+      if (sizes->key != 0) Commit(*sizes, fields, sink);
+    } while (++row - first < most && !sink.full());
+    return row - first;
+  }
+
   // Columns hold only short values, and few enough for any limit on a document's keys.
   bool MakeExpanded(const Slot& slot, const store::DocumentScan& scan, auto& sink) {
     const size_t first = slot.values.data() - values_.data();
-    if (scan.group() == nullptr ||
-        !expansion_.Run(*scan.group(), scan.row(), first, slot.values.size())) {
-      return false;
-    }
+    if (!expansion_.Run(*scan.group(), scan.row(), first, slot.values.size())) return false;
     const std::string_view hint = slot.plain->Hint(expansion_);
     for (size_t i = 0, count = expansion_.size(); i < count; ++i) {
       const store::PlainEntry::Values values = expansion_[i];
@@ -106,10 +139,16 @@ class EntryMaker {
     char* const at = sink.Reserve(room);
     at[0] = static_cast<char>(slot.number);
     sort::Fields fields;
-    const auto [key, value] =
+    const store::PlainEntry::Sizes sizes =
         slot.plain->Write(values, document_key, hint, at + 1,
                           [&](size_t i, size_t end) { fields.SetEnd(i, 1 + end); });
-    sink.Commit(1 + key, value, key < sort::Fields::kMostKeyBytes ? fields : sort::Fields());
+    Commit(sizes, fields, sink);
+  }
+
+  [[gnu::always_inline]] static void Commit(store::PlainEntry::Sizes sizes, sort::Fields fields,
+                                            auto& sink) {
+    sink.Commit(1 + sizes.key, sizes.value,
+                sizes.key < sort::Fields::kMostKeyBytes ? fields : sort::Fields());
   }
 
   void Make(const Slot& slot, bson::View document, auto& sink) {
@@ -145,6 +184,7 @@ class EntryMaker {
   LargeKeys& large_;
   std::vector<Slot> slots_;
   std::vector<column::PlainValue> values_;  // By path. Empty unless a slot has a use for them.
+  bool takes_rows_ = false;                 // There is one index, and it has no filter.
   store::ColumnExpansion expansion_;
   store::DocumentKey key_;
   store::Entries entries_;

@@ -83,16 +83,24 @@ class Round {
       return StepUncounted(bytes);
     }
     bool StepUncounted(size_t bytes) {
-      const auto cost = 1 + static_cast<int64_t>(bytes / kBytesPerItem);
-      if (left_ % kItemsPerYield < cost) runtime::Yield();
-      left_ -= cost;
-      return left_ > 0 || Pass();
+      return Spend(1 + static_cast<int64_t>(bytes / kBytesPerItem));
     }
+    // Or after several short items, up to items_to_check().
+    bool StepShort(int64_t items) {
+      items_ += items;
+      return Spend(items);
+    }
+    int64_t items_to_check() const { return std::clamp<int64_t>(left_, 1, 2 * kItemsPerYield); }
 
    private:
     static constexpr size_t kBytesPerItem = 4096;
     static constexpr int64_t kItemsPerYield = 32;
 
+    bool Spend(int64_t cost) {
+      if (left_ % kItemsPerYield < cost) runtime::Yield();
+      left_ -= cost;
+      return left_ > 0 || Pass();
+    }
     int64_t Length() const;
     bool Pass();
     bool Report();

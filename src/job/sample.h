@@ -2,6 +2,7 @@
 // documents. Each check reads the disk, so they are frequent at first and then rare. One thread.
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <random>
 #include <string>
@@ -31,6 +32,9 @@ class Sample {
     }
   }
   void End();
+  // So many documents may pass without a Visit.
+  int64_t gap() const { return std::max<int64_t>(gap_, 0); }
+  void Pass(int64_t documents) { gap_ -= documents; }
 
  private:
   // A sink that keeps a checksum of the distinct entries of each document, in whatever order.
@@ -41,6 +45,7 @@ class Sample {
       entries_.push_back(Checksum({entry_.data(), key_size + value_size}, key_size));
     }
     void AddMultikey(size_t slot, uint32_t fields) { value_ += slot << 32 | fields; }
+    static bool full() { return false; }
     void Release() { std::string().swap(entry_); }
     void EndDocument(std::string_view key);
 

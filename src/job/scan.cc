@@ -123,6 +123,7 @@ class Scanner {
   void Commit(size_t key_size, size_t value_size, sort::Fields fields) {
     buffer_.Commit(key_size, value_size, fields);
   }
+  bool full() const { return buffer_.full(); }
   void AddMultikey(size_t slot, uint32_t fields) {
     for (uint32_t bits = fields & ~multikey_[slot]; bits != 0; bits &= bits - 1) {
       const std::string key = static_cast<char>(slot) + store::MultikeyKey(std::countr_zero(bits));
@@ -144,11 +145,7 @@ class Scanner {
     store::DocumentScan& scan =
         scan_.emplace(shared_.documents.Get(), store::KeyRange{piece.begin, piece.end});
     for (; scan.Valid(); scan.Next()) {
-      sample_.Visit(scan);
-      const size_t bytes = std::max(maker_.Make(scan, *this), kLeastDocumentBytes);
-      ++run_.documents;
-      bytes_ += bytes;
-      if (!stride_.Step(bytes)) {
+      if (!Take(scan)) {
         end = Successor(scan.key());
         break;
       }
@@ -160,6 +157,22 @@ class Scanner {
     }
     sample_.End();
     run_.sources.Add({from_, end});
+  }
+
+  // One document or several. False once the round is over.
+  bool Take(store::DocumentScan& scan) {
+    const auto most = static_cast<uint32_t>(std::min(sample_.gap(), stride_.items_to_check()));
+    if (const uint32_t rows = maker_.MakeRows(scan, most, *this); rows != 0) {
+      sample_.Pass(rows);
+      run_.documents += rows;
+      bytes_ += rows * kLeastDocumentBytes;
+      return stride_.StepShort(rows);
+    }
+    sample_.Visit(scan);
+    const size_t bytes = std::max(maker_.Make(scan, *this), kLeastDocumentBytes);
+    ++run_.documents;
+    bytes_ += bytes;
+    return stride_.Step(bytes);
   }
 
   void Spill() {

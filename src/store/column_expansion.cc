@@ -13,7 +13,7 @@ bool ColumnExpansion::Run(const column::Group& group, uint32_t row, size_t first
   multikey_ = 0;
   values_.clear();
   std::array<Place, index::kMaxFields> places;
-  for (size_t i = 0; i < width; ++i) places[i] = group.Begin(row, first + i);
+  for (size_t i = 0; i < width; ++i) places[i] = {group.roots()[first + i], group.top(row)};
   return Expand(places.data()) && multikey_ != 0;
 }
 

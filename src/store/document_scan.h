@@ -7,6 +7,7 @@
 // field may be there or not.
 #pragma once
 
+#include <algorithm>
 #include <memory>
 #include <optional>
 #include <span>
@@ -72,6 +73,14 @@ class DocumentScan {
   // Where columns hold the document. Null if it is read whole.
   const column::Group* group() const { return input_->group(); }
   uint32_t row() const { return input_->row(); }
+  // From row() on, this many of the group's rows come next, but for those that are deleted.
+  uint32_t rows_in_turn() const { return std::max(clear_end_, row() + 1) - row(); }
+  // On to another of those, which is not deleted.
+  void Skip(uint32_t rows) {
+    document_.reset();
+    input_->ShowRow(row() + rows);
+    ShowKey();
+  }
   // The low half of the stored document's Checksum. Cheap under Paths::Checksums.
   uint32_t checksum();
 

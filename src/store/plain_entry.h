@@ -3,6 +3,8 @@
 // Invariant: it makes exactly what TargetFunction::Generate does. One thread.
 #pragma once
 
+#include <array>
+#include <optional>
 #include <span>
 #include <string>
 #include <string_view>
@@ -29,7 +31,11 @@ class PlainEntry {
 
   // It must outlive this. A partial index's filter is left to the caller.
   explicit PlainEntry(const index::KeyGenerator& generator)
-      : generator_(generator), slots_(generator.fields().size()) {}
+      : generator_(generator), slots_(generator.fields().size()) {
+    static constexpr std::array<char, column::kMaxValueBytes> kBytes{};
+    const column::PlainValue longest{{bson::Type::kBinary, {kBytes.data(), kBytes.size()}}};
+    most_row_bytes_ = MostBytes(std::vector(slots_.size(), longest), {});
+  }
 
   // The room that Write needs. It serves only up to index::kMaxKeyBytesPerDocument.
   static size_t MostBytes(Values values, std::string_view document_key) {
@@ -56,10 +62,39 @@ class PlainEntry {
       at = bson::WriteKey(at, values[i].value, fields[i].descending);
       ended(i, at - begin);
     }
-    char* const value = CopyBytes(at, document_key);
-    at = WriteVarint(value, document_key.size());
-    at = CopyBytes(at, hint);
-    return {static_cast<size_t>(value - begin), static_cast<size_t>(at - value)};
+    return WriteRest(begin, at, document_key, hint);
+  }
+
+  size_t MostRowBytes(std::string_view document_key) const {
+    return most_row_bytes_ + document_key.size();
+  }
+
+  // As Write, straight from a row of columns. `roots` and `values` have one for each field. Gives
+  // nothing unless all are plain, and sizes of 0 if the index leaves the document out.
+  [[gnu::always_inline]] std::optional<Sizes> WriteRow(const column::Group::Step* const* roots,
+                                                       column::Slot top,
+                                                       std::span<column::PlainValue> values,
+                                                       std::string_view document_key,
+                                                       char* const begin, auto ended) {
+    if (top.type != bson::Type::kDocument) return std::nullopt;
+    char* at = begin;
+    *at++ = static_cast<char>(Section::kData);
+    const index::KeyField* const fields = generator_.fields().data();
+    bool usual = true;
+    for (uint32_t i = 0, least_rank = 0; i < values.size(); ++i) {
+      uint32_t rank = 0;
+      const column::Group::Place place = column::Group::Reach(*roots[i], top, rank);
+      if (!place.plain()) return std::nullopt;
+      const bson::Value value = place.step->value(place.slot);
+      values[i].value = value;
+      values[i].rank = rank;
+      usual &= SurvivesKey(value);
+      usual &= std::exchange(least_rank, rank + 1) <= rank;
+      at = bson::WriteKey(at, value, fields[i].descending);
+      ended(i, at - begin);
+    }
+    if (usual) return WriteRest(begin, at, document_key, {});
+    return LeavesOut(values) ? Sizes() : WriteRest(begin, at, document_key, Hint(values));
   }
 
   // Of a document whose paths meet no array. It lasts until the next.
@@ -90,11 +125,21 @@ class PlainEntry {
   }
 
  private:
+  [[gnu::always_inline]] static Sizes WriteRest(const char* begin, char* at,
+                                                std::string_view document_key,
+                                                std::string_view hint) {
+    char* const value = CopyBytes(at, document_key);
+    at = CopyBytes(WriteVarint(value, document_key.size()), hint);
+    return {static_cast<size_t>(value - begin), static_cast<size_t>(at - value)};
+  }
+
   // Whether its key surely decodes to the same value.
   static bool SurvivesKey(bson::Value value) {
     using enum bson::Type;
-    return value.is(kInt32) || value.is(kString) || value.is(kDate) || value.is(kObjectId) ||
-           value.is(kBinary) || value.is(kBool) || value.is(kNull);
+    constexpr auto kTypes = [](auto... types) { return ((1U << static_cast<int>(types)) | ...); }(
+                                kInt32, kString, kDate, kObjectId, kBinary, kBool, kNull);
+    // The two types past 31 fall on a bit that is not set.
+    return (kTypes >> (static_cast<int>(value.type()) & 31) & 1) != 0;
   }
 
   std::string_view MakeHint(Values values) {
@@ -114,6 +159,7 @@ class PlainEntry {
 
   const index::KeyGenerator& generator_;
   std::vector<index::Slot> slots_;
+  size_t most_row_bytes_;
   std::string hint_;
 };
 

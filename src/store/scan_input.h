@@ -29,6 +29,12 @@ class ScanInput {
     ShowRow(row_ + 1);
     return true;
   }
+  // To a later row of its group, before end_row().
+  void ShowRow(uint32_t row) {
+    row_ = row;
+    key_ = group_->keys()[row];
+    deleted_ = group_->deleted(row);
+  }
   std::string_view key() const { return key_; }
   bool deleted() const { return deleted_; }
   // Null unless the key was read from columns.
@@ -41,12 +47,6 @@ class ScanInput {
  protected:
   // Next, when no row of a group is left.
   virtual bool Advance() = 0;
-
-  void ShowRow(uint32_t row) {
-    row_ = row;
-    key_ = group_->keys()[row];
-    deleted_ = group_->deleted(row);
-  }
 
   std::string_view key_;
   bool deleted_ = false;
