@@ -76,6 +76,15 @@ stall commits: it now takes 256 MiB a step. And the node now forgets entries bef
 the other order a slow trim could still serve them from memory, the likely cause of a test that once
 saw no copy.
 
+**Trimming must not wait for a flush.** Under a flat-out load on few cores the log reached 3.6 GB with 256 MB set. Retention asked the store for
+a barrier and trimmed afterwards. The barrier queued behind several flushes, each of which had already freed part of the log. It now runs on a
+thread of its own (`6488e3e`). Over the last minutes of a load of 14 million invoices on five 2-core machines, with 256 MiB set, the followers' logs
+stayed under 314 MB and the leader's under 709 MB, which was its unflushed memtables.
+
+One part still had no bound: what a follower has logged but cannot apply, while a majority keeps up. Such a follower now drops new entries once that part
+is larger than its free disk space, and the leader sends them again. A lower limit was rejected on paper. The log that comes with a long copy
+can be far larger than retention, and refusing entries then could cost another copy.
+
 ## The mark names a boot, not a disk
 
 A counter of syncs alone is fooled: restore a backup at 50, run to 80, then restore a later backup at

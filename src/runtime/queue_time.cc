@@ -21,9 +21,8 @@ constexpr Seconds kMemory{20};
 void QueueTime::Observe(const Distribution& total, Seconds elapsed, bool disturbed) {
   const Distribution waits = total - std::exchange(total_, total);
   const auto count = static_cast<double>(waits.Count());
-  any_ = count > 0;
   pressure_ = 0;
-  if (!any_) return;
+  if (count == 0) return;
   const auto first_slow =
       static_cast<ptrdiff_t>(Distribution::BucketOf(std::llround(SlowMicros())));
   const double slow = std::reduce(waits.counts.begin() + first_slow + 1, waits.counts.end(), 0.0);

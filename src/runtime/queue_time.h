@@ -15,9 +15,7 @@ class QueueTime {
   // them, the new waits also show what is normal.
   void Observe(const metrics::Distribution& total, Seconds elapsed, bool disturbed);
 
-  // Of the new waits.
-  bool any() const { return any_; }
-  // The share of them that passed the normal p99 by a margin, over 1%. So above 1, p99 has risen.
+  // The share of new waits that passed the normal p99 by a margin, over 1%. Above 1, p99 has risen.
   double pressure() const { return pressure_; }
 
  private:
@@ -25,7 +23,6 @@ class QueueTime {
 
   metrics::Distribution total_;
   std::array<double, metrics::Distribution::kBuckets> normal_{};  // Older waits count for less.
-  bool any_ = false;
   double pressure_ = 0;
 };
 
