@@ -5,7 +5,6 @@
 
 #include <atomic>
 #include <fstream>
-#include <limits>
 #include <mutex>
 #include <thread>
 #include <vector>

@@ -1,13 +1,23 @@
 #include "store/table_writer.h"
 
 #include "base/short_bytes.h"
+#include "engine/table_builder.h"
 #include "store/column_output.h"
 #include "store/database.h"
 #include "store/rocks.h"
 #include "store/store.h"
-#include "store/table_builder.h"
+#include "store/target.h"
 
 namespace underway::store {
+namespace {
+
+engine::TableBuilder::Contents ContentsOf(Prefix target) {
+  engine::TableBuilder::Contents contents{PrefixBytes(target), HoldsDocuments(target.family)};
+  if (target.family == Family::kIndexes) contents.index_section = static_cast<char>(Section::kData);
+  return contents;
+}
+
+}  // namespace
 
 struct TableWriter::State {
   ~State() {
@@ -17,7 +27,7 @@ struct TableWriter::State {
 
   std::shared_ptr<Database> database;
   std::string path;
-  std::optional<TableBuilder> builder;  // From the first entry until Finish.
+  std::optional<engine::TableBuilder> builder;  // From the first entry until Finish.
   uint64_t finished_bytes = 0;
   std::optional<ColumnOutput> columns;  // For a table of documents.
   ByteBuffer whole_key;
@@ -47,7 +57,9 @@ void TableWriter::Add(std::string_view key, std::string_view value) {
 
 void TableWriter::Add(PaddedKey key, std::string_view value) {
   State& s = *state_;
-  if (!s.builder) s.builder.emplace(*s.database, target_, s.path);
+  if (!s.builder)
+    s.builder.emplace(s.database->db(), s.database->handle(target_.family), ContentsOf(target_),
+                      s.path);
   if (s.columns) {
     s.whole_key.resize(kPrefixBytes);
     s.whole_key.append(key.bytes);

@@ -1,7 +1,6 @@
 #include "replica/copy/checkpoints.h"
 
 #include <algorithm>
-#include <limits>
 
 #include "base/error.h"
 #include "base/logging.h"

@@ -1,12 +1,14 @@
-// Private to the store: writes one target's entries in RocksDB's table format, in a fraction of the
-// time that RocksDB takes. The table is like those that Tuning makes for its family. One thread.
+// Writes a file in RocksDB's table format, in a fraction of the time that RocksDB takes. The table
+// is like those that RocksDB makes for the same family. One thread.
 #pragma once
 
+#include <rocksdb/db.h>
 #include <rocksdb/file_system.h>
 #include <rocksdb/table.h>
 
 #include <cstdint>
 #include <memory>
+#include <optional>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -14,17 +16,23 @@
 #include "engine/block_builder.h"
 #include "engine/block_compressor.h"
 #include "engine/bloom_filter.h"
-#include "store/layout.h"
 
-namespace underway::store {
-
-class Database;
+namespace underway::engine {
 
 class TableBuilder {
  public:
-  TableBuilder(Database& database, Prefix target, const std::string& path);
+  struct Contents {
+    std::string prefix;  // Of every key.
+    bool documents = false;
+    // After the prefix, this byte begins an index's entries. If their index keys all differ, the
+    // table says so.
+    std::optional<char> index_section;
+  };
 
-  // Keys follow the target's prefix, and strictly ascend.
+  TableBuilder(rocksdb::DB& db, rocksdb::ColumnFamilyHandle* family, Contents contents,
+               const std::string& path);
+
+  // Keys follow the prefix, and strictly ascend.
   void Add(PaddedKey key, std::string_view value);
   // Syncs and closes the file. It needs at least one entry.
   void Finish();
@@ -33,7 +41,7 @@ class TableBuilder {
   uint64_t held_bytes() const { return held_bytes_ + filter_.keys() * sizeof(uint64_t); }
 
  private:
-  using Handle = engine::sst::Handle;
+  using Handle = sst::Handle;
   // Of the index or the filter. RocksDB expects them side by side, so they wait for the end.
   struct Partition {
     std::string last_key;
@@ -53,14 +61,14 @@ class TableBuilder {
   Handle EndBlock(size_t start, uint8_t compression);
   void Append();
 
-  const Prefix target_;
-  const bool of_documents_;
+  const uint32_t family_;
+  const Contents contents_;
   const rocksdb::BlockBasedTableOptions options_;
   const bool filtered_;
-  engine::BlockBuilder data_, index_;
+  BlockBuilder data_, index_;
   std::vector<uint32_t> places_;  // In `data_`, for the compressor.
-  engine::BlockCompressor compressor_;
-  engine::BloomFilter filter_;
+  BlockCompressor compressor_;
+  BloomFilter filter_;
   ByteBuffer whole_key_;
   std::vector<Partition> index_partitions_, filter_partitions_;
   std::unique_ptr<rocksdb::FSWritableFile> file_;
@@ -72,4 +80,4 @@ class TableBuilder {
   bool distinct_;
 };
 
-}  // namespace underway::store
+}  // namespace underway::engine

@@ -1,17 +1,14 @@
-#include "store/table_builder.h"
+#include "engine/table_builder.h"
 
 #include <map>
 
+#include "base/check.h"
 #include "engine/block_ends.h"
 #include "engine/filter_choice.h"
-#include "store/database.h"
-#include "store/rocks.h"
-#include "store/target.h"
+#include "engine/status.h"
 
-namespace underway::store {
+namespace underway::engine {
 namespace {
-
-namespace sst = engine::sst;
 
 constexpr size_t kAppendBytes = 256 << 10;
 constexpr uint32_t kExternalFileVersion = 2;
@@ -30,28 +27,29 @@ std::string Varint(uint64_t value) {
   return bytes;
 }
 
-rocksdb::BlockBasedTableOptions OptionsOf(Database& database, Family family) {
-  const auto factory = database.db().GetOptions(database.handle(family)).table_factory;
-  const auto* choice = dynamic_cast<const engine::FilterChoice*>(factory.get());
+rocksdb::BlockBasedTableOptions OptionsOf(rocksdb::DB& db, rocksdb::ColumnFamilyHandle* family) {
+  const auto factory = db.GetOptions(family).table_factory;
+  const auto* choice = dynamic_cast<const FilterChoice*>(factory.get());
   return *(choice != nullptr ? choice->chosen() : *factory)
               .GetOptions<rocksdb::BlockBasedTableOptions>();
 }
 
 }  // namespace
 
-TableBuilder::TableBuilder(Database& database, Prefix target, const std::string& path)
-    : target_(target),
-      of_documents_(HoldsDocuments(target.family)),
-      options_(OptionsOf(database, target.family)),
+TableBuilder::TableBuilder(rocksdb::DB& db, rocksdb::ColumnFamilyHandle* family, Contents contents,
+                           const std::string& path)
+    : family_(family->GetID()),
+      contents_(std::move(contents)),
+      options_(OptionsOf(db, family)),
       filtered_(options_.filter_policy != nullptr),
-      data_(options_.block_restart_interval, PrefixBytes(target), /*tagged=*/true),
-      index_(options_.index_block_restart_interval, PrefixBytes(target)),
-      compressor_(of_documents_ ? engine::AppendLz4ByFields : engine::AppendLz4ByTags),
-      distinct_(target.family == Family::kIndexes) {
-  whole_key_.assign(PrefixBytes(target));
+      data_(options_.block_restart_interval, contents_.prefix, /*tagged=*/true),
+      index_(options_.index_block_restart_interval, contents_.prefix),
+      compressor_(contents_.documents ? AppendLz4ByFields : AppendLz4ByTags),
+      distinct_(contents_.index_section.has_value()) {
+  whole_key_.assign(contents_.prefix);
   rocksdb::FileOptions file_options;
   file_options.strict_bytes_per_sync = true;  // Each writeback waits for the one before.
-  Require(database.db().GetFileSystem()->NewWritableFile(path, file_options, &file_, nullptr),
+  Require(db.GetFileSystem()->NewWritableFile(path, file_options, &file_, nullptr),
           "create a table file");
 }
 
@@ -62,18 +60,18 @@ void TableBuilder::Add(PaddedKey padded, std::string_view value) {
   CHECK(entries_ == 0 || IsBefore(last, key, shared));
   // A block's key in the index is at or above its last, and below the next block's first.
   if (data_.size() >= options_.block_size &&
-      (filtered_ || !engine::BlockEnds::RunsOn(shared, entries_ - ended_entries_,
-                                               key_bytes_ + value_bytes_ - ended_bytes_))) {
+      (filtered_ || !BlockEnds::RunsOn(shared, entries_ - ended_entries_,
+                                       key_bytes_ + value_bytes_ - ended_bytes_))) {
     EndDataBlock(shared + 1 < key.size() ? key.substr(0, shared + 1) : last);
   }
   if (filtered_) AddToFilter(key);
   const uint32_t tag = data_.Add(padded, value, shared);
-  if (!of_documents_) {
+  if (!contents_.documents) {
     places_.push_back(tag);
-  } else if (engine::IsSized(value)) {
+  } else if (IsSized(value)) {
     places_.push_back(tag + sst::kTagBytes);
   }
-  if (distinct_ && key.starts_with(static_cast<char>(Section::kData))) {
+  if (distinct_ && key.starts_with(*contents_.index_section)) {
     NoteIndexKey(key, value, shared);
   }
   ++entries_;
@@ -87,7 +85,7 @@ void TableBuilder::Finish() {
     Hold(index_partitions_, {std::string(index_.last_key()), std::string(index_.Finish())});
   }
   const uint64_t data_bytes = file_bytes();
-  engine::BlockBuilder directory(1);
+  BlockBuilder directory(1);
   if (filtered_) {
     const Handle filter = WriteFilter();
     directory.Add(options_.partition_filters ? sst::kPartitionedFilterBlock : sst::kFilterBlock,
@@ -113,10 +111,10 @@ inline void TableBuilder::NoteIndexKey(std::string_view key, std::string_view va
 // Before the key is in a data block.
 void TableBuilder::AddToFilter(std::string_view key) {
   if (options_.partition_filters &&
-      filter_.keys() * engine::BloomFilter::kBitsPerKey / 8 >= options_.metadata_block_size) {
+      filter_.keys() * BloomFilter::kBitsPerKey / 8 >= options_.metadata_block_size) {
     Hold(filter_partitions_, {std::string(data_.last_key()), filter_.Finish()});
   }
-  whole_key_.resize(kPrefixBytes);
+  whole_key_.resize(contents_.prefix.size());
   whole_key_.append(key);
   filter_.Add(whole_key_.view());
 }
@@ -149,7 +147,7 @@ TableBuilder::Handle TableBuilder::WritePartitions(const std::vector<Partition>&
   const auto write = [&](std::string_view contents) {
     return compress ? WriteCompressed(contents) : Write(contents);
   };
-  engine::BlockBuilder top(options_.index_block_restart_interval, PrefixBytes(target_));
+  BlockBuilder top(options_.index_block_restart_interval, contents_.prefix);
   for (const Partition& partition : partitions)
     top.Add(partition.last_key, write(partition.contents));
   return write(top.Finish());
@@ -161,7 +159,7 @@ TableBuilder::Handle TableBuilder::WriteProperties(uint64_t data_bytes, uint64_t
       {sst::kIndexTypeProperty, Fixed(sst::kTwoLevelIndex)},
       {sst::kUntaggedIndexProperty, Varint(1)},
       {sst::kDeltaIndexProperty, Varint(1)},
-      {"rocksdb.column.family.id", Varint(static_cast<uint64_t>(target_.family))},
+      {"rocksdb.column.family.id", Varint(family_)},
       {"rocksdb.comparator", rocksdb::BytewiseComparator()->Name()},
       {"rocksdb.compression", "LZ4"},
       {"rocksdb.data.size", Varint(data_bytes)},
@@ -172,15 +170,16 @@ TableBuilder::Handle TableBuilder::WriteProperties(uint64_t data_bytes, uint64_t
       {"rocksdb.index.size", Varint(file_bytes() - data_bytes - filter_bytes)},
       {"rocksdb.num.data.blocks", Varint(data_blocks_)},
       {"rocksdb.num.entries", Varint(entries_)},
-      {"rocksdb.raw.key.size", Varint(key_bytes_ + entries_ * (kPrefixBytes + sst::kTagBytes))},
+      {"rocksdb.raw.key.size",
+       Varint(key_bytes_ + entries_ * (contents_.prefix.size() + sst::kTagBytes))},
       {"rocksdb.raw.value.size", Varint(value_bytes_)},
       {"rocksdb.top-level.index.size", Varint(index.size)}};
   if (distinct_ && !first_index_key_.empty()) {
     properties.emplace(sst::kDistinctProperty, first_index_key_);
   }
   // A column file is bound to the end of its table.
-  if (of_documents_) properties.emplace("underway.nonce", RandomBytes(kNonceBytes));
-  engine::BlockBuilder block(static_cast<int>(properties.size()));
+  if (contents_.documents) properties.emplace("underway.nonce", RandomBytes(kNonceBytes));
+  BlockBuilder block(static_cast<int>(properties.size()));
   for (const auto& [name, value] : properties) block.Add(name, value);
   return Write(block.Finish());
 }
@@ -225,4 +224,4 @@ void TableBuilder::Append() {
   output_.clear();
 }
 
-}  // namespace underway::store
+}  // namespace underway::engine
