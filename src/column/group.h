@@ -3,6 +3,7 @@
 // Wherever a row meets an unfit slot, it answers that only the stored document can tell.
 #pragma once
 
+#include <bit>
 #include <cstdint>
 #include <deque>
 #include <memory>
@@ -54,6 +55,10 @@ class Group {
       }
     }
 
+    // Requests that share the core push a group out of its cache.
+    [[gnu::always_inline]] void PrefetchLaterRows() const {
+      __builtin_prefetch(Ahead(step->bytes + slot.at));
+    }
     bool plain() const {
       using enum bson::Type;
       return slot.type != kArray && slot.type != kDocument && slot.type != kUnfit;
@@ -80,6 +85,7 @@ class Group {
   // Follows a path from a top that is a document. Sets the rank of its first part.
   [[gnu::always_inline]] static Place Reach(const Step& root, Slot top, uint32_t& rank) {
     Place place{root.field, (*root.field)[top.at]};
+    __builtin_prefetch(Ahead(root.field->slots + (top.at & root.field->mask)));
     rank = place.slot.rank;
     place.Follow();
     return place;
@@ -87,6 +93,12 @@ class Group {
   std::optional<uint32_t> checksum(uint32_t row) const;
 
  private:
+  // Only to be prefetched, since it may lie past the end.
+  static const void* Ahead(const void* at) {
+    constexpr uintptr_t kBytes = 256;
+    return std::bit_cast<const void*>(std::bit_cast<uintptr_t>(at) + kBytes);
+  }
+
   const Step* AddSteps(const Node* node, std::span<const std::string> rest, bool in_array);
 
   const Keys keys_;

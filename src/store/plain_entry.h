@@ -86,14 +86,17 @@ class PlainEntry {
       const column::Group::Place place = column::Group::Reach(*roots[i], top, rank);
       if (!place.plain()) return std::nullopt;
       const bson::Value value = place.step->value(place.slot);
-      values[i].value = value;
-      values[i].rank = rank;
+      place.PrefetchLaterRows();
       usual &= SurvivesKey(value);
       usual &= std::exchange(least_rank, rank + 1) <= rank;
       at = bson::WriteKey(at, value, fields[i].descending);
       ended(i, at - begin);
     }
     if (usual) return WriteRest(begin, at, document_key, {});
+    for (size_t i = 0; i < values.size(); ++i) {
+      const column::Group::Place place = column::Group::Reach(*roots[i], top, values[i].rank);
+      values[i].value = place.step->value(place.slot);
+    }
     return LeavesOut(values) ? Sizes() : WriteRest(begin, at, document_key, Hint(values));
   }
 
