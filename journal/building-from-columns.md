@@ -51,7 +51,7 @@ sorting without that order and packing costs about what the reading would save. 
 and sometimes one follower took 20 to 44. We sampled the workers in one such build. The leader had no idle time, a sixth of it was taken by its
 host, and each worker waited for a core three to four times as long as it ran. On two slow followers the workers were asleep while 40% of
 the machine was idle, which is what the scheduler does while requests are slow. So what remains is the share that a build is given, and the 10 s
-that a leader waits before it hands over. No second design was built for this.
+that a leader waits before it hands over. [Later work](small-machines.md) found another cause, and met the time.
 
 **Arrays.** The two indexes over arrays cost 0.8 and 0.7 of what they did. A profile of one is flat: expanding the array, sorting, merging and
 compressing each take under a sixth, and all are paid for each key. Columns could hand over an array's elements as plain values too.

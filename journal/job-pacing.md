@@ -87,7 +87,7 @@ after its start. Two machines each:
 So on a cap with a beat, the beat was the better evidence. A job's writes come in bursts with pauses, and a capacity found during one burst lapses or drifts before the next.
 `7baf68b` reads the caps again every three seconds, and `090b23b` tried to hold a capacity longer, which cost a smooth disk too much and was taken back.
 
-The final code was not measured on a capped disk again, with the cap stated or not.
+That release was not measured on a capped disk again. [The next design](disk-capacity.md) replaced this one.
 
 ### Where it stands
 
