@@ -85,11 +85,12 @@ class Server:
         command = [str(self.system.binary), "bench", "--reuse", f"--uri={self.uri}"]
         return [*command, f"--documents={documents}", *flags]
 
-    def load(self, collection: str, documents: int) -> None:
+    def load(self, collection: str, documents: int, storage_format: int = 1) -> None:
         if self.client.bench[collection].estimated_document_count() >= documents:
             return
         if collection == INVOICE_INDEX.collection:
-            subprocess.run(self.generator(documents, "--load-only"), check=True, stdout=sys.stderr)
+            load = self.generator(documents, "--load-only", f"--format={storage_format}")
+            subprocess.run(load, check=True, stdout=sys.stderr)
             return
         self.client.bench.drop_collection(collection)
         numbers = range(documents)
@@ -177,6 +178,7 @@ def main() -> None:
     add("--shapes", action="store_true", help="the ten indexes of shapes.py, not the invoices' one")
     add("--odd-shapes", action="store_true", help="likewise those of odd_shapes.py")
     add("--documents", type=int, default=4_000_000, help="in each collection")
+    add("--format", type=int, choices=[1, 2], default=1, help="the invoices' storage format")
     add("--updates", type=int, default=0, help="writes to the invoices a second, beside reads")
     add("--update-seconds", type=float, default=20, help="of those before each build")
     add("--cores", type=int, default=4, help="for each member")
@@ -203,7 +205,7 @@ def main() -> None:
         ]
         for server in servers:
             for collection in sorted({index.collection for index in indexes}):
-                server.load(collection, options.documents)
+                server.load(collection, options.documents, options.format)
         print(table(servers, indexes, options))
 
 
