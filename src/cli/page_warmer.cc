@@ -56,24 +56,21 @@ void Warm(unsigned arena) {
 
 }  // namespace
 
-PageWarmer::PageWarmer() {
+std::unique_ptr<runtime::Periodic> WarmPages(runtime::Scheduler& scheduler) {
   unsigned arenas = 0;
   size_t size = sizeof arenas;
-  if (mallctl == nullptr || mallctl("opt.narenas", &arenas, &size, nullptr, 0) != 0) return;
-  thread_ = std::jthread([arenas](const std::stop_token& stop) {
-    NameThread("page-warmer");
-    for (int64_t events = 0; !stop.stop_requested();) {
+  if (mallctl == nullptr || mallctl("opt.narenas", &arenas, &size, nullptr, 0) != 0) return nullptr;
+  const auto work = [arenas, events = int64_t{0}](const std::stop_token& stop) mutable {
+    while (!stop.stop_requested()) {
       const int64_t before = std::exchange(events, RequestsAndSyncs());
-      if (events - before < kLeastEvents) {
-        Sleep(stop, kPeriod);
-        continue;
-      }
+      if (events - before < kLeastEvents) return;
       for (const Deadline end = Clock::now() + kPeriod;
            Clock::now() < end && Sleep(stop, kInterval);) {
         for (unsigned arena = 0; arena < arenas; ++arena) Warm(arena);
       }
     }
-  });
+  };
+  return std::make_unique<runtime::Periodic>(scheduler, "page-warmer", kPeriod, work);
 }
 
 }  // namespace underway::cli

@@ -6,17 +6,13 @@
 // member with few requests does without, since the pages would double its size.
 #pragma once
 
-#include <thread>
+#include <memory>
+
+#include "runtime/timer.h"
 
 namespace underway::cli {
 
-class PageWarmer {
- public:
-  // Does nothing in a build with another allocator.
-  PageWarmer();
-
- private:
-  std::jthread thread_;
-};
+// Until the result is destroyed. It is null in a build with another allocator.
+std::unique_ptr<runtime::Periodic> WarmPages(runtime::Scheduler& scheduler);
 
 }  // namespace underway::cli

@@ -14,6 +14,7 @@
 #include "member/member.h"
 #include "query/profile.h"
 #include "runtime/machine.h"
+#include "store/store.h"
 #include "tls/address.h"
 #include "web/monitoring.h"
 #include "wire/server.h"
@@ -84,10 +85,10 @@ void Serve(ServeOptions options) {
   shared.budget_bytes = options.buffer_bytes;
   shared.patience = std::chrono::seconds(options.patience_seconds);
   if (options.member.tls.enabled()) shared.tls = tls::Config::ForServer(options.member.tls);
-  // Near a tight budget, jobs would give back the pages that it takes.
-  std::optional<PageWarmer> warmer;
-  if (options.member.job_memory_bytes >= 2 * job::MemoryPool::kTightBytes) warmer.emplace();
   member::Member member(options.member);
+  // Near a tight budget, jobs would give back the pages that it takes.
+  const bool roomy = options.member.job_memory_bytes >= 2 * job::MemoryPool::kTightBytes;
+  const auto warmer = roomy ? WarmPages(member.store().scheduler()) : nullptr;
   command::Service service(member, *server, options.service);
   std::optional<web::Server> monitoring;
   if (const bool login = options.service.require_login; !options.http.empty()) {
