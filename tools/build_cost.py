@@ -89,8 +89,8 @@ class Server:
         if self.client.bench[collection].estimated_document_count() >= documents:
             return
         if collection == INVOICE_INDEX.collection:
-            load = self.generator(documents, "--load-only", f"--format={storage_format}")
-            subprocess.run(load, check=True, stdout=sys.stderr)
+            command = self.generator(documents, "--load-only", f"--format={storage_format}")
+            subprocess.run(command, check=True, stdout=sys.stderr)
             return
         self.client.bench.drop_collection(collection)
         numbers = range(documents)
