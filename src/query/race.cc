@@ -1,6 +1,7 @@
 #include "query/race.h"
 
 #include <algorithm>
+#include <cmath>
 #include <deque>
 #include <optional>
 
@@ -17,6 +18,7 @@ constexpr int64_t kFirstRoundCost = 6 * kFetchCost;
 // A trial that has spent this has paid for estimates of size.
 constexpr int64_t kEstimateAtCost = 32 * kFetchCost;
 constexpr double kLeastShare = 0.2;
+constexpr auto kLeastTimed = std::chrono::milliseconds(2);
 // A tick is the time of a document, in which this many keys are counted.
 constexpr int64_t kKeysPerTick = 8;
 // A counter then estimates the rest from its size on disk.
@@ -104,6 +106,7 @@ class Trial : public Source {
                                              : OpenSource(candidate_, shared_);
     }
     shared_.stats = stats_;
+    const Clock::time_point began = Clock::now();
     bool done = false;
     while (!done && Cost() < budget) {
       const Stats& stats = shared_.stats;
@@ -121,6 +124,8 @@ class Trial : public Source {
     shared_.pause_at = INT64_MAX;
     shared_.paused = false;
     stats_ = shared_.stats;
+    time_ += Clock::now() - began;
+    if (time_ >= kLeastTimed) step_time_ = time_ / std::chrono::duration<double>(Cost());
     return done;
   }
 
@@ -130,6 +135,8 @@ class Trial : public Source {
   bool Dense() const {
     return found() > 0 && stats_.keys_examined + stats_.documents_examined <= 4 * found();
   }
+  // Of one unit of its cost, in seconds. Infinite until it has run long enough to tell.
+  double step_time() const { return step_time_; }
   int64_t missing() const { return std::max<int64_t>(static_cast<int64_t>(wanted_) - found(), 1); }
 
   bool Advance(Operation& op) override {
@@ -163,6 +170,8 @@ class Trial : public Source {
   std::deque<bson::Document> results_;
   size_t bytes_ = 0;
   bool replaying_ = false;
+  Clock::duration time_{};
+  double step_time_ = INFINITY;
 };
 
 class Racer {
@@ -215,6 +224,7 @@ class Racer {
     std::optional<int64_t> cost;
     std::unique_ptr<Trial> trial;
     double weight = 1;  // What its size says of a trial, as a part of one result.
+    double least_share = 2 * kLeastShare;
   };
 
   bool AnyDense() const { return std::ranges::any_of(lanes_, &Lane::Dense); }
@@ -230,6 +240,8 @@ class Racer {
       const double ratio = least / costs[i];
       lanes_[i].weight =
           IsCollectionScan(candidates_[i]) ? ratio * ratio : std::min(2 * ratio, 1.0);
+      // The smallest will end soonest whatever it finds.
+      lanes_[i].least_share = ratio == 1 ? 4 * kLeastShare : kLeastShare * (1 + lanes_[i].weight);
     }
   }
 
@@ -240,7 +252,8 @@ class Racer {
     for (auto lane = lanes_.begin(); lane != lanes_.end(); ++lane) {
       if (!lane->trial || (AnyDense() && lane != first_dense())) continue;
       const double most = std::ranges::max_element(lanes_, {}, &Lane::Promise)->Promise();
-      const double share = std::max(lane->Promise() / most, kLeastShare * (1 + lane->weight));
+      const double share =
+          std::max(lane->Promise() / most, lane->least_share) * Speed(*lane->trial);
       if (lane->trial->Run(Part(budget, share), op)) return lane - lanes_.begin();
     }
     return std::nullopt;
@@ -267,6 +280,18 @@ class Racer {
       }
     }
     return best - lanes_.begin();
+  }
+
+  // Beside the fastest trial's. A fetch that misses the caches takes several times the usual.
+  double Speed(const Trial& trial) const {
+    double speed = 1;
+    for (const Lane& lane : lanes_) {
+      if (lane.trial && lane.trial->step_time() < trial.step_time() &&
+          std::isfinite(trial.step_time())) {
+        speed = std::min(speed, lane.trial->step_time() / trial.step_time());
+      }
+    }
+    return speed;
   }
 
   static int64_t Part(int64_t budget, double share) {
