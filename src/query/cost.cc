@@ -59,4 +59,16 @@ double EstimatedCost(const Candidate& candidate, const Goal& goal, int64_t wante
   return cost;
 }
 
+bool HasSoundEstimate(const Candidate& candidate) {
+  if (candidate.disjunction != nullptr || candidate.distinct_fields != 0) return false;
+  const store::IndexView* index = candidate.table.index();
+  if (index != nullptr && (candidate.table.any_multikey() || index->definition->spec.sparse ||
+                           index->definition->spec.partial_filter)) {
+    return false;
+  }
+  const FieldBounds& bounds = candidate.bounds;
+  return bounds.empty() || (std::all_of(bounds.begin(), bounds.end() - 1, OnePoint) &&
+                            bounds.back().size() <= kMaxEstimatedScans);
+}
+
 }  // namespace underway::query

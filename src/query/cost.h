@@ -32,5 +32,8 @@ int64_t ScanCost(const Goal& goal, int64_t wanted);
 bool IsPlainlyNarrow(const Candidate& scan, const store::CollectionView& collection);
 // Of running it to its end. If matches lie evenly, the first ones cost in proportion to it.
 double EstimatedCost(const Candidate& candidate, const Goal& goal, int64_t wanted);
+// Whether that estimate errs only by the coarseness of sizes: the table has one entry for each
+// document, and the candidate reads whole ranges of it.
+bool HasSoundEstimate(const Candidate& candidate);
 
 }  // namespace underway::query

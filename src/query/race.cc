@@ -19,6 +19,9 @@ constexpr int64_t kFirstRoundCost = 6 * kFetchCost;
 constexpr int64_t kEstimateAtCost = 32 * kFetchCost;
 constexpr double kLeastShare = 0.2;
 constexpr auto kLeastTimed = std::chrono::milliseconds(2);
+// Counters that have come this far have shown that no candidate is tiny.
+constexpr int64_t kTrustAtCost = 128 * kFetchCost;
+constexpr double kBlockCost = 600 * kFetchCost;  // Of the entries by which a size may be off.
 // A tick is the time of a document, in which this many keys are counted.
 constexpr int64_t kKeysPerTick = 8;
 // A counter then estimates the rest from its size on disk.
@@ -197,9 +200,13 @@ class Racer {
   Winner Run(Operation& op) {
     // Equal shares keep two indexes within twice the better one.
     bool weighed = trials_ < (IsCollectionScan(candidates_.back()) ? 2 : 3);
+    bool estimated = false;
     for (int64_t budget = kFirstRoundCost;; budget += std::max(kFirstRoundCost, budget / 8)) {
       if (budget >= kEstimateAtCost && !std::exchange(weighed, true)) Weigh();
       std::optional<size_t> winner = RunTrials(budget, op);
+      if (trials_ == 0 && budget >= kTrustAtCost && !std::exchange(estimated, true)) {
+        winner = PlainlyLeast();
+      }
       if (!winner && !AnyDense()) winner = RunCounters(budget, op);
       if (!winner) continue;
       std::unique_ptr<Trial> trial = wanted_ != 0 ? std::move(lanes_[*winner].trial) : nullptr;
@@ -229,12 +236,27 @@ class Racer {
 
   bool AnyDense() const { return std::ranges::any_of(lanes_, &Lane::Dense); }
 
-  // Chance alone can favour a candidate twice the size of the least. A scan gets no such allowance,
-  // since it takes several threads.
-  void Weigh() {
+  std::vector<double> Estimates() const {
     std::vector<double> costs;
     costs.reserve(candidates_.size());
     for (const Candidate& each : candidates_) costs.push_back(EstimatedCost(each, goal_, wanted_));
+    return costs;
+  }
+
+  // Counting costs as much as fetching cached documents, so sizes decide where they can.
+  std::optional<size_t> PlainlyLeast() const {
+    if (!std::ranges::all_of(candidates_, HasSoundEstimate)) return std::nullopt;
+    const std::vector<double> costs = Estimates();
+    const auto least = std::ranges::min_element(costs);
+    const auto near = [&](double cost) { return cost < 2 * (*least + kBlockCost); };
+    if (*least < 8 * kBlockCost && std::ranges::count_if(costs, near) > 1) return std::nullopt;
+    return least - costs.begin();
+  }
+
+  // Chance alone can favour a candidate twice the size of the least. A scan gets no such allowance,
+  // since it takes several threads.
+  void Weigh() {
+    const std::vector<double> costs = Estimates();
     const double least = std::ranges::min(costs);
     for (size_t i = 0; i < lanes_.size(); ++i) {
       const double ratio = least / costs[i];
