@@ -258,7 +258,11 @@ std::vector<std::string> PlanScan(const Environment& env, const store::Collectio
   const store::Cursor last = collection.ScanDocuments({}, store::Direction::kBackward);
   left.Remove({last.Valid() ? Successor(last.key()) : "", AllKeys().end});
   const auto threads = static_cast<int64_t>(env.Threads());
-  int64_t parts = std::min(collection.bytes() / kLeastPieceBytes, kPiecesPerThread * threads);
+  // After mass deletes, what is stored is far more than the documents.
+  const auto stored = static_cast<int64_t>(
+      collection.snapshot().StoredBytes(collection.layout().live.documents().prefix));
+  int64_t parts =
+      std::min(std::max(collection.bytes(), stored) / kLeastPieceBytes, kPiecesPerThread * threads);
   if (!env.migration) {
     parts = std::min(parts, std::max(collection.count() / kLeastPieceDocuments, 2 * threads));
   }

@@ -1,6 +1,7 @@
 // Cuts a key range into pieces of like size, by halving it until RocksDB's estimates are small.
 #include <algorithm>
 
+#include "base/operation.h"
 #include "store/rocks.h"
 #include "store/snapshot.h"
 
@@ -62,17 +63,32 @@ class Splitter {
   uint64_t filled_ = 0;
 };
 
+// From the first key of `range` to its last, if it has any. Where many tombstones lie at an end, it
+// is the whole range instead: whoever reads the pieces must step over those too.
+std::optional<KeyRange> Hull(const Snapshot& snapshot, Prefix prefix, const KeyRange& range) {
+  Operation short_reads;
+  short_reads.SetInline(!range.begin.empty());
+  const Operation::Scope scope(short_reads);
+  const std::string base = PrefixBytes(prefix);
+  try {
+    const Cursor first(snapshot, prefix.family, base, range, Direction::kForward, Access::kCached);
+    if (!first.Valid()) return std::nullopt;
+    const Cursor last(snapshot, prefix.family, base, range, Direction::kBackward, Access::kCached);
+    return KeyRange{std::string(first.key()), std::string(last.key())};
+  } catch (const TooLongForInline&) {
+    const std::string section_end = PrefixEnd(range.begin.substr(0, 1));
+    return KeyRange{range.begin, range.end.empty() ? section_end : range.end};
+  }
+}
+
 }  // namespace
 
 std::vector<std::string> Snapshot::SplitPoints(Prefix prefix, const KeyRange& range,
                                                size_t parts) const {
-  const std::string base = PrefixBytes(prefix);
-  const Cursor first(*this, prefix.family, base, range, Direction::kForward, Access::kCached);
-  if (parts < 2 || !first.Valid()) return {};
-  const Cursor last(*this, prefix.family, base, range, Direction::kBackward, Access::kCached);
-  const KeyRange held{std::string(first.key()), std::string(last.key())};
-  Splitter splitter(*this, prefix, std::max(StoredBytes(prefix, held) / parts, kLeastPieceBytes));
-  splitter.Walk(held, 0);
+  const std::optional<KeyRange> held = parts < 2 ? std::nullopt : Hull(*this, prefix, range);
+  if (!held) return {};
+  Splitter splitter(*this, prefix, std::max(StoredBytes(prefix, *held) / parts, kLeastPieceBytes));
+  splitter.Walk(*held, 0);
   return std::move(splitter.points);
 }
 

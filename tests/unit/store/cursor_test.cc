@@ -158,5 +158,15 @@ TEST_F(StoreTest, SplitPointsGivePiecesOfLikeSize) {
   }
 }
 
+TEST_F(StoreTest, SplitPointsAlsoCutALongRunOfTombstones) {
+  Create();
+  Fill(0, 4000, 1000);
+  for (int id = 0; id < 3900; ++id) db_->Delete(kNs, std::to_string(id));
+  const std::vector<std::string> points = collection().SplitPoints({}, 8);
+  EXPECT_TRUE(std::ranges::is_sorted(points));
+  ASSERT_GE(points.size(), 2);
+  EXPECT_LT(points.front(), collection().ScanDocuments().key());
+}
+
 }  // namespace
 }  // namespace underway::store
