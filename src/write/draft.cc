@@ -141,6 +141,12 @@ size_t Draft::LoggedBytes() const {
   return bytes;
 }
 
+size_t Draft::PatchedBytes() const {
+  size_t bytes = 0;
+  for (const Edit& edit : edits_) bytes += edit.patch.empty() ? 0 : edit.bytes();
+  return bytes;
+}
+
 void Draft::SendAhead(PieceWriter& piece_writer) {
   for (const Edit& edit : edits_) piece_writer.Add(edit);
   for (const auto& [key, value] : sessions_) piece_writer.AddSession(key, value);
@@ -164,10 +170,9 @@ effect::Writes Draft::Describe() const {
 
 void Draft::MoveInto(Batch& batch) {
   if (!edits_.empty()) batch.collection = collection_->definition().id;
-  batch.bytes += LoggedBytes();
+  batch.bytes += LoggedBytes() + PatchedBytes();
   batch.items.reserve(edits_.size() + claims_.size() + sessions_.size());
   for (Edit& edit : edits_) {
-    if (!edit.patch.empty()) batch.bytes += edit.bytes();
     batch.items.push_back({DocumentSlot(batch.collection, edit.id_key),
                            edit.kind == Kind::kDelete ? "" : std::move(edit.document).Release()});
   }

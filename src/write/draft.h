@@ -64,6 +64,8 @@ class Draft {
   }
   // About the size of its entry.
   size_t LoggedBytes() const;
+  // Of the documents that its entry holds as patches, which apply must still copy whole.
+  size_t PatchedBytes() const;
 
   // Makes the entry commit the writer's pieces too.
   void Conclude(PieceWriter& piece_writer) { piece_writer_ = &piece_writer; }

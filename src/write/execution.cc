@@ -15,6 +15,8 @@ constexpr size_t kBatchStatements = 512;
 constexpr int kOptimisticRounds = 3;
 // Of the edits that the commit of pieces carries itself.
 constexpr size_t kMaxCommitWeight = 4 << 20;
+// Applying a patch to a larger document would hold small writes up for milliseconds.
+constexpr size_t kMaxPatchedBesideSmall = 2 << 20;
 constexpr int kMaxLostCommits = 2;  // Then the change is logged whole, which cannot starve.
 // With more large writes waiting, a selection is made again at its turn rather than held in memory.
 constexpr size_t kMaxWaitingSelections = 4;
@@ -328,7 +330,10 @@ Verdict Execution::Submit(Draft& draft, std::vector<StatementResult> results, co
   const bool logs = draft.has_effects();
   const size_t weight = draft.weight();
   std::unique_ptr<PieceWriter> piece_writer;
-  if (may_use_pieces && draft.LoggedBytes() > kMaxDirectWeight && MayUsePieces()) {
+  const bool large =
+      draft.LoggedBytes() > kMaxDirectWeight ||
+      (draft.PatchedBytes() > kMaxPatchedBesideSmall && services_.small_requests.Recent());
+  if (may_use_pieces && large && MayUsePieces()) {
     if (!in_large_pool_) throw NeedsLargePool{};
     piece_writer =
         std::make_unique<PieceWriter>(services_, term_, draft.basis().collection(), operation_);

@@ -58,10 +58,11 @@ def hits(collection):
 
 
 def test_small_changes_to_a_large_document_are_logged_alone(db):
-    db.c.insert_one({"_id": 1, "state": "new", "text": HUGE, "notes": []})
+    text = HUGE[:1_500_000]
+    db.c.insert_one({"_id": 1, "state": "new", "text": text, "notes": []})
     change = {"$set": {"state": "paid in full"}, "$push": {"notes": "thanks"}}
-    assert entries_logged(db, lambda session: db.c.update_one({}, change, session=session)) < 5
-    assert db.c.find_one() == {"_id": 1, "state": "paid in full", "text": HUGE, "notes": ["thanks"]}
+    assert entries_logged(db, lambda session: db.c.update_one({}, change, session=session)) < 3
+    assert db.c.find_one() == {"_id": 1, "state": "paid in full", "text": text, "notes": ["thanks"]}
 
 
 def test_members_agree_on_a_large_document_that_every_kind_of_write_changes(make_set):
