@@ -4,6 +4,7 @@ import json
 
 import pytest
 from harness import underway
+from pymongo import IndexModel
 
 SECRET = "a-customer's-name"
 
@@ -68,8 +69,8 @@ def test_distinct_leaves_its_own_index_for_one_that_serves_the_filter(db):
 
 def test_advise_sums_the_members_and_finds_unused_indexes(shared_set, db):
     db.c.insert_many({"a": i, "b": i, "c": i, "d": i} for i in range(2000))
-    for field in "abc":
-        db.c.create_index(field, unique=field == "c", commitQuorum="votingMembers")
+    indexes = [IndexModel(field, unique=field == "c") for field in "abc"]
+    db.c.create_indexes(indexes, commitQuorum="votingMembers")
     shared_set.followers()[0].client[db.name].c.find_one({"a": 1})
     for member in shared_set.members:
         member.client[db.name].c.find_one({"d": 1999})
