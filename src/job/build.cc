@@ -1,7 +1,7 @@
+// A Builder's rounds, phase by phase.
 #include "job/build.h"
 
 #include <algorithm>
-#include <set>
 #include <utility>
 
 #include "base/logging.h"
@@ -11,32 +11,6 @@
 #include "store/finished_indexes.h"
 
 namespace underway::job {
-namespace {
-
-// What a round may take past its interval, to write its output.
-constexpr runtime::Seconds kSaveTime{1.5};
-
-}  // namespace
-
-Builder::Builder(const Environment& env, const Work& work, SwitchTurn turn)
-    : env_(env),
-      store_(env.store),
-      work_(work),
-      turn_(std::move(turn)),
-      files_(FilesOf(store_, work.record, /*compress=*/migrating())),
-      saver_(env) {
-  if (!Resume()) Begin();
-  Start();
-}
-
-void Builder::Start() {
-  unflushed_ = MayHoldRuns();
-  // Once this ends, the scan may read table files alone.
-  if (state_.phase != Phase::kDrain && !unflushed_) saver_.Start();
-  flushed_mark_ = mark_;
-  outpaced_at_ = state_.tally.documents + state_.tally.documents / 4;
-  env_.progress.Rewind(state_.phase, state_.tally);
-}
 
 bool Builder::Advance() {
   Bind();
@@ -64,112 +38,6 @@ void Builder::Close() {
   if (warming_.valid()) warming_.get();
   if (migrating()) DropComparison();
   for (const std::string& name : files_.List()) store_.files().Remove(name);
-}
-
-bool Builder::Resume() {
-  const std::shared_ptr<const store::Snapshot> snapshot = store_.Current();
-  const std::vector<store::Target> unfinished =
-      Unfinished(FindCollection(*snapshot, work_.collection));
-  if (unfinished.empty()) return false;
-  std::optional<Checkpoint> saved = DecodeCheckpoint(snapshot->JobRecord(work_.record));
-  if (!saved || !std::ranges::all_of(unfinished, [&](const store::Target& target) {
-        return std::ranges::count(saved->targets, target.prefix) == 1;
-      })) {
-    LogWarning("job {} has no checkpoint that this release can read, and starts again", work_.job);
-    Abandon();
-    return false;
-  }
-  if (saved->phase == Phase::kScan && std::ranges::any_of(unfinished, [&](const auto& target) {
-        return snapshot->Scan(target.prefix).Valid();
-      })) {
-    LogInfo("job {} starts again, since a crash took back what its tables rest on", work_.job);
-    Abandon();
-    return false;
-  }
-  state_ = std::move(*saved);
-  state_.job = work_.job;
-  mark_ = unfinished.front().skip_from;
-  LogInfo("job {} resumes at {:.1f}%", work_.job, state_.tally.Percent());
-  return true;
-}
-
-void Builder::Begin() {
-  env_.progress.Rewind(Phase::kQueued, {});
-  const std::shared_ptr<const store::Snapshot> snapshot = store_.Current();
-  const store::CollectionView& found = FindCollection(*snapshot, work_.collection);
-  // A copy's documents decide for all of its targets what is skipped.
-  if (!migrating() || !found.layout().next) mark_ = stages_.First(env_, found, migrating());
-  store_.Run([&](store::Step& step) {
-    const store::CollectionView& collection = FindCollection(step.before(), work_.collection);
-    const catalog::Collection& definition = collection.definition();
-    if (migrating()) {
-      if (definition.migration != work_.job) Fail(Code::kIndexBuildAborted, "the job has ended");
-      if (!collection.layout().next) step.BeginCopy(definition.id, definition.format);
-    } else {
-      for (const catalog::Index& index : definition.indexes) {
-        if (index.job != work_.job || collection.CompleteIndex(index.id) != nullptr) continue;
-        step.BeginIndex(definition.id, index.id);
-      }
-    }
-    BeginPass(step);
-    if (migrating()) FillIfSmall(step);
-  });
-  LogInfo("job {} begins, over {} documents", work_.job, state_.tally.documents);
-}
-
-// Of every target that is buffering. A migration may have none, if the indexes of its last pass
-// were dropped.
-void Builder::BeginPass(store::Step& step) {
-  const store::CollectionView& collection = FindCollection(step.before(), work_.collection);
-  if (migrating()) step.ExtendCopy(work_.collection);
-  state_ = {.job = work_.job, .tally = env_.progress.Read().tally, .serial = state_.serial};
-  state_.tally.documents = collection.count();
-  for (const store::Target& target :
-       UnfinishedTargets(collection.definition(), step.layout(work_.collection), work_)) {
-    state_.merge_left.Add(SlotRange(state_.targets.size()));
-    state_.targets.push_back(target.prefix);
-  }
-  if (state_.targets.empty()) {
-    if (!migrating()) Fail(Code::kIndexBuildAborted, "the job has ended");
-    state_.phase = Phase::kDrain;
-    return;
-  }
-  state_.scan_left = RangeSet(AllKeys());
-  state_.drain_left = state_.merge_left;
-  SetMark(step);
-  step.PutJobRecord(work_.record, Encode(state_));
-}
-
-// Apply does the same for a small collection's index, so no job meets one.
-void Builder::FillIfSmall(store::Step& step) {
-  const catalog::Collection& definition =
-      FindCollection(step.before(), work_.collection).definition();
-  const store::Layout& layout = step.layout(work_.collection);
-  if (mark_ || state_.targets.empty() || env_.throttle.rate() != 0 ||
-      !step.Fill(definition, *layout.next, UnfinishedTargets(definition, layout, work_))) {
-    return;
-  }
-  ForEachTarget(step, &store::Step::BeginDrain);
-  state_.phase = Phase::kDrain;
-  state_.scan_left = state_.merge_left = state_.drain_left = {};
-  state_.tally.scanned = state_.tally.documents;
-  step.PutJobRecord(work_.record, Encode(state_));
-}
-
-std::vector<store::Target> Builder::Unfinished(const store::CollectionView& collection) const {
-  return UnfinishedTargets(collection.definition(), collection.layout(), work_);
-}
-
-void Builder::Abandon() {
-  const std::shared_ptr<const store::Snapshot> snapshot = store_.Current();
-  const store::CollectionView& collection = FindCollection(*snapshot, work_.collection);
-  Work discard{Work::Kind::kDiscard, work_.record, work_.collection};
-  for (const store::Target& target :
-       migrating() ? collection.layout().next->targets : Unfinished(collection)) {
-    discard.discarded.push_back(target.prefix);
-  }
-  if (migrating()) DropComparison();
-  Discard(store_, discard);
 }
 
 // Finds each target as it now is, and gives up the work of those that were dropped.
@@ -435,85 +303,6 @@ void Builder::ForEachTarget(store::Step& step,
   for (const store::Prefix target : state_.targets) {
     if (step.layout(work_.collection).Find(target) != nullptr) change(step, target);
   }
-}
-
-// Stores the checkpoint, in one step with `edit`, and returns it encoded.
-std::string Builder::Record(const Edit& edit) {
-  state_.tally = env_.progress.Read().tally;
-  ++state_.serial;
-  std::string encoded = Encode(state_.WithoutHeldRuns());
-  store_.Run([&](store::Step& step) {
-    if (edit) edit(step);
-    step.PutJobRecord(work_.record, encoded);
-  });
-  return encoded;
-}
-
-void Builder::Save(const Edit& edit) {
-  if (state_.runs.WriteOut(files_)) pass_.reset();  // Its readers hold them too.
-  SaveAsItIs(edit);
-}
-
-// Held runs stay in memory.
-void Builder::SaveAsItIs(const Edit& edit) {
-  std::string encoded = Record(edit);
-  saver_.Wait();  // So that the last checkpoint's file is among the unnamed.
-  if (!edit) flushed_mark_ = mark_;
-  std::vector<std::string> unnamed = state_.runs.Unnamed(files_);
-  // The round after a first barrier that began so late may also read the memtables.
-  const bool first = std::exchange(unflushed_, false);
-  if (std::exchange(needs_barrier_, first) || edit || state_.phase == Phase::kDrain) {
-    return saver_.Start(std::move(unnamed));
-  }
-  saver_.Start(std::move(unnamed), [this, serial = state_.serial, encoded = std::move(encoded)] {
-    FileCheckpoint(files_, serial, encoded);
-  });
-}
-
-// A round does not add to work that has long been unsaved, as after a slow save or slow planning.
-void Builder::SaveIfOverdue() {
-  const auto overdue = [&] {
-    const runtime::Seconds age(env_.progress.Read().checkpoint_age_seconds.value_or(0));
-    return age > env_.options.checkpoint_interval + kSaveTime;
-  };
-  if (overdue()) saver_.Wait();
-  if (!overdue()) return;
-  SaveAsItIs();
-  saver_.Wait();
-}
-
-void Discard(store::Store& store, const Work& work) {
-  store.Run([&](store::Step& step) {
-    const store::CollectionView* collection = step.before().FindCollection(work.collection);
-    for (const store::Prefix prefix : work.discarded) {
-      const store::BoundTarget* bound = collection ? collection->FindTarget(prefix) : nullptr;
-      if (bound == nullptr) continue;
-      bound->live ? step.AbandonIndex(prefix) : step.AbandonCopy(work.collection);
-    }
-    step.DeleteJobRecord(work.record);
-  });
-  store.Barrier();
-  for (const std::string& name : FilesOf(store, work.record).List()) store.files().Remove(name);
-}
-
-void RecoverRuns(store::Store& store) {
-  const std::vector<std::string> all = store.files().List();
-  std::set<std::string> strays(all.begin(), all.end());
-  std::erase_if(strays, [](const std::string& name) { return !name.ends_with(".run"); });
-  const std::shared_ptr<const store::Snapshot> snapshot = store.Current();
-  const auto builds =
-      store::KeyRange::Within(std::string(1, static_cast<char>(RecordKind::kBuild)));
-  for (store::Cursor cursor = snapshot->ScanJobRecords(builds); cursor.Valid(); cursor.Next()) {
-    const SegmentFiles files = FilesOf(store, cursor.key());
-    const std::optional<Checkpoint> saved = LatestCheckpoint(*snapshot, files, cursor.key());
-    if (!saved) continue;
-    for (const uint64_t id : saved->runs.SegmentIds()) strays.erase(files.Name(id));
-    if (saved == DecodeCheckpoint(std::string(cursor.value()))) continue;
-    store.Run([&](store::Step& step) { step.PutJobRecord(cursor.key(), Encode(*saved)); });
-  }
-  if (strays.empty()) return;
-  store.Barrier();
-  for (const std::string& name : strays) store.files().Remove(name);
 }
 
 }  // namespace underway::job

@@ -1,0 +1,80 @@
+// How a Builder saves its progress, and what a restart keeps of it.
+#include <set>
+#include <utility>
+
+#include "job/build.h"
+
+namespace underway::job {
+namespace {
+
+// What a round may take past its interval, to write its output.
+constexpr runtime::Seconds kSaveTime{1.5};
+
+}  // namespace
+
+// Stores the checkpoint, in one step with `edit`, and returns it encoded.
+std::string Builder::Record(const Edit& edit) {
+  state_.tally = env_.progress.Read().tally;
+  ++state_.serial;
+  std::string encoded = Encode(state_.WithoutHeldRuns());
+  store_.Run([&](store::Step& step) {
+    if (edit) edit(step);
+    step.PutJobRecord(work_.record, encoded);
+  });
+  return encoded;
+}
+
+void Builder::Save(const Edit& edit) {
+  if (state_.runs.WriteOut(files_)) pass_.reset();  // Its readers hold them too.
+  SaveAsItIs(edit);
+}
+
+// Held runs stay in memory.
+void Builder::SaveAsItIs(const Edit& edit) {
+  std::string encoded = Record(edit);
+  saver_.Wait();  // So that the last checkpoint's file is among the unnamed.
+  if (!edit) flushed_mark_ = mark_;
+  std::vector<std::string> unnamed = state_.runs.Unnamed(files_);
+  // The round after a first barrier that began so late may also read the memtables.
+  const bool first = std::exchange(unflushed_, false);
+  if (std::exchange(needs_barrier_, first) || edit || state_.phase == Phase::kDrain) {
+    return saver_.Start(std::move(unnamed));
+  }
+  saver_.Start(std::move(unnamed), [this, serial = state_.serial, encoded = std::move(encoded)] {
+    FileCheckpoint(files_, serial, encoded);
+  });
+}
+
+// A round does not add to work that has long been unsaved, as after a slow save or slow planning.
+void Builder::SaveIfOverdue() {
+  const auto overdue = [&] {
+    const runtime::Seconds age(env_.progress.Read().checkpoint_age_seconds.value_or(0));
+    return age > env_.options.checkpoint_interval + kSaveTime;
+  };
+  if (overdue()) saver_.Wait();
+  if (!overdue()) return;
+  SaveAsItIs();
+  saver_.Wait();
+}
+
+void RecoverRuns(store::Store& store) {
+  const std::vector<std::string> all = store.files().List();
+  std::set<std::string> strays(all.begin(), all.end());
+  std::erase_if(strays, [](const std::string& name) { return !name.ends_with(".run"); });
+  const std::shared_ptr<const store::Snapshot> snapshot = store.Current();
+  const auto builds =
+      store::KeyRange::Within(std::string(1, static_cast<char>(RecordKind::kBuild)));
+  for (store::Cursor cursor = snapshot->ScanJobRecords(builds); cursor.Valid(); cursor.Next()) {
+    const SegmentFiles files = FilesOf(store, cursor.key());
+    const std::optional<Checkpoint> saved = LatestCheckpoint(*snapshot, files, cursor.key());
+    if (!saved) continue;
+    for (const uint64_t id : saved->runs.SegmentIds()) strays.erase(files.Name(id));
+    if (saved == DecodeCheckpoint(std::string(cursor.value()))) continue;
+    store.Run([&](store::Step& step) { step.PutJobRecord(cursor.key(), Encode(*saved)); });
+  }
+  if (strays.empty()) return;
+  store.Barrier();
+  for (const std::string& name : strays) store.files().Remove(name);
+}
+
+}  // namespace underway::job
