@@ -36,10 +36,11 @@ def parse_arguments() -> argparse.Namespace:
 
 def store_bytes(member: Path) -> int:
     sizes = {}
-    for path in (member / "store").rglob("*"):
-        with contextlib.suppress(FileNotFoundError):
-            status = path.stat()
-            sizes[status.st_ino] = status.st_size
+    for folder, _, names in os.walk(member / "store"):  # Folders come and go, which rglob minds.
+        for name in names:
+            with contextlib.suppress(FileNotFoundError):
+                status = Path(folder, name).stat()
+                sizes[status.st_ino] = status.st_size
     return sum(sizes.values())
 
 

@@ -60,7 +60,8 @@ double CoreBudget::rate(Priority priority) const {
     return std::max(spare - kFlushHeadroom * requests_use_, kFlushFloor * cores_);
   }
   const double left = spare - use(Priority::kUrgentUpkeep) - use(Priority::kFlush);
-  if (priority == Priority::kJob) return std::max(share_ * left, kJobFloor * cores_);
+  if (priority == Priority::kJob)
+    return std::max(jobs_starved_ ? 0 : share_ * left, kJobFloor * cores_);
   return std::max(share_ * (left - headroom) - kJobLead * use(Priority::kJob),
                   kUpkeepFloor * cores_);
 }

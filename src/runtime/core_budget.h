@@ -33,6 +33,10 @@ class CoreBudget {
   // See QueueTime::pressure.
   void ObserveQueue(double pressure, Seconds elapsed);
 
+  // Then others fill the cores, and jobs have left the idle class. Whatever more than their floor
+  // they took would come from those others, which may be members too.
+  void SetJobsStarved(bool starved) { jobs_starved_ = starved; }
+
   // In cores.
   double rate(Priority priority) const;
 
@@ -47,6 +51,7 @@ class CoreBudget {
   double cores_ = 1;
   std::array<Account, 4> accounts_;
   double requests_use_ = 0;
+  bool jobs_starved_ = false;
   double share_ = 1;  // Of what requests leave.
 };
 

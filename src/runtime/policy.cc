@@ -23,6 +23,7 @@ void Policy::ObserveWaits(const Waits& waits, Seconds elapsed, bool starved) {
   const double pressure = starved || waits.apply_lag > kMostApplyLag
                               ? kUnlimited
                               : socket_.pressure() / kSocketTolerance;
+  cores_.SetJobsStarved(starved);
   // After a time without background work, the waits are not its doing.
   cores_.ObserveQueue(elapsed > 10 * kWaitsInterval ? 0 : pressure, elapsed);
 

@@ -1,7 +1,9 @@
 """For the tests of builds and migrations: invoices, traffic, and catching a job in a phase."""
 
+import os
 import random
 import threading
+from pathlib import Path
 
 from harness import wait_until
 from pymongo import DeleteOne, IndexModel, ReplaceOne
@@ -220,8 +222,16 @@ class Job:
                 invoices.await_writes(DOCUMENTS)  # What the drain will have to do.
 
 
+def files_of(member, suffix):
+    """Unlike rglob, it does not mind a folder that a migration removes meanwhile."""
+    walk = os.walk(member.dir)
+    return [
+        Path(folder, name) for folder, _, names in walk for name in names if name.endswith(suffix)
+    ]
+
+
 def run_files(member):
-    return list(member.dir.rglob("*.run"))
+    return files_of(member, ".run")
 
 
 def make_leader(replica_set, member):

@@ -5,7 +5,7 @@ from itertools import islice
 
 import pytest
 from harness import wait_until
-from job_tools import BY_FIRM, BY_SERIAL, BY_TAG, Invoices, run_files
+from job_tools import BY_FIRM, BY_SERIAL, BY_TAG, Invoices, files_of, run_files
 from replica_tools import FaultyDisk
 
 
@@ -18,7 +18,7 @@ def first_to_migrate(members, job):
 
 def table_bytes(member):
     total = 0
-    for path in member.dir.rglob("*.sst"):
+    for path in files_of(member, ".sst"):
         try:
             total += path.stat().st_size
         except FileNotFoundError:

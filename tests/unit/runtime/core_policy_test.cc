@@ -48,7 +48,7 @@ class CorePolicyTest : public testing::Test {
     if (now_.time_since_epoch() % Policy::kWaitsInterval != 0s) return;
     waits_.socket.counts[metrics::Distribution::BucketOf(100)] += 80;
     waits_.socket.counts[metrics::Distribution::BucketOf(tail_ / 1us)] += 20;
-    policy_.ObserveWaits(waits_, Policy::kWaitsInterval);
+    policy_.ObserveWaits(waits_, Policy::kWaitsInterval, starved_);
   }
 
   Policy policy_{{.cores = 4}};
@@ -56,6 +56,7 @@ class CorePolicyTest : public testing::Test {
   Clock::duration tail_ = 1ms;
   Priority upkeep_ = Priority::kUpkeep;
   Waits waits_;
+  bool starved_ = false;
   Deadline now_{1h};
   Seconds used_{};
 };
@@ -99,6 +100,15 @@ TEST_F(CorePolicyTest, OnFullCoresBothKeepTheirFloors) {
   EXPECT_NEAR(use.jobs, 0.25, 0.02);
   upkeep_ = Priority::kUrgentUpkeep;
   EXPECT_NEAR(Run(5s, 2, 4).upkeep, 4.0 / 3, 0.02);
+}
+
+TEST_F(CorePolicyTest, AJobThatOtherProcessesStarveTakesOnlyItsFloor) {
+  starved_ = true;
+  Run(200ms, 0, 4);
+  EXPECT_NEAR(Run(5s, 0, 4).jobs, 0.25, 0.02);
+  starved_ = false;
+  Run(3s, 0, 4);
+  EXPECT_GT(Run(5s, 0, 4).jobs, 3.9);
 }
 
 TEST_F(CorePolicyTest, TheProcessStaysUnderItsQuota) {
