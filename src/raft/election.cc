@@ -83,6 +83,12 @@ void Election::OnLeaderHeard() {
   vouched_last_.reset();
 }
 
+void Election::ShortenTimeout() {
+  if (node_.defers()) return;
+  const uint64_t ticks = uint64_t{3} * node_.limits().heartbeat_ticks;
+  timeout_at_ = std::min(timeout_at_, node_.now + node_.RandomIn(ticks, ticks + kRetryTicks));
+}
+
 void Election::Force(std::vector<MemberId> voters) {
   Withdraw();
   forced_voters_ = std::move(voters);

@@ -39,6 +39,8 @@ class Election {
   // Stops standing and restarts the timeout.
   void Withdraw();
   void OnLeaderHeard();
+  // Leaves a living leader just the time to connect again.
+  void ShortenTimeout();
   void Force(std::vector<MemberId> voters);
 
   // True if the timeout has passed, so that the leader is presumed dead.

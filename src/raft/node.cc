@@ -33,7 +33,7 @@ class Node::Machine {
   }
   // Shorter than an election timeout, so the first member to time out finds the others free.
   bool HasLiveLeader() const {
-    return leader || (!LeaderId().empty() &&
+    return leader || (!LeaderId().empty() && !leader_closed_ &&
                       state.now - leader_heard_at_ < state.limits().election_ticks * 3 / 4);
   }
   bool readable() const {
@@ -59,6 +59,13 @@ class Node::Machine {
     } else if (election.Tick()) {
       leader_heard_at_ = 0;
     }
+  }
+
+  // An election still takes a majority that have not heard from the leader since.
+  void OnPeerClosed(const MemberId& peer) {
+    if (leader || LeaderId() != peer) return;
+    leader_closed_ = true;
+    election.ShortenTimeout();
   }
 
   void Step(const MemberId& from, Message& message) {
@@ -157,6 +164,7 @@ class Node::Machine {
   Follower& Follow(const MemberId& from) {
     if (!follower) follower.emplace(state, health_monitor, from);
     leader_heard_at_ = state.now;
+    leader_closed_ = false;
     election.OnLeaderHeard();
     return *follower;
   }
@@ -211,6 +219,7 @@ class Node::Machine {
   }
 
   uint64_t leader_heard_at_ = 0;  // Zero once the leader is presumed dead.
+  bool leader_closed_ = false;    // Its connection, since then.
   std::optional<Summary> summary_;
 };
 
@@ -243,6 +252,8 @@ void Node::Step(const MemberId& from, Message message) { machine_->Step(from, me
 void Node::OnAppendsLost(const MemberId& peer) {
   if (machine_->leader) machine_->leader->OnAppendsLost(peer);
 }
+
+void Node::OnPeerClosed(const MemberId& peer) { machine_->OnPeerClosed(peer); }
 
 void Node::OnAppendsMoving(const MemberId& peer) {
   if (machine_->leader) machine_->leader->OnAppendsMoving(peer);

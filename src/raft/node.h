@@ -32,6 +32,8 @@ class Node {
   void Step(const MemberId& from, Message message);
   // Optional: appends to `peer` were dropped, so resend without waiting for a timeout.
   void OnAppendsLost(const MemberId& peer);
+  // Optional: `peer` has closed the connection that its heartbeats come by, so it may have died.
+  void OnPeerClosed(const MemberId& peer);
   // Optional: many more bytes of appends have reached `peer`, so its link is at worst slow.
   void OnAppendsMoving(const MemberId& peer);
 

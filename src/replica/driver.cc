@@ -52,6 +52,9 @@ Driver::Driver(Options options, StateMachine& machine)
                [this](const MemberId& peer) {
                  node_.Tell([&](raft::Node& node) { node.OnAppendsLost(peer); });
                },
+           .closed = [this](const MemberId& peer) {
+                 node_.Use([&](raft::Node& node) { node.OnPeerClosed(peer); });
+               },
            .copy_requested =
                [this](const Channel& channel) { ServeCopies(channel, checkpoints_, resources_); }}),
       node_(NodeOptions(options_), recovery_.node, transport_),

@@ -48,6 +48,12 @@ void Member::Crash() {
   ++boot_;
   paused_ = false;
   backlog_.clear();
+  if (boot_ % 2 == 0) return;  // As after a power cut, no connection is closed.
+  for (const auto& other : world_.members) {
+    other->After(kMilli, [this, &other = *other] {
+      if (other.process_) other.process_->node().OnPeerClosed(id_);
+    });
+  }
 }
 
 void Member::Resume() {

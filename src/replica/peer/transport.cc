@@ -202,6 +202,8 @@ void Transport::Read(Link& link) {
   } catch (const Error& error) {
     if (error.code() != Code::kSocketException) {
       LogWarning("closing the connection from {}: {}", link.key->first, error.what());
+    } else if (link.key->second == Lane::kControl) {
+      listener_.closed(link.key->first);
     }
     Close(link);
   }

@@ -28,6 +28,8 @@ class Transport {
     std::function<void(const MemberId& from, raft::Payload message)> received;
     // The entries lane is connected again, after messages may have been lost.
     std::function<void(const MemberId& peer)> entries_lost;
+    // The peer has closed its control lane, as the kernel does for a process that dies.
+    std::function<void(const MemberId& peer)> closed;
     // On a task thread, which it may keep.
     std::function<void(Channel)> copy_requested;
   };

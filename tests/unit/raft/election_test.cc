@@ -39,6 +39,32 @@ TEST(Election, WritesResumeWithinTwoSecondsOfALeadersDeath) {
   }
 }
 
+TEST(Election, ALeaderWhoseConnectionsCloseIsReplacedSooner) {
+  constexpr int kSeeds = 100;
+  int elected = 0;
+  for (uint64_t seed = 1; seed <= kSeeds; ++seed) {
+    Cluster set({}, seed);
+    set.Found("abcde");
+    set.Stop("a");
+    for (const char name : std::string_view("bcde")) set.node(name).OnPeerClosed("a");
+    set.Tick(Limits().election_ticks - 3);
+    elected += set.LeaderAmong("bcde") != 0 ? 1 : 0;
+  }
+  EXPECT_GT(elected, kSeeds * 3 / 4);  // Votes can split.
+}
+
+TEST(Election, ALeaderThatConnectsAgainStays) {
+  Cluster set;
+  set.Found("abcde");
+  const Term term = set.node('a').term();
+  for (int breaks = 0; breaks < 50; ++breaks) {
+    for (const char name : std::string_view("bcde")) set.node(name).OnPeerClosed("a");
+    set.Tick(breaks % 7 + 2);
+  }
+  EXPECT_EQ(set.LeaderAmong("abcde"), 'a');
+  EXPECT_EQ(set.node('a').term(), term);
+}
+
 TEST(Election, AMemberReturningFromAPartitionDisturbsNobody) {
   Cluster set;
   set.Found("abc");
