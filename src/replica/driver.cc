@@ -52,7 +52,8 @@ Driver::Driver(Options options, StateMachine& machine)
                [this](const MemberId& peer) {
                  node_.Tell([&](raft::Node& node) { node.OnAppendsLost(peer); });
                },
-           .closed = [this](const MemberId& peer) {
+           .closed =
+               [this](const MemberId& peer) {
                  node_.Use([&](raft::Node& node) { node.OnPeerClosed(peer); });
                },
            .copy_requested =
