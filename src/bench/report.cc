@@ -28,7 +28,8 @@ void AddPeriod(bson::Builder& out, std::string_view name, const Timeline& timeli
   out.Close().Close();
 }
 
-void AddJob(bson::Builder& out, const Timeline& timeline, const Results& results, const JobTimes& job) {
+void AddJob(bson::Builder& out, const Timeline& timeline, const Results& results,
+            const JobTimes& job) {
   out.PushOpen().Add("name", job.name);
   out.Add("startSecond", Seconds(job.began - timeline.start()).count());
   out.Add("liveSeconds", Seconds(job.live - job.began).count());

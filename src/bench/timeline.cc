@@ -55,7 +55,7 @@ Window Timeline::Between(Deadline from, Deadline to) const {
 }
 
 std::vector<uint64_t> Timeline::P99s(Direction direction, Deadline from, Deadline to,
-                            Clock::duration length) const {
+                                     Clock::duration length) const {
   const auto p99 = [&](Deadline begin) {
     return Between(std::max(begin, from), std::min(begin + length, to))
         .latency[direction]
