@@ -25,7 +25,11 @@ std::string Builder::Record(const Edit& edit) {
 }
 
 void Builder::Save(const Edit& edit) {
-  if (state_.runs.WriteOut(files_)) pass_.reset();  // Its readers hold them too.
+  {
+    // Held runs can be hundreds of megabytes, so they are paced like any others.
+    const runtime::Task task(store_.scheduler(), runtime::Priority::kJob, env_.TaskOptions());
+    if (state_.runs.WriteOut(files_)) pass_.reset();  // Its readers hold them too.
+  }
   SaveAsItIs(edit);
 }
 

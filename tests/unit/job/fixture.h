@@ -33,6 +33,13 @@ class FreeSpaceEnv : public rocksdb::EnvWrapper {
     *bytes = free_bytes;
     return {};
   }
+  rocksdb::Status NewWritableFile(const std::string& path,
+                                  std::unique_ptr<rocksdb::WritableFile>* file,
+                                  const rocksdb::EnvOptions& options) override {
+    const bool run = path.ends_with(".run.tmp") && path.find("-checkpoint-") == std::string::npos;
+    EXPECT_TRUE(!run || runtime::Task::Current() != nullptr) << path << " is written unpaced";
+    return target()->NewWritableFile(path, file, options);
+  }
 
   std::atomic<uint64_t> free_bytes = uint64_t{1} << 40;
 };
