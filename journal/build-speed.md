@@ -52,7 +52,7 @@ fault stopped reads for as long as the cache grew, with or without a job.
 |---|---|---|
 | Huge pages, as they were | 3.4-3.8 → 4.2-5.3 | 2.1-3.6 → 4.7-6.4 |
 | None | 0.8-1.5 → 1.6-2.3 | 2.2-3.5 → 3.3-5.8 |
-| **A thread touches them ahead** (`src/cli/page_warmer.h`) | 0.35-0.47 → 0.48-0.76 | 0.8-1.3 → 1.6-3.6 |
+| **A thread touches them ahead** ([since deleted](mechanisms.md#warm-pages)) | 0.35-0.47 → 0.48-0.76 | 0.8-1.3 → 1.6-3.6 |
 
 The rows ran minutes apart on a host whose load changed, so their levels are not comparable. What counts is the log: with the
 warmer, the member that we read had no slow step in eight builds. It costs 40 MiB, and keeps the [gain from huge pages](storage-tuning.md#writes).

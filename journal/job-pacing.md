@@ -116,6 +116,7 @@ Builds from columns at 120,000 operations a second, on `99e77f7` with a switch, 
 Compactions move these figures more than any switch does, so two runs decide little. Write p99 before the build was on the high side without the warmer, and it rose 1.7x and 2x
 without the shredder. Both stayed. The search for a beat and the watch for a paused machine were deleted. Locking the code in memory, and dropping a cold migration's pages,
 matter only when the data is larger than memory, and were not measured again.
+[Later runs](mechanisms.md) measured each alone, and two were deleted.
 
 The parts that were replaced had 1,821 lines, and the scheduler with its file wrappers has 1,553, including what reads the control groups. An idle member on one core has 18
 threads. What is left above a dozen is one thread for each of six periodic chores.
