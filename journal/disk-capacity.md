@@ -19,6 +19,7 @@ of a tenth of a second, which began and ended anywhere in the job's bursts.
 | Freeing runs in steps of 128 KiB, each a discard | Up to 500 a second | Steps of 2 MiB, charged to the writer that makes them due |
 | An ingest, which syncs each of 16 tables again | 60 to 70 at once | Charged, and four tables at a time under a limit |
 | A flush of seven small tables | 30 at once | Charged |
+| Writing out the runs that a scan had held in memory | 156 at once | Charged (`7c3712a`) |
 | The log | 3 for each sync | Subtracted from a stated cap |
 | The kernel writing back metadata | Up to 176 at once | Cannot be paced |
 
@@ -58,5 +59,9 @@ stated, which is met. The job wants about what the disk gives, so it stalls now 
 **A short build on a cap that has never been met** must meet it, and one stall is 2 to 9% of a build of 1 to 5 s. Starting slowly was rejected on paper: a rested disk allows a burst, so
 the first stall would still be about 40 ms, and every fast disk would pay. After a migration had found the cap, write p99 stayed under 14 ms in six builds.
 
-At 300 operations a second such a build sees 60 to 250 writes, so its p99 is about its slowest write. With the cap on bytes stated that was 6 to 10 ms, where an ordinary second's slowest is 3 to 5. At 3,000
+**A build under a stated cap on operations** is missed too. On two machines it took 3 s, and write p99 was 2.4 to 6.1 ms in six runs. On the third the scan outlasted its first round, and
+write p99 was 24 to 54 in four runs. A trace showed the job's own thread writing out the held runs, unpaced. With that charged it was 7.4, 9.3 and 11, against 4.4 before the build, and
+read p99 was 4.1, 7.7 and 14, against 3.2. What caused those was not traced.
+
+At 300 operations a second a short build sees 60 to 250 writes, so its p99 is about its slowest write. With the cap on bytes stated that was 6 to 10 ms, where an ordinary second's slowest is 3 to 5. At 3,000
 a second, which gives enough samples, p99 did not rise by more than 1.3 times.

@@ -24,6 +24,7 @@ When the scan ends within one round its runs stay in memory, and a member then t
 | That, and every late leader hands over at the commit | A switch | 7.2; 6.8; 8.2 | 11; 15; not read |
 | **That, and only a leader that is far behind hands over** | `812f788` | 7.3; 7.0; 8.5; 9.1; 7.6 | 11; 12; 11; 9.1; 9.4 |
 | The same, with a cheaper scan | `63e57ba` | 6.5; 7.1; 6.4 | 13; 7.0; 11 |
+| The same, with held runs paced, on other machines | `7c3712a` | 6.6; 8.0; 7.6 | Not read. The last member took 9.0; 12; 20 |
 
 The first guess was that feedback from slow requests held the workers asleep. It was wrong: in a trace of one build no sample of the job's share was under three quarters.
 They slept for the *disk*, whose limit had sunk to 7 MiB/s. A worker in the idle class sleeps briefly for a transfer and then waits long for a core, and that passed for a stall.
@@ -41,9 +42,10 @@ Worst ten seconds before the build, and then during it, in ms:
 |---|---|---|
 | `812f788` | 19 → 18; 15 → 20; 18 → 20; 9 → **18**; 16 → 20 | 43 → 40; 49 → **82**; 51 → 60; 29 → **46**; 48 → 58 |
 | `63e57ba` | 15 → 18; 11 → **18**; 19 → 19 | 50 → 70; 15 → **42**; 62 → 82 |
+| `7c3712a` | 7 → **17**; 12 → 17; 14 → 17 | 23 → **72**; 45 → 49; 32 → 44 |
 
-Five runs of eight are within 1.5 times. The host gives these machines less than their two cores, and stops one that tries to use both. Two of the three misses had the
+Seven runs of eleven are within 1.5 times. The host gives these machines less than their two cores, and stops one that tries to use both. Two of the first three misses had the
 same leader, which the host stopped least before the build.
 
 As a control, no job ran, and each machine had two loops in the idle class that spun for ten seconds in every twenty. A second's median p99 rose from 16 to 36 ms for reads and from
-42 to 73 for writes. So any use of the spare cores costs more than the build did. Using less of them would miss the time instead. After these builds every member passed the benchmark's audit.
+42 to 73 for writes. So any use of the spare cores costs more than the build did. Using less of them would miss the time instead. After the builds of `63e57ba` every member passed the benchmark's audit.
