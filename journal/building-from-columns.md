@@ -40,9 +40,75 @@ The first design (`2da6408`) wrote held runs out once the merge outlasted a chec
 10 s that a crash may cost. Now (`d9fad24`) checkpoints list their documents as still to scan, as after a damaged run. A collection that takes
 longer to scan gains nothing from this.
 
-**An existing index as the source** was not built. A prototype read one in 16 ns, against 59 for columns. But its entries do not come in
-document order, which the packed sort, the skipping of the side buffer and the redoing of a lost run all rely on. In the table above,
-sorting without that order and packing costs about what the reading would save. That is an estimate, not a comparison of two built designs.
+**An existing index as the source** was built (`6dba2f6`) and taken out again (`5fac5e9`). It read the index's tables directly, moved the
+fields of each key, and sorted with the document key as one more field. With `{firm, status, issued, due}` ready on 4 million invoices,
+on a busy machine, three builds each in turn:
+
+| New index | From columns, ns | Bytes | From the index, ns | Bytes |
+|---|---|--:|---|--:|
+| `{firm, status, due}`, nearly in the old order | 388; 323; 282 | 22 | 227; 277; 281 | 32 |
+| `{due, status}` | 295; 373; 385 | 20 | 336; 370; 386 | 33 |
+| `{issued}` | 185; 213; 219 | 10 | 268; 299; 329 | 21 |
+
+A prototype had read an index in 16 ns, against 59 for columns. But columns have since become as cheap, and their keys arrive in document
+order, which saves the sort a field. The index also serves only a scan that ends in one round. An update can move an entry from the
+unread part to the read part without changing the new index's key, so no side record would repair the gap. Its ranges cannot be read at
+different snapshots, and so cannot be checkpointed.
+
+## Closer to the roofline
+
+At 0.4.0 an invoice cost 0.34 µs, and the stand-alone prototype 0.14. At `178b7d8` it costs 0.275 (0.245 to 0.319 in five builds), where 0.3.1
+took 1.20 (1.09 to 1.28) in turn on the same four cores.
+
+The machine was busy, and times of one binary varied by a third, so the changes were not timed alone. `fc75fa9` and `bcea1ed` together took the median
+of nine builds from 398 ns to 301. The rest of the evidence is profiles.
+
+| Change | What the profile showed |
+|---|---|
+| Hide the merge's minimum from the compiler (`fc75fa9`) | GCC had turned the "branch-free" match into a swap behind a branch. That had 45% of the merge's samples |
+| Copy a key's suffix from its source (`fc75fa9`) | Both writers read a key back just after storing it in parts, which stalls. That had a fifth and a third of their samples |
+| Write common keys inline (`bcea1ed`), step through a group without the merge (`ed522fb`), and make up to 64 rows in one loop (`69cd6ee`) | About 400 instructions for each row. With the last of these, making entries fell from about 3.4 times the merge's samples to 2.1 |
+| Prefetch later rows, and keep values in registers (`5cee02d`) | Under traffic, requests push a group out of the core's cache, which was a third of the row loop. Another stall was a quarter |
+| Keep our own compression of index blocks up to 15% larger, not 6% (`69cd6ee`) | The library took 10% to 15% of builds with ObjectIds. Their bytes did not change, so it still does |
+
+**Arrays** are now expanded in the columns themselves (`bcea1ed`), and a document is not rebuilt. Equal keys are left for the sort to drop. Positions,
+parallel arrays and whole subdocuments still go the general way. `{items.sku}` fell from 0.81 of 0.3.1's time to 0.43, and
+`{interests, lastLogin}` from 0.66 to 0.42. What is left is flat: no function has a sixth.
+
+Wrong guesses:
+
+- Copying from the source first made writing runs slower, at 13% against 3%. The padded copy reaches into a cache line that was not prefetched.
+- With a cheaper merge, smaller sort buffers should have won. At 40 million invoices, buffers of 62, 16, 8 and 4 MiB took 318, 369, 348 and 408 ns
+  in one round and 269, 310, 394 and 453 in another. More runs are consolidated, and move more bytes.
+- A slip in decoding columns gave wrong dates. The first real build noticed in its sample, and finished from the documents.
+
+## Shapes that it was not tuned on
+
+`--odd-shapes --documents 250000`, on a busy machine. Medians of three builds, each of which passed `validate`. Each release is given as a
+share of 0.3.1's time in the same run.
+
+| Index | What it has | 0.3.1: µs | Bytes | 0.4.0 | `5cee02d` | Bytes |
+|---|---|--:|--:|--:|--:|--:|
+| Shipments `{parcels.barcode}` | An array of subdocuments | 2.09 | 724 | 0.78 | 0.62 | 84 |
+| `{scans.depot, scans.at}` | Two fields through one array | 3.26 | 793 | 0.88 | 0.50 | 99 |
+| `{carrier, parcels.labels}` | Arrays within those | 2.88 | 669 | 0.90 | 0.53 | 48 |
+| `{parcels.insured}` | Decimal128 | 2.56 | 712 | 0.97 | 0.46 | 63 |
+| Pages `{url}` | 80 bytes, and a string as `_id` | 1.57 | 1,711 | 0.59 | 0.64 | 156 |
+| `{language, title}` | Prose of up to 200 bytes | 2.26 | 1,886 | 0.96 | 0.82 | 1,561 |
+| `{digest}` | Unique; 64 random digits | 1.79 | 1,720 | 0.43 | 0.52 | 161 |
+| Records `{code}` | Six types, among 120 optional fields | 1.62 | 880 | 0.93 | 0.89 | 797 |
+| `{f90, f7}` | Two of those fields | 2.80 | 881 | 0.95 | 0.92 | 797 |
+| `{extra.KEY}` | Sparse; a rare key of a map | 1.28 | 798 | 0.87 | 0.79 | 750 |
+| Reports `{owner, updated}` | Partial; up to 16 KB | 1.13 | 2,244 | 0.49 | 0.31 | 31 |
+| Readings `{sensor, at}` | Under 100 bytes | 0.85 | 109 | 0.58 | 0.64 | 55 |
+| **Geometric mean** | | **1.87** | **885** | **0.75** | **0.61** | **175** |
+
+These were chosen to be hard, and they miss the target of half the time. Five of the twelve have no column and read the tables. A record is
+nothing but short values, so a budget of 12% cannot hold them all, and the costlier ones are left out. More columns would break the limit on
+disk. Reading such a row is bound by LZ4 or by the walk over its names, which took 45% of `{f90, f7}`.
+
+In format 2, a million invoices took 0.28 µs and 27 bytes, where 0.3.1 took 1.12 and 821. The ten usual indexes, with 600,000 documents, took 0.44 µs
+and 30 bytes against 1.32 and 927.
 
 ## What remains
 
@@ -53,11 +119,24 @@ host, and each worker waited for a core three to four times as long as it ran. O
 the machine was idle, which is what the scheduler does while requests are slow. So what remains is the share that a build is given, and the 10 s
 that a leader waits before it hands over. [Later work](small-machines.md) found another cause, and met the time.
 
-**Arrays.** The two indexes over arrays cost 0.8 and 0.7 of what they did. A profile of one is flat: expanding the array, sorting, merging and
-compressing each take under a sixth, and all are paid for each key. Columns could hand over an array's elements as plain values too.
+**Under writes: 0.43 µs, against a target of 0.35.** That is the median of four builds at `178b7d8` under 5,000 writes and 25,000 reads a second, on
+a busy machine; they ranged from 0.07 to 0.45, since the traffic's own 2 cores are taken off by a control. Bytes are 21. The roofline is the idle
+build's. By thread, with the same control, three builds each:
 
-**Under writes** the cost is 0.34 to 0.85 µs. A build begins with a flush, and reads as rows what is in memory or in very small tables. We did not
-profile it, and the measure is too rough to tell those from the traffic's own changes.
+| ns a document | Workers | Flush | Warming pages | Requests, log and apply | All |
+|---|---|---|---|---|---|
+| A build begins with a flush (`ed522fb`) | 316; 266; 332 | 121; 108; 126 | 96; 48; 32 | 87; 46; 70 | 627; 471; 556 |
+| It reads the memtables and does not flush (`c02d4db`), with the row loop (`178b7d8`) | 311; 323; 304 | 0 | 63; 36; 38 | 23; 15; under 0 | 402; 377; 119 |
+
+The last figure is low because its control was disturbed. Young tables and memtables are not what remains: merging them has 7% of the workers' samples,
+and reading their rows under 1%. The workers are slower than when idle because they share cores and caches with requests. The page warmer
+probably replaces the 60 MB that held runs take.
+
+**At ten times the size** nothing hangs. Earlier attempts had met two other things. Retention trimmed 256 MiB and then waited seconds for a
+flush, so during a load the log grew to 11 GB and filled the disk (fixed in `6488e3e`). And `build_cost.py` waits up to ten minutes for the compactions
+that follow a load, which use one core, and then validates each index for about a minute. With 40 million invoices of 250 bytes, on another virtual
+machine, with a member of 4 cores, `bcea1ed` took 0.38 µs (0.34 to 0.44) and 38 bytes, and all three indexes passed `validate`. At `ed522fb` four builds
+took 0.27 to 0.37. Invoices of 1 KB did not fit that machine's disk.
 
 ## The sample
 
@@ -86,6 +165,10 @@ A document's entries may now fill several runs, and only one worker at a time ma
 | Ties are left alone one byte too early | `SortBuffer.PackedFieldsSortAsTheirBytesDo` |
 | A checkpoint forgets the documents of held runs | Two tests of crashes in `columns_test.cc` |
 | A document that fills several runs is a source of the last alone | `OneDocumentsEntriesAreSplit…` |
+| In columns: parallel arrays are expanded; an empty array gives null; the wrong field is marked multikey; an array in an array is taken for missing; a position is taken for a name; 1 and 1.0 count as two keys | `ArraysInColumnsGive…`, and `AnyIndexOverAnyDocuments…` |
+| The row loop ignores the order of fields; it passes a key that a younger table has | `AnyIndexOverAnyDocuments…` |
+
+A crash still costs little. A build limited to 10,000 documents a second was killed three times, and redid 0.1, 0.8 and 0.4 s of work. It passed `validate`.
 
 ## Release 0.4.0 beside 0.3.1
 

@@ -62,7 +62,25 @@ values, and an invoice has about fifty in all. The floor is one pass over every 
 
 Encoding adds about 0.25 for invoices, most of it zstd.
 
-**Peak throughput is not established.** Two attempts failed:
+**In steady state**, two lone members ran side by side on one virtual machine of 8 cores, one with columns and one without (`69cd6ee`). Each had 2 cores
+and 2 million invoices, under a closed loop of half writes, which is each member's mix in a set. There were four rounds of 200 s on the same data, so
+each member took about 12 million writes. They changed cores each round, because one pair of cores was up to a quarter faster.
+
+| | With columns | Without |
+|---|---|---|
+| Operations a second | 33,400; 31,400; 27,200; 34,900, mean 31,700 | 34,700; 28,100; 31,000; 27,500, mean 30,300 |
+| Flushes and compactions, of about 1,650 s of processor time | 159 s | 131 s |
+| Reads alone, a second, after each round | 53,200; 52,700; 43,000; 70,600, mean 54,900 | 65,600; 40,400; 57,000; 58,800, mean 55,400 |
+| Column files, as a share of the tables | 10.2% to 10.4% | |
+
+The rates show no price within that noise. The threads' time does: 1.7% of the member's.
+
+**A bulk load pays most**, since a third of it is flushing. On 2 cores, 3 million invoices took 31.7, 29.3 and 25.6 s, where 0.3.1 took 28.1, 25.1 and 21.8
+in turn: 16% longer. Flushes took 18.5 s of that against 12.4. In a profile of them LZ4 has 50%, the walk over the values 18%, zstd 8% and packing
+numbers 4%. This was not cut. Dropping prose would save about a fiftieth of the load, and lose the columns of titles and addresses. Leaving
+columns for later would save all of it, but an index is most often built just after a load.
+
+Two earlier attempts at the peak failed:
 
 - Five members on each of six 8-core machines, with and without columns in turn. Every set ended early with about 7.8 GB on its disk, with columns or
   without, and gave no rate. The likely cause is that the disks were full.
@@ -71,7 +89,7 @@ Encoding adds about 0.25 for invoices, most of it zstd.
   only three of its twelve cores, so this was no peak. It does give the disk: 2,280, 2,270 and 2,254 MB against 2,145, 2,115 and 2,139.
 
 The best evidence is a profile of five such members at 8,000 operations a second. Columns and zstd were 3.5% of all samples, and flushes and compactions
-17%. Requests get cheaper as the rate rises, so at a true peak the share may pass 5%. The next step would be to stop filling spare budget with prose.
+17%. Requests get cheaper as the rate rises, so at a true peak the share may pass 5%.
 
 In the first version the readings' `sensor` and `at` fitted their budget of 5 bytes, and took 56 ns. At `63c194a` they do not. The likely cause is the new
 weighting (`51050ac`), which no longer puts short numbers ahead of identifiers, but that was not isolated.
