@@ -13,6 +13,10 @@ and refuses past 64 MiB (e8a2819). It does so for every write. Before, it measur
 over 2,560 bytes, though 63 indexes can expand a smaller one to megabytes. Apply's estimate for the
 size of a step now grows with the number of indexes too.
 
+While a collection leaves a clustered format, members still keep entries with the old cluster key, which the count left out. It now
+takes the longer key of the two formats (`d2cc8b9`). That lasts while the job runs, and for as long as its record does if it committed
+without some member. Counting every earlier format for ever would be simpler, but migrating back would then never lift the limit.
+
 ## A stored document that is past it
 
 A later index can put a document past the limit, and its delete must still work. Its tombstones are
@@ -27,6 +31,10 @@ as large as its entries, and a step cannot be flushed halfway.
 
 Only the last was built. With 1.6 GB of entries in two indexes, the delete took 53 ms, the slowest
 other write in the next 25 s took 25 ms, and the member grew by 400 MB (one run, busy machine).
+
+An insert with the same `_id` first made apply remove all that was left, and so did any large write. Having the leader hold such an insert
+back would not have helped a slower follower. Now cursors and the remover pass over the entries that the present document has
+(`0f1117f`). That waits for set version 5, since a member of 0.4.0 that copied the store would remove them.
 
 Inserts in the log of an earlier release are still applied whole.
 

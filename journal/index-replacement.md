@@ -15,6 +15,9 @@ Retired indexes are a list of their own. Everything that plans builds or judges 
 no change. Retiring clears `unique`, since the planner and `validate` both trust that flag. Each member frees its copy in the step that
 completes the successor, so a member that is down for long costs the others only the leader's check of each document against the old key.
 
+The simulator replaces indexes too. It checks that a name passes straight to a committed successor, that the old index is forgotten
+only once the voters have had the new one, that answers from a retired copy are exact, and that none stays retired in a healed set.
+
 ## Making an index unique
 
 The search for duplicates runs outside the log, so `prepareUnique` could be turned off and on again while it runs. Each period of

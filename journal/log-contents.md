@@ -25,7 +25,7 @@ A patch is a list of byte splices with the result's checksum. It needs the old d
 
 Whole documents with old key fields (`4d14efc`). They halve a follower's apply, and apply then reads nothing, so a cold follower cannot
 fall behind a warm leader. Patches halve the bytes, but the guess that bytes limited the leader was wrong: its network cost follows
-packets. Patches would win where bandwidth is scarce, or for small changes to large documents. Those still log the whole document.
+packets. Patches would win where bandwidth is scarce, or for small changes to large documents. [Those now use them](#large-documents).
 
 The entry carries fields rather than encoded keys, so the log stays free of any storage format. A member still reads the old document:
 
@@ -35,3 +35,25 @@ The entry carries fields rather than encoded keys, so the log stays free of any 
 
 The price is a check: apply no longer notices that a store lacks the document being changed. `validate` and `verify` still do.
 A three-member set was upgraded from `first-version` one member at a time under writes, with the new binary leading, and stayed valid.
+
+## Large documents
+
+`$set` of one field in a document of 540 KB took three times as long as on MongoDB. The profile did not put that down to the log's
+bytes alone. Past 512 KiB a change goes ahead in pieces, so it was evaluated on two pools, logged in three entries or more, and settled
+from a layer. The largest single function, at 14%, was the check of nesting depth.
+
+| Design | Commit | 540 KB | Small writes' p99 beside 4.6 MB; 14 MB |
+|---|---|---|---|
+| The whole document, in pieces | `2d92c44` | 0.30x MongoDB's speed | 3-6 ms; 14-16 ms |
+| A patch at any size, and only changed fields checked for depth | `0d33301`, `5a921f8` | 1.5-1.6x | 12 ms; 104 ms |
+| The same, but pieces past 2 MiB while small requests arrive | `528f97d` | The same code runs | 5 ms; 11 ms |
+
+The speeds are from `tools/compare.py`, and the last column from single runs of 4 s on a busy machine. The two commits of the second
+row were not timed apart on a quiet one.
+
+A patch is made from the two versions' bytes, in blocks of 256, so it serves every kind of update and transactions too. It carries the
+result's checksum. Under 64 KiB it is not used, since apply must read the old version.
+
+The store still writes the whole new version, and leader and apply each copy it a few times. Those copies are the floor for this design.
+A document of several megabytes is therefore still slower than on MongoDB: 0.9x at 4.6 MB and 0.6x at 14 MB as a patch, and 0.3x at 14 MB
+in pieces (single runs, busy machine). Storing patches too, as RocksDB's merge operands, has not been built.

@@ -20,3 +20,8 @@ A request that gives up on its network thread runs again in a pool. Only the sec
 A lookup by `_id` has its own plan, which is left alone. For `find_one` by a secondary index from one PyMongo client, the functions
 that count took 0.75% of the member's processor samples (10,818 reads, one run, not counting the clock and allocator that they call). One client pays a
 wake-up for each request, so the share at peak load is higher. It has not been measured there.
+
+## `$expr`
+
+Every `$expr` was the one shape `{$expr: ?}`, with no advice. That hid the usual slow `$lookup`. Its comparisons, which are what an index
+can serve, now count as part of the shape and of the advice.
