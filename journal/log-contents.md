@@ -45,15 +45,15 @@ from a layer. The largest single function, at 14%, was the check of nesting dept
 | Design | Commit | 540 KB | Small writes' p99 beside 4.6 MB; 14 MB |
 |---|---|---|---|
 | The whole document, in pieces | `2d92c44` | 0.30x MongoDB's speed | 3-6 ms; 14-16 ms |
-| A patch at any size, and only changed fields checked for depth | `0d33301`, `5a921f8` | 1.5-1.6x | 12 ms; 104 ms |
+| A patch at any size, and only changed fields checked for depth | `0d33301`, `5a921f8` | 0.56x to 1.6x; median 1.4x | 12 ms; 104 ms |
 | The same, but pieces past 2 MiB while small requests arrive | `528f97d` | The same code runs | 5 ms; 11 ms |
 
-The speeds are from `tools/compare.py`, and the last column from single runs of 4 s on a busy machine. The two commits of the second
-row were not timed apart on a quiet one.
+The speeds are from four runs of `tools/compare.py`, in which MongoDB took 0.7 to 2.1 ms and Underway 1.0 to 1.3. The last column is
+from single runs of 4 s on a busy machine. The two commits of the second row were not timed apart on a quiet one.
 
 A patch is made from the two versions' bytes, in blocks of 256, so it serves every kind of update and transactions too. It carries the
 result's checksum. Under 64 KiB it is not used, since apply must read the old version.
 
 The store still writes the whole new version, and leader and apply each copy it a few times. Those copies are the floor for this design.
-A document of several megabytes is therefore still slower than on MongoDB: 0.9x at 4.6 MB and 0.6x at 14 MB as a patch, and 0.3x at 14 MB
+A document of several megabytes is therefore still slower than on MongoDB: 0.6x to 0.9x at 4.6 MB and 0.6x at 14 MB as a patch, and 0.3x at 14 MB
 in pieces (single runs, busy machine). Storing patches too, as RocksDB's merge operands, has not been built.

@@ -39,11 +39,20 @@ keeps its last flush, its comparison and its turn to switch, and shares the flus
 Shared tables must not span an index that is being built, or its ingests would land above the last level and be rewritten. So the
 partitioner is told which targets are buffering.
 
-## What remains
+## Garbage, comparisons and the cache
 
-[The figures at 9,000](#ten-times-the-collections) meet the goal in time for creating, indexing and migrating. In processor time
-migrating is 12.7x and dropping 16.8x. A profile of dropping shows apply going over the list of garbage, which each step rewrites and which
-grows while a round of freeing runs. Storing it in parts too has not been tried. Collections too large for one step still add a table each.
+In processor time, migrating was 12.7x and dropping 16.8x. Single runs, on a busy machine:
+
+| Change | Members | Migrate | Drop |
+|---|---|---|---|
+| A record for each prefix of garbage, not one list (`9495199`) | 3 | 13.1x | 18.7x |
+| The tool waits for each turn's background work. Small collections are compared from memory (`8840078`) | 1 | 11.1x | 9.1x |
+| The same tool on `583aba6`, twice | 3 | 17.5x; 17.1x | 14.7x; 11.1x |
+
+The list of garbage was the wrong guess. The smaller set's turn ended before its round of freeing began, so that work was never counted.
+
+A profile of migrating at 9,000 has 39% of its samples in `ValueCache::Hand`. Each switch walks the whole cache of values twice, to carry
+its documents over, and the cache holds more the more collections there are. Collections too large for one step still add a table each.
 
 ## Ten times the collections
 

@@ -66,6 +66,33 @@ Racing the scan walks an index's keys twice, and one firm's queries were about a
 to 1.07 ms for its total). Since a10fca1, two estimates of size skip that race when the range is under
 a 64th of its index. That was not timed again on a quiet machine.
 
+## Sharing the race
+
+A second design, after new seeds showed more misses than the first 450 queries had. Each step was tried on 700 queries on a busy
+machine, where the first design had 34 past 3x in both of two runs. Counts of about 10 move by several between runs.
+
+| Step, added to those above it | Past 3x of 700 |
+|---|---|
+| Under a limit the scan really runs, and is priced by its time. Sizes on disk weigh three or more trials. A counted plan wins sooner | 12 |
+| A counted plan wins only if it costs less than a trial seems to have left | 12 |
+| The scan pays for its start, and gets no allowance for chance | 9 |
+| A trial that matches half of its entries runs alone. One near the end of its entries is kept (`63596d8`) | 10 |
+| Trials share measured time, not steps, and the smallest is never starved (`f468fba`) | 6 |
+
+| `tools/plan_quality.py`, seeds 1 to 4 side by side, 150 queries each, quiet machine | Median | Worst | Past 3x of 600 |
+|---|---|---|---|
+| 0.4.0 | 1.29-1.36 | 5.9 | 26 |
+| `63596d8` | 1.31-1.32 | 5.6 | 8 |
+| `583aba6` | 1.26-1.31 | 3.3 | 7 |
+
+The target is still missed, by up to a tenth. The floor of a race among k plans that look alike is k times the winner, and five of
+the seven have three conditions. In six the best hint is a plan that the race also runs. In the other it is an index on a field that the
+filter does not name, which met a match early by luck. Intersecting indexes would go below that floor, and has not been built.
+
+Two faults turned up beside this. A `distinct` with a filter was counted as if each value's first key matched, and so fetched every
+document by its own index: 700 ms against a scan's 10. It now runs as a trial. And counting 1,500 keys in each of two indexes took as long
+as fetching their cached documents, so sizes now decide between plans that read to their end (`90e51b1`).
+
 ## Regular expressions
 
 PCRE2's match limit restarts at each position of the subject and ignores the bytes that a repeat runs

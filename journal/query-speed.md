@@ -233,3 +233,35 @@ each, on one member with 200,000 invoices.
 
 A `$reduce` that builds an array takes time in the square of its length, unless its body is exactly
 `{$concatArrays: ["$$value", MORE]}`.
+
+## Cliffs, measured again
+
+`tools/compare.py` on `583aba6`, with one member of 6 cores and three comparisons side by side. Medians in ms: of three runs at 50,000
+documents, and two single runs at 500,000.
+
+| Kind | 50,000: MongoDB | Underway | 0.3.1 | 500,000: MongoDB | Underway |
+|---|---|---|---|---|---|
+| one under skew | 0.48 | 0.11 | 43 | 0.54; 0.72 | 0.48; 0.18 |
+| count under skew | 4.2 | 2.3 | 2.7 | 16; 18 | 20; 18 |
+| `$lookup` of a range | 3.5 | 1.4 | 254 | 1.5; 1.8 | 1.7; 1.4 |
+| `$lookup` with no index | 683 | 31 | 104 | 5,293; 4,616 | 406; 633 |
+| poll of a drained queue | 20 | 0.09 | 0.13 | 0.48; 0.54 | 0.07; 0.10 |
+| `$set` beside a long array | 0.53 | 0.61 | 4.9 | 0.66; 1.2 | 1.2; 1.0 |
+| build after mass deletes | 119 | 20 | 52 | 172; 143 | **461; 469** |
+
+A queue's steady cost is flat: a poll took 0.18 to 0.29 ms after 50,000 jobs, and 0.18 to 0.24 after 500,000 and 950,000. The first two
+polls after a mass delete still step over its tombstones, for up to 200 ms.
+
+### A build after mass deletes
+
+The case had shown no cliff because its deletes came long before its build, and compaction had removed the tombstones. They now come
+straight before it. That shows a cliff at 500,000 documents in this release too. 0.3.1 was run only at 50,000.
+
+| Change | What the profile had shown | The build at 500,000 |
+|---|---|---|
+| The estimate of space gives up behind many tombstones (`7c3d024`) | 40% of the samples, before the job began | 345; 316 ms |
+| The scan is cut by stored bytes, not live ones (`adc3053`) | One worker stepping over a million entries of the memtable | 461; 469 ms |
+
+The second did not help this benchmark. Outside it, on the same code, builds took 27, 27, 29, 54 and 331 ms, and 131 to 351 ms while
+`listJobs` was polled. The slow ones that were profiled spent their time in a flush of the memtable, or used almost no processor time.
+So the scan can be several times faster than MongoDB's build, and what the slow builds wait for is not established. This target is missed.
