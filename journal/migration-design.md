@@ -75,7 +75,25 @@ With all members at once, a fault in the migration would reach every copy. So ea
 | Have apply keep a running sum | Rejected on paper. Followers would have to read each old document, which the log's entries spare them |
 | The first, reading a 32-bit checksum of each document from the column files | Kept. A few seconds for 10 million invoices |
 
-No snapshot outlives a crash, so the comparison begins again after one. At 2 TB that is minutes, and more than the 10 s that other phases lose.
+### Resuming it
+
+No snapshot of RocksDB's outlives a crash, so in 0.4.0 the comparison began again after one, which at 2 TB is minutes. A checkpoint of the sums is not enough. The
+copies are in different orders, so no range of one matches a range of the other, and a document that changes between two snapshots is counted in two versions.
+
+| Option | Outcome |
+|---|---|
+| Have apply correct the sums for each change in a finished range | On paper. It puts a read of the old document, and a record in each step, on the write path |
+| Sort the new copy's checksums by `_id`, compare range by range, and look up each mismatch | On paper. It holds no snapshot, but adds a sort, and two point reads for every write during the comparison |
+| Recreate RocksDB's snapshot from its sequence number after the restart | The versions are still on disk, but only a private field could say so |
+| Hard links to the tables and column files of one flushed state, with the sums beside them | Kept (`65352c3`). It costs one barrier, and the same disk space as the snapshot did |
+
+The tables are released when the sums are complete, since the turn to switch can be long in coming. A pause releases them too, or compactions would let them grow
+to a third and a fourth copy; the comparison then begins again. Two targets can share a table, as from one cluster field to another, which the first version missed.
+
+## A build that is paused through a switch
+
+It begins again, and that stays. Each index entry ends in its document's key, which the switch changes. Converting the runs would need a lookup for each entry,
+and scanning the new copy's columns costs less: about 0.3 µs a document, or 3% of the migration. Making the switch wait would let a paused job hold up another.
 
 ## Hot data
 
