@@ -48,11 +48,12 @@ In processor time, migrating was 12.7x and dropping 16.8x. Single runs, on a bus
 | A record for each prefix of garbage, not one list (`9495199`) | 3 | 13.1x | 18.7x |
 | The tool waits for each turn's background work. Small collections are compared from memory (`8840078`) | 1 | 11.1x | 9.1x |
 | The same tool on `583aba6`, twice | 3 | 17.5x; 17.1x | 14.7x; 11.1x |
+| A collection of up to 1,000 documents is not warmed at its switch. A quieter machine | 3 | 11.0x | 9.1x |
 
 The list of garbage was the wrong guess. The smaller set's turn ended before its round of freeing began, so that work was never counted.
 
-A profile of migrating at 9,000 has 39% of its samples in `ValueCache::Hand`. Each switch walks the whole cache of values twice, to carry
-its documents over, and the cache holds more the more collections there are. Collections too large for one step still add a table each.
+A profile of migrating at 9,000 had 39% of its samples in `ValueCache::Hand`. Each switch walked the whole cache of values twice, to carry
+its documents over, and the cache holds more the more collections there are. Larger collections still pay for that walk, and add a table each.
 
 ## Ten times the collections
 

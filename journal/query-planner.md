@@ -85,7 +85,7 @@ machine, where the first design had 34 past 3x in both of two runs. Counts of ab
 | `63596d8` | 1.31-1.32 | 5.6 | 8 |
 | `583aba6` | 1.26-1.31 | 3.3 | 7 |
 
-The target is still missed, by up to a tenth. The floor of a race among k plans that look alike is k times the winner, and five of
+The target is still missed, by up to a tenth. The floor of a race among k plans that look alike is k times the winner, and six of
 the seven have three conditions. In six the best hint is a plan that the race also runs. In the other it is an index on a field that the
 filter does not name, which met a match early by luck. Intersecting indexes would go below that floor, and has not been built.
 
