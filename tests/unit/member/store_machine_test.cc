@@ -45,7 +45,7 @@ TEST(StoreMachine, ACheckpointIsReadWithinTheLimitOfBackgroundWork) {
     return machine;
   };
   const auto busy = [waits = runtime::Waits()]() mutable {
-    ++waits.log_sync.counts[0];
+    ++waits.log_syncs;
     return waits;
   };
   const test::TempDir directory;
