@@ -183,7 +183,7 @@ void Transactions::Task::Run() try {
   Attempt([this] {
     operation_.Check();
     if (refusal) throw Error(*refusal);
-    (owner.*work)(Share());
+    std::invoke(work, owner, Share());
   });
 } catch (const Queued&) {
   // Only now may another thread take the task up. Its wait may be over already.

@@ -102,6 +102,18 @@ TEST_P(ShortBuildTest, AfterTheVoteReplayAloneCompletesItThroughFurtherCuts) {
   });
 }
 
+// A job would give the tables up, and replay would then attach what has been freed.
+TEST_P(ShortBuildTest, NoJobRunsUntilReplayReachesTheTables) {
+  Node node(log_, after_vote());
+  node.Open();
+  node.ApplyThrough(std::max(node.store().Current()->position(), marked_at_));
+  const bool awaits = node.store().finished_indexes().awaited() != kMaxPosition;
+  node.StartJobs();
+  WaitUntil([&] { return node.runner().Idle(); });
+  EXPECT_EQ(node.stage().jobs_done, awaits ? 0 : 1);
+  node.FinishAndCheck(log_.last());
+}
+
 // As after a forced change: the entries that the tables hold never come again.
 TEST_P(ShortBuildTest, AnotherHistoryNeverGetsItsTables) {
   Node node(log_, after_vote());
