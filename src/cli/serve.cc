@@ -6,12 +6,15 @@
 
 #include "base/logging.h"
 #include "cli/commands.h"
+#include "cli/page_warmer.h"
 #include "cli/stop_signals.h"
 #include "command/service.h"
+#include "job/memory_pool.h"
 #include "member/faults.h"
 #include "member/member.h"
 #include "query/profile.h"
 #include "runtime/machine.h"
+#include "store/store.h"
 #include "tls/address.h"
 #include "web/monitoring.h"
 #include "wire/server.h"
@@ -83,6 +86,9 @@ void Serve(ServeOptions options) {
   shared.patience = std::chrono::seconds(options.patience_seconds);
   if (options.member.tls.enabled()) shared.tls = tls::Config::ForServer(options.member.tls);
   member::Member member(options.member);
+  // Near a tight budget, jobs would give back the pages that it takes.
+  const bool roomy = options.member.job_memory_bytes >= 2 * job::MemoryPool::kTightBytes;
+  const auto warmer = roomy ? WarmPages(member.store().scheduler()) : nullptr;
   command::Service service(member, *server, options.service);
   std::optional<web::Server> monitoring;
   if (const bool login = options.service.require_login; !options.http.empty()) {
