@@ -152,3 +152,25 @@ them, half of the queries for the new index are hinted to it.
 
 Until a member has the index, such a query reads a whole firm. In the second column that was more than the capped disk could give, even
 before the build, and its reads caught up once it had the index. [Two runs between these](fleet-runs.md#slow-members) had 64 and 22 such failures.
+
+## Forty sets on the new design (`e58bdf5`)
+
+The same run as [before](#forty-sets-on-200-machines), with the same fault schedule, after a rehearsal with eight sets on five machines. Nothing broke, so
+it ran once. It is the first on 200 machines since the fix for emptied members.
+
+| | `fb71cde` | `e58bdf5` |
+|---|---|---|
+| `fleet index create`, both attempts | 11 + 31 s | 7 + 15 s |
+| `fleet migrate`, both attempts | 66 + 152 s | 49 + 75 s |
+| Then until every member, asked directly, has the index and the format | 56 s | 11 s |
+| Length of the traffic | 314 s | 319 s |
+| Pauses; kills; of those, with an emptied disk | 199; 275; 63 | 221; 263; 53 |
+| Answers checked; wrong | 12,567,664; 0 | 12,887,456; 0 |
+| Requests without an answer after 30 s | **789** | 0 |
+| Longest pause in writes | 1.3 s | 1.2 s |
+| The median set's p50 and p99, reads; writes | 2.1 and 45 ms; 5.5 and 514 ms | 2.0 and 23 ms; 5.4 and 502 ms |
+| Peak memory of a member | 473 MiB | 590 MiB |
+| Members whose totals match and whose indexes validate | 200 of 200 | 200 of 200 |
+
+283 of the faults hit a leader, and 25 kills hit a member in a job. The commands ended 166 s into the traffic, so half of the faults came after
+them. The worst set's read p99 was 762 ms. No member logged an error.
