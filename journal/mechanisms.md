@@ -99,3 +99,5 @@ Leaving the lost member out of `hosts` would close that monitor, and the write w
 
 **`/metrics` once closed without a reply, when asked for by host name.** It was never reproduced. The code had four ways to do that: headers over 16 KiB, as a browser's cookies for a
 host name can be; a request that it could not parse; a 129th connection; and a page that took more than ten seconds. Each now gets a reply. Which one struck is unknown.
+
+The page warmer was [brought back](builds-at-peak.md#the-page-warmer) once it had been measured at peak traffic.

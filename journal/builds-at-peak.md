@@ -1,0 +1,114 @@
+# Builds at peak traffic
+
+All figures are from five members of 4 cores on one 32-core virtual machine with one disk, 4 million invoices and 120,000 operations a
+second. Six other cores were often busy with other work, so only runs that alternate compare well.
+
+## The problem
+
+In 0.4.0 a build was live after 2.6 to 7.9 s, and write p99 rose two to seventeen times. Cores and disk had both been blamed, with no trace.
+So the kernel's events for the disk and the scheduler were summed every 250 ms, by thread, through one build of 3.1 s:
+
+| All five members | Core-seconds | Written, MB |
+|---|--:|--:|
+| The build's workers | 9 | 230 |
+| Flushes that its three barriers forced | 4.5 | 590 |
+| Merges of the small tables that those left | 4.4 | 560 |
+
+A log sync took 0.4 ms before, and 1.0 to 2.2 ms then. **The build's barriers cost as much as the build, and wrote five times as much.**
+
+The trace also showed request threads waiting over 1.5 ms for a core. Almost none of that was behind a job's worker (26 ms of about 1,900).
+It was behind each other. A core that runs an idle-class thread never goes idle, so it does not pull a thread that waits on its neighbour.
+
+## The roofline
+
+A member needs about 1.1 core-seconds for the build, and writes 45 MB. A follower has 2.3 cores to spare and the leader about one. So a
+little over a second is possible, and the disk need not matter. Two controls show what it can take:
+
+| Beside the traffic, in seconds that alternate at random | Read p99, ms | Write p99, ms |
+|---|--:|--:|
+| Plain files written at 0; 50; 100; 200 MB/s for each member | 3.8; 4.7; 5.1; 3.8 | 13; 14; 17; 20 |
+| A scan that writes nothing: held; on a quarter, half and all of the spare cores | 1.4; 1.5; 1.6; 1.9 | 9.0; 7.7; 9.3; 9.1 |
+
+Each cell is the median of 12 to 14 seconds. Switching a variant every second, in one run, was the only method that saw through the noise.
+
+## Cores
+
+The same method, with the scan on all spare cores, in another run. Without the scan, p99 was 0.9 and 5.4 ms.
+
+| Variant | Read p99, ms | Write p99, ms |
+|---|--:|--:|
+| 0.4.0 | 1.8 | 8.3 |
+| **Short time slices for the consensus, log and apply threads** (`d41db70`) | 1.3 | 6.0 |
+| A core of its own for each network thread | 1.9 | 7.6 |
+| Both | 1.7 | 7.2 |
+| Workers nap between slices, so that their cores go idle | 2.1 | 7.5 |
+| Workers get half of the spare cores | 1.8 | 7.2 |
+
+Short slices for the network threads too showed no gain. Giving workers half of the spare cores was tried again on whole builds: they took
+4.0 s instead of 2.3, and p99 did not improve. The leader is the last to finish, and has the least to give.
+
+## Flushes
+
+| Design | Outcome |
+|---|---|
+| Barriers at full speed (0.4.0) | As above |
+| Barriers whose flushes leave requests more room (`e32fa32`) | Syncs took 0.5 to 1.0 ms, but the build waited: live after 2.7 to 7.5 s. Kept, for ordinary flushes and long jobs |
+| No barrier, and a vote that is not durable | Tried as a switch only. A crash of a majority would take back an index that `createIndexes` had reported |
+| A journal of every job step, replayed beside the log | Rejected on paper: steps of the reclaimer and of large writes would have to replay too |
+| **No barrier, and a file that names the finished tables** (`c02d4db`) | Live after 1.4 to 2.3 s |
+
+The last rests on one fact. Once the merge has taken in the frozen side buffer, its tables are exactly the index at the position of the
+freeze. They survive a crash, and the log has everything later. So replay only has to attach them at that position.
+
+What could go wrong, and what prevents it:
+
+- **A forgotten prefix is handed out again.** A start looks for index tables past the last prefix that it knows, and frees them. That is
+  why the directory's version rose. An ingest during a copy still flushes first, since the receiver may be older.
+- **A build resumes over tables from its own future.** It finds them, and starts again. That costs one round.
+- **A forced change of members gives the log another history.** That always begins with a new term. So the file is written only if no new
+  term is unflushed, and a new term during replay cancels it.
+- **A deleted oversized document still has entries at the freeze.** Then the build flushes as before.
+
+Builds that need more than one round of any phase also flush as before. Their few barriers are spread over minutes.
+
+Two more things had followed every build. Freeing its side buffers forced a flush half a second later; that now waits up to 15 s for an
+ordinary one. Merges of small tables counted as flushes, and so as urgent; they are now upkeep. Neither was timed alone.
+
+Eight bugs were planted: no file, no drain, attaching seven entries late, ignoring a new term, not filing it, handing a stray prefix out
+again, resuming over such tables, and running jobs during replay. `ShortBuildTest` caught all but the last, and now has a case for it.
+
+## Failover
+
+Writes paused for the whole election timeout when a leader's process died, though its kernel had closed its connections at once. Followers
+now take that as a reason to stand after 0.3 to 0.5 s (`d89c7de`). A majority must still agree, and a heartbeat cancels it.
+
+On an idle set, PyMongo wrote again after 0.28, 0.27 and 0.38 s, against 0.81 each time before. **At peak it gained little**: the pause
+was 0.83 and 1.0 s, against 0.96. The kernel probably frees a large process's memory before it closes its connections.
+
+## The page warmer
+
+It was deleted (`dadbc19`) after showing no gain at 5,000 operations a second, and brought back. Three builds on one set each, on a
+quiet machine. The two binaries also differ by a few other commits.
+
+| During the build | Live after, s | Read p99, ms | Write p99, ms |
+|---|---|---|---|
+| Without it | 1.9; 2.5; 2.4 | 4.0; 4.7; 3.1 | 74; 16; 15 |
+| With it | 1.3; 1.7; 2.0 | 1.1; 1.6; 2.1 | 12; 9.3; 8.3 |
+
+## What remains
+
+[The figures](../docs/performance.md#a-build-at-peak) meet the time, but p99 about doubles, from a normal that is itself lower now. A scan
+alone costs reads 1.35x, by the control above. The rest was not separated. Two suspects showed in traces: first touches of the build's
+memory, which stop a virtual core for up to 8 ms, and the syncs of its tables, beside which all five logs took 5 to 9 ms at once.
+
+At 360,000 operations a second (`5cee02d`, one run) the set served 345,000 for ten minutes, and its writes fell up to 150 s behind. Each
+member's three network threads ran for 2.5 cores and waited for 1.3, the generator used 7.6 of its 8, and the disk takes 2.4 GB/s. So the
+machine's cores were the limit. A build there was live after 2.5 s, and on every member after 22. At 240,000, writes also fell 2 to 6 s
+behind. That is unexplained; the logs showed RocksDB stalling for flushes, perhaps only during the load. It was not compared with 0.4.0,
+so the slower flushes above are a suspect.
+
+## Wrong guesses
+
+- That idle-class workers were harmless, and so the disk was all. They were harmless directly, and harmful by where they left others.
+- That pinning network threads would stop them from queueing behind one another. They then queued behind apply and the log.
+- That builds one after another could be compared. A flush, a compaction or fresh memory moved each p99 more than any variant did.
