@@ -104,8 +104,8 @@ memory, which stop a virtual core for up to 8 ms, and the syncs of its tables, b
 At 360,000 operations a second (`5cee02d`, one run) the set served 345,000 for ten minutes, and its writes fell up to 150 s behind. Each
 member's three network threads ran for 2.5 cores and waited for 1.3, the generator used 7.6 of its 8, and the disk takes 2.4 GB/s. So the
 machine's cores were the limit. A build there was live after 2.5 s, and on every member after 22. At 240,000, writes also fell 2 to 6 s
-behind. That is unexplained; the logs showed RocksDB stalling for flushes, perhaps only during the load. It was not compared with 0.4.0,
-so the slower flushes above are a suspect.
+behind. That is unexplained; the logs showed RocksDB stalling for flushes, perhaps only during the load. 0.4.0 was not run at that rate.
+In a closed loop on 1.5 million invoices, in turn, 0.4.0 peaked at 336,000 and 364,000 and `f102dfe` at 331,000 and 350,000. Both logged such stalls.
 
 ## Wrong guesses
 

@@ -10,7 +10,7 @@ So each was switched off alone, under the conditions that it was made for. The s
 | Postponing compactions during a job | About 2 s of 60 | Kept |
 | Freeing files in steps (the shredder) | Write p99 after a migration, 5 ms against 14; nothing on a lightly loaded, capped disk | Kept |
 | Growing the cache into free memory | 1% to 8% of processor time | Kept |
-| Touching huge pages ahead (the page warmer) | Nothing measurable | Deleted (`dadbc19`) |
+| Touching huge pages ahead (the page warmer) | Nothing measurable at light load | Deleted (`dadbc19`), and brought back for peak traffic |
 | Finding a cap by its beat | | Deleted in 0.4.0; see [pacing](job-pacing.md#the-disk-without-a-beat) |
 
 ## Data larger than memory, on a capped disk
