@@ -1,7 +1,6 @@
 #include "runtime/workers.h"
 
 #include <fmt/format.h>
-#include <linux/ioprio.h>
 #include <pthread.h>
 #include <sched.h>
 #include <sys/syscall.h>
@@ -30,9 +29,10 @@ bool SetClass(pid_t thread, int policy) {
 
 void EnterIdleClass() {
   // The disk's idle class would follow, which is not served at all while a log is busy.
-  constexpr int kLowestLevel = 7;
-  syscall(SYS_ioprio_set, IOPRIO_WHO_PROCESS, 0,
-          IOPRIO_CLASS_BE << IOPRIO_CLASS_SHIFT | kLowestLevel);
+  // The values are from <linux/ioprio.h>, some versions of which are not valid C++.
+  constexpr int kOneThread = 1;
+  constexpr int kLowestBestEffort = 2 << 13 | 7;
+  syscall(SYS_ioprio_set, kOneThread, 0, kLowestBestEffort);
   SetClass(0, SCHED_IDLE);
 }
 
