@@ -97,7 +97,8 @@ quiet machine. The two binaries also differ by a few other commits.
 
 ## What remains
 
-[The figures](../docs/performance.md#a-build-at-peak) meet the time, but p99 about doubles, from a normal that is itself lower now. A scan
+At `8cf3aa6` a build was live in 1.3 to 2.0 s. On such a machine 0.3.1 took 4.2 to 9.8 s, with a write p99 of 200 to 470 ms.
+That meets the time, but p99 about doubles, from a normal that is itself lower now. A scan
 alone costs reads 1.35x, by the control above. The rest was not separated. Two suspects showed in traces: first touches of the build's
 memory, which stop a virtual core for up to 8 ms, and the syncs of its tables, beside which all five logs took 5 to 9 ms at once.
 

@@ -41,7 +41,18 @@ Each step alone, as a migration's write p99 in ms, normally 2 to 5:
 | Ingests, flushes and frees charged; a quarter of the operations left free (`a49370a`) | 4.7 | 3.2; 6.0 | 4.1; 4.5 | 6.1; 9.1; 11; 35 |
 | The capacity outlasts a pause in the job (`a45b7df`) | 3.7; 6.4; 5.6 | 3.8; 6.5; 6.0 | | 6.1 to 23 in nine runs, median 12 |
 
-[The manual](../docs/performance.md#capped-disks) has the final runs. The policy and its file wrappers grew from 877 lines to 930.
+The final runs, at `63e57ba`, on three machines. Cells give seconds, and the rise in the worse of read and write p99:
+
+| Job | Cap | 0.3.1 | Stated | Hidden |
+|---|---|---|---|---|
+| Migration | 64 MiB/s | 78-79 s; 1.1-1.6x | 72 s; 1.2-1.5x | 66-70 s; 1.1-1.7x |
+| Migration | 800 operations a second | 62-68 s; 9-14x | 61-65 s; 1.0-1.3x | 45-56 s; 2.1-2.9x |
+| Build | 64 MiB/s | 22-30 s; up to 1.2x | 1.6-2.5 s; 0.9-1.3x | 1.7 s; 0.9-1.6x |
+| Build | 800 operations a second | 10-52 s; 3-24x | 3.3-5.6 s; 1.9-12x | 3.2-5.4 s; 14-17x |
+
+A fourth migration by 0.3.1 under the cap on operations took 188 s, at 3x. On the machine that gave 12x, `7c3712a` gives 1.7x to 4.5x.
+
+The policy and its file wrappers grew from 877 lines to 930.
 
 ## What failed
 
