@@ -49,6 +49,12 @@ def answers(member):
     ]
 
 
+def notes(member):
+    """Directories of 0.4.0 and earlier have none."""
+    found = member.client.shop.get_collection("notes", RAW).find(hint="rank_1")
+    return [bytes(document.raw) for document in found]
+
+
 def invoice(number, rng):
     document = {
         "_id": number,
@@ -63,11 +69,14 @@ def invoice(number, rng):
 
 
 def fill(member, storage_format):
-    """Leaves tables, a build paused past a checkpoint, and writes that are only in the log."""
+    """Leaves tables, and a build paused past a checkpoint. The last writes, among them a patch
+    of a large document, are only in the log, and a short build rests on them."""
     rng = random.Random(1)
     shop = member.client.shop
     layout = {"storageFormat": 2, "clusterBy": "firm"} if storage_format == 2 else {}
     shop.command("create", "invoices", **layout)
+    shop.notes.insert_many({"_id": number, "rank": number % 50} for number in range(1500))
+    shop.notes.update_one({"_id": 0}, {"$set": {"text": "long " * 20_000}})
     shop.invoices.insert_many(invoice(number, rng) for number in range(400))
     for key in ([("firm", 1), ("total", -1)], "tags", "any"):
         shop.invoices.create_index(key)
@@ -80,6 +89,9 @@ def fill(member, storage_format):
     for number in range(0, 500, 9):
         shop.invoices.replace_one({"_id": number}, invoice(number, rng), upsert=True)
     shop.invoices.delete_many({"_id": {"$mod": [31, 0]}})
+    shop.notes.update_one({"_id": 0}, {"$inc": {"rank": 7}})
+    shop.notes.create_index("rank")
+    shop.notes.update_one({"_id": 0}, {"$inc": {"rank": 7}})
 
 
 def write(storage_format, name):
@@ -88,7 +100,7 @@ def write(storage_format, name):
         member = replica_set.members[0]
         fill(member, storage_format)
         expected = replica_set.root / "answers.bson"
-        expected.write_bytes(bson.encode({"answers": answers(member)}))
+        expected.write_bytes(bson.encode({"answers": answers(member), "notes": notes(member)}))
         member.kill()
         with tarfile.open(FIXTURES / f"{name}.tar.xz", "w:xz") as archive:
             archive.add(member.dir, member.dir.name)

@@ -221,6 +221,7 @@ class History:
         if not self.events["finished"]:
             self.report("unfinished", "the run ended before every member was read", None)
         self.counts["members removed and added again"] = len(self.events["membership"])
+        self.counts["builds ordered one right after another"] = len(self.events["short build"])
         self.counts["stores copied"] = len(self.events["install"])
         self.counts["copies struck at both ends"] = len(self.events["struck copy"])
         for upgrade in self.events["upgrade"]:

@@ -41,6 +41,7 @@ def parse_arguments():
     add("--unaimed", action="store_true", help="only random faults: large data makes sweeps slow")
     add("--sheets", action="store_true", help="adds large writes, floods and shared connections")
     add("--transfers", action="store_true", help="adds transactions and snapshot sessions")
+    add("--short-builds", action="store_true", help="one collection, whose jobs run flat out")
     add("--older", type=Path, help="a binary that members run until a fault upgrades them")
     add("--hosts", type=lambda text: text.split(","), help="HOST:PORT,... of a running set")
     add("--set", default="faults", help="the set's name")
@@ -48,6 +49,10 @@ def parse_arguments():
     arguments = parser.parse_args()
     if arguments.sheets and not (arguments.unaimed or arguments.hosts):
         parser.error("--sheets needs --unaimed: a crawling job would take hours to drain them")
+    if arguments.short_builds and not (arguments.unaimed or arguments.hosts):
+        parser.error("--short-builds needs --unaimed: a sweep slows the jobs")
+    if arguments.short_builds and arguments.documents < 2000:
+        parser.error("--short-builds needs 2,000 --documents: a smaller build is one step")
     if arguments.transfers and arguments.older:
         parser.error("--transfers needs every member on this release")
     return arguments
@@ -84,8 +89,8 @@ def strike_unaimed(nemesis, deadline):
 def drive(arguments, hosts, run):
     recorder = Recorder(arguments.dir / RECORD, hosts, arguments.set)
     try:
-        sizes = (arguments.documents, arguments.rest, arguments.sheets, arguments.transfers)
-        workload = Workload(recorder, arguments.seed, *sizes)
+        parts = (arguments.sheets, arguments.transfers, arguments.short_builds)
+        workload = Workload(recorder, arguments.seed, arguments.documents, arguments.rest, *parts)
         workload.load()
         run(workload, time.monotonic() + 60 * arguments.minutes)
     finally:

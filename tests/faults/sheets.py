@@ -15,7 +15,7 @@ from workers import PATIENCE
 from writers import DATABASE
 
 ROWS = 1000  # Enough for a statement that changes them all to be logged in pieces.
-BLOB_BYTES = 600_000  # Likewise.
+BLOB_BYTES = [600_000] * 4 + [2_200_000]  # Likewise; the largest even when it is patched.
 APART = 10**6  # Firms and tags from here on match no filter for invoices.
 WAYS = {
     "by_firm": {"firm": {"$gte": APART}},
@@ -33,7 +33,11 @@ SUMMARY = {
 
 
 def blob(version):
-    return random.Random(version).randbytes(BLOB_BYTES)
+    """Every fourth version is all new. The rest differ a little, so the log carries a patch."""
+    base, rng = random.Random(version // 4), random.Random(version)
+    whole = base.randbytes(base.choice(BLOB_BYTES))
+    at, cut = rng.randrange(len(whole)), rng.randrange(1000)
+    return whole[:at] + rng.randbytes(rng.randrange(1000)) + whole[at + cut :]
 
 
 def row(id_):
@@ -44,7 +48,7 @@ def row(id_):
 class SheetWriter:
     """Each method named after a counter gives its next command, and the replies' possible `n`."""
 
-    RESTS = {"round": 1, "batch": 3, "blob": 4, "hit": 0.02, "guest": 0.05}  # Seconds.
+    RESTS = {"round": 1, "batch": 3, "blob": 1, "hit": 0.02, "guest": 0.05}  # Seconds.
 
     def __init__(self, recorder, pipes, rng, collection, counter):
         self._recorder, self._pipes, self._rng = recorder, pipes, rng

@@ -13,6 +13,7 @@ from operators import Operator
 from pymongo import ReadPreference
 from readers import EVERY_INVOICE, Reader
 from sheets import ROWS, SheetReader, SheetWriter, load_sheet
+from short_builds import ShortBuilds
 from transfers import Transfers
 from watcher import Watcher
 from workers import PATIENCE, Workers
@@ -26,7 +27,7 @@ QUICK = {"heartbeatFrequencyMS": 500, "localThresholdMS": 10_000}
 
 
 class Workload:
-    def __init__(self, recorder, seed, documents, rest, sheets, transfers):
+    def __init__(self, recorder, seed, documents, rest, sheets, transfers, short_builds):
         """Each collection has about `documents`. Each client sleeps `rest` between requests."""
         self._sheets = sheets
         self.recorder = recorder
@@ -37,9 +38,10 @@ class Workload:
         self._traffic, self._jobs = Workers(self._failures), Workers(self._failures)
         client = self._client = recorder.client(**QUICK)
         size = documents + ROWS * sheets
+        operator_type, kinds = (ShortBuilds, ["plain"]) if short_builds else (Operator, PHASES)
         self._operators = [
-            Operator(recorder, self.watcher, self.aim, client, self._rng(), kind, size)
-            for kind in PHASES
+            operator_type(recorder, self.watcher, self.aim, client, self._rng(), kind, size)
+            for kind in kinds
         ]
         self._collections = [operator.collection for operator in self._operators]
         self._books = [
