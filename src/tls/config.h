@@ -31,7 +31,7 @@ class Config {
 
   ~Config();
 
-  // OpenSSL's SSL_CTX. Call SSL_CTX_up_ref before handing it to Asio.
+  // OpenSSL's SSL_CTX, with the certificate of the moment.
   std::shared_ptr<ssl_ctx_st> native() const;
 
  private:

@@ -2,52 +2,44 @@
 
 #include <absl/strings/escaping.h>
 #include <absl/strings/match.h>
+#include <sys/socket.h>
 
-#include <thread>
+#include <array>
+#include <list>
+#include <sstream>
 #include <utility>
 
-#include <boost/asio/ip/tcp.hpp>
-#include <boost/beast/core.hpp>
+#include <boost/asio/ip/address.hpp>
 #include <boost/beast/http.hpp>
-#include <boost/beast/ssl.hpp>
 
 #include "base/error.h"
-#include "base/pool.h"
-#include "tls/address.h"
+#include "runtime/event_loop.h"
+#include "tls/listener.h"
+#include "tls/socket.h"
 
 namespace underway::web {
 namespace {
 
-namespace asio = boost::asio;
-namespace beast = boost::beast;
-namespace http = beast::http;
-using asio::ip::tcp;
+namespace http = boost::beast::http;
 using Message = http::request<http::empty_body>;
+using runtime::EventLoop;
 
-constexpr size_t kMaxConnections = 128;
+constexpr size_t kMaxConnections = 128;  // Further clients wait in the kernel's queue.
 constexpr uint32_t kMaxHeaderBytes = 16 << 10;
-constexpr auto kPatience = std::chrono::seconds(10);
-
-struct Site {
-  Server::Options options;
-  Server::Handler handler;
-  size_t connections = 0;
-};
+constexpr auto kPatience = std::chrono::seconds(10);  // For a request, and again for its reply.
+constexpr auto kSweepPeriod = std::chrono::seconds(1);
 
 bool NamesLoopback(const std::string& host_header) {
   const std::string host = host_header.starts_with('[')
                                ? host_header.substr(1, host_header.find(']') - 1)
                                : host_header.substr(0, host_header.find(':'));
-  beast::error_code not_an_address;
-  return host == "localhost" || asio::ip::make_address(host, not_an_address).is_loopback();
+  boost::beast::error_code not_an_address;
+  return host == "localhost" || boost::asio::ip::make_address(host, not_an_address).is_loopback();
 }
 
-Request Parse(const Message& message, const tcp::socket& socket) {
+Request ToRequest(const Message& message, const std::string& address) {
   const std::string target(message.target());
-  Request request{.path = target.substr(0, target.find('?'))};
-  beast::error_code gone;
-  const tcp::endpoint peer = socket.remote_endpoint(gone);
-  request.address = peer.address().to_string() + ":" + std::to_string(peer.port());
+  Request request{.path = target.substr(0, target.find('?')), .address = address};
   const std::string header(message[http::field::authorization]);
   constexpr char kScheme[] = "Basic ";
   std::string login;
@@ -60,158 +52,150 @@ Request Parse(const Message& message, const tcp::socket& socket) {
   return request;
 }
 
-Response Answer(const Site& site, const Message& message, const tcp::socket& socket) {
-  if (message.method() != http::verb::get) return {405, "only GET is allowed\n"};
-  if (site.options.only_loopback_names && !NamesLoopback(std::string(message[http::field::host]))) {
-    return {421, "ask for this page as localhost, or by a loopback address\n"};
-  }
-  try {
-    return site.handler(Parse(message, socket));
-  } catch (const Error& error) {
-    return {500, std::string(error.what()) + "\n"};
-  }
+Response Malformed() { return {400, "this is not an HTTP request without a body\n"}; }
+
+std::string Serialize(Response response) {
+  http::response<http::string_body> reply;
+  reply.result(response.status);
+  reply.keep_alive(false);
+  reply.set(http::field::content_type, response.type);
+  reply.set(http::field::cache_control, "no-store");
+  reply.set("Content-Security-Policy", "default-src 'self'; frame-ancestors 'none'");
+  reply.set("X-Content-Type-Options", "nosniff");
+  if (response.status == 401) reply.set(http::field::www_authenticate, R"(Basic realm="underway")");
+  reply.body() = std::move(response.body);
+  reply.prepare_payload();
+  return (std::ostringstream() << reply).str();
 }
-
-template <class Stream>
-class Exchange : public std::enable_shared_from_this<Exchange<Stream>> {
- public:
-  Exchange(Site& site, Stream stream) : site_(site), stream_(std::move(stream)) {
-    ++site_.connections;
-    parser_.header_limit(kMaxHeaderBytes);
-    beast::get_lowest_layer(stream_).expires_after(kPatience);
-  }
-  ~Exchange() { --site_.connections; }
-
-  void Start() {
-    if constexpr (std::is_same_v<Stream, beast::tcp_stream>) {
-      Read();
-    } else {
-      stream_.async_handshake(asio::ssl::stream_base::server, Then(&Exchange::Read));
-    }
-  }
-
- private:
-  // A failure drops the connection.
-  auto Then(void (Exchange::*next)()) {
-    return [self = this->shared_from_this(), next](beast::error_code error, auto&&...) {
-      if (!error) ((*self).*next)();
-    };
-  }
-
-  void Read() {
-    http::async_read(stream_, buffer_, parser_,
-                     [self = this->shared_from_this()](beast::error_code error, size_t) {
-                       self->OnRead(error);
-                     });
-  }
-
-  void OnRead(beast::error_code error) {
-    if (!error)
-      return Write(Answer(site_, parser_.get(), beast::get_lowest_layer(stream_).socket()));
-    if (error == http::error::header_limit)
-      return Write({431, "the request's headers are too long\n"});
-    // To a client that has gone, this write just fails.
-    if (parser_.got_some() || buffer_.size() > 0)
-      Write({400, "this is not an HTTP request without a body\n"});
-  }
-
-  void Write(Response response) {
-    beast::get_lowest_layer(stream_).expires_after(kPatience);  // The page may have taken long.
-    reply_.result(response.status);
-    reply_.keep_alive(false);
-    reply_.set(http::field::content_type, response.type);
-    reply_.set(http::field::cache_control, "no-store");
-    reply_.set("Content-Security-Policy", "default-src 'self'; frame-ancestors 'none'");
-    reply_.set("X-Content-Type-Options", "nosniff");
-    if (response.status == 401)
-      reply_.set(http::field::www_authenticate, R"(Basic realm="underway")");
-    reply_.body() = std::move(response.body);
-    reply_.prepare_payload();
-    http::async_write(stream_, reply_, Then(&Exchange::Close));
-  }
-
-  // Closing with bytes unread would reset the connection, and the client could lose the reply.
-  void Close() {
-    beast::error_code gone;
-    beast::get_lowest_layer(stream_).socket().shutdown(tcp::socket::shutdown_send, gone);
-    Discard();
-  }
-  void Discard() {
-    buffer_.clear();
-    beast::get_lowest_layer(stream_).async_read_some(buffer_.prepare(kMaxHeaderBytes),
-                                                     Then(&Exchange::Discard));
-  }
-
-  Site& site_;
-  Stream stream_;
-  beast::flat_buffer buffer_;
-  http::request_parser<http::empty_body> parser_;
-  http::response<http::string_body> reply_;
-};
 
 }  // namespace
 
 Response NotFound() { return {404, "no such page\n"}; }
 Response Unauthorized() { return {401, "a user and password are required\n"}; }
 
-class Server::Parts {
+class Server::Impl : private EventLoop::Watcher {
  public:
-  Parts(const Options& options, Handler handler) : site_{options, std::move(handler)} {
-    const auto [host, port] = tls::SplitAddress(options.address);
-    try {
-      acceptor_ = {io_, tcp::resolver(io_).resolve(host, std::to_string(port))->endpoint()};
-    } catch (const boost::system::system_error& error) {
-      Fail(Code::kSocketException, "cannot listen on {}: {}", options.address, error.what());
-    }
-    // A member that finds damage starts itself again, and must be able to bind the port again.
-    fcntl(acceptor_.native_handle(), F_SETFD, FD_CLOEXEC);
-    Accept();
-    thread_ = std::jthread([this] {
-      NameThread("http");
-      io_.run();
-    });
+  Impl(const Options& options, Handler handler)
+      : options_(options), handler_(std::move(handler)), listener_(options.address) {
+    loop_.Watch(listener_.fd(), *this);
+    loop_.Post([this] { Sweep(); });
+    loop_.Start("http");
   }
-  ~Parts() { io_.stop(); }
+  ~Impl() override { loop_.Stop(); }
 
  private:
-  // Past the limit, clients wait in the kernel's queue.
-  void Accept() {
-    if (site_.connections >= kMaxConnections) return AcceptLater();
-    acceptor_.async_accept([this](beast::error_code error, tcp::socket socket) {
-      if (error) return AcceptLater();  // Most likely out of descriptors.
-      beast::tcp_stream stream(std::move(socket));
-      site_.options.tls ? BeginTls(std::move(stream)) : Begin(std::move(stream));
-      Accept();
-    });
+  struct Connection : EventLoop::Watcher {
+    Connection(Impl& server, const tls::Listener::Accepted& client)
+        : server(server), socket(client.fd), address(client.address) {}
+    ~Connection() override { server.loop_.Forget(socket.fd()); }
+    void OnEvents(uint32_t /*epoll_events*/) override { server.Serve(*this); }
+
+    Impl& server;
+    tls::Socket socket;
+    const std::string address;
+    Deadline deadline = Clock::now() + kPatience;
+    std::string request;
+    std::string reply;  // Empty until the request is whole.
+    size_t sent = 0;
+  };
+
+  void OnEvents(uint32_t /*epoll_events*/) override {
+    while (connections_.size() < kMaxConnections) {
+      const auto client = listener_.Accept();
+      if (!client) return;
+      Connection& connection = connections_.emplace_back(*this, *client);
+      if (options_.tls) connection.socket.BeginAcceptTls(*options_.tls);
+      loop_.Watch(client->fd, connection);
+    }
   }
 
-  void AcceptLater() {
-    pause_.expires_after(std::chrono::milliseconds(100));
-    pause_.async_wait([this](beast::error_code) { Accept(); });
+  void Sweep() {
+    const Deadline now = Clock::now();
+    connections_.remove_if([&](const Connection& each) { return each.deadline <= now; });
+    OnEvents(0);
+    loop_.SetAlarm(now + kSweepPeriod, [this] { Sweep(); });
   }
 
-  // With the certificate of the moment. The stream keeps its own reference.
-  void BeginTls(beast::tcp_stream stream) {
-    const std::shared_ptr<SSL_CTX> native = site_.options.tls->native();
-    SSL_CTX_up_ref(native.get());
-    asio::ssl::context context(native.get());
-    Begin(beast::ssl_stream<beast::tcp_stream>(std::move(stream), context));
+  void Serve(Connection& connection) {
+    try {
+      if (connection.reply.empty()) Read(connection);
+      if (connection.reply.empty() || Write(connection)) return;
+    } catch (const Error&) {  // NOLINT(bugprone-empty-catch): the client has gone.
+    }
+    connections_.remove_if([&](const Connection& each) { return &each == &connection; });
+    OnEvents(0);
   }
 
-  template <class Stream>
-  void Begin(Stream stream) {
-    std::make_shared<Exchange<Stream>>(site_, std::move(stream))->Start();
+  void Read(Connection& connection) {
+    std::optional<Response> response;
+    try {
+      while (!response) {
+        const size_t bytes = connection.socket.ReadSome(buffer_);
+        if (bytes == 0) return;
+        response = Answer(connection.request.append(buffer_.data(), bytes), connection.address);
+      }
+    } catch (const Error&) {
+      if (connection.request.empty()) throw;
+      response = Malformed();  // It ended early.
+    }
+    connection.reply = Serialize(std::move(*response));
+    connection.deadline = Clock::now() + kPatience;
   }
 
-  Site site_;
-  asio::io_context io_;
-  tcp::acceptor acceptor_{io_};
-  asio::steady_timer pause_{io_};
-  std::jthread thread_;
+  // None while the request is incomplete.
+  std::optional<Response> Answer(const std::string& bytes, const std::string& address) const {
+    http::request_parser<http::empty_body> parser;
+    parser.header_limit(kMaxHeaderBytes);
+    boost::beast::error_code error;
+    parser.put(boost::asio::buffer(bytes), error);
+    if (error == http::error::need_more && bytes.size() < kMaxHeaderBytes) return std::nullopt;
+    if (error == http::error::need_more || error == http::error::header_limit) {
+      return Response{431, "the request's headers are too long\n"};
+    }
+    if (error || !parser.is_done()) return Malformed();
+    const Message& message = parser.get();
+    if (message.method() != http::verb::get) return Response{405, "only GET is allowed\n"};
+    if (options_.only_loopback_names && !NamesLoopback(std::string(message[http::field::host]))) {
+      return Response{421, "ask for this page as localhost, or by a loopback address\n"};
+    }
+    try {
+      return handler_(ToRequest(message, address));
+    } catch (const Error& failure) {
+      return Response{500, std::string(failure.what()) + "\n"};
+    }
+  }
+
+  // False once the client has closed. To close first, with bytes unread, would reset the
+  // connection, and the client could lose the reply.
+  bool Write(Connection& connection) {
+    const int fd = connection.socket.fd();
+    if (connection.sent == connection.reply.size()) {
+      const ssize_t discarded = recv(fd, buffer_.data(), buffer_.size(), 0);
+      return discarded > 0 || (discarded < 0 && errno == EAGAIN);
+    }
+    while (connection.sent < connection.reply.size()) {
+      const size_t bytes =
+          connection.socket.WriteSome(std::string_view(connection.reply).substr(connection.sent));
+      if (bytes == 0) return true;
+      connection.sent += bytes;
+    }
+    shutdown(fd, SHUT_WR);
+    // By level from now on, so that a client that keeps sending gets one read in each turn.
+    loop_.Forget(fd);
+    loop_.Watch(fd, connection, EPOLLIN);
+    return true;
+  }
+
+  const Options options_;
+  const Handler handler_;
+  const tls::Listener listener_;
+  EventLoop loop_;
+  std::list<Connection> connections_;
+  std::array<char, kMaxHeaderBytes> buffer_;
 };
 
 Server::Server(const Options& options, Handler handler)
-    : parts_(std::make_unique<Parts>(options, std::move(handler))) {}
+    : impl_(std::make_unique<Impl>(options, std::move(handler))) {}
 
 Server::~Server() = default;
 

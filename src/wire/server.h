@@ -10,6 +10,7 @@
 #include <vector>
 
 #include "runtime/event_loop.h"
+#include "tls/listener.h"
 #include "wire/connection.h"
 
 namespace underway::wire {
@@ -42,7 +43,7 @@ class Server : private runtime::EventLoop::Watcher {
   // Ends the threads. Unfinished requests stay valid until destruction, and are never answered.
   void Stop();
 
-  uint16_t port() const;
+  uint16_t port() const { return listener_.port(); }
   Statistics statistics() const;
 
  private:
@@ -60,7 +61,7 @@ class Server : private runtime::EventLoop::Watcher {
   int64_t OpenConnections() const;
 
   const int64_t max_connections_;
-  const int listen_fd_;
+  const tls::Listener listener_;
   SharedState shared_;
   std::vector<std::unique_ptr<Shard>> shards_;  // The first also accepts.
   size_t assigned_ = 0;
