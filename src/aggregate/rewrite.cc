@@ -45,7 +45,7 @@ bson::Document Expand(View stages) {
 }
 
 // The leading stages that treat each document by itself, and the fields that they may change.
-class Passage {
+class PerDocumentStages {
  public:
   // False for a stage that no condition may pass.
   bool Add(const Element& stage, const expr::Variables& variables) {
@@ -89,11 +89,11 @@ class Passage {
 };
 
 // An expression stays: it could fail on a document that would never have reached it.
-bool MayPass(const filter::Node& node, const Passage& passage) {
-  if (node.has_path()) return passage.Preserves(filter::SplitPath(node.path).head);
+bool MayPass(const filter::Node& node, const PerDocumentStages& leading) {
+  if (node.has_path()) return leading.Preserves(filter::SplitPath(node.path).head);
   return node.op != filter::Op::kExpr &&
          std::ranges::all_of(node.children,
-                             [&](const filter::Node& child) { return MayPass(child, passage); });
+                             [&](const filter::Node& child) { return MayPass(child, leading); });
 }
 
 class Hoister {
@@ -104,14 +104,14 @@ class Hoister {
     bson::Builder rest;
     bool open = true;
     for (const Element& stage : stages) {
-      if (open && stage.name == "$match" && !passage_.is_trivial()) {
+      if (open && stage.name == "$match" && !leading_.is_trivial()) {
         filter::Filter::Parse(ParseMatch(stage.value), variables_);  // Checks it as a whole.
         Divide(stage.value.AsView());
         AddMatch(rest, staying_);
       } else {
         rest.Add(stage);
       }
-      open = open && passage_.Add(stage, variables_);
+      open = open && leading_.Add(stage, variables_);
     }
     bson::Builder out;
     AddMatch(out, moving_);
@@ -126,7 +126,7 @@ class Hoister {
         continue;
       }
       const bson::Document alone = bson::Builder().Add(condition).Finish();
-      const bool moves = MayPass(filter::Filter::Parse(alone, variables_).root(), passage_);
+      const bool moves = MayPass(filter::Filter::Parse(alone, variables_).root(), leading_);
       (moves ? moving_ : staying_).push_back(condition);
     }
   }
@@ -141,7 +141,7 @@ class Hoister {
   }
 
   const expr::Variables& variables_;
-  Passage passage_;
+  PerDocumentStages leading_;
   std::vector<Element> moving_;
   std::vector<Element> staying_;
 };

@@ -1,6 +1,6 @@
 // $unwind: one document for each element of an array.
+#include "aggregate/document_template.h"
 #include "aggregate/stage.h"
-#include "aggregate/stencil.h"
 #include "base/error.h"
 #include "expr/arena.h"
 #include "expr/path.h"
@@ -35,7 +35,8 @@ class Unwind : public Stage {
       } else if (!value.AsView().empty()) {
         // Without the array, so that the work for each element does not grow with its length.
         rest_ = expr::WithNested(*document, path_, Value::Null());
-        if (Stencils()) stencil_.Cut(WithIndex(rest_, expr::Number(int64_t{0}).value()), path_);
+        if (UsesTemplate())
+          template_.Reset(WithIndex(rest_, expr::Number(int64_t{0}).value()), path_);
         array_ = bson::Document(value.AsView());
         element_ = array_.begin();
         index_ = parts_.elements_before;
@@ -48,9 +49,9 @@ class Unwind : public Stage {
     const Value element = element_->value;
     ++element_;
     const expr::Number index(index_++);
-    if (Stencils()) {
-      if (!index_path_.empty()) stencil_.Overwrite(index_path_, index.value());
-      return stencil_.With(element);
+    if (UsesTemplate()) {
+      if (!index_path_.empty()) template_.Overwrite(index_path_, index.value());
+      return template_.With(element);
     }
     result_ = expr::WithNested(rest_, path_, element);
     return WithIndex(result_, index.value());
@@ -69,7 +70,8 @@ class Unwind : public Stage {
   }
 
   size_t Park() override {
-    return rest_.bytes().size() + array_.bytes().size() + result_.bytes().size() + stencil_.bytes();
+    return rest_.bytes().size() + array_.bytes().size() + result_.bytes().size() +
+           template_.bytes();
   }
 
  private:
@@ -91,7 +93,7 @@ class Unwind : public Stage {
   }
 
   // Whether the rest of the document is too large to copy for each element.
-  bool Stencils() const {
+  bool UsesTemplate() const {
     constexpr size_t kLeastBytes = 2048;
     return rest_.bytes().size() >= kLeastBytes &&
            (index_path_.empty() || index_path_[0] != path_[0]);
@@ -108,7 +110,7 @@ class Unwind : public Stage {
   bool keep_empty_ = false;
   ArrayParts parts_;
   bson::Document rest_;
-  Stencil stencil_;
+  DocumentTemplate template_;
   bson::Document array_;
   View::Iterator element_;
   int64_t index_ = 0;

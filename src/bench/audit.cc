@@ -19,24 +19,24 @@ constexpr std::array kSums = {"count", "total", "paid", "rev"};
 using Sums = std::array<int64_t, kSums.size()>;
 using Totals = std::map<Firm, Sums>;
 
-void ResolveDoubts(Client& client, World& world) {
-  for (const Handle& write : world.Doubts()) {
-    bson::Builder find = Command("find", world.ns.collection);
+void ResolveDoubts(Client& client, SharedState& shared) {
+  for (const Handle& write : shared.Doubts()) {
+    bson::Builder find = Command("find", shared.ns.collection);
     find.Open("filter").Add("_id", int64_t{write.version.id}).Close();
     Revision found = kAbsent;
-    client.ForEach(world.ns.database, find.Finish(), [&](bson::View row) {
+    client.ForEach(shared.ns.database, find.Finish(), [&](bson::View row) {
       found = static_cast<Revision>(bson::ToInteger(bson::Field(row, "rev")));
     });
-    if (const auto objection = world.ledger.Resolve(write, found)) world.tally.Wrong(*objection);
+    if (const auto mismatch = shared.ledger.Resolve(write, found)) shared.tally.Wrong(*mismatch);
   }
 }
 
-Totals Expected(World& world) {
+Totals Expected(SharedState& shared) {
   Totals totals;
-  for (Firm firm = 1; firm <= world.invoices.dataset().firms; ++firm) {
-    world.ledger.ForEachLive(firm, [&](Version version) {
-      const Sums one = {1, world.invoices.Total(version.id),
-                        world.invoices.StandingOf(version).paid, version.revision};
+  for (Firm firm = 1; firm <= shared.invoices.dataset().firms; ++firm) {
+    shared.ledger.ForEachLive(firm, [&](Version version) {
+      const Sums one = {1, shared.invoices.Total(version.id),
+                        shared.invoices.MutableFieldsOf(version).paid, version.revision};
       Sums& sums = totals[firm];
       for (size_t i = 0; i < sums.size(); ++i) sums[i] += one[i];
     });
@@ -44,15 +44,15 @@ Totals Expected(World& world) {
   return totals;
 }
 
-Totals Stored(Client& client, const World& world, const std::string& address) {
+Totals Stored(Client& client, const SharedState& shared, const std::string& address) {
   const auto pipeline = bson::FromJson(R"([{"$group": {"_id": "$firm", "count": {"$sum": 1},
       "total": {"$sum": "$total"}, "paid": {"$sum": "$paid"}, "rev": {"$sum": "$rev"}}}])");
-  bson::Builder aggregate = Command("aggregate", world.ns.collection);
+  bson::Builder aggregate = Command("aggregate", shared.ns.collection);
   aggregate.Add("pipeline", pipeline.view().AsArray()).Add("cursor", bson::View());
   Totals totals;
-  client.ForEachOn(address, world.ns.database, aggregate.Finish(), [&](bson::View row) {
+  client.ForEachOn(address, shared.ns.database, aggregate.Finish(), [&](bson::View row) {
     const auto firm = static_cast<Firm>(bson::ToInteger(bson::Field(row, "_id")));
-    if (!world.firms.Has(firm) && world.firms.share() < 1) return;  // Another generator's.
+    if (!shared.firms.Has(firm) && shared.firms.share() < 1) return;  // Another generator's.
     for (size_t i = 0; i < kSums.size(); ++i) {
       totals[firm][i] = bson::ToInteger(bson::Field(row, kSums[i]));
     }
@@ -71,9 +71,10 @@ void Compare(const Totals& stored, const Totals& expected) {
        describe(stored, theirs), describe(expected, ours));
 }
 
-std::vector<std::string> Validate(Client& client, const World& world, const std::string& address) {
+std::vector<std::string> Validate(Client& client, const SharedState& shared,
+                                  const std::string& address) {
   const bson::Document reply =
-      client.RunOn(address, world.ns.database, Command("validate", world.ns.collection).Finish());
+      client.RunOn(address, shared.ns.database, Command("validate", shared.ns.collection).Finish());
   if (!bson::IsTruthy(reply["valid"])) {
     Fail(Code::kDataCorruptionDetected, "validate found {}", bson::ToJson(reply["errors"]));
   }
@@ -86,21 +87,21 @@ std::vector<std::string> Validate(Client& client, const World& world, const std:
 
 }  // namespace
 
-std::vector<MemberAudit> Audit(Client& client, World& world, bool validate) {
-  ResolveDoubts(client, world);
-  const Totals expected = Expected(world);
+std::vector<MemberAudit> Audit(Client& client, SharedState& shared, bool validate) {
+  ResolveDoubts(client, shared);
+  const Totals expected = Expected(shared);
   const std::vector<client::Server> members = client.topology()->Settled().Members();
   std::vector<MemberAudit> audits(members.size());
   client::InParallel(client.topology(), members.size(), [&](size_t i, Client& auditor) {
     MemberAudit& audit = audits[i];
     audit.address = members[i].address;
     try {
-      CatchUp(auditor, world.ns, audit.address);
-      const Totals stored = Stored(auditor, world, audit.address);
+      CatchUp(auditor, shared.ns, audit.address);
+      const Totals stored = Stored(auditor, shared, audit.address);
       audit.firms = std::ssize(stored);
       for (const auto& [firm, sums] : stored) audit.documents += sums[0];
       Compare(stored, expected);
-      if (validate) audit.indexes = Validate(auditor, world, audit.address);
+      if (validate) audit.indexes = Validate(auditor, shared, audit.address);
     } catch (const Error& error) {
       audit.problem = error.what();
     }

@@ -17,6 +17,6 @@ struct MemberAudit {
   std::string problem;               // Empty if all is well.
 };
 
-std::vector<MemberAudit> Audit(client::Client& client, World& world, bool validate);
+std::vector<MemberAudit> Audit(client::Client& client, SharedState& shared, bool validate);
 
 }  // namespace underway::bench

@@ -57,7 +57,7 @@ bson::Date Invoices::Issued(InvoiceId id) { return {kFirstIssuedMillis + int64_t
 
 int64_t Invoices::Total(InvoiceId id) const { return 1000 + Stream(id, kTotal).Below(5'000'000); }
 
-Standing Invoices::StandingOf(Version version) const {
+MutableFields Invoices::MutableFieldsOf(Version version) const {
   Random random = Stream(version.id, version.revision);
   return {OneOf(random, kStatuses),
           {Issued(version.id).millis + static_cast<int64_t>(random.Below(90)) * kDayMillis +
@@ -75,16 +75,16 @@ std::string Invoices::Words(Random& random, size_t length) const {
 
 // Ends with the checksum's field, for the caller to fill in.
 void Invoices::AddHead(bson::Builder& builder, Version version) const {
-  const Standing standing = StandingOf(version);
+  const MutableFields fields = MutableFieldsOf(version);
   builder.Add("_id", int64_t{version.id})
       .Add("rev", int32_t{version.revision})
       .Add("firm", FirmOf(version.id))
       .Add("number", Number(version.id))
       .Add("issued", Issued(version.id))
-      .Add("status", standing.status)
-      .Add("due", standing.due)
+      .Add("status", fields.status)
+      .Add("due", fields.due)
       .Add("total", Total(version.id))
-      .Add("paid", standing.paid)
+      .Add("paid", fields.paid)
       .Add("check", int64_t{0});
 }
 

@@ -24,7 +24,7 @@ struct Dataset {
 };
 
 // The fields that an update changes.
-struct Standing {
+struct MutableFields {
   std::string_view status;
   bson::Date due;
   int64_t paid;
@@ -39,7 +39,7 @@ class Invoices {
   static std::string Number(InvoiceId id);
   static bson::Date Issued(InvoiceId id);
   int64_t Total(InvoiceId id) const;
-  Standing StandingOf(Version version) const;
+  MutableFields MutableFieldsOf(Version version) const;
 
   // Appends the whole document.
   void Append(std::string& out, Version version) const;

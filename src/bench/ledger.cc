@@ -14,7 +14,7 @@ std::string Describe(Revision revision) {
   return revision == kDeleted ? "deleted" : fmt::format("revision {}", revision);
 }
 
-Objection ObjectToAny(std::span<const Version> strays, Firm firm) {
+Mismatch ObjectToAny(std::span<const Version> strays, Firm firm) {
   if (strays.empty()) return std::nullopt;
   return fmt::format("invoice {} is repeated, out of order or not firm {}'s", strays[0].id, firm);
 }
@@ -35,21 +35,21 @@ Revision Ledger::Entry::Earliest(uint64_t floor) const {
   return previous_time <= floor ? previous : initial;
 }
 
-Objection Ledger::Entry::Observe(Revision found, Moment moment) {
-  const Revision earliest = Earliest(moment.floor);
+Mismatch Ledger::Entry::Observe(Revision found, TimeBounds bounds) {
+  const Revision earliest = Earliest(bounds.floor);
   if (found == kAbsent && earliest == kAbsent) return std::nullopt;
   const Revision state = found == kAbsent ? kDeleted : found;
   const bool sent = state == latest || state <= previous;
   if (!sent || state < earliest) {
     return fmt::format("invoice {} is {} at cluster time {}, but must be from {} to {}", id,
-                       Describe(found), moment.floor, Describe(earliest), Describe(latest));
+                       Describe(found), bounds.floor, Describe(earliest), Describe(latest));
   }
-  if (state == latest) latest_time = std::min(latest_time, moment.ceiling);
+  if (state == latest) latest_time = std::min(latest_time, bounds.ceiling);
   return std::nullopt;
 }
 
-Objection Ledger::Entry::ObserveLeftOut(const std::function<bool(Version)>& matches,
-                                        uint64_t floor) const {
+Mismatch Ledger::Entry::ObserveLeftOut(const std::function<bool(Version)>& matches,
+                                       uint64_t floor) const {
   const auto excused = [&](Revision state) {
     return state == kAbsent || state == kDeleted || !matches({id, state});
   };
@@ -60,7 +60,7 @@ Objection Ledger::Entry::ObserveLeftOut(const std::function<bool(Version)>& matc
   return fmt::format("invoice {} is left out at cluster time {}, but matches", id, floor);
 }
 
-std::optional<uint32_t> Ledger::Book::PickPlace(Random& random) const {
+std::optional<uint32_t> Ledger::FirmEntries::PickPlace(Random& random) const {
   const size_t live = entries.size() - oldest;
   if (live == 0) return std::nullopt;
   const double fraction = random.Fraction();
@@ -68,7 +68,7 @@ std::optional<uint32_t> Ledger::Book::PickPlace(Random& random) const {
   return entries.size() - 1 - static_cast<size_t>(squared * squared * static_cast<double>(live));
 }
 
-std::optional<Handle> Ledger::Book::BeginChange(Firm firm, uint32_t place, Revision next) {
+std::optional<Handle> Ledger::FirmEntries::BeginChange(Firm firm, uint32_t place, Revision next) {
   Entry& entry = entries[place];
   if (entry.busy) return std::nullopt;
   entry.Advance(next);
@@ -76,106 +76,106 @@ std::optional<Handle> Ledger::Book::BeginChange(Firm firm, uint32_t place, Revis
 }
 
 void Ledger::AddExisting(Firm firm, Version version) {
-  Book& book = books_[firm];
-  const std::lock_guard lock(book.mutex);
-  CHECK(book.entries.empty() || book.entries.back().id < version.id);
-  book.entries.push_back({version.id, version.revision, version.revision, version.revision});
+  FirmEntries& records = firms_[firm];
+  const std::lock_guard lock(records.mutex);
+  CHECK(records.entries.empty() || records.entries.back().id < version.id);
+  records.entries.push_back({version.id, version.revision, version.revision, version.revision});
 }
 
 Handle Ledger::BeginInsert(Firm firm, InvoiceId id) {
-  Book& book = books_[firm];
-  const std::lock_guard lock(book.mutex);
-  CHECK(book.entries.empty() || book.entries.back().id < id);
-  book.entries.push_back({id, kAbsent, kAbsent, kAbsent});
-  return *book.BeginChange(firm, book.entries.size() - 1, 1);
+  FirmEntries& records = firms_[firm];
+  const std::lock_guard lock(records.mutex);
+  CHECK(records.entries.empty() || records.entries.back().id < id);
+  records.entries.push_back({id, kAbsent, kAbsent, kAbsent});
+  return *records.BeginChange(firm, records.entries.size() - 1, 1);
 }
 
 std::optional<Handle> Ledger::BeginUpdate(Firm firm, Random& random) {
-  Book& book = books_[firm];
-  const std::lock_guard lock(book.mutex);
-  const auto place = book.PickPlace(random);
-  if (!place || book.entries[*place].latest >= kDeleted - 1) return std::nullopt;
-  return book.BeginChange(firm, *place, book.entries[*place].latest + 1);
+  FirmEntries& records = firms_[firm];
+  const std::lock_guard lock(records.mutex);
+  const auto place = records.PickPlace(random);
+  if (!place || records.entries[*place].latest >= kDeleted - 1) return std::nullopt;
+  return records.BeginChange(firm, *place, records.entries[*place].latest + 1);
 }
 
 std::optional<Handle> Ledger::BeginDeleteOldest(Firm firm) {
-  Book& book = books_[firm];
-  const std::lock_guard lock(book.mutex);
-  if (book.oldest == book.entries.size()) return std::nullopt;
-  const auto write = book.BeginChange(firm, book.oldest, kDeleted);
-  if (write) ++book.oldest;
+  FirmEntries& records = firms_[firm];
+  const std::lock_guard lock(records.mutex);
+  if (records.oldest == records.entries.size()) return std::nullopt;
+  const auto write = records.BeginChange(firm, records.oldest, kDeleted);
+  if (write) ++records.oldest;
   return write;
 }
 
 void Ledger::Acknowledge(const Handle& write, uint64_t cluster_time) {
-  Book& book = books_[write.firm];
-  const std::lock_guard lock(book.mutex);
-  Entry& entry = book.entries[write.place];
+  FirmEntries& records = firms_[write.firm];
+  const std::lock_guard lock(records.mutex);
+  Entry& entry = records.entries[write.place];
   entry.latest_time = std::min(entry.latest_time, cluster_time);
   entry.busy = false;
 }
 
-Objection Ledger::Resolve(const Handle& write, Revision found) {
-  Book& book = books_[write.firm];
-  const std::lock_guard lock(book.mutex);
-  Entry& entry = book.entries[write.place];
-  Objection objection = entry.Observe(found, {kInFlight - 1, kInFlight - 1});
+Mismatch Ledger::Resolve(const Handle& write, Revision found) {
+  FirmEntries& records = firms_[write.firm];
+  const std::lock_guard lock(records.mutex);
+  Entry& entry = records.entries[write.place];
+  Mismatch mismatch = entry.Observe(found, {kInFlight - 1, kInFlight - 1});
   entry.latest = found;
-  return objection;
+  return mismatch;
 }
 
 std::optional<Handle> Ledger::Pick(Firm firm, Random& random) {
-  Book& book = books_[firm];
-  const std::lock_guard lock(book.mutex);
-  const auto place = book.PickPlace(random);
+  FirmEntries& records = firms_[firm];
+  const std::lock_guard lock(records.mutex);
+  const auto place = records.PickPlace(random);
   if (!place) return std::nullopt;
-  return Handle{firm, *place, {book.entries[*place].id, kAbsent}};
+  return Handle{firm, *place, {records.entries[*place].id, kAbsent}};
 }
 
-Objection Ledger::CheckOne(const Handle& asked, Revision found, Moment moment) {
-  Book& book = books_[asked.firm];
-  const std::lock_guard lock(book.mutex);
-  return book.entries[asked.place].Observe(found, moment);
+Mismatch Ledger::CheckOne(const Handle& asked, Revision found, TimeBounds bounds) {
+  FirmEntries& records = firms_[asked.firm];
+  const std::lock_guard lock(records.mutex);
+  return records.entries[asked.place].Observe(found, bounds);
 }
 
-Objection Ledger::CheckLatest(Firm firm, std::span<const Version> found, size_t limit,
-                              Moment moment) {
+Mismatch Ledger::CheckLatest(Firm firm, std::span<const Version> found, size_t limit,
+                             TimeBounds bounds) {
   if (found.size() > limit)
     return fmt::format("{} invoices for a limit of {}", found.size(), limit);
-  Book& book = books_[firm];
-  const std::lock_guard lock(book.mutex);
+  FirmEntries& records = firms_[firm];
+  const std::lock_guard lock(records.mutex);
   size_t matched = 0;
-  for (size_t place = book.entries.size(); place-- > 0 && matched < limit;) {
-    if (matched == found.size() && place < book.oldest) break;  // The rest may all be gone.
-    Entry& entry = book.entries[place];
+  for (size_t place = records.entries.size(); place-- > 0 && matched < limit;) {
+    if (matched == found.size() && place < records.oldest) break;  // The rest may all be gone.
+    Entry& entry = records.entries[place];
     const bool listed = matched < found.size() && found[matched].id == entry.id;
-    if (auto objection = entry.Observe(listed ? found[matched++].revision : kAbsent, moment)) {
-      return objection;
+    if (auto mismatch = entry.Observe(listed ? found[matched++].revision : kAbsent, bounds)) {
+      return mismatch;
     }
   }
   return ObjectToAny(found.subspan(matched), firm);
 }
 
-Objection Ledger::CheckMatching(Firm firm, std::span<const Version> found,
-                                const std::function<bool(Version)>& matches, Moment moment) {
-  Book& book = books_[firm];
-  const std::lock_guard lock(book.mutex);
-  for (Entry& entry : book.entries) {
+Mismatch Ledger::CheckMatching(Firm firm, std::span<const Version> found,
+                               const std::function<bool(Version)>& matches, TimeBounds bounds) {
+  FirmEntries& records = firms_[firm];
+  const std::lock_guard lock(records.mutex);
+  for (Entry& entry : records.entries) {
     if (found.empty() || found.front().id != entry.id) {
-      if (auto objection = entry.ObserveLeftOut(matches, moment.floor)) return objection;
+      if (auto mismatch = entry.ObserveLeftOut(matches, bounds.floor)) return mismatch;
       continue;
     }
     if (!matches(found.front())) return fmt::format("invoice {} does not match", entry.id);
-    if (auto objection = entry.Observe(found.front().revision, moment)) return objection;
+    if (auto mismatch = entry.Observe(found.front().revision, bounds)) return mismatch;
     found = found.subspan(1);
   }
   return ObjectToAny(found, firm);
 }
 
 void Ledger::ForEachLive(Firm firm, const std::function<void(Version)>& visit) {
-  Book& book = books_[firm];
-  const std::lock_guard lock(book.mutex);
-  for (const Entry& entry : book.entries) {
+  FirmEntries& records = firms_[firm];
+  const std::lock_guard lock(records.mutex);
+  for (const Entry& entry : records.entries) {
     if (entry.latest != kAbsent && entry.latest != kDeleted) visit({entry.id, entry.latest});
   }
 }

@@ -42,17 +42,17 @@ struct Handle {
 };
 
 // When an answer was true: at a cluster time from `floor` to `ceiling`.
-struct Moment {
+struct TimeBounds {
   uint64_t floor;
   uint64_t ceiling;
 };
 
 // Empty if the answer is right.
-using Objection = std::optional<std::string>;
+using Mismatch = std::optional<std::string>;
 
 class Ledger {
  public:
-  explicit Ledger(int firms) : books_(firms + 1) {}
+  explicit Ledger(int firms) : firms_(firms + 1) {}
 
   // An invoice that every member holds already. A firm's ids come in rising order.
   void AddExisting(Firm firm, Version version);
@@ -63,17 +63,17 @@ class Ledger {
   std::optional<Handle> BeginDeleteOldest(Firm firm);
   void Acknowledge(const Handle& write, uint64_t cluster_time);
   // Ends a write that failed, once its invoice is known to be in `found`.
-  Objection Resolve(const Handle& write, Revision found);
+  Mismatch Resolve(const Handle& write, Revision found);
 
   // Recent invoices are likelier: the newest tenth get over half of the picks.
   std::optional<Handle> Pick(Firm firm, Random& random);
   // `found` is kAbsent if the answer was empty.
-  Objection CheckOne(const Handle& asked, Revision found, Moment moment);
+  Mismatch CheckOne(const Handle& asked, Revision found, TimeBounds bounds);
   // The answer to "this firm's `limit` greatest ids", greatest first.
-  Objection CheckLatest(Firm firm, std::span<const Version> found, size_t limit, Moment moment);
+  Mismatch CheckLatest(Firm firm, std::span<const Version> found, size_t limit, TimeBounds bounds);
   // The answer to "this firm's invoices that match", in rising order of id.
-  Objection CheckMatching(Firm firm, std::span<const Version> found,
-                          const std::function<bool(Version)>& matches, Moment moment);
+  Mismatch CheckMatching(Firm firm, std::span<const Version> found,
+                         const std::function<bool(Version)>& matches, TimeBounds bounds);
 
   // Visits what must be stored once no write is in flight.
   void ForEachLive(Firm firm, const std::function<void(Version)>& visit);
@@ -84,8 +84,8 @@ class Ledger {
   struct Entry {
     void Advance(Revision next);
     Revision Earliest(uint64_t floor) const;
-    Objection Observe(Revision found, Moment moment);
-    Objection ObserveLeftOut(const std::function<bool(Version)>& matches, uint64_t floor) const;
+    Mismatch Observe(Revision found, TimeBounds bounds);
+    Mismatch ObserveLeftOut(const std::function<bool(Version)>& matches, uint64_t floor) const;
 
     InvoiceId id;
     Revision initial;  // Before the run.
@@ -95,7 +95,7 @@ class Ledger {
     uint64_t previous_time = 0;
     uint64_t latest_time = 0;
   };
-  struct Book {
+  struct FirmEntries {
     std::optional<uint32_t> PickPlace(Random& random) const;
     std::optional<Handle> BeginChange(Firm firm, uint32_t place, Revision next);
 
@@ -104,7 +104,7 @@ class Ledger {
     uint32_t oldest = 0;        // A delete has been sent for each entry before it.
   };
 
-  std::vector<Book> books_;
+  std::vector<FirmEntries> firms_;
 };
 
 }  // namespace underway::bench

@@ -29,8 +29,8 @@ Links::Links(const client::Topology& topology, size_t sessions, size_t most_writ
       receive_(std::move(receive)) {}
 
 void Links::Refresh(bool wait) {
-  picture_ = topology_.Current();
-  while (pools_.size() < picture_.servers.size()) pools_.push_back(std::make_unique<Pool>());
+  view_ = topology_.Current();
+  while (pools_.size() < view_.servers.size()) pools_.push_back(std::make_unique<Pool>());
   for (size_t server = 0; server < pools_.size(); ++server) BeginOpening(server, wait);
   for (size_t server = 0; server < pools_.size(); ++server) {
     std::future<Batch>& opening = pools_[server]->opening;
@@ -47,8 +47,8 @@ void Links::Refresh(bool wait) {
 // Several generators must stay within a member's limit on connections.
 size_t Links::Wanted(size_t server) const {
   if (multiplex_) return 1;
-  if (read_from_.empty() || picture_.servers[server].address == read_from_) return sessions_;
-  return picture_.leader == server ? most_writes_ : (most_writes_ + 1) / 2;
+  if (read_from_.empty() || view_.servers[server].address == read_from_) return sessions_;
+  return view_.leader == server ? most_writes_ : (most_writes_ + 1) / 2;
 }
 
 void Links::BeginOpening(size_t server, bool all) {
@@ -56,10 +56,10 @@ void Links::BeginOpening(size_t server, bool all) {
   constexpr size_t kBatchConnections = 16;
   Pool& pool = *pools_[server];
   const size_t missing = Wanted(server) - std::min(Wanted(server), pool.links.size());
-  if (!pool.opening.valid() && missing > 0 && picture_.servers[server].serves()) {
+  if (!pool.opening.valid() && missing > 0 && view_.servers[server].serves()) {
     const size_t count = all ? missing : std::min(missing, kBatchConnections);
     pool.opening = std::async(std::launch::async, Dial, std::cref(topology_.dialer()),
-                              picture_.servers[server].address, count, multiplex_);
+                              view_.servers[server].address, count, multiplex_);
   }
 }
 
@@ -76,16 +76,16 @@ void Links::Adopt(size_t server, Batch batch) {
 }
 
 bool Links::IsHopeless(const Link& link, bool needs_leader) const {
-  return !picture_.servers[link.server].error.empty() ||
-         (needs_leader && picture_.leader && picture_.leader != link.server);
+  return !view_.servers[link.server].error.empty() ||
+         (needs_leader && view_.leader && view_.leader != link.server);
 }
 
 Link* Links::Take(bool needs_leader, Random& random) {
   candidates_.clear();
   for (size_t server = 0; server < pools_.size(); ++server) {
-    const client::Server& member = picture_.servers[server];
+    const client::Server& member = view_.servers[server];
     const bool reads = member.serves() && (read_from_.empty() || member.address == read_from_);
-    const bool suits = needs_leader ? picture_.leader == server : reads;
+    const bool suits = needs_leader ? view_.leader == server : reads;
     if (suits && !pools_[server]->idle.empty()) candidates_.push_back(pools_[server].get());
   }
   if (candidates_.empty()) return nullptr;

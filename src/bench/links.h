@@ -67,7 +67,7 @@ class Links {
   const std::string read_from_;
   const Link::Receiver receive_;
   runtime::EventLoop loop_{runtime::EventLoop::Timing::kExact};
-  client::Picture picture_;
+  client::TopologyView view_;
   std::vector<std::unique_ptr<Pool>> pools_;  // By server index.
   std::vector<Pool*> candidates_;
 };

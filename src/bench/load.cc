@@ -12,7 +12,7 @@ using client::Command;
 constexpr int kBatchBytes = 1 << 20;
 constexpr std::chrono::milliseconds kPollInterval{20};
 
-std::string LabelCollection(const World& world) { return world.ns.collection + "_dataset"; }
+std::string LabelCollection(const SharedState& shared) { return shared.ns.collection + "_dataset"; }
 
 bson::Document Label(const Dataset& dataset, bool complete) {
   return Command("_id", 1)
@@ -33,24 +33,26 @@ bool IsLabel(bson::View document) {
 }
 
 // The one with the greatest _id. Empty if there is none.
-bson::Document LastDocument(Client& client, const World& world, const std::string& collection) {
+bson::Document LastDocument(Client& client, const SharedState& shared,
+                            const std::string& collection) {
   bson::Builder find = Command("find", collection);
   find.Open("sort").Add("_id", -1).Close().Add("limit", 1);
   bson::Document last;
-  client.ForEach(world.ns.database, find.Finish(),
+  client.ForEach(shared.ns.database, find.Finish(),
                  [&](bson::View row) { last = bson::Document(row); });
   return last;
 }
 
-void WriteLabel(Client& client, const World& world, bool complete) {
-  bson::Builder update = Command("update", LabelCollection(world));
+void WriteLabel(Client& client, const SharedState& shared, bool complete) {
+  bson::Builder update = Command("update", LabelCollection(shared));
   update.OpenArray("updates").PushOpen().Open("q").Add("_id", 1).Close();
-  update.Add("u", Label(world.invoices.dataset(), complete).view()).Add("upsert", true);
-  client.Write(world.ns.database, update.Close().Close().Finish());
+  update.Add("u", Label(shared.invoices.dataset(), complete).view()).Add("upsert", true);
+  client.Write(shared.ns.database, update.Close().Close().Finish());
 }
 
-void InsertAll(Client& client, const World& world, int threads, const LoadProgress& progress) {
-  const Dataset& dataset = world.invoices.dataset();
+void InsertAll(Client& client, const SharedState& shared, int threads,
+               const LoadProgress& progress) {
+  const Dataset& dataset = shared.invoices.dataset();
   const uint64_t batch = std::max(1, kBatchBytes / dataset.document_bytes);
   std::atomic<uint64_t> next = 1;
   std::mutex mutex;
@@ -59,69 +61,70 @@ void InsertAll(Client& client, const World& world, int threads, const LoadProgre
     std::string invoice;
     for (uint64_t first; (first = next.fetch_add(batch)) <= dataset.documents;) {
       const uint64_t end = std::min(first + batch, uint64_t{dataset.documents} + 1);
-      bson::Builder insert = Command("insert", world.ns.collection);
+      bson::Builder insert = Command("insert", shared.ns.collection);
       insert.OpenArray("documents");
       for (uint64_t id = first; id < end; ++id) {
         invoice.clear();
-        world.invoices.Append(invoice, {static_cast<InvoiceId>(id), 1});
+        shared.invoices.Append(invoice, {static_cast<InvoiceId>(id), 1});
         insert.Push(bson::View(invoice));
       }
-      loader.Write(world.ns.database, insert.Close().Finish());
+      loader.Write(shared.ns.database, insert.Close().Finish());
       const std::lock_guard lock(mutex);
       progress(stored += end - first);
     }
   });
 }
 
-void LoadAfresh(Client& client, World& world, const LoadOptions& options,
+void LoadAfresh(Client& client, SharedState& shared, const LoadOptions& options,
                 const LoadProgress& progress) {
-  WriteLabel(client, world, false);
-  const client::Namespace& ns = world.ns;
+  WriteLabel(client, shared, false);
+  const client::Namespace& ns = shared.ns;
   RunAllowing(Code::kNamespaceNotFound, client, ns, Command("drop", ns.collection).Finish());
   bson::Builder create = Command("create", ns.collection);
-  if (world.peer.underway || options.format != 1) create.Add("storageFormat", options.format);
+  if (shared.peer.underway || options.format != 1) create.Add("storageFormat", options.format);
   if (options.format == 2) create.Add("clusterBy", "firm");
   RunAllowing(Code::kNamespaceExists, client, ns, create.Finish());
-  InsertAll(client, world, options.threads, progress);
+  InsertAll(client, shared, options.threads, progress);
 
   const auto index = bson::FromJson(R"({"name": "latest", "key": {"firm": 1, "issued": -1}})");
   CreateIndex(client, ns, index);
-  AwaitIndexEverywhere(client, world, index);
-  WriteLabel(client, world, true);
-  const uint64_t documents = world.invoices.dataset().documents;
-  for (uint64_t id = 1; id <= documents; ++id) world.AddExisting({static_cast<InvoiceId>(id), 1});
+  AwaitIndexEverywhere(client, shared, index);
+  WriteLabel(client, shared, true);
+  const uint64_t documents = shared.invoices.dataset().documents;
+  for (uint64_t id = 1; id <= documents; ++id) shared.AddExisting({static_cast<InvoiceId>(id), 1});
 }
 
 // Earlier traffic is taken on trust: the ledger starts from the leader's revisions.
-void ReadBack(Client& client, World& world, int threads) {
-  const bson::Document last = LastDocument(client, world, world.ns.collection);
+void ReadBack(Client& client, SharedState& shared, int threads) {
+  const bson::Document last = LastDocument(client, shared, shared.ns.collection);
   std::vector<Revision> revisions(
       static_cast<InvoiceId>(bson::ExactInteger(last["_id"]).value_or(0)) + 1UL);
   client::InParallel(client.topology(), threads, [&](size_t slice, Client& reader) {
     const auto bound = [&](size_t i) { return 1 + (revisions.size() - 1) * i / threads; };
-    bson::Builder find = Command("find", world.ns.collection);
+    bson::Builder find = Command("find", shared.ns.collection);
     find.Open("filter").Open("_id").Add("$gte", bound(slice)).Add("$lt", bound(slice + 1));
     find.Close().Close().Open("projection").Add("rev", 1).Close();
     const bson::Document command = find.Finish();
     reader.Retry([&] {  // A cursor dies with its member.
-      reader.ForEach(world.ns.database, command, [&](bson::View row) {
+      reader.ForEach(shared.ns.database, command, [&](bson::View row) {
         revisions.at(bson::ToInteger(bson::Field(row, "_id"))) =
             static_cast<Revision>(bson::ToInteger(bson::Field(row, "rev")));
       });
     });
   });
   for (size_t id = 1; id < revisions.size(); ++id) {
-    if (revisions[id] != kAbsent) world.AddExisting({static_cast<InvoiceId>(id), revisions[id]});
+    if (revisions[id] != kAbsent) shared.AddExisting({static_cast<InvoiceId>(id), revisions[id]});
   }
 }
 
-bool IsReadyOn(Client& client, const World& world, const std::string& address, bson::View index) {
-  bson::Builder list = Command("listIndexes", world.ns.collection);
+bool IsReadyOn(Client& client, const SharedState& shared, const std::string& address,
+               bson::View index) {
+  bson::Builder list = Command("listIndexes", shared.ns.collection);
   // MongoDB lists unfinished indexes too. This makes it wrap them, so that they have no `name`.
-  if (!world.peer.underway) list.Add("includeBuildUUIDs", true);
+  if (!shared.peer.underway) list.Add("includeBuildUUIDs", true);
   bool ready = false;
   try {
-    client.ForEachOn(address, world.ns.database, list.Finish(), [&](bson::View listed) {
+    client.ForEachOn(address, shared.ns.database, list.Finish(), [&](bson::View listed) {
       ready = ready || listed["name"].Identical(index["name"]);
     });
   } catch (const Error& error) {
@@ -143,28 +146,30 @@ void CatchUpOnce(Client& client, const client::Namespace& ns, const std::string&
 
 }  // namespace
 
-bool Prepare(Client& client, World& world, const LoadOptions& options,
+bool Prepare(Client& client, SharedState& shared, const LoadOptions& options,
              const LoadProgress& progress) {
-  const bson::Document label = LastDocument(client, world, LabelCollection(world));
-  if (label.empty() ? !LastDocument(client, world, world.ns.collection).empty() : !IsLabel(label)) {
+  const bson::Document label = LastDocument(client, shared, LabelCollection(shared));
+  if (label.empty() ? !LastDocument(client, shared, shared.ns.collection).empty()
+                    : !IsLabel(label)) {
     Fail(Code::kNamespaceExists,
-         "{}.{} holds data that is not the benchmark's: choose another name", world.ns.database,
-         label.empty() ? world.ns.collection : LabelCollection(world));
+         "{}.{} holds data that is not the benchmark's: choose another name", shared.ns.database,
+         label.empty() ? shared.ns.collection : LabelCollection(shared));
   }
   const bool reuses = options.reuse && bson::IsTruthy(label["complete"]);
-  if (reuses && label != Label(world.invoices.dataset(), true)) {
+  if (reuses && label != Label(shared.invoices.dataset(), true)) {
     Fail(Code::kInvalidOptions, "cannot reuse {}, which was loaded with other settings: {}",
-         world.ns.Full(), bson::ToJson(label.view()));
+         shared.ns.Full(), bson::ToJson(label.view()));
   }
-  if (!reuses && world.firms.share() < 1) {
+  if (!reuses && shared.firms.share() < 1) {
     Fail(Code::kInvalidOptions, "several generators must reuse data that one of them has loaded");
   }
-  reuses ? ReadBack(client, world, options.threads) : LoadAfresh(client, world, options, progress);
+  reuses ? ReadBack(client, shared, options.threads)
+         : LoadAfresh(client, shared, options, progress);
   for (const client::Server& server : client.topology()->Settled().Members()) {
     // One that has failed is not waited for: reads carry a cluster time that it must reach.
     client.Retry([&] {
       if (client.topology()->Current().Reaches(server.address) && server.serves()) {
-        CatchUpOnce(client, world.ns, server.address);
+        CatchUpOnce(client, shared.ns, server.address);
       }
     });
   }
@@ -190,10 +195,10 @@ void CreateIndex(Client& client, const client::Namespace& ns, bson::View index) 
   client.Run(ns.database, create.Finish());
 }
 
-void AwaitIndexEverywhere(Client& client, const World& world, bson::View index) {
+void AwaitIndexEverywhere(Client& client, const SharedState& shared, bson::View index) {
   for (const client::Server& server : client.topology()->Settled().Members()) {
     while (client.topology()->Current().Reaches(server.address) &&
-           !IsReadyOn(client, world, server.address, index)) {
+           !IsReadyOn(client, shared, server.address, index)) {
       std::this_thread::sleep_for(kPollInterval);
     }
   }

@@ -20,7 +20,7 @@ struct LoadOptions {
 using LoadProgress = std::function<void(uint64_t)>;
 
 // Returns, once every member that serves has it all, whether it had to load.
-bool Prepare(client::Client& client, World& world, const LoadOptions& options,
+bool Prepare(client::Client& client, SharedState& shared, const LoadOptions& options,
              const LoadProgress& progress);
 
 // Returns once the member can answer with everything acknowledged so far.
@@ -33,7 +33,7 @@ void RunAllowing(Code harmless, client::Client& client, const client::Namespace&
 // Builds {name, key, unique} with a majority commit quorum, or joins its build.
 void CreateIndex(client::Client& client, const client::Namespace& ns, bson::View index);
 // Returns once every reachable member can use it.
-void AwaitIndexEverywhere(client::Client& client, const World& world, bson::View index);
+void AwaitIndexEverywhere(client::Client& client, const SharedState& shared, bson::View index);
 void DropIndexIfPresent(client::Client& client, const client::Namespace& ns, bson::View index);
 
 }  // namespace underway::bench

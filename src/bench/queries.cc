@@ -150,8 +150,8 @@ std::string Quoted(const client::Namespace& ns) {
 
 class Timer {
  public:
-  Timer(Client& client, const World& world, const SideTables& side)
-      : client_(client), world_(world), side_(side) {}
+  Timer(Client& client, const SharedState& shared, const SideTables& side)
+      : client_(client), shared_(shared), side_(side) {}
 
   // Each different read is sent once beforehand, to warm the caches.
   bson::Document Time(const QueryKind& kind, bool writes) {
@@ -188,7 +188,7 @@ class Timer {
   }
 
   bson::Document Fill(const QueryKind& kind, int run, bool writes) const {
-    const Dataset& dataset = world_.invoices.dataset();
+    const Dataset& dataset = shared_.invoices.dataset();
     Random random(dataset.seed, run);
     const uint64_t id = 1 + random.Below(dataset.documents);
     const std::pair<std::string_view, std::string> blanks[] = {
@@ -201,7 +201,7 @@ class Timer {
         {"@QUEUE", Quoted(side_.queue)},
         {"@SPARSE", Quoted(side_.sparse)},
         {"@WIDE", Quoted(side_.wide)},
-        {"@C", Quoted(world_.ns)}};
+        {"@C", Quoted(shared_.ns)}};
     std::string text(kind.command);
     for (const auto& [blank, value] : blanks) {
       for (size_t at = 0; (at = text.find(blank, at)) != std::string::npos; at += value.size()) {
@@ -222,7 +222,7 @@ class Timer {
   // The leader answers either way. `any_member` is only the request's read preference.
   void Ask(bson::View command, bool any_member) {
     const std::string_view name = command.front().name;
-    const std::string& database = world_.ns.database;
+    const std::string& database = shared_.ns.database;
     if (name == "find" || name == "aggregate") {
       const Client::Visit digest = [&](bson::View row) {
         ++rows_;
@@ -244,7 +244,7 @@ class Timer {
   }
 
   Client& client_;
-  const World& world_;
+  const SharedState& shared_;
   const SideTables& side_;
   uint64_t digest_ = 0;
   int64_t rows_ = 0;
@@ -253,15 +253,15 @@ class Timer {
 }  // namespace
 
 bson::Document TimeQueries(Client& client, const Options& options, const Hooks& hooks) {
-  World world(options.ns, options.dataset, {});
-  SetUp(client, world, options.load, hooks);
+  SharedState shared(options.ns, options.dataset, {});
+  SetUp(client, shared, options.load, hooks);
   hooks.say("Loading skewed rows and a queue");
-  const SideTables side = LoadSideTables(client, world.ns, options.dataset.documents);
-  Timer timer(client, world, side);
+  const SideTables side = LoadSideTables(client, shared.ns, options.dataset.documents);
+  Timer timer(client, shared, side);
   timer.RemoveScratch();  // Of a run that was interrupted.
   const auto index = bson::FromJson(R"({"name": "number", "key": {"number": 1}, "unique": true})");
-  CreateIndex(client, world.ns, index);
-  AwaitIndexEverywhere(client, world, index);
+  CreateIndex(client, shared.ns, index);
+  AwaitIndexEverywhere(client, shared, index);
 
   hooks.say("Timing each kind of query and update");
   bson::Builder report = client::Command("version", 1);
@@ -270,7 +270,7 @@ bson::Document TimeQueries(Client& client, const Options& options, const Hooks& 
   for (const QueryKind& kind : kWriteKinds) report.Push(timer.Time(kind, true).view());
   LoadSparseTable(client, side, options.dataset.documents);
   report.Push(timer.Time(kBuildAfterDeletes, true).view());
-  DropIndexIfPresent(client, world.ns, index);
+  DropIndexIfPresent(client, shared.ns, index);
   DropSideTables(client, side);
   return report.Close().Finish();
 }

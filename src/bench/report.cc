@@ -124,10 +124,10 @@ void AddCounts(bson::Builder& out, uint64_t checked, const Tally& tally, const T
   out.Add("checkedByStatus", tally.by_status.load());
 }
 
-bson::Document Report(const Options& options, const World& world, const Traffic& traffic,
+bson::Document Report(const Options& options, const SharedState& shared, const Traffic& traffic,
                       const Results& results) {
   const Timeline& timeline = traffic.timeline();
-  const Tally& tally = world.tally;
+  const Tally& tally = shared.tally;
   std::vector<std::string> problems = tally.Examples();
   problems.insert(problems.end(), results.failures.begin(), results.failures.end());
   for (const MemberAudit& audit : results.audits) {
@@ -136,11 +136,11 @@ bson::Document Report(const Options& options, const World& world, const Traffic&
   const Window whole = timeline.Between(timeline.start(), Clock::now());
 
   bson::Builder out;
-  out.Add("version", 1).Add("ok", problems.empty()).Add("underway", world.peer.underway);
+  out.Add("version", 1).Add("ok", problems.empty()).Add("underway", shared.peer.underway);
   out.Add("documents", int64_t{options.dataset.documents});
   out.Add("documentBytes", options.dataset.document_bytes);
   if (results.load) out.Add("loadSeconds", results.load->count());
-  out.Add("offeredPerSecond", std::round(options.traffic.rate * world.firms.share()));
+  out.Add("offeredPerSecond", std::round(options.traffic.rate * shared.firms.share()));
   out.Add("startedAtMs", results.started_millis);
   out.Add("generatorCores", results.generator_cores);
   AddCounts(out, whole.answered[kRead] + whole.answered[kWrite], tally, traffic);

@@ -38,7 +38,7 @@ void AddWindow(bson::Builder& out, const Window& window);
 void AddCounts(bson::Builder& out, uint64_t checked, const Tally& tally, const Traffic& traffic);
 
 // Its `ok` is true if no answer was wrong, no request or job failed and every audit passed.
-bson::Document Report(const Options& options, const World& world, const Traffic& traffic,
+bson::Document Report(const Options& options, const SharedState& shared, const Traffic& traffic,
                       const Results& results);
 
 std::string ReportText(bson::View report);

@@ -36,8 +36,8 @@ Deadline Pass(const Timeline& timeline, const Supervisor& supervisor, Deadline f
 // Runs one job, and times it.
 class JobRunner {
  public:
-  JobRunner(Client& client, World& world, const Options& options, const Hooks& hooks)
-      : client_(client), world_(world), options_(options), hooks_(hooks) {}
+  JobRunner(Client& client, SharedState& shared, const Options& options, const Hooks& hooks)
+      : client_(client), shared_(shared), options_(options), hooks_(hooks) {}
 
   JobTimes Run(JobKind kind) && {
     times_.began = Clock::now();
@@ -50,16 +50,16 @@ class JobRunner {
     times_.name = "index " + bson::ToJson(index["key"]);
     hooks_.say("Building " + times_.name + Limit());
     std::optional<int64_t> id;
-    if (world_.peer.underway) {
-      id = client::StartBuild(client_, world_.ns, index, options_.docs_per_second);
-      if (index["name"].AsString() == kDueIndex) world_.hint_time = client_.clock().time();
+    if (shared_.peer.underway) {
+      id = client::StartBuild(client_, shared_.ns, index, options_.docs_per_second);
+      if (index["name"].AsString() == kDueIndex) shared_.hint_time = client_.clock().time();
     }
     // Timed by the calls that any application would make, whatever the server.
     auto timer = std::async(std::launch::async, [&] {
       Client client(client_.topology());
-      CreateIndex(client, world_.ns, index);
+      CreateIndex(client, shared_.ns, index);
       times_.live = Clock::now();
-      AwaitIndexEverywhere(client, world_, index);
+      AwaitIndexEverywhere(client, shared_, index);
       times_.everywhere = Clock::now();
     });
     if (id) client::AwaitJob(client_, *id, [&](const auto& members) { Observe(*id, members); });
@@ -67,12 +67,12 @@ class JobRunner {
   }
 
   void Migrate() {
-    const auto stats = client::Command("collStats", world_.ns.collection).Finish();
-    const bson::Document reply = client_.Run(world_.ns.database, stats);
+    const auto stats = client::Command("collStats", shared_.ns.collection).Finish();
+    const bson::Document reply = client_.Run(shared_.ns.database, stats);
     const int to = bson::ToInteger(bson::Field(reply, "storageFormat")) == 1 ? 2 : 1;
     times_.name = fmt::format("migration to format {}", to);
     hooks_.say("Starting the " + times_.name + Limit());
-    const auto id = client::StartMigration(client_, world_.ns, to, to == 2 ? "firm" : "",
+    const auto id = client::StartMigration(client_, shared_.ns, to, to == 2 ? "firm" : "",
                                            options_.docs_per_second);
     if (!id) Fail(Code::kOperationFailed, "the {} did not start", times_.name);
     times_.live = kNoDeadline;
@@ -100,7 +100,7 @@ class JobRunner {
   }
 
   Client& client_;
-  World& world_;
+  SharedState& shared_;
   const Options& options_;
   const Hooks& hooks_;
   JobTimes times_;
@@ -126,41 +126,41 @@ void RequireSupport(const Options& options, bool underway) {
 
 }  // namespace
 
-std::optional<Seconds> SetUp(Client& client, World& world, const LoadOptions& options,
+std::optional<Seconds> SetUp(Client& client, SharedState& shared, const LoadOptions& options,
                              const Hooks& hooks) {
-  world.peer = {.replicated = client.IsReplicated(), .underway = client.IsUnderway()};
-  const Dataset& dataset = world.invoices.dataset();
+  shared.peer = {.replicated = client.IsReplicated(), .underway = client.IsUnderway()};
+  const Dataset& dataset = shared.invoices.dataset();
   hooks.say(fmt::format("Preparing {} invoices of {} bytes in {}", dataset.documents,
-                        dataset.document_bytes, world.ns.Full()));
+                        dataset.document_bytes, shared.ns.Full()));
   const Deadline began = Clock::now();
-  if (!Prepare(client, world, options, hooks.loading)) return std::nullopt;
+  if (!Prepare(client, shared, options, hooks.loading)) return std::nullopt;
   return Clock::now() - began;
 }
 
 bson::Document Run(Client& client, const Options& options, const Hooks& hooks) {
   RequireSupport(options, client.IsUnderway());
-  World world(options.ns, options.dataset, options.part);
-  Results results{.load = SetUp(client, world, options.load, hooks)};
+  SharedState shared(options.ns, options.dataset, options.part);
+  Results results{.load = SetUp(client, shared, options.load, hooks)};
   const bool first = options.part.index == 0;
   for (const JobKind kind : {JobKind::kIndex, JobKind::kUnique}) {
     // Without a job of its own, it may be joining a build that another command began.
-    if (first && !options.jobs.empty()) DropIndexIfPresent(client, world.ns, IndexOf(kind));
+    if (first && !options.jobs.empty()) DropIndexIfPresent(client, shared.ns, IndexOf(kind));
   }
 
   hooks.say(options.traffic.rate == 0
                 ? fmt::format("Starting traffic, flat out on {} sessions", options.traffic.sessions)
                 : fmt::format("Starting traffic at {} operations a second", options.traffic.rate));
-  Traffic traffic(client, world, options.traffic,
+  Traffic traffic(client, shared, options.traffic,
                   std::chrono::sys_seconds(std::chrono::seconds(options.start_at)));
   const Timeline& timeline = traffic.timeline();
-  Supervisor supervisor(traffic, world.tally, options.files);
+  Supervisor supervisor(traffic, shared.tally, options.files);
   results.started_millis = WallMillis();
   const Seconds cpu_before = CpuTime();
   results.warm = Pass(timeline, supervisor, timeline.start(), options.warm_up);
   results.ended = results.before_end = Pass(timeline, supervisor, results.warm, options.before);
   for (const JobKind kind : first ? options.jobs : std::vector<JobKind>()) {
     if (!Survive(results, "the job", [&] {
-          results.jobs.push_back(JobRunner(client, world, options, hooks).Run(kind));
+          results.jobs.push_back(JobRunner(client, shared, options, hooks).Run(kind));
         })) {
       results.ended = Pass(timeline, supervisor, Clock::now(), {});
       break;
@@ -174,9 +174,9 @@ bson::Document Run(Client& client, const Options& options, const Hooks& hooks) {
 
   if (options.audit) {
     hooks.say("Comparing each firm's totals with the generator's, and validating, on every member");
-    Survive(results, "the audit", [&] { results.audits = Audit(client, world, first); });
+    Survive(results, "the audit", [&] { results.audits = Audit(client, shared, first); });
   }
-  return Report(options, world, traffic, results);
+  return Report(options, shared, traffic, results);
 }
 
 }  // namespace underway::bench

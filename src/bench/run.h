@@ -41,8 +41,8 @@ struct Hooks {
 };
 
 // The part that every kind of benchmark begins with. Returns the seconds spent loading, if any.
-std::optional<Seconds> SetUp(client::Client& client, World& world, const LoadOptions& options,
-                             const Hooks& hooks);
+std::optional<Seconds> SetUp(client::Client& client, SharedState& shared,
+                             const LoadOptions& options, const Hooks& hooks);
 
 // Returns the report that report.h describes.
 bson::Document Run(client::Client& client, const Options& options, const Hooks& hooks);

@@ -13,7 +13,7 @@ using namespace std::chrono_literals;
 
 namespace {
 
-struct Flight {
+struct Slot {
   Session session;
   Link* link = nullptr;  // Where it awaits its answer.
   Deadline scheduled;
@@ -34,7 +34,7 @@ T RaiseTo(std::atomic<T>& value, T to) {
 }
 
 // The open-loop schedule of one direction on one thread.
-struct Lane {
+struct Schedule {
   Deadline Due() const {
     if (rate == 0) return kNoDeadline;
     return start + std::chrono::duration_cast<Clock::duration>(Seconds(turn / rate));
@@ -50,50 +50,51 @@ struct Lane {
 
 class Traffic::Worker {
  public:
-  Worker(Traffic& traffic, World& world, const TrafficOptions& options,
+  Worker(Traffic& traffic, SharedState& shared, const TrafficOptions& options,
          const client::ClusterClock& clock, int index)
       : traffic_(traffic),
-        tally_(world.tally),
-        workload_(world, options.mix, clock, index),
-        flights_(std::max(2, options.sessions / options.threads)),
-        lane_flights_(options.mix.write_share == 1 ? flights_.size() : flights_.size() / 2),
-        links_(*traffic.topology_, flights_.size(),
-               options.rate > 0 ? lane_flights_ : flights_.size(), options.multiplex_micros != 0,
-               options.read_from, [this](Link& link) { Receive(link); }),
+        tally_(shared.tally),
+        workload_(shared, options.mix, clock, index),
+        slots_(std::max(2, options.sessions / options.threads)),
+        slots_per_schedule_(options.mix.write_share == 1 ? slots_.size() : slots_.size() / 2),
+        links_(*traffic.topology_, slots_.size(),
+               options.rate > 0 ? slots_per_schedule_ : slots_.size(),
+               options.multiplex_micros != 0, options.read_from,
+               [this](Link& link) { Receive(link); }),
         linger_(std::chrono::microseconds(options.multiplex_micros)),
-        shares_{(1 - options.mix.write_share) * world.firms.share() / options.threads,
-                options.mix.write_share * world.firms.share() / options.threads},
+        shares_{(1 - options.mix.write_share) * shared.firms.share() / options.threads,
+                options.mix.write_share * shared.firms.share() / options.threads},
         stagger_(static_cast<double>(index) / options.threads),
         patience_(traffic.topology_->uri().selection_timeout) {
-    for (Flight& flight : flights_) idle_.push_back(&flight);
+    for (Slot& slot : slots_) idle_.push_back(&slot);
   }
 
   void Connect() { links_.Refresh(true); }
 
   void Run() {
     prctl(PR_SET_TIMERSLACK, 1000);  // By default a timer may ring 50 µs late.
-    Schedule(traffic_.rate_, traffic_.timeline_->start());
+    SetRate(traffic_.rate_, traffic_.timeline_->start());
     while (!traffic_.stopping_) Turn(BeginDue());
     const Deadline stopped = Clock::now();
     for (const Direction direction : kDirections) RecordUnsent(direction, stopped);
-    while (idle_.size() < flights_.size()) Turn(kNoDeadline);
+    while (idle_.size() < slots_.size()) Turn(kNoDeadline);
     traffic_.timeline_->Add(samples_);
   }
 
  private:
   // What was due under the old schedule counts as unsent.
-  void Schedule(double rate, Deadline start) {
+  void SetRate(double rate, Deadline start) {
     rate_ = rate;
     for (const Direction direction : kDirections) {
       RecordUnsent(direction, start);
-      Lane& lane = lanes_[direction];
-      lane = {start, rate * shares_[direction], stagger_, lane.in_flight};
+      Schedule& schedule = schedules_[direction];
+      schedule = {start, rate * shares_[direction], stagger_, schedule.in_flight};
     }
   }
 
-  Deadline Due(Direction direction) const { return lanes_[direction].Due(); }
-  bool NeedsLeader(const Flight& flight) const {
-    return flight.session.direction() == kWrite || workload_.ReadsOnLeader();
+  Deadline Due(Direction direction) const { return schedules_[direction].Due(); }
+  bool NeedsLeader(const Slot& slot) const {
+    return slot.session.direction() == kWrite || workload_.ReadsOnLeader();
   }
 
   // Returns when the next operation that has a free session is due.
@@ -105,10 +106,12 @@ class Traffic::Worker {
     const Deadline now = Clock::now();
     Deadline next = kNoDeadline;
     for (const Direction direction : kDirections) {
-      Lane& lane = lanes_[direction];
+      Schedule& schedule = schedules_[direction];
       // Just after a closed loop, the other direction may hold more than its half.
-      const auto has_room = [&] { return lane.in_flight < lane_flights_ && !idle_.empty(); };
-      for (; has_room() && Due(direction) <= now; ++lane.turn) Begin(direction, Due(direction));
+      const auto has_room = [&] {
+        return schedule.in_flight < slots_per_schedule_ && !idle_.empty();
+      };
+      for (; has_room() && Due(direction) <= now; ++schedule.turn) Begin(direction, Due(direction));
       if (has_room()) next = std::min(next, Due(direction));
     }
     return next;
@@ -126,23 +129,22 @@ class Traffic::Worker {
   }
 
   void Begin(Direction direction, Deadline scheduled) {
-    Flight& flight = *idle_.back();
+    Slot& slot = *idle_.back();
     idle_.pop_back();
-    ++lanes_[direction].in_flight;
-    flight.scheduled = scheduled;
-    flight.begun = Clock::now();
-    flight.last_error = "no member";
-    workload_.Begin(flight.session, direction);
-    Send(flight);
+    ++schedules_[direction].in_flight;
+    slot.scheduled = scheduled;
+    slot.begun = Clock::now();
+    slot.last_error = "no member";
+    workload_.Begin(slot.session, direction);
+    Send(slot);
   }
 
-  void Send(Flight& flight) {
-    Link* link = links_.Take(NeedsLeader(flight), workload_.random());
-    if (link == nullptr) return waiting_.push_back(&flight);
-    flight.link = link;
+  void Send(Slot& slot) {
+    Link* link = links_.Take(NeedsLeader(slot), workload_.random());
+    if (link == nullptr) return waiting_.push_back(&slot);
+    slot.link = link;
     if (link->unsent.empty()) sending_.push_back(link);
-    link->unsent +=
-        workload_.Encode(flight.session, static_cast<int32_t>(&flight - flights_.data()));
+    link->unsent += workload_.Encode(slot.session, static_cast<int32_t>(&slot - slots_.data()));
     if (linger_ == Clock::duration::zero()) SendUnsent();
   }
 
@@ -163,10 +165,10 @@ class Traffic::Worker {
     try {
       while (const std::optional<bson::View> reply = link.connection->TryReceive()) {
         const auto index = static_cast<size_t>(link.connection->answered());
-        if (index >= flights_.size() || flights_[index].link != &link) {
+        if (index >= slots_.size() || slots_[index].link != &link) {
           Fail(Code::kProtocolError, "a reply answers no request");
         }
-        Land(flights_[index], *reply);
+        Land(slots_[index], *reply);
         if (!link.connection->HasBuffered()) break;
       }
     } catch (const Error& error) {
@@ -174,63 +176,63 @@ class Traffic::Worker {
     }
   }
 
-  void Land(Flight& flight, bson::View reply) {
+  void Land(Slot& slot, bson::View reply) {
     const Deadline now = Clock::now();
-    links_.Release(*std::exchange(flight.link, nullptr));
+    links_.Release(*std::exchange(slot.link, nullptr));
     try {
-      workload_.Finish(flight.session, reply);
+      workload_.Finish(slot.session, reply);
     } catch (const Error& error) {
-      return client::MayRetry(error) ? Retry(flight, error.what()) : GiveUp(flight, error.what());
+      return client::MayRetry(error) ? Retry(slot, error.what()) : GiveUp(slot, error.what());
     }
-    if (flight.session.direction() == kWrite) {
-      traffic_.OnWriteAcknowledged(now, flight.session.operation_time);
+    if (slot.session.direction() == kWrite) {
+      traffic_.OnWriteAcknowledged(now, slot.session.operation_time);
     }
-    End(flight, true, now);
+    End(slot, true, now);
   }
 
   void Break(Link& link, const std::string& why) {
-    for (Flight& flight : flights_) {
-      if (flight.link != &link) continue;
-      links_.Release(*std::exchange(flight.link, nullptr));
-      Retry(flight, why);
+    for (Slot& slot : slots_) {
+      if (slot.link != &link) continue;
+      links_.Release(*std::exchange(slot.link, nullptr));
+      Retry(slot, why);
     }
     std::erase(sending_, &link);
     links_.Close(link);
   }
 
-  void Retry(Flight& flight, const std::string& why) {
+  void Retry(Slot& slot, const std::string& why) {
     ++tally_.retried;
-    flight.last_error = why;
-    waiting_.push_back(&flight);
+    slot.last_error = why;
+    waiting_.push_back(&slot);
   }
 
-  void GiveUp(Flight& flight, const std::string& why) {
-    workload_.GiveUp(flight.session, why);
-    End(flight, false, Clock::now());
+  void GiveUp(Slot& slot, const std::string& why) {
+    workload_.GiveUp(slot.session, why);
+    End(slot, false, Clock::now());
   }
 
-  void End(Flight& flight, bool answered, Deadline now) {
-    samples_.push_back({flight.session.direction(), answered, flight.scheduled, now});
-    --lanes_[flight.session.direction()].in_flight;
-    idle_.push_back(&flight);
+  void End(Slot& slot, bool answered, Deadline now) {
+    samples_.push_back({slot.session.direction(), answered, slot.scheduled, now});
+    --schedules_[slot.session.direction()].in_flight;
+    idle_.push_back(&slot);
   }
 
   void DoChores() {
     const Deadline now = Clock::now();
     next_chores_ = now + kChoreInterval;
-    if (const double rate = traffic_.rate_; rate != rate_) Schedule(rate, now);
+    if (const double rate = traffic_.rate_; rate != rate_) SetRate(rate, now);
     RaiseTo(traffic_.behind_, now - std::min({now, Due(kRead), Due(kWrite)}));
     FlushSamples();
     links_.Refresh();
-    const auto overdue = [&](const Flight& flight) { return now - flight.begun > patience_; };
-    for (const Flight& flight : flights_) {
-      if (flight.link == nullptr) continue;
-      if (overdue(flight) || links_.IsHopeless(*flight.link, NeedsLeader(flight))) {
-        Break(*flight.link, "no answer");
+    const auto overdue = [&](const Slot& slot) { return now - slot.begun > patience_; };
+    for (const Slot& slot : slots_) {
+      if (slot.link == nullptr) continue;
+      if (overdue(slot) || links_.IsHopeless(*slot.link, NeedsLeader(slot))) {
+        Break(*slot.link, "no answer");
       }
     }
-    for (Flight* flight : std::exchange(waiting_, {})) {
-      overdue(*flight) ? GiveUp(*flight, flight->last_error) : Send(*flight);
+    for (Slot* slot : std::exchange(waiting_, {})) {
+      overdue(*slot) ? GiveUp(*slot, slot->last_error) : Send(*slot);
     }
   }
 
@@ -242,7 +244,7 @@ class Traffic::Worker {
   // Leaving them out would hide the worst latencies of a set that fell behind.
   void RecordUnsent(Direction direction, Deadline stopped) {
     constexpr size_t kSamplesAtOnce = 4096;
-    for (; Due(direction) < stopped - kChoreInterval; ++lanes_[direction].turn) {
+    for (; Due(direction) < stopped - kChoreInterval; ++schedules_[direction].turn) {
       samples_.push_back({direction, false, Due(direction), stopped});
       ++traffic_.unsent_;
       if (samples_.size() >= kSamplesAtOnce) FlushSamples();
@@ -252,24 +254,24 @@ class Traffic::Worker {
   Traffic& traffic_;
   Tally& tally_;
   Workload workload_;
-  std::vector<Flight> flights_;
-  const size_t lane_flights_;  // What one direction of an open loop may have in flight.
+  std::vector<Slot> slots_;
+  const size_t slots_per_schedule_;  // What one direction of an open loop may have in flight.
   Links links_;
   const Clock::duration linger_;
   const std::array<double, 2> shares_;  // Of the whole rate, by Direction.
   const double stagger_;
   const Clock::duration patience_;
   double rate_ = 0;
-  std::array<Lane, 2> lanes_;
-  std::vector<Flight*> idle_;
-  std::vector<Flight*> waiting_;  // For a link, or to be retried.
+  std::array<Schedule, 2> schedules_;
+  std::vector<Slot*> idle_;
+  std::vector<Slot*> waiting_;  // For a link, or to be retried.
   std::vector<Sample> samples_;
   std::vector<Link*> sending_;  // Those with something unsent.
   Deadline next_send_;
   Deadline next_chores_;
 };
 
-Traffic::Traffic(client::Client& client, World& world, const TrafficOptions& options,
+Traffic::Traffic(client::Client& client, SharedState& shared, const TrafficOptions& options,
                  std::chrono::sys_seconds start_at)
     : topology_(client.topology()), rate_(options.rate) {
   if (!options.read_from.empty() &&
@@ -278,7 +280,7 @@ Traffic::Traffic(client::Client& client, World& world, const TrafficOptions& opt
     Fail(Code::kInvalidOptions, "{} is not a member of the set", options.read_from);
   }
   for (int i = 0; i < options.threads; ++i) {
-    workers_.push_back(std::make_unique<Worker>(*this, world, options, client.clock(), i));
+    workers_.push_back(std::make_unique<Worker>(*this, shared, options, client.clock(), i));
   }
   client::InParallel(topology_, workers_.size(), [&](size_t i, auto&) { workers_[i]->Connect(); });
   std::this_thread::sleep_until(start_at);

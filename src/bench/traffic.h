@@ -30,7 +30,7 @@ struct TrafficOptions {
 class Traffic {
  public:
   // Connects to every member that serves, and begins, though not before `start_at`.
-  Traffic(client::Client& client, World& world, const TrafficOptions& options,
+  Traffic(client::Client& client, SharedState& shared, const TrafficOptions& options,
           std::chrono::sys_seconds start_at);
   ~Traffic();
 

@@ -16,7 +16,7 @@ constexpr int kMaxPicks = 8;
 
 std::string Excerpt(bson::View document) { return fmt::format("{:.400}", bson::ToJson(document)); }
 
-Objection CheckWrite(const Session& session, bson::View reply) {
+Mismatch CheckWrite(const Session& session, bson::View reply) {
   const bool updated = session.kind != Kind::kUpdate || bson::ExactInteger(reply["nModified"]) == 1;
   if (updated && bson::ExactInteger(reply["n"]) == 1) return std::nullopt;
   return fmt::format("a write to invoice {} got {}", session.target.version.id, Excerpt(reply));
@@ -35,21 +35,21 @@ std::vector<std::string> Tally::Examples() const {
   return examples_;
 }
 
-World::World(client::Namespace name, const Dataset& dataset, Part part)
+SharedState::SharedState(client::Namespace name, const Dataset& dataset, Part part)
     : ns(std::move(name)),
       invoices(dataset),
       firms(dataset.firms, part),
       ledger(dataset.firms),
       last_id_(dataset.documents) {}
 
-void World::AddExisting(Version version) {
+void SharedState::AddExisting(Version version) {
   const Firm firm = invoices.FirmOf(version.id);
   if (!firms.Has(firm)) return;
   ledger.AddExisting(firm, version);
   last_id_ = std::max(last_id_, version.id);
 }
 
-Handle World::BeginInsert() {
+Handle SharedState::BeginInsert() {
   const std::lock_guard lock(mutex_);
   for (;;) {
     CHECK(++last_id_ != 0);
@@ -58,32 +58,32 @@ Handle World::BeginInsert() {
   }
 }
 
-void World::AddDoubt(const Handle& write) {
+void SharedState::AddDoubt(const Handle& write) {
   const std::lock_guard lock(mutex_);
   doubts_.push_back(write);
 }
 
-std::vector<Handle> World::Doubts() const {
+std::vector<Handle> SharedState::Doubts() const {
   const std::lock_guard lock(mutex_);
   return doubts_;
 }
 
-Workload::Workload(World& world, const Mix& mix, client::ClusterClock clock, uint64_t stream)
-    : world_(world),
+Workload::Workload(SharedState& shared, const Mix& mix, client::ClusterClock clock, uint64_t stream)
+    : shared_(shared),
       mix_(mix),
       clock_(std::move(clock)),
-      random_(~world.invoices.dataset().seed, stream) {}
+      random_(~shared.invoices.dataset().seed, stream) {}
 
 // Without the index the whole firm is read, so the largest tenth of the firms are left out.
 bool Workload::BeginFindStatus(Session& session) {
   for (int picks = 0; picks < kMaxPicks; ++picks) {
-    const Firm firm = world_.firms.Pick(random_);
-    if (firm <= world_.invoices.dataset().firms / 10) continue;
-    const auto sample = world_.ledger.Pick(firm, random_);
+    const Firm firm = shared_.firms.Pick(random_);
+    if (firm <= shared_.invoices.dataset().firms / 10) continue;
+    const auto sample = shared_.ledger.Pick(firm, random_);
     if (!sample) continue;
     session.kind = Kind::kFindStatus;
     session.target = *sample;
-    session.status = world_.invoices.StandingOf({sample->version.id, 1}).status;
+    session.status = shared_.invoices.MutableFieldsOf({sample->version.id, 1}).status;
     return true;
   }
   return false;
@@ -103,19 +103,19 @@ void Workload::Begin(Session& session, Direction direction) {
   std::optional<Handle> target;
   const bool needs_invoice = session.kind != Kind::kFindLatest && session.kind != Kind::kInsert;
   for (int picks = 0; needs_invoice && !target && picks < kMaxPicks; ++picks) {
-    const Firm firm = world_.firms.Pick(random_);
-    if (session.kind == Kind::kFindOne) target = world_.ledger.Pick(firm, random_);
-    if (session.kind == Kind::kUpdate) target = world_.ledger.BeginUpdate(firm, random_);
-    if (session.kind == Kind::kDelete) target = world_.ledger.BeginDeleteOldest(firm);
+    const Firm firm = shared_.firms.Pick(random_);
+    if (session.kind == Kind::kFindOne) target = shared_.ledger.Pick(firm, random_);
+    if (session.kind == Kind::kUpdate) target = shared_.ledger.BeginUpdate(firm, random_);
+    if (session.kind == Kind::kDelete) target = shared_.ledger.BeginDeleteOldest(firm);
   }
   if (target) {
     session.target = *target;
   } else if (direction == kRead) {
     session.kind = Kind::kFindLatest;
-    session.target = {.firm = world_.firms.Pick(random_)};
+    session.target = {.firm = shared_.firms.Pick(random_)};
   } else {
     session.kind = Kind::kInsert;
-    session.target = world_.BeginInsert();
+    session.target = shared_.BeginInsert();
   }
 }
 
@@ -127,7 +127,7 @@ void Workload::AddFilter(bson::Builder& command, const Session& session) {
   } else if (session.kind == Kind::kFindStatus) {
     command.Add("firm", session.target.firm).Add("status", session.status).Close();
     command.Open("sort").Add("due", 1).Close().Add("batchSize", INT32_MAX);
-    if (clock_.time() >= world_.hint_time && random_.Below(2) == 0) command.Add("hint", kDueIndex);
+    if (clock_.time() >= shared_.hint_time && random_.Below(2) == 0) command.Add("hint", kDueIndex);
   } else {
     command.Add("firm", session.target.firm).Close();
     command.Open("sort").Add("issued", -1).Close().Add("limit", kLatestLimit);
@@ -135,42 +135,42 @@ void Workload::AddFilter(bson::Builder& command, const Session& session) {
 }
 
 void Workload::AddRead(bson::Builder& command, Session& session) {
-  AddFilter(command.Add("find", world_.ns.collection), session);
+  AddFilter(command.Add("find", shared_.ns.collection), session);
   const bool causal = mix_.reads == Reads::kCausal && session.operation_time != 0;
   command.Open("readConcern").Add("level", "majority");
   if (causal) command.Add("afterClusterTime", bson::Timestamp{session.operation_time});
   command.Close();
   if (ReadsOnLeader()) {
-    session.floor = world_.local_time;
+    session.floor = shared_.local_time;
     return;
   }
   command.Open("$readPreference").Add("mode", "nearest").Close();
-  session.floor = world_.peer.underway ? clock_.time() : causal ? session.operation_time : 0;
+  session.floor = shared_.peer.underway ? clock_.time() : causal ? session.operation_time : 0;
 }
 
 void Workload::AddWrite(bson::Builder& command, const Session& session) {
   const Version version = session.target.version;
   const auto open_statement = [&](const char* name, const char* list) {
-    command.Add(name, world_.ns.collection).OpenArray(list).PushOpen();
+    command.Add(name, shared_.ns.collection).OpenArray(list).PushOpen();
     command.Open("q").Add("_id", int64_t{version.id}).Close();
   };
   if (session.kind == Kind::kInsert) {
     scratch_.clear();
-    world_.invoices.Append(scratch_, version);
-    command.Add("insert", world_.ns.collection).OpenArray("documents").Push(bson::View(scratch_));
+    shared_.invoices.Append(scratch_, version);
+    command.Add("insert", shared_.ns.collection).OpenArray("documents").Push(bson::View(scratch_));
   } else if (session.kind == Kind::kUpdate) {
-    const Standing standing = world_.invoices.StandingOf(version);
+    const MutableFields fields = shared_.invoices.MutableFieldsOf(version);
     open_statement("update", "updates");
-    command.Open("u").Open("$set").Add("status", standing.status).Add("due", standing.due);
+    command.Open("u").Open("$set").Add("status", fields.status).Add("due", fields.due);
     // An increment, so that a write that runs twice shows.
-    command.Add("paid", standing.paid).Close().Open("$inc").Add("rev", 1).Close().Close().Close();
+    command.Add("paid", fields.paid).Close().Open("$inc").Add("rev", 1).Close().Close().Close();
   } else {
     open_statement("delete", "deletes");
     command.Add("limit", 1).Close();
   }
   command.Close().Add("ordered", true);
   command.Open("writeConcern").Add("w", "majority").Add("j", true).Close();
-  if (world_.peer.replicated) command.Add("txnNumber", session.transactions);
+  if (shared_.peer.replicated) command.Add("txnNumber", session.transactions);
 }
 
 std::string_view Workload::Encode(Session& session, int32_t request_id) {
@@ -183,48 +183,48 @@ std::string_view Workload::Encode(Session& session, int32_t request_id) {
     AddWrite(command, session);
   }
   command.Add("lsid", session.id.view()).Add("$clusterTime", clock_.gossip());
-  message_ = command.Add("$db", world_.ns.database).FinishBytes();
+  message_ = command.Add("$db", shared_.ns.database).FinishBytes();
   wire::End(message_, 0);
   return message_;
 }
 
-Objection Workload::CheckStatus(const Session& session, Moment moment) {
-  const Invoices& invoices = world_.invoices;
-  const auto due = [&](Version version) { return invoices.StandingOf(version).due.millis; };
+Mismatch Workload::CheckStatus(const Session& session, TimeBounds bounds) {
+  const Invoices& invoices = shared_.invoices;
+  const auto due = [&](Version version) { return invoices.MutableFieldsOf(version).due.millis; };
   if (!std::ranges::is_sorted(found_, {}, due)) return "invoices are not in order of due date";
   std::ranges::sort(found_, {}, &Version::id);
   const auto matches = [&](Version version) {
-    return invoices.StandingOf(version).status == session.status;
+    return invoices.MutableFieldsOf(version).status == session.status;
   };
-  ++world_.tally.by_status;
-  return world_.ledger.CheckMatching(session.target.firm, found_, matches, moment);
+  ++shared_.tally.by_status;
+  return shared_.ledger.CheckMatching(session.target.firm, found_, matches, bounds);
 }
 
-Objection Workload::CheckRead(const Session& session, bson::View reply, uint64_t time) {
-  Moment moment{session.floor, time};
-  if (world_.peer.underway && !ReadsOnLeader()) {
+Mismatch Workload::CheckRead(const Session& session, bson::View reply, uint64_t time) {
+  TimeBounds bounds{session.floor, time};
+  if (shared_.peer.underway && !ReadsOnLeader()) {
     if (time < session.floor) {
       return fmt::format("a read after cluster time {} was answered at {}", session.floor, time);
     }
-    moment.floor = time;
+    bounds.floor = time;
   }
   found_.clear();
   const bson::View cursor = bson::ToDocument(bson::Field(reply, "cursor"));
   for (const bson::Element& row : bson::ToArray(bson::Field(cursor, "firstBatch"))) {
-    const auto version = world_.invoices.Recognize(bson::ToDocument(row), scratch_);
+    const auto version = shared_.invoices.Recognize(bson::ToDocument(row), scratch_);
     if (!version) return "we never wrote " + Excerpt(row.value.AsView());
     found_.push_back(*version);
   }
-  if (session.kind == Kind::kFindStatus) return CheckStatus(session, moment);
+  if (session.kind == Kind::kFindStatus) return CheckStatus(session, bounds);
   const Handle& asked = session.target;
   if (session.kind == Kind::kFindLatest) {
-    return world_.ledger.CheckLatest(asked.firm, found_, kLatestLimit, moment);
+    return shared_.ledger.CheckLatest(asked.firm, found_, kLatestLimit, bounds);
   }
-  if (found_.empty()) return world_.ledger.CheckOne(asked, kAbsent, moment);
+  if (found_.empty()) return shared_.ledger.CheckOne(asked, kAbsent, bounds);
   if (found_.size() > 1 || found_[0].id != asked.version.id) {
     return fmt::format("asking for invoice {} got invoice {}", asked.version.id, found_.back().id);
   }
-  return world_.ledger.CheckOne(asked, found_[0].revision, moment);
+  return shared_.ledger.CheckOne(asked, found_[0].revision, bounds);
 }
 
 void Workload::Finish(Session& session, bson::View reply) {
@@ -232,17 +232,17 @@ void Workload::Finish(Session& session, bson::View reply) {
   client::ThrowIfFailed(reply);
   const uint64_t operation_time = client::OperationTime(reply);
   session.operation_time = std::max(session.operation_time, operation_time);
-  const uint64_t time = ReadsOnLeader() ? ++world_.local_time : operation_time;
+  const uint64_t time = ReadsOnLeader() ? ++shared_.local_time : operation_time;
   const bool reads = session.direction() == kRead;
-  if (const auto objection = reads ? CheckRead(session, reply, time) : CheckWrite(session, reply)) {
-    world_.tally.Wrong(*objection);
+  if (const auto mismatch = reads ? CheckRead(session, reply, time) : CheckWrite(session, reply)) {
+    shared_.tally.Wrong(*mismatch);
   }
-  if (!reads) world_.ledger.Acknowledge(session.target, time);
+  if (!reads) shared_.ledger.Acknowledge(session.target, time);
 }
 
 void Workload::GiveUp(const Session& session, const std::string& why) {
-  world_.tally.Failed(why);
-  if (session.direction() == kWrite) world_.AddDoubt(session.target);
+  shared_.tally.Failed(why);
+  if (session.direction() == kWrite) shared_.AddDoubt(session.target);
 }
 
 }  // namespace underway::bench

@@ -61,9 +61,9 @@ class Tally {
 inline constexpr std::string_view kDueIndex = "due";
 
 // What one generator's threads share. Thread-safe.
-class World {
+class SharedState {
  public:
-  World(client::Namespace name, const Dataset& dataset, Part part);
+  SharedState(client::Namespace name, const Dataset& dataset, Part part);
 
   // An invoice that was there before the traffic, in rising order of id. Not thread-safe.
   void AddExisting(Version version);
@@ -106,7 +106,7 @@ struct Session {
 class Workload {
  public:
   // `clock` has seen everything in the ledger.
-  Workload(World& world, const Mix& mix, client::ClusterClock clock, uint64_t stream);
+  Workload(SharedState& shared, const Mix& mix, client::ClusterClock clock, uint64_t stream);
 
   Direction PickDirection() { return random_.Fraction() < mix_.write_share ? kWrite : kRead; }
   void Begin(Session& session, Direction direction);
@@ -116,7 +116,7 @@ class Workload {
   void Finish(Session& session, bson::View reply);
   void GiveUp(const Session& session, const std::string& why);
 
-  bool ReadsOnLeader() const { return mix_.reads == Reads::kLeader || !world_.peer.replicated; }
+  bool ReadsOnLeader() const { return mix_.reads == Reads::kLeader || !shared_.peer.replicated; }
   Random& random() { return random_; }
 
  private:
@@ -124,10 +124,10 @@ class Workload {
   void AddFilter(bson::Builder& command, const Session& session);
   void AddRead(bson::Builder& command, Session& session);
   void AddWrite(bson::Builder& command, const Session& session);
-  Objection CheckStatus(const Session& session, Moment moment);
-  Objection CheckRead(const Session& session, bson::View reply, uint64_t time);
+  Mismatch CheckStatus(const Session& session, TimeBounds bounds);
+  Mismatch CheckRead(const Session& session, bson::View reply, uint64_t time);
 
-  World& world_;
+  SharedState& shared_;
   const Mix mix_;
   client::ClusterClock clock_;
   Random random_;

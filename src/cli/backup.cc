@@ -95,10 +95,10 @@ struct Backup : SetOptions {
     replica::MakeDirectory(directory / "store");
 
     for (const SavedFile& file : contents.files) total_bytes += file.bytes;
-    Board board;
+    ProgressDisplay display;
     for (size_t number = 0; number < contents.files.size(); ++number) {
       SavedFile& file = contents.files[number];
-      Fetch(client, opened["id"], number, file, board);
+      Fetch(client, opened["id"], number, file, display);
       file = Measure(directory / "store", file.name);
     }
     log::Disk::Real().Replace(directory / "manifest",
@@ -142,7 +142,8 @@ struct Backup : SetOptions {
     }
   }
 
-  void Fetch(Client& client, bson::Value id, size_t number, const SavedFile& file, Board& board) {
+  void Fetch(Client& client, bson::Value id, size_t number, const SavedFile& file,
+             ProgressDisplay& display) {
     replica::CheckFileName(file.name);
     const fs::path path = directory / "store" / file.name;
     replica::MakeDirectory(path.parent_path());
@@ -161,7 +162,7 @@ struct Backup : SetOptions {
       done_bytes += data.size();
       const double percent =
           100.0 * static_cast<double>(done_bytes) / static_cast<double>(total_bytes);
-      board.Show({{{from, Bar(percent)}, "copy"}});
+      display.Show({{{from, Bar(percent)}, "copy"}});
     }
     out->Sync();
     log::Disk::Real().SyncDirectory(path.parent_path());

@@ -56,12 +56,12 @@ class Bench : public SetOptions {
       throw CLI::ValidationError("--part must be below --parts, which must not exceed --firms");
     }
     client::Client client(Uri());
-    Board board;
-    const bench::Hooks hooks = ProgressOn(board, options_.dataset);
+    ProgressDisplay display;
+    const bench::Hooks hooks = ProgressOn(display, options_.dataset);
     if (load_only_) {
-      bench::World world(options_.ns, options_.dataset, {});
+      bench::SharedState shared(options_.ns, options_.dataset, {});
       const double seconds =
-          bench::SetUp(client, world, options_.load, hooks).value_or(bench::Seconds()).count();
+          bench::SetUp(client, shared, options_.load, hooks).value_or(bench::Seconds()).count();
       Print(client::Command("ok", true).Add("loadSeconds", seconds).Finish(),
             fmt::format("Loading took {:.1f} s.\n", seconds));
       return true;
@@ -152,15 +152,16 @@ class Bench : public SetOptions {
 
 }  // namespace
 
-bench::Hooks ProgressOn(Board& board, const bench::Dataset& dataset) {
+bench::Hooks ProgressOn(ProgressDisplay& display, const bench::Dataset& dataset) {
   return {
-      .say = [&board](const std::string& text) { board.Say(text); },
+      .say = [&display](const std::string& text) { display.Say(text); },
       .loading =
-          [&board, total = dataset.documents](uint64_t stored) {
+          [&display, total = dataset.documents](uint64_t stored) {
             const double percent = 100.0 * static_cast<double>(stored) / total;
-            board.Show({{{"loading", Bar(percent)}, stored < total ? "loading" : "done"}});
+            display.Show({{{"loading", Bar(percent)}, stored < total ? "loading" : "done"}});
           },
-      .job = [&board](int64_t id, const client::SetJobs& members) { board.ShowJob(id, members); },
+      .job = [&display](int64_t id,
+                        const client::SetJobs& members) { display.ShowJob(id, members); },
   };
 }
 

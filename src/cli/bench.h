@@ -5,7 +5,7 @@
 
 namespace underway::cli {
 
-// Shows a benchmark's progress on `board`.
-bench::Hooks ProgressOn(Board& board, const bench::Dataset& dataset);
+// Shows a benchmark's progress on `display`.
+bench::Hooks ProgressOn(ProgressDisplay& display, const bench::Dataset& dataset);
 
 }  // namespace underway::cli

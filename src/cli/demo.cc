@@ -15,7 +15,7 @@ using namespace std::chrono_literals;
 using client::NumberIn;
 
 // Kills members at planned points of the jobs, restarts them, and sees whether they resume.
-class Saboteur {
+class FaultInjector {
  public:
   struct Crash {
     std::string_view job_kind;
@@ -23,12 +23,12 @@ class Saboteur {
     double percent;
   };
 
-  Saboteur(LocalSet& set, Board& board, std::vector<Crash> plan)
-      : set_(set), board_(board), plan_(std::move(plan)) {}
+  FaultInjector(LocalSet& set, ProgressDisplay& display, std::vector<Crash> plan)
+      : set_(set), display_(display), plan_(std::move(plan)) {}
 
   void OnProgress(int64_t id, const client::SetJobs& members) {
     set_.ThrowIfAnyEnded();
-    board_.ShowJob(id, members);
+    display_.ShowJob(id, members);
     for (const client::MemberJobs& member : members) {
       const bson::View job = member.Find(id);
       if (job.empty()) continue;
@@ -52,18 +52,18 @@ class Saboteur {
     victim_ = member.server.address;
     resumes_before_ = NumberIn(job, "resumes");
     percent_before_ = NumberIn(job, "percent");
-    board_.Say(fmt::format(">> SIGKILL for the {} {}, at {:.0f}%", RoleName(member.server.role),
-                           victim_, percent_before_));
+    display_.Say(fmt::format(">> SIGKILL for the {} {}, at {:.0f}%", RoleName(member.server.role),
+                             victim_, percent_before_));
     set_.Kill(victim_);
     std::this_thread::sleep_for(2s);
-    board_.Say(">> Restarting " + victim_);
+    display_.Say(">> Restarting " + victim_);
     set_.Start(victim_);
     set_.AwaitHealthy();
   }
 
   void Examine(int64_t id, bson::View job) {
     if (NumberIn(job, "resumes") <= resumes_before_) return;
-    board_.Say(fmt::format(
+    display_.Say(fmt::format(
         ">> {} resumed from its checkpoint. It was killed at {:.0f}%, is now at {:.0f}%, and "
         "redoes {:.0f} of {:.0f} documents",
         victim_, percent_before_, NumberIn(job, "percent"), NumberIn(job, "docsRedone"),
@@ -74,13 +74,13 @@ class Saboteur {
   }
 
   void LiftLimit(int64_t id) {
-    board_.Say(">> Lifting the rate limit");
+    display_.Say(">> Lifting the rate limit");
     client::Client client(client::Uri::Parse(set_.uri()));
     client::ControlJob(client, id, "limit", 0);
   }
 
   LocalSet& set_;
-  Board& board_;
+  ProgressDisplay& display_;
   const std::vector<Crash> plan_;
   size_t struck_ = 0;
   size_t resumed_ = 0;
@@ -106,40 +106,40 @@ class Demo {
     if (std::filesystem::exists(local_.dir) && !std::filesystem::is_empty(local_.dir)) {
       Fail(Code::kInvalidOptions, "{} must be empty or absent", local_.dir.string());
     }
-    Board board;
-    board.Say(fmt::format("Starting {} members in {}", local_.members, local_.dir.string()));
+    ProgressDisplay display;
+    display.Say(fmt::format("Starting {} members in {}", local_.members, local_.dir.string()));
     LocalSet set(local_);
     set.AwaitHealthy();
-    board.Say("The set is at " + set.uri());
-    const bool passed = Play(set, board) && set.Stop();
+    display.Say("The set is at " + set.uri());
+    const bool passed = Play(set, display) && set.Stop();
     if (passed) std::filesystem::remove_all(local_.dir);
     PrintText(passed ? "\nThe demo passed.\n" : "\nThe demo FAILED. Its files are kept.\n");
     return passed;
   }
 
  private:
-  bool Play(LocalSet& set, Board& board) const {
+  bool Play(LocalSet& set, ProgressDisplay& display) const {
     bench::Options options{.dataset = {.documents = documents_},
                            .traffic = {.rate = rate_, .threads = 1, .sessions = 64},
                            .warm_up = 1s,
                            .before = 4s,
                            .jobs = {bench::JobKind::kIndex},
                            .docs_per_second = std::max<int64_t>(1, documents_ / scan_seconds_)};
-    std::vector<Saboteur::Crash> plan = {{"index", client::Role::kFollower, 20},
-                                         {"index", client::Role::kLeader, 40}};
+    std::vector<FaultInjector::Crash> plan = {{"index", client::Role::kFollower, 20},
+                                              {"index", client::Role::kLeader, 40}};
     if (!build_only_) {
       options.jobs.push_back(bench::JobKind::kMigration);
       plan.push_back({"migration", client::Role::kFollower, 35});
     }
-    Saboteur saboteur(set, board, std::move(plan));
-    bench::Hooks hooks = ProgressOn(board, options.dataset);
-    hooks.job = std::bind_front(&Saboteur::OnProgress, &saboteur);
+    FaultInjector injector(set, display, std::move(plan));
+    bench::Hooks hooks = ProgressOn(display, options.dataset);
+    hooks.job = std::bind_front(&FaultInjector::OnProgress, &injector);
 
     client::Client client(client::Uri::Parse(set.uri()));
     const bson::Document report = bench::Run(client, options, hooks);
     PrintText(bench::ReportText(report));
-    if (!saboteur.AllResumed()) PrintText("PROBLEM: not every planned crash was seen to resume.\n");
-    return report["ok"].AsBool() && saboteur.AllResumed();
+    if (!injector.AllResumed()) PrintText("PROBLEM: not every planned crash was seen to resume.\n");
+    return report["ok"].AsBool() && injector.AllResumed();
   }
 
   LocalSet::Options local_{.members = 5, .port = 27117};

@@ -13,13 +13,13 @@ struct Dev : LocalSet::Options {
     const StopSignals stop;
     const auto interrupted = [&] { return stop.CameWithin(std::chrono::milliseconds(100)); };
 
-    Board board;
+    ProgressDisplay display;
     LocalSet set(*this);
     if (!set.AwaitHealthy(interrupted)) return set.Stop();
     PrintText(set.uri() + "\n");
-    board.Say(fmt::format("The members' logs are in {}. Ctrl-C stops them.", dir.string()));
+    display.Say(fmt::format("The members' logs are in {}. Ctrl-C stops them.", dir.string()));
     while (!interrupted()) {
-      for (const std::string& ending : set.Reap()) board.Say(ending);
+      for (const std::string& ending : set.Reap()) display.Say(ending);
       if (!set.AnyRunning()) return false;
     }
     return set.Stop();

@@ -100,11 +100,11 @@ struct FleetStatus : FleetOptions {
 };
 
 // Runs a task on every set, each on a thread of its own, as a Rollout allows.
-class Roller {
+class RolloutRunner {
  public:
   using Work = std::function<bson::Document(Client&, const TaskObserver&)>;
 
-  Roller(const std::vector<client::Uri>& uris, size_t width) : rollout_(uris.size(), width) {
+  RolloutRunner(const std::vector<client::Uri>& uris, size_t width) : rollout_(uris.size(), width) {
     for (const client::Uri& uri : uris) sets_.push_back({uri});
   }
 
@@ -113,14 +113,14 @@ class Roller {
     threads.reserve(sets_.size());
     for (size_t i = 0; i < sets_.size(); ++i) threads.emplace_back([&, i] { RunOne(i, work); });
     const Deadline grace_end = Clock::now() + kGrace;
-    Board board;
+    ProgressDisplay display;
     std::unique_lock lock(mutex_);
     while (!changed_.wait_for(lock, 200ms, [&] { return rollout_.Finished(); })) {
       if (Clock::now() > grace_end) rollout_.EndGrace();
       changed_.notify_all();
-      board.Show(Progress());
+      display.Show(Progress());
     }
-    board.Show({});
+    display.Show({});
     return Conclude(options);
   }
 
@@ -172,8 +172,8 @@ class Roller {
                        fmt::join(counts, ""));
   }
 
-  std::vector<Board::Line> Progress() const {
-    std::vector<Board::Line> lines = {{{Summary()}, "summary"}};
+  std::vector<ProgressDisplay::Line> Progress() const {
+    std::vector<ProgressDisplay::Line> lines = {{{Summary()}, "summary"}};
     for (size_t i = 0; i < sets_.size(); ++i) {
       if (rollout_.state(i) != State::kWorking) continue;
       const double percent = sets_[i].percent;
@@ -220,7 +220,7 @@ struct FleetTask : FleetOptions {
     const auto work = [this](Client& client, const TaskObserver& observer) {
       return task.Run(client, observer, true);
     };
-    return Roller(Sets(), width).Run(work, *this);
+    return RolloutRunner(Sets(), width).Run(work, *this);
   }
 
   Task task;

@@ -174,8 +174,8 @@ bool LocalSet::AnyRunning() const {
 
 bool LocalSet::IsHealthy() const {
   try {
-    const client::Picture picture = client::Topology(client::Uri::Parse(uri())).Settled();
-    return picture.leader && std::ranges::all_of(picture.Members(), &client::Server::serves);
+    const client::TopologyView view = client::Topology(client::Uri::Parse(uri())).Settled();
+    return view.leader && std::ranges::all_of(view.Members(), &client::Server::serves);
   } catch (const Error&) {
     return false;
   }

@@ -112,15 +112,14 @@ struct Force : SetOptions {
 
   bool Run() const {
     Client client(Uri());
-    const client::Picture picture = client.topology()->Settled();
-    if (picture.leader) {
+    const client::TopologyView view = client.topology()->Settled();
+    if (view.leader) {
       Fail(Code::kIllegalOperation, "{} still leads the set: use `member remove`, which is safe",
-           picture.servers[*picture.leader].address);
+           view.servers[*view.leader].address);
     }
     for (const std::string& survivor : survivors) {
-      if (picture.Reaches(survivor)) continue;
-      Fail(Code::kNodeNotFound, "{} is not a member that answers ({})", survivor,
-           picture.Describe());
+      if (view.Reaches(survivor)) continue;
+      Fail(Code::kNodeNotFound, "{} is not a member that answers ({})", survivor, view.Describe());
     }
     Reconfigure(client, survivors[0], true, [&](Hosts& hosts) { hosts = survivors; });
     client.Leader();

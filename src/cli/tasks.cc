@@ -254,9 +254,9 @@ bson::Document FollowJob(Client& client, const std::string& ns, int64_t id,
 
 bool ReportTask(const CommonOptions& options,
                 const std::function<bson::Document(const TaskObserver&)>& task) {
-  Board board;
-  const bson::Document result =
-      task({std::bind_front(&Board::Say, &board), std::bind_front(&Board::ShowJob, &board)});
+  ProgressDisplay display;
+  const bson::Document result = task({std::bind_front(&ProgressDisplay::Say, &display),
+                                      std::bind_front(&ProgressDisplay::ShowJob, &display)});
   std::string text;
   for (const auto& entry : result["jobs"].AsView()) {
     text += Printable(EntryText(entry.value.AsView())) + "\n";

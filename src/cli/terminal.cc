@@ -138,9 +138,9 @@ Row JobRow(const client::MemberJobs& member, int64_t id) {
   return row;
 }
 
-Board::Board() : terminal_(isatty(STDERR_FILENO) != 0) {}
+ProgressDisplay::ProgressDisplay() : terminal_(isatty(STDERR_FILENO) != 0) {}
 
-void Board::Show(const std::vector<Line>& lines) {
+void ProgressDisplay::Show(const std::vector<Line>& lines) {
   std::vector<Row> rows;
   rows.reserve(lines.size());
   for (const Line& line : lines) rows.push_back(line.cells);
@@ -168,7 +168,7 @@ void Board::Show(const std::vector<Line>& lines) {
   fmt::print(stderr, "{}", out);
 }
 
-void Board::ShowJob(int64_t id, const client::SetJobs& members) {
+void ProgressDisplay::ShowJob(int64_t id, const client::SetJobs& members) {
   std::vector<Line> lines;
   for (const client::MemberJobs& member : members) {
     const bson::View job = member.Find(id);
@@ -178,7 +178,7 @@ void Board::ShowJob(int64_t id, const client::SetJobs& members) {
   Show(lines);
 }
 
-void Board::Say(std::string_view text) {
+void ProgressDisplay::Say(std::string_view text) {
   const std::lock_guard lock(mutex_);
   drawn_ = 0;
   fmt::print(stderr, "{}\n", Printable(text));

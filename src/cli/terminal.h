@@ -35,14 +35,14 @@ Row JobRow(const client::MemberJobs& member, int64_t id);
 
 // Lines of progress. A terminal redraws them in place. A file or pipe gets a line again only when
 // its phase changes, or after half a minute. Thread-safe.
-class Board {
+class ProgressDisplay {
  public:
   struct Line {
     Row cells;  // The first one names it.
     std::string phase;
   };
 
-  Board();
+  ProgressDisplay();
 
   void Show(const std::vector<Line>& lines);
   void ShowJob(int64_t id, const client::SetJobs& members);

@@ -90,12 +90,12 @@ void Verify::AddTo(CLI::App& command) {
 
 bool Verify::Run() const {
   Client client(Uri());
-  Board board;
+  ProgressDisplay display;
   bool passed = true;
   bson::Builder checks;
   std::vector<Row> rows = {{"COLLECTION", "MEMBER", "POSITION", "RESULT"}};
   for (const Namespace& ns : CollectionsIn(client, scope_)) {
-    board.Say("Verifying " + ns.Full());
+    display.Say("Verifying " + ns.Full());
     const int64_t position = client::PinSnapshot(client);
     const std::string leader_address = client.Leader();
     const std::vector<Findings> members = Examine(client, ns, position, docs_per_second_);

@@ -15,12 +15,12 @@ using namespace std::chrono_literals;
 constexpr auto kRetryPause = 25ms;
 
 // Throws once waiting for this member has become pointless.
-void RequireUsable(const Picture& picture, const std::string& address, bool needs_leader) {
-  const auto server = std::ranges::find(picture.servers, address, &Server::address);
-  if (server != picture.servers.end() && !server->error.empty()) {
+void RequireUsable(const TopologyView& view, const std::string& address, bool needs_leader) {
+  const auto server = std::ranges::find(view.servers, address, &Server::address);
+  if (server != view.servers.end() && !server->error.empty()) {
     Fail(Code::kHostUnreachable, "{}: {}", address, server->error);
   }
-  if (needs_leader && picture.leader && picture.servers[*picture.leader].address != address) {
+  if (needs_leader && view.leader && view.servers[*view.leader].address != address) {
     Fail(Code::kPrimarySteppedDown, "{} no longer leads", address);
   }
 }
@@ -72,9 +72,9 @@ void Client::Retry(const std::function<void()>& attempt) const {
 }
 
 std::string Client::LeaderNow() const {
-  const Picture picture = topology_->Current();
-  if (!picture.leader) Fail(Code::kNotWritablePrimary, "no leader ({})", picture.Describe());
-  return picture.servers[*picture.leader].address;
+  const TopologyView view = topology_->Current();
+  if (!view.leader) Fail(Code::kNotWritablePrimary, "no leader ({})", view.Describe());
+  return view.servers[*view.leader].address;
 }
 
 std::string Client::Leader() {

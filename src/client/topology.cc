@@ -11,12 +11,12 @@ namespace {
 
 constexpr std::chrono::milliseconds kPollInterval{100};
 
-bool AllChecked(const Picture& picture) {
-  return std::ranges::count(picture.servers, Role::kUnchecked, &Server::role) == 0;
+bool AllChecked(const TopologyView& view) {
+  return std::ranges::count(view.servers, Role::kUnchecked, &Server::role) == 0;
 }
 
-bool AnyAnswers(const Picture& picture) {
-  return std::ranges::any_of(picture.servers, &Server::answers);
+bool AnyAnswers(const TopologyView& view) {
+  return std::ranges::any_of(view.servers, &Server::answers);
 }
 
 std::vector<std::string> HostsIn(bson::View hello) {
@@ -38,19 +38,19 @@ std::string_view RoleName(Role role) {
   return kNames[static_cast<size_t>(role)];
 }
 
-std::vector<Server> Picture::Members() const {
+std::vector<Server> TopologyView::Members() const {
   std::vector<Server> members = servers;
   std::erase_if(members, [](const Server& server) { return server.role == Role::kOutsider; });
   std::ranges::sort(members, {}, &Server::address);
   return members;
 }
 
-bool Picture::Reaches(const std::string& address) const {
+bool TopologyView::Reaches(const std::string& address) const {
   const auto server = std::ranges::find(servers, address, &Server::address);
   return server != servers.end() && server->answers();
 }
 
-std::string Picture::Describe() const {
+std::string TopologyView::Describe() const {
   std::string text;
   for (const Server& server : servers) {
     text += fmt::format("{}{}: {}", text.empty() ? "" : "; ", server.address,
@@ -62,9 +62,9 @@ std::string Picture::Describe() const {
 Topology::Topology(const Uri& uri) : dialer_(uri) {
   std::unique_lock lock(mutex_);
   for (const std::string& host : uri.hosts) Watch(host);
-  changed_.wait(lock, [&] { return AnyAnswers(picture_) || AllChecked(picture_); });
-  if (AnyAnswers(picture_)) return;
-  const std::string reasons = picture_.Describe();
+  changed_.wait(lock, [&] { return AnyAnswers(view_) || AllChecked(view_); });
+  if (AnyAnswers(view_)) return;
+  const std::string reasons = view_.Describe();
   lock.unlock();
   Stop();
   Fail(Code::kHostUnreachable, "no member answers ({}){}", reasons,
@@ -82,19 +82,19 @@ void Topology::Stop() {
   for (std::thread& monitor : monitors_) monitor.join();
 }
 
-Picture Topology::Current() const {
+TopologyView Topology::Current() const {
   const std::lock_guard lock(mutex_);
-  return picture_;
+  return view_;
 }
 
-Picture Topology::Settled() const {
+TopologyView Topology::Settled() const {
   std::unique_lock lock(mutex_);
-  changed_.wait(lock, [&] { return AllChecked(picture_); });
-  return picture_;
+  changed_.wait(lock, [&] { return AllChecked(view_); });
+  return view_;
 }
 
 void Topology::Watch(const std::string& address) {
-  std::vector<Server>& servers = picture_.servers;
+  std::vector<Server>& servers = view_.servers;
   if (stopping_ || servers.size() == kMaxServers) return;
   if (std::ranges::count(servers, address, &Server::address) > 0) return;
   monitors_.emplace_back(&Topology::Monitor, this, servers.size(), address);
@@ -117,12 +117,12 @@ void Topology::Monitor(size_t index, const std::string& address) {
           connection->Exchange(question, asked + uri().connect_timeout, unless_stopping);
       ThrowIfFailed(hello);
       lock.lock();
-      picture_.servers[index].asked = asked;
+      view_.servers[index].asked = asked;
       Learn(index, hello);
     } catch (const Error& error) {
       connection.reset();
       if (!lock) lock.lock();
-      picture_.servers[index] = {address, Role::kUnreachable, error.what()};
+      view_.servers[index] = {address, Role::kUnreachable, error.what()};
     }
     Elect();
     changed_.notify_all();
@@ -131,7 +131,7 @@ void Topology::Monitor(size_t index, const std::string& address) {
 }
 
 void Topology::Learn(size_t index, bson::View hello) {
-  Server& server = picture_.servers[index];
+  Server& server = view_.servers[index];
   server.set_name = bson::Optional(hello, "setName", bson::ToString).value_or("");
   if (!uri().set_name.empty() && server.set_name != uri().set_name) {
     Fail(Code::kInvalidOptions, "its set is \"{}\", not \"{}\"", server.set_name, uri().set_name);
@@ -147,7 +147,7 @@ void Topology::Learn(size_t index, bson::View hello) {
     server.role = Role::kOutsider;
   }
   Elect();
-  if (picture_.leader == index) roster_ = hosts;
+  if (view_.leader == index) roster_ = hosts;
   named_.insert(hosts.begin(), hosts.end());
   for (const std::string& host : hosts) Watch(host);
 }
@@ -159,16 +159,16 @@ bool Topology::IsOutsider(const Server& server) const {
 }
 
 void Topology::Elect() {
-  std::vector<Server>& servers = picture_.servers;
-  picture_.leader.reset();
+  std::vector<Server>& servers = view_.servers;
+  view_.leader.reset();
   for (size_t i = 0; i < servers.size(); ++i) {
     if (servers[i].role != Role::kLeader) continue;
-    if (!picture_.leader || servers[i].election > servers[*picture_.leader].election) {
-      picture_.leader = i;
+    if (!view_.leader || servers[i].election > servers[*view_.leader].election) {
+      view_.leader = i;
     }
   }
   for (size_t i = 0; i < servers.size(); ++i) {
-    if (i == picture_.leader) continue;
+    if (i == view_.leader) continue;
     if (servers[i].role == Role::kLeader) servers[i].role = Role::kRecovering;
     if (IsOutsider(servers[i])) servers[i].role = Role::kOutsider;
   }

@@ -40,7 +40,7 @@ struct Server {
   Deadline asked;
 };
 
-struct Picture {
+struct TopologyView {
   std::vector<Server> Members() const;
   bool Reaches(const std::string& address) const;
   // Each server, with its role or why it is unreachable.
@@ -56,9 +56,9 @@ class Topology {
   explicit Topology(const Uri& uri);
   ~Topology();
 
-  Picture Current() const;
+  TopologyView Current() const;
   // Waits until every known member has been asked once.
-  Picture Settled() const;
+  TopologyView Settled() const;
 
   const Dialer& dialer() const { return dialer_; }
   const Uri& uri() const { return dialer_.uri(); }
@@ -77,7 +77,7 @@ class Topology {
   mutable std::mutex mutex_;
   mutable std::condition_variable changed_;
   std::condition_variable stop_requested_;
-  Picture picture_;
+  TopologyView view_;
   std::vector<std::string> roster_;  // The members, by the latest leader's word. Empty until then.
   std::set<std::string> named_;      // All that any member has listed.
   bool stopping_ = false;

@@ -116,7 +116,7 @@ void Reconfig(Call& call) {
   replica.ChangeMembership(std::move(members), call.AwaitSuccess(nothing));
 }
 
-void HandOver(Call& call, const std::shared_ptr<const Topology::Notice>& notice,
+void HandOver(Call& call, const std::shared_ptr<const Topology::HandoverNotice>& notice,
               const std::optional<MemberId>& target) {
   if (const Deadline served = notice->ServedAt(); Clock::now() < served) {
     return call.WakeAt(served, [notice, target](Call& call) { HandOver(call, notice, target); });
@@ -133,7 +133,7 @@ void StepDown(Call& call) {
   if (call.member().replica().WritableTerm() == 0) throw NotPrimaryError();
   std::optional<MemberId> target;
   if (call.arguments().Has("target")) target = ToString(call.arguments()["target"]);
-  HandOver(call, std::make_shared<Topology::Notice>(call.service().topology()), target);
+  HandOver(call, std::make_shared<Topology::HandoverNotice>(call.service().topology()), target);
 }
 
 void Initiate(Call& /*call*/) {

@@ -44,7 +44,7 @@ Service::~Service() { Stop(); }
 
 void Service::Stop() {
   if (stopping_) return;
-  const Topology::Notice notice(*topology_);
+  const Topology::HandoverNotice notice(*topology_);
   while (Clock::now() < notice.ServedAt()) std::this_thread::sleep_until(notice.ServedAt());
   topology_->Withdraw();
   stopping_ = true;

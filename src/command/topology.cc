@@ -52,7 +52,7 @@ void Topology::View::AddRole(bson::Builder& reply, std::string_view primary_fiel
   }
 }
 
-Topology::Notice::Notice(Topology& topology)
+Topology::HandoverNotice::HandoverNotice(Topology& topology)
     : topology_(topology),
       needed_(topology.replica_.WritableTerm() != 0 &&
               topology.replica_.status().members.size() > 1) {
@@ -60,12 +60,12 @@ Topology::Notice::Notice(Topology& topology)
   topology_.Refresh();
 }
 
-Topology::Notice::~Notice() {
+Topology::HandoverNotice::~HandoverNotice() {
   topology_.notices_ -= needed_ ? 1 : 0;
   topology_.Refresh();
 }
 
-Deadline Topology::Notice::ServedAt() const {
+Deadline Topology::HandoverNotice::ServedAt() const {
   if (!needed_) return began_;
   return std::min(began_ + kLongestNotice,
                   std::max(began_, topology_.last_write_.load()) + kQuietTime);

@@ -32,12 +32,12 @@ class Topology {
   // While one exists, a leader tells drivers that it is a secondary, and still takes their writes.
   // It comes before a planned handover: a driver that has already chosen this member may not be
   // able to retry. PyMongo, for one, cannot if it hears the news just before it sends.
-  class Notice {
+  class HandoverNotice {
    public:
-    explicit Notice(Topology& topology);
-    ~Notice();
-    Notice(const Notice&) = delete;
-    Notice& operator=(const Notice&) = delete;
+    explicit HandoverNotice(Topology& topology);
+    ~HandoverNotice();
+    HandoverNotice(const HandoverNotice&) = delete;
+    HandoverNotice& operator=(const HandoverNotice&) = delete;
 
     // When drivers will have turned away, unless more of their writes arrive.
     Deadline ServedAt() const;

@@ -10,7 +10,7 @@
 
 #include "base/metrics.h"
 #include "base/pages.h"
-#include "engine/shredder.h"
+#include "engine/delete_scheduler.h"
 #include "engine/table_reads.h"
 #include "runtime/task.h"
 
@@ -27,7 +27,7 @@ using runtime::Task;
 
 constexpr uint64_t kPassedBytes = 3 * kReadAheadBytes;  // This far behind, a scan is done.
 constexpr std::chrono::microseconds kLeastDiskRead{100};
-// The shredder frees as much as is written, and a file lies in several pieces.
+// The deleter frees as much as is written, and a file lies in several pieces.
 constexpr double kOperationsToFreeTransfer = 0.3;
 
 bool InJob() {
@@ -143,8 +143,9 @@ class PacedReader : public rocksdb::FSRandomAccessFileOwnerWrapper {
 // Writes back as it goes, one transfer at a time.
 class PacedWriter : public rocksdb::FSWritableFileOwnerWrapper {
  public:
-  PacedWriter(std::unique_ptr<FSWritableFile> file, const MissRate& misses, Shredder& shredder)
-      : FSWritableFileOwnerWrapper(std::move(file)), misses_(misses), shredder_(shredder) {}
+  PacedWriter(std::unique_ptr<FSWritableFile> file, const MissRate& misses,
+              DeleteScheduler& deleter)
+      : FSWritableFileOwnerWrapper(std::move(file)), misses_(misses), deleter_(deleter) {}
 
   IOStatus Close(const IOOptions& options, IODebugContext* debug) override {
     if (misses_.MigrationBypassesCache()) Drop(*target(), 0, PageStart(size_) + kPageBytes);
@@ -154,7 +155,7 @@ class PacedWriter : public rocksdb::FSWritableFileOwnerWrapper {
   IOStatus Append(const rocksdb::Slice& data, const IOOptions& options,
                   IODebugContext* debug) override {
     // Freeing costs a disk about as much as writing, so a build leaves that for later.
-    if (!InJob() || InMigration()) shredder_.Wrote(static_cast<int64_t>(data.size()));
+    if (!InJob() || InMigration()) deleter_.Wrote(static_cast<int64_t>(data.size()));
     for (std::string_view rest = data.ToStringView(); !rest.empty();) {
       const Task* task = Task::Current();
       if (size_ == sent_)
@@ -199,7 +200,7 @@ class PacedWriter : public rocksdb::FSWritableFileOwnerWrapper {
     Task* task = Task::Current();
     if (task == nullptr) return send();
     IOStatus status;
-    const double operations = 1 + (shredder_.waiting_bytes() > 0 ? kOperationsToFreeTransfer : 0);
+    const double operations = 1 + (deleter_.waiting_bytes() > 0 ? kOperationsToFreeTransfer : 0);
     task->Transfer(kWrite, {static_cast<double>(size_ - from), operations}, [&] {
       status = send();
       if (status.ok() && task->DiskIsLimited(kWrite)) status = send();
@@ -209,7 +210,7 @@ class PacedWriter : public rocksdb::FSWritableFileOwnerWrapper {
   }
 
   const MissRate& misses_;
-  Shredder& shredder_;
+  DeleteScheduler& deleter_;
   uint64_t size_ = 0;
   uint64_t sent_ = 0;  // To the disk.
   uint64_t due_ = 0;   // The size at which to send more.
@@ -234,7 +235,7 @@ class PacedFiles : public rocksdb::FileSystemWrapper {
                            IODebugContext* debug) override {
     IOStatus status = target()->NewWritableFile(path, options, file, debug);
     if (status.ok() && (path.ends_with(".sst") || path.ends_with(".tmp"))) {
-      *file = std::make_unique<PacedWriter>(std::move(*file), misses_, shredder_);
+      *file = std::make_unique<PacedWriter>(std::move(*file), misses_, deleter_);
     }
     return status;
   }
@@ -242,19 +243,19 @@ class PacedFiles : public rocksdb::FileSystemWrapper {
   IOStatus DeleteFile(const std::string& path, const IOOptions& options,
                       IODebugContext* debug) override {
     IOStatus status;
-    shredder_.Remove(path, [&] { status = target()->DeleteFile(path, options, debug); });
+    deleter_.Remove(path, [&] { status = target()->DeleteFile(path, options, debug); });
     return status;
   }
 
   IOStatus GetFreeSpace(const std::string& path, const IOOptions& options, uint64_t* bytes,
                         IODebugContext* debug) override {
     IOStatus status = target()->GetFreeSpace(path, options, bytes, debug);
-    *bytes += shredder_.waiting_bytes();
+    *bytes += deleter_.waiting_bytes();
     return status;
   }
 
  private:
-  Shredder shredder_;
+  DeleteScheduler deleter_;
   MissRate misses_;
 };
 

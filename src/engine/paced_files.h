@@ -2,7 +2,7 @@
 //
 // A request's read or sync queues behind whatever is in flight. So each file keeps one transfer in
 // flight, a runtime::Task's transfers are charged to the scheduler, and files are freed in steps
-// (shredder.h).
+// (delete_scheduler.h).
 //
 // A migration of data that was not in the kernel's cache leaves nothing there, and on a limited
 // disk a build drops the tables that it has read from it. Those pages would push out what requests

@@ -33,35 +33,35 @@ void SmallTables::OnFlushed(rocksdb::DB& db, rocksdb::ColumnFamilyHandle* family
 
 void SmallTables::Add(rocksdb::DB& db, rocksdb::ColumnFamilyHandle* family,
                       const std::string& table, uint64_t bytes) {
-  Pile& pile = piles_[family->GetID()];
+  Candidates& candidates = candidates_[family->GetID()];
   if (CountAllTables(db, family) > kMostTables) {
-    pile = {};
+    candidates = {};
     return;
   }
   uint64_t stored = 0;
   db.GetIntProperty(family, rocksdb::DB::Properties::kLiveSstFilesSize, &stored);
-  // At this size, rewriting the pile costs as much as it saves in rewrites of the level below.
+  // At this size, rewriting them costs as much as it saves in rewrites of the level below.
   const double even = std::sqrt(static_cast<double>(bytes * std::min(stored, kUsualBaseBytes)));
-  // But a job's barriers come in pairs, and the second, nearly empty, must not end the pile.
+  // But a job's barriers come in pairs, and the second, nearly empty, must not end the series.
   const uint64_t below = std::min(stored, db.GetOptions(family).max_bytes_for_level_base);
   const double limit = std::max(even, static_cast<double>(below) * kLeastPileShare);
 
-  if (static_cast<double>(pile.bytes + bytes) > limit) pile = {};
-  pile.tables.push_back(table);
-  pile.bytes += bytes;
-  if (pile.tables.size() < kTablesPerMerge) return;
+  if (static_cast<double>(candidates.bytes + bytes) > limit) candidates = {};
+  candidates.tables.push_back(table);
+  candidates.bytes += bytes;
+  if (candidates.tables.size() < kTablesPerMerge) return;
 
   // It writes level 0, and would otherwise be as urgent as a flush.
   const runtime::Task task(scheduler_, runtime::Priority::kUpkeep);
   rocksdb::CompactionOptions options;
   options.compression = rocksdb::kDisableCompressionOption;  // As the family's.
   std::vector<std::string> merged;
-  if (db.CompactFiles(options, family, pile.tables, 0, -1, &merged).ok()) {
-    pile.tables = std::move(merged);
+  if (db.CompactFiles(options, family, candidates.tables, 0, -1, &merged).ok()) {
+    candidates.tables = std::move(merged);
   } else {
     // A compaction takes the oldest, and can run for minutes. Unless the tables that arrive
     // meanwhile are merged, they alone set off the next one.
-    pile.tables.erase(pile.tables.begin());
+    candidates.tables.erase(candidates.tables.begin());
   }
 }
 

@@ -30,7 +30,7 @@ class SmallTables {
 
  private:
   // The newest tables of one family, oldest first.
-  struct Pile {
+  struct Candidates {
     std::vector<std::string> tables;
     uint64_t bytes = 0;
   };
@@ -39,7 +39,7 @@ class SmallTables {
            uint64_t bytes);
 
   runtime::Scheduler& scheduler_;
-  std::map<uint32_t, Pile> piles_;  // By family.
+  std::map<uint32_t, Candidates> candidates_;  // By family.
   // If it falls behind, RocksDB takes the tables itself, and what is queued ends at once.
   Pool thread_{"small-tables", 1};
 };

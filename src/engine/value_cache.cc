@@ -170,8 +170,8 @@ void ValueCache::Write(std::span<const Change> changes, Epoch step) {
   }
 }
 
-std::vector<ValueCache::Handed> ValueCache::Hand(size_t number, std::string_view prefix,
-                                                 Epoch snapshot, bool take) {
+std::vector<ValueCache::Exported> ValueCache::Export(size_t number, std::string_view prefix,
+                                                     Epoch snapshot, bool take) {
   // The heads of a later bucket's items, and once their sizes are known, the rest.
   for (const size_t ahead : {2 * kHandAhead, kHandAhead}) {
     Bucket& next = buckets_[std::min(number + ahead, buckets_.size() - 1)];
@@ -181,18 +181,18 @@ std::vector<ValueCache::Handed> ValueCache::Hand(size_t number, std::string_view
       next.PrefetchWay(way, ahead == kHandAhead ? next.items[way]->size() : 1);
     }
   }
-  std::vector<Handed> handed;
+  std::vector<Exported> exported;
   Bucket& bucket = buckets_[number];
   const std::lock_guard lock(bucket);
   for (size_t way = 0; way < kWays; ++way) {
     const Item* item = bucket.items[way].get();
     const bool read = (bucket.read >> way & 1) != 0;
     if (item == nullptr || !(take || read) || !item->key().starts_with(prefix)) continue;
-    if (item->since <= snapshot) handed.push_back({std::string(item->value()), read});
+    if (item->since <= snapshot) exported.push_back({std::string(item->value()), read});
     bucket.read &= ~(1 << way);
     if (take) bucket.Remove(way);
   }
-  return handed;
+  return exported;
 }
 
 size_t ValueCache::bucket_count() const { return buckets_.size(); }

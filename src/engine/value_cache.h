@@ -44,11 +44,11 @@ class ValueCache {
   // For a caller that will offer them under other keys: one bucket's values whose keys begin with
   // `prefix`. It takes all of them out, or copies those read lately, which then count as unread.
   // It is quickest for ascending numbers.
-  struct Handed {
+  struct Exported {
     std::string value;
     bool read = false;
   };
-  std::vector<Handed> Hand(size_t number, std::string_view prefix, Epoch snapshot, bool take);
+  std::vector<Exported> Export(size_t number, std::string_view prefix, Epoch snapshot, bool take);
   size_t bucket_count() const;
 
   // Drops about this much of what was read least lately. One thread at a time may call it.

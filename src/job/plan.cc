@@ -69,8 +69,8 @@ uint64_t LiveBytes(const store::CollectionView& collection) {
 
 class Planner {
  public:
-  Planner(const store::Snapshot& snapshot, const Circumstances& circumstances)
-      : snapshot_(snapshot), circumstances_(circumstances) {
+  Planner(const store::Snapshot& snapshot, const PlanInputs& inputs)
+      : snapshot_(snapshot), inputs_(inputs) {
     for (store::Cursor cursor = snapshot.ScanJobRecords(); cursor.Valid(); cursor.Next()) {
       records_.emplace(cursor.key());
       if (cursor.key()[0] != static_cast<char>(RecordKind::kBuild)) continue;
@@ -87,7 +87,7 @@ class Planner {
       if (!job.running()) continue;
       const std::string record = RecordKey(RecordKind::kVerdict, id);
       orphans_.erase(record);
-      if (!job.paused && std::ranges::count(circumstances_.verdicts, id) > 0) {
+      if (!job.paused && std::ranges::count(inputs_.verdicts, id) > 0) {
         plan_.work.push_back({Work::Kind::kVerdict, record, job.collection, id});
       }
     }
@@ -145,7 +145,7 @@ class Planner {
   void Add(const store::CollectionView& collection) {
     const std::optional<store::Copy>& next = collection.layout().next;
     // Below half of the reserve, the side buffer itself would soon fill the disk.
-    const bool no_room = circumstances_.free_bytes < circumstances_.reserve_bytes / 2;
+    const bool no_room = inputs_.free_bytes < inputs_.reserve_bytes / 2;
     std::optional<catalog::JobId> holder;
     for (const auto& [work, targets, begun] : Candidates(collection)) {
       const bool migration = work.kind == Work::Kind::kMigrate;
@@ -178,19 +178,19 @@ class Planner {
   std::string Obstacle(const store::CollectionView& collection, const Work& work,
                        const std::vector<store::Target>& targets, Unfinished& unfinished) const {
     const bool migration = work.kind == Work::Kind::kMigrate;
-    const uint64_t free = circumstances_.free_bytes;
+    const uint64_t free = inputs_.free_bytes;
     const uint64_t live = migration ? LiveBytes(collection) : 0;
-    uint64_t needed = circumstances_.reserve_bytes;
+    uint64_t needed = inputs_.reserve_bytes;
     coordinator::Turns turns;
     if (migration) {
-      turns = circumstances_.turns(snapshot_.catalog(), collection.definition());
+      turns = inputs_.turns(snapshot_.catalog(), collection.definition());
       unfinished.may_switch = turns.to_switch;
       // With less room than this, a heavy burst of writes could fill every member's disk at once.
       unfinished.short_of_space = free < needed + (unfinished.begun ? live / 2 : 2 * live);
     }
     const catalog::Job* job = snapshot_.catalog().FindJob(work.job);
     if (job != nullptr && job->paused) return kPaused;
-    if (circumstances_.copying) return "waiting for the copy of another member's store";
+    if (inputs_.copying) return "waiting for the copy of another member's store";
     // A migration holds the new copy, and the runs that are not yet freed when it is nearly whole.
     if (!unfinished.begun)
       needed += migration ? live + live / 2 : BytesToBuild(collection, work.job);
@@ -210,7 +210,7 @@ class Planner {
   static constexpr const char* kPaused = "paused";
 
   const store::Snapshot& snapshot_;
-  const Circumstances& circumstances_;
+  const PlanInputs& inputs_;
   std::set<std::string> records_;
   std::map<store::Prefix, std::string> owners_;  // The record that names each target.
   std::set<std::string> orphans_;                // Records that nothing has claimed yet.
@@ -219,8 +219,8 @@ class Planner {
 
 }  // namespace
 
-Plan MakePlan(const store::Snapshot& snapshot, const Circumstances& circumstances) {
-  return Planner(snapshot, circumstances).Make();
+Plan MakePlan(const store::Snapshot& snapshot, const PlanInputs& inputs) {
+  return Planner(snapshot, inputs).Make();
 }
 
 bool IsComplete(const store::Snapshot& snapshot, const catalog::Job& job) {

@@ -58,7 +58,7 @@ inline coordinator::Turns EveryTurn(const catalog::Catalog& /*catalog*/,
   return {};
 }
 
-struct Circumstances {
+struct PlanInputs {
   uint64_t free_bytes = 0;
   uint64_t reserve_bytes = 0;
   TurnsOf turns = EveryTurn;
@@ -66,7 +66,7 @@ struct Circumstances {
   std::vector<catalog::JobId> verdicts;  // Wanted, and not yet reached.
 };
 
-Plan MakePlan(const store::Snapshot& snapshot, const Circumstances& circumstances);
+Plan MakePlan(const store::Snapshot& snapshot, const PlanInputs& inputs);
 
 // Whether the snapshot holds all of the job's indexes, or the collection in its desired format.
 bool IsComplete(const store::Snapshot& snapshot, const catalog::Job& job);

@@ -207,11 +207,11 @@ void Runner::Replan(std::unique_lock<std::mutex>& lock) {
     it = it->second.ended ? tasks_.erase(it) : std::next(it);
   }
   const uint64_t wakes = wakes_;
-  Circumstances circumstances{.reserve_bytes = options_.reserve_disk_bytes,
-                              .turns = hooks_.turns,
-                              .copying = hooks_.copying()};
+  PlanInputs inputs{.reserve_bytes = options_.reserve_disk_bytes,
+                    .turns = hooks_.turns,
+                    .copying = hooks_.copying()};
   for (const auto& [job, verdict] : verdicts_) {
-    if (!verdict) circumstances.verdicts.push_back(job);
+    if (!verdict) inputs.verdicts.push_back(job);
   }
   std::vector<Work> wanted;
   wanted.reserve(tasks_.size());
@@ -220,8 +220,8 @@ void Runner::Replan(std::unique_lock<std::mutex>& lock) {
     lock.unlock();
     const bool replaying = store_.finished_indexes().awaited() != kMaxPosition;
     const std::shared_ptr<const store::Snapshot> snapshot = store_.Current();
-    circumstances.free_bytes = store_.files().FreeBytes();
-    Plan plan = MakePlan(*snapshot, circumstances);
+    inputs.free_bytes = store_.files().FreeBytes();
+    Plan plan = MakePlan(*snapshot, inputs);
     wanted.insert(wanted.end(), plan.work.begin(), plan.work.end());
     DropComparisons(wanted);
     if (replaying) plan.work.clear();

@@ -15,9 +15,9 @@ namespace {
 constexpr int64_t kLeastPieceEntries = 50'000;
 constexpr int64_t kPiecesPerThread = 8;
 
-class Judge {
+class DuplicateSearch {
  public:
-  Judge(const Environment& env, const Work& work) : env_(env), work_(work), saver_(env) {}
+  DuplicateSearch(const Environment& env, const Work& work) : env_(env), work_(work), saver_(env) {}
 
   std::optional<Verdict> Run() {
     env_.progress.SetPhase(Phase::kVerdict);
@@ -156,7 +156,7 @@ class Judge {
 }  // namespace
 
 std::optional<Verdict> ReachVerdict(const Environment& env, const Work& work) {
-  return Judge(env, work).Run();
+  return DuplicateSearch(env, work).Run();
 }
 
 }  // namespace underway::job

@@ -13,7 +13,7 @@
 #include "base/logging.h"
 #include "log/mark.h"
 #include "log/scan.h"
-#include "member/claim.h"
+#include "member/directory_lock.h"
 #include "replica/directory.h"
 
 namespace underway::member {

@@ -11,7 +11,7 @@
 #include "base/text.h"
 #include "job/engine.h"
 #include "log/disk.h"
-#include "member/claim.h"
+#include "member/directory_lock.h"
 #include "member/faults.h"
 #include "member/store_machine.h"
 #include "raft/config.h"
@@ -96,15 +96,15 @@ replica::Options ReplicaOptions(const Options& options) {
           .halt = Halt};
 }
 
-std::unique_ptr<store::Store> TakeOver(const Claim& claim, const Options& options,
+std::unique_ptr<store::Store> TakeOver(const DirectoryLock& directory_lock, const Options& options,
                                        const std::atomic<bool>& alone) {
-  claim.Check(options.set_name, options.self);
+  directory_lock.Check(options.set_name, options.self);
   try {
     store::Store::CheckVersion(StorePath(options.directory));
   } catch (const Error& error) {
     if (error.code() != Code::kDataCorruptionDetected) throw;  // OpenStore deals with damage.
   }
-  claim.Stamp(options.set_name, options.self);
+  directory_lock.Stamp(options.set_name, options.self);
   return OpenStore(options, alone);
 }
 
@@ -112,11 +112,11 @@ void KeepFilesPrivate() { umask(S_IRWXG | S_IRWXO); }
 
 }  // namespace
 
-struct Member::Parts {
-  Parts(Options given, replica::Options replica_options)
+struct Member::Impl {
+  Impl(Options given, replica::Options replica_options)
       : options(std::move(given)),
-        claim(options.directory),
-        store(TakeOver(claim, options, alone)),
+        directory_lock(options.directory),
+        store(TakeOver(directory_lock, options, alone)),
         applier(*store, options.threads),
         machine(*store, applier, [this](const auto& install) { WithoutJobs(install); }),
         replica(std::move(replica_options), machine),
@@ -156,7 +156,7 @@ struct Member::Parts {
   std::once_flag stopped;
   std::atomic<bool> alone = false;
 
-  Claim claim;
+  DirectoryLock directory_lock;
   const std::unique_ptr<store::Store> store;
   apply::Applier applier;
   StoreMachine machine;
@@ -170,15 +170,15 @@ Member::Member(Options options) {
   replica::Options replica_options = ReplicaOptions(options);
   KeepFilesPrivate();
   options.directory = fs::absolute(options.directory);
-  parts_ = std::make_unique<Parts>(std::move(options), std::move(replica_options));
-  parts_->RunJobs(true);
-  parts_->replica.Start();
+  impl_ = std::make_unique<Impl>(std::move(options), std::move(replica_options));
+  impl_->RunJobs(true);
+  impl_->replica.Start();
 }
 
 Member::~Member() { Stop(); }
 
 void Member::Stop() {
-  std::call_once(parts_->stopped, [this] {
+  std::call_once(impl_->stopped, [this] {
     const replica::Status status = replica().status();
     if (status.leader == status.self && status.members.size() > 1) {
       const auto ended = std::make_shared<std::promise<void>>();
@@ -193,18 +193,18 @@ void Member::Stop() {
     }
     replica().Stop();
     writer().statement_jobs().OnTermChange();
-    parts_->RunJobs(false);
-    parts_->pool.Stop();
+    impl_->RunJobs(false);
+    impl_->pool.Stop();
     writer().Stop();
   });
 }
 
-const Options& Member::options() const { return parts_->options; }
-store::Store& Member::store() { return *parts_->store; }
-apply::Applier& Member::applier() { return parts_->applier; }
-replica::Replica& Member::replica() { return parts_->replica; }
-write::Writer& Member::writer() { return parts_->writer; }
-job::Engine& Member::jobs() { return parts_->jobs; }
+const Options& Member::options() const { return impl_->options; }
+store::Store& Member::store() { return *impl_->store; }
+apply::Applier& Member::applier() { return impl_->applier; }
+replica::Replica& Member::replica() { return impl_->replica; }
+write::Writer& Member::writer() { return impl_->writer; }
+job::Engine& Member::jobs() { return impl_->jobs; }
 
 std::vector<bson::Document> Member::ListJobs(bool all) {
   std::vector<bson::Document> listed = jobs().List(all);
@@ -215,12 +215,12 @@ std::vector<bson::Document> Member::ListJobs(bool all) {
 // The copy is left as a download that was about to be installed, which the first start finishes.
 void Restore(const fs::path& backup, const fs::path& directory) {
   KeepFilesPrivate();
-  const Claim claim(directory);
+  const DirectoryLock directory_lock(directory);
   for (const fs::directory_entry& entry : fs::directory_iterator(directory)) {
     if (entry.path().filename() == "lost+found") continue;
     Fail(Code::kInvalidOptions, "{} is not empty", directory.string());
   }
-  const replica::Directory paths(claim.directory());
+  const replica::Directory paths(directory_lock.directory());
   const fs::path tail = backup / replica::kLogTailName;
   for (const fs::directory_entry& entry : fs::recursive_directory_iterator(backup)) {
     if (!entry.is_regular_file() || entry.path().parent_path() == tail) continue;
@@ -233,14 +233,14 @@ void Restore(const fs::path& backup, const fs::path& directory) {
   }
   replica::MoveDurably(paths.incoming, paths.install);
   if (fs::exists(tail)) {
-    store::Store store({.directory = StorePath(claim.directory())});
+    store::Store store({.directory = StorePath(directory_lock.directory())});
     apply::Applier applier(store, 0);
     StoreMachine machine(store, applier, [](const auto& install) { install(); });
     replica::SwitchStore(paths, machine);
     replica::ApplyLogTail(tail, machine);
   }
   // Until this stamp, a member refuses the directory, so half a restore is never served.
-  claim.Stamp("", "");
+  directory_lock.Stamp("", "");
 }
 
 }  // namespace underway::member

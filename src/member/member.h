@@ -76,8 +76,8 @@ class Member {
   std::vector<bson::Document> ListJobs(bool all);
 
  private:
-  struct Parts;
-  std::unique_ptr<Parts> parts_;
+  struct Impl;
+  std::unique_ptr<Impl> impl_;
 };
 
 // Makes `directory`, which must be missing or empty, hold the store in `backup`: the files of

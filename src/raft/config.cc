@@ -15,13 +15,13 @@ const ConfigMember* Config::Find(std::string_view id) const {
 
 bool Config::IsVoter(std::string_view id) const {
   const ConfigMember* member = Find(id);
-  return member != nullptr && member->seat == Seat::kVoter;
+  return member != nullptr && member->voting == VotingRole::kVoter;
 }
 
 std::vector<MemberId> Config::Voters() const {
   std::vector<MemberId> voters;
   for (const ConfigMember& member : members) {
-    if (member.seat == Seat::kVoter) voters.push_back(member.id);
+    if (member.voting == VotingRole::kVoter) voters.push_back(member.id);
   }
   return voters;
 }
@@ -29,7 +29,7 @@ std::vector<MemberId> Config::Voters() const {
 std::vector<MemberId> Config::EventualVoters() const {
   std::vector<MemberId> voters;
   for (const ConfigMember& member : members) {
-    if (member.seat != Seat::kLearner) voters.push_back(member.id);
+    if (member.voting != VotingRole::kLearner) voters.push_back(member.id);
   }
   return voters;
 }

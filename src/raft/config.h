@@ -16,7 +16,7 @@ inline constexpr size_t kMaxMembers = 15;
 bool Contains(const std::vector<MemberId>& members, const MemberId& member);
 
 // The numbers are stored and sent.
-enum class Seat : uint8_t {
+enum class VotingRole : uint8_t {
   kVoter = 0,
   kLearner = 1,  // Receives the log and counts in no quorum.
   kJoining = 2,  // A learner that the leader makes a voter once it is verified and caught up.
@@ -24,7 +24,7 @@ enum class Seat : uint8_t {
 
 struct ConfigMember {
   MemberId id;
-  Seat seat = Seat::kVoter;
+  VotingRole voting = VotingRole::kVoter;
   std::vector<MemberId> seeds;  // Its `--members`, as last known when this was logged.
 
   bool operator==(const ConfigMember&) const = default;
@@ -55,8 +55,8 @@ Config DecodeConfig(std::string_view bytes);
 
 struct MembershipChange {
   enum class Kind : uint8_t {
-    kAddVoter,    // Seats a new member or a learner as kJoining.
-    kAddLearner,  // Seats a new member, or demotes a voter.
+    kAddVoter,    // Adds a new member or a learner as kJoining.
+    kAddLearner,  // Adds a new member, or demotes a voter.
     kRemove,
   };
   Kind kind = Kind::kAddVoter;

@@ -50,7 +50,7 @@ void Leader::Step(const MemberId& from, Message& message) {
                  },
                  [&](ReadRequest& request) { ConfirmRead(from, request.id); },
                  [&](Note& note) {
-                   if (!sender.verified || sender.nonce != peer->standing().nonce) return;
+                   if (!sender.verified || sender.nonce != peer->progress().nonce) return;
                    node_.out.notes.push_back({from, std::move(note.text)});
                  },
                  [](auto&) {},
@@ -68,15 +68,15 @@ void Leader::OrderSnapshot(const Peer& peer, SnapshotOrder order) {
   if (!Admits(peer)) return;
   std::vector<const Peer*> donors;
   for (const Peer& donor : peers_) {
-    const Standing& standing = donor.standing();
-    if (&donor != &peer && donor.live() && standing.verified && !standing.installing &&
-        std::min(standing.applied, standing.match.any) >=
+    const PeerProgress& progress = donor.progress();
+    if (&donor != &peer && donor.live() && progress.verified && !progress.installing &&
+        std::min(progress.applied, progress.match.any) >=
             std::max<Position>(order.base.position, 1)) {
       donors.push_back(&donor);
     }
   }
   std::ranges::sort(donors, std::greater{},
-                    [](const Peer* donor) { return donor->standing().applied; });
+                    [](const Peer* donor) { return donor->progress().applied; });
   for (const Peer* donor : donors) order.donors.push_back(donor->id());
   order.donors.push_back(node_.self());
   node_.Send(peer.id(), std::move(order));
@@ -101,21 +101,21 @@ size_t Leader::CountApplied(Position position) {
     awaited_ = position;
     round_wanted_ = true;
   }
-  const auto has_it = [&](const Peer& peer) { return peer.standing().applied >= position; };
+  const auto has_it = [&](const Peer& peer) { return peer.progress().applied >= position; };
   return std::ranges::count_if(peers_, has_it) + (node_.durable_applied() >= position ? 1 : 0);
 }
 
 Position Leader::MajorityApplied() const {
   Tally<Position> applied;
-  for (const Peer* voter : voters_) applied.Add(voter->standing().applied);
+  for (const Peer* voter : voters_) applied.Add(voter->progress().applied);
   if (self_votes_) applied.Add(node_.durable_applied());
   return applied.ReachedByMajority();
 }
 
 template <class T>
-QuorumTally<T> Leader::Count(Acknowledged<T> Standing::* field, T own) const {
+QuorumTally<T> Leader::Count(Acknowledged<T> PeerProgress::* field, T own) const {
   QuorumTally<T> tally;
-  for (const Peer* voter : voters_) tally.Add(voter->standing().*field);
+  for (const Peer* voter : voters_) tally.Add(voter->progress().*field);
   if (self_votes_) tally.Add({own, node_.verified ? own : T()});
   return tally;
 }
@@ -127,9 +127,9 @@ Position Leader::ConfirmedByAll() const {
   Position confirmed = node_.log.last();
   Position last_boot = 0;
   for (const Peer* voter : voters_) {
-    const Standing& standing = voter->standing();
-    confirmed = std::min(confirmed, standing.confirmed);
-    if (!standing.verified) last_boot = std::max(last_boot, standing.verify_position);
+    const PeerProgress& progress = voter->progress();
+    confirmed = std::min(confirmed, progress.confirmed);
+    if (!progress.verified) last_boot = std::max(last_boot, progress.verify_position);
   }
   return confirmed >= last_boot ? confirmed : 0;
 }
@@ -137,27 +137,27 @@ Position Leader::ConfirmedByAll() const {
 bool Leader::MajorityLostLogs() const {
   if (!node_.log.state().knows_commit || node_.being_forced()) return false;
   const size_t empty =
-      std::ranges::count_if(voters_, [](const Peer* voter) { return voter->standing().empty_log; });
+      std::ranges::count_if(voters_, [](const Peer* voter) { return voter->progress().empty_log; });
   return empty >= MajorityOf(voters_.size() + self_votes_);
 }
 
 // An empty log is filled only once a quorum has shown that it is not one of a majority. Filling
 // them one by one would hide from the operator that a majority were lost.
 bool Leader::Admits(const Peer& peer) const {
-  const Standing& standing = peer.standing();
+  const PeerProgress& progress = peer.progress();
   // An older binary would stop at the first entry that it cannot read. A voter is taken for a
   // current one until it answers, so that a new leader loses no time.
   const bool asked = peer.profile().set_version != 0;
   if (!peer.ReadsSetVersion() && (asked || std::ranges::count(voters_, &peer) == 0)) return false;
-  if (!standing.empty_log || !node_.log.state().knows_commit || node_.being_forced()) {
+  if (!progress.empty_log || !node_.log.state().knows_commit || node_.being_forced()) {
     return true;
   }
-  return standing.verify_position <= node_.commit ||
-         (standing.verify_position <= ConfirmedByAll() && !MajorityLostLogs());
+  return progress.verify_position <= node_.commit ||
+         (progress.verify_position <= ConfirmedByAll() && !MajorityLostLogs());
 }
 
 Position Leader::HeldByQuorum() const {
-  const QuorumTally held = Count(&Standing::match, node_.log.durable());
+  const QuorumTally held = Count(&PeerProgress::match, node_.log.durable());
   return std::max(held.ReachedByVerifiedMajority(),
                   std::min(held.ReachedByAnyMajority(), ConfirmedByAll()));
 }
@@ -167,7 +167,7 @@ void Leader::AdvanceCommit() {
     const Position reached = HeldByQuorum();
     if (reached >= term_start_ && reached > node_.commit) {
       for (const Peer& peer : peers_) {
-        const Position verify = peer.standing().verify_position;
+        const Position verify = peer.progress().verify_position;
         round_wanted_ |= verify > node_.commit && verify <= reached;
       }
       node_.commit = reached;
@@ -200,7 +200,7 @@ void Leader::StartRound(bool periodic) {
 // One round is in flight at a time, and the reads that arrive meanwhile share the next.
 void Leader::ServeReads() {
   if (reads_.empty()) return;
-  const auto confirmed = [&] { return Count(&Standing::round, round_).ReachedByQuorum(); };
+  const auto confirmed = [&] { return Count(&PeerProgress::round, round_).ReachedByQuorum(); };
   if (reads_.back().round > round_ && confirmed() >= round_) StartRound(false);
   if (node_.commit < term_start_) return;
   for (const uint64_t round = confirmed(); !reads_.empty() && reads_.front().round <= round;
@@ -216,7 +216,8 @@ void Leader::ServeReads() {
 
 bool Leader::Tick() {
   const uint64_t now = node_.now;
-  const uint64_t quorum_at = std::max(elected_at_, Count(&Standing::heard, now).ReachedByQuorum());
+  const uint64_t quorum_at =
+      std::max(elected_at_, Count(&PeerProgress::heard, now).ReachedByQuorum());
   if (now - quorum_at > node_.limits().quorum_ticks || MajorityLostLogs()) return false;
 
   if (!self_votes_ && node_.config_committed()) {
@@ -247,14 +248,14 @@ void Leader::Flush() {
 void Leader::Describe(MemberStatus& member) const {
   const Peer* peer = Find(member.id);
   if (peer == nullptr) return;
-  const Standing& standing = peer->standing();
+  const PeerProgress& progress = peer->progress();
   member.live = peer->live();
-  member.verified = standing.verified;
-  member.installing = standing.installing;
-  member.match = standing.match.any;
-  member.applied = standing.applied;
+  member.verified = progress.verified;
+  member.installing = progress.installing;
+  member.match = progress.match.any;
+  member.applied = progress.applied;
   member.profile = peer->profile();
-  if (member.seat != Seat::kJoining) return;
+  if (member.voting != VotingRole::kJoining) return;
   member.held_back = PromotionProblem(member.id);
   member.awaited_voter = VoterUnawareOfJoiners();
 }

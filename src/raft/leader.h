@@ -74,7 +74,7 @@ class Leader {
 
   // What the voters have acknowledged, this member's `own` included.
   template <class T>
-  QuorumTally<T> Count(Acknowledged<T> Standing::* field, T own) const;
+  QuorumTally<T> Count(Acknowledged<T> PeerProgress::* field, T own) const;
   Position ConfirmedByAll() const;
   Position HeldByQuorum() const;
   Position MajorityApplied() const;

@@ -26,7 +26,7 @@ void Leader::MatchPeersToConfig(const Config& config) {
     if (member.id == node_.self()) continue;
     const Peer* peer = Find(member.id);
     if (peer == nullptr) peer = &peers_.emplace_back(node_, member.id);
-    if (member.seat == Seat::kVoter) voters_.push_back(peer);
+    if (member.voting == VotingRole::kVoter) voters_.push_back(peer);
   }
 }
 
@@ -34,7 +34,7 @@ void Leader::ForgetRemovedPeers() {
   const bool overdue = node_.now - config_logged_at_ > kFarewellTicks;
   std::erase_if(peers_, [&](const Peer& peer) {
     return node_.config().Find(peer.id()) == nullptr &&
-           (overdue || peer.standing().applied >= node_.index().config_position());
+           (overdue || peer.progress().applied >= node_.index().config_position());
   });
 }
 
@@ -64,10 +64,10 @@ Position Leader::ChangeMembership(const MembershipChange& change) {
 
 MemberId Leader::VoterUnawareOfJoiners() const {
   if (!PromotionRaisesBound(node_.config())) return {};
-  const Position seated = std::max(node_.index().config_position(), term_start_);
-  MemberId unaware = node_.log.durable() < seated ? node_.self() : MemberId{};
+  const Position configured_at = std::max(node_.index().config_position(), term_start_);
+  MemberId unaware = node_.log.durable() < configured_at ? node_.self() : MemberId{};
   for (const Peer* voter : voters_) {
-    if (voter->standing().match.any >= seated) continue;
+    if (voter->progress().match.any >= configured_at) continue;
     if (unaware.empty() || !voter->live()) unaware = voter->id();
   }
   return unaware;
@@ -76,10 +76,10 @@ MemberId Leader::VoterUnawareOfJoiners() const {
 void Leader::PromoteJoiners() {
   if (!MayChangeMembership() || !VoterUnawareOfJoiners().empty()) return;
   for (const ConfigMember& member : node_.config().members) {
-    const Peer* peer = member.seat == Seat::kJoining ? Find(member.id) : nullptr;
-    if (peer == nullptr || !peer->live() || peer->standing().installing ||
+    const Peer* peer = member.voting == VotingRole::kJoining ? Find(member.id) : nullptr;
+    if (peer == nullptr || !peer->live() || peer->progress().installing ||
         !peer->ReadsSetVersion() ||
-        peer->standing().match.verified < node_.index().config_position()) {
+        peer->progress().match.verified < node_.index().config_position()) {
       continue;
     }
     const Config promoted = PromotedConfig(ConfigWithReportedSeeds(), member.id);

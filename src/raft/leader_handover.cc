@@ -17,7 +17,7 @@ constexpr uint64_t kProbationTicks = 200;
 }  // namespace
 
 bool Leader::CanLead(const Peer& peer) const {
-  return peer.live() && peer.standing().verified && !peer.standing().installing &&
+  return peer.live() && peer.progress().verified && !peer.progress().installing &&
          std::ranges::count(voters_, &peer) > 0;
 }
 
@@ -90,19 +90,19 @@ void Leader::ContinueHandover() {
   if (handover.abandons_entries) {
     needed = 0;
     for (const Peer* voter : voters_) {
-      if (CanLead(*voter)) needed = std::max(needed, voter->standing().match.any);
+      if (CanLead(*voter)) needed = std::max(needed, voter->progress().match.any);
     }
   } else if (node_.commit < needed) {
     return;
   }
   // One that was asked and did not stand may be stalled, or may have yielded lately.
   const auto rank = [&, majority = MajorityApplied()](const Peer& peer) {
-    const Position applied = peer.standing().applied;
+    const Position applied = peer.progress().applied;
     return std::tuple(applied >= majority, -std::ranges::count(handover.asked, peer.id()), applied);
   };
   const Peer* best = nullptr;
   for (const Peer& peer : peers_) {
-    if (!CanLead(peer) || peer.standing().match.any < needed) continue;
+    if (!CanLead(peer) || peer.progress().match.any < needed) continue;
     if (!handover.target.empty() && peer.id() != handover.target) continue;
     if (best == nullptr || rank(peer) > rank(*best)) best = &peer;
   }

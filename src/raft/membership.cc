@@ -20,12 +20,12 @@ Config NextVersion(Config config) {
   return config;
 }
 
-void SetSeat(Config& config, const MemberId& id, Seat seat) {
+void SetVotingRole(Config& config, const MemberId& id, VotingRole voting) {
   const auto member = std::ranges::find(config.members, id, &ConfigMember::id);
   if (member == config.members.end()) {
-    config.members.push_back({id, seat});
+    config.members.push_back({id, voting});
   } else {
-    member->seat = seat;
+    member->voting = voting;
   }
 }
 
@@ -36,11 +36,13 @@ void Edit(Config& config, const MembershipChange& change) {
   };
   switch (change.kind) {
     case MembershipChange::Kind::kAddVoter:
-      if (member != nullptr && member->seat != Seat::kLearner) refuse("is already a voting member");
-      return SetSeat(config, change.member, Seat::kJoining);
+      if (member != nullptr && member->voting != VotingRole::kLearner)
+        refuse("is already a voting member");
+      return SetVotingRole(config, change.member, VotingRole::kJoining);
     case MembershipChange::Kind::kAddLearner:
-      if (member != nullptr && member->seat == Seat::kLearner) refuse("is already a learner");
-      return SetSeat(config, change.member, Seat::kLearner);
+      if (member != nullptr && member->voting == VotingRole::kLearner)
+        refuse("is already a learner");
+      return SetVotingRole(config, change.member, VotingRole::kLearner);
     case MembershipChange::Kind::kRemove:
       if (member == nullptr) refuse("is not a member of the set");
       std::erase_if(config.members, [&](const ConfigMember& m) { return m.id == change.member; });
@@ -50,7 +52,7 @@ void Edit(Config& config, const MembershipChange& change) {
 std::optional<std::string> SeedsProblem(const Config& config, const std::vector<MemberId>& voters) {
   for (const ConfigMember& member : config.members) {
     if (member.seeds.empty()) {
-      if (member.seat != Seat::kVoter) continue;  // It is checked before it gets a vote.
+      if (member.voting != VotingRole::kVoter) continue;  // It is checked before it gets a vote.
       return fmt::format("{} has not reported its --members; start it or remove it", member.id);
     }
     const size_t named = std::ranges::count_if(
@@ -83,7 +85,7 @@ std::vector<MemberId> CheckedVoters(std::vector<MemberId> voters) {
 Config FoundingConfig(const std::vector<MemberId>& seeds, uint64_t set_id, uint64_t wall_seconds) {
   Config config{.set_id = set_id, .version = 1, .time_base = wall_seconds << kSecondsShift};
   // Founders vote only for a candidate with their own seeds.
-  for (const MemberId& seed : seeds) config.members.push_back({seed, Seat::kVoter, seeds});
+  for (const MemberId& seed : seeds) config.members.push_back({seed, VotingRole::kVoter, seeds});
   return config;
 }
 
@@ -97,7 +99,8 @@ Config ForcedConfig(const Config& current, const std::vector<MemberId>& voters, 
                 .set_version = current.set_version};
   for (const MemberId& voter : voters) {
     const ConfigMember* known = current.Find(voter);
-    config.members.push_back({voter, Seat::kVoter, known ? known->seeds : std::vector<MemberId>{}});
+    config.members.push_back(
+        {voter, VotingRole::kVoter, known ? known->seeds : std::vector<MemberId>{}});
   }
   return config;
 }
@@ -122,7 +125,7 @@ Config ChangedConfig(Config current, const MembershipChange& change) {
 
 Config PromotedConfig(Config current, const MemberId& member) {
   Config next = NextVersion(std::move(current));
-  SetSeat(next, member, Seat::kVoter);
+  SetVotingRole(next, member, VotingRole::kVoter);
   return next;
 }
 

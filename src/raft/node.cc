@@ -377,8 +377,9 @@ Status Node::status() const {
   if (!status.config.founded()) {
     status.config.members = FoundingConfig(state.options.seeds, 0, 0).members;
   }
-  for (const ConfigMember& seated : status.config.members) {
-    MemberStatus& member = status.members.emplace_back(MemberStatus{seated.id, seated.seat});
+  for (const ConfigMember& configured : status.config.members) {
+    MemberStatus& member =
+        status.members.emplace_back(MemberStatus{configured.id, configured.voting});
     if (member.id == state.self()) {
       member.live = true;
       member.verified = status.verified;

@@ -13,8 +13,8 @@ Peer::Peer(NodeState& state, MemberId id)
       fed_at_(state.now) {}
 
 bool Peer::live() const {
-  return standing_.heard.any != 0 &&
-         node_.now - standing_.heard.any <= node_.limits().election_ticks;
+  return progress_.heard.any != 0 &&
+         node_.now - progress_.heard.any <= node_.limits().election_ticks;
 }
 
 bool Peer::ReadsSetVersion() const {
@@ -23,18 +23,18 @@ bool Peer::ReadsSetVersion() const {
 
 bool Peer::Hear(const Sender& sender) {
   bool needs_verify = false;
-  if (sender.nonce != standing_.nonce) {
-    const bool rebooted = standing_.nonce != 0;
+  if (sender.nonce != progress_.nonce) {
+    const bool rebooted = progress_.nonce != 0;
     // A late message can make an earlier boot look current. Logging every change of nonce makes
     // sure that whatever the earlier boot was credited with lapses again.
     needs_verify = rebooted || !sender.verified;
-    standing_ = {.nonce = sender.nonce, .empty_log = true};
+    progress_ = {.nonce = sender.nonce, .empty_log = true};
     received_ = 0;
     if (rebooted) Rewind(node_.log.last(), 0);
   }
-  standing_.verified |= sender.verified;
-  standing_.empty_log &= sender.empty_log;
-  standing_.heard.Raise(node_.now, sender.verified);
+  progress_.verified |= sender.verified;
+  progress_.empty_log &= sender.empty_log;
+  progress_.heard.Raise(node_.now, sender.verified);
   return needs_verify;
 }
 
@@ -48,9 +48,9 @@ void Peer::Receive(Position position) {
 void Peer::Match(const Sender& sender, Position durable) {
   durable = std::min(durable, node_.log.last());
   Receive(durable);
-  if (durable > standing_.match.any && !probing_) probe_at_ = node_.now + kRetryTicks;
-  standing_.match.Raise(durable, sender.verified);
-  standing_.confirmed = std::max(standing_.confirmed, durable);
+  if (durable > progress_.match.any && !probing_) probe_at_ = node_.now + kRetryTicks;
+  progress_.match.Raise(durable, sender.verified);
+  progress_.confirmed = std::max(progress_.confirmed, durable);
   window_.Acknowledge(durable);
 }
 
@@ -64,12 +64,12 @@ void Peer::On(const Sender& sender, const AppendReply& reply) {
 
 void Peer::On(const Sender& sender, HeartbeatReply& reply) {
   Match(sender, reply.durable);
-  standing_.confirmed = std::max(standing_.confirmed, reply.leader_last);
-  if (reply.round >= standing_.round.any) {
-    standing_.applied = reply.applied;
-    standing_.installing = reply.installing;
+  progress_.confirmed = std::max(progress_.confirmed, reply.leader_last);
+  if (reply.round >= progress_.round.any) {
+    progress_.applied = reply.applied;
+    progress_.installing = reply.installing;
   }
-  standing_.round.Raise(reply.round, sender.verified);
+  progress_.round.Raise(reply.round, sender.verified);
   if (reply.profile) profile_ = std::move(*reply.profile);
 }
 
@@ -111,9 +111,9 @@ void Peer::Rewind(Position previous, uint64_t delay_ticks) {
 
 void Peer::SendHeartbeat(Heartbeat heartbeat) {
   if (!ReadsSetVersion()) heartbeat.apply.reset();
-  if (!standing_.verified && standing_.verify_position <= node_.commit) {
-    heartbeat.verify_position = standing_.verify_position;
-    heartbeat.verify_nonce = standing_.nonce;
+  if (!progress_.verified && progress_.verify_position <= node_.commit) {
+    heartbeat.verify_position = progress_.verify_position;
+    heartbeat.verify_nonce = progress_.nonce;
   }
   node_.Send(id_, heartbeat);
 }
@@ -124,10 +124,10 @@ void Peer::Flush(bool admitted) {
   if (!probing_ && admitted) SendEntries();
   const bool window_full = window_.bytes() >= node_.limits().in_flight_bytes;
   const Position due = window_full ? next_ - 1 : node_.log.last();
-  if (received_ >= due || !admitted || !live() || standing_.installing) fed_at_ = node_.now;
-  if (!probing_ && standing_.match.any + 1 >= next_) {
+  if (received_ >= due || !admitted || !live() || progress_.installing) fed_at_ = node_.now;
+  if (!probing_ && progress_.match.any + 1 >= next_) {
     probe_at_ = node_.now + kRetryTicks;
-  } else if (node_.now >= probe_at_ && live() && !standing_.installing) {
+  } else if (node_.now >= probe_at_ && live() && !progress_.installing) {
     // A probe follows the entries on their connection, so a refusal proves that some were lost.
     probe_at_ = node_.now + kRetryTicks;
     Send({}, 0, true);

@@ -17,7 +17,7 @@
 namespace underway::raft {
 
 // What one boot of a member has told the leader.
-struct Standing {
+struct PeerProgress {
   uint64_t nonce = 0;
   bool verified = false;
   bool empty_log = false;
@@ -35,19 +35,19 @@ class Peer {
   Peer(NodeState& state, MemberId id);
 
   const MemberId& id() const { return id_; }
-  const Standing& standing() const { return standing_; }
+  const PeerProgress& progress() const { return progress_; }
   const Profile& profile() const { return profile_; }
   bool live() const;
   // Whether its binary is known to read all that this set may log and send.
   bool ReadsSetVersion() const;
   // Whether it holds entries that it has not synced.
-  bool syncing() const { return received_ > standing_.match.any; }
+  bool syncing() const { return received_ > progress_.match.any; }
   // How long entries have been due to it with nothing arriving.
   uint64_t StarvedTicks() const { return node_.now - fed_at_; }
 
   // Call for every reply, first. True if the member needs a Verify entry.
   bool Hear(const Sender& sender);
-  void SetVerifyPosition(Position position) { standing_.verify_position = position; }
+  void SetVerifyPosition(Position position) { progress_.verify_position = position; }
   void On(const Sender& sender, const AppendReply& reply);
   void On(const Sender& sender, HeartbeatReply& reply);
   // Returns an order, without donors, if the log cannot bring the member up to date.
@@ -70,7 +70,7 @@ class Peer {
 
   NodeState& node_;
   const MemberId id_;
-  Standing standing_;
+  PeerProgress progress_;
   Profile profile_;
 
   uint64_t stream_ = 1;

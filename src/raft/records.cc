@@ -39,7 +39,7 @@ std::string EncodeConfig(const Config& config) {
   PutVarint(out, config.members.size());
   for (const ConfigMember& member : config.members) {
     PutBytes(out, member.id);
-    PutFixed(out, member.seat);
+    PutFixed(out, member.voting);
     PutMembers(out, member.seeds);
   }
   if (config.set_version > kOldestSetVersion) PutVarint(out, config.set_version);
@@ -54,7 +54,7 @@ Config DecodeConfig(std::string_view bytes) {
                 .forced = in.Varint() != 0};
   for (uint64_t left = in.Varint(); left > 0; --left) {
     config.members.push_back({.id = MemberId(in.Bytes()),
-                              .seat = ReadEnum(in, Seat::kJoining, "member seat"),
+                              .voting = ReadEnum(in, VotingRole::kJoining, "voting role"),
                               .seeds = ReadMembers(in)});
   }
   if (!in.done()) config.set_version = static_cast<int>(in.Varint());

@@ -25,7 +25,7 @@ std::string_view Describe(Health health);
 // The leader knows all of this. Others know `live` and `verified` for members that talk to them.
 struct MemberStatus {
   MemberId id;
-  Seat seat = Seat::kVoter;
+  VotingRole voting = VotingRole::kVoter;
   bool live = false;  // Heard from within an election timeout.
   bool verified = false;
   bool installing = false;

@@ -11,9 +11,9 @@ namespace {
 
 // The first byte of a message on the control and entries lanes. An unknown one is skipped.
 // The transport keeps kPackedTag for itself.
-enum class Topic : uint8_t { kConsensus = 0, kPulse = 1 };
+enum class Topic : uint8_t { kConsensus = 0, kGossip = 1 };
 
-constexpr uint64_t kPulseTicks = 4;
+constexpr uint64_t kGossipTicks = 4;
 constexpr int64_t kLeastEntriesToRest = 16;
 constexpr std::chrono::microseconds kRestPerEntry{4};
 constexpr std::chrono::microseconds kLongestRest{750};
@@ -73,8 +73,8 @@ Driver::Driver(Options options, StateMachine& machine)
       catch_up_(resources_, handshake_, apply_,
                 [this](auto log, Position applied) { OnInstalled(std::move(log), applied); }),
       reads_(waits_),
-      board_(options_, transport_),
-      retention_(resources_, checkpoints_, board_),
+      tracker_(options_, transport_),
+      retention_(resources_, checkpoints_, tracker_),
       applied_(recovery_.node.applied),
       replay_to_(recovery_.node.log.last().position),
       time_base_(recovery_.node.log.ConfigAt(applied_).time_base) {
@@ -126,8 +126,8 @@ void Driver::Run() {
 // busy leader lets proposals and replies gather, for a small part of what those in flight will
 // cost.
 void Driver::Rest() const {
-  if (standing_.in_flight < kLeastEntriesToRest) return;
-  std::this_thread::sleep_for(std::min(kLongestRest, standing_.in_flight * kRestPerEntry));
+  if (view_.in_flight < kLeastEntriesToRest) return;
+  std::this_thread::sleep_for(std::min(kLongestRest, view_.in_flight * kRestPerEntry));
 }
 
 void Driver::Tick() {
@@ -142,13 +142,13 @@ void Driver::Tick() {
   waits_.Expire(Clock::now());
   goals_.Pursue(node_);
   metrics::apply_lag_micros.Set(apply_.Lag() / std::chrono::microseconds(1));
-  if (ticks_++ % kPulseTicks == 0) Publish();
+  if (ticks_++ % kGossipTicks == 0) Publish();
 }
 
 void Driver::Receive(const MemberId& from, const raft::Payload& frame) {
   Reader reader(frame.bytes());
   const auto topic = reader.Fixed<Topic>();
-  if (topic == Topic::kPulse) board_.OnPulse(from, reader.rest());
+  if (topic == Topic::kGossip) tracker_.OnGossip(from, reader.rest());
   if (topic != Topic::kConsensus) return;
   raft::Message message = raft::DecodeMessage(frame.Share(reader.rest()));
   // The leader takes them for lost, and sends them again.
@@ -160,9 +160,9 @@ void Driver::Receive(const MemberId& from, const raft::Payload& frame) {
   node_.Use([&](raft::Node& node) { node.Step(from, std::move(message)); });
 }
 
-Driver::Standing Driver::Observe(raft::Node& node) {
+Driver::NodeView Driver::Observe(raft::Node& node) {
   const Term led_term = node.role() == raft::Role::kLeader ? node.term() : 0;
-  if (led_term != standing_.led_term) {
+  if (led_term != view_.led_term) {
     proposing_term_ = led_term;
     unapplied_bytes_ = 0;
   }
@@ -178,8 +178,8 @@ Driver::Standing Driver::Observe(raft::Node& node) {
       .in_flight = static_cast<int64_t>(led_term != 0 ? node.log().last().position - applied_ : 0)};
 }
 
-void Driver::Adopt(const Standing& now) {
-  const Standing before = std::exchange(standing_, now);
+void Driver::Adopt(const NodeView& now) {
+  const NodeView before = std::exchange(view_, now);
   if (now.durable_commit != before.durable_commit)
     resources_.machine.OnLogSynced(now.durable_commit, false);
   if (now.verified && !before.verified) mark_.Publish(recovery_.node.nonce);
@@ -235,7 +235,7 @@ bool Driver::MajorityLags(const raft::Status& status) const {
   if (status.role != raft::Role::kLeader) return false;
   std::vector<Position> applied;
   for (const raft::MemberStatus& member : status.members) {
-    if (member.seat == raft::Seat::kVoter) applied.push_back(member.applied);
+    if (member.voting == raft::VotingRole::kVoter) applied.push_back(member.applied);
   }
   if (applied.empty()) return false;
   std::ranges::sort(applied, std::greater());
@@ -249,7 +249,7 @@ bool Driver::CanRead(const raft::Status& status) const {
   const bool removed = status.config.founded() && status.config.Find(options_.self) == nullptr;
   // With a full disk it is bound to fall behind a set that goes on.
   const bool stuck = writer_.disk_full() && !status.leader.empty();
-  return standing_.readable && !status.installing && !removed && !stuck;
+  return view_.readable && !status.installing && !removed && !stuck;
 }
 
 State Driver::StateOf(const raft::Status& status) const {
@@ -275,13 +275,13 @@ void Driver::Publish() {
   can_read_ = CanRead(status);
   withdrawn_ = can_read_ && state == State::kRecovering;
   majority_lags_ = MajorityLags(status);
-  board_.Update(status, state, resources_.spooled, writer_.disk_full() ? "the disk is full" : "");
+  tracker_.Update(status, state, resources_.spooled, writer_.disk_full() ? "the disk is full" : "");
   if (ticks_ == 0) return;
   for (const raft::ConfigMember& member : status.config.members) {
     if (member.id == options_.self) continue;
     transport_.Send(member.id, Lane::kControl, kSmallMessageBytes, [this](std::string& out) {
-      PutFixed(out, Topic::kPulse);
-      board_.PutPulse(out);
+      PutFixed(out, Topic::kGossip);
+      tracker_.PutGossip(out);
     });
   }
 }

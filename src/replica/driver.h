@@ -16,7 +16,7 @@
 #include "replica/recovery.h"
 #include "replica/replica.h"
 #include "replica/retention.h"
-#include "replica/status_board.h"
+#include "replica/status_tracker.h"
 
 namespace underway::replica {
 
@@ -32,7 +32,7 @@ class Driver {
   friend class Replica;
 
   // What the node shows while its lock is held for the effects.
-  struct Standing {
+  struct NodeView {
     Term led_term = 0;
     Term writable_term = 0;
     bool readable = false;
@@ -47,8 +47,8 @@ class Driver {
   void Tick();
   void Receive(const MemberId& from, const raft::Payload& frame);
   void CarryOutEffects();
-  Standing Observe(raft::Node& node);
-  void Adopt(const Standing& now);
+  NodeView Observe(raft::Node& node);
+  void Adopt(const NodeView& now);
   bool CanRead(const raft::Status& status) const;
   State StateOf(const raft::Status& status) const;
   void Publish();
@@ -74,13 +74,13 @@ class Driver {
   LeaderReads reads_;
   Goals goals_;
   Goals write_concerns_;  // Pursued in every round.
-  StatusBoard board_;
+  StatusTracker tracker_;
   Retention retention_;
   std::vector<std::function<void(const MemberId&, std::string_view)>> on_note_;
 
   // The consensus thread's own.
   raft::Effects effects_;
-  Standing standing_;
+  NodeView view_;
   Position led_commit_ = 0;  // The commit position when this member was last seen leading.
   bool withdrawn_ = false;   // A follower that clients should leave.
   uint64_t ticks_ = 0;

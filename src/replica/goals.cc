@@ -34,7 +34,7 @@ const MemberId* NextToRemove(const raft::Status& status, const std::vector<Membe
 const raft::MemberStatus* FindJoining(const raft::Status& status,
                                       const std::vector<MemberId>& wanted) {
   const auto found = std::ranges::find_if(status.members, [&](const raft::MemberStatus& member) {
-    return member.seat == raft::Seat::kJoining && raft::Contains(wanted, member.id);
+    return member.voting == raft::VotingRole::kJoining && raft::Contains(wanted, member.id);
   });
   return found == status.members.end() ? nullptr : &*found;
 }
@@ -42,13 +42,13 @@ const raft::MemberStatus* FindJoining(const raft::Status& status,
 // New members join before old ones leave, unless the set is full or a silent leaver is in the way.
 std::optional<raft::MembershipChange> NextChange(const raft::Status& status,
                                                  const std::vector<MemberId>& wanted) {
-  const auto seated = std::ranges::count_if(status.members, [](const raft::MemberStatus& member) {
-    return member.seat != raft::Seat::kLearner;
+  const auto voters = std::ranges::count_if(status.members, [](const raft::MemberStatus& member) {
+    return member.voting != raft::VotingRole::kLearner;
   });
   for (const MemberId& id : wanted) {
     const raft::ConfigMember* member = status.config.Find(id);
-    const bool unseated = member == nullptr || member->seat == raft::Seat::kLearner;
-    if (unseated && std::cmp_less(seated, raft::kMaxVoters)) return {{Kind::kAddVoter, id}};
+    const bool lacks_vote = member == nullptr || member->voting == raft::VotingRole::kLearner;
+    if (lacks_vote && std::cmp_less(voters, raft::kMaxVoters)) return {{Kind::kAddVoter, id}};
   }
   const MemberId* leaver = NextToRemove(status, wanted);
   const raft::MemberStatus* joining = FindJoining(status, wanted);

@@ -86,7 +86,7 @@ void Replica::SendToLeader(std::string note) {
 }
 
 Status Replica::status() const {
-  Status status = driver_->board_.status();
+  Status status = driver_->tracker_.status();
   status.applied = applied();
   status.committed = std::max(status.committed, status.applied);
   for (MemberStatus& member : status.members) {
@@ -97,7 +97,7 @@ Status Replica::status() const {
 }
 
 void Replica::OnStatusChange(std::function<void()> listener) {
-  driver_->board_.Listen(std::move(listener));
+  driver_->tracker_.Listen(std::move(listener));
 }
 
 void Replica::StepDown(std::optional<MemberId> target, Done done, StepDownMode mode) {

@@ -53,7 +53,7 @@ void Retention::FlushInBackground() {
 // The position after which the others need this log. One that is behind `base` is past its help.
 Position Retention::NeededByMembers(Position base) const {
   Position needed = kMaxPosition;
-  for (const MemberStatus& member : board_.status().members) {
+  for (const MemberStatus& member : tracker_.status().members) {
     const bool copying = member.spooled > member.durable;
     if (!member.reachable && !copying && !resources_.options.log_stretches) continue;
     const Position reached = member.heard ? std::max(member.durable, member.spooled) : base;
@@ -64,7 +64,8 @@ Position Retention::NeededByMembers(Position base) const {
 
 Position Retention::HeldByAll() const {
   Position held = kMaxPosition;
-  for (const MemberStatus& member : board_.status().members) held = std::min(held, member.durable);
+  for (const MemberStatus& member : tracker_.status().members)
+    held = std::min(held, member.durable);
   return held;
 }
 

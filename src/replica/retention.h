@@ -13,7 +13,7 @@
 
 #include "replica/copy/checkpoints.h"
 #include "replica/resources.h"
-#include "replica/status_board.h"
+#include "replica/status_tracker.h"
 
 namespace underway::replica {
 
@@ -26,8 +26,8 @@ class Retention {
   // The most log that a restart replays, give or take one flush.
   static constexpr uint64_t kReplayBytes = uint64_t{384} << 20;
 
-  Retention(Resources& resources, Checkpoints& checkpoints, const StatusBoard& board)
-      : resources_(resources), checkpoints_(checkpoints), board_(board) {}
+  Retention(Resources& resources, Checkpoints& checkpoints, const StatusTracker& tracker)
+      : resources_(resources), checkpoints_(checkpoints), tracker_(tracker) {}
 
   // Blocks until the task threads stop.
   void Run();
@@ -46,7 +46,7 @@ class Retention {
 
   Resources& resources_;
   Checkpoints& checkpoints_;
-  const StatusBoard& board_;
+  const StatusTracker& tracker_;
   std::optional<raft::LogPoint> last_;
   bool swept_ = false;
   std::atomic<bool> flushing_ = false;

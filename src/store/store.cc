@@ -7,13 +7,13 @@
 #include <map>
 #include <mutex>
 
+#include "base/fair_mutex.h"
 #include "base/logging.h"
 #include "runtime/task.h"
 #include "store/column_upkeep.h"
 #include "store/database.h"
 #include "store/directory.h"
 #include "store/finished_indexes.h"
-#include "store/gate.h"
 #include "store/reclaimer.h"
 #include "store/rocks.h"
 #include "store/schema.h"
@@ -58,9 +58,9 @@ Error Misfit(const Error& cause) {
 struct Store::State {
   explicit State(const Options& options) : directory(options.directory), tuning(options) {}
 
-  // The caller of each holds `gate`.
+  // The caller of each holds `step_mutex`.
   void Run(const std::function<void(Step&)>& edit);
-  bool Settle(std::unique_lock<Gate>& held, uint64_t max_bytes);  // It may let go meanwhile.
+  bool Settle(std::unique_lock<FairMutex>& held, uint64_t max_bytes);  // It may let go meanwhile.
   bool AwaitFlushAllowed() const {
     for (uint64_t limit = flush_limit;; limit = flush_limit) {
       if (current->position() <= Position(limit & ~kLastLimit)) return true;
@@ -82,7 +82,8 @@ struct Store::State {
   const Tuning tuning;
   bool may_fill = false;
 
-  Gate gate;  // Held by a step, and by whatever must fall between two.
+  // With a plain mutex, apply running flat out could starve a job's steps, and the reverse.
+  FairMutex step_mutex;  // Held by a step, and by whatever must fall between two.
   static constexpr uint64_t kLastLimit = uint64_t{1} << 63;
   std::atomic<uint64_t> flush_limit = ~kLastLimit;  // A position, and that flag.
   uint64_t generation = 0;
@@ -150,16 +151,16 @@ void Store::LimitFlushes(Position position, bool last) {
 
 void Store::Run(const std::function<void(Step&)>& edit) {
   const runtime::Task::Suspension holds_up_apply;
-  const std::lock_guard gate(state_->gate);
+  const std::lock_guard step_lock(state_->step_mutex);
   state_->Run(edit);
 }
 
 bool Store::Settle(uint64_t max_bytes) {
-  std::unique_lock gate(state_->gate);
-  return state_->Settle(gate, max_bytes);
+  std::unique_lock step_lock(state_->step_mutex);
+  return state_->Settle(step_mutex, max_bytes);
 }
 
-bool Store::State::Settle(std::unique_lock<Gate>& held, uint64_t max_bytes) {
+bool Store::State::Settle(std::unique_lock<FairMutex>& held, uint64_t max_bytes) {
   const std::shared_ptr<Database> database = current->database_;
   const std::shared_ptr<Layer> layer = database->layer();
   const Layer::Item* item = layer ? layer->FirstUnsettled() : nullptr;
@@ -207,23 +208,23 @@ void Store::State::Run(const std::function<void(Step&)>& edit) {
 
 // Callers share flushes, one at a time: each sealed memtable brings RocksDB nearer to stalling.
 void Store::Barrier() {
-  std::unique_lock gate(state_->gate);
+  std::unique_lock step_lock(state_->step_mutex);
   const std::shared_ptr<Database> flushed = database();
   const Database::Ticket ticket = flushed->ticket();
   try {
     while (true) {
       while (flushed == database() && !flushed->IsDurable(ticket) &&
-             !state_->Settle(gate, Settler::kSliceBytes)) {
-        gate.unlock();  // Other steps go between.
-        gate.lock();
+             !state_->Settle(step_mutex, Settler::kSliceBytes)) {
+        step_lock.unlock();  // Other steps go between.
+        step_lock.lock();
       }
       if (flushed == database() && !flushed->IsDurable(ticket) && !state_->AwaitFlushAllowed()) {
         Fail(Code::kInterruptedAtShutdown, "the log closed before it had synced what is applied");
       }
       flushed->FlushIfIdle(ticket);
-      gate.unlock();
+      step_lock.unlock();
       if (flushed->AwaitDurableOrIdle(ticket)) return;
-      gate.lock();
+      step_lock.lock();
     }
   } catch (const Error&) {
     if (flushed == database()) throw;  // Else Install has put something durable in its place.
@@ -276,7 +277,7 @@ Position Store::Checkpoint(const fs::path& directory) {
   const std::lock_guard keep_files(source->files().removals_);
   ++state_->checkpoints;
   const absl::Cleanup taken = [this] { --state_->checkpoints; };
-  if (const std::lock_guard gate(state_->gate);
+  if (const std::lock_guard step_lock(state_->step_mutex);
       state_->current->schema_->catalog_form == CatalogForm::kParts) {
     state_->Run([](Step& step) { step.SetCatalog(step.before().schema_->catalog); });
   }
@@ -304,7 +305,7 @@ void Store::Install(const fs::path& directory) {
   }
   LoadSnapshot(std::make_shared<Database>(s.tuning, directory, /*create=*/false));
 
-  std::unique_lock gate(s.gate);
+  std::unique_lock step_lock(s.step_mutex);
   const std::shared_ptr<Database> replaced = database();
   const fs::path path = GenerationPath(s.directory, ++s.generation);
   Require(env.RenameFile(directory, path), "move " + directory.string());
@@ -320,7 +321,7 @@ void Store::Install(const fs::path& directory) {
   s.prefixes_ticket = 0;
   s.Publish(std::move(installed));
   replaced->Retire();
-  gate.unlock();
+  step_lock.unlock();
   s.finished_indexes->Open(env, path, Current()->schema_->prefixes.next);
 }
 

@@ -47,23 +47,24 @@ bool Warmer::Next(bool move, const std::function<void(bson::View)>& visit) {
   const size_t end = std::min(bucket_ + kBucketsPerPart, cache.bucket_count());
   // Each offer waits until the rest of the part is taken, so that misses of the processor's cache
   // overlap.
-  std::vector<std::pair<std::string, engine::ValueCache::Handed>> offers;
-  const auto offer = [&](std::string key, engine::ValueCache::Handed handed) {
+  std::vector<std::pair<std::string, engine::ValueCache::Exported>> offers;
+  const auto offer = [&](std::string key, engine::ValueCache::Exported exported) {
     cache.Prefetch(key);
-    offers.emplace_back(std::move(key), std::move(handed));
+    offers.emplace_back(std::move(key), std::move(exported));
   };
   for (; bucket_ < end; ++bucket_) {
-    for (engine::ValueCache::Handed& handed : cache.Hand(bucket_, old_base, epoch, move)) {
-      const bson::View document(handed.value);
+    for (engine::ValueCache::Exported& exported : cache.Export(bucket_, old_base, epoch, move)) {
+      const bson::View document(exported.value);
       key_.Assign(next, document);
       visit(document);
       if (next.format.version == 2) {
-        offer(base(next.targets[1]).append(key_.id()), {std::string(key_.cluster()), handed.read});
+        offer(base(next.targets[1]).append(key_.id()),
+              {std::string(key_.cluster()), exported.read});
       }
-      offer(base(next.documents()).append(key_.bytes()), std::move(handed));
+      offer(base(next.documents()).append(key_.bytes()), std::move(exported));
     }
   }
-  for (const auto& [key, handed] : offers) cache.Offer(key, epoch, handed.value, handed.read);
+  for (const auto& [key, exported] : offers) cache.Offer(key, epoch, exported.value, exported.read);
   return bucket_ < cache.bucket_count();
 }
 

@@ -29,18 +29,18 @@ bool SmallRequests::Recent() const {
 }
 
 void Pacer::Logged(Position position, size_t weight) {
-  flights_.push_back({position, weight, Clock::now()});
+  unapplied_.push_back({position, weight, Clock::now()});
   in_flight_ += weight;
 }
 
 std::optional<Position> Pacer::Blocker(Position applied, size_t shares) {
-  for (; !flights_.empty() && flights_.front().position <= applied; flights_.pop_front()) {
-    const Clock::duration round = Clock::now() - flights_.front().logged;
+  for (; !unapplied_.empty() && unapplied_.front().position <= applied; unapplied_.pop_front()) {
+    const Clock::duration round = Clock::now() - unapplied_.front().logged;
     quickest_ = std::min(quickest_.value_or(round), round);
-    in_flight_ -= flights_.front().weight;
+    in_flight_ -= unapplied_.front().weight;
   }
   if (in_flight_ < std::min(Window() * shares, kGreatestWindow)) return std::nullopt;
-  return flights_.front().position;
+  return unapplied_.front().position;
 }
 
 size_t Pacer::Window() const {

@@ -42,7 +42,7 @@ class Pacer {
   std::optional<Position> Blocker(Position applied, size_t shares = 1);
 
  private:
-  struct Flight {
+  struct InFlight {
     Position position;
     size_t weight;
     Clock::time_point logged;
@@ -53,7 +53,7 @@ class Pacer {
 
   const SmallRequests& small_requests_;
   bool hurried_ = false;
-  std::deque<Flight> flights_;
+  std::deque<InFlight> unapplied_;
   size_t in_flight_ = 0;
   std::optional<Clock::duration> quickest_;  // From logging an entry to seeing it applied.
 };

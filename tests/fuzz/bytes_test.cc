@@ -37,8 +37,9 @@ raft::Payload Damaged(std::string bytes, Random& random) {
 }
 
 std::string ConfigBytes() {
-  return raft::EncodeConfig(
-      {.set_id = 7, .version = 2, .members = {{"a:1", raft::Seat::kVoter, {"a:1"}}, {"b:2"}}});
+  return raft::EncodeConfig({.set_id = 7,
+                             .version = 2,
+                             .members = {{"a:1", raft::VotingRole::kVoter, {"a:1"}}, {"b:2"}}});
 }
 
 std::vector<raft::Entry> SomeEntries() {

@@ -155,7 +155,7 @@ coordinator::View Jobs::Look() {
 void Jobs::Lead(coordinator::View& view) {
   view.leading = true;
   for (const raft::MemberStatus& member : process_.node().status().members) {
-    if (member.seat != raft::Seat::kVoter) continue;
+    if (member.voting != raft::VotingRole::kVoter) continue;
     view.voters.insert(member.id);
     if (member.live && member.verified) view.reachable.insert(member.id);
   }

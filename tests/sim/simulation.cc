@@ -28,7 +28,7 @@ std::string Unsettled(World& world, const Clients& clients, Position healed_at) 
     if (!process.node().readable()) return member.id + " is not verified";
     if (process.store().position != status.last.position) return member.id + " is behind";
     if (!process.jobs().idle()) return member.id + " has unfinished jobs";
-    if (member.seat == raft::Seat::kJoining && member.held_back.empty()) {
+    if (member.voting == raft::VotingRole::kJoining && member.held_back.empty()) {
       return member.id + " is not promoted";
     }
   }

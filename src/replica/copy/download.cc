@@ -26,27 +26,28 @@ std::string PlanPrefix(raft::LogPoint own_last) {
   return out;
 }
 
-struct Remains {
+struct PartialDownload {
   MemberId donor;
   Manifest manifest;
   log::Scanned spool;
 };
 
 // What an earlier download left, unless any of it is stale, damaged or missing.
-std::optional<Remains> ReadRemains(const fs::path& incoming, raft::LogPoint own_last) try {
+std::optional<PartialDownload> ReadPartialDownload(const fs::path& incoming,
+                                                   raft::LogPoint own_last) try {
   const std::unique_ptr<log::File> file = log::Disk::Real().Open(incoming / "plan");
   const std::string plan = file->Read(0, file->Size());
   const std::string prefix = PlanPrefix(own_last);
   if (!plan.starts_with(prefix)) return std::nullopt;
   Reader reader(std::string_view(plan).substr(prefix.size()));
-  Remains remains{.donor = MemberId(reader.Bytes()),
-                  .manifest = ReadManifest(reader),
-                  .spool = log::Scan(log::Disk::Real(), incoming / "log", 0, true)};
-  if (!reader.done() || !remains.spool.damage.empty() ||
-      remains.spool.contents.index.base().position != remains.manifest.position) {
+  PartialDownload partial{.donor = MemberId(reader.Bytes()),
+                          .manifest = ReadManifest(reader),
+                          .spool = log::Scan(log::Disk::Real(), incoming / "log", 0, true)};
+  if (!reader.done() || !partial.spool.damage.empty() ||
+      partial.spool.contents.index.base().position != partial.manifest.position) {
     return std::nullopt;
   }
-  return remains;
+  return partial;
 } catch (const std::exception& error) {
   LogWarning("the partial copy in {} is dropped: {}", incoming.string(), error.what());
   return std::nullopt;
@@ -71,11 +72,11 @@ Download Download::Begin(Resources& resources, const MemberId& donor,
 std::optional<Download> Download::Resume(Resources& resources, raft::LogPoint own_last) {
   const fs::path& incoming = resources.directory.incoming;
   if (!fs::exists(incoming / "plan")) return std::nullopt;
-  std::optional<Remains> remains = ReadRemains(incoming, own_last);
-  if (!remains) return std::nullopt;
-  auto spool = OpenLog(resources.options, incoming / "log", std::move(remains->spool));
+  std::optional<PartialDownload> partial = ReadPartialDownload(incoming, own_last);
+  if (!partial) return std::nullopt;
+  auto spool = OpenLog(resources.options, incoming / "log", std::move(partial->spool));
   spool->Begin(0);
-  return Download(resources, std::move(remains->donor), std::move(remains->manifest),
+  return Download(resources, std::move(partial->donor), std::move(partial->manifest),
                   std::move(spool));
 }
 

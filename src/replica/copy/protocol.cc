@@ -38,12 +38,12 @@ void CheckSet(uint64_t set_id, const raft::Status& status) {
   }
 }
 
-std::string Open(const CopyWish& wish, const MemberId& receiver, Checkpoints& checkpoints,
+std::string Open(const CopyRequest& wanted, const MemberId& receiver, Checkpoints& checkpoints,
                  Resources& resources) {
   const raft::Status status = resources.node.status();
-  CheckSet(wish.set_id, status);
-  if (status.applied < wish.at_least) Fail(Code::kOperationFailed, "it is too far behind");
-  if (wish.only_complete && !resources.machine.Complete()) {
+  CheckSet(wanted.set_id, status);
+  if (status.applied < wanted.at_least) Fail(Code::kOperationFailed, "it is too far behind");
+  if (wanted.only_complete && !resources.machine.Complete()) {
     Fail(Code::kOperationFailed, "it is still building a committed index");
   }
   const Checkpoints::Opened opened = checkpoints.Open(receiver);
@@ -118,9 +118,10 @@ std::string RemoteCheckpoints::Call(const std::string& request, Clock::duration 
   return answer;
 }
 
-Checkpoints::Opened RemoteCheckpoints::Open(const CopyWish& wish) {
-  const std::string answer = Call(
-      Request(Verb::kOpen, wish.set_id, wish.at_least.number(), wish.only_complete), kOpenPatience);
+Checkpoints::Opened RemoteCheckpoints::Open(const CopyRequest& wanted) {
+  const std::string answer =
+      Call(Request(Verb::kOpen, wanted.set_id, wanted.at_least.number(), wanted.only_complete),
+           kOpenPatience);
   Reader reader(answer);
   return {ReadManifest(reader), raft::DecodeLogBase(reader.Bytes())};
 }

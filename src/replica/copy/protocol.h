@@ -11,7 +11,7 @@
 
 namespace underway::replica {
 
-struct CopyWish {
+struct CopyRequest {
   uint64_t set_id = 0;
   Position at_least = 0;
   bool only_complete = false;  // Refuse unless every committed index is complete.
@@ -25,7 +25,7 @@ class RemoteCheckpoints {
  public:
   explicit RemoteCheckpoints(Channel channel) : channel_(std::move(channel)) {}
 
-  Checkpoints::Opened Open(const CopyWish& wish);
+  Checkpoints::Opened Open(const CopyRequest& wanted);
   std::string ReadFile(uint64_t id, size_t file, uint64_t offset);
   std::vector<raft::Entry> ReadLog(uint64_t id, raft::LogPoint after);
   std::vector<raft::Entry> ReadCommitted(uint64_t set_id, raft::LogPoint after);

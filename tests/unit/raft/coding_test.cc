@@ -9,7 +9,7 @@ namespace underway::raft {
 namespace {
 
 const Config kConfig{
-    7, 3, 1ULL << 60, true, {{"a", Seat::kVoter, {"a", "b"}}, {"b", Seat::kJoining}}};
+    7, 3, 1ULL << 60, true, {{"a", VotingRole::kVoter, {"a", "b"}}, {"b", VotingRole::kJoining}}};
 
 std::string Encoded(Message::Body body) {
   std::string bytes;

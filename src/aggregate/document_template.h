@@ -10,10 +10,10 @@
 
 namespace underway::aggregate {
 
-class Stencil {
+class DocumentTemplate {
  public:
   // `document` must hold null at `path`, reached through documents only.
-  void Cut(bson::View document, const expr::Path& path);
+  void Reset(bson::View document, const expr::Path& path);
   // Valid until the next call.
   bson::View With(bson::Value value);
   // Replaces a value elsewhere by one of the same type and size.

@@ -1,14 +1,13 @@
-// Private to the store: a lock that is granted in the order asked. With a plain mutex, apply
-// running flat out could starve a job's steps, and a draining job could starve apply.
+// A lock that is granted in the order asked.
 #pragma once
 
 #include <condition_variable>
 #include <cstdint>
 #include <mutex>
 
-namespace underway::store {
+namespace underway {
 
-class Gate {
+class FairMutex {
  public:
   void lock() {
     std::unique_lock guard(mutex_);
@@ -28,4 +27,4 @@ class Gate {
   uint64_t serving_ = 0;
 };
 
-}  // namespace underway::store
+}  // namespace underway

@@ -1,4 +1,4 @@
-#include "member/claim.h"
+#include "member/directory_lock.h"
 
 #include <fcntl.h>
 #include <sys/file.h>
@@ -57,7 +57,7 @@ std::string ReadSmallFile(const fs::path& path, size_t limit_bytes) {
   return bytes;
 }
 
-Claim::Claim(const fs::path& directory)
+DirectoryLock::DirectoryLock(const fs::path& directory)
     : directory_(fs::weakly_canonical(fs::absolute(directory))) {
   try {
     replica::MakeDirectory(directory_);
@@ -72,9 +72,9 @@ Claim::Claim(const fs::path& directory)
   }
 }
 
-Claim::~Claim() { close(fd_); }
+DirectoryLock::~DirectoryLock() { close(fd_); }
 
-void Claim::Check(const std::string& set_name, const MemberId& self) const {
+void DirectoryLock::Check(const std::string& set_name, const MemberId& self) const {
   const fs::path path = directory_ / kStampName;
   if (!fs::exists(path)) return CheckUnstamped(directory_);
   const std::string text = ReadSmallFile(path, kStampLimitBytes);
@@ -97,7 +97,7 @@ void Claim::Check(const std::string& set_name, const MemberId& self) const {
   }
 }
 
-void Claim::Stamp(const std::string& set_name, const MemberId& self) const {
+void DirectoryLock::Stamp(const std::string& set_name, const MemberId& self) const {
   // A directory that holds anything else keeps its mode: the files in it are private anyway.
   const bool ours_alone = std::ranges::all_of(fs::directory_iterator(directory_), [](auto& entry) {
     const fs::path name = entry.path().filename();

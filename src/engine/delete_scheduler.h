@@ -20,13 +20,13 @@
 namespace underway::engine {
 
 // Thread-safe.
-class Shredder {
+class DeleteScheduler {
  public:
   // The pace when nothing is written, unless what waits would then take over a quarter of an hour.
-  explicit Shredder(int64_t least_bytes_per_second = 8 << 20)
+  explicit DeleteScheduler(int64_t least_bytes_per_second = 8 << 20)
       : least_bytes_per_second_(least_bytes_per_second) {}
   // Frees what is left.
-  ~Shredder();
+  ~DeleteScheduler();
 
   // Calls `unlink`, which removes that name.
   void Remove(const std::string& path, const std::function<void()>& unlink);
@@ -36,7 +36,7 @@ class Shredder {
   int64_t waiting_bytes() const;
 
  private:
-  void Shred(int fd, int64_t bytes);
+  void Shrink(int fd, int64_t bytes);
   bool AwaitStep(int fd);
   bool Freed(int64_t bytes);
   bool Crowded() const;  // The caller holds the lock.
@@ -48,7 +48,7 @@ class Shredder {
   int64_t waiting_bytes_ = 0;
   int64_t owed_bytes_ = 0;  // The part of those that is due.
   bool stopping_ = false;
-  Pool thread_{"shredder", 1};
+  Pool thread_{"delete", 1};
 };
 
 }  // namespace underway::engine

@@ -1,4 +1,4 @@
-#include "engine/shredder.h"
+#include "engine/delete_scheduler.h"
 
 #include <fcntl.h>
 #include <sys/stat.h>
@@ -50,13 +50,13 @@ bool HasRoom(int fd) {
 
 }  // namespace
 
-Shredder::~Shredder() {
+DeleteScheduler::~DeleteScheduler() {
   const std::lock_guard lock(mutex_);
   stopping_ = true;
   owed_.notify_one();
 }
 
-void Shredder::Remove(const std::string& path, const std::function<void()>& unlink) {
+void DeleteScheduler::Remove(const std::string& path, const std::function<void()>& unlink) {
   const int fd = open(path.c_str(), O_WRONLY | O_CLOEXEC | O_NOFOLLOW | O_NONBLOCK);
   unlink();
   if (fd < 0) return;
@@ -71,21 +71,21 @@ void Shredder::Remove(const std::string& path, const std::function<void()>& unli
   ++waiting_files_;
   waiting_bytes_ += bytes;
   lock.unlock();
-  thread_.Post([this, fd, bytes] { Shred(fd, bytes); });
+  thread_.Post([this, fd, bytes] { Shrink(fd, bytes); });
 }
 
-void Shredder::Wrote(int64_t bytes) {
+void DeleteScheduler::Wrote(int64_t bytes) {
   const std::lock_guard lock(mutex_);
   owed_bytes_ = std::min(owed_bytes_ + bytes, waiting_bytes_);
   if (owed_bytes_ > 0) owed_.notify_one();
 }
 
-int64_t Shredder::waiting_bytes() const {
+int64_t DeleteScheduler::waiting_bytes() const {
   const std::lock_guard lock(mutex_);
   return waiting_bytes_;
 }
 
-void Shredder::Shred(int fd, int64_t bytes) {
+void DeleteScheduler::Shrink(int fd, int64_t bytes) {
   const bool alone = IsOursAlone(fd);
   while (alone && bytes > 0 && AwaitStep(fd)) {
     const Clock::time_point began = Clock::now();
@@ -102,7 +102,7 @@ void Shredder::Shred(int fd, int64_t bytes) {
 }
 
 // False if the file should go at once.
-bool Shredder::AwaitStep(int fd) {
+bool DeleteScheduler::AwaitStep(int fd) {
   while (HasRoom(fd)) {
     std::unique_lock lock(mutex_);
     if (owed_.wait_for(lock, kTick, [&] { return stopping_ || owed_bytes_ > 0 || Crowded(); })) {
@@ -115,13 +115,13 @@ bool Shredder::AwaitStep(int fd) {
 }
 
 // Returns whether it is behind.
-bool Shredder::Freed(int64_t bytes) {
+bool DeleteScheduler::Freed(int64_t bytes) {
   const std::lock_guard lock(mutex_);
   waiting_bytes_ -= bytes;
   owed_bytes_ = std::clamp(owed_bytes_ - bytes, -kStepBytes, waiting_bytes_);
   return owed_bytes_ > kMostOwedBytes || Crowded();
 }
 
-bool Shredder::Crowded() const { return waiting_files_ > MostWaitingFiles() / 2; }
+bool DeleteScheduler::Crowded() const { return waiting_files_ > MostWaitingFiles() / 2; }
 
 }  // namespace underway::engine

@@ -1,4 +1,4 @@
-#include "engine/shredder.h"
+#include "engine/delete_scheduler.h"
 
 #include <fcntl.h>
 #include <gtest/gtest.h>
@@ -17,13 +17,13 @@ namespace fs = std::filesystem;
 
 constexpr int64_t kFileBytes = 9 << 20;
 
-class ShredderTest : public testing::Test {
+class DeleteSchedulerTest : public testing::Test {
  protected:
-  ShredderTest() { std::ofstream(path_) << std::string(kFileBytes, 'x'); }
+  DeleteSchedulerTest() { std::ofstream(path_) << std::string(kFileBytes, 'x'); }
 
-  // Returns once the shredder has finished with it.
+  // Returns once the deleter has finished with it.
   void Remove() {
-    Shredder().Remove(path_, [&] { fs::remove(path_); });
+    DeleteScheduler().Remove(path_, [&] { fs::remove(path_); });
     EXPECT_FALSE(fs::exists(path_));
   }
 
@@ -38,40 +38,40 @@ class ShredderTest : public testing::Test {
   const fs::path path_ = dir_.path() / "table";
 };
 
-TEST_F(ShredderTest, LetsGoOfTheFile) {
+TEST_F(DeleteSchedulerTest, LetsGoOfTheFile) {
   Remove();
   Remove();
   EXPECT_FALSE(IsOpen());
 }
 
-TEST_F(ShredderTest, FreesAsMuchAsIsWrittenAndInTimeTheRest) {
+TEST_F(DeleteSchedulerTest, FreesAsMuchAsIsWrittenAndInTimeTheRest) {
   if (fs::space(dir_.path()).available < uint64_t{4} << 30) GTEST_SKIP() << "nothing would wait";
-  const auto await = [](const Shredder& shredder, int64_t most_bytes) {
-    while (shredder.waiting_bytes() > most_bytes) std::this_thread::yield();
+  const auto await = [](const DeleteScheduler& deleter, int64_t most_bytes) {
+    while (deleter.waiting_bytes() > most_bytes) std::this_thread::yield();
   };
-  Shredder shredder(/*least_bytes_per_second=*/0);
-  shredder.Wrote(kFileBytes);  // Earlier writes earn nothing.
-  shredder.Remove(path_, [&] { fs::remove(path_); });
-  shredder.Wrote(3 << 20);
-  await(shredder, kFileBytes - (3 << 20));
-  EXPECT_GT(shredder.waiting_bytes(), 0);
+  DeleteScheduler deleter(/*least_bytes_per_second=*/0);
+  deleter.Wrote(kFileBytes);  // Earlier writes earn nothing.
+  deleter.Remove(path_, [&] { fs::remove(path_); });
+  deleter.Wrote(3 << 20);
+  await(deleter, kFileBytes - (3 << 20));
+  EXPECT_GT(deleter.waiting_bytes(), 0);
   EXPECT_TRUE(IsOpen());
-  shredder.Wrote(kFileBytes);
-  await(shredder, 0);
+  deleter.Wrote(kFileBytes);
+  await(deleter, 0);
 
-  Shredder unprompted;
+  DeleteScheduler unprompted;
   std::ofstream(path_) << std::string(kFileBytes, 'x');
   unprompted.Remove(path_, [&] { fs::remove(path_); });
   await(unprompted, 0);
 }
 
-TEST_F(ShredderTest, SparesAFileWithAnotherName) {
+TEST_F(DeleteSchedulerTest, SparesAFileWithAnotherName) {
   fs::create_hard_link(path_, dir_.path() / "checkpoint");
   Remove();
   EXPECT_EQ(fs::file_size(dir_.path() / "checkpoint"), kFileBytes);
 }
 
-TEST_F(ShredderTest, SparesAFileThatIsBeingRead) {
+TEST_F(DeleteSchedulerTest, SparesAFileThatIsBeingRead) {
   const int reader = open(path_.c_str(), O_RDONLY | O_CLOEXEC);
   Remove();
   EXPECT_EQ(lseek(reader, 0, SEEK_END), kFileBytes);
@@ -79,8 +79,8 @@ TEST_F(ShredderTest, SparesAFileThatIsBeingRead) {
   close(reader);
 }
 
-TEST_F(ShredderTest, SparesAFileThatKeptItsName) {
-  Shredder().Remove(path_, [] {});
+TEST_F(DeleteSchedulerTest, SparesAFileThatKeptItsName) {
+  DeleteScheduler().Remove(path_, [] {});
   EXPECT_EQ(fs::file_size(path_), kFileBytes);
 }
 

@@ -1,5 +1,5 @@
 // Keeps the Status that clients see. Followers hear nothing from one another through consensus, so
-// every member also sends every other a pulse that describes itself.
+// members also gossip: each sends every other a description of itself.
 //
 // status and Listen are for any thread. The rest belong to the consensus
 // thread.
@@ -17,9 +17,9 @@
 
 namespace underway::replica {
 
-class StatusBoard {
+class StatusTracker {
  public:
-  StatusBoard(const Options& options, const Transport& transport);
+  StatusTracker(const Options& options, const Transport& transport);
 
   Status status() const;
   void Listen(std::function<void()> listener);
@@ -27,8 +27,8 @@ class StatusBoard {
   // `trouble` is what the node cannot know, such as a full disk. Empty if there is none.
   void Update(const raft::Status& node, State state, Position spooled, std::string_view trouble);
 
-  void PutPulse(std::string& out) const;
-  void OnPulse(const MemberId& from, std::string_view pulse);
+  void PutGossip(std::string& out) const;
+  void OnGossip(const MemberId& from, std::string_view gossip);
 
  private:
   struct Heard {

@@ -10,14 +10,14 @@ namespace underway::member {
 
 inline constexpr const char* kJobProgressName = "job-progress";
 
-class Claim {
+class DirectoryLock {
  public:
   // Creates the directory if it is missing and locks it, until this object or the process ends.
   // Throws if it is in use. Changes nothing in a directory that exists.
-  explicit Claim(const std::filesystem::path& directory);
-  ~Claim();
-  Claim(const Claim&) = delete;
-  Claim& operator=(const Claim&) = delete;
+  explicit DirectoryLock(const std::filesystem::path& directory);
+  ~DirectoryLock();
+  DirectoryLock(const DirectoryLock&) = delete;
+  DirectoryLock& operator=(const DirectoryLock&) = delete;
 
   // Throws if the directory is newer than this binary, another member's, or not Underway's.
   void Check(const std::string& set_name, const MemberId& self) const;

@@ -1,4 +1,4 @@
-#include "aggregate/stencil.h"
+#include "aggregate/document_template.h"
 
 #include <cstring>
 
@@ -6,7 +6,7 @@
 
 namespace underway::aggregate {
 
-void Stencil::Cut(bson::View document, const expr::Path& path) {
+void DocumentTemplate::Reset(bson::View document, const expr::Path& path) {
   const char* const first = document.bytes().data();
   buffer_ = document.bytes();
   begin_ = value_ = 0;
@@ -24,23 +24,23 @@ void Stencil::Cut(bson::View document, const expr::Path& path) {
   after_ = buffer_.size() - before_;
 }
 
-bson::View Stencil::view() const {
+bson::View DocumentTemplate::view() const {
   return bson::View(std::string_view(buffer_).substr(begin_, before_ + value_ + after_));
 }
 
-bson::View Stencil::With(bson::Value value) {
+bson::View DocumentTemplate::With(bson::Value value) {
   if (value.bytes().size() != value_) Resize(value.bytes().size());
   buffer_[begin_ + type_at_] = static_cast<char>(value.type());
   value.bytes().copy(&buffer_[begin_ + before_], value_);
   return view();
 }
 
-void Stencil::Overwrite(const expr::Path& path, bson::Value value) {
+void DocumentTemplate::Overwrite(const expr::Path& path, bson::Value value) {
   const std::string_view old = expr::FindNested(view(), path).bytes();
   value.bytes().copy(&buffer_[old.data() - buffer_.data()], old.size());
 }
 
-void Stencil::Resize(size_t value_bytes) {
+void DocumentTemplate::Resize(size_t value_bytes) {
   if (before_ < after_) {
     if (begin_ + value_ < value_bytes) {
       buffer_.insert(0, 2 * value_bytes, '\0');

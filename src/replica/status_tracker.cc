@@ -1,4 +1,4 @@
-#include "replica/status_board.h"
+#include "replica/status_tracker.h"
 
 #include <algorithm>
 
@@ -9,7 +9,7 @@
 namespace underway::replica {
 namespace {
 
-constexpr std::chrono::seconds kPulsePatience{2};
+constexpr std::chrono::seconds kGossipTimeout{2};
 constexpr std::chrono::seconds kNoteDelay{1};
 
 metrics::Gauge term_gauge("underway_term", "The current term of consensus.");
@@ -41,20 +41,20 @@ std::string_view StateName(State state) {
   }
 }
 
-StatusBoard::StatusBoard(const Options& options, const Transport& transport)
+StatusTracker::StatusTracker(const Options& options, const Transport& transport)
     : options_(options), transport_(transport) {}
 
-Status StatusBoard::status() const {
+Status StatusTracker::status() const {
   const std::lock_guard lock(mutex_);
   return status_;
 }
 
-void StatusBoard::Listen(std::function<void()> listener) {
+void StatusTracker::Listen(std::function<void()> listener) {
   const std::lock_guard lock(mutex_);
   listeners_.push_back(std::move(listener));
 }
 
-void StatusBoard::PutPulse(std::string& out) const {
+void StatusTracker::PutGossip(std::string& out) const {
   PutFixed(out, own_.set_id);
   PutFixed(out, own_.member.state);
   PutVarint(out, own_.member.durable.number());
@@ -65,9 +65,9 @@ void StatusBoard::PutPulse(std::string& out) const {
 }
 
 // Later versions may add fields at the end.
-void StatusBoard::OnPulse(const MemberId& from, std::string_view pulse) {
+void StatusTracker::OnGossip(const MemberId& from, std::string_view gossip) {
   if (std::ranges::count(status_.members, from, &MemberStatus::id) == 0) return;
-  Reader reader(pulse);
+  Reader reader(gossip);
   const auto set_id = reader.Fixed<uint64_t>();
   Heard& heard = heard_[from];
   const Position spooled = heard.member.spooled;
@@ -88,21 +88,21 @@ void StatusBoard::OnPulse(const MemberId& from, std::string_view pulse) {
                                                          : spooled;
 }
 
-MemberStatus StatusBoard::Describe(const raft::ConfigMember& member) const {
+MemberStatus StatusTracker::Describe(const raft::ConfigMember& member) const {
   const auto found = heard_.find(member.id);
   const Heard& heard = member.id == options_.self ? own_
                        : found == heard_.end()    ? Heard{}
                                                   : found->second;
   MemberStatus status = heard.member;
   status.id = member.id;
-  status.voter = member.seat == raft::Seat::kVoter;
+  status.voter = member.voting == raft::VotingRole::kVoter;
   const bool stranger = heard.set_id != 0 && own_.set_id != 0 && heard.set_id != own_.set_id;
-  status.reachable = !stranger && own_.when - heard.when < kPulsePatience;
+  status.reachable = !stranger && own_.when - heard.when < kGossipTimeout;
   if (!status.reachable) status.state = State::kUnknown;
   return status;
 }
 
-std::string StatusBoard::Explain(const raft::Status& node, State state) const {
+std::string StatusTracker::Explain(const raft::Status& node, State state) const {
   std::string note = raft::Describe(node.wait);
   for (const MemberId& member : node.wait.members) {
     const std::string problem = transport_.Problem(member);
@@ -117,7 +117,7 @@ std::string StatusBoard::Explain(const raft::Status& node, State state) const {
 }
 
 // A note is logged only once it has lasted: every election passes through several.
-void StatusBoard::Log(const Status& next, bool changed) {
+void StatusTracker::Log(const Status& next, bool changed) {
   if (changed) {
     LogInfo("{} in term {} of configuration {}, applied {}, leader {}", StateName(next.state),
             next.term.number(), next.config_version, next.applied,
@@ -129,8 +129,8 @@ void StatusBoard::Log(const Status& next, bool changed) {
   LogWarning("{}", next.note);
 }
 
-void StatusBoard::Update(const raft::Status& node, State state, Position spooled,
-                         std::string_view trouble) {
+void StatusTracker::Update(const raft::Status& node, State state, Position spooled,
+                           std::string_view trouble) {
   own_ = {.member = {.state = state,
                      .durable = node.durable,
                      .applied = node.applied,
