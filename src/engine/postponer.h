@@ -9,7 +9,10 @@
 #pragma once
 
 #include <atomic>
+#include <chrono>
 #include <cstdint>
+#include <functional>
+#include <thread>
 
 namespace underway::engine {
 
@@ -36,17 +39,24 @@ class Postponer {
     std::atomic<int>& count_;
   };
 
-  // A smaller one costs no more than a flush.
-  bool Postpones(uint64_t compaction_bytes) const {
-    return compaction_bytes > flush_bytes_ && jobs_ > 0 && waivers_ == 0 && bytes_left_ > 0;
+  // On a compaction's thread, before it begins. One that is no larger than a flush never waits.
+  void Delay(uint64_t compaction_bytes, const std::function<bool()>& urgent) {
+    const auto waits = [&] { return jobs_ > 0 && waivers_ == 0 && bytes_left_ > 0 && !urgent(); };
+    if (compaction_bytes <= flush_bytes_ || !waits()) return;
+    ++waiting_;
+    while (waits()) std::this_thread::sleep_for(kPollInterval);
+    --waiting_;
   }
+  int waiting() const { return waiting_; }
 
  private:
+  static constexpr std::chrono::milliseconds kPollInterval{20};
   static constexpr uint64_t kMemtables = 4;
 
   const uint64_t flush_bytes_;
   std::atomic<int> jobs_ = 0;
   std::atomic<int> waivers_ = 0;
+  std::atomic<int> waiting_ = 0;
   std::atomic<int64_t> bytes_left_ = 0;
 };
 

@@ -1,7 +1,7 @@
 // Reads one of RocksDB's table files forward, without its cache or locks.
 //
-// It knows block-based tables of format version 5 as Tuning writes them: XXH3 checksums, LZ4 or no
-// compression, and an index of one or two levels. Anything else is Code::kUnsupportedFormat, and
+// It knows block-based tables of format version 5 as options.h sets them up: XXH3 checksums, LZ4 or
+// no compression, and an index of one or two levels. Anything else is Code::kUnsupportedFormat, and
 // damage is Code::kDataCorruptionDetected. One thread.
 #pragma once
 

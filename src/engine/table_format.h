@@ -1,4 +1,4 @@
-// RocksDB's block-based table of format version 5, as Tuning sets it up.
+// RocksDB's block-based table of format version 5, as options.h sets it up.
 //
 //   data blocks; any filter blocks; index blocks; properties; a directory that names those; the
 //   footer block:   entries, restart offsets, an optional hash index, the number of restarts; a

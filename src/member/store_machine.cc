@@ -28,7 +28,7 @@ std::string StoreMachine::ReadCheckpoint(const std::filesystem::path& file, uint
   const runtime::Task task(store_.scheduler(), runtime::Priority::kUpkeep,
                            {.cancelled = [due] { return Clock::now() > due; }});
   std::string bytes(size, '\0');
-  store::FileReader(store_.files(), std::filesystem::absolute(file).string())
+  engine::FileReader(store_.files(), std::filesystem::absolute(file).string())
       .Read(offset, size, bytes.data());
   return bytes;
 } catch (const Error& error) {

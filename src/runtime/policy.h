@@ -39,7 +39,6 @@ class Policy {
   Deadline ChargeDisk(Direction direction, Clock::time_point now, DiskUse use,
                       Clock::duration waited, bool exempt = false);
 
-  double core_rate(Priority priority) const { return cores_.rate(priority); }
   // kUnlimited while no request uses the disk.
   double disk_rate(Direction direction) const;
   size_t transfer_bytes(Direction direction) const { return disk_[direction].transfer_bytes(); }

@@ -152,7 +152,7 @@ Segment SegmentWriter::Finish() {
 }
 
 void WriteOut(const SegmentFiles& files, Segment& segment) {
-  store::FileWriter file(files.files, files.Name(segment.id));
+  engine::FileWriter file(files.files, files.Name(segment.id));
   for (const std::string& piece : segment.held->pieces()) file.Append(piece);
   file.Finish();
   segment.held.reset();
@@ -187,7 +187,7 @@ class SegmentReader::File {
  private:
   uint64_t id_;
   const HeldFile* held_;
-  std::optional<store::FileReader> file_;
+  std::optional<engine::FileReader> file_;
 };
 
 SegmentReader::SegmentReader(const SegmentFiles& files, const Segment& segment,

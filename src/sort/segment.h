@@ -22,8 +22,8 @@
 #include "base/last_key.h"
 #include "base/ranges.h"
 #include "engine/block_compressor.h"
+#include "engine/files.h"
 #include "sort/held_file.h"
-#include "store/files.h"
 
 namespace underway::sort {
 
@@ -54,7 +54,7 @@ class DamagedSegment : public Error {
 
 // The segments of one owner, whose name begins each file's.
 struct SegmentFiles {
-  store::Files& files;
+  engine::Files& files;
   std::string owner;
   bool compress = false;
 
@@ -83,7 +83,7 @@ class SegmentWriter {
 
   Segment segment_;
   bool compress_;
-  std::optional<store::FileWriter> file_;
+  std::optional<engine::FileWriter> file_;
   HeldFile held_;  // Without a file.
   uint64_t appended_ = 0;
   std::string block_;  // Its first `filled_` bytes count.
@@ -123,7 +123,7 @@ class SegmentReader {
   std::string_view ReadIndexBlock(const File& file);
   void ReadAhead(const File& file);
 
-  const store::Files& files_;
+  const engine::Files& files_;
   const Segment& segment_;
   const uint64_t most_ahead_bytes_;
   std::string name_;

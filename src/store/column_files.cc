@@ -6,7 +6,6 @@
 
 #include "base/logging.h"
 #include "base/metrics.h"
-#include "store/directory.h"
 #include "store/rocks.h"
 
 namespace underway::store {
@@ -26,7 +25,7 @@ metrics::Counter discarded("underway_column_files_discarded_total",
 
 class FileInput : public column::Input {
  public:
-  FileInput(const Files& files, std::string_view name) : reader_(files, name) {}
+  FileInput(const engine::Files& files, std::string_view name) : reader_(files, name) {}
 
   uint64_t size() const override { return reader_.size(); }
   void Read(uint64_t offset, size_t size, char* out) const override {
@@ -35,14 +34,14 @@ class FileInput : public column::Input {
   void Prefetch(uint64_t offset, size_t size) const override { reader_.Prefetch(offset, size); }
 
  private:
-  const FileReader reader_;
+  const engine::FileReader reader_;
 };
 
 }  // namespace
 
 ColumnFiles::ColumnFiles(rocksdb::Env& env, const fs::path& directory, ColumnOptions options)
     : env_(env), options_(options), tables_(env, directory), files_(env, directory / kDirectory) {
-  for (const std::string& name : ListDirectory(env, directory / kDirectory)) {
+  for (const std::string& name : engine::ListDirectory(env, directory / kDirectory)) {
     if (!name.ends_with(kExtension)) RemoveFile(name);
   }
 }
@@ -62,7 +61,7 @@ bool ColumnFiles::Exists(const std::string& table) const {
 }
 
 uint64_t ColumnFiles::Identity(const fs::path& table) const {
-  const FileReader reader(tables_, fs::absolute(table).native());
+  const engine::FileReader reader(tables_, fs::absolute(table).native());
   std::string tail(std::min(reader.size(), kIdentityBytes), '\0');
   reader.Read(reader.size() - tail.size(), tail.size(), tail.data());
   return Checksum(tail, reader.size());
@@ -118,7 +117,7 @@ void ColumnFiles::Link(const ColumnFiles& from, const std::string& table) {
   env_.LinkFile(from.files_.Path(name), files_.Path(name)).PermitUncheckedError();
 }
 
-void ColumnFiles::Sync() { SyncDirectory(env_, tables_.Path(kDirectory)); }
+void ColumnFiles::Sync() { engine::SyncDirectory(env_, tables_.Path(kDirectory)); }
 
 std::shared_ptr<const column::File> ColumnFiles::Open(const Table& table) {
   if (!IsWorthwhile(table)) return nullptr;

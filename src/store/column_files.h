@@ -15,8 +15,8 @@
 
 #include "base/error.h"
 #include "column/file.h"
+#include "engine/files.h"
 #include "store/column_options.h"
-#include "store/files.h"
 
 namespace underway::store {
 
@@ -81,8 +81,8 @@ class ColumnFiles {
 
   rocksdb::Env& env_;
   const ColumnOptions options_;
-  const Files tables_;
-  Files files_;
+  const engine::Files tables_;
+  engine::Files files_;
 
   mutable std::mutex mutex_;
   std::map<std::string, Known> known_;

@@ -3,7 +3,6 @@
 #include <atomic>
 
 #include "base/logging.h"
-#include "store/directory.h"
 #include "store/rocks.h"
 #include "store/target.h"
 
@@ -52,7 +51,7 @@ void ColumnOutput::Add(std::string_view key, std::optional<std::string_view> val
 
 void ColumnOutput::Flush() {
   if (!file_) {
-    MakeDirectory(files_.env_, files_.files_.Path(name_).parent_path());
+    engine::MakeDirectory(files_.env_, files_.files_.Path(name_).parent_path());
     file_.emplace(files_.files_, name_);
   }
   file_->Append(unwritten_);

@@ -40,7 +40,7 @@ class ColumnOutput {
   const std::string name_;
   std::optional<column::Writer> writer_;
   std::string unwritten_;
-  std::optional<FileWriter> file_;
+  std::optional<engine::FileWriter> file_;
   ByteBuffer last_key_;
   uint64_t records_ = 0;
   std::optional<std::string> written_;

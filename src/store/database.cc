@@ -14,15 +14,13 @@
 #include "runtime/workers.h"
 #include "store/column_collector.h"
 #include "store/cursor.h"
-#include "store/directory.h"
 #include "store/rocks.h"
 
 namespace underway::store {
 namespace {
 
 constexpr uint64_t kMemtableEntryBytes = 32;  // Besides its key and value.
-constexpr std::chrono::milliseconds kPostponement{20};
-constexpr int kManyLevel0Tables = 20;  // Half of what slows writes.
+constexpr int kManyLevel0Tables = 20;         // Half of what slows writes.
 
 // Their keys are distinct: a session's begins with a letter that no prefix reaches.
 bool CachesValues(Family family) {
@@ -38,7 +36,7 @@ class Database::Listener : public rocksdb::EventListener {
 
   void OnFlushCompleted(rocksdb::DB* db, const rocksdb::FlushJobInfo& flush) override {
     if (flush.cf_name == FamilyName(Family::kMeta)) database_.OnFlushed(flush.largest_seqno);
-    FitToSize(*db, database_.handles_[flush.cf_id]);
+    engine::FitToSize(*db, database_.handles_[flush.cf_id]);
     database_.HurryUpkeepIfBehind(database_.handles_[flush.cf_id]);
     database_.small_tables_.OnFlushed(*db, database_.handles_[flush.cf_id], flush.file_path,
                                       flush.table_properties.data_size);
@@ -48,14 +46,10 @@ class Database::Listener : public rocksdb::EventListener {
     if (job.compaction_reason == rocksdb::CompactionReason::kManualCompaction) return;
     uint64_t bytes = 0;
     for (const auto& [path, table] : job.table_properties) bytes += table->data_size;
-    const auto waits = [&] {
-      return database_.postponer_.Postpones(bytes) && !database_.stopped_ &&
-             !database_.scheduler_->upkeep_hurried() && !engine::WritesAreSlowed(*db);
-    };
-    if (!waits()) return;
-    ++database_.postponed_compactions_;
-    while (waits()) std::this_thread::sleep_for(kPostponement);
-    --database_.postponed_compactions_;
+    database_.postponer_.Delay(bytes, [&] {
+      return database_.stopped_ || database_.scheduler_->upkeep_hurried() ||
+             engine::WritesAreSlowed(*db);
+    });
   }
   void OnBackgroundError(rocksdb::BackgroundErrorReason /*reason*/,
                          rocksdb::Status* status) override {
@@ -132,7 +126,7 @@ Database::Database(const Tuning& tuning, std::filesystem::path directory, bool c
   const rocksdb::Status status =
       rocksdb::DB::Open(options, directory_, families, &handles_, &opened);
   db_.reset(opened);
-  for (rocksdb::ColumnFamilyHandle* handle : handles_) FitToSize(*db_, handle);
+  for (rocksdb::ColumnFamilyHandle* handle : handles_) engine::FitToSize(*db_, handle);
   // That is how RocksDB reports a missing CURRENT file or family.
   const bool incomplete = status.IsInvalidArgument();
   Require(incomplete ? rocksdb::Status::Corruption(status.ToString()) : status,
@@ -159,7 +153,7 @@ Database::~Database() {
   db_.reset();
   if (!retired_) return;
   try {
-    RemoveTree(env_, directory_);
+    engine::RemoveTree(env_, directory_);
   } catch (const Error& error) {
     LogWarning("the replaced store stays until the next start: {}", error.what());
   }

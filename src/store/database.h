@@ -17,6 +17,7 @@
 
 #include "base/error.h"
 #include "base/types.h"
+#include "engine/files.h"
 #include "engine/pinned_family.h"
 #include "engine/postponer.h"
 #include "engine/prefix_remover.h"
@@ -25,7 +26,6 @@
 #include "runtime/timer.h"
 #include "store/column_files.h"
 #include "store/cursor.h"
-#include "store/files.h"
 #include "store/gaps.h"
 #include "store/layer.h"
 #include "store/layout.h"
@@ -44,13 +44,12 @@ class Database {
   rocksdb::ColumnFamilyHandle* handle(Family family) const {
     return handles_[static_cast<size_t>(family)];
   }
-  Files& files() { return *files_; }
+  engine::Files& files() { return *files_; }
   ColumnFiles& columns() { return *columns_; }
   engine::PinnedFamily Pin(Family family) {
     return pinners_[static_cast<size_t>(family)].Pin(*db_, handle(family));
   }
   engine::Postponer& postponer() { return postponer_; }
-  int postponed_compactions() const { return postponed_compactions_; }
   runtime::Scheduler& scheduler() const { return *scheduler_; }
   // After each flush or ingest. Well before writes stall, lets flushes and compactions go at once.
   void HurryUpkeepIfBehind(rocksdb::ColumnFamilyHandle* family);
@@ -135,7 +134,7 @@ class Database {
   std::optional<ColumnFiles> columns_;
   std::unique_ptr<rocksdb::DB> db_;
   std::vector<rocksdb::ColumnFamilyHandle*> handles_;
-  std::optional<Files> files_;
+  std::optional<engine::Files> files_;
   std::array<engine::FamilyPinner, kFamilyCount> pinners_;
 
   engine::ValueCache values_;
@@ -148,7 +147,6 @@ class Database {
   uint64_t overdue_at_bytes_ = 0;
   std::atomic<uint64_t> unflushed_bytes_ = 0;
   std::atomic<Position> durable_position_;
-  std::atomic<int> postponed_compactions_ = 0;
   std::atomic<bool> stopped_ = false;
   std::atomic<bool> retired_ = false;
 

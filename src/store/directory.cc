@@ -5,7 +5,7 @@
 #include <set>
 #include <sstream>
 
-#include "store/files.h"
+#include "engine/files.h"
 #include "store/rocks.h"
 
 namespace underway::store {
@@ -59,9 +59,9 @@ std::optional<uint64_t> ReadMarker(rocksdb::Env& env, const fs::path& directory)
 }
 
 void WriteMarker(rocksdb::Env& env, const fs::path& directory, uint64_t generation) {
-  const Files files(env, directory);
-  SyncDirectory(env, directory);  // The generation's name goes first.
-  FileWriter writer(files, kMarker);
+  const engine::Files files(env, directory);
+  engine::SyncDirectory(env, directory);  // The generation's name goes first.
+  engine::FileWriter writer(files, kMarker);
   writer.Append(MarkerText(generation));
   writer.Finish();
 }
@@ -72,9 +72,9 @@ fs::path GenerationPath(const fs::path& directory, uint64_t generation) {
 
 uint64_t PrepareDirectory(rocksdb::Env& env, const fs::path& directory) {
   const std::optional<uint64_t> marked = ReadMarker(env, directory);
-  MakeDirectory(env, directory);
+  engine::MakeDirectory(env, directory);
   std::set<uint64_t> present;
-  for (const std::string& name : ListDirectory(env, directory)) {
+  for (const std::string& name : engine::ListDirectory(env, directory)) {
     if (!name.starts_with(kGeneration)) continue;
     present.insert(std::strtoull(name.c_str() + kGeneration.size(), nullptr, 10));
   }
@@ -88,39 +88,9 @@ uint64_t PrepareDirectory(rocksdb::Env& env, const fs::path& directory) {
     WriteMarker(env, directory, generation);  // This also raises an older version.
   }
   for (const uint64_t other : present) {
-    if (other != generation) RemoveTree(env, GenerationPath(directory, other));
+    if (other != generation) engine::RemoveTree(env, GenerationPath(directory, other));
   }
   return generation;
-}
-
-std::vector<std::string> ListDirectory(rocksdb::Env& env, const fs::path& directory) {
-  std::vector<std::string> names;
-  Require(env.GetChildren(directory, &names), "list " + directory.string());
-  return names;
-}
-
-void SyncDirectory(rocksdb::Env& env, const fs::path& directory) {
-  std::unique_ptr<rocksdb::Directory> handle;
-  Require(env.NewDirectory(directory, &handle), "open " + directory.string());
-  Require(handle->Fsync(), "sync " + directory.string());
-}
-
-void MakeDirectory(rocksdb::Env& env, const fs::path& directory) {
-  if (env.FileExists(directory).ok()) return;
-  const fs::path parent = fs::absolute(directory).parent_path();
-  MakeDirectory(env, parent);
-  Require(env.CreateDirIfMissing(directory), "create " + directory.string());
-  SyncDirectory(env, parent);
-}
-
-void RemoveTree(rocksdb::Env& env, const fs::path& path) {
-  if (env.FileExists(path).IsNotFound()) return;
-  bool is_directory = false;
-  Require(env.IsDirectory(path, &is_directory), "examine " + path.string());
-  if (is_directory) {
-    for (const std::string& name : ListDirectory(env, path)) RemoveTree(env, path / name);
-  }
-  Require(is_directory ? env.DeleteDir(path) : env.DeleteFile(path), "remove " + path.string());
 }
 
 }  // namespace underway::store

@@ -8,8 +8,6 @@
 #include <cstdint>
 #include <filesystem>
 #include <optional>
-#include <string>
-#include <vector>
 
 namespace rocksdb {
 class Env;
@@ -26,12 +24,5 @@ std::filesystem::path GenerationPath(const std::filesystem::path& directory, uin
 
 // Creates the directory and its marker if need be, removes litter, and returns the generation.
 uint64_t PrepareDirectory(rocksdb::Env& env, const std::filesystem::path& directory);
-
-std::vector<std::string> ListDirectory(rocksdb::Env& env, const std::filesystem::path& directory);
-void SyncDirectory(rocksdb::Env& env, const std::filesystem::path& directory);
-// Durably, with any missing parents.
-void MakeDirectory(rocksdb::Env& env, const std::filesystem::path& directory);
-// Does nothing if `path` is missing.
-void RemoveTree(rocksdb::Env& env, const std::filesystem::path& path);
 
 }  // namespace underway::store

@@ -6,7 +6,6 @@
 #include <set>
 
 #include "store/database.h"
-#include "store/directory.h"
 #include "store/rocks.h"
 
 namespace underway::store {
@@ -39,7 +38,7 @@ std::unique_ptr<DurableSnapshot> DurableSnapshot::Take(Store& store,
   Remove(store, collection);
   std::unique_ptr<DurableSnapshot> taken(new DurableSnapshot(database, directory));
   taken->Link(targets);
-  SyncDirectory(*database->db().GetEnv(), directory);
+  engine::SyncDirectory(*database->db().GetEnv(), directory);
   taken->columns_.Sync();
   taken->WriteList();
   return taken;
@@ -85,7 +84,7 @@ std::vector<catalog::CollectionId> DurableSnapshot::List(Store& store) {
   rocksdb::Env& env = *database->db().GetEnv();
   std::vector<catalog::CollectionId> collections;
   if (env.FileExists(Root(*database)).IsNotFound()) return collections;
-  for (const std::string& name : ListDirectory(env, Root(*database))) {
+  for (const std::string& name : engine::ListDirectory(env, Root(*database))) {
     collections.push_back(std::strtoull(name.c_str(), nullptr, 10));
   }
   return collections;
@@ -93,7 +92,7 @@ std::vector<catalog::CollectionId> DurableSnapshot::List(Store& store) {
 
 void DurableSnapshot::Remove(Store& store, catalog::CollectionId collection) {
   const std::shared_ptr<Database> database = store.database();
-  RemoveTree(*database->db().GetEnv(), DirectoryOf(*database, collection));
+  engine::RemoveTree(*database->db().GetEnv(), DirectoryOf(*database, collection));
 }
 
 engine::PinnedFamily DurableSnapshot::TablesOf(Prefix target) const {
@@ -151,7 +150,8 @@ void DurableSnapshot::ReleaseTables() {
   tables_.clear();
   WriteList();
   for (const std::string& name : files_.List()) {
-    if (name != kList && name != kNote) RemoveTree(*database_->db().GetEnv(), files_.Path(name));
+    if (name != kList && name != kNote)
+      engine::RemoveTree(*database_->db().GetEnv(), files_.Path(name));
   }
 }
 

@@ -57,7 +57,7 @@ class DurableSnapshot {
   bool ReadList();
 
   const std::shared_ptr<Database> database_;
-  Files files_;
+  engine::Files files_;
   ColumnFiles columns_;
   std::vector<Table> tables_;  // Of each target: by level, and in level 0 the newest first.
 };

@@ -16,7 +16,7 @@
 #include <span>
 
 #include "base/types.h"
-#include "store/files.h"
+#include "engine/files.h"
 #include "store/layout.h"
 
 namespace underway::store {
@@ -61,7 +61,7 @@ class FinishedIndexes {
   std::atomic<Position> term_start_;
 
   std::mutex mutex_;
-  std::optional<Files> directory_;
+  std::optional<engine::Files> directory_;
   Saved saved_;          // As it was found.
   uint64_t ticket_ = 0;  // Of the step that the file stands in for.
 };

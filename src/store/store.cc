@@ -139,7 +139,7 @@ std::shared_ptr<const Snapshot> Store::Current() const {
 
 std::shared_ptr<Database> Store::database() const { return Current()->database_; }
 runtime::Scheduler& Store::scheduler() const { return *state_->tuning.scheduler; }
-Files& Store::files() { return database()->files(); }
+engine::Files& Store::files() { return database()->files(); }
 FinishedIndexes& Store::finished_indexes() { return *state_->finished_indexes; }
 Position Store::DurablePosition() const { return database()->durable_position(); }
 bool Store::FreeGarbage() { return state_->reclaimer->FreeGarbage(); }
@@ -157,7 +157,7 @@ void Store::Run(const std::function<void(Step&)>& edit) {
 
 bool Store::Settle(uint64_t max_bytes) {
   std::unique_lock step_lock(state_->step_mutex);
-  return state_->Settle(step_mutex, max_bytes);
+  return state_->Settle(step_lock, max_bytes);
 }
 
 bool Store::State::Settle(std::unique_lock<FairMutex>& held, uint64_t max_bytes) {
@@ -214,7 +214,7 @@ void Store::Barrier() {
   try {
     while (true) {
       while (flushed == database() && !flushed->IsDurable(ticket) &&
-             !state_->Settle(step_mutex, Settler::kSliceBytes)) {
+             !state_->Settle(step_lock, Settler::kSliceBytes)) {
         step_lock.unlock();  // Other steps go between.
         step_lock.lock();
       }
@@ -260,7 +260,7 @@ void Store::Ingest(std::span<TableWriter> tables, Flush flush) {
   }
   Require(database.db().IngestExternalFiles(families), "ingest table files");
   for (const auto& ingest : families) {
-    FitToSize(database.db(), ingest.column_family);
+    engine::FitToSize(database.db(), ingest.column_family);
     database.HurryUpkeepIfBehind(ingest.column_family);
   }
 }
@@ -274,7 +274,8 @@ std::shared_ptr<void> Store::PostponeCompactions() {
 Position Store::Checkpoint(const fs::path& directory) {
   rocksdb::Env& env = state_->tuning.env;
   const std::shared_ptr<Database> source = database();
-  const std::lock_guard keep_files(source->files().removals_);
+  // To link all that the checkpoint's records name, and nothing newer than its tables.
+  const auto frozen = source->files().Freeze();
   ++state_->checkpoints;
   const absl::Cleanup taken = [this] { --state_->checkpoints; };
   if (const std::lock_guard step_lock(state_->step_mutex);
@@ -288,11 +289,11 @@ Position Store::Checkpoint(const fs::path& directory) {
   // This limit on the size of RocksDB's log keeps it from flushing in the middle of a step.
   Require(checkpoint->CreateCheckpoint(directory, UINT64_MAX), "create " + directory.string());
 
-  const Files copies(env, directory / kFilesDirectory);
+  const engine::Files copies(env, directory / kFilesDirectory);
   for (const std::string& name : source->files().List()) {
     Require(env.LinkFile(source->files().Path(name), copies.Path(name)), "link " + name);
   }
-  SyncDirectory(env, directory / kFilesDirectory);
+  engine::SyncDirectory(env, directory / kFilesDirectory);
   WriteMarker(env, directory, 0);
   return ReadPosition(state_->tuning, directory);
 }
@@ -312,7 +313,7 @@ void Store::Install(const fs::path& directory) {
   std::shared_ptr<const Snapshot> installed;
   try {
     WriteMarker(env, s.directory, s.generation);
-    SyncDirectory(env, fs::absolute(directory).parent_path());
+    engine::SyncDirectory(env, fs::absolute(directory).parent_path());
     installed = LoadSnapshot(std::make_shared<Database>(s.tuning, path, /*create=*/false));
   } catch (const Error& error) {
     replaced->Stop(error);  // The next start takes the new one.
@@ -338,7 +339,7 @@ Statistics Store::statistics() const {
       .table_bytes = source->Property(Properties::kLiveSstFilesSize),
       .pending_compaction_bytes = source->Property(Properties::kEstimatePendingCompactionBytes),
       .writes_slowed = source->WritesAreSlowed(),
-      .postponed_compactions = source->postponed_compactions(),
+      .postponed_compactions = source->postponer().waiting(),
       .columns = source->columns().coverage(),
   };
 }

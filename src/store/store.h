@@ -17,9 +17,9 @@
 
 #include "base/error.h"
 #include "base/types.h"
+#include "engine/files.h"
 #include "runtime/scheduler.h"
 #include "store/column_options.h"
-#include "store/files.h"
 #include "store/snapshot.h"
 #include "store/step.h"
 #include "store/table_writer.h"
@@ -106,7 +106,7 @@ class Store {
   runtime::Scheduler& scheduler() const;
 
   // Valid until Install.
-  Files& files();
+  engine::Files& files();
 
   // Creates `directory`, on the same file system: hard links to the state after a barrier, and to
   // files(). It has one subdirectory, and no file in it changes. Returns its position.

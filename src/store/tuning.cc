@@ -1,114 +1,43 @@
 #include "store/tuning.h"
 
-#include <rocksdb/env.h>
-#include <rocksdb/filter_policy.h>
-#include <rocksdb/table.h>
-#include <rocksdb/utilities/table_properties_collectors.h>
-#include <sys/resource.h>
-
 #include <algorithm>
 #include <array>
-#include <cstdio>
 
-#include "base/logging.h"
-#include "engine/block_ends.h"
-#include "engine/bloom_filter.h"
 #include "engine/cache_keeper.h"
-#include "engine/filter_choice.h"
-#include "engine/memtable.h"
 #include "engine/paced_files.h"
-#include "engine/upkeep_collector.h"
 #include "store/column_collector.h"
-#include "store/rocks.h"
 #include "store/store.h"
 
 namespace underway::store {
 namespace {
 
 constexpr uint64_t kMiB = 1 << 20;
-// RocksDB must never find a memtable full: it would flush in the middle of a step.
-constexpr uint64_t kNeverFullBytes = uint64_t{32} << 30;
 
-// Scans step over tombstones one by one, so a long run of them is compacted away at once. That can
-// rewrite much of the family, so the run must be long in proportion.
-constexpr uint64_t kLeastTombstoneRun = 16 << 10;  // Entries.
-constexpr uint64_t kMostTombstoneRun = 512 << 10;
-constexpr uint64_t kRewrittenBytesPerTombstone = 8 << 10;
-constexpr uint64_t kWholeFiltersBytes = 512 * kMiB;  // A smaller cache might not keep them.
-constexpr size_t kLeastBlockBytes = 4096;
-
-struct FamilyTraits {
+struct NamedFamily {
   const char* name;
-  size_t block_bytes;
-  bool point_reads;
+  engine::FamilyTraits traits;
 };
 
-constexpr std::array<FamilyTraits, kFamilyCount> kFamilies = {{
-    {"default", 4096, false},
-    {"sessions", 4096, true},
-    {"documents", 8192, true},
-    {"clustered", 8192, true},
-    {"ids", 4096, true},
-    {"indexes", 4096, false},
-    {"side", 16384, false},
+constexpr engine::FamilyTraits kOfDocuments{
+    .block_bytes = 8192, .point_reads = true, .whole_filters = true, .scattered_updates = true};
+constexpr std::array<NamedFamily, kFamilyCount> kFamilies = {{
+    {"default", {.block_bytes = 4096}},
+    {"sessions", {.block_bytes = 4096, .point_reads = true, .whole_filters = true}},
+    {"documents", kOfDocuments},
+    {"clustered", kOfDocuments},
+    {"ids", {.block_bytes = 4096, .point_reads = true}},
+    {"indexes", {.block_bytes = 4096}},
+    {"side", {.block_bytes = 16384}},
 }};
-
-class WarningLogger : public rocksdb::Logger {
- public:
-  WarningLogger() : Logger(rocksdb::WARN_LEVEL) {}
-
-  void Logv(const char* /*format*/, va_list /*arguments*/) override {}
-  void Logv(rocksdb::InfoLogLevel level, const char* format, va_list arguments) override {
-    // Of its warnings, only those of slowed or stopped writes matter to an operator.
-    const bool stall = std::strstr(format, "ing writes because") != nullptr;
-    if ((level < rocksdb::ERROR_LEVEL && !stall) || level == rocksdb::HEADER_LEVEL) return;
-    char line[1024];
-    std::vsnprintf(line, sizeof line, format, arguments);
-    LogWarning("RocksDB: {}", line);
-  }
-};
 
 // Five members fit on one machine, and the kernel caches compressed blocks in what they leave.
 uint64_t CacheBytes(const Options& options) {
   return options.cache_bytes != 0 ? options.cache_bytes : runtime::Memory::Read().total_bytes / 12;
 }
 
-std::shared_ptr<rocksdb::Cache> NewBlockCache(uint64_t bytes) {
-#ifdef __SANITIZE_THREAD__
-  // The sanitizer can follow a block through this cache's locks, but not through library atomics.
-  return rocksdb::NewLRUCache(bytes);
-#endif
-  return rocksdb::HyperClockCacheOptions(bytes, kLeastBlockBytes).MakeSharedCache();
-}
-
-// The other half is for connections.
-int TableFileLimit() {
-  rlimit limit{};
-  getrlimit(RLIMIT_NOFILE, &limit);
-  return static_cast<int>(std::clamp<rlim_t>(limit.rlim_cur / 2, 64, 1 << 18));
-}
-
 }  // namespace
 
 const char* FamilyName(Family family) { return kFamilies[static_cast<size_t>(family)].name; }
-
-void FitToSize(rocksdb::DB& db, rocksdb::ColumnFamilyHandle* family) {
-  uint64_t stored = 0;
-  db.GetIntProperty(family, rocksdb::DB::Properties::kLiveSstFilesSize, &stored);
-  const uint64_t run =
-      std::clamp(stored / kRewrittenBytesPerTombstone, kLeastTombstoneRun, kMostTombstoneRun);
-  const rocksdb::Options options = db.GetOptions(family);
-  const auto collector = std::static_pointer_cast<rocksdb::CompactOnDeletionCollectorFactory>(
-      options.table_properties_collector_factories.back());
-  collector->SetDeletionTrigger(run * 9 / 10);
-  collector->SetWindowSize(run);
-
-  if (auto* filters = dynamic_cast<engine::FilterChoice*>(options.table_factory.get())) {
-    uint64_t keys = 0;
-    db.GetIntProperty(family, rocksdb::DB::Properties::kEstimateNumKeys, &keys);
-    filters->SetKeyCount(keys);
-  }
-}
 
 Tuning::Tuning(const Options& options)
     : env(options.env != nullptr ? *options.env : engine::PacedEnv()),
@@ -116,7 +45,7 @@ Tuning::Tuning(const Options& options)
       on_fault(options.on_fault),
       threads(options.threads != 0 ? options.threads
                                    : std::clamp(scheduler->machine().threads() / 2, 2, 8)),
-      cache(NewBlockCache(CacheBytes(options) / 3)),
+      cache(engine::NewBlockCache(CacheBytes(options) / 3)),
       least_value_bytes(CacheBytes(options) / 3 * 2),
       value_cache_bytes(
           options.cache_bytes != 0
@@ -126,91 +55,14 @@ Tuning::Tuning(const Options& options)
       columns(options.columns) {}
 
 rocksdb::DBOptions Tuning::ForDatabase() const {
-  rocksdb::DBOptions options;
-  options.env = &env;
-  options.info_log = std::make_shared<WarningLogger>();
-  options.atomic_flush = true;
-  // Each of these would flush at a time of RocksDB's choosing.
-  options.avoid_flush_during_shutdown = true;
-  options.max_bgerror_resume_count = 0;
-  // Safe, since snapshots are taken only while nothing writes what they can see.
-  options.unordered_write = true;
-  options.max_background_flushes = std::min(2, scheduler->machine().threads());
-  options.max_background_compactions = threads;
-  options.max_open_files = TableFileLimit();
-  options.max_manifest_file_size = 64 * kMiB;
-  // A sync of the log waits behind all writes in flight, so each file keeps little in flight.
-  options.bytes_per_sync = 256 << 10;
-  options.strict_bytes_per_sync = true;
-  options.writable_file_max_buffer_size = 256 << 10;
-  options.compaction_readahead_size = kMiB;
-  options.avoid_unnecessary_blocking_io = true;
-  options.allow_fallocate = false;
-  options.stats_dump_period_sec = 0;
-  options.stats_persist_period_sec = 0;
-  return options;
+  return engine::DatabaseOptions(env, std::min(2, scheduler->machine().threads()), threads);
 }
 
 rocksdb::ColumnFamilyOptions Tuning::ForFamily(Family family) const {
-  const FamilyTraits& traits = kFamilies[static_cast<size_t>(family)];
-
-  // Partitioned indexes and filters live in the cache, so memory does not grow with the data.
-  rocksdb::BlockBasedTableOptions table;
-  table.block_cache = cache;
-  table.block_size = traits.block_bytes;
-  table.format_version = 5;  // TableFile reads the documents' tables too.
-  table.checksum = rocksdb::kXXH3;
-  table.index_type = rocksdb::BlockBasedTableOptions::kTwoLevelIndexSearch;
-  table.cache_index_and_filter_blocks = true;
-  table.pin_l0_filter_and_index_blocks_in_cache = true;  // Every miss asks each of these files.
-
-  // Index keys can be long and alike, and the top of each table's index is pinned in the cache.
-  if (!traits.point_reads) {
-    table.index_block_restart_interval = 8;
-    table.flush_block_policy_factory = std::make_shared<engine::BlockEnds>();
-  }
-
-  rocksdb::ColumnFamilyOptions options;
-  if (traits.point_reads) {
-    table.filter_policy.reset(rocksdb::NewBloomFilterPolicy(engine::BloomFilter::kBitsPerKey));
-    table.partition_filters = true;
-    options.memtable_whole_key_filtering = true;
-    options.memtable_prefix_bloom_size_ratio =
-        static_cast<double>(flush_bytes) / 256 / static_cast<double>(kNeverFullBytes);
-  }
-  if (traits.point_reads && family != Family::kIds && cache->GetCapacity() >= kWholeFiltersBytes) {
-    options.table_factory = std::make_shared<engine::FilterChoice>(table);
-  } else {
-    options.table_factory.reset(rocksdb::NewBlockBasedTableFactory(table));
-  }
-  options.memtable_factory = engine::NewMemtableFactory();
-  options.write_buffer_size = kNeverFullBytes;
-  options.arena_block_size = kMiB;
-  options.max_write_buffer_number = 4;
-  options.compression = rocksdb::kLZ4Compression;
-  options.level_compaction_dynamic_level_bytes = true;
-  options.max_bytes_for_level_base = 512 * kMiB;
-  // Each flush, compaction and ingest holds up apply for a time that grows with the family's
-  // tables. With larger ones at each level, 1.5 TB takes about 4,000 instead of 24,000.
-  options.target_file_size_multiplier = 2;
-  options.level0_file_num_compaction_trigger = 6;  // Room for SmallTables to work.
-  if (HoldsDocuments(family)) {
-    // Updates fall everywhere, so each compaction of level 0 rewrites the whole level below. These
-    // halve the bytes rewritten, and filters keep the extra tables cheap for reads.
-    options.level0_file_num_compaction_trigger = 12;
-    options.max_bytes_for_level_base = std::max(options.max_bytes_for_level_base, 8 * flush_bytes);
-    options.table_properties_collector_factories.push_back(NewColumnCollectors());
-  }
-  options.level0_slowdown_writes_trigger = 40;
-  options.level0_stop_writes_trigger = 80;
-  // By default RocksDB rewrites each table once it is 30 days old. No data here depends on age.
-  options.ttl = 0;
-  options.periodic_compaction_seconds = 0;
-  options.table_properties_collector_factories.push_back(
-      std::make_shared<engine::UpkeepCollectorFactory>(scheduler));
-  // FitToSize expects this one last, and turns it on.
-  options.table_properties_collector_factories.push_back(
-      rocksdb::NewCompactOnDeletionCollectorFactory(0, 0));
+  rocksdb::ColumnFamilyOptions options = engine::FamilyOptions(
+      kFamilies[static_cast<size_t>(family)].traits, cache, flush_bytes, scheduler);
+  auto& collectors = options.table_properties_collector_factories;
+  if (HoldsDocuments(family)) collectors.insert(collectors.begin(), NewColumnCollectors());
   if (HasPrefixes(family)) options.sst_partitioner_factory = partitioning;
   return options;
 }

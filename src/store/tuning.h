@@ -1,15 +1,12 @@
-// Private to the store: how RocksDB is set up. Nothing here changes what is stored.
+// Private to the store: its column families, and the sizes of their caches and memtables.
 #pragma once
-
-#include <rocksdb/cache.h>
-#include <rocksdb/db.h>
-#include <rocksdb/options.h>
 
 #include <cstdint>
 #include <functional>
 #include <memory>
 
 #include "base/error.h"
+#include "engine/options.h"
 #include "engine/partitioner.h"
 #include "runtime/scheduler.h"
 #include "store/column_options.h"
@@ -42,8 +39,5 @@ const char* FamilyName(Family family);
 inline bool HoldsDocuments(Family family) {
   return family == Family::kDocuments || family == Family::kClustered;
 }
-
-// Sets what depends on the size of a family. Call it once the family is open, and as it grows.
-void FitToSize(rocksdb::DB& db, rocksdb::ColumnFamilyHandle* family);
 
 }  // namespace underway::store

@@ -179,7 +179,7 @@ class RunTest : public testing::TestWithParam<bool> {
   }
 
   test::TempDir dir_;
-  store::Files directory_{*rocksdb::Env::Default(), dir_.path()};
+  engine::Files directory_{*rocksdb::Env::Default(), dir_.path()};
   SegmentFiles files_{directory_, "test", /*compress=*/GetParam()};
 };
 

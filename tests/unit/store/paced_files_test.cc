@@ -9,8 +9,8 @@
 #include <vector>
 
 #include "base/pages.h"
+#include "engine/files.h"
 #include "runtime/task.h"
-#include "store/files.h"
 #include "support/temp_dir.h"
 
 namespace underway::store {
@@ -30,13 +30,13 @@ class PacedFilesTest : public testing::Test {
   }
 
   void Write(std::string_view name) {
-    FileWriter writer(files_, name);
+    engine::FileWriter writer(files_, name);
     while (writer.size() < kFileBytes) writer.Append(piece_);
     writer.Finish();
   }
 
   void Read(std::string_view name) {
-    const FileReader reader(files_, name);
+    const engine::FileReader reader(files_, name);
     std::string read(kPieceBytes, '\0');
     for (size_t offset = 0; offset < kFileBytes; offset += kPieceBytes) {
       reader.Prefetch(offset, kPieceBytes);
@@ -58,7 +58,7 @@ class PacedFilesTest : public testing::Test {
 
   runtime::Scheduler scheduler_;
   const test::TempDir dir_;
-  Files files_{engine::PacedEnv(), dir_.path()};
+  engine::Files files_{engine::PacedEnv(), dir_.path()};
   const std::string piece_ = std::string(kPieceBytes, 'x');
 };
 

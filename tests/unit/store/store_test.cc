@@ -147,10 +147,10 @@ TEST_F(StoreTest, InstallsACheckpointUnderOpenSnapshots) {
   donor.Change(catalog::CreateCollection{kNs, kFormat2});
   donor.Put(kNs, R"({"_id": "a"})");
   donor.Put(kNs, R"({"_id": "b"})");
-  FileWriter run(donor.store().files(), "run");
+  engine::FileWriter run(donor.store().files(), "run");
   run.Append("sorted");
   run.Finish();
-  const FileWriter unfinished(donor.store().files(), "unfinished");
+  const engine::FileWriter unfinished(donor.store().files(), "unfinished");
   EXPECT_EQ(donor.store().Checkpoint(dir_.path() / "copy"), Position(3));
   const std::vector<std::string> copied = donor.Documents(kNs);
   donor.Delete(kNs, R"("a")");
@@ -203,16 +203,16 @@ TEST_F(StoreTest, RefusesADamagedCheckpointAndGoesOn) {
 }
 
 TEST_F(StoreTest, FilesAppearOnlyWhenFinished) {
-  Files& files = store().files();
-  FileWriter(files, "abandoned").Append("x");
-  FileWriter writer(files, "run");
+  engine::Files& files = store().files();
+  engine::FileWriter(files, "abandoned").Append("x");
+  engine::FileWriter writer(files, "run");
   writer.Append("abcdef");
   EXPECT_THAT(files.List(), IsEmpty());
   writer.Finish();
   EXPECT_THAT(files.List(), ElementsAre("run"));
 
   char bytes[4];
-  EXPECT_EQ(CodeOf([&] { FileReader(files, "run").Read(4, 4, bytes); }),
+  EXPECT_EQ(CodeOf([&] { engine::FileReader(files, "run").Read(4, 4, bytes); }),
             Code::kDataCorruptionDetected);
   EXPECT_EQ(CodeOf([&] { files.ReadAll("abandoned"); }), Code::kDataCorruptionDetected);
   files.Remove("run");

@@ -37,7 +37,7 @@ bool WantsCompaction(uint64_t family_bytes, int tombstones) {
   rocksdb::DB* opened = nullptr;
   CHECK(rocksdb::DB::Open(options, dir.path(), &opened).ok());
   SizedDb db(opened, family_bytes);
-  FitToSize(db, db.DefaultColumnFamily());
+  engine::FitToSize(db, db.DefaultColumnFamily());
   for (int i = 0; i < tombstones; ++i) CHECK(db.Delete({}, fmt::format("{:016}", i)).ok());
   CHECK(db.Flush({}).ok());
   uint64_t pending = 0;
@@ -101,7 +101,7 @@ TEST(TuningTest, FiltersAreWholeOnlyWhileTheCacheCanKeepThemAll) {
     rocksdb::DB* opened = nullptr;
     ASSERT_TRUE(rocksdb::DB::Open(options, dir.path(), &opened).ok());
     SizedDb db(opened, keys);
-    FitToSize(db, db.DefaultColumnFamily());
+    engine::FitToSize(db, db.DefaultColumnFamily());
     ASSERT_TRUE(db.Put({}, fmt::format("{:016}", ++key), "value").ok() && db.Flush({}).ok());
 
     rocksdb::ColumnFamilyMetaData family;

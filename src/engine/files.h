@@ -1,5 +1,5 @@
-// Files kept beside the store, such as sorted runs. They go through the store's own file system
-// layer, and are copied with a checkpoint of it. Names are flat, and never end in ".tmp".
+// Directories, and files kept beside RocksDB's own, such as sorted runs. They go through its file
+// system layer, so they are paced like its tables. Names are flat, and never end in ".tmp".
 //
 // Invariant: a file that has its name is complete, synced and immutable. One that was not finished
 // vanishes with its writer, or at the next start. Failures throw: Code::kOutOfDiskSpace,
@@ -9,6 +9,7 @@
 #include <cstdint>
 #include <filesystem>
 #include <memory>
+#include <mutex>
 #include <optional>
 #include <shared_mutex>
 #include <string>
@@ -21,7 +22,14 @@ class FSRandomAccessFile;
 class FSWritableFile;
 }  // namespace rocksdb
 
-namespace underway::store {
+namespace underway::engine {
+
+std::vector<std::string> ListDirectory(rocksdb::Env& env, const std::filesystem::path& directory);
+void SyncDirectory(rocksdb::Env& env, const std::filesystem::path& directory);
+// Durably, with any missing parents.
+void MakeDirectory(rocksdb::Env& env, const std::filesystem::path& directory);
+// Does nothing if `path` is missing.
+void RemoveTree(rocksdb::Env& env, const std::filesystem::path& path);
 
 class Files;
 
@@ -76,18 +84,20 @@ class Files {
   // Does nothing if the file is missing.
   void Remove(std::string_view name);
   void RemoveUnfinished();
+  // While the result lives, no file is finished or removed.
+  [[nodiscard]] std::unique_lock<std::shared_mutex> Freeze() const {
+    return std::unique_lock(names_);
+  }
   uint64_t FreeBytes() const;
   std::filesystem::path Path(std::string_view name) const { return directory_ / name; }
 
  private:
   friend class FileReader;
   friend class FileWriter;
-  friend class Store;
 
   rocksdb::Env& env_;
   std::filesystem::path directory_;
-  // A checkpoint holds it, to link all that its records name and nothing newer than its tables.
-  mutable std::shared_mutex removals_;
+  mutable std::shared_mutex names_;
 };
 
-}  // namespace underway::store
+}  // namespace underway::engine

@@ -1,22 +1,51 @@
-#include "store/files.h"
+#include "engine/files.h"
 
 #include <rocksdb/env.h>
 #include <rocksdb/file_system.h>
 
-#include <mutex>
-
 #include "base/coding.h"
-#include "store/directory.h"
-#include "store/rocks.h"
+#include "engine/status.h"
 
-namespace underway::store {
+namespace underway::engine {
 namespace {
+
+namespace fs = std::filesystem;
 
 constexpr const char* kUnfinished = ".tmp";
 // Writing back as a file grows keeps its sync from holding up the log's.
 constexpr uint64_t kWritebackBytes = 256 << 10;
 
 }  // namespace
+
+std::vector<std::string> ListDirectory(rocksdb::Env& env, const fs::path& directory) {
+  std::vector<std::string> names;
+  Require(env.GetChildren(directory, &names), "list " + directory.string());
+  return names;
+}
+
+void SyncDirectory(rocksdb::Env& env, const fs::path& directory) {
+  std::unique_ptr<rocksdb::Directory> handle;
+  Require(env.NewDirectory(directory, &handle), "open " + directory.string());
+  Require(handle->Fsync(), "sync " + directory.string());
+}
+
+void MakeDirectory(rocksdb::Env& env, const fs::path& directory) {
+  if (env.FileExists(directory).ok()) return;
+  const fs::path parent = fs::absolute(directory).parent_path();
+  MakeDirectory(env, parent);
+  Require(env.CreateDirIfMissing(directory), "create " + directory.string());
+  SyncDirectory(env, parent);
+}
+
+void RemoveTree(rocksdb::Env& env, const fs::path& path) {
+  if (env.FileExists(path).IsNotFound()) return;
+  bool is_directory = false;
+  Require(env.IsDirectory(path, &is_directory), "examine " + path.string());
+  if (is_directory) {
+    for (const std::string& name : ListDirectory(env, path)) RemoveTree(env, path / name);
+  }
+  Require(is_directory ? env.DeleteDir(path) : env.DeleteFile(path), "remove " + path.string());
+}
 
 FileWriter::FileWriter(const Files& files, std::string_view name)
     : files_(files), path_(files.Path(name)) {
@@ -45,7 +74,7 @@ void FileWriter::Finish() {
   Require(file_->Sync({}, nullptr), "sync " + path_);
   Require(file_->Close({}, nullptr), "close " + path_);
   {
-    const std::shared_lock lock(files_.removals_);
+    const std::shared_lock lock(files_.names_);
     Require(files_.env_.RenameFile(path_ + kUnfinished, path_), "name " + path_);
   }
   finished_ = true;
@@ -111,7 +140,7 @@ std::optional<std::string> Files::ReadChecked(std::string_view name) const {
 }
 
 void Files::Remove(std::string_view name) {
-  const std::shared_lock lock(removals_);
+  const std::shared_lock lock(names_);
   const rocksdb::Status status = env_.DeleteFile(Path(name));
   if (!status.IsPathNotFound()) Require(status, "remove " + Path(name).string());
 }
@@ -128,4 +157,4 @@ uint64_t Files::FreeBytes() const {
   return bytes;
 }
 
-}  // namespace underway::store
+}  // namespace underway::engine
