@@ -1,7 +1,6 @@
 #include "aggregate/rewrite.h"
 
 #include <algorithm>
-#include <optional>
 #include <vector>
 
 #include "aggregate/stage.h"

@@ -7,7 +7,6 @@
 #include <array>
 #include <deque>
 #include <mutex>
-#include <optional>
 #include <span>
 #include <vector>
 

@@ -9,7 +9,6 @@
 #include <cmath>
 #include <cstdint>
 #include <optional>
-#include <span>
 
 #include "bson/decimal.h"
 #include "bson/key_writer.h"

@@ -6,7 +6,6 @@
 // defaults, so a record may gain fields without a new version.
 #pragma once
 
-#include <map>
 #include <memory>
 #include <optional>
 #include <ranges>

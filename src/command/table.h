@@ -1,7 +1,6 @@
 // The commands. Each topic's file lists its own, with what they need before their handler runs.
 #pragma once
 
-#include <span>
 #include <string_view>
 #include <vector>
 

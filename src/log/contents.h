@@ -3,9 +3,7 @@
 #pragma once
 
 #include <deque>
-#include <filesystem>
 #include <memory>
-#include <vector>
 
 #include "base/coding.h"
 #include "log/disk.h"

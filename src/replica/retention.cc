@@ -2,8 +2,6 @@
 
 #include <unistd.h>
 
-#include <limits>
-
 #include "base/logging.h"
 #include "base/metrics.h"
 

@@ -3,7 +3,6 @@
 
 #include <absl/container/inlined_vector.h>
 
-#include <atomic>
 #include <map>
 #include <mutex>
 

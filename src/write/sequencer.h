@@ -9,10 +9,8 @@
 #include <absl/container/flat_hash_map.h>
 
 #include <atomic>
-#include <functional>
 #include <memory>
 #include <mutex>
-#include <optional>
 #include <span>
 
 #include "base/spinning.h"

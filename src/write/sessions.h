@@ -7,7 +7,6 @@
 
 #include <chrono>
 #include <deque>
-#include <limits>
 #include <optional>
 #include <span>
 #include <vector>

@@ -1,6 +1,5 @@
 // Arithmetic, and the accumulators that also work as expressions.
 #include <cmath>
-#include <functional>
 #include <random>
 
 #include "bson/compare.h"

@@ -3,7 +3,6 @@
 #include <linux/sockios.h>
 #include <sys/ioctl.h>
 
-#include "base/check.h"
 #include "base/coding.h"
 #include "base/error.h"
 #include "base/logging.h"
