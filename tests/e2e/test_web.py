@@ -7,12 +7,13 @@ import json
 import os
 import re
 import socket
+import ssl
 import subprocess
 from html.parser import HTMLParser
 
 import pytest
 from harness import BINARY, TIMEOUT, underway, wait_until
-from locked_set import key_flags
+from locked_set import key_flags, tls_flags
 
 MARKUP = "<img src=x onerror=document.title='run'><b>&amp;"
 
@@ -122,6 +123,23 @@ def test_metrics_need_a_login_when_the_member_does(make_set, tmp_path):
     assert "underway_job_percent{" in limited and "payroll" not in limited
 
 
+def test_a_member_with_a_certificate_serves_https(make_set, tmp_path):
+    certificate = tmp_path / "member.pem"
+    options = {"tlsCAFile": str(certificate)}
+    members = make_set(1, tls_flags(certificate), start=False, client_options=options)
+    (port,) = start_with_http(members)
+    members.start()
+    with pytest.raises((ConnectionError, http.client.HTTPException)):
+        get(port, "/metrics")
+    trust = ssl.create_default_context(cafile=certificate)
+    link = http.client.HTTPSConnection("127.0.0.1", port, timeout=TIMEOUT, context=trust)
+    with contextlib.closing(link), socket.create_connection(("127.0.0.1", port)):  # A silent one.
+        link.request("GET", "/metrics", headers={"Cookie": "a=" + "b" * 10_000})
+        assert b"underway_inserts_total 0\n" in link.getresponse().read()
+        link.request("GET", "/metrics", headers={"Cookie": "a=" + "b" * 100_000})
+        assert link.getresponse().status == 431
+
+
 def test_the_page_shows_forty_sets_and_names_stay_text(make_set, tmp_path):
     members = make_set(3)
     start_slow_build(members.client.shop, MARKUP)
@@ -182,3 +200,18 @@ def test_every_request_gets_a_reply(make_set):
                 silent.enter_context(socket.create_connection(("127.0.0.1", port)))
             link.request("GET", "/metrics")
         assert link.getresponse().status == 200
+
+
+def test_a_request_may_come_in_pieces_but_must_be_whole(make_set):
+    members = make_set(1, start=False)
+    (port,) = start_with_http(members)
+    members.start()
+    request = b"GET /healthz HTTP/1.1\r\nHost: localhost\r\n\r\n"
+    for sent, status in ((request, b"200"), (request[:-2], b"400")):
+        with socket.create_connection(("127.0.0.1", port), TIMEOUT) as link:
+            link.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+            for byte in sent:
+                link.sendall(bytes([byte]))
+            link.shutdown(socket.SHUT_WR)
+            with link.makefile("rb") as reply:
+                assert reply.read().split()[1] == status
