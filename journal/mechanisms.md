@@ -10,7 +10,7 @@ So each was switched off alone, under the conditions that it was made for. The s
 | Postponing compactions during a job | About 2 s of 60 | Kept |
 | Freeing files in steps (the shredder) | Write p99 after a migration, 5 ms against 14; nothing on a lightly loaded, capped disk | Kept |
 | Growing the cache into free memory | 1% to 8% of processor time | Kept |
-| Touching huge pages ahead (the page warmer) | Nothing measurable at light load | Deleted (`dadbc19`), and brought back for peak traffic |
+| Touching huge pages ahead (the page warmer) | Nothing measurable at light load | Deleted (`dadbc19`), and [brought back](builds-at-peak.md#the-page-warmer) for peak traffic |
 | Finding a cap by its beat | | Deleted in 0.4.0; see [pacing](job-pacing.md#the-disk-without-a-beat) |
 
 ## Data larger than memory, on a capped disk
@@ -85,6 +85,19 @@ The member now has 13 threads. Idle, it used 0.6% of a core against 0.4% before 
 The second row is `runtime/` without its event loop, the paced files, the mechanisms above, a job's throttle, memory pool and disk speed, the backlog and the pacer of large writes,
 or what each of them replaced. It is smaller than in 0.3.1, but the timer and the search for a disk's cap have outweighed these two deletions. The source as a whole has grown with its features.
 
+## One event loop, and what `store` still holds
+
+The HTTP port had the last event loop of its own, Asio's. It now runs on `runtime/event_loop.h` and `tls/socket.h` (`24a9992`), and Beast only parses and prints messages.
+That made `src/` 32 lines longer, because accepting connections moved into a `tls::Listener` that both servers use. It was kept: there is now one loop, one TLS
+path and one way to choose a listening address. The parser starts afresh on the whole request at each read, so the limit of 16 KiB holds however the bytes arrive.
+
+RocksDB's options, the side files with their paced writeback, and the wait of a postponed compaction moved from `store` to `engine` (`4371226`). `store` still calls
+RocksDB's public interface for batches, iterators, flushes and checkpoints, and implements its listeners and one iterator where they need the store's own state.
+Hiding those behind a second interface would add a call for each key and remove nothing.
+
+A search for dead code, by names that occur once, fields that are never read and symbols that no other object uses, found one accessor and 27 includes.
+A search for repeated runs of six lines found only codecs, tables of commands and lists of declarations. No file has over 470 lines. The shredder is now `DeleteScheduler`.
+
 ## Two reports from the independent check
 
 **PyMongo wrote nothing for 15 to 22 s after the leader lost power.** With three local members, the leader was stopped by SIGSTOP, which also leaves its connections open.
@@ -99,5 +112,3 @@ Leaving the lost member out of `hosts` would close that monitor, and the write w
 
 **`/metrics` once closed without a reply, when asked for by host name.** It was never reproduced. The code had four ways to do that: headers over 16 KiB, as a browser's cookies for a
 host name can be; a request that it could not parse; a 129th connection; and a page that took more than ten seconds. Each now gets a reply. Which one struck is unknown.
-
-The page warmer was [brought back](builds-at-peak.md#the-page-warmer) once it had been measured at peak traffic.
