@@ -50,7 +50,7 @@ them, so restarts and copies needed nothing new either. The price is that a larg
 
 The random log of the store's tests now ships changes in pieces, with withdrawals and abandoned attempts. So the tests of power cuts,
 failed writes and copies in every phase of a job all meet them. `pieces_test.cc` compares snapshots at every stage of settling with a
-model. `test_large_writes.py` kills leaders in mid-shipment. By hand, a set with one member at `1518e7d` logged each change whole, whether
+model. `test_large_writes.py` kills leaders while pieces are being logged. By hand, a set with one member at `1518e7d` logged each change whole, whether
 that member was up or down, and began to use pieces once it was upgraded.
 
 ## Not built
