@@ -207,8 +207,8 @@ class History:
         for spans, faults in ((losses, ("wipe", "restore")), (power_cuts, ("power",))):
             for host, times in self._boots(faults).items():
                 spans[host] += [(time, time) for time in times]
-        for install in self.events["install"]:
-            losses[install["host"]].append((install["start"], install["end"]))
+        for loss in self.events["install"] + self.events["full"]:
+            losses[loss["host"]].append((loss["start"], loss["end"]))
         resumed = check_progress(self.events["jobs"], losses, power_cuts, self.report)
         self.counts["scans resumed past a checkpoint"] = resumed
 
@@ -258,7 +258,8 @@ class History:
 
 def outside_faults(path, events):
     """A line of JSON for each event, with "wall" (Unix time), "host", and one of "fault" (its
-    name), "boot" (after which fault) and "install" (the seconds that copying a store took)."""
+    name), "boot" (after which fault), "install" (the seconds that copying a store took) and "full"
+    (the seconds for which the disk had no room, so that jobs gave up their unfinished copies)."""
     (run,) = events["run"]
     kinds = {job["id"]: job["kind"] for job in events["job"]}
     for line in path.read_text().splitlines():
@@ -267,8 +268,8 @@ def outside_faults(path, events):
         event = {"start": time, "end": time, "host": given["host"]}
         if "boot" in given:
             events["boot"].append(event | {"after": given["boot"]})
-        if "install" in given:
-            events["install"].append(event | {"start": time - given["install"]})
+        for type_ in {"install", "full"} & set(given):
+            events[type_].append(event | {"start": time - given[type_]})
         if "fault" not in given:
             continue
         samples = [
