@@ -2,7 +2,7 @@
 
 The fault suite (`tests/faults`) was written from the promises, by a model that wrote none of the
 product. It uses only PyMongo and the command line. `tests/README.md` lists its rules. The latest
-record is that of [release 0.3.1](#release-031). That of [0.3.0](#release-030) lists the promises, and says what the earlier runs could
+record is that of [release 0.4.1](#release-041). That of [0.3.0](#release-030) lists the promises, and says what the earlier runs could
 not have seen. The first runs are of 0.1.0.
 
 ## How to check an answer without trusting the server
@@ -474,3 +474,56 @@ strict. The simulator's donor now stops at the durable log, as the shipped one d
 - The sweep aims at a migration's `verify` in place of `queued`, though a migration can still be queued.
 
 **Not covered:** a delete past the atomic size, the default atomic size, turns for members short of space, and a leader that loses only large packets.
+
+## Release 0.4.1
+
+A model that wrote none of the product checked the promises of `docs/guarantees.md`, and what the pages on jobs, formats and operations say of
+crashes, column files, upgrades and full disks.
+
+### What the suite could not see
+
+- **It never reached a short build.** Every job began under a rate limit, which makes a build flush. `--short-builds` now runs jobs flat out on a single
+  collection, and drops or replaces indexes that it has only just built.
+- **It never logged a patch.** Each write replaced all of a sheet's blob. Three writes in four now change under 1,000 bytes of it, and a fifth of
+  the blobs are past 2 MiB. All-new blobs come as often as before.
+- No fixture held `FINISHED` or a patch. That of 0.4.1 has both, and its test fails if the build runs again.
+
+**It can fail.** In a planted bug, `FINISHED` named the position at the end of the build, and not that of the freeze. Five minutes of `--short-builds`
+gave 13 failed validations and 19 reads that met a damaged index.
+
+### Before the last changes
+
+On `a8e933e`, five machines of four cores each held a member of up to six sets, and a sixth ran the clients. A power loss dropped unsynced writes and
+shared memory. Each set also had its own timetable of kills, pauses, stops, wipes, restored directories and damaged column files. In sets with short
+builds, most kills came within 0.7 s of a build's end, on one member, a majority or all, and two in five came again during replay. Each run was made once.
+
+The first six runs shared nine minutes: 6 power losses of all machines, 4 of three and 10 of one or two; 4 partitions, 2 of them one-way; and full
+disks on one machine twice and on three at once. The last two shared five minutes, with 5 power losses of all, 5 of three and 1 of two. Four of
+their machines came under 1 to 4 ms of delay, 0.2% loss and 150 to 1,500 disk operations a second.
+
+| Workload | Members | Kills; of those, after a build | Writes | Reads | Jobs | Copies | Result |
+|---|---|---|---|---|---|---|---|
+| Sheets, transfers | 5 | 49; 0 | 38,755 | 37,484 | 137 | 8 | Passed; see below |
+| Short builds, transfers | 5 | 130; 62 | 11,873 | 72,089 | 61 | 0 | Passed |
+| Short builds, sheets | 3 | 107; 63 | 25,610 | 84,051 | 139 | 3 | Passed |
+| Sheets; upgrade from 0.3.1 | 5 | 58; 0 | 53,434 | 49,568 | 143 | 5 | Passed; see below |
+| Short builds, sheets, transfers; upgrade from 0.4.0 | 5 | 131; 76 | 14,408 | 60,804 | 79 | 2 | Passed |
+| `underway bench`, a million invoices, 32 MiB of cache | 5 | 26; 0 | | 540,008 answers | 18 | 0 | None wrong |
+| Short builds, transfers; slow disks | 5 | 86; 52 | 12,068 | 80,545 | 101 | 0 | Passed |
+| Short builds, sheets; slow disks | 3 | 64; 38 | 28,916 | 99,215 | 117 | 1 | Passed |
+
+**Two records failed at first**, with six reports of a job that went back past a checkpoint. The three that were shown for one record, and the one of
+the other, came as a full disk got room again. The page on jobs says that a member then discards its unfinished copy, but the checker had no way to
+hear of a full disk. `check.py --faults` now takes those times, and with them both records pass. Two of `bench`'s six audits met a fault and did not finish.
+
+On one machine, eight clients changed 60 documents of 65 KB to 2.3 MB through batches, `updateMany` and transactions, under migrations and 17 kills.
+Every counter and every body was right. A `FINISHED` that was altered, emptied or removed, a backup taken before replay, and a forced set each ended with
+a valid index.
+
+### Findings
+
+- **`underway dev` took 4.4 s to stop** (median of 42 stops, at most 4.5 s). Its members are stopped together, and the leader waited for a successor
+  among members that had gone. This explains a slow stop that had been seen once.
+- A member whose flush or compaction meets a full disk exits with status 1, and again at each start until there is room. That is documented. It happened 23
+  times, and each member recovered by itself.
+- A job that discards its copy for lack of space logged nothing.
