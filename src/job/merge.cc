@@ -41,7 +41,9 @@ uint64_t FileBytes(std::span<const Run> runs) {
 size_t PieceCount(std::span<const Run> runs, size_t threads, bool migration) {
   const uint64_t bytes = RawBytes(runs);
   const uint64_t cheap = bytes / (BlockBytes(runs) * kBlocksPerRunAndPiece + 1);
-  const uint64_t least = threads * (migration ? kPiecesPerThread : kLeastPiecesPerThread);
+  // Spare pieces even out the workers. With many small runs, opening them would be half the work.
+  const uint64_t spare = migration ? kPiecesPerThread : kLeastPiecesPerThread;
+  const uint64_t least = threads * (runs.size() > kFewRuns ? 1 : spare);
   const uint64_t most = threads * (migration ? kMigrationPiecesPerThread : kPiecesPerThread);
   return std::min(std::clamp(cheap, least, most), bytes / kLeastPieceBytes);
 }

@@ -14,6 +14,9 @@ constexpr int64_t kDocsPerSecondPerThread = 200'000;
 constexpr int kLeastThreads = 2;
 constexpr int kFewThreads = 5;
 constexpr int kMaxThreads = 16;
+// A round's last writes are sized for the pace that it had. If the disk's limit falls meanwhile, or
+// a merge has many runs to open, the checkpoint comes before the pace.
+constexpr std::chrono::milliseconds kOverdueAfter{2500};
 
 thread_local size_t worker_number = 0;
 
@@ -66,8 +69,9 @@ void Round::Run(const std::function<void()>& work) {
       if (!failure) failure = std::current_exception();
     }
   };
-  runtime::RunWorkers(env_.store.scheduler(), env_.TaskOptions(), workers_, guarded,
-                      [this] { End(); });
+  runtime::Task::Options options = env_.TaskOptions();
+  options.overdue = deadline_ + kOverdueAfter;
+  runtime::RunWorkers(env_.store.scheduler(), options, workers_, guarded, [this] { End(); });
   if (failure) std::rethrow_exception(failure);
 }
 

@@ -87,7 +87,7 @@ uint64_t Task::Transfer(Direction direction, DiskUse written, const std::functio
   // On busy cores a thread waits far longer for one of them than for the disk.
   const bool slept = std::exchange(sleeps_, usage.ru_nvcsw) != usage.ru_nvcsw;
   const Clock::duration waited = slept ? elapsed - WaitedForCore() : 0s;
-  SleepUntil(scheduler_.ChargeDisk(priority_, direction, use, waited));
+  SleepUntil(std::min(scheduler_.ChargeDisk(priority_, direction, use, waited), options_.overdue));
   return static_cast<uint64_t>(use.bytes);
 }
 

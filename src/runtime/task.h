@@ -18,6 +18,8 @@ class Task {
     bool copies_data = false;
     // Once this is true it no longer sleeps, so that it ends soon.
     std::function<bool()> cancelled;
+    // From then on it no longer waits for room on the disk. Later work pays for what it moves.
+    Deadline overdue = Deadline::max();
   };
 
   // Inside another Task it does nothing.

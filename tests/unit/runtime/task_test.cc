@@ -43,5 +43,19 @@ TEST(Task, CancelledWorkDoesNotSleep) {
   EXPECT_GT(Spin(1ms), 1e-5);
 }
 
+// At this cap the first transfer would otherwise take a day, and the second no time.
+TEST(Task, OverdueWorkDoesNotWaitForTheDiskButLeavesItsDebt) {
+  Scheduler scheduler([] { return Machine{.disk = {DiskCap(), DiskCap{.bytes = 1e6}}}; },
+                      [syncs = 0]() mutable { return Waits{.log_syncs = ++syncs}; });
+  while (scheduler.disk_rate(kWrite) == kUnlimited) {  // Until it has seen requests use the disk.
+    const Task task(scheduler, Priority::kJob);
+  }
+  for (const double bytes : {86'400e6, 1.0}) {
+    const Deadline overdue = Clock::now() + 20ms;
+    Task(scheduler, Priority::kJob, {.overdue = overdue}).Transfer(kWrite, {bytes, 1}, [] {});
+    EXPECT_GE(Clock::now(), overdue);
+  }
+}
+
 }  // namespace
 }  // namespace underway::runtime
