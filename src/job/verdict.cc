@@ -22,6 +22,7 @@ class DuplicateSearch {
   std::optional<Verdict> Run() {
     env_.progress.SetPhase(Phase::kVerdict);
     Load();
+    env_.progress.Checkpointed();  // The wait for votes left nothing to save.
     while (!env_.throttle.interrupted()) {
       if (!Bind()) return Verdict{};
       SearchRound();

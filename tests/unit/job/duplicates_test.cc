@@ -94,6 +94,18 @@ TEST_P(DuplicatesTest, AVerdictVisitsLittleMoreThanWhatChangedSinceTheMergeEvenA
   EXPECT_EQ(Search(Visit::kEveryKey).visited, kDocuments + 20);
 }
 
+TEST_P(DuplicatesTest, AVerdictsCheckpointIsNoOlderThanTheVerdict) {
+  options_.checkpoint_interval = std::chrono::hours(1);
+  Begin(2000);
+  while (Advance()) continue;
+  db_->Change(catalog::Enforce{job_});
+  const Clock::time_point began = Clock::now();
+  ReachVerdict(
+      *env_, {Work::Kind::kVerdict, RecordKey(RecordKind::kVerdict, job_), Definition().id, job_});
+  const runtime::Seconds age(progress_.Read().checkpoint_age_seconds.value());
+  EXPECT_LE(age, Clock::now() - began);
+}
+
 TEST_P(DuplicatesTest, APairIsFoundThoughEachHalfIsInAnotherTable) {
   Begin(10);
   Put(-1, 8);
