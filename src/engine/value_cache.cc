@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <array>
+#include <cstring>
 #include <memory>
 #include <mutex>
 #include <thread>
@@ -14,12 +15,14 @@ namespace {
 constexpr size_t kWays = 5;
 constexpr size_t kBucketBytes = 6144;  // Of its items together.
 constexpr size_t kOverlappedWrites = 16;
-constexpr size_t kHandAhead = 4;           // Buckets.
+constexpr size_t kValueBytesPerSpare = 64;
+constexpr size_t kHeadBytes = 128;         // Of an item. A new key is usually made from these.
 constexpr size_t kPrefetchedBytes = 1024;  // Of an item, before its size is known.
 
 }  // namespace
 
-// Followed in memory by its key and its value.
+// Followed in memory by its key, some spare bytes and its value. With those a large value can take
+// a longer key where it lies.
 struct ValueCache::Item {
   struct Deleter {
     void operator()(Item* item) const { ::operator delete(item); }
@@ -29,20 +32,32 @@ struct ValueCache::Item {
   // Null if it would be too large.
   static Owner Make(std::string_view key, std::string_view value, Epoch since) {
     if (key.size() + value.size() > kMaxItemBytes) return nullptr;
-    Owner item(new (::operator new(sizeof(Item) + key.size() + value.size())) Item{
-        since, static_cast<uint16_t>(key.size()), static_cast<uint16_t>(value.size())});
-    char* bytes = reinterpret_cast<char*>(item.get() + 1);
-    value.copy(bytes + key.copy(bytes, key.size()), value.size());
+    const size_t key_room = key.size() + value.size() / kValueBytesPerSpare;
+    Owner item(new (::operator new(sizeof(Item) + key_room + value.size())) Item{
+        since, 0, static_cast<uint16_t>(key_room), static_cast<uint16_t>(value.size())});
+    item->SetKey(key);
+    value.copy(item->bytes() + key_room, value.size());
     return item;
   }
 
+  void SetKey(std::string_view key) { key_size = key.copy(bytes(), key_room); }
+
+  char* bytes() { return reinterpret_cast<char*>(this + 1); }
   std::string_view key() const { return {reinterpret_cast<const char*>(this + 1), key_size}; }
-  std::string_view value() const { return {key().end(), value_size}; }
-  uint16_t size() const { return sizeof(Item) + key_size + value_size; }
+  std::string_view value() const { return {key().data() + key_room, value_size}; }
+  uint16_t size() const { return sizeof(Item) + key_room + value_size; }
 
   Epoch since;
   uint16_t key_size;
+  uint16_t key_room;
   uint16_t value_size;
+};
+
+// An item that is in no bucket.
+struct ValueCache::Taken {
+  Item::Owner item;
+  bool read = false;
+  uint64_t hash = 0;
 };
 
 // One cache line, which alone answers most misses. Eviction is by the clock rule.
@@ -72,9 +87,9 @@ struct alignas(64) ValueCache::Bucket {
     for (size_t at = 0; at < bytes; at += alignof(Bucket)) __builtin_prefetch(item + at);
   }
 
-  void Remove(size_t way) {
+  Item::Owner Remove(size_t way) {
     if (items[way]) SetBytes(Bytes() - items[way]->size());
-    items[way].reset();
+    return std::move(items[way]);
   }
 
   size_t Victim() {
@@ -107,7 +122,8 @@ struct alignas(64) ValueCache::Bucket {
 };
 
 ValueCache::ValueCache(uint64_t capacity_bytes) : buckets_(1 + capacity_bytes / kBucketBytes) {
-  static_assert(sizeof(Bucket) == 64 && sizeof(Item) + kMaxItemBytes <= kBucketBytes);
+  static_assert(sizeof(Bucket) == 64 &&
+                sizeof(Item) + kMaxItemBytes + kMaxItemBytes / kValueBytesPerSpare <= kBucketBytes);
 }
 
 ValueCache::~ValueCache() = default;
@@ -130,14 +146,17 @@ bool ValueCache::Get(std::string_view key, Epoch snapshot, std::string& value) {
 }
 
 void ValueCache::Offer(std::string_view key, Epoch snapshot, std::string_view value, bool read) {
-  Item::Owner item = Item::Make(key, value, snapshot);
-  if (!item) return;
-  const uint64_t hash = Checksum(key);
-  Bucket& bucket = BucketOf(hash);
+  Offer({Item::Make(key, value, snapshot), read, Checksum(key)}, snapshot);
+}
+
+void ValueCache::Offer(Taken taken, Epoch snapshot) {
+  if (!taken.item) return;
+  Bucket& bucket = BucketOf(taken.hash);
   const std::unique_lock lock(bucket, std::try_to_lock);
-  if (!lock || bucket.last_write > snapshot || bucket.Find(hash, key) != kWays) return;
-  item->since = bucket.last_write;
-  bucket.Add(hash, std::move(item), read);
+  if (!lock || bucket.last_write > snapshot || bucket.Find(taken.hash, taken.item->key()) != kWays)
+    return;
+  taken.item->since = bucket.last_write;
+  bucket.Add(taken.hash, std::move(taken.item), taken.read);
 }
 
 void ValueCache::Prefetch(std::string_view key) { __builtin_prefetch(&BucketOf(Checksum(key)), 1); }
@@ -169,29 +188,48 @@ void ValueCache::Write(std::span<const Change> changes, Epoch step) {
   }
 }
 
-std::vector<ValueCache::Exported> ValueCache::Export(size_t number, std::string_view prefix,
-                                                     Epoch snapshot, bool take) {
-  // The heads of a later bucket's items, and once their sizes are known, the rest.
-  for (const size_t ahead : {2 * kHandAhead, kHandAhead}) {
-    Bucket& next = buckets_[std::min(number + ahead, buckets_.size() - 1)];
-    const std::unique_lock lock(next, std::try_to_lock);
-    for (size_t way = 0; lock && way < kWays; ++way) {
-      if (!next.items[way] || !(take || (next.read >> way & 1) != 0)) continue;
-      next.PrefetchWay(way, ahead == kHandAhead ? next.items[way]->size() : 1);
+// Each pass asks for the memory that the next one needs, so that the misses overlap.
+void ValueCache::RenameItems(size_t first_bucket, size_t end_bucket, std::string_view prefix,
+                             Epoch snapshot, Renaming renaming, Rename rename) {
+  std::vector<Taken> all = Take(first_bucket, end_bucket, prefix, snapshot, renaming);
+  for (auto& [item, read, hash] : all) {
+    const std::string_view key = rename(item->value(), read);
+    hash = Checksum(key);
+    __builtin_prefetch(&BucketOf(hash), 1);
+    if (key.size() <= item->key_room) {
+      item->SetKey(key);
+    } else {
+      item = Item::Make(key, item->value(), snapshot);
     }
   }
-  std::vector<Exported> exported;
-  Bucket& bucket = buckets_[number];
-  const std::lock_guard lock(bucket);
-  for (size_t way = 0; way < kWays; ++way) {
-    const Item* item = bucket.items[way].get();
-    const bool read = (bucket.read >> way & 1) != 0;
-    if (item == nullptr || !(take || read) || !item->key().starts_with(prefix)) continue;
-    if (item->since <= snapshot) exported.push_back({std::string(item->value()), read});
+  for (Taken& taken : all) Offer(std::move(taken), snapshot);
+}
+
+std::vector<ValueCache::Taken> ValueCache::Take(size_t first_bucket, size_t end_bucket,
+                                                std::string_view prefix, Epoch snapshot,
+                                                Renaming renaming) {
+  const bool move = renaming == Renaming::kMoveAll;
+  const auto for_each_wanted = [&](const auto& visit) {
+    for (Bucket& bucket : std::span(buckets_).first(end_bucket).subspan(first_bucket)) {
+      if (bucket.Bytes() == 0) continue;
+      const std::lock_guard lock(bucket);
+      for (size_t way = 0; way < kWays; ++way) {
+        const bool read = (bucket.read >> way & 1) != 0;
+        if (bucket.items[way] && (move || read)) visit(bucket, way, read);
+      }
+    }
+  };
+  for_each_wanted([](Bucket& bucket, size_t way, bool) { bucket.PrefetchWay(way, kHeadBytes); });
+  std::vector<Taken> taken;
+  taken.reserve(kWays * (end_bucket - first_bucket));
+  for_each_wanted([&](Bucket& bucket, size_t way, bool read) {
+    const Item& item = *bucket.items[way];
+    if (!item.key().starts_with(prefix)) return;
     bucket.read &= ~(1 << way);
-    if (take) bucket.Remove(way);
-  }
-  return exported;
+    Item::Owner own = move ? bucket.Remove(way) : Item::Make(item.key(), item.value(), item.since);
+    if (own && own->since <= snapshot) taken.push_back({std::move(own), read});
+  });
+  return taken;
 }
 
 size_t ValueCache::bucket_count() const { return buckets_.size(); }

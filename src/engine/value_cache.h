@@ -6,7 +6,10 @@
 // its snapshot. Thread-safe; readers never wait.
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include <array>
+#include <atomic>
 #include <cstdint>
 #include <optional>
 #include <span>
@@ -40,14 +43,13 @@ class ValueCache {
     Write(std::array{Change{key, value}}, step);
   }
 
-  // For a caller that will offer them under other keys: one bucket's values whose keys begin with
-  // `prefix`. It takes all of them out, or copies those read lately, which then count as unread.
-  // It is quickest for ascending numbers.
-  struct Exported {
-    std::string value;
-    bool read = false;
-  };
-  std::vector<Exported> Export(size_t number, std::string_view prefix, Epoch snapshot, bool take);
+  // Gives new keys to the items of some buckets whose keys begin with `prefix`. It moves them all,
+  // or copies those read lately, which then count as unread. `rename` gets each value and whether
+  // it was read lately, and may use the cache. Its result need last only until its next call.
+  enum class Renaming { kMoveAll, kCopyRead };
+  using Rename = absl::FunctionRef<std::string_view(std::string_view value, bool read)>;
+  void RenameItems(size_t first_bucket, size_t end_bucket, std::string_view prefix, Epoch snapshot,
+                   Renaming renaming, Rename rename);
   size_t bucket_count() const;
 
   // Drops about this much of what was read least lately. One thread at a time may call it.
@@ -58,7 +60,11 @@ class ValueCache {
  private:
   struct Item;
   struct Bucket;
+  struct Taken;
 
+  std::vector<Taken> Take(size_t first_bucket, size_t end_bucket, std::string_view prefix,
+                          Epoch snapshot, Renaming renaming);
+  void Offer(Taken taken, Epoch snapshot);
   Bucket& BucketOf(uint64_t hash);
 
   std::vector<Bucket> buckets_;

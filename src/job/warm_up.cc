@@ -8,7 +8,7 @@ namespace {
 
 // Each hot document may cost a read of the disk for every target, so only a sample gets those.
 constexpr std::chrono::seconds kBlockReadingTime{1};
-constexpr size_t kPartBytes = 32 << 10;  // Roughly.
+constexpr size_t kPartBytes = 64 << 10;  // Roughly.
 // Warming walks the whole cache, which holds more the more collections there are. Reading this many
 // documents again costs less.
 constexpr int64_t kMostUnwarmedDocuments = 1000;

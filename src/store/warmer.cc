@@ -6,7 +6,7 @@
 namespace underway::store {
 namespace {
 
-constexpr size_t kBucketsPerPart = 8;
+constexpr size_t kBucketsPerPart = 16;
 
 }  // namespace
 
@@ -18,7 +18,7 @@ Warmer::Warmer(std::shared_ptr<const Snapshot> snapshot, const CollectionView& c
 }
 
 bool Warmer::CopyHot(bool read_blocks) {
-  return Next(/*move=*/false, [&](bson::View document) {
+  return Next(Renaming::kCopyRead, [&](bson::View document) {
     if (!read_blocks) return;
     auto cursor = cursors_.begin();
     for (const BoundTarget& bound : collection_.targets()) {
@@ -31,10 +31,10 @@ bool Warmer::CopyHot(bool read_blocks) {
 }
 
 bool Warmer::MoveAll() {
-  return Next(/*move=*/true, [](bson::View /*document*/) {});
+  return Next(Renaming::kMoveAll, [](bson::View /*document*/) {});
 }
 
-bool Warmer::Next(bool move, const std::function<void(bson::View)>& visit) {
+bool Warmer::Next(Renaming renaming, const std::function<void(bson::View)>& visit) {
   // While a layer settles, the cache may hold a change under one copy's key and not the other's.
   if (snapshot_->layer_) return false;
   engine::ValueCache& cache = snapshot_->database_->values();
@@ -43,28 +43,31 @@ bool Warmer::Next(bool move, const std::function<void(bson::View)>& visit) {
     return PrefixBytes(target.prefix) + static_cast<char>(Section::kData);
   };
   const std::string old_base = base(collection_.layout().live.documents());
+  const std::string ids_base = next.format.version == 2 ? base(next.targets[1]) : "";
+  const std::string new_base = base(next.documents());
   const Epoch epoch = snapshot_->epoch_;
-  const size_t end = std::min(bucket_ + kBucketsPerPart, cache.bucket_count());
-  // Each offer waits until the rest of the part is taken, so that misses of the processor's cache
-  // overlap.
-  std::vector<std::pair<std::string, engine::ValueCache::Exported>> offers;
-  const auto offer = [&](std::string key, engine::ValueCache::Exported exported) {
-    cache.Prefetch(key);
-    offers.emplace_back(std::move(key), std::move(exported));
+  const size_t first =
+      std::exchange(bucket_, std::min(bucket_ + kBucketsPerPart, cache.bucket_count()));
+  // These wait for the end of the part, so that misses of the processor's cache overlap.
+  struct Id {
+    std::string key, cluster_key;
+    bool read;
   };
-  for (; bucket_ < end; ++bucket_) {
-    for (engine::ValueCache::Exported& exported : cache.Export(bucket_, old_base, epoch, move)) {
-      const bson::View document(exported.value);
-      key_.Assign(next, document);
-      visit(document);
-      if (next.format.version == 2) {
-        offer(base(next.targets[1]).append(key_.id()),
-              {std::string(key_.cluster()), exported.read});
-      }
-      offer(base(next.documents()).append(key_.bytes()), std::move(exported));
-    }
-  }
-  for (const auto& [key, exported] : offers) cache.Offer(key, epoch, exported.value, exported.read);
+  std::vector<Id> ids;
+  std::string new_key;
+  cache.RenameItems(
+      first, bucket_, old_base, epoch, renaming, [&](std::string_view value, bool read) {
+        const bson::View document(value);
+        key_.Assign(next, document);
+        visit(document);
+        if (!ids_base.empty()) {
+          ids.push_back(
+              {std::string(ids_base).append(key_.id()), std::string(key_.cluster()), read});
+          cache.Prefetch(ids.back().key);
+        }
+        return std::string_view(new_key.assign(new_base).append(key_.bytes()));
+      });
+  for (const Id& id : ids) cache.Offer(id.key, epoch, id.cluster_key, id.read);
   return bucket_ < cache.bucket_count();
 }
 

@@ -10,6 +10,7 @@
 #include <memory>
 #include <vector>
 
+#include "engine/value_cache.h"
 #include "store/store.h"
 
 namespace underway::store {
@@ -28,7 +29,9 @@ class Warmer {
   bool MoveAll();
 
  private:
-  bool Next(bool move, const std::function<void(bson::View)>& visit);
+  using Renaming = engine::ValueCache::Renaming;
+
+  bool Next(Renaming renaming, const std::function<void(bson::View)>& visit);
 
   const std::shared_ptr<const Snapshot> snapshot_;
   const CollectionView& collection_;
