@@ -15,6 +15,7 @@ namespace {
 constexpr size_t kWays = 5;
 constexpr size_t kBucketBytes = 6144;  // Of its items together.
 constexpr size_t kOverlappedWrites = 16;
+constexpr size_t kSampledBuckets = 1024;
 constexpr size_t kValueBytesPerSpare = 64;
 constexpr size_t kHeadBytes = 128;         // Of an item. A new key is usually made from these.
 constexpr size_t kPrefetchedBytes = 1024;  // Of an item, before its size is known.
@@ -133,6 +134,25 @@ ValueCache::Bucket& ValueCache::BucketOf(uint64_t hash) {
 }
 
 bool ValueCache::Get(std::string_view key, Epoch snapshot, std::string& value) {
+  return Copy(key, snapshot, value, /*counts_as_read=*/true);
+}
+
+bool ValueCache::Peek(std::string_view key, Epoch snapshot, std::string& value) {
+  return Copy(key, snapshot, value, /*counts_as_read=*/false);
+}
+
+bool ValueCache::MayHold(std::string_view key) {
+  const uint64_t hash = Checksum(key);
+  Bucket& bucket = BucketOf(hash);
+  const std::unique_lock lock(bucket, std::try_to_lock);
+  for (size_t way = 0; lock && way < kWays; ++way) {
+    if (bucket.tags[way] == static_cast<uint8_t>(hash) && bucket.items[way]) return true;
+  }
+  return false;
+}
+
+inline bool ValueCache::Copy(std::string_view key, Epoch snapshot, std::string& value,
+                             bool counts_as_read) {
   const uint64_t hash = Checksum(key);
   Bucket& bucket = BucketOf(hash);
   const std::unique_lock lock(bucket, std::try_to_lock);
@@ -140,7 +160,7 @@ bool ValueCache::Get(std::string_view key, Epoch snapshot, std::string& value) {
   bucket.Prefetch(hash, std::min(bucket.Bytes(), kPrefetchedBytes));
   const size_t way = bucket.Find(hash, key);
   if (way == kWays || bucket.items[way]->since > snapshot) return false;
-  bucket.read |= 1 << way;
+  bucket.read |= counts_as_read << way;
   value.assign(bucket.items[way]->value());
   return true;
 }
@@ -160,6 +180,13 @@ void ValueCache::Offer(Taken taken, Epoch snapshot) {
 }
 
 void ValueCache::Prefetch(std::string_view key) { __builtin_prefetch(&BucketOf(Checksum(key)), 1); }
+
+void ValueCache::PrefetchValue(std::string_view key) {
+  const uint64_t hash = Checksum(key);
+  Bucket& bucket = BucketOf(hash);
+  const std::unique_lock lock(bucket, std::try_to_lock);
+  if (lock) bucket.Prefetch(hash, std::min(bucket.Bytes(), kPrefetchedBytes));
+}
 
 void ValueCache::Write(std::span<const Change> changes, Epoch step) {
   std::array<uint64_t, kOverlappedWrites> hashes;
@@ -251,10 +278,22 @@ void ValueCache::Evict(uint64_t bytes) {
 
 // From a sample, since a shared counter would slow every miss.
 uint64_t ValueCache::bytes() const {
-  const size_t sampled = std::min<size_t>(buckets_.size(), 1024);
+  const size_t sampled = std::min(buckets_.size(), kSampledBuckets);
   uint64_t total = 0;
   for (size_t i = 0; i < sampled; ++i) total += buckets_[i * buckets_.size() / sampled].Bytes();
   return total * buckets_.size() / sampled;
+}
+
+uint64_t ValueCache::Count(std::string_view prefix) {
+  const size_t sampled = std::min(buckets_.size(), kSampledBuckets);
+  uint64_t count = 0;
+  for (Bucket& bucket : std::span(buckets_).first(sampled)) {
+    const std::lock_guard lock(bucket);
+    count += std::ranges::count_if(bucket.items, [&](const Item::Owner& item) {
+      return item && item->key().starts_with(prefix);
+    });
+  }
+  return count * buckets_.size() / sampled;
 }
 
 }  // namespace underway::engine

@@ -34,9 +34,15 @@ class ValueCache {
   ~ValueCache();
 
   bool Get(std::string_view key, Epoch snapshot, std::string& value);
+  // The same, but the item does not count as read.
+  bool Peek(std::string_view key, Epoch snapshot, std::string& value);
+  // It looks at no item, and so is wrong for up to one absent key in fifty.
+  bool MayHold(std::string_view key);
   void Offer(std::string_view key, Epoch snapshot, std::string_view value, bool read = false);
-  // Makes an Offer of that key, some time later, quicker.
+  // Makes any call for that key, some time later, quicker.
   void Prefetch(std::string_view key);
+  // Likewise a Peek.
+  void PrefetchValue(std::string_view key);
   // Several at a time, so that their misses of the processor's cache overlap.
   void Write(std::span<const Change> changes, Epoch step);
   void Write(std::string_view key, Epoch step, std::optional<std::string_view> value) {
@@ -56,6 +62,8 @@ class ValueCache {
   void Evict(uint64_t bytes);
 
   uint64_t bytes() const;
+  // From a sample: the items whose keys begin with `prefix`.
+  uint64_t Count(std::string_view prefix);
 
  private:
   struct Item;
@@ -64,6 +72,7 @@ class ValueCache {
 
   std::vector<Taken> Take(size_t first_bucket, size_t end_bucket, std::string_view prefix,
                           Epoch snapshot, Renaming renaming);
+  bool Copy(std::string_view key, Epoch snapshot, std::string& value, bool counts_as_read);
   void Offer(Taken taken, Epoch snapshot);
   Bucket& BucketOf(uint64_t hash);
 

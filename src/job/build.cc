@@ -48,7 +48,8 @@ void Builder::Bind() {
       std::exchange(targets_, std::vector<store::Target>(state_.targets.size()));
   source_ = {.snapshot = [this] { return pinned_ ? pinned_ : store_.Current(); },
              .flushed = [this] { return !pinned_ && saver_.saved(); },
-             .collection = work_.collection};
+             .collection = work_.collection,
+             .references = state_.references};
   source_.targets.functions.resize(state_.targets.size());
   if (migrating()) source_.targets.new_copy = collection.layout().next;
   for (size_t slot = 0; slot < state_.targets.size(); ++slot) {
@@ -157,6 +158,8 @@ void Builder::SetMark(store::Step& step) const {
 void Builder::Freeze() {
   state_.phase = Phase::kMerge;
   env_.progress.Set(&Tally::documents, env_.progress.Read().tally.scanned);
+  if (state_.references)
+    referenced_ = store_.Current();  // No ingest comes before the next barrier.
   const Edit freeze = [&](store::Step& step) {
     ForEachTarget(step, &store::Step::Freeze);
     if (!step.has_leftovers()) exact_at_ = step.before().position();
@@ -183,14 +186,21 @@ void Builder::Merge() {
     env_.progress.Set(&Tally::entries, EntryCount(state_.runs.runs));
   }
   if (!pass_) pass_.emplace(env_, files_, speed_, buffers_, state_.runs.runs);
+  if (state_.references && !referenced_) {
+    referenced_ = store_.Current();
+    store_.Barrier();
+  }
   SaveIfOverdue();
-  pass_->Merge(targets_, state_.merge_left, state_.runs,
+  pass_->Merge(targets_, referenced_ ? &FindCollection(*referenced_, work_.collection) : nullptr,
+               state_.merge_left, state_.runs,
                unflushed_ ? store::Store::Flush::kSkip : store::Store::Flush::kFirst);
   // Under a limit, scanning held runs again would take longer than a crash may cost.
   if (!state_.merge_left.empty()) return env_.throttle.rate() == 0 ? SaveAsItIs() : Save();
 
   state_.phase = Phase::kDrain;
   state_.runs = {};
+  state_.references = false;
+  referenced_.reset();
   pass_.reset();
   env_.progress.Set(&Tally::merged, env_.progress.Read().tally.entries);
   // No barrier yet: most drains end within a round, and the one at the end serves both.

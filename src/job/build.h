@@ -63,7 +63,7 @@ class Builder {
   bool migrating() const { return work_.kind == Work::Kind::kMigrate; }
   bool Resume();
   void Begin();
-  void BeginPass(store::Step& step);
+  void BeginPass(store::Step& step, bool references = false);
   void FillIfSmall(store::Step& step);
   std::vector<store::Target> Unfinished(const store::CollectionView& collection) const;
   void Abandon();
@@ -117,6 +117,7 @@ class Builder {
   // documents, it reads the rest at one snapshot, which is finite.
   uint64_t outpaced_at_ = 0;
   std::shared_ptr<const store::Snapshot> pinned_;
+  std::shared_ptr<const store::Snapshot> referenced_;  // Where the merge fetches documents.
 
   // Derived from `state_` and the store.
   std::vector<store::Target> targets_;  // By slot. Without a prefix if it was dropped.

@@ -4,6 +4,7 @@
 
 #include "base/logging.h"
 #include "job/build.h"
+#include "store/cached_documents.h"
 
 namespace underway::job {
 
@@ -60,6 +61,9 @@ void Builder::Begin() {
   const store::CollectionView& found = FindCollection(*snapshot, work_.collection);
   // A copy's documents decide for all of its targets what is skipped.
   if (!migrating() || !found.layout().next) mark_ = stages_.First(env_, found, migrating());
+  // Otherwise the cache may have moved on by the merge, which would then read the disk at random.
+  const bool references = migrating() && !found.layout().next && env_.throttle.rate() == 0 &&
+                          store::CachedDocuments(found).Count() > found.count() / 2;
   store_.Run([&](store::Step& step) {
     const store::CollectionView& collection = FindCollection(step.before(), work_.collection);
     const catalog::Collection& definition = collection.definition();
@@ -72,7 +76,7 @@ void Builder::Begin() {
         step.BeginIndex(definition.id, index.id);
       }
     }
-    BeginPass(step);
+    BeginPass(step, references);
     if (migrating()) FillIfSmall(step);
   });
   LogInfo("job {} begins, over {} documents", work_.job, state_.tally.documents);
@@ -80,10 +84,13 @@ void Builder::Begin() {
 
 // Of every target that is buffering. A migration may have none, if the indexes of its last pass
 // were dropped.
-void Builder::BeginPass(store::Step& step) {
+void Builder::BeginPass(store::Step& step, bool references) {
   const store::CollectionView& collection = FindCollection(step.before(), work_.collection);
   if (migrating()) step.ExtendCopy(work_.collection);
-  state_ = {.job = work_.job, .tally = env_.progress.Read().tally, .serial = state_.serial};
+  state_ = {.job = work_.job,
+            .tally = env_.progress.Read().tally,
+            .serial = state_.serial,
+            .references = references};
   state_.tally.documents = collection.count();
   for (const store::Target& target :
        UnfinishedTargets(collection.definition(), step.layout(work_.collection), work_)) {

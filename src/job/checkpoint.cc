@@ -9,7 +9,8 @@
 namespace underway::job {
 namespace {
 
-constexpr uint64_t kVersion = 1;
+constexpr uint64_t kFirstVersion = 1;
+constexpr uint64_t kReferencesVersion = 2;  // An older release would take them for documents.
 constexpr std::string_view kFileMark = "-checkpoint-";
 
 template <class T, class U>
@@ -39,7 +40,7 @@ void Fields(Is<Tally> auto& t, auto visit) {
 void Fields(Is<Head> auto& h, auto visit) { visit(h.job, h.targets); }
 void Fields(Is<Checkpoint> auto& c, auto visit) {
   visit(c.job, c.targets, c.phase, c.scan_left, c.merge_left, c.drain_left, c.runs, c.tally,
-        c.serial, c.whole_documents);
+        c.serial, c.whole_documents, c.references);
 }
 void Fields(Is<VerdictCheckpoint> auto& c, auto visit) {
   visit(c.index, c.target, c.left, c.checked);
@@ -104,9 +105,9 @@ struct Decoder {
 };
 
 template <class T>
-std::string EncodeRecord(const T& value) {
+std::string EncodeRecord(const T& value, uint64_t version = kFirstVersion) {
   Encoder encoder;
-  encoder.Put(kVersion);
+  encoder.Put(version);
   encoder.Put(value);
   return std::move(encoder.out);
 }
@@ -116,7 +117,8 @@ std::optional<T> DecodeRecord(std::optional<std::string_view> record) {
   if (!record) return std::nullopt;
   try {
     Decoder decoder{Reader(*record)};
-    if (decoder.in.Varint() != kVersion) return std::nullopt;
+    const uint64_t version = decoder.in.Varint();
+    if (version != kFirstVersion && version != kReferencesVersion) return std::nullopt;
     T value;
     decoder.Get(value);
     return value;
@@ -150,7 +152,9 @@ std::string RecordKey(RecordKind kind, uint64_t id) {
   return key;
 }
 
-std::string Encode(const Checkpoint& checkpoint) { return EncodeRecord(checkpoint); }
+std::string Encode(const Checkpoint& checkpoint) {
+  return EncodeRecord(checkpoint, checkpoint.references ? kReferencesVersion : kFirstVersion);
+}
 std::string Encode(const VerdictCheckpoint& checkpoint) { return EncodeRecord(checkpoint); }
 std::string Encode(const ComparisonCheckpoint& checkpoint) { return EncodeRecord(checkpoint); }
 

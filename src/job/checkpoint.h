@@ -34,6 +34,7 @@ struct Checkpoint {
   Tally tally;
   uint64_t serial = 0;           // Rises with each checkpoint.
   bool whole_documents = false;  // The scan found its columns wrong.
+  bool references = false;       // Its runs may hold them (reference.h).
 
   // What a crash would leave: the documents of held runs are still to scan.
   Checkpoint WithoutHeldRuns() const;

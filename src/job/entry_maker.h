@@ -15,7 +15,9 @@
 #include <string>
 #include <vector>
 
+#include "job/reference.h"
 #include "sort/radix.h"
+#include "store/cached_documents.h"
 #include "store/document_scan.h"
 #include "store/plain_entry.h"
 
@@ -42,8 +44,12 @@ class EntryMaker {
   // `paths` are Targets::Paths, or whole. The other arguments must outlive it.
   EntryMaker(const Targets& targets, const column::Paths& paths, LargeKeys& large);
 
+  // From now on, the first slot's entry holds a reference if its document is cached.
+  void ReferToCached(const store::CollectionView& collection) { cached_.emplace(collection); }
+
   // Returns the size of the document, if it had to look at that.
   size_t Make(store::DocumentScan& scan, auto& sink) {
+    if (cached_) return MakeWithReference(scan.key(), scan.document(), sink);
     const bool plain = scan.group() == nullptr && !values_.empty() && scan.Plain(values_);
     size_t bytes = 0;
     for (Slot& slot : slots_) {
@@ -165,13 +171,31 @@ class EntryMaker {
     if (entries.bytes() >= large_.least_bytes) sink.Release();
   }
 
-  void Pour(const Slot& slot, const store::Entries& entries, auto& sink) const {
-    for (const store::Entry& entry : entries) {
-      char* const at = sink.Reserve(1 + entry.key.size() + entry.value.size());
-      at[0] = static_cast<char>(slot.number);
-      CopyBytes(CopyBytes(at + 1, entry.key), entry.value);
-      sink.Commit(1 + entry.key.size(), entry.value.size(), FieldsOf(slot, entry.key));
+  size_t MakeWithReference(std::string_view old_key, bson::View document, auto& sink) {
+    cached_->Prefetch(old_key);
+    AssignKey(old_key, document);
+    for (const Slot& slot : std::span(slots_).subspan(1)) Make(slot, document, sink);
+    slots_[0].function.Generate(document, key_, entries_);
+    store::Entry entry = entries_[0];
+    if (cached_->Has(old_key)) {
+      reference_.assign(old_key);
+      reference_.push_back(kReferenceEnd);
+      entry.value = reference_.view();
     }
+    Put(slots_[0], entry, sink);
+    if (entries_.multikey() != 0) sink.AddMultikey(0, entries_.multikey());
+    return document.bytes().size();
+  }
+
+  [[gnu::always_inline]] void Put(const Slot& slot, const store::Entry& entry, auto& sink) const {
+    char* const at = sink.Reserve(1 + entry.key.size() + entry.value.size());
+    at[0] = static_cast<char>(slot.number);
+    CopyBytes(CopyBytes(at + 1, entry.key), entry.value);
+    sink.Commit(1 + entry.key.size(), entry.value.size(), FieldsOf(slot, entry.key));
+  }
+
+  void Pour(const Slot& slot, const store::Entries& entries, auto& sink) const {
+    for (const store::Entry& entry : entries) Put(slot, entry, sink);
     if (entries.multikey() != 0) sink.AddMultikey(slot.number, entries.multikey());
   }
 
@@ -188,6 +212,8 @@ class EntryMaker {
   store::ColumnExpansion expansion_;
   store::DocumentKey key_;
   store::Entries entries_;
+  std::optional<store::CachedDocuments> cached_;
+  ByteBuffer reference_;
 };
 
 }  // namespace underway::job

@@ -4,7 +4,9 @@
 #include <optional>
 #include <utility>
 
+#include "job/reference.h"
 #include "runtime/task.h"
+#include "store/cached_documents.h"
 
 namespace underway::job {
 namespace {
@@ -25,6 +27,7 @@ constexpr uint64_t kLeastRoundBytes = 1 << 20;
 // Opening more than this on every worker at once could take a slow disk many rounds.
 constexpr size_t kFewRuns = 64;
 constexpr uint64_t kBytesPerYield = 8 << 10;
+constexpr size_t kReferencesPerFetch = 8;
 constexpr size_t kTablesPerIngest = 16;  // Apply pauses for each ingest, and longer for more.
 constexpr size_t kTablesPerPacedIngest = 4;
 
@@ -69,7 +72,7 @@ void Ingest(const Environment& env, std::span<store::TableWriter> tables,
 class TableMerger {
  public:
   TableMerger(const Environment& env, Round& round, Merger& runs, const store::Target& target,
-              const Range& piece)
+              const store::CollectionView* referenced, const Range& piece)
       : env_(env),
         round_(round),
         piece_(piece),
@@ -79,16 +82,18 @@ class TableMerger {
         runs_(runs),
         side_(snapshot_->Scan(target.frozen, sort::EntryRange(piece))) {
     if (side_.Valid()) before_side_ = Fence(side_.key());
+    if (referenced != nullptr && piece.begin[0] == 0) cached_.emplace(*referenced);
   }
 
   void Merge(Round::Stride& stride, std::vector<store::TableWriter>& out) {
     for (bool more = true; more && (runs_.Valid() || side_.Valid());) {
       const int order = Order();
-      const size_t bytes = order < 0 ? Put(PaddedKey{run_key()}, runs_.value()) : PutSideRecord();
+      const size_t bytes = order < 0 ? PutRunEntry() : PutSideRecord();
       more = order <= 0 ? stride.Step(bytes) : stride.StepUncounted(bytes);
       if (order <= 0) runs_.Next();
       if (order >= 0) NextSideRecord();
     }
+    PutReferenced();
     FinishTable();
     round_.Finish(RangeSet({piece_.begin, FirstUnmerged()}),
                   [&] { std::ranges::move(finished_, std::back_inserter(out)); });
@@ -117,9 +122,33 @@ class TableMerger {
     if (side_.Valid()) before_side_ = Fence(side_.key());
   }
 
+  // These three return the bytes put.
+  size_t PutRunEntry() {
+    if (!cached_) return Put(PaddedKey{run_key()}, runs_.value());
+    if (!IsReference(runs_.value())) {
+      const size_t earlier = PutReferenced();
+      return earlier + Put(PaddedKey{run_key()}, runs_.value());
+    }
+    new_keys_[references_].Set(run_key());
+    old_keys_[references_].assign(ReferencedKey(runs_.value()));
+    return ++references_ == kReferencesPerFetch ? PutReferenced() : 0;
+  }
+
   size_t PutSideRecord() {
     const store::SideRecord record = store::SideRecord::Decode(side_.value());
-    return record.put ? Put(side_.key(), record.value) : 0;
+    if (!record.put) return 0;
+    const size_t earlier = PutReferenced();
+    return earlier + Put(side_.key(), record.value);
+  }
+
+  size_t PutReferenced() {
+    if (references_ == 0) return 0;
+    size_t bytes = 0;
+    cached_->Read(std::span(old_keys_).first(std::exchange(references_, 0)),
+                  [&](size_t number, std::string_view document) {
+                    bytes += Put(new_keys_[number].padded(), document);
+                  });
+    return bytes;
   }
 
   size_t Put(auto key, std::string_view value) {
@@ -155,6 +184,10 @@ class TableMerger {
   Merger& runs_;
   store::Cursor side_;
   Fence before_side_;
+  std::optional<store::CachedDocuments> cached_;
+  size_t references_ = 0;  // Not yet put. The arrays have their keys.
+  std::array<LastKey, kReferencesPerFetch> new_keys_;
+  std::array<std::string, kReferencesPerFetch> old_keys_;
   std::optional<store::TableWriter> table_;
   uint64_t table_bytes_ = 0;
   uint64_t bytes_ = 0;
@@ -234,12 +267,19 @@ void MergePass::Consolidate(RunSet& runs) {
   runs.Consolidated(std::move(made), round.done());
 }
 
-void MergePass::Merge(std::span<const store::Target> targets, RangeSet& left, RunSet& runs,
+void MergePass::Merge(std::span<const store::Target> targets,
+                      const store::CollectionView* referenced, RangeSet& left, RunSet& runs,
                       store::Store::Flush flush) {
   std::vector<std::string> cuts = cuts_;
   for (size_t slot = 0; slot < targets.size(); ++slot) cuts.push_back(SlotRange(slot).end);
   std::ranges::sort(cuts);
-  Round round(env_, left.CutAt(cuts), LimitsFor(runs.runs, round_bytes_));
+  // Runs of references are far smaller than what is made from them.
+  const uint64_t referenced_bytes =
+      referenced == nullptr
+          ? 0
+          : referenced->snapshot().StoredBytes(referenced->layout().live.documents().prefix);
+  Round round(env_, left.CutAt(cuts),
+              LimitsFor(runs.runs, std::max(round_bytes_, referenced_bytes / kRoundsToFreeRuns)));
   const double weight = env_.progress.Read().tally.EntryWeight();
   std::vector<store::TableWriter> tables;
   speed_.BeginRound();
@@ -248,7 +288,7 @@ void MergePass::Merge(std::span<const store::Target> targets, RangeSet& left, Ru
     while (const std::optional<Range> piece = round.Claim()) {
       std::unique_ptr<Merger> merger = Open(runs.runs, *piece);
       const store::Target& target = targets[static_cast<uint8_t>(piece->begin[0])];
-      TableMerger table(env_, round, *merger, target, *piece);
+      TableMerger table(env_, round, *merger, target, referenced, *piece);
       table.Merge(stride, tables);
       speed_.Add(table.bytes());
       Park({table.FirstUnmerged(), piece->end}, std::move(merger));

@@ -28,9 +28,9 @@ class MergePass {
 
   // Merges the runs with each target's frozen side buffer, whose record wins, and ingests the
   // result. `targets` go by slot; `left` must hold nothing of one that was dropped. Takes what it
-  // merged out of `left` and `runs`.
-  void Merge(std::span<const store::Target> targets, RangeSet& left, RunSet& runs,
-             store::Store::Flush flush);
+  // merged out of `left` and `runs`. If they hold references, `referenced` has those documents.
+  void Merge(std::span<const store::Target> targets, const store::CollectionView* referenced,
+             RangeSet& left, RunSet& runs, store::Store::Flush flush);
 
  private:
   RoundLimits LimitsFor(std::span<const Run> runs, uint64_t write_bytes);

@@ -28,6 +28,8 @@ constexpr milliseconds kLastRetry{5000};
 constexpr uint64_t kDeathsBeforeHold = 3;
 constexpr std::chrono::seconds kHoldPerDeath{5};
 constexpr std::chrono::seconds kLongestHold{60};
+// Of both copies' tables, which a paused comparison may keep after compactions have replaced them.
+constexpr double kMostReplacedShare = 0.1;
 
 // The rest of the budget is for the huge pages that the allocator keeps for each thread.
 uint64_t LeasableBytes(const Options& options) {
@@ -223,7 +225,7 @@ void Runner::Replan(std::unique_lock<std::mutex>& lock) {
     inputs.free_bytes = store_.files().FreeBytes();
     Plan plan = MakePlan(*snapshot, inputs);
     wanted.insert(wanted.end(), plan.work.begin(), plan.work.end());
-    DropComparisons(wanted);
+    DropComparisons(*snapshot, wanted);
     if (replaying) plan.work.clear();
     lock.lock();
     plan_ = std::move(plan);
@@ -239,14 +241,19 @@ void Runner::Replan(std::unique_lock<std::mutex>& lock) {
   }
 }
 
-// The snapshot of a migration that has ended or waits, as in a pause, would take ever more space.
-void Runner::DropComparisons(const std::vector<Work>& wanted) {
+// The snapshot of a migration that waits, as in a pause, takes ever more space.
+void Runner::DropComparisons(const store::Snapshot& snapshot, const std::vector<Work>& wanted) {
   try {
     for (const catalog::CollectionId id : store::DurableSnapshot::List(store_)) {
       const auto migrates = [&](const Work& work) {
         return work.kind == Work::Kind::kMigrate && work.collection == id;
       };
-      if (std::ranges::none_of(wanted, migrates)) store::DurableSnapshot::Remove(store_, id);
+      if (std::ranges::any_of(wanted, migrates)) continue;
+      const store::CollectionView* collection = snapshot.FindCollection(id);
+      const bool waits = collection != nullptr && collection->layout().next;
+      if (!waits || store::DurableSnapshot::OwnShare(store_, id) > kMostReplacedShare) {
+        store::DurableSnapshot::Remove(store_, id);
+      }
     }
   } catch (const Error& error) {
     LogWarning("cannot remove the snapshot of an earlier migration: {}", error.what());

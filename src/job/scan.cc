@@ -61,10 +61,15 @@ class Documents {
 
   const column::Paths& paths() const { return paths_; }
 
-  const store::DocumentSource& Get() {
+  const store::CollectionView& Collection() {
     const std::lock_guard lock(mutex_);
     if (!snapshot_) snapshot_ = source_.snapshot();
-    const store::CollectionView& collection = FindCollection(*snapshot_, source_.collection);
+    return FindCollection(*snapshot_, source_.collection);
+  }
+
+  const store::DocumentSource& Get() {
+    const store::CollectionView& collection = Collection();
+    const std::lock_guard lock(mutex_);
     if (!source_.flushed()) return current_ ? *current_ : current_.emplace(collection, paths_);
     if (!flushed_) flushed_.emplace(store_, collection.layout().live.documents().prefix, paths_);
     return *flushed_;
@@ -103,7 +108,9 @@ class Scanner {
         buffer_(buffer),
         multikey_(shared.source.targets.functions.size()),
         maker_(shared.source.targets, shared.documents.paths(), shared.large_keys),
-        sample_(shared.env.store, shared.source.collection, shared.documents.paths(), maker_) {}
+        sample_(shared.env.store, shared.source.collection, shared.documents.paths(), maker_) {
+    if (shared.source.references) maker_.ReferToCached(shared.documents.Collection());
+  }
 
   void Work() {
     while (const std::optional<Range> piece = round_.Claim()) Scan(*piece);

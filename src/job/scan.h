@@ -25,6 +25,8 @@ struct ScanSource {
   std::optional<std::vector<std::string>> paths;
   // Whether runs may stay in memory, as far as there is room.
   bool hold = false;
+  // Whether cached documents go into them as references (reference.h).
+  bool references = false;
 };
 
 // Above every document key and entry key.

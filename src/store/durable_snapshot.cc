@@ -90,6 +90,22 @@ std::vector<catalog::CollectionId> DurableSnapshot::List(Store& store) {
   return collections;
 }
 
+double DurableSnapshot::OwnShare(Store& store, catalog::CollectionId collection) {
+  const std::shared_ptr<Database> database = store.database();
+  rocksdb::Env& env = *database->db().GetEnv();
+  const fs::path directory = DirectoryOf(*database, collection);
+  uint64_t all = 0, own = 0;
+  for (const std::string& name : engine::ListDirectory(env, directory)) {
+    if (!name.ends_with(".sst")) continue;
+    uint64_t bytes = 0, links = 0;
+    Require(env.GetFileSize(directory / name, &bytes), "examine " + name);
+    Require(env.NumFileLinks(directory / name, &links), "examine " + name);
+    all += bytes;
+    own += links == 1 ? bytes : 0;
+  }
+  return own == 0 ? 0 : static_cast<double>(own) / static_cast<double>(all);
+}
+
 void DurableSnapshot::Remove(Store& store, catalog::CollectionId collection) {
   const std::shared_ptr<Database> database = store.database();
   engine::RemoveTree(*database->db().GetEnv(), DirectoryOf(*database, collection));

@@ -36,6 +36,8 @@ class DurableSnapshot {
   static std::unique_ptr<DurableSnapshot> Open(Store& store, catalog::CollectionId collection);
   // The collections that have one, whole or not.
   static std::vector<catalog::CollectionId> List(Store& store);
+  // Of its bytes, the share that only it keeps on the disk.
+  static double OwnShare(Store& store, catalog::CollectionId collection);
   // Nothing may be reading it.
   static void Remove(Store& store, catalog::CollectionId collection);
 

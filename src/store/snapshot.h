@@ -162,6 +162,7 @@ class Snapshot {
  private:
   friend class Batch;
   friend class Branch;
+  friend class CachedDocuments;
   friend class CollectionView;
   friend class Cursor;
   friend class DocumentSource;

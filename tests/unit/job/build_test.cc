@@ -135,7 +135,7 @@ TEST_P(PhaseTest, ACheckpointOfAnUnknownVersionStartsTheJobAgain) {
   const catalog::JobId job = StartBuild(ThreeIndexes());
   AdvanceTo(GetParam());
   const store::Prefix first = Layout().live.targets[1].prefix;
-  store().Run([&](store::Step& step) { step.PutJobRecord(work_.record, "\2newer"); });
+  store().Run([&](store::Step& step) { step.PutJobRecord(work_.record, "\3newer"); });
   Finish();
   EXPECT_NE(Layout().live.targets[1].prefix, first);
   Commit(job);

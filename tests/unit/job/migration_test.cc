@@ -6,7 +6,10 @@ namespace {
 
 class MigrationTest : public JobTest, public testing::WithParamInterface<bool> {
  protected:
-  explicit MigrationTest(int documents = 1500) { Fill(documents, From()); }
+  explicit MigrationTest(int documents = 1500, size_t padding = 0) {
+    padding_ = padding;
+    Fill(documents, From());
+  }
 
   static const catalog::Format& From() { return GetParam() ? kFormat1 : kFormat2; }
   static const catalog::Format& To() { return GetParam() ? kFormat2 : kFormat1; }
@@ -191,6 +194,44 @@ TEST_P(MigrationTest, DocumentsThatWereCachedAreCachedAfterTheSwitch) {
   EXPECT_LT(BytesFromTablesToReadAll(), model_.size() * 5);
 }
 
+class PaddedMigrationTest : public MigrationTest {
+ protected:
+  PaddedMigrationTest() : MigrationTest(3000, /*padding=*/1000) { options_.threads = 1; }
+
+  uint64_t RunBytesAfterScan() {
+    StartMigration(To());
+    AdvanceTo(Phase::kMerge);
+    return RawBytes(builder_->state().runs.runs);
+  }
+};
+
+TEST_P(PaddedMigrationTest, CachedDocumentsStayOutOfTheRunsAndAreFoundOnceTheCacheIsLost) {
+  EXPECT_LT(RunBytesAfterScan(), model_.size() * 100);
+  EXPECT_EQ(db_->Current()->JobRecord(work_.record).value()[0], 2);  // The version.
+  Churn(200);
+  ASSERT_TRUE(Advance());
+  ASSERT_TRUE(builder_->state().merge_left.Overlaps(SlotRange(0)));
+  Churn(200);
+  Reopen();
+  Finish();
+  EXPECT_EQ(Layout().live.format, To());
+  ExpectExact(0);
+}
+
+TEST_P(PaddedMigrationTest, DocumentsThatAreNotCachedGoIntoTheRuns) {
+  store().Barrier();
+  Reopen();
+  for (const auto& [id, bytes] : model_) {
+    if (id % 8 == 0) continue;
+    store::Record record;
+    ASSERT_TRUE(db_->Current()->Find(kNs)->FindById(bson::Key(bson::View(bytes)["_id"]), record));
+  }
+  EXPECT_NEAR(RunBytesAfterScan() / model_.size(), 350, 100);
+  Finish();
+  ExpectExact(0);
+}
+
+INSTANTIATE_TEST_SUITE_P(Clusters, PaddedMigrationTest, testing::Bool());
 INSTANTIATE_TEST_SUITE_P(Clusters, MigrationTest, testing::Bool());
 INSTANTIATE_TEST_SUITE_P(Clusters, SmallMigrationTest, testing::Bool());
 

@@ -274,6 +274,29 @@ TEST_F(RunnerTest, AMigrationNeedsATurnToCopyOnlyIfSpaceIsShortAndAlwaysOneToSwi
   ExpectExact(0);
 }
 
+TEST_F(RunnerTest, APausedComparisonIsKeptUntilItsTablesAreReplaced) {
+  Fill(3000);
+  runner_->Stop();
+  options_.checkpoint_interval = {};
+  const catalog::JobId job = StartMigration(kFormat2);
+  while (progress_.Read().phase != Phase::kVerify) ASSERT_TRUE(Advance());
+  builder_.reset();
+  db_->Change(catalog::ControlJob{.job = job, .paused = true});
+  Restart();
+  AwaitIdle();
+  EXPECT_THAT(store::DurableSnapshot::List(store()), testing::SizeIs(1));
+
+  Await([&] {
+    Churn(100);
+    store().Barrier();
+    return store::DurableSnapshot::List(store()).empty();
+  });
+  db_->Change(catalog::ControlJob{.job = job, .paused = false});
+  AwaitIdle();
+  EXPECT_EQ(Layout().live.format, kFormat2);
+  ExpectExact(0);
+}
+
 TEST_F(RunnerTest, ThePlanAfterASwitchLetsTheWholeCacheMoveToTheNewCopy) {
   Fill(1500);  // Which caches them, but not as read lately.
   StartMigration(kFormat2);

@@ -42,6 +42,26 @@ TEST(ValueCacheTest, StaysWithinItsCapacityAndKeepsWhatIsRead) {
   EXPECT_THAT(cache.bytes(), testing::AllOf(testing::Gt(32 << 10), testing::Lt(70 << 10)));
 }
 
+TEST(ValueCacheTest, RenamesItemsUnlessEitherKeyWasWrittenSince) {
+  const std::string large(1000, 'x');
+  for (const std::string& suffix : {std::string(), std::string(4, '+'), std::string(100, '+')}) {
+    engine::ValueCache cache(1 << 20);
+    for (const std::string key : {"a1", "a2", "a3", "b4"}) cache.Write(key, 1, key + large);
+    cache.Write("a2", 3, "a2" + large);
+    cache.Write("c3" + suffix, 3, std::nullopt);
+    std::string key;
+    cache.RenameItems(0, cache.bucket_count(), "a", 2, engine::ValueCache::Renaming::kMoveAll,
+                      [&](std::string_view value, bool /*read*/) {
+                        return std::string_view(key = std::string{'c', value[1]} + suffix);
+                      });
+    EXPECT_EQ(Get(cache, "c1" + suffix, 3), "a1" + large);
+    EXPECT_EQ(Get(cache, "b4", 3), "b4" + large);
+    for (const std::string& gone : {std::string("a1"), "c2" + suffix, "c3" + suffix}) {
+      EXPECT_EQ(Get(cache, gone, 3), std::nullopt) << gone;
+    }
+  }
+}
+
 TEST_F(StoreTest, PointReadsAgreeWithScansAtEverySnapshotUnderWrites) {
   Create(kFormat2);
   Fill(0, 20, 8);
