@@ -103,6 +103,7 @@ class Builder {
   Saver saver_;
   Checkpoint state_;
   bool complete_ = false;
+  bool worked_ = false;  // A round has begun.
   // Whether `state_` may rest on a step that is not yet durable. The first round's may: it reads a
   // snapshot until the first barrier ends.
   bool needs_barrier_ = true;

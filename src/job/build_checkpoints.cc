@@ -51,6 +51,8 @@ void Builder::SaveAsItIs(const Edit& edit) {
 
 // A round does not add to work that has long been unsaved, as after a slow save or slow planning.
 void Builder::SaveIfOverdue() {
+  // Planning the first round leaves nothing to save: any restart plans again.
+  if (!std::exchange(worked_, true) && saver_.saved()) env_.progress.Checkpointed();
   const auto overdue = [&] {
     const runtime::Seconds age(env_.progress.Read().checkpoint_age_seconds.value_or(0));
     return age > env_.options.checkpoint_interval + kSaveTime;

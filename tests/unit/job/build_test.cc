@@ -183,6 +183,20 @@ TEST_P(PhaseTest, ARoundBeginsWithACheckpointIfTheLastIsOverdue) {
 INSTANTIATE_TEST_SUITE_P(Phases, PhaseTest,
                          testing::Values(Phase::kScan, Phase::kMerge, Phase::kDrain));
 
+TEST_F(BuildTest, SlowPlanningDoesNotAgeTheCheckpoint) {
+  Fill(3000);
+  StartBuild(ThreeIndexes());
+  throttle_.SetRate(100);
+  ASSERT_TRUE(Advance());
+  Reopen();
+  builder_.emplace(*env_, work_);
+  builder_->Close();  // Awaits its first barrier.
+  const uint64_t serial = builder_->state().serial;
+  std::this_thread::sleep_for(std::chrono::milliseconds(1600));
+  ASSERT_TRUE(Advance());
+  EXPECT_EQ(builder_->state().serial, serial + 1);
+}
+
 TEST_F(BuildTest, ACheckpointAfterEachDocumentSkipsNoIdThatExtendsAnother) {
   db_->Change(catalog::CreateCollection{kNs});
   for (const char* id : {"", R"(\u0001)", "a", R"(a\u0001)", "aa", "aaa", "ab", "b"}) {
