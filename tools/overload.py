@@ -117,7 +117,8 @@ def worst_p99(seconds: list[Any]) -> str:
 
 def measure(options: argparse.Namespace, kind: str, client: pymongo.MongoClient[Any]) -> bool:
     start, ends = int(time.time()) + SET_UP_SECONDS, CALM_SECONDS + options.seconds
-    flags = [f"--rate={options.rate}", "--sessions=256", f"--start-at={start}", "--after=0"]
+    # Enough sessions that it keeps to its rate while each request waits in a full queue.
+    flags = [f"--rate={options.rate}", "--sessions=4096", f"--start-at={start}", "--after=0"]
     flags += ["--warm-up=0", f"--seconds={ends + SETTLE_SECONDS + CALM_SECONDS}"]
     command, mib = generator(options, *flags), []
     assert client.primary is not None

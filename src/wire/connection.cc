@@ -200,14 +200,15 @@ void Connection::Pump() {
       has_slice_ = true;
       Pump();
     });
-  } else if (postponed && !closed_) {
+  } else if ((postponed || steps == kStepsPerTurn) && !closed_) {
     yielded_ = true;
-    impatient_at_ = kNoDeadline;
-    loop_.SetAlarm(Clock::now() + kPostponement, [this] {
+    if (postponed) impatient_at_ = kNoDeadline;
+    // Unlike a posted task, an alarm waits until the other sockets have had their turn.
+    loop_.SetAlarm(Clock::now() + (postponed ? kPostponement : Clock::duration()), [this] {
       yielded_ = false;
       Pump();
     });
-  } else if (steps == kStepsPerTurn || replied) {
+  } else if (replied) {
     PumpLater();
   }
 }
