@@ -9,6 +9,8 @@
 namespace underway::column {
 namespace {
 
+constexpr uint64_t kDriftBytes = 4 << 10;  // Of a column's place, from one group to the next.
+
 // A column as the directory lists it.
 struct Entry {
   explicit Entry(Reader& in) : name(in.Bytes()), extent(Extent::Take(in)) {
@@ -65,6 +67,21 @@ void ListExtents(const Plan& plan, std::vector<Extent>& out) {
   out.push_back(plan.entry->extent);
   if (plan.others != nullptr) out.push_back(plan.others->extent);
   for (const Plan& child : plan.children) ListExtents(child, out);
+}
+
+// In the file's order. Neighbours are joined if the gap costs less to read than another operation.
+std::vector<Extent> Coalesce(std::vector<Extent> extents) {
+  const runtime::Task* task = runtime::Task::Current();
+  const bool few_operations =
+      task != nullptr && task->scheduler().transfer_bytes(runtime::kRead) > runtime::kTransferBytes;
+  const uint64_t most_gap = runtime::kTransferBytes / (few_operations ? 1 : 4);
+  std::ranges::sort(extents, {}, &Extent::offset);
+  std::vector<Extent> spans;
+  for (const Extent& extent : extents) {
+    if (spans.empty() || extent.offset > spans.back().end() + most_gap) spans.push_back(extent);
+    spans.back().size = extent.end() - spans.back().offset;
+  }
+  return spans;
 }
 
 bool MayHold(const Column& others, Slot slot, std::span<const uint16_t> sought) {
@@ -150,10 +167,15 @@ std::unique_ptr<const Group> File::Load(size_t group, const Paths& paths) const 
   ListExtents(plan, extents);
   if (std::ranges::count(extents, 0, &Extent::size) != 0) return nullptr;
 
-  // A cold disk then has all of these in flight at once, and the next directory as well.
-  if (group + 1 < groups()) extents.push_back(directories_[group + 1]);
-  for (const Extent& extent : extents) {
-    if (extent.size != 0) input_->Prefetch(extent.offset, extent.size);
+  // A cold disk then has all of these in flight at once. The next group's directory comes with
+  // the columns before it, which will lie about where they do here.
+  extents.push_back(directories_[group]);
+  const std::vector<Extent> spans = Coalesce(std::move(extents));
+  for (const Extent& span : spans) input_->Prefetch(span.offset, span.size);
+  if (group + 1 < groups() && directories_[group + 1].size != 0) {
+    const uint64_t end = directories_[group + 1].end();
+    const uint64_t size = std::min(end, spans.back().size + kDriftBytes);
+    input_->Prefetch(end - size, size);
   }
   std::string buffer;
   const auto read = [&](const Extent& extent) {

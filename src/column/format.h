@@ -46,6 +46,7 @@ struct Extent {
     PutVarint(out, size);
     PutFixed(out, checksum);
   }
+  uint64_t end() const { return offset + size; }
 
   uint64_t offset = 0;
   uint64_t size = 0;  // 0 if the part was left out.

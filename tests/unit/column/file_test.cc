@@ -164,6 +164,47 @@ TEST(ColumnFileTest, ColumnsMeanWhatDocumentsMean) {
   EXPECT_GT(answered, asked / 2);
 }
 
+// Counts the operations of a disk whose pages stay in memory once they are read.
+class ColdInput : public StringInput {
+ public:
+  ColdInput(std::string bytes, size_t& operations)
+      : StringInput(std::move(bytes)), operations_(operations) {}
+
+  void Read(uint64_t offset, size_t size, char* out) const override {
+    Prefetch(offset, size);
+    StringInput::Read(offset, size, out);
+  }
+  void Prefetch(uint64_t offset, size_t size) const override {
+    bool reading = false;
+    for (uint64_t page = offset / 4096; page * 4096 < offset + size; ++page) {
+      const bool missing = pages_.insert(page).second;
+      if (!std::exchange(reading, missing) && missing) ++operations_;
+    }
+  }
+
+ private:
+  size_t& operations_;
+  mutable std::set<uint64_t> pages_;
+};
+
+TEST(ColumnFileTest, NeighbouringColumnsCostAColdDiskOneOperationForEachGroup) {
+  std::mt19937_64 random(1);
+  Rows rows;
+  for (int i = 0; i < 40'000; ++i) {
+    bson::Builder out;
+    out.Add("hash", bson::Binary{RandomBytes(48)});
+    for (int field = 1; field <= 7; ++field) {
+      out.Add(fmt::format("f{}", field), static_cast<int64_t>(random() >> (64 - 8 * field)));
+    }
+    rows.push_back(out.Finish());
+  }
+  size_t operations = 0;
+  const File file(std::make_unique<ColdInput>(Write(rows, {2000, kUnlimitedShare}), operations),
+                  kIdentity);
+  EXPECT_EQ(Check(file, rows, {"f1", "f3", "f5"}), rows.size());
+  EXPECT_LE(operations, file.groups() + 5);
+}
+
 TEST(ColumnFileTest, EachRowHasItsDocumentsChecksum) {
   test::RandomDocuments documents(1);
   const Rows rows = RandomRows(documents, 100);
