@@ -28,7 +28,7 @@ using runtime::Task;
 constexpr uint64_t kPassedBytes = 3 * kReadAheadBytes;  // This far behind, a scan is done.
 constexpr std::chrono::microseconds kLeastDiskRead{100};
 // The deleter frees as much as is written, and a file lies in several pieces.
-constexpr double kOperationsToFreeTransfer = 0.3;
+constexpr double kFreedPerOperation = 850 << 10;  // Bytes.
 
 bool InJob() {
   return Task::Current() != nullptr && Task::Current()->priority() == runtime::Priority::kJob;
@@ -80,6 +80,7 @@ class PacedReader : public rocksdb::FSRandomAccessFileOwnerWrapper {
       status = target()->Read(offset, size, options, result, scratch, debug);
       const Clock::duration took = Clock::now() - began;
       if (took >= kLeastDiskRead) metrics::table_read_time.Record(took);
+      if (!status.ok()) metrics::table_reads_deferred.Add();
       return status;
     }
     const size_t most = MostRead(*task, size);
@@ -200,8 +201,9 @@ class PacedWriter : public rocksdb::FSWritableFileOwnerWrapper {
     Task* task = Task::Current();
     if (task == nullptr) return send();
     IOStatus status;
-    const double operations = 1 + (deleter_.waiting_bytes() > 0 ? kOperationsToFreeTransfer : 0);
-    task->Transfer(kWrite, {static_cast<double>(size_ - from), operations}, [&] {
+    const auto bytes = static_cast<double>(size_ - from);
+    const double frees = deleter_.waiting_bytes() > 0 ? bytes / kFreedPerOperation : 0;
+    task->Transfer(kWrite, {bytes, 1 + frees}, [&] {
       status = send();
       if (status.ok() && task->DiskIsLimited(kWrite)) status = send();
     });

@@ -29,7 +29,7 @@ constexpr size_t kFewRuns = 64;
 constexpr uint64_t kBytesPerYield = 8 << 10;
 constexpr size_t kReferencesPerFetch = 8;
 constexpr size_t kTablesPerIngest = 16;  // Apply pauses for each ingest, and longer for more.
-constexpr size_t kTablesPerPacedIngest = 4;
+constexpr size_t kTablesPerPacedIngest = 2;
 
 constexpr uint64_t kNoLimit = std::numeric_limits<uint64_t>::max();
 
@@ -60,8 +60,8 @@ void Ingest(const Environment& env, std::span<store::TableWriter> tables,
     const bool few = scheduler.disk_rate(runtime::kWrite) != runtime::kUnlimited;
     const size_t count = std::min(tables.size(), few ? kTablesPerPacedIngest : kTablesPerIngest);
     runtime::Task(scheduler, runtime::Priority::kJob, env.TaskOptions())
-        .Transfer(runtime::kWrite, {0, static_cast<double>(count) * runtime::kOperationsPerFile},
-                  [] {});
+        .Transfer(runtime::kWrite,
+                  {0, static_cast<double>(count + 1) * runtime::kOperationsPerFile}, [] {});
     env.store.Ingest(tables.first(count), flush);
     env.memory.ReturnFreedPages();
     tables = tables.subspan(count);

@@ -35,6 +35,7 @@ constexpr double kLeastOperations = 12;  // In an interval.
 
 constexpr double kFloorShare = 0.25;  // Of the peak.
 constexpr double kVerySlow = 20 << 20;
+constexpr double kManyOperations = 2000;
 constexpr Seconds kShortMemory{1};
 constexpr Seconds kPeakMemory{30};
 
@@ -62,11 +63,12 @@ double DiskBudget::rate() const {
 }
 
 size_t DiskBudget::transfer_bytes() const {
-  if (unit_ != &DiskUse::bytes || ceiling_.operations * kTransferBytes < 8 * ceiling_.bytes) {
-    return kTransferBytes;
-  }
-  const bool found_slow = Growth() != kUnlimited && capacity_.bytes < kVerySlow;
-  return found_slow || ceiling_.bytes < kVerySlow ? kTransferBytes / 8 : kTransferBytes;
+  if (unit_ != &DiskUse::bytes) return kTransferBytes;
+  const double bytes =
+      std::min(ceiling_.bytes, Growth() == kUnlimited ? kUnlimited : capacity_.bytes);
+  if (bytes == kUnlimited && ceiling_.operations < kManyOperations) return 2 * kTransferBytes;
+  const bool small = bytes < kVerySlow && 8 * bytes <= ceiling_.operations * kTransferBytes;
+  return small ? kTransferBytes / 8 : kTransferBytes;
 }
 
 Deadline DiskBudget::Charge(Clock::time_point now, DiskUse use, Clock::duration waited,

@@ -6,8 +6,8 @@
 // then gives the same rate, in bytes or in operations, and is tested seldom from then on. Stalls
 // with other causes do not, and their limit is gone in two seconds.
 //
-// Invariant: the limit stays above a sixth of what the work has lately reached, since others may
-// fill the disk however little this work does. No clock; not thread-safe.
+// Invariant: a limit that was found stays above a sixth of what the work has lately reached, since
+// others may fill the disk however little this work does. No clock; not thread-safe.
 #pragma once
 
 #include <cstddef>
@@ -17,7 +17,7 @@
 
 namespace underway::runtime {
 
-// The most that background work moves at a time. A request waits little behind it, and a disk that
+// What background work usually moves at a time. A request waits little behind it, and a disk that
 // counts operations still moves many bytes.
 inline constexpr size_t kTransferBytes = 256 << 10;
 
@@ -33,7 +33,7 @@ struct DiskUse {
 
 class DiskBudget {
  public:
-  // What the machine states.
+  // What is known or assumed of the disk.
   void SetCeiling(const DiskCap& cap) { ceiling_ = cap; }
 
   // Accounts for a transfer that has just ended after waiting this long for the disk. Transfers may
@@ -44,8 +44,9 @@ class DiskBudget {
 
   // In bytes a second of whole transfers, or kUnlimited.
   double rate() const;
-  // Less than kTransferBytes on a very slow disk, unless operations are capped.
+  // More than kTransferBytes where operations are few, and less on a very slow disk.
   size_t transfer_bytes() const;
+  double requests_operations() const { return requests_operations_; }
 
  private:
   // From the end of a stall.

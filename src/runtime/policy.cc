@@ -1,5 +1,7 @@
 #include "runtime/policy.h"
 
+#include <algorithm>
+#include <cmath>
 #include <utility>
 
 namespace underway::runtime {
@@ -10,11 +12,28 @@ constexpr std::chrono::milliseconds kMostApplyLag{100};
 constexpr double kSocketTolerance = 4;
 constexpr Seconds kDiskSharedFor{3};
 
+// Operations a second.
+constexpr double kAssumedCap = 750;
+constexpr double kFewOperations = 20;
+// About two minutes at that cap. The stalls that find a real one take half a percent of this time.
+constexpr double kLongWorkOperations = 50'000;
+constexpr Seconds kWorkMemory{600};
+
 }  // namespace
 
 void Policy::SetCeilings(const Machine& machine) {
   cores_.SetCeiling(machine);
-  for (const Direction way : {kRead, kWrite}) disk_[way].SetCeiling(machine.disk[way]);
+  stated_ = machine.disk;
+}
+
+// A cap that is not stated is found only by stalling requests, which short work cannot make up for.
+// So a modest one is assumed until the work is long, or the requests alone have passed it.
+DiskCap Policy::CeilingOf(Direction direction) const {
+  const DiskCap& cap = stated_[direction];
+  const bool assumed = std::min(cap.bytes, cap.operations) == kUnlimited &&
+                       disk_[direction].requests_operations() > kFewOperations &&
+                       recent_operations_ < kLongWorkOperations;
+  return assumed ? DiskCap{.operations = kAssumedCap} : cap;
 }
 
 void Policy::ObserveWaits(const Waits& waits, Seconds elapsed, bool starved) {
@@ -32,6 +51,12 @@ void Policy::ObserveWaits(const Waits& waits, Seconds elapsed, bool starved) {
   since_disk_request_ = syncs + reads > 0 ? Seconds::zero() : since_disk_request_ + elapsed;
   disk_[kRead].Observe(elapsed, static_cast<double>(reads));
   disk_[kWrite].Observe(elapsed, kOperationsPerSync * static_cast<double>(syncs));
+  recent_operations_ *= std::exp(-elapsed / kWorkMemory);
+  for (const Direction way : {kRead, kWrite}) {
+    const bool disproved = disk_[way].requests_operations() > kAssumedCap;
+    if (disproved) recent_operations_ = 2 * kLongWorkOperations;
+    disk_[way].SetCeiling(CeilingOf(way));
+  }
 }
 
 Deadline Policy::ChargeCore(Priority priority, Clock::time_point now, Seconds used) {
@@ -41,6 +66,7 @@ Deadline Policy::ChargeCore(Priority priority, Clock::time_point now, Seconds us
 
 Deadline Policy::ChargeDisk(Direction direction, Clock::time_point now, DiskUse use,
                             Clock::duration waited, bool exempt) {
+  recent_operations_ += use.operations;
   return disk_[direction].Charge(now, use, waited, exempt || !DiskIsShared());
 }
 

@@ -45,9 +45,12 @@ class Policy {
 
  private:
   bool DiskIsShared() const;
+  DiskCap CeilingOf(Direction direction) const;
 
   CoreBudget cores_;
   std::array<DiskBudget, 2> disk_;
+  std::array<DiskCap, 2> stated_;
+  double recent_operations_ = 0;  // Of background work.
   QueueTime socket_;
   int64_t log_syncs_ = 0;
   int64_t table_reads_ = 0;

@@ -22,6 +22,7 @@ constexpr size_t kMaxSizesBytes = 15;  // Three varints.
 // tables that they came from. With no compression a migration would pass its peak of 2.5 times the
 // collection.
 constexpr int kAcceleration = 8;
+constexpr double kSlowDiskBytes = 128 << 20;  // In a second. Two cores fill a slower one.
 constexpr size_t kAppendBytes = 256 << 10;
 constexpr size_t kBoundBytes = 64;           // Of a key in Segment::keys, which checkpoints hold.
 constexpr size_t kMostSeparatorBytes = 256;  // So the index is under 1% of the data.
@@ -117,7 +118,7 @@ void SegmentWriter::WriteBlock(std::string_view raw) {
 // Onto the output. Where the disk is the limit, fewer bytes are worth more time.
 void SegmentWriter::Compress(std::string_view raw) {
   const runtime::Task* task = runtime::Task::Current();
-  if (task == nullptr || !task->DiskIsLimited(runtime::kWrite)) {
+  if (task == nullptr || task->scheduler().disk_rate(runtime::kWrite) > kSlowDiskBytes) {
     return compressor_.Append(raw, documents_, output_);
   }
   const size_t start = output_.size();

@@ -257,7 +257,7 @@ TEST_P(RunTest, IsCompressedHarderOnALimitedDisk) {
   while (entries.size() < 20'000) entries[RandomKey(random) + "!"] = std::to_string(random());
   const sort::Run usual = Write(entries);
   runtime::Machine machine;
-  machine.disk[runtime::kWrite].bytes = 1e9;
+  machine.disk[runtime::kWrite].bytes = 1e8;
   runtime::Scheduler scheduler([=] { return machine; });
   const runtime::Task task(scheduler, runtime::Priority::kJob);
   // A limit holds once the scheduler has seen requests use the disk.
