@@ -2,6 +2,7 @@
 
 #include <rocksdb/env.h>
 #include <rocksdb/file_system.h>
+#include <sys/resource.h>
 
 #include <algorithm>
 #include <atomic>
@@ -37,6 +38,14 @@ bool InMigration() { return Task::Current() != nullptr && Task::Current()->copie
 
 size_t MostRead(const Task& task, size_t size) {
   return task.DiskIsLimited(kRead) ? std::min(size, task.scheduler().transfer_bytes(kRead)) : size;
+}
+
+// By this thread, since it last asked.
+bool StartedDiskRead() {
+  thread_local int64_t blocks = 0;
+  rusage usage{};
+  getrusage(RUSAGE_THREAD, &usage);
+  return std::exchange(blocks, usage.ru_inblock) != usage.ru_inblock;
 }
 
 uint64_t PageStart(uint64_t offset) { return offset - offset % kPageBytes; }
@@ -80,7 +89,8 @@ class PacedReader : public rocksdb::FSRandomAccessFileOwnerWrapper {
       status = target()->Read(offset, size, options, result, scratch, debug);
       const Clock::duration took = Clock::now() - began;
       if (took >= kLeastDiskRead) metrics::table_read_time.Record(took);
-      if (!status.ok()) metrics::table_reads_deferred.Add();
+      // A read that may not wait still starts the disk, and its repetition then does not.
+      if ((took >= kLeastDiskRead || !status.ok()) && StartedDiskRead()) metrics::table_reads.Add();
       return status;
     }
     const size_t most = MostRead(*task, size);

@@ -35,7 +35,6 @@ constexpr double kLeastOperations = 12;  // In an interval.
 
 constexpr double kFloorShare = 0.25;  // Of the peak.
 constexpr double kVerySlow = 20 << 20;
-constexpr double kManyOperations = 2000;
 constexpr Seconds kShortMemory{1};
 constexpr Seconds kPeakMemory{30};
 

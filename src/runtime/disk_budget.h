@@ -25,6 +25,8 @@ inline constexpr size_t kTransferBytes = 256 << 10;
 inline constexpr double kOperationsPerSync = 3;
 // A new file's sync, its directory's, and the blocks that record where it lies.
 inline constexpr double kOperationsPerFile = 3 * kOperationsPerSync;
+// In a second. So many whole transfers keep up with any job.
+inline constexpr double kManyOperations = 2000;
 
 struct DiskUse {
   double bytes = 0;

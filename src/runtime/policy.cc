@@ -13,7 +13,7 @@ constexpr double kSocketTolerance = 4;
 constexpr Seconds kDiskSharedFor{3};
 
 // Operations a second.
-constexpr double kAssumedCap = 750;
+constexpr double kLeastAssumedCap = 750;
 constexpr double kFewOperations = 20;
 // About two minutes at that cap. The stalls that find a real one take half a percent of this time.
 constexpr double kLongWorkOperations = 50'000;
@@ -27,13 +27,14 @@ void Policy::SetCeilings(const Machine& machine) {
 }
 
 // A cap that is not stated is found only by stalling requests, which short work cannot make up for.
-// So a modest one is assumed until the work is long, or the requests alone have passed it.
-DiskCap Policy::CeilingOf(Direction direction) const {
-  const DiskCap& cap = stated_[direction];
-  const bool assumed = std::min(cap.bytes, cap.operations) == kUnlimited &&
-                       disk_[direction].requests_operations() > kFewOperations &&
-                       recent_operations_ < kLongWorkOperations;
-  return assumed ? DiskCap{.operations = kAssumedCap} : cap;
+// So a modest one is assumed, unless the work is long or the requests alone show a faster disk.
+DiskCap Policy::CeilingOf(Direction way) const {
+  const double assumed = std::max({kLeastAssumedCap, 2 * disk_[kRead].requests_operations(),
+                                   2 * disk_[kWrite].requests_operations()});
+  const bool assumes = std::min(stated_[way].bytes, stated_[way].operations) == kUnlimited &&
+                       disk_[way].requests_operations() > kFewOperations &&
+                       assumed < kManyOperations && recent_operations_ < kLongWorkOperations;
+  return assumes ? DiskCap{.operations = assumed} : stated_[way];
 }
 
 void Policy::ObserveWaits(const Waits& waits, Seconds elapsed, bool starved) {
@@ -52,11 +53,7 @@ void Policy::ObserveWaits(const Waits& waits, Seconds elapsed, bool starved) {
   disk_[kRead].Observe(elapsed, static_cast<double>(reads));
   disk_[kWrite].Observe(elapsed, kOperationsPerSync * static_cast<double>(syncs));
   recent_operations_ *= std::exp(-elapsed / kWorkMemory);
-  for (const Direction way : {kRead, kWrite}) {
-    const bool disproved = disk_[way].requests_operations() > kAssumedCap;
-    if (disproved) recent_operations_ = 2 * kLongWorkOperations;
-    disk_[way].SetCeiling(CeilingOf(way));
-  }
+  for (const Direction way : {kRead, kWrite}) disk_[way].SetCeiling(CeilingOf(way));
 }
 
 Deadline Policy::ChargeCore(Priority priority, Clock::time_point now, Seconds used) {

@@ -45,7 +45,7 @@ class Policy {
 
  private:
   bool DiskIsShared() const;
-  DiskCap CeilingOf(Direction direction) const;
+  DiskCap CeilingOf(Direction way) const;
 
   CoreBudget cores_;
   std::array<DiskBudget, 2> disk_;

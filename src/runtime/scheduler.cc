@@ -20,8 +20,7 @@ std::array<metrics::Gauge, 2> limit_gauges = {
 Waits RecordedWaits() {
   return {.socket = metrics::request_wait.Read(),
           .log_syncs = metrics::log_sync_time.Read().Count(),
-          .table_reads =
-              metrics::table_read_time.Read().Count() + metrics::table_reads_deferred.value(),
+          .table_reads = metrics::table_reads.value(),
           .apply_lag = std::chrono::microseconds(metrics::apply_lag_micros.value())};
 }
 

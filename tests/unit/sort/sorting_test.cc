@@ -262,7 +262,7 @@ TEST_P(RunTest, IsCompressedHarderOnALimitedDisk) {
   const runtime::Task task(scheduler, runtime::Priority::kJob);
   // A limit holds once the scheduler has seen requests use the disk.
   while (!task.DiskIsLimited(runtime::kWrite)) {
-    metrics::table_read_time.Record(std::chrono::microseconds(100));
+    metrics::table_reads.Add();
     runtime::Yield();
   }
   const sort::Run limited = Write(entries);
