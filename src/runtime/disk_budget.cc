@@ -146,6 +146,9 @@ void DiskBudget::Observe(Seconds elapsed, double requests_operations) {
   } else if (patience_ == kLeastPatience) {
     worked_ += kUntestedPace * elapsed;
   }
+  // A stall could no longer confirm the capacity, so the limit rises quickly from where it is.
+  if (Growth() > 1 + kSameWithin)
+    worked_ *= kLeastPatience / std::exchange(patience_, kLeastPatience);
 }
 
 }  // namespace underway::runtime

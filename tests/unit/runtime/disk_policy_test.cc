@@ -267,6 +267,15 @@ TEST(DiskPolicy, FollowsACapThatChanges) {
   }
 }
 
+// Two accidents in a row can also pass for a cap.
+TEST(DiskPolicy, DropsALimitSoonAfterPassingItsCapacity) {
+  Simulation simulation({.cap = {.bytes = 100 * kMiB}, .beats = true});
+  RunJob(simulation, 5);
+  simulation.disk.cap = {};
+  simulation.Run(60, 4);
+  EXPECT_GT(simulation.Run(5, 4).bytes_per_second, 300 * kMiB);
+}
+
 TEST(DiskPolicy, WithoutRequestsAJobHasTheWholeDisk) {
   Simulation simulation({.cap = {.bytes = 64 * kMiB}, .beats = true});
   RunJob(simulation, 20);
