@@ -32,8 +32,9 @@ constexpr uint64_t kFirstSpillsBytes = 8 << 20;
 constexpr uint64_t kLeastSpillBytes = 256 << 10;
 constexpr double kSpillGrowth = 4;
 constexpr std::chrono::duration<double> kSpillTime{2};
-constexpr double kTurnSeconds = 0.7;
-constexpr uint64_t kLeastTurnBytes = 16 << 20;  // Smaller runs would be merged twice.
+constexpr double kTurnSeconds = 0.5;
+constexpr uint64_t kLeastTurnBytes = 16 << 20;       // Smaller runs would be merged twice.
+constexpr double kLimitedBytesPerWriter = 80 << 20;  // In a second.
 
 uint64_t NextSpillBytes(uint64_t limit, uint64_t spilled, Clock::duration took) {
   const double scale = std::min(kSpillGrowth, kSpillTime / took);
@@ -43,12 +44,22 @@ uint64_t NextSpillBytes(uint64_t limit, uint64_t spilled, Clock::duration took) 
 }
 
 // A disk that is limited each way is kept busy by one worker writing while another reads. So they
-// take short turns, and every other one begins with half of one.
-uint64_t TurnBytes(bool first) {
+// take short turns, and each begins with another `share` of one.
+uint64_t TurnBytes(double share = 1) {
   const double rate = runtime::Task::Current()->scheduler().disk_rate(runtime::kWrite);
   if (rate == runtime::kUnlimited) return std::numeric_limits<uint64_t>::max();
   const uint64_t bytes = std::max(kLeastTurnBytes, static_cast<uint64_t>(rate * kTurnSeconds));
-  return first && Round::WorkerNumber() % 2 == 0 ? bytes / 2 : bytes;
+  return static_cast<uint64_t>(share * static_cast<double>(bytes));
+}
+
+// At the end of a round all write their buffers, and none reads. So a migration has only as many
+// as its disk needs.
+size_t MostWorkers(const Environment& env, const DiskSpeed& speed) {
+  const size_t useful = speed.workers().value_or(env.Threads());
+  const double rate = env.store.scheduler().disk_rate(runtime::kWrite);
+  if (!env.migration || rate == runtime::kUnlimited) return useful;
+  return std::min(useful,
+                  DiskSpeed::kLeastWorkers + static_cast<size_t>(rate / kLimitedBytesPerWriter));
 }
 
 // What the workers of one round read, opened when one first wants it.
@@ -186,7 +197,7 @@ class Scanner {
     const uint64_t spilled = buffer_.bytes();
     const Clock::time_point began = Clock::now();
     WriteRun();
-    turn_bytes_ = TurnBytes(/*first=*/false);
+    turn_bytes_ = TurnBytes();
     spill_bytes_ = NextSpillBytes(spill_bytes_, spilled, Clock::now() - began);
     if (!copying_) bytes_ += spilled;
   }
@@ -229,7 +240,8 @@ class Scanner {
   Round& round_;
   const bool copying_;  // Whether the documents themselves are among the entries.
   uint64_t spill_bytes_;
-  uint64_t turn_bytes_ = TurnBytes(/*first=*/true);
+  uint64_t turn_bytes_ = TurnBytes(static_cast<double>(Round::WorkerNumber() + 1) /
+                                   static_cast<double>(round_.workers()));
   uint64_t bytes_ = 0;
   Round::Stride stride_;
   SortBuffer& buffer_;
@@ -285,7 +297,7 @@ void ScanRound(const Environment& env, const ScanSource& source, const SegmentFi
               {.least_worker_bytes = std::min(kLeastWorkerBytes, env.options.memory_bytes / 4),
                .most_worker_bytes = wanted_bytes * (source.hold ? 2 * kWantedRuns : 1),
                .held_bytes = HeldBytes(runs.runs),
-               .most_workers = speed.workers().value_or(env.Threads()),
+               .most_workers = MostWorkers(env, speed),
                .write_bytes = env.WritableBytes()});
   const bool hold = source.hold && round.worker_bytes() >= 2 * kLeastWorkerBytes;
   // If the scan does not end in this round, what it holds must be written in time.

@@ -6,7 +6,10 @@ namespace underway::runtime {
 namespace {
 
 constexpr std::chrono::seconds kHurry{10};
+// Most shortages are brief, as when a flush meets a compaction. One that comes back will last.
+constexpr std::chrono::seconds kFirstStarvedFor{1};
 constexpr std::chrono::seconds kStarvedFor{10};
+constexpr std::chrono::seconds kStarvedAgainWithin{3};
 constexpr std::chrono::seconds kMachineInterval{3};
 
 std::array<metrics::Gauge, 2> limit_gauges = {
@@ -37,7 +40,12 @@ Scheduler::Scheduler(std::function<Machine()> machine, std::function<Waits()> wa
       used_(ProcessorTime(CLOCK_PROCESS_CPUTIME_ID)) {}
 
 void Scheduler::HurryUpkeep() { hurried_until_ = Clock::now() + kHurry; }
-void Scheduler::NoteJobsStarved() { starved_until_ = Clock::now() + kStarvedFor; }
+
+void Scheduler::NoteJobsStarved() {
+  const Clock::time_point now = Clock::now();
+  const bool again = now < starved_until_.load() + kStarvedAgainWithin;
+  starved_until_ = now + (again ? kStarvedFor : kFirstStarvedFor);
+}
 
 Deadline Scheduler::ChargeCore(Priority priority, Seconds used) {
   const std::lock_guard lock(mutex_);

@@ -34,7 +34,7 @@ class Scheduler {
   void HurryUpkeep();
   bool upkeep_hurried() const { return Clock::now() < hurried_until_.load(); }
 
-  // Jobs got too little in the idle class (workers.h). For some seconds they do without it.
+  // Jobs got too little in the idle class (workers.h). For a while they do without it.
   void NoteJobsStarved();
   bool jobs_starved() const { return Clock::now() < starved_until_.load(); }
 

@@ -27,13 +27,12 @@ bool SetClass(pid_t thread, int policy) {
   return sched_setscheduler(thread, policy, &none) == 0;
 }
 
-void EnterIdleClass() {
-  // The disk's idle class would follow, which is not served at all while a log is busy.
+// The disk's idle class would follow the processor's, and is not served at all while a log is busy.
+void KeepDiskClass() {
   // The values are from <linux/ioprio.h>, some versions of which are not valid C++.
   constexpr int kOneThread = 1;
   constexpr int kLowestBestEffort = 2 << 13 | 7;
   syscall(SYS_ioprio_set, kOneThread, 0, kLowestBestEffort);
-  SetClass(0, SCHED_IDLE);
 }
 
 // Running, or waiting for a core. If that cannot be told, it may be.
@@ -87,10 +86,9 @@ class Group {
     return shortfall > Seconds::zero();
   }
 
-  bool LeaveIdleClass() {
+  bool SetClasses(int policy) {
     const std::lock_guard lock(mutex_);
-    return std::ranges::all_of(workers_,
-                               [](const auto& w) { return SetClass(w.first, SCHED_OTHER); });
+    return std::ranges::all_of(workers_, [&](const auto& w) { return SetClass(w.first, policy); });
   }
 
  private:
@@ -112,7 +110,7 @@ thread_local Group* own_group = nullptr;
 
 void RunWorkers(Scheduler& scheduler, const Task::Options& options, size_t count,
                 const std::function<void(size_t)>& work, const std::function<void()>& wind_up) {
-  const bool idle = !scheduler.jobs_starved();
+  const bool starts_idle = !scheduler.jobs_starved();
   Group group(count);
   std::vector<std::jthread> threads;
   threads.reserve(count);
@@ -122,17 +120,21 @@ void RunWorkers(Scheduler& scheduler, const Task::Options& options, size_t count
       own_group = &group;
       group.Join();
       const Task task(scheduler, Priority::kJob, options);
-      if (idle) EnterIdleClass();
+      KeepDiskClass();
+      if (starts_idle) SetClass(0, SCHED_IDLE);
       work(number);
       SetClass(0, SCHED_OTHER);  // Nobody watches it end.
       group.Leave();
     });
   }
+  bool idle = starts_idle;
   for (int hungry_looks = 0; group.Wait();) {
+    if (!idle && !scheduler.jobs_starved()) idle = group.SetClasses(SCHED_IDLE);
     hungry_looks = idle && group.Hungry() ? hungry_looks + 1 : 0;
     if (hungry_looks != kLooksToStarve) continue;
     scheduler.NoteJobsStarved();
-    if (!group.LeaveIdleClass()) wind_up();
+    idle = !group.SetClasses(SCHED_OTHER);
+    if (idle) wind_up();
   }
 }
 

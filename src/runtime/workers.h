@@ -2,8 +2,8 @@
 // cores as free when it places a request's thread, and gives it one at once.
 //
 // Any process may enter that class, but only a privileged one may leave it. So these threads last
-// for one call, and the caller's thread watches them. If they get less than a job's floor, the
-// next calls use the usual class for a while, at the scheduler's lowest share.
+// for one call, and the caller's thread watches them. If they get less than a job's floor, they
+// or those of the next calls use the usual class for a while, at the scheduler's lowest share.
 #pragma once
 
 #include <cstddef>

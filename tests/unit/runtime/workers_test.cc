@@ -31,6 +31,20 @@ TEST(Workers, RunInTheIdleClassAndHandSomeWorkBack) {
   EXPECT_EQ(handed_back, 4);
 }
 
+TEST(Workers, GoBackToTheIdleClassWhenAShortageHasPassed) {
+  Scheduler scheduler;
+  scheduler.NoteJobsStarved();
+  const auto work = [&](size_t /*number*/) {
+    const Deadline deadline = Clock::now() + std::chrono::minutes(1);
+    while (sched_getscheduler(0) != SCHED_IDLE) {
+      ASSERT_LT(Clock::now(), deadline);
+      std::this_thread::sleep_for(std::chrono::milliseconds(10));
+    }
+    EXPECT_FALSE(scheduler.jobs_starved());
+  };
+  RunWorkers(scheduler, {}, 1, work, [] {});
+}
+
 // On one core, which another thread keeps full. Exits with 1 if the worker left the idle class, and
 // with 2 if it was told to wind up.
 void Starve(bool privileged) {
