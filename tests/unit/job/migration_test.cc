@@ -226,7 +226,8 @@ TEST_P(PaddedMigrationTest, DocumentsThatAreNotCachedGoIntoTheRuns) {
     store::Record record;
     ASSERT_TRUE(db_->Current()->Find(kNs)->FindById(bson::Key(bson::View(bytes)["_id"]), record));
   }
-  EXPECT_NEAR(RunBytesAfterScan() / model_.size(), 350, 100);
+  EXPECT_THAT(RunBytesAfterScan() / model_.size(),
+              testing::AllOf(testing::Gt(250), testing::Lt(450)));
   Finish();
   ExpectExact(0);
 }
