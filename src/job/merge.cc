@@ -28,6 +28,7 @@ constexpr uint64_t kLeastRoundBytes = 1 << 20;
 constexpr size_t kFewRuns = 64;
 constexpr uint64_t kBytesPerYield = 8 << 10;
 constexpr size_t kReferencesPerFetch = 8;
+constexpr size_t kBytesPerRandomRead = 64 << 10;  // So a round ends in time on a slow disk too.
 constexpr size_t kTablesPerIngest = 16;  // Apply pauses for each ingest, and longer for more.
 constexpr size_t kTablesPerPacedIngest = 2;
 
@@ -122,7 +123,7 @@ class TableMerger {
     if (side_.Valid()) before_side_ = Fence(side_.key());
   }
 
-  // These three return the bytes put.
+  // These three return their work, in bytes.
   size_t PutRunEntry() {
     if (!cached_) return Put(PaddedKey{run_key()}, runs_.value());
     if (!IsReference(runs_.value())) {
@@ -144,11 +145,11 @@ class TableMerger {
   size_t PutReferenced() {
     if (references_ == 0) return 0;
     size_t bytes = 0;
-    cached_->Read(std::span(old_keys_).first(std::exchange(references_, 0)),
-                  [&](size_t number, std::string_view document) {
-                    bytes += Put(new_keys_[number].padded(), document);
-                  });
-    return bytes;
+    const size_t uncached = cached_->Read(std::span(old_keys_).first(std::exchange(references_, 0)),
+                                          [&](size_t number, std::string_view document) {
+                                            bytes += Put(new_keys_[number].padded(), document);
+                                          });
+    return bytes + uncached * kBytesPerRandomRead;
   }
 
   size_t Put(auto key, std::string_view value) {

@@ -25,11 +25,12 @@ bool CachedDocuments::Has(std::string_view doc_key) {
   return snapshot_.database_->values().MayHold(StoredKey(doc_key));
 }
 
-void CachedDocuments::Read(std::span<const std::string> doc_keys,
-                           absl::FunctionRef<void(size_t, std::string_view)> visit) {
+size_t CachedDocuments::Read(std::span<const std::string> doc_keys,
+                             absl::FunctionRef<void(size_t, std::string_view)> visit) {
   engine::ValueCache& cache = snapshot_.database_->values();
   for (const std::string& doc_key : doc_keys) Prefetch(doc_key);
   for (const std::string& doc_key : doc_keys) cache.PrefetchValue(StoredKey(doc_key));
+  size_t uncached = 0;
   for (size_t number = 0; number < doc_keys.size(); ++number) {
     const std::string_view key = StoredKey(doc_keys[number]);
     const Layer* layer = snapshot_.layer_.get();
@@ -37,10 +38,12 @@ void CachedDocuments::Read(std::span<const std::string> doc_keys,
         layer != nullptr && layer->Find(prefix_.family, key, snapshot_.epoch_) != nullptr;
     if (!layered && cache.Peek(key, snapshot_.epoch_, value_)) {
       visit(number, value_);
-    } else if (collection_.Fetch(doc_keys[number], record_, Access::kBulk)) {
-      visit(number, record_.bytes());
+      continue;
     }
+    ++uncached;
+    if (collection_.Fetch(doc_keys[number], record_, Access::kBulk)) visit(number, record_.bytes());
   }
+  return uncached;
 }
 
 std::string_view CachedDocuments::StoredKey(std::string_view doc_key) {

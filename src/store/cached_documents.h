@@ -24,9 +24,9 @@ class CachedDocuments {
   // Whether Read is likely to find the document in the cache.
   bool Has(std::string_view doc_key);
   // Visits, in order, those that exist at the snapshot, cached or not. Several at a time, so that
-  // their misses of the processor's cache overlap.
-  void Read(std::span<const std::string> doc_keys,
-            absl::FunctionRef<void(size_t number, std::string_view document)> visit);
+  // their misses of the processor's cache overlap. Returns how many were not cached.
+  size_t Read(std::span<const std::string> doc_keys,
+              absl::FunctionRef<void(size_t number, std::string_view document)> visit);
 
  private:
   // Valid until the next call.
