@@ -21,6 +21,7 @@ constexpr uint64_t kPiecesPerThread = 6;
 // A migration needs more, to free its runs in small steps. But each wastes a block of every run.
 constexpr uint64_t kMigrationPiecesPerThread = 24;
 constexpr uint64_t kBlocksPerRunAndPiece = 8;
+constexpr uint64_t kMigrationBlocksPerRunAndPiece = 20;  // Its blocks come from the disk.
 // A migration merges about this share of its runs in a round, and then frees it.
 constexpr uint64_t kRoundsToFreeRuns = 12;
 constexpr uint64_t kLeastRoundBytes = 1 << 20;
@@ -44,7 +45,8 @@ uint64_t FileBytes(std::span<const Run> runs) {
 
 size_t PieceCount(std::span<const Run> runs, size_t threads, bool migration) {
   const uint64_t bytes = RawBytes(runs);
-  const uint64_t cheap = bytes / (BlockBytes(runs) * kBlocksPerRunAndPiece + 1);
+  const uint64_t blocks = migration ? kMigrationBlocksPerRunAndPiece : kBlocksPerRunAndPiece;
+  const uint64_t cheap = bytes / (BlockBytes(runs) * blocks + 1);
   // Spare pieces even out the workers. With many small runs, opening them would be half the work.
   const uint64_t spare = migration ? kPiecesPerThread : kLeastPiecesPerThread;
   const uint64_t least = threads * (runs.size() > kFewRuns ? 1 : spare);
