@@ -260,6 +260,7 @@ std::vector<ValueCache::Taken> ValueCache::Take(size_t first_bucket, size_t end_
 }
 
 size_t ValueCache::bucket_count() const { return buckets_.size(); }
+uint64_t ValueCache::most_items() const { return buckets_.size() * kWays; }
 
 void ValueCache::Evict(uint64_t bytes) {
   uint64_t dropped = 0;

@@ -64,6 +64,7 @@ class ValueCache {
   uint64_t bytes() const;
   // From a sample: the items whose keys begin with `prefix`.
   uint64_t Count(std::string_view prefix);
+  uint64_t most_items() const;
 
  private:
   struct Item;

@@ -15,6 +15,8 @@ Warmer::Warmer(std::shared_ptr<const Snapshot> snapshot, const CollectionView& c
   for (const Target& target : collection_.layout().next->targets) {
     cursors_.push_back(snapshot_->Scan(target.prefix, {}, Access::kCached));
   }
+  engine::ValueCache& cache = snapshot_->database_->values();
+  room_for_ids_ = cache.Count({}) < cache.most_items() / 2;
 }
 
 bool Warmer::CopyHot(bool read_blocks) {
@@ -60,7 +62,7 @@ bool Warmer::Next(Renaming renaming, const std::function<void(bson::View)>& visi
         const bson::View document(value);
         key_.Assign(next, document);
         visit(document);
-        if (!ids_base.empty()) {
+        if (!ids_base.empty() && (read || room_for_ids_)) {
           ids.push_back(
               {std::string(ids_base).append(key_.id()), std::string(key_.cluster()), read});
           cache.Prefetch(ids.back().key);

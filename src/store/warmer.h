@@ -35,6 +35,8 @@ class Warmer {
 
   const std::shared_ptr<const Snapshot> snapshot_;
   const CollectionView& collection_;
+  // Format 2 has a second item for each document, which is cheaper to miss than the document.
+  bool room_for_ids_;
   size_t bucket_ = 0;
   DocumentKey key_;
   Entries entries_;
