@@ -169,6 +169,10 @@ void ReplaceTask::AddTo(CLI::App& command) {
 bson::Document ReplaceTask::Run(Client& client, const TaskObserver& observer, bool wait) const {
   if (name_.empty()) Fail(Code::kInvalidOptions, "name the index to replace");
   const bson::Document index = key_.empty() ? ListedIndex(client, ns(), name_) : Definition();
+  if (!index.view()["prepareUnique"].missing()) {
+    Fail(Code::kIllegalOperation,
+         "{} is prepared to become unique: finish or undo that with collMod first", name_);
+  }
   const auto id = client::StartReplacement(client, ns(), index, docs_per_second_, if_different_);
   return OnlyJob(Pursue(client, ns(), id, fmt::format("the new {}", name_), observer, wait));
 }

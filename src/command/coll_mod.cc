@@ -44,10 +44,12 @@ void RefuseDuplicates(const store::CollectionView& collection, const store::Inde
 }
 
 // `fields` are added to the reply if it changes anything.
-void Change(Call& call, catalog::Change change, bson::Document fields) {
+void Change(Call& call, catalog::Change change, bson::Document fields, Call::Step next = {}) {
   ChangeCatalog(call, std::move(change),
-                [fields = std::move(fields)](Call& call, const catalog::Applied& applied) {
+                [fields = std::move(fields), next = std::move(next)](
+                    Call& call, const catalog::Applied& applied) {
                   if (applied.changed) call.reply().AddAll(fields);
+                  if (next) next(call);
                 });
 }
 
@@ -107,8 +109,13 @@ void ChangeUniqueness(Call& call, const store::CollectionView& collection, const
   set(Uniqueness::kNone, bson::Builder().Add("forceNonUnique_new", true).Finish());
 }
 
+void ChangeHidden(Call& call, const std::string& name, bool hidden) {
+  Change(call, catalog::HideIndex{call.request().Namespace(), name, hidden},
+         Switched("hidden", hidden));
+}
+
 void ChangeExpiry(Call& call, const catalog::Collection& collection, const std::string& name,
-                  bson::Value value) {
+                  bson::Value value, const Call::Step& next) {
   RequireSetVersion4(call, "a TTL index");
   if (name == "_id_") Fail(Code::kInvalidOptions, "the _id index cannot expire documents");
   const catalog::Index* index = collection.FindIndex(name);
@@ -117,7 +124,7 @@ void ChangeExpiry(Call& call, const catalog::Collection& collection, const std::
   bson::Builder fields;
   if (const auto old = index->spec.expire_after_seconds) fields.Add("expireAfterSeconds_old", *old);
   Change(call, catalog::SetExpiry{collection.ns, index->id, seconds},
-         fields.Add("expireAfterSeconds_new", seconds).Finish());
+         fields.Add("expireAfterSeconds_new", seconds).Finish(), next);
 }
 
 void CollMod(Call& call) {
@@ -126,15 +133,13 @@ void CollMod(Call& call) {
   const Arguments index("collMod.index", call.arguments().Document("index"),
                         {"name", "keyPattern", "hidden", "prepareUnique", "unique",
                          "forceNonUnique", "expireAfterSeconds"});
-  const auto has_one_of = [&index](std::initializer_list<std::string_view> names) {
-    return std::ranges::count_if(names, [&](std::string_view name) { return index.Has(name); }) ==
-           1;
-  };
-  if (!has_one_of({"name", "keyPattern"}) ||
-      !has_one_of({"hidden", "prepareUnique", "unique", "forceNonUnique", "expireAfterSeconds"})) {
+  const int changes = int{index.Has("hidden") || index.Has("expireAfterSeconds")} +
+                      int{index.Has("prepareUnique")} + int{index.Has("unique")} +
+                      int{index.Has("forceNonUnique")};
+  if (index.Has("name") == index.Has("keyPattern") || changes != 1) {
     Fail(Code::kInvalidOptions,
-         "collMod.index needs a name or a keyPattern, and one of hidden, expireAfterSeconds, "
-         "prepareUnique, unique and forceNonUnique");
+         "collMod.index needs a name or a keyPattern. It changes hidden and expireAfterSeconds, or "
+         "one of prepareUnique, unique and forceNonUnique");
   }
   if (call.arguments().Flag("dryRun") && !index.Has("unique")) {
     Fail(Code::kInvalidOptions, "dryRun goes only with unique");
@@ -142,12 +147,14 @@ void CollMod(Call& call) {
   const catalog::Collection& definition = collection.definition();
   const std::string name =
       IndexNameOf(definition, index[index.Has("name") ? "name" : "keyPattern"]);
-  if (index.Has("expireAfterSeconds")) {
-    return ChangeExpiry(call, definition, name, index["expireAfterSeconds"].value);
+  Call::Step hide;
+  if (index.Has("hidden")) {
+    hide = [name, hidden = index.Flag("hidden")](Call& call) { ChangeHidden(call, name, hidden); };
   }
-  if (!index.Has("hidden")) return ChangeUniqueness(call, collection, name, index);
-  const bool hidden = index.Flag("hidden");
-  Change(call, catalog::HideIndex{definition.ns, name, hidden}, Switched("hidden", hidden));
+  if (index.Has("expireAfterSeconds")) {
+    return ChangeExpiry(call, definition, name, index["expireAfterSeconds"].value, hide);
+  }
+  hide ? hide(call) : ChangeUniqueness(call, collection, name, index);
 }
 
 }  // namespace

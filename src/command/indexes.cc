@@ -37,6 +37,39 @@ std::vector<catalog::IndexSpec> ParseSpecs(const Call& call) {
   return specs;
 }
 
+// Those of the request's indexes that are to refuse new duplicates once they are built.
+std::vector<std::string> NamesToPrepare(const Call& call) {
+  std::vector<std::string> names;
+  for (const bson::Element& element : ToArray(call.arguments()["indexes"])) {
+    const bson::View definition = ToDocument(element);
+    if (!IsTruthy(definition["prepareUnique"])) continue;
+    const catalog::IndexSpec spec = index::ParseSpec(definition, true);
+    if (index::SameKeyPattern(spec.key, IdIndexDefinition()["key"].AsView())) {
+      Fail(Code::kInvalidIndexSpecificationOption, "the _id index is always unique");
+    }
+    if (spec.unique) Fail(Code::kCannotCreateIndex, "give either unique or prepareUnique");
+    names.push_back(spec.name);
+  }
+  return names;
+}
+
+void PrepareUnique(Call& call, std::vector<std::string> names, const Call::Step& next) {
+  if (names.empty()) return next(call);
+  call.set_snapshot(call.member().store().Current());
+  const store::CollectionView& collection = call.Collection(call.request().Namespace());
+  const catalog::Index* index = collection.definition().FindIndex(names.back());
+  if (index == nullptr || !IsReady(collection, *index)) {
+    Fail(Code::kIndexBuildAborted, "the index '{}' was dropped or replaced", names.back());
+  }
+  names.pop_back();
+  ChangeCatalog(
+      call,
+      catalog::SetUniqueness{collection.definition().ns, index->id, catalog::Uniqueness::kPrepared},
+      [names = std::move(names), next](Call& call, const catalog::Applied& /*applied*/) {
+        PrepareUnique(call, names, next);
+      });
+}
+
 // The catalog compares partial filters as written, and must go on doing so for the logs of earlier
 // releases. So a filter takes the spelling of an equal one that the collection or request has.
 void SpellFiltersAlike(std::vector<catalog::IndexSpec>& specs,
@@ -93,8 +126,12 @@ void AfterStartMarker(Call& call, const catalog::Applied& applied, int64_t index
   unfinished.empty() ? reply.Add("note", "all indexes already exist")
                      : reply.Add("jobId", unfinished.back());
   if (!call.arguments().Flag("wait", true)) return;
-  AwaitJobs(call, std::move(unfinished),
-            [all, quorum](Call& call) { AwaitCommitQuorum(call, all, quorum); });
+  const Call::Step await_quorum = [all, quorum](Call& call) {
+    AwaitCommitQuorum(call, all, quorum);
+  };
+  AwaitJobs(call, std::move(unfinished), [await_quorum](Call& call) {
+    PrepareUnique(call, NamesToPrepare(call), await_quorum);
+  });
 }
 
 void CreateIndexes(Call& call) {
@@ -107,6 +144,12 @@ void CreateIndexes(Call& call) {
   SpellFiltersAlike(specs, existing);
   for (const catalog::IndexSpec& spec : specs) {
     if (spec.expire_after_seconds) RequireSetVersion4(call, "a TTL index");
+  }
+  if (!NamesToPrepare(call).empty()) {
+    RequireSetVersion4(call, "prepareUnique");
+    if (!call.arguments().Flag("wait", true)) {
+      Fail(Code::kInvalidOptions, "prepareUnique is set when the build ends, so it needs wait");
+    }
   }
   const int64_t before = existing == nullptr ? 1 : std::ssize(IndexNames(*existing)) + 1;
   catalog::Change change = catalog::StartBuild{ns, specs, rate};

@@ -27,8 +27,8 @@ constexpr size_t kMaxNameBytes = 1024;
 constexpr size_t kMaxDefinitionBytes = 64 << 10;
 
 // Options that would change what an index holds or refuses, in ways that do not exist here.
-constexpr std::array<std::string_view, 5> kUnsupportedOptions = {
-    "collation", "wildcardProjection", "weights", "clustered", "prepareUnique"};
+constexpr std::array<std::string_view, 4> kUnsupportedOptions = {"collation", "wildcardProjection",
+                                                                 "weights", "clustered"};
 // MongoDB accepts these on an ordinary index, where they mean nothing. It lists the first kind.
 constexpr std::array<std::string_view, 4> kListedOptions = {"storageEngine", "default_language",
                                                             "language_override", "bucketSize"};
@@ -137,6 +137,8 @@ bool SetOption(catalog::IndexSpec& spec, const Element& option, bson::Builder& l
     CheckPartialFilter(filter::Filter::Parse(*spec.partial_filter).root());
   } else if (name == "expireAfterSeconds") {
     // ParseSpec reads it, once the key is known.
+  } else if (name == "prepareUnique") {
+    ToBool(option);  // It is a state of the finished index, which createIndexes sets.
   } else if (name == "background") {
     listed.Add(name, IsTruthy(option.value));
   } else if (among(kListedOptions)) {

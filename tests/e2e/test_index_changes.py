@@ -159,3 +159,35 @@ def test_an_index_becomes_unique_in_two_steps(db):
     assert modify(forceNonUnique=True)["ok"] and options() == set()
     db.c.insert_one({"a": 2})
     assert db.c.count_documents({"a": 2}) == 2 and db.command("validate", "c")["valid"]
+
+
+@pytest.mark.parametrize("documents", [0, 2, 3000])
+def test_an_index_is_created_prepared_over_old_duplicates(db, documents):
+    if documents:
+        db.c.insert_many({"a": 1, "b": 1} for _ in range(documents))
+    models = [IndexModel("a", prepareUnique=True), IndexModel("b")]
+    for _ in range(2):
+        assert db.c.create_indexes(models) == ["a_1", "b_1"]
+    listed = db.c.index_information()
+    assert listed["a_1"]["prepareUnique"] and "prepareUnique" not in listed["b_1"]
+    db.c.insert_one({"a": 2, "b": 1})
+    with pytest.raises(DuplicateKeyError):
+        db.c.insert_one({"a": 2})
+
+    def refusal(spec, **options):
+        spec = {"key": {"z": 1}, "prepareUnique": True} | spec
+        return db.command("createIndexes", "c", indexes=[spec], check=False, **options)["code"]
+
+    assert refusal({"unique": True}) == 67 and refusal({"key": {"_id": 1}}) == 197
+    assert refusal({"prepareUnique": "yes"}) == 14 and refusal({}, wait=False) == 72
+    assert db.c.index_information() == listed
+
+
+def test_one_coll_mod_hides_an_index_and_changes_its_expiry(db):
+    db.c.create_index("at", expireAfterSeconds=60)
+    change = {"keyPattern": {"at": 1}, "hidden": True, "expireAfterSeconds": 5}
+    assert db.command("collMod", "c", index=change | {"unique": True}, check=False)["code"] == 72
+    reply = db.command("collMod", "c", index=change)
+    assert reply["hidden_new"] and reply["expireAfterSeconds_old"] == 60
+    listed = db.c.index_information()["at_1"]
+    assert listed["hidden"] and listed["expireAfterSeconds"] == 5
