@@ -48,6 +48,7 @@ void AddUses(Client& client, const std::string& address, const client::Namespace
 std::string KeyText(bson::View key) {
   std::vector<std::string> fields;
   for (const auto& [path, direction] : key) {
+    if (path.find_first_of(",:{ ") != std::string_view::npos) return "'" + bson::ToJson(key) + "'";
     fields.push_back(fmt::format("{}{}", path, bson::ExactInteger(direction) < 0 ? ":-1" : ""));
   }
   return fmt::to_string(fmt::join(fields, ","));

@@ -3,6 +3,7 @@
 
 #include "command/service.h"
 #include "command/sources.h"
+#include "index/keys.h"
 #include "store/snapshot.h"
 
 namespace underway::command {
@@ -16,6 +17,25 @@ bool IsPresentable(const query::Shape& shape) {
   return IsText(shape.text) && std::ranges::all_of(shape.advice, [](const auto& advice) {
            return std::ranges::all_of(advice.key.view(), IsText, &bson::Element::name);
          });
+}
+
+// Cut short before a second array, if the collection's first document has two on those paths: no
+// index can hold such a document.
+query::Advice WithoutParallelArrays(query::Advice advice, const store::CollectionView& collection) {
+  if (advice.key.view().Count() < 2) return advice;
+  const store::Cursor first = collection.ScanDocuments();
+  bson::Document key;
+  index::Keys keys;
+  for (const bson::Element& field : first.Valid() ? advice.key.view() : bson::View()) {
+    bson::Document longer = bson::Builder().AddAll(key).Add(field).Finish();
+    index::KeyGenerator(longer).Generate(first.document(), keys);
+    if (keys.unindexable() == index::Unindexable::kParallelArrays) {
+      advice.key = std::move(key);
+      break;
+    }
+    key = std::move(longer);
+  }
+  return advice;
 }
 
 // The index, ready or not, that follows the advice already.
@@ -42,7 +62,8 @@ void AddShape(bson::Builder& out, const store::CollectionView& collection,
   out.Add("maxMicros", cost.longest / kMicro).Add("keysExamined", cost.work.keys_examined);
   out.Add("docsExamined", cost.work.documents_examined).Add("docsReturned", cost.work.returned);
   out.OpenArray("indexes");
-  for (const query::Advice& advice : profile.shape->advice) {
+  for (const query::Advice& general : profile.shape->advice) {
+    const query::Advice advice = WithoutParallelArrays(general, collection);
     AddExisting(out.PushOpen().Add("key", advice.key.view()), collection, advice);
     out.Close();
   }

@@ -121,11 +121,19 @@ struct Paths {
         fixed.insert(path);
       } else if (node.op > Op::kEq && node.op <= Op::kRegex) {
         ranged.insert(path);
+      } else if (node.op == Op::kType) {
+        vague.insert(path);
+      } else if (node.op == Op::kNor && outer.empty()) {
+        const Node& negated = node.children.front();
+        const bool bounded =
+            (negated.op >= Op::kEq && negated.op <= Op::kIn) || negated.op == Op::kExists;
+        if (bounded) vague.emplace(negated.path);
       }
     }
   }
 
   std::set<std::string> fixed, ranged;
+  std::set<std::string> vague;  // Held to a type or by a negation, which often leaves out little.
 };
 
 std::optional<Advice> AdviceFor(const Paths& paths, bson::View sort) {
@@ -145,6 +153,7 @@ std::optional<Advice> AdviceFor(const Paths& paths, bson::View sort) {
   for (const std::string& path : paths.ranged) {
     if (add(path, 1)) break;
   }
+  if (taken.empty() && !paths.vague.empty()) add(*paths.vague.begin(), 1);
   advice.key = key.Finish();
   return taken.empty() ? std::nullopt : std::optional(advice);
 }

@@ -39,13 +39,16 @@ def test_every_use_of_a_shape_counts_once_and_shows_no_value(db):
             None,
             [[("firm", 1), ("n", 1)]],
         ),
+        ({"n": {"$not": {"$gt": 5}}}, None, [[("n", 1)]]),
+        ({"paid": {"$ne": None}}, None, [[("paid", 1)]]),
+        ({"tags": 7, "lines.sku": 7}, None, [[("lines.sku", 1)]]),
         ({"lines": {"$elemMatch": {"sku": 7}}}, None, [[("lines.sku", 1)]]),
         ({"$or": [{"firm": 1}, {"n": {"$lt": 3}}, {"firm": 2}]}, None, [[("firm", 1)], [("n", 1)]]),
     ],
 )
 def test_the_advised_index_is_then_used(db, query, sort, keys):
     rows = ({"firm": i % 50, "n": i, "due": -i, "lines": [{"sku": i}]} for i in range(1000))
-    db.c.insert_many(rows)
+    db.c.insert_many(row | {"tags": [row["n"]]} for row in rows)
     found = len(list(db.c.find(query, sort=sort)))
     (shape,) = shapes(db).values()
     assert [list(index["key"].items()) for index in shape["indexes"]] == keys
