@@ -262,6 +262,19 @@ uint64_t WorkerBytes(const ScanSource& source) {
                     kMostWorkerBytes);
 }
 
+// Behind many tombstones it gives the end of all keys: workers step over those faster.
+std::string EndOfDocuments(const store::CollectionView& collection) {
+  Operation short_reads;
+  short_reads.SetInline(true);
+  const Operation::Scope scope(short_reads);
+  try {
+    const store::Cursor last = collection.ScanDocuments({}, store::Direction::kBackward);
+    return last.Valid() ? Successor(last.key()) : "";
+  } catch (const TooLongForInline&) {
+    return AllKeys().end;
+  }
+}
+
 }  // namespace
 
 const store::CollectionView& FindCollection(const store::Snapshot& snapshot,
@@ -274,8 +287,7 @@ const store::CollectionView& FindCollection(const store::Snapshot& snapshot,
 std::vector<std::string> PlanScan(const Environment& env, const store::CollectionView& collection,
                                   RangeSet& left) {
   // Whatever appears past the last key is written while the job buffers, so the scan can end.
-  const store::Cursor last = collection.ScanDocuments({}, store::Direction::kBackward);
-  left.Remove({last.Valid() ? Successor(last.key()) : "", AllKeys().end});
+  left.Remove({EndOfDocuments(collection), AllKeys().end});
   const auto threads = static_cast<int64_t>(env.Threads());
   // After mass deletes, what is stored is far more than the documents.
   const auto stored = static_cast<int64_t>(

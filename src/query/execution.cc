@@ -72,7 +72,7 @@ void Execution::Pick(Operation& op, bool thorough) {
       MayScanInstead(candidates_, goal_, wanted())) {
     candidates_.push_back(NaturalScan(goal_, bson::OwnedValue::Int32(1)));
   }
-  if (candidates_.size() > 1) {
+  if (candidates_.size() > 1 && goal_.collection->count() != 0) {
     Winner winner = Race(candidates_, goal_, wanted(), shared_, op);
     winner_ = winner.index;
     source_ = std::move(winner.source);
@@ -87,6 +87,8 @@ void Execution::Start(Operation& op) {
   const Candidate& winner = candidates_[winner_];
   CountUse(winner, *goal_.collection);
   if (source_ != nullptr) return;
+  // It may have been emptied a moment ago, and hold any number of tombstones.
+  if (goal_.collection->count() == 0) return;
   const bool whole = IsCollectionScan(winner) && winner.direction == store::Direction::kForward;
   if (whole || NeedsSort(winner)) NoteFieldsRead(winner);
   // Reading ahead copies its results, so it pays only if they are less than what is read.
@@ -154,7 +156,7 @@ bson::View Execution::FetchSorted(Operation& op) {
 
 bool Execution::Advance(Operation& op) {
   if (!started_) Start(op);
-  if (candidates_.empty()) return false;
+  if (source_ == nullptr && sorter_ == nullptr) return false;
   if (query_.limit != 0 && shared_.stats.returned == query_.limit) return false;
   for (;; ++skipped_) {
     if (sorter_ != nullptr) {

@@ -1,11 +1,10 @@
 #include "store/cursor.h"
 
-#include <rocksdb/perf_context.h>
-
 #include <algorithm>
 
 #include "engine/table_reads.h"
 #include "store/database.h"
+#include "store/gap_iterator.h"
 #include "store/layer_iterator.h"
 #include "store/rocks.h"
 #include "store/schema.h"
@@ -20,8 +19,8 @@ constexpr uint64_t kMaxInlineSkips = 1024;
 
 // Stepping over fewer tombstones costs less than reporting them as a gap.
 constexpr uint64_t kLeastGapTombstones = 64;
-
-uint64_t TombstonesSkipped() { return rocksdb::get_perf_context()->internal_delete_skipped_count; }
+// A scan that passes many small gaps must not crowd out those that short reads rely on.
+constexpr uint64_t kLeastScannedGapTombstones = 256;
 
 bool IsInline() { return Operation::Current() != nullptr && Operation::Current()->is_inline(); }
 
@@ -48,13 +47,22 @@ struct Cursor::State {
   rocksdb::Iterator& Iterator() {
     if (!iterator || OutgrewLimit()) {
       options.max_skippable_internal_keys = IsInline() ? kMaxInlineSkips : 0;
-      iterator.reset(database->db().NewIterator(options, database->handle(family)));
-      for (const Layer* layer : layers) {
-        if (layer != nullptr)
-          iterator = OverLayer(std::move(iterator), *layer, family, epoch, options);
-      }
+      const auto open = [this](const rocksdb::ReadOptions& bounded) {
+        std::unique_ptr<rocksdb::Iterator> stored(
+            database->db().NewIterator(bounded, database->handle(family)));
+        return Over(std::move(stored), settling, bounded);
+      };
+      const uint64_t least = options.fill_cache ? kLeastGapTombstones : kLeastScannedGapTombstones;
+      iterator =
+          uses_gaps ? OverGaps(open, database->gaps(), epoch, options, least) : open(options);
+      iterator = Over(std::move(iterator), changes, options);
     }
     return *iterator;
+  }
+  std::unique_ptr<rocksdb::Iterator> Over(std::unique_ptr<rocksdb::Iterator> base,
+                                          const Layer* layer,
+                                          const rocksdb::ReadOptions& bounded) const {
+    return layer ? OverLayer(std::move(base), *layer, family, epoch, bounded) : std::move(base);
   }
   bool OutgrewLimit() const { return options.max_skippable_internal_keys != 0 && !IsInline(); }
   bool AtLeftover() {
@@ -76,58 +84,17 @@ struct Cursor::State {
 
   // Forward, to the first key at or after `edge`. Backward, to the last key before it.
   void SeekTo(std::string_view edge) {
-    const uint64_t before = TombstonesSkipped();
-    std::string_view target = edge;
-    while (const Gaps::Gap* gap = GapAt(target)) target = forward ? gap->end : gap->begin;
     rocksdb::Iterator& moved = Iterator();
-    if (forward) {
-      moved.Seek(target);
-    } else {
-      moved.SeekForPrev(target);
-      if (moved.Valid() && moved.key() == target) moved.Prev();
-    }
-    if (PassedGap(before)) ReportGap(edge);
+    if (forward) return moved.Seek(edge);
+    moved.SeekForPrev(edge);
+    if (moved.Valid() && moved.key() == edge) moved.Prev();
   }
-
-  void Step() {
-    if (gaps != nullptr) {
-      last_edge.assign(iterator->key().ToStringView());
-      if (forward) last_edge.push_back('\0');
-      if (GapAt(last_edge) != nullptr) return SeekTo(last_edge);
-    }
-    const uint64_t before = TombstonesSkipped();
-    forward ? iterator->Next() : iterator->Prev();
-    if (!PassedGap(before)) return;
-    gaps != nullptr ? ReportGap(last_edge) : database->gaps().Watch(begin);
-  }
-
-  const Gaps::Gap* GapAt(std::string_view edge) const {
-    if (gaps == nullptr) return nullptr;
-    const auto gap = std::ranges::find_if(*gaps, [&](const Gaps::Gap& each) {
-      return each.since <= epoch && (forward ? each.begin <= edge && edge < each.end
-                                             : each.begin < edge && edge <= each.end);
-    });
-    return gap == gaps->end() ? nullptr : &*gap;
-  }
-
-  bool PassedGap(uint64_t skipped_before) const {
-    return uses_gaps && TombstonesSkipped() - skipped_before >= kLeastGapTombstones;
-  }
-
-  // From `edge` to where the iterator has come.
-  void ReportGap(std::string_view edge) const {
-    engine::ThrowIfDiskAvoided();
-    if (!iterator->status().ok()) return;
-    const bool found = iterator->Valid();
-    database->gaps().Report(
-        forward ? Gaps::Gap{std::string(edge), found ? iterator->key().ToString() : end, epoch}
-                : Gaps::Gap{found ? iterator->key().ToString() + '\0' : begin, std::string(edge),
-                            epoch});
-  }
+  void Step() const { forward ? iterator->Next() : iterator->Prev(); }
 
   const Snapshot* snapshot;
   const Database* database;
-  std::array<const Layer*, 2> layers;  // The lower first.
+  const Layer* settling;
+  const Layer* changes;  // A transaction's, of which gaps know nothing.
   Epoch epoch;
   Family family;
   bool forward;
@@ -137,8 +104,6 @@ struct Cursor::State {
   rocksdb::ReadOptions options = BaseReadOptions();
   std::vector<Hidden> hidden;  // An index's leftovers.
   bool uses_gaps = false;
-  Gaps::List gaps;
-  std::string last_edge;  // Kept only while there are `gaps`.
   std::string parked_at;
   std::unique_ptr<rocksdb::Iterator> iterator;  // Null while parked.
 };
@@ -147,7 +112,8 @@ Cursor::Cursor(const Snapshot& snapshot, Family family, std::string_view base,
                const KeyRange& range, Direction direction, Access access, TableFilter filter)
     : state_(new State{.snapshot = &snapshot,
                        .database = snapshot.database_.get(),
-                       .layers = {snapshot.layer_.get(), snapshot.changes_.get()},
+                       .settling = snapshot.layer_.get(),
+                       .changes = snapshot.changes_.get(),
                        .epoch = snapshot.epoch_,
                        .family = family,
                        .forward = direction == Direction::kForward,
@@ -157,11 +123,9 @@ Cursor::Cursor(const Snapshot& snapshot, Family family, std::string_view base,
   options.snapshot = snapshot.version_;
   options.iterate_lower_bound = &state_->lower;
   options.iterate_upper_bound = &state_->upper;
-  // Only over a section of a complete target, which no ingest or layer can fill unnoticed.
-  state_->uses_gaps = HasPrefixes(family) && family != Family::kSide &&
-                      base.size() > sizeof(Prefix::id) && access == Access::kCached && !filter &&
-                      state_->layers == decltype(state_->layers){};
-  if (state_->uses_gaps) state_->gaps = state_->database->gaps().Near(base);
+  // Only over a section of a complete target, which no ingest can fill unnoticed.
+  state_->uses_gaps =
+      HasPrefixes(family) && family != Family::kSide && base.size() > sizeof(Prefix::id) && !filter;
   options.table_filter = std::move(filter);
   options.fill_cache = access == Access::kCached;
   if (access == Access::kBulk && state_->forward) options.readahead_size = kBulkReadaheadBytes;
@@ -229,7 +193,7 @@ void Cursor::Load() {
   rocksdb::Iterator& iterator = *state_->iterator;
   while (!state_->hidden.empty() && iterator.Valid() && state_->AtLeftover()) {
     if (Operation* const op = Operation::Current()) op->Tick();
-    state_->forward ? iterator.Next() : iterator.Prev();
+    state_->Step();
     engine::ThrowIfDiskAvoided();
   }
   valid_ = iterator.Valid();

@@ -197,7 +197,7 @@ void Database::NoteWrite(Family family, std::string_view key,
 }
 
 void Database::NoteKey(Family family, std::string_view key, bool put) {
-  if (put && HasPrefixes(family)) gaps_->NotePut(key, epoch_ + 1);
+  if (HasPrefixes(family)) put ? gaps_->NotePut(key, epoch_ + 1) : gaps_->NoteDelete(key);
   if (layer_) layer_->Retire(family, key, epoch_ + 1);
 }
 
@@ -234,7 +234,12 @@ void Database::EndStep(rocksdb::WriteBatch& batch, Position position) {
 
 void Database::SetLayer(std::shared_ptr<Layer> layer) {
   layer_ = std::move(layer);
-  if (layer_) overdue_at_bytes_ = unflushed_bytes_ + layer_->bytes() + flush_bytes_;
+  if (!layer_) return;
+  overdue_at_bytes_ = unflushed_bytes_ + layer_->bytes() + flush_bytes_;
+  for (int i = 0; i < kFamilyCount; ++i) {
+    const auto family = static_cast<Family>(i);
+    if (HasPrefixes(family)) gaps_->NoteLayer(layer_->index(family), epoch_ + 1);
+  }
 }
 
 bool Database::LayerIsOverdue() const { return layer_ && unflushed_bytes_ >= overdue_at_bytes_; }

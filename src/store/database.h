@@ -86,6 +86,7 @@ class Database {
   // Both only between steps. Neither waits for the disk, or flushes while a layer settles.
   void FlushIfIdle(Ticket wanted);
   void FlushIfFull();
+  uint64_t unflushed_bytes() const { return unflushed_bytes_; }
   bool IsFull() const { return unflushed_bytes_ >= flush_bytes_ && !layer_; }
 
   bool IsDurable(Ticket ticket) const;

@@ -1,5 +1,8 @@
 #include "store/finished_indexes.h"
 
+#include <algorithm>
+#include <set>
+
 #include "base/coding.h"
 #include "store/database.h"
 #include "store/rocks.h"
@@ -10,6 +13,7 @@ namespace {
 
 // Not among Store::files, since a copy of the store must not take it along.
 constexpr std::string_view kFile = "FINISHED";
+constexpr size_t kMaxBuilds = 1000;  // Each save writes them all.
 
 // Only a build ingests before its prefix is durable.
 std::vector<Prefix> IndexesFrom(const Database& database, uint32_t id) {
@@ -25,67 +29,77 @@ std::vector<Prefix> IndexesFrom(const Database& database, uint32_t id) {
 
 }  // namespace
 
-std::string FinishedIndexes::Encode(const Saved& saved) {
+// No prefix is 0, so that ends a build's list.
+void FinishedIndexes::Write() {
   std::string out;
-  PutVarint(out, saved.collection);
-  PutFixed(out, saved.documents.family);
-  PutFixed(out, saved.documents.id);
-  PutVarint(out, saved.position.number());
-  for (const auto& [prefix, index] : saved.indexes) {
-    PutFixed(out, prefix.id);
-    PutVarint(out, index);
+  for (const Saved& saved : saved_) {
+    if (!out.empty()) PutFixed(out, Prefix().id);
+    PutVarint(out, saved.collection);
+    PutFixed(out, saved.documents.family);
+    PutFixed(out, saved.documents.id);
+    PutVarint(out, saved.position.number());
+    for (const auto& [prefix, index] : saved.indexes) {
+      PutFixed(out, prefix.id);
+      PutVarint(out, index);
+    }
   }
-  return out;
+  directory_->WriteChecked(kFile, out);
 }
 
-FinishedIndexes::Saved FinishedIndexes::Decode(std::string_view bytes) {
-  Reader in(bytes);
-  Saved saved{.collection = in.Varint(),
-              .documents = {in.Fixed<Family>(), in.Fixed<uint32_t>()},
-              .position = Position(in.Varint())};
-  while (!in.rest().empty()) {
-    const Prefix prefix{Family::kIndexes, in.Fixed<uint32_t>()};
-    saved.indexes[prefix] = in.Varint();
+std::vector<FinishedIndexes::Saved> FinishedIndexes::Decode(std::string_view bytes) {
+  std::vector<Saved> builds;
+  for (Reader in(bytes); !in.done();) {
+    builds.push_back({.collection = in.Varint(),
+                      .documents = {in.Fixed<Family>(), in.Fixed<uint32_t>()},
+                      .position = Position(in.Varint())});
+    while (!in.done()) {
+      const Prefix prefix{Family::kIndexes, in.Fixed<uint32_t>()};
+      if (!prefix) break;
+      builds.back().indexes[prefix] = in.Varint();
+    }
   }
-  return saved;
+  return builds;
 }
 
 void FinishedIndexes::Open(rocksdb::Env& env, const std::filesystem::path& directory,
                            uint32_t next_prefix) {
-  std::unique_lock lock(mutex_);
-  const std::optional<std::string> bytes = directory_.emplace(env, directory).ReadChecked(kFile);
-  saved_ = bytes ? Decode(*bytes) : Saved();
-  ticket_ = 0;
+  const std::lock_guard lock(mutex_);
+  saved_ = Decode(directory_.emplace(env, directory).ReadChecked(kFile).value_or(""));
   term_start_ = Position();
 
   const std::shared_ptr<const Snapshot> snapshot = store_.Current();
-  std::erase_if(saved_.indexes, [&](const auto& entry) {
-    const CollectionView* owner = snapshot->FindOwner(entry.first);
-    if (owner != nullptr) return owner->layout().Find(entry.first)->mode == Mode::kDirect;
-    return snapshot->position() > saved_.position;  // It was complete, and then dropped.
-  });
-  awaited_ = saved_.indexes.empty() ? kMaxPosition : saved_.position;
+  std::set<Prefix> named;
+  for (Saved& saved : saved_) {
+    std::erase_if(saved.indexes, [&](const auto& entry) {
+      const CollectionView* owner = snapshot->FindOwner(entry.first);
+      if (owner != nullptr) return owner->layout().Find(entry.first)->mode == Mode::kDirect;
+      return snapshot->position() > saved.position;  // It was complete, and then dropped.
+    });
+    for (const auto& [prefix, index] : saved.indexes) named.insert(prefix);
+  }
+  std::erase_if(saved_, [](const Saved& saved) { return saved.indexes.empty(); });
 
   const std::vector<Prefix> unknown = IndexesFrom(*store_.database(), next_prefix);
-  if (unknown.empty() && saved_.indexes.empty()) return;
-  store_.Run([&](Step& step) {
-    for (const auto& [prefix, index] : saved_.indexes) step.Reserve(prefix);
-    for (const Prefix prefix : unknown) {
-      step.Reserve(prefix);
-      if (!saved_.indexes.contains(prefix)) step.Discard(prefix);
-    }
-  });
-  lock.unlock();
-  if (snapshot->position() >= awaited()) Restore();
+  if (!unknown.empty() || !named.empty()) {
+    store_.Run([&](Step& step) {
+      for (const Prefix prefix : named) step.Reserve(prefix);
+      for (const Prefix prefix : unknown) {
+        step.Reserve(prefix);
+        if (!named.contains(prefix)) step.Discard(prefix);
+      }
+    });
+  }
+  RestoreThrough(snapshot->position());
 }
 
 bool FinishedIndexes::Save(catalog::CollectionId collection, std::span<const Prefix> targets,
                            Position frozen_at) {
   const std::lock_guard lock(mutex_);
   const std::shared_ptr<Database> database = store_.database();
-  if (!database->IsDurable(ticket_) || term_start_.load() > database->durable_position()) {
-    return false;
-  }
+  std::erase_if(saved_, [&](const Saved& saved) {
+    return saved.ticket && database->IsDurable(*saved.ticket);
+  });
+  if (saved_.size() == kMaxBuilds || term_start() > database->durable_position()) return false;
   Saved saved{.collection = collection, .position = frozen_at};
   store_.Run([&](Step& step) {
     const Copy& live = step.layout(collection).live;
@@ -93,36 +107,53 @@ bool FinishedIndexes::Save(catalog::CollectionId collection, std::span<const Pre
     for (const Prefix prefix : targets) {
       if (const Target* target = live.Find(prefix)) saved.indexes[prefix] = target->index;
     }
-    ticket_ = database->ticket();
+    saved.ticket = database->ticket();
   });
-  directory_->WriteChecked(kFile, Encode(saved));
+  saved_.push_back(std::move(saved));
+  Write();
   return true;
 }
 
 void FinishedIndexes::Restore() {
   const std::lock_guard lock(mutex_);
-  for (const auto& entry : saved_.indexes) {
-    store_.Run([&](Step& step) { Restore(step, entry.first, entry.second); });
+  RestoreThrough(awaited());
+}
+
+void FinishedIndexes::RestoreThrough(Position position) {
+  Position next = kMaxPosition;
+  for (Saved& saved : saved_) {
+    if (saved.ticket) continue;
+    if (saved.position > position) {
+      next = std::min(next, saved.position);
+      continue;
+    }
+    for (const auto& entry : saved.indexes) {
+      store_.Run([&](Step& step) { Restore(step, saved, entry.first, entry.second); });
+    }
+    store_.Run([&](Step&) { saved.ticket = store_.database()->ticket(); });
   }
-  store_.Run([&](Step&) { ticket_ = store_.database()->ticket(); });
-  awaited_ = kMaxPosition;
+  awaited_ = next;
 }
 
 // A target that the store still has holds every change since its tables in its side buffer.
-void FinishedIndexes::Restore(Step& step, Prefix prefix, catalog::IndexId index) const {
-  const CollectionView* collection = step.before().FindCollection(saved_.collection);
-  const bool wanted = collection != nullptr &&
-                      collection->layout().live.documents().prefix == saved_.documents &&
+void FinishedIndexes::Restore(Step& step, const Saved& saved, Prefix prefix,
+                              catalog::IndexId index) {
+  const CollectionView* collection = step.before().FindCollection(saved.collection);
+  // A collection that replay has created again has another prefix. It has had no other copy, since
+  // a migration flushes.
+  const bool wanted = collection != nullptr && saved.documents &&
+                      (collection->layout().live.documents().prefix == saved.documents ||
+                       collection->definition().migration == 0) &&
                       collection->definition().FindIndex(index) != nullptr;
   if (step.before().FindOwner(prefix) == nullptr) {
     if (!wanted || collection->layout().live.FindIndex(index) != nullptr) {
       return step.Discard(prefix);
     }
-    step.BeginIndex(saved_.collection, index, prefix);
+    step.BeginIndex(saved.collection, index, prefix);
   } else if (!wanted) {
     return step.AbandonIndex(prefix);
   }
-  if (step.layout(saved_.collection).Find(prefix)->mode == Mode::kBuffer) step.BeginDrain(prefix);
+  if (step.layout(saved.collection).Find(prefix)->mode == Mode::kBuffer) step.BeginDrain(prefix);
   step.Drain(prefix, "", UINT64_MAX, UINT64_MAX);
   step.Complete(prefix);
 }
@@ -131,12 +162,12 @@ void FinishedIndexes::Restore(Step& step, Prefix prefix, catalog::IndexId index)
 void FinishedIndexes::OnTermStart(Position position) {
   term_start_ = position;
   if (awaited() == kMaxPosition) return;
-  {
-    const std::lock_guard lock(mutex_);
-    saved_.documents = {};  // No copy matches, so the tables are given up, after a crash too.
-    directory_->WriteChecked(kFile, Encode(saved_));
+  const std::lock_guard lock(mutex_);
+  for (Saved& saved : saved_) {
+    if (!saved.ticket) saved.documents = {};  // So the tables are given up, after a crash too.
   }
-  Restore();
+  Write();
+  RestoreThrough(kMaxPosition);
 }
 
 }  // namespace underway::store

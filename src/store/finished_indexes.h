@@ -4,8 +4,8 @@
 // buffer. They outlive a crash, and the log has every later change. So a small file that names the
 // tables and that position is enough: when replay reaches it, the indexes are complete again.
 //
-// Invariant: the file is replaced only once a flush has covered the build that it names. It is
-// never used on another history than its own. Thread-safe.
+// Invariant: a build leaves the file only once a flush has covered it. The file is never used on
+// another history than its own. Thread-safe.
 #pragma once
 
 #include <atomic>
@@ -14,6 +14,7 @@
 #include <mutex>
 #include <optional>
 #include <span>
+#include <vector>
 
 #include "base/types.h"
 #include "engine/files.h"
@@ -32,13 +33,14 @@ class FinishedIndexes {
   // returns false, only a barrier makes them durable.
   bool Save(catalog::CollectionId collection, std::span<const Prefix> targets, Position frozen_at);
 
-  // The position that replay has yet to reach, or kMaxPosition. Until it has, no job may run.
+  // The first position that replay has yet to reach, or kMaxPosition. Until it has, no job may run.
   Position awaited() const { return awaited_; }
   // Apply calls it after the step that ends there.
   void Restore();
   // Apply calls it before each entry that may be the first of a term. After a forced change of
   // members, a history that differs begins with one.
   void OnTermStart(Position position);
+  Position term_start() const { return term_start_; }
 
  private:
   friend class Store;
@@ -48,13 +50,16 @@ class FinishedIndexes {
     Prefix documents;  // Of the copy that was indexed.
     Position position;
     std::map<Prefix, catalog::IndexId> indexes;
+    std::optional<uint64_t> ticket;  // Of the step that completed them. None until replay has.
   };
 
   // For a generation, before its first step. Gives up the tables that a crash left to no index.
   void Open(rocksdb::Env& env, const std::filesystem::path& directory, uint32_t next_prefix);
-  static std::string Encode(const Saved& saved);
-  static Saved Decode(std::string_view bytes);
-  void Restore(Step& step, Prefix prefix, catalog::IndexId index) const;
+  static std::vector<Saved> Decode(std::string_view bytes);
+  // These need the lock.
+  void Write();
+  void RestoreThrough(Position position);
+  static void Restore(Step& step, const Saved& saved, Prefix prefix, catalog::IndexId index);
 
   Store& store_;
   std::atomic<Position> awaited_ = kMaxPosition;
@@ -62,8 +67,7 @@ class FinishedIndexes {
 
   std::mutex mutex_;
   std::optional<engine::Files> directory_;
-  Saved saved_;          // As it was found.
-  uint64_t ticket_ = 0;  // Of the step that the file stands in for.
+  std::vector<Saved> saved_;
 };
 
 }  // namespace underway::store

@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "base/coding.h"
+#include "bson/key.h"
 
 namespace underway::store {
 namespace {
@@ -15,16 +16,23 @@ constexpr size_t kMaxKeptPuts = 2048;
 constexpr size_t kMaxKeptKeyBytes = 256;
 // A watch makes puts dearer, so it ends once no cursor seems to need it.
 constexpr uint64_t kMaxPutsWithoutReport = 1 << 20;
+// A prime, so that each index gets its turn however many a document has.
+constexpr uint32_t kDeletesPerSample = 2039;
+constexpr size_t kMaxSamples = 256;
 
 bool Holds(const Gap& gap, std::string_view key) { return gap.begin <= key && key < gap.end; }
+
+void Trim(std::vector<Gap>& gaps) {
+  std::erase_if(gaps, [](const Gap& gap) { return gap.begin >= gap.end; });
+  if (gaps.size() > kMaxGaps) gaps.resize(kMaxGaps);
+}
 
 void Split(std::vector<Gap>& gaps, std::string_view key) {
   const auto filled = std::ranges::find_if(gaps, [&](const Gap& gap) { return Holds(gap, key); });
   if (filled == gaps.end()) return;
   Gap rest{std::string(key) + '\0', std::exchange(filled->end, std::string(key)), filled->since};
   gaps.push_back(std::move(rest));
-  std::erase_if(gaps, [](const Gap& gap) { return gap.begin >= gap.end; });
-  if (gaps.size() > kMaxGaps) gaps.resize(kMaxGaps);
+  Trim(gaps);
 }
 
 }  // namespace
@@ -68,6 +76,42 @@ void Gaps::NotePut(std::string_view key, Epoch epoch) {
   slot.gaps = std::move(gaps);
 }
 
+void Gaps::NoteLayer(const Layer::Index& keys, Epoch epoch) {
+  for (auto first = keys.begin(); first != keys.end();
+       first = keys.lower_bound(bson::PrefixEnd(first->first.substr(0, sizeof(Prefix::id))))) {
+    Slot& slot = SlotOf(first->first);
+    const std::lock_guard lock(slot.mutex);
+    slot.last_put = slot.puts_after = epoch;
+    if (!slot.watched) continue;
+    auto gaps = std::make_shared<std::vector<Gap>>();
+    for (const Gap& gap : *slot.gaps) {
+      const auto begin = keys.lower_bound(gap.begin);
+      const auto end = keys.lower_bound(gap.end);
+      gaps->push_back(gap);
+      if (begin == end) continue;
+      gaps->back().end = begin->first;
+      gaps->push_back({std::string(std::prev(end)->first) + '\0', gap.end, gap.since});
+    }
+    Trim(*gaps);
+    slot.gaps = std::move(gaps);
+  }
+}
+
+void Gaps::NoteDelete(std::string_view key) {
+  thread_local uint32_t deletes = 0;
+  if (++deletes % kDeletesPerSample != 0) return;
+  const std::lock_guard lock(samples_mutex_);
+  if (samples_.size() == kMaxSamples) samples_.pop_front();
+  samples_.emplace_back(key);
+  has_samples_ = true;
+}
+
+std::deque<std::string> Gaps::TakeSamples() {
+  const std::lock_guard lock(samples_mutex_);
+  has_samples_ = false;
+  return std::exchange(samples_, {});
+}
+
 Gaps::List Gaps::Near(std::string_view key) {
   Slot& slot = SlotOf(key);
   if (!slot.watched.load(std::memory_order_relaxed)) return nullptr;
@@ -97,7 +141,7 @@ void Gaps::Report(const Gap& gap) {
     if (known.end > gap.end)
       gaps.push_back({std::max(known.begin, gap.end), known.end, known.since});
   }
-  if (gaps.size() > kMaxGaps) gaps.resize(kMaxGaps);
+  Trim(gaps);
   slot.gaps = std::make_shared<std::vector<Gap>>(std::move(gaps));
 }
 

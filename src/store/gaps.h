@@ -16,6 +16,7 @@
 #include <vector>
 
 #include "engine/value_cache.h"
+#include "store/layer.h"
 
 namespace underway::store {
 
@@ -33,6 +34,13 @@ class Gaps {
 
   // `epoch` is the first that shows the put.
   void NotePut(std::string_view key, Epoch epoch);
+  // As if each of these keys were put, in a time that does not grow with their number.
+  void NoteLayer(const Layer::Index& keys, Epoch epoch);
+  // Keeps a sample of the deleted keys, near which gaps may have opened.
+  void NoteDelete(std::string_view key);
+  bool has_samples() const { return has_samples_; }
+  std::deque<std::string> TakeSamples();
+
   // The gaps near `key`, or null unless its prefix is watched.
   List Near(std::string_view key);
   // Begins to watch, and keeps as much of the gap as no later put has filled.
@@ -56,6 +64,10 @@ class Gaps {
   Slot& SlotOf(std::string_view key);
 
   std::array<Slot, 256> slots_;
+
+  std::mutex samples_mutex_;
+  std::deque<std::string> samples_;
+  std::atomic<bool> has_samples_ = false;
 };
 
 }  // namespace underway::store

@@ -1,5 +1,7 @@
 #include "store/layer_iterator.h"
 
+#include <rocksdb/perf_context.h>
+
 #include "base/check.h"
 
 namespace underway::store {
@@ -68,7 +70,8 @@ class LayerIterator : public rocksdb::Iterator {
       forward_ ? ++at_ : --at_;
       if (item->ShowsAt(snapshot_)) {
         if (order == 0) MoveBase();
-        if (item->value) shown_ = item;
+        shown_ = item->value ? item : nullptr;
+        if (!item->value) ++rocksdb::get_perf_context()->internal_delete_skipped_count;
       }
       gave_up_ = shown_ == nullptr && skipped == options_.max_skippable_internal_keys;
       if (shown_ != nullptr || gave_up_) return;

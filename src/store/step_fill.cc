@@ -14,6 +14,7 @@ namespace {
 // Apply waits meanwhile, about as long as for one large batch of writes.
 constexpr int64_t kMaxDocuments = 1000;
 constexpr int64_t kMaxDocumentBytes = 1 << 20;
+constexpr uint64_t kMaxStoredBytes = 4 << 20;  // Deleted documents take time too.
 constexpr size_t kMaxEntries = 8000;
 constexpr size_t kMaxFilledBytes = 2 << 20;
 
@@ -23,7 +24,9 @@ bool Step::Fill(const catalog::Collection& definition, const Copy& copy,
                 std::span<const Target> targets) {
   const CollectionView* collection = before_->FindCollection(definition.id);
   if (!edits_->may_fill || collection->count() > kMaxDocuments ||
-      collection->bytes() > kMaxDocumentBytes) {
+      collection->bytes() > kMaxDocumentBytes ||
+      (!targets.empty() &&
+       before_->StoredBytes(collection->layout().live.documents().prefix) > kMaxStoredBytes)) {
     return false;
   }
   std::vector<std::tuple<Prefix, std::string, std::string>> made;

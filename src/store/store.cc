@@ -14,6 +14,7 @@
 #include "store/database.h"
 #include "store/directory.h"
 #include "store/finished_indexes.h"
+#include "store/gap_finder.h"
 #include "store/reclaimer.h"
 #include "store/rocks.h"
 #include "store/schema.h"
@@ -27,6 +28,7 @@ namespace fs = std::filesystem;
 
 // Cursors keep their snapshots' layers in memory. Past this, a new layer settles in its first step.
 constexpr uint64_t kMaxHeldLayerBytes = uint64_t{512} << 20;
+constexpr uint64_t kCheapFlushBytes = 1 << 20;
 
 Position ReadPosition(const Tuning& tuning, const fs::path& checkpoint) {
   rocksdb::Options options(tuning.ForDatabase(), tuning.ForFamily(Family::kMeta));
@@ -61,9 +63,12 @@ struct Store::State {
   // The caller of each holds `step_mutex`.
   void Run(const std::function<void(Step&)>& edit);
   bool Settle(std::unique_lock<FairMutex>& held, uint64_t max_bytes);  // It may let go meanwhile.
+  bool FlushAllowed(uint64_t limit) const {
+    return current->position() <= Position(limit & ~kLastLimit);
+  }
   bool AwaitFlushAllowed() const {
     for (uint64_t limit = flush_limit;; limit = flush_limit) {
-      if (current->position() <= Position(limit & ~kLastLimit)) return true;
+      if (FlushAllowed(limit)) return true;
       if ((limit & kLastLimit) != 0) return false;
       flush_limit.wait(limit);
     }
@@ -96,6 +101,7 @@ struct Store::State {
   std::optional<FinishedIndexes> finished_indexes;
   std::optional<Reclaimer> reclaimer;
   std::optional<Settler> settler;
+  std::optional<GapFinder> gap_finder;
   std::unique_ptr<runtime::Periodic> column_upkeep;
 };
 
@@ -108,6 +114,7 @@ Store::Store(const Options& options) : state_(std::make_unique<State>(options)) 
       s.tuning, GenerationPath(s.directory, s.generation), /*create=*/found == 0));
   s.tuning.partitioning->SetBuilding(s.current->schema_->buffering);
   if (found == 0) WriteMarker(s.tuning.env, s.directory, s.generation);
+  if (options.finds_gaps) s.gap_finder.emplace(*this);
   s.settler.emplace(*this, options.settle_pause);
   s.reclaimer.emplace(*this).Observe(*s.current);
   absl::Cleanup failed = [&] { s.reclaimer->Stop(); };
@@ -126,6 +133,7 @@ Store::~Store() {
     LogWarning("the store closes unflushed, and will replay the log: {}", error.what());
   }
   state_->settler.reset();
+  state_->gap_finder.reset();
 }
 
 void Store::CheckVersion(const fs::path& directory) {
@@ -203,7 +211,13 @@ void Store::State::Run(const std::function<void(Step&)>& edit) {
     }
     throw;
   }
+  if (gap_finder && database.gaps().has_samples()) gap_finder->Wake();
   if (database.IsFull() && AwaitFlushAllowed()) database.FlushIfFull();
+  // A short build does without a flush only once the term's start has had one.
+  if (database.unflushed_bytes() < kCheapFlushBytes && finished_indexes &&
+      finished_indexes->term_start() > database.durable_position() && FlushAllowed(flush_limit)) {
+    database.FlushIfIdle(database.ticket());
+  }
 }
 
 // Callers share flushes, one at a time: each sealed memtable brings RocksDB nearer to stalling.

@@ -106,3 +106,21 @@ def test_a_wiped_member_continues_from_its_donors_progress(make_set):
         assert [ended["docsRedone"] for ended in job.await_end()] == [0, 0, 0]
     assert "begins" not in wiped.log().split("resumes at")[-1]
     invoices.check(BY_FIRM, BY_TAG)
+
+
+def test_short_builds_in_new_collections_outlive_kills_without_running_again(make_set):
+    members = make_set(1)
+    member, db = members.leader(), members.client.shop
+    for crash in range(2):
+        for name in (f"a{crash}", f"b{crash}"):
+            db[name].insert_many({"x": i, "y": -i, "z": 0} for i in range(3000))
+            for field in "xyz":
+                db[name].create_index(field)
+                db[name].update_many({"x": {"$lt": 20}}, {"$inc": {"y": 1, "z": 1}})
+            db[name].drop_index("y_1")
+        member.kill()
+        members.start()
+        for name in db.list_collection_names():
+            checked = db.command("validate", name)
+            assert checked["valid"] and set(checked["keysPerIndex"]) == {"_id_", "x_1", "z_1"}
+    assert member.log().count("begins, over") == 12

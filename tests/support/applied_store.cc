@@ -10,9 +10,10 @@ namespace underway::test {
 
 namespace {
 
-// So that jobs take all their steps over a few documents.
-store::Options WithoutFilling(store::Options options) {
+// So that jobs take all their steps over a few documents, and cursors meet every tombstone.
+store::Options WithoutShortcuts(store::Options options) {
   options.fills_small_collections = false;
+  options.finds_gaps = false;
   return options;
 }
 
@@ -27,7 +28,7 @@ AppliedStore::AppliedStore(const std::filesystem::path& directory, rocksdb::Env*
 }
 
 AppliedStore::AppliedStore(const store::Options& options, int apply_threads)
-    : store_(WithoutFilling(options)), applier_(store_, apply_threads, /*least_share=*/24) {}
+    : store_(WithoutShortcuts(options)), applier_(store_, apply_threads, /*least_share=*/24) {}
 
 void AppliedStore::Apply(const std::vector<std::string>& payloads) {
   Position position = Current()->position();
