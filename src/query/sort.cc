@@ -4,6 +4,7 @@
 #include <cstring>
 #include <utility>
 
+#include "base/coding.h"
 #include "base/error.h"
 #include "bson/fields.h"
 #include "expr/path.h"
@@ -16,6 +17,7 @@ namespace {
 
 // A top-k sort trims itself once it holds twice its limit and this many more.
 constexpr size_t kTrimSlack = 16;
+constexpr size_t kPrefetchedItems = 8;
 
 bson::View Checked(bson::View order) {
   CheckSortOrder(order);
@@ -70,7 +72,8 @@ std::string_view Sorter::KeyOf(const Item& item) const {
 }
 
 std::string_view Sorter::DocumentOf(const Item& item) const {
-  return {bytes_.data() + item.offset + item.key_size, item.document_size};
+  const char* document = bytes_.data() + item.offset + item.key_size;
+  return {document, Load<uint32_t>(document)};
 }
 
 size_t Sorter::MemoryBytes() const { return bytes_.size() + items_.size() * sizeof(Item); }
@@ -78,10 +81,9 @@ size_t Sorter::MemoryBytes() const { return bytes_.size() + items_.size() * size
 size_t Sorter::Park() { return MemoryBytes() + (spill_ != nullptr ? spill_->MemoryBytes() : 0); }
 
 void Sorter::Add(std::string_view key, bson::View document) {
-  CHECK(!reading_);
+  CHECK(!reading_ && bytes_.size() <= UINT32_MAX);
   if (cutoff_ && key >= *cutoff_) return;
-  items_.push_back({bytes_.size(), static_cast<uint32_t>(key.size()),
-                    static_cast<uint32_t>(document.bytes().size())});
+  items_.push_back({static_cast<uint32_t>(bytes_.size()), static_cast<uint32_t>(key.size())});
   bytes_.append(key).append(document.bytes());
   const bool full = MemoryBytes() > options_.memory_bytes;
   if (limit_ != 0 && items_.size() > limit_ &&
@@ -92,9 +94,24 @@ void Sorter::Add(std::string_view key, bson::View document) {
   if (full && MemoryBytes() > options_.memory_bytes / 8 * 7) SpillItems();
 }
 
-// Among equal keys, offsets keep the order of arrival.
+// Among equal keys, offsets keep the order of arrival. Heads decide most comparisons, since reading
+// a key misses the processor's cache.
 void Sorter::SortItems() {
+  if (items_.empty()) return;
+  std::string_view shared = KeyOf(items_.front());
+  for (const Item& item : items_) {
+    shared = {shared.begin(), std::ranges::mismatch(shared, KeyOf(item)).in1};
+  }
+  for (Item& item : items_) {
+    char padded[sizeof item.head] = {};
+    KeyOf(item).copy(padded, sizeof padded, shared.size());
+    item.head = LoadBigEndian64(padded);
+  }
   std::ranges::sort(items_, [&](const Item& a, const Item& b) {
+    if (a.head != b.head) return a.head < b.head;
+    if (std::max(a.key_size, b.key_size) <= shared.size() + sizeof a.head) {
+      return std::pair(a.key_size, a.offset) < std::pair(b.key_size, b.offset);
+    }
     const int order = KeyOf(a).compare(KeyOf(b));
     return order != 0 ? order < 0 : a.offset < b.offset;
   });
@@ -107,9 +124,9 @@ void Sorter::KeepLeast() {
   std::ranges::sort(items_, {}, &Item::offset);
   size_t end = 0;
   for (Item& item : items_) {
-    const size_t size = size_t{item.key_size} + item.document_size;
+    const size_t size = item.key_size + DocumentOf(item).size();
     std::memmove(bytes_.data() + end, bytes_.data() + item.offset, size);
-    item.offset = std::exchange(end, end + size);
+    item.offset = static_cast<uint32_t>(std::exchange(end, end + size));
   }
   bytes_.resize(end);
 }
@@ -145,6 +162,8 @@ std::optional<bson::View> Sorter::Next(Operation& op) {
     next = spill_->Next();
   } else if (returned_ < items_.size()) {
     next = bson::View(DocumentOf(items_[returned_]));
+    const Item& later = items_[std::min(returned_ + kPrefetchedItems, items_.size() - 1)];
+    __builtin_prefetch(KeyOf(later).end());
   }
   if (next) ++returned_;
   return next;

@@ -56,9 +56,9 @@ class Sorter : public Stream {
 
  private:
   struct Item {
-    size_t offset;  // in bytes_, of the key and then the document
+    uint32_t offset;  // in bytes_, of the key and then the document
     uint32_t key_size;
-    uint32_t document_size;
+    uint64_t head = 0;  // while sorting: the key's first bytes past those that all keys share
   };
 
   std::string_view KeyOf(const Item& item) const;
