@@ -8,7 +8,9 @@
 #include "bson/key.h"
 #include "expr/path.h"
 #include "filter/path.h"
+#include "query/cost.h"
 #include "query/find.h"
+#include "query/planner.h"
 #include "query/profiled.h"
 
 namespace underway::query {
@@ -18,6 +20,7 @@ using bson::Type;
 
 // An element's type and name in the reply.
 constexpr size_t kElementOverheadBytes = 9;
+constexpr size_t kMaxPartBytes = 256 << 10;
 
 class ValueSet {
  public:
@@ -45,6 +48,12 @@ class ValueSet {
     return any;
   }
 
+  // Of equal values, the one that came first stays.
+  void Merge(const ValueSet& later) {
+    for (const auto& [key, value] : later.values_) Add(value);
+  }
+  size_t bytes() const { return bytes_; }
+
   bson::Document Finish() const {
     bson::Builder array;
     for (const auto& [key, value] : values_) array.Push(value.value());
@@ -65,6 +74,44 @@ class ValueSet {
   size_t bytes_ = 0;
 };
 
+// Lets each thread of a scan collect its own values.
+class Collector : public Reducer {
+ public:
+  explicit Collector(std::string_view path) : path_(path) {}
+
+  std::unique_ptr<Part> NewPart() override {
+    return values.bytes() < kMaxPartBytes ? std::make_unique<Subset>(*this) : nullptr;
+  }
+
+  ValueSet values;
+
+ private:
+  class Subset : public Part {
+   public:
+    explicit Subset(Collector& whole) : whole_(whole) {}
+
+    bool Add(bson::View document, Operation& /*op*/) override {
+      own_.AddAll(document, whole_.path_);
+      return own_.bytes() < kMaxPartBytes;
+    }
+    void Merge() override { whole_.values.Merge(own_); }
+
+   private:
+    Collector& whole_;
+    ValueSet own_;
+  };
+
+  const std::string_view path_;
+};
+
+// An index has one key for null and a missing field, and one for undefined and an empty array. It
+// cannot skip past either until a document has that value, so it may have to read them all.
+bool ScanIsCheaper(const Stats& spent, const store::CollectionView& collection) {
+  const expr::FieldSet few;
+  return spent.keys_examined + spent.documents_examined * kFetchCost >
+         ScanCost({.collection = &collection, .fields = &few}, 0);
+}
+
 }  // namespace
 
 bson::Document Distinct(std::shared_ptr<const store::Snapshot> snapshot, std::string_view ns,
@@ -74,13 +121,22 @@ bson::Document Distinct(std::shared_ptr<const store::Snapshot> snapshot, std::st
   fields.AddPath(path);
   query.fields = &fields;
   query.sort = {};
-  Profiled plan(std::move(snapshot), ns, query, path);
-  ValueSet values;
-  while (const std::optional<bson::View> document = plan.Next(op)) {
-    // A document without the field shares its key with those where it is null.
-    if (values.AddAll(*document, path)) plan.SkipValue();
+  Collector collector(path);
+  query.reducer = &collector;
+  std::optional<Profiled> plan(std::in_place, snapshot, ns, query, path);
+  bool may_scan = !HasHint(query.hint) && (!query.filter || query.filter->spec().empty());
+  while (const std::optional<bson::View> document = plan->Next(op)) {
+    if (collector.values.AddAll(*document, path)) {
+      plan->SkipValue();
+    } else if (may_scan && plan->stats().keys_examined != 0 &&
+               ScanIsCheaper(plan->stats(), *snapshot->Find(ns))) {
+      static const bson::Document natural = bson::Builder().Add("$natural", 1).Finish();
+      query.hint = natural.view().AsDocument();
+      plan.emplace(snapshot, ns, query, path);
+      may_scan = false;
+    }
   }
-  return values.Finish();
+  return collector.values.Finish();
 }
 
 }  // namespace underway::query

@@ -108,6 +108,22 @@ TEST(ShortcutTest, DistinctOverArraysSkipsFromValueToValue) {
             test::Exactly(Doc("[{'$undefined': true}, null, 1, 2, 5, 7, []]")));
 }
 
+TEST(ShortcutTest, DistinctScansWhenManyDocumentsHaveNoValue) {
+  TestCollection collection;
+  collection.AddIndex(R"({"key": {"a": 1}})");
+  Documents documents;
+  while (documents.size() < 20'000) {
+    documents.push_back(Doc(fmt::format("{{'_id': {}, 'a': []}}", documents.size())));
+  }
+  for (const char* a : {"[{'$undefined': true}]", "[2, 1]", "[1.0]"}) {
+    documents.push_back(Doc(fmt::format("{{'_id': {}, 'a': {}}}", documents.size(), a)));
+  }
+  collection.Put(documents);
+  Operation op;
+  EXPECT_EQ(test::Exactly(Distinct(collection.Current(), kNs, "a", {}, op)),
+            test::Exactly(Doc("[{'$undefined': true}, 1, 2]")));
+}
+
 Document RandomPipeline(Workload& workload) {
   test::RandomBson& random = workload.random();
   bson::Builder stages;
