@@ -26,7 +26,7 @@ enum class Guarantee {
 
 // In a command, @C is the collection, @ID a loaded invoice, @END one a hundred later, @NUMBER the
 // first one's number and @FIRM a firm of middle size. @OWN is this run's scratch invoice.
-// The tables of side_tables.h are @ROWS, @QUEUE, @SPARSE and @WIDE.
+// The tables of side_tables.h are @ROWS, @QUEUE, @SPARSE and @WIDE, and @ONE is one of its firms.
 struct QueryKind {
   std::string_view name;
   int runs;
@@ -104,8 +104,6 @@ constexpr QueryKind kReadKinds[] = {
         {"$sort": {"_id": 1}}, {"$limit": 20},
         {"$lookup": {"from": @ROWS, "localField": "code", "foreignField": "code", "as": "same"}},
         {"$project": {"same.day": 1}}]})"},
-    {"poll of a drained queue", kMedium,
-     R"({"find": @QUEUE, "filter": {"status": 0}, "sort": {"_id": 1}, "limit": 1})"},
 };
 
 // In this order: the first makes the scratch invoices, and the last removes them.
@@ -140,6 +138,16 @@ constexpr QueryKind kWriteKinds[] = {
     {"delete of 200", 1, R"({"delete": @C, "deletes": [{"q": {"firm": 0}, "limit": 0}]})"},
 };
 
+constexpr std::string_view kPoll = R"({"find": @QUEUE, "sort": {"_id": 1}, "limit": 1})";
+constexpr QueryKind kFirstPoll = {"first poll after deletes", 1, kPoll};
+constexpr QueryKind kLaterPoll = {"poll of a drained queue", kMedium, kPoll};
+
+constexpr QueryKind kAmongManyKinds[] = {
+    {"index among collections", kMedium,
+     R"({"createIndexes": @ONE, "indexes": [{"name": "code", "key": {"code": 1}}]})"},
+    {"insert among collections", kMedium, R"({"insert": @ONE, "documents": [{"_id": @OWN}]})"},
+};
+
 constexpr QueryKind kBuildAfterDeletes = {"build after mass deletes", 1,
                                           R"({"createIndexes": @SPARSE,
     "indexes": [{"name": "code", "key": {"code": 1}}]})"};
@@ -153,10 +161,10 @@ class Timer {
   Timer(Client& client, const SharedState& shared, const SideTables& side)
       : client_(client), shared_(shared), side_(side) {}
 
-  // Each different read is sent once beforehand, to warm the caches.
-  bson::Document Time(const QueryKind& kind, bool writes) {
+  // With `warm`, each different read is sent once beforehand.
+  bson::Document Time(const QueryKind& kind, bool writes, bool warm = true) {
     const bson::Document first = Fill(kind, 0, writes);
-    for (int run = 0; !writes && run < kind.runs; ++run) {
+    for (int run = 0; warm && !writes && run < kind.runs; ++run) {
       const bson::Document command = Fill(kind, run, false);
       if (run == 0 || command != first) Ask(command, AsksAnyMember(kind, writes));
     }
@@ -201,6 +209,7 @@ class Timer {
         {"@QUEUE", Quoted(side_.queue)},
         {"@SPARSE", Quoted(side_.sparse)},
         {"@WIDE", Quoted(side_.wide)},
+        {"@ONE", Quoted(side_.firms[run % side_.firms.size()])},
         {"@C", Quoted(shared_.ns)}};
     std::string text(kind.command);
     for (const auto& [blank, value] : blanks) {
@@ -255,7 +264,7 @@ class Timer {
 bson::Document TimeQueries(Client& client, const Options& options, const Hooks& hooks) {
   SharedState shared(options.ns, options.dataset, {});
   SetUp(client, shared, options.load, hooks);
-  hooks.say("Loading skewed rows and a queue");
+  hooks.say("Loading skewed rows");
   const SideTables side = LoadSideTables(client, shared.ns, options.dataset.documents);
   Timer timer(client, shared, side);
   timer.RemoveScratch();  // Of a run that was interrupted.
@@ -268,8 +277,13 @@ bson::Document TimeQueries(Client& client, const Options& options, const Hooks& 
   report.Add("ok", true).Add("documents", int64_t{options.dataset.documents}).OpenArray("kinds");
   for (const QueryKind& kind : kReadKinds) report.Push(timer.Time(kind, false).view());
   for (const QueryKind& kind : kWriteKinds) report.Push(timer.Time(kind, true).view());
+  DrainQueue(client, side, options.dataset.documents);
+  report.Push(timer.Time(kFirstPoll, false, /*warm=*/false).view());
+  report.Push(timer.Time(kLaterPoll, false).view());
   LoadSparseTable(client, side, options.dataset.documents);
   report.Push(timer.Time(kBuildAfterDeletes, true).view());
+  CreateFirms(client, side);
+  for (const QueryKind& kind : kAmongManyKinds) report.Push(timer.Time(kind, true).view());
   DropIndexIfPresent(client, shared.ns, index);
   DropSideTables(client, side);
   return report.Close().Finish();

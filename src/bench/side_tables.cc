@@ -15,6 +15,8 @@ using client::Namespace;
 constexpr int kMaxRows = 2'000'000;
 constexpr int kBatchRows = 5000;
 constexpr int kMaxElements = 50'000;
+constexpr int kRowsPerFirm = 500;
+constexpr int kLeastFirms = 30;
 
 int RowsFor(int64_t documents) { return static_cast<int>(std::min<int64_t>(documents, kMaxRows)); }
 
@@ -60,12 +62,13 @@ SideTables LoadSideTables(Client& client, const Namespace& beside, int64_t docum
     return ns;
   };
   SideTables tables{named("rows"), named("queue"), named("sparse"), named("wide")};
-  DropSideTables(client, tables);
   const int count = RowsFor(documents);
+  for (int i = 0; i < std::max(count / kRowsPerFirm, kLeastFirms); ++i) {
+    tables.firms.push_back(named(fmt::format("firm{}", i)));
+  }
+  DropSideTables(client, tables);
   for (const char* field : {"status", "day", "at", "due"}) AddIndex(client, tables.rows, field);
   InsertRows(client, tables.rows, count, 400);
-  InsertRows(client, tables.queue, count, 100);
-  DeleteRows(client, tables.queue, count);
 
   AddIndex(client, tables.wide, "skus");
   bson::Builder insert = Command("insert", tables.wide.collection);
@@ -75,6 +78,18 @@ SideTables LoadSideTables(Client& client, const Namespace& beside, int64_t docum
   return tables;
 }
 
+void DrainQueue(Client& client, const SideTables& tables, int64_t documents) {
+  const int count = RowsFor(documents);
+  InsertRows(client, tables.queue, count, 100);
+  DeleteRows(client, tables.queue, count - 1);
+}
+
+void CreateFirms(Client& client, const SideTables& tables) {
+  for (const Namespace& ns : tables.firms) {
+    client.Run(ns.database, Command("create", ns.collection).Finish());
+  }
+}
+
 void LoadSparseTable(Client& client, const SideTables& tables, int64_t documents) {
   const int count = RowsFor(documents);
   InsertRows(client, tables.sparse, count, 100);
@@ -82,7 +97,9 @@ void LoadSparseTable(Client& client, const SideTables& tables, int64_t documents
 }
 
 void DropSideTables(Client& client, const SideTables& tables) {
-  for (const Namespace& ns : {tables.rows, tables.queue, tables.sparse, tables.wide}) {
+  std::vector<Namespace> all = tables.firms;
+  all.insert(all.end(), {tables.rows, tables.queue, tables.sparse, tables.wide});
+  for (const Namespace& ns : all) {
     RunAllowing(Code::kNamespaceNotFound, client, ns, Command("drop", ns.collection).Finish());
   }
 }
