@@ -13,7 +13,7 @@ import tempfile
 import time
 from dataclasses import dataclass
 from pathlib import Path
-from typing import Any
+from typing import Any, ClassVar
 
 import pymongo
 from pinned_sets import Layout, System, running
@@ -21,39 +21,88 @@ from pymongo.collection import Collection
 from pymongo.errors import ExecutionTimeout
 
 ROOT = Path(__file__).resolve().parents[1]
-INDEXES = [["status"], ["day"], ["firm"], ["amount"], ["tags"], ["region", "amount"]]
-HINTS: list[Any] = [[("$natural", 1)], *([(field, 1) for field in key] for key in INDEXES)]
-
 Document = dict[str, Any]
 
 
-def document(draw: random.Random, place: float) -> Document:
-    """`place` is from 0 to 1. Open invoices are rare, and mostly recent; a few firms have most."""
-    firm = int(draw.paretovariate(0.7))
-    return {
-        "status": int(draw.random() < (0.5 if place > 0.98 else 0.01)),
-        "day": int(place * 1000),
-        "firm": firm,
-        "region": firm % 4 if draw.random() < 0.99 else 4,
-        "amount": int(draw.lognormvariate(5, 2)),
-        "tags": [int(draw.expovariate(0.3)) for _ in range(2)],
-        "clerk": draw.randrange(1000),
-        "memo": draw.randbytes(150).hex(),
-    }
+class Invoices:
+    """Open invoices are rare, and mostly recent; a few firms have most."""
+
+    indexes: ClassVar = [["status"], ["day"], ["firm"], ["amount"], ["tags"], ["region", "amount"]]
+    kinds: ClassVar = [(None, 0), (None, 1), (None, 100), ("day", 10), ("amount", 10)]
+
+    def __init__(self, draw: random.Random) -> None:
+        self.draw = draw
+
+    def document(self, place: float) -> Document:
+        """`place` is from 0 to 1."""
+        draw = self.draw
+        firm = int(draw.paretovariate(0.7))
+        return {
+            "status": int(draw.random() < (0.5 if place > 0.98 else 0.01)),
+            "day": int(place * 1000),
+            "firm": firm,
+            "region": firm % 4 if draw.random() < 0.99 else 4,
+            "amount": int(draw.lognormvariate(5, 2)),
+            "tags": [int(draw.expovariate(0.3)) for _ in range(2)],
+            "clerk": draw.randrange(1000),
+            "memo": draw.randbytes(150).hex(),
+        }
+
+    def conditions(self) -> Document:
+        draw = self.draw
+        day = draw.choice([0, 500, 900, 990, 999])
+        every: Document = {
+            "status": draw.choice([0, 0, 1]),
+            "day": draw.choice([day, {"$gte": day}, {"$lte": 999 - day}]),
+            "firm": draw.choice([1, 2, 30, {"$in": [1, 500]}]),
+            "region": draw.randrange(5),
+            "amount": draw.choice(
+                [{"$gt": 10 ** draw.randrange(6)}, {"$lt": 10 ** draw.randrange(4)}]
+            ),
+            "tags": draw.choice([0, 5, 25]),
+            "clerk": draw.randrange(1000),
+        }
+        return {field: every[field] for field in draw.sample(list(every), draw.choice([2, 2, 3]))}
 
 
-def conditions(draw: random.Random) -> Document:
-    day = draw.choice([0, 500, 900, 990, 999])
-    every: Document = {
-        "status": draw.choice([0, 0, 1]),
-        "day": draw.choice([day, {"$gte": day}, {"$lte": 999 - day}]),
-        "firm": draw.choice([1, 2, 30, {"$in": [1, 500]}]),
-        "region": draw.randrange(5),
-        "amount": draw.choice([{"$gt": 10 ** draw.randrange(6)}, {"$lt": 10 ** draw.randrange(4)}]),
-        "tags": draw.choice([0, 5, 25]),
-        "clerk": draw.randrange(1000),
-    }
-    return {field: every[field] for field in draw.sample(list(every), draw.choice([2, 2, 3]))}
+class RandomSkews:
+    """The seed picks each field's distribution, and the compound indexes."""
+
+    fields = "abcdef"  # The last has no index.
+
+    def __init__(self, draw: random.Random) -> None:
+        self.draw = draw
+        self.skews = [(draw.randrange(6), 10 ** draw.uniform(0.5, 4)) for _ in self.fields]
+        pairs = draw.sample(list(itertools.permutations(self.fields[:-1], 2)), 2)
+        self.indexes = [[field] for field in self.fields[:-1]] + [list(pair) for pair in pairs]
+        self.kinds = [(None, 0), (None, 1), (None, 50), ("_id", 20), ("a", 1), ("b", 10)]
+
+    def document(self, place: float) -> Document:
+        draw, values = self.draw, [0]
+        for kind, scale in self.skews:
+            uniform = draw.random()
+            value = [
+                uniform * scale,
+                place * scale,
+                (1 - place) ** 4 * scale,
+                min(1 / (1 - uniform), scale),
+                scale * place * (uniform < 0.02),
+                values[-1] if uniform < 0.99 else draw.random() * scale,
+            ][kind]
+            values.append(int(value))
+        return dict(zip(self.fields, values[1:], strict=True)) | {"memo": draw.randbytes(60).hex()}
+
+    def conditions(self) -> Document:
+        draw = self.draw
+        chosen: Document = {}
+        for field in draw.sample(self.fields, draw.choice([2, 2, 3])):
+            low, high = sorted(self.document(draw.random())[field] for _ in range(2))
+            ranges = [{"$gte": high}, {"$lte": low}, {"$gte": low, "$lte": high}]
+            chosen[field] = draw.choice([low, high, {"$in": [low, high]}, draw.choice(ranges)])
+        return chosen
+
+
+DATA: dict[str, type[Invoices | RandomSkews]] = {"invoices": Invoices, "random": RandomSkews}
 
 
 @dataclass
@@ -81,10 +130,10 @@ class Query:
         return min(times), answer
 
 
-def compare(rows: Collection[Document], query: Query) -> tuple[float, str]:
+def compare(rows: Collection[Document], query: Query, hints: list[Any]) -> tuple[float, str]:
     chosen, answer = query.time(rows, None, 600_000)
     best, best_hint = chosen, None
-    for hint in HINTS:
+    for hint in [[("$natural", 1)], [("_id", 1)], *hints]:
         try:
             took, hinted_answer = query.time(rows, hint, int(best) + 2)
         except ExecutionTimeout:
@@ -101,26 +150,28 @@ def main() -> None:
     add = parser.add_argument
     add("--documents", type=int, default=1_000_000, help="in the collection")
     add("--queries", type=int, default=200, help="to generate")
+    add("--data", choices=DATA, default="invoices", help="or skews that the seed picks")
     add("--seed", type=int, default=1, help="of the data and the queries")
     add("--binary", type=Path, default=ROOT / "build" / "underway", help="to measure")
     add("--port", type=int, default=27400, help="the member's")
     arguments = parser.parse_args()
     draw = random.Random(arguments.seed)
+    data = DATA[arguments.data](draw)
+    keys = [[(field, 1) for field in key] for key in data.indexes]
     with tempfile.TemporaryDirectory() as scratch:
         cores = [sorted(os.sched_getaffinity(0))]
         layout = Layout(Path(scratch), arguments.port, cores, cache_gb=2)
         with running(System("underway", arguments.binary), layout, layout.scratch):
             rows: Collection[Document] = pymongo.MongoClient(layout.uri).shop.rows
             count = arguments.documents
-            documents = ({"_id": i} | document(draw, i / count) for i in range(count))
+            documents = ({"_id": i} | data.document(i / count) for i in range(count))
             while batch := list(itertools.islice(documents, 10_000)):
                 rows.insert_many(batch)
-            rows.create_indexes([pymongo.IndexModel(key) for key in HINTS[1:]])
-            kinds = [(None, 0), (None, 1), (None, 100), ("day", 10), ("amount", 10)]
+            rows.create_indexes([pymongo.IndexModel(key) for key in keys])
             queries = [
-                Query(conditions(draw), *draw.choice(kinds)) for _ in range(arguments.queries)
+                Query(data.conditions(), *draw.choice(data.kinds)) for _ in range(arguments.queries)
             ]
-            results = sorted(compare(rows, query) for query in queries)
+            results = sorted(compare(rows, query, keys) for query in queries)
     for ratio, description in results[-8:]:
         print(f"{ratio:.1f}x, {description}")
     ratios = [ratio for ratio, _ in results]

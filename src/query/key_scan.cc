@@ -108,7 +108,7 @@ KeyScan::KeyScan(const store::CollectionView& collection, const Table& table,
   if (tight) checked_.clear();
 }
 
-bool KeyScan::Next(Operation& op, Stats& stats) {
+bool KeyScan::Next(Operation& op, Stats& stats, int64_t pause_at) {
   if (!cursor_) return false;
   if (std::exchange(started_, true) && target_.empty()) cursor_->Next();
   do {
@@ -119,8 +119,9 @@ bool KeyScan::Next(Operation& op, Stats& stats) {
     }
     op.Tick();
     ++(table_->kind() == Table::Kind::kDocuments ? stats.documents_examined : stats.keys_examined);
-  } while (!checked_.empty() && AimIfOutside(cursor_->key()));
-  return true;
+    if (checked_.empty() || !AimIfOutside(cursor_->key())) return true;
+  } while (stats.keys_examined + stats.documents_examined < pause_at);
+  return false;
 }
 
 // The cursor's range keeps the first field from falling below all its intervals, so that a target

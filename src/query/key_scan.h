@@ -31,8 +31,10 @@ class KeyScan {
           store::Direction direction = store::Direction::kForward,
           store::Access access = store::Access::kCached);
 
-  // Moves to the next entry, at first to the first. False at the end.
-  bool Next(Operation& op, Stats& stats);
+  // Moves to the next entry, at first to the first. False at the end, or if it is still passing
+  // over others once `stats` has `pause_at` keys and documents. It can then go on.
+  bool Next(Operation& op, Stats& stats, int64_t pause_at = INT64_MAX);
+  bool ended() const { return !cursor_; }
   // Makes Next pass over all entries that share their first `count` fields with this one.
   void SkipFields(size_t count);
   void Park();

@@ -18,10 +18,12 @@ constexpr int64_t kFirstRoundCost = 6 * kFetchCost;
 // A trial that has spent this has paid for estimates of size.
 constexpr int64_t kEstimateAtCost = 32 * kFetchCost;
 constexpr double kLeastShare = 0.2;
+constexpr double kMostOtherShares = 1;
 constexpr auto kLeastTimed = std::chrono::milliseconds(2);
 // Counters that have come this far have shown that no candidate is tiny.
 constexpr int64_t kTrustAtCost = 128 * kFetchCost;
 constexpr double kBlockCost = 600 * kFetchCost;  // Of the entries by which a size may be off.
+constexpr int64_t kSkipCost = 8;                 // Of passing over keys outside the bounds.
 // A tick is the time of a document, in which this many keys are counted.
 constexpr int64_t kKeysPerTick = 8;
 // A counter then estimates the rest from its size on disk.
@@ -69,10 +71,12 @@ class Counter {
   bool Step(const Candidate& scan, Operation& op) {
     if (!scan_) scan_.emplace(collection_, scan.table, scan.bounds);
     Stats step;
-    const bool more = scan_->Next(op, step);
-    scan_cost_ += step.keys_examined + step.documents_examined;
-    if (!more) return false;
-    scan_cost_ += ReadCost(scan) + sort_cost_;
+    const bool found = scan_->Next(op, step, /*pause_at=*/1);
+    if (!found) {
+      scan_cost_ += kSkipCost;
+      return !scan_->ended();
+    }
+    scan_cost_ += 1 + ReadCost(scan) + sort_cost_;
     if (scan.distinct_fields != 0) scan_->SkipFields(scan.distinct_fields);
     if (++counted_ % kKeysPerTick == 0) op.Tick(1 - kKeysPerTick);
     if (counted_ % kMaxCountedKeys != 0) return true;
@@ -161,7 +165,9 @@ class Trial : public Source {
     }
     const bool sequential =
         candidate_.disjunction == nullptr && candidate_.table.kind() == Table::Kind::kDocuments;
-    return shared_.stats.keys_examined +
+    const bool skips =
+        candidate_.narrows_reads != candidate_.narrows_scan && !candidate_.disjunction;
+    return shared_.stats.keys_examined * (skips ? kSkipCost : 1) +
            shared_.stats.documents_examined * (sequential ? kNextDocumentCost : kFetchCost);
   }
 
@@ -219,11 +225,11 @@ class Racer {
   struct Lane {
     double Promise() const { return trial ? weight + static_cast<double>(trial->found()) : 0; }
     // What a trial has left over what it has spent. Matches may not lie evenly, hence the limits.
-    double Outlook() const {
-      constexpr double kLeast = 0.75, kMost = 3;
-      if (!trial) return kMost;
+    double Outlook(double most) const {
+      constexpr double kLeast = 0.75;
+      if (!trial) return most;
       const auto found = static_cast<double>(trial->found());
-      return std::clamp(static_cast<double>(trial->missing()) / (found + 0.5), kLeast, kMost);
+      return std::clamp(static_cast<double>(trial->missing()) / (found + 0.5), kLeast, most);
     }
     bool Dense() const { return trial && trial->Dense(); }
 
@@ -265,6 +271,18 @@ class Racer {
       // The smallest will end soonest whatever it finds.
       lanes_[i].least_share = ratio == 1 ? 4 * kLeastShare : kLeastShare * (1 + lanes_[i].weight);
     }
+    // With too few matches the smallest wins, so the others together may not cost much more.
+    const size_t smallest = std::ranges::min_element(costs) - costs.begin();
+    double others = 0;
+    for (size_t i = 0; i < lanes_.size(); ++i) {
+      if (i != smallest && lanes_[i].trial)
+        others += std::max(lanes_[i].weight, lanes_[i].least_share);
+    }
+    for (size_t i = 0; others > kMostOtherShares && i < lanes_.size(); ++i) {
+      if (i == smallest) continue;
+      lanes_[i].weight *= kMostOtherShares / others;
+      lanes_[i].least_share *= kMostOtherShares / others;
+    }
   }
 
   // A dense trial runs alone. Otherwise one that lags gets less, but keeps a share: its matches may
@@ -283,8 +301,12 @@ class Racer {
 
   // A counted candidate wins once it costs less than any trial seems to have left.
   std::optional<size_t> RunCounters(int64_t budget, Operation& op) {
-    if (trials_ > 0)
-      budget = Part(budget, std::ranges::min_element(lanes_, {}, &Lane::Outlook)->Outlook());
+    if (trials_ > 0) {
+      const auto outlook = [most = trials_ == 1 ? 1.7 : 3](const Lane& lane) {
+        return lane.Outlook(most);
+      };
+      budget = Part(budget, outlook(*std::ranges::min_element(lanes_, {}, outlook)));
+    }
     bool all_known = true;
     for (Lane& lane : lanes_) {
       if (lane.counter) lane.cost = lane.counter->Run(budget, op);
@@ -295,13 +317,17 @@ class Racer {
     if (!all_known && known_cost(*best) > budget) return std::nullopt;
     // A trial that has found little may yet be near the end of its entries.
     for (size_t i = 0; wanted_ != 0 && i < lanes_.size(); ++i) {
-      if (lanes_[i].trial &&
-          Counter(candidates_[i], goal_, wanted_).Run(*best->cost, op).value_or(INT64_MAX) <=
-              *best->cost) {
-        return i;
-      }
+      if (lanes_[i].trial && CostsAtMost(candidates_[i], *best->cost, op)) return i;
     }
     return best - lanes_.begin();
+  }
+
+  bool CostsAtMost(const Candidate& candidate, int64_t cost, Operation& op) const {
+    if (cost >= kTrustAtCost && HasSoundEstimate(candidate) &&
+        EstimatedCost(candidate, goal_, wanted_) > 4 * (static_cast<double>(cost) + kBlockCost)) {
+      return false;
+    }
+    return Counter(candidate, goal_, wanted_).Run(cost, op).value_or(INT64_MAX) <= cost;
   }
 
   // Beside the fastest trial's. A fetch that misses the caches takes several times the usual.

@@ -72,7 +72,11 @@ class MergedScans {
   }
 
   bool Next(Operation& op) {
-    if (single_) return single_->Next(op, shared_.stats);
+    if (single_) {
+      if (single_->Next(op, shared_.stats, shared_.pause_at)) return true;
+      shared_.paused = !single_->ended();
+      return false;
+    }
     if (current_ != nullptr) {
       Refill(op);
     } else {
