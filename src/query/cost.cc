@@ -40,8 +40,7 @@ std::span<const Candidate> ScansOf(const Candidate& candidate) {
 int64_t ScanCost(const Goal& goal, int64_t wanted) {
   const int64_t documents = goal.collection->count();
   const bool by_columns = ReadsFewFields(goal) || wanted != 0;
-  const int64_t sorting = goal.sort.empty() ? 0 : documents / kFieldsScannedPerStep;
-  return kScanStartCost + kScanPieceCost + sorting +
+  return kScanStartCost + kScanPieceCost +
          (by_columns ? documents / kFieldsScannedPerStep : documents * kScanWholeCost);
 }
 

@@ -1,5 +1,7 @@
 #include "query/execution.h"
 
+#include <absl/cleanup/cleanup.h>
+
 #include <algorithm>
 #include <utility>
 
@@ -19,6 +21,65 @@ namespace {
 constexpr int64_t kMinTrimmedSort = 1000;
 // If a sort returns less than one in this many of the documents scanned, it reads those again.
 constexpr int64_t kScannedPerRefetch = 32;
+constexpr size_t kMaxSortPartBytes = 1 << 20;
+
+// One that was emptied a moment ago may hold any number of tombstones, so it is not read.
+bool IsEmpty(const store::CollectionView* collection) {
+  return collection == nullptr || collection->count() == 0;
+}
+
+// Feeds a sorter. Under a small limit, each thread of a scan first drops all but its own least.
+class SortInput : public Reducer {
+ public:
+  SortInput(bson::View order, const expr::FieldSet& fields, int64_t limit, Sorter& sorter)
+      : order_(order), fields_(fields), limit_(limit), sorter_(sorter) {}
+
+  void Add(bson::View document) {
+    if (!fields_.whole_document) {
+      picked_.clear();
+      document = picker_.Append(document, picked_);
+    }
+    sorter_.Add(key_.Of(document), document);
+  }
+
+  std::unique_ptr<Part> NewPart() override;
+
+ private:
+  class Least;
+
+  const bson::View order_;
+  const expr::FieldSet& fields_;
+  const int64_t limit_;
+  Sorter& sorter_;
+  SortKey key_{order_};
+  const expr::FieldPicker picker_{fields_};
+  std::string picked_;
+};
+
+class SortInput::Least : public Part {
+ public:
+  explicit Least(SortInput& whole)
+      : whole_(whole), sorter_(whole.limit_), own_(whole.order_, whole.fields_, 0, sorter_) {}
+
+  bool Add(bson::View document, Operation& /*op*/) override {
+    own_.Add(document);
+    return sorter_.Park() < kMaxSortPartBytes;
+  }
+  void Merge() override {
+    Operation unlimited;
+    while (const std::optional<bson::View> document = sorter_.Next(unlimited))
+      whole_.Add(*document);
+  }
+
+ private:
+  SortInput& whole_;
+  Sorter sorter_;
+  SortInput own_;
+};
+
+std::unique_ptr<Reducer::Part> SortInput::NewPart() {
+  return limit_ != 0 && limit_ < kMinTrimmedSort ? std::make_unique<Least>(*this) : nullptr;
+}
 
 }  // namespace
 
@@ -72,7 +133,7 @@ void Execution::Pick(Operation& op, bool thorough) {
       MayScanInstead(candidates_, goal_, wanted())) {
     candidates_.push_back(NaturalScan(goal_, bson::OwnedValue::Int32(1)));
   }
-  if (candidates_.size() > 1 && goal_.collection->count() != 0) {
+  if (candidates_.size() > 1 && !IsEmpty(goal_.collection)) {
     Winner winner = Race(candidates_, goal_, wanted(), shared_, op);
     winner_ = winner.index;
     source_ = std::move(winner.source);
@@ -87,8 +148,7 @@ void Execution::Start(Operation& op) {
   const Candidate& winner = candidates_[winner_];
   CountUse(winner, *goal_.collection);
   if (source_ != nullptr) return;
-  // It may have been emptied a moment ago, and hold any number of tombstones.
-  if (goal_.collection->count() == 0) return;
+  if (IsEmpty(goal_.collection)) return;
   const bool whole = IsCollectionScan(winner) && winner.direction == store::Direction::kForward;
   if (whole || NeedsSort(winner)) NoteFieldsRead(winner);
   // Reading ahead copies its results, so it pays only if they are less than what is read.
@@ -115,17 +175,13 @@ void Execution::NoteFieldsRead(const Candidate& winner) {
 }
 
 void Execution::SortDocuments(Operation& op) {
-  SortKey key(goal_.sort);
-  const expr::FieldPicker picker(shared_.fields);
-  std::string picked;
-  while (source_->Advance(op)) {
-    bson::View document = source_->Current(op);
-    if (!shared_.fields.whole_document) {
-      picked.clear();
-      document = picker.Append(document, picked);
-    }
-    sorter_->Add(key.Of(document), document);
-  }
+  SortInput input(goal_.sort, shared_.fields, wanted(), *sorter_);
+  shared_.reducer = &input;
+  const absl::Cleanup end = [this] {
+    shared_.reducer = nullptr;
+    shared_.stats.returned = 0;  // A scan counts what it has reduced.
+  };
+  while (source_->Advance(op)) input.Add(source_->Current(op));
 }
 
 void Execution::SortEntries(Operation& op) {

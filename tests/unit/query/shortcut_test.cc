@@ -299,7 +299,10 @@ TEST_F(LongScanTest, KeepsItsOrderAcrossPiecesAndWaits) {
   for (const char* stages :
        {"[{'$match': {'day': {'$gte': 0}}}]", "[{'$match': {'text': {'$regex': '[27]5$'}}}]",
         "[{'$project': {'day': 1}}]", "[{'$sort': {'day': -1}}, {'$skip': 5000}, {'$limit': 9}]",
-        "[{'$match': {'firm': {'$gt': 4}}}, {'$sort': {'day': 1}}, {'$limit': 9}]", latest}) {
+        "[{'$match': {'firm': {'$gt': 4}}}, {'$sort': {'day': 1}}, {'$limit': 9}]",
+        "[{'$match': {'text': {'$regex': '77$'}}}, {'$sort': {'firm': -1}}, {'$skip': 30}, "
+        "{'$limit': 90}]",
+        "[{'$sort': {'text': -1}}, {'$limit': 950}]", latest}) {
     const auto pipeline = Start(stages);
     Documents results;
     while (const auto document = pipeline->Next(op_)) {
