@@ -18,12 +18,14 @@ constexpr int64_t kFirstRoundCost = 6 * kFetchCost;
 // A trial that has spent this has paid for estimates of size.
 constexpr int64_t kEstimateAtCost = 32 * kFetchCost;
 constexpr double kLeastShare = 0.2;
-constexpr double kMostOtherShares = 1;
 constexpr auto kLeastTimed = std::chrono::milliseconds(2);
 // Counters that have come this far have shown that no candidate is tiny.
 constexpr int64_t kTrustAtCost = 128 * kFetchCost;
 constexpr double kBlockCost = 600 * kFetchCost;  // Of the entries by which a size may be off.
-constexpr int64_t kSkipCost = 8;                 // Of passing over keys outside the bounds.
+constexpr int64_t kSkipCost = 16;                // Of passing over keys outside the bounds.
+constexpr int64_t kStepBackCost = 6;             // Beyond that of a step forward.
+constexpr int64_t kStepsPerSkip = 4;
+constexpr int64_t kMostEntryCost = kSkipCost + kStepsPerSkip * kStepBackCost;
 // A tick is the time of a document, in which this many keys are counted.
 constexpr int64_t kKeysPerTick = 8;
 // A counter then estimates the rest from its size on disk.
@@ -118,7 +120,7 @@ class Trial : public Source {
     while (!done && Cost() < budget) {
       const Stats& stats = shared_.stats;
       shared_.pause_at =
-          stats.keys_examined + stats.documents_examined + 1 + (budget - Cost()) / kFetchCost;
+          stats.keys_examined + stats.documents_examined + 1 + (budget - Cost()) / kMostEntryCost;
       if (!source_->Advance(op)) {
         done = !shared_.paused;
       } else if (wanted_ == 0) {
@@ -167,8 +169,10 @@ class Trial : public Source {
         candidate_.disjunction == nullptr && candidate_.table.kind() == Table::Kind::kDocuments;
     const bool skips =
         candidate_.narrows_reads != candidate_.narrows_scan && !candidate_.disjunction;
-    return shared_.stats.keys_examined * (skips ? kSkipCost : 1) +
-           shared_.stats.documents_examined * (sequential ? kNextDocumentCost : kFetchCost);
+    const int64_t back = candidate_.direction == store::Direction::kBackward ? kStepBackCost : 0;
+    const int64_t step = skips ? kSkipCost + kStepsPerSkip * back : 1 + back;
+    return shared_.stats.keys_examined * step +
+           shared_.stats.documents_examined * (sequential ? kNextDocumentCost + back : kFetchCost);
   }
 
   const Candidate& candidate_;
@@ -271,18 +275,6 @@ class Racer {
       // The smallest will end soonest whatever it finds.
       lanes_[i].least_share = ratio == 1 ? 4 * kLeastShare : kLeastShare * (1 + lanes_[i].weight);
     }
-    // With too few matches the smallest wins, so the others together may not cost much more.
-    const size_t smallest = std::ranges::min_element(costs) - costs.begin();
-    double others = 0;
-    for (size_t i = 0; i < lanes_.size(); ++i) {
-      if (i != smallest && lanes_[i].trial)
-        others += std::max(lanes_[i].weight, lanes_[i].least_share);
-    }
-    for (size_t i = 0; others > kMostOtherShares && i < lanes_.size(); ++i) {
-      if (i == smallest) continue;
-      lanes_[i].weight *= kMostOtherShares / others;
-      lanes_[i].least_share *= kMostOtherShares / others;
-    }
   }
 
   // A dense trial runs alone. Otherwise one that lags gets less, but keeps a share: its matches may
@@ -302,7 +294,7 @@ class Racer {
   // A counted candidate wins once it costs less than any trial seems to have left.
   std::optional<size_t> RunCounters(int64_t budget, Operation& op) {
     if (trials_ > 0) {
-      const auto outlook = [most = trials_ == 1 ? 1.7 : 3](const Lane& lane) {
+      const auto outlook = [most = trials_ == 1 ? 2 : 3](const Lane& lane) {
         return lane.Outlook(most);
       };
       budget = Part(budget, outlook(*std::ranges::min_element(lanes_, {}, outlook)));
