@@ -51,9 +51,14 @@ def test_a_document_that_was_renewed_or_a_period_that_was_lengthened_holds(db):
     wait_until(lambda: not db.c.find_one({"_id": 0}), "expiry to begin", interval=0)
     renewed = 0
     for _ in range(20):  # Each races with the batch that is being deleted.
-        oldest = db.c.find({"at": {"$lt": ago(1000)}}).sort("at").limit(600)
-        renewals = [UpdateOne({"_id": row["_id"]}, {"$set": {"at": ago(0)}}) for row in oldest]
-        renewed += db.c.bulk_write(renewals[::-20]).modified_count if renewals else 0
+        expired = {"at": {"$lt": ago(1000)}}
+        oldest = (db.c.find_one(expired, sort=[("at", 1)]) or {"_id": count})["_id"]
+        # Expiry may be thousands further by the time that the renewals arrive.
+        ahead = [*range(8000, 600, -400), *range(600, 0, -20)]
+        renewals = [
+            UpdateOne({"_id": oldest + n} | expired, {"$set": {"at": ago(0)}}) for n in ahead
+        ]
+        renewed += db.c.bulk_write(renewals).modified_count
     db.command("collMod", "c", index={"name": "at_1", "expireAfterSeconds": 10**7})
     left = db.c.count_documents({})
     time.sleep(1.5)
