@@ -65,8 +65,11 @@ class Operation {
   void AvoidDisk() { disk_ = Disk::kAvoid; }
   bool avoids_disk() const { return disk_ != Disk::kAllowed; }
   void NoteDiskAvoided() { disk_ = Disk::kAvoided; }
+  // The read was too long for a short request, wherever its bytes are.
+  void NoteReadTooLong() { disk_ = Disk::kTooLong; }
   void ThrowIfDiskAvoided() const {
     if (disk_ == Disk::kAvoided) throw NeedsDisk{};
+    if (disk_ == Disk::kTooLong) throw TooLongForInline{};
   }
 
   Deadline deadline() const { return deadline_; }
@@ -75,7 +78,7 @@ class Operation {
   bool killed() const { return killed_.load(std::memory_order_relaxed); }
 
  private:
-  enum class Disk : uint8_t { kAllowed, kAvoid, kAvoided };
+  enum class Disk : uint8_t { kAllowed, kAvoid, kAvoided, kTooLong };
 
   void Refill();
 

@@ -13,6 +13,8 @@ namespace {
 using rocksdb::IOStatus;
 
 constexpr size_t kMaxInlineReadBytes = 512 << 10;
+// A short request would copy a larger value only to give up, and copy it again as a long one.
+constexpr size_t kMaxShortReadBytes = 1 << 20;
 
 bool AvoidsDisk() { return Operation::Current() != nullptr && Operation::Current()->avoids_disk(); }
 
@@ -37,7 +39,7 @@ class ReadOnlyFile : public rocksdb::FSRandomAccessFile {
                 rocksdb::Slice* result, char* scratch,
                 rocksdb::IODebugContext* /*debug*/) const override {
     *result = {scratch, 0};
-    if (TooLargeToRead(size)) return IOStatus::IOError("the read would hold up a network thread");
+    if (size > kMaxInlineReadBytes && AvoidsDisk()) return Refuse();
     int flags = AvoidsDisk() ? RWF_NOWAIT : 0;
     size_t done = 0;
     while (done < size) {
@@ -105,7 +107,8 @@ class LocalFiles : public rocksdb::FileSystemWrapper {
 
 bool TooLargeToRead(size_t bytes) {
   if (bytes <= kMaxInlineReadBytes || !AvoidsDisk()) return false;
-  Operation::Current()->NoteDiskAvoided();
+  Operation& operation = *Operation::Current();
+  bytes > kMaxShortReadBytes ? operation.NoteReadTooLong() : operation.NoteDiskAvoided();
   return true;
 }
 

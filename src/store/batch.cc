@@ -13,6 +13,8 @@
 namespace underway::store {
 namespace {
 
+constexpr size_t kLargeValueBytes = 256 << 10;
+
 // Not so while this member keeps a copy that is clustered by a field of an earlier definition.
 bool DefinitionNamesAllKeys(const CollectionView& collection) {
   const auto named = [&](const Copy& copy) {
@@ -24,6 +26,16 @@ bool DefinitionNamesAllKeys(const CollectionView& collection) {
 
 bool Skips(const Target& target, std::string_view live_key) {
   return target.skip_from && live_key >= *target.skip_from;
+}
+
+// With some to spare, or the next small record would have the large value copied again.
+void MakeRoom(rocksdb::WriteBatch& batch, size_t bytes) {
+  const size_t needed = batch.GetDataSize() + bytes + kLargeValueBytes / 4;
+  if (needed <= batch.Data().capacity()) return;
+  std::string grown;
+  grown.reserve(needed + batch.GetDataSize());
+  grown.append(batch.Data());
+  batch = rocksdb::WriteBatch(std::move(grown));
 }
 
 }  // namespace
@@ -173,6 +185,7 @@ void Batch::Set(Prefix prefix, std::string_view key, std::optional<std::string_v
 void Batch::Set(Family family, std::string_view base, std::string_view key,
                 std::optional<std::string_view> value, std::string_view value_tag) {
   if (layer_ != nullptr) return layer_->Set(family, base, key, value, value_tag);
+  if (value && value->size() >= kLargeValueBytes) MakeRoom(*writes_, value->size());
   const rocksdb::Slice key_parts[] = {base, key};
   const rocksdb::Slice value_parts[] = {value_tag, value.value_or("")};
   rocksdb::ColumnFamilyHandle* handle = database_.handle(family);

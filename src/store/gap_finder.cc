@@ -37,7 +37,7 @@ void GapFinder::Work() {
     const Operation::Scope scope(in_memory);
     try {
       LookAround(*store_.Current(), key);
-    } catch (const NeedsDisk&) {
+    } catch (const TooLongForInline&) {
       continue;  // Compaction removes those tombstones.
     } catch (const Error&) {
       return;  // The store has reported it.
