@@ -40,7 +40,8 @@ std::span<const Candidate> ScansOf(const Candidate& candidate) {
 int64_t ScanCost(const Goal& goal, int64_t wanted) {
   const int64_t documents = goal.collection->count();
   const bool by_columns = ReadsFewFields(goal) || wanted != 0;
-  return kScanStartCost + kScanPieceCost +
+  const int64_t sorting = goal.sort.empty() ? 0 : documents / kFieldsScannedPerStep;
+  return kScanStartCost + kScanPieceCost + sorting +
          (by_columns ? documents / kFieldsScannedPerStep : documents * kScanWholeCost);
 }
 

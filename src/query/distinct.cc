@@ -1,4 +1,5 @@
 // The distinct values at a path. An array at its end gives its elements, and a missing field none.
+#include <algorithm>
 #include <map>
 #include <string>
 #include <utility>
@@ -21,6 +22,7 @@ using bson::Type;
 // An element's type and name in the reply.
 constexpr size_t kElementOverheadBytes = 9;
 constexpr size_t kMaxPartBytes = 256 << 10;
+constexpr int64_t kReadBeforeEstimate = 500;
 
 class ValueSet {
  public:
@@ -106,10 +108,16 @@ class Collector : public Reducer {
 
 // An index has one key for null and a missing field, and one for undefined and an empty array. It
 // cannot skip past either until a document has that value, so it may have to read them all.
-bool ScanIsCheaper(const Stats& spent, const store::CollectionView& collection) {
+bool ScanIsCheaper(const store::CollectionView& collection, std::string_view path) {
   const expr::FieldSet few;
-  return spent.keys_examined + spent.documents_examined * kFetchCost >
-         ScanCost({.collection = &collection, .fields = &few}, 0);
+  const Goal goal{.collection = &collection, .fields = &few};
+  const Intervals shared = {Interval::Point({Type::kUndefined, ""}),
+                            Interval::Point(bson::Value::Null())};
+  return std::ranges::any_of(collection.ReadyIndexes(), [&](const store::IndexView& index) {
+    const Candidate reads{.table = Table::Index(index), .bounds = {shared}};
+    return reads.table.fields().front().path == path &&
+           EstimatedCost(reads, goal, 0) > static_cast<double>(ScanCost(goal, 0));
+  });
 }
 
 }  // namespace
@@ -124,16 +132,16 @@ bson::Document Distinct(std::shared_ptr<const store::Snapshot> snapshot, std::st
   Collector collector(path);
   query.reducer = &collector;
   std::optional<Profiled> plan(std::in_place, snapshot, ns, query, path);
-  bool may_scan = !HasHint(query.hint) && (!query.filter || query.filter->spec().empty());
+  int64_t without_value = 0;
+  const bool may_scan = !HasHint(query.hint) && (!query.filter || query.filter->spec().empty());
   while (const std::optional<bson::View> document = plan->Next(op)) {
     if (collector.values.AddAll(*document, path)) {
       plan->SkipValue();
-    } else if (may_scan && plan->stats().keys_examined != 0 &&
-               ScanIsCheaper(plan->stats(), *snapshot->Find(ns))) {
+    } else if (++without_value == kReadBeforeEstimate && may_scan &&
+               plan->stats().keys_examined != 0 && ScanIsCheaper(*snapshot->Find(ns), path)) {
       static const bson::Document natural = bson::Builder().Add("$natural", 1).Finish();
       query.hint = natural.view().AsDocument();
       plan.emplace(snapshot, ns, query, path);
-      may_scan = false;
     }
   }
   return collector.values.Finish();
