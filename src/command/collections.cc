@@ -60,8 +60,11 @@ void ListCollections(Call& call) {
   const auto filter = filter::Filter::Parse(call.arguments().Document("filter"));
   const uint64_t set_hash = Checksum(call.service().topology().Current()->status.set_id);
   std::vector<bson::Document> found;
-  for (const store::CollectionView& collection : call.snapshot()->collections()) {
-    if (DatabaseOf(collection.definition().ns) != request.database) continue;
+  // That is how applications ask whether one collection exists.
+  const bson::Value name = filter.spec()["name"];
+  const std::string prefix =
+      fmt::format("{}.{}", request.database, name.is(bson::Type::kString) ? name.AsString() : "");
+  for (const store::CollectionView& collection : call.snapshot()->collections(prefix)) {
     call.op().Tick();
     bson::Document entry = DescribeCollection(collection, set_hash);
     if (!filter.Matches(entry)) continue;

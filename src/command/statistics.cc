@@ -28,8 +28,8 @@ void DbStats(Call& call) {
   int64_t indexes = 0;
   store::Totals totals;
   Footprint stored;
-  for (const store::CollectionView& collection : call.snapshot()->collections()) {
-    if (DatabaseOf(collection.definition().ns) != call.request().database) continue;
+  const std::string prefix = fmt::format("{}.", call.request().database);
+  for (const store::CollectionView& collection : call.snapshot()->collections(prefix)) {
     call.op().Tick();
     ++collections;
     indexes += std::ssize(collection.ReadyIndexes()) + 1;

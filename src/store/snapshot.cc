@@ -158,10 +158,12 @@ const CollectionView* Snapshot::FindOwner(Prefix target) const {
   return owner == nullptr ? nullptr : FindCollection(*owner);
 }
 
-Snapshot::Views Snapshot::collections() const {
+Snapshot::Views Snapshot::collections(std::string_view ns_prefix) const {
   Views views;
-  for (const auto& [ns, definition] : catalog().collections) {
-    views.emplace_back(*FindCollection(definition->id));
+  const catalog::Catalog::Collections& all = catalog().collections;
+  for (auto next = all.lower_bound(ns_prefix);
+       next != all.end() && next->first.starts_with(ns_prefix); ++next) {
+    views.emplace_back(*FindCollection(next->second->id));
   }
   return views;
 }

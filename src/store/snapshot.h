@@ -134,7 +134,7 @@ class Snapshot {
   // In order of namespace. Its cost grows with their number, so it is not for every step or
   // request.
   using Views = std::vector<std::reference_wrapper<const CollectionView>>;
-  Views collections() const;
+  Views collections(std::string_view ns_prefix = {}) const;
   // In order of id: those that lack an index or their format here, or hold a second copy.
   Views unfinished() const;
 

@@ -51,3 +51,14 @@ def test_few_documents_with_many_keys_are_left_to_a_job(db):
     db.c.insert_many({"tags": list(range(5000))} for _ in range(3))
     db.c.create_index("tags")
     assert db.command("validate", "c")["keysPerIndex"]["tags_1"] == 15_000
+
+
+def test_listing_and_statistics_keep_to_their_database_and_name(shared_set, db):
+    for database in (db, shared_set.client[db.name + "x"], shared_set.client[db.name[:-1]]):
+        for name in ("firm", "firm1", "firm.1", "a"):
+            database[name].insert_one({})
+    assert db.list_collection_names() == ["a", "firm", "firm.1", "firm1"]
+    assert db.list_collection_names(filter={"name": "firm"}) == ["firm"]
+    assert db.list_collection_names(filter={"name": "fir"}) == []
+    assert db.list_collection_names(filter={"name": {"$regex": "1"}}) == ["firm.1", "firm1"]
+    assert (db.command("dbStats")["collections"], db.command("dbStats")["objects"]) == (4, 4)

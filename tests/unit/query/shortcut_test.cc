@@ -296,13 +296,14 @@ TEST_F(LongScanTest, KeepsItsOrderAcrossPiecesAndWaits) {
   const Documents all = Everything(collection_);
   const char* latest =
       "[{'$sort': {'firm': -1, 'day': 1}}, {'$group': {'_id': '$firm', 'x': {'$first': '$_id'}}}]";
+  const char* tied =
+      "[{'$match': {'text': {'$regex': '77$'}}}, {'$sort': {'absent': -1}}, {'$skip': 30}, "
+      "{'$limit': 90}]";
   for (const char* stages :
        {"[{'$match': {'day': {'$gte': 0}}}]", "[{'$match': {'text': {'$regex': '[27]5$'}}}]",
         "[{'$project': {'day': 1}}]", "[{'$sort': {'day': -1}}, {'$skip': 5000}, {'$limit': 9}]",
         "[{'$match': {'firm': {'$gt': 4}}}, {'$sort': {'day': 1}}, {'$limit': 9}]",
-        "[{'$match': {'text': {'$regex': '77$'}}}, {'$sort': {'firm': -1}}, {'$skip': 30}, "
-        "{'$limit': 90}]",
-        "[{'$sort': {'text': -1}}, {'$limit': 950}]", latest}) {
+        "[{'$sort': {'text': -1}}, {'$limit': 950}]", tied, latest}) {
     const auto pipeline = Start(stages);
     Documents results;
     while (const auto document = pipeline->Next(op_)) {
