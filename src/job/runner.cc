@@ -139,7 +139,10 @@ LocalState Runner::State(catalog::JobId job) const {
     state.need = it->second.short_of_space ? Need::kCopyTurn : Need::kNothing;
   }
   for (const auto& [record, failure] : failures_) {
-    if (failure.work.job != job) continue;
+    // One that has since come as far as its switch needs a turn, which no stalled member gets.
+    const auto retry = tasks_.find(record);
+    const bool overcome = retry != tasks_.end() && retry->second.verified && !retry->second.ended;
+    if (failure.work.job != job || overcome) continue;
     state.note = failure.message;
     state.stalled = true;
   }

@@ -65,6 +65,7 @@ def test_replacements_stay_exact_under_writes_kills_and_a_migration(make_set):
             if migration:
                 migration.await_end()
             for member in members.members:
+                member.wait_until_serving()  # A job can end before its member has caught up.
                 assert keys(invoices.on(member)) == {"by_firm": key}
     invoices.check(BY_FIRM)
 

@@ -1,5 +1,7 @@
 #include "job/runner.h"
 
+#include <pthread.h>
+
 #include <thread>
 
 #include "bson/json.h"
@@ -272,6 +274,26 @@ TEST_F(RunnerTest, AMigrationNeedsATurnToCopyOnlyIfSpaceIsShortAndAlwaysOneToSwi
   AwaitIdle();
   EXPECT_EQ(Layout().live.format, kFormat2);
   ExpectExact(0);
+}
+
+// No turn goes to a member that says it is stalled, so it would wait for good.
+TEST_F(RunnerTest, AMigrationThatFailedOnceIsNotStalledWhileItAwaitsItsTurn) {
+  Fill(100);
+  const auto arrivals = std::make_shared<std::atomic<int>>(0);
+  const auto fail_first_arrival = [arrivals] {
+    char thread[16];
+    pthread_getname_np(pthread_self(), thread, sizeof thread);
+    if (std::string_view(thread) == "job" && ++*arrivals == 1) Fail(Code::kInternalError, "once");
+  };
+  const auto no_switch = [](const auto&, const auto&) {
+    return coordinator::Turns{.copy = true, .to_switch = false};
+  };
+  runner_.emplace(store(), options_, Hooks{.turns = no_switch, .on_change = fail_first_arrival});
+  runner_->Start();
+  const catalog::JobId job = StartMigration(kFormat2);
+  Await([&] { return *arrivals == 2; });
+  EXPECT_EQ(runner_->State(job).need, coordinator::Need::kSwitchTurn);
+  EXPECT_FALSE(runner_->State(job).stalled);
 }
 
 TEST_F(RunnerTest, APausedComparisonIsKeptUntilItsTablesAreReplaced) {
