@@ -497,7 +497,7 @@ On `a8e933e`, five machines of four cores each held a member of up to six sets, 
 shared memory. Each set also had its own timetable of kills, pauses, stops, wipes, restored directories and damaged column files. In sets with short
 builds, most kills came within 0.7 s of a build's end, on one member, a majority or all, and two in five came again during replay. Each run was made once.
 
-The first six runs shared nine minutes: 6 power losses of all machines, 4 of three and 10 of one or two; 4 partitions, 2 of them one-way; and full
+The first six runs shared nine minutes: 6 power losses of all machines, 4 of three and 9 of one or two; 4 partitions, 2 of them one-way; and full
 disks on one machine twice and on three at once. The last two shared five minutes, with 5 power losses of all, 5 of three and 1 of two. Four of
 their machines came under 1 to 4 ms of delay, 0.2% loss and 150 to 1,500 disk operations a second.
 
