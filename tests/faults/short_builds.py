@@ -18,6 +18,7 @@ class ShortBuilds(Operator):
     def step(self):
         draw = self._rng.random()
         if draw < 0.1:
+            self._fill_caches()
             self._migrate(wild=False)
         elif draw < 0.4:
             self._build(self._rng.choice(list(INDEXES)), wild=False)
@@ -26,6 +27,14 @@ class ShortBuilds(Operator):
 
     def _rate(self, seconds):
         return UNLIMITED
+
+    def _fill_caches(self):
+        """A migration that runs flat out takes documents from the cache, if most are there."""
+        for client in self._watcher.clients.values():
+            with self._recorder.request("ask", 5):
+                for first in range(0, self._documents, 500):
+                    query = {"_id": {"$in": list(range(first, first + 500))}, "absent": 1}
+                    client[DATABASE][self.collection].count_documents(query)
 
     def _change_in_turn(self):
         """Drops or replaces what it has only just built. Every member must end with the last."""
