@@ -33,9 +33,9 @@ class ValueSet {
     if (!rest) {
       if (value.is(Type::kArray)) {
         for (const bson::Element& element : value.AsView()) Add(element.value);
-      } else if (!value.missing()) {
-        Add(value);
+        return !value.AsView().empty();
       }
+      if (!value.missing()) Add(value);
       return !value.missing();
     }
     if (value.is(Type::kDocument) ||

@@ -103,3 +103,12 @@ def test_slow_queries_are_logged_and_a_costly_shape_outlasts_many_cheap_ones(mak
     listed = members.client.admin.command("listQueryShapes", limit=20_000)["shapes"]
     assert len(listed) <= 8192 and "{name: {$gt: ?}}" in [shape["shape"] for shape in listed]
     assert "slow query" not in members.members[0].log()[len(log) :]
+
+
+@pytest.mark.parametrize("rest", [{"a": []}, {}])
+def test_distinct_scans_when_its_index_cannot_skip_most_documents(db, rest):
+    db.c.insert_many({"_id": i} | rest for i in range(30_000))
+    db.c.insert_many([{"a": [1, 2]}, {"a": None}])
+    db.c.create_index("a")
+    assert db.c.distinct("a") == [None, 1, 2]
+    assert shapes(db)["{}"]["plan"] == "COLLSCAN"
