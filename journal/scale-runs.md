@@ -205,3 +205,20 @@ Seven of the migration's kills hit a member that was working on it; the others h
   reading at a cap of 2, when two members were still building. Readings also rise as caches fill: the best ten seconds were 4,100, 17,200 and 4,800.
 - **The migration committed after 1 h 28 min**, when the only unfinished member was killed. That member then worked alone.
 - **The third run owes its length to the job limit**, since its data fits in memory. For its last 20 s the limit was off and the cap was 16.
+
+## Old checkpoints in 0.4.1
+
+The third two-hour runs began on `a8e933e`. Within ten minutes the migration, capped at 6 MiB/s, had advanced with checkpoints 10.6 and 14.9 s old.
+
+| Cause | Evidence | Fix |
+|---|---|---|
+| A merge reads a block of every run before it yields anything, and the scheduler spaced those reads | 8 to 12 s without progress at each piece of a merge of 128 small runs. The workers were asleep, and the disk was half idle | A round that is 2.5 s overdue no longer waits for room on the disk (`a360805`). The old pacer had such a rule, and the scheduler had lost it |
+| That merge had 24 pieces, to even out workers that a slow disk does not have | Opening took about half of its time | With over 64 runs, pieces are as many as are cheap, and at least one for each thread (also `a360805`) |
+| After a restart, the age counted the 4 s spent planning the first round | 9.5 s while advancing, and 10.5 s just after | It counts from the first round (`dd82357`) |
+| A verdict showed the age of the finished build's last checkpoint | 16 s, in a unique build on an uncapped disk, after a wait for votes | It counts from the verdict's start (`4135ed3`) |
+
+The first two went in together, so their gains are not known separately. On the same cap, the oldest checkpoint in the next ten minutes was
+6.2 s, restarts aside. The last two change the figure and not the work at risk: nothing was unsaved at those times.
+
+We first took `backlog` to count changes twice after a restart, since it then grew three times as fast. It is right. A restarted scan has lost
+its mark, and buffers every change.

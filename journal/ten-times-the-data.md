@@ -165,26 +165,71 @@ moves one run by a third. The same turns [twenty minutes earlier](ten-times-the-
 
 On two cores, where this traffic nearly fills the leader, a build of an earlier commit grew [12.0 times](ten-times-the-data.md#release-030).
 
+## Release 0.4.1
+
+### The first try (`a8e933e`)
+
+The method is [as above](#ten-times-the-documents). No answer of 5,919,022 was wrong, and every member validated.
+
+| Until live, s | 5 million | 50 million | Ratio |
+|---|---|---|---|
+| Build | 2.1; 1.9; 1.6 | 20.9; 20.4; 19.9 | 10.7 |
+| Unique build | 3.3; 2.3; 2.2 | 37.2; 22.1; 22.3 | 9.7 |
+| Migration, once: a majority; every member | 10.9; 14.6 | 185; 224 | **17; 15** |
+
+The host took an eighth of the first leader's time, and at moments most of it. But the quickest follower also took 120 s, and read a flat
+100 MB/s for half of that, from a disk that gives over 650. Three of its five workers were asleep.
+
+**An accident passed for a cap.** A job that is bound by its cores moves the same bytes between any two stalls, so the finder of caps sees "the same rate
+twice". In a trace, one heavy stall and a slight one 0.7 s later set a limit for a member of four. That costs 15% at first, and much more in a phase that could read faster.
+Such a limit rose for two minutes before it lapsed. Without one, a follower took 77 to 121 s.
+
+| Option | |
+|---|---|
+| Confirm a cap only by heavy or repeated stalls | On paper. Each real cap would stall requests once more |
+| Remember the disk's best speed, and doubt a cap far below it | On paper. Caps change, as when a volume's burst ends |
+| Lift the limit at once when it has passed the capacity by a fifth, since no stall could then confirm it (`62e699e`) | Kept. It halves the time. In simulation, a minute after a cap is lifted, a job moves over 300 MiB/s, where it moved 133 |
+
+**Documents of 200 bytes get little from column files.** A table holds one in about 90 bytes, and 12% of that does not fit all three indexed fields. So these
+builds read whole documents: 110 bytes each from a cold disk, against 17 for a document of 1,670 bytes. The comparison reads the new copy whole too.
+
 ## Estimates for 2 TB
 
 **Nothing in this section has been run at this size.** It extends runs that are 24 times
 smaller in documents and 200 times smaller in bytes. Expect errors of 2x or more.
 
-The set has five members of 8 cores, and 1.2 billion documents of 1,670 bytes with two secondary
-indexes. Peak load is 60,000 writes and 300,000 reads a second, which is a target. The disk is assumed to move 500 MB/s.
+The set has five members of 8 cores, and 1.2 billion documents of 1,670 bytes. Peak load is 60,000 writes and 300,000 reads a second,
+which is a target. The disk is assumed to move 500 MB/s, reads and writes together, and 10,000 operations a second.
+
+### The same member at a 200th of the size
+
+One idle member of 8 cores, at `62e699e`, with 6 million such invoices and one secondary index. Its disk was capped at 500 MB/s each way, and each job began with the
+kernel's cache empty and `--cache-mb 512`. A small `--job-memory-mb` forces the extra merge pass that a migration of 2 TB needs. It also leaves
+room for fewer workers, so those rows give bytes but overstate time. Builds ran three times, and migrations once each way.
+
+| Job | Memory, MiB | Seconds | Processor time, s | Read, MB | Written, MB | Thousands of operations |
+|---|--:|---|---|---|---|---|
+| Build | 512 | 0.6 | 2.5-2.6 | 98-115 | 106-110 | 3 |
+| Build, with an extra pass | 32 | 1.4-1.7 | 2.8-3.6 | 220-253 | 331-350 | 5 |
+| Migration | 512 | 42; 43 | 119; 102 | 16,900; 18,300 | 18,100; 15,600 | 385; 405 |
+| Migration, with an extra pass | 64 | 129; 124 | 200; 191 | 23,700; 23,000 | 22,200; 22,200 | 847; 798 |
+
+Such a member built over 50 million documents of 200 bytes in 13.6 to 13.9 s, bound by reading them whole. Its runs and index took 27 bytes a document.
 
 ### Jobs
 
+The goals are a build in five minutes at light load, and a set's migration in five hours. The build should meet its goal. The migration has no margin on this disk.
+
 | | Estimate | From |
 |---|---|---|
-| Store | 1.5 TB | Such a document takes 1,211 bytes in a table, and an index entry about 12 |
-| Build, light load | 1 hour | Reading the store once takes 50 minutes. The work is 0.7 µs for a document of 200 bytes. At 2 µs for these, it is 40 core-minutes |
-| Build, peak load | 1 to 8 hours | It gets what requests leave, and at least a sixteenth of the cores |
+| Store | 1.6 TB | 7.2 GB of tables and 0.7 of column files, times 200 |
+| Build, light load | 2.5 to 4 minutes | 17 bytes of columns, 27 written and 14 of runs read back make 70 GB, or 140 s. With an extra pass it is 230 s, but about 1,100 runs need none. The work is 0.43 µs, and 0.2 more in so wide a merge: 95 s of 8 cores |
+| Build, peak load | 5 to 25 minutes | It gets what requests leave, and at least half a core |
+| Build on a field without a column | 1 hour at light load | It reads the store once. Long strings that compress badly are the first to lose theirs |
 | A unique index's verdict | Seconds at light load; about 5 minutes at peak | It looks up what was written since the merge began, and at worst reads the index once, which is about 25 GB |
-| Migration of one member, light load | 5 hours | It reads and writes 1.9 times the store, and at this size once more. The work is about 5 µs for a document of 200 bytes. At 17 µs for these, and with that pass, it is 9 core-hours |
-| Migration of the set, light load | 5 hours | All members at once, if each has twice the store free. Otherwise they take three turns |
-| Migration of the set, peak load | 9 hours on one spare core; 2 days with a tenth of the disk | It gets what requests leave |
-| Column files | Up to 240 GB | 12% of the documents. They are not written, or are removed, when the disk runs short |
+| Migration of the set, light load | 5 hours; 3 if the disk moves 500 MB/s each way | With the extra pass a member reads 4.7 TB and writes 4.4. The work is 11 core-hours. All members migrate at once if each has twice the store free, and otherwise take three turns |
+| Migration of the set, peak load | 11 hours on one spare core; 2 days with a tenth of the disk | It gets what requests leave |
+| Column files | 150 to 175 GB | At most 12% of the tables. They are not written, or are removed, when the disk runs short |
 | Spare disk for a build | 30 to 65 GB | Runs and index peaked at 26 bytes a document, and 52 for a wider key |
 | Spare disk for a migration | 2.3 TB, and up to 250 GB for each hour at peak | A member wants 1.5 times the store free before it begins, and used 1.3 to 1.4. The side buffer holds each changed document once |
 | Memory | `--cache-mb` and about 1.5 GiB | Jobs share a fixed budget, and memtables have a limit |
