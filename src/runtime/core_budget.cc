@@ -22,7 +22,7 @@ constexpr double kFlushFloor = 1.0 / 8;
 constexpr double kUpkeepFloor = 1.0 / 16;
 constexpr Seconds kUseMemory{0.05};
 
-constexpr double kLeastShare = 0.1;
+constexpr double kLeastShare = 0.25;
 constexpr double kMostPressure = 8;
 
 }  // namespace

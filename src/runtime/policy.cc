@@ -10,8 +10,6 @@ namespace {
 constexpr std::chrono::milliseconds kMostApplyLag{100};
 // Jobs in the idle class seldom make requests wait for a core, and a noisy machine often does.
 constexpr double kSocketTolerance = 4;
-constexpr double kStolenTolerance = 0.015;
-constexpr Seconds kStolenMemory{20};
 constexpr Seconds kDiskSharedFor{3};
 
 // Operations a second.
@@ -42,13 +40,9 @@ DiskCap Policy::CeilingOf(Direction way) const {
 void Policy::ObserveWaits(const Waits& waits, Seconds elapsed, bool starved) {
   const bool job_ran = std::exchange(job_ran_, false);
   socket_.Observe(waits.socket, elapsed, job_ran);
-  const double stolen = (waits.stolen - std::exchange(stolen_, waits.stolen)) / elapsed;
-  if (!job_ran)
-    usual_stolen_ = std::lerp(usual_stolen_, stolen, std::min(1.0, elapsed / kStolenMemory));
   const double pressure = starved || waits.apply_lag > kMostApplyLag
                               ? kUnlimited
-                              : std::max(socket_.pressure() / kSocketTolerance,
-                                         (stolen - usual_stolen_) / kStolenTolerance);
+                              : socket_.pressure() / kSocketTolerance;
   cores_.SetJobsStarved(starved);
   // After a time without background work, the waits are not its doing.
   cores_.ObserveQueue(elapsed > 10 * kWaitsInterval ? 0 : pressure, elapsed);

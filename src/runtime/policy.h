@@ -16,7 +16,6 @@ struct Waits {
   metrics::Distribution socket;  // For a core.
   int64_t log_syncs = 0;         // How often, for the disk.
   int64_t table_reads = 0;       // Likewise.
-  Seconds stolen{};              // From the mean core, by the host of a virtual machine.
   Clock::duration apply_lag{};   // Of the oldest entry now.
 };
 
@@ -53,8 +52,6 @@ class Policy {
   std::array<DiskCap, 2> stated_;
   double recent_operations_ = 0;  // Of background work.
   QueueTime socket_;
-  Seconds stolen_{};
-  double usual_stolen_ = 0;  // The share of the time, without a job.
   int64_t log_syncs_ = 0;
   int64_t table_reads_ = 0;
   bool job_ran_ = false;  // Since ObserveWaits.

@@ -1,7 +1,5 @@
 #include "runtime/scheduler.h"
 
-#include <fstream>
-#include <thread>
 #include <utility>
 
 namespace underway::runtime {
@@ -23,14 +21,9 @@ std::array<metrics::Gauge, 2> limit_gauges = {
 }  // namespace
 
 Waits RecordedWaits() {
-  std::ifstream stat("/proc/stat");
-  double ticks = 0;
-  stat.ignore(3);
-  for (int field = 0; field < 8; ++field) stat >> ticks;
   return {.socket = metrics::request_wait.Read(),
           .log_syncs = metrics::log_sync_time.Read().Count(),
           .table_reads = metrics::table_reads.value(),
-          .stolen = Seconds(ticks / 100 / std::thread::hardware_concurrency()),
           .apply_lag = std::chrono::microseconds(metrics::apply_lag_micros.value())};
 }
 
