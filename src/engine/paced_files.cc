@@ -40,6 +40,13 @@ size_t MostRead(const Task& task, size_t size) {
   return task.DiskIsLimited(kRead) ? std::min(size, task.scheduler().transfer_bytes(kRead)) : size;
 }
 
+// A build writes little, so larger transfers would gain it less than they cost the log's syncs.
+size_t MostWritten() {
+  if (Task::Current() == nullptr) return kTransferBytes;
+  const size_t bytes = Task::Current()->scheduler().transfer_bytes(kWrite);
+  return InJob() && !InMigration() ? std::min(bytes, kTransferBytes) : bytes;
+}
+
 // By this thread, since it last asked.
 bool StartedDiskRead() {
   thread_local int64_t blocks = 0;
@@ -168,10 +175,7 @@ class PacedWriter : public rocksdb::FSWritableFileOwnerWrapper {
     // Freeing costs a disk about as much as writing, so a build leaves that for later.
     if (!InJob() || InMigration()) deleter_.Wrote(static_cast<int64_t>(data.size()));
     for (std::string_view rest = data.ToStringView(); !rest.empty();) {
-      const Task* task = Task::Current();
-      if (size_ == sent_)
-        due_ =
-            size_ + (task != nullptr ? task->scheduler().transfer_bytes(kWrite) : kTransferBytes);
+      if (size_ == sent_) due_ = size_ + MostWritten();
       const std::string_view piece = rest.substr(0, due_ - size_);
       rest.remove_prefix(piece.size());
       IOStatus status = target()->Append(piece, options, debug);
