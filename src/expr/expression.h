@@ -41,6 +41,9 @@ class Expression {
 
   // Comparisons that hold in every document for which Test is true.
   std::vector<Comparison> Comparisons() const;
+  // In each such document, all comparisons of at least one branch hold: as for $or and $in.
+  using Disjunction = std::vector<std::vector<Comparison>>;
+  std::vector<Disjunction> Disjunctions() const;
 
  private:
   Expression(std::shared_ptr<const Node> root, size_t slots)

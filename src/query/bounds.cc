@@ -173,15 +173,39 @@ std::optional<Bounds> NotBounds(const Node& negated, const Field& field) {
 
 // An expression's path gives one value, which is the key unless it is an array or missing. Missing
 // lies just below null, and has its key.
-std::optional<Bounds> ExprBounds(const expr::Expression& expression, const Field& field) {
+std::optional<Bounds> ComparisonBounds(std::span<const expr::Expression::Comparison> comparisons,
+                                       const Field& field) {
   std::optional<Bounds> bounds;
-  for (const auto& [path, value, below, equal, above] : expression.Comparisons()) {
+  for (const auto& [path, value, below, equal, above] : comparisons) {
     if (path != field.path || value.IsNullish() || value.is(Type::kMinKey)) continue;
     Intervals allowed = {Interval::Point(value)};
     if (below) allowed = {{Edge::Lowest(), equal ? Edge::After(value) : Edge::Before(value)}};
     if (above) allowed = {{equal ? Edge::Before(value) : Edge::After(value), Edge::Highest()}};
     Normalize(allowed);
     bounds = Bounds{bounds ? Intersect(bounds->intervals, allowed) : std::move(allowed)};
+  }
+  return bounds;
+}
+
+std::optional<Bounds> DisjunctionBounds(const expr::Expression::Disjunction& branches,
+                                        const Field& field) {
+  Bounds any;
+  for (const auto& branch : branches) {
+    std::optional<Bounds> one = ComparisonBounds(branch, field);
+    if (!one) return std::nullopt;
+    std::ranges::move(one->intervals, std::back_inserter(any.intervals));
+  }
+  Normalize(any.intervals);
+  return any;
+}
+
+std::optional<Bounds> ExprBounds(const expr::Expression& expression, const Field& field) {
+  std::optional<Bounds> bounds = ComparisonBounds(expression.Comparisons(), field);
+  for (const expr::Expression::Disjunction& branches : expression.Disjunctions()) {
+    std::optional<Bounds> any = DisjunctionBounds(branches, field);
+    if (any)
+      bounds =
+          Bounds{bounds ? Intersect(bounds->intervals, any->intervals) : std::move(any->intervals)};
   }
   if (bounds && field.many() && !Intersect(bounds->intervals, {Interval::Of(Rank::kArray)}).empty())
     bounds.reset();

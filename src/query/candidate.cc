@@ -21,11 +21,19 @@ bool IsSparse(const Table& table) {
   return table.index() != nullptr && table.index()->generator->sparse();
 }
 
+bool SharesHead(bson::View paths, const KeyField& field) {
+  return std::ranges::any_of(paths, [&](const bson::Element& path) {
+    return filter::SplitPath(path.name).head == field.head;
+  });
+}
+
 // Works out a candidate's bounds, field by field.
 class Binder {
  public:
-  Binder(const Conjuncts& conjuncts, Candidate& out)
+  // A multikey field under one of `unbounded` gets no bounds.
+  Binder(const Conjuncts& conjuncts, bson::View unbounded, Candidate& out)
       : conjuncts_(conjuncts.data(), std::min(conjuncts.size(), kMaxConjuncts)),
+        unbounded_(unbounded),
         table_(out.table),
         out_(out) {}
 
@@ -87,6 +95,7 @@ class Binder {
   std::optional<Intervals> Gather(size_t i, uint64_t& used, uint64_t& exact) {
     const KeyField& field = table_.fields()[i];
     const bool many = table_.index() != nullptr && table_.multikey(i);
+    if (many && SharesHead(unbounded_, field)) return std::nullopt;
     std::optional<Intervals> intervals;
     const Node* source = nullptr;
     for (size_t c = 0; c < conjuncts_.size(); ++c) {
@@ -121,6 +130,7 @@ class Binder {
   }
 
   const std::span<const Node* const> conjuncts_;
+  const bson::View unbounded_;
   const Table& table_;
   Candidate& out_;
   absl::InlinedVector<Taken, 2> taken_;
@@ -240,6 +250,36 @@ bool MayHelpUnbounded(const Table& table, const Goal& goal) {
          table.index()->generator->partial() != nullptr || goal.sort.front().name == first;
 }
 
+std::optional<Candidate> Fit(const Table& table, const Goal& goal, bool forced,
+                             bson::View unbounded) {
+  std::optional<Candidate> result(std::in_place);
+  Candidate& out = *result;
+  out.table = table;
+  Binder binder(goal.conjuncts, unbounded, out);
+  binder.Bind(0);
+  bool usable = forced || !out.bounds.empty() || MayHelpUnbounded(table, goal);
+  // Without the cluster key, skipping from one cluster to the next is no faster than reading on.
+  if (usable && (table.index() != nullptr || !out.bounds.empty())) {
+    for (size_t i = 1; i < table.fields().size(); ++i) binder.Bind(i);
+  }
+  if (usable && table.index() != nullptr) {
+    const filter::Filter* partial = table.index()->generator->partial();
+    if (partial != nullptr) usable = binder.BindPartial(partial->root());
+    if (IsSparse(table)) usable = binder.BindSparse();
+  }
+  if (usable) {
+    const size_t count = goal.conjuncts.size();
+    out.exact = count <= kMaxConjuncts && binder.exact() == Bit(count) - 1;
+    if (!goal.sort.empty()) FitOrder(goal, out);
+    if (!goal.distinct_path.empty()) FitDistinct(goal, out);
+    FitCovering(goal, out);
+    usable = forced || out.narrows_scan != 0 || out.ordered ||
+             (out.covers_output && !table.any_multikey());
+  }
+  if (!usable) result.reset();
+  return result;
+}
+
 }  // namespace
 
 Table Table::Documents(const store::CollectionView& collection) {
@@ -276,32 +316,13 @@ bool Candidate::only_points() const {
 }
 
 std::optional<Candidate> Consider(const Table& table, const Goal& goal, bool forced) {
-  std::optional<Candidate> result(std::in_place);
-  Candidate& out = *result;
-  out.table = table;
-  Binder binder(goal.conjuncts, out);
-  binder.Bind(0);
-  bool usable = forced || !out.bounds.empty() || MayHelpUnbounded(table, goal);
-  // Without the cluster key, skipping from one cluster to the next is no faster than reading on.
-  if (usable && (table.index() != nullptr || !out.bounds.empty())) {
-    for (size_t i = 1; i < table.fields().size(); ++i) binder.Bind(i);
-  }
-  if (usable && table.index() != nullptr) {
-    const filter::Filter* partial = table.index()->generator->partial();
-    if (partial != nullptr) usable = binder.BindPartial(partial->root());
-    if (IsSparse(table)) usable = binder.BindSparse();
-  }
-  if (usable) {
-    const size_t count = goal.conjuncts.size();
-    out.exact = count <= kMaxConjuncts && binder.exact() == Bit(count) - 1;
-    if (!goal.sort.empty()) FitOrder(goal, out);
-    if (!goal.distinct_path.empty()) FitDistinct(goal, out);
-    FitCovering(goal, out);
-    usable = forced || out.narrows_scan != 0 || out.ordered ||
-             (out.covers_output && !table.any_multikey());
-  }
-  if (!usable) result.reset();
-  return result;
+  return Fit(table, goal, forced, {});
+}
+
+std::optional<Candidate> ConsiderForOrder(const Table& table, const Goal& goal) {
+  std::optional<Candidate> candidate = Fit(table, goal, false, goal.sort);
+  if (candidate && !candidate->ordered) candidate.reset();
+  return candidate;
 }
 
 }  // namespace underway::query

@@ -107,5 +107,7 @@ struct Candidate {
 // Nothing if the table may lack a matching document. Unless `forced`, also nothing for an index
 // that would help in no way.
 std::optional<Candidate> Consider(const Table& table, const Goal& goal, bool forced);
+// An index that can give the order of an array's elements only if it is not bounded by them.
+std::optional<Candidate> ConsiderForOrder(const Table& table, const Goal& goal);
 
 }  // namespace underway::query

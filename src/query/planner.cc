@@ -59,7 +59,12 @@ void Prune(std::vector<Candidate>& candidates) {
 std::vector<Candidate> ListScans(const Goal& goal) {
   std::vector<Candidate> candidates;
   const auto add = [&](const Table& table) {
-    if (auto candidate = Consider(table, goal, false)) candidates.push_back(std::move(*candidate));
+    std::optional<Candidate> candidate = Consider(table, goal, false);
+    if (!candidate) return;
+    const bool sorts = !goal.sort.empty() && !candidate->ordered;
+    candidates.push_back(std::move(*candidate));
+    if (!sorts || table.index() == nullptr || !table.any_multikey()) return;
+    if (auto ordered = ConsiderForOrder(table, goal)) candidates.push_back(std::move(*ordered));
   };
   const Table documents = Table::Documents(*goal.collection);
   add(documents);

@@ -148,6 +148,16 @@ TEST_F(PlanTest, UsesRangesOfExpressionsAndTheOrderOfArrays) {
       "IXSCAN day: 5 results, 5 keys, 5 documents");
   EXPECT_EQ(Run(R"({"sort": {"tags": -1}, "limit": 3})"),
             "IXSCAN tags: 3 results, 3 keys, 3 documents");
+  EXPECT_EQ(Run(R"({"filter": {"tags": {"$gte": 0}}, "sort": {"tags": 1}, "limit": 3})"),
+            "IXSCAN tags: 3 results, 3 keys, 3 documents");
+  for (const char* days : {R"({"$in": ["$day", [7, 900]]})",
+                           R"({"$or": [{"$eq": ["$day", 7]}, {"$eq": [900, "$day"]}]})"}) {
+    EXPECT_THAT(Run(fmt::format(R"({{"filter": {{"$expr": {}}}}})", days)),
+                HasSubstr("IXSCAN day: 2 results"));
+  }
+  EXPECT_THAT(
+      Run(R"({"filter": {"$expr": {"$or": [{"$eq": ["$day", 7]}, {"$eq": ["$firm", 1]}]}}})"),
+      HasSubstr("COLLSCAN"));
 }
 
 TEST_F(PlanTest, UsesUnionsPrefixesAndElements) {

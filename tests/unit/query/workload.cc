@@ -177,7 +177,12 @@ bson::Document Workload::Filter(int depth) {
       out.Close();
     } else if (random_.OneIn(15)) {
       const std::string path = "$" + std::string(Path());
-      out.Open("$expr").OpenArray("$and");
+      out.Open("$expr").OpenArray(random_.OneIn(3) ? "$or" : "$and");
+      if (random_.OneIn(4)) {
+        out.PushOpen().OpenArray("$in").Push(Name(path)).PushOpen().OpenArray("$literal");
+        for (int values = random_.Below(4); values > 0; --values) out.Push(Operand().value());
+        out.Close().Close().Close().Close();
+      }
       for (int comparisons = 1 + random_.Below(2); comparisons > 0; --comparisons) {
         out.PushOpen().OpenArray(random_.Pick<Name>({"$eq", "$lt", "$lte", "$gt", "$gte"}));
         random_.OneIn(3) ? out.Push(Operand().value()).Push(Name(path))
