@@ -1,8 +1,9 @@
 """Measures, from outside the processes, what migrating an idle set costs for each document.
 
-The members migrate to format 2 and back. Processor time and bytes are those of all members
-together, from /proc, until they are idle again. The peak is of the member whose files grew most.
-Every member is then checked with `validate`.
+The members migrate to format 2, back, and to format 2 again. The first migration also flushes the
+end of the load, which adds to its cost and its peak. Processor time and bytes are those of all
+members together, from /proc, until they are idle again. The peak is of the member whose files grew
+most. Every member is then checked with `validate`.
 """
 
 import argparse
@@ -91,7 +92,7 @@ def main() -> None:
             )
         servers[0].load(INVOICE_INDEX.collection, options.documents)
         directories = [data / str(i) for i in range(options.members)]
-        for to in FORMATS:
+        for to in (2, 1, 2):
             print(migrate(servers, directories, to, options.documents), flush=True)
 
 
