@@ -71,3 +71,21 @@ its documents over, and the cache holds more the more collections there are. Lar
 The goal is at most 12 times. A collection of over 1,000 documents or 1 MiB takes a whole job, which adds a table, and each flush costs
 time for every table. With 1,100 documents in each, an index on 400 took 19 s and on 4,000 took 196 s (10.4 times, and 11.6 in
 processor time). More of those, and their migration, have not been measured.
+
+## A database for each firm
+
+With 3,000 databases of three collections, `listCollections` and `dbStats` walked every collection of the set. They now begin at the
+database's prefix, or at the name in the filter (`7684b9f`). Three members on one 8-core machine with their data in memory, one run:
+
+| For each in turn, in seconds | 900 collections | 9,000 | 9,000 before, on another machine |
+|---|---|---|---|
+| Create by an insert | 1.35 | 13.5 | |
+| Build two indexes, one unique | 3.9 | 41 | |
+| Build a TTL index | 2.8 | 26 | |
+| Replace an index | 2.8 | 26 | |
+| `collMod` | 0.80 | 8.9 | |
+| `listCollections` of each database | 0.14 | 1.5 | 21 |
+| `dbStats` of each | 0.13 | 1.5 | 20 |
+| `underway index advise`, once | 0.43 | 4.0 | 23 |
+| Refill a wiped member, once | 1.1 | 10 | |
+| 2,000 inserts into one collection | 1.41 | 1.36 | |

@@ -93,6 +93,31 @@ Two faults turned up beside this. A `distinct` with a filter was counted as if e
 document by its own index: 700 ms against a scan's 10. It now runs as a trial. And counting 1,500 keys in each of two indexes took as long
 as fetching their cached documents, so sizes now decide between plans that read to their end (`90e51b1`).
 
+## Other skews
+
+`tools/plan_quality.py --data random` lets the seed pick each field's distribution and two compound indexes. It showed costs that the model
+had wrong, and that the invoices had hidden. These counts are of 742 queries over four seeds, side by side on 8 cores. They leave out hints
+of an index whose first field the query does not name.
+
+| Design | Past 3x |
+|---|---|
+| `a8e933e`'s race | 13; 14 |
+| A scan that skips keys can pause, and a skip costs 8 steps (`ca629ec`) | 13 |
+| A skip costs 16 and a step backward 7. A lone trial gets half of the counted plan's cost, not a third (`61df846`) | 9 to 11 |
+| Of the plans in the documents' order, only the smallest gets a full share. Not kept | 11, against 9 without |
+| A scan that must sort costs twice as much (`f4b2301`) | 6; 5 |
+
+A profile of one miss had 61% of its time in skips backward, each about 5 µs and charged as one step of 0.06. Such a scan also could not
+pause before its first match, so it could run to its end within one turn.
+
+What remains is of three kinds:
+
+- **Luck.** A plan with no better bounds meets its matches early, because they lie together in its order. That gave 40 to 120 times for one
+  query, and up to 722 times among the hints left out above. Only running every index of the collection would find those.
+- **A trial that is given up just before its end.** It has spent half of what the counted plan costs, which bounds the loss at 3 in the
+  model's units. Real costs differ from those by up to 2 times, with the caches.
+- **Three plans and no match.** In one profile they took 37, 42 and 20 ms, and the best alone takes 34.
+
 ## Regular expressions
 
 PCRE2's match limit restarts at each position of the subject and ignores the bytes that a repeat runs

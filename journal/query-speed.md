@@ -265,3 +265,102 @@ straight before it. That shows a cliff at 500,000 documents in this release too.
 The second did not help this benchmark. Outside it, on the same code, builds took 27, 27, 29, 54 and 331 ms, and 131 to 351 ms while
 `listJobs` was polled. The slow ones that were profiled spent their time in a flush of the memtable, or used almost no processor time.
 So the scan can be several times faster than MongoDB's build, and what the slow builds wait for is not established. This target is missed.
+
+## Mass deletes, solved
+
+These probes used PyMongo, one member on 8 cores, and 500,000 documents of 150 bytes. Each figure is one run, in ms.
+
+### Builds
+
+A build's scan took about 20 ms all along. The slow builds waited for a flush of the memtable that held the million entries. A short build
+needs no flush, but gave that up when an earlier short build or the term's first entry was still unflushed.
+
+| The first three builds after | MongoDB | Before (`a8e933e`) | After (`6781dfa`) |
+|---|---|---|---|
+| The first 99% deleted in batches, on a new member | 167, 148, 163 | 240, 22, 20 | 21, 17, 18 |
+| The last 99% in one statement | 201, 224, 210 | 824, 195, 12 | 25, 21, 25 |
+| 99% at scattered places | 241, 236, 234 | 36, 872, 21 | 28, 27, 25 |
+| All but 100 | 203, 203, 203 | 130, 121, 73 | 33, 25, 26 |
+
+Four changes came together, each for what one row had shown, and were not timed apart:
+
+- A member with under 1 MiB unflushed flushes at a term's start.
+- `FINISHED` holds every short build since the last flush.
+- The search for the last key gives up behind 1,024 tombstones.
+- Apply leaves a collection that stores over 4 MiB to a job, however few of its documents live. It used to walk the tombstones itself.
+
+That work found two faults. After a crash, replay gave a collection that was newer than the last flush another prefix, so its finished
+tables were given up and the index was built again. And with quicker builds, 8% of the runs of one end-to-end test hung. A migration had
+failed once, resumed at its drain, and reached the switch while it still reported the failure. The leader gives no turn to such a member
+(`1bb1132`). After the fix, 168 runs passed.
+
+### Polls
+
+The slow "first two polls" were all the polls that came while a large delete settled from its layer. Cursors used no gaps then, nor in a
+transaction.
+
+| The first six polls after | MongoDB | Before | After (`6781dfa`) |
+|---|---|---|---|
+| `deleteMany({})` | 76 to 94 each | 91 to 117 each | 103, then about 1 |
+| 99% deleted in batches | 98 to 103 each | 73, 73, then about 1 | 2.9, then under 1 |
+| One delete by an index in another order | 121 to 144 each | 227 to 307 each | **297**, then about 1 |
+
+Gaps now lie over a settling layer and under a transaction's changes. A cursor's far bound is the next gap, so it walks only tombstones that
+nobody has. A background thread looks around one deleted key in 2,039, without reading the disk. The landed commit also does not read an
+empty collection, which the first and third rows were measured without.
+
+One poll still pays when it follows a single atomic delete at once and the collection is not empty. All its tombstones appear in one step,
+and someone must walk them once: 0.2 to 0.6 µs each, which is 5% of the delete's own time. MongoDB pays at every poll until it evicts them.
+
+## `$set` in a large document
+
+MongoDB stores the changed bytes. We store each version whole, so the floor is one copy into fresh memory, which the kernel must zero first.
+Ten more passes came on top: three reads, the edit, two comparisons, two checksums, the patch and the write batch. At about 1 ms a pass over
+14 MB, those alone equal MongoDB's 12 ms.
+
+| Median ms of 60 updates, two runs | 550 KB | 5 MB | 14 MB |
+|---|---|---|---|
+| MongoDB | 2.4; 1.7 | 7.0; 6.6 | 11.7; 11.8 |
+| The log carries a patch | 2.1; 2.4 | 8.1; 12.6 | 68; 36 |
+| The write batch is not grown twice, and a long write does not first read as a short one (`e0c0812`) | 1.7; 1.8 | 7.1; 7.5 | 33; 29 |
+| That, and jemalloc keeps freed blocks of up to 40 MB. Not kept: it would keep jobs' buffers too | 2.3; 1.7 | 4.9; 6.3 | 17; 34 |
+
+In a profile at 14 MB, the kernel's zeroing of pages was 51% of the samples. At 550 KB it was 34%, and no other function had 3%. Matching
+MongoDB at every size needs deltas in the store, which is a new format.
+
+## `distinct` past documents with no value
+
+An index gives null and a missing field one key, and undefined and an empty array another. MongoDB answers from the keys, and so lists a
+null or an undefined that no document holds. We must find a document that has the value, or read all that share its key. The floor of an exact
+answer is therefore a scan of one column, unless the index's format changes.
+
+| 200,000 documents, a quarter without a value, ms | Empty arrays | Missing | Missing, dotted path |
+|---|---|---|---|
+| MongoDB by its index, with the extra value | 1.3 | 1.1 | 0.9 |
+| MongoDB without an index, exact | 186 | 127 | 165 |
+| Read each document that shares the key (`a8e933e`) | 34 | 19 | 31 |
+| Scan once those reads have cost as much as a scan (`90aa459`). Only missing fields ever switched | 44 | 26 | 28 |
+| Estimate from sizes after 500 of them (`f4b2301`, `6ff502b`) | See below | 15 | 16 |
+| Control: no index, each thread of the scan with its own set of values | 20 | 15 | 15 |
+
+Without the threads' own sets, the control took 42, 22 and 25 ms. Skipping the key would match MongoDB's speed, and was rejected: the answer
+would lack a value that is stored, or depend on the index.
+
+## Sorts and joins
+
+The test of an unindexed `$lookup` allows 30 times the time for ten times the rows, and had 16. Its profile was a third comparisons of sort
+keys, each a miss in the processor's cache. Items now carry eight bytes of their key (`a23db9d`). At 300,000 rows the join fell from 315 to
+122 ms, and the ratio to 6. The test of an indexed range allows 3, and had 0.6 to 1.4.
+
+Under a limit, each thread of a scan now keeps only its own least documents (`ca047ef`).
+
+Twenty other forms of join and of sort by an array were tried beside MongoDB, at 200,000 documents. Three grew with the collection
+(`3cf325a`):
+
+| ms | MongoDB | Before | After |
+|---|---|---|---|
+| 20 lookups by `$or` of equalities in `$expr` | 1.4 | 395 | 1.6 |
+| The same by `$in` | 2,983 | 272 | 1.1 |
+| The first ten by an array that the filter also bounds | 1.7 | 38 | 0.5 |
+
+An `$or` in `$expr` over different fields still scans.
