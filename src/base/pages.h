@@ -18,6 +18,10 @@ inline void PreferSmallPages(char* buffer, size_t bytes) {
   madvise(buffer + skipped, (bytes - skipped) / kPageBytes * kPageBytes, MADV_NOHUGEPAGE);
 }
 
+// Has the system supply the pages of this thread's next few megabytes now, rather than under a
+// lock.
+void TouchNextPages();
+
 // Gives the system the freed pages that the allocator would keep for minutes.
 void ReturnFreedPages();
 

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <memory>
 
+#include "base/pages.h"
 #include "job/runs.h"
 #include "runtime/task.h"
 
@@ -50,6 +51,7 @@ void DrainRound(const Environment& env, std::span<const store::Target> targets, 
     const int64_t records = env.throttle.Stride(weight, scale * kStepRecords);
     const std::shared_ptr<const store::Snapshot> snapshot = env.store.Current();
     ReadAhead(*snapshot, targets[slot].side, from, records, scale * kStepBytes);
+    TouchNextPages();  // A drain fills memtables faster than anything else.
     store::Step::Drained drained;
     const Clock::time_point asked = Clock::now();
     Clock::time_point began;

@@ -368,7 +368,13 @@ void Runner::Execute(Task& task) {
 void Runner::Perform(Task& task) {
   const Environment env{store_,        options_,       memory_,
                         task.throttle, *task.progress, task.work.kind == Work::Kind::kMigrate};
-  if (task.work.kind == Work::Kind::kDiscard) return Discard(store_, task.work);
+  if (task.work.kind == Work::Kind::kDiscard) {
+    if (!task.work.discarded.empty()) {
+      LogInfo(
+          "an unfinished index or copy is discarded: it is unwanted, or the disk is nearly full");
+    }
+    return Discard(store_, task.work);
+  }
   if (task.work.kind == Work::Kind::kVerdict) {
     std::optional<Verdict> verdict = ReachVerdict(env, task.work);
     const std::lock_guard lock(mutex_);

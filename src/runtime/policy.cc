@@ -47,9 +47,11 @@ void Policy::ObserveWaits(const Waits& waits, Seconds elapsed, bool starved) {
   // After a time without background work, the waits are not its doing.
   cores_.ObserveQueue(elapsed > 10 * kWaitsInterval ? 0 : pressure, elapsed);
 
-  const int64_t syncs = waits.log_syncs - std::exchange(log_syncs_, waits.log_syncs);
+  const int64_t syncs = waits.log_syncs.Count() - log_syncs_;
+  log_syncs_ += syncs;
   const int64_t reads = waits.table_reads - std::exchange(table_reads_, waits.table_reads);
   since_disk_request_ = syncs + reads > 0 ? Seconds::zero() : since_disk_request_ + elapsed;
+  sync_.Observe(waits.log_syncs, elapsed);
   disk_[kRead].Observe(elapsed, static_cast<double>(reads));
   disk_[kWrite].Observe(elapsed, kOperationsPerSync * static_cast<double>(syncs));
   recent_operations_ *= std::exp(-elapsed / kWorkMemory);
@@ -61,14 +63,17 @@ Deadline Policy::ChargeCore(Priority priority, Clock::time_point now, Seconds us
   return cores_.Charge(priority, now, used);
 }
 
-Deadline Policy::ChargeDisk(Direction direction, Clock::time_point now, DiskUse use,
-                            Clock::duration waited, bool exempt) {
+Deadline Policy::ChargeDisk(Priority priority, Direction direction, Clock::time_point now,
+                            DiskUse use, Clock::duration waited, bool exempt) {
   recent_operations_ += use.operations;
-  return disk_[direction].Charge(now, use, waited, exempt || !DiskIsShared());
+  const Deadline until = disk_[direction].Charge(now, use, waited, exempt || !DiskIsShared());
+  if (priority != Priority::kJob || direction != kWrite || !DiskIsShared()) return until;
+  return std::max(until, sync_.Charge(now, use.bytes));
 }
 
 double Policy::disk_rate(Direction direction) const {
-  return DiskIsShared() ? disk_[direction].rate() : kUnlimited;
+  if (!DiskIsShared()) return kUnlimited;
+  return std::min(disk_[direction].rate(), direction == kWrite ? sync_.rate() : kUnlimited);
 }
 
 bool Policy::DiskIsShared() const { return since_disk_request_ < kDiskSharedFor; }

@@ -8,15 +8,16 @@
 #include "runtime/core_budget.h"
 #include "runtime/disk_budget.h"
 #include "runtime/queue_time.h"
+#include "runtime/sync_budget.h"
 
 namespace underway::runtime {
 
 // Running totals of the time that requests have waited.
 struct Waits {
-  metrics::Distribution socket;  // For a core.
-  int64_t log_syncs = 0;         // How often, for the disk.
-  int64_t table_reads = 0;       // Likewise.
-  Clock::duration apply_lag{};   // Of the oldest entry now.
+  metrics::Distribution socket;     // For a core.
+  metrics::Distribution log_syncs;  // For the disk.
+  int64_t table_reads = 0;          // How often, likewise.
+  Clock::duration apply_lag{};      // Of the oldest entry now.
 };
 
 class Policy {
@@ -36,7 +37,7 @@ class Policy {
   // Both return when the thread may go on. A transfer that is `exempt` is counted but need not
   // wait.
   Deadline ChargeCore(Priority priority, Clock::time_point now, Seconds used);
-  Deadline ChargeDisk(Direction direction, Clock::time_point now, DiskUse use,
+  Deadline ChargeDisk(Priority priority, Direction direction, Clock::time_point now, DiskUse use,
                       Clock::duration waited, bool exempt = false);
 
   // kUnlimited while no request uses the disk.
@@ -51,6 +52,7 @@ class Policy {
   std::array<DiskBudget, 2> disk_;
   std::array<DiskCap, 2> stated_;
   double recent_operations_ = 0;  // Of background work.
+  SyncBudget sync_;
   QueueTime socket_;
   int64_t log_syncs_ = 0;
   int64_t table_reads_ = 0;

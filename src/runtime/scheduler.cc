@@ -22,7 +22,7 @@ std::array<metrics::Gauge, 2> limit_gauges = {
 
 Waits RecordedWaits() {
   return {.socket = metrics::request_wait.Read(),
-          .log_syncs = metrics::log_sync_time.Read().Count(),
+          .log_syncs = metrics::log_sync_time.Read(),
           .table_reads = metrics::table_reads.value(),
           .apply_lag = std::chrono::microseconds(metrics::apply_lag_micros.value())};
 }
@@ -60,7 +60,7 @@ Deadline Scheduler::ChargeDisk(Priority priority, Direction direction, DiskUse u
   const std::lock_guard lock(mutex_);
   const Clock::time_point now = Clock::now();
   const bool exempt = priority != Priority::kJob && upkeep_hurried();
-  const Deadline until = policy_.ChargeDisk(direction, now, use, waited, exempt);
+  const Deadline until = policy_.ChargeDisk(priority, direction, now, use, waited, exempt);
   Observe(now);
   return until;
 }

@@ -45,7 +45,7 @@ TEST(StoreMachine, ACheckpointIsReadWithinTheLimitOfBackgroundWork) {
     return machine;
   };
   const auto busy = [waits = runtime::Waits()]() mutable {
-    ++waits.log_syncs;
+    ++waits.log_syncs.counts[0];
     return waits;
   };
   const test::TempDir directory;

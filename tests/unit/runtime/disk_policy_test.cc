@@ -105,7 +105,8 @@ class Simulation {
         const Deadline now(Span(now_));
         bytes_ += size;
         policy_.ChargeCore(Priority::kJob, now, {});
-        const Deadline until = policy_.ChargeDisk(kWrite, now, {size, 1}, Span(now_ - time));
+        const Deadline until =
+            policy_.ChargeDisk(Priority::kJob, kWrite, now, {size, 1}, Span(now_ - time));
         Observe();
         Write(std::max(now_, Seconds(until.time_since_epoch()).count()) + kWorkPerTransfer, end);
       });
@@ -117,7 +118,8 @@ class Simulation {
     At(time, [=, this] {
       At(disk.Submit(time, kSyncBytes, kOperationsPerSync), [=, this] {
         syncs_.push_back(now_ - time);
-        ++waits_.log_syncs;
+        const int64_t micros = std::llround(1e6 * (now_ - time));
+        ++waits_.log_syncs.counts[metrics::Distribution::BucketOf(micros)];
         if (bytes_ == 0) Observe();
       });
       Sync(time + disk.Exponential(1 / syncs_per_second), end);

@@ -46,7 +46,10 @@ TEST(Task, CancelledWorkDoesNotSleep) {
 // At this cap the first transfer would otherwise take a day, and the second no time.
 TEST(Task, OverdueWorkDoesNotWaitForTheDiskButLeavesItsDebt) {
   Scheduler scheduler([] { return Machine{.disk = {DiskCap(), DiskCap{.bytes = 1e6}}}; },
-                      [syncs = 0]() mutable { return Waits{.log_syncs = ++syncs}; });
+                      [waits = Waits()]() mutable {
+                        ++waits.log_syncs.counts[0];
+                        return waits;
+                      });
   while (scheduler.disk_rate(kWrite) == kUnlimited) {  // Until it has seen requests use the disk.
     const Task task(scheduler, Priority::kJob);
   }
