@@ -33,6 +33,7 @@ constexpr Seconds kLongestRest{0.15};  // After a longer one, a disk has capacit
 constexpr Seconds kLeastInterval{0.08};
 constexpr double kLeastOperations = 12;  // In an interval.
 
+constexpr double kFarFaster = 1.5;
 constexpr double kFloorShare = 0.25;  // Of the peak.
 constexpr double kVerySlow = 20 << 20;
 constexpr Seconds kShortMemory{1};
@@ -109,7 +110,9 @@ void DiskBudget::Judge(DiskUse moved, double stalled_share) {
   const bool known = same(unit_, capacity_, kSameWithin);
   if (known && testing && (limited || stalled_share > kPlainStalls)) {
     moved.*unit_ = (moved.*unit_ + capacity_.*unit_) / 2;
-    patience_ = kMostPatience;
+    // Work at its limit moves the same rate at any stall. A disk that was lately far faster shows
+    // that both may be accidents.
+    patience_ = peak_ > kFarFaster * moved.*unit_ ? kLeastPatience : kMostPatience;
   } else if (heavy && !known && same(other, capacity_, kSameWithin)) {
     // The mix of transfers has changed, which shows what is capped.
     unit_ = other;

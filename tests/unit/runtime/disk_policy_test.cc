@@ -278,6 +278,17 @@ TEST(DiskPolicy, DropsALimitSoonAfterPassingItsCapacity) {
   EXPECT_GT(simulation.Run(5, 4).bytes_per_second, 300 * kMiB);
 }
 
+TEST(DiskPolicy, AMomentsSlownessOfAFastDiskIsSoonForgotten) {
+  Simulation simulation({});
+  const double fast = RunJob(simulation, 10).bytes_per_second;
+  simulation.disk.cap.bytes = fast / 3;
+  simulation.disk.beats = true;
+  simulation.Run(3, 4);
+  simulation.disk.cap = {};
+  simulation.Run(3, 4);
+  EXPECT_GT(simulation.Run(10, 4).bytes_per_second, 0.9 * fast);
+}
+
 TEST(DiskPolicy, WithoutRequestsAJobHasTheWholeDisk) {
   Simulation simulation({.cap = {.bytes = 64 * kMiB}, .beats = true});
   RunJob(simulation, 20);
