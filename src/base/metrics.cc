@@ -26,6 +26,7 @@ Histogram write_latency("underway_write_seconds", "Time to acknowledge a short w
 Histogram request_wait("underway_request_wait_seconds",
                        "Time in the socket, of a sample of requests.");
 Histogram log_sync_time("underway_log_sync_seconds", "Time to write and sync a group of entries.");
+Counter log_bytes("underway_log_written_bytes_total", "Bytes written to the log.");
 Counter table_reads("underway_table_reads_total", "Reads that requests sent to the disk.");
 Histogram table_read_time("underway_table_read_seconds", "Time of a request's read from the disk.");
 Gauge apply_lag_micros("underway_apply_lag_microseconds", "Age of the oldest entry not applied.");

@@ -91,6 +91,7 @@ extern Histogram read_latency;   // Of short reads, from arrival to reply.
 extern Histogram write_latency;  // Of short writes, likewise.
 extern Histogram request_wait;   // In the socket, of a sample of requests.
 extern Histogram log_sync_time;
+extern Counter log_bytes;
 extern Counter table_reads;
 extern Histogram table_read_time;  // Of those that went to the disk, outside background work.
 extern Gauge apply_lag_micros;     // How long the oldest committed entry has waited for apply.

@@ -5,6 +5,7 @@
 #include "base/check.h"
 #include "base/coding.h"
 #include "base/error.h"
+#include "base/metrics.h"
 #include "base/pages.h"
 
 namespace underway::log {
@@ -135,6 +136,7 @@ void Log::Commit(std::span<const raft::Write> writes) {
   Pad();
   const Segment& segment = contents_.segments.back();
   segment.file->Write(segment.bytes, buffer_);
+  metrics::log_bytes.Add(static_cast<int64_t>(buffer_.size()));
   file_bytes_ = std::max(file_bytes_, segment.bytes + buffer_.size());
   Syncing([&] { segment.file->Sync(); });
 

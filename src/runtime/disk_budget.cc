@@ -48,7 +48,7 @@ double DiskBudget::Growth() const {
 
 Seconds DiskBudget::TimeAtLimit(DiskUse use) const {
   const double operations =
-      std::max(kSafeShare.operations * ceiling_.operations - requests_operations_,
+      std::max(kSafeShare.operations * ceiling_.operations - requests_.operations,
                kFloorShare * ceiling_.operations);
   const double growth = Growth();
   return Seconds(
@@ -125,15 +125,17 @@ void DiskBudget::Judge(DiskUse moved, double stalled_share) {
     return;
   }
   capacity_ = moved;
+  requests_bytes_then_ = requests_.bytes;
   capacity_.*unit_ = std::max(moved.*unit_, kFloorShare * peak_);
   worked_ = {};
 }
 
-void DiskBudget::Observe(Seconds elapsed, double requests_operations) {
+void DiskBudget::Observe(Seconds elapsed, DiskUse requests) {
   const double moved = std::exchange(moved_, 0) / elapsed.count();
   const double weight = std::min(1.0, elapsed / kShortMemory);
-  requests_operations_ =
-      std::lerp(requests_operations_, requests_operations / elapsed.count(), weight);
+  for (const auto unit : {&DiskUse::bytes, &DiskUse::operations}) {
+    requests_.*unit = std::lerp(requests_.*unit, requests.*unit / elapsed.count(), weight);
+  }
   throughput_ = std::lerp(throughput_, moved, weight);
   if (moved > 0) peak_ = std::max(throughput_, peak_ * std::exp(-elapsed / kPeakMemory));
   const double stalled = std::exchange(stalled_, {}) / elapsed;
@@ -149,9 +151,12 @@ void DiskBudget::Observe(Seconds elapsed, double requests_operations) {
   } else if (patience_ == kLeastPatience) {
     worked_ += kUntestedPace * elapsed;
   }
-  // A stall could no longer confirm the capacity, so the limit rises quickly from where it is.
-  if (Growth() > 1 + kSameWithin)
+  // If a stall could no longer confirm the capacity, or requests now leave more, as after a bulk
+  // load, the limit rises quickly from where it is.
+  const double freed = requests_bytes_then_ - requests_.bytes;
+  if (Growth() > 1 + kSameWithin || freed > kSameWithin * capacity_.bytes) {
     worked_ *= kLeastPatience / std::exchange(patience_, kLeastPatience);
+  }
 }
 
 }  // namespace underway::runtime

@@ -42,13 +42,13 @@ class DiskBudget {
   // overlap. Returns when the thread may go on.
   Deadline Charge(Clock::time_point now, DiskUse use, Clock::duration waited, bool exempt);
   // Call it about ten times a second while there is work.
-  void Observe(Seconds elapsed, double requests_operations);
+  void Observe(Seconds elapsed, DiskUse requests);
 
   // In bytes a second of whole transfers, or kUnlimited.
   double rate() const;
   // More than kTransferBytes where operations are few, and less on a very slow disk.
   size_t transfer_bytes() const;
-  double requests_operations() const { return requests_operations_; }
+  double requests_operations() const { return requests_.operations; }
 
  private:
   // From the end of a stall.
@@ -65,7 +65,7 @@ class DiskBudget {
   void Judge(DiskUse moved, double stalled_share);
 
   DiskCap ceiling_;
-  double requests_operations_ = 0;  // In a second, of late.
+  DiskUse requests_;  // In a second, of late.
   TokenBucket bucket_{std::chrono::milliseconds(10)};
   Clock::time_point stalled_until_;
   Interval interval_;
@@ -73,6 +73,7 @@ class DiskBudget {
   double usual_stalls_ = 0;  // The share of the time, while the limit is below the capacity.
 
   DiskUse capacity_;                          // In a second, as last found.
+  double requests_bytes_then_ = 0;            // In a second, when it was found.
   double DiskUse::* unit_ = &DiskUse::bytes;  // In which it is capped.
   Seconds patience_{1};         // The work at the limit after which that passes the capacity.
   Seconds worked_{kUnlimited};  // At the limit, since the capacity was found.

@@ -52,8 +52,10 @@ void Policy::ObserveWaits(const Waits& waits, Seconds elapsed, bool starved) {
   const int64_t reads = waits.table_reads - std::exchange(table_reads_, waits.table_reads);
   since_disk_request_ = syncs + reads > 0 ? Seconds::zero() : since_disk_request_ + elapsed;
   sync_.Observe(waits.log_syncs, elapsed);
-  disk_[kRead].Observe(elapsed, static_cast<double>(reads));
-  disk_[kWrite].Observe(elapsed, kOperationsPerSync * static_cast<double>(syncs));
+  disk_[kRead].Observe(elapsed, {.operations = static_cast<double>(reads)});
+  const auto logged =
+      static_cast<double>(waits.log_bytes - std::exchange(log_bytes_, waits.log_bytes));
+  disk_[kWrite].Observe(elapsed, {logged, kOperationsPerSync * static_cast<double>(syncs)});
   recent_operations_ *= std::exp(-elapsed / kWorkMemory);
   for (const Direction way : {kRead, kWrite}) disk_[way].SetCeiling(CeilingOf(way));
 }

@@ -18,6 +18,7 @@ struct Waits {
   metrics::Distribution log_syncs;  // For the disk.
   int64_t table_reads = 0;          // How often, likewise.
   Clock::duration apply_lag{};      // Of the oldest entry now.
+  int64_t log_bytes = 0;
 };
 
 class Policy {
@@ -55,6 +56,7 @@ class Policy {
   SyncBudget sync_;
   QueueTime socket_;
   int64_t log_syncs_ = 0;
+  int64_t log_bytes_ = 0;
   int64_t table_reads_ = 0;
   bool job_ran_ = false;  // Since ObserveWaits.
   Seconds since_disk_request_{kUnlimited};

@@ -24,7 +24,8 @@ Waits RecordedWaits() {
   return {.socket = metrics::request_wait.Read(),
           .log_syncs = metrics::log_sync_time.Read(),
           .table_reads = metrics::table_reads.value(),
-          .apply_lag = std::chrono::microseconds(metrics::apply_lag_micros.value())};
+          .apply_lag = std::chrono::microseconds(metrics::apply_lag_micros.value()),
+          .log_bytes = metrics::log_bytes.value()};
 }
 
 Seconds ProcessorTime(clockid_t clock) {

@@ -80,6 +80,7 @@ class Simulation {
   Disk disk;
   double most_bytes = kTransferBytes;  // Of a transfer.
   double syncs_per_second = kSyncsPerSecond;
+  double sync_bytes = kSyncBytes;
   double working_share = 1;  // The workers write for this part of each 1.7 seconds.
 
  private:
@@ -116,10 +117,11 @@ class Simulation {
   void Sync(double time, double end) {
     if (time >= end) return;
     At(time, [=, this] {
-      At(disk.Submit(time, kSyncBytes, kOperationsPerSync), [=, this] {
+      At(disk.Submit(time, sync_bytes, kOperationsPerSync), [=, this] {
         syncs_.push_back(now_ - time);
         const int64_t micros = std::llround(1e6 * (now_ - time));
         ++waits_.log_syncs.counts[metrics::Distribution::BucketOf(micros)];
+        waits_.log_bytes += std::llround(sync_bytes);
         if (bytes_ == 0) Observe();
       });
       Sync(time + disk.Exponential(1 / syncs_per_second), end);
@@ -287,6 +289,16 @@ TEST(DiskPolicy, AMomentsSlownessOfAFastDiskIsSoonForgotten) {
   simulation.disk.cap = {};
   simulation.Run(3, 4);
   EXPECT_GT(simulation.Run(10, 4).bytes_per_second, 0.9 * fast);
+}
+
+TEST(DiskPolicy, TakesWhatABulkLoadLeavesWhenItEnds) {
+  Simulation simulation({.cap = {.bytes = 200 * kMiB}, .beats = true});
+  simulation.syncs_per_second = 500;
+  simulation.sync_bytes = 300 << 10;
+  EXPECT_LT(RunJob(simulation, 100).bytes_per_second, 60 * kMiB);
+  simulation.sync_bytes = kSyncBytes;
+  simulation.Run(5, 4);
+  EXPECT_GT(simulation.Run(10, 4).bytes_per_second, 150 * kMiB);
 }
 
 TEST(DiskPolicy, WithoutRequestsAJobHasTheWholeDisk) {
