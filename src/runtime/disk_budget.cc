@@ -36,6 +36,7 @@ constexpr double kLeastOperations = 12;  // In an interval.
 constexpr double kFarFaster = 1.5;
 constexpr double kFloorShare = 0.25;  // Of the peak.
 constexpr double kVerySlow = 20 << 20;
+constexpr double kManyOperations = 2000;  // In a second. So many transfers keep up with any job.
 constexpr Seconds kShortMemory{1};
 constexpr Seconds kPeakMemory{30};
 

@@ -25,8 +25,6 @@ inline constexpr size_t kTransferBytes = 256 << 10;
 inline constexpr double kOperationsPerSync = 3;
 // A new file's sync, its directory's, and the blocks that record where it lies.
 inline constexpr double kOperationsPerFile = 3 * kOperationsPerSync;
-// In a second. So many whole transfers keep up with any job.
-inline constexpr double kManyOperations = 2000;
 
 struct DiskUse {
   double bytes = 0;
@@ -35,7 +33,7 @@ struct DiskUse {
 
 class DiskBudget {
  public:
-  // What is known or assumed of the disk.
+  // What the machine states.
   void SetCeiling(const DiskCap& cap) { ceiling_ = cap; }
 
   // Accounts for a transfer that has just ended after waiting this long for the disk. Transfers may
@@ -48,7 +46,6 @@ class DiskBudget {
   double rate() const;
   // More than kTransferBytes where operations are few, and less on a very slow disk.
   size_t transfer_bytes() const;
-  double requests_operations() const { return requests_.operations; }
 
  private:
   // From the end of a stall.

@@ -1,7 +1,6 @@
 #include "runtime/policy.h"
 
 #include <algorithm>
-#include <cmath>
 #include <utility>
 
 namespace underway::runtime {
@@ -12,29 +11,11 @@ constexpr std::chrono::milliseconds kMostApplyLag{100};
 constexpr double kSocketTolerance = 4;
 constexpr Seconds kDiskSharedFor{3};
 
-// Operations a second.
-constexpr double kLeastAssumedCap = 750;
-constexpr double kFewOperations = 20;
-// About two minutes at that cap. The stalls that find a real one take half a percent of this time.
-constexpr double kLongWorkOperations = 50'000;
-constexpr Seconds kWorkMemory{600};
-
 }  // namespace
 
 void Policy::SetCeilings(const Machine& machine) {
   cores_.SetCeiling(machine);
-  stated_ = machine.disk;
-}
-
-// A cap that is not stated is found only by stalling requests, which short work cannot make up for.
-// So a modest one is assumed, unless the work is long or the requests alone show a faster disk.
-DiskCap Policy::CeilingOf(Direction way) const {
-  const double assumed = std::max({kLeastAssumedCap, 2 * disk_[kRead].requests_operations(),
-                                   2 * disk_[kWrite].requests_operations()});
-  const bool assumes = std::min(stated_[way].bytes, stated_[way].operations) == kUnlimited &&
-                       disk_[way].requests_operations() > kFewOperations &&
-                       assumed < kManyOperations && recent_operations_ < kLongWorkOperations;
-  return assumes ? DiskCap{.operations = assumed} : stated_[way];
+  for (const Direction way : {kRead, kWrite}) disk_[way].SetCeiling(machine.disk[way]);
 }
 
 void Policy::ObserveWaits(const Waits& waits, Seconds elapsed, bool starved) {
@@ -56,8 +37,6 @@ void Policy::ObserveWaits(const Waits& waits, Seconds elapsed, bool starved) {
   const auto logged =
       static_cast<double>(waits.log_bytes - std::exchange(log_bytes_, waits.log_bytes));
   disk_[kWrite].Observe(elapsed, {logged, kOperationsPerSync * static_cast<double>(syncs)});
-  recent_operations_ *= std::exp(-elapsed / kWorkMemory);
-  for (const Direction way : {kRead, kWrite}) disk_[way].SetCeiling(CeilingOf(way));
 }
 
 Deadline Policy::ChargeCore(Priority priority, Clock::time_point now, Seconds used) {
@@ -67,7 +46,6 @@ Deadline Policy::ChargeCore(Priority priority, Clock::time_point now, Seconds us
 
 Deadline Policy::ChargeDisk(Priority priority, Direction direction, Clock::time_point now,
                             DiskUse use, Clock::duration waited, bool exempt) {
-  recent_operations_ += use.operations;
   const Deadline until = disk_[direction].Charge(now, use, waited, exempt || !DiskIsShared());
   if (priority != Priority::kJob || direction != kWrite || !DiskIsShared()) return until;
   return std::max(until, sync_.Charge(now, use.bytes));

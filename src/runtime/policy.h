@@ -47,12 +47,9 @@ class Policy {
 
  private:
   bool DiskIsShared() const;
-  DiskCap CeilingOf(Direction way) const;
 
   CoreBudget cores_;
   std::array<DiskBudget, 2> disk_;
-  std::array<DiskCap, 2> stated_;
-  double recent_operations_ = 0;  // Of background work.
   SyncBudget sync_;
   QueueTime socket_;
   int64_t log_syncs_ = 0;

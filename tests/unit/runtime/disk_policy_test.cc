@@ -52,13 +52,10 @@ struct Outcome {
   double sync_p99 = 0;
 };
 
-// It states a cap that no disk here reaches, so nothing is assumed and the real one must be found.
-const Machine kLooseCap{.disk = {DiskCap{kFastBytes * 10}, DiskCap{kFastBytes * 10}}};
-
 // Four workers that write, beside a log that syncs fifty times a second.
 class Simulation {
  public:
-  explicit Simulation(const Disk& given, const Machine& machine = kLooseCap)
+  explicit Simulation(const Disk& given, const Machine& machine = {})
       : disk(given), policy_(machine) {}
 
   Outcome Run(double seconds, int workers, bool requests = true) {
@@ -212,41 +209,6 @@ TEST(DiskPolicy, NeverMeetsACapThatTheMachineStates) {
     Simulation simulation({.cap = cap, .beats = true}, {.disk = {cap, cap}});
     const Outcome outcome = RunJob(simulation, 2);
     EXPECT_GT(outcome.bytes_per_second, 0.8 * std::min(cap.bytes, 64 * kMiB));
-    EXPECT_LT(outcome.sync_p99, 0.003);
-  }
-}
-
-TEST(DiskPolicy, AShortJobNeverMeetsAModestCapThatIsNotStated) {
-  for (const double seconds : {0.5, 2.0, 60.0}) {
-    Simulation simulation({.cap = {.operations = 800}, .beats = true}, Machine{});
-    simulation.most_bytes = kUnlimited;
-    const Outcome outcome = RunJob(simulation, seconds);
-    EXPECT_GT(outcome.bytes_per_second, 800 * kTransferBytes * 0.9) << seconds;
-    EXPECT_LT(outcome.sync_p99, 0.003) << seconds;
-  }
-}
-
-TEST(DiskPolicy, AssumesNoCapOnceTheWorkIsLongOrRequestsHavePassedIt) {
-  const double alone = Simulation({}).Run(10, 4, /*requests=*/false).bytes_per_second;
-  Simulation long_job({}, Machine{});
-  EXPECT_LT(RunJob(long_job, 10).bytes_per_second, 0.5 * alone);
-  long_job.Run(140, 4);
-  EXPECT_GT(long_job.Run(10, 4).bytes_per_second, 0.95 * alone);
-  long_job.Run(3600, 0);
-  EXPECT_LT(RunJob(long_job, 10).bytes_per_second, 0.5 * alone);
-
-  Simulation busy({}, Machine{});
-  busy.syncs_per_second = 500;
-  EXPECT_GT(RunJob(busy, 2).bytes_per_second, 0.95 * alone);
-}
-
-TEST(DiskPolicy, StillFindsACapBelowTheOneAssumed) {
-  for (const DiskCap cap : {DiskCap{.bytes = 64 * kMiB}, DiskCap{.operations = 400}}) {
-    Simulation simulation({.cap = cap, .beats = true}, Machine{});
-    simulation.most_bytes = kUnlimited;
-    const Outcome outcome = RunJob(simulation, 60);
-    const double left = std::min(cap.bytes, (cap.operations - kSyncOperations) * kTransferBytes);
-    EXPECT_GT(outcome.bytes_per_second, 0.75 * left);
     EXPECT_LT(outcome.sync_p99, 0.003);
   }
 }
