@@ -25,6 +25,7 @@ constexpr int64_t kPiecesPerThread = 32;
 // A migration's runs are as large as the collection. Cut in this many segments, at most one of
 // which is partly merged at any time, they shrink as fast as the new copy grows.
 constexpr uint64_t kSegmentsPerRun = 8;
+constexpr uint64_t kSegmentsPerTurn = 4;  // Such runs are small, and each file costs two syncs.
 constexpr uint64_t kLeastSegmentBytes = 256 << 10;
 // A round ends only when its buffers are written, and a crash loses the round. So buffers start
 // with this much among all workers, and grow only while the disk takes them in time.
@@ -32,8 +33,9 @@ constexpr uint64_t kFirstSpillsBytes = 8 << 20;
 constexpr uint64_t kLeastSpillBytes = 256 << 10;
 constexpr double kSpillGrowth = 4;
 constexpr std::chrono::duration<double> kSpillTime{2};
-constexpr double kTurnSeconds = 0.5;
-constexpr uint64_t kLeastTurnBytes = 16 << 20;       // Smaller runs would be merged twice.
+constexpr double kTurnSeconds = 0.3;
+constexpr uint64_t kLeastTurnBytes = 16 << 20;  // Smaller runs would be merged twice.
+constexpr size_t kLimitedWorkers = 3;  // One reads and one writes, while one waits for a sync.
 constexpr double kLimitedBytesPerWriter = 80 << 20;  // In a second.
 
 uint64_t NextSpillBytes(uint64_t limit, uint64_t spilled, Clock::duration took) {
@@ -58,8 +60,7 @@ size_t MostWorkers(const Environment& env, const DiskSpeed& speed) {
   const size_t useful = speed.workers().value_or(env.Threads());
   const double rate = env.store.scheduler().disk_rate(runtime::kWrite);
   if (!env.migration || rate == runtime::kUnlimited) return useful;
-  return std::min(useful,
-                  DiskSpeed::kLeastWorkers + static_cast<size_t>(rate / kLimitedBytesPerWriter));
+  return std::min(useful, kLimitedWorkers + static_cast<size_t>(rate / kLimitedBytesPerWriter));
 }
 
 // What the workers of one round read, opened when one first wants it.
@@ -203,9 +204,11 @@ class Scanner {
   }
 
   void WriteRun() {
-    const uint64_t segment_bytes =
-        copying_ ? std::max(kLeastSegmentBytes, buffer_.bytes() / kSegmentsPerRun)
-                 : std::numeric_limits<uint64_t>::max();
+    const bool limited = runtime::Task::Current()->DiskIsLimited(runtime::kWrite);
+    const uint64_t segments = limited ? kSegmentsPerTurn : kSegmentsPerRun;
+    const uint64_t segment_bytes = copying_
+                                       ? std::max(kLeastSegmentBytes, buffer_.bytes() / segments)
+                                       : std::numeric_limits<uint64_t>::max();
     // A run is smaller than its buffer, and the difference is given back.
     const auto most_bytes = static_cast<int64_t>(buffer_.bytes());
     const bool hold = shared_.holdable_bytes.fetch_sub(most_bytes) >= most_bytes;
