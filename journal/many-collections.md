@@ -89,3 +89,6 @@ database's prefix, or at the name in the filter (`7684b9f`). Three members on on
 | `underway index advise`, once | 0.43 | 4.0 | 23 |
 | Refill a wiped member, once | 1.1 | 10 | |
 | 2,000 inserts into one collection | 1.41 | 1.36 | |
+
+A thirtieth of those collections then got 1,500 documents. Migrating them all took 14.8 times the processor time, and dropping them 25 times
+(12 in elapsed time). A profile of such a migration was led by the walk of the cache of values, at 12%. The drop was not profiled.

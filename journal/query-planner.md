@@ -110,6 +110,14 @@ of an index whose first field the query does not name.
 A profile of one miss had 61% of its time in skips backward, each about 5 µs and charged as one step of 0.06. Such a scan also could not
 pause before its first match, so it could run to its end within one turn.
 
+| `tools/plan_quality.py` on `3cf325a`, every hint, 150 queries a seed, two seeds side by side on 8 cores | Median | Worst | Past 3x of 600 |
+|---|---|---|---|
+| Invoices, seeds 1 to 4 | 1.26-1.33 | 3.8 | 9 |
+| Random skews, new seeds 21 to 24 | 1.13-1.53 | 6.5 | 9 |
+
+So the invoices gained nothing: they had 7, and worst 3.3. The tool now also hints `_id`. Before these changes, random seeds 12 to 14 had 25
+of 450 past 3x with every hint, four seeds side by side. The target is still missed.
+
 What remains is of three kinds:
 
 - **Luck.** A plan with no better bounds meets its matches early, because they lie together in its order. That gave 40 to 120 times for one

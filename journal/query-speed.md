@@ -325,6 +325,9 @@ Ten more passes came on top: three reads, the edit, two comparisons, two checksu
 | The write batch is not grown twice, and a long write does not first read as a short one (`e0c0812`) | 1.7; 1.8 | 7.1; 7.5 | 33; 29 |
 | That, and jemalloc keeps freed blocks of up to 40 MB. Not kept: it would keep jobs' buffers too | 2.3; 1.7 | 4.9; 6.3 | 17; 34 |
 
+Three later runs on `b2333de` gave 2.2, 1.8 and 1.6 ms at 550 KB, where MongoDB took 1.4, 1.9 and 1.5. At 5 MB they gave 10.0, 6.1 and 7.5
+against 6.7, 5.3 and 4.1, and at 14 MB 43, 37 and 43 against 15, 14 and 12. This target is missed.
+
 In a profile at 14 MB, the kernel's zeroing of pages was 51% of the samples. At 550 KB it was 34%, and no other function had 3%. Matching
 MongoDB at every size needs deltas in the store, which is a new format.
 
@@ -340,9 +343,10 @@ answer is therefore a scan of one column, unless the index's format changes.
 | MongoDB without an index, exact | 186 | 127 | 165 |
 | Read each document that shares the key (`a8e933e`) | 34 | 19 | 31 |
 | Scan once those reads have cost as much as a scan (`90aa459`). Only missing fields ever switched | 44 | 26 | 28 |
-| Estimate from sizes after 500 of them (`f4b2301`, `6ff502b`) | See below | 15 | 16 |
+| Estimate from sizes after 500 of them (`f4b2301`, `6ff502b`) | 16 | 15 | 16 |
 | Control: no index, each thread of the scan with its own set of values | 20 | 15 | 15 |
 
+Three runs on `b2333de` took 16, 18 and 15 ms over empty arrays. MongoDB took 0.9, 1.0 and 0.7 by its index, and 164, 204 and 162 without.
 Without the threads' own sets, the control took 42, 22 and 25 ms. Skipping the key would match MongoDB's speed, and was rejected: the answer
 would lack a value that is stored, or depend on the index.
 
