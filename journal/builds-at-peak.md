@@ -105,8 +105,22 @@ memory, which stop a virtual core for up to 8 ms, and the syncs of its tables, b
 At 360,000 operations a second (`5cee02d`, one run) the set served 345,000 for ten minutes, and its writes fell up to 150 s behind. Each
 member's three network threads ran for 2.5 cores and waited for 1.3, the generator used 7.6 of its 8, and the disk takes 2.4 GB/s. So the
 machine's cores were the limit. A build there was live after 2.5 s, and on every member after 22. At 240,000, writes also fell 2 to 6 s
-behind. That is unexplained; the logs showed RocksDB stalling for flushes, perhaps only during the load. 0.4.0 was not run at that rate.
+behind, for [reasons found later](#why-writes-fall-behind-below-the-peak).
 In a closed loop on 1.5 million invoices, in turn, 0.4.0 peaked at 336,000 and 364,000 and `f102dfe` at 331,000 and 350,000. Both logged such stalls.
+
+## Why writes fall behind below the peak
+
+The generator keeps at most 512 writes in flight, as drivers with bounded pools would. So 40,000 writes a second need a mean latency under 13 ms, and 60,000 under 8.5.
+Each stage was timed by the second, in runs at 220,000 to 240,000 operations a second:
+
+| Run | Commit, p50 and p99, ms | Outcome |
+|---|---|---|
+| A quiet host and a fast disk | 1.2; 5 | The rate was held, with the members' cores 40% idle. p99 was 60 to 240 ms, though no network thread's turn passed 32 ms. The generator's six threads were 85% busy |
+| The same machine, while even the consensus thread's rounds took 5 ms at p99, against 1 | 5; 13 | 150,000 were served, and no thread was over 65% busy. The host was probably taking the cores |
+| A slower disk, while all five members compacted | Syncs had a p99 of 10 to 22 | Writes fell 5 s behind, and caught up when syncs returned to 4 ms |
+
+So there are three limits, and none is a queue inside a member. The generator spends 60% of its cores in the kernel, sending on loopback and waking members,
+and about 18% in its own code, so rewriting that would gain little.
 
 ## Wrong guesses
 
