@@ -76,14 +76,14 @@ The member now has 13 threads. Idle, it used 0.6% of a core against 0.4% before 
 
 ## Size
 
-| Lines | 0.3.1 | 0.4.0 | `dadbc19` |
-|---|--:|--:|--:|
-| All of `src/` | 59,827 | 73,923 | 76,776 |
-| What divides cores, disk and memory | 2,669 | 2,404 | 2,548 |
-| Its named constants | 124 | 96 | 102 |
+| Lines | 0.3.1 | 0.4.0 | `dadbc19` | `445fefd` |
+|---|--:|--:|--:|--:|
+| All of `src/` | 59,827 | 73,923 | 76,776 | 78,756 |
+| What divides cores, disk and memory | 2,669 | 2,404 | 2,548 | 2,745 |
+| Its named constants | 124 | 96 | 102 | 123 |
 
 The second row is `runtime/` without its event loop, the paced files, the mechanisms above, a job's throttle, memory pool and disk speed, the backlog and the pacer of large writes,
-or what each of them replaced. It is smaller than in 0.3.1, but the timer and the search for a disk's cap have outweighed these two deletions. The source as a whole has grown with its features.
+or what each of them replaced. It was smaller than in 0.3.1 until the page warmer came back and [the log's feedback](sync-feedback.md) was added. **It is now about the same size**, under one owner. The source as a whole has grown with its features.
 
 ## One event loop, and what `store` still holds
 
