@@ -62,7 +62,7 @@ The policy and its file wrappers grew from 877 lines to 930.
 - **Learning the usual stalls too quickly.** A burst of the member's own unpaced operations then passed for noise, and the limit stayed off for the rest of the job.
 - **Two runs with pauses of 0.4 and 1 s** coincided with copying programs to the machine, and are left out.
 
-## What remains
+## What remained
 
 **A hidden cap on operations** is missed: write p99 is 2 to 3 times normal in the final runs, where 0.3.1 had 9 to 14 in the three that were as quick. The control is the same cap when
 stated, which is met. The job wants about what the disk gives, so it stalls now and then rather than in a row. A lone stall gives no interval, and looks the same on a disk with no cap.
@@ -76,3 +76,71 @@ read p99 was 4.1, 7.7 and 14, against 3.2. What caused those was not traced.
 
 At 300 operations a second a short build sees 60 to 250 writes, so its p99 is about its slowest write. With the cap on bytes stated that was 6 to 10 ms, where an ordinary second's slowest is 3 to 5. At 3,000
 a second, which gives enough samples, p99 did not rise by more than 1.3 times.
+
+## Assuming a cap
+
+Short jobs still missed under a cap on operations, because finding a cap costs more stalls than they can make up for. The setting is the same as above, on six machines.
+A build's tables and columns are dropped from the kernel's cache when traffic begins.
+
+**Roofline.** Reads and writes each have 800 operations a second. The log takes 150 of the writes, and cold requests 200 to 400 of the reads. A build must read 366 groups of
+columns and write 43 MB, which is 450 operations or one second at best. A migration writes about 4.5 GB: 27 s in transfers of 256 KiB, before any file is synced or freed.
+
+A trace of the block layer at `a8e933e` showed:
+
+| Source | Operations | Now |
+|---|---|---|
+| A build's columns, each read alone | 950 to 2,100, of 13 KB | Neighbours are joined, and the next group's come with its directory (`ad235a6`). About 1,100, of 75 KB |
+| Requests' cold reads | 230 a second, of which the scheduler counted 80 | A read that may not wait starts the disk, and the repeated read is then quick. Both are now counted as the kernel counts them (`a5d6c30`) |
+| A migration's data | 200 to 400 a second | Transfers of 512 KiB where operations are few |
+| Its files' syncs | 170 to 300 a second in the scan | Unchanged |
+| An ingest of four tables | 55 at once, the cause of most stalls under a stated cap | Two tables, and the manifest is charged |
+
+Joining gained less than the one operation for each group that a unit test shows. Each piece of the scan opens the young tables again, a table's first group is short, and a read
+splits where its file does.
+
+Two designs then kept a job from meeting a hidden cap. Cells give seconds, and the rise in the worse of read and write p99.
+
+| Hidden cap of 800 | Build | Migration |
+|---|---|---|
+| `a8e933e` | 4.1, 5.1 s; 24x, 4.5x | 53-69 s; 1.9x, 2.3x, 2.6x, 4.7x |
+| A ramp: 650 operations a second, or 1.3 times the last second's (not landed) | 1.9-3.0 s; 1.2-2.3x in six runs | 39-48 s; 1.4-4.1x in six |
+| **An assumed cap** of 750, for the first 50,000 operations (`0201cd3`, `a5d6c30`) | 3.5-5.7 s; median 1.4x of 30 | 53-55 s; 0.8x, 1.5x, 1.5x, 1.7x, 1.9x, 2.0x |
+| The same, with a build's writes kept at 256 KiB (`0c36441`) | BUILD_F | |
+
+The ramp costs a fast disk only seconds, but any job that wants more reaches the cap within three seconds, and then stalls too lightly for the cap to be found. The assumed cap
+is handled exactly as a stated one, so it needed no second controller. It applies only while requests ask for 20 to 1,000 operations a second, and is at least twice theirs.
+Larger transfers alone, under the stated cap, gave a migration 60-64 s at 256 KiB, 45-47 s at 512 KiB and 37-45 s at 1 MiB, with write p99 at 1.0-1.7x, 1.0-1.7x and 1.5-2.4x.
+
+**The price** is paid on a fast disk with light traffic. There a cold build took 1.9 to 5.5 s instead of 0.5 to 1.3, and a migration 51 to 53 s instead of 19 to 42. It ends after about two
+minutes of work. Measuring the disk at the start would spare those, but is another mechanism, and misses a cap that is set later. The scheduler grew by 45 lines, where it was meant to shrink.
+
+**What remains is not the cap.** In three traced migrations no tenth of a second, or one in a hundred, was full. With no cap at all and the same pace, the rise was 0.7x to 1.8x, and unpaced it was
+0.8x to 2.2x. That is 1 to 3 ms on a normal p99 of 2 to 4. The likely cause is the log's sync waiting for the job's transfers in the disk's own cache, which was not traced.
+A hidden cap under about 600 operations a second is still found by meeting it.
+
+Some runs overlapped by mistake, so that two generators wrote the same invoices. They reported wrong answers until the data was loaded again, and are left out.
+
+## Five machines that the host throttles
+
+The [five-machine build](../docs/performance.md#capped-disks) misses its p99 for want of cores, not of disk. A real-time thread that slept for 4 ms at a time was late by 12 to 25 ms, five to ten times a
+second, whenever a build ran, and almost never otherwise. Stolen time rose from under 2% to 5-18% of the machine. So the host holds each machine, with the work done for its disk and network, to a quota.
+
+**Roofline.** A machine gets about 1.7 cores before it is stopped. Requests and the network use 1.2 to 1.4 on the leader and 0.7 to 1.1 on a follower. A build costs about 5 core-seconds, so without
+being stopped a follower needs 5 to 8 s, and the leader 10 to 17.
+
+| | Live; everywhere, s | Read p99, ms | Write p99, ms |
+|---|---|---|---|
+| `a8e933e`: a job takes all that is idle | 8.0; 9.4 | 6.8 → 17 | 13 → 35 |
+| | 5.5; 13 | 9.9 → 18 | 30 → 33 |
+| | 8.5; 11 | 6.1 → 16 | 16 → 41 |
+| `a5d6c30`, likewise | 8.0; 13 | 7.4 → 18 | 28 → 74 |
+| | 5.3; 12 | 9.7 → 14 | 39 → 49 |
+| | 8.7; 11 | 10 → 19 | 22 → 35 |
+| More stolen time than usual slows the job (`3893313`; the first row is its prototype) | 9.8; 19 | 11 → 13 | 33 → 37 |
+| | 10.5; 16 | 8.1 → 12 | 25 → 35 |
+| | 11.3; 49 | 9.7 → 11 | 36 → 36 |
+E3
+| Control: the member is told that it has 1.1 cores | 9.9; 17 | 13 → 12 | 36 → 45 |
+
+Feedback meets the goal for p99 and misses the one for time, and one member then took 49 s. It would also serve only one kind of host, so it was taken back (`96efa86`). A quota
+that the control group states has the effect of the control.
