@@ -20,7 +20,7 @@ since a refusal costs nearly as much as a small read.
 
 A write with `w: 0` is never refused for delay, since its client would not hear of it. Nor is a `getMore`, which would lose its cursor.
 
-[The last section](#floods) has the runs. `test_overload.py` floods a member through PyMongo while its disk hangs, and
+[A later section](#floods) has the runs. `test_overload.py` floods a member through PyMongo while its disk hangs, and
 checks that each refused write had no effect and that nothing is refused afterwards.
 
 ## Fair shares
@@ -86,3 +86,23 @@ read/write in ms, with retries included. *After* begins 3 s after the flood and 
 No answer was wrong. These runs predate the sharing of queues among clients, which is why the steady writes waited for seconds. A flood of
 huge requests fills the link, which small requests share. A flood that is short of cores, and arrives on a few multiplexed connections,
 is not refused: it waits in its own sockets while other connections take their turns.
+
+## Beside 0.3.1, after the redesign
+
+Three members with one core each share an 8-core machine with the tool, which ran as above but with 32,768 sessions. Releases took turns. Cells give the steady requests' p99 in the worst
+second of the flood, as read/write in ms, for each run. Beside the flood of writes it was normal again within 3 s. No answer was wrong, and no request of the flood of writes failed.
+
+| Flood | 0.3.1 | `a8e933e` | `6399c4b` |
+|---|---|---|---|
+| Small writes, short of cores: 20,000 to 31,000 a second, none refused | 36/96; 32/82; 40/81 | **96/213; 135/311; 115/270; 108/240** | 52/91; 53/122; 43/85 |
+| Requests of 16 to 47 MB | 133/236 | 127/256; 119/365 | 74/128 |
+| Slow readers | 1/11 | 1/4; 1/5 | 3/5 |
+| The leader's most memory in any of them, MiB | 2,304 | 2,529 | 2,428 |
+| 8,192 sessions of writes on one disk of 15 MiB/s: about 5,500 a second, and 150,000 to 250,000 retries | 770/2,490; 729/1,819 | 143/3,867; 103/2,378 | Not run |
+
+**The redesign had tripled the steady requests' wait in the first row.** The shared event loop runs what a task posts in the same turn, up to three times over. So a connection that had used its
+steps and yielded ran again before any other socket was read. It now waits for the next turn.
+
+On the capped disk, steady reads wait a sixth as long as in 0.3.1, but **steady writes wait no less**, and are refused about as often: 72,000 to 112,000 retries against 73,000 to 80,000. The likely cause is
+that a client's share is a part of recent admissions, which is nothing while a flush stalls the disk. That was not traced. The tool first showed 9 s there for another reason. Its steady generator had 256 sessions, too few for its
+rate once each write waits in a full queue, and now has 4,096.
