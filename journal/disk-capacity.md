@@ -91,7 +91,7 @@ A trace of the block layer at `a8e933e` showed:
 |---|---|---|
 | A build's columns, each read alone | 950 to 2,100, of 13 KB | Neighbours are joined, and the next group's come with its directory (`ad235a6`). About 1,100, of 75 KB |
 | Requests' cold reads | 230 a second, of which the scheduler counted 80 | A read that may not wait starts the disk, and the repeated read is then quick. Both are now counted as the kernel counts them (`a5d6c30`) |
-| A migration's data | 200 to 400 a second | Transfers of 512 KiB where operations are few |
+| A migration's data | 200 to 400 a second | Transfers of 512 KiB under a stated cap of few operations |
 | Its files' syncs | 170 to 300 a second in the scan | Unchanged |
 | An ingest of four tables | 55 at once, the cause of most stalls under a stated cap | Two tables, and the manifest is charged |
 
@@ -103,27 +103,46 @@ Two designs then kept a job from meeting a hidden cap. Cells give seconds, and t
 | Hidden cap of 800 | Build | Migration |
 |---|---|---|
 | `a8e933e` | 4.1, 5.1 s; 24x, 4.5x | 53-69 s; 1.9x, 2.3x, 2.6x, 4.7x |
-| A ramp: 650 operations a second, or 1.3 times the last second's (not landed) | 1.9-3.0 s; 1.2-2.3x in six runs | 39-48 s; 1.4-4.1x in six |
-| **An assumed cap** of 750, for the first 50,000 operations (`0201cd3`, `a5d6c30`) | 3.5-5.7 s; median 1.4x of 30 | 53-55 s; 0.8x, 1.5x, 1.5x, 1.7x, 1.9x, 2.0x |
-| The same, with a build's writes kept at 256 KiB (`0c36441`) | BUILD_F | |
+| A ramp: 650 operations a second, or 1.3 times the last second's (not landed) | 1.9-3.0 s; 0.9-2.3x in six runs | 39-48 s; 1.4-4.1x in six |
+| An assumed cap of 750, for the first 50,000 operations (`0201cd3`, `a5d6c30`) | 3.5-7.0 s; median 1.4x of 30 (0.7-6.7) | 53-55 s; 0.8x, 1.5x, 1.5x, 1.7x, 1.9x, 2.0x |
+| The same, with a build's writes kept at 256 KiB (`0c36441`) | 3.7-6.3 s; median 1.1x of 12 (0.7-1.8) | 49-52 s; 0.9x, 1.0x, 1.1x, 1.1x, 1.4x, 2.0x |
 
 The ramp costs a fast disk only seconds, but any job that wants more reaches the cap within three seconds, and then stalls too lightly for the cap to be found. The assumed cap
-is handled exactly as a stated one, so it needed no second controller. It applies only while requests ask for 20 to 1,000 operations a second, and is at least twice theirs.
+was handled exactly as a stated one, so it needed no second controller. It applied only while requests asked for 20 to 1,000 operations a second, and was at least twice theirs.
 Larger transfers alone, under the stated cap, gave a migration 60-64 s at 256 KiB, 45-47 s at 512 KiB and 37-45 s at 1 MiB, with write p99 at 1.0-1.7x, 1.0-1.7x and 1.5-2.4x.
 
-**The price** is paid on a fast disk with light traffic. There a cold build took 1.9 to 5.5 s instead of 0.5 to 1.3, and a migration 51 to 53 s instead of 19 to 42. It ends after about two
-minutes of work. Measuring the disk at the start would spare those, but is another mechanism, and misses a cap that is set later. The scheduler grew by 45 lines, where it was meant to shrink.
+**The assumed cap met the goal, and was taken out for its price** (`b2333de`). Every fast disk with light traffic paid. There a cold build took up to 5.5 s instead of 0.5 to 1.3, and a migration
+51 to 53 s instead of 19 to 42. A job's own entries in the log also passed for traffic, so migrating 900 small collections on an idle set took 43 s instead of 12. It added 20 lines to a scheduler
+that was meant to shrink. Measuring the disk at the start would spare fast disks, but is another mechanism, and misses a cap that is set later. It was not built.
 
-**What remains is not the cap.** In three traced migrations no tenth of a second, or one in a hundred, was full. With no cap at all and the same pace, the rise was 0.7x to 1.8x, and unpaced it was
-0.8x to 2.2x. That is 1 to 3 ms on a normal p99 of 2 to 4. The likely cause is the log's sync waiting for the job's transfers in the disk's own cache, which was not traced.
-A hidden cap under about 600 operations a second is still found by meeting it.
+### The final runs
+
+At `b2333de` for the cap on operations, and `445fefd` for the cap on bytes. Each job is the first after a restart, so no cap is known. Cells give seconds, and the median and range of the rise in p99.
+
+| Job | Cap | 0.3.1 | Stated | Hidden |
+|---|---|---|---|---|
+| Migration | 64 MiB/s | 79-81; 1.4x (1.4-1.5) | 69-79; 1.1x (0.7-1.4) | 69-75; 1.6x (1.0-2.6) |
+| Migration | 800 operations | 57-67, and once 172; 12x (3.8-16) | 43-48; 1.6x (0.9-2.0) | 48-63, and once 176; 2.0x (1.4-12) |
+| Build, at 3,000 requests a second | 64 MiB/s | 32-34; 1.7x (1.0-3.2) | 1.4-2.7; 1.3x (0.8-2.4) | 1.1-3.5; 8x (2.7-19) |
+| Build, at 300 | 64 MiB/s | | 1.3-1.6; 1.6x (1.0-2.6) | 1.0-1.5; 17x (3.0-25) |
+| Build | 800 operations | 37-46; 18x (3.3-30) | 2.7-5.6; 1.5x (0.8-1.8) | 2.9-4.3; 23x (18-25) |
+
+Four more builds by 0.3.1 under the cap on operations took 6 to 7 s, at 1.1x to 6.6x. By their normal read p99, the cache was still warm.
+
+- **A short build on a hidden cap** can afford 10 to 40 ms of stalls, and the first one takes 50 to 100. So it can meet the goal only by never reaching the cap, which needs a guess or a statement.
+  The stated cap is the control. The earlier 0.9-1.6x under a hidden cap on bytes did not recur: in this setting `a8e933e` gives 2.9x to 23x.
+- **A migration under a stated cap on operations** is at the goal's edge. With twelve runs from `a5d6c30` and `0c36441`, which pace it alike, the median of 18 is 1.45x. What remains is mostly not the cap. In a traced
+  migration at about that pace, 3 of 540 tenths of a second were full. With no cap at all and the same pace the rise was 0.7x to 1.8x, and unpaced it was 0.8x to 2.2x. That is 1 to 3 ms on a
+  normal p99 of 2 to 5. The likely cause is the log's sync waiting for the job's transfers, which was not traced.
+- **The migration of 176 s** was not traced. In the next twelve, the limit on writes was mostly 110 to 170 MiB/s and dipped to between 23 and 60. The limit on reads fell to 6 to 8 MiB/s near the end of four of them.
+  So a cap on operations that is met with small reads passes for a low cap on bytes.
 
 Some runs overlapped by mistake, so that two generators wrote the same invoices. They reported wrong answers until the data was loaded again, and are left out.
 
 ## Five machines that the host throttles
 
 The [five-machine build](../docs/performance.md#capped-disks) misses its p99 for want of cores, not of disk. A real-time thread that slept for 4 ms at a time was late by 12 to 25 ms, five to ten times a
-second, whenever a build ran, and almost never otherwise. Stolen time rose from under 2% to 5-18% of the machine. So the host holds each machine, with the work done for its disk and network, to a quota.
+second, whenever a build ran, and seldom otherwise. Stolen time rose from mostly under 2% to 5-18% of the machine. So the host holds each machine, with the work done for its disk and network, to a quota.
 
 **Roofline.** A machine gets about 1.7 cores before it is stopped. Requests and the network use 1.2 to 1.4 on the leader and 0.7 to 1.1 on a follower. A build costs about 5 core-seconds, so without
 being stopped a follower needs 5 to 8 s, and the leader 10 to 17.
@@ -139,8 +158,8 @@ being stopped a follower needs 5 to 8 s, and the leader 10 to 17.
 | More stolen time than usual slows the job (`3893313`; the first row is its prototype) | 9.8; 19 | 11 → 13 | 33 → 37 |
 | | 10.5; 16 | 8.1 → 12 | 25 → 35 |
 | | 11.3; 49 | 9.7 → 11 | 36 → 36 |
-E3
+| | 13.2; 20 | 8.4 → 13 | 24 → 33 |
 | Control: the member is told that it has 1.1 cores | 9.9; 17 | 13 → 12 | 36 → 45 |
 
 Feedback meets the goal for p99 and misses the one for time, and one member then took 49 s. It would also serve only one kind of host, so it was taken back (`96efa86`). A quota
-that the control group states has the effect of the control.
+that the control group states should have the effect of the control.

@@ -233,3 +233,47 @@ Cores used over the 10 minutes with 360,000 operations a second offered:
   through the leader's tunnel. Ours wait in their sockets for a network thread.
 - **A follower's read waits for the newest write that its client has seen**, so it inherits the tails of the leader's link, of its own log
   sync and of apply.
+
+## Five machines after the redesign
+
+Five machines of 8 cores with 4 million invoices, at `b2333de`, one run of each kind. Generators were placed as [before](#ten-minutes-on-five-machines): the leader's sends 94% of the writes, and each
+follower's reads from its own member. No answer was wrong, no request failed, and the audits passed on every member.
+
+The rate rose in steps of 18 s. Cells give the p99 of the median second in ms, and a range spans the generators. The control is `network_bench` in the same placement for 6 s, beside four streams of the log's size.
+
+| Operations a second | Read p99 | Write p99 | With no database: reads | Writes |
+|--:|---|---|---|---|
+| 90,000 | 0.8-4.8 | 11-16 | | |
+| 120,000 | 1.0-5.4 | 13-17 | | |
+| 150,000 | 2.3-9.7 | 17-27 | | |
+| 180,000 | 3.3-14 | 23-31 | 1.2-6.1 | 1.7-6.9 |
+| 210,000 | 9.1-13 | 44-58 | | |
+| 240,000 | 8.1-21 | 62-68 | 0.5-15 | 3.0-8.5 |
+| 300,000 | 15-64 | 72-180 | | |
+| 360,000 | Not tried | | 2.0-44 | 5.4-7.7 |
+
+Every step was served in full. The goal's p99, 5 ms for reads and 20 for writes, is about reached at 120,000. The control misses it for reads on one machine at 180,000 and on three at 360,000, so these machines
+cannot show the goal. But the write p99 above 180,000 is Underway's or the generator's, not the network's. At 240,000 it was 178 to 6,357 ms before the redesign, on other machines and over ten minutes.
+
+**Ten minutes at 150,000.** Write p99 was 24 ms from the leader's machine and 27 to 40 from the others, and the longest pause in writes was 84 ms. Read p99 was 2.7, 6.5, 7.6 and 60 on the four followers. The last had
+4.5 in its median second and 287 in its worst ten, which was not traced.
+
+**Builds.** Each run had four, 25 s apart, and the leader was killed 0.6 s into the last and started again at once. The second run spread reads and writes evenly over the five generators, so that a new leader changes
+nothing about the placement. With no database that placement has a write p99 of 11 to 13 ms through the tunnels, at 120,000.
+
+| | 150,000, writes from the leader's machine | 90,000, spread evenly |
+|---|---|---|
+| Live after, s | 2.2; 1.4; 1.6 | 1.4; 1.5; 1.6 |
+| Write p99 in a usual second, ms | About 20 | About 35 |
+| In a build's worst second | 50-53; 36-43; 61-64 | 56-62; 102-113; 45-60 |
+| Read p99 in a usual second | 2-6 | 2-4, and 11 on the leader |
+| In a build's worst second | 3-22; 5-38; 10-20 | 5-26; 3-44; 3-20 |
+| Longest write pause in the 8 s from a build's start | 42; 58; 55 | 60; 84; 55 |
+| With the leader killed: live after, s | 1.8 | 3.2 |
+| Writes resumed after, s | 0.87-0.95 | 0.87-0.99 |
+| p99 afterwards | Not normal in 30 s | Normal after 23 s |
+
+So builds end at this rate, but their p99 is 1.3 to 3 times normal for writes. Seconds without a build reach 50 to 90 ms too, about once in ten.
+
+Neither kill meets the goal of a normal p99 in 10 s. In the first run nearly all writes then crossed one tunnel: they were 2 to 3 s late at first, caught up after 22 s, and stayed near 95 ms. In the second, the backlog was gone
+after 4 s. Then write p99 rose to about 300 ms every other second for 16 s, and reads on every member stalled with it. That was not traced.
