@@ -112,7 +112,7 @@ was handled exactly as a stated one, so it needed no second controller. It appli
 Larger transfers alone, under the stated cap, gave a migration 60-64 s at 256 KiB, 45-47 s at 512 KiB and 37-45 s at 1 MiB, with write p99 at 1.0-1.7x, 1.0-1.7x and 1.5-2.4x.
 
 **The assumed cap met the goal, and was taken out for its price** (`b2333de`). Every fast disk with light traffic paid. There a cold build took up to 5.5 s instead of 0.5 to 1.3, and a migration
-51 to 53 s instead of 19 to 42. A job's own entries in the log also passed for traffic, so migrating 900 small collections on an idle set took 43 s instead of 12. It added 20 lines to a scheduler
+51 to 53 s instead of 19 to 42. A job's own entries in the log also passed for traffic, so migrating 900 small collections on an idle set took 43 s instead of 12. It added 27 lines to a scheduler
 that was meant to shrink. Measuring the disk at the start would spare fast disks, but is another mechanism, and misses a cap that is set later. It was not built.
 
 ### The final runs
@@ -135,7 +135,7 @@ Four more builds by 0.3.1 under the cap on operations took 6 to 7 s, at 1.1x to 
   migration at about that pace, 3 of 540 tenths of a second were full. With no cap at all and the same pace the rise was 0.7x to 1.8x, and unpaced it was 0.8x to 2.2x. That is 1 to 3 ms on a
   normal p99 of 2 to 5. The likely cause is the log's sync waiting for the job's transfers, which was not traced.
 - **The migration of 176 s** was not traced. In the next twelve, the limit on writes was mostly 110 to 170 MiB/s and dipped to between 23 and 60. The limit on reads fell to 6 to 8 MiB/s near the end of four of them.
-  So a cap on operations that is met with small reads passes for a low cap on bytes.
+  Probably a cap on operations that is met with small reads passes for a low cap on bytes.
 
 Some runs overlapped by mistake, so that two generators wrote the same invoices. They reported wrong answers until the data was loaded again, and are left out.
 
