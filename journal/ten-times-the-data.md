@@ -177,12 +177,12 @@ The method is [as above](#ten-times-the-documents). No answer of 5,919,022 was w
 | Unique build | 3.3; 2.3; 2.2 | 37.2; 22.1; 22.3 | 9.7 |
 | Migration, once: a majority; every member | 10.9; 14.6 | 185; 224 | **17; 15** |
 
-The host took an eighth of the first leader's time, and at moments most of it. But the quickest follower also took 120 s, and read a flat
+The host took an eighth of the leader's time, and at moments most of it. But the quickest follower also took 120 s, and read a flat
 100 MB/s for half of that, from a disk that gives over 650. Three of its five workers were asleep.
 
 **An accident passed for a cap.** A job that is bound by its cores moves the same bytes between any two stalls, so the finder of caps sees "the same rate
 twice". In a trace, one heavy stall and a slight one 0.7 s later set a limit for a member of four. That costs 15% at first, and much more in a phase that could read faster.
-Such a limit rose for two minutes before it lapsed. Without one, a follower took 77 to 121 s.
+Such a limit rose for two minutes before it lapsed. Without one, three followers took 105 to 121 s.
 
 | Option | |
 |---|---|
@@ -190,7 +190,7 @@ Such a limit rose for two minutes before it lapsed. Without one, a follower took
 | Remember the disk's best speed, and doubt a cap far below it | On paper. Caps change, as when a volume's burst ends |
 | Lift the limit at once when it has passed the capacity by a fifth, since no stall could then confirm it (`62e699e`) | Kept. It halves the time. In simulation, a minute after a cap is lifted, a job moves over 300 MiB/s, where it moved 133 |
 
-**Documents of 200 bytes get little from column files.** A table holds one in about 90 bytes, and 12% of that does not fit all three indexed fields. So these
+**Documents of 200 bytes get little from column files.** A table holds one in about 90 bytes, and 12% of that has no room for `due`, one of the three indexed fields. So these
 builds read whole documents: 110 bytes each from a cold disk, against 17 for a document of 1,670 bytes. The comparison reads the new copy whole too.
 
 ## Estimates for 2 TB
