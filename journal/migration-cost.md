@@ -55,7 +55,7 @@ One run back is missing. The tool ended early, and its message was lost; a repea
 Five members of 4 cores on one machine, with 1.5 million invoices (`3a750be`), spent **78, 55 and 51 µs** on the way to format 2, and **47, 49 and 47** on the way back.
 The first run waited 32 s for its host. The target is missed.
 
-## The roofline, and what remains
+## The cost with runs of documents
 
 Shares of one member's profile at `a4d7abd`, and the µs that they make of the 9.5 that it used without the profiler:
 
@@ -65,4 +65,56 @@ Shares of one member's profile at `a4d7abd`, and the µs that they make of the 9
 | 2.7 | 1.5 | 1.1 | 1.1 | 1.1 | 0.4 | 0.2 | 1.4 |
 
 A member that sorts its own copy must move 3,100 bytes through the kernel, compress and decompress twice, and write columns. Those come to 5.3 µs before it
-has made, sorted or copied an entry, and the target leaves it 5. No single function has over 10%. Reaching 25 µs takes the design in which one member sorts.
+has made, sorted or copied an entry, and the target leaves it 5. No single function has over 10%.
+
+## Runs of keys, for cached documents
+
+A document that is in the cache of values need not travel through the runs. Since `0253e10` the scan writes its key in the old copy instead, and the
+merge fetches it, eight at a time. That saves a compression, a decompression and half of the bytes written. `src/job/reference.h` says why it is exact.
+
+It applies only if a sample shows half of the collection in the cache, and the job has no rate limit. Otherwise too many documents would leave the cache before
+the merge, and each would cost a random read. A restart empties the cache, so the merge then reads all of them that way. That was tested, but not timed.
+
+| Choice | Outcome |
+|---|---|
+| Compare each document's key with the cached item's | Built first. It waits for memory twice, and took 10% of the migration |
+| Trust the 8-bit tag in the cache's bucket | Kept. It is wrong for up to one uncached document in fifty, which is then read from its table |
+| Scan the column files instead of the tables | On paper. It saves about 0.6 µs, but the comparison reads the same files, so a document that they lacked would be lost unnoticed |
+| Fetch at the latest snapshot | On paper. Each ingest would need a flush first. The merge holds one snapshot instead |
+
+`4b0d38b` also changed how the cache moves: a value gets its new key where it lies, instead of being copied twice.
+
+Each change alone, in µs a document. One member of 4 cores had 900,000 invoices, and the builds took turns.
+
+| | To format 2, after the load | Back | To format 2 again | Bytes moved, back |
+|---|---|---|---|--:|
+| `a8e933e` | 11.4; 14.1; 13.5 | 7.8; 9.3; 9.8 | 9.9; 9.5; 11.7 | 3,170 |
+| New keys in place (`4b0d38b`) | 11.7; 12.5; 14.7 | 10.1; 10.6; 10.5 | 10.2; 10.7; 11.3 | 3,170 |
+| And runs of keys (`b2e613c`) | 9.4; 8.0; 8.8 | 7.0; 7.3; 7.9 | 8.0; 8.0; 8.8 | 1,830 |
+
+**New keys in place showed no gain in these totals,** and the way back was slower. In profiles the move fell from about 8% of the samples to 5%, which is less than runs vary.
+
+Five members of 4 cores on one machine, with 1.5 million invoices, in turn. These are µs for all five.
+
+| | To format 2, after the load | Back | Seconds, back | Peak disk: to format 2; back |
+|---|---|---|---|---|
+| `179c98f` | 74; 64; 55 | 47; 53; 50 | 10.0; 9.3; 8.9 | 2.51x to 2.61x; 2.11x to 2.14x |
+| `b2e613c` | 40; 36; 35 | 30; 29; 29 | 4.5; 4.7; 4.7 | 2.39x to 2.40x; 2.00x |
+
+The first migration also flushes the end of the load. That is 8% of its samples, and those documents are missing from the size that its peak is divided by. So the tool now migrates
+to format 2 a second time, where runs of documents peaked at 2.13x to 2.23x.
+
+## The roofline, and what remains
+
+The target of 25 µs is **missed** by a fifth on the way back, and by more on the way to format 2. Shares of one member's profile on the way back, at `0253e10`, with 1.5 million
+invoices of which about a quarter were not cached:
+
+| Kernel | Columns | Compressing | The cache: fetching and moving | Copying | Decompressing | Checksums | Keys, sorting, merging and the rest |
+|--:|--:|--:|--:|--:|--:|--:|--:|
+| 30% | 15% | 13% | 7% | 5% | 4% | 3% | 23% |
+
+Any member that makes its own copy must read and decompress the old one, compress the new one, write its columns, and pass both through the kernel. That is about three fifths of the 5.9 µs that a
+member spends, or 18 of the set's 25. The other 11 would have to fall to 7, and no function among them has more than 5% of the profile.
+
+On the way to format 2, just after a load, the kernel took 44%. Clearing new pages for its cache was 27% of all samples, against 4% on the way back, when it reuses freed ones. The likely cause is that a
+virtual machine pays for the first touch of each page. A collection that is not cached still costs [what it did](#the-cost-with-runs-of-documents).

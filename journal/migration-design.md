@@ -87,19 +87,24 @@ copies are in different orders, so no range of one matches a range of the other,
 | Recreate RocksDB's snapshot from its sequence number after the restart | The versions are still on disk, but only a private field could say so |
 | Hard links to the tables and column files of one flushed state, with the sums beside them | Kept (`65352c3`). It costs one barrier, and the same disk space as the snapshot did |
 
-The tables are released when the sums are complete, since the turn to switch can be long in coming. A pause releases them too, or compactions would let them grow
-to a third and a fourth copy; the comparison then begins again. Two targets can share a table, as from one cluster field to another, which the first version missed.
+The tables are released when the sums are complete, since the turn to switch can be long in coming. At first a pause released them too, since compactions would let them grow
+to a third and a fourth copy, and the comparison began again. A migration that ran only in short windows could then never end. Since `0253e10` a pause keeps them until
+a tenth of their bytes have no other link. Two targets can share a table, as from one cluster field to another, which the first version missed.
 
 ## A build that is paused through a switch
 
 It begins again, and that stays. Each index entry ends in its document's key, which the switch changes. Converting the runs would need a lookup for each entry,
 and scanning the new copy's columns costs less: about 0.3 µs a document, or 3% of the migration. Making the switch wait would let a paused job hold up another.
+No promise is broken: the limit of 10 s is on what a crash loses, and the manual states this case.
 
 ## Hot data
 
 The cache of values is keyed by copy, so a switch emptied it in effect. Keying it by collection and `_id` would have touched every read and write.
 Instead the documents that were read lately are offered under their new keys before the switch, and the rest after it. The cache already refuses a value
 whose key was written since the offering snapshot, so this needs no lock.
+
+Format 2 caches a second, small item for each document. With 10 million invoices the cache had about one slot for each, so those items pushed out half of the documents. A follower
+read 1.3 MB/s from its files before the switch, and 9 after. Since `b2e613c` a cache that is over half full gets that item only for documents that were read lately.
 
 ## Release 0.4.0 beside 0.3.1
 

@@ -78,12 +78,41 @@ Five machines of 2 cores and 8 GiB, disks capped at 64 MiB/s each way, 10 millio
 | | 1 | 397 | **1.81x** | 7.3; **14.6**; 7.1 | 10.9; 9.9; 8.1 | 28; 64 |
 | | 2 | 378 | **1.72x** | 7.3; 10.0; 8.8 | 10.9; 8.4; 6.7 | 28; 50 |
 
-**The latest code misses it,** on the same machines. In its runs two or three followers took 315 to 341 s, as before, and the others 377 to 397; the leader waits for them.
-The cause was not found. Two changes in between could slow a member: `a45b7df`, which keeps a disk's capacity once found, and the floor below, since a
-member here needs 0.75 of a core and its floor is 0.125. The set passed its audit afterwards.
+The last of these **missed it,** on the same machines. In its runs two or three followers took 315 to 341 s, as before, and the others 377 to 397; the leader waits for them.
+The set passed its audit afterwards.
 
-The scheduler leaves 15% of a cap to requests, which alone makes 1.18x. In the first run the merge wrote at that limit, 54 MiB/s, but the scan read only 47. The
-likely cause is that all workers write their last run together at the end of each round, and nothing reads meanwhile.
+### Why some members were slow
+
+Two changes in between could slow a member: `a45b7df`, which keeps a disk's capacity once found, and the floor below. On quieter machines the same code took 305 s, and four lone
+members 267 to 270 with part of their data cached. No limit fell below the stated cap's, which speaks against the first.
+
+The floor reproduces it. A job that got too little for half a second was held to 0.125 of a core for ten, and a member here needs 0.8. So each short shortage, as when a compaction or the host takes
+both cores, cost about 8 s. Since `705aeab` the first lasts one second, and the workers then return to the idle class. Only one that comes back within 3 s lasts ten.
+
+In one migration, members ran different builds with cold caches. Two also had both cores filled for 0.8 s in every 36, during the scan and the start of the merge.
+
+| | Cores filled | Scan, s | Merge, s | All, s |
+|---|---|--:|--:|--:|
+| `a8e933e` | Yes | 204 | 166 | **378** |
+| `705aeab` | Yes | 152 | 165 | 323 |
+| `705aeab` | No | 139; 139 | 158; 170 | 303; 317 |
+
+### Keeping the disk reading
+
+The scheduler leaves 15% of a cap to requests. At the remaining 54 MiB/s, reading the old copy takes 140 s and writing the new one 148, and neither can begin before the other ends. That roofline is 1.3x the bound.
+
+The merge wrote at that limit, but the scan read only 43. At the end of each round all workers write their last runs, and nothing reads. A model of that gave 44, and was used to choose what to build.
+Ending the workers one after another gained nothing in it. Smaller buffers did.
+
+| Workers; seconds of the limit in each one's turn | Model, MiB/s | Measured | |
+|---|--:|--:|---|
+| 4; 0.7 (`a8e933e`) | 44 | 40 to 44 | |
+| 2; 0.5 (`705aeab`) | 50 | 49 to 51 | But 39 to 44 in one migration, which took **346 s**. Three members' disks stalled at the same moment in it, and writes paused for 1 s |
+| 4; 0.3 | 49 | 48 | 80 s of scan |
+| 3; 0.3, with half as many files (`eac2bc5`, kept) | 49 | 49 to 50 | Likewise |
+
+Shorter turns make more runs, and each range of the merge reads a block of every run. With 92 ranges the merge read 41 MiB/s, and often waited for that, as the table before shows. With about 37 (`3dc6c76`) it took 147 to 153 s.
+Carrying the buffers into the next round would close the rest of the gap, about 12 s. It was not built, since every checkpoint, pause and change of phase would have to know of them.
 
 ## At 360,000 operations a second
 
