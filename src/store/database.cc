@@ -3,8 +3,10 @@
 #include <rocksdb/convenience.h>
 #include <rocksdb/listener.h>
 
+#include <chrono>
 #include <map>
 #include <set>
+#include <thread>
 
 #include "base/logging.h"
 #include "engine/cache_keeper.h"
@@ -21,6 +23,7 @@ namespace {
 
 constexpr uint64_t kMemtableEntryBytes = 32;  // Besides its key and value.
 constexpr int kManyLevel0Tables = 20;         // Half of what slows writes.
+constexpr std::chrono::milliseconds kRefusedFlushWait{10};
 
 // Their keys are distinct: a session's begins with a letter that no prefix reaches.
 bool CachesValues(Family family) {
@@ -253,7 +256,13 @@ void Database::StartFlush() {
   rocksdb::FlushOptions options;
   options.wait = false;
   options.allow_write_stall = true;
-  const rocksdb::Status status = db_->Flush(options, handles_);
+  rocksdb::Status status = db_->Flush(options, handles_);
+  // RocksDB refuses while it has stopped writes. The next step would wait for the same thing.
+  while (status.IsTryAgain() && !stopped_) {
+    scheduler_->HurryUpkeep();
+    std::this_thread::sleep_for(kRefusedFlushWait);
+    status = db_->Flush(options, handles_);
+  }
   if (!status.ok()) Stop(ToError(status, "flush the store"));
   ThrowIfStopped();
 }

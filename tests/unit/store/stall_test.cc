@@ -116,5 +116,42 @@ TEST_F(StoreTest, IngestsAndWritesBothEndOnceAStalledCompactionResumes) {
   EXPECT_EQ(entries, 31);
 }
 
+class StoppedWritesTest : public StoreTest {
+ protected:
+  void SetUp() override {
+    Create();
+    Fill(0, 1);
+    const catalog::IndexId index = db_->CommitIndex(kNs, test::Spec("firm", R"({"firm": 1})"));
+    store().Run([&](Step& step) { target_ = step.BeginIndex(id(), index); });
+    store().Barrier();
+  }
+
+  // Until `compactions_` is reset.
+  void StopWrites() {
+    compactions_.emplace();
+    for (int i = 0; i < 100; ++i) {  // They overlap, so they pile up in level 0.
+      TableWriter table(store(), target_);
+      table.Add("\3same", "");
+      table.Finish();
+      store().Ingest({&table, 1});
+    }
+    ASSERT_TRUE(store().statistics().writes_slowed);
+  }
+
+  Prefix target_;
+  std::optional<CompactionsHeld> compactions_;
+};
+
+TEST_F(StoppedWritesTest, ABarrierWaitsUntilTheyResume) {
+  Fill(1, 1);
+  StopWrites();
+  auto barrier = std::async(std::launch::async, [&] { store().Barrier(); });
+  EXPECT_EQ(barrier.wait_for(std::chrono::milliseconds(300)), std::future_status::timeout);
+  compactions_.reset();
+  barrier.get();
+  EXPECT_EQ(store().DurablePosition(), db_->Current()->position());
+  Fill(2, 1);
+}
+
 }  // namespace
 }  // namespace underway::store
