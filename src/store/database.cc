@@ -24,6 +24,7 @@ namespace {
 constexpr uint64_t kMemtableEntryBytes = 32;  // Besides its key and value.
 constexpr int kManyLevel0Tables = 20;         // Half of what slows writes.
 constexpr std::chrono::milliseconds kRefusedFlushWait{10};
+constexpr std::chrono::seconds kStallWatchInterval{5};  // Less than HurryUpkeep lasts.
 
 // Their keys are distinct: a session's begins with a letter that no prefix reaches.
 bool CachesValues(Family family) {
@@ -144,9 +145,16 @@ Database::Database(const Tuning& tuning, std::filesystem::path directory, bool c
       }
     }
   }
+  // Slowed writes end few flushes, and the lag of apply makes the scheduler hold upkeep back.
+  const auto watch = [this](const std::stop_token&) {
+    if (WritesAreSlowed()) scheduler_->HurryUpkeep();
+  };
+  stall_watch_ =
+      std::make_unique<runtime::Periodic>(*scheduler_, "stalls", kStallWatchInterval, watch);
 }
 
 Database::~Database() {
+  stall_watch_.reset();
   db_->DisableManualCompaction();
   rocksdb::CancelAllBackgroundWork(db_.get(), /*wait=*/true);
   small_tables_.Stop();
@@ -259,7 +267,6 @@ void Database::StartFlush() {
   rocksdb::Status status = db_->Flush(options, handles_);
   // RocksDB refuses while it has stopped writes. The next step would wait for the same thing.
   while (status.IsTryAgain() && !stopped_) {
-    scheduler_->HurryUpkeep();
     std::this_thread::sleep_for(kRefusedFlushWait);
     status = db_->Flush(options, handles_);
   }

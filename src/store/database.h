@@ -141,6 +141,7 @@ class Database {
   engine::ValueCache values_;
   const std::unique_ptr<Gaps> gaps_ = std::make_unique<Gaps>();
   std::unique_ptr<runtime::Periodic> cache_keeper_;
+  std::unique_ptr<runtime::Periodic> stall_watch_;
   engine::SmallTables small_tables_{*scheduler_};
   Epoch epoch_ = 0;
   Boundary last_;

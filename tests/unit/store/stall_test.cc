@@ -119,6 +119,8 @@ TEST_F(StoreTest, IngestsAndWritesBothEndOnceAStalledCompactionResumes) {
 class StoppedWritesTest : public StoreTest {
  protected:
   void SetUp() override {
+    db_.reset();
+    db_.emplace(options_, 1);
     Create();
     Fill(0, 1);
     const catalog::IndexId index = db_->CommitIndex(kNs, test::Spec("firm", R"({"firm": 1})"));
@@ -138,6 +140,7 @@ class StoppedWritesTest : public StoreTest {
     ASSERT_TRUE(store().statistics().writes_slowed);
   }
 
+  const Options options_{.directory = path()};
   Prefix target_;
   std::optional<CompactionsHeld> compactions_;
 };
@@ -151,6 +154,12 @@ TEST_F(StoppedWritesTest, ABarrierWaitsUntilTheyResume) {
   barrier.get();
   EXPECT_EQ(store().DurablePosition(), db_->Current()->position());
   Fill(2, 1);
+}
+
+TEST_F(StoppedWritesTest, UpkeepStaysHurriedThoughNoFlushEnds) {
+  StopWrites();
+  std::this_thread::sleep_for(std::chrono::seconds(11));  // One call of HurryUpkeep lasts ten.
+  EXPECT_TRUE(options_.scheduler->upkeep_hurried());
 }
 
 }  // namespace
