@@ -49,6 +49,20 @@ bool AllMissing(std::span<const Slot> slots) {
   return std::ranges::all_of(slots, [](const Slot& slot) { return slot.value.missing(); });
 }
 
+// True only if a path that names no position meets the same arrays and values within both.
+bool SameAlong(Value a, Value b, std::optional<std::string_view> path) {
+  if (a.Identical(b)) return true;
+  if (!path || a.type() != b.type()) return false;
+  if (a.is(Type::kDocument)) {
+    const auto [head, rest] = filter::SplitPath(*path);
+    return SameAlong(a.AsView()[head], b.AsView()[head], rest);
+  }
+  const auto same = [&](const bson::Element& x, const bson::Element& y) {
+    return SameAlong(x.value, y.value, path);
+  };
+  return a.is(Type::kArray) && std::ranges::equal(a.AsView(), b.AsView(), same);
+}
+
 // The key of each field of the latest combination. A field that stays while another moves through
 // an array is not encoded again, so a long one costs its length once.
 class FieldKeys {
@@ -115,6 +129,7 @@ KeyGenerator::KeyGenerator(const catalog::IndexSpec& spec) : KeyGenerator(spec.k
     partial_spec_ = std::make_shared<const bson::Document>(*spec.partial_filter);
     partial_ = filter::Filter::Parse(*partial_spec_);
     partial_.AddFields(read_);
+    partial_.AddFields(filtered_);
   }
   for (const KeyField& field : fields_) read_.AddPath(field.path);
 }
@@ -129,13 +144,22 @@ bool KeyGenerator::KeepsKeys(bson::View before, bson::View after) const {
   CHECK(!least_only_);
   if (after.bytes().size() < kLeastComparedBytes || read_.whole_document) return false;
   const auto read = [&](bson::View document) {
-    absl::InlinedVector<std::tuple<std::string_view, Type, std::string_view>, 4> fields;
-    for (const auto& [name, value] : document) {
-      if (read_.names.contains(name)) fields.emplace_back(name, value.type(), value.bytes());
+    absl::InlinedVector<bson::Element, 4> fields;
+    for (const bson::Element& field : document) {
+      if (read_.names.contains(field.name)) fields.push_back(field);
     }
     return fields;
   };
-  return read(before) == read(after);
+  const auto same = [&](const bson::Element& a, const bson::Element& b) {
+    if (a.name != b.name) return false;
+    if (a.value.Identical(b.value)) return true;
+    const auto keeps = [&](const KeyField& field) {
+      return field.head != a.name ||
+             (!field.positional && SameAlong(a.value, b.value, filter::SplitPath(field.path).rest));
+    };
+    return !filtered_.names.contains(a.name) && std::ranges::all_of(fields_, keeps);
+  };
+  return std::ranges::equal(read(before), read(after), same);
 }
 
 // One pass over the document, which stops at the last field needed. Tells whether one is an array.

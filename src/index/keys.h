@@ -144,6 +144,7 @@ class KeyGenerator {
   std::vector<KeyField> fields_;
   filter::Filter partial_;
   expr::FieldSet read_;
+  expr::FieldSet filtered_;  // Those of them that `partial_` reads.
   bool sparse_ = false;
   bool dotted_ = false;
   bool least_only_ = true;

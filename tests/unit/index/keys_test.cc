@@ -139,6 +139,59 @@ TEST(KeysTest, AFieldAtAPositionIsNotSearchedAgainForEachElement) {
   EXPECT_EQ(keys.size(), 90'001);
 }
 
+// Only large documents are compared.
+bson::Document Padded(std::string_view fields) {
+  return FromJson(fmt::format(R"({{{}, "memo": "{:2000}"}})", fields, ""));
+}
+
+TEST(KeysTest, AChangeBesideAnIndexedPathKeepsTheKeys) {
+  const bson::Document before = Padded(R"("l": [{"s": 1, "q": 1}, {"s": 2, "q": 1}])");
+  const bson::Document after = Padded(R"("l": [{"s": 1, "q": 1}, {"n": 0, "s": 2, "q": 25.5}])");
+  EXPECT_TRUE(Generator(R"({"l.s": 1, "x": 1})").KeepsKeys(before, after));
+  EXPECT_FALSE(Generator(R"({"l.s": 1, "l.q": 1})").KeepsKeys(before, after));
+  EXPECT_FALSE(Generator(R"({"l": 1})").KeepsKeys(before, after));
+  EXPECT_FALSE(Generator(R"({"l.1.q": 1})").KeepsKeys(before, after));
+  EXPECT_FALSE(Generator(R"({"l.s": 1})", R"(, "partialFilterExpression": {"l.q": {"$gt": 9}})")
+                   .KeepsKeys(before, after));
+}
+
+TEST(KeysTest, KeptKeysAreTheSameKeys) {
+  std::vector<std::string> values = {"1", "2", "[]", "{}"};
+  for (int depth = 0; depth < 2; ++depth) {
+    for (const std::string& value : std::vector(values)) {
+      for (const std::string_view form :
+           {"[{0}]", "[{0}, 1]", R"({{"a": {0}}})", R"({{"b": {0}, "a": 1}})", R"({{"0": {0}}})",
+            R"([{{"a": {0}}}, {{"b": {0}}}])"}) {
+        values.push_back(fmt::format(fmt::runtime(form), value));
+      }
+    }
+  }
+  std::vector<bson::Document> documents;
+  documents.reserve(values.size());
+  for (const std::string& value : values) documents.push_back(Padded(R"("a": )" + value));
+  const auto outcome = [](const KeyGenerator& generator, bson::View document) {
+    Keys keys;
+    generator.Generate(document, keys);
+    std::vector<std::string> all;
+    all.reserve(keys.size());
+    for (size_t i = 0; i < keys.size(); ++i) all.emplace_back(keys[i]);
+    return std::tuple(all, std::string(keys.hint()), keys.multikey(), keys.unindexable());
+  };
+  for (const char* key : {R"({"a": 1})", R"({"a.a": 1})", R"({"a.a.a": 1})", R"({"a.0": 1})",
+                          R"({"a.0.a": 1})", R"({"a.a": 1, "a.b": 1})"}) {
+    for (const char* options :
+         {"", R"(, "sparse": true)", R"(, "partialFilterExpression": {"a.b": 1})"}) {
+      const KeyGenerator generator = Generator(key, options);
+      for (const bson::Document& before : documents) {
+        for (const bson::Document& after : documents) {
+          if (!generator.KeepsKeys(before, after)) continue;
+          ASSERT_EQ(outcome(generator, before), outcome(generator, after)) << key << options;
+        }
+      }
+    }
+  }
+}
+
 TEST(KeysTest, KeyValuesKeepTheDocumentsTypes) {
   const KeyGenerator index = Generator(R"({"a": 1})");
   const char* document = R"({"a": {"$numberDecimal": "1.50"}})";
