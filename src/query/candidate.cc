@@ -27,13 +27,18 @@ bool SharesHead(bson::View paths, const KeyField& field) {
   });
 }
 
+// Bounds that multikey fields do without.
+struct Forgone {
+  bson::View paths;        // All of those for a field under one of these.
+  uint64_t conjuncts = 0;  // Those from the conjuncts with these bits.
+};
+
 // Works out a candidate's bounds, field by field.
 class Binder {
  public:
-  // A multikey field under one of `unbounded` gets no bounds.
-  Binder(const Conjuncts& conjuncts, bson::View unbounded, Candidate& out)
+  Binder(const Conjuncts& conjuncts, const Forgone& forgone, Candidate& out)
       : conjuncts_(conjuncts.data(), std::min(conjuncts.size(), kMaxConjuncts)),
-        unbounded_(unbounded),
+        forgone_(forgone),
         table_(out.table),
         out_(out) {}
 
@@ -50,7 +55,10 @@ class Binder {
       Normalize(*intervals);
       exact = 0;
     }
-    if (leading_) out_.narrows_scan |= used;
+    if (leading_) {
+      out_.narrows_scan |= used;
+      ++out_.narrowed_fields;
+    }
     leading_ = leading_ && AllPoints(*intervals);
     out_.narrows_reads |= used;
     exact_ |= exact;
@@ -95,13 +103,16 @@ class Binder {
   std::optional<Intervals> Gather(size_t i, uint64_t& used, uint64_t& exact) {
     const KeyField& field = table_.fields()[i];
     const bool many = table_.index() != nullptr && table_.multikey(i);
-    if (many && SharesHead(unbounded_, field)) return std::nullopt;
+    if (many && SharesHead(forgone_.paths, field)) return std::nullopt;
     std::optional<Intervals> intervals;
     const Node* source = nullptr;
+    bool rivals = false;
     for (size_t c = 0; c < conjuncts_.size(); ++c) {
+      if (many && (forgone_.conjuncts & Bit(c)) != 0) continue;
       std::optional<Bounds> bounds = BoundsOf(*conjuncts_[c], field, many);
       if (!bounds || (many && !MayTake(field, *conjuncts_[c], bounds->intervals))) continue;
       if (many && intervals) {
+        rivals = true;
         if (!LooksNarrower(bounds->intervals, *intervals)) continue;
         used = exact = 0;
       }
@@ -112,6 +123,7 @@ class Binder {
       if (bounds->exact) exact |= Bit(c);
     }
     if (many && source != nullptr) taken_.push_back({&field, source});
+    if (rivals && leading_ && out_.rivalled == 0) out_.rivalled = used;
     return intervals;
   }
 
@@ -130,7 +142,7 @@ class Binder {
   }
 
   const std::span<const Node* const> conjuncts_;
-  const bson::View unbounded_;
+  const Forgone forgone_;
   const Table& table_;
   Candidate& out_;
   absl::InlinedVector<Taken, 2> taken_;
@@ -251,11 +263,11 @@ bool MayHelpUnbounded(const Table& table, const Goal& goal) {
 }
 
 std::optional<Candidate> Fit(const Table& table, const Goal& goal, bool forced,
-                             bson::View unbounded) {
+                             const Forgone& forgone) {
   std::optional<Candidate> result(std::in_place);
   Candidate& out = *result;
   out.table = table;
-  Binder binder(goal.conjuncts, unbounded, out);
+  Binder binder(goal.conjuncts, forgone, out);
   binder.Bind(0);
   bool usable = forced || !out.bounds.empty() || MayHelpUnbounded(table, goal);
   // Without the cluster key, skipping from one cluster to the next is no faster than reading on.
@@ -320,9 +332,13 @@ std::optional<Candidate> Consider(const Table& table, const Goal& goal, bool for
 }
 
 std::optional<Candidate> ConsiderForOrder(const Table& table, const Goal& goal) {
-  std::optional<Candidate> candidate = Fit(table, goal, false, goal.sort);
+  std::optional<Candidate> candidate = Fit(table, goal, false, {.paths = goal.sort});
   if (candidate && !candidate->ordered) candidate.reset();
   return candidate;
+}
+
+std::optional<Candidate> ConsiderWithout(const Table& table, const Goal& goal, uint64_t conjuncts) {
+  return Fit(table, goal, false, {.conjuncts = conjuncts});
 }
 
 }  // namespace underway::query

@@ -83,6 +83,10 @@ struct Candidate {
   // Bit i: conjunct i narrows the entries scanned, or at least those whose documents are read.
   uint64_t narrows_scan = 0;
   uint64_t narrows_reads = 0;
+  // How many of the first fields narrow the entries scanned. One conjunct may bound several.
+  size_t narrowed_fields = 0;
+  // The bit of a conjunct that bounds one of those where another could instead, as on an array.
+  uint64_t rivalled = 0;
   bool exact = false;  // every entry within the bounds matches
 
   // It gives the goal's order, by merging a scan for each value of its first `merged_fields`.
@@ -109,5 +113,7 @@ struct Candidate {
 std::optional<Candidate> Consider(const Table& table, const Goal& goal, bool forced);
 // An index that can give the order of an array's elements only if it is not bounded by them.
 std::optional<Candidate> ConsiderForOrder(const Table& table, const Goal& goal);
+// As if the conjuncts with these bits gave no bounds for multikey fields.
+std::optional<Candidate> ConsiderWithout(const Table& table, const Goal& goal, uint64_t conjuncts);
 
 }  // namespace underway::query

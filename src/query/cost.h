@@ -17,6 +17,8 @@ inline constexpr int64_t kScanStartCost = 40'000;
 inline constexpr int64_t kScanPieceCost = 80'000;
 inline constexpr int64_t kFieldsScannedPerStep = 2;  // Also to find a few whole documents.
 inline constexpr int64_t kScanWholeCost = 2;
+// Of the entries by which a size may be off.
+inline constexpr double kBlockCost = 600 * kFetchCost;
 
 bool ReadsFewFields(const Goal& goal);
 // A union's branches, or else the candidate itself.

@@ -11,6 +11,7 @@
 #include "bson/fields.h"
 #include "bson/json.h"
 #include "index/spec.h"
+#include "query/cost.h"
 
 namespace underway::query {
 namespace {
@@ -19,6 +20,7 @@ using bson::Type;
 using filter::Node;
 
 constexpr size_t kMaxCandidates = 6;
+constexpr size_t kMaxWithRivals = 8;
 constexpr size_t kMaxUnionBranches = 10'000;
 
 bool IsAtMostOne(const Candidate& candidate) {
@@ -30,9 +32,28 @@ bool IsAtMostOne(const Candidate& candidate) {
 
 // Greater is better.
 auto Merit(const Candidate& c) {
-  return std::tuple(IsAtMostOne(c), std::popcount(c.narrows_scan), c.ordered,
-                    c.disjunction == nullptr, std::popcount(c.narrows_reads), c.covers_output,
-                    c.exact, c.table.kind() == Table::Kind::kDocuments, -c.table.fields().size());
+  const size_t conditions = std::max<size_t>(std::popcount(c.narrows_scan), c.narrowed_fields);
+  return std::tuple(IsAtMostOne(c), conditions, c.ordered, c.disjunction == nullptr,
+                    std::popcount(c.narrows_reads), c.covers_output, c.exact,
+                    c.table.kind() == Table::Kind::kDocuments, -c.table.fields().size());
+}
+
+std::span<const index::KeyField> NarrowedFields(const Candidate& scan) {
+  return scan.table.fields().first(scan.narrowed_fields);
+}
+
+// One conjunct, such as an $expr, an $elemMatch or a $or, can narrow two scans by different fields.
+bool NarrowsEveryFieldOf(const Candidate& better, const Candidate& other) {
+  const store::IndexView* index = better.table.index();
+  const filter::Filter* partial = index != nullptr ? index->generator->partial() : nullptr;
+  const auto narrows = [&](std::string_view path) {
+    return std::ranges::count(NarrowedFields(better), path, &index::KeyField::path) != 0 ||
+           (partial != nullptr &&
+            std::ranges::count(partial->root().conjuncts(), path, &Node::path) != 0);
+  };
+  return std::ranges::all_of(ScansOf(other), [&](const Candidate& scan) {
+    return std::ranges::all_of(NarrowedFields(scan), narrows, &index::KeyField::path);
+  });
 }
 
 // Given that `better` has the greater merit.
@@ -40,8 +61,9 @@ bool Dominates(const Candidate& better, const Candidate& other) {
   const bool reads_less =
       other.narrows_scan != 0 && ((other.narrows_reads & ~better.narrows_reads) != 0 ||
                                   (other.covers_output && !better.covers_output));
-  return IsAtMostOne(better) || ((other.narrows_scan & ~better.narrows_scan) == 0 &&
-                                 (better.ordered || !other.ordered) && !reads_less);
+  return IsAtMostOne(better) ||
+         ((other.narrows_scan & ~better.narrows_scan) == 0 && (better.ordered || !other.ordered) &&
+          !reads_less && NarrowsEveryFieldOf(better, other));
 }
 
 void Prune(std::vector<Candidate>& candidates) {
@@ -54,6 +76,35 @@ void Prune(std::vector<Candidate>& candidates) {
     candidates.erase(std::remove_if(rest + 1, candidates.end(), dominated), candidates.end());
   }
   candidates.resize(kept);
+}
+
+// Only one condition on an array can bound a scan, and any may be the rare one, as in a $all.
+void AddRivals(const Goal& goal, std::vector<Candidate>& candidates) {
+  for (size_t i = 0, pruned = candidates.size(); i < pruned; ++i) {
+    uint64_t tried = 0;
+    uint64_t next = IsAtMostOne(candidates[i]) ? 0 : candidates[i].rivalled;
+    while (next != 0 && candidates.size() < kMaxWithRivals) {
+      tried |= next;
+      std::optional<Candidate> rival = ConsiderWithout(candidates[i].table, goal, tried);
+      if (!rival) break;
+      next = rival->rivalled;
+      candidates.push_back(std::move(*rival));
+    }
+  }
+}
+
+// A union's branches are not raced. So this is the first scan, unless sizes plainly favour another.
+Candidate& Smallest(const Goal& goal, std::vector<Candidate>& scans) {
+  Candidate* smallest = &scans.front();
+  if (scans.size() == 1) return *smallest;
+  double to_beat = EstimatedCost(*smallest, goal, 0) / 2 - kBlockCost;
+  for (size_t i = 1; i < scans.size() && to_beat > 0; ++i) {
+    if (const double cost = EstimatedCost(scans[i], goal, 0); cost < to_beat) {
+      smallest = &scans[i];
+      to_beat = cost;
+    }
+  }
+  return *smallest;
 }
 
 std::vector<Candidate> ListScans(const Goal& goal) {
@@ -87,7 +138,9 @@ std::optional<Candidate> PlanBranch(const Goal& goal, const Node& disjunction, c
   std::vector<Candidate> scans = ListScans(part);
   std::erase_if(scans, [&](const Candidate& scan) { return (scan.narrows_scan & own) == 0; });
   if (scans.empty()) return std::nullopt;
-  Candidate& best = *std::ranges::max_element(scans, {}, Merit);
+  Prune(scans);
+  AddRivals(part, scans);
+  Candidate& best = Smallest(part, scans);
   best.exact = best.exact && with_rest;
   best.covers_filter = false;  // It is the whole filter that runs, not only this branch.
   return std::move(best);
@@ -159,6 +212,7 @@ std::vector<Candidate> ListCandidates(const Goal& goal, bson::Value hint) {
   }
   if (candidates.empty()) candidates.push_back(NaturalScan(goal, bson::OwnedValue::Int32(1)));
   if (candidates.size() > 1) Prune(candidates);
+  AddRivals(goal, candidates);
   return candidates;
 }
 

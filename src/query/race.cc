@@ -21,9 +21,8 @@ constexpr double kLeastShare = 0.2;
 constexpr auto kLeastTimed = std::chrono::milliseconds(2);
 // Counters that have come this far have shown that no candidate is tiny.
 constexpr int64_t kTrustAtCost = 128 * kFetchCost;
-constexpr double kBlockCost = 600 * kFetchCost;  // Of the entries by which a size may be off.
-constexpr int64_t kSkipCost = 16;                // Of passing over keys outside the bounds.
-constexpr int64_t kStepBackCost = 6;             // Beyond that of a step forward.
+constexpr int64_t kSkipCost = 16;     // Of passing over keys outside the bounds.
+constexpr int64_t kStepBackCost = 6;  // Beyond that of a step forward.
 constexpr int64_t kStepsPerSkip = 4;
 constexpr int64_t kMostEntryCost = kSkipCost + kStepsPerSkip * kStepBackCost;
 // A tick is the time of a document, in which this many keys are counted.

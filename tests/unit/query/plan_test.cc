@@ -139,6 +139,46 @@ TEST_F(PlanTest, FindsTheCheapPlanUnderSkew) {
               HasSubstr(": 15 results"));
 }
 
+TEST_F(PlanTest, FindsTheCheapPlanUnderSkewHoweverTheFilterIsWritten) {
+  collection_.emplace();
+  for (const char* field : {"status", "day", "lines.kind", "lines.sku", "tags"}) {
+    AddIndex(field, fmt::format(R"({{"{}": 1}})", field));
+  }
+  std::vector<bson::Document> documents(20'000);
+  for (int i = 0; i < std::ssize(documents); ++i) {
+    documents[i] = FromJson(fmt::format(
+        R"({{"_id": {0}, "status": 0, "day": {0}, "lines": [{{"kind": 0, "sku": {0}}}],
+             "tags": [-1, {0}]}})",
+        i));
+  }
+  collection_->Put(documents);
+  for (const char* filter : {
+           R"({"$expr": {"$and": [{"$eq": ["$status", 0]}, {"$gte": ["$day", 19999]}]}})",
+           R"({"lines": {"$elemMatch": {"kind": 0, "sku": 19999}}})",
+           R"({"$or": [{"status": 0, "day": 19999}, {"status": 0, "day": 20000}]})",
+           R"({"$or": [{"status": 0, "day": 19999}, {"tags": 20000}]})",
+           R"({"$or": [{"status": 0, "day": 19999}, {"status": 0, "tags": 20000}]})",
+           R"({"$or": [{"tags": {"$all": [-1, 19999]}}, {"day": 20000}]})",
+           R"({"tags": {"$all": [-1, 19999]}})",
+           R"({"tags": {"$lte": 20000, "$gte": 19999}})",
+       }) {
+    for (const int limit : {0, 1}) {
+      EXPECT_THAT(Run(fmt::format(R"({{"filter": {}, "limit": {}}})", filter, limit)),
+                  testing::EndsWith(": 1 results, 1 keys, 1 documents"))
+          << filter;
+    }
+  }
+}
+
+TEST_F(PlanTest, PrefersTheIndexThatBoundsMoreOfAnExpression) {
+  Load();
+  AddIndex("day", R"({"day": 1})");
+  AddIndex("both", R"({"firm": 1, "day": -1})");
+  EXPECT_EQ(Run(R"({"filter": {"$expr": {"$and": [{"$eq": ["$firm", 7]}, {"$lte": ["$day", 900]}]}},
+                    "sort": {"day": -1}, "limit": 1})"),
+            "IXSCAN both: 1 results, 1 keys, 1 documents");
+}
+
 TEST_F(PlanTest, UsesRangesOfExpressionsAndTheOrderOfArrays) {
   Load();
   AddIndex("day", R"({"day": 1})");
