@@ -258,7 +258,10 @@ class Racer {
     const std::vector<double> costs = Estimates();
     const auto least = std::ranges::min_element(costs);
     const auto near = [&](double cost) { return cost < 2 * (*least + kBlockCost); };
-    if (*least < 8 * kBlockCost && std::ranges::count_if(costs, near) > 1) return std::nullopt;
+    // Beside a scan, which takes several threads, counting a rival's keys costs little.
+    const bool unsure =
+        *least < 8 * kBlockCost || IsCollectionScan(candidates_[least - costs.begin()]);
+    if (unsure && std::ranges::count_if(costs, near) > 1) return std::nullopt;
     return least - costs.begin();
   }
 

@@ -170,6 +170,24 @@ TEST_F(PlanTest, FindsTheCheapPlanUnderSkewHoweverTheFilterIsWritten) {
   }
 }
 
+// Entries that are still in memory are not compressed, and so seem more than they are.
+TEST_F(PlanTest, CountsRecentKeysBeforeItScansInstead) {
+  collection_.emplace();
+  AddIndex("day", R"({"day": 1})");
+  const auto put = [&](int first, int count) {
+    std::vector<bson::Document> documents(count);
+    for (int i = 0; i < count; ++i) {
+      documents[i] = bson::Builder().Add("_id", first + i).Add("day", first + i).Finish();
+    }
+    collection_->Put(documents);
+  };
+  put(0, 60'000);
+  collection_->db().store().Barrier();
+  put(60'000, 6000);
+  EXPECT_THAT(Run(R"({"filter": {"day": {"$gte": 60000}, "note": "x"}, "fields": ["_id"]})"),
+              HasSubstr("IXSCAN day"));
+}
+
 TEST_F(PlanTest, PrefersTheIndexThatBoundsMoreOfAnExpression) {
   Load();
   AddIndex("day", R"({"day": 1})");
