@@ -11,6 +11,7 @@ import random
 import statistics
 import tempfile
 import time
+from collections.abc import Callable
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Any, ClassVar
@@ -105,6 +106,23 @@ class RandomSkews:
 DATA: dict[str, type[Invoices | RandomSkews]] = {"invoices": Invoices, "random": RandomSkews}
 
 
+def as_expression(conditions: Document) -> Document:
+    """As a `$lookup` must write them. An array then counts as one value."""
+    tests = [
+        {operator: [f"${field}", operand]}
+        for field, test in conditions.items()
+        for operator, operand in (test if isinstance(test, dict) else {"$eq": test}).items()
+    ]
+    return {"$expr": {"$and": tests}}
+
+
+FORMS: dict[str, Callable[[Invoices | RandomSkews], Document]] = {
+    "plain": lambda data: data.conditions(),
+    "expr": lambda data: as_expression(data.conditions()),
+    "or": lambda data: {"$or": [data.conditions(), data.conditions()]},
+}
+
+
 @dataclass
 class Query:
     filter: Document
@@ -151,6 +169,7 @@ def main() -> None:
     add("--documents", type=int, default=1_000_000, help="in the collection")
     add("--queries", type=int, default=200, help="to generate")
     add("--data", choices=DATA, default="invoices", help="or skews that the seed picks")
+    add("--form", choices=FORMS, default="plain", help="of the filters")
     add("--seed", type=int, default=1, help="of the data and the queries")
     add("--binary", type=Path, default=ROOT / "build" / "underway", help="to measure")
     add("--port", type=int, default=27400, help="the member's")
@@ -168,8 +187,9 @@ def main() -> None:
             while batch := list(itertools.islice(documents, 10_000)):
                 rows.insert_many(batch)
             rows.create_indexes([pymongo.IndexModel(key) for key in keys])
+            form = FORMS[arguments.form]
             queries = [
-                Query(data.conditions(), *draw.choice(data.kinds)) for _ in range(arguments.queries)
+                Query(form(data), *draw.choice(data.kinds)) for _ in range(arguments.queries)
             ]
             results = sorted(compare(rows, query, keys) for query in queries)
     for ratio, description in results[-8:]:
