@@ -63,8 +63,10 @@ struct Store::State {
   // The caller of each holds `step_mutex`.
   void Run(const std::function<void(Step&)>& edit);
   bool Settle(std::unique_lock<FairMutex>& held, uint64_t max_bytes);  // It may let go meanwhile.
+  // An installed copy is durable past the limit, which rises only once the install has ended.
   bool FlushAllowed(uint64_t limit) const {
-    return current->position() <= Position(limit & ~kLastLimit);
+    return current->position() <=
+           std::max(Position(limit & ~kLastLimit), current->database_->durable_position());
   }
   bool AwaitFlushAllowed() const {
     for (uint64_t limit = flush_limit;; limit = flush_limit) {

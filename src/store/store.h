@@ -86,8 +86,8 @@ class Store {
   // Concurrent calls share a flush.
   void Barrier();
   Position DurablePosition() const;
-  // A flush of a state past `position` waits, and steps with it, until a later call allows it.
-  // After the call with `last` it is refused instead, and a barrier throws. Cheap.
+  // A flush that would take DurablePosition past `position` waits, and steps with it, until a later
+  // call allows it. After the call with `last` it is refused instead, and a barrier throws. Cheap.
   void LimitFlushes(Position position, bool last);
 
   // Durably adds finished tables to targets in buffer mode, after a barrier if their layout needs

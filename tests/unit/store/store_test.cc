@@ -139,6 +139,25 @@ TEST_F(StoreTest, DeletingMostDocumentsGivesTheirSpaceBack) {
   EXPECT_EQ(db_->Documents(kNs).size(), 1000);
 }
 
+// The limit rises only after the install, which restarts jobs, and those may take a barrier.
+TEST_F(StoreTest, ABarrierAfterAnInstallWaitsOnlyForEntriesPastTheCopy) {
+  Create();
+  test::AppliedStore donor(dir_.path() / "donor");
+  donor.Change(catalog::CreateCollection{kNs, kFormat2});
+  donor.Put(kNs, R"({"_id": "a"})");
+  donor.Put(kNs, R"({"_id": "b"})");
+  const Position copied = donor.store().Checkpoint(dir_.path() / "copy");
+  store().LimitFlushes(db_->Current()->position(), /*last=*/true);  // So a wait throws.
+
+  store().Install(dir_.path() / "copy");
+  store().Run([](Step& step) { step.PutJobRecord("5", "halfway"); });
+  EXPECT_NO_THROW(store().Barrier());
+
+  db_->Put(kNs, R"({"_id": "c"})");
+  EXPECT_THROW(store().Barrier(), Error);
+  EXPECT_EQ(store().DurablePosition(), copied);
+}
+
 TEST_F(StoreTest, InstallsACheckpointUnderOpenSnapshots) {
   Create();
   Fill(0, 10);
