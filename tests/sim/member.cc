@@ -20,6 +20,9 @@ void Member::Start() {
   if (process_) return;
   if (mark != disk.mark) mark.reset();
   if (mark) world_.coverage.Count(Outcome::kMarkAccepted);
+  // A start syncs the log, whose tail may hold writes that the crash left unsynced.
+  ++disk.mark.syncs;
+  if (mark) mark = disk.mark;
   const Settings& settings = world_.settings;
   std::vector<MemberId> seeds;
   seeds.reserve(named);
