@@ -174,3 +174,25 @@ it ran once. It is the first on 200 machines since the fix for emptied members.
 
 283 of the faults hit a leader, and 25 kills hit a member in a job. The commands ended 166 s into the traffic, so half of the faults came after
 them. The worst set's read p99 was 762 ms. No member logged an error.
+
+## Release 0.4.1 (`445fefd`)
+
+The same run, once, after a rehearsal with four sets on five machines. Four more machines of 4 cores ran the generators. The faults were drawn
+anew, at the same rate. They lasted 320 s and the traffic 454, so these p99s include a quiet period that the earlier ones did not.
+
+| | `e58bdf5` | `445fefd` |
+|---|---|---|
+| `fleet index create`, both attempts | 7 + 15 s | 9 + 17 s |
+| `fleet migrate`, both attempts | 49 + 75 s | 49 + 80 s |
+| Then until every member, asked directly, has the index and the format | 11 s | 12 s |
+| Pauses; kills; of those, with an emptied disk | 221; 263; 53 | 238; 280; 53 |
+| Answers checked; wrong | 12,887,456; 0 | 18,294,051; 0 |
+| Requests without an answer after 30 s | 0 | 0 |
+| Longest pause in writes | 1.2 s | 1.2 s |
+| The median set's p50 and p99, reads; writes | 2.0 and 23 ms; 5.4 and 502 ms | 3.2 and 36 ms; 7.3 and 119 ms |
+| The worst set's read p99 | 762 ms | 901 ms |
+| Peak memory of a member | 590 MiB | 619 MiB |
+| Members whose totals match and whose indexes validate | 200 of 200 | 200 of 200 |
+
+318 of the 518 faults hit a leader. The commands ended 165 s into the traffic. By then there had been 274 faults, and 19 kills had hit a member in a job.
+The slowest read took 5.2 s, and the slowest write 1.2. Each emptied member copied a store, and no restart took over 8.3 s to serve. No member logged an error.
