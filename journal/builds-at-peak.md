@@ -127,3 +127,64 @@ and about 18% in its own code, so rewriting that would gain little.
 - That idle-class workers were harmless, and so the disk was all. They were harmless directly, and harmful by where they left others.
 - That pinning network threads would stop them from queueing behind one another. They then queued behind apply and the log.
 - That builds one after another could be compared. A flush, a compaction or fresh memory moved each p99 more than any variant did.
+
+## Release 0.4.1
+
+Measured at `d09c6c9`, in turn with 0.3.1 (`abe72cc`), on a 32-core AMD EPYC virtual machine that ran nothing else. Both used the newer generator.
+Each table below had a fresh machine, so figures compare only within a table. *Host wait* is how long the virtual cores waited for the host's, summed over a whole run.
+No answer was wrong, no request failed and every audit passed, unless a section says otherwise.
+
+### Builds at 120,000 a second
+
+```sh
+build/python/bin/python tools/peak.py build build build unique peak --rate 120000 --cores 4 --documents 4000000 --seconds 15
+```
+
+Each run is a fresh set, and its first build comes 20 s after the load. Arrows lead from the normal p99 to the p99 during the build.
+
+| Release, run, host wait | Index | Live after, s | Everywhere, s | Read p99, ms | Write p99, ms | Longest write pause, ms |
+|---|---|--:|--:|---|---|--:|
+| 0.3.1, 1, 5 s | First | 4.7 | 4.7 | 5.1 → 42 | 21 → 88 | 25 |
+| | Second | 4.0 | 4.6 | 4.4 → 50 | 12 → 174 | 22 |
+| | Third | 3.0 | 4.2 | 5.8 → 44 | 12 → 86 | 20 |
+| | Unique | 4.6 | 4.7 | 4.9 → 32 | 8.1 → 80 | 22 |
+| 0.3.1, 2, 8 s | First | 4.1 | 4.1 | 4.0 → 25 | 58 → 365 | 30 |
+| | Second | 9.8 | 9.8 | 1.4 → 17 | 12 → 803 | 42 |
+| | Third | 3.2 | 3.4 | 1.0 → 38 | 7.9 → 92 | 15 |
+| | Unique | 4.3 | 4.5 | 3.8 → 18 | 7.3 → 75 | 11 |
+| 0.3.1, 3, 24 s | First | 4.8 | 4.8 | 4.6 → 22 | 42 → 219 | 43 |
+| | Second | 4.0 | 4.0 | 1.8 → 60 | 12 → 197 | 20 |
+| | Third | 3.6 | 3.6 | 3.0 → 101 | 16 → 126 | 19 |
+| | Unique | 5.4 | 5.4 | 2.8 → 16 | 6.3 → 72 | 17 |
+| 0.4.1, 1, 60 s | First | 1.8 | 1.8 | 2.4 → 2.5 | 68 → 8.2 | 5 |
+| | Second | 2.4 | 2.4 | 1.4 → 3.5 | 40 → 186 | 47 |
+| | Third | 1.8 | 1.8 | 1.4 → 2.8 | 7.1 → 6.5 | 4 |
+| | Unique | 3.8 | 3.8 | 7.2 → 6.2 | 10 → 12 | 9 |
+| 0.4.1, 2, 6 s | First | 2.6 | 3.6 | 1.3 → 1.8 | 102 → 217 | 116 |
+| | Second | 1.5 | 2.8 | 0.9 → 1.4 | 5.2 → 6.5 | 6 |
+| | Third | 1.3 | 3.1 | 1.1 → 7.2 | 18 → 10 | 2 |
+| | Unique | 3.9 | 3.9 | 1.1 → 47 | 7.9 → 15 | 5 |
+| 0.4.1, 3, 8 s | First | 2.1 | 2.2 | 1.0 → 2.7 | 8.0 → 160 | 81 |
+| | Second | 1.8 | 1.8 | 1.0 → 1.8 | 24 → 11 | 18 |
+| | Third | 1.6 | 1.6 | 28 → 0.8 | 15 → 4.0 | 3 |
+| | Unique | 2.3 | 2.3 | 0.9 → 1.8 | 4.5 → 8.4 | 5 |
+
+| Medians of the nine plain builds | Live after, s | Read p99, ms | Write p99, ms | Builds with both within 1.5x | Pauses over 50 ms |
+|---|--:|---|---|--:|--:|
+| 0.3.1 | 4.0 | 4.0 → 42 | 12 → 174 | 0 | 0 |
+| 0.4.1 | 1.8 | 1.3 → 2.5 | 18 → 10 | 2 | 2 |
+
+- The time is met. Reads miss the goal of 1.5x, at a median of 1.8x. Writes were within it in six builds, and rose to 160 to 217 ms in the other three.
+- Normal write p99 is not steady in either release. Before the first build, while the load is still being compacted, single seconds reached 1.1 s on 0.4.1 and 0.6 s on 0.3.1.
+  A ratio below 1 means only that the time before was disturbed. So were both builds that count as within 1.5x.
+- Two of 0.4.1's periods had a read p99 of 40 ms or more while writes stayed near 15: one with no job, one in a unique build. The cause was not found.
+- The first run of 0.4.1 had one election during its first step, which includes the load. No fault was injected, and the host was busiest then.
+- 0.3.1 left 12,540 operations unsent after its build of 9.8 s, and 331 after one unique build.
+- `docs/build-latency.svg` shows the three plain builds of 0.4.1's second run, which had the least host wait.
+
+The last step found the peak of the same sets, after those builds:
+
+| 4 million invoices | Operations a second | Processor time for each, µs | Read p99, ms | Write p99, ms |
+|---|---|---|---|---|
+| 0.3.1 | 225,000; 209,000; 215,000 | 68; 71; 68 | 18; 19; 19 | 47; 48; 52 |
+| 0.4.1 | 225,000; 267,000; 261,000 | 73; 64; 67 | 14; 12; 12 | 41; 37; 35 |
