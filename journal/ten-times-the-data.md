@@ -193,6 +193,24 @@ Such a limit rose for two minutes before it lapsed. Without one, three followers
 **Documents of 200 bytes get little from column files.** A table holds one in about 90 bytes, and 12% of that has no room for `due`, one of the three indexed fields. So these
 builds read whole documents: 110 bytes each from a cold disk, against 17 for a document of 1,670 bytes. The comparison reads the new copy whole too.
 
+### The release
+
+The method is [as above](#ten-times-the-documents), with three migrations of each set: to format 2, back, and to 2 again. Members have 4 cores and 16 GiB.
+The network's tunnels run on those cores, and took over one of the leader's. The leader's machine was also among the two slowest.
+
+| `445fefd`, seconds | 5 million | 50 million | Ratio of medians |
+|---|---|---|--:|
+| Build, live | 2.1; 2.1; 2.1 | 22.2; 15.5; 15.8 | 7.5 |
+| Build, on every member | 2.1; 2.3; 2.5 | 26.8; 24.5; 26.6 | **11.6** |
+| Unique build, live | 3.0; 3.1; 3.8 | 33.2; 23.4; 23.3 | 7.5 |
+| Unique build, on every member | 3.1; 3.1; 3.8 | 39.6; 36.6; 27.5 | **11.8** |
+| Migration, a majority | 12.0; 13.9; 12.2 | 111; 96; 130 | 9.1 |
+| Migration, a follower: median and range of twelve | 11.9 (5.4-16.7) | 106 (56-182) | 8.9 |
+| Migration, the set, which ends with its leader | 16.9; 17.0; 18.3 | 341; 248; 260 | **15.3** |
+
+Three of the six larger builds went live early because the leader handed over to a member that had finished. No smaller one did.
+The first two larger migrations ran while 200 other machines were started and loaded.
+
 ## Estimates for 2 TB
 
 **Nothing in this section has been run at this size.** It extends runs that are 24 times
@@ -203,42 +221,43 @@ which is a target. The disk is assumed to move 500 MB/s, reads and writes togeth
 
 ### The same member at a 200th of the size
 
-One idle member of 8 cores, at `62e699e`, with 6 million such invoices and one secondary index. Its disk was capped at 500 MB/s each way, and each job began with the
-kernel's cache empty and `--cache-mb 512`. A small `--job-memory-mb` forces the extra merge pass that a migration of 2 TB needs. It also leaves
-room for fewer workers, so those rows give bytes but overstate time. Builds ran three times, and migrations once each way.
+One idle member of 8 cores, at `681de54`, with 6 million such invoices and one secondary index. Its disk was capped at 500 MB/s each way, and each job began with the
+kernel's cache empty and `--cache-mb 512`. A small `--job-memory-mb` makes the member work as it would at 2 TB: a build writes its runs to disk, and a migration needs an extra
+merge pass. It also leaves room for fewer workers, so those rows give bytes but overstate time. Builds ran three times, and migrations once each way. The indexes validated afterwards.
 
-| Job | Memory, MiB | Seconds | Processor time, s | Read, MB | Written, MB | Thousands of operations |
-|---|--:|---|---|---|---|---|
-| Build | 512 | 0.6 | 2.5-2.6 | 98-115 | 106-110 | 3 |
-| Build, with an extra pass | 32 | 1.4-1.7 | 2.8-3.6 | 220-253 | 331-350 | 5 |
-| Migration | 512 | 42; 43 | 119; 102 | 16,900; 18,300 | 18,100; 15,600 | 385; 405 |
-| Migration, with an extra pass | 64 | 129; 124 | 200; 191 | 23,700; 23,000 | 22,200; 22,200 | 847; 798 |
+| Job | `--job-memory-mb` | Seconds | Processor time, s | Read, MB | Written, MB | Thousands of operations | Peak memory, MiB |
+|---|--:|---|---|---|---|---|---|
+| Build | 512 | 0.6-0.7 | 2.3-2.5 | 97-98 | 73 | 3 | 255 |
+| Build, with runs on disk | 32 | 1.8-2.1 | 2.2-2.6 | 95-97 | 163 | 4 | 117 |
+| Migration | 512 | 44; 42 | 121; 119 | 16,800; 16,500 | 15,800; 15,600 | 302; 278 | 446; 538 |
+| Migration, with an extra pass | 64 | 125; 115 | 204; 200 | 23,100; 22,800 | 23,100; 23,100 | 740; 662 | 229; 242 |
 
-Such a member built over 50 million documents of 200 bytes in 13.6 to 13.9 s, bound by reading them whole. Its runs and index took 27 bytes a document.
+The build read its runs back from the kernel's cache, which it could not do at 2 TB.
 
 ### Jobs
 
-The goals are a build in five minutes at light load, and a set's migration in five hours. The build should meet its goal. The migration has no margin on this disk.
+**A build should meet its goal of five minutes at light load, if its fields have columns. A set's migration misses its goal of five hours on this disk, and takes about six.**
+It needs 600 MB/s in all. The earlier estimate of five hours forgot that a job leaves 15% of the disk to requests, so that it gets 425 MB/s here.
 
 | | Estimate | From |
 |---|---|---|
-| Store | 1.6 TB | 7.2 GB of tables and 0.7 of column files, times 200 |
-| Build, light load | 2.5 to 4 minutes | 17 bytes of columns, 27 written and 14 of runs read back make 70 GB, or 140 s. With an extra pass it is 230 s, but about 1,100 runs need none. The work is 0.43 µs, and 0.2 more in so wide a merge: 95 s of 8 cores |
+| Store | 1.6 TB | 7.4 GB of tables and 0.8 of column files, times 200 |
+| Build, light load | 3 to 4 minutes | A document takes 16 bytes of columns, 15 of runs each way and 12 of index. That is 70 GB, or 165 s. With an extra pass it is 250 s, but about 1,100 runs need none. The work is 0.4 µs, and 0.2 more in so wide a merge: 90 s of 8 cores |
 | Build, peak load | 5 to 25 minutes | It gets what requests leave, and at least half a core |
-| Build on a field without a column | 1 hour at light load | It reads the store once. Long strings that compress badly are the first to lose theirs |
+| Build on a field without a column | **1 hour** at light load | It reads the store once. Long strings that compress badly are the first to lose theirs |
 | A unique index's verdict | Seconds at light load; about 5 minutes at peak | It looks up what was written since the merge began, and at worst reads the index once, which is about 25 GB |
-| Migration of the set, light load | 5 hours; 3 if the disk moves 500 MB/s each way | With the extra pass a member reads 4.7 TB and writes 4.4. The work is 11 core-hours. All members migrate at once if each has twice the store free, and otherwise take three turns |
-| Migration of the set, peak load | 11 hours on one spare core; 2 days with a tenth of the disk | It gets what requests leave |
-| Column files | 150 to 175 GB | At most 12% of the tables. They are not written, or are removed, when the disk runs short |
-| Spare disk for a build | 30 to 65 GB | Runs and index peaked at 26 bytes a document, and 52 for a wider key |
-| Spare disk for a migration | 2.3 TB, and up to 250 GB for each hour at peak | A member wants 1.5 times the store free before it begins, and used 1.3 to 1.4. The side buffer holds each changed document once |
+| Migration of the set, light load | **6 hours**; 4 if the disk moves 500 MB/s each way | With the extra pass a member reads 4.6 TB and writes 4.6. The work is 11 core-hours. All members migrate at once if each has twice the store free, and otherwise take three turns |
+| Migration of the set, peak load | 11 hours on one spare core; 2 days with a tenth of the disk | It gets what requests leave. The set waits for its leader, which has the least to spare |
+| Column files | 155 to 165 GB | At most 12% of the tables. They are not written, or are removed, when the disk runs short |
+| Spare disk for a build | 30 to 65 GB | Runs and index peaked at 27 bytes a document, and 52 for a wider key |
+| Spare disk for a migration | 2.4 TB, and up to 250 GB for each hour at peak | A member wants 1.5 times the store free before it begins, and used 1.2 to 1.4. The side buffer holds each changed document once |
 | Memory | `--cache-mb` and about 1.5 GiB | Jobs share a fixed budget, and memtables have a limit |
 | `--cache-mb` | 32,768 or more | A third is for blocks. Table indexes and filters take 5.5 bytes a document in format 1 and 7.2 in format 2, so 7 to 9 GB |
 
 ### Outages
 
 The rates of replay are from [runs](catch-up.md#at-peak) of under a minute, at 43,000 to
-60,000 writes a second.
+60,000 writes a second. They were not repeated on this release.
 
 | | Estimate | From |
 |---|---|---|
@@ -259,7 +278,7 @@ A disk of 6 TB covers the store, the log, and either a copy or a migration that 
 | Merge fan-in | 2,048 runs. A migration makes about 40,000, and rewrites each byte about once before the final merge. `RunSet.StaysSmallThroughTwoTerabytes` checks that |
 | A job's checkpoint | About 3 MB late in a scan, written every 3 s |
 | A job's open files | A few for each worker |
-| The store's tables | About 4,000, since they double in size at each level. A migration leaves about 10,000, until compactions rewrite them |
+| The store's tables | About 4,000, since they double in size at each level. A migration leaves 8,000 to 20,000, until compactions rewrite them: each worker ends one at 256 MiB, or with its round of 3 s |
 | The store's open files | At most half of the process's limit |
 | The log's open files | 1,024 at 64 GiB, and 9,000 at the end of a copy at peak. Allow the process 65,536 or more in all |
 | Table indexes | Partitioned, and held in the block cache. Their top levels, which stay there, take about 30 MB |
@@ -274,21 +293,24 @@ Some of RocksDB's work holds up apply for a time that grows with the number of t
 make programs && cmake --build build --target tables_bench && TMPDIR=/a/disk build/tables_bench --tables 4000
 ```
 
-| ms | 100 tables | 4,000 | 10,000 | 25,000 |
+| ms, range of three runs | 100 tables | 4,000 | 10,000 | 25,000 |
 |---|--:|--:|--:|--:|
-| Opening the store | 35; 39 | 81; 132 | 122; 198 | 351 |
-| Linking it for a copy or a backup | 32; 50 | 151; 195 | 288; 339 | 839 |
-| Longest write during 20 ingests | 9; 18 | 8; 9 | 10; 21 | 34 |
-| During 20 flushes | 3; 5 | 35; 15 | 73; 38 | 189 |
-| During 20 listings, of which a scan makes one every 3 s | 4; 1 | 8; 16 | 59; 31 | 99 |
+| Opening the store | 113-125 | 163-194 | 263-336 | 468-696 |
+| Linking it for a copy or a backup | 38-53 | 151-159 | 353-376 | 698-941 |
+| Longest write meanwhile | 1-4 | 3-5 | 9-10 | 34-49 |
+| Longest write during 20 ingests | 11-17 | 7-8 | 14-17 | 29-35 |
+| During 20 flushes | 1-6 | 4-6 | 10-12 | 25-35 |
+| While a scan lists the tables | Under 1 | 5-28 | 21-**60** | **103-205** |
 
-Each figure is one run of `77526b8`, on an AMD EPYC virtual machine of 2 cores that was also loading a set.
+These ran at `445fefd`, on an idle AMD EPYC virtual machine of 8 cores. A flush used to pause writes for 15 to 35 ms at 4,000 tables, and 189 at 25,000, until
+[a large family stopped merging its small tables](storage-tuning.md#flushes-among-thousands-of-tables). A scan, for a job or a query, lists the tables again only if they have changed.
 
 ### What does not hold up
 
 | Limit | At 2 TB | What to do |
 |---|---|---|
-| Writes pause for longer with more tables | For tens of milliseconds at each flush. A migration on a saturated disk ends a table every 3 s, and could leave 50,000 | Give a migration room on the disk |
+| A migration merges most of its runs twice | That is 30% of its bytes, and the reason that it misses five hours | Give it a disk of 600 MB/s or more |
+| The first scan after a flush pauses writes, for longer with more tables | Under 30 ms at 4,000 tables. After a migration it can be 20 to 200 ms, until compactions have rewritten its tables. A slow migration leaves more of them | Give a migration room on the disk. Not fixed |
 | A copy starts over if its donor stays away, since members' files differ | Up to 93 minutes are lost | Bring the donor back within 10 minutes |
 | A copy ends only if one connection outruns the log | That is 105 MB/s at peak. Only loopback has shown a copy keeping up, with about half of that | On a slower network, replace members off peak |
 | Requests on a saturated disk can notice a job | Data far larger than memory makes that likely: see pacing | Give the disk room, or migrate off peak |
