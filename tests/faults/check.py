@@ -9,6 +9,7 @@ from itertools import accumulate, pairwise, product
 from pathlib import Path
 
 import hits
+from churn_rules import check_churn
 from job_rules import check_outcome, check_progress
 from model import fingerprint, totals
 from record import EXPECTED_CODES, read_record
@@ -49,7 +50,7 @@ class History:
             expected = EXPECTED_CODES | ({BAD_HINT} if event.get("hint") else set())
             if event.get("name") == "migrate":
                 expected.add(STILL_MIGRATING)
-            if type_ in ("transfer", "report"):
+            if type_ in ("transfer", "report", "churn", "view"):
                 expected |= TRANSACTION_CODES
             if type_ == "hash":
                 expected.add(NOT_PINNED)
@@ -184,6 +185,12 @@ class History:
         if lasts and not (transfers and {read["leader"] for read in reports} == {False, True}):
             self.report("coverage", "no transfer, or no report of some kind", None)
 
+    def _check_churn(self):
+        writes, views = self.events["churn"], self.events["view"]
+        check_churn(writes, views, self.report)
+        self.counts["mass writes"] = len(writes)
+        self.counts["queries among mass writes"] = sum(len(e["reads"]) for e in writes + views)
+
     def _boots(self, faults):
         times = defaultdict(list)
         for boot in sorted(self.events["boot"], key=lambda boot: boot["start"]):
@@ -217,6 +224,7 @@ class History:
         self._check_floods()
         self._check_audits()
         self._check_transfers()
+        self._check_churn()
         self._check_jobs()
         if not self.events["finished"]:
             self.report("unfinished", "the run ended before every member was read", None)

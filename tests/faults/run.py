@@ -19,6 +19,7 @@ from pathlib import Path
 
 sys.path.append(str(Path(__file__).resolve().parents[1] / "e2e"))
 
+from churn import Churn  # noqa: E402
 from harness import ReplicaSet  # noqa: E402
 from nemesis import Nemesis, Network, faulty_disks  # noqa: E402
 from record import Recorder  # noqa: E402
@@ -42,6 +43,7 @@ def parse_arguments():
     add("--sheets", action="store_true", help="adds large writes, floods and shared connections")
     add("--transfers", action="store_true", help="adds transactions and snapshot sessions")
     add("--short-builds", action="store_true", help="one collection, whose jobs run flat out")
+    add("--churn", choices=("builds", "migrations"), help="mass writes and many kinds of query")
     add("--older", type=Path, help="a binary that members run until a fault upgrades them")
     add("--hosts", type=lambda text: text.split(","), help="HOST:PORT,... of a running set")
     add("--set", default="faults", help="the set's name")
@@ -53,6 +55,8 @@ def parse_arguments():
         parser.error("--short-builds needs --unaimed: a sweep slows the jobs")
     if arguments.short_builds and arguments.documents < 2000:
         parser.error("--short-builds needs 2,000 --documents: a smaller build is one step")
+    if arguments.churn and not (arguments.unaimed or arguments.hosts):
+        parser.error("--churn needs --unaimed: it has no job of most kinds")
     if arguments.transfers and arguments.older:
         parser.error("--transfers needs every member on this release")
     return arguments
@@ -90,7 +94,11 @@ def drive(arguments, hosts, run):
     recorder = Recorder(arguments.dir / RECORD, hosts, arguments.set)
     try:
         parts = (arguments.sheets, arguments.transfers, arguments.short_builds)
-        workload = Workload(recorder, arguments.seed, arguments.documents, arguments.rest, *parts)
+        common = (recorder, arguments.seed, arguments.documents, arguments.rest)
+        if arguments.churn:
+            workload = Churn(*common, migrates=arguments.churn == "migrations")
+        else:
+            workload = Workload(*common, *parts)
         workload.load()
         run(workload, time.monotonic() + 60 * arguments.minutes)
     finally:
