@@ -198,6 +198,14 @@ class History:
                 times[boot["host"]].append(boot["start"])
         return times
 
+    def _extended_migrations(self):
+        """Only the churn orders an index during a migration, and it runs one of those at a time."""
+        jobs = self.events["job"] if self.events["churn"] else []
+        begun = [job["start"] for job in jobs]
+        builds = [order for order in self.events["order"] if order["name"] == "createIndexes"]
+        places = {bisect_left(begun, order["start"]) for order in builds}
+        return {jobs[place - 1]["id"] for place in places if place}
+
     def _check_jobs(self):
         for validation in self.events["validate"]:
             self.counts["validations"] += 1
@@ -216,7 +224,8 @@ class History:
                 spans[host] += [(time, time) for time in times]
         for loss in self.events["install"] + self.events["full"]:
             losses[loss["host"]].append((loss["start"], loss["end"]))
-        resumed = check_progress(self.events["jobs"], losses, power_cuts, self.report)
+        extended = self._extended_migrations()
+        resumed = check_progress(self.events["jobs"], losses, power_cuts, extended, self.report)
         self.counts["scans resumed past a checkpoint"] = resumed
 
     def check(self):

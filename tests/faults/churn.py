@@ -117,6 +117,9 @@ class Writer:
             write["values"] = dict(rng.sample(list(values.items()), rng.choice([1, 2])))
         in_transaction = write["fill"] or rng.random() < 0.3
         self._send(write, in_transaction, aborts=in_transaction and rng.random() < 0.15)
+        with self._recorder.request("view", 5) as event:  # While the write settles.
+            read = draw_read(rng, size) | rng.choice([{}, {"filter": write["filter"]}])
+            event["reads"] = [ask(self._collection, read)]
 
     def _send(self, write, in_transaction, aborts=False):
         self.count += 1

@@ -41,6 +41,13 @@ class _Shown:
         scans = before and before["phase"] == job["phase"] == "scan"
         return scans and self.durable_documents and job["resumes"] == before["resumes"] + 1
 
+    def passes_again(self, job):
+        """A job that has begun anew would count at least its whole scan as redone."""
+        before, phase = self.job, WORKING.index(job["phase"])
+        if before is None or job["docsRedone"] - before["docsRedone"] >= before["docsDone"]:
+            return False
+        return phase < self.durable_phase or job["phase"] == "scan" != before["phase"]
+
     def follow(self, job):
         before, self.job = self.job, job
         if before is None or before["phase"] != job["phase"]:
@@ -58,9 +65,11 @@ class _Shown:
             self.durable_phase = max(self.durable_phase, WORKING.index(job["phase"]))
 
 
-def check_progress(samples, losses, power_cuts, report):
+def check_progress(samples, losses, power_cuts, extended, report):
     """`losses` has the (start, end) times at which a member's store was replaced, by member.
     After a power cut the figures may go back to the last checkpoint, but the phase may not pass it.
+    `extended` are the migrations during which an index was built. Each member copies that in a
+    second pass, which redoes nothing.
     Returns how many scans were seen to resume.
     """
 
@@ -68,7 +77,7 @@ def check_progress(samples, losses, power_cuts, report):
         return any(start < until and since < end for start, end in spans)
 
     shown, seen_at, answered_at = defaultdict(_Shown), {}, defaultdict(float)
-    resumed_scans = 0
+    resumed_scans, second_passes = 0, set()
     for sample in sorted(samples, key=lambda sample: sample["start"]):
         host = sample["host"]
         if sample["start"] < answered_at[host]:
@@ -81,10 +90,14 @@ def check_progress(samples, losses, power_cuts, report):
             since, seen_at[key] = seen_at.get(key, 0), sample["start"]
             if overlaps(losses[host], since, sample["end"]):
                 shown.pop(key, None)
+                second_passes.discard(key)
             before = shown[key].job
             fell = before and any(job[field] < before[field] for field in ("percent", "docsDone"))
             if fell and not overlaps(power_cuts[host], since, sample["end"]):
                 report("progress", f"job {job['id']} fell from {before}", sample)
+            if job["id"] in extended and key not in second_passes and shown[key].passes_again(job):
+                second_passes.add(key)
+                shown.pop(key)
             if shown[key].resumes_scan(job):
                 resumed_scans += 1
                 redone = job["docsRedone"] - before["docsRedone"]

@@ -35,6 +35,17 @@ class _Replies(monitoring.CommandListener, threading.local):
         pass
 
 
+@contextlib.contextmanager
+def _unmask_overflow():
+    """After 1,024 retries within a timeout, PyMongo 4.18 overflows as it works out its backoff."""
+    try:
+        yield
+    except OverflowError as overflow:
+        if isinstance(overflow.__context__, PyMongoError):
+            raise overflow.__context__ from None
+        raise
+
+
 class Recorder:
     def __init__(self, path, hosts, set_name):
         self.hosts = hosts
@@ -62,7 +73,7 @@ class Recorder:
         """Records the block as one request. A driver error ends the block and is recorded."""
         event = self._replies.event = {"type": type_, "start": time.monotonic(), **fields}
         try:
-            with pymongo.timeout(timeout):
+            with pymongo.timeout(timeout), _unmask_overflow():
                 yield event
         except PyMongoError as error:
             details = getattr(error, "details", None)

@@ -317,3 +317,26 @@ def test_a_run_that_was_cut_short_or_hit_nothing_does_not_pass(script):
     history = History(script.events).check()
     history.check_coverage()
     assert {rule for rule, _, _ in history.violations} == {"unfinished", "coverage"}
+
+
+@pytest.mark.parametrize(
+    ("builds", "redone", "passes", "broken"),
+    [
+        (True, 0, 2, set()),
+        (False, 0, 2, {"progress"}),
+        (True, 100, 2, {"progress"}),
+        (True, 0, 3, {"progress"}),
+    ],
+)
+def test_a_migration_scans_again_only_for_an_index_built_meanwhile(
+    script, builds, redone, passes, broken
+):
+    script.add("churn", number=1, filter=["all"], fill=False, aborts=False, reads=[])["sent at"] = 0
+    script.add("job", id=7, kind="to 2")
+    script.add("order", name="createIndexes" if builds else "dropIndexes")
+    for number in range(passes):
+        figures = {"docsDone": 100, "docsRedone": redone * number}
+        script.job("scan", 90, **figures)
+        for age in (3.0, 2.0, 1.0):
+            script.job("merge", 90, age, **figures)
+    assert script.broken() == broken
