@@ -25,6 +25,8 @@ KEYS = {
     "by_tags": {"tags": 1},
     "by_rare": {"rare": 1},
     "by_label": {"label": 1},
+    "by_sku": {"items.sku": 1},
+    "by_qty": {"items.qty": 1},
     "by_owner": {"firm": 1, "state": 1},
 }
 SHARE = 12  # A fill replaces one in this many documents.
@@ -50,6 +52,9 @@ def draw_read(rng, size):
         ["expr either", due % 100, firm],
         ["tagged", rng.choice([3, TAGS - 3])],
         ["unpaid", firm],
+        ["both tags", TAGS - 1, firm],
+        ["item", rng.choice([None, firm]), rng.randrange(7)],
+        ["either", firm, rng.randrange(FIRMS), TAGS // 2, due],
     ]
     read = {"filter": rng.choice(filters)}
     read["form"] = rng.choice(["sorted"] * 4 + ["distinct", "count", "totals"])
@@ -114,6 +119,7 @@ class Writer:
         elif draw < 0.7:
             values = {"state": rng.choice(STATES), "due": rng.choice([0, rng.randrange(DUES)])}
             values |= {"firm": rng.choice([0, firm + 1]) % FIRMS, "tags": [TAGS - 1, firm]}
+            values |= {f"items.{rng.randrange(2)}.{name}": firm % 7 for name in ("sku", "qty")}
             write["values"] = dict(rng.sample(list(values.items()), rng.choice([1, 2])))
         in_transaction = write["fill"] or rng.random() < 0.3
         self._send(write, in_transaction, aborts=in_transaction and rng.random() < 0.15)

@@ -24,7 +24,10 @@ def job(id_, number):
         "tags": tags[0] if len(tags) == 1 and mix & 4 else tags,
         # Some labels begin with others, and many differ only after their first bytes.
         "label": "invoice/" + str(mix % 7) * ((mix >> 5) % 12) + str(mix >> 20)[-1 - mix % 3 :],
-        "pad": "x" * (mix % 400),
+        "items": [
+            {"sku": (mix >> n) % TAGS, "qty": (mix >> n) % 7} for n in (2, 13)[: 1 + id_ % 2]
+        ],
+        "pad": "x" * (mix % 400 + 1500 * (id_ % 10 < 2)),
     }
     if id_ % 97 == 0:
         document["rare"] = (None, [], mix % 9, [mix % 9, 11])[(mix >> 7) % 4]
@@ -75,6 +78,27 @@ def _unpaid(firm):
     return query, lambda d: d["firm"] == firm and d["state"] != "paid"
 
 
+def _both_tags(*tags):
+    return {"tags": {"$all": tags}}, lambda d: set(tags) <= set(elements(d, "tags"))
+
+
+def _item(sku, qty):
+    """A null also matches an item that has no `sku`."""
+    query = {"items": {"$elemMatch": {"sku": sku, "qty": qty}}}
+    return query, lambda d: any((i.get("sku"), i.get("qty")) == (sku, qty) for i in d["items"])
+
+
+def _either(firm, tag, least, due):
+    tagged = {"tags": tag, "$and": [{"tags": {"$gte": least}}]}
+    query = {"$or": [{"firm": firm, "due": {"$lt": due}}, tagged]}
+
+    def test(d):
+        tags = elements(d, "tags")
+        return d["firm"] == firm and d["due"] < due or tag in tags and max(tags) >= least
+
+    return query, test
+
+
 FILTERS = {
     "all": lambda: ({}, lambda _: True),
     "between": _between,
@@ -85,6 +109,9 @@ FILTERS = {
     "expr either": _expr_either,
     "tagged": _tagged,
     "unpaid": _unpaid,
+    "both tags": _both_tags,
+    "item": _item,
+    "either": _either,
 }
 
 
@@ -93,12 +120,25 @@ def parse_filter(spec):
     return FILTERS[spec[0]](*spec[1:])
 
 
+def _changed(document, values):
+    result = document.copy()
+    for path, value in values.items():
+        if path.startswith("items."):
+            _, place, field = path.split(".")
+            items, place = result["items"], int(place)
+            item = (items[place] if place < len(items) else {}) | {field: value}
+            result["items"] = [*items[:place], item, *items[place + 1 :]]
+        else:
+            result[path] = value
+    return result
+
+
 def applied(documents, write):
     """The state after a write. `documents` stays as it is."""
     number, (_, test) = write["number"], parse_filter(write["filter"])
     if "values" in write:
         change = write["values"] | {"v": number}
-        return {id_: d | change if test(d) else d for id_, d in documents.items()}
+        return {id_: _changed(d, change) if test(d) else d for id_, d in documents.items()}
     result = {id_: d for id_, d in documents.items() if not test(d)}
     if write["fill"]:
         result.update((id_, job(id_, number)) for id_ in range(*write["filter"][2:]))
@@ -116,7 +156,8 @@ def _is_sorted_answer(read, matching):
     """Among equal keys any documents may come, in any order."""
     key, least = _sort_key(read["field"], read["direction"]), read["direction"] == 1
     keys = (nsmallest if least else nlargest)(read["skip"] + read["limit"], map(key, matching))
-    known = {(d["_id"], d["v"]): d for d in matching}
+    ids = {id_ for id_, _ in read["answer"]}
+    known = {(d["_id"], d["v"]): d for d in matching if d["_id"] in ids}
     rows = [known.pop(tuple(row), None) for row in read["answer"]]
     return None not in rows and list(map(key, rows)) == keys[read["skip"] :]
 
