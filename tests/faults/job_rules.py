@@ -46,7 +46,8 @@ class _Shown:
         before, phase = self.job, WORKING.index(job["phase"])
         if before is None or job["docsRedone"] - before["docsRedone"] >= before["docsDone"]:
             return False
-        return phase < self.durable_phase or job["phase"] == "scan" != before["phase"]
+        scans_again = job["phase"] == "scan" and before["phase"] in ("merge", "drain")
+        return scans_again or phase < self.durable_phase
 
     def follow(self, job):
         before, self.job = self.job, job

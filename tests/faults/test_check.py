@@ -334,6 +334,7 @@ def test_a_migration_scans_again_only_for_an_index_built_meanwhile(
     script.add("churn", number=1, filter=["all"], fill=False, aborts=False, reads=[])["sent at"] = 0
     script.add("job", id=7, kind="to 2")
     script.add("order", name="createIndexes" if builds else "dropIndexes")
+    script.job("queued", 90, docsDone=100)
     for number in range(passes):
         figures = {"docsDone": 100, "docsRedone": redone * number}
         script.job("scan", 90, **figures)
