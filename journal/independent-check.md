@@ -2,7 +2,7 @@
 
 The fault suite (`tests/faults`) was written from the promises, by a model that wrote none of the
 product. It uses only PyMongo and the command line. `tests/README.md` lists its rules. The latest
-record is that of [release 0.4.1](#release-041). That of [0.3.0](#release-030) lists the promises, and says what the earlier runs could
+record is that of [release 0.4.1](#the-final-source-of-041). That of [0.3.0](#release-030) lists the promises, and says what the earlier runs could
 not have seen. The first runs are of 0.1.0.
 
 ## How to check an answer without trusting the server
@@ -527,3 +527,97 @@ a valid index.
 - A member whose flush or compaction meets a full disk exits with status 1, and again at each start until there is room. That is documented. It happened 23
   times, and each member recovered by itself.
 - A job that discards its copy for lack of space logged nothing.
+
+## The final source of 0.4.1
+
+Another model, which also wrote none of the product, checked the changes after `a8e933e`. **It found one deadlock**, and wrote its fix. The last
+round ran on **`5469101`**, which has that fix. No run of an unaltered binary lost an acknowledged write or gave a wrong answer.
+
+The promises are P1 to P6 and the list in `docs/guarantees.md`. [The table of 0.3.0](#release-030) says how a record is judged against each.
+
+### A workload for what had changed
+
+The suite's small writes leave no ranges of tombstones, and it sent no `distinct`, `$expr` or sort by an array. `--churn builds` and
+`--churn migrations` add a workload with its own model. One writer deletes, changes and inserts thousands of documents at a time, about half of the time in a
+transaction that reads them back. Readers ask every member meanwhile, and one holds an old snapshot. Each answer must be that of one state of its time.
+
+| Change | What meets it | Planted bug | Result |
+|---|---|---|---|
+| Gaps under layers | Reads while a mass write settles | A layer does not split a gap | 1 wrong answer in each of two runs |
+| Gaps in old snapshots | A transaction that reads for 2 s | A gap is used before it began | 2 wrong answers. A narrower plant, for seeks only, gave none |
+| The planner, sorts, `distinct`, `$expr` | 15 filters, with sorts, limits, counts and hints | An unbounded branch of `$or` is left out | 162 wrong answers |
+| `FINISHED` with several builds | Builds in a row, on new collections too | Each build gets the last one's position | 27 failed validations. Restoring later builds too early passed |
+| Cached documents in a migration's runs | A migration begins flat out, and is then slowed | Documents that left the cache are skipped | The member's own comparison discarded the copy 7 times |
+| Keys along nested paths | From the third round on, `items.0.qty` changes beside an index on `items.sku`; a separate random test | A change of type keeps the keys | 97 failures of that test |
+
+Half of the migrations or more meet an index that is dropped or replaced. That reaches the second pass, and the turn to switch after a failure.
+The random test made 113,119 writes to nested documents under dotted indexes, and 16,520 queries. All agreed with `validate` and with a scan.
+
+### Five machines
+
+Each machine held a member of six or seven sets, and two more ran the clients. A power loss dropped unsynced writes and shared memory. Each set also
+had its own timetable of kills, pauses, stops, wipes, restored directories and damaged column files. Faults lasted 330 s. Each run was made once.
+
+| | First | Second | Third | **Final** |
+|---|---|---|---|---|
+| Source | `445fefd` | `445fefd` | `f46a874` | **`5469101`** |
+| Cores a machine | 6 | 6, with slow disks | 6 | 4 |
+| Power losses of all five; of three; of one or two | 4; 2; 3 | 3; 2; 1 | 5; 3; 2 | 4; 2; 3 |
+| Partitions, of which one-way | 3, 1 | 2, 1 | 2, 1 | 2, 1 |
+| Kills; wipes and restores; stores copied | 210; 25; 17 | 128; 27; 23 | 165; 27; 14 | 191; 32; 24 |
+| Sets upgraded from 0.3.1; from 0.4.0 | 1; 1 | 0; 2 | 2; 1 | 1; 1 |
+| Writes; reads | 261,511; 300,888 | 97,223; 139,669 | 121,711; 178,528 | 194,555; 263,954 |
+| Mass writes; queries among them | 1,297; 14,290 | 2,156; 22,406 | 1,995; 22,659 | 1,168; 15,939 |
+| Answers checked by `bench`, on a million invoices | | 448,054 | 538,954 | |
+| Jobs | 849 | 590 | 569 | 549 |
+| **Wrong answers and lost writes** | **0** | **0** | **0** | **0** |
+
+In the second round, three machines had 1 to 4 ms of delay, 0.2% loss and 1,500 disk operations a second, and a fourth had 500. No member exited by
+itself in any round, and no migration's copy differed. The third round's last `bench`, after the faults, was cut short and is not counted.
+The final round's sets were these:
+
+| Workload | Members | Kills | Wipes and restores | Writes | Reads | Jobs | Result |
+|---|---|---|---|---|---|---|---|
+| Sheets; upgrade from 0.3.1 | 5 | 25 | 11 | 93,685 | 89,342 | 81 | Passed |
+| Transfers; upgrade from 0.4.0 | 5 | 45 | 2 | 37,384 | 59,254 | 175 | Passed |
+| Sheets, transfers; 4 MiB of log | 5 | 49 | 7 | 44,283 | 50,876 | 95 | Passed |
+| Short builds, transfers | 3 | 23 | 6 | 19,203 | 64,482 | 75 | Passed |
+| Churn with builds | 5 | 28 | 6 | 602 | 7,940 | 99 | Passed |
+| Churn with migrations | 5 | 21 | 0 | 566 | 7,999 | 24 | Passed; see below |
+
+In that round all ten members were upgraded with a job under way. Builds and migrations went on from their checkpoints.
+
+**Two of the 25 runs failed at first**, each with a job that seemed to go back past a checkpoint. The same records pass with the checker's mistakes mended.
+
+- In the first round there were four reports. In the three that were traced, a member showed `queued` for under half a second while it installed a copied store. The
+  checker had been given only the moment of the switch, and not the time of the copy, which `check.py --faults` asks for.
+- In the final round there was one. A migration rightly scanned again, for an index that was built meanwhile. The churn's rule allows that once, and had
+  counted the job's step from `queued` to `scan` as that once. The other workloads have no such allowance.
+
+### One machine
+
+| Source | Run | Result |
+|---|---|---|
+| `f46a874` | Sweep, seed 4101 | **Failed** after 28 faults: the deadlock below |
+| `f46a874` | Churn with migrations, five members, seed 4102 | Passed |
+| `5469101` | Sweep, seed 4101: 520 jobs, 44 copies, 137,532 reads | Passed. It took 12 minutes on a busy machine, mostly to hit the last few pairs |
+| `445fefd` | The tests of faults known from 0.3.1 | 45 passed. 3 were skipped for want of `nft` |
+| `445fefd` | Simulator, 501,000 seeds from 71,000,000 | **One failed**, by the simulator's mistake |
+| `445fefd`, with the simulator mended | 500,000 of those seeds, with the one that failed | Passed |
+
+The failed sweep also reported a token that nobody sent. It was the last append, still in flight when the record was cut off.
+
+### Findings
+
+- **A member could hang for good while it installed a copied store.** An install restarts jobs, which take a barrier to remove the copy's stray runs. If
+  dropped data was freed in that moment, the barrier needed a flush, and waited for the log's limit on flushes. That limit rises only after the install.
+  A restart finished the install. The code dates from 0.4.0. With a drop just before the member's backup, 5 of 140 installs hung. `5469101` allows a flush
+  at a position that is already durable, and then none of 551 hung. `StoreTest.ABarrierAfterAnInstallWaitsOnlyForEntriesPastTheCopy` fails without it.
+- **Seed 71474479 reported a commit that could be lost.** The simulated crash mark did not advance at a start, so a backup from just before a crash seemed
+  current. A real member's mark does advance, and the member rejected such a backup when tried. With the simulator mended, the seed's trace is the same up to the report.
+  The model that led the work read this change and the fix above.
+- A member shows `queued` for a moment while it installs a store, and `scan` at 90% or more in a migration's second pass.
+- PyMongo 4.18 can raise `OverflowError` after about a thousand retries within one timeout. The recorder now records the error behind it.
+
+**Not covered:** writes that RocksDB has stopped, which only unit tests reach here; whether the limit by syncs engaged; full disks on separate machines;
+changes of membership on separate machines; statements past the atomic size; authentication and TLS. `make test` runs the churn's rules, but not the churn.
