@@ -167,4 +167,4 @@ underway bench --uri URI --documents 10000000 --reuse --balance --rate 600 --thr
 | 0.3.1 | 958; 293 to 358 | 13.8; 20.0; 9.5 | 13.1; 13.4; 12.7 | 58; 103 |
 | `2da6408` | 334; 299 to 334 | 31.2; 25.1; 7.5 | 38.4; 30.0; 10.2 | 62; 74 |
 
-Runs on a capped disk have since been compressed harder, and that has not been measured.
+Runs on a capped disk have since been compressed harder, which [the final runs](migration-final-runs.md#capped-disks) measure.

@@ -28,7 +28,18 @@ Cells of p99 have ms in the median window of the job's length without a job, dur
 - **Read p99 doubled in the first run and stayed there.** It was 14.1 ms before the second run's first job, with no job running. In that run the host took 0.8 to 1.5 cores from the generator, which used 2.3.
   That is the likely cause. The generator's machine was not watched in the first run.
 - **The clean-up's pause recurs.** In four migrations of six, the leader freed 0.6 to 1.6 GB at once, having passed [its limit of waiting files](migration-under-traffic.md#five-machines-of-8-cores-21000-operations-a-second).
-  Each time, 16 to 24 s later, one second had a write p99 of 126 to 139 ms.
+  Each time, 16 to 24 s later, one second had a write p99 of 126 to 139 ms. The other two had neither.
+
+As a control, `681de54` was built to let 4,096 files wait, as the packaged service's limit does. It ran on the same machines after a new load, with 80 s before and 40 after.
+
+| To format | Seconds: majority; all | Read p99 | Write p99 | Write pause, ms: during; clean-up | Side buffer, records | Peak disk |
+|--:|---|---|---|---|--:|--:|
+| 2 | 36; 45 | 17.7; 11.9; 10.9 | 18.7; 14.1; 12.5 | 38; 39 | 240,000 | 2.28x |
+| 1 | 39; 52 | 18.9; 11.8; 8.6 | 20.2; 13.3; 10.4 | 25; 33 | 226,000 | 2.27x |
+| 2 | 37; 55 | 18.7; 11.5; 6.8 | 20.0; 13.7; 7.8 | 23; 17 | 302,000 | 2.37x |
+
+No member freed in bulk, and no pause passed 39 ms. The normal p99 is inflated: members were compacting after the load, and the host took up to a core from the generator.
+Against the quietest window, which is the last, p99 in the jobs was 1.7x to 1.8x. So these machines show the time and the cause of the pause, but their p99 drifts by more than the target allows.
 
 ## Processor time
 
@@ -78,3 +89,28 @@ A moved item goes to another bucket, where it pushes out one that has yet to mov
 
 On the machines of 8 cores, a member read 1.3 MB/s from its files before the first switch, and 5.6 to 7.3 after, with no rise in p99. So [`b2e613c`](migration-design.md#hot-data) removed less than half of that rise.
 From the third migration on, under half of the collection was cached, and a member wrote 16 GB instead of 10.5. Moving the displaced item next, instead of dropping it, would keep more. It was not built.
+
+## Controls and faults, by hand
+
+Five members on one machine held 500,000 invoices, with a cache of 256 MiB. The command line and PyMongo drove them, under 2,000 operations a second from the fourth row on.
+No request failed. The audit passed afterwards, and all members' hashes were equal.
+
+| Tried, on `445fefd` | Result |
+|---|---|
+| To format 2 and back, twice | A sum of hashes of every document's bytes never changed. Disk use peaked at 2.16x to 2.38x, and fell to 1.01x in format 1 |
+| Columns at the switch | `underway status` showed 100% as the command returned. A build then read 6 to 11 bytes a document |
+| Hot data at the switch | A read of a hot document then took 39 to 56 bytes from files, and of a cold one 5,200 to 5,500 |
+| Pause and resume | Progress stood still on every member, and the side buffer grew |
+| A kill in the scan, and in the merge | It redid 2 s of work, and 0.2 s |
+| Abort in the merge, and after one member had switched | Every member was back in the old format within 4 s |
+
+Seconds until the other four had switched, with a fault 2 s into the migration. The faulty member finished by itself once healed.
+
+| | No fault | Its disk hangs | Its disk is full | It is stopped | It is killed | The leader is killed |
+|---|---|---|---|---|---|---|
+| `681de54`, on 8 cores that ran nothing else | 8.4; 10.3 | 11.5; 12.4 | 10.4; 7.4 | 11.9; 7.9 | 10.0; 8.2 | 10.0; 6.5 |
+| `445fefd`, on cores that other programs filled | 15, with no traffic | 73 | 44 | 38 | 26 | |
+
+In the run of 73 s the four ended their copies after 11, 42, 62 and 72 s. They were probably starved of cores, and the quiet machine did not repeat it.
+
+Two readings can mislead. A leader that awaits its turn to switch stays in `verify`, and its checkpoint's age rose to 31 s. And `percent` in `verify` was 74 to 90 on an idle set, not 98.
