@@ -40,6 +40,7 @@ As a control, `681de54` was built to let 4,096 files wait, as the packaged servi
 
 No member freed in bulk, and no pause passed 39 ms. The normal p99 is inflated: members were compacting after the load, and the host took up to a core from the generator.
 Against the quietest window, which is the last, p99 in the jobs was 1.7x to 1.8x. So these machines show the time and the cause of the pause, but their p99 drifts by more than the target allows.
+Two members began the first job at 9.8 GB, still compacting. Their peak of 21.4 GB is **2.6x** the 8.3 that the others began with.
 
 ## Processor time
 
