@@ -142,3 +142,46 @@ steps and bytes moved instead. Its cost on ordinary patterns is not measured.
   After the fix, 62,997 of 63,000 answers were the same, over seeds 0 to 209. The other 3 are sorts
   that name a position, which MongoDB refuses with code 2 and we answer. The script generates no
   undefined values: we do not match them with null, while 7.0 does.
+
+## Other ways to write a filter
+
+Every generated query had been a plain filter. Written in another way, the first skew came back on `445fefd`. The planner kept one bit for each top-level condition.
+A `$expr`, an `$elemMatch` or a `$or` was one condition, so an index on any of its fields seemed to dominate an index on another, and no race ran. A `$or`'s branch
+took its first index, and a `$all` its first value.
+
+| `findOne` in 500,000 documents, ms, one run on a busy machine | MongoDB | Before | After (`f46a874`) | What changed |
+|---|---|---|---|---|
+| Both conditions in `$expr` | 5.6 | 396 | 0.3 | A plan dominates only if it bounds the other's fields too |
+| Both in an `$elemMatch` | 2.2 | 960 | 0.6 | The same |
+| Both in each branch of a `$or` | 5.2 | 660 | 1.3 | The same |
+| Both in one branch | 2.3 | 472 | 0.4 | A branch takes the index that is plainly smallest on disk |
+| `$all` of a common value and a rare one | 7.3 | 432 | 0.5 | Each condition on an array is a plan of its own, up to eight plans in all |
+
+The sizes make a `$or` of 2,000 branches with two indexes each a third slower. Equality on one index, and a `$or` with one index for each branch, cost what they did.
+
+A count of the newest 2% scanned the collection, at three times the index's cost. The memtable is not compressed, so recent keys seem more than they are. Where
+sizes favour the scan by less than two times, the keys are now counted (`681de54`). That took counts of 2% and 3% from 33 ms to 12 and 21. MongoDB took 18 and 27.
+
+`tools/plan_quality.py` now has `--form`. These runs have 150 queries a seed, and two side by side on 6 cores each.
+
+| Queries | Commit | Machine | Median | Worst | Past 3x |
+|---|---|---|---|---|---|
+| `--form expr`, seeds 1 and 2 | `445fefd` | Busy | 1.47-1.56 | 255 | 80 of 300 |
+| | `681de54` | Busy | 1.37-1.51 | 6.9 | 20 of 300 |
+| Seed 1 | `5469101` | Quieter | 1.41 | 3.6 | 4 of 150 |
+| `--form or`, seed 1 | `445fefd` | Busy | 1.36 | 34 | 20 of 150 |
+| | `681de54` | Busy | 1.29 | 18 | 19 of 150 |
+| | `5469101` | Quieter | 1.27 | 13 | 9 of 150 |
+| Plain invoices, seeds 1 to 4 | `445fefd` | Busy | 1.25-1.35 | 4.1 | 10 of 600 |
+| | `681de54` | Busy | 1.27-1.33 | 4.4 | 8 of 600 |
+| | `5469101` | Quieter | 1.23-1.39 | 4.6 | 8 of 600 |
+| Plain, `--data random`, seeds 21 to 24 | `445fefd` | Busy | 1.18-1.47 | 7.5 | 19 of 600 |
+| | `681de54` | Busy | 1.24-1.48 | 6.5 | 30 of 600 |
+| | `5469101` | Quieter | 1.14-1.53 | 5.1 | 6 of 600 |
+
+The target of 3x is still missed, by about one plain query in 85. The worst of those run several plans that find little, as before. The worst `$or`s all have a limit, and most lose to a hint
+that the filter does not bound. That is the luck described above, and it is commoner here because a union finishes one branch before it begins the next. In a run of 100 `$or`s with
+seed 31 it gave 116 times, and 33 before the change. Taking the branches in turns has not been built.
+
+Two checks compared answers with an unindexed copy, over mixed types, nested arrays, and sparse, partial and clustered tables. One sent 15,700 `$expr` lookups and sorts by arrays, also to
+MongoDB; 3,100 of them came after the change. The other sent 7,000 filters of the forms above. No answer differed.

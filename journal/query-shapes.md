@@ -25,3 +25,12 @@ wake-up for each request, so the share at peak load is higher. It has not been m
 
 Every `$expr` was the one shape `{$expr: ?}`, with no advice. That hid the usual slow `$lookup`. Its comparisons, which are what an index
 can serve, now count as part of the shape and of the advice.
+
+## Limits seen in use
+
+A check on `445fefd` sent a marked value in about 20 kinds of query, write and join to three members. It appeared in no log, advice or dashboard. Every index that was advised could be built.
+
+- Each of 16 tables holds 512 shapes, and a thread uses one of them. So one connection that sent 45,000 shapes left 300 to 500, with the costliest kept and memory flat.
+- Shapes are counted for each collection. The same query on 9,000 collections is not added up.
+- A pipeline's first plan is charged the time of its `$lookup` too.
+- The dashboard showed a frozen member as healthy for about 11 s, while its requests timed out.

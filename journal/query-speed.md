@@ -125,7 +125,9 @@ elements, an update fell from 80 ms to 4.3, and MongoDB takes 1.3. The log here 
 document of 550 KB, and changing that needs a new kind of entry. No second design was built, and the
 rest was not profiled.
 
-## Every kind beside MongoDB
+## Every kind, at up to 10 million documents
+
+These runs are of earlier releases. [The last section](#every-kind-beside-mongodb) has the current figures.
 
 ```sh
 build/python/bin/python tools/compare.py --queries 10000 --members 3 --cores 2 --cache-gb 4
@@ -368,3 +370,112 @@ Twenty other forms of join and of sort by an array were tried beside MongoDB, at
 | The first ten by an array that the filter also bounds | 1.7 | 38 | 0.5 |
 
 An `$or` in `$expr` over different fields still scans.
+
+## A change inside an indexed array
+
+An update was spared an index's keys only if it left the whole top-level field alone. So `$inc` of `items.7.qty` made every key of an index on
+`items.sku`, for both versions, on the leader and again in apply. The comparison now follows the indexed path (`a80f041`). With 5,000 items the update
+fell from 7.4 ms (one run) to 1.4 (1.2-1.7), and MongoDB takes 1.8 (1.0-2.1). In a profile the comparison is then 7% of the samples.
+
+## Every kind beside MongoDB
+
+```sh
+build/python/bin/python tools/compare.py --queries 50000,500000 --members 1 --cores 6 --cache-gb 8
+build/python/bin/python tools/compare.py --queries 10000 --members 3 --cores 2 --cache-gb 4
+```
+
+These ran on `5469101`, on a shared 32-core AMD EPYC virtual machine, with the data in memory. Times are in ms: the median of three alternating runs,
+then their range. The gain is MongoDB's time over Underway's. All answers agree.
+
+| Kind | Gain: 10,000, three members | Gain: 50,000 | 500,000: MongoDB | Underway | Gain |
+|---|--:|--:|---|---|--:|
+| find by \_id | 1.78x | 2.17x | 0.211 (0.203-0.217) | 0.073 (0.071-0.096) | 2.89x |
+| find by \_id, linearizable | 9.40x | 631x | 100 (100-101) | 0.159 (0.157-0.191) | 631x |
+| find by \_id, defaults | **0.97x** | 1.14x | 0.195 (0.165-0.201) | 0.209 (0.189-0.227) | **0.93x** |
+| find by \_id, projected | 2.28x | 2.03x | 0.195 (0.189-0.235) | 0.123 (0.094-0.124) | 1.59x |
+| \_id range of 100 | 2.09x | 2.22x | 0.583 (0.383-0.591) | 0.275 (0.245-0.327) | 2.12x |
+| unique index | 2.13x | 2.62x | 0.275 (0.189-0.279) | 0.122 (0.093-0.133) | 2.25x |
+| latest ten | 2.66x | 3.10x | 0.315 (0.249-0.351) | 0.125 (0.123-0.133) | 2.52x |
+| skip and limit | 2.54x | 2.67x | 0.347 (0.247-0.383) | 0.155 (0.141-0.157) | 2.24x |
+| covered | 2.25x | 1.93x | 0.371 (0.307-0.387) | 0.209 (0.191-0.213) | 1.78x |
+| \$in, merged sort | 2.54x | 2.29x | 0.303 (0.295-0.323) | 0.149 (0.116-0.153) | 2.03x |
+| \$or of two indexes | 3.69x | 3.02x | 0.347 (0.311-0.395) | 0.129 (0.119-0.133) | 2.69x |
+| anchored \$regex | 2.40x | 1.90x | 0.263 (0.237-0.291) | 0.133 (0.131-0.151) | 1.98x |
+| firm's top ten, sorted | 3.46x | 3.05x | 3.58 (2.21-3.9) | 1.34 (1.17-1.39) | 2.67x |
+| firm's \$elemMatch | 3.25x | 2.84x | 3.58 (2.43-4.67) | 1.63 (1.41-1.65) | 2.20x |
+| firm's \$expr | 3.54x | 2.81x | 3.07 (2.21-4.03) | 1.44 (1.42-1.47) | 2.13x |
+| firm's count | 2.47x | 1.87x | 0.327 (0.291-0.403) | 0.447 (0.379-0.535) | **0.73x** |
+| firm's distinct | 3.22x | 2.94x | 2.56 (1.81-2.75) | 1.15 (0.919-1.31) | 2.22x |
+| firm's total | 3.60x | 2.54x | 2.75 (2.53-3.77) | 1.25 (0.743-1.28) | 2.21x |
+| firm's \$unwind and \$group | 3.53x | 1.79x | 4.86 (4.42-6.4) | 2.24 (1.95-2.4) | 2.17x |
+| \$lookup of ten | 5.09x | 3.88x | 0.943 (0.695-0.999) | 0.245 (0.211-0.249) | 3.85x |
+| estimated count | 1.69x | 1.72x | 0.143 (0.139-0.183) | 0.093 (0.086-0.099) | 1.54x |
+| scan with a filter | 2.67x | 5.73x | 348 (324-373) | 22.3 (17.6-25.6) | 16x |
+| scan with a \$regex | 3.40x | 6.16x | 639 (582-696) | 54.8 (41.5-56.8) | 12x |
+| scan for the top ten | 2.20x | 4.11x | 377 (377-512) | 38.9 (34.3-54.3) | 9.68x |
+| every firm's total | 2.81x | 4.26x | 1,081 (909-1,114) | 90.1 (82.9-92.2) | 12x |
+| total by status | 4.96x | 7.67x | 909 (868-975) | 39.9 (36.4-44) | 23x |
+| total by month | 4.05x | 7.07x | 819 (631-868) | 52.7 (47.6-54.8) | 16x |
+| one under skew | 4.41x | 2.10x | 0.475 (0.471-0.543) | 0.177 (0.125-0.263) | 2.68x |
+| count under skew | 1.48x | 1.34x | 33.8 (23.8-37.6) | 25.1 (14.3-28.7) | 1.35x |
+| first ten by an array | 2.51x | 2.70x | 0.407 (0.351-0.735) | 0.141 (0.116-0.221) | 2.89x |
+| \$lookup of a range | 2.66x | 2.00x | 3.17 (1.6-3.2) | 2.05 (1.82-2.21) | 1.55x |
+| \$lookup with no index | 23x | 22x | 8,022 (5,605-8,094) | 301 (253-310) | 27x |
+| insert | 7.22x | 1.29x | 1.09 (0.551-1.34) | 0.399 (0.375-0.495) | 2.72x |
+| \$set | 4.90x | 1.65x | 0.719 (0.631-1.87) | 0.351 (0.323-0.395) | 2.05x |
+| \$set of an indexed field | 5.02x | 1.59x | 0.999 (0.823-2.03) | 0.383 (0.315-0.395) | 2.61x |
+| \$inc by a unique index | 6.22x | 1.90x | 1.61 (1.04-1.97) | 0.407 (0.355-0.419) | 3.97x |
+| \$push | 7.15x | 2.62x | 0.647 (0.599-1.68) | 0.379 (0.339-0.459) | 1.71x |
+| positional | 6.80x | 2.59x | 1.04 (0.975-1.17) | 0.347 (0.303-0.395) | 2.99x |
+| arrayFilters | 5.62x | 2.35x | 0.615 (0.575-0.799) | 0.351 (0.307-0.351) | 1.75x |
+| pipeline update | 4.64x | 2.51x | 0.623 (0.503-1.85) | 0.391 (0.327-0.567) | 1.59x |
+| findAndModify | 5.09x | 2.00x | 0.507 (0.479-0.567) | 0.471 (0.319-0.479) | 1.08x |
+| update of 200 | 3.27x | 1.79x | 5.57 (5.5-5.82) | 2.5 (2.14-2.81) | 2.23x |
+| replace | 6.15x | 1.49x | 0.831 (0.551-0.999) | 0.351 (0.323-0.351) | 2.37x |
+| upsert | 4.89x | 1.57x | 1.01 (0.639-1.9) | 0.387 (0.335-0.427) | 2.60x |
+| \$set beside a long array | 3.24x | 1.49x | 1.74 (1.73-2.08) | 0.991 (0.911-1.18) | 1.76x |
+| delete | 5.03x | 1.55x | 0.679 (0.583-1.09) | 0.427 (0.347-0.455) | 1.59x |
+| delete of 200 | 4.09x | 1.43x | 4.35 (3.81-4.47) | 2.97 (2.7-3.28) | 1.46x |
+| first poll after deletes | **0.88x** | 2.62x | 109 (97.1-110) | 3.19 (2.68-4.04) | 34x |
+| poll of a drained queue | 10x | 39x | 94.2 (76.8-150) | 0.119 (0.111-0.233) | 792x |
+| build after mass deletes | 5.36x | 8.37x | 320 (221-383) | 22.8 (21.3-27.6) | 14x |
+| index among collections | 2.63x | 2.39x | 3.9 (3.9-5.12) | 1.55 (1.46-2.53) | 2.52x |
+| insert among collections | 6.30x | 1.35x | 0.791 (0.623-1.61) | 0.519 (0.415-0.703) | 1.52x |
+
+An earlier comparison on `445fefd`, with the machine busier, was worse in three kinds at 500,000. A firm's count had 0.61x. The count under skew had 0.59x, which
+[led to a fix](query-planner.md#other-ways-to-write-a-filter). One of three builds after mass deletes took 290 ms, against MongoDB's 204 to 327.
+
+A firm's count does nothing but step along an index. A step costs about 0.3 µs, and a profile is spread over RocksDB's iterators, led by `DBIter` at 12%.
+Counting whole blocks would avoid the steps. No design for that has been built.
+
+### Other inputs
+
+These used PyMongo and one member of 4 cores, on the same commit and machine. Each cell has three alternating runs, in ms.
+
+| 500,000 documents, or the one named | MongoDB | Underway |
+|---|---|---|
+| First poll of a queue by a compound index, after ten large deletes | 130; 119; 119 | 34; 32; 35 |
+| Later polls | 132; 100; 119 | 2.4; 0.7; 1.1 |
+| First scan of that collection, whose `_id`s are random | 93; 90; 93 | **148; 101; 104** |
+| Later scans | 95; 91; 96 | 0.8; 0.4; 0.4 |
+| First poll backward, of a partial index that updates have drained | 73; 81; 88 | 5.8; 3.6; 4.6 |
+| Unique build after 99% were deleted at scattered places | 218; 269; 212 | 52; 71; 53 |
+| `$set` beside two indexed arrays of 5,000 | 2.0; 2.0; 2.8 | 0.7; 1.0; 0.8 |
+| `$push` to one of them | 6.8; 8.2; 5.9 | 5.0; 6.6; 7.2 |
+| `$set` in a document of 550 KB | 3.7; 2.0; 2.9 | 1.6; 1.3; 1.8 |
+| Of 5 MB | 7.2; 6.0; 6.1 | **22; 21; 23** |
+| Of 14 MB | 11; 11; 7.0 | **45; 42; 34** |
+| 20 unindexed lookups by a dotted path | 6,677; 6,708; 6,718 | 343; 329; 350 |
+| By a range in `$expr`, which scans for each input | 8,282; 8,541; 7,277 | 1,172; 1,214; 1,009 |
+| 20 indexed lookups of the latest row before a time | 3.9; 3.2; 1.6 | 1.3; 1.0; 1.0 |
+| First ten by a dotted array, after a `$in` on the index's first field | 13; 12; 4.0 | 0.35; 0.37; 0.36 |
+
+| 200,000 documents | MongoDB | Underway |
+|---|---|---|
+| Count of 10,000 index entries | 4.4; 2.6; 4.1 | 2.8; 4.1; 2.7 |
+| `distinct` on an indexed array that is often empty | 0.8; 0.5; 0.5 | **24; 29; 23** |
+| `$elemMatch` with a range on a field of the elements | 0.6; 0.6; 0.6 | **31; 37; 27** |
+| A `$or` with a branch that only a further `$or` bounds | 0.5; 0.6; 0.5 | **36; 36; 31** |
+
+The last two scan the collection, and no hint helps. The first needs to know which part of a path has held an array, and an index records only that some part
+has. The second needs a union inside a union. Neither has been built.
