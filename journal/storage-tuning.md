@@ -163,3 +163,17 @@ more entry for each insert. Side by side on one machine, with five million invoi
 | CPU for a read by a skewed `_id` | 10 µs | 15 µs |
 | CPU for each write | 44 µs | 55 µs |
 | Bytes written for each write | 1,800 | 3,200 |
+
+## Members that flush at different times
+
+Members apply the same entries, so all five flush at the same position and compact together. A commit needs only three of them, so spreading those moments
+might have hidden them from writes. As a switch on `5469101`, which was not landed, five members flushed at 100%, 91%, 82%, 73% and 64% of the usual size.
+
+They had 3 cores each and shared one disk, with 3 million invoices and no job. Each cell is one minute on a fresh set, and the two kinds ran in turn.
+
+| Write p99; longest pause, ms | 75,000 operations a second | 90,000 | 90,000 |
+|---|---|---|---|
+| Together | 9.3; 32 | 13; 36 | 7.5; 14 |
+| At different times | 10; 12 | 295; 216 | 12; 67 |
+
+It gained nothing, and had the two longest pauses, whose cause was not traced. On one disk, any member's flush delays every member's log. It was not tried with a disk for each member.
