@@ -28,14 +28,19 @@ def with_job(records: list[Record], job_id: int) -> list[Record]:
 
 
 def redone(before: list[Record], after: list[Record]) -> Record:
-    """`before` ends with a kill during a job. Lost work is timed at the pace that preceded it."""
+    """`before` ends with a kill during a job. Lost work is timed at the pace that preceded it.
+
+    That overstates it while runs are rewritten, which adds little to `percent`. `secondsToRegain`
+    is measured instead: from the first sample after the restart until `percent` rises again.
+    """
     kill = before[-1]
     job = kill["job"]
     result = {key: job.get(key) for key in ("phase", "percent", "checkpointAgeSeconds")}
-    states = [record["job"] for record in with_job(after, job["id"])]
     # A later resume is from a copy of another member's store.
-    resumed = [state for state in states if state["resumes"] == job["resumes"] + 1]
-    if resumed:
+    samples = [r for r in with_job(after, job["id"]) if r["job"]["resumes"] == job["resumes"] + 1]
+    if passed := next((r for r in samples if r["job"]["percent"] > job["percent"]), None):
+        result["secondsToRegain"] = passed["time"] - samples[0]["time"]
+    if resumed := [record["job"] for record in samples]:
         fall = max(0, work(job) - work(resumed[0]))  # A power cut also loses the count.
         result["docsRedone"] = round(resumed[-1]["docsRedone"] - job["docsRedone"] + fall)
         first = next(
