@@ -222,3 +222,34 @@ The first two went in together, so their gains are not known separately. On the 
 
 We first took `backlog` to count changes twice after a restart, since it then grew three times as fast. It is right. A restarted scan has lost
 its mark, and buffers every change.
+
+## Stopped writes after a bulk load
+
+The load before the fourth two-hour runs left one member of ten with 80 tables in level 0, on an uncapped disk. RocksDB stopped its writes, and the generator's first index build began.
+
+| Fault | Cause | Fix |
+|---|---|---|
+| The member exited | RocksDB refuses a flush while writes are stopped. The store took that for a failure | It waits (`de47a34`) |
+| After a restart it applied nothing for four minutes, until we wiped it | Only the end of a flush or an ingest made upkeep urgent. Without that, the lag of apply cut the compaction to half a core of two idle ones | Upkeep is urgent for as long as writes are slowed (`2c680a2`) |
+| That compaction wrote only 11 MiB for each second of processor time | Over half of its samples were in the block cache's eviction. Probably the pinned filters and indexes of level 0 had filled the cache's 85 MiB, so that each block caused a sweep | **Not fixed**, and the cause is not confirmed |
+
+Both fixes have unit tests that fail without them. The load was not repeated.
+
+## Two hours on 0.4.1
+
+**These are interim figures, after 73 minutes of the build and 71 of the migration.** Neither had ended, and no member had been audited.
+The members ran `445fefd` with `de47a34`, in [the same setting as before](#two-hours-on-capped-disks).
+
+| | Build | Migration |
+|---|---|---|
+| Cap, MiB/s each way | 3, then 2.5 | 8 |
+| Progress of the third member | 67% | 75% |
+| Operations a second flat out, at the end of 2.5 to 3 minutes from a cold cache | 3,600 | 13,600 |
+| Offered | 1,650, then 1,500 | 6,000 |
+| Furthest behind schedule | 4.6 s | 11 s |
+| Kills; of the leader | 11; 3 | 10; 3. One machine was also lost with its disk |
+| Two members, the leader among them, cut off for | 57 s | 57 s |
+| A member down past retention for | 20 min | 20 min |
+| Longest time to regain a kill's progress | 7.7 s | 7.5 s |
+| Oldest checkpoint of an advancing job | 8.2 s | 6.4 s, and once **19 s** while a member replayed its log after a copy |
+| Answers checked; wrong; failed | 7,247,526; 0; 0 | 27,149,321; 0; 0 |
