@@ -42,4 +42,4 @@ On three members of a busy shared machine, in one run, a backlog of 200,000 docu
 
 On `445fefd`, five members took writes while one index was replaced six times: with a new key, as it was, with a unique key that had duplicates, twice with a member down, and with the leader killed.
 A client meanwhile asked each member for its plan and its answer, 7,176 times in all. Every plan used an index, every answer was right, and `index verify` passed.
-A fleet of three sets reported one set that was down and one with duplicates, and finished when run again. Sixteen steps around `prepareUnique` and `unique` gave MongoDB's codes and lists of duplicates.
+A fleet of three sets reported one set that was down and one with duplicates, and finished when run again. Seventeen steps around `prepareUnique` and `unique` gave MongoDB's codes and lists of duplicates.

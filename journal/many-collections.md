@@ -92,3 +92,21 @@ database's prefix, or at the name in the filter (`7684b9f`). Three members on on
 
 A thirtieth of those collections then got 1,500 documents. Migrating them all took 14.8 times the processor time, and dropping them 25 times
 (12 in elapsed time). A profile of such a migration was led by the walk of the cache of values, at 12%. The drop was not profiled.
+
+## Current figures
+
+`tools/many_collections.py` ran twice on `681de54` and once on `5469101`, on 12 cores of a shared machine, with the data in memory. Other work filled those cores during the first run.
+A time limit ended the third before its drops.
+
+| For each of 9,000 in turn | Seconds | Over 900 | Processor time over 900 |
+|---|---|---|---|
+| Create | 26; 16; 13 | **12.2**; 9.8; 9.9 | 11.0; 10.2; 9.5 |
+| Fill | 14; 14; 17 | 8.5; 9.6; 8.9 | 9.1; 10.2; 9.0 |
+| Build an index | 55; 46; 69 | 9.9; 10.2; 10.0 | 10.4; 10.5; 10.2 |
+| Migrate | 127; 85; 98 | 10.9; 9.6; 10.4 | **12.2**; 11.0; 11.5 |
+| Validate | 15; 12; 12 | 11.0; **13.1**; 10.6 | 9.3; 9.7; 8.2 |
+| Drop | 21; 13 | 10.2; 10.2 | 10.8; 10.1 |
+| 5,000 inserts into one collection | 7.7; 6.3; 6.5 | 1.1; 1.1; 1.1 | 1.5; 1.4; 1.1 |
+
+Every median meets the goal of 12. The inserts' extra processor time was looked at with four turns of 3,000 inserts into each set. Either set was the quicker twice. The thread that
+differed most was the one that warms fresh pages, and no function of the catalog was near the top of the profile. On one member, inserts took the same time and processor time at both sizes.

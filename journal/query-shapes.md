@@ -28,7 +28,7 @@ can serve, now count as part of the shape and of the advice.
 
 ## Limits seen in use
 
-A check on `445fefd` sent a marked value in about 20 kinds of query, write and join to three members. It appeared in no log, advice or dashboard. Every index that was advised could be built.
+A check on `445fefd` sent a marked value in about 20 kinds of query, write and join to three members. It appeared in no log, advice or dashboard. The advised indexes were then built, and the advice named them as present.
 
 - Each of 16 tables holds 512 shapes, and a thread uses one of them. So one connection that sent 45,000 shapes left 300 to 500, with the costliest kept and memory flat.
 - Shapes are counted for each collection. The same query on 9,000 collections is not added up.

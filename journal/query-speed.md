@@ -477,5 +477,24 @@ These used PyMongo and one member of 4 cores, on the same commit and machine. Ea
 | `$elemMatch` with a range on a field of the elements | 0.6; 0.6; 0.6 | **31; 37; 27** |
 | A `$or` with a branch that only a further `$or` bounds | 0.5; 0.6; 0.5 | **36; 36; 31** |
 
-The last two scan the collection, and no hint helps. The first needs to know which part of a path has held an array, and an index records only that some part
-has. The second needs a union inside a union. Neither has been built.
+The last two scan the collection, and no hint helps. The `$elemMatch` needs to know which part of a path has held an array, and an index records only that some part
+has. The `$or` needs a union inside a union. Neither has been built.
+
+The large documents hold random text. As a control, one of 5 MB took 30, 8.8 and 28 ms with such text, and 5.7, 4.9 and 6.5 with one letter repeated. Why the contents matter is not
+established. Copies were 36% of the profile, and the kernel's zeroing of pages 24%.
+
+### Beside large requests
+
+`tools/large_requests.py --documents 200000 --rate 3000 --seconds 9` ran three times on `5469101`. Three members of 2 cores shared one machine, with their data in memory, so these
+figures leave out the network and disks of [the earlier runs](large-requests.md#measured). Each cell is the small requests' p99, in ms.
+
+| Large request | Small reads | Small writes |
+|---|---|---|
+| None | 0.7; 0.6; 0.8 | 1.9; 1.5; 2.0 |
+| Replace a 15 MB document | 0.8; 1.0; 0.9 | 2.0; 3.4; 4.0 |
+| `insertMany` of 100,000 | 0.7; 1.1; 1.0 | 1.7; 3.2; 4.1 |
+| `updateMany` of 30,000 | 0.6; 1.0; 0.8 | 1.7; 2.7; 2.5 |
+| `deleteMany` of 100,000 | 0.8; 1.1; 1.0 | 2.9; 3.0; 4.2 |
+| Find the 15 MB document | 0.5; 0.8; 0.7 | 1.3; 2.6; 2.1 |
+| Find 100,000 invoices | 0.5; 1.1; 0.7 | 2.5; 3.6; 2.1 |
+| Total every firm's invoices | 0.7; 0.6; 0.8 | 1.9; 1.8; 1.7 |
