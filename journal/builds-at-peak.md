@@ -188,3 +188,35 @@ The last step found the peak of the same sets, after those builds:
 |---|---|---|---|---|
 | 0.3.1 | 225,000; 209,000; 215,000 | 68; 71; 68 | 18; 19; 19 | 47; 48; 52 |
 | 0.4.1 | 225,000; 267,000; 261,000 | 73; 64; 67 | 14; 12; 12 | 41; 37; 35 |
+
+### The peak, and builds without `CAP_SYS_NICE`
+
+```sh
+build/python/bin/python tools/peak.py peak --cores 4 --documents 2000000 --seconds 12
+setpriv --bounding-set -sys_nice --inh-caps -sys_nice \
+    build/python/bin/python tools/peak.py build unique --rate 120000 --cores 4 --documents 4000000 --seconds 15
+```
+
+These ran on a second machine, each on a fresh set, with [a migration](sync-feedback.md#release-041) between them. Host wait covers a run's two or three commands.
+It was higher for 0.3.1, which flatters 0.4.1.
+
+| 2 million invoices | Operations a second | Processor time for each, µs | Read p99, ms | Write p99, ms | Host wait, s |
+|---|---|---|---|---|---|
+| 0.3.1 | 294,000; 289,000; 272,000 | 56; 53; 53 | 8.4; 7.9; 9.0 | 32; 40; 48 | 132; 88; 126 |
+| 0.4.1 | 322,000; 374,000; 322,000 | 50; 46; 47 | 6.7; 5.8; 5.2 | 27; 25; 77 | 107; 29; 22 |
+
+**The peak is 1.1 times 0.3.1's, at 0.9 times the processor time. The goals were twice and half.** 0.3.1 was once measured at 163,000 a second and 83 µs.
+That was with an older generator on another machine, so most of the apparent doubling since is not the server's. The generator used 7.5 to 8.1 of its 12 cores.
+
+| 0.4.1 without `CAP_SYS_NICE` | Index | Live after, s | Everywhere, s | Read p99, ms | Write p99, ms | Longest write pause, ms |
+|---|---|--:|--:|---|---|--:|
+| Run 1 | Plain | 1.8 | 2.2 | 1.3 → 2.0 | 25 → 143 | 52 |
+| | Unique | 4.1 | 4.1 | 4.7 → 2.8 | 8.8 → 11 | 5 |
+| Run 2 | Plain | 4.2 | 4.2 | 1.6 → 81 | 176 → 186 | 128 |
+| | Unique | 3.2 | 3.2 | 1.3 → 10 | 5.0 → 12 | 5 |
+| Run 3 | Plain | 2.1 | 2.1 | 1.2 → 2.1 | 11 → 287 | 44 |
+| | Unique | 3.1 | 32.8 | 1.3 → 1.9 | 9.0 → 68 | 35 |
+
+- Each plain build was its set's first, 20 s after the load. Of six such builds, with and without the capability, five had a write p99 of 143 to 287 ms.
+- One member needed 33 s for the last unique build. The cause was not found.
+- Runs 1 and 3 had one election during the step that includes the load.

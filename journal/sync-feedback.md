@@ -75,3 +75,28 @@ against 1.3 to 2.0, and their p99 was no better. BBR's pacing was suspected of d
 The time is met, and **write p99 is not**. Flushes and compactions are not slowed for the log, and they come on all five members at once. The floor of
 32 MiB/s is also five times that on a shared disk. With the data in memory, [as a control](migration-under-traffic.md), p99 rose 1.45 to 1.65 times, and with a disk
 for each member it stays near 1.5. So most of what remains is the shared disk.
+
+## Release 0.4.1
+
+Measured at `d09c6c9`, in turn with 0.3.1 (`abe72cc`), on a 32-core AMD EPYC virtual machine that ran nothing else. Both used the newer generator.
+Each run is one migration on a fresh set, 25 s after its load. No answer was wrong, no request failed and every audit passed.
+
+```sh
+build/python/bin/python tools/peak.py migrate --rate 60000 --cores 4 --documents 3000000 --seconds 20
+```
+
+Each p99 is given before the migration, during it, and in the ten seconds of clean-up after it. *Host wait* is how long the virtual cores waited for the host's,
+summed over about four minutes that include other measurements.
+
+| | Majority, s | Every member, s | Read p99, ms | Write p99, ms | Longest write pause during it; in the clean-up, ms | Largest side buffer, records | Host wait, s |
+|---|--:|--:|---|---|---|--:|--:|
+| 0.3.1 | 47 | 142 | 0.8 → 3.6 → 3.7 | 2.9 → 7.8 → 11 | 25; 8 | 917,000 | 132 |
+| | 71 | 132 | 1.0 → 1.6 → 1.9 | 44 → 6.7 → 17 | 38; 8 | 932,000 | 88 |
+| | 46 | 102 | 1.4 → 2.2 → 2.0 | 5.6 → 8.3 → 12 | 21; 5 | 765,000 | 126 |
+| 0.4.1 | 27 | 33 | 0.8 → 1.2 → 1.1 | 18 → 86 → 7.6 | 56; 36 | 406,000 | 107 |
+| | 33 | 44 | 0.7 → 1.2 → 1.2 | 34 → 150 → 10 | 73; 21 | 623,000 | 29 |
+| | 40 | 51 | 0.7 → 1.1 → 1.3 | 17 → 97 → 4.7 | 105; 7 | 682,000 | 22 |
+
+The median time is a third of 0.3.1's: 44 s against 132. Read p99 rises 1.5 to 1.6 times, and is lower than 0.3.1's.
+**Write p99 is over ten times 0.3.1's, and every run paused writes for over 50 ms.** 0.3.1 migrates in turns, so fewer members write to the one disk at once.
+On a shared disk, the shorter time is paid for by writes.
