@@ -220,3 +220,53 @@ That was with an older generator on another machine, so most of the apparent dou
 - Each plain build was its set's first, 20 s after the load. Of six such builds, with and without the capability, five had a write p99 of 143 to 287 ms.
 - One member needed 33 s for the last unique build. The cause was not found.
 - Runs 1 and 3 had one election during the step that includes the load.
+
+### 360,000 a second
+
+These ran at `5469101`, a few fixes later, on a third machine. Its disk took 2.2, 2.7 and 2.1 GB/s of direct writes. The members shared four more cores,
+which left the generator eight. Latency counts from the time due, so at a rate that is not held it measures the backlog.
+
+```sh
+build/python/bin/python tools/peak.py hold --rate 360000 --cores 4 --shared-cores 4 --documents 4000000
+build/python/bin/python tools/peak.py build kill migrate --rate 360000 --cores 4 --shared-cores 4 --documents 2000000 --seconds 15
+```
+
+**The rate was not held.** In one run of ten minutes the set served 350,000 a second, with a read p99 of 5 s and a write p99 of 100 s. The generator used 7.5 cores, and host wait was 64 s.
+
+| 2 million invoices, offered 360,000 a second | Run 1 | Run 2 | Run 3 |
+|---|---|---|---|
+| Host wait, s | 7 | 4 | 6 |
+| Build: live; everywhere, s | 0.9; 1.5 | 1.3; 1.4 | 1.1; 1.2 |
+| Served, thousands a second | 356 → 315 | 357 → 319 | 359 → 325 |
+| Read p99, s | 1.8 → 1.6 | 2.4 → 1.4 | 1.4 → 1.2 |
+| Write p99, s | 0.6 → 1.6 | 0.5 → 0.9 | 0.7 → 0.7 |
+| Longest write pause, ms | 6 | 8 | 8 |
+| Build with its leader killed: live; everywhere, s | 1.4; 3.0 | 1.5; 3.0 | 3.1; 3.1 |
+| Write pause, s | 0.83 | 0.83 | 1.18 |
+| Write p99 before; 10 s later, s | 3.1; 5.7 | 4.3; 5.5 | 4.5; 8.2 |
+| Migration: majority; every member, s | 80; 92 | 62; 76 | 60; 87 |
+| Served, thousands a second | 358 → 274 | 354 → 280 | 352 → 290 |
+| Read p99, s | 1.9 → 21 | 1.8 → 15 | 3.6 → 16 |
+| Write p99, s | 1.0 → 41 | 1.9 → 36 | 4.8 → 40 |
+| Longest write pause, ms | 68 | 24 | 37 |
+| Largest side buffer, millions of records | 2.6 | 2.7 | 3.4 |
+
+Every job ended, but no p99 was usable before or during one.
+
+### The highest rate that is held
+
+The goal is a write p99 under 20 ms and a read p99 under 5, for minutes. On the same machine, with shared cores and 4 million invoices, **no rate tried met it**.
+Each set's steps ran in the order shown.
+
+| Set, host wait | Operations a second | Seconds | Read p99, ms | Write p99, ms | The median second's read and write p99, ms |
+|---|--:|--:|--:|--:|---|
+| First, 124 s | 120,000 | 30 | 885 | 22 | 76; 20 |
+| | 120,000 | 120 | 1,704 | 25 | 811; 24 |
+| | 160,000 | 120 | 795 | 22 | 311; 20 |
+| | 200,000 | 120 | 860 | 26 | 223; 17 |
+| | 240,000 | 120 | 1,458 | 270 | 360; 24 |
+| Second, 16 s | 80,000 | 30 | 0.9 | 5.9 | 0.8; 4.6 |
+| | 80,000 | 180 | 135 | 29 | 43; 27 |
+
+The second set then built an index in 1.3 s, with read p99 going from 11 to 33 ms and write p99 from 19 to 18. With the leader killed during the next build,
+writes paused for 0.71 s, and p99 was normal 2 s later. None of the six sets on this machine had an unprovoked election.
