@@ -211,6 +211,46 @@ The network's tunnels run on those cores, and took over one of the leader's. The
 Three of the six larger builds went live early because the leader handed over to a member that had finished. No smaller one did.
 The first two larger migrations ran while 200 other machines were started and loaded.
 
+The guess was that the slow machine explained the set's ratio. So the members were restarted on the final source, with one of the quickest machines as leader. The migrations
+came first, to format 1, 2 and 1 in one run of the generator. **The guess was wrong.** The leader also handed over in all six larger builds, and in no smaller one.
+
+| `5469101`, seconds | 5 million | 50 million | Ratio of medians |
+|---|---|---|--:|
+| Build, live | 2.3; 1.8; 2.4 | 20.7; 17.9; 17.7 | 7.8 |
+| Build, on every member | 2.3; 1.8; 2.5 | 28.5; 23.2; 26.8 | **11.7** |
+| Unique build, live | 3.5; 2.1; 2.8 | 30.5; 26.5; 24.4 | 9.5 |
+| Unique build, on every member | 3.5; 2.6; 2.8 | 42.9; 34.6; 34.3 | **12.4** |
+| Migration, a majority | 9.1; 9.6; 7.4 | 108; 137; 90 | **11.8** |
+| Migration, a follower: median and range of twelve | 8.9 (6.7-11.5) | 92 (70-145) | 10.4 |
+| Migration, the set | 20.0; 14.7; 14.4 | 246; 206; 141 | **14.0** |
+
+**The goal of 11x is met for a live index and for a follower's migration. It is missed for every member's index and for the set's migration.** The leader's machine was about
+90% busy where that was sampled, and its job got about one core. Its larger scans mostly wrote 41 to 75 MiB/s, and its smaller ones 91 to 151. The cause was not found. It may be
+[the limit for the log's syncs](sync-feedback.md), whose floor is 32 MiB/s, or the share of the cores that falls while requests wait. The limits were not recorded.
+
+| p99 in ms, before → during; range of the turns | Read | Write | Longest write pause, ms |
+|---|---|---|---|
+| Builds of 50 million, `445fefd` | 4.5-6.7 → 9.2-11 | 10-13 → 21-33 | 24-116 |
+| The same, `5469101` | 6.8-11 → 9.1-13 | 9.3-12 → 26-32 | 48-97 |
+| Builds of 5 million, `5469101` | 5.3-9.5 → 9.2-12 | 8.1-12 → 25-29 | 23-37 |
+| Migrations of 50 million, `445fefd` | 9.3-16 → 12-13 | 12-19 → 24-29 | 46-69 |
+| The same, `5469101` | 5.2 → 12-15 | 8.4 → 28-36 | 64-104 |
+| Migrations of 5 million, `5469101` | 9.9 → 13-15 | 15 → 30-32 | 38-71 |
+
+Write p99 mostly rises two to four times, which **misses** 1.5x. In the first run the smaller set's p99 was often 30 to 110 ms before its job, just after a run on the larger set. That was not explained.
+
+| Worst member in either run | 5 million | 50 million | Ratio |
+|---|---|---|---|
+| Peak memory: build; unique; migration | 1.7; 1.8; 2.4 GiB | 2.1; 2.0; 2.7 GiB | 1.2 at most |
+| Memory that a job added, of a budget of 512 MiB | 324 MiB | 387 MiB | |
+| Store before a build, in the first run | 0.6 GiB | 6.2 GiB | 9.8 |
+| Peak store: build; unique; migration | 0.75; 0.85; 1.6 GiB | 8.1; 10.7; 15.3 GiB | 10.8; **12.6**; 9.6 |
+| Open files | 866 | 1,647 | 1.9 |
+| Oldest checkpoint | 3.0 s | 5.8 s | |
+
+The unique build's peak came in the first turn, beside the compaction that the load had left due. Later ones peaked at 9.2 GiB in that run. A migration's store peaked at 2.1 to 2.4 times its size.
+The runs checked 15,672,021 and 12,788,010 answers. None was wrong, no request failed, and every member passed each audit.
+
 ## Estimates for 2 TB
 
 **Nothing in this section has been run at this size.** It extends runs that are 24 times
@@ -238,6 +278,8 @@ The build read its runs back from the kernel's cache, which it could not do at 2
 
 **A build should meet its goal of five minutes at light load, if its fields have columns. A set's migration misses its goal of five hours on this disk, and takes about six.**
 It needs 600 MB/s in all. The earlier estimate of five hours forgot that a job leaves 15% of the disk to requests, so that it gets 425 MB/s here.
+The estimates assume that time grows as the data does. A busy leader's migration [grew 1.4 to 1.5 times faster than that](#the-release) from 5 to 50 million documents.
+Runs in zstd would bring the migration to about 4.7 hours, on paper. A member uses it only on disks of up to 128 MiB/s.
 
 | | Estimate | From |
 |---|---|---|
