@@ -17,6 +17,8 @@ constexpr uint64_t kStepBytes = 128 << 10;
 constexpr int kWaitPerStep = 4;
 constexpr int64_t kMostScale = 128;
 constexpr uint64_t kMostCounted = 10'000'000;  // About two seconds' worth.
+// Of the interval. A round's flush may wait for that of the last, and both carry requests' writes.
+constexpr double kFlushShare = 0.5;
 
 // Brings a step's records into the cache, so that apply never waits behind the disk.
 void ReadAhead(const store::Snapshot& snapshot, store::Prefix side, std::string from,
@@ -44,6 +46,8 @@ void DrainRound(const Environment& env, std::span<const store::Target> targets, 
   const Deadline deadline = Clock::now() + env.options.checkpoint_interval;
   const double weight = env.progress.Read().tally.SideRecordWeight();
   const runtime::Task task(env.store.scheduler(), runtime::Priority::kJob, env.TaskOptions());
+  const runtime::Seconds flush_time = kFlushShare * env.options.checkpoint_interval;
+  double bytes = 0;
   for (int64_t scale = 1; !left.empty();) {
     const Range range = left.ranges().front();
     const auto slot = static_cast<uint8_t>(range.begin[0]);
@@ -65,6 +69,9 @@ void DrainRound(const Environment& env, std::span<const store::Target> targets, 
     left.Remove({range.begin, drained.next ? range.begin[0] + *drained.next : SlotRange(slot).end});
     env.progress.Add(&Tally::drained, drained.records);
     if (!env.throttle.Pass(static_cast<double>(drained.records) * weight, deadline)) return;
+    // Memtables take writes far faster than a capped disk, and the checkpoint must flush them all.
+    bytes += static_cast<double>(drained.bytes);
+    if (bytes / task.scheduler().disk_rate(runtime::kWrite) > flush_time.count()) return;
   }
 }
 

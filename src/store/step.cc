@@ -142,13 +142,12 @@ Step::Drained Step::Drain(Prefix target, std::string_view from, uint64_t max_rec
   CHECK(draining.mode == Mode::kDrain);
   // The records stay: apply deletes any that it makes stale, and the buffer is dropped whole.
   Drained drained;
-  uint64_t bytes = 0;
   Cursor side = before_->Scan(draining.side, {std::string(from), ""}, Access::kCached);
-  for (; side.Valid() && drained.records < max_records && bytes < max_bytes; side.Next()) {
+  for (; side.Valid() && drained.records < max_records && drained.bytes < max_bytes; side.Next()) {
     const SideRecord record = SideRecord::Decode(side.value());
     batch_->Set(target, side.key(), record.put ? std::optional(record.value) : std::nullopt);
     ++drained.records;
-    bytes += side.key().size() + side.value().size();
+    drained.bytes += side.key().size() + side.value().size();
   }
   if (side.Valid()) drained.next = side.key();
   return drained;

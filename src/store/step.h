@@ -57,6 +57,7 @@ class Step {
 
   struct Drained {
     uint64_t records = 0;
+    uint64_t bytes = 0;
     std::optional<std::string> next;  // The next call's `from`. None at the end.
   };
   // Carries out the side records from entry key `from` on, up to either limit. One pass over the

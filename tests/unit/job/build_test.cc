@@ -249,6 +249,42 @@ TEST_F(BuildTest, TheDrainEndsThoughWritesOutpaceIt) {
   ExpectExact(1);
 }
 
+TEST_F(BuildTest, ARoundOfTheDrainWritesOnlyWhatACappedDiskCanFlush) {
+  const auto capped = [] {
+    runtime::Machine machine{.cores = 4};
+    machine.disk[runtime::kWrite].bytes = 1 << 20;
+    return machine;
+  };
+  const auto busy = std::make_shared<std::atomic<bool>>();
+  const auto waits = [busy, reads = int64_t{0}]() mutable {
+    return runtime::Waits{.table_reads = *busy ? ++reads : 0};
+  };
+  const auto scheduler = std::make_shared<runtime::Scheduler>(capped, waits);
+  db_.reset();
+  db_.emplace(store::Options{.directory = dir_.path() / "store", .scheduler = scheduler}, 1);
+  env_.emplace(store(), options_, memory_, throttle_, progress_);
+  Fill(2000);
+  const catalog::JobId job = StartMigration(kFormat2);
+  AdvanceTo(Phase::kMerge);
+  padding_ = 4000;
+  Churn(1000);  // Over 2 MiB of side records.
+  padding_ = 0;
+  AdvanceTo(Phase::kDrain);
+
+  *busy = true;
+  for (const runtime::Task task(*scheduler, runtime::Priority::kJob);
+       !task.DiskIsLimited(runtime::kWrite);) {
+    runtime::Yield();
+  }
+  options_.checkpoint_interval = std::chrono::seconds(1);
+  ASSERT_TRUE(Advance());
+  EXPECT_LT(progress_.Read().tally.drained, 400);
+  while (Advance()) Churn(1);
+  Commit(job);
+  Finish();
+  ExpectExact(0);
+}
+
 TEST_F(BuildTest, TheScanEndsThoughInsertsOutpaceIt) {
   Fill(2000);
   StartBuild({Spec("note", R"({"note": 1})")});
