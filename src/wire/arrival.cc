@@ -12,6 +12,7 @@
 
 #include "base/backlog.h"
 #include "base/metrics.h"
+#include "runtime/scheduler.h"
 
 namespace underway::wire {
 namespace {
@@ -49,18 +50,22 @@ void StampArrivals(int fd) {
 bool SampleWait(int fd, ClientId client) {
   thread_local unsigned reads = 0;
   thread_local Deadline standing_since = kNoDeadline;
-  thread_local Clock::time_point last_wait_seen;
+  thread_local runtime::Seconds last_off_core;
   const bool sampled = ++reads % kReadsPerSample == 0;
   if (!sampled && standing_since == kNoDeadline) return false;
   const auto waited = Waited(fd);
   if (!waited) return false;
   if (sampled) metrics::request_wait.Record(*waited);
+  if (*waited < kStandingWait) {
+    standing_since = kNoDeadline;
+    return false;
+  }
   const Clock::time_point now = Clock::now();
-  // After a gap, the process was paused or the queue had emptied.
-  const bool gap = now - std::exchange(last_wait_seen, now) > kLongestWait;
-  standing_since = *waited < kStandingWait ? kNoDeadline
-                   : gap                   ? now
-                                           : std::min(standing_since, now);
+  // After a gap, the process was paused or the queue had emptied. Time spent on requests that were
+  // read earlier is no gap.
+  const auto off_core = now.time_since_epoch() - runtime::ProcessorTime(CLOCK_THREAD_CPUTIME_ID);
+  const bool gap = off_core - std::exchange(last_off_core, off_core) > kLongestWait;
+  standing_since = gap ? now : std::min(standing_since, now);
   if (*waited <= kLongestWait || now - standing_since < Backlog::kStanding) return false;
   thread_local const auto shares = std::make_unique<FairShares>();
   return !shares->Admits(client, reads % kServeOneIn == 0, now);
