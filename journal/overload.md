@@ -106,3 +106,10 @@ steps and yielded ran again before any other socket was read. It now waits for t
 On the capped disk, steady reads wait a sixth as long as in 0.3.1, but **steady writes wait no less**, and are refused about as often: 72,000 to 112,000 retries against 73,000 to 80,000. The likely cause is
 that a client's share is a part of recent admissions, which is nothing while a flush stalls the disk. That was not traced. The tool first showed 9 s there for another reason. Its steady generator had 256 sessions, too few for its
 rate once each write waits in a full queue, and now has 4,096.
+
+## A busy thread looked paused
+
+A network thread begins again to time its queue after 250 ms without a read, since a paused process should refuse nothing when it wakes. Since `6399c4b`, a turn of the loop runs
+16 steps of every pipelining connection between reads. On a slow core that passed 250 ms, so nothing was ever refused. The overload test showed it once, under the address sanitizer on a busy machine.
+
+With a filter of seven conditions instead of one, that test failed in both of two runs under the sanitizer. Now only time off the core counts as a gap (`668b2e4`), and both passed.
