@@ -270,3 +270,26 @@ Each set's steps ran in the order shown.
 
 The second set then built an index in 1.3 s, with read p99 going from 11 to 33 ms and write p99 from 19 to 18. With the leader killed during the next build,
 writes paused for 0.71 s, and p99 was normal 2 s later. None of the six sets on this machine had an unprovoked election.
+
+To see whether those slow reads were new, a fourth machine held each of these for 90 s on a fresh set, once. 0.4.1 is again `5469101`.
+
+| Release | Invoices | Shared cores | Operations a second | Read p99, ms | Write p99, ms | Longest write pause, ms | Host wait, s |
+|---|--:|--:|--:|--:|--:|--:|--:|
+| 0.3.1 | 4 million | 0 | 120,000 | 6.5 | 20 | 67 | 470 |
+| 0.4.1 | 4 million | 0 | 120,000 | 5.3 | 29 | 35 | 55 |
+| 0.3.1 | 4 million | 4 | 120,000 | 778 | 844 | 924 | 18 |
+| 0.4.1 | 4 million | 4 | 120,000 | 549 | 45 | 103 | 26 |
+| 0.4.1 | 2 million | 0 | 160,000 | 37 | 13 | 45 | 4 |
+| 0.4.1 | 4 million | 0 | 60,000 | 0.7 | 15 | 24 | 11 |
+
+**The highest rate that met both goals was 60,000 a second for 90 s**, and 80,000 for 30 s. Neither is minutes, and 60,000 was not held longer.
+
+The slow reads are not new, and sharing cores makes them a hundred times worse in both releases. That layout also cuts the generator from twelve cores to eight.
+Without sharing they still come: single seconds of 0.4.1's run at 120,000 reached 373 ms. The median read stays at 0.2 ms, so a few reads wait very long.
+Whether they wait in a member or in the generator was not found. Measure without `--shared-cores` until it is.
+
+### Elections without a fault
+
+Of eight sets of 0.4.1 that loaded 4 million invoices without shared cores, five had one election during their first step. None of four such sets of 0.3.1 did,
+nor any of 0.4.1's four with shared cores, nor any smaller set. No request failed or was retried in the measured traffic, and no pause there was as long as an election.
+So they probably came during the load. Their logs were not kept, and the cause is unknown.
