@@ -237,19 +237,32 @@ Both fixes have unit tests that fail without them. The load was not repeated.
 
 ## Two hours on 0.4.1
 
-**These are interim figures, after 73 minutes of the build and 71 of the migration.** Neither had ended, and no member had been audited.
-The members ran `445fefd` with `de47a34`, in [the same setting as before](#two-hours-on-capped-disks).
+**These are interim figures, after 115 minutes of the build and 112 of the migration.** Neither had ended, and no member had been audited.
+
+The members ran `445fefd` with `de47a34`, in [the same setting as before](#two-hours-on-capped-disks). So they lacked the later fixes, such as that of the drain below.
+Each figure is one run. The index was on `firm,status,due`, and the build read whole documents, since `due` has no column at this size. No job was paused or limited.
 
 | | Build | Migration |
 |---|---|---|
-| Cap, MiB/s each way | 3, then 2.5 | 8 |
-| Progress of the third member | 67% | 75% |
-| Operations a second flat out, at the end of 2.5 to 3 minutes from a cold cache | 3,600 | 13,600 |
-| Offered | 1,650, then 1,500 | 6,000 |
-| Furthest behind schedule | 4.6 s | 11 s |
-| Kills; of the leader | 11; 3 | 10; 3. One machine was also lost with its disk |
+| Cap, MiB/s each way | 1.4 to 3 | Mostly 8; 6 to 16 |
+| Members that had finished | 2 | 1 |
+| Operations a second flat out, in the last minute of 2.5 to 3 from a cold cache | 3,500 at a cap of 3 | 12,300 at 8 |
+| Offered | 1,500 to 1,650; from minute 74, 900 | 6,000 |
+| Furthest behind schedule | 10 s | 11 s |
+| Longest pause in writes | 2.8 s | 11 s, when the leader was killed while two members copied |
+| Kills; of the leader | 18; 6 | 17; 5 |
 | Two members, the leader among them, cut off for | 57 s | 57 s |
-| A member down past retention for | 20 min | 20 min |
-| Longest time to regain a kill's progress | 7.7 s | 7.5 s |
-| Oldest checkpoint of an advancing job | 8.2 s | 6.4 s, and once **19 s** while a member replayed its log after a copy |
-| Answers checked; wrong; failed | 7,247,526; 0; 0 | 27,149,321; 0; 0 |
+| A member down past retention for; its one copy of a store took | 20 min; not ended | 20 min; 37 min |
+| Oldest checkpoint when `percent` rose | 8.2 s | **19 s** |
+| Oldest checkpoint of any working member | **14 s** | **45 s**; in a drain, **29 s** |
+| Longest time from a restart until `percent` rose again | **22 s**; 7.7 s at caps of 2.5 and 3 | **26 s**, in a drain; otherwise 11 s |
+| Peak memory of a member | 780 MiB | 1,228 MiB |
+| Answers checked; wrong; failed | 9,498,906; 0; 0 | 41,972,926; 0; 0 |
+
+### The drain outran the disk (`6652750`)
+
+A round of the drain ran for 3 s at the speed of memory, and wrote up to 1.7 million records. At 6 to 8 MiB/s its barrier then took 20 to 26 s.
+All four memtables filled, so apply stopped for about 5 s at a time. A kill fell in such a wait, and lost the round. This may also explain the slow drain of the earlier runs.
+
+Now a round ends when it has written what the disk's limit allows in 1.5 s. We tried that on one member with 1 million documents and 3.6 million buffered records,
+at 8 MiB/s, once on each binary. The oldest checkpoint fell from 20.5 s to 7.1 s, but the drain took 47 s instead of 22. A disk with no known limit is not affected.
