@@ -237,27 +237,67 @@ Both fixes have unit tests that fail without them. The load was not repeated.
 
 ## Two hours on 0.4.1
 
-**These are interim figures, after 115 minutes of the build and 112 of the migration.** Neither had ended, and no member had been audited.
+A build and a migration of 50 million documents ran side by side, in [the same setting as before](#two-hours-on-capped-disks), on members of 2 cores.
+Both ended, no job started over, and every answer was right. **The goal of no checkpoint over 10 s old was missed.**
 
-The members ran `445fefd` with `de47a34`, in [the same setting as before](#two-hours-on-capped-disks). So they lacked the later fixes, such as that of the drain below.
-Each figure is one run. The index was on `firm,status,due`, and the build read whole documents, since `due` has no column at this size. No job was paused or limited.
+Each figure is one run of `445fefd` with `de47a34`. So the members lacked the later fixes, among them that of the drain below.
+The index was on `firm,status,due`. The build read whole documents, since `due` has no column at this size. No job was paused or limited.
 
 | | Build | Migration |
 |---|---|---|
 | Cap, MiB/s each way | 1.4 to 3 | Mostly 8; 6 to 16 |
-| Members that had finished | 2 | 1 |
-| Operations a second flat out, in the last minute of 2.5 to 3 from a cold cache | 3,500 at a cap of 3 | 12,300 at 8 |
+| Caps lifted after | 2 h 00 min 09 s | 2 h 02 min 22 s |
+| Complete on a majority after | 2 h 00 min 14 s | 2 h 02 min 38 s |
+| Complete on every member after | 2 h 01 min 28 s | 2 h 03 min 38 s |
+| Operations a second flat out, in the last minute of about three from a cold cache | 3,600 at a cap of 3 | 12,300 at 8 |
 | Offered | 1,500 to 1,650; from minute 74, 900 | 6,000 |
-| Furthest behind schedule | 10 s | 11 s |
-| Longest pause in writes | 2.8 s | 11 s, when the leader was killed while two members copied |
-| Kills; of the leader | 18; 6 | 17; 5 |
+| Share of the offered that was served | 100% | 100% |
+| Furthest behind schedule; share of ten-second periods over 1 s behind | 10 s; 13% | 11 s; 3% |
+| Read and write p99 of the median period | 260 and 199 ms | 27 and 59 ms |
+| Longest pause in writes | 2.8 s | 11 s, when the leader was down for 10 s while two members copied |
+| Kills; of the leader | 19; 7 | 18; 6 |
+| Changes of leader | 9 | 8 |
 | Two members, the leader among them, cut off for | 57 s | 57 s |
-| A member down past retention for; its one copy of a store took | 20 min; not ended | 20 min; 37 min |
-| Oldest checkpoint when `percent` rose | 8.2 s | **19 s** |
-| Oldest checkpoint of any working member | **14 s** | **45 s**; in a drain, **29 s** |
-| Longest time from a restart until `percent` rose again | **22 s**; 7.7 s at caps of 2.5 and 3 | **26 s**, in a drain; otherwise 11 s |
-| Peak memory of a member | 780 MiB | 1,228 MiB |
-| Answers checked; wrong; failed | 9,498,906; 0; 0 | 41,972,926; 0; 0 |
+| A member down past retention for; its one copy of a store took | 20 min; **99 min** | 20 min; 37 min |
+| Oldest checkpoint when `percent` rose; such samples over 10 s | 8.2 s; 0 of 23,520 | **19 s**; 3 of 19,942 |
+| Oldest checkpoint of any working member | **14 s** | **45 s** after a copy, and **29 s** in a drain |
+| Oldest checkpoint at a kill | 3.7 s | **15 s** in a drain; otherwise 3.5 s |
+| Longest time from a restart until `percent` rose again | **22 s**; 7.7 s at caps of 2.5 and 3 | **26 s** in a drain; otherwise 11 s |
+| Peak memory of a member | 780 MiB | 1,246 MiB |
+| Answers checked; wrong; failed | 10,048,632; 0; 0 | 46,204,755; 0; 0 |
+| Totals match, and every index validates | All five | All five |
+
+The generator could reach both sides of the partition. Its reads did not use the new index, so only the audit checked that. There were no power cuts.
+Two kills fell in a migration's comparison, and both members went on from where they were. No member logged an error during the jobs.
+
+One of the migration's machines was lost with its disk in minute 13, within 40 s of a planned kill of its member. We do not know why, and its last seven minutes of records went with it.
+An empty member took its place and copied a store in 38 minutes. Until minute 53 the set therefore had only three members that served.
+
+| Set | Minute | Cap, MiB/s | Offered a second | Why |
+|---|---|---|---|---|
+| Build | 0 | 3 | 1,650 | |
+| | 9 | 2.5 | 1,500 | The scan was on course for 65 minutes |
+| | 74 | 1.4 | 900 | A majority would have ended near minute 100 |
+| | 97 | 1.7 | 900 | |
+| Migration | 0 | 8 | 6,000 | |
+| | 72 | 8, and 16 for the two that had copied | 6,000 | They were over half an hour behind |
+| | 94 | The same, but 6 for the leader | 6,000 | We guessed 15 minutes for a comparison |
+| | 104 | 14 | 6,000 | At 8 it takes over 30 |
+| | 113 | 10 | 6,000 | |
+
+Traffic was about half of what each set sustained, if that scales with the cap. It was less in the migration's last 19 minutes.
+
+### What fell short on 0.4.1
+
+- **The drain left old checkpoints** on the three members capped at 6 to 8 MiB/s. The next section has the fix.
+- **A member that has installed a copy resumes its job while it replays the log.** Its flushes then fill the disk, and a checkpoint waited up to 45 s.
+  The job gained almost nothing meanwhile, so little was at risk. Not fixed.
+- **At caps of 1.4 and 1.7, a restart was slow.** A member took 6 to 30 s to serve, and up to 22 s to regain its progress. The leader also changed once without a fault.
+- **A copy gets little of a busy donor's disk.** The build's had moved about half of the store in 98 minutes, and moved the rest in 45 s once the caps were off.
+  That member and its donor finished after the index was live.
+- **A comparison shows no progress.** It took 13 to 31 minutes. `percent` stood at 97.99 throughout, and `secondsLeft` grew. Not fixed.
+- **The time to regain progress includes reopening the job.** `secondsRedone`, the earlier measure, was at most 12 s in the build and 17 s in the migration.
+  It is unreliable when the pace changes: those two kills found checkpoints 3.0 and 1.2 s old. It gave only 2.7 s for the kill in the drain.
 
 ### The drain outran the disk (`6652750`)
 

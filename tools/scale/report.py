@@ -38,7 +38,8 @@ def redone(before: list[Record], after: list[Record]) -> Record:
     result = {key: job.get(key) for key in ("phase", "percent", "checkpointAgeSeconds")}
     # A later resume is from a copy of another member's store.
     samples = [r for r in with_job(after, job["id"]) if r["job"]["resumes"] == job["resumes"] + 1]
-    if passed := next((r for r in samples if r["job"]["percent"] > job["percent"]), None):
+    passed = next((r for r in samples if r["job"]["percent"] > job["percent"]), None)
+    if passed and job["phase"] != "verify":  # A comparison does not move `percent`.
         result["secondsToRegain"] = passed["time"] - samples[0]["time"]
     if resumed := [record["job"] for record in samples]:
         fall = max(0, work(job) - work(resumed[0]))  # A power cut also loses the count.
