@@ -396,3 +396,9 @@ back to its host then pauses less.
 
 A member locks its own code in memory as it uses it, up to 25 MiB, since the kernel would read megabytes to bring back one page. That needs
 `CAP_IPC_LOCK` or a larger `ulimit -l`, which the packaged service has.
+
+## A shortage that passed before it was used
+
+Without `CAP_SYS_NICE`, starved workers cannot leave the idle class. They end, and the next ones start in the usual class. Since `705aeab` a first shortage counts for one second,
+and it was counted from when the workers were told to end. On a full core they can take longer than that, so the next ones started in the idle class again. A unit test showed it
+under the thread sanitizer. The second now begins when they have ended. This may be why [one member needed 33 s](builds-at-peak.md#release-041) for a build, but that was not checked.

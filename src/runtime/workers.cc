@@ -128,14 +128,18 @@ void RunWorkers(Scheduler& scheduler, const Task::Options& options, size_t count
     });
   }
   bool idle = starts_idle;
+  bool wound_up = false;
   for (int hungry_looks = 0; group.Wait();) {
     if (!idle && !scheduler.jobs_starved()) idle = group.SetClasses(SCHED_IDLE);
     hungry_looks = idle && group.Hungry() ? hungry_looks + 1 : 0;
     if (hungry_looks != kLooksToStarve) continue;
-    scheduler.NoteJobsStarved();
     idle = !group.SetClasses(SCHED_OTHER);
-    if (idle) wind_up();
+    wound_up = idle;
+    wound_up ? wind_up() : scheduler.NoteJobsStarved();
   }
+  // Starved workers take long to end, and the time in the usual class is for the next ones.
+  threads.clear();
+  if (wound_up) scheduler.NoteJobsStarved();
 }
 
 void RunInUsualClass(std::function<void()> action) {

@@ -63,6 +63,7 @@ void Starve(bool privileged) {
   std::atomic<bool> wound_up = false;
   const auto work = [&](size_t /*number*/) {
     while (!wound_up && sched_getscheduler(0) == SCHED_IDLE) continue;
+    if (wound_up) std::this_thread::sleep_for(std::chrono::milliseconds(1100));  // Slow to end.
   };
   RunWorkers(scheduler, {}, 1, work, [&] { wound_up = true; });
   if (scheduler.jobs_starved()) _exit(wound_up ? 2 : 1);
