@@ -531,7 +531,8 @@ a valid index.
 ## The final source of 0.4.1
 
 Another model, which also wrote none of the product, checked the changes after `a8e933e`. **It found one deadlock**, and wrote its fix. The fourth
-round ran on `5469101`, which has that fix. The last ran on **`668b2e4`**, after two more fixes. No run of an unaltered binary lost an acknowledged write or gave a wrong answer.
+round ran on `5469101`, which has that fix. The last ran on **`668b2e4`**, after two more fixes.
+No round has the later `70468f4`, which changes how starved workers are handled. No run of an unaltered binary lost an acknowledged write or gave a wrong answer.
 
 The promises are P1 to P6 and the list in `docs/guarantees.md`. [The table of 0.3.0](#release-030) says how a record is judged against each.
 
@@ -567,10 +568,10 @@ had its own timetable of kills, pauses, stops, wipes, restored directories and d
 | Kills; wipes and restores; stores copied | 210; 25; 17 | 128; 27; 23 | 165; 27; 14 | 191; 32; 24 | 180; 24; 20 |
 | Sets upgraded from 0.3.1; from 0.4.0 | 1; 1 | 0; 2 | 2; 1 | 1; 1 | 1; 1 |
 | Writes; reads | 261,511; 300,888 | 97,223; 139,669 | 121,711; 178,528 | 194,555; 263,954 | 118,712; 211,633 |
-| Mass writes; queries among them | 1,297; 14,290 | 2,156; 22,406 | 1,995; 22,659 | 1,168; 15,939 | Not yet judged |
+| Mass writes; queries among them | 1,297; 14,290 | 2,156; 22,406 | 1,995; 22,659 | 1,168; 15,939 | 1,147; 14,069 |
 | Answers checked by `bench`, on a million invoices | | 448,054 | 538,954 | | |
-| Jobs | 849 | 590 | 569 | 549 | 286 |
-| **Wrong answers and lost writes** | **0** | **0** | **0** | **0** | **0** in four sets of six |
+| Jobs | 849 | 590 | 569 | 549 | 489 |
+| **Wrong answers and lost writes** | **0** | **0** | **0** | **0** | **0** |
 
 In the second round, three machines had 1 to 4 ms of delay, 0.2% loss and 1,500 disk operations a second, and a fourth had 500. No member exited by
 itself in any round, and no migration's copy differed. The third round's last `bench`, after the faults, was cut short and is not counted.
@@ -595,7 +596,8 @@ In that round all ten members were upgraded with a job under way. Builds and mig
   counted the job's step from `queued` to `scan` as that once. The other workloads have no such allowance.
 
 The final round repeated those six sets with new seeds, on the fixes to the drain (`6652750`) and to refusing late requests (`668b2e4`).
-Four passed, and the two churns are not yet judged. Its writes are those to books and sheets, appends and transfers. Six of the ten members were upgraded with a job under way.
+All six passed at the first judging. Its writes are those to books and sheets, appends and transfers.
+Six of the ten members were upgraded with a job under way.
 For 180 s, three machines' disks were capped at 16 MiB/s and two at 8. That time held five of the power losses and the one-way partition.
 
 The round shows that the two fixes broke nothing here, and not that they work. Members had a limit on background writes in 1,173 of 14,890 samples,
