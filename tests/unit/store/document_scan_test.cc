@@ -342,7 +342,8 @@ TEST_P(DocumentScanTest, AFileThatIsDamagedLostOrAnothersCostsOnlyTimeAndIsWritt
     ASSERT_EQ(RowsFromTables(), 0) << at;
   }
 
-  fs::remove_all(file.parent_path());  // No scan is needed to notice this.
+  // In one step, since upkeep needs no scan to notice it, and would refill a half-removed folder.
+  fs::rename(file.parent_path(), dir_.path() / "lost");
   Await([&] { return fs::exists(file); });
   DeleteSome(0, 300);
   store().Barrier();
