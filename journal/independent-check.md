@@ -531,8 +531,8 @@ a valid index.
 ## The final source of 0.4.1
 
 Another model, which also wrote none of the product, checked the changes after `a8e933e`. **It found one deadlock**, and wrote its fix. The fourth
-round ran on `5469101`, which has that fix. The last ran on **`668b2e4`**, after two more fixes.
-No round has the later `70468f4`, which changes how starved workers are handled. No run of an unaltered binary lost an acknowledged write or gave a wrong answer.
+round ran on `5469101`, which has that fix. The fifth ran on `668b2e4`, after two more fixes.
+The final round ran on **`70468f4`**, which changes how starved workers are handled. No run of an unaltered binary lost an acknowledged write or gave a wrong answer.
 
 The promises are P1 to P6 and the list in `docs/guarantees.md`. [The table of 0.3.0](#release-030) says how a record is judged against each.
 
@@ -559,19 +559,19 @@ The random test made 113,119 writes to nested documents under dotted indexes, an
 Each machine held a member of six or seven sets, and two more ran the clients. A power loss dropped unsynced writes and shared memory. Each set also
 had its own timetable of kills, pauses, stops, wipes, restored directories and damaged column files. Faults lasted 330 s. Each run was made once.
 
-| | First | Second | Third | Fourth | **Final** |
-|---|---|---|---|---|---|
-| Source | `445fefd` | `445fefd` | `f46a874` | `5469101` | **`668b2e4`** |
-| Cores a machine | 6 | 6, with slow disks | 6 | 4 | 4, with capped disks |
-| Power losses of all five; of three; of one or two | 4; 2; 3 | 3; 2; 1 | 5; 3; 2 | 4; 2; 3 | 4; 2; 3 |
-| Partitions, of which one-way | 3, 1 | 2, 1 | 2, 1 | 2, 1 | 2, 1 |
-| Kills; wipes and restores; stores copied | 210; 25; 17 | 128; 27; 23 | 165; 27; 14 | 191; 32; 24 | 180; 24; 20 |
-| Sets upgraded from 0.3.1; from 0.4.0 | 1; 1 | 0; 2 | 2; 1 | 1; 1 | 1; 1 |
-| Writes; reads | 261,511; 300,888 | 97,223; 139,669 | 121,711; 178,528 | 194,555; 263,954 | 118,712; 211,633 |
-| Mass writes; queries among them | 1,297; 14,290 | 2,156; 22,406 | 1,995; 22,659 | 1,168; 15,939 | 1,147; 14,069 |
-| Answers checked by `bench`, on a million invoices | | 448,054 | 538,954 | | |
-| Jobs | 849 | 590 | 569 | 549 | 489 |
-| **Wrong answers and lost writes** | **0** | **0** | **0** | **0** | **0** |
+| | First | Second | Third | Fourth | Fifth | **Final** |
+|---|---|---|---|---|---|---|
+| Source | `445fefd` | `445fefd` | `f46a874` | `5469101` | `668b2e4` | **`70468f4`** |
+| Cores a machine | 6 | 6, with slow disks | 6 | 4 | 4, with capped disks | 4, with capped disks |
+| Power losses of all five; of three; of one or two | 4; 2; 3 | 3; 2; 1 | 5; 3; 2 | 4; 2; 3 | 4; 2; 3 | 4; 2; 3 |
+| Partitions, of which one-way | 3, 1 | 2, 1 | 2, 1 | 2, 1 | 2, 1 | 2, 1 |
+| Kills; wipes and restores; stores copied | 210; 25; 17 | 128; 27; 23 | 165; 27; 14 | 191; 32; 24 | 180; 24; 20 | 173; 33; 16 |
+| Sets upgraded from 0.3.1; from 0.4.0 | 1; 1 | 0; 2 | 2; 1 | 1; 1 | 1; 1 | 1; 1 |
+| Writes; reads | 261,511; 300,888 | 97,223; 139,669 | 121,711; 178,528 | 194,555; 263,954 | 118,712; 211,633 | 143,607; 221,162 |
+| Mass writes; queries among them | 1,297; 14,290 | 2,156; 22,406 | 1,995; 22,659 | 1,168; 15,939 | 1,147; 14,069 | 955; 12,397 |
+| Answers checked by `bench`, on a million invoices | | 448,054 | 538,954 | | | |
+| Jobs | 849 | 590 | 569 | 549 | 489 | 286 |
+| **Wrong answers and lost writes** | **0** | **0** | **0** | **0** | **0** | **0** |
 
 In the second round, three machines had 1 to 4 ms of delay, 0.2% loss and 1,500 disk operations a second, and a fourth had 500. No member exited by
 itself in any round, and no migration's copy differed. The third round's last `bench`, after the faults, was cut short and is not counted.
@@ -595,7 +595,7 @@ In that round all ten members were upgraded with a job under way. Builds and mig
 - In the fourth round there was one. A migration rightly scanned again, for an index that was built meanwhile. The churn's rule allows that once, and had
   counted the job's step from `queued` to `scan` as that once. The other workloads have no such allowance.
 
-The final round repeated those six sets with new seeds, on the fixes to the drain (`6652750`) and to refusing late requests (`668b2e4`).
+The fifth round repeated those six sets with new seeds, on the fixes to the drain (`6652750`) and to refusing late requests (`668b2e4`).
 All six passed at the first judging. Its writes are those to books and sheets, appends and transfers.
 Six of the ten members were upgraded with a job under way.
 For 180 s, three machines' disks were capped at 16 MiB/s and two at 8. That time held five of the power losses and the one-way partition.
@@ -603,6 +603,14 @@ For 180 s, three machines' disks were capped at 16 MiB/s and two at 8. That time
 The round shows that the two fixes broke nothing here, and not that they work. Members had a limit on background writes in 1,173 of 14,890 samples,
 and a job was draining in 100 of those. But the backlogs were small, and nothing recorded whether a round of the drain ended early.
 One insert in a flood was refused for overload.
+
+The final round repeated the fifth with new seeds, on `70468f4`. A third model ran it, which also wrote none of the product. The counts of power losses
+and partitions and the caps were the same, but their timetable was written anew. All six sets passed at the first judging.
+Its reads are those at the leader and at any member. Seven of the ten members were upgraded with a job under way. Eight inserts in floods were refused for overload.
+
+- The round shows only that `70468f4` broke nothing here. The members had the privilege to leave the idle class, and the fix is for those without it.
+- The set that was upgraded from 0.3.1 recovered slowly on the capped disks. Two wiped members took 77 s and 143 s to copy a store, across several power losses.
+  After one power loss of all five it had no leader for about 50 s. Members were still starting when three lost power again. The slow starts were not traced.
 
 ### One machine
 
