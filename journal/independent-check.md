@@ -570,7 +570,7 @@ had its own timetable of kills, pauses, stops, wipes, restored directories and d
 | Writes; reads | 261,511; 300,888 | 97,223; 139,669 | 121,711; 178,528 | 194,555; 263,954 | 118,712; 211,633 | 143,607; 221,162 |
 | Mass writes; queries among them | 1,297; 14,290 | 2,156; 22,406 | 1,995; 22,659 | 1,168; 15,939 | 1,147; 14,069 | 955; 12,397 |
 | Answers checked by `bench`, on a million invoices | | 448,054 | 538,954 | | | |
-| Jobs | 849 | 590 | 569 | 549 | 489 | 286 |
+| Jobs | 849 | 590 | 569 | 549 | 489 | 286, without the churn's builds |
 | **Wrong answers and lost writes** | **0** | **0** | **0** | **0** | **0** | **0** |
 
 In the second round, three machines had 1 to 4 ms of delay, 0.2% loss and 1,500 disk operations a second, and a fourth had 500. No member exited by
