@@ -8,8 +8,10 @@ namespace underway {
 inline constexpr int kSetVersion4 = 4;
 // Release 0.4.1.
 inline constexpr int kSetVersion5 = 5;
+// Release 0.5.0.
+inline constexpr int kSetVersion6 = 6;
 
 // The newest that this binary reads.
-inline constexpr int kNewestSetVersion = kSetVersion5;
+inline constexpr int kNewestSetVersion = kSetVersion6;
 
 }  // namespace underway
