@@ -1,0 +1,8 @@
+"""Marks the tests of the README's known issues. Each asserts the right behaviour."""
+
+import pytest
+
+
+def known_bug(bug, what):
+    """The test must fail an assertion. Once it passes, it moves to ../e2e without this mark."""
+    return pytest.mark.xfail(reason=f"{bug}: {what}", raises=AssertionError, strict=True)
