@@ -4,8 +4,10 @@
 #include <absl/strings/match.h>
 #include <sys/socket.h>
 
+#include <algorithm>
 #include <array>
 #include <list>
+#include <map>
 #include <sstream>
 #include <utility>
 
@@ -24,7 +26,9 @@ namespace http = boost::beast::http;
 using Message = http::request<http::empty_body>;
 using runtime::EventLoop;
 
-constexpr size_t kMaxConnections = 128;  // Further clients wait in the kernel's queue.
+// A further client takes the place of another, so that idle ones cannot keep a probe waiting.
+constexpr size_t kMaxConnections = 128;
+constexpr size_t kAcceptsPerTurn = 16;
 constexpr uint32_t kMaxHeaderBytes = 16 << 10;
 constexpr auto kPatience = std::chrono::seconds(10);  // For a request, and again for its reply.
 constexpr auto kSweepPeriod = std::chrono::seconds(1);
@@ -89,6 +93,9 @@ class Server::Impl : private EventLoop::Watcher {
         : server(server), socket(client.fd), address(client.address) {}
     ~Connection() override { server.loop_.Forget(socket.fd()); }
     void OnEvents(uint32_t /*epoll_events*/) override { server.Serve(*this); }
+    std::string_view host() const {
+      return std::string_view(address).substr(0, address.rfind(':'));
+    }
 
     Impl& server;
     tls::Socket socket;
@@ -99,14 +106,30 @@ class Server::Impl : private EventLoop::Watcher {
     size_t sent = 0;
   };
 
+  // A connection may be closed only once this turn's events have ended.
   void OnEvents(uint32_t /*epoll_events*/) override {
-    while (connections_.size() < kMaxConnections) {
+    if (!std::exchange(accepting_, true)) loop_.PostBulk([this] { Accept(); });
+  }
+
+  // A few in each turn, so that a request is read before later arrivals can displace it.
+  void Accept() {
+    accepting_ = false;
+    for (size_t i = 0; i < kAcceptsPerTurn; ++i) {
       const auto client = listener_.Accept();
       if (!client) return;
+      if (connections_.size() == kMaxConnections) CloseOldestOfBusiestHost();
       Connection& connection = connections_.emplace_back(*this, *client);
       if (options_.tls) connection.socket.BeginAcceptTls(*options_.tls);
       loop_.Watch(client->fd, connection);
     }
+    OnEvents(0);
+  }
+
+  void CloseOldestOfBusiestHost() {
+    std::map<std::string_view, size_t> open;
+    for (const Connection& each : connections_) ++open[each.host()];
+    connections_.erase(std::ranges::max_element(
+        connections_, {}, [&](const Connection& each) { return open[each.host()]; }));
   }
 
   void Sweep() {
@@ -123,7 +146,6 @@ class Server::Impl : private EventLoop::Watcher {
     } catch (const Error&) {  // NOLINT(bugprone-empty-catch): the client has gone.
     }
     connections_.remove_if([&](const Connection& each) { return &each == &connection; });
-    OnEvents(0);
   }
 
   void Read(Connection& connection) {
@@ -190,7 +212,8 @@ class Server::Impl : private EventLoop::Watcher {
   const Handler handler_;
   const tls::Listener listener_;
   EventLoop loop_;
-  std::list<Connection> connections_;
+  std::list<Connection> connections_;  // The oldest first.
+  bool accepting_ = false;
   std::array<char, kMaxHeaderBytes> buffer_;
 };
 

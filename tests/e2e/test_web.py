@@ -9,6 +9,7 @@ import re
 import socket
 import ssl
 import subprocess
+import time
 from html.parser import HTMLParser
 
 import pytest
@@ -121,6 +122,20 @@ def test_metrics_need_a_login_when_the_member_does(make_set, tmp_path):
     wait_until(lambda: 'ns="payroll.salaries"' in get(port, "/metrics", "root:secret")[1])
     limited = get(port, "/metrics", "monitor:secret")[1]
     assert "underway_job_percent{" in limited and "payroll" not in limited
+
+
+def test_idle_connections_do_not_keep_a_probe_waiting(make_set):
+    members = make_set(1, start=False)
+    (port,) = start_with_http(members)
+    members.start()
+    with contextlib.ExitStack() as stack:
+        idle = [
+            stack.enter_context(socket.create_connection(("127.0.0.1", port))) for _ in range(600)
+        ]
+        began = time.monotonic()
+        assert get(port, "/healthz") == (200, "alive\n")
+        assert time.monotonic() - began < 9  # An idle connection is given 10 s.
+        assert idle[0].recv(1) == b""
 
 
 def test_a_member_with_a_certificate_serves_https(make_set, tmp_path):
