@@ -171,6 +171,19 @@ std::optional<User> FindUser(Call& call, std::string_view database, std::string_
   return record ? std::optional(User::Decode(*record)) : std::nullopt;
 }
 
+write::Precondition CallerKeepsRights(const Call& call) {
+  if (call.user() == nullptr || !call.service().options().require_login) return nullptr;
+  return [caller = *call.user()](const catalog::Catalog& catalog) {
+    const auto found = catalog.users.find(User::Id(caller.database, caller.name));
+    const User now = found != catalog.users.end() ? User::Decode(found->second) : User();
+    const auto kept = [&](const Role& role) { return std::ranges::count(now.roles, role) != 0; };
+    if (now.uuid != caller.uuid || !std::ranges::all_of(caller.roles, kept)) {
+      Fail(Code::kUnauthorized, "{} was dropped or lost a role while this command waited",
+           caller.name);
+    }
+  };
+}
+
 void AddRoles(bson::Builder& out, std::string_view field, const std::vector<Role>& roles) {
   out.OpenArray(field);
   for (const Role& role : roles)

@@ -10,6 +10,7 @@
 
 #include "auth/user.h"
 #include "command/call.h"
+#include "write/writer.h"
 
 namespace underway::command {
 
@@ -17,5 +18,8 @@ std::optional<auth::User> FindUser(Call& call, std::string_view database, std::s
 
 // Adds an array of {role, db}.
 void AddRoles(bson::Builder& out, std::string_view field, const std::vector<auth::Role>& roles);
+
+// Holds if the caller still exists, with each role that it has now. Null without a login.
+write::Precondition CallerKeepsRights(const Call& call);
 
 }  // namespace underway::command

@@ -6,6 +6,7 @@
 #include "command/reads.h"
 #include "command/service.h"
 #include "command/transactions.h"
+#include "command/users.h"
 #include "member/member.h"
 #include "store/store.h"
 #include "write/transactions.h"
@@ -289,7 +290,8 @@ void ChangeCatalog(Call& call, catalog::Change change, AfterChange next) {
             call.set_snapshot(call.member().store().Current());
             if (next) next(call, outcome.applied);
             if (!call.waiting()) AwaitWriteConcern(call);
-          }));
+          }),
+      CallerKeepsRights(call));
 }
 
 void AwaitWriteConcern(Call& call) {

@@ -17,10 +17,11 @@ std::vector<std::string> Redefined(const catalog::Catalog& before, const catalog
 }  // namespace
 
 void ChangeQueue::Add(std::optional<catalog::Change> change,
-                      std::function<void(ChangeOutcome)> done) {
+                      std::function<void(ChangeOutcome)> done, Precondition precondition) {
   {
     const std::lock_guard lock(mutex_);
-    waiting_.push_back({services_.replica.WritableTerm(), std::move(change), std::move(done)});
+    waiting_.push_back({services_.replica.WritableTerm(), std::move(change), std::move(done),
+                        std::move(precondition)});
     if (std::exchange(busy_, true)) return;
   }
   Next();
@@ -58,6 +59,7 @@ void ChangeQueue::Run(const Task& task, Clock::time_point since) {
   catalog::Catalog after = snapshot->catalog();
   if (task.change) {
     try {
+      if (task.precondition) task.precondition(after);
       outcome.applied = catalog::Apply(after, *task.change, entry.wall_ms);
     } catch (const Error& refusal) {
       outcome.error = refusal;

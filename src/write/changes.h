@@ -18,13 +18,15 @@ class ChangeQueue {
   explicit ChangeQueue(Services& services) : services_(services) {}
 
   // Without a change, logs effect::Pin.
-  void Add(std::optional<catalog::Change> change, std::function<void(ChangeOutcome)> done);
+  void Add(std::optional<catalog::Change> change, std::function<void(ChangeOutcome)> done,
+           Precondition precondition = nullptr);
 
  private:
   struct Task {
     Term term = 0;
     std::optional<catalog::Change> change;
     std::function<void(ChangeOutcome)> done;
+    Precondition precondition;
   };
 
   void Run(const Task& task, Clock::time_point since);

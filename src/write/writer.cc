@@ -67,8 +67,9 @@ Transactions& Writer::transactions() { return services_->transactions; }
 
 Pinner& Writer::pinner() { return services_->pinner; }
 
-void Writer::Change(catalog::Change change, std::function<void(ChangeOutcome)> done) {
-  services_->changes.Add(std::move(change), std::move(done));
+void Writer::Change(catalog::Change change, std::function<void(ChangeOutcome)> done,
+                    Precondition precondition) {
+  services_->changes.Add(std::move(change), std::move(done), std::move(precondition));
 }
 
 void Writer::Pin(std::function<void(ChangeOutcome)> done) {

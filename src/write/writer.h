@@ -34,6 +34,9 @@ struct ChangeOutcome {
   std::optional<Error> error;
 };
 
+// Sees the catalog that a change is about to alter, on any thread, and throws to refuse it.
+using Precondition = std::function<void(const catalog::Catalog&)>;
+
 class Writer {
  public:
   // Long statements, and those that had to wait, continue in `pool`.
@@ -55,7 +58,8 @@ class Writer {
   Pinner& pinner();
 
   // Logs one catalog change. Changes run one at a time, in the order asked.
-  void Change(catalog::Change change, std::function<void(ChangeOutcome)> done);
+  void Change(catalog::Change change, std::function<void(ChangeOutcome)> done,
+              Precondition precondition = nullptr);
 
   // Logs effect::Pin.
   void Pin(std::function<void(ChangeOutcome)> done);

@@ -1,0 +1,35 @@
+"""A change of users is judged by the rights that its caller has when it takes effect."""
+
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+from locked_set import key_flags
+from pymongo.errors import OperationFailure
+
+ROUNDS = 30
+
+
+@pytest.mark.parametrize("command", [{"dropUser": None}, {"updateUser": None, "roles": []}])
+def test_two_administrators_cannot_remove_each_other(make_set, tmp_path, command):
+    members = make_set(1, flags=["--auth", *key_flags(tmp_path / "key")])
+
+    def create(creator, name):
+        creator.admin.command("createUser", name, pwd="secret", roles=["root"])
+        client = members.new_client(username=name, password="secret")
+        client.admin.command("usersInfo")
+        return name, client
+
+    def removes(client, name):
+        try:
+            return client.admin.command(command | {next(iter(command)): name})["ok"] == 1
+        except OperationFailure as error:
+            assert error.code == 13
+            return False
+
+    survivor = create(members.client, "first")
+    with ThreadPoolExecutor(2) as pool:
+        for number in range(ROUNDS):
+            pair = [survivor, create(survivor[1], f"user{number}")]
+            won = list(pool.map(removes, [pair[0][1], pair[1][1]], [pair[1][0], pair[0][0]]))
+            assert sum(won) == 1
+            survivor = pair[won.index(True)]
