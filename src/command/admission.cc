@@ -47,10 +47,7 @@ void Read(Call& call) {
 // After the round this member has every time that any member gave out before it.
 void ReadAsLeader(Call& call, uint64_t wanted_time) {
   call.member().replica().LeaderRead(call.AwaitSuccess([wanted_time](Call& call) {
-    const replica::Replica& replica = call.member().replica();
-    if (replica.PositionAt(wanted_time) > call.snapshot()->position()) {
-      Fail(Code::kInvalidOptions, "the cluster time asked for is beyond this set's");
-    }
+    CheckClusterTime(call, wanted_time, call.snapshot()->position());
     Read(call);
   }));
 }
@@ -87,7 +84,8 @@ void AdmitRead(Call& call) {
   ReadAsLeader(call, request.after_cluster_time);
 }
 
-// The leader evaluates a write after all earlier ones, so it need not wait for a cluster time.
+// The leader evaluates a write after all earlier ones, or at its transaction's snapshot, so it need
+// not wait for a cluster time.
 void AdmitWrite(Call& call) {
   if (call.member().replica().WritableTerm() == 0) throw NotPrimaryError();
   call.service().topology().NoteWrite();
@@ -105,18 +103,8 @@ void AdmitChange(Call& call) {
   call.member().replica().LeaderRead(call.AwaitSuccess(AdmitWrite));
 }
 
-}  // namespace
-
-void Admit(Call& call) {
-  call.service().CheckRunning();
-  Authorize(call);
-  if (call.request().in_transaction) JoinTransaction(call);
-  const Kind kind = call.request().command->kind;
-  if ((kind == Kind::kRead || kind == Kind::kWrite) && call.acknowledged() &&
-      call.client().connection().late()) {
-    throw wire::OverloadError("requests wait too long to be read");
-  }
-  switch (kind) {
+void AdmitByKind(Call& call) {
+  switch (call.request().command->kind) {
     case Kind::kLocal:
       return call.Execute();
     case Kind::kRead:
@@ -126,6 +114,32 @@ void Admit(Call& call) {
       return AdmitChange(call);
     case Kind::kWrite:
       return AdmitWrite(call);
+  }
+}
+
+// A transaction's beginning has just made the round that its first read would ask for.
+void AdmitAtTurn(Call& call) {
+  const Request& request = call.request();
+  request.starts_transaction&& request.command->kind == Kind::kRead ? Read(call)
+                                                                    : AdmitByKind(call);
+}
+
+}  // namespace
+
+void Admit(Call& call) {
+  call.service().CheckRunning();
+  Authorize(call);
+  const Kind kind = call.request().command->kind;
+  if ((kind == Kind::kRead || kind == Kind::kWrite) && call.acknowledged() &&
+      call.client().connection().late()) {
+    throw wire::OverloadError("requests wait too long to be read");
+  }
+  call.request().in_transaction ? JoinTransaction(call, AdmitAtTurn) : AdmitByKind(call);
+}
+
+void CheckClusterTime(const Call& call, uint64_t time, Position newest) {
+  if (call.member().replica().PositionAt(time) > newest) {
+    Fail(Code::kInvalidOptions, "the cluster time asked for is beyond this set's");
   }
 }
 

@@ -92,13 +92,14 @@ void GetMore(Call& call) {
   const Request& request = call.request();
   const int64_t id = ToInteger(request.body.front());
   const std::string ns = request.NamespaceOf(ToString(call.arguments()["collection"]));
-  // A pipeline of no collection, such as $currentOp, checked its own rights.
+  // The name alone says nothing of what such a pipeline reads.
   if (CollectionOf(ns) != kNoCollection) {
     call.Require(auth::Level::kRead, request.database);
   }
   Cursors& cursors = call.service().cursors();
   const std::shared_ptr<Cursor> cursor = cursors.Borrow(id, ns, call.owner(), request.session);
   try {
+    for (const auto& [level, database] : cursor->rights) call.Require(level, database);
     if (NextBatch(call, *cursor)) {
       cursors.Return(id, *cursor);
       return EndCursorField(call, id, ns);
@@ -162,6 +163,7 @@ void ReplyWithCursor(Call& call, std::string_view ns, std::unique_ptr<query::Str
   if (!more || first.only) return EndCursorField(call, 0, ns);
   cursor.ns = ns;
   cursor.owner = call.owner();
+  cursor.rights = call.required();
   cursor.session = call.request().session;
   cursor.transaction = call.request().txn_number;
   cursor.position = call.position();

@@ -24,6 +24,7 @@ constexpr size_t kMaxErrorMessageBytes = 16 << 10;
 constexpr size_t kMaxErrorDetailBytes = 1 << 20;
 // What Finish adds, which must not make a network thread move a large reply.
 constexpr size_t kReplyEndBytes = 256;
+constexpr auto kKilledWritePatience = std::chrono::milliseconds(500);
 
 metrics::Counter failures("underway_command_errors_total", "Requests answered with an error.");
 metrics::Histogram long_requests("underway_long_request_seconds",
@@ -37,6 +38,12 @@ std::string Presentable(std::string_view message) {
     std::ranges::replace_if(text, [](char byte) { return (byte & 0x80) != 0; }, '?');
   }
   return text;
+}
+
+// A retryable code is how drivers learn that a write may have taken effect.
+Error UnknownOutcome() {
+  return {Code::kExceededTimeLimit,
+          "operation was interrupted, and the write may or may not take effect"};
 }
 
 // Times are not signed: one that a client makes up only delays or fails its own reads.
@@ -57,7 +64,8 @@ Call::Call(Client& client, const wire::Header& header)
       loop_(client.connection().loop()),
       header_(header),
       client_id_(client.connection().client_id()),
-      reply_id_(client.NextReplyId()) {
+      reply_id_(client.NextReplyId()),
+      user_(client.CurrentUser()) {
   StartReply(wire::Connection::TakeBuffer());
   op_.SetInline(true);
 }
@@ -71,31 +79,40 @@ void Call::Begin(std::string_view message) {
   if (message.size() <= kMaxInlineMessageBytes) {
     return Run([&message](Call& call) {
       call.Parse(message);
-      call.Start();
+      Admit(call);
     });
   }
   // The budget for buffers bounds this queue.
   service_.parse_pool().Post([self = shared_from_this(), message] {
     std::optional<Error> error = self->Attempt([&message](Call& call) { call.Parse(message); });
-    self->loop_.Post([self, error = std::move(error)] {
-      error ? self->Finish(error) : self->Run(&Call::Start);
-    });
+    self->loop_.Post(
+        [self, error = std::move(error)] { error ? self->Finish(error) : self->Run(Admit); });
   });
 }
 
 void Call::Parse(std::string_view message) {
-  request_ = Request::Parse(wire::ParseMessage(message));
+  try {
+    request_ = Request::Parse(wire::ParseMessage(message));
+  } catch (const Error&) {
+    wire::Skimmer skimmer(kTransactionFields);
+    skimmer.Feed(message);
+    KeepUnread(skimmer);
+    throw;
+  }
   if (request_.max_time_ms != 0) {
     op_.set_deadline(started_ + std::chrono::milliseconds(request_.max_time_ms));
   }
 }
 
-void Call::Start() {
-  user_ = client_.CurrentUser();
-  Admit(*this);
+void Call::KeepUnread(const wire::Skimmer& message) {
+  unread_fields_ = message.Fields();
+  request_ = Request::Unread(message.command(), unread_fields_);
 }
 
-void Call::Refuse(const Error& why) { Finish(why); }
+void Call::Refuse(const Error& why, const wire::Skimmer& message) {
+  KeepUnread(message);
+  Finish(why);
+}
 
 void Call::Interrupt() {
   op_.Kill();
@@ -109,6 +126,8 @@ bool Call::Allows(auth::Level level, std::string_view database) const {
 }
 
 void Call::Require(auth::Level level, std::string_view database) const {
+  if (!service_.options().require_login) return;
+  required_.emplace(level, database);
   if (Allows(level, database)) return;
   const std::string_view name = request_.command->name;
   if (!user_) Fail(Code::kUnauthorized, "command {} requires authentication", name);
@@ -133,6 +152,7 @@ const store::CollectionView& Call::Collection(std::string_view ns) {
 
 void Call::Execute() {
   const Command& command = *request_.command;
+  Reauthorize();
   // Their handlers wait, so they cannot run again in a pool. The writer moves its own long work.
   if (command.kind == Kind::kWrite || command.kind == Kind::kChange) return command.handler(*this);
   try {
@@ -146,6 +166,21 @@ void Call::Execute() {
     StartReply({});
     RunIn(service_.query_pool(), command.handler);
   }
+}
+
+// The user is fetched after the snapshot, so it has lost every right that the snapshot denies it.
+void Call::Reauthorize() {
+  if (required_.empty()) return;
+  const Kind kind = request_.command->kind;
+  if (kind == Kind::kRead || (kind == Kind::kInspect && member().replica().CanRead())) snapshot();
+  std::shared_ptr<const auth::User> user = client_.CurrentUser();
+  if (user == user_) return;
+  if (!user) Fail(Code::kUnauthorized, "the user's login has ended");
+  {
+    const auto lock = client_.ExcludeVisitors();
+    user_ = std::move(user);
+  }
+  for (const auto& [level, database] : std::exchange(required_, {})) Require(level, database);
 }
 
 void Call::RunIn(Pool& pool, Step step) { Enter(pool, std::move(step), false); }
@@ -232,7 +267,8 @@ uint64_t Call::Park() {
   CHECK(!waiting_ && loop_.OnThisThread());
   waiting_ = true;
   if (wait_ == 0) listing_ = client_.List(shared_from_this());
-  if (op_.deadline() != kNoDeadline) SetAlarm(op_.deadline(), nullptr);
+  const Deadline limit = std::min(op_.deadline(), abandon_at_);
+  if (limit != kNoDeadline) SetAlarm(limit, nullptr);
   return wait_;
 }
 
@@ -260,10 +296,22 @@ void Call::Abandon(uint64_t wait) {
   if (wait != wait_ || !waiting_ || (pooled_ && claimed_.exchange(true))) return;
   if (request_.command->kind == Kind::kWrite) {
     if (member().writer().statement_jobs().Stop(op_)) return;
+    if (op_.killed() && TakesEffect()) {
+      // Only the writer knows whether it has logged anything.
+      abandon_at_ = std::min({abandon_at_, op_.deadline(), Clock::now() + kKilledWritePatience});
+      if (Clock::now() < abandon_at_) return SetAlarm(abandon_at_, nullptr);
+    }
     if (!kept_message_) kept_message_ = client_.connection().TakeRequest();
+    if (op_.killed() && TakesEffect()) return Finish(UnknownOutcome());
   }
   Finish(op_.killed() ? Error(Code::kInterrupted, "operation was interrupted")
                       : Error(Code::kMaxTimeMSExpired, "operation exceeded time limit"));
+}
+
+// A write in a transaction takes effect only through the commit.
+bool Call::TakesEffect() const {
+  return request_.command->kind == Kind::kWrite &&
+         (!request_.in_transaction || request_.ends_transaction);
 }
 
 void Call::StartReply(std::string buffer) {
@@ -281,10 +329,13 @@ void Call::Finish(std::optional<Error> error) {
   if (error) {
     if (error->code() == Code::kInterrupted && service_.stopping()) {
       error.emplace(Code::kInterruptedAtShutdown, "the member is shutting down");
+    } else if (error->code() == Code::kInterrupted && request_.ends_transaction) {
+      error = UnknownOutcome();  // An earlier attempt may have committed.
     }
     streaming_ = false;
     DescribeFailure(*error);
   }
+  if (joined_) LeaveTransaction(*this);
   reply_.Add("ok", error ? 0.0 : 1.0);
   const replica::Replica& replica = member().replica();
   if (position_ == 0 && replica.CanRead()) position_ = replica.applied();
@@ -311,6 +362,7 @@ void Call::DescribeFailure(const Error& error) {
   AddError(reply_, error);
   // A message that was dropped unread may have been a retryable write.
   const bool may_retry = request_.txn_number || request_.command == nullptr;
+  const bool may_resend = !request_.in_transaction || SurvivesRefusal(*this);
   const std::string_view label = request_.in_transaction ? FailTransaction(*this, error)
                                  : may_retry && IsRetryable(error.code()) ? "RetryableWriteError"
                                                                           : "";
@@ -321,7 +373,8 @@ void Call::DescribeFailure(const Error& error) {
   const bool overload = wire::IsOverload(error);
   reply_.OpenArray("errorLabels");
   if (!label.empty()) reply_.Push(label);
-  if (overload) reply_.Push("SystemOverloadedError").Push("RetryableError");
+  if (overload) reply_.Push("SystemOverloadedError");
+  if (overload && may_resend) reply_.Push("RetryableError");
   // If this was a retry, the driver reports the first attempt's error, whose outcome is unknown.
   const bool refused = overload || error.code() == Code::kNotWritablePrimary;
   if (refused && request_.txn_number) reply_.Push("NoWritesPerformed");

@@ -21,8 +21,10 @@
 #include "base/pool.h"
 #include "bson/builder.h"
 #include "command/request.h"
+#include "command/rights.h"
 #include "runtime/event_loop.h"
 #include "wire/message.h"
+#include "wire/skimmer.h"
 
 namespace underway::member {
 class Member;
@@ -50,8 +52,9 @@ class Call : public std::enable_shared_from_this<Call> {
   // Returns a copy that lasts as long as the call.
   std::string_view Keep(std::string_view message);
   void Begin(std::string_view message);
-  void Refuse(const Error& why);
-  // From any thread: ends a wait at once, and running work at its next tick.
+  void Refuse(const Error& why, const wire::Skimmer& message);
+  // From any thread: ends running work at its next tick, and a wait at once. A write has a moment
+  // to learn its outcome.
   void Interrupt();
 
   const wire::Header& header() const { return header_; }
@@ -73,6 +76,12 @@ class Call : public std::enable_shared_from_this<Call> {
   std::string_view owner() const { return user_ ? std::string_view(user_->uuid) : ""; }
   bool Allows(auth::Level level, std::string_view database) const;
   void Require(auth::Level level, std::string_view database) const;
+  // What Require has passed, for a cursor to ask again. Empty while authentication is off.
+  const Rights& required() const { return required_; }
+
+  // Whether it has asked for a turn in its transaction. See JoinTransaction.
+  bool joined() const { return joined_; }
+  void set_joined(bool joined) { joined_ = joined; }
 
   // Taken at first use, and kept until the call waits or replies. The reply carries its position.
   const std::shared_ptr<const store::Snapshot>& snapshot();
@@ -106,7 +115,8 @@ class Call : public std::enable_shared_from_this<Call> {
 
  private:
   void Parse(std::string_view message);
-  void Start();
+  void KeepUnread(const wire::Skimmer& message);
+  void Reauthorize();
   void Run(const Step& step);
   std::optional<Error> Attempt(const Step& step);
   void Enter(Pool& pool, Step step, bool brief);
@@ -117,6 +127,7 @@ class Call : public std::enable_shared_from_this<Call> {
   void EndWait();
   void Resume(uint64_t wait, const Step& step);
   void Abandon(uint64_t wait);
+  bool TakesEffect() const;
   void StartReply(std::string buffer);
   void Finish(std::optional<Error> error);
   void DescribeFailure(const Error& error);
@@ -130,7 +141,9 @@ class Call : public std::enable_shared_from_this<Call> {
   const ClientId client_id_;
   const int32_t reply_id_;
   Request request_;
+  bson::Document unread_fields_;  // See Request::Unread.
   std::shared_ptr<const auth::User> user_;
+  mutable Rights required_;
   Operation op_;
   std::shared_ptr<const store::Snapshot> snapshot_;
   Position position_ = 0;
@@ -141,6 +154,8 @@ class Call : public std::enable_shared_from_this<Call> {
   bool waiting_ = false;
   bool pooled_ = false;
   bool streaming_ = false;
+  bool joined_ = false;
+  Deadline abandon_at_ = kNoDeadline;  // For a write that was killed.
   std::atomic<bool> claimed_ = false;  // By the pool's thread to run, or this one to give up.
   std::optional<runtime::EventLoop::AlarmId> alarm_;
   std::unique_ptr<char[]> kept_message_;  // If it overlaps, or goes on after its reply.

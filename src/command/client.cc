@@ -52,9 +52,15 @@ void Client::OnRequest(const wire::Header& header, std::string_view message) {
   std::make_shared<Call>(*this, answered)->Begin(message);
 }
 
+void Client::OnDropped(std::string_view bytes) {
+  if (!dropped_) dropped_.emplace(kTransactionFields);
+  dropped_->Feed(bytes);
+}
+
 void Client::OnRefused(const wire::Header& header, const Error& why) {
   alone_ = true;
-  std::make_shared<Call>(*this, header)->Refuse(why);
+  std::make_shared<Call>(*this, header)->Refuse(why, *dropped_);
+  dropped_.reset();
 }
 
 // Other commands use the connection's state, and an unacknowledged write is ordered only by it.

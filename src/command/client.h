@@ -11,6 +11,7 @@
 #include "auth/user.h"
 #include "command/call.h"
 #include "wire/connection.h"
+#include "wire/skimmer.h"
 
 namespace underway::command {
 
@@ -31,6 +32,7 @@ class Client : public wire::Handler {
 
   std::optional<Error> Screen(const wire::Header& header) override;
   void OnRequest(const wire::Header& header, std::string_view message) override;
+  void OnDropped(std::string_view bytes) override;
   void OnRefused(const wire::Header& header, const Error& why) override;
   bool MayOverlap(const wire::Header& header, std::string_view message) override;
   void OnOverlapping(const wire::Header& header, std::string_view message) override;
@@ -54,6 +56,8 @@ class Client : public wire::Handler {
   // From any thread. The call cannot finish while `visit` runs.
   using Visitor = std::function<void(int32_t operation_id, Call& call)>;
   void Inspect(const Visitor& visit) const;
+  // Hold it to change what a visitor may read of a call.
+  std::unique_lock<std::mutex> ExcludeVisitors() const { return std::unique_lock(mutex_); }
 
   // Whether the client has asked that its reads and writes overlap.
   bool multiplexed = false;
@@ -68,7 +72,8 @@ class Client : public wire::Handler {
   wire::Connection& connection_;
   uint32_t replies_ = 0;
   bool streaming_ = false;
-  bool alone_ = false;  // Whether the calls in flight are one that runs alone.
+  bool alone_ = false;                    // Whether the calls in flight are one that runs alone.
+  std::optional<wire::Skimmer> dropped_;  // Of the message that is being refused.
   std::shared_ptr<const auth::User> user_;
   std::string user_id_;
   bson::Document user_record_;

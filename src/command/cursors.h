@@ -15,6 +15,7 @@
 #include <string_view>
 
 #include "base/types.h"
+#include "command/rights.h"
 #include "query/stream.h"
 
 namespace underway::command {
@@ -23,6 +24,7 @@ struct Cursor {
   // These never change.
   std::string ns;
   std::string owner;
+  Rights rights;  // That opening it took, and each batch takes again.
   std::string session;
   std::optional<int64_t> transaction;  // Whose writes it shows.
   Position position = 0;

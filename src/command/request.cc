@@ -181,9 +181,14 @@ bool HoldsOnlyText(const Element& field) {
   }
 }
 
+bool EndsTransaction(std::string_view name) {
+  return name == "commitTransaction" || name == "abortTransaction";
+}
+
 Request ParseBody(View body) {
   const std::string_view name = body.front().name;
-  Request request{.command = FindCommand(name), .body = body};
+  Request request{
+      .command = FindCommand(name), .body = body, .ends_transaction = EndsTransaction(name)};
   if (request.command == nullptr) Fail(Code::kCommandNotFound, "no such command: '{}'", name);
   const Command& command = *request.command;
   for (auto field = ++body.begin(); field != body.end(); ++field) {
@@ -256,6 +261,17 @@ Request Request::Parse(wire::Message message) {
   CheckTransactionFields(request);
   GatherBatch(std::move(message.sequences), request);
   return request;
+}
+
+Request Request::Unread(std::string_view name, View fields) try {
+  if (fields["autocommit"].missing()) return {};
+  return {.session = ToSessionId(Field(fields, "lsid")),
+          .txn_number = ToInteger(Field(fields, "txnNumber")),
+          .in_transaction = true,
+          .starts_transaction = !fields["startTransaction"].missing(),
+          .ends_transaction = EndsTransaction(name)};
+} catch (const Error&) {
+  return {};
 }
 
 Request Request::Inner(View wrapped) const {

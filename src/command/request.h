@@ -21,8 +21,15 @@ inline constexpr uint8_t kUuidSubtype = 4;
 
 enum class ReadPreference { kPrimary, kPrimaryPreferred, kAnyMember };
 
+// Those that place a command in a transaction.
+inline constexpr std::string_view kTransactionFields[] = {"lsid", "txnNumber", "autocommit",
+                                                          "startTransaction"};
+
 struct Request {
   static Request Parse(wire::Message message);
+  // For a message that was not read or not understood: only its place in a transaction, if it has
+  // one. It has no command, and borrows `fields`, which are of kTransactionFields.
+  static Request Unread(std::string_view name, bson::View fields);
   // A command wrapped in this one, as `explain` wraps them.
   Request Inner(bson::View wrapped) const;
 
@@ -40,7 +47,8 @@ struct Request {
   std::optional<int64_t> txn_number;
   bool in_transaction = false;
   bool starts_transaction = false;
-  int64_t max_time_ms = 0;  // 0 for none.
+  bool ends_transaction = false;  // It is commitTransaction or abortTransaction.
+  int64_t max_time_ms = 0;        // 0 for none.
 
   ReadPreference read_preference = ReadPreference::kPrimary;
   bool linearizable = false;

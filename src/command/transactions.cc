@@ -4,6 +4,7 @@
 #include <set>
 
 #include "apply/applier.h"
+#include "command/admission.h"
 #include "command/service.h"
 #include "command/writes.h"
 #include "member/member.h"
@@ -36,11 +37,6 @@ write::Transactions& TransactionsOf(const Call& call) {
   return call.member().writer().transactions();
 }
 
-bool EndsTransaction(const Request& request) {
-  return request.command->name == "commitTransaction" ||
-         request.command->name == "abortTransaction";
-}
-
 void RequireTransaction(const Call& call) {
   if (!call.request().in_transaction) {
     Fail(Code::kInvalidOptions, "{} must be run within a transaction",
@@ -48,8 +44,43 @@ void RequireTransaction(const Call& call) {
   }
 }
 
+// Its writes take effect now, so they need their rights now.
+void AuthorizeCommit(const Call& call) {
+  if (!call.service().options().require_login) return;
+  const write::Retry id = TransactionOf(call);
+  for (const std::string& database : TransactionsOf(call).WrittenDatabases(id)) {
+    // A commit that is under way passed this check.
+    if (!call.Allows(auth::Level::kWrite, database) && TransactionsOf(call).Abort(id)) {
+      call.Require(auth::Level::kWrite, database);
+    }
+  }
+}
+
+void Begin(Call& call, const Call::Step& next) {
+  const Request& request = call.request();
+  if (request.command->kind == Kind::kLocal) {
+    Fail(Code::kOperationNotSupportedInTransaction, "{} cannot start a transaction",
+         request.command->name);
+  }
+  // It is admitted with a login alone, and logs an entry here.
+  if (request.command->name == "aggregate") call.Require(auth::Level::kRead, request.database);
+  const auto begun = [next](Call& call, const write::Outcome& outcome) {
+    if (outcome.overloaded) {
+      call.set_joined(false);
+      throw wire::OverloadError(
+          fmt::format("{} transactions are open", write::Transactions::kMaxOpen));
+    }
+    if (outcome.error) throw Error(*outcome.error);
+    CheckClusterTime(call, call.request().after_cluster_time, outcome.position);
+    next(call);
+  };
+  call.set_joined(true);
+  TransactionsOf(call).Begin(TransactionOf(call), call.op(), call.Await<write::Outcome>(begun));
+}
+
 void Commit(Call& call) {
   RequireTransaction(call);
+  AuthorizeCommit(call);
   TransactionsOf(call).Commit(
       TransactionOf(call), call.op(),
       call.Await<write::Outcome>([](Call& call, const write::Outcome& outcome) {
@@ -113,23 +144,37 @@ write::Retry TransactionOf(const Call& call) {
   return {std::string(call.request().session).append(call.owner()), *call.request().txn_number};
 }
 
-void JoinTransaction(Call& call) {
+void JoinTransaction(Call& call, const Call::Step& next) {
   const Request& request = call.request();
+  call.Require(auth::Level::kNone, request.database);
   if (std::ranges::find(kAllowed, request.command->name) == std::end(kAllowed)) {
     Fail(Code::kOperationNotSupportedInTransaction, "{} cannot run in a transaction",
          request.command->name);
   }
   if (call.member().replica().WritableTerm() == 0) throw NotPrimaryError();
-  if (request.starts_transaction && !EndsTransaction(request)) {
-    TransactionsOf(call).Begin(TransactionOf(call));
-  } else if (request.command->name == "getMore") {
-    TransactionsOf(call).Read(TransactionOf(call));  // Its cursor ends with the transaction.
-  }
+  if (request.starts_transaction && !request.ends_transaction) return Begin(call, next);
+  // It ends the commands ahead of it, whose client has given up on them.
+  if (request.command->name == "abortTransaction") return next(call);
+  const Done resume = call.AwaitSuccess([next](Call& call) {
+    // A cursor ends with its transaction.
+    if (call.request().command->name == "getMore") TransactionsOf(call).Read(TransactionOf(call));
+    next(call);
+  });
+  call.set_joined(true);
+  TransactionsOf(call).Join(TransactionOf(call), call.op(), [resume] { resume(std::nullopt); });
+}
+
+void LeaveTransaction(Call& call) { TransactionsOf(call).Leave(TransactionOf(call), call.op()); }
+
+bool SurvivesRefusal(const Call& call) {
+  const Request& request = call.request();
+  return request.ends_transaction || (request.starts_transaction && !call.joined() &&
+                                      !TransactionsOf(call).IsOpen(TransactionOf(call)));
 }
 
 std::string_view FailTransaction(Call& call, const Error& error) {
   const Code code = error.code();
-  const bool ends = EndsTransaction(call.request());
+  const bool ends = call.request().ends_transaction;
   if (!ends) TransactionsOf(call).Abort(TransactionOf(call));
   if (ends && IsRetryable(code)) return "RetryableWriteError";
   const bool transient =

@@ -9,8 +9,14 @@ namespace underway::command {
 // The request's session and its txnNumber.
 write::Retry TransactionOf(const Call& call);
 
-// Before a command of a transaction is admitted: begins the transaction if it is the first.
-void JoinTransaction(Call& call);
+// Runs `next` at the command's turn in its transaction, which the first command begins. The turn
+// lasts until LeaveTransaction.
+void JoinTransaction(Call& call, const Call::Step& next);
+void LeaveTransaction(Call& call);
+
+// Whether a driver may send this command of a transaction again after a refusal. Otherwise the
+// refusal aborts the transaction, which must run again as a whole. Ask before FailTransaction.
+bool SurvivesRefusal(const Call& call);
 
 // For a command of a transaction that has failed: aborts it, unless it was the commit. Returns the
 // error's label, or an empty one.

@@ -301,6 +301,7 @@ bool Connection::Deliver() {
   if (!header_ && !ReadHeader()) return false;
   if (refusal_) {
     const size_t size = std::min(end_ - begin_, header_->length - dropped_);
+    handler_->OnDropped({input_.get() + begin_, size});
     Consume(size);
     dropped_ += size;
   }

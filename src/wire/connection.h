@@ -44,6 +44,8 @@ class Handler {
   // Asked at each header. An error drops the message as it arrives, and comes back in OnRefused.
   virtual std::optional<Error> Screen(const Header& header) = 0;
   virtual void OnRequest(const Header& header, std::string_view message) = 0;
+  // The next bytes of a message that is being dropped.
+  virtual void OnDropped(std::string_view /*bytes*/) {}
   virtual void OnRefused(const Header& header, const Error& why) = 0;
   // Asked of a whole message of up to 32 KiB. If so, it goes to OnOverlapping instead of OnRequest,
   // is valid only during that call, and is followed by one FinishOverlapping.

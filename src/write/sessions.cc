@@ -6,6 +6,8 @@ namespace underway::write {
 namespace {
 
 constexpr uint8_t kVersion = 1;
+// A transaction's beginning is stored as a record, with no results, of this statement.
+constexpr size_t kBeginning = UINT32_MAX;
 constexpr size_t kForgetPerEntry = 256;
 
 enum Flag : uint8_t { kMatched = 1, kModified = 2, kUpserted = 4, kImage = 8, kError = 16 };
@@ -91,6 +93,20 @@ void Remember(Draft& draft, const Retry& retry, size_t first,
   std::string record = Encode({retry.txn_number, draft.basis().snapshot->position()});
   for (const StatementResult& result : results) PutResult(record, result);
   draft.StageSession(RecordKey(retry, first), std::move(record));
+}
+
+void RememberBeginning(Draft& draft, const Retry& transaction) {
+  if (Recall(draft, transaction, 0) || Recall(draft, transaction, kBeginning)) {
+    throw UsedNumberError(transaction);
+  }
+  Remember(draft, transaction, kBeginning, {});
+}
+
+Error UsedNumberError(const Retry& transaction) {
+  return {Code::kConflictingOperationInProgress,
+          fmt::format("txnNumber {} was used before. A transaction starts once: await its first "
+                      "command before you send another",
+                      transaction.txn_number)};
 }
 
 std::string MakeRecord(Position position, std::string_view body) {

@@ -22,6 +22,11 @@ std::optional<std::vector<StatementResult>> Recall(Draft& draft, const Retry& re
 void Remember(Draft& draft, const Retry& retry, size_t first,
               std::span<const StatementResult> results);
 
+// Stages the record that a transaction has begun, so that no leader begins its number again.
+// Throws UsedNumberError or kTransactionTooOld unless the number is the session's greatest yet.
+void RememberBeginning(Draft& draft, const Retry& transaction);
+Error UsedNumberError(const Retry& transaction);
+
 // For other records that are stored with these. One expires with the sessions' records that were
 // written at `position`.
 inline constexpr Position kNeverExpires = kMaxPosition;

@@ -228,9 +228,7 @@ std::optional<Position> Transaction::Commit(const Retry& retry, Operation& opera
   std::deque<std::string> names;
   std::deque<Draft> drafts;
   Draft& record = drafts.emplace_back(services_.sequencer, term_, "");
-  if (Recall(record, retry, 0)) {
-    Fail(Code::kConflictingOperationInProgress, "txnNumber {} was used before", retry.txn_number);
-  }
+  if (Recall(record, retry, 0)) throw UsedNumberError(retry);
   Remember(record, retry, 0, std::array<StatementResult, 1>{});
   size_t entry_bytes = 0;
   for (const auto& [id, documents] : writes_) {

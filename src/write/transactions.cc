@@ -1,5 +1,6 @@
 #include "write/transactions.h"
 
+#include <deque>
 #include <ranges>
 
 #include "base/metrics.h"
@@ -37,14 +38,22 @@ Error NoSuchTransaction(const Retry& id) {
 struct Transactions::Session {
   enum class State { kIdle, kBusy, kCommitting, kEnded };
 
+  struct Turn {
+    const Operation* command;
+    std::function<void()> grant;  // Empty once it was called.
+  };
+
   bool abortable() const { return state == State::kIdle || state == State::kBusy; }
 
   const Retry id;
   const Term term;
-  Transaction transaction;  // Used outside the lock, by whoever made it busy.
+  // From when its beginning has committed. Used outside the lock, by whoever made it busy.
+  std::optional<Transaction> transaction;
   const Clock::time_point began = Clock::now();
 
-  State state = State::kIdle;
+  State state = State::kBusy;
+  std::deque<Turn> line;  // The first has the turn.
+  std::set<std::string> written_databases;
   Clock::time_point used = began;
   bool committed = false;
   size_t bytes = 0;
@@ -89,6 +98,7 @@ class Transactions::Guard {
     const bool expire = !owner_.sessions_.empty() && !std::exchange(owner_.expiring_, true);
     lock_.unlock();
     for (const TaskPtr& task : woken_) owner_.services_.quick.Post([task] { task->Resume(); });
+    for (const auto& grant : granted_) grant();
     if (expire) owner_.ExpireLater();
   }
   Guard(const Guard&) = delete;
@@ -99,23 +109,44 @@ class Transactions::Guard {
     session.queued->refusal = std::move(refusal);
     woken_.push_back(std::move(session.queued));
   }
+  void Grant(Session::Turn& turn) {
+    if (turn.grant) granted_.push_back(std::exchange(turn.grant, nullptr));
+  }
   void Free(SessionPtr session) { freed_.push_back(std::move(session)); }
 
  private:
   Transactions& owner_;
   std::vector<SessionPtr> freed_;
   std::vector<TaskPtr> woken_;
+  std::vector<std::function<void()>> granted_;
   std::unique_lock<std::mutex> lock_;
 };
 
-void Transactions::Begin(const Retry& id) {
+void Transactions::Begin(const Retry& id, Operation& operation, std::function<void(Outcome)> done) {
   const Term term = services_.replica.WritableTerm();
   if (term == 0) throw NotPrimaryError();
   if (!services_.replica.AllMembersRead(kSetVersion4)) {
     Fail(Code::kIllegalOperation, "transactions need every member to run release 0.4.0 or later");
   }
-  auto session = std::make_shared<Session>(id, term, Transaction(services_, term));
-  Guard guard(*this);
+  const auto task = std::make_shared<Task>(*this, &Transactions::RunBegin, Request{.retry = id},
+                                           operation, std::move(done));
+  {
+    Guard guard(*this);
+    if (Session* const open = Find(id)) {
+      // It fails at its turn, so that its error is the first that the client sees.
+      open->line.push_back({&operation, [task, id] { task->Finish(UsedNumberError(id)); }});
+      return guard.Grant(open->line.front());
+    }
+    task->session = Reserve(guard, id, term);
+    if (task->session) task->session->line.push_back({&operation});
+  }
+  if (!task->session) return task->done({.overloaded = true});
+  if (operation.is_inline()) operation.AvoidDisk();
+  task->Run();
+}
+
+// Null if too many are open.
+Transactions::SessionPtr Transactions::Reserve(Guard& guard, const Retry& id, Term term) {
   if (const auto found = sessions_.find(id.session); found != sessions_.end()) {
     Session& earlier = *found->second;
     if (earlier.id.txn_number > id.txn_number) {
@@ -128,9 +159,38 @@ void Transactions::Begin(const Retry& id) {
     End(guard, earlier, /*keeps_place=*/true);
     guard.Free(found->second);
   } else if (sessions_.size() >= kMaxOpen) {
-    Fail(Code::kExceededTimeLimit, "the set is overloaded: {} transactions are open", kMaxOpen);
+    return nullptr;
   }
-  sessions_[id.session] = std::move(session);
+  return sessions_[id.session] = std::make_shared<Session>(id, term);
+}
+
+void Transactions::Join(const Retry& id, const Operation& operation, std::function<void()> done) {
+  Guard guard(*this);
+  Session::Turn turn{&operation, std::move(done)};
+  Session* const session = Find(id);
+  if (session == nullptr) return guard.Grant(turn);
+  session->line.push_back(std::move(turn));
+  guard.Grant(session->line.front());
+}
+
+void Transactions::Leave(const Retry& id, const Operation& operation) {
+  Guard guard(*this);
+  Session* const session = Find(id);
+  if (session == nullptr) return;
+  std::erase_if(session->line, [&](const auto& turn) { return turn.command == &operation; });
+  session->used = Clock::now();
+  if (!session->line.empty()) guard.Grant(session->line.front());
+}
+
+bool Transactions::IsOpen(const Retry& id) {
+  const Guard guard(*this);
+  return Find(id) != nullptr;
+}
+
+std::set<std::string> Transactions::WrittenDatabases(const Retry& id) {
+  const Guard guard(*this);
+  const Session* const session = Find(id);
+  return session != nullptr ? session->written_databases : std::set<std::string>();
 }
 
 // Null only for a commit, if the transaction is not open here.
@@ -148,7 +208,7 @@ Transactions::SessionPtr Transactions::Enter(const Retry& id, bool commits) {
       if (commits) throw Wait{0, "the transaction is still committing", true};
       Fail(Code::kConflictingOperationInProgress, "the transaction is committing");
     }
-    // A client that sends two commands at once has given up on the first.
+    // Its term is over, or a command that gave up its turn is still at work.
     if (session->state != Session::State::kEnded) End(guard, *session, /*keeps_place=*/false);
   }
   if (!commits) throw NoSuchTransaction(id);
@@ -157,10 +217,9 @@ Transactions::SessionPtr Transactions::Enter(const Retry& id, bool commits) {
 
 std::shared_ptr<const store::Snapshot> Transactions::Read(const Retry& id) {
   const SessionPtr session = Enter(id, /*commits=*/false);
-  auto view = session->transaction.Read();
+  auto view = session->transaction->Read();
   const Guard guard(*this);
   if (session->state == Session::State::kBusy) session->state = Session::State::kIdle;
-  session->used = Clock::now();
   return view;
 }
 
@@ -194,10 +253,31 @@ void Transactions::Task::Run() try {
   }
 }
 
+void Transactions::RunBegin(const TaskPtr& task) {
+  for (;; task->operation().Tick()) {
+    Draft draft(services_.sequencer, task->session->term, "");
+    RememberBeginning(draft, task->session->id);
+    const Sequenced sequenced = draft.Submit();
+    if (sequenced.verdict != Verdict::kAccepted) continue;
+    task->outcome.position = sequenced.position;
+    break;
+  }
+  services_.Confirm(task->session->term, task->outcome.position, /*logged=*/true,
+                    [this, task](const std::optional<Error>& error) {
+                      Session& session = *task->session;
+                      if (!error) session.transaction.emplace(services_, session.term);
+                      Finish(task, error);
+                    });
+}
+
 void Transactions::RunStatements(const TaskPtr& task) {
   const Request& request = task->request();
-  if (!task->session) task->session = Enter(*request.retry, /*commits=*/false);
-  Transaction& transaction = task->session->transaction;
+  if (!task->session) {
+    task->session = Enter(*request.retry, /*commits=*/false);
+    const Guard guard(*this);
+    task->session->written_databases.insert(request.ns.substr(0, request.ns.find('.')));
+  }
+  Transaction& transaction = *task->session->transaction;
   std::vector<StatementResult>& results = task->outcome.results;
   while (results.size() < request.statements.size()) {
     const Statement& statement = request.statements[results.size()];
@@ -241,7 +321,7 @@ void Transactions::RunCommit(const TaskPtr& task) {
     std::optional<Error> error;
     std::optional<Position> position;
     if (task->session) {
-      position = task->session->transaction.Commit(id, task->operation());
+      position = task->session->transaction->Commit(id, task->operation());
     } else {
       Draft draft(services_.sequencer, task->term(), "");
       if (!Recall(draft, id, 0)) error = NoSuchTransaction(id);
@@ -265,20 +345,17 @@ void Transactions::Finish(const TaskPtr& task, std::optional<Error> error) {
     if (session->state == Session::State::kEnded && !error) {
       error = NoSuchTransaction(session->id);
     }
-    if (session->state == Session::State::kBusy) {
-      bytes_ += session->transaction.bytes() - session->bytes;
-      const bool grew = session->transaction.bytes() > session->bytes;
-      session->bytes = session->transaction.bytes();
-      if (!error && grew && bytes_ > kMaxOpenBytes) {
-        error.emplace(Code::kExceededTimeLimit,
-                      "the set is overloaded: open transactions fill its memory");
-      }
+    if (session->state == Session::State::kBusy && !error) {
+      const size_t before = std::exchange(session->bytes, session->transaction->bytes());
+      bytes_ += session->bytes - before;
+      task->outcome.overloaded = session->bytes > before && bytes_ > kMaxOpenBytes;
     }
     if (session->state == Session::State::kCommitting && !error) {
       commits.Add();
       session->committed = true;
     }
-    if (error || session->committed || results.back().error) {
+    const bool failed = task->outcome.overloaded || (!results.empty() && results.back().error);
+    if (error || failed || session->committed) {
       // One that lost a race for a lock must not keep others from theirs.
       const bool stale = error && error->code() == Code::kWriteConflict && !task->refusal;
       if (session->state != Session::State::kEnded) End(guard, *session, /*keeps_place=*/stale);
@@ -292,10 +369,9 @@ void Transactions::Finish(const TaskPtr& task, std::optional<Error> error) {
 
 bool Transactions::Abort(const Retry& id) {
   Guard guard(*this);
-  const auto found = sessions_.find(id.session);
-  if (found == sessions_.end() || found->second->id.txn_number != id.txn_number) return false;
-  if (!found->second->abortable()) return false;
-  End(guard, *found->second, /*keeps_place=*/false);
+  Session* const session = Find(id);
+  if (session == nullptr || !session->abortable()) return false;
+  End(guard, *session, /*keeps_place=*/false);
   return true;
 }
 
@@ -304,6 +380,16 @@ void Transactions::AbortAll(const std::function<bool(std::string_view session)>&
   for (const SessionPtr& session : All()) {
     if (session->abortable() && matches(session->id.session)) End(guard, *session, false);
   }
+}
+
+// Null if it has ended.
+Transactions::Session* Transactions::Find(const Retry& id) const {
+  const auto found = sessions_.find(id.session);
+  if (found == sessions_.end()) return nullptr;
+  Session& session = *found->second;
+  const bool open =
+      session.id.txn_number == id.txn_number && session.state != Session::State::kEnded;
+  return open ? &session : nullptr;
 }
 
 std::vector<Transactions::SessionPtr> Transactions::All() const {
@@ -319,6 +405,8 @@ void Transactions::End(Guard& guard, Session& session, bool keeps_place) {
     session.used = Clock::now();
     locks_.Withdraw(session.id.session);
     guard.Wake(session);
+    for (Session::Turn& turn : session.line) guard.Grant(turn);
+    session.line.clear();
   }
   if (keeps_place) return;
   for (const std::string& next : locks_.Release(session.id.session, Clock::now())) {
@@ -340,7 +428,8 @@ void Transactions::Expire(Guard& guard) {
     } else if (const auto blocker = locks_.Blocker(session->id.session);
                blocker && session->queued) {
       Session& holder = *sessions_.at(blocker->owner);
-      if (holder.state == Session::State::kIdle && now - holder.used > kMaxIdleHolder) {
+      const bool silent = holder.state == Session::State::kIdle && holder.line.empty();
+      if (silent && now - holder.used > kMaxIdleHolder) {
         End(guard, holder, /*keeps_place=*/false);
       } else if (now - std::max(blocker->since, session->queued->began) > kLockPatience) {
         locks_.Withdraw(session->id.session);

@@ -1,7 +1,9 @@
 // The leader's open transactions, one for each session at most. Thread-safe.
 //
-// Invariant: a transaction lives only here until its commit is logged, so a change of leader aborts
-// it, and the log alone says whether one committed. A command that fails aborts its transaction.
+// Invariant: a session's number begins once, on any leader, because its beginning is logged. Its
+// snapshot is taken when that entry has committed, so it holds all that any member showed before.
+// Its commands run one at a time, and one that fails aborts it. Its writes live only here until the
+// commit is logged, so a change of leader aborts it, and the log alone says whether it committed.
 // A callback runs once, on any thread, possibly before the call returns, and must not block.
 #pragma once
 
@@ -10,6 +12,7 @@
 #include <functional>
 #include <memory>
 #include <mutex>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -39,8 +42,20 @@ class Transactions {
 
   explicit Transactions(Services& services) : services_(services) {}
 
-  // Aborts the session's earlier transaction, if it is still open.
-  void Begin(const Retry& id);
+  // A command first takes its turn, by Begin or Join, and holds it until Leave. Its `operation`
+  // names it, and must live until then and until `done` is called.
+  //
+  // Aborts the session's earlier transaction, if it is still open. The outcome has the position of
+  // the beginning, or UsedNumberError.
+  void Begin(const Retry& id, Operation& operation, std::function<void(Outcome)> done);
+  // Calls `done` at its turn, or once the transaction is not open.
+  void Join(const Retry& id, const Operation& operation, std::function<void()> done);
+  // Also ends a wait for the turn, whose callback is then dropped.
+  void Leave(const Retry& id, const Operation& operation);
+
+  bool IsOpen(const Retry& id);
+  // The databases to which it has sent writes.
+  std::set<std::string> WrittenDatabases(const Retry& id);
   // The snapshot with the transaction's writes. Throws kNoSuchTransaction unless it is open.
   std::shared_ptr<const store::Snapshot> Read(const Retry& id);
   // As Writer::Write. `request.retry` names the transaction.
@@ -59,6 +74,7 @@ class Transactions {
   class Guard;
 
   SessionPtr Enter(const Retry& id, bool commits);
+  void RunBegin(const TaskPtr& task);
   void RunStatements(const TaskPtr& task);
   void RunCommit(const TaskPtr& task);
   void Lock(const TaskPtr& task, const std::string& slot);
@@ -66,6 +82,8 @@ class Transactions {
   void ExpireLater();
 
   // These need the lock.
+  Session* Find(const Retry& id) const;
+  SessionPtr Reserve(Guard& guard, const Retry& id, Term term);
   void End(Guard& guard, Session& session, bool keeps_place);
   void Expire(Guard& guard);
   std::vector<SessionPtr> All() const;

@@ -1,0 +1,31 @@
+"""Transactions whose commands go exactly as written, to the member that the test names."""
+
+import uuid
+
+from bson import Binary, Int64
+from raw_wire import ask
+
+TRANSIENT = "TransientTransactionError"
+
+
+class RawTransaction:
+    def __init__(self):
+        session = {"id": Binary.from_uuid(uuid.uuid4())}
+        self.fields = {"lsid": session, "txnNumber": Int64(1), "autocommit": False}
+        self.first_fields = self.fields | {"startTransaction": True}
+
+    def start(self, member, command, database="test"):
+        return ask(member, command | self.first_fields, database)
+
+    def run(self, member, command, database="test"):
+        return ask(member, command | self.fields, database)
+
+    def commit(self, member):
+        return self.run(member, {"commitTransaction": 1}, "admin")
+
+    def abort(self, member):
+        return self.run(member, {"abortTransaction": 1}, "admin")
+
+
+def insert(collection, *ids):
+    return {"insert": collection, "documents": [{"_id": id_} for id_ in ids]}
