@@ -28,11 +28,16 @@ void Services::Park(Term term, const Wait& wait, Clock::time_point since,
   if (now - since > kLongestWait) {
     return give_up(Error(Code::kExceededTimeLimit, fmt::format("timed out: {}", wait.reason)));
   }
-  // A wait that fails needs no handling: the retry finds the term over, here at the latest.
   Done resume = [this, retry = std::move(retry)](const std::optional<Error>&) {
     quick.Post(retry);
   };
-  if (wait.position != 0) return replica.AwaitCommitted(term, wait.position, std::move(resume));
+  if (wait.position != 0) {
+    // A full disk ends the wait for good. Otherwise the retry finds the term over.
+    return replica.AwaitCommitted(
+        term, wait.position, [resume, give_up](const std::optional<Error>& error) {
+          error && error->code() == Code::kExceededTimeLimit ? give_up(error) : resume(error);
+        });
+  }
   if (wait.brief)
     return replica.AwaitApplied(replica.applied() + 1, now + kMoment, std::move(resume));
   timer.After(kMoment, std::bind_front(std::move(resume), std::nullopt));
