@@ -8,7 +8,7 @@ plain writes.
 **Cause.** Drivers take only retryable codes, 50 and write concern errors for an unknown outcome. These waits ended with other codes while
 the entry stayed in the log.
 
-**Fix.** A wait for a logged entry fails only with a retryable code: 262 on a full disk, with the same message. A killed write waits half a
+**Fix.** On a full disk a write, a commit or a catalog change answers with the retryable code 262, and the same message. A killed write waits half a
 second for the writer's own answer, which is its result, or 11601 if it was stopped in time. Failing that it answers 262. A killed commit
 always answers 262, since an earlier attempt may have committed.
 

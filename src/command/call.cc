@@ -41,9 +41,8 @@ std::string Presentable(std::string_view message) {
 }
 
 // A retryable code is how drivers learn that a write may have taken effect.
-Error UnknownOutcome() {
-  return {Code::kExceededTimeLimit,
-          "operation was interrupted, and the write may or may not take effect"};
+Error UnknownOutcome(std::string why = "interrupted: the write may or may not take effect") {
+  return {Code::kExceededTimeLimit, std::move(why)};
 }
 
 // Times are not signed: one that a client makes up only delays or fails its own reads.
@@ -310,8 +309,9 @@ void Call::Abandon(uint64_t wait) {
 
 // A write in a transaction takes effect only through the commit.
 bool Call::TakesEffect() const {
-  return request_.command->kind == Kind::kWrite &&
-         (!request_.in_transaction || request_.ends_transaction);
+  if (request_.in_transaction) return request_.ends_transaction;
+  const Command* command = request_.command;
+  return command != nullptr && (command->kind == Kind::kWrite || command->kind == Kind::kChange);
 }
 
 void Call::StartReply(std::string buffer) {
@@ -324,14 +324,20 @@ void Call::StartReply(std::string buffer) {
   reply_ = bson::Builder(std::move(buffer));
 }
 
+Error Call::ForDrivers(const Error& error) const {
+  if (error.code() == Code::kInterrupted) {
+    if (service_.stopping()) return {Code::kInterruptedAtShutdown, "the member is shutting down"};
+    if (request_.ends_transaction) return UnknownOutcome();  // An earlier attempt may have passed.
+  }
+  // Its entry stays in the log, and commits once there is room.
+  if (error.code() == Code::kOutOfDiskSpace && TakesEffect()) return UnknownOutcome(error.what());
+  return error;
+}
+
 void Call::Finish(std::optional<Error> error) {
   EndWait();
   if (error) {
-    if (error->code() == Code::kInterrupted && service_.stopping()) {
-      error.emplace(Code::kInterruptedAtShutdown, "the member is shutting down");
-    } else if (error->code() == Code::kInterrupted && request_.ends_transaction) {
-      error = UnknownOutcome();  // An earlier attempt may have committed.
-    }
+    error = ForDrivers(*error);
     streaming_ = false;
     DescribeFailure(*error);
   }

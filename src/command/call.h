@@ -129,6 +129,7 @@ class Call : public std::enable_shared_from_this<Call> {
   void Abandon(uint64_t wait);
   bool TakesEffect() const;
   void StartReply(std::string buffer);
+  Error ForDrivers(const Error& error) const;
   void Finish(std::optional<Error> error);
   void DescribeFailure(const Error& error);
   void Measure() const;

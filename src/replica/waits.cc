@@ -109,9 +109,7 @@ void Waits::Expire(Clock::time_point now) {
 }
 
 void Waits::FailWrites(const Error& error) {
-  const Code code = IsRetryable(error.code()) ? error.code() : Code::kExceededTimeLimit;
-  FailIf(std::unique_lock(mutex_), Error(code, error.what()),
-         [](const Wait& wait) { return wait.term != 0; });
+  FailIf(std::unique_lock(mutex_), error, [](const Wait& wait) { return wait.term != 0; });
 }
 
 void Waits::FailReads(const Error& error) {

@@ -30,8 +30,7 @@ class Waits {
   // Call it before any entry past `committed` is applied.
   void EndLeading(Position committed);
   void Expire(Clock::time_point now);
-  // Fails the waits that are tied to a term. Their entries may still commit, so they get a
-  // retryable code, which is how drivers learn that.
+  // Fails the waits that are tied to a term.
   void FailWrites(const Error& error);
   // Fails the others.
   void FailReads(const Error& error);

@@ -18,6 +18,13 @@ Layout Finished(Layout layout) {
   return layout;
 }
 
+// With prefixes under which no store holds anything.
+Layout Emptied(Layout layout) {
+  constexpr uint32_t kBeyondAllStores = uint32_t{1} << 31;
+  for (Target& target : layout.live.targets) target.prefix.id |= kBeyondAllStores;
+  return layout;
+}
+
 }  // namespace
 
 Branch::Branch(std::shared_ptr<const Snapshot> base) : base_(std::move(base)), view_(base_) {}
@@ -28,8 +35,10 @@ void Branch::AddCollection(const CollectionView& later) {
   catalog->Put(collection.definition);
   auto schema = std::make_shared<Schema>(*view_->schema_);
   schema->catalog = std::move(catalog);
-  // No prefix is ever reused, so the base holds nothing under its targets.
-  schema->Put(std::make_shared<CollectionSchema>(collection));
+  // Under its own prefixes the base would show the tables that a job has ingested since.
+  schema->Put(std::make_shared<CollectionSchema>(collection.definition,
+                                                 Emptied(Finished(collection.layout)),
+                                                 *base_->database_, nullptr, MultikeyBits()));
   Publish(std::move(schema), view_->totals_);
 }
 

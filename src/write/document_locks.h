@@ -1,5 +1,6 @@
 // Queues the transactions that write one document, so that they do not abort one another for ever.
-// No answer depends on it: each commit checks its documents anyway. Not thread-safe.
+// Each commit checks its documents anyway, so only one that is committing must keep its locks.
+// Not thread-safe.
 //
 // Invariant: an owner waits for one lock at a time, and no wait closes a cycle.
 #pragma once

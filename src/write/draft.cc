@@ -73,7 +73,10 @@ void Draft::Stage(std::span<Edit> edits) {
 // Judges the state after all the edits, so their order does not matter.
 void Draft::CheckUnique(std::span<const Edit> edits) {
   Incoming incoming;
-  for (const Edit& edit : edits) incoming[edit.id_key] = edit.document;
+  for (const Edit& edit : edits) {
+    incoming[edit.id_key] =
+        edit.kind == Kind::kDelete ? std::nullopt : std::optional(edit.document.view());
+  }
   absl::flat_hash_set<std::pair<const Rule*, std::string_view>> claimed;
   for (const Edit& edit : edits) {
     for (const Claim& claim : edit.claims) {

@@ -82,7 +82,7 @@ class Draft {
   Sequencer::Part TakeSubmission();
 
  private:
-  using Incoming = absl::flat_hash_map<std::string_view, bson::View>;
+  using Incoming = absl::flat_hash_map<std::string_view, std::optional<bson::View>>;
 
   Latest Lookup(std::string slot);
   void CheckUnique(std::span<const Edit> edits);

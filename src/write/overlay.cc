@@ -16,7 +16,7 @@ std::string Slot(char tag, uint64_t id, std::string_view key) {
 }
 
 bool VisitDocument(std::string_view slot, std::string_view value, const Batch::Visit& visit) {
-  if (slot.front() != kDocumentTag) return false;
+  if (!IsDocumentSlot(slot)) return false;
   Reader reader(slot.substr(1));
   reader.Varint();
   return visit(reader.rest(), value.empty() ? std::nullopt : std::optional(bson::View(value)));
@@ -27,6 +27,8 @@ bool VisitDocument(std::string_view slot, std::string_view value, const Batch::V
 std::string DocumentSlot(catalog::CollectionId collection, std::string_view id_key) {
   return Slot(kDocumentTag, collection, id_key);
 }
+
+bool IsDocumentSlot(std::string_view slot) { return slot.front() == kDocumentTag; }
 
 std::string ClaimSlot(catalog::IndexId index, std::string_view key) {
   return Slot('u', index, key);
@@ -44,6 +46,7 @@ bool Batch::AnyDocument(const Visit& visit) const {
 }
 
 void Overlay::Add(const std::shared_ptr<const Batch>& batch) {
+  history_.Add(*batch);
   for (const Item& item : batch->items) {
     Cell& cell = cells_[CellOf(item.slot)];
     item.older = {cell.position, cell.item};
@@ -74,6 +77,7 @@ void Overlay::Trim(Position position, size_t most, Batches& forgotten) {
 }
 
 void Overlay::Clear() {
+  history_.Clear();
   batches_ = {};
   with_pieces_ = {};
   bytes_ = 0;

@@ -17,11 +17,13 @@
 #include <vector>
 
 #include "catalog/catalog.h"
+#include "write/history.h"
 
 namespace underway::write {
 
 // The value is the document, or empty once it is deleted.
 std::string DocumentSlot(catalog::CollectionId collection, std::string_view id_key);
+bool IsDocumentSlot(std::string_view slot);
 // The value is the _id key of the last document to take this key. It may have given it up since.
 std::string ClaimSlot(catalog::IndexId index, std::string_view key);
 // The value is the session record, or empty once it is deleted.
@@ -85,6 +87,8 @@ class Overlay {
   Batches After(catalog::CollectionId collection, Position position) const;
 
   size_t bytes() const { return bytes_; }
+  // It outlasts Trim, and may be used beside any other call.
+  History& history() { return history_; }
 
  private:
   // Chains the newest item of each slot that hashes to it, newest first. A chain ends at the first
@@ -100,6 +104,7 @@ class Overlay {
   std::vector<Cell> cells_{kCells};
   alignas(64) std::deque<std::shared_ptr<const Batch>> batches_;
   Batches with_pieces_;  // Searched where they are: indexing them would hold up other writers.
+  History history_;
   Position forgotten_ = 0;
   size_t bytes_ = 0;
   alignas(64) std::atomic<Position> last_with_pieces_;  // The last entry that had any.

@@ -84,6 +84,8 @@ class Sequencer {
   // Without a batch if the basis's snapshot holds the slot's latest value.
   Latest Find(const Basis& basis, std::string_view slot);
 
+  History& history() { return overlay_.history(); }
+
   Sequenced Submit(const Basis& basis, Submission submission);
   // One entry for several collections, accepted only if every part is. The first has its payload.
   struct Part {

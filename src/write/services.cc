@@ -35,7 +35,7 @@ void Services::Park(Term term, const Wait& wait, Clock::time_point since,
     // A full disk ends the wait for good. Otherwise the retry finds the term over.
     return replica.AwaitCommitted(
         term, wait.position, [resume, give_up](const std::optional<Error>& error) {
-          error && error->code() == Code::kExceededTimeLimit ? give_up(error) : resume(error);
+          error && error->code() == Code::kOutOfDiskSpace ? give_up(error) : resume(error);
         });
   }
   if (wait.brief)

@@ -16,6 +16,9 @@ namespace {
 
 using Version = std::optional<bson::View>;
 
+// Of versions in the branch that later ones have replaced. With more, it is made again.
+constexpr size_t kMaxReplacedBytes = size_t{32} << 20;
+
 Version ViewOf(const std::optional<bson::Document>& document) {
   return document ? Version(document->view()) : std::nullopt;
 }
@@ -68,8 +71,12 @@ void WriteTo(store::Branch& branch, catalog::CollectionId id, const auto& docume
 void Transaction::Size::Add(const Versions& versions, int64_t times) {
   old_bytes += versions.before ? times * versions.before->bytes().size() : 0;
   new_bytes += versions.after ? times * versions.after->bytes().size() : 0;
+  written_bytes += times * versions.written_bytes;
   documents += times;
-  if (std::max(old_bytes, new_bytes) > kMaxBytes || documents > kMaxDocuments) FailTooLarge();
+  if (std::max(old_bytes, new_bytes) > kMaxBytes || written_bytes > kMaxWrittenBytes ||
+      documents > kMaxDocuments) {
+    FailTooLarge();
+  }
 }
 
 Transaction::Transaction(Services& services, Term term)
@@ -85,6 +92,7 @@ store::Branch& Transaction::branch() {
   store::Branch made(snapshot_);
   for (const auto& [id, newer] : newer_) made.AddCollection(*newer->FindCollection(id));
   for (const auto& [id, documents] : writes_) WriteTo(made, id, documents);
+  branch_bytes_ = size_.written_bytes;
   return branch_.emplace(std::move(made));
 }
 
@@ -104,6 +112,10 @@ const store::CollectionView* Transaction::Find(std::string_view ns, bool create)
 
 StatementResult Transaction::Run(std::string_view ns, const Action& action, Operation& operation,
                                  Lock lock) {
+  if (branch_bytes_ > size_.written_bytes + kMaxReplacedBytes) {
+    operation.RequirePool();
+    branch_.reset();
+  }
   for (;;) {
     const store::CollectionView* collection = Find(ns, action.Creates());
     if (collection == nullptr) {
@@ -137,10 +149,9 @@ Transaction::Effects Transaction::Evaluate(std::string_view ns, const Action& ac
     effects.result = std::move(proposal.result);
     if (!proposal.edit) return;
     Edit& edit = *proposal.edit;
-    effects.written_bytes += edit.bytes() + edit.entry_bytes;
-    if (written_bytes_ + effects.written_bytes > kMaxWrittenBytes) FailTooLarge();
     for (Claim& claim : edit.claims) effects.claims.emplace_back(edit.id_key, std::move(claim));
     Versions& versions = effects.documents[edit.id_key];
+    versions.written_bytes = edit.bytes() + edit.entry_bytes;
     if (before) versions.before.emplace(*before);
     if (edit.kind != effect::Kind::kDelete) versions.after = std::move(edit.document);
     size.Add(versions, 1);
@@ -183,9 +194,18 @@ bool Transaction::IsCurrent(const store::Snapshot& current, catalog::CollectionI
   const bool passes_own = own != writes_.end() && &own->second != &documents;
   store::Record record;
   return std::ranges::all_of(documents, [&](const auto& item) {
-    return (passes_own && own->second.contains(item.first)) ||
+    if (passes_own && own->second.contains(item.first)) return true;
+    // No snapshot that it could move to has a write that is not applied. The commit finds that.
+    const Position written = WrittenSince(id, item.first);
+    return (written == 0 || written > current.position()) &&
            Same(Fetch(collection, item.first, record), ViewOf(item.second.before));
   });
+}
+
+// The position of another's last write to the document, or 0 if the snapshot has that.
+Position Transaction::WrittenSince(catalog::CollectionId id, std::string_view id_key) const {
+  return services_.sequencer.history().WrittenAfter(DocumentSlot(id, id_key),
+                                                    snapshot_->position());
 }
 
 void Transaction::MoveTo(std::shared_ptr<const store::Snapshot> snapshot) {
@@ -218,9 +238,11 @@ void Transaction::Keep(catalog::CollectionId id, Effects& effects) {
     }
     size.Add(versions, 1);
   }
-  for (auto& [id_key, versions] : effects.documents) documents[id_key] = std::move(versions);
+  for (auto& [id_key, versions] : effects.documents) {
+    branch_bytes_ += versions.written_bytes;
+    documents[id_key] = std::move(versions);
+  }
   size_ = size;
-  written_bytes_ += effects.written_bytes;
   branch_.emplace(std::move(changed));
 }
 
@@ -231,23 +253,29 @@ std::optional<Position> Transaction::Commit(const Retry& retry, Operation& opera
   if (Recall(record, retry, 0)) throw UsedNumberError(retry);
   Remember(record, retry, 0, std::array<StatementResult, 1>{});
   size_t entry_bytes = 0;
+  std::vector<std::string> unchanged;
   for (const auto& [id, documents] : writes_) {
     const store::CollectionView* then =
         (newer_.contains(id) ? newer_.at(id) : snapshot_)->FindCollection(id);
     Draft& draft =
         drafts.emplace_back(services_.sequencer, term_, names.emplace_back(then->definition().ns));
     if (draft.basis().collection() != id) FailConflict("a collection was dropped or renamed");
-    entry_bytes += StageIn(draft, documents, operation);
+    entry_bytes += StageIn(draft, documents, unchanged, operation);
     if (entry_bytes > kMaxAtomicEntryBytes) FailTooLarge();
   }
   const Sequenced sequenced = Draft::SubmitTogether(drafts);
   if (sequenced.verdict == Verdict::kHeldBack) throw HeldBack();
-  return sequenced.verdict == Verdict::kAccepted ? std::optional(sequenced.position) : std::nullopt;
+  if (sequenced.verdict != Verdict::kAccepted) return std::nullopt;
+  // It still holds their locks, so no rival commits before this.
+  services_.sequencer.history().Add(unchanged, sequenced.position);
+  return sequenced.position;
 }
 
 // Judges the documents by the end of the log, and by the indexes in force there. Returns the size
-// of their index entries.
-size_t Transaction::StageIn(Draft& draft, const Documents& documents, Operation& operation) {
+// of their index entries. Those that it wrote and left as they were go to `unchanged`, as slots.
+size_t Transaction::StageIn(Draft& draft, const Documents& documents,
+                            std::vector<std::string>& unchanged, Operation& operation) const {
+  const catalog::CollectionId id = draft.basis().collection();
   size_t entry_bytes = 0;
   const std::optional<Error> error = StatementErrorOf([&] {
     std::vector<Edit> edits;
@@ -255,11 +283,15 @@ size_t Transaction::StageIn(Draft& draft, const Documents& documents, Operation&
       const Version before = ViewOf(versions.before);
       const Version after = ViewOf(versions.after);
       operation.Tick(2 + std::ssize(after.value_or(bson::View()).bytes()) / 1024);
-      if (!Same(draft.Get(id_key), before)) {
+      // In this order: the sequencer finds any write after the draft's read.
+      if (!Same(draft.Get(id_key), before) || WrittenSince(id, id_key) != 0) {
         Fail(Code::kWriteConflict,
              "another write has changed a document since the transaction began");
       }
-      if (Same(before, after)) continue;
+      if (Same(before, after)) {
+        unchanged.push_back(DocumentSlot(id, id_key));
+        continue;
+      }
       entry_bytes +=
           edits.emplace_back(MakeEdit(before, versions.after, *draft.basis().rules)).entry_bytes;
     }

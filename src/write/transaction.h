@@ -25,7 +25,7 @@ class Transaction {
   // Of the documents that it leaves, and of those that they replace.
   static constexpr size_t kMaxBytes = size_t{16} << 20;
   static constexpr size_t kMaxDocuments = 100'000;
-  // Of every version that it has written, with their index entries: its branch keeps them all.
+  // Of the documents that it leaves, with their index entries.
   static constexpr size_t kMaxWrittenBytes = size_t{128} << 20;
 
   // Returns once the transaction holds the lock of this slot, or throws.
@@ -44,13 +44,14 @@ class Transaction {
   // must be tried again. Throws Wait, or kWriteConflict.
   std::optional<Position> Commit(const Retry& retry, Operation& operation) const;
 
-  size_t bytes() const { return size_.old_bytes + size_.new_bytes + written_bytes_; }
+  size_t bytes() const { return size_.old_bytes + size_.new_bytes + branch_bytes_; }
 
  private:
   // None is a document that does not exist.
   struct Versions {
     std::optional<bson::Document> before;  // In the snapshot.
     std::optional<bson::Document> after;
+    size_t written_bytes = 0;  // Of `after`, with its index entries.
   };
   using Documents = absl::btree_map<std::string, Versions>;  // By _id key.
   struct Size {
@@ -58,13 +59,13 @@ class Transaction {
 
     size_t old_bytes = 0;
     size_t new_bytes = 0;
+    size_t written_bytes = 0;
     size_t documents = 0;
   };
   // What one statement would do. Here `before` is the document as the transaction sees it.
   struct Effects {
     StatementResult result;
     Documents documents;
-    size_t written_bytes = 0;
     std::vector<std::pair<std::string, Claim>> claims;  // With the _id key.
   };
 
@@ -76,7 +77,9 @@ class Transaction {
                  const Documents& documents) const;
   void MoveTo(std::shared_ptr<const store::Snapshot> snapshot);
   void Keep(catalog::CollectionId id, Effects& effects);
-  static size_t StageIn(Draft& draft, const Documents& documents, Operation& operation);
+  Position WrittenSince(catalog::CollectionId id, std::string_view id_key) const;
+  size_t StageIn(Draft& draft, const Documents& documents, std::vector<std::string>& unchanged,
+                 Operation& operation) const;
 
   Services& services_;
   const Term term_;
@@ -86,7 +89,7 @@ class Transaction {
   std::map<catalog::CollectionId, std::shared_ptr<const store::Snapshot>> newer_;
   std::map<catalog::CollectionId, Documents> writes_;
   Size size_;
-  size_t written_bytes_ = 0;
+  size_t branch_bytes_ = 0;              // It keeps every version that was written to it.
   std::optional<store::Branch> branch_;  // Follows from the above. Empty if it must be made again.
 };
 

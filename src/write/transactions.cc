@@ -47,6 +47,7 @@ struct Transactions::Session {
 
   const Retry id;
   const Term term;
+  const Position applied;  // When it was reserved. Its snapshot is no older.
   // From when its beginning has committed. Used outside the lock, by whoever made it busy.
   std::optional<Transaction> transaction;
   const Clock::time_point began = Clock::now();
@@ -161,7 +162,8 @@ Transactions::SessionPtr Transactions::Reserve(Guard& guard, const Retry& id, Te
   } else if (sessions_.size() >= kMaxOpen) {
     return nullptr;
   }
-  return sessions_[id.session] = std::make_shared<Session>(id, term);
+  services_.sequencer.history().Start();
+  return sessions_[id.session] = std::make_shared<Session>(id, term, services_.replica.applied());
 }
 
 void Transactions::Join(const Retry& id, const Operation& operation, std::function<void()> done) {
@@ -440,10 +442,19 @@ void Transactions::Expire(Guard& guard) {
   }
 }
 
+void Transactions::TrimHistory() {
+  History& history = services_.sequencer.history();
+  if (sessions_.empty()) return history.Stop();
+  Position oldest = kMaxPosition;
+  for (const auto& [name, session] : sessions_) oldest = std::min(oldest, session->applied);
+  history.Trim(oldest);
+}
+
 void Transactions::ExpireLater() {
   services_.timer.After(kExpiryInterval, [this] {
     Guard guard(*this);
     Expire(guard);
+    TrimHistory();
     expiring_ = services_.timer.stopped();  // Then another would run at once, for ever.
   });
 }

@@ -86,6 +86,7 @@ class Transactions {
   SessionPtr Reserve(Guard& guard, const Retry& id, Term term);
   void End(Guard& guard, Session& session, bool keeps_place);
   void Expire(Guard& guard);
+  void TrimHistory();
   std::vector<SessionPtr> All() const;
 
   Services& services_;

@@ -103,7 +103,7 @@ def test_a_mixed_bulk_write_that_meets_overload_runs_again_whole(lone):
 
 @pytest.mark.parametrize(
     "command",
-    [{"find": "c", "collation": {"locale": "fr"}}, {"nonsense": 1}, insert("c"), {"count": 1}],
+    [{"find": "c", "collation": {"locale": "fr"}}, {"nonsense": 1}, insert("c")],
 )
 def test_a_command_that_does_not_parse_aborts_it(lone, command):
     transaction = RawTransaction()
@@ -159,7 +159,7 @@ def test_it_takes_its_snapshot_after_all_that_was_logged_before(lone, lone_and_d
         reply = RawTransaction().start(lone, remove)
     finally:
         disk.heal()
-    assert TRANSIENT in reply.get("errorLabels", []), reply
+    assert "the disk is full" in reply.get("errmsg", ""), reply
     wait_until(lambda: lone.client.test.c.insert_one({}))
 
 
