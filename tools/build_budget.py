@@ -122,7 +122,9 @@ def measure_redone(member: Member, documents: int, migrate: bool) -> bool:
     ok &= crash(member, "merge", 65)
     # These writes leave the drain at least 20 seconds' work.
     changed = documents // 100
-    member.database.invoices.update_many({"_id": {"$lte": changed}}, {"$set": {"status": "new"}})
+    member.database.invoices.update_many(
+        {"_id": {"$lte": changed}}, {"$set": {"status": "new"}}, comment="runAsJob"
+    )
     member.wait(lambda job: job["percent"] > 89)
     member.limit(job, documents // 300)
     member.wait(lambda job: job["percent"] > 89.95)

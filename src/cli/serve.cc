@@ -134,7 +134,7 @@ void AddResourceFlags(CLI::App& serve, ServeOptions& options) {
                "Memory for builds and migrations")
       ->check(not_zero);
   AddMebibytes(serve, "--atomic-write-mb", member.atomic_write_bytes,
-               "The largest statement that is atomic. A larger one runs as a job")
+               "The largest statement that is atomic. A larger one is refused, or runs as a job")
       ->check(CLI::Range(uint64_t{1}, write::Options{}.atomic_bytes >> 20));
   AddMebibytes(serve, "--log-retention-mb", member.log_retention_bytes,
                "Log kept for members that fall behind. If not given, it grows while one needs it, "

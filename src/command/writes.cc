@@ -54,6 +54,11 @@ write::Statement ParseDelete(bson::View document) {
   return {.filter = ToDocument(fields["q"]), .hint = fields.Hint(), .multi = limit == 0};
 }
 
+bool AsksForJob(const Request& request) {
+  const bson::Value comment = request.body["comment"];
+  return comment.is(bson::Type::kString) && comment.AsString() == write::kRunAsJob;
+}
+
 // Runs `describe(call, results)` once the outcome has committed.
 template <class Describe>
 void Submit(Call& call, Verb verb, std::vector<write::Statement> statements, Describe describe,
@@ -67,6 +72,8 @@ void Submit(Call& call, Verb verb, std::vector<write::Statement> statements, Des
                        .now_millis = now_millis,
                        .client = call.client_id(),
                        .may_refuse = call.acknowledged()};
+  write.may_run_as_job =
+      std::ranges::any_of(write.statements, &write::Statement::multi) && AsksForJob(request);
   if (request.txn_number) {
     if (!request.in_transaction &&
         std::ranges::any_of(write.statements, &write::Statement::multi)) {
@@ -179,6 +186,10 @@ Projected TryProjection(const Call& call, int64_t now_millis,
     const auto filter = filter::Filter::Parse(arguments.Document("query"), variables);
     const auto projection =
         project::Projection::ForFind(arguments.Document("fields"), &filter, variables);
+    // In the new document, the filter may match another element, or none.
+    if (projection.IsPositional() && arguments.Flag("new")) {
+      Fail(Code::kBadValue, "cannot use a positional projection and return the new document");
+    }
     return {image ? Project(projection, *image, op) : bson::Document()};
   } catch (const Error& error) {
     return {.error = error};

@@ -93,6 +93,7 @@ replica::Options ReplicaOptions(const Options& options) {
           .second_key = ReadKey(options.second_key_file),
           .tls = options.tls,
           .newest_format = catalog::kNewestFormat,
+          .set_version = options.set_version,
           .halt = Halt};
 }
 

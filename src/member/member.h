@@ -48,6 +48,7 @@ struct Options {
   bool log_stretches = true;
   uint64_t log_retention_bytes = replica::Options{}.log_retention_bytes;
   uint64_t copy_bytes_per_second = replica::Options{}.copy_bytes_per_second;
+  int set_version = replica::Options{}.set_version;  // Lower, it stands in for an old release.
 
   std::filesystem::path key_file;         // Holds the secret that members share. Empty for none.
   std::filesystem::path second_key_file;  // See replica::Options::second_key.

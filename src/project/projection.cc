@@ -255,6 +255,8 @@ bson::Document Projection::Apply(View document, Operation* op) const {
 
 bool Projection::KeepsOthers() const { return !transform_->new_root && transform_->keep_others; }
 
+bool Projection::IsPositional() const { return !transform_->positional.empty(); }
+
 bool Projection::Preserves(std::string_view name) const {
   const Transform& transform = *transform_;
   return !transform.new_root && transform.positional.empty() &&

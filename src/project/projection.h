@@ -39,6 +39,7 @@ class Projection {
   bool AddFields(expr::FieldSet& fields) const;
 
   bool KeepsOthers() const;
+  bool IsPositional() const;
   // Whether Apply leaves this top-level field as it is.
   bool Preserves(std::string_view name) const;
 

@@ -36,6 +36,20 @@ std::optional<Proposal> Action::Evaluate(bson::View old, const Rules& rules) con
   filter::MatchDetails details;
   if (!filter_.Matches(old, update_ && update_->NeedsMatchDetails() ? &details : nullptr))
     return {};
+  return Propose(old, details, rules);
+}
+
+Proposal Action::EvaluateMatch(bson::View old, const Rules& rules) const {
+  filter::MatchDetails details;
+  if (update_ && update_->NeedsMatchDetails() && !filter_.Matches(old, &details)) {
+    for (const filter::Node& part : filter_.root().conjuncts())
+      filter::Matches(part, old, &details);
+  }
+  return Propose(old, details, rules);
+}
+
+Proposal Action::Propose(bson::View old, const filter::MatchDetails& details,
+                         const Rules& rules) const {
   Proposal proposal{.result = {.matched = 1}};
   std::optional<bson::Document> document;
   if (update_) document = update_->Apply(old, details);
@@ -109,10 +123,14 @@ StatementResult Stage(Draft& draft, Proposal proposal) {
   return std::move(proposal.result);
 }
 
-std::optional<StatementResult> RunOn(Draft& draft, const Action& action, std::string_view id_key) {
+std::optional<StatementResult> RunOn(Draft& draft, const Action& action, std::string_view id_key,
+                                     absl::FunctionRef<bool(bson::View)> has_matched) {
   const auto old = draft.Get(id_key);
-  if (old) Operation::Current()->Tick(std::ssize(old->bytes()) / 1024);
-  auto proposal = old ? action.Evaluate(*old, *draft.basis().rules) : std::nullopt;
+  if (!old) return std::nullopt;
+  Operation::Current()->Tick(std::ssize(old->bytes()) / 1024);
+  const Rules& rules = *draft.basis().rules;
+  auto proposal =
+      has_matched(*old) ? action.EvaluateMatch(*old, rules) : action.Evaluate(*old, rules);
   if (!proposal) return std::nullopt;
   return Stage(draft, std::move(*proposal));
 }

@@ -31,11 +31,15 @@ class Action {
   // Whether it adds a document when none matches. An insert matches none.
   bool Creates() const { return verb_ == Verb::kInsert || statement_.upsert; }
 
-  // Nothing if the document does not match. Both throw the statement's error.
+  // Nothing if the document does not match. These three throw the statement's error.
   std::optional<Proposal> Evaluate(bson::View old, const Rules& rules) const;
+  // For a document that has passed the filter. With $rand, it might not pass again.
+  Proposal EvaluateMatch(bson::View old, const Rules& rules) const;
   Proposal Create(const Rules& rules) const;
 
  private:
+  Proposal Propose(bson::View old, const filter::MatchDetails& details, const Rules& rules) const;
+
   Verb verb_;
   const Statement& statement_;
   filter::Filter filter_;
@@ -59,8 +63,11 @@ std::optional<Error> StatementErrorOf(absl::FunctionRef<void()> work);
 // Stages the proposal's edit, if any.
 StatementResult Stage(Draft& draft, Proposal proposal);
 
-// Runs the statement on the document with this _id, if it still matches.
-std::optional<StatementResult> RunOn(Draft& draft, const Action& action, std::string_view id_key);
+// Runs the statement on the document with this _id, if there is one and it matches. A version for
+// which `has_matched` holds is not tested again.
+std::optional<StatementResult> RunOn(
+    Draft& draft, const Action& action, std::string_view id_key,
+    absl::FunctionRef<bool(bson::View)> has_matched = [](bson::View) { return false; });
 
 // The statement's outcome when nothing matches.
 StatementResult RunUnmatched(Draft& draft, const Action& action);

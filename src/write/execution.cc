@@ -4,6 +4,7 @@
 #include <cstring>
 
 #include "base/metrics.h"
+#include "base/set_version.h"
 #include "runtime/event_loop.h"
 #include "write/sessions.h"
 
@@ -87,6 +88,22 @@ void Execution::MoveTo(Pool& pool) {
 
 void Execution::Resume() {
   pacer_ || in_large_pool_ ? MoveTo(services_.pool) : Resumable::Resume();
+}
+
+// Why a statement that is too large to be atomic must fail, if it must.
+std::optional<Error> Execution::RefusalOfJob() const {
+  // A leader of an earlier release would leave the job half done.
+  const bool possible = services_.replica.AllMembersRead(kSetVersion4);
+  if (possible && request_.may_run_as_job) return std::nullopt;
+  return Error(
+      Code::kTransactionTooLarge,
+      fmt::format("the statement is too large to be atomic, and has changed nothing. One may "
+                  "change {} documents, of {} MiB, and {} MiB of index entries. Split it by ranges "
+                  "of _id{}, or {}add comment: \"{}\" to run it as a job, which is not atomic",
+                  services_.options.atomic_documents, services_.options.atomic_bytes >> 20,
+                  kMaxAtomicEntryBytes >> 20,
+                  request_.verb == Verb::kDelete ? ", drop the collection" : "",
+                  possible ? "" : "upgrade every member to 0.4.0 or later and ", kRunAsJob));
 }
 
 void Execution::RunAsJob(catalog::CollectionId collection) {
@@ -286,6 +303,7 @@ bool Execution::Refresh(Draft& draft, Planned& planned, bool lock) {
   if ((error || !fits) && outcome_.position > planned.planned_at) {
     throw Wait{outcome_.position, "the set is overloaded"};
   }
+  if (!fits) error = RefusalOfJob();
   if (error) {
     selection.reset();
     // The scan may have been long, and the error stands whatever has been logged since.

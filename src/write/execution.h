@@ -51,6 +51,7 @@ class Execution final : public Resumable {
   bool MayUsePieces() const;
   Verdict Submit(Draft& draft, std::vector<StatementResult> results, const Feed* feed = nullptr,
                  bool may_use_pieces = true);
+  std::optional<Error> RefusalOfJob() const;
   void RunAsJob(catalog::CollectionId collection);
   void Resume() override;
   void OnLong() override;

@@ -5,6 +5,7 @@
 #include <memory>
 #include <optional>
 #include <string>
+#include <string_view>
 #include <vector>
 
 #include "base/error.h"
@@ -34,6 +35,9 @@ struct Statement {
   Image image = Image::kNone;
 };
 
+// As a command's comment, which every driver can send, it sets Request::may_run_as_job.
+inline constexpr std::string_view kRunAsJob = "runAsJob";
+
 // Makes a request run once, however often it is sent.
 struct Retry {
   std::string session;  // Any bytes that name the session and its user.
@@ -49,7 +53,8 @@ struct Request {
   int64_t now_millis = WallMillis();  // $$NOW.
   std::optional<Retry> retry;
   ClientId client = 0;
-  bool may_refuse = true;  // For overload. Not if the client will never hear of it.
+  bool may_refuse = true;       // For overload. Not if the client will never hear of it.
+  bool may_run_as_job = false;  // A statement too large to be atomic is refused otherwise.
   // If set, no statement takes effect once the collection has another definition.
   std::shared_ptr<const catalog::Collection> only_under;
 };

@@ -1,10 +1,9 @@
 #include "write/selection.h"
 
-#include <absl/container/flat_hash_set.h>
-
 #include <algorithm>
 #include <ranges>
 
+#include "base/coding.h"
 #include "base/pages.h"
 #include "bson/key.h"
 
@@ -14,7 +13,6 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr int64_t kFirstSortLimit = 8;
-constexpr size_t kMaxMatches = 1 << 20;  // Unchanged ones add no effect, but take memory.
 // Past this, edits go without their old fields.
 constexpr size_t kMaxOldFieldsBytes = 32 << 20;
 // The most documents of another's entry that are looked at while other writers wait, and that a
@@ -27,6 +25,8 @@ constexpr size_t kPurgedWeight = 64 << 20;
 // Other writers wait while the feed holds more work than this.
 constexpr auto kLongestCatchUp = 50ms;
 constexpr auto kPollInterval = 1ms;
+
+uint16_t ShortHash(std::string_view id_key) { return static_cast<uint16_t>(Checksum(id_key)); }
 
 }  // namespace
 
@@ -112,6 +112,8 @@ void Selection::StopFollowing() {
 
 // Goes from the newest entry back, so that a hot document is evaluated once.
 void Selection::CatchUp(Operation& operation) {
+  // Taken first, so that it shows no entry that is still to come.
+  std::shared_ptr<const store::Snapshot> snapshot = services_.store.Current();
   const Batches batches = feed_.Take();
   if (batches.empty()) return;
   const auto began = Clock::now() - catch_up_time_;
@@ -127,6 +129,7 @@ void Selection::CatchUp(Operation& operation) {
       if (!seen.insert(id_key).second) return false;
       const auto& match =
           changes.emplace_back(id_key, batch->position, Evaluate(document, feed_sort_)).match;
+      if (multi_) gained_ += int{match.has_value()} - int{Matched(id_key)};
       weight += match && match->proposal.edit ? match->proposal.edit->weight() : Weight(0, 1);
       if (weight < kRecordedWeight) return false;
       weight = 0;
@@ -138,7 +141,7 @@ void Selection::CatchUp(Operation& operation) {
       feed_.SetCapacity(caught_up_ * kLongestCatchUp / catch_up_time_);
     }
   }
-  if (RecordChanges(changes)) ForgetOldChanges();
+  if (RecordChanges(changes)) ForgetOldChanges(std::move(snapshot));
 }
 
 // False once the statement is too large.
@@ -147,7 +150,7 @@ bool Selection::RecordChanges(std::vector<Change>& changes) {
   for (Change& change : changes) {
     if (too_large_) break;
     const std::string id_key(change.id_key);
-    if (!plan_ended_) changed_[id_key] = change.position;
+    if (multi_ || !plan_ended_) changed_[id_key] = {change.position, change.match.has_value()};
     Record(id_key, std::move(change.match));
   }
   changes.clear();
@@ -155,13 +158,38 @@ bool Selection::RecordChanges(std::vector<Change>& changes) {
 }
 
 // A newer snapshot can speak for them, so a long scan's memory does not grow with others' writes.
-void Selection::ForgetOldChanges() {
+void Selection::ForgetOldChanges(std::shared_ptr<const store::Snapshot> snapshot) {
   const std::lock_guard lock(mutex_);
   if (changed_.size() < kMaxRememberedChanges + 2 * matches_.size()) return;
-  checked_at_ = services_.store.Current();
+  checked_at_ = std::move(snapshot);
   absl::erase_if(changed_, [this](const auto& change) {
-    return change.second <= checked_at_->position() && !matches_.contains(change.first);
+    return change.second.position <= checked_at_->position() && !matches_.contains(change.first);
   });
+}
+
+std::optional<bson::View> Selection::CheckedVersion(std::string_view id_key,
+                                                    store::Record& record) const {
+  const store::CollectionView* collection = checked_at_->FindCollection(rules_->collection().id);
+  if (collection == nullptr || !collection->FindById(id_key, record)) return std::nullopt;
+  return record.document();
+}
+
+// Whether the version before the change in hand counts, or will once the plan reaches it.
+bool Selection::Matched(std::string_view id_key) const {
+  const auto change = changed_.find(absl::string_view(id_key.data(), id_key.size()));
+  if (change != changed_.end()) return change->second.matches;
+  if (plan_ended_ && !MayBeMatch(id_key)) return false;
+  store::Record record;
+  const auto document = CheckedVersion(id_key, record);
+  bool matched = false;
+  // If the filter fails on it, the plan passes it by or fails too.
+  if (document) StatementErrorOf([&] { matched = action_.filter().Matches(*document); });
+  return matched;
+}
+
+bool Selection::MayBeMatch(std::string_view id_key) const {
+  return matches_.contains(absl::string_view(id_key.data(), id_key.size())) ||
+         unedited_.contains(ShortHash(id_key));
 }
 
 std::optional<bson::View> Selection::NextPlanned() {
@@ -203,25 +231,26 @@ bool Selection::Satisfied() const {
 void Selection::ConsiderPlanned(bson::View document) {
   planned_id_ = bson::Key(document.front().value);
   if (changed_.contains(planned_id_)) return;
-  if (checked_at_ == planned_at_) return Record(planned_id_, Evaluate(document, plan_sort_));
-  // If this version is newer than the matches, the feed holds the entry that made it.
-  const store::CollectionView* collection = checked_at_->FindCollection(rules_->collection().id);
+  operation_.Tick();
   store::Record record;
-  if (collection != nullptr && collection->FindById(planned_id_, record)) {
-    Record(planned_id_, Evaluate(record.document(), plan_sort_));
-  }
+  const bool moved_on = checked_at_ != planned_at_;
+  const auto checked = moved_on ? CheckedVersion(planned_id_, record) : document;
+  const bool same = !moved_on || (checked && checked->bytes() == document.bytes());
+  Record(planned_id_, same ? EvaluateMatch(document, plan_sort_) : Evaluate(checked, plan_sort_));
 }
 
 std::optional<Selection::Match> Selection::Evaluate(std::optional<bson::View> document,
                                                     std::optional<query::SortKey>& sort) const {
   if (!document) return std::nullopt;
   Operation::Current()->Tick();
-  if (multi_) {
-    auto proposal = action_.Evaluate(*document, *rules_);
-    return proposal ? std::optional(Match{.proposal = std::move(*proposal)}) : std::nullopt;
-  }
   if (!action_.filter().Matches(*document)) return std::nullopt;
-  return Match{.sort_key = std::string(sort ? sort->Of(*document) : "")};
+  return EvaluateMatch(*document, sort);
+}
+
+Selection::Match Selection::EvaluateMatch(bson::View document,
+                                          std::optional<query::SortKey>& sort) const {
+  if (multi_) return {.proposal = action_.EvaluateMatch(document, *rules_)};
+  return {.sort_key = std::string(sort ? sort->Of(document) : "")};
 }
 
 void Selection::Record(const std::string& id_key, std::optional<Match> match) {
@@ -230,12 +259,16 @@ void Selection::Record(const std::string& id_key, std::optional<Match> match) {
   if (std::optional<Edit>& edit = match->proposal.edit) {
     if (totals_.old_fields_bytes > kMaxOldFieldsBytes) edit->old_fields.reset();
     if (unsent_) unsent_->insert(id_key);
+  } else if (multi_) {
+    unedited_.insert(ShortHash(id_key));
+    return;
   }
   totals_.Add(match->proposal, 1);
   matches_[id_key] = std::move(*match);
   if (totals_.weight > kMaxSmallSelectionBytes && !permit_.TryTake()) throw NeedsPermit{};
   const bool past = totals_.effect_bytes > services_.options.atomic_bytes ||
-                    totals_.entry_bytes > kMaxAtomicEntryBytes || matches_.size() > kMaxMatches;
+                    totals_.entry_bytes > kMaxAtomicEntryBytes ||
+                    matches_.size() > services_.options.atomic_documents;
   if (!past || matches_.size() == 1) return;
   if (!multi_) Fail(Code::kExceededMemoryLimit, "too many documents began to match during a scan");
   too_large_ = true;
@@ -274,10 +307,9 @@ Selection::Matches::const_iterator Selection::Choice() const {
 bool Selection::Disturbs(const Batch& batch) {
   const bool any_match_will_do = !multi_ && !sorted_ && !matches_.empty();
   if (batch.piece_item_count() > kMaxJudgedDocuments) return true;
-  return batch.AnyDocument([&](std::string_view key, std::optional<bson::View> document) {
-    const std::string id_key(key);
+  return batch.AnyDocument([&](std::string_view id_key, std::optional<bson::View> document) {
     if (any_match_will_do) return id_key == Choice()->first;
-    return matches_.contains(id_key) || MayMatch(document);
+    return MayBeMatch(id_key) || MayMatch(document);
   });
 }
 
@@ -294,32 +326,32 @@ bool Selection::MayMatch(std::optional<bson::View> document) {
 }
 
 StatementResult Selection::StageIn(Draft& draft, PieceWriter* piece_writer) {
-  if (matches_.empty()) return RunUnmatched(draft, action_);
-  // If the choice no longer matches, it has changed and the feed says so, or the filter has $rand.
-  if (!multi_) return RunOn(draft, action_, Choice()->first).value_or(StatementResult{});
+  int64_t matched = std::ssize(matches_);
+  // With $rand, the count of a document that has changed meanwhile is a guess.
+  if (!unedited_.empty()) matched = std::max(matched, plan_returned_ + gained_);
+  if (matched == 0) return RunUnmatched(draft, action_);
+  // If the choice is no longer the version that matched, the feed says so.
+  const auto chosen = [](bson::View) { return true; };
+  if (!multi_) return RunOn(draft, action_, Choice()->first, chosen).value_or(StatementResult{});
   std::vector<Edit> edits;
   // Claims are judged against all of the edits.
   if (unsent_ && totals_.claims == 0) {
     for (const std::string& id_key : *unsent_) edits.push_back(*matches_.at(id_key).proposal.edit);
   } else {
-    for (const auto& [id_key, match] : matches_) {
-      if (match.proposal.edit) edits.push_back(*match.proposal.edit);
-    }
+    for (const auto& [id_key, match] : matches_) edits.push_back(*match.proposal.edit);
   }
   draft.Stage(edits);
   if (sent_weight_ != 0) {
     WithdrawStale(*piece_writer);
     draft.Conclude(*piece_writer);
   }
-  return {.matched = std::ssize(matches_), .modified = totals_.modified};
+  return {.matched = matched, .modified = totals_.modified};
 }
 
 bool Selection::SendSome(PieceWriter& piece_writer) {
   if (!unsent_) {
     unsent_.emplace();
-    for (const auto& [id_key, match] : matches_) {
-      if (match.proposal.edit) unsent_->insert(unsent_->end(), id_key);
-    }
+    for (const auto& [id_key, match] : matches_) unsent_->insert(unsent_->end(), id_key);
   }
   auto next = unsent_->upper_bound(sent_through_);
   if (next == unsent_->end()) {

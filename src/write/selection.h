@@ -4,6 +4,9 @@
 // Invariant: after Refresh, the matches are those of the state just before the entries that wait in
 // feed(). So a statement that none of those disturbs runs as if alone, phantoms included.
 //
+// A multi statement keeps only the matches that it changes. It counts the others: the plan's
+// documents, plus those that have begun to match since, less those that have ceased to.
+//
 // One thread uses it at a time. While that thread is away, in a long scan or in a queue, a thread
 // of the selection's own follows the feed.
 #pragma once
@@ -11,6 +14,7 @@
 #include <absl/container/btree_map.h>
 #include <absl/container/btree_set.h>
 #include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
 
 #include <exception>
 #include <memory>
@@ -69,6 +73,10 @@ class Selection {
     Position position;
     std::optional<Match> match;
   };
+  struct Changed {
+    Position position;
+    bool matches;
+  };
   // Of the matches' edits.
   struct Totals {
     void Add(const Proposal& proposal, int64_t times);
@@ -90,9 +98,13 @@ class Selection {
   void StopFollowing();
   void CatchUp(Operation& operation);
   bool RecordChanges(std::vector<Change>& changes);
-  void ForgetOldChanges();
+  void ForgetOldChanges(std::shared_ptr<const store::Snapshot> snapshot);
+  std::optional<bson::View> CheckedVersion(std::string_view id_key, store::Record& record) const;
+  bool Matched(std::string_view id_key) const;
+  bool MayBeMatch(std::string_view id_key) const;
   std::optional<Match> Evaluate(std::optional<bson::View> document,
                                 std::optional<query::SortKey>& sort) const;
+  Match EvaluateMatch(bson::View document, std::optional<query::SortKey>& sort) const;
   void Record(const std::string& id_key, std::optional<Match> match);
   void Forget(Matches::iterator match);
   void WithdrawStale(PieceWriter& piece_writer);
@@ -121,11 +133,14 @@ class Selection {
   // Guards the next group while the follower runs.
   std::mutex mutex_;
   Matches matches_;
+  // Short hashes of the _id keys of a multi statement's matches without an edit, past or present.
+  absl::flat_hash_set<uint16_t> unedited_;
   Totals totals_;
   bool too_large_ = false;
-  // Where each document last changed, while the plan runs. One that is not here is as in
-  // `checked_at_`, and no match is left out if it has changed since `planned_at_`.
-  absl::flat_hash_map<std::string, Position> changed_;
+  // Where each document last changed, while the plan runs or matches are counted. One that is not
+  // here is as in `checked_at_`, and none of `matches_` is left out if it has changed since
+  // `planned_at_`. Only the thread that follows the feed changes these two.
+  absl::flat_hash_map<std::string, Changed> changed_;
   std::shared_ptr<const store::Snapshot> checked_at_;
   std::exception_ptr follower_error_;
 
@@ -138,6 +153,7 @@ class Selection {
   Operation judging_;  // The budget of the filter while the sequencer judges.
   Clock::duration catch_up_time_{};
   size_t caught_up_ = 0;  // Changes looked at in that time.
+  int64_t gained_ = 0;    // What they have added to the number of a multi statement's matches.
 
   Feed feed_;  // It ends first, so that no writer waits while the matches are freed.
   Operation following_;

@@ -147,6 +147,10 @@ void Sequencer::Trim(Batches& forgotten, size_t added) {
 
 // Failing now would spend a driver's one retry on a member that still calls itself primary.
 Position Sequencer::Propose(std::string payload) {
+  if (payload.size() > replica::kMaxPayloadBytes) {
+    Fail(Code::kBSONObjectTooLarge, "the write would log over {} MiB at once",
+         replica::kMaxPayloadBytes >> 20);
+  }
   const auto position = replica_.Propose(term_, std::move(payload));
   if (!position) throw Wait{0, "leadership is being handed over"};
   return tail_ = *position;

@@ -14,6 +14,11 @@ namespace {
 constexpr size_t kBatchDocuments = 512;
 constexpr auto kWaitPause = std::chrono::milliseconds(10);
 constexpr auto kFaultPause = std::chrono::seconds(1);
+constexpr int64_t kResumesBeforeHold = 3;
+constexpr auto kHoldPerResume = std::chrono::seconds(5);
+constexpr auto kLongestHold = std::chrono::seconds(60);
+// The job's first entry holds its definition and the greatest _id, beside a few small fields.
+constexpr size_t kMaxDefinitionBytes = replica::kMaxPayloadBytes - (1 << 20);
 
 // The filter is not run on a document that has been changed, on which it might fail. An expression
 // compares _ids of different types, and leaves the planner the filter's own indexes.
@@ -55,11 +60,10 @@ const catalog::Collection& Find(const store::Snapshot& snapshot, catalog::Collec
 }  // namespace
 
 StatementJob::StatementJob(Services& services, Term term, StatementDefinition definition,
-                           bson::Value hint, StatementProgress progress)
+                           StatementProgress progress)
     : services_(services),
       term_(term),
       definition_(std::move(definition)),
-      hint_(hint),
       statement_(definition_.ToStatement()),
       progress_(std::move(progress)),
       resuming_(progress_.id != 0),
@@ -133,9 +137,11 @@ void StatementJob::Step() {
   if (const auto position = pacer_.Blocker(services_.replica.applied())) {
     throw Wait{*position, "the set is overloaded"};
   }
+  if (resuming_) return LogResume();
   // Before the draft is opened, since the overlay keeps all that is logged while one is.
   std::optional<Error> error = Attempt([&] {
     progress_.ns = Find(*services_.store.Current(), progress_.collection).ns;  // It may be renamed.
+    if (Clock::now() < held_until_) throw Wait{0, "the job is held"};
     if (!plan_) Plan();
     while (walk_->wants_more() && walk_->ahead().size() < kBatchDocuments) {
       walk_->Offer(plan_->Next(operation_));
@@ -150,7 +156,10 @@ void StatementJob::Step() {
     error = Attempt([&] { Visit(draft, next); });
   }
   const auto visited = static_cast<size_t>(next.visited - progress_.visited);
-  if (visited > 0) next.range = walk_->After(visited);
+  if (visited > 0) {
+    next.range = walk_->After(visited);
+    next.resumes_in_vain = 0;
+  }
   if (error || walk_->EndsAfter(visited)) {
     next.finished_ms = WallMillis();
     next.error = std::move(error);
@@ -162,6 +171,25 @@ void StatementJob::Step() {
   }
 }
 
+// A statement that kills the process would kill each leader at once, and leave none to take an
+// abort. So the resume commits before any work, and after a few in vain the job waits. It does not
+// end: failovers that it has not caused must not leave it half done.
+void StatementJob::LogResume() {
+  StatementProgress next = progress_;
+  ++next.resumes;
+  const int64_t excess = ++next.resumes_in_vain - kResumesBeforeHold;
+  Draft draft(services_.sequencer, term_, "");
+  if (!Log(draft, std::move(next))) return;
+  resuming_ = false;
+  if (excess > 0) {
+    const auto hold = std::min(kHoldPerResume * excess, kLongestHold);
+    LogWarning("job {}: {} leaders in a row made no progress with it, so it waits {} s",
+               progress_.id, progress_.resumes_in_vain - 1, hold.count());
+    held_until_ = Clock::now() + hold;
+  }
+  throw Wait{position_, "the resume is committing"};
+}
+
 void StatementJob::Plan() {
   const auto variables = expr::Variables::FromLet(definition_.let, definition_.now_millis);
   action_.emplace(definition_.verb, statement_, variables);
@@ -170,24 +198,51 @@ void StatementJob::Plan() {
   const std::shared_ptr<const store::Snapshot> snapshot = services_.store.Current();
   const std::string_view ns = Find(*snapshot, progress_.collection).ns;
   query::Query query{.filter = &unvisited_,
+                     .hint = statement_.hint,
                      .sort_options = {.spill_directory = services_.options.spill_directory}};
   if (progress_.id == 0) {
-    query.hint = hint_;  // Later, its index may be gone.
     progress_.total = query::Count(snapshot, ns, query, operation_);
     const auto greatest = OpenById(snapshot, ns, {.limit = 1}, /*ascending=*/false);
     if (const auto document = greatest->Next(operation_)) {
       progress_.range.last = bson::Builder().Add("_id", (*document)["_id"]).Finish();
     }
+    if (definition_.bytes() + progress_.range.last.bytes().size() > kMaxDefinitionBytes) {
+      Fail(Code::kBSONObjectTooLarge,
+           "a statement that runs as a job may take {} MiB, with the values of its variables",
+           kMaxDefinitionBytes >> 20);
+    }
   }
-  plan_ = OpenById(snapshot, ns, query, /*ascending=*/true);
-  walk_.emplace(progress_.range);
+  planned_at_ = snapshot;
+  const auto open = [&] {
+    plan_ = OpenById(snapshot, ns, query, /*ascending=*/true);
+    walk_.emplace(progress_.range);
+    walk_->Offer(plan_->Next(operation_));
+  };
+  try {
+    open();
+  } catch (const Error& error) {
+    if (error.code() != Code::kBadValue || query.hint.missing()) throw;
+    query.hint = {};  // Its index may have gone since the start, which must not stop the job.
+    open();
+  }
+}
+
+bool StatementJob::IsAsPlanned(std::string_view id_key, bson::View document) const {
+  store::Record record;
+  return planned_at_->FindCollection(progress_.collection)->FindById(id_key, record) &&
+         record.document().bytes() == document.bytes();
 }
 
 // If it throws, `next` still agrees with `draft`.
 void StatementJob::Visit(Draft& draft, StatementProgress& next) {
   for (const bson::Document& id : walk_->ahead() | std::views::take(batch_limit_)) {
     if (draft.weight() >= pacer_.EntryWeight()) return;
-    const auto result = RunOn(draft, *action_, bson::Key(id["_id"])).value_or(StatementResult{});
+    const std::string id_key = bson::Key(id["_id"]);
+    std::optional<StatementResult> ran = RunOn(draft, *action_, id_key);
+    // With $rand, the very version that the plan picked can fail a second test.
+    const auto planned = [&](bson::View document) { return IsAsPlanned(id_key, document); };
+    if (!ran) ran = RunOn(draft, *action_, id_key, planned);
+    const StatementResult result = std::move(ran).value_or(StatementResult{});
     ++next.visited;
     next.matched += result.matched;
     next.modified += result.modified;
@@ -195,7 +250,6 @@ void StatementJob::Visit(Draft& draft, StatementProgress& next) {
 }
 
 bool StatementJob::Log(Draft& draft, StatementProgress next) {
-  next.resumes += resuming_ ? 1 : 0;
   next.id == 0 ? StageStart(draft, definition_, next) : StageProgress(draft, next);
   id_ = next.id;  // Before anyone can see it in the store.
   const size_t weight = draft.weight();
@@ -210,7 +264,6 @@ bool StatementJob::Log(Draft& draft, StatementProgress next) {
   pacer_.Logged(sequenced.position, weight);
   position_ = sequenced.position;
   progress_ = std::move(next);
-  resuming_ = false;
   return true;
 }
 

@@ -25,8 +25,8 @@ class StatementJob : public std::enable_shared_from_this<StatementJob> {
   using Ended = std::function<void(const std::optional<Error>& error,
                                    const StatementProgress& progress, Position position)>;
 
-  // A `progress` without an id is yet to start. `hint` may be missing.
-  StatementJob(Services& services, Term term, StatementDefinition definition, bson::Value hint,
+  // A `progress` without an id is yet to start.
+  StatementJob(Services& services, Term term, StatementDefinition definition,
                StatementProgress progress);
 
   // `ended` runs once, on any thread.
@@ -45,19 +45,21 @@ class StatementJob : public std::enable_shared_from_this<StatementJob> {
   void RunAfter(Position position);
   void RunAfter(Clock::duration pause);
   void Step();
+  void LogResume();
   void Plan();
   void Visit(Draft& draft, StatementProgress& next);
+  bool IsAsPlanned(std::string_view id_key, bson::View document) const;
   std::optional<Error> Attempt(const std::function<void()>& work);
   bool Log(Draft& draft, StatementProgress next);
 
   Services& services_;
   const Term term_;
   const StatementDefinition definition_;
-  const bson::OwnedValue hint_;
   Statement statement_;
   StatementProgress progress_;  // As of the end of the log.
   Position position_ = 0;       // Of the last entry that it logged.
   bool resuming_;
+  Clock::time_point held_until_;
   std::atomic<int64_t> id_;
   Ended ended_;
 
@@ -65,6 +67,7 @@ class StatementJob : public std::enable_shared_from_this<StatementJob> {
   std::optional<Action> action_;
   bson::Document unvisited_spec_;
   filter::Filter unvisited_;  // The statement's filter, among the documents still to visit.
+  std::shared_ptr<const store::Snapshot> planned_at_;
   std::unique_ptr<query::Plan> plan_;
   std::optional<effect::IdWalk> walk_;
   size_t batch_limit_;  // It halves at a conflict, so that hot documents pass.

@@ -46,7 +46,6 @@ void StatementJobs::Start(Term term, catalog::CollectionId collection, const Req
   const Statement& statement = request.statements[number];
   const auto job = std::make_shared<StatementJob>(
       services_, term, StatementDefinition(request.verb, statement, request.let, variables),
-      statement.hint,
       StatementProgress{.verb = request.verb,
                         .ns = request.ns,
                         .collection = collection,
@@ -133,7 +132,7 @@ void StatementJobs::Resume(Term term) {
       LogInfo("job {}: resuming a statement on {}", progress.id, progress.ns);
       StatementDefinition definition = ReadDefinition(*snapshot, progress.id);
       found.push_back({std::make_shared<StatementJob>(services_, term, std::move(definition),
-                                                      bson::Value(), std::move(progress))});
+                                                      std::move(progress))});
       resumed.push_back(std::prev(found.end()));
     }
     entries_.splice(entries_.end(), found);

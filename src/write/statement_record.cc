@@ -13,6 +13,7 @@ void Fields(StatementDefinition& d, auto&& field) {
   field("filter", d.filter);
   field("update", d.update);
   field("arrayFilters", d.array_filters);
+  field("hint", d.hint);
   field("let", d.let);
   field("now", d.now_millis);
 }
@@ -30,6 +31,7 @@ void Fields(StatementProgress& p, auto&& field) {
   field("matched", p.matched);
   field("modified", p.modified);
   field("resumes", p.resumes);
+  field("resumesInVain", p.resumes_in_vain);
   field("started", p.started_ms);
   field("finished", p.finished_ms);
   field("error", p.error);
@@ -62,6 +64,7 @@ StatementDefinition::StatementDefinition(Verb verb, const Statement& statement, 
       filter(statement.filter),
       update(bson::Builder().Add("u", statement.update).Finish()),
       array_filters(statement.array_filters),
+      hint(bson::Builder().Add("hint", statement.hint).Finish()),
       now_millis(variables.NowMillis()) {
   bson::Builder values;
   for (const bson::Element& variable : let) {
@@ -73,7 +76,16 @@ StatementDefinition::StatementDefinition(Verb verb, const Statement& statement, 
 }
 
 Statement StatementDefinition::ToStatement() const {
-  return {.filter = filter, .update = update["u"], .array_filters = array_filters, .multi = true};
+  return {.filter = filter,
+          .update = update["u"],
+          .array_filters = array_filters,
+          .hint = hint["hint"],
+          .multi = true};
+}
+
+size_t StatementDefinition::bytes() const {
+  return filter.bytes().size() + update.bytes().size() + array_filters.bytes().size() +
+         hint.bytes().size() + let.bytes().size();
 }
 
 uint64_t StatementDigest(const Statement& statement, bson::View let) {

@@ -26,12 +26,15 @@ struct StatementDefinition {
                       const expr::Variables& variables);
   // Borrows the definition.
   Statement ToStatement() const;
+  // About the size of its record.
+  size_t bytes() const;
 
   Verb verb = Verb::kUpdate;
   bson::Document filter;
   bson::Document update;  // {u: operators or a pipeline}
   bson::Document array_filters;
-  bson::Document let;  // Evaluated, since it may hold $rand.
+  bson::Document hint;  // {hint: a name or a key}, or empty.
+  bson::Document let;   // Evaluated, since it may hold $rand.
   int64_t now_millis = 0;
 };
 
@@ -47,6 +50,7 @@ struct StatementProgress {
   int64_t matched = 0;
   int64_t modified = 0;
   int64_t resumes = 0;
+  int64_t resumes_in_vain = 0;  // Since a document was last visited.
   int64_t started_ms = 0;
   std::optional<int64_t> finished_ms;
   std::optional<Error> error;  // Why it stopped early.

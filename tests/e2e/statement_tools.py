@@ -4,6 +4,7 @@ import math
 import time
 
 SMALL_ATOMIC = ["--atomic-write-mb", "1"]
+AS_JOB = {"comment": "runAsJob"}
 ROWS = 6000
 SAMPLE, MOST_STEPS, SECONDS = 20, 8000, 6
 
@@ -33,7 +34,8 @@ def slow_one(collection):
 def slow_increment(collection, **options):
     one = slow_one(collection)
     update = {"q": {}, "u": [{"$set": {"n": {"$add": ["$n", one]}}}], "multi": True}
-    return collection.database.command("update", collection.name, updates=[update], **options)
+    database = collection.database
+    return database.command("update", collection.name, updates=[update], **AS_JOB, **options)
 
 
 def running(member, done_at_least=0):

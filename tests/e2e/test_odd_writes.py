@@ -3,7 +3,8 @@
 import pytest
 from harness import wait_until
 from pymongo import UpdateMany, UpdateOne
-from pymongo.errors import BulkWriteError
+from pymongo.errors import BulkWriteError, OperationFailure
+from statement_tools import AS_JOB
 
 
 @pytest.mark.parametrize(
@@ -79,8 +80,18 @@ def test_a_small_statement_that_removes_vast_index_entries_is_logged_in_parts(ma
     db.c.insert_many({"text": f"{n:<4000}", "tags": list(range(1000))} for n in range(80))
     before = db.command("pinSnapshot")["position"]
     if verb == "delete":
-        assert db.c.delete_many({}).deleted_count == 80
+        assert db.c.delete_many({}, **AS_JOB).deleted_count == 80
     else:
-        assert db.c.update_many({}, {"$unset": {"text": 1, "tags": 1}}).modified_count == 80
+        unset = {"$unset": {"text": 1, "tags": 1}}
+        assert db.c.update_many({}, unset, **AS_JOB).modified_count == 80
     assert db.command("pinSnapshot")["position"] - before > 2
     assert db.c.count_documents({"tags": 7}) == 0
+
+
+def test_a_positional_projection_of_the_new_document_is_refused_before_the_write(db):
+    db.c.insert_one({"_id": 1, "lines": [{"open": 1, "n": 1}, {"open": 1, "n": 2}]})
+    pay = ({"lines.open": 1}, {"$set": {"lines.$.open": 0}}, {"lines.$": 1})
+    with pytest.raises(OperationFailure, match="positional projection") as failure:
+        db.c.find_one_and_update(*pay, return_document=True)
+    assert failure.value.code == 2
+    assert db.c.find_one_and_update(*pay) == {"_id": 1, "lines": [{"open": 1, "n": 1}]}

@@ -1,4 +1,5 @@
-"""A statement too large to be atomic runs as a job. tests/faults/test_statements.py strikes it."""
+"""A statement too large to be atomic is refused, or runs as a job if it asks to.
+tests/faults/test_statements.py strikes it."""
 
 import datetime
 from concurrent.futures import ThreadPoolExecutor
@@ -7,8 +8,18 @@ import pytest
 from bson import ObjectId
 from hammer import Hammer
 from harness import underway, wait_until
-from pymongo.errors import DuplicateKeyError, ExecutionTimeout, OperationFailure
-from statement_tools import ROWS, SMALL_ATOMIC, counts, load, running, slow_increment, slow_one
+from pymongo import DeleteMany, UpdateMany
+from pymongo.errors import BulkWriteError, DuplicateKeyError, ExecutionTimeout, OperationFailure
+from statement_tools import (
+    AS_JOB,
+    ROWS,
+    SMALL_ATOMIC,
+    counts,
+    load,
+    running,
+    slow_increment,
+    slow_one,
+)
 
 
 @pytest.fixture(scope="module")
@@ -24,13 +35,26 @@ def await_midway(member):
     return wait_until(lambda: running(member, done_at_least=1), "the statement", interval=0.005)
 
 
+@pytest.mark.parametrize("comment", [None, "nightly", {"runAsJob": True}])
+def test_unless_it_asks_for_a_job_it_is_refused_and_changes_nothing(shared_set, db, comment):
+    db.c.insert_many({"_id": f"{i:01000}", "n": 0} for i in range(1200))
+    for statement in (UpdateMany({}, {"$inc": {"n": 1}}), DeleteMany({})):
+        with pytest.raises(BulkWriteError) as failure:
+            db.c.bulk_write([statement], comment=comment)
+        (error,) = failure.value.details["writeErrors"]
+        assert error["code"] == 257 and 'comment: "runAsJob"' in error["errmsg"]
+        assert counts(db.c) == {0: 1200}
+    assert db.c.full_name not in [job["ns"] for job in shared_set.leader().jobs(all=True)]
+
+
 @pytest.mark.parametrize("clustered", [False, True])
 def test_it_changes_each_document_once(shared_set, db, clustered):
     load(db.c).create_index("n")
     if clustered:
         underway("migrate", "--uri", shared_set.uri, db.c.full_name, "--to", 2, "--cluster-by", "n")
     with Hammer(lambda: db.c.update_one({"_id": 5000}, {"$inc": {"hits": 1}})) as hammer:
-        assert db.c.update_many({"n": {"$gte": 0}}, {"$inc": {"n": 1}}).modified_count == ROWS
+        result = db.c.update_many({"n": {"$gte": 0}}, {"$inc": {"n": 1}}, **AS_JOB)
+    assert result.modified_count == ROWS
     assert counts(db.c) == {1: ROWS}
     assert db.c.find_one({"_id": 5000})["hits"] == hammer.calls
     job = last_job(shared_set)
@@ -47,9 +71,10 @@ def test_a_delete_takes_ids_of_every_type(shared_set, db):
         {"_id": [id_, {"long": "x" * 500, "i": i}][i % 3 == 2], "odd": i % 2}
         for i, id_ in enumerate(ids)
     )
-    db.c.update_many({}, {"$set": {"pad": "x" * 500}})
+    db.c.update_many({}, {"$set": {"pad": "x" * 500}}, **AS_JOB)
     assert (
-        db.c.delete_many({"odd": {"$gte": 0}, "_id": {"$ne": None}}).deleted_count == len(ids) - 1
+        db.c.delete_many({"odd": {"$gte": 0}, "_id": {"$ne": None}}, **AS_JOB).deleted_count
+        == len(ids) - 1
     )
     assert db.c.distinct("_id") == [None]
     assert (last_job(shared_set)["kind"], last_job(shared_set)["docsChanged"]) == (
@@ -62,7 +87,7 @@ def test_a_duplicate_key_stops_it_with_a_count(shared_set, db):
     load(db.c).update_one({"_id": 4000}, {"$set": {"twin": 7}})
     db.c.create_index("code", unique=True, sparse=True)
     with pytest.raises(DuplicateKeyError, match="after changing 4000 documents") as failure:
-        db.c.update_many({}, [{"$set": {"n": 1, "code": {"$ifNull": ["$twin", "$_id"]}}}])
+        db.c.update_many({}, [{"$set": {"n": 1, "code": {"$ifNull": ["$twin", "$_id"]}}}], **AS_JOB)
     assert failure.value.details["nModified"] == 4000
     assert counts(db.c) == {1: 4000, 0: ROWS - 4000}
     assert (last_job(shared_set)["phase"], last_job(shared_set)["code"]) == ("aborted", 11000)
@@ -122,7 +147,7 @@ def test_a_successor_finishes_the_same_statement(make_set):
     began = datetime.datetime.now(datetime.UTC).replace(tzinfo=None, microsecond=0)
     with ThreadPoolExecutor(1) as pool:
         statement = pool.submit(
-            db.command, "update", "c", updates=[update], let={"lot": {"$rand": {}}}
+            db.command, "update", "c", updates=[update], let={"lot": {"$rand": {}}}, **AS_JOB
         )
         await_midway(leader)
         db.c.insert_one({"_id": "later", "n": 0})
@@ -131,7 +156,7 @@ def test_a_successor_finishes_the_same_statement(make_set):
         assert statement.exception()
     # A repeat waits for it, and only then finds that its index is gone.
     (error,) = wait_until(
-        lambda: db.command("update", "c", updates=[update], let={"lot": {"$rand": {}}})
+        lambda: db.command("update", "c", updates=[update], let={"lot": {"$rand": {}}}, **AS_JOB)
     )["writeErrors"]
     assert "hint" in error["errmsg"]
     assert counts(db.c) == {1: ROWS, 0: 1}

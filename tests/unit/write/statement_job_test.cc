@@ -1,0 +1,92 @@
+// When a statement may become a job, and how leaders take one over.
+#include <gtest/gtest.h>
+
+#include "unit/write/lone_writer.h"
+#include "write/statement_job.h"
+
+namespace underway::write {
+namespace {
+
+using test::Doc;
+using test::Val;
+
+class StatementJobTest : public LoneWriterTest {
+ protected:
+  StatementProgress Stored() { return ListStatements(*member_.store().Current()).at(0); }
+
+  // Logs the start of a job, as a leader does that then dies.
+  StatementDefinition Begin(int64_t resumes_in_vain) {
+    const bson::OwnedValue update = Val("{'$inc': {'n': 1}}");
+    const bson::OwnedValue hint = Val("'gone'");
+    const StatementDefinition definition(Verb::kUpdate, {.update = update, .hint = hint}, {}, {});
+    Draft draft(services_.sequencer, term(), kNs);
+    StatementProgress progress{.ns = kNs,
+                               .collection = draft.basis().collection(),
+                               .range = {.last = Doc("{'_id': 1000}")},
+                               .resumes_in_vain = resumes_in_vain};
+    StageStart(draft, definition, progress);
+    const Position position = draft.Submit().position;
+    Await([&] { return member_.replica().applied() >= position; });
+    return ReadDefinition(*member_.store().Current(), progress.id);
+  }
+
+  std::shared_ptr<StatementJob> Resume(const StatementDefinition& definition) {
+    const auto job = std::make_shared<StatementJob>(services_, term(), definition, Stored());
+    job->Start([](const auto&, const auto&, Position) {});
+    return job;
+  }
+};
+
+TEST_F(StatementJobTest, ADefinitionThatNoEntryCanHoldIsRefused) {
+  InsertRange(0, kAtomicDocuments + 1);
+  const std::string text(13 << 20, 'x');
+  bson::Builder let;
+  for (const char* name : {"a", "b", "c", "d", "e"}) let.Add(name, text);
+  const bson::Document variables = let.Finish();
+  const bson::OwnedValue update = Val("{'$inc': {'n': 1}}");
+  const StatementResult result = Write({.ns = kNs,
+                                        .verb = Verb::kUpdate,
+                                        .statements = {{.update = update, .multi = true}},
+                                        .let = variables,
+                                        .may_run_as_job = true});
+  EXPECT_EQ(result.error.value().code(), Code::kBSONObjectTooLarge);
+  EXPECT_EQ(Count("{'n': 1}"), 0);
+}
+
+TEST_F(StatementJobTest, OneThatLeadersResumeInVainIsHeldAndCanBeAborted) {
+  InsertRange(0, 10);
+  const auto job = Resume(Begin(/*resumes_in_vain=*/100));
+  Await([&] { return Stored().resumes == 1; });
+  EXPECT_EQ(Stored().resumes_in_vain, 101);
+  InsertRange(10, 20);
+  job->Stop({Code::kInterrupted, "aborted"});
+  Await([&] { return Stored().finished_ms.has_value(); });
+  EXPECT_TRUE(Stored().error);
+  EXPECT_EQ(Count("{'n': 0}"), 20);
+}
+
+TEST_F(StatementJobTest, ProgressClearsTheCountEvenIfTheHintedIndexHasGone) {
+  InsertRange(0, 10);
+  const StatementDefinition definition = Begin(/*resumes_in_vain=*/2);
+  EXPECT_EQ(definition.ToStatement().hint.AsString(), "gone");
+  Resume(definition);
+  Await([&] { return Stored().finished_ms.has_value(); });
+  EXPECT_EQ(Stored().resumes_in_vain, 0);
+  EXPECT_EQ(Count("{'n': 1}"), 10);
+}
+
+class OldSetTest : public LoneWriterTest {
+ protected:
+  OldSetTest() : LoneWriterTest(effect::kPiecesVersion) {}
+};
+
+TEST_F(OldSetTest, NoJobStartsWhileSomeMemberCouldNotFinishIt) {
+  InsertRange(0, kAtomicDocuments + 1);
+  const StatementResult result = Change("{}", "{'$inc': {'n': 1}}", /*may_run_as_job=*/true);
+  ASSERT_TRUE(result.error);
+  EXPECT_NE(std::string_view(result.error->what()).find("upgrade"), std::string_view::npos);
+  EXPECT_EQ(Count("{'n': 1}"), 0);
+}
+
+}  // namespace
+}  // namespace underway::write
