@@ -5,6 +5,7 @@
 #include <csignal>
 #include <cstdio>
 #include <exception>
+#include <ranges>
 
 #include "cli/commands.h"
 #include "cli/terminal.h"
@@ -64,6 +65,17 @@ std::vector<std::string> TakeArguments(int argc, char** argv) {
   return arguments;
 }
 
+// The parser takes `--flag=` for `--flag`, so `--insecure=$UNSET` would turn the flag on. For any
+// other option it would take the next argument as the value.
+void RefuseEmptyValues(const std::vector<std::string>& last_first) {
+  for (const std::string& argument : last_first | std::views::reverse) {
+    if (argument == "--") return;
+    if (argument.starts_with("--") && argument.find('=') == argument.size() - 1) {
+      throw CLI::ValidationError(argument + " has no value after the =");
+    }
+  }
+}
+
 }  // namespace
 
 int main(int argc, char** argv) {
@@ -85,7 +97,9 @@ int main(int argc, char** argv) {
     add(app);
 
   try {
-    app.parse(TakeArguments(argc, argv));
+    std::vector<std::string> arguments = TakeArguments(argc, argv);
+    RefuseEmptyValues(arguments);
+    app.parse(std::move(arguments));
     return 0;
   } catch (const CLI::RuntimeError& failure) {
     return failure.get_exit_code();

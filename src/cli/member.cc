@@ -104,13 +104,15 @@ struct Force : SetOptions {
   void AddTo(CLI::App& command) {
     command.add_option("survivors", survivors, "Their HOST:PORT. The newest of their logs is kept")
         ->required();
-    command.add_flag("--accept-data-loss")
-        ->description("Acknowledged writes that none of them holds are lost")
+    command
+        .add_flag("--accept-data-loss", accepts_loss,
+                  "Acknowledged writes that none of them holds are lost")
         ->required();
     SetOptions::AddTo(command);
   }
 
   bool Run() const {
+    if (!accepts_loss) throw CLI::ValidationError("forcing a set needs --accept-data-loss");
     Client client(Uri());
     const client::TopologyView view = client.topology()->Settled();
     if (view.leader) {
@@ -128,6 +130,7 @@ struct Force : SetOptions {
   }
 
   Hosts survivors;
+  bool accepts_loss = false;
 };
 
 }  // namespace

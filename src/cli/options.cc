@@ -14,7 +14,7 @@ namespace {
 
 void PrintJsonFailure(const CLI::App& command, Code code, const char* why) {
   const CLI::Option* json = command.get_option_no_throw("--json");
-  if (json == nullptr || !*json) return;
+  if (json == nullptr || !*json || !json->as<bool>()) return;
   bson::Builder failure = client::Command("ok", false);
   PrintJson(failure.Add("code", CodeName(code)).Add("error", WithoutPassword(why)).Finish());
 }
