@@ -6,7 +6,8 @@
 // holds every vote and entry that the member ever acknowledged.
 //
 // The name depends on the member's address and not on its directory: a run from any other directory
-// removes the mark, since it makes this one stale.
+// removes the mark, since it makes this one stale. A run on another machine cannot, so there the
+// other members refuse the mark (raft/leader_boots.cc).
 //
 // Thread-safe.
 #pragma once

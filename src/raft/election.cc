@@ -195,7 +195,8 @@ bool Election::Carries(const Poll& poll, bool pre_vote) const {
   for (const MemberId& voter : voters) {
     Acknowledged<uint64_t> vote;
     if (const auto ballot = poll.granted.find(voter); ballot != poll.granted.end()) {
-      vote.Raise(1, ballot->second.verified);
+      const Sender& sender = ballot->second;
+      vote.Raise(1, sender.verified && !node_.index().NamesOtherBoot(voter, sender.nonce));
     }
     tally.Add(vote);
   }

@@ -4,8 +4,10 @@
 // entered only after a quorum of pre-votes addressed to this boot, so a member with an old disk
 // never stands twice in one term; and an unverified member wins only with every voter's vote.
 // That quorum reaches a current disk even if this one is from before the set grew.
-// While its vote is on the way to the disk, a member neither asks for nor grants a pre-vote: on
-// disks slower than the timeout, each election would otherwise undo the last.
+// A crash mark cannot know that its address has since run on another machine. But any majority then
+// includes a holder of that run's Verify entry, so a log that can win has it, and discounts the
+// mark. While its vote is on the way to the disk, a member neither asks for nor grants a pre-vote:
+// on disks slower than the timeout, each election would otherwise undo the last.
 #pragma once
 
 #include <map>

@@ -63,6 +63,7 @@ struct LogPoint {
 };
 
 // Says that the log up to here reaches past everything `member` promised before boot `nonce`.
+// From set version 6 on it also outdates the member's other boots, on whatever machine they ran.
 struct Verify {
   MemberId member;
   uint64_t nonce = 0;

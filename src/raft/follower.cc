@@ -38,7 +38,7 @@ void Follower::On(const Heartbeat& heartbeat) {
   }
   LearnCommit(heartbeat.commit.position);
   if (heartbeat.verify_position != 0 && heartbeat.verify_nonce == node_.nonce) {
-    verify_position_ = heartbeat.verify_position;
+    verify_position_ = std::max(verify_position_, heartbeat.verify_position);
   }
   const bool untold = node_.config().set_version < kSetVersion4;
   const ApplyProgress apply =
@@ -82,7 +82,7 @@ Position Follower::DurableMatch() const {
 void Follower::Flush() {
   const Position durable = DurableMatch();
   if (!node_.verified && verify_position_ != 0 && durable >= verify_position_) {
-    node_.BecomeVerified(verify_position_);
+    node_.BecomeVerified(std::min(verify_position_, leader_commit_));
     owes_reply_ = true;
   }
   if (reported_applied_ < std::min(awaited_, node_.durable_applied()))

@@ -22,6 +22,7 @@ class Follower {
   void On(SnapshotOrder& order);
   // The log has been replaced by a snapshot.
   void Restart() { matched_ = acknowledged_ = 0; }
+  void OnNonceRenewed() { verify_position_ = 0; }
   void Flush();
 
  private:

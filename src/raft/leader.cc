@@ -1,4 +1,4 @@
-// Replication, commitment and reads. See also leader_changes.cc and leader_handover.cc.
+// Replication, commitment and reads. The other leader_*.cc files have the rest.
 #include "raft/leader.h"
 
 #include <algorithm>
@@ -11,10 +11,7 @@ Leader::Leader(NodeState& state, ReadTickets& own_reads, HealthMonitor& health,
     : node_(state), own_reads_(own_reads), health_(health), elected_at_(state.now) {
   MatchPeersToConfig(config.value_or(state.config()));
   term_start_ = config ? LogConfig(*config) : Log(EntryKind::kNoop, {});
-  if (!state.verified) {
-    own_verify_position_ =
-        Log(EntryKind::kVerify, Payload(EncodeVerify({state.self(), state.nonce})));
-  }
+  if (!state.verified) own_verify_position_ = LogVerify({state.self(), state.nonce});
 }
 
 Position Leader::Log(EntryKind kind, Payload payload) {
@@ -33,7 +30,7 @@ Peer* Leader::Find(const MemberId& id) { return const_cast<Peer*>(std::as_const(
 
 void Leader::Step(const MemberId& from, Message& message) {
   Peer* peer = Find(from);
-  if (peer == nullptr) return;
+  if (peer == nullptr || RefuseOutdated(from, message)) return;
   const Sender& sender = message.sender;
   std::visit(Overloaded{
                  [&](AppendReply& reply) {
@@ -56,12 +53,6 @@ void Leader::Step(const MemberId& from, Message& message) {
                  [](auto&) {},
              },
              message.body);
-}
-
-void Leader::Hear(Peer& peer, const Sender& sender) {
-  if (!peer.Hear(sender)) return;
-  peer.SetVerifyPosition(Log(EntryKind::kVerify, Payload(EncodeVerify({peer.id(), sender.nonce}))));
-  round_wanted_ = true;
 }
 
 void Leader::OrderSnapshot(const Peer& peer, SnapshotOrder order) {
@@ -112,54 +103,14 @@ Position Leader::MajorityApplied() const {
   return applied.ReachedByMajority();
 }
 
-template <class T>
-QuorumTally<T> Leader::Count(Acknowledged<T> PeerProgress::* field, T own) const {
-  QuorumTally<T> tally;
-  for (const Peer* voter : voters_) tally.Add(voter->progress().*field);
-  if (self_votes_) tally.Add({own, node_.verified ? own : T()});
-  return tally;
-}
-
-// The entry after whose append every voter has confirmed the term. It counts only if it is past
-// the Verify entry of each unverified voter: confirmations from before such a boot say nothing
-// about votes that the previous boot went on to cast and this one has forgotten.
-Position Leader::ConfirmedByAll() const {
-  Position confirmed = node_.log.last();
-  Position last_boot = 0;
-  for (const Peer* voter : voters_) {
-    const PeerProgress& progress = voter->progress();
-    confirmed = std::min(confirmed, progress.confirmed);
-    if (!progress.verified) last_boot = std::max(last_boot, progress.verify_position);
-  }
-  return confirmed >= last_boot ? confirmed : 0;
-}
-
-bool Leader::MajorityLostLogs() const {
-  if (!node_.log.state().knows_commit || node_.being_forced()) return false;
-  const size_t empty =
-      std::ranges::count_if(voters_, [](const Peer* voter) { return voter->progress().empty_log; });
-  return empty >= MajorityOf(voters_.size() + self_votes_);
-}
-
-// An empty log is filled only once a quorum has shown that it is not one of a majority. Filling
-// them one by one would hide from the operator that a majority were lost.
-bool Leader::Admits(const Peer& peer) const {
-  const PeerProgress& progress = peer.progress();
-  // An older binary would stop at the first entry that it cannot read. A voter is taken for a
-  // current one until it answers, so that a new leader loses no time.
-  const bool asked = peer.profile().set_version != 0;
-  if (!peer.ReadsSetVersion() && (asked || std::ranges::count(voters_, &peer) == 0)) return false;
-  if (!progress.empty_log || !node_.log.state().knows_commit || node_.being_forced()) {
-    return true;
-  }
-  return progress.verify_position <= node_.commit ||
-         (progress.verify_position <= ConfirmedByAll() && !MajorityLostLogs());
-}
-
 Position Leader::HeldByQuorum() const {
   const QuorumTally held = Count(&PeerProgress::match, node_.log.durable());
-  return std::max(held.ReachedByVerifiedMajority(),
-                  std::min(held.ReachedByAnyMajority(), ConfirmedByAll()));
+  const Position verified = held.ReachedByVerifiedMajority();
+  const Position any = held.ReachedByAnyMajority();
+  if (any == verified || (node_.records_boots() && !VerifiedVotersHold(LastBoot()))) {
+    return verified;
+  }
+  return std::max(verified, std::min(any, ConfirmedByAll()));
 }
 
 void Leader::AdvanceCommit() {
@@ -193,7 +144,7 @@ void Leader::StartRound(bool periodic) {
                       .wants_profile = periodic};
   if (node_.config().set_version >= kSetVersion4) heartbeat.apply = {MajorityApplied(), awaited_};
   for (Peer& peer : peers_) {
-    if (periodic || peer.live()) peer.SendHeartbeat(heartbeat);
+    if (periodic || peer.live()) peer.SendHeartbeat(heartbeat, last_verify_);
   }
 }
 
@@ -229,6 +180,7 @@ bool Leader::Tick() {
     if (handover_->must_step_down) return false;
     handover_.reset();
   }
+  UnverifyLaggards();
   ForgetRemovedPeers();
   PromoteJoiners();
   return true;

@@ -8,6 +8,7 @@
 #include <deque>
 #include <list>
 #include <optional>
+#include <set>
 #include <vector>
 
 #include "raft/health.h"
@@ -69,20 +70,27 @@ class Leader {
 
   Peer* Find(const MemberId& id);
   const Peer* Find(const MemberId& id) const;
-  void Hear(Peer& peer, const Sender& sender);
   void OrderSnapshot(const Peer& peer, SnapshotOrder order);
 
   // What the voters have acknowledged, this member's `own` included.
   template <class T>
   QuorumTally<T> Count(Acknowledged<T> PeerProgress::* field, T own) const;
-  Position ConfirmedByAll() const;
   Position HeldByQuorum() const;
   Position MajorityApplied() const;
-  bool MajorityLostLogs() const;
-  bool Admits(const Peer& peer) const;
   void AdvanceCommit();
   void StartRound(bool periodic);
   void ServeReads();
+
+  Position LogVerify(const Verify& boot);
+  bool RefuseOutdated(const MemberId& from, const Message& message);
+  void Hear(Peer& peer, const Sender& sender);
+  // The last Verify entry of a voter that is still unverified.
+  Position LastBoot() const;
+  Position ConfirmedByAll() const;
+  bool VerifiedVotersHold(Position position) const;
+  void UnverifyLaggards();
+  bool MajorityLostLogs() const;
+  bool Admits(const Peer& peer) const;
 
   Position LogConfig(const Config& config);
   void MatchPeersToConfig(const Config& config);
@@ -109,6 +117,8 @@ class Leader {
   uint64_t troubled_at_ = elected_at_;
   Position term_start_ = 0;
   Position own_verify_position_ = 0;
+  Position last_verify_ = 0;         // Of any member, from set version 6 on.
+  std::set<uint64_t> logged_boots_;  // Their nonces, in this term.
 
   std::list<Peer> peers_;  // The other members, and removed ones until they have learnt of it.
   std::vector<const Peer*> voters_;
@@ -122,5 +132,13 @@ class Leader {
   std::deque<PendingRead> reads_;
   std::optional<Handover> handover_;
 };
+
+template <class T>
+QuorumTally<T> Leader::Count(Acknowledged<T> PeerProgress::* field, T own) const {
+  QuorumTally<T> tally;
+  for (const Peer* voter : voters_) tally.Add(voter->progress().*field);
+  if (self_votes_) tally.Add({own, node_.verified ? own : T()});
+  return tally;
+}
 
 }  // namespace underway::raft

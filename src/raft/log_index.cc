@@ -23,21 +23,41 @@ void DropBefore(Starts& starts, Position position) {
   starts.front().position = position;
 }
 
+template <class Starts>
+void DropFrom(Starts& starts, Position position) {
+  while (!starts.empty() && starts.back().position >= position) starts.pop_back();
+}
+
+template <class Starts>
+bool Covers(const Starts& starts, Position position) {
+  return !starts.empty() && starts.front().position <= position;
+}
+
 }  // namespace
 
 LogIndex::LogIndex(LogBase base) : terms_{base.point}, last_(base.point.position) {
   configs_.push_back({last_, std::move(base.config)});
+  for (const Verify& boot : base.boots) boots_[boot.member].push_back({last_, boot.nonce});
 }
 
 void LogIndex::Append(const Entry& entry) {
   CHECK(entry.position > base().position && entry.position <= last_ + 1);
   std::optional<Config> config;
   if (entry.kind == EntryKind::kConfig) config = DecodeConfig(entry.payload.bytes());
-  while (terms_.back().position >= entry.position) terms_.pop_back();
-  while (configs_.back().position >= entry.position) configs_.pop_back();
+  std::optional<Verify> boot;
+  if (entry.kind == EntryKind::kVerify &&
+      ConfigAt(entry.position - 1).set_version >= kSetVersion6) {
+    boot = DecodeVerify(entry.payload.bytes());
+  }
+  if (entry.position <= last_) {
+    DropFrom(terms_, entry.position);
+    DropFrom(configs_, entry.position);
+    for (auto& [member, boots] : boots_) DropFrom(boots, entry.position);
+  }
   CHECK(entry.term >= terms_.back().term);
   if (entry.term != terms_.back().term) terms_.push_back({entry.term, entry.position});
   if (config) configs_.push_back({entry.position, std::move(*config)});
+  if (boot) boots_[boot->member].push_back({entry.position, boot->nonce});
   last_ = entry.position;
 }
 
@@ -56,6 +76,13 @@ std::vector<Entry> LogIndex::Landmarks(Position first) const {
     marks[position] = {position, *TermAt(position), EntryKind::kConfig,
                        Payload(EncodeConfig(config))};
   }
+  for (const auto& [member, boots] : boots_) {
+    for (const auto& [position, nonce] : boots) {
+      if (position < first) continue;
+      marks[position] = {position, *TermAt(position), EntryKind::kVerify,
+                         Payload(EncodeVerify({member, nonce}))};
+    }
+  }
   std::vector<Entry> entries;
   entries.reserve(marks.size());
   for (auto& [position, entry] : marks) entries.push_back(std::move(entry));
@@ -67,6 +94,9 @@ void LogIndex::Compact(Position position) {
   if (position <= base().position) return;
   DropBefore(terms_, position);
   DropBefore(configs_, position);
+  for (auto& [member, boots] : boots_) {
+    if (Covers(boots, position)) DropBefore(boots, position);
+  }
 }
 
 std::optional<Term> LogIndex::TermAt(Position position) const {
@@ -92,7 +122,16 @@ const Config& LogIndex::ConfigAt(Position position) const {
 
 LogBase LogIndex::BaseAt(Position position) const {
   const Config& config = ConfigAt(position);
-  return {.point = {*TermAt(position), position}, .config = config};
+  LogBase base{.point = {*TermAt(position), position}, .config = config};
+  for (const auto& [member, boots] : boots_) {
+    if (Covers(boots, position)) base.boots.push_back({member, Covering(boots, position)->nonce});
+  }
+  return base;
+}
+
+bool LogIndex::NamesOtherBoot(const MemberId& member, uint64_t nonce) const {
+  const auto found = boots_.find(member);
+  return found != boots_.end() && !found->second.empty() && found->second.back().nonce != nonce;
 }
 
 }  // namespace underway::raft

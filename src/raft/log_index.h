@@ -1,7 +1,9 @@
-// What consensus keeps in memory about a whole log: the term and the configuration at every
-// position from its base to its end. Its size grows with terms and changes, not with entries.
+// What consensus keeps in memory about a whole log: the term, the configuration and each member's
+// newest boot at every position from its base to its end. Its size grows with terms, changes and
+// boots, not with entries.
 #pragma once
 
+#include <map>
 #include <optional>
 #include <string>
 #include <string_view>
@@ -18,6 +20,7 @@ namespace underway::raft {
 struct LogBase {
   LogPoint point;
   Config config;
+  std::vector<Verify> boots;  // The newest of each address, whether or not it is still a member.
 };
 
 std::string EncodeLogBase(const LogBase& base);
@@ -29,12 +32,12 @@ class LogIndex {
   explicit LogIndex(LogBase base);
 
   // Replaces whatever is at or after the entry's position, which is in (base, last + 1].
-  // Reads the payload of kConfig entries only. If it cannot, it throws and changes nothing.
+  // Reads the payload of kConfig and kVerify entries. If it cannot, it throws and changes nothing.
   void Append(const Entry& entry);
-  // Extends the log to `position` with entries of the last one's term, none a configuration.
+  // Extends the log to `position` with data entries of the last one's term.
   void ExtendTo(Position position);
-  // The entry at `first`, which is in (base, last], and each later one that begins a term or is a
-  // configuration. Append and ExtendTo make the index again from these.
+  // The entry at `first`, which is in (base, last], and each later one that begins a term, is a
+  // configuration or records a boot. Append and ExtendTo make the index again from these.
   std::vector<Entry> Landmarks(Position first) const;
   // Moves the base up to `position`, which is at most last.
   void Compact(Position position);
@@ -54,14 +57,23 @@ class LogIndex {
   const Config& ConfigAt(Position position) const;
   LogBase BaseAt(Position position) const;
 
+  // Whether the last Verify entry for `member` names another boot. Entries from before set version
+  // 6 do not count, since the releases that logged them kept none in a base.
+  bool NamesOtherBoot(const MemberId& member, uint64_t nonce) const;
+
  private:
   struct PlacedConfig {
     Position position;
     Config config;
   };
+  struct PlacedBoot {
+    Position position;
+    uint64_t nonce;
+  };
 
   std::vector<LogPoint> terms_;        // The base, then where each later term starts.
   std::vector<PlacedConfig> configs_;  // The base's, then each later one.
+  std::map<MemberId, std::vector<PlacedBoot>> boots_;  // Likewise, but the base may have none.
   Position last_;
 };
 

@@ -42,6 +42,8 @@ auto Fields(T& m) {
     return std::tie(m.id, m.position);
   } else if constexpr (std::same_as<Plain, Note>) {
     return std::tie(m.text);
+  } else if constexpr (std::same_as<Plain, Outdated>) {
+    return std::tie(m.nonce);
   } else if constexpr (std::same_as<Plain, Append>) {
     return std::tie(m.stream, m.probe, m.previous, m.commit);  // The entries follow.
   } else {

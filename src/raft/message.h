@@ -75,7 +75,8 @@ struct Heartbeat {
   uint64_t round = 0;
   Position last = 0;
   LogPoint commit;
-  // If nonzero, Verify(receiver, verify_nonce) is committed at this position.
+  // If nonzero, Verify(receiver, verify_nonce) is committed, at or before this position. The
+  // receiver is verified once it holds the greatest such position that it has been sent.
   Position verify_position = 0;
   uint64_t verify_nonce = 0;
   bool wants_profile = false;
@@ -118,11 +119,17 @@ struct Note {
 // Tells a member that the set was forced without it. The sender's term says the rest.
 struct LeftOut {};
 
+// Tells a member to give up this boot's nonce, and its crash mark, and be verified again. From set
+// version 6 on.
+struct Outdated {
+  uint64_t nonce = 0;
+};
+
 struct Message {
   // An alternative's index is its number on the wire: add new ones at the end.
   using Body = std::variant<VoteRequest, VoteReply, Append, AppendReply, AppendRefusal, Heartbeat,
                             HeartbeatReply, SnapshotOrder, TimeoutNow, ReadRequest, ReadReply, Note,
-                            LeftOut>;
+                            LeftOut, Outdated>;
   Sender sender;
   Body body;
 };

@@ -94,6 +94,7 @@ class Node::Machine {
   }
 
   void Flush() {
+    if (state.verified && state.index().NamesOtherBoot(state.self(), state.nonce)) RenewNonce();
     if (!leader) FlushElection();
     FlushReads();
     if (leader) leader->Flush();
@@ -161,6 +162,15 @@ class Node::Machine {
     state.log.SetVote(term, {});
   }
 
+  // From here on it is a new boot, whose disk may be stale.
+  void RenewNonce() {
+    CHECK(!leader);
+    state.nonce = state.random() | 1;
+    state.verified = false;
+    election.Withdraw();
+    if (follower) follower->OnNonceRenewed();
+  }
+
   Follower& Follow(const MemberId& from) {
     if (!follower) follower.emplace(state, health_monitor, from);
     leader_heard_at_ = state.now;
@@ -175,6 +185,9 @@ class Node::Machine {
                    [&](Heartbeat& heartbeat) { Follow(from).On(heartbeat); },
                    [&](SnapshotOrder& order) { Follow(from).On(order); },
                    [&](ReadReply& reply) { reads.OnAnswer(reply.id, reply.position); },
+                   [&](Outdated& outdated) {
+                     if (outdated.nonce == state.nonce) RenewNonce();
+                   },
                    [&](TimeoutNow&) {
                      election.StandNow();
                      if (election.role() == Role::kCandidate) follower.reset();
@@ -353,6 +366,7 @@ bool Node::accepts_proposals() const {
   return machine_->leader && !machine_->leader->handing_over();
 }
 Position Node::term_start() const { return machine_->leader ? machine_->leader->term_start() : 0; }
+uint64_t Node::nonce() const { return machine_->state.nonce; }
 bool Node::verified() const { return machine_->state.verified; }
 bool Node::readable() const { return machine_->readable(); }
 Health Node::health() const { return machine_->health(); }

@@ -82,7 +82,10 @@ class Node {
   bool accepts_proposals() const;  // Leads, and is not handing over.
   // On the leader, the position of its term's first entry; otherwise 0.
   Position term_start() const;
-  // Never reverts. The driver creates the crash mark on seeing it.
+  // Changes if the set has outdated this boot. The driver then removes the crash mark, before it
+  // sends any message.
+  uint64_t nonce() const;
+  // Reverts only with a change of nonce. The driver creates the crash mark on seeing it.
   bool verified() const;
   // Verified, caught up with a leader since it started, and not left behind by a forced set.
   bool readable() const;

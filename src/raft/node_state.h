@@ -49,6 +49,7 @@ struct NodeState {
   bool being_forced() const { return config().forced && !config_committed(); }
   // The set has been forced, and this log may hold what that lost. It must not lead or be read.
   bool log_predates_force() const { return EpochOf(index().last().term) < EpochOf(term()); }
+  bool records_boots() const { return config().set_version >= kSetVersion6; }
   bool defers() const { return now < backoff.defer_until; }
 
   Sender AsSender() const {
@@ -82,7 +83,7 @@ struct NodeState {
 
   Options options;  // Its seeds are sorted.
   LocalLog log;
-  const uint64_t nonce;
+  uint64_t nonce;
   bool verified;
   Position verified_at = 0;
   Position commit;

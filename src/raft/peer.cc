@@ -109,10 +109,10 @@ void Peer::Rewind(Position previous, uint64_t delay_ticks) {
   load_ = 0;
 }
 
-void Peer::SendHeartbeat(Heartbeat heartbeat) {
+void Peer::SendHeartbeat(Heartbeat heartbeat, Position last_verify) {
   if (!ReadsSetVersion()) heartbeat.apply.reset();
-  if (!progress_.verified && progress_.verify_position <= node_.commit) {
-    heartbeat.verify_position = progress_.verify_position;
+  if (!progress_.verified && progress_.verify_position <= node_.commit && progress_.nonce != 0) {
+    heartbeat.verify_position = std::max(progress_.verify_position, last_verify);
     heartbeat.verify_nonce = progress_.nonce;
   }
   node_.Send(id_, heartbeat);

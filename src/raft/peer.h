@@ -57,7 +57,8 @@ class Peer {
   void OnAppendsLost();
   void OnAppendsMoving();
 
-  void SendHeartbeat(Heartbeat heartbeat);
+  // If it is unverified, it must hold `last_verify`, besides its own Verify entry, to be verified.
+  void SendHeartbeat(Heartbeat heartbeat, Position last_verify);
   // Sends what is due; entries only if `admitted`.
   void Flush(bool admitted);
 

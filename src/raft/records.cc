@@ -66,13 +66,16 @@ std::string EncodeLogBase(const LogBase& base) {
   PutVarint(out, base.point.term.number());
   PutVarint(out, base.point.position.number());
   PutBytes(out, EncodeConfig(base.config));
+  for (const Verify& boot : base.boots) PutBytes(out, EncodeVerify(boot));
   return out;
 }
 
 LogBase DecodeLogBase(std::string_view bytes) {
   Reader in = OpenRecord(bytes, "the log's base");
-  return {.point = {.term = Term(in.Varint()), .position = Position(in.Varint())},
-          .config = DecodeConfig(in.Bytes())};
+  LogBase base{.point = {.term = Term(in.Varint()), .position = Position(in.Varint())},
+               .config = DecodeConfig(in.Bytes())};
+  while (!in.done()) base.boots.push_back(DecodeVerify(in.Bytes()));
+  return base;
 }
 
 std::string EncodeHardState(const HardState& state) {

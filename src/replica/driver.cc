@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/coding.h"
+#include "base/logging.h"
 #include "base/metrics.h"
 #include "runtime/time_slice.h"
 
@@ -77,6 +78,7 @@ Driver::Driver(Options options, StateMachine& machine)
       retention_(resources_, checkpoints_, tracker_),
       applied_(recovery_.node.applied),
       replay_to_(recovery_.node.log.last().position),
+      nonce_(recovery_.node.nonce),
       time_base_(recovery_.node.log.ConfigAt(applied_).time_base) {
   machine.OnLogSynced(applied_, false);
   waits_.OnApplied(applied_);
@@ -172,6 +174,7 @@ Driver::NodeView Driver::Observe(raft::Node& node) {
       .led_term = led_term,
       .writable_term = applied_ >= node.term_start() ? led_term : 0,
       .readable = applied_ >= replay_to_ && node.readable(),
+      .nonce = node.nonce(),
       .verified = node.verified(),
       .commit = node.commit(),
       .durable_commit = node.durable_commit(),
@@ -182,7 +185,8 @@ void Driver::Adopt(const NodeView& now) {
   const NodeView before = std::exchange(view_, now);
   if (now.durable_commit != before.durable_commit)
     resources_.machine.OnLogSynced(now.durable_commit, false);
-  if (now.verified && !before.verified) mark_.Publish(recovery_.node.nonce);
+  if (now.nonce != nonce_) RenewNonce(now.nonce);
+  if (now.verified && !before.verified) mark_.Publish(now.nonce);
   const bool changed = effects_.status_changed || now.readable != before.readable ||
                        now.writable_term != before.writable_term;
   // Clients must see the change before a write fails of it, or they would retry here.
@@ -200,6 +204,24 @@ void Driver::Adopt(const NodeView& now) {
   Publish();
   goals_.Pursue(node_);
   transport_.Wake();
+}
+
+// Until the log has the new nonce too, the next mark vouches for nothing, which is safe.
+void Driver::RenewNonce(uint64_t nonce) {
+  LogWarning(
+      "the set no longer trusts this member's crash mark, as when its address has run on another "
+      "machine since. It will be verified again");
+  mark_.Remove();
+  nonce_ = nonce;
+  threads_.Spawn("renew-nonce", [this] {
+    writer_.Change([this](std::shared_ptr<log::Log>& log) {
+      try {
+        log->Begin(nonce_);
+      } catch (const Error& error) {
+        if (error.code() != Code::kOutOfDiskSpace) throw;
+      }
+    });
+  });
 }
 
 void Driver::CarryOutEffects() {

@@ -36,6 +36,7 @@ class Driver {
     Term led_term = 0;
     Term writable_term = 0;
     bool readable = false;
+    uint64_t nonce = 0;
     bool verified = false;
     Position commit = 0;
     Position durable_commit = 0;
@@ -49,6 +50,7 @@ class Driver {
   void CarryOutEffects();
   NodeView Observe(raft::Node& node);
   void Adopt(const NodeView& now);
+  void RenewNonce(uint64_t nonce);
   bool CanRead(const raft::Status& status) const;
   State StateOf(const raft::Status& status) const;
   void Publish();
@@ -92,6 +94,7 @@ class Driver {
   Position replay_to_ = 0;
   Term proposing_term_ = 0;
 
+  std::atomic<uint64_t> nonce_;
   std::atomic<Term> writable_term_;
   std::atomic<int> set_version_ = 0;
   std::atomic<bool> can_read_ = false;

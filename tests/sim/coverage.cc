@@ -7,11 +7,13 @@
 namespace underway::sim {
 namespace {
 
-constexpr std::array kFaultNames{
-    "message loss",  "message delay", "reordering",  "partition",  "one-way partition",
-    "pause",         "disk stall",    "crash",       "power loss", "power cut of all",
-    "unsynced lost", "old disk",      "damaged log", "empty disk", "past retention",
-    "handover",      "membership"};
+constexpr std::array kFaultNames{"message loss",  "message delay",     "reordering",
+                                 "partition",     "one-way partition", "pause",
+                                 "disk stall",    "apply stall",       "crash",
+                                 "power loss",    "power cut of all",  "unsynced lost",
+                                 "old disk",      "damaged log",       "empty disk",
+                                 "other machine", "past retention",    "handover",
+                                 "membership"};
 constexpr std::array kPhaseNames{"idle",  "queued",  "scan",    "merge",
                                  "drain", "verdict", "waiting", "migrate"};
 constexpr std::array kOutcomeNames{"writes acknowledged",
@@ -33,6 +35,7 @@ constexpr std::array kOutcomeNames{"writes acknowledged",
                                    "elections won by an unverified member",
                                    "stale disks verified",
                                    "restarts under a crash mark",
+                                   "outdated crash marks refused",
                                    "voters added",
                                    "voters removed",
                                    "sets founded from a backup",

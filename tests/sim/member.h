@@ -1,4 +1,4 @@
-// One machine: its disk, its crash mark and, while it is up, a process.
+// One address: its machine's disk, its crash mark and, while it is up, a process.
 #pragma once
 
 #include <memory>
@@ -41,6 +41,9 @@ class Member {
   void Suffer(Fault fault);
 
   Disk disk;
+  // What its address left on the machine where it ran before it last moved.
+  Disk disk_elsewhere;
+  std::optional<Mark> mark_elsewhere;
   size_t named;              // Its `--members` is this many members, from the first.
   std::optional<Mark> mark;  // In shared memory.
   bool stale = false;        // It has lost synced data and has not been verified since.

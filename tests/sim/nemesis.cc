@@ -11,15 +11,17 @@ namespace {
 constexpr size_t kBackupsKept = 3;
 
 bool LosesDisk(Fault fault) {
-  return fault == Fault::kOldDisk || fault == Fault::kDamagedLog || fault == Fault::kEmptyDisk;
+  return fault == Fault::kOldDisk || fault == Fault::kDamagedLog || fault == Fault::kEmptyDisk ||
+         fault == Fault::kMove;
 }
 
 }  // namespace
 
 Nemesis::Nemesis(World& world) : world_(world), backups_(world.members.size()) {
-  for (const Fault fault : {Fault::kPartition, Fault::kOneWay, Fault::kPause, Fault::kDiskStall,
-                            Fault::kCrash, Fault::kPowerLoss, Fault::kOldDisk, Fault::kDamagedLog,
-                            Fault::kEmptyDisk, Fault::kHandover}) {
+  for (const Fault fault :
+       {Fault::kPartition, Fault::kOneWay, Fault::kPause, Fault::kDiskStall, Fault::kApplyStall,
+        Fault::kCrash, Fault::kPowerLoss, Fault::kOldDisk, Fault::kDamagedLog, Fault::kEmptyDisk,
+        Fault::kMove, Fault::kHandover}) {
     menu_.insert(menu_.end(), world.random.OneOf({0, 2, 2, 8}), fault);
   }
   menu_.insert(menu_.end(), world.random.OneOf({0, 1}), Fault::kPowerCutAll);
@@ -89,7 +91,8 @@ void Nemesis::SplitBrain() {
   Process* leader = AnyLeader(world_);
   Member& defector = *world_.members[random.Below(world_.members.size())];
   if (leader == nullptr || network.side(leader->member().number())) return;
-  if (random.Percent(80)) Inject(random.OneOf({Fault::kOldDisk, Fault::kEmptyDisk}), defector);
+  if (random.Percent(80))
+    Inject(random.OneOf({Fault::kOldDisk, Fault::kEmptyDisk, Fault::kMove}), defector);
   world_.Trace("{} defects", defector.id());
   network.MoveTo(defector.number(), true);
 }
@@ -108,6 +111,7 @@ Micros Nemesis::Duration() {
 void Nemesis::Inject(Fault fault, Member& victim) {
   if (fault == Fault::kHandover || fault == Fault::kMembership) return Administer(fault, victim);
   if (LosesDisk(fault) && !MayLoseDisk(victim)) return;
+  if (fault == Fault::kMove && world_.oracle.config().set_version < kSetVersion6) return;
   world_.Trace("FAULT {} on {}", Name(fault), victim.id());
   victim.Suffer(fault);
   switch (fault) {
@@ -120,12 +124,17 @@ void Nemesis::Inject(Fault fault, Member& victim) {
     case Fault::kDiskStall:
       victim.disk_stalled_until = world_.scheduler.now() + Duration();
       return;
+    case Fault::kApplyStall:
+      victim.apply_stalled_until = world_.scheduler.now() + Duration();
+      return;
     case Fault::kCrash:
     case Fault::kPowerLoss:
       return Restart(victim, fault == Fault::kCrash);
     case Fault::kPowerCutAll:
       for (const auto& member : world_.members) Restart(*member, false);
       return;
+    case Fault::kMove:
+      return Move(victim);
     default:
       return LoseDisk(fault, victim);
   }
@@ -187,6 +196,14 @@ void Nemesis::Grow() {
   Administer(Fault::kMembership, *world_.members[size]);
 }
 
+// The other machine has not rebooted, so its mark still fits its disk.
+void Nemesis::Move(Member& victim) {
+  Restart(victim, true);
+  std::swap(victim.disk, victim.disk_elsewhere);
+  std::swap(victim.mark, victim.mark_elsewhere);
+  victim.stale = true;
+}
+
 // The mark stays in memory, and must be found not to fit the disk.
 void Nemesis::LoseDisk(Fault fault, Member& victim) {
   Restart(victim, world_.random.Percent(50));
@@ -241,7 +258,7 @@ void Nemesis::Heal() {
   healed_ = true;
   world_.network.Heal();
   for (const auto& member : world_.members) {
-    member->disk_stalled_until = 0;
+    member->disk_stalled_until = member->apply_stalled_until = 0;
     member->Resume();
     member->Start();
   }

@@ -27,6 +27,7 @@ class Nemesis {
   bool MayLoseDisk(const Member& victim) const;
   size_t Size() const;
   void Grow();
+  void Move(Member& victim);
   void LoseDisk(Fault fault, Member& victim);
   void Administer(Fault fault, Member& victim);
 

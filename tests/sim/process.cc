@@ -76,6 +76,10 @@ void Process::Observe() {
     if (node_.commit() > world_.oracle.committed()) CheckNoRivalCanWin();
     world_.oracle.OnCommit(id(), node_, std::exchange(seen_commit_, node_.commit()));
   }
+  if (std::exchange(nonce_, node_.nonce()) != node_.nonce()) {
+    if (member_.mark && member_.stale) world_.coverage.Count(Outcome::kOutdatedMarkRefused);
+    member_.mark.reset();
+  }
   if (node_.verified() && !member_.mark) {
     Require(member_.disk.last() >= must_hold_ && node_.commit() >= must_hold_,
             "P6: {} was verified without entry {}", id(), must_hold_);

@@ -52,7 +52,7 @@ class Process {
 
   World& world_;
   Member& member_;
-  const uint64_t nonce_;
+  uint64_t nonce_;
   const Position must_hold_;
   const Micros tick_interval_;
   raft::Node node_;

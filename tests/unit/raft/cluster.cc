@@ -89,6 +89,7 @@ bool Cluster::Pump(char name) {
   TestMember& member = members_[name];
   Effects effects;
   member.node->TakeEffects(effects);
+  member.nonce = member.node->nonce();
   for (const Outgoing& outgoing : effects.messages) {
     const auto* request = std::get_if<VoteRequest>(&outgoing.message.body);
     if (member.abstains && request != nullptr && request->pre_vote) continue;

@@ -29,6 +29,7 @@ std::vector<std::string> OneOfEachKind() {
           Encoded(SnapshotOrder{{4, 8}, LogPoint{2, 5}, {"c"}}),
           Encoded(TimeoutNow{}),
           Encoded(LeftOut{}),
+          Encoded(Outdated{7}),
           Encoded(ReadRequest{12}),
           Encoded(ReadReply{12, 8}),
           Encoded(Note{"text"})};
