@@ -1,5 +1,6 @@
 // $facet and $unionWith: stages that run pipelines of their own, once.
 #include <string>
+#include <utility>
 #include <vector>
 
 #include "aggregate/stage.h"
@@ -22,8 +23,8 @@ using bson::View;
 // order and spills to disk. A page and a count, the usual pair, thus hold almost nothing.
 class Facet : public Stage {
  public:
-  Facet(View spec, Environment environment) {
-    query::SortOptions& options = environment.sort_options;
+  Facet(View spec, const Environment& environment) {
+    query::SortOptions options = environment.sort_options;
     options.memory_bytes /= spec.Count();
     for (const auto& [name, stages] : spec) {
       expr::CheckFieldName(name);
@@ -38,6 +39,7 @@ class Facet : public Stage {
   }
 
   std::optional<View> Next(Operation& op) override {
+    Release();
     if (branches_.empty()) return std::nullopt;
     while (const std::optional<View> document = input().Next(op)) {
       for (Branch& branch : branches_) {
@@ -50,6 +52,7 @@ class Facet : public Stage {
       result.OpenArray(branch.name);
       while (const std::optional<View> document = branch.pipeline->Next(op)) {
         expr::CheckSize(result.Push(*document).size(), expr::kMaxValueBytes);
+        memory_.Set(result.size());
       }
       result.Close();
       branch.pipeline.reset();
@@ -58,6 +61,11 @@ class Facet : public Stage {
     result_ = result.Finish();
     expr::CheckDepth(result_, bson::kMaxDocumentDepth);
     return result_.view();
+  }
+
+  void Release() override {
+    std::exchange(result_, {});
+    memory_.Set(0);
   }
 
   bool AddFields(expr::FieldSet& fields) const override {
@@ -91,11 +99,14 @@ class UnionWith : public Stage {
 
   std::optional<View> Next(Operation& op) override {
     const std::optional<View> document = input().Next(op);
-    return document ? document : other_->Next(op);
+    if (document || other_ == nullptr) return document;
+    const std::optional<View> more = other_->Next(op);
+    if (!more) other_.reset();
+    return more;
   }
 
   bool AddFields(expr::FieldSet&) const override { return true; }
-  size_t Park() override { return other_->Park(); }
+  size_t Park() override { return other_ != nullptr ? other_->Park() : 0; }
 
  private:
   std::unique_ptr<Pipeline> other_;

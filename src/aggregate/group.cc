@@ -37,6 +37,7 @@ struct Output {
 struct Group {
   bson::OwnedValue id;
   absl::InlinedVector<std::unique_ptr<Accumulator>, 2> accumulators;
+  size_t bytes = 0;
 };
 
 Output ParseOutput(const bson::Element& field, const expr::Variables& variables) {
@@ -138,6 +139,7 @@ class GroupStage : public Stage, public query::Reducer {
     std::set<std::string_view> names;
     for (const bson::Element& field : spec) {
       if (!names.insert(field.name).second) Fail(Code{16406}, "$group repeats '{}'", field.name);
+      parsed_.Add(MemoryCharge::kStepBytes);
       if (field.name != "_id") outputs_.push_back(ParseOutput(field, environment.variables));
     }
   }
@@ -150,7 +152,16 @@ class GroupStage : public Stage, public query::Reducer {
       Group& group = groups_[returned_++];
       if (!group.id.value().missing()) return Finish(std::move(group));
     }
+    std::exchange(groups_, {});
+    std::exchange(places_, {});
+    memory_.Set(0);
+    Release();
     return std::nullopt;
+  }
+
+  void Release() override {
+    std::exchange(result_, {});
+    result_memory_.Set(0);
   }
 
   std::string_view FirstOfEach() const override {
@@ -165,7 +176,9 @@ class GroupStage : public Stage, public query::Reducer {
     return false;
   }
 
-  size_t Park() override { return table_bytes_ + bytes_ + (overflow_ ? overflow_->Park() : 0); }
+  size_t Park() override {
+    return memory_.bytes() + result_memory_.bytes() + (overflow_ ? overflow_->Park() : 0);
+  }
 
   Reducer* AsReducer() override {
     return AllAccumulators(spec_, [](const bson::Element& call) { return Commutes(call.name); })
@@ -189,8 +202,9 @@ class GroupStage : public Stage, public query::Reducer {
   void Merge(Group& from) {
     const auto [place, added] = places_.try_emplace(bson::Key(from.id), groups_.size());
     if (added) groups_.push_back(NewGroup(from.id));
+    Group& group = groups_[place->second];
     for (size_t i = 0; i < outputs_.size(); ++i)
-      Grow(groups_[place->second].accumulators[i]->Merge(*from.accumulators[i]));
+      Grow(group, group.accumulators[i]->Merge(*from.accumulators[i]));
   }
 
   void Add(View document, Operation& op) {
@@ -198,7 +212,7 @@ class GroupStage : public Stage, public query::Reducer {
     const Value id = expr::OrNull(id_.Evaluate(document, arena));
     if (Group* group = FindGroup(id)) {
       for (size_t i = 0; i < outputs_.size(); ++i) {
-        Grow(group->accumulators[i]->Add(outputs_[i].input.Evaluate(document, arena)));
+        Grow(*group, group->accumulators[i]->Add(outputs_[i].input.Evaluate(document, arena)));
       }
       return;
     }
@@ -213,14 +227,16 @@ class GroupStage : public Stage, public query::Reducer {
   // Null if the group belongs to the overflow, in which case key_ is its key.
   Group* FindGroup(Value id) {
     const bool may_spill = !options_.spill_directory.empty();
-    frozen_ = frozen_ || (may_spill && bytes_ > options_.memory_bytes / 4 * 3);
+    const size_t bytes = memory_.bytes();
+    frozen_ =
+        frozen_ || (may_spill && (bytes > options_.memory_bytes / 4 * 3 || memory_.ShouldShrink()));
     if (!frozen_ && !groups_.empty() && id.Identical(groups_[latest_].id)) return &groups_[latest_];
     key_.clear();
     bson::AppendKey(key_, id);
     if (const auto found = places_.find(key_); found != places_.end() && !frozen_) {
       return &groups_[latest_ = found->second];
     }
-    if (!overflow_ && bytes_ > options_.memory_bytes / 2 && may_spill) {
+    if (!overflow_ && may_spill && (frozen_ || bytes > options_.memory_bytes / 2)) {
       overflow_.emplace(0, query::SortOptions{options_.memory_bytes / 2, options_.spill_directory});
     }
     if (overflow_) return nullptr;
@@ -229,30 +245,30 @@ class GroupStage : public Stage, public query::Reducer {
   }
 
   Group NewGroup(Value id) {
-    Grow(2 * (sizeof(Group) + id.bytes().size()) + outputs_.size() * kAccumulatorBytes);
     Group group{bson::OwnedValue(id), {}};
+    Grow(group, 2 * (sizeof(Group) + id.bytes().size()) + outputs_.size() * kAccumulatorBytes);
     for (const Output& output : outputs_) group.accumulators.push_back(output.make());
     return group;
   }
 
-  void Grow(ptrdiff_t bytes) {
-    bytes_ += bytes;
-    if (bytes_ <= options_.memory_bytes) return;
-    Fail(options_.spill_directory.empty() ? Code::kQueryExceededMemoryLimitNoDiskUseAllowed
-                                          : Code::kExceededMemoryLimit,
+  // With a disk to spill to, only a single group can be too large.
+  void Grow(Group& group, ptrdiff_t bytes) {
+    group.bytes += bytes;
+    memory_.Set(memory_.bytes() + bytes);
+    const bool may_spill = !options_.spill_directory.empty();
+    if ((may_spill ? group.bytes : memory_.bytes()) <= options_.memory_bytes) return;
+    Fail(may_spill ? Code::kExceededMemoryLimit : Code::kQueryExceededMemoryLimitNoDiskUseAllowed,
          "$group needs more than its {} bytes of memory", options_.memory_bytes);
   }
 
   std::optional<View> NextOverflowGroup(Operation& op) {
-    if (table_bytes_ == 0) table_bytes_ = bytes_;
-    bytes_ = 0;
     std::optional<View> inputs = held_.empty() ? overflow_->Next(op) : held_.view();
     if (!inputs) return std::nullopt;
     Group group = TakeGroup(inputs->front().value);
     for (; inputs && bson::Compare(inputs->front().value, group.id) == 0;
          inputs = overflow_->Next(op)) {
       for (size_t i = 0; i < outputs_.size(); ++i) {
-        Grow(group.accumulators[i]->Add((*inputs)[outputs_[i].name]));
+        Grow(group, group.accumulators[i]->Add((*inputs)[outputs_[i].name]));
       }
     }
     held_ = bson::Document(inputs.value_or(View()));
@@ -273,6 +289,8 @@ class GroupStage : public Stage, public query::Reducer {
       result.Add(outputs_[i].name, group.accumulators[i]->Finish(arena));
     }
     result_ = result.Finish();
+    memory_.Set(memory_.bytes() - group.bytes);
+    result_memory_.Set(result_.bytes().size() + held_.bytes().size());
     expr::CheckSize(result_.bytes().size(), expr::kMaxValueBytes);
     expr::CheckDepth(result_, bson::kMaxDocumentDepth);
     return result_;
@@ -287,14 +305,14 @@ class GroupStage : public Stage, public query::Reducer {
   absl::flat_hash_map<std::string, size_t> places_;  // by key, in groups_
   size_t latest_ = 0;
   std::string key_;
-  size_t bytes_ = 0;        // of the table, and later of the overflow's current group
-  size_t table_bytes_ = 0;  // by then
-  bool frozen_ = false;     // the table takes no more inputs
+  bool frozen_ = false;  // the table takes no more inputs
   std::optional<query::Sorter> overflow_;
 
   size_t returned_ = 0;
   bson::Document held_;  // the first inputs of the overflow's next group
   bson::Document result_;
+  MemoryCharge parsed_;
+  MemoryCharge result_memory_;  // Stage::memory_ has the groups.
 };
 
 class GroupStage::Subtotals : public Part {
@@ -304,7 +322,7 @@ class GroupStage::Subtotals : public Part {
 
   bool Add(View document, Operation& op) override {
     own_.Add(document, op);
-    return own_.bytes_ < most_bytes_;
+    return own_.memory_.bytes() < most_bytes_;
   }
   void Merge() override {
     for (Group& group : own_.groups_) whole_.Merge(group);
@@ -322,7 +340,7 @@ class GroupStage::Subtotals : public Part {
 
 // With many groups, a part would fill before it had reduced much.
 std::unique_ptr<query::Reducer::Part> GroupStage::NewPart() {
-  return bytes_ < options_.memory_bytes / 8 ? std::make_unique<Subtotals>(*this) : nullptr;
+  return memory_.bytes() < options_.memory_bytes / 8 ? std::make_unique<Subtotals>(*this) : nullptr;
 }
 
 }  // namespace

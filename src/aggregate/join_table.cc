@@ -165,11 +165,14 @@ void JoinTable::Append(std::string_view record, const query::SortOptions& option
   const uint64_t end = written() + unwritten_.size();
   if (blocks_.empty() || end - blocks_.back().offset >= kBlockBytes) {
     blocks_.push_back({Load<uint64_t>(record.data()), end});
-    if (unwritten_.size() > options.memory_bytes / 2 && !options.spill_directory.empty()) {
+    const bool full = unwritten_.size() > options.memory_bytes / 2 ||
+                      (unwritten_.size() > bytes() / 2 && memory_.ShouldShrink());
+    if (full && !options.spill_directory.empty()) {
       if (!file_) file_.emplace(options.spill_directory);
       file_->Append(unwritten_);
-      unwritten_.clear();
+      std::string().swap(unwritten_);
     }
+    memory_.Set(bytes() + kBlockBytes);
   }
   unwritten_ += record;
 }

@@ -52,6 +52,7 @@ class JoinTable {
   std::vector<Block> blocks_;
   std::optional<query::TemporaryFile> file_;
   std::string unwritten_;
+  MemoryCharge memory_;
 };
 
 }  // namespace underway::aggregate

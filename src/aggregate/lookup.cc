@@ -58,6 +58,8 @@ void AddEqualsAny(bson::Builder& filter, std::string_view path, const std::vecto
     return value.is(Type::kRegex) || filter::IsOperatorDocument(value);
   };
   if (std::ranges::any_of(values, needs_eq)) {
+    MemoryCharge memory;
+    memory.Set(values.size() * 4 * path.size());  // As the filter will be, once it is parsed.
     filter.OpenArray("$or");
     for (const Value value : values) filter.PushOpen().Open(path).Add("$eq", value).Close().Close();
     filter.Close();
@@ -93,8 +95,16 @@ class Lookup : public Stage {
     }
     if (parts_ != nullptr) parts_->elements_before = 0;
     const std::optional<View> document = input().Next(op);
-    if (!document) return std::nullopt;
-    return Result(*document, StartJoin(*document, op));
+    if (!document) return End();
+    const View result = Result(*document, StartJoin(*document, op));
+    Copied(document->bytes().size());
+    return result;
+  }
+
+  void Release() override {
+    if (join_) return;
+    std::exchange(result_, {});
+    memory_.Set(Held());
   }
 
   bool CopiesDocuments() const override { return true; }
@@ -107,11 +117,24 @@ class Lookup : public Stage {
   }
 
   size_t Park() override {
-    return cached_bytes_ + (table_ ? table_->bytes() : 0) + (join_ ? join_->Park() : 0) +
-           matches_.bytes().size() + result_.bytes().size();
+    return Held() + (table_ ? table_->bytes() : 0) + (join_ ? join_->Park() : 0);
   }
 
  private:
+  size_t Held() const { return cached_bytes_ + matches_.bytes().size() + result_.bytes().size(); }
+
+  void ForgetResults() {
+    cache_.clear();
+    cached_bytes_ = 0;
+  }
+
+  std::nullopt_t End() {
+    ForgetResults();
+    table_.reset();
+    Release();
+    return std::nullopt;
+  }
+
   void ParseOption(const Element& option) {
     const auto& [name, value] = option;
     const Type type = name == "pipeline" ? Type::kArray
@@ -135,6 +158,7 @@ class Lookup : public Stage {
     } else if (name == "let") {
       for (const auto& [variable, spec] : value.AsView()) {
         expr::CheckVariableName(variable);
+        parsed_.Add(MemoryCharge::kStepBytes);
         variables_.push_back({variable, {}});
         let_.push_back(expr::Expression::Parse(spec, environment_.variables));
       }
@@ -229,16 +253,14 @@ class Lookup : public Stage {
       if (matches.Push(*match).size() > expr::kMaxValueBytes) {
         Fail(Code{4568}, "$lookup found more than {} bytes for one document", expr::kMaxValueBytes);
       }
+      memory_.Set(Held() + matches.size());
     }
     matches_ = matches.Finish();
   }
 
   View Remember(const std::string& key) {
     constexpr size_t kEntryBytes = 128;
-    if (cached_bytes_ > kCacheBytes) {
-      cache_.clear();
-      cached_bytes_ = 0;
-    }
+    if (cached_bytes_ > kCacheBytes || memory_.ShouldShrink()) ForgetResults();
     cached_bytes_ += kEntryBytes + key.size() + matches_.bytes().size();
     return cache_[key] = std::exchange(matches_, {});
   }
@@ -246,6 +268,7 @@ class Lookup : public Stage {
   View Result(View document, View matches) {
     result_ = expr::WithNested(document, as_, matches.AsArray());
     expr::CheckSize(result_.bytes().size(), expr::kMaxValueBytes);
+    memory_.Set(Held());
     expr::CheckDepth(result_, bson::kMaxDocumentDepth);
     return result_;
   }
@@ -259,6 +282,7 @@ class Lookup : public Stage {
   std::vector<expr::Expression> let_;
   std::vector<Element> variables_;  // the values of let_ for the current document
   bool repeatable_ = true;
+  MemoryCharge parsed_;
 
   absl::flat_hash_map<std::string, bson::Document> cache_;
   size_t cached_bytes_ = 0;

@@ -21,7 +21,7 @@ using bson::Value;
 using bson::View;
 using Specs = std::span<const Element>;
 
-// Both bound the depth of the stack. Stages count together with those of enclosing pipelines.
+// Both bound the depth of the stack. The stages of all of a command's pipelines count together.
 constexpr size_t kMaxStages = 1000;
 constexpr size_t kMaxNestedPipelines = 20;
 
@@ -45,6 +45,30 @@ int64_t MostTaken(Specs following) {
   return 0;
 }
 
+// A facet counts as at least one. What is malformed is refused later, when it is parsed.
+size_t CountStages(Value stages) {
+  size_t count = 0;
+  for (const auto& [index, stage] : stages.is(bson::Type::kArray) ? stages.AsView() : View()) {
+    const Element first = stage.is(bson::Type::kDocument) ? stage.AsView().front() : Element();
+    const View options = first.value.is(bson::Type::kDocument) ? first.value.AsView() : View();
+    count += first.name == "$sortByCount" ? 2 : 1;
+    if (first.name == "$lookup" || first.name == "$unionWith") {
+      count += CountStages(options["pipeline"]);
+    } else if (first.name == "$facet") {
+      for (const Element& facet : options) count += std::max<size_t>(CountStages(facet.value), 1);
+    }
+  }
+  return count;
+}
+
+View Limited(View stages) {
+  if (CountStages(stages.AsArray()) > kMaxStages) {
+    Fail(Code{7749501}, "a pipeline may have at most {} stages, with those of its facets and joins",
+         kMaxStages);
+  }
+  return stages;
+}
+
 class Chain : public Nested {
  public:
   Chain(View stages, Environment environment)
@@ -55,10 +79,7 @@ class Chain : public Nested {
     if (environment_.enclosing_pipelines++ > kMaxNestedPipelines) {
       Fail(Code{232}, "pipelines may nest at most {} deep", kMaxNestedPipelines);
     }
-    environment_.enclosing_stages += std::max(specs_.size(), stages.Count());
-    if (environment_.enclosing_stages > kMaxStages) {
-      Fail(Code{7749501}, "a pipeline may have at most {} stages", kMaxStages);
-    }
+    memory_.Set(bytes_.bytes().size());
   }
 
   void ReadCollection(std::string ns, Value hint) {
@@ -171,6 +192,7 @@ class Chain : public Nested {
   std::string ns_;
   Environment environment_;
   size_t max_result_bytes_;
+  MemoryCharge memory_;
 
   bson::OwnedValue hint_;
   bson::Document filter_bytes_;
@@ -212,14 +234,14 @@ std::unique_ptr<Nested> OverNested(std::unique_ptr<query::Stream> source, View s
 
 std::unique_ptr<Pipeline> Open(std::shared_ptr<const store::Snapshot> snapshot, std::string_view ns,
                                View stages, const Options& options) {
-  auto chain = std::make_unique<Chain>(stages, Outermost(std::move(snapshot), options));
+  auto chain = std::make_unique<Chain>(Limited(stages), Outermost(std::move(snapshot), options));
   chain->ReadCollection(std::string(ns), options.hint);
   return chain;
 }
 
 std::unique_ptr<Pipeline> Over(std::unique_ptr<query::Stream> source, View stages,
                                const Options& options) {
-  return OverNested(std::move(source), stages, Outermost(nullptr, options));
+  return OverNested(std::move(source), Limited(stages), Outermost(nullptr, options));
 }
 
 }  // namespace underway::aggregate

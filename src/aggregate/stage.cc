@@ -28,6 +28,8 @@ class Match : public Stage {
     return std::nullopt;
   }
 
+  void Release() override { input().Release(); }
+
   bool AddFields(expr::FieldSet& fields) const override {
     filter_.AddFields(fields);
     return true;
@@ -42,19 +44,30 @@ class Reshape : public Stage {
   explicit Reshape(project::Projection projection) : projection_(std::move(projection)) {}
 
   std::optional<View> Next(Operation& op) override {
+    Release();
     const std::optional<View> document = input().Next(op);
     if (!document) return std::nullopt;
     result_ = projection_.Apply(*document, &op);
-    return result_.view();
+    Copied(document->bytes().size());
+    memory_.Set(result_->bytes().size());
+    op.Tick(std::ssize(result_->bytes()) / kBytesPerTick);
+    return result_->view();
+  }
+
+  void Release() override {
+    result_.reset();
+    memory_.Set(0);
   }
 
   bool AddFields(expr::FieldSet& fields) const override { return projection_.AddFields(fields); }
   bool CopiesDocuments() const override { return projection_.KeepsOthers(); }
-  size_t Park() override { return result_.bytes().size(); }
+  size_t Park() override { return memory_.bytes(); }
 
  private:
+  static constexpr int64_t kBytesPerTick = 64 << 10;
+
   project::Projection projection_;
-  bson::Document result_;
+  std::optional<bson::Document> result_;
 };
 
 class Trim : public Stage {
@@ -65,7 +78,9 @@ class Trim : public Stage {
     const std::optional<View> document = input().Next(op);
     if (!document) return std::nullopt;
     result_.clear();
-    return picker_.Append(*document, result_);
+    const View trimmed = picker_.Append(*document, result_);
+    memory_.Set(result_.capacity());
+    return trimmed;
   }
 
   bool AddFields(expr::FieldSet&) const override { return true; }
@@ -87,6 +102,8 @@ class Window : public Stage {
     return input().Next(op);
   }
 
+  void Release() override { input().Release(); }
+
   bool AddFields(expr::FieldSet&) const override { return true; }
 
  private:
@@ -101,7 +118,9 @@ class Sort : public Stage {
 
   std::optional<View> Next(Operation& op) override {
     while (const std::optional<View> document = input().Next(op)) {
-      sorter_.Add(key_.Of(*document), *document);
+      const std::string_view key = key_.Of(*document);
+      if (key.size() > memory_.bytes()) memory_.Set(key.size());
+      sorter_.Add(key, *document);
     }
     return sorter_.Next(op);
   }

@@ -6,6 +6,7 @@
 #include <string_view>
 
 #include "aggregate/pipeline.h"
+#include "base/memory_account.h"
 #include "bson/value.h"
 #include "expr/field_set.h"
 #include "expr/path.h"
@@ -21,7 +22,6 @@ struct Environment {
   expr::Variables variables;
   query::SortOptions sort_options;
   size_t enclosing_pipelines = 0;
-  size_t enclosing_stages = 0;
 };
 
 // Where a document's array comes in parts, each in a copy of the document: how many elements the
@@ -50,6 +50,13 @@ class Stage : public query::Stream {
 
  protected:
   query::Stream& input() { return *input_; }
+  // The stage has its own copy of all that it needs from the input's last document, of this size.
+  void Copied(size_t bytes) {
+    constexpr size_t kLeastReleasedBytes = 64 << 10;
+    if (bytes >= kLeastReleasedBytes) input_->Release();
+  }
+
+  MemoryCharge memory_;
 
  private:
   query::Stream* input_ = nullptr;

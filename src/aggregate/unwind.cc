@@ -40,9 +40,10 @@ class Unwind : public Stage {
         array_ = bson::Document(value.AsView());
         element_ = array_.begin();
         index_ = parts_.elements_before;
+        Copied(document->bytes().size());
+        memory_.Set(Park());
       } else if (keep_empty_) {
-        result_ = expr::WithNested(*document, path_, {});
-        return WithIndex(result_, Value::Null());
+        return WithIndex(Keep(expr::WithNested(*document, path_, {})), Value::Null());
       }
     }
     op.Tick();
@@ -53,8 +54,7 @@ class Unwind : public Stage {
       if (!index_path_.empty()) template_.Overwrite(index_path_, index.value());
       return template_.With(element);
     }
-    result_ = expr::WithNested(rest_, path_, element);
-    return WithIndex(result_, index.value());
+    return WithIndex(Keep(expr::WithNested(rest_, path_, element)), index.value());
   }
 
   bool AddFields(expr::FieldSet& fields) const override {
@@ -101,7 +101,12 @@ class Unwind : public Stage {
 
   View WithIndex(View document, Value index) {
     if (index_path_.empty()) return document;
-    result_ = expr::WithNested(document, index_path_, index);
+    return Keep(expr::WithNested(document, index_path_, index));
+  }
+
+  View Keep(bson::Document result) {
+    result_ = std::move(result);
+    memory_.Set(Park());
     return result_;
   }
 

@@ -40,6 +40,10 @@ template <class... Args>
 // Drivers know this refusal by its text as well as its code.
 inline Error NotPrimaryError() { return {Code::kNotWritablePrimary, "not primary"}; }
 
+// Refuses work that has changed nothing. Drivers send it again.
+Error OverloadError(std::string_view why);
+bool IsOverload(const Error& error);
+
 // Ends an asynchronous call, exactly once. No error means success.
 using Done = std::function<void(std::optional<Error>)>;
 

@@ -3,6 +3,7 @@
 #include <sched.h>
 
 #include "base/error.h"
+#include "base/memory_account.h"
 
 namespace underway {
 namespace {
@@ -29,6 +30,11 @@ void Operation::Check() const {
   if (deadline_ != kNoDeadline && Clock::now() > deadline_) {
     Fail(Code::kMaxTimeMSExpired, "operation exceeded time limit");
   }
+}
+
+const std::shared_ptr<MemoryAccount>& Operation::memory() {
+  if (!memory_) memory_ = std::make_shared<MemoryAccount>(refusable_);
+  return memory_;
 }
 
 void Operation::Refill() {

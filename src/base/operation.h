@@ -3,6 +3,7 @@
 
 #include <atomic>
 #include <cstdint>
+#include <memory>
 #include <utility>
 
 #include "base/types.h"
@@ -17,6 +18,8 @@ struct NeedsDisk : TooLongForInline {};
 
 // What one sort, group or lookup may hold in memory.
 inline constexpr size_t kQueryMemoryBytes = 100 << 20;
+
+class MemoryAccount;
 
 class Operation {
  public:
@@ -72,6 +75,11 @@ class Operation {
     if (disk_ == Disk::kTooLong) throw TooLongForInline{};
   }
 
+  // It changes nothing, so it may end as an overload whenever the member runs short.
+  void MarkRefusable() { refusable_ = true; }
+  bool refusable() const { return refusable_; }
+  const std::shared_ptr<MemoryAccount>& memory();
+
   Deadline deadline() const { return deadline_; }
   void set_deadline(Deadline deadline) { deadline_ = deadline; }
   void Kill() { killed_.store(true, std::memory_order_relaxed); }
@@ -90,6 +98,8 @@ class Operation {
   std::atomic<bool> inline_ = false;
   Disk disk_ = Disk::kAllowed;
   std::atomic<bool> killed_ = false;
+  bool refusable_ = false;
+  std::shared_ptr<MemoryAccount> memory_;  // Made at first use. A cursor's outlives the request.
 };
 
 }  // namespace underway

@@ -157,6 +157,7 @@ void Call::Execute() {
   try {
     const Operation::Scope scope(op_);
     if (command.kind == Kind::kRead) op_.AvoidDisk();
+    if (command.kind == Kind::kRead || command.name == "getMore") op_.MarkRefusable();
     command.handler(*this);
   } catch (const NeedsDisk&) {
     StartReply({});

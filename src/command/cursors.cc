@@ -59,7 +59,7 @@ void Cursors::Return(int64_t id, Cursor& cursor) {
   Entry& entry = found->second;
   // The slack lets a cursor that was admitted go on, unless it grows without end.
   if (bytes > entry.bytes && bytes_ - entry.bytes + bytes > limits_.max_idle_bytes * 3 / 2) {
-    Fail(Code::kExceededMemoryLimit, "open cursors hold too much memory");
+    throw OverloadError("open cursors hold too much memory");
   }
   bytes_ += bytes - std::exchange(entry.bytes, bytes);
   entry.in_use = false;

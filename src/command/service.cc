@@ -1,7 +1,9 @@
 #include "command/service.h"
 
+#include <algorithm>
 #include <thread>
 
+#include "base/memory_account.h"
 #include "member/member.h"
 #include "store/store.h"
 
@@ -25,6 +27,9 @@ Service::Service(member::Member& member, wire::Server& server, const Options& op
       query_pool_("query", options.query_threads),
       check_pool_("check", kCheckThreads),
       disk_pool_("disk-read", kDiskThreads) {
+  // Cursors that hold all they may must leave room for requests.
+  MemoryAccount::SetBudget(std::max(MemoryAccount::kDefaultBudgetBytes,
+                                    options.cursors.max_idle_bytes + MemoryAccount::kMaxBytes / 2));
   if (options.require_login) users_.ReadLog();
   member.replica().OnStatusChange([topology = topology_] { topology->Refresh(); });
   topology_->Refresh();

@@ -67,12 +67,14 @@ void Arena::Rewind(const Mark& mark) {
   bytes_ = mark.bytes;
 }
 
-void Arena::CheckRoom(size_t bytes) const {
-  if (bytes > kMaxValueBytes || bytes_ + unfinished_bytes_ + bytes > kQueryMemoryBytes) {
+void Arena::CheckRoom(size_t bytes) {
+  const size_t total = bytes_ + reserved_bytes_ + bytes;
+  if (bytes > kMaxValueBytes || total > kQueryMemoryBytes) {
     Fail(Code::kExceededMemoryLimit,
          "an expression may use {} bytes of memory, and {} for one value", kQueryMemoryBytes,
          kMaxValueBytes);
   }
+  if (total > memory_.bytes()) memory_.Set(total);
 }
 
 char* Arena::Allocate(size_t size) {
@@ -107,15 +109,12 @@ void Writer::Push(Value value) {
 
 void Writer::Count() {
   arena_.Work(1);
-  arena_.unfinished_bytes_ -= std::exchange(counted_bytes_, 0);
-  arena_.CheckRoom(builder_.size());
-  counted_bytes_ = builder_.size();
-  arena_.unfinished_bytes_ += counted_bytes_;
+  reservation_.Set(builder_.size());
 }
 
 Value Writer::Finish(Type type) {
   std::string bytes = builder_.FinishBytes();
-  arena_.unfinished_bytes_ -= std::exchange(counted_bytes_, 0);
+  reservation_.Set(0);
   CheckDepth(bson::View(bytes), bson::kMaxDocumentDepth);
   if (bytes.size() < kBlockBytes) return arena_.Copy({type, bytes});
   arena_.bytes_ += bytes.size();

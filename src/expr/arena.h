@@ -10,6 +10,7 @@
 #include <string_view>
 #include <vector>
 
+#include "base/memory_account.h"
 #include "base/operation.h"
 #include "bson/builder.h"
 #include "bson/value.h"
@@ -36,6 +37,26 @@ class Arena {
     size_t bytes;
   };
 
+  // Counts memory that an operator holds outside the arena, while its other operands run too.
+  class Reservation {
+   public:
+    explicit Reservation(Arena& arena) : arena_(arena) {}
+    Reservation(const Reservation&) = delete;
+    Reservation& operator=(const Reservation&) = delete;
+    ~Reservation() { arena_.reserved_bytes_ -= bytes_; }
+
+    // Throws unless they fit.
+    void Set(size_t bytes) {
+      arena_.reserved_bytes_ -= std::exchange(bytes_, 0);
+      arena_.CheckRoom(bytes);
+      arena_.reserved_bytes_ += bytes_ = bytes;
+    }
+
+   private:
+    Arena& arena_;
+    size_t bytes_ = 0;
+  };
+
   // A long evaluation obeys the limits of `op`, if there is one.
   explicit Arena(Operation* op = Operation::Current()) : op_(op) {}
   Arena(const Arena&) = delete;
@@ -55,7 +76,7 @@ class Arena {
     if (steps_ > next_check_) CheckWork();
   }
   // Throws unless `bytes` more would fit.
-  void CheckRoom(size_t bytes) const;
+  void CheckRoom(size_t bytes);
 
  private:
   friend class Writer;
@@ -70,8 +91,9 @@ class Arena {
   std::vector<std::string> blocks_;
   char* next_ = first_block_;
   size_t room_ = sizeof first_block_;
-  size_t bytes_ = 0;             // in blocks_
-  size_t unfinished_bytes_ = 0;  // in Writers
+  size_t bytes_ = 0;  // in blocks_
+  size_t reserved_bytes_ = 0;
+  MemoryCharge memory_;  // the most that those have come to
   int64_t steps_ = 0;
   int64_t next_check_ = kStepsPerTick;
 };
@@ -79,10 +101,7 @@ class Arena {
 // Makes one array or document in an arena.
 class Writer {
  public:
-  explicit Writer(Arena& arena) : arena_(arena) {}
-  Writer(const Writer&) = delete;
-  Writer& operator=(const Writer&) = delete;
-  ~Writer() { arena_.unfinished_bytes_ -= counted_bytes_; }
+  explicit Writer(Arena& arena) : arena_(arena), reservation_(arena) {}
 
   // A missing value adds no field, and as an element becomes null.
   void Add(std::string_view name, bson::Value value);
@@ -97,7 +116,7 @@ class Writer {
 
   Arena& arena_;
   bson::Builder builder_;
-  size_t counted_bytes_ = 0;
+  Arena::Reservation reservation_;
 };
 
 constexpr bson::Value Bool(bool value) {

@@ -43,8 +43,16 @@ std::optional<ArrayOrder> ArrayOrder::Parse(Value spec) {
 }
 
 void ArrayOrder::Sort(std::vector<Value>& elements) const {
-  std::ranges::stable_sort(elements, [this](Value a, Value b) {
+  constexpr size_t kBytesPerTick = 64 << 10;
+  constexpr size_t kKeyBytes = 256;
+  Operation* const op = Operation::Current();
+  size_t work = 0;
+  std::ranges::stable_sort(elements, [&](Value a, Value b) {
     for (const auto& [path, direction] : keys_) {
+      work += kKeyBytes + a.bytes().size() + b.bytes().size();
+      if (work >= kBytesPerTick && op != nullptr) {
+        op->Tick(static_cast<int64_t>(std::exchange(work, 0) / kBytesPerTick));
+      }
       const int order = bson::Compare(KeyOf(a, path), KeyOf(b, path));
       if (order != 0) return order * direction < 0;
     }

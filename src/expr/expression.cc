@@ -2,6 +2,9 @@
 
 #include <absl/container/inlined_vector.h>
 
+#include <algorithm>
+#include <functional>
+
 #include "bson/fields.h"
 #include "expr/function.h"
 #include "expr/node.h"
@@ -54,36 +57,93 @@ void AddDisjunctions(const Node& node, std::vector<Expression::Disjunction>& fou
   }
 }
 
+// A call that compares a field with a constant, which cannot fail.
+struct Compared {
+  const PathNode* field;
+  bson::Value value;
+};
+
+std::optional<Compared> AsCompared(const CallNode& call) {
+  constexpr std::string_view kNames[] = {"$eq", "$lt", "$lte", "$gt", "$gte", "$in"};
+  if (std::ranges::count(kNames, call.function.name) == 0) return std::nullopt;
+  for (const size_t side : {0, 1}) {
+    const auto* field = dynamic_cast<const PathNode*>(call.operands[side].get());
+    const std::optional<bson::Value> value = call.operands[1 - side]->constant();
+    if (field == nullptr || !value) continue;
+    if (call.function.name != "$in" || (side == 0 && value->is(bson::Type::kArray))) {
+      return Compared{field, *value};
+    }
+  }
+  return std::nullopt;
+}
+
+size_t ComparedBytesOf(const Node& node) {
+  constexpr size_t kComparisonBytes = 64;
+  const auto* call = dynamic_cast<const CallNode*>(&node);
+  if (call == nullptr) return 0;
+  if (call->function.name == "$and" || call->function.name == "$or") {
+    size_t sum = 0;
+    for (const NodePtr& operand : call->operands) sum += ComparedBytesOf(*operand);
+    return sum;
+  }
+  const std::optional<Compared> compared = AsCompared(*call);
+  if (!compared) return 0;
+  const size_t bytes = compared->value.bytes().size();
+  const size_t each = kComparisonBytes + compared->field->RootPath().value_or("").size();
+  if (call->function.name != "$in") return bytes + each;
+  return bytes > kMaxListBytes ? 0 : bytes + each * compared->value.AsView().Count();
+}
+
+bool IsPlainlyFalse(const Node& node, Evaluation& evaluation) {
+  const auto* call = dynamic_cast<const CallNode*>(&node);
+  if (call == nullptr) return false;
+  const auto is_false = [&](const NodePtr& part) { return IsPlainlyFalse(*part, evaluation); };
+  if (call->function.name == "$and") return std::ranges::any_of(call->operands, is_false);
+  if (call->function.name == "$or") return std::ranges::all_of(call->operands, is_false);
+  return AsCompared(*call) && !bson::IsTruthy(call->Evaluate(evaluation));
+}
+
+template <class Use>
+auto WithEvaluation(const Tree& tree, bson::View root, Arena& arena, Use use) {
+  absl::InlinedVector<bson::Value, 4> slots(tree.slots);
+  slots[0] = root.AsDocument();
+  Evaluation evaluation{arena, slots, ArrayPlaces(root)};
+  return use(*tree.root, evaluation);
+}
+
 }  // namespace
 
 Expression Expression::Parse(bson::Value spec, const Variables& variables) {
-  auto [root, slots] = ParseNode(spec, variables);
-  return {std::move(root), slots};
+  return Expression(std::make_shared<Tree>(ParseTree(spec, variables)));
 }
 
 bson::Value Expression::Evaluate(bson::View root, Arena& arena) const {
-  absl::InlinedVector<bson::Value, 4> slots(slots_);
-  slots[0] = root.AsDocument();
-  Evaluation evaluation{arena, slots, ArrayPlaces(root)};
-  return root_->Evaluate(evaluation);
+  return WithEvaluation(*tree_, root, arena, std::mem_fn(&Node::Evaluate));
 }
+
+bool Expression::RulesOut(bson::View root) const {
+  Arena arena;
+  return WithEvaluation(*tree_, root, arena, IsPlainlyFalse);
+}
+
+size_t Expression::ComparedBytes() const { return ComparedBytesOf(*tree_->root); }
 
 bool Expression::Test(bson::View root) const {
   Arena arena;
   return bson::IsTruthy(Evaluate(root, arena));
 }
 
-void Expression::AddFields(FieldSet& fields) const { root_->AddFields(fields); }
+void Expression::AddFields(FieldSet& fields) const { tree_->root->AddFields(fields); }
 
 std::vector<Expression::Comparison> Expression::Comparisons() const {
   std::vector<Comparison> found;
-  AddComparisons(*root_, found);
+  AddComparisons(*tree_->root, found);
   return found;
 }
 
 std::vector<Expression::Disjunction> Expression::Disjunctions() const {
   std::vector<Disjunction> found;
-  AddDisjunctions(*root_, found);
+  AddDisjunctions(*tree_->root, found);
   return found;
 }
 

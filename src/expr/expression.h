@@ -15,7 +15,7 @@
 namespace underway::expr {
 
 class Arena;
-class Node;
+struct Tree;
 
 class Expression {
  public:
@@ -44,13 +44,15 @@ class Expression {
   // In each such document, all comparisons of at least one branch hold: as for $or and $in.
   using Disjunction = std::vector<std::vector<Comparison>>;
   std::vector<Disjunction> Disjunctions() const;
+  // About the size of both, in which a variable counts each time that it is compared.
+  size_t ComparedBytes() const;
+  // Whether one of either fails, whatever the rest of the expression would make of the document.
+  bool RulesOut(bson::View root) const;
 
  private:
-  Expression(std::shared_ptr<const Node> root, size_t slots)
-      : root_(std::move(root)), slots_(slots) {}
+  explicit Expression(std::shared_ptr<const Tree> tree) : tree_(std::move(tree)) {}
 
-  std::shared_ptr<const Node> root_;
-  size_t slots_;  // how many variables the expression binds at once
+  std::shared_ptr<const Tree> tree_;
 };
 
 }  // namespace underway::expr

@@ -13,13 +13,13 @@ namespace underway::expr {
 // Borrows names and values.
 class FieldList {
  public:
-  explicit FieldList(Arena& arena) : arena_(arena) {}
+  explicit FieldList(Arena& arena) : arena_(arena), reservation_(arena) {}
 
   // A missing value removes the field.
   void Set(std::string_view name, bson::Value value) {
     constexpr size_t kBytesPerField = 96;
     arena_.Work(1);
-    arena_.CheckRoom(fields_.size() * kBytesPerField);
+    reservation_.Set(fields_.size() * kBytesPerField);
     const auto [place, added] = places_.try_emplace(name, fields_.size());
     if (added) fields_.emplace_back();
     fields_[place->second] = {name, value};
@@ -37,6 +37,7 @@ class FieldList {
 
  private:
   Arena& arena_;
+  Arena::Reservation reservation_;
   std::vector<bson::Element> fields_;
   std::unordered_map<std::string_view, size_t> places_;
 };

@@ -84,7 +84,12 @@ class CallNode final : public Node {
   size_t first_slot = 0;  // of the variables that it binds
 };
 
-// Also gives the number of slots that evaluating it takes.
-std::pair<NodePtr, size_t> ParseNode(bson::Value spec, const Variables& variables);
+struct Tree {
+  NodePtr root;
+  size_t slots;  // how many variables it binds at once
+  MemoryCharge memory;
+};
+
+Tree ParseTree(bson::Value spec, const Variables& variables);
 
 }  // namespace underway::expr

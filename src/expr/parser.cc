@@ -18,6 +18,10 @@ using bson::View;
 
 // The results of folding are kept, so only small values take part.
 constexpr size_t kMaxFoldedBytes = 4096;
+// About what a node takes, and what each part of its path does.
+constexpr size_t kNodeBytes = 128;
+constexpr size_t kPathPartBytes = 40;
+constexpr size_t kBindingsPerTick = 1024;
 
 Value MakeArray(const Call& call) {
   Writer array(call.arena());
@@ -128,7 +132,29 @@ class Parser {
  public:
   explicit Parser(const Variables& variables) : variables_(variables) {}
 
+  Tree ParseWhole(Value spec) && {
+    memory_.Add(spec.bytes().size());
+    NodePtr root = Parse(spec);
+    return {std::move(root), slots_, std::move(memory_)};
+  }
+
+ private:
+  struct Binding {
+    std::string_view name;
+    size_t slot;
+  };
+
   NodePtr Parse(Value spec) {
+    const size_t before = memory_.bytes();
+    memory_.Add(kNodeBytes);
+    NodePtr node = ParseAny(spec);
+    // Folding frees the operands, and can make a value that is larger than they were.
+    const std::optional<Value> folded = spec.is(Type::kString) ? std::nullopt : node->constant();
+    if (folded) memory_.Set(before + kNodeBytes + folded->bytes().size());
+    return node;
+  }
+
+  NodePtr ParseAny(Value spec) {
     if (spec.is(Type::kString) && spec.AsString().starts_with('$')) {
       return ParseReference(spec.AsString());
     }
@@ -142,14 +168,6 @@ class Parser {
     return ParseOperator(name, argument);
   }
 
-  size_t slots() const { return slots_; }
-
- private:
-  struct Binding {
-    std::string_view name;
-    size_t slot;
-  };
-
   NodePtr ParseReference(std::string_view text) {
     if (text == "$") Fail(Code{16872}, "'$' by itself is not a field path");
     if (!text.starts_with("$$")) return Resolve("CURRENT", ParseFieldPath(text.substr(1)));
@@ -159,6 +177,10 @@ class Parser {
   }
 
   NodePtr Resolve(std::string_view name, const Path& path) {
+    memory_.Add(path.size() * kPathPartBytes);
+    if (Operation* const op = Operation::Current()) {
+      op->Tick(static_cast<int64_t>(scope_.size() / kBindingsPerTick));
+    }
     for (const Binding& binding : std::views::reverse(scope_)) {
       if (binding.name == name) return std::make_unique<PathNode>(nullptr, binding.slot, path);
     }
@@ -291,14 +313,13 @@ class Parser {
   const Variables& variables_;
   std::vector<Binding> scope_;
   size_t slots_ = 1;
+  MemoryCharge memory_;
 };
 
 }  // namespace
 
-std::pair<NodePtr, size_t> ParseNode(Value spec, const Variables& variables) {
-  Parser parser(variables);
-  NodePtr root = parser.Parse(spec);
-  return {std::move(root), parser.slots()};
+Tree ParseTree(Value spec, const Variables& variables) {
+  return Parser(variables).ParseWhole(spec);
 }
 
 }  // namespace underway::expr

@@ -12,6 +12,7 @@ namespace underway::expr {
 struct Variables::Frame {
   std::shared_ptr<const Frame> outer;
   std::map<std::string, bson::OwnedValue, std::less<>> values;
+  MemoryCharge memory;
 };
 
 Variables Variables::FromLet(bson::View let, int64_t now_millis) {
@@ -36,6 +37,8 @@ Variables Variables::With(std::span<const bson::Element> values) const {
   auto frame = std::make_shared<Frame>();
   frame->outer = frame_;
   for (const auto& [name, value] : values) {
+    constexpr size_t kEntryBytes = 128;
+    frame->memory.Add(kEntryBytes + name.size() + value.bytes().size());
     frame->values.insert_or_assign(std::string(name), bson::OwnedValue(value));
   }
   Variables result = *this;

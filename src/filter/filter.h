@@ -5,8 +5,10 @@
 #pragma once
 
 #include <cstddef>
+#include <memory>
 #include <optional>
 
+#include "base/memory_account.h"
 #include "bson/value.h"
 #include "expr/field_set.h"
 #include "expr/variables.h"
@@ -27,7 +29,8 @@ class Filter {
   static Filter Parse(bson::View spec, const expr::Variables& variables = {});
 
   // Throws only if a $expr fails, a regular expression exceeds its bound on work, or the current
-  // Operation reaches a limit.
+  // Operation reaches a limit. The first two are ignored if the other conditions decide, since an
+  // index might then have passed over the document.
   bool Matches(bson::View document, MatchDetails* details = nullptr) const;
 
   // The equalities that an upsert copies are the kEq nodes among root().conjuncts().
@@ -39,11 +42,12 @@ class Filter {
  private:
   bson::View spec_;
   Node root_;
+  std::shared_ptr<const MemoryCharge> memory_;
 };
 
 bool Matches(const Node& node, bson::View document, MatchDetails* details = nullptr);
 
-// The position of the first child of a kOr that matches.
+// The position of the first child of a kOr that matches without failing.
 std::optional<size_t> FirstMatch(const Node& disjunction, bson::View document);
 
 // Whether `node` would accept `value` at its path. An array's elements are not tried in its place.

@@ -1,8 +1,10 @@
 // Evaluates parsed filters.
 #include <algorithm>
+#include <exception>
 #include <ranges>
 #include <utility>
 
+#include "base/error.h"
 #include "base/operation.h"
 #include "bson/compare.h"
 #include "bson/fields.h"
@@ -18,6 +20,60 @@ namespace {
 
 using bson::Type;
 using bson::Value;
+
+// A condition has failed on this document. It is neither true nor false.
+class Undecided : public Error {
+ public:
+  explicit Undecided(const Error& error) : Error(error) {}
+};
+
+template <class Test>
+bool Decide(Test test) {
+  try {
+    return test();
+  } catch (const Error& error) {
+    if (IsOverload(error)) throw;
+    if (const Operation* const op = Operation::Current()) op->Check();
+    throw Undecided(error);
+  }
+}
+
+// The first item for which `test` holds. If there is none, an undecided test leaves all undecided.
+template <class Items, class Test>
+auto FindDecisive(const Items& items, Test test) {
+  std::exception_ptr undecided;
+  auto item = items.begin();
+  for (; item != items.end(); ++item) {
+    try {
+      if (test(*item)) return item;
+    } catch (const Undecided&) {
+      if (!undecided) undecided = std::current_exception();
+    }
+  }
+  if (undecided) std::rethrow_exception(undecided);
+  return item;
+}
+
+void ChargeBytes(size_t bytes) {
+  constexpr size_t kBytesPerTick = 64 << 10;
+  thread_local size_t uncharged = 0;
+  uncharged += bytes;
+  if (uncharged < kBytesPerTick) return;
+  const auto ticks = static_cast<int64_t>(std::exchange(uncharged, 0) / kBytesPerTick);
+  if (Operation* const op = Operation::Current()) op->Tick(ticks);
+}
+
+// As much work as reading this many bytes: one pattern, bit or condition, on one value.
+constexpr size_t kTestBytes = 64;
+
+bool MatchesExpression(const expr::Expression& expression, bson::View document) {
+  try {
+    return Decide([&] { return expression.Test(document); });
+  } catch (const Undecided&) {
+    if (expression.RulesOut(document)) return false;
+    throw;
+  }
+}
 
 // Values of different ranks never compare, and NaN compares only with itself. MinKey and MaxKey
 // are the exceptions: they compare with everything.
@@ -35,10 +91,12 @@ bool Compares(Op op, Value value, Value operand) {
 
 bool MatchesAnyPattern(const Compiled& compiled, Value value) {
   return std::ranges::any_of(compiled.patterns, [&](const Pattern& pattern) {
+    ChargeBytes(kTestBytes);
     if (value.is(Type::kRegex)) {
       return value.RegexPattern() == pattern.text && value.RegexOptions() == pattern.options;
     }
-    return RankOf(value.type()) == bson::Rank::kString && pattern.regex.Matches(value.AsString());
+    return RankOf(value.type()) == bson::Rank::kString &&
+           Decide([&] { return pattern.regex.Matches(value.AsString()); });
   });
 }
 
@@ -52,6 +110,7 @@ bool HasRemainder(const Compiled& compiled, Value value) {
 bool HasBits(const Node& node, Value value) {
   const std::optional<int64_t> number = bson::ExactInteger(value);
   if (!number && !value.is(Type::kBinary)) return false;
+  ChargeBytes(node.compiled->bits.size() * kTestBytes);
   const bool wanted = node.op == Op::kBitsAllSet || node.op == Op::kBitsAnySet;
   const auto is_wanted = [&](uint32_t bit) {
     if (number) return (*number >> std::min(bit, 63U) & 1) == wanted;
@@ -69,6 +128,7 @@ std::optional<size_t> FindElement(const Node& node, Value array) {
   size_t index = 0;
   for (const auto& [name, value] : array.AsView()) {
     if (node.op == Op::kElemMatchValue) {
+      ChargeBytes(child.children.size() * kTestBytes);
       if (Accepts(child, value)) return index;
     } else if (value.is(Type::kDocument) || value.is(Type::kArray)) {
       if (Matches(child, value.AsView())) return index;
@@ -99,22 +159,25 @@ bool MatchesPath(const Node& node, bson::View document, MatchDetails* details) {
 
 template <class Test>
 bool Combine(const Node& node, Test test) {
-  if (node.op == Op::kAnd) return std::ranges::all_of(node.children, test);
-  return std::ranges::any_of(node.children, test) == (node.op == Op::kOr);
+  const bool decisive = node.op != Op::kAnd;
+  const auto decides = [&](const Node& child) { return test(child) == decisive; };
+  return (FindDecisive(node.children, decides) != node.children.end()) == (node.op == Op::kOr);
 }
 
 // A node that fails leaves the details as they were.
 bool MatchesAll(const Node& conjunction, bson::View document, MatchDetails& details) {
   const Node* placing = nullptr;
   MatchDetails placed = details;
-  for (const Node& child : conjunction.children) {
+  const auto fails = [&](const Node& child) {
     MatchDetails found;
-    if (!Matches(child, document, &found)) return false;
+    if (!Matches(child, document, &found)) return true;
     if (found.array_position && (placing == nullptr || !Precedes(child, *placing))) {
       placing = &child;
       placed = found;
     }
-  }
+    return false;
+  };
+  if (FindDecisive(conjunction.children, fails) != conjunction.children.end()) return false;
   details = placed;
   return true;
 }
@@ -138,12 +201,7 @@ bool MatchesFirstListed(const Node& list, bson::View document, MatchDetails& det
 // Thousands of conditions on one large document take seconds, and must obey the request's limits.
 void Charge(bson::View document) {
   constexpr size_t kConditionBytes = 1 << 10;
-  constexpr size_t kBytesPerTick = 64 << 10;
-  thread_local size_t uncharged = 0;
-  uncharged += kConditionBytes + document.bytes().size();
-  if (uncharged < kBytesPerTick) return;
-  const auto ticks = static_cast<int64_t>(std::exchange(uncharged, 0) / kBytesPerTick);
-  if (Operation* const op = Operation::Current()) op->Tick(ticks);
+  ChargeBytes(kConditionBytes + document.bytes().size());
 }
 
 bool Accepts(const Node& node, Value value) {
@@ -191,10 +249,9 @@ bool Accepts(const Node& node, Value value) {
 
 std::optional<size_t> FirstMatch(const Node& disjunction, bson::View document) {
   const auto first_of = [&](const auto& positions) -> std::optional<size_t> {
-    for (const size_t i : positions) {
-      if (Matches(disjunction.children[i], document)) return i;
-    }
-    return std::nullopt;
+    const auto found = FindDecisive(
+        positions, [&](size_t i) { return Matches(disjunction.children[i], document); });
+    return found != positions.end() ? std::optional<size_t>(*found) : std::nullopt;
   };
   return disjunction.compiled ? first_of(disjunction.compiled->clauses->Candidates(document))
                               : first_of(std::views::iota(size_t{0}, disjunction.children.size()));
@@ -202,7 +259,7 @@ std::optional<size_t> FirstMatch(const Node& disjunction, bson::View document) {
 
 bool Matches(const Node& node, bson::View document, MatchDetails* details) {
   if (node.has_path()) return MatchesPath(node, document, details);
-  if (node.op == Op::kExpr) return node.compiled->expression->Test(document);
+  if (node.op == Op::kExpr) return MatchesExpression(*node.compiled->expression, document);
   if (details != nullptr) {
     if (node.op == Op::kAnd) return MatchesAll(node, document, *details);
     if (ListsValuesOfOnePath(node)) return MatchesFirstListed(node, document, *details);

@@ -1,6 +1,7 @@
 // Turns a filter document into nodes.
 #include <algorithm>
 #include <array>
+#include <functional>
 #include <iterator>
 #include <utility>
 
@@ -63,8 +64,14 @@ bool IsAmong(std::string_view name, const Names& names) {
   Fail(Code::kBadValue, "unknown {}: {}", kind, name);
 }
 
+bool HasExpression(const Node& node) {
+  if (node.has_path()) return false;
+  return node.op == Op::kExpr || std::ranges::any_of(node.children, HasExpression);
+}
+
 // Joins nodes by kAnd or kOr, keeping the shapes that node.h promises. One node needs no vector.
 // The parts of a nested junction come last, as on MongoDB, where that can decide `$`.
+// Expressions come after those, so that the conditions that guard them spare them their errors.
 class Junction {
  public:
   explicit Junction(Op op) : op_(op), node_{.op = op} {}
@@ -86,6 +93,9 @@ class Junction {
 
   Node Finish() {
     for (Node& child : nested_) Add(std::move(child));
+    if (node_.op == op_ && std::ranges::any_of(node_.children, HasExpression)) {
+      std::ranges::stable_partition(node_.children, std::not_fn(HasExpression));
+    }
     return std::move(node_);
   }
 
@@ -134,11 +144,13 @@ Node SimpleOperator(std::string_view path, const Element& element) {
 class Parser {
  public:
   // `variables` is null inside $elemMatch, where $expr is not allowed.
-  explicit Parser(const expr::Variables* variables) : variables_(variables) {}
+  Parser(const expr::Variables* variables, MemoryCharge& memory, size_t outer_path_bytes = 0)
+      : variables_(variables), memory_(memory), outer_path_bytes_(outer_path_bytes) {}
 
   Node Document(View spec) const {
     Junction all(Op::kAnd);
     for (const Element& element : spec) {
+      ChargeCondition(element.name);
       if (element.name.starts_with('$') && !expr::IsReferenceField(element.name)) {
         all.Add(Pathless(element));
       } else if (IsOperatorDocument(element.value)) {
@@ -151,6 +163,15 @@ class Parser {
   }
 
  private:
+  // Plans, shapes and sets of fields copy a condition's whole path and what it compares with.
+  static constexpr size_t kCopies = 3;
+  // A value of a $in, and its interval in a plan.
+  static constexpr size_t kListedBytes = 192;
+
+  void ChargeCondition(std::string_view path) const {
+    memory_.Add(2 * sizeof(Node) + kCopies * (outer_path_bytes_ + path.size()));
+  }
+
   Node Pathless(const Element& element) const {
     const std::string_view name = element.name;
     if (name == "$and") return Clauses(Op::kAnd, element);
@@ -165,8 +186,9 @@ class Parser {
     if (variables_ == nullptr) {
       Fail(Code::kBadValue, "$expr can only be applied to the top-level document");
     }
-    return CompiledNode(Op::kExpr, {},
-                        {.expression = expr::Expression::Parse(element.value, *variables_)});
+    expr::Expression expression = expr::Expression::Parse(element.value, *variables_);
+    memory_.Add(MemoryCharge::kStepBytes + kCopies * expression.ComparedBytes());
+    return CompiledNode(Op::kExpr, {}, {.expression = std::move(expression)});
   }
 
   Node Clauses(Op op, const Element& element) const {
@@ -183,18 +205,19 @@ class Parser {
     return junction.Finish();
   }
 
-  static Node Operators(std::string_view path, View operators) {
+  Node Operators(std::string_view path, View operators) const {
     Junction all(Op::kAnd);
     AddOperators(path, operators, all);
     return all.Finish();
   }
 
-  static void AddOperators(std::string_view path, View operators, Junction& all) {
+  void AddOperators(std::string_view path, View operators, Junction& all) const {
     const Value options = operators["$options"];
     if (!options.missing() && operators["$regex"].missing()) {
       Fail(Code::kBadValue, "$options needs a $regex");
     }
     for (const Element& element : operators) {
+      ChargeCondition(path);
       if (element.name == "$regex") {
         all.Add(CompiledNode(Op::kRegex, path, CompileRegexOperator(element.value, options)));
       } else if (element.name != "$options") {
@@ -203,7 +226,7 @@ class Parser {
     }
   }
 
-  static Node OneOperator(std::string_view path, const Element& element) {
+  Node OneOperator(std::string_view path, const Element& element) const {
     const auto& [name, operand] = element;
     if (name == "$exists") {
       Node exists{.op = Op::kExists, .path = path};
@@ -212,10 +235,15 @@ class Parser {
     if (name == "$not") return Not(Negated(path, operand));
     if (name == "$all") return All(path, operand);
     if (name == "$elemMatch") return ElemMatch(path, operand);
-    return SimpleOperator(path, element);
+    if (operand.is(Type::kArray)) memory_.Add(kListedBytes * operand.AsView().Count());
+    Node node = SimpleOperator(path, element);
+    if (const Node& test = node.op == Op::kNor ? node.children.front() : node; test.compiled) {
+      memory_.Add(sizeof(Compiled) + test.compiled->bits.size() * sizeof(uint32_t));
+    }
+    return node;
   }
 
-  static Node Negated(std::string_view path, Value operand) {
+  Node Negated(std::string_view path, Value operand) const {
     if (operand.is(Type::kRegex)) return Literal(path, operand);
     if (!operand.is(Type::kDocument) || operand.AsView().empty()) {
       Fail(Code::kBadValue, "$not needs a regex or a document of operators");
@@ -223,7 +251,7 @@ class Parser {
     return Operators(path, operand.AsView());
   }
 
-  static Node All(std::string_view path, Value operand) {
+  Node All(std::string_view path, Value operand) const {
     if (!operand.is(Type::kArray)) Fail(Code::kBadValue, "$all needs an array");
     if (operand.AsView().empty()) return {.op = Op::kOr};
     const bool element_matches = IsOperatorDocument(operand.AsView().front().value);
@@ -233,20 +261,24 @@ class Parser {
           (element_matches && value.AsView().front().name != "$elemMatch")) {
         Fail(Code::kBadValue, "$all takes either plain values or only $elemMatch conditions");
       }
+      ChargeCondition(path);
       all.Add(element_matches ? ElemMatch(path, value.AsView().front().value)
                               : Literal(path, value));
     }
     return all.Finish();
   }
 
-  static Node ElemMatch(std::string_view path, Value operand) {
+  Node ElemMatch(std::string_view path, Value operand) const {
     if (!operand.is(Type::kDocument)) Fail(Code::kBadValue, "$elemMatch needs an Object");
     const View spec = operand.AsView();
-    if (TestsElement(spec)) return Parent(Op::kElemMatchValue, path, Operators({}, spec));
-    return Parent(Op::kElemMatchObject, path, Parser(nullptr).Document(spec));
+    const Parser inner(nullptr, memory_, outer_path_bytes_ + path.size());
+    if (TestsElement(spec)) return Parent(Op::kElemMatchValue, path, inner.Operators({}, spec));
+    return Parent(Op::kElemMatchObject, path, inner.Document(spec));
   }
 
   const expr::Variables* variables_;
+  MemoryCharge& memory_;
+  size_t outer_path_bytes_;
 };
 
 void AddNodeFields(const Node& node, expr::FieldSet& fields) {
@@ -272,7 +304,9 @@ bool TestsElement(View condition) {
 Filter Filter::Parse(View spec, const expr::Variables& variables) {
   Filter filter;
   filter.spec_ = spec;
-  filter.root_ = Parser(&variables).Document(spec);
+  MemoryCharge memory;
+  filter.root_ = Parser(&variables, memory).Document(spec);
+  filter.memory_ = std::move(memory).Share();
   AddClauseTables(filter.root_);
   return filter;
 }

@@ -19,6 +19,17 @@ class Transform {
   std::optional<expr::Expression> new_root;  // instead of the shape
   expr::Path positional;                     // the path before ".$", if any
   const filter::Filter* query = nullptr;
+  MemoryCharge memory;
+
+  // As Shape::Insert. The fields that a plan reads hold copies of the whole path.
+  bool Insert(const expr::Path& path, Action action) {
+    size_t bytes = std::holds_alternative<Keep>(action) || std::holds_alternative<Drop>(action)
+                       ? 0
+                       : MemoryCharge::kStepBytes;
+    for (const std::string_view part : path) bytes += 2 * sizeof(Shape) + 3 * part.size();
+    memory.Add(bytes);
+    return shape.Insert(path, std::move(action));
+  }
 };
 
 namespace {
@@ -146,7 +157,7 @@ class Parser {
   }
 
   void Insert(const expr::Path& path, Action action) {
-    if (result_.shape.Insert(path, std::move(action))) return;
+    if (result_.Insert(path, std::move(action))) return;
     const int code = dialect_ == Dialect::kAddFields ? 40176 : path.size() > 1 ? 31249 : 31250;
     Fail(Code{code}, "the path '{}' collides with another", fmt::join(path, "."));
   }
@@ -172,7 +183,7 @@ void ParseUnset(Value spec, Transform& result) {
   if (paths.empty()) Fail(Code{31119}, "$unset needs at least one path");
   for (const Value path : paths) {
     if (!path.is(Type::kString)) Fail(Code{many ? 31120 : 31002}, "$unset takes paths as strings");
-    if (!result.shape.Insert(expr::ParseFieldPath(path.AsString()), Drop())) {
+    if (!result.Insert(expr::ParseFieldPath(path.AsString()), Drop())) {
       Fail(Code{31250}, "the path '{}' collides with another", path.AsString());
     }
   }

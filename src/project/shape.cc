@@ -27,7 +27,8 @@ class Shape::Run {
     size_t left = done.size();
     for (const bson::Element& field : input) {
       if (left == 0 && !keep_others_) break;
-      const std::optional<size_t> place = left == 0 ? std::nullopt : shape.Find(field.name);
+      // A name that comes again is dropped, as a plan that reads an index or columns drops it.
+      const std::optional<size_t> place = shape.Find(field.name);
       if (!place) {
         if (keep_others_) out_.Add(field);
       } else if (!done[*place] && (keep_others_ || !ComesLast(shape.children_[*place]))) {

@@ -8,6 +8,7 @@
 #include <utility>
 
 #include "base/coding.h"
+#include "base/memory_account.h"
 #include "base/pool.h"
 #include "expr/field_picker.h"
 #include "runtime/machine.h"
@@ -117,6 +118,9 @@ class Piece {
     return std::exchange(reduced_, 0);
   }
 
+  // On the request's thread.
+  void ChargeReadAhead() { memory_.Set(ahead_.capacity()); }
+
   int64_t TakeExamined() { return std::exchange(examined_, 0); }
   // Only after a Next that examined its most. Returns the least key that is left out.
   std::string EndHere() {
@@ -181,6 +185,7 @@ class Piece {
   std::unique_ptr<Reducer::Part> part_;
   int64_t reduced_ = 0;
   std::string ahead_;
+  MemoryCharge memory_;
   size_t taken_ = 0;          // bytes of ahead_
   std::exception_ptr error_;  // comes after ahead_
 };
@@ -226,7 +231,7 @@ class CollectionScan : public Source {
  private:
   void Split(std::string begin, const Operation& op);
   bool PrefersColumns() const;
-  bool ReadAhead(const Operation& op);  // False at the end.
+  bool ReadAhead(Operation& op);  // False at the end.
 
   SharedState& shared_;
   int64_t until_split_ = kDocumentsBeforeSplit;
@@ -260,10 +265,11 @@ void CollectionScan::Split(std::string begin, const Operation& op) {
   until_split_ = INT64_MAX;
 }
 
-bool CollectionScan::ReadAhead(const Operation& op) {
+bool CollectionScan::ReadAhead(Operation& op) {
   if (cuts_.empty()) return false;
   const size_t most = (SpareThreads().most_threads() + 1) * kPiecesPerThread;
   round_pieces_ = shared_.bulk ? most : std::clamp<size_t>(2 * round_pieces_, 1, most);
+  if (op.memory()->IsTight()) round_pieces_ = 1;
   Columns* const columns = PrefersColumns() ? &*columns_ : nullptr;
   if (columns != nullptr) columns->source();
   recently_examined_ = recently_matched_ = 0;
@@ -284,6 +290,7 @@ bool CollectionScan::ReadAhead(const Operation& op) {
     for (Piece& piece : pieces_) shared_.stats.documents_examined += piece.TakeExamined();
   }
   op.Check();
+  for (Piece& piece : pieces_) piece.ChargeReadAhead();
   return true;
 }
 

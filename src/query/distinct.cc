@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "base/error.h"
+#include "base/memory_account.h"
 #include "bson/builder.h"
 #include "bson/key.h"
 #include "expr/path.h"
@@ -21,6 +22,7 @@ using bson::Type;
 
 // An element's type and name in the reply.
 constexpr size_t kElementOverheadBytes = 9;
+constexpr size_t kNodeBytes = 112;
 constexpr size_t kMaxPartBytes = 256 << 10;
 constexpr int64_t kReadBeforeEstimate = 500;
 
@@ -67,6 +69,7 @@ class ValueSet {
     key_.clear();
     bson::AppendKey(key_, value);
     if (!values_.try_emplace(key_, value).second) return;
+    memory_.Add(kNodeBytes + key_.size() + value.bytes().size());
     bytes_ += value.bytes().size() + kElementOverheadBytes;
     if (bytes_ > bson::kMaxDocumentBytes) Fail(Code{17217}, "distinct too big, 16mb cap");
   }
@@ -74,6 +77,7 @@ class ValueSet {
   std::map<std::string, bson::OwnedValue> values_;
   std::string key_;
   size_t bytes_ = 0;
+  MemoryCharge memory_;
 };
 
 // Lets each thread of a scan collect its own values.

@@ -83,6 +83,7 @@ size_t Sorter::Park() { return MemoryBytes() + (spill_ != nullptr ? spill_->Memo
 void Sorter::Add(std::string_view key, bson::View document) {
   CHECK(!reading_ && bytes_.size() <= UINT32_MAX);
   if (cutoff_ && key >= *cutoff_) return;
+  memory_.Set(MemoryBytes() + key.size() + document.bytes().size());
   items_.push_back({static_cast<uint32_t>(bytes_.size()), static_cast<uint32_t>(key.size())});
   bytes_.append(key).append(document.bytes());
   const bool full = MemoryBytes() > options_.memory_bytes;
@@ -91,7 +92,10 @@ void Sorter::Add(std::string_view key, bson::View document) {
     KeepLeast();
   }
   // Unless trimming freed a fair share, it would soon have to be done again.
-  if (full && MemoryBytes() > options_.memory_bytes / 8 * 7) SpillItems();
+  if ((full && MemoryBytes() > options_.memory_bytes / 8 * 7) ||
+      (memory_.ShouldShrink() && !options_.spill_directory.empty())) {
+    SpillItems();
+  }
 }
 
 // Among equal keys, offsets keep the order of arrival. Heads decide most comparisons, since reading
@@ -141,23 +145,22 @@ void Sorter::SpillItems() {
   SortItems();
   for (const Item& item : items_) spill_->Add(KeyOf(item), DocumentOf(item));
   spill_->EndRun();
-  items_.clear();
-  bytes_.clear();
+  FreeItems();
+}
+
+void Sorter::FreeItems() {
+  std::vector<Item>().swap(items_);
+  std::string().swap(bytes_);
+  memory_.Set(0);
 }
 
 std::optional<bson::View> Sorter::Next(Operation& op) {
   if (!std::exchange(reading_, true)) {
-    if (spill_ == nullptr) {
-      SortItems();
-    } else {
-      SpillItems();
-      bytes_.shrink_to_fit();
-      items_.shrink_to_fit();
-    }
+    spill_ == nullptr ? SortItems() : SpillItems();
   }
-  if (limit_ != 0 && returned_ == limit_) return std::nullopt;
-  op.Tick();
   std::optional<bson::View> next;
+  if (limit_ != 0 && returned_ == limit_) return End();
+  op.Tick();
   if (spill_ != nullptr) {
     next = spill_->Next();
   } else if (returned_ < items_.size()) {
@@ -165,8 +168,15 @@ std::optional<bson::View> Sorter::Next(Operation& op) {
     const Item& later = items_[std::min(returned_ + kPrefetchedItems, items_.size() - 1)];
     __builtin_prefetch(KeyOf(later).end());
   }
-  if (next) ++returned_;
+  if (!next) return End();
+  ++returned_;
   return next;
+}
+
+std::nullopt_t Sorter::End() {
+  FreeItems();
+  spill_.reset();
+  return std::nullopt;
 }
 
 }  // namespace underway::query

@@ -9,6 +9,7 @@
 #include <string_view>
 #include <vector>
 
+#include "base/memory_account.h"
 #include "base/operation.h"
 #include "bson/value.h"
 #include "index/keys.h"
@@ -43,7 +44,7 @@ struct SortOptions {
 
 class Spill;
 
-// Add everything, then call Next.
+// Add everything, then call Next. It spills early if memory is short, and frees all at its end.
 class Sorter : public Stream {
  public:
   // With a `limit` above 0, keeps only that many of the least documents.
@@ -67,11 +68,14 @@ class Sorter : public Stream {
   void SortItems();
   void KeepLeast();
   void SpillItems();
+  void FreeItems();
+  std::nullopt_t End();
 
   const size_t limit_;
   const SortOptions options_;
   std::string bytes_;
   std::vector<Item> items_;
+  MemoryCharge memory_;
   std::optional<std::string> cutoff_;  // `limit_` documents at or below this key came already
   std::unique_ptr<Spill> spill_;
   bool reading_ = false;

@@ -1,7 +1,6 @@
 #include "query/spill.h"
 
 #include <algorithm>
-#include <tuple>
 #include <utility>
 
 #include "base/coding.h"
@@ -11,6 +10,7 @@ namespace underway::query {
 namespace {
 
 constexpr size_t kBufferBytes = 256 << 10;
+constexpr size_t kMergeBytes = 16 << 20;  // The buffers of all runs, unless their keys are longer.
 constexpr size_t kHeaderBytes = 2 * sizeof(uint32_t);
 
 }  // namespace
@@ -23,48 +23,56 @@ void Spill::Add(std::string_view key, std::string_view document) {
 }
 
 void Spill::Flush() {
+  if (file_.size() + pending_.size() > kMaxBytes) {
+    Fail(Code::kExceededMemoryLimit, "a sort may spill {} GiB; add an index that gives the order",
+         kMaxBytes >> 30);
+  }
   file_.Append(pending_);
   pending_.clear();
 }
 
 void Spill::EndRun() {
-  if (runs_.size() == kMaxRuns) {
-    Fail(Code::kExceededMemoryLimit,
-         "a sort may spill {} times its memory; add an index that gives the order", kMaxRuns);
-  }
   Flush();
+  pending_.shrink_to_fit();
+  memory_.Add(sizeof(Run));
   runs_.push_back({.offset = runs_.empty() ? 0 : runs_.back().end, .end = file_.size()});
 }
 
-size_t Spill::MemoryBytes() const { return runs_.size() * kBufferBytes; }
-
-// Makes the buffer hold at least `bytes` that are not yet taken.
-void Spill::Fill(Run& run, size_t bytes) const {
-  if (run.buffer.size() - run.taken >= bytes) return;
-  run.buffer.erase(0, std::exchange(run.taken, 0));
-  const size_t have = run.buffer.size();
-  run.buffer.resize(std::min<uint64_t>(std::max(bytes, kBufferBytes), have + run.end - run.offset));
-  file_.Read(run.offset, std::span(run.buffer).subspan(have));
-  run.offset += run.buffer.size() - have;
-  if (run.buffer.size() < bytes)
-    Fail(Code::kDataCorruptionDetected, "the file of a large sort is damaged");
+std::string_view Spill::Run::key() const {
+  return std::string_view(buffer).substr(taken + kHeaderBytes, key_size);
 }
 
-bool Spill::Read(Run& run) const {
-  if (run.taken == run.buffer.size() && run.offset == run.end) return false;
+// Makes the buffer hold at least `bytes` that are not yet taken.
+void Spill::Fill(Run& run, size_t bytes) {
+  const size_t have = run.buffer.size() - run.taken;
+  if (have >= bytes) return;
+  const size_t usual = std::min(kBufferBytes, kMergeBytes / runs_.size());
+  const size_t size = std::min<uint64_t>(std::max(bytes, usual), have + run.end - run.offset);
+  if (size < bytes) Fail(Code::kDataCorruptionDetected, "the file of a large sort is damaged");
+  memory_.Set(memory_.bytes() + size - run.buffer.size());
+  std::string buffer(size, '\0');
+  run.buffer.copy(buffer.data(), have, std::exchange(run.taken, 0));
+  run.buffer.swap(buffer);
+  file_.Read(run.offset, std::span(run.buffer).subspan(have));
+  run.offset += size - have;
+}
+
+bool Spill::Read(Run& run) {
+  if (run.taken == run.buffer.size() && run.offset == run.end) {
+    memory_.Set(memory_.bytes() - std::exchange(run.taken, 0));
+    std::string().swap(run.buffer);
+    return false;
+  }
   Fill(run, kHeaderBytes);
-  const size_t key_size = Load<uint32_t>(run.buffer.data() + run.taken);
-  const size_t document_size = Load<uint32_t>(run.buffer.data() + run.taken + sizeof(uint32_t));
-  Fill(run, kHeaderBytes + key_size + document_size);
-  run.key = std::string_view(run.buffer).substr(run.taken + kHeaderBytes, key_size);
-  run.document = {run.key.data() + key_size, document_size};
-  run.taken += kHeaderBytes + key_size + document_size;
+  run.key_size = Load<uint32_t>(run.buffer.data() + run.taken);
+  run.document_size = Load<uint32_t>(run.buffer.data() + run.taken + sizeof(uint32_t));
+  Fill(run, kHeaderBytes + run.key_size);
   return true;
 }
 
 std::optional<bson::View> Spill::Next() {
   const auto later = [](const Run* a, const Run* b) {
-    return std::tie(a->key, a) > std::tie(b->key, b);
+    return std::pair(a->key(), a) > std::pair(b->key(), b);
   };
   const auto advance = [&](Run& run) {
     if (!Read(run)) return;
@@ -77,10 +85,13 @@ std::optional<bson::View> Spill::Next() {
     std::ranges::pop_heap(heap_, later);
     Run& returned = *heap_.back();
     heap_.pop_back();
+    returned.taken += kHeaderBytes + returned.key_size + returned.document_size;
     advance(returned);
   }
   if (heap_.empty()) return std::nullopt;
-  return bson::View(heap_.front()->document);
+  Run& least = *heap_.front();
+  Fill(least, kHeaderBytes + least.key_size + least.document_size);
+  return bson::View(std::string_view(least.key().end(), least.document_size));
 }
 
 }  // namespace underway::query

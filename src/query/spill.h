@@ -8,6 +8,7 @@
 #include <string_view>
 #include <vector>
 
+#include "base/memory_account.h"
 #include "bson/value.h"
 #include "query/temporary_file.h"
 
@@ -15,8 +16,7 @@ namespace underway::query {
 
 class Spill {
  public:
-  // The merge holds a record and a buffer for each run, so runs are limited too.
-  static constexpr size_t kMaxRuns = 256;
+  static constexpr uint64_t kMaxBytes = uint64_t{25} << 30;
 
   explicit Spill(std::string_view directory) : file_(directory) {}
 
@@ -27,27 +27,31 @@ class Spill {
   // After the last run: the least record left, the earliest among equals. Valid until the next.
   std::optional<bson::View> Next();
 
-  size_t MemoryBytes() const;
+  size_t MemoryBytes() const { return memory_.bytes(); }
 
  private:
+  // Only the record that is being returned need be whole in its buffer. The others have their keys.
   struct Run {
+    std::string_view key() const;
+
     uint64_t offset;  // of what is still in the file
     uint64_t end;
     std::string buffer;
     size_t taken = 0;  // of the buffer
-    std::string_view key;
-    std::string_view document;
+    size_t key_size = 0;
+    size_t document_size = 0;
   };
 
   void Flush();
-  void Fill(Run& run, size_t bytes) const;
-  bool Read(Run& run) const;
+  void Fill(Run& run, size_t bytes);
+  bool Read(Run& run);
 
   TemporaryFile file_;
   std::string pending_;
   std::vector<Run> runs_;
   std::vector<Run*> heap_;
   bool merging_ = false;
+  MemoryCharge memory_;
 };
 
 }  // namespace underway::query

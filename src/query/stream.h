@@ -25,6 +25,9 @@ class Stream {
     return count;
   }
 
+  // Ends the last view, so that a long pipeline need not hold a large document at every stage.
+  virtual void Release() {}
+
   // Before a long wait: lets go of what it pins in the store, which ends the last view, and
   // returns about how many bytes of memory it still holds.
   virtual size_t Park() { return 0; }

@@ -1,27 +1,48 @@
 #include "query/temporary_file.h"
 
 #include <fcntl.h>
+#include <sys/resource.h>
 #include <sys/statvfs.h>
 #include <unistd.h>
 
+#include <atomic>
+
 #include "base/error.h"
+#include "base/operation.h"
 
 namespace underway::query {
 namespace {
 
 constexpr uint64_t kFreeBytesLeft = 512 << 20;
 
+std::atomic<uint64_t> open_files = 0;
+
+// Tables have half of the descriptors, and connections a third.
+void CheckRoomForFile() {
+  const Operation* const op = Operation::Current();
+  rlimit files{};
+  getrlimit(RLIMIT_NOFILE, &files);
+  if (op != nullptr && op->refusable() && open_files >= files.rlim_cur / 16) {
+    throw OverloadError("sorts and groups have too many files open");
+  }
+}
+
 }  // namespace
 
 // Not O_TMPFILE, which many file systems lack. A crash before the unlink leaves an empty file.
 TemporaryFile::TemporaryFile(std::string_view directory) {
+  CheckRoomForFile();
   std::string path = fmt::format("{}/sort-XXXXXX", directory);
   file_ = mkostemp(path.data(), O_CLOEXEC);
   if (file_ < 0) FailErrno("create a file for a large sort");
   unlink(path.c_str());
+  ++open_files;
 }
 
-TemporaryFile::~TemporaryFile() { close(file_); }
+TemporaryFile::~TemporaryFile() {
+  close(file_);
+  --open_files;
+}
 
 void TemporaryFile::Append(std::string_view bytes) {
   struct statvfs disk{};

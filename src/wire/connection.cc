@@ -55,20 +55,7 @@ void Recycle(std::string& buffer) {
   spare_buffers.push_back(std::move(spare));
 }
 
-const bson::Document& OverloadDetails() {
-  static const bson::Document details = bson::Builder().Add("overloaded", true).Finish();
-  return details;
-}
-
 }  // namespace
-
-// Of the codes that every driver retries, this one does not make it drop its connections.
-Error OverloadError(std::string_view why) {
-  return {Code::kExceededTimeLimit, fmt::format("the member is overloaded: {}", why),
-          std::string(OverloadDetails().bytes())};
-}
-
-bool IsOverload(const Error& error) { return error.details() == OverloadDetails().bytes(); }
 
 bool SharedState::MayDrop(size_t bytes) {
   const Clock::time_point now = Clock::now();

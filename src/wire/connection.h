@@ -32,9 +32,8 @@ class Connection;
 
 inline constexpr int kMaxOverlappingRequests = 1024;  // On one connection. Further ones wait.
 
-// Refuses work that was not begun. Drivers send it again.
-Error OverloadError(std::string_view why);
-bool IsOverload(const Error& error);
+using underway::IsOverload;
+using underway::OverloadError;
 
 // Answers the requests of one connection. Each OnRequest and OnRefused is followed by one Finish.
 class Handler {

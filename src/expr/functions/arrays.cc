@@ -101,8 +101,8 @@ Value Slice(const Call& call) {
   const Value array = call[0];
   const Value second = call[1];
   if (array.IsNullish() || second.IsNullish()) return Value::Null();
-  const std::vector<Value> elements = ElementsOf(call.ToArray(array, 28724));
-  const auto size = std::ssize(elements);
+  const View elements = call.ToArray(array, 28724);
+  const auto size = static_cast<int64_t>(elements.Count());
   const int64_t number = call.ToInt32(second, second.IsNumber() ? 28726 : 28725);
   int64_t begin = number < 0 ? std::max<int64_t>(size + number, 0) : 0;
   int64_t count = std::abs(number);
@@ -113,7 +113,13 @@ Value Slice(const Call& call) {
     if (count <= 0) call.Reject(28729, "a positive count", third);
     if (number >= 0) begin = std::min(number, size);
   }
-  return MakeArray(call, std::span(elements).subspan(begin, std::min(count, size - begin)));
+  Writer result(call.arena());
+  for (const Element& element : elements) {
+    if (begin-- > 0) continue;
+    if (count-- == 0) break;
+    result.Push(element.value);
+  }
+  return result.FinishArray();
 }
 
 Value SortArray(const Call& call) {
@@ -133,6 +139,8 @@ Value Zip(const Call& call) {
     inputs.push_back(call.ToArray(input.value, 34468).begin());
   }
   if (inputs.empty()) Fail(Code{34465}, "$zip needs at least one input");
+  Arena::Reservation reservation(call.arena());
+  reservation.Set(inputs.size() * sizeof(View::Iterator));
   const Value longest = call.has(1) ? call[1] : Bool(false);
   if (!longest.is(Type::kBool)) call.Reject(34463, "a boolean for useLongestLength", longest);
   std::vector<Value> defaults;

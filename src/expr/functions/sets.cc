@@ -11,54 +11,63 @@ namespace {
 
 using bson::Element;
 using bson::Value;
-using Set = std::set<Value, bson::ValueLess>;
 
-// What a member costs beyond its own bytes.
-constexpr size_t kSetNodeBytes = 64;
+class Set {
+ public:
+  explicit Set(const Call& call) : call_(call), reservation_(call.arena()) {}
+  Set(const Call& call, Value array, int code) : Set(call) { InsertAll(array, code); }
 
-void InsertAll(const Call& call, bson::View array, Set& set) {
-  for (const Element& element : array) {
-    call.arena().Work(1);
-    call.arena().CheckRoom(set.size() * kSetNodeBytes);
-    set.insert(element.value);
+  // Returns whether it is new.
+  bool Insert(Value value) {
+    constexpr size_t kNodeBytes = 64;
+    call_.arena().Work(1);
+    reservation_.Set(members_.size() * kNodeBytes);
+    return members_.insert(value).second;
   }
-}
+  void InsertAll(Value array, int code) {
+    for (const Element& element : call_.ToArray(array, code)) Insert(element.value);
+  }
+  void KeepOnly(const Set& other) {
+    std::erase_if(members_, [&](Value member) { return !other.members_.contains(member); });
+  }
 
-Set ToSet(const Call& call, Value array, int code) {
-  Set set;
-  InsertAll(call, call.ToArray(array, code), set);
-  return set;
-}
+  size_t size() const { return members_.size(); }
+  bool Includes(const Set& part) const {
+    return std::ranges::includes(members_, part.members_, bson::ValueLess());
+  }
 
-Value ToArray(const Call& call, const Set& set) {
-  Writer result(call.arena());
-  for (const Value member : set) result.Push(member);
-  return result.FinishArray();
-}
+  // Ends the set.
+  Value ToArray() {
+    Writer result(call_.arena());
+    reservation_.Set(0);
+    for (; !members_.empty(); members_.erase(members_.begin())) result.Push(*members_.begin());
+    return result.FinishArray();
+  }
+
+ private:
+  const Call& call_;
+  Arena::Reservation reservation_;
+  std::set<Value, bson::ValueLess> members_;
+};
 
 Value Union(const Call& call) {
-  Set all;
+  Set all(call);
   for (size_t i = 0; i < call.size(); ++i) {
     const Value array = call[i];
     if (array.IsNullish()) return Value::Null();
-    InsertAll(call, call.ToArray(array, 17043), all);
+    all.InsertAll(array, 17043);
   }
-  return ToArray(call, all);
+  return all.ToArray();
 }
 
 Value Intersection(const Call& call) {
-  Set common;
+  Set common(call);
   for (size_t i = 0; i < call.size(); ++i) {
     const Value array = call[i];
     if (array.IsNullish()) return Value::Null();
-    Set next = ToSet(call, array, 17047);
-    if (i == 0) {
-      common = std::move(next);
-    } else {
-      std::erase_if(common, [&](Value member) { return !next.contains(member); });
-    }
+    i == 0 ? common.InsertAll(array, 17047) : common.KeepOnly(Set(call, array, 17047));
   }
-  return ToArray(call, common);
+  return common.ToArray();
 }
 
 Value Difference(const Call& call) {
@@ -66,31 +75,26 @@ Value Difference(const Call& call) {
   const Value right = call[1];
   if (left.IsNullish() || right.IsNullish()) return Value::Null();
   const bson::View elements = call.ToArray(left, 17048);
-  Set seen = ToSet(call, right, 17049);
+  Set seen(call, right, 17049);
   Writer result(call.arena());
   for (const Element& element : elements) {
-    call.arena().CheckRoom(seen.size() * kSetNodeBytes);
-    if (seen.insert(element.value).second) result.Push(element.value);
+    if (seen.Insert(element.value)) result.Push(element.value);
   }
   return result.FinishArray();
 }
 
-bool Includes(const Set& whole, const Set& part) {
-  return std::ranges::includes(whole, part, bson::ValueLess());
-}
-
 Value Equals(const Call& call) {
-  const Set first = ToSet(call, call[0], 17044);
+  const Set first(call, call[0], 17044);
   for (size_t i = 1; i < call.size(); ++i) {
-    const Set other = ToSet(call, call[i], 17044);
-    if (other.size() != first.size() || !Includes(first, other)) return Bool(false);
+    const Set other(call, call[i], 17044);
+    if (other.size() != first.size() || !first.Includes(other)) return Bool(false);
   }
   return Bool(true);
 }
 
 Value IsSubset(const Call& call) {
-  const Set part = ToSet(call, call[0], 17046);
-  return Bool(Includes(ToSet(call, call[1], 17042), part));
+  const Set part(call, call[0], 17046);
+  return Bool(Set(call, call[1], 17042).Includes(part));
 }
 
 template <bool kDecisive, int kCode>

@@ -161,6 +161,43 @@ TEST_F(PipelineTest, GroupsThatOutgrowTheirTableGoOnFromDisk) {
   EXPECT_EQ(Run(stages, {.sort_options = {30'000, spill}}), Run(stages));
 }
 
+TEST_F(PipelineTest, AGroupThatSpillsMayShrinkItsValues) {
+  const std::string stages =
+      "[{'$group': {'_id': {'$mod': ['$firm', 20]}, "
+      "'last': {'$last': {'$substrBytes': ['long text', 0, {'$mod': ['$_id', 9]}]}}, "
+      "'all': {'$push': '$$ROOT'}}}, {'$sort': {'_id': 1}}]";
+  const std::string spill = directory_.path();
+  EXPECT_EQ(Run(stages, {.sort_options = {30'000, spill}}), Run(stages));
+}
+
+TEST_F(PipelineTest, EachFacetHasTheWholeMemoryOfAGroup) {
+  std::string facets = "'ids': [{'$group': {'_id': 1, 'all': {'$push': '$_id'}}}, {'$count': 'n'}]";
+  for (int i = 0; i < 12; ++i) facets += fmt::format(", 'f{}': [{{'$count': 'n'}}]", i);
+  const std::string spill = directory_.path();
+  EXPECT_EQ(Run("[{'$facet': {" + facets + "}}, {'$project': {'ids': 1}}]",
+                {.sort_options = {100'000, spill}}),
+            Results{Exactly(Doc("{'ids': [{'n': 1}]}"))});
+}
+
+TEST_F(PipelineTest, TheStagesOfAllFacetsCountTogether) {
+  std::string facets = "'f': []";
+  for (int i = 0; i < 1000; ++i) facets += fmt::format(", 'f{}': []", i);
+  EXPECT_EQ(ThrownCode([&] { Start("[{'$facet': {" + facets + "}}]"); }), 7749501);
+}
+
+TEST_F(PipelineTest, AMatchGuardsTheNext) {
+  EXPECT_EQ(Run("[{'$match': {'total': {'$gt': 0, '$lt': 4}}}, "
+                "{'$match': {'$expr': {'$divide': [1, '$total']}}}, {'$count': 'n'}]"),
+            Results{Exactly(Doc("{'n': 3}"))});
+}
+
+TEST_F(PipelineTest, AFieldThatIsNamedTwiceIsRemovedTwice) {
+  store_.Put("d.invoices",
+             {bson::Builder().Add("_id", -1).Add("firm", -1).Add("firm", 2).Finish()});
+  EXPECT_EQ(Run("[{'$match': {'_id': -1}}, {'$unset': 'firm'}]"),
+            Results{Exactly(Doc("{'_id': -1}"))});
+}
+
 TEST_F(PipelineTest, AConditionThatNoEarlierStageAffectsUsesAnIndex) {
   op_.SetInline(true);  // A scan would exceed the budget.
   EXPECT_EQ(Run("[{'$lookup': {'from': 'invoices', 'localField': '_id', 'foreignField': '_id', "

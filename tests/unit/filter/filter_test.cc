@@ -225,5 +225,28 @@ TEST(FilterTest, ARegularExpressionDoesBoundedWork) {
   EXPECT_TRUE(Filter::Parse(spec).Matches(WithText("\xff" + std::string(1 << 20, 'a') + "b")));
 }
 
+TEST(FilterTest, EachElementOfAnArrayCountsAsWork) {
+  bson::Builder bits;
+  bits.Open("a").OpenArray("$bitsAnySet");
+  bson::Builder patterns;
+  patterns.Open("a").OpenArray("$in");
+  bson::Builder document;
+  document.OpenArray("a");
+  for (int i = 0; i < 2000; ++i) {
+    bits.Push(i);
+    patterns.Push(bson::Value(bson::Type::kRegex, {"x\0\0", 3}));
+    document.Push(0);
+  }
+  const bson::Document zeros = document.Close().Finish();
+  for (const bson::Document& spec :
+       {bits.Close().Close().Finish(), patterns.Close().Close().Finish()}) {
+    const Filter filter = Filter::Parse(spec);
+    Operation killed;
+    killed.Kill();
+    const Operation::Scope scope(killed);
+    EXPECT_THROW(filter.Matches(zeros), Error);
+  }
+}
+
 }  // namespace
 }  // namespace underway::filter

@@ -1,0 +1,54 @@
+#include "base/memory_account.h"
+
+#include "base/error.h"
+#include "base/operation.h"
+
+namespace underway {
+namespace {
+
+// Accounts draw whole blocks, rounded down, so a small request is never refused.
+constexpr size_t kBlockBytes = 1 << 20;
+
+std::atomic<size_t> budget_blocks = MemoryAccount::kDefaultBudgetBytes / kBlockBytes;
+std::atomic<size_t> drawn_blocks = 0;
+
+size_t BlocksBetween(size_t less, size_t more) { return more / kBlockBytes - less / kBlockBytes; }
+
+}  // namespace
+
+void MemoryAccount::SetBudget(size_t bytes) { budget_blocks = bytes / kBlockBytes; }
+
+void MemoryAccount::Take(size_t bytes) {
+  const size_t before = bytes_.fetch_add(bytes);
+  const size_t blocks = BlocksBetween(before, before + bytes);
+  if (blocks == 0) return;
+  const bool overdrawn = (drawn_blocks += blocks) > budget_blocks && refusable_;
+  const bool too_much = before + bytes > kMaxBytes;
+  if (!overdrawn && !too_much) return;
+  Return(bytes);
+  if (too_much) {
+    Fail(Code::kExceededMemoryLimit, "one request may use {} MiB of memory", kMaxBytes >> 20);
+  }
+  throw OverloadError("requests and cursors hold too much memory");
+}
+
+void MemoryAccount::Return(size_t bytes) {
+  const size_t before = bytes_.fetch_sub(bytes);
+  if (const size_t blocks = BlocksBetween(before - bytes, before)) drawn_blocks -= blocks;
+}
+
+bool MemoryAccount::IsTight() const {
+  return bytes_ > kMaxBytes / 2 || drawn_blocks > budget_blocks / 2;
+}
+
+void MemoryCharge::Settle(size_t bytes) {
+  const size_t now = Rounded(bytes);
+  const size_t before = Rounded(bytes_);
+  if (account_) return now > before ? account_->Take(now - before) : account_->Return(before - now);
+  Operation* const op = Operation::Current();
+  if (op == nullptr || now < before) return;
+  op->memory()->Take(now);
+  account_ = op->memory();
+}
+
+}  // namespace underway
