@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "base/error.h"
 #include "bson/key.h"
 
 namespace underway::query {
@@ -110,6 +111,7 @@ KeyScan::KeyScan(const store::CollectionView& collection, const Table& table,
 
 bool KeyScan::Next(Operation& op, Stats& stats, int64_t pause_at) {
   if (!cursor_) return false;
+  parked_at_.reset();
   if (std::exchange(started_, true) && target_.empty()) cursor_->Next();
   do {
     if (!target_.empty()) MoveToTarget();
@@ -166,7 +168,18 @@ void KeyScan::SkipFields(size_t count) {
 }
 
 void KeyScan::Park() {
-  if (cursor_ && started_) cursor_->Park();
+  if (!cursor_ || !started_ || parked_at_) return;
+  parked_at_ = cursor_->key();
+  cursor_->Park();
+}
+
+void KeyScan::Unpark() {
+  if (!parked_at_) return;
+  cursor_->Seek(forward() ? *parked_at_ : *parked_at_ + '\0');
+  if (!cursor_->Valid() || cursor_->key() != *parked_at_) {
+    Fail(Code::kDataCorruptionDetected, "an entry has left the snapshot of a cursor");
+  }
+  parked_at_.reset();
 }
 
 }  // namespace underway::query

@@ -37,8 +37,11 @@ class KeyScan {
   bool ended() const { return !cursor_; }
   // Makes Next pass over all entries that share their first `count` fields with this one.
   void SkipFields(size_t count);
+  // Only key() and Next may follow, until Unpark returns to the same entry.
   void Park();
+  void Unpark();
 
+  std::string_view key() const { return parked_at_ ? *parked_at_ : cursor_->key(); }
   const store::Cursor& cursor() const { return *cursor_; }
 
  private:
@@ -52,6 +55,7 @@ class KeyScan {
   FieldBounds checked_;
   std::optional<store::Cursor> cursor_;  // none after the end
   std::string target_;                   // where to seek before going on, if not empty
+  std::optional<std::string> parked_at_;
   bool started_ = false;
 };
 

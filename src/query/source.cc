@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "base/error.h"
+#include "base/memory_account.h"
 #include "bson/key.h"
 #include "index/hint.h"
 #include "query/key_scan.h"
@@ -21,8 +22,8 @@ namespace {
 constexpr int64_t kBulkScanBytes = 64 << 20;
 // What remembering a document takes besides its key.
 constexpr size_t kSeenOverheadBytes = 64;
-// About what a cursor pins: a block of each level.
-constexpr size_t kOpenCursorBytes = 64 << 10;
+// About what a scan holds while it is parked, besides its key.
+constexpr size_t kParkedScanBytes = 1 << 10;
 
 // A list of _id values. Looking one up is cheaper than seeking to it.
 class IdSource : public Source {
@@ -89,15 +90,21 @@ class MergedScans {
     if (heap_.empty()) return false;
     std::ranges::pop_heap(heap_, Later());
     current_ = &scans_[heap_.back().scan];
+    current_->Unpark();
     return true;
   }
 
   KeyScan& current() { return *current_; }
 
-  // Merged scans stay as they are: their keys are compared without being copied.
+  // An open scan would pin every table and memtable of its moment.
   size_t Park() {
     if (single_) single_->Park();
-    return scans_.size() * kOpenCursorBytes;
+    size_t bytes = 0;
+    for (KeyScan& scan : scans_) {
+      scan.Park();
+      bytes += kParkedScanBytes + (scan.ended() ? 0 : 2 * scan.key().size());
+    }
+    return bytes;
   }
 
  private:
@@ -121,7 +128,7 @@ class MergedScans {
   std::function<bool(const Head&, const Head&)> Later() const {
     return [this](const Head& a, const Head& b) {
       const auto suffix = [&](const Head& head) {
-        return scans_[head.scan].cursor().key().substr(head.prefix_size);
+        return scans_[head.scan].key().substr(head.prefix_size);
       };
       return candidate_.direction == store::Direction::kForward ? suffix(a) > suffix(b)
                                                                 : suffix(a) < suffix(b);
@@ -178,7 +185,7 @@ class ScanSource : public Source {
     scans_.current().SkipFields(candidate_.distinct_fields);
   }
 
-  size_t Park() override { return scans_.Park() + seen_bytes_; }
+  size_t Park() override { return scans_.Park() + seen_bytes_.bytes(); }
 
  private:
   const store::Cursor& cursor() { return scans_.current().cursor(); }
@@ -222,9 +229,9 @@ class ScanSource : public Source {
   bool IsRepeat(Operation& op) {
     const std::string_view document = cursor().doc_key();
     if (seen_.contains(std::string(document))) return true;
-    if (seen_bytes_ < shared_.memory_bytes) {
+    if (seen_bytes_.bytes() < shared_.memory_bytes) {
+      seen_bytes_.Add(document.size() + kSeenOverheadBytes);
       seen_.emplace(document);
-      seen_bytes_ += document.size() + kSeenOverheadBytes;
       return false;
     }
     index::Keys keys;
@@ -245,7 +252,7 @@ class ScanSource : public Source {
   const bool distinct_elements_;
   const bool may_repeat_;
   absl::flat_hash_set<std::string> seen_;
-  size_t seen_bytes_ = 0;
+  MemoryCharge seen_bytes_;
 
   store::Record record_;
   std::optional<bson::View> whole_;

@@ -1,6 +1,8 @@
 // Which plan a query gets, and how much it reads.
 #include <gmock/gmock.h>
 
+#include <thread>
+
 #include "bson/builder.h"
 #include "bson/json.h"
 #include "query/bounds.h"
@@ -70,6 +72,7 @@ class PlanTest : public testing::Test {
   }
 
   std::optional<TestCollection> collection_;
+  Operation op_;
 };
 
 TEST_F(PlanTest, ReadsIdsByPointAndByRange) {
@@ -94,6 +97,56 @@ TEST_F(PlanTest, ReadsNoMoreThanItReturnsWhenAnIndexGivesTheOrder) {
             "IXSCAN firm_day: 5 results, 7 keys, 5 documents");
   EXPECT_EQ(Run(R"({"filter": {"firm": 3}, "sort": {"_id": -1}, "limit": 5})"),
             "IXSCAN firm: 5 results, 5 keys, 5 documents");
+}
+
+TEST_F(PlanTest, ParkedScansThatAreMergedPinNoWrites) {
+  Load();
+  AddIndex("firm_day", R"({"firm": 1, "day": 1})");
+  store::Store& store = collection_->db().store();
+  for (const int direction : {1, -1}) {
+    const Request request(fmt::format(
+        R"({{"filter": {{"firm": {{"$in": [3, 4, 5]}}}}, "sort": {{"day": {}}}}})", direction));
+    const auto plan = Open(collection_->Current(), kNs, request.query());
+    std::vector<bson::Document> expected =
+        ReadAll(*Open(collection_->Current(), kNs, request.query()), SIZE_MAX);
+    EXPECT_EQ(bson::Document(*plan->Next(op_)), expected.front());
+    expected.erase(expected.begin());
+    plan->Park();
+    constexpr size_t kKeyBytes = 8 << 20;
+    const std::string firm(kKeyBytes, 'x');
+    collection_->Put({bson::Builder().Add("_id", -2 + direction).Add("firm", firm).Finish()});
+    store.Barrier();
+    // The flush lets go of its memtables just after it has ended.
+    const Deadline patience = Clock::now() + std::chrono::seconds(30);
+    const auto pinned = [&] { return store.statistics().memtable_bytes >= kKeyBytes; };
+    while (pinned() && Clock::now() < patience) std::this_thread::yield();
+    EXPECT_FALSE(pinned());
+    EXPECT_EQ(ReadAll(*plan), expected);
+  }
+}
+
+TEST_F(PlanTest, AConditionThatFailsWhereAnotherIsFalseFailsNoPlan) {
+  Load();
+  AddIndex("firm", R"({"firm": 1})");
+  AddIndex("day", R"({"day": 1})");
+  const std::string fails_at_zero = R"({"$gt": [{"$divide": [1, "$firm"]}, 0]})";
+  for (const char* filter :
+       {R"({{"$expr": {0}, "firm": {{"$gt": 0, "$lt": 3}}}})",
+        R"({{"$and": [{{"firm": {{"$gt": 0, "$lt": 3}}}}, {{"$expr": {0}}}]}})",
+        R"({{"$and": [{{"$expr": {0}}}, {{"$expr": {{"$in": ["$firm", [1, 2]]}}}}]}})",
+        R"({{"$expr": {{"$and": [{0}, {{"$gt": ["$firm", 0]}}, {{"$gt": [3, "$firm"]}}]}}}})",
+        R"({{"$expr": {0}, "$or": [{{"firm": 1, "$expr": {0}}}, {{"firm": 2}}]}})"}) {
+    for (const char* hint : {R"("firm")", R"("day")", R"({"$natural": 1})"}) {
+      const std::string spec = fmt::format(fmt::runtime(filter), fails_at_zero);
+      EXPECT_THAT(Run(fmt::format(R"({{"filter": {}, "hint": {}}})", spec, hint)),
+                  HasSubstr(" 40 results"));
+    }
+  }
+  EXPECT_THAT(Run(fmt::format(R"({{"filter": {{"$or": [{{"$expr": {}}}, {{"firm": 0}}]}}}})",
+                              fails_at_zero)),
+              HasSubstr(" 2000 results"));
+  EXPECT_THROW(Run(fmt::format(R"({{"filter": {{"$expr": {}, "firm": 0}}}})", fails_at_zero)),
+               Error);
 }
 
 TEST_F(PlanTest, CountsKeysToChooseAmongIndexes) {
