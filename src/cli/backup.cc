@@ -17,6 +17,7 @@
 #include "member/member.h"
 #include "replica/directory.h"
 #include "replica/log_tail.h"
+#include "store/check.h"
 
 namespace underway::cli {
 namespace {
@@ -24,6 +25,7 @@ namespace {
 namespace fs = std::filesystem;
 using client::Client;
 using client::Command;
+using Members = std::vector<std::string>;
 
 // Since 2, a backup may hold the end of a log. One without it is still written as 1.
 constexpr int32_t kVersion = 2;
@@ -66,6 +68,11 @@ SavedFile Measure(const fs::path& store, const std::string& name) {
   return file;
 }
 
+// Releases before 0.5 do not say.
+bool HasUniqueIndexes(bson::View opened) {
+  return opened["hasUniqueIndexes"].missing() || ToBool(Field(opened, "hasUniqueIndexes"));
+}
+
 struct Backup : SetOptions {
   void AddTo(CLI::App& command) {
     command.add_option("directory", directory, "Where to put it; missing or empty")->required();
@@ -81,8 +88,7 @@ struct Backup : SetOptions {
     }
     Client client(Uri());
     const bool chosen = !from.empty();
-    if (!chosen) from = CurrentMember(client);
-    const bson::Document opened = Ask(client, Command("openCheckpoint", 1));
+    const bson::Document opened = Open(client, chosen ? Members{from} : CurrentMembers(client));
     Contents contents = bson::record::GetFields<Contents>(opened);
     const bool unconfirmed = std::ranges::any_of(contents.files, [](const SavedFile& file) {
       return file.name.starts_with(replica::kLogTailName);
@@ -99,24 +105,31 @@ struct Backup : SetOptions {
     for (size_t number = 0; number < contents.files.size(); ++number) {
       SavedFile& file = contents.files[number];
       Fetch(client, opened["id"], number, file, display);
+      Check(client, opened["id"], number, file);
       file = Measure(directory / "store", file.name);
     }
+    store::CheckCheckpoint(directory / "store");
     log::Disk::Real().Replace(directory / "manifest",
                               bson::EncodeRecord(contents, unconfirmed ? kVersion : 1).bytes());
     log::Disk::Real().SyncDirectory(fs::absolute(directory) / "..");
     Ask(client, Command("closeCheckpoint", opened["id"]));
-    Print(Command("ok", true)
-              .Add("from", from)
-              .Add("position", contents.position.number())
-              .Add("bytes", total_bytes)
-              .Add("unconfirmed", unconfirmed)
-              .Finish(),
-          Printable(fmt::format("Saved {:.1f} MiB from {}, at log position {}, in {}",
-                                static_cast<double>(total_bytes) / (1 << 20), from,
-                                contents.position, directory.string())) +
-              (unconfirmed ? "\nIt has no leader, so the backup includes the end of its log, where "
-                             "some writes may never have been acknowledged.\n"
-                           : "\n"));
+    Print(
+        Command("ok", true)
+            .Add("from", from)
+            .Add("position", contents.position.number())
+            .Add("bytes", total_bytes)
+            .Add("unconfirmed", unconfirmed)
+            .Add("hasUniqueIndexes", HasUniqueIndexes(opened))
+            .Finish(),
+        Printable(fmt::format("Saved {:.1f} MiB from {}, at log position {}, in {}",
+                              static_cast<double>(total_bytes) / (1 << 20), from, contents.position,
+                              directory.string())) +
+            (unconfirmed ? "\nIt has no leader, so the backup includes the end of its log, where "
+                           "some writes may never have been acknowledged.\n"
+                         : "\n") +
+            (HasUniqueIndexes(opened) ? ""
+                                      : "It is still building a unique index. A restored set holds "
+                                        "that collection's writes until it has built it.\n"));
     return true;
   }
 
@@ -124,9 +137,11 @@ struct Backup : SetOptions {
     return client.RunOn(from, "admin", command.Finish());
   }
 
-  // A follower if one catches up within a few seconds, to spare the leader.
-  static std::string CurrentMember(Client& client) {
+  // The followers that are first to catch up, within a few seconds, to spare the leader. Then the
+  // leader.
+  static Members CurrentMembers(Client& client) {
     const int64_t position = client::PinSnapshot(client);
+    Members current;
     for (const auto until = Clock::now() + std::chrono::seconds(5);;) {
       const bson::Document status = client.Run("admin", Command("replSetGetStatus", 1).Finish());
       const bson::View members = ToArray(Field(status, "members"));
@@ -134,11 +149,42 @@ struct Backup : SetOptions {
         const bson::View member = ToDocument(element);
         if (ToString(Field(member, "stateStr")) == "SECONDARY" &&
             ToInteger(Field(member, "appliedPosition")) >= position) {
-          return std::string(ToString(Field(member, "name")));
+          current.emplace_back(ToString(Field(member, "name")));
         }
       }
-      if (members.Count() == 1 || Clock::now() > until) return client.Leader();
+      if (!current.empty() || members.Count() == 1 || Clock::now() > until) break;
       std::this_thread::sleep_for(std::chrono::milliseconds(100));
+    }
+    current.push_back(client.Leader());
+    return current;
+  }
+
+  // Sets `from` to the first of `members` that has every unique index, or else to the last.
+  bson::Document Open(Client& client, const Members& members) {
+    for (size_t i = 0;; ++i) {
+      from = members[i];
+      bson::Document opened = Ask(client, Command("openCheckpoint", 1));
+      if (HasUniqueIndexes(opened) || i + 1 == members.size()) return opened;
+      Ask(client, Command("closeCheckpoint", opened["id"]));
+    }
+  }
+
+  void Check(Client& client, bson::Value id, size_t number, const SavedFile& file) const {
+    try {
+      store::CheckFile(directory / "store" / file.name);
+    } catch (const Error& error) {
+      if (error.code() != Code::kDataCorruptionDetected) throw;
+      bson::Builder request = Command("closeCheckpoint", id);
+      request.Add("damagedFile", uint64_t{number});
+      std::string told = "It checks its own file, and repairs itself if it can";
+      try {
+        Ask(client, std::move(request));
+      } catch (const Error& refusal) {
+        told = fmt::format("It has not checked its own file ({})", refusal.what());
+      }
+      Fail(Code::kDataCorruptionDetected,
+           "the copy from {} is damaged: {}. {}. Delete this backup and begin again", from,
+           error.what(), told);
     }
   }
 

@@ -9,9 +9,11 @@ uint64_t CheckpointId(const Call& call) { return ToInteger(call.request().body.f
 
 void OpenCheckpoint(Call& call) {
   call.op().RequirePool();
+  const bool complete = call.member().machine().Has(replica::Completeness::kUniqueIndexes);
   const replica::Manifest manifest = call.member().replica().OpenCheckpoint();
   call.set_position(manifest.position);
   bson::Builder& reply = call.reply();
+  reply.Add("hasUniqueIndexes", complete);
   reply.Add("id", manifest.id).Add("position", manifest.position.number()).OpenArray("files");
   for (const replica::Manifest::File& file : manifest.files) {
     reply.PushOpen().Add("name", file.name).Add("bytes", file.bytes).Close();
@@ -29,6 +31,9 @@ void ReadCheckpoint(Call& call) {
 
 void CloseCheckpoint(Call& call) {
   call.op().RequirePool();
+  if (const std::optional<int64_t> file = call.arguments().Count("damagedFile")) {
+    call.member().replica().RecheckCheckpoint(CheckpointId(call), *file);
+  }
   call.member().replica().CloseCheckpoint(CheckpointId(call));
 }
 
@@ -50,7 +55,13 @@ std::vector<Command> BackupCommands() {
        {"file", "offset"},
        "",
        kOnAdmin},
-      {"closeCheckpoint", CloseCheckpoint, Kind::kLocal, Need::kAdmin, {}, "", kOnAdmin},
+      {"closeCheckpoint",
+       CloseCheckpoint,
+       Kind::kLocal,
+       Need::kAdmin,
+       {"damagedFile"},
+       "",
+       kOnAdmin},
   };
 }
 

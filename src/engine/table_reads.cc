@@ -88,6 +88,23 @@ class LocalFiles : public rocksdb::FileSystemWrapper {
 
   const char* Name() const override { return "underway.local"; }
 
+  // RocksDB's own two say "not found" also of what they may not look at, and that means damage.
+  IOStatus FileExists(const std::string& path, const rocksdb::IOOptions& /*options*/,
+                      rocksdb::IODebugContext* /*debug*/) override {
+    if (access(path.c_str(), F_OK) == 0) return IOStatus::OK();
+    if (errno == ENOENT || errno == ENOTDIR) return IOStatus::NotFound();
+    return FromErrno(path);
+  }
+
+  IOStatus GetChildren(const std::string& path, const rocksdb::IOOptions& options,
+                       std::vector<std::string>* names, rocksdb::IODebugContext* debug) override {
+    IOStatus status = target()->GetChildren(path, options, names, debug);
+    if (status.IsNotFound() && access(path.c_str(), R_OK) != 0 && errno == EACCES) {
+      return FromErrno(path);
+    }
+    return status;
+  }
+
   IOStatus NewRandomAccessFile(const std::string& path, const rocksdb::FileOptions& options,
                                std::unique_ptr<rocksdb::FSRandomAccessFile>* file,
                                rocksdb::IODebugContext* debug) override {

@@ -12,6 +12,13 @@ namespace {
 constexpr uint64_t kEverything = std::numeric_limits<uint64_t>::max();
 constexpr size_t kUsualOpeningBytes = 8 << 10;
 constexpr size_t kOpeningLimitBytes = 256 << 10;
+constexpr int kReadTries = 3;
+
+bool Reads(const File& file, uint64_t offset) try {
+  return !file.Read(offset, 1).empty();
+} catch (const Error&) {
+  return false;
+}
 
 // A segment and its first frame, which is missing if that is damaged.
 struct Head {
@@ -111,11 +118,14 @@ size_t FindRestart(const std::vector<Head>& heads, size_t from, Position unneede
 }  // namespace
 
 std::string ReadOrNothing(const File& file, uint64_t offset, size_t size) {
-  try {
-    return file.Read(offset, std::min<uint64_t>(size, file.Size()));
-  } catch (const Error&) {
-    return {};
+  for (int tries = 0; tries < kReadTries; ++tries) {
+    try {
+      return file.Read(offset, std::min<uint64_t>(size, file.Size()));
+    } catch (const Error&) {
+      if (!Reads(file, 0) && !Reads(file, file.Size() - 1)) throw;
+    }
   }
+  return {};
 }
 
 Scanned Scan(Disk& disk, const std::filesystem::path& directory, Position unneeded,

@@ -19,7 +19,8 @@ namespace underway::log {
 inline constexpr std::string_view kSuspectName = "SUSPECT";
 inline constexpr uint64_t kScanBytes = 32 << 20;
 
-// Unreadable bytes count as damaged ones.
+// Bytes that fail to read again and again, while others of the file do read, count as damaged ones.
+// If none reads, that says nothing about the bytes, and it throws.
 std::string ReadOrNothing(const File& file, uint64_t offset, size_t size);
 
 struct Scanned {

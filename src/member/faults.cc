@@ -26,11 +26,6 @@ constexpr std::chrono::seconds kLeastLifetime{2};
 const Clock::time_point kStarted = Clock::now();
 std::atomic<bool> stopping = false;
 
-bool IsDamage(const std::exception& fault) {
-  const auto* error = dynamic_cast<const Error*>(&fault);
-  return error != nullptr && error->code() == Code::kDataCorruptionDetected;
-}
-
 // Returns only if it fails, or the member is meant to stop.
 void StartAgain() {
   std::vector<std::string> arguments;
@@ -51,34 +46,38 @@ void StartAgain() {
 // Inside the store's directory, so that it is set aside with it.
 fs::path DamageNote(const Options& options) { return StorePath(options.directory) / "DAMAGED"; }
 
-// A set that was shrunk or forced to one member may still have a longer `--members`.
-bool LogNamesNoOther(const replica::Directory& directory, const MemberId& self) {
-  if (!fs::exists(directory.log)) return false;
-  const log::Scanned scanned =
-      log::Scan(log::Disk::Real(), directory.log, kMaxPosition, /*from_device=*/true);
-  const raft::Config& config = scanned.contents.index.config();
-  return config.members.size() == 1 && config.Find(self) != nullptr;
+raft::LogIndex ReadLogIndex(const replica::Directory& directory) {
+  if (!fs::exists(directory.log)) return {};
+  return log::Scan(log::Disk::Real(), directory.log, kMaxPosition, /*from_device=*/true)
+      .contents.index;
 }
 
-void OnStoreFault(const Options& options, bool alone, const Error& fault) {
-  if (IsDamage(fault)) {
-    if (alone || options.members.size() == 1) {
-      static std::once_flag said;
-      std::call_once(said, [&] {
-        LogError("{}. This is the only copy, so the member serves what it can", fault.what());
-      });
-      return;
-    }
-    std::ofstream(DamageNote(options)) << fault.what();
-  }
-  Halt(fault);
+// A set that was shrunk or forced to one member may still have a longer `--members`.
+bool IsAlone(const Options& options, const raft::Config& config) {
+  return options.members.size() == 1 ||
+         (config.members.size() == 1 && config.Find(options.self) != nullptr);
 }
 
 }  // namespace
 
+bool IsDamage(const std::exception& fault) {
+  const auto* error = dynamic_cast<const Error*>(&fault);
+  return error != nullptr && error->code() == Code::kDataCorruptionDetected;
+}
+
 fs::path StorePath(const fs::path& directory) { return directory / "store"; }
 
 void NoteStopping() { stopping = true; }
+
+bool IsStopping() { return stopping; }
+
+bool HasOnlyCopy(const Options& options) {
+  return IsAlone(options, ReadLogIndex(replica::Directory(options.directory)).config());
+}
+
+void NoteDamage(const Options& options, const Error& damage) {
+  std::ofstream(DamageNote(options)) << damage.what();
+}
 
 void Halt(const std::exception& fault) {
   static std::mutex first_fault;
@@ -91,7 +90,7 @@ void Halt(const std::exception& fault) {
   _exit(1);
 }
 
-std::unique_ptr<store::Store> OpenStore(const Options& options, const std::atomic<bool>& alone) {
+std::unique_ptr<store::Store> OpenStore(const Options& options, Repair& repair) {
   const auto open = [&] {
     return std::make_unique<store::Store>(store::Options{
         .directory = StorePath(options.directory),
@@ -99,10 +98,12 @@ std::unique_ptr<store::Store> OpenStore(const Options& options, const std::atomi
         .threads = options.threads,
         .scheduler = std::make_shared<runtime::Scheduler>(
             [directory = options.directory] { return runtime::Machine::Read(directory); }),
-        .on_fault = [options, &alone](const Error& fault) {
-          OnStoreFault(options, alone, fault);
-        }});
+        .on_fault = [&repair](const Error& fault) { repair.OnStoreFault(fault); }});
   };
+  const replica::Directory directory(options.directory);
+  if (fs::exists(DamageNote(options)) && HasOnlyCopy(options)) {
+    fs::remove(DamageNote(options));
+  }
   std::string damage;
   try {
     if (!fs::exists(DamageNote(options))) return open();
@@ -111,16 +112,17 @@ std::unique_ptr<store::Store> OpenStore(const Options& options, const std::atomi
     if (!IsDamage(error)) throw;
     damage = error.what();
   }
-  // The set must verify this member anew, which also withdraws its votes for indexes.
-  log::Mark(log::Mark::PathFor(options.self)).Remove();
-  const replica::Directory directory(options.directory);
-  if (options.members.size() == 1 || LogNamesNoOther(directory, options.self)) {
+  const raft::LogIndex log = ReadLogIndex(directory);
+  if (IsAlone(options, log.config())) {
     Fail(Code::kDataCorruptionDetected,
          "the store is damaged and no other member has a copy, so restore a backup: {}", damage);
   }
+  // The set must verify this member anew, which also withdraws its votes for indexes.
+  log::Mark(log::Mark::PathFor(options.self)).Remove();
   LogError("the store is damaged: {}. It is moved to {}, and this member will catch up", damage,
            directory.damaged.string());
-  directory.SetAside(StorePath(options.directory));
+  directory.SetAside(StorePath(options.directory), log.last().term);
+  repair.OnStoreReplaced();
   return open();
 }
 

@@ -4,14 +4,16 @@
 // not touched at all if no other member could hold a copy.
 #pragma once
 
-#include <atomic>
 #include <exception>
 #include <memory>
 
 #include "member/member.h"
+#include "member/repair.h"
 #include "store/store.h"
 
 namespace underway::member {
+
+bool IsDamage(const std::exception& fault);
 
 // Logs the fault and ends the process. After damage it starts the same command line again, since
 // recovery then repairs the member with no operator.
@@ -19,10 +21,16 @@ namespace underway::member {
 
 // From now on Halt does not start the process again, which would lose a signal to stop.
 void NoteStopping();
+bool IsStopping();
 
-// Opens the store, or a new empty one if it is damaged. Damage found later leads back here, unless
-// `alone`, which must outlive the store, then says that the set has no other member.
-std::unique_ptr<store::Store> OpenStore(const Options& options, const std::atomic<bool>& alone);
+// Has the next start set the store aside.
+void NoteDamage(const Options& options, const Error& damage);
+
+// By `--members` and the log, for a member that is not running.
+bool HasOnlyCopy(const Options& options);
+
+// Opens the store, or a new empty one if it is damaged. Any other failure changes nothing.
+std::unique_ptr<store::Store> OpenStore(const Options& options, Repair& repair);
 
 std::filesystem::path StorePath(const std::filesystem::path& directory);
 

@@ -13,6 +13,7 @@
 #include "log/disk.h"
 #include "member/directory_lock.h"
 #include "member/faults.h"
+#include "member/repair.h"
 #include "member/store_machine.h"
 #include "raft/config.h"
 #include "replica/directory.h"
@@ -93,12 +94,11 @@ replica::Options ReplicaOptions(const Options& options) {
           .second_key = ReadKey(options.second_key_file),
           .tls = options.tls,
           .newest_format = catalog::kNewestFormat,
-          .set_version = options.set_version,
-          .halt = Halt};
+          .set_version = options.set_version};
 }
 
 std::unique_ptr<store::Store> TakeOver(const DirectoryLock& directory_lock, const Options& options,
-                                       const std::atomic<bool>& alone) {
+                                       Repair& repair) {
   directory_lock.Check(options.set_name, options.self);
   try {
     store::Store::CheckVersion(StorePath(options.directory));
@@ -106,7 +106,7 @@ std::unique_ptr<store::Store> TakeOver(const DirectoryLock& directory_lock, cons
     if (error.code() != Code::kDataCorruptionDetected) throw;  // OpenStore deals with damage.
   }
   directory_lock.Stamp(options.set_name, options.self);
-  return OpenStore(options, alone);
+  return OpenStore(options, repair);
 }
 
 void KeepFilesPrivate() { umask(S_IRWXG | S_IRWXO); }
@@ -114,12 +114,16 @@ void KeepFilesPrivate() { umask(S_IRWXG | S_IRWXO); }
 }  // namespace
 
 struct Member::Impl {
-  Impl(Options given, replica::Options replica_options)
+  Impl(Options given, replica::Options replica_options, Repair& repair)
       : options(std::move(given)),
         directory_lock(options.directory),
-        store(TakeOver(directory_lock, options, alone)),
+        store(TakeOver(directory_lock, options, repair)),
         applier(*store, options.threads),
-        machine(*store, applier, [this](const auto& install) { WithoutJobs(install); }),
+        machine(*store, applier,
+                [this, &repair](const auto& install) {
+                  WithoutJobs(install);
+                  repair.OnStoreReplaced();
+                }),
         replica(std::move(replica_options), machine),
         pool("write",
              options.threads > 0 ? options.threads : store->scheduler().machine().threads()),
@@ -129,13 +133,6 @@ struct Member::Impl {
               .threads = options.threads,
               .progress_file = options.directory / kJobProgressName}) {
     applier.FollowSetVersion([this] { return replica.set_version(); });
-    NoteMembers();
-    replica.OnStatusChange([this] { NoteMembers(); });
-  }
-
-  void NoteMembers() {
-    const std::vector<replica::MemberStatus> members = replica.status().members;
-    alone = members.size() == 1 && members.front().id == options.self;
   }
 
   void WithoutJobs(const std::function<void()>& action) {
@@ -155,7 +152,6 @@ struct Member::Impl {
   std::mutex jobs_mutex;
   bool jobs_running = false;
   std::once_flag stopped;
-  std::atomic<bool> alone = false;
 
   DirectoryLock directory_lock;
   const std::unique_ptr<store::Store> store;
@@ -171,15 +167,24 @@ Member::Member(Options options) {
   replica::Options replica_options = ReplicaOptions(options);
   KeepFilesPrivate();
   options.directory = fs::absolute(options.directory);
-  impl_ = std::make_unique<Impl>(std::move(options), std::move(replica_options));
+  repair_ = std::make_unique<Repair>(options);
+  replica_options.halt = [this](const std::exception& fault) { repair_->Halt(fault); };
+  try {
+    impl_ = std::make_unique<Impl>(std::move(options), std::move(replica_options), *repair_);
+  } catch (const Error&) {
+    repair_->OnFailedStart();
+    throw;
+  }
   impl_->RunJobs(true);
   impl_->replica.Start();
+  repair_->Start(impl_->replica);
 }
 
 Member::~Member() { Stop(); }
 
 void Member::Stop() {
   std::call_once(impl_->stopped, [this] {
+    repair_->Stop();
     const replica::Status status = replica().status();
     if (status.leader == status.self && status.members.size() > 1) {
       const auto ended = std::make_shared<std::promise<void>>();
@@ -203,6 +208,7 @@ void Member::Stop() {
 const Options& Member::options() const { return impl_->options; }
 store::Store& Member::store() { return *impl_->store; }
 apply::Applier& Member::applier() { return impl_->applier; }
+replica::StateMachine& Member::machine() { return impl_->machine; }
 replica::Replica& Member::replica() { return impl_->replica; }
 write::Writer& Member::writer() { return impl_->writer; }
 job::Engine& Member::jobs() { return impl_->jobs; }
@@ -215,6 +221,10 @@ std::vector<bson::Document> Member::ListJobs(bool all) {
 
 // The copy is left as a download that was about to be installed, which the first start finishes.
 void Restore(const fs::path& backup, const fs::path& directory) {
+  for (const fs::directory_entry& entry : fs::directory_iterator(backup)) {
+    store::CheckFile(entry.path());
+  }
+  store::CheckCheckpoint(backup);
   KeepFilesPrivate();
   const DirectoryLock directory_lock(directory);
   for (const fs::directory_entry& entry : fs::directory_iterator(directory)) {
@@ -239,6 +249,7 @@ void Restore(const fs::path& backup, const fs::path& directory) {
     StoreMachine machine(store, applier, [](const auto& install) { install(); });
     replica::SwitchStore(paths, machine);
     replica::ApplyLogTail(tail, machine);
+    replica::MakeDirectory(paths.install);  // It tells the first start that this is a new set.
   }
   // Until this stamp, a member refuses the directory, so half a restore is never served.
   directory_lock.Stamp("", "");

@@ -5,8 +5,9 @@
 // Invariant: one process at a time uses a directory, and only its user can read it.
 //
 // A fault that it cannot serve through, such as a failed sync, is logged and ends the process with
-// exit status 1. The same command line recovers once the cause is gone. On finding damaged files
-// the process starts itself again, sets them aside and catches up from the other members.
+// exit status 1. The same command line recovers once the cause is gone. On finding damaged files,
+// and once the set can spare it, the process starts itself again, sets them aside and catches up
+// from the other members.
 #pragma once
 
 #include <filesystem>
@@ -34,6 +35,8 @@ class Engine;
 }
 
 namespace underway::member {
+
+class Repair;
 
 struct Options {
   std::filesystem::path directory;  // Created if missing.
@@ -69,6 +72,7 @@ class Member {
   const Options& options() const;
   store::Store& store();
   apply::Applier& applier();
+  replica::StateMachine& machine();
   replica::Replica& replica();
   write::Writer& writer();
   job::Engine& jobs();
@@ -78,11 +82,13 @@ class Member {
 
  private:
   struct Impl;
+  std::unique_ptr<Repair> repair_;
   std::unique_ptr<Impl> impl_;
 };
 
 // Makes `directory`, which must be missing or empty, hold the store in `backup`: the files of
 // Replica::OpenCheckpoint under their names. Members started on such directories found a new set.
+// It first reads every block, and throws if one is damaged.
 void Restore(const std::filesystem::path& backup, const std::filesystem::path& directory);
 
 }  // namespace underway::member

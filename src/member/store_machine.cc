@@ -35,13 +35,17 @@ std::string StoreMachine::ReadCheckpoint(const std::filesystem::path& file, uint
   Fail(Code::kNoSuchKey, "the checkpoint has lost a file: {}", error.what());
 }
 
-bool StoreMachine::Complete() {
+bool StoreMachine::Has(replica::Completeness wanted) {
+  using enum replica::Completeness;
+  if (wanted == kAnything) return true;
   const std::shared_ptr<const store::Snapshot> snapshot = store_.Current();
-  return std::ranges::all_of(snapshot->unfinished(), [](const store::CollectionView& collection) {
+  return std::ranges::all_of(snapshot->unfinished(), [&](const store::CollectionView& collection) {
     const auto lacks = [&](const catalog::Index& index) {
-      return index.state == catalog::IndexState::kCommitted && !collection.CompleteIndex(index.id);
+      const bool committed = index.state == catalog::IndexState::kCommitted;
+      return (index.RefusesDuplicates() || (committed && wanted != kUniqueIndexes)) &&
+             !collection.CompleteIndex(index.id);
     };
-    return collection.format() == collection.definition().format &&
+    return (wanted != kEverything || collection.format() == collection.definition().format) &&
            std::ranges::none_of(collection.definition().indexes, lacks);
   });
 }

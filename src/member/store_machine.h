@@ -5,6 +5,7 @@
 
 #include "apply/applier.h"
 #include "replica/state_machine.h"
+#include "store/check.h"
 
 namespace underway::member {
 
@@ -25,10 +26,15 @@ class StoreMachine final : public replica::StateMachine {
   }
   std::string ReadCheckpoint(const std::filesystem::path& file, uint64_t offset,
                              size_t size) override;
+  void Recheck(const std::filesystem::path& file) override { store_.Recheck(file); }
+  void CheckFile(const std::filesystem::path& file) override { store::CheckFile(file); }
+  void CheckCopy(const std::filesystem::path& directory) override {
+    store::CheckCheckpoint(directory);
+  }
   void Install(const std::filesystem::path& directory) override {
     around_install_([&] { store_.Install(directory); });
   }
-  bool Complete() override;
+  bool Has(replica::Completeness wanted) override;
 
  private:
   store::Store& store_;

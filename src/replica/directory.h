@@ -3,6 +3,8 @@
 
 #include <filesystem>
 
+#include "base/types.h"
+
 namespace underway::replica {
 
 struct Directory {
@@ -12,14 +14,16 @@ struct Directory {
         incoming(root / "incoming"),
         install(root / "install"),
         outgoing(root / "outgoing"),
-        damaged(root / "damaged") {}
+        damaged(root / "damaged"),
+        behind(log / "BEHIND") {}
 
-  // Moves `path` into `damaged`. If its name is taken it is removed instead: the member has not
-  // caught up since the earlier one was set aside, so that one is worth more.
-  void SetAside(const std::filesystem::path& path) const;
-
+  // Moves `path` into `damaged`, under a name of its own. `term` is that of the log's last entry.
+  void SetAside(const std::filesystem::path& path, Term term) const;
   // Likewise, but by hard links, so that `path` stays.
-  void LinkAside(const std::filesystem::path& path) const;
+  void LinkAside(const std::filesystem::path& path, Term term) const;
+  // For a member that has caught up in `term`. What predates a force stays, since it may be the
+  // only copy of some writes. Returns whether it removed anything.
+  bool RemoveSetAside(Term term) const;
 
   std::filesystem::path root;
   std::filesystem::path log;
@@ -30,6 +34,8 @@ struct Directory {
   std::filesystem::path install;
   std::filesystem::path outgoing;  // Checkpoints that others are copying.
   std::filesystem::path damaged;   // Kept until this member has caught up again.
+  // A note that the log fell short of the crash mark. Kept until this member has caught up.
+  std::filesystem::path behind;
 };
 
 // Creates the directory, durably, if it is missing.

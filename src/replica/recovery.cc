@@ -39,6 +39,8 @@ void Explain(const log::Scanned& scanned, bool lost_only_copy, bool behind_mark)
              lost_only_copy      ? "No other member holds the writes after the damage"
              : scanned.lost_tail ? "The rest of the log will come from the other members"
                                  : "The store already holds its entries");
+  } else if (lost_only_copy) {
+    LogError("this disk lacks writes that this member acknowledged, and no other member has them");
   } else if (behind_mark) {
     LogWarning("this disk is older than the one that this member last ran on");
   }
@@ -56,12 +58,21 @@ log::Scanned ScanOrUnmark(const fs::path& path, Position applied, log::Mark& mar
 
 void FinishInstall(const Directory& directory, StateMachine& machine) {
   SwitchLog(directory);
+  const fs::path old_log = directory.install / "old-log";
   try {
     SwitchStore(directory, machine);
   } catch (const Error& error) {
     // Without a log it is a restored backup, which no other member can replace.
-    if (error.code() != Code::kDataCorruptionDetected || !fs::exists(directory.log)) throw;
+    if (error.code() != Code::kDataCorruptionDetected || !fs::exists(directory.install / "store") ||
+        (!fs::exists(directory.log) && !fs::exists(old_log))) {
+      throw;
+    }
     LogError("the copy that was being installed is damaged: {}", error.what());
+    // The old store stays, so it needs its own log.
+    if (fs::exists(old_log)) {
+      if (fs::exists(directory.log)) MoveDurably(directory.log, directory.install / "unused-log");
+      MoveDurably(old_log, directory.log);
+    }
     fs::remove_all(directory.install);
   }
 }
@@ -90,32 +101,57 @@ void SwitchStore(const Directory& directory, StateMachine& machine) {
   log::Disk::Real().SyncDirectory(directory.root);
 }
 
+fs::path RunningMarkPath(const Options& options) {
+  return log::Mark::PathFor(
+      fmt::format("{}\n{}\n{}", options.directory.string(), options.set_name, options.self));
+}
+
 Recovery Recover(const Options& options, log::Mark& mark, StateMachine& machine) {
   const Directory directory(options.directory);
+  const bool restored = fs::exists(directory.install) && !fs::exists(directory.install / "log") &&
+                        !fs::exists(directory.log);
+  if (restored) mark.Remove();  // It is of another set.
   FinishInstall(directory, machine);
   // A checkpoint shares its files with the store.
   if (fs::exists(directory.damaged)) fs::remove_all(directory.outgoing);
   MakeDirectory(directory.log);
 
   const std::optional<log::Mark::Value> marked = mark.Find();
+  log::Mark running(RunningMarkPath(options));
+  const std::optional<log::Mark::Value> ran = running.Find();
+  const bool crashed_here = marked && ran && ran->nonce == marked->nonce;
+  running.Remove();
   Position applied = machine.AppliedPosition();
   log::Scanned scanned = ScanOrUnmark(directory.log, applied, mark);
   const raft::LogIndex index = scanned.contents.index;
   const bool in_step = index.TermAt(applied).has_value();
   const bool verified = marked && Vouches(*marked, scanned) && in_step;
+  const bool behind_mark = marked && !Vouches(*marked, scanned);
+  const bool only_voter =
+      (index.config().founded() ? index.config().Voters().size() : options.members.size()) == 1;
+  // The mark proves a loss only if it is this log's, or of a run that crashed in this directory.
+  if (only_voter && behind_mark && (marked->nonce == scanned.contents.nonce || crashed_here)) {
+    log::Disk::Real().Replace(directory.behind, "");
+  }
   if (!verified) mark.Remove();
 
   const bool had_log = scanned.next_number > 1;
+  // With others in `--members`, the set may have grown since this log, and they are asked first.
   const bool lost_only_copy =
-      scanned.lost_tail &&
-      (index.config().founded() ? index.config().Voters().size() : options.members.size()) == 1;
-  Explain(scanned, lost_only_copy, marked && !Vouches(*marked, scanned));
+      only_voter &&
+      (scanned.lost_tail || (options.members.size() == 1 && fs::exists(directory.behind)));
+  Explain(scanned, lost_only_copy, behind_mark);
+  // Such a disk must not help to found a new set.
+  scanned.contents.state.knows_commit |=
+      lost_only_copy || (!had_log && fs::exists(directory.damaged));
   if (had_log && !in_step) {
     LogWarning("the store is at {} and the log holds {} to {}, so the log starts afresh", applied,
                index.base().position, index.last().position);
     scanned.contents.state.knows_commit = true;
   }
-  if (scanned.lost_tail || (had_log && !in_step)) directory.LinkAside(directory.log);
+  if (had_log && (scanned.lost_tail || !in_step)) {
+    directory.LinkAside(directory.log, index.last().term);
+  }
 
   const uint64_t nonce = verified ? marked->nonce : RandomNonzero();
   std::shared_ptr<log::Log> log = OpenLog(options, directory.log, std::move(scanned));
@@ -129,6 +165,8 @@ Recovery Recover(const Options& options, log::Mark& mark, StateMachine& machine)
   } else {
     log->Reset(nonce, {.point = {.term = 0, .position = applied}});
   }
+  if (lost_only_copy) log::Disk::Real().Remove(directory.behind);
+  if (options.members.size() == 1) running.Publish(nonce);
   return {log, {log->state(), log->index(), applied, nonce, verified}};
 }
 

@@ -23,6 +23,10 @@ struct Recovery {
 
 Recovery Recover(const Options& options, log::Mark& mark, StateMachine& machine);
 
+// A second mark, which a set of one keeps until it stops cleanly. Its name depends on the
+// directory, so it tells a disk that has gone missing from one that was emptied on purpose.
+std::filesystem::path RunningMarkPath(const Options& options);
+
 // The log in `path`, which is created if it is missing. Not yet begun.
 std::shared_ptr<log::Log> OpenLog(const Options& options, const std::filesystem::path& path,
                                   log::Scanned scanned);

@@ -24,7 +24,12 @@ void Replica::OnNote(std::function<void(const MemberId&, std::string_view)> hand
 
 void Replica::Start() { driver_->Start(); }
 
-void Replica::Stop() { driver_->Stop(); }
+void Replica::Stop() {
+  driver_->Stop();
+  log::Mark(RunningMarkPath(driver_->options_)).Remove();
+}
+
+void Replica::ReportUnhealthy(bool unhealthy) { driver_->tracker_.ReportUnhealthy(unhealthy); }
 
 Term Replica::WritableTerm() const { return driver_->writable_term_; }
 
@@ -122,6 +127,10 @@ Manifest Replica::OpenCheckpoint() {
 
 std::string Replica::ReadCheckpoint(uint64_t id, size_t file, uint64_t offset) {
   return driver_->checkpoints_.ReadFile(id, file, offset);
+}
+
+void Replica::RecheckCheckpoint(uint64_t id, size_t file) {
+  driver_->checkpoints_.Recheck(id, file);
 }
 
 void Replica::CloseCheckpoint(uint64_t id) { driver_->checkpoints_.Close(id); }

@@ -98,6 +98,8 @@ class Replica {
   void SendToLeader(std::string note);
 
   Status status() const;
+  // While set, a follower tells drivers and the other members that it is recovering.
+  void ReportUnhealthy(bool unhealthy);
   // Calls `listener` after each change of state, term, leader, WritableTerm or membership, on a
   // replica thread. It may be added at any time, and must stay callable until Stop returns.
   void OnStatusChange(std::function<void()> listener);
@@ -113,13 +115,15 @@ class Replica {
   // whole set. Acknowledged writes that none of them holds are lost.
   void Force(std::vector<MemberId> members, Done done);
 
-  // --- Backups. These three block on the disk, and throw. ---
+  // --- Backups. These block on the disk, and throw. ---
 
   // Takes one consistent checkpoint of the store. It is dropped after two idle minutes. Without a
   // leader it includes the end of the log; see log_tail.h.
   Manifest OpenCheckpoint();
   // Up to kChunkBytes of the manifest's file number `file`, paced. Empty only at its end.
   std::string ReadCheckpoint(uint64_t id, size_t file, uint64_t offset);
+  // See StateMachine::Recheck.
+  void RecheckCheckpoint(uint64_t id, size_t file);
   void CloseCheckpoint(uint64_t id);
 
   // Takes over an accepted connection whose first bytes are kPeerMagic, still unread (MSG_PEEK).

@@ -110,12 +110,15 @@ void Retention::Sweep(const raft::Status& status) {
   if (std::exchange(last_, status.last).value_or(status.last) != status.last) {
     std::filesystem::remove_all(directory.incoming, ignored);
   }
-  // After a forced change, what was set aside may be the only copy of some writes.
   if (swept_ || !status.verified || status.leader.empty()) return;
   swept_ = true;
-  if (!status.config.forced && std::filesystem::exists(directory.damaged, ignored)) {
-    std::filesystem::remove_all(directory.damaged, ignored);
-    LogInfo("removed {}, since this member has caught up", directory.damaged.string());
+  std::filesystem::remove(directory.behind, ignored);
+  if (directory.RemoveSetAside(status.term)) {
+    LogInfo("removed the files in {}, since this member has caught up", directory.damaged.string());
+  }
+  if (std::filesystem::exists(directory.damaged, ignored)) {
+    LogWarning("{} may hold writes that a forced set has lost, so it stays until you remove it",
+               directory.damaged.string());
   }
 }
 

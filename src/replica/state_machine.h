@@ -9,6 +9,14 @@
 
 namespace underway::replica {
 
+// The numbers are sent. Releases before 0.5 take any but 0 for kEverything.
+enum class Completeness : uint8_t {
+  kAnything = 0,
+  kEverything = 1,  // Every committed index and every migration.
+  kIndexes = 2,
+  kUniqueIndexes = 3,  // Those that refuse duplicates. A leader without one holds writes.
+};
+
 class StateMachine {
  public:
   virtual ~StateMachine() = default;
@@ -34,11 +42,18 @@ class StateMachine {
   // Code::kNoSuchKey if they cannot be read, and the member goes on. Any thread.
   virtual std::string ReadCheckpoint(const std::filesystem::path& file, uint64_t offset,
                                      size_t size) = 0;
+  // For one of its files that the receiver found damaged: reads it, and has the state repaired if
+  // it is damaged here too. Any thread.
+  virtual void Recheck(const std::filesystem::path& file) = 0;
+
+  // These two throw Code::kDataCorruptionDetected for a damaged copy, and the member goes on. The
+  // first reads one file, and the second checks that the files make a whole. Any thread.
+  virtual void CheckFile(const std::filesystem::path& file) = 0;
+  virtual void CheckCopy(const std::filesystem::path& directory) = 0;
   // Atomically and durably becomes the copy in `directory`, which it consumes. The apply thread.
   virtual void Install(const std::filesystem::path& directory) = 0;
-  // Whether every committed index and every migration is complete here, which makes this member a
-  // better donor.
-  virtual bool Complete() = 0;
+  // Whether this much is complete here. The more is, the better a donor this member makes.
+  virtual bool Has(Completeness wanted) = 0;
 };
 
 }  // namespace underway::replica

@@ -131,6 +131,10 @@ void StatusTracker::Log(const Status& next, bool changed) {
 
 void StatusTracker::Update(const raft::Status& node, State state, Position spooled,
                            std::string_view trouble) {
+  if (unhealthy_ && state == State::kSecondary) {
+    state = State::kRecovering;
+    trouble = "its store is damaged";
+  }
   own_ = {.member = {.state = state,
                      .durable = node.durable,
                      .applied = node.applied,

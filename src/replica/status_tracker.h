@@ -1,10 +1,10 @@
 // Keeps the Status that clients see. Followers hear nothing from one another through consensus, so
 // members also gossip: each sends every other a description of itself.
 //
-// status and Listen are for any thread. The rest belong to the consensus
-// thread.
+// status, Listen and the reports are for any thread. The rest belong to the consensus thread.
 #pragma once
 
+#include <atomic>
 #include <functional>
 #include <map>
 #include <mutex>
@@ -23,6 +23,8 @@ class StatusTracker {
 
   Status status() const;
   void Listen(std::function<void()> listener);
+  // See Replica::ReportUnhealthy.
+  void ReportUnhealthy(bool unhealthy) { unhealthy_ = unhealthy; }
 
   // `trouble` is what the node cannot know, such as a full disk. Empty if there is none.
   void Update(const raft::Status& node, State state, Position spooled, std::string_view trouble);
@@ -46,6 +48,7 @@ class StatusTracker {
   Heard own_;
   Deadline note_due_ = kNoDeadline;
   std::map<MemberId, Heard> heard_;
+  std::atomic<bool> unhealthy_ = false;
 
   mutable std::mutex mutex_;
   Status status_;  // The consensus thread reads it without the lock.

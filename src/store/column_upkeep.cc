@@ -32,6 +32,9 @@ class Upkeep {
       } catch (const Error& error) {
         if (!columns.Exists(table.name)) continue;  // A compaction has replaced it.
         LogWarning("table {} has no columns yet: {}", table.name, error.what());
+        if (error.code() == Code::kDataCorruptionDetected) {
+          database.Recheck(columns.TablePath(table));
+        }
         all = false;
       }
     }

@@ -14,6 +14,7 @@
 #include "engine/properties.h"
 #include "engine/table_reads.h"
 #include "runtime/workers.h"
+#include "store/check.h"
 #include "store/column_collector.h"
 #include "store/cursor.h"
 #include "store/rocks.h"
@@ -30,6 +31,24 @@ constexpr std::chrono::seconds kStallWatchInterval{5};  // Less than HurryUpkeep
 bool CachesValues(Family family) {
   return family == Family::kSessions || family == Family::kDocuments ||
          family == Family::kClustered || family == Family::kIds;
+}
+
+// Only positive evidence is damage. RocksDB says "invalid argument" for a missing CURRENT file or
+// family, but also when it cannot open that file, and "corruption" when it cannot measure a table.
+[[noreturn]] void FailToOpen(rocksdb::Status status, const rocksdb::DBOptions& options,
+                             const std::filesystem::path& directory) {
+  const std::string action = "open the store in " + directory.string();
+  for (const std::string& name : engine::ListDirectory(*options.env, directory)) {
+    uint64_t bytes = 0;
+    const rocksdb::Status measured = options.env->GetFileSize(directory / name, &bytes);
+    if (!measured.IsPathNotFound()) Require(measured, action);
+  }
+  if (status.IsInvalidArgument()) {
+    std::vector<std::string> families;
+    Require(rocksdb::DB::ListColumnFamilies(options, directory, &families), action);
+    if (families.size() != kFamilyCount) status = rocksdb::Status::Corruption(status.ToString());
+  }
+  throw ToError(status, action);
 }
 
 }  // namespace
@@ -131,10 +150,7 @@ Database::Database(const Tuning& tuning, std::filesystem::path directory, bool c
       rocksdb::DB::Open(options, directory_, families, &handles_, &opened);
   db_.reset(opened);
   for (rocksdb::ColumnFamilyHandle* handle : handles_) engine::FitToSize(*db_, handle);
-  // That is how RocksDB reports a missing CURRENT file or family.
-  const bool incomplete = status.IsInvalidArgument();
-  Require(incomplete ? rocksdb::Status::Corruption(status.ToString()) : status,
-          "open the store in " + directory_.string());
+  if (!status.ok()) FailToOpen(status, options, directory_);
   for (uint32_t id = 0; id < handles_.size(); ++id) CHECK(handles_[id]->GetID() == id);
   columns_->RemoveOrphans();
   for (const Family family : {Family::kDocuments, Family::kClustered}) {
@@ -326,6 +342,18 @@ void Database::RequireRead(const rocksdb::Status& status, Family family) const {
     on_fault_(error);
   }
   throw Error(error);
+}
+
+void Database::Recheck(const std::filesystem::path& table) const {
+  try {
+    CheckFile(table);
+  } catch (const Error& error) {
+    std::error_code gone;  // A compaction may have replaced it.
+    if (error.code() == Code::kDataCorruptionDetected && !retired_ &&
+        std::filesystem::equivalent(table, directory_ / table.filename(), gone)) {
+      on_fault_(error);
+    }
+  }
 }
 
 void Database::Stop(const Error& error) {

@@ -101,6 +101,8 @@ class Database {
 
   // Throws for a read that failed, after reporting any damage.
   void RequireRead(const rocksdb::Status& status, Family family) const;
+  // Reads a table, or a hard link to one, and reports damage if the table is still in use.
+  void Recheck(const std::filesystem::path& table) const;
 
   Gaps& gaps() const { return *gaps_; }
 

@@ -2,6 +2,7 @@
 
 #include <rocksdb/env.h>
 
+#include <algorithm>
 #include <set>
 #include <sstream>
 
@@ -33,6 +34,27 @@ std::string ReadText(rocksdb::Env& env, const std::string& path) {
   std::string text;
   Require(rocksdb::ReadFileToString(&env, path, &text), "read " + path);
   return text;
+}
+
+std::set<uint64_t> ListGenerations(rocksdb::Env& env, const fs::path& directory) {
+  std::set<uint64_t> present;
+  for (const std::string& name : engine::ListDirectory(env, directory)) {
+    if (!name.starts_with(kGeneration)) continue;
+    present.insert(std::strtoull(name.c_str() + kGeneration.size(), nullptr, 10));
+  }
+  return present;
+}
+
+bool HasTables(rocksdb::Env& env, const fs::path& generation) {
+  return std::ranges::any_of(engine::ListDirectory(env, generation),
+                             [](const std::string& name) { return name.ends_with(".sst"); });
+}
+
+void MarkGeneration(rocksdb::Env& env, const fs::path& directory, uint64_t generation) {
+  const fs::path path = directory / kMarker;
+  if (env.FileExists(path).IsNotFound() || ReadText(env, path) != MarkerText(generation)) {
+    WriteMarker(env, directory, generation);
+  }
 }
 
 }  // namespace
@@ -73,24 +95,28 @@ fs::path GenerationPath(const fs::path& directory, uint64_t generation) {
 uint64_t PrepareDirectory(rocksdb::Env& env, const fs::path& directory) {
   const std::optional<uint64_t> marked = ReadMarker(env, directory);
   engine::MakeDirectory(env, directory);
-  std::set<uint64_t> present;
-  for (const std::string& name : engine::ListDirectory(env, directory)) {
-    if (!name.starts_with(kGeneration)) continue;
-    present.insert(std::strtoull(name.c_str() + kGeneration.size(), nullptr, 10));
-  }
+  const std::set<uint64_t> present = ListGenerations(env, directory);
   const uint64_t newest = present.empty() ? 0 : *present.rbegin();
   if (marked ? newest < *marked : newest != 0) {
     Fail(Code::kDataCorruptionDetected, "{} is missing",
          (marked ? GenerationPath(directory, *marked) : directory / kMarker).string());
   }
-  const uint64_t generation = marked.value_or(0) == 0 ? 0 : newest;
-  if (!marked || ReadText(env, directory / kMarker) != MarkerText(generation)) {
-    WriteMarker(env, directory, generation);  // This also raises an older version.
-  }
-  for (const uint64_t other : present) {
+  // The marker names the first generation before that has a table. So a marker of 0 beside tables
+  // is damaged, and they are the store.
+  const bool unfinished = marked.value_or(0) == 0 && newest <= 1 &&
+                          (newest == 0 || !HasTables(env, GenerationPath(directory, newest)));
+  const uint64_t generation = unfinished ? 0 : newest;
+  // This raises an older version. A newer generation is named only once it has opened.
+  MarkGeneration(env, directory, marked.value_or(0) == 0 ? generation : *marked);
+  if (unfinished) KeepOnlyGeneration(env, directory, 0);
+  return generation;
+}
+
+void KeepOnlyGeneration(rocksdb::Env& env, const fs::path& directory, uint64_t generation) {
+  MarkGeneration(env, directory, generation);
+  for (const uint64_t other : ListGenerations(env, directory)) {
     if (other != generation) engine::RemoveTree(env, GenerationPath(directory, other));
   }
-  return generation;
 }
 
 }  // namespace underway::store

@@ -22,7 +22,10 @@ void WriteMarker(rocksdb::Env& env, const std::filesystem::path& directory, uint
 
 std::filesystem::path GenerationPath(const std::filesystem::path& directory, uint64_t generation);
 
-// Creates the directory and its marker if need be, removes litter, and returns the generation.
+// Creates the directory and its marker if need be, and returns the generation. It removes no table.
 uint64_t PrepareDirectory(rocksdb::Env& env, const std::filesystem::path& directory);
+// Once `generation` has opened: has the marker name it, and removes the others.
+void KeepOnlyGeneration(rocksdb::Env& env, const std::filesystem::path& directory,
+                        uint64_t generation);
 
 }  // namespace underway::store

@@ -9,6 +9,7 @@
 
 #include "base/fair_mutex.h"
 #include "base/logging.h"
+#include "engine/table_reads.h"
 #include "runtime/task.h"
 #include "store/column_upkeep.h"
 #include "store/database.h"
@@ -115,7 +116,7 @@ Store::Store(const Options& options) : state_(std::make_unique<State>(options)) 
   s.current = LoadSnapshot(std::make_shared<Database>(
       s.tuning, GenerationPath(s.directory, s.generation), /*create=*/found == 0));
   s.tuning.partitioning->SetBuilding(s.current->schema_->buffering);
-  if (found == 0) WriteMarker(s.tuning.env, s.directory, s.generation);
+  KeepOnlyGeneration(s.tuning.env, s.directory, s.generation);
   if (options.finds_gaps) s.gap_finder.emplace(*this);
   s.settler.emplace(*this, options.settle_pause);
   s.reclaimer.emplace(*this).Observe(*s.current);
@@ -138,9 +139,7 @@ Store::~Store() {
   state_->gap_finder.reset();
 }
 
-void Store::CheckVersion(const fs::path& directory) {
-  ReadMarker(*rocksdb::Env::Default(), directory);
-}
+void Store::CheckVersion(const fs::path& directory) { ReadMarker(engine::LocalEnv(), directory); }
 
 std::shared_ptr<const Snapshot> Store::Current() const {
   const std::lock_guard lock(state_->current_mutex);
@@ -341,6 +340,8 @@ void Store::Install(const fs::path& directory) {
   step_lock.unlock();
   s.finished_indexes->Open(env, path, Current()->schema_->prefixes.next);
 }
+
+void Store::Recheck(const fs::path& file) const { database()->Recheck(file); }
 
 void Store::DiscardColumns(const Error& cause) { database()->columns().DiscardAll(cause); }
 

@@ -113,9 +113,13 @@ class Store {
   // files(). It has one subdirectory, and no file in it changes. Returns its position.
   Position Checkpoint(const std::filesystem::path& directory);
   // Durably becomes the checkpoint in `directory`, whose files must be synced. One rename consumes
-  // it: after a crash, it is either still there or installed. A damaged one is refused before that.
-  // Older snapshots stay readable. Jobs must be stopped.
+  // it: after a crash, it is either still there or installed. One that does not open is refused
+  // before that; check.h finds other damage. Older snapshots stay readable. Jobs must be stopped.
   void Install(const std::filesystem::path& directory);
+
+  // For a file of a checkpoint that its receiver found damaged. The fault may be the receiver's, so
+  // this reads the file, and calls Options::on_fault only if it is damaged here too.
+  void Recheck(const std::filesystem::path& file) const;
 
   // Frees the garbage that no open snapshot can see, and returns whether none is left. A thread of
   // the store's own calls it when there is work, and after a restart.

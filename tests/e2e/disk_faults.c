@@ -1,7 +1,8 @@
 // Preloaded into a member to fail its disk. While the file named by DISK_FAULT holds "sync TEXT",
 // syncs of paths that contain TEXT fail. While it holds "full TEXT", writes to them find no space.
 // While it holds "slow TEXT", their tables are out of the kernel's cache, and reading them hangs.
-// While it holds "hang TEXT", their syncs do not return.
+// While it holds "hang TEXT", their syncs do not return. While it holds "read TEXT", their reads
+// fail.
 #define _GNU_SOURCE
 #include <dlfcn.h>
 #include <errno.h>
@@ -46,7 +47,12 @@ ssize_t pwrite(int fd, const void* bytes, size_t size, off_t offset) {
   return Fails("full", fd, ENOSPC) ? -1 : NEXT(pwrite)(fd, bytes, size, offset);
 }
 
+ssize_t pread(int fd, void* bytes, size_t size, off_t offset) {
+  return Fails("read", fd, EIO) ? -1 : NEXT(pread)(fd, bytes, size, offset);
+}
+
 ssize_t preadv2(int fd, const struct iovec* parts, int count, off_t offset, int flags) {
+  if (Fails("read", fd, EIO)) return -1;
   while (Fails("slow", fd, EAGAIN)) {
     if (flags & RWF_NOWAIT) return -1;
     usleep(1000);

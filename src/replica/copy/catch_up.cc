@@ -1,5 +1,8 @@
 #include "replica/copy/catch_up.h"
 
+#include <array>
+#include <set>
+
 #include "base/error.h"
 #include "base/logging.h"
 #include "replica/copy/transfer.h"
@@ -11,6 +14,8 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr auto kRetryInterval = 500ms;
+constexpr std::array kBestFirst = {Completeness::kEverything, Completeness::kIndexes,
+                                   Completeness::kUniqueIndexes, Completeness::kAnything};
 
 }  // namespace
 
@@ -35,20 +40,26 @@ std::optional<Download> CatchUp::Obtain(const raft::SnapshotNeed& need, uint64_t
     LogInfo("resuming the copy of the store of {}", download->donor());
     if (Transfer(resources_, handshake_, *download, need).Run()) return download;
   }
-  for (const bool only_complete : {true, false}) {
+  std::set<MemberId> damaged;
+  for (const Completeness complete : kBestFirst) {
     for (const MemberId& donor : need.donors) {
+      if (damaged.contains(donor)) continue;
       if (!resources_.threads.Sleep(0s)) return std::nullopt;
       Checkpoints::Opened opened;
       try {
         opened = RemoteCheckpoints(handshake_.Dial(donor, Lane::kCopy))
-                     .Open({set_id, need.at_least, only_complete});
+                     .Open({set_id, need.at_least, complete});
       } catch (const Error& error) {
-        if (!only_complete) LogWarning("cannot copy the store of {}: {}", donor, error.what());
+        if (complete == Completeness::kAnything) {
+          LogWarning("cannot copy the store of {}: {}", donor, error.what());
+        }
         continue;
       }
       LogInfo("copying the store of {} at position {}", donor, opened.manifest.position);
       Download download = Download::Begin(resources_, donor, opened, own_last);
-      if (Transfer(resources_, handshake_, download, need).Run()) return download;
+      Transfer transfer(resources_, handshake_, download, need);
+      if (transfer.Run()) return download;
+      if (transfer.damaged()) damaged.insert(donor);
     }
   }
   return std::nullopt;

@@ -1,7 +1,8 @@
 // Replaces this member's store and log with a donor's, when the leader's log cannot reach it.
 //
-// Invariant: until one rename makes the download the member's own, the old store and log stand.
-// After it, the switch is finished here or by the next start. Term, vote and nonce carry over.
+// Invariant: the old store and log stand until the download is checked, and one rename has made
+// it the member's own. After it, the switch is finished here or by the next start. Term, vote and
+// nonce carry over.
 #pragma once
 
 #include <functional>

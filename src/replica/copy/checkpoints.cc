@@ -150,6 +150,15 @@ std::string Checkpoints::ReadFile(uint64_t id, size_t file, uint64_t offset) {
   return bytes;
 }
 
+void Checkpoints::Recheck(uint64_t id, size_t file) {
+  std::unique_lock lock(mutex_);
+  const std::vector<Manifest::File>& files = FindLocked(id).manifest.files;
+  if (file >= files.size()) Fail(Code::kBadValue, "the checkpoint has no file {}", file);
+  const fs::path path = PathOf(id) / files[file].name;
+  lock.unlock();
+  resources_.machine.Recheck(path);
+}
+
 std::vector<raft::Entry> Checkpoints::ReadLog(uint64_t id, raft::LogPoint after) {
   {
     const std::lock_guard lock(mutex_);

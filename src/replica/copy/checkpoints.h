@@ -40,6 +40,8 @@ class Checkpoints {
   std::vector<raft::Entry> ReadCommitted(raft::LogPoint after);
   // The same, and the log keeps the rest for a while.
   std::vector<raft::Entry> ReadLog(uint64_t id, raft::LogPoint after);
+  // See StateMachine::Recheck.
+  void Recheck(uint64_t id, size_t file);
   void Close(uint64_t id);
 
   // Closes idle checkpoints. Returns the position after which the others still need the log.

@@ -53,6 +53,12 @@ std::optional<PartialDownload> ReadPartialDownload(const fs::path& incoming,
   return std::nullopt;
 }
 
+void AskToRecheck(RemoteCheckpoints& remote, uint64_t id, size_t file) try {
+  remote.Recheck(id, file);
+} catch (const Error& error) {
+  LogInfo("the donor has not checked its own file: {}", error.what());
+}
+
 }  // namespace
 
 Download Download::Begin(Resources& resources, const MemberId& donor,
@@ -94,6 +100,21 @@ bool Download::HasFiles() const {
                              [&](const auto& file) { return fs::exists(PathOf(file)); });
 }
 
+bool Download::CheckFetchedFiles(const std::function<bool()>& go_on) const {
+  return std::ranges::all_of(manifest_.files, [&](const Manifest::File& file) {
+    if (fs::exists(PathOf(file))) resources_->machine.CheckFile(PathOf(file));
+    return go_on();
+  });
+}
+
+void Download::CheckWhole() const {
+  resources_->machine.CheckCopy(resources_->directory.incoming / "store");
+}
+
+void Download::Abandon() const {
+  log::Disk::Real().Remove(resources_->directory.incoming / "plan");
+}
+
 bool Download::FetchFiles(RemoteCheckpoints& remote, const std::function<bool()>& go_on) const {
   for (size_t index = 0; index < manifest_.files.size(); ++index) {
     if (!FetchFile(remote, index, go_on)) return false;
@@ -133,6 +154,12 @@ bool Download::FetchFile(RemoteCheckpoints& remote, size_t index,
     throw;
   }
   MoveDurably(partial, path);
+  try {
+    resources_->machine.CheckFile(path);
+  } catch (const Error& error) {
+    if (error.code() == Code::kDataCorruptionDetected) AskToRecheck(remote, manifest_.id, index);
+    throw;
+  }
   return true;
 }
 

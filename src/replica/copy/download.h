@@ -25,9 +25,16 @@ class Download {
   // the member has acknowledged, and is discarded. So is one that cannot be read.
   static std::optional<Download> Resume(Resources& resources, raft::LogPoint own_last);
 
-  // Fetches the missing files. After each chunk it calls `go_on`, and stops if that is false.
+  // Fetches the missing files, and checks each. After each chunk it calls `go_on`, and stops if
+  // that is false. It tells the donor of a damaged file.
   bool FetchFiles(RemoteCheckpoints& remote, const std::function<bool()>& go_on) const;
   bool HasFiles() const;
+  // Checks the files that an earlier try fetched, which may have been damaged since.
+  bool CheckFetchedFiles(const std::function<bool()>& go_on) const;
+  // Checks that the files make a store.
+  void CheckWhole() const;
+  // After this, it is not resumed.
+  void Abandon() const;
 
   // Since it began, restarts included.
   Clock::duration Age() const;

@@ -19,7 +19,8 @@ enum class Verb : uint8_t {
   kReadFile = 2,
   kReadLog = 3,
   kClose = 4,
-  kReadCommitted = 5
+  kReadCommitted = 5,
+  kRecheck = 6,  // Only advice, so it may go to a release before 0.5, which refuses it.
 };
 
 // A request is a verb and three numbers. An answer is its body, an error code or 0, and a checksum.
@@ -43,7 +44,7 @@ std::string Open(const CopyRequest& wanted, const MemberId& receiver, Checkpoint
   const raft::Status status = resources.node.status();
   CheckSet(wanted.set_id, status);
   if (status.applied < wanted.at_least) Fail(Code::kOperationFailed, "it is too far behind");
-  if (wanted.only_complete && !resources.machine.Complete()) {
+  if (!resources.machine.Has(wanted.complete)) {
     Fail(Code::kOperationFailed, "it is still building a committed index");
   }
   const Checkpoints::Opened opened = checkpoints.Open(receiver);
@@ -63,7 +64,8 @@ std::string Answer(std::string_view request, const MemberId& receiver, Checkpoin
   std::string out;
   switch (verb) {
     case Verb::kOpen:
-      return Open({first, Position(second), third != 0}, receiver, checkpoints, resources);
+      return Open({first, Position(second), static_cast<Completeness>(third)}, receiver,
+                  checkpoints, resources);
     case Verb::kReadFile:
       return checkpoints.ReadFile(first, second, third);
     case Verb::kReadLog:
@@ -72,6 +74,9 @@ std::string Answer(std::string_view request, const MemberId& receiver, Checkpoin
     case Verb::kReadCommitted:
       CheckSet(first, resources.node.status());
       log::PutEntries(out, checkpoints.ReadCommitted({Term(second), Position(third)}));
+      return out;
+    case Verb::kRecheck:
+      checkpoints.Recheck(first, second);
       return out;
     case Verb::kClose:
       checkpoints.Close(first);
@@ -119,9 +124,9 @@ std::string RemoteCheckpoints::Call(const std::string& request, Clock::duration 
 }
 
 Checkpoints::Opened RemoteCheckpoints::Open(const CopyRequest& wanted) {
-  const std::string answer =
-      Call(Request(Verb::kOpen, wanted.set_id, wanted.at_least.number(), wanted.only_complete),
-           kOpenPatience);
+  const std::string answer = Call(Request(Verb::kOpen, wanted.set_id, wanted.at_least.number(),
+                                          static_cast<uint64_t>(wanted.complete)),
+                                  kOpenPatience);
   Reader reader(answer);
   return {ReadManifest(reader), raft::DecodeLogBase(reader.Bytes())};
 }
@@ -139,6 +144,10 @@ std::vector<raft::Entry> RemoteCheckpoints::ReadCommitted(uint64_t set_id, raft:
   const std::string request =
       Request(Verb::kReadCommitted, set_id, after.term.number(), after.position.number());
   return log::DecodeEntries(raft::Payload(Call(request, kReadPatience)));
+}
+
+void RemoteCheckpoints::Recheck(uint64_t id, size_t file) {
+  Call(Request(Verb::kRecheck, id, file), kReadPatience);
 }
 
 void RemoteCheckpoints::Close(uint64_t id) { Call(Request(Verb::kClose, id), kReadPatience); }

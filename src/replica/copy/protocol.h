@@ -14,7 +14,7 @@ namespace underway::replica {
 struct CopyRequest {
   uint64_t set_id = 0;
   Position at_least = 0;
-  bool only_complete = false;  // Refuse unless every committed index is complete.
+  Completeness complete = Completeness::kAnything;  // The donor refuses if it has less.
 };
 
 // Answers requests until the connection ends.
@@ -29,6 +29,7 @@ class RemoteCheckpoints {
   std::string ReadFile(uint64_t id, size_t file, uint64_t offset);
   std::vector<raft::Entry> ReadLog(uint64_t id, raft::LogPoint after);
   std::vector<raft::Entry> ReadCommitted(uint64_t set_id, raft::LogPoint after);
+  void Recheck(uint64_t id, size_t file);
   void Close(uint64_t id);
 
  private:

@@ -70,15 +70,16 @@ bool Transfer::Run() {
     NameThread("spool");
     return RunHalf(&Transfer::SpoolLog);
   });
-  has_files_ = RunHalf(&Transfer::FetchFiles);
-  if (!spooled.get()) return false;
-  try {
-    RemoteCheckpoints(handshake_.Dial(download_.donor(), Lane::kCopy))
-        .Close(download_.manifest().id);
-  } catch (const Error& error) {
-    LogInfo("{} keeps its checkpoint for a while: {}", download_.donor(), error.what());
-  }
-  return true;
+  has_files_ = RunHalf(&Transfer::FetchCheckedFiles);
+  const bool whole = spooled.get();
+  if (whole || damaged_) CloseCheckpoint();
+  return whole;
+}
+
+void Transfer::CloseCheckpoint() try {
+  RemoteCheckpoints(handshake_.Dial(download_.donor(), Lane::kCopy)).Close(download_.manifest().id);
+} catch (const Error& error) {
+  LogInfo("{} keeps its checkpoint for a while: {}", download_.donor(), error.what());
 }
 
 bool Transfer::Rest(Clock::duration duration) {
@@ -90,6 +91,18 @@ bool Transfer::Persist(Deadline& give_up_at) {
     give_up_at = Clock::now() + std::clamp(download_.Age(), kLeastPatience, kMostPatience);
   }
   return Clock::now() < give_up_at && Rest(kRetryInterval);
+}
+
+bool Transfer::FetchCheckedFiles() try {
+  if (!download_.CheckFetchedFiles([this] { return Rest(0s); }) || !FetchFiles()) return false;
+  download_.CheckWhole();
+  return true;
+} catch (const Error& error) {
+  if (error.code() != Code::kDataCorruptionDetected) throw;
+  LogError("the copy from {} is damaged, and is dropped: {}", download_.donor(), error.what());
+  download_.Abandon();
+  damaged_ = true;
+  return false;
 }
 
 bool Transfer::FetchFiles() {
@@ -105,6 +118,7 @@ bool Transfer::FetchFiles() {
       RemoteCheckpoints remote(handshake_.Dial(download_.donor(), Lane::kCopy));
       return download_.FetchFiles(remote, go_on);
     } catch (const Error& error) {
+      if (error.code() == Code::kDataCorruptionDetected) throw;
       if (give_up_at == kNoDeadline || !MayPass(error.code())) {
         LogWarning("the copy from {} was interrupted: {}", download_.donor(), error.what());
       }

@@ -19,9 +19,11 @@ class Transfer {
   Transfer(Resources& resources, const Handshake& handshake, const Download& download,
            const raft::SnapshotNeed& need);
 
-  // Blocks. True once the download is whole and meets the need; false if it cannot be. Throws if
-  // this member's own disk is at fault.
+  // Blocks. True once the download is whole, is checked and meets the need; false if it cannot be.
+  // Throws if this member's own disk is at fault.
   bool Run();
+  // Whether it failed because the copy is damaged.
+  bool damaged() const { return damaged_; }
 
  private:
   struct Source {
@@ -34,7 +36,9 @@ class Transfer {
   bool Rest(Clock::duration duration);
   template <class Half>
   bool RunHalf(Half half);
+  bool FetchCheckedFiles();
   bool FetchFiles();
+  void CloseCheckpoint();
   bool SpoolLog();
   bool SpoolFrom(const Source& source);
 
@@ -48,6 +52,7 @@ class Transfer {
   std::set<MemberId> trimmed_;
   Deadline give_up_log_at_ = kNoDeadline;
 
+  bool damaged_ = false;
   std::atomic<bool> has_files_ = false;
   std::atomic<bool> log_lags_ = false;  // The files then wait, to leave it the disk and network.
   std::atomic<bool> failed_ = false;

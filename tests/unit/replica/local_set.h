@@ -33,7 +33,10 @@ class ListMachine final : public StateMachine {
   std::string ReadCheckpoint(const std::filesystem::path& file, uint64_t offset,
                              size_t size) override;
   void Install(const std::filesystem::path& directory) override;
-  bool Complete() override { return true; }
+  void Recheck(const std::filesystem::path& /*file*/) override {}
+  void CheckFile(const std::filesystem::path& /*file*/) override {}
+  void CheckCopy(const std::filesystem::path& /*directory*/) override {}
+  bool Has(Completeness /*wanted*/) override { return true; }
 
   std::vector<std::string> payloads();
 

@@ -1,0 +1,175 @@
+"""Damage, and failures that are not damage, never cost the last good data."""
+
+import json
+import os
+import re
+
+import pytest
+from harness import underway, wait_until
+from job_tools import BY_SERIAL, Invoices
+from pymongo.errors import OperationFailure
+from replica_tools import (
+    SHORT_RETENTION,
+    FaultyDisk,
+    assert_refuses_reads,
+    await_log,
+    await_note,
+    outrun_retention,
+    overwrite,
+    reconfigure,
+    segments,
+)
+
+SCANS = 300
+
+
+def add_cold_scans(members):
+    """In a format of their own, so that other writes bring on no compaction of them."""
+    shop = members.client.shop
+    shop.command("create", "scans", storageFormat=2, clusterBy="firm")
+    shop.scans.insert_many({"_id": i, "firm": i, "b": os.urandom(40_000)} for i in range(SCANS))
+
+
+def rot(member):
+    """Damages a block that nothing reads until somebody asks for the scans."""
+    member.stop()
+    member.start()
+    member.wait_until_serving()
+    table = max((member.dir / "store").rglob("*.sst"), key=lambda path: path.stat().st_size)
+    overwrite(table, table.stat().st_size // 2)
+
+
+def count_scans(member):
+    return sum(1 for _ in member.client.shop.scans.find())
+
+
+def donors(member):
+    return re.findall(r"installed the store of (\S+)", member.log())
+
+
+def test_damage_reaches_no_copy_or_backup_and_is_repaired_when_the_set_can_spare_it(
+    make_set, tmp_path
+):
+    members = make_set(3, flags=SHORT_RETENTION)
+    rotten, late = members.followers()
+    late.kill()
+    outrun_retention(members)
+    add_cold_scans(members)
+    rot(rotten)
+
+    members.leader()
+    backup = ["backup", tmp_path / "saved", "--uri", members.uri, "--from", rotten.address]
+    refused = underway(*backup, check=False)
+    assert refused.returncode == 1 and "is damaged" in refused.stderr
+    assert not (tmp_path / "saved" / "manifest").exists()
+    await_log(rotten, "Repair waits")
+    with pytest.raises(OperationFailure):
+        count_scans(rotten)
+    members.client.shop.other.insert_one({})  # The majority needs the damaged member.
+    assert not (rotten.dir / "damaged").exists()
+
+    late.start()
+    await_log(rotten, "the store is damaged")
+    for member in members.members:
+        assert wait_until(lambda m=member: count_scans(m)) == SCANS
+    assert len(donors(late)) == 1 and rotten.address not in donors(late)
+
+
+def test_a_log_comes_back_if_the_copy_that_replaced_it_does_not_open(make_set):
+    members = make_set(3, flags=SHORT_RETENTION)
+    invoices = Invoices(members, count=100)
+    late = members.followers()[0]
+    late.kill()
+    outrun_retention(members)
+    disk = FaultyDisk(late)
+    disk.fail("sync", "install/store")
+    late.start(wait=False)
+    assert late.wait_for_exit() == 1
+    disk.heal()
+    (late.dir / "install" / "store" / "CURRENT").unlink()
+    members.start()
+    invoices.check()
+    assert "being installed is damaged" in late.log() and "starts afresh" not in late.log()
+
+
+def test_copies_and_backups_come_from_a_member_with_every_unique_index(make_set, tmp_path):
+    members = make_set(3, flags=SHORT_RETENTION)
+    outrun_retention(members)
+    invoices = Invoices(members)
+    late, other = members.followers()
+    invoices.commit_without(late, BY_SERIAL)
+    # No member is complete while this runs.
+    members.client.shop.slow.insert_many({"n": n} for n in range(3000))
+    members.client.shop.command("migrate", "slow", to=2, clusterBy="n", docsPerSecond=1)
+    other.kill()
+    saved = underway("backup", tmp_path / "saved", "--uri", members.uri, "--json")
+    assert json.loads(saved.stdout)["from"] != late.address
+    other.wipe()
+    members.start()
+    assert donors(other) and late.address not in donors(other)
+
+
+def test_a_start_that_cannot_read_the_log_changes_nothing(make_set):
+    members = make_set(1)
+    invoices = Invoices(members, count=100)
+    (member,) = members.members
+    member.kill()
+    disk = FaultyDisk(member)
+    disk.fail("read", "log")
+    member.start(wait=False)
+    wait_until(lambda: not member.running or "waiting for an operator" in member.log())
+    assert not (member.dir / "damaged").exists() and member.wait_for_exit() == 1
+    disk.heal()
+    members.start()
+    invoices.check()
+
+
+@pytest.mark.parametrize("loss", ["tail", "directory"])
+def test_a_set_of_one_that_is_behind_its_mark_waits_for_an_operator(make_set, loss):
+    members = make_set(1)
+    (member,) = members.members
+    members.client.shop.notes.insert_one({"_id": "first"})
+    earlier = segments(member)[-1].read_bytes()
+    members.client.shop.notes.insert_one({"_id": "second"})
+    member.kill()
+    segments(member)[-1].write_bytes(earlier) if loss == "tail" else member.wipe()
+    for _ in range(2):  # The mark is gone by the second start.
+        member.start()
+        wait_until(lambda: member.role() or "waiting for an operator" in member.log())
+        assert member.role() is None
+        await_note(member, "waiting for an operator")
+        member.kill()
+    member.start()
+    assert_refuses_reads(member)
+    reconfigure(member, [member], force=True)
+    member.wait_until_serving()
+    assert list(member.client.shop.notes.find()) == ([{"_id": "first"}] if loss == "tail" else [])
+
+
+def test_a_set_of_one_begins_anew_if_it_is_emptied_after_a_clean_stop(make_set):
+    members = make_set(1)
+    (member,) = members.members
+    members.client.shop.notes.insert_one({})
+    member.stop()
+    member.wipe()
+    members.start()
+    assert member.client.shop.notes.count_documents({}) == 0
+
+
+def test_each_log_that_a_force_gave_up_stays(make_set):
+    members = make_set(1)
+    (member,) = members.members
+    names = [os.urandom(12).hex() for _ in range(4)]
+    for lost, intact in (names[:2], names[2:]):
+        for name in (lost, intact):
+            member.client.shop.notes.insert_one({"_id": name})
+        member.kill()
+        segment = segments(member)[-1]
+        overwrite(segment, segment.read_bytes().index(lost.encode()), 1)
+        member.start()
+        await_note(member, "waiting for an operator")
+        reconfigure(member, [member], force=True)
+        member.wait_until_serving()
+    wait_until(lambda: "stays until" in member.log() or "has caught up" in member.log())
+    kept = b"".join(path.read_bytes() for path in (member.dir / "damaged").rglob("*.log"))
+    assert names[1].encode() in kept and names[3].encode() in kept
