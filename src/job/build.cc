@@ -192,8 +192,10 @@ void Builder::Merge() {
   }
   SaveIfOverdue();
   pass_->Merge(targets_, referenced_ ? &FindCollection(*referenced_, work_.collection) : nullptr,
-               state_.merge_left, state_.runs,
+               state_.merge_left, state_.runs, state_.witness,
                unflushed_ ? store::Store::Flush::kSkip : store::Store::Flush::kFirst);
+  // A file could not prove this round's ingest.
+  if (!state_.witness) needs_barrier_ = true;
   // Under a limit, scanning held runs again would take longer than a crash may cost.
   if (!state_.merge_left.empty()) return env_.throttle.rate() == 0 ? SaveAsItIs() : Save();
 
@@ -271,7 +273,8 @@ void Builder::Finish(const std::function<void()>& before_barrier) {
   });
   before_barrier();
   if (!unflushed_ || !exact_at_ ||
-      !store_.finished_indexes().Save(work_.collection, state_.targets, *exact_at_)) {
+      !store_.finished_indexes().Save(work_.collection, state_.targets, *exact_at_,
+                                      state_.witness)) {
     store_.Barrier();
   }
   complete_ = true;

@@ -16,6 +16,9 @@ Builder::Builder(const Environment& env, const Work& work, SwitchTurn turn)
       files_(FilesOf(store_, work.record, /*compress=*/migrating())),
       saver_(env) {
   if (!Resume()) Begin();
+  // A comparison begins once the whole drain is durable. If the store has less, it has lost tables
+  // that the comparison speaks of.
+  if (migrating() && !state_.drain_left.empty()) DropComparison();
   Start();
 }
 
@@ -59,6 +62,7 @@ void Builder::Begin() {
   env_.progress.Rewind(Phase::kQueued, {});
   const std::shared_ptr<const store::Snapshot> snapshot = store_.Current();
   const store::CollectionView& found = FindCollection(*snapshot, work_.collection);
+  if (migrating() && !found.layout().next) DropComparison();  // It is of a copy that is lost.
   // A copy's documents decide for all of its targets what is skipped.
   if (!migrating() || !found.layout().next) mark_ = stages_.First(env_, found, migrating());
   // Otherwise the cache may have moved on by the merge, which would then read the disk at random.

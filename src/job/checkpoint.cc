@@ -27,6 +27,7 @@ struct Head {
 // The stored fields of each structure, in order. Add only at the end.
 void Fields(Is<Range> auto& r, auto visit) { visit(r.begin, r.end); }
 void Fields(Is<store::Prefix> auto& p, auto visit) { visit(p.family, p.id); }
+void Fields(Is<store::Witness> auto& w, auto visit) { visit(w.target, w.key); }
 void Fields(Is<Segment> auto& s, auto visit) {
   visit(s.id, s.index_offset, s.entries, s.raw_bytes, s.block_bytes, s.keys);
 }
@@ -40,7 +41,7 @@ void Fields(Is<Tally> auto& t, auto visit) {
 void Fields(Is<Head> auto& h, auto visit) { visit(h.job, h.targets); }
 void Fields(Is<Checkpoint> auto& c, auto visit) {
   visit(c.job, c.targets, c.phase, c.scan_left, c.merge_left, c.drain_left, c.runs, c.tally,
-        c.serial, c.whole_documents, c.references);
+        c.serial, c.whole_documents, c.references, c.witness);
 }
 void Fields(Is<VerdictCheckpoint> auto& c, auto visit) {
   visit(c.index, c.target, c.left, c.checked);
@@ -200,7 +201,10 @@ std::optional<Checkpoint> LatestCheckpoint(const store::Snapshot& snapshot,
   // Each change of phase changes the layout too, so a file never carries one.
   const bool ahead = stored && filed && filed->targets == stored->targets &&
                      filed->phase == stored->phase && filed->serial > stored->serial;
-  return ahead ? std::move(filed) : std::move(stored);
+  if (!ahead) return stored;
+  const bool proven =
+      filed->merge_left == stored->merge_left || (filed->witness && filed->witness->IsIn(snapshot));
+  return proven ? std::move(filed) : std::move(stored);
 }
 
 }  // namespace underway::job

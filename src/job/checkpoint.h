@@ -19,6 +19,7 @@
 #include "job/progress.h"
 #include "job/runs.h"
 #include "store/store.h"
+#include "store/witness.h"
 
 namespace underway::job {
 
@@ -32,9 +33,10 @@ struct Checkpoint {
   RangeSet drain_left;  // The same.
   RunSet runs;
   Tally tally;
-  uint64_t serial = 0;           // Rises with each checkpoint.
-  bool whole_documents = false;  // The scan found its columns wrong.
-  bool references = false;       // Its runs may hold them (reference.h).
+  uint64_t serial = 0;                    // Rises with each checkpoint.
+  bool whole_documents = false;           // The scan found its columns wrong.
+  bool references = false;                // Its runs may hold them (reference.h).
+  std::optional<store::Witness> witness;  // Of the merge's latest ingest.
 
   // What a crash would leave: the documents of held runs are still to scan.
   Checkpoint WithoutHeldRuns() const;
@@ -91,7 +93,7 @@ SegmentFiles FilesOf(store::Store& store, std::string_view record, bool compress
 void FileCheckpoint(const SegmentFiles& files, uint64_t serial, std::string_view encoded);
 // The latest checkpoint that the job's files hold, if any is whole.
 std::optional<Checkpoint> FiledCheckpoint(const SegmentFiles& files);
-// The record's, unless a crash has left a file that is ahead of it.
+// The record's, unless a crash has left a file that is ahead of it, and whose tables the store has.
 std::optional<Checkpoint> LatestCheckpoint(const store::Snapshot& snapshot,
                                            const SegmentFiles& files, std::string_view record);
 

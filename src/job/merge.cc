@@ -71,6 +71,14 @@ void Ingest(const Environment& env, std::span<store::TableWriter> tables,
   }
 }
 
+// Before the table is ingested. None if the target already has that entry.
+std::optional<store::Witness> WitnessOf(store::Store& store, const store::TableWriter& table) {
+  store.Run([](store::Step&) {});  // So that the snapshot shows every earlier ingest.
+  store::Witness witness{table.target(), table.first_key()};
+  if (witness.IsIn(*store.Current())) return std::nullopt;
+  return witness;
+}
+
 // Merges one range of one target.
 class TableMerger {
  public:
@@ -272,7 +280,7 @@ void MergePass::Consolidate(RunSet& runs) {
 
 void MergePass::Merge(std::span<const store::Target> targets,
                       const store::CollectionView* referenced, RangeSet& left, RunSet& runs,
-                      store::Store::Flush flush) {
+                      std::optional<store::Witness>& witness, store::Store::Flush flush) {
   std::vector<std::string> cuts = cuts_;
   for (size_t slot = 0; slot < targets.size(); ++slot) cuts.push_back(SlotRange(slot).end);
   std::ranges::sort(cuts);
@@ -298,7 +306,10 @@ void MergePass::Merge(std::span<const store::Target> targets,
     }
   });
   speed_.EndRound();
+  std::optional<store::Witness> latest =
+      tables.empty() ? witness : WitnessOf(env_.store, tables.back());
   Ingest(env_, tables, flush);
+  witness = std::move(latest);
   left.Remove(round.done());
   runs.Trim(left);
 }

@@ -4,6 +4,7 @@
 #include <map>
 #include <memory>
 #include <mutex>
+#include <optional>
 #include <span>
 #include <string>
 #include <vector>
@@ -11,6 +12,7 @@
 #include "job/disk_speed.h"
 #include "job/round.h"
 #include "job/runs.h"
+#include "store/witness.h"
 
 namespace underway::job {
 
@@ -29,8 +31,10 @@ class MergePass {
   // Merges the runs with each target's frozen side buffer, whose record wins, and ingests the
   // result. `targets` go by slot; `left` must hold nothing of one that was dropped. Takes what it
   // merged out of `left` and `runs`. If they hold references, `referenced` has those documents.
+  // An ingest replaces `witness`: with none, if an earlier attempt had added the same entry.
   void Merge(std::span<const store::Target> targets, const store::CollectionView* referenced,
-             RangeSet& left, RunSet& runs, store::Store::Flush flush);
+             RangeSet& left, RunSet& runs, std::optional<store::Witness>& witness,
+             store::Store::Flush flush);
 
  private:
   RoundLimits LimitsFor(std::span<const Run> runs, uint64_t write_bytes);

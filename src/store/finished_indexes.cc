@@ -4,6 +4,7 @@
 #include <set>
 
 #include "base/coding.h"
+#include "base/logging.h"
 #include "store/database.h"
 #include "store/rocks.h"
 #include "store/store.h"
@@ -12,7 +13,9 @@ namespace underway::store {
 namespace {
 
 // Not among Store::files, since a copy of the store must not take it along.
-constexpr std::string_view kFile = "FINISHED";
+constexpr std::string_view kFile = "BUILT";
+// Release 0.4.1's has no witnesses, so its indexes are built again.
+constexpr std::string_view kUnprovenFile = "FINISHED";
 constexpr size_t kMaxBuilds = 1000;  // Each save writes them all.
 
 // Only a build ingests before its prefix is durable.
@@ -38,6 +41,8 @@ void FinishedIndexes::Write() {
     PutFixed(out, saved.documents.family);
     PutFixed(out, saved.documents.id);
     PutVarint(out, saved.position.number());
+    PutFixed(out, saved.witness ? saved.witness->target.id : 0);
+    if (saved.witness) PutBytes(out, saved.witness->key);
     for (const auto& [prefix, index] : saved.indexes) {
       PutFixed(out, prefix.id);
       PutVarint(out, index);
@@ -52,6 +57,9 @@ std::vector<FinishedIndexes::Saved> FinishedIndexes::Decode(std::string_view byt
     builds.push_back({.collection = in.Varint(),
                       .documents = {in.Fixed<Family>(), in.Fixed<uint32_t>()},
                       .position = Position(in.Varint())});
+    if (const Prefix target{Family::kIndexes, in.Fixed<uint32_t>()}) {
+      builds.back().witness = {target, std::string(in.Bytes())};
+    }
     while (!in.done()) {
       const Prefix prefix{Family::kIndexes, in.Fixed<uint32_t>()};
       if (!prefix) break;
@@ -61,10 +69,21 @@ std::vector<FinishedIndexes::Saved> FinishedIndexes::Decode(std::string_view byt
   return builds;
 }
 
+// A drain may have removed the witness, but its flush follows every ingest in the manifest.
+bool FinishedIndexes::HasTables(const Snapshot& snapshot, const Saved& saved) {
+  const auto draining = [&](const auto& entry) {
+    const CollectionView* owner = snapshot.FindOwner(entry.first);
+    return owner != nullptr && owner->layout().Find(entry.first)->mode == Mode::kDrain;
+  };
+  return !saved.witness || std::ranges::any_of(saved.indexes, draining) ||
+         saved.witness->IsIn(snapshot);
+}
+
 void FinishedIndexes::Open(rocksdb::Env& env, const std::filesystem::path& directory,
                            uint32_t next_prefix) {
   const std::lock_guard lock(mutex_);
   saved_ = Decode(directory_.emplace(env, directory).ReadChecked(kFile).value_or(""));
+  directory_->Remove(kUnprovenFile);
   term_start_ = Position();
 
   const std::shared_ptr<const Snapshot> snapshot = store_.Current();
@@ -78,6 +97,12 @@ void FinishedIndexes::Open(rocksdb::Env& env, const std::filesystem::path& direc
     for (const auto& [prefix, index] : saved.indexes) named.insert(prefix);
   }
   std::erase_if(saved_, [](const Saved& saved) { return saved.indexes.empty(); });
+  for (Saved& saved : saved_) {
+    if (!saved.documents || HasTables(*snapshot, saved)) continue;
+    LogWarning("the store has lost tables of a recent index build, which will be done again");
+    saved.documents = {};  // So the rest are given up, after a crash too.
+    Write();
+  }
 
   const std::vector<Prefix> unknown = IndexesFrom(*store_.database(), next_prefix);
   if (!unknown.empty() || !named.empty()) {
@@ -93,14 +118,14 @@ void FinishedIndexes::Open(rocksdb::Env& env, const std::filesystem::path& direc
 }
 
 bool FinishedIndexes::Save(catalog::CollectionId collection, std::span<const Prefix> targets,
-                           Position frozen_at) {
+                           Position frozen_at, std::optional<Witness> witness) {
   const std::lock_guard lock(mutex_);
   const std::shared_ptr<Database> database = store_.database();
   std::erase_if(saved_, [&](const Saved& saved) {
     return saved.ticket && database->IsDurable(*saved.ticket);
   });
   if (saved_.size() == kMaxBuilds || term_start() > database->durable_position()) return false;
-  Saved saved{.collection = collection, .position = frozen_at};
+  Saved saved{.collection = collection, .position = frozen_at, .witness = std::move(witness)};
   store_.Run([&](Step& step) {
     const Copy& live = step.layout(collection).live;
     saved.documents = live.documents().prefix;

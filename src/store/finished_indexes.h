@@ -5,7 +5,7 @@
 // tables and that position is enough: when replay reaches it, the indexes are complete again.
 //
 // Invariant: a build leaves the file only once a flush has covered it. The file is never used on
-// another history than its own. Thread-safe.
+// another history than its own, or on a store that has lost its tables. Thread-safe.
 #pragma once
 
 #include <atomic>
@@ -19,6 +19,7 @@
 #include "base/types.h"
 #include "engine/files.h"
 #include "store/layout.h"
+#include "store/witness.h"
 
 namespace underway::store {
 
@@ -30,8 +31,9 @@ class FinishedIndexes {
   explicit FinishedIndexes(Store& store) : store_(store) {}
 
   // After the step that completed these targets, whose tables are exact at `frozen_at`. If it
-  // returns false, only a barrier makes them durable.
-  bool Save(catalog::CollectionId collection, std::span<const Prefix> targets, Position frozen_at);
+  // returns false, only a barrier makes them durable. There is no witness if there is no table.
+  bool Save(catalog::CollectionId collection, std::span<const Prefix> targets, Position frozen_at,
+            std::optional<Witness> witness);
 
   // The first position that replay has yet to reach, or kMaxPosition. Until it has, no job may run.
   Position awaited() const { return awaited_; }
@@ -50,12 +52,14 @@ class FinishedIndexes {
     Prefix documents;  // Of the copy that was indexed.
     Position position;
     std::map<Prefix, catalog::IndexId> indexes;
+    std::optional<Witness> witness;
     std::optional<uint64_t> ticket;  // Of the step that completed them. None until replay has.
   };
 
   // For a generation, before its first step. Gives up the tables that a crash left to no index.
   void Open(rocksdb::Env& env, const std::filesystem::path& directory, uint32_t next_prefix);
   static std::vector<Saved> Decode(std::string_view bytes);
+  static bool HasTables(const Snapshot& snapshot, const Saved& saved);
   // These need the lock.
   void Write();
   void RestoreThrough(Position position);

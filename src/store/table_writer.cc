@@ -57,9 +57,11 @@ void TableWriter::Add(std::string_view key, std::string_view value) {
 
 void TableWriter::Add(PaddedKey key, std::string_view value) {
   State& s = *state_;
-  if (!s.builder)
+  if (!s.builder) {
     s.builder.emplace(s.database->db(), s.database->handle(target_.family), ContentsOf(target_),
                       s.path);
+    first_key_ = key.bytes;
+  }
   if (s.columns) {
     s.whole_key.resize(kPrefixBytes);
     s.whole_key.append(key.bytes);

@@ -29,6 +29,7 @@ class TableWriter {
 
   Prefix target() const { return target_; }
   uint64_t entries() const { return entries_; }
+  const std::string& first_key() const { return first_key_; }
   uint64_t file_bytes() const;
   // About the memory that the table's index and filter take until it is finished.
   uint64_t held_bytes() const;
@@ -41,6 +42,7 @@ class TableWriter {
 
   Prefix target_;
   uint64_t entries_ = 0;
+  std::string first_key_;
   std::unique_ptr<State> state_;
 };
 
