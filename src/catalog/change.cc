@@ -17,10 +17,6 @@ bool SameDefinition(const IndexSpec& a, const IndexSpec& b) {
          (!a.partial_filter || Equal(*a.partial_filter, *b.partial_filter));
 }
 
-bool SameDefinitionAndExpiry(const IndexSpec& a, const IndexSpec& b) {
-  return SameDefinition(a, b) && a.expire_after_seconds == b.expire_after_seconds;
-}
-
 bool IsIdIndex(const IndexSpec& spec) {
   static const bson::Document kKey = bson::FromJson(R"({"_id": 1})");
   return Equal(spec.key, kKey);
@@ -124,19 +120,17 @@ class Editor {
     (*this)(CreateCollection{change.ns});
     Collection collection = Get(change.ns);
     Job* started = nullptr;
-    std::set<JobId> jobs;
     for (const IndexSpec& spec : change.specs) {
       if (IsIdIndex(spec)) continue;
       if (const Index* index = Existing(collection, spec)) {
-        if (index->state != IndexState::kCommitted) jobs.insert(index->job);
+        if (index->state != IndexState::kCommitted) Await(index->job, spec);
         continue;
       }
       if (started == nullptr) started = &Start(JobKind::kIndex, collection, change.docs_per_second);
       AddIndex(collection, spec, *started);
-      jobs.insert(started->id);
+      Await(started->id, spec);
     }
     if (started != nullptr) Put(std::move(collection));
-    result.jobs.assign(jobs.begin(), jobs.end());
   }
 
   void operator()(const DropIndexes& change) {
@@ -182,15 +176,14 @@ class Editor {
              "job {} is building '{}' with another definition: wait for it or abort it", newest.job,
              spec.name);
       }
-      result.jobs = {newest.job};
-      return;
+      return Await(newest.job, spec);
     }
     if (IsIdIndex(spec)) Fail(Code::kIndexOptionsConflict, "that key is the _id index's");
     RefuseSecondName(collection, spec);
     Job& job = Start(JobKind::kIndex, collection, change.docs_per_second);
     AddIndex(collection, spec, job);
     Put(std::move(collection));
-    result.jobs = {job.id};
+    Await(job.id, spec);
   }
 
   void operator()(const ForgetRetired& change) {
@@ -211,9 +204,11 @@ class Editor {
     if (collection.FindSuccessor(index->spec.name) != nullptr) {
       Fail(Code::kConflictingOperationInProgress, "the index is being replaced: wait for that");
     }
+    const std::string name = index->spec.name;
     if (std::exchange(index->spec.expire_after_seconds, change.seconds) != change.seconds) {
       Put(std::move(collection));
     }
+    if (change.hidden) (*this)(HideIndex{change.ns, name, *change.hidden});
   }
 
   void operator()(const SetUniqueness& change) {
@@ -387,6 +382,13 @@ class Editor {
     result.changed = true;
   }
 
+  void Await(JobId job, const IndexSpec& spec) {
+    if (!result.index_names.contains(job)) {
+      result.jobs.insert(std::ranges::upper_bound(result.jobs, job), job);
+    }
+    result.index_names[job].push_back(spec.name);
+  }
+
   void AddIndex(Collection& collection, const IndexSpec& spec, Job& job) {
     if (collection.indexes.size() == kMaxIndexesPerCollection) {
       Fail(Code::kCannotCreateIndex, "a collection has at most {} indexes besides _id",
@@ -448,6 +450,10 @@ void ForgetOldJobs(Catalog& catalog) {
 }
 
 }  // namespace
+
+bool SameDefinitionAndExpiry(const IndexSpec& a, const IndexSpec& b) {
+  return SameDefinition(a, b) && a.expire_after_seconds == b.expire_after_seconds;
+}
 
 Applied Apply(Catalog& catalog, const Change& change, int64_t wall_ms) {
   Catalog scratch = catalog;

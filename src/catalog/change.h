@@ -115,6 +115,7 @@ struct SetExpiry {
   std::string ns;
   IndexId index = 0;
   int64_t seconds = 0;
+  std::optional<bool> hidden;  // Also hides or shows it. Needs set version 6.
 };
 
 // The order is stored in logs: add only at the end.
@@ -123,10 +124,15 @@ using Change = std::variant<CreateCollection, DropCollection, DropDatabase, Star
                             CommitJob, AbortJob, ControlJob, SetDefaultFormat, SetUser,
                             ReplaceIndex, ForgetRetired, SetUniqueness, SetExpiry>;
 
+// Whether the two would hold the same entries, refuse the same writes and expire the same
+// documents.
+bool SameDefinitionAndExpiry(const IndexSpec& a, const IndexSpec& b);
+
 struct Applied {
   bool changed = false;
   bool created_collection = false;
   std::vector<JobId> jobs;  // Started or joined. A job that this change started comes last.
+  std::map<JobId, std::vector<std::string>> index_names;  // Those that it wants of each build.
 };
 
 // Throws an Error, leaving `catalog` as it was, if the change is refused. At apply that makes its

@@ -156,6 +156,7 @@ void Fields(SetExpiry& change, auto&& field) {
   field("ns", change.ns);
   field("index", change.index);
   field("seconds", change.seconds);
+  field("hidden", change.hidden);
 }
 
 void Fields(SetUniqueness& change, auto&& field) {

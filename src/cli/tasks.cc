@@ -86,13 +86,25 @@ bool Exists(Client& client, const Namespace& ns) {
   return found;
 }
 
-bson::Document ListedIndex(Client& client, const Namespace& ns, std::string_view name) {
-  std::optional<bson::Document> found;
-  client.ForEach(ns.database, Command("listIndexes", ns.collection).Finish(), [&](bson::View row) {
-    if (row["name"].AsString() == name) found.emplace(row);
-  });
-  if (!found) Fail(Code::kIndexNotFound, "{} has no ready index named {}", ns.Full(), name);
-  return *found;
+bson::Document DefinitionOf(Client& client, const Namespace& ns, std::string_view name) {
+  const std::vector<bson::Document> named = client::IndexesNamed(client, ns, name);
+  if (named.empty()) Fail(Code::kIndexNotFound, "{} has no index named {}", ns.Full(), name);
+  return bson::Document(bson::ToDocument(bson::Field(named.front(), "spec")));
+}
+
+// A build of several indexes goes on, and commits, without one that is dropped.
+TaskObserver FailIfDropped(TaskObserver observer, std::string name) {
+  observer.show = [show = observer.show, name = std::move(name)](int64_t id,
+                                                                 const client::SetJobs& members) {
+    show(id, members);
+    for (const client::MemberJobs& member : members) {
+      const std::vector<std::string> names = client::StringsIn(member.Find(id), "indexes");
+      if (names.empty() || std::ranges::count(names, name) != 0) continue;
+      Fail(Code::kIndexBuildAborted, "the index {} was dropped before job {} had built it", name,
+           id);
+    }
+  };
+  return observer;
 }
 
 std::string EntryText(bson::View entry) {
@@ -148,8 +160,9 @@ bson::Document IndexTask::Run(Client& client, const TaskObserver& observer, bool
     Fail(Code::kNamespaceNotFound, "there is no collection {}", ns().Full());
   }
   const auto id = client::StartBuild(client, ns(), index, docs_per_second_);
-  const std::string goal = fmt::format("the index {}", index["name"].AsString());
-  return OnlyJob(Pursue(client, ns(), id, goal, observer, wait));
+  const std::string name(index["name"].AsString());
+  return OnlyJob(
+      Pursue(client, ns(), id, "the index " + name, FailIfDropped(observer, name), wait));
 }
 
 void ReplaceTask::AddTo(CLI::App& command) {
@@ -168,12 +181,15 @@ void ReplaceTask::AddTo(CLI::App& command) {
 
 bson::Document ReplaceTask::Run(Client& client, const TaskObserver& observer, bool wait) const {
   if (name_.empty()) Fail(Code::kInvalidOptions, "name the index to replace");
-  const bson::Document index = key_.empty() ? ListedIndex(client, ns(), name_) : Definition();
+  const bson::Document index = key_.empty() ? DefinitionOf(client, ns(), name_) : Definition();
   if (!index.view()["prepareUnique"].missing()) {
     Fail(Code::kIllegalOperation,
          "{} is prepared to become unique: finish or undo that with collMod first", name_);
   }
-  const auto id = client::StartReplacement(client, ns(), index, docs_per_second_, if_different_);
+  const client::Replace how = if_different_  ? client::Replace::kIfDifferent
+                              : key_.empty() ? client::Replace::kAsIs
+                                             : client::Replace::kAlways;
+  const auto id = client::StartReplacement(client, ns(), index, docs_per_second_, how);
   return OnlyJob(Pursue(client, ns(), id, fmt::format("the new {}", name_), observer, wait));
 }
 

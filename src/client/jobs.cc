@@ -10,16 +10,18 @@ namespace {
 
 constexpr std::chrono::milliseconds kFirstPollInterval{5};
 constexpr std::chrono::milliseconds kPollInterval{100};
+constexpr Code kUnknownField{40415};
 
 // The leader may have nothing left to do while a slower member is still at work.
 std::optional<int64_t> JobToAwait(Client& client, bson::View reply,
                                   const std::function<bool(bson::View)>& matches) {
   if (const auto id = bson::Optional(reply, "jobId", bson::ToInteger)) return id;
   const SetJobs members = ListJobs(client, false);
+  std::optional<int64_t> latest;
   for (const auto& [id, job] : JobsById(members, false)) {
-    if (matches(job)) return id;
+    if (matches(job)) latest = id;
   }
-  return std::nullopt;
+  return latest;
 }
 
 bson::Builder BuildCommand(const Namespace& ns, bson::View index, int64_t docs_per_second) {
@@ -113,21 +115,39 @@ std::optional<int64_t> StartBuild(Client& client, const Namespace& ns, bson::Vie
   return JobToAwait(client, client.Run(ns.database, command), BuildsIndex(ns, index));
 }
 
-std::optional<int64_t> StartReplacement(Client& client, const Namespace& ns, bson::View index,
-                                        int64_t docs_per_second, bool if_different) {
-  bool exists = false;
-  client.ForEach(ns.database, Command("listIndexes", ns.collection).Finish(), [&](bson::View row) {
-    exists = exists || (row["name"].Identical(index["name"]) && SameOptions(row, index));
+// Unlike listIndexes, $indexStats speaks of the catalog: a late leader still lists a retired index.
+std::vector<bson::Document> IndexesNamed(Client& client, const Namespace& ns,
+                                         std::string_view name) {
+  bson::Builder command = Command("aggregate", ns.collection);
+  command.OpenArray("pipeline").PushOpen().Open("$indexStats").Close().Close().Close();
+  std::vector<bson::Document> found;
+  client.ForEach(ns.database, command.Open("cursor").Close().Finish(), [&](bson::View row) {
+    if (bson::ToString(bson::Field(row, "name")) == name) found.emplace_back(row);
   });
-  if (exists) {
+  return found;
+}
+
+std::optional<int64_t> StartReplacement(Client& client, const Namespace& ns, bson::View index,
+                                        int64_t docs_per_second, Replace how) {
+  const auto named = IndexesNamed(client, ns, bson::ToString(bson::Field(index, "name")));
+  if (named.size() == 1 && SameOptions(bson::ToDocument(bson::Field(named[0], "spec")), index)) {
     const std::optional<int64_t> job = JobToAwait(client, {}, [&](bson::View job) {
       return BuildsIndex(ns, index)(job) && IsTruthy(job["committed"]);
     });
-    if (job || if_different) return job;
+    if (job || (how == Replace::kIfDifferent && !IsTruthy(named[0]["building"]))) return job;
   }
-  const bson::Document command =
-      BuildCommand(ns, index, docs_per_second).Add("replace", true).Finish();
-  return bson::ToInteger(bson::Field(client.Run(ns.database, command), "jobId"));
+  const auto start = [&](bool as_is) {
+    bson::Builder command = BuildCommand(ns, index, docs_per_second);
+    if (as_is) command.Add("asIs", true);
+    const bson::Document reply = client.Run(ns.database, command.Add("replace", true).Finish());
+    return bson::ToInteger(bson::Field(reply, "jobId"));
+  };
+  try {
+    return start(how == Replace::kAsIs);
+  } catch (const Error& error) {
+    if (how != Replace::kAsIs || error.code() != kUnknownField) throw;
+    return start(false);  // The leader is yet to be upgraded from 0.4.
+  }
 }
 
 std::optional<int64_t> StartMigration(Client& client, const Namespace& ns, int format,

@@ -34,14 +34,22 @@ bool IsOf(bson::View job, std::string_view kind, const Namespace& ns);
 std::map<int64_t, bson::View> JobsById(const SetJobs& members, bool with_finished);
 size_t CountIn(std::string_view phase, const SetJobs& members, int64_t id);
 
+// The leader's rows of $indexStats for that name: the index, then any that is to replace it.
+std::vector<bson::Document> IndexesNamed(Client& client, const Namespace& ns,
+                                         std::string_view name);
+
 // Each returns the job to wait for, or nothing if every member has the result already.
 // A rate of 0 is unlimited.
 std::optional<int64_t> StartBuild(Client& client, const Namespace& ns, bson::View index,
                                   int64_t docs_per_second);
-// Joins a build of that definition that some member has yet to finish. With `if_different`, an
-// index that has that definition already is not built again.
+enum class Replace {
+  kAlways,
+  kIfDifferent,  // An index that has that definition already is not built again.
+  kAsIs,         // It fails unless the index still has that definition.
+};
+// Joins a build of that definition that some member has yet to finish.
 std::optional<int64_t> StartReplacement(Client& client, const Namespace& ns, bson::View index,
-                                        int64_t docs_per_second, bool if_different);
+                                        int64_t docs_per_second, Replace how);
 std::optional<int64_t> StartMigration(Client& client, const Namespace& ns, int format,
                                       const std::string& cluster_by, int64_t docs_per_second);
 

@@ -1,4 +1,5 @@
 // collMod: hiding an index, changing its expiry, and making one unique without building it again.
+#include "catalog/admission.h"
 #include "command/service.h"
 #include "command/sources.h"
 #include "command/writes.h"
@@ -44,13 +45,12 @@ void RefuseDuplicates(const store::CollectionView& collection, const store::Inde
 }
 
 // `fields` are added to the reply if it changes anything.
-void Change(Call& call, catalog::Change change, bson::Document fields, Call::Step next = {}) {
-  ChangeCatalog(call, std::move(change),
-                [fields = std::move(fields), next = std::move(next)](
-                    Call& call, const catalog::Applied& applied) {
-                  if (applied.changed) call.reply().AddAll(fields);
-                  if (next) next(call);
-                });
+void Change(Call& call, catalog::Change change, bson::Document fields,
+            write::Precondition precondition = nullptr) {
+  const auto reply = [fields = std::move(fields)](Call& call, const catalog::Applied& applied) {
+    if (applied.changed) call.reply().AddAll(fields);
+  };
+  ChangeCatalog(call, std::move(change), reply, std::move(precondition));
 }
 
 bson::Document Switched(const std::string& option, bool to) {
@@ -109,22 +109,27 @@ void ChangeUniqueness(Call& call, const store::CollectionView& collection, const
   set(Uniqueness::kNone, bson::Builder().Add("forceNonUnique_new", true).Finish());
 }
 
-void ChangeHidden(Call& call, const std::string& name, bool hidden) {
-  Change(call, catalog::HideIndex{call.request().Namespace(), name, hidden},
-         Switched("hidden", hidden));
-}
-
+// With `hidden` too, it is one entry, so that a change of leader cannot come between the two.
 void ChangeExpiry(Call& call, const catalog::Collection& collection, const std::string& name,
-                  bson::Value value, const Call::Step& next) {
+                  bson::Value value, std::optional<bool> hidden) {
   RequireSetVersion4(call, "a TTL index");
   if (name == "_id_") Fail(Code::kInvalidOptions, "the _id index cannot expire documents");
   const catalog::Index* index = collection.FindIndex(name);
   if (index == nullptr) Fail(Code::kIndexNotFound, "index not found with name [{}]", name);
   const int64_t seconds = index::ParseExpiry(value, index->spec.key, Code::kInvalidOptions);
+  if (hidden && !call.member().replica().AllMembersRead(kSetVersion6)) {
+    Fail(Code::kIllegalOperation,
+         "until every member has run release 0.5.0 or later, change hidden and expireAfterSeconds "
+         "with one collMod each");
+  }
   bson::Builder fields;
-  if (const auto old = index->spec.expire_after_seconds) fields.Add("expireAfterSeconds_old", *old);
-  Change(call, catalog::SetExpiry{collection.ns, index->id, seconds},
-         fields.Add("expireAfterSeconds_new", seconds).Finish(), next);
+  const std::optional<int64_t> old = index->spec.expire_after_seconds;
+  if (!hidden || old != seconds) {
+    if (old) fields.Add("expireAfterSeconds_old", *old);
+    fields.Add("expireAfterSeconds_new", seconds);
+  }
+  if (hidden && *hidden != index->spec.hidden) fields.AddAll(Switched("hidden", *hidden));
+  Change(call, catalog::SetExpiry{collection.ns, index->id, seconds, hidden}, fields.Finish());
 }
 
 void CollMod(Call& call) {
@@ -145,16 +150,21 @@ void CollMod(Call& call) {
     Fail(Code::kInvalidOptions, "dryRun goes only with unique");
   }
   const catalog::Collection& definition = collection.definition();
-  const std::string name =
-      IndexNameOf(definition, index[index.Has("name") ? "name" : "keyPattern"]);
-  Call::Step hide;
-  if (index.Has("hidden")) {
-    hide = [name, hidden = index.Flag("hidden")](Call& call) { ChangeHidden(call, name, hidden); };
+  const ChosenIndex chosen =
+      ChooseIndex(definition, index[index.Has("name") ? "name" : "keyPattern"]);
+  std::optional<bool> hidden;
+  if (index.Has("hidden")) hidden = index.Flag("hidden");
+  const bool only_hidden = hidden && !index.Has("expireAfterSeconds");
+  // Even a request that changes nothing now would not hold once the successor commits.
+  if (chosen.successor != nullptr || !only_hidden) RefuseWhileReplaced(definition, chosen.name);
+  if (only_hidden) {
+    return Change(call, catalog::HideIndex{definition.ns, chosen.name, *hidden},
+                  Switched("hidden", *hidden), chosen.precondition);
   }
   if (index.Has("expireAfterSeconds")) {
-    return ChangeExpiry(call, definition, name, index["expireAfterSeconds"].value, hide);
+    return ChangeExpiry(call, definition, chosen.name, index["expireAfterSeconds"].value, hidden);
   }
-  hide ? hide(call) : ChangeUniqueness(call, collection, name, index);
+  ChangeUniqueness(call, collection, chosen.name, index);
 }
 
 }  // namespace

@@ -5,6 +5,7 @@
 #include "command/batches.h"
 #include "command/service.h"
 #include "command/sources.h"
+#include "command/users.h"
 #include "command/writes.h"
 #include "index/spec.h"
 #include "job/engine.h"
@@ -53,21 +54,44 @@ std::vector<std::string> NamesToPrepare(const Call& call) {
   return names;
 }
 
-void PrepareUnique(Call& call, std::vector<std::string> names, const Call::Step& next) {
+// Of indexes that one of `jobs` built.
+void PrepareUnique(Call& call, std::vector<std::string> names,
+                   const std::vector<catalog::JobId>& jobs, const Call::Step& next) {
   if (names.empty()) return next(call);
   call.set_snapshot(call.member().store().Current());
   const store::CollectionView& collection = call.Collection(call.request().Namespace());
   const catalog::Index* index = collection.definition().FindIndex(names.back());
-  if (index == nullptr || !IsReady(collection, *index)) {
+  if (index == nullptr || std::ranges::count(jobs, index->job) == 0) {
     Fail(Code::kIndexBuildAborted, "the index '{}' was dropped or replaced", names.back());
   }
   names.pop_back();
-  ChangeCatalog(
-      call,
+  // The build has taken effect, so the error must not say that nothing was done.
+  const Error deposed(Code::kInterruptedDueToReplStateChange,
+                      "this member no longer leads; send the request again to set prepareUnique");
+  if (!IsReady(collection, *index)) throw Error(deposed);
+  const auto prepared = [=](Call& call, const write::ChangeOutcome& outcome) {
+    if (outcome.error) {
+      throw Error(outcome.error->code() == Code::kNotWritablePrimary ? deposed : *outcome.error);
+    }
+    call.set_snapshot(call.member().store().Current());
+    PrepareUnique(call, names, jobs, next);
+  };
+  call.member().writer().Change(
       catalog::SetUniqueness{collection.definition().ns, index->id, catalog::Uniqueness::kPrepared},
-      [names = std::move(names), next](Call& call, const catalog::Applied& /*applied*/) {
-        PrepareUnique(call, names, next);
-      });
+      call.Await<write::ChangeOutcome>(prepared), CallerKeepsRights(call));
+}
+
+// For a request to build an index again as its caller last read it.
+write::Precondition HasDefinition(std::string ns, catalog::IndexSpec spec) {
+  return [ns = std::move(ns), spec = std::move(spec)](const catalog::Catalog& catalog) {
+    const catalog::Collection* collection = catalog.Find(ns);
+    const catalog::Index* index = collection ? collection->FindIndex(spec.name) : nullptr;
+    if (index != nullptr &&
+        !(SameDefinitionAndExpiry(index->spec, spec) && index->spec.hidden == spec.hidden)) {
+      Fail(Code::kConflictingOperationInProgress,
+           "the index '{}' has just been changed: look at it, and ask again", spec.name);
+    }
+  };
 }
 
 // The catalog compares partial filters as written, and must go on doing so for the logs of earlier
@@ -91,16 +115,17 @@ void SpellFiltersAlike(std::vector<catalog::IndexSpec>& specs,
   }
 }
 
-void AwaitJobs(Call& call, std::vector<catalog::JobId> jobs, const Call::Step& next) {
+void AwaitJobs(Call& call, std::vector<catalog::JobId> jobs, catalog::Applied applied,
+               const Call::Step& next) {
   if (jobs.empty()) {
     call.set_position(call.member().store().Current()->position());
     return next(call);
   }
   const catalog::JobId job = jobs.back();
   jobs.pop_back();
-  call.member().jobs().AwaitLive(job, call.AwaitSuccess([jobs = std::move(jobs), next](Call& call) {
-    AwaitJobs(call, jobs, next);
-  }));
+  const std::vector<std::string>& names = applied.index_names[job];
+  call.member().jobs().AwaitLive(
+      job, names, call.AwaitSuccess([=](Call& call) { AwaitJobs(call, jobs, applied, next); }));
 }
 
 void AfterStartMarker(Call& call, const catalog::Applied& applied, int64_t indexes_before,
@@ -129,8 +154,8 @@ void AfterStartMarker(Call& call, const catalog::Applied& applied, int64_t index
   const Call::Step await_quorum = [all, quorum](Call& call) {
     AwaitCommitQuorum(call, all, quorum);
   };
-  AwaitJobs(call, std::move(unfinished), [await_quorum](Call& call) {
-    PrepareUnique(call, NamesToPrepare(call), await_quorum);
+  AwaitJobs(call, std::move(unfinished), applied, [all, await_quorum](Call& call) {
+    PrepareUnique(call, NamesToPrepare(call), all, await_quorum);
   });
 }
 
@@ -153,14 +178,21 @@ void CreateIndexes(Call& call) {
   }
   const int64_t before = existing == nullptr ? 1 : std::ssize(IndexNames(*existing)) + 1;
   catalog::Change change = catalog::StartBuild{ns, specs, rate};
+  write::Precondition precondition;
   if (call.arguments().Flag("replace")) {
     RequireSetVersion4(call, "replacing an index");
     if (specs.size() != 1) Fail(Code::kBadValue, "replace takes one index");
     change = catalog::ReplaceIndex{ns, specs.front(), rate};
+    if (call.arguments().Flag("asIs")) precondition = HasDefinition(ns, specs.front());
+  } else if (call.arguments().Flag("asIs")) {
+    Fail(Code::kInvalidOptions, "asIs goes only with replace");
   }
-  ChangeCatalog(call, std::move(change), [=](Call& call, const catalog::Applied& applied) {
-    AfterStartMarker(call, applied, before, quorum);
-  });
+  ChangeCatalog(
+      call, std::move(change),
+      [=](Call& call, const catalog::Applied& applied) {
+        AfterStartMarker(call, applied, before, quorum);
+      },
+      precondition);
 }
 
 bson::Document Describe(const catalog::Index& index) {
@@ -182,17 +214,20 @@ void ListIndexes(Call& call) {
 void DropIndexes(Call& call) {
   const catalog::Collection& collection = call.Collection(call.request().Namespace()).definition();
   const bson::Element which = call.arguments()["index"];
+  AddCount(call.reply(), "nIndexesWas", std::ssize(IndexNames(collection)) + 1);
   catalog::DropIndexes change{collection.ns};
   if (which.value.is(bson::Type::kArray)) {
     for (const bson::Element& name : which.value.AsView())
       change.names.emplace_back(ToString(name));
-  } else if (std::string name = IndexNameOf(collection, which); name != "*") {
-    change.names.push_back(std::move(name));
-  } else {
-    change.names = IndexNames(collection);
+    return ChangeCatalog(call, std::move(change));
   }
-  AddCount(call.reply(), "nIndexesWas", std::ssize(IndexNames(collection)) + 1);
-  ChangeCatalog(call, std::move(change));
+  const ChosenIndex chosen = ChooseIndex(collection, which);
+  if (chosen.successor != nullptr) {  // Its job has no other index, and the old one stays.
+    const Error reason(Code::kIndexBuildAborted, "the index was dropped");
+    return ChangeCatalog(call, catalog::AbortJob{chosen.successor->job, reason});
+  }
+  change.names = chosen.name == "*" ? IndexNames(collection) : std::vector{chosen.name};
+  ChangeCatalog(call, std::move(change), nullptr, chosen.precondition);
 }
 
 // An index that has committed may still have a caller who waits for more members.
@@ -210,19 +245,27 @@ void SetIndexCommitQuorum(Call& call) {
 
 }  // namespace
 
-std::string IndexNameOf(const catalog::Collection& collection, const bson::Element& which) {
-  if (which.value.is(bson::Type::kString)) return std::string(which.value.AsString());
+ChosenIndex ChooseIndex(const catalog::Collection& collection, const bson::Element& which) {
+  if (which.value.is(bson::Type::kString)) return {std::string(which.value.AsString())};
   const bson::View key = ToDocument(which);
-  if (index::SameKeyPattern(key, IdIndexDefinition()["key"].AsView())) return "_id_";
-  std::optional<std::string> name;
+  if (index::SameKeyPattern(key, IdIndexDefinition()["key"].AsView())) return {"_id_"};
+  const catalog::Index* found = nullptr;
   for (const catalog::Index& index : collection.indexes) {
     if (!index::SameKeyPattern(index.spec.key, key)) continue;
-    if (name && name != index.spec.name)
+    if (found == nullptr) found = &index;
+    if (found->spec.name != index.spec.name)
       Fail(Code{181}, "several indexes have that key: give the name");
-    name = index.spec.name;
   }
-  if (!name) Fail(Code::kIndexNotFound, "no index has the key {}", bson::ToJson(key));
-  return *name;
+  if (found == nullptr) Fail(Code::kIndexNotFound, "no index has the key {}", bson::ToJson(key));
+  const auto keeps_key = [ns = collection.ns, spec = found->spec](const catalog::Catalog& catalog) {
+    const catalog::Collection* now = catalog.Find(ns);
+    const catalog::Index* named = now != nullptr ? now->FindIndex(spec.name) : nullptr;
+    if (named != nullptr && !index::SameKeyPattern(named->spec.key, spec.key)) {
+      Fail(Code::kIndexNotFound, "no index has the key {}", bson::ToJson(spec.key.view()));
+    }
+  };
+  const bool succeeds = found == collection.FindSuccessor(found->spec.name);
+  return {found->spec.name, succeeds ? found : nullptr, keeps_key};
 }
 
 void RequireSetVersion4(Call& call, std::string_view feature) {
@@ -269,7 +312,7 @@ std::vector<Command> IndexCommands() {
        CreateIndexes,
        Kind::kChange,
        Need::kWrite,
-       {"indexes", "commitQuorum", "docsPerSecond", "wait", "replace",
+       {"indexes", "commitQuorum", "docsPerSecond", "wait", "replace", "asIs",
         "ignoreUnknownIndexOptions"}},
       {"listIndexes", ListIndexes, Kind::kInspect, Need::kRead, {"cursor"}},
       {"dropIndexes", DropIndexes, Kind::kChange, Need::kWrite, {"index"}},

@@ -6,6 +6,7 @@
 
 #include "catalog/catalog.h"
 #include "command/call.h"
+#include "write/writer.h"
 
 namespace underway::command {
 
@@ -29,8 +30,15 @@ Footprint StoredBytes(const store::CollectionView& collection);
 // Whether queries on this member may use `index`.
 bool IsReady(const store::CollectionView& collection, const catalog::Index& index);
 
-// The name of the index that `which` gives by its name or key.
-std::string IndexNameOf(const catalog::Collection& collection, const bson::Element& which);
+// An index that a request gives by its name or its key.
+struct ChosenIndex {
+  std::string name;
+  // Set if only the unfinished index that is to take the name over has that key.
+  const catalog::Index* successor = nullptr;
+  // For a key: refuses a change that comes after the key has left that name.
+  write::Precondition precondition;
+};
+ChosenIndex ChooseIndex(const catalog::Collection& collection, const bson::Element& which);
 
 // Throws, naming `feature`, until every member runs a release that has it.
 void RequireSetVersion4(Call& call, std::string_view feature);

@@ -292,7 +292,8 @@ void AwaitMembers(Call& call, Deadline give_up) {
 
 }  // namespace
 
-void ChangeCatalog(Call& call, catalog::Change change, AfterChange next) {
+void ChangeCatalog(Call& call, catalog::Change change, AfterChange next,
+                   write::Precondition precondition) {
   call.member().writer().Change(
       std::move(change),
       call.Await<write::ChangeOutcome>(
@@ -302,7 +303,11 @@ void ChangeCatalog(Call& call, catalog::Change change, AfterChange next) {
             if (next) next(call, outcome.applied);
             if (!call.waiting()) AwaitWriteConcern(call);
           }),
-      CallerKeepsRights(call));
+      [rights = CallerKeepsRights(call),
+       precondition = std::move(precondition)](const catalog::Catalog& catalog) {
+        if (rights) rights(catalog);
+        if (precondition) precondition(catalog);
+      });
 }
 
 void AwaitWriteConcern(Call& call) {

@@ -5,13 +5,15 @@
 
 #include "catalog/change.h"
 #include "command/call.h"
+#include "write/writer.h"
 
 namespace underway::command {
 
 // Logs `change`, then runs `next` with the catalog that results. Unless that begins a wait of its
 // own, the call then awaits its write concern.
 using AfterChange = std::function<void(Call&, const catalog::Applied&)>;
-void ChangeCatalog(Call& call, catalog::Change change, AfterChange next = nullptr);
+void ChangeCatalog(Call& call, catalog::Change change, AfterChange next = nullptr,
+                   write::Precondition precondition = nullptr);
 
 // A write's last step. If `w` is more than a majority, it waits until that many members have
 // applied call.position(), or adds a `writeConcernError`.

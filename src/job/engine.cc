@@ -119,10 +119,10 @@ class Engine::Parts {
     return ListJobs(*store_.Current(), runner_, voters, all);
   }
 
-  void AwaitLive(catalog::JobId id, Done done) {
+  void AwaitLive(catalog::JobId id, std::vector<std::string> indexes, Done done) {
     {
       const std::lock_guard lock(waits_mutex_);
-      waits_.push_back({id, std::move(done)});
+      waits_.push_back({id, std::move(indexes), std::move(done)});
     }
     EndWaits();
   }
@@ -142,6 +142,7 @@ class Engine::Parts {
  private:
   struct Wait {
     catalog::JobId job;
+    std::vector<std::string> indexes;
     Done done;
     std::optional<Error> error;
   };
@@ -149,10 +150,17 @@ class Engine::Parts {
   // Whether the wait is over. If so, sets its outcome.
   static bool Judge(const store::Snapshot& snapshot, bool leading, Wait& wait) {
     const catalog::Job* job = snapshot.catalog().FindJob(wait.job);
+    const auto dropped = [job](const std::string& name) {
+      return std::ranges::count(job->index_names, name) == 0;
+    };
     if (job == nullptr) {
       wait.error.emplace(Code::kNoSuchKey, "the job ended, and its outcome is no longer kept");
     } else if (job->state == catalog::JobState::kAborted) {
       wait.error = job->error;
+    } else if (auto name = std::ranges::find_if(wait.indexes, dropped);
+               name != wait.indexes.end()) {
+      wait.error.emplace(Code::kIndexBuildAborted,
+                         fmt::format("the index '{}' was dropped before it was built", *name));
     } else if (job->state == catalog::JobState::kCommitted) {
       // A leader that is far behind hands over to a member on which the result is ready.
       return !leading || IsComplete(snapshot, *job);
@@ -336,7 +344,9 @@ void Engine::Start() { parts_->Start(); }
 void Engine::Stop() { parts_->Stop(); }
 std::vector<bson::Document> Engine::List(bool all) const { return parts_->List(all); }
 int64_t Engine::CountReady(catalog::JobId build) const { return parts_->CountReady(build); }
-void Engine::AwaitLive(catalog::JobId id, Done done) { parts_->AwaitLive(id, std::move(done)); }
+void Engine::AwaitLive(catalog::JobId id, std::vector<std::string> indexes, Done done) {
+  parts_->AwaitLive(id, std::move(indexes), std::move(done));
+}
 
 bson::Document Engine::FindDuplicates(std::string_view ns, const catalog::IndexSpec& spec,
                                       Operation& op) {

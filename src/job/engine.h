@@ -51,7 +51,8 @@ class Engine {
   // job's own error if it aborts (kDuplicateKey lists the offenders), and with
   // kInterruptedDueToReplStateChange if this member stops leading first. Call it once the job's
   // start marker is applied here. `done` must not block.
-  void AwaitLive(catalog::JobId id, Done done);
+  // It fails with kIndexBuildAborted once one of `indexes` is dropped from the unfinished job.
+  void AwaitLive(catalog::JobId id, std::vector<std::string> indexes, Done done);
 
   // On a leader that has the build's indexes ready: how many voters have, as they last reported.
   int64_t CountReady(catalog::JobId build) const;

@@ -1,5 +1,6 @@
 #include "write/changes.h"
 
+#include "catalog/admission.h"
 #include "effect/entry.h"
 #include "write/services.h"
 
@@ -60,6 +61,7 @@ void ChangeQueue::Run(const Task& task, Clock::time_point since) {
   if (task.change) {
     try {
       if (task.precondition) task.precondition(after);
+      catalog::Admit(after, *task.change);
       outcome.applied = catalog::Apply(after, *task.change, entry.wall_ms);
     } catch (const Error& refusal) {
       outcome.error = refusal;

@@ -1,0 +1,58 @@
+#include "catalog/admission.h"
+
+namespace underway::catalog {
+namespace {
+
+// The commit of a successor would undo it.
+void Check(const Collection& collection, const SetUniqueness& change) {
+  if (const Index* index = collection.FindIndex(change.index)) {
+    RefuseWhileReplaced(collection, index->spec.name);
+  }
+}
+
+// Apply does nothing if the first index of the name is already as asked.
+void Check(const Collection& collection, const HideIndex& change) {
+  const Index* successor = collection.FindSuccessor(change.name);
+  if (successor != nullptr && successor->spec.hidden != change.hidden &&
+      collection.FindIndex(change.name)->spec.hidden == change.hidden) {
+    RefuseWhileReplaced(collection, change.name);
+  }
+}
+
+void Check(const Collection& collection, const ReplaceIndex& change) {
+  const std::string& name = change.spec.name;
+  const Index* successor = collection.FindSuccessor(name);
+  const Index* newest = successor != nullptr ? successor : collection.FindIndex(name);
+  if (newest == nullptr) return;
+  if (newest->preparation != 0 && !change.spec.unique) {
+    Fail(Code::kIllegalOperation,
+         "{} is prepared to become unique: finish or undo that with collMod first", name);
+  }
+  // Apply would join the build, and ignore the difference.
+  if (newest->state != IndexState::kCommitted && newest->spec.hidden != change.spec.hidden) {
+    Fail(Code::kConflictingOperationInProgress,
+         "job {} is building '{}' as {}: wait for it or abort it", newest->job, name,
+         newest->spec.hidden ? "hidden" : "not hidden");
+  }
+}
+
+}  // namespace
+
+void Admit(const Catalog& catalog, const Change& change) {
+  std::visit(
+      [&]<class Kind>(const Kind& kind) {
+        if constexpr (requires(const Collection& c) { Check(c, kind); }) {
+          if (const Collection* collection = catalog.Find(kind.ns)) Check(*collection, kind);
+        }
+      },
+      change);
+}
+
+void RefuseWhileReplaced(const Collection& collection, std::string_view name) {
+  if (const Index* successor = collection.FindSuccessor(name)) {
+    Fail(Code::kConflictingOperationInProgress,
+         "job {} is replacing the index '{}': wait for it or abort it", successor->job, name);
+  }
+}
+
+}  // namespace underway::catalog
