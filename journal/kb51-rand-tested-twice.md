@@ -9,6 +9,7 @@ chance of a half changed a quarter.
 
 **Fix.** `Action::EvaluateMatch` takes a version that has passed. Only a version that another write has made since is tested anew. A job
 tests each document at its turn as before, and if that fails, looks whether it is still the version that the plan picked.
+A statement in a transaction takes the plan's word too.
 
 **Test.** `SelectionTest.AChoiceByChanceIsNotTestedAgain` and `EachOfManyHasOneChance`.
 

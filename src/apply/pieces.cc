@@ -1,6 +1,7 @@
 #include "apply/pieces.h"
 
 #include <deque>
+#include <map>
 
 #include "apply/net_changes.h"
 #include "base/coding.h"
@@ -72,6 +73,10 @@ class Pieces::Prepared {
       RequireFit(step.before().FindCollection(collection_) != nullptr);
       step.AddTotals(collection_, totals_);
     }
+    for (const auto& [number, write] : oversized_) {
+      const store::CollectionView& collection = *step.before().FindCollection(collection_);
+      step.batch().Change(ChangeOf(collection, bson::Key(write.id()), write));
+    }
     step.Adopt(std::move(layer_));
   }
 
@@ -97,11 +102,15 @@ class Pieces::Prepared {
     }
   }
 
-  bool Change(const effect::Write& write, Step& step) const {
+  bool Change(const effect::Write& write, Step& step) {
     const store::CollectionView* collection = step.before().FindCollection(collection_);
     if (collection == nullptr) return false;
     try {
-      step.batch().Change(ChangeOf(*collection, bson::Key(write.id()), write));
+      const size_t first_item = layer_->size();
+      if (!step.batch().TryChange(ChangeOf(*collection, bson::Key(write.id()), write))) {
+        layer_->Withdraw(first_item, layer_->size());
+        oversized_.emplace(writes_.size(), write);
+      }
       return true;
     } catch (const Error& error) {
       if (error.code() != Code::kDataCorruptionDetected) throw;
@@ -113,7 +122,7 @@ class Pieces::Prepared {
     for (const uint64_t number : numbers) {
       RequireFit(number < writes_.size());
       const Write write = std::exchange(writes_[number], {});
-      layer_->Withdraw(write.first_item, write.end_item);
+      if (oversized_.erase(number) == 0) layer_->Withdraw(write.first_item, write.end_item);
       Count(write, -1);
     }
   }
@@ -129,6 +138,9 @@ class Pieces::Prepared {
   uint64_t pieces_ = 0;
   std::string part_;  // Not yet whole.
   std::deque<Write> writes_;
+  // By number, the deletes whose entries must go gradually, which only the commit's step can begin.
+  // They borrow from the layer.
+  std::map<uint64_t, effect::Write> oversized_;
   store::Totals totals_;
   int64_t doomed_ = 0;
 };

@@ -45,7 +45,21 @@ Batch::Batch(const Snapshot& before)
 
 Batch::~Batch() = default;
 
+// A layer can be withdrawn, so it holds a change whole or not at all.
 void Batch::Change(const DocumentChange& change) {
+  DiffAll(change, /*may_leave_over=*/layer_ == nullptr);
+  if (left_over_.empty()) return;
+  SetLeftover(NewLeftover(*change.collection, change.id_key, std::exchange(left_over_, {})),
+              old_.document);
+}
+
+bool Batch::TryChange(const DocumentChange& change) {
+  DiffAll(change, /*may_leave_over=*/true);
+  return std::exchange(left_over_, {}).empty();
+}
+
+void Batch::DiffAll(const DocumentChange& change, bool may_leave_over) {
+  may_leave_over_ = may_leave_over;
   const CollectionView& collection = *change.collection;
   const std::span<const BoundTarget> targets = collection.targets();
   const auto assign_key = [](Version& version, const Copy& copy) {
@@ -76,13 +90,10 @@ void Batch::Change(const DocumentChange& change) {
     }
     Diff(bound, moved);
   }
-  if (left_over_.empty()) return;
-  SetLeftover(NewLeftover(collection, change.id_key, std::exchange(left_over_, {})), old_.document);
 }
 
-// A layer can be withdrawn, so it holds a change whole. The leader bounds what goes into one.
 bool Batch::LeavesOver(const BoundTarget& bound) {
-  if (new_.document || layer_ != nullptr || old_.entries.size() <= 1) return false;
+  if (new_.document || !may_leave_over_ || old_.entries.size() <= 1) return false;
   removed_bytes_ += old_.entries.bytes();
   if (removed_bytes_ <= kMaxEntryBytes) return false;
   left_over_.push_back({bound.target.prefix, std::string(old_.key.bytes())});

@@ -38,6 +38,9 @@ class Batch {
 
   // At most once for each document in a step.
   void Change(const DocumentChange& change);
+  // Like Change, but false for a delete that would leave entries over were it not for the layer.
+  // The caller must then withdraw what it has put there, and make the change without a layer.
+  bool TryChange(const DocumentChange& change);
   // An empty value deletes.
   void SetSessionRecord(std::string_view key, std::string_view value);
   // A piece of an entry that is not whole yet. No value deletes.
@@ -60,6 +63,7 @@ class Batch {
 
   static const Schema& SchemaOf(const Snapshot& snapshot) { return *snapshot.schema_; }
 
+  void DiffAll(const DocumentChange& change, bool may_leave_over);
   void ReadOld(const DocumentChange& change);
   void Diff(const BoundTarget& bound, bool moved);
   bool LeavesOver(const BoundTarget& bound);
@@ -77,6 +81,7 @@ class Batch {
   Layer* layer_ = nullptr;
   bool leftovers_changed_ = false;
   // Of the change at hand, if it is a delete.
+  bool may_leave_over_ = false;
   size_t removed_bytes_ = 0;
   std::vector<Leftover::Place> left_over_;
   Record stored_;

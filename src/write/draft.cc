@@ -24,8 +24,46 @@ Draft::Draft(Sequencer& sequencer, Term term, std::string_view ns)
 void Draft::Renew() {
   Basis renewed = sequencer_.Open(basis_.term, basis_.ns);
   record_ = {};
+  feed_.reset();
   sequencer_.Close(std::exchange(basis_, std::move(renewed)));
   collection_ = basis_.snapshot->Find(basis_.ns);
+}
+
+void Draft::Follow() {
+  if (!feed_) feed_ = std::make_unique<Feed>(sequencer_, basis_, nullptr);
+}
+
+// Moves a sealed draft that follows to the newest snapshot, with the reads that still hold there.
+// What takes long comes before the move, or it could be outrun again.
+Verdict Draft::CatchUp() {
+  if (!feed_) return Verdict::kAccepted;
+  const Basis old = basis_;
+  const Position since = old.snapshot->position();
+  absl::flat_hash_map<std::string_view, Position> first_read;
+  for (const Read& read : reads_) first_read.try_emplace(read.slot, read.position);
+  const std::unique_ptr<Feed> feed = std::move(feed_);
+  Renew();
+  if (basis_.collection() != old.collection() ||
+      (old.rules && &old.rules->collection() != &basis_.rules->collection())) {
+    return Verdict::kRedefined;
+  }
+  for (const auto& batch : feed->Take()) {
+    const auto stale = [&](std::string_view slot) {
+      const auto read = first_read.find(slot);
+      return read != first_read.end() && read->second < batch->position;
+    };
+    if (batch->AnySlot(stale)) return Verdict::kConflict;
+  }
+  const store::Snapshot& now = *basis_.snapshot;
+  for (Read& read : reads_) {
+    // A feed lacks the session records of other collections' entries, so those are compared.
+    const auto key = SessionKeyOf(read.slot);
+    const bool holds =
+        key ? read.position == since && now.SessionRecord(*key) == old.snapshot->SessionRecord(*key)
+            : read.position >= since;
+    if (holds) read.position = std::max(read.position, now.position());
+  }
+  return Verdict::kAccepted;
 }
 
 Latest Draft::Lookup(std::string slot) {
@@ -203,6 +241,7 @@ Sequenced Draft::SubmitTogether(std::deque<Draft>& drafts) {
   for (Draft& draft : drafts) {
     Batch& batch = (*batches)[parts.size()];
     draft.MoveInto(batch);
+    if (const Verdict verdict = draft.CatchUp(); verdict != Verdict::kAccepted) return {verdict};
     parts.push_back({&draft.basis_, {.reads = draft.reads_, .batch = {batches, &batch}}});
   }
   parts.front().submission.payload = std::move(payload);
@@ -211,9 +250,12 @@ Sequenced Draft::SubmitTogether(std::deque<Draft>& drafts) {
 
 Sequenced Draft::Submit(const Feed* feed) {
   Submission submission = has_effects() ? Seal() : Submission{};
+  Sequenced sequenced{CatchUp()};
   submission.reads = reads_;
   submission.feed = feed;
-  const Sequenced sequenced = sequencer_.Submit(basis_, std::move(submission));
+  if (sequenced.verdict == Verdict::kAccepted) {
+    sequenced = sequencer_.Submit(basis_, std::move(submission));
+  }
   PieceWriter* const piece_writer = std::exchange(piece_writer_, nullptr);
   if (piece_writer != nullptr && sequenced.verdict == Verdict::kAccepted) piece_writer->Committed();
   reads_.clear();

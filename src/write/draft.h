@@ -5,6 +5,7 @@
 #include <absl/container/flat_hash_map.h>
 
 #include <deque>
+#include <memory>
 #include <optional>
 #include <span>
 #include <string>
@@ -78,6 +79,9 @@ class Draft {
   static Sequenced SubmitTogether(std::deque<Draft>& drafts);
   // Moves an empty draft to the newest snapshot.
   void Renew();
+  // For work that was outrun before. Until the next Submit or Renew it keeps a feed of its own, so
+  // it is judged by what it read, however much is logged meanwhile. Throws as Feed does.
+  void Follow();
   // For Sequencer::SubmitEach. The draft must outlive the result, and is of no further use.
   Sequencer::Part TakeSubmission();
 
@@ -91,6 +95,7 @@ class Draft {
   effect::Writes Describe() const;
   void MoveInto(Batch& batch);
   Submission Seal();
+  Verdict CatchUp();
 
   Sequencer& sequencer_;
   Basis basis_;
@@ -103,6 +108,7 @@ class Draft {
   std::vector<std::pair<std::string, std::string>> sessions_;
   size_t bytes_ = 0;
   PieceWriter* piece_writer_ = nullptr;
+  std::unique_ptr<Feed> feed_;
 
   Latest latest_;  // With record_, what the last Get's view points into.
   store::Record record_;

@@ -151,7 +151,7 @@ std::unique_ptr<Action> Execution::Parse(size_t number) {
 
 void Execution::AwaitRoom() {
   operation_.Check();
-  if (services_.replica.Congested()) throw Wait{0, "the set is overloaded"};
+  services_.sequencer.AwaitRoom(term_);
   if (const auto position = pacer_ ? pacer_->Blocker(services_.replica.applied()) : std::nullopt) {
     throw Wait{*position, "the set is overloaded"};
   }
@@ -179,6 +179,7 @@ void Execution::Step() {
           }
           if (action->Creates() && !draft.basis().rules) throw MissingCollection{};
           if (action->NeedsPlan()) return;
+          if (was_outrun_) draft.Follow();
           if (action->id_key()) result = RunOn(draft, *action, *action->id_key());
           if (!result) result = RunUnmatched(draft, *action);
         })) {
@@ -206,8 +207,9 @@ void Execution::Step() {
 // A group's members do not see each other's writes. So one that has lost goes alone, or a hot
 // document would take one write a round.
 bool Execution::MayJoinGroup(const Draft& draft, size_t statements) const {
-  return !was_grouped_ && statements == request_.statements.size() && draft.has_effects() &&
-         draft.weight() < Pacer::kShortEntry && runtime::EventLoop::Current() != nullptr;
+  return !was_grouped_ && !was_outrun_ && statements == request_.statements.size() &&
+         draft.has_effects() && draft.weight() < Pacer::kShortEntry &&
+         runtime::EventLoop::Current() != nullptr;
 }
 
 void Execution::JoinGroup() {
@@ -274,13 +276,17 @@ void Execution::RunPlanned(Draft& draft, Planned& planned, PieceWriter* piece_wr
       piece_writer->Hurry();
       if (!Refresh(draft, planned, true) || !SendPass(draft, planned, *piece_writer)) return;
     }
-    if (round > 0 && TakeRemembered(draft)) return;
+    if (was_outrun_) {
+      draft.Renew();
+      if (selection.rules() != draft.basis().rules) return;
+      draft.Follow();
+    }
+    if ((round > 0 || was_outrun_) && TakeRemembered(draft)) return;
     std::vector<StatementResult> results(1);
     results[0].error =
         StatementErrorOf([&] { results[0] = selection.StageIn(draft, piece_writer); });
     const Verdict verdict = Submit(draft, std::move(results), &selection.feed(), !multi);
     if (verdict == Verdict::kAccepted || verdict == Verdict::kRedefined) return;
-    if (verdict == Verdict::kOutrun) draft.Renew();
     lock = round + 1 >= kOptimisticRounds && (multi || !operation_.is_inline());
     operation_.Check();
   }
@@ -307,8 +313,8 @@ bool Execution::Refresh(Draft& draft, Planned& planned, bool lock) {
   if (error) {
     selection.reset();
     // The scan may have been long, and the error stands whatever has been logged since.
-    draft.Renew();
-    if (!TakeRemembered(draft)) Submit(draft, {{.error = std::move(error)}}, nullptr, false);
+    Draft fresh(services_.sequencer, term_, request_.ns);
+    if (!TakeRemembered(fresh)) Submit(fresh, {{.error = std::move(error)}}, nullptr, false);
     return false;
   }
   if (!fits) throw TooLarge{draft.basis().collection()};
@@ -360,6 +366,7 @@ Verdict Execution::Submit(Draft& draft, std::vector<StatementResult> results, co
   const Sequenced sequenced = draft.Submit(feed);
   if (sequenced.verdict != Verdict::kAccepted) {
     if (piece_writer) ++lost_commits_;
+    was_outrun_ |= sequenced.verdict == Verdict::kOutrun;
     // A long statement waits in Selection::Refresh instead, and keeps what it has found.
     if (sequenced.verdict == Verdict::kHeldBack && (feed == nullptr || operation_.is_inline())) {
       throw HeldBack();

@@ -75,7 +75,8 @@ class Execution final : public Resumable {
   std::unique_ptr<Draft> grouped_;  // All its work, while that waits for SubmitGroup.
   bool was_grouped_ = false;
   bool in_large_pool_ = false;
-  int lost_commits_ = 0;  // Of this statement.
+  bool was_outrun_ = false;  // Then its drafts follow.
+  int lost_commits_ = 0;     // Of this statement.
 };
 
 }  // namespace underway::write

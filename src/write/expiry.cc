@@ -32,7 +32,7 @@ store::KeyRange DatesBefore(int64_t cutoff_ms, bool descending) {
 
 bson::Document FilterFor(bson::Value id, const catalog::IndexSpec& spec, int64_t cutoff_ms) {
   bson::Builder filter;
-  filter.Add("_id", id).OpenArray("$and").PushOpen();
+  filter.Open("_id").Add("$eq", id).Close().OpenArray("$and").PushOpen();
   filter.Open(spec.key.view().front().name).Add("$lt", bson::Date{cutoff_ms}).Close().Close();
   if (spec.partial_filter) filter.Push(spec.partial_filter->view());
   return filter.Close().Finish();

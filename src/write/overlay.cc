@@ -36,6 +36,16 @@ std::string ClaimSlot(catalog::IndexId index, std::string_view key) {
 
 std::string SessionSlot(std::string_view key) { return Slot('s', 0, key); }
 
+std::optional<std::string_view> SessionKeyOf(std::string_view slot) {
+  const std::string prefix = SessionSlot("");
+  return slot.starts_with(prefix) ? std::optional(slot.substr(prefix.size())) : std::nullopt;
+}
+
+bool Batch::AnySlot(const std::function<bool(std::string_view slot)>& visit) const {
+  return std::ranges::any_of(items, visit, &Item::slot) ||
+         (piece_items && std::ranges::any_of(*piece_items, visit, &PieceItems::value_type::first));
+}
+
 bool Batch::AnyDocument(const Visit& visit) const {
   const auto own = [&](const Item& item) { return VisitDocument(item.slot, item.value, visit); };
   const auto ahead = [&](const auto& item) {

@@ -28,6 +28,8 @@ bool IsDocumentSlot(std::string_view slot);
 std::string ClaimSlot(catalog::IndexId index, std::string_view key);
 // The value is the session record, or empty once it is deleted.
 std::string SessionSlot(std::string_view key);
+// Nothing for a slot of another kind.
+std::optional<std::string_view> SessionKeyOf(std::string_view slot);
 
 struct Item {
   // Leads to an item only while the overlay holds the entry at `position`.
@@ -53,6 +55,7 @@ struct Batch {
   using Visit = std::function<bool(std::string_view id_key, std::optional<bson::View> document)>;
   // Whether `visit` returns true for any document that it changes. One that is deleted is absent.
   bool AnyDocument(const Visit& visit) const;
+  bool AnySlot(const std::function<bool(std::string_view slot)>& visit) const;
   size_t piece_item_count() const { return piece_items ? piece_items->size() : 0; }
 
   Position position = 0;

@@ -10,6 +10,16 @@ constexpr size_t kUsuallyForgotten = 4;
 
 }  // namespace
 
+// The log's own measure misses patches, which are short there but whole documents here.
+void Sequencer::AwaitRoom(Term term) {
+  if (replica_.Congested()) throw Wait{0, "the set is overloaded"};
+  if (crowded_at_.load() == 0) return;
+  const std::lock_guard lock(mutex_);
+  Enter(term);
+  if (crowded_at_.load() > replica_.applied()) throw Wait{crowded_at_, "the set is overloaded"};
+  crowded_at_ = 0;
+}
+
 Basis Sequencer::Open(Term term, std::string_view ns) {
   std::unique_lock lock(bases_mutex_);
   while (!Leads(term)) {
@@ -125,7 +135,7 @@ void Sequencer::Enter(Term term) {
   term_ = term;
   tail_ = 0;
   // After a forced change, the store may be at an earlier position than it was.
-  floor_ = oldest_open_ = newest_open_ = 0;
+  floor_ = crowded_at_ = oldest_open_ = newest_open_ = 0;
   overlay_.Clear();
   feeds_.clear();
   redefined_.clear();
@@ -133,12 +143,13 @@ void Sequencer::Enter(Term term) {
 }
 
 void Sequencer::Trim(Batches& forgotten, size_t added) {
-  const auto full = [this] { return overlay_.bytes() > kMaxOverlayBytes; };
+  const auto full = [this] { return overlay_.bytes() > overlay_bytes_; };
   floor_ = std::max<Position>(floor_, oldest_open_);
   overlay_.Trim(floor_, full() ? SIZE_MAX : added * kUsuallyForgotten, forgotten);
   if (full()) {
     floor_ = std::max<Position>(floor_, newest_open_);
     overlay_.Trim(floor_, SIZE_MAX, forgotten);
+    if (full()) crowded_at_ = tail_;
   }
   if (redefined_.empty()) return;
   const std::lock_guard bases(bases_mutex_);

@@ -18,6 +18,7 @@
 #include "replica/replica.h"
 #include "store/store.h"
 #include "write/feed.h"
+#include "write/options.h"
 #include "write/overlay.h"
 #include "write/rules.h"
 
@@ -72,12 +73,12 @@ struct Sequenced {
 
 class Sequencer {
  public:
-  // Past this, applied entries leave the overlay even if a slow evaluator still needs them.
-  static constexpr size_t kMaxOverlayBytes = size_t{128} << 20;
+  Sequencer(store::Store& store, replica::Replica& replica, size_t overlay_bytes = kMaxOverlayBytes)
+      : store_(store), replica_(replica), overlay_bytes_(overlay_bytes) {}
 
-  Sequencer(store::Store& store, replica::Replica& replica) : store_(store), replica_(replica) {}
-
-  // Open, Submit and Log throw Wait, or kNotWritablePrimary once `term` is over.
+  // AwaitRoom, Open, Submit and Log throw Wait, or kNotWritablePrimary once `term` is over.
+  // Before a write is evaluated: it waits while too much is logged and not yet applied.
+  void AwaitRoom(Term term);
   Basis Open(Term term, std::string_view ns);
   void Close(const Basis& basis);
 
@@ -120,6 +121,7 @@ class Sequencer {
 
   store::Store& store_;
   replica::Replica& replica_;
+  const size_t overlay_bytes_;
 
   // A usual write takes this once, to submit.
   Spinning<std::mutex> mutex_;
@@ -127,6 +129,8 @@ class Sequencer {
   Position floor_ = 0;  // The overlay holds every entry after this.
   Overlay overlay_;
   std::vector<Feed*> feeds_;
+  // Unless 0, unapplied entries up to here keep the overlay past its limit. Read without the lock.
+  alignas(64) std::atomic<Position> crowded_at_;
 
   // Taken after `mutex_`, and never held while an entry is judged or logged.
   alignas(64) Spinning<std::mutex> bases_mutex_;

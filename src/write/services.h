@@ -32,7 +32,7 @@ struct Services {
   replica::Replica& replica;
   Pool& pool;
   const Options options;
-  Sequencer sequencer{store, replica};
+  Sequencer sequencer{store, replica, options.overlay_bytes};
   ChangeQueue changes{*this};
   StatementJobs statement_jobs{*this};
   Transactions transactions{*this};

@@ -133,7 +133,7 @@ std::optional<Error> StatementJob::Attempt(const std::function<void()>& work) {
 
 // Logs one entry, unless it meets a conflict.
 void StatementJob::Step() {
-  if (services_.replica.Congested()) throw Wait{0, "the set is overloaded"};
+  services_.sequencer.AwaitRoom(term_);
   if (const auto position = pacer_.Blocker(services_.replica.applied())) {
     throw Wait{*position, "the set is overloaded"};
   }
@@ -150,6 +150,7 @@ void StatementJob::Step() {
   StatementProgress next = progress_;
   const std::string ns = next.ns;
   Draft draft(services_.sequencer, term_, ns);
+  if (was_outrun_) draft.Follow();
   if (!error && next.id != 0) {
     const auto& rules = draft.basis().rules;
     if (!rules || rules->collection().id != next.collection) return;
@@ -256,6 +257,7 @@ bool StatementJob::Log(Draft& draft, StatementProgress next) {
   const Sequenced sequenced = draft.Submit();
   if (sequenced.verdict != Verdict::kAccepted) {
     id_ = progress_.id;
+    was_outrun_ |= sequenced.verdict == Verdict::kOutrun;
     if (sequenced.verdict == Verdict::kHeldBack) throw HeldBack();
     batch_limit_ = std::max<size_t>(batch_limit_ / 2, 1);
     return false;

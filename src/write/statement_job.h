@@ -59,6 +59,7 @@ class StatementJob : public std::enable_shared_from_this<StatementJob> {
   StatementProgress progress_;  // As of the end of the log.
   Position position_ = 0;       // Of the last entry that it logged.
   bool resuming_;
+  bool was_outrun_ = false;  // Then its drafts follow.
   Clock::time_point held_until_;
   std::atomic<int64_t> id_;
   Ended ended_;

@@ -159,6 +159,7 @@ Transaction::Effects Transaction::Evaluate(std::string_view ns, const Action& ac
   const auto consider = [&](Version document) {
     if (!document) return;
     operation.Tick(1 + std::ssize(document->bytes()) / 1024);
+    if (action.NeedsPlan()) return add(document, action.EvaluateMatch(*document, rules));
     if (auto proposal = action.Evaluate(*document, rules)) add(document, std::move(*proposal));
   };
 
@@ -246,10 +247,11 @@ void Transaction::Keep(catalog::CollectionId id, Effects& effects) {
   branch_.emplace(std::move(changed));
 }
 
-std::optional<Position> Transaction::Commit(const Retry& retry, Operation& operation) const {
+std::optional<Position> Transaction::Commit(const Retry& retry, Operation& operation) {
   std::deque<std::string> names;
   std::deque<Draft> drafts;
   Draft& record = drafts.emplace_back(services_.sequencer, term_, "");
+  if (was_outrun_) record.Follow();
   if (Recall(record, retry, 0)) throw UsedNumberError(retry);
   Remember(record, retry, 0, std::array<StatementResult, 1>{});
   size_t entry_bytes = 0;
@@ -260,10 +262,12 @@ std::optional<Position> Transaction::Commit(const Retry& retry, Operation& opera
     Draft& draft =
         drafts.emplace_back(services_.sequencer, term_, names.emplace_back(then->definition().ns));
     if (draft.basis().collection() != id) FailConflict("a collection was dropped or renamed");
+    if (was_outrun_) draft.Follow();
     entry_bytes += StageIn(draft, documents, unchanged, operation);
     if (entry_bytes > kMaxAtomicEntryBytes) FailTooLarge();
   }
   const Sequenced sequenced = Draft::SubmitTogether(drafts);
+  was_outrun_ |= sequenced.verdict == Verdict::kOutrun;
   if (sequenced.verdict == Verdict::kHeldBack) throw HeldBack();
   if (sequenced.verdict != Verdict::kAccepted) return std::nullopt;
   // It still holds their locks, so no rival commits before this.

@@ -42,7 +42,7 @@ class Transaction {
 
   // Logs the writes and the session's record as one entry. Returns its position, or nothing if it
   // must be tried again. Throws Wait, or kWriteConflict.
-  std::optional<Position> Commit(const Retry& retry, Operation& operation) const;
+  std::optional<Position> Commit(const Retry& retry, Operation& operation);
 
   size_t bytes() const { return size_.old_bytes + size_.new_bytes + branch_bytes_; }
 
@@ -89,6 +89,7 @@ class Transaction {
   std::map<catalog::CollectionId, std::shared_ptr<const store::Snapshot>> newer_;
   std::map<catalog::CollectionId, Documents> writes_;
   Size size_;
+  bool was_outrun_ = false;              // Then the drafts of its commit follow.
   size_t branch_bytes_ = 0;              // It keeps every version that was written to it.
   std::optional<store::Branch> branch_;  // Follows from the above. Empty if it must be made again.
 };

@@ -317,7 +317,7 @@ void Transactions::Lock(const TaskPtr& task, const std::string& slot) {
 
 void Transactions::RunCommit(const TaskPtr& task) {
   const Retry& id = *task->request().retry;
-  if (services_.replica.Congested()) throw Wait{0, "the set is overloaded"};
+  services_.sequencer.AwaitRoom(task->term());
   if (!task->session) task->session = Enter(id, /*commits=*/true);
   for (;; task->operation().Tick()) {
     std::optional<Error> error;

@@ -30,6 +30,12 @@ def test_only_old_dates_inside_the_filter_expire(db, direction):
     assert ids(db.c) == {*kept, "issued", "none"}
 
 
+def test_an_id_that_looks_like_an_operator_expires(db):
+    db.c.insert_many({"_id": id_, "at": ago(200)} for id_ in ({"$id": 1}, {"$ref": "c"}, 7))
+    db.c.create_index("at", expireAfterSeconds=100)
+    wait_until(lambda: db.c.count_documents({}) == 0, "expiry")
+
+
 def test_coll_mod_sets_and_changes_the_period(db):
     def modify(seconds):
         return db.command("collMod", "c", index={"name": "at_1", "expireAfterSeconds": seconds})

@@ -95,6 +95,28 @@ TEST_P(LeftoversTest, DoNotHoldUpALaterDocumentWithTheSameId) {
   EXPECT_THAT(db_->Errors(kNs), IsEmpty());
 }
 
+TEST_P(LeftoversTest, AreAlsoLeftByADeleteInPieces) {
+  const bson::Document oversized = Tagged(kLongId, 9000);
+  const bson::Document id = bson::Builder().Add("_id", kLongId).Finish();
+  db_->Put(kNs, {oversized});
+  const catalog::CollectionId collection = db_->Current()->Find(kNs)->definition().id;
+  const effect::Write removal{effect::Kind::kDelete, id,
+                              static_cast<uint32_t>(oversized.bytes().size())};
+  const std::string part = effect::Encode({0, effect::Writes{collection, {removal}}});
+  const std::string piece = effect::Encode({0, effect::Piece{collection, 0, 0, part}});
+
+  db_->Apply({piece, effect::Encode({0, effect::Writes{collection, {}, {}, {0}, 1}})});
+  EXPECT_EQ(CountEntries(*db_->Current()), 9003) << "It was withdrawn.";
+
+  db_->Apply({piece, effect::Encode({0, effect::Writes{collection, {}, {}, {}, 1}})});
+  const auto snapshot = db_->Current();
+  EXPECT_EQ(store::LeftoversOf(*snapshot).size(), 1);
+  EXPECT_EQ(CountEntries(*snapshot), 3);
+  EXPECT_EQ(snapshot->Find(kNs)->count(), 1);
+  AwaitRemoval();
+  EXPECT_THAT(db_->Errors(kNs), IsEmpty());
+}
+
 INSTANTIATE_TEST_SUITE_P(Formats, LeftoversTest,
                          testing::Values(catalog::Format{}, catalog::Format{2, "firm"}));
 

@@ -21,12 +21,17 @@ class LoneWriterTest : public testing::Test {
   static constexpr size_t kAtomicDocuments = 100;
   static constexpr const char* kNs = "db.c";
 
-  explicit LoneWriterTest(int set_version = kNewestSetVersion)
+  explicit LoneWriterTest(int set_version = kNewestSetVersion,
+                          size_t overlay_bytes = kMaxOverlayBytes)
       : member_([&] {
           member::Options options = test::LoneMember(dir_.path(), 64 << 20);
           options.set_version = set_version;
           return options;
-        }()) {
+        }()),
+        services_(member_.store(), member_.replica(), pool_,
+                  {.spill_directory = dir_.path(),
+                   .atomic_documents = kAtomicDocuments,
+                   .overlay_bytes = overlay_bytes}) {
     Await([&] { return term() != 0 && member_.replica().AllMembersRead(set_version); });
     services_.statement_jobs.OnTermChange();
   }
@@ -46,7 +51,7 @@ class LoneWriterTest : public testing::Test {
 
   // The result of its first statement. The request as a whole must succeed.
   StatementResult Write(Request request) {
-    Operation operation;
+    Operation operation(Clock::now() + std::chrono::minutes(2));
     const auto done = std::make_shared<std::promise<Outcome>>();
     std::make_shared<Execution>(services_, std::move(request), operation, [done](Outcome outcome) {
       done->set_value(std::move(outcome));
@@ -92,10 +97,7 @@ class LoneWriterTest : public testing::Test {
   test::TempDir dir_;
   member::Member member_;
   Pool pool_{"test", 2};
-  Services services_{member_.store(),
-                     member_.replica(),
-                     pool_,
-                     {.spill_directory = dir_.path(), .atomic_documents = kAtomicDocuments}};
+  Services services_;
 };
 
 }  // namespace underway::write

@@ -46,7 +46,7 @@ class SequencerTest : public testing::Test {
   }
 
   // Writes until the overlay no longer reaches back to any draft that is open now.
-  void Outrun() { Fill(18, Sequencer::kMaxOverlayBytes / 16); }
+  void Outrun() { Fill(18, kMaxOverlayBytes / 16); }
 
   test::TempDir dir_;
   member::Member member_{test::LoneMember(dir_.path(), 256 << 20)};
@@ -75,10 +75,10 @@ TEST_F(SequencerTest, AnAttemptThatWasOutrunDoesNotRepeatItsRetry) {
 TEST_F(SequencerTest, EntriesThatNobodyNeedsDoNotCountAgainstADraft) {
   {
     const Draft earlier(sequencer_, term(), "db.c");
-    Fill(120, Sequencer::kMaxOverlayBytes / 128);
+    Fill(120, kMaxOverlayBytes / 128);
   }
   Draft slow(sequencer_, term(), "db.c");
-  Fill(3, Sequencer::kMaxOverlayBytes / 8);
+  Fill(3, kMaxOverlayBytes / 8);
   slow.StageSession("slow", "x");
   EXPECT_EQ(slow.Submit().verdict, Verdict::kAccepted);
 }
