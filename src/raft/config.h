@@ -32,6 +32,8 @@ struct ConfigMember {
 
 inline constexpr int kOldestSetVersion = 3;  // Release 0.3, which does not record it.
 
+inline constexpr int kSecondsShift = 32;  // A cluster time has seconds above this bit.
+
 struct Config {
   uint64_t set_id = 0;     // Random, chosen at founding. Zero until then.
   uint64_t version = 0;    // 1 at founding, then one more for each change.

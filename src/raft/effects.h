@@ -4,6 +4,7 @@
 
 #include <optional>
 #include <string>
+#include <string_view>
 #include <vector>
 
 #include "raft/message.h"
@@ -75,6 +76,7 @@ struct Effects {
   std::vector<ReadResult> reads;
   std::vector<ReceivedNote> notes;  // On the leader only.
   std::optional<SnapshotNeed> snapshot;
+  std::string_view yields_because;  // For the operator, if this leader has decided to hand over.
   // Role, term, leader, verification, configuration, writability or installing has changed.
   bool status_changed = false;
 };

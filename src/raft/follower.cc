@@ -50,6 +50,7 @@ void Follower::On(const Heartbeat& heartbeat) {
   reply.leader_last = heartbeat.last;
   if (heartbeat.wants_profile) reply.profile = node_.OwnProfile();
   node_.Send(leader_, std::move(reply));
+  if (const auto id = health_.TakeQuestion()) node_.Send(leader_, ReadRequest{*id});
 }
 
 HeartbeatReply Follower::Report() {
@@ -71,6 +72,7 @@ void Follower::On(SnapshotOrder& order) {
 }
 
 void Follower::LearnCommit(Position position) {
+  if (position > leader_commit_) unblocked_at_ = node_.now;
   leader_commit_ = std::max(leader_commit_, position);
   node_.commit = std::max(node_.commit, std::min(leader_commit_, matched_));
 }
@@ -81,6 +83,7 @@ Position Follower::DurableMatch() const {
 
 void Follower::Flush() {
   const Position durable = DurableMatch();
+  if (durable <= leader_commit_) unblocked_at_ = node_.now;
   if (!node_.verified && verify_position_ != 0 && durable >= verify_position_) {
     node_.BecomeVerified(std::min(verify_position_, leader_commit_));
     owes_reply_ = true;

@@ -16,6 +16,9 @@ class Follower {
 
   const MemberId& leader() const { return leader_; }
   Position awaited() const { return awaited_; }
+  // Whether entries that this member has synced have long waited, with none committing. In a set
+  // that is slow everywhere, they are not synced here either.
+  bool LeaderIsStalled() const { return node_.now - unblocked_at_ >= node_.limits().stall_ticks; }
 
   void On(Append& append);
   void On(const Heartbeat& heartbeat);
@@ -38,6 +41,7 @@ class Follower {
   const MemberId leader_;
   Position matched_ = 0;  // The log equals the leader's up to here.
   Position leader_commit_ = 0;
+  uint64_t unblocked_at_ = node_.now;
   Position verify_position_ = 0;
   Position acknowledged_ = 0;
   uint64_t round_ = 0;

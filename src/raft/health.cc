@@ -26,7 +26,24 @@ void HealthMonitor::NoteTerm() {
   target_.reset();
 }
 
+std::optional<uint64_t> HealthMonitor::TakeQuestion() {
+  if (confirmed_ || node_.now < ask_at_) return std::nullopt;
+  ask_at_ = node_.now + kRetryTicks;
+  return question_;
+}
+
+void HealthMonitor::OnAnswer(uint64_t id, Position position) {
+  if (id == question_) OnConfirmed(position);
+}
+
+void HealthMonitor::OnConfirmed(Position position) {
+  if (!confirmed_) confirmed_ = position;
+}
+
 void HealthMonitor::OnSnapshotInstalled() {
+  confirmed_.reset();
+  ++question_;
+  ask_at_ = 0;
   caught_up_ = false;
   target_.reset();
 }
@@ -51,7 +68,7 @@ void HealthMonitor::Update() {
   const bool has_all = set_.commit.term == node_.term() && progress >= set_.commit.position;
   if (has_all || (reached && !Late(limit / kRecoveryFactor))) {
     lagging_ = false;
-    caught_up_ = true;
+    caught_up_ |= confirmed_ && progress >= *confirmed_;
   } else if (Late(limit)) {
     lagging_ = true;
   }

@@ -6,6 +6,7 @@
 #pragma once
 
 #include <optional>
+#include <random>
 
 #include "raft/node_state.h"
 #include "raft/status.h"
@@ -25,6 +26,12 @@ class HealthMonitor {
 
   // From a heartbeat, or from this member as leader.
   void Hear(const SetProgress& set);
+  // A deposed leader may still send heartbeats. So to be caught up, this member must also apply a
+  // position that a quorum has confirmed since it started. Returns the id of a ReadRequest for one,
+  // if that is due.
+  std::optional<uint64_t> TakeQuestion();
+  void OnAnswer(uint64_t id, Position position);
+  void OnConfirmed(Position position);
   void OnSnapshotInstalled();
   // After every batch of events.
   void Update();
@@ -58,6 +65,9 @@ class HealthMonitor {
   bool idle_ = true;  // It has all that it knows to be committed.
   bool lagging_ = false;
   bool caught_up_ = false;
+  std::optional<Position> confirmed_;
+  uint64_t question_ = std::mt19937_64(~node_.options.random_seed)();
+  uint64_t ask_at_ = 0;
 };
 
 }  // namespace underway::raft

@@ -175,6 +175,7 @@ bool Leader::Tick() {
     if (!handover_) handover_ = {.give_up_at = now + node_.limits().election_ticks};
     handover_->must_step_down = true;
   }
+  if (!handover_) YieldIfReplaying();
   if (!handover_) YieldIfStuck();
   if (handover_ && now >= handover_->give_up_at) {
     if (handover_->must_step_down) return false;
@@ -189,6 +190,7 @@ bool Leader::Tick() {
 void Leader::Flush() {
   AdvanceCommit();
   RaiseSetVersion();
+  if (node_.commit >= term_start_) health_.OnConfirmed(term_start_);
   health_.Hear({node_.log.last(), node_.commit_point(), MajorityApplied()});
   const bool periodic = node_.now >= heartbeat_at_;
   if (periodic || round_wanted_) StartRound(periodic);
@@ -202,6 +204,7 @@ void Leader::Describe(MemberStatus& member) const {
   if (peer == nullptr) return;
   const PeerProgress& progress = peer->progress();
   member.live = peer->live();
+  member.heard_at = progress.heard.any;
   member.verified = progress.verified;
   member.installing = progress.installing;
   member.match = progress.match.any;

@@ -64,6 +64,7 @@ class Leader {
     uint64_t give_up_at;
     bool must_step_down = false;
     bool abandons_entries = false;
+    Position least_applied = 0;  // By the successor.
     uint64_t ask_at = 0;
     std::vector<MemberId> asked;
   };
@@ -97,6 +98,7 @@ class Leader {
   void ForgetRemovedPeers();
   bool MayChangeMembership() const;
   Config ConfigWithReportedSeeds() const;
+  void CheckQuorumRemains(const std::vector<MemberId>& voters) const;
   // One that holds promotions back, by preference a silent one. Empty if none does.
   MemberId VoterUnawareOfJoiners() const;
   void PromoteJoiners();
@@ -105,6 +107,7 @@ class Leader {
 
   bool CanLead(const Peer& peer) const;
   bool EntriesDoNotArrive(uint64_t ticks) const;
+  void YieldIfReplaying();
   void YieldIfStuck();
   void BeginHandover(const MemberId& target);
   void ContinueHandover();
@@ -115,6 +118,7 @@ class Leader {
   const uint64_t elected_at_;
   uint64_t committed_at_ = elected_at_;  // Or when it last had nothing to commit.
   uint64_t troubled_at_ = elected_at_;
+  uint64_t not_overtaken_at_ = elected_at_;  // When no other could have served sooner.
   Position term_start_ = 0;
   Position own_verify_position_ = 0;
   Position last_verify_ = 0;         // Of any member, from set version 6 on.

@@ -1,4 +1,6 @@
 // How a leader changes the configuration.
+#include <fmt/format.h>
+
 #include <algorithm>
 
 #include "base/error.h"
@@ -54,12 +56,27 @@ Config Leader::ConfigWithReportedSeeds() const {
   return config;
 }
 
+// A configuration counts once it is logged, so one that cannot commit could not be undone either.
+void Leader::CheckQuorumRemains(const std::vector<MemberId>& voters) const {
+  std::vector<MemberId> unable;
+  for (const MemberId& voter : voters) {
+    if (voter != node_.self() && !CanLead(*Find(voter))) unable.push_back(voter);
+  }
+  if (voters.size() - unable.size() >= MajorityOf(voters.size())) return;
+  Fail(Code::kNodeNotFound,
+       "that would stop the set, since too few of the remaining members work. Down or catching "
+       "up: {}. Start or remove those first",
+       fmt::join(unable, ", "));
+}
+
 Position Leader::ChangeMembership(const MembershipChange& change) {
   if (!MayChangeMembership()) {
     Fail(Code::kConfigurationInProgress,
          "an earlier change of membership or leadership has not finished; try again");
   }
-  return LogConfig(ChangedConfig(ConfigWithReportedSeeds(), change));
+  const Config next = ChangedConfig(ConfigWithReportedSeeds(), change);
+  if (node_.config().IsVoter(change.member)) CheckQuorumRemains(next.Voters());
+  return LogConfig(next);
 }
 
 MemberId Leader::VoterUnawareOfJoiners() const {

@@ -56,6 +56,21 @@ bool Leader::EntriesDoNotArrive(uint64_t ticks) const {
   return starved && able >= MajorityOf(voters_.size() + self_votes_);
 }
 
+// A member with a backlog must be free to win, since no other log may do. But it serves nothing
+// until it has applied its term's first entry. That is no fault, so it does not back off.
+void Leader::YieldIfReplaying() {
+  const auto could_serve = [&](const Peer& peer) {
+    return CanLead(peer) && peer.progress().applied >= term_start_;
+  };
+  if (node_.applied >= term_start_ || std::ranges::none_of(peers_, could_serve)) {
+    not_overtaken_at_ = node_.now;
+  } else if (node_.now - not_overtaken_at_ >= node_.limits().election_ticks) {
+    BeginHandover({});
+    handover_->least_applied = term_start_;
+    node_.out.yields_because = "it is still applying its log, and another member has finished";
+  }
+}
+
 void Leader::YieldIfStuck() {
   Backoff& backoff = node_.backoff;
   const uint32_t doublings = std::clamp(backoff.yields, 1U, kMaxPatienceDoublings + 1) - 1;
@@ -64,6 +79,9 @@ void Leader::YieldIfStuck() {
   if (unheard || health_.Stuck(patience)) {
     BeginHandover({});
     handover_->abandons_entries = unheard;
+    node_.out.yields_because = unheard
+                                   ? "its entries do not reach the other members"
+                                   : "its log or its store has stopped, and the majority's go on";
     backoff = {.yields = backoff.yields + 1, .defer_until = node_.now + kDeferTicks};
     troubled_at_ = node_.now;
   } else if (StalledTicks() >= node_.limits().stall_ticks ||
@@ -103,6 +121,7 @@ void Leader::ContinueHandover() {
   const Peer* best = nullptr;
   for (const Peer& peer : peers_) {
     if (!CanLead(peer) || peer.progress().match.any < needed) continue;
+    if (peer.progress().applied < handover.least_applied) continue;
     if (!handover.target.empty() && peer.id() != handover.target) continue;
     if (best == nullptr || rank(peer) > rank(*best)) best = &peer;
   }

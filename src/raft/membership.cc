@@ -12,8 +12,6 @@
 namespace underway::raft {
 namespace {
 
-constexpr int kSecondsShift = 32;
-
 Config NextVersion(Config config) {
   ++config.version;
   config.forced = false;

@@ -33,7 +33,7 @@ class Node::Machine {
   }
   // Shorter than an election timeout, so the first member to time out finds the others free.
   bool HasLiveLeader() const {
-    return leader || (!LeaderId().empty() && !leader_closed_ &&
+    return leader || (!LeaderId().empty() && !leader_closed_ && !follower->LeaderIsStalled() &&
                       state.now - leader_heard_at_ < state.limits().election_ticks * 3 / 4);
   }
   bool readable() const {
@@ -57,7 +57,8 @@ class Node::Machine {
     if (leader) {
       if (!leader->Tick()) LeaveRole();
     } else if (election.Tick()) {
-      leader_heard_at_ = 0;
+      const bool silent = state.now - leader_heard_at_ >= state.limits().election_ticks;
+      if (silent || !Deserts()) leader_heard_at_ = 0;
     }
   }
 
@@ -75,6 +76,7 @@ class Node::Machine {
     if (sender.term > state.term() && !(request && request->pre_vote)) EnterTerm(sender.term);
 
     if (request != nullptr) {
+      if (request->pre_vote && state.config().IsVoter(from)) OnVoterWantsElection();
       election.On(from, sender, *request, HasLiveLeader());
     } else if (const auto* reply = std::get_if<VoteReply>(&message.body)) {
       election.On(from, sender, *reply);
@@ -144,6 +146,18 @@ class Node::Machine {
     return !left_out;
   }
 
+  // The leader commits nothing, and a voter is out of its reach, so another leader may do better.
+  // This member then stands although it hears the leader, since that voter's log is too short to
+  // win.
+  bool Deserts() const {
+    return follower && follower->LeaderIsStalled() && state.now < election_wanted_until_;
+  }
+
+  void OnVoterWantsElection() {
+    election_wanted_until_ = state.now + state.limits().election_ticks;
+    if (Deserts()) election.ShortenTimeout();
+  }
+
   void LeaveRole() {
     if (const auto last = leader ? leader->LogWithoutAbandonedEntries() : std::nullopt) {
       election.VoteAsIf(*last);
@@ -175,7 +189,7 @@ class Node::Machine {
     if (!follower) follower.emplace(state, health_monitor, from);
     leader_heard_at_ = state.now;
     leader_closed_ = false;
-    election.OnLeaderHeard();
+    if (!Deserts()) election.OnLeaderHeard();
     return *follower;
   }
 
@@ -184,7 +198,10 @@ class Node::Machine {
                    [&](Append& append) { Follow(from).On(append); },
                    [&](Heartbeat& heartbeat) { Follow(from).On(heartbeat); },
                    [&](SnapshotOrder& order) { Follow(from).On(order); },
-                   [&](ReadReply& reply) { reads.OnAnswer(reply.id, reply.position); },
+                   [&](ReadReply& reply) {
+                     reads.OnAnswer(reply.id, reply.position);
+                     health_monitor.OnAnswer(reply.id, reply.position);
+                   },
                    [&](Outdated& outdated) {
                      if (outdated.nonce == state.nonce) RenewNonce();
                    },
@@ -233,6 +250,7 @@ class Node::Machine {
 
   uint64_t leader_heard_at_ = 0;  // Zero once the leader is presumed dead.
   bool leader_closed_ = false;    // Its connection, since then.
+  uint64_t election_wanted_until_ = 0;
   std::optional<Summary> summary_;
 };
 
@@ -252,6 +270,7 @@ void Node::TakeEffects(Effects& effects) {
   effects.reads.clear();
   effects.notes.clear();
   effects.snapshot.reset();
+  effects.yields_because = {};
   std::swap(effects, machine_->state.out);
 }
 
@@ -387,7 +406,9 @@ Status Node::status() const {
                 .commit = state.commit,
                 .applied = state.applied,
                 .config = state.config(),
-                .config_committed = state.config().founded() && state.config_committed()};
+                .config_committed = state.config().founded() && state.config_committed(),
+                .committed_set_version = log().ConfigAt(state.commit).set_version,
+                .now = state.now};
   if (!status.config.founded()) {
     status.config.members = FoundingConfig(state.options.seeds, 0, 0).members;
   }
@@ -396,6 +417,7 @@ Status Node::status() const {
         status.members.emplace_back(MemberStatus{configured.id, configured.voting});
     if (member.id == state.self()) {
       member.live = true;
+      member.heard_at = state.now;
       member.verified = status.verified;
       member.installing = status.installing;
       member.match = status.durable;

@@ -26,7 +26,8 @@ std::string_view Describe(Health health);
 struct MemberStatus {
   MemberId id;
   VotingRole voting = VotingRole::kVoter;
-  bool live = false;  // Heard from within an election timeout.
+  bool live = false;      // Heard from within an election timeout.
+  uint64_t heard_at = 0;  // A tick.
   bool verified = false;
   bool installing = false;
   Position match = 0;
@@ -69,6 +70,8 @@ struct Status {
   Position applied = 0;
   Config config;  // The newest. Before founding, the seeds as voters, with no set id.
   bool config_committed = false;
+  int committed_set_version = kOldestSetVersion;
+  uint64_t now = 0;                   // In ticks.
   std::vector<MemberStatus> members;  // In the configuration's order, this member included.
   Wait wait;
 };

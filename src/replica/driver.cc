@@ -246,6 +246,9 @@ void Driver::CarryOutEffects() {
   for (const raft::ReceivedNote& note : effects_.notes) {
     for (const auto& handler : on_note_) handler(note.from, note.text);
   }
+  if (!effects_.yields_because.empty()) {
+    LogWarning("this leader hands over, because {}", effects_.yields_because);
+  }
   if (!effects_.snapshot) return;
   const auto copy = [this, need = *effects_.snapshot, set_id = leaders_set_id_] {
     catch_up_.Run(need, set_id);

@@ -1,5 +1,7 @@
 #include "sim/liveness.h"
 
+#include "raft/quorum.h"
+
 namespace underway::sim {
 namespace {
 
@@ -8,7 +10,15 @@ constexpr Micros kResumeWithin = 5 * kSecond;
 constexpr Micros kWatch = 3 * kSecond;
 constexpr Micros kWriteEvery = 250 * kMilli;
 
-enum class Trouble { kEntriesLost, kLogHangs, kApplyHangs, kCutOff, kEveryLogHangs };
+enum class Trouble {
+  kEntriesLost,
+  kLogHangs,
+  kApplyHangs,
+  kCutOff,
+  kEveryLogHangs,
+  kLogHangsHalfCutOff,   // It keeps just enough followers for a quorum of heartbeats.
+  kCutOffBesideLaggard,  // And another member's apply hangs, so that one must not go on to lead.
+};
 
 class Trial {
  public:
@@ -20,9 +30,9 @@ class Trial {
     Random& random = world_.random;
     Member& victim = random.Percent(60) ? Leader().member()
                                         : world_.Named(voters_[random.Below(voters_.size())]);
-    const Trouble trouble =
-        random.OneOf({Trouble::kEntriesLost, Trouble::kLogHangs, Trouble::kApplyHangs,
-                      Trouble::kCutOff, Trouble::kEveryLogHangs});
+    const Trouble trouble = random.OneOf(
+        {Trouble::kEntriesLost, Trouble::kLogHangs, Trouble::kApplyHangs, Trouble::kCutOff,
+         Trouble::kEveryLogHangs, Trouble::kLogHangsHalfCutOff, Trouble::kCutOffBesideLaggard});
     world_.Trace("FAULT lasting trouble {} on {}", static_cast<int>(trouble), victim.id());
     Begin(trouble, victim);
     trouble == Trouble::kEveryLogHangs ? ExpectNoChange() : ExpectSetGoesOn(trouble, victim);
@@ -43,8 +53,29 @@ class Trial {
         return;
       case Trouble::kCutOff:
         return world_.network.MoveTo(victim.number(), true);
+      case Trouble::kLogHangsHalfCutOff:
+        victim.disk_stalled_until = until;
+        if (victim.id() == Leader().id()) CutFromMinority(victim);
+        return;
+      case Trouble::kCutOffBesideLaggard:
+        if (victim.id() == Leader().id()) {
+          laggard_ = voters_[voters_[0] == victim.id() ? 1 : 0];
+          world_.Named(laggard_).apply_stalled_until = until;
+        }
+        return world_.network.MoveTo(victim.number(), true);
       case Trouble::kEveryLogHangs:
         for (const auto& member : world_.members) member->disk_stalled_until = until;
+    }
+  }
+
+  void CutFromMinority(const Member& victim) {
+    size_t left = voters_.size() - raft::MajorityOf(voters_.size());
+    for (const MemberId& voter : voters_) {
+      if (voter == victim.id() || left == 0) continue;
+      --left;
+      const size_t other = world_.Named(voter).number();
+      world_.network.Cut(victim.number(), other, kResumeWithin + kWatch, false);
+      world_.network.Cut(other, victim.number(), kResumeWithin + kWatch, false);
     }
   }
 
@@ -61,6 +92,7 @@ class Trial {
     Require(Leader().node().term() == term, "P5: the set did not keep its new leader");
     Require(Leader().id() != victim.id(), "P5: {} leads, and makes no progress", victim.id());
     for (const MemberId& voter : voters_) {
+      if (voter == laggard_) continue;  // Those that run may have no majority to compare it with.
       const bool stuck = voter == victim.id() && trouble != Trouble::kEntriesLost;
       Require(Healthy(voter) != stuck, "P5: the health of {} is misjudged", voter);
     }
@@ -108,6 +140,7 @@ class Trial {
   World& world_;
   Clients& clients_;
   const std::vector<MemberId> voters_ = world_.oracle.config().Voters();
+  MemberId laggard_;
 };
 
 }  // namespace

@@ -14,7 +14,7 @@ Process::Process(World& world, Member& member, raft::Options options, raft::Reco
     : world_(world),
       member_(member),
       nonce_(recovered.nonce),
-      must_hold_(recovered.verified ? 0 : world.oracle.committed()),
+      must_hold_(world.oracle.committed()),
       tick_interval_(world.random.In(40, 60) * kMilli),
       node_(std::move(options), std::move(recovered)),
       store_(member.disk.store),

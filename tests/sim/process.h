@@ -25,7 +25,7 @@ class Process {
   Statements& statements() { return statements_; }
   // Leads, with its term's first entry applied.
   bool leading() const { return node_.term_start() != 0 && store_.position >= node_.term_start(); }
-  // An unverified boot may answer only from a store that holds at least this.
+  // This boot may answer only from a store that holds at least this.
   Position must_hold() const { return must_hold_; }
 
   void Step(const MemberId& from, raft::Message message);

@@ -96,6 +96,80 @@ TEST(Health, ALeaderWhoseApplyHangsYields) {
   EXPECT_EQ(set.node('a').health(), Health::kLagging);
 }
 
+TEST(Health, ANewLeaderWithABacklogYieldsToAMemberWithout) {
+  Cluster set;
+  set.Found("abc");
+  set['b'].apply_stalled = true;
+  set.Write('a', "x");
+  set.Stop("a");
+  set.Elect('b');
+  set.Tick(kLimits.election_ticks + 5);
+  EXPECT_TRUE(Commits(set, "c"));
+}
+
+TEST(Health, ANewLeaderWithABacklogStaysIfAllHaveOne) {
+  Cluster set;
+  set.Found("abc");
+  set['b'].apply_stalled = set['c'].apply_stalled = true;
+  set.Write('a', "x");
+  set.Stop("a");
+  set.Elect('b');
+  set.Tick(kFiveSeconds);
+  EXPECT_TRUE(set.node('b').accepts_proposals());
+}
+
+void CutLinks(Cluster& set, const char* one, const char* other) {
+  set.fate = [=](const Packet& packet) {
+    const auto goes = [&](const char* from, const char* to) {
+      return std::strchr(from, packet.from) != nullptr && std::strchr(to, packet.to) != nullptr;
+    };
+    return goes(one, other) || goes(other, one) ? Fate::kDrop : Fate::kDeliver;
+  };
+}
+
+TEST(Health, ALeaderThatKeepsAQuorumOfHeartbeatsButCannotCommitIsReplaced) {
+  Cluster set;
+  set.Found("abcde");
+  set['b'].disk_stalled = true;
+  CutLinks(set, "ab", "de");
+  set.Write('a', "x");
+  set.Tick(kLimits.stall_ticks + kLimits.election_ticks);
+  ASSERT_TRUE(Commits(set, "cde"));
+  EXPECT_EQ(set.Data('d'), "xw");
+}
+
+TEST(Health, ASetThatIsSlowEverywhereKeepsItsLeaderThoughAMemberIsCutOff) {
+  Cluster set;
+  set.Found("abc");
+  set['a'].disk_stalled = set['b'].disk_stalled = true;
+  CutLinks(set, "a", "c");
+  set.Write('a', "x");
+  set.Tick(3 * kFiveSeconds);
+  EXPECT_TRUE(set.node('a').accepts_proposals());
+  EXPECT_EQ(set.node('b').term(), Term{1});
+}
+
+TEST(Health, ADeposedLeaderCannotTellARestartedMemberThatItHasCaughtUp) {
+  Cluster set;
+  set.Found("abcde");
+  set.Write('a', "x");
+  set.Tick(4);
+  set['a'].paused = true;
+  set.Stop("b");
+  set.Isolate("ab");
+  set.Elect('c');
+  set.Write('c', "y");
+  set.RestartUnderMark('b');
+  set['a'].paused = false;
+  set.Tick(10);
+  ASSERT_EQ(set.node('b').leader(), "a");
+  EXPECT_FALSE(set.node('b').readable());
+  set.Heal();
+  set.Tick(10);
+  EXPECT_TRUE(set.node('b').readable());
+  EXPECT_EQ(set.Data('b'), "xy");
+}
+
 TEST(Health, ALeaderStaysIfNobodyCouldDoBetter) {
   Cluster set;
   set.Found("abc");

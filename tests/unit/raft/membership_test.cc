@@ -48,6 +48,18 @@ TEST(Membership, GrowsFromFiveToSevenAndBack) {
   EXPECT_EQ(set.node('b').status().wait.reason, Wait::Reason::kNotAMember);
 }
 
+TEST(Membership, ARemovalThatWouldLeaveNoWorkingMajorityIsRefused) {
+  Cluster set;
+  set.Found("abc");
+  set.Tick(4);
+  set.Stop("c");
+  set.Tick(kLong);
+  EXPECT_THAT(Change(set, 'a', Kind::kRemove, 'b'), HasSubstr("Down or catching up: c"));
+  EXPECT_THAT(Change(set, 'a', Kind::kAddLearner, 'b'), HasSubstr("would stop the set"));
+  EXPECT_THAT(Change(set, 'a', Kind::kRemove, 'a'), HasSubstr("would stop the set"));
+  EXPECT_EQ(Change(set, 'a', Kind::kRemove, 'c'), "");
+}
+
 TEST(Membership, LearnersAndUnreachableJoinersCountInNoQuorum) {
   Cluster set;
   set.Found("abc");

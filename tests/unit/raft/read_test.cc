@@ -89,7 +89,7 @@ TEST(Read, AnAnswerToAnEarlierRunConfirmsNothing) {
   set.Tick(2);
   set.node('c').RequestRead();
   set.Settle();
-  ASSERT_EQ(set.held.size(), 2);
+  ASSERT_EQ(set.held.size(), 3);  // One answers the question that every start asks.
   set.ReleaseHeld();
   EXPECT_EQ(set['c'].reads.at(0).position, position);
 }
