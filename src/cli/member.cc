@@ -16,26 +16,34 @@ using client::Client;
 using client::Command;
 using Hosts = std::vector<std::string>;
 
-// Has the member at `address` change its configuration's hosts by `edit`. Returns the new ones.
-Hosts Reconfigure(Client& client, const std::string& address, bool force,
-                  const std::function<void(Hosts&)>& edit) {
+struct Configuration {
+  std::string name;
+  int64_t version = 0;
+  Hosts hosts;
+};
+
+Configuration ReadConfiguration(Client& client, const std::string& address) {
   const bson::Document reply =
       client.RunOn(address, "admin", Command("replSetGetConfig", 1).Finish());
-  const bson::View old = bson::ToDocument(bson::Field(reply, "config"));
-  Hosts hosts;
-  for (const bson::Element& member : bson::ToArray(bson::Field(old, "members"))) {
-    hosts.emplace_back(bson::ToString(bson::Field(bson::ToDocument(member), "host")));
+  const bson::View config = bson::ToDocument(bson::Field(reply, "config"));
+  Configuration result{std::string(bson::ToString(bson::Field(config, "_id"))),
+                       bson::ToInteger(bson::Field(config, "version"))};
+  for (const bson::Element& member : bson::ToArray(bson::Field(config, "members"))) {
+    result.hosts.emplace_back(bson::ToString(bson::Field(bson::ToDocument(member), "host")));
   }
-  edit(hosts);
+  return result;
+}
 
+// `edited` has the version that it was made from.
+void Reconfigure(Client& client, const std::string& address, const Configuration& edited,
+                 bool force) {
   bson::Builder command;
-  command.Open("replSetReconfig").Add("_id", old["_id"]);
-  command.Add("version", bson::ToInteger(bson::Field(old, "version")) + 1).OpenArray("members");
-  for (size_t i = 0; i < hosts.size(); ++i) {
-    command.PushOpen().Add("_id", static_cast<int32_t>(i)).Add("host", hosts[i]).Close();
+  command.Open("replSetReconfig").Add("_id", edited.name);
+  command.Add("version", edited.version + 1).OpenArray("members");
+  for (size_t i = 0; i < edited.hosts.size(); ++i) {
+    command.PushOpen().Add("_id", static_cast<int32_t>(i)).Add("host", edited.hosts[i]).Close();
   }
   client.RunOn(address, "admin", command.Close().Close().Add("force", force).Finish());
-  return hosts;
 }
 
 std::string MembersText(const Hosts& hosts) {
@@ -53,21 +61,41 @@ class Change : public SetOptions {
 
   bool Run() const {
     Client client(Uri());
-    Hosts members;
+    Configuration config;
     bool asked = false;  // After that, finding the change made means that it worked.
-    const auto edit = [&](Hosts& hosts) {
-      const bool listed = std::erase(hosts, address_) > 0;
-      if (adds_) hosts.push_back(address_);
-      if (!adds_ && !listed && !asked) {
-        Fail(Code::kNodeNotFound, "{} is not a member. {}", address_, MembersText(hosts));
-      }
-      asked = true;
-    };
-    client.Retry([&] { members = Reconfigure(client, client.Leader(), false, edit); });
-    return PrintDone(MembersText(members));
+    client.Retry([&] {
+      const std::string leader = client.Leader();
+      do {
+        config = ReadConfiguration(client, leader);
+        const bool listed = std::erase(config.hosts, address_) > 0;
+        if (adds_) config.hosts.push_back(address_);
+        if (!adds_ && !listed && !asked) {
+          Fail(Code::kNodeNotFound, "{} is not a member. {}", address_, MembersText(config.hosts));
+        }
+        asked = true;
+      } while (!Request(client, leader, config));
+    });
+    return PrintDone(MembersText(config.hosts));
   }
 
  private:
+  // False if it was refused for a configuration that has changed since it was read.
+  static bool Request(Client& client, const std::string& leader, const Configuration& edited) {
+    try {
+      Reconfigure(client, leader, edited, false);
+      return true;
+    } catch (const Error& error) {
+      // The leader has waited long enough already, so this must not be retried.
+      if (error.code() == Code::kExceededTimeLimit)
+        throw Error(Code::kOperationFailed, error.what());
+      if (error.code() != Code::kNewReplicaSetConfigurationIncompatible ||
+          ReadConfiguration(client, leader).version == edited.version) {
+        throw;
+      }
+      return false;
+    }
+  }
+
   bool adds_;
   std::string address_;
 };
@@ -123,7 +151,9 @@ struct Force : SetOptions {
       if (view.Reaches(survivor)) continue;
       Fail(Code::kNodeNotFound, "{} is not a member that answers ({})", survivor, view.Describe());
     }
-    Reconfigure(client, survivors[0], true, [&](Hosts& hosts) { hosts = survivors; });
+    Configuration config = ReadConfiguration(client, survivors[0]);
+    config.hosts = survivors;
+    Reconfigure(client, survivors[0], config, true);
     client.Leader();
     return PrintDone(MembersText(survivors) +
                      " Any acknowledged write that only the other members held is lost.");

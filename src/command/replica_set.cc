@@ -109,11 +109,8 @@ void Reconfig(Call& call) {
     return replica.Force(std::move(members), call.AwaitSuccess(nothing));
   }
   if (replica.WritableTerm() == 0) throw NotPrimaryError();
-  if (ToInteger(config["version"]) <= static_cast<int64_t>(status.config_version)) {
-    Fail(Code::kNewReplicaSetConfigurationIncompatible, "the version must be greater than {}",
-         status.config_version);
-  }
-  replica.ChangeMembership(std::move(members), call.AwaitSuccess(nothing));
+  const uint64_t version = std::max<int64_t>(0, ToInteger(config["version"]));
+  replica.ChangeMembership(std::move(members), call.AwaitSuccess(nothing), version);
 }
 
 void HandOver(Call& call, const std::shared_ptr<const Topology::HandoverNotice>& notice,

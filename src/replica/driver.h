@@ -93,6 +93,7 @@ class Driver {
   // Before it first reads, a member applies the log that came with its store.
   Position replay_to_ = 0;
   Term proposing_term_ = 0;
+  std::vector<MemberId> wanted_members_;  // By the newest request.
 
   std::atomic<uint64_t> nonce_;
   std::atomic<Term> writable_term_;

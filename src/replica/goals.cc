@@ -1,5 +1,7 @@
 #include "replica/goals.h"
 
+#include <fmt/format.h>
+
 #include <algorithm>
 
 #include "raft/membership.h"
@@ -69,29 +71,32 @@ void CheckMembers(std::vector<MemberId> members) {
   for (const MemberId& member : members) tls::SplitAddress(member);
 }
 
+// Only the newest request changes the configuration, or two would undo each other. An earlier one
+// fails if the newest contradicts it, and otherwise waits for its own part to be done.
 class ReachMembership {
  public:
-  explicit ReachMembership(std::vector<MemberId> wanted) : wanted_(std::move(wanted)) {}
+  ReachMembership(std::vector<MemberId> wanted, uint64_t version, std::vector<MemberId>& newest)
+      : wanted_(std::move(wanted)), version_(version), newest_(newest) {}
 
   bool operator()(raft::Node& node) {
-    CheckMembers(wanted_);
     const raft::Status status = node.status();
     const bool leads = status.role == raft::Role::kLeader;
-    if ((leads || changed_) && status.config_committed && status.members.size() == wanted_.size() &&
-        std::ranges::is_permutation(status.config.Voters(), wanted_)) {
-      return true;
-    }
+    if (leads && !begun_) Begin(status);
+    if ((leads || changed_) && status.config_committed && IsDone(status.config)) return true;
     if (!leads) {
       Fail(Code::kNotWritablePrimary, "this member does not lead: ask the leader{}",
            changed_ ? ", which will continue the change" : "");
     }
+    const bool replaced = !std::ranges::is_permutation(wanted_, newest_);
+    if (replaced && !IsDone(status.config)) CheckNotContradicted();
     const raft::MemberStatus* joining = FindJoining(status, wanted_);
     if (joining != nullptr && joining->live && joining->awaited_voter.empty() &&
         (joining->installing || joining->match > match_)) {
       match_ = joining->match;
       deadline_ = Clock::now() + kMembershipPatience;
     }
-    if (const auto change = NextChange(status, wanted_); change && status.config_committed) {
+    const auto change = NextChange(status, wanted_);
+    if (change && !replaced && status.config_committed && KnowsWhoRuns(status, *change)) {
       Try(node, *change);
     }
     if (joining != nullptr && !joining->profile.seeds.empty() && !joining->held_back.empty()) {
@@ -108,10 +113,53 @@ class ReachMembership {
   }
 
  private:
+  void Begin(const raft::Status& status) {
+    CheckMembers(wanted_);
+    if (version_ <= status.config.version) {
+      Fail(Code::kNewReplicaSetConfigurationIncompatible, "the version must be greater than {}",
+           status.config.version);
+    }
+    for (const MemberId& id : wanted_) {
+      if (!status.config.IsVoter(id)) joiners_.push_back(id);
+    }
+    for (const raft::ConfigMember& member : status.config.members) {
+      if (!raft::Contains(wanted_, member.id)) leavers_.push_back(member.id);
+    }
+    newest_ = wanted_;
+    begun_ = true;
+  }
+
+  bool IsDone(const raft::Config& config) const {
+    return std::ranges::all_of(joiners_, [&](const MemberId& id) { return config.IsVoter(id); }) &&
+           std::ranges::all_of(leavers_,
+                               [&](const MemberId& id) { return config.Find(id) == nullptr; });
+  }
+
+  void CheckNotContradicted() const {
+    const auto kept = [&](const MemberId& id) { return raft::Contains(newest_, id); };
+    if (std::ranges::all_of(joiners_, kept) && std::ranges::none_of(leavers_, kept)) return;
+    Fail(Code::kConflictingOperationInProgress,
+         "this change is unfinished: a later request has replaced it, and asks for the members {}",
+         fmt::join(newest_, ", "));
+  }
+
+  // A member that has just died passes for live a while longer. So a removal waits until those that
+  // remain have answered, or have had the time to.
+  bool KnowsWhoRuns(const raft::Status& status, const raft::MembershipChange& change) {
+    if (change.kind != Kind::kRemove) return true;
+    if (roll_call_at_ == 0) roll_call_at_ = status.now + 1;
+    const auto answered = [&](const raft::MemberStatus& member) {
+      return member.id == change.member || member.heard_at > roll_call_at_;
+    };
+    return std::ranges::all_of(status.members, answered) ||
+           status.now > roll_call_at_ + raft::Limits().election_ticks;
+  }
+
   void Try(raft::Node& node, const raft::MembershipChange& change) {
     try {
       node.ChangeMembership(change);
       changed_ = true;
+      roll_call_at_ = 0;
       deadline_ = Clock::now() + kMembershipPatience;
     } catch (const Error& error) {
       if (error.code() != Code::kConfigurationInProgress || Clock::now() > deadline_) throw;
@@ -119,7 +167,13 @@ class ReachMembership {
   }
 
   std::vector<MemberId> wanted_;
+  uint64_t version_;
+  std::vector<MemberId>& newest_;
+  std::vector<MemberId> joiners_;
+  std::vector<MemberId> leavers_;
+  bool begun_ = false;
   bool changed_ = false;
+  uint64_t roll_call_at_ = 0;  // A tick.
   Position match_ = 0;
   Deadline deadline_ = Clock::now() + kMembershipPatience;
 };
@@ -163,7 +217,10 @@ Goal AppliedGoal(size_t members, Position position, Deadline deadline) {
   };
 }
 
-Goal MembershipGoal(std::vector<MemberId> members) { return ReachMembership(std::move(members)); }
+Goal MembershipGoal(std::vector<MemberId> members, uint64_t version,
+                    std::vector<MemberId>& newest) {
+  return ReachMembership(std::move(members), version, newest);
+}
 
 Goal ForceGoal(std::vector<MemberId> members) {
   return [members = std::move(members), asked = Clock::now(),
@@ -176,7 +233,12 @@ Goal ForceGoal(std::vector<MemberId> members) {
       node.Force(members);
     }
     const raft::Status status = node.status();
-    if (status.config_committed && status.config.time_base > *old_base) return true;
+    if (status.config_committed && status.config.time_base > *old_base) {
+      const std::vector<MemberId> voters = status.config.Voters();
+      if (std::ranges::is_permutation(voters, members)) return true;
+      Fail(Code::kConflictingOperationInProgress, "another request has forced the set, to {}",
+           fmt::join(voters, ", "));
+    }
     if (waited < kForcePatience) return false;
     Fail(Code::kExceededTimeLimit, "the set was not forced: every member named must be running");
   };

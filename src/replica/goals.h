@@ -17,7 +17,8 @@ using Goal = std::function<bool(raft::Node&)>;
 Goal StepDownGoal(MemberId target, StepDownMode mode);
 // Ends once `members` have applied `position`, or fails at `deadline` or on losing the lead.
 Goal AppliedGoal(size_t members, Position position, Deadline deadline);
-Goal MembershipGoal(std::vector<MemberId> members);
+// Fails unless `version` is past the configuration's. All such goals of a node share `newest`.
+Goal MembershipGoal(std::vector<MemberId> members, uint64_t version, std::vector<MemberId>& newest);
 Goal ForceGoal(std::vector<MemberId> members);
 
 // Thread-safe.

@@ -109,8 +109,9 @@ void Replica::StepDown(std::optional<MemberId> target, Done done, StepDownMode m
   driver_->goals_.Add(StepDownGoal(std::move(target).value_or(""), mode), std::move(done));
 }
 
-void Replica::ChangeMembership(std::vector<MemberId> members, Done done) {
-  driver_->goals_.Add(MembershipGoal(std::move(members)), std::move(done));
+void Replica::ChangeMembership(std::vector<MemberId> members, Done done, uint64_t version) {
+  driver_->goals_.Add(MembershipGoal(std::move(members), version, driver_->wanted_members_),
+                      std::move(done));
 }
 
 void Replica::Force(std::vector<MemberId> members, Done done) {

@@ -110,7 +110,8 @@ class Replica {
                 StepDownMode mode = StepDownMode::kIfReplaced);
   // On the leader: makes `members` the voters, one change at a time. New members first catch up as
   // learners. Succeeds once the last change has committed. Asking again continues the work.
-  void ChangeMembership(std::vector<MemberId> members, Done done);
+  // It fails if the configuration has reached `version`, or a later request contradicts it.
+  void ChangeMembership(std::vector<MemberId> members, Done done, uint64_t version = UINT64_MAX);
   // On a survivor of a set that has lost its majority: makes `members`, which include this one, the
   // whole set. Acknowledged writes that none of them holds are lost.
   void Force(std::vector<MemberId> members, Done done);

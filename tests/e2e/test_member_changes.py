@@ -1,0 +1,47 @@
+"""Changes of members that meet a fault, or one another."""
+
+from concurrent.futures import ThreadPoolExecutor
+
+from harness import underway, wait_until
+
+
+def member_command(replica_set, *args):
+    return underway("member", *args, "--uri", replica_set.uri, check=False, timeout=100)
+
+
+def configuration(member):
+    return member.client.admin.command("replSetGetConfig")["config"]
+
+
+def hosts(member):
+    return {each["host"] for each in configuration(member)["members"]}
+
+
+def test_a_removal_ends_an_unfinished_addition_and_never_stops_the_set(make_set):
+    replica_set = make_set(3)
+    leader, (dead, live) = replica_set.leader(), replica_set.followers()
+    founders = hosts(leader)
+    mistyped = f"127.0.0.1:{replica_set.reserve_port()}"
+    with ThreadPoolExecutor() as pool:
+        adding = pool.submit(member_command, replica_set, "add", mistyped)
+        wait_until(lambda: mistyped in hosts(leader), "the addition to begin")
+        assert member_command(replica_set, "remove", mistyped).returncode == 0
+        assert "a later request has replaced it" in adding.result().stderr
+    assert hosts(replica_set.leader()) == founders
+    assert configuration(replica_set.leader())["version"] == 3
+
+    dead.kill()
+    refusal = member_command(replica_set, "remove", live.address)
+    assert "would stop the set" in refusal.stderr
+    assert dead.address in refusal.stderr
+    replica_set.client.shop.invoices.insert_one({})
+
+
+def test_commands_that_run_at_once_succeed_only_if_they_hold(make_set):
+    replica_set = make_set(5)
+    leader, leavers = replica_set.leader(), replica_set.followers()[:2]
+    with ThreadPoolExecutor() as pool:
+        results = pool.map(lambda m: member_command(replica_set, "remove", m.address), leavers)
+        removed = [result.returncode == 0 for result in results]
+    assert any(removed)
+    assert removed == [member.address not in hosts(leader) for member in leavers]
