@@ -52,11 +52,22 @@ void ReadAsLeader(Call& call, uint64_t wanted_time) {
   }));
 }
 
+// Whether only the leader can tell what the client may have seen. A survivor, which drivers no
+// longer choose, answers from what it has.
+bool MustAskLeader(const Call& call) {
+  const Request& request = call.request();
+  const bool names_snapshot = request.at_cluster_time != 0 || request.at_position != 0;
+  if (!call.client().driver.hides_cluster_time || names_snapshot) return false;
+  return call.service().topology().Current()->advertised() ||
+         !call.member().replica().status().leader.empty();
+}
+
 void ReadAsFollower(Call& call) {
   const Request& request = call.request();
   replica::Replica& replica = call.member().replica();
   const uint64_t time =
       std::max({request.after_cluster_time, request.at_cluster_time, request.gossiped_time});
+  if (MustAskLeader(call)) return ReadAsLeader(call, time);
   const Position wanted = std::max(replica.PositionAt(time), request.at_position);
   if (replica.applied() >= wanted) return Read(call);
   replica.AwaitApplied(wanted, Clock::now() + kFollowerWait,
@@ -88,6 +99,9 @@ void AdmitRead(Call& call) {
 // not wait for a cluster time.
 void AdmitWrite(Call& call) {
   if (call.member().replica().WritableTerm() == 0) throw NotPrimaryError();
+  if (call.client().driver.sessionless && call.request().command->kind == Kind::kWrite) {
+    return call.HangUp();  // It may be a retry that has lost its txnNumber.
+  }
   call.service().topology().NoteWrite();
   const int64_t wanted = call.request().write_members;
   if (wanted > 1 && wanted > std::ssize(call.service().topology().Current()->status.members)) {

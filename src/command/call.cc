@@ -41,8 +41,8 @@ std::string Presentable(std::string_view message) {
 }
 
 // A retryable code is how drivers learn that a write may have taken effect.
-Error UnknownOutcome(std::string why = "interrupted: the write may or may not take effect") {
-  return {Code::kExceededTimeLimit, std::move(why)};
+Error UnknownOutcome(const std::string& why = "interrupted: the write may or may not take effect") {
+  return {Code::kExceededTimeLimit, why};
 }
 
 // Times are not signed: one that a client makes up only delays or fails its own reads.
@@ -350,13 +350,10 @@ void Call::Finish(std::optional<Error> error) {
   std::string message = reply_.FinishBytes();
   wire::End(message, 0);
   if (streaming_) wire::SetFlags(message, wire::kMoreToCome);
-  if (!acknowledged()) {
-    message.clear();
-    // With no reply due, only a closed connection tells the driver to look for the leader.
-    if (error && IsRetryable(error->code()) && !wire::IsOverload(*error)) {
-      client_.connection().Dismiss();
-    }
-  }
+  // With no reply due, only a closed connection tells the driver to look for the leader.
+  if (!acknowledged() && error && IsRetryable(error->code()) && !wire::IsOverload(*error)) HangUp();
+  if (!acknowledged() || hangs_up_) message.clear();
+  if (hangs_up_) client_.connection().Dismiss();
   snapshot_.reset();
   if (request_.command != nullptr) Measure();
   if (listing_) client_.Unlist(*listing_);
@@ -384,7 +381,7 @@ void Call::DescribeFailure(const Error& error) {
   if (overload && may_resend) reply_.Push("RetryableError");
   // If this was a retry, the driver reports the first attempt's error, whose outcome is unknown.
   const bool refused = overload || error.code() == Code::kNotWritablePrimary;
-  if (refused && request_.txn_number) reply_.Push("NoWritesPerformed");
+  if (refused && may_retry) reply_.Push("NoWritesPerformed");
   reply_.Close();
   if (overload) return overloads.Add();
   // A driver heeds the error only if this is newer than what it has heard.

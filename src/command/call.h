@@ -112,6 +112,8 @@ class Call : public std::enable_shared_from_this<Call> {
 
   // The reply says that another follows, and the same request then runs again.
   void ContinueStream() { streaming_ = true; }
+  // Closes the connection in place of a reply.
+  void HangUp() { hangs_up_ = true; }
 
  private:
   void Parse(std::string_view message);
@@ -155,6 +157,7 @@ class Call : public std::enable_shared_from_this<Call> {
   bool waiting_ = false;
   bool pooled_ = false;
   bool streaming_ = false;
+  bool hangs_up_ = false;
   bool joined_ = false;
   Deadline abandon_at_ = kNoDeadline;  // For a write that was killed.
   std::atomic<bool> claimed_ = false;  // By the pool's thread to run, or this one to give up.

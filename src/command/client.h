@@ -10,6 +10,7 @@
 #include "auth/scram.h"
 #include "auth/user.h"
 #include "command/call.h"
+#include "command/driver.h"
 #include "wire/connection.h"
 #include "wire/skimmer.h"
 
@@ -32,6 +33,7 @@ class Client : public wire::Handler {
 
   std::optional<Error> Screen(const wire::Header& header) override;
   void OnRequest(const wire::Header& header, std::string_view message) override;
+  bool PrefersWaiting() const override { return !driver.backs_off; }
   void OnDropped(std::string_view bytes) override;
   void OnRefused(const wire::Header& header, const Error& why) override;
   bool MayOverlap(const wire::Header& header, std::string_view message) override;
@@ -61,6 +63,7 @@ class Client : public wire::Handler {
 
   // Whether the client has asked that its reads and writes overlap.
   bool multiplexed = false;
+  Driver driver;
   std::optional<Login> login;
   // In a stream of `hello` replies, the topology's counter in the last one.
   std::optional<int64_t> streamed_counter;

@@ -12,10 +12,27 @@ namespace {
 constexpr int32_t kWireVersion = 21;  // That of kProtocolRelease.
 constexpr int64_t kMaxAwaitMillis = 3'600'000;
 
+// Whether this connection lacks sessions, or monitors for a pool in which one may. See Driver.
+bool HasSpoiledPool(const Client& client) {
+  const Driver& driver = client.driver;
+  return driver.sessionless || (driver.pymongo == Driver::PyMongo::kMonitor &&
+                                client.service().topology().GreetedUnadvertised(
+                                    client.connection().client_id(), driver.greeted));
+}
+
 void AnswerHello(Call& call) {
   const Request& request = call.request();
   Topology& topology = call.service().topology();
-  const auto view = topology.Current();
+  Client& client = call.client();
+  const bool opens_pooled =
+      client.driver.pymongo == Driver::PyMongo::kPooled && !request.body["client"].missing();
+  const auto view =
+      opens_pooled ? topology.GreetPooled(client.connection().client_id()) : topology.Current();
+  if (opens_pooled) {
+    client.driver.sessionless = !view->advertised();
+  } else if (view->advertised() && HasSpoiledPool(client)) {
+    return call.HangUp();
+  }
   bson::Builder& reply = call.reply();
   view->AddVersion(reply);
   view->AddRole(reply, request.command->name == "hello" ? "isWritablePrimary" : "ismaster");
@@ -35,7 +52,7 @@ void AnswerHello(Call& call) {
   const bool awaits = !request.body["maxAwaitTimeMS"].missing();
   if (awaits && (call.header().flags & wire::kExhaustAllowed) != 0 &&
       (call.header().flags & wire::kMoreToCome) == 0) {
-    call.client().streamed_counter = view->counter;
+    client.streamed_counter = view->counter;
     call.ContinueStream();
   }
 }
@@ -50,8 +67,10 @@ void Hello(Call& call) {
   }
   Topology& topology = call.service().topology();
   Client& client = call.client();
-  if (const bson::Value self = body["client"]; !self.missing())
+  if (const bson::Value self = body["client"]; !self.missing()) {
     client.connection().NameClient(self.bytes());
+    client.driver = Driver::FromHandshake(body);
+  }
   const bool same_process =
       known && (*known)["processId"].Identical(topology.Current()->process_id);
   if (!same_process && !client.streamed_counter) return AnswerHello(call);

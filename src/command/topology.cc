@@ -8,6 +8,7 @@ namespace underway::command {
 namespace {
 
 constexpr size_t kTicksKept = 24 * 3600;
+constexpr size_t kClientsKept = 20'000;
 constexpr auto kQuietTime = std::chrono::milliseconds(300);
 // For drivers that do not listen for news, and go on writing until they are refused.
 constexpr auto kLongestNotice = std::chrono::seconds(1);
@@ -77,6 +78,21 @@ Topology::Topology(replica::Replica& replica)
 std::shared_ptr<const Topology::View> Topology::Current() const {
   const std::lock_guard lock(mutex_);
   return view_;
+}
+
+std::shared_ptr<const Topology::View> Topology::GreetPooled(ClientId client) {
+  const std::lock_guard lock(mutex_);
+  if (view_->advertised()) return view_;
+  // A client that is forgotten replaces its pool at its first write instead.
+  if (greeted_unadvertised_.size() == kClientsKept) greeted_unadvertised_.clear();
+  greeted_unadvertised_[client] = Clock::now();
+  return view_;
+}
+
+bool Topology::GreetedUnadvertised(ClientId client, Clock::time_point since) const {
+  const std::lock_guard lock(mutex_);
+  const auto found = greeted_unadvertised_.find(client);
+  return found != greeted_unadvertised_.end() && found->second >= since;
 }
 
 std::shared_ptr<const Topology::View> Topology::Refresh() {

@@ -10,6 +10,7 @@
 #include <string>
 #include <unordered_map>
 
+#include "base/fair_shares.h"
 #include "bson/builder.h"
 #include "replica/replica.h"
 
@@ -18,6 +19,8 @@ namespace underway::command {
 class Topology {
  public:
   struct View {
+    // Whether drivers may choose this member.
+    bool advertised() const { return primary || secondary; }
     void AddVersion(bson::Builder& reply) const;
     // The fields of `hello` that describe the set. `primary_field` differs by its spelling.
     void AddRole(bson::Builder& reply, std::string_view primary_field) const;
@@ -51,6 +54,11 @@ class Topology {
   explicit Topology(replica::Replica& replica);
 
   std::shared_ptr<const View> Current() const;
+  // The view for the handshake of a pooled connection of PyMongo's. See Driver.
+  std::shared_ptr<const View> GreetPooled(ClientId client);
+  // Whether the client has opened such a connection since then, while this member was not
+  // advertised.
+  bool GreetedUnadvertised(ClientId client, Clock::time_point since) const;
   // Looks at the replica now, and wakes the waiters if drivers would see a difference.
   std::shared_ptr<const View> Refresh();
 
@@ -79,6 +87,7 @@ class Topology {
   mutable std::mutex mutex_;
   std::shared_ptr<const View> view_;
   std::unordered_map<int64_t, Done> waiters_;
+  std::unordered_map<ClientId, Clock::time_point> greeted_unadvertised_;  // The last time.
 
   // For each position that was committed at a tick, the last such tick.
   std::map<Position, int64_t> committed_at_ms_;

@@ -331,9 +331,12 @@ bool Connection::ReadHeader() {
   dropped_ = 0;
   refusal_ = handler_->Screen(header);
   if (refusal_ || header.length <= capacity_) return true;
+  // Nobody would hear of the refusal of one that wants no reply.
+  const bool waits = sent_ahead_ || (handler_->PrefersWaiting() && !hung_up_);
   if (!shared_.OverBudget()) {
     ReplaceInput(header.length);
-  } else if (header.length <= kSliceBytes || hung_up_ || shared_.MayDrop(header.length)) {
+  } else if (!waits &&
+             (header.length <= kSliceBytes || hung_up_ || shared_.MayDrop(header.length))) {
     refusal_ = OverloadError("too many large messages are in flight");
   } else {
     header_.reset();

@@ -43,6 +43,8 @@ class Handler {
   // Asked at each header. An error drops the message as it arrives, and comes back in OnRefused.
   virtual std::optional<Error> Screen(const Header& header) = 0;
   virtual void OnRequest(const Header& header, std::string_view message) = 0;
+  // Whether a large message for which there is no room should wait in its socket, not be refused.
+  virtual bool PrefersWaiting() const { return false; }
   // The next bytes of a message that is being dropped.
   virtual void OnDropped(std::string_view /*bytes*/) {}
   virtual void OnRefused(const Header& header, const Error& why) = 0;

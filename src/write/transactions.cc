@@ -74,6 +74,7 @@ struct Transactions::Task final : Resumable {
   }
 
   void Run() override;
+  void OnLong() override;
   void Finish(std::optional<Error> error) override { owner.Finish(Share(), std::move(error)); }
   TaskPtr Share() { return std::static_pointer_cast<Task>(shared_from_this()); }
   const Request& request() const { return request_; }
@@ -255,6 +256,12 @@ void Transactions::Task::Run() try {
   }
 }
 
+void Transactions::Task::OnLong() {
+  outcome.overloaded = work == &Transactions::RunStatements && request_.may_refuse &&
+                       services_.pool.Overloaded(request_.client);
+  outcome.overloaded ? Finish(std::nullopt) : Resumable::OnLong();
+}
+
 void Transactions::RunBegin(const TaskPtr& task) {
   for (;; task->operation().Tick()) {
     Draft draft(services_.sequencer, task->session->term, "");
@@ -350,7 +357,7 @@ void Transactions::Finish(const TaskPtr& task, std::optional<Error> error) {
     if (session->state == Session::State::kBusy && !error) {
       const size_t before = std::exchange(session->bytes, session->transaction->bytes());
       bytes_ += session->bytes - before;
-      task->outcome.overloaded = session->bytes > before && bytes_ > kMaxOpenBytes;
+      if (session->bytes > before && bytes_ > kMaxOpenBytes) task->outcome.overloaded = true;
     }
     if (session->state == Session::State::kCommitting && !error) {
       commits.Add();

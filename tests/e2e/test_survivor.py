@@ -65,7 +65,10 @@ def test_a_login_by_a_replaced_password_ends_when_the_member_learns_of_it(make_s
     other.stop()
     leader.stop()
     late.start()
-    stale = late.new_client(username="clerk", password="old", maxPoolSize=1).admin
+    # The connection must last, and a member that has caught up has PyMongo replace its own.
+    options = {"maxPoolSize": 1, "connect": False, "appName": "stale"}
+    stale = late.new_client(username="clerk", password="old", **options).admin
+    stale.client.options.pool_options.metadata["driver"]["name"] = "another"
 
     def logged_in():
         return stale.command("connectionStatus")["authInfo"]["authenticatedUsers"]

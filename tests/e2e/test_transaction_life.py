@@ -1,7 +1,7 @@
 """A transaction begins once, on a confirmed snapshot, and runs its commands one at a time."""
 
 import contextlib
-import struct
+import select
 import time
 
 import pytest
@@ -9,13 +9,16 @@ from bson import Timestamp
 from harness import wait_until
 from pymongo import InsertOne, UpdateOne, monitoring
 from pymongo.errors import PyMongoError
-from raw_wire import OP_MSG, Raw, ask, message
+from raw_wire import Raw, ask, message
 from refusals import refused
 from replica_tools import FaultyDisk
-from transaction_tools import TRANSIENT, RawTransaction, insert
+from transaction_tools import TRANSIENT, RawTransaction, insert, no_room_for_large_messages
 
 WRITE_CONFLICT, STARTED_TWICE, NO_SUCH_TRANSACTION, UNKNOWN_OUTCOME = 112, 117, 251, 262
 LARGE = {"insert": "c", "documents": [{"pad": bytes(100_000)}]}
+# It takes long on each document, and matches none.
+LONG_SUM = {"$reduce": {"input": {"$range": [0, 10**6]}, "initialValue": "$_id", "in": "$$value"}}
+SLOW = {"$expr": {"$lt": [LONG_SUM, 0]}}
 
 
 @pytest.fixture(scope="module")
@@ -31,18 +34,6 @@ def lone(lone_and_disk):
     member, _ = lone_and_disk
     member.client.test.c.delete_many({})
     return member
-
-
-@contextlib.contextmanager
-def no_room_for_large_messages(member):
-    def dropped():
-        return ask(member, {"ping": 1, "comment": bytes(100_000)}).get("code") == 262
-
-    with Raw(member) as upload:
-        upload.send(struct.pack("<iiiiI", 4 << 20, 1, 0, OP_MSG, 0))
-        wait_until(dropped)
-        yield
-    wait_until(lambda: not dropped())
 
 
 @pytest.mark.parametrize("earlier", ["open", "aborted", "failed"])
@@ -133,13 +124,29 @@ def test_a_running_read_is_not_silence(lone):
     holder = RawTransaction()
     bump = {"update": "c", "updates": [{"q": {"_id": 0}, "u": {"$inc": {"n": 1}}}]}
     assert holder.start(lone, bump)["n"] == 1
-    slow = {"$reduce": {"input": {"$range": [0, 10**6]}, "initialValue": "$_id", "in": "$$value"}}
-    endless = {"count": "c", "query": {"$expr": slow}}
+    endless = {"count": "c", "query": SLOW}
     with Raw(lone) as reader:
         reader.send(message(endless | holder.fields | {"$db": "test"}))
         time.sleep(5.1)  # The longest silence.
         assert RawTransaction().start(lone, bump).get("code") == WRITE_CONFLICT
     holder.abort(lone)
+
+
+def test_its_long_writes_are_refused_for_overload(make_set):
+    lone = make_set(1).leader()
+    lone.client.test.c.insert_many({"_id": i} for i in range(20_000))
+    endless = {"delete": "c", "deletes": [{"q": SLOW, "limit": 1}], "$db": "test"}
+    with contextlib.ExitStack() as stack:
+        stack.callback(ask, lone, {"killAllSessions": []}, "admin")
+        connections, replies = {}, select.poll()
+        while not (answered := replies.poll(10)):
+            assert len(connections) < 900, "nothing was refused"
+            connection = stack.enter_context(Raw(lone))
+            connection.send(message(endless | RawTransaction().first_fields))
+            connections[connection.socket.fileno()] = connection
+            replies.register(connection.socket, select.POLLIN)
+        reply = connections[answered[0][0]].receive()
+    assert {TRANSIENT, "SystemOverloadedError"} <= set(reply.get("errorLabels", [])), reply
 
 
 def test_a_first_write_heeds_the_cluster_time(lone):

@@ -1,0 +1,28 @@
+#include "command/driver.h"
+
+namespace underway::command {
+namespace {
+
+// Libraries on top of a driver append their names to its own.
+std::string_view DriverName(bson::View hello) {
+  bson::Value value = hello["client"];
+  for (const std::string_view field : {"driver", "name"}) {
+    if (!value.is(bson::Type::kDocument)) return {};
+    value = value.AsView()[field];
+  }
+  return value.is(bson::Type::kString) ? value.AsString() : "";
+}
+
+}  // namespace
+
+Driver Driver::FromHandshake(bson::View hello) {
+  const std::string_view name = DriverName(hello);
+  Driver driver{.hides_cluster_time = name.starts_with("nodejs"),
+                .backs_off = name.empty() || !hello["backpressure"].missing()};
+  if (name.starts_with("PyMongo")) {
+    driver.pymongo = hello["compression"].missing() ? PyMongo::kMonitor : PyMongo::kPooled;
+  }
+  return driver;
+}
+
+}  // namespace underway::command

@@ -1,0 +1,27 @@
+// What a connection's handshake says of its driver, where that changes how it must be served.
+#pragma once
+
+#include "base/types.h"
+#include "bson/value.h"
+
+namespace underway::command {
+
+struct Driver {
+  static Driver FromHandshake(bson::View hello);
+
+  // The Node.js driver, and so Mongoose and mongosh, sends only the cluster time that it has seen
+  // on this connection or in this session.
+  bool hides_cluster_time = false;
+
+  // Older drivers, such as the database tools', retry a refusal for overload once, with no pause.
+  bool backs_off = true;
+
+  // PyMongo decides once, at the handshake, whether a pooled connection has sessions. It has none
+  // if the member was neither primary nor secondary: transactions fail on it, and a retried write
+  // loses its txnNumber. PyMongo replaces a member's pool when its monitor of that member fails.
+  enum class PyMongo { kNo, kPooled, kMonitor } pymongo = PyMongo::kNo;
+  bool sessionless = false;
+  Clock::time_point greeted = Clock::now();
+};
+
+}  // namespace underway::command

@@ -1,0 +1,87 @@
+"""What particular drivers leave out, and members make up for."""
+
+import pytest
+from harness import wait_until
+from raw_wire import MORE_TO_COME, Raw, ask, message
+from transaction_tools import no_room_for_large_messages
+
+ANY_MEMBER = {"$readPreference": {"mode": "secondaryPreferred"}}
+
+
+@pytest.fixture(scope="module")
+def lone(make_module_set):
+    return make_module_set(1, ["--buffer-mb", 1]).leader()
+
+
+def large_insert(collection):
+    return {"insert": collection, "documents": [{"pad": bytes(40_000)}], "$db": "test"}
+
+
+def greet(connection, driver, **fields):
+    hello = {"hello": 1, "client": {"driver": {"name": driver}}, **fields}
+    return connection.command(hello, "admin")
+
+
+def test_a_connection_that_pymongo_opened_too_early_is_replaced_and_never_writes(make_set):
+    members = make_set(3, start=False)
+    early = members.members[0]
+    early.start()
+    client = early.new_client(readPreference="primary")
+    assert not client.admin.command("hello")["secondary"]
+    with Raw(early) as pooled, Raw(early) as other_driver:
+        greet(pooled, "PyMongo|c", compression=[])
+        greet(other_driver, "nodejs", compression=[])
+        members.start()
+
+        def leads():
+            if (leader := members.leader()) is not early:
+                leader.client.admin.command("replSetStepDown", 60, target=early.address)
+            return leader is early
+
+        wait_until(leads)
+        assert pooled.command({"insert": "c", "documents": [{"_id": "no session"}]}) is None
+        assert other_driver.command({"insert": "c", "documents": [{"_id": "other"}]})["ok"]
+
+    def transaction():
+        with client.start_session() as session:
+            return session.with_transaction(lambda s: client.test.c.count_documents({}, session=s))
+
+    assert wait_until(transaction) == 1
+
+
+def test_a_follower_asks_the_leader_what_a_node_client_may_have_seen(make_set):
+    members = make_set(3)
+    members.client.test.c.insert_one({"_id": 0})
+    leader, (follower, other) = members.leader(), members.followers()
+    members.wait_until_caught_up()
+    count = {"count": "c", **ANY_MEMBER}
+    with Raw(follower) as node:
+        greet(node, "nodejs|Mongoose")
+        for total in range(2, 12):
+            follower.pause()
+            members.client.test.c.insert_one({})
+            node.send(message(count | {"$db": "test"}))
+            follower.resume()
+            reply = node.receive()
+            assert reply.get("n") == total or reply.get("code") in (262, 11602, 13436), reply
+        wait_until(lambda: node.command(count).get("n") == 11)
+        leader.kill()
+        other.kill()
+        wait_until(lambda: node.command(count).get("n") == 11, "the survivor to answer")
+
+
+def test_a_message_dropped_unread_does_not_hide_an_earlier_attempt(lone):
+    with no_room_for_large_messages(lone):
+        assert "NoWritesPerformed" in ask(lone, large_insert("refused"))["errorLabels"]
+
+
+def test_a_large_write_waits_for_room_if_its_client_would_not_send_it_again(lone):
+    with Raw(lone) as unacknowledged, Raw(lone) as tool, Raw(lone) as modern:
+        greet(tool, "mongo-go-driver")
+        greet(modern, "nodejs", backpressure="2")
+        with no_room_for_large_messages(lone):
+            unacknowledged.send(message(large_insert("unheard"), flags=MORE_TO_COME))
+            tool.send(message(large_insert("restored")))
+            assert modern.ask(message(large_insert("refused")))["code"] == 262
+        assert tool.receive().get("n") == 1
+        assert unacknowledged.command({"count": "unheard"})["n"] == 1
