@@ -61,6 +61,10 @@ def test_a_web_application_with_transactions_and_sessions_that_expire(members):
     assert members.client.shop.sessions.index_information()["expires_1"]["expireAfterSeconds"] == 0
 
 
+def test_parallel_calls_and_follower_reads_in_node(members):
+    run("node", HERE / "in_parallel.js", env=os.environ | {"URI": members.full_uri})
+
+
 def test_invoicing_and_operating_in_mongosh(members, tmp_path):
     settings = tmp_path / ".mongodb" / "mongosh" / "config"
     settings.parent.mkdir(parents=True)

@@ -42,6 +42,7 @@ def parse_arguments():
     add("--unaimed", action="store_true", help="only random faults: large data makes sweeps slow")
     add("--sheets", action="store_true", help="adds large writes, floods and shared connections")
     add("--transfers", action="store_true", help="adds transactions and snapshot sessions")
+    add("--overloads", action="store_true", help="adds overload, and bulk writes in transactions")
     add("--short-builds", action="store_true", help="one collection, whose jobs run flat out")
     add("--churn", choices=("builds", "migrations"), help="mass writes and many kinds of query")
     add("--older", type=Path, help="a binary that members run until a fault upgrades them")
@@ -57,6 +58,8 @@ def parse_arguments():
         parser.error("--short-builds needs 2,000 --documents: a smaller build is one step")
     if arguments.churn and not (arguments.unaimed or arguments.hosts):
         parser.error("--churn needs --unaimed: it has no job of most kinds")
+    if arguments.overloads and not arguments.transfers:
+        parser.error("--overloads needs --transfers")
     if arguments.transfers and arguments.older:
         parser.error("--transfers needs every member on this release")
     return arguments
@@ -98,7 +101,7 @@ def drive(arguments, hosts, run):
         if arguments.churn:
             workload = Churn(*common, migrates=arguments.churn == "migrations")
         else:
-            workload = Workload(*common, *parts)
+            workload = Workload(*common, *parts, arguments.overloads)
         workload.load()
         run(workload, time.monotonic() + 60 * arguments.minutes)
     finally:

@@ -23,6 +23,12 @@ def test_transfers_balance_in_every_snapshot(tmp_path):
 
 
 @pytest.mark.timeout(2400)
+def test_transfers_balance_under_overload(tmp_path):
+    flags = ("--transfers", "--overloads", "--unaimed", "--members", "3")
+    assert run(tmp_path, *flags, "--minutes", "0.3") == 0
+
+
+@pytest.mark.timeout(2400)
 def test_short_builds_and_patches_survive_replay(tmp_path):
     flags = ("--short-builds", "--sheets", "--unaimed", "--documents", "3000", "--members", "3")
     assert run(tmp_path, *flags, "--minutes", "0.5") == 0

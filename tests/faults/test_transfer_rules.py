@@ -25,6 +25,7 @@ def history():
         ("reports", {"balances": {"a": -3, "b": 3}}, {"isolation"}),
         ("reports", {"receipts": 2}, {"isolation"}),
         ("reports", {"start": 4}, {"stale"}),
+        ("reports", {"seen": 2}, {"stale"}),
         ("transfers", {"token": "lost"}, {"lost write"}),
         ("receipts", {"number": 3}, {"gap", "lost write"}),
         ("receipts", {"token": "x"}, {"retry", "lost write"}),

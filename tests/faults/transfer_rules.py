@@ -31,6 +31,8 @@ def check_transfers(transfers, reports, lasts, report):
         whole = len(read["balances"]) == lasts[0]["accounts"] and read["receipts"] == done
         if not whole or done > len(receipts) or Counter(read["balances"]) != balances:
             report("isolation", "a snapshot does not add up", read)
+        if done < read.get("seen", 0):
+            report("stale", "a transaction misses what its session had read", read)
         earlier = (t["number"] for t in transfers if t["end"] < read["start"])
         if read["leader"] and done < max(earlier, default=0):
             report("stale", "a transaction misses one that committed before it", read)

@@ -4,14 +4,31 @@ Each takes the next number from one counter and leaves a *receipt* with it. So r
 balances after every number, and a snapshot that shows the counter must show exactly those.
 """
 
+import contextlib
+import socket
+import struct
+import time
 import uuid
 
-from pymongo import ReadPreference, ReturnDocument
+from pymongo import DeleteOne, ReadPreference, ReturnDocument, UpdateOne
+from raw_wire import OP_MSG
 from writers import DATABASE
 
 ACCOUNTS = [f"account-{i}" for i in range(3)]  # In each collection.
 EVERY_ACCOUNT = {"firm": {"$lt": 0}}  # No filter for invoices or sheets matches one.
 COUNTER = {"_id": "receipts"}
+NOBODY = {"_id": "x" * 40_000}  # Too large a message for a member that has no room.
+UPLOADS, UPLOAD_BYTES, UPLOAD_SECONDS = 12, 47_000_000, 0.2  # Past the default `--buffer-mb`.
+
+
+def overload(client):
+    """Takes the leader's room for large messages for a moment, with uploads that never arrive."""
+    if leader := client.primary:
+        with contextlib.suppress(OSError), contextlib.ExitStack() as uploads:
+            for _ in range(UPLOADS):
+                upload = uploads.enter_context(socket.create_connection(leader, timeout=1))
+                upload.sendall(struct.pack("<iiiiI", UPLOAD_BYTES, 1, 0, OP_MSG, 0))
+            time.sleep(UPLOAD_SECONDS)
 
 
 class Transfers:
@@ -24,17 +41,31 @@ class Transfers:
             sender.send({"insert": collection, "documents": accounts})
         sender.send({"insert": "counters", "documents": [COUNTER | {"n": 0}]})
 
-    def transfer(self, client, rng):
+    def transfer(self, client, rng, in_bulk=False):
         database = client[DATABASE]
         ends = [(rng.choice(self._collections), rng.choice(ACCOUNTS)) for _ in range(2)]
         amount, token = rng.randrange(1, 100), uuid.uuid4().hex
 
-        def move(session):
+        if in_bulk:
+            ends[1] = (ends[0][0], ends[1][1])
+
+        def move_in_bulk(session):
+            """The driver sends three commands, and counts them all as the transaction's first."""
+            debit, credit = (
+                UpdateOne({"_id": id_}, {"$inc": {"balance": change}})
+                for (_, id_), change in zip(ends, (-amount, amount), strict=True)
+            )
+            database[ends[0][0]].bulk_write([debit, DeleteOne(NOBODY), credit], session=session)
+
+        def move_what_was_read(session):
             # It writes what it has read, which loses an update unless conflicts are found.
             for (collection, id_), change in zip(ends, (-amount, amount), strict=True):
                 balance = database[collection].find_one(id_, session=session)["balance"] + change
                 values = {"balance": balance, "firm": -1 - balance % 7}
                 database[collection].update_one({"_id": id_}, {"$set": values}, session=session)
+
+        def move(session):
+            (move_in_bulk if in_bulk else move_what_was_read)(session)
             number = database.counters.find_one_and_update(
                 COUNTER, {"$inc": {"n": 1}}, return_document=ReturnDocument.AFTER, session=session
             )["n"]
@@ -48,12 +79,17 @@ class Transfers:
             with client.start_session() as session:
                 event["number"] = session.with_transaction(move)
 
-    def report(self, client, in_transaction):
+    def report(self, client, in_transaction, after_follower=False):
         """Several queries that must add up: on the leader in a transaction, or on any members."""
         preference = ReadPreference.PRIMARY if in_transaction else ReadPreference.NEAREST
         database = client.get_database(DATABASE, read_preference=preference)
         with self._recorder.request("report", 3, leader=in_transaction) as event:
             with client.start_session(snapshot=not in_transaction) as session:
+                if after_follower:
+                    counters = database.counters.with_options(
+                        read_preference=ReadPreference.SECONDARY
+                    )
+                    event["seen"] = counters.find_one(COUNTER, session=session)["n"]
                 if in_transaction:
                     session.start_transaction()
                 event["number"] = database.counters.find_one(COUNTER, session=session)["n"]

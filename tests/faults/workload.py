@@ -14,7 +14,7 @@ from pymongo import ReadPreference
 from readers import EVERY_INVOICE, Reader
 from sheets import ROWS, SheetReader, SheetWriter, load_sheet
 from short_builds import ShortBuilds
-from transfers import Transfers
+from transfers import Transfers, overload
 from watcher import Watcher
 from workers import PATIENCE, Workers
 from writers import BOOKS, Book, Lists, Sender
@@ -27,9 +27,9 @@ QUICK = {"heartbeatFrequencyMS": 500, "localThresholdMS": 10_000}
 
 
 class Workload:
-    def __init__(self, recorder, seed, documents, rest, sheets, transfers, short_builds):
+    def __init__(self, recorder, seed, documents, rest, sheets, transfers, short_builds, overloads):
         """Each collection has about `documents`. Each client sleeps `rest` between requests."""
-        self._sheets = sheets
+        self._sheets, self._overloads = sheets, overloads
         self.recorder = recorder
         self.watcher = Watcher(recorder)
         self.aim = Aim()
@@ -138,6 +138,12 @@ class Workload:
             self._traffic.repeat(
                 partial(self._transfers.report, client, in_transaction), self._rest
             )
+        if self._overloads:
+            self._traffic.repeat(partial(overload, client), 0.3)
+            bulk = partial(self._transfers.transfer, client, self._rng(), in_bulk=True)
+            report = partial(self._transfers.report, client, True, after_follower=True)
+            for step in (bulk, report):
+                self._traffic.repeat(step, self._rest)
 
     def _validate_any(self, host, rng):
         self.watcher.validate(host, rng.choice(self._collections))
