@@ -111,7 +111,9 @@ std::string LocalSet::Addresses() const {
 }
 
 std::string LocalSet::uri() const {
-  return fmt::format("mongodb://{}/?replicaSet={}", Addresses(), kSetName);
+  // By default, drivers wait up to 30 s for a leader that has frozen.
+  return fmt::format("mongodb://{}/?replicaSet={}&heartbeatFrequencyMS=1000&connectTimeoutMS=2000",
+                     Addresses(), kSetName);
 }
 
 void LocalSet::Start(const std::string& address) {

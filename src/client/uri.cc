@@ -72,7 +72,7 @@ std::chrono::milliseconds ParseMillis(std::string_view name, std::string_view va
 
 // Options that an application's URI often has, and that ask for what we do anyway.
 bool AlreadyHolds(std::string_view key, std::string_view value) {
-  return key == "appname" || (key == "w" && value == "majority") ||
+  return key == "appname" || key == "heartbeatfrequencyms" || (key == "w" && value == "majority") ||
          (key == "authmechanism" && value == "SCRAM-SHA-256") ||
          ((key == "retrywrites" || key == "retryreads" || key == "journal") && value == "true");
 }

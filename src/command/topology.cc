@@ -19,11 +19,17 @@ std::string RoleBytes(const Topology::View& view) {
   return role.FinishBytes();
 }
 
-// Drivers trust the primary with the greatest one.
-bson::OwnedValue ElectionId(Term term) {
+// Drivers trust the primary with the greatest one that they have seen at these addresses. A
+// restored set begins its terms again, so the time of its founding comes first. Releases before 0.5
+// put kLeast there, and so does this one while any of them may still lead.
+bson::OwnedValue ElectionId(const replica::Status& status) {
+  constexpr uint64_t kLeast = 0x7fffffff;
+  constexpr uint64_t kOriginSeconds = 1'600'000'000;
+  const uint64_t age =
+      std::clamp(status.founded_at, kOriginSeconds, kOriginSeconds + kLeast) - kOriginSeconds;
   std::string id;
-  PutBigEndian32(id, 0x7fffffff);
-  PutBigEndian64(id, term.number());
+  PutBigEndian32(id, static_cast<uint32_t>(kLeast + age));
+  PutBigEndian64(id, status.term.number());
   return {bson::Type::kObjectId, std::move(id)};
 }
 
@@ -44,10 +50,13 @@ void Topology::View::AddRole(bson::Builder& reply, std::string_view primary_fiel
   }
   reply.Add("setName", status.set_name);
   reply.Add("setVersion", static_cast<int32_t>(status.config_version)).OpenArray("hosts");
-  for (const replica::MemberStatus& member : status.members) reply.Push(member.id);
+  for (const replica::MemberStatus& member : status.members) {
+    // A joiner that has not answered as one of this set may lead another, and drivers would follow.
+    if (member.voter || member.reachable) reply.Push(member.id);
+  }
   reply.Close().Add("me", status.self);
   if (primary) {
-    reply.Add("primary", status.self).Add("electionId", ElectionId(status.term).value());
+    reply.Add("primary", status.self).Add("electionId", ElectionId(status).value());
   } else if (!status.leader.empty() && status.leader != status.self) {
     reply.Add("primary", status.leader);
   }

@@ -42,6 +42,8 @@ struct Status {
   Term term = 0;
   MemberId leader;              // Empty if unknown.
   uint64_t config_version = 0;  // Rises with each change of membership.
+  // When the set was founded or last forced, in seconds. Zero before set version 6 has committed.
+  uint64_t founded_at = 0;
   Position committed = 0;
   Position applied = 0;
   std::vector<MemberStatus> members;  // The configuration, this member included if it belongs.

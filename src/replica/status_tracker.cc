@@ -19,7 +19,8 @@ metrics::Gauge committed_gauge("underway_committed_position", "The last entry kn
 metrics::Gauge applied_gauge("underway_applied_position", "The last entry applied.");
 
 auto Landmarks(const Status& status) {
-  return std::tie(status.state, status.term, status.leader, status.config_version, status.set_id);
+  return std::tie(status.state, status.term, status.leader, status.config_version, status.set_id,
+                  status.founded_at);
 }
 
 }  // namespace
@@ -152,6 +153,9 @@ void StatusTracker::Update(const raft::Status& node, State state, Position spool
               .term = node.term,
               .leader = node.leader,
               .config_version = node.config.version,
+              .founded_at = node.committed_set_version >= kSetVersion6
+                                ? node.config.time_base >> raft::kSecondsShift
+                                : 0,
               .committed = node.commit,
               .applied = node.applied,
               .waiting_for = node.wait.members,

@@ -293,6 +293,7 @@ def test_dev_prints_its_uri_and_stops_on_a_signal(tmp_path, stop):
     with subprocess.Popen([BINARY, *arguments], stdout=subprocess.PIPE, text=True) as dev:
         try:
             uri = dev.stdout.readline().strip()
+            assert uri.endswith("&heartbeatFrequencyMS=1000&connectTimeoutMS=2000")
             with pymongo.MongoClient(uri) as client:
                 client.shop.invoices.insert_one({})
                 assert len(client.admin.command("hello")["hosts"]) == 3

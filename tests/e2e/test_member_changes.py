@@ -25,6 +25,7 @@ def test_a_removal_ends_an_unfinished_addition_and_never_stops_the_set(make_set)
     with ThreadPoolExecutor() as pool:
         adding = pool.submit(member_command, replica_set, "add", mistyped)
         wait_until(lambda: mistyped in hosts(leader), "the addition to begin")
+        assert set(leader.hello()["hosts"]) == founders  # It could be another set's leader.
         assert member_command(replica_set, "remove", mistyped).returncode == 0
         assert "a later request has replaced it" in adding.result().stderr
     assert hosts(replica_set.leader()) == founders
