@@ -1,5 +1,5 @@
 // Structured logs: one JSON object a line on standard error, with time, level, thread and message.
-// Never pass a secret.
+// Never pass a secret. A reader that stalls holds callers up once, briefly, and then loses lines.
 #pragma once
 
 #include <fmt/core.h>
