@@ -1,14 +1,15 @@
 #include "aggregate/accumulator.h"
 
+#include <map>
 #include <string>
 #include <unordered_map>
-#include <unordered_set>
 #include <vector>
 
 #include "base/error.h"
 #include "bson/builder.h"
 #include "bson/compare.h"
 #include "bson/key.h"
+#include "bson/representative.h"
 #include "expr/sum.h"
 
 namespace underway::aggregate {
@@ -65,7 +66,9 @@ bool IsLater(Value, Value) { return true; }
 
 template <int kSign>
 bool IsBeyond(Value kept, Value value) {
-  return !value.IsNullish() && (kept.missing() || bson::Compare(value, kept) == kSign);
+  if (value.IsNullish() || kept.missing()) return !value.IsNullish();
+  const int order = bson::Compare(value, kept);
+  return order == kSign || (order == 0 && bson::IsPreferred(value, kept));
 }
 
 class Push : public Accumulator {
@@ -81,16 +84,23 @@ class Push : public Accumulator {
   bson::Builder array_;
 };
 
-class AddToSet : public Push {
+// In order of value, which no plan changes.
+class AddToSet : public Accumulator {
  public:
   ptrdiff_t Add(Value value) override {
     if (value.missing()) return 0;
-    const auto [key, added] = keys_.insert(bson::Key(value));
-    return added ? kHashEntryBytes + std::ssize(*key) + Push::Add(value) : 0;
+    const auto [kept, added] = values_.try_emplace(bson::Key(value));
+    if (added) return kHashEntryBytes + std::ssize(kept->first) + Assign(kept->second, value);
+    return bson::IsPreferred(value, kept->second) ? Assign(kept->second, value) : 0;
+  }
+  Value Finish(expr::Arena& arena) override {
+    expr::Writer array(arena);
+    for (const auto& [key, value] : values_) array.Push(value);
+    return array.FinishArray();
   }
 
  private:
-  std::unordered_set<std::string> keys_;
+  std::map<std::string, OwnedValue> values_;
 };
 
 class MergeObjects : public Accumulator {

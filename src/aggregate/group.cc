@@ -18,6 +18,7 @@
 #include "bson/builder.h"
 #include "bson/compare.h"
 #include "bson/key.h"
+#include "bson/representative.h"
 #include "expr/expression.h"
 #include "query/sort.h"
 
@@ -38,6 +39,12 @@ struct Group {
   bson::OwnedValue id;
   absl::InlinedVector<std::unique_ptr<Accumulator>, 2> accumulators;
   size_t bytes = 0;
+
+  // `equal` is the id of a further input.
+  Group& Meet(Value equal) {
+    if (bson::IsPreferred(equal, id)) id = bson::OwnedValue(equal);
+    return *this;
+  }
 };
 
 Output ParseOutput(const bson::Element& field, const expr::Variables& variables) {
@@ -202,7 +209,7 @@ class GroupStage : public Stage, public query::Reducer {
   void Merge(Group& from) {
     const auto [place, added] = places_.try_emplace(bson::Key(from.id), groups_.size());
     if (added) groups_.push_back(NewGroup(from.id));
-    Group& group = groups_[place->second];
+    Group& group = groups_[place->second].Meet(from.id);
     for (size_t i = 0; i < outputs_.size(); ++i)
       Grow(group, group.accumulators[i]->Merge(*from.accumulators[i]));
   }
@@ -234,7 +241,7 @@ class GroupStage : public Stage, public query::Reducer {
     key_.clear();
     bson::AppendKey(key_, id);
     if (const auto found = places_.find(key_); found != places_.end() && !frozen_) {
-      return &groups_[latest_ = found->second];
+      return &groups_[latest_ = found->second].Meet(id);
     }
     if (!overflow_ && may_spill && (frozen_ || bytes > options_.memory_bytes / 2)) {
       overflow_.emplace(0, query::SortOptions{options_.memory_bytes / 2, options_.spill_directory});
@@ -267,6 +274,7 @@ class GroupStage : public Stage, public query::Reducer {
     Group group = TakeGroup(inputs->front().value);
     for (; inputs && bson::Compare(inputs->front().value, group.id) == 0;
          inputs = overflow_->Next(op)) {
+      group.Meet(inputs->front().value);
       for (size_t i = 0; i < outputs_.size(); ++i) {
         Grow(group, group.accumulators[i]->Add((*inputs)[outputs_[i].name]));
       }

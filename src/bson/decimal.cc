@@ -6,7 +6,8 @@
 #include <bid_functions.h>
 // clang-format on
 #include <bson/bson.h>
-#include <strings.h>
+#include <fmt/core.h>
+#include <algorithm>
 
 #include <cmath>
 
@@ -71,6 +72,36 @@ bool IsNumeral(std::string_view text) {
   return text.empty();
 }
 
+// The library reads past its buffer on a long numeral. Digits beyond these only break a tie.
+std::string Shortened(std::string_view numeral) {
+  constexpr size_t kKeptDigits = Decimal::kDigits + 2;
+  constexpr int64_t kFarExponent = 1'000'000'000;
+  if (numeral.size() <= kKeptDigits) return std::string(numeral);
+  const size_t end = std::min(numeral.find_first_of("eE"), numeral.size());
+  int64_t exponent = 0;
+  if (end != numeral.size()) {
+    exponent =
+        std::clamp<int64_t>(std::strtoll(std::string(numeral.substr(end + 1)).c_str(), nullptr, 10),
+                            -kFarExponent, kFarExponent);
+  }
+  std::string digits;
+  bool fraction = false;
+  for (const char c : numeral.substr(0, end)) {
+    fraction = fraction || c == '.';
+    if (c < '0' || c > '9') continue;
+    if (fraction) --exponent;
+    if (digits.size() == kKeptDigits) {
+      ++exponent;
+      if (c != '0') digits.back() = '1';
+    } else if (c != '0' || !digits.empty()) {
+      digits += c;
+    }
+  }
+  constexpr int64_t kPastRange = 9999;
+  return fmt::format("{}{}E{}", numeral.starts_with('-') ? "-" : "", digits.empty() ? "0" : digits,
+                     std::clamp(exponent, -kPastRange, kPastRange));
+}
+
 }  // namespace
 
 Decimal Decimal::FromParts(bool negative, Coefficient coefficient, int exponent) {
@@ -113,7 +144,7 @@ Decimal Decimal::FromValue(Value number) {
 
 std::optional<Decimal> Decimal::FromString(std::string_view text) {
   if (!IsNumeral(text)) return std::nullopt;
-  std::string terminated(text);
+  std::string terminated = Shortened(text);
   _IDEC_flags flags = 0;
   return Out(bid128_from_string(terminated.data(), BID_ROUNDING_TO_NEAREST, &flags));
 }

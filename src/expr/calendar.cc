@@ -118,8 +118,15 @@ LocalTime Zone::ToLocal(int64_t date) const {
           info.offset + offset_seconds_};
 }
 
-std::optional<int64_t> Zone::ToDate(absl::CivilSecond civil, int64_t millisecond) const {
-  const int64_t seconds = absl::ToUnixSeconds(zone_.At(civil - offset_seconds_).pre);
+std::optional<int64_t> Zone::ToDate(absl::CivilSecond civil, int64_t millisecond,
+                                    std::optional<int> preferred) const {
+  const absl::TimeZone::TimeInfo time = zone_.At(civil - offset_seconds_);
+  bool later = false;
+  if (time.kind == absl::TimeZone::TimeInfo::REPEATED) {
+    later = absl::FromCivil(civil, absl::UTCTimeZone()) >= time.trans;
+    if (preferred == zone_.At(later ? time.pre : time.post).offset) later = !later;
+  }
+  const int64_t seconds = absl::ToUnixSeconds(later ? time.post : time.pre);
   return Narrow(static_cast<__int128>(seconds) * 1000 + millisecond);
 }
 
@@ -135,7 +142,7 @@ std::optional<int64_t> Zone::Add(int64_t date, TimeUnit unit, int64_t amount) co
     day = std::min(absl::CivilDay(month) + (from.day() - 1), absl::CivilDay(month + 1) - 1);
   }
   return ToDate(absl::CivilSecond(day) + (from - absl::CivilSecond(absl::CivilDay(from))),
-                local.millisecond);
+                local.millisecond, local.offset_seconds);
 }
 
 std::optional<int64_t> Zone::Difference(int64_t start, int64_t end, TimeUnit unit,

@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include <bit>
+#include <boost/multiprecision/cpp_int.hpp>
 #include <cmath>
 #include <limits>
 #include <string>
@@ -15,6 +16,9 @@ using bson::Type;
 
 // Makes the exponent of every double's last bit positive. A multiple of 32.
 constexpr int kExponentBias = 1088;
+constexpr int64_t kBinaryBase = int64_t{1} << 32;
+constexpr int kLowDigits = 18;
+constexpr int64_t kLowLimit = 1'000'000'000'000'000'000;
 
 void AddBinary(WideNumber& total, double finite) {
   const auto bits = std::bit_cast<uint64_t>(finite);
@@ -26,23 +30,43 @@ void AddBinary(WideNumber& total, double finite) {
   total.Add(exponent / 32, finite < 0 ? -amount : amount);
 }
 
-// The top three digits hold at least 65 bits. Whatever lies below them only breaks a tie.
-double RoundBinary(const WideNumber& total) {
-  auto [negative, place, digits] = total.Read(int64_t{1} << 32);
+// A long double holds the top 64 bits whatever the exponent. What lies below only breaks a tie.
+double RoundBinary(const WideNumber& total, int64_t divisor) {
+  constexpr int kQuotientPlaces = 5;  // Two may be zero, and three hold at least 65 bits.
+  WideNumber::Digits quotient = total.Read(kBinaryBase);
+  quotient.Divide(kBinaryBase, divisor, kQuotientPlaces);
+  auto& [negative, place, digits] = quotient;
   unsigned __int128 top = 0;
   for (int taken = 0; taken < 3 && !digits.empty(); ++taken) {
     top = top << 32 | digits.back();
     digits.pop_back();
   }
   for (const uint32_t digit : digits) top |= digit != 0 ? 1 : 0;
-  place += static_cast<int>(digits.size());
-  const double magnitude = std::ldexp(static_cast<double>(top), place * 32 - kExponentBias);
+  int exponent = (place + static_cast<int>(digits.size())) * 32 - kExponentBias;
+  for (; top >> 64 != 0; ++exponent) top = top >> 1 | (top & 1);
+  const auto magnitude = static_cast<double>(std::ldexp(static_cast<long double>(top), exponent));
   return negative ? -magnitude : magnitude;
 }
 
+// Every binary fraction ends in decimal too.
+void AddExactly(WideNumber& decimal, const WideNumber& binary) {
+  namespace mp = boost::multiprecision;
+  using Integer = mp::number<mp::cpp_int_backend<>, mp::et_off>;
+  const auto [negative, place, digits] = binary.Read(kBinaryBase);
+  if (digits.empty()) return;
+  Integer amount;
+  import_bits(amount, digits.rbegin(), digits.rend(), 32);
+  const auto zeros = static_cast<int>(lsb(amount));
+  amount >>= zeros;
+  const int exponent = place * 32 - kExponentBias + zeros;
+  amount *= pow(Integer(exponent < 0 ? 5 : 2), std::abs(exponent));
+  for (int at = std::min(exponent, 0); amount != 0; at += kLowDigits, amount /= kLowLimit) {
+    const auto low = static_cast<int64_t>(amount % kLowLimit);
+    decimal.Add(at, negative ? -low : low);
+  }
+}
+
 void AddScaled(WideNumber& total, Decimal finite) {
-  constexpr int kLowDigits = 18;
-  constexpr int64_t kLowLimit = 1'000'000'000'000'000'000;
   auto amount = static_cast<__int128>(finite.coefficient());
   const int sign = finite.is_negative() ? -1 : 1;
   if (amount >= kLowLimit) {
@@ -52,9 +76,11 @@ void AddScaled(WideNumber& total, Decimal finite) {
   total.Add(finite.exponent(), sign * amount);
 }
 
-Decimal RoundScaled(const WideNumber& total) {
+Decimal RoundScaled(const WideNumber& total, int64_t divisor) {
   constexpr size_t kKeptDigits = Decimal::kDigits + 2;
-  auto [negative, place, digits] = total.Read(10);
+  WideNumber::Digits quotient = total.Read(10);
+  quotient.Divide(10, divisor, kKeptDigits + std::numeric_limits<int64_t>::digits10 + 1);
+  auto& [negative, place, digits] = quotient;
   std::string text = digits.empty() ? "0" : "";
   for (; !digits.empty() && text.size() < kKeptDigits; digits.pop_back()) {
     text += static_cast<char>('0' + digits.back());
@@ -117,33 +143,31 @@ void Sum::AddDecimal(Decimal value) {
 }
 
 Number Sum::Total() const {
-  if (has_decimal_) return DecimalTotal();
-  if (has_double_) return DoubleTotal();
+  if (has_decimal_) return DecimalTotal(1);
+  if (has_double_) return DoubleTotal(1);
   return Number::Integer(integers_, has_int64_);
 }
 
-double Sum::DoubleTotal() const {
+Number Sum::Average() const {
+  if (has_decimal_) return DecimalTotal(count_);
+  return DoubleTotal(count_);
+}
+
+double Sum::DoubleTotal(int64_t divisor) const {
   if (std::isnan(special_)) return std::numeric_limits<double>::quiet_NaN();
   if (special_ != 0) return special_;
   WideNumber total = doubles_;
   total.Add(kExponentBias / 32, integers_);
-  return RoundBinary(total);
+  return RoundBinary(total, divisor);
 }
 
-Decimal Sum::DecimalTotal() const {
+Decimal Sum::DecimalTotal(int64_t divisor) const {
   if (std::isnan(special_)) return Decimal::NaN();
   if (special_ != 0) return Decimal::Infinity(special_ < 0);
   WideNumber total = decimals_;
   total.Add(0, integers_);
-  if (has_double_) {
-    // The doubles' sum joins as two doubles, which between them carry about 32 digits.
-    const double high = RoundBinary(doubles_);
-    if (std::isinf(high)) return Decimal::Infinity(high < 0);
-    WideNumber rest = doubles_;
-    AddBinary(rest, -high);
-    AddScaled(total, Decimal::FromDouble(high) + Decimal::FromDouble(RoundBinary(rest)));
-  }
-  return RoundScaled(total);
+  AddExactly(total, doubles_);
+  return RoundScaled(total, divisor);
 }
 
 }  // namespace underway::expr

@@ -22,7 +22,7 @@ class Sum {
   // Has the widest type that was added, or a wider one if it would overflow.
   Number Total() const;
   // There must be at least one number.
-  Number Average() const { return Total() / Number(count_); }
+  Number Average() const;
 
   int64_t count() const { return count_; }
   size_t HeapBytes() const { return doubles_.HeapBytes() + decimals_.HeapBytes(); }
@@ -30,8 +30,8 @@ class Sum {
  private:
   void AddDouble(double value);
   void AddDecimal(bson::Decimal value);
-  double DoubleTotal() const;
-  bson::Decimal DecimalTotal() const;
+  double DoubleTotal(int64_t divisor) const;
+  bson::Decimal DecimalTotal(int64_t divisor) const;
 
   __int128 integers_ = 0;
   WideNumber doubles_;   // base 2^32

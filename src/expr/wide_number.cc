@@ -1,6 +1,23 @@
 #include "expr/wide_number.h"
 
+#include <algorithm>
+
 namespace underway::expr {
+
+void WideNumber::Digits::Divide(int64_t base, int64_t divisor, int more) {
+  if (divisor == 1) return;
+  std::vector<uint32_t> quotient;  // The highest first.
+  __int128 rest = 0;
+  const auto bring_down = [&](uint32_t digit) {
+    rest = rest * base + digit;
+    if (rest >= divisor || !quotient.empty()) quotient.push_back(rest / divisor);
+    rest %= divisor;
+  };
+  std::for_each(digits.rbegin(), digits.rend(), bring_down);
+  for (; rest != 0 && more > 0; --more, --first_place) bring_down(0);
+  if (rest != 0) quotient.back() |= 1;
+  digits.assign(quotient.rbegin(), quotient.rend());
+}
 
 WideNumber::Digits WideNumber::Read(int64_t base) const {
   Digits result;

@@ -17,6 +17,9 @@ class WideNumber {
     bool negative = false;
     int first_place = 0;
     std::vector<uint32_t> digits;
+
+    // Goes on for up to `more` places. If there is still a remainder, the lowest digit is not zero.
+    void Divide(int64_t base, int64_t divisor, int more);
   };
 
   // Adds amount * base^place. With amounts below 2^85, a column takes 2^42 additions.

@@ -8,6 +8,7 @@
 #include "base/memory_account.h"
 #include "bson/builder.h"
 #include "bson/key.h"
+#include "bson/representative.h"
 #include "expr/path.h"
 #include "filter/path.h"
 #include "query/cost.h"
@@ -52,7 +53,9 @@ class ValueSet {
     return any;
   }
 
-  // Of equal values, the one that came first stays.
+  // Whether no later document could improve on the values that were added since the last call.
+  bool TakeSettled() { return std::exchange(settled_, true); }
+
   void Merge(const ValueSet& later) {
     for (const auto& [key, value] : later.values_) Add(value);
   }
@@ -68,7 +71,11 @@ class ValueSet {
   void Add(bson::Value value) {
     key_.clear();
     bson::AppendKey(key_, value);
-    if (!values_.try_emplace(key_, value).second) return;
+    settled_ = settled_ && bson::IsMostPreferred(value);
+    if (const auto [kept, added] = values_.try_emplace(key_, value); !added) {
+      if (bson::IsPreferred(value, kept->second)) kept->second = bson::OwnedValue(value);
+      return;
+    }
     memory_.Add(kNodeBytes + key_.size() + value.bytes().size());
     bytes_ += value.bytes().size() + kElementOverheadBytes;
     if (bytes_ > bson::kMaxDocumentBytes) Fail(Code{17217}, "distinct too big, 16mb cap");
@@ -77,6 +84,7 @@ class ValueSet {
   std::map<std::string, bson::OwnedValue> values_;
   std::string key_;
   size_t bytes_ = 0;
+  bool settled_ = true;
   MemoryCharge memory_;
 };
 
@@ -140,7 +148,7 @@ bson::Document Distinct(std::shared_ptr<const store::Snapshot> snapshot, std::st
   const bool may_scan = !HasHint(query.hint) && (!query.filter || query.filter->spec().empty());
   while (const std::optional<bson::View> document = plan->Next(op)) {
     if (collector.values.AddAll(*document, path)) {
-      plan->SkipValue();
+      if (collector.values.TakeSettled()) plan->SkipValue();
     } else if (++without_value == kReadBeforeEstimate && may_scan &&
                plan->stats().keys_examined != 0 && ScanIsCheaper(*snapshot->Find(ns), path)) {
       static const bson::Document natural = bson::Builder().Add("$natural", 1).Finish();

@@ -8,7 +8,9 @@
 #include "base/error.h"
 #include "bson/builder.h"
 #include "bson/key.h"
+#include "bson/representative.h"
 #include "expr/field_picker.h"
+#include "expr/path.h"
 #include "query/collection_scan.h"
 #include "query/explain.h"
 #include "query/planner.h"
@@ -231,8 +233,12 @@ bool Execution::Advance(Operation& op) {
 std::optional<bson::View> Execution::Next(Operation& op) {
   if (!Advance(op)) return std::nullopt;
   if (sorter_ != nullptr) return sorted_as_ == Sorted::kDocuments ? sorted_ : FetchSorted(op);
-  if (skips_values_) source_->SkipValue();
-  return source_->Current(op);
+  const bson::View document = source_->Current(op);
+  if (skips_values_ &&
+      bson::IsMostPreferred(expr::FindNested(document, expr::SplitPath(query_.first_of_each)))) {
+    source_->SkipValue();
+  }
+  return document;
 }
 
 size_t Execution::Park() {

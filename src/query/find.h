@@ -36,8 +36,8 @@ struct Query {
   // and so answer from an index alone. The caller applies its projection either way.
   const expr::FieldSet* fields = nullptr;
   SortOptions sort_options;
-  // If not empty, a plan may leave out each result that has an earlier one's value at this path.
-  // It is ignored together with `skip` or `limit`.
+  // If not empty, a plan may leave out each result that has an earlier one's value at this path,
+  // in a form that is not preferred to it. It is ignored together with `skip` or `limit`.
   std::string_view first_of_each;
   // If set, a plan with no sort, skip or limit may give it any of the results instead.
   Reducer* reducer = nullptr;

@@ -78,6 +78,48 @@ TEST(Sum, OfTwoAgreesWithOneAddition) {
   }
 }
 
+Number AverageOf(const std::vector<Number>& numbers) {
+  Sum sum;
+  for (const Number& number : numbers) sum.Add(number.value());
+  return sum.Average();
+}
+
+TEST(Sum, AnAverageIsRoundedOnce) {
+  EXPECT_EQ(AverageOf({0.1, 0.2, 0.3}).ToDouble(), 0.2);
+  EXPECT_EQ(AverageOf(std::vector<Number>(3, (int64_t{1} << 53) + 1)).ToDouble(), 0x1p53);
+  EXPECT_EQ(AverageOf({*Decimal::FromString("1.00"), 2}).ToDecimal().ToString(), "1.50");
+  std::mt19937_64 random(3);
+  for (int round = 0; round < 5000; ++round) {
+    const int count = 1 + static_cast<int>(random() % 12);
+    const double a = round % 4 == 0 ? std::bit_cast<double>(random() >> 12) : FiniteDouble(random);
+    const Decimal c = FiniteDecimal(random, 80);
+    ASSERT_EQ(AverageOf(std::vector<Number>(count, a)).ToDouble(), a);
+    ASSERT_EQ(AverageOf(std::vector<Number>(count, c)).ToDecimal().CompareTo(c), 0);
+    // So is a single division.
+    std::vector<Number> rest(count, 0);
+    rest[0] = a;
+    ASSERT_EQ(AverageOf(rest).ToDouble(), a / count);
+    rest[0] = c;
+    ASSERT_EQ(AverageOf(rest).ToDecimal().CompareTo(c / Decimal::FromInt(count)), 0);
+  }
+}
+
+TEST(Sum, DoublesJoinDecimalsExactly) {
+  EXPECT_EQ(TotalOf({0.1, *Decimal::FromString("-0.1")}).ToDecimal().ToString(),
+            "5.551115123125782702118158340454102E-18");
+  EXPECT_EQ(TotalOf({2.5, *Decimal::FromString("1.00")}).ToDecimal().ToString(), "3.50");
+  EXPECT_EQ(TotalOf({DBL_MAX, DBL_MAX, Decimal::FromInt(0)}).ToDecimal().ToString(),
+            "3.595386269724631416290548474634087E+308");
+}
+
+TEST(Sum, ALongNumeralIsRoundedAsAShortOneIs) {
+  const std::string one = "1." + std::string(33, '0');
+  const std::string zeros(200, '0');
+  EXPECT_EQ(DecimalTotal({one + "5" + zeros}), one);
+  EXPECT_EQ(DecimalTotal({one + "5" + zeros + "1"}), one.substr(0, 34) + "1");
+  EXPECT_EQ(DecimalTotal({"-" + zeros + "." + zeros + "25e201"}), "-2.5");
+}
+
 TEST(Sum, NeitherOrderNorCancellingTermsChangeIt) {
   std::mt19937_64 random(2);
   for (int round = 0; round < 300; ++round) {

@@ -1,0 +1,58 @@
+"""Answers that the plan, or the way to a date, must not change."""
+
+from datetime import datetime
+
+import pytest
+from bson import Decimal128, Int64, encode
+from refusals import refused
+
+TENS = [Decimal128("10.00"), 10.0, Decimal128("10"), Int64(10), 10]
+
+
+@pytest.mark.parametrize("nest", [lambda ten: ten, lambda ten: {"a": [ten]}])
+def test_the_plan_does_not_choose_among_equal_numbers(db, nest):
+    db.c.insert_many({"_id": n, "due": -n, "total": nest(ten)} for n, ten in enumerate(TENS))
+    db.c.create_index("due")
+    db.c.create_index("total")
+    picks = {name[1:]: {name: "$total"} for name in ("$min", "$max", "$addToSet")}
+    ten = nest(10)
+    for hint in ("_id_", "due_1", "total_1", {"$natural": -1}):
+        [group] = db.c.aggregate([{"$group": {"_id": "$total"} | picks}], hint=hint)
+        assert encode(group) == encode({"_id": ten, "min": ten, "max": ten, "addToSet": [ten]})
+        [group] = db.c.aggregate([{"$group": {"_id": "$total"}}], hint=hint)
+        assert encode(group) == encode({"_id": ten})
+        values = db.command("distinct", "c", key="total", hint=hint)["values"]
+        assert encode({"v": values}) == encode({"v": [ten]})
+
+
+@pytest.mark.parametrize(
+    ("zone", "local", "utc"),
+    [
+        ("Europe/Berlin", "2021-10-31T02:30", "2021-10-31T01:30"),
+        ("America/New_York", "2017-11-05T01:00", "2017-11-05T05:00"),
+    ],
+)
+def test_a_time_that_occurs_twice_is_read_as_on_mongodb(db, zone, local, utc):
+    db.c.insert_one({})
+    date = {"$dateFromString": {"dateString": local, "timezone": zone}}
+    assert db.c.find_one({}, {"date": date})["date"] == datetime.fromisoformat(utc)
+
+
+@pytest.mark.parametrize(
+    ("zone", "start", "days", "end"),
+    [
+        ("America/New_York", "2017-11-06T06:00", -1, "2017-11-05T06:00"),
+        ("America/New_York", "2017-11-04T05:00", 1, "2017-11-05T05:00"),
+        ("Europe/Berlin", "2021-10-30T00:30", 1, "2021-10-31T00:30"),
+        ("Europe/Berlin", "2021-11-01T01:30", -1, "2021-10-31T01:30"),
+    ],
+)
+def test_adding_days_into_a_repeated_hour_keeps_the_offset(db, zone, start, days, end):
+    db.c.insert_one({"at": datetime.fromisoformat(start)})
+    date = {"$dateAdd": {"startDate": "$at", "unit": "day", "amount": days, "timezone": zone}}
+    assert db.c.find_one({}, {"date": date})["date"] == datetime.fromisoformat(end)
+
+
+def test_the_collection_of_users_is_refused_and_not_empty(shared_set):
+    with refused(naming="usersInfo"):
+        shared_set.client.admin.system.users.count_documents({})
