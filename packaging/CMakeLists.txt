@@ -1,7 +1,10 @@
 install(TARGETS underway)
 install(DIRECTORY ../docs/ DESTINATION share/doc/underway)
 install(FILES underway.conf DESTINATION share/doc/underway/examples)
-install(FILES underway.service DESTINATION lib/systemd/system)
+# The unit names its own binary: systemd would look in /usr/local/bin first.
+install(CODE "configure_file(${CMAKE_CURRENT_SOURCE_DIR}/underway.service.in
+                             ${CMAKE_CURRENT_BINARY_DIR}/underway.service @ONLY)")
+install(FILES ${CMAKE_CURRENT_BINARY_DIR}/underway.service DESTINATION lib/systemd/system)
 install(FILES sysusers.conf DESTINATION lib/sysusers.d RENAME underway.conf)
 
 set(CPACK_GENERATOR DEB)
@@ -12,6 +15,7 @@ set(CPACK_DEBIAN_PACKAGE_DESCRIPTION
     "It keeps answering correctly while its indexes build and its format migrates.")
 set(CPACK_DEBIAN_FILE_NAME DEB-DEFAULT)
 set(CPACK_DEBIAN_PACKAGE_SECTION database)
-set(CPACK_DEBIAN_PACKAGE_DEPENDS "libc6 (>= 2.36), tzdata, systemd | systemd-sysusers")
+set(CPACK_DEBIAN_PACKAGE_DEPENDS
+    "libc6 (>= 2.36), ca-certificates, procps, tzdata, systemd | systemd-sysusers")
 set(CPACK_DEBIAN_PACKAGE_CONTROL_EXTRA ${CMAKE_CURRENT_SOURCE_DIR}/postinst)
 include(CPack)

@@ -8,9 +8,13 @@ trap 'rm -rf "$scratch"' EXIT
 make install PREFIX="$scratch/installed"
 make package
 dpkg-deb --extract build/"$(build/underway --version | tr " " _)"_*.deb "$scratch/package"
+depends=$(dpkg-deb --field build/"$(build/underway --version | tr " " _)"_*.deb Depends)
 cd "$scratch"
 
-test -f package/usr/lib/systemd/system/underway.service
+grep -q '^ExecStart=/usr/bin/underway serve ' package/usr/lib/systemd/system/underway.service
+grep -q "^ExecStart=$scratch/installed/bin/underway serve " installed/lib/systemd/system/underway.service
+grep -q '^ExecReload=/bin/kill ' package/usr/lib/systemd/system/underway.service
+[[ $depends == *ca-certificates* && $depends == *procps* ]]
 for binary in installed/bin/underway package/usr/bin/underway; do
   if ldd "$binary" | grep -vE 'linux-vdso|ld-linux|libc\.so|libm\.so'; then
     echo "$binary needs more than the C runtime" >&2
