@@ -3,6 +3,7 @@
 #include <bson/bson.h>
 
 #include <memory>
+#include <optional>
 
 #include "base/error.h"
 #include "bson/builder.h"
@@ -11,12 +12,22 @@ namespace underway::bson {
 
 Document FromJson(std::string_view json) {
   bson_error_t error;
-  bson_t* parsed =
-      bson_new_from_json(reinterpret_cast<const uint8_t*>(json.data()), std::ssize(json), &error);
-  if (parsed == nullptr) Fail(Code::kFailedToParse, "bad JSON: {}", error.message);
-  Document document(std::string(reinterpret_cast<const char*>(bson_get_data(parsed)), parsed->len));
-  bson_destroy(parsed);
-  return document;
+  const std::unique_ptr<bson_json_reader_t, decltype(&bson_json_reader_destroy)> reader(
+      bson_json_data_reader_new(true, json.size() + 1), bson_json_reader_destroy);
+  bson_json_data_reader_ingest(reader.get(), reinterpret_cast<const uint8_t*>(json.data()),
+                               json.size());
+  const auto read = [&]() -> std::optional<Document> {
+    bson_t* parsed = bson_new();
+    const int result = bson_json_reader_read(reader.get(), parsed, &error);
+    Document document(
+        std::string(reinterpret_cast<const char*>(bson_get_data(parsed)), parsed->len));
+    bson_destroy(parsed);
+    if (result < 0) Fail(Code::kFailedToParse, "bad JSON: {}", error.message);
+    return result == 0 ? std::nullopt : std::optional(std::move(document));
+  };
+  std::optional<Document> document = read();
+  if (!document || read()) Fail(Code::kFailedToParse, "bad JSON: it must be one document");
+  return std::move(*document);
 }
 
 std::string ToJson(View document) {

@@ -24,7 +24,7 @@ struct Dashboard : SetOptions {
         ->check(CLI::ExistingPath);
     command.add_option("--tls-certificate-key-file", tls.certificate_key_file,
                        "PEM certificate and key, to serve HTTPS");
-    command.add_flag("--insecure", insecure, "Listen beyond loopback without a password");
+    command.add_flag("--insecure", insecure, "Listen beyond loopback without a password and TLS");
     SetOptions::AddTo(command);
   }
 
@@ -33,10 +33,10 @@ struct Dashboard : SetOptions {
     const bool loopback = tls::IsLoopback(listen);
     std::optional<std::string> password;
     if (!page_password_file.empty()) password = ReadPassword(page_password_file);
-    if (!loopback && !password && !insecure) {
+    if (!loopback && !(password && tls.enabled()) && !insecure) {
       Fail(Code::kInvalidOptions,
-           "{} is reachable from other machines: give --page-password-file, or --insecure to let "
-           "anyone see the page",
+           "{} is reachable from other machines: give --page-password-file and "
+           "--tls-certificate-key-file, or --insecure to let anyone see the page",
            listen);
     }
     std::list<SetWatcher> watchers;

@@ -139,14 +139,17 @@ class RolloutRunner {
       set.percent = MeanPercent(members, id);
     };
     State outcome = State::kDone;
+    bool began = false;  // From then on, the work itself may be what took the set away.
     try {
       Client(set.uri).Leader();  // Then hang up: its turn may be hours away.
       if (!AwaitTurn(index)) return;
       Client client(set.uri);
+      client.Leader();
+      began = true;
       set.result = work(client, {[](const std::string&) {}, show});
     } catch (const Error& error) {
       set.error = error.what();
-      outcome = client::MayRetry(error) ? State::kUnreachable : State::kFailed;
+      outcome = !began && client::MayRetry(error) ? State::kUnreachable : State::kFailed;
     }
     const std::lock_guard lock(mutex_);
     rollout_.Report(index, outcome);

@@ -21,11 +21,13 @@ struct List : SetOptions {
   bool Run() const {
     Client client(Uri());
     const client::SetJobs members = client::ListJobs(client, true);
-    bson::Builder result = Command("ok", true);
+    const bool whole = client.topology()->Current().leader.has_value();
+    bson::Builder result = Command("ok", whole);
     DescribeJobs(result, members, all);
-    const std::string text = JobsText(members, all);
+    std::string text = JobsText(members, all);
+    if (!whole) text += "No leader is in reach, so there may be other jobs.\n";
     Print(result.Finish(), text.empty() ? "No jobs are running.\n" : text);
-    return true;
+    return whole;
   }
 
   bool all = false;
@@ -41,6 +43,7 @@ struct Watch : SetOptions {
 
   bool Run() const {
     Client client(Uri());
+    client.Leader();  // A member that was away has not heard of every job.
     const client::SetJobs members = client::ListJobs(client, true);
     auto jobs = client::JobsById(members, id != 0);
     if (id != 0) {
@@ -54,7 +57,7 @@ struct Watch : SetOptions {
       for (const auto& [number, job] : jobs) {
         observer.say(JobTitle(job));
         const std::string ns(bson::ToString(bson::Field(job, "ns")));
-        result.Push(FollowJob(client, ns, number, observer).view());
+        result.Push(FollowJob(client, ns, number, observer, job).view());
       }
       return result.Close().Finish();
     });

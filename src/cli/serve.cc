@@ -84,7 +84,10 @@ void Serve(ServeOptions options) {
   wire::SharedState& shared = server->shared();
   shared.budget_bytes = options.buffer_bytes;
   shared.patience = std::chrono::seconds(options.patience_seconds);
-  if (options.member.tls.enabled()) shared.tls = tls::Config::ForServer(options.member.tls);
+  if (options.member.tls.enabled()) {
+    const auto [host, port] = tls::SplitAddress(options.member.self);
+    shared.tls = tls::Config::ForServer(options.member.tls, host);
+  }
   member::Member member(options.member);
   // Near a tight budget, jobs would give back the pages that it takes.
   const bool roomy = options.member.job_memory_bytes >= 2 * job::MemoryPool::kTightBytes;

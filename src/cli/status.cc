@@ -95,6 +95,9 @@ SetStatus SetStatus::Of(Client& client) {
       member.note = error.what();
     }
   }
+  for (const client::Server& server : client.topology()->Current().unasked) {
+    status.members.push_back({.server = server, .note = server.error});
+  }
   return status;
 }
 

@@ -260,10 +260,11 @@ std::vector<Namespace> CollectionsIn(Client& client, const std::string& scope) {
 }
 
 bson::Document FollowJob(Client& client, const std::string& ns, int64_t id,
-                         const TaskObserver& observer) {
+                         const TaskObserver& observer, bson::View listed) {
   client::SetJobs last;
-  client::AwaitJob(client, id,
-                   [&](const client::SetJobs& members) { observer.show(id, last = members); });
+  client::AwaitJob(
+      client, id, [&](const client::SetJobs& members) { observer.show(id, last = members); },
+      listed);
   bson::Builder entry = Command("ns", ns);
   entry.Add("id", id).Add("done", true).OpenArray("unreachable");
   for (const client::MemberJobs& member : last) {

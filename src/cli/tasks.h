@@ -72,9 +72,9 @@ class MigrationTask {
 // The collections of "DATABASE.COLLECTION", "DATABASE", or with an empty scope the whole set.
 std::vector<client::Namespace> CollectionsIn(client::Client& client, const std::string& scope);
 
-// Waits for one job, and returns its entry of a task's result.
+// Waits for one job, as client::AwaitJob does, and returns its entry of a task's result.
 bson::Document FollowJob(client::Client& client, const std::string& ns, int64_t id,
-                         const TaskObserver& observer);
+                         const TaskObserver& observer, bson::View listed = {});
 
 // Runs `task` with progress on the terminal, prints its result and returns true.
 bool ReportTask(const CommonOptions& options,

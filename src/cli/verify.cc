@@ -9,6 +9,7 @@
 #include "bson/json.h"
 #include "cli/tasks.h"
 #include "cli/terminal.h"
+#include "client/jobs.h"
 
 namespace underway::cli {
 namespace {
@@ -41,6 +42,19 @@ struct Findings {
   Answer hash;
 };
 
+// Adds the indexes that each member has yet to finish. `validate` leaves those out, or checks the
+// old index of the same name.
+void NoteBuilds(Client& client, const Namespace& ns, std::map<std::string, std::string>& problems) {
+  for (const client::MemberJobs& member : client::ListJobs(client, false)) {
+    for (const bson::Document& job : member.jobs) {
+      if (!client::IsOf(job, "index", ns)) continue;
+      problems[member.server.address] =
+          fmt::format("not checked: {} is not ready here yet",
+                      fmt::join(client::StringsIn(job, "indexes"), ", "));
+    }
+  }
+}
+
 // Both checks start at once on every member, while the pin is fresh.
 std::vector<Findings> Examine(Client& client, const Namespace& ns, int64_t position, int64_t rate) {
   std::vector<Findings> members;
@@ -58,6 +72,9 @@ std::vector<Findings> Examine(Client& client, const Namespace& ns, int64_t posit
       answer.error = error.what();
     }
   });
+  for (const client::Server& server : client.topology()->Current().unasked) {
+    members.push_back({server.address, {.error = server.error}});
+  }
   return members;
 }
 
@@ -96,14 +113,19 @@ bool Verify::Run() const {
   std::vector<Row> rows = {{"COLLECTION", "MEMBER", "POSITION", "RESULT"}};
   for (const Namespace& ns : CollectionsIn(client, scope_)) {
     display.Say("Verifying " + ns.Full());
+    // Before the pin, a build may yet end. After it, a member that lags has heard of each.
+    std::map<std::string, std::string> building;
+    NoteBuilds(client, ns, building);
     const int64_t position = client::PinSnapshot(client);
     const std::string leader_address = client.Leader();
     const std::vector<Findings> members = Examine(client, ns, position, docs_per_second_);
+    NoteBuilds(client, ns, building);
     const auto leader = std::ranges::find(members, leader_address, &Findings::address);
     if (leader == members.end()) Fail(Code::kNodeNotFound, "the leader left the set meanwhile");
 
     for (const Findings& member : members) {
       std::string result = Problem(member, *leader);
+      if (result.empty()) result = building[member.address];
       checks.PushOpen().Add("ns", ns.Full()).Add("member", member.address);
       checks.Add("position", position).Add("ok", result.empty());
       if (result.empty()) {

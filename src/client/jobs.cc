@@ -1,6 +1,7 @@
 #include "client/jobs.h"
 
 #include <algorithm>
+#include <utility>
 
 #include "bson/compare.h"
 #include "bson/fields.h"
@@ -52,6 +53,34 @@ void ThrowIfAborted(const SetJobs& members, int64_t id) {
     Fail(Code::kIndexBuildAborted, "job {} was aborted: {}", id,
          bson::Optional(job, "error", bson::ToString).value_or("no reason given"));
   }
+}
+
+bool HasResultOf(Client& client, bson::View job) {
+  const Namespace ns = Namespace::Parse(bson::ToString(bson::Field(job, "ns")));
+  if (IsOf(job, "migration", ns)) {
+    const bson::Document stats =
+        client.Run(ns.database, Command("collStats", ns.collection).Finish());
+    return bson::Compare(stats["storageFormat"], job["to"]) == 0 &&
+           bson::Compare(stats["clusterBy"], job["clusterBy"]) == 0;
+  }
+  // An index that the job was to replace has the name too, but is older.
+  const auto is_from_job = [&](const bson::Document& row) {
+    return !IsTruthy(row["building"]) &&
+           bson::Compare(bson::ToDocument(bson::Field(row, "accesses"))["since"], job["started"]) >=
+               0;
+  };
+  return IsOf(job, "index", ns) &&
+         std::ranges::all_of(StringsIn(job, "indexes"), [&](const std::string& name) {
+           return std::ranges::any_of(IndexesNamed(client, ns, name), is_from_job);
+         });
+}
+
+void RequireSuccess(Client& client, int64_t id, bson::View last_seen) {
+  if (IsTruthy(last_seen["committed"]) || PhaseOf(last_seen) == "done") return;
+  if (last_seen.empty())
+    Fail(Code::kNoSuchKey, "job {} has ended, and its outcome is no longer kept", id);
+  if (!HasResultOf(client, last_seen))
+    Fail(Code::kIndexBuildAborted, "job {} has ended without its result", id);
 }
 
 }  // namespace
@@ -167,7 +196,17 @@ void ControlJob(Client& client, int64_t id, std::string_view action, int64_t doc
   client.Run("admin", command.Finish());
 }
 
-void AwaitJob(Client& client, int64_t id, const std::function<void(const SetJobs&)>& show) {
+void AwaitJob(Client& client, int64_t id, const std::function<void(const SetJobs&)>& show,
+              bson::View listed) {
+  bson::Document last_seen(listed);
+  // A member that had applied this much, and does not list the job, has nothing left to do.
+  const uint64_t started_by = client.clock().time();
+  const auto has_finished = [&](const MemberJobs& member) {
+    const bson::View job = member.Find(id);
+    if (!job.empty()) return PhaseOf(job) == "done";
+    return member.error.empty() && member.server.serves() &&
+           member.server.applied_time >= started_by;
+  };
   const auto patience = client.topology()->uri().selection_timeout;
   const Clock::time_point began = Clock::now();
   // A short job is seen to end soon, and a long one is not asked about often.
@@ -179,10 +218,16 @@ void AwaitJob(Client& client, int64_t id, const std::function<void(const SetJobs
     const SetJobs members = ListJobs(client, true);
     show(members);
     ThrowIfAborted(members, id);
+    for (const MemberJobs& member : members) {
+      const bson::View job = member.Find(id);
+      if (!job.empty() && !IsTruthy(last_seen["committed"])) last_seen = bson::Document(job);
+    }
     const size_t reachable = std::ranges::count_if(
         members, [](const MemberJobs& member) { return member.server.role != Role::kUnreachable; });
     if (2 * reachable > members.size()) {
-      if (CountIn("done", members, id) == reachable) return;
+      if (std::cmp_equal(std::ranges::count_if(members, has_finished), reachable)) {
+        return RequireSuccess(client, id, last_seen);
+      }
       give_up = Clock::now() + patience;
     } else if (Clock::now() > give_up) {
       Fail(Code::kHostUnreachable, "lost sight of job {}: a majority is unreachable ({})", id,

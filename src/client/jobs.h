@@ -59,6 +59,9 @@ void ControlJob(Client& client, int64_t id, std::string_view action, int64_t doc
 // Returns once a majority of the members, and all that are reachable, have finished the job.
 // Throws if it aborts, and Code::kHostUnreachable if a majority stays out of reach.
 // `show` is called on this thread, several times a second and with the last state.
-void AwaitJob(Client& client, int64_t id, const std::function<void(const SetJobs&)>& show);
+// The set forgets old jobs. One whose end was missed is judged by its result, as its last entry
+// describes it: `listed`, if the caller has seen one.
+void AwaitJob(Client& client, int64_t id, const std::function<void(const SetJobs&)>& show,
+              bson::View listed = {});
 
 }  // namespace underway::client

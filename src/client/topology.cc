@@ -1,6 +1,9 @@
 #include "client/topology.h"
 
+#include <fmt/format.h>
+
 #include <algorithm>
+#include <map>
 
 #include "base/error.h"
 #include "bson/builder.h"
@@ -10,6 +13,8 @@ namespace underway::client {
 namespace {
 
 constexpr std::chrono::milliseconds kPollInterval{100};
+// How long the URI's hosts have to show that they are of different sets.
+constexpr std::chrono::seconds kSeedPatience{1};
 
 bool AllChecked(const TopologyView& view) {
   return std::ranges::count(view.servers, Role::kUnchecked, &Server::role) == 0;
@@ -63,10 +68,20 @@ Topology::Topology(const Uri& uri) : dialer_(uri) {
   std::unique_lock lock(mutex_);
   for (const std::string& host : uri.hosts) Watch(host);
   changed_.wait(lock, [&] { return AnyAnswers(view_) || AllChecked(view_); });
-  if (AnyAnswers(view_)) return;
+  changed_.wait_for(lock, kSeedPatience, [&] {
+    return std::ranges::none_of(view_.servers, [&](const Server& server) {
+      return server.asked == Deadline() && server.error.empty() &&
+             std::ranges::count(uri.hosts, server.address) != 0;
+    });
+  });
+  if (AnyAnswers(view_) && seeds_sets_.size() <= 1) return;
   const std::string reasons = view_.Describe();
   lock.unlock();
   Stop();
+  if (seeds_sets_.size() > 1) {
+    Fail(Code::kInvalidOptions, "the URI's hosts are of the sets {}: choose one with replicaSet=",
+         fmt::join(seeds_sets_, " and "));
+  }
   Fail(Code::kHostUnreachable, "no member answers ({}){}", reasons,
        uri.tls ? "" : ". A set with TLS needs tls=true in the URI");
 }
@@ -133,20 +148,37 @@ void Topology::Monitor(size_t index, const std::string& address) {
 void Topology::Learn(size_t index, bson::View hello) {
   Server& server = view_.servers[index];
   server.set_name = bson::Optional(hello, "setName", bson::ToString).value_or("");
-  if (!uri().set_name.empty() && server.set_name != uri().set_name) {
-    Fail(Code::kInvalidOptions, "its set is \"{}\", not \"{}\"", server.set_name, uri().set_name);
+  const bool seed = std::ranges::count(uri().hosts, server.address) != 0;
+  if (seed && uri().set_name.empty() && !server.set_name.empty()) {
+    seeds_sets_.insert(server.set_name);
+    if (set_name_.empty()) set_name_ = server.set_name;
   }
+  const bool may_be_nameless = uri().set_name.empty();
+  if (!set_name_.empty() && server.set_name != set_name_ &&
+      !(may_be_nameless && server.set_name.empty())) {
+    Fail(Code::kInvalidOptions, "its set is \"{}\", not \"{}\"", server.set_name, set_name_);
+  }
+  server.set_hash = hello["setHash"].bytes();
   server.role = RoleIn(hello);
   server.error.clear();
   server.election = hello["electionId"].bytes();
   server.applied_time = OperationTime(hello);
-  if (uri().direct) return;
-
   const std::vector<std::string> hosts = HostsIn(hello);
-  if (bson::Optional(hello, "me", bson::ToString).value_or(server.address) != server.address) {
+  const std::string me(bson::Optional(hello, "me", bson::ToString).value_or(server.address));
+  if (uri().direct) {
+    view_.unasked.clear();
+    for (const std::string& host : hosts) {
+      if (host == me) continue;
+      view_.unasked.push_back({host, Role::kUnreachable, "not asked, with directConnection=true"});
+    }
+    return;
+  }
+  if (me != server.address) {
     server.role = Role::kOutsider;
+    server.error = fmt::format("the process there calls itself {}", me);
   }
   Elect();
+  if (!server.set_hash.empty() && server.set_hash != set_hash_) return;
   if (view_.leader == index) roster_ = hosts;
   named_.insert(hosts.begin(), hosts.end());
   for (const std::string& host : hosts) Watch(host);
@@ -158,7 +190,25 @@ bool Topology::IsOutsider(const Server& server) const {
   return server.role == Role::kUnreachable && !named_.empty() && !named_.contains(server.address);
 }
 
+void Topology::RejectNamesakes() {
+  std::map<std::string, int> votes;
+  for (const Server& server : view_.servers) {
+    if (!server.set_hash.empty() && std::ranges::count(uri().hosts, server.address) != 0)
+      ++votes[server.set_hash];
+  }
+  for (const auto& [hash, count] : votes) {
+    if (!votes.contains(set_hash_) || count > votes.at(set_hash_)) set_hash_ = hash;
+  }
+  for (Server& server : view_.servers) {
+    if (set_hash_.empty()) set_hash_ = server.set_hash;
+    if (server.set_hash.empty() || server.set_hash == set_hash_) continue;
+    server.role = Role::kUnreachable;
+    server.error = "it belongs to another set of the same name";
+  }
+}
+
 void Topology::Elect() {
+  RejectNamesakes();
   std::vector<Server>& servers = view_.servers;
   view_.leader.reset();
   for (size_t i = 0; i < servers.size(); ++i) {
@@ -170,7 +220,12 @@ void Topology::Elect() {
   for (size_t i = 0; i < servers.size(); ++i) {
     if (i == view_.leader) continue;
     if (servers[i].role == Role::kLeader) servers[i].role = Role::kRecovering;
-    if (IsOutsider(servers[i])) servers[i].role = Role::kOutsider;
+    if (IsOutsider(servers[i])) {
+      servers[i].role = Role::kOutsider;
+    } else if (servers[i].role == Role::kOutsider && !servers[i].error.empty() &&
+               named_.contains(servers[i].address)) {
+      servers[i].role = Role::kUnreachable;  // The set counts on that address.
+    }
   }
 }
 

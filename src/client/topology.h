@@ -1,6 +1,7 @@
 // Discovers a set's members and follows their roles, with one polling thread each. Thread-safe.
 //
 // Invariant: of two members that claim to lead, the one with the later election is the leader.
+// Only members of one set count: the URI's, or else that of the hosts that it names.
 #pragma once
 
 #include <condition_variable>
@@ -35,6 +36,7 @@ struct Server {
   Role role = Role::kUnchecked;
   std::string error;  // Why it is unreachable.
   std::string set_name;
+  std::string set_hash;  // Tells apart sets of one name. Empty if the server does not say.
   std::string election;
   uint64_t applied_time = 0;  // Its cluster time, no earlier than `asked`.
   Deadline asked;
@@ -48,11 +50,13 @@ struct TopologyView {
 
   std::vector<Server> servers;  // Only ever appended to, so an index names a server for good.
   std::optional<size_t> leader;
+  std::vector<Server> unasked;  // The other members, on a direct connection.
 };
 
 class Topology {
  public:
-  // Returns once any member has answered. Throws Code::kHostUnreachable if none does.
+  // Returns once any member has answered. Throws Code::kHostUnreachable if none does, and
+  // Code::kInvalidOptions if the URI names no set and its hosts are of several.
   explicit Topology(const Uri& uri);
   ~Topology();
 
@@ -71,6 +75,7 @@ class Topology {
   void Monitor(size_t index, const std::string& address);
   void Learn(size_t index, bson::View hello);
   void Elect();
+  void RejectNamesakes();
   bool IsOutsider(const Server& server) const;
 
   const Dialer dialer_;
@@ -80,6 +85,9 @@ class Topology {
   TopologyView view_;
   std::vector<std::string> roster_;  // The members, by the latest leader's word. Empty until then.
   std::set<std::string> named_;      // All that any member has listed.
+  std::string set_name_ = uri().set_name;
+  std::set<std::string> seeds_sets_;
+  std::string set_hash_;  // What most of the URI's hosts said last.
   bool stopping_ = false;
   std::vector<std::thread> monitors_;
 };

@@ -65,6 +65,9 @@ bson::Document AllButFirst(bson::View stages) {
 
 void Aggregate(Call& call) {
   const Request& request = call.request();
+  if (!OverCollection(request) && call.op().is_inline()) {
+    return call.RunIn(call.service().status_pool(), Aggregate);
+  }
   std::unique_ptr<aggregate::Pipeline> pipeline = OpenPipeline(call, request);
   if (call.arguments().Flag("explain")) {
     call.reply().AddAll(pipeline->Explain(call.op(), query::Verbosity::kQueryPlanner));

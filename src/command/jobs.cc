@@ -10,13 +10,37 @@
 namespace underway::command {
 namespace {
 
-// A user sees the jobs on collections that it may read.
-void ListJobs(Call& call) {
-  call.reply().OpenArray("jobs");
-  for (const bson::Document& job : call.member().ListJobs(call.arguments().Flag("all"))) {
-    const std::string_view ns = ToString(Field(job, "ns"));
-    if (call.Allows(auth::Level::kRead, DatabaseOf(ns))) call.reply().Push(job.view());
+// The error of an aborted build quotes stored values, which may be many, or not be text.
+bson::Document Presentable(bson::View job, bool with_duplicates) {
+  bson::Builder out;
+  for (const bson::Element& field : job) {
+    if (field.name == "error") {
+      bson::Builder error;
+      AddError(error, Error(Code::kIndexBuildAborted, std::string(field.value.AsString())));
+      out.Add(field.name, error.Finish()["errmsg"]);
+    } else if (HoldsOnlyText(field) &&
+               (with_duplicates || (field.name != "duplicates" && field.name != "keyValue"))) {
+      out.Add(field);
+    }
   }
+  return out.Finish();
+}
+
+// A user sees the jobs on collections that it may read. Older jobs make room for newer ones.
+void ListJobs(Call& call) {
+  constexpr size_t kMaxDetailedBytes = 1 << 20;
+  std::vector<bson::Document> jobs = call.member().ListJobs(call.arguments().Flag("all"));
+  std::erase_if(jobs, [&](const bson::Document& job) {
+    return !call.Allows(auth::Level::kRead, DatabaseOf(ToString(Field(job, "ns"))));
+  });
+  size_t bytes = 0;
+  for (auto job = jobs.rbegin(); job != jobs.rend(); ++job) {
+    if ((*job)["error"].missing()) continue;
+    *job = Presentable(*job, bytes < kMaxDetailedBytes);
+    bytes += job->bytes().size();
+  }
+  call.reply().OpenArray("jobs");
+  for (const bson::Document& job : jobs) call.reply().Push(job.view());
   call.reply().Close();
 }
 
@@ -31,11 +55,17 @@ catalog::Change ParseAction(const Arguments& arguments, catalog::JobId id) {
   Fail(Code::kBadValue, "the action must be pause, resume, abort, or limit with docsPerSecond");
 }
 
+// The refusal must not name a database that the user may not see.
+void RequireControl(const Call& call, auth::Level level, int64_t id, std::string_view ns) {
+  if (call.Allows(level, DatabaseOf(ns))) return;
+  Fail(Code::kUnauthorized, "not authorized to control job {}", id);
+}
+
 void ControlStatement(Call& call, int64_t id) {
   const auto statements = write::ListStatements(*call.snapshot());
   const auto job = std::ranges::find(statements, id, &write::StatementProgress::id);
   if (job == statements.end()) Fail(Code::kNoSuchKey, "there is no job {}", id);
-  call.Require(auth::Level::kWrite, DatabaseOf(job->ns));
+  RequireControl(call, auth::Level::kWrite, id, job->ns);
   if (!std::holds_alternative<catalog::AbortJob>(ParseAction(call.arguments(), id))) {
     Fail(Code::kIllegalOperation, "job {} is a statement, which can only be aborted", id);
   }
@@ -49,7 +79,7 @@ void ControlJob(Call& call) {
   const catalog::Job* job = call.snapshot()->catalog().FindJob(id);
   if (job == nullptr) Fail(Code::kNoSuchKey, "there is no job {}", id);
   const bool build = job->kind == catalog::JobKind::kIndex;
-  call.Require(build ? auth::Level::kWrite : auth::Level::kAdmin, DatabaseOf(job->ns));
+  RequireControl(call, build ? auth::Level::kWrite : auth::Level::kAdmin, id, job->ns);
   ChangeCatalog(call, ParseAction(call.arguments(), id));
 }
 

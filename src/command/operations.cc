@@ -55,6 +55,7 @@ bson::Document DescribeJob(bson::View job) {
 
 // The older form of $currentOp, whose other fields are its filter.
 void CurrentOp(Call& call) {
+  if (call.op().is_inline()) return call.RunIn(call.service().status_pool(), CurrentOp);
   const bson::View body = call.request().body;
   bson::Builder conditions;
   for (auto field = ++body.begin(); field != body.end(); ++field) {

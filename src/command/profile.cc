@@ -72,7 +72,7 @@ void AddShape(bson::Builder& out, const store::CollectionView& collection,
 
 // A user sees the shapes on collections that it may read.
 void ListQueryShapes(Call& call) {
-  call.op().RequirePool();
+  if (call.op().is_inline()) return call.RunIn(call.service().status_pool(), ListQueryShapes);
   int64_t left = call.arguments().Count("limit").value_or(kDefaultShapes);
   const std::string_view scope = call.arguments().Optional("ns", bson::ToString).value_or("");
   bson::Builder& reply = call.reply().OpenArray("shapes");

@@ -156,31 +156,6 @@ bool ParseCommonField(const Element& field, Request& request) {
   return true;
 }
 
-bool HoldsOnlyText(const Element& field) {
-  if (!IsText(field.name)) return false;
-  const bson::Value value = field.value;
-  constexpr size_t kLengthBytes = sizeof(int32_t);
-  switch (value.type()) {
-    case Type::kString:
-    case Type::kCode:
-    case Type::kSymbol:
-      return IsText(value.AsString());
-    case Type::kRegex:
-      return IsText(value.bytes());
-    case Type::kDbPointer:
-      return IsText(value.bytes().substr(kLengthBytes, Load<uint32_t>(value.bytes().data())));
-    case Type::kCodeWithScope: {
-      const bson::CodeWithScope parts(value);
-      return IsText(parts.code) && std::ranges::all_of(parts.scope, HoldsOnlyText);
-    }
-    case Type::kDocument:
-    case Type::kArray:
-      return std::ranges::all_of(value.AsView(), HoldsOnlyText);
-    default:
-      return true;
-  }
-}
-
 bool EndsTransaction(std::string_view name) {
   return name == "commitTransaction" || name == "abortTransaction";
 }
@@ -289,10 +264,39 @@ std::string Request::NamespaceOf(std::string_view collection) const {
     Fail(Code::kInvalidNamespace, "invalid collection name: '{}'", collection);
   }
   if (database == "local" && collection == "oplog.rs") Unsupported("the oplog (local.oplog.rs)");
+  if (database == auth::kAdminDatabase &&
+      (collection == "system.users" || collection == "system.roles")) {
+    Unsupported(fmt::format("admin.{} (use usersInfo)", collection));
+  }
   std::string ns;
   ns.reserve(database.size() + 1 + collection.size());
   ns.append(database).append(1, '.').append(collection);
   return ns;
+}
+
+bool HoldsOnlyText(const Element& field) {
+  if (!IsText(field.name)) return false;
+  const bson::Value value = field.value;
+  constexpr size_t kLengthBytes = sizeof(int32_t);
+  switch (value.type()) {
+    case Type::kString:
+    case Type::kCode:
+    case Type::kSymbol:
+      return IsText(value.AsString());
+    case Type::kRegex:
+      return IsText(value.bytes());
+    case Type::kDbPointer:
+      return IsText(value.bytes().substr(kLengthBytes, Load<uint32_t>(value.bytes().data())));
+    case Type::kCodeWithScope: {
+      const bson::CodeWithScope parts(value);
+      return IsText(parts.code) && std::ranges::all_of(parts.scope, HoldsOnlyText);
+    }
+    case Type::kDocument:
+    case Type::kArray:
+      return std::ranges::all_of(value.AsView(), HoldsOnlyText);
+    default:
+      return true;
+  }
 }
 
 bool IsText(std::string_view text) {

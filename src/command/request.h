@@ -64,6 +64,8 @@ struct Request {
 
 // Whether it is UTF-8, in which a zero byte may occur.
 bool IsText(std::string_view text);
+// The same for every name and string within.
+bool HoldsOnlyText(const bson::Element& field);
 
 // Whether drivers could read it back in a listing: UTF-8, not empty, and without a zero byte.
 bool IsName(std::string_view name);

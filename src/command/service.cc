@@ -12,6 +12,7 @@ namespace {
 
 constexpr int kCheckThreads = 4;
 constexpr int kDiskThreads = 32;
+constexpr int kStatusThreads = 4;
 constexpr auto kTidyPeriod = std::chrono::seconds(1);
 
 }  // namespace
@@ -26,7 +27,8 @@ Service::Service(member::Member& member, wire::Server& server, const Options& op
       parse_pool_("parse", options.query_threads / 2),
       query_pool_("query", options.query_threads),
       check_pool_("check", kCheckThreads),
-      disk_pool_("disk-read", kDiskThreads) {
+      disk_pool_("disk-read", kDiskThreads),
+      status_pool_("status", kStatusThreads) {
   // Cursors that hold all they may must leave room for requests.
   MemoryAccount::SetBudget(std::max(MemoryAccount::kDefaultBudgetBytes,
                                     options.cursors.max_idle_bytes + MemoryAccount::kMaxBytes / 2));
@@ -60,6 +62,7 @@ void Service::Stop() {
   disk_pool_.Stop();
   query_pool_.Stop();
   check_pool_.Stop();
+  status_pool_.Stop();
   tidying_.reset();
 }
 

@@ -58,6 +58,8 @@ class Service {
   Pool& query_pool() { return query_pool_; }
   // For checks of whole collections, which may be paced to last for hours.
   Pool& check_pool() { return check_pool_; }
+  // For listings of what the member is doing, which must not wait behind what they would show.
+  Pool& status_pool() { return status_pool_; }
   query::SortOptions SortOptions(bool allow_disk_use) const;
   int64_t started_ms() const { return started_ms_; }
 
@@ -85,6 +87,7 @@ class Service {
   Pool query_pool_;
   Pool check_pool_;
   Pool disk_pool_;
+  Pool status_pool_;
   std::optional<runtime::Periodic> tidying_;
 };
 

@@ -150,7 +150,7 @@ void UsersInfo(Call& call) {
   for (const char* option : {"showCredentials", "showPrivileges"}) {
     if (call.arguments().Flag(option)) Unsupported(option);
   }
-  call.op().RequirePool();
+  if (call.op().is_inline()) return call.RunIn(call.service().status_pool(), UsersInfo);
   bson::Builder& reply = call.reply().OpenArray("users");
   for (const auto& [id, record] : call.snapshot()->catalog().users) {
     call.op().Check();

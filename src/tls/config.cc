@@ -46,6 +46,26 @@ std::shared_ptr<SSL_CTX> Load(const Options& options, bool server) {
   return loaded;
 }
 
+// Why a peer with the same authorities would refuse the server's certificate. Empty if it would
+// not.
+std::string Objection(SSL_CTX* server, const Options& options, const std::string& host) {
+  const std::shared_ptr<SSL_CTX> peer = Load(options, false);
+  const std::unique_ptr<X509_STORE_CTX, decltype(&X509_STORE_CTX_free)> check(X509_STORE_CTX_new(),
+                                                                              X509_STORE_CTX_free);
+  STACK_OF(X509)* chain = nullptr;
+  SSL_CTX_get0_chain_certs(server, static_cast<void*>(&chain));
+  CHECK(X509_STORE_CTX_init(check.get(), SSL_CTX_get_cert_store(peer.get()),
+                            SSL_CTX_get0_certificate(server), chain) == 1);
+  X509_STORE_CTX_set_default(check.get(), "ssl_server");
+  X509_VERIFY_PARAM* expected = X509_STORE_CTX_get0_param(check.get());
+  if (X509_VERIFY_PARAM_set1_ip_asc(expected, host.c_str()) != 1) {
+    X509_VERIFY_PARAM_set1_host(expected, host.data(), host.size());
+  }
+  const bool valid = X509_verify_cert(check.get()) == 1;
+  ERR_clear_error();
+  return valid ? "" : X509_verify_cert_error_string(X509_STORE_CTX_get_error(check.get()));
+}
+
 // A signal goes to the whole process, so the process lists its configs.
 struct Configs {
   std::mutex mutex;
@@ -59,8 +79,12 @@ Configs& Listed() {
 
 }  // namespace
 
-Config::Config(Options options, bool server)
-    : options_(std::move(options)), server_(server), native_(Load(options_, server)) {
+Config::Config(Options options, bool server, std::string host)
+    : options_(std::move(options)),
+      server_(server),
+      host_(std::move(host)),
+      native_(Load(options_, server)) {
+  acceptable_ = !host_.empty() && Objection(native_.get(), options_, host_).empty();
   const std::lock_guard lock(Listed().mutex);
   Listed().all.insert(this);
 }
@@ -80,13 +104,19 @@ bool Config::ReloadAll() {
   std::vector<std::pair<Config*, std::shared_ptr<SSL_CTX>>> loaded;
   for (Config* config : Listed().all) {
     loaded.emplace_back(config, Load(config->options_, config->server_));
+    if (!config->acceptable_) continue;
+    const std::string why = Objection(loaded.back().second.get(), config->options_, config->host_);
+    if (!why.empty()) {
+      Fail(Code::kInvalidOptions, "the other members would refuse {} for {}: {}",
+           config->options_.certificate_key_file.string(), config->host_, why);
+    }
   }
   for (auto& [config, native] : loaded) config->native_ = std::move(native);
   return !loaded.empty();
 }
 
-std::shared_ptr<const Config> Config::ForServer(const Options& options) {
-  return std::shared_ptr<const Config>(new Config(options, true));
+std::shared_ptr<const Config> Config::ForServer(const Options& options, std::string host) {
+  return std::shared_ptr<const Config>(new Config(options, true, std::move(host)));
 }
 
 std::shared_ptr<const Config> Config::ForClient(const Options& options) {

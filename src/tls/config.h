@@ -22,7 +22,8 @@ struct Options {
 // Thread-safe. The factories throw Code::kInvalidOptions, naming the file that is wrong.
 class Config {
  public:
-  static std::shared_ptr<const Config> ForServer(const Options& options);
+  // A reload keeps the certificate valid for `host` and by the authorities, if it was so.
+  static std::shared_ptr<const Config> ForServer(const Options& options, std::string host = "");
   static std::shared_ptr<const Config> ForClient(const Options& options);
 
   // Reads the files of every config of this process again, for the connections to come. If one is
@@ -35,10 +36,12 @@ class Config {
   std::shared_ptr<ssl_ctx_st> native() const;
 
  private:
-  Config(Options options, bool server);
+  Config(Options options, bool server, std::string host = "");
 
   const Options options_;
   const bool server_;
+  const std::string host_;
+  bool acceptable_ = false;  // Whether a peer would have accepted a certificate of this config.
   std::shared_ptr<ssl_ctx_st> native_;  // Under the lock of the list of configs.
 };
 

@@ -3,6 +3,8 @@
 #include <absl/strings/str_replace.h>
 #include <fmt/format.h>
 
+#include <algorithm>
+
 #include "auth/user.h"
 #include "base/metrics.h"
 #include "bson/fields.h"
@@ -11,19 +13,19 @@
 namespace underway::web {
 namespace {
 
-// Empty unless the request names a user who may read `admin`, with the right password.
-std::optional<auth::User> Monitor(const member::Users& users, const Request& request) {
-  if (request.user.empty()) return std::nullopt;
+// Whether the request names a user who may read every database, with the right password.
+bool MayMonitor(const member::Users& users, const Request& request) {
+  if (request.user.empty()) return false;
   const auto record = users.Find(auth::User::Id(auth::kAdminDatabase, request.user));
   // An unknown user takes as long to refuse as a wrong password.
-  auth::User user = record ? auth::User::Decode(*record)
-                           : auth::User{.credential = auth::Credential::Decoy("", request.user)};
+  const auth::User user = record
+                              ? auth::User::Decode(*record)
+                              : auth::User{.credential = auth::Credential::Decoy("", request.user)};
   if (!user.credential.Matches(request.password)) {
     auth::LogFailedLogin(record ? &user : nullptr, request.address);
-    return std::nullopt;
+    return false;
   }
-  if (user.LevelOn(auth::kAdminDatabase) < auth::Level::kRead) return std::nullopt;
-  return user;
+  return std::ranges::any_of(user.roles, &auth::Role::every_database);
 }
 
 std::string Label(std::string_view name, std::string_view value) {
@@ -36,9 +38,7 @@ void AddHeader(std::string& out, std::string_view name, std::string_view help) {
   out += fmt::format("# HELP underway_{0} {1}\n# TYPE underway_{0} gauge\n", name, help);
 }
 
-// A namespace is empty if `user` may not read it. Without a user, all are shown.
-void AddJobs(std::string& out, const std::vector<bson::Document>& jobs,
-             const std::optional<auth::User>& user) {
+void AddJobs(std::string& out, const std::vector<bson::Document>& jobs) {
   static constexpr struct {
     std::string_view field, name, help;
   } kGauges[] = {
@@ -52,11 +52,9 @@ void AddJobs(std::string& out, const std::vector<bson::Document>& jobs,
     for (const bson::Document& job : jobs) {
       const bson::Value value = job[gauge.field];
       if (value.missing()) continue;
-      const std::string_view ns = job["ns"].AsString();
-      const bool shown = !user || user->LevelOn(ns.substr(0, ns.find('.'))) >= auth::Level::kRead;
       out += fmt::format("underway_{}{{id=\"{}\",{},{}}} {}\n", gauge.name,
                          ToInteger(Field(job, "id")), Label("kind", job["kind"].AsString()),
-                         Label("ns", shown ? ns : ""),
+                         Label("ns", job["ns"].AsString()),
                          value.is(bson::Type::kDouble)
                              ? value.AsDouble()
                              : static_cast<double>(bson::ToInteger({gauge.field, value})));
@@ -90,11 +88,10 @@ Server::Handler Monitoring(member::Member& member, const member::Users* users) {
       return {status.healthy ? 200 : 503, fmt::format("{}\n", StateName(status.state))};
     }
     if (request.path != "/metrics") return NotFound();
-    const auto user = users != nullptr ? Monitor(*users, request) : std::nullopt;
-    if (users != nullptr && !user) return Unauthorized();
+    if (users != nullptr && !MayMonitor(*users, request)) return Unauthorized();
     std::string text = metrics::RenderAll();
     AddStore(text, member.store().statistics());
-    AddJobs(text, member.ListJobs(false), user);
+    AddJobs(text, member.ListJobs(false));
     return {200, std::move(text), "text/plain; version=0.0.4; charset=utf-8"};
   };
 }

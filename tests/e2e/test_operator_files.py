@@ -4,6 +4,7 @@ import signal
 import ssl
 from codecs import BOM_UTF8
 
+import pytest
 from harness import underway, wait_until
 from locked_set import key_flags, tls_flags
 
@@ -55,6 +56,24 @@ def test_sighup_reloads_certificates_and_keeps_them_if_the_new_are_wrong(make_se
     second.stop()
     second.start()
     members.new_client(w=2).shop.c.insert_one({})
+
+
+@pytest.mark.parametrize("fault", ["another name", "another authority"])
+def test_a_reload_keeps_the_certificate_if_peers_would_refuse_the_new(make_set, tmp_path, fault):
+    own, authority = tmp_path / "member.pem", tmp_path / "ca.pem"
+    tls_flags(own)
+    old = own.read_text()
+    authority.write_text(old)
+    flags = ["--tls-certificate-key-file", own, "--tls-ca-file", authority]
+    (member,) = make_set(1, flags, client_options={"tlsCAFile": str(authority)}).members
+    if fault == "another name":
+        tls_flags(own, "DNS:other.example")
+        authority.write_text(own.read_text())
+    else:
+        tls_flags(own)
+    member.process.send_signal(signal.SIGHUP)
+    wait_until(lambda: "stay as they were" in member.log() or "reloaded" in member.log())
+    assert ssl.get_server_certificate(("127.0.0.1", member.port)) in old
 
 
 def test_the_key_is_changed_with_every_member_in_touch_throughout(make_set, tmp_path):

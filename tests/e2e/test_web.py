@@ -120,8 +120,10 @@ def test_metrics_need_a_login_when_the_member_does(make_set, tmp_path):
     client.admin.command("createUser", "monitor", pwd="secret", roles=["read"])
     start_slow_build(client.payroll, "salaries")
     wait_until(lambda: 'ns="payroll.salaries"' in get(port, "/metrics", "root:secret")[1])
-    limited = get(port, "/metrics", "monitor:secret")[1]
-    assert "underway_job_percent{" in limited and "payroll" not in limited
+    status, refusal = get(port, "/metrics", "monitor:secret")
+    assert status == 401 and "payroll" not in refusal
+    client.admin.command("grantRolesToUser", "monitor", roles=["readAnyDatabase"])
+    assert "underway_job_percent{" in get(port, "/metrics", "monitor:secret")[1]
 
 
 def test_idle_connections_do_not_keep_a_probe_waiting(make_set):
@@ -201,6 +203,14 @@ def test_no_page_is_served_beyond_loopback_unasked(shared_set, tmp_path, command
     }
     refused = underway(command, *flags[command], everywhere, check=False)
     assert refused.returncode == 1 and "--insecure" in refused.stderr
+
+
+def test_no_password_is_taken_in_the_clear_beyond_loopback(shared_set, tmp_path):
+    (tmp_path / "password").write_text("open sesame")
+    flags = ["--uri", shared_set.uri, "--page-password-file", tmp_path / "password"]
+    listen = f"0.0.0.0:{shared_set.reserve_port()}"
+    refused = underway("dashboard", *flags, "--listen", listen, check=False, timeout=TIMEOUT / 4)
+    assert refused.returncode == 1 and "--tls-certificate-key-file" in refused.stderr
 
 
 def test_every_request_gets_a_reply(make_set):

@@ -1,0 +1,154 @@
+"""An exit code of 0 means that what was asked for is true, of the set that was named."""
+
+import json
+import signal
+import subprocess
+
+import pytest
+from bson import encode
+from bson.raw_bson import RawBSONDocument
+from harness import BINARY, TIMEOUT, underway, wait_until
+from job_tools import BY_FIRM, Invoices, Job
+from pymongo.errors import DuplicateKeyError
+
+IMPATIENT = "&serverSelectionTimeoutMS=1000"
+
+
+def run(uri, *args):
+    result = underway(*args, "--uri", uri, check=False)
+    return result.returncode, result.stdout + result.stderr
+
+
+def test_a_member_whose_address_another_process_answers_is_missed(make_set):
+    members = make_set(3)
+    Invoices(members, count=10)
+    lost = members.followers()[0]
+    direct = f"mongodb://{members.leader().address}/?directConnection=true"
+    lost.kill()
+    lost.wipe()
+    lost.clear_mark()
+    alias = f"localhost:{lost.port}"
+    others = [member.address for member in members.running()]
+    lost.flags = ["--advertise", alias, "--members", ",".join([*others, alias])]
+    lost.start()
+    for uri in (members.uri, direct):
+        for command in (["status"], ["index", "verify"]):
+            code, output = run(uri, *command)
+            assert code == 1 and lost.address in output, output
+
+
+@pytest.mark.parametrize("name", ["theirs"])
+def test_no_command_lands_on_another_set_at_a_members_address(make_set, name):
+    ours, theirs = make_set(3, name="ours"), make_set(1, name=name, start=False)
+    Invoices(ours, count=10)
+    lost, stranger = ours.followers()[0], theirs.members[0]
+    lost.kill()
+    lost.clear_mark()
+    stranger.port, stranger.address = lost.port, lost.address
+    theirs.start()
+    Invoices(theirs, count=10)
+    for _ in range(5):  # Its election is then the later one.
+        stranger.restart()
+        theirs.leader()
+    live = "mongodb://" + ",".join(member.address for member in ours.running())
+    code, output = run(live, "status")
+    assert code == 1 and "Set ours" in output and "DEGRADED" in output, output
+    assert run(live, "index", "create", "shop.invoices", "firm")[0] == 0
+    assert "firm_1" in ours.leader().client.shop.invoices.index_information()
+    assert "firm_1" not in theirs.client.shop.invoices.index_information()
+    code, output = run(f"{live},{lost.address}", "status")
+    assert code == 1, output
+
+
+def test_verify_fails_while_an_index_or_its_replacement_is_being_built(shared_set):
+    invoices = Invoices(shared_set, "verified", count=500)
+    verify = ("index", "verify", "shop.verified")
+    job = invoices.build(BY_FIRM, rate=1)
+    code, output = run(shared_set.uri, *verify)
+    assert code == 1 and "by_firm is not ready" in output, output
+    job.await_end()
+    assert run(shared_set.uri, *verify)[0] == 0
+    replace = ("index", "replace", "shop.verified", "by_firm", "--docs-per-second=1", "--no-wait")
+    assert run(shared_set.uri, *replace)[0] == 0
+    assert run(shared_set.uri, *verify)[0] == 1
+    invoices.collection.drop()
+
+
+def test_a_member_that_was_away_does_not_say_that_no_job_runs(make_set):
+    members = make_set(3)
+    invoices = Invoices(members, count=500)
+    away = members.followers()[0]
+    away.kill()
+    invoices.build(BY_FIRM, rate=1)
+    members.kill_all()
+    away.start()
+    for command in ("watch", "list"):
+        code, output = run(members.uri + IMPATIENT, "jobs", command)
+        assert code == 1 and "No jobs are running" not in output, output
+
+
+@pytest.mark.parametrize("action", ["limit", "abort"])
+def test_watch_judges_a_job_that_the_set_has_forgotten_by_its_result(make_set, action):
+    members = make_set(1)
+    first, second = (Invoices(members, name, count=500).build(BY_FIRM, rate=1) for name in "ab")
+    command = [BINARY, "jobs", "watch", "--uri", members.uri]
+    output = {"stdout": subprocess.PIPE, "stderr": subprocess.STDOUT, "text": True}
+    with subprocess.Popen(command, **output) as watch:
+        try:
+            assert f"Job {first.id}" in watch.stdout.readline()
+            watch.send_signal(signal.SIGSTOP)
+            first.await_end()
+            second.await_end() if action == "limit" else second.control("abort")
+            for number in range(101):
+                members.client.other[f"c{number}"].create_index("a")
+            assert second.id not in [job["id"] for job in members.members[0].jobs(all=True)]
+            watch.send_signal(signal.SIGCONT)
+            said = watch.communicate(timeout=TIMEOUT / 2)[0]
+        finally:
+            watch.kill()
+    assert watch.returncode == (0 if action == "limit" else 1), said
+
+
+def test_many_failed_builds_leave_the_list_of_jobs_small(make_set):
+    members = make_set(1)
+    invoices = members.client.shop.invoices
+    invoices.insert_many({"number": f"{n // 2:02500}"} for n in range(200))
+    for _ in range(70):
+        with pytest.raises(DuplicateKeyError):
+            invoices.create_index("number", unique=True)
+    assert run(members.uri, "status")[0] == 0
+    jobs = members.members[0].jobs(all=True)
+    assert len(jobs) == 70 and jobs[-1]["duplicates"]
+
+
+def test_a_duplicate_that_is_not_text_leaves_the_list_of_jobs_readable(shared_set, db):
+    raw = encode({"number": "BAD!"}).replace(b"BAD!", b"\xff\xfe\xfd\xfc")
+    db.c.insert_many([RawBSONDocument(raw), RawBSONDocument(raw)])
+    index = {"key": {"number": 1}, "name": "number", "unique": True}
+    number = db.command("createIndexes", "c", indexes=[index], wait=False)["jobId"]
+    assert Job(shared_set, number).await_phase(shared_set.leader(), "aborted")["code"] == 11000
+
+
+def test_a_rollout_stops_when_its_canary_dies_at_work(make_set, tmp_path):
+    canary, other = sets = [make_set(1, name=name) for name in ("canary", "other")]
+    for each in sets:
+        Invoices(each, count=500)
+    other.client.shop.invoices.delete_many({})
+    (tmp_path / "sets").write_text("".join(f"{each.uri}{IMPATIENT}\n" for each in sets))
+    create = ["fleet", "index", "create", "shop.invoices", "firm", "--docs-per-second=1", "--json"]
+    command = [BINARY, *create, "--sets", tmp_path / "sets"]
+    with subprocess.Popen(command, stdout=subprocess.PIPE) as roll:
+        try:
+            wait_until(canary.members[0].jobs)
+            canary.kill_all()
+            reply = json.loads(roll.communicate(timeout=TIMEOUT)[0])
+        finally:
+            roll.kill()
+    assert [entry["state"] for entry in reply["sets"]] == ["failed", "skipped"]
+
+
+@pytest.mark.parametrize("text", ['{"a": 1} {"b": 2}', '{"a": 1}, "b": 2}', '{"a": 1} x', " "])
+def test_json_must_be_one_document(shared_set, db, text):
+    db.c.insert_one({})
+    code, output = run(shared_set.uri, "index", "create", db.c.full_name, "a", "--partial", text)
+    assert code != 0 and "bad JSON" in output, output
