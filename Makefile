@@ -10,7 +10,7 @@ TEST_JOBS ?= $(shell echo $$(( ($$(nproc) + 3) / 4 )))
 export UNDERWAY := $(CURDIR)/$(BUILD)/underway
 export TSAN_OPTIONS := halt_on_error=1 intercept_memcmp=0 history_size=7 suppressions=$(CURDIR)/tests/tsan.supp
 
-.PHONY: underway configure programs python test test-unit test-e2e lint demo compare install package clean
+.PHONY: underway configure programs python test test-unit test-e2e test-known lint demo compare install package clean
 
 underway: configure
 	cmake --build $(BUILD) --target underway
@@ -33,6 +33,10 @@ test-unit: programs
 test-e2e: underway python
 	@tools/install-packages.sh browser
 	$(PYTHON) -m pytest -q -n $(TEST_JOBS) --dist worksteal --durations=10 $(TESTS)
+
+# The README's known issues. Each test must fail.
+test-known: underway python
+	$(PYTHON) -m pytest -q -n $(TEST_JOBS) tests/known
 
 lint: configure python
 	@tools/install-packages.sh lint
