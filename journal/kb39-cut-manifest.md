@@ -23,5 +23,6 @@ copy for what one job can redo.
 **Test.** `tests/crash/cut_manifest_test.cc`: all four cases fail without the fix.
 
 **Cost.** One empty step and one seek for each round of a merge. The list of short builds has a new layout and name, `BUILT`. Release
-0.4.1's records carry no proof. So if a member crashes under 0.4.1 and restarts under this release, it builds its unflushed short indexes
-again, and a merge goes back to its last flush.
+0.4.1's records carry no proof. So if a member crashes under 0.4.1 and restarts under this release, it counts the entries of its unflushed short
+indexes before it uses them, and a merge goes back to its last flush. The first try simply built those indexes again, which
+`test_old_directories.py` rightly refused.

@@ -6,9 +6,11 @@
 
 #include "base/logging.h"
 #include "job/drain.h"
+#include "job/offenders.h"
 #include "job/sample.h"
 #include "job/warm_up.h"
 #include "store/finished_indexes.h"
+#include "store/stale_indexes.h"
 
 namespace underway::job {
 
@@ -52,6 +54,7 @@ void Builder::Bind() {
              .references = state_.references};
   source_.targets.functions.resize(state_.targets.size());
   if (migrating()) source_.targets.new_copy = collection.layout().next;
+  if (!migrating()) source_.targets.on_repeats = [this](bson::View d) { NoteRepeats(d); };
   for (size_t slot = 0; slot < state_.targets.size(); ++slot) {
     if (const store::BoundTarget* bound = collection.FindTarget(state_.targets[slot])) {
       targets_[slot] = bound->target;
@@ -104,6 +107,8 @@ void Builder::Scan() {
   RangeSet left = reach;
   source_.hold = MayHoldRuns();
   ScanRound(env_, source_, files_, *scan_cuts_, speed_, buffers_, left, state_.runs);
+  // Its record must outlive any checkpoint that has passed the document.
+  if (met_repeats_.exchange(false)) store_.Barrier();
   state_.scan_left.Remove(reach);
   state_.scan_left.Add(left);
   if (state_.scan_left.empty()) pinned_.reset();
@@ -112,6 +117,11 @@ void Builder::Scan() {
   Save();
   // An ingest outlives a crash, so the snapshots that its entries came from must too.
   if (state_.phase == Phase::kMerge) saver_.Wait();
+}
+
+void Builder::NoteRepeats(bson::View document) {
+  if (met_repeats_.exchange(true)) return;
+  store_.Run([&](store::Step& step) { RecordRepeats(step, work_.job, document); });
 }
 
 bool Builder::Outpaced() const { return env_.progress.Read().tally.scanned > outpaced_at_; }
@@ -226,6 +236,7 @@ void Builder::Drain() {
 
 // Everything is drained.
 void Builder::Conclude() {
+  if (!comparison_) StartAgainIfStale();
   if (!migrating()) return Finish();
   if (!FindCollection(*store_.Current(), work_.collection).layout().MissingIndexes().empty()) {
     return NextPass();
@@ -243,6 +254,16 @@ void Builder::Conclude() {
         std::async(std::launch::async, WarmAfterSwitch, std::cref(env_), before, work_.collection);
     turn_.end();
   });
+}
+
+void Builder::StartAgainIfStale() {
+  const std::shared_ptr<const store::Snapshot> snapshot = store_.Current();
+  const store::CollectionView& collection = FindCollection(*snapshot, work_.collection);
+  for (const store::Target& target : Unfinished(collection)) {
+    if (!store::IsStale(collection, *collection.FindTarget(target.prefix))) continue;
+    Abandon();
+    Fail(Code::kOperationFailed, "an earlier release left a document out, so the job starts again");
+  }
 }
 
 void Builder::DropComparison() {

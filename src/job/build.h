@@ -16,6 +16,7 @@
 // the store, and every edit of a layout, is followed by one.
 #pragma once
 
+#include <atomic>
 #include <functional>
 #include <future>
 #include <optional>
@@ -72,6 +73,7 @@ class Builder {
   void NextRound();
   bool MayHoldRuns() const;
   void Scan();
+  void NoteRepeats(bson::View document);
   bool Outpaced() const;
   void PinIfOutpaced();
   RangeSet ScanReach();
@@ -81,6 +83,7 @@ class Builder {
   void Merge();
   void Drain();
   void Conclude();
+  void StartAgainIfStale();
   void DropComparison();
   void NextPass();
   void Finish(const std::function<void()>& before_barrier = [] {});
@@ -103,7 +106,8 @@ class Builder {
   Saver saver_;
   Checkpoint state_;
   bool complete_ = false;
-  bool worked_ = false;  // A round has begun.
+  std::atomic<bool> met_repeats_ = false;  // In this round.
+  bool worked_ = false;                    // A round has begun.
   // Whether `state_` may rest on a step that is not yet durable. The first round's may: it reads a
   // snapshot until the first barrier ends.
   bool needs_barrier_ = true;

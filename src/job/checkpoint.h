@@ -73,7 +73,13 @@ struct ComparisonCheckpoint {
 
 // A record's key is one of these, then the id of its job. A collection's first build or migration
 // takes the collection's id instead.
-enum class RecordKind : char { kBuild = 'b', kVerdict = 'v' };
+enum class RecordKind : char {
+  kBuild = 'b',
+  kVerdict = 'v',
+  // The build met a document that releases before 0.4.0 find unindexable. It holds that document's
+  // `_id`, as text, and lasts while the job runs.
+  kRepeats = 'r',
+};
 std::string RecordKey(RecordKind kind, uint64_t id);
 
 std::string Encode(const Checkpoint& checkpoint);

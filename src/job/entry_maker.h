@@ -9,6 +9,7 @@
 //   void Release()                                     give back what a large document took
 #pragma once
 
+#include <functional>
 #include <memory>
 #include <mutex>
 #include <optional>
@@ -28,6 +29,9 @@ struct Targets {
   std::vector<std::shared_ptr<const store::TargetFunction>> functions;
   // Their copy, if it is not the documents' own.
   std::optional<store::Copy> new_copy;
+
+  // Told of each document that index::Keys::fits_only_as_distinct, on any worker.
+  std::function<void(bson::View)> on_repeats = [](bson::View /*document*/) {};
 
   // What they read of a document: first the fields of each index in turn. None if they need it all.
   std::optional<std::vector<std::string>> Paths() const;
@@ -161,13 +165,13 @@ class EntryMaker {
     const bool small =
         slot.function.generator() == nullptr || document.bytes().size() < large_.least_bytes;
     if (small && slot.function.Generate(document, key_, entries_, large_.least_bytes)) {
-      return Pour(slot, entries_, sink);
+      return Pour(slot, document, entries_, sink);
     }
     sink.Reserve(0);  // A full buffer is written before others have to wait for that.
     const std::lock_guard lock(large_.mutex);
     store::Entries entries;
     slot.function.Generate(document, key_, entries);
-    Pour(slot, entries, sink);
+    Pour(slot, document, entries, sink);
     if (entries.bytes() >= large_.least_bytes) sink.Release();
   }
 
@@ -194,7 +198,9 @@ class EntryMaker {
     sink.Commit(1 + entry.key.size(), entry.value.size(), FieldsOf(slot, entry.key));
   }
 
-  void Pour(const Slot& slot, const store::Entries& entries, auto& sink) const {
+  void Pour(const Slot& slot, bson::View document, const store::Entries& entries,
+            auto& sink) const {
+    if (entries.fits_only_as_distinct()) targets_.on_repeats(document);
     for (const store::Entry& entry : entries) Put(slot, entry, sink);
     if (entries.multikey() != 0) sink.AddMultikey(slot.number, entries.multikey());
   }

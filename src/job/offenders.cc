@@ -3,6 +3,7 @@
 #include "bson/shell_text.h"
 #include "expr/utf8.h"
 #include "index/keys.h"
+#include "job/checkpoint.h"
 
 namespace underway::job {
 namespace {
@@ -84,17 +85,25 @@ std::optional<Error> FindUnindexable(const store::Snapshot& snapshot, const cata
     const store::Cursor cursor = collection->ScanUnindexable(*collection->CompleteIndex(index.id));
     if (!cursor.Valid()) continue;
     store::Record record;
-    const bson::View document = Fetch(*collection, cursor.key(), record);
-    index::Keys keys;
-    index::KeyGenerator(index.spec).Generate(document, keys);
-    // An earlier release may have scanned it.
-    const Error why = index::UnindexableError(
-        keys.fits_only_as_distinct() ? index::Unindexable::kTooManyKeys : keys.unindexable(),
-        index.spec.name);
-    return Error(why.code(),
-                 fmt::format("{}, in _id {}", why.what(), Shown(document.front().value)));
+    const std::string id = Shown(Fetch(*collection, cursor.key(), record).front().value);
+    const Error why = index::UnindexableError(static_cast<index::Unindexable>(cursor.value().at(0)),
+                                              index.spec.name);
+    return Error(why.code(), fmt::format("{}, in _id {}", why.what(), id));
   }
   return std::nullopt;
+}
+
+void RecordRepeats(store::Step& step, catalog::JobId job, bson::View document) {
+  step.PutJobRecord(RecordKey(RecordKind::kRepeats, job), Shown(document["_id"]));
+}
+
+std::optional<Error> FindRepeats(const store::Snapshot& snapshot, catalog::JobId job) {
+  const std::optional<std::string> id = snapshot.JobRecord(RecordKey(RecordKind::kRepeats, job));
+  if (!id) return std::nullopt;
+  return Error(Code::kBadValue,
+               fmt::format("until every member has run release 0.4.0 or later, a document may have "
+                           "at most {} keys in an index, equal ones included, in _id {}",
+                           index::kMaxKeysPerDocument, *id));
 }
 
 }  // namespace underway::job

@@ -87,6 +87,7 @@ class Planner {
       if (!job.running()) continue;
       const std::string record = RecordKey(RecordKind::kVerdict, id);
       orphans_.erase(record);
+      orphans_.erase(RecordKey(RecordKind::kRepeats, id));
       if (!job.paused && std::ranges::count(inputs_.verdicts, id) > 0) {
         plan_.work.push_back({Work::Kind::kVerdict, record, job.collection, id});
       }
@@ -146,7 +147,7 @@ class Planner {
     const std::optional<store::Copy>& next = collection.layout().next;
     // Below half of the reserve, the side buffer itself would soon fill the disk.
     const bool no_room = inputs_.free_bytes < inputs_.reserve_bytes / 2;
-    std::optional<catalog::JobId> holder;
+    std::optional<catalog::JobId> holder, paused_build;
     for (const auto& [work, targets, begun] : Candidates(collection)) {
       const bool migration = work.kind == Work::Kind::kMigrate;
       const bool unwanted = migration && next && next->format != collection.definition().format;
@@ -163,10 +164,21 @@ class Planner {
       for (const store::Target& target : targets) {
         unfinished.buffered += *collection.FindTarget(target.prefix)->buffered;
       }
-      unfinished.note = Obstacle(collection, work, targets, unfinished);
+      try {
+        unfinished.note = Obstacle(collection, work, targets, unfinished);
+      } catch (const Error& error) {  // It holds up no other job.
+        unfinished.stalled = true;
+        unfinished.note = error.what();
+      }
       if (holder && unfinished.note != kPaused) {
         unfinished.stalled = true;
         unfinished.note = fmt::format("held behind job {}", *holder);
+      }
+      // The switch would change the entries of a build that has begun, and so lose its work.
+      if (!migration && begun && unfinished.note == kPaused) paused_build = work.job;
+      if (migration && paused_build && unfinished.note.empty()) {
+        unfinished.stalled = true;
+        unfinished.note = fmt::format("held behind job {}, which is paused", *paused_build);
       }
       if (!unfinished.note.empty()) continue;
       holder = work.job;

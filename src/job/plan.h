@@ -2,7 +2,8 @@
 // copy is built, even after its commit marker, and a collection in the wrong format is migrated.
 //
 // Invariant: one job at a time works on a collection, builds before a migration. The others keep
-// what they have done, and one that cannot work holds up no other.
+// what they have done, and one that cannot work holds up no other, except that a paused build that
+// has begun holds up a migration.
 #pragma once
 
 #include <cstdint>

@@ -7,6 +7,7 @@
 #include "base/logging.h"
 #include "store/database.h"
 #include "store/rocks.h"
+#include "store/stale_indexes.h"
 #include "store/store.h"
 
 namespace underway::store {
@@ -14,7 +15,7 @@ namespace {
 
 // Not among Store::files, since a copy of the store must not take it along.
 constexpr std::string_view kFile = "BUILT";
-// Release 0.4.1's has no witnesses, so its indexes are built again.
+// Release 0.4.1's. It is read until the first write of the other.
 constexpr std::string_view kUnprovenFile = "FINISHED";
 constexpr size_t kMaxBuilds = 1000;  // Each save writes them all.
 
@@ -30,6 +31,31 @@ std::vector<Prefix> IndexesFrom(const Database& database, uint32_t id) {
   return found;
 }
 
+// Whether the tables hold as many entries as the documents have. A cut can only take some away.
+bool HasEveryEntry(const CollectionView& collection, Prefix prefix, catalog::IndexId index) {
+  const TargetFunction function(TargetKind::kIndex,
+                                &collection.definition().FindIndex(index)->spec);
+  DocumentKey key;
+  Entries entries;
+  size_t missing = 0;
+  uint32_t multikey = 0;
+  for (Cursor cursor = collection.ScanDocuments({}, Direction::kForward, Access::kBulk);
+       cursor.Valid(); cursor.Next()) {
+    key.Assign(cursor.key(), 0);
+    function.Generate(cursor.document(), key, entries);
+    missing += entries.size();
+    multikey |= entries.multikey();
+  }
+  for (Cursor cursor = collection.snapshot().Scan(prefix); cursor.Valid(); cursor.Next()) {
+    if (cursor.key()[0] == static_cast<char>(Section::kMultikey)) {
+      multikey &= ~(1U << cursor.key()[1]);
+    } else {
+      --missing;
+    }
+  }
+  return missing == 0 && multikey == 0;
+}
+
 }  // namespace
 
 // No prefix is 0, so that ends a build's list.
@@ -39,7 +65,7 @@ void FinishedIndexes::Write() {
     if (!out.empty()) PutFixed(out, Prefix().id);
     PutVarint(out, saved.collection);
     PutFixed(out, saved.documents.family);
-    PutFixed(out, saved.documents.id);
+    PutFixed(out, saved.unproven ? 0 : saved.documents.id);
     PutVarint(out, saved.position.number());
     PutFixed(out, saved.witness ? saved.witness->target.id : 0);
     if (saved.witness) PutBytes(out, saved.witness->key);
@@ -49,15 +75,17 @@ void FinishedIndexes::Write() {
     }
   }
   directory_->WriteChecked(kFile, out);
+  directory_->Remove(kUnprovenFile);
 }
 
-std::vector<FinishedIndexes::Saved> FinishedIndexes::Decode(std::string_view bytes) {
+std::vector<FinishedIndexes::Saved> FinishedIndexes::Decode(std::string_view bytes, bool unproven) {
   std::vector<Saved> builds;
   for (Reader in(bytes); !in.done();) {
     builds.push_back({.collection = in.Varint(),
                       .documents = {in.Fixed<Family>(), in.Fixed<uint32_t>()},
-                      .position = Position(in.Varint())});
-    if (const Prefix target{Family::kIndexes, in.Fixed<uint32_t>()}) {
+                      .position = Position(in.Varint()),
+                      .unproven = unproven});
+    if (const Prefix target{Family::kIndexes, unproven ? 0 : in.Fixed<uint32_t>()}) {
       builds.back().witness = {target, std::string(in.Bytes())};
     }
     while (!in.done()) {
@@ -82,8 +110,8 @@ bool FinishedIndexes::HasTables(const Snapshot& snapshot, const Saved& saved) {
 void FinishedIndexes::Open(rocksdb::Env& env, const std::filesystem::path& directory,
                            uint32_t next_prefix) {
   const std::lock_guard lock(mutex_);
-  saved_ = Decode(directory_.emplace(env, directory).ReadChecked(kFile).value_or(""));
-  directory_->Remove(kUnprovenFile);
+  const std::optional<std::string> file = directory_.emplace(env, directory).ReadChecked(kFile);
+  saved_ = Decode(file ? *file : directory_->ReadChecked(kUnprovenFile).value_or(""), !file);
   term_start_ = Position();
 
   const std::shared_ptr<const Snapshot> snapshot = store_.Current();
@@ -115,6 +143,7 @@ void FinishedIndexes::Open(rocksdb::Env& env, const std::filesystem::path& direc
     });
   }
   RestoreThrough(snapshot->position());
+  DropStaleIndexes(store_);
 }
 
 bool FinishedIndexes::Save(catalog::CollectionId collection, std::span<const Prefix> targets,
@@ -166,10 +195,16 @@ void FinishedIndexes::Restore(Step& step, const Saved& saved, Prefix prefix,
   const CollectionView* collection = step.before().FindCollection(saved.collection);
   // A collection that replay has created again has another prefix. It has had no other copy, since
   // a migration flushes.
-  const bool wanted = collection != nullptr && saved.documents &&
-                      (collection->layout().live.documents().prefix == saved.documents ||
-                       collection->definition().migration == 0) &&
-                      collection->definition().FindIndex(index) != nullptr;
+  bool wanted = collection != nullptr && saved.documents &&
+                (collection->layout().live.documents().prefix == saved.documents ||
+                 collection->definition().migration == 0) &&
+                collection->definition().FindIndex(index) != nullptr;
+  if (wanted && saved.unproven) {
+    const Target* target = collection->layout().Find(prefix);
+    wanted =
+        (target != nullptr && target->mode == Mode::kDrain) ||
+        (step.before().position() == saved.position && HasEveryEntry(*collection, prefix, index));
+  }
   if (step.before().FindOwner(prefix) == nullptr) {
     if (!wanted || collection->layout().live.FindIndex(index) != nullptr) {
       return step.Discard(prefix);

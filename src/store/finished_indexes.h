@@ -53,12 +53,14 @@ class FinishedIndexes {
     Position position;
     std::map<Prefix, catalog::IndexId> indexes;
     std::optional<Witness> witness;
+    bool unproven = false;  // Release 0.4.1 named no witness, so the entries must be counted.
     std::optional<uint64_t> ticket;  // Of the step that completed them. None until replay has.
   };
 
-  // For a generation, before its first step. Gives up the tables that a crash left to no index.
+  // For a generation, before its first step. Gives up the tables that a crash left to no index,
+  // and the indexes that are stale.
   void Open(rocksdb::Env& env, const std::filesystem::path& directory, uint32_t next_prefix);
-  static std::vector<Saved> Decode(std::string_view bytes);
+  static std::vector<Saved> Decode(std::string_view bytes, bool unproven);
   static bool HasTables(const Snapshot& snapshot, const Saved& saved);
   // These need the lock.
   void Write();

@@ -70,6 +70,9 @@ class Entries {
   // Bit i asks for the entry MultikeyKey(i). Once for each run or side buffer is enough.
   uint32_t multikey() const { return multikey_; }
 
+  // See index::Keys. Of an index's entries only.
+  bool fits_only_as_distinct() const { return keys_.fits_only_as_distinct(); }
+
   void Clear() { size_ = multikey_ = 0; }
 
  private:

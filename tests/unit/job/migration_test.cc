@@ -78,16 +78,21 @@ TEST_P(MigrationTest, ItEndsThoughTheIndexOfItsSecondPassIsDropped) {
   ExpectExact(0);
 }
 
-TEST_P(MigrationTest, APausedBuildHoldsUpNeitherABuildNorAMigration) {
+TEST_P(MigrationTest, APausedBuildKeepsItsWorkAndHoldsUpOnlyAMigration) {
   const catalog::JobId paused = StartBuild({note_});
   AdvanceTo(Phase::kMerge);
   Pause(paused);
   Build(tags_);
-  StartMigration(To());
+  const std::vector<store::Target> begun = Layout().live.targets;
+  const catalog::JobId migration = StartMigration(To());
+  Finish();
+  EXPECT_THAT(CurrentPlan().unfinished.at(migration).note, HasSubstr("held behind"));
+  EXPECT_TRUE(Layout().live.targets == begun);
+  Pause(paused, false);
+  ASSERT_TRUE(Advance());
+  EXPECT_GE(builder_->state().phase, Phase::kMerge);
   Finish();
   EXPECT_EQ(Layout().live.format, To());
-  Pause(paused, false);
-  Finish();
   Commit(paused);
   ExpectExact(2);
 }

@@ -1,0 +1,43 @@
+#include "store/stale_indexes.h"
+
+#include "base/logging.h"
+
+namespace underway::store {
+
+bool IsStale(const CollectionView& collection, const BoundTarget& bound) {
+  const index::KeyGenerator* generator = bound.function->generator();
+  if (generator == nullptr) return false;
+  const Snapshot& snapshot = collection.snapshot();
+  const Copy& copy = bound.live ? collection.layout().live : *collection.layout().next;
+  const std::string section(1, static_cast<char>(Section::kUnindexable));
+  const std::string too_many(1, static_cast<char>(index::Unindexable::kTooManyKeys));
+  Record record;
+  index::Keys keys;
+  for (Cursor cursor = snapshot.Scan(bound.target.prefix, KeyRange::Within(section));
+       cursor.Valid(); cursor.Next()) {
+    if (cursor.value() != too_many) continue;
+    const std::string key = static_cast<char>(Section::kData) + std::string(cursor.key().substr(1));
+    if (!snapshot.Get(copy.documents().prefix, key, record)) return true;
+    generator->Generate(record.document(), keys);
+    if (keys.unindexable() == index::Unindexable::kNo) return true;
+  }
+  return false;
+}
+
+void DropStaleIndexes(Store& store) {
+  const std::shared_ptr<const Snapshot> snapshot = store.Current();
+  for (const CollectionView& collection : snapshot->collections()) {
+    for (const BoundTarget& bound : collection.targets()) {
+      if (bound.target.mode != Mode::kDirect || !IsStale(collection, bound)) continue;
+      const catalog::Collection& definition = collection.definition();
+      LogWarning("an earlier release left a document out of the index {} of {}: it is built again",
+                 definition.FindIndex(bound.target.index)->spec.name, definition.ns);
+      store.Run([&](Step& step) {
+        if (bound.live) step.AbandonIndex(bound.target.prefix);
+        step.AbandonCopy(definition.id);
+      });
+    }
+  }
+}
+
+}  // namespace underway::store
