@@ -1,7 +1,14 @@
 #include "catalog/admission.h"
 
+#include <algorithm>
+
 namespace underway::catalog {
 namespace {
+
+template <class... Kinds>
+bool IsOneOf(const Change& change) {
+  return (std::holds_alternative<Kinds>(change) || ...);
+}
 
 // The commit of a successor would undo it.
 void Check(const Collection& collection, const SetUniqueness& change) {
@@ -46,6 +53,13 @@ void Admit(const Catalog& catalog, const Change& change) {
         }
       },
       change);
+}
+
+int64_t TimeOf(const Catalog& catalog, const Change& change, int64_t now_ms) {
+  if (!IsOneOf<CommitJob, AbortJob, DropIndexes, DropCollection, DropDatabase>(change))
+    return now_ms;
+  for (const auto& [id, job] : catalog.jobs) now_ms = std::max(now_ms, job.finished_ms + 1);
+  return now_ms;
 }
 
 void RefuseWhileReplaced(const Collection& collection, std::string_view name) {

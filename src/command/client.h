@@ -63,6 +63,7 @@ class Client : public wire::Handler {
 
   // Whether the client has asked that its reads and writes overlap.
   bool multiplexed = false;
+  bool dumps = false;  // Its application's name says that it is a dump tool.
   Driver driver;
   std::optional<Login> login;
   // In a stream of `hello` replies, the topology's counter in the last one.

@@ -1,5 +1,6 @@
 // collMod: hiding an index, changing its expiry, and making one unique without building it again.
 #include "catalog/admission.h"
+#include "command/prepare_unique.h"
 #include "command/service.h"
 #include "command/sources.h"
 #include "command/writes.h"
@@ -92,21 +93,27 @@ void ChangeUniqueness(Call& call, const store::CollectionView& collection, const
   if (index == nullptr || !IsReady(collection, *index)) {
     Fail(Code::kIndexNotFound, "the leader has no ready index named '{}'", name);
   }
-  const auto set = [&](Uniqueness to, bson::Document fields) {
-    Change(call, catalog::SetUniqueness{collection.definition().ns, index->id, to},
+  const auto relax = [&](bson::Document fields) {
+    Change(call, catalog::SetUniqueness{collection.definition().ns, index->id, Uniqueness::kNone},
            std::move(fields));
   };
   if (options.Flag("unique")) return MakeUnique(call, collection, *index);
   if (options.Has("prepareUnique")) {
     const bool on = options.Flag("prepareUnique");
     if (index->spec.unique) return;
-    return set(on ? Uniqueness::kPrepared : Uniqueness::kNone, Switched("prepareUnique", on));
+    if (!on) return relax(Switched("prepareUnique", false));
+    return PrepareUnique(call, collection.definition(), *index, NotPrimaryError(),
+                         [](Call& call, const catalog::Applied& applied) {
+                           if (applied.changed)
+                             call.reply().AddAll(Switched("prepareUnique", true));
+                           AwaitWriteConcern(call);
+                         });
   }
   if (!options.Flag("forceNonUnique")) {
     Fail(Code::kBadValue, "unique and forceNonUnique can only be true");
   }
   if (!index->spec.unique) return;
-  set(Uniqueness::kNone, bson::Builder().Add("forceNonUnique_new", true).Finish());
+  relax(bson::Builder().Add("forceNonUnique_new", true).Finish());
 }
 
 // With `hidden` too, it is one entry, so that a change of leader cannot come between the two.

@@ -9,6 +9,14 @@
 namespace underway::command {
 namespace {
 
+bool IsDumpTool(bson::Value client) {
+  const auto field = [](bson::Value in, std::string_view name) {
+    return in.is(bson::Type::kDocument) ? in.AsView()[name] : bson::Value();
+  };
+  const bson::Value name = field(field(client, "application"), "name");
+  return name.is(bson::Type::kString) && name.AsString().find("dump") != std::string_view::npos;
+}
+
 constexpr int32_t kWireVersion = 21;  // That of kProtocolRelease.
 constexpr int64_t kMaxAwaitMillis = 3'600'000;
 
@@ -69,6 +77,7 @@ void Hello(Call& call) {
   Client& client = call.client();
   if (const bson::Value self = body["client"]; !self.missing()) {
     client.connection().NameClient(self.bytes());
+    client.dumps = IsDumpTool(self);
     client.driver = Driver::FromHandshake(body);
   }
   const bool same_process =

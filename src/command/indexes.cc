@@ -3,9 +3,10 @@
 
 #include "bson/json.h"
 #include "command/batches.h"
+#include "command/client.h"
+#include "command/prepare_unique.h"
 #include "command/service.h"
 #include "command/sources.h"
-#include "command/users.h"
 #include "command/writes.h"
 #include "index/spec.h"
 #include "job/engine.h"
@@ -15,6 +16,10 @@
 
 namespace underway::command {
 namespace {
+
+// Longer than a late leader takes to hand over, so that the driver's retry finds the next one.
+constexpr std::chrono::seconds kDumpPatience{12};
+constexpr std::chrono::milliseconds kDumpPoll{100};
 
 // An index and its successor count as one.
 std::vector<std::string> IndexNames(const catalog::Collection& collection) {
@@ -55,8 +60,8 @@ std::vector<std::string> NamesToPrepare(const Call& call) {
 }
 
 // Of indexes that one of `jobs` built.
-void PrepareUnique(Call& call, std::vector<std::string> names,
-                   const std::vector<catalog::JobId>& jobs, const Call::Step& next) {
+void PrepareAll(Call& call, std::vector<std::string> names, const std::vector<catalog::JobId>& jobs,
+                const Call::Step& next) {
   if (names.empty()) return next(call);
   call.set_snapshot(call.member().store().Current());
   const store::CollectionView& collection = call.Collection(call.request().Namespace());
@@ -69,16 +74,8 @@ void PrepareUnique(Call& call, std::vector<std::string> names,
   const Error deposed(Code::kInterruptedDueToReplStateChange,
                       "this member no longer leads; send the request again to set prepareUnique");
   if (!IsReady(collection, *index)) throw Error(deposed);
-  const auto prepared = [=](Call& call, const write::ChangeOutcome& outcome) {
-    if (outcome.error) {
-      throw Error(outcome.error->code() == Code::kNotWritablePrimary ? deposed : *outcome.error);
-    }
-    call.set_snapshot(call.member().store().Current());
-    PrepareUnique(call, names, jobs, next);
-  };
-  call.member().writer().Change(
-      catalog::SetUniqueness{collection.definition().ns, index->id, catalog::Uniqueness::kPrepared},
-      call.Await<write::ChangeOutcome>(prepared), CallerKeepsRights(call));
+  PrepareUnique(call, collection.definition(), *index, deposed,
+                [=](Call& call, const catalog::Applied&) { PrepareAll(call, names, jobs, next); });
 }
 
 // For a request to build an index again as its caller last read it.
@@ -155,7 +152,7 @@ void AfterStartMarker(Call& call, const catalog::Applied& applied, int64_t index
     AwaitCommitQuorum(call, all, quorum);
   };
   AwaitJobs(call, std::move(unfinished), applied, [all, await_quorum](Call& call) {
-    PrepareUnique(call, NamesToPrepare(call), all, await_quorum);
+    PrepareAll(call, NamesToPrepare(call), all, await_quorum);
   });
 }
 
@@ -195,6 +192,14 @@ void CreateIndexes(Call& call) {
       precondition);
 }
 
+const catalog::Index* FirstLacking(const store::CollectionView& collection) {
+  for (const catalog::Index& index : collection.definition().indexes) {
+    if (index.state == catalog::IndexState::kCommitted && !IsReady(collection, index))
+      return &index;
+  }
+  return nullptr;
+}
+
 bson::Document Describe(const catalog::Index& index) {
   bson::Builder out;
   out.AddAll(index::Describe(index.spec));
@@ -204,6 +209,19 @@ bson::Document Describe(const catalog::Index& index) {
 
 void ListIndexes(Call& call) {
   const std::string ns = call.request().Namespace();
+  if (const catalog::Index* lacking =
+          call.client().dumps ? FirstLacking(call.Collection(ns)) : nullptr) {
+    if (Clock::now() > call.started() + kDumpPatience) {
+      Fail(Code::kExceededTimeLimit,
+           "this member is still building the index '{}' of {}, which the dump would lack: try "
+           "again later, or dump another member",
+           lacking->spec.name, ns);
+    }
+    return call.WakeAt(Clock::now() + kDumpPoll, [](Call& call) {
+      call.set_snapshot(call.member().store().Current());
+      ListIndexes(call);
+    });
+  }
   std::vector<bson::Document> definitions{bson::Document(IdIndexDefinition())};
   for (const store::IndexView& ready : call.Collection(ns).ReadyIndexes()) {
     definitions.push_back(Describe(*ready.definition));

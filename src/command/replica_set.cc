@@ -5,7 +5,9 @@
 #include "bson/json.h"
 #include "command/service.h"
 #include "command/sources.h"
+#include "job/engine.h"
 #include "member/member.h"
+#include "store/store.h"
 #include "tls/address.h"
 
 namespace underway::command {
@@ -91,6 +93,34 @@ MemberId ParseMember(bson::View member) {
   return MemberId(host);
 }
 
+// Members report a change of the catalog as soon as they have applied it.
+constexpr std::chrono::seconds kEnforcersPatience{5};
+constexpr std::chrono::milliseconds kEnforcersPoll{20};
+
+// Whether members that have every unique index go, and too many stay that are still building one.
+bool LeavesTooFewEnforcers(Call& call, const std::vector<MemberId>& members) {
+  const std::shared_ptr<const store::Snapshot> snapshot = call.member().store().Current();
+  bool any_rule = false;
+  for (const auto& [ns, collection] : snapshot->catalog().collections) {
+    any_rule |= std::ranges::any_of(collection->indexes, &catalog::Index::RefusesDuplicates);
+  }
+  if (!any_rule) return false;
+  const std::set<MemberId> enforcers = call.member().jobs().Enforcers(snapshot->catalog());
+  size_t voters = 0, kept = 0;
+  bool one_goes = false, one_lacks = false;
+  for (const replica::MemberStatus& member : call.member().replica().status().members) {
+    const bool enforces = enforcers.contains(member.id);
+    if (std::ranges::count(members, member.id) == 0) {
+      one_goes |= enforces;
+    } else if (member.voter) {
+      ++voters;
+      kept += enforces ? 1 : 0;
+      one_lacks |= member.reachable && !enforces;
+    }
+  }
+  return one_goes && one_lacks && 2 * kept <= voters;
+}
+
 void Reconfig(Call& call) {
   const Arguments config("config", ToDocument(call.request().body.front()),
                          {"_id", "version", "term", "protocolVersion", "members", "settings"});
@@ -110,6 +140,14 @@ void Reconfig(Call& call) {
   }
   if (replica.WritableTerm() == 0) throw NotPrimaryError();
   const uint64_t version = std::max<int64_t>(0, ToInteger(config["version"]));
+  if (LeavesTooFewEnforcers(call, members)) {
+    if (Clock::now() < call.started() + kEnforcersPatience) {
+      return call.WakeAt(Clock::now() + kEnforcersPoll, Reconfig);
+    }
+    Fail(Code::kNewReplicaSetConfigurationIncompatible,
+         "that would leave a unique index on no majority, and one crash could then stop inserts: "
+         "wait until the other members have built it");
+  }
   replica.ChangeMembership(std::move(members), call.AwaitSuccess(nothing), version);
 }
 

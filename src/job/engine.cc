@@ -137,6 +137,23 @@ class Engine::Parts {
     });
   }
 
+  std::set<MemberId> Enforcers(const catalog::Catalog& catalog, catalog::JobId build) const {
+    const std::vector<replica::MemberStatus> members = replica_.status().members;
+    const std::lock_guard lock(inbox_->mutex);
+    std::set<MemberId> enforcers;
+    for (const replica::MemberStatus& member : members) {
+      const auto found = inbox_->latest.find(member.id);
+      if (!member.voter || !member.reachable || found == inbox_->latest.end()) continue;
+      const coordinator::Report& report = found->second;
+      if (report.has_all_enforced && report.indexes_digest == catalog.indexes_digest &&
+          report.verifications == catalog.Verifications(member.id) &&
+          (build == 0 || report.HasReady(build))) {
+        enforcers.insert(member.id);
+      }
+    }
+    return enforcers;
+  }
+
   Runner& runner() { return runner_; }
 
  private:
@@ -242,6 +259,11 @@ class Engine::Parts {
     }
     runner_.WantVerdicts(std::move(verdicts));
     if (!leading && replica_.CanRead()) Report(view, status);
+    if (leading) {
+      coordinator::Report own = coordinator::MakeReport(view);
+      const std::lock_guard lock(inbox_->mutex);
+      inbox_->latest[self_] = std::move(own);
+    }
     if (may_decide) Carry(coordinator_.Decide(view, NowMillis()));
   }
 
@@ -261,7 +283,15 @@ class Engine::Parts {
       if (local.begun) progress.percent = 1 + static_cast<int>(local.reading.tally.Percent());
       progress.complete = IsComplete(snapshot, job) && !local.unsettled;
       if (!progress.complete) continue;
-      progress.objection = FindUnindexable(snapshot, job);
+      try {
+        progress.objection = FindUnindexable(snapshot, job);
+        if (!progress.objection && !view.set_version_4)
+          progress.objection = FindRepeats(snapshot, id);
+      } catch (const Error& error) {  // It holds up no other job.
+        LogError("job {} cannot be checked, so this member does not vote: {}", id, error.what());
+        progress.complete = false;
+        continue;
+      }
       if (!local.verdict || progress.objection) continue;
       progress.objection = local.verdict->duplicates;
       progress.verdict_clean = !local.verdict->duplicates;
@@ -343,6 +373,9 @@ Engine::~Engine() = default;
 void Engine::Start() { parts_->Start(); }
 void Engine::Stop() { parts_->Stop(); }
 std::vector<bson::Document> Engine::List(bool all) const { return parts_->List(all); }
+std::set<MemberId> Engine::Enforcers(const catalog::Catalog& catalog, catalog::JobId build) const {
+  return parts_->Enforcers(catalog, build);
+}
 int64_t Engine::CountReady(catalog::JobId build) const { return parts_->CountReady(build); }
 void Engine::AwaitLive(catalog::JobId id, std::vector<std::string> indexes, Done done) {
   parts_->AwaitLive(id, std::move(indexes), std::move(done));

@@ -7,6 +7,7 @@
 
 #include <cstdint>
 #include <memory>
+#include <set>
 #include <string_view>
 #include <vector>
 
@@ -53,6 +54,11 @@ class Engine {
   // start marker is applied here. `done` must not block.
   // It fails with kIndexBuildAborted once one of `indexes` is dropped from the unfinished job.
   void AwaitLive(catalog::JobId id, std::vector<std::string> indexes, Done done);
+
+  // On a leader: the voters that last reported having every index that refuses duplicates in
+  // `catalog`, and those of `build` if it is not 0. While they are a majority, one of them survives
+  // any fault that leaves a leader, so inserts never wait for a build.
+  std::set<MemberId> Enforcers(const catalog::Catalog& catalog, catalog::JobId build = 0) const;
 
   // On a leader that has the build's indexes ready: how many voters have, as they last reported.
   int64_t CountReady(catalog::JobId build) const;

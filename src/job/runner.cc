@@ -18,7 +18,7 @@ namespace {
 using coordinator::Need;
 using std::chrono::milliseconds;
 
-constexpr size_t kMaxTasks = 32;
+constexpr int kMaxTasks = 32;  // Of each kind, so that no kind holds up another.
 // While a job is unfinished: how often to keep its progress and look at the free space.
 constexpr milliseconds kTick{100};
 constexpr int kTicksPerPlan = 5;
@@ -329,7 +329,8 @@ void Runner::Follow(const store::Snapshot& snapshot) {
     HoldIfDeadly(work);
     const auto failure = failures_.find(work.record);
     if (failure != failures_.end() && failure->second.retry_at > Clock::now()) continue;
-    if (tasks_.size() >= kMaxTasks && !tasks_.contains(work.record)) {
+    const auto alike = [&](const auto& entry) { return entry.second.work.kind == work.kind; };
+    if (std::ranges::count_if(tasks_, alike) >= kMaxTasks && !tasks_.contains(work.record)) {
       if (Builds(work)) plan_.unfinished[work.job].note = "waiting for other jobs to end";
       continue;
     }

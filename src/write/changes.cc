@@ -2,6 +2,7 @@
 
 #include "catalog/admission.h"
 #include "effect/entry.h"
+#include "index/budget.h"
 #include "write/services.h"
 
 namespace underway::write {
@@ -62,7 +63,12 @@ void ChangeQueue::Run(const Task& task, Clock::time_point since) {
     try {
       if (task.precondition) task.precondition(after);
       catalog::Admit(after, *task.change);
-      outcome.applied = catalog::Apply(after, *task.change, entry.wall_ms);
+      entry.wall_ms = catalog::TimeOf(after, *task.change, entry.wall_ms);
+      const catalog::Applied applied = catalog::Apply(after, *task.change, entry.wall_ms);
+      if (applied.changed && !applied.index_names.empty()) {
+        index::CheckBudgets(after, after.FindJob(applied.jobs.back())->ns);
+      }
+      outcome.applied = applied;
     } catch (const Error& refusal) {
       outcome.error = refusal;
     }

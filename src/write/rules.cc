@@ -25,7 +25,9 @@ size_t Cost(const index::Keys& keys, size_t doc_key_bytes) {
 
 [[noreturn]] void FailTooCostly(bool stored) {
   Fail(Code::kBadValue,
-       "the index entries of a document may take at most {} MiB in all, and each repeats its _id{}",
+       "the index entries of a document may take at most {} MiB in all, and each repeats its _id. "
+       "Each condition of a partial filter counts as a quarter of the array or subdocument that it "
+       "searches{}",
        store::kMaxEntryBytes >> 20,
        stored ? ". The stored document is past that, so its indexed fields cannot change: delete "
                 "it instead"
@@ -48,8 +50,10 @@ Rules::Rules(std::shared_ptr<const catalog::Collection> collection, const catalo
   const auto add = [this](const catalog::Index& index) {
     rules_.push_back({&index, index::KeyGenerator(index.spec)});
     for (const bson::Element& field : index.spec.key.view()) keyed_.AddPath(field.name);
-    if (const filter::Filter* partial = rules_.back().generator.partial())
+    if (const filter::Filter* partial = rules_.back().generator.partial()) {
       partial->AddFields(keyed_);
+      rules_.back().match_cost.emplace(*partial);
+    }
   };
   std::ranges::for_each(collection_->indexes, add);
   std::ranges::for_each(collection_->retired, add);  // Some member may still maintain them.
@@ -102,6 +106,13 @@ Rules::Checked Rules::Check(std::optional<bson::View> old,
   size_t unchanged_bytes = 0;
   for (const Rule& rule : rules_) {
     if (place.stays && rule.generator.KeepsKeys(*old, *document)) continue;
+    if (rule.match_cost) {
+      if (old) old_bytes += rule.match_cost->Of(*old);
+      if (document) new_bytes += rule.match_cost->Of(*document);
+      if (document && std::max(old_bytes, new_bytes) > store::kMaxEntryBytes) {
+        FailTooCostly(new_bytes < old_bytes);
+      }
+    }
     if (old) rule.generator.Generate(*old, old_keys, limits);
     if (old) old_bytes += Cost(old_keys, place.old_bytes);
     if (!document) continue;

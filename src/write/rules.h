@@ -8,6 +8,7 @@
 
 #include "catalog/catalog.h"
 #include "expr/field_set.h"
+#include "index/budget.h"
 #include "index/keys.h"
 #include "store/target.h"
 
@@ -16,6 +17,7 @@ namespace underway::write {
 struct Rule {
   const catalog::Index* index;
   index::KeyGenerator generator;
+  std::optional<index::MatchCost> match_cost;  // Of a partial index.
 
   bool Holds(bson::View document, std::string_view key) const;
 };

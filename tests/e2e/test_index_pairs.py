@@ -6,7 +6,7 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 from harness import BINARY, underway, wait_until
 from job_tools import Job, make_leader
-from pymongo import IndexModel
+from pymongo import IndexModel, MongoClient
 
 SLOWLY = {"docsPerSecond": 1, "wait": False}
 
@@ -116,7 +116,7 @@ def test_a_caller_fails_if_one_of_its_indexes_is_dropped_unbuilt(shared_set, db,
     assert set(c.index_information()) == {"_id_", "a_1"}
 
 
-def test_the_command_line_goes_by_the_committed_definition_on_a_late_leader(make_set):
+def test_tools_go_by_the_committed_definition_on_a_late_leader(make_set):
     members = make_set(3)
     db = members.client.shop
     db.c.insert_many({"a": i, "b": i} for i in range(3000))
@@ -127,9 +127,38 @@ def test_the_command_line_goes_by_the_committed_definition_on_a_late_leader(make
     job.control("pause")
     late.start()
     members.wait_until_caught_up()
+    with MongoClient(late.address, directConnection=True, appName="mongodump") as dump:
+        listing = dump.shop.command("listIndexes", "c", maxTimeMS=300, check=False)
+        assert listing.get("code") == 50, "a dump would hold the retired index"
     make_leader(members, late)
     back = ["index", "replace", "shop.c", "main", "a", "--no-wait", "--uri", members.uri]
     underway(*back)
     job.control("resume")
     wait_until(lambda: not any(member.jobs() for member in members.members), "both builds")
     assert listed(db)["key"] == {"a": 1}
+
+
+def test_a_rule_against_duplicates_never_rests_on_a_minority(make_set):
+    members = make_set(3)
+    db = members.client.shop
+    first, second = members.followers()
+    for name, late, unique in (("other", first, True), ("c", second, False)):
+        db[name].insert_many({"a": i} for i in range(3000))
+        members.wait_until_caught_up()
+        late.stop()
+        index = {"key": {"a": 1}, "name": "main", "unique": unique}
+        job = Job(members, db.command("createIndexes", name, indexes=[index])["jobId"])
+        job.control("pause")
+        late.start()
+        members.wait_until_caught_up()
+
+    config = members.client.admin.command("replSetGetConfig")["config"]
+    config["members"] = [m for m in config["members"] if m["host"] != second.address]
+    config["version"] += 1
+    with ThreadPoolExecutor() as pool:
+        removal = pool.submit(members.client.admin.command, "replSetReconfig", config, check=False)
+        assert modify(db, prepareUnique=True).get("code") == 278
+        assert "no majority" in removal.result().get("errmsg", "")
+    job.control("resume")
+    job.await_phase(second, "done")
+    assert modify(db, prepareUnique=True)["prepareUnique_new"]

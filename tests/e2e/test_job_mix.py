@@ -129,3 +129,15 @@ def test_crossing_jobs_end_and_leave_every_copy_exact(make_set):
             writer.result()
     check_all()
     assert repr(list(db.c.find().sort("_id"))) == repr([model[n] for n in sorted(model)])
+
+
+def test_running_migrations_leave_room_for_a_build(make_set):
+    db = make_set(1).client.shop
+    for i in range(33):
+        db[f"c{i}"].insert_many({"a": n} for n in range(3000 if i == 32 else 300))
+    for i in range(32):
+        db.command("migrate", f"c{i}", to=2, clusterBy="a", docsPerSecond=1)
+    reply = db.command(
+        "createIndexes", "c32", indexes=[{"key": {"a": 1}}], maxTimeMS=60_000, check=False
+    )
+    assert reply["ok"], reply

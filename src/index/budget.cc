@@ -1,0 +1,71 @@
+#include "index/budget.h"
+
+namespace underway::index {
+namespace {
+
+// A filter of many short conditions grows 28 times when it is parsed.
+constexpr size_t kFilterGrowth = 32;
+// The rest of a definition is also in the key generator, and twice in a backup being made.
+constexpr size_t kOtherGrowth = 4;
+constexpr size_t kVisitedPerEntryByte = 4;
+constexpr size_t kBytesPerField = 8;
+// Less is not worth weighing against the limits of a statement.
+constexpr size_t kFreeVisitedBytes = 16 << 10;
+
+// A $in is one: it is searched.
+size_t CountConditions(const filter::Node& node) {
+  size_t count = node.has_path() ? 1 : 0;
+  for (const filter::Node& child : node.children) count += CountConditions(child);
+  return count;
+}
+
+size_t MemoryOf(const catalog::IndexSpec& spec) {
+  return (spec.partial_filter ? spec.partial_filter->bytes().size() * kFilterGrowth : 0) +
+         (spec.name.size() + spec.key.bytes().size() + spec.listed_options.bytes().size()) *
+             kOtherGrowth;
+}
+
+}  // namespace
+
+void CheckBudgets(const catalog::Catalog& catalog, std::string_view ns) {
+  size_t conditions = 0;
+  for (const catalog::Index& index : catalog.Find(ns)->indexes) {
+    if (!index.spec.partial_filter) continue;
+    conditions += CountConditions(filter::Filter::Parse(*index.spec.partial_filter).root());
+  }
+  if (conditions > kMaxPartialConditions) {
+    Fail(Code::kCannotCreateIndex,
+         "the partial filters of a collection may have {} conditions in all, and a $in is one",
+         kMaxPartialConditions);
+  }
+  size_t bytes = 0;
+  for (const auto& [name, collection] : catalog.collections) {
+    for (const catalog::Index& index : collection->indexes) bytes += MemoryOf(index.spec);
+    for (const catalog::Index& index : collection->retired) bytes += MemoryOf(index.spec);
+  }
+  if (bytes > kMaxDefinitionsBytes) {
+    Fail(Code::kCannotCreateIndex,
+         "the index definitions of a set may take {} MiB of memory in all: drop some indexes, or "
+         "shorten their partial filters",
+         kMaxDefinitionsBytes >> 20);
+  }
+}
+
+MatchCost::MatchCost(const filter::Filter& filter) : conditions_(CountConditions(filter.root())) {
+  filter.AddFields(fields_);
+}
+
+// Each condition looks for its field, and may then visit all that is nested in it.
+size_t MatchCost::Of(bson::View document) const {
+  if (conditions_ * document.bytes().size() <= kFreeVisitedBytes) return 0;
+  size_t visited = 0;
+  for (const auto& [name, value] : document) {
+    visited += kBytesPerField + name.size();
+    const bool nested = value.is(bson::Type::kArray) || value.is(bson::Type::kDocument);
+    if (nested && fields_.names.contains(name)) visited += value.bytes().size();
+  }
+  visited *= conditions_;
+  return visited <= kFreeVisitedBytes ? 0 : visited / kVisitedPerEntryByte;
+}
+
+}  // namespace underway::index
