@@ -224,11 +224,20 @@ def test_racing_writers_of_a_huge_document_each_see_their_own_version(db, select
     assert sorted(seen) == [*range(1, len(seen) + 1)]
 
 
-def test_updates_go_on_through_a_build_and_a_migration(make_set):
+def test_updates_go_on_through_a_build_a_migration_and_drops(make_set):
     members = make_set(1)  # Among more, a leader whose build lags hands over.
     db = members.client.shop
     fill(db.c)
-    with Hammer(lambda: db.c.update_many({}, {"$inc": {"round": 1}}), threads=1) as updates:
+
+    def churn():
+        db.dropped.insert_many({"n": 0} for _ in range(1500))
+        db.dropped.update_many({}, {"$inc": {"n": 1}})
+        db.dropped.drop()
+
+    with (
+        Hammer(lambda: db.c.update_many({}, {"$inc": {"round": 1}}), threads=1) as updates,
+        Hammer(churn, threads=1),
+    ):
         db.c.create_index([("firm", 1), ("round", -1)])
         underway("migrate", "--uri", members.uri, "shop.c", "--to", "2", "--cluster-by", "round")
     assert db.c.distinct("round") == [updates.calls]

@@ -19,7 +19,7 @@ constexpr double kUnlimitedShare = 1000;
 #ifdef __SANITIZE_ADDRESS__
 constexpr uint64_t kSeeds = 10;
 #else
-constexpr uint64_t kSeeds = 40;
+constexpr uint64_t kSeeds = 60;
 #endif
 using Rows = std::vector<std::optional<bson::Document>>;  // None is a tombstone.
 using Dotted = std::vector<std::string>;

@@ -21,9 +21,11 @@ using Dotted = std::vector<std::string>;
 #if defined(__SANITIZE_ADDRESS__) || defined(__SANITIZE_THREAD__)
 constexpr int kIds = 150;  // A sanitizer is many times slower.
 constexpr int kRounds = 13;
+constexpr int kLeastColumnRows = kRounds * kIds / 2;
 #else
 constexpr int kIds = 1500;
-constexpr int kRounds = 52;
+constexpr int kRounds = 60;
+constexpr int kLeastColumnRows = 50 * kIds;
 #endif
 
 int64_t Metric(const std::string& name) {
@@ -206,7 +208,7 @@ TEST_P(DocumentScanTest, AgreesWithACursorWhateverHappensToTheStore) {
     }
     ExpectSame(*source, now, paths, range);
   }
-  EXPECT_GT(Metric("underway_scan_column_rows_total") - column_rows, kRounds * kIds / 2);
+  EXPECT_GT(Metric("underway_scan_column_rows_total") - column_rows, kLeastColumnRows);
 }
 
 TEST_F(DocumentScanTest, SeesALayerUntilItHasSettled) {
@@ -390,6 +392,8 @@ TEST_P(DocumentScanTest, APowerCutAtAnyStepOfWritingColumnsLosesOnlyThem) {
     ExpectSame(collection(), {"firm"});
     AwaitCoverage();
     EXPECT_EQ(RowsFromTables(), 0);
+    const auto columns = fs::directory_iterator(image / "store/generation-1/columns");
+    EXPECT_EQ(std::distance(columns, {}), collection().count() == 500 ? 1 : 2);
     Open(path());
     const fs::path tables = image / "store/generation-1";
     for (const auto& file : fs::directory_iterator(tables / "columns")) {
