@@ -19,7 +19,7 @@ namespace underway::apply {
 class Pins {
  public:
   // Past the most, the oldest goes.
-  static constexpr size_t kMaxPins = 16;
+  static constexpr size_t kMaxPins = 4096;
   static constexpr auto kLifetime = std::chrono::seconds(60);
   static constexpr size_t kMaxSessionPins = 16'384;
   static constexpr auto kSessionLifetime = std::chrono::seconds(310);

@@ -102,6 +102,11 @@ void AdmitWrite(Call& call) {
   if (call.client().driver.sessionless && call.request().command->kind == Kind::kWrite) {
     return call.HangUp();  // It may be a retry that has lost its txnNumber.
   }
+  // The size of its reply shows only when it is too late to refuse it.
+  if (call.service().server().shared().FarOverBudget() && call.acknowledged() &&
+      call.request().command->name == "findAndModify") {
+    throw wire::NoRoomError();
+  }
   call.service().topology().NoteWrite();
   const int64_t wanted = call.request().write_members;
   if (wanted > 1 && wanted > std::ssize(call.service().topology().Current()->status.members)) {

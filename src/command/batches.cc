@@ -7,6 +7,7 @@
 #include "command/counters.h"
 #include "command/service.h"
 #include "command/transactions.h"
+#include "store/snapshot.h"
 
 namespace underway::command {
 namespace {
@@ -40,6 +41,10 @@ class ListStream : public query::Stream {
   size_t next_ = 0;
 };
 
+bool LacksRoom(const Call& call, size_t reply_bytes) {
+  return reply_bytes > kLeanBatchBytes && call.service().server().shared().OverBudget();
+}
+
 // Adds up to `count` documents to the reply's open array. Returns whether more may follow.
 bool FillBatch(Call& call, Cursor& cursor, int64_t count, bool may_shrink) {
   bson::Builder& reply = call.reply();
@@ -48,10 +53,8 @@ bool FillBatch(Call& call, Cursor& cursor, int64_t count, bool may_shrink) {
     const auto document = added == 0 && held ? held->view() : cursor.stream->Next(call.op());
     if (!document) return false;
     const size_t size = reply.size() + document->bytes().size();
-    const bool lean = size > kLeanBatchBytes && call.service().server().shared().OverBudget();
-    if (lean && (added == 0 || !may_shrink)) {
-      throw wire::OverloadError("too many large messages are in flight");
-    }
+    const bool lean = LacksRoom(call, size);
+    if (lean && (added == 0 || !may_shrink)) throw wire::NoRoomError();
     if (added > 0 && (lean || size > bson::kMaxDocumentBytes)) {
       cursor.held_over.emplace(*document);
       break;
@@ -70,7 +73,7 @@ void EndCursorField(Call& call, int64_t id, std::string_view ns) {
 
 // Returns whether more may follow.
 bool NextBatch(Call& call, Cursor& cursor) {
-  if (cursor.transaction && cursor.transaction != call.request().txn_number) {
+  if (!cursor.stream || (cursor.transaction && cursor.transaction != call.request().txn_number)) {
     Fail(kTransactionEnded, "the cursor's transaction has ended");
   }
   const Clock::time_point began = Clock::now();
@@ -151,6 +154,10 @@ void StartSession(Call& call) {
 
 }  // namespace
 
+void CheckRoomForReply(const Call& call, size_t bytes) {
+  if (LacksRoom(call, bytes)) throw wire::NoRoomError();
+}
+
 FirstBatch FirstBatch::FromCursorField(const Arguments& arguments) {
   return {Arguments("cursor", arguments.Document("cursor"), {"batchSize"}).Count("batchSize")};
 }
@@ -166,6 +173,10 @@ void ReplyWithCursor(Call& call, std::string_view ns, std::unique_ptr<query::Str
   cursor.rights = call.required();
   cursor.session = call.request().session;
   cursor.transaction = call.request().txn_number;
+  if (call.request().in_transaction) {
+    cursor.transaction_ended = WatchTransaction(call);
+    cursor.branch_bytes = call.snapshot()->branch_bytes();
+  }
   cursor.position = call.position();
   cursor.patient = first.patient;
   if (call.op().deadline() != kNoDeadline) cursor.time_left = call.op().deadline() - Clock::now();

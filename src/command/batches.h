@@ -23,6 +23,9 @@ struct FirstBatch {
   bool patient = false;  // noCursorTimeout
 };
 
+// For a reply that cannot come in smaller batches. Throws an overload.
+void CheckRoomForReply(const Call& call, size_t bytes);
+
 // Adds `cursor` to the reply, and keeps the rest of `stream` for getMore.
 void ReplyWithCursor(Call& call, std::string_view ns, std::unique_ptr<query::Stream> stream,
                      const FirstBatch& first);

@@ -12,6 +12,7 @@
 #include "job/engine.h"
 #include "member/member.h"
 #include "store/validate.h"
+#include "write/pinner.h"
 #include "write/writer.h"
 
 namespace underway::command {
@@ -96,7 +97,7 @@ void InCheckPool(Call& call) {
   call.RunIn(call.service().check_pool(), Check);
 }
 
-void PinSnapshot(Call& call) {
+void LogPin(Call& call) {
   call.member().writer().Pin(
       call.Await<write::ChangeOutcome>([](Call& call, const write::ChangeOutcome& outcome) {
         if (outcome.error) throw Error(*outcome.error);
@@ -104,6 +105,8 @@ void PinSnapshot(Call& call) {
         call.reply().Add("position", outcome.position.number());
       }));
 }
+
+void PinSnapshot(Call& call) { call.WakeAt(call.member().writer().pinner().ReserveTime(), LogPin); }
 
 }  // namespace
 

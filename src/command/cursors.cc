@@ -11,7 +11,8 @@ constexpr Code kOtherSession{50738};
 
 // Returns the memory that the cursor holds while it waits.
 size_t Park(Cursor& cursor) {
-  return cursor.stream->Park() + (cursor.held_over ? cursor.held_over->bytes().size() : 0);
+  return cursor.stream->Park() + cursor.branch_bytes +
+         (cursor.held_over ? cursor.held_over->bytes().size() : 0);
 }
 
 }  // namespace
@@ -88,7 +89,22 @@ void Cursors::CloseAll(const Match& match) {
   CloseWhere([&](const Entry& entry) { return match(*entry.cursor); });
 }
 
+// They stay listed, so that a getMore can say why it fails.
+void Cursors::FreeEnded() {
+  std::vector<std::unique_ptr<query::Stream>> freed;  // Destroyed outside the lock.
+  const std::lock_guard lock(mutex_);
+  for (auto& [id, entry] : entries_) {
+    Cursor& cursor = *entry.cursor;
+    if (entry.in_use || !cursor.transaction_ended || !cursor.stream) continue;
+    if (!cursor.transaction_ended()) continue;
+    freed.push_back(std::move(cursor.stream));
+    cursor.held_over.reset();
+    bytes_ -= std::exchange(entry.bytes, 0);
+  }
+}
+
 void Cursors::Expire(Clock::time_point now) {
+  FreeEnded();
   timed_out_ += CloseWhere([&](const Entry& entry) {
     const Clock::duration idle = entry.cursor->patient ? kSessionTimeout : limits_.idle;
     return now - entry.opened > limits_.lifetime || (!entry.in_use && now - entry.last_used > idle);

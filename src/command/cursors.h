@@ -26,12 +26,14 @@ struct Cursor {
   std::string owner;
   Rights rights;  // That opening it took, and each batch takes again.
   std::string session;
-  std::optional<int64_t> transaction;  // Whose writes it shows.
+  std::optional<int64_t> transaction;       // Whose writes it shows.
+  std::function<bool()> transaction_ended;  // Then Expire frees its stream.
+  size_t branch_bytes = 0;                  // Of those writes. The transaction goes on with a copy.
   Position position = 0;
   bool patient = false;  // noCursorTimeout: it may idle as long as a session does.
 
   // These belong to the request that has it.
-  std::unique_ptr<query::Stream> stream;
+  std::unique_ptr<query::Stream> stream;     // Null once it was freed.
   std::optional<bson::Document> held_over;   // Read, and too large for the last batch.
   std::optional<Clock::duration> time_left;  // Of maxTimeMS, which counts all of its batches.
 };
@@ -77,6 +79,7 @@ class Cursors {
     bool in_use = false;
   };
 
+  void FreeEnded();
   size_t CloseWhere(const std::function<bool(const Entry&)>& match);
 
   const Limits limits_;

@@ -37,6 +37,7 @@ void Distinct(Call& call) {
   const bson::Document values =
       query::Distinct(call.snapshot(), call.request().Namespace(), ToString(arguments["key"]),
                       {.filter = &filter, .hint = arguments.Hint()}, call.op());
+  CheckRoomForReply(call, values.bytes().size());
   call.reply().Add("values", values.view().AsArray());
   AddSnapshotTime(call);
 }

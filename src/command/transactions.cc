@@ -123,7 +123,8 @@ void KillAllSessions(Call& call) { Kill(call, /*everyone=*/true); }
 
 // Any member can serve a session's later reads only at a position that all of them keep.
 void AwaitPin(Call& call, Position wanted, Clock::time_point asked) {
-  if (auto pinned = call.member().applier().PinnedSince(wanted)) {
+  write::Pinner& pinner = call.member().writer().pinner();
+  if (auto pinned = call.member().applier().PinnedSince(std::max(wanted, pinner.FirstRecent()))) {
     call.set_snapshot(std::move(pinned));
     return call.Execute();
   }
@@ -132,7 +133,7 @@ void AwaitPin(Call& call, Position wanted, Clock::time_point asked) {
     Fail(Code::kSnapshotUnavailable, "no leader has given this member a snapshot");
   }
   if (now - asked > kPinRequestInterval) {
-    call.member().writer().pinner().Request();
+    pinner.Request();
     asked = now;
   }
   call.WakeAt(now + kPinPoll, [wanted, asked](Call& call) { AwaitPin(call, wanted, asked); });
@@ -165,6 +166,10 @@ void JoinTransaction(Call& call, const Call::Step& next) {
 }
 
 void LeaveTransaction(Call& call) { TransactionsOf(call).Leave(TransactionOf(call), call.op()); }
+
+std::function<bool()> WatchTransaction(const Call& call) {
+  return [&all = TransactionsOf(call), id = TransactionOf(call)] { return !all.IsOpen(id); };
+}
 
 bool SurvivesRefusal(const Call& call) {
   const Request& request = call.request();

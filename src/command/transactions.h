@@ -14,6 +14,9 @@ write::Retry TransactionOf(const Call& call);
 void JoinTransaction(Call& call, const Call::Step& next);
 void LeaveTransaction(Call& call);
 
+// The result says, at any later time, whether the command's transaction has ended.
+std::function<bool()> WatchTransaction(const Call& call);
+
 // Whether a driver may send this command of a transaction again after a refusal. Otherwise the
 // refusal aborts the transaction, which must run again as a whole. Ask before FailTransaction.
 bool SurvivesRefusal(const Call& call);

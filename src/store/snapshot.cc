@@ -128,6 +128,7 @@ Snapshot::~Snapshot() {
 }
 
 const catalog::Catalog& Snapshot::catalog() const { return *schema_->catalog; }
+uint64_t Snapshot::branch_bytes() const { return changes_ ? changes_->bytes() : 0; }
 const Garbage& Snapshot::garbage() const { return schema_->garbage; }
 
 const CollectionView* Snapshot::Find(std::string_view ns) const {

@@ -125,6 +125,8 @@ class Snapshot {
 
   Position position() const { return position_; }
   const catalog::Catalog& catalog() const;
+  // The memory of a branch's own changes, which whoever keeps this view keeps too.
+  uint64_t branch_bytes() const;
 
   // Null if there is no such collection.
   const CollectionView* Find(std::string_view ns) const;

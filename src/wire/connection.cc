@@ -337,7 +337,7 @@ bool Connection::ReadHeader() {
     ReplaceInput(header.length);
   } else if (!waits &&
              (header.length <= kSliceBytes || hung_up_ || shared_.MayDrop(header.length))) {
-    refusal_ = OverloadError("too many large messages are in flight");
+    refusal_ = NoRoomError();
   } else {
     header_.reset();
     postponed_ = true;

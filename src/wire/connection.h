@@ -35,6 +35,9 @@ inline constexpr int kMaxOverlappingRequests = 1024;  // On one connection. Furt
 using underway::IsOverload;
 using underway::OverloadError;
 
+// The refusal of a member whose SharedState is over its budget.
+inline Error NoRoomError() { return OverloadError("too many large messages are in flight"); }
+
 // Answers the requests of one connection. Each OnRequest and OnRefused is followed by one Finish.
 class Handler {
  public:
@@ -60,6 +63,8 @@ class Handler {
 struct SharedState {
   // Counts the buffers larger than a connection always has.
   bool OverBudget() const { return buffered_bytes.load(std::memory_order_relaxed) > budget_bytes; }
+  // Only replies that cannot be refused, since their writes were made, take it that far.
+  bool FarOverBudget() const { return buffered_bytes > budget_bytes + (int64_t{256} << 20); }
   // A refused message must still be read to its end. This keeps that from filling the link.
   bool MayDrop(size_t bytes);
 

@@ -9,6 +9,10 @@ namespace underway::write {
 namespace {
 
 constexpr auto kLeastInterval = std::chrono::milliseconds(20);
+// Within the ten seconds by which a pin outlasts what sessions are promised.
+constexpr auto kRecentFor = std::chrono::seconds(8);
+// Those of a minute then fit in apply::Pins::kMaxPins.
+constexpr auto kReservedInterval = std::chrono::milliseconds(16);
 
 }  // namespace
 
@@ -22,7 +26,30 @@ void Pinner::Request() {
   if (!services_.replica.AllMembersRead(kSetVersion4)) {
     Fail(Code::kIllegalOperation, "snapshot reads need every member to run release 0.4.0 or later");
   }
-  services_.replica.SendToLeader(std::string(effect::kPinRequest));
+  const auto ask = [this] { services_.replica.SendToLeader(std::string(effect::kPinRequest)); };
+  if (FirstRecent() != kMaxPosition) return ask();
+  services_.replica.LeaderRead(
+      [this, ask, asked = Clock::now()](const std::optional<Error>& error) {
+        if (error) return;
+        {
+          const std::lock_guard lock(mutex_);
+          if (asked >= recent_until_) {  // Otherwise another round has just answered.
+            first_recent_ = services_.replica.applied() + 1;
+            recent_until_ = asked + kRecentFor;
+          }
+        }
+        services_.quick.Post(ask);
+      });
+}
+
+Position Pinner::FirstRecent() {
+  const std::lock_guard lock(mutex_);
+  return Clock::now() < recent_until_ ? first_recent_ : kMaxPosition;
+}
+
+Clock::time_point Pinner::ReserveTime() {
+  const std::lock_guard lock(mutex_);
+  return reserved_ = std::max(Clock::now(), reserved_ + kReservedInterval);
 }
 
 void Pinner::OnRequest() {
