@@ -11,6 +11,8 @@
 #include <atomic>
 #include <memory>
 
+#include "engine/pin_choice.h"
+
 namespace underway::engine {
 
 class FilterChoice : public rocksdb::TableFactory {
@@ -44,7 +46,7 @@ class FilterChoice : public rocksdb::TableFactory {
 
   static TableFactory* NewFactory(rocksdb::BlockBasedTableOptions& options, bool partitioned) {
     options.partition_filters = partitioned;
-    return rocksdb::NewBlockBasedTableFactory(options);
+    return new PinChoice(options);
   }
 
   const std::unique_ptr<TableFactory> whole_, partitioned_;

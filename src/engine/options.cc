@@ -13,6 +13,7 @@
 #include "engine/bloom_filter.h"
 #include "engine/filter_choice.h"
 #include "engine/memtable.h"
+#include "engine/pin_choice.h"
 #include "engine/upkeep_collector.h"
 
 namespace underway::engine {
@@ -100,13 +101,11 @@ rocksdb::ColumnFamilyOptions FamilyOptions(const FamilyTraits& traits,
   table.checksum = rocksdb::kXXH3;
   table.index_type = rocksdb::BlockBasedTableOptions::kTwoLevelIndexSearch;
   table.cache_index_and_filter_blocks = true;
-  table.pin_l0_filter_and_index_blocks_in_cache = true;  // Every miss asks each of these files.
-
-  // Index keys can be long and alike, and the top of each table's index is pinned in the cache.
-  if (!traits.point_reads) {
-    table.index_block_restart_interval = 8;
-    table.flush_block_policy_factory = std::make_shared<BlockEnds>();
-  }
+  // Otherwise a table's index holds its last key whole, however long.
+  table.index_shortening =
+      rocksdb::BlockBasedTableOptions::IndexShorteningMode::kShortenSeparatorsAndSuccessor;
+  table.flush_block_policy_factory = std::make_shared<BlockEnds>();
+  if (!traits.point_reads) table.index_block_restart_interval = 8;  // Index keys are often alike.
 
   rocksdb::ColumnFamilyOptions options;
   if (traits.point_reads) {
@@ -119,7 +118,7 @@ rocksdb::ColumnFamilyOptions FamilyOptions(const FamilyTraits& traits,
   if (traits.whole_filters && cache->GetCapacity() >= kWholeFiltersBytes) {
     options.table_factory = std::make_shared<FilterChoice>(table);
   } else {
-    options.table_factory.reset(rocksdb::NewBlockBasedTableFactory(table));
+    options.table_factory = std::make_shared<PinChoice>(table);
   }
   options.memtable_factory = NewMemtableFactory();
   options.write_buffer_size = kNeverFullBytes;

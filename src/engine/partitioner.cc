@@ -1,11 +1,19 @@
 #include "engine/partitioner.h"
 
+#include <algorithm>
+#include <utility>
+
 #include "base/coding.h"
 
 namespace underway::engine {
 namespace {
 
 constexpr uint64_t kSharedTableBytes = 1 << 20;
+// Shorter keys in a table's index take a small part of the table's own size.
+constexpr size_t kLongSeparatorBytes = 128;
+constexpr size_t kMostIndexBytes = 16 << 20;
+// A table's first and last key stay in memory, so it must hold more than a few of the longest.
+constexpr size_t kLeastSeparators = 4;
 
 class Partitioner final : public rocksdb::SstPartitioner {
  public:
@@ -14,6 +22,7 @@ class Partitioner final : public rocksdb::SstPartitioner {
   const char* Name() const override { return "underway.partitioner"; }
 
   rocksdb::PartitionerResult ShouldPartition(const rocksdb::PartitionerRequest& request) override {
+    if (FillsIndex(request)) return rocksdb::kRequired;
     const uint32_t last = LoadBigEndian32(request.prev_user_key->data());
     const uint32_t next = LoadBigEndian32(request.current_user_key->data());
     if (last == next) return rocksdb::kNotRequired;
@@ -28,7 +37,24 @@ class Partitioner final : public rocksdb::SstPartitioner {
   }
 
  private:
+  // The file grows when a block ends, which RocksDB learns as it adds the key after that block.
+  bool FillsIndex(const rocksdb::PartitionerRequest& request) {
+    const uint64_t file_bytes = request.current_output_file_size;
+    const uint64_t before = std::exchange(file_bytes_, file_bytes);
+    const rocksdb::Slice& key = *request.current_user_key;
+    const size_t shared =
+        key.size() < kLongSeparatorBytes ? 0 : key.difference_offset(*request.prev_user_key);
+    const size_t separator = std::exchange(shared_, shared);
+    if (file_bytes < before) index_bytes_ = 0;
+    if (file_bytes <= before || separator < kLongSeparatorBytes) return false;
+    index_bytes_ += separator;
+    return index_bytes_ >= std::max(kMostIndexBytes, kLeastSeparators * separator);
+  }
+
   const Partitioning::PrefixIds building_;
+  uint64_t file_bytes_ = 0;
+  size_t shared_ = 0;       // By the keys of the last request.
+  size_t index_bytes_ = 0;  // Of this table's long separators.
 };
 
 }  // namespace

@@ -3,6 +3,9 @@
 // A table ends with its prefix, so that freeing a prefix unlinks tables. But every flush costs time
 // for every table, so small prefixes share one. None spans a target that is being built, whose
 // ingests must reach the last level.
+//
+// A table also ends once its index is large. That is built in memory, and keys that are long and
+// alike fill it while they add little to the file.
 #pragma once
 
 #include <rocksdb/sst_partitioner.h>

@@ -60,8 +60,7 @@ void TableBuilder::Add(PaddedKey padded, std::string_view value) {
   CHECK(entries_ == 0 || IsBefore(last, key, shared));
   // A block's key in the index is at or above its last, and below the next block's first.
   if (data_.size() >= options_.block_size &&
-      (filtered_ || !BlockEnds::RunsOn(shared, entries_ - ended_entries_,
-                                       key_bytes_ + value_bytes_ - ended_bytes_))) {
+      !BlockEnds::RunsOn(shared, entries_ - ended_entries_, data_.size())) {
     EndDataBlock(shared + 1 < key.size() ? key.substr(0, shared + 1) : last);
   }
   if (filtered_) AddToFilter(key);
@@ -124,7 +123,6 @@ void TableBuilder::EndDataBlock(std::string_view separator) {
   places_.clear();
   ++data_blocks_;
   ended_entries_ = entries_;
-  ended_bytes_ = key_bytes_ + value_bytes_;
   if (index_.size() < options_.metadata_block_size) return;
   Hold(index_partitions_, {std::string(index_.last_key()), std::string(index_.Finish())});
 }

@@ -75,7 +75,7 @@ class TableBuilder {
   ByteBuffer output_;
   uint64_t appended_ = 0, held_bytes_ = 0;
   uint64_t entries_ = 0, data_blocks_ = 0, key_bytes_ = 0, value_bytes_ = 0;
-  uint64_t ended_entries_ = 0, ended_bytes_ = 0;  // Before the block being filled.
+  uint64_t ended_entries_ = 0;  // Before the block being filled.
   std::string first_index_key_;
   bool distinct_;
 };

@@ -1,0 +1,23 @@
+# KB76: long keys that began alike took all memory, again at each start
+
+**Found by** an independent, model-run check of the limits.
+
+**How it showed.** 45,000 `_id`s of 8 KB with a common beginning, or 13 documents with compound index keys of 4.3 MB, took all three members
+past 3 GiB.
+
+**Cause.** A table's index has a separator for each block, as long as what its neighbours share. RocksDB builds it in memory, several times
+over, and ends a table by its file's size, which such keys hardly raise. Blocks ran on only in index families, and by raw size, so not
+for keys of megabytes. The top of every index was pinned in the cache, past its capacity.
+
+**Fix.** None of it changes the format.
+
+- Blocks run on in every family, by their encoded size and in proportion to the shared prefix.
+- A compaction ends a table once its long separators take 16 MiB. The last separator is shortened too.
+- Tables are opened without pins once the cache is an eighth past its capacity.
+
+Hashing long keys was rejected: it changes order, uniqueness and the format.
+
+**Test.** The four `LongKeysTest`s.
+
+**Cost.** A read among `_id`s that share 512 bytes or more decodes a block of up to 64 of them. A compaction compares neighbouring keys of
+128 bytes or more. Reads of unpinned tables cost more cache lookups.
