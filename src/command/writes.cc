@@ -210,8 +210,13 @@ void ProjectImage(Call& call, int64_t now_millis, std::optional<bson::Document> 
     projected = TryProjection(call, now_millis, image, brief);
   } catch (const TooLongForInline&) {
     call.op().SetInline(false);
+    // `next` is back on the network thread, where a long write must not stay.
+    const auto back = [next](Call& call, const Projected& projected) {
+      call.op().SetInline(true);
+      next(call, projected);
+    };
     return call.service().query_pool().Post(
-        [&call, now_millis, image = std::move(image), resume = call.Await<Projected>(next)] {
+        [&call, now_millis, image = std::move(image), resume = call.Await<Projected>(back)] {
           resume(TryProjection(call, now_millis, image, call.op()));
         });
   }

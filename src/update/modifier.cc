@@ -1,13 +1,12 @@
 // The field operators. Those for arrays are in array_modifiers.cc.
 #include "update/modifier.h"
 
-#include <atomic>
-
 #include "base/error.h"
 #include "base/types.h"
 #include "bson/compare.h"
 #include "expr/number.h"
 #include "expr/path.h"
+#include "update/timestamps.h"
 
 namespace underway::update {
 namespace {
@@ -54,15 +53,9 @@ Modifier ParseExtreme(const Element& field, const Variables&) {
 
 Value CurrentDate(const Site& site) { return site.arena.Date(WallMillis()); }
 
-// Each is greater than the last that this process gave.
 Value CurrentTimestamp(const Site& site) {
-  static std::atomic<uint64_t> last = 0;
-  const uint64_t second = static_cast<uint64_t>(WallMillis() / 1000) << 32;
-  uint64_t seen = last.load();
-  while (!last.compare_exchange_weak(seen, std::max(seen, second) + 1)) {
-  }
   std::string bytes;
-  PutFixed(bytes, std::max(seen, second) + 1);
+  PutFixed(bytes, NextTimestamp());
   return site.arena.Copy({Type::kTimestamp, bytes});
 }
 

@@ -16,6 +16,8 @@ constexpr auto kPassInterval = std::chrono::seconds(1);
 // One batch is in flight at a time, so expiry goes no faster than the set commits.
 constexpr size_t kBatchDocuments = 500;
 constexpr size_t kBatchBytes = 4 << 20;
+// For a collection that a statement holds. The other collections wait meanwhile.
+constexpr auto kLongestHold = std::chrono::milliseconds(500);
 
 metrics::Counter expired("underway_expired_documents_total", "Documents that TTL indexes deleted.");
 
@@ -45,12 +47,7 @@ class Expiry {
 
   void operator()(const std::stop_token& stop) {
     do {
-      try {
-        Round(stop);
-      } catch (const Error& error) {
-        resume_at_.clear();
-        LogInfo("documents expire later: {}", error.what());
-      }
+      Round(stop);
     } while (!resume_at_.empty() && !stop.stop_requested());
   }
 
@@ -67,13 +64,19 @@ class Expiry {
                              {.cancelled = [&stop] { return stop.stop_requested(); }});
     for (const auto& [ns, definition] : expiring) {
       for (const catalog::Index& index : definition->indexes) {
-        if (stop.stop_requested()) return;
+        if (stop.stop_requested() || replica_.WritableTerm() == 0) return;
         if (!index.spec.expire_after_seconds || index.state != catalog::IndexState::kCommitted)
           continue;
         const auto behind = backlog.find(index.id);
         if (behind == backlog.end() && !all) continue;
-        Delete(definition,
-               Choose(*definition, index, behind == backlog.end() ? "" : behind->second));
+        // One collection's trouble is no reason for the others to wait.
+        try {
+          Delete(definition,
+                 Choose(*definition, index, behind == backlog.end() ? "" : behind->second));
+        } catch (const Error& error) {
+          resume_at_.erase(index.id);
+          LogInfo("documents of {} expire later: {}", ns, error.what());
+        }
       }
     }
   }
@@ -113,8 +116,11 @@ class Expiry {
               const std::vector<bson::Document>& filters) {
     if (filters.empty()) return;
     const runtime::Task::Suspension writes;
-    Request request{
-        .ns = definition->ns, .verb = Verb::kDelete, .ordered = false, .only_under = definition};
+    Request request{.ns = definition->ns,
+                    .verb = Verb::kDelete,
+                    .ordered = false,
+                    .longest_wait = kLongestHold,
+                    .only_under = definition};
     for (const bson::Document& filter : filters) request.statements.push_back({.filter = filter});
     Operation operation;
     const auto done = std::make_shared<std::promise<Outcome>>();
@@ -123,7 +129,6 @@ class Expiry {
     const Outcome outcome = done->get_future().get();
     for (const StatementResult& result : outcome.results) expired.Add(result.matched);
     if (outcome.overloaded) Fail(Code::kOperationFailed, "too many writes are waiting");
-    // A change to one collection is no reason for the others to wait.
     if (outcome.error && outcome.error->code() != Code::kConflictingOperationInProgress) {
       throw Error(*outcome.error);
     }

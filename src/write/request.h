@@ -38,6 +38,9 @@ struct Statement {
 // As a command's comment, which every driver can send, it sets Request::may_run_as_job.
 inline constexpr std::string_view kRunAsJob = "runAsJob";
 
+// How long work may wait for its turn before it fails.
+inline constexpr Clock::duration kLongestWait = std::chrono::seconds(10);
+
 // Makes a request run once, however often it is sent.
 struct Retry {
   std::string session;  // Any bytes that name the session and its user.
@@ -53,7 +56,8 @@ struct Request {
   int64_t now_millis = WallMillis();  // $$NOW.
   std::optional<Retry> retry;
   ClientId client = 0;
-  bool may_refuse = true;       // For overload. Not if the client will never hear of it.
+  bool may_refuse = true;  // For overload. Not if the client will never hear of it.
+  Clock::duration longest_wait = kLongestWait;
   bool may_run_as_job = false;  // A statement too large to be atomic is refused otherwise.
   // If set, no statement takes effect once the collection has another definition.
   std::shared_ptr<const catalog::Collection> only_under;

@@ -12,7 +12,8 @@ void Resumable::Park(const Wait& wait) {
   waiting_since_ = waiting_since_.value_or(Clock::now());
   services_.Park(
       term_, wait, *waiting_since_, [self] { self->Resume(); },
-      [self](std::optional<Error> error) { self->Finish(std::move(error)); });
+      [self](std::optional<Error> error) { self->Finish(std::move(error)); },
+      request_.longest_wait);
 }
 
 void Resumable::CreateCollection() {

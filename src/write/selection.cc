@@ -5,6 +5,7 @@
 
 #include "base/coding.h"
 #include "base/pages.h"
+#include "bson/fields.h"
 #include "bson/key.h"
 
 namespace underway::write {
@@ -45,8 +46,13 @@ Selection::Selection(const Action& action, const Basis& basis, Services& service
       feed_(services.sequencer, basis, [this](const Batch& batch) { return Disturbs(batch); }),
       following_(operation.deadline()) {
   if (sorted_) {
-    plan_sort_.emplace(action.statement().sort);
-    feed_sort_.emplace(action.statement().sort);
+    const bson::View sort = action.statement().sort;
+    if (sort.front().name == "$natural" && sort.Count() == 1) {
+      backward_ = bson::ExactInteger(sort.front().value) == -1;
+    } else {
+      plan_sort_.emplace(sort);
+      feed_sort_.emplace(sort);
+    }
     plan_limit_ = kFirstSortLimit;
   }
   OpenPlan();
@@ -250,7 +256,14 @@ std::optional<Selection::Match> Selection::Evaluate(std::optional<bson::View> do
 Selection::Match Selection::EvaluateMatch(bson::View document,
                                           std::optional<query::SortKey>& sort) const {
   if (multi_) return {.proposal = action_.EvaluateMatch(document, *rules_)};
-  return {.sort_key = std::string(sort ? sort->Of(document) : "")};
+  return {.sort_key = sorted_ ? SortKeyOf(document, sort) : ""};
+}
+
+std::string Selection::SortKeyOf(bson::View document, std::optional<query::SortKey>& sort) const {
+  if (sort) return std::string(sort->Of(document));
+  store::DocumentKey natural;
+  natural.Assign(planned_at_->Find(ns_)->layout().live, document);
+  return std::string(natural.bytes());
 }
 
 void Selection::Record(const std::string& id_key, std::optional<Match> match) {
@@ -299,8 +312,9 @@ void Selection::Totals::Add(const Proposal& proposal, int64_t times) {
 
 Selection::Matches::const_iterator Selection::Choice() const {
   if (!sorted_) return matches_.begin();
-  return std::min_element(matches_.begin(), matches_.end(), [](const auto& a, const auto& b) {
-    return a.second.sort_key < b.second.sort_key;
+  return std::min_element(matches_.begin(), matches_.end(), [this](const auto& a, const auto& b) {
+    return backward_ ? b.second.sort_key < a.second.sort_key
+                     : a.second.sort_key < b.second.sort_key;
   });
 }
 

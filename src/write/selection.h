@@ -104,6 +104,7 @@ class Selection {
   bool MayBeMatch(std::string_view id_key) const;
   std::optional<Match> Evaluate(std::optional<bson::View> document,
                                 std::optional<query::SortKey>& sort) const;
+  std::string SortKeyOf(bson::View document, std::optional<query::SortKey>& sort) const;
   Match EvaluateMatch(bson::View document, std::optional<query::SortKey>& sort) const;
   void Record(const std::string& id_key, std::optional<Match> match);
   void Forget(Matches::iterator match);
@@ -121,6 +122,7 @@ class Selection {
   const bool sorted_;
   // One each for the plan's documents and the feed's, which two threads evaluate at once.
   std::optional<query::SortKey> plan_sort_, feed_sort_;
+  bool backward_ = false;  // The sort is {$natural: -1}. Neither is set for either direction.
   Permit& permit_;
 
   const std::shared_ptr<const store::Snapshot> planned_at_;

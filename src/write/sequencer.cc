@@ -92,6 +92,9 @@ Sequenced Sequencer::Sequence(std::span<Part> parts, Batches& forgotten) {
   Trim(forgotten, parts.size());
   if (verdict != Verdict::kAccepted) return {verdict};
   if (std::string& payload = parts.front().submission.payload; !payload.empty()) {
+    if (timestamps_.Lapsed() && replica_.AllMembersRead(kSetVersion6)) {
+      timestamps_.Renew([this](std::string record) { Propose(std::move(record)); });
+    }
     const Position position = Propose(std::move(payload));
     for (const Part& part : parts) {
       const std::shared_ptr<Batch>& batch = part.submission.batch;
@@ -131,6 +134,7 @@ bool Sequencer::Leads(Term term) const {
 void Sequencer::Enter(Term term) {
   if (Leads(term)) return;
   if (term == 0 || term != replica_.WritableTerm()) throw NotPrimaryError();
+  timestamps_.TakeOver(*store_.Current());
   const std::lock_guard bases(bases_mutex_);
   term_ = term;
   tail_ = 0;

@@ -21,6 +21,7 @@
 #include "write/options.h"
 #include "write/overlay.h"
 #include "write/rules.h"
+#include "write/timestamp_lease.h"
 
 namespace underway::write {
 
@@ -129,6 +130,7 @@ class Sequencer {
   Position floor_ = 0;  // The overlay holds every entry after this.
   Overlay overlay_;
   std::vector<Feed*> feeds_;
+  TimestampLease timestamps_;
   // Unless 0, unapplied entries up to here keep the overlay past its limit. Read without the lock.
   alignas(64) std::atomic<Position> crowded_at_;
 

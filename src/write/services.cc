@@ -4,7 +4,6 @@ namespace underway::write {
 namespace {
 
 constexpr auto kMoment = std::chrono::milliseconds(10);
-constexpr auto kLongestWait = std::chrono::seconds(10);
 
 }  // namespace
 
@@ -19,13 +18,13 @@ void Services::Confirm(Term term, Position position, bool logged, Done done) {
 }
 
 void Services::Park(Term term, const Wait& wait, Clock::time_point since,
-                    std::function<void()> retry, const Done& give_up) {
+                    std::function<void()> retry, const Done& give_up, Clock::duration longest) {
   // Once the term is over every wait fails at once, and a stopped pool would retry on this stack.
   if (term == 0 || replica.WritableTerm() != term) {
     return give_up(NotPrimaryError());
   }
   const auto now = Clock::now();
-  if (now - since > kLongestWait) {
+  if (now - since > longest) {
     return give_up(Error(Code::kExceededTimeLimit, fmt::format("timed out: {}", wait.reason)));
   }
   Done resume = [this, retry = std::move(retry)](const std::optional<Error>&) {

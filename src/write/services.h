@@ -23,10 +23,10 @@ struct Services {
   // logged nothing has no commit to prove that this member still led, so it asks a quorum.
   void Confirm(Term term, Position position, bool logged, Done done);
 
-  // Runs `retry` in `quick` once the wait is over, or `give_up` if that has taken since `since`
-  // too long.
+  // Runs `retry` in `quick` once the wait is over, or `give_up` if that has taken longer than
+  // `longest` since `since`.
   void Park(Term term, const Wait& wait, Clock::time_point since, std::function<void()> retry,
-            const Done& give_up);
+            const Done& give_up, Clock::duration longest = kLongestWait);
 
   store::Store& store;
   replica::Replica& replica;

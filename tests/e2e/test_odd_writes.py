@@ -95,3 +95,17 @@ def test_a_positional_projection_of_the_new_document_is_refused_before_the_write
         db.c.find_one_and_update(*pay, return_document=True)
     assert failure.value.code == 2
     assert db.c.find_one_and_update(*pay) == {"_id": 1, "lines": [{"open": 1, "n": 1}]}
+
+
+def test_timestamps_grow_from_one_leader_to_the_next(make_set):
+    members = make_set(3)
+    stamp = {"$currentDate": {"at": {"$type": "timestamp"}}}
+    stamps = []
+    for _ in range(4):
+        for _ in range(3):
+            collection = members.client.test.c
+            found = collection.find_one_and_update({}, stamp, upsert=True, return_document=True)
+            stamps.append(found["at"])
+        members.wait_until_healthy()
+        members.leader().client.admin.command("replSetStepDown", 1)
+    assert stamps == sorted(set(stamps))

@@ -103,6 +103,18 @@ TEST_F(SelectionTest, AStatementThatChangesTooManyIsRefused) {
   EXPECT_EQ(Change("{'_id': {'$gt': 0}}", "{'$inc': {'n': 1}}").modified, kAtomicDocuments);
 }
 
+TEST_F(SelectionTest, ASortMayBeNatural) {
+  InsertRange(0, 20);
+  for (const auto& [sort, id] : {std::pair("{'$natural': 1}", 0), {"{'$natural': -1}", 19}}) {
+    const bson::Document order = Doc(sort);
+    const StatementResult result =
+        Write({.ns = kNs, .verb = Verb::kDelete, .statements = {{.sort = order}}});
+    ASSERT_FALSE(result.error) << result.error->what();
+    EXPECT_EQ(Count(fmt::format("{{'_id': {}}}", id)), 0);
+  }
+  EXPECT_EQ(Count("{}"), 18);
+}
+
 TEST_F(SelectionTest, AChoiceByChanceIsNotTestedAgain) {
   std::vector<bson::Document> documents(100, Doc("{'lines': [0, 1]}"));
   Insert(documents);
