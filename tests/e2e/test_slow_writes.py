@@ -1,6 +1,7 @@
 """A write that never ends by itself holds up no more than it must."""
 
 import contextlib
+import functools
 from concurrent.futures import ThreadPoolExecutor
 from datetime import UTC, datetime, timedelta
 
@@ -9,12 +10,12 @@ from harness import wait_until
 from pymongo.errors import ExecutionTimeout, OperationFailure
 
 
-def added(term):
-    step = {"$add": ["$$value", term]}
-    return {"$reduce": {"input": {"$range": [0, 100_000]}, "initialValue": "$n", "in": step}}
+def repeated(step):
+    """It makes no value, so it reaches no limit on memory."""
+    return {"$reduce": {"input": {"$literal": [0] * 100}, "initialValue": "$n", "in": step}}
 
 
-ENDLESS = {"$expr": added(added(added(1)))}
+ENDLESS = {"$expr": functools.reduce(lambda step, _: repeated(step), range(8), "$n")}
 
 
 @contextlib.contextmanager
