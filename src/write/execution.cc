@@ -126,6 +126,8 @@ void Execution::Finish(std::optional<Error> error) {
     // "Not primary" would tell the client that nothing was written.
     if (logged_ && error->code() == Code::kNotWritablePrimary) {
       error.emplace(Code::kInterruptedDueToReplStateChange, "leadership ended during the write");
+    } else if (logged_ && error->code() == Code::kInterrupted) {
+      error.emplace(Code::kExceededTimeLimit, "interrupted: part of the write may take effect");
     }
     outcome_ = {.error = std::move(error)};
   }
@@ -199,7 +201,7 @@ void Execution::Step() {
     Submit(draft, std::move(results));
     return;
   }
-  if (request_.retry) Remember(draft, *request_.retry, 0, results);
+  if (request_.retry) Remember(draft, request_, 0, results);
   outcome_.results = std::move(results);
   grouped_ = std::move(owned);
 }
@@ -244,7 +246,7 @@ bool Execution::Fills(size_t bytes, size_t statements) const {
 
 bool Execution::TakeRemembered(Draft& draft) {
   if (!request_.retry) return false;
-  auto results = Recall(draft, *request_.retry, outcome_.results.size());
+  auto results = Recall(draft, request_, outcome_.results.size());
   if (!results) return false;
   results->resize(std::min(results->size(), request_.statements.size() - outcome_.results.size()));
   const Sequenced sequenced = draft.Submit();
@@ -350,7 +352,7 @@ bool Execution::MayUsePieces() const {
 
 Verdict Execution::Submit(Draft& draft, std::vector<StatementResult> results, const Feed* feed,
                           bool may_use_pieces) {
-  if (request_.retry) Remember(draft, *request_.retry, outcome_.results.size(), results);
+  if (request_.retry) Remember(draft, request_, outcome_.results.size(), results);
   const bool logs = draft.has_effects();
   const size_t weight = draft.weight();
   std::unique_ptr<PieceWriter> piece_writer;

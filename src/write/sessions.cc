@@ -1,11 +1,13 @@
 #include "write/sessions.h"
 
 #include "base/coding.h"
+#include "base/set_version.h"
 
 namespace underway::write {
 namespace {
 
 constexpr uint8_t kVersion = 1;
+constexpr uint8_t kVersionWithChecksum = 2;  // From kSetVersion6 on.
 // A transaction's beginning is stored as a record, with no results, of this statement.
 constexpr size_t kBeginning = UINT32_MAX;
 constexpr size_t kForgetPerEntry = 256;
@@ -15,6 +17,7 @@ enum Flag : uint8_t { kMatched = 1, kModified = 2, kUpserted = 4, kImage = 8, kE
 struct Header {
   int64_t txn_number;
   Position written_after;
+  std::optional<uint32_t> checksum;  // Of the statements whose results follow.
 };
 
 std::string RecordKey(const Retry& retry, size_t first) {
@@ -25,17 +28,35 @@ std::string RecordKey(const Retry& retry, size_t first) {
 
 std::string Encode(const Header& header) {
   std::string record;
-  PutFixed(record, kVersion);
+  PutFixed(record, header.checksum ? kVersionWithChecksum : kVersion);
   PutVarint(record, static_cast<uint64_t>(header.txn_number));
   PutVarint(record, header.written_after.number());
+  if (header.checksum) PutFixed(record, *header.checksum);
   return record;
 }
 
 Header GetHeader(Reader& in) {
-  if (in.Fixed<uint8_t>() != kVersion) {
+  const auto version = in.Fixed<uint8_t>();
+  if (version != kVersion && version != kVersionWithChecksum) {
     Fail(Code::kUnsupportedFormat, "a session record is from a newer release");
   }
-  return {static_cast<int64_t>(in.Varint()), Position(in.Varint())};
+  Header header{static_cast<int64_t>(in.Varint()), Position(in.Varint())};
+  if (version == kVersionWithChecksum) header.checksum = in.Fixed<uint32_t>();
+  return header;
+}
+
+// Of up to `count` statements. It is stored, so what it covers must never change.
+uint32_t ChecksumOf(const Request& request, size_t first, size_t count) {
+  uint64_t sum = Checksum(request.ns, static_cast<uint64_t>(request.verb));
+  for (size_t i = first; i < std::min(first + count, request.statements.size()); ++i) {
+    const Statement& s = request.statements[i];
+    sum += 2 * static_cast<uint64_t>(s.image) + (s.upsert ? 1 : 0);
+    for (const std::string_view part : {s.document.bytes(), s.filter.bytes(), s.update.bytes(),
+                                        s.array_filters.bytes(), s.sort.bytes()}) {
+      sum = Checksum(part, sum);
+    }
+  }
+  return static_cast<uint32_t>(sum);
 }
 
 // A retryable statement touches one document at most, so its counts are flags.
@@ -70,29 +91,64 @@ StatementResult GetResult(Reader& in) {
   return result;
 }
 
+struct Record {
+  std::optional<uint32_t> checksum;
+  std::vector<StatementResult> results;
+};
+
+std::optional<Record> Find(Draft& draft, const Retry& retry, size_t first) {
+  if (first > 0) Find(draft, retry, 0);  // For the newest transaction number.
+  const auto bytes = draft.GetSession(RecordKey(retry, first));
+  if (!bytes) return std::nullopt;
+  Reader in(*bytes);
+  const Header header = GetHeader(in);
+  if (header.txn_number < retry.txn_number) return std::nullopt;
+  if (header.txn_number > retry.txn_number) {
+    Fail(Code::kTransactionTooOld, "txnNumber {} is less than the session's last, {}",
+         retry.txn_number, header.txn_number);
+  }
+  Record record{header.checksum};
+  while (!in.done()) record.results.push_back(GetResult(in));
+  return record;
+}
+
+void Stage(Draft& draft, const Retry& retry, size_t first, std::optional<uint32_t> checksum,
+           std::span<const StatementResult> results) {
+  std::string record = Encode({retry.txn_number, draft.basis().snapshot->position(), checksum});
+  for (const StatementResult& result : results) PutResult(record, result);
+  draft.StageSession(RecordKey(retry, first), std::move(record));
+}
+
 }  // namespace
 
 std::optional<std::vector<StatementResult>> Recall(Draft& draft, const Retry& retry, size_t first) {
-  if (first > 0) Recall(draft, retry, 0);  // For the newest transaction number.
-  const auto record = draft.GetSession(RecordKey(retry, first));
-  if (!record) return std::nullopt;
-  Reader in(*record);
-  const int64_t txn_number = GetHeader(in).txn_number;
-  if (txn_number < retry.txn_number) return std::nullopt;
-  if (txn_number > retry.txn_number) {
-    Fail(Code::kTransactionTooOld, "txnNumber {} is less than the session's last, {}",
-         retry.txn_number, txn_number);
-  }
-  std::vector<StatementResult> results;
-  while (!in.done()) results.push_back(GetResult(in));
-  return results;
+  std::optional<Record> record = Find(draft, retry, first);
+  return record ? std::optional(std::move(record->results)) : std::nullopt;
 }
 
 void Remember(Draft& draft, const Retry& retry, size_t first,
               std::span<const StatementResult> results) {
-  std::string record = Encode({retry.txn_number, draft.basis().snapshot->position()});
-  for (const StatementResult& result : results) PutResult(record, result);
-  draft.StageSession(RecordKey(retry, first), std::move(record));
+  Stage(draft, retry, first, std::nullopt, results);
+}
+
+std::optional<std::vector<StatementResult>> Recall(Draft& draft, const Request& request,
+                                                   size_t first) {
+  std::optional<Record> record = Find(draft, *request.retry, first);
+  if (!record) return std::nullopt;
+  if (record->checksum && record->checksum != ChecksumOf(request, first, record->results.size())) {
+    Fail(Code::kConflictingOperationInProgress,
+         "another write of this session has txnNumber {}: await each before you send the next",
+         request.retry->txn_number);
+  }
+  return std::move(record->results);
+}
+
+void Remember(Draft& draft, const Request& request, size_t first,
+              std::span<const StatementResult> results) {
+  std::optional<uint32_t> checksum;
+  if (draft.basis().set_version >= kSetVersion6)
+    checksum = ChecksumOf(request, first, results.size());
+  Stage(draft, *request.retry, first, checksum, results);
 }
 
 void RememberBeginning(Draft& draft, const Retry& transaction) {

@@ -22,6 +22,13 @@ std::optional<std::vector<StatementResult>> Recall(Draft& draft, const Retry& re
 void Remember(Draft& draft, const Retry& retry, size_t first,
               std::span<const StatementResult> results);
 
+// The same for a request that has a Retry. Recall also throws kConflictingOperationInProgress if
+// other statements ran under its number.
+std::optional<std::vector<StatementResult>> Recall(Draft& draft, const Request& request,
+                                                   size_t first);
+void Remember(Draft& draft, const Request& request, size_t first,
+              std::span<const StatementResult> results);
+
 // Stages the record that a transaction has begun, so that no leader begins its number again.
 // Throws UsedNumberError or kTransactionTooOld unless the number is the session's greatest yet.
 void RememberBeginning(Draft& draft, const Retry& transaction);

@@ -1,10 +1,12 @@
 """What particular drivers leave out, and members make up for."""
 
 import pytest
+from bson import Int64
 from harness import wait_until
 from raw_wire import MORE_TO_COME, Raw, ask, message
-from transaction_tools import no_room_for_large_messages
+from transaction_tools import RawTransaction, insert, no_room_for_large_messages
 
+ANY_ONE = {"q": {}, "limit": 1}
 ANY_MEMBER = {"$readPreference": {"mode": "secondaryPreferred"}}
 
 
@@ -85,3 +87,16 @@ def test_a_large_write_waits_for_room_if_its_client_would_not_send_it_again(lone
             assert modern.ask(message(large_insert("refused")))["code"] == 262
         assert tool.receive().get("n") == 1
         assert unacknowledged.command({"count": "unheard"})["n"] == 1
+
+
+@pytest.mark.parametrize(
+    "other",
+    [insert("elsewhere", 1, 2), insert("once", 1, 3), {"delete": "once", "deletes": [ANY_ONE]}],
+)
+def test_another_write_with_the_same_number_is_not_taken_for_a_retry(lone, other):
+    """The Node.js driver gives one number to writes that a session sends together."""
+    lone.client.test.once.drop()
+    number = {"lsid": RawTransaction().fields["lsid"], "txnNumber": Int64(1)}
+    assert ask(lone, insert("once", 1, 2) | number)["n"] == 2
+    assert ask(lone, other | number).get("code") == 117
+    assert ask(lone, insert("once", 1, 2) | number)["n"] == 2
