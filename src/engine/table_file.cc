@@ -85,11 +85,7 @@ TableFile::Handle TableFile::Block::NextHandle() {
 TableFile::TableFile(rocksdb::FileSystem& files, std::string path, uint64_t size,
                      std::string_view begin)
     : path_(std::move(path)), size_(size) {
-  // A missing file is no sign of damage: a compaction may have replaced it.
-  if (const rocksdb::Status status = files.NewRandomAccessFile(path_, {}, &file_, nullptr);
-      !status.ok()) {
-    Fail(Code::kFileStreamFailed, "cannot open {}: {}", path_, status.ToString());
-  }
+  Require(files.NewRandomAccessFile(path_, {}, &file_, nullptr), "open " + path_);
   file_->Hint(rocksdb::FSRandomAccessFile::kRandom);  // The kernel would take megabytes at once.
   const std::string_view footer = Read({size - sst::kFooterBytes, sst::kFooterBytes}, scratch_);
   if (Load<uint64_t>(&footer[sst::kVersionOffset + sizeof(uint32_t)]) != sst::kMagic) Damaged();

@@ -12,6 +12,7 @@ namespace {
 
 using rocksdb::IOStatus;
 
+constexpr int kReadTries = 3;
 constexpr size_t kMaxInlineReadBytes = 512 << 10;
 // A short request would copy a larger value only to give up, and copy it again as a long one.
 constexpr size_t kMaxShortReadBytes = 1 << 20;
@@ -42,6 +43,7 @@ class ReadOnlyFile : public rocksdb::FSRandomAccessFile {
     if (size > kMaxInlineReadBytes && AvoidsDisk()) return Refuse();
     int flags = AvoidsDisk() ? RWF_NOWAIT : 0;
     size_t done = 0;
+    int failures = 0;
     while (done < size) {
       const iovec rest{scratch + done, size - done};
       const ssize_t got = preadv2(fd_, &rest, 1, static_cast<off_t>(offset + done), flags);
@@ -54,7 +56,10 @@ class ReadOnlyFile : public rocksdb::FSRandomAccessFile {
       } else if (got == 0) {
         break;
       } else if (errno != EINTR) {
-        return FromErrno(path_);
+        const bool of_medium = errno == EIO || errno == EBADMSG || errno == EUCLEAN;
+        IOStatus failure = FromErrno(path_);
+        if (!of_medium || !DeviceAnswers()) return failure;
+        if (++failures == kReadTries) return IOStatus::Corruption(failure.ToString());
       }
     }
     *result = {scratch, done};
@@ -78,6 +83,13 @@ class ReadOnlyFile : public rocksdb::FSRandomAccessFile {
   }
 
  private:
+  // A bad sector leaves an end of the file readable, and an outage does not.
+  bool DeviceAnswers() const {
+    posix_fadvise(fd_, 0, 0, POSIX_FADV_DONTNEED);
+    char byte = 0;
+    return pread(fd_, &byte, 1, 0) == 1 || pread(fd_, &byte, 1, lseek(fd_, 0, SEEK_END) - 1) == 1;
+  }
+
   const std::string path_;
   const int fd_;
 };

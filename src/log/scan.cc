@@ -117,11 +117,12 @@ size_t FindRestart(const std::vector<Head>& heads, size_t from, Position unneede
 
 }  // namespace
 
-std::string ReadOrNothing(const File& file, uint64_t offset, size_t size) {
+std::string ReadOrNothing(File& file, uint64_t offset, size_t size) {
   for (int tries = 0; tries < kReadTries; ++tries) {
     try {
       return file.Read(offset, std::min<uint64_t>(size, file.Size()));
     } catch (const Error&) {
+      file.DropCache();
       if (!Reads(file, 0) && !Reads(file, file.Size() - 1)) throw;
     }
   }

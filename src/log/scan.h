@@ -21,7 +21,7 @@ inline constexpr uint64_t kScanBytes = 32 << 20;
 
 // Bytes that fail to read again and again, while others of the file do read, count as damaged ones.
 // If none reads, that says nothing about the bytes, and it throws.
-std::string ReadOrNothing(const File& file, uint64_t offset, size_t size);
+std::string ReadOrNothing(File& file, uint64_t offset, size_t size);
 
 struct Scanned {
   Contents contents;

@@ -15,6 +15,7 @@
 #include "member/faults.h"
 #include "member/repair.h"
 #include "member/store_machine.h"
+#include "query/temporary_file.h"
 #include "raft/config.h"
 #include "replica/directory.h"
 #include "replica/log_tail.h"
@@ -94,7 +95,8 @@ replica::Options ReplicaOptions(const Options& options) {
           .second_key = ReadKey(options.second_key_file),
           .tls = options.tls,
           .newest_format = catalog::kNewestFormat,
-          .set_version = options.set_version};
+          .set_version = options.set_version,
+          .make_room = query::TemporaryFile::RevokeAll};
 }
 
 std::unique_ptr<store::Store> TakeOver(const DirectoryLock& directory_lock, const Options& options,
@@ -132,6 +134,7 @@ struct Member::Impl {
              {.memory_bytes = options.job_memory_bytes,
               .threads = options.threads,
               .progress_file = options.directory / kJobProgressName}) {
+    machine.FollowSetVersion([this] { return replica.set_version(); });
     applier.FollowSetVersion([this] { return replica.set_version(); });
   }
 

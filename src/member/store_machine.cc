@@ -17,9 +17,16 @@ void StoreMachine::Apply(std::span<const Committed> entries) {
     applier_.Apply(entries);
   } catch (const Error& error) {
     if (error.code() != Code::kDataCorruptionDetected) throw;
-    // Damaged files are dealt with where the store finds them.
+    // Other damaged files are reported where the store finds them.
+    store_.RecheckSideBuffers();
     throw store::Misfit(error);
   }
+}
+
+Position StoreMachine::Checkpoint(const std::filesystem::path& directory) {
+  const Position position = store_.Checkpoint(directory);
+  store_.MarkCheckpoint(directory, set_version_());
+  return position;
 }
 
 std::string StoreMachine::ReadCheckpoint(const std::filesystem::path& file, uint64_t offset,

@@ -16,14 +16,17 @@ class StoreMachine final : public replica::StateMachine {
   StoreMachine(store::Store& store, apply::Applier& applier, Around around_install)
       : store_(store), applier_(applier), around_install_(std::move(around_install)) {}
 
+  // Before any checkpoint.
+  void FollowSetVersion(std::function<int()> set_version) { set_version_ = std::move(set_version); }
+
   Position AppliedPosition() override { return store_.Current()->position(); }
   Position DurablePosition() override { return store_.DurablePosition(); }
+  uint64_t ReserveBytes() override { return store_.ReserveBytes(); }
+  int LeastSetVersion() override { return store_.LeastSetVersion(); }
   void Sync() override { store_.Barrier(); }
   void OnLogSynced(Position position, bool last) override { store_.LimitFlushes(position, last); }
   void Apply(std::span<const Committed> entries) override;
-  Position Checkpoint(const std::filesystem::path& directory) override {
-    return store_.Checkpoint(directory);
-  }
+  Position Checkpoint(const std::filesystem::path& directory) override;
   std::string ReadCheckpoint(const std::filesystem::path& file, uint64_t offset,
                              size_t size) override;
   void Recheck(const std::filesystem::path& file) override { store_.Recheck(file); }
@@ -40,6 +43,7 @@ class StoreMachine final : public replica::StateMachine {
   store::Store& store_;
   apply::Applier& applier_;
   const Around around_install_;
+  std::function<int()> set_version_ = [] { return 0; };
 };
 
 }  // namespace underway::member

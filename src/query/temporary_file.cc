@@ -5,7 +5,10 @@
 #include <sys/statvfs.h>
 #include <unistd.h>
 
-#include <atomic>
+#include <mutex>
+#include <set>
+#include <tuple>
+#include <vector>
 
 #include "base/error.h"
 #include "base/operation.h"
@@ -15,14 +18,16 @@ namespace {
 
 constexpr uint64_t kFreeBytesLeft = 512 << 20;
 
-std::atomic<uint64_t> open_files = 0;
+std::mutex open_files_mutex;
+std::set<TemporaryFile*> open_files;
 
 // Tables have half of the descriptors, and connections a third.
 void CheckRoomForFile() {
   const Operation* const op = Operation::Current();
   rlimit files{};
   getrlimit(RLIMIT_NOFILE, &files);
-  if (op != nullptr && op->refusable() && open_files >= files.rlim_cur / 16) {
+  const std::lock_guard lock(open_files_mutex);
+  if (op != nullptr && op->refusable() && open_files.size() >= files.rlim_cur / 16) {
     throw OverloadError("sorts and groups have too many files open");
   }
 }
@@ -36,12 +41,38 @@ TemporaryFile::TemporaryFile(std::string_view directory) {
   file_ = mkostemp(path.data(), O_CLOEXEC);
   if (file_ < 0) FailErrno("create a file for a large sort");
   unlink(path.c_str());
-  ++open_files;
+  const std::lock_guard lock(open_files_mutex);
+  open_files.insert(this);
 }
 
 TemporaryFile::~TemporaryFile() {
+  {
+    const std::lock_guard lock(open_files_mutex);
+    open_files.erase(this);
+  }
   close(file_);
-  --open_files;
+}
+
+// Through descriptors of its own, since freeing a large file takes time.
+void TemporaryFile::RevokeAll() {
+  std::vector<int> revoked;
+  {
+    const std::lock_guard lock(open_files_mutex);
+    for (TemporaryFile* each : open_files) {
+      if (!each->revoked_.exchange(true)) revoked.push_back(fcntl(each->file_, F_DUPFD_CLOEXEC, 0));
+    }
+  }
+  for (const int file : revoked) {
+    if (file < 0) continue;
+    std::ignore = ftruncate(file, 0);
+    close(file);
+  }
+}
+
+// After each use, which may have met the emptied file.
+void TemporaryFile::CheckNotRevoked() const {
+  if (revoked_)
+    Fail(Code::kOutOfDiskSpace, "the disk is nearly full, so a large sort lost its file");
 }
 
 void TemporaryFile::Append(std::string_view bytes) {
@@ -57,11 +88,13 @@ void TemporaryFile::Append(std::string_view bytes) {
     bytes.remove_prefix(written);
     size_ += written;
   }
+  CheckNotRevoked();
 }
 
 void TemporaryFile::Read(uint64_t offset, std::span<char> out) const {
   while (!out.empty()) {
     const ssize_t got = pread(file_, out.data(), out.size(), static_cast<off_t>(offset));
+    CheckNotRevoked();
     if (got <= 0) FailErrno("read the file of a large sort");
     out = out.subspan(got);
     offset += got;

@@ -2,6 +2,7 @@
 // crash. Nothing else ever reads it, so it carries no version.
 #pragma once
 
+#include <atomic>
 #include <cstdint>
 #include <span>
 #include <string_view>
@@ -20,9 +21,15 @@ class TemporaryFile {
   void Read(uint64_t offset, std::span<char> out) const;
   uint64_t size() const { return size_; }
 
+  // Empties every file, for a disk that is short of space. Whatever uses one then fails.
+  static void RevokeAll();
+
  private:
+  void CheckNotRevoked() const;
+
   int file_;
   uint64_t size_ = 0;
+  std::atomic<bool> revoked_ = false;
 };
 
 }  // namespace underway::query

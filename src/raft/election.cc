@@ -170,7 +170,10 @@ void Election::On(const MemberId& from, const Sender& sender, const VoteRequest&
                         ? request.term > node_.term() && wants_election
                         : request.term == node_.term() && node_.log.state().vote.empty();
   const bool fenced = !request.forced && EpochOf(request.last.term) < EpochOf(node_.term());
-  reply.granted = free && up_to_date && !fenced && !reply.other_seeds;
+  // A log that started afresh has no term, yet its store holds committed entries up to its end.
+  const LogPoint last = node_.index().last();
+  const bool holds_more = request.forced && last.term == 0 && last.position > request.last.position;
+  reply.granted = free && up_to_date && !fenced && !holds_more && !reply.other_seeds;
   if (request.pre_vote || !reply.granted) return node_.Send(from, reply);
   took_part_in_force_ |= request.forced;
   node_.log.SetVote(request.term, from);

@@ -226,6 +226,9 @@ class Node::Machine {
     } else if (!state.config().founded()) {
       opening = FoundingConfig(state.options.seeds, state.random() | 1, state.wall_seconds);
     }
+    if (opening) {
+      opening->set_version = std::max(opening->set_version, state.options.least_set_version);
+    }
     election.OnLeaderHeard();
     leader.emplace(state, reads, health_monitor, opening);
   }

@@ -35,6 +35,7 @@ struct Options {
   uint64_t random_seed = 0;
   Limits limits;
   int set_version = kNewestSetVersion;  // The newest that this binary reads.
+  int least_set_version = 0;  // Of a set that it founds: a restored store may call for one.
 };
 
 // What the disk held at start, all of it synced.

@@ -31,12 +31,13 @@ size_t RoughBytes(const raft::Message& message) {
   return bytes;
 }
 
-raft::Options NodeOptions(const Options& options) {
+raft::Options NodeOptions(const Options& options, StateMachine& machine) {
   return {.self = options.self,
           .seeds = options.members,
           .storage_format = static_cast<uint32_t>(options.newest_format),
           .random_seed = RandomNonzero(),
-          .set_version = options.set_version};
+          .set_version = options.set_version,
+          .least_set_version = machine.LeastSetVersion()};
 }
 
 }  // namespace
@@ -59,7 +60,7 @@ Driver::Driver(Options options, StateMachine& machine)
                },
            .copy_requested =
                [this](const Channel& channel) { ServeCopies(channel, checkpoints_, resources_); }}),
-      node_(NodeOptions(options_), recovery_.node, transport_),
+      node_(NodeOptions(options_, machine), recovery_.node, transport_),
       writer_(std::move(recovery_.log), mark_,
               {.persisted =
                    [this](uint64_t id) {

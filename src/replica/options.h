@@ -44,6 +44,8 @@ struct Options {
   std::function<uint64_t(const std::filesystem::path&)> free_bytes = [](const auto& path) {
     return std::filesystem::space(path).available;
   };
+  // Frees what disk space can be done without, when it is short.
+  std::function<void()> make_room = [] {};
   // Ends the process after a fault that the member cannot serve through. Any thread calls it.
   std::function<void(const std::exception&)> halt;
 };

@@ -8,6 +8,27 @@ namespace {
 
 constexpr int64_t kUnappliedLimitBytes = 64 << 20;
 
+// The newest log leads a forced set, and a fresh one is the oldest, however much its store holds.
+// Such a member would refuse its vote. This says why, and sooner.
+std::optional<Error> RefuseLossyForce(const Status& status, const std::vector<MemberId>& named) {
+  const MemberStatus* fresh = nullptr;
+  std::optional<Position> longest;
+  for (const MemberStatus& member : status.members) {
+    if (!member.reachable || !raft::Contains(named, member.id)) continue;
+    if (!member.log_is_fresh) {
+      longest = std::max(longest.value_or(Position()), member.durable);
+    } else if (fresh == nullptr || member.durable > fresh->durable) {
+      fresh = &member;
+    }
+  }
+  if (fresh == nullptr || !longest || fresh->durable <= *longest) return std::nullopt;
+  return Error(Code::kIllegalOperation,
+               fmt::format("{0} has lost its log, but its store is at position {1} and the others' "
+                           "logs end by {2}. To keep those writes, force {0} alone, then empty the "
+                           "others and add them",
+                           fresh->id, fresh->durable, *longest));
+}
+
 }  // namespace
 
 Replica::Replica(Options options, StateMachine& machine) {
@@ -49,6 +70,13 @@ std::optional<Position> Replica::Propose(Term term, std::string payload) {
 
 bool Replica::Congested() const {
   return driver_->unapplied_bytes_ > kUnappliedLimitBytes || driver_->majority_lags_;
+}
+
+std::optional<Error> Replica::RefusalToGrow() const {
+  if (!driver_->tracker_.set_is_full()) return std::nullopt;
+  return Error(Code::kOutOfDiskSpace,
+               "the set's disks are nearly full, so it takes no inserts or updates: delete or drop "
+               "data, or add space");
 }
 
 int Replica::set_version() const { return driver_->set_version_; }
@@ -115,6 +143,8 @@ void Replica::ChangeMembership(std::vector<MemberId> members, Done done, uint64_
 }
 
 void Replica::Force(std::vector<MemberId> members, Done done) {
+  if (const std::optional<Error> refusal = RefuseLossyForce(status(), members))
+    return done(refusal);
   driver_->goals_.Add(ForceGoal(std::move(members)), std::move(done));
 }
 

@@ -59,6 +59,8 @@ class Replica {
   // Whether too much is proposed and not yet applied, because apply or a majority lags. Propose
   // still works, so the caller must hold back or refuse new writes. One atomic load.
   bool Congested() const;
+  // The error for a write that may add data, while the disks are nearly full. One atomic load.
+  std::optional<Error> RefusalToGrow() const;
   // The set version: what every member reads. It is replicated, and never falls. One atomic load.
   int set_version() const;
   // Whether every member reads the entries and messages of `version`. One atomic load.

@@ -13,6 +13,11 @@ constexpr std::chrono::milliseconds kInterval{200};
 constexpr uint64_t kBytesPerDescriptor = 4 << 20;
 // A history no longer than this is quick to replay, with its builds.
 constexpr uint64_t kShortHistoryBytes = 16 << 20;
+// Beyond what the store and the writes under way need. Deletes and drops use it.
+constexpr uint64_t kSpareBytes = 32 << 20;
+// This much before that, the log keeps only kTightRetentionBytes, and what other members need.
+constexpr uint64_t kTightBytes = 256 << 20;
+constexpr uint64_t kTightRetentionBytes = 16 << 20;
 
 metrics::Gauge log_bytes("underway_log_bytes", "Bytes of entries that the log holds.");
 
@@ -25,6 +30,7 @@ void Retention::Run() {
       const std::lock_guard storage(resources_.storage_mutex);
       const raft::Status status = resources_.node.status();
       if (status.installing) continue;
+      MeasureSpace(status);
       Trim(status, needed);
       Sweep(status);
     }
@@ -67,17 +73,39 @@ Position Retention::HeldByAll() const {
   return held;
 }
 
+void Retention::MeasureSpace(const raft::Status& status) {
+  const std::shared_ptr<const log::Log> log = resources_.writer.log();
+  const Position earlier = std::exchange(measured_at_, status.durable);
+  inflow_.Add(earlier < status.durable ? log->BytesAfter(earlier) : 0);
+  const uint64_t log_needs = kSpareBytes + inflow_.ReserveBytes();
+  const uint64_t store_needs =
+      log_needs + 2 * log->BytesAfter(status.applied) + resources_.machine.ReserveBytes();
+  const auto lacks = [&](uint64_t more) {
+    const auto& free_bytes = resources_.options.free_bytes;
+    return free_bytes(resources_.directory.root) < store_needs + more ||
+           free_bytes(resources_.directory.log) < log_needs + more;
+  };
+  if (lacks(0)) resources_.options.make_room();
+  tracker_.ReportShortOfSpace(lacks(0));
+  tight_ = lacks(kTightBytes);
+}
+
+uint64_t Retention::KeptBytes() const {
+  const uint64_t usual = resources_.options.log_retention_bytes;
+  return tight_ ? std::min(usual, kTightRetentionBytes) : usual;
+}
+
 uint64_t Retention::LimitBytes(uint64_t held_bytes) const {
-  const uint64_t least = resources_.options.log_retention_bytes + kGraceBytes;
+  const uint64_t least = KeptBytes() + (tight_ ? 0 : kGraceBytes);
   if (!resources_.options.log_stretches) return least;
-  const uint64_t room = resources_.options.free_bytes(resources_.directory.root) + held_bytes;
+  const uint64_t room = resources_.options.free_bytes(resources_.directory.log) + held_bytes;
   const uint64_t openable = sysconf(_SC_OPEN_MAX) * kBytesPerDescriptor;
   return std::max(least, std::min({room / kDiskShare, openable, kStretchLimitBytes}));
 }
 
 void Retention::Trim(const raft::Status& status, Position needed) {
   const std::shared_ptr<const log::Log> log = resources_.writer.log();
-  const uint64_t keep = resources_.options.log_retention_bytes;
+  const uint64_t keep = KeptBytes();
   StateMachine& machine = resources_.machine;
   const uint64_t held_bytes = log->BytesAfter(0);
   log_bytes.Set(held_bytes);

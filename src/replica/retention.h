@@ -4,6 +4,8 @@
 // Options::log_retention_bytes, and more, up to a limit, while another member still needs it. Every
 // member keeps that, since any may be the next to lead.
 //
+// It also tells the set when this member is short of space. The log gives way first.
+//
 // Trimming never waits for a flush, so what is not yet flushed is bounded by the store's memtables.
 // What is not yet applied is bounded by refusing writes on a leader, and entries on a follower.
 //
@@ -13,6 +15,7 @@
 
 #include "replica/copy/checkpoints.h"
 #include "replica/resources.h"
+#include "replica/space.h"
 #include "replica/status_tracker.h"
 
 namespace underway::replica {
@@ -26,7 +29,7 @@ class Retention {
   // The most log that a restart replays, give or take one flush.
   static constexpr uint64_t kReplayBytes = uint64_t{384} << 20;
 
-  Retention(Resources& resources, Checkpoints& checkpoints, const StatusTracker& tracker)
+  Retention(Resources& resources, Checkpoints& checkpoints, StatusTracker& tracker)
       : resources_(resources), checkpoints_(checkpoints), tracker_(tracker) {}
 
   // Blocks until the task threads stop.
@@ -41,12 +44,17 @@ class Retention {
   uint64_t LimitBytes(uint64_t held_bytes) const;
   void Guard(const std::function<void()>& work);
   void FlushInBackground();
+  uint64_t KeptBytes() const;
+  void MeasureSpace(const raft::Status& status);
   void Trim(const raft::Status& status, Position needed);
   void Sweep(const raft::Status& status);
 
   Resources& resources_;
   Checkpoints& checkpoints_;
-  const StatusTracker& tracker_;
+  StatusTracker& tracker_;
+  Inflow inflow_;
+  Position measured_at_ = kMaxPosition;
+  bool tight_ = false;  // The disk is short of space, or soon will be.
   std::optional<raft::LogPoint> last_;
   bool swept_ = false;
   std::atomic<bool> flushing_ = false;

@@ -25,6 +25,10 @@ class StateMachine {
   virtual Position AppliedPosition() = 0;
   // No crash takes the state back before this position. Any thread.
   virtual Position DurablePosition() = 0;
+  // The disk space that it needs to store and compact what it has applied. Any thread.
+  virtual uint64_t ReserveBytes() = 0;
+  // The set version that its contents call for, if it began as a copy. Else 0.
+  virtual int LeastSetVersion() = 0;
   // Makes all that has been applied durable. Any thread.
   virtual void Sync() = 0;
 

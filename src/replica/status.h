@@ -28,8 +28,10 @@ struct MemberStatus {
   State state = State::kUnknown;
   Position durable = 0;  // The end of its synced log, as last reported.
   Position applied = 0;
-  Position spooled = 0;   // Where the log of its latest copy of a store ends.
-  bool heard = false;     // Since this member started.
+  Position spooled = 0;       // Where the log of its latest copy of a store ends.
+  bool heard = false;         // Since this member started.
+  bool log_is_fresh = false;  // It has no entry, and begins where its store is.
+  bool short_of_space = false;
   int newest_format = 0;  // The newest storage format that its binary knows; 0 if never heard from.
 };
 

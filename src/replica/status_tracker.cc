@@ -5,6 +5,7 @@
 #include "base/coding.h"
 #include "base/logging.h"
 #include "base/metrics.h"
+#include "replica/space.h"
 
 namespace underway::replica {
 namespace {
@@ -63,6 +64,8 @@ void StatusTracker::PutGossip(std::string& out) const {
   PutVarint(out, own_.member.newest_format);
   PutVarint(out, options_.set_version);  // Only release 0.3 reads it here.
   PutVarint(out, own_.member.spooled.number());
+  PutVarint(out, own_.member.log_is_fresh);
+  PutVarint(out, own_.member.short_of_space);
 }
 
 // Later versions may add fields at the end.
@@ -87,6 +90,9 @@ void StatusTracker::OnGossip(const MemberId& from, std::string_view gossip) {
   heard.member.spooled = reported > heard.member.durable ? reported
                          : begins                        ? own_.member.applied
                                                          : spooled;
+  if (reader.done()) return;  // Before release 0.5.
+  heard.member.log_is_fresh = reader.Varint() != 0;
+  heard.member.short_of_space = reader.Varint() != 0;
 }
 
 MemberStatus StatusTracker::Describe(const raft::ConfigMember& member) const {
@@ -141,6 +147,8 @@ void StatusTracker::Update(const raft::Status& node, State state, Position spool
                      .applied = node.applied,
                      .spooled = spooled,
                      .heard = true,
+                     .log_is_fresh = node.last.term == 0,
+                     .short_of_space = short_of_space_,
                      .newest_format = options_.newest_format},
           .set_id = node.config.set_id,
           .when = Clock::now()};
@@ -163,6 +171,8 @@ void StatusTracker::Update(const raft::Status& node, State state, Position spool
   for (const raft::ConfigMember& member : node.config.members) {
     next.members.push_back(Describe(member));
   }
+  set_is_full_ = SetIsFull(next.members);
+  if (next.note.empty() && short_of_space_) next.note = "its disk is nearly full";
   term_gauge.Set(next.term.number());
   state_gauge.Set(static_cast<int>(state));
   committed_gauge.Set(next.committed.number());

@@ -25,6 +25,9 @@ class StatusTracker {
   void Listen(std::function<void()> listener);
   // See Replica::ReportUnhealthy.
   void ReportUnhealthy(bool unhealthy) { unhealthy_ = unhealthy; }
+  void ReportShortOfSpace(bool is_short) { short_of_space_ = is_short; }
+  // See SetIsFull. Any thread.
+  bool set_is_full() const { return set_is_full_; }
 
   // `trouble` is what the node cannot know, such as a full disk. Empty if there is none.
   void Update(const raft::Status& node, State state, Position spooled, std::string_view trouble);
@@ -49,6 +52,8 @@ class StatusTracker {
   Deadline note_due_ = kNoDeadline;
   std::map<MemberId, Heard> heard_;
   std::atomic<bool> unhealthy_ = false;
+  std::atomic<bool> short_of_space_ = false;
+  std::atomic<bool> set_is_full_ = false;
 
   mutable std::mutex mutex_;
   Status status_;  // The consensus thread reads it without the lock.

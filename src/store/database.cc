@@ -23,7 +23,8 @@ namespace underway::store {
 namespace {
 
 constexpr uint64_t kMemtableEntryBytes = 32;  // Besides its key and value.
-constexpr int kManyLevel0Tables = 20;         // Half of what slows writes.
+constexpr uint64_t kLargeCompactionBytes = uint64_t{2} << 30;
+constexpr int kManyLevel0Tables = 20;  // Half of what slows writes.
 constexpr std::chrono::milliseconds kRefusedFlushWait{10};
 constexpr std::chrono::seconds kStallWatchInterval{5};  // Less than HurryUpkeep lasts.
 
@@ -31,6 +32,12 @@ constexpr std::chrono::seconds kStallWatchInterval{5};  // Less than HurryUpkeep
 bool CachesValues(Family family) {
   return family == Family::kSessions || family == Family::kDocuments ||
          family == Family::kClustered || family == Family::kIds;
+}
+
+void ForEachTable(const engine::PinnedFamily& pinned, const auto& visit) {
+  for (const rocksdb::LevelMetaData& level : pinned.tables->levels) {
+    for (const rocksdb::SstFileMetaData& table : level.files) visit(level.level, table);
+  }
 }
 
 // Only positive evidence is damage. RocksDB says "invalid argument" for a missing CURRENT file or
@@ -154,12 +161,9 @@ Database::Database(const Tuning& tuning, std::filesystem::path directory, bool c
   for (uint32_t id = 0; id < handles_.size(); ++id) CHECK(handles_[id]->GetID() == id);
   columns_->RemoveOrphans();
   for (const Family family : {Family::kDocuments, Family::kClustered}) {
-    const engine::PinnedFamily pinned = Pin(family);
-    for (const rocksdb::LevelMetaData& level : pinned.tables->levels) {
-      for (const rocksdb::SstFileMetaData& table : level.files) {
-        columns_->Add(ColumnFiles::Table::At(table.relative_filename, table.size));
-      }
-    }
+    ForEachTable(Pin(family), [this](int /*level*/, const rocksdb::SstFileMetaData& table) {
+      columns_->Add(ColumnFiles::Table::At(table.relative_filename, table.size));
+    });
   }
   // Slowed writes end few flushes, and the lag of apply makes the scheduler hold upkeep back.
   const auto watch = [this](const std::stop_token&) {
@@ -191,6 +195,18 @@ void Database::HurryUpkeepIfBehind(rocksdb::ColumnFamilyHandle* family) {
 }
 
 bool Database::WritesAreSlowed() const { return engine::WritesAreSlowed(*db_); }
+
+// A memtable is flushed, and then compacted with all of level 0 and a part of what lies below.
+uint64_t Database::ReserveBytes() {
+  uint64_t newest = 2 * Property(rocksdb::DB::Properties::kCurSizeAllMemTables);
+  uint64_t older = 0;
+  for (int i = 0; i < kFamilyCount; ++i) {
+    ForEachTable(Pin(static_cast<Family>(i)), [&](int level, const auto& table) {
+      (level == 0 ? newest : older) += table.size;
+    });
+  }
+  return newest + std::min(older, kLargeCompactionBytes);
+}
 
 uint64_t Database::Property(const std::string& name) const {
   uint64_t value = 0;
@@ -344,16 +360,23 @@ void Database::RequireRead(const rocksdb::Status& status, Family family) const {
   throw Error(error);
 }
 
-void Database::Recheck(const std::filesystem::path& table) const {
-  try {
-    CheckFile(table);
-  } catch (const Error& error) {
-    std::error_code gone;  // A compaction may have replaced it.
-    if (error.code() == Code::kDataCorruptionDetected && !retired_ &&
-        std::filesystem::equivalent(table, directory_ / table.filename(), gone)) {
-      on_fault_(error);
-    }
+void Database::RecheckPinned(const rocksdb::SstFileMetaData& table) const try {
+  CheckFile(directory_ / table.relative_filename);
+} catch (const Error& error) {
+  if (error.code() == Code::kDataCorruptionDetected && !retired_) on_fault_(error);
+}
+
+void Database::Recheck(const std::filesystem::path& table) {
+  for (int i = 0; i < kFamilyCount; ++i) {
+    const engine::PinnedFamily pinned = Pin(static_cast<Family>(i));
+    ForEachTable(pinned, [&](int /*level*/, const rocksdb::SstFileMetaData& each) {
+      if (each.relative_filename == table.filename()) RecheckPinned(each);
+    });
   }
+}
+
+void Database::Recheck(Family family) {
+  ForEachTable(Pin(family), [&](int /*level*/, const auto& table) { RecheckPinned(table); });
 }
 
 void Database::Stop(const Error& error) {

@@ -44,6 +44,7 @@ class Database {
   rocksdb::ColumnFamilyHandle* handle(Family family) const {
     return handles_[static_cast<size_t>(family)];
   }
+  const std::filesystem::path& directory() const { return directory_; }
   engine::Files& files() { return *files_; }
   ColumnFiles& columns() { return *columns_; }
   engine::PinnedFamily Pin(Family family) {
@@ -54,6 +55,8 @@ class Database {
   // After each flush or ingest. Well before writes stall, lets flushes and compactions go at once.
   void HurryUpkeepIfBehind(rocksdb::ColumnFamilyHandle* family);
   bool WritesAreSlowed() const;
+  // See Store::ReserveBytes.
+  uint64_t ReserveBytes();
   // Summed over the families.
   uint64_t Property(const std::string& name) const;
 
@@ -101,8 +104,9 @@ class Database {
 
   // Throws for a read that failed, after reporting any damage.
   void RequireRead(const rocksdb::Status& status, Family family) const;
-  // Reads a table, or a hard link to one, and reports damage if the table is still in use.
-  void Recheck(const std::filesystem::path& table) const;
+  // Reads the table of this name, if it is still in use, and reports any damage.
+  void Recheck(const std::filesystem::path& table);
+  void Recheck(Family family);
 
   Gaps& gaps() const { return *gaps_; }
 
@@ -123,6 +127,7 @@ class Database {
   // Every put and delete must pass here before a snapshot can show it.
   void NoteKey(Family family, std::string_view key, bool put);
   void WriteToMemtables(rocksdb::WriteBatch& batch);
+  void RecheckPinned(const rocksdb::SstFileMetaData& table) const;
   void StartFlush();
   void OnFlushed(rocksdb::SequenceNumber newest);
 

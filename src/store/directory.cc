@@ -6,6 +6,7 @@
 #include <set>
 #include <sstream>
 
+#include "base/set_version.h"
 #include "engine/files.h"
 #include "store/rocks.h"
 
@@ -17,17 +18,30 @@ namespace fs = std::filesystem;
 // Since 2, a layout may limit the cluster key. Since 3, a store may hold the pieces of a large
 // change, and a job's checkpoint may be in a file. Since 4, the catalog may be in parts. Since 5,
 // garbage has records of its own, and tables may be ingested before their prefix is durable.
-constexpr uint64_t kVersion = 5;
-// A copy, which has no generation, follows a barrier, and holds pieces only once every member reads
-// them. So a member that is yet to be upgraded can install it.
+// Since 6, the log beside it may be of set version 6. From 4 on, the two numbers rise together.
+constexpr uint64_t kVersion = 6;
+static_assert(kVersion == kNewestSetVersion);
+// A copy, which has no generation, follows a barrier, and holds only what its set version allows.
+// So a member that is yet to be upgraded can install it. This is its version below set version 4.
 constexpr uint64_t kCopyVersion = 2;
 constexpr const char* kMarker = "VERSION";
 constexpr std::string_view kMagic = "underway-store";
 constexpr std::string_view kGeneration = "generation-";
 
-std::string MarkerText(uint64_t generation) {
-  const uint64_t version = generation == 0 ? kCopyVersion : kVersion;
+std::string MarkerText(uint64_t version, uint64_t generation) {
   return fmt::format("{} {}\ngeneration {}\n", kMagic, version, generation);
+}
+
+std::string MarkerText(uint64_t generation) {
+  return MarkerText(generation == 0 ? kCopyVersion : kVersion, generation);
+}
+
+void WriteText(rocksdb::Env& env, const fs::path& directory, std::string_view text) {
+  const engine::Files files(env, directory);
+  engine::SyncDirectory(env, directory);  // The generation's name goes first.
+  engine::FileWriter writer(files, kMarker);
+  writer.Append(text);
+  writer.Finish();
 }
 
 std::string ReadText(rocksdb::Env& env, const std::string& path) {
@@ -81,11 +95,20 @@ std::optional<uint64_t> ReadMarker(rocksdb::Env& env, const fs::path& directory)
 }
 
 void WriteMarker(rocksdb::Env& env, const fs::path& directory, uint64_t generation) {
-  const engine::Files files(env, directory);
-  engine::SyncDirectory(env, directory);  // The generation's name goes first.
-  engine::FileWriter writer(files, kMarker);
-  writer.Append(MarkerText(generation));
-  writer.Finish();
+  WriteText(env, directory, MarkerText(generation));
+}
+
+void WriteCopyMarker(rocksdb::Env& env, const fs::path& directory, int set_version) {
+  if (set_version >= kSetVersion4) WriteText(env, directory, MarkerText(set_version, 0));
+}
+
+int ReadCopySetVersion(rocksdb::Env& env, const fs::path& directory) {
+  if (env.FileExists(directory / kMarker).IsNotFound()) return 0;
+  const std::string text = ReadText(env, directory / kMarker);
+  for (int version = kSetVersion4; version <= kNewestSetVersion; ++version) {
+    if (text == MarkerText(version, 0)) return version;
+  }
+  return 0;
 }
 
 fs::path GenerationPath(const fs::path& directory, uint64_t generation) {

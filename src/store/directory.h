@@ -20,6 +20,11 @@ namespace underway::store {
 std::optional<uint64_t> ReadMarker(rocksdb::Env& env, const std::filesystem::path& directory);
 void WriteMarker(rocksdb::Env& env, const std::filesystem::path& directory, uint64_t generation);
 
+// A copy's marker gives the set version of its source, and stays in it as it becomes a generation.
+void WriteCopyMarker(rocksdb::Env& env, const std::filesystem::path& directory, int set_version);
+// 0 if the marker is missing or damaged, or any release can read the copy.
+int ReadCopySetVersion(rocksdb::Env& env, const std::filesystem::path& directory);
+
 std::filesystem::path GenerationPath(const std::filesystem::path& directory, uint64_t generation);
 
 // Creates the directory and its marker if need be, and returns the generation. It removes no table.

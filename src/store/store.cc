@@ -343,6 +343,18 @@ void Store::Install(const fs::path& directory) {
 
 void Store::Recheck(const fs::path& file) const { database()->Recheck(file); }
 
+void Store::RecheckSideBuffers() const { database()->Recheck(Family::kSide); }
+
+uint64_t Store::ReserveBytes() const { return database()->ReserveBytes(); }
+
+void Store::MarkCheckpoint(const fs::path& directory, int set_version) const {
+  WriteCopyMarker(state_->tuning.env, directory, std::max(set_version, LeastSetVersion()));
+}
+
+int Store::LeastSetVersion() const {
+  return ReadCopySetVersion(state_->tuning.env, database()->directory());
+}
+
 void Store::DiscardColumns(const Error& cause) { database()->columns().DiscardAll(cause); }
 
 Statistics Store::statistics() const {

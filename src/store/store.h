@@ -112,6 +112,10 @@ class Store {
   // Creates `directory`, on the same file system: hard links to the state after a barrier, and to
   // files(). It has one subdirectory, and no file in it changes. Returns its position.
   Position Checkpoint(const std::filesystem::path& directory);
+  // Marks a checkpoint so that releases before `set_version` refuse it.
+  void MarkCheckpoint(const std::filesystem::path& directory, int set_version) const;
+  // The set version with which the checkpoint that this store began as was marked, or 0.
+  int LeastSetVersion() const;
   // Durably becomes the checkpoint in `directory`, whose files must be synced. One rename consumes
   // it: after a crash, it is either still there or installed. One that does not open is refused
   // before that; check.h finds other damage. Older snapshots stay readable. Jobs must be stopped.
@@ -120,6 +124,8 @@ class Store {
   // For a file of a checkpoint that its receiver found damaged. The fault may be the receiver's, so
   // this reads the file, and calls Options::on_fault only if it is damaged here too.
   void Recheck(const std::filesystem::path& file) const;
+  // Likewise for the side buffers, whose damage a read leaves to their jobs.
+  void RecheckSideBuffers() const;
 
   // Frees the garbage that no open snapshot can see, and returns whether none is left. A thread of
   // the store's own calls it when there is work, and after a restart.
@@ -127,6 +133,9 @@ class Store {
 
   // Has every column file written again, for a caller that found one to disagree with its table.
   void DiscardColumns(const Error& cause);
+
+  // The disk space that the next flushes and compactions may take.
+  uint64_t ReserveBytes() const;
 
   Statistics statistics() const;
 

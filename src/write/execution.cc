@@ -174,17 +174,20 @@ void Execution::Step() {
   for (size_t number = outcome_.results.size(); number < request_.statements.size(); ++number) {
     std::unique_ptr<Action> action;
     std::optional<StatementResult> result;
-    if (auto error = StatementErrorOf([&] {
-          action = Parse(number);
-          if (action->statement().multi) {
-            services_.statement_jobs.AwaitEarlier(draft.basis(), action->statement(), request_.let);
-          }
-          if (action->Creates() && !draft.basis().rules) throw MissingCollection{};
-          if (action->NeedsPlan()) return;
-          if (was_outrun_) draft.Follow();
-          if (action->id_key()) result = RunOn(draft, *action, *action->id_key());
-          if (!result) result = RunUnmatched(draft, *action);
-        })) {
+    const auto evaluate = [&] {
+      action = Parse(number);
+      if (action->statement().multi) {
+        services_.statement_jobs.AwaitEarlier(draft.basis(), action->statement(), request_.let);
+      }
+      if (action->Creates() && !draft.basis().rules) throw MissingCollection{};
+      if (action->NeedsPlan()) return;
+      if (was_outrun_) draft.Follow();
+      if (action->id_key()) result = RunOn(draft, *action, *action->id_key());
+      if (!result) result = RunUnmatched(draft, *action);
+    };
+    std::optional<Error> error = services_.RefusalOf(request_.verb);
+    if (!error) error = StatementErrorOf(evaluate);
+    if (error) {
       error_bytes += std::strlen(error->what()) + error->details().size();
       result = {.error = std::move(error)};
     }

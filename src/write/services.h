@@ -28,6 +28,11 @@ struct Services {
   void Park(Term term, const Wait& wait, Clock::time_point since, std::function<void()> retry,
             const Done& give_up, Clock::duration longest = kLongestWait);
 
+  // The error for a statement that the disks have no room for. Deletes always go on.
+  std::optional<Error> RefusalOf(Verb verb) const {
+    return verb == Verb::kDelete ? std::nullopt : replica.RefusalToGrow();
+  }
+
   store::Store& store;
   replica::Replica& replica;
   Pool& pool;

@@ -137,6 +137,7 @@ void StatementJob::Step() {
   if (const auto position = pacer_.Blocker(services_.replica.applied())) {
     throw Wait{*position, "the set is overloaded"};
   }
+  if (services_.RefusalOf(definition_.verb)) throw Wait{0, "the disks are nearly full"};
   if (resuming_) return LogResume();
   // Before the draft is opened, since the overlay keeps all that is logged while one is.
   std::optional<Error> error = Attempt([&] {

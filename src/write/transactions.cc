@@ -290,6 +290,7 @@ void Transactions::RunStatements(const TaskPtr& task) {
   std::vector<StatementResult>& results = task->outcome.results;
   while (results.size() < request.statements.size()) {
     const Statement& statement = request.statements[results.size()];
+    if (auto refusal = services_.RefusalOf(request.verb)) throw Error(*refusal);
     StatementResult result;
     result.error = StatementErrorOf([&] {
       task->operation().Tick(TicksToParse(statement));

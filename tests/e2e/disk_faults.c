@@ -2,7 +2,8 @@
 // syncs of paths that contain TEXT fail. While it holds "full TEXT", writes to them find no space.
 // While it holds "slow TEXT", their tables are out of the kernel's cache, and reading them hangs.
 // While it holds "hang TEXT", their syncs do not return. While it holds "read TEXT", their reads
-// fail.
+// fail, and with "sect TEXT" only reads of their middle byte. With "tiny TEXT", the disk that holds
+// a directory reports 16 MiB free.
 #define _GNU_SOURCE
 #include <dlfcn.h>
 #include <errno.h>
@@ -10,6 +11,7 @@
 #include <stdio.h>
 #include <stdlib.h>
 #include <string.h>
+#include <sys/statvfs.h>
 #include <sys/uio.h>
 #include <unistd.h>
 
@@ -47,12 +49,22 @@ ssize_t pwrite(int fd, const void* bytes, size_t size, off_t offset) {
   return Fails("full", fd, ENOSPC) ? -1 : NEXT(pwrite)(fd, bytes, size, offset);
 }
 
+int statvfs(const char* path, struct statvfs* disk) {
+  if (NEXT(statvfs)(path, disk) != 0) return -1;
+  const int fd = open(path, O_RDONLY);
+  if (Fails("tiny", fd, 0)) disk->f_bavail = (16 << 20) / disk->f_frsize;
+  close(fd);
+  return 0;
+}
+
 ssize_t pread(int fd, void* bytes, size_t size, off_t offset) {
   return Fails("read", fd, EIO) ? -1 : NEXT(pread)(fd, bytes, size, offset);
 }
 
 ssize_t preadv2(int fd, const struct iovec* parts, int count, off_t offset, int flags) {
-  if (Fails("read", fd, EIO)) return -1;
+  const off_t middle = lseek(fd, 0, SEEK_END) / 2;
+  const int has_middle = offset <= middle && middle < offset + (off_t)parts->iov_len;
+  if (Fails("read", fd, EIO) || (has_middle && Fails("sect", fd, EIO))) return -1;
   while (Fails("slow", fd, EAGAIN)) {
     if (flags & RWF_NOWAIT) return -1;
     usleep(1000);

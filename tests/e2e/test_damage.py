@@ -1,13 +1,15 @@
 """Damage, and failures that are not damage, never cost the last good data."""
 
+import contextlib
 import json
 import os
 import re
+import shutil
 
 import pytest
 from harness import underway, wait_until
-from job_tools import BY_SERIAL, Invoices
-from pymongo.errors import OperationFailure
+from job_tools import BY_SERIAL, Invoices, Job, make_leader
+from pymongo.errors import OperationFailure, PyMongoError
 from replica_tools import (
     SHORT_RETENTION,
     FaultyDisk,
@@ -18,16 +20,30 @@ from replica_tools import (
     overwrite,
     reconfigure,
     segments,
+    status,
 )
 
 SCANS = 300
 
 
 def add_cold_scans(members):
-    """In a format of their own, so that other writes bring on no compaction of them."""
+    """A migration writes their tables into a family of their own, where nothing compacts them."""
     shop = members.client.shop
-    shop.command("create", "scans", storageFormat=2, clusterBy="firm")
-    shop.scans.insert_many({"_id": i, "firm": i, "b": os.urandom(40_000)} for i in range(SCANS))
+    shop.scans.insert_many({"_id": i, "firm": i, "b": os.urandom(20_000)} for i in range(SCANS))
+    job = Job(members, shop.command("migrate", "scans", to=2, clusterBy="firm")["jobId"])
+    for member in members.running():
+        job.await_phase(member, "done")
+
+
+def cold_table(member):
+    """The largest that is not of the family that the scans have left."""
+    sizes = {}
+    for path in (member.dir / "store").glob("*/*.sst"):
+        with contextlib.suppress(FileNotFoundError):
+            contents = path.read_bytes()
+            sizes[path] = 0 if b"documents" in contents[-4096:] else len(contents)
+    assert max(sizes.values()) > 100_000
+    return max(sizes, key=sizes.get)
 
 
 def rot(member):
@@ -35,7 +51,7 @@ def rot(member):
     member.stop()
     member.start()
     member.wait_until_serving()
-    table = max((member.dir / "store").rglob("*.sst"), key=lambda path: path.stat().st_size)
+    table = cold_table(member)
     overwrite(table, table.stat().st_size // 2)
 
 
@@ -173,3 +189,85 @@ def test_each_log_that_a_force_gave_up_stays(make_set):
     wait_until(lambda: "stays until" in member.log() or "has caught up" in member.log())
     kept = b"".join(path.read_bytes() for path in (member.dir / "damaged").rglob("*.log"))
     assert names[1].encode() in kept and names[3].encode() in kept
+
+
+def test_a_force_keeps_what_a_survivor_holds_only_in_its_store(make_set):
+    members = make_set(3)
+    notes = members.client.shop.notes
+    notes.insert_one({})
+    members.wait_until_caught_up()
+    lagging, current = members.followers()
+    lagging.stop()
+    for _ in range(20):
+        notes.insert_one({})
+    wait_until(lambda: current.client.shop.notes.count_documents({}) == 21)
+    current.stop()
+    members.kill_all()
+    shutil.rmtree(current.dir / "log")
+    lagging.clear_mark()
+    for member in (current, lagging):
+        member.start()
+    wait_until(lambda: sum(each["health"] for each in status(lagging)["members"]) == 2)
+    with pytest.raises(OperationFailure, match=f"force {current.address} alone"):
+        reconfigure(lagging, [lagging, current], force=True)
+    reconfigure(current, [current], force=True)
+    assert wait_until(lambda: current.client.shop.notes.count_documents({})) == 21
+
+
+def test_a_backup_carries_its_set_version_to_the_restored_set(make_set, tmp_path):
+    old = make_set(1)
+    old.client.shop.notes.insert_one({})
+    underway("backup", tmp_path / "saved", "--uri", old.uri)
+    marker = (tmp_path / "saved" / "store" / "VERSION").read_text()
+    assert marker == "underway-store 6\ngeneration 0\n"  # So every earlier release refuses it.
+    new = make_set(2, start=False, name="restored")
+    underway("restore", tmp_path / "saved", "--dir", new.members[0].dir)
+    new.start()
+    # A set that was founded at a lower version would have raised it, with a second configuration.
+    new.client.shop.notes.insert_one({})
+    assert new.client.admin.command("replSetGetConfig")["config"]["version"] == 1
+
+
+def test_a_leader_that_cannot_read_a_table_is_repaired(make_set):
+    members = make_set(3)
+    add_cold_scans(members)
+    members.wait_until_caught_up()
+    victim = members.followers()[0]
+    victim.stop()
+    disk = FaultyDisk(victim)
+    members.start()
+    make_leader(members, victim)
+    table = cold_table(victim)
+    disk.fail("sect", table.relative_to(victim.dir))
+    with contextlib.suppress(PyMongoError):
+        count_scans(victim)
+    await_log(victim, "the store is damaged")
+    disk.heal()
+    assert wait_until(lambda: count_scans(victim)) == SCANS
+
+
+def test_an_outage_of_a_disk_is_not_damage(make_set):
+    members = make_set(3)
+    add_cold_scans(members)
+    members.wait_until_caught_up()
+    member = members.followers()[0]
+    member.stop()
+    disk = FaultyDisk(member)
+    members.start().wait_until_caught_up()
+    table = cold_table(member)
+    disk.fail("read", table.relative_to(member.dir))
+    with pytest.raises(OperationFailure) as failure:
+        count_scans(member)
+    assert failure.value.details["codeName"] == "FileStreamFailed"
+    disk.heal()
+    assert count_scans(member) == SCANS
+
+
+def test_the_only_copy_ignores_a_note_to_set_it_aside(make_set):
+    members = make_set(1)
+    (member,) = members.members
+    members.client.shop.notes.insert_one({})
+    member.stop()
+    (member.dir / "store" / "DAMAGED").write_text("left by a start that took it for one of three")
+    members.start()
+    assert member.client.shop.notes.count_documents({}) == 1

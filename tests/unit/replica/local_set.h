@@ -24,6 +24,8 @@ class ListMachine final : public StateMachine {
 
   Position AppliedPosition() override;
   Position DurablePosition() override { return durable_; }
+  uint64_t ReserveBytes() override { return 0; }
+  int LeastSetVersion() override { return 0; }
   void Sync() override;
   void OnLogSynced(Position position, bool last) override {
     log_synced_ = last ? kMaxPosition : position;

@@ -6,6 +6,7 @@
 
 #include <fstream>
 
+#include "engine/table_file.h"
 #include "engine/table_reads.h"
 #include "unit/store/fixture.h"
 
@@ -31,6 +32,16 @@ void Flip(const fs::path& path, uint64_t offset) {
 
 class CheckTest : public StoreTest {
  protected:
+  std::shared_ptr<std::atomic<int>> CountFaults() {
+    auto faults = std::make_shared<std::atomic<int>>();
+    db_.reset();
+    db_.emplace(Options{.directory = path(),
+                        .fills_small_collections = false,
+                        .on_fault = [faults](const Error&) { ++*faults; }},
+                1);
+    return faults;
+  }
+
   fs::path MakeCheckpoint() {
     Create(kFormat2);
     db_->CommitIndex(kNs, test::Spec("firm", R"({"firm": 1})"));
@@ -74,18 +85,35 @@ TEST_F(CheckTest, FindsAMissingFileOrAShortManifest) {
 }
 
 TEST_F(CheckTest, ADonorReportsOnlyDamageThatItReadsItself) {
-  const fs::path table = FilesNamed(MakeCheckpoint(), ".sst").back();
-  const auto faults = std::make_shared<std::atomic<int>>();
-  db_.reset();
-  db_.emplace(Options{.directory = path(),
-                      .on_fault = [faults](const Error&) { ++*faults; },
-                      .columns = {.upkeep_interval = std::chrono::hours(1)}},
-              1);
+  const auto faults = CountFaults();
+  Create();
+  Fill(0, 100, 1000);
+  store().Checkpoint(dir_.path() / "copy");
+  const fs::path table = FilesNamed(dir_.path() / "copy", ".sst").back();
   store().Recheck(table);
   EXPECT_EQ(*faults, 0);
   Flip(table, 100);
   store().Recheck(table);
   EXPECT_GE(*faults, 1);
+}
+
+TEST_F(CheckTest, DamageInASideBufferIsReportedOnRequest) {
+  const auto faults = CountFaults();
+  Create();
+  Fill(0, 1);
+  const catalog::IndexId index = db_->CommitIndex(kNs, test::Spec("firm", R"({"firm": 1})"));
+  store().Run([&](Step& step) { step.BeginIndex(id(), index); });
+  Fill(1, 100);
+  store().Barrier();
+  for (const fs::path& table : FilesNamed(path(), ".sst")) Flip(table, 10);
+  store().RecheckSideBuffers();
+  EXPECT_GE(*faults, 1);
+}
+
+TEST_F(CheckTest, AScanTakesAMissingTableForDamage) {
+  rocksdb::FileSystem& files = *engine::LocalEnv().GetFileSystem();
+  EXPECT_EQ(CodeOf([&] { const engine::TableFile table(files, path() / "9.sst", 1000, {}); }),
+            Code::kDataCorruptionDetected);
 }
 
 TEST_F(CheckTest, AMarkerThatNamesNoGenerationCostsNoTable) {

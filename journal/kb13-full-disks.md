@@ -1,0 +1,18 @@
+# KB13: plain inserts that filled the disks put every member in an exit loop
+
+**Found by** the project's own documents, and shown by an independent, model-run check. Another found that idle cursors of sorts could fill a disk too.
+
+**How it showed.** Three members with 800 MiB each exited at about 705 MB of inserts, and again at each start. A `drop` could not free the space.
+
+**Cause.** Nothing refused writes as the disk filled, and a failed flush or compaction stops a member.
+
+**Fix.** Five times a second each member compares its free space with what it needs: its memtables twice, level 0, up to 2 GiB of the levels below, what
+it has yet to apply, the writes under way, and 32 MiB. Before it runs short it trims its log, and then empties the files of sorts. It gossips whether it is
+still short. Once those with room are no majority, the leader refuses inserts and updates, after looking up a retry's earlier result.
+Skipping compactions that do not fit was rejected: a drop frees level 0 by a compaction, which would be skipped too.
+
+**Left.** A minority that runs out, or a disk that something else fills, still makes its member exit until there is room.
+
+**Test.** `test_a_majority_that_is_short_of_space_takes_only_reads_deletes_and_drops`, and `TemporaryFileTest`.
+
+**Cost.** A store of under 2 GiB can use about half of its disk, and a large one leaves 2 to 6 GiB, by this rule. Each statement reads one atomic flag.

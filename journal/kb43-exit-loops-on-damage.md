@@ -1,0 +1,18 @@
+# KB43: damage made a member exit at every start
+
+**Found by** independent, model-run checks of storage and of earlier suspicions.
+
+**How it showed.** In three ways: a damaged table of a side buffer, a set shrunk to one that met damage as it started, and a set of one whose
+compaction met a damaged block.
+
+**Cause.** Damage in a side buffer was left to its job, though apply reads one too. The shrunk set wrote a note to set its store aside before it knew that it was
+alone, and then obeyed it for ever. The set of one took its stopped store for a log that does not fit.
+
+**Fix.** When apply meets damage, it has the side buffers checked, and the member is repaired. A member that holds the only copy removes such a note.
+If its store has stopped, it answers reads for ten seconds after the write that it cannot apply, and then starts itself again on the same store.
+
+**Left.** That set of one keeps restarting while it is written to. It should refuse the writes instead.
+
+**Tests.** `CheckTest.DamageInASideBufferIsReportedOnRequest` and `test_the_only_copy_ignores_a_note_to_set_it_aside`.
+
+**Cost.** None.

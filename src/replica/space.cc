@@ -1,0 +1,21 @@
+#include "replica/space.h"
+
+#include "raft/quorum.h"
+
+namespace underway::replica {
+
+bool SetIsFull(std::span<const MemberStatus> members) {
+  size_t voters = 0;
+  size_t roomy = 0;
+  bool any_short = false;
+  for (const MemberStatus& member : members) {
+    if (!member.voter) continue;
+    ++voters;
+    if (!member.reachable) continue;
+    any_short |= member.short_of_space;
+    roomy += !member.short_of_space;
+  }
+  return any_short && roomy < raft::MajorityOf(voters);
+}
+
+}  // namespace underway::replica

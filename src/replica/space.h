@@ -1,0 +1,27 @@
+// Whether the disks have room for more data.
+#pragma once
+
+#include <cstdint>
+#include <span>
+
+#include "replica/status.h"
+
+namespace underway::replica {
+
+// Whether writes that add data must be refused: some voter is short of space, and those that are
+// reachable and have room are no majority. A minority that runs out only stops itself.
+bool SetIsFull(std::span<const MemberStatus> members);
+
+// What a member logs in the time that its report of a short disk takes to stop the writes.
+class Inflow {
+ public:
+  // `bytes` were logged since the last call, which comes about five times a second.
+  void Add(uint64_t bytes) { recent_ = recent_ - recent_ / 4 + bytes; }
+  // Each byte goes to the log, to a flush and to a compaction.
+  uint64_t ReserveBytes() const { return 3 * recent_; }
+
+ private:
+  uint64_t recent_ = 0;
+};
+
+}  // namespace underway::replica

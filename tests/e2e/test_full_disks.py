@@ -1,0 +1,50 @@
+"""Disks that are nearly full refuse more data, and let the user free space."""
+
+import pytest
+from harness import wait_until
+from pymongo.errors import OperationFailure
+from replica_tools import FaultyDisk, await_note
+
+OUT_OF_DISK_SPACE = 14031
+
+
+def refuses_inserts(collection):
+    try:
+        collection.insert_one({})
+    except OperationFailure as error:
+        return error.code == OUT_OF_DISK_SPACE
+    return False
+
+
+def test_a_majority_that_is_short_of_space_takes_only_reads_deletes_and_drops(make_set):
+    members = make_set(3, start=False)
+    disks = {member: FaultyDisk(member) for member in members.members}
+    shop = members.start().client.shop
+    shop.notes.insert_many({"_id": i} for i in range(3))
+    shop.scans.insert_one({})
+    first, second = members.followers()
+    disks[first].fail("tiny", "")
+    await_note(first, "nearly full")
+    assert not refuses_inserts(shop.scans)
+
+    disks[second].fail("tiny", "")
+    wait_until(lambda: refuses_inserts(shop.scans), "a refusal")
+    with pytest.raises(OperationFailure, match="nearly full"):
+        shop.notes.update_many({}, {"$set": {"n": 1}})
+    with pytest.raises(OperationFailure, match="nearly full"), shop.client.start_session() as s:
+        s.with_transaction(lambda s: shop.notes.insert_one({}, session=s))
+    shop.notes.delete_one({"_id": 0})
+    shop.scans.drop()
+    assert list(shop.notes.find()) == [{"_id": 1}, {"_id": 2}]
+
+    disks[second].heal()
+    wait_until(lambda: not refuses_inserts(shop.scans), "an insert")
+
+
+def test_a_log_measures_a_disk_of_its_own(make_set):
+    members = make_set(1, start=False)
+    (short,) = members.members
+    disk = FaultyDisk(short)
+    members.start()
+    disk.fail("tiny", "log")
+    await_note(short, "nearly full")
