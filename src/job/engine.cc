@@ -239,7 +239,9 @@ class Engine::Parts {
     // In this order: a leader's snapshot must hold its term's first entry.
     const bool leading = replica_.WritableTerm() != 0;
     const replica::Status status = replica_.status();
-    const bool copying = status.state == replica::State::kCopying;
+    // The log that came with a copy keeps the memtables full, and a checkpoint would wait for them.
+    const bool copying = status.state == replica::State::kCopying ||
+                         (copying_ && status.state == replica::State::kRecovering);
     if (copying_.exchange(copying) != copying) runner_.Wake();
     const std::shared_ptr<const store::Snapshot> snapshot = store_.Current();
     coordinator::View view{.catalog = snapshot->catalog(), .self = self_, .leading = leading};

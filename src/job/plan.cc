@@ -202,7 +202,7 @@ class Planner {
     }
     const catalog::Job* job = snapshot_.catalog().FindJob(work.job);
     if (job != nullptr && job->paused) return kPaused;
-    if (inputs_.copying) return "waiting for the copy of another member's store";
+    if (inputs_.copying) return "waiting for the copy of another member's store, and its log";
     // A migration holds the new copy, and the runs that are not yet freed when it is nearly whole.
     if (!unfinished.begun)
       needed += migration ? live + live / 2 : BytesToBuild(collection, work.job);

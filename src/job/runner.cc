@@ -28,7 +28,8 @@ constexpr milliseconds kLastRetry{5000};
 constexpr uint64_t kDeathsBeforeHold = 3;
 constexpr std::chrono::seconds kHoldPerDeath{5};
 constexpr std::chrono::seconds kLongestHold{60};
-// Of both copies' tables, which a paused comparison may keep after compactions have replaced them.
+// Of both copies' tables, which a paused comparison may keep after compactions have replaced them,
+// on a disk that is short of space.
 constexpr double kMostReplacedShare = 0.1;
 
 // The rest of the budget is for the huge pages that the allocator keeps for each thread.
@@ -228,7 +229,7 @@ void Runner::Replan(std::unique_lock<std::mutex>& lock) {
     inputs.free_bytes = store_.files().FreeBytes();
     Plan plan = MakePlan(*snapshot, inputs);
     wanted.insert(wanted.end(), plan.work.begin(), plan.work.end());
-    DropComparisons(*snapshot, wanted);
+    DropComparisons(*snapshot, plan, wanted);
     if (replaying) plan.work.clear();
     lock.lock();
     plan_ = std::move(plan);
@@ -245,7 +246,8 @@ void Runner::Replan(std::unique_lock<std::mutex>& lock) {
 }
 
 // The snapshot of a migration that waits, as in a pause, takes ever more space.
-void Runner::DropComparisons(const store::Snapshot& snapshot, const std::vector<Work>& wanted) {
+void Runner::DropComparisons(const store::Snapshot& snapshot, const Plan& plan,
+                             const std::vector<Work>& wanted) {
   try {
     for (const catalog::CollectionId id : store::DurableSnapshot::List(store_)) {
       const auto migrates = [&](const Work& work) {
@@ -253,8 +255,12 @@ void Runner::DropComparisons(const store::Snapshot& snapshot, const std::vector<
       };
       if (std::ranges::any_of(wanted, migrates)) continue;
       const store::CollectionView* collection = snapshot.FindCollection(id);
-      const bool waits = collection != nullptr && collection->layout().next;
-      if (!waits || store::DurableSnapshot::OwnShare(store_, id) > kMostReplacedShare) {
+      const auto waiting = collection != nullptr && collection->layout().next
+                               ? plan.unfinished.find(collection->definition().migration)
+                               : plan.unfinished.end();
+      if (waiting == plan.unfinished.end() ||
+          (waiting->second.short_of_space &&
+           store::DurableSnapshot::OwnShare(store_, id) > kMostReplacedShare)) {
         store::DurableSnapshot::Remove(store_, id);
       }
     }

@@ -86,7 +86,8 @@ class Runner {
   void Supervise();
   void KeepProgress();
   void Replan(std::unique_lock<std::mutex>& lock);
-  void DropComparisons(const store::Snapshot& snapshot, const std::vector<Work>& wanted);
+  void DropComparisons(const store::Snapshot& snapshot, const Plan& plan,
+                       const std::vector<Work>& wanted);
   void TrackProgress(const store::Snapshot& snapshot);
   void HoldIfDeadly(const Work& work);
   void Follow(const store::Snapshot& snapshot);

@@ -55,6 +55,7 @@ class Batch {
   friend class LeftoverRemover;
   friend class Step;
   friend const Leftovers& LeftoversOf(const Snapshot& snapshot);
+  friend uint64_t LeftoversChanges(const Snapshot& snapshot);
   struct Version {
     std::optional<bson::View> document;
     DocumentKey key;

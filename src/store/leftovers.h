@@ -5,6 +5,7 @@
 // lasts. Those that a later document with the same `_id` has too are neither hidden nor removed.
 #pragma once
 
+#include <filesystem>
 #include <memory>
 #include <string>
 #include <string_view>
@@ -19,6 +20,7 @@ class CollectionView;
 class Database;
 class Snapshot;
 class Step;
+class Store;
 
 struct Leftover {
   struct Place {
@@ -57,6 +59,12 @@ using Leftovers = std::vector<std::shared_ptr<const Leftover>>;
 // Keeps those of `earlier` that are still recorded.
 Leftovers LoadLeftovers(const Database& database, const Leftovers& earlier = {});
 const Leftovers& LeftoversOf(const Snapshot& snapshot);
+// How many steps have changed them since the store was opened.
+uint64_t LeftoversChanges(const Snapshot& snapshot);
+
+// Store::Checkpoint for a member of a release before 0.4.0, which would take leftovers for entries.
+// Removes them first. Throws, and leaves no directory, if another document is left over meanwhile.
+Position CheckpointWithoutLeftovers(Store& store, const std::filesystem::path& directory);
 
 // Its progress is not stored: after a restart it begins the document again.
 class LeftoverRemover {

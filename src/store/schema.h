@@ -43,6 +43,7 @@ struct Schema {
   records::Prefixes prefixes;
   Garbage garbage;
   Leftovers leftovers;
+  uint64_t leftovers_changes = 0;  // Since the store was opened.
   // Only Put and Erase change these.
   PersistentMap<catalog::CollectionId, std::shared_ptr<const CollectionSchema>> collections;
   PersistentMap<catalog::CollectionId, std::monostate> unfinished;

@@ -159,6 +159,7 @@ std::shared_ptr<const Schema> Step::NextSchema() const {
   if (edits_->garbage) schema->garbage = *edits_->garbage;
   if (edits_->leftovers_changed) {
     schema->leftovers = LoadLeftovers(*before_->database_, earlier.leftovers);
+    ++schema->leftovers_changes;
   }
   std::set<catalog::CollectionId> changed;
   for (const auto& [id, definition] : edits_->definitions) changed.insert(id);

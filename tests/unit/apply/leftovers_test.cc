@@ -67,6 +67,15 @@ TEST_P(LeftoversTest, AreHiddenUntilRemovedAndThroughARestart) {
   EXPECT_EQ(CountEntries(*db_->Current()), 3);
 }
 
+TEST_P(LeftoversTest, StayOutOfACopyForAReleaseThatDoesNotKnowThem) {
+  const test::TempDir other;
+  store::CheckpointWithoutLeftovers(db_->store(), other.path() / "copy");
+  test::AppliedStore receiver(other.path() / "store");
+  receiver.store().Install(other.path() / "copy");
+  EXPECT_THAT(store::LeftoversOf(*receiver.Current()), IsEmpty());
+  EXPECT_EQ(CountEntries(*receiver.Current()), 3);
+}
+
 TEST_P(LeftoversTest, DoNotTakeTheEntriesOfALaterDocumentWithTheSameId) {
   db_->Put(kNs, {Tagged(kLongId, 5)});
   EXPECT_THAT(store::LeftoversOf(*db_->Current()), IsEmpty());

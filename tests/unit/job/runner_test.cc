@@ -296,7 +296,7 @@ TEST_F(RunnerTest, AMigrationThatFailedOnceIsNotStalledWhileItAwaitsItsTurn) {
   EXPECT_FALSE(runner_->State(job).stalled);
 }
 
-TEST_F(RunnerTest, APausedComparisonIsKeptUntilItsTablesAreReplaced) {
+TEST_F(RunnerTest, APausedComparisonIsKeptUntilItsTablesAreReplacedAndTheDiskIsShort) {
   Fill(3000);
   runner_->Stop();
   options_.checkpoint_interval = {};
@@ -308,11 +308,18 @@ TEST_F(RunnerTest, APausedComparisonIsKeptUntilItsTablesAreReplaced) {
   AwaitIdle();
   EXPECT_THAT(store::DurableSnapshot::List(store()), testing::SizeIs(1));
 
+  runner_->Stop();
   Await([&] {
     Churn(100);
     store().Barrier();
-    return store::DurableSnapshot::List(store()).empty();
+    return store::DurableSnapshot::OwnShare(store(), Definition().id) > 0.1;
   });
+  runner_->Start();
+  EXPECT_THAT(store::DurableSnapshot::List(store()), testing::SizeIs(1));
+
+  const uint64_t free_bytes = disk_.free_bytes.exchange(options_.reserve_disk_bytes);
+  Await([&] { return store::DurableSnapshot::List(store()).empty(); });
+  disk_.free_bytes = free_bytes;
   db_->Change(catalog::ControlJob{.job = job, .paused = false});
   AwaitIdle();
   EXPECT_EQ(Layout().live.format, kFormat2);
