@@ -52,10 +52,10 @@ raft::LogIndex ReadLogIndex(const replica::Directory& directory) {
       .contents.index;
 }
 
-// A set that was shrunk or forced to one member may still have a longer `--members`.
+// `--members` may be from before the set shrank or grew.
 bool IsAlone(const Options& options, const raft::Config& config) {
-  return options.members.size() == 1 ||
-         (config.members.size() == 1 && config.Find(options.self) != nullptr);
+  if (!config.founded()) return options.members.size() == 1;
+  return config.members.size() == 1 && config.Find(options.self) != nullptr;
 }
 
 }  // namespace

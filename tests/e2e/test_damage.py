@@ -271,3 +271,16 @@ def test_the_only_copy_ignores_a_note_to_set_it_aside(make_set):
     (member.dir / "store" / "DAMAGED").write_text("left by a start that took it for one of three")
     members.start()
     assert member.client.shop.notes.count_documents({}) == 1
+
+
+def test_a_member_of_three_is_repaired_though_its_flag_names_only_itself(make_set):
+    members = make_set(3)
+    members.client.shop.notes.insert_one({})
+    members.wait_until_caught_up()
+    member = members.followers()[0]
+    member.stop()
+    (member.dir / "store" / "DAMAGED").write_text("a block has rotted")
+    member.flags += ["--members", member.address]
+    members.start()
+    assert "the store is damaged" in member.log()
+    assert member.client.shop.notes.count_documents({}) == 1
