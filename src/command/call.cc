@@ -329,6 +329,8 @@ Error Call::ForDrivers(const Error& error) const {
   if (error.code() == Code::kInterrupted) {
     if (service_.stopping()) return {Code::kInterruptedAtShutdown, "the member is shutting down"};
     if (request_.ends_transaction) return UnknownOutcome();  // An earlier attempt may have passed.
+    // A kill ends only its wait, and the change that it has queued goes on.
+    if (request_.command->kind == Kind::kChange) return UnknownOutcome();
   }
   // Its entry stays in the log, and commits once there is room.
   if (error.code() == Code::kOutOfDiskSpace && TakesEffect()) return UnknownOutcome(error.what());

@@ -216,3 +216,15 @@ def test_a_write_that_is_killed_once_it_is_logged_does_not_fail_for_certain(make
         time.sleep(0.2)  # If the kill is early or late, the reply is still right.
         ask(leader, {"killSessions": [session["lsid"]]}, "admin")
         assert "RetryableWriteError" in connection.receive().get("errorLabels", [])
+
+
+def test_a_catalog_command_that_is_killed_does_not_fail_for_certain(lone):
+    lone.client.test.built.insert_many({"n": i} for i in range(3000))
+    session = RawTransaction().fields["lsid"]
+    build = {"createIndexes": "built", "indexes": [{"key": {"n": 1}, "name": "n"}]}
+    with Raw(lone) as connection:
+        connection.send(message(build | {"docsPerSecond": 1, "lsid": session, "$db": "test"}))
+        wait_until(lone.jobs)
+        ask(lone, {"killSessions": [session]}, "admin")
+        assert connection.receive()["code"] == UNKNOWN_OUTCOME
+    lone.client.test.built.drop()
