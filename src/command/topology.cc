@@ -49,6 +49,10 @@ void Topology::View::AddRole(bson::Builder& reply, std::string_view primary_fiel
     return;
   }
   reply.Add("setName", status.set_name);
+  // The id itself must stay unknown to strangers: it makes the decoys of unknown users.
+  if (!status.set_id.empty()) {
+    reply.Add("setHash", static_cast<int64_t>(Checksum(status.set_id, 1)));
+  }
   reply.Add("setVersion", static_cast<int32_t>(status.config_version)).OpenArray("hosts");
   for (const replica::MemberStatus& member : status.members) {
     // A joiner that has not answered as one of this set may lead another, and drivers would follow.
