@@ -3,7 +3,9 @@
 #include <algorithm>
 
 #include "base/error.h"
+#include "base/set_version.h"
 #include "runtime/task.h"
+#include "store/leftovers.h"
 
 namespace underway::member {
 namespace {
@@ -24,7 +26,9 @@ void StoreMachine::Apply(std::span<const Committed> entries) {
 }
 
 Position StoreMachine::Checkpoint(const std::filesystem::path& directory) {
-  const Position position = store_.Checkpoint(directory);
+  const Position position = set_version_() < kSetVersion4
+                                ? store::CheckpointWithoutLeftovers(store_, directory)
+                                : store_.Checkpoint(directory);
   store_.MarkCheckpoint(directory, set_version_());
   return position;
 }
