@@ -26,6 +26,7 @@ class MemoryAccount {
   void Return(size_t bytes);
   // Whether half of either is gone. What can move to disk should then do so.
   bool IsTight() const;
+  size_t bytes() const { return bytes_; }
 
  private:
   const bool refusable_;

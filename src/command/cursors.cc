@@ -1,5 +1,7 @@
 #include "command/cursors.h"
 
+#include <algorithm>
+
 #include "base/coding.h"
 #include "base/error.h"
 #include "wire/connection.h"
@@ -11,7 +13,12 @@ constexpr Code kOtherSession{50738};
 
 // Returns the memory that the cursor holds while it waits.
 size_t Park(Cursor& cursor) {
-  return cursor.stream->Park() + cursor.branch_bytes +
+  const size_t held = cursor.stream->Park();
+  if (Operation* const op = Operation::Current()) cursor.accounts.push_back(op->memory());
+  std::erase_if(cursor.accounts, [](const auto& account) { return account->bytes() == 0; });
+  size_t charged = 0;
+  for (const auto& account : cursor.accounts) charged += account->bytes();
+  return std::max(held, charged) + cursor.branch_bytes +
          (cursor.held_over ? cursor.held_over->bytes().size() : 0);
 }
 

@@ -13,7 +13,9 @@
 #include <optional>
 #include <string>
 #include <string_view>
+#include <vector>
 
+#include "base/memory_account.h"
 #include "base/types.h"
 #include "command/rights.h"
 #include "query/stream.h"
@@ -33,7 +35,8 @@ struct Cursor {
   bool patient = false;  // noCursorTimeout: it may idle as long as a session does.
 
   // These belong to the request that has it.
-  std::unique_ptr<query::Stream> stream;     // Null once it was freed.
+  std::vector<std::shared_ptr<const MemoryAccount>> accounts;  // That the stream is charged to.
+  std::unique_ptr<query::Stream> stream;                       // Null once it was freed.
   std::optional<bson::Document> held_over;   // Read, and too large for the last batch.
   std::optional<Clock::duration> time_left;  // Of maxTimeMS, which counts all of its batches.
 };

@@ -166,8 +166,11 @@ std::optional<int64_t> Zone::Truncate(int64_t date, TimeUnit unit, int64_t size,
   if (size > kMaxCalendarSteps) return std::nullopt;
   const int64_t index = CalendarIndex(ToLocal(date).civil, unit, week_start);
   const int64_t steps = static_cast<int64_t>(FloorDivide(index, size)) * size * Length(unit);
-  return ToDate(unit <= TimeUnit::kWeek ? absl::CivilSecond(DayOrigin(unit, week_start) + steps)
-                                        : absl::CivilSecond(absl::CivilMonth(kBinOrigin) + steps));
+  const absl::CivilSecond start = unit <= TimeUnit::kWeek
+                                      ? absl::CivilSecond(DayOrigin(unit, week_start) + steps)
+                                      : absl::CivilSecond(absl::CivilMonth(kBinOrigin) + steps);
+  // Where midnight occurs twice, the day begins at the first.
+  return ToDate(start, 0, zone_.At(zone_.At(start).pre).offset);
 }
 
 }  // namespace underway::expr

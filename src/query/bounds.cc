@@ -5,6 +5,8 @@
 #include <iterator>
 #include <utility>
 
+#include "base/memory_account.h"
+#include "base/operation.h"
 #include "bson/key.h"
 #include "filter/filter.h"
 
@@ -243,12 +245,21 @@ bool LeafImplies(const Node& given, const Node& wanted) {
   return narrow && wide && wide->exact && IsSubset(narrow->intervals, wide->intervals);
 }
 
+// Each index keeps its own, so with little memory left one range stands for a long list.
+bool AreTooMany(const Intervals& intervals) {
+  constexpr size_t kFewIntervals = 10'000;
+  if (intervals.size() <= kFewIntervals) return false;
+  Operation* const op = Operation::Current();
+  if (op != nullptr) op->Tick(static_cast<int64_t>(intervals.size()));
+  return intervals.size() > kMaxIntervals || (op != nullptr && op->memory()->IsTight());
+}
+
 }  // namespace
 
 std::optional<Bounds> BoundsOf(const Node& node, const index::KeyField& field, bool multikey) {
   std::optional<Bounds> bounds =
       Derive(node, {field.path, multikey ? Keyed::kPerElement : Keyed::kOnce, field.positional});
-  if (bounds && bounds->intervals.size() > kMaxIntervals) {
+  if (bounds && AreTooMany(bounds->intervals)) {
     bounds = Bounds{{{bounds->intervals.front().begin, bounds->intervals.back().end}}};
   }
   // A filter also tries a position as a name in each element, and may so reach a missing value

@@ -262,6 +262,17 @@ bool MayHelpUnbounded(const Table& table, const Goal& goal) {
          table.index()->generator->partial() != nullptr || goal.sort.front().name == first;
 }
 
+std::shared_ptr<const MemoryCharge> Charged(const FieldBounds& bounds) {
+  size_t bytes = 0;
+  for (const Intervals& set : bounds) {
+    for (const Interval& each : set)
+      bytes += sizeof each + each.begin.key.size() + each.end.key.size();
+  }
+  MemoryCharge memory;
+  memory.Set(2 * bytes);
+  return std::move(memory).Share();
+}
+
 std::optional<Candidate> Fit(const Table& table, const Goal& goal, bool forced,
                              const Forgone& forgone) {
   std::optional<Candidate> result(std::in_place);
@@ -288,7 +299,11 @@ std::optional<Candidate> Fit(const Table& table, const Goal& goal, bool forced,
     usable = forced || out.narrows_scan != 0 || out.ordered ||
              (out.covers_output && !table.any_multikey());
   }
-  if (!usable) result.reset();
+  if (usable) {
+    out.memory = Charged(out.bounds);
+  } else {
+    result.reset();
+  }
   return result;
 }
 

@@ -13,6 +13,7 @@
 #include <string_view>
 #include <vector>
 
+#include "base/memory_account.h"
 #include "expr/field_set.h"
 #include "filter/node.h"
 #include "index/keys.h"
@@ -78,6 +79,7 @@ struct Candidate {
   Table table;
   // In ascending keys, for the table's first fields. The rest are not bounded.
   FieldBounds bounds;
+  std::shared_ptr<const MemoryCharge> memory;  // Of the bounds, and of a scan's copy of them.
   store::Direction direction = store::Direction::kForward;
 
   // Bit i: conjunct i narrows the entries scanned, or at least those whose documents are read.

@@ -56,3 +56,9 @@ def test_adding_days_into_a_repeated_hour_keeps_the_offset(db, zone, start, days
 def test_the_collection_of_users_is_refused_and_not_empty(shared_set):
     with refused(naming="usersInfo"):
         shared_set.client.admin.system.users.count_documents({})
+
+
+def test_a_day_whose_midnight_occurs_twice_begins_at_the_first(db):
+    db.c.insert_one({"at": datetime(2021, 10, 28, 21, 30)})
+    day = {"$dateTrunc": {"date": "$at", "unit": "day", "timezone": "Asia/Amman"}}
+    assert db.c.find_one({}, {"day": day})["day"] == datetime(2021, 10, 28, 21)

@@ -118,6 +118,23 @@ TEST_F(MemoryTest, AScanReadsNothingAheadWhenMemoryIsShort) {
   EXPECT_LT(scan->Park(), kMebibyte);
 }
 
+TEST_F(MemoryTest, EachIndexsBoundsAreChargedAndALongListBecomesARange) {
+  store_.Change(catalog::CreateCollection{"d.many"});
+  for (int i = 0; i < 6; ++i) {
+    store_.CommitIndex(
+        "d.many", test::Spec(fmt::format("i{}", i), fmt::format(R"({{"a": 1, "f{}": 1}})", i)));
+  }
+  store_.Put("d.many", {Doc("{'_id': 1, 'a': 2}"), Doc("{'_id': 2, 'a': 2.5}")});
+  const Operation::Scope scope(op_);
+  const auto open = [&](int values) {
+    const std::string match = "[{'$match': {'a': {'$in': [" + Repeated("{}", values) + "]}}}]";
+    return Open(store_.Current(), "d.many", Doc(match));
+  };
+  EXPECT_EQ(open(30'000)->Count(op_), 1);
+  const auto planned = open(5000);
+  EXPECT_GT(op_.memory()->bytes() - kTaken, 2 * kMebibyte);
+}
+
 TEST_F(MemoryTest, PastTheMembersBudgetOnlyALargeReadIsAnOverload) {
   MemoryAccount::SetBudget(kTaken);
   EXPECT_EQ(ThrownCode([&] { Count("{'$set': {'n': 1}}"); }), kOverloaded);
