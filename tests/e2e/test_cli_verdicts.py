@@ -37,7 +37,7 @@ def test_a_member_whose_address_another_process_answers_is_missed(make_set):
             assert code == 1 and lost.address in output, output
 
 
-@pytest.mark.parametrize("name", ["theirs"])
+@pytest.mark.parametrize("name", ["theirs", "ours"])
 def test_no_command_lands_on_another_set_at_a_members_address(make_set, name):
     ours, theirs = make_set(3, name="ours"), make_set(1, name=name, start=False)
     Invoices(ours, count=10)
