@@ -14,10 +14,13 @@ for keys of megabytes. The top of every index was pinned in the cache, past its 
 - Blocks run on in every family, by their encoded size and in proportion to the shared prefix.
 - A compaction ends a table once its long separators take 16 MiB. The last separator is shortened too.
 - Tables are opened without pins once the cache is an eighth past its capacity.
+- That left each table's first and last key, which stay in memory: 60 keys of 15 MB still took a member past 4 GB. So while those keys take
+  over 256 MiB, the leader holds back writes that add an index key of over 256 KiB. A limit on one key's length would not have bounded them.
 
 Hashing long keys was rejected: it changes order, uniqueness and the format.
 
-**Test.** The four `LongKeysTest`s.
+**Test.** The four `LongKeysTest`s, and `LongKeysRoomTest`.
 
 **Cost.** A read among `_id`s that share 512 bytes or more decodes a block of up to 64 of them. A compaction compares neighbouring keys of
-128 bytes or more. Reads of unpinned tables cost more cache lookups.
+128 bytes or more. Reads of unpinned tables cost more cache lookups. A set with gigabytes of such long keys can refuse more of them. An
+index that is built over stored values of that length is not held back.

@@ -195,6 +195,20 @@ std::optional<std::string> Snapshot::Piece(std::string_view key) const {
   return ReadCopy(Family::kSessions, records::kPieceBase, key);
 }
 
+uint64_t Snapshot::TableBoundsBytes() const {
+  uint64_t bytes = 0;
+  for (const Family family : {Family::kIndexes, Family::kSide}) {
+    rocksdb::ColumnFamilyMetaData tables;
+    database_->db().GetColumnFamilyMetaData(database_->handle(family), &tables);
+    for (const rocksdb::LevelMetaData& level : tables.levels) {
+      for (const rocksdb::SstFileMetaData& table : level.files) {
+        bytes += table.smallestkey.size() + table.largestkey.size();
+      }
+    }
+  }
+  return bytes;
+}
+
 std::optional<std::string> Snapshot::JobRecord(std::string_view key) const {
   return ReadCopy(Family::kMeta, records::kJobBase, key);
 }

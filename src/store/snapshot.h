@@ -155,6 +155,8 @@ class Snapshot {
   Cursor Scan(Prefix prefix, const KeyRange& range = {}, Access access = Access::kBulk) const;
   // Estimates, of the present rather than of this snapshot. Memtables count.
   uint64_t StoredBytes(Prefix prefix, const KeyRange& range = {}) const;
+  // Of the first and last key of every table of an index or a side buffer. It copies them all.
+  uint64_t TableBoundsBytes() const;
   // Entry keys, as CollectionView::SplitPoints.
   std::vector<std::string> SplitPoints(Prefix prefix, const KeyRange& range, size_t parts) const;
 

@@ -98,6 +98,7 @@ void Draft::Stage(std::span<Edit> edits) {
     if (edit.repeats_keys && basis_.set_version < kSetVersion4) {
       Fail(Code::kBadValue, "equal index keys count as one only once every member runs 0.4.0");
     }
+    if (edit.adds_long_key) sequencer_.long_keys().AwaitRoom(*basis_.snapshot);
     if (edit.kind == Kind::kInsert && Get(edit.id_key)) {
       FailDuplicateId(basis_.ns, edit.document);
     }

@@ -30,6 +30,7 @@ struct Edit {
   std::string patch;                         // Likewise.
   size_t entry_bytes = 0;                    // See Rules::Checked.
   bool repeats_keys = false;                 // Likewise.
+  bool adds_long_key = false;                // Likewise.
   bool sent = false;  // In a piece. A draft only checks and records its claims.
 
   // About what it adds to an entry, if it is logged whole.
@@ -56,7 +57,7 @@ class Draft {
   std::optional<std::string> GetSession(std::string_view key);
 
   // Adds all the edits, which are to different documents, or throws kDuplicateKey and adds none.
-  // Throws Wait if this member lacks a unique index that they touch.
+  // Throws Wait if this member lacks a unique index that they touch, or has no room for a long key.
   void Stage(std::span<Edit> edits);
   // An empty value deletes.
   void StageSession(std::string key, std::string value);

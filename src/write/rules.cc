@@ -5,6 +5,7 @@
 
 #include "bson/builder.h"
 #include "bson/shell_text.h"
+#include "write/long_keys.h"
 
 namespace underway::write {
 namespace {
@@ -128,6 +129,7 @@ Rules::Checked Rules::Check(std::optional<bson::View> old,
       const bool kept = old && Contains(old_keys, keys[i]);
       if (kept && place.stays)
         unchanged_bytes += keys[i].size() + place.new_bytes + store::kEntryOverheadBytes;
+      checked.adds_long_key |= !kept && keys[i].size() > kLongKeyBytes;
       if (!kept && rule.index->RefusesDuplicates())
         checked.claims.push_back({&rule, std::string(keys[i])});
     }

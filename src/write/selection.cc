@@ -375,6 +375,7 @@ bool Selection::SendSome(PieceWriter& piece_writer) {
   WithdrawStale(piece_writer);
   for (; next != unsent_->end() && !piece_writer.Full(); next = unsent_->erase(next)) {
     Edit& edit = *matches_.at(*next).proposal.edit;
+    if (edit.adds_long_key) services_.sequencer.long_keys().AwaitRoom(*planned_at_);
     piece_writer.Add(edit);
     edit.sent = true;
     sent_weight_ += edit.weight();

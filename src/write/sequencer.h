@@ -18,6 +18,7 @@
 #include "replica/replica.h"
 #include "store/store.h"
 #include "write/feed.h"
+#include "write/long_keys.h"
 #include "write/options.h"
 #include "write/overlay.h"
 #include "write/rules.h"
@@ -74,8 +75,11 @@ struct Sequenced {
 
 class Sequencer {
  public:
-  Sequencer(store::Store& store, replica::Replica& replica, size_t overlay_bytes = kMaxOverlayBytes)
-      : store_(store), replica_(replica), overlay_bytes_(overlay_bytes) {}
+  Sequencer(store::Store& store, replica::Replica& replica, const Options& options = {})
+      : store_(store),
+        replica_(replica),
+        overlay_bytes_(options.overlay_bytes),
+        long_keys_(options.long_key_bytes) {}
 
   // AwaitRoom, Open, Submit and Log throw Wait, or kNotWritablePrimary once `term` is over.
   // Before a write is evaluated: it waits while too much is logged and not yet applied.
@@ -95,6 +99,8 @@ class Sequencer {
     Submission submission;
   };
   Sequenced Submit(std::span<Part> parts);
+
+  LongKeys& long_keys() { return long_keys_; }
 
   // Null if there is no such collection.
   std::shared_ptr<const Rules> RulesFor(const catalog::Catalog& catalog, std::string_view ns);
@@ -123,6 +129,7 @@ class Sequencer {
   store::Store& store_;
   replica::Replica& replica_;
   const size_t overlay_bytes_;
+  LongKeys long_keys_;
 
   // A usual write takes this once, to submit.
   Spinning<std::mutex> mutex_;

@@ -37,7 +37,7 @@ struct Services {
   replica::Replica& replica;
   Pool& pool;
   const Options options;
-  Sequencer sequencer{store, replica, options.overlay_bytes};
+  Sequencer sequencer{store, replica, options};
   ChangeQueue changes{*this};
   StatementJobs statement_jobs{*this};
   Transactions transactions{*this};

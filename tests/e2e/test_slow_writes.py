@@ -1,7 +1,6 @@
-"""A write that never ends by itself holds up no more than it must."""
+"""A write that takes many minutes holds up no more than it must."""
 
 import contextlib
-import functools
 from concurrent.futures import ThreadPoolExecutor
 from datetime import UTC, datetime, timedelta
 
@@ -10,12 +9,15 @@ from harness import wait_until
 from pymongo.errors import ExecutionTimeout, OperationFailure
 
 
-def repeated(step):
-    """It makes no value, so it reaches no limit on memory."""
-    return {"$reduce": {"input": {"$literal": [0] * 100}, "initialValue": "$n", "in": step}}
+def repeated(step, times=100):
+    return {"$reduce": {"input": {"$literal": [0] * times}, "initialValue": "$n", "in": step}}
 
 
-ENDLESS = {"$expr": functools.reduce(lambda step, _: repeated(step), range(8), "$n")}
+SLOW = {"$expr": repeated(repeated(repeated("$n", 500)))}  # Five million steps for each document.
+
+
+def fill(collection):
+    collection.insert_many({"_id": i, "n": 0} for i in range(2, 5000))
 
 
 @contextlib.contextmanager
@@ -39,9 +41,9 @@ def running(member, command):
 
 def test_a_long_find_and_modify_with_a_projection_leaves_the_network_thread(make_set):
     member = make_set(1, ["--threads", 1]).leader()
-    member.client.test.held.insert_one({"n": 1})
+    fill(member.client.test.held)
     update = {"$set": {"note": "x" * 20_000}}
-    command = {"findAndModify": "held", "query": ENDLESS, "update": update, "fields": {"note": 0}}
+    command = {"findAndModify": "held", "query": SLOW, "update": update, "fields": {"note": 0}}
     with running(member, command):
         assert member.hello()["ok"]
 
@@ -49,19 +51,21 @@ def test_a_long_find_and_modify_with_a_projection_leaves_the_network_thread(make
 def test_documents_expire_while_a_statement_holds_another_collection(make_set):
     member = make_set(1, ["--threads", 4]).leader()
     db = member.client.test
-    old = {"_id": 0, "n": 1, "at": datetime.now(UTC) - timedelta(hours=1)}
-    db.held.insert_many([old, {"_id": 1, "n": 1, "pad": bytes(15_000_000)}])
+    old = {"_id": 0, "n": 0, "at": datetime.now(UTC) - timedelta(hours=1)}
+    db.held.insert_many([old, {"_id": 1, "n": 0, "pad": bytes(15_000_000)}])
+    fill(db.held)
     db.held.create_index("at", expireAfterSeconds=10**6)
     db.idle.create_index("at", expireAfterSeconds=0)
 
     def is_held():
         with contextlib.suppress(ExecutionTimeout):
-            db.command("update", "held", updates=[{"q": {"_id": 1}, "u": {"$inc": {"n": 1}}}],
+            db.command("update", "held", updates=[{"q": {"_id": 1}, "u": {"$inc": {"hits": 1}}}],
                        maxTimeMS=3000)  # fmt: skip
             return False
         return True
 
-    with running(member, {"delete": "held", "deletes": [{"q": ENDLESS, "limit": 0}]}):
+    with running(member, {"delete": "held", "deletes": [{"q": SLOW, "limit": 0}]}):
+        db.held.update_many({}, {"$set": {"seen": 1}})  # It must test each of them again.
         wait_until(is_held, "the statement to fall 256 MiB behind")
         db.command("collMod", "held", index={"name": "at_1", "expireAfterSeconds": 0})
         for _ in range(2):  # The first can go in a round that began before the change.

@@ -19,6 +19,7 @@ namespace underway::write {
 class LoneWriterTest : public testing::Test {
  protected:
   static constexpr size_t kAtomicDocuments = 100;
+  static constexpr size_t kLongKeysBytes = 1 << 20;
   static constexpr const char* kNs = "db.c";
 
   explicit LoneWriterTest(int set_version = kNewestSetVersion,
@@ -31,7 +32,8 @@ class LoneWriterTest : public testing::Test {
         services_(member_.store(), member_.replica(), pool_,
                   {.spill_directory = dir_.path(),
                    .atomic_documents = kAtomicDocuments,
-                   .overlay_bytes = overlay_bytes}) {
+                   .overlay_bytes = overlay_bytes,
+                   .long_key_bytes = kLongKeysBytes}) {
     Await([&] { return term() != 0 && member_.replica().AllMembersRead(set_version); });
     services_.statement_jobs.OnTermChange();
   }
