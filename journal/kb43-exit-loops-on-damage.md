@@ -9,10 +9,12 @@ compaction met a damaged block.
 alone, and then obeyed it for ever. The set of one took its stopped store for a log that does not fit.
 
 **Fix.** When apply meets damage, it has the side buffers checked, and the member is repaired. A member that holds the only copy removes such a note.
-If its store has stopped, it answers reads for ten seconds after the write that it cannot apply, and then starts itself again on the same store.
+If its store stops, it starts itself again with compactions off. A first fix restarted it as it was, and an independent, model-run check found
+that the compaction then often stopped the store again before the log was replayed.
 
-**Left.** That set of one keeps restarting while it is written to. It should refuse the writes instead.
+**Left.** A merge of small tables, a drop or apply itself can still meet the damaged block, and restart the member.
 
-**Tests.** `CheckTest.DamageInASideBufferIsReportedOnRequest` and `test_the_only_copy_ignores_a_note_to_set_it_aside`.
+**Tests.** `CheckTest.DamageInASideBufferIsReportedOnRequest`, `test_the_only_copy_ignores_a_note_to_set_it_aside` and
+`test_the_only_copy_goes_on_after_a_compaction_meets_damage`.
 
-**Cost.** None.
+**Cost.** Such a set of one grows slower and larger as it is written to, until a backup is restored.

@@ -91,6 +91,11 @@ void Halt(const std::exception& fault) {
 }
 
 std::unique_ptr<store::Store> OpenStore(const Options& options, Repair& repair) {
+  const bool limps = fs::exists(DamageNote(options)) && HasOnlyCopy(options);
+  if (limps) {
+    LogError("the only copy of the store is damaged, so it is not compacted: restore a backup");
+    fs::remove(DamageNote(options));
+  }
   const auto open = [&] {
     return std::make_unique<store::Store>(store::Options{
         .directory = StorePath(options.directory),
@@ -98,12 +103,10 @@ std::unique_ptr<store::Store> OpenStore(const Options& options, Repair& repair) 
         .threads = options.threads,
         .scheduler = std::make_shared<runtime::Scheduler>(
             [directory = options.directory] { return runtime::Machine::Read(directory); }),
+        .compacts = !limps,
         .on_fault = [&repair](const Error& fault) { repair.OnStoreFault(fault); }});
   };
   const replica::Directory directory(options.directory);
-  if (fs::exists(DamageNote(options)) && HasOnlyCopy(options)) {
-    fs::remove(DamageNote(options));
-  }
   std::string damage;
   try {
     if (!fs::exists(DamageNote(options))) return open();

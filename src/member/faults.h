@@ -23,7 +23,7 @@ bool IsDamage(const std::exception& fault);
 void NoteStopping();
 bool IsStopping();
 
-// Has the next start set the store aside.
+// Has the next start set the store aside or, if it is the only copy, open it with compactions off.
 void NoteDamage(const Options& options, const Error& damage);
 
 // By `--members` and the log, for a member that is not running.

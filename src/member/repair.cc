@@ -75,11 +75,15 @@ void Repair::OnFailedStart() {
 }
 
 void Repair::Halt(const std::exception& fault) {
+  // A store stops a moment before it reports why.
+  if (!damage()) std::this_thread::sleep_for(kPollInterval);
   const std::optional<Error> found = damage();
   if (!found) member::Halt(fault);
-  for (const Deadline end = Clock::now() + kHaltPatience; Clock::now() < end && !IsStopping();) {
+  for (const Deadline end = Clock::now() + kHaltPatience;
+       Clock::now() < end && !IsStopping() && !alone_;) {
     std::this_thread::sleep_for(kPollInterval);
   }
+  if (alone_) NoteDamage(options_, *found);
   member::Halt(*found);
 }
 
@@ -103,6 +107,7 @@ void Repair::Run(const std::stop_token& stop, replica::Replica& replica) {
 // Returns only if the member stops, or has installed another store.
 void Repair::AwaitTurn(const std::stop_token& stop, replica::Replica& replica, const Error& found) {
   if (const replica::Status status = replica.status(); !CanSpareSelf(status)) {
+    alone_ = IsAlone(status);
     LogError("{}. {}, so the member serves what it can", found.what(),
              IsAlone(status) ? "This is the only copy" : "Repair waits for healthy other members");
   }

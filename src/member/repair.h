@@ -5,6 +5,7 @@
 // Thread-safe.
 #pragma once
 
+#include <atomic>
 #include <condition_variable>
 #include <mutex>
 #include <optional>
@@ -44,6 +45,7 @@ class Repair {
   std::mutex mutex_;
   std::condition_variable_any damaged_;
   std::optional<Error> damage_;
+  std::atomic<bool> alone_ = false;  // When the damage was found.
   std::jthread thread_;
 };
 

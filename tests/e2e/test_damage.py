@@ -284,3 +284,22 @@ def test_a_member_of_three_is_repaired_though_its_flag_names_only_itself(make_se
     members.start()
     assert "the store is damaged" in member.log()
     assert member.client.shop.notes.count_documents({}) == 1
+
+
+def test_the_only_copy_goes_on_after_a_compaction_meets_damage(make_set):
+    members = make_set(1)
+    (member,) = members.members
+    shop = members.client.shop
+    shop.firms.insert_one({"_id": 1})
+    shop.scans.insert_many({"_id": i, "b": os.urandom(1000)} for i in range(3000))
+    member.stop()
+    table = max((member.dir / "store").glob("*/*.sst"), key=lambda path: path.stat().st_size)
+    overwrite(table, table.stat().st_size // 2)
+    members.start()
+
+    def write():
+        return shop.events.insert_many({"b": os.urandom(1 << 16)} for _ in range(16))
+
+    wait_until(lambda: write() and "takes no more changes" in member.log(), interval=0)
+    wait_until(lambda: write() and "it is not compacted" in member.log())
+    assert wait_until(shop.firms.find_one) == {"_id": 1}

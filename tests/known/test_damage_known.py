@@ -1,33 +1,12 @@
-"""Known issues of damaged and divided disks."""
+"""Known issues of a member's disks."""
 
 import os
 import tempfile
 
-import pymongo
 import pytest
 from harness import wait_until
 from known_bugs import known_bug
-from pymongo.errors import PyMongoError
-from replica_tools import SHORT_RETENTION, outrun_retention, overwrite
-
-
-@known_bug("KB43", "a set of one whose compaction met damage hangs each write, and restarts")
-def test_the_only_copy_refuses_writes_once_its_store_has_stopped(make_set):
-    members = make_set(1)
-    (member,) = members.members
-    shop = members.client.shop
-    shop.scans.insert_many({"_id": i, "b": os.urandom(1000)} for i in range(3000))
-    member.stop()
-    table = max((member.dir / "store").glob("*/*.sst"), key=lambda path: path.stat().st_size)
-    overwrite(table, table.stat().st_size // 2)
-    members.start()
-    with pytest.raises(PyMongoError) as failure:
-        while "takes no more changes" not in member.log():
-            with pymongo.timeout(5):
-                shop.events.insert_many({"b": os.urandom(1 << 16)} for _ in range(16))
-        with pymongo.timeout(3):
-            shop.events.insert_one({})
-    assert not failure.value.timeout
+from replica_tools import SHORT_RETENTION, outrun_retention
 
 
 @known_bug("KB125", "a member whose store is on another file system cannot install a copy")
