@@ -11,6 +11,7 @@
 
 #include "bson/record.h"
 #include "cli/commands.h"
+#include "cli/key_option.h"
 #include "cli/options.h"
 #include "cli/terminal.h"
 #include "log/disk.h"
@@ -79,6 +80,7 @@ struct Backup : SetOptions {
     command.add_option("--from", from,
                        "The member to copy, as it is, even without a leader; else a follower that "
                        "has every acknowledged write");
+    key.AddTo(command);
     SetOptions::AddTo(command);
   }
 
@@ -163,7 +165,9 @@ struct Backup : SetOptions {
   bson::Document Open(Client& client, const Members& members) {
     for (size_t i = 0;; ++i) {
       from = members[i];
-      bson::Document opened = Ask(client, Command("openCheckpoint", 1));
+      bson::Builder command = Command("openCheckpoint", 1);
+      key.Prove(client, from, command);
+      bson::Document opened = Ask(client, std::move(command));
       if (HasUniqueIndexes(opened) || i + 1 == members.size()) return opened;
       Ask(client, Command("closeCheckpoint", opened["id"]));
     }
@@ -216,6 +220,7 @@ struct Backup : SetOptions {
 
   fs::path directory;
   std::string from;
+  KeyOption key;
   uint64_t total_bytes = 0;
   uint64_t done_bytes = 0;
 };
@@ -229,7 +234,7 @@ struct Restore : CommonOptions {
   }
 
   bool Run() const {
-    Verify();
+    if (!fs::exists(backup / replica::kLeftOutName)) Verify();
     member::Restore(backup / "store", directory);
     return PrintDone(
         fmt::format("Restored into {}. Serve it to found a new set.", directory.string()));

@@ -6,6 +6,7 @@
 
 #include "bson/fields.h"
 #include "cli/commands.h"
+#include "cli/key_option.h"
 #include "cli/options.h"
 #include "client/client.h"
 
@@ -35,15 +36,15 @@ Configuration ReadConfiguration(Client& client, const std::string& address) {
 }
 
 // `edited` has the version that it was made from.
-void Reconfigure(Client& client, const std::string& address, const Configuration& edited,
-                 bool force) {
+bson::Builder ReconfigCommand(const Configuration& edited) {
   bson::Builder command;
   command.Open("replSetReconfig").Add("_id", edited.name);
   command.Add("version", edited.version + 1).OpenArray("members");
   for (size_t i = 0; i < edited.hosts.size(); ++i) {
     command.PushOpen().Add("_id", static_cast<int32_t>(i)).Add("host", edited.hosts[i]).Close();
   }
-  client.RunOn(address, "admin", command.Close().Close().Add("force", force).Finish());
+  command.Close().Close();
+  return command;
 }
 
 std::string MembersText(const Hosts& hosts) {
@@ -82,7 +83,7 @@ class Change : public SetOptions {
   // False if it was refused for a configuration that has changed since it was read.
   static bool Request(Client& client, const std::string& leader, const Configuration& edited) {
     try {
-      Reconfigure(client, leader, edited, false);
+      client.RunOn(leader, "admin", ReconfigCommand(edited).Finish());
       return true;
     } catch (const Error& error) {
       // The leader has waited long enough already, so this must not be retried.
@@ -136,6 +137,7 @@ struct Force : SetOptions {
         .add_flag("--accept-data-loss", accepts_loss,
                   "Acknowledged writes that none of them holds are lost")
         ->required();
+    key.AddTo(command);
     SetOptions::AddTo(command);
   }
 
@@ -153,13 +155,16 @@ struct Force : SetOptions {
     }
     Configuration config = ReadConfiguration(client, survivors[0]);
     config.hosts = survivors;
-    Reconfigure(client, survivors[0], config, true);
+    bson::Builder command = ReconfigCommand(config);
+    key.Prove(client, survivors[0], command.Add("force", true));
+    client.RunOn(survivors[0], "admin", command.Finish());
     client.Leader();
     return PrintDone(MembersText(survivors) +
                      " Any acknowledged write that only the other members held is lost.");
   }
 
   Hosts survivors;
+  KeyOption key;
   bool accepts_loss = false;
 };
 

@@ -1,4 +1,5 @@
 // Copying this member's store as files. They hold every database and the users' credentials.
+#include "command/key_proof.h"
 #include "command/service.h"
 #include "member/member.h"
 
@@ -9,6 +10,8 @@ uint64_t CheckpointId(const Call& call) { return ToInteger(call.request().body.f
 
 void OpenCheckpoint(Call& call) {
   call.op().RequirePool();
+  const replica::Replica& replica = call.member().replica();
+  if (replica.status().leader.empty() || !replica.CanRead()) RequireKeyProof(call);
   const bool complete = call.member().machine().Has(replica::Completeness::kUniqueIndexes);
   const replica::Manifest manifest = call.member().replica().OpenCheckpoint();
   call.set_position(manifest.position);
@@ -45,7 +48,7 @@ std::vector<Command> BackupCommands() {
        OpenCheckpoint,
        Kind::kInspect,
        Need::kAdmin,
-       {},
+       {"keyProof"},
        "",
        kOnAdmin | kWhileRecovering},
       {"readCheckpoint",

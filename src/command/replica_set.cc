@@ -3,6 +3,7 @@
 
 #include "bson/compare.h"
 #include "bson/json.h"
+#include "command/key_proof.h"
 #include "command/service.h"
 #include "command/sources.h"
 #include "job/engine.h"
@@ -136,6 +137,7 @@ void Reconfig(Call& call) {
   }
   const auto nothing = [](Call& /*call*/) {};
   if (call.arguments().Flag("force")) {
+    RequireKeyProof(call);
     return replica.Force(std::move(members), call.AwaitSuccess(nothing));
   }
   if (replica.WritableTerm() == 0) throw NotPrimaryError();
@@ -197,7 +199,13 @@ std::vector<Command> SetCommands() {
       {"replSetGetStatus", GetStatus, Kind::kLocal, Need::kLogin, {}, "", kOnAdmin},
       {"replSetGetConfig", GetConfig, Kind::kLocal, Need::kLogin, {}, "", kOnAdmin},
       {"replSetInitiate", Initiate, Kind::kLocal, Need::kAdmin, {}, "", kOnAdmin},
-      {"replSetReconfig", Reconfig, Kind::kLocal, Need::kAdmin, {"force"}, "", kOnAdmin},
+      {"replSetReconfig",
+       Reconfig,
+       Kind::kLocal,
+       Need::kAdmin,
+       {"force", "keyProof"},
+       "",
+       kOnAdmin},
       {"replSetStepDown",
        StepDown,
        Kind::kLocal,

@@ -8,11 +8,11 @@
 
 #include "base/logging.h"
 #include "base/pool.h"
-#include "base/text.h"
 #include "job/engine.h"
 #include "log/disk.h"
 #include "member/directory_lock.h"
 #include "member/faults.h"
+#include "member/key.h"
 #include "member/repair.h"
 #include "member/store_machine.h"
 #include "query/temporary_file.h"
@@ -29,8 +29,6 @@ namespace {
 
 namespace fs = std::filesystem;
 
-constexpr size_t kLeastKeyBytes = 16;
-constexpr size_t kKeyFileLimitBytes = 4096;
 constexpr size_t kNameLimitBytes = 255;
 
 void CheckName(std::string_view what, std::string_view name) {
@@ -61,25 +59,6 @@ void CheckOptions(const Options& options) {
     tls::Config::ForServer(options.tls);
     tls::Config::ForClient(options.tls);
   }
-}
-
-// White space is ignored, so that a key survives editors and line wrapping.
-std::string ReadKey(const fs::path& path) {
-  if (path.empty()) return {};
-  std::string key = ReadSmallFile(path, kKeyFileLimitBytes);
-  if ((fs::status(path).permissions() & fs::perms::others_all) != fs::perms::none) {
-    Fail(Code::kInvalidOptions, "{} is open to every user: run chmod 600 on it", path.string());
-  }
-  std::erase_if(key, [](unsigned char c) { return std::isspace(c) != 0; });
-  if (IsUtf16(key)) {
-    LogWarning("{} begins with the byte-order mark of UTF-16, so it matches no key saved as UTF-8",
-               path.string());
-  }
-  if (key.size() < kLeastKeyBytes) {
-    Fail(Code::kInvalidOptions, "the key in {} is shorter than {} characters", path.string(),
-         kLeastKeyBytes);
-  }
-  return key;
 }
 
 replica::Options ReplicaOptions(const Options& options) {

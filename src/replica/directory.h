@@ -2,10 +2,14 @@
 #pragma once
 
 #include <filesystem>
+#include <string_view>
 
 #include "base/types.h"
 
 namespace underway::replica {
+
+// A folder in `damaged` that is a backup, except that a file of this name stands for its manifest.
+inline constexpr std::string_view kLeftOutName = "left-out";
 
 struct Directory {
   explicit Directory(const std::filesystem::path& directory)

@@ -43,6 +43,8 @@ void Replica::OnNote(std::function<void(const MemberId&, std::string_view)> hand
   driver_->on_note_.push_back(std::move(handler));
 }
 
+const Options& Replica::options() const { return driver_->options_; }
+
 void Replica::Start() { driver_->Start(); }
 
 void Replica::Stop() {

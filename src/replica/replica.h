@@ -45,6 +45,8 @@ class Replica {
   // Before Start. Every handler gets every note.
   void OnNote(std::function<void(const MemberId& from, std::string_view note)> handler);
 
+  const Options& options() const;
+
   void Start();
   // Fails every wait with kInterruptedAtShutdown, as it does later ones, and ends every thread.
   void Stop();

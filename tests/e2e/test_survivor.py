@@ -47,7 +47,9 @@ def test_logins_and_backups_after_a_power_cut(make_set, tmp_path):
         survivor.new_client(username="demoted", password="old").admin.command("openCheckpoint")
 
     uri = f"mongodb://added:new@{survivor.address}/"
-    saved = underway("backup", tmp_path / "backup", "--from", survivor.address, "--uri", uri)
+    backup = ("backup", tmp_path / "backup", "--from", survivor.address, "--uri", uri)
+    assert "--key-file" in underway(*backup, check=False).stderr
+    saved = underway(*backup, "--key-file", tmp_path / "key")
     assert "no leader" in saved.stdout
     restored = make_set(1, start=False)
     underway("restore", tmp_path / "backup", "--dir", restored.members[0].dir)
@@ -76,3 +78,25 @@ def test_a_login_by_a_replaced_password_ends_when_the_member_learns_of_it(make_s
     assert logged_in()
     members.start()
     wait_until(lambda: not logged_in(), "the login to end")
+
+
+def test_an_administrator_dropped_while_a_member_was_down_cannot_take_it_over(make_set, tmp_path):
+    members, client = locked_set(make_set, tmp_path, "dropped")
+    survivor = members.followers()[0]
+    survivor.stop()
+    client.admin.command("dropUser", "dropped")
+    members.kill_all()
+    survivor.start()
+
+    def run(user, *command):
+        uri = f"mongodb://{user}:old@{survivor.address}/"
+        return underway(*command, "--uri", uri, check=False)
+
+    force = ("member", "force", survivor.address, "--accept-data-loss")
+    for command in (force, ("backup", tmp_path / "backup", "--from", survivor.address)):
+        assert "--key-file" in run("dropped", *command).stderr
+        assert (
+            "not this member's key" in run("dropped", *command, *key_flags(tmp_path / "x")).stderr
+        )
+    assert survivor.role() is None
+    assert run("ops", *force, "--key-file", tmp_path / "key").returncode == 0

@@ -1,0 +1,28 @@
+#include "cli/key_option.h"
+
+#include <CLI/CLI.hpp>
+
+#include "bson/fields.h"
+#include "member/key.h"
+
+namespace underway::cli {
+
+void KeyOption::AddTo(CLI::App& command) {
+  command
+      .add_option("--key-file", file_,
+                  "The members' key, which a member with --auth and no leader asks for")
+      ->check(CLI::ExistingPath);
+}
+
+void KeyOption::Prove(client::Client& client, const std::string& address,
+                      bson::Builder& command) const {
+  if (file_.empty()) return;
+  const std::string key = member::ReadKey(file_);
+  const bson::Document hello = client.RunOn(address, "admin", client::Command("hello", 1).Finish());
+  const bson::View version = bson::ToDocument(bson::Field(hello, "topologyVersion"));
+  const auto connection = static_cast<int32_t>(bson::ToInteger(bson::Field(hello, "connectionId")));
+  command.Add("keyProof",
+              member::KeyProof(key, bson::Field(version, "processId").value, connection));
+}
+
+}  // namespace underway::cli
