@@ -54,7 +54,9 @@ void Ask(Client& client, SetStatus& status, SetStatus::Member& member) {
   member.note = bson::Optional(reply, "note", bson::ToString).value_or("");
   member.progresses = bson::Optional(reply, "healthy", bson::ToBool).value_or(true);
   member.columns_percent = ColumnsPercent(client, member.server.address);
-  if (status.waiting_for.empty()) status.waiting_for = client::StringsIn(reply, "waitingFor");
+  // With a leader, whoever waits is cut off, and those that it waits for are not at fault.
+  if (status.leader.empty() && status.waiting_for.empty())
+    status.waiting_for = client::StringsIn(reply, "waitingFor");
   if (member.server.address == status.leader) NoteLag(status, reply);
 }
 

@@ -118,6 +118,12 @@ void Call::Interrupt() {
   loop_.Post([self = shared_from_this()] { self->Abandon(self->wait_); });
 }
 
+void Call::Sever() {
+  loop_.Post([self = shared_from_this()] {
+    if (self->waiting_) self->client_.connection().Sever();
+  });
+}
+
 member::Member& Call::member() const { return service_.member(); }
 
 bool Call::Allows(auth::Level level, std::string_view database) const {

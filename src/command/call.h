@@ -56,6 +56,8 @@ class Call : public std::enable_shared_from_this<Call> {
   // From any thread: ends running work at its next tick, and a wait at once. A write has a moment
   // to learn its outcome.
   void Interrupt();
+  // From any thread, for a call that cannot be interrupted: its client gets a network error.
+  void Sever();
 
   const wire::Header& header() const { return header_; }
   // Whether the client will hear the reply.

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <thread>
 
+#include "base/disk_wait.h"
 #include "base/memory_account.h"
 #include "member/member.h"
 #include "store/store.h"
@@ -13,6 +14,7 @@ namespace {
 constexpr int kCheckThreads = 4;
 constexpr int kDiskThreads = 32;
 constexpr int kStatusThreads = 4;
+constexpr auto kHungRead = std::chrono::seconds(3);
 constexpr auto kTidyPeriod = std::chrono::seconds(1);
 
 }  // namespace
@@ -44,6 +46,7 @@ Service::Service(member::Member& member, wire::Server& server, const Options& op
   tidying_.emplace(member.store().scheduler(), "tidy", kTidyPeriod, [this](const std::stop_token&) {
     cursors_.Expire(Clock::now());
     topology_->Tick();
+    ReleaseHungClients();
   });
 }
 
@@ -64,6 +67,20 @@ void Service::Stop() {
   check_pool_.Stop();
   status_pool_.Stop();
   tidying_.reset();
+}
+
+// A driver waits for ever on a member that still answers its monitor. After a network error it
+// tries another.
+void Service::ReleaseHungClients() {
+  const Clock::time_point now = Clock::now();
+  if (DiskWait::Longest(now) < kHungRead) return;
+  const replica::Status status = member_.replica().status();
+  if (status.leader.empty() || status.leader == status.self) return;
+  ForEachCall([&](int32_t /*operation_id*/, Call& call) {
+    const Command* command = call.request().command;
+    const bool local = command != nullptr && command->kind == Kind::kLocal;
+    if (!local && now - call.started() >= kTidyPeriod) call.Sever();
+  });
 }
 
 void Service::CheckRunning() const {

@@ -69,6 +69,8 @@ class Service {
   void ForEachCall(const Client::Visitor& visit) const;
 
  private:
+  void ReleaseHungClients();
+
   const Options options_;
   member::Member& member_;
   member::Users users_{member_};

@@ -112,8 +112,8 @@ std::shared_ptr<const Topology::View> Topology::Refresh() {
   std::unique_lock lock(mutex_);
   View fresh{view_->process_id, view_->counter + 1, replica_.status()};
   if (!withdrawn_) {
-    fresh.primary =
-        notices_ == 0 && fresh.status.term != 0 && replica_.WritableTerm() == fresh.status.term;
+    fresh.primary = notices_ == 0 && !fresh.status.leaving && fresh.status.term != 0 &&
+                    replica_.WritableTerm() == fresh.status.term;
     fresh.secondary = !fresh.primary && fresh.status.healthy;
   }
   if (RoleBytes(fresh) == RoleBytes(*view_)) return view_;

@@ -5,7 +5,10 @@
 #include <sys/uio.h>
 #include <unistd.h>
 
+#include <optional>
 #include <system_error>
+
+#include "base/disk_wait.h"
 
 namespace underway::engine {
 namespace {
@@ -42,6 +45,9 @@ class ReadOnlyFile : public rocksdb::FSRandomAccessFile {
     *result = {scratch, 0};
     if (size > kMaxInlineReadBytes && AvoidsDisk()) return Refuse();
     int flags = AvoidsDisk() ? RWF_NOWAIT : 0;
+    // Only a request's reads are judged: those of background work are large, and may be paced.
+    std::optional<DiskWait> wait;
+    if (Operation::Current() != nullptr && flags == 0) wait.emplace();
     size_t done = 0;
     int failures = 0;
     while (done < size) {

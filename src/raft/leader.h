@@ -26,7 +26,10 @@ class Leader {
          const std::optional<Config>& config);
 
   Position term_start() const { return term_start_; }
-  bool handing_over() const { return handover_.has_value(); }
+  bool handing_over() const { return handover_ && node_.now >= handover_->notice_until; }
+  bool gave_notice() const {
+    return expects_to_yield_ || (handover_ && handover_->notice_until != 0);
+  }
   Position awaited() const { return awaited_; }
   bool CommitCanAdvance() const { return HeldByQuorum() > node_.commit; }
   // How long entries have waited with none committing.
@@ -36,7 +39,7 @@ class Leader {
 
   Position Log(EntryKind kind, Payload payload);
   Position ChangeMembership(const MembershipChange& change);
-  void TransferLeadership(const MemberId& target, bool force);
+  void TransferLeadership(const MemberId& target, bool force, bool with_notice);
   size_t CountApplied(Position position);
   // `from` may be this member.
   void ConfirmRead(const MemberId& from, uint64_t id);
@@ -65,6 +68,7 @@ class Leader {
     bool must_step_down = false;
     bool abandons_entries = false;
     Position least_applied = 0;  // By the successor.
+    uint64_t notice_until = 0;   // It still takes proposals until then.
     uint64_t ask_at = 0;
     std::vector<MemberId> asked;
   };
@@ -109,7 +113,7 @@ class Leader {
   bool EntriesDoNotArrive(uint64_t ticks) const;
   void YieldIfReplaying();
   void YieldIfStuck();
-  void BeginHandover(const MemberId& target);
+  void BeginHandover(const MemberId& target, bool with_notice = false);
   void ContinueHandover();
 
   NodeState& node_;
@@ -135,6 +139,7 @@ class Leader {
   Position awaited_ = 0;
   std::deque<PendingRead> reads_;
   std::optional<Handover> handover_;
+  bool expects_to_yield_ = false;
 };
 
 template <class T>

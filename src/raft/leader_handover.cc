@@ -13,6 +13,9 @@ constexpr uint32_t kMaxPatienceDoublings = 3;
 // seconds without trouble.
 constexpr uint64_t kDeferTicks = 12'000;
 constexpr uint64_t kProbationTicks = 200;
+// Drivers do not retry a write that waited for a connection while its leader changed. So they are
+// told to send no more, and those that wait get this long to finish.
+constexpr uint64_t kNoticeTicks = 10;
 
 }  // namespace
 
@@ -21,7 +24,7 @@ bool Leader::CanLead(const Peer& peer) const {
          std::ranges::count(voters_, &peer) > 0;
 }
 
-void Leader::TransferLeadership(const MemberId& target, bool force) {
+void Leader::TransferLeadership(const MemberId& target, bool force, bool with_notice) {
   if (target == node_.self()) return;
   const bool possible = std::ranges::any_of(peers_, [&](const Peer& peer) {
     return CanLead(peer) && (target.empty() || peer.id() == target);
@@ -30,12 +33,14 @@ void Leader::TransferLeadership(const MemberId& target, bool force) {
     Fail(Code::kNodeNotFound, "cannot hand leadership over: {} a reachable, verified voter",
          target.empty() ? "no other member is" : target + " is not");
   }
-  if (!handover_) BeginHandover(target);
+  if (!handover_) BeginHandover(target, with_notice);
   handover_->must_step_down |= force;
 }
 
-void Leader::BeginHandover(const MemberId& target) {
-  handover_ = {target, node_.now + uint64_t{2} * node_.limits().election_ticks};
+void Leader::BeginHandover(const MemberId& target, bool with_notice) {
+  const uint64_t begins_at = node_.now + (with_notice ? kNoticeTicks : 0);
+  handover_ = {target, begins_at + uint64_t{2} * node_.limits().election_ticks};
+  if (with_notice) handover_->notice_until = handover_->ask_at = begins_at;
 }
 
 uint64_t Leader::StalledTicks() const {
@@ -75,16 +80,23 @@ void Leader::YieldIfStuck() {
   Backoff& backoff = node_.backoff;
   const uint32_t doublings = std::clamp(backoff.yields, 1U, kMaxPatienceDoublings + 1) - 1;
   const uint64_t patience = uint64_t{node_.limits().stall_ticks} << doublings;
+  // With only its log stuck it still answers writes, so a notice helps.
+  expects_to_yield_ = node_.applied > node_.log.durable() && patience > kNoticeTicks &&
+                      health_.Stuck(patience - kNoticeTicks);
   const bool unheard = EntriesDoNotArrive(patience);
-  if (unheard || health_.Stuck(patience)) {
+  const bool reads_hang =
+      node_.read_wait_ticks >= patience &&
+      std::ranges::any_of(peers_, [this](const Peer& peer) { return CanLead(peer); });
+  if (unheard || reads_hang || health_.Stuck(patience)) {
     BeginHandover({});
     handover_->abandons_entries = unheard;
-    node_.out.yields_because = unheard
-                                   ? "its entries do not reach the other members"
+    node_.out.yields_because = unheard ? "its entries do not reach the other members"
+                               : reads_hang
+                                   ? "a read of its disk hangs"
                                    : "its log or its store has stopped, and the majority's go on";
     backoff = {.yields = backoff.yields + 1, .defer_until = node_.now + kDeferTicks};
     troubled_at_ = node_.now;
-  } else if (StalledTicks() >= node_.limits().stall_ticks ||
+  } else if (std::max(StalledTicks(), node_.read_wait_ticks) >= node_.limits().stall_ticks ||
              health_.Stuck(node_.limits().stall_ticks)) {
     troubled_at_ = node_.now;
   } else if (node_.now - troubled_at_ > kProbationTicks) {

@@ -41,7 +41,11 @@ class Node::Machine {
            health_monitor.caught_up();
   }
   Health health() const {
-    if (!leader) return health_monitor.health();
+    if (!leader) {
+      const Health health = health_monitor.health();
+      const bool reads_hang = state.read_wait_ticks >= state.limits().lag_ticks;
+      return health == Health::kHealthy && reads_hang ? Health::kReadsHang : health;
+    }
     if (leader->StalledTicks() >= state.limits().lag_ticks) return Health::kStalled;
     return health_monitor.caught_up() ? Health::kHealthy : Health::kCatchingUp;
   }
@@ -115,6 +119,7 @@ class Node::Machine {
                           state.index().config_position(),
                           state.config_committed(),
                           leader && leader->handing_over(),
+                          leader && leader->gave_notice(),
                           state.installing};
     state.out.status_changed = std::exchange(summary_, summary) != summary;
   }
@@ -130,7 +135,8 @@ class Node::Machine {
   std::optional<Follower> follower;
 
  private:
-  using Summary = std::tuple<Role, Term, bool, bool, bool, Health, Position, bool, bool, bool>;
+  using Summary =
+      std::tuple<Role, Term, bool, bool, bool, Health, Position, bool, bool, bool, bool>;
 
   // False for another set's member, and for one that was left out when this set was forced,
   // which is told so.
@@ -294,6 +300,8 @@ void Node::OnAppendsMoving(const MemberId& peer) {
   if (machine_->leader) machine_->leader->OnAppendsMoving(peer);
 }
 
+void Node::OnReadWait(uint64_t ticks) { machine_->state.read_wait_ticks = ticks; }
+
 bool Node::OnPersisted(uint64_t write_id) {
   NodeState& state = machine_->state;
   const Position before = state.log.durable();
@@ -363,8 +371,8 @@ Position Node::ChangeMembership(const MembershipChange& change) {
   return machine_->AsLeader().ChangeMembership(change);
 }
 
-void Node::TransferLeadership(const MemberId& target, bool force) {
-  machine_->AsLeader().TransferLeadership(target, force);
+void Node::TransferLeadership(const MemberId& target, bool force, bool with_notice) {
+  machine_->AsLeader().TransferLeadership(target, force, with_notice);
 }
 
 void Node::Force(std::vector<MemberId> voters) {
@@ -403,6 +411,7 @@ Status Node::status() const {
                 .leader = leader(),
                 .verified = state.verified,
                 .installing = state.installing,
+                .leaving = machine_->leader && machine_->leader->gave_notice(),
                 .health = health(),
                 .last = log().last(),
                 .durable = state.log.durable(),

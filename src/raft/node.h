@@ -37,6 +37,9 @@ class Node {
   // Optional: many more bytes of appends have reached `peer`, so its link is at worst slow.
   void OnAppendsMoving(const MemberId& peer);
 
+  // Optional, before each Tick: how long the oldest unfinished read of the store has taken.
+  void OnReadWait(uint64_t ticks);
+
   // Every Write up to `write_id` is synced. If verified(), the crash mark must cover it first.
   // This and OnApplied return whether effects may follow. If not, taking them can wait for the next
   // event, which saves waking a thread.
@@ -69,8 +72,8 @@ class Node {
   Position ChangeMembership(const MembershipChange& change);
   // Pauses proposals and hands leadership to `target`, or to the best follower if that is empty.
   // If that has not happened within two election timeouts, this leader carries on, or with
-  // `force` steps down.
-  void TransferLeadership(const MemberId& target, bool force = false);
+  // `force` steps down. `with_notice`, it first takes proposals for a moment as Status::leaving.
+  void TransferLeadership(const MemberId& target, bool force = false, bool with_notice = false);
   // Makes `voters`, this member among them, the whole set. All of them must be running; the one
   // with the best log becomes leader. Entries that none of them holds are lost. It has worked once
   // the committed configuration has a greater time base, and lapses after 30 seconds otherwise.

@@ -50,7 +50,9 @@ struct NodeState {
   // The set has been forced, and this log may hold what that lost. It must not lead or be read.
   bool log_predates_force() const { return EpochOf(index().last().term) < EpochOf(term()); }
   bool records_boots() const { return config().set_version >= kSetVersion6; }
-  bool defers() const { return now < backoff.defer_until; }
+  bool defers() const {
+    return now < backoff.defer_until || read_wait_ticks >= limits().stall_ticks;
+  }
 
   Sender AsSender() const {
     const bool knows_commit = log.state().knows_commit;
@@ -89,6 +91,7 @@ struct NodeState {
   Position commit;
   Position applied;
   bool installing = false;
+  uint64_t read_wait_ticks = 0;
   Backoff backoff;
 
   uint64_t now = 1;  // In ticks. Zero means never.

@@ -16,6 +16,8 @@ std::string_view Describe(Health health) {
       return "far behind the majority: its disk, its processor or its link to the leader is slow";
     case Health::kCutOff:
       return "cut off from the leader";
+    case Health::kReadsHang:
+      return "a read of its disk hangs";
     case Health::kStalled:
       return "writes do not commit: a majority of the members cannot receive or sync them";
   }
@@ -31,8 +33,9 @@ std::string Describe(const Wait& wait) {
       return "electing a leader";
     case Wait::Reason::kMembers:
       return fmt::format(
-          "waiting for {}: a quorum is a majority of verified members or else every member; start "
-          "them (an empty directory will do) or force the set",
+          "waiting for {}: a quorum is a majority of verified members or else every member. If "
+          "they run, mend the network. Otherwise start them (a minority may have empty "
+          "directories), or force the set if they are gone for good",
           members);
     case Wait::Reason::kWitnesses:
       return fmt::format(

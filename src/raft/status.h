@@ -16,6 +16,7 @@ enum class Health : uint8_t {
   kCatchingUp,  // It has not been healthy since it started, or took a copy of a store.
   kLagging,     // Its log or its apply is far behind the majority's.
   kCutOff,      // It has heard of no leader, and of no election, for longer than one takes.
+  kReadsHang,   // A follower whose store does not answer.
   kStalled,     // It leads, and its entries do not commit.
 };
 
@@ -63,6 +64,7 @@ struct Status {
   MemberId leader;  // Empty if unknown.
   bool verified = false;
   bool installing = false;
+  bool leaving = false;  // A leader that has given notice of a handover.
   Health health = Health::kCatchingUp;
   LogPoint last;
   Position durable = 0;

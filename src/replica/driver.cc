@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/coding.h"
+#include "base/disk_wait.h"
 #include "base/logging.h"
 #include "base/metrics.h"
 #include "runtime/time_slice.h"
@@ -135,8 +136,10 @@ void Driver::Rest() const {
 
 void Driver::Tick() {
   const std::vector<MemberId> moving = transport_.PeersReceivingEntries();
+  const Clock::duration read_wait = DiskWait::Longest(Clock::now());
   node_.Use([&](raft::Node& node) {
     for (const MemberId& peer : moving) node.OnAppendsMoving(peer);
+    node.OnReadWait(read_wait / raft::kTickInterval);
     node.Tick(WallMillis() / 1000);
   });
   if (withdrawn_) {
@@ -157,6 +160,7 @@ void Driver::Receive(const MemberId& from, const raft::Payload& frame) {
   // The leader takes them for lost, and sends them again.
   const auto* append = std::get_if<raft::Append>(&message.body);
   if (append != nullptr && !append->entries.empty() && !retention_.TakesEntries()) return;
+  if (!lost_writes_.Admits(message)) return;
   if (std::holds_alternative<raft::SnapshotOrder>(message.body)) {
     leaders_set_id_ = message.sender.set_id;
   }

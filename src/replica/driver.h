@@ -13,6 +13,7 @@
 #include "replica/copy/catch_up.h"
 #include "replica/goals.h"
 #include "replica/leader_reads.h"
+#include "replica/lost_writes.h"
 #include "replica/recovery.h"
 #include "replica/replica.h"
 #include "replica/retention.h"
@@ -72,6 +73,7 @@ class Driver {
   Pool loader_;
   Resources resources_;
   Checkpoints checkpoints_;
+  LostWrites lost_writes_{resources_, checkpoints_};
   CatchUp catch_up_;
   LeaderReads reads_;
   Goals goals_;

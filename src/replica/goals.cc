@@ -183,7 +183,7 @@ class ReachMembership {
 Goal StepDownGoal(MemberId target, StepDownMode mode) {
   const bool force = mode == StepDownMode::kForced;
   const bool persists = mode == StepDownMode::kBeforeStop;
-  return [target = std::move(target), force, persists, term = Term{0},
+  return [target = std::move(target), force, persists, mode, term = Term{0},
           deadline = Clock::now() + kStepDownPatience](raft::Node& node) mutable {
     const bool late = Clock::now() > deadline;
     const bool leads = node.role() == raft::Role::kLeader;
@@ -191,6 +191,7 @@ Goal StepDownGoal(MemberId target, StepDownMode mode) {
     if (begun && force && (!leads || node.term() != term)) return true;
     // The successor may need this member's vote, so stay until there is one.
     if (begun && !leads && !node.leader().empty()) return true;
+    if (!late && begun && node.status().leaving) return false;
     if (late || (begun && !persists && node.accepts_proposals())) {
       Fail(Code::kExceededTimeLimit, "no member could take over, so {}",
            leads ? "this one still leads" : "the set has no leader");
@@ -198,7 +199,7 @@ Goal StepDownGoal(MemberId target, StepDownMode mode) {
     if (begun && !node.accepts_proposals()) return false;
     term = node.term();
     try {
-      node.TransferLeadership(target, force);
+      node.TransferLeadership(target, force, mode == StepDownMode::kWithNotice);
     } catch (const Error&) {
       if (!persists) throw;  // Else the others may only be short of processor time.
     }

@@ -41,6 +41,7 @@ struct Status {
   MemberId self;
   State state = State::kRecovering;
   bool healthy = false;  // A secondary, or a primary whose writes commit.
+  bool leaving = false;  // A primary that is about to hand over, so drivers should wait.
   Term term = 0;
   MemberId leader;              // Empty if unknown.
   uint64_t config_version = 0;  // Rises with each change of membership.

@@ -21,7 +21,7 @@ metrics::Gauge applied_gauge("underway_applied_position", "The last entry applie
 
 auto Landmarks(const Status& status) {
   return std::tie(status.state, status.term, status.leader, status.config_version, status.set_id,
-                  status.founded_at);
+                  status.founded_at, status.leaving);
 }
 
 }  // namespace
@@ -158,6 +158,7 @@ void StatusTracker::Update(const raft::Status& node, State state, Position spool
               .state = state,
               .healthy = (state == State::kPrimary || state == State::kSecondary) &&
                          node.health != raft::Health::kStalled,
+              .leaving = node.leaving,
               .term = node.term,
               .leader = node.leader,
               .config_version = node.config.version,

@@ -367,6 +367,10 @@ void Connection::Account() {
   if (held != accounted_) shared_.buffered_bytes += held - std::exchange(accounted_, held);
 }
 
+void Connection::Sever() {
+  if (!closed_) shutdown(fd_, SHUT_RDWR);
+}
+
 void Connection::Close() {
   closed_ = true;
   loop_.Forget(fd_);

@@ -112,6 +112,8 @@ class Connection : public runtime::EventLoop::Watcher {
   void FinishOverlapping(const Header& header);
   // Has the next Finish close the connection instead.
   void Dismiss() { dismissed_ = true; }
+  // Ends the connection as if the client had left, though a request is unfinished.
+  void Sever();
   // Hands over the memory that holds the request, for work that outlives Finish.
   std::unique_ptr<char[]> TakeRequest() { return ReplaceInput(capacity_); }
 

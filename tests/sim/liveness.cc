@@ -14,6 +14,7 @@ enum class Trouble {
   kEntriesLost,
   kLogHangs,
   kApplyHangs,
+  kReadsHang,
   kCutOff,
   kEveryLogHangs,
   kLogHangsHalfCutOff,   // It keeps just enough followers for a quorum of heartbeats.
@@ -30,9 +31,10 @@ class Trial {
     Random& random = world_.random;
     Member& victim = random.Percent(60) ? Leader().member()
                                         : world_.Named(voters_[random.Below(voters_.size())]);
-    const Trouble trouble = random.OneOf(
-        {Trouble::kEntriesLost, Trouble::kLogHangs, Trouble::kApplyHangs, Trouble::kCutOff,
-         Trouble::kEveryLogHangs, Trouble::kLogHangsHalfCutOff, Trouble::kCutOffBesideLaggard});
+    const Trouble trouble =
+        random.OneOf({Trouble::kEntriesLost, Trouble::kLogHangs, Trouble::kApplyHangs,
+                      Trouble::kReadsHang, Trouble::kCutOff, Trouble::kEveryLogHangs,
+                      Trouble::kLogHangsHalfCutOff, Trouble::kCutOffBesideLaggard});
     world_.Trace("FAULT lasting trouble {} on {}", static_cast<int>(trouble), victim.id());
     Begin(trouble, victim);
     trouble == Trouble::kEveryLogHangs ? ExpectNoChange() : ExpectSetGoesOn(trouble, victim);
@@ -50,6 +52,10 @@ class Trial {
         return;
       case Trouble::kApplyHangs:
         victim.apply_stalled_until = until;
+        return;
+      case Trouble::kReadsHang:
+        victim.reads_hung_from = world_.scheduler.now();
+        victim.reads_hung_until = until;
         return;
       case Trouble::kCutOff:
         return world_.network.MoveTo(victim.number(), true);

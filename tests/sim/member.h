@@ -49,6 +49,8 @@ class Member {
   bool stale = false;        // It has lost synced data and has not been verified since.
   Micros disk_stalled_until = 0;
   Micros apply_stalled_until = 0;
+  Micros reads_hung_from = 0;
+  Micros reads_hung_until = 0;
 
  private:
   World& world_;

@@ -26,6 +26,8 @@ Process::Process(World& world, Member& member, raft::Options options, raft::Reco
 
 void Process::Tick() {
   member_.After(tick_interval_, [this] { Tick(); });
+  const Micros waited = world_.scheduler.now() - member_.reads_hung_from;
+  node_.OnReadWait(TimeUntil(member_.reads_hung_until) > 0 ? waited / tick_interval_ : 0);
   node_.Tick(kWallSeconds + world_.scheduler.now() / kSecond);
   if (!installing_) {
     jobs_.Tick();

@@ -195,6 +195,21 @@ void Checkpoints::Close(uint64_t id) {
   fs::remove_all(PathOf(id), ignored);
 }
 
+void Checkpoints::SetAside(Term term) {
+  const Manifest manifest = Open({}, /*with_log_tail=*/true).manifest;
+  const fs::path backup = resources_.directory.outgoing / kLeftOutName;
+  fs::remove_all(backup);
+  MakeDirectory(backup);
+  MoveDurably(PathOf(manifest.id), backup / "store");
+  Close(manifest.id);
+  log::Disk& disk = log::Disk::Real();
+  for (const Manifest::File& file : manifest.files) disk.Open(backup / "store" / file.name)->Sync();
+  disk.SyncDirectory(backup / "store" / kLogTailName);
+  disk.SyncDirectory(backup / "store");
+  disk.Replace(backup / kLeftOutName, "");
+  resources_.directory.SetAside(backup, term);
+}
+
 Position Checkpoints::Tidy() {
   Position needed = kMaxPosition;
   std::vector<uint64_t> idle;

@@ -43,6 +43,8 @@ class Checkpoints {
   // See StateMachine::Recheck.
   void Recheck(uint64_t id, size_t file);
   void Close(uint64_t id);
+  // Saves the store and the end of the log, whose last entry is of `term`. See kLeftOutName.
+  void SetAside(Term term);
 
   // Closes idle checkpoints. Returns the position after which the others still need the log.
   Position Tidy();

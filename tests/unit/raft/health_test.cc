@@ -170,6 +170,45 @@ TEST(Health, ADeposedLeaderCannotTellARestartedMemberThatItHasCaughtUp) {
   EXPECT_EQ(set.Data('b'), "xy");
 }
 
+TEST(Health, ALeaderWhoseReadsHangYieldsThoughNothingIsUncommitted) {
+  Cluster set;
+  set.Found("abc");
+  set.node('a').OnReadWait(kLimits.stall_ticks - 1);
+  set.Tick(10);
+  EXPECT_TRUE(set.node('a').accepts_proposals());
+  set.node('a').OnReadWait(kLimits.lag_ticks);
+  set.Tick(10);
+  EXPECT_TRUE(Commits(set, "bc"));
+  EXPECT_EQ(set.node('a').health(), Health::kReadsHang);
+  set.node('a').OnReadWait(0);
+  EXPECT_EQ(set.node('a').health(), Health::kHealthy);
+}
+
+TEST(Health, ACutOffMemberDoesNotAdviseEmptyingTheOthers) {
+  Cluster set;
+  set.Found("abc");
+  set.Isolate("c");
+  set.Tick(kFiveSeconds);
+  const std::string note = Describe(set.node('c').status().wait);
+  EXPECT_NE(note.find("mend the network"), std::string::npos) << note;
+  EXPECT_NE(note.find("a minority may have empty"), std::string::npos) << note;
+}
+
+TEST(Health, ALeaderWhoseLogHangsGivesNoticeWhileItsWritesStillCommit) {
+  Cluster set;
+  set.Found("abc");
+  set['a'].disk_stalled = true;
+  for (uint64_t tick = 0; !set.node('a').status().leaving; ++tick) {
+    ASSERT_LT(tick, kFiveSeconds);
+    ASSERT_TRUE(Commits(set, "a"));
+    set.Tick();
+  }
+  set.Tick(5);
+  EXPECT_TRUE(Commits(set, "a"));
+  set.Tick(10);
+  EXPECT_TRUE(Commits(set, "bc"));
+}
+
 TEST(Health, ALeaderStaysIfNobodyCouldDoBetter) {
   Cluster set;
   set.Found("abc");

@@ -1,0 +1,75 @@
+#include "replica/lost_writes.h"
+
+#include <algorithm>
+
+#include "base/logging.h"
+#include "raft/node_state.h"
+
+namespace underway::replica {
+namespace {
+
+constexpr std::chrono::seconds kRetryInterval{5};
+
+// What `message` would cost this log, for an operator. Empty if nothing.
+std::string Loss(const raft::LogIndex& log, const raft::Message& message) {
+  const Position last = log.last().position;
+  if (const auto* order = std::get_if<raft::SnapshotOrder>(&message.body)) {
+    return fmt::format("{} the end of this member's log, up to entry {}",
+                       order->diverged ? "lacks" : "may lack", last);
+  }
+  const auto& append = std::get<raft::Append>(message.body);
+  const auto other = std::ranges::find_if(append.entries, [&](const raft::Entry& entry) {
+    return entry.position <= last && !log.Has({entry.term, entry.position});
+  });
+  if (!log.Has(append.previous) || other == append.entries.end()) return "";
+  return fmt::format("lacks entries {} to {} of this member's log", other->position, last);
+}
+
+}  // namespace
+
+bool LostWrites::Admits(const raft::Message& message) {
+  // A survivor loses nothing that it knew to be committed, since the best of their logs leads.
+  if (const auto* vote = std::get_if<raft::VoteRequest>(&message.body); vote && vote->forced) {
+    settled_epoch_ = raft::EpochOf(vote->term);
+  }
+  const uint64_t epoch = raft::EpochOf(message.sender.term);
+  const bool overwrites = std::holds_alternative<raft::Append>(message.body) ||
+                          std::holds_alternative<raft::SnapshotOrder>(message.body);
+  if (epoch <= settled_epoch_ || !overwrites) return true;
+  if (saving_) return false;
+  const raft::LogIndex log = resources_.node.Use([](raft::Node& node) { return node.log(); });
+  const Term last_term = log.last().term;
+  if (last_term == 0 || message.sender.set_id != log.config().set_id) return true;
+  if (raft::EpochOf(last_term) >= epoch) {
+    settled_epoch_ = epoch;
+    return true;
+  }
+  const std::string loss = Loss(log, message);
+  if (loss.empty()) return true;
+  saving_ = true;
+  if (!resources_.threads.Spawn("lost-writes", [=, this] { Save(last_term, epoch, loss); })) {
+    saving_ = false;
+  }
+  return false;
+}
+
+void LostWrites::Save(Term last_term, uint64_t epoch, const std::string& loss) {
+  try {
+    resources_.writer.Change([](auto&) {});  // Waits for the log's last write.
+    checkpoints_.SetAside(last_term);
+    LogError(
+        "the set was forced without this member, and {}, which may hold acknowledged writes. Its "
+        "data is saved in {}/{}*: read it through `underway restore`, and then remove it",
+        loss, resources_.directory.damaged.string(), kLeftOutName);
+    settled_epoch_ = epoch;
+  } catch (const std::exception& error) {
+    LogError(
+        "the set was forced without this member, and {}. It joins once it has saved its data, or "
+        "been emptied: {}",
+        loss, error.what());
+    resources_.threads.Sleep(kRetryInterval);
+  }
+  saving_ = false;
+}
+
+}  // namespace underway::replica

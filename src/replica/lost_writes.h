@@ -1,0 +1,29 @@
+// A member that a forced set left out may hold acknowledged writes that the set lacks. Before the
+// set's leader overwrites them, this saves the member's data, as a backup that can be restored.
+#pragma once
+
+#include <atomic>
+#include <string>
+
+#include "replica/copy/checkpoints.h"
+
+namespace underway::replica {
+
+class LostWrites {
+ public:
+  LostWrites(Resources& resources, Checkpoints& checkpoints)
+      : resources_(resources), checkpoints_(checkpoints) {}
+
+  // On the consensus thread. False for a message that must be dropped until the data is saved.
+  bool Admits(const raft::Message& message);
+
+ private:
+  void Save(Term last_term, uint64_t epoch, const std::string& loss);
+
+  Resources& resources_;
+  Checkpoints& checkpoints_;
+  std::atomic<uint64_t> settled_epoch_ = 0;  // No leader up to this one makes it lose anything.
+  std::atomic<bool> saving_ = false;
+};
+
+}  // namespace underway::replica
