@@ -31,4 +31,5 @@ reboots while another, verified one is copying or far behind, writes wait 2 s lo
 **Considered and dropped.** Ordering boots by the position of their `Verify` entry needed a new field in every message and in the mark.
 Making every voter hold the `Verify` entries would have stopped writes for the whole of an empty member's copy.
 
-**What remains.** A set of one has no other member to ask. A move that was made before the set version reached 6 is not on record.
+**What remains.** A set of one has no other member to ask. The protection begins when the set version reaches 6. The leader then
+records every current boot, which outdates the marks of earlier moves too.

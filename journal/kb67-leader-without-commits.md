@@ -12,6 +12,8 @@ still heard it refused every pre-vote, and never stood, though only its log was 
 stands itself if some voter asks for one. In a set that is slow everywhere no majority has synced anything, so the leader stays. Making
 the leader yield whenever it is stalled and misses a voter was rejected: a slow set with one dead member would keep changing leaders.
 
+One seed of 100,000 then failed: with short election timeouts, the follower forgot the voter's wish between two of its requests.
+
 **Test.** `Health.ALeaderThatKeepsAQuorumOfHeartbeatsButCannotCommitIsReplaced`,
 `Health.ASetThatIsSlowEverywhereKeepsItsLeaderThoughAMemberIsCutOff`, and the simulator's trial `kLogHangsHalfCutOff`.
 

@@ -39,7 +39,7 @@ class Payload {
 // The numbers are stored and sent.
 enum class EntryKind : uint8_t {
   kData = 0,    // What Propose was given.
-  kNoop = 1,    // Opens a term.
+  kNoop = 1,    // Opens a term, or calls the roll.
   kConfig = 2,  // An encoded Config.
   kVerify = 3,  // An encoded Verify.
 };

@@ -204,7 +204,6 @@ void Leader::Describe(MemberStatus& member) const {
   if (peer == nullptr) return;
   const PeerProgress& progress = peer->progress();
   member.live = peer->live();
-  member.heard_at = progress.heard.any;
   member.verified = progress.verified;
   member.installing = progress.installing;
   member.match = progress.match.any;

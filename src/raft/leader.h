@@ -38,6 +38,7 @@ class Leader {
   std::optional<LogPoint> LogWithoutAbandonedEntries() const;
 
   Position Log(EntryKind kind, Payload payload);
+  Position CallRoll() { return roll_call_ = Log(EntryKind::kNoop, {}); }
   Position ChangeMembership(const MembershipChange& change);
   void TransferLeadership(const MemberId& target, bool force, bool with_notice);
   size_t CountApplied(Position position);
@@ -87,6 +88,7 @@ class Leader {
   void ServeReads();
 
   Position LogVerify(const Verify& boot);
+  void RecordCurrentBoots();
   bool RefuseOutdated(const MemberId& from, const Message& message);
   void Hear(Peer& peer, const Sender& sender);
   // The last Verify entry of a voter that is still unverified.
@@ -132,6 +134,7 @@ class Leader {
   std::vector<const Peer*> voters_;
   bool self_votes_ = false;
   uint64_t config_logged_at_ = 0;
+  Position roll_call_ = 0;
 
   uint64_t round_ = 0;
   uint64_t heartbeat_at_ = 0;

@@ -18,6 +18,12 @@ Position Leader::LogVerify(const Verify& boot) {
   return position;
 }
 
+// A member may have moved under an older release, and left a crash mark behind.
+void Leader::RecordCurrentBoots() {
+  LogVerify({node_.self(), node_.nonce});
+  for (const Peer& peer : peers_) LogVerify({peer.id(), peer.progress().nonce});
+}
+
 // A late message must not make an outdated boot the newest again: its crash mark may still exist.
 // Only a leader of this term or a later one can verify a boot that is unverified in this term.
 bool Leader::RefuseOutdated(const MemberId& from, const Message& message) {

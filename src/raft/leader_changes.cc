@@ -60,7 +60,10 @@ Config Leader::ConfigWithReportedSeeds() const {
 void Leader::CheckQuorumRemains(const std::vector<MemberId>& voters) const {
   std::vector<MemberId> unable;
   for (const MemberId& voter : voters) {
-    if (voter != node_.self() && !CanLead(*Find(voter))) unable.push_back(voter);
+    const Peer* peer = Find(voter);
+    const bool works = peer == nullptr ? node_.log.durable() >= roll_call_
+                                       : CanLead(*peer) && peer->progress().match.any >= roll_call_;
+    if (!works) unable.push_back(voter);
   }
   if (voters.size() - unable.size() >= MajorityOf(voters.size())) return;
   Fail(Code::kNodeNotFound,
@@ -126,7 +129,10 @@ void Leader::RaiseSetVersion() {
   Config raised = current;
   raised.set_version = common;
   raised.forced = false;
+  const bool just_founded = current.version == 1 && node_.index().config_position() == term_start_;
+  const bool recorded_boots = node_.records_boots();
   LogConfig(raised);
+  if (node_.records_boots() && !recorded_boots && !just_founded) RecordCurrentBoots();
 }
 
 }  // namespace underway::raft

@@ -160,7 +160,8 @@ class Node::Machine {
   }
 
   void OnVoterWantsElection() {
-    election_wanted_until_ = state.now + state.limits().election_ticks;
+    // It asks again within twice kRetryTicks.
+    election_wanted_until_ = state.now + state.limits().election_ticks + 2 * kRetryTicks;
     if (Deserts()) election.ShortenTimeout();
   }
 
@@ -367,6 +368,8 @@ void Node::SendNote(std::string text) {
   }
 }
 
+Position Node::CallRoll() { return machine_->AsLeader().CallRoll(); }
+
 Position Node::ChangeMembership(const MembershipChange& change) {
   return machine_->AsLeader().ChangeMembership(change);
 }
@@ -429,7 +432,6 @@ Status Node::status() const {
         status.members.emplace_back(MemberStatus{configured.id, configured.voting});
     if (member.id == state.self()) {
       member.live = true;
-      member.heard_at = state.now;
       member.verified = status.verified;
       member.installing = status.installing;
       member.match = status.durable;

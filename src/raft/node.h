@@ -66,8 +66,11 @@ class Node {
   // Best effort, also from the leader to itself. Only a verified member's notes are delivered.
   void SendNote(std::string text);
 
-  // These three throw Error, with the reason, when they refuse.
+  // These four throw Error, with the reason, when they refuse.
 
+  // Logs an empty entry, and returns its position. A later removal counts only on members that have
+  // synced it: one that has just died, or whose disk is full, looks well until it is given work.
+  Position CallRoll();
   // Returns the position of the new configuration.
   Position ChangeMembership(const MembershipChange& change);
   // Pauses proposals and hands leadership to `target`, or to the best follower if that is empty.

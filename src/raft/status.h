@@ -27,8 +27,7 @@ std::string_view Describe(Health health);
 struct MemberStatus {
   MemberId id;
   VotingRole voting = VotingRole::kVoter;
-  bool live = false;      // Heard from within an election timeout.
-  uint64_t heard_at = 0;  // A tick.
+  bool live = false;  // Heard from within an election timeout.
   bool verified = false;
   bool installing = false;
   Position match = 0;

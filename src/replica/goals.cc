@@ -19,6 +19,7 @@ constexpr auto kMembershipPatience = 30s;  // Without a change, or a new member 
 // For a leader that has just lost its majority to be forgotten.
 constexpr auto kLeaderPatience = 3s;
 constexpr auto kForcePatience = 35s;
+constexpr uint64_t kRollCallTicks = 10s / raft::kTickInterval;
 
 // A member that `wanted` leaves out: a silent one by preference, and the leader last.
 const MemberId* NextToRemove(const raft::Status& status, const std::vector<MemberId>& wanted) {
@@ -96,7 +97,7 @@ class ReachMembership {
       deadline_ = Clock::now() + kMembershipPatience;
     }
     const auto change = NextChange(status, wanted_);
-    if (change && !replaced && status.config_committed && KnowsWhoRuns(status, *change)) {
+    if (change && !replaced && status.config_committed && KnowsWhoWorks(node, status, *change)) {
       Try(node, *change);
     }
     if (joining != nullptr && !joining->profile.seeds.empty() && !joining->held_back.empty()) {
@@ -143,23 +144,27 @@ class ReachMembership {
          fmt::join(newest_, ", "));
   }
 
-  // A member that has just died passes for live a while longer. So a removal waits until those that
-  // remain have answered, or have had the time to.
-  bool KnowsWhoRuns(const raft::Status& status, const raft::MembershipChange& change) {
+  // A removal waits until those that remain have synced a new entry, or have had the time to.
+  bool KnowsWhoWorks(raft::Node& node, const raft::Status& status,
+                     const raft::MembershipChange& change) {
     if (change.kind != Kind::kRemove) return true;
-    if (roll_call_at_ == 0) roll_call_at_ = status.now + 1;
-    const auto answered = [&](const raft::MemberStatus& member) {
-      return member.id == change.member || member.heard_at > roll_call_at_;
+    if (roll_call_ == 0) {
+      roll_call_ = node.CallRoll();
+      roll_call_at_ = status.now;
+    }
+    const uint64_t waited = status.now - roll_call_at_;
+    const auto known = [&](const raft::MemberStatus& member) {
+      return member.id == change.member || member.voting != raft::VotingRole::kVoter ||
+             member.match >= roll_call_ || (!member.live && waited > raft::Limits().election_ticks);
     };
-    return std::ranges::all_of(status.members, answered) ||
-           status.now > roll_call_at_ + raft::Limits().election_ticks;
+    return std::ranges::all_of(status.members, known) || waited > kRollCallTicks;
   }
 
   void Try(raft::Node& node, const raft::MembershipChange& change) {
     try {
       node.ChangeMembership(change);
       changed_ = true;
-      roll_call_at_ = 0;
+      roll_call_ = 0;
       deadline_ = Clock::now() + kMembershipPatience;
     } catch (const Error& error) {
       if (error.code() != Code::kConfigurationInProgress || Clock::now() > deadline_) throw;
@@ -173,6 +178,7 @@ class ReachMembership {
   std::vector<MemberId> leavers_;
   bool begun_ = false;
   bool changed_ = false;
+  Position roll_call_ = 0;
   uint64_t roll_call_at_ = 0;  // A tick.
   Position match_ = 0;
   Deadline deadline_ = Clock::now() + kMembershipPatience;

@@ -60,6 +60,17 @@ TEST(Membership, ARemovalThatWouldLeaveNoWorkingMajorityIsRefused) {
   EXPECT_EQ(Change(set, 'a', Kind::kRemove, 'c'), "");
 }
 
+TEST(Membership, AMemberWhoseDiskHangsDoesNotCountAsRemaining) {
+  Cluster set;
+  set.Found("abc");
+  set.Tick(4);
+  set['c'].disk_stalled = true;
+  set.node('a').CallRoll();
+  set.Tick(4);
+  EXPECT_THAT(Change(set, 'a', Kind::kRemove, 'b'), HasSubstr("Down or catching up: c"));
+  EXPECT_EQ(Change(set, 'a', Kind::kRemove, 'c'), "");
+}
+
 TEST(Membership, LearnersAndUnreachableJoinersCountInNoQuorum) {
   Cluster set;
   set.Found("abc");

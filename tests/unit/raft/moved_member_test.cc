@@ -102,6 +102,23 @@ TEST_F(MovedMember, DoesNotWaitForAVerifiedMemberThatIsCopying) {
   EXPECT_FALSE(set.node('c').verified());
 }
 
+TEST(Boots, FromBeforeAnUpgradeAreOutdatedByIt) {
+  Cluster set;
+  for (const char name : {'a', 'b', 'c'}) set[name].set_version = kSetVersion5;
+  set.Found("abc");
+  set.Tick(10);
+  const uint64_t first_nonce = set['b'].nonce;
+  set.RestartWith('b', {});
+  set.Tick(10);
+  for (const char name : {'a', 'b', 'c'}) {
+    set[name].set_version = kSetVersion6;
+    set.RestartUnderMark(name);
+  }
+  set.Tick(kLong);
+  EXPECT_TRUE(set.node('c').log().NamesOtherBoot("b", first_nonce));
+  EXPECT_FALSE(set.node('c').log().NamesOtherBoot("b", set['b'].nonce));
+}
+
 TEST(Boots, FollowTheLogThroughReplacementsAndSummaries) {
   const auto verify = [](Position position, uint64_t nonce) {
     return Entry{position, 1, EntryKind::kVerify, Payload(EncodeVerify({"b", nonce}))};
