@@ -77,6 +77,12 @@ class Round {
     return second_best;
   }
 
+  // Whether the set is done with this build but for the leader's copy. Others may take their time.
+  bool WaitsForOwnCopy(catalog::JobId id) const {
+    const Job* job = view_.catalog.FindJob(id);
+    return job == nullptr || !job->running() || job == awaited_;
+  }
+
  private:
   const Progress& Of(const MemberId& member, const Job& job) const {
     return ProgressOf(reports_, member, job.id);
@@ -116,7 +122,8 @@ void Coordinator::OnReport(Report report, int64_t now_ms) {
 
 Decisions Coordinator::Decide(const View& view, int64_t now_ms) {
   if (!view.leading) {
-    building_since_ms_ = behind_since_ms_ = std::nullopt;
+    building_since_ms_.clear();
+    behind_since_ms_.reset();
     migrations_ = {};
     return {};
   }
@@ -140,10 +147,14 @@ Decisions Coordinator::Decide(const View& view, int64_t now_ms) {
 
   const std::optional<MemberId> successor = round.Successor();
   behind_since_ms_ = successor ? behind_since_ms_.value_or(now_ms) : std::optional<int64_t>();
-  building_since_ms_ =
-      view.seconds_left > 0 ? building_since_ms_.value_or(now_ms) : std::optional<int64_t>();
-  const bool far_behind =
-      view.seconds_left > kMostSecondsLeft && now_ms - *building_since_ms_ >= kPaceKnownAfterMs;
+  std::erase_if(building_since_ms_,
+                [&](const auto& each) { return !view.seconds_left.contains(each.first); });
+  bool far_behind = false;
+  for (const auto& [job, seconds] : view.seconds_left) {
+    const int64_t since_ms = building_since_ms_.try_emplace(job, now_ms).first->second;
+    far_behind |= round.WaitsForOwnCopy(job) && seconds > kMostSecondsLeft &&
+                  now_ms - since_ms >= kPaceKnownAfterMs;
+  }
   // Without an enforced index the leader holds writes, so it does not wait.
   if (successor &&
       (!view.has_all_enforced || far_behind || now_ms - *behind_since_ms_ >= kHandOverAfterMs)) {

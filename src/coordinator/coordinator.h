@@ -45,7 +45,7 @@ class Coordinator {
 
   std::map<MemberId, Heard> heard_;
   Migrations migrations_;
-  std::optional<int64_t> building_since_ms_;
+  std::map<catalog::JobId, int64_t> building_since_ms_;
   std::optional<int64_t> behind_since_ms_;
 };
 

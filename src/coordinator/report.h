@@ -44,8 +44,8 @@ struct View {
   bool has_all_enforced = true;
   bool has_all_committed = true;     // Likewise for every committed index.
   std::set<catalog::JobId> unready;  // The builds with an index that is incomplete here.
-  double seconds_left = 0;    // The most that one of those needs to scan and merge, if known.
-  bool set_version_4 = true;  // Whether the set has reached it.
+  std::map<catalog::JobId, double> seconds_left;  // What they need to scan and merge, if known.
+  bool set_version_4 = true;                      // Whether the set has reached it.
 
   // The rest matters only on a leader whose term's first entry is applied.
   bool leading = false;

@@ -303,7 +303,7 @@ class Engine::Parts {
         if (collection.CompleteIndex(index.id) != nullptr) continue;
         view.unready.insert(index.job);
         if (const Reading own = runner_.State(index.job).reading; own.phase <= Phase::kMerge) {
-          view.seconds_left = std::max(view.seconds_left, own.seconds_left.value_or(0));
+          if (own.seconds_left > 0) view.seconds_left[index.job] = *own.seconds_left;
         }
         if (index.RefusesDuplicates()) view.has_all_enforced = false;
         if (index.state == catalog::IndexState::kCommitted) view.has_all_committed = false;
@@ -340,12 +340,15 @@ class Engine::Parts {
       if (std::exchange(inbox_->handing_over, true)) return;
     }
     LogInfo("handing leadership to {}, which has the indexes that this member lacks", successor);
-    replica_.StepDown(successor, [inbox = inbox_](const std::optional<Error>&) {
-      inbox->Post([&] {
-        inbox->handing_over = false;
-        inbox->quiet_until = Clock::now() + kAfterRefusal;
-      });
-    });
+    replica_.StepDown(
+        successor,
+        [inbox = inbox_](const std::optional<Error>&) {
+          inbox->Post([&] {
+            inbox->handing_over = false;
+            inbox->quiet_until = Clock::now() + kAfterRefusal;
+          });
+        },
+        replica::StepDownMode::kWithNotice);
   }
 
   store::Store& store_;

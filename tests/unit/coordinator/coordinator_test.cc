@@ -24,6 +24,12 @@ class CoordinatorTest : public testing::Test {
     job_ = Apply(catalog_, catalog::StartMigration{"d.c", {2, "firm"}}, 0).jobs.back();
   }
 
+  std::map<catalog::JobId, double> SecondsLeft() const {
+    std::map<catalog::JobId, double> seconds = other_builds_;
+    if (seconds_left_ > 0) seconds[job_] = seconds_left_;
+    return seconds;
+  }
+
   View ViewOf(const MemberId& member) {
     const Progress& progress = progress_[member];
     return {.catalog = catalog_,
@@ -31,7 +37,7 @@ class CoordinatorTest : public testing::Test {
             .progress = {{job_, progress}},
             .has_all_enforced = !job().enforced || progress.complete,
             .has_all_committed = job().running() || progress.complete,
-            .seconds_left = seconds_left_,
+            .seconds_left = SecondsLeft(),
             .leading = member == "a",
             .voters = {"a", "b", "c", "d", "e"},
             .reachable = reachable_};
@@ -88,6 +94,7 @@ class CoordinatorTest : public testing::Test {
   Coordinator coordinator_;
   int64_t now_ms_ = 0;
   double seconds_left_ = 0;
+  std::map<catalog::JobId, double> other_builds_;
 };
 
 TEST_F(CoordinatorTest, CommitsAtAMajorityAndThenALateLeaderHandsOver) {
@@ -107,6 +114,19 @@ TEST_F(CoordinatorTest, ALeaderThatKnowsItIsFarBehindHandsOverAtOnce) {
   EXPECT_EQ(Settle(Coordinator::kPaceKnownAfterMs), std::nullopt);
   seconds_left_ = 60;
   EXPECT_EQ(Settle(), "b");
+}
+
+TEST_F(CoordinatorTest, ALongBuildThatNobodyHasFinishedIsNoReasonToHandOver) {
+  Build(false);
+  const catalog::JobId other_id = job_ + 100;
+  catalog::Job other = job();
+  other.id = other_id;
+  catalog_.jobs.Put(other_id, other);
+  other_builds_[other_id] = 60;
+  seconds_left_ = 1;
+  EXPECT_EQ(Complete({"b", "c", "d"}), std::nullopt);
+  EXPECT_EQ(Settle(Coordinator::kPaceKnownAfterMs), std::nullopt);
+  EXPECT_EQ(Settle(Coordinator::kHandOverAfterMs), "b");
 }
 
 TEST_F(CoordinatorTest, AUniqueBuildNeedsTheLeadersVerdict) {
