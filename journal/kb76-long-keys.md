@@ -15,12 +15,20 @@ for keys of megabytes. The top of every index was pinned in the cache, past its 
 - A compaction ends a table once its long separators take 16 MiB. The last separator is shortened too.
 - Tables are opened without pins once the cache is an eighth past its capacity.
 - That left each table's first and last key, which stay in memory: 60 keys of 15 MB still took a member past 4 GB. So while those keys take
-  over 256 MiB, the leader holds back writes that add an index key of over 256 KiB. A limit on one key's length would not have bounded them.
+  over 128 MiB, the leader holds back writes that add an index key of over 256 KiB. A limit on one key's length would not have bounded them.
+
+| Alike keys offered to a set of one | Share | Stored | Peak memory |
+|---|--:|--:|--:|
+| 60 of 15 MB | 256 MiB | 16 | 4.0 GiB |
+| 60 of 15 MB | 128 MiB | 10 | 2.0 GiB |
+| 300 of 4 MB | 128 MiB | 300 | 1.5 GiB |
+
+Each is one run on a loaded machine.
 
 Hashing long keys was rejected: it changes order, uniqueness and the format.
 
 **Test.** The four `LongKeysTest`s, and `LongKeysRoomTest`.
 
 **Cost.** A read among `_id`s that share 512 bytes or more decodes a block of up to 64 of them. A compaction compares neighbouring keys of
-128 bytes or more. Reads of unpinned tables cost more cache lookups. A set with gigabytes of such long keys can refuse more of them. An
+128 bytes or more. Reads of unpinned tables cost more cache lookups. A set with ten keys of 15 MB, or gigabytes of keys of 1 MB, can refuse more. An
 index that is built over stored values of that length is not held back.

@@ -15,7 +15,7 @@ struct Options {
   std::string spill_directory;        // Where a larger one, run as a job, sorts its _ids.
   size_t atomic_documents = 1 << 20;  // That such an atomic change may touch.
   size_t overlay_bytes = kMaxOverlayBytes;
-  uint64_t long_key_bytes = uint64_t{256} << 20;  // See LongKeys.
+  uint64_t long_key_bytes = uint64_t{128} << 20;  // See LongKeys.
 };
 
 }  // namespace underway::write
