@@ -1,17 +1,18 @@
 find_package(GTest REQUIRED)
 find_library(LIB_rapidcheck rapidcheck REQUIRED)
 
-# A suite that takes minutes runs as several processes, each with a share of its tests.
+# A suite that takes minutes runs as several processes, each with a share of its tests. Their number
+# is prime, so that the slowest parameter of each test does not fall to the same one.
 set(LONG_SUITES apply crash job query replica sort store)
 function(add_suite name)
   if(NOT name IN_LIST LONG_SUITES)
     add_test(NAME ${name} COMMAND ${name}_test)
     return()
   endif()
-  foreach(shard RANGE 3)
+  foreach(shard RANGE 6)
     add_test(NAME ${name}_${shard} COMMAND ${name}_test)
     set_tests_properties(${name}_${shard} PROPERTIES COST 10 ENVIRONMENT
-                         "GTEST_TOTAL_SHARDS=4;GTEST_SHARD_INDEX=${shard}")
+                         "GTEST_TOTAL_SHARDS=7;GTEST_SHARD_INDEX=${shard}")
   endforeach()
 endfunction()
 
