@@ -13,5 +13,5 @@ disk recovers.
 
 **Cost.** New writes wait about 0.5 s longer at such a handover, and up to that long if the leader's log hangs for 1.5 to 2 s.
 
-**What remains.** The same errors when a leader dies or its writes hang, and the Node.js driver's missing retries, are the drivers' own. They
-were not run again.
+**What remains.** A handover whose writes hang has no notice, and the Node.js driver does not retry some writes when a leader dies. Neither
+was run again.

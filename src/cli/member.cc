@@ -3,6 +3,7 @@
 
 #include <CLI/CLI.hpp>
 #include <algorithm>
+#include <thread>
 
 #include "bson/fields.h"
 #include "cli/commands.h"
@@ -90,11 +91,21 @@ class Change : public SetOptions {
       if (error.code() == Code::kExceededTimeLimit)
         throw Error(Code::kOperationFailed, error.what());
       if (error.code() != Code::kNewReplicaSetConfigurationIncompatible ||
-          ReadConfiguration(client, leader).version == edited.version) {
+          !VersionMoves(client, leader, edited.version)) {
         throw;
       }
       return false;
     }
+  }
+
+  // The configuration that a member shows can trail the one that it acts on by a moment.
+  static bool VersionMoves(Client& client, const std::string& leader, int64_t version) {
+    const auto until = Clock::now() + std::chrono::seconds(1);
+    while (ReadConfiguration(client, leader).version == version) {
+      if (Clock::now() > until) return false;
+      std::this_thread::sleep_for(std::chrono::milliseconds(20));
+    }
+    return true;
   }
 
   bool adds_;

@@ -43,6 +43,8 @@ def test_commands_that_run_at_once_succeed_only_if_they_hold(make_set):
     leader, leavers = replica_set.leader(), replica_set.followers()[:2]
     with ThreadPoolExecutor() as pool:
         results = pool.map(lambda m: member_command(replica_set, "remove", m.address), leavers)
-        removed = [result.returncode == 0 for result in results]
+        results = list(results)
+    removed = [result.returncode == 0 for result in results]
+    assert not any("version must be greater" in result.stderr for result in results)
     assert any(removed)
     assert removed == [member.address not in hosts(leader) for member in leavers]
