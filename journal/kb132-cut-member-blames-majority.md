@@ -6,10 +6,10 @@
 
 **Cause.** `status` took `waitingFor` from any member. The note assumed that silent members are down.
 
-**Fix.** The title names members only if the set has no leader. The note names the network first, and allows empty directories only for a
+**Fix.** The title names members only if the set has no leader, and with one `status` says only that the member is cut off. Its own note names the network first, and allows empty directories only for a
 minority.
 
-**Test.** `Health.ACutOffMemberDoesNotAdviseEmptyingTheOthers` covers the note. The title was checked only with that check's script, which
+**Test.** `Health.ACutOffMemberDoesNotAdviseEmptyingTheOthers` covers the note. What `status` prints was checked only with that check's script, which
 needs a firewall.
 
 **Cost.** None.

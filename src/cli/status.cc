@@ -54,9 +54,14 @@ void Ask(Client& client, SetStatus& status, SetStatus::Member& member) {
   member.note = bson::Optional(reply, "note", bson::ToString).value_or("");
   member.progresses = bson::Optional(reply, "healthy", bson::ToBool).value_or(true);
   member.columns_percent = ColumnsPercent(client, member.server.address);
-  // With a leader, whoever waits is cut off, and those that it waits for are not at fault.
-  if (status.leader.empty() && status.waiting_for.empty())
-    status.waiting_for = client::StringsIn(reply, "waitingFor");
+  const std::vector<std::string> waiting_for = client::StringsIn(reply, "waitingFor");
+  if (status.leader.empty()) {
+    if (status.waiting_for.empty()) status.waiting_for = waiting_for;
+  } else if (member.note.find("force the set") != std::string::npos && !waiting_for.empty()) {
+    // The set serves, so this member's advice for a lost majority would do harm.
+    const size_t details = std::min(member.note.find("; cannot talk"), member.note.size());
+    member.note = "cut off from the leader" + member.note.substr(details);
+  }
   if (member.server.address == status.leader) NoteLag(status, reply);
 }
 
