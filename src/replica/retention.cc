@@ -15,7 +15,8 @@ constexpr uint64_t kBytesPerDescriptor = 4 << 20;
 constexpr uint64_t kShortHistoryBytes = 16 << 20;
 // Beyond what the store and the writes under way need. Deletes and drops use it.
 constexpr uint64_t kSpareBytes = 32 << 20;
-// This much before that, the log keeps only kTightRetentionBytes, and what other members need.
+// This much before that, the log keeps only kTightRetentionBytes, and as much again for members that
+// need it.
 constexpr uint64_t kTightBytes = 256 << 20;
 constexpr uint64_t kTightRetentionBytes = 16 << 20;
 
@@ -96,7 +97,7 @@ uint64_t Retention::KeptBytes() const {
 }
 
 uint64_t Retention::LimitBytes(uint64_t held_bytes) const {
-  const uint64_t least = KeptBytes() + (tight_ ? 0 : kGraceBytes);
+  const uint64_t least = KeptBytes() + (tight_ ? kTightRetentionBytes : kGraceBytes);
   if (!resources_.options.log_stretches) return least;
   const uint64_t room = resources_.options.free_bytes(resources_.directory.log) + held_bytes;
   const uint64_t openable = sysconf(_SC_OPEN_MAX) * kBytesPerDescriptor;
