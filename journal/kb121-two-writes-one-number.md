@@ -6,7 +6,7 @@
 
 **Cause.** That driver gives both commands the same `txnNumber`, and a stored result was matched by session and number alone.
 
-**Fix.** The record of a result holds a checksum of its verb, collection and statements. A write that does not match fails with 117. Two
+**Fix.** The record of a result holds a checksum of its verb, collection, variables and statements (an independent, model-run check found `let` left out at first). A write that does not match fails with 117. Two
 writes that are the same in every byte cannot be told from a retry, here or on MongoDB.
 
 **Test.** `tests/e2e/test_driver_habits.py`: `test_another_write_with_the_same_number_is_not_taken_for_a_retry`.

@@ -48,6 +48,7 @@ Header GetHeader(Reader& in) {
 // Of up to `count` statements. It is stored, so what it covers must never change.
 uint32_t ChecksumOf(const Request& request, size_t first, size_t count) {
   uint64_t sum = Checksum(request.ns, static_cast<uint64_t>(request.verb));
+  if (!request.let.empty()) sum = Checksum(request.let.bytes(), sum);
   for (size_t i = first; i < std::min(first + count, request.statements.size()); ++i) {
     const Statement& s = request.statements[i];
     sum += 2 * static_cast<uint64_t>(s.image) + (s.upsert ? 1 : 0);

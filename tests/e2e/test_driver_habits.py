@@ -100,3 +100,12 @@ def test_another_write_with_the_same_number_is_not_taken_for_a_retry(lone, other
     assert ask(lone, insert("once", 1, 2) | number)["n"] == 2
     assert ask(lone, other | number).get("code") == 117
     assert ask(lone, insert("once", 1, 2) | number)["n"] == 2
+
+
+def test_a_write_with_other_variables_is_not_taken_for_a_retry(lone):
+    lone.client.test.variables.insert_many([{"_id": 1}, {"_id": 2}])
+    number = {"lsid": RawTransaction().fields["lsid"], "txnNumber": Int64(1)}
+    deletes = [{"q": {"$expr": {"$eq": ["$_id", "$$id"]}}, "limit": 1}]
+    delete = {"delete": "variables", "deletes": deletes} | number
+    assert ask(lone, delete | {"let": {"id": 1}})["n"] == 1
+    assert ask(lone, delete | {"let": {"id": 2}}).get("code") == 117

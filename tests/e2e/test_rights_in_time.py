@@ -62,13 +62,14 @@ def test_a_cursor_and_a_commit_need_their_rights_to_the_end(members, login):
 def test_a_read_that_waited_past_its_users_drop_is_refused(members, login, attempt):
     follower = members.followers()[0]
     client = follower.new_client(**login, readPreference="primaryPreferred")
-    wait_until(lambda: client.shop.later.find_one() is None)
+    later = f"later{attempt}"
+    wait_until(lambda: client.shop[later].find_one() is None)
     follower.pause()
     with ThreadPoolExecutor() as pool:
         try:
             members.client.shop.command("dropUser", login["username"])
-            members.client.shop.later.insert_one({})
-            read = pool.submit(client.shop.later.find_one)
+            members.client.shop[later].insert_one({})
+            read = pool.submit(client.shop[later].find_one)
             time.sleep(0.1)  # So that it is most likely read before the drop is applied.
         finally:
             follower.resume()
