@@ -14,6 +14,8 @@ namespace {
 
 // A follower that lacks the client's time this long asks the leader whether that time exists.
 constexpr auto kFollowerWait = std::chrono::seconds(1);
+constexpr std::chrono::seconds kElectionWait{10};
+constexpr std::chrono::milliseconds kElectionPoll{50};
 
 void Authorize(const Call& call) {
   const std::string_view database = call.request().database;
@@ -45,11 +47,14 @@ void Read(Call& call) {
 }
 
 // After the round this member has every time that any member gave out before it.
+void ReadConfirmed(Call& call, uint64_t wanted_time) {
+  CheckClusterTime(call, wanted_time, call.snapshot()->position());
+  Read(call);
+}
+
 void ReadAsLeader(Call& call, uint64_t wanted_time) {
-  call.member().replica().LeaderRead(call.AwaitSuccess([wanted_time](Call& call) {
-    CheckClusterTime(call, wanted_time, call.snapshot()->position());
-    Read(call);
-  }));
+  call.member().replica().LeaderRead(
+      call.AwaitSuccess([wanted_time](Call& call) { ReadConfirmed(call, wanted_time); }));
 }
 
 // Whether only the leader can tell what the client may have seen. A survivor, which drivers no
@@ -62,12 +67,28 @@ bool MustAskLeader(const Call& call) {
          !call.member().replica().status().leader.empty();
 }
 
+// A driver retries a read once and at once, so an election must be waited out here.
+void AskLeader(Call& call, uint64_t wanted_time) {
+  call.member().replica().LeaderRead(
+      call.Await<std::optional<Error>>([wanted_time](Call& call, const auto& error) {
+        if (!error) return ReadConfirmed(call, wanted_time);
+        const Clock::time_point now = Clock::now();
+        if (error->code() != Code::kInterruptedDueToReplStateChange ||
+            !call.service().topology().Current()->advertised() ||
+            now > call.started() + kElectionWait) {
+          throw Error(*error);
+        }
+        call.WakeAt(now + kElectionPoll,
+                    [wanted_time](Call& call) { AskLeader(call, wanted_time); });
+      }));
+}
+
 void ReadAsFollower(Call& call) {
   const Request& request = call.request();
   replica::Replica& replica = call.member().replica();
   const uint64_t time =
       std::max({request.after_cluster_time, request.at_cluster_time, request.gossiped_time});
-  if (MustAskLeader(call)) return ReadAsLeader(call, time);
+  if (MustAskLeader(call)) return AskLeader(call, time);
   const Position wanted = std::max(replica.PositionAt(time), request.at_position);
   if (replica.applied() >= wanted) return Read(call);
   replica.AwaitApplied(wanted, Clock::now() + kFollowerWait,

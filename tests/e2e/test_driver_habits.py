@@ -72,6 +72,19 @@ def test_a_follower_asks_the_leader_what_a_node_client_may_have_seen(make_set):
         wait_until(lambda: node.command(count).get("n") == 11, "the survivor to answer")
 
 
+def test_a_node_clients_follower_read_waits_out_an_election(make_set):
+    members = make_set(3)
+    members.client.test.c.insert_one({"_id": 0})
+    leader, follower = members.leader(), members.followers()[0]
+    members.wait_until_caught_up()
+    with Raw(follower) as node:
+        greet(node, "nodejs")
+        leader.kill()
+        reply = node.command({"count": "c", **ANY_MEMBER})
+        # On a starved machine the election can outlast the follower's being advertised.
+        assert reply.get("n") == 1 or not follower.hello()["secondary"], reply
+
+
 def test_a_message_dropped_unread_does_not_hide_an_earlier_attempt(lone):
     with no_room_for_large_messages(lone):
         assert "NoWritesPerformed" in ask(lone, large_insert("refused"))["errorLabels"]
