@@ -249,6 +249,7 @@ void Driver::CarryOutEffects() {
   for (const raft::LoadRequest& load : effects_.loads) loader_.Post([this, load] { Load(load); });
   for (const raft::ReadResult& result : effects_.reads) reads_.Settle(result);
   for (const raft::ReceivedNote& note : effects_.notes) {
+    const std::lock_guard lock(on_note_mutex_);
     for (const auto& handler : on_note_) handler(note.from, note.text);
   }
   if (!effects_.yields_because.empty()) {

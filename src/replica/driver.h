@@ -80,6 +80,7 @@ class Driver {
   Goals write_concerns_;  // Pursued in every round.
   StatusTracker tracker_;
   Retention retention_;
+  std::mutex on_note_mutex_;
   std::vector<std::function<void(const MemberId&, std::string_view)>> on_note_;
 
   // The consensus thread's own.

@@ -40,6 +40,7 @@ Replica::Replica(Options options, StateMachine& machine) {
 Replica::~Replica() = default;
 
 void Replica::OnNote(std::function<void(const MemberId&, std::string_view)> handler) {
+  const std::lock_guard lock(driver_->on_note_mutex_);
   driver_->on_note_.push_back(std::move(handler));
 }
 
