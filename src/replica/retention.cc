@@ -15,8 +15,8 @@ constexpr uint64_t kBytesPerDescriptor = 4 << 20;
 constexpr uint64_t kShortHistoryBytes = 16 << 20;
 // Beyond what the store and the writes under way need. Deletes and drops use it.
 constexpr uint64_t kSpareBytes = 32 << 20;
-// This much before that, the log keeps only kTightRetentionBytes, and as much again for members that
-// need it.
+// This much before that, the log keeps only kTightRetentionBytes, and as much again for members
+// that need it.
 constexpr uint64_t kTightBytes = 256 << 20;
 constexpr uint64_t kTightRetentionBytes = 16 << 20;
 
