@@ -30,6 +30,7 @@ TEST(History, KnowsTheLastWriteOfEachDocumentUntilItStops) {
 TEST(History, WhatItForgetsCountsAsWrittenForOlderSnapshotsOnly) {
   History history;
   std::vector<std::string> slots;
+  slots.reserve(History::kGenerationSlots);
   for (size_t i = 0; i < History::kGenerationSlots; ++i) slots.push_back(std::to_string(i));
   for (uint64_t position = 1; position <= History::kMaxGenerations; ++position) {
     history.Add(slots, Position(position));
