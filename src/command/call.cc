@@ -13,6 +13,7 @@
 #include "member/member.h"
 #include "query/profile.h"
 #include "store/store.h"
+#include "write/action.h"
 #include "write/writer.h"
 
 namespace underway::command {
@@ -25,6 +26,7 @@ constexpr size_t kMaxErrorDetailBytes = 1 << 20;
 // What Finish adds, which must not make a network thread move a large reply.
 constexpr size_t kReplyEndBytes = 256;
 constexpr auto kKilledWritePatience = std::chrono::milliseconds(500);
+constexpr auto kLastStepPoll = std::chrono::milliseconds(5);
 
 metrics::Counter failures("underway_command_errors_total", "Requests answered with an error.");
 metrics::Histogram long_requests("underway_long_request_seconds",
@@ -38,11 +40,6 @@ std::string Presentable(std::string_view message) {
     std::ranges::replace_if(text, [](char byte) { return (byte & 0x80) != 0; }, '?');
   }
   return text;
-}
-
-// A retryable code is how drivers learn that a write may have taken effect.
-Error UnknownOutcome(const std::string& why = "interrupted: the write may or may not take effect") {
-  return {Code::kExceededTimeLimit, why};
 }
 
 // Times are not signed: one that a client makes up only delays or fails its own reads.
@@ -289,6 +286,7 @@ void Call::SetAlarm(Deadline when, Step step) {
 void Call::EndWait() {
   ++wait_;
   waiting_ = false;
+  last_step_ = nullptr;
   if (alarm_) loop_.CancelAlarm(*std::exchange(alarm_, std::nullopt));
 }
 
@@ -300,18 +298,25 @@ void Call::Resume(uint64_t wait, const Step& step) {
 
 void Call::Abandon(uint64_t wait) {
   if (wait != wait_ || !waiting_ || (pooled_ && claimed_.exchange(true))) return;
-  if (request_.command->kind == Kind::kWrite) {
-    if (member().writer().statement_jobs().Stop(op_)) return;
-    if (op_.killed() && TakesEffect()) {
-      // Only the writer knows whether it has logged anything.
-      abandon_at_ = std::min({abandon_at_, op_.deadline(), Clock::now() + kKilledWritePatience});
-      if (Clock::now() < abandon_at_) return SetAlarm(abandon_at_, nullptr);
-    }
-    if (!kept_message_) kept_message_ = client_.connection().TakeRequest();
-    if (op_.killed() && TakesEffect()) return Finish(UnknownOutcome());
+  const bool writes = request_.command->kind == Kind::kWrite;
+  const bool killed_write = writes && op_.killed() && TakesEffect();
+  if (writes) member().writer().statement_jobs().Stop(op_);
+  if (killed_write) {
+    // What it has logged may commit in a moment, and then its outcome is known.
+    abandon_at_ = std::min({abandon_at_, op_.deadline(), Clock::now() + kKilledWritePatience});
+    if (Clock::now() < abandon_at_) return SetAlarm(abandon_at_, nullptr);
   }
-  Finish(op_.killed() ? Error(Code::kInterrupted, "operation was interrupted")
-                      : Error(Code::kMaxTimeMSExpired, "operation exceeded time limit"));
+  const Error reason = op_.killed()
+                           ? Error(Code::kInterrupted, "operation was interrupted")
+                           : Error(Code::kMaxTimeMSExpired, "operation exceeded time limit");
+  std::optional<Error> error = reason;
+  if (last_step_) {
+    bool ended = true;
+    error = Attempt([&](Call& call) { ended = last_step_(call, reason); });
+    if (!ended) return SetAlarm(Clock::now() + kLastStepPoll, nullptr);
+  }
+  if (writes && !kept_message_) kept_message_ = client_.connection().TakeRequest();
+  Finish(std::move(error));
 }
 
 // A write in a transaction takes effect only through the commit.
@@ -379,6 +384,14 @@ void Call::DescribeFailure(const Error& error) {
                                  : may_retry && IsRetryable(error.code()) ? "RetryableWriteError"
                                                                           : "";
   if (!IsRetryable(error.code())) {
+    if (may_have_effect_) {
+      const std::string why = fmt::format("the command may have taken effect: {}", error.what());
+      return AddWriteConcernError(reply_, {error.code(), why});
+    }
+    // Such an error says nothing of an earlier attempt, whose own the driver then reports.
+    const bool unjudged = request_.txn_number && !request_.in_transaction &&
+                          (write::EndsRequest(error.code()) || error.code() == Code::kUnauthorized);
+    if (unjudged) reply_.OpenArray("errorLabels").Push("NoWritesPerformed").Close();
     if (!label.empty()) reply_.OpenArray("errorLabels").Push(label).Close();
     return;
   }
@@ -416,6 +429,13 @@ void Call::Measure() const {
 
 void AddCount(bson::Builder& out, std::string_view name, int64_t count) {
   std::in_range<int32_t>(count) ? out.Add(name, static_cast<int32_t>(count)) : out.Add(name, count);
+}
+
+Error UnknownOutcome(const std::string& why) { return {Code::kExceededTimeLimit, why}; }
+
+void AddWriteConcernError(bson::Builder& reply, const Error& error, bool timed_out) {
+  AddError(reply.Open("writeConcernError"), error);
+  reply.Open("errInfo").Add("wtimeout", timed_out).Close().Close();
 }
 
 void AddError(bson::Builder& out, const Error& error) {

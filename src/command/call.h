@@ -111,6 +111,12 @@ class Call : public std::enable_shared_from_this<Call> {
   // Begins a wait, or limits the one that this step began: `step` runs if it lasts until `when`.
   void WakeAt(Deadline when, Step step);
   bool waiting() const { return waiting_; }
+  // Replies, in place of `reason`, if a kill or the time limit ends the wait that this step began.
+  // It must not wait, and returns false if it cannot tell yet.
+  using LastStep = std::function<bool(Call&, const Error& reason)>;
+  void IfAbandoned(LastStep step) { last_step_ = std::move(step); }
+  // While this is set, a failure tells the driver that the command may have taken effect.
+  void set_may_have_effect(bool may) { may_have_effect_ = may; }
 
   // The reply says that another follows, and the same request then runs again.
   void ContinueStream() { streaming_ = true; }
@@ -161,6 +167,8 @@ class Call : public std::enable_shared_from_this<Call> {
   bool streaming_ = false;
   bool hangs_up_ = false;
   bool joined_ = false;
+  bool may_have_effect_ = false;
+  LastStep last_step_;
   Deadline abandon_at_ = kNoDeadline;  // For a write that was killed.
   std::atomic<bool> claimed_ = false;  // By the pool's thread to run, or this one to give up.
   std::optional<runtime::EventLoop::AlarmId> alarm_;
@@ -169,6 +177,12 @@ class Call : public std::enable_shared_from_this<Call> {
 
 // As MongoDB does, in 32 bits if it fits.
 void AddCount(bson::Builder& out, std::string_view name, int64_t count);
+
+// The error for a write that was killed too late. Drivers may send it again, to learn its outcome.
+Error UnknownOutcome(const std::string& why = "interrupted: the write may or may not take effect");
+
+// Tells drivers that a write has run, and that `error` ended the wait for it.
+void AddWriteConcernError(bson::Builder& reply, const Error& error, bool timed_out = false);
 
 // Adds `code`, `codeName`, `errmsg` and the error's details.
 void AddError(bson::Builder& out, const Error& error);

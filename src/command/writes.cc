@@ -59,7 +59,23 @@ bool AsksForJob(const Request& request) {
   return comment.is(bson::Type::kString) && comment.AsString() == write::kRunAsJob;
 }
 
-// Runs `describe(call, results)` once the outcome has committed.
+using Results = std::vector<write::StatementResult>;
+
+// Throws unless the outcome has results. Each statement that was due, and cut off, gets the error.
+Results TakeResults(Call& call, write::Outcome outcome) {
+  call.set_may_have_effect(outcome.logged);
+  if (outcome.overloaded) throw wire::OverloadError("too many writes are waiting");
+  if (outcome.error) throw Error(*outcome.error);
+  if (outcome.cut_by) {
+    if (call.service().stopping()) throw Error(*outcome.cut_by);  // The next leader runs the rest.
+    const bool ordered = call.arguments().Flag("ordered", true);
+    outcome.results.resize(ordered ? outcome.results.size() + 1 : call.request().batch.size(),
+                           {.error = outcome.cut_by});
+  }
+  return std::move(outcome.results);
+}
+
+// Runs `describe(call, results, committed)`, which may wait only if they have committed.
 template <class Describe>
 void Submit(Call& call, Verb verb, std::vector<write::Statement> statements, Describe describe,
             int64_t now_millis = WallMillis()) {
@@ -81,18 +97,27 @@ void Submit(Call& call, Verb verb, std::vector<write::Statement> statements, Des
     }
     write.retry = TransactionOf(call);
   }
-  auto done = call.Await<write::Outcome>([describe](Call& call, const write::Outcome& outcome) {
-    if (outcome.overloaded) throw wire::OverloadError("too many writes are waiting");
-    if (outcome.error) throw Error(*outcome.error);
-    call.set_position(outcome.position);
-    describe(call, outcome.results);
+  auto done = call.Await<write::Outcome>([describe](Call& call, write::Outcome outcome) {
+    if (!outcome.error) call.set_position(outcome.position);
+    describe(call, TakeResults(call, std::move(outcome)), true);
   });
   write::Writer& writer = call.member().writer();
-  request.in_transaction ? writer.transactions().Write(std::move(write), call.op(), std::move(done))
-                         : writer.Write(std::move(write), call.op(), std::move(done));
+  if (request.in_transaction) {
+    return writer.transactions().Write(std::move(write), call.op(), std::move(done));
+  }
+  call.IfAbandoned([describe, running = writer.Write(std::move(write), call.op(), std::move(done))](
+                       Call& call, const Error& reason) {
+    std::optional<write::Outcome> outcome = running.Stop(reason);
+    if (!outcome) return false;
+    // With nothing left to run, a driver that sends it again undoes no kill.
+    if (call.op().killed() && !outcome->error && !outcome->cut_by) throw UnknownOutcome();
+    describe(call, TakeResults(call, std::move(*outcome)), false);
+    AddWriteConcernError(
+        call.reply(),
+        {reason.code(), fmt::format("{}: the write may or may not take effect", reason.what())});
+    return true;
+  });
 }
-
-using Results = std::vector<write::StatementResult>;
 
 void AddWriteErrors(bson::Builder& reply, const Results& results) {
   const auto failed = [](const write::StatementResult& result) { return result.error.has_value(); };
@@ -154,10 +179,11 @@ void SubmitBatch(Call& call, Verb verb, Parse parse, metrics::Counter& counter) 
   const auto submit = [verb, &counter](Call& call, Parsed parsed) {
     if (parsed.error) throw Error(*parsed.error);
     counter.Add(std::ssize(parsed.statements));
-    Submit(call, verb, std::move(parsed.statements), [verb](Call& call, const Results& results) {
+    const auto describe = [verb](Call& call, const Results& results, bool committed) {
       verb == Verb::kUpdate ? DescribeUpdates(call, results) : DescribeBatch(call, results);
-      AwaitWriteConcern(call);
-    });
+      if (committed) AwaitWriteConcern(call);
+    };
+    Submit(call, verb, std::move(parsed.statements), describe);
   };
   const std::vector<bson::View>& batch = call.request().batch;
   if (batch.size() <= kMaxInlineStatements) return submit(call, ParseBatch(batch, parse));
@@ -223,21 +249,39 @@ void ProjectImage(Call& call, int64_t now_millis, std::optional<bson::Document> 
   next(call, std::move(projected));
 }
 
-void DescribeModification(int64_t now_millis, Call& call, const Results& results) {
+// An error of the command would deny a write that has committed.
+bool ReportLostImage(Call& call, const Error& error) {
+  if (call.request().in_transaction || call.service().stopping()) throw Error(error);
+  call.reply().Add("value", bson::Value::Null());
+  AddWriteConcernError(
+      call.reply(),
+      {error.code(),
+       fmt::format("the write took effect, but its projection failed: {}", error.what())});
+  return true;
+}
+
+void DescribeModification(int64_t now_millis, Call& call, const Results& results, bool committed) {
   const write::StatementResult& result = results.at(0);
-  if (result.error) throw Error(*result.error);
+  if (result.error) {
+    call.set_may_have_effect(!committed);  // Until its error is stored, a retry may run it.
+    throw Error(*result.error);
+  }
   const bson::Value upserted = result.upserted_id;
   bson::Builder& reply = call.reply();
   reply.Open("lastErrorObject").Add("n", result.matched > 0 || !upserted.missing() ? 1 : 0);
   if (!call.arguments().Flag("remove")) reply.Add("updatedExisting", result.matched > 0);
   reply.Add("upserted", upserted).Close();
-  if (!result.image) {
+  if (!result.image || !committed) {
     reply.Add("value", bson::Value::Null());
-    return AwaitWriteConcern(call);
+    if (committed) AwaitWriteConcern(call);
+    return;
   }
+  call.IfAbandoned(ReportLostImage);
   ProjectImage(call, now_millis, result.image, [](Call& call, const Projected& projected) {
-    if (const std::optional<Error>& error = projected.error) {
-      Fail(error->code(), "the write took effect, but its projection failed: {}", error->what());
+    call.IfAbandoned(nullptr);
+    if (projected.error) {
+      ReportLostImage(call, *projected.error);
+      return;
     }
     call.reply().Add("value", projected.image.view());
     AwaitWriteConcern(call);
@@ -270,22 +314,18 @@ void FindAndModify(Call& call) {
   });
 }
 
-void AddWriteConcernError(Call& call, const Error& error) {
-  AddError(call.reply().Open("writeConcernError"), error);
-  call.reply().Open("errInfo").Add("wtimeout", error.code() == kWriteConcernFailed).Close().Close();
-}
-
 // In slices, to notice a client that has left or a member that stops.
 void AwaitMembers(Call& call, Deadline give_up) {
   const auto next = [give_up](Call& call, const std::optional<Error>& error) {
     if (!error) return;
     if (error->code() != Code::kExceededTimeLimit || call.service().stopping()) {
-      AddWriteConcernError(call, {Code::kPrimarySteppedDown, "a majority has the write"});
+      AddWriteConcernError(call.reply(), {Code::kPrimarySteppedDown, "a majority has the write"});
       if (call.request().txn_number) {
         call.reply().OpenArray("errorLabels").Push("RetryableWriteError").Close();
       }
     } else if (Clock::now() >= give_up || call.client().connection().hung_up()) {
-      AddWriteConcernError(call, {kWriteConcernFailed, "waiting for replication timed out"});
+      AddWriteConcernError(call.reply(), {kWriteConcernFailed, "waiting for replication timed out"},
+                           /*timed_out=*/true);
     } else {
       AwaitMembers(call, give_up);
     }
@@ -293,16 +333,24 @@ void AwaitMembers(Call& call, Deadline give_up) {
   call.member().replica().AwaitAppliedBy(call.request().write_members, call.position(),
                                          std::min(give_up, Clock::now() + kWriteConcernSlice),
                                          call.Await<std::optional<Error>>(next));
+  if (call.request().in_transaction) return;  // Drivers know a commit's errors by their codes.
+  call.IfAbandoned([](Call& call, const Error& reason) {
+    AddWriteConcernError(
+        call.reply(), {reason.code(), fmt::format("{}: a majority has the write", reason.what())});
+    return true;
+  });
 }
 
 }  // namespace
 
 void ChangeCatalog(Call& call, catalog::Change change, AfterChange next,
                    write::Precondition precondition) {
+  call.set_may_have_effect(true);  // The change goes on if the wait is abandoned.
   call.member().writer().Change(
       std::move(change),
       call.Await<write::ChangeOutcome>(
           [next = std::move(next)](Call& call, const write::ChangeOutcome& outcome) {
+            call.set_may_have_effect(false);
             if (outcome.error) throw Error(*outcome.error);
             call.set_snapshot(call.member().store().Current());
             if (next) next(call, outcome.applied);

@@ -32,6 +32,17 @@ metrics::Counter conflicts("underway_write_conflicts_total", "Evaluations that h
 
 }  // namespace
 
+class Execution::Held {
+ public:
+  explicit Held(Execution& execution) : execution_(execution) { execution.Hold(); }
+  ~Held() { execution_.Release(); }
+  Held(const Held&) = delete;
+  Held& operator=(const Held&) = delete;
+
+ private:
+  Execution& execution_;
+};
+
 Execution::Execution(Services& services, Request request, Operation& operation,
                      std::function<void(Outcome)> done)
     : Resumable(services, std::move(request), operation),
@@ -47,10 +58,7 @@ void Execution::Run() try {
     }
   });
   if (!ended) return;
-  if (grouped_) return JoinGroup();
-  services_.Confirm(
-      term_, outcome_.position, logged_,
-      [self = Share()](std::optional<Error> error) { self->Finish(std::move(error)); });
+  grouped_ ? JoinGroup() : Confirm();
 } catch (const NeedsLargePool&) {
   MoveTo(services_.large_pool);
 } catch (const Selection::NeedsPermit&) {
@@ -61,10 +69,36 @@ void Execution::Run() try {
   RunAsJob(statement.collection);
 }
 
+void Execution::Confirm() {
+  services_.Confirm(
+      term_, outcome_.position, outcome_.logged,
+      [self = Share()](std::optional<Error> error) { self->Finish(std::move(error)); });
+}
+
+bool Execution::TryHold() {
+  State state = State::kOpen;
+  return state_.compare_exchange_strong(state, State::kHeld) || state == State::kHeld;
+}
+
+void Execution::Hold() {
+  if (!TryHold()) Fail(Code::kInterrupted, "the request has been answered");
+}
+
+std::optional<Outcome> Execution::Stop(const Error& reason) {
+  State state = State::kOpen;
+  if (!state_.compare_exchange_strong(state, State::kStopped)) return std::nullopt;
+  if (!outcome_.logged || recalled_) return Failure(reason);
+  Outcome outcome = outcome_;
+  if (!Finished()) outcome.cut_by = reason;
+  return outcome;
+}
+
 void Execution::OnLong() {
-  outcome_.overloaded =
-      request_.may_refuse && outcome_.position == 0 && services_.pool.Overloaded(request_.client);
-  outcome_.overloaded ? Finish(std::nullopt) : MoveTo(services_.pool);
+  if (request_.may_refuse && outcome_.position == 0 && services_.pool.Overloaded(request_.client)) {
+    if (TryHold()) outcome_.overloaded = true;
+    return Finish(std::nullopt);
+  }
+  MoveTo(services_.pool);
 }
 
 // It keeps the permit only on its way to the pool of large writes, where nothing waits for one.
@@ -106,33 +140,47 @@ std::optional<Error> Execution::RefusalOfJob() const {
                   possible ? "" : "upgrade every member to 0.4.0 or later and ", kRunAsJob));
 }
 
+// Only the job knows what it has changed, so it answers a kill or a time limit itself.
 void Execution::RunAsJob(catalog::CollectionId collection) {
+  if (!TryHold()) return Finish(std::nullopt);
   services_.statement_jobs.Start(
       term_, collection, request_, outcome_.results.size(), *variables_, operation_,
       [self = Share()](Outcome ended) {
+        self->outcome_.logged |= ended.position != 0;
+        self->outcome_.position = std::max(self->outcome_.position, ended.position);
         if (ended.error) return self->Finish(std::move(ended.error));
         // If every match had gone by then, it runs afresh: it may have to upsert.
         if (StatementResult& result = ended.results[0]; result.matched > 0 || result.error) {
           self->outcome_.results.push_back(std::move(result));
         }
-        self->logged_ |= ended.position != 0;
-        self->outcome_.position = std::max(self->outcome_.position, ended.position);
+        self->Release();
         self->MoveTo(self->services_.pool);
       });
 }
 
 void Execution::Finish(std::optional<Error> error) {
-  if (error) {
-    // "Not primary" would tell the client that nothing was written.
-    if (logged_ && error->code() == Code::kNotWritablePrimary) {
-      error.emplace(Code::kInterruptedDueToReplStateChange, "leadership ended during the write");
-    } else if (logged_ && error->code() == Code::kInterrupted) {
-      error.emplace(Code::kExceededTimeLimit, "interrupted: part of the write may take effect");
-    }
-    outcome_ = {.error = std::move(error)};
+  // A retryable code would make drivers send the rest again, and any other would deny the part that
+  // has run. So that part is answered as usual.
+  if (error && !IsRetryable(error->code()) && outcome_.logged && !recalled_ && !cut_by_ &&
+      !outcome_.results.empty() && !Finished()) {
+    cut_by_ = std::move(error);
+    return Confirm();
   }
   ++services_.ended;
-  done_(std::move(outcome_));
+  if (!TryHold()) return done_({});
+  outcome_.cut_by = std::move(cut_by_);
+  done_(error ? Failure(std::move(*error)) : std::move(outcome_));
+}
+
+Outcome Execution::Failure(Error error) const {
+  // Either refusal would tell the client that nothing was written.
+  if (outcome_.logged && error.code() == Code::kNotWritablePrimary) {
+    error = {Code::kInterruptedDueToReplStateChange, "leadership ended during the write"};
+  } else if ((outcome_.logged && IsOverload(error)) || (recalled_ && !IsRetryable(error.code()))) {
+    error = {Code::kExceededTimeLimit,
+             fmt::format("part of the write may take effect: {}", error.what())};
+  }
+  return {.error = std::move(error), .logged = outcome_.logged};
 }
 
 bool Execution::Finished() const {
@@ -205,6 +253,7 @@ void Execution::Step() {
     return;
   }
   if (request_.retry) Remember(draft, request_, 0, results);
+  Hold();  // Until SubmitGroup.
   outcome_.results = std::move(results);
   grouped_ = std::move(owned);
 }
@@ -232,12 +281,13 @@ void Execution::SubmitGroup() {
   for (size_t i = 0; i < members.size(); ++i) {
     Execution& member = *members[i];
     member.grouped_.reset();
-    member.logged_ = results[i].verdict == Verdict::kAccepted;
+    member.outcome_.logged = results[i].verdict == Verdict::kAccepted;
     member.outcome_.position = results[i].position;
-    if (!member.logged_) {
+    if (!member.outcome_.logged) {
       conflicts.Add();
       member.outcome_.results.clear();
     }
+    member.Release();
     member.Run();
   }
 }
@@ -252,6 +302,8 @@ bool Execution::TakeRemembered(Draft& draft) {
   auto results = Recall(draft, request_, outcome_.results.size());
   if (!results) return false;
   results->resize(std::min(results->size(), request_.statements.size() - outcome_.results.size()));
+  const Held held(*this);
+  recalled_ = true;
   const Sequenced sequenced = draft.Submit();
   if (sequenced.verdict == Verdict::kAccepted) {
     outcome_.position = sequenced.position;
@@ -368,6 +420,7 @@ Verdict Execution::Submit(Draft& draft, std::vector<StatementResult> results, co
         std::make_unique<PieceWriter>(services_, term_, draft.basis().collection(), operation_);
     draft.SendAhead(*piece_writer);
   }
+  const Held held(*this);
   const Sequenced sequenced = draft.Submit(feed);
   if (sequenced.verdict != Verdict::kAccepted) {
     if (piece_writer) ++lost_commits_;
@@ -383,7 +436,7 @@ Verdict Execution::Submit(Draft& draft, std::vector<StatementResult> results, co
   batch_limit_ = std::min(batch_limit_ * 2, kBatchStatements);
   waiting_since_.reset();
   lost_commits_ = 0;
-  logged_ |= logs;
+  outcome_.logged |= logs;
   outcome_.position = sequenced.position;
   if (outcome_.results.empty()) {
     outcome_.results = std::move(results);

@@ -2,9 +2,10 @@
 //
 // Invariant: whenever it runs, `outcome_.results` covers exactly the statements that the sequencer
 // has accepted. All other work is in a Draft and can be thrown away, so any step may stop and be
-// done again.
+// done again. It logs, and changes its outcome, only while it holds off Stop.
 #pragma once
 
+#include <atomic>
 #include <functional>
 #include <memory>
 #include <optional>
@@ -20,8 +21,13 @@ class Execution final : public Resumable {
             std::function<void(Outcome)> done);
 
   void Run() override;
+  // From any thread: makes it log no more, and returns in place of `done` what it has logged, which
+  // may not have committed. Nothing while it is logging or answering: ask again.
+  std::optional<Outcome> Stop(const Error& reason);
 
  private:
+  enum class State { kOpen, kHeld, kStopped };
+  class Held;
   // A statement that needs a plan.
   struct Planned {
     std::unique_ptr<Action> action;
@@ -35,6 +41,11 @@ class Execution final : public Resumable {
   };
 
   bool Finished() const;
+  bool TryHold();
+  void Hold();
+  void Release() { state_ = State::kOpen; }
+  void Confirm();
+  Outcome Failure(Error error) const;
   void AwaitRoom();
   void StepWithPermit();
   void Step();
@@ -64,8 +75,10 @@ class Execution final : public Resumable {
   std::function<void(Outcome)> done_;
 
   std::optional<expr::Variables> variables_;
+  std::atomic<State> state_ = State::kOpen;
   Outcome outcome_;
-  bool logged_ = false;
+  bool recalled_ = false;  // An earlier attempt has run statements, and may have run any others.
+  std::optional<Error> cut_by_;
   size_t batch_limit_;  // Statements in one entry. It halves at a conflict, so hot documents pass.
   Permit permit_{services_.large_selection};
   bool needs_permit_ = false;

@@ -76,9 +76,12 @@ struct Outcome {
   std::vector<StatementResult> results;
   // All that the request wrote or saw is committed and applied at this position.
   Position position = 0;
-  // The request failed as a whole, and any of its statements may or may not have run. With a
-  // retryable code and a Retry, sending it again is safe.
+  // The request failed as a whole. With a retryable code any of its statements may have run, and
+  // with a Retry sending it again is safe. With another, it changed nothing unless `logged`.
   std::optional<Error> error;
+  // What ended it early. The statements after those of `results` have not run, and never will.
+  std::optional<Error> cut_by;
+  bool logged = false;
   bool overloaded = false;  // It was refused before anything ran.
 };
 

@@ -76,16 +76,15 @@ void StatementJobs::AwaitEarlier(const Basis& basis, const Statement& statement,
   }
 }
 
-bool StatementJobs::Stop(const Operation& client) {
+void StatementJobs::Stop(const Operation& client) {
   const std::lock_guard lock(mutex_);
   const auto entry = std::ranges::find(entries_, &client, &Entry::client);
-  if (entry == entries_.end()) return false;
+  if (entry == entries_.end()) return;
   try {
     client.Check();
   } catch (const Error& reason) {
     entry->job->Stop(reason);
   }
-  return true;
 }
 
 void StatementJobs::Abort(int64_t id, Done done) {

@@ -41,9 +41,9 @@ class StatementJobs {
   // takes it to have failed, and what it writes after a repeat must not be changed again.
   void AwaitEarlier(const Basis& basis, const Statement& statement, bson::View let);
 
-  // If `client`, which is killed or past its deadline, is running such a statement: stops it and
-  // returns true. The request then ends by itself, and says how many documents it changed.
-  bool Stop(const Operation& client);
+  // If `client`, which is killed or past its deadline, is running such a statement: stops it. The
+  // request then ends by itself, and says how many documents it changed.
+  void Stop(const Operation& client);
 
   // Stops a job, on the leader. `done` runs once it has ended.
   void Abort(int64_t id, Done done);

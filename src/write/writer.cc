@@ -26,6 +26,11 @@ void ExpireSessions(Services& services, SessionClock& clock) {
 
 }  // namespace
 
+std::optional<Outcome> Running::Stop(const Error& reason) const {
+  const std::shared_ptr<Execution> execution = execution_.lock();
+  return execution ? execution->Stop(reason) : std::nullopt;
+}
+
 Writer::Writer(store::Store& store, replica::Replica& replica, Pool& pool, Options options)
     : services_(std::make_unique<Services>(store, replica, pool, std::move(options))),
       expiry_(std::make_unique<runtime::Periodic>(
@@ -48,15 +53,19 @@ void Writer::Stop() {
   services_->quick.Stop();
 }
 
-void Writer::Write(Request request, Operation& operation, std::function<void(Outcome)> done) {
+Running Writer::Write(Request request, Operation& operation, std::function<void(Outcome)> done) {
   const uint64_t ended = services_->ended;
   if (!services_->backlog.Admits(request.client, services_->begun - ended, ended) &&
       request.may_refuse) {
-    return done({.overloaded = true});
+    done({.overloaded = true});
+    return {};
   }
   ++services_->begun;
   if (operation.is_inline()) operation.AvoidDisk();
-  std::make_shared<Execution>(*services_, std::move(request), operation, std::move(done))->Run();
+  const auto execution =
+      std::make_shared<Execution>(*services_, std::move(request), operation, std::move(done));
+  execution->Run();
+  return Running(execution);
 }
 
 void Writer::NoteSmallRequest(Clock::time_point now) { services_->small_requests.Note(now); }

@@ -25,6 +25,7 @@ class Replica;
 namespace underway::write {
 
 struct Services;
+class Execution;
 class Pinner;
 class Transactions;
 
@@ -37,6 +38,19 @@ struct ChangeOutcome {
 // Sees the catalog that a change is about to alter, on any thread, and throws to refuse it.
 using Precondition = std::function<void(const catalog::Catalog&)>;
 
+// A request that the writer may still be running.
+class Running {
+ public:
+  Running() = default;
+  explicit Running(std::weak_ptr<Execution> execution) : execution_(std::move(execution)) {}
+
+  // For one that is killed or past its deadline. See Execution::Stop.
+  std::optional<Outcome> Stop(const Error& reason) const;
+
+ private:
+  std::weak_ptr<Execution> execution_;
+};
+
 class Writer {
  public:
   // Long statements, and those that had to wait, continue in `pool`.
@@ -48,7 +62,7 @@ class Writer {
 
   // `operation`, and the bytes that `request` borrows, must live until `done` is called. Work
   // begins on the calling thread and moves to the pool by itself: TooLongForInline never escapes.
-  void Write(Request request, Operation& operation, std::function<void(Outcome)> done);
+  Running Write(Request request, Operation& operation, std::function<void(Outcome)> done);
 
   // Large writes slow down for a while, to keep out of the way of others like it.
   void NoteSmallRequest(Clock::time_point now);

@@ -7,7 +7,8 @@ import pytest
 from harness import underway, wait_until
 from job_tools import BY_FIRM, Invoices, Job
 from pymongo import IndexModel, ReadPreference
-from pymongo.errors import DuplicateKeyError, ExecutionTimeout
+from pymongo.errors import DuplicateKeyError
+from refusals import refused
 
 
 def keys(collection):
@@ -119,7 +120,7 @@ def test_a_commit_quorum_makes_only_its_caller_wait(make_set):
     db.c.insert_one({"a": 1})
     away = members.followers()[0]
     away.stop()
-    with pytest.raises(ExecutionTimeout):
+    with refused(50):
         db.c.create_indexes([IndexModel("a")], commitQuorum=3, maxTimeMS=1000)
     with ThreadPoolExecutor() as pool:
         lowered = pool.submit(db.c.create_indexes, [IndexModel("b")], commitQuorum="votingMembers")
