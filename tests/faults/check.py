@@ -203,8 +203,9 @@ class History:
         jobs = self.events["job"] if self.events["churn"] else []
         begun = [job["start"] for job in jobs]
         builds = [order for order in self.events["order"] if order["name"] == "createIndexes"]
-        places = {bisect_left(begun, order["start"]) for order in builds}
-        return {jobs[place - 1]["id"] for place in places if place}
+        latest_first = sorted((order["start"] for order in builds), reverse=True)
+        places = {bisect_left(begun, start): start for start in latest_first}
+        return {jobs[place - 1]["id"]: start for place, start in places.items() if place}
 
     def _check_jobs(self):
         for validation in self.events["validate"]:
@@ -218,14 +219,17 @@ class History:
             self.counts["builds whose duplicate went early"] += outcome.get("mended") == "early"
             if "uses" in outcome:
                 self.counts[f"answers from a new index: {outcome['kind']}"] += outcome["uses"]
-        losses, power_cuts = defaultdict(list), defaultdict(list)
+        losses, power_cuts, full = defaultdict(list), defaultdict(list), defaultdict(list)
         for spans, faults in ((losses, ("wipe", "restore")), (power_cuts, ("power",))):
             for host, times in self._boots(faults).items():
                 spans[host] += [(time, time) for time in times]
-        for loss in self.events["install"] + self.events["full"]:
-            losses[loss["host"]].append((loss["start"], loss["end"]))
+        for spans, type_ in ((losses, "install"), (full, "full")):
+            for event in self.events[type_]:
+                spans[event["host"]].append((event["start"], event["end"]))
         extended = self._extended_migrations()
-        resumed = check_progress(self.events["jobs"], losses, power_cuts, extended, self.report)
+        resumed = check_progress(
+            self.events["jobs"], losses, power_cuts, full, extended, self.report
+        )
         self.counts["scans resumed past a checkpoint"] = resumed
 
     def check(self):

@@ -1,5 +1,6 @@
 """What the record must show of builds and migrations."""
 
+import math
 from collections import defaultdict
 
 from model import DUPLICATE_KEY
@@ -49,14 +50,19 @@ class _Shown:
         scans_again = job["phase"] == "scan" and before["phase"] in ("merge", "drain")
         return scans_again or phase < self.durable_phase
 
+    def gives_up(self, job):
+        return self.job is not None and job["docsRedone"] > self.job["docsRedone"]
+
     def follow(self, job):
         before, self.job = self.job, job
         if before is None or before["phase"] != job["phase"]:
             self._checkpoints_in_phase = 0
         elif (job["checkpointAgeSeconds"] or 1e9) < (before["checkpointAgeSeconds"] or 0):
             self._checkpoints_in_phase += 1
-            self.durable_documents = self._scanned_at_checkpoint
-            self._scanned_at_checkpoint = self._scanned
+            # A new process's first checkpoint holds nothing that the last one had left unsaved.
+            if before["resumes"] == job["resumes"]:
+                self.durable_documents = self._scanned_at_checkpoint
+                self._scanned_at_checkpoint = self._scanned
         if before and (before["resumes"] != job["resumes"] or job["docsDone"] < before["docsDone"]):
             self._scanned = self._scanned_at_checkpoint = self.durable_documents
         elif before and job["phase"] == "scan" and job["docsDone"] > before["docsDone"]:
@@ -66,11 +72,12 @@ class _Shown:
             self.durable_phase = max(self.durable_phase, WORKING.index(job["phase"]))
 
 
-def check_progress(samples, losses, power_cuts, extended, report):
+def check_progress(samples, losses, power_cuts, full_disks, extended, report):
     """`losses` has the (start, end) times at which a member's store was replaced, by member.
     After a power cut the figures may go back to the last checkpoint, but the phase may not pass it.
-    `extended` are the migrations during which an index was built. Each member copies that in a
-    second pass, which redoes nothing.
+    On a full disk a job may give up its work, if it counts that as redone and no figure falls.
+    `extended` has the time at which an index was ordered during a migration, by job. Each member
+    then copies that index in a second pass, which redoes nothing.
     Returns how many scans were seen to resume.
     """
 
@@ -96,8 +103,12 @@ def check_progress(samples, losses, power_cuts, extended, report):
             fell = before and any(job[field] < before[field] for field in ("percent", "docsDone"))
             if fell and not overlaps(power_cuts[host], since, sample["end"]):
                 report("progress", f"job {job['id']} fell from {before}", sample)
-            if job["id"] in extended and key not in second_passes and shown[key].passes_again(job):
+            has_more = extended.get(job["id"], math.inf) < sample["end"]
+            if has_more and key not in second_passes and shown[key].passes_again(job):
                 second_passes.add(key)
+                shown.pop(key)
+            elif shown[key].gives_up(job) and overlaps(full_disks[host], since, sample["end"]):
+                second_passes.discard(key)
                 shown.pop(key)
             if shown[key].resumes_scan(job):
                 resumed_scans += 1

@@ -263,6 +263,15 @@ def test_a_scan_that_starts_over_while_its_figures_stand_still(script, redone, b
     assert script.broken() == broken
 
 
+@pytest.mark.parametrize("redone, broken", [(30, set()), (31, {"progress"})])
+def test_a_restart_saves_nothing_of_the_run_before_it(script, redone, broken):
+    for done, age in ((10, 1.0), (20, 1.9), (30, 0.1), (40, 1.9), (50, 0.1), (50, 1.9)):
+        script.job("scan", 5, age, docsDone=done)
+    script.job("scan", 5, 0.3, docsDone=50, docsRedone=30, resumes=1)
+    script.job("scan", 5, 0.3, docsDone=50, docsRedone=30 + redone, resumes=2)
+    assert script.broken() == broken
+
+
 @pytest.mark.parametrize(
     "found, broken",
     [
@@ -340,4 +349,25 @@ def test_a_migration_scans_again_only_for_an_index_built_meanwhile(
         script.job("scan", 90, **figures)
         for age in (3.0, 2.0, 1.0):
             script.job("merge", 90, age, **figures)
+    assert script.broken() == broken
+
+
+def test_an_index_ordered_later_does_not_excuse_a_second_scan(script):
+    script.add("churn", number=1, filter=["all"], fill=False, aborts=False, reads=[])["sent at"] = 0
+    script.add("job", id=7, kind="to 2")
+    for age in (3.0, 2.0, 1.0):
+        script.job("merge", 90, age, docsDone=100)
+    script.job("scan", 90, docsDone=100)
+    script.add("order", name="createIndexes")
+    assert script.broken() == {"progress"}
+
+
+@pytest.mark.parametrize(
+    "percent, redone, broken", [(70, 100, set()), (70, 0, {"progress"}), (5, 100, {"progress"})]
+)
+def test_a_full_disk_excuses_only_work_that_was_given_up(script, percent, redone, broken):
+    for age in (3.0, 2.0, 1.0):
+        script.job("merge", 70, age, docsDone=100)
+    script.add("full", host=MEMBER)
+    script.job("scan", percent, docsDone=100, docsRedone=redone)
     assert script.broken() == broken
