@@ -50,26 +50,35 @@ def test_coll_mod_sets_and_changes_the_period(db):
     wait_until(lambda: ids(db.c) == {0}, "expiry")
 
 
+def renew_the_oldest(collection):
+    """Renews some of the 500 documents that expiry deletes next. Returns how many were in time."""
+    expired = {"at": {"$lt": ago(1000)}}
+    if (oldest := collection.find_one(expired, sort=[("at", 1)])) is None:
+        return 0
+    near = [{"_id": oldest["_id"] + ahead} | expired for ahead in range(480, 0, -20)]
+    renewals = [UpdateOne(each, {"$set": {"at": ago(0)}}) for each in near]
+    return collection.bulk_write(renewals).modified_count
+
+
 def test_a_document_that_was_renewed_or_a_period_that_was_lengthened_holds(db):
+    def expire_after(seconds):
+        db.command("collMod", "c", index={"name": "at_1", "expireAfterSeconds": seconds})
+
     count = 40_000
-    db.c.insert_many({"_id": i, "at": ago(10**6 - i)} for i in range(count))
-    db.c.create_index("at", expireAfterSeconds=1000)
-    wait_until(lambda: not db.c.find_one({"_id": 0}), "expiry to begin", interval=0)
+    db.c.create_index("at", expireAfterSeconds=10**7)
     renewed = 0
-    for _ in range(20):  # Each races with the batch that is being deleted.
-        expired = {"at": {"$lt": ago(1000)}}
-        oldest = (db.c.find_one(expired, sort=[("at", 1)]) or {"_id": count})["_id"]
-        # Expiry may be thousands further by the time that the renewals arrive.
-        ahead = [*range(8000, 600, -400), *range(600, 0, -20)]
-        renewals = [
-            UpdateOne({"_id": oldest + n} | expired, {"$set": {"at": ago(0)}}) for n in ahead
-        ]
-        renewed += db.c.bulk_write(renewals).modified_count
-    db.command("collMod", "c", index={"name": "at_1", "expireAfterSeconds": 10**7})
+    for first in range(0, 20 * count, count):  # Expiry may win every race of a round.
+        db.c.insert_many({"_id": first + i, "at": ago(10**6 - first - i)} for i in range(count))
+        expire_after(1000)
+        wait_until(lambda n=first: not db.c.find_one({"_id": n}), "expiry to begin", interval=0)
+        renewed += sum(renew_the_oldest(db.c) for _ in range(20))
+        expire_after(10**7)
+        if renewed:
+            break
     left = db.c.count_documents({})
     time.sleep(1.5)
     assert db.c.count_documents({}) == left
-    db.command("collMod", "c", index={"name": "at_1", "expireAfterSeconds": 1000})
+    expire_after(1000)
     wait_until(lambda: not db.c.find_one({"at": {"$lt": ago(1000)}}), "expiry to end")
     assert db.c.count_documents({}) == renewed > 0
 
