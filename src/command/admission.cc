@@ -100,8 +100,11 @@ void ReadAsFollower(Call& call) {
 void AdmitRead(Call& call) {
   const Request& request = call.request();
   const replica::Replica& replica = call.member().replica();
+  if ((request.command->traits & kWhileRecovering) != 0) {
+    const bool led = replica.CanRead() && !replica.status().leader.empty();
+    return led ? ReadAsLeader(call, request.after_cluster_time) : call.Execute();
+  }
   if (!replica.CanRead()) {
-    if ((request.command->traits & kWhileRecovering) != 0) return call.Execute();
     Fail(Code::kNotPrimaryOrSecondary, "this member is recovering, or is not in the set");
   }
   if (request.linearizable || request.in_transaction)

@@ -24,7 +24,7 @@ inline constexpr unsigned kOnAdmin = 1;           // It runs only in the `admin`
 inline constexpr unsigned kOwnFields = 2;         // Its handler decides which fields it takes.
 inline constexpr unsigned kHandshake = 4;         // It may come as an OP_QUERY.
 inline constexpr unsigned kSecret = 8;            // Its fields are never shown.
-inline constexpr unsigned kWhileRecovering = 16;  // It inspects a member that answers no reads.
+inline constexpr unsigned kWhileRecovering = 16;  // A leader read, or without a leader a local one.
 
 struct Command {
   std::string_view name;

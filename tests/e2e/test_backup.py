@@ -1,6 +1,7 @@
 """A backup is one snapshot of a live set, and founds a new one."""
 
 import json
+import shutil
 import threading
 
 import pytest
@@ -110,3 +111,27 @@ def test_neither_command_overwrites_anything(shared_set, tmp_path):
     ):
         assert underway(*command, check=False).returncode == 1
         assert [path.name for path in (tmp_path / "used").iterdir()] == ["mine"]
+
+
+def test_a_backup_from_a_lagging_follower_has_every_acknowledged_write(make_set, tmp_path):
+    members = make_set(3)
+    late = members.followers()[0]
+    late.pause()
+    for _ in range(10):
+        members.client.shop.c.insert_many({"memo": "x" * 1000} for _ in range(3000))
+    waking = threading.Timer(0.1, late.resume)
+    waking.start()
+
+    def backs_up():
+        """The follower may refuse, or say that it has yet to hear from the leader."""
+        shutil.rmtree(tmp_path / "saved", ignore_errors=True)
+        flags = ["--from", late.address, "--uri", members.uri, "--json"]
+        saved = underway("backup", tmp_path / "saved", *flags, check=False)
+        return saved.returncode == 0 and not json.loads(saved.stdout)["unconfirmed"]
+
+    wait_until(backs_up, "a backup")
+    waking.join()
+
+    new = make_set(1, start=False, name="restored")
+    underway("restore", tmp_path / "saved", "--dir", new.members[0].dir)
+    assert new.start().client.shop.c.count_documents({}) == 30_000
