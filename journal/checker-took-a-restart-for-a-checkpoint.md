@@ -9,7 +9,8 @@ save was under way then counted as saved, and the next restart seemed to lose it
 
 That run's record was not kept, so this rests on its figures. The job scanned about 30 documents a second and saved every 2 s, so it had made
 one checkpoint with work in it. Losing that would have redone over 67 documents, not 48. In 24 more runs the alarm did not return: it
-needs a slow save and two restarts in one scan.
+needs a slow save and two restarts in one scan. But at 2 of those runs' 581 restarts the old checker took more for saved than the
+restart itself showed, and the new one at none.
 
 **Fix.** A fall in the age across a restart no longer counts as saving documents. Every other inference stays.
 
