@@ -22,6 +22,9 @@ class StoreMachine final : public replica::StateMachine {
   Position AppliedPosition() override { return store_.Current()->position(); }
   Position DurablePosition() override { return store_.DurablePosition(); }
   uint64_t ReserveBytes() override { return store_.ReserveBytes(); }
+  bool FreeDeleted(const std::function<uint64_t()>& room) override {
+    return store_.FreeDeleted(room);
+  }
   int LeastSetVersion() override { return store_.LeastSetVersion(); }
   void Sync() override { store_.Barrier(); }
   void OnLogSynced(Position position, bool last) override { store_.LimitFlushes(position, last); }

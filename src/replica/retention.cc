@@ -9,6 +9,7 @@ namespace underway::replica {
 namespace {
 
 constexpr std::chrono::milliseconds kInterval{200};
+constexpr std::chrono::seconds kFreeingInterval{1};
 // Each segment of 64 MiB is an open file, so the log takes a sixteenth of those allowed.
 constexpr uint64_t kBytesPerDescriptor = 4 << 20;
 // A history no longer than this is quick to replay, with its builds.
@@ -45,14 +46,25 @@ void Retention::Guard(const std::function<void()>& work) try {
   resources_.options.halt(error);
 }
 
-// It can wait long behind other flushes, and each of those frees some of the log.
-void Retention::FlushInBackground() {
-  if (flushing_.exchange(true)) return;
-  const auto flush = [this] {
-    Guard([this] { resources_.machine.Sync(); });
-    flushing_ = false;
+void Retention::InBackground(const char* name, std::atomic<bool>& running,
+                             std::function<void()> work) {
+  if (running.exchange(true)) return;
+  const auto run = [this, &running, work = std::move(work)] {
+    Guard(work);
+    running = false;
   };
-  if (!resources_.threads.Spawn("retention-sync", flush)) flushing_ = false;
+  if (!resources_.threads.Spawn(name, run)) running = false;
+}
+
+// With writes refused, nothing else would flush the deletes or compact them.
+void Retention::FreeDeleted() {
+  const auto free = [this] { return resources_.options.free_bytes(resources_.directory.root); };
+  for (bool more = true; more && tight_ && resources_.threads.Sleep({});) {
+    const uint64_t spare = std::min(kSpareBytes, free() / 2);
+    more = resources_.machine.FreeDeleted(
+        [&] { return resources_.threads.Sleep({}) ? std::max(free(), spare) - spare : 0; });
+  }
+  resources_.threads.Sleep(kFreeingInterval);
 }
 
 // The position after which the others need this log. One that is behind `base` is past its help.
@@ -87,8 +99,10 @@ void Retention::MeasureSpace(const raft::Status& status) {
            free_bytes(resources_.directory.log) < log_needs + more;
   };
   if (lacks(0)) resources_.options.make_room();
-  tracker_.ReportShortOfSpace(lacks(0));
+  const bool is_short = lacks(0);
+  tracker_.ReportShortOfSpace(is_short);
   tight_ = lacks(kTightBytes);
+  if (is_short) InBackground("free-deleted", freeing_, [this] { FreeDeleted(); });
 }
 
 uint64_t Retention::KeptBytes() const {
@@ -112,7 +126,10 @@ void Retention::Trim(const raft::Status& status, Position needed) {
   log_bytes.Set(held_bytes);
   const uint64_t unflushed = log->BytesAfter(machine.DurablePosition());
   const uint64_t unapplied = log->BytesAfter(status.applied);
-  if (unflushed > unapplied + std::min(keep, kReplayBytes)) FlushInBackground();
+  if (unflushed > unapplied + std::min(keep, kReplayBytes)) {
+    // It can wait long behind other flushes, and each of those frees some of the log.
+    InBackground("retention-sync", flushing_, [&machine] { machine.Sync(); });
+  }
   // Entries that are not committed do not count: committing them may take more entries.
   takes_entries_ =
       unapplied <= log->BytesAfter(status.commit) +

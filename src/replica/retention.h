@@ -4,7 +4,8 @@
 // Options::log_retention_bytes, and more, up to a limit, while another member still needs it. Every
 // member keeps that, since any may be the next to lead.
 //
-// It also tells the set when this member is short of space. The log gives way first.
+// It also tells the set when this member is short of space. The log gives way first, and then
+// what was deleted.
 //
 // Trimming never waits for a flush, so what is not yet flushed is bounded by the store's memtables.
 // What is not yet applied is bounded by refusing writes on a leader, and entries on a follower.
@@ -43,7 +44,8 @@ class Retention {
   Position HeldByAll() const;
   uint64_t LimitBytes(uint64_t held_bytes) const;
   void Guard(const std::function<void()>& work);
-  void FlushInBackground();
+  void InBackground(const char* name, std::atomic<bool>& running, std::function<void()> work);
+  void FreeDeleted();
   uint64_t KeptBytes() const;
   void MeasureSpace(const raft::Status& status);
   void Trim(const raft::Status& status, Position needed);
@@ -54,10 +56,11 @@ class Retention {
   StatusTracker& tracker_;
   Inflow inflow_;
   Position measured_at_ = kMaxPosition;
-  bool tight_ = false;  // The disk is short of space, or soon will be.
+  std::atomic<bool> tight_ = false;  // The disk is short of space, or soon will be.
   std::optional<raft::LogPoint> last_;
   bool swept_ = false;
   std::atomic<bool> flushing_ = false;
+  std::atomic<bool> freeing_ = false;
   std::atomic<bool> takes_entries_ = true;
 };
 

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <filesystem>
+#include <functional>
 #include <span>
 #include <string>
 
@@ -27,6 +28,9 @@ class StateMachine {
   virtual Position DurablePosition() = 0;
   // The disk space that it needs to store and compact what it has applied. Any thread.
   virtual uint64_t ReserveBytes() = 0;
+  // One step towards giving back the space of what was deleted, within what `room` says is left.
+  // Returns false if there is nothing more to try. Any thread, one call at a time.
+  virtual bool FreeDeleted(const std::function<uint64_t()>& room) = 0;
   // The set version that its contents call for, if it began as a copy. Else 0.
   virtual int LeastSetVersion() = 0;
   // Makes all that has been applied durable. Any thread.

@@ -9,6 +9,7 @@
 #include <thread>
 
 #include "base/logging.h"
+#include "engine/abandonable.h"
 #include "engine/cache_keeper.h"
 #include "engine/keep_after_failure.h"
 #include "engine/properties.h"
@@ -83,6 +84,10 @@ class Database::Listener : public rocksdb::EventListener {
   }
   void OnBackgroundError(rocksdb::BackgroundErrorReason /*reason*/,
                          rocksdb::Status* status) override {
+    if (engine::Abandonable::Abandoned()) {
+      *status = rocksdb::Status::OK();
+      return;
+    }
     database_.Stop(ToError(*status, "flush or compact the store"));
   }
   // Recovery would flush, and a sync that follows a failed one proves nothing.
@@ -131,8 +136,8 @@ Database::Database(const Tuning& tuning, std::filesystem::path directory, bool c
         // It may start the program again.
         runtime::RunInUsualClass([report, fault] { report(fault); });
       }),
-      guarded_env_(
-          rocksdb::NewCompositeEnv(std::make_shared<engine::KeepAfterFailure>(env_, stopped_))),
+      guarded_env_(rocksdb::NewCompositeEnv(std::make_shared<engine::Abandonable::FileSystem>(
+          std::make_shared<engine::KeepAfterFailure>(env_, stopped_)))),
       values_(tuning.value_cache_bytes) {
   if (tuning.value_cache_bytes > tuning.least_value_bytes) {
     cache_keeper_ = engine::KeepCache(*scheduler_, values_, tuning.least_value_bytes);
@@ -349,6 +354,11 @@ void Database::Free(std::span<const Prefix> prefixes) {
   std::map<Family, std::set<uint32_t>> by_family;
   for (const Prefix prefix : prefixes) by_family[prefix.family].insert(prefix.id);
   for (const auto& [family, ids] : by_family) remover_.Remove(*db_, handle(family), ids);
+}
+
+bool Database::SweepTombstones(const std::function<bool()>& go_on) {
+  const engine::Postponer::Waiver waiver(postponer_);
+  return !stopped_ && sweeper_.Step(*db_, handles_, go_on);
 }
 
 void Database::RequireRead(const rocksdb::Status& status, Family family) const {

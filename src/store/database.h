@@ -22,6 +22,7 @@
 #include "engine/postponer.h"
 #include "engine/prefix_remover.h"
 #include "engine/small_tables.h"
+#include "engine/tombstone_sweeper.h"
 #include "engine/value_cache.h"
 #include "runtime/timer.h"
 #include "store/column_files.h"
@@ -101,6 +102,8 @@ class Database {
   // Gives back the disk space of prefixes that are in no memtable, and that nothing reads or
   // writes. One call at a time.
   void Free(std::span<const Prefix> prefixes);
+  // See TombstoneSweeper::Step.
+  bool SweepTombstones(const std::function<bool()>& go_on);
 
   // Throws for a read that failed, after reporting any damage.
   void RequireRead(const rocksdb::Status& status, Family family) const;
@@ -138,6 +141,7 @@ class Database {
   const std::function<void(const Error&)> on_fault_;
   engine::Postponer postponer_{flush_bytes_};
   engine::PrefixRemover remover_;
+  engine::TombstoneSweeper sweeper_;
   std::unique_ptr<rocksdb::Env> guarded_env_;
   std::optional<ColumnFiles> columns_;
   std::unique_ptr<rocksdb::DB> db_;

@@ -153,6 +153,16 @@ FinishedIndexes& Store::finished_indexes() { return *state_->finished_indexes; }
 Position Store::DurablePosition() const { return database()->durable_position(); }
 bool Store::FreeGarbage() { return state_->reclaimer->FreeGarbage(); }
 
+bool Store::FreeDeleted(const std::function<uint64_t()>& room) {
+  const std::shared_ptr<Database> swept = database();
+  // A flush cannot be given up.
+  if (swept->Property(rocksdb::DB::Properties::kNumDeletesActiveMemTable) > 0 &&
+      swept->unflushed_bytes() < room()) {
+    Barrier();
+  }
+  return state_->tuning.compacts && swept->SweepTombstones([&] { return room() > 0; });
+}
+
 void Store::LimitFlushes(Position position, bool last) {
   state_->flush_limit = position.number() | (last ? State::kLastLimit : 0);
   state_->flush_limit.notify_all();

@@ -132,6 +132,11 @@ class Store {
   // the store's own calls it when there is work, and after a restart.
   bool FreeGarbage();
 
+  // One step towards giving back the space of deleted documents now, for a disk that is nearly
+  // full. It never takes more than `room` says is left. Returns false if there is nothing more to
+  // try. One call at a time.
+  bool FreeDeleted(const std::function<uint64_t()>& room);
+
   // Has every column file written again, for a caller that found one to disagree with its table.
   void DiscardColumns(const Error& cause);
 

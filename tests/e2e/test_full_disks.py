@@ -1,5 +1,7 @@
 """Disks that are nearly full refuse more data, and let the user free space."""
 
+import os
+
 import pytest
 from harness import wait_until
 from pymongo.errors import OperationFailure
@@ -48,3 +50,26 @@ def test_a_log_measures_a_disk_of_its_own(make_set):
     members.start()
     disk.fail("tiny", "log")
     await_note(short, "nearly full")
+
+
+def table_bytes(member):
+    return member.client.admin.command("serverStatus")["storageEngine"]["tableBytes"]
+
+
+@pytest.mark.parametrize("count", [1, 300])
+def test_deleting_documents_frees_a_full_disk(make_set, count):
+    members = make_set(1, start=False)
+    (member,) = members.members
+    disk = FaultyDisk(member)
+    scans = members.start().client.shop.scans
+    scans.insert_many({"_id": i, "scan": os.urandom(3_000_000 // count)} for i in range(count))
+    kept = {"_id": count, "scan": os.urandom(10_000)}
+    scans.insert_one(kept)
+    member.stop()
+    members.start()
+    before = table_bytes(member)
+    disk.fail("tiny", "")
+    await_note(member, "nearly full")
+    scans.delete_many({"_id": {"$lt": count}})
+    wait_until(lambda: table_bytes(member) < before / 10, f"{before} bytes to be freed")
+    assert list(scans.find()) == [kept]

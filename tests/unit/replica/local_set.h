@@ -25,6 +25,7 @@ class ListMachine final : public StateMachine {
   Position AppliedPosition() override;
   Position DurablePosition() override { return durable_; }
   uint64_t ReserveBytes() override { return 0; }
+  bool FreeDeleted(const std::function<uint64_t()>& /*room*/) override { return false; }
   int LeastSetVersion() override { return 0; }
   void Sync() override;
   void OnLogSynced(Position position, bool last) override {

@@ -1,0 +1,58 @@
+// A disk that is nearly full gets the space of deleted documents back without further writes.
+#include <thread>
+
+#include "unit/store/fixture.h"
+
+namespace underway::store {
+namespace {
+
+constexpr int kDocuments = 400;
+
+class FreeDeletedTest : public StoreTest {
+ protected:
+  void SetUp() override {
+    Create();
+    Fill(0, kDocuments, 10'000);
+    store().Barrier();
+    full_bytes_ = table_bytes();
+  }
+
+  void DeleteHalf() {
+    for (int id = 0; id < kDocuments; id += 2) db_->Delete(kNs, std::to_string(id));
+  }
+  void FreeAll() {
+    while (store().FreeDeleted([] { return UINT64_MAX; })) continue;
+  }
+  uint64_t table_bytes() { return store().statistics().table_bytes; }
+
+  uint64_t full_bytes_ = 0;
+};
+
+TEST_F(FreeDeletedTest, WhatASnapshotSeesStaysUntilItCloses) {
+  auto snapshot = db_->Current();
+  DeleteHalf();
+  FreeAll();
+  EXPECT_GE(table_bytes(), full_bytes_);
+  snapshot.reset();
+  while (table_bytes() > full_bytes_ * 6 / 10) FreeAll();
+  Reopen();
+  EXPECT_EQ(db_->Documents(kNs).size(), kDocuments / 2);
+}
+
+TEST_F(FreeDeletedTest, ACompactionThatRunsOutOfRoomIsGivenUpAndTriedAgain) {
+  DeleteHalf();
+  store().Barrier();
+  int writes_left = 3;
+  while (writes_left >= 0) store().FreeDeleted([&] { return --writes_left >= 0 ? 1 : 0; });
+  EXPECT_GE(table_bytes(), full_bytes_);
+  while (DiskBytes() > full_bytes_ * 11 / 10) std::this_thread::yield();  // Its output goes.
+
+  Fill(kDocuments, 1);
+  store().Barrier();
+  while (table_bytes() > full_bytes_ * 6 / 10) FreeAll();
+  EXPECT_EQ(db_->Documents(kNs).size(), kDocuments / 2 + 1);
+  EXPECT_THAT(db_->Errors(kNs), testing::IsEmpty());
+}
+
+}  // namespace
+}  // namespace underway::store
