@@ -166,6 +166,10 @@ void Log::Trim(Position limit, uint64_t keep_bytes) {
   for (const Segment& segment : dropped) Retire(SegmentName(segment.number));
 }
 
+void Log::RemoveSpares() {
+  for (const std::string& name : std::exchange(spares_, {})) disk_.Remove(directory_ / name);
+}
+
 // These are not recycled: recovery may have kept a link to them.
 void Log::RemoveUnused() {
   if (unused_.empty()) return;

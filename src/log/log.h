@@ -34,6 +34,8 @@ class Log {
 
   // Drops some old segments, keeping every entry after `limit` and at least `keep_bytes`.
   void Trim(Position limit, uint64_t keep_bytes);
+  // Gives back the space of the segments that wait to be recycled.
+  void RemoveSpares();
   // The base that Trim would leave. Nothing if it would drop no segment.
   std::optional<Position> TrimPoint(Position limit, uint64_t keep_bytes) const;
 

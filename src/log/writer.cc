@@ -29,11 +29,19 @@ void Writer::Submit(raft::Write write) {
 }
 
 bool Writer::Change(std::function<void(std::shared_ptr<Log>&)> change) {
+  return Await({.change = std::move(change)});
+}
+
+bool Writer::MakeRoom(const std::function<void(Log&)>& change) {
+  return Await({.change = [&](std::shared_ptr<Log>& log) { change(*log); }, .makes_room = true});
+}
+
+bool Writer::Await(Task task) {
   std::future<bool> done;
   {
     const std::lock_guard lock(mutex_);
     if (stopping_) return false;
-    done = tasks_.emplace_back(std::move(change)).done.get_future();
+    done = tasks_.emplace_back(std::move(task)).done.get_future();
   }
   wake_.notify_one();
   return done.get();
@@ -57,7 +65,6 @@ void Writer::Work() {
   NameThread("log");
   runtime::UseShortTimeSlices();
   std::vector<raft::Write> writes;
-  std::vector<Task> tasks;
   try {
     while (true) {
       {
@@ -65,11 +72,11 @@ void Writer::Work() {
         wake_.wait(lock, [this] { return stopping_ || !writes_.empty() || !tasks_.empty(); });
         if (stopping_ && writes_.empty()) break;
         writes.swap(writes_);
-        if (!stopping_) tasks.swap(tasks_);
+        if (!stopping_) due_.splice(due_.end(), tasks_);
       }
       if (!writes.empty() && !Commit(writes)) break;
       writes.clear();
-      for (; !tasks.empty(); tasks.erase(tasks.begin())) Run(tasks.front());
+      for (; !due_.empty(); due_.pop_front()) Run(due_.front());
     }
   } catch (const std::exception& error) {
     mark_.Withdraw();
@@ -77,7 +84,7 @@ void Writer::Work() {
   }
   const std::lock_guard lock(mutex_);
   stopping_ = true;
-  for (Task& task : tasks) task.done.set_value(false);
+  for (Task& task : std::exchange(due_, {})) task.done.set_value(false);
   for (Task& task : std::exchange(tasks_, {})) task.done.set_value(false);
 }
 
@@ -94,6 +101,7 @@ bool Writer::Commit(const std::vector<raft::Write>& writes) {
         LogError("{}. This member acknowledges nothing until there is room", error.what());
       }
     }
+    RunTasksThatMakeRoom();
     std::unique_lock lock(mutex_);
     if (wake_.wait_for(lock, kFullDiskRetry, [this] { return stopping_; })) return false;
   }
@@ -101,6 +109,20 @@ bool Writer::Commit(const std::vector<raft::Write>& writes) {
   mark_.Advance(log_->sequence());
   listener_.persisted(writes.back().id);
   return true;
+}
+
+void Writer::RunTasksThatMakeRoom() {
+  {
+    const std::lock_guard lock(mutex_);
+    for (auto task = tasks_.begin(); task != tasks_.end();) {
+      if (const auto each = task++; each->makes_room) due_.splice(due_.end(), tasks_, each);
+    }
+  }
+  for (auto task = due_.begin(); task != due_.end();) {
+    if (task->makes_room) Run(*task);
+    task = task->makes_room ? due_.erase(task) : std::next(task);
+  }
+  log_->RemoveSpares();  // The segment that must grow cannot use them.
 }
 
 void Writer::Run(Task& task) {

@@ -9,6 +9,7 @@
 #include <condition_variable>
 #include <functional>
 #include <future>
+#include <list>
 #include <memory>
 #include <mutex>
 #include <thread>
@@ -33,6 +34,8 @@ class Writer {
   // Runs `change` on the writing thread, after every write submitted so far, and waits for it. It
   // may replace the log. Returns false if the writer has stopped.
   bool Change(std::function<void(std::shared_ptr<Log>&)> change);
+  // Likewise, but it also runs while a write waits for room, so it may only drop old files.
+  bool MakeRoom(const std::function<void(Log&)>& change);
 
   std::shared_ptr<const Log> log() const;
   bool disk_full() const { return disk_full_; }
@@ -43,22 +46,26 @@ class Writer {
  private:
   struct Task {
     std::function<void(std::shared_ptr<Log>&)> change;
+    bool makes_room = false;
     std::promise<bool> done;
   };
 
   void Work();
+  bool Await(Task task);
   bool Commit(const std::vector<raft::Write>& writes);
+  void RunTasksThatMakeRoom();
   void Run(Task& task);
 
   Mark& mark_;
   const Listener listener_;
   std::atomic<bool> disk_full_ = false;
+  std::list<Task> due_;  // Once the writes in hand are durable. The writing thread's own.
 
   mutable std::mutex mutex_;
   std::condition_variable wake_;
   std::shared_ptr<Log> log_;  // The writing thread reads it without the lock.
   std::vector<raft::Write> writes_;
-  std::vector<Task> tasks_;
+  std::list<Task> tasks_;
   bool stopping_ = false;
   std::thread thread_;
 };

@@ -37,7 +37,7 @@ std::string StampText(const std::string& set_name, const MemberId& self, int for
 void CheckUnstamped(const fs::path& directory) {
   if (fs::is_directory(directory / "log") && fs::is_directory(directory / "store")) return;
   for (const char* name : kOwnNames) {
-    if (!fs::exists(directory / name)) continue;
+    if (!fs::exists(directory / name) || replica::IsBlank(directory / name)) continue;
     Fail(Code::kInvalidOptions, "{} is not a member's directory, and already holds '{}'",
          directory.string(), name);
   }

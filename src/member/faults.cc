@@ -65,7 +65,7 @@ bool IsDamage(const std::exception& fault) {
   return error != nullptr && error->code() == Code::kDataCorruptionDetected;
 }
 
-fs::path StorePath(const fs::path& directory) { return directory / "store"; }
+fs::path StorePath(const fs::path& directory) { return replica::Directory(directory).store; }
 
 void NoteStopping() { stopping = true; }
 
@@ -97,14 +97,16 @@ std::unique_ptr<store::Store> OpenStore(const Options& options, Repair& repair) 
     fs::remove(DamageNote(options));
   }
   const auto open = [&] {
-    return std::make_unique<store::Store>(store::Options{
-        .directory = StorePath(options.directory),
-        .cache_bytes = options.cache_bytes,
-        .threads = options.threads,
-        .scheduler = std::make_shared<runtime::Scheduler>(
-            [directory = options.directory] { return runtime::Machine::Read(directory); }),
-        .compacts = !limps,
-        .on_fault = [&repair](const Error& fault) { repair.OnStoreFault(fault); }});
+    return std::make_unique<store::Store>(
+        store::Options{.directory = StorePath(options.directory),
+                       .cache_bytes = options.cache_bytes,
+                       .threads = options.threads,
+                       .scheduler = std::make_shared<runtime::Scheduler>(
+                           [directory = replica::Directory(options.directory).shelf] {
+                             return runtime::Machine::Read(directory);
+                           }),
+                       .compacts = !limps,
+                       .on_fault = [&repair](const Error& fault) { repair.OnStoreFault(fault); }});
   };
   const replica::Directory directory(options.directory);
   std::string damage;

@@ -209,11 +209,13 @@ void Restore(const fs::path& backup, const fs::path& directory) {
   store::CheckCheckpoint(backup);
   KeepFilesPrivate();
   const DirectoryLock directory_lock(directory);
-  for (const fs::directory_entry& entry : fs::directory_iterator(directory)) {
-    if (entry.path().filename() == "lost+found") continue;
+  const replica::Directory paths(directory_lock.directory());
+  for (const fs::directory_entry& entry : fs::directory_iterator(paths.root)) {
+    const bool may_be_mount = entry.path() == paths.log || entry.path() == paths.store;
+    if (entry.path().filename() == "lost+found" || (may_be_mount && replica::IsBlank(entry.path())))
+      continue;
     Fail(Code::kInvalidOptions, "{} is not empty", directory.string());
   }
-  const replica::Directory paths(directory_lock.directory());
   const fs::path tail = backup / replica::kLogTailName;
   for (const fs::directory_entry& entry : fs::recursive_directory_iterator(backup)) {
     if (!entry.is_regular_file() || entry.path().parent_path() == tail) continue;

@@ -1,4 +1,7 @@
 // Where replication keeps its files in a member's directory.
+//
+// `log` and `store` may each be a mount or a link of its own. Such a one is never renamed, and no
+// file can be moved or linked into it or out of it.
 #pragma once
 
 #include <filesystem>
@@ -12,25 +15,31 @@ namespace underway::replica {
 inline constexpr std::string_view kLeftOutName = "left-out";
 
 struct Directory {
-  explicit Directory(const std::filesystem::path& directory)
-      : root(directory),
-        log(root / "log"),
-        incoming(root / "incoming"),
-        install(root / "install"),
-        outgoing(root / "outgoing"),
-        damaged(root / "damaged"),
-        behind(log / "BEHIND") {}
+  explicit Directory(const std::filesystem::path& directory);
+
+  bool HasLog() const;
+  // Whether the log's files must be copied to reach `shelf`, or to come from there.
+  bool LogIsApart() const;
+  // Makes `to`, on the shelf, hold the log. PutLog must follow.
+  void KeepLog(const std::filesystem::path& to) const;
+  // Makes `from`, on the shelf, the log. After a crash, repeat it if `from` is still there.
+  void PutLog(const std::filesystem::path& from) const;
+  // Takes over what was left in `root` before the store had a place of its own.
+  void MoveToShelf() const;
 
   // Moves `path` into `damaged`, under a name of its own. `term` is that of the log's last entry.
   void SetAside(const std::filesystem::path& path, Term term) const;
-  // Likewise, but by hard links, so that `path` stays.
-  void LinkAside(const std::filesystem::path& path, Term term) const;
+  // Likewise for the log, which also stays.
+  void KeepLogAside(Term term) const;
   // For a member that has caught up in `term`. What predates a force stays, since it may be the
   // only copy of some writes. Returns whether it removed anything.
   bool RemoveSetAside(Term term) const;
 
   std::filesystem::path root;
   std::filesystem::path log;
+  std::filesystem::path store;
+  // Holds the next four, which share files with the store: `root`, or `store` if that is apart.
+  std::filesystem::path shelf;
   // A copy in progress, in `store`, and the entries that follow it, in `log`.
   std::filesystem::path incoming;
   // `incoming` once it is whole. From that rename on, the switch to it is finished even by a
@@ -42,6 +51,8 @@ struct Directory {
   std::filesystem::path behind;
 };
 
+// Whether a directory holds no more than a new file system does.
+bool IsBlank(const std::filesystem::path& path);
 // Creates the directory, durably, if it is missing.
 void MakeDirectory(const std::filesystem::path& path);
 void MoveDurably(const std::filesystem::path& from, const std::filesystem::path& to);

@@ -12,6 +12,8 @@ namespace {
 
 namespace fs = std::filesystem;
 
+constexpr uint64_t kSwitchSpareBytes = 4 << 20;  // For padding, and the next segment.
+
 uint64_t SegmentBytes(const Options& options) {
   return std::clamp<uint64_t>(options.log_retention_bytes / 8, 64 << 10, 64 << 20);
 }
@@ -56,23 +58,26 @@ log::Scanned ScanOrUnmark(const fs::path& path, Position applied, log::Mark& mar
   }
 }
 
+void SwitchLogFiles(const Directory& directory) {
+  if (!fs::exists(directory.install / "log")) return;
+  directory.KeepLog(directory.install / "old-log");
+  directory.PutLog(directory.install / "log");
+}
+
 void FinishInstall(const Directory& directory, StateMachine& machine) {
-  SwitchLog(directory);
+  SwitchLogFiles(directory);
   const fs::path old_log = directory.install / "old-log";
   try {
     SwitchStore(directory, machine);
   } catch (const Error& error) {
     // Without a log it is a restored backup, which no other member can replace.
     if (error.code() != Code::kDataCorruptionDetected || !fs::exists(directory.install / "store") ||
-        (!fs::exists(directory.log) && !fs::exists(old_log))) {
+        (!directory.HasLog() && !fs::exists(old_log))) {
       throw;
     }
     LogError("the copy that was being installed is damaged: {}", error.what());
     // The old store stays, so it needs its own log.
-    if (fs::exists(old_log)) {
-      if (fs::exists(directory.log)) MoveDurably(directory.log, directory.install / "unused-log");
-      MoveDurably(old_log, directory.log);
-    }
+    if (fs::exists(old_log)) directory.PutLog(old_log);
     fs::remove_all(directory.install);
   }
 }
@@ -88,17 +93,42 @@ std::shared_ptr<log::Log> OpenLog(const Options& options, const fs::path& path,
                                     SegmentBytes(options));
 }
 
-void SwitchLog(const Directory& directory) {
-  if (!fs::exists(directory.install / "log")) return;
-  if (fs::exists(directory.log)) MoveDurably(directory.log, directory.install / "old-log");
-  MoveDurably(directory.install / "log", directory.log);
+void RequireRoomForLog(const Options& options, const log::Log& spool) {
+  const Directory directory(options.directory);
+  if (!directory.LogIsApart()) return;
+  uint64_t old_bytes = 0;
+  for (const fs::directory_entry& entry : fs::directory_iterator(directory.log)) {
+    if (entry.is_regular_file()) old_bytes += entry.file_size();
+  }
+  if (old_bytes > options.free_bytes(directory.shelf) ||
+      spool.BytesAfter(0) + kSwitchSpareBytes > old_bytes + options.free_bytes(directory.log)) {
+    Fail(Code::kOutOfDiskSpace, "there is no room to put the copy's log in {}",
+         directory.log.string());
+  }
+}
+
+std::shared_ptr<log::Log> SwitchLog(const Options& options, std::shared_ptr<log::Log> spool) {
+  const Directory directory(options.directory);
+  SwitchLogFiles(directory);
+  if (!directory.LogIsApart()) {
+    spool->OnDirectoryMoved(directory.log);
+    return spool;
+  }
+  log::Scanned scanned = log::Scan(log::Disk::Real(), directory.log, 0, /*from_device=*/false);
+  if (scanned.contents.sequence != spool->sequence()) {
+    Fail(Code::kDataCorruptionDetected, "the log in {} differs from what was put there",
+         directory.log.string());
+  }
+  std::shared_ptr<log::Log> log = OpenLog(options, directory.log, std::move(scanned));
+  log->Begin(spool->nonce());
+  return log;
 }
 
 void SwitchStore(const Directory& directory, StateMachine& machine) {
   const fs::path copy = directory.install / "store";
   if (fs::exists(copy) && !fs::is_empty(copy)) machine.Install(copy);
   fs::remove_all(directory.install);
-  log::Disk::Real().SyncDirectory(directory.root);
+  log::Disk::Real().SyncDirectory(directory.shelf);
 }
 
 fs::path RunningMarkPath(const Options& options) {
@@ -108,8 +138,9 @@ fs::path RunningMarkPath(const Options& options) {
 
 Recovery Recover(const Options& options, log::Mark& mark, StateMachine& machine) {
   const Directory directory(options.directory);
+  directory.MoveToShelf();
   const bool restored = fs::exists(directory.install) && !fs::exists(directory.install / "log") &&
-                        !fs::exists(directory.log);
+                        !fs::exists(directory.install / "old-log") && !directory.HasLog();
   if (restored) mark.Remove();  // It is of another set.
   FinishInstall(directory, machine);
   // A checkpoint shares its files with the store.
@@ -150,7 +181,7 @@ Recovery Recover(const Options& options, log::Mark& mark, StateMachine& machine)
     scanned.contents.state.knows_commit = true;
   }
   if (had_log && (scanned.lost_tail || !in_step)) {
-    directory.LinkAside(directory.log, index.last().term);
+    directory.KeepLogAside(index.last().term);
   }
 
   const uint64_t nonce = verified ? marked->nonce : RandomNonzero();

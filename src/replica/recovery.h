@@ -31,8 +31,12 @@ std::filesystem::path RunningMarkPath(const Options& options);
 std::shared_ptr<log::Log> OpenLog(const Options& options, const std::filesystem::path& path,
                                   log::Scanned scanned);
 
-// The two halves of the switch to `directory.install`. Each may be repeated after a crash.
-void SwitchLog(const Directory& directory);
+// Throws Code::kOutOfDiskSpace if `spool` would not fit in the place of the log.
+void RequireRoomForLog(const Options& options, const log::Log& spool);
+
+// The two halves of the switch to `directory.install`. Recover finishes them after a crash. The
+// first returns `spool`, the log that was there, as it is in its new place.
+std::shared_ptr<log::Log> SwitchLog(const Options& options, std::shared_ptr<log::Log> spool);
 void SwitchStore(const Directory& directory, StateMachine& machine);
 
 uint64_t RandomNonzero();

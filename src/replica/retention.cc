@@ -58,7 +58,7 @@ void Retention::InBackground(const char* name, std::atomic<bool>& running,
 
 // With writes refused, nothing else would flush the deletes or compact them.
 void Retention::FreeDeleted() {
-  const auto free = [this] { return resources_.options.free_bytes(resources_.directory.root); };
+  const auto free = [this] { return resources_.options.free_bytes(resources_.directory.shelf); };
   for (bool more = true; more && tight_ && resources_.threads.Sleep({});) {
     const uint64_t spare = std::min(kSpareBytes, free() / 2);
     more = resources_.machine.FreeDeleted(
@@ -95,7 +95,7 @@ void Retention::MeasureSpace(const raft::Status& status) {
       log_needs + 2 * log->BytesAfter(status.applied) + resources_.machine.ReserveBytes();
   const auto lacks = [&](uint64_t more) {
     const auto& free_bytes = resources_.options.free_bytes;
-    return free_bytes(resources_.directory.root) < store_needs + more ||
+    return free_bytes(resources_.directory.shelf) < store_needs + more ||
            free_bytes(resources_.directory.log) < log_needs + more;
   };
   if (lacks(0)) resources_.options.make_room();
@@ -133,7 +133,7 @@ void Retention::Trim(const raft::Status& status, Position needed) {
   // Entries that are not committed do not count: committing them may take more entries.
   takes_entries_ =
       unapplied <= log->BytesAfter(status.commit) +
-                       std::max(keep, resources_.options.free_bytes(resources_.directory.root));
+                       std::max(keep, resources_.options.free_bytes(resources_.directory.shelf));
 
   const Position durable = std::min(machine.DurablePosition(), status.applied);
   needed = std::min({needed, durable, NeededByMembers(log->index().base().position)});
@@ -142,11 +142,12 @@ void Retention::Trim(const raft::Status& status, Position needed) {
   if (!base && log->index().base().position == 0) {
     base = log->TrimPoint(std::min(needed, HeldByAll()), kShortHistoryBytes);
   }
+  if (tight_) resources_.writer.MakeRoom([](log::Log& changing) { changing.RemoveSpares(); });
   if (!base) return;
   resources_.node.Tell([&](raft::Node& node) {
     if (*base > node.log().base().position) node.Compact(*base);
   });
-  resources_.writer.Change([&](std::shared_ptr<log::Log>& changing) { changing->Trim(*base, 0); });
+  resources_.writer.MakeRoom([&](log::Log& changing) { changing.Trim(*base, 0); });
 }
 
 void Retention::Sweep(const raft::Status& status) {

@@ -5,7 +5,14 @@ import os
 import pytest
 from harness import wait_until
 from pymongo.errors import OperationFailure
-from replica_tools import FaultyDisk, await_note
+from replica_tools import (
+    SHORT_RETENTION,
+    FaultyDisk,
+    await_log,
+    await_note,
+    log_bytes,
+    write_padding,
+)
 
 OUT_OF_DISK_SPACE = 14031
 
@@ -73,3 +80,23 @@ def test_deleting_documents_frees_a_full_disk(make_set, count):
     scans.delete_many({"_id": {"$lt": count}})
     wait_until(lambda: table_bytes(member) < before / 10, f"{before} bytes to be freed")
     assert list(scans.find()) == [kept]
+
+
+def test_a_full_log_is_trimmed_once_nobody_needs_it(make_set):
+    members = make_set(3, flags=SHORT_RETENTION, start=False)
+    disks = {member: FaultyDisk(member) for member in members.members}
+    members.start()
+    leader = members.leader()
+    full, late = members.followers()
+    disks[late].fail("full", "log")
+    write_padding(members, 24)
+    held = log_bytes(full)
+    disks[full].fail("full", "log")
+    try:
+        leader.client.shop.command("insert", "c", documents=[{}], maxTimeMS=300, check=False)
+        await_log(full, "No space left")
+        disks[late].heal()
+        wait_until(lambda: log_bytes(leader) < held, "the leader to trim")
+        wait_until(lambda: log_bytes(full) < held, "the full log to be trimmed")
+    finally:
+        disks[full].heal()

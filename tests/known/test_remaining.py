@@ -6,17 +6,13 @@ import socket
 import threading
 import time
 
-from harness import wait_until
 from job_tools import Job
 from known_bugs import known_bug
 from pymongo import MongoClient
 from replica_tools import (
     SHORT_RETENTION,
-    FaultyDisk,
     await_log,
-    log_bytes,
     outrun_retention,
-    write_padding,
 )
 
 
@@ -122,24 +118,3 @@ def test_a_copy_ends_on_a_link_that_keeps_up_with_replication(make_set):
             write(150, w="majority")  # Enough steps for the store several times over.
             installed = "installed the store" in copier.log()
     assert installed
-
-
-@known_bug("KB122", "a log is not trimmed while a commit waits for space on its disk")
-def test_a_full_log_is_trimmed_once_nobody_needs_it(make_set):
-    members = make_set(3, flags=SHORT_RETENTION, start=False)
-    disks = {member: FaultyDisk(member) for member in members.members}
-    members.start()
-    leader = members.leader()
-    full, late = members.followers()
-    disks[late].fail("full", "log")
-    write_padding(members, 24)
-    held = log_bytes(full)
-    disks[full].fail("full", "log")
-    try:
-        leader.client.shop.command("insert", "c", documents=[{}], maxTimeMS=300, check=False)
-        await_log(full, "No space left")
-        disks[late].heal()
-        wait_until(lambda: log_bytes(leader) < held, "the leader to trim")
-        wait_until(lambda: log_bytes(full) < held, "the full log to be trimmed", timeout=5)
-    finally:
-        disks[full].heal()

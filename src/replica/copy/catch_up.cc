@@ -69,12 +69,16 @@ bool CatchUp::Install(const Download& download) {
   const Directory& directory = resources_.directory;
   const std::shared_ptr<log::Log>& spool = download.spool();
   const std::lock_guard storage(resources_.storage_mutex);
+  try {
+    RequireRoomForLog(resources_.options, *spool);
+  } catch (const Error&) {
+    download.Abandon();  // Its log would only grow.
+    throw;
+  }
   const auto switch_log = [&](std::shared_ptr<log::Log>& log) {
     spool->Succeed(*log);
     MoveDurably(directory.incoming, directory.install);
-    SwitchLog(directory);
-    spool->OnDirectoryMoved(directory.log);
-    log = spool;
+    log = SwitchLog(resources_.options, spool);
   };
   const auto switch_store = [&] {
     SwitchStore(directory, resources_.machine);

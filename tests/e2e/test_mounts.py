@@ -1,0 +1,111 @@
+"""A member whose log or store is on a file system of its own."""
+
+import os
+import tempfile
+from pathlib import Path
+
+import pytest
+from harness import underway, wait_until
+from job_tools import Invoices
+from replica_tools import (
+    SHORT_RETENTION,
+    FaultyDisk,
+    await_log,
+    outrun_retention,
+    overwrite,
+    segments,
+)
+
+EACH_LAYOUT = pytest.mark.parametrize("parts", [["log"], ["store"], ["log", "store"]], ids="+".join)
+
+
+@pytest.fixture
+def other_disk():
+    with tempfile.TemporaryDirectory(dir="/dev/shm") as path:
+        yield Path(path)
+
+
+def mount(member, parts, disk):
+    member.dir.mkdir(exist_ok=True)
+    for part in parts:
+        place = disk / f"{member.port}-{part}"
+        (place / "lost+found").mkdir(parents=True)
+        (member.dir / part).symlink_to(place)
+
+
+def assert_still_mounted(member, parts):
+    for part in parts:
+        assert (member.dir / part).is_symlink()
+        assert os.listdir(member.dir / part).count("lost+found") == 1
+
+
+@pytest.fixture
+def mounted_set(other_disk, make_set, parts):
+    members = make_set(3, flags=SHORT_RETENTION, start=False)
+    for member in members.members:
+        mount(member, parts, other_disk)
+    return members.start()
+
+
+@EACH_LAYOUT
+def test_it_gives_and_takes_a_copy_though_the_switch_is_cut_short(mounted_set, parts):
+    invoices = Invoices(mounted_set, count=100)
+    late = mounted_set.followers()[0]
+    late.kill()
+    outrun_retention(mounted_set)
+    disk = FaultyDisk(late)
+    disk.rule.write_text("sync /install/draft")  # The old log is being kept.
+    late.start(wait=False)
+    assert late.wait_for_exit() == 1
+    assert "/install/draft" in late.log()
+    disk.heal()
+    mounted_set.start()
+    invoices.check()
+
+    late.kill()
+    outrun_retention(mounted_set)
+    mounted_set.start()
+    await_log(late, "installed the store")
+    invoices.write_batch()
+    invoices.check()
+    late.kill()
+    mounted_set.start()
+    invoices.check()
+    assert "starts afresh" not in late.log()
+    assert_still_mounted(late, parts)
+
+
+@EACH_LAYOUT
+def test_it_repairs_its_log_and_its_store(mounted_set, parts):
+    invoices = Invoices(mounted_set, count=100)
+    outrun_retention(mounted_set)
+    member = mounted_set.followers()[0]
+    for file in (lambda: segments(member)[-1], lambda: next(member.dir.glob("store/*/MANIFEST-*"))):
+        member.stop()
+        overwrite(file(), 0)
+        mounted_set.start()
+        invoices.check()
+        aside = member.dir / ("store/damaged" if "store" in parts else "damaged")
+        wait_until(lambda a=aside: not a.exists(), "what was set aside to go")
+    assert "It is moved to" in member.log()
+    assert_still_mounted(member, parts)
+
+
+@EACH_LAYOUT
+def test_it_is_backed_up_and_restored(other_disk, make_set, parts, tmp_path):
+    old, new = make_set(1, start=False), make_set(1, start=False, name="restored")
+    for member in (*old.members, *new.members):
+        mount(member, parts, other_disk)
+    old.start().client.shop.notes.insert_one({"_id": 1})
+    underway("backup", tmp_path / "saved", "--uri", old.uri)
+    underway("restore", tmp_path / "saved", "--dir", new.members[0].dir)
+    assert list(new.start().client.shop.notes.find()) == [{"_id": 1}]
+
+
+def test_a_store_can_be_given_its_own_disk_after_a_restore(other_disk, make_set, tmp_path):
+    old, new = make_set(1), make_set(1, start=False, name="restored")
+    old.client.shop.notes.insert_one({"_id": 1})
+    underway("backup", tmp_path / "saved", "--uri", old.uri)
+    underway("restore", tmp_path / "saved", "--dir", new.members[0].dir)
+    mount(new.members[0], ["store"], other_disk)
+    assert list(new.start().client.shop.notes.find()) == [{"_id": 1}]
