@@ -176,6 +176,7 @@ void Call::Reauthorize() {
   if (required_.empty()) return;
   const Kind kind = request_.command->kind;
   if (kind == Kind::kRead || (kind == Kind::kInspect && member().replica().CanRead())) snapshot();
+  authorized_at_ = member().replica().applied();
   std::shared_ptr<const auth::User> user = client_.CurrentUser();
   if (user == user_) return;
   if (!user) Fail(Code::kUnauthorized, "the user's login has ended");
@@ -389,8 +390,8 @@ void Call::DescribeFailure(const Error& error) {
       return AddWriteConcernError(reply_, {error.code(), why});
     }
     // Such an error says nothing of an earlier attempt, whose own the driver then reports.
-    const bool unjudged = request_.txn_number && !request_.in_transaction &&
-                          (write::EndsRequest(error.code()) || error.code() == Code::kUnauthorized);
+    const bool unjudged =
+        request_.txn_number && !request_.in_transaction && write::EndsRequest(error.code());
     if (unjudged) reply_.OpenArray("errorLabels").Push("NoWritesPerformed").Close();
     if (!label.empty()) reply_.OpenArray("errorLabels").Push(label).Close();
     return;

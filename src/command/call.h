@@ -80,6 +80,9 @@ class Call : public std::enable_shared_from_this<Call> {
   void Require(auth::Level level, std::string_view database) const;
   // What Require has passed, for a cursor to ask again. Empty while authentication is off.
   const Rights& required() const { return required_; }
+  // Requires all that again, of the user as it is now: as of authorized_at() or later.
+  void Reauthorize();
+  Position authorized_at() const { return authorized_at_; }
 
   // Whether it has asked for a turn in its transaction. See JoinTransaction.
   bool joined() const { return joined_; }
@@ -126,7 +129,6 @@ class Call : public std::enable_shared_from_this<Call> {
  private:
   void Parse(std::string_view message);
   void KeepUnread(const wire::Skimmer& message);
-  void Reauthorize();
   void Run(const Step& step);
   std::optional<Error> Attempt(const Step& step);
   void Enter(Pool& pool, Step step, bool brief);
@@ -155,6 +157,7 @@ class Call : public std::enable_shared_from_this<Call> {
   bson::Document unread_fields_;  // See Request::Unread.
   std::shared_ptr<const auth::User> user_;
   mutable Rights required_;
+  Position authorized_at_ = 0;
   Operation op_;
   std::shared_ptr<const store::Snapshot> snapshot_;
   Position position_ = 0;

@@ -6,6 +6,7 @@
 #include "apply/applier.h"
 #include "command/admission.h"
 #include "command/service.h"
+#include "command/users.h"
 #include "command/writes.h"
 #include "member/member.h"
 #include "write/pinner.h"
@@ -50,7 +51,7 @@ void AuthorizeCommit(const Call& call) {
   const write::Retry id = TransactionOf(call);
   for (const std::string& database : TransactionsOf(call).WrittenDatabases(id)) {
     // A commit that is under way passed this check.
-    if (!call.Allows(auth::Level::kWrite, database) && TransactionsOf(call).Abort(id)) {
+    if (call.Allows(auth::Level::kWrite, database) || TransactionsOf(call).Abort(id)) {
       call.Require(auth::Level::kWrite, database);
     }
   }
@@ -82,7 +83,7 @@ void Commit(Call& call) {
   RequireTransaction(call);
   AuthorizeCommit(call);
   TransactionsOf(call).Commit(
-      TransactionOf(call), call.op(),
+      TransactionOf(call), CallerOf(call), call.op(),
       call.Await<write::Outcome>([](Call& call, const write::Outcome& outcome) {
         if (outcome.error) throw Error(*outcome.error);
         call.set_position(outcome.position);

@@ -164,6 +164,12 @@ void UsersInfo(Call& call) {
   reply.Close();
 }
 
+// One with no name and no role if there is none.
+User UserIn(const catalog::Catalog& catalog, const std::string& id) {
+  const auto found = catalog.users.find(id);
+  return found != catalog.users.end() ? User::Decode(found->second) : User();
+}
+
 }  // namespace
 
 std::optional<User> FindUser(Call& call, std::string_view database, std::string_view name) {
@@ -174,14 +180,28 @@ std::optional<User> FindUser(Call& call, std::string_view database, std::string_
 write::Precondition CallerKeepsRights(const Call& call) {
   if (call.user() == nullptr || !call.service().options().require_login) return nullptr;
   return [caller = *call.user()](const catalog::Catalog& catalog) {
-    const auto found = catalog.users.find(User::Id(caller.database, caller.name));
-    const User now = found != catalog.users.end() ? User::Decode(found->second) : User();
+    const User now = UserIn(catalog, User::Id(caller.database, caller.name));
     const auto kept = [&](const Role& role) { return std::ranges::count(now.roles, role) != 0; };
     if (now.uuid != caller.uuid || !std::ranges::all_of(caller.roles, kept)) {
       Fail(Code::kUnauthorized, "{} was dropped or lost a role while this command waited",
            caller.name);
     }
   };
+}
+
+std::shared_ptr<const write::Caller> CallerOf(const Call& call) {
+  if (call.user() == nullptr || call.required().empty()) return nullptr;
+  const std::string id = User::Id(call.user()->database, call.user()->name);
+  auto authorize = [id, uuid = call.user()->uuid,
+                    rights = call.required()](const catalog::Catalog& catalog) {
+    const User now = UserIn(catalog, id);
+    const auto kept = [&](const auto& right) { return now.LevelOn(right.second) >= right.first; };
+    if (now.uuid != uuid || !std::ranges::all_of(rights, kept)) {
+      Fail(Code::kUnauthorized, "the user was dropped or lost a right while this write waited");
+    }
+  };
+  return std::make_shared<const write::Caller>(write::Caller::NameOf(id), call.authorized_at(),
+                                               std::move(authorize));
 }
 
 void AddRoles(bson::Builder& out, std::string_view field, const std::vector<Role>& roles) {

@@ -22,4 +22,7 @@ void AddRoles(bson::Builder& out, std::string_view field, const std::vector<auth
 // Holds if the caller still exists, with each role that it has now. Null without a login.
 write::Precondition CallerKeepsRights(const Call& call);
 
+// For a write, which needs what the call has required so far. Null without a login.
+std::shared_ptr<const write::Caller> CallerOf(const Call& call);
+
 }  // namespace underway::command

@@ -87,6 +87,7 @@ void Submit(Call& call, Verb verb, std::vector<write::Statement> statements, Des
                        .let = call.arguments().Document("let"),
                        .now_millis = now_millis,
                        .client = call.client_id(),
+                       .caller = CallerOf(call),
                        .may_refuse = call.acknowledged()};
   write.may_run_as_job =
       std::ranges::any_of(write.statements, &write::Statement::multi) && AsksForJob(request);
@@ -98,6 +99,7 @@ void Submit(Call& call, Verb verb, std::vector<write::Statement> statements, Des
     write.retry = TransactionOf(call);
   }
   auto done = call.Await<write::Outcome>([describe](Call& call, write::Outcome outcome) {
+    if (call.request().in_transaction) call.Reauthorize();  // No sequencer has judged it.
     if (!outcome.error) call.set_position(outcome.position);
     describe(call, TakeResults(call, std::move(outcome)), true);
   });

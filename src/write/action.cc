@@ -104,7 +104,8 @@ int64_t TicksToParse(const Statement& statement) {
 bool EndsRequest(Code code) {
   return IsRetryable(code) || code == Code::kInterrupted || code == Code::kMaxTimeMSExpired ||
          code == Code::kTransactionTooOld || code == Code::kDataCorruptionDetected ||
-         code == Code::kFileStreamFailed || code == Code::kOutOfDiskSpace;
+         code == Code::kFileStreamFailed || code == Code::kOutOfDiskSpace ||
+         code == Code::kUnauthorized;
 }
 
 std::optional<Error> StatementErrorOf(absl::FunctionRef<void()> work) {

@@ -8,11 +8,15 @@
 namespace underway::write {
 namespace {
 
-std::vector<std::string> Redefined(const catalog::Catalog& before, const catalog::Catalog& after) {
+std::vector<std::string> Redefined(const catalog::Catalog& before, const catalog::Catalog& after,
+                                   const std::optional<catalog::Change>& change) {
   std::vector<std::string> names;
   catalog::Catalog::Collections::Diff(before.collections, after.collections,
                                       [&](const std::string& ns, const auto* /*old*/,
                                           const auto* /*now*/) { names.push_back(ns); });
+  if (const auto* user = change ? std::get_if<catalog::SetUser>(&*change) : nullptr) {
+    names.push_back(Caller::NameOf(user->id));
+  }
   return names;
 }
 
@@ -77,7 +81,7 @@ void ChangeQueue::Run(const Task& task, Clock::time_point since) {
   }
   try {
     outcome.position = services_.sequencer.Log(task.term, effect::Encode(entry),
-                                               Redefined(snapshot->catalog(), after));
+                                               Redefined(snapshot->catalog(), after, task.change));
   } catch (const Wait& wait) {
     return services_.Park(
         task.term, wait, since, [this, task, since] { Run(task, since); }, give_up);

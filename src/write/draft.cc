@@ -16,8 +16,8 @@ using effect::Kind;
 // Index entries take apply's memory, but none of the log, so more of them fit in a batch.
 constexpr size_t kEntryDiscount = 16;
 
-Draft::Draft(Sequencer& sequencer, Term term, std::string_view ns)
-    : sequencer_(sequencer), basis_(sequencer.Open(term, ns)) {
+Draft::Draft(Sequencer& sequencer, Term term, std::string_view ns, const Caller* caller)
+    : sequencer_(sequencer), basis_(sequencer.Open(term, ns)), caller_(caller) {
   collection_ = basis_.snapshot->Find(ns);
 }
 
@@ -243,7 +243,8 @@ Sequenced Draft::SubmitTogether(std::deque<Draft>& drafts) {
     Batch& batch = (*batches)[parts.size()];
     draft.MoveInto(batch);
     if (const Verdict verdict = draft.CatchUp(); verdict != Verdict::kAccepted) return {verdict};
-    parts.push_back({&draft.basis_, {.reads = draft.reads_, .batch = {batches, &batch}}});
+    parts.push_back({&draft.basis_,
+                     {.reads = draft.reads_, .batch = {batches, &batch}, .caller = draft.caller_}});
   }
   parts.front().submission.payload = std::move(payload);
   return drafts.front().sequencer_.Submit(parts);
@@ -254,6 +255,7 @@ Sequenced Draft::Submit(const Feed* feed) {
   Sequenced sequenced{CatchUp()};
   submission.reads = reads_;
   submission.feed = feed;
+  submission.caller = caller_;
   if (sequenced.verdict == Verdict::kAccepted) {
     sequenced = sequencer_.Submit(basis_, std::move(submission));
   }
@@ -271,6 +273,7 @@ Sequenced Draft::Submit(const Feed* feed) {
 Sequencer::Part Draft::TakeSubmission() {
   Sequencer::Part part{&basis_, Seal()};
   part.submission.reads = reads_;
+  part.submission.caller = caller_;
   return part;
 }
 

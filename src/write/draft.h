@@ -40,8 +40,8 @@ struct Edit {
 
 class Draft {
  public:
-  // Throws as Sequencer::Open does.
-  Draft(Sequencer& sequencer, Term term, std::string_view ns);
+  // Throws as Sequencer::Open does. `caller` must outlive it.
+  Draft(Sequencer& sequencer, Term term, std::string_view ns, const Caller* caller = nullptr);
   ~Draft() { sequencer_.Close(basis_); }
   Draft(const Draft&) = delete;
   Draft& operator=(const Draft&) = delete;
@@ -100,6 +100,7 @@ class Draft {
 
   Sequencer& sequencer_;
   Basis basis_;
+  const Caller* const caller_;
   const store::CollectionView* collection_ = nullptr;
 
   std::vector<Read> reads_;

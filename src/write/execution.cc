@@ -210,7 +210,8 @@ void Execution::AwaitRoom() {
 // Runs of statements that name their _id share an entry. One that needs a plan has its own.
 void Execution::Step() {
   AwaitRoom();
-  auto owned = std::make_unique<Draft>(services_.sequencer, term_, request_.ns);
+  auto owned =
+      std::make_unique<Draft>(services_.sequencer, term_, request_.ns, request_.caller.get());
   Draft& draft = *owned;
   const std::shared_ptr<const Rules>& rules = draft.basis().rules;
   if (request_.only_under && (!rules || &rules->collection() != request_.only_under.get())) {
@@ -370,7 +371,7 @@ bool Execution::Refresh(Draft& draft, Planned& planned, bool lock) {
   if (error) {
     selection.reset();
     // The scan may have been long, and the error stands whatever has been logged since.
-    Draft fresh(services_.sequencer, term_, request_.ns);
+    Draft fresh(services_.sequencer, term_, request_.ns, request_.caller.get());
     if (!TakeRemembered(fresh)) Submit(fresh, {{.error = std::move(error)}}, nullptr, false);
     return false;
   }
@@ -380,7 +381,7 @@ bool Execution::Refresh(Draft& draft, Planned& planned, bool lock) {
 
 // Sends a multi statement's edits, then those redone meanwhile, for as long as that halves them.
 void Execution::StepLarge(Planned& planned) {
-  Draft draft(services_.sequencer, term_, request_.ns);
+  Draft draft(services_.sequencer, term_, request_.ns, request_.caller.get());
   if (!Refresh(draft, planned, false)) return;
   PieceWriter piece_writer(services_, term_, draft.basis().collection(), operation_);
   for (size_t last = SIZE_MAX, left = 0;

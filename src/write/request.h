@@ -14,6 +14,7 @@
 #include "base/types.h"
 #include "bson/value.h"
 #include "catalog/catalog.h"
+#include "write/caller.h"
 
 namespace underway::write {
 
@@ -45,6 +46,7 @@ inline constexpr Clock::duration kLongestWait = std::chrono::seconds(10);
 struct Retry {
   std::string session;  // Any bytes that name the session and its user.
   int64_t txn_number = 0;
+  uint64_t user = 0;  // A hash, by which users share the room for transactions.
 };
 
 struct Request {
@@ -56,7 +58,8 @@ struct Request {
   int64_t now_millis = WallMillis();  // $$NOW.
   std::optional<Retry> retry;
   ClientId client = 0;
-  bool may_refuse = true;  // For overload. Not if the client will never hear of it.
+  std::shared_ptr<const Caller> caller;  // Null if it needs no rights.
+  bool may_refuse = true;                // For overload. Not if the client will never hear of it.
   Clock::duration longest_wait = kLongestWait;
   bool may_run_as_job = false;  // A statement too large to be atomic is refused otherwise.
   // If set, no statement takes effect once the collection has another definition.

@@ -17,11 +17,13 @@ void Resumable::Park(const Wait& wait) {
 }
 
 void Resumable::CreateCollection() {
-  services_.changes.Add(catalog::CreateCollection{request_.ns},
-                        [self = shared_from_this()](const ChangeOutcome& created) {
-                          if (created.error) return self->Finish(created.error);
-                          self->services_.quick.Post([self] { self->Resume(); });
-                        });
+  services_.changes.Add(
+      catalog::CreateCollection{request_.ns},
+      [self = shared_from_this()](const ChangeOutcome& created) {
+        if (created.error) return self->Finish(created.error);
+        self->services_.quick.Post([self] { self->Resume(); });
+      },
+      request_.caller ? request_.caller->authorize : nullptr);
 }
 
 }  // namespace underway::write

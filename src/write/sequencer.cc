@@ -85,6 +85,7 @@ std::vector<Sequenced> Sequencer::SubmitEach(std::span<Part> entries) {
 
 Sequenced Sequencer::Sequence(std::span<Part> parts, Batches& forgotten) {
   Enter(parts.front().basis->term);
+  if (const Caller* caller = parts.front().submission.caller) Authorize(*caller);
   Verdict verdict = Verdict::kAccepted;
   for (const Part& part : parts) {
     if (verdict == Verdict::kAccepted) verdict = Judge(*part.basis, part.submission);
@@ -120,7 +121,7 @@ Position Sequencer::Log(Term term, std::string payload, std::span<const std::str
   const Position position = Propose(std::move(payload));
   const std::lock_guard bases(bases_mutex_);
   for (const std::string& ns : redefined) {
-    redefined_[ns] = position;
+    redefined_[ns] = redefined_through_ = position;
     rules_.erase(ns);
   }
   return position;
@@ -138,6 +139,7 @@ void Sequencer::Enter(Term term) {
   const std::lock_guard bases(bases_mutex_);
   term_ = term;
   tail_ = 0;
+  redefined_through_ = store_.Current()->position();
   // After a forced change, the store may be at an earlier position than it was.
   floor_ = crowded_at_ = oldest_open_ = newest_open_ = 0;
   overlay_.Clear();
@@ -169,6 +171,15 @@ Position Sequencer::Propose(std::string payload) {
   const auto position = replica_.Propose(term_, std::move(payload));
   if (!position) throw Wait{0, "leadership is being handed over"};
   return tail_ = *position;
+}
+
+void Sequencer::Authorize(const Caller& caller) const {
+  if (caller.authorized_at >= redefined_through_) return;
+  const std::shared_ptr<const store::Snapshot> snapshot = store_.Current();
+  if (const Position changed = RedefinedAt(caller.name); changed > snapshot->position()) {
+    throw Wait{changed, "the user is changing"};
+  }
+  caller.authorize(snapshot->catalog());
 }
 
 Verdict Sequencer::Judge(const Basis& basis, const Submission& submission) const {

@@ -17,6 +17,7 @@
 #include "catalog/change.h"
 #include "replica/replica.h"
 #include "store/store.h"
+#include "write/caller.h"
 #include "write/feed.h"
 #include "write/long_keys.h"
 #include "write/options.h"
@@ -58,6 +59,7 @@ struct Submission {
   const Feed* feed = nullptr;  // Of a filter, which has read the whole collection.
   std::string payload;         // Empty if there is nothing to log.
   std::shared_ptr<Batch> batch;
+  const Caller* caller = nullptr;
 };
 
 enum class Verdict {
@@ -92,6 +94,7 @@ class Sequencer {
 
   History& history() { return overlay_.history(); }
 
+  // Also throws what its caller's `authorize` does.
   Sequenced Submit(const Basis& basis, Submission submission);
   // One entry for several collections, accepted only if every part is. The first has its payload.
   struct Part {
@@ -105,8 +108,8 @@ class Sequencer {
   // Null if there is no such collection.
   std::shared_ptr<const Rules> RulesFor(const catalog::Catalog& catalog, std::string_view ns);
 
-  // Logs an entry that reads no document. Writes to `redefined` wait until it is applied, so that
-  // their snapshots always hold the definition in force.
+  // Logs an entry that reads no document. Writes to or by `redefined` wait until it is applied,
+  // so that their snapshots always hold the definition in force.
   Position Log(Term term, std::string payload, std::span<const std::string> redefined = {});
 
   // Submits each as an entry of its own, under one hold of the lock. Where Submit would throw, this
@@ -120,6 +123,7 @@ class Sequencer {
   void Enter(Term term);
   void Trim(Batches& forgotten, size_t added);
   Position Propose(std::string payload);
+  void Authorize(const Caller& caller) const;
   Verdict Judge(const Basis& basis, const Submission& submission) const;
   bool HoldsBack(catalog::CollectionId collection, const Feed* own) const;
   Sequenced Sequence(std::span<Part> parts, Batches& forgotten);
@@ -133,8 +137,9 @@ class Sequencer {
 
   // A usual write takes this once, to submit.
   Spinning<std::mutex> mutex_;
-  Position tail_ = 0;   // Of the last entry logged here.
-  Position floor_ = 0;  // The overlay holds every entry after this.
+  Position tail_ = 0;               // Of the last entry logged here.
+  Position floor_ = 0;              // The overlay holds every entry after this.
+  Position redefined_through_ = 0;  // No user has changed after this.
   Overlay overlay_;
   std::vector<Feed*> feeds_;
   TimestampLease timestamps_;

@@ -60,10 +60,11 @@ const catalog::Collection& Find(const store::Snapshot& snapshot, catalog::Collec
 }  // namespace
 
 StatementJob::StatementJob(Services& services, Term term, StatementDefinition definition,
-                           StatementProgress progress)
+                           StatementProgress progress, std::shared_ptr<const Caller> caller)
     : services_(services),
       term_(term),
       definition_(std::move(definition)),
+      caller_(std::move(caller)),
       statement_(definition_.ToStatement()),
       progress_(std::move(progress)),
       resuming_(progress_.id != 0),
@@ -92,6 +93,7 @@ void StatementJob::Run() {
     return wait.position != 0 ? RunAfter(wait.position) : RunAfter(kWaitPause);
   } catch (const Error& error) {
     if (services_.replica.WritableTerm() != term_) return ended_(NotPrimaryError(), progress_, 0);
+    if (error.code() == Code::kUnauthorized) return ended_(error, {}, 0);
     LogWarning("a large statement on {} will try again: {}", progress_.ns, error.what());
     plan_.reset();
     return RunAfter(kFaultPause);
@@ -150,7 +152,7 @@ void StatementJob::Step() {
   });
   StatementProgress next = progress_;
   const std::string ns = next.ns;
-  Draft draft(services_.sequencer, term_, ns);
+  Draft draft(services_.sequencer, term_, ns, next.id == 0 ? caller_.get() : nullptr);
   if (was_outrun_) draft.Follow();
   if (!error && next.id != 0) {
     const auto& rules = draft.basis().rules;

@@ -25,9 +25,9 @@ class StatementJob : public std::enable_shared_from_this<StatementJob> {
   using Ended = std::function<void(const std::optional<Error>& error,
                                    const StatementProgress& progress, Position position)>;
 
-  // A `progress` without an id is yet to start.
+  // A `progress` without an id is yet to start, which needs its caller's rights.
   StatementJob(Services& services, Term term, StatementDefinition definition,
-               StatementProgress progress);
+               StatementProgress progress, std::shared_ptr<const Caller> caller = nullptr);
 
   // `ended` runs once, on any thread.
   void Start(Ended ended);
@@ -55,6 +55,7 @@ class StatementJob : public std::enable_shared_from_this<StatementJob> {
   Services& services_;
   const Term term_;
   const StatementDefinition definition_;
+  const std::shared_ptr<const Caller> caller_;
   Statement statement_;
   StatementProgress progress_;  // As of the end of the log.
   Position position_ = 0;       // Of the last entry that it logged.

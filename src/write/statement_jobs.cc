@@ -50,7 +50,8 @@ void StatementJobs::Start(Term term, catalog::CollectionId collection, const Req
                         .ns = request.ns,
                         .collection = collection,
                         .digest = StatementDigest(statement, request.let),
-                        .started_ms = WallMillis()});
+                        .started_ms = WallMillis()},
+      request.caller);
   std::unique_lock lock(mutex_);
   const auto entry = entries_.insert(entries_.end(), {job, &client});
   lock.unlock();

@@ -247,10 +247,11 @@ void Transaction::Keep(catalog::CollectionId id, Effects& effects) {
   branch_.emplace(std::move(changed));
 }
 
-std::optional<Position> Transaction::Commit(const Retry& retry, Operation& operation) {
+std::optional<Position> Transaction::Commit(const Retry& retry, const Caller* caller,
+                                            Operation& operation) {
   std::deque<std::string> names;
   std::deque<Draft> drafts;
-  Draft& record = drafts.emplace_back(services_.sequencer, term_, "");
+  Draft& record = drafts.emplace_back(services_.sequencer, term_, "", caller);
   if (was_outrun_) record.Follow();
   if (Recall(record, retry, 0)) throw UsedNumberError(retry);
   Remember(record, retry, 0, std::array<StatementResult, 1>{});

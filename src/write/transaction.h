@@ -42,7 +42,7 @@ class Transaction {
 
   // Logs the writes and the session's record as one entry. Returns its position, or nothing if it
   // must be tried again. Throws Wait, or kWriteConflict.
-  std::optional<Position> Commit(const Retry& retry, Operation& operation);
+  std::optional<Position> Commit(const Retry& retry, const Caller* caller, Operation& operation);
 
   size_t bytes() const { return size_.old_bytes + size_.new_bytes + branch_bytes_; }
 

@@ -233,10 +233,12 @@ void Transactions::Write(Request request, Operation& operation, std::function<vo
       ->Run();
 }
 
-void Transactions::Commit(Retry id, Operation& operation, std::function<void(Outcome)> done) {
+void Transactions::Commit(Retry id, std::shared_ptr<const Caller> caller, Operation& operation,
+                          std::function<void(Outcome)> done) {
   if (operation.is_inline()) operation.AvoidDisk();
-  std::make_shared<Task>(*this, &Transactions::RunCommit, Request{.retry = std::move(id)},
-                         operation, std::move(done))
+  std::make_shared<Task>(*this, &Transactions::RunCommit,
+                         Request{.retry = std::move(id), .caller = std::move(caller)}, operation,
+                         std::move(done))
       ->Run();
 }
 
@@ -331,7 +333,8 @@ void Transactions::RunCommit(const TaskPtr& task) {
     std::optional<Error> error;
     std::optional<Position> position;
     if (task->session) {
-      position = task->session->transaction->Commit(id, task->operation());
+      position =
+          task->session->transaction->Commit(id, task->request().caller.get(), task->operation());
     } else {
       Draft draft(services_.sequencer, task->term(), "");
       if (!Recall(draft, id, 0)) error = NoSuchTransaction(id);

@@ -61,7 +61,8 @@ class Transactions {
   // As Writer::Write. `request.retry` names the transaction.
   void Write(Request request, Operation& operation, std::function<void(Outcome)> done);
   // It may be sent again, to any leader.
-  void Commit(Retry id, Operation& operation, std::function<void(Outcome)> done);
+  void Commit(Retry id, std::shared_ptr<const Caller> caller, Operation& operation,
+              std::function<void(Outcome)> done);
   // False if it is not open, or its commit has begun.
   bool Abort(const Retry& id);
   void AbortAll(const std::function<bool(std::string_view session)>& matches);

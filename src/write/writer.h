@@ -35,9 +35,6 @@ struct ChangeOutcome {
   std::optional<Error> error;
 };
 
-// Sees the catalog that a change is about to alter, on any thread, and throws to refuse it.
-using Precondition = std::function<void(const catalog::Catalog&)>;
-
 // A request that the writer may still be running.
 class Running {
  public:

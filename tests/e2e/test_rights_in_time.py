@@ -12,6 +12,8 @@ from refusals import refused
 from transaction_tools import RawTransaction
 
 UNAUTHORIZED = 13
+LONG_ZERO = {"$reduce": {"input": {"$range": [0, 10**6]}, "initialValue": "$zero", "in": "$$value"}}
+SLOW = {"$expr": {"$eq": [LONG_ZERO, 0]}}
 
 
 @pytest.fixture(scope="module")
@@ -75,3 +77,38 @@ def test_a_read_that_waited_past_its_users_drop_is_refused(members, login, attem
             follower.resume()
         with pytest.raises(PyMongoError):
             read.result()
+
+
+@pytest.mark.parametrize("in_transaction", [False, True])
+@pytest.mark.parametrize("loss", [("dropUser", {}), ("updateUser", {"roles": ["read"]})])
+def test_a_write_that_outlasts_its_rights_is_refused(members, login, loss, in_transaction):
+    shop, name = members.client.shop, login["username"]
+    client = members.new_client(**login)
+
+    def write():
+        with client.start_session() as session:
+            if in_transaction:
+                session.start_transaction()
+            return client.shop[name].update_many(SLOW, {"$inc": {"n": 1}}, session=session)
+
+    def running():
+        return members.client.admin.command({"currentOp": 1, "command.update": name})["inprog"]
+
+    # It is tried again, with more to do, until the write is still running once the right has gone.
+    with ThreadPoolExecutor() as pool:
+        for documents in (10 << step for step in range(8)):
+            shop[name].insert_many({"zero": 0} for _ in range(documents))
+            result = pool.submit(write)
+            wait_until(lambda r=result: running() or r.done(), interval=0.005)
+            shop.command(loss[0], name, **loss[1])
+            before = shop[name].count_documents({"n": {"$gt": 0}})
+            if before == 0 and (running() or result.exception()):
+                break
+            result.exception()
+            shop[name].update_many({}, {"$unset": {"n": 1}})
+            shop.command("dropUser", name, check=False)
+            shop.command("createUser", name, pwd=login["password"], roles=["readWrite"])
+            client = members.new_client(**login)
+        with refused(UNAUTHORIZED):
+            result.result()
+    assert shop[name].count_documents({"n": {"$gt": 0}}) == 0
