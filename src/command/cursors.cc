@@ -27,19 +27,44 @@ size_t Park(Cursor& cursor) {
 int64_t Cursors::Add(std::shared_ptr<Cursor> cursor) {
   const size_t bytes = Park(*cursor);
   const Clock::time_point now = Clock::now();
+  Closed closed;
   const std::lock_guard lock(mutex_);
-  if (entries_.size() >= limits_.max_open) {
+  if (entries_.size() >= limits_.max_open && !MakeRoom(places_, cursor->owner, 1, closed)) {
     throw wire::OverloadError(fmt::format("{} cursors are open", limits_.max_open));
   }
-  if (bytes_ + bytes > limits_.max_idle_bytes) {
-    throw wire::OverloadError("open cursors hold too much memory");
+  while (bytes_.total() + bytes > limits_.max_idle_bytes) {
+    if (!MakeRoom(bytes_, cursor->owner, bytes, closed)) {
+      throw wire::OverloadError("open cursors hold too much memory");
+    }
   }
   // Random, so that an id from before a restart names no cursor after it.
   int64_t id = 0;
   while (id <= 0 || entries_.contains(id)) id = Load<int64_t>(RandomBytes(sizeof id).data());
+  places_.Resize(cursor->owner, 0, 1);
+  bytes_.Resize(cursor->owner, 0, bytes);
   entries_[id] = {std::move(cursor), now, now, bytes};
-  bytes_ += bytes;
   return id;
+}
+
+Cursors::Entries::iterator Cursors::Remove(Entries::iterator entry, Closed& closed) {
+  const Cursor& cursor = *closed.emplace_back(std::move(entry->second.cursor));
+  places_.Resize(cursor.owner, 1, 0);
+  bytes_.Resize(cursor.owner, entry->second.bytes, 0);
+  return entries_.erase(entry);
+}
+
+// Closes the longest unused cursor of a user who holds more. False if there is none.
+bool Cursors::MakeRoom(const runtime::Shares& shares, const std::string& owner, size_t wanted,
+                       Closed& closed) {
+  const std::optional<std::string> holder = shares.Above(owner, wanted);
+  if (!holder) return false;
+  const auto last_use = [&](const Entries::value_type& item) {
+    const Entry& entry = item.second;
+    const bool helps = entry.cursor->owner == *holder && (&shares == &places_ || entry.bytes != 0);
+    return helps ? entry.last_used : kNoDeadline;
+  };
+  Remove(std::ranges::min_element(entries_, {}, last_use), closed);
+  return true;
 }
 
 std::shared_ptr<Cursor> Cursors::Borrow(int64_t id, std::string_view ns, std::string_view owner,
@@ -66,10 +91,11 @@ void Cursors::Return(int64_t id, Cursor& cursor) {
   if (found == entries_.end()) Fail(Code::kCursorKilled, "cursor id {} was killed", id);
   Entry& entry = found->second;
   // The slack lets a cursor that was admitted go on, unless it grows without end.
-  if (bytes > entry.bytes && bytes_ - entry.bytes + bytes > limits_.max_idle_bytes * 3 / 2) {
+  if (bytes > entry.bytes &&
+      bytes_.total() - entry.bytes + bytes > limits_.max_idle_bytes * 3 / 2) {
     throw OverloadError("open cursors hold too much memory");
   }
-  bytes_ += bytes - std::exchange(entry.bytes, bytes);
+  bytes_.Resize(cursor.owner, std::exchange(entry.bytes, bytes), bytes);
   entry.in_use = false;
   entry.last_used = Clock::now();
 }
@@ -82,13 +108,11 @@ void Cursors::Touch(const Match& match) {
 }
 
 bool Cursors::Close(int64_t id, const Match& match) {
-  std::shared_ptr<Cursor> closed;  // Destroyed outside the lock.
+  Closed closed;
   const std::lock_guard lock(mutex_);
   const auto found = entries_.find(id);
   if (found == entries_.end() || (match && !match(*found->second.cursor))) return false;
-  closed = std::move(found->second.cursor);
-  bytes_ -= found->second.bytes;
-  entries_.erase(found);
+  Remove(found, closed);
   return true;
 }
 
@@ -106,7 +130,7 @@ void Cursors::FreeEnded() {
     if (!cursor.transaction_ended()) continue;
     freed.push_back(std::move(cursor.stream));
     cursor.held_over.reset();
-    bytes_ -= std::exchange(entry.bytes, 0);
+    bytes_.Resize(cursor.owner, std::exchange(entry.bytes, 0), 0);
   }
 }
 
@@ -124,14 +148,12 @@ size_t Cursors::open() const {
 }
 
 size_t Cursors::CloseWhere(const std::function<bool(const Entry&)>& match) {
-  std::vector<std::shared_ptr<Cursor>> closed;  // Destroyed outside the lock.
+  Closed closed;
   const std::lock_guard lock(mutex_);
-  return std::erase_if(entries_, [&](const auto& item) {
-    if (!match(item.second)) return false;
-    closed.push_back(item.second.cursor);
-    bytes_ -= item.second.bytes;
-    return true;
-  });
+  for (auto entry = entries_.begin(); entry != entries_.end();) {
+    entry = match(entry->second) ? Remove(entry, closed) : std::next(entry);
+  }
+  return closed.size();
 }
 
 }  // namespace underway::command

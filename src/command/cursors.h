@@ -19,6 +19,7 @@
 #include "base/types.h"
 #include "command/rights.h"
 #include "query/stream.h"
+#include "runtime/shares.h"
 
 namespace underway::command {
 
@@ -54,7 +55,8 @@ class Cursors {
 
   explicit Cursors(const Limits& limits) : limits_(limits) {}
 
-  // Returns its id. Throws a retryable error at a limit.
+  // Returns its id. At a limit it closes cursors of a user who holds more, or throws a retryable
+  // error.
   int64_t Add(std::shared_ptr<Cursor> cursor);
 
   // Lends a cursor until Return or Close. Throws if it is gone, in use or another's.
@@ -82,13 +84,21 @@ class Cursors {
     bool in_use = false;
   };
 
+  using Entries = std::map<int64_t, Entry>;
+  using Closed = std::vector<std::shared_ptr<Cursor>>;  // To be destroyed outside the lock.
+
+  // These two need the lock.
+  Entries::iterator Remove(Entries::iterator entry, Closed& closed);
+  bool MakeRoom(const runtime::Shares& shares, const std::string& owner, size_t wanted,
+                Closed& closed);
   void FreeEnded();
   size_t CloseWhere(const std::function<bool(const Entry&)>& match);
 
   const Limits limits_;
   mutable std::mutex mutex_;
-  std::map<int64_t, Entry> entries_;
-  size_t bytes_ = 0;
+  Entries entries_;
+  runtime::Shares places_;
+  runtime::Shares bytes_;
   std::atomic<int64_t> timed_out_ = 0;
 };
 

@@ -143,7 +143,9 @@ void AwaitPin(Call& call, Position wanted, Clock::time_point asked) {
 }  // namespace
 
 write::Retry TransactionOf(const Call& call) {
-  return {std::string(call.request().session).append(call.owner()), *call.request().txn_number};
+  const Request& request = call.request();
+  return {std::string(request.session).append(call.owner()), *request.txn_number,
+          std::string(request.in_transaction ? call.owner() : "")};
 }
 
 void JoinTransaction(Call& call, const Call::Step& next) {

@@ -46,7 +46,7 @@ inline constexpr Clock::duration kLongestWait = std::chrono::seconds(10);
 struct Retry {
   std::string session;  // Any bytes that name the session and its user.
   int64_t txn_number = 0;
-  uint64_t user = 0;  // A hash, by which users share the room for transactions.
+  std::string user;  // Of a transaction. Users share the room for those.
 };
 
 struct Request {

@@ -2,6 +2,7 @@
 
 #include <deque>
 #include <ranges>
+#include <tuple>
 
 #include "base/metrics.h"
 #include "base/set_version.h"
@@ -160,8 +161,9 @@ Transactions::SessionPtr Transactions::Reserve(Guard& guard, const Retry& id, Te
     }
     End(guard, earlier, /*keeps_place=*/true);
     guard.Free(found->second);
-  } else if (sessions_.size() >= kMaxOpen) {
-    return nullptr;
+  } else {
+    if (sessions_.size() >= kMaxOpen && !MakeRoom(guard, places_, id.user, 1)) return nullptr;
+    places_.Resize(id.user, 0, 1);
   }
   services_.sequencer.history().Start();
   return sessions_[id.session] = std::make_shared<Session>(id, term, services_.replica.applied());
@@ -360,8 +362,11 @@ void Transactions::Finish(const TaskPtr& task, std::optional<Error> error) {
     }
     if (session->state == Session::State::kBusy && !error) {
       const size_t before = std::exchange(session->bytes, session->transaction->bytes());
-      bytes_ += session->bytes - before;
-      if (session->bytes > before && bytes_ > kMaxOpenBytes) task->outcome.overloaded = true;
+      bytes_.Resize(session->id.user, before, session->bytes);
+      while (session->bytes > before && bytes_.total() > kMaxOpenBytes &&
+             !task->outcome.overloaded) {
+        task->outcome.overloaded = !MakeRoom(guard, bytes_, session->id.user, 0);
+      }
     }
     if (session->state == Session::State::kCommitting && !error) {
       commits.Add();
@@ -414,7 +419,7 @@ std::vector<Transactions::SessionPtr> Transactions::All() const {
 void Transactions::End(Guard& guard, Session& session, bool keeps_place) {
   if (std::exchange(session.state, Session::State::kEnded) != Session::State::kEnded) {
     if (!session.committed) aborts.Add();
-    bytes_ -= std::exchange(session.bytes, 0);
+    bytes_.Resize(session.id.user, std::exchange(session.bytes, 0), 0);
     session.used = Clock::now();
     locks_.Withdraw(session.id.session);
     guard.Wake(session);
@@ -425,7 +430,25 @@ void Transactions::End(Guard& guard, Session& session, bool keeps_place) {
   for (const std::string& next : locks_.Release(session.id.session, Clock::now())) {
     guard.Wake(*sessions_.at(next));
   }
+  places_.Resize(session.id.user, 1, 0);
   guard.Free(sessions_.extract(session.id.session).mapped());
+}
+
+// Ends the largest, and of those the oldest, of a user who holds more. False if there is none.
+bool Transactions::MakeRoom(Guard& guard, const runtime::Shares& shares, const std::string& user,
+                            size_t wanted) {
+  const std::optional<std::string> holder = shares.Above(user, wanted);
+  if (!holder) return false;
+  Session* chosen = nullptr;
+  for (const auto& [name, session] : sessions_) {
+    if (session->id.user != *holder || session->state == Session::State::kCommitting) continue;
+    if (chosen == nullptr ||
+        std::tie(session->bytes, chosen->began) > std::tie(chosen->bytes, session->began)) {
+      chosen = session.get();
+    }
+  }
+  if (chosen != nullptr) End(guard, *chosen, /*keeps_place=*/false);
+  return chosen != nullptr;
 }
 
 void Transactions::Expire(Guard& guard) {

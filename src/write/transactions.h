@@ -17,6 +17,7 @@
 #include <vector>
 
 #include "base/operation.h"
+#include "runtime/shares.h"
 #include "write/document_locks.h"
 #include "write/request.h"
 
@@ -37,6 +38,7 @@ inline bool IsTransactionError(Code code) {
 class Transactions {
  public:
   static constexpr std::chrono::seconds kLifetime{60};
+  // At either limit, the user who holds the most loses a transaction to one who holds less.
   static constexpr size_t kMaxOpen = 10'000;
   static constexpr size_t kMaxOpenBytes = size_t{256} << 20;
 
@@ -86,6 +88,8 @@ class Transactions {
   Session* Find(const Retry& id) const;
   SessionPtr Reserve(Guard& guard, const Retry& id, Term term);
   void End(Guard& guard, Session& session, bool keeps_place);
+  bool MakeRoom(Guard& guard, const runtime::Shares& shares, const std::string& user,
+                size_t wanted);
   void Expire(Guard& guard);
   void TrimHistory();
   std::vector<SessionPtr> All() const;
@@ -94,7 +98,8 @@ class Transactions {
   std::mutex mutex_;
   absl::flat_hash_map<std::string, SessionPtr> sessions_;
   DocumentLocks locks_;
-  size_t bytes_ = 0;
+  runtime::Shares places_;
+  runtime::Shares bytes_;
   bool expiring_ = false;
 };
 

@@ -1,0 +1,74 @@
+"""A user who has taken all of something limited gives way to other users."""
+
+import contextlib
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+from locked_set import ROOT, key_flags
+from pymongo.errors import OperationFailure
+from refusals import refused
+
+OVERLOAD, PLACES = 262, 10_000
+
+
+@pytest.fixture
+def users(make_set, tmp_path):
+    """The database `shop`, as each of two users."""
+    members = make_set(1, ["--auth", "--max-cursors", 20, *key_flags(tmp_path / "key")])
+    with members.new_client() as stranger:
+        stranger.admin.command("createUser", "root", pwd=ROOT["password"], roles=["admin"])
+    members.client_options |= ROOT
+    members.client.shop.c.insert_many({"_id": i} for i in range(3))
+
+    def make(name):
+        members.client.shop.command("createUser", name, pwd="secret-word", roles=["readWrite"])
+        return members.new_client(username=name, password="secret-word", authSource="shop").shop
+
+    return make("greedy"), make("modest")
+
+
+def begin(database, work):
+    session = database.client.start_session()
+    session.start_transaction()
+    work(session)
+    return session
+
+
+def test_places_for_transactions(users):
+    greedy, modest = users
+
+    def take(_):
+        with contextlib.suppress(OperationFailure):
+            return begin(greedy, lambda session: greedy.c.find_one(0, session=session))
+
+    with ThreadPoolExecutor(16) as pool:
+        taken = list(pool.map(take, range(PLACES)))
+    begin(modest, lambda session: modest.c.insert_one({}, session=session)).commit_transaction()
+    assert any(taken)
+
+
+def test_memory_of_transactions(users):
+    greedy, modest = users
+
+    def write(database, size):
+        return begin(database, lambda s: database.c.insert_one({"pad": bytes(size)}, session=s))
+
+    taken = []
+    for size in (4 << 20, 1 << 20):
+        with refused(OVERLOAD):
+            for _ in range(300):
+                taken.append(write(greedy, size))
+    write(modest, 2 << 20).commit_transaction()
+
+
+def test_places_for_cursors(users):
+    greedy, modest = users
+    opening = {"find": "c", "batchSize": 1}
+    for _ in range(20):
+        greedy.command(opening)
+    assert len(list(modest.c.find(batch_size=1))) == 3
+    kept = modest.c.find(batch_size=1)
+    next(kept)
+    with refused(OVERLOAD):
+        greedy.command(opening)
+    assert len(list(kept)) == 2
