@@ -6,10 +6,19 @@
 
 **Cause.** That driver gives both commands the same `txnNumber`, and a stored result was matched by session and number alone.
 
-**Fix.** The record of a result holds a checksum of its verb, collection, variables and statements (an independent, model-run check found `let` left out at first). A write that does not match fails with 117. Two
-writes that are the same in every byte cannot be told from a retry, here or on MongoDB.
+**Fix.** The record of a result holds a checksum of the whole request. A write that does not match fails with 117. Independent, model-run
+checks found `let`, and then `ordered` and the projection, left out. So was the hint. And each record covered only its own statements, so
+a batch that began with another's statements was told that they had run. The checksum now covers the statements that begin in the first
+24 MiB, and each record's own beyond that: a driver may cut a batch that fills a message differently when it retries.
 
-**Test.** `tests/e2e/test_driver_habits.py`: `test_another_write_with_the_same_number_is_not_taken_for_a_retry`.
+**Why identical writes stay.** Take two runs. In one, a program sends the same write twice at once, on connections A and B, with one number.
+In the other it sends one write on A, the network drops A's reply and the driver's closing of A, and the driver retries on B. The member
+receives the same bytes in the same order in both: request ids and connections differ between the two messages in either run, and A
+looks open in both. It must run the write twice in the first and once in the second, so no server is right in both. A gap in the session's
+numbers does not help: the driver leaves one in the first run, but also whenever a write fails before it is sent. Failing the second
+message with 117 would turn a true retry into a false refusal. MongoDB's rule is that a session runs one operation at a time.
+
+**Test.** `tests/e2e/test_driver_habits.py`: `test_another_write_with_the_same_number_is_not_taken_for_a_retry` and the two after it.
 
 **Cost.** A checksum of every retryable write. Session records of version 2, four bytes longer, once the set version is 6; until then the
 fault remains. Records of version 1 are still read, and match any write.

@@ -308,7 +308,8 @@ void FindAndModify(Call& call) {
       .sort = arguments.Document("sort"),
       .hint = arguments.Hint(),
       .upsert = arguments.Flag("upsert"),
-      .image = arguments.Flag("new") ? write::Image::kAfter : write::Image::kBefore};
+      .image = arguments.Flag("new") ? write::Image::kAfter : write::Image::kBefore,
+      .projection = arguments.Document("fields")};
   ProjectImage(call, now_millis, std::nullopt, [=](Call& call, const Projected& checked) {
     if (checked.error) throw Error(*checked.error);
     Submit(call, remove ? Verb::kDelete : Verb::kUpdate, {statement},

@@ -6,7 +6,6 @@
 #include "base/metrics.h"
 #include "base/set_version.h"
 #include "runtime/event_loop.h"
-#include "write/sessions.h"
 
 namespace underway::write {
 namespace {
@@ -210,6 +209,7 @@ void Execution::AwaitRoom() {
 // Runs of statements that name their _id share an entry. One that needs a plan has its own.
 void Execution::Step() {
   AwaitRoom();
+  if (request_.retry && !digest_) digest_ = DigestOf(request_, operation_);
   auto owned =
       std::make_unique<Draft>(services_.sequencer, term_, request_.ns, request_.caller.get());
   Draft& draft = *owned;
@@ -253,7 +253,7 @@ void Execution::Step() {
     Submit(draft, std::move(results));
     return;
   }
-  if (request_.retry) Remember(draft, request_, 0, results);
+  if (request_.retry) Remember(draft, request_, *digest_, 0, results);
   Hold();  // Until SubmitGroup.
   outcome_.results = std::move(results);
   grouped_ = std::move(owned);
@@ -300,7 +300,7 @@ bool Execution::Fills(size_t bytes, size_t statements) const {
 
 bool Execution::TakeRemembered(Draft& draft) {
   if (!request_.retry) return false;
-  auto results = Recall(draft, request_, outcome_.results.size());
+  auto results = Recall(draft, request_, *digest_, outcome_.results.size());
   if (!results) return false;
   results->resize(std::min(results->size(), request_.statements.size() - outcome_.results.size()));
   const Held held(*this);
@@ -408,7 +408,7 @@ bool Execution::MayUsePieces() const {
 
 Verdict Execution::Submit(Draft& draft, std::vector<StatementResult> results, const Feed* feed,
                           bool may_use_pieces) {
-  if (request_.retry) Remember(draft, request_, outcome_.results.size(), results);
+  if (request_.retry) Remember(draft, request_, *digest_, outcome_.results.size(), results);
   const bool logs = draft.has_effects();
   const size_t weight = draft.weight();
   std::unique_ptr<PieceWriter> piece_writer;

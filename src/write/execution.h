@@ -12,6 +12,7 @@
 
 #include "write/resumable.h"
 #include "write/selection.h"
+#include "write/sessions.h"
 
 namespace underway::write {
 
@@ -75,6 +76,7 @@ class Execution final : public Resumable {
   std::function<void(Outcome)> done_;
 
   std::optional<expr::Variables> variables_;
+  std::optional<Digest> digest_;  // Of a retryable request, from its first step on.
   std::atomic<State> state_ = State::kOpen;
   Outcome outcome_;
   bool recalled_ = false;  // An earlier attempt has run statements, and may have run any others.

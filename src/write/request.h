@@ -34,6 +34,7 @@ struct Statement {
   bool multi = false;
   bool upsert = false;
   Image image = Image::kNone;
+  bson::View projection;  // Of the image. It only tells one request from another.
 };
 
 // As a command's comment, which every driver can send, it sets Request::may_run_as_job.

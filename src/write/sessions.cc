@@ -1,5 +1,7 @@
 #include "write/sessions.h"
 
+#include <array>
+
 #include "base/coding.h"
 #include "base/set_version.h"
 
@@ -11,6 +13,10 @@ constexpr uint8_t kVersionWithChecksum = 2;  // From kSetVersion6 on.
 // A transaction's beginning is stored as a record, with no results, of this statement.
 constexpr size_t kBeginning = UINT32_MAX;
 constexpr size_t kForgetPerEntry = 256;
+// A driver may cut a batch that fills a message at another place when it retries, but not this
+// soon.
+constexpr size_t kDigestedBytes = 24 << 20;
+constexpr size_t kDigestedPerTick = 16 << 10;
 
 enum Flag : uint8_t { kMatched = 1, kModified = 2, kUpserted = 4, kImage = 8, kError = 16 };
 
@@ -45,19 +51,26 @@ Header GetHeader(Reader& in) {
   return header;
 }
 
-// Of up to `count` statements. It is stored, so what it covers must never change.
-uint32_t ChecksumOf(const Request& request, size_t first, size_t count) {
-  uint64_t sum = Checksum(request.ns, static_cast<uint64_t>(request.verb));
-  if (!request.let.empty()) sum = Checksum(request.let.bytes(), sum);
-  for (size_t i = first; i < std::min(first + count, request.statements.size()); ++i) {
-    const Statement& s = request.statements[i];
-    sum += 2 * static_cast<uint64_t>(s.image) + (s.upsert ? 1 : 0);
-    for (const std::string_view part : {s.document.bytes(), s.filter.bytes(), s.update.bytes(),
-                                        s.array_filters.bytes(), s.sort.bytes()}) {
-      sum = Checksum(part, sum);
-    }
+auto PartsOf(const Statement& s) {
+  return std::array{s.document.bytes(),      s.filter.bytes(), s.update.bytes(),
+                    s.array_filters.bytes(), s.sort.bytes(),   s.hint.bytes(),
+                    s.projection.bytes()};
+}
+
+// It is stored, so what it covers must never change.
+uint64_t Add(uint64_t sum, const Statement& statement) {
+  sum += 2 * static_cast<uint64_t>(statement.image) + (statement.upsert ? 1 : 0);
+  for (const std::string_view part : PartsOf(statement)) sum = Checksum(part, sum);
+  return sum;
+}
+
+// Of the request's digest, and of those of up to `count` statements that it leaves out.
+uint32_t ChecksumOf(const Request& request, Digest digest, size_t first, size_t count) {
+  const size_t end = std::min(first + count, request.statements.size());
+  for (size_t i = std::max(first, digest.statements); i < end; ++i) {
+    digest.sum = Add(digest.sum, request.statements[i]);
   }
-  return static_cast<uint32_t>(sum);
+  return static_cast<uint32_t>(digest.sum);
 }
 
 // A retryable statement touches one document at most, so its counts are flags.
@@ -132,11 +145,25 @@ void Remember(Draft& draft, const Retry& retry, size_t first,
   Stage(draft, retry, first, std::nullopt, results);
 }
 
+Digest DigestOf(const Request& request, Operation& operation) {
+  const uint64_t kind = 2 * static_cast<uint64_t>(request.verb) + (request.ordered ? 1 : 0);
+  Digest digest{Checksum(request.let.bytes(), Checksum(request.ns, kind))};
+  for (size_t total = 0; total < kDigestedBytes && digest.statements < request.statements.size();) {
+    const Statement& statement = request.statements[digest.statements++];
+    const size_t before = total;
+    for (const std::string_view part : PartsOf(statement)) total += part.size();
+    operation.Tick(static_cast<int64_t>(total / kDigestedPerTick - before / kDigestedPerTick));
+    digest.sum = Add(digest.sum, statement);
+  }
+  return digest;
+}
+
 std::optional<std::vector<StatementResult>> Recall(Draft& draft, const Request& request,
-                                                   size_t first) {
+                                                   Digest digest, size_t first) {
   std::optional<Record> record = Find(draft, *request.retry, first);
   if (!record) return std::nullopt;
-  if (record->checksum && record->checksum != ChecksumOf(request, first, record->results.size())) {
+  if (record->checksum &&
+      record->checksum != ChecksumOf(request, digest, first, record->results.size())) {
     Fail(Code::kConflictingOperationInProgress,
          "another write of this session has txnNumber {}: await each before you send the next",
          request.retry->txn_number);
@@ -144,11 +171,11 @@ std::optional<std::vector<StatementResult>> Recall(Draft& draft, const Request& 
   return std::move(record->results);
 }
 
-void Remember(Draft& draft, const Request& request, size_t first,
+void Remember(Draft& draft, const Request& request, Digest digest, size_t first,
               std::span<const StatementResult> results) {
   std::optional<uint32_t> checksum;
   if (draft.basis().set_version >= kSetVersion6)
-    checksum = ChecksumOf(request, first, results.size());
+    checksum = ChecksumOf(request, digest, first, results.size());
   Stage(draft, *request.retry, first, checksum, results);
 }
 

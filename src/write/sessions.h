@@ -22,11 +22,18 @@ std::optional<std::vector<StatementResult>> Recall(Draft& draft, const Retry& re
 void Remember(Draft& draft, const Retry& retry, size_t first,
               std::span<const StatementResult> results);
 
+// What tells a request from another that was given its number.
+struct Digest {
+  uint64_t sum = 0;
+  size_t statements = 0;  // That it covers: all, unless they take tens of MB.
+};
+Digest DigestOf(const Request& request, Operation& operation);
+
 // The same for a request that has a Retry. Recall also throws kConflictingOperationInProgress if
-// other statements ran under its number.
+// another request ran under its number.
 std::optional<std::vector<StatementResult>> Recall(Draft& draft, const Request& request,
-                                                   size_t first);
-void Remember(Draft& draft, const Request& request, size_t first,
+                                                   Digest digest, size_t first);
+void Remember(Draft& draft, const Request& request, Digest digest, size_t first,
               std::span<const StatementResult> results);
 
 // Stages the record that a transaction has begun, so that no leader begins its number again.

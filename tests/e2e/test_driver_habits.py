@@ -122,3 +122,26 @@ def test_a_write_with_other_variables_is_not_taken_for_a_retry(lone):
     delete = {"delete": "variables", "deletes": deletes} | number
     assert ask(lone, delete | {"let": {"id": 1}})["n"] == 1
     assert ask(lone, delete | {"let": {"id": 2}}).get("code") == 117
+
+
+STEP = {"q": {"_id": 1}, "u": {"$inc": {"n": 1}}}
+UPDATE = {"update": "alike", "updates": [STEP]}
+MODIFY = {"findAndModify": "alike", "query": STEP["q"], "update": STEP["u"], "fields": {"n": 1}}
+
+
+@pytest.mark.parametrize(
+    ("write", "difference"),
+    [
+        (MODIFY, {"fields": {"n": 0}}),
+        (MODIFY, {"hint": "_id_"}),
+        (UPDATE, {"ordered": False}),
+        (UPDATE, {"updates": [STEP, STEP]}),
+    ],
+)
+def test_a_write_that_differs_in_any_part_is_not_taken_for_a_retry(lone, write, difference):
+    lone.client.test.alike.replace_one({"_id": 1}, {}, upsert=True)
+    number = {"lsid": RawTransaction().fields["lsid"], "txnNumber": Int64(1)}
+    assert ask(lone, write | number)["ok"]
+    assert ask(lone, write | difference | number).get("code") == 117
+    assert ask(lone, write | number)["ok"]
+    assert lone.client.test.alike.find_one()["n"] == 1
