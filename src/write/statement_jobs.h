@@ -69,7 +69,7 @@ class StatementJobs {
   Term resumed_ = 0;  // The term whose unfinished statements are all in `entries_`.
 };
 
-// Their entries of listJobs, on any member. With `all`, those that ended in the last hour too.
+// Their entries of listJobs, on any member. With `all`, the ended ones that are kept too.
 std::vector<bson::Document> ListStatementJobs(const store::Snapshot& snapshot, bool all);
 
 }  // namespace underway::write

@@ -35,6 +35,7 @@ void Fields(StatementProgress& p, auto&& field) {
   field("started", p.started_ms);
   field("finished", p.finished_ms);
   field("error", p.error);
+  field("followsForgotten", p.follows_forgotten);
 }
 
 namespace {
@@ -54,6 +55,17 @@ std::string KeyOf(std::string_view tag, int64_t id) {
 template <class T>
 T Decode(std::string_view record) {
   return bson::DecodeRecord<T>(BodyOfRecord(record), kVersion, "a large statement's record");
+}
+
+// The oldest one that it keeps says so, and no running one is touched: its job writes its record.
+void ForgetOldest(Draft& draft, size_t kept) {
+  std::vector<StatementProgress> ended = ListStatements(*draft.basis().snapshot);
+  std::erase_if(ended, [](const StatementProgress& each) { return !each.finished_ms; });
+  if (ended.size() <= kept) return;
+  const size_t oldest = ended.size() - kept;
+  for (size_t i = 0; i < oldest; ++i) draft.StageSession(KeyOf(kProgressTag, ended[i].id), "");
+  ended[oldest].follows_forgotten = true;
+  StageProgress(draft, ended[oldest]);
 }
 
 }  // namespace
@@ -97,7 +109,9 @@ uint64_t StatementDigest(const Statement& statement, bson::View let) {
   return digest;
 }
 
-void StageStart(Draft& draft, const StatementDefinition& definition, StatementProgress& progress) {
+void StageStart(Draft& draft, const StatementDefinition& definition, StatementProgress& progress,
+                size_t kept) {
+  ForgetOldest(draft, kept);
   progress.id =
       kFirstStatementJob + static_cast<int64_t>(draft.basis().snapshot->position().number());
   while (draft.GetSession(KeyOf(kProgressTag, progress.id))) ++progress.id;
@@ -106,11 +120,13 @@ void StageStart(Draft& draft, const StatementDefinition& definition, StatementPr
   StageProgress(draft, progress);
 }
 
-void StageProgress(Draft& draft, const StatementProgress& progress) {
-  if (progress.finished_ms) draft.StageSession(KeyOf(kDefinitionTag, progress.id), "");
-  const Position age = progress.finished_ms ? draft.basis().snapshot->position() : kNeverExpires;
+void StageProgress(Draft& draft, StatementProgress progress) {
+  if (progress.finished_ms) {
+    draft.StageSession(KeyOf(kDefinitionTag, progress.id), "");
+    progress.range = {};
+  }
   draft.StageSession(KeyOf(kProgressTag, progress.id),
-                     MakeRecord(age, bson::EncodeRecord(progress, kVersion).bytes()));
+                     MakeRecord(kNeverExpires, bson::EncodeRecord(progress, kVersion).bytes()));
 }
 
 StatementDefinition ReadDefinition(const store::Snapshot& snapshot, int64_t id) {
@@ -143,6 +159,7 @@ bson::Document DescribeStatement(const StatementProgress& progress) {
   out.Add("docsMatched", progress.matched).Add("docsChanged", progress.changed());
   out.Add("docsRedone", int64_t{0}).Add("resumes", progress.resumes);
   if (progress.finished_ms) out.Add("finished", bson::Date{*progress.finished_ms});
+  if (progress.follows_forgotten) out.Add("earlierJobsForgotten", true);
   if (progress.error) {
     out.Add("error", progress.error->what());
     out.Add("code", static_cast<int32_t>(progress.error->code()));

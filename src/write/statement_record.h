@@ -18,6 +18,8 @@ namespace underway::write {
 
 // Their ids begin here, far above those of the catalog's jobs.
 inline constexpr int64_t kFirstStatementJob = 1'000'000'000;
+// A client learns from the list whether its statement ran, so time alone removes none.
+inline constexpr size_t kKeptStatements = 1000;
 
 // A multi statement that owns its bytes, and means the same on any member at any time.
 struct StatementDefinition {
@@ -53,7 +55,8 @@ struct StatementProgress {
   int64_t resumes_in_vain = 0;  // Since a document was last visited.
   int64_t started_ms = 0;
   std::optional<int64_t> finished_ms;
-  std::optional<Error> error;  // Why it stopped early.
+  std::optional<Error> error;      // Why it stopped early.
+  bool follows_forgotten = false;  // Statements that began before it are no longer kept.
 
   int64_t changed() const { return verb == Verb::kDelete ? matched : modified; }
 };
@@ -61,15 +64,16 @@ struct StatementProgress {
 // Equal for a statement that is sent again.
 uint64_t StatementDigest(const Statement& statement, bson::View let);
 
-// Gives `progress` an unused id, and stages both.
-void StageStart(Draft& draft, const StatementDefinition& definition, StatementProgress& progress);
-// A finished statement loses its definition, and its progress expires as a session's records do.
-void StageProgress(Draft& draft, const StatementProgress& progress);
+// Gives `progress` an unused id, and stages both. Forgets ended statements past the last `kept`.
+void StageStart(Draft& draft, const StatementDefinition& definition, StatementProgress& progress,
+                size_t kept = kKeptStatements);
+// A finished statement loses its definition and its range.
+void StageProgress(Draft& draft, StatementProgress progress);
 
 // Of a statement that is known to be running.
 StatementDefinition ReadDefinition(const store::Snapshot& snapshot, int64_t id);
 
-// The running statements, and those that ended within about an hour.
+// The running statements, and the ended ones that are kept, oldest first.
 std::vector<StatementProgress> ListStatements(const store::Snapshot& snapshot);
 
 // An entry of listJobs.

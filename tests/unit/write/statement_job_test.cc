@@ -75,6 +75,24 @@ TEST_F(StatementJobTest, ProgressClearsTheCountEvenIfTheHintedIndexHasGone) {
   EXPECT_EQ(Count("{'n': 1}"), 10);
 }
 
+TEST_F(StatementJobTest, AnEndedOneOutlivesSessionsAndIsNeverForgottenInSilence) {
+  InsertRange(0, kAtomicDocuments + 1);
+  for (int i = 0; i < 3; ++i) Change("{}", "{'$inc': {'n': 1}}", /*may_run_as_job=*/true);
+  ForgetSessions(services_.sequencer, term(), member_.replica().applied() + 1);
+  InsertRange(-1, 0);
+  const std::vector<StatementProgress> before = ListStatements(*member_.store().Current());
+  ASSERT_EQ(before.size(), 3);
+  EXPECT_FALSE(before[0].follows_forgotten);
+
+  Draft draft(services_.sequencer, term(), kNs);
+  StatementProgress next{.ns = kNs};
+  StageStart(draft, {}, next, /*kept=*/2);
+  draft.Submit();
+  InsertRange(-2, -1);
+  EXPECT_EQ(Stored().id, before[1].id);
+  EXPECT_FALSE(DescribeStatement(Stored())["earlierJobsForgotten"].missing());
+}
+
 class OldSetTest : public LoneWriterTest {
  protected:
   OldSetTest() : LoneWriterTest(effect::kPiecesVersion) {}
