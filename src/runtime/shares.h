@@ -16,7 +16,9 @@ class Shares {
   void Resize(const std::string& user, size_t from, size_t to) {
     if (from == to) return;
     total_ += to - from;
-    if ((held_[user] += to - from) == 0) held_.erase(user);
+    size_t& held = held_[user];
+    held += to - from;
+    if (held == 0) held_.erase(user);
   }
 
   size_t total() const { return total_; }

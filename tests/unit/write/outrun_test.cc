@@ -77,7 +77,7 @@ TEST_F(OutrunTest, ALargeCommitEnds) {
   for (int attempt = 0; attempt < 20 && !position; ++attempt) {
     const std::jthread others([this] { Outrun(), Outrun(); });
     try {
-      position = transaction.Commit({"session", 1}, operation);
+      position = transaction.Commit({"session", 1}, nullptr, operation);
     } catch (const Wait&) {
       continue;
     }
