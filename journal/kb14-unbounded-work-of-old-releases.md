@@ -1,12 +1,17 @@
-# KB14: work that earlier releases left unbounded (open)
+# KB14: work that earlier releases left unbounded (partly open)
 
 **Found by** the project itself: see [bounded work](bounded-work.md) and [the review](review.md).
 
-**How it shows.** In a format 2 copy that the first release made, one insert with a cluster value of 100 KB and 3,000 tags took a member from
-50 to 660 MiB. An oversized insert in a 0.3.1 log is applied whole.
+**A format 2 copy of the first release.** One insert with a cluster value of 100 KB and 3,000 tags took a member from 50 to 660 MiB. The
+leader counted a cluster key as 1,024 bytes at most, but such a copy has no limit, and the catalog does not say who has one. It now
+takes the limit from its own copy, and refuses that insert. This misses a set whose leader built its copy from the log under a later
+release, while a follower still has the first release's.
 
-**Cause.** The leader counts a cluster key as 1,024 bytes at most, but such a copy has no limit, and the catalog does not say who has one.
+**A legal `insertMany` of 3.5 MB.** It once took 2 GB. The same 48 documents now take a member to 761 MiB (one run, default settings),
+within what the manual states. Nothing was changed for it.
 
-**Fix.** None was tried. Migrating the collection makes a copy with the limit.
+**An oversized insert in a 0.3.1 log** is still applied whole.
 
-**Test.** `test_a_long_cluster_value_is_bounded_in_a_copy_of_the_first_release`, an expected failure.
+**Test.** `tests/e2e/test_write_memory.py`: `test_a_long_cluster_value_is_bounded_in_a_copy_of_the_first_release`.
+
+**Cost.** In such a copy, a document whose entries repeat a long cluster value past 64 MiB is refused until the collection is migrated.

@@ -12,10 +12,15 @@ the catalog as a whole.
 definitions as estimated once parsed. It adds a bound on the matching to a document's cost before it matches anything. The limits are not
 in the parser or the catalog, since apply must accept what earlier releases logged.
 
-**Not fixed.** Definitions and log entries that an earlier release accepted cost what they did. A document that is older than its partial
-indexes can still be deleted, and apply then matches it against up to 512 conditions.
+**What earlier releases accepted, and documents older than their indexes.** No refusal helps there, so the work itself had to shrink.
+A large document is now matched in one pass, whatever the number of conditions (`src/index/one_pass.cc`): all paths are followed as a
+tree, and each keeps the least and greatest value of each type, and the listed values that it met. Deleting an array of 400,000 under 500
+conditions had taken 17.9 s of processor time. Equal filters are parsed once, and those past the 256 MiB are parsed at each use
+(`src/index/partial_filter.h`). Skipping the filter for a delete was weighed: it would not help an old insert or a build, and would write
+tombstones for entries that never were.
 
-**Test.** `tests/e2e/test_index_budgets.py`.
+**Test.** `tests/e2e/test_index_budgets.py`, and `PartialFilterTest`, which compares the pass with the filter on random cases.
 
 **Cost.** Three new limits. A write under a partial index passes over the document's top fields once more, unless conditions times bytes
-is under 16 KiB. Each `createIndexes` that starts a build adds up all definitions.
+is under 16 KiB. Each `createIndexes` that starts a build adds up all definitions. A huge document still costs one pass for each index, as under indexes that are not partial. A write pays for
+parsing each filter that is past the budget.

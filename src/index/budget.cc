@@ -3,21 +3,8 @@
 namespace underway::index {
 namespace {
 
-// A filter of many short conditions grows 28 times when it is parsed.
-constexpr size_t kFilterGrowth = 32;
 // The rest of a definition is also in the key generator, and twice in a backup being made.
 constexpr size_t kOtherGrowth = 4;
-constexpr size_t kVisitedPerEntryByte = 4;
-constexpr size_t kBytesPerField = 8;
-// Less is not worth weighing against the limits of a statement.
-constexpr size_t kFreeVisitedBytes = 16 << 10;
-
-// A $in is one: it is searched.
-size_t CountConditions(const filter::Node& node) {
-  size_t count = node.has_path() ? 1 : 0;
-  for (const filter::Node& child : node.children) count += CountConditions(child);
-  return count;
-}
 
 size_t MemoryOf(const catalog::IndexSpec& spec) {
   return (spec.partial_filter ? spec.partial_filter->bytes().size() * kFilterGrowth : 0) +
@@ -51,21 +38,10 @@ void CheckBudgets(const catalog::Catalog& catalog, std::string_view ns) {
   }
 }
 
-MatchCost::MatchCost(const filter::Filter& filter) : conditions_(CountConditions(filter.root())) {
-  filter.AddFields(fields_);
-}
-
-// Each condition looks for its field, and may then visit all that is nested in it.
-size_t MatchCost::Of(bson::View document) const {
-  if (conditions_ * document.bytes().size() <= kFreeVisitedBytes) return 0;
-  size_t visited = 0;
-  for (const auto& [name, value] : document) {
-    visited += kBytesPerField + name.size();
-    const bool nested = value.is(bson::Type::kArray) || value.is(bson::Type::kDocument);
-    if (nested && fields_.names.contains(name)) visited += value.bytes().size();
-  }
-  visited *= conditions_;
-  return visited <= kFreeVisitedBytes ? 0 : visited / kVisitedPerEntryByte;
+size_t CountConditions(const filter::Node& node) {
+  size_t count = node.has_path() ? 1 : 0;
+  for (const filter::Node& child : node.children) count += CountConditions(child);
+  return count;
 }
 
 }  // namespace underway::index

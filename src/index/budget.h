@@ -7,7 +7,6 @@
 #include <string_view>
 
 #include "catalog/catalog.h"
-#include "expr/field_set.h"
 #include "filter/filter.h"
 
 namespace underway::index {
@@ -16,22 +15,14 @@ namespace underway::index {
 inline constexpr size_t kMaxPartialConditions = 512;
 // Of all definitions, as estimated once parsed.
 inline constexpr size_t kMaxDefinitionsBytes = size_t{256} << 20;
+// A filter of many short conditions grows 28 times when it is parsed.
+inline constexpr size_t kFilterGrowth = 32;
 
 // Throws Code::kCannotCreateIndex if the catalog, or the collection that has just gained an index,
 // is past one of those.
 void CheckBudgets(const catalog::Catalog& catalog, std::string_view ns);
 
-// Bounds the work of matching documents against a partial filter, without doing it.
-class MatchCost {
- public:
-  explicit MatchCost(const filter::Filter& filter);
-
-  // As bytes of index entries that take as long to apply.
-  size_t Of(bson::View document) const;
-
- private:
-  size_t conditions_;
-  expr::FieldSet fields_;
-};
+// A $in is one: it is searched.
+size_t CountConditions(const filter::Node& node);
 
 }  // namespace underway::index

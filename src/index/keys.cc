@@ -38,13 +38,6 @@ KeyField ParseField(const bson::Element& element) {
   return field;
 }
 
-// A request's limits must not cut the keys of a document short.
-bool MatchesWithoutLimits(const filter::Filter& filter, bson::View document) {
-  Operation unlimited;
-  const Operation::Scope scope(unlimited);
-  return filter.Matches(document);
-}
-
 bool AllMissing(std::span<const Slot> slots) {
   return std::ranges::all_of(slots, [](const Slot& slot) { return slot.value.missing(); });
 }
@@ -125,12 +118,7 @@ KeyGenerator::KeyGenerator(bson::View pattern)
 KeyGenerator::KeyGenerator(const catalog::IndexSpec& spec) : KeyGenerator(spec.key.view()) {
   least_only_ = false;
   sparse_ = spec.sparse;
-  if (spec.partial_filter) {
-    partial_spec_ = std::make_shared<const bson::Document>(*spec.partial_filter);
-    partial_ = filter::Filter::Parse(*partial_spec_);
-    partial_.AddFields(read_);
-    partial_.AddFields(filtered_);
-  }
+  if (spec.partial_filter) partial_ = PartialFilter::For(*spec.partial_filter);
   for (const KeyField& field : fields_) read_.AddPath(field.path);
 }
 
@@ -142,11 +130,15 @@ size_t Keys::bytes() const {
 
 bool KeyGenerator::KeepsKeys(bson::View before, bson::View after) const {
   CHECK(!least_only_);
-  if (after.bytes().size() < kLeastComparedBytes || read_.whole_document) return false;
+  if (after.bytes().size() < kLeastComparedBytes || (partial_ && partial_->fields().whole_document))
+    return false;
+  const auto filtered = [this](std::string_view name) {
+    return partial_ && partial_->fields().names.contains(name);
+  };
   const auto read = [&](bson::View document) {
     absl::InlinedVector<bson::Element, 4> fields;
     for (const bson::Element& field : document) {
-      if (read_.names.contains(field.name)) fields.push_back(field);
+      if (read_.names.contains(field.name) || filtered(field.name)) fields.push_back(field);
     }
     return fields;
   };
@@ -157,7 +149,7 @@ bool KeyGenerator::KeepsKeys(bson::View before, bson::View after) const {
       return field.head != a.name ||
              (!field.positional && SameAlong(a.value, b.value, filter::SplitPath(field.path).rest));
     };
-    return !filtered_.names.contains(a.name) && std::ranges::all_of(fields_, keeps);
+    return !filtered(a.name) && std::ranges::all_of(fields_, keeps);
   };
   return std::ranges::equal(read(before), read(after), same);
 }
@@ -282,7 +274,7 @@ bool KeyGenerator::Generate(bson::View document, Keys& out, const Limits& limits
   out.multikey_ = 0;
   out.unindexable_ = Unindexable::kNo;
   out.fits_only_as_distinct_ = false;
-  if (partial_spec_ && !MatchesWithoutLimits(partial_, document)) return true;
+  if (partial_ && !partial_->Matches(document)) return true;
   if (FindHeads(document, out.slots_) || dotted_) return Expand(out, limits);
   Emit(out.slots_, out);
   if (!least_only_) WriteHint(out.slots_, out.hint_);

@@ -22,7 +22,7 @@
 #include "base/short_bytes.h"
 #include "bson/value.h"
 #include "catalog/catalog.h"
-#include "filter/filter.h"
+#include "index/partial_filter.h"
 
 namespace underway::index {
 
@@ -129,7 +129,7 @@ class KeyGenerator {
   bool dotted() const { return dotted_; }
   bool sparse() const { return sparse_; }
   // Null unless the index is partial.
-  const filter::Filter* partial() const { return partial_spec_ ? &partial_ : nullptr; }
+  const PartialFilter* partial() const { return partial_.get(); }
 
  private:
   bool FindHeads(bson::View document, std::vector<Slot>& slots) const;
@@ -140,11 +140,9 @@ class KeyGenerator {
   Unindexable EmitLeast(ArrayExpansion& expansion, Keys& out) const;
 
   std::shared_ptr<const bson::Document> pattern_;
-  std::shared_ptr<const bson::Document> partial_spec_;
   std::vector<KeyField> fields_;
-  filter::Filter partial_;
-  expr::FieldSet read_;
-  expr::FieldSet filtered_;  // Those of them that `partial_` reads.
+  std::shared_ptr<const PartialFilter> partial_;
+  expr::FieldSet read_;  // By `fields_`.
   bool sparse_ = false;
   bool dotted_ = false;
   bool least_only_ = true;

@@ -15,6 +15,7 @@
 #include "expr/path.h"
 #include "filter/filter.h"
 #include "filter/path.h"
+#include "index/one_pass.h"
 
 namespace underway::index {
 namespace {
@@ -79,10 +80,7 @@ void CheckKeyPattern(bson::View pattern) {
 
 // Membership must be cheap to decide, never fail, and depend on the document alone.
 void CheckPartialFilter(const filter::Node& node) {
-  const bool plain_in = node.op == Op::kIn && node.compiled->patterns.empty();
-  const bool comparison = node.op >= Op::kEq && node.op <= Op::kGte;
-  if (!plain_in && !comparison && node.op != Op::kAnd && node.op != Op::kOr &&
-      node.op != Op::kExists && node.op != Op::kType) {
+  if (!IsPartialOperator(node)) {
     Fail(Code::kCannotCreateIndex,
          "a partialFilterExpression may use only $eq, $gt, $gte, $lt, $lte, $in, $type, "
          "{{$exists: true}}, $and and $or");

@@ -22,7 +22,7 @@ std::optional<std::vector<std::string>> Targets::Paths() const {
     const index::KeyGenerator* generator = function->generator();
     if (generator == nullptr) return std::nullopt;
     for (const index::KeyField& field : generator->fields()) paths.emplace_back(field.path);
-    if (generator->partial() != nullptr) AddPaths(generator->partial()->root(), others);
+    if (generator->partial() != nullptr) AddPaths(generator->partial()->Parsed()->root(), others);
   }
   if (new_copy) others.emplace_back("_id");
   if (new_copy && new_copy->format.version == 2) others.push_back(new_copy->format.cluster_by);

@@ -58,7 +58,7 @@ class EntryMaker {
     size_t bytes = 0;
     for (Slot& slot : slots_) {
       if (slot.plain) {
-        const filter::Filter* partial = slot.function.generator()->partial();
+        const index::PartialFilter* partial = slot.function.generator()->partial();
         if (partial != nullptr && !partial->Matches(scan.document())) continue;
         if (plain && MakePlain(slot, scan.key(), sink)) continue;
         if (scan.group() &&

@@ -286,8 +286,8 @@ std::optional<Candidate> Fit(const Table& table, const Goal& goal, bool forced,
     for (size_t i = 1; i < table.fields().size(); ++i) binder.Bind(i);
   }
   if (usable && table.index() != nullptr) {
-    const filter::Filter* partial = table.index()->generator->partial();
-    if (partial != nullptr) usable = binder.BindPartial(partial->root());
+    const index::PartialFilter* partial = table.index()->generator->partial();
+    if (partial != nullptr) usable = binder.BindPartial(partial->Parsed()->root());
     if (IsSparse(table)) usable = binder.BindSparse();
   }
   if (usable) {

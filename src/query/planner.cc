@@ -45,7 +45,8 @@ std::span<const index::KeyField> NarrowedFields(const Candidate& scan) {
 // One conjunct, such as an $expr, an $elemMatch or a $or, can narrow two scans by different fields.
 bool NarrowsEveryFieldOf(const Candidate& better, const Candidate& other) {
   const store::IndexView* index = better.table.index();
-  const filter::Filter* partial = index != nullptr ? index->generator->partial() : nullptr;
+  const index::PartialFilter* spec = index != nullptr ? index->generator->partial() : nullptr;
+  const auto partial = spec != nullptr ? spec->Parsed() : nullptr;
   const auto narrows = [&](std::string_view path) {
     return std::ranges::count(NarrowedFields(better), path, &index::KeyField::path) != 0 ||
            (partial != nullptr &&

@@ -43,18 +43,15 @@ bool Rule::Holds(bson::View document, std::string_view key) const {
   return Contains(keys, key);
 }
 
-Rules::Rules(std::shared_ptr<const catalog::Collection> collection, const catalog::Format* earlier)
+Rules::Rules(std::shared_ptr<const catalog::Collection> collection, const catalog::Format* earlier,
+             uint32_t max_cluster_bytes)
     : collection_(std::move(collection)),
-      copy_{.format = collection_->format, .max_cluster_bytes = store::kMaxClusterBytes} {
-  if (earlier != nullptr)
-    earlier_ = {.format = *earlier, .max_cluster_bytes = store::kMaxClusterBytes};
+      copy_{.format = collection_->format, .max_cluster_bytes = max_cluster_bytes} {
+  if (earlier != nullptr) earlier_ = {.format = *earlier, .max_cluster_bytes = max_cluster_bytes};
   const auto add = [this](const catalog::Index& index) {
     rules_.push_back({&index, index::KeyGenerator(index.spec)});
     for (const bson::Element& field : index.spec.key.view()) keyed_.AddPath(field.name);
-    if (const filter::Filter* partial = rules_.back().generator.partial()) {
-      partial->AddFields(keyed_);
-      rules_.back().match_cost.emplace(*partial);
-    }
+    if (const auto* partial = rules_.back().generator.partial()) keyed_.Add(partial->fields());
   };
   std::ranges::for_each(collection_->indexes, add);
   std::ranges::for_each(collection_->retired, add);  // Some member may still maintain them.
@@ -107,9 +104,9 @@ Rules::Checked Rules::Check(std::optional<bson::View> old,
   size_t unchanged_bytes = 0;
   for (const Rule& rule : rules_) {
     if (place.stays && rule.generator.KeepsKeys(*old, *document)) continue;
-    if (rule.match_cost) {
-      if (old) old_bytes += rule.match_cost->Of(*old);
-      if (document) new_bytes += rule.match_cost->Of(*document);
+    if (const index::PartialFilter* partial = rule.generator.partial()) {
+      if (old) old_bytes += partial->CostOf(*old);
+      if (document) new_bytes += partial->CostOf(*document);
       if (document && std::max(old_bytes, new_bytes) > store::kMaxEntryBytes) {
         FailTooCostly(new_bytes < old_bytes);
       }

@@ -8,7 +8,6 @@
 
 #include "catalog/catalog.h"
 #include "expr/field_set.h"
-#include "index/budget.h"
 #include "index/keys.h"
 #include "store/target.h"
 
@@ -17,7 +16,6 @@ namespace underway::write {
 struct Rule {
   const catalog::Index* index;
   index::KeyGenerator generator;
-  std::optional<index::MatchCost> match_cost;  // Of a partial index.
 
   bool Holds(bson::View document, std::string_view key) const;
 };
@@ -30,8 +28,10 @@ struct Claim {
 
 class Rules {
  public:
-  // `earlier` is a clustered format that some member may still keep the collection in.
-  Rules(std::shared_ptr<const catalog::Collection> collection, const catalog::Format* earlier);
+  // `earlier` is a clustered format that some member may still keep the collection in. See
+  // store::Copy for `max_cluster_bytes`.
+  Rules(std::shared_ptr<const catalog::Collection> collection, const catalog::Format* earlier,
+        uint32_t max_cluster_bytes = store::kMaxClusterBytes);
 
   struct Checked {
     // Keys that the old document had are not claims, so a duplicate from before Enforce blocks no

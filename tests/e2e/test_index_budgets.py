@@ -1,5 +1,8 @@
 """Index definitions cannot take every member's memory, or stop apply."""
 
+import os
+from pathlib import Path
+
 import pytest
 from pymongo.errors import OperationFailure, WriteError
 
@@ -36,3 +39,24 @@ def test_a_set_has_a_limit_on_all_its_definitions(make_set):
     assert create("third").get("code") == 67 and "third" not in db.list_collection_names()
     db.first.drop()
     assert create("third")["ok"]
+
+
+def cpu_seconds(member):
+    fields = Path(f"/proc/{member.process.pid}/stat").read_text().rpartition(")")[2].split()
+    return (int(fields[11]) + int(fields[12])) / os.sysconf("SC_CLK_TCK")
+
+
+def test_a_document_that_is_older_than_a_partial_index_is_matched_in_one_pass(make_set):
+    member = make_set(1).leader()
+
+    def cost_of_deleting(conditions):
+        collection = member.client.shop[f"c{conditions}"]
+        collection.insert_one({"_id": 1, "a": [{"b": 1}] * 200_000})
+        wanted = [{f"a.b{i if i % 2 else ''}": {"$gt": i + 1}} for i in range(conditions)]
+        collection.create_index("k", partialFilterExpression={"$or": wanted})
+        before = cpu_seconds(member)
+        assert collection.delete_one({"_id": 1}).deleted_count == 1
+        return cpu_seconds(member) - before
+
+    # Processor time, so a loaded machine changes little. Tried in turn they took 170 times as long.
+    assert cost_of_deleting(500) < 1 + 10 * cost_of_deleting(3)

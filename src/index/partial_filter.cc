@@ -1,0 +1,104 @@
+#include "index/partial_filter.h"
+
+#include <absl/container/flat_hash_map.h>
+
+#include <atomic>
+#include <mutex>
+
+#include "base/coding.h"
+#include "base/operation.h"
+#include "index/budget.h"
+#include "index/one_pass.h"
+
+namespace underway::index {
+namespace {
+
+constexpr size_t kVisitedPerEntryByte = 4;
+constexpr size_t kBytesPerField = 8;
+// Less is not worth weighing against the limits of a statement.
+constexpr size_t kFreeVisitedBytes = 16 << 10;
+// With less of either, trying each condition in turn is as quick as one pass for all.
+constexpr size_t kOnePassConditions = 4;
+constexpr size_t kOnePassVisitedBytes = 4 << 20;
+// Parsed, it takes about as much as the rest of its index.
+constexpr size_t kAlwaysKeptBytes = 256;
+
+std::atomic<size_t> kept_bytes = 0;
+
+}  // namespace
+
+std::shared_ptr<const PartialFilter> PartialFilter::For(bson::View spec) {
+  static std::mutex mutex;
+  static absl::flat_hash_map<uint64_t, std::weak_ptr<const PartialFilter>> known;
+  static size_t swept_at = 0;
+  const std::lock_guard lock(mutex);
+  if (known.size() > 2 * swept_at) {
+    absl::erase_if(known, [](const auto& item) { return item.second.expired(); });
+    swept_at = known.size();
+  }
+  std::weak_ptr<const PartialFilter>& place = known[Checksum(spec.bytes())];
+  std::shared_ptr<const PartialFilter> filter = place.lock();
+  if (!filter || filter->spec_.bytes() != spec.bytes()) {
+    place = filter = std::make_shared<const PartialFilter>(spec);
+  }
+  return filter;
+}
+
+PartialFilter::PartialFilter(bson::View spec) : spec_(spec) {
+  std::shared_ptr<const filter::Filter> parsed = Parsed();
+  conditions_ = CountConditions(parsed->root());
+  const size_t bytes = spec.bytes().size();
+  if (bytes > kAlwaysKeptBytes && (kept_bytes + bytes) * kFilterGrowth > kMaxDefinitionsBytes) {
+    fields_.whole_document = true;
+    return;
+  }
+  kept_bytes += bytes;
+  kept_ = std::move(parsed);
+  kept_->AddFields(fields_);
+}
+
+PartialFilter::~PartialFilter() {
+  if (kept_) kept_bytes -= spec_.bytes().size();
+}
+
+std::shared_ptr<const filter::Filter> PartialFilter::Parsed() const {
+  if (kept_) return kept_;
+  Operation unlimited;
+  const Operation::Scope scope(unlimited);
+  return std::make_shared<const filter::Filter>(filter::Filter::Parse(spec_));
+}
+
+bool PartialFilter::Matches(bson::View document) const {
+  const std::shared_ptr<const filter::Filter> parsed = kept_ ? nullptr : Parsed();
+  const filter::Filter& filter = kept_ ? *kept_ : *parsed;
+  if (conditions_ >= kOnePassConditions &&
+      conditions_ * document.bytes().size() > kOnePassVisitedBytes &&
+      BytesVisited(document) > kOnePassVisitedBytes) {
+    return MatchesInOnePass(filter.root(), document);
+  }
+  Operation unlimited;
+  const Operation::Scope scope(unlimited);
+  return filter.Matches(document);
+}
+
+size_t PartialFilter::CostOf(bson::View document) const {
+  if (conditions_ * document.bytes().size() <= kFreeVisitedBytes) return 0;
+  const size_t visited = BytesVisited(document);
+  return visited <= kFreeVisitedBytes ? 0 : visited / kVisitedPerEntryByte;
+}
+
+// By conditions tried in turn: each looks for its field, and may then visit all that is nested in
+// it.
+size_t PartialFilter::BytesVisited(bson::View document) const {
+  size_t visited = 0;
+  for (const auto& [name, value] : document) {
+    visited += kBytesPerField + name.size();
+    const bool nested = value.is(bson::Type::kArray) || value.is(bson::Type::kDocument);
+    if (nested && (fields_.whole_document || fields_.names.contains(name))) {
+      visited += value.bytes().size();
+    }
+  }
+  return visited * conditions_;
+}
+
+}  // namespace underway::index
