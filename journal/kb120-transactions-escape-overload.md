@@ -8,6 +8,11 @@
 
 **Fix.** A transaction's statement asks too. Its refusal aborts the transaction, as a transient error.
 
-**Test.** `tests/e2e/test_transaction_life.py`: `test_its_long_writes_are_refused_for_overload`.
+That left a wait of 6 s: a pool always admits 128 requests, however long each takes, and ran them in order of arrival. Refusing sooner would
+have refused ordinary bursts. Clients now take turns in each pool, for reads too (`src/runtime/fair_queue.h`), so one waits for a thread to
+come free and not for another's queue.
 
-**Cost.** None.
+**Test.** `tests/e2e/test_fair_shares.py`: `test_a_long_request_does_not_wait_for_anothers_queue`.
+`tests/e2e/test_transaction_life.py`: `test_its_long_writes_are_refused_for_overload`.
+
+**Cost.** A lock and a few allocations for each request that leaves its network thread. Requests that are running are not preempted.

@@ -194,7 +194,9 @@ void Call::Enter(Pool& pool, Step step, bool brief) {
   const uint64_t wait = Park();
   pooled_ = true;
   op_.SetInline(brief);
-  pool.Post([self = shared_from_this(), wait, step = std::move(step)] { self->Work(wait, step); });
+  service_.turns().Post(
+      pool, client_id_,
+      [self = shared_from_this(), wait, step = std::move(step)] { self->Work(wait, step); });
 }
 
 void Call::CheckRoom(Pool& pool) const {
@@ -226,7 +228,8 @@ void Call::Work(uint64_t wait, const Step& step) {
     StartReply({});
     op_.SetInline(false);
     claimed_ = false;
-    return service_.query_pool().Post([self, wait, step] { self->Work(wait, step); });
+    return service_.turns().Post(service_.query_pool(), client_id_,
+                                 [self, wait, step] { self->Work(wait, step); });
   }
   loop_.Post([self, wait, error = std::move(error)] {
     CHECK(wait == self->wait_);

@@ -17,6 +17,7 @@
 #include "command/topology.h"
 #include "member/users.h"
 #include "query/sort.h"
+#include "runtime/fair_queue.h"
 #include "runtime/timer.h"
 #include "wire/server.h"
 
@@ -52,6 +53,8 @@ class Service {
   Cursors& cursors() { return cursors_; }
   CommitQuorums& commit_quorums() { return commit_quorums_; }
   // For checking large messages.
+  // Of requests, in any of the pools.
+  runtime::FairQueue& turns() { return turns_; }
   Pool& parse_pool() { return parse_pool_; }
   // For short reads that must wait for the disk.
   Pool& disk_pool() { return disk_pool_; }
@@ -85,6 +88,7 @@ class Service {
   mutable std::mutex clients_mutex_;
   std::unordered_set<Client*> clients_;
 
+  runtime::FairQueue turns_;
   Pool parse_pool_;
   Pool query_pool_;
   Pool check_pool_;

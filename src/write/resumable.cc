@@ -4,7 +4,7 @@ namespace underway::write {
 
 void Resumable::RunIn(Pool& pool, bool is_short) {
   operation_.SetInline(is_short);
-  pool.Post([self = shared_from_this()] { self->Run(); });
+  services_.turns.Post(pool, request_.client, [self = shared_from_this()] { self->Run(); });
 }
 
 void Resumable::Park(const Wait& wait) {

@@ -4,6 +4,7 @@
 #include <semaphore>
 
 #include "base/pool.h"
+#include "runtime/fair_queue.h"
 #include "runtime/timer.h"
 #include "write/changes.h"
 #include "write/options.h"
@@ -49,6 +50,7 @@ struct Services {
   std::atomic<uint64_t> ended = 0;
   Backlog backlog{1024, std::chrono::milliseconds(250)};
   std::binary_semaphore large_selection{1};
+  runtime::FairQueue turns;           // Of requests, in any of the pools.
   Pool large_pool{"write-large", 1};  // For changes in pieces.
   Pool disk{"write-disk", 16};        // For short work that must wait for the disk.
   Pool quick{"write", 2};             // For short work, which must not queue behind scans.

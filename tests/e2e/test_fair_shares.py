@@ -1,11 +1,13 @@
-"""A user who has taken all of something limited gives way to other users."""
+"""Whoever has taken all of something limited gives way to others."""
 
 import contextlib
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
+from harness import wait_until
 from locked_set import ROOT, key_flags
 from pymongo.errors import OperationFailure
+from raw_wire import Raw, ask, message
 from refusals import refused
 
 OVERLOAD, PLACES = 262, 10_000
@@ -72,3 +74,28 @@ def test_places_for_cursors(users):
     with refused(OVERLOAD):
         greedy.command(opening)
     assert len(list(kept)) == 2
+
+
+@pytest.mark.parametrize("verb", ["delete", "count"])
+def test_a_long_request_does_not_wait_for_anothers_queue(make_set, verb):
+    member = make_set(1, ["--threads", 2]).leader()
+    member.client.test.c.insert_many({"zero": 0} for _ in range(6))
+    zero = {"$reduce": {"input": {"$range": [0, 10**6]}, "initialValue": "$zero", "in": "$$value"}}
+    slow = {"$expr": {"$lt": [zero, 0]}}
+    body = {"delete": {"deletes": [{"q": slow, "limit": 1}]}, "count": {"query": slow}}[verb]
+    command = {verb: "c", **body}
+
+    def waiting():
+        return len(ask(member, {"currentOp": 1, f"command.{verb}": "c"}, "admin")["inprog"])
+
+    with contextlib.ExitStack() as stack:
+        flood = [stack.enter_context(Raw(member)) for _ in range(100)]
+        for connection in flood:
+            connection.send(message(command | {"$db": "test"}))
+        wait_until(lambda: waiting() > 60)
+        quiet = stack.enter_context(Raw(member))
+        quiet.command({"hello": 1, "client": {"application": {"name": "quiet"}}}, "admin")
+        before = waiting()
+        assert quiet.command(command)["n"] == 0
+        assert waiting() > before / 4
+    member.kill()  # Its queue is of no interest.
