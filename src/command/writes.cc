@@ -22,8 +22,6 @@ constexpr auto kWriteConcernSlice = std::chrono::milliseconds(100);
 // Parsing more statements would hold up the other connections of a network thread.
 constexpr size_t kMaxInlineStatements = 1000;
 constexpr size_t kMaxInlineQueryBytes = 16 << 10;
-// Past this much, a reply's write errors carry only their codes.
-constexpr size_t kMaxWriteErrorBytes = 1 << 20;
 
 bson::Value ToUpdate(const bson::Element& field) {
   if (!field.value.is(bson::Type::kArray)) ToDocument(field);
@@ -124,7 +122,7 @@ void Submit(Call& call, Verb verb, std::vector<write::Statement> statements, Des
 void AddWriteErrors(bson::Builder& reply, const Results& results) {
   const auto failed = [](const write::StatementResult& result) { return result.error.has_value(); };
   if (std::ranges::none_of(results, failed)) return;
-  const size_t full = reply.OpenArray("writeErrors").size() + kMaxWriteErrorBytes;
+  const size_t full = reply.OpenArray("writeErrors").size() + write::kMaxWriteErrorBytes;
   for (int32_t i = 0; i < std::ssize(results); ++i) {
     const std::optional<Error>& error = results[i].error;
     if (!error) continue;

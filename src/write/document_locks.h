@@ -7,7 +7,7 @@
 
 #include <absl/container/flat_hash_map.h>
 
-#include <deque>
+#include <list>
 #include <optional>
 #include <string>
 #include <vector>
@@ -37,7 +37,7 @@ class DocumentLocks {
  private:
   struct Lock {
     Holder holder;
-    std::deque<Owner> waiters;
+    std::list<Owner> waiters;
   };
   struct State {
     std::vector<std::string> held;

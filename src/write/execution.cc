@@ -12,6 +12,8 @@ namespace {
 
 constexpr size_t kBatchBytes = 256 << 10;
 constexpr size_t kBatchStatements = 512;
+// No message holds more, and no driver takes a larger reply.
+constexpr size_t kMaxUpsertedIdBytes = 48'000'000;
 constexpr int kOptimisticRounds = 3;
 // Of the edits that the commit of pieces carries itself.
 constexpr size_t kMaxCommitWeight = 4 << 20;
@@ -28,6 +30,8 @@ constexpr size_t kMaxWaitingLargeWrites = 64;
 thread_local std::vector<std::shared_ptr<Execution>> group;
 
 metrics::Counter conflicts("underway_write_conflicts_total", "Evaluations that had to be redone.");
+
+size_t BytesOf(const Error& error) { return std::strlen(error.what()) + error.details().size(); }
 
 }  // namespace
 
@@ -209,6 +213,9 @@ void Execution::AwaitRoom() {
 // Runs of statements that name their _id share an entry. One that needs a plan has its own.
 void Execution::Step() {
   AwaitRoom();
+  if (id_bytes_ > kMaxUpsertedIdBytes) {
+    Fail(Code::kBSONObjectTooLarge, "the _ids that the batch has upserted fill its reply");
+  }
   if (request_.retry && !digest_) digest_ = DigestOf(request_, operation_);
   auto owned =
       std::make_unique<Draft>(services_.sequencer, term_, request_.ns, request_.caller.get());
@@ -237,7 +244,7 @@ void Execution::Step() {
     std::optional<Error> error = services_.RefusalOf(request_.verb);
     if (!error) error = StatementErrorOf(evaluate);
     if (error) {
-      error_bytes += std::strlen(error->what()) + error->details().size();
+      error_bytes += BytesOf(*error);
       result = {.error = std::move(error)};
     }
     if (!result && results.empty()) {
@@ -298,6 +305,18 @@ bool Execution::Fills(size_t bytes, size_t statements) const {
          (Weight(bytes, statements) >= Pacer::kShortEntry && services_.small_requests.Recent());
 }
 
+void Execution::Keep(std::vector<StatementResult> results) {
+  for (const StatementResult& result : results) {
+    error_bytes_ += result.error ? BytesOf(*result.error) : 0;
+    id_bytes_ += result.upserted_id.value().bytes().size();
+  }
+  if (outcome_.results.empty()) {
+    outcome_.results = std::move(results);
+  } else {
+    std::ranges::move(results, std::back_inserter(outcome_.results));
+  }
+}
+
 bool Execution::TakeRemembered(Draft& draft) {
   if (!request_.retry) return false;
   auto results = Recall(draft, request_, *digest_, outcome_.results.size());
@@ -308,7 +327,7 @@ bool Execution::TakeRemembered(Draft& draft) {
   const Sequenced sequenced = draft.Submit();
   if (sequenced.verdict == Verdict::kAccepted) {
     outcome_.position = sequenced.position;
-    std::ranges::move(*results, std::back_inserter(outcome_.results));
+    Keep(std::move(*results));
   }
   return true;
 }
@@ -408,6 +427,10 @@ bool Execution::MayUsePieces() const {
 
 Verdict Execution::Submit(Draft& draft, std::vector<StatementResult> results, const Feed* feed,
                           bool may_use_pieces) {
+  for (StatementResult& result : results) {
+    if (result.error && error_bytes_ > kMaxWriteErrorBytes)
+      result.error.emplace(result.error->code(), "");
+  }
   if (request_.retry) Remember(draft, request_, *digest_, outcome_.results.size(), results);
   const bool logs = draft.has_effects();
   const size_t weight = draft.weight();
@@ -439,11 +462,7 @@ Verdict Execution::Submit(Draft& draft, std::vector<StatementResult> results, co
   lost_commits_ = 0;
   outcome_.logged |= logs;
   outcome_.position = sequenced.position;
-  if (outcome_.results.empty()) {
-    outcome_.results = std::move(results);
-  } else {
-    std::ranges::move(results, std::back_inserter(outcome_.results));
-  }
+  Keep(std::move(results));
   unpaced_weight_ += weight;
   if (!pacer_ && unpaced_weight_ >= Pacer::kShortEntry && !Finished())
     pacer_.emplace(services_.small_requests);

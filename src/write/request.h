@@ -40,6 +40,9 @@ struct Statement {
 // As a command's comment, which every driver can send, it sets Request::may_run_as_job.
 inline constexpr std::string_view kRunAsJob = "runAsJob";
 
+// Past this much, a request's write errors carry only their codes.
+inline constexpr size_t kMaxWriteErrorBytes = 1 << 20;
+
 // How long work may wait for its turn before it fails.
 inline constexpr Clock::duration kLongestWait = std::chrono::seconds(10);
 

@@ -73,6 +73,8 @@ void Transaction::Size::Add(const Versions& versions, int64_t times) {
   new_bytes += versions.after ? times * versions.after->bytes().size() : 0;
   written_bytes += times * versions.written_bytes;
   documents += times;
+  const Version either = versions.before ? ViewOf(versions.before) : ViewOf(versions.after);
+  key_bytes += either ? times * either->front().value.bytes().size() : 0;
   if (std::max(old_bytes, new_bytes) > kMaxBytes || written_bytes > kMaxWrittenBytes ||
       documents > kMaxDocuments) {
     FailTooLarge();

@@ -44,9 +44,17 @@ class Transaction {
   // must be tried again. Throws Wait, or kWriteConflict.
   std::optional<Position> Commit(const Retry& retry, const Caller* caller, Operation& operation);
 
-  size_t bytes() const { return size_.old_bytes + size_.new_bytes + branch_bytes_; }
+  // About its memory, with that of its locks.
+  size_t bytes() const {
+    return size_.old_bytes + size_.new_bytes + branch_bytes_ +
+           size_.documents * kDocumentOverheadBytes + size_.key_bytes * kKeyCopies;
+  }
 
  private:
+  // Of a document's places in `writes_`, in the branch and among the locks, each with its key.
+  static constexpr size_t kDocumentOverheadBytes = 600;
+  static constexpr size_t kKeyCopies = 4;
+
   // None is a document that does not exist.
   struct Versions {
     std::optional<bson::Document> before;  // In the snapshot.
@@ -61,6 +69,7 @@ class Transaction {
     size_t new_bytes = 0;
     size_t written_bytes = 0;
     size_t documents = 0;
+    size_t key_bytes = 0;
   };
   // What one statement would do. Here `before` is the document as the transaction sees it.
   struct Effects {
