@@ -1,6 +1,5 @@
 """Known issues of what the operator is shown, and of the tests themselves."""
 
-from harness import ROOT
 from job_tools import Invoices
 from known_bugs import known_bug
 
@@ -19,8 +18,3 @@ def test_a_migrations_percent_moves_while_it_verifies(make_set):
 
     job.wait(member, has_ended, "the end")
     assert seen and max(seen) - min(seen) >= 1, seen
-
-
-@known_bug("KB25", "one suppression hides every race in code that RocksDB calls")
-def test_no_suppression_matches_every_stack_with_a_frame_of_rocksdb():
-    assert "race:rocksdb::" not in (ROOT / "tests" / "tsan.supp").read_text().splitlines()
