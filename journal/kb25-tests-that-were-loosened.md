@@ -2,15 +2,25 @@
 
 **Found by** a model-run reading of the project's history.
 
-**How it showed.** Seven tests had been made less strict, most after they had failed. One suppression also hides every race in code that
+**How it showed.** Seven tests had been made less strict, most after they had failed. One suppression also hid every race in code that
 RocksDB calls.
 
 **Cause.** Each was changed in place of the system, or to save time.
 
-**Fix.** In part. Drops of another collection run again during a build and a migration. The column tests have their 60 seeds and rounds
-back, with the bound of 50 times the ids and the exact count of column files; under sanitizers they stay shorter. Not yet put back: the
-fault suite's three allowances, the racing renewal in the test of expiry, and the suppression.
+**Fix.**
 
-**Test.** The tests themselves. `test_no_suppression_matches_every_stack_with_a_frame_of_rocksdb` is expected to fail.
+- Drops of another collection run again during a build and a migration.
+- The column tests have their 60 seeds and rounds back, with the bound of 50 times the ids and the exact count of column files. Under
+  sanitizers they stay shorter.
+- The fault suite no longer lifts its rate limit near a job's deadline.
+- A full disk excuses only work that the member counts as redone, and no figure may fall. A migration's second pass is allowed only after
+  the index that needs it was ordered.
+- The test of expiry counts only renewals within the batch that is deleted next, and goes on until one has won.
+- `tests/tsan.supp` hides RocksDB's own accesses, its destructors and the memory of its memtables. The reports that the wider rule had
+  hidden were all of those kinds: each was ordered by a count or a spin lock inside the library, which is not instrumented. None was a
+  race in Underway's code. The memtable's tree is checked for races only in `EntryTreeTest`.
+
+**Test.** The tests themselves, and `test_a_full_disk_excuses_only_work_that_was_given_up` and
+`test_an_index_ordered_later_does_not_excuse_a_second_scan` for the checker.
 
 **Cost.** A few seconds of tests.

@@ -34,6 +34,18 @@ void NoteLag(SetStatus& status, bson::View leaders_view) {
   }
 }
 
+// `hello` leaves out a joining member that has never answered.
+void AddSilentJoiners(SetStatus& status, bson::View leaders_view) {
+  for (const bson::Element& element : bson::ToArray(bson::Field(leaders_view, "members"))) {
+    const bson::View member = bson::ToDocument(element);
+    const std::string name(bson::ToString(bson::Field(member, "name")));
+    const auto is_it = [&](const SetStatus::Member& each) { return each.server.address == name; };
+    if (bson::IsTruthy(member["voter"]) || std::ranges::any_of(status.members, is_it)) continue;
+    status.members.push_back({.server = {name, client::Role::kUnreachable},
+                              .note = "it was added and has not joined; start it or remove it"});
+  }
+}
+
 // None from a release without columns.
 std::optional<int64_t> ColumnsPercent(Client& client, const std::string& address) {
   const bson::Document reply =
@@ -46,8 +58,9 @@ std::optional<int64_t> ColumnsPercent(Client& client, const std::string& address
   return uncovered == 0 ? 100 : static_cast<int64_t>(100 * covered / (covered + uncovered));
 }
 
-void Ask(Client& client, SetStatus& status, SetStatus::Member& member) {
-  const bson::Document reply =
+// Returns the member's replSetGetStatus.
+bson::Document Ask(Client& client, SetStatus& status, SetStatus::Member& member) {
+  bson::Document reply =
       client.RunOn(member.server.address, "admin", client::Command("replSetGetStatus", 1).Finish());
   status.name = bson::ToString(bson::Field(reply, "set"));
   status.term = std::max(status.term, static_cast<int64_t>(NumberIn(reply, "term")));
@@ -63,6 +76,7 @@ void Ask(Client& client, SetStatus& status, SetStatus::Member& member) {
     member.note = "cut off from the leader" + member.note.substr(details);
   }
   if (member.server.address == status.leader) NoteLag(status, reply);
+  return reply;
 }
 
 struct Status : SetOptions {
@@ -92,9 +106,12 @@ SetStatus SetStatus::Of(Client& client) {
     status.members.push_back({.server = member.server, .note = member.server.error});
     if (member.server.role == client::Role::kLeader) status.leader = member.server.address;
   }
+  bson::Document leaders_view;
   for (Member& member : status.members) {
     try {
-      if (member.server.answers()) Ask(client, status, member);
+      if (!member.server.answers()) continue;
+      bson::Document view = Ask(client, status, member);
+      if (member.server.address == status.leader) leaders_view = std::move(view);
     } catch (const Error& error) {
       if (!client::MayRetry(error)) throw;
       const bool recovering = error.code() == Code::kNotPrimaryOrSecondary;
@@ -105,6 +122,7 @@ SetStatus SetStatus::Of(Client& client) {
   for (const client::Server& server : client.topology()->Current().unasked) {
     status.members.push_back({.server = server, .note = server.error});
   }
+  if (!leaders_view.view().empty()) AddSilentJoiners(status, leaders_view);
   return status;
 }
 

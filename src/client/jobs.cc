@@ -83,6 +83,26 @@ void RequireSuccess(Client& client, int64_t id, bson::View last_seen) {
     Fail(Code::kIndexBuildAborted, "job {} has ended without its result", id);
 }
 
+bool Hears(Client& client, const std::string& listener, const std::string& speaker) {
+  const bson::Document status =
+      client.RunOn(listener, "admin", Command("replSetGetStatus", 1).Finish());
+  return std::ranges::any_of(
+      bson::ToArray(bson::Field(status, "members")), [&](const bson::Element& element) {
+        const bson::View member = bson::ToDocument(element);
+        return bson::ToString(bson::Field(member, "name")) == speaker && IsTruthy(member["health"]);
+      });
+}
+
+// Such a member gets on with a job only when it returns, like one that is down.
+bool IsCutOff(Client& client, const std::string& leader, const std::string& member) {
+  try {
+    return !Hears(client, leader, member);
+  } catch (const Error& error) {
+    if (!MayRetry(error)) throw;
+    return false;
+  }
+}
+
 }  // namespace
 
 bson::View MemberJobs::Find(int64_t id) const {
@@ -222,15 +242,27 @@ void AwaitJob(Client& client, int64_t id, const std::function<void(const SetJobs
       const bson::View job = member.Find(id);
       if (!job.empty() && !IsTruthy(last_seen["committed"])) last_seen = bson::Document(job);
     }
-    const size_t reachable = std::ranges::count_if(
-        members, [](const MemberJobs& member) { return member.server.role != Role::kUnreachable; });
-    if (2 * reachable > members.size()) {
-      if (std::cmp_equal(std::ranges::count_if(members, has_finished), reachable)) {
-        return RequireSuccess(client, id, last_seen);
-      }
+    const auto leader = std::ranges::find(
+        members, Role::kLeader, [](const MemberJobs& member) { return member.server.role; });
+    const auto is_awaited = [&](const MemberJobs& member) {
+      if (member.server.role == Role::kUnreachable || has_finished(member)) return false;
+      return member.server.serves() || leader == members.end() ||
+             !IsCutOff(client, leader->server.address, member.server.address);
+    };
+    if (2 * std::ranges::count_if(members, has_finished) > std::ssize(members) &&
+        std::ranges::none_of(members, is_awaited)) {
+      return RequireSuccess(client, id, last_seen);
+    }
+    const bool sees_majority =
+        2 * std::ranges::count_if(
+                members,
+                [](const MemberJobs& member) { return member.server.role != Role::kUnreachable; }) >
+        std::ssize(members);
+    if (sees_majority && leader != members.end()) {
       give_up = Clock::now() + patience;
     } else if (Clock::now() > give_up) {
-      Fail(Code::kHostUnreachable, "lost sight of job {}: a majority is unreachable ({})", id,
+      Fail(Code::kHostUnreachable, "lost sight of job {}: {} ({})", id,
+           sees_majority ? "there is no leader" : "a majority is unreachable",
            client.topology()->Current().Describe());
     }
   }

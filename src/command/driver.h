@@ -12,6 +12,8 @@ struct Driver {
   // The Node.js driver, and so Mongoose and mongosh, sends only the cluster time that it has seen
   // on this connection or in this session.
   bool hides_cluster_time = false;
+  // When this connection last showed such a driver that the member is not advertised.
+  Clock::time_point warned = Clock::now();
 
   // Older drivers, such as the database tools', retry a refusal for overload once, with no pause.
   bool backs_off = true;

@@ -117,6 +117,7 @@ std::shared_ptr<const Topology::View> Topology::Refresh() {
     fresh.secondary = !fresh.primary && fresh.status.healthy;
   }
   if (RoleBytes(fresh) == RoleBytes(*view_)) return view_;
+  fresh.advertised_until = view_->advertised() ? Clock::now() : view_->advertised_until;
   auto view = view_ = std::make_shared<const View>(std::move(fresh));
   const auto waiters = std::exchange(waiters_, {});
   lock.unlock();

@@ -11,6 +11,7 @@ namespace underway::replica {
 namespace {
 
 constexpr std::chrono::seconds kGossipTimeout{2};
+constexpr std::chrono::seconds kDeafnessDelay{1};
 constexpr std::chrono::seconds kNoteDelay{1};
 
 metrics::Gauge term_gauge("underway_term", "The current term of consensus.");
@@ -64,6 +65,10 @@ void StatusTracker::PutGossip(std::string& out) const {
   PutVarint(out, own_.member.newest_format);
   PutVarint(out, options_.set_version);  // Only release 0.3 reads it here.
   PutVarint(out, own_.member.spooled.number());
+  PutVarint(out, std::ranges::count(status_.members, false, &MemberStatus::reachable));
+  for (const MemberStatus& member : status_.members) {
+    if (!member.reachable) PutBytes(out, member.id);
+  }
   PutVarint(out, own_.member.log_is_fresh);
   PutVarint(out, own_.member.short_of_space);
 }
@@ -75,6 +80,7 @@ void StatusTracker::OnGossip(const MemberId& from, std::string_view gossip) {
   const auto set_id = reader.Fixed<uint64_t>();
   Heard& heard = heard_[from];
   const Position spooled = heard.member.spooled;
+  const std::optional<Clock::time_point> deaf_since = heard.deaf_since;
   heard = {.member = {.state = reader.Fixed<State>(),
                       .durable = Position(reader.Varint()),
                       .applied = Position(reader.Varint()),
@@ -91,6 +97,9 @@ void StatusTracker::OnGossip(const MemberId& from, std::string_view gossip) {
                          : begins                        ? own_.member.applied
                                                          : spooled;
   if (reader.done()) return;  // Before release 0.5.
+  for (uint64_t unheard = reader.Varint(); unheard > 0; --unheard) {
+    if (reader.Bytes() == options_.self) heard.deaf_since = deaf_since.value_or(heard.when);
+  }
   heard.member.log_is_fresh = reader.Varint() != 0;
   heard.member.short_of_space = reader.Varint() != 0;
 }
@@ -107,6 +116,13 @@ MemberStatus StatusTracker::Describe(const raft::ConfigMember& member) const {
   status.reachable = !stranger && own_.when - heard.when < kGossipTimeout;
   if (!status.reachable) status.state = State::kUnknown;
   return status;
+}
+
+// It must keep saying so, since a member that wakes from a pause has heard nobody.
+bool StatusTracker::IsDeafToUs(const MemberId& member) const {
+  const auto found = heard_.find(member);
+  return found != heard_.end() && found->second.deaf_since &&
+         found->second.when - *found->second.deaf_since >= kDeafnessDelay;
 }
 
 std::string StatusTracker::Explain(const raft::Status& node, State state) const {
@@ -141,6 +157,9 @@ void StatusTracker::Update(const raft::Status& node, State state, Position spool
   if (unhealthy_ && state == State::kSecondary) {
     state = State::kRecovering;
     trouble = "its store is damaged";
+  } else if (state == State::kSecondary && IsDeafToUs(node.leader)) {
+    state = State::kRecovering;
+    trouble = "the leader does not hear it";
   }
   own_ = {.member = {.state = state,
                      .durable = node.durable,

@@ -8,6 +8,7 @@
 #include <functional>
 #include <map>
 #include <mutex>
+#include <optional>
 #include <vector>
 
 #include "raft/status.h"
@@ -40,9 +41,11 @@ class StatusTracker {
     MemberStatus member;
     uint64_t set_id = 0;
     Clock::time_point when;
+    std::optional<Clock::time_point> deaf_since;  // It has said that it does not hear this member.
   };
 
   MemberStatus Describe(const raft::ConfigMember& member) const;
+  bool IsDeafToUs(const MemberId& member) const;
   std::string Explain(const raft::Status& node, State state) const;
   void Log(const Status& next, bool changed);
 

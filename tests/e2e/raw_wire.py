@@ -33,9 +33,9 @@ def message(body, *sections, flags=0):
 class Raw:
     """After `receive`, `flags`, `reply_id` and `response_to` describe the reply."""
 
-    def __init__(self, member, bad_text="strict"):
+    def __init__(self, member, bad_text="strict", host="127.0.0.1"):
         self.codec = bson.CodecOptions(unicode_decode_error_handler=bad_text)
-        self.socket = socket.create_connection(("127.0.0.1", member.port), TIMEOUT)
+        self.socket = socket.create_connection((host, member.port), TIMEOUT)
         self.flags = self.reply_id = self.response_to = None
 
     def __enter__(self):
