@@ -18,3 +18,14 @@ refused write to its table, whose error the store then ignores.
 **Tests.** `test_deleting_documents_frees_a_full_disk` and the two `FreeDeletedTest`s.
 
 **Cost.** While its disk is nearly full, a member may flush and compact once a second, as upkeep. Nothing otherwise.
+
+## A compaction that did not fit stopped the member
+
+**Found by** a run of this fix on three real small disks. The smallest, a minority whose writes nobody refuses, ended with no space in a table.
+
+**Fix.** Every compaction is now given up in that way, once the disk has less room than the next flush and 8 MiB. RocksDB tries it again each
+second. The same run then ended with all three members up.
+
+**Test.** `StoreTest.AFullDiskOnlyDelaysACompaction`.
+
+**Cost.** A compaction asks for the free space at each write of 256 KiB. One that cannot fit repeats its work until there is room.

@@ -32,3 +32,26 @@ Hashing long keys was rejected: it changes order, uniqueness and the format.
 **Cost.** A read among `_id`s that share 512 bytes or more decodes a block of up to 64 of them. A compaction compares neighbouring keys of
 128 bytes or more. Reads of unpinned tables cost more cache lookups. A set with ten keys of 15 MB, or gigabytes of keys of 1 MB, can refuse more. An
 index that is built over stored values of that length is not held back.
+
+## An index that is built over stored values of megabytes
+
+**How it showed.** On a set of one with a cache of 128 MiB, a build over 300 values of 15 MB took the member to 4 GiB.
+
+**Cause.** The merge ended a table after 256 MiB of entries, which is 17 such keys, and RocksDB holds each table's first and last key several
+times over. The store's own table writer also put the last key into the table's index, twice, and the first into its properties. The guess
+that merges of small tables were at fault was wrong: a build's tables never go through them.
+
+**Fix.** A table ends by size only once it could hold 1,024 keys of the present length. A long last key is rounded up in the index, and a
+table that begins with a long key has no mark of distinct keys.
+
+| 300 values of 15 MB | Peak before | Peak after |
+|---|--:|--:|
+| That differ at their start | 4.0 GiB | 1.2 GiB |
+| That differ at their end | 4.0 GiB | 2.2 GiB |
+
+Each is one run on a loaded machine.
+
+**Left.** Memory still grows with the number of tables, and each round of a merge ends one. Short tombstones as a table's bounds were
+considered, but they cannot separate alike keys, and a compaction would drop them.
+
+**Test.** `StoreTest.ATableHoldsALongKeyOnlyInItsData`. None covers the rule for ending a table, which takes gigabytes to show.

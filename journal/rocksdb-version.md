@@ -42,6 +42,8 @@ peak, in favour of 11.8.1. These runs cannot rule out a gain of that size.
 Debian's stays. A gain that does not show through the noise does not pay for a second package manager in every build, a C++ library
 from another compiler, and the loss of Debian's security updates.
 
+[Three later fixes of RocksDB](kb22-rocksdb-bugs.md) were checked against this version.
+
 The likely reason that the guess was wrong is that Underway has since taken its hottest work out of RocksDB. Writes go to
 [our own memtable](storage-tuning.md), most point reads end in a cache of values, and
 [a job's scan parses table files itself](job-engine.md). Data far larger than memory was not compared.

@@ -14,6 +14,7 @@
 #include "engine/filter_choice.h"
 #include "engine/memtable.h"
 #include "engine/pin_choice.h"
+#include "engine/stalls.h"
 #include "engine/upkeep_collector.h"
 
 namespace underway::engine {
@@ -137,8 +138,8 @@ rocksdb::ColumnFamilyOptions FamilyOptions(const FamilyTraits& traits,
     options.level0_file_num_compaction_trigger = 12;
     options.max_bytes_for_level_base = std::max(options.max_bytes_for_level_base, 8 * flush_bytes);
   }
-  options.level0_slowdown_writes_trigger = 40;
-  options.level0_stop_writes_trigger = 80;
+  options.level0_slowdown_writes_trigger = kSlowedAtTables;
+  options.level0_stop_writes_trigger = kStoppedAtTables;
   // By default RocksDB rewrites each table once it is 30 days old. No data here depends on age.
   options.ttl = 0;
   options.periodic_compaction_seconds = 0;

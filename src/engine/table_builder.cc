@@ -27,6 +27,18 @@ std::string Varint(uint64_t value) {
   return bytes;
 }
 
+// A table's index and properties stay in memory, so they should not hold a long key.
+constexpr size_t kLongKeyBytes = 4096;
+
+// At or above `last`. No key of the table follows, so a long one is rounded up.
+std::string LastSeparator(std::string_view last) {
+  const size_t raised = last.find_first_not_of('\xff');
+  if (last.size() <= kLongKeyBytes || raised == std::string_view::npos) return std::string(last);
+  std::string above(last.substr(0, raised + 1));
+  ++above.back();
+  return above;
+}
+
 rocksdb::BlockBasedTableOptions OptionsOf(rocksdb::DB& db, rocksdb::ColumnFamilyHandle* family) {
   const auto factory = db.GetOptions(family).table_factory;
   const auto* choice = dynamic_cast<const FilterChoice*>(factory.get());
@@ -79,7 +91,7 @@ void TableBuilder::Add(PaddedKey padded, std::string_view value) {
 }
 
 void TableBuilder::Finish() {
-  EndDataBlock(data_.last_key());
+  EndDataBlock(LastSeparator(data_.last_key()));
   if (index_.size() != 0) {
     Hold(index_partitions_, {std::string(index_.last_key()), std::string(index_.Finish())});
   }
@@ -104,7 +116,9 @@ inline void TableBuilder::NoteIndexKey(std::string_view key, std::string_view va
                                        size_t shared) {
   const size_t doc_key_bytes = value.empty() ? 0x80 : static_cast<uint8_t>(value[0]);
   distinct_ = doc_key_bytes < 0x80 && shared + doc_key_bytes < key.size();
-  if (first_index_key_.empty()) first_index_key_ = key.substr(1, key.size() - doc_key_bytes - 1);
+  if (!first_index_key_.empty()) return;
+  distinct_ &= key.size() <= kLongKeyBytes;
+  if (distinct_) first_index_key_ = key.substr(1, key.size() - doc_key_bytes - 1);
 }
 
 // Before the key is in a data block.

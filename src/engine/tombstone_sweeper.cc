@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "engine/abandonable.h"
+#include "engine/compaction_room.h"
 
 namespace underway::engine {
 namespace {
@@ -74,7 +74,7 @@ bool TombstoneSweeper::Step(rocksdb::DB& db, std::span<rocksdb::ColumnFamilyHand
   options.compression = rocksdb::kDisableCompressionOption;  // As the family's.
   options.output_file_size_limit =
       std::max(best.output_table_bytes, db.GetOptions(best.family).target_file_size_base);
-  const Abandonable abandonable(go_on);
+  const CompactionRoom::Condition condition(go_on);
   if (!db.CompactFiles(options, best.family, {best.table}, best.output_level).ok()) {
     resting_[best.table] = Clock::now() + kLeastRest + kRestPerTry * (Clock::now() - began);
   }

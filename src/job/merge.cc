@@ -15,6 +15,7 @@ constexpr uint64_t kWriterBytes = 3 << 20;  // The buffers of the file being wri
 constexpr uint64_t kWriterBlocks = 3;  // And its copies of the largest entry, in readers' sizes.
 constexpr uint64_t kMostWorkerBytes = 64 << 20;
 constexpr uint64_t kMostTableBytes = 256 << 20;
+constexpr uint64_t kLeastKeysPerTable = 1024;  // The first and the last stay in memory.
 constexpr uint64_t kLeastPieceBytes = 512 << 10;
 constexpr uint64_t kLeastPiecesPerThread = 3;
 constexpr uint64_t kPiecesPerThread = 6;
@@ -169,7 +170,8 @@ class TableMerger {
     table_bytes_ += bytes;
     if (bytes_ % kBytesPerYield + bytes >= kBytesPerYield) {
       runtime::Yield();
-      if (table_bytes_ >= kMostTableBytes || table_->held_bytes() >= most_held_bytes_) {
+      if (table_bytes_ >= std::max(kMostTableBytes, kLeastKeysPerTable * key.size()) ||
+          table_->held_bytes() >= most_held_bytes_) {
         FinishTable();
       }
     }

@@ -82,7 +82,7 @@ void NoteDamage(const Options& options, const Error& damage) {
 void Halt(const std::exception& fault) {
   static std::mutex first_fault;
   first_fault.lock();
-  if (IsDamage(fault)) {
+  if (IsDamage(fault) && !stopping) {
     LogError("starting again to repair damage: {}", fault.what());
     StartAgain();
   }
@@ -91,11 +91,7 @@ void Halt(const std::exception& fault) {
 }
 
 std::unique_ptr<store::Store> OpenStore(const Options& options, Repair& repair) {
-  const bool limps = fs::exists(DamageNote(options)) && HasOnlyCopy(options);
-  if (limps) {
-    LogError("the only copy of the store is damaged, so it is not compacted: restore a backup");
-    fs::remove(DamageNote(options));
-  }
+  if (fs::exists(DamageNote(options)) && HasOnlyCopy(options)) fs::remove(DamageNote(options));
   const auto open = [&] {
     return std::make_unique<store::Store>(
         store::Options{.directory = StorePath(options.directory),
@@ -105,7 +101,6 @@ std::unique_ptr<store::Store> OpenStore(const Options& options, Repair& repair) 
                            [directory = replica::Directory(options.directory).shelf] {
                              return runtime::Machine::Read(directory);
                            }),
-                       .compacts = !limps,
                        .on_fault = [&repair](const Error& fault) { repair.OnStoreFault(fault); }});
   };
   const replica::Directory directory(options.directory);

@@ -83,7 +83,13 @@ void Repair::Halt(const std::exception& fault) {
        Clock::now() < end && !IsStopping() && !alone_;) {
     std::this_thread::sleep_for(kPollInterval);
   }
-  if (alone_) NoteDamage(options_, *found);
+  if (alone_) {
+    // Another start would only meet the same block.
+    LogError(
+        "the only copy is damaged, and the member cannot go on. It waits: restore a backup. {}",
+        fault.what());
+    while (!IsStopping() && damage()) std::this_thread::sleep_for(kPollInterval);
+  }
   member::Halt(*found);
 }
 
@@ -107,11 +113,11 @@ void Repair::Run(const std::stop_token& stop, replica::Replica& replica) {
 // Returns only if the member stops, or has installed another store.
 void Repair::AwaitTurn(const std::stop_token& stop, replica::Replica& replica, const Error& found) {
   if (const replica::Status status = replica.status(); !CanSpareSelf(status)) {
-    alone_ = IsAlone(status);
     LogError("{}. {}, so the member serves what it can", found.what(),
              IsAlone(status) ? "This is the only copy" : "Repair waits for healthy other members");
   }
   while (!TakeTurn(stop, replica)) {
+    alone_ = IsAlone(replica.status());
     if (!Sleep(stop, kPollInterval) || !damage()) return;
   }
   NoteDamage(options_, found);

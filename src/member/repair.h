@@ -32,7 +32,8 @@ class Repair {
   // If damage is why the member could not be assembled, it starts again to set the store aside.
   void OnFailedStart();
   // As replica::Options::halt. A member that damage keeps from going on waits a while for its turn
-  // to be repaired, and else starts again on the same store.
+  // to be repaired, and else starts again on the same store. With the only copy, it waits to be
+  // stopped.
   [[noreturn]] void Halt(const std::exception& fault);
 
  private:
@@ -45,7 +46,7 @@ class Repair {
   std::mutex mutex_;
   std::condition_variable_any damaged_;
   std::optional<Error> damage_;
-  std::atomic<bool> alone_ = false;  // When the damage was found.
+  std::atomic<bool> alone_ = false;  // While damage waits for repair.
   std::jthread thread_;
 };
 

@@ -9,10 +9,11 @@
 #include <thread>
 
 #include "base/logging.h"
-#include "engine/abandonable.h"
 #include "engine/cache_keeper.h"
+#include "engine/compaction_room.h"
 #include "engine/keep_after_failure.h"
 #include "engine/properties.h"
+#include "engine/stalls.h"
 #include "engine/table_reads.h"
 #include "runtime/workers.h"
 #include "store/check.h"
@@ -25,7 +26,7 @@ namespace {
 
 constexpr uint64_t kMemtableEntryBytes = 32;  // Besides its key and value.
 constexpr uint64_t kLargeCompactionBytes = uint64_t{2} << 30;
-constexpr int kManyLevel0Tables = 20;  // Half of what slows writes.
+constexpr uint64_t kLeastFreeBytes = 8 << 20;  // That compactions leave, besides room to flush.
 constexpr std::chrono::milliseconds kRefusedFlushWait{10};
 constexpr std::chrono::seconds kStallWatchInterval{5};  // Less than HurryUpkeep lasts.
 
@@ -82,10 +83,19 @@ class Database::Listener : public rocksdb::EventListener {
              engine::WritesAreSlowed(*db);
     });
   }
-  void OnBackgroundError(rocksdb::BackgroundErrorReason /*reason*/,
-                         rocksdb::Status* status) override {
-    if (engine::Abandonable::Abandoned()) {
-      *status = rocksdb::Status::OK();
+  void OnTableFileCreationStarted(const rocksdb::TableFileCreationBriefInfo& table) override {
+    engine::CompactionRoom::OnTableStarted(table.reason ==
+                                           rocksdb::TableFileCreationReason::kCompaction);
+  }
+  // A compaction that lacks room or meets damage has changed nothing, so the store goes on.
+  void OnBackgroundError(rocksdb::BackgroundErrorReason reason, rocksdb::Status* status) override {
+    if (reason == rocksdb::BackgroundErrorReason::kCompaction &&
+        (engine::CompactionRoom::GaveUp() || status->IsCorruption())) {
+      const rocksdb::Status cause = std::exchange(*status, rocksdb::Status::OK());
+      if (cause.IsCorruption() && !database_.retired_) {
+        database_.damaged_ = true;
+        database_.on_fault_(ToError(cause, "compact the store"));
+      }
       return;
     }
     database_.Stop(ToError(*status, "flush or compact the store"));
@@ -136,8 +146,9 @@ Database::Database(const Tuning& tuning, std::filesystem::path directory, bool c
         // It may start the program again.
         runtime::RunInUsualClass([report, fault] { report(fault); });
       }),
-      guarded_env_(rocksdb::NewCompositeEnv(std::make_shared<engine::Abandonable::FileSystem>(
-          std::make_shared<engine::KeepAfterFailure>(env_, stopped_)))),
+      guarded_env_(rocksdb::NewCompositeEnv(std::make_shared<engine::CompactionRoom>(
+          std::make_shared<engine::KeepAfterFailure>(env_, stopped_),
+          [this] { return kLeastFreeBytes + unflushed_bytes_ + flushing_bytes_; }))),
       values_(tuning.value_cache_bytes) {
   if (tuning.value_cache_bytes > tuning.least_value_bytes) {
     cache_keeper_ = engine::KeepCache(*scheduler_, values_, tuning.least_value_bytes);
@@ -170,10 +181,10 @@ Database::Database(const Tuning& tuning, std::filesystem::path directory, bool c
       columns_->Add(ColumnFiles::Table::At(table.relative_filename, table.size));
     });
   }
-  // Slowed writes end few flushes, and the lag of apply makes the scheduler hold upkeep back.
-  const auto watch = [this](const std::stop_token&) {
-    if (WritesAreSlowed()) scheduler_->HurryUpkeep();
-  };
+  for (rocksdb::ColumnFamilyHandle* handle : handles_) {
+    if (engine::ExcuseLevel0(*db_, handle)) excused_.push_back(handle);
+  }
+  const auto watch = [this](const std::stop_token&) { WatchStalls(); };
   stall_watch_ =
       std::make_unique<runtime::Periodic>(*scheduler_, "stalls", kStallWatchInterval, watch);
 }
@@ -195,8 +206,20 @@ Database::~Database() {
   }
 }
 
+void Database::WatchStalls() {
+  if (damaged_ && !std::exchange(compactions_off_, true)) {
+    for (rocksdb::ColumnFamilyHandle* handle : handles_) engine::StopCompacting(*db_, handle);
+    LogError("the store is damaged, so it is no longer compacted");
+  }
+  std::erase_if(excused_, [this](auto* handle) { return engine::EndExcuse(*db_, handle); });
+  if (excused_.empty() && !WritesAreSlowed()) return;
+  // Slowed writes end few flushes, and the lag of apply makes the scheduler hold upkeep back.
+  scheduler_->HurryUpkeep();
+  for (rocksdb::ColumnFamilyHandle* handle : handles_) engine::ScheduleDueCompactions(*db_, handle);
+}
+
 void Database::HurryUpkeepIfBehind(rocksdb::ColumnFamilyHandle* family) {
-  if (engine::CountTables(*db_, family, 0) >= kManyLevel0Tables) scheduler_->HurryUpkeep();
+  if (engine::CountTables(*db_, family, 0) >= engine::kManyTables) scheduler_->HurryUpkeep();
 }
 
 bool Database::WritesAreSlowed() const { return engine::WritesAreSlowed(*db_); }
@@ -293,9 +316,11 @@ void Database::SetLayer(std::shared_ptr<Layer> layer) {
 bool Database::LayerIsOverdue() const { return layer_ && unflushed_bytes_ >= overdue_at_bytes_; }
 
 void Database::StartFlush() {
-  postponer_.Flushing(unflushed_bytes_.exchange(0));
+  const uint64_t bytes = unflushed_bytes_.exchange(0);
+  postponer_.Flushing(bytes);
   {
     const std::lock_guard lock(mutex_);
+    flushing_bytes_ += bytes;
     flushing_.push_back(last_);
   }
   rocksdb::FlushOptions options;
@@ -332,6 +357,7 @@ void Database::OnFlushed(rocksdb::SequenceNumber newest) {
     durable_ = flushing_.front().ticket;
     durable_position_ = flushing_.front().position;
   }
+  flushing_bytes_ = std::min<uint64_t>(flushing_bytes_, flushing_.size() * flush_bytes_);
   flushed_.notify_all();
 }
 

@@ -131,6 +131,7 @@ class Database {
   void NoteKey(Family family, std::string_view key, bool put);
   void WriteToMemtables(rocksdb::WriteBatch& batch);
   void RecheckPinned(const rocksdb::SstFileMetaData& table) const;
+  void WatchStalls();
   void StartFlush();
   void OnFlushed(rocksdb::SequenceNumber newest);
 
@@ -152,6 +153,9 @@ class Database {
   engine::ValueCache values_;
   const std::unique_ptr<Gaps> gaps_ = std::make_unique<Gaps>();
   std::unique_ptr<runtime::Periodic> cache_keeper_;
+  std::vector<rocksdb::ColumnFamilyHandle*>
+      excused_;  // See ExcuseLevel0. These two are the watch's.
+  bool compactions_off_ = false;
   std::unique_ptr<runtime::Periodic> stall_watch_;
   engine::SmallTables small_tables_{*scheduler_};
   Epoch epoch_ = 0;
@@ -159,6 +163,8 @@ class Database {
   std::shared_ptr<Layer> layer_;
   uint64_t overdue_at_bytes_ = 0;
   std::atomic<uint64_t> unflushed_bytes_ = 0;
+  std::atomic<uint64_t> flushing_bytes_ = 0;  // About.
+  std::atomic<bool> damaged_ = false;         // A compaction has found that.
   std::atomic<Position> durable_position_;
   std::atomic<bool> stopped_ = false;
   std::atomic<bool> retired_ = false;

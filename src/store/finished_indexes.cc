@@ -32,7 +32,7 @@ std::vector<Prefix> IndexesFrom(const Database& database, uint32_t id) {
 }
 
 // Whether the tables hold as many entries as the documents have. A cut can only take some away.
-bool HasEveryEntry(const CollectionView& collection, Prefix prefix, catalog::IndexId index) {
+bool HasEveryEntry(const CollectionView& collection, Prefix prefix, catalog::IndexId index) try {
   const TargetFunction function(TargetKind::kIndex,
                                 &collection.definition().FindIndex(index)->spec);
   DocumentKey key;
@@ -54,6 +54,9 @@ bool HasEveryEntry(const CollectionView& collection, Prefix prefix, catalog::Ind
     }
   }
   return missing == 0 && multikey == 0;
+} catch (const Error& error) {
+  if (error.code() != Code::kDataCorruptionDetected) throw;
+  return false;  // The read has reported it, and apply must go on.
 }
 
 }  // namespace

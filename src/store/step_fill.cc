@@ -21,7 +21,7 @@ constexpr size_t kMaxFilledBytes = 2 << 20;
 }  // namespace
 
 bool Step::Fill(const catalog::Collection& definition, const Copy& copy,
-                std::span<const Target> targets) {
+                std::span<const Target> targets) try {
   const CollectionView* collection = before_->FindCollection(definition.id);
   if (!edits_->may_fill || collection->count() > kMaxDocuments ||
       collection->bytes() > kMaxDocumentBytes ||
@@ -55,6 +55,9 @@ bool Step::Fill(const catalog::Collection& definition, const Copy& copy,
   }
   for (const auto& [prefix, entry_key, value] : made) batch_->Set(prefix, entry_key, value);
   return true;
+} catch (const Error& error) {
+  if (error.code() != Code::kDataCorruptionDetected) throw;
+  return false;  // The read has reported it. A job can wait for repair, and apply cannot.
 }
 
 }  // namespace underway::store

@@ -160,7 +160,7 @@ bool Store::FreeDeleted(const std::function<uint64_t()>& room) {
       swept->unflushed_bytes() < room()) {
     Barrier();
   }
-  return state_->tuning.compacts && swept->SweepTombstones([&] { return room() > 0; });
+  return swept->SweepTombstones([&] { return room() > 0; });
 }
 
 void Store::LimitFlushes(Position position, bool last) {

@@ -37,7 +37,6 @@ struct Options {
   Clock::duration settle_pause = std::chrono::microseconds(300);  // Before each slice of a layer.
   bool fills_small_collections =
       true;                // See Step::Fill. Tests turn it off to run jobs on few data.
-  bool compacts = true;    // Off for a damaged store, which the compaction that is due would stop.
   bool finds_gaps = true;  // See GapFinder.
   // Called, on any thread and perhaps often, when the store stops or a read meets a damaged table.
   // It must not call the store. A damaged side buffer is left to its job.

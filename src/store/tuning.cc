@@ -52,8 +52,7 @@ Tuning::Tuning(const Options& options)
               ? least_value_bytes
               : engine::MostValueBytes(least_value_bytes, runtime::Memory::Read().total_bytes)),
       flush_bytes(std::clamp(CacheBytes(options) / 4, 4 * kMiB, 256 * kMiB)),
-      columns(options.columns),
-      compacts(options.compacts) {}
+      columns(options.columns) {}
 
 rocksdb::DBOptions Tuning::ForDatabase() const {
   return engine::DatabaseOptions(env, std::min(2, scheduler->machine().threads()), threads);
@@ -62,7 +61,6 @@ rocksdb::DBOptions Tuning::ForDatabase() const {
 rocksdb::ColumnFamilyOptions Tuning::ForFamily(Family family) const {
   rocksdb::ColumnFamilyOptions options = engine::FamilyOptions(
       kFamilies[static_cast<size_t>(family)].traits, cache, flush_bytes, scheduler);
-  options.disable_auto_compactions = !compacts;
   auto& collectors = options.table_properties_collector_factories;
   if (HoldsDocuments(family)) collectors.insert(collectors.begin(), NewColumnCollectors());
   if (HasPrefixes(family)) options.sst_partitioner_factory = partitioning;

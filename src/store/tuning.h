@@ -32,7 +32,6 @@ struct Tuning {
   uint64_t value_cache_bytes;  // If more than the least, only while the machine has room.
   uint64_t flush_bytes;        // Written to all memtables together before they are flushed.
   ColumnOptions columns;
-  bool compacts;
   std::shared_ptr<engine::Partitioning> partitioning = std::make_shared<engine::Partitioning>();
 };
 

@@ -6,6 +6,7 @@ import os
 import re
 import shutil
 
+import pymongo
 import pytest
 from harness import underway, wait_until
 from job_tools import BY_SERIAL, Invoices, Job, make_leader
@@ -286,20 +287,65 @@ def test_a_member_of_three_is_repaired_though_its_flag_names_only_itself(make_se
     assert member.client.shop.notes.count_documents({}) == 1
 
 
-def test_the_only_copy_goes_on_after_a_compaction_meets_damage(make_set):
+def damage_the_only_copy(make_set, scans):
     members = make_set(1)
     (member,) = members.members
     shop = members.client.shop
     shop.firms.insert_one({"_id": 1})
-    shop.scans.insert_many({"_id": i, "b": os.urandom(1000)} for i in range(3000))
+    shop.scans.insert_many({"_id": i, "b": os.urandom(1000)} for i in range(scans))
     member.stop()
     table = max((member.dir / "store").glob("*/*.sst"), key=lambda path: path.stat().st_size)
     overwrite(table, table.stat().st_size // 2)
     members.start()
+    return member, shop
+
+
+def assert_went_on(member, shop):
+    shop.firms.insert_one({"_id": 2})
+    assert list(shop.firms.find()) == [{"_id": 1}, {"_id": 2}]
+    assert "starting again" not in member.log() and "takes no more changes" not in member.log()
+
+
+def test_the_only_copy_goes_on_after_a_compaction_meets_damage(make_set):
+    member, shop = damage_the_only_copy(make_set, 3000)
 
     def write():
         return shop.events.insert_many({"b": os.urandom(1 << 16)} for _ in range(16))
 
-    wait_until(lambda: write() and "takes no more changes" in member.log(), interval=0)
-    wait_until(lambda: write() and "it is not compacted" in member.log())
-    assert wait_until(shop.firms.find_one) == {"_id": 1}
+    wait_until(lambda: write() and "checksum mismatch" in member.log(), interval=0)
+    await_log(member, "no longer compacted")
+    assert_went_on(member, shop)
+
+
+def test_the_only_copy_goes_on_after_a_build_or_a_drop_meets_damage(make_set):
+    member, shop = damage_the_only_copy(make_set, 500)  # So few that apply fills the index.
+    with pytest.raises(PyMongoError):
+        shop.scans.create_index("n", maxTimeMS=2000)
+    await_log(member, "checksum mismatch")
+    assert "starting again" not in member.log()
+    shop.scans.drop()
+    assert_went_on(member, shop)
+
+
+def test_the_only_copy_waits_if_it_cannot_replay_its_log(make_set):
+    members = make_set(1)
+    (member,) = members.members
+    scans = members.client.shop.scans
+    scans.insert_many({"_id": i, "n": 0, "b": os.urandom(100_000)} for i in range(3))
+    member.stop()
+    store, flushed = member.dir / "store", members.root / "flushed"
+    shutil.copytree(store, flushed)
+    members.start()
+    scans.update_one({"_id": 1}, {"$inc": {"n": 1}})  # It is logged as a patch.
+    member.kill()
+    shutil.rmtree(store)
+    flushed.rename(store)
+    table = max((member.dir / "store").glob("*/*.sst"), key=lambda path: path.stat().st_size)
+    overwrite(table, table.stat().st_size // 2)
+    member.start(wait=False)
+    wait_until(lambda: "starting again" in member.log() or "It waits" in member.log())
+    assert "starting again" not in member.log()
+    with pytest.raises(PyMongoError), pymongo.timeout(2):
+        member.client.shop.scans.find_one()
+    member.process.terminate()
+    assert member.wait_for_exit() == 1

@@ -1,6 +1,7 @@
-// A disk that is nearly full gets the space of deleted documents back without further writes.
+// Compactions on a disk that is nearly full.
 #include <thread>
 
+#include "support/faulty_disk.h"
 #include "unit/store/fixture.h"
 
 namespace underway::store {
@@ -52,6 +53,31 @@ TEST_F(FreeDeletedTest, ACompactionThatRunsOutOfRoomIsGivenUpAndTriedAgain) {
   while (table_bytes() > full_bytes_ * 6 / 10) FreeAll();
   EXPECT_EQ(db_->Documents(kNs).size(), kDocuments / 2 + 1);
   EXPECT_THAT(db_->Errors(kNs), testing::IsEmpty());
+}
+
+TEST_F(StoreTest, AFullDiskOnlyDelaysACompaction) {
+  db_.reset();
+  test::FaultyDisk disk(dir_.path());
+  db_.emplace(path(), disk.env());
+  Create();
+  std::atomic<int> failures = 0;
+  disk.SetFull(true);
+  // Flushes have threads of their own, which are named by their priority.
+  disk.SetHook([&](test::DiskOp op, const std::string& file) {
+    std::array<char, 16> thread{};
+    pthread_getname_np(pthread_self(), thread.data(), thread.size());
+    return op == test::DiskOp::kAppend && file.ends_with(".sst") &&
+           !std::string_view(thread.data()).starts_with("rocksdb:high") && ++failures > 0;
+  });
+  for (int i = 0; i < 15 || failures == 0; ++i) {
+    Fill(0, 1, 1000);
+    store().Barrier();
+  }
+  disk.SetHook(nullptr);
+  Fill(1, 1);
+  store().Barrier();
+  EXPECT_EQ(db_->Documents(kNs).size(), 2);
+  db_.reset();
 }
 
 }  // namespace

@@ -3,6 +3,7 @@
 #include <future>
 #include <thread>
 
+#include "store/directory.h"
 #include "support/faulty_disk.h"
 #include "unit/store/fixture.h"
 
@@ -154,6 +155,22 @@ TEST_F(StoppedWritesTest, ABarrierWaitsUntilTheyResume) {
   barrier.get();
   EXPECT_EQ(store().DurablePosition(), db_->Current()->position());
   Fill(2, 1);
+}
+
+TEST_F(StoppedWritesTest, AfterARestartTheyDoNotWaitForTheCompaction) {
+  store().Checkpoint(dir_.path() / "first");  // Only the first one writes.
+  StopWrites();
+  const test::TempDir crashed;
+  store().Checkpoint(GenerationPath(crashed.path(), 1));
+  WriteMarker(*rocksdb::Env::Default(), crashed.path(), 1);
+  test::AppliedStore restarted(crashed.path());
+  const bool slowed = restarted.store().statistics().writes_slowed;
+  EXPECT_FALSE(slowed);
+  if (!slowed) {
+    restarted.Put(kNs, R"({"_id": 7})");
+    restarted.store().Barrier();
+  }
+  compactions_.reset();
 }
 
 TEST_F(StoppedWritesTest, UpkeepStaysHurriedThoughNoFlushEnds) {

@@ -136,5 +136,27 @@ TEST_P(TableBuilderTest, ItsFilterTurnsAwayAbsentKeysIfItsFamilyHasPointReads) {
 INSTANTIATE_TEST_SUITE_P(Families, TableBuilderTest,
                          testing::Values(Family::kIndexes, Family::kIds, Family::kClustered));
 
+// Its index and its properties stay in memory.
+TEST_F(StoreTest, ATableHoldsALongKeyOnlyInItsData) {
+  Create();
+  Fill(0, 1);
+  const catalog::IndexId index = db_->CommitIndex(kNs, test::Spec("firm", R"({"firm": 1})"));
+  Prefix target;
+  store().Run([&](Step& step) { target = step.BeginIndex(id(), index); });
+  const std::string key = static_cast<char>(Section::kData) + RandomBytes(1 << 20);
+  TableWriter table(store(), target);
+  table.Add(key, "\1");
+  table.Finish();
+  EXPECT_LT(table.file_bytes(), key.size() * 3 / 2);
+
+  store().Ingest({&table, 1});
+  store().Run([](Step&) {});
+  const auto snapshot = db_->Current();
+  const Cursor found = snapshot->Scan(target, {key, ""});
+  ASSERT_TRUE(found.Valid());
+  EXPECT_TRUE(found.key() == key);
+  EXPECT_FALSE(snapshot->Scan(target, {key + '\0', ""}).Valid());
+}
+
 }  // namespace
 }  // namespace underway::store

@@ -1,0 +1,45 @@
+// Gives up a compaction whose output would fill the disk, so that the store can go on.
+//
+// RocksDB 7.8 cannot cancel one, so a write to its table is refused. RocksDB then deletes the
+// output and tries again later, provided that a listener clears the error.
+#pragma once
+
+#include <rocksdb/file_system.h>
+
+#include <functional>
+#include <memory>
+
+namespace underway::engine {
+
+// The database must write through it. The static methods are about the calling thread.
+class CompactionRoom : public rocksdb::FileSystemWrapper {
+ public:
+  // `kept_bytes` is what compactions must leave free.
+  CompactionRoom(const std::shared_ptr<rocksdb::FileSystem>& files,
+                 std::function<uint64_t()> kept_bytes)
+      : FileSystemWrapper(files), kept_bytes_(std::move(kept_bytes)) {}
+
+  // Before each table is created.
+  static void OnTableStarted(bool by_compaction);
+  // Whether the last such table was given up, or found no room. It says so once.
+  static bool GaveUp();
+
+  // While one exists, compactions are also given up unless `go_on` holds.
+  class Condition {
+   public:
+    explicit Condition(const std::function<bool()>& go_on);
+    ~Condition();
+    Condition(const Condition&) = delete;
+    Condition& operator=(const Condition&) = delete;
+  };
+
+  const char* Name() const override { return "underway.room"; }
+  rocksdb::IOStatus NewWritableFile(const std::string& path, const rocksdb::FileOptions& options,
+                                    std::unique_ptr<rocksdb::FSWritableFile>* file,
+                                    rocksdb::IODebugContext* debug) override;
+
+ private:
+  const std::function<uint64_t()> kept_bytes_;
+};
+
+}  // namespace underway::engine

@@ -1,0 +1,42 @@
+#include "engine/stalls.h"
+
+#include <string>
+
+#include "engine/properties.h"
+
+namespace underway::engine {
+namespace {
+
+// An error may only mean that the options are not saved, and nothing reads them back.
+void CountFrom(rocksdb::DB& db, rocksdb::ColumnFamilyHandle* family, int tables) {
+  db.SetOptions(family,
+                {{"level0_slowdown_writes_trigger", std::to_string(tables + kSlowedAtTables)},
+                 {"level0_stop_writes_trigger", std::to_string(tables + kStoppedAtTables)}})
+      .PermitUncheckedError();
+}
+
+}  // namespace
+
+bool ExcuseLevel0(rocksdb::DB& db, rocksdb::ColumnFamilyHandle* family) {
+  const int tables = CountTables(db, family, 0);
+  if (tables >= kManyTables) CountFrom(db, family, tables);
+  return tables >= kManyTables;
+}
+
+bool EndExcuse(rocksdb::DB& db, rocksdb::ColumnFamilyHandle* family) {
+  if (CountTables(db, family, 0) >= kManyTables) return false;
+  CountFrom(db, family, 0);
+  return true;
+}
+
+// No key is empty, so this marks no table.
+void ScheduleDueCompactions(rocksdb::DB& db, rocksdb::ColumnFamilyHandle* family) {
+  const rocksdb::Slice empty;
+  db.SuggestCompactRange(family, &empty, &empty).PermitUncheckedError();
+}
+
+void StopCompacting(rocksdb::DB& db, rocksdb::ColumnFamilyHandle* family) {
+  db.SetOptions(family, {{"disable_auto_compactions", "true"}}).PermitUncheckedError();
+}
+
+}  // namespace underway::engine

@@ -1,0 +1,24 @@
+// When a full level 0 holds up writes, and what ends that.
+#pragma once
+
+#include <rocksdb/db.h>
+
+namespace underway::engine {
+
+// In tables of level 0.
+inline constexpr int kSlowedAtTables = 40;
+inline constexpr int kStoppedAtTables = 80;
+inline constexpr int kManyTables = kSlowedAtTables / 2;
+
+// For a family that has just been opened. The compaction that was running has been lost, and replay
+// must not wait for all of it. So if level 0 is high, only tables beyond it count. Returns whether.
+bool ExcuseLevel0(rocksdb::DB& db, rocksdb::ColumnFamilyHandle* family);
+// Undoes that if level 0 is low again, and returns whether.
+bool EndExcuse(rocksdb::DB& db, rocksdb::ColumnFamilyHandle* family);
+
+// RocksDB 7.8 can miss that a compaction is due, and while writes are stopped nothing reminds it.
+void ScheduleDueCompactions(rocksdb::DB& db, rocksdb::ColumnFamilyHandle* family);
+// Until the database is opened again. Level 0 then holds up no write.
+void StopCompacting(rocksdb::DB& db, rocksdb::ColumnFamilyHandle* family);
+
+}  // namespace underway::engine
