@@ -28,7 +28,8 @@ enum class Keyed {
 struct Field {
   std::string_view path;
   Keyed keyed;
-  bool positional;
+  Room& room;
+  bool positional = false;
 
   bool many() const { return keyed == Keyed::kPerElement; }
 };
@@ -69,12 +70,39 @@ Interval Comparable(Value operand) {
   return interval;
 }
 
+bool TakeFor(Value operand, const Field& field) {
+  return field.room.Take(1, operand.bytes().size());
+}
+
+bool TakeFor(const filter::Compiled& list, const Field& field) {
+  const size_t count = list.values.size() + list.patterns.size();
+  if (count > kMaxIntervals) return false;
+  size_t bytes = 0;
+  for (const Value value : list.values) bytes += value.bytes().size();
+  for (const filter::Pattern& pattern : list.patterns) bytes += pattern.text.size();
+  return field.room.Take(count, bytes);
+}
+
+// One range in place of a list that has no room. An array's key may lie outside it.
+std::optional<Bounds> SpanBounds(const filter::Compiled& list, const Field& field) {
+  if (list.values.empty() || !list.patterns.empty()) return std::nullopt;
+  const auto rank = [](Value value) { return RankOf(value.type()); };
+  if (field.many() && std::ranges::binary_search(list.values, Rank::kArray, {}, rank)) {
+    return std::nullopt;
+  }
+  if (!TakeFor(list.values.front(), field) || !TakeFor(list.values.back(), field)) {
+    return std::nullopt;
+  }
+  return Bounds{{{Edge::Before(list.values.front()), Edge::After(list.values.back())}}};
+}
+
 std::optional<Bounds> RangeBounds(Op op, Value operand, const Field& field) {
   // These also compare with a whole array, which has no key.
   if (field.many() &&
       (operand.is(Type::kArray) || operand.is(Type::kMinKey) || operand.is(Type::kMaxKey))) {
     return std::nullopt;
   }
+  if (!TakeFor(operand, field)) return std::nullopt;
   Interval range = Comparable(operand);
   (op == Op::kLt || op == Op::kLte ? range.end : range.begin) =
       op == Op::kLt || op == Op::kGte ? Edge::Before(operand) : Edge::After(operand);
@@ -83,8 +111,9 @@ std::optional<Bounds> RangeBounds(Op op, Value operand, const Field& field) {
   return bounds;
 }
 
-std::optional<Bounds> TypeBounds(const filter::Compiled& compiled) {
+std::optional<Bounds> TypeBounds(const filter::Compiled& compiled, const Field& field) {
   if (compiled.types[static_cast<size_t>(Type::kArray)]) return std::nullopt;
+  if (!field.room.Take(compiled.types.count(), 0)) return std::nullopt;
   Bounds bounds;
   for (size_t code = 0; code < compiled.types.size(); ++code) {
     if (!compiled.types[code]) continue;
@@ -98,10 +127,12 @@ std::optional<Bounds> LeafBounds(const Node& node, const Field& field) {
   Bounds bounds{.exact = true};
   switch (node.op) {
     case Op::kEq:
+      if (!TakeFor(node.operand, field)) return std::nullopt;
       AddEquality(bounds, node.operand, field);
       break;
     case Op::kIn:
     case Op::kRegex:
+      if (!TakeFor(*node.compiled, field)) return SpanBounds(*node.compiled, field);
       for (const Value value : node.compiled->values) AddEquality(bounds, value, field);
       AddPatterns(bounds, *node.compiled);
       break;
@@ -111,7 +142,7 @@ std::optional<Bounds> LeafBounds(const Node& node, const Field& field) {
     case Op::kGte:
       return RangeBounds(node.op, node.operand, field);
     case Op::kType:
-      return TypeBounds(*node.compiled);
+      return TypeBounds(*node.compiled, field);
     default:
       return std::nullopt;
   }
@@ -123,11 +154,13 @@ std::optional<Bounds> ElemMatchBounds(const Node& node, const Field& field) {
   if (field.keyed == Keyed::kThisElement || field.positional) return std::nullopt;
   std::optional<Bounds> bounds;
   if (node.op == Op::kElemMatchValue) {
-    if (node.path == field.path) bounds = Derive(node.children.front(), {"", Keyed::kThisElement});
+    if (node.path == field.path) {
+      bounds = Derive(node.children.front(), {"", Keyed::kThisElement, field.room});
+    }
   } else if (field.path.starts_with(node.path) &&
              field.path.substr(node.path.size()).starts_with('.')) {
     const std::string_view inner = field.path.substr(node.path.size() + 1);
-    bounds = Derive(node.children.front(), {inner, Keyed::kPerElement});
+    bounds = Derive(node.children.front(), {inner, Keyed::kPerElement, field.room});
   }
   if (bounds) bounds->exact = false;
   return bounds;
@@ -166,6 +199,7 @@ std::optional<Bounds> OrBounds(const Node& node, const Field& field) {
 std::optional<Bounds> NotBounds(const Node& negated, const Field& field) {
   if (field.many()) return std::nullopt;
   if (negated.op == Op::kExists && negated.path == field.path) {
+    if (!TakeFor(Value::Null(), field)) return std::nullopt;
     return Bounds{{Interval::Point(Value::Null())}};
   }
   const std::optional<Bounds> bounds = Derive(negated, field);
@@ -180,6 +214,7 @@ std::optional<Bounds> ComparisonBounds(std::span<const expr::Expression::Compari
   std::optional<Bounds> bounds;
   for (const auto& [path, value, below, equal, above] : comparisons) {
     if (path != field.path || value.IsNullish() || value.is(Type::kMinKey)) continue;
+    if (!TakeFor(value, field)) continue;
     Intervals allowed = {Interval::Point(value)};
     if (below) allowed = {{Edge::Lowest(), equal ? Edge::After(value) : Edge::Before(value)}};
     if (above) allowed = {{equal ? Edge::Before(value) : Edge::After(value), Edge::Highest()}};
@@ -239,32 +274,43 @@ bool LeafImplies(const Node& given, const Node& wanted) {
   if (given.op == Op::kType && wanted.op == Op::kType) {
     return (given.compiled->types & ~wanted.compiled->types).none();
   }
-  const Field field{given.path, Keyed::kThisElement};
+  Room room;
+  const Field field{given.path, Keyed::kThisElement, room};
   const std::optional<Bounds> narrow = LeafBounds(given, field);
   const std::optional<Bounds> wide = LeafBounds(wanted, field);
   return narrow && wide && wide->exact && IsSubset(narrow->intervals, wide->intervals);
 }
 
-// Each index keeps its own, so with little memory left one range stands for a long list.
-bool AreTooMany(const Intervals& intervals) {
-  constexpr size_t kFewIntervals = 10'000;
-  if (intervals.size() <= kFewIntervals) return false;
-  Operation* const op = Operation::Current();
-  if (op != nullptr) op->Tick(static_cast<int64_t>(intervals.size()));
-  return intervals.size() > kMaxIntervals || (op != nullptr && op->memory()->IsTight());
-}
-
 }  // namespace
 
-std::optional<Bounds> BoundsOf(const Node& node, const index::KeyField& field, bool multikey) {
-  std::optional<Bounds> bounds =
-      Derive(node, {field.path, multikey ? Keyed::kPerElement : Keyed::kOnce, field.positional});
-  if (bounds && AreTooMany(bounds->intervals)) {
-    bounds = Bounds{{{bounds->intervals.front().begin, bounds->intervals.back().end}}};
+bool Room::Take(size_t count, size_t bytes) {
+  constexpr size_t kAlwaysBytes = 16 << 10;
+  constexpr size_t kTightBytes = 10'000 * sizeof(Interval);
+  // A candidate is charged a few times what it takes here.
+  constexpr size_t kShares = 8;
+  const size_t taken = taken_ + count * sizeof(Interval) + 2 * bytes;
+  if (taken > kMaxIntervals * sizeof(Interval)) return false;
+  if (Operation* const op = Operation::Current(); op != nullptr && taken > kAlwaysBytes) {
+    const MemoryAccount& account = *op->memory();
+    if (account.bytes() + kShares * taken > MemoryAccount::kMaxBytes) return false;
+    if (taken > kTightBytes) {
+      if (account.IsTight()) return false;
+      op->Tick(static_cast<int64_t>(count));
+    }
   }
+  taken_ = taken;
+  return true;
+}
+
+std::optional<Bounds> BoundsOf(const Node& node, const index::KeyField& field, bool multikey,
+                               Room& room) {
+  const Keyed keyed = multikey ? Keyed::kPerElement : Keyed::kOnce;
+  Room left = room;
+  std::optional<Bounds> bounds = Derive(node, {field.path, keyed, left, field.positional});
   // A filter also tries a position as a name in each element, and may so reach a missing value
   // that has no key.
   if (bounds && multikey && field.positional && ContainsNull(bounds->intervals)) bounds.reset();
+  if (bounds) room = left;
   return bounds;
 }
 

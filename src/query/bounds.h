@@ -17,6 +17,17 @@ namespace underway::query {
 inline constexpr size_t kMaxConjuncts = 63;
 inline constexpr size_t kMaxIntervals = 250'000;
 
+// The memory that one candidate's bounds may still take. Every index that a query could use has
+// bounds of its own, so each gets a share of what the request has left, and none can exhaust that.
+class Room {
+ public:
+  // Call before making `count` intervals from values of `bytes` in all. False if they do not fit.
+  bool Take(size_t count, size_t bytes);
+
+ private:
+  size_t taken_ = 0;
+};
+
 struct Bounds {
   Intervals intervals;
   bool exact = false;
@@ -24,7 +35,7 @@ struct Bounds {
 
 // Nothing if the node does not narrow the field.
 std::optional<Bounds> BoundsOf(const filter::Node& node, const index::KeyField& field,
-                               bool multikey);
+                               bool multikey, Room& room);
 
 // Different elements of an array may meet two conditions, so on a multikey field their bounds
 // cannot be intersected. This tells whether `a` is the better one to keep.

@@ -109,7 +109,7 @@ class Binder {
     bool rivals = false;
     for (size_t c = 0; c < conjuncts_.size(); ++c) {
       if (many && (forgone_.conjuncts & Bit(c)) != 0) continue;
-      std::optional<Bounds> bounds = BoundsOf(*conjuncts_[c], field, many);
+      std::optional<Bounds> bounds = BoundsOf(*conjuncts_[c], field, many, room_);
       if (!bounds || (many && !MayTake(field, *conjuncts_[c], bounds->intervals))) continue;
       if (many && intervals) {
         rivals = true;
@@ -145,6 +145,7 @@ class Binder {
   const Forgone forgone_;
   const Table& table_;
   Candidate& out_;
+  Room room_;
   absl::InlinedVector<Taken, 2> taken_;
   uint64_t exact_ = 0;
   bool leading_ = true;  // every field so far is held to points
@@ -265,8 +266,8 @@ bool MayHelpUnbounded(const Table& table, const Goal& goal) {
 std::shared_ptr<const MemoryCharge> Charged(const FieldBounds& bounds) {
   size_t bytes = 0;
   for (const Intervals& set : bounds) {
-    for (const Interval& each : set)
-      bytes += sizeof each + each.begin.key.size() + each.end.key.size();
+    bytes += set.capacity() * sizeof(Interval);
+    for (const Interval& each : set) bytes += each.begin.key.size() + each.end.key.size();
   }
   MemoryCharge memory;
   memory.Set(2 * bytes);

@@ -12,6 +12,7 @@ from pathlib import Path
 import bson
 import pytest
 from harness import BINARY, wait_until
+from pymongo import IndexModel
 from raw_wire import Raw, ask, message, sequence_section
 from refusals import refused
 
@@ -304,3 +305,28 @@ def test_a_flood_of_large_writes_is_pushed_back_and_nothing_is_lost(start):
     with ThreadPoolExecutor(64) as pool:
         assert sum(pool.map(write, range(64))) > 0
     assert ask(member, {"count": "c"})["n"] == 64 * 8
+
+
+@pytest.mark.parametrize("shape", ["in", "nin", "or", "many fields", "long values", "one value"])
+def test_a_huge_list_that_every_index_could_serve(start, shape):
+    member = start()
+    collection = member.client.test.c
+    collection.create_indexes([IndexModel([*"abcde", f"f{i}"]) for i in range(30)])
+    collection.insert_many({"a": a, "b": 0, "c": 0, "d": 0, "e": 0} for a in (-1, 2, 3, "x"))
+    evens = list(range(0, 2_400_000, 2))
+    query, count = {
+        "in": ({"a": {"$in": evens}}, 1),
+        "nin": ({"a": {"$nin": evens}}, 3),
+        "or": (
+            {
+                "$or": [
+                    {"a": {"$in": evens[i : i + 200_000]}} for i in range(0, len(evens), 200_000)
+                ]
+            },
+            1,
+        ),
+        "many fields": ({field: {"$in": evens[:230_000]} for field in "abcde"}, 1),
+        "long values": ({"a": {"$in": [2, *(f"{i:<1600}" for i in range(9000))]}}, 1),
+        "one value": ({"a": {"$lt": "y" * 15_000_000}}, 1),
+    }[shape]
+    assert ask(member, {"count": "c", "query": query}).get("n") == count
