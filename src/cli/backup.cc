@@ -90,6 +90,7 @@ struct Backup : SetOptions {
     }
     Client client(Uri());
     const bool chosen = !from.empty();
+    if (chosen) RequireSameSet(client);
     const bson::Document opened = Open(client, chosen ? Members{from} : CurrentMembers(client));
     Contents contents = bson::record::GetFields<Contents>(opened);
     const bool unconfirmed = std::ranges::any_of(contents.files, [](const SavedFile& file) {
@@ -139,6 +140,25 @@ struct Backup : SetOptions {
     return client.RunOn(from, "admin", command.Finish());
   }
 
+  // A mistyped address must not save another set's data as this one's.
+  void RequireSameSet(Client& client) const {
+    const auto identity = [&](const std::string& address) {
+      const auto status = client.RunOn(address, "admin", Command("replSetGetStatus", 1).Finish());
+      return std::pair(std::string(ToString(Field(status, "set"))),
+                       std::string(bson::Optional(status, "setId", bson::ToString).value_or("")));
+    };
+    const client::TopologyView view = client.topology()->Current();
+    const auto known = std::ranges::find_if(view.servers, &client::Server::answers);
+    if (view.Reaches(from)) return;
+    if (known == view.servers.end())
+      Fail(Code::kHostUnreachable, "no member answers ({})", view.Describe());
+    const auto [name, id] = identity(from);
+    const auto [own_name, own_id] = identity(known->address);
+    if (name == own_name && (id == own_id || id.empty() || own_id.empty())) return;
+    Fail(Code::kInvalidOptions, "{} is of another set, \"{}\", than the URI's \"{}\"", from, name,
+         own_name);
+  }
+
   // The followers that are first to catch up, within a few seconds, to spare the leader. Then the
   // leader.
   static Members CurrentMembers(Client& client) {
@@ -165,9 +185,7 @@ struct Backup : SetOptions {
   bson::Document Open(Client& client, const Members& members) {
     for (size_t i = 0;; ++i) {
       from = members[i];
-      bson::Builder command = Command("openCheckpoint", 1);
-      key.Prove(client, from, command);
-      bson::Document opened = Ask(client, std::move(command));
+      bson::Document opened = key.Run(client, from, Command("openCheckpoint", 1).Finish());
       if (HasUniqueIndexes(opened) || i + 1 == members.size()) return opened;
       Ask(client, Command("closeCheckpoint", opened["id"]));
     }

@@ -14,15 +14,22 @@ void KeyOption::AddTo(CLI::App& command) {
       ->check(CLI::ExistingPath);
 }
 
-void KeyOption::Prove(client::Client& client, const std::string& address,
-                      bson::Builder& command) const {
-  if (file_.empty()) return;
+bson::Document KeyOption::Run(client::Client& client, const std::string& address,
+                              bson::View command) const {
+  if (file_.empty()) return client.RunOn(address, "admin", command);
   const std::string key = member::ReadKey(file_);
   const bson::Document hello = client.RunOn(address, "admin", client::Command("hello", 1).Finish());
   const bson::View version = bson::ToDocument(bson::Field(hello, "topologyVersion"));
   const auto connection = static_cast<int32_t>(bson::ToInteger(bson::Field(hello, "connectionId")));
-  command.Add("keyProof",
-              member::KeyProof(key, bson::Field(version, "processId").value, connection));
+  bson::Builder proven;
+  proven.AddAll(command).Add(
+      "keyProof", member::KeyProof(key, bson::Field(version, "processId").value, connection));
+  try {
+    return client.RunOn(address, "admin", proven.Finish());
+  } catch (const Error& error) {
+    if (error.code() != client::kUnknownField) throw;
+    return client.RunOn(address, "admin", command);  // Releases before 0.5 ask for no proof.
+  }
 }
 
 }  // namespace underway::cli

@@ -11,8 +11,8 @@ namespace underway::cli {
 class KeyOption {
  public:
   void AddTo(CLI::App& command);
-  // If a key was given, adds its proof to `command`, which `client` must send to `address` next.
-  void Prove(client::Client& client, const std::string& address, bson::Builder& command) const;
+  // Runs an admin command on one member, with a proof of the key if one was given.
+  bson::Document Run(client::Client& client, const std::string& address, bson::View command) const;
 
  private:
   std::string file_;

@@ -167,8 +167,7 @@ struct Force : SetOptions {
     Configuration config = ReadConfiguration(client, survivors[0]);
     config.hosts = survivors;
     bson::Builder command = ReconfigCommand(config);
-    key.Prove(client, survivors[0], command.Add("force", true));
-    client.RunOn(survivors[0], "admin", command.Finish());
+    key.Run(client, survivors[0], command.Add("force", true).Finish());
     client.Leader();
     return PrintDone(MembersText(survivors) +
                      " Any acknowledged write that only the other members held is lost.");

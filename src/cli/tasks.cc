@@ -92,6 +92,17 @@ bson::Document DefinitionOf(Client& client, const Namespace& ns, std::string_vie
   return bson::Document(bson::ToDocument(bson::Field(named.front(), "spec")));
 }
 
+// createIndexes takes an index that differs only in this for the one that was asked for.
+void RequireVisibility(Client& client, const Namespace& ns, std::string_view name, bool hidden) {
+  const std::vector<bson::Document> named = client::IndexesNamed(client, ns, name);
+  const auto differs = [&](const bson::Document& row) {
+    return IsTruthy(bson::ToDocument(bson::Field(row, "spec"))["hidden"]) != hidden;
+  };
+  if (named.empty() || !std::ranges::all_of(named, differs)) return;
+  Fail(Code::kIndexOptionsConflict, "{} has the index {}, but it is {}: change that with collMod",
+       ns.Full(), name, hidden ? "not hidden" : "hidden");
+}
+
 // A build of several indexes goes on, and commits, without one that is dropped.
 TaskObserver FailIfDropped(TaskObserver observer, std::string name) {
   observer.show = [show = observer.show, name = std::move(name)](int64_t id,
@@ -161,6 +172,7 @@ bson::Document IndexTask::Run(Client& client, const TaskObserver& observer, bool
   }
   const auto id = client::StartBuild(client, ns(), index, docs_per_second_);
   const std::string name(index["name"].AsString());
+  RequireVisibility(client, ns(), name, hidden_);
   return OnlyJob(
       Pursue(client, ns(), id, "the index " + name, FailIfDropped(observer, name), wait));
 }

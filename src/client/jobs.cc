@@ -11,7 +11,6 @@ namespace {
 
 constexpr std::chrono::milliseconds kFirstPollInterval{5};
 constexpr std::chrono::milliseconds kPollInterval{100};
-constexpr Code kUnknownField{40415};
 
 // The leader may have nothing left to do while a slower member is still at work.
 std::optional<int64_t> JobToAwait(Client& client, bson::View reply,

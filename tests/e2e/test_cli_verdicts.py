@@ -152,3 +152,21 @@ def test_json_must_be_one_document(shared_set, db, text):
     db.c.insert_one({})
     code, output = run(shared_set.uri, "index", "create", db.c.full_name, "a", "--partial", text)
     assert code != 0 and "bad JSON" in output, output
+
+
+@pytest.mark.parametrize("hidden", [False, True])
+def test_create_fails_if_the_index_differs_only_in_being_hidden(shared_set, db, hidden):
+    db.c.create_index("a", hidden=hidden)
+    create = ["index", "create", db.c.full_name, "a"]
+    assert run(shared_set.uri, *create, *["--hidden"] * hidden)[0] == 0
+    code, output = run(shared_set.uri, *create, *["--hidden"] * (not hidden))
+    assert code == 1 and "hidden: change that with collMod" in output, output
+
+
+@pytest.mark.parametrize("name", ["theirs", "ours"])
+def test_no_backup_is_taken_from_another_set(make_set, tmp_path, name):
+    ours, theirs = make_set(1, name="ours"), make_set(1, name=name)
+    backup = ["backup", tmp_path / "backup", "--from"]
+    code, output = run(ours.uri, *backup, theirs.leader().address)
+    assert code == 1 and "another set" in output, output
+    assert run(ours.uri, *backup, f"localhost:{ours.leader().port}")[0] == 0
