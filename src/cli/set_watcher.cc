@@ -12,6 +12,7 @@ using namespace std::chrono_literals;
 constexpr auto kInterval = 1s;
 constexpr auto kHistory = 5min;
 constexpr auto kStale = 15s;
+constexpr auto kSilence = 3s;
 constexpr auto kShapesInterval = 5s;
 constexpr size_t kShapes = 5;
 
@@ -33,6 +34,20 @@ bson::Document Unknown(const client::Uri& uri, std::string_view why) {
   return client::Command("name", SetName(uri)).Add("health", "unknown").Add("error", why).Finish();
 }
 
+// A round of questions waits for a frozen member, while the topology goes on asking each.
+SetStatus WithoutSilentMembers(SetStatus status, const client::TopologyView& view) {
+  for (SetStatus::Member& member : status.members) {
+    const auto now =
+        std::ranges::find(view.servers, member.server.address, &client::Server::address);
+    if (!member.server.answers() || now == view.servers.end()) continue;
+    if (now->error.empty() && Clock::now() < now->asked + kSilence) continue;
+    if (member.server.address == status.leader) status.leader.clear();
+    member = {.server = {member.server.address, client::Role::kUnreachable},
+              .note = now->error.empty() ? "it has stopped answering" : now->error};
+  }
+  return status;
+}
+
 }  // namespace
 
 SetWatcher::SetWatcher(client::Uri uri)
@@ -42,16 +57,18 @@ void SetWatcher::Watch(const std::stop_token& stop) {
   std::optional<client::Client> client;
   do {
     try {
-      if (!client) client.emplace(uri_);
+      if (!client) {
+        client.emplace(uri_);
+        const std::lock_guard lock(mutex_);
+        topology_ = client->topology();
+      }
       const SetStatus status = SetStatus::Of(*client);
-      bson::Builder out =
-          client::Command("name", status.name.empty() ? SetName(uri_) : status.name);
-      out.Add("health", status.Health()).AddAll(status.ToDocument());
+      bson::Builder out;
       const Sample sample = Measure(*client, status, out);
       AddShapes(*client, status, out);
-      Publish(out.Finish(), sample);
+      Publish(status, out.Finish(), sample);
     } catch (const Error& error) {
-      Publish(Unknown(uri_, error.what()), {Clock::now()});
+      Publish(std::nullopt, Unknown(uri_, error.what()), {Clock::now()});
     }
   } while (Sleep(stop, kInterval));
 }
@@ -116,9 +133,10 @@ void SetWatcher::AddShapes(client::Client& client, const SetStatus& status, bson
   out.Close();
 }
 
-void SetWatcher::Publish(bson::Document status, Sample sample) {
+void SetWatcher::Publish(std::optional<SetStatus> status, bson::Document details, Sample sample) {
   const std::lock_guard lock(mutex_);
   status_ = std::move(status);
+  details_ = std::move(details);
   status_at_ = sample.at;
   samples_.push_back(sample);
   while (sample.at - samples_.front().at > kHistory) samples_.pop_front();
@@ -127,9 +145,14 @@ void SetWatcher::Publish(bson::Document status, Sample sample) {
 bson::Document SetWatcher::Describe() const {
   const std::lock_guard lock(mutex_);
   const auto now = Clock::now();
-  const bool fresh = !status_.empty() && now - status_at_ < kStale;
+  const bool fresh = !details_.empty() && now - status_at_ < kStale;
   bson::Builder out;
-  out.AddAll(fresh ? status_ : Unknown(uri_, "no answer yet")).OpenArray("latency");
+  if (fresh && status_) {
+    const SetStatus status = WithoutSilentMembers(*status_, topology_->Current());
+    out.Add("name", status.name.empty() ? SetName(uri_) : status.name);
+    out.Add("health", status.Health()).AddAll(status.ToDocument());
+  }
+  out.AddAll(fresh ? details_ : Unknown(uri_, "no answer yet")).OpenArray("latency");
   for (const Sample& sample : samples_) {
     out.PushOpen().Add("age", int64_t{(now - sample.at) / 1s});
     if (sample.read_micros > 0) out.Add("read", static_cast<double>(sample.read_micros) / 1e3);

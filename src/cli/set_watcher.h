@@ -38,7 +38,7 @@ class SetWatcher {
   // Adds load: [{address, readsPerSecond, writesPerSecond, storedBytes, freeBytes}].
   Sample Measure(client::Client& client, const SetStatus& status, bson::Builder& out);
   void AddShapes(client::Client& client, const SetStatus& status, bson::Builder& out);
-  void Publish(bson::Document status, Sample sample);
+  void Publish(std::optional<SetStatus> status, bson::Document details, Sample sample);
 
   const client::Uri uri_;
   std::map<std::string, Reading> last_readings_;
@@ -46,7 +46,9 @@ class SetWatcher {
   Deadline shapes_due_;
 
   mutable std::mutex mutex_;
-  bson::Document status_;
+  std::shared_ptr<const client::Topology> topology_;
+  std::optional<SetStatus> status_;
+  bson::Document details_;  // All that is known, if there is no status.
   Clock::time_point status_at_;
   std::deque<Sample> samples_;
 

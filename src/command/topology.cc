@@ -151,10 +151,12 @@ void Topology::Tick() {
   if (status.leader.empty()) return;
   // A follower's own commit position goes no further than its log, however far behind that is.
   Position committed = status.committed;
-  for (const replica::MemberStatus& member : status.members) {
-    if (member.id == status.leader) committed = std::max(committed, member.applied);
-  }
   const std::lock_guard lock(mutex_);
+  for (const replica::MemberStatus& member : status.members) {
+    if (member.id != status.leader) continue;
+    committed = std::max(committed, member.applied);
+    leader_ahead_ms_ = member.clock_ahead_ms;
+  }
   committed_at_ms_[committed] = WallMillis();
   if (committed_at_ms_.size() > kTicksKept) committed_at_ms_.erase(committed_at_ms_.begin());
 }
@@ -162,7 +164,7 @@ void Topology::Tick() {
 int64_t Topology::CurrentAsOf(Position applied) const {
   const std::lock_guard lock(mutex_);
   const auto after = committed_at_ms_.upper_bound(applied);
-  return after == committed_at_ms_.begin() ? 0 : std::prev(after)->second;
+  return after == committed_at_ms_.begin() ? 0 : std::prev(after)->second + leader_ahead_ms_;
 }
 
 }  // namespace underway::command

@@ -78,7 +78,8 @@ class Topology {
 
   // Call about once a second.
   void Tick();
-  // The last wall time, to about a second, at which `applied` was all that had committed.
+  // The last wall time, to about a second, at which `applied` was all that had committed. It is by
+  // the leader's clock, since drivers compare it between members.
   int64_t CurrentAsOf(Position applied) const;
 
  private:
@@ -93,6 +94,7 @@ class Topology {
 
   // For each position that was committed at a tick, the last such tick.
   std::map<Position, int64_t> committed_at_ms_;
+  int64_t leader_ahead_ms_ = 0;
 };
 
 }  // namespace underway::command

@@ -50,6 +50,7 @@ Comparison::Comparison(const Environment& env, catalog::CollectionId id) : env_(
     state_.left = RangeSet({SlotRange(0).begin, SlotRange(state_.targets.size()).begin});
     state_.digests.resize(state_.targets.size());
   }
+  env.progress.BeginComparison(collection.count() * state_.targets.size(), state_.compared());
   if (state_.left.empty()) return;
   for (size_t slot = 0; slot < state_.targets.size(); ++slot) {
     sources_.emplace_back(*snapshot_, state_.targets[slot],

@@ -71,13 +71,20 @@ void AddUnfinished(bson::Builder& out, const store::CollectionView& collection,
   if (reading.seconds_left && local.note.empty()) out.Add("secondsLeft", *reading.seconds_left);
 }
 
+std::string_view PhaseBeforeCommit(const catalog::Job& job, const LocalState& local) {
+  if (local.judging && !local.verdict) return "verdict";
+  // It has not voted, and a crash could still undo its last phases.
+  if (local.unsettled) return job.kind == catalog::JobKind::kMigration ? "verify" : "drain";
+  return "waiting";
+}
+
 // Nothing is left for this member to build.
 void AddFinished(bson::Builder& out, const catalog::Job& job, const LocalState& local) {
   const HighWater& high = local.reading.high;
   if (job.state == catalog::JobState::kAborted) {
     out.Add("phase", "aborted").Add("percent", high.percent);
   } else if (job.running()) {
-    out.Add("phase", local.judging && !local.verdict ? "verdict" : "waiting");
+    out.Add("phase", PhaseBeforeCommit(job, local));
     out.Add("percent", std::max(high.percent, kCompletePercent));
   } else {
     out.Add("phase", "done").Add("percent", 100.0);

@@ -1,6 +1,7 @@
 #include "job/progress.h"
 
 #include <algorithm>
+#include <cmath>
 #include <fstream>
 #include <iterator>
 #include <utility>
@@ -14,6 +15,7 @@ namespace {
 constexpr double kScanPercent = 60;
 constexpr double kMergePercent = 30;
 constexpr double kDrainPercent = kCompletePercent - kScanPercent - kMergePercent;
+constexpr double kComparedPercent = 99;
 constexpr uint64_t kHighWaterVersion = 3;
 
 double Share(uint64_t part, uint64_t whole) {
@@ -45,9 +47,11 @@ double Tally::Percent() const {
   // Nobody knows beforehand how much will be rewritten. What is takes its part of the merge's
   // share.
   const double before_merge = Share(rewritten, rewritten + rewrite_scale);
-  return kScanPercent * Share(scanned, documents) +
-         kMergePercent * (before_merge + (1 - before_merge) * Share(merged, entries)) +
-         kDrainPercent * Share(drained, side_records);
+  const double built =
+      kScanPercent * Share(scanned, documents) +
+      kMergePercent * (before_merge + (1 - before_merge) * Share(merged, entries)) +
+      kDrainPercent * Share(drained, side_records);
+  return std::lerp(built, kComparedPercent, Share(compared_earlier + compared, comparable));
 }
 
 void Progress::Rewind(Phase phase, const Tally& tally) {
@@ -60,9 +64,21 @@ void Progress::Rewind(Phase phase, const Tally& tally) {
   tally_.redone = std::max(tally.redone, high_.redone) +
                   static_cast<uint64_t>(std::max(0.0, high_.work - tally.Work()));
   tally_.resumes = std::max(tally.resumes, high_.resumes);
+  RestartPace();
+  Raise();
+}
+
+void Progress::BeginComparison(uint64_t entries, uint64_t compared_earlier) {
+  const std::lock_guard lock(mutex_);
+  tally_.comparable = entries;
+  tally_.compared_earlier = compared_earlier;
+  RestartPace();  // Its few percent may take as long as the scan.
+  Raise();
+}
+
+void Progress::RestartPace() {
   paced_since_ = Clock::now();
   paced_from_percent_ = tally_.Percent();
-  Raise();
 }
 
 void Progress::BeginPass() {
@@ -136,7 +152,8 @@ Reading Progress::Read() const {
   const std::lock_guard lock(mutex_);
   Reading reading{.phase = phase_, .tally = tally_, .high = high_};
   if (const double gained = tally_.Percent() - paced_from_percent_; gained > 0) {
-    reading.seconds_left = SecondsSince(paced_since_) * (100 - tally_.Percent()) / gained;
+    const double end = tally_.comparable > 0 ? kComparedPercent : 100;
+    reading.seconds_left = SecondsSince(paced_since_) * (end - tally_.Percent()) / gained;
   }
   if (checkpointed_) reading.checkpoint_age_seconds = SecondsSince(*checkpointed_);
   return reading;

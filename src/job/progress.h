@@ -32,7 +32,9 @@ struct Tally {
   uint64_t buffered = 0;  // Side records written, repeats included.
   // Entries that consolidations have rewritten, and about how many make a whole pass.
   uint64_t rewritten = 0, rewrite_scale = 0;
-  uint64_t compared = 0;  // Entries of either copy of a migration. Not stored.
+  // Entries of either copy of a migration: in all, before the job last resumed, and since. Not
+  // stored.
+  uint64_t comparable = 0, compared_earlier = 0, compared = 0;
 
   // What one item of each phase counts for, in documents, toward the rate limit and `redone`.
   double EntryWeight() const;
@@ -81,6 +83,7 @@ class Progress {
   void Rewind(Phase phase, const Tally& tally);
   // Starts the counts again for more targets, with nothing redone.
   void BeginPass();
+  void BeginComparison(uint64_t entries, uint64_t compared_earlier);
   void CountResume();
   void CountAttempt();
   void ClearAttempts();
@@ -98,6 +101,7 @@ class Progress {
   Reading Read() const;
 
  private:
+  void RestartPace();
   void Raise();
 
   const std::function<void()> keep_;

@@ -71,6 +71,7 @@ void StatusTracker::PutGossip(std::string& out) const {
   }
   PutVarint(out, own_.member.log_is_fresh);
   PutVarint(out, own_.member.short_of_space);
+  PutFixed(out, WallMillis());
 }
 
 // Later versions may add fields at the end.
@@ -102,6 +103,7 @@ void StatusTracker::OnGossip(const MemberId& from, std::string_view gossip) {
   }
   heard.member.log_is_fresh = reader.Varint() != 0;
   heard.member.short_of_space = reader.Varint() != 0;
+  if (!reader.done()) heard.member.clock_ahead_ms = reader.Fixed<int64_t>() - WallMillis();
 }
 
 MemberStatus StatusTracker::Describe(const raft::ConfigMember& member) const {

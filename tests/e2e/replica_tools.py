@@ -75,21 +75,26 @@ def reconfigure(member, members, **options):
     return member.client.admin.command("replSetReconfig", config, **options)
 
 
+def preload(member, name):
+    """Loads the C file of this name into the member, from its next start on."""
+    library = member.set.root / f"{name}.so"
+    if not library.exists():
+        source = Path(__file__).with_name(f"{name}.c")
+        subprocess.run(["cc", "-shared", "-fPIC", "-o", library, source], check=True)
+    member.env |= {
+        "LD_PRELOAD": str(library),
+        "ASAN_OPTIONS": os.environ.get("ASAN_OPTIONS", "") + ":verify_asan_link_order=0",
+    }
+
+
 class FaultyDisk:
     """Fails a member's disk on demand, from its next start on."""
 
     def __init__(self, member):
         self.member = member
         self.rule = member.set.root / f"member{member.index}-fault"
-        library = member.set.root / "disk_faults.so"
-        if not library.exists():
-            source = Path(__file__).with_name("disk_faults.c")
-            subprocess.run(["cc", "-shared", "-fPIC", "-o", library, source], check=True)
-        member.env |= {
-            "LD_PRELOAD": str(library),
-            "DISK_FAULT": str(self.rule),
-            "ASAN_OPTIONS": os.environ.get("ASAN_OPTIONS", "") + ":verify_asan_link_order=0",
-        }
+        preload(member, "disk_faults")
+        member.env["DISK_FAULT"] = str(self.rule)
 
     def fail(self, kind, folder):
         self.rule.write_text(f"{kind} {self.member.dir.resolve() / folder}")

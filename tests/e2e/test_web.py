@@ -186,6 +186,26 @@ def test_the_page_shows_forty_sets_and_names_stay_text(make_set, tmp_path):
     assert sorted(links) == ["app.js", "style.css"]
 
 
+def test_the_page_does_not_wait_for_a_frozen_member_to_time_out(make_set):
+    members = make_set(3)
+    frozen, port = members.followers()[0], members.reserve_port()
+
+    def shown():
+        (status,) = json.loads(get(port, "/sets.json")[1])["sets"]
+        roles = {member["address"]: member["role"] for member in status.get("members", [])}
+        return status["health"], roles.get(frozen.address)
+
+    with dashboard(port, "--uri", f"{members.uri}&connectTimeoutMS={5 * TIMEOUT * 1000}"):
+        wait_until(lambda: shown()[0] == "healthy")
+        frozen.pause()
+        try:
+            wait_until(lambda: shown()[1] == "unreachable", "the frozen member to be missed")
+            assert shown()[0] != "healthy"
+        finally:
+            frozen.resume()
+        wait_until(lambda: shown()[0] == "healthy")
+
+
 def test_the_page_can_need_a_password(shared_set, tmp_path):
     (tmp_path / "password").write_bytes(b"open sesame\r\n")
     port = shared_set.reserve_port()
