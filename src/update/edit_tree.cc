@@ -4,10 +4,12 @@
 
 #include <algorithm>
 #include <string>
+#include <utility>
 
 #include "base/error.h"
 #include "bson/builder.h"
 #include "expr/path.h"
+#include "filter/path.h"
 
 namespace underway::update {
 namespace {
@@ -20,8 +22,29 @@ using bson::View;
 // How many nulls one modifier may add to reach an index past an array's end.
 constexpr size_t kMaxPaddingElements = 1'500'000;
 
+std::string_view Head(std::string_view dotted) { return filter::SplitPath(dotted).head; }
+std::string_view Tail(std::string_view dotted) {
+  return filter::SplitPath(dotted).rest.value_or("");
+}
+
+// A node, with the parts of its `through` that are still to be passed.
+struct Step {
+  explicit Step(const EditNode& node) : node(&node), ahead(node.through) {}
+
+  bool modifies() const { return ahead.empty() && node->modifier; }
+  bool edits_elements() const { return ahead.empty() && node->edits_elements; }
+  Step Next() const {
+    Step next = *this;
+    next.ahead = Tail(ahead);
+    return next;
+  }
+
+  const EditNode* node;
+  std::string_view ahead;
+};
+
 // Several nodes meet at one place when positional operators select the same element.
-using Nodes = absl::InlinedVector<const EditNode*, 2>;
+using Nodes = absl::InlinedVector<Step, 1>;
 
 struct Edit {
   std::string_view name;
@@ -55,7 +78,7 @@ class Rewriter {
   }
 
   bson::Document Run(const EditNode& root) {
-    WriteContainer({&root}, root_.AsDocument());
+    WriteContainer({Step(root)}, root_.AsDocument());
     return bson::Document(std::move(out_));
   }
 
@@ -72,16 +95,17 @@ class Rewriter {
 
   // Writes what `nodes` make of `old`, and returns whether that is anything.
   bool WriteEdited(const Nodes& nodes, std::string_view name, Value old) {
-    const EditNode& first = *nodes[0];
-    for (const EditNode* other : std::span(nodes).subspan(1)) {
-      if (first.modifier || other->modifier || first.edits_elements != other->edits_elements) {
+    const Step& first = nodes[0];
+    for (const Step& other : std::span(nodes).subspan(1)) {
+      if (first.modifies() || other.modifies() ||
+          first.edits_elements() != other.edits_elements()) {
         Fail(Code::kConflictingUpdateOperators, "the paths '{}' and '{}' update the same value",
-             first.path, other->path);
+             first.node->path, other.node->path);
       }
     }
-    if (first.modifier) return WriteModified(first, name, old);
-    if (first.edits_elements && !old.is(Type::kArray)) {
-      Fail(Code::kBadValue, "the path '{}' needs an array at '{}'", first.path, name);
+    if (first.modifies()) return WriteModified(*first.node, name, old);
+    if (first.edits_elements() && !old.is(Type::kArray)) {
+      Fail(Code::kBadValue, "the path '{}' needs an array at '{}'", first.node->path, name);
     }
     if (old.missing()) return WriteCreated(nodes, name);
     if (old.is(Type::kDocument) || old.is(Type::kArray)) {
@@ -140,7 +164,7 @@ class Rewriter {
     PutFixed<uint32_t>(out_, 0);
     const int arrays = old.is(Type::kArray) ? 1 : 0;
     array_depth_ += arrays;
-    if (nodes[0]->edits_elements) {
+    if (nodes[0].edits_elements()) {
       WriteSelectedElements(nodes, old.AsView());
     } else if (old.is(Type::kArray)) {
       WriteIndexedElements(Gather(nodes), old.AsView());
@@ -156,13 +180,17 @@ class Rewriter {
   Edits Gather(const Nodes& nodes) const {
     Edits edits;
     bool ordered = nodes.size() == 1;
-    for (const EditNode* node : nodes) {
-      for (const auto& [name, child] : node->children) {
+    for (const Step& step : nodes) {
+      if (!step.ahead.empty()) {
+        edits.push_back({Head(step.ahead), {step.Next()}});
+        continue;
+      }
+      for (const auto& [name, child] : step.node->children) {
         if (name == "$" && position_.empty()) {
           Fail(Code::kBadValue, "the filter matched no array element for '{}'", child.path);
         }
         ordered &= name != "$";
-        edits.push_back({name == "$" ? position_ : name, {&child}});
+        edits.push_back({name == "$" ? position_ : name, {Step(child)}});
       }
     }
     if (ordered) return edits;
@@ -227,7 +255,7 @@ class Rewriter {
     const size_t start = out_.size();
     if (!WriteEdited(edit.nodes, edit.name, {})) return false;
     if (index - size > kMaxPaddingElements) {
-      Fail(Code{34}, "'{}' would pad an array with more than {} nulls", edit.nodes[0]->path,
+      Fail(Code{34}, "'{}' would pad an array with more than {} nulls", edit.nodes[0].node->path,
            kMaxPaddingElements);
     }
     const std::string element = out_.substr(start);
@@ -240,10 +268,10 @@ class Rewriter {
   void WriteSelectedElements(const Nodes& nodes, View old) {
     for (const Element& element : old) {
       Nodes selected;
-      for (const EditNode* node : nodes) {
-        for (const auto& [name, child] : node->children) {
+      for (const Step& step : nodes) {
+        for (const auto& [name, child] : step.node->children) {
           arena_.Work(1);
-          if (Selects(name, child, element.value)) selected.push_back(&child);
+          if (Selects(name, child, element.value)) selected.emplace_back(child);
         }
       }
       WriteElement(selected, element);
@@ -291,13 +319,23 @@ void EditTree::Insert(std::string_view path, Modifier modifier, const ArrayFilte
     Fail(conflict, "the paths '{}' and '{}' conflict", other.path, path);
   };
   EditNode* node = &root_;
-  for (const std::string_view part : parts) {
+  for (auto next = parts.begin(); next != parts.end();) {
+    const std::string_view part = *next++;
     const bool selects = SelectsElements(part);
     if (node->modifier || (!node->children.empty() && node->edits_elements != selects))
       refuse(*node);
     node->edits_elements = selects;
-    node = &node->children[part];
-    if (node->path.empty()) node->path = path;
+    if (const auto found = node->children.find(part); found != node->children.end()) {
+      node = &found->second;
+      std::string_view left = node->through;
+      for (; next != parts.end() && Head(left) == *next; ++next) left = Tail(left);
+      if (!left.empty()) Split(*node, left);
+    } else {
+      const auto end = std::find_if(next, parts.end(), [](auto name) { return name[0] == '$'; });
+      node = &AddChild(*node, part, {.path = path});
+      if (next != end) node->through = {next->data(), (end - 1)->data() + (end - 1)->size()};
+      next = end;
+    }
     has_positional_ |= part == "$";
     if (!selects || part == "$[]") continue;
     const auto found = filters.find(part.substr(2, part.size() - 3));
@@ -306,6 +344,22 @@ void EditTree::Insert(std::string_view path, Modifier modifier, const ArrayFilte
   }
   if (node->modifier || !node->children.empty()) refuse(*node);
   node->modifier = std::move(modifier);
+}
+
+EditNode& EditTree::AddChild(EditNode& parent, std::string_view name, EditNode child) {
+  constexpr size_t kOverheadBytes = 128;  // The map's node, and what a modifier captures.
+  memory_.Add(sizeof child + kOverheadBytes);
+  return parent.children.emplace(name, std::move(child)).first->second;
+}
+
+// Makes a branch possible before `left`, which is the end of the node's `through`.
+void EditTree::Split(EditNode& node, std::string_view left) {
+  const size_t kept = node.through.size() - std::min(node.through.size(), left.size() + 1);
+  EditNode lower = std::exchange(
+      node, {.path = node.path, .test = node.test, .through = node.through.substr(0, kept)});
+  lower.test = nullptr;
+  lower.through = Tail(left);
+  AddChild(node, Head(left), std::move(lower));
 }
 
 bson::Document EditTree::Apply(View old, std::optional<size_t> position, bool inserting) const {

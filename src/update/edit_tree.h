@@ -10,6 +10,7 @@
 #include <set>
 #include <string_view>
 
+#include "base/memory_account.h"
 #include "bson/value.h"
 #include "filter/filter.h"
 #include "update/modifier.h"
@@ -26,9 +27,12 @@ struct NameOrder {
 
 struct EditNode {
   std::string_view path;                 // of some modifier at or below this node
-  std::optional<Modifier> modifier;      // of a leaf
-  bool edits_elements = false;           // the children are "$[]" and "$[identifier]"
   const filter::Filter* test = nullptr;  // of "$[identifier]"
+  // Plain dotted parts that follow its name without a branch, so that a long path is one node. The
+  // members below describe the place after them.
+  std::string_view through;
+  std::optional<Modifier> modifier;  // of a leaf
+  bool edits_elements = false;       // the children are "$[]" and "$[identifier]"
   std::map<std::string_view, EditNode, NameOrder> children;
 };
 
@@ -46,6 +50,10 @@ class EditTree {
   bson::Document Apply(bson::View old, std::optional<size_t> position, bool inserting) const;
 
  private:
+  EditNode& AddChild(EditNode& parent, std::string_view name, EditNode child);
+  void Split(EditNode& node, std::string_view left);
+
+  MemoryCharge memory_;
   EditNode root_;
   std::set<const filter::Filter*> used_;
   bool has_positional_ = false;

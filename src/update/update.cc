@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "base/error.h"
+#include "base/memory_account.h"
 #include "base/types.h"
 #include "filter/filter.h"
 #include "project/projection.h"
@@ -21,6 +22,7 @@ using Stages = std::vector<project::Projection>;
 
 class Program {
  public:
+  MemoryCharge memory;  // A step for each filter and stage, whose own charge starts above that.
   ArrayFilters array_filters;
   std::variant<EditTree, View, Stages> form;  // operators, a replacement or a pipeline
 };
@@ -59,6 +61,14 @@ ArrayFilters ParseArrayFilters(View specs, const expr::Variables& variables) {
     }
   }
   return filters;
+}
+
+size_t FilterCount(View operators, View array_filters) {
+  size_t count = array_filters.Count();
+  for (const auto& [name, fields] : operators) {
+    if (name == "$pull" && fields.is(Type::kDocument)) count += fields.AsView().Count();
+  }
+  return count;
 }
 
 void ParseOperators(View spec, const ArrayFilters& filters, const expr::Variables& variables,
@@ -141,12 +151,14 @@ Update Update::Parse(Value spec, View array_filters, const expr::Variables& vari
     Fail(Code::kFailedToParse, "an update must be a document or an array of stages");
   }
   if (spec.is(Type::kDocument) && spec.AsView().front().name.starts_with('$')) {
+    program->memory.Add(MemoryCharge::kStepBytes * FilterCount(spec.AsView(), array_filters));
     program->array_filters = ParseArrayFilters(array_filters, variables);
     ParseOperators(spec.AsView(), program->array_filters, variables,
                    std::get<EditTree>(program->form));
   } else if (!array_filters.empty()) {
     Fail(Code::kFailedToParse, "arrayFilters need an update that is made of operators");
   } else if (spec.is(Type::kArray)) {
+    program->memory.Add(MemoryCharge::kStepBytes * spec.AsView().Count());
     program->form = ParseStages(spec.AsView(), variables);
   } else {
     program->form = spec.AsView();

@@ -74,7 +74,8 @@ void Selection::OpenPlan() {
                       {.filter = &action_.filter(),
                        .sort = statement.sort,
                        .hint = statement.hint,
-                       .limit = plan_limit_});
+                       .limit = plan_limit_,
+                       .sort_options = {.spill_directory = services_.options.spill_directory}});
   plan_returned_ = 0;
 }
 

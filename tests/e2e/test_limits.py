@@ -330,3 +330,31 @@ def test_a_huge_list_that_every_index_could_serve(start, shape):
         "one value": ({"a": {"$lt": "y" * 15_000_000}}, 1),
     }[shape]
     assert ask(member, {"count": "c", "query": query}).get("n") == count
+
+
+def test_an_update_of_many_long_paths(start):
+    member = start()
+    member.client.test.c.insert_one({"_id": 1, "k7": nest(171) | {"b": 1}})
+    paths = {f"k{i // 2}" + ".a" * 169 + (".a", ".b")[i % 2]: 1 for i in range(44_000)}
+    for statement in ({"q": {}, "u": {"$unset": paths}}, {"q": paths, "u": {"$set": {"n": 1}}}):
+        ask(member, {"update": "c", "updates": [statement | {"upsert": True}]})
+    assert member.client.test.c.find_one({"_id": 1}) == {"_id": 1, "k7": nest(170) | {"b": 1}}
+
+
+@pytest.mark.parametrize("shape", ["paths", "$pull", "stages"])
+def test_an_update_that_outgrows_a_requests_memory(start, shape):
+    update = {
+        "paths": lambda: {"$unset": {f"k{i}" + ".$[]" * 170: 1 for i in range(22_000)}},
+        "$pull": lambda: {"$pull": {f"{i:x}": {} for i in range(1_200_000)}},
+        "stages": lambda: [{"$set": {}}] * 600_000,
+    }[shape]()
+    reply = ask(start(), {"update": "c", "updates": [{"q": {}, "u": update}]})
+    assert reply.get("writeErrors", [reply])[0].get("code") == 146, reply
+
+
+def test_a_write_that_sorts_large_documents_without_an_index(start):
+    collection = start().client.test.c
+    for number in range(9):
+        collection.insert_one({"_id": number, "due": -number, "body": "x" * 14_000_000})
+    taken = collection.find_one_and_update({}, {"$set": {"n": 1}}, {"_id": 1}, sort=[("due", 1)])
+    assert taken == {"_id": 8}
