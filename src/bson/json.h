@@ -9,7 +9,7 @@
 namespace underway::bson {
 
 // Takes an object or an array, relaxed or canonical. Throws kFailedToParse.
-Document FromJson(std::string_view json);
+Document FromJson(std::string_view text);
 
 // Relaxed: numbers read as numbers.
 std::string ToJson(View document);

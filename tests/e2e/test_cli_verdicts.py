@@ -170,3 +170,12 @@ def test_no_backup_is_taken_from_another_set(make_set, tmp_path, name):
     code, output = run(ours.uri, *backup, theirs.leader().address)
     assert code == 1 and "another set" in output, output
     assert run(ours.uri, *backup, f"localhost:{ours.leader().port}")[0] == 0
+
+
+@pytest.mark.parametrize("name", ["date", "double", "bool", "string"])
+def test_a_partial_filter_may_name_any_type(shared_set, db, name):
+    db.c.insert_one({})
+    wanted = {"a": {"$type": name}, "b": '{"$type": "date"}'}
+    create = ["index", "create", db.c.full_name, "a", "--partial", json.dumps(wanted, indent=1)]
+    underway(*create, "--uri", shared_set.uri)
+    assert db.c.index_information()["a_1"]["partialFilterExpression"] == wanted
