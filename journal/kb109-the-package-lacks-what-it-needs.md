@@ -8,6 +8,7 @@
 
 **Fix.** The unit is written at installation with the path of its own binary, and the package depends on both.
 
-**Test.** `tests/install.sh` reads the installed units and the package's dependencies. No test runs systemd.
+**Test.** `tests/install.sh` reads the package's dependencies, and starts, reloads and stops a member by each installed unit's own lines and example
+settings. No test runs systemd, so the unit's sandbox is not tried.
 
 **Cost.** None.

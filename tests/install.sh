@@ -1,12 +1,13 @@
 #!/usr/bin/env bash
-# Runs the main job from `make install` and from the Debian package, outside the checkout.
+# Runs the main job and the unit's lines from `make install` and from the Debian package, outside the checkout.
 set -euo pipefail
 cd "$(dirname "$0")/.."
+checkout=$PWD
 scratch=$(mktemp -d)
 trap 'rm -rf "$scratch"' EXIT
 
 make install PREFIX="$scratch/installed"
-make package
+make package python
 dpkg-deb --extract build/"$(build/underway --version | tr " " _)"_*.deb "$scratch/package"
 depends=$(dpkg-deb --field build/"$(build/underway --version | tr " " _)"_*.deb Depends)
 cd "$scratch"
@@ -22,3 +23,7 @@ for binary in installed/bin/underway package/usr/bin/underway; do
   fi
   "$binary" demo --dir data --documents 100000
 done
+
+run_unit() { "$checkout/build/python/bin/python" "$checkout/tests/e2e/installed_unit.py" "$@"; }
+run_unit "" "$scratch/installed"
+run_unit "$scratch/package" /usr
