@@ -11,6 +11,7 @@
 
 #include "bson/json.h"
 #include "bson/key.h"
+#include "bson/representative.h"
 #include "support/literals.h"
 #include "unit/query/fixture.h"
 #include "unit/query/workload.h"
@@ -24,13 +25,13 @@ constexpr int kSeeds = 30;
 constexpr int kIndexes = 4;
 constexpr int kQueriesPerState = 40;
 
-// The fields that the caller said it reads, as text.
+// The fields that the caller said it reads, as bytes.
 std::string Visible(bson::View document, const expr::FieldSet* fields) {
   bson::Builder out;
   for (const bson::Element& field : document) {
     if (fields == nullptr || fields->names.contains(field.name)) out.Add(field);
   }
-  return test::Exactly(out.Finish());
+  return out.FinishBytes();
 }
 
 class Trial {
@@ -160,22 +161,27 @@ class Trial {
 
   void CheckDistinct(Query query, const std::vector<bson::View>& matching) {
     const std::string_view path = random_.Pick({"a", "b", "c", "_id"});
-    std::set<std::string> expected;
+    std::map<std::string, bson::Value> expected;
+    const auto add = [&](bson::Value value) {
+      bson::Value& kept = expected.try_emplace(bson::Key(value), value).first->second;
+      if (bson::IsPreferred(value, kept)) kept = value;
+    };
     for (const bson::View document : matching) {
       const bson::Value value = document[path];
       if (value.is(bson::Type::kArray)) {
-        for (const auto& element : value.AsView()) expected.insert(bson::Key(element.value));
+        for (const auto& element : value.AsView()) add(element.value);
       } else if (!value.missing()) {
-        expected.insert(bson::Key(value));
+        add(value);
       }
     }
     Operation op;
     query.skip = query.limit = 0;
-    std::vector<std::string> actual;
-    for (const auto& element : Distinct(collection_.Current(), kNs, path, query, op)) {
-      actual.push_back(bson::Key(element.value));
-    }
-    EXPECT_THAT(actual, testing::ElementsAreArray(expected)) << "distinct " << path;
+    bson::Builder values;
+    for (const auto& [key, value] : expected) values.Push(value);
+    const Document wanted = values.Finish();
+    const Document actual = Distinct(collection_.Current(), kNs, path, query, op);
+    EXPECT_TRUE(actual == wanted) << "distinct " << path << ": " << test::Exactly(actual) << " for "
+                                  << test::Exactly(wanted);
   }
 
   Workload workload_;

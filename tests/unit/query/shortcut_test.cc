@@ -7,6 +7,7 @@
 #include "base/metrics.h"
 #include "bson/json.h"
 #include "bson/key.h"
+#include "query/bounds.h"
 #include "support/literals.h"
 #include "unit/query/fixture.h"
 #include "unit/query/workload.h"
@@ -43,12 +44,11 @@ Documents OneStageAtATime(Documents documents, bson::View stages) {
   return documents;
 }
 
-std::vector<std::string> SortedKeys(const Documents& documents) {
-  std::vector<std::string> keys;
-  for (const Document& document : documents)
-    keys.push_back(bson::Key(document.view().AsDocument()));
-  std::ranges::sort(keys);
-  return keys;
+// For an order that is left open.
+std::multiset<std::string> BytesOf(const Documents& documents) {
+  std::multiset<std::string> bytes;
+  for (const Document& document : documents) bytes.emplace(document.bytes());
+  return bytes;
 }
 
 TEST(ShortcutTest, AWideOrFindsTheFirstClauseThatMatches) {
@@ -142,10 +142,9 @@ Document RandomPipeline(Workload& workload) {
       {"{'$skip': 0}", "{'$project': {'a': 1}}", "{'$count': 'n'}", "{'$group': {'_id': '$a'}}",
        "{'$group': {'_id': '$b.x'}}", "{'$group': {'_id': '$c', 'n': {'$sum': 1}}}"}));
   stages.Push(last.view());
-  // Equal numbers of several types share a group, whose _id may be any of them.
   const Document after = workload.Filter(0);
   const bson::Value condition = after.view().front().value;
-  if (after.view().front().name == "a" && after.bytes().find("$type") == std::string_view::npos) {
+  if (after.view().front().name == "a") {
     stages.PushOpen().Open("$match").Add("_id", condition).Close().Close();
   }
   return stages.Finish();
@@ -163,11 +162,134 @@ TEST(ShortcutTest, APipelineGivesWhatItsStagesGiveOneAtATime) {
     const Documents all = Everything(collection);
     for (int i = 0; i < 200; ++i) {
       const Document stages = RandomPipeline(workload);
-      ASSERT_EQ(SortedKeys(ReadAll(*aggregate::Open(collection.Current(), kNs, stages))),
-                SortedKeys(OneStageAtATime(all, stages)))
+      ASSERT_EQ(BytesOf(ReadAll(*aggregate::Open(collection.Current(), kNs, stages))),
+                BytesOf(OneStageAtATime(all, stages)))
           << "seed " << seed << ": " << bson::ToJson(stages.view());
     }
   }
+}
+
+// Every field of its results is decided by the documents alone.
+Document RandomReport(Workload& workload) {
+  test::RandomBson& random = workload.random();
+  const auto path = [&] { return random.Pick<const char*>({"a", "b", "c", "a.x", "b.x"}); };
+  bson::Builder stages;
+  const auto add = [&]<class... Paths>(std::string_view stage, const Paths&... paths) {
+    stages.Push(Doc(fmt::format(fmt::runtime(stage), paths...)).view());
+  };
+  for (int n = random.Below(3); n > 0; --n) {
+    const Document filter = random.OneIn(5) ? workload.FallibleFilter() : workload.Filter(1);
+    stages.PushOpen().Add("$match", filter.view()).Close();
+  }
+  const char* key = path();
+  const char* value = path();
+  const int sign = random.Pick({1, -1});
+  const int form = random.Below(6);
+  if (form < 2) add("{{'$sort': {{'{}': {}, '_id': {}}}}}", key, sign, -sign);
+  if (form == 2) add("{{'$unwind': '${}'}}", path());
+  if (form == 0) {
+    add("{{'$group': {{'_id': '${}', 'first': {{'$first': '${}'}}}}}}", key, value);
+  } else if (form == 1) {
+    add("{{'$group': {{'_id': '${0}', 'all': {{'$push': '$_id'}}, 'last': {{'$last': '${1}'}}}}}}",
+        path(), value);
+  } else if (form == 3) {
+    add("{{'$group': {{'_id': '${}'}}}}", key);
+  } else {
+    add("{{'$group': {{'_id': '${0}', 'min': {{'$min': '${1}'}}, 'max': {{'$max': '${1}'}}, "
+        "'sum': {{'$sum': '${1}'}}, 'mean': {{'$avg': '${1}'}}, 'set': {{'$addToSet': '$c'}}}}}}",
+        key, value);
+  }
+  return stages.Finish();
+}
+
+// Nothing if it fails on a document.
+std::optional<std::multiset<std::string>> Outcome(const TestCollection& collection,
+                                                  bson::View stages,
+                                                  const aggregate::Options& options = {}) {
+  try {
+    return BytesOf(ReadAll(*aggregate::Open(collection.Current(), kNs, stages, options)));
+  } catch (const Error& error) {
+    if (error.code() == Code::kExceededMemoryLimit ||
+        error.code() == Code::kQueryExceededMemoryLimitNoDiskUseAllowed)
+      throw;
+    return std::nullopt;
+  }
+}
+
+TEST(ShortcutTest, NoIndexFormatOrSpillChangesAReportOrItsFailure) {
+  constexpr size_t kLittleMemory = 12'000;
+  const test::TempDir spills;
+  const char* wanted = std::getenv("UNDERWAY_QUERY_SEEDS");
+  int failed = 0, spilled = 0;
+  for (int seed = 0; seed < (wanted != nullptr ? std::atoi(wanted) : 12); ++seed) {
+    Workload workload(seed);
+    workload.Index("i");
+    TestCollection plain;
+    TestCollection indexed(
+        seed % 2 == 0 ? catalog::Format()
+                      : catalog::Format{2, workload.random().Pick<const char*>({"a", "c", "b.x"})});
+    for (const char* field : {"a", "b", "c", "a.x", "b.x"}) {
+      indexed.AddIndex(fmt::format(R"({{"name": "{0}", "key": {{"{0}": 1, "_id": -1}}}})", field));
+    }
+    Documents documents(200);
+    for (int id = 0; id < 200; ++id)
+      documents[id] = workload.NewDocument(bson::OwnedValue::Int32(id));
+    plain.Put(documents);
+    indexed.Put(documents);
+    for (int i = 0; i < 150; ++i) {
+      const Document stages = RandomReport(workload);
+      const bson::OwnedValue hint = test::JsonValue(workload.random().Pick(
+          {R"("a")", R"("b")", R"("c")", R"("a.x")", R"({"$natural": -1})"}));
+      SCOPED_TRACE(fmt::format("seed {}, hint {}: {}", seed, bson::ToJson(hint.value()),
+                               test::Exactly(stages)));
+      const auto expected = Outcome(plain, stages);
+      const SortOptions little{kLittleMemory, spills.path().native()};
+      ASSERT_TRUE(Outcome(indexed, stages) == expected);
+      ASSERT_TRUE(Outcome(indexed, stages, {.hint = hint}) == expected);
+      ASSERT_TRUE(Outcome(indexed, stages, {.hint = hint, .sort_options = little}) == expected);
+      ASSERT_TRUE(Outcome(plain, stages, {.sort_options = little}) == expected);
+      failed += int{!expected};
+      spilled += int{test::ThrownCode([&] {
+                       Outcome(plain, stages, {.sort_options = {kLittleMemory}});
+                     }) == 292};
+    }
+  }
+  EXPECT_GT(failed, 50);
+  EXPECT_GT(spilled, 200);
+}
+
+// The invariant of bounds.h, for a candidate that has room for only a few more intervals.
+TEST(ShortcutTest, BoundsThatRunOutOfRoomStillHoldEveryMatch) {
+  int widened = 0;
+  for (int seed = 0; seed < 3000; ++seed) {
+    Workload workload(seed);
+    const Document pattern =
+        bson::Builder().Add(workload.Index("i").key.view().front().name, 1).Finish();
+    const index::KeyGenerator generator(catalog::IndexSpec{.name = "i", .key = pattern});
+    const Document spec =
+        seed % 2 == 0 ? workload.Filter() : workload.FilterAndSortForAnIndex().first;
+    const filter::Filter filter = filter::Filter::Parse(spec);
+    Room ample, scarce;
+    ASSERT_TRUE(scarce.Take(kMaxIntervals - 1 - seed % 5, 0));
+    const bool multikey = workload.random().OneIn(2);
+    const auto all = BoundsOf(filter.root(), generator.fields()[0], multikey, ample);
+    const auto bounds = BoundsOf(filter.root(), generator.fields()[0], multikey, scarce);
+    if (!bounds) continue;
+    widened += int{all && !IsSubset(bounds->intervals, all->intervals)};
+    for (int i = 0; i < 100; ++i) {
+      const Document document = workload.NewDocument(workload.Id());
+      index::Keys keys;
+      generator.Generate(document, keys);
+      if (keys.empty() || (keys.multikey() != 0 && !multikey)) continue;
+      bool within = false;
+      for (size_t k = 0; k < keys.size(); ++k)
+        within = within || Contains(bounds->intervals, keys[k]);
+      const bool matches = filter.Matches(document);
+      ASSERT_TRUE(within == matches || (within && !bounds->exact))
+          << test::Exactly(spec) << test::Exactly(document);
+    }
+  }
+  EXPECT_GT(widened, 20);
 }
 
 int64_t RowsFromColumns() {
@@ -224,13 +346,8 @@ TEST(ShortcutTest, ColumnsGiveWhatDocumentsGive) {
                            "{'$project': {'c': 1}}", "{'$sortByCount': '$a.x'}"}))
                       .view());
       const Document pipeline = stages.Finish();
-      const auto exactly = [](const Documents& documents) {
-        std::multiset<std::string_view> bytes;
-        for (const Document& document : documents) bytes.insert(document.bytes());
-        return bytes;
-      };
-      ASSERT_TRUE(exactly(ReadAll(*aggregate::Open(collection.Current(), kNs, pipeline), 500)) ==
-                  exactly(OneStageAtATime(all, pipeline)))
+      ASSERT_TRUE(BytesOf(ReadAll(*aggregate::Open(collection.Current(), kNs, pipeline), 500)) ==
+                  BytesOf(OneStageAtATime(all, pipeline)))
           << "seed " << seed << ": " << bson::ToJson(pipeline.view());
     }
     EXPECT_GT(RowsFromColumns() - rows_before, 20'000) << "seed " << seed;
@@ -327,7 +444,7 @@ TEST_F(LongScanTest, TotalsInPartsEqualThoseMadeInTurn) {
                         id));
     const auto pipeline = aggregate::Open(collection_.Current(), kNs, stages,
                                           {.sort_options = {4 << 20, spills.path().native()}});
-    EXPECT_TRUE(SortedKeys(ReadAll(*pipeline)) == SortedKeys(OneStageAtATime(all, stages))) << id;
+    EXPECT_TRUE(BytesOf(ReadAll(*pipeline)) == BytesOf(OneStageAtATime(all, stages))) << id;
   }
   EXPECT_THROW(
       ReadAll(*Start("[{'$group': {'_id': {'$divide': [0, {'$subtract': ['$_id', 20000]}]}}}]")),

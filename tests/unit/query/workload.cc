@@ -1,8 +1,11 @@
 #include "unit/query/workload.h"
 
+#include <fmt/core.h>
+
 #include <set>
 
 #include "bson/json.h"
+#include "support/literals.h"
 
 namespace underway::query {
 namespace {
@@ -16,7 +19,10 @@ constexpr const char* kScalars = R"([
     null, null, true, "", "a", "ab", "abc", "b", "é", -1, 255, 1.0, 1.5, -0.0,
     {"$numberLong": "2"}, {"$numberDecimal": "1.50"}, {"$numberDecimal": "0.1"},
     {"$numberDouble": "NaN"}, {"$numberDouble": "-Infinity"}, {"$minKey": 1}, {"$maxKey": 1},
-    {"$date": {"$numberLong": "-1"}}, {"$date": {"$numberLong": "255"}}, {"$symbol": "a"}])";
+    {"$date": {"$numberLong": "-1"}}, {"$date": {"$numberLong": "255"}}, {"$symbol": "a"},
+    0.0, 2.0, {"$numberLong": "0"}, {"$numberLong": "1"}, {"$numberDecimal": "-0"},
+    {"$numberDecimal": "1"}, {"$numberDecimal": "1.00"}, {"$numberDecimal": "2.0"},
+    {"$numberDecimal": "1.5"}, {"$numberDecimal": "NaN"}])";
 
 OwnedValue Regex(Name pattern) { return {Type::kRegex, std::string(pattern).append(2, '\0')}; }
 
@@ -166,6 +172,31 @@ void Workload::AddCondition(Builder& out, Name path, int depth) {
   out.Close();
 }
 
+void Workload::AddGuarded(Builder& out) {
+  const Name path = random_.OneIn(2) ? Path() : IndexedPath();
+  const std::string guard = fmt::format("{{'$gt': ['${0}', 0]}}, {{'$lt': ['${0}', 300]}}", path);
+  const std::string division = fmt::format("{{'$gte': [{{'$divide': [3, '${}']}}, 2]}}", path);
+  const Name form =
+      random_.Pick<Name>({"'$expr': {{'$and': [{0}, {1}]}}", "'$expr': {{'$and': [{1}, {0}]}}",
+                          "'$expr': {{'$cond': [{{'$and': [{0}]}}, {1}, false]}}",
+                          "'$and': [{{'$expr': {1}}}, {{'$expr': {{'$and': [{0}]}}}}]",
+                          "'$or': [{{'$expr': {1}}}, {{'$nor': [{{'$expr': {{'$and': [{0}]}}}}]}}]",
+                          // On a dotted path this guard would let the elements of an array through.
+                          "'$expr': {1}, '{2}': {{'$gt': 0, '$not': {{'$type': 'array'}}}}"});
+  if (form.find("{2}") != Name::npos && path.find('.') != Name::npos) return AddGuarded(out);
+  out.AddAll(test::Doc("{" + fmt::format(fmt::runtime(form), guard, division, path) + "}"));
+}
+
+bson::Document Workload::FallibleFilter() {
+  const bson::Document division =
+      test::Doc(fmt::format("{{'$expr': {{'$divide': [1, '${}']}}}}", IndexedPath()));
+  bson::Document with = Builder().AddAll(division).AddAll(Filter(1)).Finish();
+  if (!random_.OneIn(3)) return with;
+  Builder out;
+  out.OpenArray(random_.Pick<Name>({"$or", "$or", "$nor"})).Push(with.view());
+  return out.Push(Filter(1).view()).Close().Finish();
+}
+
 bson::Document Workload::Filter(int depth) {
   Builder out;
   for (int n = random_.Pick({0, 1, 1, 1, 1, 1, 2, 2, 3}); n > 0; --n) {
@@ -190,6 +221,8 @@ bson::Document Workload::Filter(int depth) {
         out.Close().Close();
       }
       out.Close().Close();
+    } else if (random_.OneIn(12)) {
+      AddGuarded(out);
     } else if (random_.OneIn(15)) {
       AddElemMatch(out.Open("a"), 2);
       out.Close();

@@ -22,7 +22,10 @@ class Workload {
   // A key pattern or a sort order.
   bson::Document Pattern();
   catalog::IndexSpec Index(std::string name);
+  // Its expressions may fail on a document, but only where another condition decides.
   bson::Document Filter(int depth = 2);
+  // One that fails on some documents.
+  bson::Document FallibleFilter();
   // A filter with a lower and an upper bound on one path.
   bson::Document Range();
   // A filter and a sort order that one of the indexes made so far may serve.
@@ -37,6 +40,7 @@ class Workload {
   void AddList(bson::Builder& out, std::string_view name, bool regexes);
   void AddComparison(bson::Builder& out);
   void AddOperator(bson::Builder& out, int depth);
+  void AddGuarded(bson::Builder& out);
   void AddElemMatch(bson::Builder& out, int depth);
   void AddCondition(bson::Builder& out, std::string_view path, int depth);
 
