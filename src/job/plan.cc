@@ -145,8 +145,8 @@ class Planner {
 
   void Add(const store::CollectionView& collection) {
     const std::optional<store::Copy>& next = collection.layout().next;
-    // Below half of the reserve, the side buffer itself would soon fill the disk.
-    const bool no_room = inputs_.free_bytes < inputs_.reserve_bytes / 2;
+    // The side buffer itself would soon fill the disk.
+    const bool no_room = inputs_.free_bytes < limits_.floor;
     std::optional<catalog::JobId> holder, paused_build;
     for (const auto& [work, targets, begun] : Candidates(collection)) {
       const bool migration = work.kind == Work::Kind::kMigrate;
@@ -192,7 +192,7 @@ class Planner {
     const bool migration = work.kind == Work::Kind::kMigrate;
     const uint64_t free = inputs_.free_bytes;
     const uint64_t live = migration ? LiveBytes(collection) : 0;
-    uint64_t needed = inputs_.reserve_bytes;
+    uint64_t needed = limits_.pause;
     coordinator::Turns turns;
     if (migration) {
       turns = inputs_.turns(snapshot_.catalog(), collection.definition());
@@ -223,6 +223,7 @@ class Planner {
 
   const store::Snapshot& snapshot_;
   const PlanInputs& inputs_;
+  const DiskLimits limits_{inputs_.reserve_bytes, inputs_.store_reserve_bytes};
   std::set<std::string> records_;
   std::map<store::Prefix, std::string> owners_;  // The record that names each target.
   std::set<std::string> orphans_;                // Records that nothing has claimed yet.

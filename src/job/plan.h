@@ -6,6 +6,7 @@
 // has begun holds up a migration.
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <functional>
 #include <map>
@@ -62,9 +63,21 @@ inline coordinator::Turns EveryTurn(const catalog::Catalog& /*catalog*/,
 struct PlanInputs {
   uint64_t free_bytes = 0;
   uint64_t reserve_bytes = 0;
+  uint64_t store_reserve_bytes = 0;  // See Store::ReserveBytes.
   TurnsOf turns = EveryTurn;
   bool copying = false;                  // Another member's store is about to replace this one.
   std::vector<catalog::JobId> verdicts;  // Wanted, and not yet reached.
+};
+
+// The set refuses writes a little above the store's own reserve, so jobs give way before that. With
+// less than `floor` free an unfinished copy is discarded, and with less than `pause` none grows.
+struct DiskLimits {
+  DiskLimits(uint64_t reserve_bytes, uint64_t store_reserve_bytes)
+      : floor(std::max(reserve_bytes / 2, store_reserve_bytes + reserve_bytes / 4)),
+        pause(floor + reserve_bytes / 2) {}
+
+  uint64_t floor;
+  uint64_t pause;
 };
 
 Plan MakePlan(const store::Snapshot& snapshot, const PlanInputs& inputs);

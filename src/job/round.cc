@@ -4,6 +4,7 @@
 #include <exception>
 #include <utility>
 
+#include "job/plan.h"
 #include "runtime/workers.h"
 
 namespace underway::job {
@@ -38,7 +39,9 @@ size_t Environment::Threads() const {
 
 uint64_t Environment::WritableBytes() const {
   const uint64_t free = store.files().FreeBytes();
-  if (free > options.reserve_disk_bytes) return free - options.reserve_disk_bytes;
+  const uint64_t pause = DiskLimits(options.reserve_disk_bytes, store.ReserveBytes()).pause;
+  // Half, since what is ingested may add as much to the store's reserve.
+  if (free > pause) return (free - pause + 1) / 2;
   Fail(Code::kOutOfDiskSpace, "waiting for disk space: only {} MiB are free", free >> 20);
 }
 

@@ -227,6 +227,7 @@ void Runner::Replan(std::unique_lock<std::mutex>& lock) {
     const bool replaying = store_.finished_indexes().awaited() != kMaxPosition;
     const std::shared_ptr<const store::Snapshot> snapshot = store_.Current();
     inputs.free_bytes = store_.files().FreeBytes();
+    inputs.store_reserve_bytes = store_.ReserveBytes();
     Plan plan = MakePlan(*snapshot, inputs);
     wanted.insert(wanted.end(), plan.work.begin(), plan.work.end());
     DropComparisons(*snapshot, plan, wanted);

@@ -224,16 +224,19 @@ void Database::HurryUpkeepIfBehind(rocksdb::ColumnFamilyHandle* family) {
 
 bool Database::WritesAreSlowed() const { return engine::WritesAreSlowed(*db_); }
 
-// A memtable is flushed, and then compacted with all of level 0 and a part of what lies below.
+// A memtable is flushed, and then compacted with all of level 0 and a part of what lies below. The
+// families need not have room for that at the same time, since a compaction can be given up.
 uint64_t Database::ReserveBytes() {
   uint64_t newest = 2 * Property(rocksdb::DB::Properties::kCurSizeAllMemTables);
-  uint64_t older = 0;
+  uint64_t most_older = 0;
   for (int i = 0; i < kFamilyCount; ++i) {
+    uint64_t older = 0;
     ForEachTable(Pin(static_cast<Family>(i)), [&](int level, const auto& table) {
       (level == 0 ? newest : older) += table.size;
     });
+    most_older = std::max(most_older, older);
   }
-  return newest + std::min(older, kLargeCompactionBytes);
+  return newest + std::min(most_older, kLargeCompactionBytes);
 }
 
 uint64_t Database::Property(const std::string& name) const {

@@ -203,6 +203,30 @@ TEST_F(RunnerTest, WaitsForSpaceGivesUpItsCopyNearAFullDiskAndBeginsAgain) {
   ExpectExact(1);
 }
 
+TEST_F(RunnerTest, AJobLeavesTheRoomWithoutWhichWritesAreRefused) {
+  options_.reserve_disk_bytes = 1 << 20;
+  runner_.emplace(store(), options_);
+  runner_->Start();
+  padding_ = 1000;
+  Fill(20'000);
+  store().Barrier();
+  const catalog::JobId job = StartBuild({serial_}, /*rate=*/20);
+  AwaitScanned(job, 5);
+  disk_.free_bytes = 10 << 20;
+  ASSERT_GT(store().ReserveBytes(), disk_.free_bytes);
+  Limit(job, 0);
+  Await([&] {
+    return runner_->Idle() && (runner_->State(job).stalled || Text(job, "phase") == "waiting");
+  });
+  ASSERT_THAT(Text(job, "note"), HasSubstr("disk space"));
+  Await([&] { return Layout().live.targets.size() == 1; });
+
+  disk_.free_bytes = 1 << 30;
+  Await([&] { return Text(job, "phase") == "waiting"; });
+  Commit(job);
+  ExpectExact(1);
+}
+
 TEST_F(RunnerTest, AFewOddDocumentsDoNotKeepABuildFromStarting) {
   Fill(20'000);
   for (const int first : {-20, 20'001, 50'000}) {
