@@ -51,6 +51,12 @@ bool Builder::Resume() {
     Abandon();
     return false;
   }
+  if (std::exchange(saved->unproven, false) &&
+      !HoldsMerged(env_, FindCollection(*snapshot, work_.collection), *saved)) {
+    LogWarning("job {} starts again, since the store lacks tables that it had merged", work_.job);
+    Abandon();
+    return false;
+  }
   state_ = std::move(*saved);
   state_.job = work_.job;
   mark_ = unfinished.front().skip_from;

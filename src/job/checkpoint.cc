@@ -41,7 +41,7 @@ void Fields(Is<Tally> auto& t, auto visit) {
 void Fields(Is<Head> auto& h, auto visit) { visit(h.job, h.targets); }
 void Fields(Is<Checkpoint> auto& c, auto visit) {
   visit(c.job, c.targets, c.phase, c.scan_left, c.merge_left, c.drain_left, c.runs, c.tally,
-        c.serial, c.whole_documents, c.references, c.witness);
+        c.serial, c.whole_documents, c.references, c.witness, c.unproven);
 }
 void Fields(Is<VerdictCheckpoint> auto& c, auto visit) {
   visit(c.index, c.target, c.left, c.checked);
@@ -202,9 +202,10 @@ std::optional<Checkpoint> LatestCheckpoint(const store::Snapshot& snapshot,
   const bool ahead = stored && filed && filed->targets == stored->targets &&
                      filed->phase == stored->phase && filed->serial > stored->serial;
   if (!ahead) return stored;
-  const bool proven =
-      filed->merge_left == stored->merge_left || (filed->witness && filed->witness->IsIn(snapshot));
-  return proven ? std::move(filed) : std::move(stored);
+  if (filed->merge_left == stored->merge_left) return filed;
+  // The record's runs may be gone, so going back to it can cost the whole scan.
+  filed->unproven = !filed->witness;
+  return filed->unproven || filed->witness->IsIn(snapshot) ? std::move(filed) : std::move(stored);
 }
 
 }  // namespace underway::job

@@ -37,6 +37,8 @@ struct Checkpoint {
   bool whole_documents = false;           // The scan found its columns wrong.
   bool references = false;                // Its runs may hold them (reference.h).
   std::optional<store::Witness> witness;  // Of the merge's latest ingest.
+  // From a file of a release that named no witness. Nothing may go on from it before HoldsMerged.
+  bool unproven = false;
 
   // What a crash would leave: the documents of held runs are still to scan.
   Checkpoint WithoutHeldRuns() const;
@@ -100,6 +102,7 @@ void FileCheckpoint(const SegmentFiles& files, uint64_t serial, std::string_view
 // The latest checkpoint that the job's files hold, if any is whole.
 std::optional<Checkpoint> FiledCheckpoint(const SegmentFiles& files);
 // The record's, unless a crash has left a file that is ahead of it, and whose tables the store has.
+// An earlier release's file cannot show that, and is returned as unproven.
 std::optional<Checkpoint> LatestCheckpoint(const store::Snapshot& snapshot,
                                            const SegmentFiles& files, std::string_view record);
 

@@ -213,6 +213,37 @@ FanIn FanInOf(const Options& options) {
   return {.runs = options.max_fan_in, .bytes = options.memory_bytes / 4};
 }
 
+bool HoldsMerged(const Environment& env, const store::CollectionView& collection,
+                 const Checkpoint& checkpoint) {
+  const runtime::Task task(env.store.scheduler(), runtime::Priority::kJob, env.TaskOptions());
+  const store::Snapshot& snapshot = collection.snapshot();
+  uint64_t accounted = 0;
+  const auto count = [&](store::Cursor& cursor) {
+    if (env.throttle.interrupted()) Fail(Code::kInterrupted, "the job was interrupted");
+    runtime::Yield();
+    ++accounted;
+    cursor.Next();
+  };
+  for (size_t slot = 0; slot < checkpoint.targets.size(); ++slot) {
+    const store::BoundTarget* bound = collection.FindTarget(checkpoint.targets[slot]);
+    if (bound == nullptr) continue;
+    RangeSet merged(SlotRange(slot));
+    merged.Remove(checkpoint.merge_left);
+    for (const Range& range : merged.ranges()) {
+      store::Cursor held = snapshot.Scan(bound->target.prefix, sort::EntryRange(range));
+      store::Cursor side = snapshot.Scan(bound->target.frozen, sort::EntryRange(range));
+      for (; side.Valid(); count(side)) {
+        if (!store::SideRecord::Decode(side.value()).put) continue;
+        while (held.Valid() && held.key() < side.key()) count(held);
+        if (!held.Valid() || held.key() != side.key()) return false;
+        held.Next();
+      }
+      while (held.Valid()) count(held);
+    }
+  }
+  return accounted >= checkpoint.tally.merged;
+}
+
 MergePass::MergePass(const Environment& env, const SegmentFiles& files, DiskSpeed& speed,
                      ScanBuffers& buffers, std::span<const Run> runs)
     : env_(env),

@@ -9,6 +9,7 @@
 #include <string>
 #include <vector>
 
+#include "job/checkpoint.h"
 #include "job/disk_speed.h"
 #include "job/round.h"
 #include "job/runs.h"
@@ -17,6 +18,11 @@
 namespace underway::job {
 
 FanIn FanInOf(const Options& options);
+
+// Whether the targets hold what the checkpoint has merged: every put of their frozen buffers, and
+// as many entries as it took from runs, less the deletes. It reads them all.
+bool HoldsMerged(const Environment& env, const store::CollectionView& collection,
+                 const Checkpoint& checkpoint);
 
 // One pass over a set of runs, which may only be trimmed meanwhile. After a throw, use another.
 class MergePass {

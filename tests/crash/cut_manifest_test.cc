@@ -20,12 +20,16 @@ fs::path ManifestOf(const Node& node) {
   return generation / name;
 }
 
+job::Work FirstWork(Node& node) {
+  return job::MakePlan(*node.store().Current(), {.free_bytes = uint64_t{1} << 40}).work.at(0);
+}
+
 // The node's first job. A migration never gets its turn to switch.
 struct Job {
   Job(Node& node, std::chrono::milliseconds interval, int64_t rate)
       : options{.threads = 1, .checkpoint_interval = interval},
         env{node.store(), options, memory, throttle, progress},
-        work(job::MakePlan(*node.store().Current(), {.free_bytes = uint64_t{1} << 40}).work.at(0)) {
+        work(FirstWork(node)) {
     throttle.SetRate(rate);
     builder.emplace(env, work, job::SwitchTurn{.await = [this] {
                       compared = true;
@@ -71,11 +75,23 @@ class CutManifestTest : public testing::TestWithParam<Scenario> {
     last_ = node_.disk().Image(Crash::kSyncedOnly);
   }
 
-  void ExpectRecovery(const test::DiskImage& image, uint64_t manifest_bytes) {
+  // Makes the latest checkpoint file what releases before 0.5.0 wrote, and returns it.
+  static std::optional<job::Checkpoint> RemoveWitness(Node& node) {
+    const job::SegmentFiles files = job::FilesOf(node.store(), FirstWork(node).record);
+    std::optional<job::Checkpoint> filed = job::FiledCheckpoint(files);
+    if (!filed || !filed->witness) return std::nullopt;
+    filed->witness.reset();
+    job::FileCheckpoint(files, ++filed->serial, job::Encode(*filed));
+    return filed;
+  }
+
+  void ExpectRecovery(const test::DiskImage& image, uint64_t manifest_bytes,
+                      bool witnessed = true) {
     Node restarted(log_, image);
     fs::resize_file(ManifestOf(restarted), manifest_bytes);
     restarted.Open();
     restarted.ApplyThrough(log_.last());
+    if (!witnessed) RemoveWitness(restarted);
     job::RecoverRuns(restarted.store());
     if (!GetParam().build) {
       const Job resumed(restarted, {}, 0);
@@ -111,6 +127,25 @@ TEST_P(CutManifestTest, AMergeRepeatsTheRoundsWhoseTablesAreLost) {
   InParallel(3, [&](size_t i) {
     const MergeRound& round = rounds_[i * (rounds_.size() - 2) / 2];
     ExpectRecovery(round.after, round.manifest_before);
+  });
+}
+
+TEST_P(CutManifestTest, AnEarlierReleasesMergeGoesOnUnlessItsTablesAreLost) {
+  Run({}, 10'000);
+  ASSERT_GT(rounds_.size(), 3);
+  InParallel(2, [&](size_t i) {
+    const MergeRound& round = rounds_[(i + 1) * (rounds_.size() - 2) / 2];
+    ExpectRecovery(round.after, round.manifest_before, /*witnessed=*/false);
+
+    Node whole(log_, round.after);
+    whole.Open();
+    whole.ApplyThrough(log_.last());
+    const std::optional<job::Checkpoint> filed = RemoveWitness(whole);
+    ASSERT_TRUE(filed);
+    job::RecoverRuns(whole.store());
+    EXPECT_EQ(Job(whole, {}, 0).builder->state().merge_left, filed->merge_left);
+    whole.StartJobs();
+    whole.FinishAndCheck(log_.last());
   });
 }
 
