@@ -24,5 +24,6 @@ copy for what one job can redo.
 
 **Cost.** One empty step and one seek for each round of a merge. The list of short builds has a new layout and name, `BUILT`. Release
 0.4.1's records carry no proof. So if a member crashes under 0.4.1 and restarts under this release, it counts the entries of its unflushed short
-indexes before it uses them, and a merge goes back to its last flush. The first try simply built those indexes again, which
+indexes before it uses them, and a merge counts
+what it had merged (KB184). The first try simply built those indexes again, which
 `test_old_directories.py` rightly refused.
