@@ -6,9 +6,14 @@
 
 **Cause.** `listIndexes` lists what is ready on that member, and other programs rely on that.
 
-**Fix.** For a client whose `appName` contains `dump`, it waits while a committed index of the collection is not ready, and fails retryably
-after 12 s. Nothing else in the request tells a dump tool from an application, so one with another name is not covered.
+**Fix.** For a client that may be a dump tool, it waits while a committed index of the collection is not ready, and fails retryably after 12 s.
+The first fix went by an `appName` that contains `dump`, which a URI can replace. Two more signs need no name. MongoDB's tools all use the Go
+driver. And any other tool must read the collections' options, so a connection counts once it has run `listCollections` without `nameOnly`.
 
-**Test.** `test_tools_go_by_the_committed_definition_on_a_late_leader` in `tests/e2e/test_index_pairs.py`.
+**What remains.** A home-made script that asks only for names, or lists indexes on another connection, sends just what an application does
+that asks which indexes are ready. That answer is fixed by the design, so no server can tell them apart.
 
-**Cost.** A dump from a member that is far behind with a build fails.
+**Test.** `test_tools_go_by_the_committed_definition_on_a_late_leader` and `test_a_dump_tool_of_any_name_waits_for_a_committed_index` in
+`tests/e2e/test_index_pairs.py`.
+
+**Cost.** A dump from a member that is far behind with a build fails. So does `listIndexes` there for an application written in Go.

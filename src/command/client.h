@@ -1,6 +1,7 @@
 // What a member remembers about one connection. Used on the connection's thread, except Inspect.
 #pragma once
 
+#include <atomic>
 #include <functional>
 #include <memory>
 #include <mutex>
@@ -63,7 +64,8 @@ class Client : public wire::Handler {
 
   // Whether the client has asked that its reads and writes overlap.
   bool multiplexed = false;
-  bool dumps = false;  // Its application's name says that it is a dump tool.
+  // It may be a dump tool: by its handshake, or since it has read collections' definitions.
+  std::atomic<bool> dumps = false;
   Driver driver;
   std::optional<Login> login;
   // In a stream of `hello` replies, the topology's counter in the last one.

@@ -3,6 +3,7 @@
 
 #include "base/coding.h"
 #include "command/batches.h"
+#include "command/client.h"
 #include "command/formats.h"
 #include "command/service.h"
 #include "command/sources.h"
@@ -59,6 +60,7 @@ void ListCollections(Call& call) {
   const Request& request = call.request();
   const auto filter = filter::Filter::Parse(call.arguments().Document("filter"));
   const uint64_t set_hash = Checksum(call.service().topology().Current()->status.set_id);
+  if (!call.arguments().Flag("nameOnly")) call.client().dumps = true;
   std::vector<bson::Document> found;
   // That is how applications ask whether one collection exists.
   const bson::Value name = filter.spec()["name"];

@@ -1,20 +1,28 @@
 // How a driver finds out what it is talking to.
+#include <absl/strings/ascii.h>
+
 #include <algorithm>
 
 #include "auth/scram.h"
 #include "bson/json.h"
+#include "command/client.h"
 #include "command/service.h"
 #include "member/member.h"
 
 namespace underway::command {
 namespace {
 
+// MongoDB's dump tools take any name that their URI gives, and then only their driver shows.
 bool IsDumpTool(bson::Value client) {
   const auto field = [](bson::Value in, std::string_view name) {
     return in.is(bson::Type::kDocument) ? in.AsView()[name] : bson::Value();
   };
-  const bson::Value name = field(field(client, "application"), "name");
-  return name.is(bson::Type::kString) && name.AsString().find("dump") != std::string_view::npos;
+  const auto named = [&](std::string_view part, std::string_view word) {
+    const bson::Value name = field(field(client, part), "name");
+    return name.is(bson::Type::kString) &&
+           absl::AsciiStrToLower(std::string(name.AsString())).find(word) != std::string::npos;
+  };
+  return named("application", "dump") || named("driver", "mongo-go-driver");
 }
 
 constexpr int32_t kWireVersion = 21;  // That of kProtocolRelease.

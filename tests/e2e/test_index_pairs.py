@@ -7,6 +7,7 @@ import pytest
 from harness import BINARY, underway, wait_until
 from job_tools import Job, make_leader
 from pymongo import IndexModel, MongoClient
+from pymongo.driver_info import DriverInfo
 
 SLOWLY = {"docsPerSecond": 1, "wait": False}
 
@@ -136,6 +137,30 @@ def test_tools_go_by_the_committed_definition_on_a_late_leader(make_set):
     job.control("resume")
     wait_until(lambda: not any(member.jobs() for member in members.members), "both builds")
     assert listed(db)["key"] == {"a": 1}
+
+
+def test_a_dump_tool_of_any_name_waits_for_a_committed_index(make_set):
+    members = make_set(3)
+    db = members.client.shop
+    db.c.insert_many({"a": i} for i in range(3000))
+    late = members.followers()[0]
+    late.stop()
+    job = Job(
+        members, db.command("createIndexes", "c", indexes=[IndexModel("a").document])["jobId"]
+    )
+    job.control("pause")
+    late.start()
+    members.wait_until_caught_up()
+    assert set(late.client.shop.c.index_information()) == {"_id_"}
+
+    script = late.new_client(appName="nightly", maxPoolSize=1).shop
+    assert [each["name"] for each in script.list_collections()] == ["c"]
+    tool = late.new_client(appName="nightly", driver=DriverInfo("mongo-go-driver")).shop
+    for dump in (script, tool):
+        assert dump.command("listIndexes", "c", maxTimeMS=300, check=False).get("code") == 50
+    job.control("resume")
+    for dump in (script, tool):
+        assert "a_1" in wait_until(dump.c.index_information)
 
 
 def test_a_rule_against_duplicates_never_rests_on_a_minority(make_set):
