@@ -74,7 +74,7 @@ void Round::Run(const std::function<void()>& work) {
   };
   runtime::Task::Options options = env_.TaskOptions();
   options.overdue = deadline_ + kOverdueAfter;
-  runtime::RunWorkers(env_.store.scheduler(), options, workers_, guarded, [this] { End(); });
+  runtime::RunWorkers(env_.store.scheduler(), options, workers_, guarded);
   if (failure) std::rethrow_exception(failure);
 }
 

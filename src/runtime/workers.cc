@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 #include <pthread.h>
 #include <sched.h>
+#include <sys/resource.h>
 #include <sys/syscall.h>
 #include <unistd.h>
 
@@ -108,9 +109,21 @@ thread_local Group* own_group = nullptr;
 
 }  // namespace
 
+// The kernel asks for the same right as for taking back a step of niceness, which is safe to try.
+bool MayLeaveIdleClass() {
+  bool may = false;
+  std::jthread([&may] {
+    const int nice = getpriority(PRIO_PROCESS, 0);
+    may = nice < PRIO_MAX - 1 && setpriority(PRIO_PROCESS, 0, nice + 1) == 0 &&
+          setpriority(PRIO_PROCESS, 0, nice) == 0;
+  }).join();
+  return may;
+}
+
 void RunWorkers(Scheduler& scheduler, const Task::Options& options, size_t count,
-                const std::function<void(size_t)>& work, const std::function<void()>& wind_up) {
-  const bool starts_idle = !scheduler.jobs_starved();
+                const std::function<void(size_t)>& work) {
+  const bool may_idle = MayLeaveIdleClass();
+  const bool starts_idle = may_idle && !scheduler.jobs_starved();
   Group group(count);
   std::vector<std::jthread> threads;
   threads.reserve(count);
@@ -128,18 +141,13 @@ void RunWorkers(Scheduler& scheduler, const Task::Options& options, size_t count
     });
   }
   bool idle = starts_idle;
-  bool wound_up = false;
   for (int hungry_looks = 0; group.Wait();) {
-    if (!idle && !scheduler.jobs_starved()) idle = group.SetClasses(SCHED_IDLE);
+    if (may_idle && !idle && !scheduler.jobs_starved()) idle = group.SetClasses(SCHED_IDLE);
     hungry_looks = idle && group.Hungry() ? hungry_looks + 1 : 0;
     if (hungry_looks != kLooksToStarve) continue;
     idle = !group.SetClasses(SCHED_OTHER);
-    wound_up = idle;
-    wound_up ? wind_up() : scheduler.NoteJobsStarved();
+    scheduler.NoteJobsStarved();
   }
-  // Starved workers take long to end, and the time in the usual class is for the next ones.
-  threads.clear();
-  if (wound_up) scheduler.NoteJobsStarved();
 }
 
 void RunInUsualClass(std::function<void()> action) {

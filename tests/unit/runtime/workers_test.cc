@@ -5,7 +5,6 @@
 #include <sys/resource.h>
 #include <unistd.h>
 
-#include <atomic>
 #include <thread>
 
 namespace underway::runtime {
@@ -19,19 +18,20 @@ TEST(Workers, RunInTheIdleClassAndHandSomeWorkBack) {
     classes[number] = sched_getscheduler(0);
     RunInUsualClass([&] { handed_back += sched_getscheduler(0) == SCHED_OTHER ? 1 : 0; });
   };
-  RunWorkers(scheduler, {}, 1, work, [] {});
+  RunWorkers(scheduler, {}, 1, work);
   EXPECT_EQ(handed_back, 1);
-  if (!scheduler.jobs_starved()) {
+  if (MayLeaveIdleClass() && !scheduler.jobs_starved()) {
     EXPECT_EQ(classes[0], SCHED_IDLE);
   }
 
   scheduler.NoteJobsStarved();
-  RunWorkers(scheduler, {}, classes.size(), work, [] {});
+  RunWorkers(scheduler, {}, classes.size(), work);
   EXPECT_EQ(classes, (std::array{SCHED_OTHER, SCHED_OTHER, SCHED_OTHER}));
   EXPECT_EQ(handed_back, 4);
 }
 
 TEST(Workers, GoBackToTheIdleClassWhenAShortageHasPassed) {
+  if (!MayLeaveIdleClass()) GTEST_SKIP() << "it needs CAP_SYS_NICE";
   Scheduler scheduler;
   scheduler.NoteJobsStarved();
   const auto work = [&](size_t /*number*/) {
@@ -42,11 +42,11 @@ TEST(Workers, GoBackToTheIdleClassWhenAShortageHasPassed) {
     }
     EXPECT_FALSE(scheduler.jobs_starved());
   };
-  RunWorkers(scheduler, {}, 1, work, [] {});
+  RunWorkers(scheduler, {}, 1, work);
 }
 
-// On one core, which another thread keeps full. Exits with 1 if the worker left the idle class, and
-// with 2 if it was told to wind up.
+// On one core, which another thread keeps full. Exits with 1 if the worker is stuck in the idle
+// class, and with 2 once it is in the usual one.
 void Starve(bool privileged) {
   constexpr uid_t kNobody = 65534;
   const rlimit none{};
@@ -60,18 +60,17 @@ void Starve(bool privileged) {
     while (!stop.stop_requested()) continue;
   });
   Scheduler scheduler;
-  std::atomic<bool> wound_up = false;
-  const auto work = [&](size_t /*number*/) {
-    while (!wound_up && sched_getscheduler(0) == SCHED_IDLE) continue;
-    if (wound_up) std::this_thread::sleep_for(std::chrono::milliseconds(1100));  // Slow to end.
-  };
-  RunWorkers(scheduler, {}, 1, work, [&] { wound_up = true; });
-  if (scheduler.jobs_starved()) _exit(wound_up ? 2 : 1);
+  const Deadline deadline = Clock::now() + std::chrono::minutes(1);
+  RunWorkers(scheduler, {}, 1, [&](size_t /*number*/) {
+    while (sched_getscheduler(0) == SCHED_IDLE) {
+      if (!privileged || Clock::now() > deadline) _exit(1);
+    }
+  });
+  _exit(2);
 }
 
-TEST(WorkersDeathTest, StarvedOnesLeaveTheClassOrWindUp) {
-  const auto either = [](int status) { return WIFEXITED(status) && WEXITSTATUS(status) > 0; };
-  EXPECT_EXIT(Starve(/*privileged=*/true), either, "");
+TEST(WorkersDeathTest, StarvedOnesLeaveTheIdleClassOrHaveNeverEnteredIt) {
+  EXPECT_EXIT(Starve(/*privileged=*/true), testing::ExitedWithCode(2), "");
   EXPECT_EXIT(Starve(/*privileged=*/false), testing::ExitedWithCode(2), "");
 }
 
