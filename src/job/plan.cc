@@ -98,6 +98,19 @@ class Planner {
     return std::move(plan_);
   }
 
+  std::map<catalog::JobId, uint64_t> DocumentsLeft() && {
+    std::map<catalog::JobId, uint64_t> left;
+    for (const store::CollectionView& collection : snapshot_.unfinished()) {
+      for (const auto& [work, targets, begun] : Candidates(collection)) {
+        std::optional<Checkpoint> saved;
+        if (begun) saved = DecodeCheckpoint(snapshot_.JobRecord(work.record));
+        const double share = 1 - (saved ? saved->tally.Percent() : 0) / 100;
+        left[work.job] = static_cast<uint64_t>(share * static_cast<double>(collection.count()));
+      }
+    }
+    return left;
+  }
+
  private:
   struct Candidate {
     Work work;
@@ -234,6 +247,10 @@ class Planner {
 
 Plan MakePlan(const store::Snapshot& snapshot, const PlanInputs& inputs) {
   return Planner(snapshot, inputs).Make();
+}
+
+std::map<catalog::JobId, uint64_t> DocumentsLeft(const store::Snapshot& snapshot) {
+  return Planner(snapshot, {}).DocumentsLeft();
 }
 
 bool IsComplete(const store::Snapshot& snapshot, const catalog::Job& job) {

@@ -82,6 +82,9 @@ struct DiskLimits {
 
 Plan MakePlan(const store::Snapshot& snapshot, const PlanInputs& inputs);
 
+// For each unfinished job: its collection's documents, times the share that its checkpoint leaves.
+std::map<catalog::JobId, uint64_t> DocumentsLeft(const store::Snapshot& snapshot);
+
 // Whether the snapshot holds all of the job's indexes, or the collection in its desired format.
 bool IsComplete(const store::Snapshot& snapshot, const catalog::Job& job);
 

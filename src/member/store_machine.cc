@@ -4,15 +4,11 @@
 
 #include "base/error.h"
 #include "base/set_version.h"
+#include "job/plan.h"
 #include "runtime/task.h"
 #include "store/leftovers.h"
 
 namespace underway::member {
-namespace {
-
-constexpr std::chrono::seconds kLongestPacedRead{4};  // Well within the receiver's patience.
-
-}  // namespace
 
 void StoreMachine::Apply(std::span<const Committed> entries) {
   try {
@@ -34,13 +30,20 @@ Position StoreMachine::Checkpoint(const std::filesystem::path& directory) {
 }
 
 std::string StoreMachine::ReadCheckpoint(const std::filesystem::path& file, uint64_t offset,
-                                         size_t size) try {
-  const Deadline due = Clock::now() + kLongestPacedRead;
-  const runtime::Task task(store_.scheduler(), runtime::Priority::kUpkeep,
-                           {.cancelled = [due] { return Clock::now() > due; }});
+                                         size_t size, Deadline due) try {
+  const auto overdue = [due] { return Clock::now() > due; };
+  const runtime::Task task(store_.scheduler(), runtime::Priority::kUpkeep, {.cancelled = overdue});
+  const engine::FileReader reader(store_.files(), std::filesystem::absolute(file).string());
   std::string bytes(size, '\0');
-  engine::FileReader(store_.files(), std::filesystem::absolute(file).string())
-      .Read(offset, size, bytes.data());
+  size_t done = 0;
+  while (done < size && !overdue()) {
+    const size_t piece = std::min(size - done, store_.scheduler().transfer_bytes(runtime::kRead));
+    reader.Read(offset + done, piece, bytes.data() + done);
+    done += piece;
+  }
+  // In one piece, which waits behind the requests' reads only once.
+  const runtime::Task::Suspension unpaced;
+  if (done < size) reader.Read(offset + done, size - done, bytes.data() + done);
   return bytes;
 } catch (const Error& error) {
   Fail(Code::kNoSuchKey, "the checkpoint has lost a file: {}", error.what());
@@ -59,6 +62,11 @@ bool StoreMachine::Has(replica::Completeness wanted) {
     return (wanted != kEverything || collection.format() == collection.definition().format) &&
            std::ranges::none_of(collection.definition().indexes, lacks);
   });
+}
+
+replica::JobsLeft StoreMachine::UnfinishedJobs() {
+  const std::shared_ptr<const store::Snapshot> snapshot = store_.Current();
+  return {snapshot->catalog().next_id, job::DocumentsLeft(*snapshot)};
 }
 
 }  // namespace underway::member

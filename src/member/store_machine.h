@@ -30,8 +30,8 @@ class StoreMachine final : public replica::StateMachine {
   void OnLogSynced(Position position, bool last) override { store_.LimitFlushes(position, last); }
   void Apply(std::span<const Committed> entries) override;
   Position Checkpoint(const std::filesystem::path& directory) override;
-  std::string ReadCheckpoint(const std::filesystem::path& file, uint64_t offset,
-                             size_t size) override;
+  std::string ReadCheckpoint(const std::filesystem::path& file, uint64_t offset, size_t size,
+                             Deadline due) override;
   void Recheck(const std::filesystem::path& file) override { store_.Recheck(file); }
   void CheckFile(const std::filesystem::path& file) override { store::CheckFile(file); }
   void CheckCopy(const std::filesystem::path& directory) override {
@@ -41,6 +41,7 @@ class StoreMachine final : public replica::StateMachine {
     around_install_([&] { store_.Install(directory); });
   }
   bool Has(replica::Completeness wanted) override;
+  replica::JobsLeft UnfinishedJobs() override;
 
  private:
   store::Store& store_;

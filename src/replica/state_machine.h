@@ -3,6 +3,7 @@
 
 #include <filesystem>
 #include <functional>
+#include <map>
 #include <span>
 #include <string>
 
@@ -16,6 +17,12 @@ enum class Completeness : uint8_t {
   kEverything = 1,  // Every committed index and every migration.
   kIndexes = 2,
   kUniqueIndexes = 3,  // Those that refuse duplicates. A leader without one holds writes.
+};
+
+// What a copy of the state would leave its receiver to do, as of the jobs' checkpoints.
+struct JobsLeft {
+  uint64_t next_job = 0;                   // It has not heard of this one, or of later ones.
+  std::map<uint64_t, uint64_t> documents;  // By unfinished job: its size, times the share left.
 };
 
 class StateMachine {
@@ -46,10 +53,11 @@ class StateMachine {
   // Creates `directory`, a consistent copy made of hard links, and returns its position. Any
   // thread.
   virtual Position Checkpoint(const std::filesystem::path& directory) = 0;
-  // Exactly `size` bytes of one of its files, with the disk time that requests leave. It throws
-  // Code::kNoSuchKey if they cannot be read, and the member goes on. Any thread.
+  // Exactly `size` bytes of one of its files, with the disk time that requests leave. What is not
+  // read by `due` is then read at once. It throws Code::kNoSuchKey if they cannot be read, and the
+  // member goes on. Any thread.
   virtual std::string ReadCheckpoint(const std::filesystem::path& file, uint64_t offset,
-                                     size_t size) = 0;
+                                     size_t size, Deadline due) = 0;
   // For one of its files that the receiver found damaged: reads it, and has the state repaired if
   // it is damaged here too. Any thread.
   virtual void Recheck(const std::filesystem::path& file) = 0;
@@ -62,6 +70,8 @@ class StateMachine {
   virtual void Install(const std::filesystem::path& directory) = 0;
   // Whether this much is complete here. The more is, the better a donor this member makes.
   virtual bool Has(Completeness wanted) = 0;
+  // Any thread.
+  virtual JobsLeft UnfinishedJobs() = 0;
 };
 
 }  // namespace underway::replica

@@ -14,6 +14,7 @@ from replica_tools import (
     log_bytes,
     outrun_retention,
     overwrite,
+    reconfigure,
     segments,
     status,
     write_padding,
@@ -114,6 +115,25 @@ def test_a_follower_with_complete_indexes_is_the_preferred_donor(make_set):
     assert donors(late)[-1] in [member.address for member in complete]
     job.await_end()
     invoices.check(BY_FIRM)
+
+
+def test_a_copy_comes_from_the_member_whose_build_is_furthest(make_set):
+    members = make_set(3, flags=SHORT_RETENTION)
+    copier, late = members.followers()
+    invoices = Invoices(members, count=4000)
+    members.wait_until_caught_up()
+    late.stop()
+    job = invoices.build(BY_FIRM)
+    job.hold(members.leader(), "scan", share=0.4)
+    job.await_checkpoint(members.leader())
+    late.start()
+    members.wait_until_caught_up()
+    copier.stop()
+    outrun_retention(members)
+    members.wait_until_caught_up()
+    copier.start()
+    await_log(copier, "installed the store")
+    assert late.address not in donors(copier)
 
 
 def test_an_empty_member_copies_indexes_although_the_log_is_within_retention(make_set):
@@ -217,6 +237,18 @@ def test_a_long_copy_waits_for_its_donor_and_takes_the_log_from_others(make_set)
     invoices.check()
     assert late.log().count("copying the store of 127") == 1
     assert donors(late) == [donor.address]
+
+
+def test_a_long_copy_does_not_wait_for_a_donor_that_was_removed(make_set):
+    members = make_set(5, flags=SLOW_COPY)
+    fill(members, 6)
+    late = members.followers()[0]
+    donor = begin_copy(members, late)
+    os.utime(late.dir / "incoming" / "plan", (0, time.time() - 3600))
+    donor.kill()
+    wait_until(lambda: reconfigure(members.leader(), members.running()), "the removal")
+    late.wait_until_serving()
+    assert donor.address not in donors(late)
 
 
 def test_damage_deep_in_the_log_is_repaired_when_it_is_read(make_set):

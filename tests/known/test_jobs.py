@@ -5,34 +5,7 @@ import time
 from harness import wait_until
 from job_tools import BY_FIRM, Invoices
 from known_bugs import known_bug
-from replica_tools import (
-    SHORT_RETENTION,
-    FaultyDisk,
-    await_log,
-    outrun_retention,
-    reconfigure,
-    status,
-)
-
-
-@known_bug("KB9", "a member copies a follower whose build is far behind the leader's")
-def test_a_copy_comes_from_the_member_whose_build_is_furthest(make_set):
-    members = make_set(3, flags=SHORT_RETENTION)
-    copier, late = members.followers()
-    invoices = Invoices(members, count=4000)
-    members.wait_until_caught_up()
-    late.stop()
-    job = invoices.build(BY_FIRM)
-    job.hold(members.leader(), "scan", share=0.4)
-    job.await_checkpoint(members.leader())
-    late.start()
-    members.wait_until_caught_up()
-    copier.stop()
-    outrun_retention(members)
-    members.wait_until_caught_up()
-    copier.start()
-    await_log(copier, "installed the store")
-    assert f"installed the store of {late.address}" not in copier.log()
+from replica_tools import FaultyDisk, reconfigure, status
 
 
 @known_bug("KB8", "a job's checkpoint waits for a flush of the whole store")

@@ -1,6 +1,9 @@
 #include "replica/copy/catch_up.h"
 
+#include <algorithm>
 #include <array>
+#include <future>
+#include <map>
 #include <set>
 
 #include "base/error.h"
@@ -16,6 +19,38 @@ using namespace std::chrono_literals;
 constexpr auto kRetryInterval = 500ms;
 constexpr std::array kBestFirst = {Completeness::kEverything, Completeness::kIndexes,
                                    Completeness::kUniqueIndexes, Completeness::kAnything};
+
+// Those that would leave the least work of jobs come first, and otherwise the order stays. One that
+// cannot say, as before release 0.5, comes last.
+std::vector<MemberId> FurthestFirst(const Handshake& handshake, std::vector<MemberId> donors) {
+  std::map<MemberId, std::future<JobsLeft>> asked;
+  for (const MemberId& donor : donors) {
+    asked[donor] = std::async(std::launch::async, [&] {
+      return RemoteCheckpoints(handshake.Dial(donor, Lane::kCopy)).UnfinishedJobs();
+    });
+  }
+  std::map<MemberId, JobsLeft> answers;
+  std::map<uint64_t, uint64_t> most_left;  // By job.
+  std::map<MemberId, uint64_t> work;
+  for (auto& [donor, answer] : asked) {
+    try {
+      answers[donor] = answer.get();
+    } catch (const Error&) {
+      work[donor] = UINT64_MAX;
+      continue;
+    }
+    for (const auto& [job, documents] : answers[donor].documents) {
+      most_left[job] = std::max(most_left[job], documents);
+    }
+  }
+  for (auto& [donor, left] : answers) {
+    for (const auto& [job, most] : most_left) {
+      work[donor] += job < left.next_job ? left.documents[job] : most + 1;
+    }
+  }
+  std::ranges::stable_sort(donors, {}, [&](const MemberId& donor) { return work[donor]; });
+  return donors;
+}
 
 }  // namespace
 
@@ -40,9 +75,10 @@ std::optional<Download> CatchUp::Obtain(const raft::SnapshotNeed& need, uint64_t
     LogInfo("resuming the copy of the store of {}", download->donor());
     if (Transfer(resources_, handshake_, *download, need).Run()) return download;
   }
+  const std::vector<MemberId> donors = FurthestFirst(handshake_, need.donors);
   std::set<MemberId> damaged;
   for (const Completeness complete : kBestFirst) {
-    for (const MemberId& donor : need.donors) {
+    for (const MemberId& donor : donors) {
       if (damaged.contains(donor)) continue;
       if (!resources_.threads.Sleep(0s)) return std::nullopt;
       Checkpoints::Opened opened;

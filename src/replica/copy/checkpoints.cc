@@ -12,10 +12,19 @@ namespace underway::replica {
 namespace {
 
 namespace fs = std::filesystem;
+using namespace std::chrono_literals;
 
 constexpr std::chrono::seconds kIdleLimitWhenFull{5};
-constexpr std::chrono::milliseconds kSlowRead{250};
+
+// For how long the read of a chunk yields to requests, and past what time the chunks shrink.
+struct Pace {
+  std::chrono::milliseconds yielding, slow;
+};
+constexpr Pace kBackupPace{4s, 250ms};  // Well within the receiver's patience.
+// The set has a fault less in hand until a member's copy ends, so requests must not starve it.
+constexpr Pace kMemberPace{250ms, 750ms};
 constexpr size_t kLeastChunkBytes = 256 << 10;
+constexpr std::chrono::hours kMostEarlierUse{24};  // A record's age includes this member's outage.
 constexpr uint8_t kRecordVersion = 1;
 constexpr std::string_view kRecordSuffix = ".held";
 
@@ -53,7 +62,9 @@ void Checkpoints::Load(const fs::path& record) try {
   const std::string bytes = file->Read(0, file->Size());
   Reader reader(bytes);
   if (reader.Fixed<uint8_t>() != kRecordVersion) return;
-  const Held held{ReadManifest(reader), MemberId(reader.Bytes())};
+  Held held{ReadManifest(reader), MemberId(reader.Bytes())};
+  const Clock::duration age = fs::file_time_type::clock::now() - fs::last_write_time(record);
+  held.opened -= std::clamp<Clock::duration>(age, 0s, kMostEarlierUse);
   held_[held.manifest.id] = held;
 } catch (const Error& error) {
   LogWarning("{} is dropped: {}", record.string(), error.what());
@@ -132,6 +143,7 @@ std::string Checkpoints::ReadFile(uint64_t id, size_t file, uint64_t offset) {
   // A member asks for a file only once it has the one before, whose space can then be freed.
   const bool frees = !held.receiver.empty() && file > 0 && offset == 0;
   const fs::path fetched = frees ? PathOf(id) / files[file - 1].name : "";
+  const auto [yielding, slow_after] = held.receiver.empty() ? kBackupPace : kMemberPace;
   // A slow pace makes smaller chunks, so that the peer is answered often.
   const uint64_t pace = std::max<uint64_t>(resources_.options.copy_bytes_per_second, 1 << 10);
   const size_t size = std::min({chunk_bytes_, pace / 8, files[file].bytes - offset});
@@ -142,8 +154,8 @@ std::string Checkpoints::ReadFile(uint64_t id, size_t file, uint64_t offset) {
   if (frees) log::Disk::Real().Remove(fetched);
   if (!resources_.threads.Sleep(turn - Clock::now())) throw ShutdownError();
   const Clock::time_point began = Clock::now();
-  std::string bytes = resources_.machine.ReadCheckpoint(path, offset, size);
-  const bool slow = Clock::now() - began > kSlowRead;
+  std::string bytes = resources_.machine.ReadCheckpoint(path, offset, size, began + yielding);
+  const bool slow = Clock::now() - began > slow_after;
   lock.lock();
   chunk_bytes_ = std::clamp(slow ? chunk_bytes_ / 2 : chunk_bytes_ + kLeastChunkBytes,
                             kLeastChunkBytes, kChunkBytes);
@@ -217,7 +229,9 @@ Position Checkpoints::Tidy() {
     const std::lock_guard lock(mutex_);
     for (const auto& [id, held] : held_) {
       const bool backup = held.receiver.empty();
-      if (Clock::now() - held.used > (backup ? kIdleLimit : kMemberIdleLimit)) idle.push_back(id);
+      const Clock::duration limit =
+          backup ? kIdleLimit : kMemberIdleLimit + (held.used - held.opened);
+      if (Clock::now() - held.used > limit) idle.push_back(id);
       if (!backup && Clock::now() - held.spooled_at < kIdleLimit) {
         needed = std::min(needed, held.spooled);
       }

@@ -18,6 +18,7 @@ class Checkpoints {
  public:
   static constexpr size_t kMaxOpen = 8;
   static constexpr std::chrono::minutes kIdleLimit{2};
+  // And for as long again as it has been in use, since its receiver waits for so long.
   static constexpr std::chrono::minutes kMemberIdleLimit{15};
 
   struct Opened {
@@ -56,6 +57,7 @@ class Checkpoints {
     Position spooled = manifest.position;
     Clock::time_point spooled_at = Clock::now();
     Clock::time_point used = Clock::now();
+    Clock::time_point opened = used;
   };
 
   void Load(const std::filesystem::path& record);

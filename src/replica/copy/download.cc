@@ -1,5 +1,6 @@
 #include "replica/copy/download.h"
 
+#include <algorithm>
 #include <future>
 
 #include "base/error.h"
@@ -13,6 +14,7 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr uint8_t kPlanVersion = 1;
+constexpr std::chrono::minutes kLongestFetch{10};  // Of one file. A longer gap was an outage.
 
 metrics::Counter copied_bytes("underway_copied_bytes_total",
                               "Bytes of other members' stores that this one has fetched.");
@@ -86,9 +88,21 @@ std::optional<Download> Download::Resume(Resources& resources, raft::LogPoint ow
                   std::move(spool));
 }
 
-Clock::duration Download::Age() const {
-  return fs::file_time_type::clock::now() -
-         fs::last_write_time(resources_->directory.incoming / "plan");
+Clock::duration Download::TimeSpent() const {
+  std::vector<fs::file_time_type> times{
+      fs::last_write_time(resources_->directory.incoming / "plan"),
+      fs::file_time_type::clock::now()};
+  for (const Manifest::File& file : manifest_.files) {
+    std::error_code missing;
+    const fs::file_time_type fetched = fs::last_write_time(PathOf(file), missing);
+    if (!missing) times.push_back(fetched);
+  }
+  std::ranges::sort(times);
+  Clock::duration spent{};
+  for (size_t i = 1; i < times.size(); ++i) {
+    spent += std::min<Clock::duration>(times[i] - times[i - 1], kLongestFetch);
+  }
+  return spent;
 }
 
 fs::path Download::PathOf(const Manifest::File& file) const {

@@ -36,8 +36,8 @@ class Download {
   // After this, it is not resumed.
   void Abandon() const;
 
-  // Since it began, restarts included.
-  Clock::duration Age() const;
+  // About what it would take to fetch again what it has, by its files' times. It outlasts restarts.
+  Clock::duration TimeSpent() const;
   const MemberId& donor() const { return donor_; }
   const Manifest& manifest() const { return manifest_; }
   const std::shared_ptr<log::Log>& spool() const { return spool_; }

@@ -3,6 +3,7 @@
 #include "base/error.h"
 #include "base/logging.h"
 #include "log/frame.h"
+#include "replica/peer/packer.h"
 
 namespace underway::replica {
 namespace {
@@ -20,7 +21,8 @@ enum class Verb : uint8_t {
   kReadLog = 3,
   kClose = 4,
   kReadCommitted = 5,
-  kRecheck = 6,  // Only advice, so it may go to a release before 0.5, which refuses it.
+  kRecheck = 6,   // Only advice, so it may go to a release before 0.5, which refuses it.
+  kJobsLeft = 7,  // Likewise.
 };
 
 // A request is a verb and three numbers. An answer is its body, an error code or 0, and a checksum.
@@ -32,6 +34,43 @@ std::string Request(Verb verb, uint64_t first, uint64_t second = 0, uint64_t thi
 }
 
 constexpr size_t kTrailerBytes = sizeof(Code) + sizeof(uint64_t);
+
+// The log is packed as replication packs it, or it could not catch up on a link that only just
+// carries that. A request asks for it with a last byte, which releases before 0.5 ignore.
+constexpr char kMayPack = 1;
+constexpr Code kPacked{-1};  // In place of 0: the body is slices, each packed or after a zero.
+constexpr size_t kSliceBytes = Packer::kMostBytes / 2;
+
+bool MayPack(std::string_view request) {
+  Reader reader(request);
+  reader.Fixed<Verb>();
+  for (int number = 0; number < 3; ++number) reader.Varint();
+  return !reader.done();
+}
+
+std::string PackSlices(Packer& packer, std::string_view body) {
+  std::string out;
+  for (size_t at = 0; at < body.size(); at += kSliceBytes) {
+    std::string slice = std::string(1, '\0').append(body.substr(at, kSliceBytes));
+    packer.Pack(slice, 0, Clock::now());
+    PutBytes(out, slice);
+  }
+  return out;
+}
+
+std::string UnpackSlices(std::string_view slices) {
+  Packer packer;
+  std::string body;
+  for (Reader reader(slices); !reader.done();) {
+    const std::string_view slice = reader.Bytes();
+    const std::string whole = Packer::IsPacked(slice) ? packer.Unpack(slice) : std::string(slice);
+    if (whole.empty() || body.size() > kMaxMessageBytes) {
+      Fail(Code::kProtocolError, "a packed answer is malformed");
+    }
+    body.append(whole, 1);
+  }
+  return body;
+}
 
 void CheckSet(uint64_t set_id, const raft::Status& status) {
   if (set_id != 0 && set_id != status.config.set_id) {
@@ -78,6 +117,15 @@ std::string Answer(std::string_view request, const MemberId& receiver, Checkpoin
     case Verb::kRecheck:
       checkpoints.Recheck(first, second);
       return out;
+    case Verb::kJobsLeft: {
+      const JobsLeft left = resources.machine.UnfinishedJobs();
+      PutVarint(out, left.next_job);
+      for (const auto& [job, documents] : left.documents) {
+        PutVarint(out, job);
+        PutVarint(out, documents);
+      }
+      return out;
+    }
     case Verb::kClose:
       checkpoints.Close(first);
       return out;
@@ -88,6 +136,7 @@ std::string Answer(std::string_view request, const MemberId& receiver, Checkpoin
 }  // namespace
 
 void ServeCopies(const Channel& channel, Checkpoints& checkpoints, Resources& resources) try {
+  Packer packer;
   while (true) {
     const std::string request =
         ReadMessage(*channel.socket, kRequestLimitBytes, Clock::now() + Checkpoints::kIdleLimit);
@@ -95,6 +144,10 @@ void ServeCopies(const Channel& channel, Checkpoints& checkpoints, Resources& re
     Code code{};
     try {
       answer = Answer(request, channel.peer, checkpoints, resources);
+      if (answer.size() >= Packer::kLeastBytes && MayPack(request)) {
+        answer = PackSlices(packer, answer);
+        code = kPacked;
+      }
     } catch (const std::exception& error) {
       const auto* known = dynamic_cast<const Error*>(&error);
       code = known != nullptr ? known->code() : Code::kOperationFailed;
@@ -119,8 +172,13 @@ std::string RemoteCheckpoints::Call(const std::string& request, Clock::duration 
   }
   const auto code = Load<Code>(&answer[answer.size() - kTrailerBytes]);
   answer.resize(answer.size() - kTrailerBytes);
+  if (code == kPacked) return UnpackSlices(answer);
   if (code != Code{}) throw Error(code, answer);
   return answer;
+}
+
+std::vector<raft::Entry> RemoteCheckpoints::CallForEntries(const std::string& request) {
+  return log::DecodeEntries(raft::Payload(Call(request + kMayPack, kReadPatience)));
 }
 
 Checkpoints::Opened RemoteCheckpoints::Open(const CopyRequest& wanted) {
@@ -136,18 +194,27 @@ std::string RemoteCheckpoints::ReadFile(uint64_t id, size_t file, uint64_t offse
 }
 
 std::vector<raft::Entry> RemoteCheckpoints::ReadLog(uint64_t id, raft::LogPoint after) {
-  return log::DecodeEntries(raft::Payload(Call(
-      Request(Verb::kReadLog, id, after.term.number(), after.position.number()), kReadPatience)));
+  return CallForEntries(Request(Verb::kReadLog, id, after.term.number(), after.position.number()));
 }
 
 std::vector<raft::Entry> RemoteCheckpoints::ReadCommitted(uint64_t set_id, raft::LogPoint after) {
-  const std::string request =
-      Request(Verb::kReadCommitted, set_id, after.term.number(), after.position.number());
-  return log::DecodeEntries(raft::Payload(Call(request, kReadPatience)));
+  return CallForEntries(
+      Request(Verb::kReadCommitted, set_id, after.term.number(), after.position.number()));
 }
 
 void RemoteCheckpoints::Recheck(uint64_t id, size_t file) {
   Call(Request(Verb::kRecheck, id, file), kReadPatience);
+}
+
+JobsLeft RemoteCheckpoints::UnfinishedJobs() {
+  const std::string answer = Call(Request(Verb::kJobsLeft, 0), kReadPatience);
+  Reader reader(answer);
+  JobsLeft left{.next_job = reader.Varint()};
+  while (!reader.done()) {
+    const uint64_t job = reader.Varint();
+    left.documents[job] = reader.Varint();
+  }
+  return left;
 }
 
 void RemoteCheckpoints::Close(uint64_t id) { Call(Request(Verb::kClose, id), kReadPatience); }

@@ -30,10 +30,12 @@ class RemoteCheckpoints {
   std::vector<raft::Entry> ReadLog(uint64_t id, raft::LogPoint after);
   std::vector<raft::Entry> ReadCommitted(uint64_t set_id, raft::LogPoint after);
   void Recheck(uint64_t id, size_t file);
+  JobsLeft UnfinishedJobs();
   void Close(uint64_t id);
 
  private:
   std::string Call(const std::string& request, Clock::duration patience);
+  std::vector<raft::Entry> CallForEntries(const std::string& request);
 
   Channel channel_;
 };

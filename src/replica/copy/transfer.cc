@@ -14,10 +14,8 @@ using namespace std::chrono_literals;
 
 constexpr auto kRetryInterval = 500ms;
 constexpr auto kPollInterval = 50ms;
-// A silence is borne for as long as the copy has taken so far, within these limits.
+// A silence is borne for as long as the copy has taken so far, and at least this.
 constexpr Clock::duration kLeastPatience = 10s;
-constexpr Clock::duration kMostPatience = 10min;
-static_assert(kMostPatience < Checkpoints::kMemberIdleLimit);
 constexpr size_t kLaggingChunks = 16;  // Full chunks of log in a row.
 
 bool MayPass(Code code) {
@@ -88,9 +86,15 @@ bool Transfer::Rest(Clock::duration duration) {
 
 bool Transfer::Persist(Deadline& give_up_at) {
   if (give_up_at == kNoDeadline) {
-    give_up_at = Clock::now() + std::clamp(download_.Age(), kLeastPatience, kMostPatience);
+    give_up_at = Clock::now() + std::max(download_.TimeSpent(), kLeastPatience);
   }
   return Clock::now() < give_up_at && Rest(kRetryInterval);
+}
+
+// By the log so far. One that was removed is not waited for.
+bool Transfer::DonorIsMember() const {
+  const raft::LogIndex index = download_.spool()->index();
+  return std::ranges::count(index.config().members, download_.donor(), &raft::ConfigMember::id) > 0;
 }
 
 bool Transfer::FetchCheckedFiles() try {
@@ -125,7 +129,7 @@ bool Transfer::FetchFiles() {
       if (error.code() == Code::kOutOfDiskSpace) throw;
       if (!MayPass(error.code())) return false;
     }
-  } while (Persist(give_up_at));
+  } while (DonorIsMember() && Persist(give_up_at));
   return false;
 }
 

@@ -36,6 +36,7 @@ class Transfer {
   bool Rest(Clock::duration duration);
   template <class Half>
   bool RunHalf(Half half);
+  bool DonorIsMember() const;
   bool FetchCheckedFiles();
   bool FetchFiles();
   void CloseCheckpoint();

@@ -6,6 +6,7 @@
 #include <sys/resource.h>
 #include <unistd.h>
 
+#include <fstream>
 #include <thread>
 
 #include "base/coding.h"
@@ -38,7 +39,7 @@ int64_t BlocksRead() {
 }
 
 // The disk has a stated cap of 4 MiB a second, and requests use it all the time.
-TEST(StoreMachine, ACheckpointIsReadWithinTheLimitOfBackgroundWork) {
+std::shared_ptr<runtime::Scheduler> SchedulerOfABusyDisk() {
   const auto capped = [] {
     runtime::Machine machine;
     machine.disk[runtime::kRead].bytes = 4 << 20;
@@ -48,10 +49,14 @@ TEST(StoreMachine, ACheckpointIsReadWithinTheLimitOfBackgroundWork) {
     ++waits.log_syncs.counts[0];
     return waits;
   };
+  return std::make_shared<runtime::Scheduler>(capped, busy);
+}
+
+TEST(StoreMachine, ACheckpointIsReadWithinTheLimitOfBackgroundWork) {
   const test::TempDir directory;
   store::Store store({.directory = directory.path() / "store",
                       .cache_bytes = 16 << 20,
-                      .scheduler = std::make_shared<runtime::Scheduler>(capped, busy)});
+                      .scheduler = SchedulerOfABusyDisk()});
   apply::Applier applier(store, 1);
   StoreMachine machine(store, applier, nullptr);
   const std::filesystem::path path = directory.path() / "1.sst";
@@ -64,14 +69,44 @@ TEST(StoreMachine, ACheckpointIsReadWithinTheLimitOfBackgroundWork) {
 
   const int64_t blocks = BlocksRead();
   const Clock::time_point began = Clock::now();
-  EXPECT_TRUE(machine.ReadCheckpoint(path, 1, bytes.size() - 1) == bytes.substr(1));
+  EXPECT_TRUE(machine.ReadCheckpoint(path, 1, bytes.size() - 1, kNoDeadline) == bytes.substr(1));
   const Clock::duration took = Clock::now() - began;
   for (const auto& lost : {path, directory.path() / "2.sst"}) {
-    EXPECT_THAT([&] { machine.ReadCheckpoint(lost, 1, bytes.size()); },
+    EXPECT_THAT([&] { machine.ReadCheckpoint(lost, 1, bytes.size(), kNoDeadline); },
                 testing::Throws<Error>(testing::Property(&Error::code, Code::kNoSuchKey)));
   }
   if (BlocksRead() - blocks < 4000) GTEST_SKIP() << "the directory is in memory";
   EXPECT_GT(took, std::chrono::milliseconds(400));
+}
+
+int64_t ReadCalls() {
+  std::ifstream counts("/proc/thread-self/io");
+  int64_t count = 0;
+  for (std::string name; counts >> name >> count;) {
+    if (name == "syscr:") return count;
+  }
+  return -1;
+}
+
+// On a busy disk each read waits behind those of the requests, so many small ones would starve.
+TEST(StoreMachine, WhatIsOverdueOfACheckpointIsReadInOnePiece) {
+  const test::TempDir directory;
+  store::Store store({.directory = directory.path() / "store",
+                      .cache_bytes = 16 << 20,
+                      .scheduler = SchedulerOfABusyDisk()});
+  apply::Applier applier(store, 1);
+  StoreMachine machine(store, applier, nullptr);
+  const std::filesystem::path path = directory.path() / "1.sst";
+  const std::string bytes = RandomBytes(2 << 20);
+  log::Disk::Real().Replace(path, bytes);
+  while (store.scheduler().disk_rate(runtime::kRead) == runtime::kUnlimited) {
+    machine.ReadCheckpoint(path, 0, 1, kNoDeadline);  // The scheduler looks when it is used.
+  }
+
+  const int64_t calls = ReadCalls();
+  EXPECT_TRUE(machine.ReadCheckpoint(path, 0, bytes.size(), Deadline()) == bytes);
+  if (calls < 0) GTEST_SKIP() << "the kernel does not count reads";
+  EXPECT_LT(ReadCalls() - calls, 48) << "paced, it takes 64";
 }
 
 }  // namespace

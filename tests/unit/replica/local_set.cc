@@ -71,7 +71,7 @@ Position ListMachine::Checkpoint(const fs::path& directory) {
 }
 
 std::string ListMachine::ReadCheckpoint(const std::filesystem::path& file, uint64_t offset,
-                                        size_t size) {
+                                        size_t size, Deadline /*due*/) {
   std::string bytes = log::Disk::Real().Open(file)->Read(offset, size);
   if (bytes.size() != size) Fail(Code::kNoSuchKey, "{} is shorter than it was", file.string());
   return bytes;

@@ -33,13 +33,14 @@ class ListMachine final : public StateMachine {
   }
   void Apply(std::span<const Committed> entries) override;
   Position Checkpoint(const std::filesystem::path& directory) override;
-  std::string ReadCheckpoint(const std::filesystem::path& file, uint64_t offset,
-                             size_t size) override;
+  std::string ReadCheckpoint(const std::filesystem::path& file, uint64_t offset, size_t size,
+                             Deadline due) override;
   void Install(const std::filesystem::path& directory) override;
   void Recheck(const std::filesystem::path& /*file*/) override {}
   void CheckFile(const std::filesystem::path& /*file*/) override {}
   void CheckCopy(const std::filesystem::path& /*directory*/) override {}
   bool Has(Completeness /*wanted*/) override { return true; }
+  JobsLeft UnfinishedJobs() override { return {}; }
 
   std::vector<std::string> payloads();
 

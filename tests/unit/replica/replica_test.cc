@@ -1,7 +1,12 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
+#include <linux/tcp.h>
+#include <netinet/in.h>
+#include <sys/socket.h>
 
 #include "log/disk.h"
+#include "replica/copy/protocol.h"
+#include "replica/peer/handshake.h"
 #include "unit/replica/local_set.h"
 
 namespace underway::replica {
@@ -369,6 +374,26 @@ TEST(Replica, AnOlderBinaryJoinsASetThatIsPartlyUpgraded) {
         [&](Done done) { set.Leader().replica->ChangeMembership(wanted, std::move(done)); });
   });
   Eventually([&] { return set.Leader().replica->set_version() == 3; });
+}
+
+// Otherwise a copy never ends on a link that only just carries replication.
+TEST(Replica, TheLogOfACopyTravelsPacked) {
+  LocalSet set(3);
+  set.Write(20, 40 << 10);
+  set.ExpectConverged();
+  TaskThreads threads;
+  const Channel channel = Handshake(set[0].options, threads).Dial(set[1].options.self, Lane::kCopy);
+  RemoteCheckpoints remote(channel);
+  size_t bytes = 0;
+  Eventually([&] {
+    const std::vector<raft::Entry> entries = remote.ReadCommitted(0, {});
+    for (const raft::Entry& entry : entries) bytes += raft::Weight(entry);
+    return entries.size() >= set.written.size();
+  });
+  tcp_info link{};
+  socklen_t size = sizeof link;
+  ASSERT_EQ(getsockopt(channel.socket->fd(), IPPROTO_TCP, TCP_INFO, &link, &size), 0);
+  EXPECT_LT(link.tcpi_bytes_received, bytes / 4);
 }
 
 TEST(Replica, StatusSaysWhyAMemberIsRefused) {
