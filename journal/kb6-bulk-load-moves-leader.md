@@ -1,10 +1,20 @@
-# KB6: in a bulk load the leader takes its own full memtables for a stuck disk
+# KB6: in a bulk load the leader took its own full memtables for a stuck disk
 
-**Found by** the project's own journal. An independent, model-run check found the cause. **It stays open.**
+**Found by** the project's own journal. An independent, model-run check found the cause.
 
-**How it shows.** With one core and memtables of 256 MiB, the lead moves after about 25 s of `underway bench --load-only`.
+**How it showed.** With one core and memtables of 256 MiB, the lead moved after about 30 s of `underway bench --load-only`.
 
-**Cause.** The load outruns the flushes, RocksDB stops apply for the rest of one flush, and after 2 s the leader yields.
+**Cause.** The load outran the flushes. RocksDB slows writes to 16 MB/s behind three unflushed memtables, which did not suffice, and stops them
+behind four for the rest of one flush. After 2 s of that the leader yielded.
 
-**What was done.** A leader now logs why it yields. Nothing else was tried. Ignoring every write stop would be wrong, since a hung disk under
-the store ends in one too. The leader's writes should slow down as flushes fall behind, which KB7 needs as well.
+**Fix.** Behind three memtables, each step of the store waits for its share of the time that the oldest has been waiting, and at most 1 s. So the next
+memtable fills no faster than flushes end. In the same load the leader's apply then stood still for at most 0.2 s, in one term.
+
+**Rejected.** Ignoring write stops in the health check: a hung disk under the store ends in one too.
+
+**What remains.** RocksDB also stops writes at 80 tables in level 0. That stop is not paced.
+
+**Test.** `StoreTest.StepsSlowDownBeforeFullMemtablesStopThem`.
+
+**Cost.** One uncontended lock in each step. A flush always has work queued while steps wait. A leader whose flushes hang fills its last memtable more
+slowly, so it yields up to three times later, and serves meanwhile.

@@ -27,6 +27,8 @@ namespace {
 constexpr uint64_t kMemtableEntryBytes = 32;  // Besides its key and value.
 constexpr uint64_t kLargeCompactionBytes = uint64_t{2} << 30;
 constexpr uint64_t kLeastFreeBytes = 8 << 20;  // That compactions leave, besides room to flush.
+constexpr size_t kMemtablesToPace = 3;
+constexpr std::chrono::seconds kLongestPace{1};  // Less than a leader may stand still.
 constexpr std::chrono::milliseconds kRefusedFlushWait{10};
 constexpr std::chrono::seconds kStallWatchInterval{5};  // Less than HurryUpkeep lasts.
 
@@ -321,6 +323,8 @@ bool Database::LayerIsOverdue() const { return layer_ && unflushed_bytes_ >= ove
 void Database::StartFlush() {
   const uint64_t bytes = unflushed_bytes_.exchange(0);
   postponer_.Flushing(bytes);
+  paced_bytes_ = 0;
+  last_.sealed_at = Clock::now();
   {
     const std::lock_guard lock(mutex_);
     flushing_bytes_ += bytes;
@@ -352,6 +356,18 @@ void Database::FlushIfFull() {
   StartFlush();
   const std::lock_guard lock(mutex_);
   if (flushing_.size() > 1) scheduler_->HurryUpkeep();  // A memtable has filled during a flush.
+}
+
+// The next memtable takes at least as long to fill as the oldest has waited for its flush.
+void Database::KeepPaceWithFlushes() {
+  const uint64_t unflushed = unflushed_bytes_;
+  const uint64_t bytes = unflushed - std::exchange(paced_bytes_, unflushed);
+  std::unique_lock lock(mutex_);
+  const auto has_room = [this] { return flushing_.size() < kMemtablesToPace || failure_; };
+  if (has_room()) return;
+  const std::chrono::duration<double> waited = Clock::now() - flushing_.front().sealed_at;
+  const auto share = waited * static_cast<double>(bytes) / static_cast<double>(flush_bytes_);
+  flushed_.wait_for(lock, std::min<std::chrono::duration<double>>(share, kLongestPace), has_room);
 }
 
 void Database::OnFlushed(rocksdb::SequenceNumber newest) {

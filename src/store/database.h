@@ -90,6 +90,9 @@ class Database {
   // Both only between steps. Neither waits for the disk, or flushes while a layer settles.
   void FlushIfIdle(Ticket wanted);
   void FlushIfFull();
+  // After a step. RocksDB stops all writes at the fourth unflushed memtable, for the rest of a
+  // flush, which looks like a hung disk. Behind three, this spreads that wait over the steps.
+  void KeepPaceWithFlushes();
   uint64_t unflushed_bytes() const { return unflushed_bytes_; }
   bool IsFull() const { return unflushed_bytes_ >= flush_bytes_ && !layer_; }
 
@@ -125,6 +128,7 @@ class Database {
   struct Boundary {
     Ticket ticket = 0;
     Position position = 0;
+    Clock::time_point sealed_at;
   };
 
   // Every put and delete must pass here before a snapshot can show it.
@@ -162,6 +166,7 @@ class Database {
   Boundary last_;
   std::shared_ptr<Layer> layer_;
   uint64_t overdue_at_bytes_ = 0;
+  uint64_t paced_bytes_ = 0;  // Of the unflushed ones.
   std::atomic<uint64_t> unflushed_bytes_ = 0;
   std::atomic<uint64_t> flushing_bytes_ = 0;  // About.
   std::atomic<bool> damaged_ = false;         // A compaction has found that.

@@ -223,6 +223,7 @@ void Store::State::Run(const std::function<void(Step&)>& edit) {
     throw;
   }
   if (gap_finder && database.gaps().has_samples()) gap_finder->Wake();
+  database.KeepPaceWithFlushes();
   if (database.IsFull() && AwaitFlushAllowed()) database.FlushIfFull();
   // A short build does without a flush only once the term's start has had one.
   if (database.unflushed_bytes() < kCheapFlushBytes && finished_indexes &&

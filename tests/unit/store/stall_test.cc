@@ -54,6 +54,29 @@ TEST(BarrierTest, ManyAtOnceNeverSlowWritesOnASlowDisk) {
   }
 }
 
+// A quarter of a memtable, behind a flush that has taken four seconds, is a second's share.
+TEST_F(StoreTest, StepsSlowDownBeforeFullMemtablesStopThem) {
+  db_.reset();
+  test::FaultyDisk disk(path().parent_path());
+  db_.emplace(Options{.directory = path(), .cache_bytes = 16 << 20, .env = disk.env()}, 1);
+  Create();
+  store().Barrier();
+  std::promise<void> release;
+  disk.SetHook([released = release.get_future().share()](test::DiskOp op, const std::string& file) {
+    if (op == test::DiskOp::kSync && file.ends_with(".sst")) released.wait();
+    return false;
+  });
+  for (int i = 0; i < 3; ++i) Fill(i, 1, 5 << 20);
+  std::this_thread::sleep_for(std::chrono::seconds(4));
+
+  const auto began = Clock::now();
+  Fill(3, 1, 1 << 20);
+  EXPECT_GE(Clock::now() - began, std::chrono::milliseconds(900));
+  release.set_value();
+  store().Barrier();
+  db_.reset();
+}
+
 TEST_F(StoreTest, AJobThatBeginsWhileWritesAreSlowedPostponesNoCompaction) {
   db_.reset();
   db_.emplace(Options{.directory = path(), .cache_bytes = 16 << 20}, 1);
