@@ -9,8 +9,7 @@ with every index that refuses duplicates. Inserts then failed until a build ende
 
 **Fix.** `prepareUnique` and a removal check the members' reports too. Each waits 5 s for such a majority, and is then refused.
 
-**Not fixed.** A new or wiped member that replays the log votes before it has built such an index, so growing a set can still leave one on
-a minority: `tests/known/test_jobs.py`.
+New and wiped members are in `kb171-member-votes-without-unique-index.md`.
 
 **Test.** `test_a_rule_against_duplicates_never_rests_on_a_minority` in `tests/e2e/test_index_pairs.py`.
 

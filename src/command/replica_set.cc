@@ -101,11 +101,7 @@ constexpr std::chrono::milliseconds kEnforcersPoll{20};
 // Whether members that have every unique index go, and too many stay that are still building one.
 bool LeavesTooFewEnforcers(Call& call, const std::vector<MemberId>& members) {
   const std::shared_ptr<const store::Snapshot> snapshot = call.member().store().Current();
-  bool any_rule = false;
-  for (const auto& [ns, collection] : snapshot->catalog().collections) {
-    any_rule |= std::ranges::any_of(collection->indexes, &catalog::Index::RefusesDuplicates);
-  }
-  if (!any_rule) return false;
+  if (!call.member().machine().RefusesDuplicates()) return false;
   const std::set<MemberId> enforcers = call.member().jobs().Enforcers(snapshot->catalog());
   size_t voters = 0, kept = 0;
   bool one_goes = false, one_lacks = false;

@@ -69,4 +69,18 @@ replica::JobsLeft StoreMachine::UnfinishedJobs() {
   return {snapshot->catalog().next_id, job::DocumentsLeft(*snapshot)};
 }
 
+bool StoreMachine::RefusesDuplicates() {
+  const std::lock_guard lock(mutex_);
+  const std::shared_ptr<const store::Snapshot> snapshot = store_.Current();
+  const catalog::Catalog& catalog = snapshot->catalog();
+  if (std::exchange(indexes_digest_, catalog.indexes_digest) != catalog.indexes_digest) {
+    refuses_duplicates_ = false;
+    for (const auto& [ns, collection] : catalog.collections) {
+      refuses_duplicates_ |=
+          std::ranges::any_of(collection->indexes, &catalog::Index::RefusesDuplicates);
+    }
+  }
+  return refuses_duplicates_;
+}
+
 }  // namespace underway::member

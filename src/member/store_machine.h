@@ -2,6 +2,7 @@
 #pragma once
 
 #include <functional>
+#include <mutex>
 
 #include "apply/applier.h"
 #include "replica/state_machine.h"
@@ -42,12 +43,16 @@ class StoreMachine final : public replica::StateMachine {
   }
   bool Has(replica::Completeness wanted) override;
   replica::JobsLeft UnfinishedJobs() override;
+  bool RefusesDuplicates() override;
 
  private:
   store::Store& store_;
   apply::Applier& applier_;
   const Around around_install_;
   std::function<int()> set_version_ = [] { return 0; };
+  std::mutex mutex_;
+  uint64_t indexes_digest_ = 0;  // Of the catalog that refuses_duplicates_ is about.
+  bool refuses_duplicates_ = false;
 };
 
 }  // namespace underway::member

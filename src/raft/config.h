@@ -11,6 +11,8 @@
 namespace underway::raft {
 
 inline constexpr size_t kMaxVoters = 7;
+// From set version 6 on, a full set may take one more, so that a member can be replaced.
+inline constexpr size_t kMaxVotersWithSpare = kMaxVoters + 1;
 inline constexpr size_t kMaxMembers = 15;
 
 bool Contains(const std::vector<MemberId>& members, const MemberId& member);

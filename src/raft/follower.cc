@@ -5,8 +5,15 @@
 
 namespace underway::raft {
 
+// With a full log it falls behind as a slow disk would, unless the set cannot do without it. Its
+// silence keeps the leader from sending the same entries again and again.
+bool Follower::DeclinesEntries() const {
+  return node_.store.backlogged && node_.verified && majority_applied_ > node_.applied &&
+         node_.now - set_moved_at_ < 2 * kRetryTicks;
+}
+
 void Follower::On(Append& append) {
-  if (node_.installing) return;
+  if (node_.installing || DeclinesEntries()) return;
   const Position end = append.previous.position + append.entries.size();
   if (!node_.index().Has(append.previous) || !Accept(append.entries)) return Refuse(append);
   matched_ = std::max(matched_, end);
@@ -37,6 +44,7 @@ void Follower::On(const Heartbeat& heartbeat) {
     matched_ = std::max(matched_, heartbeat.commit.position);
   }
   LearnCommit(heartbeat.commit.position);
+  if (heartbeat.commit.position == heartbeat.last) set_moved_at_ = node_.now;
   if (heartbeat.verify_position != 0 && heartbeat.verify_nonce == node_.nonce) {
     verify_position_ = std::max(verify_position_, heartbeat.verify_position);
   }
@@ -44,11 +52,15 @@ void Follower::On(const Heartbeat& heartbeat) {
   const ApplyProgress apply =
       heartbeat.apply.value_or(ApplyProgress{untold ? heartbeat.commit.position : 0});
   health_.Hear({heartbeat.last, heartbeat.commit, apply.majority});
+  majority_applied_ = apply.majority;
   awaited_ = std::max(awaited_, apply.awaited);
   round_ = heartbeat.round;
   HeartbeatReply reply = Report();
   reply.leader_last = heartbeat.last;
   if (heartbeat.wants_profile) reply.profile = node_.OwnProfile();
+  if (node_.config().set_version >= kSetVersion6 && !node_.config().IsVoter(node_.self())) {
+    reply.equipped_at = std::min(node_.store.equipped_at, node_.applied);
+  }
   node_.Send(leader_, std::move(reply));
   if (const auto id = health_.TakeQuestion()) node_.Send(leader_, ReadRequest{*id});
 }
@@ -72,7 +84,7 @@ void Follower::On(SnapshotOrder& order) {
 }
 
 void Follower::LearnCommit(Position position) {
-  if (position > leader_commit_) unblocked_at_ = node_.now;
+  if (position > leader_commit_) unblocked_at_ = set_moved_at_ = node_.now;
   leader_commit_ = std::max(leader_commit_, position);
   node_.commit = std::max(node_.commit, std::min(leader_commit_, matched_));
 }

@@ -29,6 +29,7 @@ class Follower {
   void Flush();
 
  private:
+  bool DeclinesEntries() const;
   // False if that would replace a committed entry.
   bool Accept(std::vector<Entry>& entries);
   void Refuse(const Append& append);
@@ -41,7 +42,9 @@ class Follower {
   const MemberId leader_;
   Position matched_ = 0;  // The log equals the leader's up to here.
   Position leader_commit_ = 0;
+  Position majority_applied_ = 0;
   uint64_t unblocked_at_ = node_.now;
+  uint64_t set_moved_at_ = node_.now;  // The leader committed, or had nothing to commit.
   Position verify_position_ = 0;
   Position acknowledged_ = 0;
   uint64_t round_ = 0;

@@ -184,6 +184,7 @@ bool Leader::Tick() {
   UnverifyLaggards();
   ForgetRemovedPeers();
   PromoteJoiners();
+  RecordSeeds();
   return true;
 }
 
@@ -212,6 +213,7 @@ void Leader::Describe(MemberStatus& member) const {
   if (member.voting != VotingRole::kJoining) return;
   member.held_back = PromotionProblem(member.id);
   member.awaited_voter = VoterUnawareOfJoiners();
+  member.lacks_indexes = progress.applied >= node_.index().config_position() && !Equipped(*peer);
 }
 
 }  // namespace underway::raft

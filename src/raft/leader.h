@@ -107,8 +107,10 @@ class Leader {
   void CheckQuorumRemains(const std::vector<MemberId>& voters) const;
   // One that holds promotions back, by preference a silent one. Empty if none does.
   MemberId VoterUnawareOfJoiners() const;
+  bool Equipped(const Peer& joiner) const;
   void PromoteJoiners();
   void RaiseSetVersion();
+  void RecordSeeds();
   std::string PromotionProblem(const MemberId& joiner) const;
 
   bool CanLead(const Peer& peer) const;

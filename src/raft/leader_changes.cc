@@ -93,12 +93,18 @@ MemberId Leader::VoterUnawareOfJoiners() const {
   return unaware;
 }
 
+// Otherwise a set could grow until one crash leaves no member that can take inserts.
+bool Leader::Equipped(const Peer& joiner) const {
+  return node_.config().set_version < kSetVersion6 ||
+         joiner.progress().equipped_at >= node_.index().config_position();
+}
+
 void Leader::PromoteJoiners() {
   if (!MayChangeMembership() || !VoterUnawareOfJoiners().empty()) return;
   for (const ConfigMember& member : node_.config().members) {
     const Peer* peer = member.voting == VotingRole::kJoining ? Find(member.id) : nullptr;
     if (peer == nullptr || !peer->live() || peer->progress().installing ||
-        !peer->ReadsSetVersion() ||
+        !peer->ReadsSetVersion() || !Equipped(*peer) ||
         peer->progress().match.verified < node_.index().config_position()) {
       continue;
     }
@@ -133,6 +139,18 @@ void Leader::RaiseSetVersion() {
   const bool recorded_boots = node_.records_boots();
   LogConfig(raised);
   if (node_.records_boots() && !recorded_boots && !just_founded) RecordCurrentBoots();
+}
+
+// A later leader can judge a dead member only by what is logged. A joiner's promotion logs it
+// anyway, and would have to wait for every voter to hold this entry.
+void Leader::RecordSeeds() {
+  const Config& current = node_.config();
+  if (current.set_version < kSetVersion6 || !MayChangeMembership()) return;
+  if (current.EventualVoters() != current.Voters()) return;
+  Config reported = ConfigWithReportedSeeds();
+  if (reported == current) return;
+  reported.forced = false;
+  LogConfig(reported);
 }
 
 }  // namespace underway::raft

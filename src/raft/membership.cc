@@ -67,10 +67,11 @@ std::optional<std::string> SeedsProblem(const Config& config, const std::vector<
 
 }  // namespace
 
-void CheckVoterCount(size_t count) {
-  if (count == 0 || count > kMaxVoters) {
-    Fail(Code::kInvalidReplicaSetConfig, "a set has 1 to {} voting members, not {}", kMaxVoters,
-         count);
+void CheckVoterCount(size_t count, int set_version) {
+  const bool spare = set_version >= kSetVersion6;
+  if (count == 0 || count > (spare ? kMaxVotersWithSpare : kMaxVoters)) {
+    Fail(Code::kInvalidReplicaSetConfig, "a set has 1 to {} voting members{}, not {}", kMaxVoters,
+         spare ? ", and one more while a member is replaced" : "", count);
   }
 }
 
@@ -109,8 +110,8 @@ Config ChangedConfig(Config current, const MembershipChange& change) {
   const bool removes_vote = current.IsVoter(change.member);
   Config next = NextVersion(std::move(current));
   Edit(next, change);
-  CheckVoterCount(next.Voters().size());
-  CheckVoterCount(next.EventualVoters().size());
+  CheckVoterCount(next.Voters().size(), next.set_version);
+  CheckVoterCount(next.EventualVoters().size(), next.set_version);
   if (next.members.size() > kMaxMembers) {
     Fail(Code::kInvalidReplicaSetConfig, "a set has at most {} members", kMaxMembers);
   }

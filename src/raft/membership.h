@@ -13,8 +13,8 @@
 
 namespace underway::raft {
 
-// Throws unless it is 1 to kMaxVoters.
-void CheckVoterCount(size_t count);
+// Throws unless it is 1 to kMaxVoters, or one more in a running set whose version allows that.
+void CheckVoterCount(size_t count, int set_version = 0);
 // Sorts, removes repeats, and checks the count.
 std::vector<MemberId> CheckedVoters(std::vector<MemberId> voters);
 

@@ -90,11 +90,13 @@ struct HeartbeatReply {
   Position applied = 0;
   bool installing = false;
   std::optional<Profile> profile;
+  // StoreState::equipped_at. Only from a member without a vote, from set version 6 on.
+  std::optional<Position> equipped_at;
 };
 
 // Tells a member that the leader's log cannot bring it up to date.
 struct SnapshotOrder {
-  LogPoint base;                     // The leader's.
+  LogPoint base;                     // The leader sends no entry up to here.
   std::optional<LogPoint> diverged;  // The receiver committed this, and the set did not.
   std::vector<MemberId> donors;
 };

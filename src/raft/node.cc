@@ -303,6 +303,8 @@ void Node::OnAppendsMoving(const MemberId& peer) {
 
 void Node::OnReadWait(uint64_t ticks) { machine_->state.read_wait_ticks = ticks; }
 
+void Node::OnStoreState(const StoreState& store) { machine_->state.store = store; }
+
 bool Node::OnPersisted(uint64_t write_id) {
   NodeState& state = machine_->state;
   const Position before = state.log.durable();

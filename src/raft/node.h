@@ -39,6 +39,8 @@ class Node {
 
   // Optional, before each Tick: how long the oldest unfinished read of the store has taken.
   void OnReadWait(uint64_t ticks);
+  // Optional, before each Tick.
+  void OnStoreState(const StoreState& store);
 
   // Every Write up to `write_id` is synced. If verified(), the crash mark must cover it first.
   // This and OnApplied return whether effects may follow. If not, taking them can wait for the next

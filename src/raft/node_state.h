@@ -92,6 +92,7 @@ struct NodeState {
   Position applied;
   bool installing = false;
   uint64_t read_wait_ticks = 0;
+  StoreState store;
   Backoff backoff;
 
   uint64_t now = 1;  // In ticks. Zero means never.

@@ -38,6 +38,16 @@ struct Options {
   int least_set_version = 0;  // Of a set that it founds: a restored store may call for one.
 };
 
+// What consensus needs to know of the store. Safety rests on none of it.
+struct StoreState {
+  // Some index refuses duplicates, and a leader that lacks it holds writes.
+  bool has_unique_indexes = false;
+  // It had every such index once it had applied this much.
+  Position equipped_at = kMaxPosition;
+  // The entries that wait for apply fill the log.
+  bool backlogged = false;
+};
+
 // What the disk held at start, all of it synced.
 struct Recovered {
   HardState state;

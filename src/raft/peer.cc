@@ -70,12 +70,20 @@ void Peer::On(const Sender& sender, HeartbeatReply& reply) {
     progress_.installing = reply.installing;
   }
   progress_.round.Raise(reply.round, sender.verified);
+  progress_.equipped_at = std::max(progress_.equipped_at, reply.equipped_at.value_or(Position()));
   if (reply.profile) profile_ = std::move(*reply.profile);
 }
 
 std::optional<SnapshotOrder> Peer::On(const AppendRefusal& refusal) {
   if (refusal.stream != stream_) return std::nullopt;
   const LogIndex& log = node_.index();
+  // By replaying the log, an empty member would vote before it has built the unique indexes.
+  const bool wants_copy = node_.store.has_unique_indexes && refusal.hint.position == 0 &&
+                          refusal.committed.position == 0;
+  if (wants_copy && log.base().position == 0 && node_.commit > 0) {
+    Rewind(log.last().position, kRetryTicks);
+    return SnapshotOrder{.base = {*log.TermAt(Position(1)), Position(1)}};
+  }
   const bool shares_commit = log.Has(refusal.committed);
   const bool diverged = !shares_commit && refusal.committed.position >= log.base().position;
   const std::optional<LogPoint> guess = log.LastPossibleMatch(refusal.hint);

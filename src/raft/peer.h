@@ -27,6 +27,7 @@ struct PeerProgress {
   Acknowledged<uint64_t> heard;  // A tick.
   Position confirmed = 0;        // It was still in this term after this entry was appended.
   Position applied = 0;
+  Position equipped_at = 0;
   Position verify_position = 0;  // Of the Verify entry for this boot, if this leader logged one.
 };
 

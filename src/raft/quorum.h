@@ -30,7 +30,7 @@ template <class T>
 class Tally {
  public:
   void Add(T value) {
-    CHECK(count_ < kMaxVoters);
+    CHECK(count_ < kMaxVotersWithSpare);
     size_t slot = count_++;
     for (; slot > 0 && descending_[slot - 1] < value; --slot) {
       descending_[slot] = descending_[slot - 1];
@@ -41,7 +41,7 @@ class Tally {
   T ReachedByAll() const { return descending_[count_ - 1]; }
 
  private:
-  std::array<T, kMaxVoters> descending_{};
+  std::array<T, kMaxVotersWithSpare> descending_{};
   size_t count_ = 0;
 };
 

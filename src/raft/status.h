@@ -32,9 +32,10 @@ struct MemberStatus {
   bool installing = false;
   Position match = 0;
   Position applied = 0;
-  Profile profile;         // Zeros until it has reported to this leader.
-  std::string held_back;   // Why a joining member cannot be given its vote, if it cannot.
-  MemberId awaited_voter;  // One that must learn of a joining member before it gets its vote.
+  Profile profile;             // Zeros until it has reported to this leader.
+  std::string held_back;       // Why a joining member cannot be given its vote, if it cannot.
+  MemberId awaited_voter;      // One that must learn of a joining member before it gets its vote.
+  bool lacks_indexes = false;  // A joining member that has applied its addition, and still builds.
 };
 
 // Why a member has no leader.

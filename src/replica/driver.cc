@@ -137,7 +137,13 @@ void Driver::Rest() const {
 void Driver::Tick() {
   const std::vector<MemberId> moving = transport_.PeersReceivingEntries();
   const Clock::duration read_wait = DiskWait::Longest(Clock::now());
+  StateMachine& machine = resources_.machine;
+  const Position applied = waits_.applied();  // First, so that Has judges a later state.
+  if (machine.Has(Completeness::kUniqueIndexes)) store_.equipped_at = applied;
+  store_.has_unique_indexes = machine.RefusesDuplicates();
+  store_.backlogged = retention_.Backlogged();
   node_.Use([&](raft::Node& node) {
+    node.OnStoreState(store_);
     for (const MemberId& peer : moving) node.OnAppendsMoving(peer);
     node.OnReadWait(read_wait / raft::kTickInterval);
     node.Tick(WallMillis() / 1000);

@@ -86,6 +86,7 @@ class Driver {
   // The consensus thread's own.
   raft::Effects effects_;
   NodeView view_;
+  raft::StoreState store_{.equipped_at = 0};
   Position led_commit_ = 0;  // The commit position when this member was last seen leading.
   bool withdrawn_ = false;   // A follower that clients should leave.
   uint64_t ticks_ = 0;

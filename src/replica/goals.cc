@@ -48,10 +48,11 @@ std::optional<raft::MembershipChange> NextChange(const raft::Status& status,
   const auto voters = std::ranges::count_if(status.members, [](const raft::MemberStatus& member) {
     return member.voting != raft::VotingRole::kLearner;
   });
+  const size_t most = std::max(raft::kMaxVoters, wanted.size());
   for (const MemberId& id : wanted) {
     const raft::ConfigMember* member = status.config.Find(id);
     const bool lacks_vote = member == nullptr || member->voting == raft::VotingRole::kLearner;
-    if (lacks_vote && std::cmp_less(voters, raft::kMaxVoters)) return {{Kind::kAddVoter, id}};
+    if (lacks_vote && std::cmp_less(voters, most)) return {{Kind::kAddVoter, id}};
   }
   const MemberId* leaver = NextToRemove(status, wanted);
   const raft::MemberStatus* joining = FindJoining(status, wanted);
@@ -63,8 +64,8 @@ std::optional<raft::MembershipChange> NextChange(const raft::Status& status,
   return {{Kind::kRemove, *leaver}};
 }
 
-void CheckMembers(std::vector<MemberId> members) {
-  raft::CheckVoterCount(members.size());
+void CheckMembers(std::vector<MemberId> members, int set_version = 0) {
+  raft::CheckVoterCount(members.size(), set_version);
   std::ranges::sort(members);
   if (const auto twice = std::ranges::adjacent_find(members); twice != members.end()) {
     Fail(Code::kInvalidReplicaSetConfig, "{} is listed twice", *twice);
@@ -92,8 +93,10 @@ class ReachMembership {
     if (replaced && !IsDone(status.config)) CheckNotContradicted();
     const raft::MemberStatus* joining = FindJoining(status, wanted_);
     if (joining != nullptr && joining->live && joining->awaited_voter.empty() &&
-        (joining->installing || joining->match > match_)) {
+        (joining->installing || joining->match > match_ || joining->applied > applied_) &&
+        !joining->lacks_indexes) {
       match_ = joining->match;
+      applied_ = joining->applied;
       deadline_ = Clock::now() + kMembershipPatience;
     }
     const auto change = NextChange(status, wanted_);
@@ -109,13 +112,18 @@ class ReachMembership {
            "{} gets its vote once {} has learnt of it: start or remove {}", joining->id,
            joining->awaited_voter, joining->awaited_voter);
     }
+    if (joining != nullptr && joining->lacks_indexes) {
+      Fail(Code::kExceededTimeLimit,
+           "{} gets its vote once it has built the unique indexes: see `underway jobs list`",
+           joining->id);
+    }
     Fail(Code::kExceededTimeLimit, "the change is unfinished: {}",
          joining != nullptr ? joining->id + " has not joined" : "no quorum has accepted it");
   }
 
  private:
   void Begin(const raft::Status& status) {
-    CheckMembers(wanted_);
+    CheckMembers(wanted_, status.config.set_version);
     if (version_ <= status.config.version) {
       Fail(Code::kNewReplicaSetConfigurationIncompatible, "the version must be greater than {}",
            status.config.version);
@@ -181,6 +189,7 @@ class ReachMembership {
   Position roll_call_ = 0;
   uint64_t roll_call_at_ = 0;  // A tick.
   Position match_ = 0;
+  Position applied_ = 0;
   Deadline deadline_ = Clock::now() + kMembershipPatience;
 };
 

@@ -20,6 +20,10 @@ constexpr uint64_t kSpareBytes = 32 << 20;
 // that need it.
 constexpr uint64_t kTightBytes = 256 << 20;
 constexpr uint64_t kTightRetentionBytes = 16 << 20;
+// A follower stops taking entries this far below the limit, for those on their way, and resumes a
+// little lower. What is left of the grace is more than a majority's apply may lag.
+constexpr uint64_t kBacklogMarginBytes = 96 << 20;
+constexpr uint64_t kResumeBytes = 24 << 20;
 
 metrics::Gauge log_bytes("underway_log_bytes", "Bytes of entries that the log holds.");
 
@@ -134,6 +138,9 @@ void Retention::Trim(const raft::Status& status, Position needed) {
   takes_entries_ =
       unapplied <= log->BytesAfter(status.commit) +
                        std::max(keep, resources_.options.free_bytes(resources_.directory.shelf));
+  const uint64_t margin = kBacklogMarginBytes + (backlogged_ ? kResumeBytes : 0);
+  backlogged_ = unflushed + margin > LimitBytes(held_bytes) &&
+                unapplied + margin > log->BytesAfter(status.commit) + kGraceBytes;
 
   const Position durable = std::min(machine.DurablePosition(), status.applied);
   needed = std::min({needed, durable, NeededByMembers(log->index().base().position)});

@@ -38,6 +38,8 @@ class Retention {
   // False while the entries that wait for apply take more room than the disk has left. The store
   // will need that room for them. Any thread.
   bool TakesEntries() const { return takes_entries_; }
+  // Whether the entries that wait for apply are about to take the log past its limit. Any thread.
+  bool Backlogged() const { return backlogged_; }
 
  private:
   Position NeededByMembers(Position base) const;
@@ -62,6 +64,7 @@ class Retention {
   std::atomic<bool> flushing_ = false;
   std::atomic<bool> freeing_ = false;
   std::atomic<bool> takes_entries_ = true;
+  std::atomic<bool> backlogged_ = false;
 };
 
 }  // namespace underway::replica

@@ -72,6 +72,8 @@ class StateMachine {
   virtual bool Has(Completeness wanted) = 0;
   // Any thread.
   virtual JobsLeft UnfinishedJobs() = 0;
+  // Whether any index refuses duplicates, complete here or not. Any thread.
+  virtual bool RefusesDuplicates() = 0;
 };
 
 }  // namespace underway::replica

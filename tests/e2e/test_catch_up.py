@@ -295,6 +295,23 @@ def test_a_stalled_copy_does_not_grow_the_donors_log_without_bound(make_set):
     assert late.client.shop.bulk.count_documents({}) == 128
 
 
+def test_a_follower_that_cannot_apply_keeps_its_log_within_the_retention(make_set):
+    members = make_set(3, flags=SHORT_RETENTION)
+    slow = members.followers()[0]
+    disk = FaultyDisk(slow)
+    slow.restart()
+    slow.wait_until_serving()
+    disk.fail("hang", "store/generation-1/0")
+    try:
+        write_padding(members, 320)
+        assert log_bytes(slow) < 280 << 20
+    finally:
+        disk.heal()
+    members.client.shop.notes.insert_one({})
+    members.wait_until_caught_up()
+    assert wait_until(slow.client.shop.notes.find_one)
+
+
 def test_a_copy_is_made_while_no_member_is_verified(make_set):
     members = make_set(3, flags=SHORT_RETENTION)
     invoices = Invoices(members, count=500)

@@ -2,10 +2,11 @@
 
 import re
 
+import pymongo
 import pytest
-from harness import wait_until
+from harness import underway, wait_until
 from job_tools import BY_FIRM, Invoices, make_leader
-from pymongo.errors import OperationFailure
+from pymongo.errors import DuplicateKeyError, OperationFailure
 from replica_tools import (
     SHORT_RETENTION,
     assert_refuses_reads,
@@ -75,6 +76,103 @@ def test_a_member_is_replaced(make_set, old):
             retire(members, leaver)
         invoices.await_writes(500)
     invoices.check()
+
+
+def name_members(member, named):
+    member.flags = ["--members", ",".join(each.address for each in named)]
+
+
+def change(members, verb, member):
+    underway("member", verb, member.address, "--uri", members.uri)
+
+
+def leave_one_without_a_unique_index(members):
+    """Nobody builds it from here on. Returns the follower that lacks it."""
+    db = members.client.shop
+    db.c.insert_many({"a": i} for i in range(3000))
+    members.wait_until_caught_up()
+    late = members.followers()[0]
+    late.stop()
+    index = {"key": {"a": 1}, "unique": True}
+    job = db.command("createIndexes", "c", indexes=[index])["jobId"]
+    members.client.admin.command("controlJob", job, action="pause")
+    late.start()
+    members.wait_until_caught_up()
+    return late
+
+
+def test_a_set_that_grows_keeps_a_unique_index_on_a_majority(make_set):
+    members = make_set(3)
+    leave_one_without_a_unique_index(members)
+    joiner = members.add_member()
+    joiner.start()
+    change_to(members, members.members)
+    joiner.wait_until_serving()
+    assert "a_1" in wait_until(joiner.client.shop.c.index_information)
+
+
+def test_inserts_go_on_when_the_leader_dies_after_a_follower_was_wiped(make_set):
+    members = make_set(3)
+    late = leave_one_without_a_unique_index(members)
+    leader = members.leader()
+    [wiped] = set(members.members) - {leader, late}
+    wiped.stop()
+    wiped.wipe()
+    wiped.start()
+    wiped.wait_until_serving()
+    leader.kill()
+    collection = members.client.shop.c
+
+    def insert():
+        with pymongo.timeout(10):
+            return collection.replace_one({"_id": "new"}, {"a": -1}, upsert=True)
+
+    wait_until(insert, "an insert")
+    with pytest.raises(DuplicateKeyError):
+        collection.insert_one({"a": 7})
+
+
+def test_a_member_of_seven_is_replaced_by_an_add_and_a_remove(make_set):
+    members = make_set(7)
+    leaver = members.followers()[0]
+    joiner = members.add_member()
+    wanted = [member for member in members.members if member is not leaver]
+    name_members(joiner, wanted)
+    joiner.start()
+    change(members, "add", joiner)
+    assert len(voters(members.leader())) == 8
+    members.client.shop.c.insert_one({})
+    change(members, "remove", leaver)
+    assert voters(members.leader()) == {member.address for member in wanted}
+
+
+def test_a_dead_leader_is_replaced_after_an_earlier_replacement(make_set):
+    members = make_set(3)
+    gone = []
+
+    def replace(leaver):
+        joiner = members.add_member()
+        gone.append(leaver)
+        for member in members.members:
+            name_members(member, [each for each in members.members if each not in gone])
+        joiner.start()
+        change(members, "add", joiner)
+        change(members, "remove", leaver)
+
+    first, second = members.followers()
+    old = members.leader()
+    replace(first)
+    first.stop()
+    for member in (second, old):
+        member.restart()  # With the new --members.
+        member.wait_until_serving()
+    make_leader(members, old)
+    members.client.shop.c.insert_one({})
+    members.wait_until_caught_up()
+    old.kill()
+    members.leader()
+    replace(old)
+    assert voters(members.leader()) == {member.address for member in members.running()}
 
 
 def test_a_change_that_could_found_a_second_set_is_refused(make_set):

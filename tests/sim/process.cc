@@ -28,6 +28,11 @@ void Process::Tick() {
   member_.After(tick_interval_, [this] { Tick(); });
   const Micros waited = world_.scheduler.now() - member_.reads_hung_from;
   node_.OnReadWait(TimeUntil(member_.reads_hung_until) > 0 ? waited / tick_interval_ : 0);
+  const Settings& settings = world_.settings;
+  if (!settings.unique_indexes || world_.random.Percent(20)) equipped_at_ = store_.position;
+  node_.OnStoreState({.has_unique_indexes = settings.unique_indexes,
+                      .equipped_at = equipped_at_,
+                      .backlogged = node_.commit() > store_.position + settings.backlog_limit});
   node_.Tick(kWallSeconds + world_.scheduler.now() / kSecond);
   if (!installing_) {
     jobs_.Tick();

@@ -69,6 +69,7 @@ class Process {
   bool installing_ = false;
   Term led_term_ = 0;
   Position seen_commit_;
+  Position equipped_at_ = 0;
   uint64_t seen_config_ = 0;
 };
 

@@ -46,6 +46,8 @@ Settings Settings::Draw(Random& random, size_t voters) {
                .repeat_percent = random.OneOf<uint64_t>({0, 3}),
                .straggler_percent = random.OneOf<uint64_t>({0, 2, 10})};
   s.ambush_percent = random.OneOf({0, 5, 25});
+  s.unique_indexes = random.Percent(30);
+  s.backlog_limit = random.OneOf({2, 20, 100'000});
   s.split_brain = random.Percent(35);
   if (s.split_brain) {
     s.limits.quorum_ticks = 200;

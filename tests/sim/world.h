@@ -34,6 +34,8 @@ struct Settings {
   Micros fault_gap = 0;
   Micros duration = 0;
   // Leaders are cut off and linger, and members with stale disks come back on their side.
+  bool unique_indexes = false;  // Empty members copy, and joiners take a while to be equipped.
+  uint64_t backlog_limit = 0;   // Committed entries that wait for a follower's apply.
   bool split_brain = false;
   uint64_t ambush_percent = 0;  // The chance of a fault right after a milestone.
   Weather weather;

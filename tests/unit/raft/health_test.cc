@@ -369,5 +369,24 @@ TEST(SetVersion, RisesOnlyOnceEveryMemberReadsItAndThenStays) {
   EXPECT_TRUE(extended);
 }
 
+TEST(Health, AFollowerWithAFullLogTakesEntriesOnlyWhileTheSetNeedsIt) {
+  Cluster set;
+  set.Found("abc");
+  set['c'].apply_stalled = true;
+  const Position held = set.Write('a', "x");
+  set.Tick(10);
+  set.node('c').OnStoreState({.backlogged = true});
+  set.Write('a', "y");
+  set.Tick(Cluster::kPatienceTicks);
+  EXPECT_EQ(set.node('c').log().last().position, held);
+
+  const Term term = set.node('a').term();
+  set.Stop("b");
+  const Position last = set.Write('a', "z");
+  set.Tick(20);
+  EXPECT_EQ(set.node('a').commit(), last);
+  EXPECT_EQ(set.node('a').term(), term);
+}
+
 }  // namespace
 }  // namespace underway::raft

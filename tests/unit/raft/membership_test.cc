@@ -26,6 +26,45 @@ std::vector<MemberId> Voters(Cluster& set, char name) {
   return set.node(name).log().config().Voters();
 }
 
+TEST(Membership, ASetWithAnOlderReleaseTakesNoEighthMember) {
+  Cluster set;
+  set['g'].set_version = kSetVersion5;
+  set.Found("abcdefg");
+  EXPECT_THAT(Change(set, 'a', Kind::kAddVoter, 'h'), HasSubstr("1 to 7"));
+}
+
+TEST(Membership, AJoinerGetsItsVoteOnceItHasTheUniqueIndexes) {
+  Cluster set;
+  set.Found("abc");
+  set.Add("d", "abcd");
+  set.node('d').OnStoreState({.equipped_at = 0});
+  EXPECT_EQ(Change(set, 'a', Kind::kAddVoter, 'd'), "");
+  set.Tick(kLong);
+  EXPECT_EQ(Voters(set, 'd'), Names("abc"));
+  EXPECT_TRUE(set.node('a').status().members.back().lacks_indexes);
+  set.node('d').OnStoreState({.equipped_at = set.node('d').commit()});
+  set.Tick(10);
+  EXPECT_EQ(Voters(set, 'd'), Names("abcd"));
+}
+
+TEST(Membership, ADeadLeaderIsJudgedByTheMembersThatItLastNamed) {
+  Cluster set;
+  set.Found("abc");
+  set.Add("d", "abd");
+  EXPECT_EQ(Change(set, 'a', Kind::kAddVoter, 'd'), "");
+  EXPECT_EQ(Change(set, 'a', Kind::kRemove, 'c'), "");
+  for (const char name : {'b', 'a'}) {
+    set[name].seeds = Names("abd");
+    set.RestartUnderMark(name);
+    set.Tick(kLong);
+  }
+  set.Stop("a");
+  set.Elect('b');
+  set.Tick(10);
+  set.Add("e", "bde");
+  EXPECT_EQ(Change(set, 'b', Kind::kAddVoter, 'e'), "");
+}
+
 TEST(Membership, GrowsFromFiveToSevenAndBack) {
   Cluster set;
   set.Found("abcde");
@@ -35,7 +74,11 @@ TEST(Membership, GrowsFromFiveToSevenAndBack) {
   EXPECT_EQ(Change(set, 'a', Kind::kAddVoter, 'g'), "");
   EXPECT_EQ(Voters(set, 'g'), Names("abcdefg"));
   EXPECT_EQ(set.Data('g'), "x");
-  EXPECT_THAT(Change(set, 'a', Kind::kAddVoter, 'h'), HasSubstr("1 to 7"));
+  set.Add("h", "abcdefh");
+  EXPECT_EQ(Change(set, 'a', Kind::kAddVoter, 'h'), "");
+  EXPECT_EQ(Voters(set, 'h'), Names("abcdefgh"));
+  EXPECT_THAT(Change(set, 'a', Kind::kAddVoter, 'i'), HasSubstr("1 to 7"));
+  EXPECT_EQ(Change(set, 'a', Kind::kRemove, 'h'), "");
 
   EXPECT_EQ(Change(set, 'a', Kind::kRemove, 'b'), "");
   EXPECT_EQ(Change(set, 'a', Kind::kRemove, 'a'), "");

@@ -41,6 +41,7 @@ class ListMachine final : public StateMachine {
   void CheckCopy(const std::filesystem::path& /*directory*/) override {}
   bool Has(Completeness /*wanted*/) override { return true; }
   JobsLeft UnfinishedJobs() override { return {}; }
+  bool RefusesDuplicates() override { return false; }
 
   std::vector<std::string> payloads();
 
