@@ -1,6 +1,7 @@
 #include "base/memory_account.h"
 
 #include "base/error.h"
+#include "base/memory_hold.h"
 #include "base/operation.h"
 
 namespace underway {
@@ -11,10 +12,21 @@ constexpr size_t kBlockBytes = 1 << 20;
 
 std::atomic<size_t> budget_blocks = MemoryAccount::kDefaultBudgetBytes / kBlockBytes;
 std::atomic<size_t> drawn_blocks = 0;
+std::atomic<size_t> held_bytes = 0;
+
+size_t SpentBlocks() { return drawn_blocks + held_bytes / kBlockBytes; }
 
 size_t BlocksBetween(size_t less, size_t more) { return more / kBlockBytes - less / kBlockBytes; }
 
 }  // namespace
+
+bool MemoryHold::Overdrawn() { return SpentBlocks() > budget_blocks; }
+
+size_t MemoryHold::DrawnFor(size_t account_bytes) {
+  return account_bytes / kBlockBytes * kBlockBytes;
+}
+
+void MemoryHold::Change(size_t bytes) { held_bytes += bytes - std::exchange(bytes_, bytes); }
 
 void MemoryAccount::SetBudget(size_t bytes) { budget_blocks = bytes / kBlockBytes; }
 
@@ -22,7 +34,8 @@ void MemoryAccount::Take(size_t bytes) {
   const size_t before = bytes_.fetch_add(bytes);
   const size_t blocks = BlocksBetween(before, before + bytes);
   if (blocks == 0) return;
-  const bool overdrawn = (drawn_blocks += blocks) > budget_blocks && refusable_;
+  drawn_blocks += blocks;
+  const bool overdrawn = refusable_ && MemoryHold::Overdrawn();
   const bool too_much = before + bytes > kMaxBytes;
   if (!overdrawn && !too_much) return;
   Return(bytes);
@@ -38,7 +51,7 @@ void MemoryAccount::Return(size_t bytes) {
 }
 
 bool MemoryAccount::IsTight() const {
-  return bytes_ > kMaxBytes / 2 || drawn_blocks > budget_blocks / 2;
+  return bytes_ > kMaxBytes / 2 || SpentBlocks() > budget_blocks / 2;
 }
 
 void MemoryCharge::Settle(size_t bytes) {

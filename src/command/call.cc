@@ -155,6 +155,7 @@ const store::CollectionView& Call::Collection(std::string_view ns) {
 void Call::Execute() {
   const Command& command = *request_.command;
   Reauthorize();
+  if (command.kind == Kind::kWrite) op_.MarkRefusable();  // The writer then waits for room.
   // Their handlers wait, so they cannot run again in a pool. The writer moves its own long work.
   if (command.kind == Kind::kWrite || command.kind == Kind::kChange) return command.handler(*this);
   try {

@@ -10,6 +10,8 @@ namespace underway::command {
 namespace {
 
 constexpr Code kOtherSession{50738};
+// The limit on their number bounds what such cursors hold.
+constexpr size_t kSmallCursorBytes = 16 << 10;
 
 // Returns the memory that the cursor holds while it waits.
 size_t Park(Cursor& cursor) {
@@ -17,9 +19,15 @@ size_t Park(Cursor& cursor) {
   if (Operation* const op = Operation::Current()) cursor.accounts.push_back(op->memory());
   std::erase_if(cursor.accounts, [](const auto& account) { return account->bytes() == 0; });
   size_t charged = 0;
-  for (const auto& account : cursor.accounts) charged += account->bytes();
-  return std::max(held, charged) + cursor.branch_bytes +
-         (cursor.held_over ? cursor.held_over->bytes().size() : 0);
+  size_t drawn = 0;
+  for (const auto& account : cursor.accounts) {
+    charged += account->bytes();
+    drawn += MemoryHold::DrawnFor(account->bytes());
+  }
+  const size_t bytes = std::max(held, charged) + cursor.branch_bytes +
+                       (cursor.held_over ? cursor.held_over->bytes().size() : 0);
+  cursor.undrawn.Set(bytes - drawn);
+  return bytes;
 }
 
 }  // namespace
@@ -36,6 +44,10 @@ int64_t Cursors::Add(std::shared_ptr<Cursor> cursor) {
     if (!MakeRoom(bytes_, cursor->owner, bytes, closed)) {
       throw wire::OverloadError("open cursors hold too much memory");
     }
+  }
+  if (bytes > kSmallCursorBytes && bytes_.total() > MemoryHold::kAssuredBytes &&
+      MemoryHold::Overdrawn() && !MakeRoom(bytes_, cursor->owner, bytes, closed)) {
+    throw wire::OverloadError("requests and cursors hold too much memory");
   }
   // Random, so that an id from before a restart names no cursor after it.
   int64_t id = 0;
@@ -130,6 +142,7 @@ void Cursors::FreeEnded() {
     if (!cursor.transaction_ended()) continue;
     freed.push_back(std::move(cursor.stream));
     cursor.held_over.reset();
+    cursor.undrawn.Set(0);
     bytes_.Resize(cursor.owner, std::exchange(entry.bytes, 0), 0);
   }
 }

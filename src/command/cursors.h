@@ -16,6 +16,7 @@
 #include <vector>
 
 #include "base/memory_account.h"
+#include "base/memory_hold.h"
 #include "base/types.h"
 #include "command/rights.h"
 #include "query/stream.h"
@@ -37,6 +38,7 @@ struct Cursor {
 
   // These belong to the request that has it.
   std::vector<std::shared_ptr<const MemoryAccount>> accounts;  // That the stream is charged to.
+  MemoryHold undrawn;                                          // What it has beyond that.
   std::unique_ptr<query::Stream> stream;                       // Null once it was freed.
   std::optional<bson::Document> held_over;   // Read, and too large for the last batch.
   std::optional<Clock::duration> time_left;  // Of maxTimeMS, which counts all of its batches.

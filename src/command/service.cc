@@ -31,9 +31,11 @@ Service::Service(member::Member& member, wire::Server& server, const Options& op
       check_pool_("check", kCheckThreads),
       disk_pool_("disk-read", kDiskThreads),
       status_pool_("status", kStatusThreads) {
-  // Cursors that hold all they may must leave room for requests.
+  // Cursors that hold all they may must leave room for requests. A raised limit raises the budget.
+  const int64_t more_buffers = server.shared().budget_bytes - wire::SharedState().budget_bytes;
   MemoryAccount::SetBudget(std::max(MemoryAccount::kDefaultBudgetBytes,
-                                    options.cursors.max_idle_bytes + MemoryAccount::kMaxBytes / 2));
+                                    options.cursors.max_idle_bytes + MemoryAccount::kMaxBytes / 2) +
+                           std::max<int64_t>(more_buffers, 0));
   if (options.require_login) users_.ReadLog();
   member.replica().OnStatusChange([topology = topology_] { topology->Refresh(); });
   topology_->Refresh();

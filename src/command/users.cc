@@ -6,6 +6,7 @@
 #include "base/logging.h"
 #include "command/service.h"
 #include "command/writes.h"
+#include "member/member.h"
 #include "store/snapshot.h"
 
 namespace underway::command {
@@ -15,6 +16,8 @@ using auth::Level;
 using auth::Role;
 using auth::User;
 
+constexpr std::chrono::seconds kFollowersPatience{5};
+constexpr std::chrono::milliseconds kFollowersSlice{100};
 constexpr size_t kMaxUsers = 1'000;
 constexpr size_t kMaxRoles = 256;
 constexpr size_t kMaxNameBytes = 256;
@@ -61,6 +64,29 @@ User NamedUser(Call& call) {
   return std::move(*user);
 }
 
+// Followers judge requests by their own copies of the users. One that does not apply the change in
+// this time is no longer advertised to drivers.
+void AwaitFollowers(Call& call, Deadline give_up) {
+  const auto serves = [](const replica::MemberStatus& member) {
+    return member.reachable && member.state == replica::State::kSecondary;
+  };
+  replica::Replica& replica = call.member().replica();
+  const auto next = [give_up](Call& call, const std::optional<Error>& error) {
+    const bool again = error && error->code() == Code::kExceededTimeLimit && Clock::now() < give_up;
+    again ? AwaitFollowers(call, give_up) : AwaitWriteConcern(call);
+  };
+  replica.AwaitAppliedBy(1 + std::ranges::count_if(replica.status().members, serves),
+                         call.position(), Clock::now() + kFollowersSlice,
+                         call.Await<std::optional<Error>>(next));
+}
+
+void SetUser(Call& call, catalog::SetUser change) {
+  ChangeCatalog(call, std::move(change), [](Call& call, const catalog::Applied& /*applied*/) {
+    call.set_may_have_effect(true);
+    AwaitFollowers(call, Clock::now() + kFollowersPatience);
+  });
+}
+
 // A missing `after` drops the user.
 void Replace(Call& call, const User& before, const std::optional<User>& after) {
   RequireControl(call, before);
@@ -73,7 +99,7 @@ void Replace(Call& call, const User& before, const std::optional<User>& after) {
   if (after) change.record = after->Encode();
   LogInfo("{} of {} asked by {}", call.request().command->name, change.id,
           call.client().connection().peer().address);
-  ChangeCatalog(call, std::move(change));
+  SetUser(call, std::move(change));
 }
 
 void CreateUser(Call& call) {
@@ -95,7 +121,7 @@ void CreateUser(Call& call) {
   user.credential = ParsePassword(call.arguments());
   const std::string id = User::Id(user.database, user.name);
   LogInfo("createUser of {} asked by {}", id, call.client().connection().peer().address);
-  ChangeCatalog(call, catalog::SetUser{.id = id, .record = user.Encode(), .only_if_first = first});
+  SetUser(call, {.id = id, .record = user.Encode(), .only_if_first = first});
 }
 
 void UpdateUser(Call& call) {

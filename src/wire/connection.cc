@@ -55,7 +55,17 @@ void Recycle(std::string& buffer) {
   spare_buffers.push_back(std::move(spare));
 }
 
+bool IsPast(const SharedState& shared, int64_t slack) {
+  const int64_t bytes = shared.buffered_bytes.load(std::memory_order_relaxed) - slack;
+  return bytes > shared.budget_bytes ||
+         (std::cmp_greater(bytes, MemoryHold::kAssuredBytes) && MemoryHold::Overdrawn());
+}
+
 }  // namespace
+
+bool SharedState::OverBudget() const { return IsPast(*this, 0); }
+
+bool SharedState::FarOverBudget() const { return IsPast(*this, int64_t{256} << 20); }
 
 bool SharedState::MayDrop(size_t bytes) {
   const Clock::time_point now = Clock::now();
@@ -365,6 +375,7 @@ std::unique_ptr<char[]> Connection::ReplaceInput(size_t bytes) {
 void Connection::Account() {
   const int64_t held = Excess(capacity_) + Excess(output_.capacity()) + Excess(overlapping_bytes_);
   if (held != accounted_) shared_.buffered_bytes += held - std::exchange(accounted_, held);
+  memory_.Set(held);
 }
 
 void Connection::Sever() {

@@ -21,6 +21,7 @@
 
 #include "base/error.h"
 #include "base/fair_shares.h"
+#include "base/memory_hold.h"
 #include "runtime/event_loop.h"
 #include "tls/config.h"
 #include "tls/socket.h"
@@ -62,9 +63,9 @@ class Handler {
 // What all connections of a server share.
 struct SharedState {
   // Counts the buffers larger than a connection always has.
-  bool OverBudget() const { return buffered_bytes.load(std::memory_order_relaxed) > budget_bytes; }
+  bool OverBudget() const;
   // Only replies that cannot be refused, since their writes were made, take it that far.
-  bool FarOverBudget() const { return buffered_bytes > budget_bytes + (int64_t{256} << 20); }
+  bool FarOverBudget() const;
   // A refused message must still be read to its end. This keeps that from filling the link.
   bool MayDrop(size_t bytes);
 
@@ -157,6 +158,7 @@ class Connection : public runtime::EventLoop::Watcher {
   const int fd_;
   const Peer peer_;
   ClientId client_id_ = 0;
+  MemoryHold memory_;
   runtime::EventLoop& loop_;
   SharedState& shared_;
   Traffic& traffic_;

@@ -176,10 +176,10 @@ void Execution::Finish(std::optional<Error> error) {
 }
 
 Outcome Execution::Failure(Error error) const {
-  // Either refusal would tell the client that nothing was written.
+  // "Not primary" would tell the client that nothing was written.
   if (outcome_.logged && error.code() == Code::kNotWritablePrimary) {
     error = {Code::kInterruptedDueToReplStateChange, "leadership ended during the write"};
-  } else if ((outcome_.logged && IsOverload(error)) || (recalled_ && !IsRetryable(error.code()))) {
+  } else if (recalled_ && !IsRetryable(error.code())) {
     error = {Code::kExceededTimeLimit,
              fmt::format("part of the write may take effect: {}", error.what())};
   }

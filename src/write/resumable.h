@@ -43,7 +43,7 @@ class Resumable : public std::enable_shared_from_this<Resumable> {
     } catch (const MissingCollection&) {
       CreateCollection();
     } catch (const Error& error) {
-      Finish(error);
+      IsOverload(error) ? Park({0, "requests and cursors hold too much memory"}) : Finish(error);
     }
     return false;
   }

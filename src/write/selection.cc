@@ -26,6 +26,11 @@ constexpr size_t kPurgedWeight = 64 << 20;
 // Other writers wait while the feed holds more work than this.
 constexpr auto kLongestCatchUp = 50ms;
 constexpr auto kPollInterval = 1ms;
+// What a statement takes until it is applied, as measured. The largest leaves room in the budget.
+constexpr size_t kHeldCopies = 3;
+constexpr size_t kHeldPerMatchBytes = 600;
+constexpr size_t kMostHeldBytes = size_t{1} << 30;
+constexpr size_t kHeldStepBytes = 1 << 20;
 
 uint16_t ShortHash(std::string_view id_key) { return static_cast<uint16_t>(Checksum(id_key)); }
 
@@ -220,11 +225,29 @@ void Selection::Pull() {
   while (!plan_ended_ && !Satisfied()) {
     if (!operation_.is_inline()) FollowInBackground();
     while (const auto document = NextPlanned()) {
-      const std::lock_guard lock(mutex_);
+      std::unique_lock lock(mutex_);
       ConsiderPlanned(*document);
       if (follower_error_ || Satisfied()) break;
+      if (memory_.bytes() <= MemoryHold::kAssuredBytes) continue;
+      lock.unlock();
+      AwaitMemory();
     }
     StopFollowing();
+  }
+}
+
+// It keeps what it has, so that others are refused meanwhile and it is not starved.
+void Selection::AwaitMemory() {
+  if (!MemoryHold::Overdrawn()) return;
+  operation_.RequirePool();
+  for (const Deadline give_up = Clock::now() + kLongestWait; MemoryHold::Overdrawn();) {
+    operation_.Check();
+    if (Clock::now() > give_up) {
+      Fail(Code::kExceededMemoryLimit,
+           "open cursors, transactions and other requests leave too little memory for so large a "
+           "statement. It has changed nothing: send it again later, or split it");
+    }
+    std::this_thread::sleep_for(kPollInterval);
   }
 }
 
@@ -279,6 +302,9 @@ void Selection::Record(const std::string& id_key, std::optional<Match> match) {
   }
   totals_.Add(match->proposal, 1);
   matches_[id_key] = std::move(*match);
+  const size_t held = totals_.effect_bytes * kHeldCopies + totals_.entry_bytes +
+                      matches_.size() * kHeldPerMatchBytes;
+  memory_.Set(std::min(held, kMostHeldBytes) / kHeldStepBytes * kHeldStepBytes);
   if (totals_.weight > kMaxSmallSelectionBytes && !permit_.TryTake()) throw NeedsPermit{};
   const bool past = totals_.effect_bytes > services_.options.atomic_bytes ||
                     totals_.entry_bytes > kMaxAtomicEntryBytes ||

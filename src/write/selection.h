@@ -23,6 +23,7 @@
 #include <string>
 #include <thread>
 
+#include "base/memory_hold.h"
 #include "query/find.h"
 #include "write/action.h"
 #include "write/feed.h"
@@ -93,6 +94,7 @@ class Selection {
   void OpenPlan();
   std::optional<bson::View> NextPlanned();
   void Pull();
+  void AwaitMemory();
   bool Satisfied() const;
   void ConsiderPlanned(bson::View document);
   void StopFollowing();
@@ -138,6 +140,7 @@ class Selection {
   // Short hashes of the _id keys of a multi statement's matches without an edit, past or present.
   absl::flat_hash_set<uint16_t> unedited_;
   Totals totals_;
+  MemoryHold memory_;  // For them, and for logging and applying them.
   bool too_large_ = false;
   // Where each document last changed, while the plan runs or matches are counted. One that is not
   // here is as in `checked_at_`, and none of `matches_` is left out if it has changed since

@@ -361,10 +361,9 @@ void Transactions::Finish(const TaskPtr& task, std::optional<Error> error) {
       error = NoSuchTransaction(session->id);
     }
     if (session->state == Session::State::kBusy && !error) {
-      const size_t before = std::exchange(session->bytes, session->transaction->bytes());
-      bytes_.Resize(session->id.user, before, session->bytes);
-      while (session->bytes > before && bytes_.total() > kMaxOpenBytes &&
-             !task->outcome.overloaded) {
+      const size_t before = session->bytes;
+      Count(*session, session->transaction->bytes());
+      while (session->bytes > before && HoldTooMuch() && !task->outcome.overloaded) {
         task->outcome.overloaded = !MakeRoom(guard, bytes_, session->id.user, 0);
       }
     }
@@ -419,7 +418,7 @@ std::vector<Transactions::SessionPtr> Transactions::All() const {
 void Transactions::End(Guard& guard, Session& session, bool keeps_place) {
   if (std::exchange(session.state, Session::State::kEnded) != Session::State::kEnded) {
     if (!session.committed) aborts.Add();
-    bytes_.Resize(session.id.user, std::exchange(session.bytes, 0), 0);
+    Count(session, 0);
     session.used = Clock::now();
     locks_.Withdraw(session.id.session);
     guard.Wake(session);
@@ -432,6 +431,16 @@ void Transactions::End(Guard& guard, Session& session, bool keeps_place) {
   }
   places_.Resize(session.id.user, 1, 0);
   guard.Free(sessions_.extract(session.id.session).mapped());
+}
+
+void Transactions::Count(Session& session, size_t bytes) {
+  bytes_.Resize(session.id.user, std::exchange(session.bytes, bytes), bytes);
+  memory_.Set(bytes_.total());
+}
+
+bool Transactions::HoldTooMuch() const {
+  return bytes_.total() > kMaxOpenBytes ||
+         (bytes_.total() > MemoryHold::kAssuredBytes && MemoryHold::Overdrawn());
 }
 
 // Ends the largest, and of those the oldest, of a user who holds more. False if there is none.

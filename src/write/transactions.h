@@ -16,6 +16,7 @@
 #include <string>
 #include <vector>
 
+#include "base/memory_hold.h"
 #include "base/operation.h"
 #include "runtime/shares.h"
 #include "write/document_locks.h"
@@ -90,6 +91,8 @@ class Transactions {
   void End(Guard& guard, Session& session, bool keeps_place);
   bool MakeRoom(Guard& guard, const runtime::Shares& shares, const std::string& user,
                 size_t wanted);
+  void Count(Session& session, size_t bytes);
+  bool HoldTooMuch() const;
   void Expire(Guard& guard);
   void TrimHistory();
   std::vector<SessionPtr> All() const;
@@ -100,6 +103,7 @@ class Transactions {
   DocumentLocks locks_;
   runtime::Shares places_;
   runtime::Shares bytes_;
+  MemoryHold memory_;  // Their total.
   bool expiring_ = false;
 };
 

@@ -112,3 +112,20 @@ def test_a_write_that_outlasts_its_rights_is_refused(members, login, loss, in_tr
         with refused(UNAUTHORIZED):
             result.result()
     assert shop[name].count_documents({"n": {"$gt": 0}}) == 0
+
+
+def test_a_change_of_roles_waits_for_each_follower_that_serves_reads(members, login):
+    members.wait_until_healthy()
+    leader, follower = members.leader(), members.followers()[0]
+
+    def state():
+        listed = leader.client.admin.command("replSetGetStatus")["members"]
+        return next(each["stateStr"] for each in listed if each["name"] == follower.address)
+
+    wait_until(lambda: state() == "SECONDARY")
+    follower.pause()
+    try:
+        members.client.shop.command("updateUser", login["username"], roles=[])
+        assert state() != "SECONDARY"
+    finally:
+        follower.resume()
