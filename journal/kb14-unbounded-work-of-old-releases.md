@@ -10,8 +10,12 @@ release, while a follower still has the first release's.
 **A legal `insertMany` of 3.5 MB.** It once took 2 GB. The same 48 documents now take a member to 761 MiB (one run, default settings),
 within what the manual states. Nothing was changed for it.
 
-**An oversized insert in a 0.3.1 log** is still applied whole.
+**An oversized insert in a 0.3.1 log** is still applied whole. A document with 60 MB of entries in each of 4 indexes took 870 MiB to replay,
+and with 8 indexes 1,324 MiB. Release 0.3.1 itself took 1,011 and 1,481 MiB to write them. No fix was built. Writing the batch in parts
+would not bound it, since memtables are flushed only between steps. Dropping those indexes on that member and building them again, as for
+a stale index, looks possible, but a unique index would be missing on every member at once.
 
-**Test.** `tests/e2e/test_write_memory.py`: `test_a_long_cluster_value_is_bounded_in_a_copy_of_the_first_release`.
+**Test.** `tests/e2e/test_write_memory.py`: `test_a_long_cluster_value_is_bounded_in_a_copy_of_the_first_release`. The open case is an expected
+failure in `tests/known/test_write_path.py`.
 
 **Cost.** In such a copy, a document whose entries repeat a long cluster value past 64 MiB is refused until the collection is migrated.

@@ -116,10 +116,10 @@ def test_a_write_that_outlasts_its_rights_is_refused(members, login, loss, in_tr
 
 def test_a_change_of_roles_waits_for_each_follower_that_serves_reads(members, login):
     members.wait_until_healthy()
-    leader, follower = members.leader(), members.followers()[0]
+    follower = members.followers()[0]
 
     def state():
-        listed = leader.client.admin.command("replSetGetStatus")["members"]
+        listed = members.client.admin.command("replSetGetStatus")["members"]
         return next(each["stateStr"] for each in listed if each["name"] == follower.address)
 
     wait_until(lambda: state() == "SECONDARY")
