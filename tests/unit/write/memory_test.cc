@@ -24,8 +24,8 @@ class WriteMemoryTest : public LoneWriterTest {
       start([done](Outcome outcome) { done->set_value(std::move(outcome)); });
       return done->get_future().get();
     };
-    run([&](auto done) { services_.transactions.Begin(id, operation, done); });
-    Outcome outcome = run([&](auto done) {
+    run([&](const auto& done) { services_.transactions.Begin(id, operation, done); });
+    Outcome outcome = run([&](const auto& done) {
       services_.transactions.Write({.ns = kNs, .statements = {{.document = document}}, .retry = id},
                                    operation, done);
     });
