@@ -10,7 +10,7 @@ evaluates a condition on documents that an index never shows it.
 **Fix.** Moving expressions last cures the report, but not a guard that is itself an `$expr`, from which the planner also takes bounds. So a
 condition that fails is now neither true nor false: a conjunction with a false part is false, and a disjunction with a true part is true.
 Inside one `$expr`, the comparisons that the planner uses can rule the document out. Expressions still come last, so that the usual guard
-costs no exception. A plan that stops early, under a limit, can still miss a document on which the whole filter fails.
+costs no exception. KB213 has the plans that stop early.
 
 **Test.** `PlanTest.AConditionThatFailsWhereAnotherIsFalseFailsNoPlan` and `PipelineTest.AMatchGuardsTheNext`.
 

@@ -97,6 +97,14 @@ bool IsFieldPath(Value spec) {
          !spec.AsString().starts_with("$$");
 }
 
+// An expression without operators, which fails on no document.
+bool OnlyCopies(Value spec) {
+  if (!spec.is(Type::kDocument) && !spec.is(Type::kArray)) return true;
+  return std::ranges::all_of(spec.AsView(), [](const bson::Element& part) {
+    return !part.name.starts_with('$') && OnlyCopies(part.value);
+  });
+}
+
 // Of a $group that has been checked.
 template <class Test>
 bool AllAccumulators(View spec, Test test) {
@@ -172,7 +180,9 @@ class GroupStage : public Stage, public query::Reducer {
   }
 
   std::string_view FirstOfEach() const override {
-    const auto is_first = [](const bson::Element& call) { return call.name == "$first"; };
+    const auto is_first = [](const bson::Element& call) {
+      return call.name == "$first" && OnlyCopies(call.value);
+    };
     const Value id = spec_["_id"];
     return IsFieldPath(id) && AllAccumulators(spec_, is_first) ? id.AsString().substr(1) : "";
   }

@@ -8,6 +8,7 @@
 #include <memory>
 #include <optional>
 
+#include "base/error.h"
 #include "base/memory_account.h"
 #include "bson/value.h"
 #include "expr/field_set.h"
@@ -19,6 +20,12 @@ namespace underway::filter {
 struct MatchDetails {
   // Where in its array the element that satisfied the filter is: the meaning of `$` in an update.
   std::optional<size_t> array_position;
+};
+
+// A condition has failed on this document. It is neither true nor false.
+class Undecided : public Error {
+ public:
+  explicit Undecided(const Error& error) : Error(error) {}
 };
 
 class Filter {
@@ -46,6 +53,8 @@ class Filter {
 };
 
 bool Matches(const Node& node, bson::View document, MatchDetails* details = nullptr);
+
+bool HasExpression(const Node& node);
 
 // The position of the first child of a kOr that matches without failing.
 std::optional<size_t> FirstMatch(const Node& disjunction, bson::View document);

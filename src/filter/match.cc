@@ -21,12 +21,6 @@ namespace {
 using bson::Type;
 using bson::Value;
 
-// A condition has failed on this document. It is neither true nor false.
-class Undecided : public Error {
- public:
-  explicit Undecided(const Error& error) : Error(error) {}
-};
-
 template <class Test>
 bool Decide(Test test) {
   try {
@@ -266,6 +260,10 @@ bool Matches(const Node& node, bson::View document, MatchDetails* details) {
   }
   if (node.op == Op::kOr) return FirstMatch(node, document).has_value();
   return Combine(node, [&](const Node& child) { return Matches(child, document); });
+}
+
+bool HasExpression(const Node& node) {
+  return node.op == Op::kExpr || std::ranges::any_of(node.children, HasExpression);
 }
 
 bool Filter::Matches(bson::View document, MatchDetails* details) const {

@@ -113,9 +113,13 @@ Execution::Execution(std::shared_ptr<const store::Snapshot> snapshot, std::strin
   }
   goal_.sort = query.sort;
   goal_.fields = query.fields;
-  skips_values_ = !query.first_of_each.empty() && query.skip == 0 && query.limit == 0;
-  goal_.distinct_path = skips_values_ ? query.first_of_each : distinct_path;
-  goal_.distinct_elements = !distinct_path.empty();
+  // Skipping a document would hide that an expression fails on it.
+  if ((!query.first_of_each.empty() || !distinct_path.empty()) &&
+      !HasExpression(shared_.filter->root())) {
+    skips_values_ = !query.first_of_each.empty() && query.skip == 0 && query.limit == 0;
+    goal_.distinct_path = skips_values_ ? query.first_of_each : distinct_path;
+    goal_.distinct_elements = !distinct_path.empty();
+  }
   candidates_ = ListCandidates(goal_, query.hint);
 }
 
@@ -158,8 +162,37 @@ void Execution::Start(Operation& op) {
   source_ = whole && reduces ? OpenCollectionScan(shared_) : OpenSource(winner, shared_);
   if (!NeedsSort(winner)) return;
   sorter_ = std::make_unique<Sorter>(wanted(), query_.sort_options);
-  winner.covers_sort && !winner.covers_output ? SortEntries(op) : SortDocuments(op);
+  try {
+    winner.covers_sort && !winner.covers_output ? SortEntries(op) : SortDocuments(op);
+  } catch (const filter::Undecided&) {
+    if (wanted() == 0) throw;
+    SortWithFailures(op);
+  }
   source_.reset();
+}
+
+// A plan that has the order stops at the limit, so a failure counts only if its document would come
+// before that. This begins again, and sorts the first such document along with the matches.
+void Execution::SortWithFailures(Operation& op) {
+  source_.reset();
+  sorter_ = std::make_unique<Sorter>(wanted(), query_.sort_options);
+  sorted_as_ = Sorted::kDocuments;
+  const Candidate everything{.table = Table::Documents(*goal_.collection), .exact = true};
+  const std::unique_ptr<Source> source = OpenSource(everything, shared_);
+  SortKey key(goal_.sort);
+  std::string failed_key;
+  while (source->Advance(op)) {
+    const bson::View document = source->Current(op);
+    try {
+      if (shared_.filter->Matches(document)) sorter_->Add(key.Of(document), document);
+    } catch (const filter::Undecided&) {
+      const std::string_view own = key.Of(document);
+      if (failure_ && own >= failed_key) continue;
+      failed_key = own;
+      failure_ = std::current_exception();
+    }
+  }
+  if (failure_) sorter_->Add(failed_key, {});
 }
 
 void Execution::NoteFieldsRead(const Candidate& winner) {
@@ -220,6 +253,7 @@ bool Execution::Advance(Operation& op) {
     if (sorter_ != nullptr) {
       const std::optional<bson::View> next = sorter_->Next(op);
       if (!next) return false;
+      if (failure_ && next->empty()) std::rethrow_exception(failure_);
       sorted_ = *next;
     } else if (!source_->Advance(op)) {
       return false;

@@ -1,6 +1,7 @@
 // A plan in general: the chosen source, then a sort if it lacks the order, then skip and limit.
 #pragma once
 
+#include <exception>
 #include <memory>
 #include <optional>
 #include <string>
@@ -41,6 +42,7 @@ class Execution : public Plan {
   void NoteFieldsRead(const Candidate& winner);
   void SortDocuments(Operation& op);
   void SortEntries(Operation& op);
+  void SortWithFailures(Operation& op);
   bson::View FetchSorted(Operation& op);
   // Moves to the next result, without reading it if it need not.
   bool Advance(Operation& op);
@@ -62,6 +64,7 @@ class Execution : public Plan {
   bson::View sorted_;  // the sorter's current document
   Sorted sorted_as_ = Sorted::kDocuments;
   std::optional<store::Record> fetched_;
+  std::exception_ptr failure_;  // For which an empty document in the sorter stands.
 };
 
 }  // namespace underway::query

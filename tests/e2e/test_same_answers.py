@@ -4,6 +4,7 @@ from datetime import datetime
 
 import pytest
 from bson import Decimal128, Int64, encode
+from pymongo.errors import OperationFailure
 from refusals import refused
 
 TENS = [Decimal128("10.00"), 10.0, Decimal128("10"), Int64(10), 10]
@@ -62,3 +63,25 @@ def test_a_day_whose_midnight_occurs_twice_begins_at_the_first(db):
     db.c.insert_one({"at": datetime(2021, 10, 28, 21, 30)})
     day = {"$dateTrunc": {"date": "$at", "unit": "day", "timezone": "Asia/Amman"}}
     assert db.c.find_one({}, {"day": day})["day"] == datetime(2021, 10, 28, 21)
+
+
+@pytest.mark.parametrize("hint", ["a_1", {"$natural": 1}])
+def test_the_plan_does_not_decide_whether_an_expression_fails(db, hint):
+    db.c.create_index("a")
+    db.c.insert_many({"_id": i, "a": i // 3, "qty": int(i != 4)} for i in range(9))
+    share = {"$divide": [1, "$qty"]}
+
+    def outcome(*stages):
+        try:
+            return len(list(db.c.aggregate(list(stages), hint=hint)))
+        except OperationFailure as error:
+            assert "zero" in str(error)
+            return "fails"
+
+    match, by_a = {"$match": {"$expr": share}}, {"$sort": {"a": 1}}
+    assert outcome(match, by_a, {"$limit": 3}) == 3
+    assert outcome(match, by_a, {"$limit": 6}) == "fails"
+    assert outcome(match, {"$group": {"_id": "$a"}}) == "fails"
+    assert outcome(by_a, {"$group": {"_id": "$a", "share": {"$first": share}}}) == "fails"
+    with pytest.raises(OperationFailure, match="zero"):
+        db.command("distinct", "c", key="a", query={"$expr": share}, hint=hint)

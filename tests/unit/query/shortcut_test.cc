@@ -184,10 +184,15 @@ Document RandomReport(Workload& workload) {
   const char* key = path();
   const char* value = path();
   const int sign = random.Pick({1, -1});
-  const int form = random.Below(6);
-  if (form < 2) add("{{'$sort': {{'{}': {}, '_id': {}}}}}", key, sign, -sign);
+  const int form = random.Below(8);
+  if (form < 2 || form > 5) add("{{'$sort': {{'{}': {}, '_id': {}}}}}", key, sign, -sign);
   if (form == 2) add("{{'$unwind': '${}'}}", path());
-  if (form == 0) {
+  if (form == 6) {
+    add("{{'$skip': {}}}", random.Below(3));
+    add("{{'$limit': {}}}", 1 + random.Below(4));
+  } else if (form == 7) {
+    add("{{'$group': {{'_id': '${}', 'first': {{'$first': {{'$divide': [1, '$_id']}}}}}}}}", key);
+  } else if (form == 0) {
     add("{{'$group': {{'_id': '${}', 'first': {{'$first': '${}'}}}}}}", key, value);
   } else if (form == 1) {
     add("{{'$group': {{'_id': '${0}', 'all': {{'$push': '$_id'}}, 'last': {{'$last': '${1}'}}}}}}",
