@@ -131,8 +131,9 @@ class Drop : public SetOptions {
   bool Run() const {
     if (name_ == "*") throw CLI::ValidationError("name one index: * would drop them all");
     const Namespace ns = Namespace::Parse(ns_);
-    Client(Uri()).Run(ns.database,
-                      Command("dropIndexes", ns.collection).Add("index", name_).Finish());
+    Client(Uri()).Change(ns.database,
+                         Command("dropIndexes", ns.collection).Add("index", name_).Finish(),
+                         [](const Error& error) { return error.code() == Code::kIndexNotFound; });
     return PrintDone(fmt::format("Dropped {} of {}.", name_, ns_));
   }
 

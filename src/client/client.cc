@@ -89,6 +89,20 @@ bson::Document Client::Run(std::string_view database, bson::View command) {
   return reply;
 }
 
+void Client::Change(std::string_view database, bson::View command,
+                    const std::function<bool(const Error&)>& took_effect) {
+  int sent = 0;
+  try {
+    Retry([&] {
+      const std::string leader = LeaderNow();
+      ++sent;
+      Exchange(leader, database, command, true);
+    });
+  } catch (const Error& error) {
+    if (sent < 2 || MayRetry(error) || !took_effect(error)) throw;
+  }
+}
+
 bson::Document Client::Write(std::string_view database, bson::View command) {
   bson::Builder write;
   write.AddAll(command).Open("writeConcern").Add("w", "majority").Close();

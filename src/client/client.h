@@ -43,6 +43,10 @@ class Client {
 
   // On the leader, and again on the next one if it fails: `command` must bear repeating.
   bson::Document Run(std::string_view database, bson::View command);
+  // The same for one that is refused once it has taken effect. If it had to be sent again,
+  // `took_effect` tells whether a refusal means that.
+  void Change(std::string_view database, bson::View command,
+              const std::function<bool(const Error&)>& took_effect);
   // A write that takes effect once, however often it must be sent. It waits for a majority.
   bson::Document Write(std::string_view database, bson::View command);
   // One attempt on one member, whatever its role.

@@ -16,7 +16,7 @@ constexpr std::chrono::milliseconds kPollInterval{100};
 std::optional<int64_t> JobToAwait(Client& client, bson::View reply,
                                   const std::function<bool(bson::View)>& matches) {
   if (const auto id = bson::Optional(reply, "jobId", bson::ToInteger)) return id;
-  const SetJobs members = ListJobs(client, false);
+  const SetJobs members = ListJobs(client, true);
   std::optional<int64_t> latest;
   for (const auto& [id, job] : JobsById(members, false)) {
     if (matches(job)) latest = id;
@@ -145,8 +145,11 @@ std::map<int64_t, bson::View> JobsById(const SetJobs& members, bool with_finishe
   std::map<int64_t, bson::View> jobs;
   for (const MemberJobs& member : members) {
     for (const bson::Document& job : member.jobs) {
-      if (with_finished || !HasEnded(job))
-        jobs.emplace(bson::ToInteger(bson::Field(job, "id")), job);
+      const int64_t id = bson::ToInteger(bson::Field(job, "id"));
+      // A member that is cut off has not heard of an abort.
+      if (with_finished || (!HasEnded(job) && CountIn("aborted", members, id) == 0)) {
+        jobs.emplace(id, job);
+      }
     }
   }
   return jobs;
@@ -212,7 +215,9 @@ void ControlJob(Client& client, int64_t id, std::string_view action, int64_t doc
   bson::Builder command = Command("controlJob", id);
   command.Add("action", action);
   if (action == "limit") command.Add("docsPerSecond", docs_per_second);
-  client.Run("admin", command.Finish());
+  client.Change("admin", command.Finish(), [&](const Error&) {
+    return action == "abort" && CountIn("aborted", ListJobs(client, true), id) != 0;
+  });
 }
 
 void AwaitJob(Client& client, int64_t id, const std::function<void(const SetJobs&)>& show,

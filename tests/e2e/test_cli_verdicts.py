@@ -9,7 +9,9 @@ from bson import encode
 from bson.raw_bson import RawBSONDocument
 from harness import BINARY, TIMEOUT, underway, wait_until
 from job_tools import BY_FIRM, Invoices, Job
+from locked_set import key_flags
 from pymongo.errors import DuplicateKeyError
+from relay import relay
 
 IMPATIENT = "&serverSelectionTimeoutMS=1000"
 
@@ -179,3 +181,42 @@ def test_a_partial_filter_may_name_any_type(shared_set, db, name):
     create = ["index", "create", db.c.full_name, "a", "--partial", json.dumps(wanted, indent=1)]
     underway(*create, "--uri", shared_set.uri)
     assert db.c.index_information()["a_1"]["partialFilterExpression"] == wanted
+
+
+def test_a_change_whose_reply_was_lost_has_succeeded(make_set):
+    members = make_set(1)
+    invoices = Invoices(members, count=2000)
+    invoices.collection.create_index("total")
+    job = invoices.build(BY_FIRM, rate=1)
+    to_lose = {b"dropIndexes\0", b"controlJob\0"}
+
+    def lose_first_reply(request, forward):
+        reply, names = forward(request), {name for name in to_lose if name in request}
+        to_lose.difference_update(names)
+        return None if names else reply
+
+    with relay(members.leader(), lose_first_reply) as address:
+        uri = f"mongodb://{address}/?directConnection=true"
+        for command in (["jobs", "abort", job.id], ["index", "drop", "shop.invoices", "total_1"]):
+            code, output = run(uri, *command)
+            assert code == 0, output
+            assert run(uri, *command)[0] == 1
+    assert not to_lose
+
+
+def test_no_command_waits_for_an_aborted_job_that_a_member_still_shows(make_set, tmp_path):
+    members = make_set(3, key_flags(tmp_path / "key")).start()
+    invoices = Invoices(members, count=2000)
+    job = invoices.build(BY_FIRM, rate=1)
+    stale = members.followers()[0]
+    job.on(stale)
+    stale.stop()
+    job.control("abort")
+    invoices.collection.create_indexes([BY_FIRM])
+    stale.flags = [str(word) for word in key_flags(tmp_path / "another")]  # Cuts it off.
+    stale.start()
+    assert job.on(stale)["phase"] != "aborted"
+    create = ["index", "create", "shop.invoices", "firm,total:-1", "--name", "by_firm"]
+    for command in (create, ["jobs", "watch"]):
+        code, output = run(members.uri, *command)
+        assert code == 0, output
