@@ -13,7 +13,10 @@ reply then has MongoDB's form: counts, write errors for what never ran, and a `w
 that has met results of an earlier attempt cannot know how far that came, and answers 262. One that has met none has `NoWritesPerformed`.
 A job's error, and that of a catalog change which is still queued, keep `ok: 0` and gain a `writeConcernError`.
 
-**Test.** `tests/e2e/test_cut_writes.py`.
+An independent, model-run check of this fix found that a job which was stopped after an earlier statement of its batch was left out of
+the reply's counts (KB263). It is now that statement's result.
+
+**Test.** `tests/e2e/test_cut_writes.py`, and `test_its_count_is_added_to_those_of_its_batch`.
 
 **Cost.** Two compare-and-swaps and one allocation for each write. As on MongoDB, a driver may go on to a bulk write's next batch after a
 `writeConcernError`. A kill of a write that is logged whole still answers 262, since sending that again runs nothing new.

@@ -151,7 +151,7 @@ void Execution::RunAsJob(catalog::CollectionId collection) {
       [self = Share()](Outcome ended) {
         self->outcome_.logged |= ended.position != 0;
         self->outcome_.position = std::max(self->outcome_.position, ended.position);
-        if (ended.error) return self->Finish(std::move(ended.error));
+        if (ended.error) return self->EndWithJob(std::move(ended));
         // If every match had gone by then, it runs afresh: it may have to upsert.
         if (StatementResult& result = ended.results[0]; result.matched > 0 || result.error) {
           self->outcome_.results.push_back(std::move(result));
@@ -159,6 +159,16 @@ void Execution::RunAsJob(catalog::CollectionId collection) {
         self->Release();
         self->MoveTo(self->services_.pool);
       });
+}
+
+// After earlier statements the reply has counts, which must include the job's.
+void Execution::EndWithJob(Outcome ended) {
+  if (IsRetryable(ended.error->code()) || ended.results.empty() || outcome_.results.empty()) {
+    return Finish(std::move(ended.error));
+  }
+  outcome_.results.emplace_back(std::move(ended.results[0])).error = ended.error;
+  if (!Finished()) cut_by_.emplace(ended.error->code(), "an earlier statement was stopped");
+  Confirm();
 }
 
 void Execution::Finish(std::optional<Error> error) {

@@ -66,6 +66,7 @@ class Execution final : public Resumable {
                  bool may_use_pieces = true);
   std::optional<Error> RefusalOfJob() const;
   void RunAsJob(catalog::CollectionId collection);
+  void EndWithJob(Outcome ended);
   void Resume() override;
   void OnLong() override;
   void MoveTo(Pool& pool);

@@ -133,6 +133,21 @@ def test_its_time_limit_stops_it_with_a_count(shared_set, db):
     assert not shared_set.leader().jobs()
 
 
+@pytest.mark.parametrize("ordered", [True, False])
+def test_its_count_is_added_to_those_of_its_batch(shared_set, db, ordered):
+    load(db.c)
+    first, last = ({"q": {"_id": 0}, "u": {"$set": {name: 1}}} for name in ("first", "last"))
+    job = {"q": {}, "u": [{"$set": {"n": {"$add": ["$n", slow_one(db.c)]}}}], "multi": True}
+    batch = {"updates": [first, job, last], "ordered": ordered, **AS_JOB}
+    with ThreadPoolExecutor(1) as pool:
+        statement = pool.submit(db.command, "update", "c", **batch)
+        midway = await_midway(shared_set.leader())
+        shared_set.client.admin.command("controlJob", midway["id"], action="abort")
+    reply = statement.result()
+    assert [error["index"] for error in reply["writeErrors"]] == ([1] if ordered else [1, 2])
+    assert reply["nModified"] == 1 + db.c.count_documents({"n": 1})
+
+
 def test_a_successor_finishes_the_same_statement(make_set):
     """With its variables, on its documents, and with no second look at those it has changed."""
     members = make_set(3, SMALL_ATOMIC)
