@@ -35,7 +35,11 @@ std::string StampText(const std::string& set_name, const MemberId& self, int for
 
 // A member deletes what it finds under its own names, so they must not be someone else's files.
 void CheckUnstamped(const fs::path& directory) {
-  if (fs::is_directory(directory / "log") && fs::is_directory(directory / "store")) return;
+  // A blank log may be a mount, beside half of a restore.
+  if (fs::is_directory(directory / "log") && !replica::IsBlank(directory / "log") &&
+      fs::is_directory(directory / "store")) {
+    return;
+  }
   for (const char* name : kOwnNames) {
     if (!fs::exists(directory / name) || replica::IsBlank(directory / name)) continue;
     Fail(Code::kInvalidOptions, "{} is not a member's directory, and already holds '{}'",

@@ -109,3 +109,12 @@ def test_a_store_can_be_given_its_own_disk_after_a_restore(other_disk, make_set,
     underway("restore", tmp_path / "saved", "--dir", new.members[0].dir)
     mount(new.members[0], ["store"], other_disk)
     assert list(new.start().client.shop.notes.find()) == [{"_id": 1}]
+
+
+def test_half_of_a_restore_is_not_served(other_disk, make_set):
+    (member,) = make_set(1, start=False).members
+    mount(member, ["log", "store"], other_disk)
+    (member.dir / "store" / "incoming").mkdir()
+    member.start(wait=False)
+    wait_until(lambda: not member.running or "serves set" in member.log())
+    assert "is not a member's directory" in member.log() and member.wait_for_exit() != 0
