@@ -13,6 +13,9 @@ renamed. A damaged store is set aside entry by entry, its marker before its tabl
 `log/` stays in place. A crash repeats that copy, since its source is consumed last. A copy whose log would not fit is dropped before
 anything is switched. An `install/` that lies in the old place is taken over.
 
+A first version accepted any empty folder of a member's names, which `test_peers.py` forbids, and would have served half of a restore
+beside a blank `log/`.
+
 **Tests.** `test_mounts.py`, with links to another file system.
 
 **Cost.** On such a member, installing a copy writes the old and the new log once more, and needs room for the old one beside the store.

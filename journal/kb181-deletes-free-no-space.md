@@ -26,6 +26,6 @@ refused write to its table, whose error the store then ignores.
 **Fix.** Every compaction is now given up in that way, once the disk has less room than the next flush and 8 MiB. RocksDB tries it again each
 second. The same run then ended with all three members up.
 
-**Test.** `StoreTest.AFullDiskOnlyDelaysACompaction`.
+**Test.** `NoRoomTest.ACompactionIsOnlyDelayed`.
 
 **Cost.** A compaction asks for the free space at each write of 256 KiB. One that cannot fit repeats its work until there is room.

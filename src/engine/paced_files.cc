@@ -7,6 +7,7 @@
 #include <algorithm>
 #include <atomic>
 #include <cmath>
+#include <filesystem>
 #include <memory>
 
 #include "base/metrics.h"
@@ -263,11 +264,12 @@ class PacedFiles : public rocksdb::FileSystemWrapper {
     return status;
   }
 
-  IOStatus GetFreeSpace(const std::string& path, const IOOptions& options, uint64_t* bytes,
-                        IODebugContext* debug) override {
-    IOStatus status = target()->GetFreeSpace(path, options, bytes, debug);
-    *bytes += deleter_.waiting_bytes();
-    return status;
+  IOStatus GetFreeSpace(const std::string& path, const IOOptions& /*options*/, uint64_t* bytes,
+                        IODebugContext* /*debug*/) override {
+    // RocksDB would tell root of reserved blocks too, some of which nobody may use.
+    std::error_code error;
+    *bytes = std::filesystem::space(path, error).available + deleter_.waiting_bytes();
+    return error ? IOStatus::IOError(path, error.message()) : IOStatus::OK();
   }
 
  private:

@@ -40,8 +40,10 @@ void CheckUnstamped(const fs::path& directory) {
       fs::is_directory(directory / "store")) {
     return;
   }
-  for (const char* name : kOwnNames) {
-    if (!fs::exists(directory / name) || replica::IsBlank(directory / name)) continue;
+  for (const std::string_view name : kOwnNames) {
+    const bool may_be_mount = name == "log" || name == "store";
+    if (!fs::exists(directory / name) || (may_be_mount && replica::IsBlank(directory / name)))
+      continue;
     Fail(Code::kInvalidOptions, "{} is not a member's directory, and already holds '{}'",
          directory.string(), name);
   }

@@ -3,6 +3,7 @@
 #include <rocksdb/convenience.h>
 #include <rocksdb/listener.h>
 
+#include <algorithm>
 #include <chrono>
 #include <map>
 #include <set>
@@ -222,6 +223,12 @@ void Database::WatchStalls() {
 
 void Database::HurryUpkeepIfBehind(rocksdb::ColumnFamilyHandle* family) {
   if (engine::CountTables(*db_, family, 0) >= engine::kManyTables) scheduler_->HurryUpkeep();
+}
+
+bool Database::HasManyLevel0Tables() const {
+  return std::ranges::any_of(handles_, [this](rocksdb::ColumnFamilyHandle* family) {
+    return engine::CountTables(*db_, family, 0) >= engine::kManyTables;
+  });
 }
 
 bool Database::WritesAreSlowed() const { return engine::WritesAreSlowed(*db_); }

@@ -56,6 +56,7 @@ class Database {
   // After each flush or ingest. Well before writes stall, lets flushes and compactions go at once.
   void HurryUpkeepIfBehind(rocksdb::ColumnFamilyHandle* family);
   bool WritesAreSlowed() const;
+  bool HasManyLevel0Tables() const;  // In any family.
   // See Store::ReserveBytes.
   uint64_t ReserveBytes();
   // Summed over the families.

@@ -89,6 +89,7 @@ struct Store::State {
   const fs::path directory;
   const Tuning tuning;
   bool may_fill = false;
+  uint64_t piled_deletes = 0;  // That FreeDeleted has flushed onto a high level 0.
 
   // With a plain mutex, apply running flat out could starve a job's steps, and the reverse.
   FairMutex step_mutex;  // Held by a step, and by whatever must fall between two.
@@ -155,10 +156,14 @@ bool Store::FreeGarbage() { return state_->reclaimer->FreeGarbage(); }
 
 bool Store::FreeDeleted(const std::function<uint64_t()>& room) {
   const std::shared_ptr<Database> swept = database();
+  const uint64_t deletes = swept->Property(rocksdb::DB::Properties::kNumDeletesActiveMemTable);
+  // If compactions do not fit, these flushes must grow ever rarer, or level 0 would stop writes.
+  uint64_t& piled = state_->piled_deletes;
+  if (!swept->HasManyLevel0Tables()) piled = 0;
   // A flush cannot be given up.
-  if (swept->Property(rocksdb::DB::Properties::kNumDeletesActiveMemTable) > 0 &&
-      swept->unflushed_bytes() < room()) {
+  if (deletes > piled / 2 && swept->unflushed_bytes() < room()) {
     Barrier();
+    piled += deletes;
   }
   return swept->SweepTombstones([&] { return room() > 0; });
 }

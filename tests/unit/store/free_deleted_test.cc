@@ -55,29 +55,49 @@ TEST_F(FreeDeletedTest, ACompactionThatRunsOutOfRoomIsGivenUpAndTriedAgain) {
   EXPECT_THAT(db_->Errors(kNs), testing::IsEmpty());
 }
 
-TEST_F(StoreTest, AFullDiskOnlyDelaysACompaction) {
-  db_.reset();
-  test::FaultyDisk disk(dir_.path());
-  db_.emplace(path(), disk.env());
-  Create();
-  std::atomic<int> failures = 0;
-  disk.SetFull(true);
-  // Flushes have threads of their own, which are named by their priority.
-  disk.SetHook([&](test::DiskOp op, const std::string& file) {
-    std::array<char, 16> thread{};
-    pthread_getname_np(pthread_self(), thread.data(), thread.size());
-    return op == test::DiskOp::kAppend && file.ends_with(".sst") &&
-           !std::string_view(thread.data()).starts_with("rocksdb:high") && ++failures > 0;
-  });
-  for (int i = 0; i < 15 || failures == 0; ++i) {
+// Flushes fit, and compactions do not.
+class NoRoomTest : public StoreTest {
+ protected:
+  void SetUp() override {
+    db_.reset();
+    disk_.emplace(dir_.path());
+    db_.emplace(path(), disk_->env());
+    Create();
+    disk_->SetFull(true);
+    // Flushes have threads of their own, which are named by their priority.
+    disk_->SetHook([this](test::DiskOp op, const std::string& file) {
+      std::array<char, 16> thread{};
+      pthread_getname_np(pthread_self(), thread.data(), thread.size());
+      return op == test::DiskOp::kAppend && file.ends_with(".sst") &&
+             !std::string_view(thread.data()).starts_with("rocksdb:high") && ++failures_ > 0;
+    });
+  }
+  void TearDown() override { db_.reset(); }
+
+  std::optional<test::FaultyDisk> disk_;
+  std::atomic<int> failures_ = 0;
+};
+
+TEST_F(NoRoomTest, ACompactionIsOnlyDelayed) {
+  for (int i = 0; i < 15; ++i) {
     Fill(0, 1, 1000);
     store().Barrier();
   }
-  disk.SetHook(nullptr);
+  while (failures_ == 0) std::this_thread::yield();
+  disk_->SetHook(nullptr);
   Fill(1, 1);
   store().Barrier();
   EXPECT_EQ(db_->Documents(kNs).size(), 2);
-  db_.reset();
+}
+
+TEST_F(NoRoomTest, ATrickleOfDeletesDoesNotFillLevel0) {
+  Fill(0, 100, 1000);
+  store().Barrier();
+  for (int id = 0; id < 70; ++id) {
+    db_->Delete(kNs, std::to_string(id));
+    store().FreeDeleted([] { return UINT64_MAX; });
+    ASSERT_FALSE(store().statistics().writes_slowed) << id;
+  }
 }
 
 }  // namespace
