@@ -21,11 +21,14 @@ constexpr std::chrono::seconds kTurningAway{3};
 
 void Authorize(const Call& call) {
   const std::string_view database = call.request().database;
+  // Its snapshot is pinned before its handler can say which right it needs.
+  const bool pins = call.request().command->kind == Kind::kRead &&
+                    (call.request().snapshot_read || call.request().in_transaction);
   switch (call.request().command->need) {
     case Need::kNothing:
       return;
     case Need::kLogin:
-      return call.Require(auth::Level::kNone, database);
+      return call.Require(pins ? auth::Level::kRead : auth::Level::kNone, database);
     case Need::kRead:
       return call.Require(auth::Level::kRead, database);
     case Need::kWrite:

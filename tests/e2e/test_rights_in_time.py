@@ -45,6 +45,16 @@ def test_a_user_with_no_role_opens_none(members, login):
             session.with_transaction(lambda s, c=command: client.shop.command(c, session=s))
 
 
+def test_a_user_with_no_role_is_refused_before_a_snapshot_is_sought(members, login):
+    members.client.shop.command("updateUser", login["username"], roles=[])
+    past = members.client.shop.command("insert", "c", documents=[{}])["operationTime"]
+    members.client.shop.c.insert_one({})
+    concern = {"level": "snapshot", "atClusterTime": past}
+    shop = members.new_client(**login).shop
+    with refused(UNAUTHORIZED):
+        shop.command("aggregate", "c", pipeline=[], cursor={}, readConcern=concern)
+
+
 def test_a_cursor_and_a_commit_need_their_rights_to_the_end(members, login):
     members.client.shop.kept.insert_many({} for _ in range(5))
     client = members.new_client(**login)
