@@ -91,7 +91,9 @@ struct Backup : SetOptions {
     Client client(Uri());
     const bool chosen = !from.empty();
     if (chosen) RequireSameSet(client);
-    const bson::Document opened = Open(client, chosen ? Members{from} : CurrentMembers(client));
+    const int64_t pin = chosen ? 0 : client::PinSnapshot(client);
+    const bson::Document opened =
+        Open(client, chosen ? Members{from} : CurrentMembers(client, pin), pin);
     Contents contents = bson::record::GetFields<Contents>(opened);
     const bool unconfirmed = std::ranges::any_of(contents.files, [](const SavedFile& file) {
       return file.name.starts_with(replica::kLogTailName);
@@ -161,8 +163,7 @@ struct Backup : SetOptions {
 
   // The followers that are first to catch up, within a few seconds, to spare the leader. Then the
   // leader.
-  static Members CurrentMembers(Client& client) {
-    const int64_t position = client::PinSnapshot(client);
+  static Members CurrentMembers(Client& client, int64_t position) {
     Members current;
     for (const auto until = Clock::now() + std::chrono::seconds(5);;) {
       const bson::Document status = client.Run("admin", Command("replSetGetStatus", 1).Finish());
@@ -181,13 +182,17 @@ struct Backup : SetOptions {
     return current;
   }
 
-  // Sets `from` to the first of `members` that has every unique index, or else to the last.
-  bson::Document Open(Client& client, const Members& members) {
+  // Sets `from` to the first of `members` that has every unique index, or else to the last. Any of
+  // them may have come back on an old disk since the leader said that it had reached `pin`.
+  bson::Document Open(Client& client, const Members& members, int64_t pin) {
     for (size_t i = 0;; ++i) {
       from = members[i];
       bson::Document opened = key.Run(client, from, Command("openCheckpoint", 1).Finish());
-      if (HasUniqueIndexes(opened) || i + 1 == members.size()) return opened;
+      const bool last = i + 1 == members.size();
+      const bool current = ToInteger(Field(opened, "position")) >= pin;
+      if (current && (HasUniqueIndexes(opened) || last)) return opened;
       Ask(client, Command("closeCheckpoint", opened["id"]));
+      if (last) Fail(Code::kOperationFailed, "{} lacks acknowledged writes: try again", from);
     }
   }
 
