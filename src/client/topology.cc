@@ -26,7 +26,9 @@ bool AnyAnswers(const TopologyView& view) {
 
 std::vector<std::string> HostsIn(bson::View hello) {
   std::vector<std::string> hosts = StringsIn(hello, "hosts");
-  for (std::string& learner : StringsIn(hello, "passives")) hosts.push_back(std::move(learner));
+  for (const char* field : {"passives", "displaced"}) {
+    for (std::string& host : StringsIn(hello, field)) hosts.push_back(std::move(host));
+  }
   return hosts;
 }
 

@@ -42,14 +42,10 @@ std::string Presentable(std::string_view message) {
   return text;
 }
 
-// Times are not signed: one that a client makes up only delays or fails its own reads.
-void AddClusterTime(bson::Builder& reply, uint64_t time) {
-  static const bson::Document signature = bson::Builder()
-                                              .Add("hash", bson::Binary{std::string(20, '\0')})
-                                              .Add("keyId", int64_t{0})
-                                              .Finish();
+// Times are not authenticated: one that a client makes up only delays or fails its own reads.
+void AddClusterTime(bson::Builder& reply, uint64_t time, const SetSignature& signature) {
   reply.Open("$clusterTime").Add("clusterTime", bson::Timestamp{time});
-  reply.Add("signature", signature.view()).Close().Add("operationTime", bson::Timestamp{time});
+  reply.Add("signature", signature.document()).Close();
 }
 
 }  // namespace
@@ -97,6 +93,20 @@ void Call::Parse(std::string_view message) {
   }
   if (request_.max_time_ms != 0) {
     op_.set_deadline(started_ + std::chrono::milliseconds(request_.max_time_ms));
+  }
+  CheckSet();
+}
+
+// A driver keeps the greatest time that it sees. So its monitors and handshakes, which do not say
+// whose client it is, get none: that would replace another set's signature.
+void Call::CheckSet() {
+  if (!service_.topology().signature().IsOfOtherSet(request_.signature)) {
+    signs_time_ = request_.command->need != Need::kNothing || !request_.session.empty();
+  } else if ((request_.command->traits & kHandshake) == 0 &&
+             request_.command->name != "replSetGetStatus") {
+    Fail(Code::kInvalidReplicaSetConfig,
+         "this client has used another set, which may have had a member at this address: check its "
+         "URI and restart it");
   }
 }
 
@@ -364,7 +374,11 @@ void Call::Finish(std::optional<Error> error) {
   reply_.Add("ok", error ? 0.0 : 1.0);
   const replica::Replica& replica = member().replica();
   if (position_ == 0 && replica.CanRead()) position_ = replica.applied();
-  if (position_ != 0) AddClusterTime(reply_, replica.ClusterTime(position_));
+  if (position_ != 0) {
+    const uint64_t time = replica.ClusterTime(position_);
+    if (signs_time_) AddClusterTime(reply_, time, service_.topology().signature());
+    reply_.Add("operationTime", bson::Timestamp{time});
+  }
   std::string message = reply_.FinishBytes();
   wire::End(message, 0);
   if (streaming_) wire::SetFlags(message, wire::kMoreToCome);

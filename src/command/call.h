@@ -128,6 +128,7 @@ class Call : public std::enable_shared_from_this<Call> {
 
  private:
   void Parse(std::string_view message);
+  void CheckSet();
   void KeepUnread(const wire::Skimmer& message);
   void Run(const Step& step);
   std::optional<Error> Attempt(const Step& step);
@@ -170,6 +171,7 @@ class Call : public std::enable_shared_from_this<Call> {
   bool streaming_ = false;
   bool hangs_up_ = false;
   bool joined_ = false;
+  bool signs_time_ = false;  // The client is known to be this set's, or no set's yet.
   bool may_have_effect_ = false;
   LastStep last_step_;
   Deadline abandon_at_ = kNoDeadline;  // For a write that was killed.

@@ -129,6 +129,8 @@ bool ParseCommonField(const Element& field, Request& request) {
     request.session = ToSessionId(field);
   } else if (name == "$clusterTime") {
     request.gossiped_time = ToTimestamp(Field(ToDocument(field), "clusterTime"));
+    request.signature =
+        bson::Optional(ToDocument(field), "signature", bson::ToDocument).value_or(bson::View());
   } else if (name == "$readPreference") {
     request.read_preference = ParseReadPreference(ToDocument(field));
   } else if (name == "readConcern") {

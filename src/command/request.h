@@ -53,6 +53,7 @@ struct Request {
   ReadPreference read_preference = ReadPreference::kPrimary;
   bool linearizable = false;
   uint64_t gossiped_time = 0;       // $clusterTime
+  bson::View signature;             // Of that. See SetSignature.
   uint64_t after_cluster_time = 0;  // Of the read concern.
   bool snapshot_read = false;
   uint64_t at_cluster_time = 0;  // Of a snapshot read. 0 if this member is to choose it.

@@ -49,16 +49,22 @@ void Topology::View::AddRole(bson::Builder& reply, std::string_view primary_fiel
     return;
   }
   reply.Add("setName", status.set_name);
-  // The id itself must stay unknown to strangers: it makes the decoys of unknown users.
-  if (!status.set_id.empty()) {
-    reply.Add("setHash", static_cast<int64_t>(Checksum(status.set_id, 1)));
-  }
+  if (!status.set_id.empty()) reply.Add("setHash", SetHash(status));
   reply.Add("setVersion", static_cast<int32_t>(status.config_version)).OpenArray("hosts");
   for (const replica::MemberStatus& member : status.members) {
     // A joiner that has not answered as one of this set may lead another, and drivers would follow.
-    if (member.voter || member.reachable) reply.Push(member.id);
+    if ((member.voter && !member.stranger) || member.reachable) reply.Push(member.id);
   }
-  reply.Close().Add("me", status.self);
+  reply.Close();
+  if (std::ranges::any_of(status.members, &replica::MemberStatus::stranger)) {
+    // Drivers must not look there, but an operator's command must miss these members.
+    reply.OpenArray("displaced");
+    for (const replica::MemberStatus& member : status.members) {
+      if (member.voter && member.stranger) reply.Push(member.id);
+    }
+    reply.Close();
+  }
+  reply.Add("me", status.self);
   if (primary) {
     reply.Add("primary", status.self).Add("electionId", ElectionId(status).value());
   } else if (!status.leader.empty() && status.leader != status.self) {
@@ -86,7 +92,9 @@ Deadline Topology::HandoverNotice::ServedAt() const {
 }
 
 Topology::Topology(replica::Replica& replica)
-    : replica_(replica), view_(std::make_shared<View>(bson::OwnedValue::NewObjectId())) {}
+    : replica_(replica),
+      view_(std::make_shared<View>(bson::OwnedValue::NewObjectId())),
+      signature_(&signatures_.emplace_back(view_->status)) {}
 
 std::shared_ptr<const Topology::View> Topology::Current() const {
   const std::lock_guard lock(mutex_);
@@ -117,6 +125,10 @@ std::shared_ptr<const Topology::View> Topology::Refresh() {
     fresh.secondary = !fresh.primary && fresh.status.healthy;
   }
   if (RoleBytes(fresh) == RoleBytes(*view_)) return view_;
+  if (SetSignature signature(fresh.status);
+      signature.document().bytes() != signatures_.back().document().bytes()) {
+    signature_ = &signatures_.emplace_back(std::move(signature));
+  }
   fresh.advertised_until = view_->advertised() ? Clock::now() : view_->advertised_until;
   auto view = view_ = std::make_shared<const View>(std::move(fresh));
   const auto waiters = std::exchange(waiters_, {});

@@ -4,6 +4,7 @@
 #pragma once
 
 #include <atomic>
+#include <deque>
 #include <map>
 #include <memory>
 #include <mutex>
@@ -12,6 +13,7 @@
 
 #include "base/fair_shares.h"
 #include "bson/builder.h"
+#include "command/set_signature.h"
 #include "replica/replica.h"
 
 namespace underway::command {
@@ -56,6 +58,8 @@ class Topology {
   explicit Topology(replica::Replica& replica);
 
   std::shared_ptr<const View> Current() const;
+  // One atomic load.
+  const SetSignature& signature() const { return *signature_; }
   // The view for the handshake of a pooled connection of PyMongo's. See Driver.
   std::shared_ptr<const View> GreetPooled(ClientId client);
   // Whether the client has opened such a connection since then, while this member was not
@@ -89,6 +93,9 @@ class Topology {
   std::atomic<Deadline> last_write_{};
   mutable std::mutex mutex_;
   std::shared_ptr<const View> view_;
+  std::deque<SetSignature>
+      signatures_;  // One for each list of voters, kept for readers with no lock.
+  std::atomic<const SetSignature*> signature_;
   std::unordered_map<int64_t, Done> waiters_;
   std::unordered_map<ClientId, Clock::time_point> greeted_unadvertised_;  // The last time.
 

@@ -13,7 +13,7 @@ namespace {
 
 // The first byte of a message on the control and entries lanes. An unknown one is skipped.
 // The transport keeps kPackedTag for itself.
-enum class Topic : uint8_t { kConsensus = 0, kGossip = 1 };
+enum class Topic : uint8_t { kConsensus = 0, kGossip = 1, kRoster = 2 };
 
 constexpr uint64_t kGossipTicks = 4;
 constexpr int64_t kLeastEntriesToRest = 16;
@@ -160,17 +160,33 @@ void Driver::Tick() {
 void Driver::Receive(const MemberId& from, const raft::Payload& frame) {
   Reader reader(frame.bytes());
   const auto topic = reader.Fixed<Topic>();
-  if (topic == Topic::kGossip) tracker_.OnGossip(from, reader.rest());
+  if (topic == Topic::kGossip) {
+    namesakes_.OnGossip(from, reader.rest());
+    tracker_.OnGossip(from, reader.rest());
+  } else if (topic == Topic::kRoster) {
+    // Another set learns that this address is no longer its member's.
+    if (tracker_.IsOtherSet(namesakes_.OnRoster(from, reader.rest()))) Gossip(from);
+  }
   if (topic != Topic::kConsensus) return;
   raft::Message message = raft::DecodeMessage(frame.Share(reader.rest()));
   // The leader takes them for lost, and sends them again.
   const auto* append = std::get_if<raft::Append>(&message.body);
   if (append != nullptr && !append->entries.empty() && !retention_.TakesEntries()) return;
   if (!lost_writes_.Admits(message)) return;
-  if (std::holds_alternative<raft::SnapshotOrder>(message.body)) {
-    leaders_set_id_ = message.sender.set_id;
-  }
-  node_.Use([&](raft::Node& node) { node.Step(from, std::move(message)); });
+  node_.Use([&](raft::Node& node) {
+    if (!namesakes_.Admits(node, from, message)) return;
+    if (std::holds_alternative<raft::SnapshotOrder>(message.body)) {
+      leaders_set_id_ = message.sender.set_id;
+    }
+    node.Step(from, std::move(message));
+  });
+}
+
+void Driver::Gossip(const MemberId& to) {
+  transport_.Send(to, Lane::kControl, kSmallMessageBytes, [this](std::string& out) {
+    PutFixed(out, Topic::kGossip);
+    tracker_.PutGossip(out);
+  });
 }
 
 Driver::NodeView Driver::Observe(raft::Node& node) {
@@ -312,14 +328,17 @@ void Driver::Publish() {
   can_read_ = CanRead(status);
   withdrawn_ = can_read_ && state == State::kRecovering;
   majority_lags_ = MajorityLags(status);
-  tracker_.Update(status, state, resources_.spooled, writer_.disk_full() ? "the disk is full" : "");
+  tracker_.Update(status, state, resources_.spooled,
+                  writer_.disk_full() ? "the disk is full" : namesakes_.Note(status));
   if (ticks_ == 0) return;
+  std::string roster;
+  PutFixed(roster, Topic::kRoster);
+  Namesakes::PutRoster(roster, status.config);
   for (const raft::ConfigMember& member : status.config.members) {
     if (member.id == options_.self) continue;
-    transport_.Send(member.id, Lane::kControl, kSmallMessageBytes, [this](std::string& out) {
-      PutFixed(out, Topic::kGossip);
-      tracker_.PutGossip(out);
-    });
+    transport_.Send(member.id, Lane::kControl, roster.size(),
+                    [roster](std::string& out) { out += roster; });
+    Gossip(member.id);
   }
 }
 

@@ -14,6 +14,7 @@
 #include "replica/goals.h"
 #include "replica/leader_reads.h"
 #include "replica/lost_writes.h"
+#include "replica/namesakes.h"
 #include "replica/recovery.h"
 #include "replica/replica.h"
 #include "replica/retention.h"
@@ -48,6 +49,7 @@ class Driver {
   void Rest() const;
   void Tick();
   void Receive(const MemberId& from, const raft::Payload& frame);
+  void Gossip(const MemberId& to);
   void CarryOutEffects();
   NodeView Observe(raft::Node& node);
   void Adopt(const NodeView& now);
@@ -91,6 +93,7 @@ class Driver {
   bool withdrawn_ = false;   // A follower that clients should leave.
   uint64_t ticks_ = 0;
   uint64_t leaders_set_id_ = 0;
+  Namesakes namesakes_{options_};
 
   // Under the node's lock.
   Position applied_ = 0;

@@ -25,6 +25,7 @@ struct MemberStatus {
   MemberId id;
   bool voter = true;       // False while a new member catches up.
   bool reachable = false;  // Heard from within the last two seconds. Always true of this member.
+  bool stranger = false;   // A member of another set was the last to run at its address.
   State state = State::kUnknown;
   Position durable = 0;  // The end of its synced log, as last reported.
   Position applied = 0;

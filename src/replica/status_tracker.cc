@@ -114,8 +114,8 @@ MemberStatus StatusTracker::Describe(const raft::ConfigMember& member) const {
   MemberStatus status = heard.member;
   status.id = member.id;
   status.voter = member.voting == raft::VotingRole::kVoter;
-  const bool stranger = heard.set_id != 0 && own_.set_id != 0 && heard.set_id != own_.set_id;
-  status.reachable = !stranger && own_.when - heard.when < kGossipTimeout;
+  status.stranger = IsOtherSet(heard.set_id);
+  status.reachable = !status.stranger && own_.when - heard.when < kGossipTimeout;
   if (!status.reachable) status.state = State::kUnknown;
   return status;
 }

@@ -33,6 +33,9 @@ class StatusTracker {
   // `trouble` is what the node cannot know, such as a full disk. Empty if there is none.
   void Update(const raft::Status& node, State state, Position spooled, std::string_view trouble);
 
+  bool IsOtherSet(uint64_t set_id) const {
+    return set_id != 0 && own_.set_id != 0 && set_id != own_.set_id;
+  }
   void PutGossip(std::string& out) const;
   void OnGossip(const MemberId& from, std::string_view gossip);
 

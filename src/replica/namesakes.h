@@ -1,0 +1,46 @@
+// Keeps an empty member out of another set of the same name, which may still list its address.
+//
+// Consensus tells sets apart by their ids, and an empty member has none yet. What it has is its
+// `--members`, which name a majority of its own set. So members send their configuration, the
+// roster, ahead of each gossip. This belongs to the consensus thread.
+#pragma once
+
+#include <map>
+#include <string>
+#include <string_view>
+
+#include "raft/node.h"
+#include "replica/options.h"
+
+namespace underway::replica {
+
+class Namesakes {
+ public:
+  explicit Namesakes(const Options& options) : options_(options) {}
+
+  static void PutRoster(std::string& out, const raft::Config& config);
+  // Returns the id of the sender's set.
+  uint64_t OnRoster(const MemberId& from, std::string_view roster);
+  // Releases before 0.5 send no roster, and are trusted.
+  void OnGossip(const MemberId& from, std::string_view gossip);
+
+  // Whether `node` may see the message. A reply from a set that may be another loses its term.
+  bool Admits(const raft::Node& node, const MemberId& from, raft::Message& message);
+  // For an operator: whom a member without a set turns away. Empty if nobody.
+  std::string Note(const raft::Status& status) const;
+
+ private:
+  struct Caller {
+    uint64_t set_id = 0;
+    bool ours = true;
+    Clock::time_point when;
+  };
+
+  void Remember(const MemberId& from, uint64_t set_id, bool ours);
+
+  const Options& options_;
+  std::map<MemberId, Caller> callers_;
+  uint64_t forced_set_id_ = 0;  // An operator has named this member as a survivor of that set.
+};
+
+}  // namespace underway::replica
