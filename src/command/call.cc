@@ -426,6 +426,12 @@ void Call::DescribeFailure(const Error& error) {
   if (overload) return overloads.Add();
   // A driver heeds the error only if this is newer than what it has heard.
   service_.topology().Refresh()->AddVersion(reply_);
+  // After such a reply, PyMongo would send the writes that wait for this connection with no
+  // txnNumber, and never retry them. A closed connection makes it choose a member for them again.
+  if (client_.driver.pymongo == Driver::PyMongo::kPooled && request_.txn_number &&
+      !request_.in_transaction && service_.topology().JustDeposed()) {
+    HangUp();
+  }
 }
 
 void Call::Measure() const {

@@ -7,6 +7,8 @@
 namespace underway::command {
 namespace {
 
+// Long enough for the writes that a driver had sent by then to fail.
+constexpr std::chrono::seconds kDeposedFor{2};
 constexpr size_t kTicksKept = 24 * 3600;
 constexpr size_t kClientsKept = 20'000;
 constexpr auto kQuietTime = std::chrono::milliseconds(300);
@@ -124,6 +126,7 @@ std::shared_ptr<const Topology::View> Topology::Refresh() {
                     replica_.WritableTerm() == fresh.status.term;
     fresh.secondary = !fresh.primary && fresh.status.healthy;
   }
+  if (view_->primary && replica_.WritableTerm() == 0) deposed_until_ = Clock::now() + kDeposedFor;
   if (RoleBytes(fresh) == RoleBytes(*view_)) return view_;
   if (SetSignature signature(fresh.status);
       signature.document().bytes() != signatures_.back().document().bytes()) {

@@ -71,6 +71,9 @@ class Topology {
   // From now on this member is neither primary nor secondary, so that drivers turn to the others.
   void Withdraw();
 
+  // Whether this member has just lost the lead, with no notice to drivers.
+  bool JustDeposed() const { return Clock::now() < deposed_until_.load(); }
+
   // A write has arrived, which prolongs a Notice.
   void NoteWrite() {
     if (notices_ != 0) last_write_ = Clock::now();
@@ -91,6 +94,7 @@ class Topology {
   std::atomic<bool> withdrawn_ = false;
   std::atomic<int> notices_ = 0;
   std::atomic<Deadline> last_write_{};
+  std::atomic<Deadline> deposed_until_{};
   mutable std::mutex mutex_;
   std::shared_ptr<const View> view_;
   std::deque<SetSignature>
