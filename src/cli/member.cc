@@ -81,21 +81,33 @@ class Change : public SetOptions {
   }
 
  private:
-  // False if it was refused for a configuration that has changed since it was read.
-  static bool Request(Client& client, const std::string& leader, const Configuration& edited) {
+  // False if it failed for a configuration that has changed since it was read.
+  bool Request(Client& client, const std::string& leader, const Configuration& edited) const {
     try {
       client.RunOn(leader, "admin", ReconfigCommand(edited).Finish());
       return true;
     } catch (const Error& error) {
-      // The leader has waited long enough already, so this must not be retried.
-      if (error.code() == Code::kExceededTimeLimit)
+      if (error.code() == Code::kExceededTimeLimit) {
+        if (LostAnotherMember(client, leader, edited)) return false;
+        // The leader has waited long enough already, so this must not be retried.
         throw Error(Code::kOperationFailed, error.what());
+      }
       if (error.code() != Code::kNewReplicaSetConfigurationIncompatible ||
           !VersionMoves(client, leader, edited.version)) {
         throw;
       }
       return false;
     }
+  }
+
+  // As when the leader has given up on what an earlier `member add` left behind.
+  bool LostAnotherMember(Client& client, const std::string& leader,
+                         const Configuration& edited) const {
+    const Hosts now = ReadConfiguration(client, leader).hosts;
+    if (adds_ && std::ranges::count(now, address_) == 0) return false;
+    return std::ranges::any_of(edited.hosts, [&](const std::string& host) {
+      return host != address_ && std::ranges::count(now, host) == 0;
+    });
   }
 
   // The configuration that a member shows can trail the one that it acts on by a moment.

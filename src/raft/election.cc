@@ -89,8 +89,22 @@ void Election::ShortenTimeout() {
   timeout_at_ = std::min(timeout_at_, node_.now + node_.RandomIn(ticks, ticks + kRetryTicks));
 }
 
-void Election::Force(std::vector<MemberId> voters) {
+uint64_t Election::Force(std::vector<MemberId> voters) {
+  BeginForce(std::move(voters), node_.self());
+  backed_force_ = false;
+  return ++force_attempts_;
+}
+
+bool Election::AbandonForce(uint64_t attempt) {
+  if (attempt != force_attempts_ || sponsor_ != node_.self()) return false;
+  if (forcing()) Withdraw();
+  force_until_ = 0;
+  return !backed_force_ && node_.config().set_version >= kSetVersion6;
+}
+
+void Election::BeginForce(std::vector<MemberId> voters, const MemberId& sponsor) {
   Withdraw();
+  sponsor_ = sponsor;
   forced_voters_ = std::move(voters);
   force_until_ = node_.now + kForceTicks;
   timeout_at_ = 0;
@@ -120,6 +134,7 @@ void Election::StandNow() {
 void Election::Stand(Term term) {
   node_.log.SetVote(term, node_.self());
   took_part_in_force_ |= forcing();
+  backed_force_ |= forcing();
   handovers_declined_ = 0;
   pre_vote_.reset();
   vote_ = Poll{term};
@@ -131,6 +146,9 @@ void Election::Stand(Term term) {
 void Election::Ask(bool pre_vote, Term term) {
   VoteRequest request{pre_vote, term, node_.index().last(), forcing()};
   if (forcing() || !node_.config().founded()) request.voters = Voters();
+  if (forcing() && sponsor_ != node_.self() && node_.config().set_version >= kSetVersion6) {
+    request.sponsor = sponsor_;
+  }
   (pre_vote ? pre_vote_ : vote_)->granted[node_.self()] = node_.AsSender();
   for (const MemberId& member : Asked(pre_vote)) {
     if (member != node_.self()) node_.Send(member, request);
@@ -147,9 +165,12 @@ std::vector<MemberId> Election::Asked(bool pre_vote) const {
 void Election::On(const MemberId& from, const Sender& sender, const VoteRequest& request,
                   bool has_leader) {
   const bool up_to_date = request.last >= vouched_last_.value_or(node_.index().last());
-  if (request.forced && !up_to_date && !has_leader && !forcing() &&
+  const bool lapsed = request.sponsor == node_.self() &&
+                      !(forcing() && sponsor_ == node_.self() && request.voters == forced_voters_);
+  if (request.forced && !lapsed && !up_to_date && !has_leader && !forcing() &&
       EpochOf(sender.term) == EpochOf(node_.term()) && Contains(request.voters, node_.self())) {
-    Force(request.voters);  // The best log among the survivors must lead.
+    // The best log among the survivors must lead.
+    BeginForce(request.voters, request.sponsor.value_or(from));
   }
   // The candidate counts this member as a voter and cannot have its vote. While a change is
   // uncommitted, a member with no vote in its own configuration may hold the only log that can win.
@@ -173,7 +194,8 @@ void Election::On(const MemberId& from, const Sender& sender, const VoteRequest&
   // A log that started afresh has no term, yet its store holds committed entries up to its end.
   const LogPoint last = node_.index().last();
   const bool holds_more = request.forced && last.term == 0 && last.position > request.last.position;
-  reply.granted = free && up_to_date && !fenced && !holds_more && !reply.other_seeds;
+  reply.granted = free && up_to_date && !fenced && !holds_more && !lapsed && !reply.other_seeds;
+  backed_force_ |= request.forced && reply.granted;
   if (request.pre_vote || !reply.granted) return node_.Send(from, reply);
   took_part_in_force_ |= request.forced;
   node_.log.SetVote(request.term, from);

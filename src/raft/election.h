@@ -43,7 +43,9 @@ class Election {
   void OnLeaderHeard();
   // Leaves a living leader just the time to connect again.
   void ShortenTimeout();
-  void Force(std::vector<MemberId> voters);
+  // These two are the operator's. See Node.
+  uint64_t Force(std::vector<MemberId> voters);
+  bool AbandonForce(uint64_t attempt);
 
   // True if the timeout has passed, so that the leader is presumed dead.
   bool Tick();
@@ -62,6 +64,7 @@ class Election {
     Ballots granted;
   };
 
+  void BeginForce(std::vector<MemberId> voters, const MemberId& sponsor);
   bool MayStand() const;
   std::vector<MemberId> Asked(bool pre_vote) const;
   void Ask(bool pre_vote, Term term);
@@ -73,6 +76,9 @@ class Election {
   uint64_t needed_until_ = 0;  // Until then it stands even without a vote of its own.
   uint64_t force_until_ = 0;
   std::vector<MemberId> forced_voters_;
+  MemberId sponsor_;  // The survivor that the operator asked.
+  uint64_t force_attempts_ = 0;
+  bool backed_force_ = false;  // It has stood or granted a ballot since the operator last asked it.
   bool took_part_in_force_ = false;  // In this boot: an operator has vouched for this disk.
   uint32_t lost_terms_ = 0;
   uint32_t handovers_declined_ = 0;

@@ -75,6 +75,9 @@ class Encoder {
       if constexpr (std::same_as<T, Heartbeat>) {
         if (value.apply) Put(*value.apply);
       }
+      if constexpr (std::same_as<T, VoteRequest>) {
+        if (value.sponsor) Put(value.sponsor);
+      }
       if constexpr (std::same_as<T, HeartbeatReply>) {
         if (value.equipped_at) Put(value.equipped_at);
       }
@@ -141,6 +144,9 @@ class Decoder {
       if constexpr (std::same_as<T, Append>) GetEntries(value);
       if constexpr (std::same_as<T, Heartbeat>) {
         if (!in_.done()) Get(value.apply.emplace());
+      }
+      if constexpr (std::same_as<T, VoteRequest>) {
+        if (!in_.done()) Get(value.sponsor);
       }
       if constexpr (std::same_as<T, HeartbeatReply>) {
         if (!in_.done()) Get(value.equipped_at);

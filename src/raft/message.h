@@ -35,6 +35,9 @@ struct VoteRequest {
   LogPoint last;
   bool forced = false;
   std::vector<MemberId> voters;  // Only when founding or forcing a set: its members, sorted.
+  // In a force that the sender has taken over, the survivor that the operator asked. Its vote is
+  // the proof that the operator still waits. From set version 6 on.
+  std::optional<MemberId> sponsor;
 };
 
 struct VoteReply {

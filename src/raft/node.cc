@@ -380,7 +380,7 @@ void Node::TransferLeadership(const MemberId& target, bool force, bool with_noti
   machine_->AsLeader().TransferLeadership(target, force, with_notice);
 }
 
-void Node::Force(std::vector<MemberId> voters) {
+uint64_t Node::Force(std::vector<MemberId> voters) {
   voters = CheckedVoters(std::move(voters));
   const MemberId& self = machine_->state.self();
   if (std::ranges::count(voters, self) == 0) {
@@ -391,8 +391,10 @@ void Node::Force(std::vector<MemberId> voters) {
          "the set has a leader, {}, so it needs no force: change its members there, one at a time",
          leader());
   }
-  machine_->election.Force(std::move(voters));
+  return machine_->election.Force(std::move(voters));
 }
+
+bool Node::AbandonForce(uint64_t attempt) { return machine_->election.AbandonForce(attempt); }
 
 Role Node::role() const { return machine_->role(); }
 Term Node::term() const { return machine_->state.term(); }

@@ -82,7 +82,11 @@ class Node {
   // Makes `voters`, this member among them, the whole set. All of them must be running; the one
   // with the best log becomes leader. Entries that none of them holds are lost. It has worked once
   // the committed configuration has a greater time base, and lapses after 30 seconds otherwise.
-  void Force(std::vector<MemberId> voters);
+  // Returns the attempt's number.
+  uint64_t Force(std::vector<MemberId> voters);
+
+  // Ends the attempt. False if it may still work, since a ballot for it may be on its way.
+  bool AbandonForce(uint64_t attempt);
 
   Role role() const;
   Term term() const;

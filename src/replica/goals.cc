@@ -84,6 +84,7 @@ class ReachMembership {
     const raft::Status status = node.status();
     const bool leads = status.role == raft::Role::kLeader;
     if (leads && !begun_) Begin(status);
+    if (!withdrawn_.empty()) return AwaitWithdrawal(status);
     if ((leads || changed_) && status.config_committed && IsDone(status.config)) return true;
     if (!leads) {
       Fail(Code::kNotWritablePrimary, "this member does not lead: ask the leader{}",
@@ -107,6 +108,13 @@ class ReachMembership {
       throw Error(Code::kNewReplicaSetConfigurationIncompatible, joining->held_back);
     }
     if (Clock::now() < deadline_) return false;
+    if (joining != nullptr && !joining->live && !replaced && status.config_committed) {
+      // Left in the configuration, it would hold up later changes, and a quorum of every member.
+      node.ChangeMembership({Kind::kRemove, joining->id});
+      withdrawn_ = joining->id;
+      deadline_ = Clock::now() + kMembershipPatience;
+      return false;
+    }
     if (joining != nullptr && !joining->awaited_voter.empty()) {
       Fail(Code::kExceededTimeLimit,
            "{} gets its vote once {} has learnt of it: start or remove {}", joining->id,
@@ -136,6 +144,13 @@ class ReachMembership {
     }
     newest_ = wanted_;
     begun_ = true;
+  }
+
+  bool AwaitWithdrawal(const raft::Status& status) const {
+    const bool gone = status.config_committed && status.config.Find(withdrawn_) == nullptr;
+    if (!gone && Clock::now() < deadline_) return false;
+    Fail(Code::kExceededTimeLimit, "{} has not joined, since it does not answer{}", withdrawn_,
+         gone ? ", and has been taken out again" : ": start or remove it");
   }
 
   bool IsDone(const raft::Config& config) const {
@@ -184,6 +199,7 @@ class ReachMembership {
   std::vector<MemberId>& newest_;
   std::vector<MemberId> joiners_;
   std::vector<MemberId> leavers_;
+  MemberId withdrawn_;  // A joiner that it has given up on.
   bool begun_ = false;
   bool changed_ = false;
   Position roll_call_ = 0;
@@ -239,14 +255,14 @@ Goal MembershipGoal(std::vector<MemberId> members, uint64_t version,
 }
 
 Goal ForceGoal(std::vector<MemberId> members) {
-  return [members = std::move(members), asked = Clock::now(),
+  return [members = std::move(members), asked = Clock::now(), attempt = uint64_t{0},
           old_base = std::optional<uint64_t>()](raft::Node& node) mutable {
     const auto waited = Clock::now() - asked;
     if (!old_base) {
       CheckMembers(members);
       if (!node.leader().empty() && waited < kLeaderPatience) return false;
       old_base = node.log().config().time_base;
-      node.Force(members);
+      attempt = node.Force(members);
     }
     const raft::Status status = node.status();
     if (status.config_committed && status.config.time_base > *old_base) {
@@ -256,7 +272,11 @@ Goal ForceGoal(std::vector<MemberId> members) {
            fmt::join(voters, ", "));
     }
     if (waited < kForcePatience) return false;
-    Fail(Code::kExceededTimeLimit, "the set was not forced: every member named must be running");
+    Fail(Code::kExceededTimeLimit, "{}: every member named must be running, and reach the others",
+         node.AbandonForce(attempt)
+             ? "the set was not forced"
+             : "the force is unfinished and may still take effect, so keep the other members "
+               "stopped and ask again");
   };
 }
 

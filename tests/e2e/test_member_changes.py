@@ -1,8 +1,9 @@
 """Changes of members that meet a fault, or one another."""
 
+import subprocess
 from concurrent.futures import ThreadPoolExecutor
 
-from harness import underway, wait_until
+from harness import BINARY, underway, wait_until
 
 
 def member_command(replica_set, *args):
@@ -48,3 +49,18 @@ def test_commands_that_run_at_once_succeed_only_if_they_hold(make_set):
     assert not any("version must be greater" in result.stderr for result in results)
     assert any(removed)
     assert removed == [member.address not in hosts(leader) for member in leavers]
+
+
+def test_a_joiner_that_never_answers_is_taken_out_and_fails_no_other_change(make_set):
+    replica_set = make_set(3)
+    leader, leaver = replica_set.leader(), replica_set.followers()[0]
+    remaining = hosts(leader) - {leaver.address}
+    mistyped = f"127.0.0.1:{replica_set.reserve_port()}"
+    with subprocess.Popen([BINARY, "member", "add", mistyped, "--uri", replica_set.uri]) as adding:
+        try:
+            wait_until(lambda: mistyped in hosts(leader), "the addition to begin")
+        finally:
+            adding.kill()
+    removal = member_command(replica_set, "remove", leaver.address)
+    assert removal.returncode == 0, removal.stderr
+    assert hosts(replica_set.leader()) == remaining

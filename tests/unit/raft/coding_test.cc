@@ -45,6 +45,13 @@ TEST(Codec, EveryKindOfMessageSurvivesARoundTrip) {
   }
 }
 
+TEST(Codec, FieldsThatEndAMessageFromSetVersion6OnSurviveToo) {
+  const Message request = DecodeMessage(Payload(Encoded(VoteRequest{.sponsor = "a"})));
+  EXPECT_EQ(std::get<VoteRequest>(request.body).sponsor, "a");
+  const Message reply = DecodeMessage(Payload(Encoded(HeartbeatReply{.equipped_at = Position(7)})));
+  EXPECT_EQ(std::get<HeartbeatReply>(reply.body).equipped_at, Position(7));
+}
+
 TEST(Codec, EntriesShareTheFrame) {
   const Payload frame(OneOfEachKind()[2]);
   const Entry entry = std::get<Append>(DecodeMessage(frame).body).entries.at(0);

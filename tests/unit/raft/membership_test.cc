@@ -233,6 +233,40 @@ TEST(Force, TheSurvivorWithTheBestLogLeadsAndClusterTimeRises) {
   EXPECT_GT(set.node('d').log().config().time_base, time);
 }
 
+// The survivor with the better log has taken the force over, and nothing that it sends arrives.
+uint64_t ForceUnheard(Cluster& set) {
+  set.Found("abcde");
+  set.Isolate("d");
+  set.Write('a', "x");
+  set.Stop("abc");
+  set.Tick(kLong);
+  set.fate = [](const Packet& p) { return p.from == 'e' ? Fate::kDrop : Fate::kDeliver; };
+  const uint64_t attempt = set.node('d').Force(Names("de"));
+  set.Tick(20);
+  return attempt;
+}
+
+TEST(Force, OneThatWasAbandonedNeverTakesEffect) {
+  Cluster set;
+  const uint64_t attempt = ForceUnheard(set);
+  EXPECT_TRUE(set.node('d').AbandonForce(attempt));
+  set.Heal();
+  set.Tick(kLong);
+  EXPECT_EQ(set.LeaderAmong("de"), 0);
+
+  set.node('d').Force(Names("de"));
+  set.Tick(20);
+  EXPECT_EQ(set.LeaderAmong("de"), 'e');
+}
+
+TEST(Force, OneWithABallotOnItsWayIsInDoubt) {
+  Cluster set;
+  const uint64_t attempt = ForceUnheard(set);
+  set.fate = [](const Packet& p) { return p.from == 'd' ? Fate::kHold : Fate::kDeliver; };
+  set.Tick(20);
+  EXPECT_FALSE(set.node('d').AbandonForce(attempt));
+}
+
 TEST(Force, ALeftOutMemberCannotDisturbTheSetAndRejoinsByCopy) {
   Cluster set;
   set.Found("abc");
