@@ -30,6 +30,10 @@ constexpr uint64_t kLargeCompactionBytes = uint64_t{2} << 30;
 constexpr uint64_t kLeastFreeBytes = 8 << 20;  // That compactions leave, besides room to flush.
 constexpr size_t kMemtablesToPace = 3;
 constexpr std::chrono::seconds kLongestPace{1};  // Less than a leader may stand still.
+constexpr double kSlowDiskBytes =
+    32 << 20;  // In a second. A faster disk flushes any memtable in time.
+constexpr double kJobFlushSeconds = 1;
+constexpr double kLeastFlushBytes = 2 << 20;
 constexpr std::chrono::milliseconds kRefusedFlushWait{10};
 constexpr std::chrono::seconds kStallWatchInterval{5};  // Less than HurryUpkeep lasts.
 
@@ -356,6 +360,13 @@ void Database::FlushIfIdle(Ticket wanted) {
   if (durable_ >= wanted || !flushing_.empty() || layer_) return;
   lock.unlock();
   StartFlush();
+}
+
+bool Database::HoldsUpJobs() const {
+  if (!postponer_.has_jobs()) return false;
+  const double rate = scheduler_->disk_rate(runtime::kWrite);
+  return rate<kSlowDiskBytes&& static_cast<double>(unflushed_bytes_)> std::max(
+      kLeastFlushBytes, rate * kJobFlushSeconds);
 }
 
 void Database::FlushIfFull() {

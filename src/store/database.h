@@ -95,6 +95,9 @@ class Database {
   // flush, which looks like a hung disk. Behind three, this spreads that wait over the steps.
   void KeepPaceWithFlushes();
   uint64_t unflushed_bytes() const { return unflushed_bytes_; }
+  // A job runs, and the disk is so slow that its next barrier would wait long for what is
+  // unflushed.
+  bool HoldsUpJobs() const;
   bool IsFull() const { return unflushed_bytes_ >= flush_bytes_ && !layer_; }
 
   bool IsDurable(Ticket ticket) const;

@@ -230,6 +230,7 @@ void Store::State::Run(const std::function<void(Step&)>& edit) {
   if (gap_finder && database.gaps().has_samples()) gap_finder->Wake();
   database.KeepPaceWithFlushes();
   if (database.IsFull() && AwaitFlushAllowed()) database.FlushIfFull();
+  if (database.HoldsUpJobs() && FlushAllowed(flush_limit)) database.FlushIfIdle(database.ticket());
   // A short build does without a flush only once the term's start has had one.
   if (database.unflushed_bytes() < kCheapFlushBytes && finished_indexes &&
       finished_indexes->term_start() > database.durable_position() && FlushAllowed(flush_limit)) {

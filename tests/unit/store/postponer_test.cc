@@ -1,6 +1,7 @@
 #include <thread>
 #include <utility>
 
+#include "runtime/task.h"
 #include "unit/store/fixture.h"
 
 namespace underway::store {
@@ -63,6 +64,38 @@ TEST_F(PostponerTest, ACompactionWaitsUntilTheJobEnds) {
 
   postponement_.reset();
   AwaitCompaction();
+}
+
+// Otherwise a job's next checkpoint could wait half a minute for one flush.
+TEST_F(StoreTest, ASlowDiskIsFlushedEarlyWhileAJobRuns) {
+  const auto capped = [] {
+    runtime::Machine machine;
+    machine.disk[runtime::kWrite].bytes = 4 << 20;
+    return machine;
+  };
+  const auto busy = [waits = runtime::Waits()]() mutable {
+    ++waits.log_syncs.counts[0];
+    return waits;
+  };
+  db_.reset();
+  db_.emplace(Options{.directory = path(),
+                      .cache_bytes = 16 * kFlushBytes,
+                      .scheduler = std::make_shared<runtime::Scheduler>(capped, busy)},
+              1);
+  Create();
+  store().Barrier();
+  const Position flushed = store().DurablePosition();
+  const std::shared_ptr<void> job = store().PostponeCompactions();
+  while (store().scheduler().disk_rate(runtime::kWrite) == runtime::kUnlimited) {
+    const runtime::Task looks(store().scheduler(), runtime::Priority::kJob);
+  }
+  Fill(0, 64, 2 * kTableBytes / 64);
+  const Deadline deadline = Clock::now() + 2min;
+  for (int id = 64; store().DurablePosition() == flushed; ++id) {
+    ASSERT_LT(Clock::now(), deadline);
+    Fill(id, 1);
+    std::this_thread::sleep_for(50ms);
+  }
 }
 
 TEST_F(PostponerTest, HeavyWritesEndTheWait) {
