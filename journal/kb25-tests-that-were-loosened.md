@@ -16,7 +16,7 @@ RocksDB calls.
 - A full disk excuses only work that the member counts as redone, and no figure may fall. A migration's second pass is allowed only after
   the index that needs it was ordered.
 - The test of expiry counts only renewals within the batch that is deleted next, and goes on until one has won.
-- `tests/tsan.supp` hides RocksDB's own accesses, its destructors and the memory of its memtables. The reports that the wider rule had
+- `tests/tsan.supp` hides RocksDB's own accesses, its destructors, its queue of writers and the memory of its memtables. The reports that the wider rule had
   hidden were all of those kinds: each was ordered by a count or a spin lock inside the library, which is not instrumented. None was a
   race in Underway's code. The memtable's tree is checked for races only in `EntryTreeTest`.
 
