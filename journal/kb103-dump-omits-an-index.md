@@ -11,7 +11,7 @@ The first fix went by an `appName` that contains `dump`, which a URI can replace
 driver. And any other tool must read the collections' options, so a connection counts once it has run `listCollections` without `nameOnly`.
 
 **What remains.** A home-made script that asks only for names, or lists indexes on another connection, sends just what an application does
-that asks which indexes are ready. That answer is fixed by the design, so no server can tell them apart.
+that asks which indexes are ready. That answer is fixed by the design, so no server can tell them apart. `tests/known/test_remaining.py` shows it.
 
 **Test.** `test_tools_go_by_the_committed_definition_on_a_late_leader` and `test_a_dump_tool_of_any_name_waits_for_a_committed_index` in
 `tests/e2e/test_index_pairs.py`.

@@ -19,6 +19,7 @@ The first try read zero bytes at the end of each chunk, which RocksDB reports as
 
 **Test.** `WhatIsOverdueOfACheckpointIsReadInOnePiece` in `tests/unit/member/store_machine_test.cc`, `TheLogOfACopyTravelsPacked` in
 `tests/unit/replica/replica_test.cc`, and `test_a_long_copy_does_not_wait_for_a_donor_that_was_removed` in `tests/e2e/test_catch_up.py`.
+`tests/e2e/test_slow_link.py` has the slow link, with real members.
 
 **Cost.** On a saturated disk, a request can wait about half a second behind a copy's read. A long copy whose donor is gone for good waits longer, unless
 that member is removed. A donor keeps an abandoned checkpoint longer. Backups still take only what requests leave, and a donor of an earlier release sends the log uncompressed.

@@ -10,7 +10,17 @@ minute, and gave no reason.
 **Partly fixed.** After a copy, jobs now wait, with a note, until the member has caught up. So no work is at risk in that case, though none
 is done either. The script that showed the bug passes for that reason, and no test in the project covers the wait.
 
-**Not fixed.** Whenever else a flush takes over 10 s, so does a checkpoint that needs one: `tests/known/test_jobs.py`. That needs memtables
-that are sized by the disk's measured rate.
+While a job runs on a disk whose limit is under 32 MiB/s, the store now also flushes once it holds a second's worth of writes.
+One member, with `--cache-mb 1024` on a disk capped at 4 MiB/s, built an index beside inserts that do not compress. Each ran once.
 
-**Cost.** A member that has copied a store begins its jobs later.
+| Inserts, MB/s | Oldest checkpoint before, s | After |
+|--:|--:|--:|
+| 0.7 | 8.3 | 3.1 |
+| 1.5 | 24.5 | 12.8 |
+
+**Test.** `ASlowDiskIsFlushedEarlyWhileAJobRuns` in `tests/unit/store/postponer_test.cc`.
+
+**Not fixed.** At 1.5 MB/s the log and the flushes alone take three quarters of that disk, and a flush still takes over 10 s at times. So does a
+checkpoint that needs one: `tests/known/test_jobs.py`. The job waits meanwhile, so a crash still costs at most two rounds.
+
+**Cost.** A member that has copied a store begins its jobs later. On a slow disk a job brings smaller tables, and so more compaction.

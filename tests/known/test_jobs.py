@@ -19,8 +19,8 @@ def test_a_working_job_has_a_recent_checkpoint_while_flushes_are_slow(make_set):
     disk.fail("hang", "store/generation-1/0")  # Tables, and not the job's own files.
     try:
         job.limit(0)
-        time.sleep(13)
-        listed = job.on(member)
+        for _ in range(120):
+            time.sleep(0.5)
+            assert job.on(member).get("checkpointAgeSeconds", 0) <= 10
     finally:
         disk.heal()
-    assert listed.get("checkpointAgeSeconds", 0) <= 10
