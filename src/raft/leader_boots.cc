@@ -11,10 +11,9 @@ namespace underway::raft {
 
 Position Leader::LogVerify(const Verify& boot) {
   const Position position = Log(EntryKind::kVerify, Payload(EncodeVerify(boot)));
-  if (node_.records_boots()) {
-    last_verify_ = position;
-    logged_boots_.insert(boot.nonce);
-  }
+  if (node_.records_boots()) last_verify_ = position;
+  // Also before the set records boots: a founder's is logged only then.
+  logged_boots_.insert(boot.nonce);
   return position;
 }
 

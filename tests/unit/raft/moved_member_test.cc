@@ -1,6 +1,8 @@
 // An address runs on a second machine, and returns to the first, whose crash mark is intact.
 #include <gtest/gtest.h>
 
+#include <utility>
+
 #include "unit/raft/cluster.h"
 
 namespace underway::raft {
@@ -100,6 +102,26 @@ TEST_F(MovedMember, DoesNotWaitForAVerifiedMemberThatIsCopying) {
   set.Tick(Limits().stall_ticks + 10);
   EXPECT_EQ(set.Data('a'), "xy");
   EXPECT_FALSE(set.node('c').verified());
+}
+
+// A founder is verified before the set's version is raised.
+TEST(Boots, OfAFounderAreNotRevivedByALateMessage) {
+  Cluster set;
+  bool held = false;
+  set.fate = [&](const Packet& p) {
+    const bool first = p.from == 'b' && p.Is<HeartbeatReply>() && !std::exchange(held, true);
+    return first ? Fate::kHold : Fate::kDeliver;
+  };
+  set.Found("abc");
+  set.Tick(10);
+  ASSERT_TRUE(held);
+  const uint64_t first_nonce = set['b'].nonce;
+  set.RestartWith('b', {});
+  set.Tick(10);
+  const Position last = set.node('a').log().last().position;
+  set.ReleaseHeld();
+  EXPECT_EQ(set.node('a').log().last().position, last);
+  EXPECT_TRUE(set.node('a').log().NamesOtherBoot("b", first_nonce));
 }
 
 TEST(Boots, FromBeforeAnUpgradeAreOutdatedByIt) {
