@@ -10,7 +10,7 @@ But that driver chooses a member before it waits for a connection, so its queued
 
 **Fix.** For 3 s after it stops being advertised, the member refuses every such read. It also refuses the first one on each older connection.
 A refusal makes the driver choose again, and a direct client's retry is answered. A handshake does not say whether a client is direct, so
-a client that itself stalls for over 3 s between choosing the member and opening a new connection is still taken for one.
+a client that itself stalls for over 3 s between choosing the member and opening a new connection was still taken for one, until KB270.
 
 **Test.** `test_a_node_read_that_was_sent_to_a_follower_just_cut_off_is_not_answered_from_old_data`.
 

@@ -1,10 +1,10 @@
 #include "command/admission.h"
 
 #include <algorithm>
-#include <utility>
 
 #include "apply/applier.h"
 #include "command/service.h"
+#include "command/survivor.h"
 #include "command/transactions.h"
 #include "member/member.h"
 #include "write/transactions.h"
@@ -17,7 +17,6 @@ namespace {
 constexpr auto kFollowerWait = std::chrono::seconds(1);
 constexpr std::chrono::seconds kElectionWait{10};
 constexpr std::chrono::milliseconds kElectionPoll{50};
-constexpr std::chrono::seconds kTurningAway{3};
 
 void Authorize(const Call& call) {
   const std::string_view database = call.request().database;
@@ -62,21 +61,9 @@ void ReadAsLeader(Call& call, uint64_t wanted_time) {
       call.AwaitSuccess([wanted_time](Call& call) { ReadConfirmed(call, wanted_time); }));
 }
 
-// Whether the driver chose this member although it is not advertised, as only a direct client does.
-// Others choose before they wait for a connection, so their reads still arrive for a while. One
-// refusal then makes them turn away.
-bool IsChosenAsSurvivor(const Call& call) {
-  const auto view = call.service().topology().Current();
-  if (view->advertised() || !call.member().replica().status().leader.empty()) return false;
-  if (!view->advertised_until) return true;
-  const Clock::time_point now = Clock::now();
-  return std::exchange(call.client().driver.warned, now) > *view->advertised_until &&
-         now > *view->advertised_until + kTurningAway;
-}
-
 // Whether only the leader can tell what the client may have seen. A survivor answers from what it
 // has.
-bool MustAskLeader(const Call& call) {
+bool MustAskLeader(Call& call) {
   const Request& request = call.request();
   const bool names_snapshot = request.at_cluster_time != 0 || request.at_position != 0;
   return call.client().driver.hides_cluster_time && !names_snapshot && !IsChosenAsSurvivor(call);

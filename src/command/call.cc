@@ -376,9 +376,10 @@ void Call::Finish(std::optional<Error> error) {
   if (position_ == 0 && replica.CanRead()) position_ = replica.applied();
   if (position_ != 0) {
     const uint64_t time = replica.ClusterTime(position_);
-    if (signs_time_) AddClusterTime(reply_, time, service_.topology().signature());
+    if (signs_time_ && cluster_time_ == 0) cluster_time_ = time;
     reply_.Add("operationTime", bson::Timestamp{time});
   }
+  if (cluster_time_ != 0) AddClusterTime(reply_, cluster_time_, service_.topology().signature());
   std::string message = reply_.FinishBytes();
   wire::End(message, 0);
   if (streaming_) wire::SetFlags(message, wire::kMoreToCome);
@@ -417,8 +418,8 @@ void Call::DescribeFailure(const Error& error) {
   const bool overload = wire::IsOverload(error);
   reply_.OpenArray("errorLabels");
   if (!label.empty()) reply_.Push(label);
-  if (overload) reply_.Push("SystemOverloadedError");
-  if (overload && may_resend) reply_.Push("RetryableError");
+  if (overload || asks_to_resend_) reply_.Push("SystemOverloadedError");
+  if ((overload && may_resend) || asks_to_resend_) reply_.Push("RetryableError");
   // If this was a retry, the driver reports the first attempt's error, whose outcome is unknown.
   const bool refused = overload || error.code() == Code::kNotWritablePrimary;
   if (refused && may_retry) reply_.Push("NoWritesPerformed");

@@ -95,6 +95,8 @@ class Call : public std::enable_shared_from_this<Call> {
   const store::CollectionView& Collection(std::string_view ns);
   Position position() const { return position_; }
   void set_position(Position position) { position_ = position; }
+  // The reply's `$clusterTime`, in place of that position's.
+  void set_cluster_time(uint64_t time) { cluster_time_ = time; }
 
   // Runs the command's handler here, and again in a pool if it turns out long or needs the disk.
   void Execute();
@@ -120,6 +122,9 @@ class Call : public std::enable_shared_from_this<Call> {
   void IfAbandoned(LastStep step) { last_step_ = std::move(step); }
   // While this is set, a failure tells the driver that the command may have taken effect.
   void set_may_have_effect(bool may) { may_have_effect_ = may; }
+
+  // A refusal gets the labels of overload, with which drivers send any command again, twice.
+  void AskToResend() { asks_to_resend_ = true; }
 
   // The reply says that another follows, and the same request then runs again.
   void ContinueStream() { streaming_ = true; }
@@ -162,6 +167,7 @@ class Call : public std::enable_shared_from_this<Call> {
   Operation op_;
   std::shared_ptr<const store::Snapshot> snapshot_;
   Position position_ = 0;
+  uint64_t cluster_time_ = 0;
   bson::Builder reply_;
 
   uint64_t wait_ = 0;  // Counts the waits that have ended, so that a late result is recognized.
@@ -173,6 +179,7 @@ class Call : public std::enable_shared_from_this<Call> {
   bool joined_ = false;
   bool signs_time_ = false;  // The client is known to be this set's, or no set's yet.
   bool may_have_effect_ = false;
+  bool asks_to_resend_ = false;
   LastStep last_step_;
   Deadline abandon_at_ = kNoDeadline;  // For a write that was killed.
   std::atomic<bool> claimed_ = false;  // By the pool's thread to run, or this one to give up.

@@ -12,8 +12,9 @@ struct Driver {
   // The Node.js driver, and so Mongoose and mongosh, sends only the cluster time that it has seen
   // on this connection or in this session.
   bool hides_cluster_time = false;
-  // When this connection last showed such a driver that the member is not advertised.
-  Clock::time_point warned = Clock::now();
+  // For such a driver, on a member that has no leader. See survivor.h.
+  bool direct = false;
+  uint64_t mark = 0;  // The last that this connection was given.
 
   // Older drivers, such as the database tools', retry a refusal for overload once, with no pause.
   bool backs_off = true;

@@ -7,6 +7,7 @@
 #include "bson/json.h"
 #include "command/client.h"
 #include "command/service.h"
+#include "command/survivor.h"
 #include "member/member.h"
 
 namespace underway::command {
@@ -49,6 +50,7 @@ void AnswerHello(Call& call) {
   } else if (view->advertised() && HasSpoiledPool(client)) {
     return call.HangUp();
   }
+  if (!request.body["client"].missing()) GreetAsSurvivor(call, *view);
   bson::Builder& reply = call.reply();
   view->AddVersion(reply);
   view->AddRole(reply, request.command->name == "hello" ? "isWritablePrimary" : "ismaster");

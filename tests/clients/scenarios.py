@@ -3,6 +3,7 @@
 run.sh installs them and runs this file, whose name keeps it out of `make test`.
 """
 
+import contextlib
 import datetime
 import json
 import os
@@ -14,6 +15,7 @@ import pytest
 from bson import Binary, Decimal128, Int64
 from harness import TIMEOUT
 from locked_set import make_locked_set, root_uri
+from nemesis import Network
 
 HERE = Path(__file__).parent
 # mongosh must contact nothing but the set.
@@ -63,6 +65,26 @@ def test_a_web_application_with_transactions_and_sessions_that_expire(members):
 
 def test_parallel_calls_and_follower_reads_in_node(members):
     run("node", HERE / "in_parallel.js", env=os.environ | {"URI": members.full_uri})
+
+
+def test_a_follower_that_is_cut_off_answers_only_direct_node_clients(make_set):
+    members = make_set(3, start=False)
+    with contextlib.closing(Network(members, seed=1)) as network:
+        members.start().client.shop.stock.insert_one({"_id": 0, "sold": 0})
+        members.wait_until_caught_up()
+        follower = members.followers()[0]
+        environment = os.environ | {"URI": members.uri, "CUT_OFF": follower.address}
+        pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE}
+        command = ("node", HERE / "on_cut_off_follower.js")
+        with subprocess.Popen(command, env=environment, **pipes) as client:
+            try:
+                assert client.stdout.readline() == b"connected\n"
+                network.cut([follower], members.members)
+                network.cut(members.members, [follower])
+                client.communicate(b"cut off\n", TIMEOUT)
+                assert client.returncode == 0
+            finally:
+                client.kill()
 
 
 def test_invoicing_and_operating_in_mongosh(members, tmp_path):

@@ -72,6 +72,33 @@ def test_a_follower_asks_the_leader_what_a_node_client_may_have_seen(make_set):
         wait_until(lambda: node.command(count).get("n") == 11, "the survivor to answer")
 
 
+def test_a_survivor_answers_a_node_client_only_if_it_comes_back_with_a_refused_read(make_set):
+    """A client of the whole set never does, however old its view was."""
+    members = make_set(3)
+    members.client.test.c.insert_one({})
+    members.wait_until_caught_up()
+    survivor = members.followers()[0]
+    for member in set(members.members) - {survivor}:
+        member.kill()
+    wait_until(lambda: not survivor.hello()["secondary"])
+    first, second, third = (
+        {"count": "c", "lsid": RawTransaction().fields["lsid"], **ANY_MEMBER} for _ in range(3)
+    )
+    with Raw(survivor) as direct, Raw(survivor) as one, Raw(survivor) as other:
+        greet(direct, "nodejs")
+        wait_until(lambda: direct.command(first).get("n") == 1, "the survivor to answer")
+        assert direct.command(second)["n"] == 1
+        greet(one, "nodejs")
+        greet(other, "nodejs")
+        refusal = one.command(first)
+        assert refusal.get("code") == 13436
+        seen = {"$clusterTime": refusal["$clusterTime"]}
+        assert one.command(second | seen).get("code") == 13436
+        assert other.command(first).get("code") == 13436
+        assert other.command(third).get("code") == 13436
+        assert other.command(first | seen)["n"] == 1
+
+
 def test_a_node_clients_follower_read_waits_out_an_election(make_set):
     members = make_set(3)
     members.client.test.c.insert_one({"_id": 0})
