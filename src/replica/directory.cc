@@ -79,7 +79,8 @@ Directory::Directory(const fs::path& directory)
       install(shelf / "install"),
       outgoing(shelf / "outgoing"),
       damaged(shelf / "damaged"),
-      behind(log / "BEHIND") {}
+      behind(log / "BEHIND"),
+      logged(root / kLoggedName) {}
 
 bool Directory::HasLog() const { return fs::exists(log) && !IsBlank(log); }
 

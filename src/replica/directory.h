@@ -13,6 +13,7 @@ namespace underway::replica {
 
 // A folder in `damaged` that is a backup, except that a file of this name stands for its manifest.
 inline constexpr std::string_view kLeftOutName = "left-out";
+inline constexpr std::string_view kLoggedName = "LOGGED";
 
 struct Directory {
   explicit Directory(const std::filesystem::path& directory);
@@ -49,6 +50,8 @@ struct Directory {
   std::filesystem::path damaged;   // Kept until this member has caught up again.
   // A note that the log fell short of the crash mark. Kept until this member has caught up.
   std::filesystem::path behind;
+  // A note that there has been a log. It lies outside `log`, so it stays if that is not mounted.
+  std::filesystem::path logged;
 };
 
 // Whether a directory holds no more than a new file system does.

@@ -64,6 +64,36 @@ void SwitchLogFiles(const Directory& directory) {
   directory.PutLog(directory.install / "log");
 }
 
+// Whether `install` is a backup that `underway restore` has left, and not a copy of a member.
+bool IsRestoring(const Directory& directory) {
+  const auto is_segment = [](const fs::directory_entry& entry) {
+    return entry.path().extension() == fs::path(log::SegmentName(0)).extension();
+  };
+  return fs::exists(directory.install) && !fs::exists(directory.install / "log") &&
+         !fs::exists(directory.install / "old-log") && !fs::exists(directory.logged) &&
+         (!fs::exists(directory.log) ||
+          std::ranges::none_of(fs::directory_iterator(directory.log), is_segment));
+}
+
+void InstallStore(const Directory& directory, StateMachine& machine) {
+  const fs::path copy = directory.install / "store";
+  if (fs::exists(copy) && !fs::is_empty(copy)) machine.Install(copy);
+}
+
+void RemoveInstall(const Directory& directory) {
+  fs::remove_all(directory.install);
+  log::Disk::Real().SyncDirectory(directory.shelf);
+}
+
+// A member on a full disk must still start. Its store then tells that it has had a log.
+void NoteLogged(const Directory& directory) try {
+  if (fs::exists(directory.logged)) return;
+  log::Disk::Real().Open(directory.logged);
+  log::Disk::Real().SyncDirectory(directory.root);
+} catch (const Error& error) {
+  if (error.code() != Code::kOutOfDiskSpace) throw;
+}
+
 void FinishInstall(const Directory& directory, StateMachine& machine) {
   SwitchLogFiles(directory);
   const fs::path old_log = directory.install / "old-log";
@@ -125,10 +155,8 @@ std::shared_ptr<log::Log> SwitchLog(const Options& options, std::shared_ptr<log:
 }
 
 void SwitchStore(const Directory& directory, StateMachine& machine) {
-  const fs::path copy = directory.install / "store";
-  if (fs::exists(copy) && !fs::is_empty(copy)) machine.Install(copy);
-  fs::remove_all(directory.install);
-  log::Disk::Real().SyncDirectory(directory.shelf);
+  InstallStore(directory, machine);
+  RemoveInstall(directory);
 }
 
 fs::path RunningMarkPath(const Options& options) {
@@ -139,10 +167,13 @@ fs::path RunningMarkPath(const Options& options) {
 Recovery Recover(const Options& options, log::Mark& mark, StateMachine& machine) {
   const Directory directory(options.directory);
   directory.MoveToShelf();
-  const bool restored = fs::exists(directory.install) && !fs::exists(directory.install / "log") &&
-                        !fs::exists(directory.install / "old-log") && !directory.HasLog();
-  if (restored) mark.Remove();  // It is of another set.
-  FinishInstall(directory, machine);
+  const bool restoring = IsRestoring(directory);
+  if (restoring) {
+    mark.Remove();  // It is of another set.
+    InstallStore(directory, machine);
+  } else {
+    FinishInstall(directory, machine);
+  }
   // A checkpoint shares its files with the store.
   if (fs::exists(directory.damaged)) fs::remove_all(directory.outgoing);
   MakeDirectory(directory.log);
@@ -172,9 +203,16 @@ Recovery Recover(const Options& options, log::Mark& mark, StateMachine& machine)
       only_voter &&
       (scanned.lost_tail || (options.members.size() == 1 && fs::exists(directory.behind)));
   Explain(scanned, lost_only_copy, behind_mark);
+  const bool lost_log = !had_log && ((applied > 0 && !restoring) || fs::exists(directory.logged) ||
+                                     fs::exists(directory.damaged));
+  if (lost_log) {
+    LogError(
+        "{} holds no log, though this member has had one. If that is a mount, stop the member and "
+        "mount it",
+        directory.log.string());
+  }
   // Such a disk must not help to found a new set.
-  scanned.contents.state.knows_commit |=
-      lost_only_copy || (!had_log && fs::exists(directory.damaged));
+  scanned.contents.state.knows_commit |= lost_only_copy || lost_log;
   if (had_log && !in_step) {
     LogWarning("the store is at {} and the log holds {} to {}, so the log starts afresh", applied,
                index.base().position, index.last().position);
@@ -196,6 +234,9 @@ Recovery Recover(const Options& options, log::Mark& mark, StateMachine& machine)
   } else {
     log->Reset(nonce, {.point = {.term = 0, .position = applied}});
   }
+  // Only now: without a log, nothing else tells a restored store from one that has lost its log.
+  if (restoring) RemoveInstall(directory);
+  NoteLogged(directory);
   if (lost_only_copy) log::Disk::Real().Remove(directory.behind);
   if (options.members.size() == 1) running.Publish(nonce);
   return {log, {log->state(), log->index(), applied, nonce, verified}};

@@ -2,7 +2,8 @@
 //
 // Invariant: the store's position lies within the recovered log, and the member counts as verified
 // only if the mark shows that the log holds all that it ever acknowledged. A disk that fails either
-// test is made into an old or empty one, which consensus knows how to catch up.
+// test is made into an old or empty one, which consensus knows how to catch up. One that has lost
+// its log gets an empty one that knows of a commit, so it helps to found no set.
 #pragma once
 
 #include <memory>

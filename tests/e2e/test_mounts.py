@@ -1,6 +1,7 @@
 """A member whose log or store is on a file system of its own."""
 
 import os
+import shutil
 import tempfile
 from pathlib import Path
 
@@ -14,6 +15,7 @@ from replica_tools import (
     outrun_retention,
     overwrite,
     segments,
+    status,
 )
 
 EACH_LAYOUT = pytest.mark.parametrize("parts", [["log"], ["store"], ["log", "store"]], ids="+".join)
@@ -118,3 +120,53 @@ def test_half_of_a_restore_is_not_served(other_disk, make_set):
     member.start(wait=False)
     wait_until(lambda: not member.running or "serves set" in member.log())
     assert "is not a member's directory" in member.log() and member.wait_for_exit() != 0
+
+
+@pytest.mark.parametrize("size", [1, 3])
+@pytest.mark.parametrize("store", ["flushed", "flushed by an earlier release", "never flushed"])
+def test_members_that_start_without_their_logs_found_no_set(make_set, size, store):
+    members = make_set(size)
+    members.client.shop.notes.insert_one({"_id": "early"})
+    if store != "never flushed":
+        for member in members.members:
+            member.stop()
+        members.start()
+    wait_until(lambda: members.client.shop.notes.replace_one({"_id": "late"}, {}, upsert=True))
+    members.kill_all()
+    for member in members.members:
+        member.clear_mark()
+        (member.dir / "log").rename(member.dir / "unmounted")
+        if member.index != 1:
+            (member.dir / "log").mkdir()
+        if "earlier release" in store:
+            (member.dir / "LOGGED").unlink(missing_ok=True)
+
+    for _ in range(2):  # The second start finds the log that the first has made.
+        for member in members.members:
+            member.start()
+        for member in members.members:
+            wait_until(lambda m=member: m.role() or "an operator" in status(m).get("note", ""))
+            assert member.role() is None
+        members.kill_all()
+
+    for member in members.members:
+        assert "holds no log" in member.log()
+        shutil.rmtree(member.dir / "log")
+        (member.dir / "unmounted").rename(member.dir / "log")
+    members.start()
+    assert wait_until(lambda: members.client.shop.notes.distinct("_id")) == ["early", "late"]
+
+
+def test_a_restore_founds_its_set_though_its_first_start_is_cut_short(make_set, tmp_path):
+    old, new = make_set(1), make_set(1, start=False, name="restored")
+    old.client.shop.notes.insert_one({"_id": 1})
+    underway("backup", tmp_path / "saved", "--uri", old.uri)
+    (member,) = new.members
+    underway("restore", tmp_path / "saved", "--dir", member.dir)
+    disk = FaultyDisk(member)
+    disk.rule.write_text("sync .log.spare")  # The store is in place, and the log is being made.
+    member.start(wait=False)
+    assert member.wait_for_exit() == 1
+    assert not segments(member)
+    disk.heal()
+    assert list(new.start().client.shop.notes.find()) == [{"_id": 1}]
