@@ -65,7 +65,7 @@ bool Election::HasVote() const { return Contains(Voters(), node_.self()); }
 
 bool Election::MayStand() const {
   return !node_.installing && (HasVote() || node_.now < needed_until_) &&
-         (forcing() || !node_.log_predates_force()) &&
+         (forcing() || node_.is_new() || !node_.log_predates_force()) &&
          node_.log.StalledTicks(node_.now) < node_.limits().stall_ticks;
 }
 
@@ -190,7 +190,9 @@ void Election::On(const MemberId& from, const Sender& sender, const VoteRequest&
   const bool free = request.pre_vote
                         ? request.term > node_.term() && wants_election
                         : request.term == node_.term() && node_.log.state().vote.empty();
-  const bool fenced = !request.forced && EpochOf(request.last.term) < EpochOf(node_.term());
+  const bool founds = request.last.term == 0 && node_.is_new();
+  const bool fenced =
+      !request.forced && !founds && EpochOf(request.last.term) < EpochOf(node_.term());
   // A log that started afresh has no term, yet its store holds committed entries up to its end.
   const LogPoint last = node_.index().last();
   const bool holds_more = request.forced && last.term == 0 && last.position > request.last.position;

@@ -146,6 +146,9 @@ class Node::Machine {
     const bool other_set = own_set != 0 && sender.set_id != 0 && sender.set_id != own_set;
     contacts.Hear(from, message, other_set);
     if (other_set || from == state.self()) return false;
+    // A witness without a set takes no term from this one, so it answers from an earlier epoch.
+    const auto* reply = std::get_if<VoteReply>(&message.body);
+    if (reply != nullptr && reply->pre_vote && sender.set_id == 0) return true;
     const bool left_out = EpochOf(sender.term) < EpochOf(state.term()) &&
                           state.config().founded() && state.config().Find(from) == nullptr;
     if (left_out && !std::holds_alternative<LeftOut>(message.body)) state.Send(from, LeftOut{});

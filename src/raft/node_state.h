@@ -49,6 +49,8 @@ struct NodeState {
   bool being_forced() const { return config().forced && !config_committed(); }
   // The set has been forced, and this log may hold what that lost. It must not lead or be read.
   bool log_predates_force() const { return EpochOf(index().last().term) < EpochOf(term()); }
+  // It has never held an entry. Such members may found a set in whatever epoch they have heard of.
+  bool is_new() const { return index().last().term == 0 && !log.state().knows_commit; }
   bool records_boots() const { return config().set_version >= kSetVersion6; }
   bool defers() const {
     return now < backoff.defer_until || read_wait_ticks >= limits().stall_ticks;

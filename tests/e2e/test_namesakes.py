@@ -5,6 +5,7 @@ import time
 import pytest
 from harness import underway, wait_until
 from refusals import refused
+from replica_tools import reconfigure
 
 OTHER_SET = 93
 
@@ -84,3 +85,22 @@ def test_an_empty_member_does_not_take_the_term_of_another_set_that_was_forced(m
     while time.monotonic() < until:
         assert status(empty)["term"] == 0
         time.sleep(0.1)
+
+
+def test_a_forced_set_hears_the_empty_members_that_it_names_after_a_reboot(make_set):
+    members = make_set(3)
+    members.new_client(w=3).shop.c.insert_one({"_id": "kept"})
+    survivor = members.leader()
+    members.kill_all()
+    survivor.start()
+    wait_until(lambda: reconfigure(survivor, [survivor], force=True), "the force")
+    retire(survivor)
+
+    newcomers = [members.add_member() for _ in range(2)]
+    members.members = [survivor, *newcomers]
+    for member in members.members:
+        member.start()
+    wait_until(lambda: survivor.role() == "leader", "the survivor to lead")
+    for member in newcomers:
+        underway("member", "add", member.address, "--uri", members.uri)
+        assert wait_until(member.client.shop.c.find_one) == {"_id": "kept"}
