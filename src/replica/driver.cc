@@ -175,6 +175,7 @@ void Driver::Receive(const MemberId& from, const raft::Payload& frame) {
   if (!lost_writes_.Admits(message)) return;
   node_.Use([&](raft::Node& node) {
     if (!namesakes_.Admits(node, from, message)) return;
+    if (!restored_store_.Admits(node, from, message)) return;
     if (std::holds_alternative<raft::SnapshotOrder>(message.body)) {
       leaders_set_id_ = message.sender.set_id;
     }
@@ -328,8 +329,9 @@ void Driver::Publish() {
   can_read_ = CanRead(status);
   withdrawn_ = can_read_ && state == State::kRecovering;
   majority_lags_ = MajorityLags(status);
-  tracker_.Update(status, state, resources_.spooled,
-                  writer_.disk_full() ? "the disk is full" : namesakes_.Note(status));
+  std::string trouble = writer_.disk_full() ? "the disk is full" : namesakes_.Note(status);
+  if (trouble.empty()) trouble = restored_store_.Note(status);
+  tracker_.Update(status, state, resources_.spooled, trouble);
   if (ticks_ == 0) return;
   std::string roster;
   PutFixed(roster, Topic::kRoster);

@@ -17,6 +17,7 @@
 #include "replica/namesakes.h"
 #include "replica/recovery.h"
 #include "replica/replica.h"
+#include "replica/restored_store.h"
 #include "replica/retention.h"
 #include "replica/status_tracker.h"
 
@@ -94,6 +95,7 @@ class Driver {
   uint64_t ticks_ = 0;
   uint64_t leaders_set_id_ = 0;
   Namesakes namesakes_{options_};
+  RestoredStore restored_store_{recovery_.node};
 
   // Under the node's lock.
   Position applied_ = 0;

@@ -3,7 +3,9 @@
 import time
 
 import pymongo
-from harness import underway
+import pytest
+from harness import underway, wait_until
+from replica_tools import await_log, reconfigure, status
 
 
 def test_a_running_driver_accepts_the_leader_of_a_restored_set(make_set, tmp_path):
@@ -23,3 +25,74 @@ def test_a_running_driver_accepts_the_leader_of_a_restored_set(make_set, tmp_pat
     with pymongo.timeout(30):
         invoices.insert_one({"_id": "new"})
     assert invoices.distinct("_id") == ["kept", "new"]
+
+
+def force_all(members):
+    """Moves the set to the next epoch, with the same members."""
+    everywhere = members.new_client(w=len(members.members))
+    wait_until(lambda: everywhere.shop.other.insert_one({}))  # So each log knows of a commit.
+    survivor = members.leader()
+    members.kill_all()
+    for member in members.members:
+        if member is not survivor:
+            member.wipe()
+        member.start()
+    wait_until(lambda: reconfigure(survivor, members.members, force=True), "the force")
+    members.wait_until_healthy()
+
+
+@pytest.mark.parametrize("others", ["young", "older than the backup", "forced"])
+def test_a_restored_member_keeps_its_data_from_a_set_that_was_founded_without_it(
+    make_set, tmp_path, others
+):
+    old = make_set(1)
+    for number in range(30):
+        old.client.shop.invoices.insert_one({"_id": number})
+    underway("backup", tmp_path / "backup", "--uri", old.uri)
+
+    members = make_set(3)
+    if others == "older than the backup":
+        for _ in range(60):
+            wait_until(lambda: members.client.shop.other.insert_one({}))
+    restored, *rest = members.members
+    if others == "forced":
+        force_all(members)
+    restored.kill()
+    restored.wipe()
+    underway("restore", tmp_path / "backup", "--dir", restored.dir)
+
+    for starts in (1, 2):
+        restored.start()
+        wait_until(lambda: restored.role() or "from a backup" in status(restored).get("note", ""))
+        assert restored.role() is None
+        await_log(restored, "was restored from a backup", starts)
+        assert underway("status", "--uri", members.uri, check=False).returncode == 1
+        restored.kill()
+
+    restored.start()
+    for member in rest:
+        member.kill()
+    for member in rest:
+        member.wipe()
+    members.start()
+    for member in members.members:
+        assert wait_until(lambda m=member: m.client.shop.invoices.count_documents({})) == 30
+
+
+def test_a_set_that_was_once_forced_can_be_restored_one_member_at_a_time(make_set, tmp_path):
+    members = make_set(3)
+    members.client.shop.invoices.insert_one({"_id": "kept"})
+    underway("backup", tmp_path / "backup", "--uri", members.uri)
+    force_all(members)
+    restored, second, third = members.members
+    restored.kill()
+    restored.wipe()
+    underway("restore", tmp_path / "backup", "--dir", restored.dir)
+    second.kill()
+    second.wipe()
+    second.start()
+    wait_until(lambda: status(second)["term"] >= 1 << 32, "the old set's term to be passed on")
+    third.kill()
+    third.wipe()
+    members.start()
+    assert wait_until(lambda: members.client.shop.invoices.distinct("_id")) == ["kept"]
