@@ -74,6 +74,27 @@ bool HasUniqueIndexes(bson::View opened) {
   return opened["hasUniqueIndexes"].missing() || ToBool(Field(opened, "hasUniqueIndexes"));
 }
 
+bool HasLogTail(const Contents& contents) {
+  return std::ranges::any_of(contents.files, [](const SavedFile& file) {
+    return file.name.starts_with(replica::kLogTailName);
+  });
+}
+
+// Why a checkpoint will not do, if so. Its member may have come back on an old disk since the
+// leader said that it had reached `pin`. Only the last choice may lack a unique index.
+std::string_view FlawOf(bson::View opened, int64_t pin, bool last) {
+  const auto contents = bson::record::GetFields<Contents>(opened);
+  if (ToInteger(Field(opened, "position")) < pin) return "lacks acknowledged writes";
+  if (HasLogTail(contents)) return "has just lost its leader";
+  return last || HasUniqueIndexes(opened) ? "" : "lacks a unique index";
+}
+
+// Another member may do better. Damage is reported instead, since the operator must hear of it.
+bool IsTheMembersFault(const Error& error) {
+  return client::MayRetry(error) || error.code() == Code::kOperationFailed ||
+         error.code() == Code::kNoSuchKey || error.code() == Code::kConflictingOperationInProgress;
+}
+
 struct Backup : SetOptions {
   void AddTo(CLI::App& command) {
     command.add_option("directory", directory, "Where to put it; missing or empty")->required();
@@ -92,19 +113,33 @@ struct Backup : SetOptions {
     const bool chosen = !from.empty();
     if (chosen) RequireSameSet(client);
     const int64_t pin = chosen ? 0 : client::PinSnapshot(client);
-    const bson::Document opened =
-        Open(client, chosen ? Members{from} : CurrentMembers(client, pin), pin);
-    Contents contents = bson::record::GetFields<Contents>(opened);
-    const bool unconfirmed = std::ranges::any_of(contents.files, [](const SavedFile& file) {
-      return file.name.starts_with(replica::kLogTailName);
-    });
-    if (unconfirmed && !chosen) {
-      Fail(Code::kOperationFailed, "{} has just lost its leader: try again", from);
+    const Members members = chosen ? Members{from} : CurrentMembers(client, pin);
+    for (size_t i = 0;; ++i) {
+      from = members[i];
+      const bool last = i + 1 == members.size();
+      try {
+        const bson::Document opened = key.Run(client, from, Command("openCheckpoint", 1).Finish());
+        const std::string_view flaw = chosen ? "" : FlawOf(opened, pin, last);
+        if (flaw.empty()) return Save(client, opened, chosen);
+        Close(client, opened["id"]);
+        Fail(Code::kOperationFailed, "{} {}: try again", from, flaw);
+      } catch (const Error& error) {
+        if (last || !IsTheMembersFault(error)) throw;
+        fs::remove_all(directory / "store");
+      }
     }
+  }
+
+  bool Save(Client& client, bson::View opened, bool chosen) {
+    Contents contents = bson::record::GetFields<Contents>(opened);
+    const bool has_tail = HasLogTail(contents);
+    // One that was not chosen has passed the leader's pin.
+    const bool unconfirmed = has_tail || (chosen && IsTruthy(opened["unconfirmed"]));
     umask(S_IRWXG | S_IRWXO);  // It holds every database, and the users' credentials.
     fs::create_directories(directory);
     replica::MakeDirectory(directory / "store");
 
+    total_bytes = done_bytes = 0;
     for (const SavedFile& file : contents.files) total_bytes += file.bytes;
     ProgressDisplay display;
     for (size_t number = 0; number < contents.files.size(); ++number) {
@@ -115,9 +150,9 @@ struct Backup : SetOptions {
     }
     store::CheckCheckpoint(directory / "store");
     log::Disk::Real().Replace(directory / "manifest",
-                              bson::EncodeRecord(contents, unconfirmed ? kVersion : 1).bytes());
+                              bson::EncodeRecord(contents, has_tail ? kVersion : 1).bytes());
     log::Disk::Real().SyncDirectory(fs::absolute(directory) / "..");
-    Ask(client, Command("closeCheckpoint", opened["id"]));
+    Close(client, opened["id"]);
     Print(
         Command("ok", true)
             .Add("from", from)
@@ -129,9 +164,12 @@ struct Backup : SetOptions {
         Printable(fmt::format("Saved {:.1f} MiB from {}, at log position {}, in {}",
                               static_cast<double>(total_bytes) / (1 << 20), from, contents.position,
                               directory.string())) +
-            (unconfirmed ? "\nIt has no leader, so the backup includes the end of its log, where "
-                           "some writes may never have been acknowledged.\n"
-                         : "\n") +
+            (unconfirmed
+                 ? "\nIt has no leader, so the backup may lack the latest acknowledged writes.\n"
+                 : "\n") +
+            (has_tail ? "It includes the end of that member's log, where some writes may never "
+                        "have been acknowledged.\n"
+                      : "") +
             (HasUniqueIndexes(opened) ? ""
                                       : "It is still building a unique index. A restored set holds "
                                         "that collection's writes until it has built it.\n"));
@@ -182,17 +220,12 @@ struct Backup : SetOptions {
     return current;
   }
 
-  // Sets `from` to the first of `members` that has every unique index, or else to the last. Any of
-  // them may have come back on an old disk since the leader said that it had reached `pin`.
-  bson::Document Open(Client& client, const Members& members, int64_t pin) {
-    for (size_t i = 0;; ++i) {
-      from = members[i];
-      bson::Document opened = key.Run(client, from, Command("openCheckpoint", 1).Finish());
-      const bool last = i + 1 == members.size();
-      const bool current = ToInteger(Field(opened, "position")) >= pin;
-      if (current && (HasUniqueIndexes(opened) || last)) return opened;
-      Ask(client, Command("closeCheckpoint", opened["id"]));
-      if (last) Fail(Code::kOperationFailed, "{} lacks acknowledged writes: try again", from);
+  // A member drops an idle checkpoint by itself.
+  void Close(Client& client, bson::Value id) const {
+    try {
+      Ask(client, Command("closeCheckpoint", id));
+    } catch (const Error& error) {
+      if (!client::MayRetry(error)) throw;
     }
   }
 

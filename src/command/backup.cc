@@ -13,10 +13,10 @@ void OpenCheckpoint(Call& call) {
   const replica::Replica& replica = call.member().replica();
   if (replica.status().leader.empty() || !replica.CanRead()) RequireKeyProof(call);
   const bool complete = call.member().machine().Has(replica::Completeness::kUniqueIndexes);
-  const replica::Manifest manifest = call.member().replica().OpenCheckpoint();
+  const auto [manifest, confirmed] = call.member().replica().OpenCheckpoint();
   call.set_position(manifest.position);
   bson::Builder& reply = call.reply();
-  reply.Add("hasUniqueIndexes", complete);
+  reply.Add("hasUniqueIndexes", complete).Add("unconfirmed", !confirmed);
   reply.Add("id", manifest.id).Add("position", manifest.position.number()).OpenArray("files");
   for (const replica::Manifest::File& file : manifest.files) {
     reply.PushOpen().Add("name", file.name).Add("bytes", file.bytes).Close();

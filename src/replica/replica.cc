@@ -1,5 +1,7 @@
 #include "replica/replica.h"
 
+#include <future>
+
 #include "base/check.h"
 #include "replica/driver.h"
 
@@ -27,6 +29,13 @@ std::optional<Error> RefuseLossyForce(const Status& status, const std::vector<Me
                            "logs end by {2}. To keep those writes, force {0} alone, then empty the "
                            "others and add them",
                            fresh->id, fresh->durable, *longest));
+}
+
+void ConfirmWithLeader(Replica& replica) {
+  const auto outcome = std::make_shared<std::promise<std::optional<Error>>>();
+  std::future<std::optional<Error>> ended = outcome->get_future();
+  replica.LeaderRead([outcome](const std::optional<Error>& error) { outcome->set_value(error); });
+  if (const std::optional<Error> error = ended.get()) throw Error(*error);
 }
 
 }  // namespace
@@ -151,12 +160,14 @@ void Replica::Force(std::vector<MemberId> members, Done done) {
   driver_->goals_.Add(ForceGoal(std::move(members)), std::move(done));
 }
 
-Manifest Replica::OpenCheckpoint() {
+Replica::Checkpoint Replica::OpenCheckpoint() {
   const bool led = !status().leader.empty();
   if (led ? !CanRead() : log()->index().last().position == 0) {
     Fail(Code::kNotPrimaryOrSecondary, "this member is catching up");
   }
-  return driver_->checkpoints_.Open({}, /*with_log_tail=*/!led).manifest;
+  // The leader may have appeared since the caller looked for one.
+  if (led) ConfirmWithLeader(*this);
+  return {driver_->checkpoints_.Open({}, /*with_log_tail=*/!led).manifest, led};
 }
 
 std::string Replica::ReadCheckpoint(uint64_t id, size_t file, uint64_t offset) {

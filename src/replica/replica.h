@@ -123,8 +123,12 @@ class Replica {
   // --- Backups. These block on the disk, and throw. ---
 
   // Takes one consistent checkpoint of the store. It is dropped after two idle minutes. Without a
-  // leader it includes the end of the log; see log_tail.h.
-  Manifest OpenCheckpoint();
+  // leader it includes the end of the log; see log_tail.h. It blocks.
+  struct Checkpoint {
+    Manifest manifest;
+    bool confirmed = false;  // By a leader, to hold every acknowledged write and no other.
+  };
+  Checkpoint OpenCheckpoint();
   // Up to kChunkBytes of the manifest's file number `file`, paced. Empty only at its end.
   std::string ReadCheckpoint(uint64_t id, size_t file, uint64_t offset);
   // See StateMachine::Recheck.

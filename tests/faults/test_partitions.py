@@ -93,3 +93,14 @@ def test_a_watch_fails_once_the_set_has_no_leader(members):
         finally:
             watch.kill()
     assert watch.returncode == 1 and b"there is no leader" in shown
+
+
+def test_a_backup_from_a_follower_that_is_cut_off_says_that_it_may_be_old(members, tmp_path):
+    members.client.shop.c.insert_one({})
+    members.wait_until_caught_up()
+    follower = members.followers()[0]
+    isolate(members, follower)
+    wait_until(lambda: "primary" not in follower.hello(), "the follower to lose its leader")
+    flags = ["--from", follower.address, "--uri", members.uri]
+    assert "may lack the latest" in underway("backup", tmp_path / "text", *flags).stdout
+    assert json.loads(underway("backup", tmp_path / "json", *flags, "--json").stdout)["unconfirmed"]
