@@ -10,4 +10,4 @@
 
 **Test.** `test_a_change_whose_reply_was_lost_has_succeeded`.
 
-**Cost.** A misspelt name passes if the leader is also lost at that moment.
+**Cost.** A misspelt name passed if the leader was also lost at that moment, until KB302.

@@ -131,9 +131,12 @@ class Drop : public SetOptions {
   bool Run() const {
     if (name_ == "*") throw CLI::ValidationError("name one index: * would drop them all");
     const Namespace ns = Namespace::Parse(ns_);
-    Client(Uri()).Change(ns.database,
-                         Command("dropIndexes", ns.collection).Add("index", name_).Finish(),
-                         [](const Error& error) { return error.code() == Code::kIndexNotFound; });
+    Client client(Uri());
+    // Otherwise a misspelt name would pass for a drop whose reply was lost.
+    const bool existed = !client::IndexesNamed(client, ns, name_).empty();
+    client.Change(
+        ns.database, Command("dropIndexes", ns.collection).Add("index", name_).Finish(),
+        [&](const Error& error) { return existed && error.code() == Code::kIndexNotFound; });
     return PrintDone(fmt::format("Dropped {} of {}.", name_, ns_));
   }
 

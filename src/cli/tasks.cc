@@ -71,8 +71,12 @@ size_t GroupSize(Client& client, std::span<const Namespace> collections) {
   size_t size = 0;
   for (; collections.size() > 1 && size < std::min(collections.size(), kMaxCollections); ++size) {
     const Namespace& ns = collections[size];
-    bytes += client::NumberIn(client.Run(ns.database, Command("collStats", ns.collection).Finish()),
-                              "size");
+    try {
+      bytes += client::NumberIn(
+          client.Run(ns.database, Command("collStats", ns.collection).Finish()), "size");
+    } catch (const Error& error) {
+      if (error.code() != Code::kNamespaceNotFound) throw;
+    }
     if (bytes > kMaxBytes) break;
   }
   return std::max<size_t>(size, 1);
@@ -84,6 +88,14 @@ bool Exists(Client& client, const Namespace& ns) {
   bool found = false;
   client.ForEach(ns.database, list.Finish(), [&](bson::View /*row*/) { found = true; });
   return found;
+}
+
+// Whether that is why its migration failed. One that has been made again counts as a later one.
+bool WasDropped(Client& client, const Namespace& ns, const Error& error) {
+  if (error.code() == Code::kNamespaceNotFound) return true;
+  if (error.code() != Code::kIndexBuildAborted && error.code() != Code::kNoSuchKey) return false;
+  return std::string_view(error.what()).ends_with("the collection was dropped") ||
+         !Exists(client, ns);
 }
 
 bson::Document DefinitionOf(Client& client, const Namespace& ns, std::string_view name) {
@@ -232,16 +244,29 @@ bson::Document MigrationTask::Run(Client& client, const TaskObserver& observer, 
   const std::string goal = fmt::format("format {}", format_);
   bson::Builder result;
   result.OpenArray("jobs");
+  const auto unless_dropped = [&](const Namespace& ns, const auto& step) {
+    try {
+      step();
+    } catch (const Error& error) {
+      if (ns.Full() == scope_ || !WasDropped(client, ns, error)) throw;
+      observer.say(fmt::format("{} was dropped meanwhile", ns.Full()));
+    }
+  };
   const std::vector<Namespace> collections = CollectionsIn(client, scope_);
   for (std::span rest(collections); !rest.empty();) {
     const std::span group = rest.first(docs_per_second_ != 0 ? 1 : GroupSize(client, rest));
     rest = rest.subspan(group.size());
-    std::vector<std::optional<int64_t>> ids;
+    std::vector<std::pair<Namespace, std::optional<int64_t>>> jobs;
     for (const Namespace& ns : group) {
-      ids.push_back(client::StartMigration(client, ns, format_, cluster_by_, docs_per_second_));
+      unless_dropped(ns, [&] {
+        jobs.emplace_back(
+            ns, client::StartMigration(client, ns, format_, cluster_by_, docs_per_second_));
+      });
     }
-    for (size_t i = 0; i < group.size(); ++i) {
-      result.Push(Pursue(client, group[i], ids[i], goal, observer, wait).view());
+    for (const auto& job : jobs) {
+      unless_dropped(job.first, [&] {
+        result.Push(Pursue(client, job.first, job.second, goal, observer, wait).view());
+      });
     }
   }
   return result.Close().Finish();

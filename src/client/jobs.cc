@@ -262,7 +262,10 @@ void AwaitJob(Client& client, int64_t id, const std::function<void(const SetJobs
                 members,
                 [](const MemberJobs& member) { return member.server.role != Role::kUnreachable; }) >
         std::ssize(members);
-    if (sees_majority && leader != members.end()) {
+    const bool led = std::ranges::any_of(members, [](const MemberJobs& member) {
+      return member.server.answers() && member.server.knows_leader;
+    });
+    if (sees_majority && led) {
       give_up = Clock::now() + patience;
     } else if (Clock::now() > give_up) {
       Fail(Code::kHostUnreachable, "lost sight of job {}: {} ({})", id,

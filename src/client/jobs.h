@@ -57,7 +57,8 @@ std::optional<int64_t> StartMigration(Client& client, const Namespace& ns, int f
 void ControlJob(Client& client, int64_t id, std::string_view action, int64_t docs_per_second = 0);
 
 // Returns once a majority of the members, and all that are reachable, have finished the job.
-// Throws if it aborts, and Code::kHostUnreachable if a majority stays out of reach.
+// Throws if it aborts, and Code::kHostUnreachable if a majority stays out of reach, or
+// none of them knows of a leader.
 // `show` is called on this thread, several times a second and with the last state.
 // The set forgets old jobs. One whose end was missed is judged by its result, as its last entry
 // describes it: `listed`, if the caller has seen one.

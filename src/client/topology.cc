@@ -164,6 +164,7 @@ void Topology::Learn(size_t index, bson::View hello) {
   server.role = RoleIn(hello);
   server.error.clear();
   server.election = hello["electionId"].bytes();
+  server.knows_leader = server.role == Role::kLeader || !hello["primary"].missing();
   server.applied_time = OperationTime(hello);
   const std::vector<std::string> hosts = HostsIn(hello);
   const std::string me(bson::Optional(hello, "me", bson::ToString).value_or(server.address));

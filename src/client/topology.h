@@ -38,6 +38,7 @@ struct Server {
   std::string set_name;
   std::string set_hash;  // Tells apart sets of one name. Empty if the server does not say.
   std::string election;
+  bool knows_leader = false;  // It leads or follows, though the leader may be out of this reach.
   uint64_t applied_time = 0;  // Its cluster time, no earlier than `asked`.
   Deadline asked;
 };

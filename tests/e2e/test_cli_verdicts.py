@@ -1,5 +1,6 @@
 """An exit code of 0 means that what was asked for is true, of the set that was named."""
 
+import contextlib
 import json
 import signal
 import subprocess
@@ -8,12 +9,13 @@ import pytest
 from bson import encode
 from bson.raw_bson import RawBSONDocument
 from harness import BINARY, TIMEOUT, underway, wait_until
-from job_tools import BY_FIRM, Invoices, Job
+from job_tools import BY_FIRM, Invoices, Job, make_leader
 from locked_set import key_flags
 from pymongo.errors import DuplicateKeyError
 from relay import relay
 
 IMPATIENT = "&serverSelectionTimeoutMS=1000"
+SLOWLY = ["--docs-per-second", "1"]
 
 
 def run(uri, *args):
@@ -201,7 +203,10 @@ def test_a_change_whose_reply_was_lost_has_succeeded(make_set):
             code, output = run(uri, *command)
             assert code == 0, output
             assert run(uri, *command)[0] == 1
-    assert not to_lose
+        assert not to_lose
+        to_lose.add(b"dropIndexes\0")
+        code, output = run(uri, "index", "drop", "shop.invoices", "misspelt")
+        assert code == 1 and not to_lose, output
 
 
 def test_no_command_waits_for_an_aborted_job_that_a_member_still_shows(make_set, tmp_path):
@@ -220,3 +225,51 @@ def test_no_command_waits_for_an_aborted_job_that_a_member_still_shows(make_set,
     for command in (create, ["jobs", "watch"]):
         code, output = run(members.uri, *command)
         assert code == 0, output
+
+
+@contextlib.contextmanager
+def started(*args):
+    """The command, once it has printed a line."""
+    with subprocess.Popen(
+        [BINARY, *args], stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True
+    ) as command:
+        try:
+            assert command.stdout.readline()
+            yield command
+        finally:
+            command.kill()
+
+
+def test_a_direct_command_follows_its_job_through_a_handover(make_set):
+    members = make_set(3)
+    Invoices(members, count=3000)
+    leader, successor = members.leader(), members.followers()[0]
+    direct = f"mongodb://{leader.address}/?directConnection=true&serverSelectionTimeoutMS=5000"
+    make_leader(members, leader)
+    with started("index", "create", "shop.invoices", "firm", *SLOWLY, "--uri", direct) as create:
+        (job,) = wait_until(leader.jobs)
+        make_leader(members, successor)
+        with contextlib.suppress(subprocess.TimeoutExpired):
+            create.wait(6)
+        Job(members, job["id"]).limit(0)
+        output = create.communicate(timeout=TIMEOUT)[0]
+    assert create.returncode == 0, output
+
+
+@pytest.mark.parametrize("scope", ["--all", "shop"])
+def test_a_migration_of_many_collections_passes_over_those_that_are_dropped(make_set, scope):
+    members = make_set(1)
+    shop = members.client.shop
+    for name in ("a", "b"):
+        Invoices(members, name, count=3000)
+    shop.create_collection("c")
+    flags = ["--to", "2", "--cluster-by", "firm", *SLOWLY, "--uri", members.uri]
+    with started("migrate", scope, *flags) as migrate:
+        (job,) = wait_until(members.leader().jobs)
+        assert job["ns"] == "shop.a"
+        shop.b.drop()  # Before its turn.
+        shop.a.drop()
+        output = migrate.communicate(timeout=TIMEOUT)[0]
+    assert migrate.returncode == 0, output
+    assert shop.command("collStats", "c")["storageFormat"] == 2
+    assert shop.list_collection_names() == ["c"]
