@@ -25,6 +25,8 @@ constexpr uint64_t kBlocksPerRunAndPiece = 8;
 constexpr uint64_t kMigrationBlocksPerRunAndPiece = 20;  // Its blocks come from the disk.
 // A migration merges about this share of its runs in a round, and then frees it.
 constexpr uint64_t kRoundsToFreeRuns = 12;
+// The pieces in hand must be no more than that share, even if each has only this many blocks.
+constexpr uint64_t kLeastBlocksPerRunAndPiece = 4;
 constexpr uint64_t kLeastRoundBytes = 1 << 20;
 // Opening more than this on every worker at once could take a slow disk many rounds.
 constexpr size_t kFewRuns = 64;
@@ -50,9 +52,14 @@ size_t PieceCount(std::span<const Run> runs, size_t threads, bool migration) {
   const uint64_t cheap = bytes / (BlockBytes(runs) * blocks + 1);
   // Spare pieces even out the workers. With many small runs, opening them would be half the work.
   const uint64_t spare = migration ? kPiecesPerThread : kLeastPiecesPerThread;
-  const uint64_t least = threads * (runs.size() > kFewRuns ? 1 : spare);
+  uint64_t least = threads * (runs.size() > kFewRuns ? 1 : spare);
+  if (migration) {
+    const uint64_t bearable = bytes / (BlockBytes(runs) * kLeastBlocksPerRunAndPiece + 1);
+    least = std::max({least, std::min(bearable, threads * kRoundsToFreeRuns),
+                      DiskSpeed::kLeastWorkers * kRoundsToFreeRuns});
+  }
   const uint64_t most = threads * (migration ? kMigrationPiecesPerThread : kPiecesPerThread);
-  return std::min(std::clamp(cheap, least, most), bytes / kLeastPieceBytes);
+  return std::min(std::max(std::min(cheap, most), least), bytes / kLeastPieceBytes);
 }
 
 // An ingest syncs each table again, and the manifest, all at once. So a disk with few operations
@@ -258,11 +265,17 @@ RoundLimits MergePass::LimitsFor(std::span<const Run> runs, uint64_t write_bytes
   uint64_t largest = 0;
   for (const Run& run : runs) largest = std::max(largest, run.block_bytes());
   const uint64_t least = BlockBytes(runs) + kWriterBytes + kWriterBlocks * largest;
+  size_t workers =
+      speed_.workers().value_or(runs.size() > kFewRuns ? DiskSpeed::kLeastWorkers : env_.Threads());
+  if (round_bytes_ != kNoLimit) {
+    // A round sees its limit only as pieces end, and no run is freed under an unfinished piece.
+    workers = std::min(workers, std::max<size_t>(DiskSpeed::kLeastWorkers,
+                                                 (cuts_.size() + 1) / kRoundsToFreeRuns));
+  }
   return {.least_worker_bytes = least,
           .most_worker_bytes = std::max(least, kMostWorkerBytes),
           .held_bytes = buffers_.Shed() + HeldBytes(runs),
-          .most_workers = speed_.workers().value_or(
-              runs.size() > kFewRuns ? DiskSpeed::kLeastWorkers : env_.Threads()),
+          .most_workers = workers,
           .write_bytes = std::min(write_bytes, env_.WritableBytes())};
 }
 
@@ -281,7 +294,7 @@ void MergePass::Park(const Range& rest, std::unique_ptr<Merger> merger) {
 
 void MergePass::Consolidate(RunSet& runs) {
   const std::vector<Run>& inputs = runs.consolidation->inputs;
-  Round round(env_, runs.consolidation->left.CutAt(cuts_), LimitsFor(inputs, kNoLimit));
+  Round round(env_, runs.consolidation->left.CutAt(cuts_), LimitsFor(inputs, round_bytes_));
   std::vector<Segment> made;
   speed_.BeginRound();
   round.Run([&] {

@@ -237,6 +237,26 @@ TEST_P(PaddedMigrationTest, DocumentsThatAreNotCachedGoIntoTheRuns) {
   ExpectExact(0);
 }
 
+// Runs are freed only between rounds, and only where the merge has passed.
+TEST_F(JobTest, AMigrationMergesManyRunsASmallShareAtATime) {
+  options_.threads = 1;
+  options_.max_fan_in = Options().max_fan_in;
+  padding_ = 400;
+  Fill(36'000, kFormat2);
+  store().Barrier();
+  Reopen();
+  StartMigration(kFormat1);
+  while (Advance() && builder_->state().phase == Phase::kScan) continue;
+  options_.checkpoint_interval = std::chrono::hours(1);
+  while (builder_->state().phase == Phase::kMerge) {
+    const uint64_t before = builder_->state().tally.merged;
+    ASSERT_TRUE(Advance());
+    ASSERT_LT(builder_->state().tally.merged - before, model_.size() / 3);
+  }
+  Finish();
+  ExpectExact(0);
+}
+
 INSTANTIATE_TEST_SUITE_P(Clusters, PaddedMigrationTest, testing::Bool());
 INSTANTIATE_TEST_SUITE_P(Clusters, MigrationTest, testing::Bool());
 INSTANTIATE_TEST_SUITE_P(Clusters, SmallMigrationTest, testing::Bool());
