@@ -15,6 +15,8 @@ constexpr size_t kMostIndexBytes = 16 << 20;
 // A table's first and last key stay in memory, so it must hold more than a few of the longest.
 constexpr size_t kLeastSeparators = 4;
 
+thread_local std::span<const std::string> thread_cuts;
+
 class Partitioner final : public rocksdb::SstPartitioner {
  public:
   explicit Partitioner(Partitioning::PrefixIds building) : building_(std::move(building)) {}
@@ -22,7 +24,7 @@ class Partitioner final : public rocksdb::SstPartitioner {
   const char* Name() const override { return "underway.partitioner"; }
 
   rocksdb::PartitionerResult ShouldPartition(const rocksdb::PartitionerRequest& request) override {
-    if (FillsIndex(request)) return rocksdb::kRequired;
+    if (FillsIndex(request) || PassesCut(request)) return rocksdb::kRequired;
     const uint32_t last = LoadBigEndian32(request.prev_user_key->data());
     const uint32_t next = LoadBigEndian32(request.current_user_key->data());
     if (last == next) return rocksdb::kNotRequired;
@@ -37,6 +39,11 @@ class Partitioner final : public rocksdb::SstPartitioner {
   }
 
  private:
+  bool PassesCut(const rocksdb::PartitionerRequest& request) const {
+    const auto next = std::ranges::upper_bound(cuts_, request.prev_user_key->ToStringView());
+    return next != cuts_.end() && *next <= request.current_user_key->ToStringView();
+  }
+
   // The file grows when a block ends, which RocksDB learns as it adds the key after that block.
   bool FillsIndex(const rocksdb::PartitionerRequest& request) {
     const uint64_t file_bytes = request.current_output_file_size;
@@ -52,12 +59,17 @@ class Partitioner final : public rocksdb::SstPartitioner {
   }
 
   const Partitioning::PrefixIds building_;
+  const std::span<const std::string> cuts_ = thread_cuts;
   uint64_t file_bytes_ = 0;
   size_t shared_ = 0;       // By the keys of the last request.
   size_t index_bytes_ = 0;  // Of this table's long separators.
 };
 
 }  // namespace
+
+Partitioning::Cuts::Cuts(std::span<const std::string> keys) { thread_cuts = keys; }
+
+Partitioning::Cuts::~Cuts() { thread_cuts = {}; }
 
 void Partitioning::SetBuilding(PrefixIds building) {
   const std::lock_guard lock(mutex_);

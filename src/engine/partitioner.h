@@ -11,6 +11,8 @@
 #include <rocksdb/sst_partitioner.h>
 
 #include <mutex>
+#include <span>
+#include <string>
 #include <variant>
 
 #include "base/persistent_map.h"
@@ -24,6 +26,15 @@ class Partitioning final : public rocksdb::SstPartitionerFactory {
 
   // A later target has a greater prefix than any key of a compaction that has begun.
   void SetBuilding(PrefixIds building);
+
+  // While one exists, this thread's compactions also end a table before each of these sorted keys.
+  class Cuts {
+   public:
+    explicit Cuts(std::span<const std::string> keys);
+    ~Cuts();
+    Cuts(const Cuts&) = delete;
+    Cuts& operator=(const Cuts&) = delete;
+  };
 
   const char* Name() const override { return "underway.partitioning"; }
   std::unique_ptr<rocksdb::SstPartitioner> CreatePartitioner(

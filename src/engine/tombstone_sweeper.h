@@ -2,12 +2,17 @@
 //
 // Each step compacts one table that holds tombstones into the next level that it overlaps, and at
 // the last level they vanish. It names the tables itself, since compacting a range would flush.
+//
+// A table's old inputs are freed only when its compaction ends. If the output does not fit, the
+// family is swept in pieces: one table at a time is cut where those below it begin, and each piece
+// is compacted with a single table.
 #pragma once
 
 #include <rocksdb/db.h>
 
 #include <functional>
 #include <map>
+#include <set>
 #include <span>
 #include <string>
 
@@ -18,13 +23,15 @@ namespace underway::engine {
 // One call at a time.
 class TombstoneSweeper {
  public:
-  // Runs the compaction with the most tombstones for its size, and gives it up unless `go_on` holds
-  // throughout. Returns false if there was none to try.
+  // Runs the compaction with the most tombstones for its size, or a step towards it, and gives it
+  // up if the `room` on the disk comes to 0. Returns false if there was none to try.
   bool Step(rocksdb::DB& db, std::span<rocksdb::ColumnFamilyHandle* const> families,
-            const std::function<bool()>& go_on);
+            const std::function<uint64_t()>& room);
 
  private:
   std::map<std::string, Deadline> resting_;  // Tables whose compaction did not succeed.
+  std::set<rocksdb::ColumnFamilyHandle*> in_pieces_;
+  std::set<std::string> pieces_;  // Tables that were cut, and go down next.
 };
 
 }  // namespace underway::engine

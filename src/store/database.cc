@@ -419,9 +419,9 @@ void Database::Free(std::span<const Prefix> prefixes) {
   for (const auto& [family, ids] : by_family) remover_.Remove(*db_, handle(family), ids);
 }
 
-bool Database::SweepTombstones(const std::function<bool()>& go_on) {
+bool Database::SweepTombstones(const std::function<uint64_t()>& room) {
   const engine::Postponer::Waiver waiver(postponer_);
-  return !stopped_ && sweeper_.Step(*db_, handles_, go_on);
+  return !stopped_ && sweeper_.Step(*db_, handles_, room);
 }
 
 void Database::RequireRead(const rocksdb::Status& status, Family family) const {

@@ -165,7 +165,7 @@ bool Store::FreeDeleted(const std::function<uint64_t()>& room) {
     Barrier();
     piled += deletes;
   }
-  return swept->SweepTombstones([&] { return room() > 0; });
+  return swept->SweepTombstones(room);
 }
 
 void Store::LimitFlushes(Position position, bool last) {

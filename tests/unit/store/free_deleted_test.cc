@@ -55,6 +55,36 @@ TEST_F(FreeDeletedTest, ACompactionThatRunsOutOfRoomIsGivenUpAndTriedAgain) {
   EXPECT_THAT(db_->Errors(kNs), testing::IsEmpty());
 }
 
+// Tables that follow each other, or that all overlap.
+class LittleRoomTest : public StoreTest, public testing::WithParamInterface<bool> {};
+
+TEST_P(LittleRoomTest, DeletesAreFreedThoughWhatIsLeftDoesNotFitTwice) {
+  constexpr int kTables = 8, kEach = 40;
+  Create();
+  for (int table = 0; table < kTables; ++table) {
+    for (int i = 0; i < kEach; ++i) {
+      Fill(GetParam() ? table * kEach + i : i * kTables + table, 1, 10'000);
+    }
+    store().Barrier();
+  }
+  const uint64_t full = store().statistics().table_bytes;
+  const uint64_t disk = DiskBytes() + full * 2 / 5;
+  for (int id = 0; id < kTables * kEach; id += 3) db_->Delete(kNs, std::to_string(id));
+  const std::vector<std::string> kept = db_->Documents(kNs);
+
+  const Deadline deadline = Clock::now() + std::chrono::minutes(2);
+  while (store().statistics().table_bytes > full * 7 / 10) {
+    ASSERT_LT(Clock::now(), deadline);
+    if (store().FreeDeleted([&] { return disk - std::min(disk, DiskBytes()); })) continue;
+    std::this_thread::sleep_for(std::chrono::milliseconds(10));
+  }
+  Reopen();
+  EXPECT_TRUE(db_->Documents(kNs) == kept);
+  EXPECT_THAT(db_->Errors(kNs), testing::IsEmpty());
+}
+
+INSTANTIATE_TEST_SUITE_P(Orders, LittleRoomTest, testing::Bool());
+
 // Flushes fit, and compactions do not.
 class NoRoomTest : public StoreTest {
  protected:
