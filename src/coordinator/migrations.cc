@@ -74,6 +74,13 @@ class Migrations::Round {
     return members.contains(member) && members.at(member).stuck;
   }
 
+  // Stuck members share the turns that are left, or one that hangs would keep another from showing
+  // that it has recovered. The least goes first: a recent holder, and then the longest without one.
+  int64_t PlaceAmongStuck(const MemberId& member, const Job& job) const {
+    const Watch& watch = state_.timings_.at(job.id).members.at(member);
+    return watch.due && now_ms_ - watch.advanced_ms < kStuckAfterMs ? -1 : watch.due_ms;
+  }
+
   // Whether it is silent, but was heard from recently enough to keep a turn.
   bool Expected(const MemberId& member) const {
     return !reports_.contains(member) && now_ms_ - state_.counted_ms_.at(member) < kTurnLifeMs;
@@ -106,7 +113,7 @@ class Migrations::Round {
       if (holds && Expected(member)) return member;
       if (Of(member, job).need != Need::kSwitchTurn) continue;
       if (Stuck(member, job)) {
-        stuck = member;
+        if (!stuck || PlaceAmongStuck(member, job) < PlaceAmongStuck(*stuck, job)) stuck = member;
       } else if (holds) {
         return member;
       } else if (member == view_.self ? !AwaitsFollower(job) && !fresh
@@ -157,7 +164,14 @@ class Migrations::Round {
       }
     }
     if (own && (*own > 0 || !follower_waits)) claims.emplace_back(*own, view_.self);
-    std::ranges::stable_sort(claims, std::greater(), &std::pair<int, MemberId>::first);
+    std::ranges::stable_sort(claims, std::less(), [&](const auto& each) {
+      int64_t place = 0;
+      for (const Job* job : jobs) {
+        if (each.first != kStuckClaim || !Claim(each.second, *job)) continue;
+        place += PlaceAmongStuck(each.second, *job);
+      }
+      return std::pair(-each.first, place);
+    });
 
     const size_t limit = std::max<size_t>(1, (view_.voters.size() - 1) / 2);
     Members copiers;
@@ -204,6 +218,8 @@ void Migrations::Observe(const View& view, const Reports& reports, const Job& jo
     } else if (now_ms - watch.advanced_ms >= kStuckAfterMs) {
       watch.stuck = true;
     }
+    watch.due = IsDueToAdvance(job, member, progress);
+    if (watch.due) watch.due_ms = now_ms;
   }
   if (job.paused || !IsMajority(view, ready)) {
     timing.majority_ready_ms.reset();

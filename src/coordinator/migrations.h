@@ -35,6 +35,8 @@ class Migrations {
     Progress seen;
     int64_t advanced_ms = 0;  // Or when it last had no leave to advance.
     bool stuck = false;
+    bool due = false;    // Whether it has leave to advance,
+    int64_t due_ms = 0;  // and when it last had.
   };
   struct Timing {
     int64_t began_ms = 0;

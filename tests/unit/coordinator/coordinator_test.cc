@@ -223,6 +223,29 @@ TEST_F(CoordinatorTest, AHolderThatHangsLosesEitherTurn) {
   EXPECT_EQ(job().slots, Members{"d"});
 }
 
+TEST_F(CoordinatorTest, AMemberThatOnceHungSwitchesBesideOneThatStillHangs) {
+  Migrate(Need::kNothing);
+  Verified({"a", "b", "c", "d", "e"});
+  Pass(6 * Migrations::kStuckAfterMs, {});
+  for (int64_t ms = 0; ms < 3 * Migrations::kStuckAfterMs && job().running(); ms += 1000) {
+    Pass(1000, {});
+    while (!job().slots.empty() && !job().slots.contains("e")) Complete(Members(job().slots));
+  }
+  EXPECT_EQ(job().state, JobState::kCommitted);
+}
+
+TEST_F(CoordinatorTest, MembersThatHangTakeTurnsAtCopying) {
+  Migrate(Need::kCopyTurn);
+  Pass(6 * Migrations::kStuckAfterMs, {});
+  Members offered;
+  for (int64_t ms = 0; ms < 4 * Migrations::kStuckAfterMs; ms += 1000) {
+    Pass(1000, {});
+    EXPECT_EQ(job().copiers.size(), 2);
+    offered.insert(job().copiers.begin(), job().copiers.end());
+  }
+  EXPECT_EQ(offered, reachable_);
+}
+
 TEST_F(CoordinatorTest, MembersOfTheEarlierReleaseMigrateAMinorityAtATimeAndTheLeaderLast) {
   Migrate(Need::kWholeTurn);
   Settle();
