@@ -230,7 +230,7 @@ def test_the_last_member_of_a_larger_set_serves_through_damage(make_set):
     member.wait_until_serving()
     with pytest.raises(OperationFailure):
         list(invoices.on(member).find())
-    assert "This is the only copy" in member.log()
+    await_log(member, "This is the only copy")  # By another thread than the one that replied.
 
 
 def test_the_last_member_of_a_larger_set_keeps_its_damaged_store(make_set):
