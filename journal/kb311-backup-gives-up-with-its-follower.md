@@ -1,6 +1,7 @@
-# KB311: a backup failed with the follower that it had chosen
+# KB305, KB311: a backup failed with the follower that it had chosen
 
-**Found by** a model-run check of the operator's tools, as a lead.
+**Found by** a model-run check of the operator's tools, as a lead. An independent, model-run check then showed it with a follower that the
+operator's machine could not reach (KB305).
 
 **How it showed.** The follower hung up, and the command exited with 1 although other members could give the backup. It even did so when
 the backup was complete, and only the request to close the checkpoint had failed.

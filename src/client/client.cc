@@ -25,6 +25,18 @@ void RequireUsable(const TopologyView& view, const std::string& address, bool ne
   }
 }
 
+// A member that is behind or cut off checks an old copy of the users. While there is a leader, only
+// its refusal shows that the password is wrong.
+std::unique_ptr<Connection> LogIn(const Topology& topology, const std::string& address) try {
+  return topology.dialer().Dial(address);
+} catch (const Error& error) {
+  if (error.code() != Code::kAuthenticationFailed) throw;
+  const TopologyView view = topology.Current();
+  if (!view.leader || view.servers[*view.leader].address == address) throw;
+  Fail(Code::kNotPrimaryOrSecondary, "{} refuses the login, and may not know the user as it is: {}",
+       address, error.what());
+}
+
 }  // namespace
 
 Namespace Namespace::Parse(std::string_view text) {
@@ -47,7 +59,7 @@ bson::Document Client::Exchange(const std::string& address, std::string_view dat
 
   // Out of the map while in use, so that a failure closes it.
   std::unique_ptr<Connection> connection = std::move(connections_[address]);
-  if (!connection || connection->IsClosed()) connection = topology_->dialer().Dial(address);
+  if (!connection || connection->IsClosed()) connection = LogIn(*topology_, address);
   connection->Send(message, Clock::now() + topology_->uri().selection_timeout);
   bson::Document reply(
       connection->Receive([&] { RequireUsable(topology_->Current(), address, needs_leader); }));

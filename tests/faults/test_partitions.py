@@ -1,10 +1,12 @@
 """What drivers and the operator's commands are told while members are cut off from one another."""
 
+import contextlib
 import json
 import subprocess
 
 import pytest
 from harness import BINARY, underway, wait_until
+from locked_set import key_flags
 from nemesis import Network
 from raw_wire import Raw
 
@@ -104,3 +106,27 @@ def test_a_backup_from_a_follower_that_is_cut_off_says_that_it_may_be_old(member
     flags = ["--from", follower.address, "--uri", members.uri]
     assert "may lack the latest" in underway("backup", tmp_path / "text", *flags).stdout
     assert json.loads(underway("backup", tmp_path / "json", *flags, "--json").stdout)["unconfirmed"]
+
+
+def test_a_follower_that_missed_a_change_of_password_fails_no_command(make_set, tmp_path):
+    members = make_set(3, ["--auth", *key_flags(tmp_path / "key")], start=False)
+    members.network = Network(members, seed=1)
+    with contextlib.closing(members.network):
+        members.start().client.admin.command("createUser", "ops", pwd="old", roles=["admin"])
+        admin = members.new_client(username="ops", password="old", w=3)
+        admin.shop.c.insert_one({})
+        follower = members.followers()[0]
+        isolate(members, follower)
+        admin.admin.command("updateUser", "ops", pwd="new", writeConcern={"w": "majority"})
+        wait_until(lambda: not follower.hello()["secondary"], "the follower to notice")
+
+        def run(password, *command):
+            uri = members.uri.replace("://", f"://ops:{password}@")
+            return underway(*command, "--uri", uri, check=False)
+
+        for command in (["jobs", "list"], ["index", "create", "shop.c", "a"]):
+            result = run("new", *command)
+            assert result.returncode == 0, result.stderr
+        assert f"{follower.address} refuses the login" in run("new", "status").stdout
+        wrong = run("wrong", "jobs", "list")
+        assert wrong.returncode == 1 and "Authentication failed" in wrong.stderr
