@@ -165,14 +165,13 @@ void Execution::Start(Operation& op) {
   try {
     winner.covers_sort && !winner.covers_output ? SortEntries(op) : SortDocuments(op);
   } catch (const filter::Undecided&) {
-    if (wanted() == 0) throw;
     SortWithFailures(op);
   }
   source_.reset();
 }
 
-// A plan that has the order stops at the limit, so a failure counts only if its document would come
-// before that. This begins again, and sorts the first such document along with the matches.
+// A plan that has the order stops where its reader does, so a failure counts only if its document
+// is reached. This begins again, and sorts the first such document along with the matches.
 void Execution::SortWithFailures(Operation& op) {
   source_.reset();
   sorter_ = std::make_unique<Sorter>(wanted(), query_.sort_options);

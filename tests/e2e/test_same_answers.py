@@ -85,3 +85,25 @@ def test_the_plan_does_not_decide_whether_an_expression_fails(db, hint):
     assert outcome(by_a, {"$group": {"_id": "$a", "share": {"$first": share}}}) == "fails"
     with pytest.raises(OperationFailure, match="zero"):
         db.command("distinct", "c", key="a", query={"$expr": share}, hint=hint)
+
+
+@pytest.mark.parametrize("indexes", [[], ["day"], ["firm", "day"]])
+def test_an_expression_fails_only_on_a_document_that_is_reached(db, indexes):
+    db.c.insert_many(
+        {"_id": i, "firm": i % 2, "day": i, "lines": [1], "qty": int(i != 4)} for i in range(200)
+    )
+    for field in indexes:
+        db.c.create_index(field)
+    query = {"firm": 0, "$expr": {"$divide": [1, "$qty"]}}
+
+    def first(count):
+        stages = [{"$match": query}, {"$sort": {"day": 1}}, {"$unwind": "$lines"}]
+        return [found["_id"] for found in db.c.aggregate([*stages, {"$limit": count}])]
+
+    assert first(2) == [0, 2]
+    with pytest.raises(OperationFailure, match="zero"):
+        first(3)
+    for expected in (0, 2):
+        assert db.c.find_one_and_delete(query, sort=[("day", 1)])["_id"] == expected
+    with pytest.raises(OperationFailure, match="zero"):
+        db.c.find_one_and_delete(query, sort=[("day", 1)])
