@@ -114,8 +114,10 @@ MemberStatus StatusTracker::Describe(const raft::ConfigMember& member) const {
   MemberStatus status = heard.member;
   status.id = member.id;
   status.voter = member.voting == raft::VotingRole::kVoter;
-  status.stranger = IsOtherSet(heard.set_id);
-  status.reachable = !status.stranger && own_.when - heard.when < kGossipTimeout;
+  const bool lately = own_.when - heard.when < kGossipTimeout;
+  // A set with another key sends no gossip.
+  status.stranger = IsOtherSet(heard.set_id) || (!lately && transport_.HasOtherKey(member.id));
+  status.reachable = !status.stranger && lately;
   if (!status.reachable) status.state = State::kUnknown;
   return status;
 }

@@ -93,7 +93,10 @@ void Transport::Adopt(int fd) {
 
 void Transport::Report(const MemberId& peer, const std::exception* error) {
   const std::string problem = error == nullptr || MerelyDown(*error) ? "" : error->what();
+  const auto* known = dynamic_cast<const Error*>(error);
   const std::lock_guard lock(mutex_);
+  if (error == nullptr) with_other_key_.erase(peer);
+  if (known && known->code() == Code::kAuthenticationFailed) with_other_key_.insert(peer);
   if (std::exchange(problems_[peer], problem) != problem && !problem.empty()) {
     LogWarning("cannot talk to {}: {}", peer, problem);
   }
@@ -103,6 +106,11 @@ std::string Transport::Problem(const MemberId& peer) const {
   const std::lock_guard lock(mutex_);
   const auto found = problems_.find(peer);
   return found == problems_.end() ? "" : found->second;
+}
+
+bool Transport::HasOtherKey(const MemberId& peer) const {
+  const std::lock_guard lock(mutex_);
+  return with_other_key_.contains(peer);
 }
 
 void Transport::Arrive(Arrival arrival) {

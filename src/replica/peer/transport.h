@@ -4,13 +4,14 @@
 // message is dropped if its peer is down or its queue is full. Dialling and handshakes run on the
 // threads, so a dead peer or a slow name server delays nobody.
 //
-// Wake, Adopt and Problem are for any thread. The rest belong to the consensus thread.
+// Wake, Adopt, Problem and HasOtherKey are for any thread. The rest belong to the consensus thread.
 #pragma once
 
 #include <deque>
 #include <functional>
 #include <map>
 #include <mutex>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -60,6 +61,8 @@ class Transport {
   void Adopt(int fd);
   // Why a handshake with `peer` last failed, if that is more than its being down.
   std::string Problem(const MemberId& peer) const;
+  // Whether the last member that answered at this address did not share this member's key.
+  bool HasOtherKey(const MemberId& peer) const;
 
  private:
   using Key = std::pair<MemberId, Lane>;
@@ -123,6 +126,7 @@ class Transport {
 
   mutable std::mutex mutex_;
   std::map<MemberId, std::string> problems_;
+  std::set<MemberId> with_other_key_;
   Deadline next_refusal_logged_;
 };
 

@@ -1,0 +1,19 @@
+# KB290: Node.js clients followed a set of the same name that had another key
+
+**Found by** an independent, model-run check of the fix for KB221.
+
+**How it showed.** Another set of the same name, with its own key file, started at a dead follower's address. A running Node.js client moved there
+within 10 s, and 163 of its 365 inserts were acknowledged by that set.
+
+**Cause.** Both guards missed. That driver keeps the signed cluster time for each connection, so a new one sends none. And an address was left out of
+`hosts` only on another set's gossip, which never arrives when the keys differ.
+
+**Fix.** An address where the key proof fails is left out too, until a member that has the key is heard there.
+
+**Test.** `tests/e2e/test_namesake_with_key.py`.
+
+**Cost.** A member that was given the wrong key is not listed either, and lists no others.
+
+## What remains
+
+A Node.js driver that reaches the other set's leader before it hears the new `hosts` still follows it. Nothing in its requests names the set that it has used.
