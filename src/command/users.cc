@@ -226,8 +226,14 @@ std::shared_ptr<const write::Caller> CallerOf(const Call& call) {
       Fail(Code::kUnauthorized, "the user was dropped or lost a right while this write waited");
     }
   };
+  const auto exists = [](const catalog::Catalog& catalog, std::string_view uuid) {
+    for (const auto& [name, record] : catalog.users) {
+      if (User::Decode(record).uuid == uuid) return true;
+    }
+    return false;
+  };
   return std::make_shared<const write::Caller>(write::Caller::NameOf(id), call.authorized_at(),
-                                               std::move(authorize));
+                                               std::move(authorize), exists);
 }
 
 void AddRoles(bson::Builder& out, std::string_view field, const std::vector<Role>& roles) {

@@ -22,6 +22,8 @@ constexpr auto kWriteConcernSlice = std::chrono::milliseconds(100);
 // Parsing more statements would hold up the other connections of a network thread.
 constexpr size_t kMaxInlineStatements = 1000;
 constexpr size_t kMaxInlineQueryBytes = 16 << 10;
+// Of a reply's write errors: the last that keeps its text may itself be as long as the others.
+constexpr size_t kMaxErrorTextBytes = 3 * write::kMaxWriteErrorBytes;
 
 bson::Value ToUpdate(const bson::Element& field) {
   if (!field.value.is(bson::Type::kArray)) ToDocument(field);
@@ -99,7 +101,10 @@ void Submit(Call& call, Verb verb, std::vector<write::Statement> statements, Des
   auto done = call.Await<write::Outcome>([describe](Call& call, write::Outcome outcome) {
     if (call.request().in_transaction) call.Reauthorize();  // No sequencer has judged it.
     if (!outcome.error) call.set_position(outcome.position);
-    describe(call, TakeResults(call, std::move(outcome)), true);
+    const std::optional<Error> stopped = outcome.job_stopped_by;
+    describe(call, TakeResults(call, std::move(outcome)), !stopped);
+    // A write error alone would say that the statement has changed nothing.
+    if (stopped) AddWriteConcernError(call.reply(), {stopped->code(), stopped->what()});
   });
   write::Writer& writer = call.member().writer();
   if (request.in_transaction) {
@@ -121,13 +126,17 @@ void Submit(Call& call, Verb verb, std::vector<write::Statement> statements, Des
 
 void AddWriteErrors(bson::Builder& reply, const Results& results) {
   const auto failed = [](const write::StatementResult& result) { return result.error.has_value(); };
-  if (std::ranges::none_of(results, failed)) return;
-  const size_t full = reply.OpenArray("writeErrors").size() + write::kMaxWriteErrorBytes;
+  const size_t bare_bytes = std::ranges::count_if(results, failed) * write::kBareWriteErrorBytes;
+  if (bare_bytes == 0) return;
+  const size_t begin = reply.OpenArray("writeErrors").size();
+  const bool has_room = begin + bare_bytes + kMaxErrorTextBytes <= write::kMaxResultBytes;
+  const size_t full = begin + (has_room ? write::kMaxWriteErrorBytes : write::kBareWriteErrorBytes);
   for (int32_t i = 0; i < std::ssize(results); ++i) {
     const std::optional<Error>& error = results[i].error;
     if (!error) continue;
     reply.PushOpen().Add("index", i);
-    AddError(reply, reply.size() < full ? *error : Error(error->code(), ""));
+    const bool whole = reply.size() < full && (has_room || error->details().empty());
+    AddError(reply, whole ? *error : Error(error->code(), ""));
     reply.Close();
   }
   reply.Close();
@@ -143,7 +152,6 @@ void DescribeBatch(Call& call, const Results& results) {
 }
 
 void DescribeUpdates(Call& call, const Results& results) {
-  DescribeBatch(call, results);
   bson::Builder& reply = call.reply();
   int64_t modified = 0;
   bool upserted = false;
@@ -155,6 +163,7 @@ void DescribeUpdates(Call& call, const Results& results) {
   }
   if (upserted) reply.Close();
   AddCount(reply, "nModified", modified);
+  DescribeBatch(call, results);  // Last, since its errors take the room that is left.
 }
 
 using Parse = write::Statement (*)(bson::View);

@@ -23,6 +23,7 @@ struct Caller {
   std::string name;
   Position authorized_at = 0;  // `authorize` holds until a user changes after this.
   Precondition authorize;
+  bool (*user_exists)(const catalog::Catalog&, std::string_view uuid) = nullptr;
 };
 
 }  // namespace underway::write

@@ -12,8 +12,6 @@ namespace {
 
 constexpr size_t kBatchBytes = 256 << 10;
 constexpr size_t kBatchStatements = 512;
-// No message holds more, and no driver takes a larger reply.
-constexpr size_t kMaxUpsertedIdBytes = 48'000'000;
 constexpr int kOptimisticRounds = 3;
 // Of the edits that the commit of pieces carries itself.
 constexpr size_t kMaxCommitWeight = 4 << 20;
@@ -32,6 +30,13 @@ thread_local std::vector<std::shared_ptr<Execution>> group;
 metrics::Counter conflicts("underway_write_conflicts_total", "Evaluations that had to be redone.");
 
 size_t BytesOf(const Error& error) { return std::strlen(error.what()) + error.details().size(); }
+
+size_t BytesInReply(const StatementResult& result) {
+  const bson::Value id = result.upserted_id;
+  return result.error   ? kBareWriteErrorBytes
+         : id.missing() ? 0
+                        : kUpsertedBytes + id.bytes().size();
+}
 
 }  // namespace
 
@@ -167,6 +172,7 @@ void Execution::EndWithJob(Outcome ended) {
     return Finish(std::move(ended.error));
   }
   outcome_.results.emplace_back(std::move(ended.results[0])).error = ended.error;
+  if (ended.position != 0) outcome_.job_stopped_by = ended.error;
   if (!Finished()) cut_by_.emplace(ended.error->code(), "an earlier statement was stopped");
   Confirm();
 }
@@ -223,9 +229,6 @@ void Execution::AwaitRoom() {
 // Runs of statements that name their _id share an entry. One that needs a plan has its own.
 void Execution::Step() {
   AwaitRoom();
-  if (id_bytes_ > kMaxUpsertedIdBytes) {
-    Fail(Code::kBSONObjectTooLarge, "the _ids that the batch has upserted fill its reply");
-  }
   if (request_.retry && !digest_) digest_ = DigestOf(request_, operation_);
   auto owned =
       std::make_unique<Draft>(services_.sequencer, term_, request_.ns, request_.caller.get());
@@ -318,7 +321,7 @@ bool Execution::Fills(size_t bytes, size_t statements) const {
 void Execution::Keep(std::vector<StatementResult> results) {
   for (const StatementResult& result : results) {
     error_bytes_ += result.error ? BytesOf(*result.error) : 0;
-    id_bytes_ += result.upserted_id.value().bytes().size();
+    reply_bytes_ += BytesInReply(result);
   }
   if (outcome_.results.empty()) {
     outcome_.results = std::move(results);
@@ -329,6 +332,9 @@ void Execution::Keep(std::vector<StatementResult> results) {
 
 bool Execution::TakeRemembered(Draft& draft) {
   if (!request_.retry) return false;
+  if (outcome_.results.empty()) {
+    if (auto earlier = SentAsDroppedUser(draft, request_)) request_.retry = std::move(earlier);
+  }
   auto results = Recall(draft, request_, *digest_, outcome_.results.size());
   if (!results) return false;
   results->resize(std::min(results->size(), request_.statements.size() - outcome_.results.size()));
@@ -435,8 +441,19 @@ bool Execution::MayUsePieces() const {
          (in_large_pool_ || services_.large_pool.queued() < kMaxWaitingLargeWrites);
 }
 
+// The reply keeps room for an error for each statement that would be cut off after these.
+void Execution::CheckRoomInReply(const std::vector<StatementResult>& results) const {
+  const size_t left = request_.statements.size() - outcome_.results.size() - results.size();
+  size_t bytes = reply_bytes_ + (request_.ordered ? 1 : left) * kBareWriteErrorBytes;
+  for (const StatementResult& result : results) bytes += BytesInReply(result);
+  if (bytes > kMaxResultBytes) {
+    Fail(Code::kBSONObjectTooLarge, "the _ids that the batch has upserted fill its reply");
+  }
+}
+
 Verdict Execution::Submit(Draft& draft, std::vector<StatementResult> results, const Feed* feed,
                           bool may_use_pieces) {
+  CheckRoomInReply(results);
   for (StatementResult& result : results) {
     if (result.error && error_bytes_ > kMaxWriteErrorBytes)
       result.error.emplace(result.error->code(), "");

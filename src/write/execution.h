@@ -55,6 +55,7 @@ class Execution final : public Resumable {
   static void SubmitGroup();
   std::unique_ptr<Action> Parse(size_t number);
   bool Fills(size_t bytes, size_t statements) const;
+  void CheckRoomInReply(const std::vector<StatementResult>& results) const;
   void Keep(std::vector<StatementResult> results);
   bool TakeRemembered(Draft& draft);
   void RunPlanned(Draft& draft, Planned& planned, PieceWriter* piece_writer = nullptr);
@@ -84,7 +85,7 @@ class Execution final : public Resumable {
   bool recalled_ = false;  // An earlier attempt has run statements, and may have run any others.
   std::optional<Error> cut_by_;
   size_t error_bytes_ = 0;  // In its results.
-  size_t id_bytes_ = 0;
+  size_t reply_bytes_ = 0;  // The least that they take.
   size_t batch_limit_;  // Statements in one entry. It halves at a conflict, so hot documents pass.
   Permit permit_{services_.large_selection};
   bool needs_permit_ = false;

@@ -43,6 +43,11 @@ inline constexpr std::string_view kRunAsJob = "runAsJob";
 // Past this much, a request's write errors carry only their codes.
 inline constexpr size_t kMaxWriteErrorBytes = 1 << 20;
 
+// Of a reply's upserted _ids and write errors. No driver takes a message of over 48 MB.
+inline constexpr size_t kMaxResultBytes = 48'000'000 - (64 << 10);
+inline constexpr size_t kUpsertedBytes = 28;         // Besides the _id.
+inline constexpr size_t kBareWriteErrorBytes = 112;  // With only its code.
+
 // How long work may wait for its turn before it fails.
 inline constexpr Clock::duration kLongestWait = std::chrono::seconds(10);
 
@@ -88,6 +93,8 @@ struct Outcome {
   std::optional<Error> error;
   // What ended it early. The statements after those of `results` have not run, and never will.
   std::optional<Error> cut_by;
+  // What stopped the last of `results`, a job, after part of it may have run.
+  std::optional<Error> job_stopped_by;
   bool logged = false;
   bool overloaded = false;  // It was refused before anything ran.
 };

@@ -52,7 +52,7 @@ class Resumable : public std::enable_shared_from_this<Resumable> {
   void RunIn(Pool& pool, bool is_short = false);
 
   Services& services_;
-  const Request request_;
+  Request request_;
   Operation& operation_;
   Term term_ = services_.replica.WritableTerm();
   std::optional<Clock::time_point> waiting_since_;

@@ -12,6 +12,7 @@ constexpr uint8_t kVersion = 1;
 constexpr uint8_t kVersionWithChecksum = 2;  // From kSetVersion6 on.
 // A transaction's beginning is stored as a record, with no results, of this statement.
 constexpr size_t kBeginning = UINT32_MAX;
+constexpr size_t kSessionIdBytes = 16;  // In Retry::session. The rest names the user.
 constexpr size_t kForgetPerEntry = 256;
 // A driver may cut a batch that fills a message at another place when it retries, but not this
 // soon.
@@ -177,6 +178,32 @@ void Remember(Draft& draft, const Request& request, Digest digest, size_t first,
   if (draft.basis().set_version >= kSetVersion6)
     checksum = ChecksumOf(request, digest, first, results.size());
   Stage(draft, *request.retry, first, checksum, results);
+}
+
+// Such a record committed before the caller's user was made, so the snapshot has it.
+std::optional<Retry> SentAsDroppedUser(Draft& draft, const Request& request) {
+  const Retry& retry = *request.retry;
+  const std::string own = RecordKey(retry, 0);
+  if (!request.caller || !request.caller->user_exists || draft.GetSession(own)) return std::nullopt;
+  const store::Snapshot& snapshot = *draft.basis().snapshot;
+  const store::KeyRange range = store::KeyRange::Within(own.substr(0, kSessionIdBytes));
+  for (auto cursor = snapshot.ScanSessionRecords(range); cursor.Valid(); cursor.Next()) {
+    Retry earlier{std::string(cursor.key().substr(0, retry.session.size())), retry.txn_number};
+    if (cursor.key() != RecordKey(earlier, 0)) continue;
+    Reader in(cursor.value());
+    const Header header = GetHeader(in);
+    const std::string_view user = std::string_view(earlier.session).substr(kSessionIdBytes);
+    if (header.txn_number != retry.txn_number ||
+        request.caller->user_exists(snapshot.catalog(), user)) {
+      continue;
+    }
+    // Only the checksum shows that the caller has the rights to the results.
+    if (!request.statements.empty() && !header.checksum) {
+      Fail(Code::kUnauthorized, "this write was first sent by a user who has been dropped");
+    }
+    return earlier;
+  }
+  return std::nullopt;
 }
 
 void RememberBeginning(Draft& draft, const Retry& transaction) {

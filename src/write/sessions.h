@@ -36,6 +36,10 @@ std::optional<std::vector<StatementResult>> Recall(Draft& draft, const Request& 
 void Remember(Draft& draft, const Request& request, Digest digest, size_t first,
               std::span<const StatementResult> results);
 
+// A driver that logs in again, as a user who was dropped and made anew, resends what the old user
+// sent. This is the Retry under which that ran, if it did. The request must have a Retry.
+std::optional<Retry> SentAsDroppedUser(Draft& draft, const Request& request);
+
 // Stages the record that a transaction has begun, so that no leader begins its number again.
 // Throws UsedNumberError or kTransactionTooOld unless the number is the session's greatest yet.
 void RememberBeginning(Draft& draft, const Retry& transaction);

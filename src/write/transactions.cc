@@ -339,7 +339,8 @@ void Transactions::RunCommit(const TaskPtr& task) {
           task->session->transaction->Commit(id, task->request().caller.get(), task->operation());
     } else {
       Draft draft(services_.sequencer, task->term(), "");
-      if (!Recall(draft, id, 0)) error = NoSuchTransaction(id);
+      const Retry first_sent = SentAsDroppedUser(draft, task->request()).value_or(id);
+      if (!Recall(draft, first_sent, 0)) error = NoSuchTransaction(id);
       const Sequenced sequenced = draft.Submit();
       if (sequenced.verdict == Verdict::kAccepted) position = sequenced.position;
     }

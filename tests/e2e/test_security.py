@@ -8,7 +8,7 @@ from pathlib import Path
 
 import pymongo
 import pytest
-from bson import Int64
+from bson import Binary, Int64
 from harness import underway
 from locked_set import ROOT, key_flags, make_locked_set
 from pymongo.errors import PyMongoError
@@ -247,6 +247,25 @@ def test_cursors_and_retries_belong_to_their_user(db, log_in):
         assert bob.command("killCursors", "c", cursors=[cursor])["cursorsKilled"] == []
         bob.client.admin.command("endSessions", [hers.session_id])
         assert ann.command("getMore", cursor, collection="c", session=hers)["cursor"]["nextBatch"]
+
+
+@pytest.mark.parametrize("in_transaction", [False, True])
+def test_what_is_resent_after_its_user_was_made_again_runs_once(shared_set, db, in_transaction):
+    login = {"username": "app", "password": PASSWORD, "authSource": db.name}
+    session_id = {"id": Binary.from_uuid(uuid.uuid4())}
+    number = {"txnNumber": Int64(7)} | ({"autocommit": False} if in_transaction else {})
+    for resent in (False, True):
+        db.command("createUser", "app", pwd=PASSWORD, roles=["readWrite"])
+        with shared_set.new_client(**login) as app, app.start_session() as session:
+            session.session_id.update(session_id)
+            sent = number | {"session": session}
+            if not (in_transaction and resent):
+                start = {"startTransaction": True} if in_transaction else {}
+                assert app[db.name].command("insert", "c", documents=[{}], **sent, **start)["n"]
+            if in_transaction:
+                assert app.admin.command("commitTransaction", check=False, **sent)["ok"]
+        db.command("dropUser", "app")
+    assert db.c.count_documents({}) == 1
 
 
 def test_tls_carries_large_messages_and_admits_no_plain_client(shared_set, db):

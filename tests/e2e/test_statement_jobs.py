@@ -146,6 +146,7 @@ def test_its_count_is_added_to_those_of_its_batch(shared_set, db, ordered):
     reply = statement.result()
     assert [error["index"] for error in reply["writeErrors"]] == ([1] if ordered else [1, 2])
     assert reply["nModified"] == 1 + db.c.count_documents({"n": 1})
+    assert reply["writeConcernError"]["code"] == 11601
 
 
 def test_a_successor_finishes_the_same_statement(make_set):

@@ -4,6 +4,7 @@ import re
 import tarfile
 from pathlib import Path
 
+import bson
 from harness import wait_until
 from old_directories import FIXTURES, FLAGS
 from raw_wire import ask
@@ -11,6 +12,7 @@ from refusals import refused
 from transaction_tools import RawTransaction, insert
 
 OVERLOADED, DUPLICATE, TOO_LARGE = 262, 11000, 10334
+MAX_MESSAGE_BYTES = 48_000_000
 
 
 def peak_mib(member):
@@ -48,6 +50,7 @@ def test_a_batch_stops_once_its_upserted_ids_fill_a_reply(make_set):
     reply = ask(member, {"update": "c", "updates": updates, "let": {"long": "x" * 8000}})
     assert [error["code"] for error in reply.get("writeErrors", [])] == [TOO_LARGE]
     assert member.client.test.c.count_documents({}) == reply["n"] > 5000
+    assert len(bson.encode(reply)) < MAX_MESSAGE_BYTES
 
 
 def test_each_document_of_an_open_transaction_counts_with_its_lock(make_set):
