@@ -22,5 +22,20 @@ tombstones for entries that never were.
 **Test.** `tests/e2e/test_index_budgets.py`, and `PartialFilterTest`, which compares the pass with the filter on random cases.
 
 **Cost.** Three new limits. A write under a partial index passes over the document's top fields once more, unless conditions times bytes
-is under 16 KiB. Each `createIndexes` that starts a build adds up all definitions. A huge document still costs one pass for each index, as under indexes that are not partial. A write pays for
+is under 16 KiB. Each `createIndexes` that starts a build adds up all definitions. A write pays for
 parsing each filter that is past the budget.
+
+## Many partial indexes over one older document
+
+**How it showed.** Each index still had a pass of its own. Deleting an array of 1,200,000 numbers under 63 partial indexes paused other writes for 1.9 s with
+8 conditions in each filter, and for 5.3 s with 3, which are tried in turn.
+
+**Fix.** When a stored document of 256 KiB or more changes under four or more partial indexes, all their filters share one pass, on the leader and in apply
+(`PartialFilter::Together`). Both pauses are now 0.03 s. Each figure is one run on a loaded machine.
+
+**Test.** `test_the_partial_indexes_of_an_older_document_share_one_pass`, and `FiltersThatShareAPassAnswerAsEachDoesAlone`.
+
+**Cost.** A comparison of the size for each changed document. The shared pass reads all that any filter names, even if a first condition would have decided.
+
+**Filters that 0.4.1 accepted** were measured too: 630 different ones of 2,000 conditions. The member takes 165 MiB where 0.4.1 took 378. Inserting 200 documents under 63 that
+are past the budget took 12.5 s of processor time where 0.4.1 took 2.9, and paused other writes for 0.6 s under both.

@@ -7,6 +7,7 @@
 #include <absl/container/flat_hash_set.h>
 
 #include <algorithm>
+#include <array>
 #include <deque>
 #include <map>
 #include <vector>
@@ -90,11 +91,15 @@ struct Part {
 
 class Pass {
  public:
-  bool Matches(const Node& root, bson::View document) {
-    if (!Add(root)) return filter::Matches(root, document);
+  std::vector<bool> Matches(std::span<const Node* const> roots, bson::View document) {
+    std::vector<bool> added, answers;
+    for (const Node* root : roots) added.push_back(Add(*root));
     InDocument(document, parts_.front());
     OfferMissing(parts_.front());
-    return Decide(root);
+    for (size_t i = 0; i < roots.size(); ++i) {
+      answers.push_back(added[i] ? Decide(*roots[i]) : filter::Matches(*roots[i], document));
+    }
+    return answers;
   }
 
  private:
@@ -193,7 +198,12 @@ bool IsPartialOperator(const Node& node) {
 }
 
 bool MatchesInOnePass(const filter::Node& root, bson::View document) {
-  return Pass().Matches(root, document);
+  return Pass().Matches(std::array{&root}, document)[0];
+}
+
+std::vector<bool> MatchesInOnePass(std::span<const filter::Node* const> roots,
+                                   bson::View document) {
+  return Pass().Matches(roots, document);
 }
 
 }  // namespace underway::index

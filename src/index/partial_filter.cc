@@ -2,6 +2,7 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include <algorithm>
 #include <atomic>
 #include <mutex>
 
@@ -24,8 +25,34 @@ constexpr size_t kOnePassVisitedBytes = 4 << 20;
 constexpr size_t kAlwaysKeptBytes = 256;
 
 std::atomic<size_t> kept_bytes = 0;
+thread_local PartialFilter::Together* together = nullptr;
 
 }  // namespace
+
+void PartialFilter::Together::Add(const PartialFilter* filter) {
+  if (filter != nullptr && filter->kept_) roots_.push_back(&filter->kept_->root());
+}
+
+void PartialFilter::Together::Begin(bson::View document) {
+  if (roots_.size() < kOnePassConditions) return;
+  document_ = document.bytes();
+  begun_ = true;
+  together = this;
+}
+
+void PartialFilter::Together::End() { together = nullptr; }
+
+std::optional<bool> PartialFilter::Together::Matches(const filter::Node& root,
+                                                     bson::View document) {
+  const auto found = std::ranges::find(roots_, &root);
+  if (found == roots_.end() || document.bytes().data() != document_.data()) return std::nullopt;
+  if (answers_.empty()) {
+    Operation unlimited;
+    const Operation::Scope scope(unlimited);
+    answers_ = MatchesInOnePass(roots_, document);
+  }
+  return static_cast<bool>(answers_[found - roots_.begin()]);
+}
 
 std::shared_ptr<const PartialFilter> PartialFilter::For(bson::View spec) {
   static std::mutex mutex;
@@ -69,6 +96,10 @@ std::shared_ptr<const filter::Filter> PartialFilter::Parsed() const {
 }
 
 bool PartialFilter::Matches(bson::View document) const {
+  if (together != nullptr && kept_) {
+    if (const std::optional<bool> answer = together->Matches(kept_->root(), document))
+      return *answer;
+  }
   const std::shared_ptr<const filter::Filter> parsed = kept_ ? nullptr : Parsed();
   const filter::Filter& filter = kept_ ? *kept_ : *parsed;
   if (conditions_ >= kOnePassConditions &&

@@ -6,6 +6,7 @@
 
 #include <memory>
 #include <optional>
+#include <vector>
 
 #include "bson/value.h"
 #include "expr/field_set.h"
@@ -15,6 +16,37 @@ namespace underway::index {
 
 class PartialFilter {
  public:
+  // While one exists, its filters share one pass when this thread matches that document. It is
+  // for a stored document, which may be older than its indexes, so that no limit bounds its cost.
+  class Together {
+   public:
+    // `filter_of` gives the filter of each of `indexes`, or null.
+    Together(std::optional<bson::View> document, const auto& indexes, const auto& filter_of) {
+      if (!document || document->bytes().size() < kLeastBytes) return;
+      for (const auto& index : indexes) Add(filter_of(index));
+      Begin(*document);
+    }
+    ~Together() {
+      if (begun_) End();
+    }
+    Together(const Together&) = delete;
+    Together& operator=(const Together&) = delete;
+
+   private:
+    friend class PartialFilter;
+    static constexpr size_t kLeastBytes = 256 << 10;
+
+    void Add(const PartialFilter* filter);
+    void Begin(bson::View document);
+    static void End();
+    std::optional<bool> Matches(const filter::Node& root, bson::View document);
+
+    bool begun_ = false;
+    std::string_view document_;
+    std::vector<const filter::Node*> roots_;
+    std::vector<bool> answers_;  // Empty until one is wanted.
+  };
+
   static std::shared_ptr<const PartialFilter> For(bson::View spec);
 
   explicit PartialFilter(bson::View spec);

@@ -79,6 +79,11 @@ void Batch::DiffAll(const DocumentChange& change, bool may_leave_over) {
   if (change.existed && !blind) ReadOld(change);
   assign_key(old_, collection.layout().live);
 
+  const index::PartialFilter::Together together(
+      old_.document, targets, [](const BoundTarget& bound) {
+        const index::KeyGenerator* generator = bound.function->generator();
+        return generator != nullptr ? generator->partial() : nullptr;
+      });
   const bool moved = old_.document && new_.document && old_.key.bytes() != new_.key.bytes();
   for (const BoundTarget& bound : targets) {
     if (bound.target.kind == TargetKind::kDocuments) removed_bytes_ = 0;

@@ -102,6 +102,8 @@ Rules::Checked Rules::Check(std::optional<bson::View> old,
   size_t new_bytes = 0;
   size_t old_bytes = 0;
   size_t unchanged_bytes = 0;
+  const index::PartialFilter::Together together(
+      old, rules_, [](const Rule& rule) { return rule.generator.partial(); });
   for (const Rule& rule : rules_) {
     if (place.stays && rule.generator.KeepsKeys(*old, *document)) continue;
     if (const index::PartialFilter* partial = rule.generator.partial()) {

@@ -60,3 +60,26 @@ def test_a_document_that_is_older_than_a_partial_index_is_matched_in_one_pass(ma
 
     # Processor time, so a loaded machine changes little. Tried in turn they took 170 times as long.
     assert cost_of_deleting(500) < 1 + 10 * cost_of_deleting(3)
+
+
+def test_the_partial_indexes_of_an_older_document_share_one_pass(make_set):
+    member = make_set(1).leader()
+    shop = member.client.shop
+
+    def cost_of_deleting(count):
+        name = f"c{count}"
+        shop[name].insert_one({"_id": 1, "a": [{"b": 1}] * 100_000, "n": 2})
+        wanted = [{"$or": [*({f"a.c{j}": i} for j in range(2)), {"n": i}]} for i in range(count)]
+        indexes = [
+            {"key": {f"k{i}": 1}, "partialFilterExpression": wanted[i]} for i in range(count)
+        ]
+        shop.command("createIndexes", name, indexes=indexes)
+        before = cpu_seconds(member)
+        assert shop[name].delete_one({"_id": 1}).deleted_count == 1
+        cost = cpu_seconds(member) - before
+        validation = shop.command("validate", name)
+        assert validation["valid"] and not any(validation["keysPerIndex"].values())
+        return cost
+
+    costs = cost_of_deleting(63), cost_of_deleting(3)
+    assert costs[0] < 0.3 + 5 * costs[1]

@@ -91,6 +91,30 @@ TEST(PartialFilterTest, OnePassAnswersAsTheFilterDoes) {
   EXPECT_GT(std::min(answers[0], answers[1]), 10'000);
 }
 
+TEST(PartialFilterTest, FiltersThatShareAPassAnswerAsEachDoesAlone) {
+  for (uint64_t seed = 0; seed < 500; ++seed) {
+    Cases cases(seed);
+    std::vector<std::shared_ptr<const PartialFilter>> filters;
+    while (filters.size() < 6) {
+      try {
+        filters.push_back(PartialFilter::For(cases.Filter(2)));
+      } catch (const Error&) {
+        continue;
+      }
+    }
+    std::vector<const filter::Node*> roots;
+    roots.reserve(filters.size());
+    for (const auto& each : filters) roots.push_back(&each->Parsed()->root());
+    for (int i = 0; i < 30; ++i) {
+      const bson::Document document = cases.Document(4);
+      const std::vector<bool> answers = MatchesInOnePass(roots, document);
+      for (size_t n = 0; n < filters.size(); ++n) {
+        ASSERT_EQ(answers[n], filters[n]->Matches(document)) << seed;
+      }
+    }
+  }
+}
+
 TEST(PartialFilterTest, ThosePastTheBudgetAreNotKeptParsedAndStillMatch) {
   const std::string text(60'000, 'x');
   const auto equal_to = [&](int n) { return bson::Builder().Add("a", text).Add("n", n).Finish(); };
