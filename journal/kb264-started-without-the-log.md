@@ -12,7 +12,7 @@ durable, so a crash in the first start changes nothing. Any other member without
 up from a set that runs, and a majority of such members wait for an operator. Mounting the logs again brings every write back.
 
 The store's position alone does not show that there was a log, since a young store may never have been flushed. So a member also
-leaves an empty file, `LOGGED`, outside `log/`.
+leaves a file, `LOGGED`, outside `log/`.
 
 **Tests.** `test_members_that_start_without_their_logs_found_no_set`. `test_a_restore_founds_its_set_though_its_first_start_is_cut_short`
 guards the restore.

@@ -10,13 +10,16 @@ namespace {
 
 constexpr size_t kHashBytes = 20;  // As in MongoDB. It holds the voters, and then zeros.
 
-}  // namespace
-
-int64_t SetHash(const replica::Status& status) {
-  return status.set_id.empty() ? 0 : static_cast<int64_t>(Checksum(status.set_id, 1));
+int64_t HashOf(const std::string& set_id) {
+  return set_id.empty() ? 0 : static_cast<int64_t>(Checksum(set_id, 1));
 }
 
-SetSignature::SetSignature(const replica::Status& status) : set_hash_(SetHash(status)) {
+}  // namespace
+
+int64_t SetHash(const replica::Status& status) { return HashOf(status.set_id); }
+
+SetSignature::SetSignature(const replica::Status& status)
+    : set_hash_(SetHash(status)), former_set_hash_(HashOf(status.former_set_id)) {
   std::string hash;
   for (const replica::MemberStatus& member : status.members) {
     if (!member.voter) continue;
@@ -30,7 +33,8 @@ SetSignature::SetSignature(const replica::Status& status) : set_hash_(SetHash(st
 bool SetSignature::IsOfOtherSet(bson::View signature) const {
   // Releases before 0.5 sign with zeros.
   const int64_t set_hash = bson::Optional(signature, "keyId", bson::ToInteger).value_or(0);
-  if (set_hash == 0 || set_hash == set_hash_ || set_hash_ == 0) return false;
+  if (set_hash == 0 || set_hash == set_hash_ || set_hash == former_set_hash_ || set_hash_ == 0)
+    return false;
   Reader hash(ToBinary(Field(signature, "hash")).substr(0, kHashBytes));
   size_t theirs = 0, shared = 0;
   while (hash.rest().size() >= sizeof(uint16_t)) {

@@ -28,6 +28,7 @@ class SetSignature {
 
  private:
   int64_t set_hash_;
+  int64_t former_set_hash_;
   std::vector<uint16_t> voters_;  // Hashes of their addresses.
   bson::Document document_;
 };

@@ -51,6 +51,7 @@ struct Directory {
   // A note that the log fell short of the crash mark. Kept until this member has caught up.
   std::filesystem::path behind;
   // A note that there has been a log. It lies outside `log`, so it stays if that is not mounted.
+  // It holds the Lineage.
   std::filesystem::path logged;
 };
 

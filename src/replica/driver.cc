@@ -333,6 +333,10 @@ void Driver::Publish() {
   if (trouble.empty()) trouble = restored_store_.Note(status);
   tracker_.Update(status, state, resources_.spooled, trouble);
   if (ticks_ == 0) return;
+  if (const uint64_t set_id = status.config.set_id;
+      status.config_committed && std::exchange(saved_set_id_, set_id) != set_id) {
+    threads_.Spawn("lineage", [this, set_id] { lineage_.Save(set_id); });
+  }
   std::string roster;
   PutFixed(roster, Topic::kRoster);
   Namesakes::PutRoster(roster, status.config);

@@ -13,6 +13,7 @@
 #include "replica/copy/catch_up.h"
 #include "replica/goals.h"
 #include "replica/leader_reads.h"
+#include "replica/lineage.h"
 #include "replica/lost_writes.h"
 #include "replica/namesakes.h"
 #include "replica/recovery.h"
@@ -66,6 +67,7 @@ class Driver {
   const Options options_;
   log::Mark mark_;
   Recovery recovery_;
+  const Lineage lineage_{Directory(options_.directory), recovery_.node};
   Waits waits_;
   TaskThreads threads_;
   Handshake handshake_;
@@ -94,6 +96,7 @@ class Driver {
   bool withdrawn_ = false;   // A follower that clients should leave.
   uint64_t ticks_ = 0;
   uint64_t leaders_set_id_ = 0;
+  uint64_t saved_set_id_ = lineage_.saved_set_id();
   Namesakes namesakes_{options_};
   RestoredStore restored_store_{recovery_.node};
 

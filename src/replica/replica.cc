@@ -3,6 +3,7 @@
 #include <future>
 
 #include "base/check.h"
+#include "raft/node_state.h"
 #include "replica/driver.h"
 
 namespace underway::replica {
@@ -132,6 +133,10 @@ void Replica::SendToLeader(std::string note) {
 
 Status Replica::status() const {
   Status status = driver_->tracker_.status();
+  if (const uint64_t former = driver_->lineage_.former_set_id();
+      former != 0 && raft::EpochOf(status.term) > 0) {
+    status.former_set_id = fmt::format("{:016x}", former);
+  }
   status.applied = applied();
   status.committed = std::max(status.committed, status.applied);
   for (MemberStatus& member : status.members) {

@@ -39,7 +39,8 @@ struct MemberStatus {
 
 struct Status {
   std::string set_name;
-  std::string set_id;  // Hex. Empty until the set is founded.
+  std::string set_id;         // Hex. Empty until the set is founded.
+  std::string former_set_id;  // Of the set that this one was forced out of, if the id changed.
   MemberId self;
   State state = State::kRecovering;
   bool healthy = false;  // A secondary, or a primary whose writes commit.

@@ -1,9 +1,11 @@
 """A set still lists a dead member, whose address has gone to another set of the same name."""
 
+import shutil
 import time
 
 import pytest
 from harness import underway, wait_until
+from pymongo.errors import OperationFailure
 from refusals import refused
 from replica_tools import reconfigure
 
@@ -104,3 +106,29 @@ def test_a_forced_set_hears_the_empty_members_that_it_names_after_a_reboot(make_
     for member in newcomers:
         underway("member", "add", member.address, "--uri", members.uri)
         assert wait_until(member.client.shop.c.find_one) == {"_id": "kept"}
+
+
+def test_a_survivor_that_is_forced_without_its_log_keeps_its_drivers(make_set):
+    members = make_set(3)
+    survivor = members.members[0]
+    drivers = [members.new_client(w=3) for _ in range(2)]
+    for number, driver in enumerate(drivers):
+        driver.shop.c.insert_one({"_id": number})
+    survivor.stop()
+    members.kill_all()
+    shutil.rmtree(survivor.dir / "log")
+    time.sleep(1)  # Foundings are told apart by the second.
+    survivor.start()
+    wait_until(lambda: reconfigure(survivor, [survivor], force=True), "the force")
+
+    def count(driver):
+        try:
+            return driver.shop.c.count_documents({})
+        except OperationFailure as error:
+            assert error.code != OTHER_SET, error
+            raise
+
+    assert wait_until(lambda: count(drivers[0])) == 2
+    survivor.stop()
+    survivor.start()
+    assert wait_until(lambda: count(drivers[1])) == 2
