@@ -15,6 +15,6 @@ A first version also ignored the terms of a forced set. KB301 showed that empty 
 
 **Test.** `test_a_restored_member_keeps_its_data_from_a_set_that_was_founded_without_it`.
 
-**Cost.** A backup cannot seed a new member of a running set: that member must be emptied. If members are restored from different
+**Cost.** A member that was restored from its own set's backup stayed out too, until KB306. If members are restored from different
 backups, the one with the highest position founds the set, and the others wait to be emptied. A member that is restored beside a set that
 was founded on a backup of the same position still joins it, as an old disk would.

@@ -18,6 +18,7 @@
 #include "member/member.h"
 #include "replica/directory.h"
 #include "replica/log_tail.h"
+#include "replica/restored_store.h"
 #include "store/check.h"
 
 namespace underway::cli {
@@ -118,6 +119,7 @@ struct Backup : SetOptions {
       from = members[i];
       const bool last = i + 1 == members.size();
       try {
+        origin = OriginOf(client);  // First: a force may follow, and lose what is in the backup.
         const bson::Document opened = key.Run(client, from, Command("openCheckpoint", 1).Finish());
         const std::string_view flaw = chosen ? "" : FlawOf(opened, pin, last);
         if (flaw.empty()) return Save(client, opened, chosen);
@@ -149,6 +151,9 @@ struct Backup : SetOptions {
       file = Measure(directory / "store", file.name);
     }
     store::CheckCheckpoint(directory / "store");
+    if (!unconfirmed && !origin.empty()) {
+      log::Disk::Real().Replace(directory / replica::kOriginName, origin);
+    }
     log::Disk::Real().Replace(directory / "manifest",
                               bson::EncodeRecord(contents, has_tail ? kVersion : 1).bytes());
     log::Disk::Real().SyncDirectory(fs::absolute(directory) / "..");
@@ -178,6 +183,14 @@ struct Backup : SetOptions {
 
   bson::Document Ask(Client& client, bson::Builder command) const {
     return client.RunOn(from, "admin", command.Finish());
+  }
+
+  // Empty if the member does not say.
+  std::string OriginOf(Client& client) const {
+    const bson::Document status = Ask(client, Command("replSetGetStatus", 1));
+    const std::string_view id = bson::Optional(status, "setId", bson::ToString).value_or("");
+    const Term term(static_cast<uint64_t>(ToInteger(Field(status, "term"))));
+    return id.empty() ? "" : replica::Origin(id, term);
   }
 
   // A mistyped address must not save another set's data as this one's.
@@ -276,6 +289,7 @@ struct Backup : SetOptions {
 
   fs::path directory;
   std::string from;
+  std::string origin;
   KeyOption key;
   uint64_t total_bytes = 0;
   uint64_t done_bytes = 0;

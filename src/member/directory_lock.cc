@@ -108,7 +108,8 @@ void DirectoryLock::Stamp(const std::string& set_name, const MemberId& self) con
   const bool ours_alone = std::ranges::all_of(fs::directory_iterator(directory_), [](auto& entry) {
     const fs::path name = entry.path().filename();
     return name == kStampName || name == "lost+found" || name == kJobProgressName ||
-           name == replica::kLoggedName || std::ranges::count(kOwnNames, name) != 0;
+           name == replica::kLoggedName || name == replica::kOriginName ||
+           std::ranges::count(kOwnNames, name) != 0;
   });
   std::error_code not_the_owner;
   if (ours_alone) fs::permissions(directory_, fs::perms::owner_all, not_the_owner);

@@ -30,6 +30,7 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr size_t kNameLimitBytes = 255;
+constexpr size_t kOriginLimitBytes = 1 << 10;
 
 void CheckName(std::string_view what, std::string_view name) {
   if (name.empty() || name.size() > kNameLimitBytes ||
@@ -236,6 +237,10 @@ void Restore(const fs::path& backup, const fs::path& directory) {
     replica::SwitchStore(paths, machine);
     replica::ApplyLogTail(tail, machine);
     replica::MakeDirectory(paths.install);  // It tells the first start that this is a new set.
+  }
+  if (const fs::path origin = backup.parent_path() / replica::kOriginName; fs::exists(origin)) {
+    log::Disk::Real().Replace(paths.root / replica::kOriginName,
+                              ReadSmallFile(origin, kOriginLimitBytes));
   }
   // Until this stamp, a member refuses the directory, so half a restore is never served.
   directory_lock.Stamp("", "");

@@ -14,6 +14,8 @@ namespace underway::replica {
 // A folder in `damaged` that is a backup, except that a file of this name stands for its manifest.
 inline constexpr std::string_view kLeftOutName = "left-out";
 inline constexpr std::string_view kLoggedName = "LOGGED";
+// In a backup, and in the directory that it is restored into: the Origin of its data, if known.
+inline constexpr std::string_view kOriginName = "ORIGIN";
 
 struct Directory {
   explicit Directory(const std::filesystem::path& directory);

@@ -98,7 +98,7 @@ class Driver {
   uint64_t leaders_set_id_ = 0;
   uint64_t saved_set_id_ = lineage_.saved_set_id();
   Namesakes namesakes_{options_};
-  RestoredStore restored_store_{recovery_.node};
+  RestoredStore restored_store_{resources_.directory, recovery_.node};
 
   // Under the node's lock.
   Position applied_ = 0;

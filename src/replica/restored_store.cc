@@ -2,6 +2,11 @@
 
 #include <fmt/format.h>
 
+#include <fstream>
+
+#include "base/logging.h"
+#include "raft/node_state.h"
+
 namespace underway::replica {
 namespace {
 
@@ -9,15 +14,29 @@ constexpr std::chrono::seconds kNoteTime{3};
 
 }  // namespace
 
+std::string Origin(std::string_view set_id, Term term) {
+  return fmt::format("set {} epoch {}", set_id, raft::EpochOf(term));
+}
+
 // Any other store without entries has a log that knows of a commit. See recovery.h.
-RestoredStore::RestoredStore(const raft::Recovered& recovered)
+RestoredStore::RestoredStore(const Directory& directory, const raft::Recovered& recovered)
     : restored_(recovered.applied > 0 && recovered.log.last().term == 0 &&
-                !recovered.state.knows_commit) {}
+                !recovered.state.knows_commit) {
+  if (restored_) std::getline(std::ifstream(directory.root / kOriginName), origin_);
+}
 
 bool RestoredStore::Admits(const raft::Node& node, const MemberId& from,
                            const raft::Message& message) {
   if (!restored_ || node.log().last().term != 0 ||
       !std::holds_alternative<raft::SnapshotOrder>(message.body)) {
+    return true;
+  }
+  if (origin_ == Origin(fmt::format("{:016x}", message.sender.set_id), message.sender.term)) {
+    LogWarning(
+        "this member was restored from a backup of the set that {} still leads, so it catches up "
+        "with that set. To go back to a backup, stop every member before you restore",
+        from);
+    restored_ = false;
     return true;
   }
   refused_ = from;
@@ -28,9 +47,9 @@ bool RestoredStore::Admits(const raft::Node& node, const MemberId& from,
 std::string RestoredStore::Note(const raft::Status& status) const {
   if (status.last.term != 0 || Clock::now() >= note_until_) return "";
   return fmt::format(
-      "this member was restored from a backup, but {} is in a set that was founded without that "
-      "data. To serve the backup, stop all the others, empty their directories and start them. To "
-      "join their set instead, empty this member's directory",
+      "this member was restored from a backup, and stays out of the set of {}, which may lack that "
+      "data. If that set is the one to keep, empty this member's directory. Only if all that it "
+      "holds may be deleted, stop the others, empty their directories and start them",
       refused_);
 }
 

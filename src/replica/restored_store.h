@@ -1,19 +1,24 @@
-// Keeps a member that was restored from a backup out of a set that was founded on other data, whose
-// leader would have it replace its store with a copy. This belongs to the consensus thread.
+// Keeps a member that was restored from a backup out of a set that may lack its data, whose leader
+// would have it replace its store with a copy. This belongs to the consensus thread.
 //
 // A set that is founded on a backup begins its log at the backup's position. So a member that was
 // restored from it takes that set's entries as they come, and needs no copy before it has one.
 #pragma once
 
 #include <string>
+#include <string_view>
 
 #include "raft/node.h"
+#include "replica/directory.h"
 
 namespace underway::replica {
 
+// The text that names a set between two forces, in which it loses no write. `set_id` is in hex.
+std::string Origin(std::string_view set_id, Term term);
+
 class RestoredStore {
  public:
-  explicit RestoredStore(const raft::Recovered& recovered);
+  RestoredStore(const Directory& directory, const raft::Recovered& recovered);
 
   // Whether `node` may see the message.
   bool Admits(const raft::Node& node, const MemberId& from, const raft::Message& message);
@@ -21,7 +26,8 @@ class RestoredStore {
   std::string Note(const raft::Status& status) const;
 
  private:
-  const bool restored_;
+  bool restored_;
+  std::string origin_;  // Of the backup. Empty if unknown.
   MemberId refused_;
   Deadline note_until_;
 };

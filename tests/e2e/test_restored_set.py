@@ -79,6 +79,33 @@ def test_a_restored_member_keeps_its_data_from_a_set_that_was_founded_without_it
         assert wait_until(lambda m=member: m.client.shop.invoices.count_documents({})) == 30
 
 
+@pytest.mark.parametrize("forced", [False, True])
+def test_a_member_that_is_restored_from_its_own_sets_backup_catches_up(make_set, tmp_path, forced):
+    """Unless a force may have lost what the backup holds."""
+    members = make_set(3)
+    members.client.shop.invoices.insert_one({"_id": "early"})
+    underway("backup", tmp_path / "backup", "--uri", members.uri)
+    members.client.shop.invoices.insert_one({"_id": "late"})
+    if forced:
+        force_all(members)
+    restored = members.followers()[0]
+    restored.kill()
+    restored.wipe()
+    underway("restore", tmp_path / "backup", "--dir", restored.dir)
+    restored.start()
+
+    def verdict():
+        stays_out = "from a backup" in status(restored).get("note", "")
+        return "stays out" if stays_out else restored.role() and "joins"
+
+    assert wait_until(verdict) == ("stays out" if forced else "joins")
+    if not forced:
+        assert wait_until(lambda: restored.client.shop.invoices.distinct("_id")) == [
+            "early",
+            "late",
+        ]
+
+
 def test_a_set_that_was_once_forced_can_be_restored_one_member_at_a_time(make_set, tmp_path):
     members = make_set(3)
     members.client.shop.invoices.insert_one({"_id": "kept"})
