@@ -176,13 +176,26 @@ struct Force : SetOptions {
       if (view.Reaches(survivor)) continue;
       Fail(Code::kNodeNotFound, "{} is not a member that answers ({})", survivor, view.Describe());
     }
-    Configuration config = ReadConfiguration(client, survivors[0]);
+    auto [sponsor, config] = FirstToAnswer(client);
     config.hosts = survivors;
     bson::Builder command = ReconfigCommand(config);
-    key.Run(client, survivors[0], command.Add("force", true).Finish());
+    key.Run(client, sponsor, command.Add("force", true).Finish());
     client.Leader();
     return PrintDone(MembersText(survivors) +
                      " Any acknowledged write that only the other members held is lost.");
+  }
+
+  // A survivor with an empty or an old disk may not know the login.
+  std::pair<std::string, Configuration> FirstToAnswer(Client& client) const {
+    for (size_t i = 0;; ++i) {
+      try {
+        return {survivors[i], ReadConfiguration(client, survivors[i])};
+      } catch (const Error& error) {
+        const bool refused = error.code() == Code::kNotPrimaryOrSecondary ||
+                             error.code() == Code::kAuthenticationFailed;
+        if (!refused || i + 1 == survivors.size()) throw;
+      }
+    }
   }
 
   Hosts survivors;

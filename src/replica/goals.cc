@@ -102,7 +102,7 @@ class ReachMembership {
     }
     const auto change = NextChange(status, wanted_);
     if (change && !replaced && status.config_committed && KnowsWhoWorks(node, status, *change)) {
-      Try(node, *change);
+      Try(node, status, *change);
     }
     if (joining != nullptr && !joining->profile.seeds.empty() && !joining->held_back.empty()) {
       throw Error(Code::kNewReplicaSetConfigurationIncompatible, joining->held_back);
@@ -183,13 +183,18 @@ class ReachMembership {
     return std::ranges::all_of(status.members, known) || waited > kRollCallTicks;
   }
 
-  void Try(raft::Node& node, const raft::MembershipChange& change) {
+  void Try(raft::Node& node, const raft::Status& status, const raft::MembershipChange& change) {
     try {
       node.ChangeMembership(change);
       changed_ = true;
       roll_call_ = 0;
       deadline_ = Clock::now() + kMembershipPatience;
     } catch (const Error& error) {
+      // The others may seem down because this leader is cut off. It then steps down soon.
+      if (error.code() == Code::kNodeNotFound && status.commit < roll_call_ &&
+          status.now - roll_call_at_ <= uint64_t{2} * raft::Limits().quorum_ticks) {
+        return;
+      }
       if (error.code() != Code::kConfigurationInProgress || Clock::now() > deadline_) throw;
     }
   }

@@ -2,7 +2,7 @@
 
 import pytest
 from harness import underway, wait_until
-from locked_set import key_flags
+from locked_set import key_flags, make_locked_set, root_uri
 from pymongo.errors import PyMongoError
 
 
@@ -100,3 +100,18 @@ def test_an_administrator_dropped_while_a_member_was_down_cannot_take_it_over(ma
         )
     assert survivor.role() is None
     assert run("ops", *force, "--key-file", tmp_path / "key").returncode == 0
+
+
+def test_a_force_may_name_an_empty_member_first(make_set, tmp_path):
+    members = make_locked_set(make_set, tmp_path, 3)
+    members.new_client(w=3).shop.c.insert_one({"_id": "kept"})
+    members.members[2].stop()  # So that its store has the user.
+    members.kill_all()
+    for member in members.members:
+        if member.index < 2:
+            member.wipe()
+        member.start()
+    named = [member.address for member in members.members]
+    flags = ["--accept-data-loss", "--key-file", tmp_path / "key", "--uri", root_uri(members)]
+    underway("member", "force", *named, *flags)
+    assert wait_until(members.client.shop.c.find_one) == {"_id": "kept"}

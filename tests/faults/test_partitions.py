@@ -130,3 +130,14 @@ def test_a_follower_that_missed_a_change_of_password_fails_no_command(make_set, 
         assert f"{follower.address} refuses the login" in run("new", "status").stdout
         wrong = run("wrong", "jobs", "list")
         assert wrong.returncode == 1 and "Authentication failed" in wrong.stderr
+
+
+def test_a_removal_follows_the_failover_of_a_leader_that_is_cut_off(make_set):
+    members = make_set(5, start=False)
+    members.network = Network(members, seed=1)
+    with contextlib.closing(members.network):
+        members.start().new_client(w=5).shop.c.insert_one({})
+        leaver = members.followers()[0]
+        isolate(members, members.leader())
+        underway("member", "remove", leaver.address, "--uri", members.uri)
+        wait_until(lambda: leaver.address not in members.leader().hello()["hosts"], "the removal")
