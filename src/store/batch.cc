@@ -28,6 +28,13 @@ bool Skips(const Target& target, std::string_view live_key) {
   return target.skip_from && live_key >= *target.skip_from;
 }
 
+// Any other index may record that a document is unindexable, which a leftover would not hide.
+bool IsReady(const CollectionView& collection, const BoundTarget& bound) {
+  return std::ranges::any_of(collection.ReadyIndexes(), [&](const auto& ready) {
+    return ready.prefix == bound.target.prefix;
+  });
+}
+
 // With some to spare, or the next small record would have the large value copied again.
 void MakeRoom(rocksdb::WriteBatch& batch, size_t bytes) {
   const size_t needed = batch.GetDataSize() + bytes + kLargeValueBytes / 4;
@@ -93,12 +100,19 @@ void Batch::DiffAll(const DocumentChange& change, bool may_leave_over) {
       assign_key(old_, *collection.layout().next);
       assign_key(new_, *collection.layout().next);
     }
-    Diff(bound, moved);
+    if (removed_bytes_ > kMaxEntryBytes && IsReady(collection, bound)) {
+      // A delete that is past its limit does not even list the entries.
+      left_over_.push_back({bound.target.prefix, std::string(old_.key.bytes())});
+    } else {
+      Diff(bound, moved);
+    }
   }
 }
 
 bool Batch::LeavesOver(const BoundTarget& bound) {
-  if (new_.document || !may_leave_over_ || old_.entries.size() <= 1) return false;
+  if (new_.document || !may_leave_over_ || bound.target.kind != TargetKind::kIndex) return false;
+  removed_bytes_ += old_.entries.repeats() * kRepeatBytes;
+  if (old_.entries.size() <= 1) return false;
   removed_bytes_ += old_.entries.bytes();
   if (removed_bytes_ <= kMaxEntryBytes) return false;
   left_over_.push_back({bound.target.prefix, std::string(old_.key.bytes())});

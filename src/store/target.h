@@ -35,6 +35,8 @@ struct Entry {
 
 // About the memory that applying an entry takes besides its key.
 inline constexpr size_t kEntryOverheadBytes = 48;
+// Making an index key that turns out equal to another takes about as long as writing this much.
+inline constexpr size_t kRepeatBytes = 8;
 // What the index entries of one document may take in all, in one copy. The leader refuses to write
 // a document past this, and apply removes the entries of a stored one gradually (leftovers.h).
 inline constexpr size_t kMaxEntryBytes = size_t{64} << 20;
@@ -72,6 +74,9 @@ class Entries {
 
   // See index::Keys. Of an index's entries only.
   bool fits_only_as_distinct() const { return keys_.fits_only_as_distinct(); }
+  size_t repeats() const {
+    return size_ > 0 && keys_.combinations() > size_ ? keys_.combinations() - size_ : 0;
+  }
 
   void Clear() { size_ = multikey_ = 0; }
 

@@ -11,9 +11,6 @@ namespace underway::write {
 namespace {
 
 constexpr size_t kMaxKeyFieldsBytes = 1024;
-// Making an index key that turns out equal to another takes about as long as writing this much.
-constexpr size_t kRepeatBytes = 8;
-
 bool Contains(const index::Keys& keys, std::string_view key) {
   return std::ranges::binary_search(std::views::iota(size_t{0}, keys.size()), key, {},
                                     [&](size_t i) { return keys[i]; });
@@ -21,7 +18,7 @@ bool Contains(const index::Keys& keys, std::string_view key) {
 
 size_t Cost(const index::Keys& keys, size_t doc_key_bytes) {
   return keys.bytes() + keys.size() * (doc_key_bytes + store::kEntryOverheadBytes) +
-         (std::max(keys.combinations(), keys.size()) - keys.size()) * kRepeatBytes;
+         (std::max(keys.combinations(), keys.size()) - keys.size()) * store::kRepeatBytes;
 }
 
 [[noreturn]] void FailTooCostly(bool stored) {

@@ -129,5 +129,28 @@ TEST_P(LeftoversTest, AreAlsoLeftByADeleteInPieces) {
 INSTANTIATE_TEST_SUITE_P(Formats, LeftoversTest,
                          testing::Values(catalog::Format{}, catalog::Format{2, "firm"}));
 
+// An array of equal values has one entry in each index, but each takes a pass to find it.
+TEST(RepeatsTest, ADeleteLeavesOverTheIndexesThatWouldTakeItTooLong) {
+  const test::TempDir dir;
+  test::AppliedStore db(dir.path());
+  db.Change(catalog::CreateCollection{kNs, {}});
+  for (int i = 0; i < 9; ++i) {
+    db.CommitIndex(kNs,
+                   test::Spec(fmt::format("k{}", i), fmt::format(R"({{"k{}": 1, "a": 1}})", i)));
+  }
+  bson::Builder document;
+  document.Add("_id", 1).OpenArray("a");
+  for (int i = 0; i < 1'100'000; ++i) document.Push(true);
+  db.Put(kNs, {document.Close().Finish(), Tagged("small", 3)});
+  const uint64_t changes = store::LeftoversChanges(*db.Current());
+  db.Delete(kNs, "1");
+  EXPECT_GT(store::LeftoversChanges(*db.Current()), changes);
+  EXPECT_THAT(db.Errors(kNs), IsEmpty());
+  while (!store::LeftoversOf(*db.Current()).empty()) {
+    std::this_thread::sleep_for(std::chrono::milliseconds(10));
+  }
+  EXPECT_THAT(db.Errors(kNs), IsEmpty());
+}
+
 }  // namespace
 }  // namespace underway::apply
