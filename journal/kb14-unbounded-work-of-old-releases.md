@@ -11,8 +11,9 @@ release, while a follower still has the first release's.
 within what the manual states. Nothing was changed for it.
 
 **An oversized insert in a 0.3.1 log** is still applied whole. A document with 60 MB of entries in each of 4 indexes took 870 MiB to replay,
-and with 8 indexes 1,324 MiB. Release 0.3.1 itself took 1,011 and 1,481 MiB to write them. No fix was built. Writing the batch in parts
-would not bound it, since memtables are flushed only between steps. Dropping those indexes on that member and building them again, as for
+and with 8 indexes 1,324 MiB. Release 0.3.1 itself took 1,011 and 1,481 MiB to write them. Writing the batch in parts of 16 MiB was tried:
+the four indexes of the test below took 378 MiB instead of 590. It was not kept, since it bounds nothing. The memtables still hold every entry, and are flushed only between
+steps, because the disk must never hold part of one. Dropping those indexes on that member and building them again, as for
 a stale index, looks possible, but a unique index would be missing on every member at once.
 
 **Test.** `tests/e2e/test_write_memory.py`: `test_a_long_cluster_value_is_bounded_in_a_copy_of_the_first_release`. The open case is an expected
