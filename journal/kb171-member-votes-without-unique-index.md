@@ -17,6 +17,8 @@ would only have held inserts into one collection.
 **Checked and sound.** `StoreMachine::Has` asks `Index::RefusesDuplicates`, which covers indexes that are enforced or prepared and not committed.
 
 **What remains.** A voter that is restored from a disk older than the index builds it again while it votes, like any member that was late with it.
+If another follower is late too, one crash holds inserts into that collection until the build ends: 34 s in an independent, model-run check.
+`tests/known/test_old_disk.py` shows it.
 
 **Tests.** `test_a_set_that_grows_keeps_a_unique_index_on_a_majority` and `test_inserts_go_on_when_the_leader_dies_after_a_follower_was_wiped`
 failed without the fix. `Membership.AJoinerGetsItsVoteOnceItHasTheUniqueIndexes` covers the promotion, and the simulator has both paths.

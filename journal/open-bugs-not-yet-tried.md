@@ -6,7 +6,7 @@ The README's known issues describe each. A bug gets a file of its own with its f
 |---|---|---|
 | KB6, KB7 | The project's own runs | In a bulk load a leader takes its full memtables for a stuck disk. It now logs why it yields. A member killed with 80 tables in level 0 must compact them first |
 | KB12 | The project's own runs | A copy takes the log uncompressed over a link on which replication is compressed, and yields to its source's requests |
-| KB15, KB18, KB19, KB21, KB23 | The project's own runs | Not reproduced since |
+| KB18, KB19, KB21 | The project's own runs | Not reproduced since |
 | KB20 | The project's own runs | Five separate figures. `job/progress.cc` has no term for the comparison |
 | KB22, KB24 | The project's own reading and differential tests | See `rocksdb-version.md` and `differential-testing.md` |
 | KB125 | An independent, model-run check of the operator's tools | Installing a copy renames and links files across `log/`, `store/` and their parent |
