@@ -106,7 +106,10 @@ void Retention::MeasureSpace(const raft::Status& status) {
   const bool is_short = lacks(0);
   tracker_.ReportShortOfSpace(is_short);
   tight_ = lacks(kTightBytes);
-  if (is_short) InBackground("free-deleted", freeing_, [this] { FreeDeleted(); });
+  if (!is_short) return;
+  // A compaction frees nothing that a checkpoint still links, so it would only use up the room.
+  checkpoints_.LimitBackups(resources_.options.free_bytes(resources_.directory.shelf) / 2);
+  InBackground("free-deleted", freeing_, [this] { FreeDeleted(); });
 }
 
 uint64_t Retention::KeptBytes() const {

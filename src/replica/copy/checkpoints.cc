@@ -1,5 +1,7 @@
 #include "replica/copy/checkpoints.h"
 
+#include <sys/stat.h>
+
 #include <algorithm>
 
 #include "base/error.h"
@@ -220,6 +222,32 @@ void Checkpoints::SetAside(Term term) {
   disk.SyncDirectory(backup / "store");
   disk.Replace(backup / kLeftOutName, "");
   resources_.directory.SetAside(backup, term);
+}
+
+void Checkpoints::LimitBackups(uint64_t bytes) {
+  std::vector<Manifest> backups;
+  {
+    const std::lock_guard lock(mutex_);
+    for (const auto& [id, held] : held_) {
+      if (held.receiver.empty()) backups.push_back(held.manifest);
+    }
+  }
+  std::map<ino_t, nlink_t> links;
+  uint64_t kept = 0;
+  for (const Manifest& backup : backups) {
+    for (const Manifest::File& file : backup.files) {
+      struct stat found{};
+      if (!file.name.starts_with(kLogTailName) &&
+          stat((PathOf(backup.id) / file.name).c_str(), &found) == 0 &&
+          ++links[found.st_ino] == found.st_nlink) {
+        kept += file.bytes;
+      }
+    }
+  }
+  if (kept <= bytes) return;
+  LogWarning("the disk is nearly full, so a backup is given up: it keeps {} MiB of old files",
+             kept >> 20);
+  for (const Manifest& backup : backups) Close(backup.id);
 }
 
 Position Checkpoints::Tidy() {

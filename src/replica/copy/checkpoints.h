@@ -47,6 +47,8 @@ class Checkpoints {
   // Saves the store and the end of the log, whose last entry is of `term`. See kLeftOutName.
   void SetAside(Term term);
 
+  // Closes the backups' checkpoints if they alone keep more than `bytes` of the store's old files.
+  void LimitBackups(uint64_t bytes);
   // Closes idle checkpoints. Returns the position after which the others still need the log.
   Position Tidy();
 

@@ -1,0 +1,19 @@
+# KB309: deletes during a backup filled its source's nearly full disk
+
+**Found by** an independent, model-run check of the operator's tools.
+
+**How it showed.** Inserts were refused with 290 MiB free. The operator began a slow backup, and deleted a third of the documents. The
+source fell to 12 MiB free, and then exited at a flush.
+
+**Cause.** The compactions that free deleted data wrote new tables, while the checkpoint's hard links kept the old ones.
+
+**Fix.** A member that is short of space measures the files that only backups keep. Once those exceed half of the free room, it closes
+their checkpoints, and the command goes on with another member (KB311). Not sweeping during a backup was rejected: ordinary compactions
+would use up the room in the same way, once the other members take inserts again.
+
+**What remains.** A member's copy is never given up like this, since it might then never end. It frees each file once that is fetched.
+A backup's pin also delays the freeing on every member by up to a minute.
+
+**Test.** `test_a_backup_is_given_up_once_it_keeps_deleted_data_on_a_full_disk`.
+
+**Cost.** A backup of a nearly full set can fail while data is deleted, or while the store compacts much of it.
