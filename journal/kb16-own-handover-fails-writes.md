@@ -26,9 +26,21 @@ empty its pool, and choose a member again for each waiting write.
 
 **Cost.** Such a client opens its connections to that member again, and a `getMore` that was waiting for one of them fails.
 
+## A leader that was paused
+
+**How it showed.** In 6 of 12 pauses of 3 s, 1 to 9 of the waiting writes still failed.
+
+**Cause.** The guess, that late replies of success free the connections, was wrong: those six runs had none. The failed writes went out with no transaction number
+after all ten connections had been closed, so the driver had opened new ones for them.
+
+**Fix.** For 2 s after it has lost the lead with no notice, a member refuses such a write with the labels of overload. Nothing has run, and PyMongo then sends any write
+again. None failed in 12 pauses, in which 38 were refused so. Closing the connection at its handshake was rejected: reads would have failed too.
+
+**Test.** `test_one_that_has_lost_its_number_is_resent_after_the_leader_was_paused`.
+
+**Cost.** None.
+
 ## What remains
 
-With the leader paused, 5 of the 20 writes still failed in one run. The likely cause is that it answers the writes that had committed before it knows
-that it is deposed, which frees their connections.
-
 The Node.js driver skips a write's retry when its monitor sees the leader die first, against MongoDB too. A dead server cannot change that. It was not run again.
+A PyMongo that does not know the labels of overload, or a write with no number that arrives before the woken leader knows that it is deposed, can still get an error.

@@ -121,10 +121,22 @@ void AdmitRead(Call& call) {
   ReadAsLeader(call, request.after_cluster_time);
 }
 
+// PyMongo gives no txnNumber to a write that was waiting for a connection when it heard of a new
+// leader. It sends such a write again only if it is told that nothing has run.
+[[noreturn]] void RefuseAsFollower(Call& call) {
+  const Request& request = call.request();
+  if (call.client().driver.pymongo == Driver::PyMongo::kPooled && !request.txn_number &&
+      !request.session.empty() && request.command->kind == Kind::kWrite) {
+    call.service().topology().Refresh();
+    if (call.service().topology().JustDeposed()) call.AskToResend();
+  }
+  throw NotPrimaryError();
+}
+
 // The leader evaluates a write after all earlier ones, or at its transaction's snapshot, so it need
 // not wait for a cluster time.
 void AdmitWrite(Call& call) {
-  if (call.member().replica().WritableTerm() == 0) throw NotPrimaryError();
+  if (call.member().replica().WritableTerm() == 0) RefuseAsFollower(call);
   if (call.client().driver.sessionless && call.request().command->kind == Kind::kWrite) {
     return call.HangUp();  // It may be a retry that has lost its txnNumber.
   }

@@ -3,6 +3,8 @@
 from concurrent.futures import ThreadPoolExecutor
 
 from harness import wait_until
+from raw_wire import Raw
+from transaction_tools import RawTransaction
 
 WRITERS, CONNECTIONS = 12, 3
 
@@ -23,3 +25,22 @@ def test_they_are_retried_when_a_leader_steps_down_for_lack_of_a_majority(make_s
         for write in writes:
             write.result()
     assert notes.count_documents({}) == 1 + WRITERS
+
+
+def test_one_that_has_lost_its_number_is_resent_after_the_leader_was_paused(make_set):
+    members = make_set(3)
+    write = {"insert": "notes", "documents": [{}], "lsid": RawTransaction().fields["lsid"]}
+    hello = {"hello": 1, "client": {"driver": {"name": "PyMongo"}}, "compression": []}
+
+    def is_told_to_resend():
+        """Only just after the loss of the lead, which a starved machine may miss."""
+        leader, followers = members.leader(), members.followers()
+        with Raw(leader) as pooled:
+            pooled.command(hello, "admin")
+            leader.pause()
+            wait_until(lambda: any(each.role() == "leader" for each in followers), "a successor")
+            leader.resume()
+            reply = wait_until(lambda: (got := pooled.command(write)).get("code") == 10107 and got)
+        return {"SystemOverloadedError", "RetryableError"} <= set(reply["errorLabels"])
+
+    wait_until(is_told_to_resend)
