@@ -16,3 +16,6 @@ come free and not for another's queue.
 `tests/e2e/test_transaction_life.py`: `test_its_long_writes_are_refused_for_overload`.
 
 **Cost.** A lock and a few allocations for each request that leaves its network thread. Requests that are running are not preempted.
+
+The wait was then gone, but beside the same flood 9 of 75 writes of the quiet client were refused, after the driver's retries. That was the fault of
+[KB21](kb21-a-stall-refuses-the-quiet-client.md). With its fix none of 75 was, and the longest took 0.45 s, against 0.03 s alone.

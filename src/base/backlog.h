@@ -36,6 +36,7 @@ class Backlog {
   std::atomic<Deadline> review_at_ = kNoDeadline;  // None while the queue is short.
   std::mutex mutex_;
   FairShares shares_;
+  size_t full_at_ = SIZE_MAX;  // The least full length since it last drained. The reserve is above.
   uint64_t drained_before_ = 0;  // At the last review.
 };
 

@@ -3,7 +3,8 @@
 //
 // Invariant: a client is admitted without room only while it has had under three quarters of an
 // equal share of the recent admissions. So those cannot sustain themselves, and the queue stays
-// near its limit.
+// near its limit. A queue that stalls admits nobody, so it keeps a reserve for those who ask
+// little.
 #pragma once
 
 #include <array>
@@ -19,7 +20,7 @@ using ClientId = uint64_t;
 class FairShares {
  public:
   // Ask at each arrival while the queue is nearly full.
-  bool Admits(ClientId client, bool has_room, Clock::time_point now);
+  bool Admits(ClientId client, bool has_room, Clock::time_point now, bool has_reserve = false);
 
  private:
   // Both halve at each period.
@@ -32,6 +33,7 @@ class FairShares {
 
   std::array<Account, 251> accounts_;  // Clients that hash alike share one.
   uint64_t active_ = 0;                // Accounts that have asked lately.
+  uint64_t asked_ = 0;
   uint64_t admitted_ = 0;
   Clock::time_point aged_;
 };

@@ -57,6 +57,20 @@ TEST(Backlog, AFloodLeavesAnotherClientItsShare) {
   }
 }
 
+TEST(Backlog, AStallKeepsAReserveForAClientThatAsksLittle) {
+  Queue queue;
+  queue.Run(20s, 400, 40);
+  queue.Run(3s, 400, 0);
+  const size_t before = queue.length;
+  for (int asked = 0; asked < 1000; ++asked) {
+    queue.Run(10ms, 400, 0);
+    const bool admitted = queue.backlog.Admits(1, queue.length, queue.drained, queue.now);
+    ASSERT_TRUE(admitted || asked >= 50) << asked;
+    queue.length += admitted ? 1 : 0;
+  }
+  EXPECT_LE(queue.length, before + 100);
+}
+
 TEST(Backlog, HoldsTheDelayAndLosesNoCapacityUnderAFlood) {
   Queue queue;
   queue.Run(5s, 30, 10);
