@@ -27,6 +27,8 @@ constexpr int64_t kDocumentsBeforeSplit = 4096;
 // Past this much of results, a piece waits for the scan's own thread.
 constexpr size_t kReadAheadBytes = 3 << 20;
 constexpr size_t kPiecesPerThread = 2;
+// What a scan may keep for a client that takes its time, besides the piece that it is reading.
+constexpr size_t kParkedBytes = 1 << 20;
 // If fewer documents than one in this many match, columns find them and each is then fetched.
 constexpr int64_t kExaminedPerFetch = 16;
 // With more paths, putting a document together from columns costs as much as reading it.
@@ -76,7 +78,9 @@ class Piece {
  public:
   // Without `columns` it reads whole documents.
   Piece(const SharedState& shared, store::KeyRange range, Columns* columns = nullptr)
-      : shared_(shared), range_(std::move(range)), columns_(columns) {}
+      : shared_(shared), begin_(range.begin), range_(std::move(range)), columns_(columns) {}
+
+  const std::string& begin() const { return begin_; }
 
   std::optional<bson::View> Next(Operation& op, int64_t examine_at_most = INT64_MAX) {
     if (taken_ == ahead_.size()) return Read(op, examine_at_most);
@@ -174,7 +178,8 @@ class Piece {
   }
 
   const SharedState& shared_;
-  store::KeyRange range_;
+  const std::string begin_;
+  store::KeyRange range_;  // What is left of it, after a Park.
   Columns* const columns_;
   std::optional<store::Cursor> cursor_;
   std::optional<store::DocumentScan> scan_;
@@ -221,6 +226,7 @@ class CollectionScan : public Source {
   bson::View Current(Operation&) override { return current_; }
 
   size_t Park() override {
+    DropReadAhead();
     size_t bytes = 0;
     for (const std::string& cut : cuts_) bytes += sizeof(std::string) + cut.size();
     for (Piece& piece : pieces_) bytes += piece.Park();
@@ -232,12 +238,14 @@ class CollectionScan : public Source {
   void Split(std::string begin, const Operation& op);
   bool PrefersColumns() const;
   bool ReadAhead(Operation& op);  // False at the end.
+  void DropReadAhead();
 
   SharedState& shared_;
   int64_t until_split_ = kDocumentsBeforeSplit;
   int64_t recently_examined_ = 0;
   int64_t recently_matched_ = 0;
   size_t round_pieces_ = 0;  // Under a limit it starts small, as the end may be near.
+  bool outruns_client_ = false;
   std::optional<Columns> columns_;
   std::deque<Piece> pieces_;
   std::deque<std::string> cuts_;  // where each later piece begins
@@ -265,11 +273,20 @@ void CollectionScan::Split(std::string begin, const Operation& op) {
   until_split_ = INT64_MAX;
 }
 
+// The pieces that were not begun are read again from the snapshot, and from then on one at a time.
+void CollectionScan::DropReadAhead() {
+  size_t bytes = 0;
+  for (size_t i = 1; i < pieces_.size(); ++i) bytes += pieces_[i].Park();
+  if (bytes <= kParkedBytes) return;
+  outruns_client_ = true;
+  for (; pieces_.size() > 1; pieces_.pop_back()) cuts_.push_front(pieces_.back().begin());
+}
+
 bool CollectionScan::ReadAhead(Operation& op) {
   if (cuts_.empty()) return false;
   const size_t most = (SpareThreads().most_threads() + 1) * kPiecesPerThread;
   round_pieces_ = shared_.bulk ? most : std::clamp<size_t>(2 * round_pieces_, 1, most);
-  if (op.memory()->IsTight()) round_pieces_ = 1;
+  if (outruns_client_ || op.memory()->IsTight()) round_pieces_ = 1;
   Columns* const columns = PrefersColumns() ? &*columns_ : nullptr;
   if (columns != nullptr) columns->source();
   recently_examined_ = recently_matched_ = 0;

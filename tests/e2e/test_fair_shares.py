@@ -99,3 +99,15 @@ def test_a_long_request_does_not_wait_for_anothers_queue(make_set, verb):
         assert quiet.command(command)["n"] == 0
         assert waiting() > before / 4
     member.kill()  # Its queue is of no interest.
+
+
+def test_exports_under_way_keep_little_of_what_their_scans_read_ahead(make_set):
+    members = make_set(1, ["--cursor-memory-mb", 32])
+    invoices = members.client.shop.invoices
+    invoices.insert_many({"_id": i, "open": True, "note": "n" * 1000} for i in range(24_000))
+    members.leader().restart()  # A scan is split by the store's files.
+    wait_until(invoices.find_one)
+    exports = [invoices.find({"open": True}, {"open": 0}, batch_size=1500) for _ in range(6)]
+    for export in exports:
+        assert [next(export)["_id"] for _ in range(4500)] == list(range(4500))
+    assert [invoice["_id"] for invoice in exports[0]] == list(range(4500, 24_000))
