@@ -36,7 +36,7 @@ Basis Sequencer::Open(Term term, std::string_view ns) {
   if (const Position changed = RedefinedAt(ns); changed > position) {
     throw Wait{changed, "the collection's definition is changing"};
   }
-  basis.rules = RulesOf(basis.snapshot->catalog(), ns);
+  basis.rules = RulesOf(basis.snapshot->catalog(), ns, rules_);
   ++open_[position];
   oldest_open_ = open_.begin()->first;
   newest_open_ = position;
@@ -112,7 +112,7 @@ Sequenced Sequencer::Sequence(std::span<Part> parts, Batches& forgotten) {
 std::shared_ptr<const Rules> Sequencer::RulesFor(const catalog::Catalog& catalog,
                                                  std::string_view ns) {
   const std::lock_guard lock(bases_mutex_);
-  return RulesOf(catalog, ns);
+  return RulesOf(catalog, ns, transactions_rules_);
 }
 
 Position Sequencer::Log(Term term, std::string payload, std::span<const std::string> redefined) {
@@ -123,6 +123,7 @@ Position Sequencer::Log(Term term, std::string payload, std::span<const std::str
   for (const std::string& ns : redefined) {
     redefined_[ns] = redefined_through_ = position;
     rules_.erase(ns);
+    transactions_rules_.erase(ns);
   }
   return position;
 }
@@ -146,6 +147,7 @@ void Sequencer::Enter(Term term) {
   feeds_.clear();
   redefined_.clear();
   rules_.clear();
+  transactions_rules_.clear();
 }
 
 void Sequencer::Trim(Batches& forgotten, size_t added) {
@@ -215,10 +217,10 @@ Position Sequencer::RedefinedAt(std::string_view ns) const {
 }
 
 std::shared_ptr<const Rules> Sequencer::RulesOf(const catalog::Catalog& catalog,
-                                                std::string_view ns) {
+                                                std::string_view ns, RulesCache& cache) {
   const auto collection = catalog.collections.find(ns);
   if (collection == catalog.collections.end()) return nullptr;
-  auto& [rules, migrating] = rules_[collection->first];
+  auto& [rules, migrating] = cache[collection->first];
   const bool current = rules && &rules->collection() == collection->second.get();
   if (current && !migrating) return rules;
   const catalog::Job* job = catalog.FindJob(collection->second->migration);

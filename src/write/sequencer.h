@@ -105,7 +105,7 @@ class Sequencer {
 
   LongKeys& long_keys() { return long_keys_; }
 
-  // Null if there is no such collection.
+  // For a transaction. Null if there is no such collection.
   std::shared_ptr<const Rules> RulesFor(const catalog::Catalog& catalog, std::string_view ns);
 
   // Logs an entry that reads no document. Writes to or by `redefined` wait until it is applied,
@@ -128,7 +128,11 @@ class Sequencer {
   bool HoldsBack(catalog::CollectionId collection, const Feed* own) const;
   Sequenced Sequence(std::span<Part> parts, Batches& forgotten);
   Position RedefinedAt(std::string_view ns) const;
-  std::shared_ptr<const Rules> RulesOf(const catalog::Catalog& catalog, std::string_view ns);
+  // With whether they were made while the collection migrated.
+  using RulesCache =
+      absl::flat_hash_map<std::string, std::pair<std::shared_ptr<const Rules>, bool>>;
+  std::shared_ptr<const Rules> RulesOf(const catalog::Catalog& catalog, std::string_view ns,
+                                       RulesCache& cache);
 
   store::Store& store_;
   replica::Replica& replica_;
@@ -149,8 +153,9 @@ class Sequencer {
   // Taken after `mutex_`, and never held while an entry is judged or logged.
   alignas(64) Spinning<std::mutex> bases_mutex_;
   absl::btree_map<Position, int> open_;  // How many bases stand at each position.
-  // With whether they were made while the collection migrated.
-  absl::flat_hash_map<std::string, std::pair<std::shared_ptr<const Rules>, bool>> rules_;
+  // Writers take new rules for a redefinition, so a transaction's older catalog must not evict any.
+  RulesCache rules_;
+  RulesCache transactions_rules_;
   // As of the last Open. No later basis stands before either.
   std::atomic<Position> oldest_open_;
   std::atomic<Position> newest_open_;

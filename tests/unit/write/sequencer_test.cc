@@ -11,6 +11,7 @@
 #include "support/temp_dir.h"
 #include "unit/write/lone_member.h"
 #include "write/sessions.h"
+#include "write/writer.h"
 
 namespace underway::write {
 namespace {
@@ -52,6 +53,19 @@ class SequencerTest : public testing::Test {
   member::Member member_{test::LoneMember(dir_.path(), 256 << 20)};
   Sequencer sequencer_{member_.store(), member_.replica()};
 };
+
+TEST_F(SequencerTest, ATransactionsOlderCatalogDoesNotReplaceTheRulesOfOtherWrites) {
+  std::promise<bool> made;
+  member_.writer().Change(catalog::CreateCollection{"db.c"},
+                          [&](const ChangeOutcome& outcome) { made.set_value(!outcome.error); });
+  ASSERT_TRUE(made.get_future().get());
+  const Draft before(sequencer_, term(), "db.c");
+  catalog::Catalog older;
+  older.collections.Put(
+      "db.c", std::make_shared<const catalog::Collection>(before.basis().rules->collection()));
+  ASSERT_NE(sequencer_.RulesFor(older, "db.c"), before.basis().rules);
+  EXPECT_EQ(Draft(sequencer_, term(), "db.c").basis().rules, before.basis().rules);
+}
 
 TEST_F(SequencerTest, AnAttemptThatWasOutrunDoesNotRepeatItsRetry) {
   const Retry retry{"session", 1};
