@@ -19,6 +19,7 @@ RocksDB calls.
 - `tests/tsan.supp` hides RocksDB's own accesses, its destructors, its queue of writers and the memory of its memtables. The reports that the wider rule had
   hidden were all of those kinds: each was ordered by a count or a spin lock inside the library, which is not instrumented. None was a
   race in Underway's code. The memtable's tree is checked for races only in `EntryTreeTest`.
+- The narrower rule did show one true race, in the tests' faulty disk: an image was written out while the disk still appended to its files.
 
 **Test.** The tests themselves, and `test_a_full_disk_excuses_only_work_that_was_given_up` and
 `test_an_index_ordered_later_does_not_excuse_a_second_scan` for the checker.

@@ -17,6 +17,9 @@ using rocksdb::IODebugContext;
 using rocksdb::IOOptions;
 using rocksdb::IOStatus;
 
+// An image shares its files' bytes with the disk, which may still append to them.
+std::mutex shared_bytes_mutex;
+
 struct Node {
   using Names = std::map<std::string, std::shared_ptr<Node>>;
 
@@ -146,7 +149,10 @@ class FaultyFileSystem : public rocksdb::FileSystemWrapper {
                     IODebugContext* debug) override {
       return owner_.Do(
           DiskOp::kAppend, path_, [&] { return target()->Append(data, options, debug); },
-          [&] { node_->bytes->append(data.ToStringView()); });
+          [&] {
+            const std::lock_guard lock(shared_bytes_mutex);
+            node_->bytes->append(data.ToStringView());
+          });
     }
     IOStatus Append(const rocksdb::Slice& data, const IOOptions& options,
                     const rocksdb::DataVerificationInfo& /*info*/, IODebugContext* debug) override {
@@ -241,6 +247,7 @@ class FaultyFileSystem : public rocksdb::FileSystemWrapper {
 void DiskImage::WriteTo(const fs::path& directory) const {
   for (const auto& [path, file] : files_) {
     if (file.bytes) {
+      const std::lock_guard lock(shared_bytes_mutex);
       std::ofstream(directory / path) << std::string_view(*file.bytes).substr(0, file.size);
     } else {
       fs::create_directories(directory / path);
