@@ -9,9 +9,19 @@ void Resumable::RunIn(Pool& pool, bool is_short) {
 
 void Resumable::Park(const Wait& wait) {
   const auto self = shared_from_this();
+  // A long statement starts over at each step of an index change. That work is not waiting.
+  const bool has_worked = resumed_at_ < Clock::now() - request_.longest_wait / 10;
+  if (waiting_since_ && wait.position != 0 && has_worked && fresh_waits_ < kMaxFreshWaits) {
+    ++fresh_waits_;
+    waiting_since_.reset();
+  }
   waiting_since_ = waiting_since_.value_or(Clock::now());
   services_.Park(
-      term_, wait, *waiting_since_, [self] { self->Resume(); },
+      term_, wait, *waiting_since_,
+      [self] {
+        self->resumed_at_ = Clock::now();
+        self->Resume();
+      },
       [self](std::optional<Error> error) { self->Finish(std::move(error)); },
       request_.longest_wait);
 }

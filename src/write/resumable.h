@@ -58,8 +58,13 @@ class Resumable : public std::enable_shared_from_this<Resumable> {
   std::optional<Clock::time_point> waiting_since_;
 
  private:
+  static constexpr int kMaxFreshWaits = 8;
+
   void Park(const Wait& wait);
   void CreateCollection();
+
+  Clock::time_point resumed_at_ = kNoDeadline;  // From its last wait.
+  int fresh_waits_ = 0;
 };
 
 }  // namespace underway::write
