@@ -8,7 +8,7 @@ to it. In one run, about 300 of 600 reads missed the client's own write.
 **Cause.** The member took any read on a new connection for a direct client's, once 3 s had passed. Nothing limits how long a driver keeps a view.
 
 **Fix.** The member refuses such a read, which makes any driver choose again. Only a direct client comes back with it, and its connection is then answered
-(`src/command/survivor.cc`). A retry is known in two ways. It is the next read on the same connection, in the same session and with the same fields. Or it carries
+(`src/command/survivor.cc`). A retry carries
 the cluster time that its refusal gave, which is a very old one that names the read. The refusal has the labels of overload, so that `runCommand` is sent again too.
 
 Guesses that were dropped after reading the driver:
@@ -21,4 +21,4 @@ Two reads that are the same in every field, sent at once in one explicit session
 **Test.** `test_a_survivor_answers_a_node_client_only_if_it_comes_back_with_a_refused_read`, and with the real driver
 `test_a_follower_that_is_cut_off_answers_only_direct_node_clients`.
 
-**Cost.** On a survivor, the first read on each direct connection of Node.js or mongosh takes a retry, after the driver's pause of up to 0.2 s. With `retryReads=false` it fails once.
+**Cost.** On a survivor, the first read on each direct connection of Node.js or mongosh takes up to two retries, after the driver's pauses of up to 0.6 s in all. See also [KB340](kb340-a-queued-read-passed-for-a-retry.md).

@@ -8,6 +8,7 @@
 #include "command/client.h"
 #include "command/counters.h"
 #include "command/service.h"
+#include "command/survivor.h"
 #include "command/transactions.h"
 #include "expr/utf8.h"
 #include "member/member.h"
@@ -376,7 +377,7 @@ void Call::Finish(std::optional<Error> error) {
   if (position_ == 0 && replica.CanRead()) position_ = replica.applied();
   if (position_ != 0) {
     const uint64_t time = replica.ClusterTime(position_);
-    if (signs_time_ && cluster_time_ == 0) cluster_time_ = time;
+    if (signs_time_ && cluster_time_ == 0 && !KeepsMark(*this)) cluster_time_ = time;
     reply_.Add("operationTime", bson::Timestamp{time});
   }
   if (cluster_time_ != 0) AddClusterTime(reply_, cluster_time_, service_.topology().signature());

@@ -14,7 +14,8 @@ struct Driver {
   bool hides_cluster_time = false;
   // For such a driver, on a member that has no leader. See survivor.h.
   bool direct = false;
-  uint64_t mark = 0;  // The last that this connection was given.
+  uint64_t mark = 0;                               // The last that this connection was given.
+  Clock::time_point repeats_since = Clock::now();  // The read which that names.
 
   // Older drivers, such as the database tools', retry a refusal for overload once, with no pause.
   bool backs_off = true;

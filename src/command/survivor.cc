@@ -49,17 +49,27 @@ bool IsChosenAsSurvivor(Call& call) {
   if (driver.direct) return true;
   if (view->advertised_until && Clock::now() < *view->advertised_until + kTurningAway) return false;
 
-  // A read that was queued takes a connection as soon as that is free, while the refused read still
-  // holds its session. So the same read in the same session, next on that connection, is a retry.
+  // Only a retry shows a mark other than its connection's. That takes two refusals on one
+  // connection. A read that is merely the same as the last may have been queued, and have taken
+  // over its session, so it counts only once such a queue has had time to drain.
   const uint32_t read = Digest(call.request(), *view);
-  driver.direct = static_cast<uint32_t>(call.request().gossiped_time) == read ||
-                  static_cast<uint32_t>(driver.mark) == read;
+  const uint64_t shown = call.request().gossiped_time;
+  if (static_cast<uint32_t>(driver.mark) != read) driver.repeats_since = Clock::now();
+  driver.direct = (static_cast<uint32_t>(shown) == read && shown != driver.mark) ||
+                  Clock::now() > driver.repeats_since + kTurningAway;
   if (driver.direct) return true;
   Give(call, NewMark(read));
   call.AskToResend();
   Fail(Code::kNotPrimaryOrSecondary,
        "this member has no leader, and its data may be old. With directConnection=true, send the "
-       "command again to read that data");
+       "command again in 3 s to read that data");
+}
+
+bool KeepsMark(const Call& call) {
+  const Driver& driver = call.client().driver;
+  if (driver.mark == 0 || driver.direct) return false;
+  const auto view = call.service().topology().Current();
+  return !view->advertised() && view->status.leader.empty();
 }
 
 // On a connection that has had no cluster time, the driver sends none.

@@ -1,5 +1,7 @@
 """What particular drivers leave out, and members make up for."""
 
+import time
+
 import pytest
 from bson import Int64
 from harness import wait_until
@@ -97,6 +99,15 @@ def test_a_survivor_answers_a_node_client_only_if_it_comes_back_with_a_refused_r
         assert other.command(first).get("code") == 13436
         assert other.command(third).get("code") == 13436
         assert other.command(first | seen)["n"] == 1
+
+        # A real time would be greater than the one that a retry carries, and replace it.
+        assert "$clusterTime" not in one.command({"ping": 1, "lsid": first["lsid"]})
+
+        # The same read again may have been queued. Only a retry remembers an earlier refusal.
+        began = time.monotonic()
+        seen = {"$clusterTime": one.command(third)["$clusterTime"]}
+        assert one.command(third | seen).get("code") == 13436 or time.monotonic() - began > 3
+        assert one.command(third | seen)["n"] == 1
 
 
 def test_a_node_clients_follower_read_waits_out_an_election(make_set):

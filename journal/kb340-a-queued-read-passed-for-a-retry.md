@@ -1,0 +1,20 @@
+# KB340: a queued Node.js read passed for a retry, and a follower that was cut off answered it
+
+**Found by** an independent, model-run check of the fix for KB270.
+
+**How it showed.** A polling client with `retryReads=false` sent 40 equal `distinct` reads through two connections. About 20 missed its own write.
+
+**Cause.** That fix also took the same read in the same session, next on a connection, for a retry. It guessed that a queued read takes the connection before the
+refused one gives up its session. That held for `find`, which was all that had been tried, and not for `distinct` or `runCommand`.
+
+**Fix.** Only a cluster time that the connection was not last given proves a retry. The driver shows one on its third attempt at the latest. A client that does not retry
+is answered once the same read has been refused on its connection for 3 s. Other commands get no real cluster time there, which would hide a retry.
+
+**Test.** `test_a_survivor_answers_a_node_client_only_if_it_comes_back_with_a_refused_read`.
+
+**Cost.** On a survivor, a direct client that retries fewer than two times must send its first read again after 3 s.
+
+## What remains
+
+A client with an old view that does not retry, and whose queue of equal reads takes over 3 s to drain on one connection, is still taken for a direct one. Its requests are the
+same in every byte as those of a direct client that sends a read again, and that one must be answered.
