@@ -31,7 +31,12 @@ const connectDirectly = () =>
 
 async function readDirectly() {
   const waiting = await connectDirectly();
-  while (!(await stock(waiting).findOne().catch(() => null))) await setTimeout(100);
+  while (
+    !(await stock(waiting)
+      .findOne()
+      .catch(() => null))
+  )
+    await setTimeout(100);
   assert.equal((await stock(await connectDirectly()).findOne()).sold, 0);
   assert.equal((await (await connectDirectly()).db("shop").command({ dbStats: 1 })).objects, 1);
 }
