@@ -20,11 +20,10 @@ disk recovers.
 **Cause.** An error reply frees a connection, and the next waiting write goes out on it with no transaction number. A closed connection instead makes PyMongo
 empty its pool, and choose a member again for each waiting write.
 
-**Fix.** For 2 s after it has lost the lead with no notice, a member closes a PyMongo connection in place of telling it to retry a write.
+**First fix, undone.** For 2 s after it had lost the lead with no notice, a member closed a PyMongo connection in place of telling it to retry a write.
+That caused [KB351](kb351-pymongo-skips-part-of-a-bulk-write.md). The fix below covers this case too.
 
-**Test.** `tests/e2e/test_pooled_writes.py`, which failed without the fix.
-
-**Cost.** Such a client opens its connections to that member again, and a `getMore` that was waiting for one of them fails.
+**Test.** `tests/e2e/test_pooled_writes.py`.
 
 ## A leader that was paused
 

@@ -122,7 +122,9 @@ void AdmitRead(Call& call) {
 }
 
 // PyMongo gives no txnNumber to a write that was waiting for a connection when it heard of a new
-// leader. It sends such a write again only if it is told that nothing has run.
+// leader. It sends such a write again only if it is told that nothing has run. Closing the
+// connection instead would fail its waiting bulk writes at check-out, and it then skips parts of
+// them.
 [[noreturn]] void RefuseAsFollower(Call& call) {
   const Request& request = call.request();
   if (call.client().driver.pymongo == Driver::PyMongo::kPooled && !request.txn_number &&

@@ -99,7 +99,7 @@ void Call::Parse(std::string_view message) {
 }
 
 // A driver keeps the greatest time that it sees. So its monitors and handshakes, which do not say
-// whose client it is, get none: that would replace another set's signature.
+// whose client it is, get no real one: that would replace another set's signature.
 void Call::CheckSet() {
   if (!service_.topology().signature().IsOfOtherSet(request_.signature)) {
     signs_time_ = request_.command->need != Need::kNothing || !request_.session.empty();
@@ -380,7 +380,13 @@ void Call::Finish(std::optional<Error> error) {
     if (signs_time_ && cluster_time_ == 0 && !KeepsMark(*this)) cluster_time_ = time;
     reply_.Add("operationTime", bson::Timestamp{time});
   }
-  if (cluster_time_ != 0) AddClusterTime(reply_, cluster_time_, service_.topology().signature());
+  if (cluster_time_ != 0) {
+    AddClusterTime(reply_, cluster_time_, service_.topology().signature());
+  } else if (greets_) {
+    // A driver cuts a batch by its message's size, so a retry must not be the first with a time.
+    static const SetSignature of_no_set{replica::Status()};
+    AddClusterTime(reply_, 1, of_no_set);
+  }
   std::string message = reply_.FinishBytes();
   wire::End(message, 0);
   if (streaming_) wire::SetFlags(message, wire::kMoreToCome);
@@ -428,12 +434,6 @@ void Call::DescribeFailure(const Error& error) {
   if (overload) return overloads.Add();
   // A driver heeds the error only if this is newer than what it has heard.
   service_.topology().Refresh()->AddVersion(reply_);
-  // After such a reply, PyMongo would send the writes that wait for this connection with no
-  // txnNumber, and never retry them. A closed connection makes it choose a member for them again.
-  if (client_.driver.pymongo == Driver::PyMongo::kPooled && request_.txn_number &&
-      !request_.in_transaction && service_.topology().JustDeposed()) {
-    HangUp();
-  }
 }
 
 void Call::Measure() const {

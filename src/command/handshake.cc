@@ -50,7 +50,10 @@ void AnswerHello(Call& call) {
   } else if (view->advertised() && HasSpoiledPool(client)) {
     return call.HangUp();
   }
-  if (!request.body["client"].missing()) GreetAsSurvivor(call, *view);
+  if (!request.body["client"].missing()) {
+    call.Greet();
+    GreetAsSurvivor(call, *view);
+  }
   bson::Builder& reply = call.reply();
   view->AddVersion(reply);
   view->AddRole(reply, request.command->name == "hello" ? "isWritablePrimary" : "ismaster");

@@ -2,6 +2,7 @@
 
 import time
 
+import bson
 import pytest
 from bson import Int64
 from harness import wait_until
@@ -121,6 +122,15 @@ def test_a_node_clients_follower_read_waits_out_an_election(make_set):
         reply = node.command({"count": "c", **ANY_MEMBER})
         # On a starved machine the election can outlast the follower's being advertised.
         assert reply.get("n") == 1 or not follower.hello()["secondary"], reply
+
+
+def test_a_new_clients_first_request_is_as_long_as_its_retry(lone):
+    """Or the driver cuts a full batch elsewhere when it retries, and a statement runs twice."""
+    with Raw(lone) as connection:
+        first = greet(connection, "PyMongo", compression=[]).get("$clusterTime", {})
+        reply = connection.command({"count": "c", "$clusterTime": first, **ANY_MEMBER})
+    assert reply["ok"] and len(bson.encode(first)) == len(bson.encode(reply["$clusterTime"]))
+    assert first["clusterTime"] == bson.Timestamp(0, 1)  # It replaces no other set's signature.
 
 
 def test_a_message_dropped_unread_does_not_hide_an_earlier_attempt(lone):

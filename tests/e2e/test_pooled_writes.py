@@ -2,6 +2,7 @@
 
 from concurrent.futures import ThreadPoolExecutor
 
+from bson import Int64
 from harness import wait_until
 from raw_wire import Raw
 from transaction_tools import RawTransaction
@@ -44,3 +45,17 @@ def test_one_that_has_lost_its_number_is_resent_after_the_leader_was_paused(make
         return {"SystemOverloadedError", "RetryableError"} <= set(reply["errorLabels"])
 
     wait_until(is_told_to_resend)
+
+
+def test_a_leader_that_steps_down_answers_a_retryable_write_and_keeps_its_connection(make_set):
+    """PyMongo would empty its pool, and then run only the first part of each waiting bulk write."""
+    members = make_set(3)
+    members.client.test.notes.insert_one({})
+    write = {"insert": "notes", "documents": [{}], "txnNumber": Int64(1)}
+    hello = {"hello": 1, "client": {"driver": {"name": "PyMongo"}}, "compression": []}
+    with Raw(members.leader()) as pooled:
+        pooled.command(hello, "admin")
+        for follower in members.followers():
+            follower.pause()
+        reply = pooled.command(write | {"lsid": RawTransaction().fields["lsid"]})
+    assert reply and "RetryableWriteError" in reply["errorLabels"]

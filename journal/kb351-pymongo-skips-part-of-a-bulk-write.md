@@ -1,0 +1,19 @@
+# KB351: PyMongo reported success for a bulk write of which it had sent only a part
+
+**Found by** an independent, model-run check of the last fixes.
+
+**How it showed.** 30 threads sent `bulk_write([InsertOne, UpdateOne])` while both followers were paused six times. 97 returned normally with the update never sent.
+
+**Cause.** If a bulk write's first attempt fails at the check-out of a connection, PyMongo 4.18 retries only its first kind of operation. KB16's fix closed connections
+on purpose, so that the driver emptied its pool, and so made that happen at each unannounced loss of the lead.
+
+**Fix.** The member answers instead. The waiting writes are resent by [the later fix for KB16](kb16-own-handover-fails-writes.md#a-leader-that-was-paused).
+
+**Test.** `test_a_leader_that_steps_down_answers_a_retryable_write_and_keeps_its_connection`.
+
+**Cost.** A PyMongo that does not know the labels of overload again fails the waiting writes, with an error.
+
+## What remains
+
+The driver does the same whenever else a check-out fails, as when the leader is killed, on every release. The server never hears of the rest of such a write. By reading, closing
+a connection that lacks sessions can also provoke it. See `tests/known/test_drivers.py`.
