@@ -19,6 +19,7 @@ numbers does not help: the driver leaves one in the first run, but also whenever
 message with 117 would turn a true retry into a false refusal. MongoDB's rule is that a session runs one operation at a time.
 
 **Test.** `tests/e2e/test_driver_habits.py`: `test_another_write_with_the_same_number_is_not_taken_for_a_retry` and the two after it.
+In `tests/known/`, `test_each_of_two_equal_writes_runs_or_fails` shows what remains.
 
 **Cost.** A checksum of every retryable write. Session records of version 2, four bytes longer, once the set version is 6; until then the
 fault remains. Records of version 1 are still read, and match any write.

@@ -11,6 +11,7 @@ within 10 s, and 163 of its 365 inserts were acknowledged by that set.
 **Fix.** An address where the key proof fails is left out too, until a member that has the key is heard there.
 
 **Test.** `tests/e2e/test_namesake_with_key.py`.
+In `tests/known/`, `test_another_set_at_a_dead_members_address_takes_no_write` shows what remains.
 
 **Cost.** A member that was given the wrong key is not listed either, and lists no others.
 

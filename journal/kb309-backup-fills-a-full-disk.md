@@ -15,5 +15,6 @@ would use up the room in the same way, once the other members take inserts again
 A backup's pin also delays the freeing on every member by up to a minute.
 
 **Test.** `test_a_backup_is_given_up_once_it_keeps_deleted_data_on_a_full_disk`.
+In `tests/known/`, `test_a_copy_keeps_no_more_deleted_data_than_its_donor_has_room` shows what remains.
 
 **Cost.** A backup of a nearly full set can fail while data is deleted, or while the store compacts much of it.

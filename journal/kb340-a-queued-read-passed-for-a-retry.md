@@ -11,6 +11,7 @@ refused one gives up its session. That held for `find`, which was all that had b
 is answered once the same read has been refused on its connection for 3 s. Other commands get no real cluster time there, which would hide a retry.
 
 **Test.** `test_a_survivor_answers_a_node_client_only_if_it_comes_back_with_a_refused_read`.
+In `tests/known/`, `test_equal_reads_of_one_session_get_no_old_data` shows the equal reads in one session that [KB270](kb270-an-old-view-chose-a-cut-off-follower.md) left open.
 
 **Cost.** On a survivor, a direct client that retries fewer than two times must send its first read again after 3 s.
 
