@@ -24,4 +24,4 @@ leader on an 8 MiB/s disk it would come to about the 50 s that were seen. That m
 flushes and compactions just where the disk is already the limit (KB8), so it was not done. The only other way is to serve before the replay has
 ended, which would give old answers.
 
-**Test.** None: it needs throttled block devices.
+**Test.** `tests/known/test_slow_start.py` reads the log of one member at 8 MiB/s, and allows the 5 s in which writes resume after a handover.
