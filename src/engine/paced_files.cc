@@ -270,7 +270,7 @@ class PacedFiles : public rocksdb::FileSystemWrapper {
     std::error_code error;
     *bytes = std::filesystem::space(path, error).available + deleter_.waiting_bytes();
     return error ? IOStatus::IOError(path, error.message()) : IOStatus::OK();
-  }
+  }  // NOLINT(clang-analyzer-cplusplus.NewDeleteLeaks): the status owns its message.
 
  private:
   DeleteScheduler deleter_;
