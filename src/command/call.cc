@@ -378,7 +378,10 @@ void Call::Finish(std::optional<Error> error) {
   if (position_ != 0) {
     const uint64_t time = replica.ClusterTime(position_);
     if (signs_time_ && cluster_time_ == 0 && !KeepsMark(*this)) cluster_time_ = time;
-    reply_.Add("operationTime", bson::Timestamp{time});
+    // A session's first time would lengthen the retry, whose batch would then be cut elsewhere.
+    if (!write_is_retried_ || request_.after_cluster_time != 0) {
+      reply_.Add("operationTime", bson::Timestamp{time});
+    }
   }
   if (cluster_time_ != 0) {
     AddClusterTime(reply_, cluster_time_, service_.topology().signature());
@@ -422,6 +425,7 @@ void Call::DescribeFailure(const Error& error) {
     if (!label.empty()) reply_.OpenArray("errorLabels").Push(label).Close();
     return;
   }
+  if (may_retry && !request_.in_transaction) ExpectRetry();
   const bool overload = wire::IsOverload(error);
   reply_.OpenArray("errorLabels");
   if (!label.empty()) reply_.Push(label);

@@ -126,6 +126,9 @@ class Call : public std::enable_shared_from_this<Call> {
   // A refusal gets the labels of overload, with which drivers send any command again, twice.
   void AskToResend() { asks_to_resend_ = true; }
 
+  // The reply has the driver send this write again.
+  void ExpectRetry() { write_is_retried_ = true; }
+
   // The reply opens a connection. It has a cluster time, if only one that is less than any other.
   void Greet() { greets_ = true; }
 
@@ -183,6 +186,7 @@ class Call : public std::enable_shared_from_this<Call> {
   bool signs_time_ = false;  // The client is known to be this set's, or no set's yet.
   bool may_have_effect_ = false;
   bool asks_to_resend_ = false;
+  bool write_is_retried_ = false;
   bool greets_ = false;
   LastStep last_step_;
   Deadline abandon_at_ = kNoDeadline;  // For a write that was killed.

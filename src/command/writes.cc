@@ -332,6 +332,7 @@ void AwaitMembers(Call& call, Deadline give_up) {
       AddWriteConcernError(call.reply(), {Code::kPrimarySteppedDown, "a majority has the write"});
       if (call.request().txn_number) {
         call.reply().OpenArray("errorLabels").Push("RetryableWriteError").Close();
+        call.ExpectRetry();
       }
     } else if (Clock::now() >= give_up || call.client().connection().hung_up()) {
       AddWriteConcernError(call.reply(), {kWriteConcernFailed, "waiting for replication timed out"},

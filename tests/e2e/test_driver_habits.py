@@ -1,6 +1,7 @@
 """What particular drivers leave out, and members make up for."""
 
 import time
+from concurrent.futures import ThreadPoolExecutor
 
 import bson
 import pytest
@@ -131,6 +132,31 @@ def test_a_new_clients_first_request_is_as_long_as_its_retry(lone):
         reply = connection.command({"count": "c", "$clusterTime": first, **ANY_MEMBER})
     assert reply["ok"] and len(bson.encode(first)) == len(bson.encode(reply["$clusterTime"]))
     assert first["clusterTime"] == bson.Timestamp(0, 1)  # It replaces no other set's signature.
+
+
+def test_a_refusal_does_not_lengthen_the_retry_of_a_sessions_first_write(make_set):
+    """PyMongo would add the refusal's time to the retry, and cut a full batch elsewhere."""
+    members = make_set(3)
+    members.client.test.c.insert_one({})
+    follower = members.followers()[0]
+    wait_until(lambda: ask(follower, {"count": "c", "$db": "test", **ANY_MEMBER}).get("n"))
+    write = {"insert": "c", "documents": [{}], "txnNumber": Int64(1), "$db": "test"}
+    reply = ask(follower, write | {"lsid": RawTransaction().fields["lsid"]})
+    assert "RetryableWriteError" in reply["errorLabels"] and "operationTime" not in reply, reply
+
+
+def test_nor_does_a_wait_for_members_that_a_step_down_ends(make_set):
+    members = make_set(3)
+    leader = members.leader()
+    members.followers()[0].kill()
+    write = {"insert": "c", "documents": [{}], "txnNumber": Int64(1), "writeConcern": {"w": 3}}
+    with ThreadPoolExecutor(1) as pool:
+        session = {"lsid": RawTransaction().fields["lsid"], "$db": "test"}
+        waiting = pool.submit(ask, leader, write | session)
+        wait_until(lambda: members.client.test.c.count_documents({}))
+        members.client.admin.command("replSetStepDown", 1)
+    reply = waiting.result()
+    assert "RetryableWriteError" in reply["errorLabels"] and "operationTime" not in reply, reply
 
 
 def test_a_message_dropped_unread_does_not_hide_an_earlier_attempt(lone):
