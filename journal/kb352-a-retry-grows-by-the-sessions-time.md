@@ -11,5 +11,6 @@ transaction number.
 `writeConcernError` of a wait for `w` members, so the script still failed.
 
 **Test.** `test_a_refusal_does_not_lengthen_the_retry_of_a_sessions_first_write` and the next one, in `tests/e2e/test_driver_habits.py`.
+`test_a_follower_refuses_what_only_a_leader_may_answer` required the time in such a refusal. It now forbids it there, and requires it in the other refusals of a write.
 
 **Cost.** If the retry fails too, the session's next read does not wait for that write. Its caller was told that the outcome is unknown.

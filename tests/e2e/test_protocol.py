@@ -205,7 +205,12 @@ def test_a_follower_refuses_what_only_a_leader_may_answer(shared_set):
     reply = ask(follower, insert | session)
     assert reply["code"] == 10107
     assert reply["errorLabels"] == ["RetryableWriteError", "NoWritesPerformed"]
-    assert "topologyVersion" in reply and "operationTime" in reply
+    assert "topologyVersion" in reply and "$clusterTime" in reply
+    # The retry must be no longer than this attempt, so only a session that has a time gets one.
+    assert "operationTime" not in reply
+    after = {"readConcern": {"afterClusterTime": ask(follower, insert)["operationTime"]}}
+    reply = ask(follower, insert | session | after)
+    assert reply["code"] == 10107 and "topologyVersion" in reply and "operationTime" in reply
 
 
 @pytest.mark.parametrize(
