@@ -366,7 +366,7 @@ def test_a_member_that_starts_again_from_a_job_leaves_the_idle_class(make_set):
     table = max(victim.dir.rglob("*.sst"), key=lambda path: path.stat().st_size)
     overwrite(table, table.stat().st_size // 2)
     members.start()
-    invoices.create_index("n")
+    invoices.create_index(["n", "pad"])  # No column file has `pad`, so the job reads the table.
     await_log(victim, "starting again to repair damage")
     await_log(victim, "is damaged", 1)
     wait_until(lambda: victim.role() and victim.client.shop.invoices.count_documents({"n": 1}))
