@@ -68,13 +68,24 @@ class Round {
   // A member that can do what this leader cannot, if the leader lacks anything.
   std::optional<MemberId> Successor() const {
     if (own_.has_all_enforced && own_.has_all_committed && awaited_ == nullptr) return {};
-    std::optional<MemberId> second_best;
+    const auto rank = [&](const MemberId& member) {
+      return std::pair(Doubts(member), !reports_.at(member)->has_all_committed);
+    };
+    const bool any_helps = !own_.has_all_enforced || awaited_ != nullptr;
+    std::optional<MemberId> best;
     for (const MemberId& member : Fit(own_.has_all_enforced ? awaited_ : nullptr)) {
-      if (member == view_.self) continue;
-      if (reports_.at(member)->has_all_committed) return member;
-      if (!own_.has_all_enforced || awaited_ != nullptr) second_best = member;
+      if (member == view_.self || !(any_helps || reports_.at(member)->has_all_committed)) continue;
+      if (!best || rank(member) < rank(*best)) best = member;
     }
-    return second_best;
+    return best;
+  }
+
+  // How long to wait for a better successor than this.
+  int64_t PatienceMs(const MemberId& successor) const {
+    const int doubts = Doubts(successor);
+    if (doubts == 0) return 0;
+    return (own_.has_all_enforced ? kUnhurried : 1) * Coordinator::kLastResortAfterMs
+           << std::min(doubts - 1, kMostDoublings);
   }
 
   // Whether the set is done with this build but for the leader's copy. Others may take their time.
@@ -84,6 +95,13 @@ class Round {
   }
 
  private:
+  static constexpr int kUnhurried = 10;
+  static constexpr int kMostDoublings = 6;
+
+  int Doubts(const MemberId& member) const {
+    return std::max(reports_.at(member)->yields, view_.replaying.contains(member) ? 1 : 0);
+  }
+
   const Progress& Of(const MemberId& member, const Job& job) const {
     return ProgressOf(reports_, member, job.id);
   }
@@ -122,6 +140,7 @@ void Coordinator::OnReport(Report report, int64_t now_ms) {
 
 Decisions Coordinator::Decide(const View& view, int64_t now_ms) {
   if (!view.leading) {
+    if (heard_.contains(view.self)) heard_.clear();  // Any of them may lead and yield from now on.
     building_since_ms_.clear();
     behind_since_ms_.reset();
     migrations_ = {};
@@ -156,7 +175,7 @@ Decisions Coordinator::Decide(const View& view, int64_t now_ms) {
                   now_ms - since_ms >= kPaceKnownAfterMs;
   }
   // Without an enforced index the leader holds writes, so it does not wait.
-  if (successor &&
+  if (successor && now_ms - *behind_since_ms_ >= round.PatienceMs(*successor) &&
       (!view.has_all_enforced || far_behind || now_ms - *behind_since_ms_ >= kHandOverAfterMs)) {
     round.out.hand_over_to = successor;
   }

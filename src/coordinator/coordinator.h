@@ -28,6 +28,10 @@ class Coordinator {
   // Or at once, if it has built for long enough to know that it needs more than these seconds.
   static constexpr int64_t kPaceKnownAfterMs = 5'000;
   static constexpr double kMostSecondsLeft = 2;
+  // A member that has got stuck, or is replaying, would probably give the lead back. A leader that
+  // must hold writes waits this long for a better one, and any other ten times as long. Each
+  // further yield doubles that. It is longer than a stuck follower stays healthy.
+  static constexpr int64_t kLastResortAfterMs = 4'000;
   // A report this old says nothing.
   static constexpr int64_t kReportLifeMs = 10'000;
 

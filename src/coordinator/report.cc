@@ -26,6 +26,7 @@ void Fields(Report& report, auto&& field) {
   field("verifications", report.verifications);
   field("unready", report.unready);
   field("nextId", report.next_id);
+  field("yields", report.yields);
 }
 
 namespace {
@@ -62,7 +63,8 @@ Report MakeReport(const View& view) {
                     view.set_version_4 ? view.catalog.indexes_digest : OlderDigest(view.catalog),
                 .verifications = view.catalog.Verifications(view.self),
                 .unready = view.unready,
-                .next_id = view.catalog.next_id};
+                .next_id = view.catalog.next_id,
+                .yields = view.yields};
   for (const auto& [id, job] : view.catalog.jobs) {
     if (job.running() && job.kind == catalog::JobKind::kIndex) report.unready.insert(id);
   }

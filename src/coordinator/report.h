@@ -46,11 +46,13 @@ struct View {
   std::set<catalog::JobId> unready;  // The builds with an index that is incomplete here.
   std::map<catalog::JobId, double> seconds_left;  // What they need to scan and merge, if known.
   bool set_version_4 = true;                      // Whether the set has reached it.
+  int yields = 0;                                 // How often it has lately led and got stuck.
 
   // The rest matters only on a leader whose term's first entry is applied.
   bool leading = false;
   std::set<MemberId> voters;
   std::set<MemberId> reachable;  // Verified voters heard from lately, itself included.
+  std::set<MemberId> replaying;  // Those not known to have applied the term's first entry.
 };
 
 // A member sends its report to the leader whenever it changes, and about every second.
@@ -63,6 +65,7 @@ struct Report {
   uint64_t verifications = 0;        // Of this member, in its catalog.
   std::set<catalog::JobId> unready;  // The builds that are running, or incomplete there.
   uint64_t next_id = 0;              // Of its catalog: it has not heard of later jobs.
+  int yields = 0;
 
   bool HasReady(catalog::JobId build) const { return build < next_id && !unready.contains(build); }
 };

@@ -246,12 +246,19 @@ class Engine::Parts {
     const std::shared_ptr<const store::Snapshot> snapshot = store_.Current();
     coordinator::View view{.catalog = snapshot->catalog(), .self = self_, .leading = leading};
     view.set_version_4 = replica_.AllMembersRead(kSetVersion4);
+    view.yields = static_cast<int>(status.yields);
+    if (status.state == replica::State::kPrimary && status.term != led_from_.term) {
+      led_from_ = {status.term, status.applied};
+    }
     for (const replica::MemberStatus& member : status.members) {
       if (!member.voter) continue;
       view.voters.insert(member.id);
       const bool verified =
           member.state == replica::State::kPrimary || member.state == replica::State::kSecondary;
       if (member.reachable && verified) view.reachable.insert(member.id);
+      if (status.term != led_from_.term || member.applied < led_from_.position) {
+        view.replaying.insert(member.id);
+      }
     }
     AddProgress(*snapshot, view);
 
@@ -365,6 +372,11 @@ class Engine::Parts {
 
   // The driver thread's.
   coordinator::Coordinator coordinator_;
+  // What this member had applied when it first saw itself lead in its latest term.
+  struct {
+    Term term = 0;
+    Position position = 0;
+  } led_from_;
   std::tuple<Term, MemberId, std::string> reported_;
   Clock::time_point reported_at_;
 };

@@ -423,6 +423,7 @@ Status Node::status() const {
                 .installing = state.installing,
                 .leaving = machine_->leader && machine_->leader->gave_notice(),
                 .health = health(),
+                .yields = state.defers() ? state.backoff.yields : 0,
                 .last = log().last(),
                 .durable = state.log.durable(),
                 .commit = state.commit,

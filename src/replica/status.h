@@ -45,6 +45,7 @@ struct Status {
   State state = State::kRecovering;
   bool healthy = false;  // A secondary, or a primary whose writes commit.
   bool leaving = false;  // A primary that is about to hand over, so drivers should wait.
+  uint32_t yields = 0;   // As in raft::Status.
   Term term = 0;
   MemberId leader;              // Empty if unknown.
   uint64_t config_version = 0;  // Rises with each change of membership.

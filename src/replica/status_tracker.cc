@@ -182,6 +182,7 @@ void StatusTracker::Update(const raft::Status& node, State state, Position spool
               .healthy = (state == State::kPrimary || state == State::kSecondary) &&
                          node.health != raft::Health::kStalled,
               .leaving = node.leaving,
+              .yields = node.yields,
               .term = node.term,
               .leader = node.leader,
               .config_version = node.config.version,

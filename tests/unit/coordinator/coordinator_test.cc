@@ -38,9 +38,11 @@ class CoordinatorTest : public testing::Test {
             .has_all_enforced = !job().enforced || progress.complete,
             .has_all_committed = job().running() || progress.complete,
             .seconds_left = SecondsLeft(),
+            .yields = yields_[member],
             .leading = member == "a",
             .voters = {"a", "b", "c", "d", "e"},
-            .reachable = reachable_};
+            .reachable = reachable_,
+            .replaying = replaying_};
   }
 
   // Reports, decides and applies until nothing changes.
@@ -91,6 +93,8 @@ class CoordinatorTest : public testing::Test {
   catalog::JobId job_ = 0;
   std::map<MemberId, Progress> progress_;
   Members reachable_{"a", "b", "c", "d", "e"};
+  Members replaying_;
+  std::map<MemberId, int> yields_;
   Coordinator coordinator_;
   int64_t now_ms_ = 0;
   double seconds_left_ = 0;
@@ -160,6 +164,42 @@ TEST_F(CoordinatorTest, ALeaderWithoutAnEnforcedIndexHandsOverAtOnce) {
   Complete({"a", "c", "d"});
   progress_["a"].complete = false;
   EXPECT_EQ(Settle(), "c");
+}
+
+TEST_F(CoordinatorTest, AMemberThatMayGiveTheLeadBackIsALastResort) {
+  Build(true);
+  Complete({"a", "b", "c", "d"});
+  progress_["a"].complete = false;
+  yields_["b"] = 2;
+  replaying_ = {"c"};
+  EXPECT_EQ(Settle(), "d");
+  reachable_.erase("d");
+  EXPECT_EQ(Settle(), std::nullopt);
+  EXPECT_EQ(Settle(Coordinator::kLastResortAfterMs), "c");
+  reachable_.erase("c");
+  EXPECT_EQ(Settle(), std::nullopt);
+  EXPECT_EQ(Settle(Coordinator::kLastResortAfterMs), "b");
+}
+
+TEST_F(CoordinatorTest, ALateLeaderThatCanWriteIsSlowToHandBackToOneThatYielded) {
+  Build(false);
+  Complete({"b", "c", "d"});
+  yields_["b"] = 1;
+  EXPECT_EQ(Settle(Coordinator::kHandOverAfterMs), "c");
+  reachable_ = {"a", "b", "e"};
+  EXPECT_EQ(Settle(), std::nullopt);
+  EXPECT_EQ(Settle(10 * Coordinator::kLastResortAfterMs), "b");
+}
+
+TEST_F(CoordinatorTest, ReportsFromAnEarlierTermChooseNoSuccessor) {
+  Build(true);
+  Complete({"a", "b", "c"});
+  progress_["a"].complete = false;
+  EXPECT_EQ(Settle(), "b");
+  View following = ViewOf("a");
+  following.leading = false;
+  coordinator_.Decide(following, now_ms_);
+  EXPECT_EQ(coordinator_.Decide(ViewOf("a"), now_ms_).hand_over_to, std::nullopt);
 }
 
 TEST_F(CoordinatorTest, OneObjectionAborts) {
