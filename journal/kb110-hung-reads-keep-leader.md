@@ -15,4 +15,5 @@ leave a member that answers their monitor. So once another member leads, it also
 `kReadsHang`.
 
 **Cost.** Two atomic operations for each read of a table that may wait for the disk. If single reads take over 2 s on every member, the
-lead moves, ever more slowly, and over 3 s followers are withdrawn while such a read lasts.
+lead moves, ever more slowly, and over 3 s followers are withdrawn while such a read lasts. A queue of reads, or a large one,
+[no longer counts](kb21-a-flood-changes-the-leader.md).

@@ -58,8 +58,8 @@ on connections, so the flood never formed.
 
 - **Programs that describe themselves alike, on one machine, share one share.**
 - **Recovery was slow in one of two such runs.** The leader changed as the flood ended, with no fault, and steady writes were still
-  seconds late in the 11 s that followed. The cause was not found. The likeliest is a sync that stalled behind a flush, at which a leader
-  hands over. In the other run p99 was normal within 3 s.
+  seconds late in the 11 s that followed. [A later run](kb21-a-flood-changes-the-leader.md) showed such a change, and its
+  cause. In the other run p99 was normal within 3 s.
 - **Compaction debt is not refused early.** It counts only once RocksDB slows apply.
 
 ## Floods

@@ -11,7 +11,8 @@ namespace {
 std::array<std::atomic<int>, 2> unfinished;
 std::atomic<size_t> young = 0;
 std::mutex swap_mutex;
-Clock::time_point swapped_at;
+int old_unfinished = 0;      // At the last look.
+Clock::time_point moved_at;  // When the old generation was last seen to shrink.
 
 }  // namespace
 
@@ -21,9 +22,11 @@ DiskWait::~DiskWait() { --generation_; }
 
 Clock::duration DiskWait::Longest(Clock::time_point now) {
   const std::lock_guard lock(swap_mutex);
-  if (unfinished[young ^ 1] != 0) return std::max(now, swapped_at) - swapped_at;
-  young ^= 1;
-  swapped_at = now;
+  const int left = unfinished[young ^ 1];
+  if (left != 0 && left >= old_unfinished) return std::max(now, moved_at) - moved_at;
+  if (left == 0) young ^= 1;
+  old_unfinished = unfinished[young ^ 1];
+  moved_at = now;
   return {};
 }
 

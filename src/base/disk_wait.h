@@ -16,8 +16,8 @@ class DiskWait {
   DiskWait(const DiskWait&) = delete;
   DiskWait& operator=(const DiskWait&) = delete;
 
-  // Some unfinished read has taken at least this long. It counts from a call of this function, so
-  // call it regularly.
+  // For this long, none of the oldest unfinished reads has ended. So a queue that moves is no hang,
+  // and later reads hide none. It counts from a call of this function, so call it regularly.
   static Clock::duration Longest(Clock::time_point now);
 
  private:

@@ -5,6 +5,7 @@
 #include <sys/uio.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <optional>
 #include <system_error>
 
@@ -19,6 +20,8 @@ constexpr int kReadTries = 3;
 constexpr size_t kMaxInlineReadBytes = 512 << 10;
 // A short request would copy a larger value only to give up, and copy it again as a long one.
 constexpr size_t kMaxShortReadBytes = 1 << 20;
+// A larger read is made in pieces, or on a slow disk it would pass for one that hangs.
+constexpr size_t kMaxJudgedBytes = 512 << 10;
 
 bool AvoidsDisk() { return Operation::Current() != nullptr && Operation::Current()->avoids_disk(); }
 
@@ -46,12 +49,14 @@ class ReadOnlyFile : public rocksdb::FSRandomAccessFile {
     if (size > kMaxInlineReadBytes && AvoidsDisk()) return Refuse();
     int flags = AvoidsDisk() ? RWF_NOWAIT : 0;
     // Only a request's reads are judged: those of background work are large, and may be paced.
-    std::optional<DiskWait> wait;
-    if (Operation::Current() != nullptr && flags == 0) wait.emplace();
+    const bool judged = Operation::Current() != nullptr && flags == 0;
+    const size_t most = judged ? kMaxJudgedBytes : size;
     size_t done = 0;
     int failures = 0;
     while (done < size) {
-      const iovec rest{scratch + done, size - done};
+      std::optional<DiskWait> wait;
+      if (judged) wait.emplace();
+      const iovec rest{scratch + done, std::min(size - done, most)};
       const ssize_t got = preadv2(fd_, &rest, 1, static_cast<off_t>(offset + done), flags);
       if (got > 0) {
         done += got;

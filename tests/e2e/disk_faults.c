@@ -3,7 +3,7 @@
 // While it holds "slow TEXT", their tables are out of the kernel's cache, and reading them hangs.
 // While it holds "hang TEXT", their syncs do not return. While it holds "read TEXT", their reads
 // fail, and with "sect TEXT" only reads of their middle byte. With "tiny TEXT", the disk that holds
-// a directory reports 16 MiB free.
+// a directory reports 16 MiB free. With "drip TEXT", their tables are read at 4 MB/s.
 #define _GNU_SOURCE
 #include <dlfcn.h>
 #include <errno.h>
@@ -68,6 +68,10 @@ ssize_t preadv2(int fd, const struct iovec* parts, int count, off_t offset, int 
   while (Fails("slow", fd, EAGAIN)) {
     if (flags & RWF_NOWAIT) return -1;
     usleep(1000);
+  }
+  if (Fails("drip", fd, EAGAIN)) {
+    if (flags & RWF_NOWAIT) return -1;
+    usleep(parts->iov_len / 4);
   }
   return NEXT(preadv2)(fd, parts, count, offset, flags);
 }

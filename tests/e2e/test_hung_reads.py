@@ -27,3 +27,20 @@ def test_the_leader_hands_over_and_lets_its_clients_go(make_set):
         disks[leader].heal()
     members.wait_until_healthy()
     assert cold.find_one({"_id": 500})["n"] == 1
+
+
+def test_a_large_read_of_a_slow_disk_does_not_hang(make_set):
+    members = make_set(3, start=False)
+    disks = {member: FaultyDisk(member) for member in members.members}
+    members.start()
+    large = {"_id": 1, "pad": os.urandom(12_000_000)}
+    members.client.test.cold.insert_one(large)
+    members.wait_until_caught_up()
+    for member in members.members:
+        member.stop()
+    members.start()
+
+    for disk in disks.values():
+        disk.fail("drip", "store")
+    assert members.new_client().test.cold.find_one({"_id": 1}) == large
+    assert not any("disk hangs" in member.log() for member in members.members)
