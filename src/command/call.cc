@@ -132,6 +132,11 @@ void Call::Sever() {
   });
 }
 
+void Call::TurnAway() {
+  turned_away_ = true;
+  Interrupt();
+}
+
 member::Member& Call::member() const { return service_.member(); }
 
 bool Call::Allows(auth::Level level, std::string_view database) const {
@@ -205,6 +210,7 @@ void Call::Enter(Pool& pool, Step step, bool brief) {
   CheckRoom(pool);
   const uint64_t wait = Park();
   pooled_ = true;
+  queued_at_ = Clock::now();
   op_.SetInline(brief);
   service_.turns().Post(
       pool, client_id_,
@@ -355,6 +361,9 @@ void Call::StartReply(std::string buffer) {
 Error Call::ForDrivers(const Error& error) const {
   if (error.code() == Code::kInterrupted) {
     if (service_.stopping()) return {Code::kInterruptedAtShutdown, "the member is shutting down"};
+    if (turned_away_) {
+      return {Code::kNotPrimaryOrSecondary, "this member lacks an index and is slow: ask another"};
+    }
     if (request_.ends_transaction) return UnknownOutcome();  // An earlier attempt may have passed.
     // A kill ends only its wait, and the change that it has queued goes on.
     if (request_.command->kind == Kind::kChange) return UnknownOutcome();
@@ -369,6 +378,7 @@ void Call::Finish(std::optional<Error> error) {
   if (error) {
     error = ForDrivers(*error);
     streaming_ = false;
+    if (turned_away_) AskToResend();
     DescribeFailure(*error);
   }
   if (joined_) LeaveTransaction(*this);

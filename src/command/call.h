@@ -58,6 +58,10 @@ class Call : public std::enable_shared_from_this<Call> {
   void Interrupt();
   // From any thread, for a call that cannot be interrupted: its client gets a network error.
   void Sever();
+  // From any thread: interrupts a read, and has its driver send it to another member.
+  void TurnAway();
+  // From any thread. kNoDeadline unless it waits for a pool's thread.
+  Clock::time_point QueuedSince() const { return claimed_ ? kNoDeadline : queued_at_.load(); }
 
   const wire::Header& header() const { return header_; }
   // Whether the client will hear the reply.
@@ -191,6 +195,8 @@ class Call : public std::enable_shared_from_this<Call> {
   LastStep last_step_;
   Deadline abandon_at_ = kNoDeadline;  // For a write that was killed.
   std::atomic<bool> claimed_ = false;  // By the pool's thread to run, or this one to give up.
+  std::atomic<Clock::time_point> queued_at_ = kNoDeadline;
+  std::atomic<bool> turned_away_ = false;
   std::optional<runtime::EventLoop::AlarmId> alarm_;
   std::unique_ptr<char[]> kept_message_;  // If it overlaps, or goes on after its reply.
 };

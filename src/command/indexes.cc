@@ -192,14 +192,6 @@ void CreateIndexes(Call& call) {
       precondition);
 }
 
-const catalog::Index* FirstLacking(const store::CollectionView& collection) {
-  for (const catalog::Index& index : collection.definition().indexes) {
-    if (index.state == catalog::IndexState::kCommitted && !IsReady(collection, index))
-      return &index;
-  }
-  return nullptr;
-}
-
 bson::Document Describe(const catalog::Index& index) {
   bson::Builder out;
   out.AddAll(index::Describe(index.spec));
@@ -290,6 +282,14 @@ void RequireSetVersion4(Call& call, std::string_view feature) {
   if (call.member().replica().AllMembersRead(kSetVersion4)) return;
   Fail(Code::kIllegalOperation, "{} needs every member to have run release 0.4.0 or later",
        feature);
+}
+
+const catalog::Index* FirstLacking(const store::CollectionView& collection) {
+  for (const catalog::Index& index : collection.definition().indexes) {
+    if (index.state == catalog::IndexState::kCommitted && !IsReady(collection, index))
+      return &index;
+  }
+  return nullptr;
 }
 
 bool IsReady(const store::CollectionView& collection, const catalog::Index& index) {

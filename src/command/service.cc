@@ -49,6 +49,7 @@ Service::Service(member::Member& member, wire::Server& server, const Options& op
     cursors_.Expire(Clock::now());
     topology_->Tick();
     ReleaseHungClients();
+    read_relief_.Tick();
   });
 }
 

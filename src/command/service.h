@@ -14,6 +14,7 @@
 #include "command/client.h"
 #include "command/commit_quorum.h"
 #include "command/cursors.h"
+#include "command/read_relief.h"
 #include "command/topology.h"
 #include "member/users.h"
 #include "query/sort.h"
@@ -84,6 +85,7 @@ class Service {
   const std::shared_ptr<Topology> topology_;  // Shared with the replica's listener.
   Cursors cursors_;
   CommitQuorums commit_quorums_;
+  ReadRelief read_relief_{*this};
 
   mutable std::mutex clients_mutex_;
   std::unordered_set<Client*> clients_;

@@ -29,6 +29,8 @@ Footprint StoredBytes(const store::CollectionView& collection);
 
 // Whether queries on this member may use `index`.
 bool IsReady(const store::CollectionView& collection, const catalog::Index& index);
+// An index that has committed and is not ready, or null.
+const catalog::Index* FirstLacking(const store::CollectionView& collection);
 
 // An index that a request gives by its name or its key.
 struct ChosenIndex {

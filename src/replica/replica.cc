@@ -65,6 +65,8 @@ void Replica::Stop() {
 
 void Replica::ReportUnhealthy(bool unhealthy) { driver_->tracker_.ReportUnhealthy(unhealthy); }
 
+void Replica::ReportSwamped(bool swamped) { driver_->tracker_.ReportSwamped(swamped); }
+
 Term Replica::WritableTerm() const { return driver_->writable_term_; }
 
 std::optional<Position> Replica::Propose(Term term, std::string payload) {

@@ -104,6 +104,8 @@ class Replica {
   Status status() const;
   // While set, a follower tells drivers and the other members that it is recovering.
   void ReportUnhealthy(bool unhealthy);
+  // The same, because it lacks an index and cannot keep up with its reads.
+  void ReportSwamped(bool swamped);
   // Calls `listener` after each change of state, term, leader, WritableTerm or membership, on a
   // replica thread. It may be added at any time, and must stay callable until Stop returns.
   void OnStatusChange(std::function<void()> listener);

@@ -164,6 +164,9 @@ void StatusTracker::Update(const raft::Status& node, State state, Position spool
   } else if (state == State::kSecondary && IsDeafToUs(node.leader)) {
     state = State::kRecovering;
     trouble = "the leader does not hear it";
+  } else if (swamped_ && state == State::kSecondary) {
+    state = State::kRecovering;
+    trouble = "it lacks an index, and cannot keep up with its reads";
   }
   own_ = {.member = {.state = state,
                      .durable = node.durable,

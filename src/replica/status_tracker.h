@@ -26,6 +26,7 @@ class StatusTracker {
   void Listen(std::function<void()> listener);
   // See Replica::ReportUnhealthy.
   void ReportUnhealthy(bool unhealthy) { unhealthy_ = unhealthy; }
+  void ReportSwamped(bool swamped) { swamped_ = swamped; }
   void ReportShortOfSpace(bool is_short) { short_of_space_ = is_short; }
   // See SetIsFull. Any thread.
   bool set_is_full() const { return set_is_full_; }
@@ -58,6 +59,7 @@ class StatusTracker {
   Deadline note_due_ = kNoDeadline;
   std::map<MemberId, Heard> heard_;
   std::atomic<bool> unhealthy_ = false;
+  std::atomic<bool> swamped_ = false;
   std::atomic<bool> short_of_space_ = false;
   std::atomic<bool> set_is_full_ = false;
 
