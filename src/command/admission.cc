@@ -124,21 +124,24 @@ void AdmitRead(Call& call) {
 // PyMongo gives no txnNumber to a write that was waiting for a connection when it heard of a new
 // leader. It sends such a write again only if it is told that nothing has run. Closing the
 // connection instead would fail its waiting bulk writes at check-out, and it then skips parts of
-// them.
-[[noreturn]] void RefuseAsFollower(Call& call) {
+// them. Call it only to refuse a request of which nothing has run.
+void AskToResendIfUnnumbered(Call& call) {
   const Request& request = call.request();
-  if (call.client().driver.pymongo == Driver::PyMongo::kPooled && !request.txn_number &&
+  Driver& driver = call.client().driver;
+  if (driver.pymongo == Driver::PyMongo::kPooled && !request.txn_number &&
       !request.session.empty() && request.command->kind == Kind::kWrite) {
-    call.service().topology().Refresh();
-    if (call.service().topology().JustDeposed()) call.AskToResend();
+    if (call.service().topology().JustDeposed(driver.informed)) call.AskToResend();
+    driver.informed = Clock::now();
   }
-  throw NotPrimaryError();
 }
 
 // The leader evaluates a write after all earlier ones, or at its transaction's snapshot, so it need
 // not wait for a cluster time.
 void AdmitWrite(Call& call) {
-  if (call.member().replica().WritableTerm() == 0) RefuseAsFollower(call);
+  if (call.member().replica().WritableTerm() == 0) {
+    AskToResendIfUnnumbered(call);
+    throw NotPrimaryError();
+  }
   if (call.client().driver.sessionless && call.request().command->kind == Kind::kWrite) {
     return call.HangUp();  // It may be a retry that has lost its txnNumber.
   }

@@ -26,6 +26,7 @@ struct Driver {
   enum class PyMongo { kNo, kPooled, kMonitor } pymongo = PyMongo::kNo;
   bool sessionless = false;
   Clock::time_point greeted = Clock::now();
+  Clock::time_point informed = greeted;  // See Topology::JustDeposed.
 };
 
 }  // namespace underway::command

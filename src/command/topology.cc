@@ -126,7 +126,11 @@ std::shared_ptr<const Topology::View> Topology::Refresh() {
                     replica_.WritableTerm() == fresh.status.term;
     fresh.secondary = !fresh.primary && fresh.status.healthy;
   }
-  if (view_->primary && replica_.WritableTerm() == 0) deposed_until_ = Clock::now() + kDeposedFor;
+  const bool takes_writes = fresh.primary || (!withdrawn_ && replica_.WritableTerm() != 0);
+  if (std::exchange(takes_writes_, takes_writes) && !takes_writes) {
+    deposed_at_ = Clock::now();
+    deposed_until_ = deposed_at_ + kDeposedFor;
+  }
   if (RoleBytes(fresh) == RoleBytes(*view_)) return view_;
   if (SetSignature signature(fresh.status);
       signature.document().bytes() != signatures_.back().document().bytes()) {
@@ -138,6 +142,14 @@ std::shared_ptr<const Topology::View> Topology::Refresh() {
   lock.unlock();
   for (const auto& [connection, done] : waiters) done(std::nullopt);
   return view;
+}
+
+bool Topology::JustDeposed(Clock::time_point informed) {
+  Refresh();
+  const std::lock_guard lock(mutex_);
+  const Clock::time_point now = Clock::now();
+  if (informed < deposed_at_) deposed_until_ = now + kDeposedFor;
+  return now < deposed_until_;
 }
 
 void Topology::Withdraw() {

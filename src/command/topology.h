@@ -71,8 +71,11 @@ class Topology {
   // From now on this member is neither primary nor secondary, so that drivers turn to the others.
   void Withdraw();
 
-  // Whether this member has just lost the lead, with no notice to drivers.
-  bool JustDeposed() const { return Clock::now() < deposed_until_.load(); }
+  // Whether a write may come from a driver that chose this member while it led. That holds just
+  // after the lead is lost. Slow requests can hold a pool for longer, so it also holds just after
+  // the first refusal on a connection from before. `informed` is when the write's connection was
+  // opened, or last refused.
+  bool JustDeposed(Clock::time_point informed);
 
   // A write has arrived, which prolongs a Notice.
   void NoteWrite() {
@@ -94,8 +97,10 @@ class Topology {
   std::atomic<bool> withdrawn_ = false;
   std::atomic<int> notices_ = 0;
   std::atomic<Deadline> last_write_{};
-  std::atomic<Deadline> deposed_until_{};
   mutable std::mutex mutex_;
+  bool takes_writes_ = false;
+  Clock::time_point deposed_at_;
+  Deadline deposed_until_;
   std::shared_ptr<const View> view_;
   std::deque<SetSignature>
       signatures_;  // One for each list of voters, kept for readers with no lock.

@@ -1,5 +1,6 @@
 """Writes that wait for one of a driver's connections while the leader changes."""
 
+import time
 from concurrent.futures import ThreadPoolExecutor
 
 from bson import Int64
@@ -45,6 +46,24 @@ def test_one_that_has_lost_its_number_is_resent_after_the_leader_was_paused(make
         return {"SystemOverloadedError", "RetryableError"} <= set(reply["errorLabels"])
 
     wait_until(is_told_to_resend)
+
+
+def test_one_that_has_lost_its_number_is_resent_after_an_announced_handover(make_set):
+    members = make_set(3)
+    write = {"insert": "notes", "documents": [{}], "lsid": RawTransaction().fields["lsid"]}
+    hello = {"hello": 1, "client": {"driver": {"name": "PyMongo"}}, "compression": []}
+
+    def refusal():
+        """None if the lead has moved by itself."""
+        with Raw(members.leader()) as pooled:
+            pooled.command(hello, "admin")
+            if not pooled.command({"replSetStepDown": 10}, "admin")["ok"]:
+                return None
+            time.sleep(2.5)  # However long a slow request has held the connection.
+            reply = pooled.command(write)
+        return reply if reply.get("code") == 10107 else None
+
+    assert {"SystemOverloadedError", "RetryableError"} <= set(wait_until(refusal)["errorLabels"])
 
 
 def test_a_leader_that_steps_down_answers_a_retryable_write_and_keeps_its_connection(make_set):
