@@ -185,6 +185,7 @@ class Lookup : public Stage {
 
   std::unique_ptr<Pipeline> OpenJoin(std::vector<Value> values, View stages, Operation& op) {
     const Environment inner = Inner();
+    hashed_stages_.reset();
     if (scans_ == 0) return OpenNested(from_, stages, inner);
     const std::vector<Probe> probes =
         local_.empty() ? ProbesOf(stages, inner.variables) : std::vector<Probe>();
@@ -195,8 +196,10 @@ class Lookup : public Stage {
     } else if (values.empty() && !local_.empty()) {
       values = {Value::Null()};
     }
-    return table_ && !values.empty() ? OverNested(table_->Candidates(values), stages, inner)
-                                     : OpenNested(from_, stages, inner);
+    if (!table_ || values.empty()) return OpenNested(from_, stages, inner);
+    hashed_stages_.emplace(std::string(stages.bytes()));
+    hashed_environment_ = inner;
+    return OverNested(table_->Candidates(values), stages, inner);
   }
 
   // By the foreign field, or by a path whose value is seen to differ from one input to the next.
@@ -241,6 +244,22 @@ class Lookup : public Stage {
 
   // Fills matches_. Leaves join_ open only if they are a part.
   void ReadMatches(Operation& op) {
+    const int64_t handed_on = joined_;
+    try {
+      return Fill(op);
+    } catch (const filter::Undecided& error) {
+      // As a plain error, so that no enclosing join tries again.
+      if (!hashed_stages_ || (handed_on > 0 && !repeatable_)) throw Error(error);
+    }
+    // Only a plan can tell whether the failing document is needed. A scan has the table's order.
+    const bson::Document natural = bson::Builder().Add("$natural", 1).Finish();
+    join_ = OpenNested(from_, *hashed_stages_, hashed_environment_, natural.view().AsDocument());
+    hashed_stages_.reset();
+    for (joined_ = 0; joined_ < handed_on && join_->Next(op);) ++joined_;
+    ReadMatches(op);
+  }
+
+  void Fill(Operation& op) {
     bson::Builder matches;
     while (parts_ == nullptr || matches.size() < kPartBytes) {
       const std::optional<View> match = join_->Next(op);
@@ -291,8 +310,10 @@ class Lookup : public Stage {
   std::string hashed_path_;          // set once, even if the table then does not fit
   std::unique_ptr<JoinTable> table_;
 
-  ArrayParts* parts_ = nullptr;     // null if the next stage needs all matches at once
-  std::unique_ptr<Pipeline> join_;  // while the current document has further parts
+  ArrayParts* parts_ = nullptr;                  // null if the next stage needs all matches at once
+  std::unique_ptr<Pipeline> join_;               // while the current document has further parts
+  std::optional<bson::Document> hashed_stages_;  // of join_, if it reads table_
+  Environment hashed_environment_;
   int64_t joined_ = 0;
   bson::Document matches_;
   bson::Document result_;

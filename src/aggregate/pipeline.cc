@@ -213,7 +213,7 @@ Environment Outermost(std::shared_ptr<const store::Snapshot> snapshot, const Opt
 }  // namespace
 
 std::unique_ptr<Nested> OpenNested(std::string_view collection, View stages,
-                                   const Environment& environment) {
+                                   const Environment& environment, Value hint) {
   if (!environment.snapshot) {
     Fail(Code::kCommandNotSupported, "$lookup and $unionWith need a pipeline over a collection");
   }
@@ -221,7 +221,7 @@ std::unique_ptr<Nested> OpenNested(std::string_view collection, View stages,
     Fail(Code::kInvalidNamespace, "'{}' is not the name of a collection", collection);
   }
   auto chain = std::make_unique<Chain>(stages, environment);
-  chain->ReadCollection(fmt::format("{}.{}", environment.database, collection), {});
+  chain->ReadCollection(fmt::format("{}.{}", environment.database, collection), hint);
   return chain;
 }
 

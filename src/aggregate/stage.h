@@ -90,7 +90,7 @@ class Nested : public Pipeline {
 };
 
 std::unique_ptr<Nested> OpenNested(std::string_view collection, bson::View stages,
-                                   const Environment& environment);
+                                   const Environment& environment, bson::Value hint = {});
 std::unique_ptr<Nested> OverNested(std::unique_ptr<query::Stream> source, bson::View stages,
                                    const Environment& environment);
 

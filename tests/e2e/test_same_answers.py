@@ -107,3 +107,26 @@ def test_an_expression_fails_only_on_a_document_that_is_reached(db, indexes):
         assert db.c.find_one_and_delete(query, sort=[("day", 1)])["_id"] == expected
     with pytest.raises(OperationFailure, match="zero"):
         db.c.find_one_and_delete(query, sort=[("day", 1)])
+
+
+@pytest.mark.parametrize("indexed", [False, True])
+def test_a_join_fails_only_on_a_document_that_is_reached(db, indexed):
+    """The last firm's failing invoice comes after a part of its matches has been handed on."""
+    db.firms.insert_many({"_id": i} for i in range(3))
+    db.c.insert_many(
+        {"_id": i, "firm": i % 3, "day": i, "qty": int(i != 20), "pad": "x" * 300_000}
+        for i in range(30)
+    )
+    if indexed:
+        db.c.create_index("firm")
+
+    def joined(*stages):
+        join = {"from": "c", "localField": "_id", "foreignField": "firm", "as": "c"}
+        join["pipeline"] = [{"$match": {"$expr": {"$divide": [1, "$qty"]}}}, *stages]
+        found = db.firms.aggregate([{"$lookup": join}, {"$unwind": "$c"}])
+        return sorted(each["c"]["_id"] for each in found)
+
+    assert joined({"$sort": {"day": 1}}, {"$limit": 1}) == [0, 1, 2]
+    assert joined({"$match": {"day": {"$ne": 20}}}) == [i for i in range(30) if i != 20]
+    with pytest.raises(OperationFailure, match="zero"):
+        joined()
