@@ -166,7 +166,8 @@ std::optional<std::vector<StatementResult>> Recall(Draft& draft, const Request& 
   if (record->checksum &&
       record->checksum != ChecksumOf(request, digest, first, record->results.size())) {
     Fail(Code::kConflictingOperationInProgress,
-         "another write of this session has txnNumber {}: await each before you send the next",
+         "another write of this session has txnNumber {}: await each before you send the next. "
+         "If this is a retry whose values have changed, its first attempt has run",
          request.retry->txn_number);
   }
   return std::move(record->results);

@@ -189,6 +189,15 @@ def test_another_write_with_the_same_number_is_not_taken_for_a_retry(lone, other
     assert ask(lone, insert("once", 1, 2) | number)["n"] == 2
 
 
+def test_a_retry_whose_values_have_changed_leaves_the_first_outcome_unknown(lone):
+    """With this label, a driver reports its first attempt's error."""
+    number = {"lsid": RawTransaction().fields["lsid"], "txnNumber": Int64(1)}
+    write = {"insert": "encoded", **number}
+    assert ask(lone, write | {"documents": [{"nonce": 1}]})["n"] == 1
+    reply = ask(lone, write | {"documents": [{"nonce": 2}]})
+    assert (reply["code"], reply.get("errorLabels")) == (117, ["NoWritesPerformed"])
+
+
 def test_a_write_with_other_variables_is_not_taken_for_a_retry(lone):
     lone.client.test.variables.insert_many([{"_id": 1}, {"_id": 2}])
     number = {"lsid": RawTransaction().fields["lsid"], "txnNumber": Int64(1)}
