@@ -44,6 +44,7 @@ class StoreMachine final : public replica::StateMachine {
   bool Has(replica::Completeness wanted) override;
   replica::JobsLeft UnfinishedJobs() override;
   bool RefusesDuplicates() override;
+  uint64_t LastUnboundedCopy() override { return store_.Current()->LastUnboundedCopy(); }
 
  private:
   store::Store& store_;

@@ -36,6 +36,7 @@ void Retention::Run() {
       const std::lock_guard storage(resources_.storage_mutex);
       const raft::Status status = resources_.node.status();
       if (status.installing) continue;
+      tracker_.ReportLastUnboundedCopy(resources_.machine.LastUnboundedCopy());
       MeasureSpace(status);
       Trim(status, needed);
       Sweep(status);

@@ -74,6 +74,8 @@ class StateMachine {
   virtual JobsLeft UnfinishedJobs() = 0;
   // Whether any index refuses duplicates, complete here or not. Any thread.
   virtual bool RefusesDuplicates() = 0;
+  // See MemberStatus::last_unbounded_copy. Any thread.
+  virtual uint64_t LastUnboundedCopy() = 0;
 };
 
 }  // namespace underway::replica

@@ -35,6 +35,9 @@ struct MemberStatus {
   bool short_of_space = false;
   int64_t clock_ahead_ms = 0;  // Of this member's. 0 for a release before 0.5.
   int newest_format = 0;  // The newest storage format that its binary knows; 0 if never heard from.
+  // It keeps no collection with a greater id in a copy whose cluster keys have no limit. Until it
+  // says, that may be any. A stale value is safe, since no new such copy is made.
+  uint64_t last_unbounded_copy = UINT64_MAX;
 };
 
 struct Status {

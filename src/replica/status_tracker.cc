@@ -72,6 +72,7 @@ void StatusTracker::PutGossip(std::string& out) const {
   PutVarint(out, own_.member.log_is_fresh);
   PutVarint(out, own_.member.short_of_space);
   PutFixed(out, WallMillis());
+  PutVarint(out, own_.member.last_unbounded_copy);
 }
 
 // Later versions may add fields at the end.
@@ -104,6 +105,7 @@ void StatusTracker::OnGossip(const MemberId& from, std::string_view gossip) {
   heard.member.log_is_fresh = reader.Varint() != 0;
   heard.member.short_of_space = reader.Varint() != 0;
   if (!reader.done()) heard.member.clock_ahead_ms = reader.Fixed<int64_t>() - WallMillis();
+  if (!reader.done()) heard.member.last_unbounded_copy = reader.Varint();
 }
 
 MemberStatus StatusTracker::Describe(const raft::ConfigMember& member) const {
@@ -175,7 +177,8 @@ void StatusTracker::Update(const raft::Status& node, State state, Position spool
                      .heard = true,
                      .log_is_fresh = node.last.term == 0,
                      .short_of_space = short_of_space_,
-                     .newest_format = options_.newest_format},
+                     .newest_format = options_.newest_format,
+                     .last_unbounded_copy = last_unbounded_copy_},
           .set_id = node.config.set_id,
           .when = Clock::now()};
   Status next{.set_name = options_.set_name,

@@ -28,6 +28,7 @@ class StatusTracker {
   void ReportUnhealthy(bool unhealthy) { unhealthy_ = unhealthy; }
   void ReportSwamped(bool swamped) { swamped_ = swamped; }
   void ReportShortOfSpace(bool is_short) { short_of_space_ = is_short; }
+  void ReportLastUnboundedCopy(uint64_t collection) { last_unbounded_copy_ = collection; }
   // See SetIsFull. Any thread.
   bool set_is_full() const { return set_is_full_; }
 
@@ -62,6 +63,7 @@ class StatusTracker {
   std::atomic<bool> swamped_ = false;
   std::atomic<bool> short_of_space_ = false;
   std::atomic<bool> set_is_full_ = false;
+  std::atomic<uint64_t> last_unbounded_copy_ = UINT64_MAX;
 
   mutable std::mutex mutex_;
   Status status_;  // The consensus thread reads it without the lock.

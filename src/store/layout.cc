@@ -37,4 +37,11 @@ std::vector<catalog::IndexId> Layout::MissingIndexes() const {
   return missing;
 }
 
+bool Layout::HasUnboundedCopy() const {
+  const auto unbounded = [](const Copy& copy) {
+    return copy.format.version == 2 && copy.max_cluster_bytes == 0;
+  };
+  return unbounded(live) || (next && unbounded(*next));
+}
+
 }  // namespace underway::store

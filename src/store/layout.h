@@ -84,6 +84,8 @@ struct Layout {
   const Target* Find(Prefix prefix) const;
   // The indexes that are complete in the live copy and absent from the next, which must exist.
   std::vector<catalog::IndexId> MissingIndexes() const;
+  // Whether either copy has cluster keys of any length.
+  bool HasUnboundedCopy() const;
 };
 
 }  // namespace underway::store

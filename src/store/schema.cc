@@ -110,6 +110,11 @@ void Schema::Put(const std::shared_ptr<const CollectionSchema>& collection) {
   } else {
     unfinished.Erase(definition.id);
   }
+  if (layout.HasUnboundedCopy()) {
+    with_unbounded_copy.Put(definition.id, {});
+  } else {
+    with_unbounded_copy.Erase(definition.id);
+  }
 }
 
 void Schema::Erase(catalog::CollectionId id) {
@@ -119,6 +124,7 @@ void Schema::Erase(catalog::CollectionId id) {
   }
   collections.Erase(id);
   unfinished.Erase(id);
+  with_unbounded_copy.Erase(id);
 }
 
 const CollectionSchema* Schema::Find(catalog::CollectionId id) const {

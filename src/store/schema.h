@@ -47,6 +47,7 @@ struct Schema {
   // Only Put and Erase change these.
   PersistentMap<catalog::CollectionId, std::shared_ptr<const CollectionSchema>> collections;
   PersistentMap<catalog::CollectionId, std::monostate> unfinished;
+  PersistentMap<catalog::CollectionId, std::monostate> with_unbounded_copy;
   PersistentMap<uint32_t, catalog::CollectionId> owners;  // By the id of a target's prefix.
   PersistentMap<uint32_t, std::monostate> buffering;      // Likewise: the targets in buffer mode.
 };

@@ -175,6 +175,12 @@ Snapshot::Views Snapshot::unfinished() const {
   return views;
 }
 
+catalog::CollectionId Snapshot::LastUnboundedCopy() const {
+  catalog::CollectionId last = 0;
+  for (const auto& [id, nothing] : schema_->with_unbounded_copy) last = id;
+  return last;
+}
+
 std::optional<std::string> Snapshot::ReadCopy(Family family, std::string_view base,
                                               std::string_view key) const {
   Record record;

@@ -139,6 +139,8 @@ class Snapshot {
   Views collections(std::string_view ns_prefix = {}) const;
   // In order of id: those that lack an index or their format here, or hold a second copy.
   Views unfinished() const;
+  // The newest collection that has one (see Layout::HasUnboundedCopy), or 0.
+  catalog::CollectionId LastUnboundedCopy() const;
 
   std::optional<std::string> SessionRecord(std::string_view key) const;
   Cursor ScanSessionRecords(const KeyRange& range = {}) const;

@@ -26,11 +26,11 @@ std::string_view ArrayClusterKey() {
 
 void DocumentKey::Assign(const Copy& copy, bson::View document) {
   bytes_.clear();
+  too_long_ = false;
   if (copy.format.version == 2) {
     const bson::Value value = ClusterValue(document, copy.format.cluster_by);
-    const bool apart =
-        value.is(bson::Type::kArray) ||
-        (copy.max_cluster_bytes != 0 && value.bytes().size() > copy.max_cluster_bytes);
+    too_long_ = copy.max_cluster_bytes != 0 && value.bytes().size() > copy.max_cluster_bytes;
+    const bool apart = value.is(bson::Type::kArray) || too_long_;
     bson::AppendKey(bytes_, apart ? bson::View().AsArray() : value);
   }
   cluster_size_ = bytes_.size();
@@ -39,6 +39,7 @@ void DocumentKey::Assign(const Copy& copy, bson::View document) {
 
 void DocumentKey::Assign(std::string_view key, size_t cluster_size) {
   bytes_.assign(key);
+  too_long_ = false;
   cluster_size_ = cluster_size;
 }
 

@@ -109,10 +109,13 @@ class DocumentKey {
   std::string_view bytes() const { return bytes_.view(); }
   std::string_view cluster() const { return bytes().substr(0, cluster_size_); }
   std::string_view id() const { return bytes().substr(cluster_size_); }
+  // Whether the document's cluster value is past the copy's limit.
+  bool cluster_is_too_long() const { return too_long_; }
 
  private:
   ByteBuffer bytes_;
   size_t cluster_size_ = 0;
+  bool too_long_ = false;
 };
 
 // Copy::max_cluster_bytes of a new copy.

@@ -41,10 +41,13 @@ bool Rule::Holds(bson::View document, std::string_view key) const {
 }
 
 Rules::Rules(std::shared_ptr<const catalog::Collection> collection, const catalog::Format* earlier,
-             uint32_t max_cluster_bytes)
+             std::function<bool()> unbounded)
     : collection_(std::move(collection)),
-      copy_{.format = collection_->format, .max_cluster_bytes = max_cluster_bytes} {
-  if (earlier != nullptr) earlier_ = {.format = *earlier, .max_cluster_bytes = max_cluster_bytes};
+      copy_{.format = collection_->format, .max_cluster_bytes = store::kMaxClusterBytes},
+      unbounded_(std::move(unbounded)) {
+  if (earlier != nullptr) {
+    earlier_ = {.format = *earlier, .max_cluster_bytes = store::kMaxClusterBytes};
+  }
   const auto add = [this](const catalog::Index& index) {
     rules_.push_back({&index, index::KeyGenerator(index.spec)});
     for (const bson::Element& field : index.spec.key.view()) keyed_.AddPath(field.name);
@@ -73,13 +76,17 @@ Rules::Place Rules::PlaceOf(std::optional<bson::View> old,
                             std::optional<bson::View> document) const {
   thread_local store::DocumentKey key, old_key;
   Place place;
+  const auto assign = [this](store::DocumentKey& out, const store::Copy& copy, bson::View of) {
+    out.Assign(copy, of);
+    if (out.cluster_is_too_long() && unbounded_()) out.Assign({.format = copy.format}, of);
+  };
   const auto add = [&](const store::Copy& copy) {
     if (document) {
-      key.Assign(copy, *document);
+      assign(key, copy, *document);
       place.new_bytes = std::max(place.new_bytes, key.bytes().size());
     }
     if (old) {
-      old_key.Assign(copy, *old);
+      assign(old_key, copy, *old);
       place.old_bytes = std::max(place.old_bytes, old_key.bytes().size());
     }
     place.stays = place.stays && old && document && key.bytes() == old_key.bytes();

@@ -1,6 +1,7 @@
 // What a collection's indexes demand of a document. Immutable.
 #pragma once
 
+#include <functional>
 #include <memory>
 #include <optional>
 #include <string>
@@ -28,10 +29,11 @@ struct Claim {
 
 class Rules {
  public:
-  // `earlier` is a clustered format that some member may still keep the collection in. See
-  // store::Copy for `max_cluster_bytes`.
+  // `earlier` is a clustered format that some member may still keep the collection in. `unbounded`
+  // tells whether some member may have a copy with no store::Copy::max_cluster_bytes. It is asked
+  // only about a longer cluster value, on any thread.
   Rules(std::shared_ptr<const catalog::Collection> collection, const catalog::Format* earlier,
-        uint32_t max_cluster_bytes = store::kMaxClusterBytes);
+        std::function<bool()> unbounded);
 
   struct Checked {
     // Keys that the old document had are not claims, so a duplicate from before Enforce blocks no
@@ -63,6 +65,7 @@ class Rules {
   std::shared_ptr<const catalog::Collection> collection_;
   store::Copy copy_;  // Gives document keys as in the desired format.
   std::optional<store::Copy> earlier_;
+  std::function<bool()> unbounded_;
   std::vector<Rule> rules_;
   expr::FieldSet keyed_;
 };

@@ -229,13 +229,15 @@ std::shared_ptr<const Rules> Sequencer::RulesOf(const catalog::Catalog& catalog,
   // A migration can commit without the slowest members, which keep their old copies for a while.
   const bool earlier = job != nullptr && job->from.version == 2 &&
                        (migrating || job->votes.size() < replica_.status().members.size());
-  // A clustered copy that the first release made has no limit, and only the store knows of it.
-  const std::shared_ptr<const store::Snapshot> snapshot = store_.Current();
-  const store::CollectionView* own = snapshot->FindCollection(collection->second->id);
-  const bool clustered = own != nullptr && own->layout().live.format.version == 2;
-  return rules = std::make_shared<const Rules>(
-             collection->second, earlier ? &job->from : nullptr,
-             clustered ? own->layout().live.max_cluster_bytes : store::kMaxClusterBytes);
+  const auto unbounded = [this, id = collection->second->id] {
+    const replica::Status status = replica_.status();
+    return std::ranges::any_of(status.members, [&](const replica::MemberStatus& member) {
+      return id <= (member.id == status.self ? store_.Current()->LastUnboundedCopy()
+                                             : member.last_unbounded_copy);
+    });
+  };
+  return rules = std::make_shared<const Rules>(collection->second, earlier ? &job->from : nullptr,
+                                               unbounded);
 }
 
 }  // namespace underway::write

@@ -3,19 +3,23 @@
 To add one:  UNDERWAY=OLD_BINARY python tests/e2e/old_directories.py FORMAT NAME
 """
 
+import contextlib
 import datetime
 import random
+import socket
 import sys
 import tarfile
 import tempfile
 
 import bson
 from bson.raw_bson import RawBSONDocument
-from harness import ROOT, ReplicaSet, wait_until
+from harness import ROOT, TIMEOUT, ReplicaSet, wait_until
 
 FIXTURES = ROOT / "tests" / "fixtures"
 # A directory remembers its set's members, so the name is fixed and only the listening port varies.
-FLAGS = ["--advertise", "127.0.0.1:23999", "--members", "127.0.0.1:23999"]
+PORT = 23999
+NAME = f"127.0.0.1:{PORT}"
+FLAGS = ["--advertise", NAME, "--members", NAME]
 RAW = bson.CodecOptions(document_class=RawBSONDocument)
 
 VALUES = [
@@ -38,6 +42,24 @@ QUERIES = [
     ({"serial": "no-450"}, "serial_1"),
     ({"total": {"$gte": 950}}, "total_1"),
 ]
+
+
+@contextlib.contextmanager
+def at_its_name(member):
+    """Has the member listen where others look for it. One test on a machine does so at a time."""
+
+    def locks():
+        with contextlib.suppress(OSError):
+            lock.bind(f"\0underway-{PORT}")
+            return True
+
+    with socket.socket(socket.AF_UNIX) as lock:
+        wait_until(locks, f"port {PORT}", 10 * TIMEOUT)
+        member.address, member.port = NAME, PORT
+        try:
+            yield
+        finally:
+            member.set.kill_all()
 
 
 def answers(member):

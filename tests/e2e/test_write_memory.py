@@ -5,14 +5,17 @@ import tarfile
 from pathlib import Path
 
 import bson
-from harness import wait_until
-from old_directories import FIXTURES, FLAGS
+from harness import underway, wait_until
+from job_tools import make_leader
+from old_directories import FIXTURES, FLAGS, at_its_name
 from raw_wire import ask
 from refusals import refused
 from transaction_tools import RawTransaction, insert
 
 OVERLOADED, DUPLICATE, TOO_LARGE = 262, 11000, 10334
 MAX_MESSAGE_BYTES = 48_000_000
+# With no limit on the cluster key, its index entries take 300 MB, of the 64 MiB allowed.
+LONG_FIRM = {"serial": "long", "firm": "x" * 100_000, "tags": list(range(3000))}
 
 
 def peak_mib(member):
@@ -27,8 +30,49 @@ def test_a_long_cluster_value_is_bounded_in_a_copy_of_the_first_release(make_set
     member = members.start().members[0]
     invoices = member.client.shop.invoices
     wait_until(lambda: invoices.insert_one({"serial": "short"}), "a write")
-    with refused(naming="index entries"):  # They would take 300 MB, of the 64 MiB allowed.
-        invoices.insert_one({"serial": "long", "firm": "x" * 100_000, "tags": list(range(3000))})
+    with refused(naming="index entries"):
+        invoices.insert_one(dict(LONG_FIRM))
+
+
+def test_a_long_cluster_value_is_bounded_if_only_a_follower_has_such_a_copy(make_set):
+    members = make_set(3, start=False)
+    old, *others = members.members
+    with tarfile.open(FIXTURES / "format-2-first-version.tar.xz") as archive:
+        archive.extractall(members.root, filter="data")
+
+    def verdict():
+        make_leader(members, others[0])
+        reply = others[0].client.shop.command("insert", "invoices", documents=[LONG_FIRM])
+        return "inserted" if reply["n"] else reply["writeErrors"][0]["errmsg"]
+
+    def migrate(field):
+        wait_until(
+            lambda: members.client.shop.command("migrate", "invoices", to=2, clusterBy=field)
+        )
+        members.wait_until_caught_up()
+        wait_until(lambda: not any(each.jobs() for each in members.running()), "the migration")
+
+    with at_its_name(old):
+        for member in members.members:
+            member.start()
+        old.wait_until_serving()
+        for member in others:
+            underway("member", "add", member.address, "--uri", members.uri)
+        [paused] = old.jobs()
+        members.client.admin.command("controlJob", paused["id"], action="abort")
+        old.stop()  # It misses a migration and its reversal, and so keeps its copy.
+        migrate("serial")
+        migrate("firm")
+        assert "index entries" in wait_until(verdict)
+        others[0].restart()  # It has not heard from that member now.
+        assert "index entries" in wait_until(verdict)
+        members.start()
+        assert "index entries" in wait_until(verdict)
+
+        migrate("serial")
+        migrate("firm")
+        wait_until(lambda: "index entries" not in verdict(), "the refusal to end")
+        assert members.client.shop.invoices.count_documents({"serial": "long"}) == 1
 
 
 def test_a_batch_keeps_only_its_first_errors_whole(make_set):

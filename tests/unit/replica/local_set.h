@@ -42,6 +42,7 @@ class ListMachine final : public StateMachine {
   bool Has(Completeness /*wanted*/) override { return true; }
   JobsLeft UnfinishedJobs() override { return {}; }
   bool RefusesDuplicates() override { return false; }
+  uint64_t LastUnboundedCopy() override { return 0; }
 
   std::vector<std::string> payloads();
 
