@@ -67,6 +67,27 @@ uint64_t LiveBytes(const store::CollectionView& collection) {
   return bytes;
 }
 
+// A migration holds the new copy, and the runs that are not yet freed when it is nearly whole.
+uint64_t PeakBytes(const store::CollectionView& collection, const Work& work) {
+  return work.kind == Work::Kind::kMigrate ? LiveBytes(collection) * 3 / 2
+                                           : BytesToBuild(collection, work.job);
+}
+
+// What a job that has begun is expected to add to what its checkpoint holds.
+uint64_t BytesToCome(const store::CollectionView& collection, const Work& work,
+                     const std::vector<store::Target>& targets) {
+  if (targets.empty() || targets[0].mode == store::Mode::kDrain) return 0;
+  const store::Snapshot& snapshot = collection.snapshot();
+  uint64_t held = 0;
+  for (const store::Target& target : targets) held += snapshot.StoredBytes(target.prefix);
+  if (const auto saved = DecodeCheckpoint(snapshot.JobRecord(work.record))) {
+    for (const Run& run : saved->runs.runs) {
+      for (const Segment& segment : run.segments) held += segment.index_offset;
+    }
+  }
+  return std::max(PeakBytes(collection, work), held) - held;
+}
+
 class Planner {
  public:
   Planner(const store::Snapshot& snapshot, const PlanInputs& inputs)
@@ -177,8 +198,9 @@ class Planner {
       for (const store::Target& target : targets) {
         unfinished.buffered += *collection.FindTarget(target.prefix)->buffered;
       }
+      uint64_t claim = 0;
       try {
-        unfinished.note = Obstacle(collection, work, targets, unfinished);
+        unfinished.note = Obstacle(collection, work, targets, unfinished, claim);
       } catch (const Error& error) {  // It holds up no other job.
         unfinished.stalled = true;
         unfinished.note = error.what();
@@ -195,13 +217,45 @@ class Planner {
       }
       if (!unfinished.note.empty()) continue;
       holder = work.job;
+      claimed_by_new_ += claim;
       // An earlier record under that key must go first.
       if (!orphans_.contains(work.record)) plan_.work.push_back(work);
     }
   }
 
+  // The room that jobs have yet to take. If more began in it, all could pause with none finished.
+  uint64_t Claimed() {
+    if (!claimed_by_begun_) {
+      claimed_by_begun_ = 0;
+      for (const store::CollectionView& collection : snapshot_.unfinished()) {
+        try {
+          *claimed_by_begun_ += ClaimedByBegun(collection);
+        } catch (const Error&) {  // Its own job will report it, and it holds up no other.
+          continue;
+        }
+      }
+    }
+    return *claimed_by_begun_ + claimed_by_new_;
+  }
+
+  uint64_t ClaimedByBegun(const store::CollectionView& collection) {
+    // Only the first may work. The others must not keep it from beginning.
+    for (const auto& [work, targets, begun] : Candidates(collection)) {
+      if (!IsPaused(work)) return begun ? BytesToCome(collection, work, targets) : 0;
+      if (begun && collection.layout().next) break;  // It may hold up the migration.
+    }
+    return 0;
+  }
+
+  bool IsPaused(const Work& work) const {
+    const catalog::Job* job = snapshot_.catalog().FindJob(work.job);
+    return job != nullptr && job->paused;
+  }
+
+  // Sets `claim` to the room that the job takes if it begins now.
   std::string Obstacle(const store::CollectionView& collection, const Work& work,
-                       const std::vector<store::Target>& targets, Unfinished& unfinished) const {
+                       const std::vector<store::Target>& targets, Unfinished& unfinished,
+                       uint64_t& claim) {
     const bool migration = work.kind == Work::Kind::kMigrate;
     const uint64_t free = inputs_.free_bytes;
     const uint64_t live = migration ? LiveBytes(collection) : 0;
@@ -213,18 +267,20 @@ class Planner {
       // With less room than this, a heavy burst of writes could fill every member's disk at once.
       unfinished.short_of_space = free < needed + (unfinished.begun ? live / 2 : 2 * live);
     }
-    const catalog::Job* job = snapshot_.catalog().FindJob(work.job);
-    if (job != nullptr && job->paused) return kPaused;
+    if (IsPaused(work)) return kPaused;
     if (inputs_.copying) return "waiting for the copy of another member's store, and its log";
-    // A migration holds the new copy, and the runs that are not yet freed when it is nearly whole.
-    if (!unfinished.begun)
-      needed += migration ? live + live / 2 : BytesToBuild(collection, work.job);
+    if (!unfinished.begun) claim = PeakBytes(collection, work);
+    needed += claim;
     // A drain needs no more room, and frees the side buffer.
     if (unfinished.begun && (targets.empty() || targets[0].mode == store::Mode::kDrain)) return {};
     if (needed > free) {
       unfinished.stalled = true;
       return fmt::format("waiting for disk space: it needs {} MiB, and {} MiB are free",
                          needed >> 20, free >> 20);
+    }
+    if (claim > 0 && needed + Claimed() > free) {
+      unfinished.stalled = true;
+      return "waiting for other jobs to end, since they need the disk space that is free";
     }
     if (unfinished.short_of_space && !turns.copy) {
       return "waiting for this member's turn, since it is short of disk space";
@@ -240,6 +296,8 @@ class Planner {
   std::set<std::string> records_;
   std::map<store::Prefix, std::string> owners_;  // The record that names each target.
   std::set<std::string> orphans_;                // Records that nothing has claimed yet.
+  std::optional<uint64_t> claimed_by_begun_;
+  uint64_t claimed_by_new_ = 0;
   Plan plan_;
 };
 

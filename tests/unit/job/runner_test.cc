@@ -273,6 +273,33 @@ TEST_F(RunnerTest, AMemberWithoutRoomToMigrateSaysSoAndKeepsItsFormat) {
   ExpectExact(0);
 }
 
+TEST_F(RunnerTest, AJobBeginsOnlyInRoomThatOtherJobsWillNotNeed) {
+  runner_->Stop();
+  padding_ = 1000;
+  Fill(5000);
+  db_->Change(catalog::CreateCollection{"db.other"});
+  std::vector<bson::Document> documents(5000);
+  std::ranges::generate(documents, [&, id = 0]() mutable { return RandomDocument(id++); });
+  db_->Put("db.other", documents);
+  store().Barrier();
+  const catalog::JobId first = StartMigration(kFormat2);
+  db_->Change(catalog::StartMigration{"db.other", kFormat2});
+  const catalog::JobId other = db_->Current()->Find("db.other")->definition().migration;
+  const auto working = [&](uint64_t free_mib) {  // Each needs about 8.
+    std::vector<catalog::JobId> jobs;
+    const Plan plan = MakePlan(*db_->Current(), {.free_bytes = free_mib << 20});
+    std::ranges::transform(plan.work, std::back_inserter(jobs), &Work::job);
+    return jobs;
+  };
+  EXPECT_THAT(working(12), testing::SizeIs(1));
+  EXPECT_THAT(working(20), testing::SizeIs(2));
+
+  store().Run([&](store::Step& step) { step.BeginCopy(Definition().id, kFormat2); });
+  EXPECT_THAT(working(12), testing::ElementsAre(first));
+  db_->Change(catalog::ControlJob{.job = first, .paused = true});
+  EXPECT_THAT(working(12), testing::ElementsAre(other));
+}
+
 TEST_F(RunnerTest, AMigrationNeedsATurnToCopyOnlyIfSpaceIsShortAndAlwaysOneToSwitch) {
   padding_ = 1000;
   Fill(5000);
