@@ -14,5 +14,5 @@ fi
 
 export NODE_PATH=$PWD/build/clients/node_modules
 export PATH=$NODE_PATH/.bin:$PWD/build/node/bin:$PWD/build/mongo-tools/bin:$PATH
-export PYTHONPATH=tests/e2e:tests/faults
+export PYTHONPATH=tests/e2e:tests/faults:tests/known
 build/python/bin/python -m pytest -q tests/clients/scenarios.py "$@"

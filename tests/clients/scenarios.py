@@ -14,6 +14,7 @@ from pathlib import Path
 import pytest
 from bson import Binary, Decimal128, Int64
 from harness import TIMEOUT
+from known_bugs import known_bug
 from locked_set import make_locked_set, root_uri
 from nemesis import Network
 
@@ -85,6 +86,27 @@ def test_a_follower_that_is_cut_off_answers_only_direct_node_clients(make_set):
                 assert client.returncode == 0
             finally:
                 client.kill()
+
+
+@known_bug("KB382", "the Node.js driver does not run transactions again after a leader's crash")
+def test_node_transactions_outlast_a_crash(make_set):
+    members = make_set(1)
+    member = members.leader()
+    command = ("node", HERE / "driver_faults.js", "crash", members.uri, str(member.process.pid))
+    with subprocess.Popen(command, stdout=subprocess.PIPE, text=True) as client:
+        try:
+            member.wait_for_exit()
+            member.start()
+            assert client.communicate(timeout=TIMEOUT)[0] == "succeeded"
+        finally:
+            client.kill()
+
+
+@known_bug("KB383", "the Node.js driver never ends a large write that it was sending to a leader")
+def test_a_large_node_write_outlasts_a_freeze(make_set):
+    members = make_set(1)
+    pid = str(members.leader().process.pid)
+    assert run("node", HERE / "driver_faults.js", "freeze", members.uri, pid) == "succeeded"
 
 
 def test_invoicing_and_operating_in_mongosh(members, tmp_path):
