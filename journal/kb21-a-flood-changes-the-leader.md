@@ -14,7 +14,7 @@ Three members had a core each on a busy machine. A preloaded library gave each a
 | 0.5.0, five runs | 256; 256; 128; 1,024; 8,000 | 90; 70; 90; 40; 70 | 0 |
 
 In 0.4.1 RocksDB stopped the leader's writes behind four memtables, 1.2 s before the followers', and the lead moved 4 s later. That is KB6, whose fix paces apply before such a stop. The
-earlier guess, a sync that stalled behind a flush, did not show. Steady writes are still late during such a flood: their worst p99 was 2 to 14 s, and normal within 2 s of its end.
+earlier guess, a sync that stalled behind a flush, did not show. Steady writes are still late during such a flood: their worst p99 was 2 to 14 s, and normal within about 12 s of its end.
 
 ## A flood of reads
 

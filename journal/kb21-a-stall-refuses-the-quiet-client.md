@@ -13,7 +13,7 @@ once the queue drains. All 20 writes were then taken, and the flood got 8 more p
 
 **Cost.** In a stall up to 1,024 more writes, and 128 more long requests in each pool, can wait.
 
-## What remains
+## The rest of KB21
 
-Three things that were each seen once, on a set of several machines, were not run again and have no known cause: stalls every other second for 16 s after a leader's
-kill, a change of leader at the end of a flood, and reads that timed out on a slow member that served without an index.
+[A flood changed the leader](kb21-a-flood-changes-the-leader.md), and [a slow member kept its readers](kb21-slow-member-keeps-its-readers.md). Both are fixed.
+[Stalls after a kill](kb21-stalls-after-a-kill.md) were not reproduced.
