@@ -13,7 +13,20 @@ on purpose, so that the driver emptied its pool, and so made that happen at each
 
 **Cost.** A PyMongo that does not know the labels of overload again fails the waiting writes, with an error.
 
+## A leader that is stopped
+
+**Found by** the project itself, while it tested the fix for KB360. Writes with `w: 3` held a pool while a follower was paused. In three SIGTERMs of the leader, 72 bulk writes were cut short.
+
+**Cause.** The stop failed the driver's monitor, which empties the pool. Changing only the writes' errors, which was tried first, left all 72.
+
+**Fix.** A stop that finds such a driver's writes in flight keeps answering its monitor, and gives those writes no error of shutdown. It asks for a resend of those that
+waited, and stays until none has come for 0.3 s. None was cut short in nine stops.
+
+**Test.** `test_a_leader_that_stops_stays_to_turn_away_the_writes_that_waited`.
+
+**Cost.** Such a stop takes 0.3 to 1 s longer. Every request reads one more flag.
+
 ## What remains
 
-The driver does the same whenever else a check-out fails, as when the leader is killed, on every release. The server never hears of the rest of such a write. By reading, closing
+The driver does the same whenever else a check-out fails, as when the leader is killed, or is stopped while only reads hold the pool, on every release. The server never hears of the rest of such a write. By reading, closing
 a connection that lacks sessions can also provoke it. See `tests/known/test_drivers.py`.

@@ -109,6 +109,7 @@ void Serve(ServeOptions options) {
   monitoring.reset();
   service.Stop();
   member.Stop();
+  service.AwaitWaitingWrites();
   server.reset();
 }
 

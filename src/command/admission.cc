@@ -189,9 +189,14 @@ void AdmitAtTurn(Call& call) {
 }  // namespace
 
 void Admit(Call& call) {
-  call.service().CheckRunning();
-  Authorize(call);
   const Kind kind = call.request().command->kind;
+  if (call.service().lingers() && kind == Kind::kWrite && !call.request().in_transaction &&
+      call.client().driver.resends()) {
+    AskToResendIfUnnumbered(call);
+    throw NotPrimaryError();  // An error of shutdown would empty its pool.
+  }
+  if (!call.service().Spares(call)) call.service().CheckRunning();
+  Authorize(call);
   if ((kind == Kind::kRead || kind == Kind::kWrite) && call.acknowledged() &&
       call.client().connection().late()) {
     throw wire::OverloadError("requests wait too long to be read");

@@ -375,8 +375,15 @@ Error Call::ForDrivers(const Error& error) const {
 
 void Call::Finish(std::optional<Error> error) {
   EndWait();
+  if (error) error = ForDrivers(*error);
+  if (service_.lingers() && request_.command != nullptr && request_.command->kind == Kind::kWrite &&
+      client_.driver.resends()) {
+    service_.ExpectWaitingWrite();
+    if (error && error->code() == Code::kInterruptedAtShutdown) {  // It would empty the pool.
+      error = Error(Code::kInterruptedDueToReplStateChange, error->what());
+    }
+  }
   if (error) {
-    error = ForDrivers(*error);
     streaming_ = false;
     if (turned_away_) AskToResend();
     DescribeFailure(*error);

@@ -24,6 +24,10 @@ struct Driver {
   // if the member was neither primary nor secondary: transactions fail on it, and a retried write
   // loses its txnNumber. PyMongo replaces a member's pool when its monitor of that member fails.
   enum class PyMongo { kNo, kPooled, kMonitor } pymongo = PyMongo::kNo;
+  // Whether it sends a refused write again when asked to. Its pool must then not be emptied: it
+  // runs only the first part of each bulk write that waits for a connection at that moment.
+  bool resends() const { return pymongo == PyMongo::kPooled && backs_off; }
+  bool monitors_for_resends() const { return pymongo == PyMongo::kMonitor && backs_off; }
   bool sessionless = false;
   Clock::time_point greeted = Clock::now();
   Clock::time_point informed = greeted;  // See Topology::JustDeposed.

@@ -91,6 +91,7 @@ void Hello(Call& call) {
   if (const bson::Value self = body["client"]; !self.missing()) {
     client.connection().NameClient(self.bytes());
     client.dumps = IsDumpTool(self);
+    const auto lock = client.ExcludeVisitors();
     client.driver = Driver::FromHandshake(body);
   }
   const bool same_process =

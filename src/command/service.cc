@@ -59,10 +59,15 @@ void Service::Stop() {
   if (stopping_) return;
   const Topology::HandoverNotice notice(*topology_);
   while (Clock::now() < notice.ServedAt()) std::this_thread::sleep_until(notice.ServedAt());
+  ForEachCall([this](int32_t /*operation_id*/, Call& call) {
+    if (call.request().command->kind == Kind::kWrite && call.client().driver.resends()) {
+      lingers_ = true;
+    }
+  });
   topology_->Withdraw();
   stopping_ = true;
-  ForEachCall([](int32_t /*operation_id*/, Call& call) {
-    if (call.request().command->kind != Kind::kWrite) call.Interrupt();
+  ForEachCall([this](int32_t /*operation_id*/, Call& call) {
+    if (call.request().command->kind != Kind::kWrite && !Spares(call)) call.Interrupt();
   });
   parse_pool_.Stop();
   disk_pool_.Stop();
@@ -70,6 +75,38 @@ void Service::Stop() {
   check_pool_.Stop();
   status_pool_.Stop();
   tidying_.reset();
+}
+
+bool Service::Spares(Call& call) const {
+  return lingers() && (call.request().command->traits & kHandshake) != 0 &&
+         call.client().driver.monitors_for_resends();
+}
+
+void Service::AwaitWaitingWrites() {
+  if (!lingers_) return;
+  constexpr std::chrono::milliseconds kQuiet{300}, kLongest{1000}, kPoll{5};
+  const auto await = [&](const auto& ended) {
+    for (const Deadline limit = Clock::now() + kLongest; !ended() && Clock::now() < limit;) {
+      std::this_thread::sleep_for(kPoll);
+    }
+  };
+  await([&] {
+    bool unanswered = false;
+    ForEachCall([&](int32_t /*operation_id*/, Call& call) {
+      unanswered |= call.request().command->kind == Kind::kWrite;
+    });
+    return !unanswered && Clock::now() > freed_connection_at_.load() + kQuiet;
+  });
+  lingers_ = false;
+  await([&] {
+    bool monitored = false;
+    ForEachCall([&](int32_t /*operation_id*/, Call& call) {
+      if ((call.request().command->traits & kHandshake) == 0) return;
+      monitored = true;
+      call.Interrupt();
+    });
+    return !monitored;
+  });
 }
 
 // A driver waits for ever on a member that still answers its monitor. After a network error it

@@ -45,6 +45,15 @@ class Service {
   void Stop();
   bool stopping() const { return stopping_; }
   void CheckRunning() const;
+  // Whether the stop found writes in flight. Others may wait in a driver for their connections.
+  // See Driver::resends.
+  bool lingers() const { return lingers_ && stopping_; }
+  // Whether it is a monitor's, whose failure would have that driver empty its pool meanwhile.
+  bool Spares(Call& call) const;
+  // A reply has freed one of those connections.
+  void ExpectWaitingWrite() { freed_connection_at_ = Clock::now(); }
+  // After the member has stopped: waits briefly until such writes have come and been refused.
+  void AwaitWaitingWrites();
 
   const Options& options() const { return options_; }
   member::Member& member() { return member_; }
@@ -82,6 +91,8 @@ class Service {
   const std::string spill_directory_;
   const int64_t started_ms_ = WallMillis();
   std::atomic<bool> stopping_ = false;
+  std::atomic<bool> lingers_ = false;
+  std::atomic<Clock::time_point> freed_connection_at_{};
   const std::shared_ptr<Topology> topology_;  // Shared with the replica's listener.
   Cursors cursors_;
   CommitQuorums commit_quorums_;

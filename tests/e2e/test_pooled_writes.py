@@ -1,9 +1,10 @@
 """Writes that wait for one of a driver's connections while the leader changes."""
 
+import contextlib
 import time
 from concurrent.futures import ThreadPoolExecutor
 
-from bson import Int64
+from bson import Int64, ObjectId
 from harness import wait_until
 from raw_wire import Raw
 from transaction_tools import RawTransaction
@@ -78,3 +79,35 @@ def test_a_leader_that_steps_down_answers_a_retryable_write_and_keeps_its_connec
             follower.pause()
         reply = pooled.command(write | {"lsid": RawTransaction().fields["lsid"]})
     assert reply and "RetryableWriteError" in reply["errorLabels"]
+
+
+def test_a_leader_that_stops_stays_to_turn_away_the_writes_that_waited(make_set):
+    """A closed connection, a failed monitor or an error of shutdown empties the pool of PyMongo."""
+    members = make_set(3)
+    hello = {"hello": 1, "client": {"driver": {"name": "PyMongo"}}, "backpressure": True}
+
+    def is_told_to_resend():
+        """It stays only briefly, which a starved machine may miss."""
+        leader = members.start().leader()
+        slow = members.members[leader.index - 1]
+        note = {"_id": ObjectId()}
+        write = {"insert": "notes", "documents": [note], "lsid": RawTransaction().fields["lsid"]}
+
+        def after_a_slow_write():
+            with contextlib.suppress(OSError):
+                pooled.command(write | {"writeConcern": {"w": 3}})
+                monitored = (monitor.command({"hello": 1}, "admin") or {}).get("ok")
+                return monitored and pooled.command(write)
+
+        with Raw(leader) as pooled, Raw(leader) as monitor, ThreadPoolExecutor(1) as pool:
+            pooled.command(hello | {"compression": []}, "admin")
+            monitor.command(hello, "admin")
+            slow.pause()
+            waiting = pool.submit(after_a_slow_write)
+            wait_until(lambda: waiting.done() or leader.client.test.notes.find_one(note))
+            leader.stop()
+            slow.resume()
+        reply = waiting.result() or {}
+        return reply.get("code") == 10107 and "RetryableError" in reply["errorLabels"]
+
+    wait_until(is_told_to_resend)
