@@ -1,6 +1,7 @@
 #include "coordinator/coordinator.h"
 
 #include <algorithm>
+#include <tuple>
 #include <utility>
 
 namespace underway::coordinator {
@@ -66,10 +67,13 @@ class Round {
   }
 
   // A member that can do what this leader cannot, if the leader lacks anything.
-  std::optional<MemberId> Successor() const {
+  std::optional<MemberId> Successor(const std::map<MemberId, int64_t>& tried_ms) const {
     if (own_.has_all_enforced && own_.has_all_committed && awaited_ == nullptr) return {};
     const auto rank = [&](const MemberId& member) {
-      return std::pair(Doubts(member), !reports_.at(member)->has_all_committed);
+      const auto tried =
+          tried_ms.contains(member) ? std::optional(tried_ms.at(member)) : std::nullopt;
+      return std::tuple(Doubts(member) + (tried ? 1 : 0), tried,
+                        !reports_.at(member)->has_all_committed);
     };
     const bool any_helps = !own_.has_all_enforced || awaited_ != nullptr;
     std::optional<MemberId> best;
@@ -141,6 +145,8 @@ void Coordinator::OnReport(Report report, int64_t now_ms) {
 Decisions Coordinator::Decide(const View& view, int64_t now_ms) {
   if (!view.leading) {
     if (heard_.contains(view.self)) heard_.clear();  // Any of them may lead and yield from now on.
+    if (asked_) tried_ms_[*asked_] = now_ms;
+    asked_.reset();
     building_since_ms_.clear();
     behind_since_ms_.reset();
     migrations_ = {};
@@ -164,7 +170,8 @@ Decisions Coordinator::Decide(const View& view, int64_t now_ms) {
   if (round.out.changes.empty()) round.out.changes = migrations_.Decide(view, reports, now_ms);
   round.ForgetRetired();
 
-  const std::optional<MemberId> successor = round.Successor();
+  std::erase_if(tried_ms_, [&](const auto& each) { return now_ms - each.second > kTryLifeMs; });
+  const std::optional<MemberId> successor = round.Successor(tried_ms_);
   behind_since_ms_ = successor ? behind_since_ms_.value_or(now_ms) : std::optional<int64_t>();
   std::erase_if(building_since_ms_,
                 [&](const auto& each) { return !view.seconds_left.contains(each.first); });
@@ -174,10 +181,14 @@ Decisions Coordinator::Decide(const View& view, int64_t now_ms) {
     far_behind |= round.WaitsForOwnCopy(job) && seconds > kMostSecondsLeft &&
                   now_ms - since_ms >= kPaceKnownAfterMs;
   }
+  if (successor && tried_ms_.contains(*successor) &&
+      now_ms - *behind_since_ms_ < kTryAgainAfterMs) {
+    return std::move(round.out);
+  }
   // Without an enforced index the leader holds writes, so it does not wait.
   if (successor && now_ms - *behind_since_ms_ >= round.PatienceMs(*successor) &&
       (!view.has_all_enforced || far_behind || now_ms - *behind_since_ms_ >= kHandOverAfterMs)) {
-    round.out.hand_over_to = successor;
+    round.out.hand_over_to = asked_ = successor;
   }
   return std::move(round.out);
 }

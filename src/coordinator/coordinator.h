@@ -32,6 +32,9 @@ class Coordinator {
   // must hold writes waits this long for a better one, and any other ten times as long. Each
   // further yield doubles that. It is longer than a stuck follower stays healthy.
   static constexpr int64_t kLastResortAfterMs = 4'000;
+  // One that was tried within the last minute may be unable to win. The others get time to report.
+  static constexpr int64_t kTryLifeMs = 60'000;
+  static constexpr int64_t kTryAgainAfterMs = 1'500;
   // A report this old says nothing.
   static constexpr int64_t kReportLifeMs = 10'000;
 
@@ -48,6 +51,8 @@ class Coordinator {
   };
 
   std::map<MemberId, Heard> heard_;
+  std::optional<MemberId> asked_;         // To take over, in this term.
+  std::map<MemberId, int64_t> tried_ms_;  // When a term last ended with a handover to each.
   Migrations migrations_;
   std::map<catalog::JobId, int64_t> building_since_ms_;
   std::optional<int64_t> behind_since_ms_;

@@ -202,6 +202,22 @@ TEST_F(CoordinatorTest, ReportsFromAnEarlierTermChooseNoSuccessor) {
   EXPECT_EQ(coordinator_.Decide(ViewOf("a"), now_ms_).hand_over_to, std::nullopt);
 }
 
+TEST_F(CoordinatorTest, ALateMemberThatIsElectedAgainTriesEachSuccessorInTurn) {
+  Build(true);
+  Complete({"a", "b", "c"});
+  progress_["a"].complete = false;
+  const auto lead_again = [&] {
+    View following = ViewOf("a");
+    following.leading = false;
+    coordinator_.Decide(following, now_ms_);
+    return Settle(1000);
+  };
+  EXPECT_EQ(Settle(), "b");
+  EXPECT_EQ(lead_again(), "c");
+  EXPECT_EQ(lead_again(), std::nullopt);
+  EXPECT_EQ(Settle(2000), "b");
+}
+
 TEST_F(CoordinatorTest, OneObjectionAborts) {
   Build(false);
   progress_["e"].objection = Error(Code::kCannotIndexParallelArrays, "parallel arrays");
