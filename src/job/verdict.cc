@@ -14,6 +14,7 @@ namespace {
 
 constexpr int64_t kLeastPieceEntries = 50'000;
 constexpr int64_t kPiecesPerThread = 8;
+constexpr size_t kMostSavedKeyBytes = 32 << 10;  // A checkpoint holds up to 200 of them.
 
 class DuplicateSearch {
  public:
@@ -26,10 +27,9 @@ class DuplicateSearch {
     while (!env_.throttle.interrupted()) {
       if (!Bind()) return Verdict{};
       SearchRound();
-      if (suspects_.empty()) {
-        // Only a clean search is saved: a successor finds the suspects again.
-        if (!state_.left.empty()) Save();
-      } else if (state_.left.empty() || suspects_.size() >= kMaxOffenders) {
+      if (!state_.left.empty() && suspects_.size() < kMaxOffenders) {
+        Save();
+      } else if (!suspects_.empty()) {
         if (std::optional<Error> error = Confirm()) return Verdict{std::move(error)};
         Load();
       }
@@ -47,9 +47,16 @@ class DuplicateSearch {
     cuts_.reset();
   }
 
+  // Only clean keys are saved as searched, so a successor finds the suspects again.
   void Save() {
     state_.checked = env_.progress.Read().tally.checked;
-    env_.store.Run([&](store::Step& step) { step.PutJobRecord(work_.record, Encode(state_)); });
+    VerdictCheckpoint saved = state_;
+    for (const std::string& key : suspects_) {
+      if (key.size() > kMostSavedKeyBytes) return;
+      const std::string end = store::PrefixEnd(key);
+      saved.left.Add({key, end.empty() ? AllKeys().end : end});
+    }
+    env_.store.Run([&](store::Step& step) { step.PutJobRecord(work_.record, Encode(saved)); });
     saver_.Start();
   }
 

@@ -106,6 +106,23 @@ TEST_P(DuplicatesTest, AVerdictsCheckpointIsNoOlderThanTheVerdict) {
   EXPECT_LE(age, Clock::now() - began);
 }
 
+TEST_P(DuplicatesTest, AVerdictSavesItsProgressPastADuplicateAndFindsThatAgain) {
+  Begin(20);
+  Put(-1, 2);
+  while (Advance()) continue;
+  db_->Change(catalog::Enforce{job_});
+  throttle_.SetRate(1);  // One key a round.
+  const Work work{Work::Kind::kVerdict, RecordKey(RecordKind::kVerdict, job_), Definition().id,
+                  job_};
+  EXPECT_TRUE(ReachVerdict(*env_, work).value().duplicates);
+  const RangeSet left =
+      DecodeVerdictCheckpoint(db_->Current()->JobRecord(work.record)).value().left;
+  EXPECT_FALSE(left.Overlaps({Key(4), Key(30)}));
+  EXPECT_TRUE(ReachVerdict(*env_, work).value().duplicates);
+  Put(-1, 1);
+  EXPECT_FALSE(ReachVerdict(*env_, work).value().duplicates);
+}
+
 TEST_P(DuplicatesTest, APairIsFoundThoughEachHalfIsInAnotherTable) {
   Begin(10);
   Put(-1, 8);
