@@ -127,7 +127,10 @@ std::unique_ptr<JoinTable> JoinTable::Build(const std::shared_ptr<const store::S
   expr::FieldSet fields;
   fields.AddPath("_id");
   fields.AddPath(path);
-  const auto documents = query::Open(snapshot, ns, {.fields = &fields});
+  const bson::Document natural = bson::Builder().Add("$natural", 1).Finish();
+  query::Query scan{.fields = &fields};
+  scan.hint = natural.view().AsDocument();  // A covering index has another order.
+  const auto documents = query::Open(snapshot, ns, scan);
   query::Sorter sorter(0, options);
   std::string record;
   std::string boxed;

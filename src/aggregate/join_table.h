@@ -2,7 +2,7 @@
 // no index serves. It moves to disk when it outgrows its memory.
 //
 // Invariant: the candidates for some values include every document whose field equals one of them,
-// each once and in the order of the scan. The caller still applies its filter.
+// each once and in natural order. The caller still applies its filter.
 #pragma once
 
 #include <cstddef>

@@ -238,6 +238,7 @@ class Lookup : public Stage {
     op.Tick();
     join_ = OpenJoin(values, stages, op);
     joined_ = 0;
+    handed_on_sum_ = 0;
     ReadMatches(op);
     return join_ ? matches_.view() : Remember(key);
   }
@@ -246,17 +247,31 @@ class Lookup : public Stage {
   void ReadMatches(Operation& op) {
     const int64_t handed_on = joined_;
     try {
-      return Fill(op);
+      Fill(op);
     } catch (const filter::Undecided& error) {
       // As a plain error, so that no enclosing join tries again.
-      if (!hashed_stages_ || (handed_on > 0 && !repeatable_)) throw Error(error);
+      if (!hashed_stages_ || !Replan(handed_on, op)) throw Error(error);
+      return ReadMatches(op);
     }
-    // Only a plan can tell whether the failing document is needed. A scan has the table's order.
+    if (!join_ || !hashed_stages_) return;
+    for (const Element& match : matches_) {
+      handed_on_sum_ = Checksum(match.value.AsView().bytes(), handed_on_sum_);
+    }
+  }
+
+  // Only a plan can tell whether a failing document is needed, and a scan has the table's order.
+  // False unless the plan begins with the very matches that were handed on.
+  bool Replan(int64_t handed_on, Operation& op) {
     const bson::Document natural = bson::Builder().Add("$natural", 1).Finish();
     join_ = OpenNested(from_, *hashed_stages_, hashed_environment_, natural.view().AsDocument());
     hashed_stages_.reset();
-    for (joined_ = 0; joined_ < handed_on && join_->Next(op);) ++joined_;
-    ReadMatches(op);
+    uint64_t sum = 0;
+    for (joined_ = 0; joined_ < handed_on; ++joined_) {
+      const std::optional<View> match = join_->Next(op);
+      if (!match) return false;
+      sum = Checksum(match->bytes(), sum);
+    }
+    return sum == handed_on_sum_;
   }
 
   void Fill(Operation& op) {
@@ -315,6 +330,7 @@ class Lookup : public Stage {
   std::optional<bson::Document> hashed_stages_;  // of join_, if it reads table_
   Environment hashed_environment_;
   int64_t joined_ = 0;
+  uint64_t handed_on_sum_ = 0;  // of the earlier parts of a hashed join
   bson::Document matches_;
   bson::Document result_;
 };

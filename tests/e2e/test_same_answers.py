@@ -109,16 +109,16 @@ def test_an_expression_fails_only_on_a_document_that_is_reached(db, indexes):
         db.c.find_one_and_delete(query, sort=[("day", 1)])
 
 
-@pytest.mark.parametrize("indexed", [False, True])
-def test_a_join_fails_only_on_a_document_that_is_reached(db, indexed):
+@pytest.mark.parametrize("index", [None, ["firm"], ["age", "firm", "_id"]])
+def test_a_join_fails_only_on_a_document_that_is_reached(db, index):
     """The last firm's failing invoice comes after a part of its matches has been handed on."""
     db.firms.insert_many({"_id": i} for i in range(3))
     db.c.insert_many(
-        {"_id": i, "firm": i % 3, "day": i, "qty": int(i != 20), "pad": "x" * 300_000}
-        for i in range(30)
+        {"_id": i, "firm": i % 3, "day": i, "age": -i, "qty": int(i != 20), "pad": "x" * 300_000}
+        for i in range(42)
     )
-    if indexed:
-        db.c.create_index("firm")
+    if index:
+        db.c.create_index(index)
 
     def joined(*stages):
         join = {"from": "c", "localField": "_id", "foreignField": "firm", "as": "c"}
@@ -127,6 +127,6 @@ def test_a_join_fails_only_on_a_document_that_is_reached(db, indexed):
         return sorted(each["c"]["_id"] for each in found)
 
     assert joined({"$sort": {"day": 1}}, {"$limit": 1}) == [0, 1, 2]
-    assert joined({"$match": {"day": {"$ne": 20}}}) == [i for i in range(30) if i != 20]
+    assert joined({"$match": {"day": {"$ne": 20}}}) == [i for i in range(42) if i != 20]
     with pytest.raises(OperationFailure, match="zero"):
         joined()
