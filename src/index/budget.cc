@@ -14,13 +14,19 @@ size_t MemoryOf(const catalog::IndexSpec& spec) {
 
 }  // namespace
 
-void CheckBudgets(const catalog::Catalog& catalog, std::string_view ns) {
+void CheckBudgets(const catalog::Catalog& catalog, const catalog::Job& job) {
+  const catalog::Collection& collection = *catalog.Find(job.ns);
   size_t conditions = 0;
-  for (const catalog::Index& index : catalog.Find(ns)->indexes) {
+  bool adds_conditions = false;
+  for (const catalog::Index& index : collection.indexes) {
     if (!index.spec.partial_filter) continue;
+    // One that another job replaces still counts, since that job may abort.
+    const catalog::Index* successor = collection.FindSuccessor(index.spec.name);
+    if (successor != nullptr && successor != &index && successor->job == job.id) continue;
+    adds_conditions |= index.job == job.id;
     conditions += CountConditions(filter::Filter::Parse(*index.spec.partial_filter).root());
   }
-  if (conditions > kMaxPartialConditions) {
+  if (adds_conditions && conditions > kMaxPartialConditions) {
     Fail(Code::kCannotCreateIndex,
          "the partial filters of a collection may have {} conditions in all, and a $in is one",
          kMaxPartialConditions);

@@ -4,7 +4,6 @@
 #pragma once
 
 #include <cstddef>
-#include <string_view>
 
 #include "catalog/catalog.h"
 #include "filter/filter.h"
@@ -18,9 +17,9 @@ inline constexpr size_t kMaxDefinitionsBytes = size_t{256} << 20;
 // A filter of many short conditions grows 28 times when it is parsed.
 inline constexpr size_t kFilterGrowth = 32;
 
-// Throws Code::kCannotCreateIndex if the catalog, or the collection that has just gained an index,
-// is past one of those.
-void CheckBudgets(const catalog::Catalog& catalog, std::string_view ns);
+// Throws Code::kCannotCreateIndex if the catalog, or a collection to which the new `job` adds a
+// filter, is past one of those. The conditions of an index that the job replaces do not count.
+void CheckBudgets(const catalog::Catalog& catalog, const catalog::Job& job);
 
 // A $in is one: it is searched.
 size_t CountConditions(const filter::Node& node);

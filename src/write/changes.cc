@@ -70,7 +70,7 @@ void ChangeQueue::Run(const Task& task, Clock::time_point since) {
       entry.wall_ms = catalog::TimeOf(after, *task.change, entry.wall_ms);
       const catalog::Applied applied = catalog::Apply(after, *task.change, entry.wall_ms);
       if (applied.changed && !applied.index_names.empty()) {
-        index::CheckBudgets(after, after.FindJob(applied.jobs.back())->ns);
+        index::CheckBudgets(after, *after.FindJob(applied.jobs.back()));
       }
       outcome.applied = applied;
     } catch (const Error& refusal) {

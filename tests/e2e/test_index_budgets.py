@@ -19,6 +19,17 @@ def test_a_collection_has_a_limit_on_the_conditions_of_its_partial_filters(db):
     assert refusal.value.code == 67 and len(db.c.index_information()) == 3
 
 
+def test_that_limit_allows_a_replacement_and_an_index_with_no_filter(db):
+    db.c.insert_many({"k": i} for i in range(2000))
+    db.c.create_index("k", partialFilterExpression=any_of(500))
+    index = {"name": "k_1", "key": {"k": 1}, "partialFilterExpression": any_of(400)}
+    db.command("createIndexes", "c", indexes=[index], replace=True, docsPerSecond=1, wait=False)
+    db.command("createIndexes", "c", indexes=[{"name": "m", "key": {"m": 1}}], wait=False)
+    with pytest.raises(OperationFailure, match="512 conditions"):
+        db.c.create_index("n", partialFilterExpression=any_of(100))
+    db.c.drop()
+
+
 def test_a_document_that_would_take_long_to_match_is_refused(db):
     db.c.create_index("k", partialFilterExpression=any_of(500))
     db.c.insert_many([{"a": [1] * 1000}, {"b": [1] * 100_000}])
