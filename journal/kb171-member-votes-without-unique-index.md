@@ -16,9 +16,15 @@ would only have held inserts into one collection.
 
 **Checked and sound.** `StoreMachine::Has` asks `Index::RefusesDuplicates`, which covers indexes that are enforced or prepared and not committed.
 
-**What remains.** A voter that is restored from a disk older than the index builds it again while it votes, like any member that was late with it.
-If another follower is late too, one crash holds inserts into that collection until the build ends: 34 s in an independent, model-run check.
-`tests/known/test_old_disk.py` shows it.
+**Old disks.** A voter that was restored from a disk older than the index built it again while it voted. With another follower late too, one crash
+held inserts for 34 s in an independent, model-run check. Voters now report that position too. The leader sends an unverified voter for a copy if
+its log is older than the newest unique index, and the others that have them all are no majority. A majority had each index when it took effect, so
+a member that was only down meanwhile replays the log. Copying for every unverified member with such a log was rejected: a reboot would cost a whole store.
+`test_inserts_go_on_after_one_crash_in_a_set_whose_members_are_all_healthy` failed without this. Four tests of `StaleDisk` and the simulator cover the rule.
+Like a wiped member, this one counts toward no majority until its copy ends.
+
+**What remains.** The rule goes by the log. A disk that was saved after the index took effect, while its member was still late with it, is replayed.
+The index then rests on a minority only if one of its first holders has lost it too, and is still building it again.
 
 **Tests.** `test_a_set_that_grows_keeps_a_unique_index_on_a_majority` and `test_inserts_go_on_when_the_leader_dies_after_a_follower_was_wiped`
 failed without the fix. `Membership.AJoinerGetsItsVoteOnceItHasTheUniqueIndexes` covers the promotion, and the simulator has both paths.

@@ -74,13 +74,24 @@ bool StoreMachine::RefusesDuplicates() {
   const std::shared_ptr<const store::Snapshot> snapshot = store_.Current();
   const catalog::Catalog& catalog = snapshot->catalog();
   if (std::exchange(indexes_digest_, catalog.indexes_digest) != catalog.indexes_digest) {
-    refuses_duplicates_ = false;
+    std::vector<catalog::IndexId> unique;
     for (const auto& [ns, collection] : catalog.collections) {
-      refuses_duplicates_ |=
-          std::ranges::any_of(collection->indexes, &catalog::Index::RefusesDuplicates);
+      for (const catalog::Index& index : collection->indexes) {
+        if (index.RefusesDuplicates()) unique.push_back(index.id);
+      }
     }
+    std::ranges::sort(unique);
+    if (!std::ranges::includes(unique_, unique)) unique_since_ = snapshot->position();
+    unique_ = std::move(unique);
   }
-  return refuses_duplicates_;
+  // The copy of a forced set's store may be from an earlier position.
+  unique_since_ = std::min(unique_since_, snapshot->position());
+  return !unique_.empty();
+}
+
+Position StoreMachine::UniqueSince() {
+  const std::lock_guard lock(mutex_);
+  return unique_since_;
 }
 
 }  // namespace underway::member

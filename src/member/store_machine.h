@@ -3,6 +3,7 @@
 
 #include <functional>
 #include <mutex>
+#include <vector>
 
 #include "apply/applier.h"
 #include "replica/state_machine.h"
@@ -45,6 +46,7 @@ class StoreMachine final : public replica::StateMachine {
   replica::JobsLeft UnfinishedJobs() override;
   bool RefusesDuplicates() override;
   uint64_t LastUnboundedCopy() override { return store_.Current()->LastUnboundedCopy(); }
+  Position UniqueSince() override;
 
  private:
   store::Store& store_;
@@ -52,8 +54,9 @@ class StoreMachine final : public replica::StateMachine {
   const Around around_install_;
   std::function<int()> set_version_ = [] { return 0; };
   std::mutex mutex_;
-  uint64_t indexes_digest_ = 0;  // Of the catalog that refuses_duplicates_ is about.
-  bool refuses_duplicates_ = false;
+  uint64_t indexes_digest_ = 0;           // Of the catalog that unique_ is about.
+  std::vector<catalog::IndexId> unique_;  // Those that refuse duplicates, sorted.
+  Position unique_since_ = 0;
 };
 
 }  // namespace underway::member

@@ -58,9 +58,11 @@ void Follower::On(const Heartbeat& heartbeat) {
   HeartbeatReply reply = Report();
   reply.leader_last = heartbeat.last;
   if (heartbeat.wants_profile) reply.profile = node_.OwnProfile();
-  if (node_.config().set_version >= kSetVersion6 && !node_.config().IsVoter(node_.self())) {
-    reply.equipped_at = std::min(node_.store.equipped_at, node_.applied);
-  }
+  const bool tells_indexes =
+      node_.config().IsVoter(node_.self())
+          ? reply.profile && node_.index().ConfigAt(node_.commit).set_version >= kSetVersion6
+          : node_.config().set_version >= kSetVersion6;
+  if (tells_indexes) reply.equipped_at = std::min(node_.store.equipped_at, node_.applied);
   node_.Send(leader_, std::move(reply));
   if (const auto id = health_.TakeQuestion()) node_.Send(leader_, ReadRequest{*id});
 }

@@ -43,7 +43,8 @@ void Leader::Step(const MemberId& from, Message& message) {
                  },
                  [&](AppendRefusal& refusal) {
                    Hear(*peer, sender);
-                   if (auto order = peer->On(refusal)) OrderSnapshot(*peer, std::move(*order));
+                   auto order = peer->On(refusal, NeedsUniqueIndexes(*peer));
+                   if (order) OrderSnapshot(*peer, std::move(*order));
                  },
                  [&](ReadRequest& request) { ConfirmRead(from, request.id); },
                  [&](Note& note) {

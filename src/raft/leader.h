@@ -98,6 +98,7 @@ class Leader {
   void UnverifyLaggards();
   bool MajorityLostLogs() const;
   bool Admits(const Peer& peer) const;
+  bool NeedsUniqueIndexes(const Peer& returned) const;
 
   Position LogConfig(const Config& config);
   void MatchPeersToConfig(const Config& config);

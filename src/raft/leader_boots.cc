@@ -106,4 +106,30 @@ bool Leader::Admits(const Peer& peer) const {
          (progress.verify_position <= ConfirmedByAll() && !MajorityLostLogs());
 }
 
+// A majority had each unique index when it took effect. If the others that have them are fewer, an
+// unverified voter has lost one with its disk, and by replaying the log would serve without it. It
+// is kept away for a copy only while there is a source, and a quorum without it.
+bool Leader::NeedsUniqueIndexes(const Peer& returned) const {
+  const StoreState& store = node_.store;
+  if (!store.has_unique_indexes || node_.config().set_version < kSetVersion6 || !node_.verified ||
+      returned.progress().verified || std::ranges::count(voters_, &returned) == 0) {
+    return false;
+  }
+  const bool just_elected = node_.now - elected_at_ < node_.limits().election_ticks;
+  bool has_source = store.equipped_at >= store.unique_since;
+  size_t holders = self_votes_ && has_source;
+  size_t serving = self_votes_;
+  for (const Peer* voter : voters_) {
+    if (voter == &returned) continue;
+    const PeerProgress& progress = voter->progress();
+    const bool holds = progress.equipped_at >= store.unique_since;
+    const bool serves = voter->live() && progress.verified && !progress.installing;
+    holders += holds;
+    serving += serves || (just_elected && progress.nonce == 0);
+    has_source |= holds && serves;
+  }
+  const size_t majority = MajorityOf(voters_.size() + self_votes_);
+  return holders < majority && serving >= majority && (has_source || just_elected);
+}
+
 }  // namespace underway::raft

@@ -93,7 +93,7 @@ struct HeartbeatReply {
   Position applied = 0;
   bool installing = false;
   std::optional<Profile> profile;
-  // StoreState::equipped_at. Only from a member without a vote, from set version 6 on.
+  // StoreState::equipped_at. From set version 6 on, and from a voter only with its profile.
   std::optional<Position> equipped_at;
 };
 

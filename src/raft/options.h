@@ -42,6 +42,8 @@ struct Options {
 struct StoreState {
   // Some index refuses duplicates, and a leader that lacks it holds writes.
   bool has_unique_indexes = false;
+  // The newest of them did so by this position.
+  Position unique_since = 0;
   // It had every such index once it had applied this much.
   Position equipped_at = kMaxPosition;
   // The entries that wait for apply fill the log.

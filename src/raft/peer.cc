@@ -74,7 +74,7 @@ void Peer::On(const Sender& sender, HeartbeatReply& reply) {
   if (reply.profile) profile_ = std::move(*reply.profile);
 }
 
-std::optional<SnapshotOrder> Peer::On(const AppendRefusal& refusal) {
+std::optional<SnapshotOrder> Peer::On(const AppendRefusal& refusal, bool needs_indexes) {
   if (refusal.stream != stream_) return std::nullopt;
   const LogIndex& log = node_.index();
   // By replaying the log, an empty member would vote before it has built the unique indexes.
@@ -88,8 +88,18 @@ std::optional<SnapshotOrder> Peer::On(const AppendRefusal& refusal) {
   const bool diverged = !shares_commit && refusal.committed.position >= log.base().position;
   const std::optional<LogPoint> guess = log.LastPossibleMatch(refusal.hint);
   if (shares_commit || (guess && !diverged)) {
-    Rewind(std::max(guess ? guess->position : 0, refusal.committed.position), 0);
-    return std::nullopt;
+    const Position shared = std::max(guess ? guess->position : 0, refusal.committed.position);
+    const Position unique = std::min(node_.store.unique_since, node_.commit);
+    if (!needs_indexes || shared >= unique) {
+      progress_.copy_at = 0;
+      Rewind(shared, 0);
+      return std::nullopt;
+    }
+    // The others' reports of their indexes may be on their way.
+    if (progress_.copy_at == 0) progress_.copy_at = node_.now + node_.limits().election_ticks;
+    Rewind(log.last().position, kRetryTicks);
+    if (node_.now < progress_.copy_at) return std::nullopt;
+    return SnapshotOrder{.base = {*log.TermAt(unique), unique}};
   }
   Rewind(log.last().position, kRetryTicks);
   SnapshotOrder order{.base = log.base()};

@@ -29,6 +29,7 @@ struct PeerProgress {
   Position applied = 0;
   Position equipped_at = 0;
   Position verify_position = 0;  // Of the Verify entry for this boot, if this leader logged one.
+  uint64_t copy_at = 0;          // The tick at which it is to be sent for the unique indexes.
 };
 
 class Peer {
@@ -51,8 +52,9 @@ class Peer {
   void SetVerifyPosition(Position position) { progress_.verify_position = position; }
   void On(const Sender& sender, const AppendReply& reply);
   void On(const Sender& sender, HeartbeatReply& reply);
-  // Returns an order, without donors, if the log cannot bring the member up to date.
-  std::optional<SnapshotOrder> On(const AppendRefusal& refusal);
+  // Returns an order, without donors, if the log cannot bring the member up to date. That is so
+  // too if it `needs_indexes` that are unique, and its log is older than one of them.
+  std::optional<SnapshotOrder> On(const AppendRefusal& refusal, bool needs_indexes);
   // False if the load was not this stream's.
   bool OnLoaded(uint64_t load_id, std::vector<Entry>& entries);
   void OnAppendsLost();

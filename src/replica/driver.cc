@@ -141,6 +141,7 @@ void Driver::Tick() {
   const Position applied = waits_.applied();  // First, so that Has judges a later state.
   if (machine.Has(Completeness::kUniqueIndexes)) store_.equipped_at = applied;
   store_.has_unique_indexes = machine.RefusesDuplicates();
+  store_.unique_since = machine.UniqueSince();
   store_.backlogged = retention_.Backlogged();
   node_.Use([&](raft::Node& node) {
     node.OnStoreState(store_);

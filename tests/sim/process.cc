@@ -7,6 +7,8 @@ namespace underway::sim {
 namespace {
 
 constexpr uint64_t kWallSeconds = 1'800'000'000;
+// As consensus is told. Every second voter is late with each, so old disks are sent for copies.
+constexpr uint64_t kEntriesPerUniqueIndex = 64;
 
 }  // namespace
 
@@ -30,8 +32,12 @@ void Process::Tick() {
   node_.OnReadWait(TimeUntil(member_.reads_hung_until) > 0 ? waited / tick_interval_ : 0);
   const Settings& settings = world_.settings;
   if (!settings.unique_indexes || world_.random.Percent(20)) equipped_at_ = store_.position;
+  const uint64_t newest = store_.position.number() / kEntriesPerUniqueIndex;
+  const bool late = settings.unique_indexes && node_.log().config().IsVoter(id()) &&
+                    (newest + member_.number()) % 2 == 0;
   node_.OnStoreState({.has_unique_indexes = settings.unique_indexes,
-                      .equipped_at = equipped_at_,
+                      .unique_since = Position(newest * kEntriesPerUniqueIndex),
+                      .equipped_at = late ? Position() : equipped_at_,
                       .backlogged = node_.commit() > store_.position + settings.backlog_limit});
   node_.Tick(kWallSeconds + world_.scheduler.now() / kSecond);
   if (!installing_) {

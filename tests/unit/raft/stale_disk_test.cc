@@ -44,6 +44,60 @@ TEST_P(LostDisk, CannotOutvoteTheMemberThatHoldsACommit) {
 INSTANTIATE_TEST_SUITE_P(StaleDisk, LostDisk,
                          testing::Values(Loss::kWiped, Loss::kTruncated, Loss::kRestored));
 
+// Founds "abc", where only `holders` have a unique index. Returns b's disk from before that.
+TestDisk AddUniqueIndex(Cluster& set, std::string_view holders) {
+  set.Found("abc");
+  set.Tick(10);
+  TestDisk old = set['b'].disk;
+  const Position since = set.Write('a', "x");
+  for (const char name : {'a', 'b', 'c'}) {
+    const bool holds = std::ranges::count(holders, name) > 0;
+    set.node(name).OnStoreState({.has_unique_indexes = true,
+                                 .unique_since = since,
+                                 .equipped_at = holds ? kMaxPosition : Position()});
+  }
+  set.Tick(10);
+  return old;
+}
+
+TEST(StaleDisk, AUniqueIndexThatTheMajorityNeedsIsCopiedBeforeTheMemberIsVerified) {
+  Cluster set;
+  set.RestartWith('b', AddUniqueIndex(set, "ab"));
+  set.Tick(kLong);
+  ASSERT_TRUE(set['b'].snapshot);
+  EXPECT_FALSE(set.node('b').verified());
+  set.Install('b', 'a');
+  set.Tick(kLong);
+  EXPECT_TRUE(set.node('b').readable());
+}
+
+TEST(StaleDisk, AUniqueIndexThatAMajorityHasWithoutTheMemberIsNotCopied) {
+  Cluster set;
+  set.RestartWith('b', AddUniqueIndex(set, "ac"));
+  set.Tick(kLong);
+  EXPECT_FALSE(set['b'].snapshot);
+  EXPECT_TRUE(set.node('b').readable());
+}
+
+TEST(StaleDisk, AUniqueIndexThatNoMemberHasIsNotCopied) {
+  Cluster set;
+  set.RestartWith('b', AddUniqueIndex(set, "b"));
+  set.Tick(kLong);
+  EXPECT_FALSE(set['b'].snapshot);
+  EXPECT_TRUE(set.node('b').readable());
+}
+
+TEST(StaleDisk, AHolderOfAUniqueIndexThatOnlyRebootsCopiesNothing) {
+  Cluster set;
+  AddUniqueIndex(set, "ab");
+  set.Stop("b");
+  set.Write('a', "y");
+  set.Start("b");
+  set.Tick(kLong);
+  EXPECT_FALSE(set['b'].snapshot);
+  EXPECT_EQ(set.Data('b'), "xy");
+}
+
 // Catalogue row R2. Applying the Verify entry is what makes the member's job votes lapse.
 TEST(StaleDisk, AWipedMemberRejoinsAnIdleSetAndItsEarlierWordLapses) {
   Cluster set;

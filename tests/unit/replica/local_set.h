@@ -43,6 +43,7 @@ class ListMachine final : public StateMachine {
   JobsLeft UnfinishedJobs() override { return {}; }
   bool RefusesDuplicates() override { return false; }
   uint64_t LastUnboundedCopy() override { return 0; }
+  Position UniqueSince() override { return 0; }
 
   std::vector<std::string> payloads();
 

@@ -1,13 +1,12 @@
-"""The open bug of a member that returns on an old disk."""
+"""A member that returns on a disk older than a unique index."""
 
 import pymongo
+import pytest
 from harness import wait_until
 from job_tools import BY_SERIAL, Invoices
-from known_bugs import known_bug
-from pymongo.errors import PyMongoError
+from pymongo.errors import DuplicateKeyError
 
 
-@known_bug("KB171", "a member on an old disk is healthy without the unique index that it had")
 def test_inserts_go_on_after_one_crash_in_a_set_whose_members_are_all_healthy(make_set):
     members = make_set(3)
     invoices = Invoices(members)
@@ -22,11 +21,13 @@ def test_inserts_go_on_after_one_crash_in_a_set_whose_members_are_all_healthy(ma
     restored.clear_mark()
     restored.restore_dir(old)
     members.start()
+    assert "by_serial" in wait_until(invoices.on(restored).index_information)
+
+    def insert():
+        with pymongo.timeout(10):
+            return invoices.collection.replace_one({"_id": "new"}, {"serial": "new"}, upsert=True)
 
     holder.kill()
-    wait_until(lambda: members.client.shop.other.insert_one({}), "a new leader")
-    try:
-        with pymongo.timeout(3):
-            invoices.collection.insert_one({"serial": "new"})
-    except PyMongoError as error:
-        raise AssertionError(f"inserts wait for the index: {error}") from error
+    wait_until(insert, "an insert")
+    with pytest.raises(DuplicateKeyError):
+        invoices.collection.insert_one({"serial": "new"})
