@@ -11,10 +11,16 @@ source fell to 12 MiB free, and then exited at a flush.
 their checkpoints, and the command goes on with another member (KB311). Not sweeping during a backup was rejected: ordinary compactions
 would use up the room in the same way, once the other members take inserts again.
 
-**What remains.** A member's copy is never given up like this, since it might then never end. It frees each file once that is fetched.
-A backup's pin also delays the freeing on every member by up to a minute.
+**A member's copy** kept its donor's tables in the same way, and is now given up by the same rule. Its receiver goes on to the next donor.
+That alone could go on for ever where writes replace tables faster than any donor sends them. So a donor that has given up two copies for one
+member has the set refuse inserts and updates during the next. Deletes alone replace only so many tables. The refusal ends with the copy,
+or once that has asked for nothing new for 30 s. Refusing at once was rejected, since another donor may have room.
+
+**What remains.** A backup's pin delays the freeing on every member by up to a minute.
 
 **Test.** `test_a_backup_is_given_up_once_it_keeps_deleted_data_on_a_full_disk`.
-In `tests/known/`, `test_a_copy_keeps_no_more_deleted_data_than_its_donor_has_room` shows what remains.
+`test_a_copy_keeps_no_more_deleted_data_than_its_donor_has_room` failed without the second fix.
+`Replica.TheSetStopsGrowingForACopyThatItsDonorHasGivenUpTwice` covers the refusal.
 
 **Cost.** A backup of a nearly full set can fail while data is deleted, or while the store compacts much of it.
+A copy can then start over, and at worst the set takes no inserts or updates while it runs.

@@ -33,6 +33,7 @@ void Retention::Run() {
   Guard([this] {
     while (resources_.threads.Sleep(kInterval)) {
       const Position needed = checkpoints_.Tidy();
+      tracker_.ReportNeedsStandstill(checkpoints_.NeedsStandstill(tracker_.status().members));
       const std::lock_guard storage(resources_.storage_mutex);
       const raft::Status status = resources_.node.status();
       if (status.installing) continue;
@@ -109,7 +110,7 @@ void Retention::MeasureSpace(const raft::Status& status) {
   tight_ = lacks(kTightBytes);
   if (!is_short) return;
   // A compaction frees nothing that a checkpoint still links, so it would only use up the room.
-  checkpoints_.LimitBackups(resources_.options.free_bytes(resources_.directory.shelf) / 2);
+  checkpoints_.Limit(resources_.options.free_bytes(resources_.directory.shelf) / 2);
   InBackground("free-deleted", freeing_, [this] { FreeDeleted(); });
 }
 

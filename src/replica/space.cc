@@ -9,6 +9,7 @@ bool SetIsFull(std::span<const MemberStatus> members) {
   size_t roomy = 0;
   bool any_short = false;
   for (const MemberStatus& member : members) {
+    if (member.reachable && member.needs_standstill) return true;
     if (!member.voter) continue;
     ++voters;
     if (!member.reachable) continue;

@@ -10,6 +10,7 @@ namespace underway::replica {
 
 // Whether writes that add data must be refused: some voter is short of space, and those that are
 // reachable and have room are no majority. A minority that runs out only stops itself.
+// They are refused too while a copy could not end otherwise, for want of room on its donor.
 bool SetIsFull(std::span<const MemberStatus> members);
 
 // What a member logs in the time that its report of a short disk takes to stop the writes.

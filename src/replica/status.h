@@ -33,7 +33,8 @@ struct MemberStatus {
   bool heard = false;         // Since this member started.
   bool log_is_fresh = false;  // It has no entry, and begins where its store is.
   bool short_of_space = false;
-  int64_t clock_ahead_ms = 0;  // Of this member's. 0 for a release before 0.5.
+  bool needs_standstill = false;  // See Checkpoints::NeedsStandstill.
+  int64_t clock_ahead_ms = 0;     // Of this member's. 0 for a release before 0.5.
   int newest_format = 0;  // The newest storage format that its binary knows; 0 if never heard from.
   // It keeps no collection with a greater id in a copy whose cluster keys have no limit. Until it
   // says, that may be any. A stale value is safe, since no new such copy is made.

@@ -10,6 +10,7 @@
 namespace underway::replica {
 namespace {
 
+constexpr uint64_t kShortBit = 1, kStandstillBit = 2;  // In gossip.
 constexpr std::chrono::seconds kGossipTimeout{2};
 constexpr std::chrono::seconds kDeafnessDelay{1};
 constexpr std::chrono::seconds kNoteDelay{1};
@@ -70,7 +71,8 @@ void StatusTracker::PutGossip(std::string& out) const {
     if (!member.reachable) PutBytes(out, member.id);
   }
   PutVarint(out, own_.member.log_is_fresh);
-  PutVarint(out, own_.member.short_of_space);
+  PutVarint(out,
+            own_.member.short_of_space * kShortBit | own_.member.needs_standstill * kStandstillBit);
   PutFixed(out, WallMillis());
   PutVarint(out, own_.member.last_unbounded_copy);
 }
@@ -103,7 +105,9 @@ void StatusTracker::OnGossip(const MemberId& from, std::string_view gossip) {
     if (reader.Bytes() == options_.self) heard.deaf_since = deaf_since.value_or(heard.when);
   }
   heard.member.log_is_fresh = reader.Varint() != 0;
-  heard.member.short_of_space = reader.Varint() != 0;
+  const uint64_t space = reader.Varint();
+  heard.member.short_of_space = (space & kShortBit) != 0;
+  heard.member.needs_standstill = (space & kStandstillBit) != 0;
   if (!reader.done()) heard.member.clock_ahead_ms = reader.Fixed<int64_t>() - WallMillis();
   if (!reader.done()) heard.member.last_unbounded_copy = reader.Varint();
 }
@@ -177,6 +181,7 @@ void StatusTracker::Update(const raft::Status& node, State state, Position spool
                      .heard = true,
                      .log_is_fresh = node.last.term == 0,
                      .short_of_space = short_of_space_,
+                     .needs_standstill = needs_standstill_,
                      .newest_format = options_.newest_format,
                      .last_unbounded_copy = last_unbounded_copy_},
           .set_id = node.config.set_id,
@@ -203,6 +208,10 @@ void StatusTracker::Update(const raft::Status& node, State state, Position spool
     next.members.push_back(Describe(member));
   }
   set_is_full_ = SetIsFull(next.members);
+  if (next.note.empty() && needs_standstill_) {
+    next.note =
+        "its disk is nearly full, so the set takes no inserts or updates while it is copied";
+  }
   if (next.note.empty() && short_of_space_) next.note = "its disk is nearly full";
   term_gauge.Set(next.term.number());
   state_gauge.Set(static_cast<int>(state));

@@ -29,6 +29,7 @@ class StatusTracker {
   void ReportSwamped(bool swamped) { swamped_ = swamped; }
   void ReportShortOfSpace(bool is_short) { short_of_space_ = is_short; }
   void ReportLastUnboundedCopy(uint64_t collection) { last_unbounded_copy_ = collection; }
+  void ReportNeedsStandstill(bool needs) { needs_standstill_ = needs; }
   // See SetIsFull. Any thread.
   bool set_is_full() const { return set_is_full_; }
 
@@ -62,6 +63,7 @@ class StatusTracker {
   std::atomic<bool> unhealthy_ = false;
   std::atomic<bool> swamped_ = false;
   std::atomic<bool> short_of_space_ = false;
+  std::atomic<bool> needs_standstill_ = false;
   std::atomic<bool> set_is_full_ = false;
   std::atomic<uint64_t> last_unbounded_copy_ = UINT64_MAX;
 

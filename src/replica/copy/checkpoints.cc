@@ -17,6 +17,7 @@ namespace fs = std::filesystem;
 using namespace std::chrono_literals;
 
 constexpr std::chrono::seconds kIdleLimitWhenFull{5};
+constexpr std::chrono::seconds kStuckAfter{30};  // A copy that asks for nothing new.
 
 // For how long the read of a chunk yields to requests, and past what time the chunks shrink.
 struct Pace {
@@ -142,6 +143,10 @@ std::string Checkpoints::ReadFile(uint64_t id, size_t file, uint64_t offset) {
     Fail(Code::kBadValue, "the checkpoint has no byte {} in file {}", offset, file);
   }
   const fs::path path = PathOf(id) / files[file].name;
+  if (std::pair(file, offset) > held.furthest) {
+    held.furthest = {file, offset};
+    held.advanced = held.used;
+  }
   // A member asks for a file only once it has the one before, whose space can then be freed.
   const bool frees = !held.receiver.empty() && file > 0 && offset == 0;
   const fs::path fetched = frees ? PathOf(id) / files[file - 1].name : "";
@@ -224,30 +229,52 @@ void Checkpoints::SetAside(Term term) {
   resources_.directory.SetAside(backup, term);
 }
 
-void Checkpoints::LimitBackups(uint64_t bytes) {
-  std::vector<Manifest> backups;
-  {
-    const std::lock_guard lock(mutex_);
-    for (const auto& [id, held] : held_) {
-      if (held.receiver.empty()) backups.push_back(held.manifest);
-    }
-  }
-  std::map<ino_t, nlink_t> links;
+void Checkpoints::Limit(uint64_t bytes) {
+  std::unique_lock lock(mutex_);
+  const std::map<uint64_t, Held> all = held_;
+  lock.unlock();
+  std::map<ino_t, std::vector<uint64_t>> linked_by;
+  std::map<uint64_t, uint64_t> kept_by;
   uint64_t kept = 0;
-  for (const Manifest& backup : backups) {
-    for (const Manifest::File& file : backup.files) {
+  for (const auto& [id, held] : all) {
+    for (const Manifest::File& file : held.manifest.files) {
       struct stat found{};
-      if (!file.name.starts_with(kLogTailName) &&
-          stat((PathOf(backup.id) / file.name).c_str(), &found) == 0 &&
-          ++links[found.st_ino] == found.st_nlink) {
-        kept += file.bytes;
-      }
+      if (file.name.starts_with(kLogTailName)) continue;
+      if (stat((PathOf(id) / file.name).c_str(), &found) != 0) continue;
+      std::vector<uint64_t>& ids = linked_by[found.st_ino];
+      ids.push_back(id);
+      if (ids.size() != found.st_nlink) continue;
+      kept += file.bytes;
+      for (const uint64_t each : ids) kept_by[each] += file.bytes;
     }
   }
   if (kept <= bytes) return;
-  LogWarning("the disk is nearly full, so a backup is given up: it keeps {} MiB of old files",
-             kept >> 20);
-  for (const Manifest& backup : backups) Close(backup.id);
+  // The one that keeps most goes first, and of equals a backup.
+  const auto [id, its_bytes] = *std::ranges::max_element(kept_by, {}, [&](const auto& each) {
+    return std::pair(each.second, all.at(each.first).receiver.empty());
+  });
+  const MemberId& receiver = all.at(id).receiver;
+  LogWarning("the disk is nearly full, so {} is given up: it keeps {} MiB of old files",
+             receiver.empty() ? "a backup" : "the copy to " + receiver, its_bytes >> 20);
+  lock.lock();
+  if (!receiver.empty()) ++given_up_[receiver];
+  lock.unlock();
+  Close(id);
+  Limit(bytes);
+}
+
+bool Checkpoints::NeedsStandstill(std::span<const MemberStatus> members) {
+  const std::lock_guard lock(mutex_);
+  std::erase_if(given_up_, [&](const auto& each) {
+    const auto member = std::ranges::find(members, each.first, &MemberStatus::id);
+    return member == members.end() || member->state == State::kSecondary ||
+           member->state == State::kPrimary;
+  });
+  return std::ranges::any_of(held_, [&](const auto& each) {
+    const auto count = given_up_.find(each.second.receiver);
+    return count != given_up_.end() && count->second >= kMaxGivenUp &&
+           Clock::now() - each.second.advanced < kStuckAfter;
+  });
 }
 
 Position Checkpoints::Tidy() {

@@ -6,10 +6,12 @@
 
 #include <map>
 #include <mutex>
+#include <span>
 #include <string>
 
 #include "replica/copy/manifest.h"
 #include "replica/resources.h"
+#include "replica/status.h"
 #include "runtime/token_bucket.h"
 
 namespace underway::replica {
@@ -17,6 +19,7 @@ namespace underway::replica {
 class Checkpoints {
  public:
   static constexpr size_t kMaxOpen = 8;
+  static constexpr int kMaxGivenUp = 2;
   static constexpr std::chrono::minutes kIdleLimit{2};
   // And for as long again as it has been in use, since its receiver waits for so long.
   static constexpr std::chrono::minutes kMemberIdleLimit{15};
@@ -47,8 +50,11 @@ class Checkpoints {
   // Saves the store and the end of the log, whose last entry is of `term`. See kLeftOutName.
   void SetAside(Term term);
 
-  // Closes the backups' checkpoints if they alone keep more than `bytes` of the store's old files.
-  void LimitBackups(uint64_t bytes);
+  // Closes checkpoints until they alone keep at most `bytes` of the store's old files.
+  void Limit(uint64_t bytes);
+  // Whether a copy advances whose receiver has had kMaxGivenUp given up by Limit since it last
+  // served. The set must then not grow: deletes alone replace only so many files, so a copy ends.
+  bool NeedsStandstill(std::span<const MemberStatus> members);
   // Closes idle checkpoints. Returns the position after which the others still need the log.
   Position Tidy();
 
@@ -60,6 +66,8 @@ class Checkpoints {
     Clock::time_point spooled_at = Clock::now();
     Clock::time_point used = Clock::now();
     Clock::time_point opened = used;
+    std::pair<size_t, uint64_t> furthest{};  // The file and offset that were asked for.
+    Clock::time_point advanced = used;
   };
 
   void Load(const std::filesystem::path& record);
@@ -71,6 +79,7 @@ class Checkpoints {
   Resources& resources_;
   std::mutex mutex_;
   std::map<uint64_t, Held> held_;
+  std::map<MemberId, int> given_up_;  // By receiver.
   runtime::TokenBucket sends_;
   size_t chunk_bytes_ = kChunkBytes;  // Less while the disk is slow.
 };

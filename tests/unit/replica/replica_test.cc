@@ -396,6 +396,41 @@ TEST(Replica, TheLogOfACopyTravelsPacked) {
   EXPECT_LT(link.tcpi_bytes_received, bytes / 4);
 }
 
+TEST(Replica, TheSetStopsGrowingForACopyThatItsDonorHasGivenUpTwice) {
+  std::atomic<bool> full = false;
+  LocalSet set(3, [&](Options& options) {
+    options.free_bytes = [&](const fs::path&) { return full ? 0 : uint64_t{1} << 40; };
+  });
+  set.Write(20);
+  set.ExpectConverged();
+  set[2].Stop();  // The test copies in its name.
+  Eventually([&] {
+    return std::ranges::any_of(set[0].replica->status().members, [&](const MemberStatus& member) {
+      return member.id == set[2].options.self && !member.reachable;
+    });
+  });
+  TaskThreads threads;
+  RemoteCheckpoints donor(
+      Handshake(set[2].options, threads).Dial(set[0].options.self, Lane::kCopy));
+  const auto grows = [&] { return !set[1].replica->RefusalToGrow(); };
+  for (int copy = 0; copy < Checkpoints::kMaxGivenUp; ++copy) {
+    const uint64_t id = donor.Open({}).manifest.id;
+    Eventually(grows);
+    full = true;
+    Eventually([&] { return fs::is_empty(set[0].options.directory / "outgoing"); });
+    EXPECT_THROW(donor.ReadFile(id, 0, 0), Error);
+    Eventually([&] { return set[0].replica->status().note.ends_with("nearly full"); });
+    full = false;
+    Eventually([&] { return set[0].replica->status().note.empty() && grows(); });
+  }
+
+  const uint64_t id = donor.Open({}).manifest.id;
+  Eventually([&] { return set[0].replica->status().note.ends_with("is copied") && !grows(); });
+  EXPECT_FALSE(donor.ReadFile(id, 0, 0).empty());
+  donor.Close(id);
+  Eventually(grows);
+}
+
 TEST(Replica, StatusSaysWhyAMemberIsRefused) {
   int index = 0;
   LocalSet set(2, [&](Options& options) { options.shared_key = fmt::format("key {}", index++); });
