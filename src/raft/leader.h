@@ -119,6 +119,8 @@ class Leader {
   void YieldIfReplaying();
   void YieldIfStuck();
   void BeginHandover(const MemberId& target, bool with_notice = false);
+  Position LogOfSuccessor() const;
+  bool Starved(const Peer& peer) const;
   void ContinueHandover();
 
   NodeState& node_;

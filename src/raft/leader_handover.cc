@@ -112,23 +112,43 @@ std::optional<LogPoint> Leader::LogWithoutAbandonedEntries() const {
   return LogPoint{*node_.index().TermAt(kept), kept};
 }
 
+// How much of the log a successor must hold, when entries are abandoned. A voter that has them may
+// be behind the same bad link, so one that is starved will do, if a majority hold no more than it.
+Position Leader::LogOfSuccessor() const {
+  Position longest = 0;
+  Position starved = 0;
+  for (const Peer* voter : voters_) {
+    if (!CanLead(*voter)) continue;
+    longest = std::max(longest, voter->progress().match.any);
+    if (Starved(*voter)) starved = std::max(starved, voter->progress().match.any);
+  }
+  const auto would_vote = [&](const Peer* voter) {
+    return CanLead(*voter) && !voter->syncing() && voter->progress().match.any <= starved;
+  };
+  const size_t votes = std::ranges::count_if(voters_, would_vote) +
+                       (self_votes_ && std::max(node_.commit, term_start_ - 1) <= starved);
+  return starved > 0 && votes >= MajorityOf(voters_.size() + self_votes_) ? starved : longest;
+}
+
+bool Leader::Starved(const Peer& peer) const {
+  return !peer.syncing() && peer.StarvedTicks() >= node_.limits().stall_ticks / 2;
+}
+
 // Waits, if it can, until everything proposed has committed, so that no write is left in doubt.
 void Leader::ContinueHandover() {
   Handover& handover = *handover_;
   if (node_.now < handover.ask_at) return;
   Position needed = node_.log.last();
   if (handover.abandons_entries) {
-    needed = 0;
-    for (const Peer* voter : voters_) {
-      if (CanLead(*voter)) needed = std::max(needed, voter->progress().match.any);
-    }
+    needed = LogOfSuccessor();
   } else if (node_.commit < needed) {
     return;
   }
   // One that was asked and did not stand may be stalled, or may have yielded lately.
   const auto rank = [&, majority = MajorityApplied()](const Peer& peer) {
     const Position applied = peer.progress().applied;
-    return std::tuple(applied >= majority, -std::ranges::count(handover.asked, peer.id()), applied);
+    return std::tuple(applied >= majority, -std::ranges::count(handover.asked, peer.id()),
+                      handover.abandons_entries && Starved(peer), applied);
   };
   const Peer* best = nullptr;
   for (const Peer& peer : peers_) {

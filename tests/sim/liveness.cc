@@ -1,5 +1,7 @@
 #include "sim/liveness.h"
 
+#include <set>
+
 #include "raft/quorum.h"
 
 namespace underway::sim {
@@ -19,6 +21,7 @@ enum class Trouble {
   kEveryLogHangs,
   kLogHangsHalfCutOff,   // It keeps just enough followers for a quorum of heartbeats.
   kCutOffBesideLaggard,  // And another member's apply hangs, so that one must not go on to lead.
+  kEntriesLostBetweenSites,  // The leader's site is the largest minority.
 };
 
 class Trial {
@@ -31,10 +34,10 @@ class Trial {
     Random& random = world_.random;
     Member& victim = random.Percent(60) ? Leader().member()
                                         : world_.Named(voters_[random.Below(voters_.size())]);
-    const Trouble trouble =
-        random.OneOf({Trouble::kEntriesLost, Trouble::kLogHangs, Trouble::kApplyHangs,
-                      Trouble::kReadsHang, Trouble::kCutOff, Trouble::kEveryLogHangs,
-                      Trouble::kLogHangsHalfCutOff, Trouble::kCutOffBesideLaggard});
+    const Trouble trouble = random.OneOf(
+        {Trouble::kEntriesLost, Trouble::kLogHangs, Trouble::kApplyHangs, Trouble::kReadsHang,
+         Trouble::kCutOff, Trouble::kEveryLogHangs, Trouble::kLogHangsHalfCutOff,
+         Trouble::kCutOffBesideLaggard, Trouble::kEntriesLostBetweenSites});
     world_.Trace("FAULT lasting trouble {} on {}", static_cast<int>(trouble), victim.id());
     Begin(trouble, victim);
     trouble == Trouble::kEveryLogHangs ? ExpectNoChange() : ExpectSetGoesOn(trouble, victim);
@@ -47,6 +50,9 @@ class Trial {
     switch (trouble) {
       case Trouble::kEntriesLost:
         return world_.network.LoseEntriesFrom(victim.number(), kResumeWithin + kWatch);
+      case Trouble::kEntriesLostBetweenSites:
+        if (victim.id() == Leader().id()) LoseEntriesBetweenSites(victim);
+        return;
       case Trouble::kLogHangs:
         victim.disk_stalled_until = until;
         return;
@@ -85,6 +91,21 @@ class Trial {
     }
   }
 
+  void LoseEntriesBetweenSites(const Member& victim) {
+    const size_t minority = voters_.size() - raft::MajorityOf(voters_.size());
+    site_ = {victim.id()};
+    for (const MemberId& voter : voters_) {
+      if (site_.size() < minority) site_.insert(voter);
+    }
+    for (const MemberId& inside : site_) {
+      for (const MemberId& outside : voters_) {
+        if (site_.contains(outside)) continue;
+        world_.network.LoseEntriesBetween(world_.Named(inside).number(),
+                                          world_.Named(outside).number(), kResumeWithin + kWatch);
+      }
+    }
+  }
+
   void ExpectSetGoesOn(Trouble trouble, const Member& victim) {
     const bool led = Leader().id() == victim.id();
     const Term before = Leader().node().term();
@@ -99,7 +120,9 @@ class Trial {
     Require(Leader().id() != victim.id(), "P5: {} leads, and makes no progress", victim.id());
     for (const MemberId& voter : voters_) {
       if (voter == laggard_) continue;  // Those that run may have no majority to compare it with.
-      const bool stuck = voter == victim.id() && trouble != Trouble::kEntriesLost;
+      if (site_.contains(voter)) continue;  // It may keep up by copying stores.
+      const bool stuck = voter == victim.id() && trouble != Trouble::kEntriesLost &&
+                         trouble != Trouble::kEntriesLostBetweenSites;
       Require(Healthy(voter) != stuck, "P5: the health of {} is misjudged", voter);
     }
     world_.coverage.Count(led ? Outcome::kStuckLeaderReplaced : Outcome::kStuckFollowerLeftOut);
@@ -147,6 +170,7 @@ class Trial {
   Clients& clients_;
   const std::vector<MemberId> voters_ = world_.oracle.config().Voters();
   MemberId laggard_;
+  std::set<MemberId> site_;
 };
 
 }  // namespace

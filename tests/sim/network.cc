@@ -59,7 +59,8 @@ void Network::Send(size_t from, raft::Outgoing outgoing) {
   Random& random = world_.random;
   if (sides_[from] != sides_[to] || (!Reaches(from, to) && !links_[from][to].holding)) return;
   const auto* append = std::get_if<raft::Append>(&outgoing.message.body);
-  if (append != nullptr && !append->entries.empty() && Now() < loses_entries_until_[from]) return;
+  const bool large = append != nullptr && !append->entries.empty();
+  if (large && Now() < links_[from][to].loses_entries_until) return;
   if (random.Percent(weather_.loss_percent)) return receiver.Suffer(Fault::kLoss);
   if (random.Percent(kEncodedPercent)) outgoing.message = ThroughCodec(outgoing.message);
   if (random.Percent(weather_.repeat_percent)) Carry(from, to, outgoing.message);
@@ -94,11 +95,15 @@ void Network::Cut(size_t from, size_t to, Micros duration, bool holding) {
 }
 
 void Network::LoseEntriesFrom(size_t member, Micros duration) {
-  loses_entries_until_[member] = Now() + duration;
+  for (Link& link : links_[member]) link.loses_entries_until = Now() + duration;
+}
+
+void Network::LoseEntriesBetween(size_t one, size_t other, Micros duration) {
+  links_[one][other].loses_entries_until = Now() + duration;
+  links_[other][one].loses_entries_until = Now() + duration;
 }
 
 void Network::Heal() {
-  loses_entries_until_ = {};
   links_ = {};
   sides_ = {};
   weather_ = {.latency = weather_.latency};

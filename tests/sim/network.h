@@ -31,6 +31,7 @@ class Network {
   void Cut(size_t from, size_t to, Micros duration, bool holding);
   // Only its appends that carry entries are lost, as when a link drops large packets.
   void LoseEntriesFrom(size_t member, Micros duration);
+  void LoseEntriesBetween(size_t one, size_t other, Micros duration);
   void Heal();
 
  private:
@@ -38,6 +39,7 @@ class Network {
   struct Link {
     Micros cut_until = 0;
     bool holding = false;
+    Micros loses_entries_until = 0;
     Micros last_append_at = 0;
     Micros last_arrival = 0;
   };
@@ -49,7 +51,6 @@ class Network {
   Weather weather_;
   std::array<std::array<Link, kMaxMembers>, kMaxMembers> links_{};
   std::array<bool, kMaxMembers> sides_{};
-  std::array<Micros, kMaxMembers> loses_entries_until_{};
 };
 
 }  // namespace underway::sim

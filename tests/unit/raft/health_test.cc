@@ -48,6 +48,16 @@ TEST(Health, ALeaderWhoseEntriesAreLostYieldsAndDoesNotWinBack) {
   }
 }
 
+TEST(Health, ALeaderWhoseEntriesReachOnlyItsNeighbourYieldsToTheMajority) {
+  Cluster set;
+  set.Found("abcde");
+  LoseEntriesFrom(set, "ab", "cde");
+  set.Write('a', "lost");
+  set.Tick(kLimits.stall_ticks + 5);
+  ASSERT_TRUE(Commits(set, "cde"));
+  EXPECT_EQ(set.Data('b'), "w");
+}
+
 TEST(Health, ALeaderYieldsEvenIfItsSuccessorNeedsItsVote) {
   Cluster set;
   set.Found("abc");
