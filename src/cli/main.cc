@@ -66,14 +66,30 @@ std::vector<std::string> TakeArguments(int argc, char** argv) {
 }
 
 // The parser takes `--flag=` for `--flag`, so `--insecure=$UNSET` would turn the flag on. For any
-// other option it would take the next argument as the value.
+// other option it would take the next argument as the value. And commands take an empty value for
+// a missing one, so `--partial "$UNSET"` would index everything.
 void RefuseEmptyValues(const std::vector<std::string>& last_first) {
+  if (std::ranges::count(last_first, "") > 0) throw CLI::ValidationError("an argument is empty");
   for (const std::string& argument : last_first | std::views::reverse) {
     if (argument == "--") return;
     if (argument.starts_with("--") && argument.find('=') == argument.size() - 1) {
       throw CLI::ValidationError(argument + " has no value after the =");
     }
   }
+}
+
+// The parser would read 03600 in base 8.
+void ReadIntegersAsDecimal(CLI::App& command) {
+  for (CLI::Option* option : command.get_options()) {
+    const std::string type = option->get_type_name();
+    if (!type.starts_with("INT") && !type.starts_with("UINT")) continue;
+    option->transform([](std::string text) {
+      const size_t first = std::min(text.find_first_not_of(" \t+-"), text.size());
+      while (first + 1 < text.size() && text[first] == '0') text.erase(first, 1);
+      return text;
+    });
+  }
+  for (CLI::App* each : command.get_subcommands({})) ReadIntegersAsDecimal(*each);
 }
 
 }  // namespace
@@ -95,6 +111,7 @@ int main(int argc, char** argv) {
   for (const auto add : {AddServe, AddDev, AddStatus, AddIndex, AddMigrate, AddJobs, AddMember,
                          AddUser, AddFleet, AddDashboard, AddBackup, AddBench, AddDemo})
     add(app);
+  ReadIntegersAsDecimal(app);
 
   try {
     std::vector<std::string> arguments = TakeArguments(argc, argv);

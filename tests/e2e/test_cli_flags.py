@@ -1,4 +1,4 @@
-"""A flag that is given a value, as scripts do with `--flag=$VARIABLE`."""
+"""Values as scripts give them, such as `--flag=$VARIABLE`."""
 
 import pytest
 from harness import Ports, underway
@@ -31,3 +31,19 @@ def test_an_empty_value_does_not_turn_a_flag_on(nowhere):
 def test_a_failure_is_json_only_if_that_is_asked_for(nowhere):
     result = force(nowhere, "--accept-data-loss=true", "--json=false")
     assert (result.returncode, result.stdout) == (1, "")
+
+
+@pytest.mark.parametrize(
+    "words", [("create", "a.b", "saved", "--partial", ""), ("replace", "a.b", "n", "", "--unique")]
+)
+def test_an_empty_argument_does_not_pass_for_a_missing_one(nowhere, words):
+    uri = f"mongodb://{nowhere}/?serverSelectionTimeoutMS=200"
+    result = underway("index", *words, "--uri", uri, check=False)
+    assert result.returncode == 2 and "empty" in result.stderr
+
+
+def test_a_number_with_a_leading_zero_is_decimal(make_set):
+    members = make_set(1)
+    members.client.a.b.insert_one({})
+    underway("index", "create", "a.b", "t", "--expire-after-seconds", "03600", "--uri", members.uri)
+    assert members.client.a.b.index_information()["t_1"]["expireAfterSeconds"] == 3600
