@@ -45,6 +45,18 @@ bool SameOptions(bson::View a, bson::View b) {
          same_flag("hidden");
 }
 
+// createIndexes is content with an index that a replacement is about to take away.
+void RefuseIfBeingReplaced(Client& client, const Namespace& ns, bson::View index) {
+  const std::string_view name = bson::ToString(bson::Field(index, "name"));
+  const std::vector<bson::Document> named = IndexesNamed(client, ns, name);
+  const auto wanted = [&](const bson::Document& row) {
+    return SameOptions(bson::ToDocument(bson::Field(row, "spec")), index);
+  };
+  if (named.empty() || !wanted(named.front()) || wanted(named.back())) return;
+  Fail(Code::kConflictingOperationInProgress,
+       "the index {} of {} is being replaced by one with another definition", name, ns.Full());
+}
+
 void ThrowIfAborted(const SetJobs& members, int64_t id) {
   for (const MemberJobs& member : members) {
     const bson::View job = member.Find(id);
@@ -163,7 +175,10 @@ size_t CountIn(std::string_view phase, const SetJobs& members, int64_t id) {
 std::optional<int64_t> StartBuild(Client& client, const Namespace& ns, bson::View index,
                                   int64_t docs_per_second) {
   const bson::Document command = BuildCommand(ns, index, docs_per_second).Finish();
-  return JobToAwait(client, client.Run(ns.database, command), BuildsIndex(ns, index));
+  RefuseIfBeingReplaced(client, ns, index);
+  const auto job = JobToAwait(client, client.Run(ns.database, command), BuildsIndex(ns, index));
+  if (job) RefuseIfBeingReplaced(client, ns, index);  // That job may have only just begun.
+  return job;
 }
 
 // Unlike listIndexes, $indexStats speaks of the catalog: a late leader still lists a retired index.

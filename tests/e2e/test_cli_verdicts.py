@@ -273,3 +273,14 @@ def test_a_migration_of_many_collections_passes_over_those_that_are_dropped(make
     assert migrate.returncode == 0, output
     assert shop.command("collStats", "c")["storageFormat"] == 2
     assert shop.list_collection_names() == ["c"]
+
+
+def test_create_fails_if_its_index_is_being_replaced_by_another(make_set):
+    members = make_set(1)
+    members.client.shop.c.insert_many({"a": i, "b": i} for i in range(2000))
+    where = ("--no-wait", "--uri", members.uri)
+    members.client.shop.c.create_index("a", name="n", unique=True)
+    underway("index", "replace", "shop.c", "n", "b", "--docs-per-second=1", *where)
+    create = ("index", "create", "shop.c", "a", "--name", "n", "--unique")
+    result = underway(*create, *where, check=False)
+    assert result.returncode == 1 and "is being replaced" in result.stderr
