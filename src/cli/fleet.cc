@@ -141,7 +141,7 @@ class RolloutRunner {
     State outcome = State::kDone;
     bool began = false;  // From then on, the work itself may be what took the set away.
     try {
-      Client(set.uri).Leader();  // Then hang up: its turn may be hours away.
+      Queue(index);
       if (!AwaitTurn(index)) return;
       Client client(set.uri);
       client.Leader();
@@ -156,10 +156,18 @@ class RolloutRunner {
     changed_.notify_all();
   }
 
-  bool AwaitTurn(size_t index) {
-    std::unique_lock lock(mutex_);
+  // It hangs up, since the turn may be hours away. That comes last: it can wait for a frozen
+  // member.
+  void Queue(size_t index) {
+    Client client(sets_[index].uri);
+    client.Leader();
+    const std::lock_guard lock(mutex_);
     rollout_.Report(index, State::kWaiting);
     changed_.notify_all();
+  }
+
+  bool AwaitTurn(size_t index) {
+    std::unique_lock lock(mutex_);
     changed_.wait(lock, [&] { return rollout_.state(index) != State::kWaiting; });
     return rollout_.state(index) == State::kWorking;
   }

@@ -1,6 +1,7 @@
 """Rolling work across a fleet of one-member sets."""
 
 import json
+import socket
 import subprocess
 
 import pytest
@@ -81,6 +82,23 @@ def test_unreachable_sets_stop_no_other(fleet):
     assert states == ["unreachable", "done", "unreachable", "done"]
     for collection in fleet.invoices[1::2]:
         assert collection.database.command("collStats", "invoices")["storageFormat"] == 2
+
+
+def test_a_canary_with_a_silent_member_still_goes_first(make_set, tmp_path):
+    canary, other = make_set(3, name="canary"), make_set(1, name="other")
+    canary.client.shop.c.insert_many([{"n": 1}, {"n": 1}])
+    other.client.shop.c.insert_one({"n": 1})
+    silent, seed = canary.followers()
+    silent.kill()
+    (path := tmp_path / "sets.txt").write_text(f"mongodb://{seed.address}\n{other.uri}")
+    address = ("127.0.0.1", silent.port)
+    # With its backlog full, a dial hangs as it does to a machine that is off.
+    with socket.create_server(address, backlog=0), socket.socket() as filler:
+        filler.setblocking(False)
+        filler.connect_ex(address)
+        create = ("index", "create", "shop.c", "n", "--unique", "--json")
+        result = underway("fleet", *create, "--sets", path, check=False)
+    assert [each["state"] for each in json.loads(result.stdout)["sets"]] == ["failed", "skipped"]
 
 
 def test_a_bad_line_is_named_before_any_work(fleet):
