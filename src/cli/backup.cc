@@ -152,7 +152,9 @@ struct Backup : SetOptions {
     }
     store::CheckCheckpoint(directory / "store");
     if (!unconfirmed && !origin.empty()) {
-      log::Disk::Real().Replace(directory / replica::kOriginName, origin);
+      const uint64_t seconds = client.clock().time() >> raft::kSecondsShift;
+      log::Disk::Real().Replace(directory / replica::kOriginName,
+                                fmt::format("{}\n{}", origin, seconds));
     }
     log::Disk::Real().Replace(directory / "manifest",
                               bson::EncodeRecord(contents, has_tail ? kVersion : 1).bytes());

@@ -234,7 +234,8 @@ class Node::Machine {
           ForcedConfig(state.config(), election.Voters(), state.log.last(), state.wall_seconds);
       if (!opening->founded()) opening->set_id = state.random() | 1;
     } else if (!state.config().founded()) {
-      opening = FoundingConfig(state.options.seeds, state.random() | 1, state.wall_seconds);
+      opening = FoundingConfig(state.options.seeds, state.random() | 1,
+                               std::max(state.wall_seconds, state.options.least_founding_seconds));
     }
     if (opening) {
       opening->set_version = std::max(opening->set_version, state.options.least_set_version);

@@ -15,6 +15,7 @@ namespace underway::replica {
 inline constexpr std::string_view kLeftOutName = "left-out";
 inline constexpr std::string_view kLoggedName = "LOGGED";
 // In a backup, and in the directory that it is restored into: the Origin of its data, if known.
+// A second line has the seconds of that set's cluster time.
 inline constexpr std::string_view kOriginName = "ORIGIN";
 
 struct Directory {

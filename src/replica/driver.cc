@@ -6,6 +6,7 @@
 #include "base/disk_wait.h"
 #include "base/logging.h"
 #include "base/metrics.h"
+#include "replica/better_leader.h"
 #include "runtime/time_slice.h"
 
 namespace underway::replica {
@@ -19,8 +20,8 @@ constexpr uint64_t kGossipTicks = 4;
 constexpr int64_t kLeastEntriesToRest = 16;
 constexpr std::chrono::microseconds kRestPerEntry{4};
 constexpr std::chrono::microseconds kLongestRest{750};
-// Writes are pushed back once a majority have this much log left to apply.
-constexpr uint64_t kMajorityLagBytes = 128 << 20;
+// Longer than it takes every member to miss one that has died, and to say so.
+constexpr uint64_t kBetterLeaderTicks = 60;
 
 constexpr size_t kSmallMessageBytes = 256;
 
@@ -38,7 +39,8 @@ raft::Options NodeOptions(const Options& options, StateMachine& machine) {
           .storage_format = static_cast<uint32_t>(options.newest_format),
           .random_seed = RandomNonzero(),
           .set_version = options.set_version,
-          .least_set_version = machine.LeastSetVersion()};
+          .least_set_version = machine.LeastSetVersion(),
+          .least_founding_seconds = SecondAfterBackup(options.directory)};
 }
 
 }  // namespace
@@ -295,7 +297,24 @@ bool Driver::MajorityLags(const raft::Status& status) const {
   if (applied.empty()) return false;
   std::ranges::sort(applied, std::greater());
   const Position majority = applied[applied.size() / 2];
-  return majority != 0 && writer_.log()->BytesAfter(majority) > kMajorityLagBytes;
+  return majority != 0 && writer_.log()->BytesAfter(majority) > options_.majority_lag_bytes;
+}
+
+// With writes refused no entry waits, so consensus sees nothing wrong.
+void Driver::YieldToBetterLeader() {
+  const auto lags = [&](const MemberStatus& member) {
+    return writer_.log()->BytesAfter(member.applied) > options_.majority_lag_bytes;
+  };
+  const auto better = majority_lags_ ? BetterLeader(tracker_.status(), lags) : std::nullopt;
+  if (!better) best_leader_at_ = ticks_;
+  if (!better || ticks_ - best_leader_at_ < kBetterLeaderTicks) return;
+  best_leader_at_ = ticks_;
+  try {
+    node_.Tell([&](raft::Node& node) { node.TransferLeadership(*better); });
+    LogWarning("this leader hands over, because its majority lags and {} reaches others", *better);
+  } catch (const Error& error) {
+    LogInfo("this leader cannot hand over to {}: {}", *better, error.what());
+  }
 }
 
 // An unhealthy member still answers those who ask it directly, unless they would have to wait.
@@ -334,6 +353,7 @@ void Driver::Publish() {
   if (trouble.empty()) trouble = restored_store_.Note(status);
   tracker_.Update(status, state, resources_.spooled, trouble);
   if (ticks_ == 0) return;
+  YieldToBetterLeader();
   if (const uint64_t set_id = status.config.set_id;
       status.config_committed && std::exchange(saved_set_id_, set_id) != set_id) {
     threads_.Spawn("lineage", [this, set_id] { lineage_.Save(set_id); });

@@ -63,6 +63,7 @@ class Driver {
   void OnApplied(std::span<const raft::Entry> entries);
   void OnInstalled(raft::LogIndex log, Position applied);
   bool MajorityLags(const raft::Status& status) const;
+  void YieldToBetterLeader();
 
   const Options options_;
   log::Mark mark_;
@@ -95,6 +96,7 @@ class Driver {
   Position led_commit_ = 0;  // The commit position when this member was last seen leading.
   bool withdrawn_ = false;   // A follower that clients should leave.
   uint64_t ticks_ = 0;
+  uint64_t best_leader_at_ = 0;  // The last tick with no BetterLeader.
   uint64_t leaders_set_id_ = 0;
   uint64_t saved_set_id_ = lineage_.saved_set_id();
   Namesakes namesakes_{options_};

@@ -30,6 +30,8 @@ struct Options {
   bool log_stretches = true;
   // The most that this member sends to one that copies its store.
   uint64_t copy_bytes_per_second = uint64_t{256} << 20;
+  // Writes are pushed back once a majority have this much log left to apply.
+  uint64_t majority_lag_bytes = uint64_t{128} << 20;
 
   // If set, members prove to one another that they hold this secret, which is never sent.
   std::string shared_key;

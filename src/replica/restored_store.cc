@@ -18,6 +18,14 @@ std::string Origin(std::string_view set_id, Term term) {
   return fmt::format("set {} epoch {}", set_id, raft::EpochOf(term));
 }
 
+uint64_t SecondAfterBackup(const std::filesystem::path& root) {
+  std::ifstream in(root / kOriginName);
+  std::string origin;
+  uint64_t seconds = 0;
+  const bool known = std::getline(in, origin) && in >> seconds && seconds < UINT32_MAX;
+  return known ? seconds + 1 : 0;
+}
+
 // Any other store without entries has a log that knows of a commit. See recovery.h.
 RestoredStore::RestoredStore(const Directory& directory, const raft::Recovered& recovered)
     : restored_(recovered.applied > 0 && recovered.log.last().term == 0 &&

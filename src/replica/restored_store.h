@@ -16,6 +16,10 @@ namespace underway::replica {
 // The text that names a set between two forces, in which it loses no write. `set_id` is in hex.
 std::string Origin(std::string_view set_id, Term term);
 
+// Past the cluster time of the backup that `root` was restored from, or 0. Drivers trust a set at
+// the same addresses only if it was founded later, and the old founder's clock may have been fast.
+uint64_t SecondAfterBackup(const std::filesystem::path& root);
+
 class RestoredStore {
  public:
   RestoredStore(const Directory& directory, const raft::Recovered& recovered);

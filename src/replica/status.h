@@ -39,6 +39,7 @@ struct MemberStatus {
   // It keeps no collection with a greater id in a copy whose cluster keys have no limit. Until it
   // says, that may be any. A stale value is safe, since no new such copy is made.
   uint64_t last_unbounded_copy = UINT64_MAX;
+  std::vector<MemberId> unheard;  // By another member, as it last said.
 };
 
 struct Status {

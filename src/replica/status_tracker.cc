@@ -102,7 +102,8 @@ void StatusTracker::OnGossip(const MemberId& from, std::string_view gossip) {
                                                          : spooled;
   if (reader.done()) return;  // Before release 0.5.
   for (uint64_t unheard = reader.Varint(); unheard > 0; --unheard) {
-    if (reader.Bytes() == options_.self) heard.deaf_since = deaf_since.value_or(heard.when);
+    const MemberId& member = heard.member.unheard.emplace_back(reader.Bytes());
+    if (member == options_.self) heard.deaf_since = deaf_since.value_or(heard.when);
   }
   heard.member.log_is_fresh = reader.Varint() != 0;
   const uint64_t space = reader.Varint();

@@ -5,7 +5,7 @@ import time
 import pymongo
 import pytest
 from harness import underway, wait_until
-from replica_tools import await_log, reconfigure, status
+from replica_tools import await_log, preload, reconfigure, status
 
 
 def test_a_running_driver_accepts_the_leader_of_a_restored_set(make_set, tmp_path):
@@ -25,6 +25,22 @@ def test_a_running_driver_accepts_the_leader_of_a_restored_set(make_set, tmp_pat
     with pymongo.timeout(30):
         invoices.insert_one({"_id": "new"})
     assert invoices.distinct("_id") == ["kept", "new"]
+
+
+def test_a_restored_set_outranks_one_that_was_founded_with_a_fast_clock(make_set, tmp_path):
+    replica_set = make_set(1, start=False)
+    (member,) = replica_set.members
+    preload(member, "fast_clock")
+    replica_set.start().client.shop.invoices.insert_one({})
+    underway("backup", tmp_path / "backup", "--uri", replica_set.uri)
+    old = member.hello()["electionId"]
+
+    member.kill()
+    member.wipe()
+    del member.env["LD_PRELOAD"]
+    underway("restore", tmp_path / "backup", "--dir", member.dir)
+    member.start()
+    assert wait_until(lambda: member.hello().get("electionId")) > old
 
 
 def force_all(members):

@@ -431,6 +431,30 @@ TEST(Replica, TheSetStopsGrowingForACopyThatItsDonorHasGivenUpTwice) {
   Eventually(grows);
 }
 
+TEST(Replica, ALeaderWhoseOnlyMajorityLagsYieldsToOneThatReachesMore) {
+  // Member 0 does not hear 3 and 4, whose key it lacks.
+  int index = 0;
+  LocalSet set(5, [&](Options& options) {
+    options.majority_lag_bytes = 64 << 10;
+    options.shared_key = index < 3 ? "near" : "far";
+    if (index > 0) options.second_key = index < 3 ? "far" : "near";
+    ++index;
+  });
+  set.Write(1);
+  Eventually([&] {
+    return std::ranges::all_of(set.members, [](auto& each) { return each->replica->CanRead(); });
+  });
+  Eventually([&] {
+    Replica& leader = *set.Leader().replica;
+    if (&leader == set[0].replica.get()) return true;
+    Await([&](Done done) { leader.StepDown(set[0].options.self, std::move(done)); });
+    return false;
+  });
+  const std::lock_guard stalled(set[1].machine->pause);
+  set.Write(4, 64 << 10);
+  Eventually([&] { return &set.Leader() != &set[0] && !set.Leader().replica->Congested(); });
+}
+
 TEST(Replica, StatusSaysWhyAMemberIsRefused) {
   int index = 0;
   LocalSet set(2, [&](Options& options) { options.shared_key = fmt::format("key {}", index++); });
