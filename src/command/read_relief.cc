@@ -32,7 +32,7 @@ void ReadRelief::Tick() {
   const bool waited = std::exchange(reads_waited_, false);
   if (!OthersCanDoBetter() || now >= aside_until_.value_or(kNoDeadline)) {
     aside_until_.reset();
-    announced_at_.reset();
+    announcement_.End(now);
   } else if (aside_until_) {
     TurnReadsAway(now);
   } else if (ReadsWait(now)) {
@@ -61,16 +61,23 @@ bool ReadRelief::ReadsWait(Clock::time_point now) const {
   return wait;
 }
 
-// Those who come back have a direct connection and no other member, so they are answered.
 void ReadRelief::TurnReadsAway(Clock::time_point now) {
   if (service_.topology().Current()->advertised()) return;
-  const Clock::time_point announced = announced_at_.value_or(now);
-  announced_at_ = announced;
+  announcement_.Make(now);
   service_.ForEachCall([&](int32_t /*operation_id*/, Call& call) {
-    const bool straggles =
-        call.started() < announced + kStragglers && call.QueuedSince() <= now - kLongWait;
-    if (AnyMemberWillDo(call) && (call.started() < announced || straggles)) call.TurnAway();
+    const bool waits_long = call.QueuedSince() <= now - kLongWait;
+    if (AnyMemberWillDo(call) && announcement_.TurnsAway(call.started(), waits_long)) {
+      call.TurnAway();
+    }
   });
+}
+
+void ReadRelief::Announcement::End(Clock::time_point now) {
+  if (std::exchange(at_, std::nullopt)) last_ended_ = now;
+}
+
+bool ReadRelief::Announcement::TurnsAway(Clock::time_point started, bool waits_long) const {
+  return at_ && started >= last_ended_ && started < (waits_long ? *at_ + kStragglers : *at_);
 }
 
 }  // namespace underway::command

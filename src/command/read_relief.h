@@ -16,6 +16,19 @@ class Service;
 
 class ReadRelief {
  public:
+  // Which reads to turn away. Those that come while drivers know that this member is aside have no
+  // other member, so they are answered, however often it steps aside again.
+  class Announcement {
+   public:
+    void Make(Clock::time_point now) { at_ = at_.value_or(now); }
+    void End(Clock::time_point now);
+    bool TurnsAway(Clock::time_point started, bool waits_long) const;
+
+   private:
+    std::optional<Clock::time_point> at_;  // When drivers had been told.
+    Clock::time_point last_ended_;
+  };
+
   explicit ReadRelief(Service& service) : service_(service) {}
 
   // Call about once a second.
@@ -29,7 +42,7 @@ class ReadRelief {
   Service& service_;
   bool reads_waited_ = false;  // At the last tick. Once may be due to a pause of the process.
   std::optional<Deadline> aside_until_;
-  std::optional<Clock::time_point> announced_at_;  // When drivers had been told.
+  Announcement announcement_;
 };
 
 }  // namespace underway::command
