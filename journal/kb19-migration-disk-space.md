@@ -25,4 +25,4 @@ the pieces at once. Both kinds of round have the limit. Counting bytes as they a
 **Cost.** A migration with many small runs merges on fewer threads, down to two, and reads up to a quarter more of its runs. If they are tiny it may read more than that. The runs above were no
 slower, but had four cores of a loaded machine. Large migrations were not timed again.
 
-**Not looked at.** The slow migrations of the same report: with a hung member, and under a hidden cap on operations.
+The slow migrations of the same report have [their own entry](kb19-slow-migrations.md).
