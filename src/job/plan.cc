@@ -247,6 +247,9 @@ class Planner {
     return 0;
   }
 
+  // Estimates err low, and the store's reserve grows with the tables that jobs add.
+  uint64_t Slack(uint64_t claims) const { return claims / 4 + limits_.pause - limits_.floor; }
+
   bool IsPaused(const Work& work) const {
     const catalog::Job* job = snapshot_.catalog().FindJob(work.job);
     return job != nullptr && job->paused;
@@ -278,7 +281,7 @@ class Planner {
       return fmt::format("waiting for disk space: it needs {} MiB, and {} MiB are free",
                          needed >> 20, free >> 20);
     }
-    if (claim > 0 && needed + Claimed() > free) {
+    if (claim > 0 && Claimed() > 0 && needed + Claimed() + Slack(claim + Claimed()) > free) {
       unfinished.stalled = true;
       return "waiting for other jobs to end, since they need the disk space that is free";
     }

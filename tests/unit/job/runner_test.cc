@@ -292,7 +292,8 @@ TEST_F(RunnerTest, AJobBeginsOnlyInRoomThatOtherJobsWillNotNeed) {
     return jobs;
   };
   EXPECT_THAT(working(12), testing::SizeIs(1));
-  EXPECT_THAT(working(20), testing::SizeIs(2));
+  EXPECT_THAT(working(18), testing::SizeIs(1));  // Estimates can be too low.
+  EXPECT_THAT(working(24), testing::SizeIs(2));
 
   store().Run([&](store::Step& step) { step.BeginCopy(Definition().id, kFormat2); });
   EXPECT_THAT(working(12), testing::ElementsAre(first));
