@@ -17,16 +17,18 @@ size_t MemoryOf(const catalog::IndexSpec& spec) {
 void CheckBudgets(const catalog::Catalog& catalog, const catalog::Job& job) {
   const catalog::Collection& collection = *catalog.Find(job.ns);
   size_t conditions = 0;
-  bool adds_conditions = false;
+  size_t added = 0;
+  size_t replaced = 0;
   for (const catalog::Index& index : collection.indexes) {
     if (!index.spec.partial_filter) continue;
+    const size_t count = CountConditions(filter::Filter::Parse(*index.spec.partial_filter).root());
     // One that another job replaces still counts, since that job may abort.
     const catalog::Index* successor = collection.FindSuccessor(index.spec.name);
-    if (successor != nullptr && successor != &index && successor->job == job.id) continue;
-    adds_conditions |= index.job == job.id;
-    conditions += CountConditions(filter::Filter::Parse(*index.spec.partial_filter).root());
+    const bool leaves = successor != nullptr && successor != &index && successor->job == job.id;
+    (leaves ? replaced : conditions) += count;
+    if (index.job == job.id) added += count;
   }
-  if (adds_conditions && conditions > kMaxPartialConditions) {
+  if (added > replaced && conditions > kMaxPartialConditions) {
     Fail(Code::kCannotCreateIndex,
          "the partial filters of a collection may have {} conditions in all, and a $in is one",
          kMaxPartialConditions);

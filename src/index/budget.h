@@ -17,8 +17,8 @@ inline constexpr size_t kMaxDefinitionsBytes = size_t{256} << 20;
 // A filter of many short conditions grows 28 times when it is parsed.
 inline constexpr size_t kFilterGrowth = 32;
 
-// Throws Code::kCannotCreateIndex if the catalog, or a collection to which the new `job` adds a
-// filter, is past one of those. The conditions of an index that the job replaces do not count.
+// Throws Code::kCannotCreateIndex if the catalog, or a collection whose conditions the new `job`
+// increases, is past one of those. The conditions of an index that the job replaces do not count.
 void CheckBudgets(const catalog::Catalog& catalog, const catalog::Job& job);
 
 // A $in is one: it is searched.

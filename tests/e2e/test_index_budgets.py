@@ -22,9 +22,12 @@ def test_a_collection_has_a_limit_on_the_conditions_of_its_partial_filters(db):
 def test_that_limit_allows_a_replacement_and_an_index_with_no_filter(db):
     db.c.insert_many({"k": i} for i in range(2000))
     db.c.create_index("k", partialFilterExpression=any_of(500))
+    db.c.create_index("j", partialFilterExpression=any_of(10))
     index = {"name": "k_1", "key": {"k": 1}, "partialFilterExpression": any_of(400)}
     db.command("createIndexes", "c", indexes=[index], replace=True, docsPerSecond=1, wait=False)
     db.command("createIndexes", "c", indexes=[{"name": "m", "key": {"m": 1}}], wait=False)
+    shorter = {"name": "j_1", "key": {"j": 1}, "partialFilterExpression": any_of(2)}
+    db.command("createIndexes", "c", indexes=[shorter], replace=True, wait=False)
     with pytest.raises(OperationFailure, match="512 conditions"):
         db.c.create_index("n", partialFilterExpression=any_of(100))
     db.c.drop()
