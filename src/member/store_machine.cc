@@ -73,6 +73,8 @@ bool StoreMachine::RefusesDuplicates() {
   const std::lock_guard lock(mutex_);
   const std::shared_ptr<const store::Snapshot> snapshot = store_.Current();
   const catalog::Catalog& catalog = snapshot->catalog();
+  const int installs = installs_;
+  const bool watched = std::exchange(installs_seen_, installs) == installs && installs % 2 == 0;
   if (std::exchange(indexes_digest_, catalog.indexes_digest) != catalog.indexes_digest) {
     std::vector<catalog::IndexId> unique;
     for (const auto& [ns, collection] : catalog.collections) {
@@ -81,7 +83,9 @@ bool StoreMachine::RefusesDuplicates() {
       }
     }
     std::ranges::sort(unique);
-    if (!std::ranges::includes(unique_, unique)) unique_since_ = snapshot->position();
+    if (!std::ranges::includes(unique_, unique)) {
+      unique_since_ = watched ? snapshot->position() : Position();
+    }
     unique_ = std::move(unique);
   }
   // The copy of a forced set's store may be from an earlier position.

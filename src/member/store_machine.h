@@ -1,6 +1,7 @@
 // The store, as the replicated log sees it.
 #pragma once
 
+#include <atomic>
 #include <functional>
 #include <mutex>
 #include <vector>
@@ -40,7 +41,9 @@ class StoreMachine final : public replica::StateMachine {
     store::CheckCheckpoint(directory);
   }
   void Install(const std::filesystem::path& directory) override {
+    ++installs_;
     around_install_([&] { store_.Install(directory); });
+    ++installs_;
   }
   bool Has(replica::Completeness wanted) override;
   replica::JobsLeft UnfinishedJobs() override;
@@ -57,6 +60,8 @@ class StoreMachine final : public replica::StateMachine {
   uint64_t indexes_digest_ = 0;           // Of the catalog that unique_ is about.
   std::vector<catalog::IndexId> unique_;  // Those that refuse duplicates, sorted.
   Position unique_since_ = 0;
+  std::atomic<int> installs_ = 0;  // Begun plus ended, so it is odd during one.
+  int installs_seen_ = -1;         // At the last look.
 };
 
 }  // namespace underway::member

@@ -43,7 +43,7 @@ struct Options {
 struct StoreState {
   // Some index refuses duplicates, and a leader that lacks it holds writes.
   bool has_unique_indexes = false;
-  // The newest of them did so by this position.
+  // The newest of them did so by this position. Zero if unknown.
   Position unique_since = 0;
   // It had every such index once it had applied this much.
   Position equipped_at = kMaxPosition;

@@ -33,7 +33,8 @@ void Retention::Run() {
   Guard([this] {
     while (resources_.threads.Sleep(kInterval)) {
       const Position needed = checkpoints_.Tidy();
-      tracker_.ReportNeedsStandstill(checkpoints_.NeedsStandstill(tracker_.status().members));
+      tracker_.ReportNeedsStandstill(
+          checkpoints_.NeedsStandstill(tracker_.status().members, room_));
       const std::lock_guard storage(resources_.storage_mutex);
       const raft::Status status = resources_.node.status();
       if (status.installing) continue;
@@ -108,6 +109,8 @@ void Retention::MeasureSpace(const raft::Status& status) {
   const bool is_short = lacks(0);
   tracker_.ReportShortOfSpace(is_short);
   tight_ = lacks(kTightBytes);
+  const uint64_t free = resources_.options.free_bytes(resources_.directory.shelf);
+  room_ = free - std::min(free, store_needs + kTightBytes);
   if (!is_short) return;
   // A compaction frees nothing that a checkpoint still links, so it would only use up the room.
   checkpoints_.Limit(resources_.options.free_bytes(resources_.directory.shelf) / 2);

@@ -59,6 +59,7 @@ class Retention {
   Inflow inflow_;
   Position measured_at_ = kMaxPosition;
   std::atomic<bool> tight_ = false;  // The disk is short of space, or soon will be.
+  uint64_t room_ = 0;                // Before it is.
   std::optional<raft::LogPoint> last_;
   bool swept_ = false;
   std::atomic<bool> flushing_ = false;

@@ -76,7 +76,8 @@ class StateMachine {
   virtual bool RefusesDuplicates() = 0;
   // See MemberStatus::last_unbounded_copy. Any thread.
   virtual uint64_t LastUnboundedCopy() = 0;
-  // The position at which RefusesDuplicates first saw the newest such index. Any thread.
+  // The position at which RefusesDuplicates first saw the newest such index. Zero if that came with
+  // the store, at a start or in a copy. Any thread.
   virtual Position UniqueSince() = 0;
 };
 

@@ -132,6 +132,21 @@ def test_inserts_go_on_when_the_leader_dies_after_a_follower_was_wiped(make_set)
         collection.insert_one({"a": 7})
 
 
+def test_a_holder_of_a_unique_index_copies_nothing_after_a_reboot(make_set):
+    members = make_set(3)
+    late = leave_one_without_a_unique_index(members)
+    holder, rebooted = (member for member in members.members if member is not late)
+    rebooted.stop()
+    rebooted.clear_mark()
+    copies = rebooted.log().count("copying the store")
+    wait_until(lambda: members.client.shop.other.insert_one({}), "a write")
+    holder.stop()
+    holder.start()
+    wait_until(lambda: holder.role() == "leader", "the only holder to lead")
+    members.start()
+    assert rebooted.log().count("copying the store") == copies
+
+
 def test_a_member_of_seven_is_replaced_by_an_add_and_a_remove(make_set):
     members = make_set(7)
     leaver = members.followers()[0]

@@ -263,7 +263,7 @@ void Checkpoints::Limit(uint64_t bytes) {
   Limit(bytes);
 }
 
-bool Checkpoints::NeedsStandstill(std::span<const MemberStatus> members) {
+bool Checkpoints::NeedsStandstill(std::span<const MemberStatus> members, uint64_t room) {
   const std::lock_guard lock(mutex_);
   std::erase_if(given_up_, [&](const auto& each) {
     const auto member = std::ranges::find(members, each.first, &MemberStatus::id);
@@ -272,7 +272,10 @@ bool Checkpoints::NeedsStandstill(std::span<const MemberStatus> members) {
   });
   return std::ranges::any_of(held_, [&](const auto& each) {
     const auto count = given_up_.find(each.second.receiver);
-    return count != given_up_.end() && count->second >= kMaxGivenUp &&
+    const std::vector<Manifest::File>& files = each.second.manifest.files;
+    uint64_t left = 0;
+    for (size_t i = each.second.furthest.first; i < files.size(); ++i) left += files[i].bytes;
+    return left > room && count != given_up_.end() && count->second >= kMaxGivenUp &&
            Clock::now() - each.second.advanced < kStuckAfter;
   });
 }

@@ -397,9 +397,10 @@ TEST(Replica, TheLogOfACopyTravelsPacked) {
 }
 
 TEST(Replica, TheSetStopsGrowingForACopyThatItsDonorHasGivenUpTwice) {
+  std::atomic<uint64_t> room = 128 << 20;
   std::atomic<bool> full = false;
   LocalSet set(3, [&](Options& options) {
-    options.free_bytes = [&](const fs::path&) { return full ? 0 : uint64_t{1} << 40; };
+    options.free_bytes = [&](const fs::path&) { return full ? 0 : room.load(); };
   });
   set.Write(20);
   set.ExpectConverged();
@@ -427,7 +428,10 @@ TEST(Replica, TheSetStopsGrowingForACopyThatItsDonorHasGivenUpTwice) {
   const uint64_t id = donor.Open({}).manifest.id;
   Eventually([&] { return set[0].replica->status().note.ends_with("is copied") && !grows(); });
   EXPECT_FALSE(donor.ReadFile(id, 0, 0).empty());
+  room = uint64_t{1} << 40;
+  Eventually(grows);
   donor.Close(id);
+  room = 128 << 20;
   Eventually(grows);
 }
 
