@@ -217,34 +217,38 @@ class Planner {
       }
       if (!unfinished.note.empty()) continue;
       holder = work.job;
-      claimed_by_new_ += claim;
+      claimed_[work.kind] += claim;
       // An earlier record under that key must go first.
       if (!orphans_.contains(work.record)) plan_.work.push_back(work);
     }
   }
 
   // The room that jobs have yet to take. If more began in it, all could pause with none finished.
-  uint64_t Claimed() {
-    if (!claimed_by_begun_) {
-      claimed_by_begun_ = 0;
+  // But no migration holds up a build.
+  uint64_t ClaimedAgainst(const Work& work) {
+    if (!std::exchange(begun_have_claimed_, true)) {
       for (const store::CollectionView& collection : snapshot_.unfinished()) {
         try {
-          *claimed_by_begun_ += ClaimedByBegun(collection);
+          ClaimForBegun(collection);
         } catch (const Error&) {  // Its own job will report it, and it holds up no other.
           continue;
         }
       }
     }
-    return *claimed_by_begun_ + claimed_by_new_;
+    return claimed_[Work::Kind::kBuild] +
+           (work.kind == Work::Kind::kMigrate ? claimed_[Work::Kind::kMigrate] : 0);
   }
 
-  uint64_t ClaimedByBegun(const store::CollectionView& collection) {
-    // Only the first may work. The others must not keep it from beginning.
+  void ClaimForBegun(const store::CollectionView& collection) {
+    bool paused_build = false;  // It holds up the migration, which comes last.
     for (const auto& [work, targets, begun] : Candidates(collection)) {
-      if (!IsPaused(work)) return begun ? BytesToCome(collection, work, targets) : 0;
-      if (begun && collection.layout().next) break;  // It may hold up the migration.
+      if (!begun) continue;
+      if (IsPaused(work)) {
+        paused_build = true;
+      } else if (work.kind == Work::Kind::kBuild || !paused_build) {
+        claimed_[work.kind] += BytesToCome(collection, work, targets);
+      }
     }
-    return 0;
   }
 
   // Estimates err low, and the store's reserve grows with the tables that jobs add.
@@ -281,7 +285,8 @@ class Planner {
       return fmt::format("waiting for disk space: it needs {} MiB, and {} MiB are free",
                          needed >> 20, free >> 20);
     }
-    if (claim > 0 && Claimed() > 0 && needed + Claimed() + Slack(claim + Claimed()) > free) {
+    const uint64_t others = claim > 0 ? ClaimedAgainst(work) : 0;
+    if (others > 0 && needed + others + Slack(claim + others) > free) {
       unfinished.stalled = true;
       return "waiting for other jobs to end, since they need the disk space that is free";
     }
@@ -299,8 +304,8 @@ class Planner {
   std::set<std::string> records_;
   std::map<store::Prefix, std::string> owners_;  // The record that names each target.
   std::set<std::string> orphans_;                // Records that nothing has claimed yet.
-  std::optional<uint64_t> claimed_by_begun_;
-  uint64_t claimed_by_new_ = 0;
+  std::map<Work::Kind, uint64_t> claimed_;
+  bool begun_have_claimed_ = false;  // That is costly, so it waits until a job would begin.
   Plan plan_;
 };
 

@@ -299,6 +299,14 @@ TEST_F(RunnerTest, AJobBeginsOnlyInRoomThatOtherJobsWillNotNeed) {
   EXPECT_THAT(working(12), testing::ElementsAre(first));
   db_->Change(catalog::ControlJob{.job = first, .paused = true});
   EXPECT_THAT(working(12), testing::ElementsAre(other));
+  db_->Change(catalog::ControlJob{.job = first, .paused = false});
+
+  // A migration keeps its room while a build goes first, but holds up no build.
+  const catalog::JobId build = StartBuild({note_});
+  EXPECT_THAT(working(12), testing::ElementsAre(build));
+  db_->Change(catalog::AbortJob{build});
+  db_->Change(catalog::StartBuild{"db.other", {note_}});
+  EXPECT_THAT(working(4), testing::SizeIs(2));
 }
 
 TEST_F(RunnerTest, AMigrationNeedsATurnToCopyOnlyIfSpaceIsShortAndAlwaysOneToSwitch) {
