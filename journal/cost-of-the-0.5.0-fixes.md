@@ -20,3 +20,17 @@ The median migration takes 9% longer, just outside the old range, perhaps throug
 This load is far below a set's peak. Not timed: `--auth`, follower reads from Node.js, large sorts and groups, copies and backups.
 
 Half of the fixes, at `26d76ac`, had the same cost for transactions: 2,342 to 2,438 commits a second, against 3,383 to 3,675.
+
+## At peak
+
+`d63bdf6` and `d9ed2ba` ran in the same way with `tools/peak.py peak --documents 2000000 --cores 4 --seconds 12`: five members, closed loop.
+
+| | 0.4.1 | 0.5.0 |
+|---|---|---|
+| Operations a second | 349,793; 355,912; 363,415 | 331,947; 338,415; 325,133 |
+| Processor time of all members for each operation, µs | 48.6; 47.2; 46.3 | 49.5; 49.0; 49.1 |
+| Read p99, ms | 6.5; 5.4; 5.0 | 6.0; 5.7; 5.7 |
+| Write p99, ms | 24.6; 24.1; 23.6 | 26.1; 25.1; 32.0 |
+
+At the median the peak is 7% lower, an operation takes 4% more processor time, and write p99 is 8% higher. That is the cost of every fix on the path
+of a request together. The accounts of memory are one of them, and were not timed by themselves.
