@@ -36,13 +36,9 @@ constexpr double kLeastOperations = 12;  // In an interval.
 constexpr double kFarFaster = 1.5;
 constexpr double kFloorShare = 0.25;  // Of the peak.
 constexpr double kVerySlow = 20 << 20;
-constexpr size_t kSmallTransferBytes = kTransferBytes / 8;
-constexpr double kOtherSize = 2;          // Transfers that differ by this factor are another mix.
 constexpr double kManyOperations = 2000;  // In a second. So many transfers keep up with any job.
 constexpr Seconds kShortMemory{1};
 constexpr Seconds kPeakMemory{30};
-
-double MeanSize(DiskUse use) { return use.bytes / std::max(use.operations, 1.0); }
 
 }  // namespace
 
@@ -72,16 +68,14 @@ size_t DiskBudget::transfer_bytes() const {
   const double bytes =
       std::min(ceiling_.bytes, Growth() == kUnlimited ? kUnlimited : capacity_.bytes);
   if (bytes == kUnlimited && ceiling_.operations < kManyOperations) return 2 * kTransferBytes;
-  const double shown = large_are_no_faster_ ? bytes : ceiling_.bytes;
-  const bool small = shown < kVerySlow && 8 * shown <= ceiling_.operations * kTransferBytes;
-  return small ? kSmallTransferBytes : kTransferBytes;
+  const bool small = bytes < kVerySlow && 8 * bytes <= ceiling_.operations * kTransferBytes;
+  return small ? kTransferBytes / 8 : kTransferBytes;
 }
 
 Deadline DiskBudget::Charge(Clock::time_point now, DiskUse use, Clock::duration waited,
                             bool exempt) {
   const Seconds time = TimeAtLimit(use);
-  moved_.bytes += use.bytes;
-  moved_.operations += use.operations;
+  moved_ += use.*unit_;
   interval_.use.bytes += use.bytes;
   interval_.use.operations += use.operations;
   const Seconds own = std::max(time, Seconds(use.bytes / kFastDiskBytes));
@@ -115,7 +109,6 @@ void DiskBudget::Judge(DiskUse moved, double stalled_share) {
   const bool testing = unusual && Growth() >= kNearShare;
   const bool repeated = same(unit_, interval_.before, kRepeatedWithin);
   const bool known = same(unit_, capacity_, kSameWithin);
-  if (heavy && kOtherSize * moved.bytes < capacity_.bytes) large_are_no_faster_ = false;
   if (known && testing && (limited || stalled_share > kPlainStalls)) {
     moved.*unit_ = (moved.*unit_ + capacity_.*unit_) / 2;
     // Work at its limit moves the same rate at any stall. A disk that was lately far faster shows
@@ -125,8 +118,7 @@ void DiskBudget::Judge(DiskUse moved, double stalled_share) {
     // The mix of transfers has changed, which shows what is capped.
     unit_ = other;
     patience_ = kMostPatience;
-    moved_ = {};
-    throughput_ = peak_ = 0;
+    moved_ = throughput_ = peak_ = 0;
   } else if (heavy ? repeated || !limited || moved.*unit_ > capacity_.*unit_
                    : repeated && testing) {
     patience_ = kLeastPatience;  // A new capacity, or an accident.
@@ -134,22 +126,16 @@ void DiskBudget::Judge(DiskUse moved, double stalled_share) {
     return;
   }
   capacity_ = moved;
-  size_then_ = MeanSize(moved);
-  recent_ = moved;
-  large_are_no_faster_ =
-      size_then_ > kOtherSize * kSmallTransferBytes || (known && large_are_no_faster_);
   requests_bytes_then_ = requests_.bytes;
   capacity_.*unit_ = std::max(moved.*unit_, kFloorShare * peak_);
   worked_ = {};
 }
 
 void DiskBudget::Observe(Seconds elapsed, DiskUse requests) {
-  const DiskUse use = std::exchange(moved_, {});
-  const double moved = use.*unit_ / elapsed.count();
+  const double moved = std::exchange(moved_, 0) / elapsed.count();
   const double weight = std::min(1.0, elapsed / kShortMemory);
   for (const auto unit : {&DiskUse::bytes, &DiskUse::operations}) {
     requests_.*unit = std::lerp(requests_.*unit, requests.*unit / elapsed.count(), weight);
-    if (moved > 0) recent_.*unit = std::lerp(recent_.*unit, use.*unit / elapsed.count(), weight);
   }
   throughput_ = std::lerp(throughput_, moved, weight);
   if (moved > 0) peak_ = std::max(throughput_, peak_ * std::exp(-elapsed / kPeakMemory));
@@ -167,12 +153,9 @@ void DiskBudget::Observe(Seconds elapsed, DiskUse requests) {
     worked_ += kUntestedPace * elapsed;
   }
   // If a stall could no longer confirm the capacity, or requests now leave more, as after a bulk
-  // load, the limit rises quickly from where it is. Likewise if the mix has changed so that a cap
-  // in the other unit would allow far more: under its limit, the work would never find that out.
-  const bool doubted = unit_ == &DiskUse::bytes ? MeanSize(recent_) > kOtherSize * size_then_
-                                                : size_then_ > kOtherSize * MeanSize(recent_);
+  // load, the limit rises quickly from where it is.
   const double freed = requests_bytes_then_ - requests_.bytes;
-  if (Growth() > 1 + kSameWithin || freed > kSameWithin * capacity_.bytes || doubted) {
+  if (Growth() > 1 + kSameWithin || freed > kSameWithin * capacity_.bytes) {
     worked_ *= kLeastPatience / std::exchange(patience_, kLeastPatience);
   }
 }

@@ -74,15 +74,9 @@ class DiskBudget {
   double DiskUse::* unit_ = &DiskUse::bytes;  // In which it is capped.
   Seconds patience_{1};         // The work at the limit after which that passes the capacity.
   Seconds worked_{kUnlimited};  // At the limit, since the capacity was found.
-  double throughput_ = 0;       // This and the next are in that unit.
+  double moved_ = 0;            // Since Observe. This and the next two are in that unit.
+  double throughput_ = 0;
   double peak_ = 0;
-
-  DiskUse moved_;         // Since Observe.
-  DiskUse recent_;        // In a second of work.
-  double size_then_ = 0;  // Of the mean transfer, when the capacity was found.
-  // Only then may transfers be made small. Under a cap on operations they would move few bytes, and
-  // so confirm a slow disk for ever.
-  bool large_are_no_faster_ = false;
 };
 
 }  // namespace underway::runtime

@@ -189,32 +189,6 @@ TEST(DiskPolicy, LearnsWhichIsCappedWhenTransfersChangeSize) {
   }
 }
 
-TEST(DiskPolicy, ACapOnOperationsThatSmallTransfersMetDoesNotHoldBackLargeOnes) {
-  constexpr double kCap = 600;
-  for (const double size : {4 << 10, 16 << 10, 32 << 10}) {
-    Simulation simulation({.cap = {.operations = kCap}, .beats = true});
-    simulation.most_bytes = size;
-    RunJob(simulation, 5);
-    simulation.most_bytes = kTransferBytes;
-    const Outcome outcome = simulation.Run(60, 4);
-    EXPECT_GT(outcome.bytes_per_second, 0.7 * (kCap - kSyncOperations) * kTransferBytes) << size;
-    EXPECT_LT(simulation.Run(60, 4).sync_p99, 0.02) << size;
-  }
-}
-
-TEST(DiskPolicy, ALowCapOnBytesThatSmallTransfersMetStillHoldsBackLargeOnes) {
-  for (const double size : {16 << 10, 32 << 10}) {
-    Simulation simulation({.cap = {.bytes = 8 * kMiB}, .beats = true});
-    simulation.most_bytes = size;
-    RunJob(simulation, 5);
-    simulation.most_bytes = kTransferBytes;
-    simulation.Run(10, 4);  // It must run into the cap again, to learn which kind it is.
-    const Outcome outcome = simulation.Run(120, 4);
-    EXPECT_GT(outcome.bytes_per_second, 6 * kMiB) << size;
-    EXPECT_LT(outcome.sync_p99, 0.02) << size;
-  }
-}
-
 TEST(DiskPolicy, ReturnsToLargeTransfersIfFewOperationsAreLeft) {
   Simulation simulation({.cap = {.operations = kSyncOperations + 100}, .beats = true});
   EXPECT_GT(RunJob(simulation).bytes_per_second, 60 * kTransferBytes);
