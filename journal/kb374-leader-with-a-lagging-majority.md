@@ -12,6 +12,7 @@ with members that the leader does not reach. It is an ordinary handover, so cons
 
 **What remains.** If that follower's log is slow and not stopped, the leader stays, and writes go at its pace: 52 in 40 s with syncs of 1.5 s.
 The leader cannot tell that from a set that is slow everywhere, which must keep its leader though a member is cut off. No fix for it was tried.
+`tests/known/test_slow_majority.py` shows it with syncs of 0.25 s. With syncs of 3 s the leader is replaced.
 
 **Test.** `Replica.ALeaderWhoseOnlyMajorityLagsYieldsToOneThatReachesMore`.
 

@@ -13,3 +13,4 @@
 **Cost.** Fewer jobs run at once on a tight disk.
 
 **Left as it was.** A lone job needs no slack, or some that fit would never begin. So it can begin and then wait for space, as the finder saw once on a disk of 2.5 times the data.
+`tests/known/test_job_space.py` shows it with a build whose estimate misses the long keys of one document in ten. With a larger disk that build ends.

@@ -1,0 +1,36 @@
+"""The open bug of a job that begins on a disk too small for it."""
+
+import os
+import time
+
+from job_tools import Job
+from known_bugs import known_bug
+from replica_tools import preload
+
+
+@known_bug("KB395", "a lone job begins on a low estimate, and then waits for disk space for good")
+def test_a_lone_job_that_has_begun_does_not_wait_for_space(make_set):
+    members = make_set(1)
+    [member] = members.members
+    shop = members.client.shop
+    # The estimate goes by the median document, which has no long key.
+    shop.c.insert_many({"v" if i % 10 == 5 else "pad": os.urandom(5000)} for i in range(4000))
+    member.stop()
+    used = sum(path.stat().st_size for path in member.dir.rglob("*"))
+    preload(member, "small_disk")
+    # Jobs pause below 256 MiB free. That leaves 48 MiB for 114 MiB of keys.
+    member.env |= {"DISK_DIR": str(member.dir), "DISK_BYTES": str(used + ((256 + 48) << 20))}
+    members.start()
+    indexes = [{"key": {"v": 1, f"k{i}": 1}} for i in range(60)]
+    reply = member.client.shop.command(
+        "createIndexes", "c", indexes=indexes, docsPerSecond=500, wait=False
+    )
+    job = Job(members, reply["jobId"])
+
+    def waits(state):
+        return "waiting for disk space" in state.get("note", "")
+
+    job.wait(member, lambda state: waits(state) or state["phase"] == "done", "an end or a wait")
+    time.sleep(3)
+    state = job.on(member)
+    assert not (waits(state) and state["percent"] > 0), "at {percent}%: {note}".format(**state)
