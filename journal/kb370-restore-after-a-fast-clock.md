@@ -8,7 +8,7 @@
 
 **Fix.** A backup records its set's cluster time, and the restored set is founded no earlier than the next second.
 
-**What remains.** A backup by an earlier release, or from a member that no leader confirmed, has no such record. Nor does a backup know of a later force.
+**What remains.** A backup by an earlier release has no such record (see also KB413). Nor does a backup know of a later force.
 Those still rely on the clocks.
 
 **Test.** `test_a_restored_set_outranks_one_that_was_founded_with_a_fast_clock`.

@@ -151,10 +151,11 @@ struct Backup : SetOptions {
       file = Measure(directory / "store", file.name);
     }
     store::CheckCheckpoint(directory / "store");
-    if (!unconfirmed && !origin.empty()) {
+    if (!origin.empty()) {
+      // An unconfirmed backup may hold writes that its set lacks, so it does not name the set.
       const uint64_t seconds = client.clock().time() >> raft::kSecondsShift;
       log::Disk::Real().Replace(directory / replica::kOriginName,
-                                fmt::format("{}\n{}", origin, seconds));
+                                fmt::format("{}\n{}", unconfirmed ? "" : origin, seconds));
     }
     log::Disk::Real().Replace(directory / "manifest",
                               bson::EncodeRecord(contents, has_tail ? kVersion : 1).bytes());

@@ -14,7 +14,7 @@ namespace {
 
 // The first byte of a message on the control and entries lanes. An unknown one is skipped.
 // The transport keeps kPackedTag for itself.
-enum class Topic : uint8_t { kConsensus = 0, kGossip = 1, kRoster = 2 };
+enum class Topic : uint8_t { kConsensus = 0, kGossip = 1, kRoster = 2, kOrigin = 3 };
 
 constexpr uint64_t kGossipTicks = 4;
 constexpr int64_t kLeastEntriesToRest = 16;
@@ -169,6 +169,8 @@ void Driver::Receive(const MemberId& from, const raft::Payload& frame) {
   } else if (topic == Topic::kRoster) {
     // Another set learns that this address is no longer its member's.
     if (tracker_.IsOtherSet(namesakes_.OnRoster(from, reader.rest()))) Gossip(from);
+  } else if (topic == Topic::kOrigin) {
+    restored_store_.OnOrigin(from, reader.rest());
   }
   if (topic != Topic::kConsensus) return;
   raft::Message message = raft::DecodeMessage(frame.Share(reader.rest()));
@@ -265,6 +267,13 @@ void Driver::CarryOutEffects() {
   if (!effects_.apply.empty()) apply_.Submit(effects_.apply);
   for (raft::Outgoing& outgoing : effects_.messages) {
     const Lane lane = raft::IsBulk(outgoing.message) ? Lane::kEntries : Lane::kControl;
+    if (restored_store_.NeedsOrigin(outgoing.message)) {
+      transport_.Send(outgoing.to, lane, kSmallMessageBytes,
+                      [origin = restored_store_.origin()](std::string& out) {
+                        PutFixed(out, Topic::kOrigin);
+                        out += origin;
+                      });
+    }
     const size_t bytes = RoughBytes(outgoing.message);
     transport_.Send(outgoing.to, lane, bytes,
                     [message = std::move(outgoing.message)](std::string& out) {

@@ -30,16 +30,30 @@ uint64_t SecondAfterBackup(const std::filesystem::path& root) {
 RestoredStore::RestoredStore(const Directory& directory, const raft::Recovered& recovered)
     : restored_(recovered.applied > 0 && recovered.log.last().term == 0 &&
                 !recovered.state.knows_commit) {
-  if (restored_) std::getline(std::ifstream(directory.root / kOriginName), origin_);
+  std::getline(std::ifstream(directory.root / kOriginName), origin_);
+}
+
+bool RestoredStore::NeedsOrigin(const raft::Message& message) const {
+  const auto* append = std::get_if<raft::Append>(&message.body);
+  return append != nullptr && append->previous.term == 0 && append->previous.position > 0 &&
+         !origin_.empty();
+}
+
+void RestoredStore::OnOrigin(const MemberId& from, std::string_view origin) {
+  if (restored_ && !origin_.empty() && origin != origin_) of_other_backup_.insert(from);
 }
 
 bool RestoredStore::Admits(const raft::Node& node, const MemberId& from,
                            const raft::Message& message) {
-  if (!restored_ || node.log().last().term != 0 ||
-      !std::holds_alternative<raft::SnapshotOrder>(message.body)) {
+  if (!restored_ || node.log().last().term != 0) return true;
+  const bool own_set =
+      origin_ == Origin(fmt::format("{:016x}", message.sender.set_id), message.sender.term);
+  if (const auto* append = std::get_if<raft::Append>(&message.body)) {
+    // At another position the node refuses it, and is then ordered to copy.
+    if (of_other_backup_.erase(from) == 0 || append->previous != node.log().last()) return true;
+  } else if (!std::holds_alternative<raft::SnapshotOrder>(message.body)) {
     return true;
-  }
-  if (origin_ == Origin(fmt::format("{:016x}", message.sender.set_id), message.sender.term)) {
+  } else if (own_set) {
     LogWarning(
         "this member was restored from a backup of the set that {} still leads, so it catches up "
         "with that set. To go back to a backup, stop every member before you restore",

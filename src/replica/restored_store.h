@@ -5,6 +5,7 @@
 // restored from it takes that set's entries as they come, and needs no copy before it has one.
 #pragma once
 
+#include <set>
 #include <string>
 #include <string_view>
 
@@ -24,6 +25,12 @@ class RestoredStore {
  public:
   RestoredStore(const Directory& directory, const raft::Recovered& recovered);
 
+  // Logs that begin at one position match, whatever their stores hold. So the append that follows a
+  // backup is sent behind that backup's origin, on the same lane.
+  bool NeedsOrigin(const raft::Message& message) const;
+  const std::string& origin() const { return origin_; }
+  void OnOrigin(const MemberId& from, std::string_view origin);
+
   // Whether `node` may see the message.
   bool Admits(const raft::Node& node, const MemberId& from, const raft::Message& message);
   // For an operator: whose set the member refuses to join. Empty if none.
@@ -31,7 +38,8 @@ class RestoredStore {
 
  private:
   bool restored_;
-  std::string origin_;  // Of the backup. Empty if unknown.
+  std::string origin_;                  // Of the backup. Empty if unknown.
+  std::set<MemberId> of_other_backup_;  // Their next append follows other data.
   MemberId refused_;
   Deadline note_until_;
 };

@@ -1,5 +1,6 @@
 """A set that is restored at the addresses of the one that it replaces."""
 
+import shutil
 import time
 
 import pymongo
@@ -41,6 +42,53 @@ def test_a_restored_set_outranks_one_that_was_founded_with_a_fast_clock(make_set
     underway("restore", tmp_path / "backup", "--dir", member.dir)
     member.start()
     assert wait_until(lambda: member.hello().get("electionId")) > old
+
+
+def test_a_survivors_backup_also_outranks_a_fast_clock(make_set, tmp_path):
+    old = make_set(2, start=False)
+    for member in old.members:
+        preload(member, "fast_clock")
+    old.start().client.shop.invoices.insert_one({})
+    old.wait_until_caught_up()
+    election = wait_until(lambda: old.leader().hello().get("electionId"))
+    survivor = old.members[0]
+    for member in old.members:
+        member.stop()
+    survivor.start()
+
+    def backs_up():
+        shutil.rmtree(tmp_path / "backup", ignore_errors=True)
+        flags = ["--from", survivor.address, "--uri", old.uri]
+        return underway("backup", tmp_path / "backup", *flags, check=False).returncode == 0
+
+    wait_until(backs_up, "a backup")
+    (member,) = make_set(1, start=False).members
+    underway("restore", tmp_path / "backup", "--dir", member.dir)
+    member.start()
+    assert wait_until(lambda: member.hello().get("electionId")) > election
+
+
+@pytest.mark.parametrize("same", [True, False])
+def test_backups_of_one_position_form_a_set_only_if_they_are_of_one_set(make_set, tmp_path, same):
+    old = make_set(1)
+    old.client.shop.invoices.insert_one({"_id": "kept"})
+    underway("backup", tmp_path / "backup", "--uri", old.uri)
+    members = make_set(3, start=False)
+    restored = members.members[:2]
+    for member in restored:
+        underway("restore", tmp_path / "backup", "--dir", member.dir)
+    if not same:  # Two live sets cannot be held at one position.
+        (restored[1].dir / "ORIGIN").write_text("set 0000000000000001 epoch 0\n0")
+    for member in members.members:
+        member.start()
+
+    def verdict(member):
+        stays_out = "from a backup" in status(member).get("note", "")
+        return "stays out" if stays_out else member.role() and "joins"
+
+    expected = {"joins"} if same else {"joins", "stays out"}
+    wait_until(lambda: {verdict(member) for member in restored} == expected, str(expected))
+    assert wait_until(lambda: members.client.shop.invoices.distinct("_id")) == ["kept"]
 
 
 def force_all(members):
