@@ -23,11 +23,10 @@ def test_inserts_go_on_after_one_crash_in_a_set_whose_members_are_all_healthy(ma
     members.start()
     assert "by_serial" in wait_until(invoices.on(restored).index_information)
 
-    def insert():
-        with pymongo.timeout(10):
-            return invoices.collection.replace_one({"_id": "new"}, {"serial": "new"}, upsert=True)
-
     holder.kill()
-    wait_until(insert, "an insert")
+    wait_until(lambda: members.leader() is restored, "a leader that has the index")
+    wait_until(lambda: members.client.shop.other.insert_one({}), "a write")
+    with pymongo.timeout(3):
+        invoices.collection.insert_one({"serial": "new"})
     with pytest.raises(DuplicateKeyError):
         invoices.collection.insert_one({"serial": "new"})
