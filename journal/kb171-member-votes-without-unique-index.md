@@ -26,6 +26,7 @@ Like a wiped member, this one counts toward no majority until its copy ends.
 **What remains.** The rule goes by the log. A disk that was saved after the index took effect, while its member was still late with it, is replayed.
 The index then rests on a minority only if one of its first holders has lost it too, and is still building it again.
 And a leader that has restarted, or copied a store, since the index took effect does not apply the rule (KB410).
+Nor does one that was elected while the member was away (KB414).
 `tests/known/test_old_disk_after_restart.py` shows the restart.
 
 **Tests.** `test_a_set_that_grows_keeps_a_unique_index_on_a_majority` and `test_inserts_go_on_when_the_leader_dies_after_a_follower_was_wiped`

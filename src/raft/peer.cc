@@ -50,6 +50,7 @@ void Peer::Match(const Sender& sender, Position durable) {
   Receive(durable);
   if (durable > progress_.match.any && !probing_) probe_at_ = node_.now + kRetryTicks;
   progress_.match.Raise(durable, sender.verified);
+  ever_matched_ = std::max(ever_matched_, durable);
   progress_.confirmed = std::max(progress_.confirmed, durable);
   window_.Acknowledge(durable);
 }
@@ -90,7 +91,8 @@ std::optional<SnapshotOrder> Peer::On(const AppendRefusal& refusal, bool needs_i
   if (shares_commit || (guess && !diverged)) {
     const Position shared = std::max(guess ? guess->position : 0, refusal.committed.position);
     const Position unique = std::min(node_.store.unique_since, node_.commit);
-    if (!needs_indexes || shared >= unique) {
+    // One that never got so far was no part of the index's majority, and so has lost nothing.
+    if (!needs_indexes || shared >= unique || ever_matched_ < unique) {
       progress_.copy_at = 0;
       Rewind(shared, 0);
       return std::nullopt;

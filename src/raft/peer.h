@@ -53,7 +53,7 @@ class Peer {
   void On(const Sender& sender, const AppendReply& reply);
   void On(const Sender& sender, HeartbeatReply& reply);
   // Returns an order, without donors, if the log cannot bring the member up to date. That is so
-  // too if it `needs_indexes` that are unique, and its log is older than one of them.
+  // too if it `needs_indexes` that are unique, and its log has gone back to before one of them.
   std::optional<SnapshotOrder> On(const AppendRefusal& refusal, bool needs_indexes);
   // False if the load was not this stream's.
   bool OnLoaded(uint64_t load_id, std::vector<Entry>& entries);
@@ -85,6 +85,7 @@ class Peer {
   uint64_t probe_at_;  // When to probe, if the member has not caught up or moved by then.
   uint64_t load_ = 0;  // In flight, if nonzero.
 
+  Position ever_matched_ = 0;  // By any of its boots.
   Position received_ = 0;
   uint64_t fed_at_;
   uint32_t losses_ = 0;  // Of the connection, since an entry last arrived.

@@ -98,6 +98,18 @@ TEST(StaleDisk, AHolderOfAUniqueIndexThatOnlyRebootsCopiesNothing) {
   EXPECT_EQ(set.Data('b'), "xy");
 }
 
+TEST(StaleDisk, AUniqueIndexThatTookEffectDuringARebootIsNotCopied) {
+  Cluster set;
+  AddUniqueIndex(set, "ab");
+  set.Stop("b");
+  const Position since = set.Write('a', "y");
+  set.node('a').OnStoreState({.has_unique_indexes = true, .unique_since = since});
+  set.Start("b");
+  set.Tick(kLong);
+  EXPECT_FALSE(set['b'].snapshot);
+  EXPECT_EQ(set.Data('b'), "xy");
+}
+
 // Catalogue row R2. Applying the Verify entry is what makes the member's job votes lapse.
 TEST(StaleDisk, AWipedMemberRejoinsAnIdleSetAndItsEarlierWordLapses) {
   Cluster set;
