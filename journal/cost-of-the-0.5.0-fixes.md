@@ -34,3 +34,12 @@ Half of the fixes, at `26d76ac`, had the same cost for transactions: 2,342 to 2,
 
 At the median the peak is 7% lower, an operation takes 4% more processor time, and write p99 is 8% higher. That is the cost of every fix on the path
 of a request together. The accounts of memory are one of them, and were not timed by themselves.
+
+With the later fixes, at `60617d6`, the median peak was 9% lower, and write p99 18% higher. The host was busy during the first run of 0.5.0.
+
+| | 0.4.1 | 0.5.0 |
+|---|---|---|
+| Operations a second | 346,896; 320,336; 360,288 | 287,684; 317,275; 333,302 |
+| Processor time of all members for each operation, µs | 49.7; 49.7; 47.0 | 53.7; 51.9; 49.0 |
+| Read p99, ms | 6.8; 6.3; 5.4 | 6.1; 6.7; 6.1 |
+| Write p99, ms | 25.3; 28.9; 26.1 | 31.0; 29.2; 30.7 |
