@@ -16,3 +16,5 @@ without a leader, has none. Nor is there a check if a connection breaks between 
 **Test.** `test_backups_of_one_position_form_a_set_only_if_they_are_of_one_set`.
 
 **Cost.** One comparison for each message sent, and one small message for a restored set's first append.
+
+An independent, model-run check confirmed one remainder, in 3 of 3 runs: with an empty third member, the refused member joins once that one leads.

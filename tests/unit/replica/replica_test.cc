@@ -429,7 +429,9 @@ TEST(Replica, TheSetStopsGrowingForACopyThatItsDonorHasGivenUpTwice) {
   Eventually([&] { return set[0].replica->status().note.ends_with("is copied") && !grows(); });
   EXPECT_FALSE(donor.ReadFile(id, 0, 0).empty());
   room = uint64_t{1} << 40;
+  const Deadline before_it_counts_as_stuck = Clock::now() + std::chrono::seconds(20);
   Eventually(grows);
+  EXPECT_TRUE(Clock::now() < before_it_counts_as_stuck);
   donor.Close(id);
   room = 128 << 20;
   Eventually(grows);
