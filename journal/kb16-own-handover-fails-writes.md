@@ -43,3 +43,4 @@ again. None failed in 12 pauses, in which 38 were refused so. Closing the connec
 
 The Node.js driver skips a write's retry when its monitor sees the leader die first, against MongoDB too. A dead server cannot change that. It was not run again.
 A PyMongo that does not know the labels of overload, or a write with no number that arrives before the woken leader knows that it is deposed, can still get an error.
+`tests/known/test_drivers.py` shows the first, with those retries switched off. It fails in the same way with PyMongo 4.10, and passes with 4.18's defaults.

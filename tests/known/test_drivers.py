@@ -1,5 +1,7 @@
 """Open bugs that are a driver's own."""
 
+from concurrent.futures import ThreadPoolExecutor
+
 import pymongo
 import pytest
 from harness import wait_until
@@ -29,3 +31,20 @@ def test_a_bulk_write_that_is_retried_after_a_crash_runs_whole(make_set):
     member.kill()
     operations = [InsertOne({"_id": 1}), UpdateOne({"_id": 1}, {"$set": {"paid": True}})]
     assert client.shop.c.bulk_write(operations).modified_count == 1
+
+
+@known_bug("KB16", "a PyMongo that ignores the labels of overload fails the writes that waited")
+def test_writes_that_wait_for_a_connection_outlast_a_loss_of_the_lead(make_set):
+    members = make_set(3)
+    notes = members.new_client(maxPoolSize=3, maxAdaptiveRetries=0).shop.notes
+    for _ in range(5):  # A freed connection races with the driver's marking of the member.
+        notes.insert_one({})
+        leader, followers = members.leader(), members.followers()
+        with ThreadPoolExecutor(30) as pool:
+            for follower in followers:
+                follower.pause()
+            writes = [pool.submit(notes.insert_one, {}) for _ in range(30)]
+            wait_until(lambda old=leader: not old.hello()["isWritablePrimary"], "a step-down")
+            for follower in followers:
+                follower.resume()
+        assert not [write.exception() for write in writes if write.exception()]
