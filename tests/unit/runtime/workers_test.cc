@@ -10,6 +10,18 @@
 namespace underway::runtime {
 namespace {
 
+// Tries it, so that a wrong MayLeaveIdleClass cannot switch these tests off.
+bool IdleClassIsSafe() {
+  if (getpriority(PRIO_PROCESS, 0) == PRIO_MAX - 1) return false;  // Workers cannot tell there.
+  bool left = false;
+  std::jthread([&left] {
+    const sched_param none{};
+    left = sched_setscheduler(0, SCHED_IDLE, &none) == 0 &&
+           sched_setscheduler(0, SCHED_OTHER, &none) == 0;
+  }).join();
+  return left;
+}
+
 TEST(Workers, RunInTheIdleClassAndHandSomeWorkBack) {
   Scheduler scheduler;
   std::array<int, 3> classes{};
@@ -20,7 +32,7 @@ TEST(Workers, RunInTheIdleClassAndHandSomeWorkBack) {
   };
   RunWorkers(scheduler, {}, 1, work);
   EXPECT_EQ(handed_back, 1);
-  if (MayLeaveIdleClass() && !scheduler.jobs_starved()) {
+  if (!scheduler.jobs_starved() && IdleClassIsSafe()) {
     EXPECT_EQ(classes[0], SCHED_IDLE);
   }
 
@@ -31,7 +43,7 @@ TEST(Workers, RunInTheIdleClassAndHandSomeWorkBack) {
 }
 
 TEST(Workers, GoBackToTheIdleClassWhenAShortageHasPassed) {
-  if (!MayLeaveIdleClass()) GTEST_SKIP() << "it needs CAP_SYS_NICE";
+  if (!IdleClassIsSafe()) GTEST_SKIP() << "it needs CAP_SYS_NICE";
   Scheduler scheduler;
   scheduler.NoteJobsStarved();
   const auto work = [&](size_t /*number*/) {
@@ -46,13 +58,14 @@ TEST(Workers, GoBackToTheIdleClassWhenAShortageHasPassed) {
 }
 
 // On one core, which another thread keeps full. Exits with 1 if the worker is stuck in the idle
-// class, and with 2 once it is in the usual one.
+// class or its hunger is not noted, and with 2 once it is in the usual one.
 void Starve(bool privileged) {
   constexpr uid_t kNobody = 65534;
   const rlimit none{};
   if (!privileged &&
       (setrlimit(RLIMIT_NICE, &none) != 0 || (getuid() == 0 && setuid(kNobody) != 0)))
     return;
+  const bool starves = privileged && IdleClassIsSafe();
   cpu_set_t core{};
   CPU_SET(sched_getcpu(), &core);
   sched_setaffinity(0, sizeof core, &core);
@@ -62,8 +75,8 @@ void Starve(bool privileged) {
   Scheduler scheduler;
   const Deadline deadline = Clock::now() + std::chrono::minutes(1);
   RunWorkers(scheduler, {}, 1, [&](size_t /*number*/) {
-    while (sched_getscheduler(0) == SCHED_IDLE) {
-      if (!privileged || Clock::now() > deadline) _exit(1);
+    while (sched_getscheduler(0) == SCHED_IDLE || (starves && !scheduler.jobs_starved())) {
+      if (!starves || Clock::now() > deadline) _exit(1);
     }
   });
   _exit(2);
