@@ -118,11 +118,14 @@ class Trial {
     WriteFor(kWatch - kWriteEvery);
     Require(Leader().node().term() == term, "P5: the set did not keep its new leader");
     Require(Leader().id() != victim.id(), "P5: {} leads, and makes no progress", victim.id());
+    const bool victim_stuck =
+        trouble != Trouble::kEntriesLost && trouble != Trouble::kEntriesLostBetweenSites;
+    // A laggard compares itself with a majority, which the rest must make without the victim.
+    const bool laggard_can_tell = voters_.size() - 2 >= raft::MajorityOf(voters_.size());
     for (const MemberId& voter : voters_) {
-      if (voter == laggard_) continue;  // Those that run may have no majority to compare it with.
+      if (voter == laggard_ && !laggard_can_tell) continue;
       if (site_.contains(voter)) continue;  // It may keep up by copying stores.
-      const bool stuck = voter == victim.id() && trouble != Trouble::kEntriesLost &&
-                         trouble != Trouble::kEntriesLostBetweenSites;
+      const bool stuck = voter == laggard_ || (voter == victim.id() && victim_stuck);
       Require(Healthy(voter) != stuck, "P5: the health of {} is misjudged", voter);
     }
     world_.coverage.Count(led ? Outcome::kStuckLeaderReplaced : Outcome::kStuckFollowerLeftOut);
