@@ -1,4 +1,4 @@
-# KB374: a leader whose only majority had a stalled store stayed, and refused every write
+# KB374: a leader whose only majority had a stalled store or a slow disk stayed
 
 **Found by** an independent, model-run check of the core.
 
@@ -10,10 +10,22 @@ taken in 40 s, though three well members reached one another.
 **Fix.** Members already tell one another whom they do not hear. After 3 s of such refusals, the leader hands over to a follower that has a majority
 with members that the leader does not reach. It is an ordinary handover, so consensus is unchanged.
 
-**What remains.** If that follower's log is slow and not stopped, the leader stays, and writes go at its pace: 52 in 40 s with syncs of 1.5 s.
-The leader cannot tell that from a set that is slow everywhere, which must keep its leader though a member is cut off. No fix for it was tried.
-`tests/known/test_slow_majority.py` shows it with syncs of 0.25 s. With syncs of 3 s the leader is replaced.
+**The second half.** If that follower's log was slow and not stopped, the leader still stayed, and writes went at its pace: 52 in 40 s with syncs
+of 1.5 s. Entries committed, and the leader could not tell that from a set that is slow everywhere, which must keep its leader.
 
-**Test.** `Replica.ALeaderWhoseOnlyMajorityLagsYieldsToOneThatReachesMore`.
+**Its fix.** Members now also tell one another how long a sync takes. The leader hands over if its majority needs 50 ms, a member in its reach is
+four times as fast, and a follower has a majority without the slow ones. Three things were not obvious:
 
-**Cost.** One change of leader, while writes are refused anyway.
+- A member that is cut off syncs nothing, so its disk is unknown. It is taken to be fast, and tries grow rarer while the same members stay out of touch.
+- An ordinary handover waits for every entry to commit, and gives up after 1.6 s, which two slow syncs outlast. This one waits 0.8 s and then asks a
+  successor that holds the whole log. The rules for votes and commits are unchanged.
+- In a set of three, the slow member may be the only one that reaches both others. It then leads, since a leader commits without its own disk.
+  With syncs of 2 s or more it counts as stuck and cannot, so no member can do better and the leader stays.
+
+With syncs of 0.08 to 1.5 s, sets of three and five were back at full speed 2 to 5 s after the cut. Sets that were slow everywhere kept their leader.
+
+**Tests.** `Replica.ALeaderWhoseOnlyMajorityLagsYieldsToOneThatReachesMore`, `tests/e2e/test_slow_majority.py`, `SlowMajority.*`,
+`Health.ALeaderWhoseCommitsAreSlowYieldsWithoutThemAndLosesNone`, and `tests/sim/slow_majority.cc`.
+
+**Cost.** One change of leader, after which drivers retry the writes that had not committed. Gossip has one more number, which 0.5.0 ignores; the
+second fix acts only if every voter in the leader's reach sends it. Each sync of the log reads the clock once more.

@@ -52,6 +52,12 @@ std::shared_ptr<const Log> Writer::log() const {
   return log_;
 }
 
+std::chrono::milliseconds Writer::SyncTime() const {
+  const Clock::time_point now = Clock::now();
+  const Clock::duration present = now - std::min(now, syncing_since_.load());
+  return std::chrono::floor<std::chrono::milliseconds>(std::max(present, last_sync_time_.load()));
+}
+
 void Writer::Stop() {
   {
     const std::lock_guard lock(mutex_);
@@ -89,11 +95,14 @@ void Writer::Work() {
 }
 
 bool Writer::Commit(const std::vector<raft::Write>& writes) {
+  syncing_since_ = Clock::now();
   while (true) {
     const auto start = Clock::now();
     try {
       log_->Commit(writes);
-      metrics::log_sync_time.Record(Clock::now() - start);
+      last_sync_time_ = Clock::now() - start;
+      syncing_since_ = kNoDeadline;
+      metrics::log_sync_time.Record(last_sync_time_.load());
       break;
     } catch (const Error& error) {
       if (error.code() != Code::kOutOfDiskSpace) throw;

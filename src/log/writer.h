@@ -39,6 +39,8 @@ class Writer {
 
   std::shared_ptr<const Log> log() const;
   bool disk_full() const { return disk_full_; }
+  // How long the last write took to become durable, or the present one has taken if that is longer.
+  std::chrono::milliseconds SyncTime() const;
 
   // First writes what was submitted, unless the disk is full.
   void Stop();
@@ -59,6 +61,8 @@ class Writer {
   Mark& mark_;
   const Listener listener_;
   std::atomic<bool> disk_full_ = false;
+  std::atomic<Clock::time_point> syncing_since_ = kNoDeadline;
+  std::atomic<Clock::duration> last_sync_time_{};
   std::list<Task> due_;  // Once the writes in hand are durable. The writing thread's own.
 
   mutable std::mutex mutex_;

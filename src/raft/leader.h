@@ -41,6 +41,7 @@ class Leader {
   Position CallRoll() { return roll_call_ = Log(EntryKind::kNoop, {}); }
   Position ChangeMembership(const MembershipChange& change);
   void TransferLeadership(const MemberId& target, bool force, bool with_notice);
+  void YieldTo(const MemberId& target);
   size_t CountApplied(Position position);
   // `from` may be this member.
   void ConfirmRead(const MemberId& from, uint64_t id);
@@ -70,6 +71,7 @@ class Leader {
     bool abandons_entries = false;
     Position least_applied = 0;  // By the successor.
     uint64_t notice_until = 0;   // It still takes proposals until then.
+    uint64_t awaits_commit_until = UINT64_MAX;
     uint64_t ask_at = 0;
     std::vector<MemberId> asked;
   };

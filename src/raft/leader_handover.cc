@@ -37,6 +37,12 @@ void Leader::TransferLeadership(const MemberId& target, bool force, bool with_no
   handover_->must_step_down |= force;
 }
 
+void Leader::YieldTo(const MemberId& target) {
+  if (handover_ || target == node_.self()) return;
+  TransferLeadership(target, false, true);
+  handover_->awaits_commit_until = node_.now + node_.limits().election_ticks;
+}
+
 void Leader::BeginHandover(const MemberId& target, bool with_notice) {
   const uint64_t begins_at = node_.now + (with_notice ? kNoticeTicks : 0);
   handover_ = {target, begins_at + uint64_t{2} * node_.limits().election_ticks};
@@ -141,7 +147,7 @@ void Leader::ContinueHandover() {
   Position needed = node_.log.last();
   if (handover.abandons_entries) {
     needed = LogOfSuccessor();
-  } else if (node_.commit < needed) {
+  } else if (node_.commit < needed && node_.now < handover.awaits_commit_until) {
     return;
   }
   // One that was asked and did not stand may be stalled, or may have yielded lately.

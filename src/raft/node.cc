@@ -384,6 +384,8 @@ void Node::TransferLeadership(const MemberId& target, bool force, bool with_noti
   machine_->AsLeader().TransferLeadership(target, force, with_notice);
 }
 
+void Node::YieldTo(const MemberId& target) { machine_->AsLeader().YieldTo(target); }
+
 uint64_t Node::Force(std::vector<MemberId> voters) {
   voters = CheckedVoters(std::move(voters));
   const MemberId& self = machine_->state.self();

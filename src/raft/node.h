@@ -79,6 +79,9 @@ class Node {
   // If that has not happened within two election timeouts, this leader carries on, or with
   // `force` steps down. `with_notice`, it first takes proposals for a moment as Status::leaving.
   void TransferLeadership(const MemberId& target, bool force = false, bool with_notice = false);
+  // Likewise, with notice, for a leader whose commits are slow. It waits only briefly for them:
+  // `target` holds the whole log, and commits the rest.
+  void YieldTo(const MemberId& target);
   // Makes `voters`, this member among them, the whole set. All of them must be running; the one
   // with the best log becomes leader. Entries that none of them holds are lost. It has worked once
   // the committed configuration has a greater time base, and lapses after 30 seconds otherwise.

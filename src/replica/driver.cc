@@ -6,7 +6,6 @@
 #include "base/disk_wait.h"
 #include "base/logging.h"
 #include "base/metrics.h"
-#include "replica/better_leader.h"
 #include "runtime/time_slice.h"
 
 namespace underway::replica {
@@ -326,6 +325,19 @@ void Driver::YieldToBetterLeader() {
   }
 }
 
+// Entries commit, so here too consensus sees nothing wrong.
+void Driver::YieldToFasterLeader() {
+  const auto faster = slow_majority_.Look(tracker_.status(), ticks_);
+  if (!faster) return;
+  try {
+    node_.Tell([&](raft::Node& node) { node.YieldTo(*faster); });
+    LogWarning("this leader hands over, because its majority is slow and {} reaches others",
+               *faster);
+  } catch (const Error& error) {
+    LogInfo("this leader cannot hand over to {}: {}", *faster, error.what());
+  }
+}
+
 // An unhealthy member still answers those who ask it directly, unless they would have to wait.
 bool Driver::CanRead(const raft::Status& status) const {
   if (writable_term_ != 0) return true;
@@ -360,9 +372,11 @@ void Driver::Publish() {
   majority_lags_ = MajorityLags(status);
   std::string trouble = writer_.disk_full() ? "the disk is full" : namesakes_.Note(status);
   if (trouble.empty()) trouble = restored_store_.Note(status);
+  tracker_.ReportSyncTime(writer_.SyncTime());
   tracker_.Update(status, state, resources_.spooled, trouble);
   if (ticks_ == 0) return;
   YieldToBetterLeader();
+  YieldToFasterLeader();
   if (const uint64_t set_id = status.config.set_id;
       status.config_committed && std::exchange(saved_set_id_, set_id) != set_id) {
     threads_.Spawn("lineage", [this, set_id] { lineage_.Save(set_id); });

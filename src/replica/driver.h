@@ -10,6 +10,7 @@
 #include <thread>
 
 #include "base/pool.h"
+#include "replica/better_leader.h"
 #include "replica/copy/catch_up.h"
 #include "replica/goals.h"
 #include "replica/leader_reads.h"
@@ -64,6 +65,7 @@ class Driver {
   void OnInstalled(raft::LogIndex log, Position applied);
   bool MajorityLags(const raft::Status& status) const;
   void YieldToBetterLeader();
+  void YieldToFasterLeader();
 
   const Options options_;
   log::Mark mark_;
@@ -97,6 +99,7 @@ class Driver {
   bool withdrawn_ = false;   // A follower that clients should leave.
   uint64_t ticks_ = 0;
   uint64_t best_leader_at_ = 0;  // The last tick with no BetterLeader.
+  SlowMajorityWatch slow_majority_;
   uint64_t leaders_set_id_ = 0;
   uint64_t saved_set_id_ = lineage_.saved_set_id();
   Namesakes namesakes_{options_};

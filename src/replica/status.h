@@ -1,6 +1,8 @@
 // What one member knows of its set. For display and routing: no promise depends on it.
 #pragma once
 
+#include <chrono>
+#include <optional>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -40,6 +42,8 @@ struct MemberStatus {
   // says, that may be any. A stale value is safe, since no new such copy is made.
   uint64_t last_unbounded_copy = UINT64_MAX;
   std::vector<MemberId> unheard;  // By another member, as it last said.
+  // See log::Writer::SyncTime. Releases up to 0.5.0 do not say.
+  std::optional<std::chrono::milliseconds> sync_time;
 };
 
 struct Status {

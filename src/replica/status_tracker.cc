@@ -75,6 +75,7 @@ void StatusTracker::PutGossip(std::string& out) const {
             own_.member.short_of_space * kShortBit | own_.member.needs_standstill * kStandstillBit);
   PutFixed(out, WallMillis());
   PutVarint(out, own_.member.last_unbounded_copy);
+  PutVarint(out, sync_time_.load().count());
 }
 
 // Later versions may add fields at the end.
@@ -111,6 +112,7 @@ void StatusTracker::OnGossip(const MemberId& from, std::string_view gossip) {
   heard.member.needs_standstill = (space & kStandstillBit) != 0;
   if (!reader.done()) heard.member.clock_ahead_ms = reader.Fixed<int64_t>() - WallMillis();
   if (!reader.done()) heard.member.last_unbounded_copy = reader.Varint();
+  if (!reader.done()) heard.member.sync_time.emplace(reader.Varint());
 }
 
 MemberStatus StatusTracker::Describe(const raft::ConfigMember& member) const {
@@ -184,7 +186,8 @@ void StatusTracker::Update(const raft::Status& node, State state, Position spool
                      .short_of_space = short_of_space_,
                      .needs_standstill = needs_standstill_,
                      .newest_format = options_.newest_format,
-                     .last_unbounded_copy = last_unbounded_copy_},
+                     .last_unbounded_copy = last_unbounded_copy_,
+                     .sync_time = sync_time_.load()},
           .set_id = node.config.set_id,
           .when = Clock::now()};
   Status next{.set_name = options_.set_name,

@@ -30,6 +30,7 @@ class StatusTracker {
   void ReportShortOfSpace(bool is_short) { short_of_space_ = is_short; }
   void ReportLastUnboundedCopy(uint64_t collection) { last_unbounded_copy_ = collection; }
   void ReportNeedsStandstill(bool needs) { needs_standstill_ = needs; }
+  void ReportSyncTime(std::chrono::milliseconds time) { sync_time_ = time; }
   // See SetIsFull. Any thread.
   bool set_is_full() const { return set_is_full_; }
 
@@ -65,6 +66,7 @@ class StatusTracker {
   std::atomic<bool> short_of_space_ = false;
   std::atomic<bool> needs_standstill_ = false;
   std::atomic<bool> set_is_full_ = false;
+  std::atomic<std::chrono::milliseconds> sync_time_{};
   std::atomic<uint64_t> last_unbounded_copy_ = UINT64_MAX;
 
   mutable std::mutex mutex_;

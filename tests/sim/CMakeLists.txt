@@ -1,5 +1,5 @@
 file(GLOB sources CONFIGURE_DEPENDS *.cc)
-add_executable(simulate ${sources})
+add_executable(simulate ${sources} ${PROJECT_SOURCE_DIR}/src/replica/better_leader.cc)
 target_include_directories(simulate PRIVATE ..)
 target_link_libraries(simulate uw_raft uw_coordinator)
 

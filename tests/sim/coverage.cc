@@ -41,7 +41,8 @@ constexpr std::array kOutcomeNames{"writes acknowledged",
                                    "sets founded from a backup",
                                    "disks restored from before the set grew",
                                    "leaders replaced for making no progress",
-                                   "followers left out for making no progress"};
+                                   "followers left out for making no progress",
+                                   "leaders replaced for a slow majority"};
 static_assert(kFaultNames.size() == static_cast<size_t>(Fault::kCount));
 static_assert(kPhaseNames.size() == static_cast<size_t>(Phase::kCount));
 static_assert(kOutcomeNames.size() == static_cast<size_t>(Outcome::kCount));

@@ -60,6 +60,7 @@ enum class Outcome {
   kDiskFromBeforeGrowth,
   kStuckLeaderReplaced,
   kStuckFollowerLeftOut,
+  kSlowMajorityLeft,
   kCount
 };
 

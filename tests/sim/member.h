@@ -47,6 +47,7 @@ class Member {
   size_t named;              // Its `--members` is this many members, from the first.
   std::optional<Mark> mark;  // In shared memory.
   bool stale = false;        // It has lost synced data and has not been verified since.
+  Micros sync_delay = 0;     // Added to each sync.
   Micros disk_stalled_until = 0;
   Micros apply_stalled_until = 0;
   Micros reads_hung_from = 0;

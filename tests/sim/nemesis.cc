@@ -233,6 +233,7 @@ void Nemesis::Administer(Fault fault, Member& victim) {
   const raft::Config& config = node.log().config();
   try {
     if (fault == Fault::kHandover) {
+      if (world_.random.Percent(30)) return node.YieldTo(victim.id());
       node.TransferLeadership(world_.random.Percent(50) ? victim.id() : "");
     } else if (world_.settings.grows) {
       node.ChangeMembership({Kind::kAddVoter, victim.id()});

@@ -172,14 +172,14 @@ Micros Process::TimeUntil(Micros time) const {
 void Process::ScheduleSync() {
   if (syncing_ || unsynced_.empty()) return;
   syncing_ = true;
-  member_.After(
-      TimeUntil(member_.disk_stalled_until) + world_.random.In(100, world_.settings.sync_time),
-      [this, writes = unsynced_.size()] {
-        syncing_ = false;
-        Sync(writes);
-        ScheduleSync();
-        Wake();
-      });
+  member_.After(TimeUntil(member_.disk_stalled_until) + member_.sync_delay +
+                    world_.random.In(100, world_.settings.sync_time),
+                [this, writes = unsynced_.size()] {
+                  syncing_ = false;
+                  Sync(writes);
+                  ScheduleSync();
+                  Wake();
+                });
 }
 
 void Process::Sync(size_t writes) {

@@ -6,6 +6,7 @@
 #include "sim/clients.h"
 #include "sim/liveness.h"
 #include "sim/nemesis.h"
+#include "sim/slow_majority.h"
 
 namespace underway::sim {
 namespace {
@@ -13,6 +14,7 @@ namespace {
 constexpr std::array<size_t, 4> kSetSizes{3, 5, 6, 7};
 constexpr Micros kConvergeWithin = 90 * kSecond;
 constexpr uint64_t kLivenessPercent = 40;
+constexpr uint64_t kSlowMajorityPercent = 10;  // Of the rest.
 constexpr Micros kLookEvery = 200 * kMilli;
 
 // Says what keeps the set from being settled, or nothing.
@@ -78,6 +80,9 @@ Result Simulate(uint64_t seed, size_t voters, bool trace) {
     Converge(world, clients);
     if (world.random.Percent(kLivenessPercent)) {
       CheckLiveness(world, clients);
+      Converge(world, clients);
+    } else if (world.random.Percent(kSlowMajorityPercent)) {
+      CheckSlowMajority(world, clients);
       Converge(world, clients);
     }
   } catch (const std::exception& failure) {

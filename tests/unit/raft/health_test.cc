@@ -159,6 +159,18 @@ TEST(Health, ASetThatIsSlowEverywhereKeepsItsLeaderThoughAMemberIsCutOff) {
   EXPECT_EQ(set.node('b').term(), Term{1});
 }
 
+TEST(Health, ALeaderWhoseCommitsAreSlowYieldsWithoutThemAndLosesNone) {
+  Cluster set;
+  set.Found("abcde");
+  set['b'].disk_stalled = true;
+  CutLinks(set, "a", "de");
+  set.Write('a', "x");
+  set.node('a').YieldTo("c");
+  set.Tick(kLimits.election_ticks + 5);
+  ASSERT_TRUE(Commits(set, "c"));
+  EXPECT_EQ(set.Data('d'), "xw");
+}
+
 TEST(Health, ADeposedLeaderCannotTellARestartedMemberThatItHasCaughtUp) {
   Cluster set;
   set.Found("abcde");

@@ -1,4 +1,4 @@
-// Preloaded into a member. While the folder FAULTS holds a file "slow", each sync takes 0.25 s.
+// Preloaded into a member. While the folder FAULTS holds a file "slow", each sync takes 0.8 s.
 // While it holds a file named for a port, no new connection reaches that port.
 #define _GNU_SOURCE
 #include <errno.h>
@@ -15,7 +15,7 @@ static int Has(const char* fault) {
 }
 
 static int Sync(long call, int fd) {
-  if (Has("slow")) usleep(250000);
+  if (Has("slow")) usleep(800000);
   return syscall(call, fd);
 }
 
