@@ -1,20 +1,28 @@
 # KB412: members restored from different backups of one log position formed one set
 
-**Found by** an independent, model-run check of the last fixes.
+**Found by** an independent, model-run check of the last fixes. Another showed that the first fix was partial.
 
 **How it showed.** Two members were restored from backups of two sets, both at position 31. Both served, with different answers, and `underway status` passed.
 
 **Cause.** Both logs began at term 0 and that position, so appends matched. KB247's guard judged only orders to copy.
 
-**Fix.** A leader sends its backup's origin ahead of the append that follows the backup. A restored member with another origin drops that append, keeps its data,
-stays out and says so. Earlier releases skip the new message. Two other ways were considered and not tried: moving the position in `restore` would part members
-that different releases restored from one backup, and a tag in the set's id would make ids less random.
+**First fix, in 0.5.0.** A leader sent its backup's origin ahead of the first append, and a member refused it only if it knew both origins. So nothing was
+checked for a backup without an origin, after a broken connection, or under a leader that had been empty.
 
-**What remains.** The check refuses only when it knows both origins, so that it never refuses a correct restore. A backup by a release before 0.5, or from a member
-without a leader, has none. Nor is there a check if a connection breaks between the origin and its append, or if the leader was not itself restored.
+**Fix.** The base of such a log has an id. A backup's is derived from its origin, or else from its files. A store that lost its log gets a random one.
+The id is a trailing field of the configuration, so copies carry it, and the founding entry repeats it. Every leader, of any release, sends that entry as it
+is, and the check is part of taking it. A member takes the entry only if the ids are equal. If both are of backups and differ, a restored member stays out.
+Otherwise, as when an earlier release founded the set, the member copies the leader. A restored one first saves its store in `damaged/left-out.restored`.
 
-**Test.** `test_backups_of_one_position_form_a_set_only_if_they_are_of_one_set`.
+**The same mistake elsewhere.** Stores that had lost their logs matched by position too. The entries of a founding that never committed passed for another
+set's entries of the same term. And a backup took the origin from before a force that came just ahead of its checkpoint.
 
-**Cost.** One comparison for each message sent, and one small message for a restored set's first append.
+**Not tried.** Always copying would make restoring several members useless. Staying out whenever an id is unknown would refuse correct restores in a mixed set.
 
-An independent, model-run check confirmed one remainder, in 3 of 3 runs: with an empty third member, the refused member joins once that one leads.
+**Limits.** A member that still runs an earlier release checks only what that release checks. One that has already joined on other data is not found out later.
+
+**Tests.** `tests/e2e/test_mixed_backups.py`. Sets that mix this release with 0.3.1, 0.4.0, 0.4.1 or 0.5.0 were also restored, in seven arrangements each,
+and upgraded one member at a time.
+
+**Cost.** Eight bytes in a restored set's configuration, and a comparison or two for each message received. The first start on a backup without an origin
+reads the last 64 KiB of each file. Members that cannot prove their base now copy the store, where they took entries before.

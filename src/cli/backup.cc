@@ -137,6 +137,8 @@ struct Backup : SetOptions {
     const bool has_tail = HasLogTail(contents);
     // One that was not chosen has passed the leader's pin.
     const bool unconfirmed = has_tail || (chosen && IsTruthy(opened["unconfirmed"]));
+    // It may hold writes that its set lacks if it is unconfirmed, or if a force came between.
+    const bool of_origin = !unconfirmed && OriginOf(client) == origin;
     umask(S_IRWXG | S_IRWXO);  // It holds every database, and the users' credentials.
     fs::create_directories(directory);
     replica::MakeDirectory(directory / "store");
@@ -152,10 +154,9 @@ struct Backup : SetOptions {
     }
     store::CheckCheckpoint(directory / "store");
     if (!origin.empty()) {
-      // An unconfirmed backup may hold writes that its set lacks, so it does not name the set.
       const uint64_t seconds = client.clock().time() >> raft::kSecondsShift;
       log::Disk::Real().Replace(directory / replica::kOriginName,
-                                fmt::format("{}\n{}", unconfirmed ? "" : origin, seconds));
+                                fmt::format("{}\n{}", of_origin ? origin : "", seconds));
     }
     log::Disk::Real().Replace(directory / "manifest",
                               bson::EncodeRecord(contents, has_tail ? kVersion : 1).bytes());

@@ -17,6 +17,7 @@
 #include "member/store_machine.h"
 #include "query/temporary_file.h"
 #include "raft/config.h"
+#include "replica/base_id.h"
 #include "replica/directory.h"
 #include "replica/log_tail.h"
 #include "replica/recovery.h"
@@ -237,6 +238,7 @@ void Restore(const fs::path& backup, const fs::path& directory) {
     replica::SwitchStore(paths, machine);
     replica::ApplyLogTail(tail, machine);
     replica::MakeDirectory(paths.install);  // It tells the first start that this is a new set.
+    replica::LeaveBackupId(backup, paths);
   }
   if (const fs::path origin = backup.parent_path() / replica::kOriginName; fs::exists(origin)) {
     log::Disk::Real().Replace(paths.root / replica::kOriginName,

@@ -44,6 +44,9 @@ struct Config {
   std::vector<ConfigMember> members;
   // What every member reads. A leader raises it once all have reported more, and it never falls.
   int set_version = kOldestSetVersion;
+  // In a base of term 0, and in the founding that follows it: names what the store held there, as
+  // from a backup. Zero for an empty store, and from releases before 0.5.1, which skip it.
+  uint64_t base_id = 0;
 
   bool founded() const { return set_id != 0; }
   const ConfigMember* Find(std::string_view id) const;

@@ -239,6 +239,7 @@ class Node::Machine {
     }
     if (opening) {
       opening->set_version = std::max(opening->set_version, state.options.least_set_version);
+      opening->base_id = state.config().base_id;
     }
     election.OnLeaderHeard();
     leader.emplace(state, reads, health_monitor, opening);

@@ -42,7 +42,10 @@ std::string EncodeConfig(const Config& config) {
     PutFixed(out, member.voting);
     PutMembers(out, member.seeds);
   }
-  if (config.set_version > kOldestSetVersion) PutVarint(out, config.set_version);
+  if (config.set_version > kOldestSetVersion || config.base_id != 0) {
+    PutVarint(out, config.set_version);
+  }
+  if (config.base_id != 0) PutFixed(out, config.base_id);
   return out;
 }
 
@@ -58,6 +61,7 @@ Config DecodeConfig(std::string_view bytes) {
                               .seeds = ReadMembers(in)});
   }
   if (!in.done()) config.set_version = static_cast<int>(in.Varint());
+  if (!in.done()) config.base_id = in.Fixed<uint64_t>();
   return config;
 }
 

@@ -179,7 +179,13 @@ void Driver::Receive(const MemberId& from, const raft::Payload& frame) {
   if (!lost_writes_.Admits(message)) return;
   node_.Use([&](raft::Node& node) {
     if (!namesakes_.Admits(node, from, message)) return;
-    if (!restored_store_.Admits(node, from, message)) return;
+    using enum RestoredStore::Verdict;
+    const auto verdict = restored_store_.Judge(node, from, message);
+    if (verdict == kDrop || (verdict == kSaveAndCopy && !lost_writes_.SaveRestored())) return;
+    if (verdict != kAdmit) {
+      const raft::LogPoint base = node.log().base();
+      message.body = raft::SnapshotOrder{.base = base, .diverged = base, .donors = {from}};
+    }
     if (std::holds_alternative<raft::SnapshotOrder>(message.body)) {
       leaders_set_id_ = message.sender.set_id;
     }
@@ -426,6 +432,7 @@ void Driver::OnInstalled(raft::LogIndex log, Position applied) {
   node_.Tell([&](raft::Node& node) {
     applied_ = applied;
     replay_to_ = log.last().position;
+    restored_store_.OnCopied();
     node.OnSnapshotInstalled(std::move(log), applied);
   });
 }

@@ -9,6 +9,8 @@ namespace underway::replica {
 namespace {
 
 constexpr std::chrono::seconds kRetryInterval{5};
+// Its ending is no epoch's, so it stays in `damaged` once the member has caught up.
+constexpr std::string_view kRestoredName = "left-out.restored";
 
 // What `message` would cost this log, for an operator. Empty if nothing.
 std::string Loss(const raft::LogIndex& log, const raft::Message& message) {
@@ -53,10 +55,33 @@ bool LostWrites::Admits(const raft::Message& message) {
   return false;
 }
 
+bool LostWrites::SaveRestored() {
+  if (saving_) return false;
+  if (saved_restored_) return true;
+  const auto save = [this] {
+    try {
+      checkpoints_.SetAside(kRestoredName, 0);
+      LogWarning(
+          "this member cannot tell whether its set was founded on its backup, so it copies the "
+          "leader. What was restored is saved in {}/{}*: if the backup was the same, remove it",
+          resources_.directory.damaged.string(), kRestoredName);
+      saved_restored_ = true;
+    } catch (const std::exception& error) {
+      LogError("this member joins once it has saved what was restored, or been emptied: {}",
+               error.what());
+      resources_.threads.Sleep(kRetryInterval);
+    }
+    saving_ = false;
+  };
+  saving_ = true;
+  if (!resources_.threads.Spawn("lost-writes", save)) saving_ = false;
+  return false;
+}
+
 void LostWrites::Save(Term last_term, uint64_t epoch, const std::string& loss) {
   try {
     resources_.writer.Change([](auto&) {});  // Waits for the log's last write.
-    checkpoints_.SetAside(last_term);
+    checkpoints_.SetAside(kLeftOutName, last_term);
     LogError(
         "the set was forced without this member, and {}, which may hold acknowledged writes. Its "
         "data is saved in {}/{}*: read it through `underway restore`, and then remove it",

@@ -16,6 +16,8 @@ class LostWrites {
 
   // On the consensus thread. False for a message that must be dropped until the data is saved.
   bool Admits(const raft::Message& message);
+  // Likewise, for a restored store that cannot be told from the set's. True once it is saved.
+  bool SaveRestored();
 
  private:
   void Save(Term last_term, uint64_t epoch, const std::string& loss);
@@ -24,6 +26,7 @@ class LostWrites {
   Checkpoints& checkpoints_;
   std::atomic<uint64_t> settled_epoch_ = 0;  // No leader up to this one makes it lose anything.
   std::atomic<bool> saving_ = false;
+  std::atomic<bool> saved_restored_ = false;
 };
 
 }  // namespace underway::replica

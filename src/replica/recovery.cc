@@ -6,6 +6,7 @@
 #include "base/error.h"
 #include "base/logging.h"
 #include "replica/apply_thread.h"
+#include "replica/base_id.h"
 
 namespace underway::replica {
 namespace {
@@ -168,6 +169,7 @@ Recovery Recover(const Options& options, log::Mark& mark, StateMachine& machine)
   const Directory directory(options.directory);
   directory.MoveToShelf();
   const bool restoring = IsRestoring(directory);
+  const uint64_t base_id = restoring ? RestoredId(directory) : RandomNonzero();
   if (restoring) {
     mark.Remove();  // It is of another set.
     InstallStore(directory, machine);
@@ -229,10 +231,12 @@ Recovery Recover(const Options& options, log::Mark& mark, StateMachine& machine)
     ApplyRemains(*log, machine);
     applied = machine.AppliedPosition();
   }
-  if (in_step && !lost_only_copy) {
+  const bool unnamed = applied > 0 && index.last().term == 0 && index.config().base_id == 0;
+  if (in_step && !lost_only_copy && !unnamed) {
     log->Begin(nonce);
   } else {
-    log->Reset(nonce, {.point = {.term = 0, .position = applied}});
+    log->Reset(nonce, {.point = {.term = 0, .position = applied},
+                       .config = {.base_id = applied > 0 ? base_id : 0}});
   }
   // Only now: without a log, nothing else tells a restored store from one that has lost its log.
   if (restoring) RemoveInstall(directory);

@@ -1,8 +1,9 @@
-// Keeps a member that was restored from a backup out of a set that may lack its data, whose leader
-// would have it replace its store with a copy. This belongs to the consensus thread.
+// Guards a member whose log begins on a store that came without one, as from a backup. Such logs
+// match if they begin at one position, whatever their stores hold. This belongs to the consensus
+// thread, except for OnCopied, which like Judge needs the node's lock.
 //
-// A set that is founded on a backup begins its log at the backup's position. So a member that was
-// restored from it takes that set's entries as they come, and needs no copy before it has one.
+// Invariants: a member takes a set's entries only on top of the state that the set was founded on.
+// And one that was restored keeps its data from a set that may lack it.
 #pragma once
 
 #include <set>
@@ -23,24 +24,41 @@ uint64_t SecondAfterBackup(const std::filesystem::path& root);
 
 class RestoredStore {
  public:
+  enum class Verdict : uint8_t {
+    kAdmit,
+    kDrop,
+    kCopy,         // The sender's store must take the place of this one.
+    kSaveAndCopy,  // Likewise, but this one may hold what that one lacks.
+  };
+
   RestoredStore(const Directory& directory, const raft::Recovered& recovered);
 
-  // Logs that begin at one position match, whatever their stores hold. So the append that follows a
-  // backup is sent behind that backup's origin, on the same lane.
+  // Release 0.5.0 has no base ids. It expects, and sends, a backup's origin ahead of the append
+  // that follows the backup, on the same lane.
   bool NeedsOrigin(const raft::Message& message) const;
   const std::string& origin() const { return origin_; }
   void OnOrigin(const MemberId& from, std::string_view origin);
 
   // Whether `node` may see the message.
-  bool Admits(const raft::Node& node, const MemberId& from, const raft::Message& message);
+  Verdict Judge(const raft::Node& node, const MemberId& from, const raft::Message& message);
+  void OnCopied();
   // For an operator: whose set the member refuses to join. Empty if none.
   std::string Note(const raft::Status& status) const;
 
  private:
+  Verdict JudgeFounding(const raft::LogIndex& log, const raft::Sender& sender,
+                        const raft::Append& append, bool other_origin) const;
+  Verdict JudgeOrder(const raft::LogIndex& log, const MemberId& from, const raft::Sender& sender);
+
   bool restored_;
+  const Position position_;             // Of the store at start.
   std::string origin_;                  // Of the backup. Empty if unknown.
   std::set<MemberId> of_other_backup_;  // Their next append follows other data.
+  // The nonces of the leaders for which it last began, and last installed, a copy.
+  uint64_t copying_for_ = 0;
+  uint64_t copied_for_ = 0;
   MemberId refused_;
+  uint64_t refused_nonce_ = 0;
   Deadline note_until_;
 };
 

@@ -179,7 +179,7 @@ void Retention::Sweep(const raft::Status& status) {
     LogInfo("removed the files in {}, since this member has caught up", directory.damaged.string());
   }
   if (std::filesystem::exists(directory.damaged, ignored)) {
-    LogWarning("{} may hold writes that a forced set has lost, so it stays until you remove it",
+    LogWarning("{} may hold writes that this set lacks, so it stays until you remove it",
                directory.damaged.string());
   }
 }

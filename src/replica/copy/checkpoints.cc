@@ -214,9 +214,9 @@ void Checkpoints::Close(uint64_t id) {
   fs::remove_all(PathOf(id), ignored);
 }
 
-void Checkpoints::SetAside(Term term) {
+void Checkpoints::SetAside(std::string_view name, Term term) {
   const Manifest manifest = Open({}, /*with_log_tail=*/true).manifest;
-  const fs::path backup = resources_.directory.outgoing / kLeftOutName;
+  const fs::path backup = resources_.directory.outgoing / name;
   fs::remove_all(backup);
   MakeDirectory(backup);
   MoveDurably(PathOf(manifest.id), backup / "store");

@@ -48,7 +48,7 @@ class Checkpoints {
   void Recheck(uint64_t id, size_t file);
   void Close(uint64_t id);
   // Saves the store and the end of the log, whose last entry is of `term`. See kLeftOutName.
-  void SetAside(Term term);
+  void SetAside(std::string_view name, Term term);
 
   // Closes checkpoints until they alone keep at most `bytes` of the store's old files.
   void Limit(uint64_t bytes);
