@@ -11,8 +11,6 @@ namespace {
 
 constexpr uint64_t kForceTicks = 600;
 constexpr uint32_t kMaxBackoffDoublings = 3;
-// A leader asks its followers in turn, so one that defers is asked this often only if it must lead.
-constexpr uint32_t kHandoversToDecline = 2;
 
 }  // namespace
 

@@ -86,9 +86,18 @@ void Follower::On(SnapshotOrder& order) {
 }
 
 void Follower::LearnCommit(Position position) {
-  if (position > leader_commit_) unblocked_at_ = set_moved_at_ = node_.now;
+  if (position > leader_commit_) OnLeaderCommitted();
   leader_commit_ = std::max(leader_commit_, position);
   node_.commit = std::max(node_.commit, std::min(leader_commit_, matched_));
+}
+
+// Patience grows only for a fault that every leader has. A successor that still commits when it
+// would have had to yield shows that the handover helped.
+void Follower::OnLeaderCommitted() {
+  unblocked_at_ = set_moved_at_ = node_.now;
+  if (node_.backoff.entries_were_lost && node_.now - began_at_ >= node_.limits().stall_ticks) {
+    node_.backoff.forgiven = node_.backoff.yields;
+  }
 }
 
 Position Follower::DurableMatch() const {

@@ -34,12 +34,14 @@ class Follower {
   bool Accept(std::vector<Entry>& entries);
   void Refuse(const Append& append);
   void LearnCommit(Position position);
+  void OnLeaderCommitted();
   Position DurableMatch() const;
   HeartbeatReply Report();
 
   NodeState& node_;
   HealthMonitor& health_;
   const MemberId leader_;
+  const uint64_t began_at_ = node_.now;
   Position matched_ = 0;  // The log equals the leader's up to here.
   Position leader_commit_ = 0;
   Position majority_applied_ = 0;

@@ -23,7 +23,11 @@ void HealthMonitor::Hear(const SetProgress& set) {
 void HealthMonitor::NoteTerm() {
   if (std::exchange(term_, node_.term()) == node_.term()) return;
   heard_at_ = node_.now;
-  target_.reset();
+  // A committed entry that it holds is due under any leader, so the time that it takes still
+  // counts.
+  const bool due =
+      target_ && target_->majority_reached_at != 0 && target_->position <= node_.commit;
+  if (!due) target_.reset();
 }
 
 std::optional<uint64_t> HealthMonitor::TakeQuestion() {

@@ -16,6 +16,8 @@ constexpr uint64_t kProbationTicks = 200;
 // Drivers do not retry a write that waited for a connection while its leader changed. So they are
 // told to send no more, and those that wait get this long to finish.
 constexpr uint64_t kNoticeTicks = 10;
+// After this many requests in vain, those who were asked are taken to have yielded lately too.
+constexpr size_t kAsksBeforeInsisting = 4;
 
 }  // namespace
 
@@ -84,7 +86,8 @@ void Leader::YieldIfReplaying() {
 
 void Leader::YieldIfStuck() {
   Backoff& backoff = node_.backoff;
-  const uint32_t doublings = std::clamp(backoff.yields, 1U, kMaxPatienceDoublings + 1) - 1;
+  const uint32_t doublings =
+      std::clamp(backoff.yields_in_vain(), 1U, kMaxPatienceDoublings + 1) - 1;
   const uint64_t patience = uint64_t{node_.limits().stall_ticks} << doublings;
   // With only its log stuck it still answers writes, so a notice helps.
   expects_to_yield_ = node_.applied > node_.log.durable() && patience > kNoticeTicks &&
@@ -100,7 +103,10 @@ void Leader::YieldIfStuck() {
                                : reads_hang
                                    ? "a read of its disk hangs"
                                    : "its log or its store has stopped, and the majority's go on";
-    backoff = {.yields = backoff.yields + 1, .defer_until = node_.now + kDeferTicks};
+    backoff = {.yields = backoff.yields + 1,
+               .defer_until = node_.now + kDeferTicks,
+               .entries_were_lost = unheard,
+               .forgiven = backoff.forgiven};
     troubled_at_ = node_.now;
   } else if (std::max(StalledTicks(), node_.read_wait_ticks) >= node_.limits().stall_ticks ||
              health_.Stuck(node_.limits().stall_ticks)) {
@@ -150,11 +156,15 @@ void Leader::ContinueHandover() {
   } else if (node_.commit < needed && node_.now < handover.awaits_commit_until) {
     return;
   }
+  // One that gets the entries may be behind the same bad link. It is tried only once a handover has
+  // not helped.
+  const bool first_try = node_.backoff.yields_in_vain() <= 1;
   // One that was asked and did not stand may be stalled, or may have yielded lately.
   const auto rank = [&, majority = MajorityApplied()](const Peer& peer) {
     const Position applied = peer.progress().applied;
-    return std::tuple(applied >= majority, -std::ranges::count(handover.asked, peer.id()),
-                      handover.abandons_entries && Starved(peer), applied);
+    const bool starved = handover.abandons_entries && Starved(peer);
+    return std::tuple(applied >= majority, starved && first_try,
+                      -std::ranges::count(handover.asked, peer.id()), starved, applied);
   };
   const Peer* best = nullptr;
   for (const Peer& peer : peers_) {
@@ -165,8 +175,13 @@ void Leader::ContinueHandover() {
   }
   if (best == nullptr) return;
   handover.ask_at = node_.now + kRetryTicks;
+  // If all defer, asking each in turn until one gives in would outlast the handover.
+  const bool insists =
+      handover.asked.size() >= kAsksBeforeInsisting && Contains(handover.asked, best->id());
   handover.asked.push_back(best->id());
-  node_.Send(best->id(), TimeoutNow{});
+  for (uint32_t left = insists ? kHandoversToDecline : 1; left > 0; --left) {
+    node_.Send(best->id(), TimeoutNow{});
+  }
 }
 
 }  // namespace underway::raft

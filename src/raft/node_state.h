@@ -19,10 +19,17 @@ inline Term FirstTermOfNextEpoch(Term term) { return Term((EpochOf(term) + 1) <<
 // How long an unanswered request waits before it is made again.
 inline constexpr uint64_t kRetryTicks = 4;
 
+// A leader asks its followers in turn, so one that defers is asked this often only if it must lead.
+inline constexpr uint32_t kHandoversToDecline = 2;
+
 // Keeps a member that has yielded the lead from taking it back while another can lead.
 struct Backoff {
   uint32_t yields = 0;
   uint64_t defer_until = 0;
+  bool entries_were_lost = false;  // That is why it last yielded.
+  uint32_t forgiven = 0;           // The yields up to the last one that is known to have helped.
+
+  uint32_t yields_in_vain() const { return yields - forgiven; }
 };
 
 struct NodeState {

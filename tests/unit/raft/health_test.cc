@@ -95,6 +95,27 @@ TEST(Health, LeadersThatAllFailYieldEverMoreSlowly) {
   EXPECT_TRUE(Commits(set, "abc"));
 }
 
+TEST(Health, HandoversThatHelpedDoNotSlowTheNext) {
+  for (const std::string names : {"abc", "abcde", "abcdefg"}) {
+    for (size_t site_size = 1; site_size <= names.size() / 2; ++site_size) {
+      Cluster set;
+      set.Found(names);
+      for (int round = 0; round < 20; ++round) {
+        std::string order = names;
+        std::swap(order[0], order[order.find(set.LeaderAmong(names))]);
+        const std::string site = order.substr(0, site_size), rest = order.substr(site_size);
+        LoseEntriesFrom(set, site.c_str(), rest.c_str());
+        set.Write(site[0], "lost");
+        set.Tick(kLimits.stall_ticks + uint64_t{2} * kLimits.election_ticks);
+        ASSERT_TRUE(Commits(set, rest)) << site << " of " << names << " in round " << round;
+        set.Heal();
+        set.Tick(kLimits.lag_ticks);
+        ASSERT_TRUE(Commits(set, rest));
+      }
+    }
+  }
+}
+
 TEST(Health, ALeaderWhoseApplyHangsYields) {
   Cluster set;
   set.Found("abc");
@@ -301,6 +322,25 @@ TEST(Health, AFollowerThatMakesNoProgressIsUnhealthyUntilItCatchesUp) {
 
     set.Heal();
     set['c'].disk_stalled = set['c'].apply_stalled = false;
+    set.Tick(10);
+    EXPECT_EQ(set.node('c').health(), Health::kHealthy);
+  }
+}
+
+TEST(Health, NewTermsDoNotHideAStuckFollower) {
+  for (bool TestMember::* fault : {&TestMember::disk_stalled, &TestMember::apply_stalled}) {
+    Cluster set;
+    set.Found("abc");
+    set.Tick(kLimits.heartbeat_ticks);
+    set['c'].*fault = true;
+    for (const char* next : {"b", "a"}) {
+      ASSERT_TRUE(Commits(set, "ab"));
+      set.Tick(kLimits.lag_ticks * 2 / 3);
+      set.node(set.LeaderAmong("ab")).TransferLeadership(next);
+      set.Tick(kLimits.heartbeat_ticks);
+    }
+    EXPECT_EQ(set.node('c').health(), Health::kLagging);
+    set['c'].*fault = false;
     set.Tick(10);
     EXPECT_EQ(set.node('c').health(), Health::kHealthy);
   }
