@@ -46,6 +46,8 @@ class Trial {
     std::vector<Member*> kept{&Leader().member()};
     for (const MemberId& voter : voters_) {
       Member& member = world_.Named(voter);
+      // One can outlast a simulated election timeout, and then the successor rightly yields too.
+      member.apply_hiccups = false;
       if (everywhere) member.sync_delay = delay;
       if (&member == kept[0]) continue;
       if (kept.size() < raft::MajorityOf(voters_.size())) {
