@@ -3,9 +3,11 @@
 #include <algorithm>
 #include <cstring>
 
+#include "base/coding.h"
 #include "base/metrics.h"
 #include "base/set_version.h"
 #include "runtime/event_loop.h"
+#include "write/statement_record.h"
 
 namespace underway::write {
 namespace {
@@ -186,6 +188,7 @@ void Execution::Finish(std::optional<Error> error) {
     return Confirm();
   }
   ++services_.ended;
+  services_.statement_turns.End(turn_);
   if (!TryHold()) return done_({});
   outcome_.cut_by = std::move(cut_by_);
   done_(error ? Failure(std::move(*error)) : std::move(outcome_));
@@ -226,8 +229,49 @@ void Execution::AwaitRoom() {
   }
 }
 
+uint64_t Execution::TurnDigest(const Statement& statement) const {
+  return Checksum(request_.ns, StatementDigest(statement, request_.let));
+}
+
+void Execution::TakeTurn() {
+  std::vector<uint64_t> digests;
+  for (const Statement& statement : request_.statements) {
+    if (!statement.multi) continue;
+    operation_.Tick(TicksToParse(statement) + std::ssize(request_.let.bytes()) / 4096);
+    digests.push_back(TurnDigest(statement));
+  }
+  turn_ = services_.statement_turns.Take(std::move(digests));
+}
+
+void Execution::AwaitTurn(const Draft& draft, const Statement& statement) {
+  services_.statement_jobs.AwaitEarlier(draft.basis(), statement, request_.let);
+  const StatementTurns& turns = services_.statement_turns;
+  if (turns.empty() || !turns.IsBehind(turn_, TurnDigest(statement))) return;
+  waiting_since_.reset();  // It may be another client's, so it waits as long as that one does.
+  throw Wait{0, "the same statement is running"};
+}
+
+// A client that asked for a job cannot know whether it got one, and repeats what listJobs does not
+// show. So an atomic change is listed too, in its own entry. Returns whether it was.
+bool Execution::List(Draft& draft, const Statement& statement, const StatementResult& result) {
+  if (!request_.may_run_as_job || !statement.multi) return false;
+  const int64_t upserted = result.upserted_id.value().missing() ? 0 : 1;
+  StatementProgress progress{.verb = request_.verb,
+                             .ns = request_.ns,
+                             .collection = draft.basis().collection(),
+                             .visited = result.matched + upserted,
+                             .matched = result.matched,
+                             .modified = result.modified + upserted,
+                             .started_ms = request_.now_millis};
+  if (progress.changed() == 0 || !services_.replica.AllMembersRead(kSetVersion4)) return false;
+  operation_.RequirePool();  // It reads the whole list.
+  StageAtomic(draft, std::move(progress));
+  return true;
+}
+
 // Runs of statements that name their _id share an entry. One that needs a plan has its own.
 void Execution::Step() {
+  if (request_.may_run_as_job && turn_.digests.empty()) TakeTurn();
   AwaitRoom();
   if (request_.retry && !digest_) digest_ = DigestOf(request_, operation_);
   auto owned =
@@ -245,9 +289,7 @@ void Execution::Step() {
     std::optional<StatementResult> result;
     const auto evaluate = [&] {
       action = Parse(number);
-      if (action->statement().multi) {
-        services_.statement_jobs.AwaitEarlier(draft.basis(), action->statement(), request_.let);
-      }
+      if (action->statement().multi) AwaitTurn(draft, action->statement());
       if (action->Creates() && !draft.basis().rules) throw MissingCollection{};
       if (action->NeedsPlan()) return;
       if (was_outrun_) draft.Follow();
@@ -265,7 +307,8 @@ void Execution::Step() {
       return RunPlanned(draft, planned);
     }
     if (!result) break;
-    const bool stop = request_.ordered && result->error;
+    const bool stop =
+        List(draft, request_.statements[number], *result) || (request_.ordered && result->error);
     results.push_back(std::move(*result));
     if (stop || Fills(draft.bytes() + error_bytes, results.size())) break;
   }
@@ -378,6 +421,7 @@ void Execution::RunPlanned(Draft& draft, Planned& planned, PieceWriter* piece_wr
     std::vector<StatementResult> results(1);
     results[0].error =
         StatementErrorOf([&] { results[0] = selection.StageIn(draft, piece_writer); });
+    List(draft, planned.action->statement(), results[0]);
     const Verdict verdict = Submit(draft, std::move(results), &selection.feed(), !multi);
     if (verdict == Verdict::kAccepted || verdict == Verdict::kRedefined) return;
     lock = round + 1 >= kOptimisticRounds && (multi || !operation_.is_inline());

@@ -50,6 +50,10 @@ class Execution final : public Resumable {
   void AwaitRoom();
   void StepWithPermit();
   void Step();
+  uint64_t TurnDigest(const Statement& statement) const;
+  void TakeTurn();
+  void AwaitTurn(const Draft& draft, const Statement& statement);
+  bool List(Draft& draft, const Statement& statement, const StatementResult& result);
   bool MayJoinGroup(const Draft& draft, size_t statements) const;
   void JoinGroup();
   static void SubmitGroup();
@@ -80,6 +84,7 @@ class Execution final : public Resumable {
 
   std::optional<expr::Variables> variables_;
   std::optional<Digest> digest_;  // Of a retryable request, from its first step on.
+  StatementTurns::Turn turn_;     // Of one that may run jobs, from then until it finishes.
   std::atomic<State> state_ = State::kOpen;
   Outcome outcome_;
   bool recalled_ = false;  // An earlier attempt has run statements, and may have run any others.

@@ -12,6 +12,7 @@
 #include "write/pinner.h"
 #include "write/sequencer.h"
 #include "write/statement_jobs.h"
+#include "write/statement_turns.h"
 #include "write/transactions.h"
 
 namespace underway::write {
@@ -41,6 +42,7 @@ struct Services {
   Sequencer sequencer{store, replica, options};
   ChangeQueue changes{*this};
   StatementJobs statement_jobs{*this};
+  StatementTurns statement_turns;
   Transactions transactions{*this};
   Pinner pinner{*this};
   SmallRequests small_requests;

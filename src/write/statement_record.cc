@@ -1,6 +1,7 @@
 #include "write/statement_record.h"
 
 #include <algorithm>
+#include <mutex>
 
 #include "base/coding.h"
 #include "bson/record.h"
@@ -36,6 +37,7 @@ void Fields(StatementProgress& p, auto&& field) {
   field("finished", p.finished_ms);
   field("error", p.error);
   field("followsForgotten", p.follows_forgotten);
+  field("atomic", p.atomic);
 }
 
 namespace {
@@ -57,15 +59,33 @@ T Decode(std::string_view record) {
   return bson::DecodeRecord<T>(BodyOfRecord(record), kVersion, "a large statement's record");
 }
 
+// A record that the snapshot lacks was logged by this process. So the id needs no read, at which
+// small statements could starve a large one.
+int64_t UnusedId(const Draft& draft, const std::vector<StatementProgress>& listed) {
+  static std::mutex mutex;
+  static int64_t last = 0;
+  const auto position = static_cast<int64_t>(draft.basis().snapshot->position().number());
+  const std::lock_guard lock(mutex);
+  if (!listed.empty()) last = std::max(last, listed.back().id);
+  return last = std::max(last + 1, kFirstStatementJob + position);
+}
+
 // The oldest one that it keeps says so, and no running one is touched: its job writes its record.
-void ForgetOldest(Draft& draft, size_t kept) {
-  std::vector<StatementProgress> ended = ListStatements(*draft.basis().snapshot);
-  std::erase_if(ended, [](const StatementProgress& each) { return !each.finished_ms; });
+void ForgetOldest(Draft& draft, std::vector<StatementProgress> ended, bool atomic, size_t kept) {
+  std::erase_if(ended,
+                [&](const auto& each) { return !each.finished_ms || each.atomic != atomic; });
   if (ended.size() <= kept) return;
   const size_t oldest = ended.size() - kept;
   for (size_t i = 0; i < oldest; ++i) draft.StageSession(KeyOf(kProgressTag, ended[i].id), "");
   ended[oldest].follows_forgotten = true;
   StageProgress(draft, ended[oldest]);
+}
+
+void StageNew(Draft& draft, StatementProgress& progress, size_t kept) {
+  std::vector<StatementProgress> listed = ListStatements(*draft.basis().snapshot);
+  progress.id = UnusedId(draft, listed);
+  ForgetOldest(draft, std::move(listed), progress.atomic, kept);
+  StageProgress(draft, progress);
 }
 
 }  // namespace
@@ -111,13 +131,15 @@ uint64_t StatementDigest(const Statement& statement, bson::View let) {
 
 void StageStart(Draft& draft, const StatementDefinition& definition, StatementProgress& progress,
                 size_t kept) {
-  ForgetOldest(draft, kept);
-  progress.id =
-      kFirstStatementJob + static_cast<int64_t>(draft.basis().snapshot->position().number());
-  while (draft.GetSession(KeyOf(kProgressTag, progress.id))) ++progress.id;
+  StageNew(draft, progress, kept);
   draft.StageSession(KeyOf(kDefinitionTag, progress.id),
                      MakeRecord(kNeverExpires, bson::EncodeRecord(definition, kVersion).bytes()));
-  StageProgress(draft, progress);
+}
+
+void StageAtomic(Draft& draft, StatementProgress progress, size_t kept) {
+  progress.atomic = true;
+  progress.finished_ms = WallMillis();
+  StageNew(draft, progress, kept);
 }
 
 void StageProgress(Draft& draft, StatementProgress progress) {
@@ -159,6 +181,7 @@ bson::Document DescribeStatement(const StatementProgress& progress) {
   out.Add("docsMatched", progress.matched).Add("docsChanged", progress.changed());
   out.Add("docsRedone", int64_t{0}).Add("resumes", progress.resumes);
   if (progress.finished_ms) out.Add("finished", bson::Date{*progress.finished_ms});
+  if (progress.atomic) out.Add("atomic", true);
   if (progress.follows_forgotten) out.Add("earlierJobsForgotten", true);
   if (progress.error) {
     out.Add("error", progress.error->what());

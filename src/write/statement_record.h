@@ -57,6 +57,7 @@ struct StatementProgress {
   std::optional<int64_t> finished_ms;
   std::optional<Error> error;      // Why it stopped early.
   bool follows_forgotten = false;  // Statements that began before it are no longer kept.
+  bool atomic = false;             // It asked for a job, and was small enough to need none.
 
   int64_t changed() const { return verb == Verb::kDelete ? matched : modified; }
 };
@@ -67,6 +68,9 @@ uint64_t StatementDigest(const Statement& statement, bson::View let);
 // Gives `progress` an unused id, and stages both. Forgets ended statements past the last `kept`.
 void StageStart(Draft& draft, const StatementDefinition& definition, StatementProgress& progress,
                 size_t kept = kKeptStatements);
+// The same for a statement that ends in `draft`. These are kept apart, so that they displace no
+// job.
+void StageAtomic(Draft& draft, StatementProgress progress, size_t kept = kKeptStatements);
 // A finished statement loses its definition and its range.
 void StageProgress(Draft& draft, StatementProgress progress);
 

@@ -14,7 +14,7 @@ def load(collection):
     return collection
 
 
-def slow_one(collection):
+def slow_one(collection, seconds=SECONDS):
     """An expression for 1 that makes a statement last some seconds, in which a test can act. It
     is timed on the member, since a sanitizer can make it a hundred times slower."""
 
@@ -28,7 +28,7 @@ def slow_one(collection):
         return time.monotonic() - began
 
     whole = min(trial() for _ in range(3)) * ROWS / SAMPLE
-    return one(math.ceil(MOST_STEPS * min(1, SECONDS / whole)))
+    return one(math.ceil(MOST_STEPS * min(1, seconds / whole)))
 
 
 def slow_increment(collection, **options):

@@ -2,6 +2,7 @@
 tests/faults/test_statements.py strikes it."""
 
 import datetime
+import time
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
@@ -147,6 +148,46 @@ def test_its_count_is_added_to_those_of_its_batch(shared_set, db, ordered):
     assert [error["index"] for error in reply["writeErrors"]] == ([1] if ordered else [1, 2])
     assert reply["nModified"] == 1 + db.c.count_documents({"n": 1})
     assert reply["writeConcernError"]["code"] == 11601
+
+
+@pytest.mark.parametrize(
+    ("statements", "changed"),
+    [
+        ([UpdateMany({}, {"$inc": {"n": 1}})], [80]),
+        ([UpdateMany({}, {"$set": {"in_pieces": "x" * 10_000}})], [80]),
+        ([UpdateMany({"_id": 1}, {"$set": {"in_pieces": "x" * 800_000}})], [1]),
+        ([UpdateMany({"_id": i}, {"$inc": {"n": 1}}) for i in (1, 1, -1, 2)], [1, 1, 1]),
+        ([UpdateMany({"n": 7}, {"$inc": {"n": 1}}, upsert=True)], [1]),
+        ([DeleteMany({"_id": {"$lt": 5}})], [5]),
+        ([UpdateMany({}, {"$set": {"n": 0}})], []),
+    ],
+)
+def test_one_that_needs_no_job_is_listed_if_it_changes_anything(
+    shared_set, db, statements, changed
+):
+    db.c.insert_many({"_id": i, "n": 0} for i in range(80))
+    db.c.bulk_write(statements, **AS_JOB)
+
+    def listed(member):
+        jobs = [job for job in member.jobs(all=True) if job["ns"] == db.c.full_name]
+        return [(job["phase"], job["atomic"], job["docsChanged"]) for job in jobs]
+
+    expected = [("done", True, count) for count in changed]
+    assert listed(shared_set.leader()) == expected
+    wait_until(lambda: all(listed(m) == expected for m in shared_set.members), "the followers")
+
+
+def test_a_repeat_does_not_overtake_the_first_attempt(shared_set, db):
+    """As when a client has lost its connection, and the leader has not noticed."""
+    update = [{"$set": {"n": {"$add": ["$n", slow_one(load(db.c), seconds=1)]}}}]
+    leader = shared_set.leader()
+    with ThreadPoolExecutor(2) as pool:
+        attempts = [pool.submit(db.c.update_many, {}, update, **AS_JOB) for _ in range(2)]
+        while not all(attempt.done() for attempt in attempts):
+            assert sum(job["ns"] == db.c.full_name for job in leader.jobs()) <= 1
+            time.sleep(0.01)
+    assert [attempt.result().modified_count for attempt in attempts] == [ROWS, ROWS]
+    assert counts(db.c) == {2: ROWS}
 
 
 def test_a_successor_finishes_the_same_statement(make_set):

@@ -93,6 +93,22 @@ TEST_F(StatementJobTest, AnEndedOneOutlivesSessionsAndIsNeverForgottenInSilence)
   EXPECT_FALSE(DescribeStatement(Stored())["earlierJobsForgotten"].missing());
 }
 
+TEST_F(StatementJobTest, AtomicOnesDisplaceOnlyEachOther) {
+  InsertRange(0, kAtomicDocuments + 1);
+  Change("{}", "{'$inc': {'n': 1}}", /*may_run_as_job=*/true);
+  for (int i = 1; i <= 4; ++i) {
+    Draft draft(services_.sequencer, term(), kNs);
+    StageAtomic(draft, {.ns = kNs, .modified = i}, /*kept=*/1);
+    const Position position = draft.Submit().position;
+    Await([&] { return member_.replica().applied() >= position; });
+  }
+  const std::vector<StatementProgress> kept = ListStatements(*member_.store().Current());
+  ASSERT_EQ(kept.size(), 3);
+  EXPECT_FALSE(kept[0].atomic || kept[0].follows_forgotten);
+  EXPECT_EQ(kept[1].modified, 3);
+  EXPECT_TRUE(kept[1].follows_forgotten);
+}
+
 class OldSetTest : public LoneWriterTest {
  protected:
   OldSetTest() : LoneWriterTest(effect::kPiecesVersion) {}

@@ -1,0 +1,17 @@
+# KB441: a repeated statement overtook its first attempt
+
+**Found by** an independent, model-run check of clients and drivers.
+
+**How it showed.** A connection broke during a `deleteMany` that ran as a job. The client's repeat was acknowledged, and it loaded new documents. The first attempt was still
+walking its `_id`s, and deleted them.
+
+**Cause.** A repeat waited only for a job from an earlier leader.
+
+**Fix.** A request that may run a job takes a turn when it reaches the writer, and keeps it until it ends. The same statement on the same collection waits for
+earlier turns. Waiting only for listed jobs would miss a first attempt that is still looking for its matches.
+
+**Test.** `test_a_repeat_does_not_overtake_the_first_attempt`.
+
+**Cost.** Identical `runAsJob` statements run one at a time, even from different clients, with up to 10 ms between them. Every `updateMany` and `deleteMany` takes one more short lock.
+
+**Left as it was.** As on MongoDB, a write whose connection broke may still take effect after other statements of its client.
