@@ -119,15 +119,18 @@ LocalTime Zone::ToLocal(int64_t date) const {
 }
 
 std::optional<int64_t> Zone::ToDate(absl::CivilSecond civil, int64_t millisecond,
-                                    std::optional<int> preferred) const {
+                                    int64_t like) const {
+  const auto carry = static_cast<int64_t>(FloorDivide(millisecond, 1000));
+  civil += carry;
   const absl::TimeZone::TimeInfo time = zone_.At(civil - offset_seconds_);
   bool later = false;
   if (time.kind == absl::TimeZone::TimeInfo::REPEATED) {
     later = absl::FromCivil(civil, absl::UTCTimeZone()) >= time.trans;
-    if (preferred == zone_.At(later ? time.pre : time.post).offset) later = !later;
+    const bool summer = zone_.At(absl::FromUnixMillis(like)).is_dst;
+    if (summer != zone_.At(later ? time.post : time.pre).is_dst) later = !summer;
   }
   const int64_t seconds = absl::ToUnixSeconds(later ? time.post : time.pre);
-  return Narrow(static_cast<__int128>(seconds) * 1000 + millisecond);
+  return Narrow((static_cast<__int128>(seconds) - carry) * 1000 + millisecond);
 }
 
 std::optional<int64_t> Zone::Add(int64_t date, TimeUnit unit, int64_t amount) const {
@@ -142,18 +145,21 @@ std::optional<int64_t> Zone::Add(int64_t date, TimeUnit unit, int64_t amount) co
     day = std::min(absl::CivilDay(month) + (from.day() - 1), absl::CivilDay(month + 1) - 1);
   }
   return ToDate(absl::CivilSecond(day) + (from - absl::CivilSecond(absl::CivilDay(from))),
-                local.millisecond, local.offset_seconds);
+                local.millisecond, date);
 }
 
 std::optional<int64_t> Zone::Difference(int64_t start, int64_t end, TimeUnit unit,
                                         absl::Weekday week_start) const {
   const LocalTime from = ToLocal(start);
+  const LocalTime to = ToLocal(end);
   if (unit >= TimeUnit::kDay) {
-    return CalendarIndex(ToLocal(end).civil, unit, week_start) -
-           CalendarIndex(from.civil, unit, week_start);
+    return CalendarIndex(to.civil, unit, week_start) - CalendarIndex(from.civil, unit, week_start);
   }
-  const __int128 shift = from.offset_seconds * int64_t{1000};
-  return Narrow(FloorDivide(end + shift, Length(unit)) - FloorDivide(start + shift, Length(unit)));
+  // The boundaries of the local clock, less the whole units by which it was set forward.
+  const __int128 before = from.offset_seconds * int64_t{1000};
+  const __int128 after = to.offset_seconds * int64_t{1000};
+  return Narrow(FloorDivide(end + after, Length(unit)) - FloorDivide(start + before, Length(unit)) -
+                (after - before) / Length(unit));
 }
 
 std::optional<int64_t> Zone::Truncate(int64_t date, TimeUnit unit, int64_t size,
@@ -170,7 +176,8 @@ std::optional<int64_t> Zone::Truncate(int64_t date, TimeUnit unit, int64_t size,
                                       ? absl::CivilSecond(DayOrigin(unit, week_start) + steps)
                                       : absl::CivilSecond(absl::CivilMonth(kBinOrigin) + steps);
   // Where midnight occurs twice, the day begins at the first.
-  return ToDate(start, 0, zone_.At(zone_.At(start).pre).offset);
+  const absl::Time first = zone_.At(start - offset_seconds_).pre;
+  return Narrow(static_cast<__int128>(absl::ToUnixSeconds(first)) * 1000);
 }
 
 }  // namespace underway::expr

@@ -46,10 +46,10 @@ class Zone {
   bool IsUtc() const { return zone_ == absl::UTCTimeZone() && offset_seconds_ == 0; }
 
   LocalTime ToLocal(int64_t date) const;
-  // A time that occurs twice is the one with the `preferred` offset. Else, as on MongoDB, it is the
-  // later one east of UTC and the earlier one west of it.
+  // As on MongoDB, a time that occurs twice is summer time if the date `like` is. Where no summer
+  // time ends, it is the later one east of UTC and the earlier one west of it.
   std::optional<int64_t> ToDate(absl::CivilSecond civil, int64_t millisecond = 0,
-                                std::optional<int> preferred = std::nullopt) const;
+                                int64_t like = 0) const;
 
   // Days and longer units keep the time of day. A month's missing days become its last.
   std::optional<int64_t> Add(int64_t date, TimeUnit unit, int64_t amount) const;

@@ -93,6 +93,12 @@ class DateReader {
     Skip(' ');
   }
 
+  // One of kDayFormats. The two that a wrong date also begins with must not take it for another.
+  bool ReadDay(std::string_view format) {
+    if ((format == "%Y%m%d" && !HasDigits(8)) || !Read(format)) return false;
+    return format != "%Y-%m" || !(rest_.starts_with('-') || HasDigits(1));
+  }
+
   // What may follow a day: "T10", "T103015Z", " 10:30:15.250 +01:00", " 9:30 pm", " UTC".
   bool ReadTimeOfDay() {
     Skip(' ');
@@ -115,6 +121,12 @@ class DateReader {
 
  private:
   static bool IsDigit(char c) { return c >= '0' && c <= '9'; }
+
+  bool HasDigits(size_t count) const {
+    return rest_.size() >= count && std::ranges::all_of(rest_.substr(0, count), IsDigit);
+  }
+
+  bool HasRead(std::string_view any) const { return parts_.find_first_of(any) != parts_.npos; }
 
   bool Skip(char c) {
     if (!rest_.starts_with(c)) return false;
@@ -140,7 +152,7 @@ class DateReader {
 
   // An hour alone needs a "T" before it or an "am" or "pm" after it.
   bool ReadClock(bool marked) {
-    if (marked && rest_.size() >= 6 && std::ranges::all_of(rest_.substr(0, 6), IsDigit)) {
+    if (marked && HasDigits(6)) {
       return Read("%H%M%S") && ReadAnyFraction();
     }
     if (!Read("%H")) return false;
@@ -174,6 +186,7 @@ class DateReader {
   }
 
   bool ReadPart(char specifier) {
+    if (parts_.find(specifier) == parts_.npos) parts_ += specifier;
     // clang-format off
     switch (specifier) {
       case 'Y': return ReadNumber(year_, 4, 4, 9999);
@@ -185,7 +198,7 @@ class DateReader {
       case 'S': return ReadNumber(second_, 2, 2, 59);
       case 'V': return ReadNumber(iso_week_, 1, 2, 53) && iso_week_ > 0;
       case 'u': return ReadNumber(iso_day_, 1, 1, 7) && iso_day_ > 0;
-      case 'j': return ReadNumber(day_of_year_, 1, 3, 365);
+      case 'j': month_ = day_ = -1; return ReadNumber(day_of_year_, 1, 3, 365);
       case 'L': return ReadFraction();
       case 'b': case 'B': return ReadMonthName();
       case 'z': return ReadZone();
@@ -217,7 +230,14 @@ class DateReader {
     }
     const bool one_digit = name.size() == 2 && IsDigit(name[1]);
     zone_ = Zone::Find(one_digit ? std::string{name[0], '0', name[1]} : std::string(name));
-    return zone_.has_value();
+    offset_minutes_ = 0;
+    return zone_ && (one_digit || !IsImpossibleOffset(name));
+  }
+
+  // Of a name that Zone::Find knows.
+  static bool IsImpossibleOffset(std::string_view name) {
+    if (name[0] != '+' && name[0] != '-') return false;
+    return name.substr(1, 2) > "24" || (name.size() > 3 && name[name.size() - 2] > '5');
   }
 
   bool ReadOffsetMinutes() {
@@ -230,19 +250,22 @@ class DateReader {
 
   std::optional<absl::CivilDay> Day() const {
     if (iso_year_ >= 0) {
-      if (year_ >= 0) return std::nullopt;
+      if (HasRead("YmbBdj")) return std::nullopt;
       return IsoYearStart(iso_year_) + ((iso_week_ - 1) * 7 + iso_day_ - 1);
     }
-    if (year_ < 0) return std::nullopt;
-    const absl::CivilDay day(year_, month_, day_);
-    if (day.month() != month_ || day.day() != day_) return std::nullopt;
-    return day + day_of_year_;
+    // Smaller parts need a month, which "%Y-%M-%d" lacks.
+    if (year_ < 0 || HasRead("Vu") || (HasRead("dHMSL") && !HasRead("mbBj"))) return std::nullopt;
+    const absl::CivilDay counted = absl::CivilDay(year_) + day_of_year_;
+    const int month = month_ < 0 ? counted.month() : month_;
+    const absl::CivilDay day(counted.year(), month, day_ < 0 ? counted.day() : day_);
+    return day.month() == month ? std::optional(day) : std::nullopt;
   }
 
   std::string_view rest_;
+  std::string parts_;  // The specifiers that it has read.
   int year_ = -1;
-  int month_ = 1;
-  int day_ = 1;
+  int month_ = -1;
+  int day_ = -1;
   int day_of_year_ = 0;  // from 0, as MongoDB reads it
   int iso_year_ = -1;
   int iso_week_ = 1;
@@ -310,7 +333,7 @@ std::optional<int64_t> ParseDate(std::string_view text, std::optional<std::strin
   for (const std::string_view day_format : kDayFormats) {
     DateReader reader(spaced);
     reader.ReadWeekday();
-    if (reader.Read(day_format) && reader.ReadTimeOfDay()) return reader.Finish(zone);
+    if (reader.ReadDay(day_format) && reader.ReadTimeOfDay()) return reader.Finish(zone);
   }
   return std::nullopt;
 }
