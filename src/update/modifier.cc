@@ -40,7 +40,9 @@ Modifier ParseArithmetic(const Element& field, const Variables&) {
     if (old.IsInteger() && operand.IsInteger() && !result.IsInteger()) {
       Fail(Code::kBadValue, "{} of '{}' overflows a 64-bit integer", kName, site.path);
     }
-    return site.arena.Make(result);
+    // An equal result keeps a decimal's scale and a zero's sign, as on MongoDB.
+    const Value made = site.arena.Make(result);
+    return made.type() == site.old.type() && bson::Compare(made, site.old) == 0 ? site.old : made;
   }};
 }
 

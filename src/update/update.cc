@@ -1,12 +1,14 @@
 #include "update/update.h"
 
 #include <algorithm>
+#include <map>
 #include <variant>
 #include <vector>
 
 #include "base/error.h"
 #include "base/memory_account.h"
 #include "base/types.h"
+#include "bson/compare.h"
 #include "filter/filter.h"
 #include "project/projection.h"
 #include "update/edit_tree.h"
@@ -129,17 +131,42 @@ Document Run(const Program& program, View old, std::optional<size_t> position, b
                                                         : ForReplacement(std::move(result), old);
 }
 
+// The equality that a $or amounts to if it lists one value of one path, or null.
+const filter::Node* SoleEquality(const filter::Node& node) {
+  if (node.op != filter::Op::kOr) return nullptr;
+  const filter::Node* sole = nullptr;
+  for (const filter::Node& each : node.children) {
+    if (each.op == filter::Op::kIn && each.compiled->values.empty() &&
+        each.compiled->patterns.empty()) {
+      continue;
+    }
+    if (each.op != filter::Op::kEq) return nullptr;
+    if (sole == nullptr) sole = &each;
+    if (each.path != sole->path || bson::Compare(each.operand, sole->operand) != 0) return nullptr;
+  }
+  return sole;
+}
+
 // The fields that `filter` fixes by equality, or of those only `_id`.
 Document Seed(const filter::Filter& filter, bool only_id) {
   EditTree tree;
-  for (const filter::Node& node : filter.root().conjuncts()) {
-    if (node.op != filter::Op::kEq) continue;
+  const auto copy = [&](const filter::Node& node) {
     if (only_id && node.path.starts_with("_id.")) {
       Fail(Code{111}, "an upserted replacement needs the whole _id, not '{}'", node.path);
     }
-    if (only_id && node.path != "_id") continue;
+    if (only_id && node.path != "_id") return;
     tree.Insert(node.path, SetTo(node.operand), {}, Code::kNotSingleValueField);
+  };
+  std::map<std::string_view, const filter::Node*> listed;
+  for (const filter::Node& node : filter.root().conjuncts()) {
+    if (const filter::Node* sole = SoleEquality(node)) listed.emplace(sole->path, sole);
   }
+  for (const filter::Node& node : filter.root().conjuncts()) {
+    if (node.op != filter::Op::kEq) continue;
+    copy(node);
+    listed.erase(node.path);
+  }
+  for (const auto& [path, node] : listed) copy(*node);
   return tree.Apply({}, std::nullopt, true);
 }
 

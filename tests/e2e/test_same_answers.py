@@ -30,7 +30,11 @@ def test_the_plan_does_not_choose_among_equal_numbers(db, nest):
     ("zone", "local", "utc"),
     [
         ("Europe/Berlin", "2021-10-31T02:30", "2021-10-31T01:30"),
-        ("America/New_York", "2017-11-05T01:00", "2017-11-05T05:00"),
+        ("America/New_York", "2017-11-05T01:00", "2017-11-05T06:00"),
+        ("America/Santiago", "2021-04-03T23:30", "2021-04-04T02:30"),
+        ("Australia/Hobart", "2021-04-04T02:30", "2021-04-03T15:30"),
+        ("Australia/Sydney", "2021-04-04T02:30", "2021-04-03T16:30"),
+        ("America/Caracas", "2007-12-09T02:45", "2007-12-09T06:45"),
     ],
 )
 def test_a_time_that_occurs_twice_is_read_as_on_mongodb(db, zone, local, utc):
@@ -52,6 +56,73 @@ def test_adding_days_into_a_repeated_hour_keeps_the_offset(db, zone, start, days
     db.c.insert_one({"at": datetime.fromisoformat(start)})
     date = {"$dateAdd": {"startDate": "$at", "unit": "day", "amount": days, "timezone": zone}}
     assert db.c.find_one({}, {"date": date})["date"] == datetime.fromisoformat(end)
+
+
+def evaluate(db, expression):
+    db.c.insert_one({})
+    return db.c.find_one({}, {"value": expression})["value"]
+
+
+@pytest.mark.parametrize(
+    "text",
+    ["2026-01-32", "2026-03-2026", "2026045", "2026-03-05T10:30+25:00", "2026-03-05T10:30+01:75"],
+)
+def test_text_that_is_no_date_is_not_read_as_another(db, text):
+    assert evaluate(db, {"$convert": {"input": text, "to": "date", "onError": None}}) is None
+
+
+@pytest.mark.parametrize(
+    ("text", "form", "date"),
+    [
+        ("2026-W10", "%Y-W%V", None),
+        ("2026-03-05 4", "%Y-%m-%d %u", None),
+        ("2026-03-05", "%G-%m-%d", None),
+        ("2026-03-05", "%Y-%M-%d", None),
+        ("2026-W10-4", "%G-W%V-%u", datetime(2026, 3, 5)),
+        ("2026-03-05 063", "%Y-%m-%d %j", datetime(2026, 3, 5)),
+        ("2026 063 03-05", "%Y %j %m-%d", datetime(2026, 3, 5)),
+        ("2026-03-05 -60 -0100", "%Y-%m-%d %Z %z", datetime(2026, 3, 5, 1)),
+    ],
+)
+def test_a_format_drops_and_guesses_no_part(db, text, form, date):
+    read = {"$dateFromString": {"dateString": text, "format": form, "onError": None}}
+    assert evaluate(db, read) == date
+
+
+@pytest.mark.parametrize(("day", "hours", "utc"), [(29, 12, (29, 10)), (30, -35, (28, 12))])
+def test_milliseconds_carry_into_the_local_time(db, day, hours, utc):
+    parts = {"year": 2026, "month": 3, "day": day, "timezone": "Europe/Berlin"}
+    date = evaluate(db, {"$dateFromParts": parts | {"millisecond": hours * 3_600_000 + 1}})
+    assert date == datetime(2026, 3, *utc, microsecond=1000)
+
+
+def test_hours_are_counted_on_the_local_clock(db):
+    ends = {"startDate": datetime(2016, 5, 1, 5, 45), "endDate": datetime(2016, 5, 1, 10, 26)}
+    assert evaluate(db, {"$dateDiff": ends | {"unit": "hour", "timezone": "America/Caracas"}}) == 5
+
+
+@pytest.mark.parametrize(
+    ("old", "update", "new"),
+    [
+        (Decimal128("5"), {"$inc": {"a": Decimal128("0.00")}}, Decimal128("5")),
+        (Decimal128("5.0"), {"$mul": {"a": 1.0}}, Decimal128("5.0")),
+        (0.0, {"$mul": {"a": -1}}, 0.0),
+        (5, {"$mul": {"a": 1.0}}, 5.0),
+    ],
+)
+def test_arithmetic_that_keeps_a_value_keeps_its_digits(db, old, update, new):
+    db.c.insert_one({"a": old})
+    db.c.update_one({}, update)
+    assert encode(db.c.find_one({}, {"_id": 0})) == encode({"a": new})
+
+
+@pytest.mark.parametrize(
+    ("other", "inserted"),
+    [({"a": 1}, {"a": 1}), ({"a": {"$in": []}}, {"a": 1}), ({"a": 2}, {}), ({"b": 1}, {})],
+)
+def test_an_upsert_copies_the_one_value_that_an_or_lists(db, other, inserted):
+    db.c.update_one({"$or": [{"a": 1}, other]}, {"$set": {"n": 1}}, upsert=True)
+    assert db.c.find_one({}, {"_id": 0, "n": 0}) == inserted
 
 
 def test_the_collection_of_users_is_refused_and_not_empty(shared_set):
