@@ -25,8 +25,9 @@ four times as fast, and a follower has a majority without the slow ones. Three t
 With syncs of 0.08 to 1.5 s, sets of three and five were back at full speed 2 to 5 s after the cut. Sets that were slow everywhere kept their leader.
 
 **Tests.** `Replica.ALeaderWhoseOnlyMajorityLagsYieldsToOneThatReachesMore`, `tests/e2e/test_slow_majority.py`, `SlowMajority.*`,
-`Health.ALeaderWhoseCommitsAreSlowYieldsWithoutThemAndLosesNone`, and `tests/sim/slow_majority.cc`. That trial failed once in 1,283 runs: the
-simulator paused the successor's apply for a whole election timeout, so it handed over again. The trial now leaves that second fault out.
+`Health.ALeaderWhoseCommitsAreSlowYieldsWithoutThemAndLosesNone`, and `tests/sim/slow_majority.cc`. That trial first ran under
+the simulator's shortened timeouts too, and failed about once in 1,000 runs. By those timeouts its slow disks were stuck, and a pause of apply lasted
+an election, so other rules changed the leader. It now runs as often, but only under the server's own timeouts.
 
 **Cost.** One change of leader, after which drivers retry the writes that had not committed. Gossip has one more number, which 0.5.0 ignores; the
 second fix acts only if every voter in the leader's reach sends it. Each sync of the log reads the clock once more.

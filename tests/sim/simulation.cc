@@ -14,7 +14,7 @@ namespace {
 constexpr std::array<size_t, 4> kSetSizes{3, 5, 6, 7};
 constexpr Micros kConvergeWithin = 90 * kSecond;
 constexpr uint64_t kLivenessPercent = 40;
-constexpr uint64_t kSlowMajorityPercent = 10;  // Of the rest.
+constexpr uint64_t kSlowMajorityPercent = 30;  // Of the rest.
 constexpr Micros kLookEvery = 200 * kMilli;
 
 // Says what keeps the set from being settled, or nothing.

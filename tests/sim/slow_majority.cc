@@ -21,6 +21,8 @@ class Trial {
   Trial(World& world, Clients& clients) : world_(world), clients_(clients) {}
 
   void Run() {
+    // Under shortened timeouts these disks would be stuck, not slow, and other rules would decide.
+    if (world_.settings.limits.stall_ticks < raft::Limits().stall_ticks) return;
     world_.scheduler.RunFor(kCalm);
     if (voters_.size() < 3) return;
     Term term = Leader().node().term();
@@ -46,8 +48,6 @@ class Trial {
     std::vector<Member*> kept{&Leader().member()};
     for (const MemberId& voter : voters_) {
       Member& member = world_.Named(voter);
-      // One can outlast a simulated election timeout, and then the successor rightly yields too.
-      member.apply_hiccups = false;
       if (everywhere) member.sync_delay = delay;
       if (&member == kept[0]) continue;
       if (kept.size() < raft::MajorityOf(voters_.size())) {
