@@ -44,10 +44,11 @@ class Member {
   // What its address left on the machine where it ran before it last moved.
   Disk disk_elsewhere;
   std::optional<Mark> mark_elsewhere;
-  size_t named;              // Its `--members` is this many members, from the first.
-  std::optional<Mark> mark;  // In shared memory.
-  bool stale = false;        // It has lost synced data and has not been verified since.
-  Micros sync_delay = 0;     // Added to each sync.
+  size_t named;               // Its `--members` is this many members, from the first.
+  std::optional<Mark> mark;   // In shared memory.
+  bool stale = false;         // It has lost synced data and has not been verified since.
+  bool apply_hiccups = true;  // Now and then, its apply pauses for up to 0.4 s.
+  Micros sync_delay = 0;      // Added to each sync.
   Micros disk_stalled_until = 0;
   Micros apply_stalled_until = 0;
   Micros reads_hung_from = 0;

@@ -153,9 +153,10 @@ void Process::Perform(raft::Effects& effects) {
   }
   if (!effects.apply.empty()) {
     if (unapplied_.empty()) {
-      member_.After(TimeUntil(member_.apply_stalled_until) +
-                        random.Below(random.Percent(3) ? 400 * kMilli : 2 * kMilli),
-                    [this] { Apply(); });
+      const bool hiccup = random.Percent(3) && member_.apply_hiccups;
+      member_.After(
+          TimeUntil(member_.apply_stalled_until) + random.Below(hiccup ? 400 * kMilli : 2 * kMilli),
+          [this] { Apply(); });
     }
     std::ranges::move(effects.apply, std::back_inserter(unapplied_));
   }

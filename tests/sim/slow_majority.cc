@@ -48,6 +48,8 @@ class Trial {
     std::vector<Member*> kept{&Leader().member()};
     for (const MemberId& voter : voters_) {
       Member& member = world_.Named(voter);
+      // Several in a row can outlast an election timeout, and a successor then rightly yields.
+      member.apply_hiccups = false;
       if (everywhere) member.sync_delay = delay;
       if (&member == kept[0]) continue;
       if (kept.size() < raft::MajorityOf(voters_.size())) {
