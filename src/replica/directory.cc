@@ -5,6 +5,7 @@
 #include <sys/stat.h>
 
 #include <algorithm>
+#include <set>
 #include <tuple>
 
 #include "log/disk.h"
@@ -16,6 +17,7 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr const char* kLostAndFound = "lost+found";
+constexpr const char* kKeptName = "kept";
 
 // Two mounts of one device cannot share files either.
 auto MountOf(const fs::path& path) {
@@ -32,7 +34,7 @@ bool IsApart(const fs::path& path) {
 void CopyFiles(const fs::path& from, const fs::path& to) {
   for (const fs::directory_entry& entry : fs::directory_iterator(from)) {
     const fs::path copy = to / entry.path().filename();
-    if (copy.filename() == kLostAndFound) continue;
+    if (copy.filename() == kLostAndFound || copy.stem() == kKeptName) continue;
     if (entry.is_directory()) {
       MakeDirectory(copy);
       CopyFiles(entry.path(), copy);
@@ -80,6 +82,8 @@ Directory::Directory(const fs::path& directory)
       outgoing(shelf / "outgoing"),
       damaged(shelf / "damaged"),
       behind(log / "BEHIND"),
+      kept(log / kKeptName),
+      kept_draft(fs::path(kept) += ".new"),
       logged(root / kLoggedName) {}
 
 bool Directory::HasLog() const { return fs::exists(log) && !IsBlank(log); }
@@ -97,6 +101,7 @@ void Directory::PutLog(const fs::path& from) const {
     return MoveDurably(from, log);
   }
   MakeDirectory(log);
+  RemoveKeptLog();
   for (const std::string& name : log::Disk::Real().List(log)) {
     if (name != kLostAndFound) log::Disk::Real().Remove(log / name);
   }
@@ -134,7 +139,10 @@ void Directory::SetAside(const fs::path& path, Term term) const {
 void Directory::KeepLogAside(Term term) const {
   const fs::path place = FreePlace(damaged, log, term);
   if (LogIsApart()) return CopyDurably(log, place);
-  fs::copy(log, place, fs::copy_options::recursive | fs::copy_options::create_hard_links);
+  fs::create_directory(place);
+  for (const fs::directory_entry& entry : fs::directory_iterator(log)) {
+    if (entry.is_regular_file()) fs::create_hard_link(entry, place / entry.path().filename());
+  }
   log::Disk::Real().SyncDirectory(place);
   log::Disk::Real().SyncDirectory(damaged);
 }
@@ -142,12 +150,24 @@ void Directory::KeepLogAside(Term term) const {
 bool Directory::RemoveSetAside(Term term) const {
   std::error_code ignored;
   std::vector<fs::path> replaced;
-  for (const fs::directory_entry& entry : fs::directory_iterator(damaged, ignored)) {
-    if (entry.path().extension() == EpochSuffix(term)) replaced.push_back(entry.path());
+  // The second is of a start without the store's mount.
+  const std::set<fs::path> folders = {damaged, root / damaged.filename()};
+  for (const fs::path& folder : folders) {
+    for (const fs::directory_entry& entry : fs::directory_iterator(folder, ignored)) {
+      if (entry.path().extension() == EpochSuffix(term)) replaced.push_back(entry.path());
+    }
   }
+  RemoveKeptLog();
   for (const fs::path& path : replaced) fs::remove_all(path, ignored);
-  fs::remove(damaged, ignored);  // If it is empty.
+  for (const fs::path& folder : folders) fs::remove(folder, ignored);  // If it is empty.
   return !replaced.empty();
+}
+
+void Directory::RemoveKeptLog() const {
+  fs::remove_all(kept_draft);
+  if (!fs::exists(kept)) return;
+  MoveDurably(kept, kept_draft);
+  fs::remove_all(kept_draft);
 }
 
 bool IsBlank(const fs::path& path) {

@@ -38,6 +38,7 @@ struct Directory {
   // For a member that has caught up in `term`. What predates a force stays, since it may be the
   // only copy of some writes. Returns whether it removed anything.
   bool RemoveSetAside(Term term) const;
+  void RemoveKeptLog() const;
 
   std::filesystem::path root;
   std::filesystem::path log;
@@ -53,6 +54,9 @@ struct Directory {
   std::filesystem::path damaged;   // Kept until this member has caught up again.
   // A note that the log fell short of the crash mark. Kept until this member has caught up.
   std::filesystem::path behind;
+  // A log that waits for its store, and its name while it is not whole. See kept_log.h.
+  std::filesystem::path kept;
+  std::filesystem::path kept_draft;
   // A note that there has been a log. It lies outside `log`, so it stays if that is not mounted.
   // It holds the Lineage.
   std::filesystem::path logged;

@@ -7,6 +7,7 @@
 #include "base/logging.h"
 #include "replica/apply_thread.h"
 #include "replica/base_id.h"
+#include "replica/kept_log.h"
 
 namespace underway::replica {
 namespace {
@@ -57,6 +58,31 @@ log::Scanned ScanOrUnmark(const fs::path& path, Position applied, log::Mark& mar
     mark.Remove();
     throw;
   }
+}
+
+// Whether the store, which is at `applied`, can go on with this log.
+bool InStep(const raft::LogIndex& index, Position applied) {
+  return index.TermAt(applied).has_value();
+}
+
+// Of the log to go on with: the kept one, if its store is back and the log has taken no entry
+// since.
+log::Scanned ChooseLog(const Directory& directory, Position applied, log::Mark& mark) {
+  log::Scanned scanned = ScanOrUnmark(directory.log, applied, mark);
+  if (!fs::exists(directory.kept)) return scanned;
+  if (scanned.lost_tail || scanned.contents.index.last().term != 0) {
+    directory.RemoveKeptLog();
+    return scanned;
+  }
+  if (!InStep(ScanOrUnmark(directory.kept, applied, mark).contents.index, applied)) return scanned;
+  LogWarning("the store that the log in {} belongs to is back, so that is the log again",
+             directory.kept.string());
+  const raft::HardState later = scanned.contents.state;
+  PutKeptLogBack(directory);
+  directory.RemoveKeptLog();
+  scanned = ScanOrUnmark(directory.log, applied, mark);
+  if (later.term >= scanned.contents.state.term) scanned.contents.state = later;
+  return scanned;
 }
 
 void SwitchLogFiles(const Directory& directory) {
@@ -186,9 +212,9 @@ Recovery Recover(const Options& options, log::Mark& mark, StateMachine& machine)
   const bool crashed_here = marked && ran && ran->nonce == marked->nonce;
   running.Remove();
   Position applied = machine.AppliedPosition();
-  log::Scanned scanned = ScanOrUnmark(directory.log, applied, mark);
+  log::Scanned scanned = ChooseLog(directory, applied, mark);
   const raft::LogIndex index = scanned.contents.index;
-  const bool in_step = index.TermAt(applied).has_value();
+  const bool in_step = InStep(index, applied);
   const bool verified = marked && Vouches(*marked, scanned) && in_step;
   const bool behind_mark = marked && !Vouches(*marked, scanned);
   const bool only_voter =
@@ -216,8 +242,12 @@ Recovery Recover(const Options& options, log::Mark& mark, StateMachine& machine)
   // Such a disk must not help to found a new set.
   scanned.contents.state.knows_commit |= lost_only_copy || lost_log;
   if (had_log && !in_step) {
-    LogWarning("the store is at {} and the log holds {} to {}, so the log starts afresh", applied,
-               index.base().position, index.last().position);
+    LogWarning(
+        "the store, at {}, does not fit the log, which holds {} to {}, so the log starts afresh. "
+        "If "
+        "{} is not mounted, or is the wrong disk, stop the member and mount the right one",
+        applied, index.base().position, index.last().position, directory.store.string());
+    if (index.last().term != 0) KeepLogForItsStore(directory);
     scanned.contents.state.knows_commit = true;
   }
   if (had_log && (scanned.lost_tail || !in_step)) {
