@@ -8,6 +8,7 @@
 #include "replica/apply_thread.h"
 #include "replica/base_id.h"
 #include "replica/kept_log.h"
+#include "replica/pairing.h"
 
 namespace underway::replica {
 namespace {
@@ -60,9 +61,10 @@ log::Scanned ScanOrUnmark(const fs::path& path, Position applied, log::Mark& mar
   }
 }
 
-// Whether the store, which is at `applied`, can go on with this log.
-bool InStep(const raft::LogIndex& index, Position applied) {
-  return index.TermAt(applied).has_value();
+// Whether the store, which is at `applied`, can go on with the log in `path`.
+bool InStep(const Directory& directory, const fs::path& path, const raft::LogIndex& index,
+            Position applied) {
+  return index.TermAt(applied).has_value() && !IsOfOtherLog(directory, path, applied);
 }
 
 // Of the log to go on with: the kept one, if its store is back and the log has taken no entry
@@ -74,7 +76,8 @@ log::Scanned ChooseLog(const Directory& directory, Position applied, log::Mark& 
     directory.RemoveKeptLog();
     return scanned;
   }
-  if (!InStep(ScanOrUnmark(directory.kept, applied, mark).contents.index, applied)) return scanned;
+  const raft::LogIndex kept = ScanOrUnmark(directory.kept, applied, mark).contents.index;
+  if (!InStep(directory, directory.kept, kept, applied)) return scanned;
   LogWarning("the store that the log in {} belongs to is back, so that is the log again",
              directory.kept.string());
   const raft::HardState later = scanned.contents.state;
@@ -104,7 +107,9 @@ bool IsRestoring(const Directory& directory) {
 
 void InstallStore(const Directory& directory, StateMachine& machine) {
   const fs::path copy = directory.install / "store";
-  if (fs::exists(copy) && !fs::is_empty(copy)) machine.Install(copy);
+  if (!fs::exists(copy) || fs::is_empty(copy)) return;
+  machine.Install(copy);
+  PairInstalled(directory);
 }
 
 void RemoveInstall(const Directory& directory) {
@@ -211,10 +216,11 @@ Recovery Recover(const Options& options, log::Mark& mark, StateMachine& machine)
   const std::optional<log::Mark::Value> ran = running.Find();
   const bool crashed_here = marked && ran && ran->nonce == marked->nonce;
   running.Remove();
-  Position applied = machine.AppliedPosition();
+  const Position opened_at = machine.AppliedPosition();
+  Position applied = opened_at;
   log::Scanned scanned = ChooseLog(directory, applied, mark);
   const raft::LogIndex index = scanned.contents.index;
-  const bool in_step = InStep(index, applied);
+  const bool in_step = InStep(directory, directory.log, index, applied);
   const bool verified = marked && Vouches(*marked, scanned) && in_step;
   const bool behind_mark = marked && !Vouches(*marked, scanned);
   const bool only_voter =
@@ -256,7 +262,7 @@ Recovery Recover(const Options& options, log::Mark& mark, StateMachine& machine)
 
   const uint64_t nonce = verified ? marked->nonce : RandomNonzero();
   std::shared_ptr<log::Log> log = OpenLog(options, directory.log, std::move(scanned));
-  if (lost_only_copy) {
+  if (lost_only_copy && in_step) {
     // An empty log that knows of a commit waits for an operator, who is told of the loss.
     ApplyRemains(*log, machine);
     applied = machine.AppliedPosition();
@@ -268,6 +274,7 @@ Recovery Recover(const Options& options, log::Mark& mark, StateMachine& machine)
     log->Reset(nonce, {.point = {.term = 0, .position = applied},
                        .config = {.base_id = applied > 0 ? base_id : 0}});
   }
+  Pair(directory, /*new_log=*/!had_log || !in_step || lost_only_copy, opened_at, applied);
   // Only now: without a log, nothing else tells a restored store from one that has lost its log.
   if (restoring) RemoveInstall(directory);
   NoteLogged(directory);

@@ -1,8 +1,10 @@
 """A member starts with a `store/` or a `log/` that is not the one that the other belongs to."""
 
+import shutil
+
 import pytest
-from harness import wait_until
-from replica_tools import SHORT_RETENTION, await_note, outrun_retention
+from harness import underway, wait_until
+from replica_tools import SHORT_RETENTION, await_note, outrun_retention, reconfigure, status
 
 
 def notes(members):
@@ -45,3 +47,100 @@ def test_members_that_start_without_their_stores_lose_nothing(make_set, size):
     for member in members.members:
         assert not (member.dir / "log" / "kept").exists()
         wait_until(lambda m=member: not (m.dir / "damaged").exists(), "what was set aside to go")
+
+
+def assert_waits_for_an_operator(member):
+    member.start()
+    wait_until(lambda: member.role() or "an operator" in status(member).get("note", ""))
+    assert member.role() is None
+
+
+def swap(one, other):
+    between = one.with_name("between")
+    one.rename(between)
+    other.rename(one)
+    between.rename(other)
+
+
+def test_a_store_from_before_a_restore_is_replaced_by_a_copy(make_set, tmp_path):
+    members = make_set(3)
+    member = members.members[2]
+    add_note(members.client, 0)
+    underway("backup", tmp_path / "saved", "--uri", members.uri)
+    add_note(members.client, "undone")
+    members.wait_until_caught_up()
+    member.stop()
+    snapshot = shutil.copytree(member.dir / "store", members.root / "snapshot")
+    members.kill_all()
+    for each in members.members:
+        each.wipe()
+    underway("restore", tmp_path / "saved", "--dir", members.members[0].dir)
+    client = members.start().new_client()
+    for number in range(1, 50):
+        add_note(client, number)
+    members.wait_until_caught_up()
+    member.stop()
+    swap(member.dir / "store", snapshot)
+    members.start().wait_until_caught_up()
+    assert wait_until(lambda: member.client.shop.notes.distinct("_id")) == list(range(50))
+
+
+def test_stores_that_are_attached_the_wrong_way_round_can_be_swapped_back(make_set):
+    sets = [make_set(1), make_set(1)]
+    members = [each.members[0] for each in sets]
+    names = [list(range(5)), list(range(10, 30))]
+    for each, its_names in zip(sets, names, strict=True):
+        for name in its_names[:-1]:
+            add_note(each.client, name)
+        each.members[0].stop()
+        add_note(each.start().client, its_names[-1])
+        each.kill_all()
+    stores = [member.dir / "store" for member in members]
+    swap(*stores)
+    for member in members:
+        assert_waits_for_an_operator(member)
+        member.stop()
+    swap(*stores)
+    assert [notes(each.start()) for each in sets] == names
+
+
+def test_a_log_from_before_a_force_is_not_replayed_onto_the_forced_store(make_set):
+    members = make_set(1)
+    (member,) = members.members
+    add_note(members.client, "early")
+    member.stop()
+    members.start()
+    for number in range(20):
+        add_note(members.client, number)
+    member.kill()
+    (member.dir / "log").rename(members.root / "unmounted")
+    assert_waits_for_an_operator(member)
+    wait_until(lambda: reconfigure(member, [member], force=True), "the force")
+    add_note(member.new_client(), "forced")
+    member.stop()
+    swap(member.dir / "log", members.root / "unmounted")
+    member.clear_mark()
+    assert_waits_for_an_operator(member)
+    member.stop()
+    swap(member.dir / "log", members.root / "unmounted")
+    assert notes(members.start()) == ["early", "forced"]
+
+
+def test_a_backup_whose_disk_comes_late_is_not_taken_for_another_sets_store(make_set, tmp_path):
+    old, new = make_set(1), make_set(1, start=False)
+    add_note(old.client, "saved")
+    underway("backup", tmp_path / "saved", "--uri", old.uri)
+    (member,) = new.members
+    store, volume = member.dir / "store", new.root / "volume"
+    volume.mkdir()
+    member.dir.mkdir(exist_ok=True)
+    store.symlink_to(volume)
+    underway("restore", tmp_path / "saved", "--dir", member.dir)
+    store.unlink()
+    new.start()
+    for number in range(20):
+        add_note(new.client, number)
+    member.stop()
+    shutil.rmtree(store)
+    store.symlink_to(volume)
+    assert_waits_for_an_operator(member)
