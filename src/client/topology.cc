@@ -161,6 +161,7 @@ void Topology::Learn(size_t index, bson::View hello) {
     Fail(Code::kInvalidOptions, "its set is \"{}\", not \"{}\"", server.set_name, set_name_);
   }
   server.set_hash = hello["setHash"].bytes();
+  server.former_set_hash = hello["formerSetHash"].bytes();
   server.role = RoleIn(hello);
   server.error.clear();
   server.election = hello["electionId"].bytes();
@@ -201,6 +202,18 @@ void Topology::RejectNamesakes() {
   }
   for (const auto& [hash, count] : votes) {
     if (!votes.contains(set_hash_) || count > votes.at(set_hash_)) set_hash_ = hash;
+  }
+  // Those that a force left out keep the old id. If they have a leader, they are still a set.
+  const auto is_led = [this](const Server& each) {
+    return each.set_hash == set_hash_ && each.knows_leader;
+  };
+  const auto successor = std::ranges::find_if(view_.servers, [this](const Server& each) {
+    return each.former_set_hash == set_hash_ && !each.set_hash.empty() &&
+           each.set_hash != set_hash_;
+  });
+  if (!set_hash_.empty() && successor != view_.servers.end() &&
+      std::ranges::none_of(view_.servers, is_led)) {
+    set_hash_ = successor->set_hash;
   }
   for (Server& server : view_.servers) {
     if (set_hash_.empty()) set_hash_ = server.set_hash;

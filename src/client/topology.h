@@ -36,7 +36,8 @@ struct Server {
   Role role = Role::kUnchecked;
   std::string error;  // Why it is unreachable.
   std::string set_name;
-  std::string set_hash;  // Tells apart sets of one name. Empty if the server does not say.
+  std::string set_hash;         // Tells apart sets of one name. Empty if the server does not say.
+  std::string former_set_hash;  // If its set was forced, without a log, out of another.
   std::string election;
   bool knows_leader = false;  // It leads or follows, though the leader may be out of this reach.
   uint64_t applied_time = 0;  // Its cluster time, no earlier than `asked`.
@@ -88,7 +89,7 @@ class Topology {
   std::set<std::string> named_;      // All that any member has listed.
   std::string set_name_ = uri().set_name;
   std::set<std::string> seeds_sets_;
-  std::string set_hash_;  // What most of the URI's hosts said last.
+  std::string set_hash_;  // What most of the URI's hosts said last, or that set's successor.
   bool stopping_ = false;
   std::vector<std::thread> monitors_;
 };

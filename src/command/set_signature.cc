@@ -18,8 +18,10 @@ int64_t HashOf(const std::string& set_id) {
 
 int64_t SetHash(const replica::Status& status) { return HashOf(status.set_id); }
 
+int64_t FormerSetHash(const replica::Status& status) { return HashOf(status.former_set_id); }
+
 SetSignature::SetSignature(const replica::Status& status)
-    : set_hash_(SetHash(status)), former_set_hash_(HashOf(status.former_set_id)) {
+    : set_hash_(SetHash(status)), former_set_hash_(FormerSetHash(status)) {
   std::string hash;
   for (const replica::MemberStatus& member : status.members) {
     if (!member.voter) continue;

@@ -16,6 +16,8 @@ namespace underway::command {
 // Zero until the set is founded. The id itself must stay unknown to strangers: it makes the decoys
 // of unknown users.
 int64_t SetHash(const replica::Status& status);
+// Likewise, of the set that this one was forced out of, if that had another id.
+int64_t FormerSetHash(const replica::Status& status);
 
 class SetSignature {
  public:

@@ -52,6 +52,7 @@ void Topology::View::AddRole(bson::Builder& reply, std::string_view primary_fiel
   }
   reply.Add("setName", status.set_name);
   if (!status.set_id.empty()) reply.Add("setHash", SetHash(status));
+  if (!status.former_set_id.empty()) reply.Add("formerSetHash", FormerSetHash(status));
   reply.Add("setVersion", static_cast<int32_t>(status.config_version)).OpenArray("hosts");
   for (const replica::MemberStatus& member : status.members) {
     // A joiner that has not answered as one of this set may lead another, and drivers would follow.
