@@ -9,8 +9,9 @@ namespace underway::replica {
 namespace {
 
 constexpr std::chrono::seconds kRetryInterval{5};
-// Its ending is no epoch's, so it stays in `damaged` once the member has caught up.
+// Their endings are no epoch's, so they stay in `damaged` once the member has caught up.
 constexpr std::string_view kRestoredName = "left-out.restored";
+constexpr std::string_view kWithoutLogName = "left-out.no-log";
 
 // What `message` would cost this log, for an operator. Empty if nothing.
 std::string Loss(const raft::LogIndex& log, const raft::Message& message) {
@@ -30,6 +31,7 @@ std::string Loss(const raft::LogIndex& log, const raft::Message& message) {
 }  // namespace
 
 bool LostWrites::Admits(const raft::Message& message) {
+  if (!AdmitsWithoutLog(message)) return false;
   // A survivor loses nothing that it knew to be committed, since the best of their logs leads.
   if (const auto* vote = std::get_if<raft::VoteRequest>(&message.body); vote && vote->forced) {
     settled_epoch_ = raft::EpochOf(vote->term);
@@ -53,6 +55,48 @@ bool LostWrites::Admits(const raft::Message& message) {
     saving_ = false;
   }
   return false;
+}
+
+bool LostWrites::AdmitsWithoutLog(const raft::Message& message) {
+  const auto* vote = std::get_if<raft::VoteRequest>(&message.body);
+  const bool orders = std::holds_alternative<raft::SnapshotOrder>(message.body);
+  if (saved_without_log_ || !(orders || (vote != nullptr && vote->forced))) return true;
+  const raft::LogPoint last =
+      resources_.node.Use([](raft::Node& node) { return node.log().last(); });
+  // One that knows of no commit was restored, and RestoredStore guards it.
+  if (last.term != 0 || last.position == 0 || !resources_.writer.log()->state().knows_commit) {
+    return true;
+  }
+  const raft::Sender& sender = message.sender;
+  if (vote != nullptr) {
+    if (vote->last.term == 0 && vote->last >= last) fuller_stores_.insert(sender.nonce);
+    return true;
+  }
+  const StoreTerm& store = resources_.store_term;
+  const bool other_set =
+      store.set_id() != 0 && sender.set_id != 0 && sender.set_id != store.set_id();
+  const bool forced = raft::EpochOf(sender.term) > raft::EpochOf(store.term());
+  if (!(other_set || forced) || fuller_stores_.contains(sender.nonce)) return true;
+  if (!saving_.exchange(true) &&
+      !resources_.threads.Spawn("lost-writes", [this] { SaveWithoutLog(); })) {
+    saving_ = false;
+  }
+  return false;
+}
+
+void LostWrites::SaveWithoutLog() {
+  constexpr std::string_view kWhy =
+      "this member has no log, and its store may predate a force or be another set's";
+  try {
+    checkpoints_.SetAside(kWithoutLogName, 0);
+    LogError("{}. It is saved in {}/{}*: read it through `underway restore`, and then remove it",
+             kWhy, resources_.directory.damaged.string(), kWithoutLogName);
+    saved_without_log_ = true;
+  } catch (const std::exception& error) {
+    LogError("{}. It joins once it has saved its data, or been emptied: {}", kWhy, error.what());
+    resources_.threads.Sleep(kRetryInterval);
+  }
+  saving_ = false;
 }
 
 bool LostWrites::SaveRestored() {

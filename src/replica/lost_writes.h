@@ -1,8 +1,10 @@
 // A member that a forced set left out may hold acknowledged writes that the set lacks. Before the
 // set's leader overwrites them, this saves the member's data, as a backup that can be restored.
+// It does so too for a survivor without a log, which cannot compare its entries with the leader's.
 #pragma once
 
 #include <atomic>
+#include <set>
 #include <string>
 
 #include "replica/copy/checkpoints.h"
@@ -20,6 +22,8 @@ class LostWrites {
   bool SaveRestored();
 
  private:
+  bool AdmitsWithoutLog(const raft::Message& message);
+  void SaveWithoutLog();
   void Save(Term last_term, uint64_t epoch, const std::string& loss);
 
   Resources& resources_;
@@ -27,6 +31,9 @@ class LostWrites {
   std::atomic<uint64_t> settled_epoch_ = 0;  // No leader up to this one makes it lose anything.
   std::atomic<bool> saving_ = false;
   std::atomic<bool> saved_restored_ = false;
+  std::atomic<bool> saved_without_log_ = false;
+  // The nonces of forced candidates that have no log either, and a store that is no further behind.
+  std::set<uint64_t> fuller_stores_;
 };
 
 }  // namespace underway::replica

@@ -12,24 +12,34 @@ namespace {
 constexpr int64_t kUnappliedLimitBytes = 64 << 20;
 
 // The newest log leads a forced set, and a fresh one is the oldest, however much its store holds.
-// Such a member would refuse its vote. This says why, and sooner.
+// A log lacks some of that if it ends sooner, or in an earlier term: then its end never committed.
 std::optional<Error> RefuseLossyForce(const Status& status, const std::vector<MemberId>& named) {
   const MemberStatus* fresh = nullptr;
-  std::optional<Position> longest;
+  Term fresh_term = 0;
+  std::vector<raft::LogPoint> ends;
   for (const MemberStatus& member : status.members) {
     if (!member.reachable || !raft::Contains(named, member.id)) continue;
-    if (!member.log_is_fresh) {
-      longest = std::max(longest.value_or(Position()), member.durable);
-    } else if (fresh == nullptr || member.durable > fresh->durable) {
-      fresh = &member;
+    if (member.log_is_fresh) {
+      if (fresh == nullptr || member.durable > fresh->durable) fresh = &member;
+      fresh_term = std::max(fresh_term, member.last_term);
+    } else {
+      ends.push_back({member.last_term, member.durable});
     }
   }
-  if (fresh == nullptr || !longest || fresh->durable <= *longest) return std::nullopt;
+  if (fresh == nullptr || ends.empty()) return std::nullopt;
+  // Releases up to 0.5.0 do not tell their term.
+  if (std::ranges::min(ends).term == 0) {
+    for (raft::LogPoint& end : ends) end.term = fresh_term;
+  }
+  const raft::LogPoint newest = std::ranges::max(ends);
+  if (fresh->durable <= newest.position && fresh_term <= newest.term) return std::nullopt;
   return Error(Code::kIllegalOperation,
                fmt::format("{0} has lost its log, but its store is at position {1} and the others' "
-                           "logs end by {2}. To keep those writes, force {0} alone, then empty the "
+                           "logs end {2}. To keep those writes, force {0} alone, then empty the "
                            "others and add them",
-                           fresh->id, fresh->durable, *longest));
+                           fresh->id, fresh->durable,
+                           fresh->durable > newest.position ? fmt::format("by {}", newest.position)
+                                                            : "in an earlier term"));
 }
 
 void ConfirmWithLeader(Replica& replica) {
@@ -45,6 +55,11 @@ Replica::Replica(Options options, StateMachine& machine) {
   CHECK(options.halt != nullptr);
   options.directory = std::filesystem::canonical(options.directory);
   driver_ = std::make_unique<Driver>(std::move(options), machine);
+  // Another set's terms say nothing here.
+  const StoreTerm& store = driver_->resources_.store_term;
+  if (store.set_id() == driver_->lineage_.saved_set_id()) {
+    driver_->tracker_.ReportStoreTerm(store.term());
+  }
 }
 
 Replica::~Replica() = default;
@@ -60,6 +75,8 @@ void Replica::Start() { driver_->Start(); }
 
 void Replica::Stop() {
   driver_->Stop();
+  // The store is flushed as it closes.
+  driver_->resources_.store_term.Note(log()->index(), applied());
   log::Mark(RunningMarkPath(driver_->options_)).Remove();
 }
 

@@ -40,6 +40,8 @@ void Retention::Run() {
       if (status.installing) continue;
       tracker_.ReportLastUnboundedCopy(resources_.machine.LastUnboundedCopy());
       MeasureSpace(status);
+      resources_.store_term.Note(resources_.writer.log()->index(),
+                                 resources_.machine.DurablePosition());
       Trim(status, needed);
       Sweep(status);
     }

@@ -44,6 +44,8 @@ struct MemberStatus {
   std::vector<MemberId> unheard;  // By another member, as it last said.
   // See log::Writer::SyncTime. Releases up to 0.5.0 do not say.
   std::optional<std::chrono::milliseconds> sync_time;
+  // Of its log's last entry, or if that is fresh, the least that its store's can be. 0 if unknown.
+  Term last_term = 0;
 };
 
 struct Status {

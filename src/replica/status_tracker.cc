@@ -76,6 +76,7 @@ void StatusTracker::PutGossip(std::string& out) const {
   PutFixed(out, WallMillis());
   PutVarint(out, own_.member.last_unbounded_copy);
   PutVarint(out, sync_time_.load().count());
+  PutVarint(out, own_.member.last_term.number());
 }
 
 // Later versions may add fields at the end.
@@ -113,6 +114,7 @@ void StatusTracker::OnGossip(const MemberId& from, std::string_view gossip) {
   if (!reader.done()) heard.member.clock_ahead_ms = reader.Fixed<int64_t>() - WallMillis();
   if (!reader.done()) heard.member.last_unbounded_copy = reader.Varint();
   if (!reader.done()) heard.member.sync_time.emplace(reader.Varint());
+  if (!reader.done()) heard.member.last_term = Term(reader.Varint());
 }
 
 MemberStatus StatusTracker::Describe(const raft::ConfigMember& member) const {
@@ -187,7 +189,8 @@ void StatusTracker::Update(const raft::Status& node, State state, Position spool
                      .needs_standstill = needs_standstill_,
                      .newest_format = options_.newest_format,
                      .last_unbounded_copy = last_unbounded_copy_,
-                     .sync_time = sync_time_.load()},
+                     .sync_time = sync_time_.load(),
+                     .last_term = node.last.term != 0 ? node.last.term : store_term_.load()},
           .set_id = node.config.set_id,
           .when = Clock::now()};
   Status next{.set_name = options_.set_name,

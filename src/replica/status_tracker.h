@@ -31,6 +31,7 @@ class StatusTracker {
   void ReportLastUnboundedCopy(uint64_t collection) { last_unbounded_copy_ = collection; }
   void ReportNeedsStandstill(bool needs) { needs_standstill_ = needs; }
   void ReportSyncTime(std::chrono::milliseconds time) { sync_time_ = time; }
+  void ReportStoreTerm(Term term) { store_term_ = term; }
   // See SetIsFull. Any thread.
   bool set_is_full() const { return set_is_full_; }
 
@@ -67,6 +68,7 @@ class StatusTracker {
   std::atomic<bool> needs_standstill_ = false;
   std::atomic<bool> set_is_full_ = false;
   std::atomic<std::chrono::milliseconds> sync_time_{};
+  std::atomic<Term> store_term_;
   std::atomic<uint64_t> last_unbounded_copy_ = UINT64_MAX;
 
   mutable std::mutex mutex_;

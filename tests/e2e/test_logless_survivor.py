@@ -3,7 +3,7 @@
 import shutil
 
 from harness import underway, wait_until
-from replica_tools import status
+from replica_tools import reconfigure, status
 
 
 def start_survivors(holder, other):
@@ -25,3 +25,24 @@ def test_the_command_line_follows_it_once_it_is_forced_alone(make_set):
     underway("member", "force", holder.address, "--accept-data-loss", "--uri", members.uri)
     # The one that was left out still lists it.
     underway("status", "--uri", f"mongodb://{other.address}/?replicaSet={members.name}")
+
+
+def test_it_saves_its_store_if_the_force_left_it_out(make_set):
+    members = make_set(3)
+    holder, other = members.followers()
+    other.kill()
+    wait_until(lambda: members.client.shop.notes.replace_one({"_id": 1}, {}, upsert=True))
+    wait_until(holder.client.shop.notes.find_one)
+    holder.stop()
+    members.kill_all()
+    shutil.rmtree(holder.dir / "log")
+    other.start()
+    wait_until(lambda: reconfigure(other, [other], force=True), "the force")
+    holder.start()
+    wait_until(lambda: reconfigure(other, [other, holder]), "the addition")
+    holder.wait_until_serving()
+
+    restored = make_set(1, start=False)
+    saved = holder.dir / "damaged" / "left-out.no-log"
+    underway("restore", saved, "--dir", restored.members[0].dir)
+    assert restored.start().client.shop.notes.find_one() == {"_id": 1}

@@ -83,6 +83,7 @@ def test_a_store_from_before_a_restore_is_replaced_by_a_copy(make_set, tmp_path)
     swap(member.dir / "store", snapshot)
     members.start().wait_until_caught_up()
     assert wait_until(lambda: member.client.shop.notes.distinct("_id")) == list(range(50))
+    assert (member.dir / "damaged" / "left-out.no-log").exists()
 
 
 def test_stores_that_are_attached_the_wrong_way_round_can_be_swapped_back(make_set):

@@ -1,0 +1,88 @@
+// A set is forced to a deposed leader with a long tail, and a member that has lost its log.
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include "replica/recovery.h"
+#include "unit/replica/local_set.h"
+
+namespace underway::replica {
+namespace {
+
+namespace fs = std::filesystem;
+
+class LoglessSurvivor : public testing::Test {
+ protected:
+  LoglessSurvivor() {
+    fs::create_directory(holder_.options.directory / "store");
+    set_.Write(5);
+    set_.ExpectConverged();
+    for (const auto& member : set_.members) member->Stop();
+    AddTail();
+    holder_.Start();
+    set_[2].Start();
+    set_.Write(5);
+    set_.ExpectConverged();
+    Eventually([&] { return fs::file_size(holder_.options.directory / kLoggedName) > 0; });
+    holder_.replica->Stop();
+    holder_.machine->Sync();
+    for (const auto& member : set_.members) member->Stop();
+    fs::remove_all(holder_.options.directory / "log");
+  }
+
+  // What a leader logs just after it has lost the others.
+  void AddTail() {
+    const fs::path path = deposed_.options.directory / "log";
+    const auto log = OpenLog(deposed_.options, path, log::Scan(log::Disk::Real(), path, 0, false));
+    log->Begin(log->nonce());
+    const raft::LogPoint last = log->index().last();
+    raft::Write write;
+    for (Position position = last.position; write.entries.size() < 1000;) {
+      write.entries.push_back({.position = ++position,
+                               .term = last.term,
+                               .payload = raft::Payload(std::string("tail"))});
+    }
+    log->Commit({&write, 1});
+  }
+
+  void StartSurvivors() {
+    for (LocalMember* member : {&deposed_, &holder_}) member->Start();
+    for (LocalMember* member : {&deposed_, &holder_}) {
+      Eventually([&] {
+        return std::ranges::count(member->replica->status().members, true,
+                                  &MemberStatus::reachable) == 2;
+      });
+    }
+  }
+
+  std::optional<Error> ForceBoth(LocalMember& sponsor) {
+    return Await([&](Done done) {
+      sponsor.replica->Force({deposed_.options.self, holder_.options.self}, std::move(done));
+    });
+  }
+
+  LocalSet set_{3};
+  LocalMember& deposed_ = set_[0];
+  LocalMember& holder_ = set_[1];
+};
+
+TEST_F(LoglessSurvivor, TheForceIsRefusedThoughTheOtherLogIsLonger) {
+  StartSurvivors();
+  for (LocalMember* sponsor : {&deposed_, &holder_}) {
+    const std::optional<Error> refusal = ForceBoth(*sponsor);
+    ASSERT_TRUE(refusal);
+    EXPECT_THAT(refusal->what(), testing::HasSubstr("force " + holder_.options.self + " alone"));
+  }
+}
+
+// As on a disk of release 0.5.0.
+TEST_F(LoglessSurvivor, AStoreThatDoesNotKnowItsTermIsSaved) {
+  fs::remove(holder_.options.directory / "store/TERM");
+  StartSurvivors();
+  ForceBoth(deposed_);
+  Eventually([&] { return holder_.machine->installs > 0; });
+  ListMachine saved(holder_.options.directory / "damaged/left-out.no-log/store/data/list");
+  EXPECT_EQ(saved.payloads(), set_.written);
+}
+
+}  // namespace
+}  // namespace underway::replica
