@@ -7,11 +7,18 @@ or if one backup was restored a second time after an election in the first resto
 
 **Cause.** A backup without a leader had no `ORIGIN`, and so no time. And while the backup's time is ahead of the clock, each restore of it is founded in the same second.
 
-**Fix.** Such a backup now records the time, under an empty first line.
+**Fix.** Such a backup now records the time, under an empty first line. And since 0.5.1, while that time is 2 s or more ahead, the restored set's first term
+rises with the clock, by one for each tick. The term is the rest of `electionId`, so a later restore outranks an earlier one and its elections. Nearer than
+that, a set is founded one second later and begins at term 1.
 
-**What remains.** The second restore. Its inputs are the same backup and a clock that is behind it, and it knows nothing of the first. Adding the time since the backup
-to the floor was considered and not tried: it compares the clocks of two more machines, and would carry the error into every later restore. Restarting the drivers ends it.
+**Rejected.** Adding the time since the backup to the founding carries the error past the hour, so a restore of an early backup would outrank a later restore
+of a later one.
 
-**Test.** `test_a_survivors_backup_also_outranks_a_fast_clock`, and the expected failure `test_a_second_restore_outranks_the_first`.
+**What remains.** While the clock is behind, a restore loses to a set whose time its backup does not hold: the backup is by a release before 0.5, or a set
+has been forced, or restored from a backup of a restored set, since. Each of those raises the time, by any amount in all, and leaves the restore's inputs
+as they were. Restarting the drivers ends it.
 
-**Cost.** None.
+**Test.** `test_a_survivors_backup_also_outranks_a_fast_clock`, `test_a_second_restore_outranks_the_first`, and the expected failure
+`test_a_restore_outranks_every_earlier_set`.
+
+**Cost.** Such a set's terms begin near 2^30, which takes four more bytes wherever a term is stored or sent as a varint.

@@ -117,7 +117,8 @@ bool Election::Tick() {
   if (MayStand() && node_.log.vote_durable()) {
     const Term term = node_.term();
     // Ballots are kept from one try to the next, for networks slower than the retries.
-    const Term next = forcing() ? FirstTermOfNextEpoch(term) : term.Next();
+    Term next = forcing() ? FirstTermOfNextEpoch(term) : term.Next();
+    if (node_.is_new()) next = std::max(next, node_.options.least_founding_term);
     if (!pre_vote_ || pre_vote_->term != next) pre_vote_ = Poll{next};
     Ask(true, next);
   }

@@ -37,6 +37,7 @@ struct Options {
   int set_version = kNewestSetVersion;  // The newest that this binary reads.
   int least_set_version = 0;  // Of a set that it founds: a restored store may call for one.
   uint64_t least_founding_seconds = 0;  // Likewise.
+  Term least_founding_term = 0;         // Likewise.
 };
 
 // What consensus needs to know of the store. Safety rests on none of it.

@@ -33,13 +33,14 @@ size_t RoughBytes(const raft::Message& message) {
 }
 
 raft::Options NodeOptions(const Options& options, StateMachine& machine) {
-  return {.self = options.self,
-          .seeds = options.members,
-          .storage_format = static_cast<uint32_t>(options.newest_format),
-          .random_seed = RandomNonzero(),
-          .set_version = options.set_version,
-          .least_set_version = machine.LeastSetVersion(),
-          .least_founding_seconds = SecondAfterBackup(options.directory)};
+  raft::Options node{.self = options.self,
+                     .seeds = options.members,
+                     .storage_format = static_cast<uint32_t>(options.newest_format),
+                     .random_seed = RandomNonzero(),
+                     .set_version = options.set_version,
+                     .least_set_version = machine.LeastSetVersion()};
+  OutrankEarlierSets(options.directory, node);
+  return node;
 }
 
 }  // namespace

@@ -12,6 +12,8 @@ namespace underway::replica {
 namespace {
 
 constexpr std::chrono::seconds kNoteTime{3};
+constexpr std::chrono::seconds kLeastFastClock{2};
+constexpr uint64_t kLastFoundingTerm = 1 << 30;  // 20 months of ticks, and a quarter of an epoch.
 
 bool IsOtherSet(const raft::LogIndex& log, const raft::Sender& sender) {
   return sender.set_id != 0 && sender.set_id != log.config().set_id;
@@ -37,12 +39,21 @@ std::string Origin(std::string_view set_id, Term term) {
   return fmt::format("set {} epoch {}", set_id, raft::EpochOf(term));
 }
 
-uint64_t SecondAfterBackup(const std::filesystem::path& root) {
+void OutrankEarlierSets(const std::filesystem::path& root, raft::Options& options) {
   std::ifstream in(root / kOriginName);
   std::string origin;
   uint64_t seconds = 0;
-  const bool known = std::getline(in, origin) && in >> seconds && seconds < UINT32_MAX;
-  return known ? seconds + 1 : 0;
+  if (!std::getline(in, origin) || !(in >> seconds) || seconds >= UINT32_MAX - 1) return;
+  const auto ahead = std::chrono::seconds(seconds) - std::chrono::milliseconds(WallMillis());
+  if (ahead < kLeastFastClock) {
+    options.least_founding_seconds = seconds + 2;
+    return;
+  }
+  // Until the clock gets there, all restores share this second, and their terms order them. Terms
+  // pass more slowly than ticks.
+  options.least_founding_seconds = seconds + 1;
+  const auto ticks = static_cast<uint64_t>(ahead / raft::kTickInterval);
+  options.least_founding_term = Term(kLastFoundingTerm - std::min(ticks, kLastFoundingTerm));
 }
 
 // Any other store without entries has a log that knows of a commit. See recovery.h.

@@ -18,9 +18,10 @@ namespace underway::replica {
 // The text that names a set between two forces, in which it loses no write. `set_id` is in hex.
 std::string Origin(std::string_view set_id, Term term);
 
-// Past the cluster time of the backup that `root` was restored from, or 0. Drivers trust a set at
-// the same addresses only if it was founded later, and the old founder's clock may have been fast.
-uint64_t SecondAfterBackup(const std::filesystem::path& root);
+// Drivers trust a set at the same addresses only if it was founded in a later second, or else has a
+// later term. The old founder's clock may have been fast, so this raises both for a set that is
+// founded on the backup that `root` was restored from, if any.
+void OutrankEarlierSets(const std::filesystem::path& root, raft::Options& options);
 
 class RestoredStore {
  public:

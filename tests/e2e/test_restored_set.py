@@ -44,6 +44,31 @@ def test_a_restored_set_outranks_one_that_was_founded_with_a_fast_clock(make_set
     assert wait_until(lambda: member.hello().get("electionId")) > old
 
 
+def test_a_second_restore_outranks_the_first(make_set, tmp_path):
+    replica_set = make_set(1, start=False)
+    (member,) = replica_set.members
+    preload(member, "fast_clock")
+    replica_set.start().client.shop.invoices.insert_one({})
+    underway("backup", tmp_path / "backup", "--uri", replica_set.uri)
+    del member.env["LD_PRELOAD"]
+
+    def election():
+        return wait_until(lambda: member.hello().get("electionId"))
+
+    def restore():
+        member.kill()
+        member.wipe()
+        underway("restore", tmp_path / "backup", "--dir", member.dir)
+        member.start()
+        return election()
+
+    restore()
+    member.restart()  # The next term.
+    first = election()
+    time.sleep(0.2)  # More ticks than there were terms.
+    assert restore() > first
+
+
 def test_a_survivors_backup_also_outranks_a_fast_clock(make_set, tmp_path):
     old = make_set(2, start=False)
     for member in old.members:

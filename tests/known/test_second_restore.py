@@ -1,30 +1,36 @@
 """Open bugs of restores."""
 
+import pytest
 from harness import underway, wait_until
 from known_bugs import known_bug
 from replica_tools import preload
 
 
-@known_bug("KB413", "after a fast clock, each restore of one backup is founded in the same second")
-def test_a_second_restore_outranks_the_first(make_set, tmp_path):
+@known_bug("KB413", "after a fast clock, a restore cannot know the times that its backup lacks")
+@pytest.mark.parametrize("case", ["no time in the backup", "a later backup was restored"])
+def test_a_restore_outranks_every_earlier_set(make_set, tmp_path, case):
     replica_set = make_set(1, start=False)
     (member,) = replica_set.members
     preload(member, "fast_clock")
     replica_set.start().client.shop.invoices.insert_one({})
-    underway("backup", tmp_path / "backup", "--uri", replica_set.uri)
+    underway("backup", tmp_path / "first", "--uri", replica_set.uri)
     del member.env["LD_PRELOAD"]
 
     def election():
         return wait_until(lambda: member.hello().get("electionId"))
 
-    def restore():
+    def restore(name):
         member.kill()
         member.wipe()
-        underway("restore", tmp_path / "backup", "--dir", member.dir)
+        underway("restore", tmp_path / name, "--dir", member.dir)
         member.start()
         return election()
 
-    restore()
-    member.restart()  # The next term.
-    first = election()
-    assert restore() > first
+    if case == "no time in the backup":  # As before release 0.5.
+        (tmp_path / "first" / "ORIGIN").unlink()
+    else:
+        restore("first")
+        underway("backup", tmp_path / "second", "--uri", replica_set.uri)
+        restore("second")
+    earlier = election()
+    assert restore("first") > earlier
