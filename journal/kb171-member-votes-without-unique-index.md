@@ -23,14 +23,23 @@ a member that was only down meanwhile replays the log. Copying for every unverif
 `test_inserts_go_on_after_one_crash_in_a_set_whose_members_are_all_healthy` failed without this. Four tests of `StaleDisk` and the simulator cover the rule.
 Like a wiped member, this one counts toward no majority until its copy ends.
 
-**What remains.** The rule goes by the log. A disk that was saved after the index took effect, while its member was still late with it, is replayed.
-The index then rests on a minority only if one of its first holders has lost it too, and is still building it again.
-And a leader that has restarted, or copied a store, since the index took effect does not apply the rule (KB410).
-Nor does one that was elected while the member was away (KB414).
-`tests/known/test_old_disk_after_restart.py` shows the restart.
+**Any old disk.** That rule goes by the log, and by what one leader remembers. It missed a disk that was saved while its member was late, a leader
+that had restarted (KB410) or was new (KB414), and a newer index (KB420). Now a follower that starts without a unique index says so, and has not caught
+up until the leader answers (`src/raft/leader_indexes.cc`). If the others that have the indexes, or may have, are no majority, the leader withholds one
+entry from it and orders a copy up to there. A holder that only reboots never asks, and a member that has caught up is never sent away. If the copy is
+abandoned, the member builds the index instead. No message has a new field, so release 0.5.0 can be in the set. The older rule stays, since it spares a replay.
+`test_a_majority_of_the_members_that_have_caught_up_has_the_index` failed without this, and five more tests of `StaleDisk` cover it.
+
+Storing each index's position was rejected: it misses the disk that was saved late. So was keeping the member unverified until it has replayed, which would
+delay every holder's vote. The simulator found two endless waits in the first draft: under a leader that lacks the index and does not hand over, and
+after a copy so short that the leader never saw it.
+
+**Limits.** A member that is away counts as a holder unless this leader has seen it lack an index. If it was late, and returns without a restart, the
+index stays on a minority until one of the two has built it. That takes an old disk and another fault at once. The same follows if a leader
+without the index does not hand over to a holder within 3 s.
 
 **Tests.** `test_a_set_that_grows_keeps_a_unique_index_on_a_majority` and `test_inserts_go_on_when_the_leader_dies_after_a_follower_was_wiped`
 failed without the fix. `Membership.AJoinerGetsItsVoteOnceItHasTheUniqueIndexes` covers the promotion, and the simulator has both paths.
 
 **Cost.** Such a member copies a small store where it replayed a small log. A joiner that still has to build gets its vote later, and `member add`
-says so after 30 s. One more field in a joiner's replies.
+says so after 30 s. One more field in a joiner's replies. A late member that restarts catches up about half a second later, or 3 s later if another is away.

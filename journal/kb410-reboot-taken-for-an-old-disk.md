@@ -11,4 +11,4 @@ Storing the position in the catalog would be exact. That changes a stored format
 
 **Test.** `test_a_holder_of_a_unique_index_copies_nothing_after_a_reboot`.
 
-**Cost.** KB171 remains under such a leader.
+**Cost.** KB171 remained under such a leader, until members asked for themselves (KB171, "Any old disk").

@@ -12,4 +12,4 @@ takes effect during a reboot would do the same.
 
 **Test.** `StaleDisk.AUniqueIndexThatTookEffectDuringARebootIsNotCopied`.
 
-**Cost.** KB171 remains under a leader that was elected while the member was away.
+**Cost.** KB171 remained under a leader that was elected while the member was away, until members asked for themselves.

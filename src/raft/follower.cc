@@ -62,7 +62,7 @@ void Follower::On(const Heartbeat& heartbeat) {
       node_.config().IsVoter(node_.self())
           ? reply.profile && node_.index().ConfigAt(node_.commit).set_version >= kSetVersion6
           : node_.config().set_version >= kSetVersion6;
-  if (tells_indexes) reply.equipped_at = std::min(node_.store.equipped_at, node_.applied);
+  if (tells_indexes) reply.equipped_at = health_.ReportIndexes();
   node_.Send(leader_, std::move(reply));
   if (const auto id = health_.TakeQuestion()) node_.Send(leader_, ReadRequest{*id});
 }

@@ -28,27 +28,49 @@ void HealthMonitor::NoteTerm() {
   const bool due =
       target_ && target_->majority_reached_at != 0 && target_->position <= node_.commit;
   if (!due) target_.reset();
+  told_of_lack_ = false;
 }
 
 std::optional<uint64_t> HealthMonitor::TakeQuestion() {
-  if (confirmed_ || node_.now < ask_at_) return std::nullopt;
+  const bool answered = confirmed_ && (may_lack_ || !told_of_lack_);
+  if (answered || node_.now < ask_at_) return std::nullopt;
   ask_at_ = node_.now + kRetryTicks;
   return question_;
 }
 
 void HealthMonitor::OnAnswer(uint64_t id, Position position) {
-  if (id == question_) OnConfirmed(position);
+  if (id != question_) return;
+  confirmed_ = confirmed_.value_or(position);
+  may_lack_ |= told_of_lack_;
 }
 
 void HealthMonitor::OnConfirmed(Position position) {
-  if (!confirmed_) confirmed_ = position;
+  confirmed_ = confirmed_.value_or(position);
+  may_lack_ = true;
+}
+
+Position HealthMonitor::ReportIndexes() {
+  const bool asks = !caught_up_ && node_.store.lacks_unique_index;
+  if (std::exchange(told_of_lack_, asks) != asks) {
+    may_lack_ = false;
+    ++question_;
+    ask_at_ = 0;
+  }
+  if (asks) return kAsksForIndexes;
+  const Position equipped_at = std::min(node_.store.equipped_at, node_.applied);
+  return equipped_at == kAsksForIndexes ? Position() : equipped_at;
+}
+
+bool HealthMonitor::IndexesSettled() const {
+  return may_lack_ || node_.store.equipped_at >= *confirmed_ ||
+         node_.index().ConfigAt(node_.commit).set_version < kSetVersion6;
 }
 
 void HealthMonitor::OnSnapshotInstalled() {
   confirmed_.reset();
   ++question_;
   ask_at_ = 0;
-  caught_up_ = false;
+  caught_up_ = told_of_lack_ = may_lack_ = false;
   target_.reset();
 }
 
@@ -72,7 +94,7 @@ void HealthMonitor::Update() {
   const bool has_all = set_.commit.term == node_.term() && progress >= set_.commit.position;
   if (has_all || (reached && !Late(limit / kRecoveryFactor))) {
     lagging_ = false;
-    caught_up_ |= confirmed_ && progress >= *confirmed_;
+    caught_up_ = caught_up_ || (confirmed_ && progress >= *confirmed_ && IndexesSettled());
   } else if (Late(limit)) {
     lagging_ = true;
   }

@@ -31,7 +31,11 @@ class HealthMonitor {
   // if that is due.
   std::optional<uint64_t> TakeQuestion();
   void OnAnswer(uint64_t id, Position position);
+  // From this member as leader.
   void OnConfirmed(Position position);
+  // For HeartbeatReply::equipped_at. A member that lacks a unique index needs the answer to a
+  // question that it asked after saying so, which the leader may withhold (leader_indexes.cc).
+  Position ReportIndexes();
   void OnSnapshotInstalled();
   // After every batch of events.
   void Update();
@@ -52,6 +56,7 @@ class HealthMonitor {
   };
 
   void NoteTerm();
+  bool IndexesSettled() const;
   bool CutOff() const;
   bool Late(uint64_t ticks) const;
 
@@ -65,6 +70,8 @@ class HealthMonitor {
   bool idle_ = true;  // It has all that it knows to be committed.
   bool lagging_ = false;
   bool caught_up_ = false;
+  bool told_of_lack_ = false;  // The leader of this term, in its last report.
+  bool may_lack_ = false;
   std::optional<Position> confirmed_;
   uint64_t question_ = std::mt19937_64(~node_.options.random_seed)();
   uint64_t ask_at_ = 0;

@@ -46,7 +46,9 @@ void Leader::Step(const MemberId& from, Message& message) {
                    auto order = peer->On(refusal, NeedsUniqueIndexes(*peer));
                    if (order) OrderSnapshot(*peer, std::move(*order));
                  },
-                 [&](ReadRequest& request) { ConfirmRead(from, request.id); },
+                 [&](ReadRequest& request) {
+                   if (!peer->AwaitsIndexes()) ConfirmRead(from, request.id);
+                 },
                  [&](Note& note) {
                    if (!sender.verified || sender.nonce != peer->progress().nonce) return;
                    node_.out.notes.push_back({from, std::move(note.text)});
@@ -183,6 +185,7 @@ bool Leader::Tick() {
     handover_.reset();
   }
   UnverifyLaggards();
+  AnswerIndexQuestions();
   ForgetRemovedPeers();
   PromoteJoiners();
   RecordSeeds();

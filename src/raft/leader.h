@@ -102,6 +102,10 @@ class Leader {
   bool Admits(const Peer& peer) const;
   bool NeedsUniqueIndexes(const Peer& returned) const;
 
+  bool HasQuorumWithout(const Peer& peer) const;
+  IndexQuestion::Answer JudgeIndexes(Peer& asker);
+  void AnswerIndexQuestions();
+
   Position LogConfig(const Config& config);
   void MatchPeersToConfig(const Config& config);
   void ForgetRemovedPeers();

@@ -86,6 +86,10 @@ struct Heartbeat {
   std::optional<ApplyProgress> apply;
 };
 
+// In place of `equipped_at`: the sender lacks a unique index, and has not caught up. No index takes
+// effect so early, so release 0.5.0 concludes nothing from it.
+inline constexpr Position kAsksForIndexes = 1;
+
 struct HeartbeatReply {
   uint64_t round = 0;        // Echoed.
   Position leader_last = 0;  // Echoed: the term is confirmed after this entry was appended.

@@ -48,6 +48,8 @@ struct StoreState {
   Position unique_since = 0;
   // It had every such index once it had applied this much.
   Position equipped_at = kMaxPosition;
+  // It is without one now.
+  bool lacks_unique_index = false;
   // The entries that wait for apply fill the log.
   bool backlogged = false;
 };

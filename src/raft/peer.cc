@@ -4,6 +4,12 @@
 #include <utility>
 
 namespace underway::raft {
+namespace {
+
+// A member looks at its indexes once a tick, so a single report may only be out of date.
+constexpr uint64_t kReportsThatShowLack = 8;
+
+}  // namespace
 
 Peer::Peer(NodeState& state, MemberId id)
     : node_(state),
@@ -19,6 +25,29 @@ bool Peer::live() const {
 
 bool Peer::ReadsSetVersion() const {
   return std::max(profile_.set_version, kOldestSetVersion) >= node_.config().set_version;
+}
+
+bool Peer::LacksIndexes() const { return progress_.reports_of_lack >= kReportsThatShowLack; }
+
+bool Peer::AwaitsIndexes() const {
+  return progress_.question && progress_.question->answer != IndexQuestion::Answer::kServe;
+}
+
+bool Peer::SentForIndexes() const {
+  return progress_.question && progress_.question->answer == IndexQuestion::Answer::kCopy;
+}
+
+void Peer::HearOfIndexes(Position equipped_at, Position applied) {
+  std::optional<IndexQuestion>& question = progress_.question;
+  if (equipped_at != kAsksForIndexes) {
+    question.reset();
+  } else if (!question) {
+    question = IndexQuestion{.position = node_.log.last()};
+  }
+  const bool stands = std::exchange(progress_.last_equipped_at, equipped_at) == equipped_at;
+  // Replay brings back an index that was finished before a crash.
+  const bool lacks = stands && (question ? applied >= question->position : applied > equipped_at);
+  progress_.reports_of_lack = lacks ? progress_.reports_of_lack + 1 : 0;
 }
 
 bool Peer::Hear(const Sender& sender) {
@@ -69,6 +98,7 @@ void Peer::On(const Sender& sender, HeartbeatReply& reply) {
   if (reply.round >= progress_.round.any) {
     progress_.applied = reply.applied;
     progress_.installing = reply.installing;
+    if (reply.equipped_at) HearOfIndexes(*reply.equipped_at, reply.applied);
   }
   progress_.round.Raise(reply.round, sender.verified);
   progress_.equipped_at = std::max(progress_.equipped_at, reply.equipped_at.value_or(Position()));
@@ -139,6 +169,7 @@ void Peer::SendHeartbeat(Heartbeat heartbeat, Position last_verify) {
 }
 
 void Peer::Flush(bool admitted) {
+  admitted &= !SentForIndexes();
   const Position base = node_.index().base().position;
   if (next_ <= base) Rewind(base, 0);
   if (!probing_ && admitted) SendEntries();

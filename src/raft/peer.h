@@ -16,6 +16,17 @@
 
 namespace underway::raft {
 
+// Whether a member that has started without a unique index may serve. See leader_indexes.cc.
+struct IndexQuestion {
+  enum class Answer : uint8_t { kNone, kServe, kCopy };
+
+  Position position = 0;  // It is about the indexes that had taken effect by here.
+  Answer answer = Answer::kNone;
+  uint64_t ticks_beside_holder = 0;
+  Position withheld = 0;  // The entry that it can get only with the copy.
+  bool copy_begun = false;
+};
+
 // What one boot of a member has told the leader.
 struct PeerProgress {
   uint64_t nonce = 0;
@@ -30,6 +41,9 @@ struct PeerProgress {
   Position equipped_at = 0;
   Position verify_position = 0;  // Of the Verify entry for this boot, if this leader logged one.
   uint64_t copy_at = 0;          // The tick at which it is to be sent for the unique indexes.
+  Position last_equipped_at = 0;
+  uint64_t reports_of_lack = 0;  // In a row.
+  std::optional<IndexQuestion> question;
 };
 
 class Peer {
@@ -46,6 +60,13 @@ class Peer {
   bool syncing() const { return received_ > progress_.match.any; }
   // How long entries have been due to it with nothing arriving.
   uint64_t StarvedTicks() const { return node_.now - fed_at_; }
+  // Whether it copies a store, or is about to for the unique indexes.
+  bool copies() const { return progress_.installing || SentForIndexes(); }
+  // Whether it is known to be without a unique index.
+  bool LacksIndexes() const;
+  // Whether that keeps it from catching up for now.
+  bool AwaitsIndexes() const;
+  IndexQuestion* question() { return progress_.question ? &*progress_.question : nullptr; }
 
   // Call for every reply, first. True if the member needs a Verify entry.
   bool Hear(const Sender& sender);
@@ -66,6 +87,8 @@ class Peer {
   void Flush(bool admitted);
 
  private:
+  bool SentForIndexes() const;
+  void HearOfIndexes(Position equipped_at, Position applied);
   void Match(const Sender& sender, Position durable);
   void Receive(Position position);
   void Rewind(Position previous, uint64_t delay_ticks);

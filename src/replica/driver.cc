@@ -119,6 +119,9 @@ void Driver::Run() {
     if (const auto now = Clock::now(); now >= next_tick) {
       next_tick = now + raft::kTickInterval;
       Tick();
+    } else if (!can_read_ && !store_.lacks_unique_index && store_.equipped_at < waits_.applied()) {
+      LookAtIndexes();  // Catching up need not wait for a tick.
+      node_.Use([&](raft::Node& node) { node.OnStoreState(store_); });
     }
     write_concerns_.Pursue(node_);
     CarryOutEffects();
@@ -136,12 +139,17 @@ void Driver::Rest() const {
   std::this_thread::sleep_for(std::min(kLongestRest, view_.in_flight * kRestPerEntry));
 }
 
+void Driver::LookAtIndexes() {
+  const Position applied = waits_.applied();  // First, so that Has judges a later state.
+  store_.lacks_unique_index = !resources_.machine.Has(Completeness::kUniqueIndexes);
+  if (!store_.lacks_unique_index) store_.equipped_at = applied;
+}
+
 void Driver::Tick() {
   const std::vector<MemberId> moving = transport_.PeersReceivingEntries();
   const Clock::duration read_wait = DiskWait::Longest(Clock::now());
   StateMachine& machine = resources_.machine;
-  const Position applied = waits_.applied();  // First, so that Has judges a later state.
-  if (machine.Has(Completeness::kUniqueIndexes)) store_.equipped_at = applied;
+  LookAtIndexes();
   store_.has_unique_indexes = machine.RefusesDuplicates();
   store_.unique_since = machine.UniqueSince();
   store_.backlogged = retention_.Backlogged();

@@ -50,6 +50,7 @@ class Driver {
 
   void Run();
   void Rest() const;
+  void LookAtIndexes();
   void Tick();
   void Receive(const MemberId& from, const raft::Payload& frame);
   void Gossip(const MemberId& to);

@@ -30,3 +30,43 @@ def test_inserts_go_on_after_one_crash_in_a_set_whose_members_are_all_healthy(ma
         invoices.collection.insert_one({"serial": "new"})
     with pytest.raises(DuplicateKeyError):
         invoices.collection.insert_one({"serial": "new"})
+
+
+@pytest.mark.parametrize("case", ["leader restarts", "another index"])
+def test_a_majority_of_the_members_that_have_caught_up_has_the_index(make_set, case):
+    """The leader cannot tell from the returning member's log that it has lost the index."""
+    members = make_set(3)
+    shop = members.client.shop
+    shop.notes.create_index("k")
+    invoices = Invoices(members)
+    members.wait_until_caught_up()
+    restored, late = members.followers()
+    (holder,) = (member for member in members.members if member not in (restored, late))
+
+    def has_index(member):
+        return "by_serial" in wait_until(invoices.on(member).index_information)
+
+    restored.stop()
+    old = restored.copy_dir()
+    members.start()
+    invoices.commit_without(late, BY_SERIAL)
+    members.wait_until_caught_up()
+    restored.stop()
+    if case == "leader restarts":
+        for member in members.running():  # Whoever leads next has restarted.
+            member.stop()
+    else:
+        prepared = {"name": "k_1", "prepareUnique": True}
+        wait_until(lambda: shop.command("collMod", "notes", index=prepared))
+    restored.clear_mark()
+    restored.restore_dir(old)
+    members.start()
+
+    members.wait_until_caught_up()
+    assert has_index(restored) or has_index(late)
+    holder.kill()
+    wait_until(lambda: has_index(members.leader()), "a leader that has the index")
+    wait_until(lambda: shop.other.insert_one({}), "a write")
+    invoices.collection.insert_one({"serial": "new"})
+    with pytest.raises(DuplicateKeyError):
+        invoices.collection.insert_one({"serial": "new"})

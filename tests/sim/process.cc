@@ -38,6 +38,7 @@ void Process::Tick() {
   node_.OnStoreState({.has_unique_indexes = settings.unique_indexes,
                       .unique_since = Position(newest * kEntriesPerUniqueIndex),
                       .equipped_at = late ? Position() : equipped_at_,
+                      .lacks_unique_index = late,
                       .backlogged = node_.commit() > store_.position + settings.backlog_limit});
   node_.Tick(kWallSeconds + world_.scheduler.now() / kSecond);
   if (!installing_) {

@@ -110,6 +110,82 @@ TEST(StaleDisk, AUniqueIndexThatTookEffectDuringARebootIsNotCopied) {
   EXPECT_EQ(set.Data('b'), "xy");
 }
 
+void Lack(Cluster& set, std::string_view names) {
+  for (const char name : names) {
+    set.node(name).OnStoreState({.equipped_at = 0, .lacks_unique_index = true});
+  }
+}
+
+// The `late` members serve without a unique index, whose position no leader knows. Then b starts
+// without it.
+void StartWithoutIndex(Cluster& set, std::string_view names, std::string_view late) {
+  set.Found(names);
+  set.Tick(kLong);
+  Lack(set, late);
+  set.Start("b");
+  Lack(set, "b");
+}
+
+TEST(StaleDisk, AMemberThatStartsWithoutAUniqueIndexOfAMinorityCopiesBeforeItAnswers) {
+  Cluster set;
+  StartWithoutIndex(set, "abc", "c");
+  for (uint64_t tick = 0; tick < kLong; ++tick) {
+    set.Tick();
+    ASSERT_FALSE(set.node('b').readable());
+  }
+  ASSERT_TRUE(set['b'].snapshot);
+  set.Install('b', 'a');
+  set.node('b').OnStoreState({});
+  set.Write('a', "x");
+  set.Tick(kLong);
+  EXPECT_EQ(set.node('b').health(), Health::kHealthy);
+  EXPECT_EQ(set.Data('b'), "x");
+  EXPECT_FALSE(set['c'].snapshot);
+}
+
+TEST(StaleDisk, AMemberThatStartsWithoutAUniqueIndexOfAMajorityOrOfNobodyServes) {
+  for (const std::string_view late : {"", "ac"}) {
+    Cluster set;
+    StartWithoutIndex(set, "abc", late);
+    set.Tick(kLong);
+    EXPECT_FALSE(set['b'].snapshot);
+    EXPECT_EQ(set.node('b').health(), Health::kHealthy);
+  }
+}
+
+TEST(StaleDisk, AHolderOfAUniqueIndexThatIsDownCausesNoCopy) {
+  Cluster set;
+  StartWithoutIndex(set, "abcde", "c");
+  set.Stop("e");
+  set.Tick(kLong);
+  EXPECT_FALSE(set['b'].snapshot);
+  EXPECT_EQ(set.node('b').health(), Health::kHealthy);
+}
+
+TEST(StaleDisk, OfTwoThatReplayWithoutAUniqueIndexOneCopies) {
+  Cluster set;
+  StartWithoutIndex(set, "abc", "");
+  set.Start("c");
+  Lack(set, "c");
+  set.fate = [](const Packet& p) { return p.Is<Append>() ? Fate::kDrop : Fate::kDeliver; };
+  set.Tick(10);
+  set.Heal();
+  set.Tick(kLong);
+  ASSERT_NE(set['b'].snapshot.has_value(), set['c'].snapshot.has_value());
+  EXPECT_EQ(set.node(set['b'].snapshot ? 'c' : 'b').health(), Health::kHealthy);
+}
+
+TEST(StaleDisk, AMemberThatCannotCopyAUniqueIndexServesWithoutIt) {
+  Cluster set;
+  StartWithoutIndex(set, "abc", "c");
+  set.Tick(kLong);
+  ASSERT_TRUE(std::exchange(set['b'].snapshot, {}));
+  set.node('b').OnSnapshotAbandoned();
+  set.Tick(kLong);
+  EXPECT_FALSE(set['b'].snapshot);
+  EXPECT_EQ(set.node('b').health(), Health::kHealthy);
+}
+
 // Catalogue row R2. Applying the Verify entry is what makes the member's job votes lapse.
 TEST(StaleDisk, AWipedMemberRejoinsAnIdleSetAndItsEarlierWordLapses) {
   Cluster set;
