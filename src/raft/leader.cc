@@ -193,8 +193,10 @@ bool Leader::Tick() {
 }
 
 void Leader::Flush() {
+  const bool opening = node_.commit < term_start_;
   AdvanceCommit();
   RaiseSetVersion();
+  if (opening) RecordSeeds();  // Before the term's first write, which then commits them too.
   if (node_.commit >= term_start_) health_.OnConfirmed(term_start_);
   health_.Hear({node_.log.last(), node_.commit_point(), MajorityApplied()});
   const bool periodic = node_.now >= heartbeat_at_;

@@ -186,6 +186,18 @@ TEST(StaleDisk, AMemberThatCannotCopyAUniqueIndexServesWithoutIt) {
   EXPECT_EQ(set.node('b').health(), Health::kHealthy);
 }
 
+TEST(StaleDisk, ANewLeaderLogsItsSeedsBeforeItsFirstTick) {
+  Cluster set;
+  set.Found("abc");
+  set.Tick(10);
+  set['b'].seeds = Names("ab");
+  set.RestartUnderMark('b');
+  set.node('a').TransferLeadership("b", false, false);
+  set.Settle();
+  ASSERT_EQ(set.LeaderAmong("abc"), 'b');
+  EXPECT_EQ(set.node('c').status().config.Find("b")->seeds, Names("ab"));
+}
+
 // Catalogue row R2. Applying the Verify entry is what makes the member's job votes lapse.
 TEST(StaleDisk, AWipedMemberRejoinsAnIdleSetAndItsEarlierWordLapses) {
   Cluster set;
