@@ -80,7 +80,19 @@ void Client::OnHangUp() {
   for (const auto& [operation_id, call] : listed_) LeaveUnattended(*call);
 }
 
+void Client::NoteCommand(const Command* command) {
+  if (in_use_) return;
+  in_use_ = command == nullptr ||
+            ((command->traits & kHandshake) != 0 ? std::exchange(greeted_, true)
+                                                 : !command->name.starts_with("sasl"));
+  const wire::Connection::Peer& peer = connection_.peer();
+  wire::Newcomers& newcomers = connection_.shared().newcomers;
+  in_use_ ? newcomers.Remove(peer.number)
+          : newcomers.NoteStep(peer.number, peer.address, Clock::now());
+}
+
 void Client::Finish(const Call& call, std::string message, bool streaming) {
+  NoteCommand(call.request().command);
   streaming_ = streaming;
   if (!streaming) streamed_counter.reset();
   connection_.reply() = std::move(message);

@@ -44,6 +44,8 @@ class Client : public wire::Handler {
   Service& service() const { return service_; }
   wire::Connection& connection() const { return connection_; }
   int32_t NextReplyId() { return static_cast<int32_t>(++replies_); }
+  // Keeps wire::Newcomers current. `command` is null if it is unknown.
+  void NoteCommand(const Command* command);
   // Sends `message`, if it is not empty. The Client may then begin another call.
   void Finish(const Call& call, std::string message, bool streaming);
 
@@ -78,6 +80,8 @@ class Client : public wire::Handler {
   wire::Connection& connection_;
   uint32_t replies_ = 0;
   bool streaming_ = false;
+  bool greeted_ = false;
+  bool in_use_ = false;                   // It has sent more than a handshake and a login.
   bool alone_ = false;                    // Whether the calls in flight are one that runs alone.
   std::optional<wire::Skimmer> dropped_;  // Of the message that is being refused.
   std::shared_ptr<const auth::User> user_;

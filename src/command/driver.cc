@@ -18,6 +18,7 @@ std::string_view DriverName(bson::View hello) {
 Driver Driver::FromHandshake(bson::View hello) {
   const std::string_view name = DriverName(hello);
   Driver driver{.hides_cluster_time = name.starts_with("nodejs"),
+                .asynchronous = name.starts_with("nodejs") || name.find("|async") != name.npos,
                 .backs_off = name.empty() || !hello["backpressure"].missing()};
   if (name.starts_with("PyMongo")) {
     driver.pymongo = hello["compression"].missing() ? PyMongo::kMonitor : PyMongo::kPooled;

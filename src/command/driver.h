@@ -17,6 +17,10 @@ struct Driver {
   uint64_t mark = 0;                               // The last that this connection was given.
   Clock::time_point repeats_since = Clock::now();  // The read which that names.
 
+  // An asynchronous driver may overlap a session's commands. It decides which transaction or
+  // snapshot each belongs to only once that command has a connection.
+  bool asynchronous = false;
+
   // Older drivers, such as the database tools', retry a refusal for overload once, with no pause.
   bool backs_off = true;
 

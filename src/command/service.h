@@ -14,6 +14,7 @@
 #include "command/client.h"
 #include "command/commit_quorum.h"
 #include "command/cursors.h"
+#include "command/first_reads.h"
 #include "command/read_relief.h"
 #include "command/topology.h"
 #include "member/users.h"
@@ -61,6 +62,7 @@ class Service {
   member::Users& users() { return users_; }
   Topology& topology() { return *topology_; }
   Cursors& cursors() { return cursors_; }
+  FirstReads& first_reads() { return first_reads_; }
   CommitQuorums& commit_quorums() { return commit_quorums_; }
   // For checking large messages.
   // Of requests, in any of the pools.
@@ -95,6 +97,7 @@ class Service {
   std::atomic<Clock::time_point> freed_connection_at_{};
   const std::shared_ptr<Topology> topology_;  // Shared with the replica's listener.
   Cursors cursors_;
+  FirstReads first_reads_;
   CommitQuorums commit_quorums_;
   ReadRelief read_relief_{*this};
 

@@ -19,6 +19,8 @@ namespace {
 constexpr auto kPinPoll = std::chrono::milliseconds(1);
 constexpr auto kPinRequestInterval = std::chrono::milliseconds(200);
 constexpr auto kLongestPinWait = std::chrono::seconds(5);
+constexpr auto kAbortPoll = std::chrono::milliseconds(2);
+constexpr auto kLongestNewcomerWait = std::chrono::seconds(2);
 
 constexpr std::string_view kAllowed[] = {"abortTransaction",
                                          "aggregate",
@@ -91,11 +93,36 @@ void Commit(Call& call) {
       }));
 }
 
-void Abort(Call& call) {
-  RequireTransaction(call);
-  if (!TransactionsOf(call).Abort(TransactionOf(call))) {
+int64_t LastNewcomer(Call& call) { return call.client().connection().shared().newcomers.last(); }
+
+// Whether another command of the session may be opening a connection, numbered up to `last`.
+bool AwaitsNewcomers(Call& call, int64_t last) {
+  call.client().NoteCommand(call.request().command);
+  const wire::Connection& connection = call.client().connection();
+  const Clock::time_point now = Clock::now();
+  // It is only a precaution, so it leaves half of a time limit.
+  const Clock::duration longest =
+      std::min<Clock::duration>(kLongestNewcomerWait, (call.op().deadline() - call.started()) / 2);
+  return call.client().driver.asynchronous && now - call.started() < longest &&
+         connection.shared().newcomers.AnyFrom(connection.peer().address, last, now);
+}
+
+// A command of the transaction may still be opening its connection. Once its driver has this
+// answer, it would send that command outside the transaction, or as part of the next.
+void AnswerAbort(Call& call, bool was_open, int64_t last_newcomer) {
+  if (AwaitsNewcomers(call, last_newcomer)) {
+    return call.WakeAt(Clock::now() + kAbortPoll,
+                       [=](Call& call) { AnswerAbort(call, was_open, last_newcomer); });
+  }
+  if (!was_open) {
     Fail(Code::kNoSuchTransaction, "transaction {} is not open", *call.request().txn_number);
   }
+}
+
+void Abort(Call& call) {
+  RequireTransaction(call);
+  const bool was_open = TransactionsOf(call).Abort(TransactionOf(call));
+  AnswerAbort(call, was_open, LastNewcomer(call));
 }
 
 // An administrator may name anyone's. An empty list means all of the caller's own.
@@ -123,9 +150,14 @@ void KillSessions(Call& call) { Kill(call, /*everyone=*/false); }
 void KillAllSessions(Call& call) { Kill(call, /*everyone=*/true); }
 
 // Any member can serve a session's later reads only at a position that all of them keep.
-void AwaitPin(Call& call, Position wanted, Clock::time_point asked) {
+void AwaitPin(Call& call, const std::shared_ptr<FirstReads::Group>& group, int64_t last_newcomer,
+              Clock::time_point asked) {
   write::Pinner& pinner = call.member().writer().pinner();
-  if (auto pinned = call.member().applier().PinnedSince(std::max(wanted, pinner.FirstRecent()))) {
+  const auto find = [&, recent = pinner.FirstRecent()](Position wanted) {
+    return call.member().applier().PinnedSince(std::max(wanted, recent));
+  };
+  const bool held = AwaitsNewcomers(call, last_newcomer);
+  if (auto pinned = held ? nullptr : call.service().first_reads().Choose(*group, find)) {
     call.set_snapshot(std::move(pinned));
     return call.Execute();
   }
@@ -133,11 +165,20 @@ void AwaitPin(Call& call, Position wanted, Clock::time_point asked) {
   if (now - call.started() > kLongestPinWait) {
     Fail(Code::kSnapshotUnavailable, "no leader has given this member a snapshot");
   }
-  if (now - asked > kPinRequestInterval) {
+  if (!held && now - asked > kPinRequestInterval) {
     pinner.Request();
     asked = now;
   }
-  call.WakeAt(now + kPinPoll, [wanted, asked](Call& call) { AwaitPin(call, wanted, asked); });
+  call.WakeAt(now + kPinPoll, [=](Call& call) { AwaitPin(call, group, last_newcomer, asked); });
+}
+
+void ReadAtNewSnapshot(Call& call) {
+  const std::string_view session = call.request().session;
+  const Position wanted = call.snapshot()->position();
+  const auto group = session.empty() ? std::make_shared<FirstReads::Group>("", wanted)
+                                     : call.service().first_reads().Join(
+                                           std::string(session).append(call.owner()), wanted);
+  AwaitPin(call, group, LastNewcomer(call), {});
 }
 
 }  // namespace
@@ -193,7 +234,7 @@ std::string_view FailTransaction(Call& call, const Error& error) {
 void ReadAtSnapshot(Call& call) {
   const replica::Replica& replica = call.member().replica();
   const uint64_t time = call.request().at_cluster_time;
-  if (time == 0) return AwaitPin(call, call.snapshot()->position(), {});
+  if (time == 0) return ReadAtNewSnapshot(call);
   if (const Position position = replica.PositionAt(time); call.snapshot()->position() != position) {
     auto pinned = call.member().applier().Pinned(position);
     if (!pinned) Fail(Code::kSnapshotTooOld, "this member no longer keeps the session's snapshot");

@@ -26,6 +26,7 @@
 #include "tls/config.h"
 #include "tls/socket.h"
 #include "wire/message.h"
+#include "wire/newcomers.h"
 
 namespace underway::wire {
 
@@ -81,6 +82,7 @@ struct SharedState {
 
   std::atomic<int64_t> buffered_bytes = 0;
   std::atomic<Clock::time_point> dropping_until{};  // At the rate allowed.
+  mutable Newcomers newcomers;
 };
 
 // Each is written by one loop and read by any thread.

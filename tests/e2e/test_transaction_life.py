@@ -228,3 +228,24 @@ def test_a_catalog_command_that_is_killed_does_not_fail_for_certain(lone):
         ask(lone, {"killSessions": [session]}, "admin")
         assert connection.receive()["code"] == UNKNOWN_OUTCOME
     lone.client.test.built.drop()
+
+
+@pytest.mark.parametrize("driver", ["nodejs", "PyMongo|c|async"])
+@pytest.mark.parametrize("ends", [True, False], ids=["abort", "first snapshot read"])
+def test_an_answer_that_changes_a_session_waits_for_a_connection_that_is_opening(
+    lone, driver, ends
+):
+    hello = {"hello": 1, "client": {"driver": {"name": driver}}}
+    transaction = RawTransaction()
+    read = {"find": "c", "readConcern": {"level": "snapshot"}, "lsid": transaction.fields["lsid"]}
+    with Raw(lone) as used, Raw(lone) as opening:
+        used.command(hello, "admin")
+        if ends:
+            assert used.command(insert("c", "debit") | transaction.first_fields)["n"] == 1
+        began = time.monotonic()
+        opening.command(hello, "admin")
+        if ends:
+            assert used.command({"abortTransaction": 1} | transaction.fields, "admin")["ok"]
+        else:
+            assert used.command(read)["ok"]
+        assert time.monotonic() - began >= 0.25

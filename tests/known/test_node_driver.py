@@ -5,7 +5,7 @@ from harness import wait_until
 from known_bugs import known_bug
 from locked_set import key_flags
 from raw_wire import Raw
-from transaction_tools import RawTransaction
+from transaction_tools import RawTransaction, insert
 
 
 def new_session():
@@ -62,9 +62,9 @@ def test_equal_reads_of_one_session_get_no_old_data(make_set):
 def test_another_set_at_a_dead_members_address_takes_no_write(make_set, tmp_path):
     ours = make_set(3, key_flags(tmp_path / "ours"))
     theirs = make_set(1, key_flags(tmp_path / "theirs"), start=False)
-    insert = {"insert": "c", "documents": [{}]} | new_session()
+    write = {"insert": "c", "documents": [{}]} | new_session()
     with node_connection(ours.leader()) as used:
-        used.command(insert | {"txnNumber": Int64(1)})
+        used.command(write | {"txnNumber": Int64(1)})
     lost, heir = ours.followers()[0], theirs.members[0]
     lost.kill()
     lost.clear_mark()
@@ -75,5 +75,27 @@ def test_another_set_at_a_dead_members_address_takes_no_write(make_set, tmp_path
 
     # The driver keeps the signed cluster time for each connection, so a new one sends none.
     with node_connection(lost) as new:
-        new.command(insert | {"txnNumber": Int64(2)})
+        new.command(write | {"txnNumber": Int64(2)})
     assert theirs.client.test.c.count_documents({}) == 0
+
+
+@known_bug("KB442", "a branch that goes on after its transaction has failed writes outside it")
+def test_a_late_branch_of_an_aborted_transaction_stores_nothing(make_set):
+    member, transaction = make_set(1).leader(), RawTransaction()
+    with node_connection(member) as connection:
+        connection.command(insert("c", "debit") | transaction.first_fields)
+        connection.command({"abortTransaction": 1} | transaction.fields, "admin")
+        connection.command(
+            insert("c", "late") | {"lsid": transaction.fields["lsid"], "txnNumber": Int64(2)}
+        )
+    assert member.client.test.c.count_documents({}) == 0
+
+
+@known_bug("KB443", "a first read that arrives after another has its snapshot gets a newer one")
+def test_first_reads_that_were_sent_together_see_one_snapshot(make_set):
+    member = make_set(1).leader()
+    read = {"find": "c", "readConcern": {"level": "snapshot"}} | new_session()
+    with node_connection(member) as one, node_connection(member) as delayed:
+        first = one.command(read)["cursor"]["firstBatch"]
+        member.client.test.c.insert_one({})
+        assert delayed.command(read)["cursor"]["firstBatch"] == first
