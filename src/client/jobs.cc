@@ -12,16 +12,27 @@ namespace {
 constexpr std::chrono::milliseconds kFirstPollInterval{5};
 constexpr std::chrono::milliseconds kPollInterval{100};
 
-// The leader may have nothing left to do while a slower member is still at work.
+std::optional<int64_t> LatestJob(const SetJobs& members, bool with_finished,
+                                 const std::function<bool(bson::View)>& matches) {
+  std::optional<int64_t> latest;
+  for (const auto& [id, job] : JobsById(members, with_finished)) {
+    if (matches(job) && CountIn("aborted", members, id) == 0) latest = id;
+  }
+  return latest;
+}
+
+// The leader may have nothing left to do while a slower member is still at work, or is catching up
+// and has not heard of the job.
 std::optional<int64_t> JobToAwait(Client& client, bson::View reply,
                                   const std::function<bool(bson::View)>& matches) {
   if (const auto id = bson::Optional(reply, "jobId", bson::ToInteger)) return id;
   const SetJobs members = ListJobs(client, true);
-  std::optional<int64_t> latest;
-  for (const auto& [id, job] : JobsById(members, false)) {
-    if (matches(job)) latest = id;
-  }
-  return latest;
+  if (const auto id = LatestJob(members, false, matches)) return id;
+  const std::optional<int64_t> done = LatestJob(members, true, matches);
+  const auto unaware = [&](const MemberJobs& member) {
+    return member.server.answers() && !member.server.serves() && member.Find(*done).empty();
+  };
+  return done && std::ranges::any_of(members, unaware) ? done : std::nullopt;
 }
 
 bson::Builder BuildCommand(const Namespace& ns, bson::View index, int64_t docs_per_second) {
@@ -197,9 +208,13 @@ std::optional<int64_t> StartReplacement(Client& client, const Namespace& ns, bso
                                         int64_t docs_per_second, Replace how) {
   const auto named = IndexesNamed(client, ns, bson::ToString(bson::Field(index, "name")));
   if (named.size() == 1 && SameOptions(bson::ToDocument(bson::Field(named[0], "spec")), index)) {
-    const std::optional<int64_t> job = JobToAwait(client, {}, [&](bson::View job) {
+    const auto built_it = [&](bson::View job) {
       return BuildsIndex(ns, index)(job) && IsTruthy(job["committed"]);
-    });
+    };
+    // A member that catches up is no reason to leave out a rebuild.
+    const std::optional<int64_t> job = how == Replace::kIfDifferent
+                                           ? JobToAwait(client, {}, built_it)
+                                           : LatestJob(ListJobs(client, true), false, built_it);
     if (job || (how == Replace::kIfDifferent && !IsTruthy(named[0]["building"]))) return job;
   }
   const auto start = [&](bool as_is) {

@@ -340,3 +340,17 @@ def test_a_switch_that_is_cut_short_is_finished_by_the_next_start(make_set, fold
     members.start()
     invoices.check()
     assert late.log().count("copying the store of 127") == 1
+
+
+def test_a_repeated_index_create_waits_for_a_member_that_copies(make_set):
+    members = make_set(3, flags=["--copy-rate-mb", "1"])
+    fill(members, 4)
+    create = ("index", "create", "shop.bulk", "k", "--unique", "--sparse", "--uri", members.uri)
+    underway(*create)
+    member = members.followers()[0]
+    member.kill()
+    member.wipe()
+    member.start()
+    await_log(member, "copying the store of")
+    underway(*create)
+    assert donors(member)
