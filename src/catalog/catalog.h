@@ -108,6 +108,10 @@ struct Job {
   int64_t started_ms = 0;
   int64_t finished_ms = 0;
   std::optional<Error> error;  // Why it was aborted.
+  // A checkpoint of the search for duplicates, for the next leader. Opaque here.
+  std::optional<bson::Document> verdict;
+  // While it is paused or limited, only other such jobs push its record out.
+  bool keep_controls = false;
 
   bool running() const { return state == JobState::kRunning; }
 };

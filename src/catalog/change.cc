@@ -280,6 +280,7 @@ class Editor {
 
   void operator()(const Enforce& change) {
     Job& job = Running(change.job);
+    result.changed = change.verdict && std::exchange(job.verdict, change.verdict) != change.verdict;
     if (std::exchange(job.enforced, true)) return;
     Collection collection = Get(job.ns);
     for (Index& index : collection.indexes) {
@@ -301,6 +302,7 @@ class Editor {
     RetireReplaced(collection);
     Put(std::move(collection));
     Finish(job, JobState::kCommitted);
+    job.keep_controls = change.keep_controls;
   }
 
   void operator()(const AbortJob& change) {
@@ -425,6 +427,7 @@ class Editor {
     job.finished_ms = wall_ms_;
     job.slots.clear();
     job.copiers.clear();
+    job.verdict.reset();
     result.changed = true;
   }
 
@@ -438,15 +441,20 @@ class Editor {
 };
 
 // Those that ended first go first, so a long job's outcome is not lost to short ones begun after
-// it.
+// it. A late member may still obey an older job's pause or limit, so as many of each kind stay.
 void ForgetOldJobs(Catalog& catalog) {
   std::vector<std::pair<int64_t, JobId>> finished;
   for (const auto& [id, job] : catalog.jobs) {
     if (!job.running()) finished.emplace_back(job.finished_ms, id);
   }
   std::ranges::sort(finished, std::greater());
-  for (size_t i = kFinishedJobsKept; i < finished.size(); ++i)
+  size_t paused = 0, limited = 0;
+  for (size_t i = kFinishedJobsKept; i < finished.size(); ++i) {
+    const Job& job = *catalog.FindJob(finished[i].second);
+    const bool controlled = job.keep_controls && (job.paused || job.docs_per_second != 0);
+    if (controlled && ++(job.paused ? paused : limited) <= kFinishedJobsKept) continue;
     catalog.jobs.Erase(finished[i].second);
+  }
 }
 
 }  // namespace

@@ -59,11 +59,14 @@ struct AssignSlots {
   std::set<MemberId> members;
   std::set<MemberId> copiers;
 };
+// The leader repeats it to log how far its verdict has got, which release 0.5.0 ignores.
 struct Enforce {
   JobId job = 0;
+  std::optional<bson::Document> verdict;
 };
 struct CommitJob {
   JobId job = 0;
+  bool keep_controls = false;  // See Job. Release 0.5.0 neither sets nor reads it.
 };
 // Aborting a build removes its indexes. Aborting a migration starts one back to the former format,
 // for the members that have switched.

@@ -59,6 +59,8 @@ void Fields(Job& job, auto&& field) {
   field("started", job.started_ms);
   field("finished", job.finished_ms);
   field("error", job.error);
+  field("verdict", job.verdict);
+  field("keepControls", job.keep_controls);
 }
 
 void Fields(Catalog& catalog, auto&& field) {
@@ -117,9 +119,15 @@ void Fields(AssignSlots& change, auto&& field) {
   field("copiers", change.copiers);
 }
 
-void Fields(Enforce& change, auto&& field) { field("job", change.job); }
+void Fields(Enforce& change, auto&& field) {
+  field("job", change.job);
+  field("verdict", change.verdict);
+}
 
-void Fields(CommitJob& change, auto&& field) { field("job", change.job); }
+void Fields(CommitJob& change, auto&& field) {
+  field("job", change.job);
+  field("keepControls", change.keep_controls);
+}
 
 void Fields(AbortJob& change, auto&& field) {
   field("job", change.job);

@@ -40,7 +40,7 @@ class Round {
     if (!IsMajority(view_, job.votes)) return;
     const Progress& own = Of(view_.self, job);
     if (!IsUnique(job) || (job.enforced && own.verdict_clean)) {
-      out.changes.emplace_back(catalog::CommitJob{job.id});
+      out.changes.emplace_back(catalog::CommitJob{.job = job.id, .keep_controls = true});
     } else if (!own.complete) {
       awaited_ = &job;
     } else if (!job.enforced && !enforcing_ && own_.has_all_enforced &&

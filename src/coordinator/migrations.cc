@@ -42,7 +42,7 @@ class Migrations::Round {
     for (const Job* job : jobs) {
       if (IsMajority(view_, job->votes) && !Switcher(*job) && !Awaits(*job, view_.self) &&
           !AwaitsFollower(*job)) {
-        return {catalog::CommitJob{job->id}};
+        return {catalog::CommitJob{.job = job->id, .keep_controls = true}};
       }
     }
     // A turn is taken back before another is given.

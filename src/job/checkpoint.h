@@ -48,7 +48,7 @@ struct Checkpoint {
 // Of the search for duplicates, which takes a job's unique indexes in order of id.
 struct VerdictCheckpoint {
   catalog::IndexId index = 0;  // Those before it are clean.
-  store::Prefix target;        // A migration gives the index another, with other keys.
+  store::Prefix target;        // A migration gives the index another.
   RangeSet left;
   uint64_t checked = 0;
 

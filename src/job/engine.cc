@@ -23,6 +23,7 @@ namespace {
 
 constexpr std::chrono::milliseconds kReportInterval{1000};
 constexpr std::chrono::milliseconds kAfterRefusal{50};
+constexpr std::chrono::seconds kVerdictLogInterval{2};
 
 int64_t NowMillis() {
   return std::chrono::duration_cast<std::chrono::milliseconds>(Clock::now().time_since_epoch())
@@ -266,14 +267,25 @@ class Engine::Parts {
     for (const auto& [id, job] : view.catalog.jobs) {
       if (coordinator::WantsVerdict(view, job)) verdicts.push_back(id);
     }
-    runner_.WantVerdicts(std::move(verdicts));
+    runner_.WantVerdicts(verdicts);
     if (!leading && replica_.CanRead()) Report(view, status);
     if (leading) {
       coordinator::Report own = coordinator::MakeReport(view);
       const std::lock_guard lock(inbox_->mutex);
       inbox_->latest[self_] = std::move(own);
     }
-    if (may_decide) Carry(coordinator_.Decide(view, NowMillis()));
+    if (!may_decide) return;
+    Carry(coordinator_.Decide(view, NowMillis()));
+    LogVerdictProgress(*snapshot, verdicts);
+  }
+
+  void LogVerdictProgress(const store::Snapshot& snapshot,
+                          const std::vector<catalog::JobId>& jobs) {
+    if (Clock::now() < verdicts_logged_at_ + kVerdictLogInterval) return;
+    verdicts_logged_at_ = Clock::now();
+    for (const catalog::JobId job : jobs) {
+      if (auto change = UnloggedVerdictProgress(snapshot, job)) Carry({{std::move(*change)}});
+    }
   }
 
   void AddProgress(const store::Snapshot& snapshot, coordinator::View& view) const {
@@ -379,6 +391,7 @@ class Engine::Parts {
   } led_from_;
   std::tuple<Term, MemberId, std::string> reported_;
   Clock::time_point reported_at_;
+  Clock::time_point verdicts_logged_at_;
 };
 
 Engine::Engine(store::Store& store, apply::Applier& applier, replica::Replica& replica,

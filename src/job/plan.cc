@@ -158,12 +158,15 @@ class Planner {
     return candidate;
   }
 
-  // The collection's unfinished jobs: builds that are begun, other builds, then the migration.
+  // The collection's unfinished jobs: builds that are begun, other builds, then the migration. An
+  // index that already refuses duplicates goes before all, since only its holders can take inserts.
   std::vector<Candidate> Candidates(const store::CollectionView& collection) {
     const catalog::Collection& definition = collection.definition();
-    std::set<catalog::JobId> builds;
+    std::set<catalog::JobId> builds, enforced;
     for (const catalog::Index& index : definition.indexes) {
-      if (collection.CompleteIndex(index.id) == nullptr) builds.insert(index.job);
+      if (collection.CompleteIndex(index.id) != nullptr) continue;
+      builds.insert(index.job);
+      if (index.RefusesDuplicates()) enforced.insert(index.job);
     }
     std::vector<Candidate> candidates;
     candidates.reserve(builds.size() + 1);
@@ -171,6 +174,8 @@ class Planner {
       candidates.push_back(Consider(collection, Work::Kind::kBuild, job));
     }
     std::ranges::stable_partition(candidates, &Candidate::begun);
+    std::ranges::stable_partition(
+        candidates, [&](const Candidate& each) { return enforced.contains(each.work.job); });
     if (collection.format() != definition.format || collection.layout().next) {
       candidates.push_back(Consider(collection, Work::Kind::kMigrate, definition.migration));
     }

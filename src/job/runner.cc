@@ -384,10 +384,13 @@ void Runner::Perform(Task& task) {
     return Discard(store_, task.work);
   }
   if (task.work.kind == Work::Kind::kVerdict) {
-    std::optional<Verdict> verdict = ReachVerdict(env, task.work);
-    const std::lock_guard lock(mutex_);
-    const auto wanted = verdicts_.find(task.work.job);
-    if (wanted != verdicts_.end()) wanted->second = std::move(verdict);
+    ReachVerdict(env, task.work, [&](const Verdict& verdict) {
+      const std::lock_guard lock(mutex_);
+      const auto wanted = verdicts_.find(task.work.job);
+      if (wanted != verdicts_.end()) wanted->second = verdict;
+      ++wakes_;
+      changed_.notify_all();
+    });
     return;
   }
   Builder builder(env, task.work,

@@ -39,6 +39,11 @@ class Saver {
     });
   }
 
+  bool busy() const {
+    return pending_.valid() &&
+           pending_.wait_for(std::chrono::seconds(0)) != std::future_status::ready;
+  }
+
   // Whether any save has ended. Any thread.
   bool saved() const { return saved_; }
 

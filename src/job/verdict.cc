@@ -2,7 +2,10 @@
 
 #include <algorithm>
 #include <set>
+#include <tuple>
+#include <utility>
 
+#include "bson/builder.h"
 #include "job/checkpoint.h"
 #include "job/offenders.h"
 #include "job/saver.h"
@@ -15,6 +18,18 @@ namespace {
 constexpr int64_t kLeastPieceEntries = 50'000;
 constexpr int64_t kPiecesPerThread = 8;
 constexpr size_t kMostSavedKeyBytes = 32 << 10;  // A checkpoint holds up to 200 of them.
+constexpr size_t kMostLoggedBytes = 1 << 20;
+
+VerdictCheckpoint LoggedCheckpoint(const catalog::Job* job) {
+  if (job == nullptr || !job->verdict) return {};
+  const bson::Value saved = job->verdict->view()["checkpoint"];
+  if (!saved.is(bson::Type::kBinary)) return {};
+  return DecodeVerdictCheckpoint(std::string(saved.AsBinary())).value_or(VerdictCheckpoint());
+}
+
+bool IsAhead(const std::optional<VerdictCheckpoint>& own, const VerdictCheckpoint& logged) {
+  return own && std::tie(own->index, own->checked) > std::tie(logged.index, logged.checked);
+}
 
 class DuplicateSearch {
  public:
@@ -40,8 +55,10 @@ class DuplicateSearch {
 
  private:
   void Load() {
-    state_ = DecodeVerdictCheckpoint(env_.store.Current()->JobRecord(work_.record))
-                 .value_or(VerdictCheckpoint());
+    const std::shared_ptr<const store::Snapshot> snapshot = env_.store.Current();
+    state_ = LoggedCheckpoint(snapshot->catalog().FindJob(work_.job));
+    const auto own = DecodeVerdictCheckpoint(snapshot->JobRecord(work_.record));
+    if (IsAhead(own, state_)) state_ = *own;
     env_.progress.Set(&Tally::checked, state_.checked);
     suspects_.clear();
     cuts_.reset();
@@ -57,7 +74,8 @@ class DuplicateSearch {
       saved.left.Add({key, end.empty() ? AllKeys().end : end});
     }
     env_.store.Run([&](store::Step& step) { step.PutJobRecord(work_.record, Encode(saved)); });
-    saver_.Start();
+    if (!saver_.busy())
+      saver_.Start();  // The whole set waits for the search, so it waits for no disk.
   }
 
   // Moves on to the first index that is not yet found clean. False if there is none.
@@ -72,12 +90,12 @@ class DuplicateSearch {
     const auto next = std::ranges::lower_bound(ids, state_.index + (state_.left.empty() ? 1 : 0));
     if (next == ids.end()) return false;
     const store::Prefix target = IndexOf(collection, *next).prefix;
-    if (*next != state_.index || target != state_.target) {
+    if (*next != state_.index) {
       state_ = {.index = *next, .target = target, .left = RangeSet(AllKeys())};
       suspects_.clear();
       cuts_.reset();
     }
-    if (!cuts_) cuts_ = Cuts(collection);
+    if (std::exchange(state_.target, target) != target || !cuts_) cuts_ = Cuts(collection);
     return true;
   }
 
@@ -163,8 +181,23 @@ class DuplicateSearch {
 
 }  // namespace
 
-std::optional<Verdict> ReachVerdict(const Environment& env, const Work& work) {
-  return DuplicateSearch(env, work).Run();
+std::optional<Verdict> ReachVerdict(const Environment& env, const Work& work,
+                                    const std::function<void(const Verdict&)>& reached) {
+  DuplicateSearch search(env, work);
+  std::optional<Verdict> verdict = search.Run();
+  if (verdict && reached) reached(*verdict);
+  return verdict;
+}
+
+std::optional<catalog::Enforce> UnloggedVerdictProgress(const store::Snapshot& snapshot,
+                                                        catalog::JobId job) {
+  const auto record = snapshot.JobRecord(RecordKey(RecordKind::kVerdict, job));
+  if (!record || record->size() > kMostLoggedBytes ||
+      !IsAhead(DecodeVerdictCheckpoint(record),
+               LoggedCheckpoint(snapshot.catalog().FindJob(job)))) {
+    return std::nullopt;
+  }
+  return catalog::Enforce{job, bson::Builder().Add("checkpoint", bson::Binary{*record}).Finish()};
 }
 
 }  // namespace underway::job

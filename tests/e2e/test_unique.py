@@ -6,6 +6,7 @@ from harness import wait_until
 from job_tools import BY_FIRM, BY_SERIAL, Invoices, make_leader, run_files
 from pymongo import IndexModel
 from pymongo.errors import DuplicateKeyError, OperationFailure
+from replica_tools import FaultyDisk, status
 
 TWIN = {"_id": "twin", "serial": "no-998"}  # Sorts near the end of the index.
 
@@ -102,6 +103,44 @@ def test_a_verdict_resumes_after_its_leader_is_deposed_and_restarted(make_set, d
     else:
         job.await_end()
         invoices.check(BY_SERIAL)
+
+
+def test_the_next_leader_goes_on_with_a_verdict(make_set):
+    members = make_set(3)
+    invoices = Invoices(members, count=5000)
+    invoices.collection.insert_one(TWIN)
+    first = members.leader()
+    job = invoices.build(BY_SERIAL)
+    job.hold(first, "verdict")
+    job.await_checkpoint(first)
+
+    def applied():
+        return max(member["appliedPosition"] for member in status(first)["members"])
+
+    before = applied()  # Only checkpoints are logged now, and the first may be an older one.
+    wait_until(lambda: applied() >= before + 2, "a logged checkpoint")
+    first.kill()
+    job.wait(members.leader(), lambda each: each["percent"] >= 98.2, "the verdict's progress")
+    job.limit(0)
+    assert {ended["code"] for ended in job.await_end("aborted")} == {11000}
+
+
+def test_a_leader_whose_tables_cannot_be_synced_does_not_hold_up_a_verdict(make_set):
+    members = make_set(3)
+    leader = members.followers()[0]
+    disk = FaultyDisk(leader)
+    leader.restart()
+    members.wait_until_healthy()
+    make_leader(members, leader)
+    job = Invoices(members, count=5000).build(BY_SERIAL)
+    job.hold(leader, "verdict", share=0.05)
+    disk.fail("hang", "store")
+    job.wait(leader, lambda each: each.get("checkpointAgeSeconds", 5) > 4, "a checkpoint to hang")
+    job.limit(0)
+    for member in members.members:
+        if member is not leader:
+            job.await_phase(member, "done")
+    disk.heal()
 
 
 def test_a_leader_that_lacks_a_unique_index_accepts_no_duplicate(make_set):

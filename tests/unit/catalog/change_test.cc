@@ -135,6 +135,23 @@ TEST_F(CatalogTest, ALongJobsOutcomeOutlivesShorterOnes) {
   EXPECT_NE(catalog_.FindJob(longest), nullptr);
 }
 
+TEST_F(CatalogTest, ACommittedJobsPauseOrLimitOutlivesLaterJobs) {
+  const auto commit = [&](const char* name, const char* key, bool keep, bool paused, int64_t rate) {
+    const JobId job = Build(Spec(name, key));
+    Do(CommitJob{job, keep});
+    Do(ControlJob{job, paused, rate});
+    return job;
+  };
+  const JobId paused = commit("a", R"({"a": 1})", true, true, 0);
+  const JobId limited = commit("b", R"({"b": 1})", true, false, 5);
+  commit("free", R"({"c": 1})", true, false, 0);
+  commit("earlier release", R"({"d": 1})", false, true, 0);
+  for (size_t i = 0; i < kFinishedJobsKept; ++i) Do(AbortJob{Build(Spec("e", R"({"e": 1})"))});
+  EXPECT_EQ(catalog_.jobs.size(), kFinishedJobsKept + 2);
+  EXPECT_NE(catalog_.FindJob(paused), nullptr);
+  EXPECT_NE(catalog_.FindJob(limited), nullptr);
+}
+
 TEST_F(CatalogTest, BadNamesAndFormatsAreRefused) {
   for (const char* ns : {"d", "d.", ".c", "a b.c", "d.a$b", "d.system.js"}) {
     EXPECT_EQ(Refusal(CreateCollection{ns}), Code::kInvalidNamespace) << ns;

@@ -123,6 +123,45 @@ TEST_P(DuplicatesTest, AVerdictSavesItsProgressPastADuplicateAndFindsThatAgain) 
   EXPECT_FALSE(ReachVerdict(*env_, work).value().duplicates);
 }
 
+TEST_P(DuplicatesTest, AnotherLeaderGoesOnFromTheLoggedCheckpointInTheOtherFormat) {
+  Begin(20);
+  Put(-1, 2);
+  while (Advance()) continue;
+  db_->Change(catalog::Enforce{job_});
+  const Work work{Work::Kind::kVerdict, RecordKey(RecordKind::kVerdict, job_), Definition().id,
+                  job_};
+  throttle_.SetRate(1);  // One key a round.
+  EXPECT_TRUE(ReachVerdict(*env_, work).value().duplicates);
+  throttle_.SetRate(0);
+  db_->Change(UnloggedVerdictProgress(*db_->Current(), job_).value());
+  EXPECT_FALSE(UnloggedVerdictProgress(*db_->Current(), job_));
+
+  Discard(store(), {.kind = Work::Kind::kDiscard, .record = work.record});
+  StartMigration(GetParam().version == 1 ? catalog::Format{2, "serial"} : kFormat1);
+  while (Advance()) continue;
+  EXPECT_TRUE(ReachVerdict(*env_, work).value().duplicates);
+  for (const int id : {-1, -2}) Put(id, 39);  // Just past the checkpoint.
+  EXPECT_TRUE(ReachVerdict(*env_, work).value().duplicates);
+  Put(-1, 10);  // No leader would allow it. It shows that this key is not searched again.
+  EXPECT_FALSE(ReachVerdict(*env_, work).value().duplicates);
+}
+
+TEST_P(DuplicatesTest, AnIndexThatAlreadyRefusesThemIsBuiltBeforeAnOlderOne) {
+  Begin(20);
+  throttle_.SetRate(1);
+  ASSERT_TRUE(Advance());
+  const catalog::JobId later = StartBuild({Spec("note", R"({"note": 1})", /*unique=*/true)});
+  EXPECT_EQ(CurrentPlan().work.at(0).job, job_);
+  db_->Change(catalog::Enforce{later});
+  EXPECT_EQ(CurrentPlan().work.at(0).job, later);
+  builder_.reset();
+  throttle_.SetRate(0);
+  for (const catalog::JobId job : {later, job_}) {
+    while (Advance()) continue;
+    EXPECT_TRUE(IsComplete(*db_->Current(), *db_->Current()->catalog().FindJob(job)));
+  }
+}
+
 TEST_P(DuplicatesTest, APairIsFoundThoughEachHalfIsInAnotherTable) {
   Begin(10);
   Put(-1, 8);
