@@ -35,7 +35,8 @@ delay every holder's vote. The simulator found two endless waits in the first dr
 after a copy so short that the leader never saw it.
 
 **Limits.** A member that is away counts as a holder unless this leader has seen it lack an index. If it was late, and returns without a restart, the
-index stays on a minority until one of the two has built it. That takes an old disk and another fault at once. The same follows if a leader
+index stays on a minority until one of the two has built it. That takes an old disk and another fault at once
+(`tests/known/test_old_disk_beside_a_pause.py`). The same follows if a leader
 without the index does not hand over to a holder within 3 s.
 
 **Tests.** `test_a_set_that_grows_keeps_a_unique_index_on_a_majority` and `test_inserts_go_on_when_the_leader_dies_after_a_follower_was_wiped`
