@@ -105,7 +105,8 @@ std::shared_ptr<const auth::User> Client::CurrentUser() {
   if (record && *record == user_record_) return user_;
   if (record) {
     auth::User changed = auth::User::Decode(*record);
-    if (changed.uuid == user_->uuid && (confirmed_ || changed.credential == user_->credential)) {
+    const bool confirmed = !unconfirmed_ || unconfirmed_->confirmed;
+    if (changed.uuid == user_->uuid && (confirmed || changed.credential == user_->credential)) {
       SetUser(std::move(changed));
       return user_;
     }
@@ -115,7 +116,7 @@ std::shared_ptr<const auth::User> Client::CurrentUser() {
 }
 
 void Client::LogIn(auth::User user, bool confirmed) {
-  confirmed_ = confirmed;
+  unconfirmed_ = confirmed ? nullptr : service_.unconfirmed_logins().Add(user);
   SetUser(std::move(user));
 }
 

@@ -12,6 +12,7 @@
 #include "auth/user.h"
 #include "command/call.h"
 #include "command/driver.h"
+#include "command/unconfirmed_logins.h"
 #include "wire/connection.h"
 #include "wire/skimmer.h"
 
@@ -87,7 +88,7 @@ class Client : public wire::Handler {
   std::shared_ptr<const auth::User> user_;
   std::string user_id_;
   bson::Document user_record_;
-  bool confirmed_ = false;
+  std::shared_ptr<const UnconfirmedLogins::Login> unconfirmed_;  // Null if a leader answered.
 
   mutable std::mutex mutex_;  // Held to change `listed_`, or to read it from another thread.
   ListedCalls listed_;

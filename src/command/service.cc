@@ -50,6 +50,7 @@ Service::Service(member::Member& member, wire::Server& server, const Options& op
     topology_->Tick();
     ReleaseHungClients();
     read_relief_.Tick();
+    unconfirmed_logins_.Confirm();
   });
 }
 

@@ -60,6 +60,7 @@ class Service {
   member::Member& member() { return member_; }
   const wire::Server& server() const { return server_; }
   member::Users& users() { return users_; }
+  UnconfirmedLogins& unconfirmed_logins() { return unconfirmed_logins_; }
   Topology& topology() { return *topology_; }
   Cursors& cursors() { return cursors_; }
   FirstReads& first_reads() { return first_reads_; }
@@ -89,6 +90,7 @@ class Service {
   const Options options_;
   member::Member& member_;
   member::Users users_{member_};
+  UnconfirmedLogins unconfirmed_logins_{*this};
   const wire::Server& server_;
   const std::string spill_directory_;
   const int64_t started_ms_ = WallMillis();

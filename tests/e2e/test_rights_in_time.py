@@ -139,3 +139,42 @@ def test_a_change_of_roles_waits_for_each_follower_that_serves_reads(members, lo
         assert state() != "SECONDARY"
     finally:
         follower.resume()
+
+
+def test_a_login_without_a_leader_outlasts_a_later_change_of_password(make_set, tmp_path):
+    members = make_set(3, ["--auth", *key_flags(tmp_path / "key")])
+    with members.new_client() as stranger:
+        stranger.admin.command("createUser", "root", pwd=ROOT["password"], roles=["admin"])
+    members.client_options |= ROOT
+    names = [f"app{i}" for i in range(5)]
+    for name in names:
+        members.client.admin.command("createUser", name, pwd="first-word", roles=[])
+    follower = members.followers()[0]
+    catch_up = follower.new_client(readPreference="primaryPreferred").shop.none.find_one
+    wait_until(lambda: catch_up() is None)
+    others = [member for member in members.members if member is not follower]
+    clients = [follower.new_client(username=name, password="first-word") for name in names]
+
+    def logged_in(client):
+        return client.admin.command("connectionStatus")["authInfo"]["authenticatedUsers"]
+
+    for member in others:
+        member.pause()
+    with ThreadPoolExecutor(len(clients)) as pool:
+        assert all(pool.map(lambda client: wait_until(lambda: logged_in(client)), clients))
+    for member in others:
+        member.resume()
+
+    # Nothing shows when the follower has asked the leader, so each user's change comes later.
+    def outlasts_change(number):
+        time.sleep(2**number)
+        wait_until(lambda: logged_in(clients[number]))
+        change = {"updateUser": names[number], "pwd": "second-word"}
+        wait_until(lambda: members.client.admin.command(change))
+        wait_until(lambda: catch_up() is None)
+        try:
+            return logged_in(clients[number])
+        except PyMongoError:  # The driver has replaced its connection.
+            return False
+
+    assert any(map(outlasts_change, range(len(names))))
