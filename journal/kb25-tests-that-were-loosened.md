@@ -12,7 +12,7 @@ RocksDB calls.
 - Drops of another collection run again during a build and a migration.
 - The column tests have their 60 seeds and rounds back, with the bound of 50 times the ids and the exact count of column files. Under
   sanitizers they stay shorter.
-- The fault suite no longer lifts its rate limit near a job's deadline.
+- The fault suite's lifting of its rate limit near a job's deadline needed nothing: `f1afb78` had removed it before 0.4.1.
 - A full disk excuses only work that the member counts as redone, and no figure may fall. A migration's second pass is allowed only after
   the index that needs it was ordered.
 - The test of expiry counts only renewals within the batch that is deleted next, and goes on until one has won.
@@ -25,3 +25,6 @@ RocksDB calls.
 `test_an_index_ordered_later_does_not_excuse_a_second_scan` for the checker.
 
 **Cost.** A few seconds of tests.
+
+**Checked by** an independent, model-run reading of every test that changed between 0.4.1 and 0.5.0. It found the rule for a full disk and the test of expiry stricter than before.
+It restored two checks: the simulator's of a lagging member, and those of the idle class. `test_slow_link` stays bounded by time, not by 150 writes, which sanitizers could exceed.
