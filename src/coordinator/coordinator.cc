@@ -10,6 +10,12 @@ namespace {
 using catalog::Job;
 using catalog::JobKind;
 
+bool IsUnique(const View& view, const Job& job) {
+  return std::ranges::any_of(view.catalog.Find(job.ns)->indexes, [&](const auto& index) {
+    return index.job == job.id && index.spec.unique;
+  });
+}
+
 // One look at the catalog and at the reports that still count.
 class Round {
  public:
@@ -39,7 +45,7 @@ class Round {
   void DecideBuild(const Job& job) {
     if (!IsMajority(view_, job.votes)) return;
     const Progress& own = Of(view_.self, job);
-    if (!IsUnique(job) || (job.enforced && own.verdict_clean)) {
+    if (!IsUnique(view_, job) || (job.enforced && own.verdict_clean)) {
       out.changes.emplace_back(catalog::CommitJob{.job = job.id, .keep_controls = true});
     } else if (!own.complete) {
       awaited_ = &job;
@@ -110,12 +116,6 @@ class Round {
     return ProgressOf(reports_, member, job.id);
   }
 
-  bool IsUnique(const Job& job) const {
-    return std::ranges::any_of(view_.catalog.Find(job.ns)->indexes, [&](const auto& index) {
-      return index.job == job.id && index.spec.unique;
-    });
-  }
-
   // The members that hold every enforced index, and those of `job` if one is given.
   std::set<MemberId> Fit(const Job* job) const {
     std::set<MemberId> fit;
@@ -136,6 +136,16 @@ class Round {
 };
 
 }  // namespace
+
+bool IsLate(const View& view, const Report& report) {
+  const auto awaits_it = [&](const auto& each) {
+    const Job& job = each.second;
+    return job.running() && !job.votes.contains(report.member) && IsMajority(view, job.votes) &&
+           job.kind == JobKind::kIndex && IsUnique(view, job);
+  };
+  return !report.has_all_enforced || !report.has_all_committed ||
+         std::ranges::any_of(view.catalog.jobs, awaits_it);
+}
 
 void Coordinator::OnReport(Report report, int64_t now_ms) {
   Heard& heard = heard_[report.member];

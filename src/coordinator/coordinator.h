@@ -21,6 +21,9 @@ struct Decisions {
   std::optional<MemberId> hand_over_to;
 };
 
+// Whether the member lacks an index for which it would hand over, if it led.
+bool IsLate(const View& view, const Report& report);
+
 class Coordinator {
  public:
   // A leader without a copy of a committed index hands over after this long.

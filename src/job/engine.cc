@@ -274,9 +274,19 @@ class Engine::Parts {
       const std::lock_guard lock(inbox_->mutex);
       inbox_->latest[self_] = std::move(own);
     }
+    replica_.ReportLate(leading ? LateMembers(view) : std::set<MemberId>());
     if (!may_decide) return;
     Carry(coordinator_.Decide(view, NowMillis()));
     LogVerdictProgress(*snapshot, verdicts);
+  }
+
+  std::set<MemberId> LateMembers(const coordinator::View& view) const {
+    const std::lock_guard lock(inbox_->mutex);
+    std::set<MemberId> late;
+    for (const auto& [member, report] : inbox_->latest) {
+      if (coordinator::IsLate(view, report)) late.insert(member);
+    }
+    return late;
   }
 
   void LogVerdictProgress(const store::Snapshot& snapshot,

@@ -49,7 +49,7 @@ bool GainsMajority(const Status& status, const MemberStatus& follower, const Lag
   return gained > 0 && kept + gained >= Majority(status);
 }
 
-std::optional<MemberId> FasterLeader(const Status& status) {
+std::optional<MemberId> FasterLeader(const Status& status, const std::set<MemberId>& late) {
   std::vector<const MemberStatus*> voters;
   for (const MemberStatus& member : status.members) {
     if (member.voter && InTouch(status, member)) voters.push_back(&member);
@@ -64,7 +64,7 @@ std::optional<MemberId> FasterLeader(const Status& status) {
   // The last resort is a slow one: a leader commits without its own disk.
   for (const MemberStatus* voter : voters) {
     if (*voter->sync_time >= kStuckSync) break;
-    if (GainsMajority(status, *voter, slow)) return voter->id;
+    if (!late.contains(voter->id) && GainsMajority(status, *voter, slow)) return voter->id;
   }
   return std::nullopt;
 }
@@ -78,13 +78,14 @@ std::optional<MemberId> BetterLeader(const Status& status, const Lags& lags) {
   return std::nullopt;
 }
 
-std::optional<MemberId> SlowMajorityWatch::Look(const Status& status, uint64_t now) {
+std::optional<MemberId> SlowMajorityWatch::Look(const Status& status, uint64_t now,
+                                                const std::set<MemberId>& late) {
   std::vector<MemberId> out_of_touch;
   for (const MemberStatus& member : status.members) {
     if (member.voter && !InTouch(status, member)) out_of_touch.push_back(member.id);
   }
   if (std::exchange(out_of_touch_, out_of_touch) != out_of_touch) next_try_at_ = tries_ = 0;
-  auto faster = status.state == State::kPrimary ? FasterLeader(status) : std::nullopt;
+  auto faster = status.state == State::kPrimary ? FasterLeader(status, late) : std::nullopt;
   if (!faster) best_at_ = now;
   if (now - best_at_ < kPatienceTicks || now < next_try_at_) return std::nullopt;
   best_at_ = now;

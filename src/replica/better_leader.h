@@ -4,6 +4,7 @@
 
 #include <functional>
 #include <optional>
+#include <set>
 #include <vector>
 
 #include "replica/status.h"
@@ -19,7 +20,9 @@ std::optional<MemberId> BetterLeader(const Status& status,
 class SlowMajorityWatch {
  public:
   // Call a few times a second, in any role, with the time in ticks. Returns whom to hand over to.
-  std::optional<MemberId> Look(const Status& status, uint64_t now);
+  // That is none of the `late`, who would give the lead back.
+  std::optional<MemberId> Look(const Status& status, uint64_t now,
+                               const std::set<MemberId>& late = {});
 
  private:
   uint64_t best_at_ = 0;  // When nobody last seemed better.

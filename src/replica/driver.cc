@@ -342,7 +342,11 @@ void Driver::YieldToBetterLeader() {
 
 // Entries commit, so here too consensus sees nothing wrong.
 void Driver::YieldToFasterLeader() {
-  const auto faster = slow_majority_.Look(tracker_.status(), ticks_);
+  const std::set<MemberId> late = [&] {
+    const std::lock_guard lock(late_mutex_);
+    return late_;
+  }();
+  const auto faster = slow_majority_.Look(tracker_.status(), ticks_, late);
   if (!faster) return;
   try {
     node_.Tell([&](raft::Node& node) { node.YieldTo(*faster); });

@@ -91,6 +91,8 @@ class Driver {
   Retention retention_;
   std::mutex on_note_mutex_;
   std::vector<std::function<void(const MemberId&, std::string_view)>> on_note_;
+  std::mutex late_mutex_;
+  std::set<MemberId> late_;
 
   // The consensus thread's own.
   raft::Effects effects_;

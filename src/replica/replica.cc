@@ -84,6 +84,11 @@ void Replica::ReportUnhealthy(bool unhealthy) { driver_->tracker_.ReportUnhealth
 
 void Replica::ReportSwamped(bool swamped) { driver_->tracker_.ReportSwamped(swamped); }
 
+void Replica::ReportLate(std::set<MemberId> members) {
+  const std::lock_guard lock(driver_->late_mutex_);
+  driver_->late_ = std::move(members);
+}
+
 Term Replica::WritableTerm() const { return driver_->writable_term_; }
 
 std::optional<Position> Replica::Propose(Term term, std::string payload) {

@@ -10,6 +10,7 @@
 #include <functional>
 #include <memory>
 #include <optional>
+#include <set>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -106,6 +107,9 @@ class Replica {
   void ReportUnhealthy(bool unhealthy);
   // The same, because it lacks an index and cannot keep up with its reads.
   void ReportSwamped(bool swamped);
+  // The members that lack an index, and so would pass the lead on. A slow majority is no reason to
+  // hand over to them.
+  void ReportLate(std::set<MemberId> members);
   // Calls `listener` after each change of state, term, leader, WritableTerm or membership, on a
   // replica thread. It may be added at any time, and must stay callable until Stop returns.
   void OnStatusChange(std::function<void()> listener);

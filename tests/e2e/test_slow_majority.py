@@ -1,5 +1,6 @@
 """A leader that is cut off from some members, so that its only majority needs a slow disk."""
 
+import time
 from pathlib import Path
 
 import pymongo
@@ -13,18 +14,25 @@ def fault(member, name):
     path.touch()
 
 
-def test_a_leader_whose_only_majority_is_slow_hands_over(make_set):
-    members = make_set(5, start=False)
+def start(members):
     for member in members.members:
         preload(member, "slow_majority")
         member.env["FAULTS"] = f"{member.dir}-faults"
-    members.start()
-    leader = members.leader()
-    slow, _, *far = (member for member in members.members if member is not leader)
+    return members.start()
+
+
+def cut_off(leader, far):
     for member in far:
         fault(leader, member.port)
         fault(member, leader.port)
         member.restart()  # That ends the connections which it has.
+
+
+def test_a_leader_whose_only_majority_is_slow_hands_over(make_set):
+    members = start(make_set(5, start=False))
+    leader = members.leader()
+    slow, _, *far = (member for member in members.members if member is not leader)
+    cut_off(leader, far)
     fault(slow, "slow")
 
     def another_takes_writes():
@@ -33,3 +41,23 @@ def test_a_leader_whose_only_majority_is_slow_hands_over(make_set):
         return members.leader() is not leader
 
     wait_until(another_takes_writes, "another leader to take writes")
+
+
+def test_but_not_to_a_member_that_is_late_with_an_index(make_set):
+    members = start(make_set(3, start=False))
+    shop = members.client.shop
+    shop.invoices.insert_many({"serial": serial} for serial in range(2000))
+    late = members.followers()[0]
+    members.wait_until_caught_up()
+    late.stop()
+    index = {"key": {"serial": 1}, "name": "serial_1"}
+    job = shop.command("createIndexes", "invoices", indexes=[index], docsPerSecond=500)["jobId"]
+    members.client.admin.command("controlJob", job, action="pause")
+    members.start().wait_until_caught_up()
+    leader = members.leader()
+    cut_off(leader, [member for member in members.members if member not in (leader, late)])
+    fault(late, "slow")
+    until = time.monotonic() + 10
+    while time.monotonic() < until:
+        wait_until(lambda: shop.invoices.insert_one({}), "a write")
+    assert f"majority is slow and {late.address} " not in leader.log()
