@@ -212,6 +212,11 @@ struct Backup : SetOptions {
     const auto [name, id] = identity(from);
     const auto [own_name, own_id] = identity(known->address);
     if (name == own_name && (id == own_id || id.empty() || own_id.empty())) return;
+    // One that a force left out keeps the set's former id.
+    if (name == own_name && !known->former_set_hash.empty() &&
+        Ask(client, Command("hello", 1))["setHash"].bytes() == known->former_set_hash) {
+      return;
+    }
     Fail(Code::kInvalidOptions, "{} is of another set, \"{}\", than the URI's \"{}\"", from, name,
          own_name);
   }
@@ -219,6 +224,7 @@ struct Backup : SetOptions {
   // The followers that are first to catch up, within a few seconds, to spare the leader. Then the
   // leader.
   static Members CurrentMembers(Client& client, int64_t position) {
+    if (client.topology()->uri().direct) return {client.Leader()};
     Members current;
     for (const auto until = Clock::now() + std::chrono::seconds(5);;) {
       const bson::Document status = client.Run("admin", Command("replSetGetStatus", 1).Finish());

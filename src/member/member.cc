@@ -238,8 +238,8 @@ void Restore(const fs::path& backup, const fs::path& directory) {
     replica::SwitchStore(paths, machine);
     replica::ApplyLogTail(tail, machine);
     replica::MakeDirectory(paths.install);  // It tells the first start that this is a new set.
-    replica::LeaveBackupId(backup, paths);
   }
+  replica::LeaveBackupId(backup, paths);
   if (const fs::path origin = backup.parent_path() / replica::kOriginName; fs::exists(origin)) {
     log::Disk::Real().Replace(paths.root / replica::kOriginName,
                               ReadSmallFile(origin, kOriginLimitBytes));

@@ -47,8 +47,10 @@ uint64_t SumOfFiles(const fs::path& checkpoint) {
 
 }  // namespace
 
-void LeaveBackupId(const fs::path& checkpoint, const Directory& directory) {
-  log::Disk::Real().Replace(directory.install / kIdName, std::to_string(SumOfFiles(checkpoint)));
+uint64_t LeaveBackupId(const fs::path& checkpoint, const Directory& directory) {
+  const uint64_t sum = SumOfFiles(checkpoint);
+  log::Disk::Real().Replace(directory.install / kIdName, std::to_string(sum));
+  return AsBackupId(sum);
 }
 
 uint64_t RestoredId(const Directory& directory) {
@@ -58,7 +60,8 @@ uint64_t RestoredId(const Directory& directory) {
   if (!origin.empty()) return AsBackupId(Checksum(origin));
   if (uint64_t sum = 0; std::ifstream(directory.install / kIdName) >> sum) return AsBackupId(sum);
   const fs::path copy = directory.install / "store";
-  return fs::exists(copy) && !fs::is_empty(copy) ? AsBackupId(SumOfFiles(copy)) : RandomNonzero();
+  if (!fs::exists(copy) || fs::is_empty(copy)) return RandomNonzero();
+  return LeaveBackupId(copy, directory);  // Releases up to 0.5.0 leave none.
 }
 
 }  // namespace underway::replica

@@ -13,8 +13,8 @@ namespace underway::replica {
 
 inline bool IsBackupId(uint64_t id) { return id != 0 && id % 2 == 0; }
 
-// For a restore that installs `checkpoint` itself, and so leaves the first start no files to name.
-void LeaveBackupId(const std::filesystem::path& checkpoint, const Directory& directory);
+// Notes the id of `checkpoint` in `install`, and returns it. Installing a copy changes its files.
+uint64_t LeaveBackupId(const std::filesystem::path& checkpoint, const Directory& directory);
 
 // Of the backup that a restore has left in `install`. Random if an earlier start has consumed it.
 uint64_t RestoredId(const Directory& directory);

@@ -14,7 +14,7 @@ def start_survivors(holder, other):
         wait_until(lambda m=member: sum(each["health"] for each in status(m)["members"]) == 2)
 
 
-def test_the_command_line_follows_it_once_it_is_forced_alone(make_set):
+def test_the_command_line_follows_it_once_it_is_forced_alone(make_set, tmp_path):
     members = make_set(3)
     holder, other = members.followers()
     members.new_client(w=3).shop.notes.insert_one({})
@@ -24,7 +24,11 @@ def test_the_command_line_follows_it_once_it_is_forced_alone(make_set):
     start_survivors(holder, other)
     underway("member", "force", holder.address, "--accept-data-loss", "--uri", members.uri)
     # The one that was left out still lists it.
-    underway("status", "--uri", f"mongodb://{other.address}/?replicaSet={members.name}")
+    uri = f"mongodb://{other.address}/?replicaSet={members.name}"
+    underway("status", "--uri", uri)
+    # It may hold writes that the force lost.
+    for name, each in {"own": uri, "all": members.uri}.items():
+        underway("backup", tmp_path / name, "--from", other.address, "--uri", each)
 
 
 def test_it_saves_its_store_if_the_force_left_it_out(make_set):

@@ -116,6 +116,33 @@ def test_backups_of_one_position_form_a_set_only_if_they_are_of_one_set(make_set
     assert wait_until(lambda: members.client.shop.invoices.distinct("_id")) == ["kept"]
 
 
+def test_a_first_start_that_was_cut_short_leaves_it_the_same_backup(make_set, tmp_path):
+    old = make_set(1)
+    old.client.shop.invoices.insert_one({"_id": "kept"})
+    underway("backup", tmp_path / "backup", "--uri", old.uri)
+    (tmp_path / "backup" / "ORIGIN").unlink()  # As from a release before 0.5.
+    members = make_set(2, start=False)
+    for member in members.members:
+        underway("restore", tmp_path / "backup", "--dir", member.dir)
+    (member.dir / "install" / "store" / "LOCK").touch()  # The first thing that a start leaves.
+    assert members.start().client.shop.invoices.distinct("_id") == ["kept"]
+    assert not any((member.dir / "damaged").exists() for member in members.members)
+
+
+def test_a_backup_over_a_direct_connection_asks_no_other_member(make_set, tmp_path):
+    members = make_set(3)
+
+    def back_up():
+        shutil.rmtree(tmp_path / "backup", ignore_errors=True)
+        leader = members.leader().address
+        uri = f"mongodb://{leader}/?directConnection=true&serverSelectionTimeoutMS=2000"
+        result = underway("backup", tmp_path / "backup", "--uri", uri, check=False)
+        return result.returncode == 0 and (leader, result.stdout)
+
+    leader, output = wait_until(back_up, "a backup")
+    assert f"from {leader}," in output
+
+
 def force_all(members):
     """Moves the set to the next epoch, with the same members."""
     everywhere = members.new_client(w=len(members.members))
