@@ -56,11 +56,12 @@ void CopyDurably(const fs::path& from, const fs::path& to) {
 }
 
 // The end of a name in `damaged`: how often the set had been forced.
-std::string EpochSuffix(Term term) {
-  return raft::EpochOf(term) == 0 ? "" : fmt::format(".epoch-{}", raft::EpochOf(term));
+std::string EpochSuffix(std::optional<Term> term) {
+  if (!term) return ".other-set";
+  return raft::EpochOf(*term) == 0 ? "" : fmt::format(".epoch-{}", raft::EpochOf(*term));
 }
 
-fs::path FreePlace(const fs::path& damaged, const fs::path& path, Term term) {
+fs::path FreePlace(const fs::path& damaged, const fs::path& path, std::optional<Term> term) {
   MakeDirectory(damaged);
   for (int number = 1;; ++number) {
     fs::path place = damaged / path.filename();
@@ -136,7 +137,7 @@ void Directory::SetAside(const fs::path& path, Term term) const {
   }
 }
 
-void Directory::KeepLogAside(Term term) const {
+void Directory::KeepLogAside(std::optional<Term> term) const {
   const fs::path place = FreePlace(damaged, log, term);
   if (LogIsApart()) return CopyDurably(log, place);
   fs::create_directory(place);

@@ -5,6 +5,7 @@
 #pragma once
 
 #include <filesystem>
+#include <optional>
 #include <string_view>
 
 #include "base/types.h"
@@ -34,7 +35,8 @@ struct Directory {
   // Moves `path` into `damaged`, under a name of its own. `term` is that of the log's last entry.
   void SetAside(const std::filesystem::path& path, Term term) const;
   // Likewise for the log, which also stays.
-  void KeepLogAside(Term term) const;
+  // One that may be another set's has no term, and stays until the operator removes it.
+  void KeepLogAside(std::optional<Term> term) const;
   // For a member that has caught up in `term`. What predates a force stays, since it may be the
   // only copy of some writes. Returns whether it removed anything.
   bool RemoveSetAside(Term term) const;

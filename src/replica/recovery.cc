@@ -8,7 +8,9 @@
 #include "replica/apply_thread.h"
 #include "replica/base_id.h"
 #include "replica/kept_log.h"
+#include "replica/lineage.h"
 #include "replica/pairing.h"
+#include "replica/store_term.h"
 
 namespace underway::replica {
 namespace {
@@ -67,6 +69,15 @@ bool InStep(const Directory& directory, const fs::path& path, const raft::LogInd
   return index.TermAt(applied).has_value() && !IsOfOtherLog(directory, path, applied);
 }
 
+// For a log that does not fit the store: whether it may be another set's, terms and all.
+bool MayBeForeign(const Directory& directory, const raft::Config& config, Position applied) {
+  const uint64_t of_store = StoreTerm(directory, applied).set_id();
+  if (of_store != 0 && config.founded()) return of_store != config.set_id;
+  const uint64_t of_root = Lineage(directory, {}).saved_set_id();
+  return IsOfOtherLog(directory, directory.log, applied) ||
+         (of_root != 0 && config.founded() && of_root != config.set_id);
+}
+
 // Of the log to go on with: the kept one, if its store is back and the log has taken no entry
 // since.
 log::Scanned ChooseLog(const Directory& directory, Position applied, log::Mark& mark) {
@@ -80,11 +91,13 @@ log::Scanned ChooseLog(const Directory& directory, Position applied, log::Mark& 
   if (!InStep(directory, directory.kept, kept, applied)) return scanned;
   LogWarning("the store that the log in {} belongs to is back, so that is the log again",
              directory.kept.string());
-  const raft::HardState later = scanned.contents.state;
+  raft::HardState later = scanned.contents.state;
   PutKeptLogBack(directory);
   directory.RemoveKeptLog();
   scanned = ScanOrUnmark(directory.log, applied, mark);
-  if (later.term >= scanned.contents.state.term) scanned.contents.state = later;
+  raft::HardState& state = scanned.contents.state;
+  if (later.term == state.term && later.vote.empty()) later.vote = state.vote;
+  if (later.term >= state.term) state = later;
   return scanned;
 }
 
@@ -162,8 +175,13 @@ void RequireRoomForLog(const Options& options, const log::Log& spool) {
   for (const fs::directory_entry& entry : fs::directory_iterator(directory.log)) {
     if (entry.is_regular_file()) old_bytes += entry.file_size();
   }
+  uint64_t room = old_bytes + options.free_bytes(directory.log);
+  std::error_code none_kept;  // The switch removes that log too.
+  for (const fs::directory_entry& entry : fs::directory_iterator(directory.kept, none_kept)) {
+    if (entry.is_regular_file() && entry.hard_link_count() == 1) room += entry.file_size();
+  }
   if (old_bytes > options.free_bytes(directory.shelf) ||
-      spool.BytesAfter(0) + kSwitchSpareBytes > old_bytes + options.free_bytes(directory.log)) {
+      spool.BytesAfter(0) + kSwitchSpareBytes > room) {
     Fail(Code::kOutOfDiskSpace, "there is no room to put the copy's log in {}",
          directory.log.string());
   }
@@ -256,7 +274,12 @@ Recovery Recover(const Options& options, log::Mark& mark, StateMachine& machine)
     if (index.last().term != 0) KeepLogForItsStore(directory);
     scanned.contents.state.knows_commit = true;
   }
-  if (had_log && (scanned.lost_tail || !in_step)) {
+  if (had_log && !in_step && MayBeForeign(directory, index.config(), applied)) {
+    // A fresh log names no set, so the others would take its term. One of a later epoch would tell
+    // them all that they had been forced out. Without a term it is like a log that was lost.
+    scanned.contents.state = {.knows_commit = true};
+    directory.KeepLogAside(std::nullopt);
+  } else if (had_log && (scanned.lost_tail || !in_step)) {
     directory.KeepLogAside(index.last().term);
   }
 
