@@ -391,6 +391,8 @@ void Driver::Publish() {
   majority_lags_ = MajorityLags(status);
   std::string trouble = writer_.disk_full() ? "the disk is full" : namesakes_.Note(status);
   if (trouble.empty()) trouble = restored_store_.Note(status);
+  CatchUp::Failures failures = catch_up_.failures();
+  tracker_.NoteFailedCopies(failures.count, std::move(failures.last));
   tracker_.ReportSyncTime(writer_.SyncTime());
   tracker_.Update(status, state, resources_.spooled, trouble);
   if (ticks_ == 0) return;

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "raft/membership.h"
+#include "replica/copy/copy_watch.h"
 #include "replica/waits.h"
 #include "tls/address.h"
 
@@ -18,7 +19,6 @@ constexpr auto kStepDownPatience = 4s;
 constexpr auto kMembershipPatience = 30s;  // Without a change, or a new member catching up.
 // For a leader that has just lost its majority to be forgotten.
 constexpr auto kLeaderPatience = 3s;
-constexpr auto kForcePatience = 35s;
 constexpr uint64_t kRollCallTicks = 10s / raft::kTickInterval;
 
 // A member that `wanted` leaves out: a silent one by preference, and the leader last.
@@ -77,8 +77,12 @@ void CheckMembers(std::vector<MemberId> members, int set_version = 0) {
 // fails if the newest contradicts it, and otherwise waits for its own part to be done.
 class ReachMembership {
  public:
-  ReachMembership(std::vector<MemberId> wanted, uint64_t version, std::vector<MemberId>& newest)
-      : wanted_(std::move(wanted)), version_(version), newest_(newest) {}
+  ReachMembership(std::vector<MemberId> wanted, uint64_t version, std::vector<MemberId>& newest,
+                  StatusSource gossip)
+      : wanted_(std::move(wanted)),
+        version_(version),
+        newest_(newest),
+        gossip_(std::move(gossip)) {}
 
   bool operator()(raft::Node& node) {
     const raft::Status status = node.status();
@@ -93,6 +97,7 @@ class ReachMembership {
     const bool replaced = !std::ranges::is_permutation(wanted_, newest_);
     if (replaced && !IsDone(status.config)) CheckNotContradicted();
     const raft::MemberStatus* joining = FindJoining(status, wanted_);
+    if (joining != nullptr) copies_.Copying(gossip_(), {joining->id}, Clock::now());
     if (joining != nullptr && joining->live && joining->awaited_voter.empty() &&
         (joining->installing || joining->match > match_ || joining->applied > applied_) &&
         !joining->lacks_indexes) {
@@ -202,6 +207,8 @@ class ReachMembership {
   std::vector<MemberId> wanted_;
   uint64_t version_;
   std::vector<MemberId>& newest_;
+  StatusSource gossip_;
+  CopyWatch copies_;
   std::vector<MemberId> joiners_;
   std::vector<MemberId> leavers_;
   MemberId withdrawn_;  // A joiner that it has given up on.
@@ -254,13 +261,14 @@ Goal AppliedGoal(size_t members, Position position, Deadline deadline) {
   };
 }
 
-Goal MembershipGoal(std::vector<MemberId> members, uint64_t version,
-                    std::vector<MemberId>& newest) {
-  return ReachMembership(std::move(members), version, newest);
+Goal MembershipGoal(std::vector<MemberId> members, uint64_t version, std::vector<MemberId>& newest,
+                    StatusSource gossip) {
+  return ReachMembership(std::move(members), version, newest, std::move(gossip));
 }
 
-Goal ForceGoal(std::vector<MemberId> members) {
-  return [members = std::move(members), asked = Clock::now(), attempt = uint64_t{0},
+Goal ForceGoal(std::vector<MemberId> members, StatusSource gossip, Clock::duration patience) {
+  return [patience, members = std::move(members), gossip = std::move(gossip), copies = CopyWatch(),
+          asked = Clock::now(), attempt = uint64_t{0},
           old_base = std::optional<uint64_t>()](raft::Node& node) mutable {
     const auto waited = Clock::now() - asked;
     if (!old_base) {
@@ -268,6 +276,7 @@ Goal ForceGoal(std::vector<MemberId> members) {
       if (!node.leader().empty() && waited < kLeaderPatience) return false;
       old_base = node.log().config().time_base;
       attempt = node.Force(members);
+      return false;
     }
     const raft::Status status = node.status();
     if (status.config_committed && status.config.time_base > *old_base) {
@@ -276,7 +285,12 @@ Goal ForceGoal(std::vector<MemberId> members) {
       Fail(Code::kConflictingOperationInProgress, "another request has forced the set, to {}",
            fmt::join(voters, ", "));
     }
-    if (waited < kForcePatience) return false;
+    // The new configuration may need a survivor that must first copy the leader.
+    if (!status.leader.empty() && copies.Copying(gossip(), members, Clock::now())) {
+      asked = Clock::now();
+      return false;
+    }
+    if (waited < patience) return false;
     Fail(Code::kExceededTimeLimit, "{}: every member named must be running, and reach the others",
          node.AbandonForce(attempt)
              ? "the set was not forced"

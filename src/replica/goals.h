@@ -8,18 +8,24 @@
 #include "base/error.h"
 #include "replica/options.h"
 #include "replica/shared_node.h"
+#include "replica/status.h"
 
 namespace underway::replica {
 
 // Does what it can now, under the node's lock. Returns true once it is reached, and throws to fail.
 using Goal = std::function<bool(raft::Node&)>;
+// What the members last said of themselves. It is called under the node's lock.
+using StatusSource = std::function<Status()>;
 
 Goal StepDownGoal(MemberId target, StepDownMode mode);
 // Ends once `members` have applied `position`, or fails at `deadline` or on losing the lead.
 Goal AppliedGoal(size_t members, Position position, Deadline deadline);
 // Fails unless `version` is past the configuration's. All such goals of a node share `newest`.
-Goal MembershipGoal(std::vector<MemberId> members, uint64_t version, std::vector<MemberId>& newest);
-Goal ForceGoal(std::vector<MemberId> members);
+Goal MembershipGoal(std::vector<MemberId> members, uint64_t version, std::vector<MemberId>& newest,
+                    StatusSource gossip);
+// Fails once `patience` has passed with no survivor copying the new leader.
+Goal ForceGoal(std::vector<MemberId> members, StatusSource gossip,
+               Clock::duration patience = std::chrono::seconds(35));
 
 // Thread-safe.
 class Goals {

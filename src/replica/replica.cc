@@ -11,6 +11,25 @@ namespace {
 
 constexpr int64_t kUnappliedLimitBytes = 64 << 20;
 
+// The positions of two sets do not compare, and only the operator knows which disk is the wrong
+// one.
+std::optional<Error> RefuseOtherSet(const Status& status, const std::vector<MemberId>& named,
+                                    const MemberStatus& fresh) {
+  for (const MemberStatus& member : status.members) {
+    if (!member.reachable || !raft::Contains(named, member.id) || fresh.data_set_id == 0 ||
+        member.data_set_id == 0 || member.data_set_id == fresh.data_set_id) {
+      continue;
+    }
+    return Error(
+        Code::kIllegalOperation,
+        fmt::format("the store of {} is of another set than the data of {}, or one of them "
+                    "predates a restore or a force. Mount the right disk, or name only the "
+                    "survivors whose data you want to keep",
+                    fresh.id, member.id));
+  }
+  return std::nullopt;
+}
+
 // The newest log leads a forced set, and a fresh one is the oldest, however much its store holds.
 // A log lacks some of that if it ends sooner, or in an earlier term: then its end never committed.
 std::optional<Error> RefuseLossyForce(const Status& status, const std::vector<MemberId>& named) {
@@ -26,20 +45,23 @@ std::optional<Error> RefuseLossyForce(const Status& status, const std::vector<Me
       ends.push_back({member.last_term, member.durable});
     }
   }
-  if (fresh == nullptr || ends.empty()) return std::nullopt;
+  if (fresh == nullptr) return std::nullopt;
+  if (ends.empty()) return RefuseOtherSet(status, named, *fresh);
   // Releases up to 0.5.0 do not tell their term.
   if (std::ranges::min(ends).term == 0) {
     for (raft::LogPoint& end : ends) end.term = fresh_term;
   }
   const raft::LogPoint newest = std::ranges::max(ends);
   if (fresh->durable <= newest.position && fresh_term <= newest.term) return std::nullopt;
-  return Error(Code::kIllegalOperation,
-               fmt::format("{0} has lost its log, but its store is at position {1} and the others' "
-                           "logs end {2}. To keep those writes, force {0} alone, then empty the "
-                           "others and add them",
-                           fresh->id, fresh->durable,
-                           fresh->durable > newest.position ? fmt::format("by {}", newest.position)
-                                                            : "in an earlier term"));
+  if (std::optional<Error> refusal = RefuseOtherSet(status, named, *fresh)) return refusal;
+  return Error(
+      Code::kIllegalOperation,
+      fmt::format("{0} has lost its log, but its store is at position {1} and the others' "
+                  "logs end {2}. If that store is this set's, keep those writes: force {0} "
+                  "alone, then empty the others and add them",
+                  fresh->id, fresh->durable,
+                  fresh->durable > newest.position ? fmt::format("by {}", newest.position)
+                                                   : "in an earlier term"));
 }
 
 void ConfirmWithLeader(Replica& replica) {
@@ -55,8 +77,9 @@ Replica::Replica(Options options, StateMachine& machine) {
   CHECK(options.halt != nullptr);
   options.directory = std::filesystem::canonical(options.directory);
   driver_ = std::make_unique<Driver>(std::move(options), machine);
-  // Another set's terms say nothing here.
   const StoreTerm& store = driver_->resources_.store_term;
+  driver_->tracker_.ReportStoreSet(store.set_id());
+  // Another set's terms say nothing here.
   if (store.set_id() == driver_->lineage_.saved_set_id()) {
     driver_->tracker_.ReportStoreTerm(store.term());
   }
@@ -179,14 +202,16 @@ void Replica::StepDown(std::optional<MemberId> target, Done done, StepDownMode m
 }
 
 void Replica::ChangeMembership(std::vector<MemberId> members, Done done, uint64_t version) {
-  driver_->goals_.Add(MembershipGoal(std::move(members), version, driver_->wanted_members_),
+  driver_->goals_.Add(MembershipGoal(std::move(members), version, driver_->wanted_members_,
+                                     [this] { return driver_->tracker_.status(); }),
                       std::move(done));
 }
 
 void Replica::Force(std::vector<MemberId> members, Done done) {
   if (const std::optional<Error> refusal = RefuseLossyForce(status(), members))
     return done(refusal);
-  driver_->goals_.Add(ForceGoal(std::move(members)), std::move(done));
+  driver_->goals_.Add(ForceGoal(std::move(members), [this] { return driver_->tracker_.status(); }),
+                      std::move(done));
 }
 
 Replica::Checkpoint Replica::OpenCheckpoint() {

@@ -46,6 +46,8 @@ struct MemberStatus {
   std::optional<std::chrono::milliseconds> sync_time;
   // Of its log's last entry, or if that is fresh, the least that its store's can be. 0 if unknown.
   Term last_term = 0;
+  uint64_t data_set_id = 0;  // The set of its log, or if that is fresh, of its store. 0 if unknown.
+  uint64_t failed_copies = 0;  // Its tries to copy a store that have failed since it started.
 };
 
 struct Status {

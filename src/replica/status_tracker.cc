@@ -77,6 +77,8 @@ void StatusTracker::PutGossip(std::string& out) const {
   PutVarint(out, own_.member.last_unbounded_copy);
   PutVarint(out, sync_time_.load().count());
   PutVarint(out, own_.member.last_term.number());
+  PutFixed(out, own_.member.data_set_id);
+  PutVarint(out, own_.member.failed_copies);
 }
 
 // Later versions may add fields at the end.
@@ -115,6 +117,8 @@ void StatusTracker::OnGossip(const MemberId& from, std::string_view gossip) {
   if (!reader.done()) heard.member.last_unbounded_copy = reader.Varint();
   if (!reader.done()) heard.member.sync_time.emplace(reader.Varint());
   if (!reader.done()) heard.member.last_term = Term(reader.Varint());
+  if (!reader.done()) heard.member.data_set_id = reader.Fixed<uint64_t>();
+  if (!reader.done()) heard.member.failed_copies = reader.Varint();
 }
 
 MemberStatus StatusTracker::Describe(const raft::ConfigMember& member) const {
@@ -147,7 +151,10 @@ std::string StatusTracker::Explain(const raft::Status& node, State state) const 
     if (!problem.empty()) note += fmt::format("; cannot talk to {}: {}", member, problem);
   }
   if (!note.empty()) return note;
-  if (state == State::kCopying) return "copying the store of another member";
+  if (state == State::kCopying) {
+    return "copying the store of another member" +
+           (copy_failure_.empty() ? "" : "; the last try failed: " + copy_failure_);
+  }
   if (state == State::kRemoved) return "this member is not in the set's configuration";
   if (!node.verified) return "catching up before it votes or answers";
   const bool replaying = state == State::kRecovering && node.health == raft::Health::kHealthy;
@@ -190,7 +197,9 @@ void StatusTracker::Update(const raft::Status& node, State state, Position spool
                      .newest_format = options_.newest_format,
                      .last_unbounded_copy = last_unbounded_copy_,
                      .sync_time = sync_time_.load(),
-                     .last_term = node.last.term != 0 ? node.last.term : store_term_.load()},
+                     .last_term = node.last.term != 0 ? node.last.term : store_term_.load(),
+                     .data_set_id = node.last.term != 0 ? node.config.set_id : store_set_id_.load(),
+                     .failed_copies = failed_copies_},
           .set_id = node.config.set_id,
           .when = Clock::now()};
   Status next{.set_name = options_.set_name,

@@ -32,9 +32,14 @@ class StatusTracker {
   void ReportNeedsStandstill(bool needs) { needs_standstill_ = needs; }
   void ReportSyncTime(std::chrono::milliseconds time) { sync_time_ = time; }
   void ReportStoreTerm(Term term) { store_term_ = term; }
+  void ReportStoreSet(uint64_t set_id) { store_set_id_ = set_id; }
   // See SetIsFull. Any thread.
   bool set_is_full() const { return set_is_full_; }
 
+  void NoteFailedCopies(uint64_t count, std::string last) {
+    failed_copies_ = count;
+    copy_failure_ = std::move(last);
+  }
   // `trouble` is what the node cannot know, such as a full disk. Empty if there is none.
   void Update(const raft::Status& node, State state, Position spooled, std::string_view trouble);
 
@@ -62,6 +67,8 @@ class StatusTracker {
   Heard own_;
   Deadline note_due_ = kNoDeadline;
   std::map<MemberId, Heard> heard_;
+  uint64_t failed_copies_ = 0;
+  std::string copy_failure_;
   std::atomic<bool> unhealthy_ = false;
   std::atomic<bool> swamped_ = false;
   std::atomic<bool> short_of_space_ = false;
@@ -69,6 +76,7 @@ class StatusTracker {
   std::atomic<bool> set_is_full_ = false;
   std::atomic<std::chrono::milliseconds> sync_time_{};
   std::atomic<Term> store_term_;
+  std::atomic<uint64_t> store_set_id_ = 0;
   std::atomic<uint64_t> last_unbounded_copy_ = UINT64_MAX;
 
   mutable std::mutex mutex_;

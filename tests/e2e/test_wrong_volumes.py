@@ -145,3 +145,51 @@ def test_a_backup_whose_disk_comes_late_is_not_taken_for_another_sets_store(make
     shutil.rmtree(store)
     store.symlink_to(volume)
     assert_waits_for_an_operator(member)
+
+
+def test_the_log_of_a_set_that_was_forced_does_not_stop_another(make_set):
+    other, members = make_set(1), make_set(3)
+    (stranger,) = other.members
+    add_note(other.client, "other")
+    stranger.stop()
+    shutil.rmtree(stranger.dir / "log")
+    assert_waits_for_an_operator(stranger)
+    wait_until(lambda: reconfigure(stranger, [stranger], force=True), "the force")
+    stranger.stop()
+
+    add_note(members.client, "before")
+    members.wait_until_caught_up()
+    member = members.followers()[0]
+    member.stop()
+    swap(member.dir / "log", stranger.dir / "log")
+    member.start()
+    assert status(member)["term"] < 1 << 32
+    member.wait_until_serving()
+    add_note(members.client, "later")
+    assert notes(members) == ["before", "later"]
+    wait_until(lambda: "stays until you remove it" in member.log(), "it to tidy up")
+    assert (member.dir / "damaged" / "log.other-set").exists()
+
+
+@pytest.mark.parametrize("has_log", [True, False])
+def test_a_force_does_not_prefer_another_sets_store(make_set, has_log):
+    other, members = make_set(1), make_set(3)
+    add_note(members.client, "kept")
+    members.wait_until_caught_up()
+    for number in range(100):
+        add_note(other.client, number)
+    good, wrong, _ = members.members
+    for member in other.members + members.members:
+        member.stop()
+    swap(wrong.dir / "store", other.members[0].dir / "store")
+    if not has_log:
+        shutil.rmtree(good.dir / "log")
+    for member in (good, wrong):
+        member.start()
+    for member in (good, wrong):
+        wait_until(lambda m=member: sum(each["health"] for each in status(m)["members"]) == 2)
+        reply = reconfigure(member, [good, wrong], force=True, check=False)
+        assert f"the store of {wrong.address} is of another set" in reply.get("errmsg", "")
+    wrong.kill()
+    wait_until(lambda: reconfigure(good, [good], force=True), "the force")
+    assert wait_until(lambda: good.client.shop.notes.distinct("_id")) == ["kept"]

@@ -55,14 +55,28 @@ std::vector<MemberId> FurthestFirst(const Handshake& handshake, std::vector<Memb
 }  // namespace
 
 void CatchUp::Run(const raft::SnapshotNeed& need, uint64_t set_id) {
+  std::string cause = "no member sent a whole copy";
   try {
     const std::optional<Download> download = Obtain(need, set_id);
-    if (download && Install(*download)) return;
+    if (download && Install(*download)) {
+      const std::lock_guard lock(mutex_);
+      return failures_.last.clear();
+    }
   } catch (const std::exception& error) {
     LogError("cannot copy a store, and will try again: {}", error.what());
+    cause = error.what();
+  }
+  {
+    const std::lock_guard lock(mutex_);
+    failures_ = {failures_.count + 1, std::move(cause)};
   }
   resources_.threads.Sleep(kRetryInterval);
   resources_.node.Tell([](raft::Node& node) { node.OnSnapshotAbandoned(); });
+}
+
+CatchUp::Failures CatchUp::failures() const {
+  const std::lock_guard lock(mutex_);
+  return failures_;
 }
 
 std::optional<Download> CatchUp::Obtain(const raft::SnapshotNeed& need, uint64_t set_id) {
@@ -97,6 +111,9 @@ std::optional<Download> CatchUp::Obtain(const raft::SnapshotNeed& need, uint64_t
       if (transfer.Run()) return download;
       if (transfer.damaged()) damaged.insert(donor);
     }
+  }
+  if (!damaged.empty()) {
+    Fail(Code::kDataCorruptionDetected, "what {} sent fails its checks", *damaged.begin());
   }
   return std::nullopt;
 }

@@ -6,6 +6,8 @@
 #pragma once
 
 #include <functional>
+#include <mutex>
+#include <string>
 
 #include "replica/apply_thread.h"
 #include "replica/copy/download.h"
@@ -29,6 +31,13 @@ class CatchUp {
   // stays on disk for the next call.
   void Run(const raft::SnapshotNeed& need, uint64_t set_id);
 
+  struct Failures {
+    uint64_t count = 0;
+    std::string last;  // Its cause. Empty once a copy has been installed.
+  };
+  // Any thread.
+  Failures failures() const;
+
  private:
   std::optional<Download> Obtain(const raft::SnapshotNeed& need, uint64_t set_id);
   bool Install(const Download& download);
@@ -37,6 +46,8 @@ class CatchUp {
   const Handshake& handshake_;
   ApplyThread& apply_;
   const Installed installed_;
+  mutable std::mutex mutex_;
+  Failures failures_;
 };
 
 }  // namespace underway::replica
