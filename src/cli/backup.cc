@@ -110,9 +110,16 @@ struct Backup : SetOptions {
     if (fs::exists(directory) && !fs::is_empty(directory)) {
       Fail(Code::kInvalidOptions, "{} is not empty", directory.string());
     }
-    Client client(Uri());
+    client::Uri source = Uri();
     const bool chosen = !from.empty();
-    if (chosen) RequireSameSet(client);
+    if (chosen) {
+      Client of_set(source);
+      RequireSameSet(of_set);
+      // That client would break off requests to a member that a force has left out.
+      source.hosts = {from};
+      source.direct = true;
+    }
+    Client client(source);
     const int64_t pin = chosen ? 0 : client::PinSnapshot(client);
     const Members members = chosen ? Members{from} : CurrentMembers(client, pin);
     for (size_t i = 0;; ++i) {
