@@ -67,6 +67,7 @@ def test_a_majority_of_the_members_that_have_caught_up_has_the_index(make_set, c
     holder.kill()
     wait_until(lambda: has_index(members.leader()), "a leader that has the index")
     wait_until(lambda: shop.other.insert_one({}), "a write")
-    invoices.collection.insert_one({"serial": "new"})
+    with pymongo.timeout(3):
+        invoices.collection.insert_one({"serial": "new"})
     with pytest.raises(DuplicateKeyError):
         invoices.collection.insert_one({"serial": "new"})

@@ -1,10 +1,13 @@
 """A leader that is cut off from some members, so that its only majority needs a slow disk."""
 
+import contextlib
+import shutil
 import time
 from pathlib import Path
 
 import pymongo
 from harness import wait_until
+from pymongo.errors import PyMongoError
 from replica_tools import preload
 
 
@@ -30,17 +33,25 @@ def cut_off(leader, far):
 
 def test_a_leader_whose_only_majority_is_slow_hands_over(make_set):
     members = start(make_set(5, start=False))
-    leader = members.leader()
-    slow, _, *far = (member for member in members.members if member is not leader)
-    cut_off(leader, far)
-    fault(slow, "slow")
 
-    def another_takes_writes():
-        with pymongo.timeout(10):
-            members.client.shop.invoices.insert_one({})
-        return members.leader() is not leader
+    def hands_over_in_ten_seconds():
+        """False also if an election by chance came first."""
+        for member in members.members:
+            shutil.rmtree(member.env["FAULTS"], ignore_errors=True)
+        members.wait_until_caught_up()
+        leader = members.leader()
+        logged = len(leader.log())
+        slow, _, *far = (member for member in members.members if member is not leader)
+        cut_off(leader, far)
+        fault(slow, "slow")
+        until = time.monotonic() + 10
+        while leader.role() == "leader" and time.monotonic() < until:
+            with contextlib.suppress(PyMongoError), pymongo.timeout(3):
+                members.client.shop.invoices.insert_one({})
+        return members.leader() is not leader and "its majority is slow" in leader.log()[logged:]
 
-    wait_until(another_takes_writes, "another leader to take writes")
+    wait_until(hands_over_in_ten_seconds)
+    wait_until(lambda: members.client.shop.invoices.insert_one({}), "a write")
 
 
 def test_but_not_to_a_member_that_is_late_with_an_index(make_set):
