@@ -25,9 +25,9 @@ Like a wiped member, this one counts toward no majority until its copy ends.
 
 **Any old disk.** That rule goes by the log, and by what one leader remembers. It missed a disk that was saved while its member was late, a leader
 that had restarted (KB410) or was new (KB414), and a newer index (KB420). Now a follower that starts without a unique index says so, and has not caught
-up until the leader answers (`src/raft/leader_indexes.cc`). If the others that have the indexes, or may have, are no majority, the leader withholds one
+up until the leader answers (`src/raft/leader_indexes.cc`). If a majority is known to lack one (KB510), the leader withholds one
 entry from it and orders a copy up to there. A holder that only reboots never asks, and a member that has caught up is never sent away. If the copy is
-abandoned, the member builds the index instead. No message has a new field, so release 0.5.0 can be in the set. The older rule stays, since it spares a replay.
+abandoned, the member builds the index instead. Release 0.5.0 never asks, and can be in the set. The older rule stays, since it spares a replay.
 `test_a_majority_of_the_members_that_have_caught_up_has_the_index` failed without this, and five more tests of `StaleDisk` cover it.
 
 Storing each index's position was rejected: it misses the disk that was saved late. So was keeping the member unverified until it has replayed, which would

@@ -45,6 +45,7 @@ void Follower::On(const Heartbeat& heartbeat) {
   }
   LearnCommit(heartbeat.commit.position);
   if (heartbeat.commit.position == heartbeat.last) set_moved_at_ = node_.now;
+  node_.set_moved_at = set_moved_at_;
   if (heartbeat.verify_position != 0 && heartbeat.verify_nonce == node_.nonce) {
     verify_position_ = std::max(verify_position_, heartbeat.verify_position);
   }
@@ -82,6 +83,8 @@ void Follower::On(SnapshotOrder& order) {
                           : node_.commit < order.base.position && !node_.index().Has(order.base);
   if (!needed || node_.installing) return;
   node_.installing = true;
+  node_.copies_for_indexes = order.for_indexes.value_or(false);
+  node_.copy_called_off = false;
   node_.out.snapshot = {order.base.position, std::move(order.donors), order.base.term};
 }
 

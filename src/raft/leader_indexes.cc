@@ -2,8 +2,9 @@
 //
 // A majority had each when it took effect, and an old disk can undo that. So a follower that starts
 // without one asks the leader, and has not caught up until it is answered. If too few of the others
-// have them, it copies a store first. The rule rests on what members have now, so any leader can
-// apply it, and it never takes away a member that has caught up. Safety rests on none of it.
+// have them, it copies a store first, and gives that up if the set needs it. The rule rests on what
+// members have now, so any leader can apply it, and it never takes away a member that has caught
+// up. Safety rests on none of it.
 #include <algorithm>
 
 #include "raft/leader.h"
@@ -34,10 +35,11 @@ Answer Leader::JudgeIndexes(Peer& asker) {
     ++(voter->progress().equipped_at >= question.position ? holders : unknown);
     may_have_source |= voter->live();
   }
-  const size_t majority = MajorityOf(voters_.size() + self_votes_);
-  if (holders >= majority || holders + unknown == 0) return Answer::kServe;
+  const size_t voters = voters_.size() + self_votes_;
+  const size_t enough = voters - MajorityOf(voters) + 1;  // For every majority to have one.
+  if (holders >= enough || holders + unknown == 0) return Answer::kServe;
   // One that is away gets the benefit of the doubt. If it starts without an index, it asks too.
-  if (holders + unknown >= majority || !may_have_source || !HasQuorumWithout(asker)) {
+  if (holders + unknown >= enough || !may_have_source || !HasQuorumWithout(asker)) {
     const uint64_t waited = asker.progress().reports_of_lack * node_.limits().heartbeat_ticks;
     return waited >= node_.limits().lag_ticks ? Answer::kServe : Answer::kNone;
   }
@@ -61,7 +63,7 @@ void Leader::AnswerIndexQuestions() {
                !HasQuorumWithout(peer)) {
       question->answer = Answer::kServe;  // It has to build them after all.
     } else if (node_.applied >= question->withheld && peer.live()) {
-      OrderSnapshot(peer, {.base = {node_.term(), question->withheld}});
+      OrderSnapshot(peer, {.base = {node_.term(), question->withheld}, .for_indexes = true});
     }
   }
 }

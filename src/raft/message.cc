@@ -81,6 +81,9 @@ class Encoder {
       if constexpr (std::same_as<T, HeartbeatReply>) {
         if (value.equipped_at) Put(value.equipped_at);
       }
+      if constexpr (std::same_as<T, SnapshotOrder>) {
+        if (value.for_indexes) Put(value.for_indexes);
+      }
     }
   }
 
@@ -150,6 +153,9 @@ class Decoder {
       }
       if constexpr (std::same_as<T, HeartbeatReply>) {
         if (!in_.done()) Get(value.equipped_at);
+      }
+      if constexpr (std::same_as<T, SnapshotOrder>) {
+        if (!in_.done()) Get(value.for_indexes);
       }
     }
   }

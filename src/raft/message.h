@@ -106,6 +106,8 @@ struct SnapshotOrder {
   LogPoint base;                     // The leader sends no entry up to here.
   std::optional<LogPoint> diverged;  // The receiver committed this, and the set did not.
   std::vector<MemberId> donors;
+  // The log would do, but for the unique indexes. Sent only to a member that asked for them.
+  std::optional<bool> for_indexes;
 };
 
 // Hands leadership over: the receiver stands for election at once.

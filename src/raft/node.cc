@@ -58,6 +58,8 @@ class Node::Machine {
   void Tick() {
     ++state.now;
     reads.FailOverdue();
+    state.copy_called_off |=
+        state.copies_for_indexes && state.now - state.set_moved_at > state.limits().stall_ticks;
     if (leader) {
       if (!leader->Tick()) LeaveRole();
     } else if (election.Tick()) {
@@ -353,6 +355,10 @@ void Node::OnSnapshotInstalled(LogIndex log, Position applied) {
 }
 
 void Node::OnSnapshotAbandoned() { machine_->state.installing = false; }
+
+bool Node::copy_called_off() const {
+  return machine_->state.installing && machine_->state.copy_called_off;
+}
 
 std::optional<Position> Node::Propose(Payload payload) {
   if (!accepts_proposals()) return std::nullopt;

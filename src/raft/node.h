@@ -56,6 +56,8 @@ class Node {
   // Before switching, the driver finishes the writes and the applying that it was given.
   void OnSnapshotInstalled(LogIndex log, Position applied);
   void OnSnapshotAbandoned();
+  // Whether to abandon the copy: it is only for the unique indexes, and the set commits nothing.
+  bool copy_called_off() const;
 
   // Nothing unless accepts_proposals(). The caller bounds what it leaves uncommitted.
   std::optional<Position> Propose(Payload payload);

@@ -100,6 +100,9 @@ struct NodeState {
   Position commit;
   Position applied;
   bool installing = false;
+  bool copies_for_indexes = false;  // While installing: it could go on without the copy.
+  bool copy_called_off = false;     // Likewise: it must, since the set needs it.
+  uint64_t set_moved_at = 0;        // As Follower's, across terms.
   uint64_t read_wait_ticks = 0;
   StoreState store;
   Backoff backoff;

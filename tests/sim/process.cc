@@ -255,7 +255,7 @@ void Process::FetchSnapshot(const raft::SnapshotNeed& need) {
   }
   const Micros stall = TimeUntil(std::max(member_.disk_stalled_until, member_.apply_stalled_until));
   member_.After(stall + random.In(1, random.Percent(20) ? 600 : 30) * kMilli, [this, copy] {
-    if (copy) {
+    if (copy && !node_.copy_called_off()) {
       Install(*copy);
     } else {
       node_.OnSnapshotAbandoned();

@@ -95,6 +95,8 @@ std::optional<Download> CatchUp::Obtain(const raft::SnapshotNeed& need, uint64_t
     for (const MemberId& donor : donors) {
       if (damaged.contains(donor)) continue;
       if (!resources_.threads.Sleep(0s)) return std::nullopt;
+      if (resources_.node.Use([](auto& node) { return node.copy_called_off(); }))
+        return std::nullopt;
       Checkpoints::Opened opened;
       try {
         opened = RemoteCheckpoints(handshake_.Dial(donor, Lane::kCopy))

@@ -80,8 +80,12 @@ void Transfer::CloseCheckpoint() try {
   LogInfo("{} keeps its checkpoint for a while: {}", download_.donor(), error.what());
 }
 
+bool Transfer::GoesOn() {
+  return !failed_ && !resources_.node.Use([](raft::Node& node) { return node.copy_called_off(); });
+}
+
 bool Transfer::Rest(Clock::duration duration) {
-  return resources_.threads.Sleep(duration) && !failed_;
+  return resources_.threads.Sleep(duration) && GoesOn();
 }
 
 bool Transfer::Persist(Deadline& give_up_at) {
@@ -115,7 +119,7 @@ bool Transfer::FetchFiles() {
   const auto go_on = [&] {
     give_up_at = kNoDeadline;
     while (log_lags_ && Rest(kPollInterval)) continue;
-    return !failed_;
+    return GoesOn();
   };
   do {
     try {

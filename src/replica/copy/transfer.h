@@ -33,6 +33,7 @@ class Transfer {
 
   // After a failure, waits for the next try. False once they have lasted too long.
   bool Persist(Deadline& give_up_at);
+  bool GoesOn();
   bool Rest(Clock::duration duration);
   template <class Half>
   bool RunHalf(Half half);

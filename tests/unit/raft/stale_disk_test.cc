@@ -186,6 +186,32 @@ TEST(StaleDisk, AMemberThatCannotCopyAUniqueIndexServesWithoutIt) {
   EXPECT_EQ(set.node('b').health(), Health::kHealthy);
 }
 
+TEST(StaleDisk, AUniqueIndexThatEveryMajorityCanReachIsNotCopied) {
+  Cluster set;
+  StartWithoutIndex(set, "abcd", "c");
+  set.Tick(kLong);
+  EXPECT_FALSE(set['b'].snapshot);
+  EXPECT_EQ(set.node('b').health(), Health::kHealthy);
+}
+
+TEST(StaleDisk, ACopyForAUniqueIndexIsCalledOffWhenTheSetNeedsTheMember) {
+  for (const std::string_view victim : {"a", "c"}) {
+    Cluster set;
+    StartWithoutIndex(set, "abc", "c");
+    set.Tick(2 * kLong);
+    ASSERT_TRUE(std::exchange(set['b'].snapshot, {}));
+    EXPECT_FALSE(set.node('b').copy_called_off());
+    set.Stop(victim);
+    if (victim == "c") set.Write('a', "x");
+    set.Tick(kLong);
+    ASSERT_TRUE(set.node('b').copy_called_off());
+    set.node('b').OnSnapshotAbandoned();
+    set.Tick(kLong);
+    EXPECT_FALSE(set['b'].snapshot);
+    EXPECT_EQ(set.node('b').health(), Health::kHealthy);
+  }
+}
+
 TEST(StaleDisk, ANewLeaderLogsItsSeedsBeforeItsFirstTick) {
   Cluster set;
   set.Found("abc");
