@@ -353,4 +353,4 @@ def test_a_repeated_index_create_waits_for_a_member_that_copies(make_set):
     member.start()
     await_log(member, "copying the store of")
     underway(*create)
-    assert donors(member)
+    assert [job["phase"] for job in member.jobs(all=True)] == ["done"]
