@@ -4,6 +4,7 @@
 #include <cstddef>
 #include <cstdint>
 #include <filesystem>
+#include <functional>
 
 namespace underway::job {
 
@@ -21,6 +22,8 @@ struct Options {
   // Outside the store. With it, the progress shown does not step back after a crash, and the work
   // that was lost is counted.
   std::filesystem::path progress_file;
+  // Frees disk space that is worth less than a job's work. It is called before any is discarded.
+  std::function<void()> make_room = [] {};
 };
 
 }  // namespace underway::job

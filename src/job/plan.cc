@@ -191,6 +191,7 @@ class Planner {
       const bool migration = work.kind == Work::Kind::kMigrate;
       const bool unwanted = migration && next && next->format != collection.definition().format;
       if (unwanted || (begun && no_room)) {
+        if (!unwanted) plan_.discards_for_space = true;
         Work& discard =
             plan_.work.emplace_back(Work{Work::Kind::kDiscard, work.record, work.collection});
         for (const store::Target& target : migration ? next->targets : targets) {

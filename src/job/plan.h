@@ -51,6 +51,7 @@ struct Unfinished {
 struct Plan {
   std::vector<Work> work;
   std::map<catalog::JobId, Unfinished> unfinished;
+  bool discards_for_space = false;
 };
 
 using TurnsOf =

@@ -229,6 +229,11 @@ void Runner::Replan(std::unique_lock<std::mutex>& lock) {
     inputs.free_bytes = store_.files().FreeBytes();
     inputs.store_reserve_bytes = store_.ReserveBytes();
     Plan plan = MakePlan(*snapshot, inputs);
+    if (plan.discards_for_space) {
+      options_.make_room();
+      inputs.free_bytes = store_.files().FreeBytes();
+      plan = MakePlan(*snapshot, inputs);
+    }
     wanted.insert(wanted.end(), plan.work.begin(), plan.work.end());
     DropComparisons(*snapshot, plan, wanted);
     if (replaying) plan.work.clear();

@@ -114,7 +114,8 @@ struct Member::Impl {
         jobs(*store, applier, replica, writer,
              {.memory_bytes = options.job_memory_bytes,
               .threads = options.threads,
-              .progress_file = options.directory / kJobProgressName}) {
+              .progress_file = options.directory / kJobProgressName,
+              .make_room = query::TemporaryFile::RevokeAll}) {
     machine.FollowSetVersion([this] { return replica.set_version(); });
     applier.FollowSetVersion([this] { return replica.set_version(); });
   }

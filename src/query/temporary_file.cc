@@ -46,6 +46,7 @@ TemporaryFile::TemporaryFile(std::string_view directory) {
 }
 
 TemporaryFile::~TemporaryFile() {
+  std::ignore = ftruncate(file_, 0);  // While RevokeAll can still find it, and wait for its space.
   {
     const std::lock_guard lock(open_files_mutex);
     open_files.erase(this);
@@ -53,13 +54,15 @@ TemporaryFile::~TemporaryFile() {
   close(file_);
 }
 
-// Through descriptors of its own, since freeing a large file takes time.
+// Through descriptors of its own, since freeing a large file takes time. It takes those already
+// revoked too, which another caller may not have emptied yet.
 void TemporaryFile::RevokeAll() {
   std::vector<int> revoked;
   {
     const std::lock_guard lock(open_files_mutex);
     for (TemporaryFile* each : open_files) {
-      if (!each->revoked_.exchange(true)) revoked.push_back(fcntl(each->file_, F_DUPFD_CLOEXEC, 0));
+      each->revoked_ = true;
+      revoked.push_back(fcntl(each->file_, F_DUPFD_CLOEXEC, 0));
     }
   }
   for (const int file : revoked) {

@@ -203,6 +203,23 @@ TEST_F(RunnerTest, WaitsForSpaceGivesUpItsCopyNearAFullDiskAndBeginsAgain) {
   ExpectExact(1);
 }
 
+TEST_F(RunnerTest, FilesThatCanBeRevokedGoBeforeAJobsWork) {
+  Fill(3000);
+  const catalog::JobId job = StartBuild({note_}, /*rate=*/1);
+  AwaitScanned(job, 1);
+  runner_->Stop();
+  const store::Prefix begun = Layout().live.targets.at(1).prefix;
+
+  disk_.free_bytes = options_.reserve_disk_bytes / 4;
+  options_.make_room = [this] { disk_.free_bytes = 1 << 30; };
+  Restart();
+  Limit(job, 0);
+  AwaitIdle();
+  ASSERT_EQ(Layout().live.targets.back().prefix, begun);
+  Commit(job);
+  ExpectExact(1);
+}
+
 TEST_F(RunnerTest, AJobLeavesTheRoomWithoutWhichWritesAreRefused) {
   options_.reserve_disk_bytes = 1 << 20;
   runner_.emplace(store(), options_);
