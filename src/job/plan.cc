@@ -11,6 +11,8 @@ namespace {
 
 constexpr size_t kSampleDocuments = 16;
 constexpr int64_t kSmallCollectionBytes = 256 << 20;
+// Of a migration. A pass that only adds indexes to the new copy counts its percent from 0 again.
+constexpr double kLaterPassShare = 0.1;
 
 double Median(std::vector<double> values) {
   std::ranges::sort(values);
@@ -125,7 +127,13 @@ class Planner {
       for (const auto& [work, targets, begun] : Candidates(collection)) {
         std::optional<Checkpoint> saved;
         if (begun) saved = DecodeCheckpoint(snapshot_.JobRecord(work.record));
-        const double share = 1 - (saved ? saved->tally.Percent() : 0) / 100;
+        double share = 1 - (saved ? saved->tally.Percent() : 0) / 100;
+        const std::optional<store::Copy>& next = collection.layout().next;
+        if (work.kind == Work::Kind::kMigrate && next &&
+            next->format == collection.definition().format &&
+            targets.size() < next->targets.size()) {
+          share *= kLaterPassShare;
+        }
         left[work.job] = static_cast<uint64_t>(share * static_cast<double>(collection.count()));
       }
     }

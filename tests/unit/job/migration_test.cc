@@ -67,6 +67,16 @@ TEST_P(MigrationTest, ABuildEndsInAnyPhaseAndTheNewCopyGetsItsIndex) {
   ExpectExact(3);
 }
 
+TEST_P(MigrationTest, ItsSecondPassHasLessLeftThanItsFirstMerge) {
+  const catalog::JobId job = StartMigration(To());
+  AdvanceTo(Phase::kMerge);
+  const uint64_t in_merge = DocumentsLeft(*db_->Current()).at(job);
+  AdvanceTo(Phase::kDrain);
+  Build(note_);
+  AdvanceTo(Phase::kScan);
+  EXPECT_LT(DocumentsLeft(*db_->Current()).at(job), in_merge);
+}
+
 TEST_P(MigrationTest, ItEndsThoughTheIndexOfItsSecondPassIsDropped) {
   StartMigration(To());
   AdvanceTo(Phase::kDrain);
