@@ -50,6 +50,7 @@ struct Inbox {
   std::map<MemberId, coordinator::Report>
       reports;  // The latest from each member, until it is taken.
   std::map<MemberId, coordinator::Report> latest;
+  std::set<MemberId> recovering;  // Seen so since their latest, which may be of another disk.
   int changes_in_flight = 0;
   Deadline quiet_until;  // After a refused change, so that the same is not asked in a tight loop.
   bool handing_over = false;
@@ -130,11 +131,20 @@ class Engine::Parts {
 
   int64_t CountReady(catalog::JobId build) const {
     const std::vector<replica::MemberStatus> members = replica_.status().members;
+    const std::shared_ptr<const store::Snapshot> snapshot = store_.Current();
     const std::lock_guard lock(inbox_->mutex);
+    for (const replica::MemberStatus& member : members) {
+      if (member.id != self_ && member.reachable && member.state != replica::State::kSecondary) {
+        inbox_->recovering.insert(member.id);
+      }
+    }
     return std::ranges::count_if(members, [&](const replica::MemberStatus& member) {
+      if (!member.voter) return false;
+      if (member.id == self_) return true;
       const auto report = inbox_->latest.find(member.id);
-      return member.voter && (member.id == self_ ||
-                              (report != inbox_->latest.end() && report->second.HasReady(build)));
+      return report != inbox_->latest.end() && !inbox_->recovering.contains(member.id) &&
+             report->second.verifications == snapshot->catalog().Verifications(member.id) &&
+             report->second.HasReady(build);
     });
   }
 
@@ -220,6 +230,7 @@ class Engine::Parts {
       inbox_->woken = false;
       for (auto& [member, report] : std::exchange(inbox_->reports, {})) {
         inbox_->latest[member] = report;
+        inbox_->recovering.erase(member);
         coordinator_.OnReport(std::move(report), NowMillis());
       }
       const bool quiet = Clock::now() < inbox_->quiet_until;
