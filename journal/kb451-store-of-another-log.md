@@ -19,5 +19,6 @@ The set's id and epoch would not do: after a force, one position of one epoch ca
 **Cost.** Two small files, written at a first start and after a copy. A `store/` that was copied by hand from another member is now
 copied again.
 
-**Not covered.** A store or log that no release since 0.5.0 has opened has no id, and is trusted by its position. A whole directory that
+**Not covered.** A log that no release after 0.5.0 has opened has no id, and is trusted by its position. So is such a store, unless a later release began the log:
+nothing in it names its set. A whole directory that
 is put back from a snapshot keeps its id, so if it is then forced, a later snapshot of its store from before the force still passes.

@@ -11,6 +11,7 @@ namespace {
 
 namespace fs = std::filesystem;
 
+// The id, and 1 if the log has had it from its beginning.
 constexpr const char* kIdName = "ID";
 // A position, the id of the log in use, and those of others that fit up to that position.
 constexpr const char* kLogsName = "LOGS";
@@ -19,6 +20,12 @@ constexpr const char* kLogsName = "LOGS";
 uint64_t IdOf(const fs::path& log) {
   const std::vector<uint64_t> numbers = ReadNumbers(log / kIdName);
   return numbers.empty() ? 0 : numbers.front();
+}
+
+// Every store of such a log lists it.
+bool BeganWithId(const fs::path& log) {
+  const std::vector<uint64_t> numbers = ReadNumbers(log / kIdName);
+  return numbers.size() > 1 && numbers[1] == 1;
 }
 
 // Empty if the store does not say.
@@ -39,6 +46,7 @@ void Unpair(const Directory& directory) {
 }  // namespace
 
 bool IsOfOtherLog(const Directory& directory, const fs::path& log, Position applied) {
+  if (!fs::exists(directory.store / kLogsName)) return applied > 0 && BeganWithId(log);
   const uint64_t id = IdOf(log);
   const std::vector<uint64_t> fitting = LogsThatFit(directory, applied);
   return applied > 0 && id != 0 && !fitting.empty() && std::ranges::count(fitting, id) == 0;
@@ -52,7 +60,7 @@ void Pair(const Directory& directory, bool new_log, Position opened_at, Position
   std::erase(numbers, id);
   numbers.insert(numbers.begin(), {applied.number(), id});
   if (!WriteNumbers(directory.store / kLogsName, numbers) ||
-      (id != had && !WriteNumbers(directory.log / kIdName, {id}))) {
+      (id != had && !WriteNumbers(directory.log / kIdName, {id, new_log}))) {
     Unpair(directory);
   }
 }
@@ -61,7 +69,8 @@ void Pair(const Directory& directory, bool new_log, Position opened_at, Position
 void PairInstalled(const Directory& directory) {
   const uint64_t id = RandomNonzero();
   if (!WriteNumbers(directory.store / kLogsName, {0, id})) return;
-  if (directory.HasLog() && IdOf(directory.log) == 0) WriteNumbers(directory.log / kIdName, {id});
+  if (directory.HasLog() && IdOf(directory.log) == 0)
+    WriteNumbers(directory.log / kIdName, {id, 1});
 }
 
 }  // namespace underway::replica

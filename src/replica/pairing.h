@@ -3,8 +3,8 @@
 //
 // So a log gets a random id whenever it begins on a store, and the store lists the logs that can go
 // on from it. Invariant: a store and the log that it is applied from are never at odds, whenever a
-// crash comes. A note that is missing or unreadable, as from release 0.5.0, is at odds with
-// nothing.
+// crash comes. An unreadable note is at odds with nothing. A store without one, as from release
+// 0.5.0, is at odds only with a log that a later release began.
 #pragma once
 
 #include "replica/directory.h"

@@ -268,8 +268,7 @@ Recovery Recover(const Options& options, log::Mark& mark, StateMachine& machine)
   if (had_log && !in_step) {
     LogWarning(
         "the store, at {}, does not fit the log, which holds {} to {}, so the log starts afresh. "
-        "If "
-        "{} is not mounted, or is the wrong disk, stop the member and mount the right one",
+        "If {} is not mounted, or is the wrong disk, stop the member and mount the right one",
         applied, index.base().position, index.last().position, directory.store.string());
     if (index.last().term != 0) KeepLogForItsStore(directory);
     scanned.contents.state.knows_commit = true;

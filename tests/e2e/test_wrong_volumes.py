@@ -62,7 +62,8 @@ def swap(one, other):
     between.rename(other)
 
 
-def test_a_store_from_before_a_restore_is_replaced_by_a_copy(make_set, tmp_path):
+@pytest.mark.parametrize("lacks", [(), ("LOGS", "TERM")], ids=["this release", "0.5.0"])
+def test_a_store_from_before_a_restore_is_replaced_by_a_copy(make_set, tmp_path, lacks):
     members = make_set(3)
     member = members.members[2]
     add_note(members.client, 0)
@@ -70,7 +71,8 @@ def test_a_store_from_before_a_restore_is_replaced_by_a_copy(make_set, tmp_path)
     add_note(members.client, "undone")
     members.wait_until_caught_up()
     member.stop()
-    snapshot = shutil.copytree(member.dir / "store", members.root / "snapshot")
+    left_out = shutil.ignore_patterns(*lacks)
+    snapshot = shutil.copytree(member.dir / "store", members.root / "snapshot", ignore=left_out)
     members.kill_all()
     for each in members.members:
         each.wipe()
@@ -83,7 +85,8 @@ def test_a_store_from_before_a_restore_is_replaced_by_a_copy(make_set, tmp_path)
     swap(member.dir / "store", snapshot)
     members.start().wait_until_caught_up()
     assert wait_until(lambda: member.client.shop.notes.distinct("_id")) == list(range(50))
-    assert (member.dir / "damaged" / "left-out.no-log").exists()
+    if "TERM" not in lacks:  # Only that file says that the data is another set's.
+        assert (member.dir / "damaged" / "left-out.no-log").exists()
 
 
 def test_stores_that_are_attached_the_wrong_way_round_can_be_swapped_back(make_set):

@@ -7,7 +7,7 @@ from known_bugs import known_bug
 from replica_tools import status
 
 
-@known_bug("KB451", "a store of an earlier release is matched to a log by position alone")
+@known_bug("KB451", "a store and a log of an earlier release are matched by position alone")
 def test_an_earlier_releases_store_of_another_set_is_not_replayed_onto(make_set, tmp_path):
     members = make_set(1)
     (member,) = members.members
@@ -15,7 +15,7 @@ def test_an_earlier_releases_store_of_another_set_is_not_replayed_onto(make_set,
     underway("backup", tmp_path / "saved", "--uri", members.uri)
     members.client.shop.notes.insert_one({"_id": "undone"})
     member.stop()
-    # Release 0.5.0 writes neither file.
+    # Release 0.5.0 writes neither file, nor the log's ID.
     older = shutil.ignore_patterns("LOGS", "TERM")
     snapshot = shutil.copytree(member.dir / "store", members.root / "snapshot", ignore=older)
     member.wipe()
@@ -26,6 +26,7 @@ def test_an_earlier_releases_store_of_another_set_is_not_replayed_onto(make_set,
     member.stop()
     shutil.rmtree(member.dir / "store")
     snapshot.rename(member.dir / "store")
+    (member.dir / "log" / "ID").unlink()
     member.start()
     wait_until(lambda: member.role() or "an operator" in status(member).get("note", ""))
     assert member.role() is None or notes.distinct("_id") == list(range(50))
