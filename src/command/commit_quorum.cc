@@ -49,8 +49,10 @@ void AwaitCommitQuorum(Call& call, std::vector<catalog::JobId> jobs, int64_t ask
   });
   if (jobs.empty()) return AwaitWriteConcern(call);
   if (call.member().replica().WritableTerm() == 0) {
-    Fail(Code::kInterruptedDueToReplStateChange,
-         "this member no longer leads; the indexes are committed, and asking again waits for them");
+    Fail(
+        Code::kInterruptedDueToReplStateChange,
+        "this member no longer leads; the indexes are committed, and asking again{} waits for them",
+        call.arguments().Flag("replace") ? " without replace" : "");
   }
   call.WakeAt(Clock::now() + kPollInterval,
               [jobs, asked](Call& call) { AwaitCommitQuorum(call, jobs, asked); });
