@@ -20,14 +20,36 @@ struct List : SetOptions {
 
   bool Run() const {
     Client client(Uri());
+    const bson::Document earlier = AskLeader(client);  // A request that ends later leaves a job.
     const client::SetJobs members = client::ListJobs(client, true);
-    const bool whole = client.topology()->Current().leader.has_value();
+    const bool whole = !earlier.view().empty() && client.topology()->Current().leader.has_value();
     bson::Builder result = Command("ok", whole);
     DescribeJobs(result, members, all);
     std::string text = JobsText(members, all);
+    if (const auto open = bson::Optional(earlier, "openRequests", bson::ToArray)) {
+      result.Add("openRequests", earlier["openRequests"]);
+      for (const bson::Element& each : *open) {
+        const bson::View request = bson::ToDocument(each);
+        text +=
+            fmt::format("Open request: {} of {}\n", bson::ToString(bson::Field(request, "kind")),
+                        bson::ToString(bson::Field(request, "ns")));
+      }
+    }
     if (!whole) text += "No leader is in reach, so there may be other jobs.\n";
     Print(result.Finish(), text.empty() ? "No jobs are running.\n" : text);
     return whole;
+  }
+
+  // Empty if no leader answers.
+  bson::Document AskLeader(Client& client) const try {
+    for (const client::Server& server : client.topology()->Settled().Members()) {
+      if (server.role != client::Role::kLeader) continue;
+      return client.RunOn(server.address, "admin", Command("listJobs", 1).Add("all", all).Finish());
+    }
+    return {};
+  } catch (const Error& error) {
+    if (!client::MayRetry(error)) throw;
+    return {};
   }
 
   bool all = false;

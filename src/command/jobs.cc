@@ -26,9 +26,22 @@ bson::Document Presentable(bson::View job, bool with_duplicates) {
   return out.Finish();
 }
 
+// A statement has no record while it searches or waits. Its request ends only once the record is
+// applied, so a listing that takes these first misses none.
+void AddOpenRequests(Call& call) {
+  call.reply().OpenArray("openRequests");
+  for (const auto& [number, request] : call.member().writer().statement_turns().holders()) {
+    if (!call.Allows(auth::Level::kRead, DatabaseOf(request.ns))) continue;
+    call.reply().PushOpen().Add("kind", request.deletes ? "delete" : "update");
+    call.reply().Add("ns", request.ns).Add("started", bson::Date{request.started_ms}).Close();
+  }
+  call.reply().Close();
+}
+
 // A user sees the jobs on collections that it may read. Older jobs make room for newer ones.
 void ListJobs(Call& call) {
   constexpr size_t kMaxDetailedBytes = 1 << 20;
+  if (call.arguments().Flag("all")) AddOpenRequests(call);
   std::vector<bson::Document> jobs = call.member().ListJobs(call.arguments().Flag("all"));
   std::erase_if(jobs, [&](const bson::Document& job) {
     return !call.Allows(auth::Level::kRead, DatabaseOf(ToString(Field(job, "ns"))));

@@ -240,7 +240,8 @@ void Execution::TakeTurn() {
     operation_.Tick(TicksToParse(statement) + std::ssize(request_.let.bytes()) / 4096);
     digests.push_back(TurnDigest(statement));
   }
-  turn_ = services_.statement_turns.Take(std::move(digests));
+  turn_ = services_.statement_turns.Take(
+      std::move(digests), {request_.ns, request_.verb == Verb::kDelete, request_.now_millis});
 }
 
 void Execution::AwaitTurn(const Draft& draft, const Statement& statement) {

@@ -7,8 +7,10 @@
 #pragma once
 
 #include <cstdint>
+#include <map>
 #include <mutex>
 #include <set>
+#include <string>
 #include <utility>
 #include <vector>
 
@@ -16,15 +18,21 @@ namespace underway::write {
 
 class StatementTurns {
  public:
-  // One that was not taken comes after all others, and delays none.
+  // One that was not taken delays no other, and gets its number when it first asks IsBehind.
   struct Turn {
-    uint64_t number = UINT64_MAX;
+    uint64_t number = 0;
     std::vector<uint64_t> digests;
   };
 
-  Turn Take(std::vector<uint64_t> digests) {
+  struct Holder {
+    std::string ns;
+    bool deletes = false;
+    int64_t started_ms = 0;
+  };
+
+  Turn Take(std::vector<uint64_t> digests, Holder holder) {
     const std::lock_guard lock(mutex_);
-    ++last_;
+    holders_.emplace(++last_, std::move(holder));
     for (const uint64_t digest : digests) held_.emplace(digest, last_);
     return {last_, std::move(digests)};
   }
@@ -33,6 +41,13 @@ class StatementTurns {
     if (turn.digests.empty()) return;
     const std::lock_guard lock(mutex_);
     for (const uint64_t digest : turn.digests) held_.erase({digest, turn.number});
+    holders_.erase(turn.number);
+  }
+
+  // By their turns' numbers.
+  std::map<uint64_t, Holder> holders() const {
+    const std::lock_guard lock(mutex_);
+    return holders_;
   }
 
   bool empty() const {
@@ -40,14 +55,16 @@ class StatementTurns {
     return held_.empty();
   }
 
-  bool IsBehind(const Turn& turn, uint64_t digest) const {
+  bool IsBehind(Turn& turn, uint64_t digest) const {
     const std::lock_guard lock(mutex_);
+    if (turn.number == 0) turn.number = last_ + 1;
     return held_.lower_bound({digest, 0}) != held_.lower_bound({digest, turn.number});
   }
 
  private:
   mutable std::mutex mutex_;
   uint64_t last_ = 0;
+  std::map<uint64_t, Holder> holders_;
   std::set<std::pair<uint64_t, uint64_t>> held_;  // A digest, and a turn's number.
 };
 

@@ -14,6 +14,7 @@
 #include "write/options.h"
 #include "write/request.h"
 #include "write/statement_jobs.h"
+#include "write/statement_turns.h"
 
 namespace underway::store {
 class Store;
@@ -65,6 +66,7 @@ class Writer {
   void NoteSmallRequest(Clock::time_point now);
 
   StatementJobs& statement_jobs();
+  const StatementTurns& statement_turns() const;
   Transactions& transactions();
   Pinner& pinner();
 

@@ -11,6 +11,7 @@ from hammer import Hammer
 from harness import underway, wait_until
 from pymongo import DeleteMany, UpdateMany
 from pymongo.errors import BulkWriteError, DuplicateKeyError, ExecutionTimeout, OperationFailure
+from raw_wire import Raw, message
 from statement_tools import (
     AS_JOB,
     ROWS,
@@ -188,6 +189,30 @@ def test_a_repeat_does_not_overtake_the_first_attempt(shared_set, db):
             time.sleep(0.01)
     assert [attempt.result().modified_count for attempt in attempts] == [ROWS, ROWS]
     assert counts(db.c) == {2: ROWS}
+
+
+def test_one_that_is_still_searching_is_listed(shared_set, db):
+    load(db.c)
+    zero = {"$reduce": {"input": {"$range": [0, 10**6]}, "initialValue": "$n", "in": "$$value"}}
+    endless = {"q": {"$expr": {"$lt": [zero, 0]}}, "limit": 0}
+    delete = {"delete": "c", "deletes": [endless], "$db": db.name, **AS_JOB}
+    admin = shared_set.client.admin
+
+    def listing(*flags):
+        return underway("jobs", "list", "--all", "--uri", shared_set.uri, *flags).stdout
+
+    def operations():
+        return admin.command({"currentOp": 1, "command.delete": "c"})["inprog"]
+
+    with Raw(shared_set.leader()) as connection:
+        connection.send(message(delete))
+        (op,) = wait_until(operations)
+    try:
+        assert f"delete of {db.c.full_name}" in listing()
+        assert db.c.full_name in listing("--json")
+    finally:
+        admin.command("killOp", op=op["opid"])
+    wait_until(lambda: db.c.full_name not in listing())
 
 
 def test_a_successor_finishes_the_same_statement(make_set):

@@ -109,6 +109,17 @@ TEST_F(StatementJobTest, AtomicOnesDisplaceOnlyEachOther) {
   EXPECT_TRUE(kept[1].follows_forgotten);
 }
 
+TEST(StatementTurnsTest, APlainStatementWaitsOnlyForEarlierTurns) {
+  StatementTurns turns;
+  const StatementTurns::Turn earlier = turns.Take({7}, {});
+  StatementTurns::Turn plain;
+  EXPECT_TRUE(turns.IsBehind(plain, 7));
+  StatementTurns::Turn later = turns.Take({7}, {});
+  turns.End(earlier);
+  EXPECT_FALSE(turns.IsBehind(plain, 7));
+  EXPECT_FALSE(turns.IsBehind(later, 7));
+}
+
 class OldSetTest : public LoneWriterTest {
  protected:
   OldSetTest() : LoneWriterTest(effect::kPiecesVersion) {}
