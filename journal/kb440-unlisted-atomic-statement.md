@@ -12,5 +12,5 @@ Ids now come from a counter on the leader, since probing for a free one would ma
 
 **Test.** `test_one_that_needs_no_job_is_listed_if_it_changes_anything` and `AtomicOnesDisplaceOnlyEachOther`.
 
-**Cost.** A small statement with that comment leaves the network thread, and reads a list of up to 2,000 records. With 1,000 records, one of three documents took 5.6 ms, against 1.8 ms on 0.5.0.
+**Cost.** A small statement with that comment leaves the network thread, and logs a record. At first it also read the whole list (KB521).
 The record has one more optional field. A leader of an earlier release ignores it, keeps 1,000 of both kinds together, and lists no atomic statement of its own.

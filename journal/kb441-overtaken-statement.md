@@ -12,6 +12,6 @@ earlier turns. Waiting only for listed jobs would miss a first attempt that is s
 
 **Test.** `test_a_repeat_does_not_overtake_the_first_attempt`.
 
-**Cost.** Identical `runAsJob` statements run one at a time, even from different clients, with up to 10 ms between them. Every `updateMany` and `deleteMany` takes one more short lock.
+**Cost.** Identical `runAsJob` statements run one at a time, even from different clients, with up to 10 ms between them. Four clients of one such statement got 91 a second, against 1,527 on 0.5.0. Every `updateMany` and `deleteMany` takes one more short lock.
 
 **Left as it was.** As on MongoDB, a write whose connection broke may still take effect after other statements of its client.

@@ -8,12 +8,12 @@ in the next try. Totals were doubled, or survived an abort, in 39 of 40 rounds. 
 **Cause.** These drivers add a session's fields only once a command has its connection. The abort overtook the command.
 
 **Fix.** A driver keeps its transaction until the abort is answered. So for these drivers the member aborts at once, and answers only when the connections that the
-same host was opening have been used or have been silent for 250 ms, and after 2 s at the latest. The command then carries the old number, and is refused.
+same client was opening have been used or have fallen silent (KB522), and after 2 s at the latest. The command then carries the old number, and is refused.
 The finder's script has no wrong round of 40, with authentication or without.
 
 **Test.** `test_an_answer_that_changes_a_session_waits_for_a_connection_that_is_opening` and `NewcomersTest`.
 
-**Cost.** Such an abort can take 250 ms longer just after its host has opened an idle connection. Each new connection takes a short lock a few times.
+**Cost.** Such an abort can take 20 to 250 ms longer just after its client has opened an idle connection. Each new connection takes a short lock a few times.
 
 **Still open.** A branch that waits for something else, a connection that is slower than that or has not arrived, and an abort that no leader answers.
 What the driver then sends is a valid plain write, or a valid command of the next try, so no server can refuse it. Refusing overlap would cause the very abort that lets commands out (KB31).

@@ -11,7 +11,7 @@ Wrong reports fell from 18 of 1,600 to 2 of 1,600.
 
 **Test.** `FirstReadsTest` and `test_an_answer_that_changes_a_session_waits_for_a_connection_that_is_opening`.
 
-**Cost.** With an asynchronous driver, a session's first read can take 250 ms longer just after its host has opened an idle connection.
+**Cost.** With an asynchronous driver, a session's first read can take 20 to 250 ms longer just after its client has opened an idle connection.
 
 **Still open.** A read that arrives after the choice, or at another member. Drivers reuse session ids, so it looks like the first read of a new session, which must see its
 client's latest writes. And no server can tell that a plain majority read was meant for a snapshot. `tests/known/test_node_driver.py` shows the first.

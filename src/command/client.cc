@@ -87,8 +87,9 @@ void Client::NoteCommand(const Command* command) {
                                                  : !command->name.starts_with("sasl"));
   const wire::Connection::Peer& peer = connection_.peer();
   wire::Newcomers& newcomers = connection_.shared().newcomers;
+  const bool ready = !login && (user_ || !driver.announces_login);
   in_use_ ? newcomers.Remove(peer.number)
-          : newcomers.NoteStep(peer.number, peer.address, Clock::now());
+          : newcomers.NoteStep(peer.number, connection_.client_id(), ready, Clock::now());
 }
 
 void Client::Finish(const Call& call, std::string message, bool streaming) {

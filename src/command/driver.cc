@@ -20,6 +20,8 @@ Driver Driver::FromHandshake(bson::View hello) {
   Driver driver{.hides_cluster_time = name.starts_with("nodejs"),
                 .asynchronous = name.starts_with("nodejs") || name.find("|async") != name.npos,
                 .backs_off = name.empty() || !hello["backpressure"].missing()};
+  driver.announces_login =
+      !hello["saslSupportedMechs"].missing() || !hello["speculativeAuthenticate"].missing();
   if (name.starts_with("PyMongo")) {
     driver.pymongo = hello["compression"].missing() ? PyMongo::kMonitor : PyMongo::kPooled;
   }

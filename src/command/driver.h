@@ -20,6 +20,7 @@ struct Driver {
   // An asynchronous driver may overlap a session's commands. It decides which transaction or
   // snapshot each belongs to only once that command has a connection.
   bool asynchronous = false;
+  bool announces_login = false;  // A monitor never does.
 
   // Older drivers, such as the database tools', retry a refusal for overload once, with no pause.
   bool backs_off = true;

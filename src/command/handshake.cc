@@ -97,6 +97,7 @@ void Hello(Call& call) {
   const bool same_process =
       known && (*known)["processId"].Identical(topology.Current()->process_id);
   if (!same_process && !client.streamed_counter) return AnswerHello(call);
+  client.NoteCommand(call.request().command);  // It is a monitor, and may wait long.
   const int64_t counter =
       client.streamed_counter ? *client.streamed_counter : ToInteger(Field(*known, "counter"));
   topology.AwaitChange(client.connection().peer().number, counter, call.AwaitSuccess(AnswerHello));

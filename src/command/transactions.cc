@@ -19,6 +19,8 @@ namespace {
 constexpr auto kPinPoll = std::chrono::milliseconds(1);
 constexpr auto kPinRequestInterval = std::chrono::milliseconds(200);
 constexpr auto kLongestPinWait = std::chrono::seconds(5);
+// A driver looks the address up in another thread before it connects.
+constexpr auto kTimeToConnect = std::chrono::milliseconds(5);
 constexpr auto kAbortPoll = std::chrono::milliseconds(2);
 constexpr auto kLongestNewcomerWait = std::chrono::seconds(2);
 
@@ -104,7 +106,8 @@ bool AwaitsNewcomers(Call& call, int64_t last) {
   const Clock::duration longest =
       std::min<Clock::duration>(kLongestNewcomerWait, (call.op().deadline() - call.started()) / 2);
   return call.client().driver.asynchronous && now - call.started() < longest &&
-         connection.shared().newcomers.AnyFrom(connection.peer().address, last, now);
+         connection.shared().newcomers.AnyFrom(connection.peer().address, connection.client_id(),
+                                               last, now);
 }
 
 // A command of the transaction may still be opening its connection. Once its driver has this
@@ -122,7 +125,9 @@ void AnswerAbort(Call& call, bool was_open, int64_t last_newcomer) {
 void Abort(Call& call) {
   RequireTransaction(call);
   const bool was_open = TransactionsOf(call).Abort(TransactionOf(call));
-  AnswerAbort(call, was_open, LastNewcomer(call));
+  const auto answer = [was_open](Call& call) { AnswerAbort(call, was_open, LastNewcomer(call)); };
+  if (!call.client().driver.asynchronous) return answer(call);
+  call.WakeAt(Clock::now() + kTimeToConnect, answer);
 }
 
 // An administrator may name anyone's. An empty list means all of the caller's own.

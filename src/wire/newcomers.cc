@@ -9,10 +9,23 @@ std::string_view HostOf(std::string_view address) { return address.substr(0, add
 
 }  // namespace
 
-void Newcomers::NoteStep(int64_t number, std::string_view address, Clock::time_point now) {
+void Newcomers::Add(int64_t number, std::string_view address, Clock::time_point now) {
   const std::lock_guard lock(mutex_);
-  newcomers_[number] = {std::string(HostOf(address)), now};
+  newcomers_[number] = {std::string(HostOf(address)), now, now + kPatience};
   last_ = std::max(last_, number);
+}
+
+void Newcomers::NoteStep(int64_t number, ClientId client, bool ready, Clock::time_point now) {
+  const std::lock_guard lock(mutex_);
+  // One that is not listed has been silent for all its patience.
+  Newcomer& newcomer =
+      newcomers_.try_emplace(number, Newcomer{.arrived = now - kPatience}).first->second;
+  newcomer.client = client;
+  newcomer.until = now + kPatience;
+  if (ready) {
+    newcomer.until =
+        std::min(newcomer.until, now + kPatienceOnceReady + 2 * (now - newcomer.arrived));
+  }
 }
 
 void Newcomers::Remove(int64_t number) {
@@ -25,12 +38,14 @@ int64_t Newcomers::last() const {
   return last_;
 }
 
-bool Newcomers::AnyFrom(std::string_view address, int64_t last, Clock::time_point now) {
+bool Newcomers::AnyFrom(std::string_view address, ClientId client, int64_t last,
+                        Clock::time_point now) {
   const std::lock_guard lock(mutex_);
-  std::erase_if(newcomers_,
-                [&](const auto& each) { return now - each.second.stepped > kPatience; });
-  return std::any_of(newcomers_.begin(), newcomers_.upper_bound(last),
-                     [&](const auto& each) { return each.second.host == HostOf(address); });
+  std::erase_if(newcomers_, [&](const auto& each) { return now > each.second.until; });
+  return std::any_of(newcomers_.begin(), newcomers_.upper_bound(last), [&](const auto& each) {
+    const Newcomer& newcomer = each.second;
+    return newcomer.client ? newcomer.client == client : newcomer.host == HostOf(address);
+  });
 }
 
 }  // namespace underway::wire

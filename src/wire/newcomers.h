@@ -4,9 +4,11 @@
 #include <cstdint>
 #include <map>
 #include <mutex>
+#include <optional>
 #include <string>
 #include <string_view>
 
+#include "base/fair_shares.h"
 #include "base/types.h"
 
 namespace underway::wire {
@@ -15,20 +17,25 @@ class Newcomers {
  public:
   // One that is silent this long is a monitor's or a spare, with no request behind it.
   static constexpr std::chrono::milliseconds kPatience{250};
+  // Once it is ready, a request follows at once: within this, and twice the time that it took.
+  static constexpr std::chrono::milliseconds kPatienceOnceReady{20};
 
-  // Connection `number` has arrived, or has taken a step of its handshake or login.
-  void NoteStep(int64_t number, std::string_view address, Clock::time_point now);
+  void Add(int64_t number, std::string_view address, Clock::time_point now);
+  // It has taken a step of its handshake or login, and so has said whose it is.
+  void NoteStep(int64_t number, ClientId client, bool ready, Clock::time_point now);
   void Remove(int64_t number);
 
   // The greatest number that it has seen.
   int64_t last() const;
-  // Whether one up to `last`, from the host of `address`, is still being opened.
-  bool AnyFrom(std::string_view address, int64_t last, Clock::time_point now);
+  // Whether one up to `last` is still being opened, and may be `client`'s, which is at `address`.
+  bool AnyFrom(std::string_view address, ClientId client, int64_t last, Clock::time_point now);
 
  private:
   struct Newcomer {
     std::string host;
-    Clock::time_point stepped;
+    Clock::time_point arrived;
+    Clock::time_point until;
+    std::optional<ClientId> client;
   };
 
   mutable std::mutex mutex_;

@@ -74,7 +74,7 @@ Server::Shard& Server::NextShard() {
 void Server::Assign(int fd, Connection::Peer peer) {
   Shard& shard = NextShard();
   ++shard.open;
-  shared_.newcomers.NoteStep(peer.number, peer.address, Clock::now());
+  shared_.newcomers.Add(peer.number, peer.address, Clock::now());
   shard.loop.Post([this, &shard, fd, peer = std::move(peer)] {
     const auto on_end = [this, &shard, number = peer.number] {
       shared_.newcomers.Remove(number);

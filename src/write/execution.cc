@@ -265,7 +265,7 @@ bool Execution::List(Draft& draft, const Statement& statement, const StatementRe
                              .modified = result.modified + upserted,
                              .started_ms = request_.now_millis};
   if (progress.changed() == 0 || !services_.replica.AllMembersRead(kSetVersion4)) return false;
-  operation_.RequirePool();  // It reads the whole list.
+  operation_.RequirePool();  // It may read the whole list.
   StageAtomic(draft, std::move(progress));
   return true;
 }

@@ -1,6 +1,7 @@
 #include "write/statement_record.h"
 
 #include <algorithm>
+#include <atomic>
 #include <mutex>
 
 #include "base/coding.h"
@@ -76,14 +77,25 @@ void ForgetOldest(Draft& draft, std::vector<StatementProgress> ended, bool atomi
                 [&](const auto& each) { return !each.finished_ms || each.atomic != atomic; });
   if (ended.size() <= kept) return;
   const size_t oldest = ended.size() - kept;
+  // The snapshot of a slow statement is old, and must not bring back what was forgotten since.
+  if (!draft.GetSession(KeyOf(kProgressTag, ended[oldest].id))) return;
   for (size_t i = 0; i < oldest; ++i) draft.StageSession(KeyOf(kProgressTag, ended[i].id), "");
   ended[oldest].follows_forgotten = true;
   StageProgress(draft, ended[oldest]);
 }
 
 void StageNew(Draft& draft, StatementProgress& progress, size_t kept) {
-  std::vector<StatementProgress> listed = ListStatements(*draft.basis().snapshot);
+  std::vector<StatementProgress> listed;
+  // The scan passes every deleted record, so most atomic statements do without. A term's first
+  // needs it for UnusedId.
+  static std::atomic<Term> listed_in;
+  static std::atomic<size_t> staged = 0;
+  if (!progress.atomic || listed_in.load() != draft.basis().term ||
+      ++staged % (kept / 4 + 1) == 0) {
+    listed = ListStatements(*draft.basis().snapshot);
+  }
   progress.id = UnusedId(draft, listed);
+  listed_in = draft.basis().term;
   ForgetOldest(draft, std::move(listed), progress.atomic, kept);
   StageProgress(draft, progress);
 }

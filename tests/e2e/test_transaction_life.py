@@ -238,12 +238,11 @@ def test_an_answer_that_changes_a_session_waits_for_a_connection_that_is_opening
     hello = {"hello": 1, "client": {"driver": {"name": driver}}}
     transaction = RawTransaction()
     read = {"find": "c", "readConcern": {"level": "snapshot"}, "lsid": transaction.fields["lsid"]}
-    with Raw(lone) as used, Raw(lone) as opening:
+    began = time.monotonic()
+    with Raw(lone), Raw(lone) as used:  # The first has yet to send its handshake.
         used.command(hello, "admin")
         if ends:
             assert used.command(insert("c", "debit") | transaction.first_fields)["n"] == 1
-        began = time.monotonic()
-        opening.command(hello, "admin")
         if ends:
             assert used.command({"abortTransaction": 1} | transaction.fields, "admin")["ok"]
         else:

@@ -5,20 +5,33 @@
 namespace underway::wire {
 namespace {
 
+constexpr ClientId kOwn = 1;
+constexpr ClientId kOther = 2;
+
 TEST(NewcomersTest, OnlyEarlierConnectionsOfTheHostCountUntilTheyAreUsedOrSilent) {
   Newcomers newcomers;
   const Clock::time_point now = Clock::now();
-  newcomers.NoteStep(2, "app:2", now);
-  EXPECT_TRUE(newcomers.AnyFrom("app:1", newcomers.last(), now));
-  EXPECT_FALSE(newcomers.AnyFrom("other:1", 2, now));
-  EXPECT_FALSE(newcomers.AnyFrom("app:1", 1, now));
+  newcomers.Add(2, "app:2", now);
+  EXPECT_TRUE(newcomers.AnyFrom("app:1", kOwn, newcomers.last(), now));
+  EXPECT_FALSE(newcomers.AnyFrom("other:1", kOther, 2, now));
+  EXPECT_FALSE(newcomers.AnyFrom("app:1", kOwn, 1, now));
 
   const Clock::time_point later = now + 2 * Newcomers::kPatience;
-  EXPECT_FALSE(newcomers.AnyFrom("app:1", 2, later));
-  newcomers.NoteStep(2, "app:2", later);
-  EXPECT_TRUE(newcomers.AnyFrom("app:1", 2, later));
+  EXPECT_FALSE(newcomers.AnyFrom("app:1", kOwn, 2, later));
+  newcomers.NoteStep(2, kOwn, /*ready=*/false, later);
+  EXPECT_TRUE(newcomers.AnyFrom("app:1", kOwn, 2, later));
   newcomers.Remove(2);
-  EXPECT_FALSE(newcomers.AnyFrom("app:1", 2, later));
+  EXPECT_FALSE(newcomers.AnyFrom("app:1", kOwn, 2, later));
+}
+
+TEST(NewcomersTest, AnotherClientsDoesNotCountAndASpareOnlyBriefly) {
+  Newcomers newcomers;
+  const Clock::time_point now = Clock::now();
+  newcomers.Add(2, "app:2", now);
+  newcomers.NoteStep(2, kOwn, /*ready=*/true, now);
+  EXPECT_FALSE(newcomers.AnyFrom("app:1", kOther, 2, now));
+  EXPECT_TRUE(newcomers.AnyFrom("app:1", kOwn, 2, now));
+  EXPECT_FALSE(newcomers.AnyFrom("app:1", kOwn, 2, now + 2 * Newcomers::kPatienceOnceReady));
 }
 
 }  // namespace

@@ -109,6 +109,30 @@ TEST_F(StatementJobTest, AtomicOnesDisplaceOnlyEachOther) {
   EXPECT_TRUE(kept[1].follows_forgotten);
 }
 
+TEST_F(StatementJobTest, AtomicOnesAreForgottenInBatchesAndASlowOneBringsNoneBack) {
+  InsertRange(0, 1);
+  const auto log = [&](Draft& draft, size_t kept) {
+    StageAtomic(draft, {.ns = kNs}, kept);
+    const Position position = draft.Submit().position;
+    Await([&] { return member_.replica().applied() >= position; });
+    return ListStatements(*member_.store().Current()).size();
+  };
+  const auto longest_of_many = [&] {
+    size_t longest = 0;
+    for (int i = 0; i < 20; ++i) {
+      Draft draft(services_.sequencer, term(), kNs);
+      longest = std::max(longest, log(draft, /*kept=*/8));
+    }
+    return longest;
+  };
+  EXPECT_EQ(longest_of_many(), 11);
+  Draft slow(services_.sequencer, term(), kNs);
+  longest_of_many();
+  const int64_t oldest = Stored().id;
+  log(slow, /*kept=*/1);
+  EXPECT_EQ(Stored().id, oldest);
+}
+
 TEST(StatementTurnsTest, APlainStatementWaitsOnlyForEarlierTurns) {
   StatementTurns turns;
   const StatementTurns::Turn earlier = turns.Take({7}, {});
