@@ -22,3 +22,4 @@ copied again.
 **Not covered.** A log that no release after 0.5.0 has opened has no id, and is trusted by its position. So is such a store, unless a later release began the log:
 nothing in it names its set. A whole directory that
 is put back from a snapshot keeps its id, so if it is then forced, a later snapshot of its store from before the force still passes.
+`tests/known/test_volumes.py` shows the first case.

@@ -17,3 +17,4 @@ have all lost their logs, where the foreign store used to win with no refusal.
 
 **Not covered.** A store that no release since 0.5.0 has run does not name its set. So the older advice now begins "If that store is this
 set's".
+`tests/known/test_volumes.py` shows it.

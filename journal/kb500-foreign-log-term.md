@@ -16,3 +16,4 @@ since catching up here does not replace it. If the store was the wrong disk, the
 **Cost.** After a wrong log or another set's store, there is a folder to remove by hand.
 
 **Not covered.** A wrong log beside an empty store, in a directory that has never been in this set, cannot be told from the member's own.
+`tests/known/test_volumes.py` shows it.

@@ -1,10 +1,11 @@
-"""A store from a snapshot meets a log that it does not belong to."""
+"""A member starts with a store or a log of another set."""
 
 import shutil
+import time
 
 from harness import underway, wait_until
 from known_bugs import known_bug
-from replica_tools import status
+from replica_tools import reconfigure, status
 
 
 @known_bug("KB451", "a store and a log of an earlier release are matched by position alone")
@@ -30,3 +31,47 @@ def test_an_earlier_releases_store_of_another_set_is_not_replayed_onto(make_set,
     member.start()
     wait_until(lambda: member.role() or "an operator" in status(member).get("note", ""))
     assert member.role() is None or notes.distinct("_id") == list(range(50))
+
+
+@known_bug("KB456", "a force prefers another set's store that an earlier release wrote")
+def test_a_force_does_not_prefer_an_earlier_releases_store_of_another_set(make_set):
+    other, members = make_set(1), make_set(3)
+    members.client.shop.notes.insert_one({"_id": "kept"})
+    members.wait_until_caught_up()
+    for number in range(200):
+        other.client.shop.notes.insert_one({"_id": number})
+    good, wrong, _ = members.members
+    for member in other.members + members.members:
+        member.stop()
+    shutil.rmtree(wrong.dir / "store")
+    older = shutil.ignore_patterns("LOGS", "TERM")
+    shutil.copytree(other.members[0].dir / "store", wrong.dir / "store", ignore=older)
+    for member in (good, wrong):
+        member.start()
+    wait_until(lambda: sum(each["health"] for each in status(wrong)["members"]) == 2)
+    reply = reconfigure(wrong, [good, wrong], force=True, check=False)
+    assert f"the store of {wrong.address} is of another set" in reply.get("errmsg", "")
+
+
+@known_bug("KB500", "a forced set's log in an otherwise empty directory stops another set")
+def test_a_forced_sets_log_in_an_empty_directory_does_not_stop_another_set(make_set):
+    other, members = make_set(1), make_set(3)
+    (stranger,) = other.members
+    other.client.shop.notes.insert_one({})
+    stranger.stop()
+    shutil.rmtree(stranger.dir / "log")
+    stranger.start()
+    wait_until(lambda: reconfigure(stranger, [stranger], force=True), "the force")
+    stranger.stop()
+
+    leader, member = members.leader(), members.followers()[0]
+    member.stop()
+    for name in ("log", "store"):
+        shutil.rmtree(member.dir / name)
+    (member.dir / "LOGGED").unlink(missing_ok=True)
+    shutil.copytree(stranger.dir / "log", member.dir / "log")
+    member.start()
+    until = time.monotonic() + 30
+    while time.monotonic() < until:
+        assert status(leader)["term"] < 1 << 32, "it takes itself for left out of a force"
+        time.sleep(0.1)
