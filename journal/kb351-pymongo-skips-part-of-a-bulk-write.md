@@ -30,3 +30,15 @@ waited, and stays until none has come for 0.3 s. None was cut short in nine stop
 
 The driver does the same whenever else a check-out fails, as when the leader is killed, or is stopped while only reads hold the pool, on every release. The server never hears of the rest of such a write. By reading, closing
 a connection that lacks sessions can also provoke it. See `tests/known/test_drivers.py`.
+
+## In a transaction
+
+**Found by** the fault suite. One transfer of `test_transfers_balance_under_overload` committed its debit without its credit.
+
+**Cause.** It began 56 ms after a fault had begun to take the leader down. PyMongo labels a refused connection as overload, and so retries a bulk write in a
+transaction too. The record shows four commands sent, not six. Those four are a valid transaction, so no server can tell.
+
+**Not tried.** For its first seconds, a leader could fail each such driver's first transaction that begins with a write, so that it is run again whole. Sound transactions would fail too.
+
+**The test** blamed the server for a write that was never sent. It now sends the credit itself if its own count of commands shows that the driver has not.
+The known test has a case for transactions.

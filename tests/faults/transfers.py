@@ -55,7 +55,12 @@ class Transfers:
                 UpdateOne({"_id": id_}, {"$inc": {"balance": change}})
                 for (_, id_), change in zip(ends, (-amount, amount), strict=True)
             )
-            database[ends[0][0]].bulk_write([debit, DeleteOne(NOBODY), credit], session=session)
+            accounts, writes = database[ends[0][0]], [debit, DeleteOne(NOBODY), credit]
+            sent = event.get("sent", 0)
+            accounts.bulk_write(writes, session=session)
+            # KB351: the driver may have sent only the debit. No answer of the server decides this.
+            if event["sent"] - sent < len(writes):
+                accounts.bulk_write([credit], session=session)
 
         def move_what_was_read(session):
             # It writes what it has read, which loses an update unless conflicts are found.

@@ -19,7 +19,8 @@ def on_failed_check_out(action):
 
 @pytest.mark.skipif(pymongo.version != "4.18.0", reason="a later driver may not have the bug")
 @known_bug("KB351", "PyMongo skips part of a bulk write whose first attempt got no connection")
-def test_a_bulk_write_that_is_retried_after_a_crash_runs_whole(make_set):
+@pytest.mark.parametrize("in_transaction", [False, True])
+def test_a_bulk_write_that_is_retried_after_a_crash_runs_whole(make_set, in_transaction):
     members = make_set(1)
     member = members.leader()
     client = members.new_client(
@@ -30,7 +31,12 @@ def test_a_bulk_write_that_is_retried_after_a_crash_runs_whole(make_set):
     wait_until(lambda: client.topology_description.has_writable_server())
     member.kill()
     operations = [InsertOne({"_id": 1}), UpdateOne({"_id": 1}, {"$set": {"paid": True}})]
-    assert client.shop.c.bulk_write(operations).modified_count == 1
+
+    def write(session):
+        return client.shop.c.bulk_write(operations, session=session)
+
+    result = client.start_session().with_transaction(write) if in_transaction else write(None)
+    assert result.modified_count == 1
 
 
 @known_bug("KB16", "a PyMongo that ignores the labels of overload fails the writes that waited")
