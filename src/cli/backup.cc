@@ -118,6 +118,7 @@ struct Backup : SetOptions {
       // That client would break off requests to a member that a force has left out.
       source.hosts = {from};
       source.direct = true;
+      source.set_name.clear();  // A removed member names no set.
     }
     Client client(source);
     const int64_t pin = chosen ? 0 : client::PinSnapshot(client);

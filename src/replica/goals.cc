@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "raft/membership.h"
+#include "raft/node_state.h"
 #include "replica/copy/copy_watch.h"
 #include "replica/waits.h"
 #include "tls/address.h"
@@ -282,8 +283,11 @@ Goal ForceGoal(std::vector<MemberId> members, StatusSource gossip, Clock::durati
     if (status.config_committed && status.config.time_base > *old_base) {
       const std::vector<MemberId> voters = status.config.Voters();
       if (std::ranges::is_permutation(voters, members)) return true;
-      Fail(Code::kConflictingOperationInProgress, "another request has forced the set, to {}",
-           fmt::join(voters, ", "));
+      // A copy from before the force brings the old members, which a fresh log did not know.
+      if (raft::EpochOf(status.last.term) == raft::EpochOf(status.term)) {
+        Fail(Code::kConflictingOperationInProgress, "another request has forced the set, to {}",
+             fmt::join(voters, ", "));
+      }
     }
     // The new configuration may need a survivor that must first copy the leader.
     if (!status.leader.empty() && copies.Copying(gossip(), members, Clock::now())) {

@@ -5,6 +5,7 @@
 #include "base/coding.h"
 #include "base/error.h"
 #include "base/logging.h"
+#include "raft/node_state.h"
 #include "replica/apply_thread.h"
 #include "replica/base_id.h"
 #include "replica/kept_log.h"
@@ -92,10 +93,14 @@ log::Scanned ChooseLog(const Directory& directory, Position applied, log::Mark& 
   LogWarning("the store that the log in {} belongs to is back, so that is the log again",
              directory.kept.string());
   raft::HardState later = scanned.contents.state;
+  const bool had_other_store = scanned.contents.index.base().position > 0;
   PutKeptLogBack(directory);
   directory.RemoveKeptLog();
   scanned = ScanOrUnmark(directory.log, applied, mark);
   raft::HardState& state = scanned.contents.state;
+  // That epoch may be another set's, and would stop this one. If this member did run on the fresh
+  // log, its mark does not vouch for the kept one, so it is like any member with an old disk.
+  if (had_other_store && raft::EpochOf(later.term) > raft::EpochOf(state.term)) return scanned;
   if (later.term == state.term && later.vote.empty()) later.vote = state.vote;
   if (later.term >= state.term) state = later;
   return scanned;

@@ -46,14 +46,14 @@ std::optional<Error> RefuseLossyForce(const Status& status, const std::vector<Me
     }
   }
   if (fresh == nullptr) return std::nullopt;
-  if (ends.empty()) return RefuseOtherSet(status, named, *fresh);
+  if (std::optional<Error> refusal = RefuseOtherSet(status, named, *fresh)) return refusal;
+  if (ends.empty()) return std::nullopt;
   // Releases up to 0.5.0 do not tell their term.
   if (std::ranges::min(ends).term == 0) {
     for (raft::LogPoint& end : ends) end.term = fresh_term;
   }
   const raft::LogPoint newest = std::ranges::max(ends);
   if (fresh->durable <= newest.position && fresh_term <= newest.term) return std::nullopt;
-  if (std::optional<Error> refusal = RefuseOtherSet(status, named, *fresh)) return refusal;
   return Error(
       Code::kIllegalOperation,
       fmt::format("{0} has lost its log, but its store is at position {1} and the others' "

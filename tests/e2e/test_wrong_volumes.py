@@ -4,7 +4,14 @@ import shutil
 
 import pytest
 from harness import underway, wait_until
-from replica_tools import SHORT_RETENTION, await_note, outrun_retention, reconfigure, status
+from replica_tools import (
+    SHORT_RETENTION,
+    FaultyDisk,
+    await_note,
+    outrun_retention,
+    reconfigure,
+    status,
+)
 
 
 def notes(members):
@@ -196,3 +203,84 @@ def test_a_force_does_not_prefer_another_sets_store(make_set, has_log):
     wrong.kill()
     wait_until(lambda: reconfigure(good, [good], force=True), "the force")
     assert wait_until(lambda: good.client.shop.notes.distinct("_id")) == ["kept"]
+
+
+def start_together(survivors):
+    for member in survivors:
+        member.start()
+    for member in survivors:
+        wait_until(
+            lambda m=member: sum(each["health"] for each in status(m)["members"]) == len(survivors),
+            "the survivors to meet",
+        )
+
+
+def test_a_force_does_not_prefer_another_sets_whole_directory(make_set):
+    members = make_set(3)
+    good, wrong, _ = members.members
+    for number in range(100):
+        add_note(members.client, number)
+    members.wait_until_caught_up()
+    members.kill_all()
+    snapshot = shutil.copytree(wrong.dir, members.root / "snapshot")
+    for member in members.members:
+        member.wipe()
+        member.clear_mark()
+    add_note(members.start().new_client(), "kept")
+    members.wait_until_caught_up()
+    good.stop()
+    members.kill_all()
+    shutil.rmtree(good.dir / "log")
+    swap(wrong.dir, snapshot)
+    start_together([good, wrong])
+    reply = reconfigure(wrong, [good, wrong], force=True, check=False)
+    assert "is of another set" in reply.get("errmsg", "")
+
+
+def test_a_force_that_is_asked_of_a_survivor_without_a_log_reports_success(make_set):
+    members = make_set(3)
+    asked, other, _ = members.members
+    add_note(members.client, "kept")
+    members.wait_until_caught_up()
+    asked.stop()
+    add_note(members.client, "later")
+    other.stop()
+    members.kill_all()
+    shutil.rmtree(asked.dir / "log")
+    start_together([asked, other])
+    underway(
+        "member", "force", asked.address, other.address, "--accept-data-loss", "--uri", members.uri
+    )
+    assert notes(members) == ["kept", "later"]
+
+
+def test_a_log_comes_back_from_a_forced_set_without_its_term(make_set):
+    other, members = make_set(3), make_set(3)
+    add_note(other.client, "other")
+    other.wait_until_caught_up()
+    survivor, *lost = other.members
+    for each in lost:
+        each.kill()
+        each.wipe()
+    wait_until(lambda: reconfigure(survivor, [survivor], force=True), "the force")
+    for each in lost:
+        each.start()
+        underway("member", "add", each.address, "--uri", other.uri)
+    other.wait_until_caught_up()
+    add_note(members.client, "before")
+    members.wait_until_caught_up()
+
+    member, stranger = members.followers()[0], other.followers()[0]
+    member.stop()
+    stranger.stop()
+    swap(member.dir / "log", stranger.dir / "log")
+    FaultyDisk(stranger).fail("full", "incoming")  # A finished copy would remove the kept log.
+    stranger.start()
+    await_note(stranger, "No space left")
+    stranger.stop()
+    swap(member.dir / "log", stranger.dir / "log")
+    member.start()
+    assert status(member)["term"] < 1 << 32
+    member.wait_until_serving()
+    add_note(members.client, "later")
+    assert notes(members) == ["before", "later"]

@@ -75,3 +75,17 @@ def test_a_forced_sets_log_in_an_empty_directory_does_not_stop_another_set(make_
     while time.monotonic() < until:
         assert status(leader)["term"] < 1 << 32, "it takes itself for left out of a force"
         time.sleep(0.1)
+
+
+@known_bug("KB535", "a store that 0.5.0 rebuilt makes its own log pass for another set's")
+def test_a_store_that_an_earlier_release_rebuilt_fits_its_log(make_set):
+    members = make_set(3)
+    members.client.shop.notes.insert_one({})
+    members.wait_until_caught_up()
+    member = members.followers()[0]
+    member.stop()
+    for name in ("LOGS", "TERM"):  # Release 0.5.0 writes neither, and leaves the log's ID.
+        (member.dir / "store" / name).unlink(missing_ok=True)
+    member.start()
+    member.wait_until_serving()
+    assert "does not fit the log" not in member.log()

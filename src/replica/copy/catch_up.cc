@@ -90,16 +90,18 @@ std::optional<Download> CatchUp::Obtain(const raft::SnapshotNeed& need, uint64_t
     if (Transfer(resources_, handshake_, *download, need).Run()) return download;
   }
   const std::vector<MemberId> donors = FurthestFirst(handshake_, need.donors);
+  const auto called_off = [this] {
+    return resources_.node.Use([](auto& node) { return node.copy_called_off(); });
+  };
   std::set<MemberId> damaged;
   for (const Completeness complete : kBestFirst) {
     for (const MemberId& donor : donors) {
       if (damaged.contains(donor)) continue;
       if (!resources_.threads.Sleep(0s)) return std::nullopt;
-      if (resources_.node.Use([](auto& node) { return node.copy_called_off(); }))
-        return std::nullopt;
+      if (called_off()) return std::nullopt;
       Checkpoints::Opened opened;
       try {
-        opened = RemoteCheckpoints(handshake_.Dial(donor, Lane::kCopy))
+        opened = RemoteCheckpoints(handshake_.Dial(donor, Lane::kCopy), called_off)
                      .Open({set_id, need.at_least, complete});
       } catch (const Error& error) {
         if (complete == Completeness::kAnything) {

@@ -12,6 +12,7 @@ using namespace std::chrono_literals;
 
 constexpr auto kOpenPatience = 60s;  // A checkpoint waits for a flush.
 constexpr auto kReadPatience = 15s;
+constexpr auto kWatchInterval = 200ms;
 constexpr size_t kRequestLimitBytes = 256;
 
 // The numbers are sent.
@@ -160,6 +161,16 @@ void ServeCopies(const Channel& channel, Checkpoints& checkpoints, Resources& re
 } catch (const Error& error) {
   LogInfo("the copy connection from {} has ended: {}", channel.peer, error.what());
 }
+
+RemoteCheckpoints::RemoteCheckpoints(Channel channel, std::function<bool()> called_off)
+    : channel_(std::move(channel)),
+      watcher_([this, ended = ended_.get_future(), called_off = std::move(called_off)] {
+        while (ended.wait_for(kWatchInterval) == std::future_status::timeout) {
+          if (called_off()) return channel_.socket->Interrupt();
+        }
+      }) {}
+
+RemoteCheckpoints::~RemoteCheckpoints() { ended_.set_value(); }
 
 std::string RemoteCheckpoints::Call(const std::string& request, Clock::duration patience) {
   const Deadline deadline = Clock::now() + patience;

@@ -3,7 +3,10 @@
 // checksummed.
 #pragma once
 
+#include <functional>
+#include <future>
 #include <string>
+#include <thread>
 #include <vector>
 
 #include "replica/copy/checkpoints.h"
@@ -24,6 +27,9 @@ void ServeCopies(const Channel& channel, Checkpoints& checkpoints, Resources& re
 class RemoteCheckpoints {
  public:
   explicit RemoteCheckpoints(Channel channel) : channel_(std::move(channel)) {}
+  // Calls fail once `called_off` holds, even if the donor is silent. Another thread polls it.
+  RemoteCheckpoints(Channel channel, std::function<bool()> called_off);
+  ~RemoteCheckpoints();
 
   Checkpoints::Opened Open(const CopyRequest& wanted);
   std::string ReadFile(uint64_t id, size_t file, uint64_t offset);
@@ -38,6 +44,8 @@ class RemoteCheckpoints {
   std::vector<raft::Entry> CallForEntries(const std::string& request);
 
   Channel channel_;
+  std::promise<void> ended_;
+  std::jthread watcher_;
 };
 
 }  // namespace underway::replica

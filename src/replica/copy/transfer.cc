@@ -80,9 +80,15 @@ void Transfer::CloseCheckpoint() try {
   LogInfo("{} keeps its checkpoint for a while: {}", download_.donor(), error.what());
 }
 
-bool Transfer::GoesOn() {
-  return !failed_ && !resources_.node.Use([](raft::Node& node) { return node.copy_called_off(); });
+bool Transfer::CalledOff() {
+  return resources_.node.Use([](raft::Node& node) { return node.copy_called_off(); });
 }
+
+RemoteCheckpoints Transfer::Dial(const MemberId& member) {
+  return {handshake_.Dial(member, Lane::kCopy), [this] { return CalledOff(); }};
+}
+
+bool Transfer::GoesOn() { return !failed_ && !CalledOff(); }
 
 bool Transfer::Rest(Clock::duration duration) {
   return resources_.threads.Sleep(duration) && GoesOn();
@@ -123,7 +129,7 @@ bool Transfer::FetchFiles() {
   };
   do {
     try {
-      RemoteCheckpoints remote(handshake_.Dial(download_.donor(), Lane::kCopy));
+      RemoteCheckpoints remote = Dial(download_.donor());
       return download_.FetchFiles(remote, go_on);
     } catch (const Error& error) {
       if (error.code() == Code::kDataCorruptionDetected) throw;
@@ -158,7 +164,7 @@ bool Transfer::SpoolLog() {
 // Throws once this source fails.
 bool Transfer::SpoolFrom(const Source& source) {
   log::Log& spool = *download_.spool();
-  RemoteCheckpoints remote(handshake_.Dial(source.member, Lane::kCopy));
+  RemoteCheckpoints remote = Dial(source.member);
   const auto fetch = [&, set_id = spool.index().config().set_id](raft::LogPoint after) {
     return source.by_checkpoint ? remote.ReadLog(download_.manifest().id, after)
                                 : remote.ReadCommitted(set_id, after);

@@ -33,6 +33,8 @@ class Transfer {
 
   // After a failure, waits for the next try. False once they have lasted too long.
   bool Persist(Deadline& give_up_at);
+  bool CalledOff();
+  RemoteCheckpoints Dial(const MemberId& member);
   bool GoesOn();
   bool Rest(Clock::duration duration);
   template <class Half>
