@@ -11,6 +11,8 @@ A connection that is ready gets 20 ms, and twice the time that it took to open.
 
 **Test.** `AnotherClientsDoesNotCountAndASpareOnlyBriefly`.
 
+This fix also left KB442's test checking only a connection with no handshake. Two reviews noticed, and it now checks one that has announced a login too.
+
 **Cost.** A command that follows its handshake later than that is no longer awaited. Programs on one host with the same driver and `appName` still wait for each other.
 
 **What went wrong first.** The long wait had hidden a race: the other command's connection may arrive just after the abort. Without that wait, 10 of 24 rounds of asynchronous PyMongo

@@ -28,9 +28,16 @@ void Newcomers::NoteStep(int64_t number, ClientId client, bool ready, Clock::tim
   }
 }
 
-void Newcomers::Remove(int64_t number) {
+void Newcomers::NoteIfProbe(const Newcomer& leaving, Clock::time_point now) {
+  if (leaving.client || now - leaving.arrived <= kPatienceBesideProbe) return;
+  std::erase_if(probed_, [&](const auto& each) { return now - each.second > kProbeMemory; });
+  Clock::time_point& probed = probed_[leaving.host];
+  probed = std::max(probed, std::min(now, leaving.until));
+}
+
+void Newcomers::Remove(int64_t number, Clock::time_point now) {
   const std::lock_guard lock(mutex_);
-  newcomers_.erase(number);
+  if (const auto removed = newcomers_.extract(number)) NoteIfProbe(removed.mapped(), now);
 }
 
 int64_t Newcomers::last() const {
@@ -41,10 +48,18 @@ int64_t Newcomers::last() const {
 bool Newcomers::AnyFrom(std::string_view address, ClientId client, int64_t last,
                         Clock::time_point now) {
   const std::lock_guard lock(mutex_);
-  std::erase_if(newcomers_, [&](const auto& each) { return now > each.second.until; });
+  std::erase_if(newcomers_, [&](const auto& each) {
+    if (now <= each.second.until) return false;
+    NoteIfProbe(each.second, now);
+    return true;
+  });
+  const std::string host(HostOf(address));
+  const auto probed = probed_.find(host);
+  const bool probes = probed != probed_.end() && now - probed->second <= kProbeMemory;
   return std::any_of(newcomers_.begin(), newcomers_.upper_bound(last), [&](const auto& each) {
     const Newcomer& newcomer = each.second;
-    return newcomer.client ? newcomer.client == client : newcomer.host == HostOf(address);
+    if (newcomer.client) return newcomer.client == client;
+    return newcomer.host == host && (!probes || now - newcomer.arrived <= kPatienceBesideProbe);
   });
 }
 

@@ -232,17 +232,25 @@ def test_a_catalog_command_that_is_killed_does_not_fail_for_certain(lone):
 
 @pytest.mark.parametrize("driver", ["nodejs", "PyMongo|c|async"])
 @pytest.mark.parametrize("ends", [True, False], ids=["abort", "first snapshot read"])
+@pytest.mark.parametrize("greeted", [True, False], ids=["before login", "before handshake"])
 def test_an_answer_that_changes_a_session_waits_for_a_connection_that_is_opening(
-    lone, driver, ends
+    lone, make_set, driver, ends, greeted
 ):
+    """The clock starts before the member's does, so no slowness can fail it."""
+    if not greeted:  # A member remembers a host whose connection stayed silent.
+        lone = make_set(1).leader()
+        lone.client.test.create_collection("c")
     hello = {"hello": 1, "client": {"driver": {"name": driver}}}
     transaction = RawTransaction()
     read = {"find": "c", "readConcern": {"level": "snapshot"}, "lsid": transaction.fields["lsid"]}
     began = time.monotonic()
-    with Raw(lone), Raw(lone) as used:  # The first has yet to send its handshake.
+    with Raw(lone) as opening, Raw(lone) as used:
         used.command(hello, "admin")
         if ends:
             assert used.command(insert("c", "debit") | transaction.first_fields)["n"] == 1
+        if greeted:
+            began = time.monotonic()
+            assert opening.command(hello | {"saslSupportedMechs": "admin.app"}, "admin")["ok"]
         if ends:
             assert used.command({"abortTransaction": 1} | transaction.fields, "admin")["ok"]
         else:

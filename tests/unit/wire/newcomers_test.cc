@@ -34,5 +34,27 @@ TEST(NewcomersTest, AnotherClientsDoesNotCountAndASpareOnlyBriefly) {
   EXPECT_FALSE(newcomers.AnyFrom("app:1", kOwn, 2, now + 2 * Newcomers::kPatienceOnceReady));
 }
 
+TEST(NewcomersTest, SilentConnectionsOfAHostThatProbesCountOnlyBriefly) {
+  for (const bool closes : {false, true}) {
+    Newcomers newcomers;
+    Clock::time_point now = Clock::now();
+    newcomers.Add(1, "app:1", now);
+    if (closes) newcomers.Remove(1, now + Newcomers::kPatience / 2);
+    now += 2 * Newcomers::kPatience;
+    newcomers.Add(2, "app:2", now);
+    newcomers.Add(3, "other:3", now);
+    EXPECT_TRUE(newcomers.AnyFrom("app:9", kOwn, 3, now));
+    now += Newcomers::kPatience / 2;
+    EXPECT_FALSE(newcomers.AnyFrom("app:9", kOwn, 3, now));
+    EXPECT_TRUE(newcomers.AnyFrom("other:9", kOther, 3, now));
+    newcomers.NoteStep(2, kOwn, /*ready=*/false, now);
+    EXPECT_TRUE(newcomers.AnyFrom("app:9", kOwn, 3, now + Newcomers::kPatience));
+
+    now += Newcomers::kProbeMemory;
+    newcomers.Add(4, "app:4", now);
+    EXPECT_TRUE(newcomers.AnyFrom("app:9", kOwn, 4, now + Newcomers::kPatience));
+  }
+}
+
 }  // namespace
 }  // namespace underway::wire
