@@ -57,7 +57,12 @@ Execution::Execution(Services& services, Request request, Operation& operation,
                      std::function<void(Outcome)> done)
     : Resumable(services, std::move(request), operation),
       done_(std::move(done)),
-      batch_limit_(kBatchStatements) {}
+      batch_limit_(kBatchStatements) {
+  if (request_.may_run_as_job && std::ranges::any_of(request_.statements, &Statement::multi)) {
+    listed_ = services_.statement_turns.List(
+        {request_.ns, request_.verb == Verb::kDelete, request_.now_millis});
+  }
+}
 
 void Execution::Run() try {
   const bool ended = Attempt([this] {
@@ -189,6 +194,7 @@ void Execution::Finish(std::optional<Error> error) {
   }
   ++services_.ended;
   services_.statement_turns.End(turn_);
+  if (listed_ != 0) services_.statement_turns.Unlist(listed_);
   if (!TryHold()) return done_({});
   outcome_.cut_by = std::move(cut_by_);
   done_(error ? Failure(std::move(*error)) : std::move(outcome_));
@@ -240,8 +246,7 @@ void Execution::TakeTurn() {
     operation_.Tick(TicksToParse(statement) + std::ssize(request_.let.bytes()) / 4096);
     digests.push_back(TurnDigest(statement));
   }
-  turn_ = services_.statement_turns.Take(
-      std::move(digests), {request_.ns, request_.verb == Verb::kDelete, request_.now_millis});
+  turn_ = services_.statement_turns.Take(std::move(digests));
 }
 
 void Execution::AwaitTurn(const Draft& draft, const Statement& statement) {

@@ -85,6 +85,7 @@ class Execution final : public Resumable {
   std::optional<expr::Variables> variables_;
   std::optional<Digest> digest_;  // Of a retryable request, from its first step on.
   StatementTurns::Turn turn_;     // Of one that may run jobs, from then until it finishes.
+  uint64_t listed_ = 0;           // Its number among the open requests, if it may run jobs.
   std::atomic<State> state_ = State::kOpen;
   Outcome outcome_;
   bool recalled_ = false;  // An earlier attempt has run statements, and may have run any others.

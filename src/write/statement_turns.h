@@ -30,9 +30,21 @@ class StatementTurns {
     int64_t started_ms = 0;
   };
 
-  Turn Take(std::vector<uint64_t> digests, Holder holder) {
+  // A request is listed from its arrival, since its digests may have to wait for the pool.
+  uint64_t List(Holder holder) {
     const std::lock_guard lock(mutex_);
-    holders_.emplace(++last_, std::move(holder));
+    holders_.emplace(++last_listed_, std::move(holder));
+    return last_listed_;
+  }
+
+  void Unlist(uint64_t listed) {
+    const std::lock_guard lock(mutex_);
+    holders_.erase(listed);
+  }
+
+  Turn Take(std::vector<uint64_t> digests) {
+    const std::lock_guard lock(mutex_);
+    ++last_;
     for (const uint64_t digest : digests) held_.emplace(digest, last_);
     return {last_, std::move(digests)};
   }
@@ -41,10 +53,9 @@ class StatementTurns {
     if (turn.digests.empty()) return;
     const std::lock_guard lock(mutex_);
     for (const uint64_t digest : turn.digests) held_.erase({digest, turn.number});
-    holders_.erase(turn.number);
   }
 
-  // By their turns' numbers.
+  // In their order of arrival.
   std::map<uint64_t, Holder> holders() const {
     const std::lock_guard lock(mutex_);
     return holders_;
@@ -64,6 +75,7 @@ class StatementTurns {
  private:
   mutable std::mutex mutex_;
   uint64_t last_ = 0;
+  uint64_t last_listed_ = 0;
   std::map<uint64_t, Holder> holders_;
   std::set<std::pair<uint64_t, uint64_t>> held_;  // A digest, and a turn's number.
 };

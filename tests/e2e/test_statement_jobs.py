@@ -215,6 +215,32 @@ def test_one_that_is_still_searching_is_listed(shared_set, db):
     wait_until(lambda: db.c.full_name not in listing())
 
 
+def test_one_that_waits_for_a_thread_is_listed(make_set):
+    leader = make_set(1, ["--threads", 1]).leader()
+    admin = leader.client.admin
+    load(leader.client.test.c)
+    zero = {"$reduce": {"input": {"$range": [0, 10**6]}, "initialValue": "$n", "in": "$$value"}}
+    endless = {"$expr": {"$lt": [zero, 0]}}
+
+    def listed():
+        return [each["ns"] for each in admin.command("listJobs", all=True)["openRequests"]]
+
+    def send(query):
+        delete = {"delete": "c", "deletes": [{"q": query, "limit": 0}], "$db": "test", **AS_JOB}
+        expected = [*listed(), "test.c"]
+        with Raw(leader) as connection:
+            connection.send(message(delete))
+            wait_until(lambda: listed() == expected, "the open request")
+
+    try:
+        send(endless)
+        send(endless | {"absent": {"$nin": list(range(5000))}})  # Too large for a network thread.
+    finally:
+        for op in admin.command({"currentOp": 1, "command.delete": "c"})["inprog"]:
+            admin.command("killOp", op=op["opid"])
+    wait_until(lambda: not listed())
+
+
 def test_a_successor_finishes_the_same_statement(make_set):
     """With its variables, on its documents, and with no second look at those it has changed."""
     members = make_set(3, SMALL_ATOMIC)
