@@ -41,4 +41,4 @@ transaction too. The record shows four commands sent, not six. Those four are a 
 **Not tried.** For its first seconds, a leader could fail each such driver's first transaction that begins with a write, so that it is run again whole. Sound transactions would fail too.
 
 **The test** blamed the server for a write that was never sent. It now sends the credit itself if its own count of commands shows that the driver has not.
-The known test has a case for transactions.
+That count relies on the default `maxAdaptiveRetries` of 2. An independent, model-run check found the test as strict: it still fails on 0.4.1. The known test has a case for transactions.
