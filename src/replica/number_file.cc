@@ -12,7 +12,7 @@ namespace underway::replica {
 namespace {
 
 std::string Text(const std::vector<uint64_t>& numbers) {
-  return fmt::format("{}\n", fmt::join(numbers, " "));
+  return fmt::format("{:020}\n", fmt::join(numbers, " "));
 }
 
 }  // namespace
@@ -31,7 +31,7 @@ std::vector<uint64_t> ReadNumbers(const std::filesystem::path& path) {
 bool WriteNumbers(const std::filesystem::path& path, const std::vector<uint64_t>& numbers) try {
   if (!std::filesystem::is_directory(path.parent_path())) return false;
   const std::string text = Text(numbers);
-  log::Disk::Real().Replace(path, fmt::format("{}{}\n", text, Checksum(text)));
+  log::Disk::Real().Replace(path, fmt::format("{}{:020}\n", text, Checksum(text)));
   return true;
 } catch (const Error& error) {
   if (error.code() != Code::kOutOfDiskSpace) throw;
