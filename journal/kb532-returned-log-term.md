@@ -12,4 +12,4 @@ unverified, as with any old disk.
 
 **Test.** `test_a_log_comes_back_from_a_forced_set_without_its_term`.
 
-**Cost.** None. Not covered, by reading: the other set's member had an empty store.
+**Cost.** None. KB551 remains, if the other set's member had an empty store.

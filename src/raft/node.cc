@@ -393,17 +393,19 @@ void Node::TransferLeadership(const MemberId& target, bool force, bool with_noti
 
 void Node::YieldTo(const MemberId& target) { machine_->AsLeader().YieldTo(target); }
 
+Error NeedsNoForce(const MemberId& leader) {
+  return {Code::kIllegalOperation,
+          "the set has a leader, " + leader +
+              ", so it needs no force: change its members there, one at a time"};
+}
+
 uint64_t Node::Force(std::vector<MemberId> voters) {
   voters = CheckedVoters(std::move(voters));
   const MemberId& self = machine_->state.self();
   if (std::ranges::count(voters, self) == 0) {
     Fail(Code::kInvalidReplicaSetConfig, "a forced set must include this member, {}", self);
   }
-  if (!leader().empty()) {
-    Fail(Code::kIllegalOperation,
-         "the set has a leader, {}, so it needs no force: change its members there, one at a time",
-         leader());
-  }
+  if (!leader().empty()) throw NeedsNoForce(leader());
   return machine_->election.Force(std::move(voters));
 }
 

@@ -13,6 +13,7 @@
 #include <string>
 #include <vector>
 
+#include "base/error.h"
 #include "raft/effects.h"
 #include "raft/options.h"
 #include "raft/status.h"
@@ -116,5 +117,7 @@ class Node {
   class Machine;
   std::unique_ptr<Machine> machine_;
 };
+
+Error NeedsNoForce(const MemberId& leader);
 
 }  // namespace underway::raft

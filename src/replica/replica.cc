@@ -208,8 +208,11 @@ void Replica::ChangeMembership(std::vector<MemberId> members, Done done, uint64_
 }
 
 void Replica::Force(std::vector<MemberId> members, Done done) {
-  if (const std::optional<Error> refusal = RefuseLossyForce(status(), members))
-    return done(refusal);
+  const Status now = status();
+  if (const std::optional<Error> refusal = RefuseLossyForce(now, members)) {
+    // Under a leader, a store that differs is only waiting for its copy.
+    return done(now.leader.empty() ? *refusal : raft::NeedsNoForce(now.leader));
+  }
   driver_->goals_.Add(ForceGoal(std::move(members), [this] { return driver_->tracker_.status(); }),
                       std::move(done));
 }

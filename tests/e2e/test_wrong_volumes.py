@@ -284,3 +284,22 @@ def test_a_log_comes_back_from_a_forced_set_without_its_term(make_set):
     member.wait_until_serving()
     add_note(members.client, "later")
     assert notes(members) == ["before", "later"]
+
+
+def test_a_force_under_a_leader_does_not_blame_a_store_that_is_being_replaced(make_set):
+    other, members = make_set(1), make_set(3)
+    add_note(other.client, "other")
+    members.wait_until_caught_up()
+    copier = members.followers()[0]
+    for member in (copier, *other.members):
+        member.stop()
+    swap(copier.dir / "store", other.members[0].dir / "store")
+    FaultyDisk(copier).fail("full", "incoming")
+    copier.start()
+    await_note(copier, "No space left")
+    wait_until(lambda: all(each["health"] for each in status(copier)["members"]))
+
+    def refusal():
+        return reconfigure(copier, members.members, force=True, check=False)["errmsg"]
+
+    wait_until(lambda: "needs no force" in refusal())

@@ -5,7 +5,14 @@ import time
 
 from harness import underway, wait_until
 from known_bugs import known_bug
-from replica_tools import reconfigure, status
+from replica_tools import (
+    SHORT_RETENTION,
+    FaultyDisk,
+    await_note,
+    outrun_retention,
+    reconfigure,
+    status,
+)
 
 
 @known_bug("KB451", "a store and a log of an earlier release are matched by position alone")
@@ -89,3 +96,33 @@ def test_a_store_that_an_earlier_release_rebuilt_fits_its_log(make_set):
     member.start()
     member.wait_until_serving()
     assert "does not fit the log" not in member.log()
+
+
+@known_bug("KB551", "a log keeps the term of a forced set in which it was mounted by mistake")
+def test_a_log_comes_back_from_an_empty_member_of_a_forced_set(make_set):
+    other, members = make_set(3, SHORT_RETENTION), make_set(3, SHORT_RETENTION)
+    other.wait_until_caught_up()
+    survivor, *lost = other.members
+    for each in lost:
+        each.kill()
+        each.wipe()
+    wait_until(lambda: reconfigure(survivor, [survivor], force=True), "the force")
+    for each in lost:
+        each.start()
+        underway("member", "add", each.address, "--uri", other.uri)
+    for each in (other, members):
+        outrun_retention(each)
+
+    member, stranger = members.followers()[0], other.followers()[0]
+    member.stop()
+    stranger.stop()
+    for name in ("log", "store"):
+        shutil.rmtree(stranger.dir / name)
+    (member.dir / "log").rename(stranger.dir / "log")
+    FaultyDisk(stranger).fail("full", "incoming")  # A finished copy would replace the log.
+    stranger.start()
+    await_note(stranger, "No space left")
+    stranger.stop()
+    (stranger.dir / "log").rename(member.dir / "log")
+    member.start()
+    assert status(member)["term"] < 1 << 32
