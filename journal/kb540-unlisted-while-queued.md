@@ -12,4 +12,21 @@
 
 **Cost.** Two more short locks for each such request.
 
-**Left as it was.** A request that is still being received or parsed cannot be listed yet.
+## A request that has yet to be read or parsed
+
+**Found by** the project itself, by reading, and then reproduced.
+
+**How it showed.** A leader was paused while PyMongo sent an `$inc` with 60,000 ids, and timed out. The leader then answered `listJobs` before it had read the request.
+The client repeated it, and both ran, in 20 of 20 rounds on 0.5.1.
+
+**Cause.** Such a request cannot be listed, and a write ran although its client had left.
+
+**Fix.** Right after it lists a request, the leader asks its kernel whether the client has closed the connection. If so, the request ends with nothing changed. If not,
+a client that gives up later finds it listed. An unacknowledged write still runs. No round of 20 was wrong.
+
+**Test.** `test_one_whose_client_left_before_it_was_listed_does_not_run`.
+
+**Cost.** One system call for each such request. A program that sends one and closes its connection at once, without `w: 0`, may find that it did not run.
+
+**Still open.** A proxy or a broken network can hold the request, or the news that its client has left, until after the listing. Such a request looks like a new one, since
+drivers give these statements no `txnNumber`. `tests/known/test_write_path.py` shows it.

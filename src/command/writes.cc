@@ -91,6 +91,9 @@ void Submit(Call& call, Verb verb, std::vector<write::Statement> statements, Des
                        .may_refuse = call.acknowledged()};
   write.may_run_as_job =
       std::ranges::any_of(write.statements, &write::Statement::multi) && AsksForJob(request);
+  if (write.may_run_as_job && call.acknowledged()) {
+    write.has_client_left = [&call] { return call.client().connection().HasClientLeft(); };
+  }
   if (request.txn_number) {
     if (!request.in_transaction &&
         std::ranges::any_of(write.statements, &write::Statement::multi)) {

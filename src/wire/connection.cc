@@ -1,5 +1,6 @@
 #include "wire/connection.h"
 
+#include <poll.h>
 #include <sys/epoll.h>
 #include <sys/socket.h>
 #include <unistd.h>
@@ -376,6 +377,12 @@ void Connection::Account() {
   const int64_t held = Excess(capacity_) + Excess(output_.capacity()) + Excess(overlapping_bytes_);
   if (held != accounted_) shared_.buffered_bytes += held - std::exchange(accounted_, held);
   memory_.Set(held);
+}
+
+bool Connection::HasClientLeft() const {
+  if (hung_up_) return true;  // Then `fd_` may be closed.
+  pollfd watched{.fd = fd_, .events = POLLRDHUP};
+  return poll(&watched, 1, 0) > 0;
 }
 
 void Connection::Sever() {

@@ -121,6 +121,8 @@ class Connection : public runtime::EventLoop::Watcher {
   std::unique_ptr<char[]> TakeRequest() { return ReplaceInput(capacity_); }
 
   bool hung_up() const { return hung_up_; }
+  // Like hung_up(), but asks the kernel, which may know before the loop does.
+  bool HasClientLeft() const;
   // Whether the request waited long in its socket, behind a standing queue of others.
   bool late() const { return late_ && !sent_ahead_; }
   runtime::EventLoop& loop() { return loop_; }

@@ -21,6 +21,7 @@ class Execution final : public Resumable {
   Execution(Services& services, Request request, Operation& operation,
             std::function<void(Outcome)> done);
 
+  void Start();
   void Run() override;
   // From any thread: makes it log no more, and returns in place of `done` what it has logged, which
   // may not have committed. Nothing while it is logging or answering: ask again.

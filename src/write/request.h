@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
 #include <memory>
 #include <optional>
 #include <string>
@@ -71,6 +72,8 @@ struct Request {
   bool may_refuse = true;                // For overload. Not if the client will never hear of it.
   Clock::duration longest_wait = kLongestWait;
   bool may_run_as_job = false;  // A statement too large to be atomic is refused otherwise.
+  // Of one that may run as a job. If set, it is asked once, within Writer::Write.
+  std::function<bool()> has_client_left;
   // If set, no statement takes effect once the collection has another definition.
   std::shared_ptr<const catalog::Collection> only_under;
 };

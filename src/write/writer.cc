@@ -64,7 +64,7 @@ Running Writer::Write(Request request, Operation& operation, std::function<void(
   if (operation.is_inline()) operation.AvoidDisk();
   const auto execution =
       std::make_shared<Execution>(*services_, std::move(request), operation, std::move(done));
-  execution->Run();
+  execution->Start();
   return Running(execution);
 }
 

@@ -2,6 +2,7 @@
 tests/faults/test_statements.py strikes it."""
 
 import datetime
+import socket
 import time
 from concurrent.futures import ThreadPoolExecutor
 
@@ -11,7 +12,7 @@ from hammer import Hammer
 from harness import underway, wait_until
 from pymongo import DeleteMany, UpdateMany
 from pymongo.errors import BulkWriteError, DuplicateKeyError, ExecutionTimeout, OperationFailure
-from raw_wire import Raw, message
+from raw_wire import MORE_TO_COME, Raw, message
 from statement_tools import (
     AS_JOB,
     ROWS,
@@ -239,6 +240,38 @@ def test_one_that_waits_for_a_thread_is_listed(make_set):
         for op in admin.command({"currentOp": 1, "command.delete": "c"})["inprog"]:
             admin.command("killOp", op=op["opid"])
     wait_until(lambda: not listed())
+
+
+@pytest.mark.parametrize("statements", [1, 1001], ids=["read late", "parsed in a pool"])
+def test_one_whose_client_left_before_it_was_listed_does_not_run(make_set, statements):
+    """Its client may have repeated it. One that wanted no answer has not given up, though."""
+    leader = make_set(1).leader()
+    invoices = leader.client.test.c
+    invoices.insert_one({"_id": 1})
+
+    def increment(field):
+        step = {"q": {}, "u": {"$inc": {field: 1}}, "multi": True}
+        idle = [{"q": {"_id": 2}, "u": {}}] * (statements - 1)  # They must fit a socket's buffer.
+        return {"update": "c", "updates": [step, *idle], "$db": "test", **AS_JOB}
+
+    def leave(connection):
+        fin_wait_2 = b"\5"  # The member's kernel has acknowledged the end of the stream.
+        link = connection.socket
+        link.shutdown(socket.SHUT_WR)
+        wait_until(lambda: link.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, 1) == fin_wait_2)
+
+    with Raw(leader) as impatient, Raw(leader) as careless:
+        leader.pause()
+        impatient.send(message(increment("abandoned")))
+        unacknowledged = increment("unacknowledged") | {"writeConcern": {"w": 0}}
+        careless.send(message(unacknowledged, flags=MORE_TO_COME))
+        leave(impatient)
+        leave(careless)
+        leader.resume()
+        assert not impatient.receive()["ok"]
+    wait_until(lambda: "unacknowledged" in invoices.find_one())
+    assert invoices.find_one() == {"_id": 1, "unacknowledged": 1}
+    wait_until(lambda: not leader.client.admin.command("listJobs", all=True)["openRequests"])
 
 
 def test_a_successor_finishes_the_same_statement(make_set):
