@@ -38,7 +38,24 @@ a connection that lacks sessions can also provoke it. See `tests/known/test_driv
 **Cause.** It began 56 ms after a fault had begun to take the leader down. PyMongo labels a refused connection as overload, and so retries a bulk write in a
 transaction too. The record shows four commands sent, not six. Those four are a valid transaction, so no server can tell.
 
-**Not tried.** For its first seconds, a leader could fail each such driver's first transaction that begins with a write, so that it is run again whole. Sound transactions would fail too.
+**Nothing on the wire tells.** A relay recorded the first command of a bulk write that was cut short, of a sound one, and of `insert_one`. Apart from the ids of request and session,
+all were equal in every byte, in a transaction and outside one. By reading, no reply makes the driver take up the rest. The relay provoked the bug by dropping one new
+connection, so it needs no failover. By reading, a member at `--max-connections` does the same.
+
+**Tried, and failed.** For its first moments, a new leader failed this driver's transactions that begin with a write, with `TransientTransactionError`, so that they ran again whole.
+Each run killed the leader of three members ten times. 30 threads sent mixed bulk writes in `with_transaction`, with a polling monitor and `maxIdleTimeMS=1`. With default
+options, none of 12,641 was cut short even without the change. Another client began five transactions a second with `start_transaction` and no retry.
+
+| The new leader fails | Cut short | Without retry, failed: begun during the failover | Begun at another time | Of a client made after the election |
+|---|---|---|---|---|
+| Nothing (two runs) | 17, 14 | 1 of 21, 3 of 21 | 0 of 192, 0 of 188 | 0 of 10, 0 of 10 |
+| Each session's first, for 0.3 s | 11 | 19 of 21 | 1 of 203 | 0 of 10 |
+| Each session's first, for 2 s (two runs) | 7, 6 | 18 of 25, 17 of 22 | 0 of 191, 1 of 194 | 10 of 10, 10 of 10 |
+| Every one but a second try, for 0.3 s | 8 | 19 of 21 | 4 of 198 | 7 of 10 |
+| Every one but a second try, for 2 s | 0 | 21 of 24 | 44 of 200 | 10 of 10 |
+
+Once per session is too little: the driver takes a session's id from its pool only when it first sends, so it can get one that has already been failed.
+Only the last rule ended the loss, and it breaks sound programs that no failover has hit. None covers a connection that fails while the leader stays. So none was kept.
 
 **The test** blamed the server for a write that was never sent. It now sends the credit itself if its own count of commands shows that the driver has not.
 That count relies on the default `maxAdaptiveRetries` of 2. An independent, model-run check found the test as strict: it still fails on 0.4.1. The known test has a case for transactions.
