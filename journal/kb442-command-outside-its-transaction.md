@@ -11,7 +11,7 @@ in the next try. Totals were doubled, or survived an abort, in 39 of 40 rounds. 
 same client was opening have been used or have fallen silent (KB522), and after 2 s at the latest. The command then carries the old number, and is refused.
 The finder's script has no wrong round of 40, with authentication or without.
 
-**Test.** `test_an_answer_that_changes_a_session_waits_for_a_connection_that_is_opening` and `NewcomersTest`.
+**Test.** `test_an_answer_that_changes_a_session_waits_for_a_connection_that_is_opening`, `test_an_abort_leaves_an_asynchronous_driver_time_to_connect` and `NewcomersTest`.
 
 **Cost.** Such an abort can take 20 to 250 ms longer just after its client has opened an idle connection. Each new connection takes a short lock a few times.
 

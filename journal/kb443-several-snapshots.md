@@ -10,8 +10,10 @@
 Wrong reports fell from 18 of 1,600 to 2 of 1,600.
 
 **Test.** `FirstReadsTest` and `test_an_answer_that_changes_a_session_waits_for_a_connection_that_is_opening`.
+`FirstReadsTest` fails if reads are not grouped. It did not cover a group that chose twice, or a read that joined after the choice, so it has a second case, which was seen to fail for each.
 
 **Cost.** With an asynchronous driver, a session's first read can take 20 to 250 ms longer just after its client has opened an idle connection.
 
 **Still open.** A read that arrives after the choice, or at another member. Drivers reuse session ids, so it looks like the first read of a new session, which must see its
-client's latest writes. And no server can tell that a plain majority read was meant for a snapshot. `tests/known/test_node_driver.py` shows the first.
+client's latest writes. And no server can tell that a plain majority read was meant for a snapshot. `tests/known/test_node_driver.py` shows the first, and
+`test_a_node_snapshot_session_sees_one_snapshot` in `tests/clients/scenarios.py` the second.

@@ -9,7 +9,8 @@
 **Fix.** After its handshake a connection counts only for clients that describe themselves alike. A monitor stops counting when it begins to wait.
 A connection that is ready gets 20 ms, and twice the time that it took to open.
 
-**Test.** `AnotherClientsDoesNotCountAndASpareOnlyBriefly`.
+**Test.** `AnotherClientsDoesNotCountAndASpareOnlyBriefly`. It was seen to fail when another client's connection counts, and when a ready one gets the full time.
+`test_an_abort_leaves_an_asynchronous_driver_time_to_connect` was seen to fail without the 5 ms below.
 
 This fix also left KB442's test checking only a connection with no handshake. Two reviews noticed, and it now checks one that has announced a login too.
 

@@ -1,4 +1,4 @@
-// Open bugs of the Node.js driver. Each case prints whether its writes succeeded.
+// Open bugs of the Node.js driver. Each case prints whether it succeeded.
 const { once } = require("node:events");
 const { readFileSync } = require("node:fs");
 const { setTimeout: sleep } = require("node:timers/promises");
@@ -46,6 +46,16 @@ const cases = {
       throw new Error("the write has not ended");
     };
     await Promise.race([notes.insertOne({ text: "x".repeat(16_000_000) }), thaw()]);
+  },
+
+  async report() {
+    const client = await MongoClient.connect(uri);
+    const notes = client.db("shop").collection("notes");
+    await notes.insertOne({});
+    const session = client.startSession({ snapshot: true });
+    const before = await notes.countDocuments({}, { session });
+    await notes.insertOne({});
+    if ((await notes.countDocuments({}, { session })) !== before) throw new Error("two snapshots");
   },
 };
 

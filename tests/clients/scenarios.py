@@ -109,6 +109,17 @@ def test_a_large_node_write_outlasts_a_freeze(make_set):
     assert run("node", HERE / "driver_faults.js", "freeze", members.uri, pid) == "succeeded"
 
 
+NO_SNAPSHOT = known_bug("KB443", "a Node.js client with a read concern asks for no snapshot")
+
+
+@pytest.mark.parametrize(
+    "options", ["", pytest.param("&readConcernLevel=majority", marks=NO_SNAPSHOT)]
+)
+def test_a_node_snapshot_session_sees_one_snapshot(make_set, options):
+    uri = make_set(1).uri + options
+    assert run("node", HERE / "driver_faults.js", "report", uri) == "succeeded"
+
+
 def test_invoicing_and_operating_in_mongosh(members, tmp_path):
     settings = tmp_path / ".mongodb" / "mongosh" / "config"
     settings.parent.mkdir(parents=True)

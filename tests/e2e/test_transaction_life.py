@@ -256,3 +256,18 @@ def test_an_answer_that_changes_a_session_waits_for_a_connection_that_is_opening
         else:
             assert used.command(read)["ok"]
         assert time.monotonic() - began >= 0.25
+
+
+@pytest.mark.parametrize("driver", ["nodejs", "PyMongo|c|async"])
+def test_an_abort_leaves_an_asynchronous_driver_time_to_connect(lone, driver):
+    """Slowness cannot fail it, and hardly passes it: it takes the quickest of many."""
+    seconds = []
+    with Raw(lone) as connection:
+        connection.command({"hello": 1, "client": {"driver": {"name": driver}}}, "admin")
+        for _ in range(20):
+            transaction = RawTransaction()
+            assert connection.command({"find": "c"} | transaction.first_fields)["ok"]
+            began = time.monotonic()
+            assert connection.command({"abortTransaction": 1} | transaction.fields, "admin")["ok"]
+            seconds.append(time.monotonic() - began)
+    assert min(seconds) >= 0.005

@@ -19,5 +19,20 @@ TEST(FirstReadsTest, ThoseThatWaitTogetherWantTheNewestOfTheirPositions) {
   EXPECT_EQ(asked, Position(7));
 }
 
+TEST(FirstReadsTest, AGroupKeepsItsSnapshotAndALaterReadGetsItsOwn) {
+  // Only their addresses are used.
+  const auto newer = [](Position /*wanted*/) {
+    return std::reinterpret_pointer_cast<const store::Snapshot>(std::make_shared<int64_t>());
+  };
+  FirstReads reads;
+  const auto first = reads.Join("report", 5);
+  EXPECT_FALSE(reads.Choose(*first, [](Position /*wanted*/) { return nullptr; }));
+  const auto second = reads.Join("report", 6);
+  const auto chosen = reads.Choose(*first, newer);
+  ASSERT_TRUE(chosen);
+  EXPECT_TRUE(reads.Choose(*second, newer) == chosen);
+  EXPECT_FALSE(reads.Choose(*reads.Join("report", 7), newer) == chosen);
+}
+
 }  // namespace
 }  // namespace underway::command
