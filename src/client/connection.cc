@@ -85,9 +85,8 @@ Dialer::Dialer(Uri uri) : uri_(std::move(uri)) {
 }
 
 std::unique_ptr<Connection> Dialer::DialAnonymously(const std::string& address) const {
-  const Deadline deadline = Clock::now() + uri_.connect_timeout;
-  auto socket = tls::Socket::Connect(address, deadline);
-  if (tls_) socket->ConnectTls(*tls_, address, deadline);
+  auto socket = connector_.Connect(address, uri_.connect_timeout);
+  if (tls_) socket->ConnectTls(*tls_, address, Clock::now() + uri_.connect_timeout);
   return std::make_unique<Connection>(std::move(socket));
 }
 

@@ -12,6 +12,7 @@
 #include "base/error.h"
 #include "bson/value.h"
 #include "client/uri.h"
+#include "tls/connector.h"
 #include "tls/socket.h"
 
 namespace underway::client {
@@ -65,6 +66,7 @@ class Dialer {
   void Authenticate(Connection& connection) const;
 
   Uri uri_;
+  tls::Connector connector_;
   std::shared_ptr<const tls::Config> tls_;
 };
 

@@ -57,15 +57,22 @@ std::pair<std::string, uint16_t> SplitAddress(std::string_view address) {
   return {std::string(host), port};
 }
 
-AddressList Resolve(std::string_view address) {
+std::pair<int, AddressList> LookUp(std::string_view address, int flags) {
   const auto [host, port] = SplitAddress(address);
-  const addrinfo hints{.ai_flags = AI_NUMERICSERV, .ai_socktype = SOCK_STREAM};
+  const addrinfo hints{.ai_flags = AI_NUMERICSERV | flags, .ai_socktype = SOCK_STREAM};
   addrinfo* found = nullptr;
   const int status = getaddrinfo(host.c_str(), std::to_string(port).c_str(), &hints, &found);
-  if (status != 0) {
-    Fail(Code::kHostNotFound, "cannot resolve {}: {}", address, gai_strerror(status));
-  }
-  return {found, freeaddrinfo};
+  return {status, AddressList(status == 0 ? found : nullptr, freeaddrinfo)};
+}
+
+void FailLookUp(std::string_view address, int status) {
+  Fail(Code::kHostNotFound, "cannot resolve {}: {}", address, gai_strerror(status));
+}
+
+AddressList Resolve(std::string_view address) {
+  auto [status, found] = LookUp(address);
+  if (status != 0) FailLookUp(address, status);
+  return std::move(found);
 }
 
 const addrinfo& ToListenOn(const AddressList& list) {

@@ -17,6 +17,9 @@ std::pair<std::string, uint16_t> SplitAddress(std::string_view address);
 // Never empty. Throws Code::kHostNotFound.
 using AddressList = std::unique_ptr<addrinfo, decltype(&freeaddrinfo)>;
 AddressList Resolve(std::string_view address);
+// The two halves of Resolve: getaddrinfo's status with what it found, and the error for a status.
+std::pair<int, AddressList> LookUp(std::string_view address, int flags = 0);
+[[noreturn]] void FailLookUp(std::string_view address, int status);
 
 // The one that a listener binds: the first of IPv4, which every client can reach, if there is any.
 const addrinfo& ToListenOn(const AddressList& list);

@@ -78,10 +78,14 @@ Socket::~Socket() {
   close(fd_);
 }
 
-// An address that stays silent must not use up the time, so the next is tried beside it (RFC 8305).
 std::unique_ptr<Socket> Socket::Connect(std::string_view address, Deadline deadline) {
-  const AddressList found = Resolve(address);
-  const addrinfo* next = found.get();
+  return Connect(address, *Resolve(address), deadline);
+}
+
+// An address that stays silent must not use up the time, so the next is tried beside it (RFC 8305).
+std::unique_ptr<Socket> Socket::Connect(std::string_view address, const addrinfo& found,
+                                        Deadline deadline) {
+  const addrinfo* next = &found;
   std::vector<std::unique_ptr<Socket>> attempts;
   std::vector<pollfd> waiting;  // One for each attempt.
   int error = 0;

@@ -3,6 +3,8 @@
 // kProtocolError if TLS itself fails.
 #pragma once
 
+#include <netdb.h>
+
 #include <memory>
 #include <span>
 #include <string>
@@ -22,7 +24,11 @@ class Socket {
   Socket(const Socket&) = delete;
   Socket& operator=(const Socket&) = delete;
 
+  // A slow look-up uses up the deadline, so names go through a Connector.
   static std::unique_ptr<Socket> Connect(std::string_view address, Deadline deadline);
+  // To any of the list `found`, which `address` resolved to.
+  static std::unique_ptr<Socket> Connect(std::string_view address, const addrinfo& found,
+                                         Deadline deadline);
 
   void ConnectTls(const Config& config, std::string_view address, Deadline deadline);
   void AcceptTls(const Config& config, Deadline deadline);

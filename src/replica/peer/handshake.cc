@@ -139,7 +139,7 @@ std::string_view Handshake::ProvenKey(std::initializer_list<std::string_view> ke
 }
 
 Channel Handshake::Dial(const MemberId& peer, Lane lane) const {
-  const std::shared_ptr socket = tls::Socket::Connect(peer, Clock::now() + kConnectTimeout);
+  const std::shared_ptr socket = connector_.Connect(peer, kConnectTimeout);
   threads_.Watch(socket);
   FailFast(*socket);
   const Deadline deadline = Clock::now() + kHandshakeTimeout;

@@ -16,6 +16,7 @@
 #include "replica/options.h"
 #include "replica/peer/channel.h"
 #include "replica/task_threads.h"
+#include "tls/connector.h"
 
 namespace underway::replica {
 
@@ -46,6 +47,7 @@ class Handshake {
   const Options& options_;
   TaskThreads& threads_;
   const Protocols protocols_;
+  tls::Connector connector_;
   std::shared_ptr<const tls::Config> server_;
   std::shared_ptr<const tls::Config> client_;
 };

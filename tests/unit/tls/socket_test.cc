@@ -3,17 +3,37 @@
 #include <dlfcn.h>
 #include <gtest/gtest.h>
 #include <netinet/in.h>
+#include <poll.h>
+#include <unistd.h>
 
+#include <atomic>
+#include <optional>
 #include <string>
+#include <thread>
 
 #include "base/error.h"
 #include "tls/address.h"
+#include "tls/connector.h"
+
+namespace {
+
+// What a look-up of moving.test does.
+std::atomic<const char*> moving_host;
+std::atomic<int> moving_status;
+std::atomic<std::chrono::milliseconds> moving_delay;
+
+}  // namespace
 
 // Gives the name two.test the addresses 127.0.0.2 and 127.0.0.1, in that order.
 // NOLINTNEXTLINE(readability-*)
 extern "C" int getaddrinfo(const char* host, const char* port, const addrinfo* hints,
                            addrinfo** found) {
   const auto real = reinterpret_cast<decltype(&getaddrinfo)>(dlsym(RTLD_NEXT, "getaddrinfo"));
+  if (std::string_view(host) == "moving.test" && (hints->ai_flags & AI_NUMERICHOST) == 0) {
+    std::this_thread::sleep_for(moving_delay.load());
+    const int status = moving_status;
+    return status != 0 ? status : real(moving_host, port, hints, found);
+  }
   if (std::string_view(host) != "two.test") return real(host, port, hints, found);
   const int status = real("127.0.0.2", port, hints, found);
   return status != 0 ? status : real("127.0.0.1", port, hints, &(*found)->ai_next);
@@ -45,6 +65,71 @@ TEST(Socket, ASilentAddressDoesNotHideTheNext) {
   const std::unique_ptr<Socket> reached = Socket::Connect("two.test" + port, Clock::now() + 10s);
   EXPECT_TRUE(HasOneAddress(reached->fd()));
   EXPECT_THROW(Socket::Connect("two.test" + port, Clock::now() + 300ms), Error);  // Both are full.
+}
+
+constexpr std::optional<Code> kConnected;
+
+class ConnectorTest : public testing::Test {
+ protected:
+  ConnectorTest() {
+    moving_host = "127.0.0.1";
+    moving_status = 0;
+    moving_delay = 0ms;
+    sockaddr_in bound{};
+    socklen_t size = sizeof bound;
+    getsockname(listener_->fd(), reinterpret_cast<sockaddr*>(&bound), &size);
+    port_ = ":" + std::to_string(ntohs(bound.sin_port));
+  }
+
+  std::optional<Code> Connect(Clock::duration timeout = 10s) const {
+    try {
+      const std::unique_ptr<Socket> socket = connector_.Connect("moving.test" + port_, timeout);
+      pollfd waiting{.fd = listener_->fd(), .events = POLLIN};
+      poll(&waiting, 1, 10'000);
+      close(accept(listener_->fd(), nullptr, nullptr));
+      return kConnected;
+    } catch (const Error& error) {
+      return error.code();
+    }
+  }
+
+  // A look-up that ends late counts only for a later connection.
+  bool ComesTo(std::optional<Code> expected) const {
+    for (const Deadline end = Clock::now() + 60s; Clock::now() < end;) {
+      if (Connect() == expected) return true;
+    }
+    return false;
+  }
+
+  const std::unique_ptr<Socket> listener_ = Listen("127.0.0.1:0");
+  std::string port_;
+  Connector connector_;
+};
+
+TEST_F(ConnectorTest, TheTimeoutStartsAfterTheLookUp) {
+  const std::unique_ptr<Socket> filler = Socket::Connect("127.0.0.1" + port_, Clock::now() + 10s);
+  moving_delay = 300ms;
+  const Deadline began = Clock::now();
+  EXPECT_EQ(Connect(200ms), Code::kNetworkTimeout);
+  EXPECT_GE(Clock::now() - began, 500ms);
+}
+
+TEST_F(ConnectorTest, AnAddressOutlastsTheNameServersButNotItsName) {
+  EXPECT_EQ(Connect(), kConnected);
+  moving_status = EAI_AGAIN;
+  EXPECT_EQ(Connect(), kConnected);
+  moving_status = EAI_NONAME;
+  EXPECT_TRUE(ComesTo(Code::kHostNotFound));
+  moving_status = 0;
+  EXPECT_TRUE(ComesTo(kConnected));
+}
+
+TEST_F(ConnectorTest, AHostThatMovesIsFollowedThroughSlowLookUps) {
+  moving_host = "127.0.0.2";
+  EXPECT_EQ(Connect(), Code::kHostUnreachable);
+  moving_host = "127.0.0.1";
+  moving_delay = 400ms;
+  EXPECT_TRUE(ComesTo(kConnected));
 }
 
 }  // namespace
