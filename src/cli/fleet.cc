@@ -19,9 +19,6 @@ using client::Client;
 using client::Command;
 using State = Rollout::State;
 
-// How long a set may take to answer and still keep its place in the order.
-constexpr auto kGrace = 2s;
-
 struct FleetOptions : CommonOptions {
   void AddTo(CLI::App& command) {
     command.add_option("--sets", path, "A file with one set's URI on each line")
@@ -112,12 +109,9 @@ class RolloutRunner {
     std::vector<std::jthread> threads;
     threads.reserve(sets_.size());
     for (size_t i = 0; i < sets_.size(); ++i) threads.emplace_back([&, i] { RunOne(i, work); });
-    const Deadline grace_end = Clock::now() + kGrace;
     ProgressDisplay display;
     std::unique_lock lock(mutex_);
     while (!changed_.wait_for(lock, 200ms, [&] { return rollout_.Finished(); })) {
-      if (Clock::now() > grace_end) rollout_.EndGrace();
-      changed_.notify_all();
       display.Show(Progress());
     }
     display.Show({});

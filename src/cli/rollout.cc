@@ -15,11 +15,6 @@ void Rollout::Report(size_t set, State state) {
   Advance();
 }
 
-void Rollout::EndGrace() {
-  grace_ = false;
-  Advance();
-}
-
 size_t Rollout::Count(State state) const { return std::ranges::count(states_, state); }
 
 bool Rollout::Finished() const {
@@ -34,7 +29,7 @@ void Rollout::Advance() {
   const size_t places = Count(State::kDone) > 0 ? width_ : 1;
   size_t working = Count(State::kWorking);
   for (State& state : states_) {
-    if (working >= places || (grace_ && state == State::kConnecting)) return;
+    if (working >= places || state == State::kConnecting) return;
     if (state != State::kWaiting) continue;
     state = State::kWorking;
     ++working;

@@ -1,8 +1,8 @@
 // Decides which sets of a fleet may begin. No I/O; not thread-safe.
 //
 // Invariants: one set, the canary, works alone until it succeeds. After that at most `width` work
-// at once, in the file's order. After a failure no set begins. A set that cannot be reached holds
-// no place, and is not a failure that stops the others.
+// at once, in the file's order. After a failure no set begins. A set keeps its place until it is
+// reported unreachable, which is not a failure that stops the others.
 #pragma once
 
 #include <cstddef>
@@ -29,8 +29,6 @@ class Rollout {
 
   // What happened to a set: kWaiting once it is reached, then how it ended.
   void Report(size_t set, State state);
-  // From now on, a set that is still connecting loses its place in the order.
-  void EndGrace();
 
   State state(size_t set) const { return states_[set]; }
   size_t Count(State state) const;
@@ -41,7 +39,6 @@ class Rollout {
 
   std::vector<State> states_;
   const size_t width_;
-  bool grace_ = true;
 };
 
 }  // namespace underway::cli

@@ -5,6 +5,8 @@
 
 #include <algorithm>
 #include <cstring>
+#include <map>
+#include <mutex>
 
 #include "auth/scram.h"
 #include "base/error.h"
@@ -29,6 +31,21 @@ constexpr uint8_t kUuidSubtype = 4;
 
 uint64_t TimestampOrZero(bson::Value value) {
   return value.is(bson::Type::kTimestamp) ? value.AsTimestamp() : 0;
+}
+
+// The system's authorities take long to parse, and a fleet starts a client for each set at once.
+// So clients that start together share them, and a later one reads the file again.
+std::shared_ptr<const tls::Config> Trusting(const std::string& ca_file) {
+  constexpr std::chrono::seconds kTogether{5};
+  static std::mutex mutex;
+  static std::map<std::string, std::pair<std::weak_ptr<const tls::Config>, Deadline>> loaded;
+  const std::lock_guard lock(mutex);
+  auto& [shared, until] = loaded[ca_file];
+  if (auto config = shared.lock(); config && Clock::now() < until) return config;
+  auto config = tls::Config::ForClient({.ca_file = ca_file});
+  shared = config;
+  until = Clock::now() + kTogether;
+  return config;
 }
 
 }  // namespace
@@ -81,7 +98,7 @@ bson::View Connection::Exchange(bson::View command, Deadline deadline, const Pat
 }
 
 Dialer::Dialer(Uri uri) : uri_(std::move(uri)) {
-  if (uri_.tls) tls_ = tls::Config::ForClient({.ca_file = uri_.ca_file});
+  if (uri_.tls) tls_ = Trusting(uri_.ca_file);
 }
 
 std::unique_ptr<Connection> Dialer::DialAnonymously(const std::string& address) const {

@@ -3,9 +3,11 @@
 import json
 import socket
 import subprocess
+import time
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
-from harness import BINARY, underway, wait_until
+from harness import BINARY, TIMEOUT, underway, wait_until
 
 
 class Fleet:
@@ -99,6 +101,22 @@ def test_a_canary_with_a_silent_member_still_goes_first(make_set, tmp_path):
         create = ("index", "create", "shop.c", "n", "--unique", "--json")
         result = underway("fleet", *create, "--sets", path, check=False)
     assert [each["state"] for each in json.loads(result.stdout)["sets"]] == ["failed", "skipped"]
+
+
+def test_a_canary_that_answers_late_still_goes_first(make_set, tmp_path):
+    canary, other = make_set(1, name="canary"), make_set(1, name="other")
+    canary.client.shop.c.insert_many([{"n": 1}, {"n": 1}])
+    other.client.shop.c.insert_one({"n": 1})
+    path = tmp_path / "sets.txt"
+    path.write_text(f"{canary.uri}&connectTimeoutMS={TIMEOUT * 1000}\n{other.uri}")
+    canary.members[0].pause()
+    create = ("index", "create", "shop.c", "n", "--unique", "--json")
+    with ThreadPoolExecutor(1) as pool:
+        roll = pool.submit(underway, "fleet", *create, "--sets", path, check=False)
+        time.sleep(3)
+        canary.members[0].resume()
+    sets = json.loads(roll.result().stdout)["sets"]
+    assert [each["state"] for each in sets] == ["failed", "skipped"]
 
 
 def test_a_bad_line_is_named_before_any_work(fleet):

@@ -67,10 +67,11 @@ TEST(Rollout, AFailureLetsNoOtherSetBegin) {
 TEST(Rollout, AnUnreachableSetHoldsNoPlaceAndProvesNothing) {
   Rollout rollout(4, 2);
   for (size_t set = 1; set < 4; ++set) rollout.Report(set, kWaiting);
-  rollout.EndGrace();
-  EXPECT_THAT(States(rollout), ElementsAre(kConnecting, kWorking, kWaiting, kWaiting));
+  EXPECT_THAT(States(rollout), ElementsAre(kConnecting, kWaiting, kWaiting, kWaiting));
+  rollout.Report(0, kUnreachable);
+  EXPECT_THAT(States(rollout), ElementsAre(kUnreachable, kWorking, kWaiting, kWaiting));
   rollout.Report(1, kUnreachable);
-  EXPECT_THAT(States(rollout), ElementsAre(kConnecting, kUnreachable, kWorking, kWaiting));
+  EXPECT_THAT(States(rollout), ElementsAre(kUnreachable, kUnreachable, kWorking, kWaiting));
 }
 
 TEST(Terminal, NamesCannotDriveIt) {
