@@ -101,17 +101,26 @@ std::shared_ptr<ssl_ctx_st> Config::native() const {
 
 bool Config::ReloadAll() {
   const std::lock_guard lock(Listed().mutex);
-  std::vector<std::pair<Config*, std::shared_ptr<SSL_CTX>>> loaded;
+  struct Loaded {
+    Config* config;
+    std::shared_ptr<SSL_CTX> native;
+    bool acceptable = false;
+  };
+  std::vector<Loaded> loaded;
   for (Config* config : Listed().all) {
-    loaded.emplace_back(config, Load(config->options_, config->server_));
-    if (!config->acceptable_) continue;
-    const std::string why = Objection(loaded.back().second.get(), config->options_, config->host_);
-    if (!why.empty()) {
+    loaded.push_back({config, Load(config->options_, config->server_)});
+    if (config->host_.empty()) continue;
+    const std::string why = Objection(loaded.back().native.get(), config->options_, config->host_);
+    loaded.back().acceptable = why.empty();
+    if (config->acceptable_ && !why.empty()) {
       Fail(Code::kInvalidOptions, "the other members would refuse {} for {}: {}",
            config->options_.certificate_key_file.string(), config->host_, why);
     }
   }
-  for (auto& [config, native] : loaded) config->native_ = std::move(native);
+  for (auto& [config, native, acceptable] : loaded) {
+    config->native_ = std::move(native);
+    config->acceptable_ = acceptable;
+  }
   return !loaded.empty();
 }
 

@@ -76,6 +76,21 @@ def test_a_reload_keeps_the_certificate_if_peers_would_refuse_the_new(make_set, 
     assert ssl.get_server_certificate(("127.0.0.1", member.port)) in old
 
 
+def test_reloads_are_checked_once_one_has_mended_a_wrong_first_certificate(make_set, tmp_path):
+    path = tmp_path / "member.pem"
+    (member,) = make_set(1, tls_flags(path, "DNS:other.example"), start=False).members
+    member.start()
+    wait_until(lambda: "serves set" in member.log())
+    tls_flags(path)
+    mended = path.read_text()
+    member.process.send_signal(signal.SIGHUP)
+    wait_until(lambda: "reloaded" in member.log())
+    tls_flags(path, "DNS:other.example")
+    member.process.send_signal(signal.SIGHUP)
+    wait_until(lambda: "stay as they were" in member.log() or member.log().count("reloaded") == 2)
+    assert ssl.get_server_certificate(("127.0.0.1", member.port)) in mended
+
+
 def test_the_key_is_changed_with_every_member_in_touch_throughout(make_set, tmp_path):
     old, new = (key_flags(tmp_path / name)[1] for name in ("old", "new"))
     members = make_set(3, ["--key-file", old]).start()
