@@ -32,9 +32,9 @@ metrics::Gauge log_bytes("underway_log_bytes", "Bytes of entries that the log ho
 void Retention::Run() {
   Guard([this] {
     while (resources_.threads.Sleep(kInterval)) {
-      const Position needed = checkpoints_.Tidy();
-      tracker_.ReportNeedsStandstill(
-          checkpoints_.NeedsStandstill(tracker_.status().members, room_));
+      const std::vector<MemberStatus> members = tracker_.status().members;
+      const Position needed = checkpoints_.Tidy(members);
+      tracker_.ReportNeedsStandstill(checkpoints_.NeedsStandstill(members, room_));
       const std::lock_guard storage(resources_.storage_mutex);
       const raft::Status status = resources_.node.status();
       if (status.installing) continue;

@@ -214,6 +214,26 @@ def test_a_copy_outlives_restarts_of_its_donor(make_set, fault):
     wait_until(lambda: not any(donor.dir.glob("outgoing/*")), "the checkpoint to go")
 
 
+def test_a_donor_frees_the_checkpoint_of_a_member_that_serves_without_it(make_set):
+    members = make_set(3, flags=SHORT_RETENTION)
+    outrun_retention(members)
+    members.wait_until_caught_up()
+    member = members.followers()[0]
+    member.stop()
+    own = member.copy_dir()
+    member.wipe()
+    FaultyDisk(member).fail("full", "incoming")
+    member.start()
+    await_log(member, "No space left")
+    member.kill()
+    wait_until(lambda: any(members.root.glob("*/outgoing/*.held")), "a checkpoint")
+    member.restore_dir(own)
+    member.start()
+    member.wait_until_serving()
+    wait_until(lambda: not any(members.root.glob("*/outgoing/*")), "the checkpoint to go")
+    assert not donors(member)
+
+
 def test_a_long_copy_waits_for_its_donor_and_takes_the_log_from_others(make_set):
     members = make_set(5, flags=SLOW_COPY)
     fill(members, 8)

@@ -17,6 +17,8 @@ namespace fs = std::filesystem;
 using namespace std::chrono_literals;
 
 constexpr std::chrono::seconds kIdleLimitWhenFull{5};
+// A receiver that serves has given its copy up. This outlasts any gossip from before it began.
+constexpr std::chrono::seconds kIdleLimitOnceServing{5};
 constexpr std::chrono::seconds kStuckAfter{30};  // A copy that asks for nothing new.
 
 // For how long the read of a chunk yields to requests, and past what time the chunks shrink.
@@ -35,6 +37,10 @@ constexpr std::string_view kRecordSuffix = ".held";
 // the first commit may depend on a copy of one.
 void CheckNotInstalling(const raft::Status& status) {
   if (status.installing) Fail(Code::kNotPrimaryOrSecondary, "it is itself copying a store");
+}
+
+bool Serves(const MemberStatus& member) {
+  return member.state == State::kSecondary || member.state == State::kPrimary;
 }
 
 }  // namespace
@@ -267,8 +273,7 @@ bool Checkpoints::NeedsStandstill(std::span<const MemberStatus> members, uint64_
   const std::lock_guard lock(mutex_);
   std::erase_if(given_up_, [&](const auto& each) {
     const auto member = std::ranges::find(members, each.first, &MemberStatus::id);
-    return member == members.end() || member->state == State::kSecondary ||
-           member->state == State::kPrimary;
+    return member == members.end() || Serves(*member);
   });
   return std::ranges::any_of(held_, [&](const auto& each) {
     const auto count = given_up_.find(each.second.receiver);
@@ -280,15 +285,18 @@ bool Checkpoints::NeedsStandstill(std::span<const MemberStatus> members, uint64_
   });
 }
 
-Position Checkpoints::Tidy() {
+Position Checkpoints::Tidy(std::span<const MemberStatus> members) {
   Position needed = kMaxPosition;
   std::vector<uint64_t> idle;
   {
     const std::lock_guard lock(mutex_);
     for (const auto& [id, held] : held_) {
       const bool backup = held.receiver.empty();
-      const Clock::duration limit =
-          backup ? kIdleLimit : kMemberIdleLimit + (held.used - held.opened);
+      const auto receiver = std::ranges::find(members, held.receiver, &MemberStatus::id);
+      const bool serves = receiver != members.end() && Serves(*receiver);
+      const Clock::duration limit = backup   ? kIdleLimit
+                                    : serves ? kIdleLimitOnceServing
+                                             : kMemberIdleLimit + (held.used - held.opened);
       if (Clock::now() - held.used > limit) idle.push_back(id);
       if (!backup && Clock::now() - held.spooled_at < kIdleLimit) {
         needed = std::min(needed, held.spooled);

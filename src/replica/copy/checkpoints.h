@@ -57,7 +57,7 @@ class Checkpoints {
   // Not if `room` would hold every file that the copy has yet to fetch.
   bool NeedsStandstill(std::span<const MemberStatus> members, uint64_t room);
   // Closes idle checkpoints. Returns the position after which the others still need the log.
-  Position Tidy();
+  Position Tidy(std::span<const MemberStatus> members);
 
  private:
   struct Held {
