@@ -12,10 +12,19 @@ even if the force had left it out.
 force is refused if the newest log ends in an earlier term. The note can trail, or be missing, so a member without a log also saves its
 store before it copies a set that has been forced since, or another set.
 
-Comparing with the others' commit positions was rejected. A restarted member knows no commit beyond its store, so the advice to force
-the other alone would drop acknowledged writes from its log.
+Release 0.5.1 still let the force pass if either term was unknown: beside a survivor on 0.5.0, or without the note. The force is now refused then,
+unless a survivor with a log has applied as much as the store holds. That test alone would refuse too much, since a restarted member knows no commit
+beyond its store. For the same reason this refusal prefers neither side.
 
-**Tests.** `LoglessSurvivor.*` and `test_it_saves_its_store_if_the_force_left_it_out`.
+Only the member that was asked used to judge, and only by the survivors that it heard. Now each survivor does, and withholds its vote. That covers a request
+to an earlier release, and one that is made before the holder starts. With 0.5.0 as either survivor, and either of them asked, all four forces failed
+and the write was kept.
+
+**Tests.** `LoglessSurvivor.*`, `LossyForce.*`, `test_it_saves_its_store_if_the_force_left_it_out` and `test_it_stops_a_force_that_was_asked_before_it_ran`.
 
 **Cost.** One small file, written at most once a term and off the write path, and one more field in gossip, which 0.5.0 skips. An operator
-must remove `damaged/left-out.no-log`. If a survivor runs 0.5.0, or the note is missing, such a force still passes.
+must remove `damaged/left-out.no-log`. Where a term is unknown, a harmless force can be refused, and then takes a force and a `member add`.
+
+**Not covered.** A crash between a term's first flush and its note, about 200 ms, leaves an earlier term there, and so does a return to 0.5.0. The force
+then passes, and the writes are only in `damaged/left-out.no-log`. Writing the note before a term's first entry is applied would put two syncs of the
+store's disk into every failover, so that was not built. `tests/known/test_volumes.py` shows it. A survivor before 0.5.0 does not say that it has lost its log.

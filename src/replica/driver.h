@@ -15,6 +15,7 @@
 #include "replica/goals.h"
 #include "replica/leader_reads.h"
 #include "replica/lineage.h"
+#include "replica/lossy_force.h"
 #include "replica/lost_writes.h"
 #include "replica/namesakes.h"
 #include "replica/recovery.h"
@@ -106,6 +107,7 @@ class Driver {
   uint64_t leaders_set_id_ = 0;
   uint64_t saved_set_id_ = lineage_.saved_set_id();
   Namesakes namesakes_{options_};
+  ForceVeto force_veto_{tracker_};
   RestoredStore restored_store_{resources_.directory, recovery_.node};
 
   // Under the node's lock.

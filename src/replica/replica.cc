@@ -5,64 +5,12 @@
 #include "base/check.h"
 #include "raft/node_state.h"
 #include "replica/driver.h"
+#include "replica/lossy_force.h"
 
 namespace underway::replica {
 namespace {
 
 constexpr int64_t kUnappliedLimitBytes = 64 << 20;
-
-// The positions of two sets do not compare, and only the operator knows which disk is the wrong
-// one.
-std::optional<Error> RefuseOtherSet(const Status& status, const std::vector<MemberId>& named,
-                                    const MemberStatus& fresh) {
-  for (const MemberStatus& member : status.members) {
-    if (!member.reachable || !raft::Contains(named, member.id) || fresh.data_set_id == 0 ||
-        member.data_set_id == 0 || member.data_set_id == fresh.data_set_id) {
-      continue;
-    }
-    return Error(
-        Code::kIllegalOperation,
-        fmt::format("the store of {} is of another set than the data of {}, or one of them "
-                    "predates a restore or a force. Mount the right disk, or name only the "
-                    "survivors whose data you want to keep",
-                    fresh.id, member.id));
-  }
-  return std::nullopt;
-}
-
-// The newest log leads a forced set, and a fresh one is the oldest, however much its store holds.
-// A log lacks some of that if it ends sooner, or in an earlier term: then its end never committed.
-std::optional<Error> RefuseLossyForce(const Status& status, const std::vector<MemberId>& named) {
-  const MemberStatus* fresh = nullptr;
-  Term fresh_term = 0;
-  std::vector<raft::LogPoint> ends;
-  for (const MemberStatus& member : status.members) {
-    if (!member.reachable || !raft::Contains(named, member.id)) continue;
-    if (member.log_is_fresh) {
-      if (fresh == nullptr || member.durable > fresh->durable) fresh = &member;
-      fresh_term = std::max(fresh_term, member.last_term);
-    } else {
-      ends.push_back({member.last_term, member.durable});
-    }
-  }
-  if (fresh == nullptr) return std::nullopt;
-  if (std::optional<Error> refusal = RefuseOtherSet(status, named, *fresh)) return refusal;
-  if (ends.empty()) return std::nullopt;
-  // Releases up to 0.5.0 do not tell their term.
-  if (std::ranges::min(ends).term == 0) {
-    for (raft::LogPoint& end : ends) end.term = fresh_term;
-  }
-  const raft::LogPoint newest = std::ranges::max(ends);
-  if (fresh->durable <= newest.position && fresh_term <= newest.term) return std::nullopt;
-  return Error(
-      Code::kIllegalOperation,
-      fmt::format("{0} has lost its log, but its store is at position {1} and the others' "
-                  "logs end {2}. If that store is this set's, keep those writes: force {0} "
-                  "alone, then empty the others and add them",
-                  fresh->id, fresh->durable,
-                  fresh->durable > newest.position ? fmt::format("by {}", newest.position)
-                                                   : "in an earlier term"));
-}
 
 void ConfirmWithLeader(Replica& replica) {
   const auto outcome = std::make_shared<std::promise<std::optional<Error>>>();
@@ -80,7 +28,7 @@ Replica::Replica(Options options, StateMachine& machine) {
   const StoreTerm& store = driver_->resources_.store_term;
   driver_->tracker_.ReportStoreSet(store.set_id());
   // Another set's terms say nothing here.
-  if (store.set_id() == driver_->lineage_.saved_set_id()) {
+  if (const uint64_t own = driver_->lineage_.saved_set_id(); own == 0 || own == store.set_id()) {
     driver_->tracker_.ReportStoreTerm(store.term());
   }
 }

@@ -1,6 +1,8 @@
 """A set is forced while the member that holds its last writes has lost its log."""
 
 import shutil
+import time
+from concurrent.futures import ThreadPoolExecutor
 
 from harness import underway, wait_until
 from replica_tools import reconfigure, status
@@ -50,3 +52,23 @@ def test_it_saves_its_store_if_the_force_left_it_out(make_set):
     saved = holder.dir / "damaged" / "left-out.no-log"
     underway("restore", saved, "--dir", restored.members[0].dir)
     assert restored.start().client.shop.notes.find_one() == {"_id": 1}
+
+
+def test_it_stops_a_force_that_was_asked_before_it_ran(make_set):
+    members = make_set(3)
+    holder, other = members.followers()
+    members.new_client(w=3).shop.notes.insert_one({})
+    holder.stop()
+    members.wait_until_caught_up()
+    members.kill_all()
+    shutil.rmtree(holder.dir / "log")
+    (holder.dir / "store" / "TERM").unlink()  # As from release 0.5.0.
+    shutil.rmtree(other.dir / "store")  # So it knows of no entry that it committed.
+    other.start()
+    with ThreadPoolExecutor(1) as pool:
+        force = pool.submit(reconfigure, other, [holder, other], force=True, check=False)
+        time.sleep(0.5)  # If the request is later still, the member that it asks refuses it.
+        holder.start()
+        wait_until(lambda: force.done() or "takes no part in the force" in holder.log())
+        assert status(other)["term"] < 1 << 32
+        members.kill_all()

@@ -2,6 +2,7 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
+#include "replica/lossy_force.h"
 #include "replica/recovery.h"
 #include "unit/replica/local_set.h"
 
@@ -75,13 +76,46 @@ TEST_F(LoglessSurvivor, TheForceIsRefusedThoughTheOtherLogIsLonger) {
 }
 
 // As on a disk of release 0.5.0.
-TEST_F(LoglessSurvivor, AStoreThatDoesNotKnowItsTermIsSaved) {
+TEST_F(LoglessSurvivor, AStoreThatDoesNotKnowItsTermStopsTheForceAndIsSavedIfLeftOut) {
   fs::remove(holder_.options.directory / "store/TERM");
   StartSurvivors();
-  ForceBoth(deposed_);
+  for (LocalMember* sponsor : {&deposed_, &holder_}) {
+    const std::optional<Error> refusal = ForceBoth(*sponsor);
+    ASSERT_TRUE(refusal);
+    EXPECT_THAT(refusal->what(), testing::HasSubstr("nothing shows"));
+  }
+  const MemberId& leader = deposed_.options.self;
+  ASSERT_FALSE(Await([&](Done done) { deposed_.replica->Force({leader}, std::move(done)); }));
+  ASSERT_FALSE(Await([&](Done done) {
+    deposed_.replica->ChangeMembership({leader, holder_.options.self}, std::move(done));
+  }));
   Eventually([&] { return holder_.machine->installs > 0; });
   ListMachine saved(holder_.options.directory / "damaged/left-out.no-log/store/data/list");
   EXPECT_EQ(saved.payloads(), set_.written);
+}
+
+// Release 0.5.0 tells no term, of a log or of a store.
+TEST(LossyForce, WithoutBothTermsALogCountsOnlyAsFarAsItIsApplied) {
+  for (const size_t untold : {0, 1}) {
+    Status status{.members = {{.id = "log:1",
+                               .reachable = true,
+                               .durable = Position(90),
+                               .applied = Position(29),
+                               .last_term = Term(2)},
+                              {.id = "store:1",
+                               .reachable = true,
+                               .durable = Position(30),
+                               .applied = Position(30),
+                               .log_is_fresh = true,
+                               .last_term = Term(2)}}};
+    EXPECT_FALSE(RefuseLossyForce(status, {"log:1", "store:1"}));
+    status.members[untold].last_term = 0;
+    EXPECT_TRUE(RefuseLossyForce(status, {"log:1", "store:1"}));
+    EXPECT_FALSE(RefuseLossyForce(status, {"log:1"}));
+    EXPECT_FALSE(RefuseLossyForce(status, {"store:1"}));
+    status.members[0].applied = Position(30);
+    EXPECT_FALSE(RefuseLossyForce(status, {"log:1", "store:1"}));
+  }
 }
 
 }  // namespace
