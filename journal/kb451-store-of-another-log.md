@@ -14,12 +14,19 @@ moves on it still accepts its earlier log, and the log is kept (KB450), so putti
 
 The set's id and epoch would not do: after a force, one position of one epoch can hold different entries on two disks (KB452).
 
-**Tests.** The last four of `test_wrong_volumes.py`.
+Release 0.5.1 left a gap. A whole directory that was put back kept its id, so after a force a later snapshot of its store still passed. Now a log also
+takes a new id at each start that its crash mark does not vouch for. It remembers where it ended under each earlier id, and a store of that id fits
+only so far. So an old store of the same history is still replayed onto. A new id at each force would not do: after a reboot, a set of one goes on from an old
+directory with no force.
 
-**Cost.** Two small files, written at a first start and after a copy. A `store/` that was copied by hand from another member is now
+A log from 0.5.0 likewise notes where it ended when a later release first opened it, and refuses a store without a list that is further on. A log that
+still has its first entry does not, since 0.5.0 could rebuild a store from it (KB535).
+
+**Tests.** `test_wrong_volumes.py`. Those of the gaps are `test_a_store_from_a_history_that_was_undone_is_not_replayed_onto` and
+`test_an_upgraded_log_refuses_an_older_releases_store_from_past_the_upgrade`.
+
+**Cost.** Two small files, written at a first start, after a reboot and after a copy. A `store/` that was copied by hand from another member is now
 copied again.
 
-**Not covered.** A log that no release after 0.5.0 has opened has no id, and is trusted by its position. So is such a store, unless a later release began the log:
-nothing in it names its set. A whole directory that
-is put back from a snapshot keeps its id, so if it is then forced, a later snapshot of its store from before the force still passes.
-`tests/known/test_volumes.py` shows the first case.
+**Not covered.** A log that no release after 0.5.0 has opened has no id, and is trusted by its position. So is such a store, within what a log of that
+age held at its upgrade, or until that log has been trimmed and opened again: nothing in the store names its set. `tests/known/test_volumes.py` shows it.

@@ -93,14 +93,14 @@ log::Scanned ChooseLog(const Directory& directory, Position applied, log::Mark& 
   LogWarning("the store that the log in {} belongs to is back, so that is the log again",
              directory.kept.string());
   raft::HardState later = scanned.contents.state;
-  const bool had_other_store = scanned.contents.index.base().position > 0;
+  const bool elsewhere = scanned.contents.index.base().position > 0 || WasKeptAstray(directory);
   PutKeptLogBack(directory);
   directory.RemoveKeptLog();
   scanned = ScanOrUnmark(directory.log, applied, mark);
   raft::HardState& state = scanned.contents.state;
   // That epoch may be another set's, and would stop this one. If this member did run on the fresh
   // log, its mark does not vouch for the kept one, so it is like any member with an old disk.
-  if (had_other_store && raft::EpochOf(later.term) > raft::EpochOf(state.term)) return scanned;
+  if (elsewhere && raft::EpochOf(later.term) > raft::EpochOf(state.term)) return scanned;
   if (later.term == state.term && later.vote.empty()) later.vote = state.vote;
   if (later.term >= state.term) state = later;
   return scanned;
@@ -275,7 +275,8 @@ Recovery Recover(const Options& options, log::Mark& mark, StateMachine& machine)
         "the store, at {}, does not fit the log, which holds {} to {}, so the log starts afresh. "
         "If {} is not mounted, or is the wrong disk, stop the member and mount the right one",
         applied, index.base().position, index.last().position, directory.store.string());
-    if (index.last().term != 0) KeepLogForItsStore(directory);
+    const bool astray = Lineage(directory, {}).saved_set_id() != index.config().set_id;
+    if (index.last().term != 0) KeepLogForItsStore(directory, astray);
     scanned.contents.state.knows_commit = true;
   }
   if (had_log && !in_step && MayBeForeign(directory, index.config(), applied)) {
@@ -301,7 +302,10 @@ Recovery Recover(const Options& options, log::Mark& mark, StateMachine& machine)
     log->Reset(nonce, {.point = {.term = 0, .position = applied},
                        .config = {.base_id = applied > 0 ? base_id : 0}});
   }
-  Pair(directory, /*new_log=*/!had_log || !in_step || lost_only_copy, opened_at, applied);
+  const LogAge age = !had_log || !in_step || lost_only_copy ? LogAge::kNew
+                     : verified                             ? LogAge::kCurrent
+                                                            : LogAge::kMayBeOld;
+  Pair(directory, age, log->index(), opened_at, applied);
   // Only now: without a log, nothing else tells a restored store from one that has lost its log.
   if (restoring) RemoveInstall(directory);
   NoteLogged(directory);

@@ -1,6 +1,7 @@
 """A member starts with a `store/` or a `log/` that is not the one that the other belongs to."""
 
 import shutil
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 from harness import underway, wait_until
@@ -303,3 +304,137 @@ def test_a_force_under_a_leader_does_not_blame_a_store_that_is_being_replaced(ma
         return reconfigure(copier, members.members, force=True, check=False)["errmsg"]
 
     wait_until(lambda: "needs no force" in refusal())
+
+
+@pytest.mark.parametrize("replaced", [False, True], ids=["new disks", "new machine"])
+def test_a_log_comes_back_from_an_empty_member_of_a_forced_set(make_set, replaced):
+    other, members = make_set(3, SHORT_RETENTION), make_set(3, SHORT_RETENTION)
+    other.wait_until_caught_up()
+    survivor, *lost = other.members
+    for each in lost:
+        each.kill()
+        each.wipe()
+    wait_until(lambda: reconfigure(survivor, [survivor], force=True), "the force")
+    for each in lost:
+        each.start()
+        underway("member", "add", each.address, "--uri", other.uri)
+    for each in (other, members):
+        outrun_retention(each)
+
+    member, stranger = members.followers()[0], other.followers()[0]
+    member.stop()
+    stranger.stop()
+    for name in ("log", "store"):
+        shutil.rmtree(stranger.dir / name)
+    if replaced:
+        (stranger.dir / "LOGGED").unlink()
+    (member.dir / "log").rename(stranger.dir / "log")
+    FaultyDisk(stranger).fail("full", "incoming")  # A finished copy would replace the log.
+    stranger.start()
+    await_note(stranger, "No space left")
+    stranger.stop()
+    (stranger.dir / "log").rename(member.dir / "log")
+    member.start()
+    assert status(member)["term"] < 1 << 32
+
+
+def test_a_log_that_was_kept_at_home_remembers_its_own_sets_force(make_set):
+    members = make_set(3, SHORT_RETENTION)
+    outrun_retention(members)
+    survivor, member, _ = members.members
+    members.wait_until_caught_up()
+    wait_until(lambda: (member.dir / "LOGGED").stat().st_size, "it to note its set")
+    members.kill_all()
+    (member.dir / "store").rename(members.root / "unmounted")
+    FaultyDisk(member).fail("full", "incoming")  # A finished copy would remove the kept log.
+    start_together([survivor, member])
+    with ThreadPoolExecutor(1) as pool:
+        pool.submit(reconfigure, survivor, [survivor, member], force=True)
+        await_note(member, "No space left")
+        members.kill_all()
+    swap(member.dir / "store", members.root / "unmounted")
+    member.start()
+    assert status(member)["term"] >= 1 << 32
+    assert "that is the log again" in member.log()
+
+
+@pytest.mark.parametrize("size", [1, 3])
+def test_a_store_from_a_history_that_was_undone_is_not_replayed_onto(make_set, size):
+    members = make_set(size)
+    survivors = members.members[:2]
+    asked, member = survivors[0], survivors[-1]
+    add_note(members.client, 0)
+    members.wait_until_caught_up()
+    members.kill_all()
+    directories = {each: each.copy_dir() for each in survivors}
+    add_note(members.start().new_client(), "undone")
+    members.wait_until_caught_up()
+    member.stop()
+    snapshot = shutil.copytree(member.dir / "store", members.root / "snapshot")
+    members.kill_all()
+    for each, directory in directories.items():
+        each.restore_dir(directory)
+        each.clear_mark()
+        each.start()
+    if size > 1:  # After a reboot, a set of one goes on by itself.
+        wait_until(lambda: reconfigure(asked, survivors, force=True), "the force")
+    client = members.new_client()
+    for number in range(1, 50):
+        add_note(client, number)
+    wait_until(lambda: member.client.shop.notes.find_one({"_id": 49}))
+    member.stop()
+    swap(member.dir / "store", snapshot)
+    if size == 1:
+        assert_waits_for_an_operator(member)
+        member.stop()
+        swap(member.dir / "store", snapshot)
+    member.start()
+    assert wait_until(lambda: member.client.shop.notes.distinct("_id")) == list(range(50))
+
+
+@pytest.mark.parametrize("upgraded", [False, True], ids=["this release", "0.5.0"])
+def test_an_old_store_of_the_same_history_still_fits_after_reboots(make_set, tmp_path, upgraded):
+    old, members = make_set(1), make_set(1, start=False)
+    (member,) = members.members
+    add_note(old.client, 0)
+    underway("backup", tmp_path / "saved", "--uri", old.uri)
+    underway("restore", tmp_path / "saved", "--dir", member.dir)
+    add_note(members.start().new_client(), 1)
+    member.stop()
+    if upgraded:
+        make_like_release_050(member)
+    snapshot = shutil.copytree(member.dir / "store", members.root / "snapshot")
+    for number in (2, 3):
+        member.clear_mark()
+        add_note(members.start().new_client(), number)
+        member.stop()
+    swap(member.dir / "store", snapshot)
+    assert notes(members.start()) == [0, 1, 2, 3]
+
+
+def make_like_release_050(member):
+    for name in ("log/ID", "store/LOGS", "store/TERM"):
+        (member.dir / name).unlink(missing_ok=True)
+
+
+def test_an_upgraded_log_refuses_an_older_releases_store_from_past_the_upgrade(make_set, tmp_path):
+    members = make_set(1)
+    (member,) = members.members
+    add_note(members.client, "saved")
+    underway("backup", tmp_path / "saved", "--uri", members.uri)
+    for number in range(20):
+        add_note(members.client, f"undone {number}")
+    member.stop()
+    make_like_release_050(member)
+    snapshot = shutil.copytree(member.dir / "store", members.root / "snapshot")
+    member.wipe()
+    underway("restore", tmp_path / "saved", "--dir", member.dir)
+    members.start()
+    member.stop()
+    make_like_release_050(member)
+    client = members.start().new_client()
+    for number in range(50):
+        add_note(client, number)
+    member.stop()
+    swap(member.dir / "store", snapshot)
+    assert_waits_for_an_operator(member)

@@ -2,17 +2,12 @@
 
 import shutil
 import time
+from concurrent.futures import ThreadPoolExecutor
 
+import pymongo
 from harness import underway, wait_until
 from known_bugs import known_bug
-from replica_tools import (
-    SHORT_RETENTION,
-    FaultyDisk,
-    await_note,
-    outrun_retention,
-    reconfigure,
-    status,
-)
+from replica_tools import reconfigure, status
 
 
 @known_bug("KB451", "a store and a log of an earlier release are matched by position alone")
@@ -98,31 +93,36 @@ def test_a_store_that_an_earlier_release_rebuilt_fits_its_log(make_set):
     assert "does not fit the log" not in member.log()
 
 
-@known_bug("KB551", "a log keeps the term of a forced set in which it was mounted by mistake")
-def test_a_log_comes_back_from_an_empty_member_of_a_forced_set(make_set):
-    other, members = make_set(3, SHORT_RETENTION), make_set(3, SHORT_RETENTION)
-    other.wait_until_caught_up()
-    survivor, *lost = other.members
-    for each in lost:
-        each.kill()
-        each.wipe()
-    wait_until(lambda: reconfigure(survivor, [survivor], force=True), "the force")
-    for each in lost:
-        each.start()
-        underway("member", "add", each.address, "--uri", other.uri)
-    for each in (other, members):
-        outrun_retention(each)
+@known_bug("KB452", "a force trusts a store's note of its term, which a crash can leave behind")
+def test_a_force_is_refused_though_the_stores_term_is_out_of_date(make_set):
+    members = make_set(3)
+    members.new_client(w=3).shop.notes.insert_one({})
+    deposed, (holder, lost) = members.leader(), members.followers()
+    note = holder.dir / "store" / "TERM"
+    holder.stop()
+    earlier = note.read_bytes()
+    notes = deposed.new_client(retryWrites=False).shop.notes
 
-    member, stranger = members.followers()[0], other.followers()[0]
-    member.stop()
-    stranger.stop()
-    for name in ("log", "store"):
-        shutil.rmtree(stranger.dir / name)
-    (member.dir / "log").rename(stranger.dir / "log")
-    FaultyDisk(stranger).fail("full", "incoming")  # A finished copy would replace the log.
-    stranger.start()
-    await_note(stranger, "No space left")
-    stranger.stop()
-    (stranger.dir / "log").rename(member.dir / "log")
-    member.start()
-    assert status(member)["term"] < 1 << 32
+    def insert():
+        with pymongo.timeout(2):
+            notes.insert_one({})
+
+    with ThreadPoolExecutor(40) as pool:
+        lost.kill()
+        for _ in range(40):
+            pool.submit(insert)
+    deposed.kill()
+    for member in (holder, lost):
+        member.start()
+    wait_until(lambda: members.client.shop.notes.replace_one({"_id": 1}, {}, upsert=True))
+    wait_until(lambda: holder.client.shop.notes.find_one({"_id": 1}))
+    holder.stop()
+    lost.kill()
+    note.write_bytes(earlier)  # As after a crash between the term's first flush and its note.
+    shutil.rmtree(holder.dir / "log")
+    for member in (deposed, holder):
+        member.start()
+    wait_until(lambda: sum(each["health"] for each in status(holder)["members"]) == 2)
+    reply = reconfigure(holder, [deposed, holder], force=True, check=False)
+    assert "logs end by" not in reply.get("errmsg", ""), "the deposed leader's tail was too short"
+    assert "has lost its log" in reply.get("errmsg", "")
