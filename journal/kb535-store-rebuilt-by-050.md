@@ -7,8 +7,9 @@ It saved its log as `damaged/log.other-set` and copied a store. No write was los
 
 **Cause.** The fix of KB451. A log that began with an id expects its store to list it, and 0.5.0 writes no such list.
 
-**Fix.** None, and none was tried; the bug is open. Such a store has the same marks as another set's store of 0.5.0, so accepting it would
-bring back KB451, which loses writes.
+**Tried and failed.** The bug is open. Release 0.5.0 can rebuild a store only from a log that still has its first entry, so such a log was made to accept
+a store without a list. The test below then passed. But so did another set's store of 0.5.0: the member led without one of its 50 acknowledged
+documents, and with one of the other set's. The two stores have the same marks, and KB451 is the worse bug, so the change was undone.
 
 **Test.** `test_a_store_that_an_earlier_release_rebuilt_fits_its_log` in `tests/known/test_volumes.py`, which is expected to fail.
 

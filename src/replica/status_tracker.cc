@@ -89,6 +89,9 @@ void StatusTracker::OnGossip(const MemberId& from, std::string_view gossip) {
   Heard& heard = heard_[from];
   const Position spooled = heard.member.spooled;
   const std::optional<Clock::time_point> deaf_since = heard.deaf_since;
+  const bool was_copying = heard.member.state == State::kCopying;
+  const Position was_durable = heard.member.durable;
+  const uint64_t failed_copies = heard.member.failed_copies;
   heard = {.member = {.state = reader.Fixed<State>(),
                       .durable = Position(reader.Varint()),
                       .applied = Position(reader.Varint()),
@@ -96,6 +99,10 @@ void StatusTracker::OnGossip(const MemberId& from, std::string_view gossip) {
            .set_id = set_id,
            .when = Clock::now()};
   heard.member.heard = true;
+  // Releases up to 0.5.0 do not count these. But a copy that succeeds moves the log's end.
+  const bool failed =
+      was_copying && heard.member.state != State::kCopying && heard.member.durable == was_durable;
+  heard.member.failed_copies = failed_copies + failed;
   reader.Varint();
   // A member takes a moment to begin a copy, or to find it again after a restart. Meanwhile it
   // needs the log from about here, or from where it last said.

@@ -26,7 +26,7 @@ bool CopyWatch::Copying(const Status& status, const std::vector<MemberId>& membe
     Fail(
         Code::kExceededTimeLimit,
         "the change is unfinished and may still take effect: {} keeps failing to copy a store, and "
-        "`underway status` says why",
+        "`underway status` or its log says why",
         member.id);
   }
   return copying;
