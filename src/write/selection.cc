@@ -98,6 +98,7 @@ bool Selection::Refresh(bool lock) {
     std::this_thread::sleep_for(kPollInterval);
   }
   if (lock) update();
+  ThrowReachedFailure();
   judging_.SetInline(true);
   return !too_large_;
 }
@@ -273,7 +274,14 @@ std::optional<Selection::Match> Selection::Evaluate(std::optional<bson::View> do
                                                     std::optional<query::SortKey>& sort) const {
   if (!document) return std::nullopt;
   Operation::Current()->Tick();
-  if (!action_.filter().Matches(*document)) return std::nullopt;
+  try {
+    if (!action_.filter().Matches(*document)) return std::nullopt;
+  } catch (const filter::Undecided& error) {
+    if (multi_) throw;
+    Match failed = EvaluateMatch(*document, sort);
+    failed.proposal.result.error = error;
+    return failed;
+  }
   return EvaluateMatch(*document, sort);
 }
 
@@ -292,7 +300,11 @@ std::string Selection::SortKeyOf(bson::View document, std::optional<query::SortK
 
 void Selection::Record(const std::string& id_key, std::optional<Match> match) {
   if (const auto known = matches_.find(id_key); known != matches_.end()) Forget(known);
+  if (const auto known = failures_.extract(id_key)) failure_bytes_ -= known.mapped().bytes;
   if (!match) return;
+  if (const std::optional<Error>& error = match->proposal.result.error; error && !multi_) {
+    return KeepFailure(id_key, std::move(match->sort_key), *error);
+  }
   if (std::optional<Edit>& edit = match->proposal.edit) {
     if (totals_.old_fields_bytes > kMaxOldFieldsBytes) edit->old_fields.reset();
     if (unsent_) unsent_->insert(id_key);
@@ -313,6 +325,25 @@ void Selection::Record(const std::string& id_key, std::optional<Match> match) {
   if (!multi_) Fail(Code::kExceededMemoryLimit, "too many documents began to match during a scan");
   too_large_ = true;
   feed_.Close();
+}
+
+void Selection::KeepFailure(const std::string& id_key, std::string sort_key, const Error& error) {
+  const size_t bytes = sizeof(Failure) + id_key.size() + sort_key.size() +
+                       std::string_view(error.what()).size() + error.details().size();
+  if (failure_bytes_ + bytes > kMaxSmallSelectionBytes) throw Error(error);
+  failure_bytes_ += bytes;
+  failures_.emplace(id_key, Failure{std::move(sort_key), error, bytes});
+}
+
+// As in a plan, a failure past the chosen document does not count.
+void Selection::ThrowReachedFailure() const {
+  const auto first = std::ranges::min_element(failures_, [this](const auto& a, const auto& b) {
+    return SortsBefore(a.second.sort_key, b.second.sort_key);
+  });
+  if (first == failures_.end()) return;
+  if (matches_.empty() || SortsBefore(first->second.sort_key, Choice()->second.sort_key)) {
+    throw Error(first->second.error);
+  }
 }
 
 void Selection::Forget(Matches::iterator match) {
@@ -340,8 +371,7 @@ void Selection::Totals::Add(const Proposal& proposal, int64_t times) {
 Selection::Matches::const_iterator Selection::Choice() const {
   if (!sorted_) return matches_.begin();
   return std::min_element(matches_.begin(), matches_.end(), [this](const auto& a, const auto& b) {
-    return backward_ ? b.second.sort_key < a.second.sort_key
-                     : a.second.sort_key < b.second.sort_key;
+    return SortsBefore(a.second.sort_key, b.second.sort_key);
   });
 }
 

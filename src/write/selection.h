@@ -17,6 +17,7 @@
 #include <absl/container/flat_hash_set.h>
 
 #include <exception>
+#include <map>
 #include <memory>
 #include <mutex>
 #include <optional>
@@ -66,7 +67,7 @@ class Selection {
  private:
   struct Match {
     std::string sort_key;  // Of a single-document statement, which evaluates only its choice.
-    Proposal proposal;     // Of a multi statement.
+    Proposal proposal;     // Of a multi statement. Another's has only the filter's failure.
   };
   // What the statement makes of a document that an entry has changed.
   struct Change {
@@ -77,6 +78,12 @@ class Selection {
   struct Changed {
     Position position;
     bool matches;
+  };
+  // Of a single-document statement's filter, on a document that an entry has changed.
+  struct Failure {
+    std::string sort_key;
+    Error error;
+    size_t bytes;
   };
   // Of the matches' edits.
   struct Totals {
@@ -109,10 +116,15 @@ class Selection {
   std::string SortKeyOf(bson::View document, std::optional<query::SortKey>& sort) const;
   Match EvaluateMatch(bson::View document, std::optional<query::SortKey>& sort) const;
   void Record(const std::string& id_key, std::optional<Match> match);
+  void KeepFailure(const std::string& id_key, std::string sort_key, const Error& error);
+  void ThrowReachedFailure() const;
   void Forget(Matches::iterator match);
   void WithdrawStale(PieceWriter& piece_writer);
   bool Disturbs(const Batch& batch);
   bool MayMatch(std::optional<bson::View> document);
+  bool SortsBefore(std::string_view a, std::string_view b) const {
+    return backward_ ? b < a : a < b;
+  }
   Matches::const_iterator Choice() const;
 
   const Action& action_;
@@ -137,6 +149,8 @@ class Selection {
   // Guards the next group while the follower runs.
   std::mutex mutex_;
   Matches matches_;
+  std::map<std::string, Failure> failures_;  // By _id key. None is among the matches.
+  size_t failure_bytes_ = 0;
   // Short hashes of the _id keys of a multi statement's matches without an edit, past or present.
   absl::flat_hash_set<uint16_t> unedited_;
   Totals totals_;

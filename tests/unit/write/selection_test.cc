@@ -12,13 +12,18 @@ using test::Doc;
 using test::Val;
 
 constexpr const char* kHalf = "{'$expr': {'$lt': [{'$rand': {}}, 0.5]}}";
+// It fails where `d` is 0, and matches where `d` is missing or positive.
+constexpr const char* kDivides =
+    "{'$expr': {'$gt': [{'$divide': [1, {'$ifNull': ['$d', 1]}]}, 0]}}";
 
 // A statement that has found its matches, and lets others write before it commits.
 struct Paused {
   Paused(Services& services, Term term, const char* ns, const std::string& spec,
-         const std::string& operators)
+         const std::string& operators, const char* first_by = nullptr)
       : filter(Doc(spec)),
         update(Val(operators)),
+        sort(Doc(first_by == nullptr ? "{}" : first_by)),
+        statement{.filter = filter, .update = update, .sort = sort, .multi = first_by == nullptr},
         permit(services.large_selection),
         draft(services.sequencer, term, ns),
         selection(action, draft.basis(), services, operation, permit) {}
@@ -32,7 +37,8 @@ struct Paused {
 
   bson::Document filter;
   bson::OwnedValue update;
-  Statement statement{.filter = filter, .update = update, .multi = true};
+  bson::Document sort;
+  Statement statement;
   Action action{Verb::kUpdate, statement, {}};
   Operation operation;
   Operation::Scope scope{operation};
@@ -113,6 +119,42 @@ TEST_F(SelectionTest, ASortMayBeNatural) {
     EXPECT_EQ(Count(fmt::format("{{'_id': {}}}", id)), 0);
   }
   EXPECT_EQ(Count("{}"), 18);
+}
+
+TEST_F(SelectionTest, AFilterThatFailsOnAnothersChangePastTheChoiceIsIgnored) {
+  InsertRange(0, 20);
+  for (const auto& [sort, id] :
+       {std::pair("{}", 0), {"{'_id': 1}", 0}, {"{'_id': -1}", 19}, {"{'$natural': -1}", 19}}) {
+    Change("{}", "{'$unset': {'d': 1, 'chosen': 1}}");
+    Paused statement(services_, term(), kNs, kDivides, "{'$set': {'chosen': 1}}", sort);
+    Change("{'_id': 10}", "{'$set': {'d': 0}}");
+    ASSERT_TRUE(statement.selection.Refresh(false));
+    ASSERT_TRUE(statement.Commit());
+    // Unlike a read, a write sees it before it is applied.
+    const std::string chosen = fmt::format("{{'_id': {}, 'chosen': 1}}", id);
+    EXPECT_EQ(Change(chosen, "{'$inc': {'n': 1}}").matched, 1);
+  }
+}
+
+TEST_F(SelectionTest, ThatFailureCountsOnceItIsReachedUnlessItHasBeenMended) {
+  InsertRange(0, 3);
+  for (const char* sort : {"{}", "{'_id': 1}", "{'$natural': -1}"}) {
+    for (const bool mended : {false, true}) {
+      Change("{}", "{'$unset': {'d': 1}}");
+      Paused statement(services_, term(), kNs, kDivides, "{'$inc': {'n': 1}}", sort);
+      Change("{'_id': 1}", "{'$set': {'d': 0}}");
+      ASSERT_TRUE(statement.selection.Refresh(false));
+      if (mended) Change("{'_id': 1}", "{'$set': {'d': -1}}");
+      const auto fails = [&] {
+        return StatementErrorOf([&] { statement.selection.Refresh(false); }).has_value();
+      };
+      Change("{'_id': 0}", "{'$set': {'d': -1}}");
+      const bool reached = std::string_view(sort) == "{'_id': 1}";
+      EXPECT_EQ(fails(), reached && !mended) << sort;
+      Change("{'_id': 2}", "{'$set': {'d': -1}}");
+      EXPECT_EQ(fails(), !mended) << sort;
+    }
+  }
 }
 
 TEST_F(SelectionTest, AChoiceByChanceIsNotTestedAgain) {
