@@ -437,9 +437,10 @@ void Call::DescribeFailure(const Error& error) {
     }
     // Such an error says nothing of an earlier attempt, whose own the driver then reports.
     // That includes a conflict of numbers, since a driver may encode its retry differently.
-    const bool unjudged =
-        request_.txn_number && !request_.in_transaction &&
-        (write::EndsRequest(error.code()) || error.code() == Code::kConflictingOperationInProgress);
+    const bool unjudged = request_.txn_number && !request_.in_transaction &&
+                          (write::EndsRequest(error.code()) ||
+                           error.code() == Code::kConflictingOperationInProgress ||
+                           error.code() == Code::kUnsatisfiableWriteConcern);
     if (unjudged) reply_.OpenArray("errorLabels").Push("NoWritesPerformed").Close();
     if (!label.empty()) reply_.OpenArray("errorLabels").Push(label).Close();
     return;

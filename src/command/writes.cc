@@ -340,6 +340,12 @@ void AwaitMembers(Call& call, Deadline give_up) {
     } else if (Clock::now() >= give_up || call.client().connection().hung_up()) {
       AddWriteConcernError(call.reply(), {kWriteConcernFailed, "waiting for replication timed out"},
                            /*timed_out=*/true);
+    } else if (const int64_t wanted = call.request().write_members;
+               wanted > std::ssize(call.service().topology().Current()->status.members)) {
+      AddWriteConcernError(
+          call.reply(),
+          {Code::kUnsatisfiableWriteConcern,
+           fmt::format("the set now has fewer than {} members: a majority has the write", wanted)});
     } else {
       AwaitMembers(call, give_up);
     }
