@@ -105,6 +105,7 @@ void Leader::PromoteJoiners() {
     const Peer* peer = member.voting == VotingRole::kJoining ? Find(member.id) : nullptr;
     if (peer == nullptr || !peer->live() || peer->progress().installing ||
         !peer->ReadsSetVersion() || !Equipped(*peer) ||
+        peer->progress().applied < std::min(node_.store.recent_from, MajorityApplied()) ||
         peer->progress().match.verified < node_.index().config_position()) {
       continue;
     }

@@ -52,6 +52,8 @@ struct StoreState {
   bool lacks_unique_index = false;
   // The entries that wait for apply fill the log.
   bool backlogged = false;
+  // A voter that has applied less is so far behind that writes may have to wait for it.
+  Position recent_from = 0;
 };
 
 // What the disk held at start, all of it synced.

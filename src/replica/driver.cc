@@ -43,6 +43,20 @@ raft::Options NodeOptions(const Options& options, StateMachine& machine) {
   return node;
 }
 
+// The first position, up to `last`, after which the log holds no more than `bytes`.
+Position TailStart(const log::Log& log, Position last, uint64_t bytes) {
+  Position first = 0;
+  while (first < last) {
+    const Position middle = first + (last - first) / 2;
+    if (log.BytesAfter(middle) <= bytes) {
+      last = middle;
+    } else {
+      first = middle + 1;
+    }
+  }
+  return first;
+}
+
 }  // namespace
 
 Driver::Driver(Options options, StateMachine& machine)
@@ -389,6 +403,9 @@ void Driver::Publish() {
   can_read_ = CanRead(status);
   withdrawn_ = can_read_ && state == State::kRecovering;
   majority_lags_ = MajorityLags(status);
+  if (status.role == raft::Role::kLeader) {
+    store_.recent_from = TailStart(*writer_.log(), status.applied, options_.majority_lag_bytes / 2);
+  }
   std::string trouble = writer_.disk_full() ? "the disk is full" : namesakes_.Note(status);
   if (trouble.empty()) trouble = restored_store_.Note(status);
   CatchUp::Failures failures = catch_up_.failures();

@@ -47,6 +47,23 @@ TEST(Membership, AJoinerGetsItsVoteOnceItHasTheUniqueIndexes) {
   EXPECT_EQ(Voters(set, 'd'), Names("abcd"));
 }
 
+TEST(Membership, AJoinerGetsItsVoteOnceWritesWouldNotWaitForItsApply) {
+  Cluster set;
+  set.Found("abc");
+  set.Add("d", "abcd");
+  set.node('d').OnStoreState({.equipped_at = 0});
+  EXPECT_EQ(Change(set, 'a', Kind::kAddVoter, 'd'), "");
+  set['d'].apply_stalled = true;
+  set.node('a').OnStoreState({.recent_from = set.Write('a', "1")});
+  set.node('d').OnStoreState({});
+  set.Tick(kLong);
+  EXPECT_EQ(Voters(set, 'd'), Names("abc"));
+  set['d'].apply_stalled = false;
+  set.Write('a', "2");
+  set.Tick(10);
+  EXPECT_EQ(Voters(set, 'd'), Names("abcd"));
+}
+
 TEST(Membership, ADeadLeaderIsJudgedByTheMembersThatItLastNamed) {
   Cluster set;
   set.Found("abc");
