@@ -27,4 +27,7 @@ RocksDB calls.
 **Cost.** A few seconds of tests.
 
 **Checked by** an independent, model-run reading of every test that changed between 0.4.1 and 0.5.0. It found the rule for a full disk and the test of expiry stricter than before.
-It restored two checks: the simulator's of a lagging member, and those of the idle class. `test_slow_link` stays bounded by time, not by 150 writes, which sanitizers could exceed.
+It restored two checks: the simulator's of a lagging member, and those of the idle class. A later independent reading found both as strict as before, or stricter.
+
+`test_slow_link` has its bound of 150 steps back. It counts only the steps that bytes waited for, since sanitizers add others; a run took 33.
+`test_slow_majority` still needs only one good round, with syncs of 0.8 s. The simulator instead requires five in a row, each within 5 s, with syncs from 0.12 s.

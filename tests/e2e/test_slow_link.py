@@ -21,6 +21,8 @@ class SlowLinks(contextlib.ExitStack):
         super().__init__()
         self.slow = None
         self.ticked = threading.Condition()
+        self.awaited = False
+        self.steps = 0  # The ticks that bytes waited for. A slow machine adds only other ticks.
         self.direct = {}
         for member in members.members:
             member.address = f"127.0.0.2:{member.port}"  # Within one address nothing is compressed.
@@ -33,6 +35,8 @@ class SlowLinks(contextlib.ExitStack):
 
     def tick(self):
         with self.ticked:
+            self.steps += self.awaited
+            self.awaited = False
             self.ticked.notify_all()
 
     def accept(self, listener, member, back):
@@ -63,6 +67,7 @@ class SlowLinks(contextlib.ExitStack):
                 carried = (carried + len(data)) % self.STEP
                 if not carried and self.slow and to in (None, self.slow):
                     with self.ticked:
+                        self.awaited = True
                         self.ticked.wait(2)  # The write that ticks may itself wait here.
         with contextlib.suppress(OSError):
             sink.shutdown(socket.SHUT_RDWR)
@@ -98,3 +103,4 @@ def test_a_copy_ends_on_a_link_that_keeps_up_with_replication(make_set):
                 return "installed the store" in copier.log()
 
             wait_until(installed, "the copy to end while the writes go on", interval=0)
+            assert links.steps <= 150  # Enough for the store several times over.
