@@ -27,8 +27,17 @@ With syncs of 0.08 to 1.5 s, sets of three and five were back at full speed 2 to
 **Tests.** `Replica.ALeaderWhoseOnlyMajorityLagsYieldsToOneThatReachesMore`, `tests/e2e/test_slow_majority.py`, `SlowMajority.*`,
 `Health.ALeaderWhoseCommitsAreSlowYieldsWithoutThemAndLosesNone`, and `tests/sim/slow_majority.cc`. That trial first ran under
 the simulator's shortened timeouts too, and failed about once in 1,000 runs. By those timeouts its slow disks were stuck, and a pause of apply lasted
-an election, so other rules changed the leader. It now runs as often, but only under the server's own timeouts. One run in 30,000 still
+an election, so other rules changed the leader. Until KB610 it then ran only under the server's own timeouts. One run in 30,000 still
 failed, when the successor did not apply its first entry for an election timeout and yielded too. So the trial also leaves out the random pauses of apply.
 
 **Cost.** One change of leader, after which drivers retry the writes that had not committed. Gossip has one more number, which 0.5.0 ignores; the
 second fix acts only if every voter in the leader's reach sends it. Each sync of the log reads the clock once more.
+
+**What is left.** The leader stays if the only member that reaches both sides is late with an index (KB512), or takes 2 s a sync.
+
+- Letting a late member take over if its own disk is fast was tried, on three members whose leader took 0.3 s a sync. The late one then chooses its own
+  successor, by indexes and not by disks. With a plain index it gave the lead back, for no gain. With a unique one the lead reached the fast side
+  after four changes, a pause of 1.9 s and a failed insert. Without the change the longest pause was 0.5 s, and none failed. So it was undone.
+- A member whose sync takes 2 s does not stand, and as leader it yields. It cannot be told in time from one whose disk hangs, so that was not tried.
+
+`tests/known/test_late_bridge.py` shows the first.

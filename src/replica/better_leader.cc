@@ -9,7 +9,6 @@
 namespace underway::replica {
 namespace {
 
-using Lags = std::function<bool(const MemberStatus&)>;
 using std::chrono::milliseconds;
 
 // A change of leader is worth its pause if commits wait this long, and would be that much faster.
@@ -21,6 +20,9 @@ constexpr milliseconds kStuckSync = raft::Limits().stall_ticks * raft::kTickInte
 constexpr uint64_t kPatienceTicks = 24;
 constexpr uint64_t kNextTryTicks = 100;
 constexpr uint32_t kMaxNextTryDoublings = 7;
+// Before a try that rests on the hope that a disk has recovered.
+constexpr uint64_t kRecoveryTicks = 1200;
+constexpr uint32_t kMaxRecoveryDoublings = 4;
 
 bool Hears(const MemberStatus& member, const MemberId& other) {
   return std::ranges::count(member.unheard, other) == 0;
@@ -34,63 +36,114 @@ size_t Majority(const Status& status) {
   return raft::MajorityOf(std::ranges::count(status.members, true, &MemberStatus::voter));
 }
 
-// Whether it could take over, and would gain voters that make a majority in which none `lags`.
-bool GainsMajority(const Status& status, const MemberStatus& follower, const Lags& lags) {
-  if (!follower.voter || follower.state != State::kSecondary) return false;
-  if (!InTouch(status, follower)) return false;
-  size_t kept = 0;
-  size_t gained = 0;
+bool Copies(const MemberStatus& member) { return member.state == State::kCopying; }
+
+bool Anyone(const MemberStatus& /*member*/) { return true; }
+
+// How long it takes to acknowledge an entry.
+milliseconds Pace(const MemberStatus& member) {
+  return Copies(member) ? milliseconds::max() : member.sync_time.value_or(milliseconds());
+}
+
+// If the follower passes nothing on, what this member last heard has to do.
+MemberStatus AsHeardBy(const MemberStatus& follower, MemberStatus member) {
+  const auto told = std::ranges::find(follower.hearsay, member.id, &Hearsay::id);
+  if (told == follower.hearsay.end()) return member;
+  member.state = told->state;
+  member.durable = told->durable;
+  member.sync_time = told->sync_time;
+  return member;
+}
+
+// The voters that a follower could commit with.
+struct Backers {
+  size_t kept = 0;    // In touch with this leader, and none `lags`.
+  size_t gained = 0;  // Out of its touch, and each `helps`.
+};
+
+Backers CountBackers(const Status& status, const MemberStatus& follower, const MemberTest& lags,
+                     const MemberTest& helps) {
+  Backers backers;
   for (const MemberStatus& other : status.members) {
     if (!other.voter || !Hears(follower, other.id)) continue;
     if (other.reachable && !Hears(other, follower.id)) continue;
-    gained += !InTouch(status, other);
-    kept += InTouch(status, other) && !lags(other);
+    backers.gained += !InTouch(status, other) && helps(AsHeardBy(follower, other));
+    backers.kept += InTouch(status, other) && !lags(other);
   }
+  return backers;
+}
+
+// Whether it could take over, and would gain voters that give it a majority of backers.
+bool GainsMajority(const Status& status, const MemberStatus& follower, const MemberTest& lags,
+                   const MemberTest& helps) {
+  if (!follower.voter || follower.state != State::kSecondary) return false;
+  if (follower.id == status.self || !InTouch(status, follower)) return false;
+  const auto [kept, gained] = CountBackers(status, follower, lags, helps);
   return gained > 0 && kept + gained >= Majority(status);
 }
 
-std::optional<MemberId> FasterLeader(const Status& status, const std::set<MemberId>& late) {
+// What the disks of the voters that are out of touch are taken to be.
+enum class FarDisks : uint8_t { kAsLastSeen, kRecovered };
+
+std::optional<MemberId> FasterLeader(const Status& status, const MemberTest& far_behind,
+                                     const std::set<MemberId>& late, FarDisks far_disks) {
+  if (status.leader != status.self) return std::nullopt;
   std::vector<const MemberStatus*> voters;
   for (const MemberStatus& member : status.members) {
     if (member.voter && InTouch(status, member)) voters.push_back(&member);
   }
   const auto untold = [](const MemberStatus* voter) { return !voter->sync_time; };
   if (voters.size() < Majority(status) || std::ranges::any_of(voters, untold)) return std::nullopt;
-  std::ranges::stable_sort(voters, {}, &MemberStatus::sync_time);
-  const milliseconds pace = *voters[Majority(status) - 1]->sync_time;
-  const auto slow = [&](const MemberStatus& voter) { return *voter.sync_time > pace / kGain; };
+  std::ranges::stable_sort(voters, {}, [](const MemberStatus* voter) { return Pace(*voter); });
+  const MemberStatus& needed = *voters[Majority(status) - 1];
+  // A new leader that waits for a copy cannot commit its first entry, and so become primary.
+  if (status.state != State::kPrimary && !Copies(needed)) return std::nullopt;
+  const auto slow = [&](const MemberStatus& voter) { return Pace(voter) > Pace(needed) / kGain; };
   // A voter that is cut off syncs nothing, so only one in touch can show that not all are slow.
-  if (pace < kSlowSync || slow(*voters.front())) return std::nullopt;
+  if (Pace(needed) < kSlowSync || slow(*voters.front())) return std::nullopt;
   // The last resort is a slow one: a leader commits without its own disk.
   for (const MemberStatus* voter : voters) {
-    if (*voter->sync_time >= kStuckSync) break;
-    if (!late.contains(voter->id) && GainsMajority(status, *voter, slow)) return voter->id;
+    if (Pace(*voter) >= kStuckSync) break;
+    // Slow writes are better than none while the voters that it gains catch up.
+    const bool can_wait =
+        Copies(needed) || CountBackers(status, *voter, Copies, Anyone).kept >= Majority(status);
+    const auto helps = [&](const MemberStatus& far) {
+      return !Copies(far) && (can_wait || !far_behind(far)) &&
+             (far_disks == FarDisks::kRecovered || !slow(far));
+    };
+    if (!late.contains(voter->id) && GainsMajority(status, *voter, slow, helps)) return voter->id;
   }
   return std::nullopt;
 }
 
 }  // namespace
 
-std::optional<MemberId> BetterLeader(const Status& status, const Lags& lags) {
+std::optional<MemberId> BetterLeader(const Status& status, const MemberTest& lags) {
   for (const MemberStatus& follower : status.members) {
-    if (GainsMajority(status, follower, lags) && !lags(follower)) return follower.id;
+    if (GainsMajority(status, follower, lags, Anyone) && !lags(follower)) return follower.id;
   }
   return std::nullopt;
 }
 
 std::optional<MemberId> SlowMajorityWatch::Look(const Status& status, uint64_t now,
+                                                const MemberTest& far_behind,
                                                 const std::set<MemberId>& late) {
   std::vector<MemberId> out_of_touch;
   for (const MemberStatus& member : status.members) {
     if (member.voter && !InTouch(status, member)) out_of_touch.push_back(member.id);
   }
   if (std::exchange(out_of_touch_, out_of_touch) != out_of_touch) next_try_at_ = tries_ = 0;
-  auto faster = status.state == State::kPrimary ? FasterLeader(status, late) : std::nullopt;
+  auto faster = FasterLeader(status, far_behind, late, FarDisks::kAsLastSeen);
+  auto rival = FasterLeader(status, far_behind, late, FarDisks::kRecovered);
   if (!faster) best_at_ = now;
-  if (now - best_at_ < kPatienceTicks || now < next_try_at_) return std::nullopt;
-  best_at_ = now;
+  if (!rival) unrivalled_at_ = now;
+  const bool due = now - best_at_ >= kPatienceTicks ||
+                   now - unrivalled_at_ >= kRecoveryTicks
+                                               << std::min(tries_, kMaxRecoveryDoublings);
+  if (!due || now < next_try_at_) return std::nullopt;
+  best_at_ = unrivalled_at_ = now;
   next_try_at_ = now + (kNextTryTicks << std::min(tries_++, kMaxNextTryDoublings));
-  return faster;
+  return faster ? faster : rival;
 }
 
 }  // namespace underway::replica

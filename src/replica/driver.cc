@@ -360,7 +360,10 @@ void Driver::YieldToFasterLeader() {
     const std::lock_guard lock(late_mutex_);
     return late_;
   }();
-  const auto faster = slow_majority_.Look(tracker_.status(), ticks_, late);
+  const auto far_behind = [&](const MemberStatus& member) {
+    return member.durable < std::max(store_.recent_from, writer_.log()->index().base().position);
+  };
+  const auto faster = slow_majority_.Look(tracker_.status(), ticks_, far_behind, late);
   if (!faster) return;
   try {
     node_.Tell([&](raft::Node& node) { node.YieldTo(*faster); });

@@ -23,6 +23,14 @@ enum class State : uint8_t {
 // "PRIMARY", "SECONDARY" and so on, as replSetGetStatus spells them.
 std::string_view StateName(State state);
 
+// What one member passes on of another that it hears, for a leader that does not.
+struct Hearsay {
+  MemberId id;
+  State state = State::kUnknown;
+  Position durable = 0;
+  std::chrono::milliseconds sync_time{};  // 0 if untold.
+};
+
 struct MemberStatus {
   MemberId id;
   bool voter = true;       // False while a new member catches up.
@@ -47,7 +55,8 @@ struct MemberStatus {
   // Of its log's last entry, or if that is fresh, the least that its store's can be. 0 if unknown.
   Term last_term = 0;
   uint64_t data_set_id = 0;  // The set of its log, or if that is fresh, of its store. 0 if unknown.
-  uint64_t failed_copies = 0;  // Its tries to copy a store that have failed since it started.
+  uint64_t failed_copies = 0;    // Its tries to copy a store that have failed since it started.
+  std::vector<Hearsay> hearsay;  // Releases up to 0.5.1 pass on none.
 };
 
 struct Status {

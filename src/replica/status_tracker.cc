@@ -79,6 +79,14 @@ void StatusTracker::PutGossip(std::string& out) const {
   PutVarint(out, own_.member.last_term.number());
   PutFixed(out, own_.member.data_set_id);
   PutVarint(out, own_.member.failed_copies);
+  PutVarint(out, std::ranges::count(status_.members, true, &MemberStatus::reachable));
+  for (const MemberStatus& member : status_.members) {
+    if (!member.reachable) continue;
+    PutBytes(out, member.id);
+    PutFixed(out, member.state);
+    PutVarint(out, member.durable.number());
+    PutVarint(out, member.sync_time ? member.sync_time->count() : 0);
+  }
 }
 
 // Later versions may add fields at the end.
@@ -126,6 +134,12 @@ void StatusTracker::OnGossip(const MemberId& from, std::string_view gossip) {
   if (!reader.done()) heard.member.last_term = Term(reader.Varint());
   if (!reader.done()) heard.member.data_set_id = reader.Fixed<uint64_t>();
   if (!reader.done()) heard.member.failed_copies = reader.Varint();
+  for (uint64_t left = reader.done() ? 0 : reader.Varint(); left > 0; --left) {
+    heard.member.hearsay.push_back({.id = MemberId(reader.Bytes()),
+                                    .state = reader.Fixed<State>(),
+                                    .durable = Position(reader.Varint()),
+                                    .sync_time = std::chrono::milliseconds(reader.Varint())});
+  }
 }
 
 MemberStatus StatusTracker::Describe(const raft::ConfigMember& member) const {

@@ -1,4 +1,5 @@
 // Preloaded into a member. While the folder FAULTS holds a file "slow", each sync takes 0.8 s.
+// While it holds "hung", none ends.
 // While it holds a file named for a port, no new connection reaches that port.
 #define _GNU_SOURCE
 #include <errno.h>
@@ -16,6 +17,7 @@ static int Has(const char* fault) {
 
 static int Sync(long call, int fd) {
   if (Has("slow")) usleep(800000);
+  while (Has("hung")) usleep(100000);
   return syscall(call, fd);
 }
 

@@ -1,34 +1,15 @@
-"""A leader that is cut off from some members, so that its only majority needs a slow disk."""
+"""A leader that is cut off from some members, so that its only majority needs a slow one."""
 
 import contextlib
+import os
 import shutil
 import time
-from pathlib import Path
 
 import pymongo
+from cut_tools import cut_off, fault, make_late, start
 from harness import wait_until
 from pymongo.errors import PyMongoError
-from replica_tools import preload
-
-
-def fault(member, name):
-    path = Path(member.env["FAULTS"], str(name))
-    path.parent.mkdir(exist_ok=True)
-    path.touch()
-
-
-def start(members):
-    for member in members.members:
-        preload(member, "slow_majority")
-        member.env["FAULTS"] = f"{member.dir}-faults"
-    return members.start()
-
-
-def cut_off(leader, far):
-    for member in far:
-        fault(leader, member.port)
-        fault(member, leader.port)
-        member.restart()  # That ends the connections which it has.
+from replica_tools import SHORT_RETENTION, await_log, outrun_retention
 
 
 def test_a_leader_whose_only_majority_is_slow_hands_over(make_set):
@@ -57,14 +38,7 @@ def test_a_leader_whose_only_majority_is_slow_hands_over(make_set):
 def test_but_not_to_a_member_that_is_late_with_an_index(make_set):
     members = start(make_set(3, start=False))
     shop = members.client.shop
-    shop.invoices.insert_many({"serial": serial} for serial in range(2000))
-    late = members.followers()[0]
-    members.wait_until_caught_up()
-    late.stop()
-    index = {"key": {"serial": 1}, "name": "serial_1"}
-    job = shop.command("createIndexes", "invoices", indexes=[index], docsPerSecond=500)["jobId"]
-    members.client.admin.command("controlJob", job, action="pause")
-    members.start().wait_until_caught_up()
+    late = make_late(members)
     leader = members.leader()
     cut_off(leader, [member for member in members.members if member not in (leader, late)])
     fault(late, "slow")
@@ -72,3 +46,26 @@ def test_but_not_to_a_member_that_is_late_with_an_index(make_set):
     while time.monotonic() < until:
         wait_until(lambda: shop.invoices.insert_one({}), "a write")
     assert f"majority is slow and {late.address} " not in leader.log()
+
+
+def test_writes_do_not_wait_for_a_copy_that_another_leader_would_not_need(make_set):
+    flags = [*SHORT_RETENTION, "--copy-rate-mb", "1"]
+    members = start(make_set(5, flags=flags, start=False))
+    scans = members.client.shop.scans
+    wait_until(lambda: scans.insert_many({"b": os.urandom(1 << 16)} for _ in range(64)))
+    members.wait_until_caught_up()
+    dead, copier, *_ = members.followers()
+    dead.kill()
+    copier.kill()
+    outrun_retention(members)
+    copier.start(wait=False)
+    await_log(copier, "copying the store")
+    fault(copier, "hung")
+    leader = members.leader()
+    cut_off(leader, [next(each for each in members.running() if each not in (leader, copier))])
+
+    def write():
+        with pymongo.timeout(10):
+            return scans.insert_one({})
+
+    wait_until(write, "a write")

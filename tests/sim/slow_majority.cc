@@ -11,6 +11,7 @@ namespace {
 constexpr Micros kCalm = 13 * kSecond;  // A leader's back-off from earlier faults ends.
 constexpr Micros kResumeWithin = 5 * kSecond;
 constexpr Micros kWatch = 8 * kSecond;
+constexpr int kManyRounds = 5;
 // As in the server.
 constexpr uint64_t kGossipTicks = 4;
 constexpr Micros kGossipEvery = 200 * kMilli;
@@ -21,12 +22,19 @@ class Trial {
   Trial(World& world, Clients& clients) : world_(world), clients_(clients) {}
 
   void Run() {
-    // Under shortened timeouts these disks would be stuck, not slow, and other rules would decide.
-    if (world_.settings.limits.stall_ticks < raft::Limits().stall_ticks) return;
     world_.scheduler.RunFor(kCalm);
     if (voters_.size() < 3) return;
-    Term term = Leader().node().term();
     const bool everywhere = world_.random.Percent(30);
+    // What the members remember of one round must not hold up the next.
+    for (int left = world_.random.Percent(10) ? kManyRounds : 1; left > 0; --left) {
+      Round(everywhere);
+      if (left > 1) RunFor(kResumeWithin);
+    }
+  }
+
+ private:
+  void Round(bool everywhere) {
+    Term term = Leader().node().term();
     Begin(everywhere);
     RunFor(kResumeWithin);
     if (!everywhere) {
@@ -40,11 +48,13 @@ class Trial {
     world_.network.Heal();
   }
 
- private:
   void Begin(bool everywhere) {
     world_.Trace("FAULT slow majority, everywhere={}", everywhere);
     cut_at_ = world_.scheduler.now();
-    const Micros delay = world_.random.In(200, 900) * kMilli;
+    // A successor's first commit can take three slow syncs. If those outlast a shortened timeout,
+    // the disk is stuck, which is the liveness trial's subject.
+    const bool hasty = world_.settings.limits.stall_ticks < raft::Limits().stall_ticks;
+    const Micros delay = (hasty ? 120 : world_.random.In(200, 900)) * kMilli;
     std::vector<Member*> kept{&Leader().member()};
     for (const MemberId& voter : voters_) {
       Member& member = world_.Named(voter);
@@ -67,7 +77,10 @@ class Trial {
     for (Micros spent = 0; spent < duration; spent += kGossipEvery, ticks_ += kGossipTicks) {
       for (const MemberId& voter : voters_) {
         Process& process = *world_.Named(voter).process();
-        const auto faster = watches_[voter].Look(Gossip(process), ticks_);
+        const auto needs_copy = [&](const replica::MemberStatus& member) {
+          return member.durable < process.node().log().base().position;
+        };
+        const auto faster = watches_[voter].Look(Gossip(process), ticks_, needs_copy);
         if (faster) process.node().YieldTo(*faster);
         clients_.Write(process, {});
         process.Wake();
@@ -80,12 +93,15 @@ class Trial {
   replica::Status Gossip(Process& process) const {
     using replica::State;
     replica::Status status{.self = process.id(),
-                           .state = process.leading() ? State::kPrimary : State::kSecondary};
+                           .state = process.leading() ? State::kPrimary : State::kSecondary,
+                           .leader = process.node().leader()};
     for (const MemberId& voter : voters_) {
       const Micros sync = world_.Named(voter).sync_delay + world_.settings.sync_time;
+      const raft::Status node = world_.Named(voter).process()->node().status();
       replica::MemberStatus member{.id = voter,
                                    .reachable = Hears(status.self, voter),
-                                   .state = State::kSecondary,
+                                   .state = node.installing ? State::kCopying : State::kSecondary,
+                                   .durable = node.durable,
                                    .sync_time = std::chrono::milliseconds(sync / kMilli)};
       for (const MemberId& other : voters_) {
         if (!Hears(voter, other)) member.unheard.push_back(other);

@@ -2,10 +2,15 @@
 
 #include <gtest/gtest.h>
 
+#include "local_set.h"
+
 namespace underway::replica {
 namespace {
 
 constexpr uint64_t kSecond = 20;  // In ticks.
+constexpr Position kLogEnd(100);
+
+bool FarBehind(const MemberStatus& member) { return member.durable < kLogEnd; }
 
 // What "a", the leader, knows of "b", "c" and so on.
 class View {
@@ -15,6 +20,7 @@ class View {
       status_.members.push_back({.id = std::string(1, name++),
                                  .reachable = true,
                                  .state = State::kSecondary,
+                                 .durable = kLogEnd,
                                  .sync_time = std::chrono::milliseconds(ms)});
     }
     (*this)['a'].state = State::kPrimary;
@@ -29,15 +35,21 @@ class View {
     return *this;
   }
 
+  // It has won, and has yet to commit its first entry.
+  View& JustElected() {
+    status_.state = (*this)['a'].state = State::kSecondary;
+    return *this;
+  }
+
   // The successors that it tries in this time.
   std::string Tries(uint64_t ticks = 2 * kSecond) {
     std::string tries;
-    for (; ticks > 0; --ticks) tries += watch_.Look(status_, ++now_).value_or("");
+    for (; ticks > 0; --ticks) tries += watch_.Look(status_, ++now_, FarBehind).value_or("");
     return tries;
   }
 
  private:
-  Status status_{.self = "a", .state = State::kPrimary};
+  Status status_{.self = "a", .state = State::kPrimary, .leader = "a"};
   SlowMajorityWatch watch_;
   uint64_t now_ = 0;
 };
@@ -75,6 +87,63 @@ TEST(SlowMajority, TriesGrowRareUntilTheFaultChanges) {
   EXPECT_EQ(view.CutFrom("de").Tries(600 * kSecond), "ccccccc");
   EXPECT_EQ(view.CutFrom("").Tries(), "");
   EXPECT_EQ(view.CutFrom("de").Tries(), "c");
+}
+
+TEST(SlowMajority, WritesDoNotStopForMembersThatMustCatchUp) {
+  const auto tries = [](std::vector<MemberId> unheard, State state, Position durable) {
+    View view({1, 250, 1, 1, 1});
+    view['c'].unheard = std::move(unheard);
+    view['c'].hearsay = {{"d", state, durable}, {"e", state, durable}};
+    view['b'].unheard = {"d", "e"};
+    return view.CutFrom("de").Tries(600 * kSecond).substr(0, 1);
+  };
+  EXPECT_EQ(tries({"b"}, State::kRecovering, 0), "");
+  EXPECT_EQ(tries({"b"}, State::kCopying, kLogEnd), "");
+  EXPECT_EQ(tries({"b"}, State::kRecovering, kLogEnd), "c");
+  EXPECT_EQ(tries({}, State::kRecovering, 0), "c");  // It has the slow majority meanwhile.
+
+  View older({1, 250, 1, 1, 1});
+  older['c'].unheard = {"b"};
+  older['d'].durable = older['e'].durable = 0;
+  EXPECT_EQ(older.CutFrom("de").Tries(), "");
+}
+
+TEST(SlowMajority, DisksThatWereSlowAreTriedOnlyNowAndThen) {
+  View view({1, 250, 1, 1, 250});
+  view['c'].hearsay = {{"d", State::kRecovering, kLogEnd, std::chrono::milliseconds(250)}};
+  view['b'].hearsay = view['e'].hearsay = view['c'].hearsay;
+  EXPECT_EQ(view.CutFrom("d").Tries(59 * kSecond), "");
+  EXPECT_EQ(view.Tries(), "c");
+  EXPECT_EQ(view.Tries(118 * kSecond), "");
+  EXPECT_EQ(view.Tries(), "c");
+
+  EXPECT_EQ(View({1, 250, 1, 250, 250}).CutFrom("d").Tries(59 * kSecond), "");
+  View recovered({1, 250, 1, 250, 250});
+  recovered['c'].hearsay = {{"d", State::kRecovering, kLogEnd, std::chrono::milliseconds(1)}};
+  EXPECT_EQ(recovered.CutFrom("d").Tries(), "c");
+}
+
+TEST(SlowMajority, ALeaderWhoseMajorityWaitsForACopyHandsOver) {
+  View view({1, 1, 1, 1, 1});
+  view['b'].state = State::kCopying;
+  EXPECT_EQ(View(view).CutFrom("de").Tries(), "c");
+  EXPECT_EQ(View(view).CutFrom("de").JustElected().Tries(), "c");
+  EXPECT_EQ(View(view).CutFrom("e").Tries(600 * kSecond), "");
+  view['c'].unheard = {"d", "e"};
+  EXPECT_EQ(view.CutFrom("de").Tries(600 * kSecond), "");
+}
+
+TEST(SlowMajority, MembersPassOnWhatTheyHear) {
+  LocalSet set(3);
+  set.Write(3);
+  Eventually([&] {
+    const Status status = set[0].replica->status();
+    const auto teller = std::ranges::find(status.members, set[1].options.self, &MemberStatus::id);
+    return std::ranges::any_of(teller->hearsay, [&](const Hearsay& told) {
+      return told.id == set[2].options.self && told.durable > 3 &&
+             (told.state == State::kPrimary || told.state == State::kSecondary);
+    });
+  });
 }
 
 }  // namespace
