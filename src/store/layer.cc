@@ -8,6 +8,8 @@
 namespace underway::store {
 namespace {
 
+// Blocks grow from the first size to the second, since most transactions write little.
+constexpr size_t kFirstBlockBytes = 1 << 10;
 constexpr size_t kBlockBytes = 64 << 10;
 constexpr size_t kItemBytes = sizeof(Layer::Item) + sizeof(Layer::Index::value_type);
 constexpr Epoch kUnretired = std::numeric_limits<Epoch>::max();
@@ -46,7 +48,8 @@ bool Layer::IsKept(std::string_view bytes) const {
 std::string_view Layer::Copy(std::string_view first, std::string_view second) {
   const size_t size = first.size() + second.size();
   if (blocks_.empty() || blocks_.back().size() + size > blocks_.back().capacity()) {
-    blocks_.emplace_back().reserve(std::max(size, kBlockBytes));
+    const size_t usual = std::clamp<size_t>(bytes_, kFirstBlockBytes, kBlockBytes);
+    blocks_.emplace_back().reserve(std::max(size, usual));
     bytes_ += blocks_.back().capacity();
   }
   const std::string_view block = blocks_.back().append(first).append(second);
