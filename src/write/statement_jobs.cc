@@ -25,10 +25,14 @@ Outcome ToOutcome(const std::optional<Error>& error, const StatementProgress& pr
                   Position position) {
   if (error && progress.id == 0) return {.error = error};
   if (error) {
+    // "Not primary" would tell the client that nothing was written.
+    const char* why = error->code() == Code::kNotWritablePrimary
+                          ? "leadership ended during the write"
+                          : error->what();
     return {.error = Error(Code::kInterruptedDueToReplStateChange,
                            fmt::format("{}. The set finishes this statement by itself if listJobs "
                                        "with all: true shows it, as job {}",
-                                       error->what(), progress.id))};
+                                       why, progress.id))};
   }
   Outcome outcome{.results = {{progress.matched, progress.modified}}, .position = position};
   if (progress.error) {

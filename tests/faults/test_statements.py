@@ -89,6 +89,7 @@ def test_no_fault_leaves_a_statement_half_done(struck, fault):
         )
         fault(members, network, leader)
         answered = not statement.exception()
+    assert not str(statement.exception()).startswith("not primary")  # That denies any change.
     members.wait_until_healthy()
     wait_until(lambda: not members.leader().jobs(), "the set to finish it")
     members.wait_until_caught_up()
