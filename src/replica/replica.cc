@@ -25,6 +25,7 @@ Replica::Replica(Options options, StateMachine& machine) {
   CHECK(options.halt != nullptr);
   options.directory = std::filesystem::canonical(options.directory);
   driver_ = std::make_unique<Driver>(std::move(options), machine);
+  driver_->tracker_.ReportLastUnboundedCopy(machine.LastUnboundedCopy());
   const StoreTerm& store = driver_->resources_.store_term;
   driver_->tracker_.ReportStoreSet(store.set_id());
   // Another set's terms say nothing here.

@@ -1,5 +1,7 @@
 """Writes whose sizes or order of statements no ordinary workload has."""
 
+import time
+
 import pytest
 from harness import wait_until
 from pymongo import UpdateMany, UpdateOne
@@ -41,7 +43,28 @@ def test_errors_that_quote_large_values_leave_the_leader_running(shared_set, db)
     assert shared_set.leader() is leader
 
 
+def await_word_from_all(client):
+    """Until then a long cluster value counts in full."""
+    wait_until(
+        lambda: all(each["health"] for each in client.admin.command("replSetGetStatus")["members"])
+    )
+
+
+def test_a_long_cluster_value_is_taken_while_a_follower_restarts(make_set):
+    members = make_set(3)
+    db = members.client.test
+    db.command("create", "c", storageFormat=2, clusterBy="firm")
+    db.c.create_index("tags")
+    for member in members.members:
+        await_word_from_all(member.client)
+    members.followers()[0].restart()
+    for _ in range(15):
+        db.c.insert_one({"firm": "f" * 1_000_000, "tags": list(range(100))})
+        time.sleep(0.03)
+
+
 def test_a_long_cluster_value_is_not_copied_into_every_index_entry(db):
+    await_word_from_all(db.client)
     db.command("create", "c", storageFormat=2, clusterBy="firm")
     db.c.create_index("tags")
     db.c.insert_one({"_id": 1, "firm": "f" * 100_000, "tags": list(range(1000))})
