@@ -111,6 +111,7 @@ class Leader {
   void ForgetRemovedPeers();
   bool MayChangeMembership() const;
   Config ConfigWithReportedSeeds() const;
+  bool FarBehind(const Peer& peer) const;
   void CheckQuorumRemains(const std::vector<MemberId>& voters) const;
   // One that holds promotions back, by preference a silent one. Empty if none does.
   MemberId VoterUnawareOfJoiners() const;

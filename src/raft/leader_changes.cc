@@ -56,13 +56,19 @@ Config Leader::ConfigWithReportedSeeds() const {
   return config;
 }
 
+// Whether writes might have to wait, if the majority came to need it.
+bool Leader::FarBehind(const Peer& peer) const {
+  return peer.progress().applied < std::min(node_.store.recent_from, MajorityApplied());
+}
+
 // A configuration counts once it is logged, so one that cannot commit could not be undone either.
 void Leader::CheckQuorumRemains(const std::vector<MemberId>& voters) const {
   std::vector<MemberId> unable;
   for (const MemberId& voter : voters) {
     const Peer* peer = Find(voter);
     const bool works = peer == nullptr ? node_.log.durable() >= roll_call_
-                                       : CanLead(*peer) && peer->progress().match.any >= roll_call_;
+                                       : CanLead(*peer) && !FarBehind(*peer) &&
+                                             peer->progress().match.any >= roll_call_;
     if (!works) unable.push_back(voter);
   }
   if (voters.size() - unable.size() >= MajorityOf(voters.size())) return;
@@ -104,8 +110,7 @@ void Leader::PromoteJoiners() {
   for (const ConfigMember& member : node_.config().members) {
     const Peer* peer = member.voting == VotingRole::kJoining ? Find(member.id) : nullptr;
     if (peer == nullptr || !peer->live() || peer->progress().installing ||
-        !peer->ReadsSetVersion() || !Equipped(*peer) ||
-        peer->progress().applied < std::min(node_.store.recent_from, MajorityApplied()) ||
+        !peer->ReadsSetVersion() || !Equipped(*peer) || FarBehind(*peer) ||
         peer->progress().match.verified < node_.index().config_position()) {
       continue;
     }

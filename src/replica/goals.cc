@@ -7,6 +7,7 @@
 #include "raft/membership.h"
 #include "raft/node_state.h"
 #include "replica/copy/copy_watch.h"
+#include "replica/space.h"
 #include "replica/waits.h"
 #include "tls/address.h"
 
@@ -72,6 +73,15 @@ void CheckMembers(std::vector<MemberId> members, int set_version = 0) {
     Fail(Code::kInvalidReplicaSetConfig, "{} is listed twice", *twice);
   }
   for (const MemberId& member : members) tls::SplitAddress(member);
+}
+
+void CheckRoomRemains(std::vector<MemberStatus> members, const MemberId& leaver) {
+  if (SetIsFull(members)) return;  // The removal makes nothing worse.
+  std::erase_if(members, [&](const MemberStatus& member) { return member.id == leaver; });
+  if (!SetIsFull(members)) return;
+  Fail(Code::kOutOfDiskSpace,
+       "that would stop inserts and updates, since too few of the remaining members have room: "
+       "add space first");
 }
 
 // Only the newest request changes the configuration, or two would undo each other. An earlier one
@@ -190,6 +200,7 @@ class ReachMembership {
   }
 
   void Try(raft::Node& node, const raft::Status& status, const raft::MembershipChange& change) {
+    if (change.kind == Kind::kRemove) CheckRoomRemains(gossip_().members, change.member);
     try {
       node.ChangeMembership(change);
       changed_ = true;

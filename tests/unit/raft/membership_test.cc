@@ -131,6 +131,16 @@ TEST(Membership, AMemberWhoseDiskHangsDoesNotCountAsRemaining) {
   EXPECT_EQ(Change(set, 'a', Kind::kRemove, 'c'), "");
 }
 
+TEST(Membership, AMemberWithABacklogDoesNotCountAsRemaining) {
+  Cluster set;
+  set.Found("abc");
+  set['c'].apply_stalled = true;
+  set.node('a').OnStoreState({.recent_from = set.Write('a', "1")});
+  set.Tick(10);
+  EXPECT_THAT(Change(set, 'a', Kind::kRemove, 'b'), HasSubstr("catching up: c."));
+  EXPECT_EQ(Change(set, 'a', Kind::kRemove, 'c'), "");
+}
+
 TEST(Membership, LearnersAndUnreachableJoinersCountInNoQuorum) {
   Cluster set;
   set.Found("abc");

@@ -1,0 +1,39 @@
+#include <gtest/gtest.h>
+
+#include "local_set.h"
+
+namespace underway::replica {
+namespace {
+
+TEST(Removal, OneThatWouldLeaveTooFewMembersWithRoomIsRefused) {
+  std::atomic<bool> full = false;
+  int index = 0;
+  LocalSet set(3, [&](Options& options) {
+    options.free_bytes = [&full, fills = index++ == 2](const std::filesystem::path&) {
+      return uint64_t{1} << (fills && full ? 20 : 40);
+    };
+  });
+  set.Write(1);
+  set.ExpectConverged();
+  full = true;
+  const auto knows = [](const auto& member) {
+    return std::ranges::any_of(member->replica->status().members, &MemberStatus::short_of_space);
+  };
+  Eventually([&] { return std::ranges::all_of(set.members, knows); });
+  const auto keep = [&](int one, int other) {
+    return Await([&](Done done) {
+      set.Leader().replica->ChangeMembership({set[one].options.self, set[other].options.self},
+                                             std::move(done));
+    });
+  };
+  std::optional<Error> refusal;
+  Eventually([&] {
+    refusal = keep(0, 2);
+    return !refusal || refusal->code() == Code::kOutOfDiskSpace;
+  });
+  ASSERT_TRUE(refusal);
+  Eventually([&] { return !keep(0, 1); });
+}
+
+}  // namespace
+}  // namespace underway::replica
