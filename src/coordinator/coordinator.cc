@@ -1,6 +1,7 @@
 #include "coordinator/coordinator.h"
 
 #include <algorithm>
+#include <functional>
 #include <tuple>
 #include <utility>
 
@@ -182,7 +183,20 @@ Decisions Coordinator::Decide(const View& view, int64_t now_ms) {
 
   std::erase_if(tried_ms_, [&](const auto& each) { return now_ms - each.second > kTryLifeMs; });
   const std::optional<MemberId> successor = round.Successor(tried_ms_);
-  behind_since_ms_ = successor ? behind_since_ms_.value_or(now_ms) : std::optional<int64_t>();
+  const auto late_with = [&](catalog::JobId job) {
+    return view.unready.contains(job) && round.WaitsForOwnCopy(job);
+  };
+  if (successor) {
+    successor_seen_ms_ = now_ms;
+    if (!behind_since_ms_) {
+      behind_since_ms_ = now_ms;
+      behind_with_ = view.unready;
+      std::erase_if(behind_with_, std::not_fn(late_with));
+    }
+  } else if (now_ms - successor_seen_ms_ > kReportGapMs ||
+             std::ranges::none_of(behind_with_, late_with)) {
+    behind_since_ms_.reset();
+  }
   std::erase_if(building_since_ms_,
                 [&](const auto& each) { return !view.seconds_left.contains(each.first); });
   bool far_behind = false;

@@ -8,6 +8,7 @@
 #include <cstdint>
 #include <map>
 #include <optional>
+#include <set>
 #include <vector>
 
 #include "coordinator/migrations.h"
@@ -38,6 +39,9 @@ class Coordinator {
   // One that was tried within the last minute may be unable to win. The others get time to report.
   static constexpr int64_t kTryLifeMs = 60'000;
   static constexpr int64_t kTryAgainAfterMs = 1'500;
+  // After a change of any index, no member counts as a successor until it has reported again. A
+  // gap this short does not restart the time of a leader that is still late with the same build.
+  static constexpr int64_t kReportGapMs = 3'000;
   // A report this old says nothing.
   static constexpr int64_t kReportLifeMs = 10'000;
 
@@ -59,6 +63,8 @@ class Coordinator {
   Migrations migrations_;
   std::map<catalog::JobId, int64_t> building_since_ms_;
   std::optional<int64_t> behind_since_ms_;
+  std::set<catalog::JobId> behind_with_;  // The builds that it was late with then.
+  int64_t successor_seen_ms_ = 0;
 };
 
 }  // namespace underway::coordinator

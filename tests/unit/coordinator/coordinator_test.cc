@@ -37,6 +37,7 @@ class CoordinatorTest : public testing::Test {
             .progress = {{job_, progress}},
             .has_all_enforced = !job().enforced || progress.complete,
             .has_all_committed = job().running() || progress.complete,
+            .unready = progress.complete ? std::set<catalog::JobId>() : std::set{job_},
             .seconds_left = SecondsLeft(),
             .yields = yields_[member],
             .leading = member == "a",
@@ -108,6 +109,17 @@ TEST_F(CoordinatorTest, CommitsAtAMajorityAndThenALateLeaderHandsOver) {
   EXPECT_EQ(Complete({"d"}), std::nullopt);
   EXPECT_EQ(job().state, JobState::kCommitted);
   EXPECT_EQ(Settle(Coordinator::kHandOverAfterMs), "b");
+}
+
+TEST_F(CoordinatorTest, IndexChangesElsewhereDoNotRestartALateLeadersTime) {
+  Build(false);
+  Complete({"b", "c", "d"});
+  for (int64_t ms = 1000; ms < Coordinator::kHandOverAfterMs; ms += 1000) {
+    EXPECT_EQ(Settle(1000), std::nullopt);
+    ++catalog_.indexes_digest;  // The leader applies it before any report shows it.
+    EXPECT_EQ(coordinator_.Decide(ViewOf("a"), now_ms_).hand_over_to, std::nullopt);
+  }
+  EXPECT_EQ(Settle(1000), "b");
 }
 
 TEST_F(CoordinatorTest, ALeaderThatKnowsItIsFarBehindHandsOverAtOnce) {
