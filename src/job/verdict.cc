@@ -1,11 +1,13 @@
 #include "job/verdict.h"
 
 #include <algorithm>
+#include <map>
 #include <set>
 #include <tuple>
 #include <utility>
 
 #include "bson/builder.h"
+#include "index/keys.h"
 #include "job/checkpoint.h"
 #include "job/offenders.h"
 #include "job/saver.h"
@@ -29,6 +31,28 @@ VerdictCheckpoint LoggedCheckpoint(const catalog::Job* job) {
 
 bool IsAhead(const std::optional<VerdictCheckpoint>& own, const VerdictCheckpoint& logged) {
   return own && std::tie(own->index, own->checked) > std::tie(logged.index, logged.checked);
+}
+
+// From a sample that is spread over the stored bytes. At least 1.
+double KeysPerDocument(const store::CollectionView& collection, const store::IndexView& index) {
+  constexpr size_t kPlaces = 8;
+  constexpr size_t kDocumentsEach = 64;
+  constexpr size_t kBytesEach = 256 << 10;
+  std::vector<std::string> places = collection.SplitPoints({}, kPlaces);
+  places.emplace_back();
+  size_t documents = 0, total = 0;
+  index::Keys keys;
+  for (const std::string& place : places) {
+    store::Cursor cursor = collection.ScanDocuments({place, ""});
+    for (size_t seen = 0, bytes = 0; cursor.Valid() && seen < kDocumentsEach && bytes < kBytesEach;
+         ++seen, cursor.Next()) {
+      index.generator->Generate(cursor.document(), keys);
+      ++documents;
+      total += keys.size();
+      bytes += cursor.value().size() + keys.bytes();
+    }
+  }
+  return total <= documents ? 1 : static_cast<double>(total) / static_cast<double>(documents);
 }
 
 class DuplicateSearch {
@@ -86,7 +110,7 @@ class DuplicateSearch {
     for (const catalog::Index& index : collection.definition().indexes) {
       if (index.job == work_.job && index.spec.unique) ids.push_back(index.id);
     }
-    env_.progress.Set(&Tally::verdict_entries, ids.size() * collection.count());
+    Weigh(collection, ids);
     const auto next = std::ranges::lower_bound(ids, state_.index + (state_.left.empty() ? 1 : 0));
     if (next == ids.end()) return false;
     const store::Prefix target = IndexOf(collection, *next).prefix;
@@ -97,6 +121,22 @@ class DuplicateSearch {
     }
     if (std::exchange(state_.target, target) != target || !cuts_) cuts_ = Cuts(collection);
     return true;
+  }
+
+  // Only a search under a limit visits every key, and so needs to know how many there are.
+  void Weigh(const store::CollectionView& collection, const std::vector<catalog::IndexId>& ids) {
+    double keys = 0;
+    for (const catalog::IndexId id : ids) {
+      const store::IndexView* index = collection.CompleteIndex(id);
+      if (index != nullptr && index->multikey != 0 && env_.throttle.rate() != 0 &&
+          !keys_per_document_.contains(id)) {
+        keys_per_document_.emplace(id, KeysPerDocument(collection, *index));
+      }
+      keys += keys_per_document_.contains(id) ? keys_per_document_.at(id) : 1;
+    }
+    key_weight_ = 1 / std::max(keys, 1.0);
+    env_.progress.Set(&Tally::verdict_entries,
+                      static_cast<uint64_t>(keys * static_cast<double>(collection.count())));
   }
 
   static const store::IndexView& IndexOf(const store::CollectionView& collection,
@@ -124,7 +164,7 @@ class DuplicateSearch {
   void SearchRound() {
     Round round(env_, state_.left.CutAt(*cuts_), {});
     round.Run([&] {
-      Round::Stride stride(round, &Tally::checked, 1);
+      Round::Stride stride(round, &Tally::checked, key_weight_);
       while (const std::optional<Range> piece = round.Claim()) Search(*piece, round, stride);
     });
     state_.left.Remove(round.done());
@@ -177,6 +217,8 @@ class DuplicateSearch {
   VerdictCheckpoint state_;
   std::optional<std::vector<std::string>> cuts_;
   std::set<std::string> suspects_;  // Index keys.
+  std::map<catalog::IndexId, double> keys_per_document_;
+  double key_weight_ = 1;  // In documents.
 };
 
 }  // namespace

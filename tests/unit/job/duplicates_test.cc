@@ -106,6 +106,28 @@ TEST_P(DuplicatesTest, AVerdictsCheckpointIsNoOlderThanTheVerdict) {
   EXPECT_LE(age, Clock::now() - began);
 }
 
+TEST_P(DuplicatesTest, AVerdictsLimitCountsDocumentsAndNotTheirKeys) {
+  constexpr int kDocuments = 100;
+  constexpr int kKeysEach = 200;
+  options_.checkpoint_interval = std::chrono::hours(1);
+  Fill(0, GetParam());
+  for (int id = 0; id < kDocuments; ++id) {
+    bson::Builder out;
+    out.Add("_id", id).Add("firm", 1).OpenArray("lines");
+    for (int i = 0; i < kKeysEach; ++i) out.Push(id * kKeysEach + i);
+    db_->Put(kNs, {out.Close().Finish()});
+  }
+  job_ = StartBuild({Spec("lines", R"({"lines": 1})", /*unique=*/true)});
+  while (Advance()) continue;
+  db_->Change(catalog::Enforce{job_});
+  throttle_.SetRate(2 * kDocuments);  // Half a second, or 100 s if keys counted.
+  const Clock::time_point began = Clock::now();
+  ReachVerdict(
+      *env_, {Work::Kind::kVerdict, RecordKey(RecordKind::kVerdict, job_), Definition().id, job_});
+  EXPECT_LT(Clock::now() - began, std::chrono::seconds(90));
+  EXPECT_EQ(progress_.Read().tally.verdict_entries, kDocuments * kKeysEach);
+}
+
 TEST_P(DuplicatesTest, AVerdictSavesItsProgressPastADuplicateAndFindsThatAgain) {
   Begin(20);
   Put(-1, 2);
