@@ -5,6 +5,7 @@
 
 #include "bson/compare.h"
 #include "bson/fields.h"
+#include "index/spec.h"
 
 namespace underway::client {
 namespace {
@@ -48,12 +49,21 @@ std::function<bool(bson::View)> BuildsIndex(const Namespace& ns, bson::View inde
   };
 }
 
+// The server may have stored the filter in the spelling of an equal one.
+bool SameFilter(bson::View stored, bson::View wanted) {
+  const bson::Value a = stored["partialFilterExpression"];
+  const bson::Value b = wanted["partialFilterExpression"];
+  if (bson::Compare(a, b) == 0) return true;
+  if (!a.is(bson::Type::kDocument) || !b.is(bson::Type::kDocument)) return false;
+  index::ParseSpec(wanted, true);  // Only a filter that an index may have can be compared.
+  return index::SamePartialFilter(a.AsView(), b.AsView());
+}
+
 bool SameOptions(bson::View a, bson::View b) {
   const auto same_value = [&](const char* name) { return bson::Compare(a[name], b[name]) == 0; };
   const auto same_flag = [&](const char* name) { return IsTruthy(a[name]) == IsTruthy(b[name]); };
-  return same_value("key") && same_value("expireAfterSeconds") &&
-         same_value("partialFilterExpression") && same_flag("unique") && same_flag("sparse") &&
-         same_flag("hidden");
+  return same_value("key") && same_value("expireAfterSeconds") && same_flag("unique") &&
+         same_flag("sparse") && same_flag("hidden") && SameFilter(a, b);
 }
 
 // createIndexes is content with an index that a replacement is about to take away.

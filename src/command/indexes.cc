@@ -122,7 +122,8 @@ void AwaitJobs(Call& call, std::vector<catalog::JobId> jobs, catalog::Applied ap
   jobs.pop_back();
   const std::vector<std::string>& names = applied.index_names[job];
   call.member().jobs().AwaitLive(
-      job, names, call.AwaitSuccess([=](Call& call) { AwaitJobs(call, jobs, applied, next); }));
+      job, call.request().Namespace(), names,
+      call.AwaitSuccess([=](Call& call) { AwaitJobs(call, jobs, applied, next); }));
 }
 
 void AfterStartMarker(Call& call, const catalog::Applied& applied, int64_t indexes_before,

@@ -118,13 +118,16 @@ class Engine::Parts {
     for (const replica::MemberStatus& member : replica_.status().members) {
       if (member.voter) voters.push_back(member.id);
     }
-    return ListJobs(*store_.Current(), runner_, voters, all);
+    const std::shared_ptr<const store::Snapshot> snapshot = store_.Current();
+    const bool few_enforcers = replica_.WritableTerm() != 0 &&
+                               2 * Enforcers(snapshot->catalog(), 0).size() <= voters.size();
+    return ListJobs(*snapshot, runner_, voters, all, few_enforcers);
   }
 
-  void AwaitLive(catalog::JobId id, std::vector<std::string> indexes, Done done) {
+  void AwaitLive(catalog::JobId id, std::string ns, std::vector<std::string> indexes, Done done) {
     {
       const std::lock_guard lock(waits_mutex_);
-      waits_.push_back({id, std::move(indexes), std::move(done)});
+      waits_.push_back({id, std::move(ns), std::move(indexes), std::move(done)});
     }
     EndWaits();
   }
@@ -170,14 +173,32 @@ class Engine::Parts {
  private:
   struct Wait {
     catalog::JobId job;
+    std::string ns;
     std::vector<std::string> indexes;
     Done done;
     std::optional<Error> error;
   };
 
+  // The catalog forgets old jobs, but a committed index still names its build.
+  static std::optional<catalog::Job> Recall(const catalog::Catalog& catalog, const Wait& wait) {
+    const catalog::Collection* collection = catalog.Find(wait.ns);
+    if (collection == nullptr) return std::nullopt;
+    catalog::Job job{
+        .id = wait.job, .state = catalog::JobState::kCommitted, .collection = collection->id};
+    for (const catalog::Index& index : collection->indexes) {
+      if (index.job == wait.job && index.state == catalog::IndexState::kCommitted) {
+        job.index_names.push_back(index.spec.name);
+      }
+    }
+    if (job.index_names.empty()) return std::nullopt;
+    return job;
+  }
+
   // Whether the wait is over. If so, sets its outcome.
   static bool Judge(const store::Snapshot& snapshot, bool leading, Wait& wait) {
     const catalog::Job* job = snapshot.catalog().FindJob(wait.job);
+    const auto recalled = job == nullptr ? Recall(snapshot.catalog(), wait) : std::nullopt;
+    if (recalled) job = &*recalled;
     const auto dropped = [job](const std::string& name) {
       return std::ranges::count(job->index_names, name) == 0;
     };
@@ -428,8 +449,9 @@ std::set<MemberId> Engine::Enforcers(const catalog::Catalog& catalog, catalog::J
   return parts_->Enforcers(catalog, build);
 }
 int64_t Engine::CountReady(catalog::JobId build) const { return parts_->CountReady(build); }
-void Engine::AwaitLive(catalog::JobId id, std::vector<std::string> indexes, Done done) {
-  parts_->AwaitLive(id, std::move(indexes), std::move(done));
+void Engine::AwaitLive(catalog::JobId id, std::string ns, std::vector<std::string> indexes,
+                       Done done) {
+  parts_->AwaitLive(id, std::move(ns), std::move(indexes), std::move(done));
 }
 
 bson::Document Engine::FindDuplicates(std::string_view ns, const catalog::IndexSpec& spec,

@@ -53,7 +53,7 @@ class Engine {
   // kInterruptedDueToReplStateChange if this member stops leading first. Call it once the job's
   // start marker is applied here. `done` must not block.
   // It fails with kIndexBuildAborted once one of `indexes` is dropped from the unfinished job.
-  void AwaitLive(catalog::JobId id, std::vector<std::string> indexes, Done done);
+  void AwaitLive(catalog::JobId id, std::string ns, std::vector<std::string> indexes, Done done);
 
   // On a leader: the voters that last reported having every index that refuses duplicates in
   // `catalog`, and those of `build` if it is not 0. While they are a majority, one of them survives

@@ -105,10 +105,30 @@ void AddOutcome(bson::Builder& out, const catalog::Job& job, const std::vector<M
   if (!job.error->details().empty()) out.AddAll(bson::View(job.error->details()));
 }
 
+// The note of a unique build while too few members hold the earlier ones, if any is paused.
+std::string HeldByPauses(const catalog::Catalog& catalog, const catalog::Job& job) {
+  const catalog::Collection* collection = catalog.Find(job.ns);
+  const auto unique = [&](const catalog::Index& index) {
+    return index.job == job.id && index.spec.unique;
+  };
+  if (!job.running() || job.enforced || collection == nullptr ||
+      std::ranges::none_of(collection->indexes, unique)) {
+    return {};
+  }
+  std::string paused;
+  for (const auto& [id, other] : catalog.jobs) {
+    if (other.paused && other.enforced && other.state != catalog::JobState::kAborted) {
+      paused += fmt::format("; job {} is paused", id);
+    }
+  }
+  return paused.empty() ? "" : "waiting for a majority with every earlier unique index" + paused;
+}
+
 }  // namespace
 
 std::vector<bson::Document> ListJobs(const store::Snapshot& snapshot, const Runner& runner,
-                                     const std::vector<MemberId>& voters, bool all) {
+                                     const std::vector<MemberId>& voters, bool all,
+                                     bool few_enforcers) {
   std::vector<bson::Document> listed;
   for (const auto& [id, job] : KnownJobs(snapshot)) {
     const bool complete = IsComplete(snapshot, job);
@@ -126,7 +146,9 @@ std::vector<bson::Document> ListJobs(const store::Snapshot& snapshot, const Runn
         age && (!complete || local.judging)) {
       out.Add("checkpointAgeSeconds", *age);
     }
-    if (!local.note.empty()) out.Add("note", local.note);
+    std::string note = local.note;
+    if (note.empty() && complete && few_enforcers) note = HeldByPauses(snapshot.catalog(), job);
+    if (!note.empty()) out.Add("note", note);
     AddOutcome(out, job, voters);
     listed.push_back(out.Finish());
   }

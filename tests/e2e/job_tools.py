@@ -222,6 +222,18 @@ class Job:
                 invoices.await_writes(DOCUMENTS)  # What the drain will have to do.
 
 
+def unique_build_behind_a_paused_one(members):
+    """Of three members one is dead, and one lacks the paused job's index. Returns both jobs."""
+    invoices = Invoices(members, count=DOCUMENTS // 2)
+    slow = members.followers()[0]
+    paused = invoices.commit_without(slow, BY_SERIAL)
+    paused.control("pause")
+    paused.wait(slow, lambda job: job.get("note") == "paused", "the pause")
+    paused.limit(0)
+    next(each for each in members.followers() if each is not slow).kill()
+    return paused, Invoices(members, "other", count=1).build(BY_SERIAL, rate=0)
+
+
 def files_of(member, suffix):
     """Unlike rglob, it does not mind a folder that a migration removes meanwhile."""
     walk = os.walk(member.dir)

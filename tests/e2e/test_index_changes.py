@@ -5,7 +5,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 from harness import underway, wait_until
-from job_tools import BY_FIRM, Invoices, Job
+from job_tools import BY_FIRM, BY_TAG, Invoices, Job, unique_build_behind_a_paused_one
 from pymongo import IndexModel, ReadPreference
 from pymongo.errors import DuplicateKeyError
 from refusals import refused
@@ -112,6 +112,52 @@ def test_the_command_line_replaces_and_rebuilds_on_a_set_and_a_fleet(shared_set,
     assert db.c.index_information() == before
     assert underway(*what[:4], "--sparse", "--uri", shared_set.uri, check=False).returncode == 2
     underway("index", "verify", f"{db.name}.c", "--uri", shared_set.uri)
+
+
+def test_if_different_knows_a_filter_in_another_spelling(shared_set, db):
+    db.c.create_index("a", partialFilterExpression={"status": "open", "total": {"$gt": 0}})
+
+    def builds(partial):
+        what = ["index", "replace", f"{db.name}.c", "a_1", "a", "--partial", partial]
+        underway(*what, "--if-different", "--uri", shared_set.uri)
+        return [job["ns"] for job in shared_set.leader().jobs(all=True)].count(f"{db.name}.c")
+
+    assert builds('{"total": {"$gt": 0}, "status": {"$eq": "open"}}') == 1
+    assert builds('{"total": {"$gt": 1}, "status": "open"}') == 2
+
+
+@pytest.mark.parametrize("aborted", [False, True])
+def test_a_caller_learns_the_outcome_of_a_job_that_the_set_has_forgotten(make_set, aborted):
+    members = make_set(1)
+    [member] = members.members
+    invoices = Invoices(members, count=500)
+    first = invoices.build(BY_FIRM, rate=1)
+    both = {"indexes": [BY_FIRM.document, BY_TAG.document], "docsPerSecond": 1}
+    with ThreadPoolExecutor(1) as pool:
+        reply = pool.submit(invoices.database.command, "createIndexes", "invoices", **both)
+        [second] = wait_until(lambda: {job["id"] for job in member.jobs()} - {first.id})
+        Job(members, second).control("pause")
+        first.control("abort") if aborted else first.await_end()
+        for number in range(101):
+            members.client.other[f"c{number}"].create_index("a")
+        Job(members, second).limit(0)
+        kept = [job["id"] for job in member.jobs(all=True)]
+        Job(members, second).control("resume")
+    assert first.id not in kept
+    if aborted:
+        with refused(4):
+            reply.result()
+    else:
+        assert reply.result()["ok"]
+
+
+def test_a_unique_build_names_the_paused_one_that_it_waits_for(make_set):
+    members = make_set(3)
+    paused, waiting = unique_build_behind_a_paused_one(members)
+    note = f"job {paused.id} is paused"
+    wait_until(lambda: note in waiting.on(members.leader()).get("note", ""), "the note")
+    paused.control("resume")
+    waiting.await_phase(members.leader(), "done")
 
 
 def test_a_commit_quorum_makes_only_its_caller_wait(make_set):

@@ -4,7 +4,8 @@ import re
 import time
 from pathlib import Path
 
-from job_tools import BY_FIRM, Invoices
+from harness import wait_until
+from job_tools import BY_FIRM, Invoices, unique_build_behind_a_paused_one
 from known_bugs import known_bug
 from replica_tools import FaultyDisk
 
@@ -40,3 +41,10 @@ def test_indexes_over_long_stored_values_take_little_memory_at_a_start(make_set)
     status = Path(f"/proc/{member.process.pid}/status").read_text()
     # Writes may add 128 MiB of such keys. These alone are 172 MiB, and each is held several times.
     assert int(re.search(r"VmHWM:\s+(\d+) kB", status)[1]) >> 10 < 300
+
+
+@known_bug("KB592", "a paused unique build that too few members hold delays every later one")
+def test_a_paused_unique_build_holds_up_no_other(make_set):
+    members = make_set(3)
+    _, waiting = unique_build_behind_a_paused_one(members)
+    wait_until(lambda: waiting.on(members.leader())["committed"], "the commit", timeout=5)
