@@ -32,6 +32,8 @@ using Members = std::vector<std::string>;
 // Since 2, a backup may hold the end of a log. One without it is still written as 1.
 constexpr int32_t kVersion = 2;
 constexpr size_t kBlockBytes = 1 << 20;
+constexpr std::chrono::seconds kOverloadPatience{90};  // A member keeps an idle checkpoint longer.
+constexpr std::chrono::milliseconds kOverloadPause{100};
 
 struct SavedFile {
   std::string name;
@@ -96,6 +98,19 @@ bool IsTheMembersFault(const Error& error) {
          error.code() == Code::kNoSuchKey || error.code() == Code::kConflictingOperationInProgress;
 }
 
+// A refusal for overload has changed nothing, and another member would have to begin again.
+bson::Document DespiteOverload(const std::function<bson::Document()>& ask) {
+  for (const Deadline until = Clock::now() + kOverloadPatience;;) {
+    try {
+      return ask();
+    } catch (const Error& error) {
+      const bool overload = std::string_view(error.what()).starts_with(OverloadError("").what());
+      if (!overload || Clock::now() > until) throw;
+    }
+    std::this_thread::sleep_for(kOverloadPause);
+  }
+}
+
 struct Backup : SetOptions {
   void AddTo(CLI::App& command) {
     command.add_option("directory", directory, "Where to put it; missing or empty")->required();
@@ -128,7 +143,8 @@ struct Backup : SetOptions {
       const bool last = i + 1 == members.size();
       try {
         origin = OriginOf(client);  // First: a force may follow, and lose what is in the backup.
-        const bson::Document opened = key.Run(client, from, Command("openCheckpoint", 1).Finish());
+        const bson::Document opened = DespiteOverload(
+            [&] { return key.Run(client, from, Command("openCheckpoint", 1).Finish()); });
         const std::string_view flaw = chosen ? "" : FlawOf(opened, pin, last);
         if (flaw.empty()) return Save(client, opened, chosen);
         Close(client, opened["id"]);
@@ -194,7 +210,8 @@ struct Backup : SetOptions {
   }
 
   bson::Document Ask(Client& client, bson::Builder command) const {
-    return client.RunOn(from, "admin", command.Finish());
+    const bson::Document request = command.Finish();
+    return DespiteOverload([&] { return client.RunOn(from, "admin", request); });
   }
 
   // Empty if the member does not say.

@@ -179,3 +179,24 @@ def test_a_backup_that_a_force_overtakes_names_no_set(make_set, tmp_path):
     with relay(member, answer) as address:
         underway("backup", tmp_path / "backup", "--uri", member.set.uri, "--from", address)
     assert (tmp_path / "backup" / "ORIGIN").read_text().startswith("\n")
+
+
+def test_a_backup_asks_again_when_its_member_is_overloaded(make_set, tmp_path):
+    (member,) = make_set(1).members
+    member.client.shop.notes.insert_one({"_id": 1})
+    why = "the member is overloaded: too many long requests are waiting"
+    asked = []
+
+    def answer(request, forward):
+        if b"Checkpoint" in request:
+            asked.append(request)
+            if len(asked) % 2:
+                return reply_to(request, {"ok": 0, "code": 262, "errmsg": why})
+        return forward(request)
+
+    with relay(member, answer) as address:
+        underway("backup", tmp_path / "backup", "--uri", member.set.uri, "--from", address)
+    assert not any((member.dir / "outgoing").iterdir())
+    restored = make_set(1, start=False)
+    underway("restore", tmp_path / "backup", "--dir", restored.members[0].dir)
+    assert restored.start().client.shop.notes.find_one() == {"_id": 1}
