@@ -32,6 +32,7 @@ namespace fs = std::filesystem;
 
 constexpr size_t kNameLimitBytes = 255;
 constexpr size_t kOriginLimitBytes = 1 << 10;
+constexpr uint64_t kOpeningBytes = 4 << 20;
 
 void CheckName(std::string_view what, std::string_view name) {
   if (name.empty() || name.size() > kNameLimitBytes ||
@@ -80,6 +81,15 @@ replica::Options ReplicaOptions(const Options& options) {
           .make_room = query::TemporaryFile::RevokeAll};
 }
 
+// A store cannot open on a full disk, and a partial copy can be fetched again.
+void MakeRoomToOpen(const replica::Directory& directory) {
+  if (!fs::exists(directory.incoming) || fs::space(directory.shelf).available >= kOpeningBytes)
+    return;
+  LogWarning("the partial copy in {} is dropped, since the disk is full",
+             directory.incoming.string());
+  fs::remove_all(directory.incoming);
+}
+
 std::unique_ptr<store::Store> TakeOver(const DirectoryLock& directory_lock, const Options& options,
                                        Repair& repair) {
   directory_lock.Check(options.set_name, options.self);
@@ -88,6 +98,7 @@ std::unique_ptr<store::Store> TakeOver(const DirectoryLock& directory_lock, cons
   } catch (const Error& error) {
     if (error.code() != Code::kDataCorruptionDetected) throw;  // OpenStore deals with damage.
   }
+  MakeRoomToOpen(replica::Directory(options.directory));
   directory_lock.Stamp(options.set_name, options.self);
   return OpenStore(options, repair);
 }

@@ -37,7 +37,10 @@ void Retention::Run() {
       tracker_.ReportNeedsStandstill(checkpoints_.NeedsStandstill(members, room_));
       const std::lock_guard storage(resources_.storage_mutex);
       const raft::Status status = resources_.node.status();
-      if (status.installing) continue;
+      if (status.installing) {
+        least_unapplied_ = UINT64_MAX;
+        continue;
+      }
       tracker_.ReportLastUnboundedCopy(resources_.machine.LastUnboundedCopy());
       MeasureSpace(status);
       resources_.store_term.Note(resources_.writer.log()->index(),
@@ -148,9 +151,11 @@ void Retention::Trim(const raft::Status& status, Position needed) {
   takes_entries_ =
       unapplied <= log->BytesAfter(status.commit) +
                        std::max(keep, resources_.options.free_bytes(resources_.directory.shelf));
+  least_unapplied_ = std::min(least_unapplied_, unapplied);
   const uint64_t margin = kBacklogMarginBytes + (backlogged_ ? kResumeBytes : 0);
-  backlogged_ = unflushed + margin > LimitBytes(held_bytes) &&
-                unapplied + margin > log->BytesAfter(status.commit) + kGraceBytes;
+  backlogged_ =
+      unflushed + margin > LimitBytes(held_bytes) &&
+      unapplied + margin > log->BytesAfter(status.commit) + kGraceBytes + least_unapplied_;
 
   const Position durable = std::min(machine.DurablePosition(), status.applied);
   needed = std::min({needed, durable, NeededByMembers(log->index().base().position)});

@@ -61,6 +61,9 @@ class Retention {
   std::atomic<bool> tight_ = false;  // The disk is short of space, or soon will be.
   uint64_t room_ = 0;                // Before it is.
   std::optional<raft::LogPoint> last_;
+  // Since the start or the last copy. Only growth beyond that is a backlog: a copy brings a long
+  // log, and a member that took no entries while it applied those would need another copy.
+  uint64_t least_unapplied_ = UINT64_MAX;
   bool swept_ = false;
   std::atomic<bool> flushing_ = false;
   std::atomic<bool> freeing_ = false;

@@ -97,7 +97,9 @@ class FaultyDisk:
         member.env["DISK_FAULT"] = str(self.rule)
 
     def fail(self, kind, folder):
-        self.rule.write_text(f"{kind} {self.member.dir.resolve() / folder}")
+        draft = self.rule.with_suffix(".new")  # So that one fault follows another with no gap.
+        draft.write_text(f"{kind} {self.member.dir.resolve() / folder}")
+        draft.replace(self.rule)
 
     def heal(self):
         self.rule.unlink()

@@ -14,6 +14,7 @@ from replica_tools import (
     log_bytes,
     outrun_retention,
     overwrite,
+    preload,
     reconfigure,
     segments,
     status,
@@ -330,6 +331,89 @@ def test_a_follower_that_cannot_apply_keeps_its_log_within_the_retention(make_se
     members.client.shop.notes.insert_one({})
     members.wait_until_caught_up()
     assert wait_until(slow.client.shop.notes.find_one)
+
+
+def test_a_follower_takes_entries_while_it_applies_a_long_log_that_it_began_with(make_set):
+    members = make_set(3)
+    slow = members.followers()[0]
+    disk = FaultyDisk(slow)
+    slow.restart()
+    slow.wait_until_serving()
+
+    def await_entries():
+        wanted = durable_position(members.leader())
+        wait_until(lambda: durable_position(slow) >= wanted, "it to take the entries")
+
+    disk.rule.write_text("hang .sst")  # Its store can open, but not flush.
+    try:
+        bulk = members.client.shop.bulk
+        for number in range(4 * 320):  # A replay would merge writes to a single document.
+            wait_until(
+                lambda n=number: bulk.replace_one(
+                    {"_id": n % 128}, {"bytes": os.urandom(1 << 18)}, upsert=True
+                )
+            )
+        await_entries()
+        slow.kill()
+        slow.flags += SHORT_RETENTION  # Its log is now past the limit, as after a long copy.
+        slow.start()
+        status(slow)
+        for _ in range(2):
+            time.sleep(0.5)  # For it to measure its log.
+            write_padding(members)
+            await_entries()
+    finally:
+        disk.heal()
+
+
+def durable_position(member):
+    (own,) = (each for each in status(member)["members"] if each["name"] == member.address)
+    return own["durablePosition"]
+
+
+def test_a_copy_whose_log_fills_the_disk_is_dropped(make_set):
+    members = make_set(3, flags=SHORT_RETENTION)
+    late = members.followers()[0]
+    disk = FaultyDisk(late)
+    disk.fail("hang", "incoming/store")
+    leave_behind(members, late)
+    await_partial_copy(late)
+    write_padding(members, 20)
+    spool = late.dir / "incoming" / "log"
+    wait_until(lambda: sum(each.stat().st_size for each in spool.glob("*.log")) > 19 << 20)
+    disk.fail("full", "incoming")
+    await_log(late, "its log has filled the disk")
+    disk.heal()
+    late.wait_until_serving()
+    assert late.log().count("copying the store of 127") > 1
+
+
+def test_a_member_on_a_full_disk_drops_its_partial_copy_to_start(make_set):
+    (member,) = make_set(1).members
+    member.stop()
+    (member.dir / "incoming" / "log").mkdir(parents=True)
+    preload(member, "small_disk")
+    member.env |= {"DISK_BYTES": "0", "DISK_DIR": str(member.dir)}
+    member.start()
+    status(member)  # It listens before it has opened its store.
+    assert "is dropped, since the disk is full" in member.log()
+    assert not (member.dir / "incoming").exists()
+
+
+def test_a_copy_does_not_wait_for_a_dead_donor_as_long_as_its_own_outage(make_set):
+    members = make_set(5, flags=SHORT_RETENTION)
+    late = members.followers()[0]
+    disk = FaultyDisk(late)
+    disk.fail("hang", "incoming/store")
+    donor = begin_copy(members, late)
+    late.kill()
+    donor.kill()
+    disk.heal()
+    for path in (late.dir / "incoming").rglob("*"):
+        os.utime(path, (0, time.time() - 3600))
+    late.start()
+    late.wait_until_serving()
+    assert "resuming the copy" in late.log()
 
 
 def test_a_copy_is_made_while_no_member_is_verified(make_set):

@@ -14,6 +14,7 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr uint8_t kPlanVersion = 1;
+constexpr const char* kPartialSuffix = ".part";
 constexpr std::chrono::minutes kLongestFetch{10};  // Of one file. A longer gap was an outage.
 
 metrics::Counter copied_bytes("underway_copied_bytes_total",
@@ -83,9 +84,16 @@ std::optional<Download> Download::Resume(Resources& resources, raft::LogPoint ow
   std::optional<PartialDownload> partial = ReadPartialDownload(incoming, own_last);
   if (!partial) return std::nullopt;
   auto spool = OpenLog(resources.options, incoming / "log", std::move(partial->spool));
-  spool->Begin(0);
-  return Download(resources, std::move(partial->donor), std::move(partial->manifest),
-                  std::move(spool));
+  Download download(resources, std::move(partial->donor), std::move(partial->manifest),
+                    std::move(spool));
+  download.resumed_at_ = fs::file_time_type::clock::now();
+  try {
+    download.spool_->Begin(0);
+  } catch (const Error& error) {
+    if (error.code() == Code::kOutOfDiskSpace) download.DropIfSpoolIsInTheWay();
+    throw;
+  }
+  return download;
 }
 
 Clock::duration Download::TimeSpent() const {
@@ -93,13 +101,17 @@ Clock::duration Download::TimeSpent() const {
       fs::last_write_time(resources_->directory.incoming / "plan"),
       fs::file_time_type::clock::now()};
   for (const Manifest::File& file : manifest_.files) {
-    std::error_code missing;
-    const fs::file_time_type fetched = fs::last_write_time(PathOf(file), missing);
-    if (!missing) times.push_back(fetched);
+    for (const char* suffix : {"", kPartialSuffix}) {
+      std::error_code missing;
+      const fs::file_time_type fetched = fs::last_write_time(PathOf(file) += suffix, missing);
+      if (!missing) times.push_back(fetched);
+    }
   }
+  if (resumed_at_) times.push_back(*resumed_at_);
   std::ranges::sort(times);
   Clock::duration spent{};
   for (size_t i = 1; i < times.size(); ++i) {
+    if (times[i] == resumed_at_) continue;  // This member's own outage.
     spent += std::min<Clock::duration>(times[i] - times[i - 1], kLongestFetch);
   }
   return spent;
@@ -129,6 +141,17 @@ void Download::Abandon() const {
   log::Disk::Real().Remove(resources_->directory.incoming / "plan");
 }
 
+void Download::DropIfSpoolIsInTheWay() const {
+  uint64_t missing = 0;
+  for (const Manifest::File& file : manifest_.files) {
+    if (!fs::exists(PathOf(file))) missing += file.bytes;
+  }
+  if (spool_->BytesAfter(0) <= missing) return;
+  LogWarning("the copy from {} is dropped, since its log has filled the disk", donor_);
+  Abandon();
+  fs::remove_all(resources_->directory.incoming);
+}
+
 bool Download::FetchFiles(RemoteCheckpoints& remote, const std::function<bool()>& go_on) const {
   for (size_t index = 0; index < manifest_.files.size(); ++index) {
     if (!FetchFile(remote, index, go_on)) return false;
@@ -142,7 +165,7 @@ bool Download::FetchFile(RemoteCheckpoints& remote, size_t index,
   const fs::path path = PathOf(wanted);
   if (fs::exists(path)) return true;
   MakeDirectory(path.parent_path());
-  const fs::path partial = path.string() + ".part";
+  const fs::path partial = path.string() + kPartialSuffix;
   const std::unique_ptr<log::File> file = log::Disk::Real().Open(partial);
   uint64_t offset = (std::max<uint64_t>(file->Size(), 1) - 1) / kSyncBytes * kSyncBytes;
   const auto fetch = [&](uint64_t from) { return remote.ReadFile(manifest_.id, index, from); };

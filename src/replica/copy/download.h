@@ -35,6 +35,9 @@ class Download {
   void CheckWhole() const;
   // After this, it is not resumed.
   void Abandon() const;
+  // For a full disk. Removes it if the missing files would fit in the spool's place, since a new
+  // copy may then succeed, while this spool can only grow.
+  void DropIfSpoolIsInTheWay() const;
 
   // About what it would take to fetch again what it has, by its files' times. It outlasts restarts.
   Clock::duration TimeSpent() const;
@@ -58,6 +61,7 @@ class Download {
   MemberId donor_;
   Manifest manifest_;
   std::shared_ptr<log::Log> spool_;
+  std::optional<std::filesystem::file_time_type> resumed_at_;
 };
 
 }  // namespace underway::replica

@@ -63,7 +63,7 @@ bool Transfer::RunHalf(Half half) {
   return false;
 }
 
-bool Transfer::Run() {
+bool Transfer::Run() try {
   std::future<bool> spooled = std::async(std::launch::async, [this] {
     NameThread("spool");
     return RunHalf(&Transfer::SpoolLog);
@@ -72,6 +72,10 @@ bool Transfer::Run() {
   const bool whole = spooled.get();
   if (whole || damaged_) CloseCheckpoint();
   return whole;
+} catch (const Error& error) {
+  // Both halves have ended.
+  if (error.code() == Code::kOutOfDiskSpace) download_.DropIfSpoolIsInTheWay();
+  throw;
 }
 
 void Transfer::CloseCheckpoint() try {
