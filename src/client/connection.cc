@@ -1,6 +1,9 @@
 #include "client/connection.h"
 
+#include <netinet/in.h>
+#include <netinet/tcp.h>
 #include <poll.h>
+#include <sys/socket.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -31,6 +34,14 @@ constexpr uint8_t kUuidSubtype = 4;
 
 uint64_t TimestampOrZero(bson::Value value) {
   return value.is(bson::Type::kTimestamp) ? value.AsTimestamp() : 0;
+}
+
+// A reply may take hours, and a firewall that forgot the silent connection would drop it unnoticed.
+void KeepAlive(const tls::Socket& socket) {
+  const int on = 1;
+  const int idle_seconds = 120;
+  setsockopt(socket.fd(), IPPROTO_TCP, TCP_KEEPIDLE, &idle_seconds, sizeof idle_seconds);
+  setsockopt(socket.fd(), SOL_SOCKET, SO_KEEPALIVE, &on, sizeof on);
 }
 
 // The system's authorities take long to parse, and a fleet starts a client for each set at once.
@@ -103,6 +114,7 @@ Dialer::Dialer(Uri uri) : uri_(std::move(uri)) {
 
 std::unique_ptr<Connection> Dialer::DialAnonymously(const std::string& address) const {
   auto socket = connector_.Connect(address, uri_.connect_timeout);
+  KeepAlive(*socket);
   if (tls_) socket->ConnectTls(*tls_, address, Clock::now() + uri_.connect_timeout);
   return std::make_unique<Connection>(std::move(socket));
 }
