@@ -38,6 +38,13 @@ std::vector<catalog::IndexSpec> ParseSpecs(const Call& call) {
     }
     specs.push_back(index::ParseSpec(ToDocument(definition),
                                      call.arguments().Flag("ignoreUnknownIndexOptions")));
+    const catalog::IndexSpec& spec = specs.back();
+    // The catalog takes any index with this key for the one that every collection has.
+    if ((spec.partial_filter || spec.sparse || spec.hidden) &&
+        index::SameKeyPattern(spec.key, IdIndexDefinition()["key"].AsView())) {
+      Fail(Code::kInvalidIndexSpecificationOption,
+           "an index of _id alone cannot be partial, sparse or hidden");
+    }
   }
   if (specs.empty()) Fail(Code::kBadValue, "createIndexes needs at least one index");
   return specs;

@@ -114,6 +114,15 @@ def test_the_command_line_replaces_and_rebuilds_on_a_set_and_a_fleet(shared_set,
     underway("index", "verify", f"{db.name}.c", "--uri", shared_set.uri)
 
 
+@pytest.mark.parametrize(
+    "option", [{"partialFilterExpression": {"a": 1}}, {"sparse": True}, {"hidden": True}]
+)
+def test_an_option_that_the_id_index_cannot_have_is_refused(db, option):
+    with refused(197):
+        db.c.create_index("_id", **option)
+    db.c.create_index("_id")
+
+
 def test_if_different_knows_a_filter_in_another_spelling(shared_set, db):
     db.c.create_index("a", partialFilterExpression={"status": "open", "total": {"$gt": 0}})
 
