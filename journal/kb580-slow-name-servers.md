@@ -10,7 +10,7 @@ Loopback hid it, because a connection there is complete at once.
 
 **Fix.** Members and the command line connect through `tls::Connector`. The timeout starts once the addresses are known. That alone would leave 5 s for
 each dial, longer than a new leader has to get its entries through. So the look-up runs on its own thread, and after 200 ms the dial uses the last answer.
-It also does so if the name servers fail, but not once they say that the name is gone. Numeric addresses take no thread.
+It also does so if the look-up fails (see KB632). Numeric addresses take no thread.
 
 **Test.** `test_a_leader_is_replaced_while_the_name_servers_are_silent` and `ConnectorTest`.
 

@@ -63,7 +63,8 @@ void Connector::Name::Collect() {
   if (!pending.valid() || pending.wait_for(Clock::duration()) != std::future_status::ready) return;
   const Answer answer = std::exchange(pending, {}).get();
   last.status = answer.status;
-  if (answer.status == 0 || answer.status == EAI_NONAME) last.found = answer.found;
+  // EAI_NONAME proves nothing: it is the verdict of the last source in nsswitch.conf alone.
+  if (answer.status == 0) last.found = answer.found;
 }
 
 }  // namespace underway::tls

@@ -30,7 +30,7 @@ class Connector {
     // Takes the answer of a look-up that has ended.
     void Collect();
 
-    Answer last;  // Its addresses outlast a failure that says nothing of the name.
+    Answer last;  // Its addresses outlast a failure.
     std::shared_future<Answer> pending;
   };
 

@@ -94,9 +94,9 @@ class ConnectorTest : public testing::Test {
   }
 
   // A look-up that ends late counts only for a later connection.
-  bool ComesTo(std::optional<Code> expected) const {
+  bool ComesTo(std::optional<Code> expected, Clock::duration timeout = 10s) const {
     for (const Deadline end = Clock::now() + 60s; Clock::now() < end;) {
-      if (Connect() == expected) return true;
+      if (Connect(timeout) == expected) return true;
     }
     return false;
   }
@@ -114,14 +114,14 @@ TEST_F(ConnectorTest, TheTimeoutStartsAfterTheLookUp) {
   EXPECT_GE(Clock::now() - began, 500ms);
 }
 
-TEST_F(ConnectorTest, AnAddressOutlastsTheNameServersButNotItsName) {
+TEST_F(ConnectorTest, AnAddressOutlastsLookUpsThatFail) {
   EXPECT_EQ(Connect(), kConnected);
   moving_status = EAI_AGAIN;
   EXPECT_EQ(Connect(), kConnected);
   moving_status = EAI_NONAME;
-  EXPECT_TRUE(ComesTo(Code::kHostNotFound));
-  moving_status = 0;
-  EXPECT_TRUE(ComesTo(kConnected));
+  EXPECT_EQ(Connect(), kConnected);
+  const std::unique_ptr<Socket> filler = Socket::Connect("127.0.0.1" + port_, Clock::now() + 10s);
+  EXPECT_TRUE(ComesTo(Code::kHostNotFound, 100ms));  // Once the address fails too, that says more.
 }
 
 TEST_F(ConnectorTest, AHostThatMovesIsFollowedThroughSlowLookUps) {
