@@ -179,7 +179,13 @@ struct Force : SetOptions {
     auto [sponsor, config] = FirstToAnswer(client);
     config.hosts = survivors;
     bson::Builder command = ReconfigCommand(config);
-    key.Run(client, sponsor, command.Add("force", true).Finish());
+    // While it replays a configuration from before it joined, the sponsor names no set.
+    client::Uri own = Uri();
+    own.hosts = {sponsor};
+    own.direct = true;
+    own.set_name.clear();
+    Client direct(own);
+    key.Run(direct, sponsor, command.Add("force", true).Finish());
     client.Leader();
     return PrintDone(MembersText(survivors) +
                      " Any acknowledged write that only the other members held is lost.");

@@ -34,13 +34,19 @@ std::optional<Error> RefuseOtherSet(const Status& status, const std::vector<Memb
   return std::nullopt;
 }
 
-// Whether this member has a store without a log, and has yet to hear what a survivor holds.
-bool CannotCompare(const Status& status, const std::vector<MemberId>& named) {
+// A named survivor that this member does not hear, if any. It hears only those that it lists.
+const MemberId* FindUnheard(const Status& status, const std::vector<MemberId>& named) {
+  for (const MemberId& id : named) {
+    const auto member = std::ranges::find(status.members, id, &MemberStatus::id);
+    if (member == status.members.end() || !member->reachable) return &id;
+  }
+  return nullptr;
+}
+
+// This member, if it has a store without a log.
+const MemberStatus* FindLoglessSelf(const Status& status) {
   const auto own = std::ranges::find(status.members, status.self, &MemberStatus::id);
-  return own != status.members.end() && own->log_is_fresh && own->durable > 0 &&
-         std::ranges::any_of(status.members, [&](const MemberStatus& member) {
-           return !member.reachable && raft::Contains(named, member.id);
-         });
+  return own != status.members.end() && own->log_is_fresh && own->durable > 0 ? &*own : nullptr;
 }
 
 }  // namespace
@@ -74,8 +80,18 @@ std::optional<Error> RefuseLossyForce(const Status& status, const std::vector<Me
     for (raft::LogPoint& end : ends) end.term = fresh_term;
   }
   const raft::LogPoint newest = std::ranges::max(ends);
-  if (fresh->durable <= newest.position && fresh_term <= newest.term) {
-    if (fresh->durable <= committed || (!untold && fresh->last_term != 0)) return std::nullopt;
+  const bool may_hold = fresh->durable <= newest.position && fresh_term <= newest.term;
+  if (may_hold && (fresh->durable <= committed || (!untold && fresh->last_term != 0))) {
+    return std::nullopt;
+  }
+  if (const MemberId* unheard = FindUnheard(status, named)) {
+    return Error(
+        Code::kIllegalOperation,
+        fmt::format("{0} has lost its log, and its store may hold more than the logs that this "
+                    "member knows of. But it does not hear {1}: start {1}, and name it first",
+                    fresh->id, *unheard));
+  }
+  if (may_hold) {
     return Error(
         Code::kIllegalOperation,
         fmt::format(
@@ -98,18 +114,28 @@ bool ForceVeto::Admits(const raft::Message& message, uint64_t ticks) {
   const auto* vote = std::get_if<raft::VoteRequest>(&message.body);
   if (vote == nullptr || !vote->forced || !vote->pre_vote) return true;
   const Status status = tracker_.status();
-  if (!CannotCompare(status, vote->voters)) {
+  if (FindUnheard(status, vote->voters) == nullptr) {
     waits_until_.reset();
-  } else {
-    if (!waits_until_) waits_until_ = ticks + kMeetingTicks;
-    if (ticks < *waits_until_) return false;
+    const std::optional<Error> refusal = RefuseLossyForce(status, vote->voters);
+    if (refusal) Log(refusal->what());
+    return !refusal;
   }
-  const std::optional<Error> refusal = RefuseLossyForce(status, vote->voters);
-  if (!refusal) return true;
-  if (std::exchange(logged_, refusal->what()) != refusal->what()) {
-    LogError("this member takes no part in the force: {}", logged_);
+  // The one that it does not hear may have the newest log, so only the candidate can be judged.
+  const MemberStatus* own = FindLoglessSelf(status);
+  if (own == nullptr) return true;
+  if (vote->last.term != 0 && vote->last.term < own->last_term &&
+      message.sender.set_id == own->data_set_id) {
+    Log("it has lost its log, and its store holds writes of a later term than the candidate's log. "
+        "Unless another survivor has a newer log, force this member alone to keep them");
+    return false;
   }
-  return false;
+  if (!waits_until_) waits_until_ = ticks + kMeetingTicks;
+  return ticks >= *waits_until_;
+}
+
+void ForceVeto::Log(const std::string& why) {
+  if (std::exchange(logged_, why) != why)
+    LogError("this member takes no part in the force: {}", why);
 }
 
 }  // namespace underway::replica

@@ -24,6 +24,8 @@ class ForceVeto {
   bool Admits(const raft::Message& message, uint64_t ticks);
 
  private:
+  void Log(const std::string& why);
+
   const StatusTracker& tracker_;
   std::optional<uint64_t> waits_until_;  // For gossip. A tick.
   std::string logged_;

@@ -5,7 +5,7 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 
 from harness import underway, wait_until
-from replica_tools import reconfigure, status
+from replica_tools import reconfigure, status, write_padding
 
 
 def start_survivors(holder, other):
@@ -72,3 +72,18 @@ def test_it_stops_a_force_that_was_asked_before_it_ran(make_set):
         wait_until(lambda: force.done() or "takes no part in the force" in holder.log())
         assert status(other)["term"] < 1 << 32
         members.kill_all()
+
+
+def test_a_force_succeeds_though_its_sponsor_replays_a_set_without_itself(make_set):
+    members = make_set(3)
+    sponsor = members.followers()[0]
+    underway("member", "remove", sponsor.address, "--uri", members.uri)
+    write_padding(members, 12)
+    underway("member", "add", sponsor.address, "--uri", members.uri)
+    members.wait_until_caught_up()
+    members.kill_all()
+    other = next(each for each in members.members if each is not sponsor)
+    shutil.rmtree(sponsor.dir / "store")
+    start_survivors(sponsor, other)
+    names = (sponsor.address, other.address)
+    underway("member", "force", *names, "--accept-data-loss", "--uri", members.uri)

@@ -126,3 +126,19 @@ def test_a_force_is_refused_though_the_stores_term_is_out_of_date(make_set):
     reply = reconfigure(holder, [deposed, holder], force=True, check=False)
     assert "logs end by" not in reply.get("errmsg", ""), "the deposed leader's tail was too short"
     assert "has lost its log" in reply.get("errmsg", "")
+
+
+@known_bug("KB622", "release 0.5.0 moves a store on after a start that was killed halfway")
+def test_a_log_fits_after_a_killed_start_and_a_return_to_an_earlier_release(make_set):
+    members = make_set(1)
+    (member,) = members.members
+    member.stop()
+    member.clear_mark()
+    note = member.dir / "log" / "ID"
+    earlier = note.read_bytes()
+    members.start()
+    member.stop()
+    note.write_bytes(earlier)  # As if that start had written only LOGS, and 0.5.0 had run on.
+    member.start()
+    status(member)
+    assert "does not fit the log" not in member.log()

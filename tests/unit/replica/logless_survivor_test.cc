@@ -111,6 +111,10 @@ TEST(LossyForce, WithoutBothTermsALogCountsOnlyAsFarAsItIsApplied) {
     EXPECT_FALSE(RefuseLossyForce(status, {"log:1", "store:1"}));
     status.members[untold].last_term = 0;
     EXPECT_TRUE(RefuseLossyForce(status, {"log:1", "store:1"}));
+    EXPECT_THAT(RefuseLossyForce(status, {"log:1", "store:1", "new:1"}),
+                testing::Optional(
+                    testing::ResultOf([](const Error& error) { return std::string(error.what()); },
+                                      testing::HasSubstr("does not hear new:1"))));
     EXPECT_FALSE(RefuseLossyForce(status, {"log:1"}));
     EXPECT_FALSE(RefuseLossyForce(status, {"store:1"}));
     status.members[0].applied = Position(30);
