@@ -112,7 +112,10 @@ bool Config::ReloadAll() {
     if (config->host_.empty()) continue;
     const std::string why = Objection(loaded.back().native.get(), config->options_, config->host_);
     loaded.back().acceptable = why.empty();
-    if (config->acceptable_ && !why.empty()) {
+    if (why.empty()) continue;
+    // The one in use may have become valid since it was loaded.
+    if (config->acceptable_ ||
+        Objection(config->native_.get(), config->options_, config->host_).empty()) {
       Fail(Code::kInvalidOptions, "the other members would refuse {} for {}: {}",
            config->options_.certificate_key_file.string(), config->host_, why);
     }

@@ -91,6 +91,20 @@ def test_reloads_are_checked_once_one_has_mended_a_wrong_first_certificate(make_
     assert ssl.get_server_certificate(("127.0.0.1", member.port)) in mended
 
 
+def test_a_reload_keeps_a_certificate_that_became_good_after_it_was_loaded(make_set, tmp_path):
+    own, authority = tmp_path / "member.pem", tmp_path / "ca.pem"
+    flags = tls_flags(own)[:2] + tls_flags(authority)[2:]
+    (member,) = make_set(1, flags, start=False).members
+    member.start()
+    wait_until(lambda: "serves set" in member.log())
+    good = own.read_text()
+    authority.write_text(good)
+    tls_flags(own, "DNS:other.example")
+    member.process.send_signal(signal.SIGHUP)
+    wait_until(lambda: "stay as they were" in member.log() or "reloaded" in member.log())
+    assert ssl.get_server_certificate(("127.0.0.1", member.port)) in good
+
+
 def test_the_key_is_changed_with_every_member_in_touch_throughout(make_set, tmp_path):
     old, new = (key_flags(tmp_path / name)[1] for name in ("old", "new"))
     members = make_set(3, ["--key-file", old]).start()
