@@ -20,11 +20,13 @@ Only the member that was asked used to judge, and only by the survivors that it 
 to an earlier release, and one that is made before the holder starts. With 0.5.0 as either survivor, and either of them asked, all four forces failed
 and the write was kept.
 
-**Tests.** `LoglessSurvivor.*`, `LossyForce.*`, `test_it_saves_its_store_if_the_force_left_it_out` and `test_it_stops_a_force_that_was_asked_before_it_ran`.
+A crash between a term's first flush and its note left an earlier term there, as did a return to 0.5.0, and the force trusted it. The note is now renewed after each
+flush, and says how far it holds. A store beyond that reports no term. Writing the note before a term's first entry is applied would have put two syncs into every failover.
 
-**Cost.** One small file, written at most once a term and off the write path, and one more field in gossip, which 0.5.0 skips. An operator
+**Tests.** `test_a_force_is_refused_though_the_stores_term_is_out_of_date`, `LoglessSurvivor.*`, `LossyForce.*`, `test_it_saves_its_store_if_the_force_left_it_out` and `test_it_stops_a_force_that_was_asked_before_it_ran`.
+
+**Cost.** One small file, written once a flush and off the write path, and one more field in gossip, which 0.5.0 skips. An operator
 must remove `damaged/left-out.no-log`. Where a term is unknown, a harmless force can be refused, and then takes a force and a `member add`.
 
-**Not covered.** A crash between a term's first flush and its note, about 200 ms, leaves an earlier term there, and so does a return to 0.5.0. The force
-then passes, and the writes are only in `damaged/left-out.no-log`. Writing the note before a term's first entry is applied would put two syncs of the
-store's disk into every failover, so that was not built. `tests/known/test_volumes.py` shows it. A survivor before 0.5.0 does not say that it has lost its log.
+**Not covered.** A survivor before 0.5.0 does not say that it has lost its log. A survivor that the others do not list can judge only the candidate, and only by the term
+in its note. If that is missing or old, the force passes, and the writes are only in `damaged/left-out.no-log`. A veto without proof was tried there, and caused KB620.

@@ -7,8 +7,9 @@ not fit its log. A member of three caught up, and a set of one waited for an ope
 
 **Cause.** The fix of KB451. The store accepts the log's former id only until it moves on, and 0.5.0 moves it on without finishing the change.
 
-**Fix.** None; the bug is open. Writing `ID` first would move the same fault to a return to 0.5.1, so that was not built.
+**Fix.** The log first announces its next id, as an earlier one without an end, so both ids fit until the change is complete. The next start gives an announced id
+an end. Simply writing `ID` first, which was the first idea, would move the same fault to a return to 0.5.1.
 
-**Test.** `test_a_log_fits_after_a_killed_start_and_a_return_to_an_earlier_release` in `tests/known/test_volumes.py`, which is expected to fail.
+**Test.** `test_a_log_fits_after_a_killed_start_and_a_return_to_an_earlier_release`.
 
-**Cost.** One needless copy, or a force.
+**Cost.** One more small write at an unverified start.

@@ -123,7 +123,7 @@ bool ForceVeto::Admits(const raft::Message& message, uint64_t ticks) {
   // The one that it does not hear may have the newest log, so only the candidate can be judged.
   const MemberStatus* own = FindLoglessSelf(status);
   if (own == nullptr) return true;
-  if (vote->last.term != 0 && vote->last.term < own->last_term &&
+  if (vote->last.term != 0 && vote->last.term < tracker_.least_store_term() &&
       message.sender.set_id == own->data_set_id) {
     Log("it has lost its log, and its store holds writes of a later term than the candidate's log. "
         "Unless another survivor has a newer log, force this member alone to keep them");

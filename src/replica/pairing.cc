@@ -18,6 +18,8 @@ constexpr const char* kIdName = "ID";
 constexpr const char* kLogsName = "LOGS";
 // The earlier id that stands for stores without a list.
 constexpr uint64_t kUnlisted = 0;
+// The end of an id that the log is about to take, which the store may list already.
+constexpr Position kAnnounced = kMaxPosition;
 // A member that keeps failing to start must not grow the notes without end.
 constexpr size_t kMostEarlierIds = 1000;
 
@@ -76,6 +78,9 @@ LogId NextId(LogId id, LogAge age, const raft::LogIndex& log) {
   if (age == LogAge::kNew) return {.id = RandomNonzero(), .began_with_id = true};
   const Position base = log.base().position;
   const Position last = log.last().position;
+  for (auto& [earlier, end] : id.earlier) {
+    if (end == kAnnounced) end = last;
+  }
   // From a whole log, release 0.5.0 may yet rebuild a store, which has no list.
   if (!id.began_with_id && base > 0) id.earlier.try_emplace(kUnlisted, last);
   if (id.id != 0 && age == LogAge::kCurrent) return id;
@@ -85,6 +90,13 @@ LogId NextId(LogId id, LogAge age, const raft::LogIndex& log) {
   if (id.id != 0) id.earlier[id.id] = last;
   id.id = RandomNonzero();
   return id;
+}
+
+// Release 0.5.0 could move the store on from a crash between the two notes.
+bool Announce(const fs::path& log, LogId had, uint64_t next) {
+  if (had.id == 0 || had.id == next) return true;
+  had.earlier[next] = kAnnounced;
+  return WriteId(log, had);
 }
 
 }  // namespace
@@ -106,7 +118,8 @@ void Pair(const Directory& directory, LogAge age, const raft::LogIndex& log, Pos
           Position applied) {
   const LogId had = age == LogAge::kNew ? LogId{} : ReadId(directory.log);
   const auto take = [&](const LogId& id) {
-    return id.id != 0 && ListFirst(directory, id.id, opened_at, applied) &&
+    return id.id != 0 && Announce(directory.log, had, id.id) &&
+           ListFirst(directory, id.id, opened_at, applied) &&
            (id == had || WriteId(directory.log, id));
   };
   if (!take(NextId(had, age, log)) && !take(had)) Unpair(directory);

@@ -16,6 +16,8 @@ class StoreTerm {
   // Both are as at start, and zero if unknown. Any thread.
   uint64_t set_id() const { return at_start_.first; }
   Term term() const { return at_start_.second; }
+  // The store was past what the note covers, so its term may be a later one.
+  bool may_trail() const { return may_trail_; }
 
   // For a store that is durable at `position`, or about to be. It may wait for the disk, and never
   // throws an Error. One thread at a time.
@@ -24,7 +26,11 @@ class StoreTerm {
  private:
   const std::filesystem::path path_;
   std::pair<uint64_t, Term> at_start_;
+  bool may_trail_ = true;
   std::pair<uint64_t, Term> noted_;
+  // The entries from one to the other are of the noted term.
+  Position first_;
+  Position last_;
 };
 
 }  // namespace underway::replica

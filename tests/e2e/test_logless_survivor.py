@@ -4,6 +4,7 @@ import shutil
 import time
 from concurrent.futures import ThreadPoolExecutor
 
+import pymongo
 from harness import underway, wait_until
 from replica_tools import reconfigure, status, write_padding
 
@@ -87,3 +88,37 @@ def test_a_force_succeeds_though_its_sponsor_replays_a_set_without_itself(make_s
     start_survivors(sponsor, other)
     names = (sponsor.address, other.address)
     underway("member", "force", *names, "--accept-data-loss", "--uri", members.uri)
+
+
+def test_a_force_is_refused_though_the_stores_term_is_out_of_date(make_set):
+    members = make_set(3)
+    members.new_client(w=3).shop.notes.insert_one({})
+    deposed, (holder, lost) = members.leader(), members.followers()
+    note = holder.dir / "store" / "TERM"
+    holder.stop()
+    earlier = note.read_bytes()
+    notes = deposed.new_client(retryWrites=False).shop.notes
+
+    def insert():
+        with pymongo.timeout(2):
+            notes.insert_one({})
+
+    with ThreadPoolExecutor(40) as pool:
+        lost.kill()
+        for _ in range(40):
+            pool.submit(insert)
+    deposed.kill()
+    for member in (holder, lost):
+        member.start()
+    wait_until(lambda: members.client.shop.notes.replace_one({"_id": 1}, {}, upsert=True))
+    wait_until(lambda: holder.client.shop.notes.find_one({"_id": 1}))
+    holder.stop()
+    lost.kill()
+    note.write_bytes(earlier)  # As after a crash between the term's first flush and its note.
+    shutil.rmtree(holder.dir / "log")
+    for member in (deposed, holder):
+        member.start()
+    wait_until(lambda: sum(each["health"] for each in status(holder)["members"]) == 2)
+    reply = reconfigure(holder, [deposed, holder], force=True, check=False)
+    assert "logs end by" not in reply.get("errmsg", ""), "the deposed leader's tail was too short"
+    assert "has lost its log" in reply.get("errmsg", "")

@@ -1,6 +1,7 @@
 """A member starts with a `store/` or a `log/` that is not the one that the other belongs to."""
 
 import shutil
+import signal
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
@@ -10,6 +11,7 @@ from replica_tools import (
     FaultyDisk,
     await_note,
     outrun_retention,
+    preload,
     reconfigure,
     status,
 )
@@ -438,3 +440,24 @@ def test_an_upgraded_log_refuses_an_older_releases_store_from_past_the_upgrade(m
     member.stop()
     swap(member.dir / "store", snapshot)
     assert_waits_for_an_operator(member)
+
+
+def test_a_log_fits_after_a_killed_start_and_a_return_to_an_earlier_release(make_set):
+    members = make_set(1)
+    (member,) = members.members
+    members.client.shop.notes.insert_one({"_id": 0})
+    member.stop()
+    member.clear_mark()
+    preload(member, "killed_start")
+    member.start(wait=False)
+    assert member.wait_for_exit() == -signal.SIGKILL
+    del member.env["LD_PRELOAD"]
+    left = {path: path.read_bytes() for path in (member.dir / "log/ID", member.dir / "store/LOGS")}
+    members.start().new_client().shop.notes.insert_one({"_id": 1})
+    member.stop()
+    for path, content in left.items():
+        path.write_bytes(content)  # As if 0.5.0 had run, which touches neither.
+    member.start()
+    status(member)
+    assert "does not fit the log" not in member.log()
+    assert notes(members) == [0, 1]

@@ -2,9 +2,7 @@
 
 import shutil
 import time
-from concurrent.futures import ThreadPoolExecutor
 
-import pymongo
 from harness import underway, wait_until
 from known_bugs import known_bug
 from replica_tools import reconfigure, status
@@ -90,55 +88,4 @@ def test_a_store_that_an_earlier_release_rebuilt_fits_its_log(make_set):
         (member.dir / "store" / name).unlink(missing_ok=True)
     member.start()
     member.wait_until_serving()
-    assert "does not fit the log" not in member.log()
-
-
-@known_bug("KB452", "a force trusts a store's note of its term, which a crash can leave behind")
-def test_a_force_is_refused_though_the_stores_term_is_out_of_date(make_set):
-    members = make_set(3)
-    members.new_client(w=3).shop.notes.insert_one({})
-    deposed, (holder, lost) = members.leader(), members.followers()
-    note = holder.dir / "store" / "TERM"
-    holder.stop()
-    earlier = note.read_bytes()
-    notes = deposed.new_client(retryWrites=False).shop.notes
-
-    def insert():
-        with pymongo.timeout(2):
-            notes.insert_one({})
-
-    with ThreadPoolExecutor(40) as pool:
-        lost.kill()
-        for _ in range(40):
-            pool.submit(insert)
-    deposed.kill()
-    for member in (holder, lost):
-        member.start()
-    wait_until(lambda: members.client.shop.notes.replace_one({"_id": 1}, {}, upsert=True))
-    wait_until(lambda: holder.client.shop.notes.find_one({"_id": 1}))
-    holder.stop()
-    lost.kill()
-    note.write_bytes(earlier)  # As after a crash between the term's first flush and its note.
-    shutil.rmtree(holder.dir / "log")
-    for member in (deposed, holder):
-        member.start()
-    wait_until(lambda: sum(each["health"] for each in status(holder)["members"]) == 2)
-    reply = reconfigure(holder, [deposed, holder], force=True, check=False)
-    assert "logs end by" not in reply.get("errmsg", ""), "the deposed leader's tail was too short"
-    assert "has lost its log" in reply.get("errmsg", "")
-
-
-@known_bug("KB622", "release 0.5.0 moves a store on after a start that was killed halfway")
-def test_a_log_fits_after_a_killed_start_and_a_return_to_an_earlier_release(make_set):
-    members = make_set(1)
-    (member,) = members.members
-    member.stop()
-    member.clear_mark()
-    note = member.dir / "log" / "ID"
-    earlier = note.read_bytes()
-    members.start()
-    member.stop()
-    note.write_bytes(earlier)  # As if that start had written only LOGS, and 0.5.0 had run on.
-    member.start()
-    status(member)
     assert "does not fit the log" not in member.log()

@@ -50,7 +50,7 @@ TEST(ForceVeto, JudgesOnlyTheCandidateWhileASurvivorIsUnheard) {
   const Transport transport(handshake, threads, {});
   StatusTracker tracker(options, transport);
   tracker.ReportStoreSet(7);
-  tracker.ReportStoreTerm(Term(2));
+  tracker.ReportStoreTerm(Term(2), /*may_trail=*/true);
   raft::Status node;
   node.durable = Position(30);
   node.config.members = {{.id = "a:1"}, {.id = "b:1"}};
