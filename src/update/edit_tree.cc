@@ -125,7 +125,7 @@ class Rewriter {
         node.modifier->apply({old, node.path, root_, inserting_, array_depth_ > 0, arena_});
     if (value.missing()) return false;
     if (blocked_) NotViable(node);
-    if (node.path.starts_with('$') && !value.Identical(old)) {
+    if (!inserting_ && node.path.starts_with('$') && !value.Identical(old)) {
       Fail(Code::kDollarPrefixedFieldName, "the update path '{}' may not start with '$'",
            node.path);
     }

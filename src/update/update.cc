@@ -105,9 +105,9 @@ Stages ParseStages(View specs, const expr::Variables& variables) {
   return stages;
 }
 
-Document Replace(View replacement) {
+Document Replace(View replacement, bool inserting) {
   for (const auto& [name, value] : replacement) {
-    if (name.starts_with('$')) {
+    if (!inserting && name.starts_with('$')) {
       Fail(Code::kDollarPrefixedFieldName, "a replacement may not have the field '{}'", name);
     }
   }
@@ -123,7 +123,7 @@ Document RunStages(const Stages& stages, View old) {
 Document Run(const Program& program, View old, std::optional<size_t> position, bool inserting) {
   Document result = std::visit(
       Overloaded{[&](const EditTree& tree) { return tree.Apply(old, position, inserting); },
-                 [&](View replacement) { return Replace(replacement); },
+                 [&](View replacement) { return Replace(replacement, inserting); },
                  [&](const Stages& stages) { return RunStages(stages, old); }},
       program.form);
   if (old["_id"].missing()) return result;

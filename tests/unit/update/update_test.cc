@@ -110,6 +110,14 @@ TEST(Upsert, GeneratesOrChecksTheId) {
   EXPECT_EQ(ThrownCode([] { Upserted("{'a': 1, 'a.b': 2}", "{'$set': {'c': 1}}"); }), 54);
 }
 
+TEST(Upsert, TakesTheFieldNamesThatAnInsertTakes) {
+  for (const char* update : {"{'a': 1, '$schema': 2}", "{'$set': {'a': 1, '$schema': 2}}"}) {
+    EXPECT_FALSE(Upserted("{'_id': 1}", update)["$schema"].missing()) << update;
+  }
+  EXPECT_NE(ThrownCode([] { Upserted("{'_id': 1}", "{'$set': {'$': 2}}"); }), 0);
+  EXPECT_NE(ThrownCode([] { Upserted("{'_id': 1}", "{'$set': {'$[]': 2}}"); }), 0);
+}
+
 TEST(ForInsert, PutsOneValidIdFirst) {
   EXPECT_EQ(Exactly(ForInsert(Doc("{'a': 1, '_id': 2}"))), Exactly(Doc("{'_id': 2, 'a': 1}")));
   EXPECT_EQ(ThrownCode([] { ForInsert(Doc("{'_id': 1, '_id': 2}")); }), 2);
