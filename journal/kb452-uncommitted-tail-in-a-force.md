@@ -28,5 +28,9 @@ flush, and says how far it holds. A store beyond that reports no term. Writing t
 **Cost.** One small file, written once a flush and off the write path, and one more field in gossip, which 0.5.0 skips. An operator
 must remove `damaged/left-out.no-log`. Where a term is unknown, a harmless force can be refused, and then takes a force and a `member add`.
 
-**Not covered.** A survivor before 0.5.0 does not say that it has lost its log. A survivor that the others do not list can judge only the candidate, and only by the term
-in its note. If that is missing or old, the force passes, and the writes are only in `damaged/left-out.no-log`. A veto without proof was tried there, and caused KB620.
+A survivor that the others did not list still let the force pass if its note was missing or old. The rule in `kb660-force-with-an-unheard-survivor.md` ends that.
+`ForceVeto.AStoreThatHearsNobodyNeedsItsTermToTrustACandidate` shows it.
+
+**Not covered.** A survivor that runs a release before 0.5.0 does not say that it has lost its log. One that runs 0.5.0 or 0.5.1 judges only a force that it is asked for,
+and only by those that it hears, so nothing protects it from survivors that do not list it.
+With 0.5.1 as that survivor, 30 writes were left only in its saved store. Its vote does not tell how much it holds, and the tests have no earlier release to run.

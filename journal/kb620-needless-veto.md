@@ -7,9 +7,9 @@
 
 **Cause.** The fix of KB452. A member hears only those that it lists, so it overlooked the replacement, which had the newest log.
 
-**Fix.** A survivor judges the whole force only if it hears every member named. If the member that is asked does not, its refusal says so, and
-no longer advises forcing one alone.
+**Fix.** At first a survivor judged the whole force only if it heard every member named, which caused KB660 to KB662. Now it also counts
+the log of the candidate. See `kb660-force-with-an-unheard-survivor.md`.
 
-**Test.** `ForceVeto.JudgesOnlyTheCandidateWhileASurvivorIsUnheard`.
+**Test.** `ForceVeto.EachSurvivorJudgesByThoseThatItHearsAndTheCandidate`.
 
 **Cost.** None.

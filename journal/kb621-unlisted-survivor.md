@@ -9,6 +9,6 @@ left only in `damaged/left-out.no-log`.
 
 **Fix.** A survivor without a log gives no vote to a candidate whose log ends in an earlier term than its store. The request for the vote tells that term.
 
-**Test.** `ForceVeto.JudgesOnlyTheCandidateWhileASurvivorIsUnheard`.
+**Test.** `ForceVeto.AStoreThatHearsNobodyNeedsItsTermToTrustACandidate`.
 
-**Cost.** The command times out, and only the log of that survivor says why. If its store does not know its term either, the force still passes.
+**Cost.** The command times out, and only the log of that survivor says why.

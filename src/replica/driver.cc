@@ -199,7 +199,7 @@ void Driver::Receive(const MemberId& from, const raft::Payload& frame) {
   // The leader takes them for lost, and sends them again.
   const auto* append = std::get_if<raft::Append>(&message.body);
   if (append != nullptr && !append->entries.empty() && !retention_.TakesEntries()) return;
-  if (!force_veto_.Admits(message, ticks_) || !lost_writes_.Admits(message)) return;
+  if (!force_veto_.Admits(from, message, ticks_) || !lost_writes_.Admits(message)) return;
   node_.Use([&](raft::Node& node) {
     if (!namesakes_.Admits(node, from, message)) return;
     using enum RestoredStore::Verdict;

@@ -43,10 +43,29 @@ const MemberId* FindUnheard(const Status& status, const std::vector<MemberId>& n
   return nullptr;
 }
 
-// This member, if it has a store without a log.
-const MemberStatus* FindLoglessSelf(const Status& status) {
+bool HasStoreWithoutLog(const Status& status) {
   const auto own = std::ranges::find(status.members, status.self, &MemberStatus::id);
-  return own != status.members.end() && own->log_is_fresh && own->durable > 0 ? &*own : nullptr;
+  return own != status.members.end() && own->log_is_fresh && own->durable > 0;
+}
+
+// A request for a vote tells what gossip would of the candidate's log, but for how much committed.
+void HearCandidate(Status& status, const MemberId& id, uint64_t set_id, raft::LogPoint last) {
+  if (last.term == 0 || FindUnheard(status, {id}) == nullptr) return;
+  std::erase_if(status.members, [&](const MemberStatus& member) { return member.id == id; });
+  status.members.push_back({.id = id,
+                            .reachable = true,
+                            .durable = last.position,
+                            .last_term = last.term,
+                            .data_set_id = set_id});
+}
+
+// For when either side may hold writes that the other lacks.
+std::string BothChoices(const MemberId& fresh) {
+  return fmt::format(
+      "force {0} alone, then empty the others and add them, which loses any writes that only they "
+      "hold. Or force the others, then add {0}, which loses any that only it holds. From release "
+      "0.5.1 on, it first saves its store",
+      fresh);
 }
 
 }  // namespace
@@ -87,18 +106,18 @@ std::optional<Error> RefuseLossyForce(const Status& status, const std::vector<Me
   if (const MemberId* unheard = FindUnheard(status, named)) {
     return Error(
         Code::kIllegalOperation,
-        fmt::format("{0} has lost its log, and its store may hold more than the logs that this "
-                    "member knows of. But it does not hear {1}: start {1}, and name it first",
-                    fresh->id, *unheard));
+        fmt::format("{} has lost its log, and its store may hold more than the logs that this "
+                    "member knows of. But it does not hear {}. Check that every survivor runs. "
+                    "Another may know more, if you name that one first. "
+                    "If none does, {}",
+                    fresh->id, *unheard, BothChoices(fresh->id)));
   }
   if (may_hold) {
     return Error(
         Code::kIllegalOperation,
-        fmt::format(
-            "{0} has lost its log, and nothing shows that the others' logs hold its store's writes "
-            "after position {1}. To keep those, force {0} alone, then empty the others and add "
-            "them. Or force the others, then add {0}, which first saves its store",
-            fresh->id, committed));
+        fmt::format("{} has lost its log, and nothing shows that the others' logs hold its "
+                    "store's writes after position {}. Either {}",
+                    fresh->id, committed, BothChoices(fresh->id)));
   }
   return Error(
       Code::kIllegalOperation,
@@ -110,32 +129,25 @@ std::optional<Error> RefuseLossyForce(const Status& status, const std::vector<Me
                                                    : "in an earlier term"));
 }
 
-bool ForceVeto::Admits(const raft::Message& message, uint64_t ticks) {
+// Only the newest log can win a force. So a survivor that is not heard cannot make this candidate
+// harmless: if its log is newer it stands itself, and is judged then.
+bool ForceVeto::Admits(const MemberId& from, const raft::Message& message, uint64_t ticks) {
   const auto* vote = std::get_if<raft::VoteRequest>(&message.body);
   if (vote == nullptr || !vote->forced || !vote->pre_vote) return true;
-  const Status status = tracker_.status();
-  if (FindUnheard(status, vote->voters) == nullptr) {
+  Status status = tracker_.status();
+  if (HasStoreWithoutLog(status) && FindUnheard(status, vote->voters) != nullptr) {
+    if (!waits_until_) waits_until_ = ticks + kMeetingTicks;
+    if (ticks < *waits_until_) return false;
+  } else {
     waits_until_.reset();
-    const std::optional<Error> refusal = RefuseLossyForce(status, vote->voters);
-    if (refusal) Log(refusal->what());
-    return !refusal;
   }
-  // The one that it does not hear may have the newest log, so only the candidate can be judged.
-  const MemberStatus* own = FindLoglessSelf(status);
-  if (own == nullptr) return true;
-  if (vote->last.term != 0 && vote->last.term < tracker_.least_store_term() &&
-      message.sender.set_id == own->data_set_id) {
-    Log("it has lost its log, and its store holds writes of a later term than the candidate's log. "
-        "Unless another survivor has a newer log, force this member alone to keep them");
-    return false;
+  HearCandidate(status, from, message.sender.set_id, vote->last);
+  const std::optional<Error> refusal = RefuseLossyForce(status, vote->voters);
+  if (refusal && std::exchange(logged_[from], refusal->what()) != refusal->what()) {
+    LogError("this member takes no part in the force while {} stands to lead: {}", from,
+             refusal->what());
   }
-  if (!waits_until_) waits_until_ = ticks + kMeetingTicks;
-  return ticks >= *waits_until_;
-}
-
-void ForceVeto::Log(const std::string& why) {
-  if (std::exchange(logged_, why) != why)
-    LogError("this member takes no part in the force: {}", why);
+  return !refusal;
 }
 
 }  // namespace underway::replica

@@ -1,6 +1,7 @@
 // Stops a force that could drop writes which a named survivor holds in a store without a log.
 #pragma once
 
+#include <map>
 #include <optional>
 #include <string>
 #include <vector>
@@ -21,14 +22,12 @@ class ForceVeto {
   explicit ForceVeto(const StatusTracker& tracker) : tracker_(tracker) {}
 
   // False for a message that must be dropped. `ticks` have passed since the start.
-  bool Admits(const raft::Message& message, uint64_t ticks);
+  bool Admits(const MemberId& from, const raft::Message& message, uint64_t ticks);
 
  private:
-  void Log(const std::string& why);
-
   const StatusTracker& tracker_;
-  std::optional<uint64_t> waits_until_;  // For gossip. A tick.
-  std::string logged_;
+  std::optional<uint64_t> waits_until_;     // For gossip. A tick.
+  std::map<MemberId, std::string> logged_;  // The last refusal of each candidate.
 };
 
 }  // namespace underway::replica

@@ -30,7 +30,7 @@ Replica::Replica(Options options, StateMachine& machine) {
   driver_->tracker_.ReportStoreSet(store.set_id());
   // Another set's terms say nothing here.
   if (const uint64_t own = driver_->lineage_.saved_set_id(); own == 0 || own == store.set_id()) {
-    driver_->tracker_.ReportStoreTerm(store.term(), store.may_trail());
+    if (!store.may_trail()) driver_->tracker_.ReportStoreTerm(store.term());
   }
 }
 

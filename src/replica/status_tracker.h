@@ -31,11 +31,7 @@ class StatusTracker {
   void ReportLastUnboundedCopy(uint64_t collection) { last_unbounded_copy_ = collection; }
   void ReportNeedsStandstill(bool needs) { needs_standstill_ = needs; }
   void ReportSyncTime(std::chrono::milliseconds time) { sync_time_ = time; }
-  void ReportStoreTerm(Term term, bool may_trail) {
-    least_store_term_ = term;
-    if (!may_trail) store_term_ = term;
-  }
-  Term least_store_term() const { return least_store_term_; }
+  void ReportStoreTerm(Term term) { store_term_ = term; }
   void ReportStoreSet(uint64_t set_id) { store_set_id_ = set_id; }
   // See SetIsFull. Any thread.
   bool set_is_full() const { return set_is_full_; }
@@ -80,7 +76,6 @@ class StatusTracker {
   std::atomic<bool> set_is_full_ = false;
   std::atomic<std::chrono::milliseconds> sync_time_{};
   std::atomic<Term> store_term_;  // Zero unless exact, since a force trusts it.
-  std::atomic<Term> least_store_term_;
   std::atomic<uint64_t> store_set_id_ = 0;
   std::atomic<uint64_t> last_unbounded_copy_ = UINT64_MAX;
 

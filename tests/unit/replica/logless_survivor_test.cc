@@ -122,5 +122,19 @@ TEST(LossyForce, WithoutBothTermsALogCountsOnlyAsFarAsItIsApplied) {
   }
 }
 
+TEST(LossyForce, ARefusalInDoubtGivesBothChoicesAndWhatEachLoses) {
+  const Status status{
+      .members = {
+          {.id = "log:1", .reachable = true, .durable = Position(90), .last_term = Term(2)},
+          {.id = "store:1", .reachable = true, .durable = Position(30), .log_is_fresh = true}}};
+  const std::vector<MemberId> heard{"log:1", "store:1"}, all{"log:1", "new:1", "store:1"};
+  for (const std::vector<MemberId>& named : {heard, all}) {
+    const std::optional<Error> refusal = RefuseLossyForce(status, named);
+    ASSERT_TRUE(refusal);
+    EXPECT_THAT(refusal->what(), testing::ContainsRegex("force store:1 alone.* loses any writes.*"
+                                                        "Or force the others.* loses any"));
+  }
+}
+
 }  // namespace
 }  // namespace underway::replica

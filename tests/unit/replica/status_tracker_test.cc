@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include <algorithm>
+
 #include "base/coding.h"
 #include "replica/lossy_force.h"
 
@@ -42,36 +44,83 @@ TEST(StatusTracker, CountsTheFailedCopiesOfAReleaseThatReportsNone) {
   EXPECT_EQ(failures_after(State::kRecovering, 70), 3U);
 }
 
-// This member's store is at position 30 in term 2, and it hears a survivor whose log ends at 10.
-TEST(ForceVeto, JudgesOnlyTheCandidateWhileASurvivorIsUnheard) {
-  const Options options{.self = "a:1", .set_name = "set"};
-  TaskThreads threads;
-  const Handshake handshake(options, threads);
-  const Transport transport(handshake, threads, {});
-  StatusTracker tracker(options, transport);
-  tracker.ReportStoreSet(7);
-  tracker.ReportStoreTerm(Term(2), /*may_trail=*/true);
-  raft::Status node;
-  node.durable = Position(30);
-  node.config.members = {{.id = "a:1"}, {.id = "b:1"}};
-  tracker.Update(node, State::kRecovering, 0, "");
-  ForceVeto veto(tracker);
-  uint64_t ticks = 0;
-  const auto admits = [&](const std::vector<MemberId>& named, Term term) {
+// A survivor of set 7. Without a term in `last`, it has only a store.
+struct Survivor {
+  Survivor(const MemberId& id, raft::LogPoint last) : options{.self = id, .set_name = "set"} {
+    node.last = last;
+    node.durable = last.position;
+    node.config.set_id = last.term == 0 ? 0 : 7;
+    node.config.members = {{.id = "log:1"}, {.id = "store:1"}};
+    tracker.ReportStoreSet(7);
+  }
+
+  void Update() { tracker.Update(node, State::kRecovering, 0, ""); }
+
+  void Hear(Survivor& other) {
+    other.Update();
+    std::string gossip;
+    other.tracker.PutGossip(gossip);
     do {
-      tracker.OnGossip("b:1", OldGossip(State::kRecovering, 10));
-      tracker.Update(node, State::kRecovering, 0, "");
-    } while (!tracker.status().members[1].reachable);
-    const raft::Message message{
-        .sender = {.set_id = 7},
-        .body = raft::VoteRequest{
-            .pre_vote = true, .last = {term, Position(90)}, .forced = true, .voters = named}};
-    veto.Admits(message, ticks);
-    return veto.Admits(message, ticks += 1000);
-  };
-  EXPECT_FALSE(admits({"a:1", "b:1"}, Term(2)));
-  EXPECT_TRUE(admits({"a:1", "b:1", "c:1"}, Term(2)));
-  EXPECT_FALSE(admits({"a:1", "c:1"}, Term(1)));
+      tracker.OnGossip(other.options.self, gossip);
+      Update();
+    } while (!std::ranges::all_of(tracker.status().members, &MemberStatus::reachable));
+  }
+
+  // Whether it would vote for a third survivor, which it does not hear.
+  bool Admits(raft::LogPoint last, uint64_t set_id = 7) const {
+    const raft::Message message{.sender = {.set_id = set_id},
+                                .body = raft::VoteRequest{.pre_vote = true,
+                                                          .last = last,
+                                                          .forced = true,
+                                                          .voters = {"log:1", "new:1", "store:1"}}};
+    ForceVeto veto(tracker);
+    veto.Admits("new:1", message, 0);
+    return veto.Admits("new:1", message, 1000);
+  }
+
+  const Options options;
+  TaskThreads threads;
+  const Handshake handshake{options, threads};
+  const Transport transport{handshake, threads, {}};
+  StatusTracker tracker{options, transport};
+  raft::Status node;
+};
+
+TEST(ForceVeto, EachSurvivorJudgesByThoseThatItHearsAndTheCandidate) {
+  Survivor log("log:1", {Term(1), Position(90)}), store("store:1", {Term(0), Position(30)});
+  store.tracker.ReportStoreTerm(Term(2));
+  log.Hear(store);
+  store.Hear(log);
+  for (const Survivor* each : {&log, &store}) {
+    SCOPED_TRACE(each->options.self);
+    EXPECT_TRUE(each->Admits({Term(2), Position(30)}));
+    EXPECT_TRUE(each->Admits({Term(3), Position(90)}));
+    EXPECT_FALSE(each->Admits({Term(2), Position(29)}));
+    EXPECT_FALSE(each->Admits({Term(1), Position(99)}));
+    EXPECT_FALSE(each->Admits({Term(3), Position(90)}, 8));
+    EXPECT_FALSE(each->Admits({}, 0));
+  }
+}
+
+TEST(ForceVeto, AnUnheardSurvivorDoesNotExcuseAnotherSetsLog) {
+  Survivor log("log:1", {Term(2), Position(90)}), store("store:1", {Term(0), Position(30)});
+  store.tracker.ReportStoreTerm(Term(2));
+  for (const uint64_t set_id : {7, 8}) {
+    log.node.config.set_id = set_id;
+    log.Hear(store);
+    store.Hear(log);
+    for (const Survivor* each : {&log, &store}) EXPECT_EQ(each->Admits({}, 0), set_id == 7);
+  }
+}
+
+TEST(ForceVeto, AStoreThatHearsNobodyNeedsItsTermToTrustACandidate) {
+  Survivor store("store:1", {Term(0), Position(30)});
+  store.Update();
+  EXPECT_FALSE(store.Admits({Term(2), Position(90)}));
+  store.tracker.ReportStoreTerm(Term(2));
+  store.Update();
+  EXPECT_TRUE(store.Admits({Term(2), Position(90)}));
+  EXPECT_FALSE(store.Admits({Term(1), Position(90)}));
 }
 
 }  // namespace
