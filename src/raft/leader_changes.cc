@@ -114,6 +114,7 @@ void Leader::PromoteJoiners() {
         peer->progress().match.verified < node_.index().config_position()) {
       continue;
     }
+    if (Contains(node_.store.joiners_without_room, member.id)) continue;
     const Config promoted = PromotedConfig(ConfigWithReportedSeeds(), member.id);
     if (SeedsProblem(promoted)) continue;
     LogConfig(promoted);

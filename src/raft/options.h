@@ -54,6 +54,8 @@ struct StoreState {
   bool backlogged = false;
   // A voter that has applied less is so far behind that writes may have to wait for it.
   Position recent_from = 0;
+  // With a vote, each of these might stop the set from taking inserts.
+  std::vector<MemberId> joiners_without_room;
 };
 
 // What the disk held at start, all of it synced.

@@ -415,6 +415,7 @@ void Driver::Publish() {
   tracker_.NoteFailedCopies(failures.count, std::move(failures.last));
   tracker_.ReportSyncTime(writer_.SyncTime());
   tracker_.Update(status, state, resources_.spooled, trouble);
+  store_.joiners_without_room = JoinersWithoutRoom(tracker_.status().members);
   if (ticks_ == 0) return;
   YieldToBetterLeader();
   YieldToFasterLeader();

@@ -84,6 +84,11 @@ void CheckRoomRemains(std::vector<MemberStatus> members, const MemberId& leaver)
        "add space first");
 }
 
+bool AwaitsRoom(const std::vector<MemberStatus>& members, const MemberId& joiner) {
+  return raft::Contains(JoinersWithoutRoom(members), joiner) &&
+         std::ranges::find(members, joiner, &MemberStatus::id)->short_of_space;
+}
+
 // Only the newest request changes the configuration, or two would undo each other. An earlier one
 // fails if the newest contradicts it, and otherwise waits for its own part to be done.
 class ReachMembership {
@@ -109,9 +114,11 @@ class ReachMembership {
     if (replaced && !IsDone(status.config)) CheckNotContradicted();
     const raft::MemberStatus* joining = FindJoining(status, wanted_);
     if (joining != nullptr) copies_.Copying(gossip_(), {joining->id}, Clock::now());
+    const bool lacks_room =
+        joining != nullptr && !joining->installing && AwaitsRoom(gossip_().members, joining->id);
     if (joining != nullptr && joining->live && joining->awaited_voter.empty() &&
         (joining->installing || joining->match > match_ || joining->applied > applied_) &&
-        !joining->lacks_indexes) {
+        !joining->lacks_indexes && !lacks_room) {
       match_ = joining->match;
       applied_ = joining->applied;
       deadline_ = Clock::now() + kMembershipPatience;
@@ -135,6 +142,12 @@ class ReachMembership {
       Fail(Code::kExceededTimeLimit,
            "{} gets its vote once {} has learnt of it: start or remove {}", joining->id,
            joining->awaited_voter, joining->awaited_voter);
+    }
+    if (lacks_room) {
+      Fail(
+          Code::kOutOfDiskSpace,
+          "{} gets its vote once its disk has room, since inserts and updates would stop otherwise",
+          joining->id);
     }
     if (joining != nullptr && joining->lacks_indexes) {
       Fail(Code::kExceededTimeLimit,

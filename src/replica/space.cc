@@ -19,4 +19,16 @@ bool SetIsFull(std::span<const MemberStatus> members) {
   return any_short && roomy < raft::MajorityOf(voters);
 }
 
+std::vector<MemberId> JoinersWithoutRoom(std::vector<MemberStatus> members) {
+  std::vector<MemberId> joiners;
+  if (SetIsFull(members)) return joiners;  // No vote makes that worse.
+  for (MemberStatus& member : members) {
+    if (member.voter || (member.heard && !member.short_of_space)) continue;
+    member.voter = member.reachable = member.short_of_space = true;
+    if (SetIsFull(members)) joiners.push_back(member.id);
+    member.voter = member.reachable = false;
+  }
+  return joiners;
+}
+
 }  // namespace underway::replica

@@ -3,6 +3,7 @@
 
 #include <cstdint>
 #include <span>
+#include <vector>
 
 #include "replica/status.h"
 
@@ -12,6 +13,10 @@ namespace underway::replica {
 // reachable and have room are no majority. A minority that runs out only stops itself.
 // They are refused too while a copy could not end otherwise, for want of room on its donor.
 bool SetIsFull(std::span<const MemberStatus> members);
+
+// The members without a vote whose vote would make the set full. One that has not yet told of its
+// disk is taken to be short of space.
+std::vector<MemberId> JoinersWithoutRoom(std::vector<MemberStatus> members);
 
 // What a member logs in the time that its report of a short disk takes to stop the writes.
 class Inflow {

@@ -35,5 +35,31 @@ TEST(Removal, OneThatWouldLeaveTooFewMembersWithRoomIsRefused) {
   Eventually([&] { return !keep(0, 1); });
 }
 
+TEST(Addition, AJoinerThatWouldMakeTheSetFullGetsItsVoteOnceItHasRoom) {
+  std::atomic<bool> full = true;
+  LocalSet set(1);
+  set.Write(1);
+  LocalMember& joiner = *set.members.emplace_back(std::make_unique<LocalMember>());
+  set[0].Stop();
+  joiner.options.members = set[0].options.members = {set[0].options.self, joiner.options.self};
+  joiner.options.free_bytes = [&full](const std::filesystem::path&) {
+    return uint64_t{24} << (full ? 20 : 35);
+  };
+  set[0].Start();
+  joiner.Start();
+  Eventually([&] {
+    return std::ranges::any_of(joiner.replica->status().members, &MemberStatus::short_of_space);
+  });
+  set.Leader().replica->ChangeMembership(joiner.options.members, [](const auto&) {});
+  const auto voters = [&] {
+    return std::ranges::count(set[0].replica->status().members, true, &MemberStatus::voter);
+  };
+  set.ExpectConverged();
+  std::this_thread::sleep_for(std::chrono::seconds(1));
+  EXPECT_EQ(voters(), 1);
+  full = false;
+  Eventually([&] { return voters() == 2; });
+}
+
 }  // namespace
 }  // namespace underway::replica
