@@ -38,6 +38,8 @@ second fix acts only if every voter in the leader's reach sends it. Each sync of
 - Letting a late member take over if its own disk is fast was tried, on three members whose leader took 0.3 s a sync. The late one then chooses its own
   successor, by indexes and not by disks. With a plain index it gave the lead back, for no gain. With a unique one the lead reached the fast side
   after four changes, a pause of 1.9 s and a failed insert. Without the change the longest pause was 0.5 s, and none failed. So it was undone.
-- A member whose sync takes 2 s does not stand, and as leader it yields. It cannot be told in time from one whose disk hangs, so that was not tried.
+- A member whose sync takes 2 s does not stand, and as leader it yields. It cannot be told in time from one whose disk hangs.
+  Handing over to it anyway was tried, on three members. With syncs of 2.2 s, writes ran at full speed for about 2 s. The leader then changed again,
+  and none was taken for 6 s, against about 2 s between writes without the change. With syncs of 3 s it never took over. So that was undone too.
 
 `tests/known/test_late_bridge.py` shows the first.

@@ -23,6 +23,12 @@ constexpr uint32_t kMaxNextTryDoublings = 7;
 // Before a try that rests on the hope that a disk has recovered.
 constexpr uint64_t kRecoveryTicks = 1200;
 constexpr uint32_t kMaxRecoveryDoublings = 4;
+// By this long after a commit, gossip has told who holds it.
+constexpr uint64_t kToldTicks = 10;
+// Longer than it takes every member to miss one that has died, and to say so.
+constexpr uint64_t kLagTicks = 60;
+// A store that lets no write in for this long is not merely slow, so any wait for others is better.
+constexpr uint64_t kHungTicks = 600;
 
 bool Hears(const MemberStatus& member, const MemberId& other) {
   return std::ranges::count(member.unheard, other) == 0;
@@ -40,9 +46,27 @@ bool Copies(const MemberStatus& member) { return member.state == State::kCopying
 
 bool Anyone(const MemberStatus& /*member*/) { return true; }
 
+// It has the log and does not apply it, which no other leader would cure.
+bool Backlogged(const MemberStatus& member, const Arrears& arrears) {
+  return !arrears.far_behind(member) && arrears.lags(member);
+}
+
 // How long it takes to acknowledge an entry.
 milliseconds Pace(const MemberStatus& member) {
   return Copies(member) ? milliseconds::max() : member.sync_time.value_or(milliseconds());
+}
+
+bool CatchesUp(const MemberStatus& member) { return Pace(member) == milliseconds::max(); }
+
+// One that still fetches committed entries acknowledges no new one, however fast its disk.
+Status WithFetchersSlowest(Status status) {
+  for (MemberStatus& member : status.members) {
+    if (member.id == status.self || !InTouch(status, member) || !member.sync_time) continue;
+    if (member.state == State::kRecovering && member.durable < status.committed) {
+      member.sync_time = milliseconds::max();
+    }
+  }
+  return status;
 }
 
 // If the follower passes nothing on, what this member last heard has to do.
@@ -51,6 +75,7 @@ MemberStatus AsHeardBy(const MemberStatus& follower, MemberStatus member) {
   if (told == follower.hearsay.end()) return member;
   member.state = told->state;
   member.durable = told->durable;
+  member.applied = told->applied;
   member.sync_time = told->sync_time;
   return member;
 }
@@ -85,7 +110,7 @@ bool GainsMajority(const Status& status, const MemberStatus& follower, const Mem
 // What the disks of the voters that are out of touch are taken to be.
 enum class FarDisks : uint8_t { kAsLastSeen, kRecovered };
 
-std::optional<MemberId> FasterLeader(const Status& status, const MemberTest& far_behind,
+std::optional<MemberId> FasterLeader(const Status& status, const Arrears& arrears,
                                      const std::set<MemberId>& late, FarDisks far_disks) {
   if (status.leader != status.self) return std::nullopt;
   std::vector<const MemberStatus*> voters;
@@ -96,8 +121,9 @@ std::optional<MemberId> FasterLeader(const Status& status, const MemberTest& far
   if (voters.size() < Majority(status) || std::ranges::any_of(voters, untold)) return std::nullopt;
   std::ranges::stable_sort(voters, {}, [](const MemberStatus* voter) { return Pace(*voter); });
   const MemberStatus& needed = *voters[Majority(status) - 1];
-  // A new leader that waits for a copy cannot commit its first entry, and so become primary.
-  if (status.state != State::kPrimary && !Copies(needed)) return std::nullopt;
+  // A new leader that waits for one to catch up cannot commit its first entry, and so become
+  // primary.
+  if (status.state != State::kPrimary && !CatchesUp(needed)) return std::nullopt;
   const auto slow = [&](const MemberStatus& voter) { return Pace(voter) > Pace(needed) / kGain; };
   // A voter that is cut off syncs nothing, so only one in touch can show that not all are slow.
   if (Pace(needed) < kSlowSync || slow(*voters.front())) return std::nullopt;
@@ -106,9 +132,11 @@ std::optional<MemberId> FasterLeader(const Status& status, const MemberTest& far
     if (Pace(*voter) >= kStuckSync) break;
     // Slow writes are better than none while the voters that it gains catch up.
     const bool can_wait =
-        Copies(needed) || CountBackers(status, *voter, Copies, Anyone).kept >= Majority(status);
+        Copies(needed) || CountBackers(status, *voter, CatchesUp, Anyone).kept >= Majority(status);
     const auto helps = [&](const MemberStatus& far) {
-      return !Copies(far) && (can_wait || !far_behind(far)) &&
+      const bool ready =
+          !arrears.far_behind(far) && (!CatchesUp(needed) || far.durable > needed.durable);
+      return !Copies(far) && !Backlogged(far, arrears) && (can_wait || ready) &&
              (far_disks == FarDisks::kRecovered || !slow(far));
     };
     if (!late.contains(voter->id) && GainsMajority(status, *voter, slow, helps)) return voter->id;
@@ -116,25 +144,51 @@ std::optional<MemberId> FasterLeader(const Status& status, const MemberTest& far
   return std::nullopt;
 }
 
-}  // namespace
+// Whether the successor may be unable to commit until the voters that it gains have caught up.
+enum class Outage : uint8_t { kNone, kAccepted };
 
-std::optional<MemberId> BetterLeader(const Status& status, const MemberTest& lags) {
+std::optional<MemberId> BetterLeader(const Status& status, const Arrears& arrears, Outage outage) {
+  const auto absent = [&](const MemberStatus& voter) {
+    return Copies(voter) || arrears.far_behind(voter);
+  };
   for (const MemberStatus& follower : status.members) {
-    if (GainsMajority(status, follower, lags, Anyone) && !lags(follower)) return follower.id;
+    const bool can_wait = outage == Outage::kAccepted ||
+                          CountBackers(status, follower, absent, Anyone).kept >= Majority(status);
+    const auto helps = [&](const MemberStatus& far) {
+      return !Backlogged(far, arrears) && (can_wait || !absent(far));
+    };
+    if (GainsMajority(status, follower, arrears.lags, helps) && !arrears.lags(follower)) {
+      return follower.id;
+    }
   }
   return std::nullopt;
 }
 
+}  // namespace
+
+std::optional<MemberId> LaggingMajorityWatch::Look(const Status& status, uint64_t now,
+                                                   bool refuses_writes, const Arrears& arrears) {
+  auto better = refuses_writes ? BetterLeader(status, arrears, Outage::kNone) : std::nullopt;
+  auto rival = refuses_writes ? BetterLeader(status, arrears, Outage::kAccepted) : std::nullopt;
+  if (!better) best_at_ = now;
+  if (!rival) unrivalled_at_ = now;
+  if (now - best_at_ < kLagTicks && now - unrivalled_at_ < kHungTicks) return std::nullopt;
+  best_at_ = unrivalled_at_ = now;
+  return better ? better : rival;
+}
+
 std::optional<MemberId> SlowMajorityWatch::Look(const Status& status, uint64_t now,
-                                                const MemberTest& far_behind,
+                                                const Arrears& arrears,
                                                 const std::set<MemberId>& late) {
   std::vector<MemberId> out_of_touch;
   for (const MemberStatus& member : status.members) {
     if (member.voter && !InTouch(status, member)) out_of_touch.push_back(member.id);
   }
   if (std::exchange(out_of_touch_, out_of_touch) != out_of_touch) next_try_at_ = tries_ = 0;
-  auto faster = FasterLeader(status, far_behind, late, FarDisks::kAsLastSeen);
-  auto rival = FasterLeader(status, far_behind, late, FarDisks::kRecovered);
+  if (std::exchange(committed_, status.committed) != status.committed) committed_at_ = now;
+  const Status paced = now - committed_at_ < kToldTicks ? status : WithFetchersSlowest(status);
+  auto faster = FasterLeader(paced, arrears, late, FarDisks::kAsLastSeen);
+  auto rival = FasterLeader(paced, arrears, late, FarDisks::kRecovered);
   if (!faster) best_at_ = now;
   if (!rival) unrivalled_at_ = now;
   const bool due = now - best_at_ >= kPatienceTicks ||

@@ -1,5 +1,5 @@
 // Whom a leader should hand over to, when it is cut off from some voters and its majority then
-// needs one that lags, copies a store or has a slow disk. A set that is slow everywhere has nobody
+// needs one that lags, catches up or has a slow disk. A set that is slow everywhere has nobody
 // better.
 #pragma once
 
@@ -14,17 +14,32 @@ namespace underway::replica {
 
 using MemberTest = std::function<bool(const MemberStatus&)>;
 
-// A follower that is in touch with voters that this leader is not, and with them has a majority
-// that needs no member that `lags`.
-std::optional<MemberId> BetterLeader(const Status& status, const MemberTest& lags);
+// How a member stands against this one's log.
+struct Arrears {
+  MemberTest far_behind;  // It needs a copy, or much of the log, before it can help to commit.
+  MemberTest lags;        // It has so much to apply that a majority which needs it takes no writes.
+};
 
-// Finds a successor for a leader whose every commit waits for a slow disk, or for a copy.
+// Finds a successor for a leader that refuses writes because its majority lags: a follower that is
+// in touch with voters that the leader is not, and with them needs none of those that lag.
+class LaggingMajorityWatch {
+ public:
+  // Call a few times a second, in any role, with the time in ticks. Returns whom to hand over to.
+  std::optional<MemberId> Look(const Status& status, uint64_t now, bool refuses_writes,
+                               const Arrears& arrears);
+
+ private:
+  uint64_t best_at_ = 0;        // When nobody last seemed better at once.
+  uint64_t unrivalled_at_ = 0;  // Or once the voters that it gains had caught up.
+};
+
+// Finds a successor for a leader whose every commit waits for a slow disk, or for a member to catch
+// up.
 class SlowMajorityWatch {
  public:
   // Call a few times a second, in any role, with the time in ticks. Returns whom to hand over to.
-  // That is none of the `late`, who would give the lead back. A member that is `far_behind` needs a
-  // copy, or much of the log, before it can help to commit.
-  std::optional<MemberId> Look(const Status& status, uint64_t now, const MemberTest& far_behind,
+  // That is none of the `late`, who would give the lead back.
+  std::optional<MemberId> Look(const Status& status, uint64_t now, const Arrears& arrears,
                                const std::set<MemberId>& late = {});
 
  private:
@@ -36,6 +51,8 @@ class SlowMajorityWatch {
   std::vector<MemberId> out_of_touch_;
   uint32_t tries_ = 0;
   uint64_t next_try_at_ = 0;
+  Position committed_ = 0;
+  uint64_t committed_at_ = 0;
 };
 
 }  // namespace underway::replica

@@ -19,8 +19,6 @@ constexpr uint64_t kGossipTicks = 4;
 constexpr int64_t kLeastEntriesToRest = 16;
 constexpr std::chrono::microseconds kRestPerEntry{4};
 constexpr std::chrono::microseconds kLongestRest{750};
-// Longer than it takes every member to miss one that has died, and to say so.
-constexpr uint64_t kBetterLeaderTicks = 60;
 
 constexpr size_t kSmallMessageBytes = 256;
 
@@ -337,25 +335,8 @@ bool Driver::MajorityLags(const raft::Status& status) const {
   return majority != 0 && writer_.log()->BytesAfter(majority) > options_.majority_lag_bytes;
 }
 
-// With writes refused no entry waits, so consensus sees nothing wrong.
+// Consensus sees nothing wrong: writes are refused and no entry waits, or entries keep arriving.
 void Driver::YieldToBetterLeader() {
-  const auto lags = [&](const MemberStatus& member) {
-    return writer_.log()->BytesAfter(member.applied) > options_.majority_lag_bytes;
-  };
-  const auto better = majority_lags_ ? BetterLeader(tracker_.status(), lags) : std::nullopt;
-  if (!better) best_leader_at_ = ticks_;
-  if (!better || ticks_ - best_leader_at_ < kBetterLeaderTicks) return;
-  best_leader_at_ = ticks_;
-  try {
-    node_.Tell([&](raft::Node& node) { node.TransferLeadership(*better); });
-    LogWarning("this leader hands over, because its majority lags and {} reaches others", *better);
-  } catch (const Error& error) {
-    LogInfo("this leader cannot hand over to {}: {}", *better, error.what());
-  }
-}
-
-// Entries commit, so here too consensus sees nothing wrong.
-void Driver::YieldToFasterLeader() {
   const std::set<MemberId> late = [&] {
     const std::lock_guard lock(late_mutex_);
     return late_;
@@ -363,14 +344,26 @@ void Driver::YieldToFasterLeader() {
   const auto far_behind = [&](const MemberStatus& member) {
     return member.durable < std::max(store_.recent_from, writer_.log()->index().base().position);
   };
-  const auto faster = slow_majority_.Look(tracker_.status(), ticks_, far_behind, late);
-  if (!faster) return;
+  const auto lags = [&](const MemberStatus& member) {
+    return writer_.log()->BytesAfter(member.applied) > options_.majority_lag_bytes;
+  };
+  const Arrears arrears{far_behind, lags};
+  const Status status = tracker_.status();
+  if (const auto better = lagging_majority_.Look(status, ticks_, majority_lags_, arrears)) {
+    YieldTo(*better, "lags");
+  }
+  if (const auto faster = slow_majority_.Look(status, ticks_, arrears, late)) {
+    YieldTo(*faster, "is slow");
+  }
+}
+
+void Driver::YieldTo(const MemberId& successor, std::string_view trouble) {
   try {
-    node_.Tell([&](raft::Node& node) { node.YieldTo(*faster); });
-    LogWarning("this leader hands over, because its majority is slow and {} reaches others",
-               *faster);
+    node_.Tell([&](raft::Node& node) { node.YieldTo(successor); });
+    LogWarning("this leader hands over, because its majority {} and {} reaches others", trouble,
+               successor);
   } catch (const Error& error) {
-    LogInfo("this leader cannot hand over to {}: {}", *faster, error.what());
+    LogInfo("this leader cannot hand over to {}: {}", successor, error.what());
   }
 }
 
@@ -418,7 +411,6 @@ void Driver::Publish() {
   store_.joiners_without_room = JoinersWithoutRoom(tracker_.status().members);
   if (ticks_ == 0) return;
   YieldToBetterLeader();
-  YieldToFasterLeader();
   if (const uint64_t set_id = status.config.set_id;
       status.config_committed && std::exchange(saved_set_id_, set_id) != set_id) {
     threads_.Spawn("lineage", [this, set_id] { lineage_.Save(set_id); });

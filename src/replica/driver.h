@@ -67,7 +67,7 @@ class Driver {
   void OnInstalled(raft::LogIndex log, Position applied);
   bool MajorityLags(const raft::Status& status) const;
   void YieldToBetterLeader();
-  void YieldToFasterLeader();
+  void YieldTo(const MemberId& successor, std::string_view trouble);
 
   const Options options_;
   log::Mark mark_;
@@ -102,7 +102,7 @@ class Driver {
   Position led_commit_ = 0;  // The commit position when this member was last seen leading.
   bool withdrawn_ = false;   // A follower that clients should leave.
   uint64_t ticks_ = 0;
-  uint64_t best_leader_at_ = 0;  // The last tick with no BetterLeader.
+  LaggingMajorityWatch lagging_majority_;
   SlowMajorityWatch slow_majority_;
   uint64_t leaders_set_id_ = 0;
   uint64_t saved_set_id_ = lineage_.saved_set_id();

@@ -29,6 +29,7 @@ struct Hearsay {
   State state = State::kUnknown;
   Position durable = 0;
   std::chrono::milliseconds sync_time{};  // 0 if untold.
+  Position applied = 0;
 };
 
 struct MemberStatus {

@@ -86,6 +86,7 @@ void StatusTracker::PutGossip(std::string& out) const {
     PutFixed(out, member.state);
     PutVarint(out, member.durable.number());
     PutVarint(out, member.sync_time ? member.sync_time->count() : 0);
+    PutVarint(out, member.applied.number());
   }
 }
 
@@ -138,7 +139,8 @@ void StatusTracker::OnGossip(const MemberId& from, std::string_view gossip) {
     heard.member.hearsay.push_back({.id = MemberId(reader.Bytes()),
                                     .state = reader.Fixed<State>(),
                                     .durable = Position(reader.Varint()),
-                                    .sync_time = std::chrono::milliseconds(reader.Varint())});
+                                    .sync_time = std::chrono::milliseconds(reader.Varint()),
+                                    .applied = Position(reader.Varint())});
   }
 }
 

@@ -80,7 +80,8 @@ class Trial {
         const auto needs_copy = [&](const replica::MemberStatus& member) {
           return member.durable < process.node().log().base().position;
         };
-        const auto faster = watches_[voter].Look(Gossip(process), ticks_, needs_copy);
+        const auto lags = [](const replica::MemberStatus&) { return false; };
+        const auto faster = watches_[voter].Look(Gossip(process), ticks_, {needs_copy, lags});
         if (faster) process.node().YieldTo(*faster);
         clients_.Write(process, {});
         process.Wake();

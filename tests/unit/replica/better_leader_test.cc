@@ -12,6 +12,10 @@ constexpr Position kLogEnd(100);
 
 bool FarBehind(const MemberStatus& member) { return member.durable < kLogEnd; }
 
+constexpr Position kLagging(1);
+
+bool Lags(const MemberStatus& member) { return member.applied == kLagging; }
+
 // What "a", the leader, knows of "b", "c" and so on.
 class View {
  public:
@@ -44,13 +48,30 @@ class View {
   // The successors that it tries in this time.
   std::string Tries(uint64_t ticks = 2 * kSecond) {
     std::string tries;
-    for (; ticks > 0; --ticks) tries += watch_.Look(status_, ++now_, FarBehind).value_or("");
+    for (; ticks > 0; --ticks) {
+      tries += watch_.Look(status_, ++now_, {FarBehind, Lags}).value_or("");
+    }
     return tries;
+  }
+
+  // Likewise, by the rule for a majority that lags.
+  std::string TriesForLag(uint64_t ticks, bool refuses_writes = true) {
+    std::string tries;
+    for (; ticks > 0; --ticks) {
+      tries += lag_watch_.Look(status_, ++now_, refuses_writes, {FarBehind, Lags}).value_or("");
+    }
+    return tries;
+  }
+
+  View& Commit(Position position) {
+    status_.committed = position;
+    return *this;
   }
 
  private:
   Status status_{.self = "a", .state = State::kPrimary, .leader = "a"};
   SlowMajorityWatch watch_;
+  LaggingMajorityWatch lag_watch_;
   uint64_t now_ = 0;
 };
 
@@ -133,6 +154,55 @@ TEST(SlowMajority, ALeaderWhoseMajorityWaitsForACopyHandsOver) {
   EXPECT_EQ(view.CutFrom("de").Tries(600 * kSecond), "");
 }
 
+TEST(SlowMajority, ALeaderWhoseMajorityWaitsForOneToFetchTheLogHandsOver) {
+  View view({1, 1, 1, 1, 1});
+  view.Commit(kLogEnd + 9)['b'].state = State::kRecovering;
+  view['c'].unheard = {"e"};
+  view['c'].hearsay = {{"d", State::kRecovering, kLogEnd + 9}};
+  EXPECT_EQ(View(view).CutFrom("e").Tries(600 * kSecond), "");
+  view.CutFrom("de");
+  EXPECT_EQ(View(view).Tries(), "c");
+  EXPECT_EQ(View(view).JustElected().Tries(), "c");
+
+  View busy(view);  // Gossip is always behind a leader that commits.
+  for (uint64_t tick = 0; tick < 10 * kSecond; ++tick) {
+    EXPECT_EQ(busy.Commit(kLogEnd + tick).Tries(1), "");
+  }
+  view['c'].hearsay[0].applied = kLagging;
+  EXPECT_EQ(view.Tries(600 * kSecond), "");
+  view['c'].hearsay = {{"d", State::kRecovering, kLogEnd}};  // No further than "b".
+  EXPECT_EQ(view.Tries(600 * kSecond), "");
+}
+
+TEST(LaggingMajority, WritesStopForMembersThatMustCatchUpOnlyIfNoneIsTakenAnyway) {
+  View view({1, 1, 1, 1, 1});
+  view.CutFrom("de")['b'].applied = kLagging;
+  view['c'].unheard = {"b"};
+  EXPECT_EQ(View(view).TriesForLag(4 * kSecond), "c");
+
+  view['c'].hearsay = {{"d", State::kRecovering, 0}, {"e", State::kCopying, kLogEnd}};
+  EXPECT_EQ(view.TriesForLag(29 * kSecond), "");
+  EXPECT_EQ(view.TriesForLag(1, false), "");
+  EXPECT_EQ(view.TriesForLag(29 * kSecond), "");
+  EXPECT_EQ(view.TriesForLag(2 * kSecond), "c");
+
+  view['c'].unheard = {};  // It has the lagging majority meanwhile.
+  EXPECT_EQ(view.TriesForLag(4 * kSecond), "c");
+}
+
+TEST(LaggingMajority, TheLeadDoesNotGoBackToAMajorityThatStillLags) {
+  View view({1, 1, 1, 1, 1});
+  for (const char name : {'d', 'e'}) {
+    view[name].state = State::kCopying;
+    view[name].applied = kLagging;
+  }
+  view['c'].hearsay = {{.id = "b", .durable = kLogEnd, .applied = kLagging}};
+  EXPECT_EQ(view.CutFrom("b").JustElected().TriesForLag(600 * kSecond), "");
+  EXPECT_EQ(View(view).Tries(600 * kSecond), "");
+  view['c'].hearsay[0].applied = kLogEnd;
+  EXPECT_EQ(view.TriesForLag(4 * kSecond), "c");
+}
+
 TEST(SlowMajority, MembersPassOnWhatTheyHear) {
   LocalSet set(3);
   set.Write(3);
@@ -140,7 +210,7 @@ TEST(SlowMajority, MembersPassOnWhatTheyHear) {
     const Status status = set[0].replica->status();
     const auto teller = std::ranges::find(status.members, set[1].options.self, &MemberStatus::id);
     return std::ranges::any_of(teller->hearsay, [&](const Hearsay& told) {
-      return told.id == set[2].options.self && told.durable > 3 &&
+      return told.id == set[2].options.self && told.durable > 3 && told.applied > 3 &&
              (told.state == State::kPrimary || told.state == State::kSecondary);
     });
   });
