@@ -12,10 +12,13 @@ The successor could commit nothing, so that handover never ended well, and it ke
 and the longest pause was 8.9 s, as with nobody to hand over to. That alone would stop writes for good if the store hung, since the others
 can catch up only under the successor. So there are two more rules:
 
-- After 30 s of unbroken refusals, the leader hands over anyway.
+- After 10 s of unbroken refusals, the leader hands over anyway.
 - A member that holds the log and has not applied it is no gain, so the successor does not give the lead back for it. Members pass on how much each has applied.
+
+With syncs of 12 s the lead then went over, and came back once the store had caught up. The longest pause was 27 s, against 26 s under a leader that stayed,
+but the set had no primary for up to 17 s of it. A wait of 30 s avoided that, and stopped writes for 43 s beside a hung store.
 
 **Tests.** `LaggingMajority.*`.
 
-**Cost.** If the store hangs and the successor does not reach that member, the handover comes after 30 s instead of 3 s. Writes then resumed after 43 s,
-of which the copies took about 12. Gossip has one number more for each member, which earlier releases ignore.
+**Cost.** If the store hangs and the successor does not reach that member, the handover comes after 10 s instead of 3 s. Writes then resumed after 22.5 s
+instead of 14.1 s. Gossip has one number more for each member, which earlier releases ignore.

@@ -27,8 +27,8 @@ constexpr uint32_t kMaxRecoveryDoublings = 4;
 constexpr uint64_t kToldTicks = 10;
 // Longer than it takes every member to miss one that has died, and to say so.
 constexpr uint64_t kLagTicks = 60;
-// A store that lets no write in for this long is not merely slow, so any wait for others is better.
-constexpr uint64_t kHungTicks = 600;
+// A store that lets no write in for this long may hang. If it recovers, the lead can come back.
+constexpr uint64_t kHungTicks = 200;
 
 bool Hears(const MemberStatus& member, const MemberId& other) {
   return std::ranges::count(member.unheard, other) == 0;

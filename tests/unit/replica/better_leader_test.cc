@@ -181,9 +181,9 @@ TEST(LaggingMajority, WritesStopForMembersThatMustCatchUpOnlyIfNoneIsTakenAnyway
   EXPECT_EQ(View(view).TriesForLag(4 * kSecond), "c");
 
   view['c'].hearsay = {{"d", State::kRecovering, 0}, {"e", State::kCopying, kLogEnd}};
-  EXPECT_EQ(view.TriesForLag(29 * kSecond), "");
+  EXPECT_EQ(view.TriesForLag(9 * kSecond), "");
   EXPECT_EQ(view.TriesForLag(1, false), "");
-  EXPECT_EQ(view.TriesForLag(29 * kSecond), "");
+  EXPECT_EQ(view.TriesForLag(9 * kSecond), "");
   EXPECT_EQ(view.TriesForLag(2 * kSecond), "c");
 
   view['c'].unheard = {};  // It has the lagging majority meanwhile.
