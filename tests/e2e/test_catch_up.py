@@ -388,6 +388,24 @@ def test_a_copy_whose_log_fills_the_disk_is_dropped(make_set):
     assert late.log().count("copying the store of 127") > 1
 
 
+def test_a_copy_is_made_again_if_there_is_no_room_to_apply_its_log(make_set):
+    members = make_set(3, flags=SHORT_RETENTION)
+    late = members.followers()[0]
+    preload(late, "small_disk")
+    small_disk = late.env["LD_PRELOAD"]
+    disk = FaultyDisk(late)
+    late.env["LD_PRELOAD"] += f":{small_disk}"
+    late.env |= {"DISK_BYTES": "0", "DISK_DIR": str(late.dir)}
+    disk.fail("hang", "incoming/store")
+    begin_copy(members, late)
+    write_padding(members, 20)
+    spool = late.dir / "incoming" / "log"
+    wait_until(lambda: sum(each.stat().st_size for each in spool.glob("*.log")) > 19 << 20)
+    disk.heal()
+    await_log(late, "there is no room to apply its log")
+    late.wait_until_serving()
+
+
 def test_a_member_on_a_full_disk_drops_its_partial_copy_to_start(make_set):
     (member,) = make_set(1).members
     member.stop()

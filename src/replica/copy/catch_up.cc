@@ -5,6 +5,7 @@
 #include <future>
 #include <map>
 #include <set>
+#include <utility>
 
 #include "base/error.h"
 #include "base/logging.h"
@@ -17,6 +18,9 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr auto kRetryInterval = 500ms;
+// Applying a log takes about its own size, until a flush lets it be trimmed. A new copy would gain
+// little on one that is shorter than the least.
+constexpr uint64_t kLeastApplyBytes = 16 << 20, kMostApplyBytes = 256 << 20;
 constexpr std::array kBestFirst = {Completeness::kEverything, Completeness::kIndexes,
                                    Completeness::kUniqueIndexes, Completeness::kAnything};
 
@@ -50,6 +54,19 @@ std::vector<MemberId> FurthestFirst(const Handshake& handshake, std::vector<Memb
   }
   std::ranges::stable_sort(donors, {}, [&](const MemberId& donor) { return work[donor]; });
   return donors;
+}
+
+// Files may vanish meanwhile.
+uint64_t BytesIn(const std::filesystem::path& directory) {
+  uint64_t bytes = 0;
+  std::error_code error;
+  for (std::filesystem::recursive_directory_iterator file(directory, error), end;
+       !error && file != end; file.increment(error)) {
+    std::error_code no_file;
+    const uint64_t size = file->file_size(no_file);
+    if (!no_file) bytes += size;
+  }
+  return bytes;
 }
 
 }  // namespace
@@ -122,6 +139,24 @@ std::optional<Download> CatchUp::Obtain(const raft::SnapshotNeed& need, uint64_t
   return std::nullopt;
 }
 
+// A member whose store cannot flush stops, and only a flush frees its log. A new copy may bring a
+// shorter log. This is an estimate, so it never drops two in a row.
+void CatchUp::DropIfNoRoomToApply(const Download& download) {
+  const Directory& directory = resources_.directory;
+  const uint64_t needed = std::min(download.spool()->BytesAfter(0), kMostApplyBytes);
+  // A log that moves to another disk leaves its room behind.
+  if (std::exchange(dropped_last_, false) || needed < kLeastApplyBytes || directory.LogIsApart()) {
+    return;
+  }
+  const uint64_t replaced = BytesIn(directory.store) + resources_.writer.log()->BytesAfter(0);
+  if (resources_.options.free_bytes(directory.shelf) + replaced >= needed) return;
+  dropped_last_ = true;
+  download.Abandon();
+  std::filesystem::remove_all(directory.incoming);
+  Fail(Code::kOutOfDiskSpace,
+       "the copy from {} is dropped, since there is no room to apply its log", download.donor());
+}
+
 bool CatchUp::Install(const Download& download) {
   const Directory& directory = resources_.directory;
   const std::shared_ptr<log::Log>& spool = download.spool();
@@ -132,6 +167,7 @@ bool CatchUp::Install(const Download& download) {
     download.Abandon();  // Its log would only grow.
     throw;
   }
+  DropIfNoRoomToApply(download);
   const auto switch_log = [&](std::shared_ptr<log::Log>& log) {
     spool->Succeed(*log);
     MoveDurably(directory.incoming, directory.install);

@@ -41,11 +41,13 @@ class CatchUp {
  private:
   std::optional<Download> Obtain(const raft::SnapshotNeed& need, uint64_t set_id);
   bool Install(const Download& download);
+  void DropIfNoRoomToApply(const Download& download);
 
   Resources& resources_;
   const Handshake& handshake_;
   ApplyThread& apply_;
   const Installed installed_;
+  bool dropped_last_ = false;  // By DropIfNoRoomToApply. Under the storage mutex.
   mutable std::mutex mutex_;
   Failures failures_;
 };
