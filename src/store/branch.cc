@@ -29,6 +29,8 @@ Layout Emptied(Layout layout) {
 
 Branch::Branch(std::shared_ptr<const Snapshot> base) : base_(std::move(base)), view_(base_) {}
 
+size_t Branch::bytes() const { return layer_ ? layer_->bytes() : 0; }
+
 void Branch::AddCollection(const CollectionView& later) {
   const CollectionSchema& collection = *later.snapshot().schema_->Find(later.definition().id);
   auto catalog = std::make_shared<catalog::Catalog>(view_->catalog());

@@ -24,6 +24,8 @@ class Branch {
   explicit Branch(std::shared_ptr<const Snapshot> base);
 
   const std::shared_ptr<const Snapshot>& view() const { return view_; }
+  // The memory of its changes.
+  size_t bytes() const;
 
   // Shows a collection that was made after the base, as empty.
   void AddCollection(const CollectionView& later);

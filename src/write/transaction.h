@@ -46,7 +46,8 @@ class Transaction {
 
   // About its memory, with that of its locks.
   size_t bytes() const {
-    return size_.old_bytes + size_.new_bytes + branch_bytes_ +
+    const size_t measured = branch_ ? std::min(branch_->bytes(), kMaxMeasuredBytes) : 0;
+    return size_.old_bytes + size_.new_bytes + std::max(branch_bytes_, measured) +
            size_.documents * kDocumentOverheadBytes + size_.key_bytes * kKeyCopies;
   }
 
@@ -54,6 +55,8 @@ class Transaction {
   // Of a document's places in `writes_`, in the branch and among the locks, each with its key.
   static constexpr size_t kDocumentOverheadBytes = 600;
   static constexpr size_t kKeyCopies = 4;
+  // A larger branch is charged for what was written, so that the largest transaction still fits.
+  static constexpr size_t kMaxMeasuredBytes = kMaxWrittenBytes / 2;
 
   // None is a document that does not exist.
   struct Versions {

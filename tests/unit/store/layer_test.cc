@@ -7,7 +7,7 @@ namespace {
 
 class LayerTest : public StoreTest {};
 
-// Each open transaction has one, and is charged only for what it has written.
+// Each open transaction has one, and most write little.
 TEST_F(LayerTest, ItsMemoryGrowsWithItsItems) {
   constexpr int kItems = 3000;
   Layer layer(*db_->Current(), 0);

@@ -3,7 +3,9 @@
 
 #include "base/memory_account.h"
 #include "base/memory_hold.h"
+#include "store/layer.h"
 #include "unit/write/lone_writer.h"
+#include "write/transaction.h"
 
 namespace underway::write {
 namespace {
@@ -50,6 +52,20 @@ TEST_F(WriteMemoryTest, TransactionsGetOnlyTheirAssuredPart) {
   while (!InTransaction({std::to_string(admitted), 1}, Large(admitted)).overloaded) ++admitted;
   EXPECT_GT(admitted, 2);
   EXPECT_LT(admitted, 12);
+}
+
+TEST_F(WriteMemoryTest, ATransactionIsChargedForAllThatItsBranchHolds) {
+  InsertRange(-1, 0);
+  const bson::Document document =
+      bson::Builder().Add("_id", 1).Add("pad", std::string(34'000, 'x')).Finish();
+  store::Layer least(*member_.store().Current(), 0);
+  least.Set(store::Family::kDocuments, {}, "key", document.bytes(), {});
+
+  Transaction transaction(services_, term());
+  Operation operation;
+  const Statement insert{.document = document};
+  transaction.Run(kNs, Action(Verb::kInsert, insert, {}), operation, [](const std::string&) {});
+  EXPECT_GE(transaction.bytes(), document.bytes().size() + least.bytes());
 }
 
 TEST_F(WriteMemoryTest, AWriteThatCannotBeParsedForLackOfRoomWaits) {
