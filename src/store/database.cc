@@ -1,5 +1,6 @@
 #include "store/database.h"
 
+#include <absl/cleanup/cleanup.h>
 #include <rocksdb/convenience.h>
 #include <rocksdb/listener.h>
 
@@ -181,6 +182,7 @@ Database::Database(const Tuning& tuning, std::filesystem::path directory, bool c
   db_.reset(opened);
   for (rocksdb::ColumnFamilyHandle* handle : handles_) engine::FitToSize(*db_, handle);
   if (!status.ok()) FailToOpen(status, options, directory_);
+  absl::Cleanup close_on_failure = [this] { Close(); };
   for (uint32_t id = 0; id < handles_.size(); ++id) CHECK(handles_[id]->GetID() == id);
   columns_->RemoveOrphans();
   for (const Family family : {Family::kDocuments, Family::kClustered}) {
@@ -194,9 +196,10 @@ Database::Database(const Tuning& tuning, std::filesystem::path directory, bool c
   const auto watch = [this](const std::stop_token&) { WatchStalls(); };
   stall_watch_ =
       std::make_unique<runtime::Periodic>(*scheduler_, "stalls", kStallWatchInterval, watch);
+  std::move(close_on_failure).Cancel();
 }
 
-Database::~Database() {
+void Database::Close() {
   stall_watch_.reset();
   db_->DisableManualCompaction();
   rocksdb::CancelAllBackgroundWork(db_.get(), /*wait=*/true);
@@ -205,6 +208,10 @@ Database::~Database() {
     db_->DestroyColumnFamilyHandle(handle).PermitUncheckedError();
   }
   db_.reset();
+}
+
+Database::~Database() {
+  Close();
   if (!retired_) return;
   try {
     engine::RemoveTree(env_, directory_);

@@ -135,6 +135,7 @@ class Database {
     Clock::time_point sealed_at;
   };
 
+  void Close();
   // Every put and delete must pass here before a snapshot can show it.
   void NoteKey(Family family, std::string_view key, bool put);
   void WriteToMemtables(rocksdb::WriteBatch& batch);
