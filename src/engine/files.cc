@@ -134,9 +134,16 @@ std::optional<std::string> Files::ReadChecked(std::string_view name) const {
     const auto checksum = in.Fixed<uint64_t>();
     if (checksum != Checksum(in.rest())) return std::nullopt;
     return std::string(in.rest());
-  } catch (const Error&) {
+  } catch (const Error& error) {
+    if (error.code() != Code::kDataCorruptionDetected) throw;
     return std::nullopt;
   }
+}
+
+std::optional<std::string> Files::ReadDispensable(std::string_view name) const try {
+  return ReadChecked(name);
+} catch (const Error&) {
+  return std::nullopt;
 }
 
 void Files::Remove(std::string_view name) {

@@ -81,6 +81,8 @@ class Files {
   // A small file with a checksum before its bytes. It reads as none if it is missing or damaged.
   void WriteChecked(std::string_view name, std::string_view bytes) const;
   std::optional<std::string> ReadChecked(std::string_view name) const;
+  // None also if it cannot be read. Only for a caller that then removes it and redoes its work.
+  std::optional<std::string> ReadDispensable(std::string_view name) const;
   // Does nothing if the file is missing.
   void Remove(std::string_view name);
   void RemoveUnfinished();

@@ -189,7 +189,7 @@ std::optional<Checkpoint> FiledCheckpoint(const SegmentFiles& files) {
   for (const std::string& name : names) {
     if (name.find(kFileMark) == std::string::npos) continue;
     // If it is damaged, an earlier one costs only time.
-    if (const auto encoded = files.files.ReadChecked(name)) return DecodeCheckpoint(encoded);
+    if (const auto encoded = files.files.ReadDispensable(name)) return DecodeCheckpoint(encoded);
   }
   return std::nullopt;
 }

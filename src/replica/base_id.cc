@@ -3,12 +3,14 @@
 #include <algorithm>
 #include <fstream>
 #include <set>
+#include <sstream>
 
 #include "base/coding.h"
 #include "base/error.h"
 #include "log/disk.h"
 #include "replica/log_tail.h"
 #include "replica/recovery.h"
+#include "replica/small_file.h"
 
 namespace underway::replica {
 namespace {
@@ -56,9 +58,10 @@ uint64_t LeaveBackupId(const fs::path& checkpoint, const Directory& directory) {
 uint64_t RestoredId(const Directory& directory) {
   // All backups of one origin and position hold the same, whatever their files.
   std::string origin;
-  std::getline(std::ifstream(directory.root / kOriginName), origin);
+  std::getline(std::istringstream(ReadIfPresent(directory.root / kOriginName)), origin);
   if (!origin.empty()) return AsBackupId(Checksum(origin));
-  if (uint64_t sum = 0; std::ifstream(directory.install / kIdName) >> sum) return AsBackupId(sum);
+  std::istringstream left(ReadIfPresent(directory.install / kIdName));
+  if (uint64_t sum = 0; left >> sum) return AsBackupId(sum);
   const fs::path copy = directory.install / "store";
   if (!fs::exists(copy) || fs::is_empty(copy)) return RandomNonzero();
   return LeaveBackupId(copy, directory);  // Releases up to 0.5.0 leave none.

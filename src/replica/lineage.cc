@@ -1,20 +1,18 @@
 #include "replica/lineage.h"
 
-#include <array>
-#include <fstream>
-
 #include "base/coding.h"
 #include "base/error.h"
 #include "base/logging.h"
 #include "log/disk.h"
+#include "replica/small_file.h"
 
 namespace underway::replica {
 
 Lineage::Lineage(const Directory& directory, const raft::Recovered& recovered)
     : path_(directory.logged) {
-  std::array<char, 2 * sizeof(uint64_t)> bytes{};
-  if (!std::ifstream(path_, std::ios::binary).read(bytes.data(), bytes.size())) return;
-  Reader reader({bytes.data(), bytes.size()});
+  const std::string bytes = ReadIfPresent(path_);
+  if (bytes.size() < 2 * sizeof(uint64_t)) return;
+  Reader reader(bytes);
   saved_set_id_ = reader.Fixed<uint64_t>();
   const raft::Config& config = recovered.log.config();
   if (config.set_id == saved_set_id_) {

@@ -2,11 +2,12 @@
 
 #include <fmt/format.h>
 
-#include <fstream>
+#include <sstream>
 
 #include "base/coding.h"
 #include "base/error.h"
 #include "log/disk.h"
+#include "replica/small_file.h"
 
 namespace underway::replica {
 namespace {
@@ -19,7 +20,7 @@ std::string Text(const std::vector<uint64_t>& numbers) {
 
 std::vector<uint64_t> ReadNumbers(const std::filesystem::path& path) {
   std::vector<uint64_t> numbers;
-  std::ifstream in(path);
+  std::istringstream in(ReadIfPresent(path));
   for (uint64_t number = 0; in >> number;) numbers.push_back(number);
   if (numbers.empty()) return {};
   const uint64_t sum = numbers.back();

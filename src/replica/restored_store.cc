@@ -2,11 +2,12 @@
 
 #include <fmt/format.h>
 
-#include <fstream>
+#include <sstream>
 
 #include "base/logging.h"
 #include "raft/node_state.h"
 #include "replica/base_id.h"
+#include "replica/small_file.h"
 
 namespace underway::replica {
 namespace {
@@ -40,7 +41,7 @@ std::string Origin(std::string_view set_id, Term term) {
 }
 
 void OutrankEarlierSets(const std::filesystem::path& root, raft::Options& options) {
-  std::ifstream in(root / kOriginName);
+  std::istringstream in(ReadIfPresent(root / kOriginName));
   std::string origin;
   uint64_t seconds = 0;
   if (!std::getline(in, origin) || !(in >> seconds) || seconds >= UINT32_MAX - 1) return;
@@ -61,7 +62,7 @@ RestoredStore::RestoredStore(const Directory& directory, const raft::Recovered& 
     : restored_(recovered.applied > 0 && recovered.log.base().term == 0 &&
                 !recovered.state.knows_commit),
       position_(recovered.applied) {
-  std::getline(std::ifstream(directory.root / kOriginName), origin_);
+  std::getline(std::istringstream(ReadIfPresent(directory.root / kOriginName)), origin_);
 }
 
 bool RestoredStore::NeedsOrigin(const raft::Message& message) const {

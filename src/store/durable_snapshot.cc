@@ -144,7 +144,7 @@ void DurableSnapshot::WriteList() {
 }
 
 bool DurableSnapshot::ReadList() {
-  const std::optional<std::string> list = files_.ReadChecked(kList);
+  const std::optional<std::string> list = files_.ReadDispensable(kList);
   if (!list) return false;
   for (Reader in(*list); !in.done();) {
     tables_.push_back({{in.Fixed<Family>(), static_cast<uint32_t>(in.Varint())},
@@ -160,7 +160,7 @@ bool DurableSnapshot::ReadList() {
 
 void DurableSnapshot::SetNote(std::string_view note) { files_.WriteChecked(kNote, note); }
 
-std::optional<std::string> DurableSnapshot::Note() const { return files_.ReadChecked(kNote); }
+std::optional<std::string> DurableSnapshot::Note() const { return files_.ReadDispensable(kNote); }
 
 void DurableSnapshot::ReleaseTables() {
   tables_.clear();

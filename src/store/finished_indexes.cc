@@ -19,6 +19,17 @@ constexpr std::string_view kFile = "BUILT";
 constexpr std::string_view kUnprovenFile = "FINISHED";
 constexpr size_t kMaxBuilds = 1000;  // Each save writes them all.
 
+// The tables of a damaged list are given up, so no later start may find it sound.
+std::optional<std::string> ReadOrRemove(rocksdb::Env& env, engine::Files& files,
+                                        std::string_view name) {
+  std::optional<std::string> bytes = files.ReadChecked(name);
+  if (!bytes && !env.FileExists(files.Path(name)).IsNotFound()) {
+    files.Remove(name);
+    engine::SyncDirectory(env, files.Path(name).parent_path());
+  }
+  return bytes;
+}
+
 // Only a build ingests before its prefix is durable.
 std::vector<Prefix> IndexesFrom(const Database& database, uint32_t id) {
   const std::unique_ptr<rocksdb::Iterator> key(
@@ -113,8 +124,9 @@ bool FinishedIndexes::HasTables(const Snapshot& snapshot, const Saved& saved) {
 void FinishedIndexes::Open(rocksdb::Env& env, const std::filesystem::path& directory,
                            uint32_t next_prefix) {
   const std::lock_guard lock(mutex_);
-  const std::optional<std::string> file = directory_.emplace(env, directory).ReadChecked(kFile);
-  saved_ = Decode(file ? *file : directory_->ReadChecked(kUnprovenFile).value_or(""), !file);
+  engine::Files& files = directory_.emplace(env, directory);
+  const std::optional<std::string> file = ReadOrRemove(env, files, kFile);
+  saved_ = Decode(file ? *file : ReadOrRemove(env, files, kUnprovenFile).value_or(""), !file);
   term_start_ = Position();
 
   const std::shared_ptr<const Snapshot> snapshot = store_.Current();
