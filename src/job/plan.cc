@@ -11,6 +11,8 @@ namespace {
 
 constexpr size_t kSampleDocuments = 16;
 constexpr int64_t kSmallCollectionBytes = 256 << 20;
+// Up to here, Store::ReserveBytes grows with the store's tables.
+constexpr uint64_t kGrownReserveBytes = uint64_t{2} << 30;
 // Of a migration. A pass that only adds indexes to the new copy counts its percent from 0 again.
 constexpr double kLaterPassShare = 0.1;
 
@@ -268,6 +270,13 @@ class Planner {
   // Estimates err low, and the store's reserve grows with the tables that jobs add.
   uint64_t Slack(uint64_t claims) const { return claims / 4 + limits_.pause - limits_.floor; }
 
+  // Where jobs will pause once a new copy of that size is among the store's tables.
+  uint64_t PauseLimitWith(uint64_t copy) const {
+    const uint64_t now = inputs_.store_reserve_bytes;
+    const uint64_t then = std::max(now, std::min(now + copy, kGrownReserveBytes));
+    return DiskLimits(inputs_.reserve_bytes, then).pause;
+  }
+
   bool IsPaused(const Work& work) const {
     const catalog::Job* job = snapshot_.catalog().FindJob(work.job);
     return job != nullptr && job->paused;
@@ -290,8 +299,10 @@ class Planner {
     }
     if (IsPaused(work)) return kPaused;
     if (inputs_.copying) return "waiting for the copy of another member's store, and its log";
-    if (!unfinished.begun) claim = PeakBytes(collection, work);
-    needed += claim;
+    if (!unfinished.begun) {
+      claim = PeakBytes(collection, work);
+      needed = PauseLimitWith(live) + claim;  // A build's claim is already twice what it leaves.
+    }
     // A drain needs no more room, and frees the side buffer.
     if (unfinished.begun && (targets.empty() || targets[0].mode == store::Mode::kDrain)) return {};
     if (needed > free) {

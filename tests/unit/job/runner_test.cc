@@ -304,7 +304,9 @@ TEST_F(RunnerTest, AJobBeginsOnlyInRoomThatOtherJobsWillNotNeed) {
   const catalog::JobId other = db_->Current()->Find("db.other")->definition().migration;
   const auto working = [&](uint64_t free_mib) {  // Each needs about 8.
     std::vector<catalog::JobId> jobs;
-    const Plan plan = MakePlan(*db_->Current(), {.free_bytes = free_mib << 20});
+    const uint64_t full_grown = uint64_t{2} << 30;
+    const Plan plan = MakePlan(*db_->Current(), {.free_bytes = full_grown + (free_mib << 20),
+                                                 .store_reserve_bytes = full_grown});
     std::ranges::transform(plan.work, std::back_inserter(jobs), &Work::job);
     return jobs;
   };
@@ -324,6 +326,22 @@ TEST_F(RunnerTest, AJobBeginsOnlyInRoomThatOtherJobsWillNotNeed) {
   db_->Change(catalog::AbortJob{build});
   db_->Change(catalog::StartBuild{"db.other", {note_}});
   EXPECT_THAT(working(4), testing::SizeIs(2));
+}
+
+TEST_F(RunnerTest, AMigrationAsksForTheRoomByWhichItsCopyRaisesTheStoresReserve) {
+  runner_->Stop();
+  padding_ = 1000;
+  Fill(5000);
+  store().Barrier();
+  StartMigration(kFormat2);
+  const auto begins = [&](uint64_t reserve_mib, uint64_t more_mib) {
+    const PlanInputs inputs{.free_bytes = (reserve_mib + more_mib) << 20,
+                            .store_reserve_bytes = reserve_mib << 20};
+    return !MakePlan(*db_->Current(), inputs).work.empty();
+  };
+  EXPECT_FALSE(begins(200, 10));  // About 8 for the job, and 5 for the reserve.
+  EXPECT_TRUE(begins(200, 16));
+  EXPECT_TRUE(begins(2048, 10));  // This reserve grows no more.
 }
 
 TEST_F(RunnerTest, AMigrationNeedsATurnToCopyOnlyIfSpaceIsShortAndAlwaysOneToSwitch) {
