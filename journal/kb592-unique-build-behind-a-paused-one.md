@@ -7,9 +7,14 @@ first job was resumed, and nothing said why.
 
 **Cause.** A unique build waits for a majority with every earlier unique index, so that some member that can take inserts survives any fault. The pause keeps that majority from forming.
 
-**Fix.** The wait remains. On the leader, the waiting job's `note` now names the paused job. Two ways to end the wait were weighed, and neither was built, because each breaks another promise.
+**Fix, for empty collections.** A member has an index of an empty collection as soon as it applies the job's start, so to enforce it costs no member its fitness to lead.
+The leader no longer waits if the collection is empty and was never migrated, the job is neither paused nor limited, and every member in reach has voted.
+In a trial without the wait, 20,000 documents were then loaded, the leader was killed, and the dead member returned. Inserts into both collections resumed within 1.5 s, as they do with the wait.
+
+**Still open.** A collection with documents waits as before. On the leader, the job's `note` names the paused jobs that a member in reach lacks. At first it also named those that
+every member had finished. Two ways to end that wait were weighed, and each breaks another promise.
 To go on without that majority could leave no member with every unique index, which holds inserts. To finish the paused job would let any application's `createIndexes` undo an operator's pause.
 
-**Test.** `test_a_unique_build_names_the_paused_one_that_it_waits_for`. The known test `test_a_paused_unique_build_holds_up_no_other` shows the wait.
+**Test.** `test_a_unique_build_names_the_paused_one_that_it_waits_for` covers the note and the new collection. The known test `test_a_paused_unique_build_holds_up_no_other` shows the wait.
 
-**Cost.** None.
+**Cost.** If the collection was emptied only after the job began, a member that is away may have a build to finish when it returns, before it can take over for good.

@@ -9,6 +9,8 @@ A unique build then never committed.
 
 **Fix.** The time runs on through a gap of up to 3 s, while the leader is still late with the same build. So a leader that is briefly late with each of many builds is treated as before.
 
-**Test.** `CoordinatorTest.IndexChangesElsewhereDoNotRestartALateLeadersTime`.
+At first only the newest of several waiting unique builds counted, so a later one could still restart the time. That was found by reading. Now each counts.
+
+**Test.** `CoordinatorTest.IndexChangesElsewhereDoNotRestartALateLeadersTime` and `LaterUniqueBuildsDoNotRestartALateLeadersTime`.
 
 **Cost.** None.

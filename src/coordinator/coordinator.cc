@@ -50,8 +50,9 @@ class Round {
       out.changes.emplace_back(catalog::CommitJob{.job = job.id, .keep_controls = true});
     } else if (!own.complete) {
       awaited_ = &job;
+      all_awaited_.insert(job.id);
     } else if (!job.enforced && !enforcing_ && own_.has_all_enforced &&
-               IsMajority(view_, Fit(&job))) {
+               (IsMajority(view_, Fit(&job)) || LeavesNobodyUnfit(job))) {
       // One at a time: the next needs a majority that holds this one too.
       enforcing_ = true;
       out.changes.emplace_back(catalog::Enforce{job.id});
@@ -102,7 +103,7 @@ class Round {
   // Whether the set is done with this build but for the leader's copy. Others may take their time.
   bool WaitsForOwnCopy(catalog::JobId id) const {
     const Job* job = view_.catalog.FindJob(id);
-    return job == nullptr || !job->running() || job == awaited_;
+    return job == nullptr || !job->running() || all_awaited_.contains(id);
   }
 
  private:
@@ -115,6 +116,13 @@ class Round {
 
   const Progress& Of(const MemberId& member, const Job& job) const {
     return ProgressOf(reports_, member, job.id);
+  }
+
+  // A member has an index of an empty collection as soon as it applies the job's start. So those
+  // that are away will have it too, and to enforce it takes no member's fitness.
+  bool LeavesNobodyUnfit(const Job& job) const {
+    return view_.on_empty.contains(job.id) && !job.paused && job.docs_per_second == 0 &&
+           std::ranges::includes(job.votes, view_.reachable);
   }
 
   // The members that hold every enforced index, and those of `job` if one is given.
@@ -132,7 +140,8 @@ class Round {
   const View& view_;
   const Reports& reports_;
   const Report& own_;
-  const Job* awaited_ = nullptr;  // A unique build that waits only for this leader's copy.
+  std::set<catalog::JobId> all_awaited_;  // Unique builds that wait only for this leader's copy.
+  const Job* awaited_ = nullptr;          // The newest of them.
   bool enforcing_ = false;
 };
 

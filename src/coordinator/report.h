@@ -51,8 +51,9 @@ struct View {
   // The rest matters only on a leader whose term's first entry is applied.
   bool leading = false;
   std::set<MemberId> voters;
-  std::set<MemberId> reachable;  // Verified voters heard from lately, itself included.
-  std::set<MemberId> replaying;  // Those not known to have applied the term's first entry.
+  std::set<MemberId> reachable;       // Verified voters heard from lately, itself included.
+  std::set<MemberId> replaying;       // Those not known to have applied the term's first entry.
+  std::set<catalog::JobId> on_empty;  // Running jobs of empty collections that never migrated.
 };
 
 // A member sends its report to the leader whenever it changes, and about every second.

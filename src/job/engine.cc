@@ -121,7 +121,27 @@ class Engine::Parts {
     const std::shared_ptr<const store::Snapshot> snapshot = store_.Current();
     const bool few_enforcers = replica_.WritableTerm() != 0 &&
                                2 * Enforcers(snapshot->catalog(), 0).size() <= voters.size();
-    return ListJobs(*snapshot, runner_, voters, all, few_enforcers);
+    return ListJobs(
+        *snapshot, runner_, voters, all,
+        few_enforcers ? UnfinishedInReach(snapshot->catalog()) : std::set<catalog::JobId>());
+  }
+
+  // The enforced builds that some voter in reach is not known to have finished.
+  std::set<catalog::JobId> UnfinishedInReach(const catalog::Catalog& catalog) const {
+    const std::vector<replica::MemberStatus> members = replica_.status().members;
+    const std::lock_guard lock(inbox_->mutex);
+    std::set<catalog::JobId> builds;
+    for (const replica::MemberStatus& member : members) {
+      if (!member.voter || !member.reachable) continue;
+      const auto report = inbox_->latest.find(member.id);
+      for (const auto& [id, job] : catalog.jobs) {
+        const bool finished = job.running()
+                                  ? job.votes.contains(member.id)
+                                  : report != inbox_->latest.end() && report->second.HasReady(id);
+        if (job.enforced && !finished) builds.insert(id);
+      }
+    }
+    return builds;
   }
 
   void AwaitLive(catalog::JobId id, std::string ns, std::vector<std::string> indexes, Done done) {
@@ -333,6 +353,11 @@ class Engine::Parts {
   void AddProgress(const store::Snapshot& snapshot, coordinator::View& view) const {
     for (const auto& [id, job] : view.catalog.jobs) {
       if (!job.running()) continue;
+      const store::CollectionView* collection = snapshot.FindCollection(job.collection);
+      if (collection != nullptr && collection->count() == 0 &&
+          collection->definition().migration == 0) {
+        view.on_empty.insert(id);
+      }
       const LocalState local = runner_.State(id);
       if (!local.need && !IsComplete(snapshot, job)) continue;
       coordinator::Progress& progress = view.progress[id];

@@ -106,7 +106,8 @@ void AddOutcome(bson::Builder& out, const catalog::Job& job, const std::vector<M
 }
 
 // The note of a unique build while too few members hold the earlier ones, if any is paused.
-std::string HeldByPauses(const catalog::Catalog& catalog, const catalog::Job& job) {
+std::string HeldByPauses(const catalog::Catalog& catalog, const catalog::Job& job,
+                         const std::set<catalog::JobId>& lacking) {
   const catalog::Collection* collection = catalog.Find(job.ns);
   const auto unique = [&](const catalog::Index& index) {
     return index.job == job.id && index.spec.unique;
@@ -117,7 +118,7 @@ std::string HeldByPauses(const catalog::Catalog& catalog, const catalog::Job& jo
   }
   std::string paused;
   for (const auto& [id, other] : catalog.jobs) {
-    if (other.paused && other.enforced && other.state != catalog::JobState::kAborted) {
+    if (other.paused && lacking.contains(id) && other.state != catalog::JobState::kAborted) {
       paused += fmt::format("; job {} is paused", id);
     }
   }
@@ -128,7 +129,7 @@ std::string HeldByPauses(const catalog::Catalog& catalog, const catalog::Job& jo
 
 std::vector<bson::Document> ListJobs(const store::Snapshot& snapshot, const Runner& runner,
                                      const std::vector<MemberId>& voters, bool all,
-                                     bool few_enforcers) {
+                                     const std::set<catalog::JobId>& lacking) {
   std::vector<bson::Document> listed;
   for (const auto& [id, job] : KnownJobs(snapshot)) {
     const bool complete = IsComplete(snapshot, job);
@@ -147,7 +148,7 @@ std::vector<bson::Document> ListJobs(const store::Snapshot& snapshot, const Runn
       out.Add("checkpointAgeSeconds", *age);
     }
     std::string note = local.note;
-    if (note.empty() && complete && few_enforcers) note = HeldByPauses(snapshot.catalog(), job);
+    if (note.empty() && complete) note = HeldByPauses(snapshot.catalog(), job, lacking);
     if (!note.empty()) out.Add("note", note);
     AddOutcome(out, job, voters);
     listed.push_back(out.Finish());

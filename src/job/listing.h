@@ -1,5 +1,6 @@
 #pragma once
 
+#include <set>
 #include <vector>
 
 #include "base/types.h"
@@ -9,9 +10,10 @@
 namespace underway::job {
 
 // See Engine::List. The fields are described in docs/jobs.md. It does no I/O.
-// `few_enforcers`: this member leads, and Engine::Enforcers are no majority.
+// `lacking`: if this member leads and Engine::Enforcers are no majority, the builds that others
+// lack.
 std::vector<bson::Document> ListJobs(const store::Snapshot& snapshot, const Runner& runner,
                                      const std::vector<MemberId>& voters, bool all,
-                                     bool few_enforcers = false);
+                                     const std::set<catalog::JobId>& lacking = {});
 
 }  // namespace underway::job

@@ -5,7 +5,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 from harness import underway, wait_until
-from job_tools import BY_FIRM, BY_TAG, Invoices, Job, unique_build_behind_a_paused_one
+from job_tools import BY_FIRM, BY_SERIAL, BY_TAG, Invoices, Job, unique_build_behind_a_paused_one
 from pymongo import IndexModel, ReadPreference
 from pymongo.errors import DuplicateKeyError
 from refusals import refused
@@ -162,9 +162,20 @@ def test_a_caller_learns_the_outcome_of_a_job_that_the_set_has_forgotten(make_se
 
 def test_a_unique_build_names_the_paused_one_that_it_waits_for(make_set):
     members = make_set(3)
+    finished = Invoices(members, "earlier", count=1).build(BY_SERIAL, rate=0)
+    for member in members.members:
+        finished.await_phase(member, "done")
+    finished.control("pause")
     paused, waiting = unique_build_behind_a_paused_one(members)
-    note = f"job {paused.id} is paused"
-    wait_until(lambda: note in waiting.on(members.leader()).get("note", ""), "the note")
+    note = f"waiting for a majority with every earlier unique index; job {paused.id} is paused"
+    wait_until(lambda: waiting.on(members.leader()).get("note") == note, "the note")
+    # That of a new collection need not wait, since no member has to build it.
+    fresh = members.client.shop.fresh
+    fresh.create_index("a", unique=True, maxTimeMS=60_000)
+    fresh.insert_one({"a": 1})
+    with pytest.raises(DuplicateKeyError):
+        fresh.insert_one({"a": 1})
+    assert not waiting.on(members.leader())["committed"]
     paused.control("resume")
     waiting.await_phase(members.leader(), "done")
 

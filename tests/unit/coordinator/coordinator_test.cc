@@ -122,6 +122,35 @@ TEST_F(CoordinatorTest, IndexChangesElsewhereDoNotRestartALateLeadersTime) {
   EXPECT_EQ(Settle(1000), "b");
 }
 
+TEST_F(CoordinatorTest, LaterUniqueBuildsDoNotRestartALateLeadersTime) {
+  Build(true);
+  std::set<catalog::JobId> builds{job_};
+  const auto view_of = [&](const MemberId& member) {  // All but the leader have every build.
+    View view = ViewOf(member);
+    for (const catalog::JobId id : builds) view.progress[id].complete = member != "a";
+    view.unready = member == "a" ? builds : std::set<catalog::JobId>();
+    return view;
+  };
+  const auto settle = [&] {
+    for (;;) {
+      for (const MemberId& each : reachable_)
+        coordinator_.OnReport(MakeReport(view_of(each)), now_ms_);
+      const Decisions decisions = coordinator_.Decide(view_of("a"), now_ms_);
+      if (decisions.changes.empty()) return decisions.hand_over_to;
+      for (const auto& change : decisions.changes) Apply(catalog_, change, 0);
+    }
+  };
+  const catalog::IndexSpec spec{"x", bson::FromJson(R"({"x": 1})"), true};
+  for (; now_ms_ < Coordinator::kHandOverAfterMs; now_ms_ += 1000) {
+    EXPECT_EQ(settle(), std::nullopt);
+    const std::string ns = "d.c" + std::to_string(now_ms_);
+    builds.insert(Apply(catalog_, catalog::StartBuild{ns, {spec}}, 0).jobs.back());
+    ++catalog_.indexes_digest;
+    EXPECT_EQ(coordinator_.Decide(view_of("a"), now_ms_).hand_over_to, std::nullopt);
+  }
+  EXPECT_EQ(settle(), "b");
+}
+
 TEST_F(CoordinatorTest, ALeaderThatKnowsItIsFarBehindHandsOverAtOnce) {
   Build(false);
   seconds_left_ = 60;
