@@ -36,12 +36,16 @@ class Relay(socketserver.BaseRequestHandler):
                     member.sendall(data)
 
 
+class RelayServer(socketserver.ThreadingTCPServer):
+    allow_reuse_address = True  # An earlier test's connections may linger on the port.
+
+
 @pytest.fixture
 def relayed(make_set):
     """A set of two, and the relay in front of its follower."""
     members = make_set(2, start=False)
     leader, follower = members.members
-    relay = socketserver.ThreadingTCPServer(("127.0.0.1", members.reserve_port()), Relay)
+    relay = RelayServer(("127.0.0.1", members.reserve_port()), Relay)
     relay.daemon_threads, relay.checkpoint, relay.fails_at = True, None, None
     relay.member = ("127.0.0.1", follower.port)
     follower.address = f"127.0.0.1:{relay.server_address[1]}"
