@@ -102,6 +102,20 @@ TEST(ForceVeto, EachSurvivorJudgesByThoseThatItHearsAndTheCandidate) {
   }
 }
 
+TEST(ForceVeto, AStoreThatHearsEverySurvivorJudgesAtOnce) {
+  for (const uint64_t end : {10, 30}) {
+    Survivor log("log:1", {Term(2), Position(end)}), store("store:1", {Term(0), Position(30)});
+    store.tracker.ReportStoreTerm(Term(2));
+    store.Hear(log);
+    const raft::Message message{.sender = {.set_id = 7},
+                                .body = raft::VoteRequest{.pre_vote = true,
+                                                          .last = log.node.last,
+                                                          .forced = true,
+                                                          .voters = {"log:1", "store:1"}}};
+    EXPECT_EQ(ForceVeto(store.tracker).Admits("log:1", message, 0), end == 30);
+  }
+}
+
 TEST(ForceVeto, AnUnheardSurvivorDoesNotExcuseAnotherSetsLog) {
   Survivor log("log:1", {Term(2), Position(90)}), store("store:1", {Term(0), Position(30)});
   store.tracker.ReportStoreTerm(Term(2));

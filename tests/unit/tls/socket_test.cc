@@ -122,6 +122,9 @@ TEST_F(ConnectorTest, AnAddressOutlastsLookUpsThatFail) {
   EXPECT_EQ(Connect(), kConnected);
   const std::unique_ptr<Socket> filler = Socket::Connect("127.0.0.1" + port_, Clock::now() + 10s);
   EXPECT_TRUE(ComesTo(Code::kHostNotFound, 100ms));  // Once the address fails too, that says more.
+  close(accept(listener_->fd(), nullptr, nullptr));
+  moving_status = 0;
+  EXPECT_TRUE(ComesTo(kConnected));
 }
 
 TEST_F(ConnectorTest, AHostThatMovesIsFollowedThroughSlowLookUps) {
