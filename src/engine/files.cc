@@ -91,6 +91,7 @@ FileReader::FileReader(const Files& files, std::string_view name) : path_(files.
 FileReader::~FileReader() = default;
 
 void FileReader::Read(uint64_t offset, size_t size, char* out) const {
+  if (size == 0) return;  // RocksDB reports that as an I/O error.
   rocksdb::Slice read;
   Require(file_->Read(offset, size, {}, &read, out, nullptr), "read " + path_);
   if (read.size() != size) Fail(Code::kDataCorruptionDetected, "{} is cut short", path_);

@@ -74,6 +74,14 @@ TEST_F(FailedStartTest, AListOfBuildsThatReadsAsDamagedIsRemoved) {
   EXPECT_FALSE(fs::exists(Generation() / "BUILT"));
 }
 
+TEST_F(FailedStartTest, AnEmptyListOfBuildsIsRemoved) {
+  fs::resize_file(Generation() / "BUILT", 0);
+  // The real file system, since it is the one that fails a read of no bytes.
+  EXPECT_FALSE(engine::Files(*rocksdb::Env::Default(), Generation()).ReadChecked("BUILT"));
+  Reopen();
+  EXPECT_FALSE(fs::exists(Generation() / "BUILT"));
+}
+
 // The first listing precedes the opening of RocksDB, and the second follows it.
 TEST_F(FailedStartTest, AFailedListingIsReported) {
   for (const int spared : {0, 1}) {
