@@ -59,12 +59,12 @@ void HearCandidate(Status& status, const MemberId& id, uint64_t set_id, raft::Lo
                             .data_set_id = set_id});
 }
 
-// For when either side may hold writes that the other lacks.
+// For when either side may hold writes that the other lacks. The choice that saves them is first.
 std::string BothChoices(const MemberId& fresh) {
   return fmt::format(
-      "force {0} alone, then empty the others and add them, which loses any writes that only they "
-      "hold. Or force the others, then add {0}, which loses any that only it holds. From release "
-      "0.5.1 on, it first saves its store",
+      "force the others, then add {0}, which loses any writes that only it holds. From release "
+      "0.5.1 on, it first saves its store. Or force {0} alone, then empty the others and add them, "
+      "which loses any that only they hold. Copy their directories before you empty them",
       fresh);
 }
 
@@ -116,8 +116,9 @@ std::optional<Error> RefuseLossyForce(const Status& status, const std::vector<Me
     return Error(
         Code::kIllegalOperation,
         fmt::format("{} has lost its log, and nothing shows that the others' logs hold its "
-                    "store's writes after position {}. Either {}",
-                    fresh->id, committed, BothChoices(fresh->id)));
+                    "store's writes after position {}. That store is at position {}, and the "
+                    "newest log ends at {}. Either {}",
+                    fresh->id, committed, fresh->durable, newest.position, BothChoices(fresh->id)));
   }
   return Error(
       Code::kIllegalOperation,

@@ -131,9 +131,11 @@ TEST(LossyForce, ARefusalInDoubtGivesBothChoicesAndWhatEachLoses) {
   for (const std::vector<MemberId>& named : {heard, all}) {
     const std::optional<Error> refusal = RefuseLossyForce(status, named);
     ASSERT_TRUE(refusal);
-    EXPECT_THAT(refusal->what(), testing::ContainsRegex("force store:1 alone.* loses any writes.*"
-                                                        "Or force the others.* loses any"));
+    EXPECT_THAT(refusal->what(), testing::ContainsRegex("force the others.* loses any writes.*"
+                                                        "Or force store:1 alone.* loses any"));
   }
+  EXPECT_THAT(RefuseLossyForce(status, heard).value().what(),
+              testing::HasSubstr("at position 30, and the newest log ends at 90"));
 }
 
 }  // namespace
