@@ -135,7 +135,7 @@ std::optional<MemberId> FasterLeader(const Status& status, const Arrears& arrear
         Copies(needed) || CountBackers(status, *voter, CatchesUp, Anyone).kept >= Majority(status);
     const auto helps = [&](const MemberStatus& far) {
       const bool ready =
-          !arrears.far_behind(far) && (!CatchesUp(needed) || far.durable > needed.durable);
+          CatchesUp(needed) ? far.durable > needed.durable : !arrears.far_behind(far);
       return !Copies(far) && !Backlogged(far, arrears) && (can_wait || ready) &&
              (far_disks == FarDisks::kRecovered || !slow(far));
     };
@@ -144,12 +144,12 @@ std::optional<MemberId> FasterLeader(const Status& status, const Arrears& arrear
   return std::nullopt;
 }
 
-// Whether the successor may be unable to commit until the voters that it gains have caught up.
+// Whether the successor may be unable to commit until the voters that it gains have copied a store.
 enum class Outage : uint8_t { kNone, kAccepted };
 
 std::optional<MemberId> BetterLeader(const Status& status, const Arrears& arrears, Outage outage) {
   const auto absent = [&](const MemberStatus& voter) {
-    return Copies(voter) || arrears.far_behind(voter);
+    return Copies(voter) || arrears.needs_copy(voter);
   };
   for (const MemberStatus& follower : status.members) {
     const bool can_wait = outage == Outage::kAccepted ||

@@ -18,6 +18,7 @@ using MemberTest = std::function<bool(const MemberStatus&)>;
 struct Arrears {
   MemberTest far_behind;  // It needs a copy, or much of the log, before it can help to commit.
   MemberTest lags;        // It has so much to apply that a majority which needs it takes no writes.
+  MemberTest needs_copy;  // The log no longer reaches back to it.
 };
 
 // Finds a successor for a leader that refuses writes because its majority lags: a follower that is
@@ -30,7 +31,7 @@ class LaggingMajorityWatch {
 
  private:
   uint64_t best_at_ = 0;        // When nobody last seemed better at once.
-  uint64_t unrivalled_at_ = 0;  // Or once the voters that it gains had caught up.
+  uint64_t unrivalled_at_ = 0;  // Or once the voters that it gains had their copies.
 };
 
 // Finds a successor for a leader whose every commit waits for a slow disk, or for a member to catch

@@ -341,13 +341,16 @@ void Driver::YieldToBetterLeader() {
     const std::lock_guard lock(late_mutex_);
     return late_;
   }();
+  const auto needs_copy = [&](const MemberStatus& member) {
+    return member.durable < writer_.log()->index().base().position;
+  };
   const auto far_behind = [&](const MemberStatus& member) {
-    return member.durable < std::max(store_.recent_from, writer_.log()->index().base().position);
+    return member.durable < store_.recent_from || needs_copy(member);
   };
   const auto lags = [&](const MemberStatus& member) {
     return writer_.log()->BytesAfter(member.applied) > options_.majority_lag_bytes;
   };
-  const Arrears arrears{far_behind, lags};
+  const Arrears arrears{far_behind, lags, needs_copy};
   const Status status = tracker_.status();
   if (const auto better = lagging_majority_.Look(status, ticks_, majority_lags_, arrears)) {
     YieldTo(*better, "lags");

@@ -46,7 +46,8 @@ const raft::MemberStatus* FindJoining(const raft::Status& status,
 
 // New members join before old ones leave, unless the set is full or a silent leaver is in the way.
 std::optional<raft::MembershipChange> NextChange(const raft::Status& status,
-                                                 const std::vector<MemberId>& wanted) {
+                                                 const std::vector<MemberId>& wanted,
+                                                 bool joiner_lacks_room) {
   const auto voters = std::ranges::count_if(status.members, [](const raft::MemberStatus& member) {
     return member.voting != raft::VotingRole::kLearner;
   });
@@ -60,7 +61,8 @@ std::optional<raft::MembershipChange> NextChange(const raft::Status& status,
   const raft::MemberStatus* joining = FindJoining(status, wanted);
   if (leaver == nullptr) return std::nullopt;
   const bool in_the_way =
-      joining != nullptr && joining->live && joining->awaited_voter == *leaver &&
+      joining != nullptr && joining->live &&
+      (joining->awaited_voter == *leaver || joiner_lacks_room) &&
       !std::ranges::find(status.members, *leaver, &raft::MemberStatus::id)->live;
   if (joining != nullptr && !in_the_way) return std::nullopt;
   return {{Kind::kRemove, *leaver}};
@@ -123,7 +125,7 @@ class ReachMembership {
       applied_ = joining->applied;
       deadline_ = Clock::now() + kMembershipPatience;
     }
-    const auto change = NextChange(status, wanted_);
+    const auto change = NextChange(status, wanted_, lacks_room);
     if (change && !replaced && status.config_committed && KnowsWhoWorks(node, status, *change)) {
       Try(node, status, *change);
     }

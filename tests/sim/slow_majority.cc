@@ -81,7 +81,8 @@ class Trial {
           return member.durable < process.node().log().base().position;
         };
         const auto lags = [](const replica::MemberStatus&) { return false; };
-        const auto faster = watches_[voter].Look(Gossip(process), ticks_, {needs_copy, lags});
+        const auto faster =
+            watches_[voter].Look(Gossip(process), ticks_, {needs_copy, lags, needs_copy});
         if (faster) process.node().YieldTo(*faster);
         clients_.Write(process, {});
         process.Wake();

@@ -12,6 +12,8 @@ constexpr Position kLogEnd(100);
 
 bool FarBehind(const MemberStatus& member) { return member.durable < kLogEnd; }
 
+bool NeedsCopy(const MemberStatus& member) { return member.durable < 10; }
+
 constexpr Position kLagging(1);
 
 bool Lags(const MemberStatus& member) { return member.applied == kLagging; }
@@ -49,7 +51,7 @@ class View {
   std::string Tries(uint64_t ticks = 2 * kSecond) {
     std::string tries;
     for (; ticks > 0; --ticks) {
-      tries += watch_.Look(status_, ++now_, {FarBehind, Lags}).value_or("");
+      tries += watch_.Look(status_, ++now_, {FarBehind, Lags, NeedsCopy}).value_or("");
     }
     return tries;
   }
@@ -58,7 +60,8 @@ class View {
   std::string TriesForLag(uint64_t ticks, bool refuses_writes = true) {
     std::string tries;
     for (; ticks > 0; --ticks) {
-      tries += lag_watch_.Look(status_, ++now_, refuses_writes, {FarBehind, Lags}).value_or("");
+      tries += lag_watch_.Look(status_, ++now_, refuses_writes, {FarBehind, Lags, NeedsCopy})
+                   .value_or("");
     }
     return tries;
   }
@@ -187,6 +190,26 @@ TEST(LaggingMajority, WritesStopForMembersThatMustCatchUpOnlyIfNoneIsTakenAnyway
   EXPECT_EQ(view.TriesForLag(2 * kSecond), "c");
 
   view['c'].unheard = {};  // It has the lagging majority meanwhile.
+  EXPECT_EQ(view.TriesForLag(4 * kSecond), "c");
+}
+
+TEST(SlowMajority, OfTwoThatAreFarBehindTheSetWaitsForTheNearer) {
+  View view({1, 1, 1, 1, 1});
+  view.Commit(kLogEnd).CutFrom("de")['b'].state = State::kRecovering;
+  view['b'].durable = Position(20);
+  view['c'].unheard = {"e"};
+  view['c'].hearsay = {{"d", State::kRecovering, Position(20)}};
+  EXPECT_EQ(view.Tries(600 * kSecond), "");
+  view['c'].hearsay[0].durable = Position(60);
+  EXPECT_EQ(view.Tries(), "c");
+}
+
+TEST(LaggingMajority, MembersThatLackOnlyTheLogAreAGain) {
+  View view({1, 1, 1, 1, 1});
+  view.CutFrom("de")['b'].applied = kLagging;
+  view['c'].unheard = {"b"};
+  view['c'].hearsay = {{"d", State::kRecovering, Position(20)},
+                       {"e", State::kRecovering, Position(20)}};
   EXPECT_EQ(view.TriesForLag(4 * kSecond), "c");
 }
 

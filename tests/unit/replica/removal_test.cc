@@ -61,5 +61,29 @@ TEST(Addition, AJoinerThatWouldMakeTheSetFullGetsItsVoteOnceItHasRoom) {
   Eventually([&] { return voters() == 2; });
 }
 
+TEST(Removal, ADeadMemberDoesNotWaitForAJoinerWithoutRoom) {
+  LocalSet set(3);
+  set.Write(1);
+  set.ExpectConverged();
+  set[2].Stop();
+  const auto count = [](LocalMember& member, bool MemberStatus::* trait) {
+    return std::ranges::count(member.replica->status().members, true, trait);
+  };
+  Eventually([&] {
+    return count(set[0], &MemberStatus::reachable) == 2 &&
+           count(set[1], &MemberStatus::reachable) == 2;
+  });
+  LocalMember& joiner = *set.members.emplace_back(std::make_unique<LocalMember>());
+  joiner.options.members = {set[0].options.self, set[1].options.self, joiner.options.self};
+  joiner.options.free_bytes = [](const std::filesystem::path&) { return uint64_t{24} << 20; };
+  joiner.Start();
+  Eventually([&] { return count(joiner, &MemberStatus::short_of_space) > 0; });
+  Eventually([&] {
+    return !Await([&](Done done) {
+      set.Leader().replica->ChangeMembership(joiner.options.members, std::move(done));
+    });
+  });
+}
+
 }  // namespace
 }  // namespace underway::replica
