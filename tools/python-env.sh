@@ -10,7 +10,8 @@ packages=("pymongo>=4.18,<5" pytest pytest-xdist pytest-timeout "ruff>=0.16,<0.1
 
 rm -rf "$prefix"
 if command -v micromamba >/dev/null; then
-  micromamba create -y -p "$prefix" -c conda-forge python=3.11 "${packages[@]}"
+  # With a later OpenSSL, Python blames one connection's error on another (journal/kb690-*).
+  micromamba create -y -p "$prefix" -c conda-forge python=3.11 "openssl<3.4" "${packages[@]}"
 else
   tools/install-packages.sh python
   /usr/bin/python3 -m venv "$prefix"

@@ -1,12 +1,14 @@
 """Open bugs that are a driver's own."""
 
 import asyncio
+import ssl
 from concurrent.futures import ThreadPoolExecutor
 
 import pymongo
 import pytest
 from harness import wait_until
 from known_bugs import known_bug
+from locked_set import make_locked_set
 from pymongo import InsertOne, UpdateOne
 from pymongo.monitoring import ConnectionPoolListener
 
@@ -75,3 +77,21 @@ def test_writes_that_wait_for_a_connection_outlast_a_loss_of_the_lead(make_set):
             for follower in followers:
                 follower.resume()
         assert not [write.exception() for write in writes if write.exception()]
+
+
+@pytest.mark.skipif(ssl.OPENSSL_VERSION_INFO < (3, 4), reason="this Python does not have the bug")
+@known_bug("KB690", "Python reports a dead TLS connection's error again on a healthy one")
+def test_a_write_over_tls_is_retried_after_the_leaders_death(make_set, tmp_path):
+    members = make_locked_set(make_set, tmp_path, 3)
+    client = members.new_client(serverMonitoringMode="poll", heartbeatFrequencyMS=60_000)
+    notes = client.shop.notes
+    notes.insert_one({})
+    wait_until(lambda: len(client.secondaries) == 2)
+    for _ in range(60):  # So that the retry finds a connection open.
+        client.admin.command("ping", read_preference=pymongo.ReadPreference.SECONDARY)
+    members.leader().kill()
+    members.leader()
+    try:
+        notes.insert_one({})
+    except pymongo.errors.AutoReconnect as error:
+        raise AssertionError(error) from error
