@@ -147,11 +147,12 @@ void Retention::Trim(const raft::Status& status, Position needed) {
     // It can wait long behind other flushes, and each of those frees some of the log.
     InBackground("retention-sync", flushing_, [&machine] { machine.Sync(); });
   }
-  // Entries that are not committed do not count: committing them may take more entries.
-  takes_entries_ =
-      unapplied <= log->BytesAfter(status.commit) +
-                       std::max(keep, resources_.options.free_bytes(resources_.directory.shelf));
   least_unapplied_ = std::min(least_unapplied_, unapplied);
+  // Entries that are not committed do not count: committing them may take more entries. Nor does
+  // the log that it began with, while there is room to flush: applying that log frees it.
+  const uint64_t free = resources_.options.free_bytes(resources_.directory.shelf);
+  const uint64_t began_with = free > kTightBytes ? least_unapplied_ : 0;
+  takes_entries_ = unapplied <= log->BytesAfter(status.commit) + began_with + std::max(keep, free);
   const uint64_t margin = kBacklogMarginBytes + (backlogged_ ? kResumeBytes : 0);
   backlogged_ =
       unflushed + margin > LimitBytes(held_bytes) &&

@@ -333,7 +333,8 @@ def test_a_follower_that_cannot_apply_keeps_its_log_within_the_retention(make_se
     assert wait_until(slow.client.shop.notes.find_one)
 
 
-def test_a_follower_takes_entries_while_it_applies_a_long_log_that_it_began_with(make_set):
+@pytest.mark.parametrize("free_mb", [None, 257])
+def test_a_follower_takes_entries_while_it_applies_a_long_log_that_it_began_with(make_set, free_mb):
     members = make_set(3)
     slow = members.followers()[0]
     disk = FaultyDisk(slow)
@@ -356,6 +357,11 @@ def test_a_follower_takes_entries_while_it_applies_a_long_log_that_it_began_with
         await_entries()
         slow.kill()
         slow.flags += SHORT_RETENTION  # Its log is now past the limit, as after a long copy.
+        if free_mb:  # Less than its log takes.
+            faulty = slow.env["LD_PRELOAD"]
+            preload(slow, "small_disk")
+            slow.env["LD_PRELOAD"] += ":" + faulty
+            slow.env |= {"DISK_DIR": str(slow.dir / "none"), "DISK_BYTES": str(free_mb << 20)}
         slow.start()
         status(slow)
         for _ in range(2):
