@@ -11,3 +11,5 @@
 **Test.** `WriteMemoryTest.ATransactionIsChargedForAllThatItsBranchHolds`.
 
 **Cost.** The limit is reached sooner: by 1,552 such transactions, where it was 3,714.
+
+`tests/known/test_little_room.py` shows what remains.

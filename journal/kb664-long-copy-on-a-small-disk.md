@@ -12,3 +12,5 @@
 **Test.** `test_a_follower_takes_entries_while_it_applies_a_long_log_that_it_began_with[257]`.
 
 **Cost.** A member that cannot apply such a log may fill its disk until 256 MiB are left. With less than that it declines entries as before.
+
+`tests/known/test_little_room.py` shows what remains.
