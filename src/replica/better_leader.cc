@@ -133,9 +133,11 @@ std::optional<MemberId> FasterLeader(const Status& status, const Arrears& arrear
     // Slow writes are better than none while the voters that it gains catch up.
     const bool can_wait =
         Copies(needed) || CountBackers(status, *voter, CatchesUp, Anyone).kept >= Majority(status);
+    // One that is further along may yet be slower, so the other must go on fetching.
+    const bool feeds_both = Hears(*voter, needed.id) && Hears(needed, voter->id);
     const auto helps = [&](const MemberStatus& far) {
       const bool ready =
-          CatchesUp(needed) ? far.durable > needed.durable : !arrears.far_behind(far);
+          CatchesUp(needed) ? feeds_both && far.durable > needed.durable : !arrears.far_behind(far);
       return !Copies(far) && !Backlogged(far, arrears) && (can_wait || ready) &&
              (far_disks == FarDisks::kRecovered || !slow(far));
     };

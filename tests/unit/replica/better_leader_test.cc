@@ -204,6 +204,15 @@ TEST(SlowMajority, OfTwoThatAreFarBehindTheSetWaitsForTheNearer) {
   EXPECT_EQ(view.Tries(), "c");
 }
 
+TEST(SlowMajority, NoHandoverCutsOffTheMemberThatFetches) {
+  View view({1, 1, 1, 1, 1});
+  view.Commit(kLogEnd).CutFrom("de")['b'].state = State::kRecovering;
+  view['b'].durable = Position(20);
+  view['c'].unheard = {"b", "e"};
+  view['c'].hearsay = {{"d", State::kRecovering, Position(60)}};
+  EXPECT_EQ(view.Tries(600 * kSecond), "");
+}
+
 TEST(LaggingMajority, MembersThatLackOnlyTheLogAreAGain) {
   View view({1, 1, 1, 1, 1});
   view.CutFrom("de")['b'].applied = kLagging;
