@@ -6,7 +6,7 @@ cd "$(dirname "$0")/.."
 
 prefix=$PWD/build/python
 packages=("pymongo>=4.18,<5" pytest pytest-xdist pytest-timeout "ruff>=0.16,<0.17" "mypy>=2.3,<3")
-# With a later OpenSSL, Python blames one connection's error on another (journal/kb690-*).
+# With a later OpenSSL, Python blames one connection's error on another (journal/bugs/kb690-*).
 python=("python=3.11" "openssl<3.4")
 wanted="${python[*]} ${packages[*]}"
 [[ $(cat "$prefix/installed" 2>/dev/null) == "$wanted" ]] && exit 0

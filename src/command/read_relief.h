@@ -1,6 +1,6 @@
 // Sends a follower's readers to the other members while it lacks a committed index and cannot keep
 // up with them. Its log and apply may be healthy, and its queue too short to count as an overload,
-// so nothing else would. See journal/kb21-slow-member-keeps-its-readers.md.
+// so nothing else would. See journal/bugs/kb21-slow-member-keeps-its-readers.md.
 //
 // Invariant: it steps aside only while another follower serves, so every read preference still has
 // a member. Used by one thread.

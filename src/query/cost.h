@@ -8,7 +8,7 @@
 
 namespace underway::query {
 
-// Costs, in steps along an index. They are times in memory, from journal/query-planner.md.
+// Costs, in steps along an index. They are times in memory, from journal/design/query-planner.md.
 inline constexpr int64_t kFetchCost = 16;
 inline constexpr int64_t kNextDocumentCost = 3;
 inline constexpr int64_t kSortCost = 2;

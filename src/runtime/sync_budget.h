@@ -2,7 +2,7 @@
 //
 // A disk with a write cache takes a job's bytes at once, and makes the next sync wait for them. The
 // job then meets no stall (disk_budget.h), and only the log shows that the disk is full. See
-// journal/sync-feedback.md.
+// journal/design/sync-feedback.md.
 //
 // Invariant: the limit has a floor, since syncs can be slow for other reasons. No clock; not
 // thread-safe.

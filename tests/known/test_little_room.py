@@ -5,10 +5,10 @@ from functools import partial
 from pathlib import Path
 
 import pytest
-import test_catch_up as catch_up
 from harness import wait_until
 from known_bugs import known_bug
 from pymongo.errors import OperationFailure
+from replication import test_catch_up as catch_up
 
 
 @known_bug("KB664", "with under 256 MiB free, a follower declines entries while it applies its log")

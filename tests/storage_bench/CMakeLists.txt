@@ -1,4 +1,4 @@
-# Measurements, not tests: see journal/storage-tuning.md and journal/ten-times-the-data.md.
+# Measurements, not tests: see journal/design/storage-tuning.md and journal/runs/ten-times-the-data.md.
 add_executable(storage_bench EXCLUDE_FROM_ALL main.cc)
 add_executable(tables_bench EXCLUDE_FROM_ALL many_tables.cc)
 add_executable(columns_bench EXCLUDE_FROM_ALL columns.cc shapes.cc)
