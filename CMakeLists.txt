@@ -11,7 +11,7 @@ set(CMAKE_RUNTIME_OUTPUT_DIRECTORY ${CMAKE_BINARY_DIR})
 # g++ 12 reports false positives inside std::string and std::optional for the last two.
 add_compile_options(-g1 -fno-omit-frame-pointer -Wall -Wextra -Werror
                     -Wno-missing-field-initializers -Wno-restrict -Wno-maybe-uninitialized)
-add_compile_definitions(FMT_HEADER_ONLY SPDLOG_FMT_EXTERNAL BSON_STATIC PCRE2_CODE_UNIT_WIDTH=8
+add_compile_definitions(SPDLOG_FMT_EXTERNAL BSON_STATIC PCRE2_CODE_UNIT_WIDTH=8
                         UNDERWAY_VERSION="${PROJECT_VERSION}")
 add_link_options(-fuse-ld=mold)
 if(SANITIZE STREQUAL "asan")
