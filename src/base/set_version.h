@@ -10,8 +10,10 @@ inline constexpr int kSetVersion4 = 4;
 inline constexpr int kSetVersion5 = 5;
 // Release 0.5.0.
 inline constexpr int kSetVersion6 = 6;
+// Release 0.6.0.
+inline constexpr int kSetVersion7 = 7;
 
 // The newest that this binary reads.
-inline constexpr int kNewestSetVersion = kSetVersion6;
+inline constexpr int kNewestSetVersion = kSetVersion7;
 
 }  // namespace underway
