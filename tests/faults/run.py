@@ -17,7 +17,7 @@ import time
 import traceback
 from pathlib import Path
 
-sys.path.append(str(Path(__file__).resolve().parents[1] / "e2e"))
+sys.path.append(str(Path(__file__).resolve().parents[1] / "e2e" / "support"))
 
 from churn import Churn  # noqa: E402
 from harness import ReplicaSet  # noqa: E402

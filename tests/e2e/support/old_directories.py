@@ -1,6 +1,6 @@
-"""Data directories written by earlier commits, kept in tests/fixtures with the answers they gave.
+"""Directories and backups of earlier commits, kept in tests/fixtures with the answers they gave.
 
-To add one:  UNDERWAY=OLD_BINARY python tests/e2e/old_directories.py FORMAT NAME
+To add one:  UNDERWAY=OLD_BINARY python tests/e2e/support/old_directories.py FORMAT NAME
 """
 
 import contextlib
@@ -13,7 +13,7 @@ import tempfile
 
 import bson
 from bson.raw_bson import RawBSONDocument
-from harness import ROOT, TIMEOUT, ReplicaSet, wait_until
+from harness import ROOT, TIMEOUT, ReplicaSet, underway, wait_until
 
 FIXTURES = ROOT / "tests" / "fixtures"
 # A directory remembers its set's members, so the name is fixed and only the listening port varies.
@@ -117,15 +117,20 @@ def fill(member, storage_format):
 
 
 def write(storage_format, name):
+    """Saves the directory of a killed member, or a backup if the name ends in "backup"."""
     with tempfile.TemporaryDirectory() as scratch:
-        replica_set = ReplicaSet(scratch, 1, FLAGS).start()
+        replica_set = ReplicaSet(scratch, 1, [] if name.endswith("backup") else FLAGS).start()
         member = replica_set.members[0]
         fill(member, storage_format)
         expected = replica_set.root / "answers.bson"
         expected.write_bytes(bson.encode({"answers": answers(member), "notes": notes(member)}))
+        saved = member.dir
+        if name.endswith("backup"):
+            saved = replica_set.root / "backup"
+            underway("backup", saved, "--uri", replica_set.uri)
         member.kill()
         with tarfile.open(FIXTURES / f"{name}.tar.xz", "w:xz") as archive:
-            archive.add(member.dir, member.dir.name)
+            archive.add(saved, saved.name)
             archive.add(expected, expected.name)
         replica_set.close()
 

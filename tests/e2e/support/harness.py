@@ -1,4 +1,4 @@
-"""Sets of real `underway serve` processes for end-to-end tests. ../conftest.py has fixtures.
+"""Sets of real `underway serve` processes for end-to-end tests. tests/conftest.py has fixtures.
 
 A set that closes fails its test if a member ended by itself or a sanitizer reported anything.
 """
@@ -19,7 +19,7 @@ from pathlib import Path
 import pymongo
 from pymongo.errors import PyMongoError
 
-ROOT = Path(__file__).resolve().parents[2]
+ROOT = Path(__file__).resolve().parents[3]
 BINARY = str(Path(os.environ.get("UNDERWAY", ROOT / "build" / "underway")).resolve())
 TIMEOUT = 120  # Seconds. Generous: tests also run under sanitizers on busy machines.
 SMALL_MEMBER = {"--cache-mb": "32", "--threads": "2"}
