@@ -23,6 +23,7 @@ INDEXES = {"_id_", "firm_1_total_-1", "tags_1", "any_1", "serial_1", "total_1"}
         ("format-1-release-0.4.1", 1),
         ("format-2-release-0.5.0", 2),
         ("format-1-release-0.5.1", 1),
+        ("format-2-release-0.5.2", 2),
     ],
 )
 def test_an_old_directory_answers_the_same(make_set, name, written_in):
