@@ -4,43 +4,72 @@ SANITIZE ?=
 PREFIX ?= /usr/local
 BUILD := build$(if $(SANITIZE),/$(SANITIZE))
 PYTHON := build/python/bin/python
-# Each end-to-end test runs a whole set.
-TEST_JOBS ?= $(shell echo $$(( ($$(nproc) + 3) / 4 )))
+CORES := $(shell nproc)
+# An end-to-end test runs a whole set, but mostly waits for it. A sanitizer makes it wait less.
+TEST_JOBS ?= $(shell echo $$(( ($(CORES) * $(if $(SANITIZE),3,5) + 5) / 8 )))
+UNIT_JOBS ?= $(shell echo $$(( ($(CORES) + 3) / 4 )))
+PYTEST := $(PYTHON) -m pytest -q -n $(TEST_JOBS)
+# Several runs of make may share a build directory, which CMake and ninja do not allow for.
+LOCKED := flock $(BUILD)
 
 export UNDERWAY := $(CURDIR)/$(BUILD)/underway
 export TSAN_OPTIONS := halt_on_error=1 intercept_memcmp=0 history_size=7 suppressions=$(CURDIR)/tests/tsan.supp
+# With these, clones in different folders share the compiler's cache.
+export CCACHE_BASEDIR := $(CURDIR)
+export CCACHE_NOHASHDIR := 1
 
-.PHONY: underway configure programs python test test-unit test-e2e test-known lint demo compare install package clean
+.PHONY: underway configure programs python older-release setup test test-unit test-e2e test-known \
+  test-clients lint lint-quick tidy demo compare install package clean
 
 underway: configure
-	cmake --build $(BUILD) --target underway
+	$(LOCKED) cmake --build $(BUILD) --target underway
 
 configure:
 	@tools/install-packages.sh build
-	@cmake -S . -B $(BUILD) -G Ninja -DSANITIZE=$(SANITIZE) >/dev/null
+	@mkdir -p $(BUILD)
+	@$(LOCKED) cmake -S . -B $(BUILD) -G Ninja -DSANITIZE=$(SANITIZE) >/dev/null
 
 programs: configure
-	cmake --build $(BUILD)
+	$(LOCKED) cmake --build $(BUILD)
 
 python:
 	@tools/python-env.sh
 
+older-release:
+	@tools/older-release.sh >/dev/null
+
+# Installs all that the checks need, so that they can then run side by side.
+setup: python
+	tools/install-packages.sh build lint browser
+	tools/node-env.sh tools/javascript javascript
+	tools/clients-env.sh
+
 test: test-unit test-e2e
 
 test-unit: programs
-	ctest --test-dir $(BUILD) --output-on-failure --no-tests=error -j $(TEST_JOBS)
+	ctest --test-dir $(BUILD) --output-on-failure --no-tests=error -j $(UNIT_JOBS)
 
-test-e2e: underway python
+# TESTS names files or folders, and MARKS is an expression of pytest's marks.
+test-e2e: underway python older-release
 	@tools/install-packages.sh browser
-	$(PYTHON) -m pytest -q -n $(TEST_JOBS) --dist worksteal --durations=10 $(TESTS)
+	$(PYTEST) --durations=10 -m "$(MARKS)" $(TESTS)
 
-# The README's known issues. Each test must fail.
+# The issues of docs/known-issues.md. Each test must fail.
 test-known: underway python
-	$(PYTHON) -m pytest -q -n $(TEST_JOBS) tests/known
+	$(PYTEST) tests/known
 
-lint: configure python
+test-clients: underway
+	tests/clients/run.sh -n $(UNIT_JOBS)
+
+lint: lint-quick tidy
+
+lint-quick: python
 	@tools/install-packages.sh lint
 	tools/lint.sh
+
+tidy: configure python
+	@tools/install-packages.sh lint
+	git ls-files -z '*.cc' | xargs -0 $(PYTHON) -u tools/tidy.py
 
 demo: underway
 	rm -rf build/demo
@@ -50,10 +79,10 @@ compare: underway python
 	$(PYTHON) tools/compare.py $(COMPARE)
 
 install: underway
-	cmake --install $(BUILD) --strip --prefix $(PREFIX)
+	$(LOCKED) cmake --install $(BUILD) --strip --prefix $(PREFIX)
 
 package: underway
-	cd $(BUILD) && cpack
+	$(LOCKED) env --chdir=$(BUILD) cpack
 
 clean:
 	rm -rf build

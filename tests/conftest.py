@@ -4,6 +4,7 @@ import uuid
 
 import pytest
 from harness import ReplicaSet
+from schedule import longest_first
 
 OPEN_SETS = []
 
@@ -49,6 +50,12 @@ def shared_set(make_module_set):
 def db(shared_set):
     """An empty database on the shared set."""
     return shared_set.client[f"db_{uuid.uuid4().hex[:12]}"]
+
+
+@pytest.hookimpl(trylast=True)
+def pytest_collection_modifyitems(config, items):
+    if hasattr(config, "workerinput"):
+        items[:] = longest_first(items, config.workerinput["workercount"])
 
 
 @pytest.hookimpl(wrapper=True)

@@ -8,7 +8,7 @@ declare -A groups=(
     libspdlog-dev libcli11-dev libabsl-dev libsnappy-dev liblz4-dev libzstd-dev libbz2-dev
     zlib1g-dev libgflags-dev libgtest-dev libgmock-dev librapidcheck-dev openssl"
   [python]="python3-venv"
-  [lint]="clang-format-19 clang-tidy-19 shellcheck"
+  [lint]="clang-format-19 clang-tidy-19 clang-tools-19 shellcheck"
   [browser]="chromium fonts-dejavu-core"
 )
 

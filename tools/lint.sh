@@ -1,5 +1,6 @@
 #!/usr/bin/env bash
 # Formatters and linters on all code, and the type checker on Python outside the tests.
+# clang-tidy takes far longer, and tidy.py runs it.
 set -euo pipefail
 cd "$(dirname "$0")/.."
 
@@ -10,6 +11,4 @@ files '*.sh' .ci/run | xargs -0 shellcheck
 tools/lint-javascript.sh
 build/python/bin/ruff format --check .
 build/python/bin/ruff check .
-files 'tools/*.py' | xargs -0 -r build/python/bin/mypy
-files '*.cc' | xargs -0 -n 1 -P "$(nproc)" clang-tidy-19 -p build --quiet 2>&1 |
-  sed '/warnings\? generated/d'
+files 'tools/*.py' '.ci/*.py' | xargs -0 -r build/python/bin/mypy

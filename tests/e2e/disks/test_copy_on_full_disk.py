@@ -11,6 +11,7 @@ FREE_BYTES = 16 << 20  # Of a "tiny" disk.
 
 
 @pytest.mark.parametrize("only_donor_is_full", [True, False])
+@pytest.mark.timed
 def test_a_copy_keeps_no_more_deleted_data_than_its_donor_has_room(make_set, only_donor_is_full):
     members = make_set(3, [*SHORT_RETENTION, "--copy-rate-mb", 1], start=False)
     disks = {member: FaultyDisk(member) for member in members.members}

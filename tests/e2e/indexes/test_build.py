@@ -43,6 +43,7 @@ def test_a_build_ends_while_writes_to_its_field_run_flat_out(shared_set, hot_doc
     invoices.check(BY_FIRM, BY_SERIAL)
 
 
+@pytest.mark.timed
 def test_a_build_outlives_its_client_and_the_same_request_joins_it(shared_set):
     invoices = Invoices(shared_set, "joined", count=2000)
     with pytest.raises(PyMongoError), pymongo.timeout(1):

@@ -278,6 +278,7 @@ def test_a_leader_takes_writes_after_it_tells_drivers_of_a_handover(make_set, ha
     assert members.client.test.c.find_one(wait_until(write_on_the_news, "a write on the news"))
 
 
+@pytest.mark.timed
 def test_an_application_sees_no_error_while_leaders_hand_over_and_stop(make_set):
     members = make_set(3)
     counter = members.client.test.counter

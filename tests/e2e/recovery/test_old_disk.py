@@ -7,6 +7,7 @@ from job_tools import BY_SERIAL, Invoices
 from pymongo.errors import DuplicateKeyError
 
 
+@pytest.mark.timed
 def test_inserts_go_on_after_one_crash_in_a_set_whose_members_are_all_healthy(make_set):
     members = make_set(3)
     invoices = Invoices(members)
@@ -33,6 +34,7 @@ def test_inserts_go_on_after_one_crash_in_a_set_whose_members_are_all_healthy(ma
 
 
 @pytest.mark.parametrize("case", ["leader restarts", "another index"])
+@pytest.mark.timed
 def test_a_majority_of_the_members_that_have_caught_up_has_the_index(make_set, case):
     """The leader cannot tell from the returning member's log that it has lost the index."""
     members = make_set(3)

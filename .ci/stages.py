@@ -1,0 +1,60 @@
+"""Runs every check, or the named stages with the stages that they need."""
+
+import argparse
+import sys
+
+from graph import Load, Stage, run
+
+# The end-to-end tests that also run under the thread sanitizer.
+THREADED = (
+    "tests/e2e/*/test_{peers,membership,catch_up,writes,build_crashes,unique,migration,"
+    "backup,commands,protocol,security,statement_jobs,transactions}.py"
+)
+ASAN = "SANITIZE=asan"
+TSAN = f'SANITIZE=tsan TESTS="$(echo {THREADED})"'
+UNTIMED = "MARKS='not timed'"
+TIMED = "make test-e2e MARKS=timed TEST_JOBS=$((($(nproc) + 7) / 8))"
+
+# Stages start in this order, each once those that it needs have passed.
+STAGES = [
+    Stage("setup", "make setup", Load.COMPUTES),
+    Stage("lint", "make lint-quick", Load.COMPUTES, ["setup"]),
+    Stage("build", "make programs older-release", Load.COMPUTES, ["setup"]),
+    Stage("tidy", "make tidy", Load.BACKGROUND, ["setup"]),
+    Stage("test", f"make test {UNTIMED}", Load.TESTS, ["build"]),
+    Stage("asan-build", f"make programs {ASAN}", Load.BACKGROUND, ["setup"], after=["build"]),
+    Stage("tsan-build", f"make programs {TSAN}", Load.BACKGROUND, ["setup"], after=["asan-build"]),
+    Stage("known", "make test-known", Load.TESTS, ["build"], after=["test"]),
+    Stage("clients", "make test-clients", Load.TESTS, ["build"], after=["test"]),
+    Stage("install", "tests/install.sh", Load.TESTS, ["build"], after=["clients"]),
+    Stage("asan-e2e", f"make test-e2e {ASAN} {UNTIMED}", Load.TESTS, ["asan-build"]),
+    Stage("asan-unit", f"make test-unit {ASAN}", Load.TESTS, ["asan-build"]),
+    Stage("tsan-unit", f"make test-unit {TSAN}", Load.TESTS, ["tsan-build"], after=["asan-unit"]),
+    Stage("tsan-e2e", f"make test-e2e {TSAN} {UNTIMED}", Load.TESTS, ["tsan-build"], ["known"]),
+    Stage("timed", TIMED, Load.QUIET, ["build"]),
+    Stage("asan-timed", f"{TIMED} {ASAN}", Load.QUIET, ["asan-build"]),
+    Stage("tsan-timed", f"{TIMED} {TSAN}", Load.QUIET, ["tsan-build"]),
+]
+
+
+def with_needs(names: list[str]) -> list[Stage]:
+    wanted = set(names)
+    for stage in reversed(STAGES):
+        if stage.name in wanted:
+            wanted.update(stage.needs)
+    return [stage for stage in STAGES if stage.name in wanted]
+
+
+def main() -> int:
+    names = [stage.name for stage in STAGES]
+    parser = argparse.ArgumentParser(prog=".ci/run", description=__doc__)
+    parser.add_argument("stages", nargs="*", default=names, metavar="STAGE", help=", ".join(names))
+    parser.add_argument("-k", "--keep-going", action="store_true", help="go on after a failure")
+    arguments = parser.parse_args()
+    if unknown := set(arguments.stages) - set(names):
+        parser.error(f"no stage is named {', '.join(unknown)}; there are {', '.join(names)}")
+    return 0 if run(with_needs(arguments.stages), arguments.keep_going) else 1
+
+
+if __name__ == "__main__":
+    sys.exit(main())
