@@ -25,16 +25,18 @@ else()
   add_link_options(-static-libstdc++ -static-libgcc)
 endif()
 
-# Every library is linked statically: the binary needs only the C runtime.
+# OpenSSL is linked dynamically, so that the system's security updates reach a member. The other
+# libraries are linked statically.
 add_library(libraries INTERFACE)
 foreach(name rocksdb snappy lz4 zstd bz2 z gflags bson-static-1.0 bidgcc000 pcre2-8 pcre2-32
-        ssl crypto xxhash absl_raw_hash_set absl_hash absl_city absl_low_level_hash absl_time absl_time_zone
+        xxhash absl_raw_hash_set absl_hash absl_city absl_low_level_hash absl_time absl_time_zone
         absl_civil_time absl_strings absl_strings_internal absl_int128 absl_base
         absl_raw_logging_internal absl_spinlock_wait absl_throw_delegate)
   find_library(LIB_${name} lib${name}.a REQUIRED)
   target_link_libraries(libraries INTERFACE ${LIB_${name}})
 endforeach()
-target_link_libraries(libraries INTERFACE pthread dl)
+find_package(OpenSSL 3 REQUIRED)
+target_link_libraries(libraries INTERFACE OpenSSL::SSL OpenSSL::Crypto pthread dl)
 target_include_directories(libraries INTERFACE src)
 target_include_directories(libraries SYSTEM INTERFACE /usr/include/libbson-1.0)
 

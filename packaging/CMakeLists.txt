@@ -16,6 +16,6 @@ set(CPACK_DEBIAN_PACKAGE_DESCRIPTION
 set(CPACK_DEBIAN_FILE_NAME DEB-DEFAULT)
 set(CPACK_DEBIAN_PACKAGE_SECTION database)
 set(CPACK_DEBIAN_PACKAGE_DEPENDS
-    "libc6 (>= 2.36), ca-certificates, procps, tzdata, systemd | systemd-sysusers")
+    "libc6 (>= 2.36), libssl3 (>= 3.0.0), ca-certificates, procps, tzdata, systemd | systemd-sysusers")
 set(CPACK_DEBIAN_PACKAGE_CONTROL_EXTRA ${CMAKE_CURRENT_SOURCE_DIR}/postinst)
 include(CPack)

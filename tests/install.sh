@@ -15,12 +15,14 @@ cd "$scratch"
 grep -q '^ExecStart=/usr/bin/underway serve ' package/usr/lib/systemd/system/underway.service
 grep -q "^ExecStart=$scratch/installed/bin/underway serve " installed/lib/systemd/system/underway.service
 grep -q '^ExecReload=/bin/kill ' package/usr/lib/systemd/system/underway.service
-[[ $depends == *ca-certificates* && $depends == *procps* ]]
+[[ $depends == *ca-certificates* && $depends == *procps* && $depends == *libssl3* ]]
 for binary in installed/bin/underway package/usr/bin/underway; do
-  if ldd "$binary" | grep -vE 'linux-vdso|ld-linux|libc\.so|libm\.so'; then
-    echo "$binary needs more than the C runtime" >&2
+  if ldd "$binary" | grep -vE 'linux-vdso|ld-linux|libc\.so|libm\.so|libssl\.so|libcrypto\.so'; then
+    echo "$binary needs more than the C runtime and OpenSSL" >&2
     exit 1
   fi
+  # The system's security updates must reach it.
+  [[ $(ldd "$binary") == *libssl.so* && $(ldd "$binary") == *libcrypto.so* ]]
   "$binary" demo --dir data --documents 100000
 done
 
