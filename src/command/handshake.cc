@@ -157,8 +157,13 @@ void ListCommands(Call& call) {
 std::vector<Command> HandshakeCommands() {
   // Newer drivers add fields to the handshake, which every server must pass over.
   const auto hello = [](std::string_view name) {
-    return Command{
-        name, Hello, Kind::kLocal, Need::kNothing, {}, "", kHandshake | kOwnFields | kSecret};
+    return Command{name,
+                   Hello,
+                   Kind::kLocal,
+                   Need::kNothing,
+                   {},
+                   "",
+                   kHandshake | kByQuery | kOwnFields | kSecret};
   };
   return {
       hello("hello"),
@@ -166,7 +171,7 @@ std::vector<Command> HandshakeCommands() {
       hello("ismaster"),
       {"ping", Ping, Kind::kLocal, Need::kNothing},
       {"multiplex", Multiplex, Kind::kLocal, Need::kLogin},
-      {"buildInfo", BuildInfo, Kind::kLocal, Need::kNothing},
+      {"buildInfo", BuildInfo, Kind::kLocal, Need::kNothing, {}, "", kByQuery},
       {"whatsmyuri", WhatsMyUri, Kind::kLocal, Need::kNothing},
       {"listCommands", ListCommands, Kind::kLocal, Need::kLogin},
       {"getLog", GetLog, Kind::kLocal, Need::kLogin, {}, "", kOnAdmin},

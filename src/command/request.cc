@@ -219,8 +219,7 @@ Request Request::Parse(wire::Message message) {
   Request request = ParseBody(message.body);
   const Command& command = *request.command;
   if (!message.legacy_database.empty()) {
-    if ((command.traits & kHandshake) == 0)
-      Unsupported(fmt::format("OP_QUERY for {}", command.name));
+    if ((command.traits & kByQuery) == 0) Unsupported(fmt::format("OP_QUERY for {}", command.name));
     request.database = message.legacy_database;
   }
   if (request.database.data() == nullptr) Fail(kMissingDatabase, "the command lacks $db");

@@ -22,9 +22,10 @@ enum class Need { kNothing, kLogin, kRead, kWrite, kAdmin };
 
 inline constexpr unsigned kOnAdmin = 1;           // It runs only in the `admin` database.
 inline constexpr unsigned kOwnFields = 2;         // Its handler decides which fields it takes.
-inline constexpr unsigned kHandshake = 4;         // It may come as an OP_QUERY.
+inline constexpr unsigned kHandshake = 4;         // It is `hello`, by any of its names.
 inline constexpr unsigned kSecret = 8;            // Its fields are never shown.
 inline constexpr unsigned kWhileRecovering = 16;  // A leader read, or without a leader a local one.
+inline constexpr unsigned kByQuery = 32;  // It may come as an OP_QUERY, while a driver connects.
 
 struct Command {
   std::string_view name;

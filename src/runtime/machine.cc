@@ -129,6 +129,8 @@ Memory Memory::Read(const fs::path& root) {
                 static_cast<uint64_t>(available_kib) << 10};
   for (const fs::path& group : Groups(root, "memory")) {
     LowerToLimit(memory, group / "memory.max", "anon");
+    LowerToLimit(memory, group / "memory.high",
+                 "anon");  // Past it, the kernel throttles the group.
     LowerToLimit(memory, group / "memory.limit_in_bytes", "total_rss");
   }
   return memory;

@@ -156,6 +156,13 @@ def test_the_legacy_handshake_describes_the_set(shared_set):
         assert reply["maxWireVersion"] == 21
 
 
+def test_all_that_an_old_driver_sends_while_it_connects_may_be_a_legacy_query(shared_set):
+    login = {"saslStart": 1, "mechanism": "SCRAM-SHA-256", "payload": b"n,,n=ann,r=x"}
+    with Raw(shared_set.leader()) as connection:
+        assert connection.ask(legacy_query(bson.encode({"buildinfo": 1})))["versionArray"][0] == 7
+        assert connection.ask(legacy_query(bson.encode(login)))["payload"].startswith(b"r=x")
+
+
 def test_a_request_flagged_more_to_come_is_run_and_never_answered(shared_set, db):
     leader = shared_set.leader()
     insert = {"insert": "c", "documents": [{}], "$db": db.name}

@@ -103,6 +103,10 @@ TEST_F(MachineTest, MemoryIsTheLeastOfTheMachineAndItsGroups) {
   EXPECT_EQ(read().total_bytes, 9000);
   EXPECT_EQ(read().available_bytes, 7000);
 
+  Write("sys/fs/cgroup/slice/memory.high", "8000\n");
+  EXPECT_EQ(read().total_bytes, 8000);
+  EXPECT_EQ(read().available_bytes, 6000);
+
   Write("sys/fs/cgroup/memory/old/memory.limit_in_bytes", "5000\n");
   Write("sys/fs/cgroup/memory/old/memory.stat", "rss 1\ntotal_rss 2000\n");
   EXPECT_EQ(read().total_bytes, 5000);
