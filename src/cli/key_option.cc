@@ -9,8 +9,9 @@ namespace underway::cli {
 
 void KeyOption::AddTo(CLI::App& command) {
   command
-      .add_option("--key-file", file_,
-                  "The members' key, which a member with --auth and no leader asks for")
+      .add_option(
+          "--key-file", file_,
+          "The members' key, which a set with --auth asks for if it has no leader or no user")
       ->check(CLI::ExistingPath);
 }
 

@@ -1,4 +1,4 @@
-// `--key-file`, for the commands that a member without a leader grants only to holders of the key.
+// `--key-file`, for the commands that a member grants only to holders of the key.
 #pragma once
 
 #include <string>

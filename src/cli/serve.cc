@@ -47,6 +47,18 @@ void CheckExposure(const ServeOptions& options, const std::string& address) {
   if (!options.member.tls.enabled()) LogWarning("traffic on {} is not encrypted", address);
 }
 
+// Unlike a driver's login, Basic authentication sends the password itself.
+void CheckHttpExposure(const ServeOptions& options) {
+  if (options.service.require_login && !options.member.tls.enabled() && !options.insecure &&
+      !tls::IsLoopback(options.http)) {
+    Fail(Code::kInvalidOptions,
+         "--http {} is reachable from other machines, and /metrics takes a password: give "
+         "--tls-certificate-key-file, or --insecure to let passwords travel unencrypted",
+         options.http);
+  }
+  CheckExposure(options, options.http);
+}
+
 // This member's entry in --members.
 std::string OwnName(const ServeOptions& options) {
   if (!options.advertise.empty()) return options.advertise;
@@ -75,7 +87,7 @@ void Serve(ServeOptions options) {
   const StopSignals stop(OnHangUp::kReloadCertificates);
   umask(S_IRWXG | S_IRWXO);
   CheckExposure(options, options.server.address);
-  if (!options.http.empty()) CheckExposure(options, options.http);
+  if (!options.http.empty()) CheckHttpExposure(options);
   Complete(options);
   query::SetSlowThreshold(std::chrono::milliseconds(options.slow_ms));
 
@@ -182,7 +194,9 @@ void AddSecurityFlags(CLI::App& serve, ServeOptions& options) {
                   "PEM authorities of the members' certificates")
       ->needs(certificate)
       ->group(group);
-  serve.add_flag("--insecure", options.insecure, "Listen beyond loopback without authentication")
+  serve
+      .add_flag("--insecure", options.insecure,
+                "Listen beyond loopback without authentication, or take passwords over plain HTTP")
       ->group(group);
 }
 

@@ -4,6 +4,7 @@
 #include <CLI/CLI.hpp>
 
 #include "cli/commands.h"
+#include "cli/key_option.h"
 #include "cli/options.h"
 #include "client/client.h"
 
@@ -18,6 +19,7 @@ struct CreateUser : SetOptions {
     command.add_option("--new-password-file", new_password_file, "Holds the new user's password")
         ->required()
         ->check(CLI::ExistingPath);
+    key.AddTo(command);
     SetOptions::AddTo(command);
   }
 
@@ -37,11 +39,11 @@ struct CreateUser : SetOptions {
     client::Client client(set);
     const std::string leader = client.Leader();
     try {
-      client.RunOn(leader, "admin", Request());  // Once: a repeat would find the name taken.
+      key.Run(client, leader, Request());  // Once: a repeat would find the name taken.
     } catch (const Error& error) {
       if (error.code() != Code::kUnauthorized || !set.user.empty()) throw;
-      Fail(error.code(), "{}. Only the first user needs no login, on the machine of the leader, {}",
-           error.what(), leader);
+      Fail(error.code(), "the leader, {}, refused: {}. Only the first user needs no login", leader,
+           error.what());
     }
     return PrintDone(fmt::format("Created the user {}.", name));
   }
@@ -49,6 +51,7 @@ struct CreateUser : SetOptions {
   std::string name;
   std::vector<std::string> roles;
   std::string new_password_file;
+  KeyOption key;
 };
 
 }  // namespace

@@ -4,6 +4,7 @@
 
 #include "base/coding.h"
 #include "base/logging.h"
+#include "command/key_proof.h"
 #include "command/service.h"
 #include "command/writes.h"
 #include "member/member.h"
@@ -102,15 +103,24 @@ void Replace(Call& call, const User& before, const std::optional<User>& after) {
   SetUser(call, std::move(change));
 }
 
+// The member's own account can read the key. A local address proves nothing, since every client of
+// a proxy on this machine has one.
+void RequireKeyHolder(Call& call) {
+  if (call.arguments().Has("keyProof")) return RequireKeyProof(call);
+  if (!call.client().connection().IsFromOwnAccount()) {
+    Fail(Code::kUnauthorized,
+         "the first user needs the members' key: use `underway user create` with --key-file");
+  }
+}
+
 void CreateUser(Call& call) {
   User user{.database = std::string(call.request().database),
             .name = std::string(ToString(call.request().body.front())),
             .uuid = RandomBytes(kUuidBytes),
             .roles = ParseRoles(call)};
   const size_t users = call.snapshot()->catalog().users.size();
-  const bool first = call.service().options().require_login && users == 0 &&
-                     call.client().connection().peer().local;
-  if (!first) RequireControl(call, user);
+  const bool first = call.service().options().require_login && users == 0;
+  first ? RequireKeyHolder(call) : RequireControl(call, user);
   if (first && !IsRoot(user)) {
     Fail(Code::kUnauthorized, "the first user must have the role admin on the database admin");
   }
@@ -245,8 +255,10 @@ void AddRoles(bson::Builder& out, std::string_view field, const std::vector<Role
 
 std::vector<Command> UserCommands() {
   const std::vector<std::string_view> fields = {"pwd", "roles", "mechanisms", "digestPassword"};
+  std::vector<std::string_view> create_fields = fields;
+  create_fields.emplace_back("keyProof");
   return {
-      {"createUser", CreateUser, Kind::kChange, Need::kNothing, fields, "", kSecret},
+      {"createUser", CreateUser, Kind::kChange, Need::kNothing, create_fields, "", kSecret},
       {"updateUser", UpdateUser, Kind::kChange, Need::kAdmin, fields, "", kSecret},
       {"grantRolesToUser", GrantRoles, Kind::kChange, Need::kAdmin, {"roles"}},
       {"revokeRolesFromUser", RevokeRoles, Kind::kChange, Need::kAdmin, {"roles"}},

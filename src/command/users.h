@@ -1,7 +1,7 @@
 // Managing users.
 //
 // Invariant: nobody gains a right through these commands that the caller does not administer. The
-// one exception is the first user, which anyone on the leader's own machine may create.
+// one exception is the first user, which whoever holds the members' key may create.
 #pragma once
 
 #include <optional>

@@ -50,8 +50,7 @@ std::optional<Listener::Accepted> Listener::Accept() const {
     if (fd < 0 && errno == ECONNABORTED) continue;
     if (fd < 0) return std::nullopt;
     const auto [host, port] = HostAndPort(address);
-    return Accepted{fd, fmt::format("{}:{}", host, port),
-                    IsLoopback(*generic) || HasOneAddress(fd)};
+    return Accepted{fd, fmt::format("{}:{}", host, port)};
   }
 }
 

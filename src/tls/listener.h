@@ -12,7 +12,6 @@ class Listener {
   struct Accepted {
     int fd;               // The caller's to close.
     std::string address;  // The other end's, as "host:port".
-    bool local;           // Whether the other end is on this machine.
   };
 
   // Binds "host:port" or throws. Port 0 picks a free one.

@@ -13,6 +13,7 @@
 #include "base/coding.h"
 #include "base/pages.h"
 #include "bson/builder.h"
+#include "tls/peer_account.h"
 #include "wire/arrival.h"
 
 namespace underway::wire {
@@ -384,6 +385,8 @@ bool Connection::HasClientLeft() const {
   pollfd watched{.fd = fd_, .events = POLLRDHUP};
   return poll(&watched, 1, 0) > 0;
 }
+
+bool Connection::IsFromOwnAccount() const { return !closed_ && tls::PeerAccount(fd_) == geteuid(); }
 
 void Connection::Sever() {
   if (!closed_) shutdown(fd_, SHUT_RDWR);

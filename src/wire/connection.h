@@ -97,7 +97,6 @@ class Connection : public runtime::EventLoop::Watcher {
   struct Peer {
     int64_t number = 0;  // Counts from 1 in the order of arrival.
     std::string address;
-    bool local = false;    // On this machine.
     bool surplus = false;  // Came past the limit on connections: kept only if it is a member.
   };
 
@@ -123,6 +122,8 @@ class Connection : public runtime::EventLoop::Watcher {
   bool hung_up() const { return hung_up_; }
   // Like hung_up(), but asks the kernel, which may know before the loop does.
   bool HasClientLeft() const;
+  // Whether the client is a process on this machine, under the same account as this one.
+  bool IsFromOwnAccount() const;
   // Whether the request waited long in its socket, behind a standing queue of others.
   bool late() const { return late_ && !sent_ahead_; }
   runtime::EventLoop& loop() { return loop_; }

@@ -60,7 +60,7 @@ void Server::OnEvents(uint32_t /*epoll_events*/) {
       close(client->fd);
       continue;
     }
-    Assign(client->fd, {++accepted_, client->address, client->local, past_limit >= 0});
+    Assign(client->fd, {++accepted_, client->address, past_limit >= 0});
   }
 }
 

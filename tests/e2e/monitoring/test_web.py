@@ -233,6 +233,15 @@ def test_no_password_is_taken_in_the_clear_beyond_loopback(shared_set, tmp_path)
     assert refused.returncode == 1 and "--tls-certificate-key-file" in refused.stderr
 
 
+def test_metrics_take_no_password_in_the_clear_beyond_loopback(shared_set, tmp_path):
+    here, everywhere = (f"{host}:{shared_set.reserve_port()}" for host in ("127.0.0.1", "0.0.0.0"))
+    flags = ["--dir", tmp_path / "d", "--set", "s", "--listen", here, "--members", here]
+    flags += ["--auth", *key_flags(tmp_path / "key"), "--http", everywhere]
+    refused = underway("serve", *flags, check=False, timeout=TIMEOUT / 4)
+    assert refused.returncode == 1 and "--tls-certificate-key-file" in refused.stderr
+    assert not (tmp_path / "d").exists()
+
+
 def test_every_request_gets_a_reply(make_set):
     members = make_set(1, start=False)
     (port,) = start_with_http(members)

@@ -14,6 +14,8 @@
 #include "base/error.h"
 #include "tls/address.h"
 #include "tls/connector.h"
+#include "tls/listener.h"
+#include "tls/peer_account.h"
 
 namespace {
 
@@ -65,6 +67,17 @@ TEST(Socket, ASilentAddressDoesNotHideTheNext) {
   const std::unique_ptr<Socket> reached = Socket::Connect("two.test" + port, Clock::now() + 10s);
   EXPECT_TRUE(HasOneAddress(reached->fd()));
   EXPECT_THROW(Socket::Connect("two.test" + port, Clock::now() + 300ms), Error);  // Both are full.
+}
+
+TEST(PeerAccount, IsKnownOnlyWhileThePeerIsConnected) {
+  const Listener listener("127.0.0.1:0");
+  auto client = Socket::Connect(fmt::format("127.0.0.1:{}", listener.port()), Clock::now() + 10s);
+  std::optional<Listener::Accepted> accepted;
+  while (!accepted) accepted = listener.Accept();
+  const Socket server(accepted->fd);
+  EXPECT_EQ(PeerAccount(server.fd()), geteuid());
+  client.reset();
+  EXPECT_EQ(PeerAccount(server.fd()), std::nullopt);
 }
 
 constexpr std::optional<Code> kConnected;

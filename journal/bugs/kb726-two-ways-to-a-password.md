@@ -1,0 +1,17 @@
+# KB726: `/metrics` took passwords in the clear, and a proxy's clients could create the first user
+
+**Found by** an independent, model-run check of the manual's caveats.
+
+**How it showed.** The manual's line for containers had `--auth --http 0.0.0.0:9217` and no certificate, so a scraper sent a database password
+unencrypted. And while a set had no user, any client of a proxy on the leader's machine could make itself the administrator.
+
+**Cause.** The member only warned about the first. For the second it trusted a local address, which every client of such a proxy has.
+
+**Fix.** `serve` refuses those flags without a certificate or `--insecure`. It refuses at the start, because by the time of a request the password
+has already travelled. The first user needs a proof of the members' key, from any machine. The only exception is a socket that the kernel says
+belongs to the member's own account, which can read the key anyway.
+
+**Not chosen.** Asking that account for the proof too would end `createUser` from a driver for every local script, and gain something only where
+a proxy runs with the right to read the key and the data.
+
+**Test.** `test_metrics_take_no_password_in_the_clear_beyond_loopback`, `test_first_user.py` and `PeerAccount`.

@@ -1,0 +1,55 @@
+"""Who may create the first user of a locked set."""
+
+import hmac
+import os
+
+import pytest
+from harness import underway
+from locked_set import key_flags
+from raw_wire import Raw
+
+NOBODY = 65534
+FIRST = {"createUser": "ops", "pwd": "secret", "roles": ["admin"]}
+
+
+@pytest.fixture
+def members(make_set, tmp_path):
+    return make_set(1, ["--auth", *key_flags(tmp_path / "key")])
+
+
+def connect_as_nobody(member):
+    """What the member sees of a proxy on its machine that has an account of its own."""
+    if os.geteuid() != 0:
+        pytest.skip("only root can give a socket to another account")
+    connection = Raw(member)
+    os.fchown(connection.socket.fileno(), NOBODY, NOBODY)
+    return connection
+
+
+def test_a_local_address_is_not_enough(members):
+    with connect_as_nobody(members.leader()) as proxy:
+        refusal = proxy.command(FIRST, "admin")
+        assert refusal.get("code") == 13 and "--key-file" in refusal["errmsg"]
+        assert proxy.command(FIRST | {"keyProof": "00"}, "admin")["code"] == 13
+    assert members.client.admin.command(FIRST)["ok"]
+
+
+def test_the_key_lets_any_account_create_one_user(members, tmp_path):
+    with connect_as_nobody(members.leader()) as holder:
+        hello = holder.command({"hello": 1})
+        process, number = hello["topologyVersion"]["processId"], hello["connectionId"]
+        text = f'key proof {{ "$oid" : "{process}" }} {number}'.encode()
+        key = (tmp_path / "key").read_bytes().strip()
+        proven = FIRST | {"keyProof": hmac.new(key, text, "sha256").hexdigest()}
+        assert holder.command(proven, "admin")["ok"]
+        assert holder.command(proven | {"createUser": "second"}, "admin")["code"] == 13
+
+
+def test_the_command_line_proves_the_key(members, tmp_path):
+    (tmp_path / "password").write_text("secret")
+    create = ["user", "create", "ops", "admin", "--uri", members.uri]
+    create += ["--new-password-file", tmp_path / "password"]
+    refused = underway(*create, *key_flags(tmp_path / "other"), check=False)
+    assert refused.returncode == 1 and "not this member's key" in refused.stderr
+    underway(*create, "--key-file", tmp_path / "key")
+    assert members.new_client(username="ops", password="secret").admin.command("serverStatus")["ok"]
