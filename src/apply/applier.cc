@@ -57,6 +57,11 @@ struct Applier::State {
         least_share(share),
         leftovers(applied_to) {}
 
+  void Advance(Step& step, Position position) const {
+    step.SetPosition(position);
+    step.SetHistory(history);
+  }
+
   // Applies the run of writes gathered so far, which reaches up to `through`.
   void FinishRun(Position through) {
     if (through == applied) return;
@@ -70,7 +75,7 @@ struct Applier::State {
       }
       WriteChanges(step);
       changes.Clear();  // Its records must not outlive their snapshot.
-      step.SetPosition(through);
+      Advance(step, through);
     });
     step_time.Record(Clock::now() - start);
     leftovers.Observe();
@@ -100,7 +105,7 @@ struct Applier::State {
     if (!catalog) return;
     store.Run([&](Step& step) {
       step.SetCatalog(std::move(catalog));
-      step.SetPosition(position);
+      Advance(step, position);
     });
     applied = position;
     const std::shared_ptr<const store::Snapshot> snapshot = store.Current();
@@ -150,13 +155,17 @@ struct Applier::State {
     if (LeftoversMustGoFirst()) leftovers.Finish();  // A piece does not show what it inserts.
     store.Run([&](Step& step) {
       pieces.Add(piece, payload, step);
-      step.SetPosition(position);
+      Advance(step, position);
     });
     applied = position;
   }
 
   void Take(const Committed& committed) {
     const Position position = committed.position;
+    if (committed.history != history) {
+      FinishRun(position - 1);
+      history = committed.history;
+    }
     if (!committed.verified.empty()) {
       ChangeCatalog(position, catalog::LapseVotes{MemberId(committed.verified)}, 0);
     }
@@ -184,6 +193,7 @@ struct Applier::State {
   Pool helpers;
   const size_t least_share;
   Position applied = 0;
+  History history;  // Of the entries since then.
   std::vector<effect::Writes> run;
   size_t run_bytes = 0;
   std::shared_ptr<const store::Snapshot> before_run;

@@ -3,6 +3,7 @@
 
 #include <string_view>
 
+#include "base/history.h"
 #include "base/types.h"
 
 namespace underway {
@@ -12,6 +13,7 @@ struct Committed {
   Position position = 0;
   std::string_view payload;   // What the leader proposed.
   std::string_view verified;  // The member that this entry verifies.
+  History history;
 };
 
 }  // namespace underway

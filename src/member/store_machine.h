@@ -23,6 +23,7 @@ class StoreMachine final : public replica::StateMachine {
   void FollowSetVersion(std::function<int()> set_version) { set_version_ = std::move(set_version); }
 
   Position AppliedPosition() override { return store_.Current()->position(); }
+  History AppliedHistory() override { return store_.Current()->history(); }
   Position DurablePosition() override { return store_.DurablePosition(); }
   uint64_t ReserveBytes() override { return store_.ReserveBytes(); }
   bool FreeDeleted(const std::function<uint64_t()>& room) override {

@@ -47,6 +47,8 @@ struct Config {
   // In a base of term 0, and in the founding that follows it: names what the store held there, as
   // from a backup. Zero for an empty store, and from releases before 0.5.1, which skip it.
   uint64_t base_id = 0;
+  // Of the entry that holds this configuration, or in a log's base, of the base. See History.
+  uint64_t history_id = 0;
 
   bool founded() const { return set_id != 0; }
   const ConfigMember* Find(std::string_view id) const;

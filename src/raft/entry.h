@@ -8,6 +8,7 @@
 #include <string_view>
 #include <utility>
 
+#include "base/history.h"
 #include "base/types.h"
 
 namespace underway::raft {
@@ -39,7 +40,7 @@ class Payload {
 // The numbers are stored and sent.
 enum class EntryKind : uint8_t {
   kData = 0,    // What Propose was given.
-  kNoop = 1,    // Opens a term, or calls the roll.
+  kNoop = 1,    // Opens a term, or calls the roll. It holds the history id, if there is one.
   kConfig = 2,  // An encoded Config.
   kVerify = 3,  // An encoded Verify.
 };
@@ -71,5 +72,9 @@ struct Verify {
 
 std::string EncodeVerify(const Verify& verify);
 Verify DecodeVerify(std::string_view bytes);
+
+std::string EncodeNoop(uint64_t history_id);
+// The history of `entry`, given that of the entry before it.
+History HistoryOf(const Entry& entry, History before);
 
 }  // namespace underway::raft

@@ -4,13 +4,15 @@
 #include <algorithm>
 #include <utility>
 
+#include "base/coding.h"
+
 namespace underway::raft {
 
 Leader::Leader(NodeState& state, ReadTickets& own_reads, HealthMonitor& health,
                const std::optional<Config>& config)
     : node_(state), own_reads_(own_reads), health_(health), elected_at_(state.now) {
   MatchPeersToConfig(config.value_or(state.config()));
-  term_start_ = config ? LogConfig(*config) : Log(EntryKind::kNoop, {});
+  term_start_ = config ? LogConfig(*config) : LogNoop();
   if (!state.verified) own_verify_position_ = LogVerify({state.self(), state.nonce});
 }
 
@@ -19,6 +21,16 @@ Position Leader::Log(EntryKind kind, Payload payload) {
   const Position position = node_.log.last() + 1;
   node_.log.Add({position, node_.term(), kind, std::move(payload)});
   return position;
+}
+
+// The seed is fresh at every start, and one start leads a term only once.
+uint64_t Leader::HistoryId(int set_version) const {
+  if (set_version < kSetVersion7) return 0;
+  return Checksum(std::to_string(node_.term().number()), node_.options.random_seed) | 1;
+}
+
+Position Leader::LogNoop() {
+  return Log(EntryKind::kNoop, Payload(EncodeNoop(HistoryId(node_.config().set_version))));
 }
 
 const Peer* Leader::Find(const MemberId& id) const {

@@ -38,7 +38,7 @@ class Leader {
   std::optional<LogPoint> LogWithoutAbandonedEntries() const;
 
   Position Log(EntryKind kind, Payload payload);
-  Position CallRoll() { return roll_call_ = Log(EntryKind::kNoop, {}); }
+  Position CallRoll() { return roll_call_ = LogNoop(); }
   Position ChangeMembership(const MembershipChange& change);
   void TransferLeadership(const MemberId& target, bool force, bool with_notice);
   void YieldTo(const MemberId& target);
@@ -106,7 +106,10 @@ class Leader {
   IndexQuestion::Answer JudgeIndexes(Peer& asker);
   void AnswerIndexQuestions();
 
-  Position LogConfig(const Config& config);
+  // Of this term. Zero below set version 7.
+  uint64_t HistoryId(int set_version) const;
+  Position LogNoop();
+  Position LogConfig(Config config);
   void MatchPeersToConfig(const Config& config);
   void ForgetRemovedPeers();
   bool MayChangeMembership() const;

@@ -15,7 +15,8 @@ constexpr uint64_t kFarewellTicks = 100;
 
 }  // namespace
 
-Position Leader::LogConfig(const Config& config) {
+Position Leader::LogConfig(Config config) {
+  config.history_id = HistoryId(config.set_version);
   MatchPeersToConfig(config);
   config_logged_at_ = node_.now;
   return Log(EntryKind::kConfig, Payload(EncodeConfig(config)));

@@ -56,7 +56,7 @@ void Leader::AnswerIndexQuestions() {
     if (question->answer == Answer::kNone) {
       question->answer = JudgeIndexes(peer);
       // A member obeys only an order for an entry that it lacks.
-      if (question->answer == Answer::kCopy) question->withheld = Log(EntryKind::kNoop, {});
+      if (question->answer == Answer::kCopy) question->withheld = LogNoop();
     } else if (peer.progress().installing) {
       question->copy_begun = true;
     } else if (question->copy_begun || peer.progress().applied >= question->withheld ||

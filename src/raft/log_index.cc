@@ -36,6 +36,7 @@ bool Covers(const Starts& starts, Position position) {
 }  // namespace
 
 LogIndex::LogIndex(LogBase base) : terms_{base.point}, last_(base.point.position) {
+  histories_.push_back({last_, base.config.history_id});
   configs_.push_back({last_, std::move(base.config)});
   for (const Verify& boot : base.boots) boots_[boot.member].push_back({last_, boot.nonce});
 }
@@ -49,13 +50,17 @@ void LogIndex::Append(const Entry& entry) {
       ConfigAt(entry.position - 1).set_version >= kSetVersion6) {
     boot = DecodeVerify(entry.payload.bytes());
   }
+  const uint64_t history_id =
+      HistoryOf(entry, {.id = Covering(histories_, entry.position - 1)->id}).id;
   if (entry.position <= last_) {
+    DropFrom(histories_, entry.position);
     DropFrom(terms_, entry.position);
     DropFrom(configs_, entry.position);
     for (auto& [member, boots] : boots_) DropFrom(boots, entry.position);
   }
   CHECK(entry.term >= terms_.back().term);
   if (entry.term != terms_.back().term) terms_.push_back({entry.term, entry.position});
+  if (history_id != histories_.back().id) histories_.push_back({entry.position, history_id});
   if (config) configs_.push_back({entry.position, std::move(*config)});
   if (boot) boots_[boot->member].push_back({entry.position, boot->nonce});
   last_ = entry.position;
@@ -70,6 +75,10 @@ std::vector<Entry> LogIndex::Landmarks(Position first) const {
   std::map<Position, Entry> marks{{first, {first, *TermAt(first)}}};
   for (auto start = Covering(terms_, first) + 1; start != terms_.end(); ++start) {
     marks[start->position] = {start->position, start->term};
+  }
+  for (const auto& [position, id] : histories_) {
+    if (position < first) continue;
+    marks[position] = {position, *TermAt(position), EntryKind::kNoop, Payload(EncodeNoop(id))};
   }
   for (const auto& [position, config] : configs_) {
     if (position < first) continue;
@@ -94,6 +103,7 @@ void LogIndex::Compact(Position position) {
   if (position <= base().position) return;
   DropBefore(terms_, position);
   DropBefore(configs_, position);
+  DropBefore(histories_, position);
   for (auto& [member, boots] : boots_) {
     if (Covers(boots, position)) DropBefore(boots, position);
   }
@@ -120,9 +130,14 @@ const Config& LogIndex::ConfigAt(Position position) const {
   return Covering(configs_, position)->config;
 }
 
+History LogIndex::HistoryAt(Position position) const {
+  return {ConfigAt(position).set_id, *TermAt(position), Covering(histories_, position)->id};
+}
+
 LogBase LogIndex::BaseAt(Position position) const {
   const Config& config = ConfigAt(position);
   LogBase base{.point = {*TermAt(position), position}, .config = config};
+  base.config.history_id = Covering(histories_, position)->id;
   for (const auto& [member, boots] : boots_) {
     if (Covers(boots, position)) base.boots.push_back({member, Covering(boots, position)->nonce});
   }

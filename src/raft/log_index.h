@@ -1,6 +1,6 @@
-// What consensus keeps in memory about a whole log: the term, the configuration and each member's
-// newest boot at every position from its base to its end. Its size grows with terms, changes and
-// boots, not with entries.
+// What consensus keeps in memory about a whole log: the term, the history id, the configuration
+// and each member's newest boot at every position from its base to its end. Its size grows with
+// terms, changes and boots, not with entries.
 #pragma once
 
 #include <map>
@@ -32,7 +32,7 @@ class LogIndex {
   explicit LogIndex(LogBase base);
 
   // Replaces whatever is at or after the entry's position, which is in (base, last + 1].
-  // Reads the payload of kConfig and kVerify entries. If it cannot, it throws and changes nothing.
+  // Reads the payload of all but kData entries. If it cannot, it throws and changes nothing.
   void Append(const Entry& entry);
   // Extends the log to `position` with data entries of the last one's term.
   void ExtendTo(Position position);
@@ -55,6 +55,7 @@ class LogIndex {
   Position config_position() const { return configs_.back().position; }
   // `position` is in [base, last].
   const Config& ConfigAt(Position position) const;
+  History HistoryAt(Position position) const;
   LogBase BaseAt(Position position) const;
 
   // Whether the last Verify entry for `member` names another boot. Entries from before set version
@@ -71,8 +72,9 @@ class LogIndex {
     uint64_t nonce;
   };
 
-  std::vector<LogPoint> terms_;        // The base, then where each later term starts.
-  std::vector<PlacedConfig> configs_;  // The base's, then each later one.
+  std::vector<LogPoint> terms_;          // The base, then where each later term starts.
+  std::vector<PlacedConfig> configs_;    // The base's, then each later one.
+  std::vector<HistoryStart> histories_;  // Likewise.
   std::map<MemberId, std::vector<PlacedBoot>> boots_;  // Likewise, but the base may have none.
   Position last_;
 };

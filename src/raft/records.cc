@@ -42,10 +42,9 @@ std::string EncodeConfig(const Config& config) {
     PutFixed(out, member.voting);
     PutMembers(out, member.seeds);
   }
-  if (config.set_version > kOldestSetVersion || config.base_id != 0) {
-    PutVarint(out, config.set_version);
-  }
-  if (config.base_id != 0) PutFixed(out, config.base_id);
+  PutVarint(out, config.set_version);
+  PutFixed(out, config.base_id);
+  PutFixed(out, config.history_id);
   return out;
 }
 
@@ -62,7 +61,27 @@ Config DecodeConfig(std::string_view bytes) {
   }
   if (!in.done()) config.set_version = static_cast<int>(in.Varint());
   if (!in.done()) config.base_id = in.Fixed<uint64_t>();
+  if (!in.done()) config.history_id = in.Fixed<uint64_t>();
   return config;
+}
+
+std::string EncodeNoop(uint64_t history_id) {
+  if (history_id == 0) return "";
+  std::string out = BeginRecord();
+  PutFixed(out, history_id);
+  return out;
+}
+
+History HistoryOf(const Entry& entry, History before) {
+  const std::string_view bytes = entry.payload.bytes();
+  if (entry.kind == EntryKind::kConfig) {
+    const Config config = DecodeConfig(bytes);
+    return {config.set_id, entry.term, config.history_id};
+  }
+  if (entry.kind == EntryKind::kNoop) {
+    before.id = bytes.empty() ? 0 : OpenRecord(bytes, "a history id").Fixed<uint64_t>();
+  }
+  return {before.set_id, entry.term, before.id};
 }
 
 std::string EncodeLogBase(const LogBase& base) {

@@ -25,12 +25,14 @@ size_t BatchLength(std::span<const raft::Entry> entries) {
 
 }  // namespace
 
-void ApplyEntries(std::span<const raft::Entry> entries, StateMachine& machine) {
+void ApplyEntries(std::span<const raft::Entry> entries, History& history, StateMachine& machine) {
   std::vector<Committed> batch;
   std::vector<std::unique_ptr<MemberId>> verified;
   batch.reserve(entries.size());
   for (const raft::Entry& entry : entries) {
-    Committed& committed = batch.emplace_back(Committed{.position = entry.position});
+    history = raft::HistoryOf(entry, history);
+    Committed& committed =
+        batch.emplace_back(Committed{.position = entry.position, .history = history});
     switch (entry.kind) {
       case raft::EntryKind::kData:
         committed.payload = entry.payload.bytes();
@@ -49,8 +51,11 @@ void ApplyEntries(std::span<const raft::Entry> entries, StateMachine& machine) {
   machine.Apply(batch);
 }
 
-ApplyThread::ApplyThread(StateMachine& machine, Listener listener)
-    : machine_(machine), listener_(std::move(listener)), thread_([this] { Work(); }) {}
+ApplyThread::ApplyThread(StateMachine& machine, const History& history, Listener listener)
+    : machine_(machine),
+      history_(history),
+      listener_(std::move(listener)),
+      thread_([this] { Work(); }) {}
 
 void ApplyThread::Submit(std::vector<raft::Entry>& entries) {
   {
@@ -124,7 +129,7 @@ void ApplyThread::Work() {
 void ApplyThread::Apply(std::span<const raft::Entry> entries) {
   while (!entries.empty() && !stopping_) {
     const size_t count = BatchLength(entries);
-    ApplyEntries(entries.first(count), machine_);
+    ApplyEntries(entries.first(count), history_, machine_);
     listener_.applied(entries.first(count));
     entries = entries.subspan(count);
   }

@@ -15,7 +15,8 @@
 
 namespace underway::replica {
 
-void ApplyEntries(std::span<const raft::Entry> entries, StateMachine& machine);
+// `history` is that of the entry before the first, and becomes that of the last.
+void ApplyEntries(std::span<const raft::Entry> entries, History& history, StateMachine& machine);
 
 class ApplyThread {
  public:
@@ -25,7 +26,8 @@ class ApplyThread {
     std::function<void(const std::exception&)> failed;
   };
 
-  ApplyThread(StateMachine& machine, Listener listener);
+  // `history` is the log's at the machine's position. A store of an old release does not know it.
+  ApplyThread(StateMachine& machine, const History& history, Listener listener);
   ~ApplyThread() { Stop(); }
 
   // Takes the entries and leaves `entries` empty.
@@ -33,6 +35,8 @@ class ApplyThread {
   // Runs `task` on the apply thread, after every entry submitted so far, and waits for it. One
   // caller at a time. Returns false if the thread has stopped.
   bool Run(std::function<void()> task);
+  // For such a task, once it has replaced the machine's state.
+  void OnInstalled(const History& history) { history_ = history; }
   // How long the oldest entry that is not yet applied has waited.
   Clock::duration Lag() const;
 
@@ -44,6 +48,7 @@ class ApplyThread {
   void Apply(std::span<const raft::Entry> entries);
 
   StateMachine& machine_;
+  History history_;
   const Listener listener_;
 
   mutable std::mutex mutex_;

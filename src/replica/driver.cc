@@ -37,6 +37,9 @@ raft::Options NodeOptions(const Options& options, StateMachine& machine) {
                      .random_seed = RandomNonzero(),
                      .set_version = options.set_version,
                      .least_set_version = machine.LeastSetVersion()};
+  if (machine.AppliedHistory().id != 0) {
+    node.least_set_version = std::max(node.least_set_version, kSetVersion7);
+  }
   OutrankEarlierSets(options.directory, node);
   return node;
 }
@@ -82,7 +85,7 @@ Driver::Driver(Options options, StateMachine& machine)
                      node_.TellIf([id](raft::Node& node) { return node.OnPersisted(id); });
                    },
                .failed = options_.halt}),
-      apply_(machine,
+      apply_(machine, recovery_.node.log.HistoryAt(recovery_.node.applied),
              {.applied = [this](auto entries) { OnApplied(entries); }, .failed = options_.halt}),
       loader_("log-read", 2),
       resources_{options_, Directory(options_.directory), machine, node_, writer_, threads_},
@@ -459,6 +462,7 @@ void Driver::OnApplied(std::span<const raft::Entry> entries) {
 
 void Driver::OnInstalled(raft::LogIndex log, Position applied) {
   time_base_ = log.ConfigAt(applied).time_base;
+  apply_.OnInstalled(log.HistoryAt(applied));
   waits_.OnApplied(applied);
   node_.Tell([&](raft::Node& node) {
     applied_ = applied;

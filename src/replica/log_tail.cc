@@ -36,6 +36,7 @@ Position SaveLogTail(const log::Log& log, Position after, const fs::path& direct
 }
 
 void ApplyLogTail(const fs::path& directory, StateMachine& machine) {
+  History history = machine.AppliedHistory();
   for (Position position = machine.AppliedPosition(); fs::exists(FileAfter(position, directory));) {
     const auto file = log::Disk::Real().Open(FileAfter(position, directory));
     const raft::Payload bytes(file->Read(0, file->Size()));
@@ -47,7 +48,7 @@ void ApplyLogTail(const fs::path& directory, StateMachine& machine) {
                          .kind = in.Fixed<raft::EntryKind>(),
                          .payload = bytes.Share(in.Bytes())});
     }
-    ApplyEntries(entries, machine);
+    ApplyEntries(entries, history, machine);
   }
   machine.Sync();
 }

@@ -34,9 +34,10 @@ bool Vouches(const log::Mark::Value& mark, const log::Scanned& scanned) {
 void ApplyRemains(const log::Log& log, StateMachine& machine) {
   constexpr size_t kBatchBytes = 4 << 20;
   const Position last = log.index().last().position;
+  History history = log.index().HistoryAt(machine.AppliedPosition());
   std::vector<raft::Entry> entries;
   while (!(entries = log.Read(machine.AppliedPosition() + 1, last, kBatchBytes)).empty()) {
-    ApplyEntries(entries, machine);
+    ApplyEntries(entries, history, machine);
   }
   machine.Sync();
 }

@@ -31,6 +31,8 @@ class StateMachine {
 
   // The last entry applied. After a restart, replay begins with the next.
   virtual Position AppliedPosition() = 0;
+  // The history of that entry, which is saved atomically with its position.
+  virtual History AppliedHistory() = 0;
   // No crash takes the state back before this position. Any thread.
   virtual Position DurablePosition() = 0;
   // The disk space that it needs to store and compact what it has applied. Any thread.

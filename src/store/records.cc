@@ -76,10 +76,13 @@ Prefix DecodeGarbage(std::string_view after_base) {
   return {reader.Fixed<Family>(), reader.Fixed<uint32_t>()};
 }
 
-std::string EncodePosition(Position position, bool whole) {
+std::string EncodePosition(Position position, bool whole, const History& history) {
   std::string bytes;
   PutFixed(bytes, position.number());
   PutFixed<uint8_t>(bytes, whole);
+  PutFixed(bytes, history.set_id);
+  PutFixed(bytes, history.term.number());
+  PutFixed(bytes, history.id);
   return bytes;
 }
 
@@ -91,6 +94,30 @@ Position DecodePosition(std::string_view bytes) {
          position);
   }
   return position;
+}
+
+History DecodeHistory(std::string_view position_bytes) {
+  Reader reader(position_bytes);
+  reader.Take(sizeof(uint64_t) + sizeof(uint8_t));
+  if (reader.done()) return {};
+  return {reader.Fixed<uint64_t>(), Term(reader.Fixed<uint64_t>()), reader.Fixed<uint64_t>()};
+}
+
+std::string HistoryKey(Position first) {
+  std::string key(kHistoryBase);
+  PutBigEndian64(key, first.number());
+  return key;
+}
+
+std::string EncodeHistoryId(uint64_t id) {
+  std::string bytes;
+  PutFixed(bytes, id);
+  return bytes;
+}
+
+HistoryStart DecodeHistoryStart(std::string_view after_base, std::string_view bytes) {
+  return {Position(LoadBigEndian64(Reader(after_base).Take(sizeof(uint64_t)).data())),
+          Reader(bytes).Fixed<uint64_t>()};
 }
 
 std::string EncodeTotals(Totals totals) {

@@ -17,6 +17,7 @@ inline constexpr std::string_view kCatalogKey = "catalog";
 inline constexpr std::string_view kCatalogPartBase = "catalog/";
 inline constexpr std::string_view kPrefixesKey = "prefixes";
 inline constexpr std::string_view kGarbageBase = "garbage/";
+inline constexpr std::string_view kHistoryBase = "history/";
 inline constexpr std::string_view kJobBase = "job/";
 inline constexpr std::string_view kLeftoverBase = "leftover/";
 inline constexpr std::string_view kSessionBase = "s";  // In Family::kSessions.
@@ -27,9 +28,15 @@ std::string GarbageKey(Prefix prefix);
 Prefix DecodeGarbage(std::string_view after_base);
 
 // `whole` is false between the first write of a step and its last, and while a layer settles. No
-// flush should ever catch that, so decoding throws if one did.
-std::string EncodePosition(Position position, bool whole);
+// flush should ever catch that, so decoding throws if one did. The history shares the record so
+// that it cannot be stale: a release before 0.6.0 that moves the position of a copy drops it.
+std::string EncodePosition(Position position, bool whole, const History& history = {});
 Position DecodePosition(std::string_view bytes);
+History DecodeHistory(std::string_view position_bytes);
+
+std::string HistoryKey(Position first);
+std::string EncodeHistoryId(uint64_t id);
+HistoryStart DecodeHistoryStart(std::string_view after_base, std::string_view bytes);
 
 std::string EncodeTotals(Totals totals);
 Totals DecodeTotals(std::string_view bytes);

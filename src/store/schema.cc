@@ -166,6 +166,11 @@ std::shared_ptr<const Snapshot> LoadSnapshot(const std::shared_ptr<Database>& da
 
   const std::optional<std::string> stored = read(records::kPositionKey);
   const Position position = stored ? records::DecodePosition(*stored) : 0;
+  if (stored) schema->history = records::DecodeHistory(*stored);
+  const auto starts = std::make_shared<std::vector<HistoryStart>>();
+  ForEachUnder(*database, Family::kMeta, records::kHistoryBase,
+               [&](auto key, auto id) { starts->push_back(records::DecodeHistoryStart(key, id)); });
+  schema->history_starts = starts;
   database->SetOpenedAt(position);
   return std::make_shared<Snapshot>(database, schema, position, totals);
 }

@@ -40,6 +40,8 @@ struct Schema {
 
   std::shared_ptr<const catalog::Catalog> catalog;
   CatalogForm catalog_form = CatalogForm::kWhole;
+  History history;                                                  // Of the last entry applied.
+  std::shared_ptr<const std::vector<HistoryStart>> history_starts;  // In order.
   records::Prefixes prefixes;
   Garbage garbage;
   Leftovers leftovers;

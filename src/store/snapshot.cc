@@ -129,6 +129,14 @@ Snapshot::~Snapshot() {
 
 const catalog::Catalog& Snapshot::catalog() const { return *schema_->catalog; }
 uint64_t Snapshot::branch_bytes() const { return changes_ ? changes_->bytes() : 0; }
+const History& Snapshot::history() const { return schema_->history; }
+
+uint64_t Snapshot::HistoryIdAt(Position position) const {
+  const std::vector<HistoryStart>& starts = *schema_->history_starts;
+  const auto next = std::ranges::upper_bound(starts, position, {}, &HistoryStart::position);
+  return next == starts.begin() || position > position_ ? 0 : std::prev(next)->id;
+}
+
 const Garbage& Snapshot::garbage() const { return schema_->garbage; }
 
 const CollectionView* Snapshot::Find(std::string_view ns) const {

@@ -15,6 +15,7 @@
 #include <string_view>
 #include <vector>
 
+#include "base/history.h"
 #include "base/types.h"
 #include "catalog/catalog.h"
 #include "store/cursor.h"
@@ -124,6 +125,10 @@ class Snapshot {
   Snapshot& operator=(const Snapshot&) = delete;
 
   Position position() const { return position_; }
+  const History& history() const;  // Of the entry at position().
+  // The history id of the entry at `position`, whether or not the log still holds it. Zero for an
+  // entry from before set version 7, and for a position past this snapshot's. It reads no disk.
+  uint64_t HistoryIdAt(Position position) const;
   const catalog::Catalog& catalog() const;
   // The memory of a branch's own changes, which whoever keeps this view keeps too.
   uint64_t branch_bytes() const;

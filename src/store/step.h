@@ -89,6 +89,8 @@ class Step {
   // its job is paused or limited. That needs no barrier: replay does it again.
   void SetCatalog(std::shared_ptr<const catalog::Catalog> catalog);
   void SetPosition(Position position) { position_ = position; }
+  // Of all the entries that this step applies.
+  void SetHistory(const History& history);
   void AddTotals(catalog::CollectionId collection, Totals change);
   Batch& batch() { return *batch_; }
   // Writes and clears a batch ahead of the step's own, from any thread. If the step then throws,

@@ -99,6 +99,15 @@ void Step::SetRecord(std::string_view key, std::optional<std::string_view> value
   batch_->Set(Family::kMeta, {}, key, value);
 }
 
+void Step::SetHistory(const History& history) {
+  if (history == before_->history()) return;
+  edits_->history = history;
+  if (history.id == before_->history().id) return;
+  const Position first = before_->position() + 1;
+  edits_->history_start = {first, history.id};
+  SetRecord(records::HistoryKey(first), records::EncodeHistoryId(history.id));
+}
+
 std::shared_ptr<const catalog::Collection> Step::DefinitionOf(
     catalog::CollectionId collection) const {
   const auto changed = edits_->definitions.find(collection);
@@ -157,6 +166,12 @@ std::shared_ptr<const Schema> Step::NextSchema() const {
   }
   if (edits_->prefixes) schema->prefixes = *edits_->prefixes;
   if (edits_->garbage) schema->garbage = *edits_->garbage;
+  if (edits_->history) schema->history = *edits_->history;
+  if (edits_->history_start) {
+    auto starts = std::make_shared<std::vector<HistoryStart>>(*earlier.history_starts);
+    starts->push_back(*edits_->history_start);
+    schema->history_starts = std::move(starts);
+  }
   if (edits_->leftovers_changed) {
     schema->leftovers = LoadLeftovers(*before_->database_, earlier.leftovers);
     ++schema->leftovers_changes;
@@ -196,7 +211,8 @@ std::shared_ptr<const Snapshot> Step::Commit() {
     SetRecord(records::TotalsKey(id), records::EncodeTotals(totals));
   }
   SetRecord(records::kPositionKey,
-            records::EncodePosition(position_, !before_->database_->layer()));
+            records::EncodePosition(position_, !before_->database_->layer(),
+                                    edits_->history.value_or(before_->history())));
   MultikeyBits& multikey = edits_->multikey;
   multikey.insert(multikey.end(), batch_->multikey_.begin(), batch_->multikey_.end());
   edits_->leftovers_changed |= batch_->leftovers_changed_;
@@ -204,8 +220,9 @@ std::shared_ptr<const Snapshot> Step::Commit() {
   edits_->begun_writing = true;
   before_->database_->EndStep(*batch_->writes_, position_);
 
-  const auto schema =
-      reshaped || !multikey.empty() || edits_->leftovers_changed ? NextSchema() : before_->schema_;
+  const auto schema = reshaped || edits_->history || !multikey.empty() || edits_->leftovers_changed
+                          ? NextSchema()
+                          : before_->schema_;
   return std::make_shared<Snapshot>(before_->database_, schema, position_, NextTotals());
 }
 

@@ -27,6 +27,8 @@ struct Step::Edits {
   std::map<catalog::CollectionId, Layout> layouts;
   std::optional<records::Prefixes> prefixes;
   std::optional<Garbage> garbage;
+  std::optional<History> history;
+  std::optional<HistoryStart> history_start;
   absl::InlinedVector<std::pair<catalog::CollectionId, Totals>, 4> totals;  // The new ones.
 
   std::mutex ahead_mutex;  // Guards the next three while batches are written ahead.

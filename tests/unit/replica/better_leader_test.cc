@@ -213,6 +213,21 @@ TEST(SlowMajority, NoHandoverCutsOffTheMemberThatFetches) {
   EXPECT_EQ(view.Tries(600 * kSecond), "");
 }
 
+TEST(SlowMajority, NoHandoverCutsOffAFetcherBesideAnotherThatCatchesUp) {
+  for (const State other : {State::kRecovering, State::kCopying}) {
+    for (const std::string pair : {"bd", "db"}) {
+      View view({1, 1, 1, 1, 1});
+      view.Commit(kLogEnd).CutFrom("e");
+      view[pair[0]].state = other;
+      view[pair[1]].state = State::kRecovering;
+      view['b'].durable = view['d'].durable = Position(20);
+      view['c'].unheard = {pair.substr(1)};
+      view['c'].hearsay = {{"e", State::kRecovering, Position(60)}};
+      EXPECT_EQ(view.Tries(600 * kSecond), "") << pair << " " << StateName(other);
+    }
+  }
+}
+
 TEST(LaggingMajority, MembersThatLackOnlyTheLogAreAGain) {
   View view({1, 1, 1, 1, 1});
   view.CutFrom("de")['b'].applied = kLagging;

@@ -33,7 +33,9 @@ void ListMachine::Load() {
   const auto file = log::Disk::Real().Open(file_);
   const std::string bytes = file->Read(0, file->Size());
   entries_.clear();
-  for (Reader reader(bytes); !reader.done();) entries_.emplace_back(reader.Bytes());
+  Reader reader(bytes);
+  if (!reader.done()) history_ = {reader.Varint(), Term(reader.Varint()), reader.Varint()};
+  while (!reader.done()) entries_.emplace_back(reader.Bytes());
   durable_ = Position(entries_.size());
 }
 
@@ -41,6 +43,9 @@ Position ListMachine::Save(const fs::path& file) {
   const std::lock_guard lock(mutex_);
   Eventually([&] { return Position(entries_.size()) <= log_synced_; });
   std::string bytes;
+  for (const uint64_t number : {history_.set_id, history_.term.number(), history_.id}) {
+    PutVarint(bytes, number);
+  }
   for (const std::string& entry : entries_) PutBytes(bytes, entry);
   log::Disk::Real().Replace(file, bytes);
   if (file == file_) durable_ = Position(entries_.size());
@@ -57,10 +62,21 @@ Position ListMachine::AppliedPosition() {
   return Position(entries_.size());
 }
 
+History ListMachine::AppliedHistory() {
+  const std::lock_guard lock(mutex_);
+  return history_;
+}
+
+void ListMachine::ForgetHistory() {
+  const std::lock_guard lock(mutex_);
+  history_ = {};
+}
+
 void ListMachine::Apply(std::span<const Committed> entries) {
   const std::scoped_lock lock(pause, mutex_);
   for (const Committed& entry : entries) {
     entries_.emplace_back(entry.payload);
+    history_ = entry.history;
     CHECK(entry.position.number() == entries_.size());
   }
 }

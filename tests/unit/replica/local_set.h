@@ -23,6 +23,7 @@ class ListMachine final : public StateMachine {
   explicit ListMachine(std::filesystem::path file);
 
   Position AppliedPosition() override;
+  History AppliedHistory() override;
   Position DurablePosition() override { return durable_; }
   uint64_t ReserveBytes() override { return 0; }
   bool FreeDeleted(const std::function<uint64_t()>& /*room*/) override { return false; }
@@ -46,6 +47,7 @@ class ListMachine final : public StateMachine {
   Position UniqueSince() override { return 0; }
 
   std::vector<std::string> payloads();
+  void ForgetHistory();  // As a store of a release before 0.6.0.
 
   std::atomic<int> installs = 0;
   std::mutex pause;      // Held to keep Apply waiting.
@@ -58,6 +60,7 @@ class ListMachine final : public StateMachine {
   const std::filesystem::path file_;
   std::mutex mutex_;
   std::vector<std::string> entries_;
+  History history_;
   std::atomic<Position> durable_;
   std::atomic<Position> log_synced_ = kMaxPosition;
 };

@@ -1,0 +1,76 @@
+#include <gtest/gtest.h>
+
+#include <set>
+
+#include "unit/raft/cluster.h"
+
+namespace underway::raft {
+namespace {
+
+// Each of a, b and c leads a term, and writes once. Returns the writes' positions.
+std::vector<Position> WriteInThreeTerms(Cluster& set) {
+  set.Found("abc");
+  set.Tick(10);
+  std::vector<Position> written{set.Write('a', "x")};
+  for (const auto& [from, to] : {std::pair('a', 'b'), std::pair('b', 'c')}) {
+    set.node(from).TransferLeadership(MemberId(1, to));
+    set.Tick(10);
+    set.node(to).CallRoll();
+    written.push_back(set.Write(to, "x"));
+  }
+  return written;
+}
+
+TEST(HistoryId, EachTermOfEachSetHasOneOfItsOwn) {
+  std::set<uint64_t> ids{0};
+  for (const uint64_t seed : {1, 2}) {
+    Cluster set({}, seed);
+    for (const Position position : WriteInThreeTerms(set)) {
+      const History history = set.node('a').log().HistoryAt(position);
+      EXPECT_TRUE(ids.insert(history.id).second);
+      EXPECT_EQ(set.node('b').log().HistoryAt(position), history);
+    }
+    const LogIndex& log = set.node('c').log();
+    EXPECT_EQ(log.HistoryAt(set.node('c').term_start()), log.HistoryAt(log.last().position));
+  }
+}
+
+TEST(HistoryId, ItSurvivesTrimmingAndSummaries) {
+  Cluster set;
+  WriteInThreeTerms(set);
+  const LogIndex& whole = set.node('c').log();
+  const Position last = whole.last().position;
+  for (Position base = 0; base < last; ++base) {
+    LogIndex trimmed = whole;
+    trimmed.Compact(base);
+    LogIndex rebuilt(DecodeLogBase(EncodeLogBase(whole.BaseAt(base))));
+    for (const Entry& landmark : whole.Landmarks(base + 1)) {
+      rebuilt.ExtendTo(landmark.position - 1);
+      rebuilt.Append(landmark);
+    }
+    rebuilt.ExtendTo(last);
+    for (Position position = base; position <= last; ++position) {
+      EXPECT_EQ(trimmed.HistoryAt(position), whole.HistoryAt(position));
+      EXPECT_EQ(rebuilt.HistoryAt(position), whole.HistoryAt(position));
+    }
+  }
+}
+
+TEST(HistoryId, ItWaitsForSetVersion7AndThenBeginsWithinTheTerm) {
+  Cluster set;
+  set['c'].set_version = kSetVersion6;
+  set.Found("abc");
+  set.Tick(10);
+  const Position before = set.Write('a', "x");
+  set['c'].set_version = kSetVersion7;
+  set.RestartUnderMark('c');
+  set.Tick(10);
+  const Position after = set.Write('a', "y");
+  const LogIndex& log = set.node('b').log();
+  EXPECT_EQ(log.HistoryAt(before).id, 0);
+  EXPECT_NE(log.HistoryAt(after).id, 0);
+  EXPECT_EQ(log.TermAt(before), log.TermAt(after));
+}
+
+}  // namespace
+}  // namespace underway::raft
