@@ -130,14 +130,17 @@ std::optional<MemberId> FasterLeader(const Status& status, const Arrears& arrear
   // The last resort is a slow one: a leader commits without its own disk.
   for (const MemberStatus* voter : voters) {
     if (Pace(*voter) >= kStuckSync) break;
+    // One that is further along may yet be slower, so every voter that fetches must go on.
+    const bool feeds_all = std::ranges::all_of(voters, [&](const MemberStatus* other) {
+      const bool fetches = CatchesUp(*other) && !Copies(*other);
+      return !fetches || (Hears(*voter, other->id) && Hears(*other, voter->id));
+    });
     // Slow writes are better than none while the voters that it gains catch up.
-    const bool can_wait =
-        Copies(needed) || CountBackers(status, *voter, CatchesUp, Anyone).kept >= Majority(status);
-    // One that is further along may yet be slower, so the other must go on fetching.
-    const bool feeds_both = Hears(*voter, needed.id) && Hears(needed, voter->id);
+    const bool can_wait = (Copies(needed) && feeds_all) ||
+                          CountBackers(status, *voter, CatchesUp, Anyone).kept >= Majority(status);
     const auto helps = [&](const MemberStatus& far) {
       const bool ready =
-          CatchesUp(needed) ? feeds_both && far.durable > needed.durable : !arrears.far_behind(far);
+          CatchesUp(needed) ? feeds_all && far.durable > needed.durable : !arrears.far_behind(far);
       return !Copies(far) && !Backlogged(far, arrears) && (can_wait || ready) &&
              (far_disks == FarDisks::kRecovered || !slow(far));
     };
