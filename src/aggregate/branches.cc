@@ -73,6 +73,10 @@ class Facet : public Stage {
     return false;
   }
 
+  bool IgnoresOrder() const override {
+    return std::ranges::all_of(branches_, &Nested::IgnoresOrder, &Branch::pipeline);
+  }
+
   size_t Park() override { return result_.bytes().size(); }
 
  private:

@@ -3,7 +3,7 @@
 // Groups live in a hash table until it takes half of the memory limit. The inputs of any further
 // group go to a sorter, which spills to disk and hands them back one group at a time. If the table
 // goes on growing, so do all inputs. An accumulator sees its inputs in the order in which they
-// came.
+// came. Groups come out in order of _id, so neither memory nor threads affect their order.
 #include <absl/container/flat_hash_map.h>
 #include <absl/container/inlined_vector.h>
 
@@ -139,6 +139,7 @@ class CountingGroup : public Stage {
   }
 
   bool AddFields(expr::FieldSet&) const override { return false; }
+  bool IgnoresOrder() const override { return true; }
 
  private:
   View spec_;
@@ -160,13 +161,16 @@ class GroupStage : public Stage, public query::Reducer {
   }
 
   std::optional<View> Next(Operation& op) override {
-    while (const std::optional<View> document = input().Next(op)) Add(*document, op);
+    if (!std::exchange(has_input_, true)) ReadInput(op);
     op.Tick();
-    if (const auto group = overflow_ ? NextOverflowGroup(op) : std::nullopt) return group;
-    while (returned_ < groups_.size()) {
-      Group& group = groups_[returned_++];
-      if (!group.id.value().missing()) return Finish(std::move(group));
+    for (; returned_ < order_.size(); ++returned_) {
+      const auto [key, place] = order_[returned_];
+      if (groups_[place].id.value().missing()) continue;
+      if (!held_.empty() && bson::Key(held_.view().front().value) <= key) break;
+      return Finish(std::exchange(groups_[place], {}));
     }
+    if (!held_.empty()) return NextOverflowGroup(op);
+    std::exchange(order_, {});
     std::exchange(groups_, {});
     std::exchange(places_, {});
     memory_.Set(0);
@@ -197,6 +201,12 @@ class GroupStage : public Stage, public query::Reducer {
     return memory_.bytes() + result_memory_.bytes() + (overflow_ ? overflow_->Park() : 0);
   }
 
+  bool IgnoresOrder() const override {
+    return AllAccumulators(spec_, [](const bson::Element& call) {
+      return Commutes(call.name) || call.name == "$addToSet";
+    });
+  }
+
   Reducer* AsReducer() override {
     return AllAccumulators(spec_, [](const bson::Element& call) { return Commutes(call.name); })
                ? this
@@ -214,6 +224,13 @@ class GroupStage : public Stage, public query::Reducer {
         id_(whole->id_),
         outputs_(whole->outputs_),
         options_{.memory_bytes = SIZE_MAX} {}
+
+  void ReadInput(Operation& op) {
+    while (const std::optional<View> document = input().Next(op)) Add(*document, op);
+    order_.assign(places_.begin(), places_.end());
+    std::ranges::sort(order_);
+    if (overflow_) held_ = bson::Document(overflow_->Next(op).value_or(View()));
+  }
 
   // Into the table, even if the overflow has other inputs of the group: see TakeGroup.
   void Merge(Group& from) {
@@ -278,9 +295,8 @@ class GroupStage : public Stage, public query::Reducer {
          "$group needs more than its {} bytes of memory", options_.memory_bytes);
   }
 
-  std::optional<View> NextOverflowGroup(Operation& op) {
-    std::optional<View> inputs = held_.empty() ? overflow_->Next(op) : held_.view();
-    if (!inputs) return std::nullopt;
+  View NextOverflowGroup(Operation& op) {
+    std::optional<View> inputs = held_.view();
     Group group = TakeGroup(inputs->front().value);
     for (; inputs && bson::Compare(inputs->front().value, group.id) == 0;
          inputs = overflow_->Next(op)) {
@@ -326,6 +342,8 @@ class GroupStage : public Stage, public query::Reducer {
   bool frozen_ = false;  // the table takes no more inputs
   std::optional<query::Sorter> overflow_;
 
+  bool has_input_ = false;
+  std::vector<std::pair<std::string_view, size_t>> order_;  // places_, sorted
   size_t returned_ = 0;
   bson::Document held_;  // the first inputs of the overflow's next group
   bson::Document result_;

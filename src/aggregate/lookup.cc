@@ -35,7 +35,7 @@ struct Probe {
   bson::OwnedValue value;
 };
 
-std::vector<Probe> ProbesOf(View stages, const expr::Variables& variables) {
+std::vector<Probe> EqualitiesOf(View stages, const expr::Variables& variables) {
   std::vector<Probe> probes;
   const Value match = stages.empty() ? Value() : stages.front().value.AsView()["$match"];
   if (match.missing()) return probes;
@@ -43,12 +43,19 @@ std::vector<Probe> ProbesOf(View stages, const expr::Variables& variables) {
   for (const filter::Node& node : filter.root().conjuncts()) {
     if (node.op != filter::Op::kExpr) continue;
     for (auto& [path, value, below, equal, above] : node.compiled->expression->Comparisons()) {
-      // An expression reads arrays and missing fields otherwise than a filter does.
-      if (below || above || value.is(Type::kArray) || value.missing() || value.is(Type::kUndefined))
-        continue;
-      probes.push_back({std::move(path), bson::OwnedValue(value)});
+      if (!below && !above) probes.push_back({std::move(path), bson::OwnedValue(value)});
     }
   }
+  return probes;
+}
+
+// An expression reads arrays and missing fields otherwise than a filter does.
+std::vector<Probe> ProbesOf(View stages, const expr::Variables& variables) {
+  std::vector<Probe> probes = EqualitiesOf(stages, variables);
+  std::erase_if(probes, [](const Probe& probe) {
+    const Value value = probe.value;
+    return value.is(Type::kArray) || value.missing() || value.is(Type::kUndefined);
+  });
   return probes;
 }
 
@@ -85,6 +92,11 @@ class Lookup : public Stage {
     }
     repeatable_ = stages_.bytes().find("$rand") == std::string_view::npos;
     OpenNested(from_, StagesFor({}), Inner());  // Checks the stages.
+    if (!foreign_.empty()) join_paths_.emplace_back(foreign_);
+    // The variables have no values yet.
+    for (Probe& probe : EqualitiesOf(stages_, Inner().variables)) {
+      if (probe.value.value().missing()) join_paths_.push_back(std::move(probe.path));
+    }
   }
 
   std::optional<View> Next(Operation& op) override {
@@ -183,10 +195,10 @@ class Lookup : public Stage {
     return inner;
   }
 
-  std::unique_ptr<Pipeline> OpenJoin(std::vector<Value> values, View stages, Operation& op) {
+  std::unique_ptr<Nested> OpenJoin(std::vector<Value> values, View stages, Operation& op) {
     const Environment inner = Inner();
     hashed_stages_.reset();
-    if (scans_ == 0) return OpenNested(from_, stages, inner);
+    if (scans_ == 0) return OpenNested(from_, stages, inner, {}, join_paths_);
     const std::vector<Probe> probes =
         local_.empty() ? ProbesOf(stages, inner.variables) : std::vector<Probe>();
     if (hashed_path_.empty()) HashIfItHelps(probes, op);
@@ -196,7 +208,7 @@ class Lookup : public Stage {
     } else if (values.empty() && !local_.empty()) {
       values = {Value::Null()};
     }
-    if (!table_ || values.empty()) return OpenNested(from_, stages, inner);
+    if (!table_ || values.empty()) return OpenNested(from_, stages, inner, {}, join_paths_);
     hashed_stages_.emplace(std::string(stages.bytes()));
     hashed_environment_ = inner;
     return OverNested(table_->Candidates(values), stages, inner);
@@ -279,7 +291,7 @@ class Lookup : public Stage {
     while (parts_ == nullptr || matches.size() < kPartBytes) {
       const std::optional<View> match = join_->Next(op);
       if (!match) {
-        scans_ += join_->Summary().starts_with("COLLSCAN") ? 1 : 0;
+        scans_ += join_->IsNaturalScan() ? 1 : 0;
         join_.reset();
         break;
       }
@@ -312,6 +324,7 @@ class Lookup : public Stage {
   expr::Path as_;
   expr::Path local_;
   std::string_view foreign_;
+  std::vector<std::string> join_paths_;  // that are compared with the input
   View stages_;
   std::vector<expr::Expression> let_;
   std::vector<Element> variables_;  // the values of let_ for the current document
@@ -326,7 +339,7 @@ class Lookup : public Stage {
   std::unique_ptr<JoinTable> table_;
 
   ArrayParts* parts_ = nullptr;                  // null if the next stage needs all matches at once
-  std::unique_ptr<Pipeline> join_;               // while the current document has further parts
+  std::unique_ptr<Nested> join_;                 // while the current document has further parts
   std::optional<bson::Document> hashed_stages_;  // of join_, if it reads table_
   Environment hashed_environment_;
   int64_t joined_ = 0;

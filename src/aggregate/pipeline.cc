@@ -31,6 +31,12 @@ bool IsOneToOne(std::string_view name) {
          name == "$replaceRoot" || name == "$replaceWith" || name == "$lookup";
 }
 
+// Whether the order of a stage's input changes at most the order of its results.
+bool OnlyPassesOrderOn(std::string_view name) {
+  return IsOneToOne(name) || name == "$match" || name == "$unwind" || name == "$sort" ||
+         name == "$unionWith";
+}
+
 // How many documents `following` can take at most, or 0 for any number.
 int64_t MostTaken(Specs following) {
   int64_t needed = 0;
@@ -82,16 +88,19 @@ class Chain : public Nested {
     memory_.Set(bytes_.bytes().size());
   }
 
-  void ReadCollection(std::string ns, Value hint) {
+  void ReadCollection(std::string ns, Value hint, std::span<const std::string> join_paths = {}) {
     ns_ = std::move(ns);
     environment_.database = std::string_view(ns_).substr(0, ns_.find('.'));
     hint_ = bson::OwnedValue(hint);
-    query::Query query{
-        .filter = &filter_, .hint = hint_, .sort_options = environment_.sort_options};
+    query::Query query{.filter = &filter_,
+                       .hint = hint_,
+                       .sort_options = environment_.sort_options,
+                       .join_paths = join_paths};
     TakeOverFiltersAndSort(query);
     TakeOverWindow(query);
     ParseStages();
     if (!fields_.whole_document) query.fields = &fields_;
+    query.any_order = ignores_order_ && query.skip == 0 && query.limit == 0;
     if (!stages_.empty()) {
       query.first_of_each = stages_.front()->FirstOfEach();
       query.reducer = stages_.front()->AsReducer();
@@ -129,6 +138,8 @@ class Chain : public Nested {
   std::string Summary() const override { return plan_ != nullptr ? plan_->Summary() : ""; }
   const expr::FieldSet& fields() const override { return fields_; }
   int64_t DocumentsNeeded() const override { return MostTaken(Rest()); }
+  bool IgnoresOrder() const override { return ignores_order_; }
+  bool IsNaturalScan() const override { return plan_ != nullptr && plan_->IsNaturalScan(); }
 
  private:
   Specs Rest() const { return Specs(specs_).subspan(taken_); }
@@ -167,6 +178,8 @@ class Chain : public Nested {
       stages_.push_back(ParseStage(rest[i], limit, environment_));
       if (i > 0) stages_[i - 1]->Precede(*stages_[i]);
     }
+    const auto decides = std::ranges::find_if_not(rest, OnlyPassesOrderOn, &Element::name);
+    ignores_order_ = decides != rest.end() && stages_[decides - rest.begin()]->IgnoresOrder();
     bool copies = false;
     for (const StagePtr& stage : stages_) {
       copies = copies || stage->CopiesDocuments();
@@ -198,6 +211,7 @@ class Chain : public Nested {
   bson::Document filter_bytes_;
   filter::Filter filter_;
   expr::FieldSet fields_;
+  bool ignores_order_ = false;
   std::unique_ptr<query::Stream> source_;
   query::Plan* plan_ = nullptr;  // source_, if that is a plan
   std::vector<StagePtr> stages_;
@@ -213,7 +227,8 @@ Environment Outermost(std::shared_ptr<const store::Snapshot> snapshot, const Opt
 }  // namespace
 
 std::unique_ptr<Nested> OpenNested(std::string_view collection, View stages,
-                                   const Environment& environment, Value hint) {
+                                   const Environment& environment, Value hint,
+                                   std::span<const std::string> join_paths) {
   if (!environment.snapshot) {
     Fail(Code::kCommandNotSupported, "$lookup and $unionWith need a pipeline over a collection");
   }
@@ -221,7 +236,7 @@ std::unique_ptr<Nested> OpenNested(std::string_view collection, View stages,
     Fail(Code::kInvalidNamespace, "'{}' is not the name of a collection", collection);
   }
   auto chain = std::make_unique<Chain>(stages, environment);
-  chain->ReadCollection(fmt::format("{}.{}", environment.database, collection), hint);
+  chain->ReadCollection(fmt::format("{}.{}", environment.database, collection), hint, join_paths);
   return chain;
 }
 

@@ -160,6 +160,7 @@ class CountStage : public Stage {
   }
 
   bool AddFields(expr::FieldSet&) const override { return false; }
+  bool IgnoresOrder() const override { return true; }
 
  private:
   std::string_view name_;

@@ -40,6 +40,8 @@ class Stage : public query::Stream {
 
   // Whether its work grows with the fields that merely pass through it.
   virtual bool CopiesDocuments() const { return false; }
+  // Whether its results, and their order, are the same in whatever order its input comes.
+  virtual bool IgnoresOrder() const { return false; }
   // The path, if only the first document with each value there matters.
   virtual std::string_view FirstOfEach() const { return {}; }
   // Null unless the stage can take its input in parts and in any order.
@@ -87,10 +89,14 @@ class Nested : public Pipeline {
   // What it reads of its source: which fields, and how many documents at most (0 for all).
   virtual const expr::FieldSet& fields() const = 0;
   virtual int64_t DocumentsNeeded() const = 0;
+  // As for a Stage, and for a query::Plan.
+  virtual bool IgnoresOrder() const = 0;
+  virtual bool IsNaturalScan() const = 0;
 };
 
 std::unique_ptr<Nested> OpenNested(std::string_view collection, bson::View stages,
-                                   const Environment& environment, bson::Value hint = {});
+                                   const Environment& environment, bson::Value hint = {},
+                                   std::span<const std::string> join_paths = {});
 std::unique_ptr<Nested> OverNested(std::unique_ptr<query::Stream> source, bson::View stages,
                                    const Environment& environment);
 

@@ -85,6 +85,7 @@ OpenQuery::OpenQuery(Call& call, const Request& request, const Arguments& argume
   } else if (request.command->name == "count") {
     query.fields = &fields_;
   } else if (request.command->name == "distinct") {  // Only to explain it.
+    query.any_order = true;
     query.first_of_each = ToString(arguments["key"]);
     fields_.AddPath(query.first_of_each);
     query.fields = &fields_;

@@ -294,7 +294,7 @@ bool Room::Take(size_t count, size_t bytes) {
     const MemoryAccount& account = *op->memory();
     if (account.bytes() + kShares * taken > MemoryAccount::kMaxBytes) return false;
     if (taken > kTightBytes) {
-      if (account.IsTight()) return false;
+      if (shrinks_ && account.IsTight()) return false;
       op->Tick(static_cast<int64_t>(count));
     }
   }

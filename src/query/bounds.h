@@ -21,10 +21,15 @@ inline constexpr size_t kMaxIntervals = 250'000;
 // bounds of its own, so each gets a share of what the request has left, and none can exhaust that.
 class Room {
  public:
+  // Bounds can decide the order of results. Where they do not, there is less room while the member
+  // is short of memory.
+  explicit Room(bool shrinks = false) : shrinks_(shrinks) {}
+
   // Call before making `count` intervals from values of `bytes` in all. False if they do not fit.
   bool Take(size_t count, size_t bytes);
 
  private:
+  bool shrinks_;
   size_t taken_ = 0;
 };
 

@@ -36,11 +36,12 @@ struct Forgone {
 // Works out a candidate's bounds, field by field.
 class Binder {
  public:
-  Binder(const Conjuncts& conjuncts, const Forgone& forgone, Candidate& out)
-      : conjuncts_(conjuncts.data(), std::min(conjuncts.size(), kMaxConjuncts)),
+  Binder(const Goal& goal, const Forgone& forgone, Candidate& out)
+      : conjuncts_(goal.conjuncts.data(), std::min(goal.conjuncts.size(), kMaxConjuncts)),
         forgone_(forgone),
         table_(out.table),
-        out_(out) {}
+        out_(out),
+        room_(/*shrinks=*/goal.ties != Ties::kRepeatable) {}
 
   // Adds the bounds of field `i`, if it has any.
   void Bind(size_t i) {
@@ -232,10 +233,6 @@ void FitDistinct(const Goal& goal, Candidate& out) {
   }
 }
 
-bool HasField(const Table& table, std::string_view path) {
-  return std::ranges::count(table.fields(), filter::SplitPath(path).head, &KeyField::path) != 0;
-}
-
 bool HasFields(const Table& table, const Node& node) {
   if (node.has_path()) return HasField(table, node.path);
   return node.op != Op::kExpr && std::ranges::all_of(node.children, [&](const Node& child) {
@@ -279,7 +276,7 @@ std::optional<Candidate> Fit(const Table& table, const Goal& goal, bool forced,
   std::optional<Candidate> result(std::in_place);
   Candidate& out = *result;
   out.table = table;
-  Binder binder(goal.conjuncts, forgone, out);
+  Binder binder(goal, forgone, out);
   binder.Bind(0);
   bool usable = forced || !out.bounds.empty() || MayHelpUnbounded(table, goal);
   // Without the cluster key, skipping from one cluster to the next is no faster than reading on.
@@ -341,6 +338,10 @@ std::span<const KeyField> Table::fields() const {
 
 bool Candidate::only_points() const {
   return bounds.size() == table.fields().size() && std::ranges::all_of(bounds, AllPoints);
+}
+
+bool HasField(const Table& table, std::string_view path) {
+  return std::ranges::count(table.fields(), filter::SplitPath(path).head, &KeyField::path) != 0;
 }
 
 std::optional<Candidate> Consider(const Table& table, const Goal& goal, bool forced) {

@@ -1,7 +1,7 @@
 // One way to find the documents of a query.
 //
 // Invariant: every document that matches the filter has an entry within a candidate's bounds. So
-// any candidate gives the right answer, and choosing among them is only a matter of speed.
+// any candidate finds the right documents. See choice.h for their order.
 #pragma once
 
 #include <absl/container/inlined_vector.h>
@@ -61,12 +61,20 @@ class Table {
   uint32_t multikey_ = 0;
 };
 
+// The order of results that the sort leaves open.
+enum class Ties : uint8_t {
+  kAny,
+  kRepeatable,  // the same each time that the query runs on the same documents and indexes
+  kStored,
+};
+
 // What the planner is asked for.
 struct Goal {
   const store::CollectionView* collection = nullptr;
   Conjuncts conjuncts;
   size_t filter_bytes = 0;
   bson::View sort;
+  Ties ties = Ties::kAny;
   const expr::FieldSet* fields = nullptr;
   // For distinct: one document for each value at this path is enough.
   std::string_view distinct_path;
@@ -96,6 +104,8 @@ struct Candidate {
   bool ordered = false;
   size_t merged_fields = 0;
   size_t distinct_fields = 0;
+  // It finds tied results in another order than the query's, so a sort must put that right.
+  bool reordered = false;
 
   // The index has all the fields that the filter reads, and those that the sort or the caller does.
   bool covers_filter = false;
@@ -105,10 +115,18 @@ struct Candidate {
   // If set, the union of `branches`, one for each child of this $or, and nothing above applies.
   const filter::Node* disjunction = nullptr;
   std::vector<Candidate> branches;
+  bool has_other_branches = false;  // which sizes might favour
 
   // Whether each of the table's fields is held to a list of values.
   bool only_points() const;
 };
+
+inline bool Sorts(const Candidate& candidate, const Goal& goal) {
+  return candidate.reordered || (!goal.sort.empty() && !candidate.ordered);
+}
+
+// Whether the table's keys hold the top-level field in which `path` lies.
+bool HasField(const Table& table, std::string_view path);
 
 // Nothing if the table may lack a matching document. Unless `forced`, also nothing for an index
 // that would help in no way.

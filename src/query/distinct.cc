@@ -141,6 +141,7 @@ bson::Document Distinct(std::shared_ptr<const store::Snapshot> snapshot, std::st
   fields.AddPath(path);
   query.fields = &fields;
   query.sort = {};
+  query.any_order = true;
   Collector collector(path);
   query.reducer = &collector;
   std::optional<Profiled> plan(std::in_place, snapshot, ns, query, path);

@@ -1,6 +1,7 @@
 #include "query/execution.h"
 
 #include <absl/cleanup/cleanup.h>
+#include <absl/functional/function_ref.h>
 
 #include <algorithm>
 #include <utility>
@@ -11,10 +12,11 @@
 #include "bson/representative.h"
 #include "expr/field_picker.h"
 #include "expr/path.h"
+#include "query/choice.h"
 #include "query/collection_scan.h"
+#include "query/cost.h"
 #include "query/explain.h"
 #include "query/planner.h"
-#include "query/race.h"
 
 namespace underway::query {
 namespace {
@@ -24,24 +26,48 @@ constexpr int64_t kMinTrimmedSort = 1000;
 // If a sort returns less than one in this many of the documents scanned, it reads those again.
 constexpr int64_t kScannedPerRefetch = 32;
 constexpr size_t kMaxSortPartBytes = 1 << 20;
+constexpr size_t kMaxReorderedBytes = 32 << 20;
 
 // One that was emptied a moment ago may hold any number of tombstones, so it is not read.
 bool IsEmpty(const store::CollectionView* collection) {
   return collection == nullptr || collection->count() == 0;
 }
 
+// The key by which a plan sorts its results.
+class ResultKey {
+ public:
+  ResultKey(bson::View order, std::optional<TieOrder> ties) : ties_(std::move(ties)) {
+    if (!order.empty()) sort_.emplace(order);
+  }
+
+  // Valid until the next call. It may stop short if `sorter` would drop the document anyway.
+  std::string_view Of(Source::Entry entry, const Sorter& sorter) {
+    const std::string_view head = sort_ ? sort_->Of(entry.part) : "";
+    if (!ties_ || sorter.Excludes(head)) return head;
+    ties_->Append(entry.part, entry.doc_key, bytes_.assign(head));
+    return bytes_;
+  }
+
+ private:
+  std::optional<SortKey> sort_;
+  std::optional<TieOrder> ties_;
+  std::string bytes_;
+};
+
 // Feeds a sorter. Under a small limit, each thread of a scan first drops all but its own least.
 class SortInput : public Reducer {
  public:
-  SortInput(bson::View order, const expr::FieldSet& fields, int64_t limit, Sorter& sorter)
-      : order_(order), fields_(fields), limit_(limit), sorter_(sorter) {}
+  using MakeKey = absl::FunctionRef<ResultKey()>;
 
-  void Add(bson::View document) {
+  SortInput(MakeKey make_key, const expr::FieldSet& fields, int64_t limit, Sorter& sorter)
+      : make_key_(make_key), fields_(fields), limit_(limit), sorter_(sorter) {}
+
+  void Add(bson::View document, std::string_view doc_key = {}) {
     if (!fields_.whole_document) {
       picked_.clear();
       document = picker_.Append(document, picked_);
     }
-    sorter_.Add(key_.Of(document), document);
+    sorter_.Add(key_.Of({document, doc_key}, sorter_), document);
   }
 
   std::unique_ptr<Part> NewPart() override;
@@ -49,11 +75,11 @@ class SortInput : public Reducer {
  private:
   class Least;
 
-  const bson::View order_;
+  const MakeKey make_key_;
   const expr::FieldSet& fields_;
   const int64_t limit_;
   Sorter& sorter_;
-  SortKey key_{order_};
+  ResultKey key_ = make_key_();
   const expr::FieldPicker picker_{fields_};
   std::string picked_;
 };
@@ -61,7 +87,7 @@ class SortInput : public Reducer {
 class SortInput::Least : public Part {
  public:
   explicit Least(SortInput& whole)
-      : whole_(whole), sorter_(whole.limit_), own_(whole.order_, whole.fields_, 0, sorter_) {}
+      : whole_(whole), sorter_(whole.limit_), own_(whole.make_key_, whole.fields_, 0, sorter_) {}
 
   bool Add(bson::View document, Operation& /*op*/) override {
     own_.Add(document);
@@ -83,6 +109,20 @@ std::unique_ptr<Reducer::Part> SortInput::NewPart() {
   return limit_ != 0 && limit_ < kMinTrimmedSort ? std::make_unique<Least>(*this) : nullptr;
 }
 
+bool MindsTies(const Query& query) {
+  const bool reads_nothing =
+      query.fields != nullptr && !query.fields->whole_document && query.fields->names.empty();
+  return !query.any_order && !reads_nothing && query.sort["_id"].missing();
+}
+
+bool NarrowsAny(const Candidate& candidate, std::span<const std::string> paths) {
+  return std::ranges::any_of(ScansOf(candidate), [&](const Candidate& scan) {
+    const auto narrowed = scan.table.fields().first(scan.narrowed_fields);
+    return std::ranges::find_first_of(narrowed, paths, {}, &index::KeyField::path) !=
+           narrowed.end();
+  });
+}
+
 }  // namespace
 
 Execution::Execution(std::shared_ptr<const store::Snapshot> snapshot, std::string_view ns,
@@ -91,7 +131,7 @@ Execution::Execution(std::shared_ptr<const store::Snapshot> snapshot, std::strin
   static const filter::Filter everything;
   if (query.skip < 0 || query.limit < 0) Fail(Code::kBadValue, "skip and limit cannot be negative");
   const bool natural = query.sort.front().name == "$natural" && query.sort.Count() == 1;
-  if (!natural && !query.sort.empty()) CheckSortOrder(query.sort);
+  natural ? CheckNatural(query.sort.front().value) : CheckSortOrder(query.sort);
 
   shared_ = {.collection = snapshot_->Find(ns),
              .filter = query.filter != nullptr ? query.filter : &everything,
@@ -107,11 +147,13 @@ Execution::Execution(std::shared_ptr<const store::Snapshot> snapshot, std::strin
   for (const filter::Node& node : shared_.filter->root().conjuncts()) {
     goal_.conjuncts.push_back(&node);
   }
+  if (query.strict_hint && HasHint(query.hint)) CheckHintHasAllMatches(goal_, query.hint);
   if (natural) {
-    candidates_.push_back(NaturalScan(goal_, query.sort.front().value));
+    candidates_.push_back(NaturalScan(goal_));
     return;
   }
   goal_.sort = query.sort;
+  if (MindsTies(query)) goal_.ties = Ties::kRepeatable;
   goal_.fields = query.fields;
   // Skipping a document would hide that an expression fails on it.
   if ((!query.first_of_each.empty() || !distinct_path.empty()) &&
@@ -121,6 +163,11 @@ Execution::Execution(std::shared_ptr<const store::Snapshot> snapshot, std::strin
     goal_.distinct_elements = !distinct_path.empty();
   }
   candidates_ = ListCandidates(goal_, query.hint);
+  const auto joins = [&](const Candidate& each) { return NarrowsAny(each, query.join_paths); };
+  if (goal_.ties == Ties::kRepeatable && !query.join_paths.empty() &&
+      std::ranges::none_of(candidates_, joins)) {
+    goal_.ties = Ties::kStored;
+  }
 }
 
 int64_t Execution::wanted() const {
@@ -128,21 +175,21 @@ int64_t Execution::wanted() const {
   return query_.limit == 0 || __builtin_add_overflow(query_.skip, query_.limit, &sum) ? 0 : sum;
 }
 
-bool Execution::NeedsSort(const Candidate& candidate) const {
-  return !goal_.sort.empty() && !candidate.ordered;
+std::optional<TieOrder> Execution::TiesFor(const Candidate& candidate) const {
+  const Candidate* const model = model_ ? &candidates_[*model_] : nullptr;
+  if (goal_.ties == Ties::kAny || HaveSameOrder(&candidate, model, goal_)) return std::nullopt;
+  return std::optional<TieOrder>(std::in_place, goal_, model);
 }
 
 // A query that is short so far does not pay for a race against reading everything.
 void Execution::Pick(Operation& op, bool thorough) {
   if (picked_) return;
-  if (thorough && !candidates_.empty() && !HasHint(query_.hint) &&
-      MayScanInstead(candidates_, goal_, wanted())) {
-    candidates_.push_back(NaturalScan(goal_, bson::OwnedValue::Int32(1)));
-  }
-  if (candidates_.size() > 1 && !IsEmpty(goal_.collection)) {
-    Winner winner = Race(candidates_, goal_, wanted(), shared_, op);
-    winner_ = winner.index;
-    source_ = std::move(winner.source);
+  if (!candidates_.empty() && !IsEmpty(goal_.collection)) {
+    const bool may_scan = thorough && !HasHint(query_.hint);
+    Choice choice = Choose(candidates_, goal_, wanted(), may_scan, shared_, op);
+    winner_ = choice.winner.index;
+    source_ = std::move(choice.winner.source);
+    model_ = choice.model;
   }
   picked_ = true;
 }
@@ -153,21 +200,53 @@ void Execution::Start(Operation& op) {
   if (candidates_.empty()) return;
   const Candidate& winner = candidates_[winner_];
   CountUse(winner, *goal_.collection);
-  if (source_ != nullptr) return;
-  if (IsEmpty(goal_.collection)) return;
-  const bool whole = IsCollectionScan(winner) && winner.direction == store::Direction::kForward;
-  if (whole || NeedsSort(winner)) NoteFieldsRead(winner);
-  // Reading ahead copies its results, so it pays only if they are less than what is read.
-  const bool reduces = !goal_.conjuncts.empty() || !shared_.fields.whole_document;
-  source_ = whole && reduces ? OpenCollectionScan(shared_) : OpenSource(winner, shared_);
-  if (!NeedsSort(winner)) return;
-  sorter_ = std::make_unique<Sorter>(wanted(), query_.sort_options);
+  if (source_ != nullptr || IsEmpty(goal_.collection)) return;
+  if (!Sorts(winner, goal_)) return OpenWinner();
+  if (model_ && (goal_.sort.empty() || winner.ordered)) {
+    if (Reorder(op)) return;
+    source_.reset();
+    sorter_.reset();
+    shared_.fields = {.whole_document = true};
+    winner_ = *model_;
+    return Start(op);
+  }
   try {
-    winner.covers_sort && !winner.covers_output ? SortEntries(op) : SortDocuments(op);
+    Sort(query_.sort_options, op);
   } catch (const filter::Undecided&) {
     SortWithFailures(op);
   }
+}
+
+void Execution::OpenWinner() {
+  const Candidate& winner = candidates_[winner_];
+  const bool whole = IsCollectionScan(winner);
+  if (whole || Sorts(winner, goal_)) NoteFieldsRead(winner);
+  // Reading ahead copies its results, so it pays only if they are less than what is read.
+  const bool reduces = !goal_.conjuncts.empty() || !shared_.fields.whole_document;
+  source_ = whole && reduces ? OpenCollectionScan(shared_) : OpenSource(winner, shared_);
+}
+
+void Execution::Sort(const SortOptions& options, Operation& op) {
+  const Candidate& winner = candidates_[winner_];
+  OpenWinner();
+  sorter_ = std::make_unique<Sorter>(wanted(), options);
+  winner.covers_sort && !winner.covers_output ? SortEntries(op) : SortDocuments(op);
   source_.reset();
+}
+
+// A sort that only restores the model's order must fail no query, and hold little memory. False if
+// the model must run instead, which meets any failure that counts.
+bool Execution::Reorder(Operation& op) {
+  if (op.memory()->IsTight()) return false;
+  try {
+    Sort({.memory_bytes = std::min(query_.sort_options.memory_bytes, kMaxReorderedBytes)}, op);
+    return true;
+  } catch (const filter::Undecided&) {
+    return false;
+  } catch (const Error& error) {
+    if (error.code() != Code::kQueryExceededMemoryLimitNoDiskUseAllowed) throw;
+    return false;
+  }
 }
 
 // A plan that has the order stops where its reader does, so a failure counts only if its document
@@ -178,14 +257,14 @@ void Execution::SortWithFailures(Operation& op) {
   sorted_as_ = Sorted::kDocuments;
   const Candidate everything{.table = Table::Documents(*goal_.collection), .exact = true};
   const std::unique_ptr<Source> source = OpenSource(everything, shared_);
-  SortKey key(goal_.sort);
+  ResultKey key(goal_.sort, TiesFor(everything));
   std::string failed_key;
   while (source->Advance(op)) {
     const bson::View document = source->Current(op);
     try {
-      if (shared_.filter->Matches(document)) sorter_->Add(key.Of(document), document);
+      if (shared_.filter->Matches(document)) sorter_->Add(key.Of({document}, *sorter_), document);
     } catch (const filter::Undecided&) {
-      const std::string_view own = key.Of(document);
+      const std::string_view own = key.Of({document}, *sorter_);
       if (failure_ && own >= failed_key) continue;
       failed_key = own;
       failure_ = std::current_exception();
@@ -197,7 +276,7 @@ void Execution::SortWithFailures(Operation& op) {
 void Execution::NoteFieldsRead(const Candidate& winner) {
   const bool whole = IsCollectionScan(winner);
   if (!whole && wanted() != 0 && wanted() < kMinTrimmedSort) return;
-  if (whole && NeedsSort(winner) && query_.limit != 0 &&
+  if (whole && Sorts(winner, goal_) && query_.limit != 0 &&
       query_.limit < goal_.collection->count() / kScannedPerRefetch) {
     shared_.fields = {};
     shared_.fields.AddPath("_id");
@@ -206,27 +285,33 @@ void Execution::NoteFieldsRead(const Candidate& winner) {
     shared_.fields = *query_.fields;
   }
   for (const bson::Element& key : goal_.sort) shared_.fields.AddPath(key.name);
+  if (const std::optional<TieOrder> ties = TiesFor(winner)) ties->AddFields(shared_.fields);
 }
 
 void Execution::SortDocuments(Operation& op) {
-  SortInput input(goal_.sort, shared_.fields, wanted(), *sorter_);
+  const Candidate& winner = candidates_[winner_];
+  const auto make_key = [&] { return ResultKey(goal_.sort, TiesFor(winner)); };
+  SortInput input(make_key, shared_.fields, wanted(), *sorter_);
   shared_.reducer = &input;
   const absl::Cleanup end = [this] {
     shared_.reducer = nullptr;
     shared_.stats.returned = 0;  // A scan counts what it has reduced.
   };
-  while (source_->Advance(op)) input.Add(source_->Current(op));
+  while (source_->Advance(op)) {
+    const std::string_view doc_key = winner.covers_output ? source_->CurrentEntry(op).doc_key : "";
+    input.Add(source_->Current(op), doc_key);
+  }
 }
 
 void Execution::SortEntries(Operation& op) {
   sorted_as_ = Sorted::kDocumentKeys;
-  SortKey key(goal_.sort);
+  ResultKey key(goal_.sort, TiesFor(candidates_[winner_]));
   std::string bytes;
   while (source_->Advance(op)) {
-    const auto [part, doc_key] = source_->CurrentEntry(op);
+    const Source::Entry entry = source_->CurrentEntry(op);
     bytes.clear();
-    bytes = bson::Builder(std::move(bytes)).Add("", bson::Binary{doc_key}).FinishBytes();
-    sorter_->Add(key.Of(part), bson::View(bytes));
+    bytes = bson::Builder(std::move(bytes)).Add("", bson::Binary{entry.doc_key}).FinishBytes();
+    sorter_->Add(key.Of(entry, *sorter_), bson::View(bytes));
   }
 }
 
@@ -296,6 +381,9 @@ bson::Document Execution::Explain(Operation& op, Verbosity verbosity) {
   const Deadline start = Clock::now();
   shared_.reducer = nullptr;
   Pick(op, true);
+  const bool runs = verbosity == Verbosity::kExecutionStats;
+  while (runs && Next(op)) {
+  }
   std::vector<Candidate> ranked = candidates_;
   if (winner_ != 0) std::swap(ranked.front(), ranked[winner_]);
   Explanation explanation{
@@ -305,9 +393,7 @@ bson::Document Execution::Explain(Operation& op, Verbosity verbosity) {
       .skip = query_.skip,
       .limit = query_.limit,
       .candidates = ranked};
-  if (verbosity == Verbosity::kExecutionStats) {
-    while (Next(op)) {
-    }
+  if (runs) {
     explanation.stats = &shared_.stats;
     explanation.elapsed = Clock::now() - start;
   }
@@ -317,6 +403,11 @@ bson::Document Execution::Explain(Operation& op, Verbosity verbosity) {
 std::string Execution::Summary() const {
   if (!picked_) return "";
   return candidates_.empty() ? "EOF" : Summarize(candidates_[winner_]);
+}
+
+bool Execution::IsNaturalScan() const {
+  return picked_ && !candidates_.empty() && IsCollectionScan(candidates_[winner_]) &&
+         !candidates_[winner_].reordered;
 }
 
 }  // namespace underway::query

@@ -12,6 +12,7 @@
 #include "query/find.h"
 #include "query/sort.h"
 #include "query/source.h"
+#include "query/tie_order.h"
 
 namespace underway::query {
 
@@ -26,6 +27,7 @@ class Execution : public Plan {
   int64_t Count(Operation& op) override;
   const Stats& stats() const override { return shared_.stats; }
   std::string Summary() const override;
+  bool IsNaturalScan() const override;
 
   // See Source::SkipValue.
   void SkipValue() { source_->SkipValue(); }
@@ -36,9 +38,13 @@ class Execution : public Plan {
 
   // How many results must be found, those skipped included, or 0 for all.
   int64_t wanted() const;
-  bool NeedsSort(const Candidate& candidate) const;
+  // The order of ties, unless a stable sort of what the candidate finds gives it.
+  std::optional<TieOrder> TiesFor(const Candidate& candidate) const;
   void Pick(Operation& op, bool thorough);
   void Start(Operation& op);
+  void OpenWinner();
+  void Sort(const SortOptions& options, Operation& op);
+  bool Reorder(Operation& op);
   void NoteFieldsRead(const Candidate& winner);
   void SortDocuments(Operation& op);
   void SortEntries(Operation& op);
@@ -54,7 +60,8 @@ class Execution : public Plan {
   Goal goal_;
   SharedState shared_;
   std::vector<Candidate> candidates_;
-  size_t winner_ = 0;  // once picked
+  size_t winner_ = 0;            // once picked
+  std::optional<size_t> model_;  // see Choice
   bool picked_ = false;
   bool started_ = false;
   bool skips_values_ = false;  // for Query::first_of_each

@@ -95,6 +95,9 @@ Document DescribePlan(const Candidate& candidate, const Explanation& explanation
   Document plan = DescribeSource(candidate, explanation.filter);
   if (!explanation.sort.empty() && !candidate.ordered) {
     plan = Over(Stage("SORT").Add("sortPattern", explanation.sort), plan);
+  } else if (candidate.reordered) {
+    Builder reorder = Stage("REORDER");
+    plan = Over(reorder, plan);
   }
   if (explanation.skip != 0) plan = Over(Stage("SKIP").Add("skipAmount", explanation.skip), plan);
   if (explanation.limit != 0) {

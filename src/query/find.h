@@ -2,12 +2,14 @@
 //
 // Invariant: a plan returns exactly the documents of its snapshot that match the filter, each
 // once, whatever indexes exist and whatever the hint. It reads only indexes that are ready in
-// that snapshot. Without a sort, and among documents that tie in it, the order is the plan's own.
+// that snapshot. Without a sort, and among documents that tie in it, a query has one order on the
+// same documents, indexes and format, whatever its skip and limit.
 #pragma once
 
 #include <cstdint>
 #include <memory>
 #include <optional>
+#include <span>
 #include <string>
 #include <string_view>
 
@@ -28,8 +30,8 @@ namespace underway::query {
 // Open copies the struct. What it points to must outlive the plan.
 struct Query {
   const filter::Filter* filter = nullptr;  // null matches everything
-  bson::View sort;                         // also {$natural: 1} or {$natural: -1}
-  bson::Value hint;                        // missing, an index's name or key, or {$natural: ±1}
+  bson::View sort;                         // also {$natural: 1}
+  bson::Value hint;                        // missing, an index's name or key, or {$natural: 1}
   int64_t skip = 0;
   int64_t limit = 0;  // 0 for none
   // What the caller reads of each result; null for everything. A plan may leave out other fields,
@@ -41,6 +43,12 @@ struct Query {
   std::string_view first_of_each;
   // If set, a plan with no sort, skip or limit may give it any of the results instead.
   Reducer* reducer = nullptr;
+  // The caller does not mind the order that the sort leaves open.
+  bool any_order = false;
+  // If no index narrows one of these paths, that order is the stored one, as in a hash join.
+  std::span<const std::string> join_paths;
+  // Refuses a hinted index that may lack a match. MongoDB would leave such a match out.
+  bool strict_hint = false;
 };
 
 struct Stats {
@@ -60,6 +68,8 @@ class Plan : public Stream {
   virtual const Stats& stats() const = 0;
   // One line for logs and $currentOp, such as "IXSCAN firm_1". Empty before the first Next.
   virtual std::string Summary() const = 0;
+  // Whether it has begun to read the whole collection, and leaves ties in stored order.
+  virtual bool IsNaturalScan() const { return false; }
 };
 
 // A collection that does not exist has no documents. Throws for a bad sort or hint.

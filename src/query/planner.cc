@@ -127,9 +127,10 @@ std::vector<Candidate> ListScans(const Goal& goal) {
   return candidates;
 }
 
-// The best scan that is narrowed by the branch itself.
-std::optional<Candidate> PlanBranch(const Goal& goal, const Node& disjunction, const Node& branch) {
-  Goal part{.collection = goal.collection};
+// Adds the best scan that is narrowed by the branch itself. False if there is none.
+bool AddBranch(const Goal& goal, const Node& branch, Candidate& whole) {
+  const Node& disjunction = *whole.disjunction;
+  Goal part{.collection = goal.collection, .ties = goal.ties};
   for (const Node& node : branch.conjuncts()) part.conjuncts.push_back(&node);
   const uint64_t own = (uint64_t{1} << std::min(part.conjuncts.size(), kMaxConjuncts)) - 1;
   const bool with_rest = disjunction.children.size() * goal.filter_bytes <= kMaxCopiedFilterBytes;
@@ -138,25 +139,25 @@ std::optional<Candidate> PlanBranch(const Goal& goal, const Node& disjunction, c
   }
   std::vector<Candidate> scans = ListScans(part);
   std::erase_if(scans, [&](const Candidate& scan) { return (scan.narrows_scan & own) == 0; });
-  if (scans.empty()) return std::nullopt;
+  if (scans.empty()) return false;
   Prune(scans);
   AddRivals(part, scans);
-  Candidate& best = Smallest(part, scans);
+  whole.has_other_branches = whole.has_other_branches || scans.size() > 1;
+  Candidate& best = goal.ties == Ties::kRepeatable ? scans.front() : Smallest(part, scans);
   best.exact = best.exact && with_rest;
   best.covers_filter = false;  // It is the whole filter that runs, not only this branch.
-  return std::move(best);
+  whole.branches.push_back(std::move(best));
+  return true;
 }
 
-void AddUnion(const Goal& goal, size_t conjunct, std::vector<Candidate>& candidates) {
+std::optional<Candidate> PlanUnion(const Goal& goal, size_t conjunct) {
   const Node& node = *goal.conjuncts[conjunct];
-  if (node.op != filter::Op::kOr || node.children.size() > kMaxUnionBranches) return;
+  if (node.op != filter::Op::kOr || node.children.size() > kMaxUnionBranches) return std::nullopt;
   Candidate result{.narrows_scan = uint64_t{1} << conjunct, .disjunction = &node};
   for (const Node& branch : node.children) {
-    std::optional<Candidate> scan = PlanBranch(goal, node, branch);
-    if (!scan) return;
-    result.branches.push_back(std::move(*scan));
+    if (!AddBranch(goal, branch, result)) return std::nullopt;
   }
-  candidates.push_back(std::move(result));
+  return result;
 }
 
 bool Names(bson::Value hint, std::string_view name, bson::View key) {
@@ -172,7 +173,8 @@ std::optional<Candidate> FollowHint(const Goal& goal, bson::Value hint) {
     Fail(Code::kFailedToParse, "a hint must be a string or an object");
   }
   if (hint.is(Type::kDocument) && hint.AsView().front().name == "$natural") {
-    return NaturalScan(goal, hint.AsView().front().value);
+    CheckNatural(hint.AsView().front().value);
+    return NaturalScan(goal);
   }
   if (Names(hint, "_id_", id_key)) return Consider(Table::ById(*goal.collection), goal, true);
   const auto named = [&](const catalog::Index& index) {
@@ -191,12 +193,59 @@ std::optional<Candidate> FollowHint(const Goal& goal, bson::Value hint) {
 
 }  // namespace
 
-Candidate NaturalScan(const Goal& goal, bson::Value direction) {
+void AddUnionsBySize(const Goal& goal, std::vector<Candidate>& candidates) {
+  const auto same = [](const Candidate& a, const Candidate& b) {
+    return a.table.kind() == b.table.kind() && a.table.index() == b.table.index() &&
+           a.narrows_reads == b.narrows_reads;
+  };
+  for (size_t i = 0; i < std::min(goal.conjuncts.size(), kMaxConjuncts); ++i) {
+    if (goal.conjuncts[i]->op != filter::Op::kOr) continue;
+    const auto listed = std::ranges::find(candidates, goal.conjuncts[i], &Candidate::disjunction);
+    if (listed != candidates.end() && !listed->has_other_branches) continue;
+    Goal by_size = goal;
+    by_size.ties = Ties::kAny;
+    std::optional<Candidate> other = PlanUnion(by_size, i);
+    const auto does_as_well = [&](const Candidate& each) {
+      return each.disjunction != nullptr ? std::ranges::equal(each.branches, other->branches, same)
+                                         : Merit(each) >= Merit(*other) && Dominates(each, *other);
+    };
+    if (other && other->has_other_branches && std::ranges::none_of(candidates, does_as_well)) {
+      candidates.push_back(std::move(*other));
+    }
+  }
+}
+
+void CheckHintHasAllMatches(const Goal& goal, bson::Value hint) {
+  const auto ready = goal.collection->ReadyIndexes();
+  for (const catalog::Index& index : goal.collection->definition().indexes) {
+    if (index.spec.hidden || !Names(hint, index.spec.name, index.spec.key)) continue;
+    if (!index.spec.sparse && !index.spec.partial_filter) continue;
+    const index::KeyGenerator generator(index.spec);
+    const store::IndexView unfinished{
+        .definition = &index, .multikey = UINT32_MAX, .generator = &generator};
+    const auto view =
+        std::ranges::find(ready, index.id, [](const auto& each) { return each.definition->id; });
+    if (!Consider(Table::Index(view != ready.end() ? *view : unfinished), goal, true)) {
+      Fail(Code::kBadValue,
+           "the hinted index {} may lack documents that this write matches; remove the hint, or "
+           "add the index's condition to the filter",
+           index.spec.name);
+    }
+  }
+}
+
+void CheckNatural(bson::Value direction) {
   const int64_t sign = bson::ExactInteger(direction).value_or(0);
-  if (sign != 1 && sign != -1) Fail(Code::kBadValue, "$natural must be 1 or -1");
-  return {.table = Table::Documents(*goal.collection),
-          .direction = sign > 0 ? store::Direction::kForward : store::Direction::kBackward,
-          .exact = goal.conjuncts.empty()};
+  if (sign == -1) {
+    Fail(Code::kBadValue,
+         "$natural: -1 is not supported, since documents are not kept in order of insertion; sort "
+         "by _id or by a field that holds the time");
+  }
+  if (sign != 1) Fail(Code::kBadValue, "$natural must be 1");
+}
+
+Candidate NaturalScan(const Goal& goal) {
+  return {.table = Table::Documents(*goal.collection), .exact = goal.conjuncts.empty()};
 }
 
 std::vector<Candidate> ListCandidates(const Goal& goal, bson::Value hint) {
@@ -209,9 +258,9 @@ std::vector<Candidate> ListCandidates(const Goal& goal, bson::Value hint) {
   }
   candidates = ListScans(goal);
   for (size_t i = 0; i < std::min(goal.conjuncts.size(), kMaxConjuncts); ++i) {
-    AddUnion(goal, i, candidates);
+    if (auto found = PlanUnion(goal, i)) candidates.push_back(std::move(*found));
   }
-  if (candidates.empty()) candidates.push_back(NaturalScan(goal, bson::OwnedValue::Int32(1)));
+  if (candidates.empty()) candidates.push_back(NaturalScan(goal));
   if (candidates.size() > 1) Prune(candidates);
   AddRivals(goal, candidates);
   return candidates;

@@ -1,5 +1,5 @@
 // Lists the candidates for a query. Most queries have one that is at least as good as all others in
-// every way. Where several remain, they race: see race.h.
+// every way. Where several remain, they race: see choice.h.
 #pragma once
 
 #include <vector>
@@ -17,7 +17,16 @@ inline bool HasHint(bson::Value hint) {
 // names no index; a hint that cannot be followed here, completely, is ignored.
 std::vector<Candidate> ListCandidates(const Goal& goal, bson::Value hint);
 
-// A scan of everything in stored order. `direction` is the value of $natural.
-Candidate NaturalScan(const Goal& goal, bson::Value direction);
+// Where ties are repeatable, a listed union's branches do not go by sizes on disk. This adds the
+// unions that do, if they differ.
+void AddUnionsBySize(const Goal& goal, std::vector<Candidate>& candidates);
+
+// Throws if the hint names a sparse or partial index that may lack a match.
+void CheckHintHasAllMatches(const Goal& goal, bson::Value hint);
+
+// Throws unless `direction`, the value of $natural, asks for the stored order.
+void CheckNatural(bson::Value direction);
+// A scan of everything in stored order.
+Candidate NaturalScan(const Goal& goal);
 
 }  // namespace underway::query

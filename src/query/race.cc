@@ -33,10 +33,10 @@ constexpr int64_t kMaxCountedKeys = 50'000;
 // A trial ends once it has this much to keep.
 constexpr size_t kMaxTrialResults = 1000;
 constexpr size_t kMaxTrialBytes = 1 << 20;
-
-bool Sorts(const Candidate& candidate, const Goal& goal) {
-  return !goal.sort.empty() && !candidate.ordered;
-}
+// A race for the order ends at this many results, or at the first once it has cost kTrustAtCost.
+constexpr int64_t kResultsForOrder = 4;
+// In that race a counter, which fetches nothing, covers this many times a trial's cost.
+constexpr int64_t kCountedPerTried = 8;
 
 // It skips past a value only at a match, so its keys do not show how far it must read.
 bool SkipsUnlessFiltered(const Candidate& candidate) {
@@ -46,8 +46,9 @@ bool SkipsUnlessFiltered(const Candidate& candidate) {
 // Counts the entries within a candidate's bounds.
 class Counter {
  public:
-  Counter(const Candidate& candidate, const Goal& goal, int64_t wanted)
+  Counter(const Candidate& candidate, const Goal& goal, int64_t wanted, bool estimates = true)
       : collection_(*goal.collection),
+        estimates_(estimates),
         rest_(ScansOf(candidate)),
         sort_cost_(Sorts(candidate, goal) ? kSortCost : 0) {
     if (candidate.narrows_scan != 0 || candidate.distinct_fields != 0) return;
@@ -81,7 +82,7 @@ class Counter {
     scan_cost_ += 1 + ReadCost(scan) + sort_cost_;
     if (scan.distinct_fields != 0) scan_->SkipFields(scan.distinct_fields);
     if (++counted_ % kKeysPerTick == 0) op.Tick(1 - kKeysPerTick);
-    if (counted_ % kMaxCountedKeys != 0) return true;
+    if (!estimates_ || counted_ % kMaxCountedKeys != 0) return true;
     const uint64_t done = StoredBytes(collection_, scan.table, scan.bounds, scan_->cursor().key());
     // Sizes count whole blocks, so one of under a byte for each key says nothing.
     if (std::cmp_less(done, counted_)) return true;
@@ -91,6 +92,7 @@ class Counter {
   }
 
   const store::CollectionView& collection_;
+  const bool estimates_;
   std::span<const Candidate> rest_;
   const int64_t sort_cost_;
   std::optional<KeyScan> scan_;
@@ -116,13 +118,13 @@ class Trial : public Source {
     }
     shared_.stats = stats_;
     const Clock::time_point began = Clock::now();
-    bool done = failure_ != nullptr;
+    bool done = ended_;
     while (!done && Cost() < budget) {
       const Stats& stats = shared_.stats;
       shared_.pause_at =
           stats.keys_examined + stats.documents_examined + 1 + (budget - Cost()) / kMostEntryCost;
       if (!TryAdvance(op)) {
-        done = failure_ || !shared_.paused;
+        done = ended_ = failure_ || !shared_.paused;
       } else if (wanted_ == 0) {
         source_->SkipValue();
       } else {
@@ -139,6 +141,7 @@ class Trial : public Source {
   }
 
   const Stats& stats() const { return stats_; }
+  bool ended() const { return ended_; }
   int64_t found() const { return std::ssize(results_); }
   // Half of its entries match, so no other plan could be more than twice as fast.
   bool Dense() const {
@@ -198,6 +201,7 @@ class Trial : public Source {
   std::deque<bson::Document> results_;
   std::exception_ptr failure_;
   size_t bytes_ = 0;
+  bool ended_ = false;
   bool replaying_ = false;
   Clock::duration time_{};
   double step_time_ = INFINITY;
@@ -386,6 +390,45 @@ bool MayScanInstead(const std::vector<Candidate>& candidates, const Goal& goal, 
 Winner Race(const std::vector<Candidate>& candidates, const Goal& goal, int64_t wanted,
             SharedState& shared, Operation& op) {
   return Racer(candidates, goal, wanted, shared).Run(op);
+}
+
+Winner RaceForOrder(const std::vector<Candidate>& candidates, size_t likeliest, const Goal& goal,
+                    int64_t wanted, SharedState& shared, Operation& op) {
+  std::vector<std::unique_ptr<Trial>> trials;
+  trials.reserve(candidates.size());
+  std::deque<Counter> counters;
+  for (const Candidate& each : candidates) {
+    trials.push_back(Sorts(each, goal) ? nullptr
+                                       : std::make_unique<Trial>(each, kResultsForOrder, shared));
+  }
+  const auto won = [&](size_t i, bool goes_on) {
+    shared.stats = goes_on ? trials[i]->stats() : Stats();
+    return Winner{i, goes_on ? std::move(trials[i]) : nullptr};
+  };
+  // Past this, the race would cost a good part of reading the whole collection.
+  const int64_t most = ScanCost(goal, kResultsForOrder) / (4 * std::ssize(candidates));
+  for (int64_t budget = kFirstRoundCost; budget < most;
+       budget += std::max(kFirstRoundCost, budget / 8)) {
+    for (size_t i = 0; i < trials.size(); ++i) {
+      Trial* const trial = trials[i].get();
+      if (trial == nullptr) continue;
+      if (trial->Run(budget, op) || (budget >= kTrustAtCost && trial->found() > 0)) {
+        return won(i, trial->ended() || (wanted != 0 && trial->found() >= wanted));
+      }
+    }
+    std::pair<int64_t, size_t> least(INT64_MAX, 0);
+    for (size_t i = 0; i < candidates.size(); ++i) {
+      if (i == counters.size()) {
+        counters.emplace_back(candidates[i], goal, kResultsForOrder, /*estimates=*/false);
+      }
+      const std::optional<int64_t> cost = counters[i].Run(kCountedPerTried * budget, op);
+      least = std::min(least, {cost.value_or(INT64_MAX), i});
+    }
+    if (const auto [cost, i] = least; cost <= kCountedPerTried * budget) {
+      return trials[i] ? won(i, cost <= kScanStartCost) : won(likeliest, false);
+    }
+  }
+  return won(likeliest, false);
 }
 
 }  // namespace underway::query

@@ -25,4 +25,10 @@ struct Winner {
 Winner Race(const std::vector<Candidate>& candidates, const Goal& goal, int64_t wanted,
             SharedState& shared, Operation& op);
 
+// Picks the candidate whose order the query gets, among those that need no sort, by counts of steps
+// alone. `likeliest` is one of them. `wanted` decides only whether the result has a source, which
+// it does if no other candidate could be much cheaper.
+Winner RaceForOrder(const std::vector<Candidate>& candidates, size_t likeliest, const Goal& goal,
+                    int64_t wanted, SharedState& shared, Operation& op);
+
 }  // namespace underway::query

@@ -82,7 +82,7 @@ size_t Sorter::Park() { return MemoryBytes() + (spill_ != nullptr ? spill_->Memo
 
 void Sorter::Add(std::string_view key, bson::View document) {
   CHECK(!reading_ && bytes_.size() <= UINT32_MAX);
-  if (cutoff_ && key >= *cutoff_) return;
+  if (Excludes(key)) return;
   memory_.Set(MemoryBytes() + key.size() + document.bytes().size());
   items_.push_back({static_cast<uint32_t>(bytes_.size()), static_cast<uint32_t>(key.size())});
   bytes_.append(key).append(document.bytes());

@@ -52,6 +52,8 @@ class Sorter : public Stream {
   ~Sorter() override;
 
   void Add(std::string_view key, bson::View document);
+  // Whether the limit rules out every key that begins so.
+  bool Excludes(std::string_view prefix) const { return cutoff_ && prefix >= *cutoff_; }
   std::optional<bson::View> Next(Operation& op) override;
   size_t Park() override;
 

@@ -52,9 +52,7 @@ Selection::Selection(const Action& action, const Basis& basis, Services& service
       following_(operation.deadline()) {
   if (sorted_) {
     const bson::View sort = action.statement().sort;
-    if (sort.front().name == "$natural" && sort.Count() == 1) {
-      backward_ = bson::ExactInteger(sort.front().value) == -1;
-    } else {
+    if (sort.front().name != "$natural" || sort.Count() != 1) {
       plan_sort_.emplace(sort);
       feed_sort_.emplace(sort);
     }
@@ -80,7 +78,9 @@ void Selection::OpenPlan() {
                        .sort = statement.sort,
                        .hint = statement.hint,
                        .limit = plan_limit_,
-                       .sort_options = {.spill_directory = services_.options.spill_directory}});
+                       .sort_options = {.spill_directory = services_.options.spill_directory},
+                       .any_order = true,
+                       .strict_hint = true});
   plan_returned_ = 0;
 }
 
@@ -337,11 +337,11 @@ void Selection::KeepFailure(const std::string& id_key, std::string sort_key, con
 
 // As in a plan, a failure past the chosen document does not count.
 void Selection::ThrowReachedFailure() const {
-  const auto first = std::ranges::min_element(failures_, [this](const auto& a, const auto& b) {
-    return SortsBefore(a.second.sort_key, b.second.sort_key);
+  const auto first = std::ranges::min_element(failures_, [](const auto& a, const auto& b) {
+    return a.second.sort_key < b.second.sort_key;
   });
   if (first == failures_.end()) return;
-  if (matches_.empty() || SortsBefore(first->second.sort_key, Choice()->second.sort_key)) {
+  if (matches_.empty() || first->second.sort_key < Choice()->second.sort_key) {
     throw Error(first->second.error);
   }
 }
@@ -370,8 +370,8 @@ void Selection::Totals::Add(const Proposal& proposal, int64_t times) {
 
 Selection::Matches::const_iterator Selection::Choice() const {
   if (!sorted_) return matches_.begin();
-  return std::min_element(matches_.begin(), matches_.end(), [this](const auto& a, const auto& b) {
-    return SortsBefore(a.second.sort_key, b.second.sort_key);
+  return std::min_element(matches_.begin(), matches_.end(), [](const auto& a, const auto& b) {
+    return a.second.sort_key < b.second.sort_key;
   });
 }
 

@@ -122,9 +122,6 @@ class Selection {
   void WithdrawStale(PieceWriter& piece_writer);
   bool Disturbs(const Batch& batch);
   bool MayMatch(std::optional<bson::View> document);
-  bool SortsBefore(std::string_view a, std::string_view b) const {
-    return backward_ ? b < a : a < b;
-  }
   Matches::const_iterator Choice() const;
 
   const Action& action_;
@@ -134,9 +131,9 @@ class Selection {
   Operation& operation_;
   const bool multi_;
   const bool sorted_;
-  // One each for the plan's documents and the feed's, which two threads evaluate at once.
+  // One each for the plan's documents and the feed's, which two threads evaluate at once. Neither
+  // is set for the sort {$natural: 1}.
   std::optional<query::SortKey> plan_sort_, feed_sort_;
-  bool backward_ = false;  // The sort is {$natural: -1}. Neither is set for either direction.
   Permit& permit_;
 
   const std::shared_ptr<const store::Snapshot> planned_at_;

@@ -172,7 +172,9 @@ Transaction::Effects Transaction::Evaluate(std::string_view ns, const Action& ac
                                   {.filter = &action.filter(),
                                    .sort = statement.sort,
                                    .hint = statement.hint,
-                                   .limit = statement.multi ? 0 : 1});
+                                   .limit = statement.multi ? 0 : 1,
+                                   .any_order = true,
+                                   .strict_hint = true});
     while (const auto document = plan->Next(operation)) consider(document);
   } else if (action.id_key()) {
     consider(Fetch(view->Find(ns), *action.id_key(), record));

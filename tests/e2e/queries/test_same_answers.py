@@ -17,7 +17,7 @@ def test_the_plan_does_not_choose_among_equal_numbers(db, nest):
     db.c.create_index("total")
     picks = {name[1:]: {name: "$total"} for name in ("$min", "$max", "$addToSet")}
     ten = nest(10)
-    for hint in ("_id_", "due_1", "total_1", {"$natural": -1}):
+    for hint in ("_id_", "due_1", "total_1", {"$natural": 1}):
         [group] = db.c.aggregate([{"$group": {"_id": "$total"} | picks}], hint=hint)
         assert encode(group) == encode({"_id": ten, "min": ten, "max": ten, "addToSet": [ten]})
         [group] = db.c.aggregate([{"$group": {"_id": "$total"}}], hint=hint)

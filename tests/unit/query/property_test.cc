@@ -12,6 +12,9 @@
 #include "bson/json.h"
 #include "bson/key.h"
 #include "bson/representative.h"
+#include "query/planner.h"
+#include "query/source.h"
+#include "query/tie_order.h"
 #include "support/literals.h"
 #include "unit/query/fixture.h"
 #include "unit/query/workload.h"
@@ -92,7 +95,7 @@ class Trial {
     if (!begun_.empty() && !random_.OneIn(4)) {
       return bson::OwnedValue::String(begun_[random_.Below(begun_.size())]);
     }
-    return test::JsonValue(random_.Pick({R"("_id_")", R"({"$natural": -1})"}));
+    return test::JsonValue(random_.Pick({R"("_id_")", R"({"$natural": 1})"}));
   }
 
   void Check(std::string_view state) {
@@ -156,6 +159,39 @@ class Trial {
       const auto found = expected.find({keys[query.skip + i], Visible(results[i], query.fields)});
       ASSERT_TRUE(found != expected.end()) << i << ": " << bson::ToJson(results[i].view());
       expected.erase(found);
+    }
+    CheckIsPage(query, results);
+    CheckTieKeys(query);
+  }
+
+  void CheckIsPage(const Query& query, const std::vector<Document>& page) {
+    Query whole = query;
+    whole.skip = whole.limit = 0;
+    whole.sort_options = {};
+    const std::vector<Document> all = ReadAll(*Open(collection_.Current(), kNs, whole));
+    for (size_t i = 0; i < page.size(); ++i) {
+      ASSERT_EQ(Visible(page[i], query.fields), Visible(all.at(query.skip + i), query.fields)) << i;
+    }
+  }
+
+  // Whichever candidate is the model, the keys that stand for its order rise as it runs.
+  void CheckTieKeys(const Query& query) {
+    const auto snapshot = collection_.Current();
+    Goal goal{.collection = snapshot->Find(kNs), .sort = query.sort, .ties = Ties::kRepeatable};
+    for (const filter::Node& node : query.filter->root().conjuncts())
+      goal.conjuncts.push_back(&node);
+    for (const Candidate& model : ListCandidates(goal, query.hint)) {
+      if (Sorts(model, goal)) continue;
+      SharedState shared{.collection = goal.collection, .filter = query.filter};
+      SortKey sort(query.sort);
+      TieOrder ties(goal, &model);
+      Operation op;
+      std::string last;
+      for (const auto source = OpenSource(model, shared); source->Advance(op);) {
+        std::string key(sort.Of(source->Current(op)));
+        ties.Append(source->Current(op), "", key);
+        ASSERT_LT(std::exchange(last, key), key) << bson::ToJson(source->Current(op));
+      }
     }
   }
 

@@ -243,8 +243,8 @@ TEST(ShortcutTest, NoIndexFormatOrSpillChangesAReportOrItsFailure) {
     indexed.Put(documents);
     for (int i = 0; i < 150; ++i) {
       const Document stages = RandomReport(workload);
-      const bson::OwnedValue hint = test::JsonValue(workload.random().Pick(
-          {R"("a")", R"("b")", R"("c")", R"("a.x")", R"({"$natural": -1})"}));
+      const bson::OwnedValue hint = test::JsonValue(
+          workload.random().Pick({R"("a")", R"("b")", R"("c")", R"("a.x")", R"({"$natural": 1})"}));
       SCOPED_TRACE(fmt::format("seed {}, hint {}: {}", seed, bson::ToJson(hint.value()),
                                test::Exactly(stages)));
       const auto expected = Outcome(plain, stages);

@@ -109,22 +109,21 @@ TEST_F(SelectionTest, AStatementThatChangesTooManyIsRefused) {
   EXPECT_EQ(Change("{'_id': {'$gt': 0}}", "{'$inc': {'n': 1}}").modified, kAtomicDocuments);
 }
 
-TEST_F(SelectionTest, ASortMayBeNatural) {
+TEST_F(SelectionTest, ASortMayBeNaturalButNotBackward) {
   InsertRange(0, 20);
-  for (const auto& [sort, id] : {std::pair("{'$natural': 1}", 0), {"{'$natural': -1}", 19}}) {
-    const bson::Document order = Doc(sort);
-    const StatementResult result =
-        Write({.ns = kNs, .verb = Verb::kDelete, .statements = {{.sort = order}}});
-    ASSERT_FALSE(result.error) << result.error->what();
-    EXPECT_EQ(Count(fmt::format("{{'_id': {}}}", id)), 0);
-  }
-  EXPECT_EQ(Count("{}"), 18);
+  const auto error_of = [&](const bson::Document& order) {
+    return Write({.ns = kNs, .verb = Verb::kDelete, .statements = {{.sort = order}}}).error;
+  };
+  EXPECT_FALSE(error_of(Doc("{'$natural': 1}")));
+  EXPECT_EQ(Count("{'_id': 0}"), 0);
+  EXPECT_EQ(error_of(Doc("{'$natural': -1}")).value().code(), Code::kBadValue);
+  EXPECT_EQ(Count("{}"), 19);
 }
 
 TEST_F(SelectionTest, AFilterThatFailsOnAnothersChangePastTheChoiceIsIgnored) {
   InsertRange(0, 20);
   for (const auto& [sort, id] :
-       {std::pair("{}", 0), {"{'_id': 1}", 0}, {"{'_id': -1}", 19}, {"{'$natural': -1}", 19}}) {
+       {std::pair("{}", 0), {"{'_id': 1}", 0}, {"{'_id': -1}", 19}, {"{'$natural': 1}", 0}}) {
     Change("{}", "{'$unset': {'d': 1, 'chosen': 1}}");
     Paused statement(services_, term(), kNs, kDivides, "{'$set': {'chosen': 1}}", sort);
     Change("{'_id': 10}", "{'$set': {'d': 0}}");
@@ -138,7 +137,7 @@ TEST_F(SelectionTest, AFilterThatFailsOnAnothersChangePastTheChoiceIsIgnored) {
 
 TEST_F(SelectionTest, ThatFailureCountsOnceItIsReachedUnlessItHasBeenMended) {
   InsertRange(0, 3);
-  for (const char* sort : {"{}", "{'_id': 1}", "{'$natural': -1}"}) {
+  for (const char* sort : {"{}", "{'_id': 1}", "{'_id': -1}"}) {
     for (const bool mended : {false, true}) {
       Change("{}", "{'$unset': {'d': 1}}");
       Paused statement(services_, term(), kNs, kDivides, "{'$inc': {'n': 1}}", sort);
