@@ -11,6 +11,7 @@
 - [Building an index from columns](design/building-from-columns.md)
 - [Catching up by copy: the decisions](design/catch-up.md)
 - [Changing the members' key](design/changing-the-key.md)
+- [Cluster times that follow the clock](design/cluster-time.md)
 - [Column files](design/column-files.md)
 - [Consensus: the decisions](design/consensus.md)
 - [Comparing answers with MongoDB's](design/differential-testing.md)

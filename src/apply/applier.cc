@@ -55,11 +55,23 @@ struct Applier::State {
       : store(applied_to),
         helpers("apply-helper", threads - 1),
         least_share(share),
-        leftovers(applied_to) {}
+        leftovers(applied_to) {
+    LoadStamp();
+  }
 
-  void Advance(Step& step, Position position) const {
+  void LoadStamp() {
+    const std::shared_ptr<const store::Snapshot> snapshot = store.Current();
+    changed_at = snapshot->position();
+    stored_stamp = snapshot->ReadStamp();
+    stamps.Reset(stored_stamp);
+  }
+
+  // `position` is that of the entry in hand, or of the one before it.
+  void Advance(Step& step, Position position) {
     step.SetPosition(position);
     step.SetHistory(history);
+    const Stamp stamp = position == in_hand ? stamps.last() : stamp_before;
+    if (std::exchange(stored_stamp, stamp) != stamp) step.SetStamp(stamp);
   }
 
   // Applies the run of writes gathered so far, which reaches up to `through`.
@@ -161,7 +173,8 @@ struct Applier::State {
   }
 
   void Take(const Committed& committed) {
-    const Position position = committed.position;
+    const Position position = in_hand = committed.position;
+    stamp_before = stamps.last();
     if (committed.history != history) {
       FinishRun(position - 1);
       history = committed.history;
@@ -175,6 +188,10 @@ struct Applier::State {
       return pieces.Forget();
     }
     effect::Entry entry = effect::Decode(committed.payload);
+    if (const auto stamp = effect::StampOf(committed.payload)) stamps.Add(position, *stamp);
+    if (!std::holds_alternative<effect::Tick>(entry.body)) {
+      changed_at.store(position, std::memory_order_release);
+    }
     std::visit(Overloaded{
                    [&](effect::Writes& writes) {
                      TakeWrites(position, std::move(writes), committed.payload.size());
@@ -182,6 +199,7 @@ struct Applier::State {
                    [&](effect::Piece& piece) { TakePiece(position, piece, committed.payload); },
                    [&](catalog::Change& change) { ChangeCatalog(position, change, entry.wall_ms); },
                    [&](effect::Pin& pin) { Pin(position, pin); },
+                   [](effect::Tick&) {},
                    [&](effect::Transaction& transaction) {
                      TakeTransaction(position, std::move(transaction), committed.payload.size());
                    },
@@ -194,6 +212,11 @@ struct Applier::State {
   const size_t least_share;
   Position applied = 0;
   History history;  // Of the entries since then.
+  Position in_hand = 0;
+  std::atomic<Position> changed_at;  // No later entry has changed what readers see.
+  RecentStamps stamps;
+  Stamp stamp_before;  // The entry in hand.
+  Stamp stored_stamp;
   std::vector<effect::Writes> run;
   size_t run_bytes = 0;
   std::shared_ptr<const store::Snapshot> before_run;
@@ -234,6 +257,16 @@ void Applier::Apply(std::span<const Committed> entries) {
     finished.Restore();
   }
   s.FinishRun(position);
+}
+
+void Applier::OnInstalled() { state_->LoadStamp(); }
+
+const RecentStamps& Applier::stamps() const { return state_->stamps; }
+
+std::shared_ptr<const store::Snapshot> Applier::UnchangedSince(Position position) const {
+  std::shared_ptr<const store::Snapshot> snapshot = state_->store.Current();
+  const bool same = state_->changed_at.load() <= position && position <= snapshot->position();
+  return same ? snapshot : nullptr;
 }
 
 void Applier::OnCatalogChange(Listener listener) {

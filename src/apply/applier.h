@@ -9,6 +9,7 @@
 #include <span>
 
 #include "base/committed.h"
+#include "base/recent_stamps.h"
 #include "store/store.h"
 
 namespace underway::apply {
@@ -27,12 +28,18 @@ class Applier {
   // Each payload is an encoded effect::Entry.
   // Throws if the disk fails or an entry is newer than this binary: the member must then stop.
   void Apply(std::span<const Committed> entries);
+  // After the store has been replaced by a copy. The same thread.
+  void OnInstalled();
+
+  const RecentStamps& stamps() const;
 
   // Called on the apply thread, with the snapshot just published, after each entry that changes
   // the catalog. It must not block. Listeners stay until the applier ends.
   using Listener = std::function<void(const std::shared_ptr<const store::Snapshot>&)>;
   void OnCatalogChange(Listener listener);
 
+  // The newest snapshot if only ticks have been applied since `position`, or else null.
+  std::shared_ptr<const store::Snapshot> UnchangedSince(Position position) const;
   // The snapshot at an effect::Pin entry, or null if it is not applied yet or no longer kept.
   std::shared_ptr<const store::Snapshot> Pinned(Position position) const;
   // The newest one for snapshot sessions, or null if there is no fresh one from `position` on.

@@ -178,7 +178,7 @@ struct Backup : SetOptions {
     }
     store::CheckCheckpoint(directory / "store");
     if (!origin.empty()) {
-      const uint64_t seconds = client.clock().time() >> raft::kSecondsShift;
+      const uint64_t seconds = client.clock().time() >> kSecondsShift;
       log::Disk::Real().Replace(directory / replica::kOriginName,
                                 fmt::format("{}\n{}", of_origin ? origin : "", seconds));
     }
@@ -190,6 +190,7 @@ struct Backup : SetOptions {
         Command("ok", true)
             .Add("from", from)
             .Add("position", contents.position.number())
+            .Add("clusterTime", client::OperationTime(opened))
             .Add("bytes", total_bytes)
             .Add("unconfirmed", unconfirmed)
             .Add("hasUniqueIndexes", HasUniqueIndexes(opened))

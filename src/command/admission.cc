@@ -85,18 +85,26 @@ void AskLeader(Call& call, uint64_t wanted_time) {
       }));
 }
 
+// The position of a later second is not known until that second is applied.
+void ReadOnceApplied(Call& call, uint64_t time, Deadline deadline) {
+  replica::Replica& replica = call.member().replica();
+  const Position applied = replica.applied();
+  const Position wanted = std::max(replica.PositionAt(time), call.request().at_position);
+  if (applied >= wanted) return Read(call);
+  if (Clock::now() >= deadline) return ReadAsLeader(call, time);
+  const bool later = time >> kSecondsShift > replica.ClusterTime(applied) >> kSecondsShift;
+  replica.AwaitApplied(later ? applied + 1 : wanted, deadline,
+                       call.Await<std::optional<Error>>([=](Call& call, const auto& error) {
+                         error ? ReadAsLeader(call, time) : ReadOnceApplied(call, time, deadline);
+                       }));
+}
+
 void ReadAsFollower(Call& call) {
   const Request& request = call.request();
-  replica::Replica& replica = call.member().replica();
   const uint64_t time =
       std::max({request.after_cluster_time, request.at_cluster_time, request.gossiped_time});
   if (MustAskLeader(call)) return AskLeader(call, time);
-  const Position wanted = std::max(replica.PositionAt(time), request.at_position);
-  if (replica.applied() >= wanted) return Read(call);
-  replica.AwaitApplied(wanted, Clock::now() + kFollowerWait,
-                       call.Await<std::optional<Error>>([time](Call& call, const auto& error) {
-                         error ? ReadAsLeader(call, time) : Read(call);
-                       }));
+  ReadOnceApplied(call, time, call.started() + kFollowerWait);
 }
 
 void AdmitRead(Call& call) {

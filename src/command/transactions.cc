@@ -242,6 +242,7 @@ void ReadAtSnapshot(Call& call) {
   if (time == 0) return ReadAtNewSnapshot(call);
   if (const Position position = replica.PositionAt(time); call.snapshot()->position() != position) {
     auto pinned = call.member().applier().Pinned(position);
+    if (!pinned) pinned = call.member().applier().UnchangedSince(position);
     if (!pinned) Fail(Code::kSnapshotTooOld, "this member no longer keeps the session's snapshot");
     call.set_snapshot(std::move(pinned));
   }
@@ -250,7 +251,8 @@ void ReadAtSnapshot(Call& call) {
 
 void AddSnapshotTime(Call& call) {
   if (!call.request().snapshot_read || call.request().in_transaction) return;
-  const uint64_t time = call.member().replica().ClusterTime(call.position());
+  const uint64_t asked = call.request().at_cluster_time;
+  const uint64_t time = asked != 0 ? asked : call.member().replica().ClusterTime(call.position());
   call.reply().Add("atClusterTime", bson::Timestamp{time});
 }
 

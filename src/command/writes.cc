@@ -75,17 +75,20 @@ Results TakeResults(Call& call, write::Outcome outcome) {
   return std::move(outcome.results);
 }
 
+// A date from a slow clock would make a TTL index delete a new document.
+int64_t NowMillis(const Call& call) { return call.member().replica().clock().NowMillis(); }
+
 // Runs `describe(call, results, committed)`, which may wait only if they have committed.
 template <class Describe>
 void Submit(Call& call, Verb verb, std::vector<write::Statement> statements, Describe describe,
-            int64_t now_millis = WallMillis()) {
+            std::optional<int64_t> now_millis = std::nullopt) {
   const Request& request = call.request();
   write::Request write{.ns = request.Namespace(),
                        .verb = verb,
                        .statements = std::move(statements),
                        .ordered = call.arguments().Flag("ordered", true),
                        .let = call.arguments().Document("let"),
-                       .now_millis = now_millis,
+                       .now_millis = now_millis ? *now_millis : NowMillis(call),
                        .client = call.client_id(),
                        .caller = CallerOf(call),
                        .may_refuse = call.acknowledged()};
@@ -310,7 +313,7 @@ void FindAndModify(Call& call) {
       (arguments.Flag("new") || arguments.Flag("upsert") || arguments.Has("arrayFilters"))) {
     Fail(Code::kFailedToParse, "remove: true cannot go with new, upsert or arrayFilters");
   }
-  const int64_t now_millis = WallMillis();
+  const int64_t now_millis = NowMillis(call);
   const write::Statement statement{
       .filter = arguments.Document("query"),
       .update = remove ? bson::Value() : ToUpdate(arguments["update"]),

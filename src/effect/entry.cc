@@ -14,9 +14,11 @@ enum class Body : uint8_t {
   kPin = 3,
   kPiece = 4,
   kTransaction = 5,
-  kSessionPin = 6
+  kSessionPin = 6,
+  kTick = 7
 };
 
+constexpr uint8_t kStamped = 0x80;       // In the version. The stamp then ends the entry.
 constexpr uint8_t kHasOldFields = 0x80;  // In a write's kind.
 constexpr uint8_t kHasPatch = 0x40;      // Likewise.
 constexpr uint64_t kMaxPartBytes = 256 << 20;
@@ -27,7 +29,7 @@ bool RefersToPieces(const Writes& body) { return body.pieces != 0 || !body.withd
 
 void PutWrites(std::string& out, const Writes& body) {
   constexpr size_t kOverhead = 16;  // Ample for the numbers beside each item.
-  size_t size = 4 * kOverhead;
+  size_t size = 4 * kOverhead + sizeof(Stamp);
   for (const Write& write : body.writes) {
     size += (write.patch.empty() ? write.document.bytes() : write.patch).size() +
             write.old_fields.value_or(bson::View()).bytes().size() + kOverhead;
@@ -73,6 +75,7 @@ void PutTransaction(std::string& out, const Transaction& transaction) {
 }
 
 void PutPiece(std::string& out, const Piece& piece) {
+  out.reserve(out.size() + 5 * kMaxVarintBytes + piece.bytes.size() + sizeof(Stamp));
   PutFixed(out, Body::kPiece);
   PutVarint(out, piece.collection);
   PutVarint(out, piece.number);
@@ -162,6 +165,7 @@ std::string Encode(const Entry& entry) {
                           PutBytes(out, catalog::EncodeChange(change).bytes());
                         },
                         [&](const Piece& piece) { PutPiece(out, piece); },
+                        [&](const Tick&) { PutFixed(out, Body::kTick); },
                         [&](const Pin& pin) {
                           PutFixed(out, pin.for_sessions ? Body::kSessionPin : Body::kPin);
                         }},
@@ -169,9 +173,20 @@ std::string Encode(const Entry& entry) {
   return out;
 }
 
+void AddStamp(std::string& payload, Stamp stamp) {
+  payload[0] = static_cast<char>(payload[0] | kStamped);
+  PutFixed(payload, stamp);
+}
+
+std::optional<Stamp> StampOf(std::string_view payload) {
+  if (payload.size() <= sizeof(Stamp) || (payload[0] & kStamped) == 0) return std::nullopt;
+  return Load<Stamp>(&payload[payload.size() - sizeof(Stamp)]);
+}
+
 Entry Decode(std::string_view payload) {
+  if (StampOf(payload)) payload.remove_suffix(sizeof(Stamp));
   Reader in(payload);
-  const auto version = in.Fixed<uint8_t>();
+  const uint8_t version = in.Fixed<uint8_t>() & ~kStamped;
   if (version > kVersion) {
     Fail(Code::kUnsupportedFormat, "a log entry has version {}, from a newer release", version);
   }
@@ -185,6 +200,9 @@ Entry Decode(std::string_view payload) {
       break;
     case Body::kPin:
       entry.body = Pin{};
+      break;
+    case Body::kTick:
+      entry.body = Tick{};
       break;
     case Body::kSessionPin:
       entry.body = Pin{.for_sessions = true};

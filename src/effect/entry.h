@@ -12,6 +12,7 @@
 #include <vector>
 
 #include "base/set_version.h"
+#include "base/stamp.h"
 #include "bson/value.h"
 #include "catalog/change.h"
 
@@ -79,12 +80,20 @@ struct Pin {
 // The note by which a member asks the leader for a pin for sessions.
 inline constexpr std::string_view kPinRequest = "pin";
 
+// Only moves the cluster time of an idle set. It needs set version 7.
+struct Tick {};
+
 struct Entry {
+  // The time that a catalog change records in the catalog. Other entries need none.
   int64_t wall_ms = 0;
-  std::variant<Writes, catalog::Change, Pin, Piece, Transaction> body;
+  std::variant<Writes, catalog::Change, Pin, Piece, Transaction, Tick> body;
 };
 
 std::string Encode(const Entry& entry);
+
+// The sequencer stamps an encoded entry as it logs it. Before set version 7, entries have no stamp.
+void AddStamp(std::string& payload, Stamp stamp);
+std::optional<Stamp> StampOf(std::string_view payload);
 
 // The result borrows `payload`. Throws kUnsupportedFormat for an entry from a newer release, and
 // kDataCorruptionDetected for a damaged one.

@@ -48,6 +48,7 @@ struct Options {
   uint64_t cache_bytes = 0;  // 0 means a share of the machine's memory.
   uint64_t job_memory_bytes = uint64_t{512} << 20;
   uint64_t atomic_write_bytes = write::Options{}.atomic_bytes;
+  bool ticks = true;  // See write::Options.
   bool log_stretches = true;
   uint64_t log_retention_bytes = replica::Options{}.log_retention_bytes;
   uint64_t copy_bytes_per_second = replica::Options{}.copy_bytes_per_second;

@@ -24,6 +24,7 @@ class StoreMachine final : public replica::StateMachine {
 
   Position AppliedPosition() override { return store_.Current()->position(); }
   History AppliedHistory() override { return store_.Current()->history(); }
+  const RecentStamps& stamps() override { return applier_.stamps(); }
   Position DurablePosition() override { return store_.DurablePosition(); }
   uint64_t ReserveBytes() override { return store_.ReserveBytes(); }
   bool FreeDeleted(const std::function<uint64_t()>& room) override {
@@ -43,7 +44,10 @@ class StoreMachine final : public replica::StateMachine {
   }
   void Install(const std::filesystem::path& directory) override {
     ++installs_;
-    around_install_([&] { store_.Install(directory); });
+    around_install_([&] {
+      store_.Install(directory);
+      applier_.OnInstalled();
+    });
     ++installs_;
   }
   bool Has(replica::Completeness wanted) override;

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "base/set_version.h"
+#include "base/stamp.h"
 #include "base/types.h"
 
 namespace underway::raft {
@@ -34,12 +35,10 @@ struct ConfigMember {
 
 inline constexpr int kOldestSetVersion = 3;  // Release 0.3, which does not record it.
 
-inline constexpr int kSecondsShift = 32;  // A cluster time has seconds above this bit.
-
 struct Config {
   uint64_t set_id = 0;     // Random, chosen at founding. Zero until then.
   uint64_t version = 0;    // 1 at founding, then one more for each change.
-  uint64_t time_base = 0;  // Cluster time is this plus a position. Forcing a set raises it.
+  uint64_t time_base = 0;  // The least Stamp::time_base. Forcing a set raises it.
   bool forced = false;     // This version came from an operator's Force.
   std::vector<ConfigMember> members;
   // What every member reads. A leader raises it once all have reported more, and it never falls.

@@ -168,11 +168,16 @@ void Driver::Tick() {
   store_.has_unique_indexes = machine.RefusesDuplicates();
   store_.unique_since = machine.UniqueSince();
   store_.backlogged = retention_.Backlogged();
+  // A force must put the cluster time past the last one given out, even if the clocks are behind
+  // it.
+  const uint64_t given = time_base_ != 0 ? machine.stamps().ClusterTime(waits_.applied()) : 0;
+  const uint64_t seconds =
+      std::max<uint64_t>(tracker_.clock().ReachedMillis() / 1000, (given >> kSecondsShift) + 1);
   node_.Use([&](raft::Node& node) {
     node.OnStoreState(store_);
     for (const MemberId& peer : moving) node.OnAppendsMoving(peer);
     node.OnReadWait(read_wait / raft::kTickInterval);
-    node.Tick(WallMillis() / 1000);
+    node.Tick(seconds);
   });
   if (withdrawn_) {
     waits_.FailReads({Code::kNotPrimaryOrSecondary, "this member is behind: ask another"});

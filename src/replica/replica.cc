@@ -114,13 +114,23 @@ void Replica::AwaitApplied(Position position, Deadline deadline, Done done) {
 
 std::shared_ptr<const log::Log> Replica::log() const { return driver_->writer_.log(); }
 
+const MajorityClock& Replica::clock() const { return driver_->tracker_.clock(); }
+
+Stamp Replica::LastStamp() const {
+  const Stamp last = driver_->resources_.machine.stamps().last();
+  return {last.wall_ms, std::max<uint64_t>(last.time_base, driver_->time_base_)};
+}
+
 uint64_t Replica::ClusterTime(Position position) const {
-  return driver_->time_base_ + position.number();
+  return std::max(driver_->time_base_ + position.number(),
+                  driver_->resources_.machine.stamps().ClusterTime(position));
 }
 
 Position Replica::PositionAt(uint64_t cluster_time) const {
   const uint64_t base = driver_->time_base_;
-  return Position(cluster_time > base ? cluster_time - base : 0);
+  if (cluster_time <= base) return 0;
+  return std::min(Position(cluster_time - base),
+                  driver_->resources_.machine.stamps().PositionAt(cluster_time));
 }
 
 void Replica::SendToLeader(std::string note) {

@@ -17,8 +17,10 @@
 
 #include "base/error.h"
 #include "base/set_version.h"
+#include "base/stamp.h"
 #include "base/types.h"
 #include "replica/copy/manifest.h"
+#include "replica/majority_clock.h"
 #include "replica/options.h"
 #include "replica/state_machine.h"
 #include "replica/status.h"
@@ -92,9 +94,15 @@ class Replica {
   // The durable log, whose end may not be committed.
   std::shared_ptr<const log::Log> log() const;
 
-  // A position plus the set's base. Founding or forcing a set puts the base above any time known.
+  // --- Time. None of these takes a lock. ---
+
+  const MajorityClock& clock() const;
+  // Of the last entry applied.
+  Stamp LastStamp() const;
+  // The same on every member. Founding or forcing a set puts it above any time known.
   uint64_t ClusterTime(Position position) const;
-  // The inverse. 0 for a time from before the base.
+  // The inverse, or 0 for a time from before the last founding or force. For a second that this
+  // member has not reached, it is only some position after applied().
   Position PositionAt(uint64_t cluster_time) const;
 
   // --- The set ---

@@ -8,6 +8,7 @@
 #include <string>
 
 #include "base/committed.h"
+#include "base/recent_stamps.h"
 
 namespace underway::replica {
 
@@ -33,6 +34,8 @@ class StateMachine {
   virtual Position AppliedPosition() = 0;
   // The history of that entry, which is saved atomically with its position.
   virtual History AppliedHistory() = 0;
+  // Of the entries applied. Any thread.
+  virtual const RecentStamps& stamps() = 0;
   // No crash takes the state back before this position. Any thread.
   virtual Position DurablePosition() = 0;
   // The disk space that it needs to store and compact what it has applied. Any thread.

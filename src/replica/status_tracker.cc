@@ -129,7 +129,11 @@ void StatusTracker::OnGossip(const MemberId& from, std::string_view gossip) {
   const uint64_t space = reader.Varint();
   heard.member.short_of_space = (space & kShortBit) != 0;
   heard.member.needs_standstill = (space & kStandstillBit) != 0;
-  if (!reader.done()) heard.member.clock_ahead_ms = reader.Fixed<int64_t>() - WallMillis();
+  if (!reader.done()) {
+    const auto wall_ms = reader.Fixed<int64_t>();
+    heard.member.clock_ahead_ms = wall_ms - WallMillis();
+    clock_.Hear(from, wall_ms);
+  }
   if (!reader.done()) heard.member.last_unbounded_copy = reader.Varint();
   if (!reader.done()) heard.member.sync_time.emplace(reader.Varint());
   if (!reader.done()) heard.member.last_term = Term(reader.Varint());
@@ -237,7 +241,7 @@ void StatusTracker::Update(const raft::Status& node, State state, Position spool
               .leader = node.leader,
               .config_version = node.config.version,
               .founded_at = node.committed_set_version >= kSetVersion6
-                                ? node.config.time_base >> raft::kSecondsShift
+                                ? node.config.time_base >> kSecondsShift
                                 : 0,
               .committed = node.commit,
               .applied = node.applied,
@@ -246,6 +250,9 @@ void StatusTracker::Update(const raft::Status& node, State state, Position spool
   for (const raft::ConfigMember& member : node.config.members) {
     next.members.push_back(Describe(member));
   }
+  std::vector<MemberId> other_voters = node.config.Voters();
+  std::erase(other_voters, options_.self);
+  clock_.SetVoters(std::move(other_voters));
   set_is_full_ = SetIsFull(next.members);
   if (next.note.empty() && needs_standstill_) {
     next.note =

@@ -12,6 +12,7 @@
 #include <vector>
 
 #include "raft/status.h"
+#include "replica/majority_clock.h"
 #include "replica/options.h"
 #include "replica/peer/transport.h"
 #include "replica/status.h"
@@ -35,6 +36,7 @@ class StatusTracker {
   void ReportStoreSet(uint64_t set_id) { store_set_id_ = set_id; }
   // See SetIsFull. Any thread.
   bool set_is_full() const { return set_is_full_; }
+  const MajorityClock& clock() const { return clock_; }
 
   void NoteFailedCopies(uint64_t count, std::string last) {
     failed_copies_ = count;
@@ -64,6 +66,7 @@ class StatusTracker {
 
   const Options& options_;
   const Transport& transport_;
+  MajorityClock clock_;
   Heard own_;
   Deadline note_due_ = kNoDeadline;
   std::map<MemberId, Heard> heard_;

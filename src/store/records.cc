@@ -120,6 +120,18 @@ HistoryStart DecodeHistoryStart(std::string_view after_base, std::string_view by
           Reader(bytes).Fixed<uint64_t>()};
 }
 
+std::string EncodeStamp(Stamp stamp) {
+  std::string bytes;
+  PutFixed(bytes, stamp.wall_ms);
+  PutFixed(bytes, stamp.time_base);
+  return bytes;
+}
+
+Stamp DecodeStamp(std::string_view bytes) {
+  Reader reader(bytes);
+  return {reader.Fixed<int64_t>(), reader.Fixed<uint64_t>()};
+}
+
 std::string EncodeTotals(Totals totals) {
   std::string bytes;
   PutVarint(bytes, totals.count);

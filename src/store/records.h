@@ -13,6 +13,7 @@
 namespace underway::store::records {
 
 inline constexpr std::string_view kPositionKey = "position";
+inline constexpr std::string_view kStampKey = "time";
 inline constexpr std::string_view kCatalogKey = "catalog";
 inline constexpr std::string_view kCatalogPartBase = "catalog/";
 inline constexpr std::string_view kPrefixesKey = "prefixes";
@@ -37,6 +38,9 @@ History DecodeHistory(std::string_view position_bytes);
 std::string HistoryKey(Position first);
 std::string EncodeHistoryId(uint64_t id);
 HistoryStart DecodeHistoryStart(std::string_view after_base, std::string_view bytes);
+
+std::string EncodeStamp(Stamp stamp);
+Stamp DecodeStamp(std::string_view bytes);
 
 std::string EncodeTotals(Totals totals);
 Totals DecodeTotals(std::string_view bytes);

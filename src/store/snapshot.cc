@@ -196,6 +196,11 @@ std::optional<std::string> Snapshot::ReadCopy(Family family, std::string_view ba
   return std::string(record.bytes());
 }
 
+Stamp Snapshot::ReadStamp() const {
+  const std::optional<std::string> stored = ReadCopy(Family::kMeta, {}, records::kStampKey);
+  return stored ? records::DecodeStamp(*stored) : Stamp{};
+}
+
 std::optional<std::string> Snapshot::SessionRecord(std::string_view key) const {
   return ReadCopy(Family::kSessions, records::kSessionBase, key);
 }

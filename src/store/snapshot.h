@@ -16,6 +16,7 @@
 #include <vector>
 
 #include "base/history.h"
+#include "base/stamp.h"
 #include "base/types.h"
 #include "catalog/catalog.h"
 #include "store/cursor.h"
@@ -129,6 +130,8 @@ class Snapshot {
   // The history id of the entry at `position`, whether or not the log still holds it. Zero for an
   // entry from before set version 7, and for a position past this snapshot's. It reads no disk.
   uint64_t HistoryIdAt(Position position) const;
+  // Of the last entry that had one. It may read the disk.
+  Stamp ReadStamp() const;
   const catalog::Catalog& catalog() const;
   // The memory of a branch's own changes, which whoever keeps this view keeps too.
   uint64_t branch_bytes() const;

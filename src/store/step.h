@@ -91,6 +91,7 @@ class Step {
   void SetPosition(Position position) { position_ = position; }
   // Of all the entries that this step applies.
   void SetHistory(const History& history);
+  void SetStamp(Stamp stamp);
   void AddTotals(catalog::CollectionId collection, Totals change);
   Batch& batch() { return *batch_; }
   // Writes and clears a batch ahead of the step's own, from any thread. If the step then throws,

@@ -108,6 +108,8 @@ void Step::SetHistory(const History& history) {
   SetRecord(records::HistoryKey(first), records::EncodeHistoryId(history.id));
 }
 
+void Step::SetStamp(Stamp stamp) { SetRecord(records::kStampKey, records::EncodeStamp(stamp)); }
+
 std::shared_ptr<const catalog::Collection> Step::DefinitionOf(
     catalog::CollectionId collection) const {
   const auto changed = edits_->definitions.find(collection);

@@ -53,7 +53,7 @@ Modifier ParseExtreme(const Element& field, const Variables&) {
   }};
 }
 
-Value CurrentDate(const Site& site) { return site.arena.Date(WallMillis()); }
+Value CurrentDate(const Site& site) { return site.arena.Date(CurrentMillis()); }
 
 Value CurrentTimestamp(const Site& site) {
   std::string bytes;

@@ -61,7 +61,7 @@ void ChangeQueue::Run(const Task& task, Clock::time_point since) {
     return services_.replica.AwaitCommitted(task.term, logged_, resume);
   }
   ChangeOutcome outcome{.position = snapshot->position()};
-  effect::Entry entry{WallMillis(), effect::Pin{}};
+  effect::Entry entry{services_.replica.clock().NowMillis(), effect::Pin{}};
   catalog::Catalog after = snapshot->catalog();
   if (task.change) {
     try {

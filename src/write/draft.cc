@@ -227,7 +227,7 @@ Submission Draft::Seal() {
   effect::Writes writes = Describe();
   auto batch = std::make_shared<Batch>();
   if (piece_writer_ != nullptr) piece_writer_->Conclude(writes, *batch);
-  std::string payload = effect::Encode({WallMillis(), std::move(writes)});
+  std::string payload = effect::Encode({.body = std::move(writes)});
   MoveInto(*batch);
   return {.payload = std::move(payload), .batch = std::move(batch)};
 }
@@ -235,7 +235,7 @@ Submission Draft::Seal() {
 Sequenced Draft::SubmitTogether(std::deque<Draft>& drafts) {
   effect::Transaction transaction;
   for (const Draft& draft : drafts) transaction.parts.push_back(draft.Describe());
-  std::string payload = effect::Encode({WallMillis(), std::move(transaction)});
+  std::string payload = effect::Encode({.body = std::move(transaction)});
   // The overlay keeps an entry's items alive through any one of its batches.
   const auto batches = std::make_shared<std::vector<Batch>>(drafts.size());
   std::vector<Sequencer::Part> parts;

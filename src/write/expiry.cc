@@ -88,8 +88,9 @@ class Expiry {
     const store::CollectionView* collection = snapshot->FindCollection(definition.id);
     const store::IndexView* view =
         collection != nullptr ? collection->CompleteIndex(index.id) : nullptr;
-    if (view == nullptr) return {};
-    const int64_t cutoff_ms = WallMillis() - *index.spec.expire_after_seconds * 1000;
+    const replica::MajorityClock& clock = replica_.clock();
+    if (view == nullptr || !clock.known()) return {};
+    const int64_t cutoff_ms = clock.ReachedMillis() - *index.spec.expire_after_seconds * 1000;
     store::KeyRange range =
         DatesBefore(cutoff_ms, index::IsDescending(index.spec.key.view().front().value));
     range.begin = std::max(range.begin, from);

@@ -16,6 +16,7 @@ struct Options {
   size_t atomic_documents = 1 << 20;  // That such an atomic change may touch.
   size_t overlay_bytes = kMaxOverlayBytes;
   uint64_t long_key_bytes = uint64_t{128} << 20;  // See LongKeys.
+  bool ticks = true;                              // Off only in tests that count entries.
 };
 
 }  // namespace underway::write

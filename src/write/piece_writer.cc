@@ -27,7 +27,7 @@ PieceWriter::PieceWriter(Services& services, Term term, catalog::CollectionId co
 PieceWriter::~PieceWriter() {
   if (pieces_ == 0) return;
   try {
-    services_.sequencer.Log(term_, effect::Encode({WallMillis(), effect::Piece{}}));
+    services_.sequencer.Log(term_, effect::Encode({.body = effect::Piece{}}));
   } catch (const Wait& wait) {
     LogInfo("the pieces of a large write stay until the next: {}", wait.reason);
   } catch (const Error& error) {
@@ -64,7 +64,7 @@ void PieceWriter::Withdraw(std::string_view id_key) {
 
 void PieceWriter::Send() {
   part_.collection = collection_;
-  const std::string part = effect::Encode({0, std::exchange(part_, {})});
+  const std::string part = effect::Encode({.body = std::exchange(part_, {})});
   const size_t weight = std::exchange(weight_, 0);
   for (std::string_view rest = part; !rest.empty();) {
     AwaitRoom();
@@ -74,7 +74,7 @@ void PieceWriter::Send() {
         rest.substr(0, rest.size() < most + most / 2 ? rest.size() : most);
     rest.remove_prefix(bytes.size());
     const effect::Piece piece{collection_, pieces_, rest.size(), bytes};
-    pacer_.Logged(services_.sequencer.Log(term_, effect::Encode({WallMillis(), piece})),
+    pacer_.Logged(services_.sequencer.Log(term_, effect::Encode({.body = piece})),
                   weight * bytes.size() / part.size());
     ++pieces_;
   }

@@ -68,7 +68,7 @@ void Pinner::Log() {
   }
   try {
     services_.sequencer.Log(services_.replica.WritableTerm(),
-                            effect::Encode({WallMillis(), effect::Pin{.for_sessions = true}}));
+                            effect::Encode({.body = effect::Pin{.for_sessions = true}}));
   } catch (const Wait& wait) {
     LogInfo("a snapshot read waits: {}", wait.reason);
   } catch (const Error& error) {

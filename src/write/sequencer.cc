@@ -2,11 +2,14 @@
 
 #include <algorithm>
 
+#include "effect/entry.h"
+
 namespace underway::write {
 namespace {
 
 // Each submission drops this many old entries at most, so that none holds the lock for long.
 constexpr size_t kUsuallyForgotten = 4;
+constexpr int64_t kIdleMs = 900;
 
 }  // namespace
 
@@ -128,6 +131,14 @@ Position Sequencer::Log(Term term, std::string payload, std::span<const std::str
   return position;
 }
 
+void Sequencer::Tick(Term term) {
+  const std::lock_guard lock(mutex_);
+  Enter(term);
+  if (tail_ <= replica_.applied() && replica_.clock().ReachedMillis() >= stamp_.wall_ms + kIdleMs) {
+    Propose(effect::Encode({.body = effect::Tick{}}));
+  }
+}
+
 bool Sequencer::Leads(Term term) const {
   return term != 0 && term == term_ && term == replica_.WritableTerm();
 }
@@ -140,6 +151,7 @@ void Sequencer::Enter(Term term) {
   const std::lock_guard bases(bases_mutex_);
   term_ = term;
   tail_ = 0;
+  stamp_ = replica_.LastStamp();
   redefined_through_ = store_.Current()->position();
   // After a forced change, the store may be at an earlier position than it was.
   floor_ = crowded_at_ = oldest_open_ = newest_open_ = 0;
@@ -166,9 +178,15 @@ void Sequencer::Trim(Batches& forgotten, size_t added) {
 
 // Failing now would spend a driver's one retry on a member that still calls itself primary.
 Position Sequencer::Propose(std::string payload) {
-  if (payload.size() > replica::kMaxPayloadBytes) {
+  if (payload.size() + sizeof(Stamp) > replica::kMaxPayloadBytes) {
     Fail(Code::kBSONObjectTooLarge, "the write would log over {} MiB at once",
          replica::kMaxPayloadBytes >> 20);
+  }
+  if (replica_.AllMembersRead(kSetVersion7)) {
+    if (const replica::MajorityClock& clock = replica_.clock(); clock.known()) {
+      stamp_ = stamp_.Next(tail_ != 0 ? tail_ : replica_.applied(), clock.ReachedMillis());
+    }
+    effect::AddStamp(payload, stamp_);
   }
   const auto position = replica_.Propose(term_, std::move(payload));
   if (!position) throw Wait{0, "leadership is being handed over"};

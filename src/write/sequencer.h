@@ -112,6 +112,9 @@ class Sequencer {
   // so that their snapshots always hold the definition in force.
   Position Log(Term term, std::string payload, std::span<const std::string> redefined = {});
 
+  // Logs effect::Tick if the clock has left the last entry behind. Throws as Log does.
+  void Tick(Term term);
+
   // Submits each as an entry of its own, under one hold of the lock. Where Submit would throw, this
   // and all later ones have a conflict.
   std::vector<Sequenced> SubmitEach(std::span<Part> entries);
@@ -142,6 +145,7 @@ class Sequencer {
   // A usual write takes this once, to submit.
   Spinning<std::mutex> mutex_;
   Position tail_ = 0;               // Of the last entry logged here.
+  Stamp stamp_;                     // Of the last entry in the log.
   Position floor_ = 0;              // The overlay holds every entry after this.
   Position redefined_through_ = 0;  // No user has changed after this.
   Overlay overlay_;

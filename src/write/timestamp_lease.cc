@@ -29,7 +29,7 @@ void TimestampLease::Renew(absl::FunctionRef<void(std::string payload)> log) {
   std::string body;
   PutFixed(body, end_of_second);
   const std::string record = MakeRecord(kNeverExpires, body);
-  log(effect::Encode({WallMillis(), effect::Writes{.sessions = {{kKey, record}}}}));
+  log(effect::Encode({.body = effect::Writes{.sessions = {{kKey, record}}}}));
   covered_ = end_of_second;
 }
 

@@ -1,6 +1,7 @@
 #include "write/writer.h"
 
 #include "base/logging.h"
+#include "update/timestamps.h"
 #include "write/execution.h"
 #include "write/expiry.h"
 #include "write/services.h"
@@ -10,6 +11,26 @@ namespace underway::write {
 namespace {
 
 constexpr auto kExpiryInterval = std::chrono::minutes(5);
+constexpr auto kTickInterval = std::chrono::milliseconds(500);
+
+void CorrectClock(const replica::Replica& replica) {
+  const auto now = replica::LocalTime::Now();
+  update::CorrectClock(replica.clock().NowMillis(now) - now.wall_ms);
+}
+
+void Tick(Services& services) {
+  const replica::Replica& replica = services.replica;
+  CorrectClock(replica);  // For a statement that this member resumes, with no request.
+  const Term term = replica.WritableTerm();
+  if (term == 0 || !replica.AllMembersRead(kSetVersion7) || replica.RefusalToGrow()) return;
+  try {
+    services.sequencer.Tick(term);
+  } catch (const Wait& wait) {
+    LogInfo("the cluster time moves later: {}", wait.reason);
+  } catch (const Error& error) {
+    LogInfo("the cluster time moves later: {}", error.what());
+  }
+}
 
 void ExpireSessions(Services& services, SessionClock& clock) {
   const Position expired = clock.Advance(Clock::now(), services.replica.applied());
@@ -39,12 +60,17 @@ Writer::Writer(store::Store& store, replica::Replica& replica, Pool& pool, Optio
             ExpireSessions(*services_, clock);
           })),
       document_expiry_(ExpireDocuments(store, replica, *this)) {
+  if (services_->options.ticks) {
+    ticks_ = std::make_unique<runtime::Periodic>(store.scheduler(), "tick", kTickInterval,
+                                                 [this](const auto&) { Tick(*services_); });
+  }
   replica.OnStatusChange([this] { statement_jobs().OnTermChange(); });
 }
 
 Writer::~Writer() = default;
 
 void Writer::Stop() {
+  ticks_ = {};
   expiry_ = {};
   document_expiry_ = {};
   services_->timer.Stop();
@@ -61,6 +87,7 @@ Running Writer::Write(Request request, Operation& operation, std::function<void(
     return {};
   }
   ++services_->begun;
+  CorrectClock(services_->replica);
   if (operation.is_inline()) operation.AvoidDisk();
   const auto execution =
       std::make_shared<Execution>(*services_, std::move(request), operation, std::move(done));

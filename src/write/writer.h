@@ -81,6 +81,7 @@ class Writer {
   std::unique_ptr<Services> services_;
   std::unique_ptr<runtime::Periodic> expiry_;
   std::unique_ptr<runtime::Periodic> document_expiry_;
+  std::unique_ptr<runtime::Periodic> ticks_;
 };
 
 }  // namespace underway::write

@@ -9,8 +9,6 @@ from readers import EVERY_INVOICE
 from workers import PATIENCE
 from writers import DATABASE
 
-EPOCH_BITS = 32  # A cluster time is a log position, plus a multiple of 2 to this power.
-
 
 class Auditor:
     def __init__(self, recorder, watcher, client, collections):
@@ -23,14 +21,14 @@ class Auditor:
             with self._recorder.request("hash", 10, pinned=pin["pinned"], host=host) as event:
                 reply = client[DATABASE].command("dbHash", atPosition=pin["pinned"])
                 event["hashes"] = reply["collections"]
-        self._check_backup(pin["position"] >> EPOCH_BITS << EPOCH_BITS)
+        self._check_backup()
 
     def _pin(self):
         with self._recorder.request("ask", 5) as event:
             event["pinned"] = self._client.admin.command("pinSnapshot")["position"]
         return "pinned" in event and event
 
-    def _check_backup(self, base):
+    def _check_backup(self):
         """The backup counts as one leader read of each collection, made while it was taken."""
         recorder, root = self._recorder, self._recorder.directory / "audit"
         uri = f"mongodb://{','.join(recorder.hosts)}/?replicaSet={recorder.set_name}"
@@ -40,7 +38,7 @@ class Auditor:
         recorder.note("backup", taken=taken.returncode == 0, said=taken.stderr[:200])
         if taken.returncode == 0:
             labels = {"member": "backup", "session": "backup", "leader": True, **times}
-            labels["position"] = base + json.loads(taken.stdout)["position"]
+            labels["position"] = json.loads(taken.stdout)["clusterTime"]
             self._read_backup(root, labels)
         shutil.rmtree(root, ignore_errors=True)
 

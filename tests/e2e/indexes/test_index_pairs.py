@@ -84,7 +84,7 @@ def test_hidden_and_expiry_change_in_one_entry(db):
     db.c.create_index("at", name="main", expireAfterSeconds=60)
 
     def position():
-        return db.command("ping")["operationTime"].inc
+        return db.client.admin.command("replSetGetStatus")["applied"]
 
     def entries(seconds):
         before = position()

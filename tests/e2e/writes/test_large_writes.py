@@ -22,12 +22,14 @@ def fill(collection):
 
 
 def entries_logged(db, write):
+    def applied():
+        return db.client.admin.command("replSetGetStatus")["applied"]
 
     with db.client.start_session() as session:
         db.marks.insert_one({}, session=session)
-        before = session.operation_time
+        before = applied()
         write(session)
-        return session.operation_time.inc - before.inc
+        return applied() - before
 
 
 def assert_members_agree(members, db):

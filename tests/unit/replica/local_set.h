@@ -27,6 +27,10 @@ class ListMachine final : public StateMachine {
   Position DurablePosition() override { return durable_; }
   uint64_t ReserveBytes() override { return 0; }
   bool FreeDeleted(const std::function<uint64_t()>& /*room*/) override { return false; }
+  const RecentStamps& stamps() override {
+    static const RecentStamps kNone;
+    return kNone;
+  }
   int LeastSetVersion() override { return 0; }
   void Sync() override;
   void OnLogSynced(Position position, bool last) override {

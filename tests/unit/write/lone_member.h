@@ -15,7 +15,8 @@ inline member::Options LoneMember(const std::filesystem::path& directory, uint64
           .set_name = "test",
           .members = {self},
           .threads = 2,
-          .cache_bytes = cache_bytes};
+          .cache_bytes = cache_bytes,
+          .ticks = false};
 }
 
 }  // namespace underway::test

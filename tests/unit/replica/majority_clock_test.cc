@@ -1,0 +1,55 @@
+#include "replica/majority_clock.h"
+
+#include <gtest/gtest.h>
+
+namespace underway::replica {
+namespace {
+
+constexpr int64_t kTrue = 1'000'000'000;
+constexpr int64_t kDay = 86'400'000;
+
+TEST(MajorityClock, OneWrongClockOfThreeMovesNothing) {
+  for (const int64_t error : {-kDay, kDay}) {
+    for (int wrong = 0; wrong < 3; ++wrong) {
+      const auto shows = [&](int member) { return kTrue + (member == wrong ? error : 0); };
+      MajorityClock clock;
+      clock.SetVoters({"b", "c"});
+      clock.Hear("b", shows(1), {kTrue, 0});
+      clock.Hear("c", shows(2), {kTrue, 0});
+      const LocalTime later{shows(0) + 70, 70};  // Its own clock jumps after it has heard them.
+      EXPECT_EQ(clock.ReachedMillis(later), kTrue + 70);
+      EXPECT_EQ(clock.NowMillis(later), kTrue + 70);
+    }
+  }
+}
+
+TEST(MajorityClock, OfTwoThatDisagreeOnlyTheEarlierIsReached) {
+  MajorityClock clock;
+  clock.SetVoters({"b", "c"});
+  clock.Hear("learner", kTrue + kDay, {kTrue + kDay, 0});
+  EXPECT_FALSE(clock.known());
+  clock.Hear("b", kTrue, {kTrue + kDay, 0});
+  EXPECT_TRUE(clock.known());
+  EXPECT_EQ(clock.ReachedMillis({kTrue + kDay, 0}), kTrue);
+  EXPECT_EQ(clock.NowMillis({kTrue + kDay, 0}), kTrue + kDay);
+}
+
+TEST(MajorityClock, DelayedMessagesLeaveTheOwnClockInUse) {
+  MajorityClock clock;
+  clock.SetVoters({"b"});
+  clock.Hear("b", kTrue - 40, {kTrue, 0});
+  clock.Hear("b", kTrue + 160, {kTrue + 1500, 1500});
+  EXPECT_EQ(clock.ReachedMillis({kTrue + 1500, 1500}), kTrue + 1500);
+  clock.Hear("b", kTrue - kDay, {kTrue + 2500, 2500});
+  EXPECT_EQ(clock.ReachedMillis({kTrue + 2500, 2500}), kTrue - kDay);
+}
+
+TEST(MajorityClock, TheOnlyVoterIsAMajority) {
+  MajorityClock clock;
+  clock.SetVoters({});
+  EXPECT_TRUE(clock.known());
+  EXPECT_EQ(clock.ReachedMillis({kTrue, 0}), kTrue);
+}
+
+}  // namespace
+}  // namespace underway::replica
