@@ -10,8 +10,8 @@ import json
 import os
 import subprocess
 import sys
-from collections import defaultdict
 from concurrent.futures import ThreadPoolExecutor
+from dataclasses import dataclass
 from pathlib import Path
 
 ROOT = Path(__file__).resolve().parents[1]
@@ -22,55 +22,57 @@ JOBS = len(os.sched_getaffinity(0))
 
 
 @functools.cache
-def digest(path: str | Path) -> str:
+def digest(path: str, _modified: int) -> str:
     return hashlib.sha256(Path(path).read_bytes()).hexdigest()
 
 
-def inputs() -> dict[Path, list[str]]:
-    """For each compiled file, all that the linter's verdict depends on."""
+@dataclass
+class Inputs:
+    """All that the linter's verdict on one file depends on."""
+
+    settings: set[str]
+    files: set[str]
+
+    def mark(self) -> Path:
+        parts = [setting.replace(str(ROOT), "") for setting in self.settings]
+        parts += {digest(path, os.stat(path).st_mtime_ns) for path in self.files}
+        return PASSES / hashlib.sha256("\n".join(sorted(parts)).encode()).hexdigest()
+
+
+def find_inputs() -> dict[Path, Inputs]:
     version = subprocess.check_output([TIDY[0], "--version"], text=True)
-    common = [*TIDY, version, digest(ROOT / ".clang-tidy")]
-    found: dict[Path, list[str]] = defaultdict(common.copy)
+    found: dict[Path, Inputs] = {}
     for entry in json.loads(COMMANDS.read_text()):
-        found[Path(entry["file"]).resolve()].append(entry["command"])
+        common = Inputs({*TIDY, version}, {str(ROOT / ".clang-tidy")})
+        found.setdefault(Path(entry["file"]).resolve(), common).settings.add(entry["command"])
     scan = ["clang-scan-deps-19", f"-compilation-database={COMMANDS}", "-format=experimental-full"]
     for unit in json.loads(subprocess.check_output([*scan, "-j", str(JOBS)]))["translation-units"]:
         for command in unit["commands"]:
-            hashes = (digest(path) for path in command["file-deps"])
-            found[Path(command["input-file"]).resolve()].extend(hashes)
-    return dict(found)
+            found[Path(command["input-file"]).resolve()].files.update(command["file-deps"])
+    return found
 
 
-def mark_of(parts: list[str]) -> Path:
-    text = "\n".join(sorted({part.replace(str(ROOT), "") for part in parts}))
-    return PASSES / hashlib.sha256(text.encode()).hexdigest()
-
-
-def passes(source: Path) -> bool:
+def passes(source: Path, inputs: Inputs) -> bool:
+    mark = inputs.mark()
     result = subprocess.run([*TIDY, source], capture_output=True, text=True)
     if result.returncode != 0:
-        print(f"{result.stdout}{result.stderr}FAILED {source.relative_to(ROOT)}", flush=True)
+        print(f"{result.stdout}{result.stderr}FAILED {source.relative_to(ROOT)}")
+    elif inputs.mark() == mark:  # A file that was edited meanwhile was read in either state.
+        mark.touch()
     return result.returncode == 0
 
 
 def main() -> int:
-    sources = [Path(name).resolve() for name in sys.argv[1:]]
-    marks = {source: mark_of(parts) for source, parts in inputs().items()}
-    if unbuilt := [str(source) for source in sources if source not in marks]:
+    sources, inputs = [Path(name).resolve() for name in sys.argv[1:]], find_inputs()
+    if unbuilt := [str(source) for source in sources if source not in inputs]:
         sys.exit(f"FAILED: no target compiles {', '.join(unbuilt)}")
-    due = [source for source in sources if not marks[source].exists()]
+    due = [source for source in sources if not inputs[source].mark().exists()]
     due.sort(key=lambda source: -source.stat().st_size)
     print(f"clang-tidy: {len(sources) - len(due)} of {len(sources)} files have passed before")
-    with ThreadPoolExecutor(JOBS) as pool:
-        passed = [source for source, ok in zip(due, pool.map(passes, due), strict=True) if ok]
-
-    digest.cache_clear()
-    now = inputs()  # A file that was edited meanwhile may have been read in either state.
     PASSES.mkdir(parents=True, exist_ok=True)
-    for source in passed:
-        if mark_of(now[source]) == marks[source]:
-            marks[source].touch()
-    return 0 if passed == due else 1
+    with ThreadPoolExecutor(JOBS) as pool:
+        verdicts = list(pool.map(lambda source: passes(source, inputs[source]), due))
+    return 0 if all(verdicts) else 1
 
 
 if __name__ == "__main__":
