@@ -1,54 +1,82 @@
 # Journal
 
-`design/` has one note for each design decision, with what was tried. `bugs/` has one note for each bug, and `runs/` has measurements and reviews.
+`design/` has one note for each design decision, with the options that were tried. `bugs/` has one note for each bug, and `runs/` has measurements and reviews.
+The lists below say what each design note decided.
 
-## Design notes
+## Replication and the log
 
-- [Applying before the member's own sync](design/apply-before-sync.md)
-- [Applying the log on several threads](design/apply.md)
-- [Bounding the work of one document](design/bounded-work.md)
-- [Making a build cheaper and quieter](design/build-speed.md)
-- [Building an index from columns](design/building-from-columns.md)
-- [Catching up by copy: the decisions](design/catch-up.md)
-- [Changing the members' key](design/changing-the-key.md)
-- [Cluster times that follow the clock](design/cluster-time.md)
-- [Column files](design/column-files.md)
-- [Consensus: the decisions](design/consensus.md)
-- [Comparing answers with MongoDB's](design/differential-testing.md)
-- [Finding what a disk can move](design/disk-capacity.md)
-- [epoll or io_uring](design/epoll-or-io-uring.md)
-- [Sums that do not depend on the scan](design/exact-sums.md)
-- [The first version](design/first-version.md)
-- [Making requests cheap](design/foreground-speed.md)
-- [Handing over without an error](design/handover.md)
-- [Health means progress](design/health.md)
-- [Replacing an index](design/index-replacement.md)
-- [Coordinating jobs by state, not by events](design/job-coordination.md)
-- [The job engine](design/job-engine.md)
-- [Pacing a job](design/job-pacing.md)
-- [The key encoding](design/key-encoding.md)
-- [Keeping large requests out of the way](design/large-requests.md)
-- [Checking every answer at full speed](design/load-generator.md)
-- [What a log entry carries](design/log-contents.md)
-- [The log: the decisions](design/log.md)
-- [Logins without a leader](design/logins-without-a-leader.md)
-- [One collection for each firm](design/many-collections.md)
-- [Which mechanisms still gain](design/mechanisms.md)
-- [What a migration spends on a document](design/migration-cost.md)
-- [Migrating a set in one turn's time](design/migration-design.md)
-- [What requests noticed during a migration](design/migration-pauses.md)
-- [What limits a migration under traffic](design/migration-under-traffic.md)
-- [Pushing back](design/overload.md)
-- [The query planner](design/query-planner.md)
-- [Counting shapes of query](design/query-shapes.md)
-- [Query speed](design/query-speed.md)
-- [Serving requests in rounds](design/request-rounds.md)
-- [Debian's RocksDB or the newest](design/rocksdb-version.md)
-- [Serving requests](design/serving-requests.md)
-- [Buffering every write, or only those behind the scan](design/side-buffer-skipping.md)
-- [A build on small, busy machines](design/small-machines.md)
-- [Statements past the atomic size](design/statement-jobs.md)
-- [Tuning the store](design/storage-tuning.md)
-- [A job on a disk that the log shares](design/sync-feedback.md)
-- [Transactions](design/transactions.md)
-- [Ordering concurrent writes](design/write-path.md)
+- [Consensus: the decisions](design/consensus.md): The node is a pure state machine that never touches a disk. A member whose disk may be stale counts only in a quorum of every member.
+- [The log: the decisions](design/log.md): Entries, terms, votes and truncations are frames in one stream that is never rewritten. Only a later frame that vouches for a missing one proves damage.
+- [What a log entry carries](design/log-contents.md): An entry holds the whole new document and its old key fields, so apply reads nothing. Only large documents are logged as patches.
+- [Cluster times that follow the clock](design/cluster-time.md): Each entry carries its own time, which is one that a majority of clocks have reached. An idle set logs a tick each second.
+- [Catching up by copy: the decisions](design/catch-up.md): The receiver asks for each piece of a copy and spools new entries meanwhile, and that spool becomes its log.
+- [Health means progress](design/health.md): A member is healthy if it keeps pace with the majority, and not merely if it sends heartbeats.
+- [Handing over without an error](design/handover.md): A leader tells drivers first, and goes on taking writes until they stop.
+
+## Storage
+
+- [Applying the log on several threads](design/apply.md): A batch is reduced to one change for each document, and every thread writes its own part.
+- [Applying before the member's own sync](design/apply-before-sync.md): A member applies up to 16 MiB past its durable log, and waits for the log before each flush.
+- [Tuning the store](design/storage-tuning.md): A cache of the latest values and a lock-free block cache won. Smaller blocks and no compression lost.
+- [The key encoding](design/key-encoding.md): A number's key is its whole part, then the double below it, then digits only if needed.
+- [Column files](design/column-files.md): Each table has a file of columns beside it, and a scan of that file gives documents cut down to the paths that it needs.
+- [One collection for each firm](design/many-collections.md): The catalog is made of persistent maps and stored in parts, so a change does not pay for every collection.
+- [Debian's RocksDB or the newest](design/rocksdb-version.md): Debian's stays, since the newest gained nothing that showed through the noise.
+
+## Writes and transactions
+
+- [Ordering concurrent writes](design/write-path.md): Writes are evaluated in parallel over a snapshot and an overlay, and validated at one sequencer.
+- [Keeping large requests out of the way](design/large-requests.md): A large change is logged in pieces, each prepared on arrival, and shown at once through a layer.
+- [Statements past the atomic size](design/statement-jobs.md): Such a statement records its progress in the same entries as its documents, so any leader can finish it.
+- [Transactions](design/transactions.md): A transaction writes to a private layer and is checked at its commit. Locks only order the rivals.
+- [Bounding the work of one document](design/bounded-work.md): The leader adds up a document's entries over all indexes, and refuses a write past 64 MiB.
+
+## Queries
+
+- [The query planner](design/query-planner.md): Every candidate plan is complete by itself. Dominated plans are dropped and the rest count keys in step, with no plan cache.
+- [Query speed](design/query-speed.md): A long scan reads small pieces ahead on several threads and consumes them in order.
+- [Counting shapes of query](design/query-shapes.md): Shapes are counted for each plan, from its parsed filter.
+- [Sums that do not depend on the scan](design/exact-sums.md): Sums are exact and rounded once, so the order of documents cannot change them.
+- [Comparing answers with MongoDB's](design/differential-testing.md): Each documented difference has a rule, and any other difference fails the run.
+
+## Index builds
+
+- [Coordinating jobs by state, not by events](design/job-coordination.md): Members report their durable state again and again, and the leader derives the next markers from those reports.
+- [The job engine](design/job-engine.md): A job works in rounds of three seconds, which gives checkpoints, pauses and rate limits in every phase.
+- [Buffering every write, or only those behind the scan](design/side-buffer-skipping.md): Changes ahead of the scan are not buffered. This saves disk space but no measurable time.
+- [Making a build cheaper and quieter](design/build-speed.md): The cost was processor time and not waits. Our own writer of RocksDB's tables saved the most.
+- [Building an index from columns](design/building-from-columns.md): A build makes keys from plain column values, and packs them for sorting.
+- [Replacing an index](design/index-replacement.md): The catalog keeps the old index as retired until every voter has its successor.
+
+## Migrations
+
+- [Migrating a set in one turn's time](design/migration-design.md): Every member sorts its own copy, all at once. Shipping one donor's tables lost.
+- [What a migration spends on a document](design/migration-cost.md): Documents are compressed by their fields into ordinary LZ4, in about a third of the library's time.
+- [What requests noticed during a migration](design/migration-pauses.md): The old copy is freed only a little faster than the store writes, since freeing it faster paused the whole machine.
+- [What limits a migration under traffic](design/migration-under-traffic.md): Where members share a disk with their logs, that disk is the limit.
+
+## Keeping jobs out of requests' way
+
+- [Pacing a job](design/job-pacing.md): One scheduler shares the cores and the disk between requests, upkeep and jobs.
+- [Finding what a disk can move](design/disk-capacity.md): A disk's capacity is what it moves between the ends of two stalls, in both bytes and operations.
+- [A job on a disk that the log shares](design/sync-feedback.md): A job slows down when the log's syncs take longer than they do without it.
+- [A build on small, busy machines](design/small-machines.md): The leader's build gets all that is spare, and only a leader that is far behind hands over.
+- [Which mechanisms still gain](design/mechanisms.md): Each small mechanism was switched off alone, and kept only if it still gained something.
+
+## Serving requests
+
+- [Serving requests](design/serving-requests.md): Each network thread has one epoll loop, and runs short requests itself.
+- [epoll or io_uring](design/epoll-or-io-uring.md): epoll stays. io_uring gained 5% at the mixed peak, and would be a second loop to keep.
+- [Making requests cheap](design/foreground-speed.md): A busy leader rests briefly to make larger batches, and the work went by processor time for each operation.
+- [Serving requests in rounds](design/request-rounds.md): A network thread does like work together, and keeps memory on one core.
+- [Pushing back](design/overload.md): A queue is limited to what its measured rate clears in the delay allowed.
+
+## Security
+
+- [Changing the members' key](design/changing-the-key.md): A member also accepts a second key, so the key changes in three rounds of restarts.
+- [Logins without a leader](design/logins-without-a-leader.md): A member without a leader reads changes to users from the unapplied end of its log.
+
+## Measuring and testing
+
+- [The first version](design/first-version.md): The first version that ran the main job is the baseline for later ones.
+- [Checking every answer at full speed](design/load-generator.md): Each generator process owns some firms, and checks every answer against a ledger of their invoices.

@@ -48,3 +48,9 @@ def test_every_page_that_the_source_names_exists():
     named = {name for path in sources for name in pattern.findall(path.read_text())}
     assert "docs/formats.md" in named
     assert {name for name in named if not (ROOT / name).exists()} == set()
+
+
+def test_the_journals_index_says_what_each_design_note_decided():
+    index = (ROOT / "journal" / "README.md").read_text()
+    listed = re.findall(r"^- \[.+\]\(design/(.+\.md)\): \S", index, re.MULTILINE)
+    assert sorted(listed) == sorted(path.name for path in (ROOT / "journal" / "design").iterdir())
