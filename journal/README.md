@@ -29,6 +29,8 @@ The lists below say what each design note decided.
 - [Keeping large requests out of the way](design/large-requests.md): A large change is logged in pieces, each prepared on arrival, and shown at once through a layer.
 - [Statements past the atomic size](design/statement-jobs.md): Such a statement records its progress in the same entries as its documents, so any leader can finish it.
 - [Transactions](design/transactions.md): A transaction writes to a private layer and is checked at its commit. Locks only order the rivals.
+- [Telling a retry from an equal write](design/equal-writes.md): A repeated number is doubted only in a session that has skipped one, and then passes only if its first attempt may have failed.
+- [Fencing late statements](design/listing-fence.md): A statement that may be older than a listing of jobs is refused, and only a live client sends it again.
 - [Bounding the work of one document](design/bounded-work.md): The leader adds up a document's entries over all indexes, and refuses a write past 64 MiB.
 
 ## Queries

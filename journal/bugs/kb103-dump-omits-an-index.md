@@ -17,3 +17,8 @@ that asks which indexes are ready. That answer is fixed by the design, so no ser
 `tests/e2e/test_index_pairs.py`.
 
 **Cost.** A dump from a member that is far behind with a build fails. So does `listIndexes` there for an application written in Go.
+
+## Any client
+
+A later check found that a default client of the whole set missed an acknowledged index in 96 of 96 listings on a late leader, which breaks P3. Now every leader read waits as a dump does.
+A program that polls for readiness uses a secondary read preference or `$indexStats`. The test is in `test_late_listings.py`.

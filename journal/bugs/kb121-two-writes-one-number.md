@@ -26,3 +26,7 @@ fault remains. Records of version 1 are still read, and match any write.
 
 **What else was weighed.** Running the second write under another key would serve both, but would run a true retry twice if its program had
 changed a document in between.
+
+## Equal writes
+
+They now fail too, as [the design note](../design/equal-writes.md) explains. The tests are in `test_shared_numbers.py`.

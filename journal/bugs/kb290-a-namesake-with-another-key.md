@@ -15,6 +15,9 @@ In `tests/known/`, `test_another_set_at_a_dead_members_address_takes_no_write` s
 
 **Cost.** A member that was given the wrong key is not listed either, and lists no others.
 
-## What remains
+## The race
 
-A Node.js driver that reaches the other set's leader before it hears the new `hosts` still follows it. Nothing in its requests names the set that it has used.
+The driver looks again about 0.5 s after a member dies, and the old set needs 0.6 to 1.5 s to notice its successor. So the namesake took most inserts in 8 of 9 runs of a later check.
+A member now holds this driver's handshake until the process is 2 s old. Such clients reach a restarted member that much later.
+
+It remains if the driver reaches the address and the old set does not. Nothing in its requests names the set that it has used.

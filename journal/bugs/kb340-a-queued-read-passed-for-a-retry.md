@@ -15,7 +15,7 @@ In `tests/known/`, `test_equal_reads_of_one_session_get_no_old_data` shows the e
 
 **Cost.** On a survivor, a direct client that retries fewer than two times must send its first read again after 3 s.
 
-## What remains
+## The end of guessing
 
-A client with an old view that does not retry, and whose queue of equal reads takes over 3 s to drain on one connection, is still taken for a direct one. Its requests are the
-same in every byte as those of a direct client that sends a read again, and that one must be answered.
+Equal reads of a client with an old view still passed for a direct client's retries, so no mark could close the hole. The marks are gone. A member without a leader now answers
+this driver only under the read concern `available`, and its refusal names that option. The test is `test_a_survivor_answers_a_node_client_only_if_it_asks_for_old_data`.

@@ -18,3 +18,9 @@ The finder's script has no wrong round of 40, with authentication or without.
 **Still open.** A branch that waits for something else, a connection that is slower than that or has not arrived, and an abort that no leader answers.
 What the driver then sends is a valid plain write, or a valid command of the next try, so no server can refuse it. Refusing overlap would cause the very abort that lets commands out (KB31).
 `tests/known/test_node_driver.py` shows it.
+
+## Conflicts
+
+A later check showed that an ordinary write conflict was enough, with no error in the program: a total was 2 where its firm had 1. For these drivers a conflict, a deadlock, a time-out on a lock and the
+loss of an idle holder's locks now doom the transaction. It goes on at its snapshot, takes no further locks, and fails at the commit, which is sent only when every branch has ended.
+One that found a newer version keeps the locks that it has, so that its next try passes, as before. The cost is that a doomed transaction runs to its end. The tests are in `test_deferred_conflicts.py`.

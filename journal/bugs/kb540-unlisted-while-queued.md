@@ -28,5 +28,6 @@ a client that gives up later finds it listed. An unacknowledged write still runs
 
 **Cost.** One system call for each such request. A program that sends one and closes its connection at once, without `w: 0`, may find that it did not run.
 
-**Still open.** A proxy or a broken network can hold the request, or the news that its client has left, until after the listing. Such a request looks like a new one, since
-drivers give these statements no `txnNumber`. `tests/known/test_write_path.py` shows it.
+## A request that a proxy holds
+
+A [fence](../design/listing-fence.md) refuses it. The tests are in `test_late_statements.py`.

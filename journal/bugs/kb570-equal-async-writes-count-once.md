@@ -1,4 +1,4 @@
-# KB570: equal writes in one asynchronous PyMongo session counted once (open)
+# KB570: equal writes in one asynchronous PyMongo session counted once
 
 **Found by** an independent, model-run check of clients and drivers.
 
@@ -13,3 +13,7 @@ PyMongo's manual forbids using a session concurrently.
 **Test.** `test_each_of_equal_writes_that_overlap_in_a_session_runs_or_fails`, in `tests/known/test_drivers.py`.
 
 **Cost.** None.
+
+## Fixed after all
+
+See [the design note](../design/equal-writes.md). The test is now in `test_shared_numbers.py`.

@@ -95,7 +95,7 @@ bool Advise::Run() const {
   const std::vector<client::Namespace> collections = CollectionsIn(client, scope);
   if (scope.find('.') != std::string::npos) {  // It must exist.
     const client::Namespace& ns = collections.front();
-    client.Run(ns.database, Command("listIndexes", ns.collection).Finish());
+    client.Run(ns.database, Command("collStats", ns.collection).Finish());
   }
   std::vector<std::string> serving, silent;
   for (const client::Server& server : client.topology()->Settled().Members()) {

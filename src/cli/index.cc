@@ -68,7 +68,7 @@ class List : public SetOptions {
   bool Run() {
     const Namespace ns = Namespace::Parse(ns_);
     Client client(Uri());
-    client.Run(ns.database, Command("listIndexes", ns.collection).Finish());  // It must exist.
+    client.Run(ns.database, Command("collStats", ns.collection).Finish());  // It must exist.
     const client::SetJobs members = client::ListJobs(client, false);
     for (const client::MemberJobs& member : members) Collect(client, ns, member);
 

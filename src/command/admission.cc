@@ -3,8 +3,8 @@
 #include <algorithm>
 
 #include "apply/applier.h"
+#include "base/coding.h"
 #include "command/service.h"
-#include "command/survivor.h"
 #include "command/transactions.h"
 #include "member/member.h"
 #include "write/transactions.h"
@@ -17,6 +17,9 @@ namespace {
 constexpr auto kFollowerWait = std::chrono::seconds(1);
 constexpr std::chrono::seconds kElectionWait{10};
 constexpr std::chrono::milliseconds kElectionPoll{50};
+// A driver closes a connection before it retries what that carried, but the news may come later.
+constexpr std::chrono::seconds kCloseWait{1};
+constexpr std::chrono::milliseconds kClosePoll{10};
 
 void Authorize(const Call& call) {
   const std::string_view database = call.request().database;
@@ -61,12 +64,18 @@ void ReadAsLeader(Call& call, uint64_t wanted_time) {
       call.AwaitSuccess([wanted_time](Call& call) { ReadConfirmed(call, wanted_time); }));
 }
 
-// Whether only the leader can tell what the client may have seen. A survivor answers from what it
-// has.
+// Whether only the leader can tell what the client may have seen. A member without one cannot tell
+// a direct client from one with an old view of the set, so it gives old data only on request.
 bool MustAskLeader(Call& call) {
   const Request& request = call.request();
   const bool names_snapshot = request.at_cluster_time != 0 || request.at_position != 0;
-  return call.client().driver.hides_cluster_time && !names_snapshot && !IsChosenAsSurvivor(call);
+  if (!call.client().driver.hides_cluster_time || names_snapshot) return false;
+  if (call.service().topology().Current()->advertised() && !request.available) return true;
+  if (!call.member().replica().status().leader.empty()) return true;
+  if (request.available) return false;
+  Fail(Code::kNotPrimaryOrSecondary,
+       "this member has no leader, and its data may be old. To read that data, add "
+       "directConnection=true&readConcernLevel=available to the URI");
 }
 
 // A driver retries a read once and at once, so an election must be waited out here.
@@ -143,6 +152,16 @@ void AskToResendIfUnnumbered(Call& call) {
   }
 }
 
+// Such a refusal says that nothing was done, which is unknown of a commit that is sent again.
+void CheckWriteConcern(Call& call) {
+  const int64_t wanted = call.request().write_members;
+  if (wanted > 1 && wanted > std::ssize(call.service().topology().Current()->status.members) &&
+      (!call.request().in_transaction ||
+       call.member().writer().transactions().AwaitsCommit(TransactionOf(call)))) {
+    Fail(Code::kUnsatisfiableWriteConcern, "the set has fewer than {} members", wanted);
+  }
+}
+
 // The leader evaluates a write after all earlier ones, or at its transaction's snapshot, so it need
 // not wait for a cluster time.
 void AdmitWrite(Call& call) {
@@ -159,10 +178,7 @@ void AdmitWrite(Call& call) {
     throw wire::NoRoomError();
   }
   call.service().topology().NoteWrite();
-  const int64_t wanted = call.request().write_members;
-  if (wanted > 1 && wanted > std::ssize(call.service().topology().Current()->status.members)) {
-    Fail(Code::kUnsatisfiableWriteConcern, "the set has fewer than {} members", wanted);
-  }
+  CheckWriteConcern(call);
   call.Execute();
 }
 
@@ -194,6 +210,42 @@ void AdmitAtTurn(Call& call) {
                                                                     : AdmitByKind(call);
 }
 
+bool MayShareNumber(const Call& call) {
+  return call.client().driver.asynchronous && call.request().txn_number;
+}
+
+WriteNumbers::Attempt AttemptOf(const Call& call) {
+  return {Checksum(call.request().session, Checksum(call.owner())), *call.request().txn_number,
+          call.client().link()};
+}
+
+// It comes before the check for the lead, whose refusal would send the write to a member that knows
+// nothing of the other.
+void ClaimNumber(Call& call) {
+  const Clock::time_point now = Clock::now();
+  switch (call.service().write_numbers().Claim(AttemptOf(call), now)) {
+    case WriteNumbers::Verdict::kAdmitted:
+      return AdmitByKind(call);
+    case WriteNumbers::Verdict::kTooOld:
+      Fail(Code::kTransactionTooOld, "txnNumber {} is less than the session's last",
+           *call.request().txn_number);
+    case WriteNumbers::Verdict::kInDoubt:
+      if (now < call.started() + kCloseWait) return call.WakeAt(now + kClosePoll, ClaimNumber);
+      [[fallthrough]];
+    case WriteNumbers::Verdict::kShared:
+      Fail(Code::kConflictingOperationInProgress,
+           "another write of this session has txnNumber {}: await each before you send the next. "
+           "If this is a retry, its first attempt may have run",
+           *call.request().txn_number);
+  }
+}
+
+// So that the session's next write has skipped no number.
+void NoteTransactionNumber(const Call& call) {
+  if (!MayShareNumber(call) || !call.request().starts_transaction) return;
+  call.service().write_numbers().Claim(AttemptOf(call), call.started());
+}
+
 }  // namespace
 
 void Admit(Call& call) {
@@ -209,7 +261,15 @@ void Admit(Call& call) {
       call.client().connection().late()) {
     throw wire::OverloadError("requests wait too long to be read");
   }
-  call.request().in_transaction ? JoinTransaction(call, AdmitAtTurn) : AdmitByKind(call);
+  if (call.request().in_transaction) {
+    NoteTransactionNumber(call);
+    return JoinTransaction(call, AdmitAtTurn);
+  }
+  MayShareNumber(call) ? ClaimNumber(call) : AdmitByKind(call);
+}
+
+void ReleaseNumber(const Call& call) {
+  if (MayShareNumber(call)) call.service().write_numbers().Release(AttemptOf(call));
 }
 
 void CheckClusterTime(const Call& call, uint64_t time, Position newest) {

@@ -12,6 +12,9 @@ namespace underway::command {
 // A call's first step. It throws, or leads to Call::Execute.
 void Admit(Call& call);
 
+// For a write whose reply has the driver send it again.
+void ReleaseNumber(const Call& call);
+
 // Throws if the client's `time` is after `newest`, a position that a quorum has just confirmed.
 void CheckClusterTime(const Call& call, uint64_t time, Position newest);
 

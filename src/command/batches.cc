@@ -73,9 +73,11 @@ void EndCursorField(Call& call, int64_t id, std::string_view ns) {
 
 // Returns whether more may follow.
 bool NextBatch(Call& call, Cursor& cursor) {
-  if (!cursor.stream || (cursor.transaction && cursor.transaction != call.request().txn_number)) {
+  if (cursor.transaction && cursor.transaction != call.request().txn_number) {
     Fail(kTransactionEnded, "the cursor's transaction has ended");
   }
+  // It ended while this request waited for a thread.
+  if (!cursor.stream) Fail(Code::kNoSuchTransaction, "the cursor's transaction has been aborted");
   const Clock::time_point began = Clock::now();
   if (cursor.time_left) {
     call.op().set_deadline(std::min(call.op().deadline(), began + *cursor.time_left));

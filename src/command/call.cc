@@ -8,7 +8,6 @@
 #include "command/client.h"
 #include "command/counters.h"
 #include "command/service.h"
-#include "command/survivor.h"
 #include "command/transactions.h"
 #include "expr/utf8.h"
 #include "member/member.h"
@@ -389,20 +388,19 @@ void Call::Finish(std::optional<Error> error) {
     DescribeFailure(*error);
   }
   if (joined_) LeaveTransaction(*this);
+  if (write_is_retried_) ReleaseNumber(*this);
   reply_.Add("ok", error ? 0.0 : 1.0);
   const replica::Replica& replica = member().replica();
   if (position_ == 0 && replica.CanRead()) position_ = replica.applied();
   if (position_ != 0) {
     const uint64_t time = replica.ClusterTime(position_);
-    if (signs_time_ && cluster_time_ == 0 && !KeepsMark(*this)) cluster_time_ = time;
     // A session's first time would lengthen the retry, whose batch would then be cut elsewhere.
     if (!write_is_retried_ || request_.after_cluster_time != 0) {
       reply_.Add("operationTime", bson::Timestamp{time});
     }
+    if (signs_time_) AddClusterTime(reply_, time, service_.topology().signature());
   }
-  if (cluster_time_ != 0) {
-    AddClusterTime(reply_, cluster_time_, service_.topology().signature());
-  } else if (greets_) {
+  if (greets_ && (position_ == 0 || !signs_time_)) {
     // A driver cuts a batch by its message's size, so a retry must not be the first with a time.
     static const SetSignature of_no_set{replica::Status()};
     AddClusterTime(reply_, 1, of_no_set);

@@ -99,8 +99,6 @@ class Call : public std::enable_shared_from_this<Call> {
   const store::CollectionView& Collection(std::string_view ns);
   Position position() const { return position_; }
   void set_position(Position position) { position_ = position; }
-  // The reply's `$clusterTime`, in place of that position's.
-  void set_cluster_time(uint64_t time) { cluster_time_ = time; }
 
   // Runs the command's handler here, and again in a pool if it turns out long or needs the disk.
   void Execute();
@@ -177,7 +175,6 @@ class Call : public std::enable_shared_from_this<Call> {
   Operation op_;
   std::shared_ptr<const store::Snapshot> snapshot_;
   Position position_ = 0;
-  uint64_t cluster_time_ = 0;
   bson::Builder reply_;
 
   uint64_t wait_ = 0;  // Counts the waits that have ended, so that a late result is recognized.

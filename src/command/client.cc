@@ -4,6 +4,7 @@
 #include <limits>
 
 #include "command/service.h"
+#include "member/member.h"
 
 namespace underway::command {
 namespace {
@@ -29,10 +30,12 @@ void LeaveUnattended(Call& call) {
 
 Client::Client(Service& service, wire::Connection& connection)
     : service_(service), connection_(connection) {
+  StampReply();
   service_.Register(*this);
 }
 
 Client::~Client() {
+  link_->open = false;
   service_.Unregister(*this);
   service_.topology().Forget(connection_.peer().number);
 }
@@ -45,6 +48,7 @@ std::optional<Error> Client::Screen(const wire::Header& header) {
 }
 
 void Client::OnRequest(const wire::Header& header, std::string_view message) {
+  ++link_->requests;
   wire::Header answered = header;
   // Each reply of a stream answers the one before it.
   if (streaming_) answered.request_id = static_cast<int32_t>(replies_);
@@ -77,6 +81,7 @@ void Client::OnOverlapping(const wire::Header& header, std::string_view message)
 }
 
 void Client::OnHangUp() {
+  link_->open = false;
   for (const auto& [operation_id, call] : listed_) LeaveUnattended(*call);
 }
 
@@ -92,7 +97,12 @@ void Client::NoteCommand(const Command* command) {
           : newcomers.NoteStep(peer.number, connection_.client_id(), ready, Clock::now());
 }
 
+void Client::StampReply() {
+  last_reply_ = service_.listing_fence().Now(service_.member().replica().WritableTerm());
+}
+
 void Client::Finish(const Call& call, std::string message, bool streaming) {
+  if (!message.empty()) StampReply();
   NoteCommand(call.request().command);
   streaming_ = streaming;
   if (!streaming) streamed_counter.reset();

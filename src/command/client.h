@@ -12,7 +12,9 @@
 #include "auth/user.h"
 #include "command/call.h"
 #include "command/driver.h"
+#include "command/listing_fence.h"
 #include "command/unconfirmed_logins.h"
+#include "command/write_numbers.h"
 #include "wire/connection.h"
 #include "wire/skimmer.h"
 
@@ -44,6 +46,8 @@ class Client : public wire::Handler {
 
   Service& service() const { return service_; }
   wire::Connection& connection() const { return connection_; }
+  std::shared_ptr<const WriteNumbers::Link> link() const { return link_; }
+  ListingFence::Stamp last_reply() const { return last_reply_; }
   int32_t NextReplyId() { return static_cast<int32_t>(++replies_); }
   // Keeps wire::Newcomers current. `command` is null if it is unknown.
   void NoteCommand(const Command* command);
@@ -76,9 +80,12 @@ class Client : public wire::Handler {
 
  private:
   void SetUser(auth::User user);
+  void StampReply();
 
   Service& service_;
   wire::Connection& connection_;
+  const std::shared_ptr<WriteNumbers::Link> link_ = std::make_shared<WriteNumbers::Link>();
+  ListingFence::Stamp last_reply_;
   uint32_t replies_ = 0;
   bool streaming_ = false;
   bool greeted_ = false;

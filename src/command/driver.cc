@@ -18,7 +18,8 @@ std::string_view DriverName(bson::View hello) {
 Driver Driver::FromHandshake(bson::View hello) {
   const std::string_view name = DriverName(hello);
   Driver driver{.hides_cluster_time = name.starts_with("nodejs"),
-                .asynchronous = name.starts_with("nodejs") || name.find("|async") != name.npos,
+                .asynchronous = name.starts_with("nodejs") || name.find("|async") != name.npos ||
+                                name.find("|Motor") != name.npos,
                 .backs_off = name.empty() || !hello["backpressure"].missing()};
   driver.announces_login =
       !hello["saslSupportedMechs"].missing() || !hello["speculativeAuthenticate"].missing();

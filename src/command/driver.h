@@ -12,10 +12,6 @@ struct Driver {
   // The Node.js driver, and so Mongoose and mongosh, sends only the cluster time that it has seen
   // on this connection or in this session.
   bool hides_cluster_time = false;
-  // For such a driver, on a member that has no leader. See survivor.h.
-  bool direct = false;
-  uint64_t mark = 0;                               // The last that this connection was given.
-  Clock::time_point repeats_since = Clock::now();  // The read which that names.
 
   // An asynchronous driver may overlap a session's commands. It decides which transaction or
   // snapshot each belongs to only once that command has a connection.

@@ -7,7 +7,6 @@
 #include "bson/json.h"
 #include "command/client.h"
 #include "command/service.h"
-#include "command/survivor.h"
 #include "member/member.h"
 
 namespace underway::command {
@@ -28,6 +27,9 @@ bool IsDumpTool(bson::Value client) {
 
 constexpr int32_t kWireVersion = 21;  // That of kProtocolRelease.
 constexpr int64_t kMaxAwaitMillis = 3'600'000;
+// Another set of this name may list this address for a dead member, and needs up to 1.5 s to notice
+// its successor. A driver that does not say whose client it is would follow this set meanwhile.
+constexpr std::chrono::seconds kNamesakeNotice{2};
 
 // Whether this connection lacks sessions, or monitors for a pool in which one may. See Driver.
 bool HasSpoiledPool(const Client& client) {
@@ -50,10 +52,7 @@ void AnswerHello(Call& call) {
   } else if (view->advertised() && HasSpoiledPool(client)) {
     return call.HangUp();
   }
-  if (!request.body["client"].missing()) {
-    call.Greet();
-    GreetAsSurvivor(call, *view);
-  }
+  if (!request.body["client"].missing()) call.Greet();
   bson::Builder& reply = call.reply();
   view->AddVersion(reply);
   view->AddRole(reply, request.command->name == "hello" ? "isWritablePrimary" : "ismaster");
@@ -93,6 +92,10 @@ void Hello(Call& call) {
     client.dumps = IsDumpTool(self);
     const auto lock = client.ExcludeVisitors();
     client.driver = Driver::FromHandshake(body);
+  }
+  if (const Deadline noticed = call.service().started() + kNamesakeNotice;
+      client.driver.hides_cluster_time && call.started() < noticed) {
+    return call.WakeAt(noticed, AnswerHello);
   }
   const bool same_process =
       known && (*known)["processId"].Identical(topology.Current()->process_id);

@@ -18,8 +18,8 @@ namespace underway::command {
 namespace {
 
 // Longer than a late leader takes to hand over, so that the driver's retry finds the next one.
-constexpr std::chrono::seconds kDumpPatience{12};
-constexpr std::chrono::milliseconds kDumpPoll{100};
+constexpr std::chrono::seconds kListingPatience{12};
+constexpr std::chrono::milliseconds kListingPoll{100};
 
 // An index and its successor count as one.
 std::vector<std::string> IndexNames(const catalog::Collection& collection) {
@@ -207,17 +207,24 @@ bson::Document Describe(const catalog::Index& index) {
   return out.Finish();
 }
 
+// A leader read must show every index that was acknowledged before it, and so must a dump.
+bool NeedsCommittedIndexes(const Call& call) {
+  const Request& request = call.request();
+  return request.at_position == 0 && (request.read_preference != ReadPreference::kAnyMember ||
+                                      request.linearizable || call.client().dumps);
+}
+
 void ListIndexes(Call& call) {
   const std::string ns = call.request().Namespace();
   if (const catalog::Index* lacking =
-          call.client().dumps ? FirstLacking(call.Collection(ns)) : nullptr) {
-    if (Clock::now() > call.started() + kDumpPatience) {
+          NeedsCommittedIndexes(call) ? FirstLacking(call.Collection(ns)) : nullptr) {
+    if (Clock::now() > call.started() + kListingPatience) {
       Fail(Code::kExceededTimeLimit,
-           "this member is still building the index '{}' of {}, which the dump would lack: try "
-           "again later, or dump another member",
+           "this member is still building the index '{}' of {}, which the list would lack: try "
+           "again later, or ask another member",
            lacking->spec.name, ns);
     }
-    return call.WakeAt(Clock::now() + kDumpPoll, [](Call& call) {
+    return call.WakeAt(Clock::now() + kListingPoll, [](Call& call) {
       call.set_snapshot(call.member().store().Current());
       ListIndexes(call);
     });

@@ -29,8 +29,12 @@ bson::Document Presentable(bson::View job, bool with_duplicates) {
 // A statement has no record while it searches or waits. Its request ends only once the record is
 // applied, so a listing that takes these first misses none.
 void AddOpenRequests(Call& call) {
+  auto requests = call.service().listing_fence().NoteListing(Clock::now());
+  for (auto& [number, request] : call.member().writer().statement_turns().holders()) {
+    requests.push_back(std::move(request));
+  }
   call.reply().OpenArray("openRequests");
-  for (const auto& [number, request] : call.member().writer().statement_turns().holders()) {
+  for (const ListingFence::OpenRequest& request : requests) {
     if (!call.Allows(auth::Level::kRead, DatabaseOf(request.ns))) continue;
     call.reply().PushOpen().Add("kind", request.deletes ? "delete" : "update");
     call.reply().Add("ns", request.ns).Add("started", bson::Date{request.started_ms}).Close();

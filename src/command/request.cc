@@ -86,7 +86,8 @@ void ParseReadConcern(View document, Request& request) {
   const std::string_view level = concern.Optional("level", bson::ToString).value_or("local");
   request.snapshot_read = level == "snapshot";
   request.linearizable = level == "linearizable";
-  if (level != "majority" && level != "local" && level != "available" && !request.linearizable &&
+  request.available = level == "available";
+  if (level != "majority" && level != "local" && !request.available && !request.linearizable &&
       !request.snapshot_read) {
     Fail(Code::kFailedToParse, "unknown read concern level '{}'", level);
   }

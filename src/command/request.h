@@ -52,6 +52,7 @@ struct Request {
 
   ReadPreference read_preference = ReadPreference::kPrimary;
   bool linearizable = false;
+  bool available = false;           // The read concern that accepts old data.
   uint64_t gossiped_time = 0;       // $clusterTime
   bson::View signature;             // Of that. See SetSignature.
   uint64_t after_cluster_time = 0;  // Of the read concern.

@@ -15,8 +15,10 @@
 #include "command/commit_quorum.h"
 #include "command/cursors.h"
 #include "command/first_reads.h"
+#include "command/listing_fence.h"
 #include "command/read_relief.h"
 #include "command/topology.h"
+#include "command/write_numbers.h"
 #include "member/users.h"
 #include "query/sort.h"
 #include "runtime/fair_queue.h"
@@ -64,6 +66,8 @@ class Service {
   Topology& topology() { return *topology_; }
   Cursors& cursors() { return cursors_; }
   FirstReads& first_reads() { return first_reads_; }
+  WriteNumbers& write_numbers() { return write_numbers_; }
+  ListingFence& listing_fence() { return listing_fence_; }
   CommitQuorums& commit_quorums() { return commit_quorums_; }
   // For checking large messages.
   // Of requests, in any of the pools.
@@ -78,6 +82,7 @@ class Service {
   Pool& status_pool() { return status_pool_; }
   query::SortOptions SortOptions(bool allow_disk_use) const;
   int64_t started_ms() const { return started_ms_; }
+  Clock::time_point started() const { return started_; }
 
   void Register(Client& client);
   void Unregister(Client& client);
@@ -94,12 +99,15 @@ class Service {
   const wire::Server& server_;
   const std::string spill_directory_;
   const int64_t started_ms_ = WallMillis();
+  const Clock::time_point started_ = Clock::now();
   std::atomic<bool> stopping_ = false;
   std::atomic<bool> lingers_ = false;
   std::atomic<Clock::time_point> freed_connection_at_{};
   const std::shared_ptr<Topology> topology_;  // Shared with the replica's listener.
   Cursors cursors_;
   FirstReads first_reads_;
+  WriteNumbers write_numbers_;
+  ListingFence listing_fence_;
   CommitQuorums commit_quorums_;
   ReadRelief read_relief_{*this};
 

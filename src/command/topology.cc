@@ -137,7 +137,6 @@ std::shared_ptr<const Topology::View> Topology::Refresh() {
       signature.document().bytes() != signatures_.back().document().bytes()) {
     signature_ = &signatures_.emplace_back(std::move(signature));
   }
-  fresh.advertised_until = view_->advertised() ? Clock::now() : view_->advertised_until;
   auto view = view_ = std::make_shared<const View>(std::move(fresh));
   const auto waiters = std::exchange(waiters_, {});
   lock.unlock();

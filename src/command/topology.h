@@ -32,8 +32,6 @@ class Topology {
     replica::Status status;
     bool primary = false;
     bool secondary = false;
-    // When drivers were last told to turn away, if they ever could choose this member.
-    std::optional<Clock::time_point> advertised_until;
   };
 
   // While one exists, a leader tells drivers that it is a secondary, and still takes their writes.

@@ -191,7 +191,8 @@ void ReadAtNewSnapshot(Call& call) {
 write::Retry TransactionOf(const Call& call) {
   const Request& request = call.request();
   return {std::string(request.session).append(call.owner()), *request.txn_number,
-          std::string(request.in_transaction ? call.owner() : "")};
+          std::string(request.in_transaction ? call.owner() : ""),
+          call.client().driver.asynchronous};
 }
 
 void JoinTransaction(Call& call, const Call::Step& next) {

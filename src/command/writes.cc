@@ -59,6 +59,24 @@ bool AsksForJob(const Request& request) {
   return comment.is(bson::Type::kString) && comment.AsString() == write::kRunAsJob;
 }
 
+// A client that gave up before its request was listed may have seen a list without it, and repeated
+// the request. One that gives up from now on will find it listed.
+std::optional<Error> RefusalOfLateJob(Call& call, Verb verb) {
+  if (call.client().connection().HasClientLeft()) {
+    return Error(Code::kInterrupted, "the client left before the statement began");
+  }
+  if (call.service().listing_fence().Passes(
+          {call.request().Namespace(), verb == Verb::kDelete, WallMillis()},
+          std::string(call.request().session).append(call.owner()), call.client().last_reply(),
+          call.member().replica().WritableTerm(), Clock::now())) {
+    return std::nullopt;
+  }
+  call.AskToResend();
+  return Error(Code::kExceededTimeLimit,
+               "the statement may be older than a list of jobs that lacked it. It has changed "
+               "nothing: send it again");
+}
+
 using Results = std::vector<write::StatementResult>;
 
 // Throws unless the outcome has results. Each statement that was due, and cut off, gets the error.
@@ -95,7 +113,7 @@ void Submit(Call& call, Verb verb, std::vector<write::Statement> statements, Des
   write.may_run_as_job =
       std::ranges::any_of(write.statements, &write::Statement::multi) && AsksForJob(request);
   if (write.may_run_as_job && call.acknowledged()) {
-    write.has_client_left = [&call] { return call.client().connection().HasClientLeft(); };
+    write.refusal_once_listed = [&call, verb] { return RefusalOfLateJob(call, verb); };
   }
   if (request.txn_number) {
     if (!request.in_transaction &&

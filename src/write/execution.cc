@@ -64,11 +64,9 @@ Execution::Execution(Services& services, Request request, Operation& operation,
   }
 }
 
-// A client that gave up before its request was listed may have seen an empty list, and repeated the
-// request. One that is still there now will find it listed.
 void Execution::Start() {
-  if (request_.has_client_left && request_.has_client_left()) {
-    return Finish(Error(Code::kInterrupted, "the client left before the statement began"));
+  if (request_.refusal_once_listed) {
+    if (auto refusal = request_.refusal_once_listed()) return Finish(std::move(refusal));
   }
   Run();
 }

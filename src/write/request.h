@@ -57,6 +57,9 @@ struct Retry {
   std::string session;  // Any bytes that name the session and its user.
   int64_t txn_number = 0;
   std::string user;  // Of a transaction. Users share the room for those.
+  // Whether only the transaction's commit reports a conflict. A program whose other branches go on
+  // after a statement has failed would send their writes outside the transaction, or in the next.
+  bool defers_conflicts = false;
 };
 
 struct Request {
@@ -72,8 +75,8 @@ struct Request {
   bool may_refuse = true;                // For overload. Not if the client will never hear of it.
   Clock::duration longest_wait = kLongestWait;
   bool may_run_as_job = false;  // A statement too large to be atomic is refused otherwise.
-  // Of one that may run as a job. If set, it is asked once, within Writer::Write.
-  std::function<bool()> has_client_left;
+  // If set, it is asked once within Writer::Write, when the request is among the open ones.
+  std::function<std::optional<Error>()> refusal_once_listed;
   // If set, no statement takes effect once the collection has another definition.
   std::shared_ptr<const catalog::Collection> only_under;
 };

@@ -127,10 +127,12 @@ StatementResult Transaction::Run(std::string_view ns, const Action& action, Oper
     const catalog::CollectionId id = collection->definition().id;
     const auto rules = services_.sequencer.RulesFor(branch().view()->catalog(), ns);
     Effects effects = Evaluate(ns, action, *rules, operation);
-    for (const auto& [id_key, versions] : effects.documents) lock(DocumentSlot(id, id_key));
-    if (auto current = services_.store.Current(); !IsCurrent(*current, id, effects.documents)) {
-      MoveTo(std::move(current));
-      continue;
+    if (!doomed()) {
+      for (const auto& [id_key, versions] : effects.documents) lock(DocumentSlot(id, id_key));
+      if (auto current = services_.store.Current(); !IsCurrent(*current, id, effects.documents)) {
+        MoveTo(std::move(current));
+        continue;
+      }
     }
     // Such a reply depends on one document, which must still be the same if the snapshot moves.
     const bool names_its_write = !action.NeedsPlan() && !effects.documents.empty();
@@ -253,6 +255,7 @@ void Transaction::Keep(catalog::CollectionId id, Effects& effects) {
 
 std::optional<Position> Transaction::Commit(const Retry& retry, const Caller* caller,
                                             Operation& operation) {
+  if (conflict_) throw Error(*conflict_);
   std::deque<std::string> names;
   std::deque<Draft> drafts;
   Draft& record = drafts.emplace_back(services_.sequencer, term_, "", caller);

@@ -36,9 +36,15 @@ class Transaction {
   // For a read. The snapshot then stays where it is.
   std::shared_ptr<const store::Snapshot> Read();
 
+  Position position() const { return snapshot_->position(); }
+
   // Throws the statement's error, or kWriteConflict if another has changed one of its documents.
   // Whatever it throws, the statement has changed nothing.
   StatementResult Run(std::string_view ns, const Action& action, Operation& operation, Lock lock);
+
+  // From now on its statements take no locks and meet no conflicts, and its commit throws this.
+  void Doom(Error conflict) { conflict_ = std::move(conflict); }
+  bool doomed() const { return conflict_.has_value(); }
 
   // Logs the writes and the session's record as one entry. Returns its position, or nothing if it
   // must be tried again. Throws Wait, or kWriteConflict.
@@ -97,6 +103,7 @@ class Transaction {
   const Term term_;
   std::shared_ptr<const store::Snapshot> snapshot_;
   bool movable_ = true;
+  std::optional<Error> conflict_;
   // Snapshots that hold a collection which is newer than `snapshot_`.
   std::map<catalog::CollectionId, std::shared_ptr<const store::Snapshot>> newer_;
   std::map<catalog::CollectionId, Documents> writes_;

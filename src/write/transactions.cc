@@ -192,6 +192,12 @@ bool Transactions::IsOpen(const Retry& id) {
   return Find(id) != nullptr;
 }
 
+bool Transactions::AwaitsCommit(const Retry& id) {
+  const Guard guard(*this);
+  const Session* const session = Find(id);
+  return session != nullptr && session->abortable();
+}
+
 std::set<std::string> Transactions::WrittenDatabases(const Retry& id) {
   const Guard guard(*this);
   const Session* const session = Find(id);
@@ -248,7 +254,6 @@ void Transactions::Task::Run() try {
   if (term_ == 0) term_ = services_.replica.WritableTerm();
   Attempt([this] {
     operation_.Check();
-    if (refusal) throw Error(*refusal);
     std::invoke(work, owner, Share());
   });
 } catch (const Queued&) {
@@ -297,6 +302,7 @@ void Transactions::RunStatements(const TaskPtr& task) {
     if (auto refusal = services_.RefusalOf(request.verb)) throw Error(*refusal);
     StatementResult result;
     result.error = StatementErrorOf([&] {
+      if (task->refusal) throw Error(*task->refusal);
       task->operation().Tick(TicksToParse(statement));
       if (!task->variables) {
         task->variables = expr::Variables::FromLet(request.let, request.now_millis);
@@ -305,10 +311,27 @@ void Transactions::RunStatements(const TaskPtr& task) {
           transaction.Run(request.ns, Action(request.verb, statement, *task->variables),
                           task->operation(), [&](const std::string& slot) { Lock(task, slot); });
     });
+    if (result.error && Defer(task, *result.error)) continue;
     if (result.error && IsTransactionError(result.error->code())) throw Error(*result.error);
     if (results.emplace_back(std::move(result)).error) break;
   }
+  task->outcome.position = transaction.position();
   Finish(task, std::nullopt);
+}
+
+// Returns whether the error is left to the commit, and the statement must run again.
+bool Transactions::Defer(const TaskPtr& task, const Error& error) {
+  Session& session = *task->session;
+  if (error.code() != Code::kWriteConflict || !session.id.defers_conflicts ||
+      session.transaction->doomed()) {
+    return false;
+  }
+  session.transaction->Doom(error);
+  Guard guard(*this);
+  // One that lost a race for a lock must not keep others from theirs.
+  if (task->refusal && session.state != Session::State::kEnded) Unlock(guard, session);
+  task->refusal.reset();
+  return true;
 }
 
 void Transactions::Lock(const TaskPtr& task, const std::string& slot) {
@@ -427,11 +450,15 @@ void Transactions::End(Guard& guard, Session& session, bool keeps_place) {
     session.line.clear();
   }
   if (keeps_place) return;
+  Unlock(guard, session);
+  places_.Resize(session.id.user, 1, 0);
+  guard.Free(sessions_.extract(session.id.session).mapped());
+}
+
+void Transactions::Unlock(Guard& guard, const Session& session) {
   for (const std::string& next : locks_.Release(session.id.session, Clock::now())) {
     guard.Wake(*sessions_.at(next));
   }
-  places_.Resize(session.id.user, 1, 0);
-  guard.Free(sessions_.extract(session.id.session).mapped());
 }
 
 void Transactions::Count(Session& session, size_t bytes) {
@@ -476,7 +503,13 @@ void Transactions::Expire(Guard& guard) {
       Session& holder = *sessions_.at(blocker->owner);
       const bool silent = holder.state == Session::State::kIdle && holder.line.empty();
       if (silent && now - holder.used > kMaxIdleHolder) {
-        End(guard, holder, /*keeps_place=*/false);
+        if (holder.id.defers_conflicts) {
+          holder.transaction->Doom(
+              {Code::kWriteConflict, "write conflict: the transaction kept another waiting"});
+          Unlock(guard, holder);
+        } else {
+          End(guard, holder, /*keeps_place=*/false);
+        }
       } else if (now - std::max(blocker->since, session->queued->began) > kLockPatience) {
         locks_.Withdraw(session->id.session);
         guard.Wake(*session, Error(Code::kWriteConflict,

@@ -57,6 +57,8 @@ class Transactions {
   void Leave(const Retry& id, const Operation& operation);
 
   bool IsOpen(const Retry& id);
+  // Whether it is open, and its commit has not begun.
+  bool AwaitsCommit(const Retry& id);
   // The databases to which it has sent writes.
   std::set<std::string> WrittenDatabases(const Retry& id);
   // The snapshot with the transaction's writes. Throws kNoSuchTransaction unless it is open.
@@ -82,6 +84,7 @@ class Transactions {
   void RunStatements(const TaskPtr& task);
   void RunCommit(const TaskPtr& task);
   void Lock(const TaskPtr& task, const std::string& slot);
+  bool Defer(const TaskPtr& task, const Error& error);
   void Finish(const TaskPtr& task, std::optional<Error> error);
   void ExpireLater();
 
@@ -89,6 +92,7 @@ class Transactions {
   Session* Find(const Retry& id) const;
   SessionPtr Reserve(Guard& guard, const Retry& id, Term term);
   void End(Guard& guard, Session& session, bool keeps_place);
+  void Unlock(Guard& guard, const Session& session);
   bool MakeRoom(Guard& guard, const runtime::Shares& shares, const std::string& user,
                 size_t wanted);
   void Count(Session& session, size_t bytes);

@@ -1,5 +1,6 @@
 // Calls that overlap in one session, with the Node.js driver and Mongoose, and reads on followers.
 const assert = require("node:assert/strict");
+const { setTimeout: sleep } = require("node:timers/promises");
 const mongoose = require("mongoose");
 
 const STARTED_TWICE = 117;
@@ -45,6 +46,32 @@ async function laterCallsTogether(client, db) {
   assert.equal((await db.stock.findOne()).sold, 100);
 }
 
+// One branch meets a conflict while the other has yet to send its write.
+async function conflictInOneBranch(client, db) {
+  await db.totals.insertMany(["firm", "all"].map((_id) => ({ _id, n: 0 })));
+  const increment = (_id, session) => db.totals.updateOne({ _id }, { $inc: { n: 1 } }, { session });
+  const branches = [];
+  const sell = async (session) => {
+    await db.totals.findOne({}, { session });
+    if (branches.length === 0) await db.totals.updateOne({ _id: "firm" }, { $set: { other: 1 } });
+    branches.push(sleep(200).then(() => increment("all", session)));
+    await Promise.all([increment("firm", session), branches.at(-1)]);
+  };
+  await client.withSession((session) => session.withTransaction(sell));
+  await Promise.allSettled(branches);
+  assert.deepEqual(await db.totals.distinct("n"), [1]);
+}
+
+async function equalWritesTogether(client, db) {
+  await db.totals.insertOne({ _id: "equal", n: 0 });
+  await client.withSession(async (session) => {
+    const increment = () => db.totals.updateOne({ _id: "equal" }, { $inc: { n: 1 } }, { session });
+    const results = await Promise.allSettled(range(10).map(increment));
+    const acknowledged = results.filter((each) => each.status === "fulfilled").length;
+    assert.equal((await db.totals.findOne({ _id: "equal" })).n, acknowledged);
+  });
+}
+
 async function followerReads(db) {
   for (const sold of range(200)) {
     await db.stock.updateOne({ _id: 1 }, { $set: { sold } });
@@ -57,9 +84,11 @@ async function main() {
   await Entry.init();
   const client = mongoose.connection.getClient();
   const named = (name) => [name, client.db("shop").collection(name)];
-  const db = Object.fromEntries(["invoices", "ledger", "stock"].map(named));
+  const db = Object.fromEntries(["invoices", "ledger", "stock", "totals"].map(named));
   await firstCallsTogether(client, db);
   await laterCallsTogether(client, db);
+  await conflictInOneBranch(client, db);
+  await equalWritesTogether(client, db);
   await followerReads(db);
 }
 

@@ -26,8 +26,8 @@ async function connect(pool) {
   return client;
 }
 
-const connectDirectly = () =>
-  MongoClient.connect(`mongodb://${CUT_OFF}/?directConnection=true&readPreference=secondary`);
+const DIRECT = `mongodb://${CUT_OFF}/?directConnection=true&readPreference=secondary`;
+const connectDirectly = () => MongoClient.connect(`${DIRECT}&readConcernLevel=available`);
 
 async function readDirectly() {
   const waiting = await connectDirectly();
@@ -38,7 +38,9 @@ async function readDirectly() {
   )
     await setTimeout(100);
   assert.equal((await stock(await connectDirectly()).findOne()).sold, 0);
-  assert.equal((await (await connectDirectly()).db("shop").command({ dbStats: 1 })).objects, 1);
+  const statistics = { dbStats: 1, readConcern: { level: "available" } };
+  assert.equal((await waiting.db("shop").command(statistics)).objects, 1);
+  await assert.rejects(stock(await MongoClient.connect(DIRECT)).findOne(), { code: 13436 });
 }
 
 async function readOwnWrite(client, sold) {

@@ -46,7 +46,9 @@ def test_a_node_read_that_was_sent_to_a_follower_just_cut_off_is_not_answered_fr
         wait_until(lambda: not follower.hello()["secondary"], "drivers to be turned away")
         assert pooled.command(COUNT)["code"] in (11602, 13436)
     with node_connection(follower) as direct:
-        wait_until(lambda: direct.command(COUNT).get("n") == 1, "a direct read")
+        old_data = COUNT | {"readConcern": {"level": "available"}}
+        wait_until(lambda: direct.command(old_data).get("n") == 1, "a read of old data")
+        assert direct.command(COUNT)["code"] == 13436
 
 
 def test_a_follower_that_the_leader_does_not_hear_fails_status(members):

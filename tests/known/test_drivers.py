@@ -1,6 +1,5 @@
 """Open bugs that are a driver's own."""
 
-import asyncio
 import ssl
 from concurrent.futures import ThreadPoolExecutor
 
@@ -40,26 +39,6 @@ def test_a_bulk_write_that_is_retried_after_a_crash_runs_whole(make_set, in_tran
 
     result = client.start_session().with_transaction(write) if in_transaction else write(None)
     assert result.modified_count == 1
-
-
-@pytest.mark.skipif(pymongo.version != "4.18.0", reason="a later driver may not have the bug")
-@known_bug("KB570", "asynchronous PyMongo gives one number to writes that wait for connections")
-def test_each_of_equal_writes_that_overlap_in_a_session_runs_or_fails(make_set):
-    members = make_set(1)
-
-    async def increment_together():
-        async with pymongo.AsyncMongoClient(members.uri) as client, client.start_session() as one:
-            await client.shop.c.insert_one({"n": 0}, session=one)
-            # Only the first finds a connection, and none is answered before all have begun.
-            steps = [
-                client.shop.c.update_one({}, {"$inc": {"n": 1}}, session=one) for _ in range(20)
-            ]
-            return await asyncio.gather(*steps, return_exceptions=True)
-
-    acknowledged = sum(
-        not isinstance(each, Exception) for each in asyncio.run(increment_together())
-    )
-    assert members.client.shop.c.find_one()["n"] == acknowledged
 
 
 @known_bug("KB16", "a PyMongo that ignores the labels of overload fails the writes that waited")

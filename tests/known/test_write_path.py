@@ -7,8 +7,6 @@ from pathlib import Path
 from harness import wait_until
 from known_bugs import known_bug
 from old_directories import FLAGS
-from raw_wire import Raw, ask, message
-from statement_tools import AS_JOB
 
 # Release 0.3.1, killed just after it inserted {t: 60,000 bytes, a: 1,000 numbers} into shop.c,
 # which has four indexes that begin with {t: 1, a: 1}.
@@ -25,19 +23,3 @@ def test_an_old_logs_oversized_insert_is_applied_in_bounded_memory(make_set):
     status = Path(f"/proc/{member.process.pid}/status").read_text()
     # Its entries take 240 MB. Those of a document that is accepted today take 64 MiB at most.
     assert int(re.search(r"VmHWM:\s+(\d+) kB", status)[1]) >> 10 < 400
-
-
-@known_bug("KB540", "a runAsJob request that is still on its way is not listed")
-def test_a_statement_that_is_repeated_only_if_it_is_not_listed_runs_once(make_set):
-    member = make_set(1).leader()
-    member.client.test.c.insert_one({"n": 0})
-    step = {"q": {}, "u": {"$inc": {"n": 1}}, "multi": True}
-    update = {"update": "c", "updates": [step], "$db": "test", **AS_JOB}
-    held = message(update)
-    with Raw(member) as proxy:  # It does not pass on that its client has given up.
-        proxy.send(held[:-1])
-        listing = member.client.admin.command("listJobs", all=True)
-        if not listing["jobs"] and not listing["openRequests"]:
-            ask(member, update)
-        proxy.ask(held[-1:])
-    assert member.client.test.c.find_one()["n"] == 1

@@ -12,6 +12,7 @@ from transaction_tools import RawTransaction, insert, no_room_for_large_messages
 
 ANY_ONE = {"q": {}, "limit": 1}
 ANY_MEMBER = {"$readPreference": {"mode": "secondaryPreferred"}}
+OLD_DATA = {"readConcern": {"level": "available"}}
 
 
 @pytest.fixture(scope="module")
@@ -73,11 +74,10 @@ def test_a_follower_asks_the_leader_what_a_node_client_may_have_seen(make_set):
         wait_until(lambda: node.command(count).get("n") == 11)
         leader.kill()
         other.kill()
-        wait_until(lambda: node.command(count).get("n") == 11, "the survivor to answer")
+        wait_until(lambda: node.command(count | OLD_DATA).get("n") == 11, "the survivor to answer")
 
 
-def test_a_survivor_answers_a_node_client_only_if_it_comes_back_with_a_refused_read(make_set):
-    """A client of the whole set never does, however old its view was."""
+def test_a_survivor_answers_a_node_client_only_if_it_asks_for_old_data(make_set):
     members = make_set(3)
     members.client.test.c.insert_one({})
     members.wait_until_caught_up()
@@ -85,31 +85,16 @@ def test_a_survivor_answers_a_node_client_only_if_it_comes_back_with_a_refused_r
     for member in set(members.members) - {survivor}:
         member.kill()
     wait_until(lambda: not survivor.hello()["secondary"])
-    first, second, third = (
-        {"count": "c", "lsid": RawTransaction().fields["lsid"], **ANY_MEMBER} for _ in range(3)
-    )
-    with Raw(survivor) as direct, Raw(survivor) as one, Raw(survivor) as other:
-        greet(direct, "nodejs")
-        wait_until(lambda: direct.command(first).get("n") == 1, "the survivor to answer")
-        assert direct.command(second)["n"] == 1
+    read = {"count": "c", "lsid": RawTransaction().fields["lsid"], **ANY_MEMBER}
+    with Raw(survivor) as one, Raw(survivor) as other:
         greet(one, "nodejs")
         greet(other, "nodejs")
-        refusal = one.command(first)
-        assert refusal.get("code") == 13436
-        seen = {"$clusterTime": refusal["$clusterTime"]}
-        assert one.command(second | seen).get("code") == 13436
-        assert other.command(first).get("code") == 13436
-        assert other.command(third).get("code") == 13436
-        assert other.command(first | seen)["n"] == 1
-
-        # A real time would be greater than the one that a retry carries, and replace it.
-        assert "$clusterTime" not in one.command({"ping": 1, "lsid": first["lsid"]})
-
-        # The same read again may have been queued. Only a retry remembers an earlier refusal.
-        began = time.monotonic()
-        seen = {"$clusterTime": one.command(third)["$clusterTime"]}
-        assert one.command(third | seen).get("code") == 13436 or time.monotonic() - began > 3
-        assert one.command(third | seen)["n"] == 1
+        wait_until(lambda: one.command(read | OLD_DATA).get("n") == 1, "the survivor to answer")
+        for connection in [one, other] * 20:  # Neither retries nor time make it a direct client.
+            refusal = connection.command(read)
+            assert refusal.get("code") == 13436 and "available" in refusal["errmsg"], refusal
+            read["$clusterTime"] = refusal["$clusterTime"]
+            time.sleep(0.1)
 
 
 def test_a_node_clients_follower_read_waits_out_an_election(make_set):

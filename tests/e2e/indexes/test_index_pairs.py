@@ -4,6 +4,7 @@ import subprocess
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
+from driver_tools import ready_indexes
 from harness import BINARY, underway, wait_until
 from job_tools import Job, make_leader
 from pymongo import IndexModel, MongoClient
@@ -151,7 +152,7 @@ def test_a_dump_tool_of_any_name_waits_for_a_committed_index(make_set):
     job.control("pause")
     late.start()
     members.wait_until_caught_up()
-    assert set(late.client.shop.c.index_information()) == {"_id_"}
+    assert ready_indexes(late.client.shop.c) == set()
 
     script = late.new_client(appName="nightly", maxPoolSize=1).shop
     assert [each["name"] for each in script.list_collections()] == ["c"]

@@ -1,5 +1,8 @@
 """A set of the same name, with its own key file, runs at a dead member's address."""
 
+import time
+
+from driver_tools import connect_as
 from harness import wait_until
 from locked_set import key_flags
 
@@ -22,3 +25,11 @@ def test_drivers_are_not_sent_there_until_the_member_is_back(make_set, tmp_path)
     assert not any(listed())
     lost.start()
     wait_until(lambda: all(listed()), "the member to be back")
+
+
+def test_a_new_process_gives_the_old_set_time_to_notice_before_it_greets_node(make_set):
+    [heir] = make_set(1, start=False).members
+    began = time.monotonic()
+    heir.start()
+    with connect_as("nodejs", heir):
+        assert time.monotonic() - began >= 2

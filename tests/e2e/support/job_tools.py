@@ -5,6 +5,7 @@ import random
 import threading
 from pathlib import Path
 
+from driver_tools import ready_indexes
 from harness import wait_until
 from pymongo import DeleteOne, IndexModel, ReplaceOne
 from pymongo.errors import PyMongoError
@@ -105,7 +106,7 @@ class Invoices:
         return Job(self.set, reply["jobId"])
 
     def index_names(self, member):
-        return set(self.on(member).index_information()) - {"_id_"}
+        return ready_indexes(self.on(member))
 
     def format_on(self, member):
         return member.client.shop.command("collStats", self.name)["storageFormat"]

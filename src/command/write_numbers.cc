@@ -1,0 +1,38 @@
+#include "command/write_numbers.h"
+
+namespace underway::command {
+
+WriteNumbers::Session& WriteNumbers::Shard::Find(uint64_t session) {
+  if (const auto found = young.find(session); found != young.end()) return found->second;
+  auto kept = old.extract(session);
+  if (young.size() == kSessionsInGeneration) old = std::exchange(young, {});
+  return young[session] = kept ? std::move(kept.mapped()) : Session();
+}
+
+WriteNumbers::Verdict WriteNumbers::Claim(Attempt attempt, Clock::time_point now) {
+  Shard& shard = shards_[attempt.session % kShards];
+  const std::lock_guard lock(shard.mutex);
+  Session& last = shard.Find(attempt.session);
+  if (attempt.number - last.number > 1) last.doubted_until = now + kDoubt;
+  if (now < last.doubted_until) {
+    if (attempt.number < last.number) return Verdict::kTooOld;
+    if (attempt.number == last.number && last.link) {
+      const bool open = last.link->open;  // Read first, since the count is final once it is false.
+      if (last.link->requests != last.request) return Verdict::kShared;
+      if (open) return Verdict::kInDoubt;
+    }
+  }
+  last.number = attempt.number;
+  last.request = attempt.link->requests;
+  last.link = std::move(attempt.link);
+  return Verdict::kAdmitted;
+}
+
+void WriteNumbers::Release(const Attempt& attempt) {
+  Shard& shard = shards_[attempt.session % kShards];
+  const std::lock_guard lock(shard.mutex);
+  Session& last = shard.Find(attempt.session);
+  if (last.link == attempt.link && last.request == attempt.link->requests) last.link = nullptr;
+}
+
+}  // namespace underway::command

@@ -1,0 +1,69 @@
+// Tells a retry from a second write that an asynchronous driver gave the same txnNumber. The stored
+// result cannot, if the two are equal in every byte. Thread-safe. No I/O.
+//
+// Each write takes a new number, so two share one only if their session has skipped another. In
+// such a session a repeated number is a retry only if the first attempt may have failed: it was
+// told to retry, or its connection closed before it carried another request.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <array>
+#include <atomic>
+#include <memory>
+#include <mutex>
+
+#include "base/types.h"
+
+namespace underway::command {
+
+class WriteNumbers {
+ public:
+  // How long after a skip the writes that caused it may still arrive.
+  static constexpr std::chrono::minutes kDoubt{10};
+
+  // What is known of a connection, also after its end.
+  struct Link {
+    std::atomic<uint64_t> requests = 0;
+    std::atomic<bool> open = true;
+  };
+  // A connection's latest request.
+  struct Attempt {
+    uint64_t session = 0;  // A hash.
+    int64_t number = 0;
+    std::shared_ptr<const Link> link;
+  };
+  enum class Verdict {
+    kAdmitted,
+    kInDoubt,  // It is a retry if the first attempt's connection closes.
+    kShared,
+    kTooOld,
+  };
+
+  Verdict Claim(Attempt attempt, Clock::time_point now);
+  // The attempt's driver may send its number again.
+  void Release(const Attempt& attempt);
+
+ private:
+  // A shard forgets the sessions that stayed silent while this many others wrote.
+  static constexpr size_t kSessionsInGeneration = 7000;
+  static constexpr size_t kShards = 32;
+
+  struct Session {
+    int64_t number = 0;
+    std::shared_ptr<const Link> link;  // Null once it is released.
+    uint64_t request = 0;              // Of that link.
+    Deadline doubted_until;
+  };
+  struct Shard {
+    Session& Find(uint64_t session);
+
+    std::mutex mutex;
+    absl::flat_hash_map<uint64_t, Session> young;
+    absl::flat_hash_map<uint64_t, Session> old;
+  };
+
+  std::array<Shard, kShards> shards_;
+};
+
+}  // namespace underway::command
