@@ -26,6 +26,6 @@ for binary in installed/bin/underway package/usr/bin/underway; do
   "$binary" demo --dir data --documents 100000
 done
 
-run_unit() { "$checkout/build/python/bin/python" "$checkout/tests/e2e/installed_unit.py" "$@"; }
+run_unit() { "$checkout/build/python/bin/python" "$checkout/tests/e2e/support/installed_unit.py" "$@"; }
 run_unit "" "$scratch/installed"
 run_unit "$scratch/package" /usr
